@@ -3,7 +3,9 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -23,8 +25,8 @@ import (
 	"reprise/internal/storage/quorum"
 )
 
-// buildIndexFlag makes `reprise store` the child process that builds one index.
-const buildIndexFlag = "build-index"
+// These flags make `reprise store` the child process that builds one index, or that follows one run.
+const buildIndexFlag, followFlag = "build-index", "follow"
 
 func newStoreCatalog(configuration *config.Config, storeName string, client *quorum.Client) *recording.Catalog {
 	return recording.NewCatalog(recording.Options{
@@ -41,26 +43,35 @@ func newStoreMaintainer(configuration *config.Config, storeName string, client *
 			inference, _ := loadInferenceConfig() // the child process reports an invalid file
 			return []string{(&causal.Options{Config: inference, Runs: runs}).GetFileName(), inspect.GetSecretsFileName()}
 		},
-		BuildFiles: func(ctx context.Context, id event.Hash) error { return runIndexProcess(ctx, storeName, id) },
+		BuildFiles: func(ctx context.Context, id event.Hash) error {
+			return runChildProcess(ctx, storeName, buildIndexFlag, id.String(), io.Discard)
+		},
 	}
-	return retention.NewMaintainer(newStoreCatalog(configuration, storeName, client), retention.Options{StoreName: storeName, Logger: logger, Deriver: deriver})
+	return retention.NewMaintainer(newStoreCatalog(configuration, storeName, client), retention.Options{
+		StoreName: storeName, Logger: logger, Deriver: deriver,
+		RunFollower: func(ctx context.Context, runName string) error {
+			return runChildProcess(ctx, storeName, followFlag, runName, os.Stderr)
+		},
+	})
 }
 
-// runIndexProcess builds an index and the list of secrets in a child process of low priority. A build decodes what
-// scripts sent and needs gigabytes, so it must not be able to delay or crash the store.
-func runIndexProcess(ctx context.Context, storeName string, id event.Hash) error {
-	child := exec.CommandContext(ctx, "/proc/self/exe", "store", "--name", storeName, "--"+buildIndexFlag, id.String())
+// runChildProcess runs the store's command with a flag, at low priority. Building an index or the list of secrets decodes what
+// scripts sent and needs gigabytes, so it must not be able to delay or crash the store. logs receives the child's standard output.
+func runChildProcess(ctx context.Context, storeName, flag, value string, logs io.Writer) error {
+	var output bytes.Buffer
+	child := exec.CommandContext(ctx, "/proc/self/exe", "store", "--name", storeName, "--"+flag+"="+value)
 	child.Args[0], child.SysProcAttr = os.Args[0], &syscall.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL}
-	if output, err := child.CombinedOutput(); err != nil {
-		firstLine, _, _ := bytes.Cut(output, []byte("\n"))
+	child.Stdout, child.Stderr = logs, &output
+	if err := child.Run(); err != nil {
+		firstLine, _, _ := bytes.Cut(output.Bytes(), []byte("\n"))
 		return fmt.Errorf("%w: %q", err, firstLine)
 	}
 	return nil
 }
 
-// buildStoreIndex is the child process of runIndexProcess.
-func buildStoreIndex(ctx context.Context, storeName, id string) error {
-	// The build also works where these two are denied. Only a process group names all threads.
+// runAsChildProcess calls run in the child of runChildProcess.
+func runAsChildProcess(storeName string, run func(*recording.Catalog) error) error {
+	// A build also works where these two are denied. Only a process group names all threads.
 	const niceness, maxOOMScore = 10, "1000"
 	_ = unix.Setpriority(unix.PRIO_PGRP, os.Getpid(), niceness)
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte(maxOOMScore), 0)
@@ -73,7 +84,24 @@ func buildStoreIndex(ctx context.Context, storeName, id string) error {
 		return err
 	}
 	defer client.Close()
-	opened, err := newStoreCatalog(configuration, storeName, client).OpenRecording(ctx, id)
+	return run(newStoreCatalog(configuration, storeName, client))
+}
+
+// followRun extends the pack, the list of secrets and the index of a run until that has ended.
+func followRun(ctx context.Context, catalog *recording.Catalog, runName string) error {
+	files := []recording.FollowedFile{
+		{Name: inspect.GetSecretsFileName(), NewBuilder: func(file *os.File) (recording.FileBuilder, error) { return inspect.NewSecretsBuilder(file), nil }},
+	}
+	follower, err := recording.NewFollower(catalog, runName, files, slog.New(slog.NewJSONHandler(os.Stdout, nil)).With("role", "follower"))
+	if err != nil {
+		return err
+	}
+	return errors.Join(follower.FollowRun(ctx), follower.Close())
+}
+
+// buildStoreIndex writes the index and the list of secrets of a recording to the cache.
+func buildStoreIndex(ctx context.Context, catalog *recording.Catalog, id string) error {
+	opened, err := catalog.OpenRecording(ctx, id)
 	if err != nil {
 		return err
 	}

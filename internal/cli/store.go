@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/fleet/node"
 	"reprise/internal/fleet/pki"
+	"reprise/internal/recording"
 	"reprise/internal/storage/membership"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
@@ -19,7 +20,7 @@ import (
 func init() { registerCommand(newStoreCommand) }
 
 func newStoreCommand() *cobra.Command {
-	var name, indexedRecording string
+	var name, indexedRecording, followedRun string
 	command := &cobra.Command{
 		Use:   "store --name NAME",
 		Short: "Run a log store in the foreground",
@@ -31,15 +32,21 @@ group has joined the others, which it does by itself.`,
 		GroupID: groupOperate,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if indexedRecording != "" {
-				return buildStoreIndex(command.Context(), name, indexedRecording)
+			switch ctx := command.Context(); {
+			case indexedRecording != "":
+				return runAsChildProcess(name, func(catalog *recording.Catalog) error { return buildStoreIndex(ctx, catalog, indexedRecording) })
+			case followedRun != "":
+				return runAsChildProcess(name, func(catalog *recording.Catalog) error { return followRun(ctx, catalog, followedRun) })
+			default:
+				return runStore(command, name)
 			}
-			return runStore(command, name)
 		},
 	}
 	command.Flags().StringVar(&name, "name", "", "the store's `NAME` in the configuration")
 	command.Flags().StringVar(&indexedRecording, buildIndexFlag, "", "build the causal index of the recording `ID` and exit")
 	cobra.CheckErr(command.Flags().MarkHidden(buildIndexFlag))
+	command.Flags().StringVar(&followedRun, followFlag, "", "extend the pack and the causal index of `RUN` until it has ended")
+	cobra.CheckErr(command.Flags().MarkHidden(followFlag))
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	return command
 }

@@ -56,11 +56,12 @@ func (r *Recording) announceValue(ctx context.Context, recordPrefix string, valu
 
 // fetchAnnouncedValue decodes the blob whose hash follows recordPrefix in the name of a record.
 func (r *Recording) fetchAnnouncedValue(ctx context.Context, recordPrefix string, value any) error {
-	if r.runs == nil {
-		return errNotPublished
+	text, err := r.awaitRecord(ctx, recordPrefix)
+	if err != nil {
+		return err
 	}
 	var hash Hash
-	if text, _ := findRecord(r.runs[0], recordPrefix); hash.UnmarshalText([]byte(text)) != nil {
+	if hash.UnmarshalText([]byte(text)) != nil {
 		return errNotPublished
 	}
 	encoded, err := r.catalog.fetchBlob(ctx, event.Hash(hash))

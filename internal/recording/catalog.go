@@ -61,6 +61,8 @@ type timeouts struct {
 	// silence is how long a stream must not grow before its host counts as lost.
 	silence time.Duration
 	lag     time.Duration // for one store to catch up with the other two
+	// follower is how long a run's Follower may take to show that it has seen a request.
+	follower time.Duration
 }
 
 // Catalog finds, seals and manages recordings. It is safe for concurrent use.
@@ -87,6 +89,7 @@ func NewCatalog(options Options) *Catalog {
 		cache: cache.New(options.CacheDirectory, options.CacheSize),
 		timeouts: timeouts{
 			flush: 10 * time.Second, settle: segment.HeartbeatInterval, silence: 4 * segment.HeartbeatInterval, lag: 10 * time.Second,
+			follower: 3 * time.Second,
 		},
 		downloadSlots:      make(chan struct{}, maxDownloadCount),
 		checkpointInterval: checkpointInterval, largeRunSize: cmp.Or(options.LargeRunSize, defaultLargeRunSize), repackCoreCount: runtime.GOMAXPROCS(0),

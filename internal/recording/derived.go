@@ -3,15 +3,19 @@ package recording
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 
 	"reprise/internal/model/event"
+	"reprise/internal/recording/cache"
+	"reprise/internal/storage/quorum"
 )
 
 // A derived file is one that another package computes from a recording, such as the causal
@@ -36,6 +40,8 @@ type chunkList struct {
 	Size int64
 	// Chunks are the hashes of the content, and Blobs those of the zstd frames in which the stores hold it. That halves an index.
 	Chunks, Blobs []event.Hash
+	// Ranges locate the frames of the first chunks in windows. Blobs has those of the others.
+	Ranges []windowRange
 }
 
 func (l *chunkList) countChunks() int { return int((l.Size + derivedChunkSize - 1) / derivedChunkSize) }
@@ -54,18 +60,32 @@ func (r *Recording) publishFile(ctx context.Context, name, path string) error {
 	if err != nil {
 		return err
 	}
-	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(uploadConcurrency), zstd.WithEncoderCRC(false))
+	return r.publishChunks(ctx, name, file, chunkList{Size: status.Size()})
+}
+
+var getChunkCompressor = sync.OnceValue(func() *zstd.Encoder {
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(uploadConcurrency), zstd.WithEncoderCRC(false))
 	if err != nil {
-		return err
+		panic(err) // the options are constant
 	}
-	list := chunkList{Size: status.Size()}
-	list.Chunks = make([]event.Hash, list.countChunks())
-	list.Blobs, err = r.saveChunks(ctx, list.countChunks(), func(index int) ([]byte, error) {
-		offset := int64(index) * derivedChunkSize
-		chunk := make([]byte, min(derivedChunkSize, list.Size-offset))
-		_, err := file.ReadAt(chunk, offset)
-		list.Chunks[index] = sha256.Sum256(chunk)
-		return compressor.EncodeAll(chunk, nil), err
+	return encoder
+})
+
+// compressChunk returns the frame of a chunk of the first fileSize bytes of file, and the hash of its content.
+func compressChunk(file *os.File, fileSize int64, index int) (frame []byte, hash event.Hash, err error) {
+	offset := int64(index) * derivedChunkSize
+	chunk := make([]byte, min(derivedChunkSize, fileSize-offset))
+	_, err = file.ReadAt(chunk, offset)
+	return getChunkCompressor().EncodeAll(chunk, nil), sha256.Sum256(chunk), err
+}
+
+// publishChunks saves the chunks of file that list lacks, and announces the list.
+func (r *Recording) publishChunks(ctx context.Context, name string, file *os.File, list chunkList) (err error) {
+	savedCount := len(list.Chunks)
+	list.Chunks = append(list.Chunks, make([]event.Hash, list.countChunks()-savedCount)...)
+	list.Blobs, err = r.saveChunks(ctx, len(list.Chunks)-savedCount, func(index int) (frame []byte, err error) {
+		frame, list.Chunks[savedCount+index], err = compressChunk(file, list.Size, savedCount+index)
+		return frame, err
 	})
 	if err != nil {
 		return err
@@ -74,13 +94,15 @@ func (r *Recording) publishFile(ctx context.Context, name, path string) error {
 }
 
 // OpenPublishedFile opens a derived file that the stores have published. Its chunks are fetched
-// into the cache, and verified, when they are first read. It can be read until ctx ends.
+// into the cache, and verified, when they are first read. It can be read until ctx ends. The error for a
+// chunk that is missing or damaged matches os.ErrNotExist.
 func (r *Recording) OpenPublishedFile(ctx context.Context, name string) (*io.SectionReader, error) {
-	file := &publishedFile{ctx: ctx, catalog: r.catalog}
+	file := &publishedFile{ctx: ctx, catalog: r.catalog, runName: r.Runs[0]}
 	if err := r.fetchAnnouncedValue(ctx, getDerivedRecordPrefix(r.ID, name), &file.chunkList); err != nil {
 		return nil, err
 	}
-	if file.Size < 0 || file.countChunks() != len(file.Chunks) || len(file.Blobs) != len(file.Chunks) {
+	if file.Size < 0 || file.countChunks() != len(file.Chunks) || len(file.Ranges)+len(file.Blobs) != len(file.Chunks) ||
+		slices.ContainsFunc(file.Ranges, func(frame windowRange) bool { return frame.Size < 0 || frame.Size > 2*derivedChunkSize }) {
 		return nil, fmt.Errorf("published file %s has %d chunks for %d bytes", name, len(file.Chunks), file.Size)
 	}
 	file.states = make([]chunkState, len(file.Chunks))
@@ -91,6 +113,7 @@ type publishedFile struct {
 	chunkList
 	ctx     context.Context
 	catalog *Catalog
+	runName string
 	states  []chunkState
 }
 
@@ -130,14 +153,27 @@ var getChunkDecompressor = sync.OnceValue(func() *zstd.Decoder {
 	return decoder
 })
 
+func (f *publishedFile) downloadFrame(ctx context.Context, index int) ([]byte, error) {
+	if index < len(f.Ranges) {
+		return f.catalog.readWindow(ctx, f.runName, f.Ranges[index])
+	}
+	return downloadBlob(ctx, f.catalog.client, f.Blobs[index-len(f.Ranges)])
+}
+
 func (f *publishedFile) fetchChunk(index int) ([]byte, error) {
 	chunk, err := f.catalog.fetchContent(f.ctx, f.Chunks[index], func(ctx context.Context) ([]byte, error) {
-		content, err := downloadBlob(ctx, f.catalog.client, f.Blobs[index])
+		content, err := f.downloadFrame(ctx, index)
 		if err != nil {
 			return nil, err
 		}
-		return getChunkDecompressor().DecodeAll(content, nil)
+		if content, err = getChunkDecompressor().DecodeAll(content, nil); err != nil {
+			return nil, fmt.Errorf("%w: %w", cache.ErrHashMismatch, err)
+		}
+		return content, nil
 	})
+	if errors.Is(err, quorum.ErrNotFound) || errors.Is(err, cache.ErrHashMismatch) || errors.Is(err, io.EOF) {
+		err = fmt.Errorf("chunk %d of a published file is lost (%w): %s", index, os.ErrNotExist, err.Error())
+	}
 	f.states[index].isVerified.Store(err == nil)
 	return chunk, err
 }

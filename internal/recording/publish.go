@@ -31,7 +31,7 @@ func (c *Catalog) needsPublishedPack(summary *Summary, run *quorum.Run) bool {
 // build their own.
 func (r *Recording) requestPublishedPack(ctx context.Context) {
 	summary, name := r.GetSummary(), repackPrefix+r.ID.String()
-	if r.runs != nil && r.saveErr == nil && areVerified(r.runs) && r.catalog.needsPublishedPack(&summary, r.runs[0]) && !hasRecord(r.runs[0], name) {
+	if r.runs != nil && len(r.pack.Load().Windows) == 0 && r.saveErr == nil && areVerified(r.runs) && r.catalog.needsPublishedPack(&summary, r.runs[0]) && !hasRecord(r.runs[0], name) {
 		_ = r.catalog.client.PutRecord(ctx, r.Runs[0], name, nil)
 	}
 }
@@ -48,7 +48,7 @@ func (r *Recording) fetchPublishedPack(ctx context.Context) (*pack.Pack, error) 
 // validatePack checks the bounds on which readers rely.
 func validatePack(p *pack.Index, processCount int) error {
 	isInvalid := func(block pack.StoredBlock) bool {
-		return block.Chunk < 0 || block.Chunk >= len(p.Chunks) || block.Offset < 0 || block.Size < 0 || block.Size > archive.MaxBlobSize
+		return block.Chunk < 0 || block.Chunk >= max(len(p.Chunks), len(p.Windows)) || len(p.Windows) > 0 && len(p.Chunks) > 0 || block.Offset < 0 || block.Size < 0 || block.Size > archive.MaxBlobSize
 	}
 	if len(p.Blocks) != processCount || slices.ContainsFunc(p.Blocks, func(blocks []pack.StoredBlock) bool { return slices.ContainsFunc(blocks, isInvalid) }) {
 		return errors.New("the published pack does not match the manifest")

@@ -23,11 +23,7 @@ func (r *Recording) OpenEvents(ctx context.Context, processIndex int) (event.Rea
 // OpenTransientEvents is OpenEvents for a caller that keeps no event and no buffer beyond its
 // next call of ReadBatch or Close. It reuses the memory of one block, and does not prefetch.
 func (r *Recording) OpenTransientEvents(ctx context.Context, processIndex int) (event.Reader, error) {
-	reader, err := r.OpenEvents(ctx, processIndex)
-	if err == nil {
-		reader.(*eventReader).cursor.memory = idleBlockMemory.Get().(*blockMemory)
-	}
-	return reader, err
+	return r.OpenTransientEventsAt(ctx, processIndex, 0)
 }
 
 var idleBlockMemory = sync.Pool{New: func() any { return new(blockMemory) }}
@@ -213,6 +209,9 @@ type blockMemory struct {
 func (r *Recording) readEncodedBlock(ctx context.Context, source *pack.Pack, block *pack.StoredBlock, encoded []byte) error {
 	if source.File != nil {
 		return pack.FillVerified(encoded, source.File, block.Offset, block.Hash)
+	}
+	if len(source.Windows) > 0 {
+		return r.readWindowBlock(ctx, source, block, encoded)
 	}
 	chunkHash := source.Chunks[block.Chunk]
 	if file, err := os.Open(r.catalog.cache.GetBlobPath(chunkHash)); err == nil {

@@ -12,7 +12,7 @@
 // therefore use a pack, which regroups the events by process into indexed blocks (package
 // pack). A pack is derived data: it is built in the local cache or, for a large run that
 // is kept, published beside the stores, from where a reader fetches only the chunks of the
-// processes that it opens.
+// processes that it opens. While a large run goes on, a Follower extends its pack and derived files.
 //
 // A Catalog resolves names, and lists and removes recordings; package export writes and imports their files. It also says which objects are
 // garbage (ownership.go); package retention decides what expires. docs/internals/recordings.md gives the formats.
@@ -33,6 +33,7 @@ import (
 	"reprise/internal/model/event"
 	"reprise/internal/recording/cache"
 	"reprise/internal/recording/pack"
+	"reprise/internal/storage/quorum"
 )
 
 // Recording is an open recording. It is safe for concurrent use.
@@ -48,6 +49,12 @@ type Recording struct {
 	// directory is the recording's locked directory in the cache.
 	directory *os.File
 	pack      atomic.Pointer[pack.Pack]
+	// listing has the latest snapshot of the first run. isAbandoned means that its follower does not answer.
+	listing struct {
+		sync.Mutex
+		run         *quorum.Run
+		isAbandoned bool
+	}
 
 	mutex sync.Mutex
 	// cleanups run in Close. They close every pack, since a reader may still use a replaced one.
@@ -75,9 +82,13 @@ func (c *Catalog) OpenRecording(ctx context.Context, name string) (*Recording, e
 	return opened, nil
 }
 
+func (c *Catalog) newRecording(found *resolved) *Recording {
+	return &Recording{ID: found.manifest.id, Runs: found.manifest.Runs, resolved: found, catalog: c, processes: found.manifest.listProcesses()}
+}
+
 // openResolved takes ownership of found.
 func (c *Catalog) openResolved(ctx context.Context, found *resolved) (_ *Recording, err error) {
-	opened := &Recording{ID: found.manifest.id, Runs: found.manifest.Runs, resolved: found, catalog: c, processes: found.manifest.listProcesses()}
+	opened := c.newRecording(found)
 	opened.AddCleanup(found.close)
 	if opened.directory, err = c.cache.LockRecording(opened.ID); err == nil {
 		err = opened.loadPack(ctx)
@@ -118,6 +129,9 @@ func (r *Recording) replacePack(ctx context.Context, damaged *pack.Pack) (*pack.
 	defer r.mutex.Unlock()
 	if current := r.pack.Load(); current != damaged {
 		return current, nil
+	}
+	if r.directory == nil {
+		return nil, fmt.Errorf("the pack of a follower: %w", cache.ErrHashMismatch)
 	}
 	rebuilt, err := r.buildPack(ctx, damaged.File)
 	if err == nil {

@@ -147,9 +147,12 @@ func (m *Manifest) describePack(from archive.Source) *pack.Input {
 	input := &pack.Input{}
 	for index, stream := range m.Streams {
 		input.Streams = append(input.Streams, pack.Stream{
-			BootID: stream.BootID, WrapError: stream.WrapError,
-			ReadSegments: func(ctx context.Context, visit func(quorum.Segment, quorum.Position) error) error {
-				return from.ReadStream(ctx, index, visit)
+			Name: stream.Name, BootID: stream.BootID, SegmentCount: stream.SegmentCount, WrapError: stream.WrapError,
+			ReadSegments: func(ctx context.Context, start quorum.Position, visit func(quorum.Segment, quorum.Position) error) error {
+				if stores, isInStores := from.(quorumSource); isInStores {
+					return stores.catalog.client.ReadStream(ctx, stream.getRange(start), visit)
+				}
+				return from.ReadStream(ctx, index, visit) // only a Follower continues a stream
 			},
 		})
 	}

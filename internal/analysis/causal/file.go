@@ -127,7 +127,9 @@ const extensionSize = 1 << 30
 
 func (f *blockFile) readAt(content []byte, offset int64) error {
 	if f.published != nil {
-		if _, err := f.published.ReadAt(content, offset); err != nil {
+		if _, err := f.published.ReadAt(content, offset); errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("%w: %w", errCorruptIndex, err)
+		} else if err != nil {
 			return fmt.Errorf("fetch the causal index: %w", err)
 		}
 	} else if _, err := f.file.ReadAt(content, offset); err != nil {

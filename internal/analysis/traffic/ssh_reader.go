@@ -29,6 +29,9 @@ func NewSSHSource(source *access.Source) *SSHSource {
 	return &SSHSource{source: source, started: map[int]map[descriptor.ID]bool{}}
 }
 
+// ForgetProcesses drops what has been read, for a log whose processes have grown. No other call may be running.
+func (s *SSHSource) ForgetProcesses() { clear(s.started) }
+
 // SSHReader decrypts the SSH connections of which one process is the client. A connection can continue in
 // a forked descendant, as that of OpenSSH's ControlPersist does. The reader then first decrypts the ancestors' part.
 type SSHReader struct {

@@ -95,11 +95,15 @@ func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordRead
 	if err != nil {
 		return nil, err
 	}
+	return e.newRecordReader(reader, processIndex), nil
+}
+
+func (e *Engine) newRecordReader(reader *access.Reader, processIndex int) *recordReader {
 	script := e.Processes[processIndex].Script
 	records := &recordReader{reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.Log, script)}
 	records.ssh = e.sshSource.NewReader(processIndex, records.enqueueChannelData)
 	reader.GetTable().OnRelease = records.ssh.Release
-	return records, nil
+	return records
 }
 
 // enqueueChannelData adds a record for decrypted data. It follows the access that completed the packet.

@@ -91,8 +91,7 @@ func (e *Engine) fetchPublishedSecrets(ctx context.Context) (secrets []Secret, i
 
 func (e *Engine) findAllSecrets(ctx context.Context) ([]Secret, error) {
 	secretsByProcess, err := parallel.MapSlice(ctx, e.ListProcessIndexes(), func(ctx context.Context, processIndex int) ([]Secret, error) {
-		collector := secretCollector{processIndex: processIndex, isSeen: map[string]bool{}}
-		collector.addValues(0, "command line", display.ListArgvSecrets(e.Processes[processIndex].Argv))
+		collector := newSecretCollector(processIndex, &e.Processes[processIndex])
 		err := e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) { return true, collector.addRecord(ctx, record) })
 		return collector.secrets, err
 	})
@@ -104,6 +103,12 @@ type secretCollector struct {
 	processIndex int
 	secrets      []Secret
 	isSeen       map[string]bool
+}
+
+func newSecretCollector(processIndex int, process *event.Process) *secretCollector {
+	collector := &secretCollector{processIndex: processIndex, isSeen: map[string]bool{}}
+	collector.addValues(0, "command line", display.ListArgvSecrets(process.Argv))
+	return collector
 }
 
 func (c *secretCollector) addValues(accessNumber uint64, source string, values []string) {

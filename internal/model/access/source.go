@@ -25,20 +25,24 @@ type Source struct {
 
 // NewSource returns a Source for log.
 func NewSource(log event.Log) *Source {
-	processes := log.ListProcesses()
-	source := &Source{
-		log: log, processes: processes,
-		children: make([]map[uint64]int, len(processes)), startTables: make([]*descriptor.Table, len(processes)),
-	}
-	for index, process := range processes {
-		if process.Parent >= 0 && process.Parent < index {
-			if source.children[process.Parent] == nil {
-				source.children[process.Parent] = map[uint64]int{}
+	source := &Source{log: log}
+	source.AddProcesses()
+	return source
+}
+
+// AddProcesses takes in the processes that have been appended to the log. No other call may be running.
+func (s *Source) AddProcesses() {
+	knownCount := len(s.processes)
+	s.processes = s.log.ListProcesses()
+	for index := knownCount; index < len(s.processes); index++ {
+		s.children, s.startTables = append(s.children, nil), append(s.startTables, nil)
+		if process := &s.processes[index]; process.Parent >= 0 && process.Parent < index {
+			if s.children[process.Parent] == nil {
+				s.children[process.Parent] = map[uint64]int{}
 			}
-			source.children[process.Parent][process.ForkAccess] = index
+			s.children[process.Parent][process.ForkAccess] = index
 		}
 	}
-	return source
 }
 
 // ListProcesses returns the processes of the log.
@@ -57,6 +61,15 @@ func (s *Source) OpenTransient(ctx context.Context, processIndex int) (*Reader, 
 		openEvents = log.OpenTransientEvents
 	}
 	reader, err := s.openReader(ctx, processIndex, openEvents)
+	if err == nil {
+		reader.isTransient = true
+	}
+	return reader, err
+}
+
+// OpenResumable is OpenTransient with the given events of the process. ReadEvent may be called again after their error.
+func (s *Source) OpenResumable(ctx context.Context, processIndex int, events event.Reader) (*Reader, error) {
+	reader, err := s.openReader(ctx, processIndex, func(context.Context, int) (event.Reader, error) { return events, nil })
 	if err == nil {
 		reader.isTransient = true
 	}

@@ -34,9 +34,11 @@ type Input struct {
 
 // Stream is the segments that one agent wrote.
 type Stream struct {
-	BootID string
-	// ReadSegments calls visit with each segment in order and the position after it.
-	ReadSegments func(ctx context.Context, visit func(quorum.Segment, quorum.Position) error) error
+	// Name is unique within a run.
+	Name, BootID string
+	SegmentCount uint64
+	// ReadSegments calls visit with each segment after from in order, and the position after it.
+	ReadSegments func(ctx context.Context, from quorum.Position, visit func(quorum.Segment, quorum.Position) error) error
 	// WrapError names the stream in an error.
 	WrapError func(error) error
 }
@@ -73,33 +75,53 @@ type repacker struct {
 	fileMutex sync.Mutex
 	file      *os.File
 	fileSize  int64
-
-	mutex        sync.Mutex
-	clockSamples map[string][]event.ClockSample
 }
 
 // Build writes the pack of input to file, and returns the size of its blocks. It adds the
 // sizes of the segments to readSize as it reads them.
 func Build(ctx context.Context, input *Input, file *os.File, coreCount int, readSize *atomic.Uint64) (int64, error) {
+	packer, states := newRepacker(input, file, coreCount, readSize), make([]*streamState, len(input.Streams))
+	if err := packer.repackStreams(ctx, states); err != nil {
+		return 0, err
+	}
+	return packer.fileSize, packer.writeIndex(listClockSamples(input, states))
+}
+
+func newRepacker(input *Input, file *os.File, coreCount int, readSize *atomic.Uint64) *repacker {
 	packer := &repacker{input: input, file: file, readSize: readSize, spans: make([][]*spanWriter, len(input.Processes)),
-		cores: make(chan struct{}, coreCount), decodedMemory: semaphore.NewWeighted(decodedMemoryLimit),
-		clockSamples: map[string][]event.ClockSample{}}
+		cores: make(chan struct{}, coreCount), decodedMemory: semaphore.NewWeighted(decodedMemoryLimit)}
 	packer.idleBatches.New = func() any { return &segmentBatch{decoders: make([]segment.Decoder, coreCount)} }
-	packer.openStreamCount.Store(int64(len(input.Streams)))
-	routes := packer.createRoutes()
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(coreCount)
-	for index := range input.Streams {
+	return packer
+}
+
+// repackStreams continues each stream from its state. It reads a stream whose state is nil once only, and sets a state that cannot be continued.
+func (p *repacker) repackStreams(ctx context.Context, states []*streamState) error {
+	p.openStreamCount.Store(int64(len(states)))
+	routes := p.createRoutes()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(cap(p.cores))
+	for index := range states {
 		group.Go(func() error {
-			defer packer.openStreamCount.Add(-1)
-			stream := streamRepacker{repacker: packer, stream: &input.Streams[index], routes: routes[index]}
-			return stream.repackStream(groupContext)
+			defer p.openStreamCount.Add(-1)
+			if states[index] == nil {
+				states[index] = &streamState{}
+				defer func() { states[index].chain = segment.Chain{} }()
+			}
+			stream := streamRepacker{repacker: p, streamState: states[index], stream: &p.input.Streams[index], routes: routes[index]}
+			return stream.repackStream(ctx)
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return 0, err
+		return err
 	}
-	return packer.fileSize, packer.writeIndex()
+	for processIndex, writers := range p.spans {
+		for _, writer := range writers {
+			if writer.cursor != writer.NextIndex {
+				return fmt.Errorf("event %d of process %s is not in the stream that the manifest names", writer.cursor, p.input.Processes[processIndex].Name)
+			}
+		}
+	}
+	return nil
 }
 
 // createRoutes creates the span writers, and returns the routes to them by stream index.
@@ -159,28 +181,32 @@ func (p *repacker) appendToFile(content []byte) (offset int64, err error) {
 	return offset, err
 }
 
-func (p *repacker) addClockSamples(bootID string, samples []event.ClockSample) {
-	if len(samples) > 0 {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.clockSamples[bootID] = append(p.clockSamples[bootID], samples...)
-	}
-}
-
-func (p *repacker) writeIndex() error {
-	index := Index{Blocks: make([][]StoredBlock, len(p.spans)), ClockSamples: p.clockSamples}
-	for processIndex, writers := range p.spans {
-		for _, writer := range writers {
-			if writer.cursor != writer.NextIndex {
-				return fmt.Errorf("event %d of process %s is not in the stream that the manifest names", writer.cursor, p.input.Processes[processIndex].Name)
-			}
-			index.Blocks[processIndex] = append(index.Blocks[processIndex], writer.blocks...)
+// listClockSamples returns the samples in the segments of input, by boot ID.
+func listClockSamples(input *Input, states []*streamState) map[string][]event.ClockSample {
+	byHost := map[string][]event.ClockSample{}
+	for index, state := range states {
+		stream := &input.Streams[index]
+		if count, _ := slices.BinarySearch(state.sampleLengths, stream.SegmentCount+1); count > 0 {
+			byHost[stream.BootID] = append(byHost[stream.BootID], state.samples[:count]...)
 		}
 	}
-	for _, samples := range p.clockSamples {
+	for _, samples := range byHost {
 		slices.SortFunc(samples, func(a, b event.ClockSample) int {
-			return cmp.Or(cmp.Compare(a.Monotonic, b.Monotonic), cmp.Compare(a.Reference, b.Reference), cmp.Compare(a.Offset, b.Offset))
+			if a.Monotonic != b.Monotonic {
+				return cmp.Compare(a.Monotonic, b.Monotonic)
+			}
+			return cmp.Or(cmp.Compare(a.Reference, b.Reference), cmp.Compare(a.Offset, b.Offset))
 		})
+	}
+	return byHost
+}
+
+func (p *repacker) writeIndex(samples map[string][]event.ClockSample) error {
+	index := Index{Blocks: make([][]StoredBlock, len(p.spans)), ClockSamples: samples}
+	for processIndex, writers := range p.spans {
+		for _, writer := range writers {
+			index.Blocks[processIndex] = append(index.Blocks[processIndex], writer.blocks...)
+		}
 	}
 	var encoded bytes.Buffer
 	if err := gob.NewEncoder(&encoded).Encode(&index); err != nil {

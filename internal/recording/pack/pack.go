@@ -35,7 +35,7 @@ type Block struct {
 // StoredBlock locates a Block, which is encoded as a segment with one range.
 type StoredBlock struct {
 	Block
-	Chunk  int // an index into Index.Chunks; unused in a local pack
+	Chunk  int // an index into Index.Chunks or Index.Windows; unused in a local pack
 	Offset int64
 	Size   int
 	Hash   event.Hash
@@ -47,6 +47,8 @@ type Index struct {
 	ClockSamples map[string][]event.ClockSample
 	// Chunks are the blobs that hold the blocks of a published pack.
 	Chunks []event.Hash
+	// Windows replaces Chunks in a pack that was published while the run went on. It names derived objects of the run.
+	Windows []string
 }
 
 // Pack is an open pack. A local one is a single file,

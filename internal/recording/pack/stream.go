@@ -23,13 +23,13 @@ const (
 // use all cores, a batch is decoded in parallel by segment and then encoded in parallel by process.
 type streamRepacker struct {
 	*repacker
+	*streamState
 	stream *Stream
 	routes map[event.ProcessKey]*processRoute
-	chain  segment.Chain
 	// batch is being collected while writer writes the previous one.
-	batch                  *segmentBatch
-	writer                 errgroup.Group
-	startOffset, endOffset uint64 // of batch in the stream
+	batch       *segmentBatch
+	writer      errgroup.Group
+	startOffset uint64 // of batch in the stream
 }
 
 // segmentBatch is consecutive segments of a stream, and the reusable memory for decoding them.
@@ -58,9 +58,12 @@ type decodedRange struct {
 }
 
 func (s *streamRepacker) repackStream(ctx context.Context) error {
-	s.batch = s.idleBatches.Get().(*segmentBatch)
-	err := s.stream.ReadSegments(ctx, func(stored quorum.Segment, end quorum.Position) error {
-		s.endOffset = end.Size
+	if s.end.Length >= s.stream.SegmentCount {
+		return nil
+	}
+	s.batch, s.startOffset = s.idleBatches.Get().(*segmentBatch), s.end.Size
+	err := s.stream.ReadSegments(ctx, s.end, func(stored quorum.Segment, end quorum.Position) error {
+		s.end = end
 		return s.addSegment(ctx, stored)
 	})
 	if err == nil {
@@ -79,7 +82,9 @@ func (s *streamRepacker) addSegment(ctx context.Context, stored quorum.Segment) 
 	if err != nil {
 		return err
 	}
-	s.addClockSamples(s.stream.BootID, header.ClockSamples)
+	for _, sample := range header.ClockSamples {
+		s.samples, s.sampleLengths = append(s.samples, sample), append(s.sampleLengths, s.end.Length)
+	}
 	if len(header.Ranges) > 0 {
 		batch.segments = append(batch.segments, batchedSegment{header: header, body: body})
 	}
@@ -98,8 +103,8 @@ func (s *streamRepacker) startBatch(ctx context.Context) error {
 	if err := s.decodedMemory.Acquire(ctx, weight); err != nil {
 		return err
 	}
-	s.readSize.Add(s.endOffset - s.startOffset)
-	s.batch, s.startOffset = s.idleBatches.Get().(*segmentBatch), s.endOffset
+	s.readSize.Add(s.end.Size - s.startOffset)
+	s.batch, s.startOffset = s.idleBatches.Get().(*segmentBatch), s.end.Size
 	s.writer.Go(func() error {
 		defer s.decodedMemory.Release(weight)
 		defer s.releaseBatch(batch)

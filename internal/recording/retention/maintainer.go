@@ -48,9 +48,12 @@ type Maintainer struct {
 	catalog   *recording.Catalog
 	client    *quorum.Client
 	publisher *recording.Publisher
-	storeName string
-	logger    *slog.Logger
-	getTime   func() time.Time
+	// runFollower is Options.RunFollower.
+	runFollower func(ctx context.Context, runName string) error
+	followers   followerTable
+	storeName   string
+	logger      *slog.Logger
+	getTime     func() time.Time
 	// probeTimeout bounds the wait for the status of a store, after which the others maintain its runs.
 	probeTimeout    time.Duration
 	listingDuration time.Duration
@@ -75,6 +78,8 @@ type Options struct {
 	Logger    *slog.Logger
 	// Deriver, if not nil, computes a file that is published after each pack.
 	Deriver *recording.Deriver
+	// RunFollower, if not nil, runs a recording.Follower of a large run that is growing, and returns when that has ended.
+	RunFollower func(ctx context.Context, runName string) error
 	// GetTime replaces the store's clock, for tests.
 	GetTime func() time.Time
 }
@@ -88,6 +93,7 @@ func NewMaintainer(catalog *recording.Catalog, options Options) *Maintainer {
 		policy: policy{catalog.GetOptions().Retention}, catalog: catalog, client: catalog.GetOptions().Client,
 		publisher: recording.NewPublisher(catalog, options.Deriver, options.Logger), storeName: options.StoreName, logger: options.Logger,
 		getTime: options.GetTime, probeTimeout: time.Second, scans: map[string]*scanResult{}, notes: map[string]runNotes{},
+		runFollower: options.RunFollower, followers: followerTable{runs: map[string]*followedRun{}},
 	}
 }
 
@@ -101,6 +107,8 @@ func (m *Maintainer) RunPasses(ctx context.Context) {
 	}
 	var publisher sync.WaitGroup
 	defer publisher.Wait()
+	m.followers.ctx = ctx
+	defer m.followers.running.Wait()
 	var isPublishing atomic.Bool
 	for retry.SleepFor(ctx, max(maintenanceInterval, idleFactor*m.listingDuration)) == nil {
 		// A listing that starts while something is being published may lack its record.
@@ -143,6 +151,7 @@ func (m *Maintainer) runPass(ctx context.Context) (publications []recording.Publ
 		m.listingDuration = listingDuration
 		m.index.Store(m.newIndex(entries, startTime))
 		m.forgetRuns(entries)
+		m.followers.forgetRuns(entries)
 	}
 	return publications, cmp.Or(firstErr, err)
 }
@@ -216,8 +225,12 @@ func (m *Maintainer) maintainRun(ctx context.Context, previous *index, next *ent
 	}
 	err := cmp.Or(firstErr, m.collectGarbage(ctx, previous, run, next.hasStreams || known.objects == next.objects, &notes))
 	status := recording.DescribeRun(run)
+	isFollowed := m.followRun(run, !status.IsSealed && known.input != next.input)
 	if next.hasStreams && !status.IsSealed {
 		return nil, cmp.Or(m.catalog.AdvanceRun(ctx, run, known.input == next.input), err)
+	}
+	if isFollowed {
+		return nil, err
 	}
 	return m.publisher.ListPublications(run, &status), err
 }

@@ -1,0 +1,163 @@
+package inspect
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"runtime"
+	"slices"
+
+	"reprise/internal/base/parallel"
+	"reprise/internal/model/event"
+	"reprise/internal/model/growing"
+)
+
+// SecretsBuilder writes what WriteSecrets would for the successive recordings of a run, and reads each event once.
+// It implements recording.FileBuilder.
+type SecretsBuilder struct {
+	file      *os.File
+	log       growing.Log
+	engine    *Engine
+	processes []*secretScan // by number
+}
+
+// secretScan is the state of one process. records is nil after its end.
+type secretScan struct {
+	records   *recordReader
+	collector secretCollector
+}
+
+// NewSecretsBuilder returns a builder that writes to file.
+func NewSecretsBuilder(file *os.File) *SecretsBuilder {
+	builder := &SecretsBuilder{file: file}
+	builder.engine = newEngine(&builder.log)
+	return builder
+}
+
+// Extend reads the new events of log.
+func (b *SecretsBuilder) Extend(ctx context.Context, log event.Log) error {
+	if err := b.log.Advance(log); err != nil {
+		return err
+	}
+	for index, process := range log.ListProcesses() {
+		if process.EventCount > 0 {
+			b.log.AddProcess(index)
+		}
+	}
+	b.engine.Processes = b.log.ListProcesses()
+	b.engine.source.AddProcesses()
+	b.engine.sshSource.ForgetProcesses()
+	b.processes = append(b.processes, make([]*secretScan, len(b.engine.Processes)-len(b.processes))...)
+	return parallel.RunWithLimit(ctx, len(b.processes), runtime.GOMAXPROCS(0), b.extendProcess)
+}
+
+func (b *SecretsBuilder) extendProcess(ctx context.Context, number int) error {
+	events := b.log.GetReader(number)
+	defer events.Close()
+	events.SetContext(ctx)
+	if b.processes[number] == nil {
+		reader, err := b.engine.source.OpenResumable(ctx, number, events)
+		if err != nil {
+			return err
+		}
+		b.processes[number] = &secretScan{b.engine.newRecordReader(reader, number), secretCollector{isSeen: map[string]bool{}}}
+	}
+	for scan := b.processes[number]; scan.records != nil; {
+		record, err := scan.records.readRecord(ctx)
+		if err == nil {
+			err = scan.collector.addRecord(ctx, record)
+		}
+		switch {
+		case errors.Is(err, growing.ErrPaused):
+			return nil
+		case errors.Is(err, io.EOF):
+			scan.records, scan.collector.isSeen = nil, nil
+		case err != nil:
+			return err
+		}
+	}
+	return nil
+}
+
+// Finish writes the secrets of log, which may also be older than an earlier one.
+func (b *SecretsBuilder) Finish(ctx context.Context, log event.Log) (size int64, err error) {
+	if err := b.Extend(ctx, log); err != nil && !errors.Is(err, growing.ErrDeclined) {
+		return 0, err
+	} else if err != nil && !b.hasRead(log) {
+		return 0, err
+	}
+	scans := make(map[event.ProcessKey]int, len(b.processes))
+	for number := range b.processes {
+		scans[b.engine.Processes[number].Key] = number
+	}
+	var secrets []Secret
+	for index, process := range log.ListProcesses() {
+		collector := newSecretCollector(index, &process)
+		if number, isRead := scans[process.Key]; isRead && process.EventCount > 0 {
+			found, err := b.processes[number].listSecrets(ctx)
+			if err != nil {
+				return 0, err
+			}
+			for _, secret := range found {
+				if secret.Access <= getLastAccess(&process) {
+					collector.addValues(secret.Access, secret.Source, []string{secret.Value})
+				}
+			}
+		}
+		secrets = append(secrets, collector.secrets...)
+	}
+	output := io.NewOffsetWriter(b.file, 0)
+	if err := gob.NewEncoder(output).Encode(secrets); err != nil {
+		return 0, err
+	}
+	return output.Seek(0, io.SeekCurrent)
+}
+
+// hasRead reports whether the builder has read every event of a log that is older than its own.
+func (b *SecretsBuilder) hasRead(log event.Log) bool {
+	known := map[event.ProcessKey]*event.Process{}
+	for number := range b.engine.Processes {
+		known[b.engine.Processes[number].Key] = &b.engine.Processes[number]
+	}
+	return !slices.ContainsFunc(log.ListProcesses(), func(process event.Process) bool {
+		return process.EventCount > 0 && (known[process.Key] == nil || known[process.Key].EventCount < process.EventCount)
+	})
+}
+
+// getLastAccess returns the number of the last access of a process that is running, and otherwise no limit.
+func getLastAccess(process *event.Process) uint64 {
+	if index := slices.IndexFunc(process.Gaps, func(gap event.Gap) bool { return gap.Kind == event.GapStillRunning }); index >= 0 {
+		return process.Gaps[index].FirstAccess - 1
+	}
+	return math.MaxUint64
+}
+
+// listSecrets includes the secrets of the accesses that have not exited, and leaves the scan as it is.
+func (s *secretScan) listSecrets(ctx context.Context) ([]Secret, error) {
+	if s.records == nil || len(s.records.pending) == 0 {
+		return s.collector.secrets, nil
+	}
+	collector := secretCollector{secrets: slices.Clone(s.collector.secrets), isSeen: maps.Clone(s.collector.isSeen)}
+	exchanges := exchangeTable{byKey: map[exchangeKey]*exchange{}}
+	for key, last := range s.records.exchanges.byKey {
+		exchanges.byKey[key] = &exchange{sent: slices.Clone(last.sent), received: slices.Clone(last.received)}
+	}
+	for _, made := range s.records.pending {
+		record := Record{AccessNumber: made.GetNumber(), Access: made, Description: made.Description, reader: s.records}
+		exchanges.addRecord(&record)
+		if err := collector.addRecord(ctx, &record); err != nil {
+			return nil, err
+		}
+	}
+	return collector.secrets, nil
+}
+
+// GetStableSize returns 0, since the list is small and is written whole.
+func (b *SecretsBuilder) GetStableSize() int64 { return 0 }
+
+// Close releases the readers.
+func (b *SecretsBuilder) Close() { b.log.Close() }

@@ -1,0 +1,308 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/base/retry"
+	"reprise/internal/model/event"
+	"reprise/internal/recording/pack"
+	"reprise/internal/storage/quorum"
+)
+
+const (
+	// windowInterval is how often a follower extends the pack and the derived files. It bounds the work that is left when a reader asks.
+	windowInterval = 5 * time.Second
+	// followerPollInterval is how often a follower lists the run for requests.
+	followerPollInterval = 100 * time.Millisecond
+	// FollowerIdleTimeout is how long a run or one of its streams must not grow before a follower takes it for ended.
+	FollowerIdleTimeout = 30 * time.Second
+)
+
+// Follower extends the pack and the derived files of one run while that is being saved, so that only
+// its last seconds remain to be done when a recording of it is opened. All its state is derived: readers build
+// what it does not publish, and another follower starts from the beginning.
+type Follower struct {
+	catalog *Catalog
+	runName string
+	logger  *slog.Logger
+	sealer  *sealer
+	// growthTimes has the time at which each stream last grew, and lengths its length then.
+	growthTimes map[string]time.Time
+	lengths     map[string]uint64
+
+	packFile *os.File
+	pack     *pack.Growing
+	// packWindows hold the first savedPackSize bytes of packFile. packStarts has the offset of each.
+	packWindows   []string
+	packStarts    []int64
+	savedPackSize int64
+	files         []*followedFile
+
+	mutex sync.Mutex
+	// requests has the recordings that are to be published, by ID. The value is nil once that has been tried.
+	requests map[Hash]*Summary
+}
+
+// NewFollower returns the follower of a run. The catalog's client needs a store's identity. The caller closes the result.
+func NewFollower(catalog *Catalog, runName string, files []FollowedFile, logger *slog.Logger) (*Follower, error) {
+	packFile, err := catalog.cache.CreateScratchFile()
+	if err != nil {
+		return nil, err
+	}
+	follower := &Follower{
+		catalog: catalog, runName: runName, logger: logger, sealer: catalog.newSealer(1), growthTimes: map[string]time.Time{}, lengths: map[string]uint64{},
+		packFile: packFile, pack: pack.NewGrowing(packFile, catalog.repackCoreCount), requests: map[Hash]*Summary{},
+	}
+	for _, file := range files {
+		follower.files = append(follower.files, &followedFile{FollowedFile: file, follower: follower})
+	}
+	return follower, nil
+}
+
+// Close removes the follower's local files.
+func (f *Follower) Close() error {
+	for _, file := range f.files {
+		file.discardBuilder()
+	}
+	return f.packFile.Close()
+}
+
+// followerError is a failure after which a follower cannot go on.
+type followerError struct{ error }
+
+func (e followerError) Unwrap() error { return e.error }
+
+// FollowRun works until the run has not grown for FollowerIdleTimeout.
+func (f *Follower) FollowRun(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var polling sync.WaitGroup
+	defer polling.Wait()
+	defer cancel()
+	listings := make(chan *quorum.Run, 1)
+	polling.Go(func() { f.pollRun(ctx, listings) })
+	var input, examinedInput, extendedInput Hash
+	var extensionTime time.Time
+	for growthTime := time.Now(); ; {
+		var run *quorum.Run
+		select {
+		case run = <-listings:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		isUnchanged, err := HashRun(run) == input, f.publishRequests(ctx)
+		if !isUnchanged {
+			input, growthTime = HashRun(run), time.Now()
+		}
+		switch {
+		case err != nil:
+		case isUnchanged && input != examinedInput:
+			examinedInput, err = input, f.sealIfEnded(ctx, run)
+		case time.Since(growthTime) > FollowerIdleTimeout || len(run.Streams) == 0:
+			return f.removeUnusedWindows(ctx, run)
+		case input != extendedInput && time.Since(extensionTime) >= windowInterval:
+			extendedInput, extensionTime = input, time.Now()
+			err = f.extendWindows(ctx, run, extensionTime)
+		}
+		if _, isFatal := errors.AsType[followerError](err); isFatal {
+			return err
+		} else if err != nil && ctx.Err() == nil {
+			f.logger.Warn("following a run failed and will be retried", "run", f.runName, "error", err)
+		}
+	}
+}
+
+// pollRun keeps the latest verified listing in listings, and shows the readers that wait that the follower is alive.
+func (f *Follower) pollRun(ctx context.Context, listings chan *quorum.Run) {
+	progressTimes := map[Hash]time.Time{}
+	for err := error(nil); err == nil; err = retry.SleepFor(ctx, followerPollInterval) {
+		run, err := f.catalog.client.GetRun(ctx, f.runName)
+		if err != nil || !run.IsVerified {
+			continue
+		}
+		pending := f.noteRequests(run)
+		select {
+		case <-listings:
+		default:
+		}
+		listings <- run
+		for _, summary := range pending {
+			if id := summary.Recording; time.Since(progressTimes[id]) >= progressInterval {
+				progressTimes[id] = time.Now()
+				_ = f.catalog.client.PutRecord(ctx, f.runName, fmt.Sprintf("%s%s/%d", repackPrefix, id, time.Now().UnixNano()), nil) // without it a reader builds for itself
+			}
+		}
+	}
+}
+
+// noteRequests adds the recordings that a reader has asked for, or is likely to, and returns all that are pending.
+func (f *Follower) noteRequests(run *quorum.Run) []*Summary {
+	status := DescribeRun(run)
+	f.mutex.Lock()
+	for _, summary := range listSummaries(run, summaryPrefix) {
+		request := repackPrefix + summary.Recording.String()
+		isNeeded := hasRecord(run, request) || summary.Recording == status.Recording && status.isKept()
+		if _, isKnown := f.requests[summary.Recording]; !isKnown && isNeeded && len(summary.Runs) == 1 && !hasRecord(run, request+doneSuffix) && hasManifest(run, summary.Recording) {
+			f.requests[summary.Recording] = &summary
+		}
+	}
+	f.mutex.Unlock()
+	return f.listPending()
+}
+
+// listPending returns the oldest recording first, since a derived file cannot go back.
+func (f *Follower) listPending() (pending []*Summary) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, summary := range f.requests {
+		if summary != nil {
+			pending = append(pending, summary)
+		}
+	}
+	slices.SortFunc(pending, func(first, second *Summary) int { return cmp.Compare(first.SegmentCount, second.SegmentCount) })
+	return pending
+}
+
+func (f *Follower) publishRequests(ctx context.Context) error {
+	for pending := f.listPending(); len(pending) > 0; pending = f.listPending() {
+		id, startTime := pending[0].Recording, time.Now()
+		err := f.publishRecording(ctx, id)
+		f.mutex.Lock()
+		f.requests[id] = nil
+		f.mutex.Unlock()
+		if err = cmp.Or(err, f.catalog.client.PutRecord(ctx, f.runName, repackPrefix+id.String()+doneSuffix, nil)); err != nil {
+			return err
+		}
+		f.logger.Info("recording published", "run", f.runName, "recording", id.String(), "duration", time.Since(startTime))
+	}
+	return nil
+}
+
+// sealIfEnded seals a run whose processes have all ended, sooner than the next pass of maintenance would.
+func (f *Follower) sealIfEnded(ctx context.Context, run *quorum.Run) error {
+	if err := f.scanRun(ctx, run); err != nil {
+		return err
+	}
+	if manifest := f.sealer.buildManifest(isAlwaysLive); manifest.countGaps(event.GapStillRunning) == 0 && len(run.Streams) > 0 {
+		_, err := f.sealer.saveManifest(ctx, manifest)
+		return err
+	}
+	return nil
+}
+
+func (f *Follower) scanRun(ctx context.Context, run *quorum.Run) error {
+	for name := range f.lengths {
+		if !hasStream(run, name) {
+			return followerError{fmt.Errorf("stream %q has been removed", name)}
+		}
+	}
+	f.sealer.repairErr = nil
+	if err := f.sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
+		return err
+	}
+	return f.sealer.repairErr // segments that only one store has may yet be lost
+}
+
+// extendWindows does all that later events cannot change.
+func (f *Follower) extendWindows(ctx context.Context, run *quorum.Run, now time.Time) error {
+	if err := f.scanRun(ctx, run); err != nil {
+		return err
+	}
+	for _, stream := range run.Streams {
+		if stream.Length > f.lengths[stream.Name] {
+			f.lengths[stream.Name], f.growthTimes[stream.Name] = stream.Length, now
+		}
+	}
+	manifest, err := sealManifest(f.sealer.buildManifest(func(stream *Stream) bool { return now.Sub(f.growthTimes[stream.Name]) < FollowerIdleTimeout }))
+	if err != nil {
+		return err
+	}
+	opened, err := f.extendPack(ctx, manifest)
+	if err != nil {
+		return err
+	}
+	var tasks errgroup.Group
+	tasks.Go(func() error { return f.savePackWindow(ctx) })
+	for _, file := range f.files {
+		tasks.Go(func() error { return file.extendFile(ctx, opened) })
+	}
+	return tasks.Wait()
+}
+
+// extendPack returns the recording of manifest, which reads the follower's pack and needs no Close.
+func (f *Follower) extendPack(ctx context.Context, manifest *sealedManifest) (*Recording, error) {
+	index, err := f.pack.Extend(ctx, manifest.describePack(quorumSource{f.catalog, manifest.Manifest}))
+	if err != nil {
+		return nil, followerError{err}
+	}
+	opened := f.catalog.newRecording(&resolved{manifest: manifest, source: quorumSource{f.catalog, manifest.Manifest}})
+	opened.pack.Store(&pack.Pack{Index: *index, File: f.packFile})
+	return opened, nil
+}
+
+func (f *Follower) savePackWindow(ctx context.Context) error {
+	if f.savedPackSize == f.pack.GetSize() {
+		return nil
+	}
+	name, err := f.catalog.saveWindow(ctx, f.runName, newFileContent(f.packFile, f.savedPackSize, f.pack.GetSize()))
+	if err == nil {
+		f.packWindows, f.packStarts, f.savedPackSize = append(f.packWindows, name), append(f.packStarts, f.savedPackSize), f.pack.GetSize()
+	}
+	return err
+}
+
+// publishRecording announces the pack and the derived files of a recording, each as soon as it is complete.
+func (f *Follower) publishRecording(ctx context.Context, id Hash) error {
+	manifest, err := f.catalog.fetchManifest(ctx, event.Hash(id))
+	if err != nil {
+		return err
+	}
+	f.adoptLostTails(manifest.Manifest)
+	opened, err := f.extendPack(ctx, manifest)
+	if err != nil {
+		return err
+	}
+	var tasks errgroup.Group
+	tasks.Go(func() error {
+		if err := f.savePackWindow(ctx); err != nil {
+			return err
+		}
+		return opened.announceValue(ctx, getPackRecordPrefix(opened.ID), locateBlocks(&opened.pack.Load().Index, f.packWindows, f.packStarts))
+	})
+	for _, file := range f.files {
+		tasks.Go(func() error { return file.publishFile(ctx, opened) })
+	}
+	return tasks.Wait()
+}
+
+// adoptLostTails makes the follower agree with a reader, which gives up on a silent host sooner. Otherwise
+// the processes that the derived files have ended would run again.
+func (f *Follower) adoptLostTails(manifest *Manifest) {
+	for _, process := range manifest.Processes {
+		if !slices.ContainsFunc(process.Gaps, func(gap GapEntry) bool { return gap.Kind == event.GapLostTail }) {
+			continue
+		}
+		for _, span := range process.Spans {
+			if stream := &manifest.Streams[span.Stream]; stream.SegmentCount >= f.lengths[stream.Name] {
+				f.lengths[stream.Name], f.growthTimes[stream.Name] = stream.SegmentCount, time.Time{}
+			}
+		}
+	}
+}
+
+// removeUnusedWindows frees the windows of a run that nobody has opened and that is not kept.
+func (f *Follower) removeUnusedWindows(ctx context.Context, run *quorum.Run) error {
+	if status := DescribeRun(run); status.isKept() || hasRecord(run, repackPrefix) {
+		return nil
+	}
+	return f.catalog.client.RemoveObjects(ctx, ListWindows(run))
+}

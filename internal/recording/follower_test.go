@@ -1,0 +1,202 @@
+package recording
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/model/growing"
+	"reprise/internal/recording/recordingtest"
+)
+
+// countingBuilder writes a block for each event of the first process, so its stable prefix grows with the run.
+type countingBuilder struct {
+	file *os.File
+	size int64
+}
+
+const countedBlockSize = derivedChunkSize / 50
+
+func encodeCountedFile(eventCount uint64) (content []byte) {
+	for index := range eventCount {
+		content = append(binary.LittleEndian.AppendUint64(content, index), make([]byte, countedBlockSize-8)...)
+	}
+	return content
+}
+
+func (b *countingBuilder) Extend(_ context.Context, log event.Log) error {
+	content := encodeCountedFile(log.ListProcesses()[0].EventCount)
+	if int64(len(content)) < b.size {
+		return growing.ErrDeclined
+	}
+	_, err := b.file.WriteAt(content[b.size:], b.size)
+	b.size = int64(len(content))
+	return err
+}
+
+func (b *countingBuilder) Finish(ctx context.Context, log event.Log) (int64, error) {
+	err := b.Extend(ctx, log)
+	return b.size, err
+}
+
+func (b *countingBuilder) GetStableSize() int64 { return b.size }
+func (b *countingBuilder) Close()               {}
+
+// growingRun saves the streams of a few scripts piece by piece.
+type growingRun struct {
+	*fixture
+	scripts     []*eventtest.Process
+	streams     []*recordingtest.StreamBuilder
+	savedCounts []int
+}
+
+const growingRunName = "growing"
+
+func newGrowingRun(t *testing.T) *growingRun {
+	run, log := &growingRun{fixture: startFixture(t)}, eventtest.NewLog()
+	for index := range 3 {
+		script := recordingtest.NewScript(log, fmt.Sprint("script", index), 30, 1)
+		run.scripts, run.savedCounts = append(run.scripts, script), append(run.savedCounts, 0)
+		run.streams = append(run.streams, (&recordingtest.StreamBuilder{Name: script.Name}).AddScript(script))
+	}
+	return run
+}
+
+func (r *growingRun) saveEvents(getCount func() int) {
+	for index, script := range r.scripts {
+		next := min(r.savedCounts[index]+getCount(), len(script.Events))
+		r.SaveStream(growingRunName, r.streams[index].AddEvents(script, r.savedCounts[index], next, 3))
+		r.savedCounts[index] = next
+	}
+}
+
+func (r *growingRun) newFollower() *Follower {
+	files := []FollowedFile{{Name: "counted", NewBuilder: func(file *os.File) (FileBuilder, error) { return &countingBuilder{file: file}, nil }}}
+	follower, err := NewFollower(r.newCatalog(), growingRunName, files, slog.New(slog.DiscardHandler))
+	requireNoError(r.t, err)
+	r.t.Cleanup(func() { _ = follower.Close() })
+	return follower
+}
+
+func (r *growingRun) extendWindows(follower *Follower) {
+	run, err := r.client.GetRun(r.ctx, growingRunName)
+	requireNoError(r.t, err)
+	requireNoError(r.t, follower.extendWindows(r.ctx, run, time.Now()))
+}
+
+func (r *growingRun) sealRun() Hash {
+	summary, err := r.newCatalog().SealRun(r.ctx, growingRunName)
+	requireNoError(r.t, err)
+	return summary.Recording
+}
+
+// requireEvents compares the events of a recording with the first savedCounts of each script.
+func (r *growingRun) requireEvents(opened *Recording, savedCounts []int) {
+	for index, script := range r.scripts {
+		events := readEvents(r.t, opened, index)
+		if savedCounts[index] < len(script.Events) {
+			requireEqual(r.t, "kind of the last event", events[len(events)-1].Kind, event.KindGap)
+			events = events[:len(events)-1]
+		}
+		requireSameEvents(r.t, events, script.Events[:savedCounts[index]])
+	}
+}
+
+func requireCountedFile(t *testing.T, opened *Recording) {
+	t.Helper()
+	published, err := opened.OpenPublishedFile(t.Context(), "counted")
+	requireNoError(t, err)
+	if content, err := io.ReadAll(published); err != nil || !bytes.Equal(content, encodeCountedFile(opened.processes[0].EventCount)) {
+		t.Fatalf("the published file differs, with error %v", err)
+	}
+}
+
+func TestFollowerPublishesWhatAReaderWouldBuild(t *testing.T) {
+	t.Parallel()
+	run, random := newGrowingRun(t), rand.New(rand.NewPCG(1, 2))
+	saveSome := func() { run.saveEvents(func() int { return 1 + random.IntN(20) }) }
+	follower := run.newFollower()
+	for round := range 8 {
+		saveSome()
+		run.extendWindows(follower)
+		saveSome()
+		id, savedCounts, isOvertaken := run.sealRun(), append([]int(nil), run.savedCounts...), round%3 == 1
+		if isOvertaken { // the follower has packed further events when the request arrives
+			saveSome()
+			run.extendWindows(follower)
+		}
+		if round == 3 {
+			run.StopStore(0)
+		} else if round == 5 { // another store takes over
+			follower = run.newFollower()
+		}
+		requireNoError(t, follower.publishRecording(run.ctx, id))
+		catalog := run.newCatalog()
+		opened := run.openRecording(catalog, id.String())
+		run.requireEvents(opened, savedCounts)
+		if !isOvertaken {
+			requireCountedFile(t, opened)
+		}
+		readSize, _ := catalog.GetRepackProgress()
+		requireEqual(t, "bytes of segments that the reader repacked", readSize, 0)
+	}
+}
+
+func TestReaderAsksTheFollowerAndBuildsWhatIsLost(t *testing.T) {
+	t.Parallel()
+	run := newGrowingRun(t)
+	follower := run.newFollower()
+	run.saveEvents(func() int { return 60 })
+	run.extendWindows(follower)
+	run.saveEvents(func() int { return 10 })
+	unanswered := run.openRecording(run.newCatalog(), growingRunName)
+	requireEqual(t, "whether the pack is local without a follower", unanswered.pack.Load().File != nil, true)
+
+	ctx, cancel := context.WithCancel(run.ctx)
+	result := make(chan error)
+	go func() { result <- follower.FollowRun(ctx) }()
+	run.saveEvents(func() int { return 10 })
+	catalog := run.newCatalog()
+	catalog.timeouts.follower = time.Hour
+	opened := run.openRecording(catalog, growingRunName)
+	requireEqual(t, "whether the pack is local", opened.pack.Load().File != nil, false)
+	published, err := opened.OpenPublishedFile(run.ctx, "counted")
+	requireNoError(t, err)
+	cancel()
+	requireEqual(t, "result of the follower", errors.Is(<-result, context.Canceled), true)
+
+	listed, err := run.client.GetRun(run.ctx, growingRunName)
+	requireNoError(t, err)
+	requireNoError(t, run.client.RemoveObjects(run.ctx, ListWindows(listed)))
+	run.requireEvents(opened, run.savedCounts)
+	if _, err := io.ReadAll(published); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("error of reading a removed window is %v, expected %v", err, os.ErrNotExist)
+	}
+}
+
+func TestFollowerRemovesTheWindowsOfAPassingRun(t *testing.T) {
+	t.Parallel()
+	for exitCode := range 2 {
+		run := &growingRun{fixture: startFixture(t)}
+		run.SaveRun(growingRunName, exitCode)
+		follower := run.newFollower()
+		run.extendWindows(follower)
+		run.sealRun()
+		for _, hasWindows := range []bool{true, exitCode != 0} {
+			listed, err := run.client.GetRun(run.ctx, growingRunName)
+			requireNoError(t, err)
+			requireEqual(t, "whether the run has windows", len(ListWindows(listed)) > 0, hasWindows)
+			requireNoError(t, follower.removeUnusedWindows(run.ctx, listed))
+		}
+	}
+}

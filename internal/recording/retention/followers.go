@@ -1,0 +1,84 @@
+package retention
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"reprise/internal/recording"
+	"reprise/internal/storage/quorum"
+)
+
+const (
+	// maxFollowerCount bounds the runs that one store follows at once. The others are published after their end.
+	maxFollowerCount = 8
+	// followerRetryFactor is how many times as long as a follower has run a store waits before it starts the next one for that run.
+	// A run that grows in bursts, or on which followers fail, is read from its start each time.
+	followerRetryFactor = 2
+)
+
+// followerTable starts one recording.Follower for each large run that is growing. The stores do not agree on
+// a follower: one that is alive keeps saving windows, and a second one would only repeat its work.
+type followerTable struct {
+	// ctx is that of RunPasses, since a follower outlives the pass that starts it.
+	ctx     context.Context
+	mutex   sync.Mutex
+	runs    map[string]*followedRun
+	count   int
+	running sync.WaitGroup
+}
+
+type followedRun struct {
+	isRunning bool
+	retryTime time.Time
+	// windowTime is the time at which the run's windows were first seen to number windowCount.
+	windowCount int
+	windowTime  time.Time
+}
+
+// followRun starts a follower if a run needs one. It reports whether the run has one on any store.
+func (m *Maintainer) followRun(run *quorum.Run, isGrowing bool) bool {
+	if m.runFollower == nil || m.followers.ctx == nil || !m.catalog.NeedsFollower(run) {
+		return false
+	}
+	table, now := &m.followers, time.Now()
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	state := table.runs[run.Name]
+	if state == nil {
+		state = &followedRun{}
+		table.runs[run.Name] = state
+	}
+	if count := len(recording.ListWindows(run)); count != state.windowCount {
+		state.windowCount, state.windowTime = count, now
+	}
+	if state.isRunning || state.windowCount > 0 && now.Sub(state.windowTime) < recording.FollowerIdleTimeout {
+		return true
+	}
+	if !isGrowing || now.Before(state.retryTime) || table.count == maxFollowerCount {
+		return false
+	}
+	state.isRunning, table.count = true, table.count+1
+	table.running.Go(func() {
+		if err := m.runFollower(table.ctx, run.Name); err != nil && table.ctx.Err() == nil {
+			m.logger.Warn("the follower of a run failed, so opening the run will be slower", "run", run.Name, "error", err)
+		}
+		const maxRetryDelay = 10 * time.Minute
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		state.isRunning, table.count = false, table.count-1
+		state.retryTime = time.Now().Add(min(followerRetryFactor*time.Since(now), maxRetryDelay))
+	})
+	return true
+}
+
+// forgetRuns drops the runs that entries lack.
+func (t *followerTable) forgetRuns(entries map[string]*entry) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for name, state := range t.runs {
+		if entries[name] == nil && !state.isRunning {
+			delete(t.runs, name)
+		}
+	}
+}

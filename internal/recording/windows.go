@@ -1,0 +1,153 @@
+package recording
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"reprise/internal/base/retry"
+	"reprise/internal/model/event"
+	"reprise/internal/recording/pack"
+	"reprise/internal/storage/quorum"
+)
+
+// A window is a derived object with the bytes that a Follower has appended to a pack or a derived file. The published
+// index of a recording locates blocks and chunks in windows, and has their hashes.
+//
+// A reader asks for a recording with the record repack/ID. The follower saves repack/ID/NUMBER at once and then at
+// every progressInterval, and repack/ID/done when it has published all that it will.
+const (
+	windowPrefix     = "window1/"
+	doneSuffix       = "/done"
+	progressInterval = 2 * time.Second
+	// requestPollInterval is how often a waiting reader lists the run.
+	requestPollInterval = 40 * time.Millisecond
+)
+
+// ListWindows returns the windows of a run.
+func ListWindows(run *quorum.Run) []quorum.Object {
+	return slices.DeleteFunc(slices.Clone(run.Derived), func(derived quorum.Object) bool { return !strings.HasPrefix(derived.Name, windowPrefix) })
+}
+
+// NeedsFollower reports whether a run is so large that building its pack and index after a failure would keep a reader waiting.
+func (c *Catalog) NeedsFollower(run *quorum.Run) bool {
+	size := uint64(0)
+	for _, stream := range run.Streams {
+		size += stream.Size
+	}
+	return size >= c.largeRunSize/4
+}
+
+// saveWindow returns the name of a new window. It is random, since a removed name cannot be saved again.
+func (c *Catalog) saveWindow(ctx context.Context, run string, content quorum.Content) (string, error) {
+	name := windowPrefix + rand.Text()
+	return name, c.client.PutDerived(ctx, run, name, content)
+}
+
+func newFileContent(file *os.File, start, end int64) quorum.Content {
+	return func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(file, start, end-start)), nil }
+}
+
+// windowRange locates bytes in a window.
+type windowRange struct {
+	Window string
+	Offset int64
+	Size   int
+}
+
+func (c *Catalog) readWindow(ctx context.Context, run string, selected windowRange) ([]byte, error) {
+	content := make([]byte, selected.Size)
+	_, err := c.client.ReadDerived(ctx, run, selected.Window, content, selected.Offset)
+	return content, err
+}
+
+// readWindowBlock fills encoded with a block of a pack that is published in windows.
+func (r *Recording) readWindowBlock(ctx context.Context, source *pack.Pack, block *pack.StoredBlock, encoded []byte) error {
+	content, err := r.catalog.fetchContent(ctx, block.Hash, func(ctx context.Context) ([]byte, error) {
+		return r.catalog.readWindow(ctx, r.Runs[0], windowRange{source.Windows[block.Chunk], block.Offset, block.Size})
+	})
+	copy(encoded, content)
+	return err
+}
+
+// locateBlocks returns a copy of a local index whose blocks refer to windows. starts has the offset in the file of each window.
+func locateBlocks(local *pack.Index, windows []string, starts []int64) *pack.Index {
+	published := &pack.Index{ClockSamples: local.ClockSamples, Windows: windows}
+	for _, blocks := range local.Blocks {
+		blocks = slices.Clone(blocks)
+		for index := range blocks {
+			block := &blocks[index]
+			block.Chunk = sort.Search(len(starts), func(window int) bool { return starts[window] > block.Offset }) - 1
+			block.Offset -= starts[block.Chunk]
+		}
+		published.Blocks = append(published.Blocks, blocks)
+	}
+	return published
+}
+
+// OpenTransientEventsAt combines OpenEventsAt and OpenTransientEvents.
+func (r *Recording) OpenTransientEventsAt(ctx context.Context, processIndex int, access uint64) (event.Reader, error) {
+	reader, err := r.OpenEventsAt(ctx, processIndex, access)
+	if err == nil {
+		reader.(*eventReader).cursor.memory = idleBlockMemory.Get().(*blockMemory)
+	}
+	return reader, err
+}
+
+// awaitRecord returns the rest of the name of the first run's record that starts with prefix. If the run has a
+// follower, it asks for the recording to be published, and waits for as long as the follower shows progress.
+func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix string, err error) {
+	if r.runs == nil {
+		return "", errNotPublished
+	}
+	r.listing.Lock()
+	defer r.listing.Unlock()
+	if r.listing.run == nil {
+		r.listing.run = r.runs[0]
+	}
+	request, progressTime, progressCount := repackPrefix+r.ID.String(), time.Now(), 0
+	for run := r.listing.run; ; run = r.listing.run {
+		if suffix, isPresent := findRecord(run, prefix); isPresent {
+			return suffix, nil
+		}
+		timeout := r.catalog.timeouts.follower
+		if count := countRecords(run, request+"/"); count > progressCount {
+			progressTime, progressCount = time.Now(), count
+		} else if count > 0 {
+			timeout += 2 * progressInterval
+		}
+		r.listing.isAbandoned = r.listing.isAbandoned || time.Since(progressTime) > timeout
+		if r.listing.isAbandoned || len(r.runs) > 1 || r.saveErr != nil || hasRecord(run, request+doneSuffix) || len(ListWindows(run)) == 0 {
+			return "", errNotPublished
+		}
+		if hasRecord(run, request) {
+			err = retry.SleepFor(ctx, requestPollInterval)
+		} else {
+			err = r.catalog.client.PutRecord(ctx, run.Name, request, nil)
+		}
+		if err == nil {
+			run, err = r.catalog.client.GetRun(ctx, run.Name)
+		}
+		if err != nil {
+			r.listing.isAbandoned = true
+			return "", errors.Join(errNotPublished, fmt.Errorf("ask the stores for recording %s: %w", FormatID(r.ID), err))
+		}
+		r.listing.run = run
+	}
+}
+
+func countRecords(run *quorum.Run, prefix string) (count int) {
+	for _, record := range run.Records {
+		if strings.HasPrefix(record.Name, prefix) {
+			count++
+		}
+	}
+	return count
+}
