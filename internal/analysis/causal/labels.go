@@ -38,16 +38,16 @@ type numberedLabel struct {
 	footprint                         *protocol.Operation
 }
 
-func (t *labelTable) getFootprint(hash uint64) protocol.Operation {
+func (t *labelTable) getFootprint(hash uint64) *protocol.Operation {
 	entry, mutex := t.lockLabel(hash, newEmptyLabel)
 	defer mutex.Unlock()
 	if entry.footprint != nil {
-		return *entry.footprint
+		return entry.footprint
 	}
 	text := []byte(entry.Key)
 	keyStart := entry.namespaceSize + min(entry.namespaceSize, 1)
 	fieldStart := keyStart + entry.keySize + min(entry.fieldSize, 1)
-	return protocol.Operation{Namespace: text[:entry.namespaceSize], Key: text[keyStart:][:entry.keySize], Field: text[fieldStart:][:entry.fieldSize]}
+	return &protocol.Operation{Namespace: text[:entry.namespaceSize], Key: text[keyStart:][:entry.keySize], Field: text[fieldStart:][:entry.fieldSize]}
 }
 
 // addFootprint adds the label of a decoded operation, which is valid only during the call.

@@ -77,11 +77,11 @@ func newFamilyPair(first, second family) familyPair {
 }
 
 func (o *Orderer) listFamilies() *familyTable {
-	g, table := &o.group, &familyTable{numbers: map[family]int32{}}
+	g, table := &o.group, &familyTable{numbers: map[family]int32{}, members: make([]familyMember, 0, len(o.group.regions))}
 	for index := range int32(len(g.regions)) {
 		first := g.getFirst(index)
-		footprint := o.context.GetFootprint(o.context.getLabel(first))
-		own := getFamily(&footprint)
+		footprint := o.getFootprint(index)
+		own := getFamily(footprint)
 		if !own.hasData() || first.hasFlag(flagDescendants|flagOpaque) || footprint.Extent == protocol.ExtentComponent || strings.HasPrefix(own.namespace, protocol.SequenceNamespace+":") {
 			continue
 		}
@@ -94,7 +94,7 @@ func (o *Orderer) listFamilies() *familyTable {
 			table.written[number] = append(table.written[number], index)
 		}
 		if row := string(footprint.Key); !footprint.IsWide() && !bytes.HasPrefix(footprint.Field, []byte("(")) { // an ETag or a counter is equal by chance
-			if isPath(&footprint) {
+			if isPath(footprint) {
 				row = strings.TrimSuffix(path.Base(row), ".json")
 			}
 			table.members = append(table.members, familyMember{cellName{row, first.Field}, number, index})

@@ -17,8 +17,8 @@ type Context struct {
 	// Gaps are the disjoint intervals in which some process lost events, in order.
 	Gaps      []Interval
 	Addresses []*Address
-	// GetFootprint returns the footprint that has the given Operation.GetLabel.
-	GetFootprint func(label uint64) protocol.Operation
+	// GetFootprint returns the footprint that has the given Operation.GetLabel. It must not be changed.
+	GetFootprint func(label uint64) *protocol.Operation
 	// GetPlacement returns what Operation.SetOtherPlacement has numbered.
 	GetPlacement func(process uint32, index int64) Placement
 	// Releases are sorted by Start.

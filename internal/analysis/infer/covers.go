@@ -135,9 +135,17 @@ func (o *Orderer) coverFields() {
 	if len(g.regions) == 1 {
 		return
 	}
-	fields := map[uint64][]int32{}
-	for _, index := range g.listRegions(func(first *Operation) bool { return first.Field != 0 && !first.hasFlag(flagWide) }) {
-		fields[g.getFirst(index).Key] = append(fields[g.getFirst(index).Key], index)
+	fields := map[uint64][]int32{} // of the keys that have a whole region
+	for index := range int32(len(g.regions)) {
+		if first := g.getFirst(index); first.Field == 0 {
+			fields[first.Key] = nil
+		}
+	}
+	for index := range int32(len(g.regions)) {
+		first := g.getFirst(index)
+		if known, hasWhole := fields[first.Key]; hasWhole && first.Field != 0 && !first.hasFlag(flagWide) {
+			fields[first.Key] = append(known, index)
+		}
 	}
 	for index := range int32(len(g.regions)) {
 		first := g.getFirst(index)
@@ -155,7 +163,7 @@ func (o *Orderer) coverFields() {
 
 // target is a region with its footprint.
 type target struct {
-	protocol.Operation
+	*protocol.Operation
 	region int32
 }
 
@@ -170,12 +178,15 @@ func (o *Orderer) coverFootprints(hasDerivedState bool) {
 	var global []int32
 	isWritten := map[uint64]bool{} // by Key
 	for index := range int32(len(g.regions)) {
-		isWritten[g.getFirst(index).Key] = isWritten[g.getFirst(index).Key] || g.regions[index].hasMutation
+		if g.regions[index].hasMutation {
+			isWritten[g.getFirst(index).Key] = true
+		}
 	}
 	for index := range int32(len(g.regions)) {
-		footprint := o.context.GetFootprint(o.context.getLabel(g.getFirst(index)))
-		if hasDerivedState && isPath(&footprint) && !footprint.IsWide() && (!isWritten[g.getFirst(index).Key] || bytes.ContainsRune(footprint.Key, '?')) {
+		footprint := o.getFootprint(index)
+		if hasDerivedState && isPath(footprint) && !footprint.IsWide() && (!isWritten[g.getFirst(index).Key] || bytes.ContainsRune(footprint.Key, '?')) {
 			// It may list or select the paths below.
+			footprint = new(*footprint)
 			footprint.Key, _, _ = bytes.Cut(footprint.Key, []byte("?"))
 			footprint.Extent, footprint.Field = protocol.ExtentSubtree, nil
 		}
@@ -215,6 +226,9 @@ type class struct {
 const coversPerOperation, minCoverBudget = 16, 1 << 18
 
 func (g *group) coverNamespace(targets []*target) {
+	if !slices.ContainsFunc(targets, func(current *target) bool { return current.IsWide() || current.KeyColumns != targets[0].KeyColumns }) {
+		return
+	}
 	classes, operationCount := g.listClasses(targets)
 	classes = g.mergeListings(classes)
 	slices.SortStableFunc(classes, func(first, second class) int { return cmp.Compare(first.cost, second.cost) })
@@ -243,7 +257,7 @@ func (g *group) coverNamespace(targets []*target) {
 func (g *group) coverClass(current class) *side {
 	var overlapping []int32
 	for _, candidate := range current.candidates {
-		if protocol.MayOverlap(current.footprint, &candidate.Operation) {
+		if protocol.MayOverlap(current.footprint, candidate.Operation) {
 			overlapping = append(overlapping, candidate.region)
 		}
 	}
@@ -309,7 +323,7 @@ func (g *group) listClasses(targets []*target) (classes []class, operationCount 
 	}
 	for start, end := 0, 0; start < len(targets); start = end {
 		if end++; isNamespace(targets[start]) {
-			addClass(&targets[start].Operation, []int32{targets[start].region}, end, len(targets))
+			addClass(targets[start].Operation, []int32{targets[start].region}, end, len(targets))
 			continue
 		}
 		for end < len(targets) && targets[end].KeyColumns == targets[start].KeyColumns {
@@ -318,7 +332,7 @@ func (g *group) listClasses(targets []*target) (classes []class, operationCount 
 		for position := start; position < end; position++ {
 			if current := targets[position]; current.IsWide() {
 				count := sort.Search(end-position-1, func(offset int) bool { return isPastEnd(current, targets[position+1+offset].Key) })
-				addClass(&current.Operation, []int32{current.region}, position+1, position+1+count)
+				addClass(current.Operation, []int32{current.region}, position+1, position+1+count)
 			}
 		}
 		// Keys of different columns may name the same row.
@@ -347,9 +361,9 @@ func (o *Orderer) coverDerivedRegions(changed []int32) {
 	g := &o.group
 	families, isWritten := make([]family, len(g.regions)), map[family]bool{}
 	for index := range g.regions {
-		footprint := o.context.GetFootprint(o.context.getLabel(g.getFirst(int32(index))))
-		families[index] = getFamily(&footprint)
-		isWritten[families[index]] = isWritten[families[index]] || g.regions[index].hasMutation
+		if families[index] = getFamily(o.getFootprint(int32(index))); g.regions[index].hasMutation {
+			isWritten[families[index]] = true
+		}
 	}
 	var derived, written []int32
 	for index := range int32(len(g.regions)) {

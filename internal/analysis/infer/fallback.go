@@ -2,6 +2,7 @@ package infer
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"reprise/internal/analysis/protocol"
@@ -39,6 +40,31 @@ type edgeSource struct {
 	fromStart, toStart int64
 }
 
+// reachCache has, for most pairs of actors, the Start of the latest request of the first that precedes the current one of the second.
+// A miss only costs a redundant edge.
+type reachCache []reachEntry
+
+type reachEntry struct {
+	pair  uint64
+	start int64
+}
+
+func newReachCache(operationCount int) reachCache {
+	const minShift, maxShift = 12, 15
+	return make(reachCache, 1<<min(max(bits.Len(uint(operationCount)), minShift), maxShift))
+}
+
+// addEdge reports whether no earlier edge implies the given one.
+func (c reachCache) addEdge(from actorName, fromStart int64, to actorName) bool {
+	pair := mixBits(CombineHashes(uint64(from)+1, uint64(to)))
+	known := &c[pair&uint64(len(c)-1)]
+	if known.pair == pair && known.start >= fromStart {
+		return false
+	}
+	*known = reachEntry{pair, fromStart}
+	return true
+}
+
 // listTimedRequests returns the answered requests of the group by Start. One that locks rows may already have written them.
 func (g *group) listTimedRequests() (requests []timedRequest) {
 	for rank := range g.operations {
@@ -62,31 +88,27 @@ func (g *group) listTimedRequests() (requests []timedRequest) {
 
 // emitUnseenConflicts emits about the transitive reduction of that order.
 func (o *Orderer) emitUnseenConflicts() {
-	// reached has, for two actors, the Start of the latest request of the first that precedes the current one of the second.
-	reached, sources := map[uint64]int64{}, o.group.edgeSources
+	reached, sources := newReachCache(len(o.group.operations)), o.group.edgeSources
 	var writes, reads []timedRequest // those that may directly precede a later request
 	for _, current := range o.group.listTimedRequests() {
 		to := current.first
-		getPair := func(from actorName) uint64 { return CombineHashes(uint64(from), uint64(to.getActor())) }
 		for ; len(sources) > 0 && cmp.Or(cmp.Compare(sources[0].toStart, to.Start), cmp.Compare(sources[0].toRequest, to.getRequestKey())) <= 0; sources = sources[1:] {
-			pair := getPair(sources[0].fromActor)
-			if start, isKnown := reached[pair]; sources[0].toRequest == to.getRequestKey() && (!isKnown || start < sources[0].fromStart) {
-				reached[pair] = sources[0].fromStart
+			if sources[0].toRequest == to.getRequestKey() {
+				reached.addEdge(sources[0].fromActor, sources[0].fromStart, to.getActor())
 			}
 		}
 		var latestWrite *Operation // the preceding write that started last
 		linkRequests := func(candidates []timedRequest) {
 			for _, earlier := range slices.Backward(candidates) {
-				from, pair := earlier.last, getPair(earlier.last.getActor())
+				from := earlier.last
 				if !isBefore(from, to) || latestWrite != nil && isBefore(from, latestWrite) {
 					continue
 				}
 				if latestWrite == nil && earlier.mayWrite {
 					latestWrite = earlier.first
 				}
-				if start, isKnown := reached[pair]; !isKnown || start < from.Start {
-					reached[pair] = from.Start
-					o.addEdge(from, to, grade{RuleUnseenConflict, Guess, BasisDisjoint, max(to.Start-from.End, 0)})
+				if reached.addEdge(from.getActor(), from.Start, to.getActor()) {
+					o.addEdge(from, to, grade{RuleUnseenConflict, Guess, BasisHiddenSchema, 0})
 				}
 			}
 		}

@@ -65,12 +65,12 @@ func (o *Orderer) hasOverlappingLabels(operations []Operation, mayOverlap func(f
 	if !slices.ContainsFunc(operations, func(operation Operation) bool { return operation.Field != operations[0].Field }) {
 		return false
 	}
-	var footprints []protocol.Operation
+	var footprints []*protocol.Operation
 	isSeen := map[uint64]bool{}
 	for index := range operations {
 		if operation := &operations[index]; !isSeen[operation.Field] {
 			added := o.context.GetFootprint(o.context.getLabel(operation))
-			if len(footprints) == maxWindowSize || slices.ContainsFunc(footprints, func(other protocol.Operation) bool { return mayOverlap(&other, &added) }) {
+			if len(footprints) == maxWindowSize || slices.ContainsFunc(footprints, func(other *protocol.Operation) bool { return mayOverlap(other, added) }) {
 				return true
 			}
 			isSeen[operation.Field], footprints = true, append(footprints, added)

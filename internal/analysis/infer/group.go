@@ -14,6 +14,8 @@ type region struct {
 	// sides are the sides of covers to which the region belongs.
 	// writtenSides are those whose other side has mutations. Only they matter to a read.
 	sides, writtenSides []int32
+	// footprint is nil until getFootprint needs it.
+	footprint *protocol.Operation
 	// whole is the region of the whole key if this one is a field of it, or nil.
 	whole *region
 	// expiries are the operations after which the key may expire.
@@ -35,6 +37,8 @@ type group struct {
 	// byStart lists the operations by Start, and regionsByStart their regions. They are empty if there is one region.
 	byStart, regionsByStart []int32
 	regions                 []region
+	// regionIndexes is the buffer of sortIntoRegions.
+	regionIndexes map[uint64]int32
 	// sides holds the two sides of each cover, at an even index and the next.
 	sides           []side
 	listedSideCount int
@@ -71,6 +75,15 @@ func (g *group) freeBuffers() {
 
 func (g *group) getOperations(current *region) []Operation {
 	return g.operations[current.start:current.end]
+}
+
+// getFootprint returns the footprint of a region, which the caller must not change.
+func (o *Orderer) getFootprint(regionIndex int32) *protocol.Operation {
+	current := &o.group.regions[regionIndex]
+	if current.footprint == nil {
+		current.footprint = o.context.GetFootprint(o.context.getLabel(o.group.getFirst(regionIndex)))
+	}
+	return current.footprint
 }
 
 // getIndex returns the operation that has the given rank by Start.
@@ -174,15 +187,23 @@ func (o *Orderer) divideGroup(operations []Operation) {
 
 // sortIntoRegions is a stable counting sort in place.
 func (g *group) sortIntoRegions() {
-	indexes := map[uint64]int32{}
-	g.regions, g.byStart, g.regionsByStart = g.regions[:0], g.byStartBuffer.Resize(len(g.operations)), g.regionBuffer.Resize(len(g.operations))
+	if g.regionIndexes == nil || len(g.regionIndexes) > len(g.operations) { // clearing takes time for all that it has held
+		g.regionIndexes = map[uint64]int32{}
+	}
+	clear(g.regionIndexes)
+	g.byStart, g.regionsByStart = g.byStartBuffer.Resize(len(g.operations)), g.regionBuffer.Resize(len(g.operations))
 	for rank := range g.operations {
 		hash := g.operations[rank].Key + g.operations[rank].Field
-		index, isKnown := indexes[hash]
+		index, isKnown := g.regionIndexes[hash]
 		if !isKnown {
-			index, indexes[hash], g.regions = int32(len(g.regions)), int32(len(g.regions)), append(g.regions, region{})
+			index = int32(len(g.regionIndexes))
+			g.regionIndexes[hash] = index
 		}
 		g.regionsByStart[rank] = index
+	}
+	g.regions = slices.Grow(g.regions[:0], len(g.regionIndexes))[:len(g.regionIndexes)]
+	clear(g.regions)
+	for rank, index := range g.regionsByStart {
 		g.regions[index].end++
 		g.regions[index].hasMutation = g.regions[index].hasMutation || g.operations[rank].IsMutation()
 	}

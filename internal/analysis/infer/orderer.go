@@ -160,6 +160,8 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	}
 	if graded.basis == BasisToken {
 		edge.Label = to.Field
+	} else if graded.basis == BasisHiddenSchema { // no key is known to be shared
+		edge.Label = o.context.getAddress(to).ChannelID
 	}
 	if o.group.isHoldingEdges {
 		isCertain := graded.confidence > Guess || isBefore(from, to)

@@ -96,7 +96,7 @@ func (c *Context) DivideComponent(componentID uint64, sample *ComponentSample, p
 	isMeasured := !division.hasSeveralHosts || sample.maxClockError != UnknownError
 	switch partCount := min(sample.operationCount/partSize, maxPartCount); {
 	case partCount < minPartCount || isFed:
-	case !hasDerivedState && sample.wideCount*partCount*operationsPerCopy <= sample.operationCount && !(hasManyBatches && isMeasured):
+	case !hasDerivedState && sample.wideCount*partCount*operationsPerCopy <= sample.operationCount && (!hasManyBatches || !isMeasured):
 		division.Parts = append(division.Parts, slices.Repeat([]Part{{isLaterShard: true}}, partCount-1)...)
 	case !division.hasSeveralHosts:
 		division.Parts = listWindows(sample.operations, partCount, 0)

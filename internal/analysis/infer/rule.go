@@ -94,6 +94,7 @@ const (
 	BasisWait                // the nanoseconds that the later request took
 	BasisCachedCopy          // the nanoseconds between the two requests
 	BasisMissedWrite         // nothing: the read returned the value that the write had replaced
+	BasisHiddenSchema        // nothing: the requests do not overlap, and the server may link their keys
 )
 
 // Evidence is the compact form of the reason for an edge.
@@ -151,6 +152,8 @@ func (e Evidence) String() string {
 		text = fmt.Sprintf("a cache seems to have repeated the response to this request, %s later", duration.Round(time.Microsecond))
 	case BasisMissedWrite:
 		text = "a cache or replica returned a value that the write had already replaced"
+	case BasisHiddenSchema:
+		text = "answered before the other was sent, and a view, a trigger or other logic of the server may link the two"
 	case BasisUnknownSource:
 		text = "source unknown: no recorded write explains the observed value"
 	}

@@ -49,7 +49,7 @@ func newRecording(addresses ...infer.Address) *recording {
 		address.ChannelID, address.ComponentID = uint64(index+1), uint64(index+1)
 		r.context.Addresses = append(r.context.Addresses, address)
 	}
-	r.context.GetFootprint = func(label uint64) protocol.Operation { return r.footprints[label] }
+	r.context.GetFootprint = func(label uint64) *protocol.Operation { return new(r.footprints[label]) }
 	return r
 }
 
