@@ -12,8 +12,8 @@ import (
 const (
 	// minChainedLength spares the streams of short scripts the memory of a chain, which would have nothing to learn from.
 	minChainedLength = 8
-	// maxChainCount bounds that memory at about 40 MB.
-	maxChainCount = 96
+	// maxChainCount bounds that memory at about 13 MB. More chains would also evict each other from the processor's cache.
+	maxChainCount = 32
 	// Chaining costs a few microseconds per access. It may take 1/chainTimeDivisor of one core, and maxChainBurst at once.
 	chainTimeDivisor = 16
 	maxChainBurst    = 50 * time.Millisecond

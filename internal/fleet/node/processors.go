@@ -45,7 +45,8 @@ func NewProcessorGovernor() *ProcessorGovernor {
 }
 
 // slowRuntimeMonitor gives the runtime's monitor thread, which is the second of the process, a timer slack. Each time
-// the process leaves idleness, that thread sleeps for 20 µs fifty times. Only root may change another thread's slack.
+// the process leaves idleness, that thread sleeps for 20 µs fifty times. That was a fifth of a lightly loaded agent's time.
+// Only root may change another thread's slack.
 func slowRuntimeMonitor() {
 	const slackNanoseconds = "500000"
 	directory, err := os.Open("/proc/self/task")
