@@ -52,6 +52,20 @@ LABEL(resume_script)
   movb $1, %gs:THREAD_IS_IN_SCRIPT
   jmp *%rcx
 
+// Takes the place of enter_shim in a process that has left the recording, whose new threads share
+// one frame. A stub that ends with a jump leads to just after an intact syscall instruction.
+LABEL(bypass_shim)
+  cmpb $0xe9, (%rcx)
+  jne 1f
+  movslq 1(%rcx), %r11
+  lea JUMP_SIZE - SYSCALL_SIZE(%rcx, %r11), %rcx
+  jmp *%rcx
+1:
+  lea -RED_ZONE_SIZE(%rsp), %rsp
+  push %rcx
+  syscall
+  ret $RED_ZONE_SIZE
+
 LABEL(return_from_signal)
   mov $__NR_rt_sigreturn, %eax
   syscall

@@ -158,6 +158,7 @@ void initialize_signals(struct record_thread *thread) {
 // itself wait in vfork. The kernel therefore gets the calls and the actions, and an exec is native.
 OUT_OF_LINE void stop_recording(struct record_thread *thread) {
   attach_chunk(thread->process, &thread->process->private_chunk);
+  thread->base.entry = bypass_shim;
   INVOKE(SYS_prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF);
   for (int number = 1; number < SIGNAL_COUNT; number++)
     if (number != SIGSEGV) // which patched instructions raise

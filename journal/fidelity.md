@@ -150,5 +150,5 @@ did nothing, since 128 MiB is also the maximum. The test now accepts that one ki
 ## Debuggers
 
 `gdb -ex run` hung. Its `vfork` child calls `PTRACE_TRACEME`, and the next trap of the shim then stopped it for a parent that was still waiting in `vfork`. Postponing that call until the exec would
-break the probes with which `gdb` and `strace` test the kernel. The process now leaves the recording at that call, which was a gap already. Call sites that were patched before still enter the shim, so such a
-process must not start threads without an exec.
+break the probes with which `gdb` and `strace` test the kernel. The process now leaves the recording at that call, which was a gap already. The first version left patched call sites leading into the shim, and a
+program that traced itself and then started threads crashed, because they shared one frame. Those sites now go straight to the kernel.

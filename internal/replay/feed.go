@@ -74,6 +74,7 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 		return true, p.feedMappedChange(e)
 	}
 	if e.Call == event.CallParallel && event.ParallelScope(e.Arguments[0]) == event.ParallelAlways {
+		p.hasParallelThreads = true
 		return true, nil
 	}
 	if e.Call == event.CallPreempt {

@@ -71,3 +71,21 @@ print(counts)`)
 		t.Errorf("the recording has %d preemptions, expected none", len(preemptions))
 	}
 }
+
+// The threads are too short for a preemption, and natively they lose updates.
+func TestHiddenDataRaceIsReported(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, runCompiler(t, `printf %s "$1" | gcc -xc -pthread -o "$0" -`, `
+#include <pthread.h>
+volatile long count;
+void *increment(void *unused) { for (int index = 0; index < 100000; index++) count++; return 0; }
+int main(void) {
+  pthread_t thread;
+  pthread_create(&thread, 0, increment, 0);
+  increment(0);
+  return pthread_join(thread, 0);
+}`))
+	if !startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusReproduced).Processes[0].HasCompetingThreads {
+		t.Error("HasCompetingThreads is false, expected true")
+	}
+}

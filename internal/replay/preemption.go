@@ -21,7 +21,6 @@ const preemptionDelay = 20 * time.Millisecond
 // if that comes first. It reports whether it consumed e.
 func (p *process) feedPreemption(owner *thread, e *event.Event) (isFed bool, err error) {
 	stepCount, isAtStep := uint64(e.Result), e.Arguments[0] != 0
-	p.hasCompetingThreads = p.hasCompetingThreads || len(p.threads) > 1
 	if p.needsResume && stepCount > 0 {
 		p.setStepLimit(stepCount)
 		p.resume()

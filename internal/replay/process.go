@@ -50,6 +50,7 @@ type process struct {
 	isForking           bool                 // the Entry of a fork is fed and not yet verified
 	vforkChildren       map[*thread]*process // by the thread that waits for each
 	hasCompetingThreads bool
+	hasParallelThreads  bool // they were recorded with REPRISE_THREADS=parallel
 	isExitSent          bool
 	isQueueFull         bool          // until half of the checks have run
 	timestamp           uint64        // the last result of rdtsc for an edited script
@@ -183,7 +184,7 @@ func (p *process) isSettled() bool { return p.checks.isEmpty() && p.commits.isEm
 
 func (p *process) getStatus() ProcessStatus {
 	status := ProcessStatus{Process: p.index, State: p.state, EnteredCount: p.counter.enteredCount.Load(), Gap: p.gap, WaitStatus: p.waitStatus, Output: p.getOutputLimits(),
-		HasCompetingThreads: p.hasCompetingThreads}
+		HasCompetingThreads: p.hasCompetingThreads && !p.hasParallelThreads}
 	if queue := &p.commits; queue.committedCount < queue.addedCount {
 		status.State, status.Next = max(queue.state, StateRunning), new(queue.getEvent(queue.committedCount).describeEvent())
 	} else if p.state == StateWaiting || p.state == StateHeld {

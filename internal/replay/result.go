@@ -66,7 +66,7 @@ type ProcessStatus struct {
 	// WaitStatus is that of an ended process, and otherwise event.UnknownStatus.
 	WaitStatus int64
 	Output     OutputLimits
-	// HasCompetingThreads says that a thread was preempted so that another could run, where natively both would have run at once.
+	// HasCompetingThreads says that the process had several threads. They took turns, where natively they might have run at once.
 	HasCompetingThreads bool
 }
 

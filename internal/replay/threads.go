@@ -32,7 +32,7 @@ func (p *process) createThread(creator *thread, call *event.Event, threadID uint
 		return p.describeDamage(call, "the program created too many threads")
 	}
 	created, flags := &thread{number: uint32(len(p.threads))}, call.Arguments[cloneFlags]
-	p.threads = append(p.threads, created)
+	p.threads, p.hasCompetingThreads = append(p.threads, created), true
 	context := getContextAddress(created)
 	p.switchTo(creator)
 	p.channel.Send(shm.CommandSwitch, nil, context, context, getInstructionTop(creator))

@@ -33,6 +33,21 @@ cat ready; [ "$(pidof "$PWD/daemon")" = $! ] && /sbin/start-stop-daemon --stop -
 	}
 }
 
+func TestProgramThatTracesItselfMayStartThreads(t *testing.T) {
+	_, outcome := shimtest.Record(t, "timeout", "-sKILL", "60", python, "-c", `
+import ctypes, os, threading
+def read_zeros(): [os.pread(zeros, 1, 0) for _ in range(20000)]
+zeros = os.open("/dev/zero", os.O_RDONLY)
+read_zeros()
+assert ctypes.CDLL(None).ptrace(0, 0, 0, 0) == 0
+threads = [threading.Thread(target=read_zeros) for _ in range(4)]
+[thread.start() for thread in threads], [thread.join() for thread in threads]
+print("joined")`)
+	if outcome.Stdout != "joined\n" || outcome.WaitStatus != 0 {
+		t.Errorf("the outcome is %+v", outcome)
+	}
+}
+
 func TestDebuggerRunsItsProgram(t *testing.T) {
 	log, outcome := shimtest.Record(t, "timeout", "-sKILL", "60", "gdb", "-nx", "-batch", "-ex", "catch syscall write", "-ex", "run", "-ex", "delete", "-ex", "continue", "--args", "/bin/echo", "debugged")
 	if !strings.Contains(outcome.Stdout, "call to syscall write") || !strings.Contains(outcome.Stdout, "\ndebugged\n") || !strings.Contains(outcome.Stdout, "exited normally") {

@@ -200,7 +200,7 @@ func (s *Summary) WriteText(output io.Writer) error {
 			display.FormatCount(len(names), "process", "processes"), display.Escape(strings.Join(names[:min(len(names), maxListedCount)], ", ")))
 	}
 	if names := s.SerializedProcesses; len(names) > 0 {
-		fmt.Fprintf(&text, "reprise: the threads of %s computed in turns, which can hide a data race; to catch one, record with REPRISE_THREADS=parallel\n",
+		fmt.Fprintf(&text, "reprise: the threads of %s took turns, which can hide a data race; to catch one, record with REPRISE_THREADS=parallel\n",
 			display.Escape(strings.Join(names[:min(len(names), maxListedCount)], ", ")))
 	}
 	s.writeOutputLimits(&text)
