@@ -43,7 +43,8 @@ disjoint times would leave no `proven` edge between hosts. That assumption stays
 
 **A repeated response may be cached.** A cache without headers that repeats a count looks like a count that did not change, so the edges from the writes in between are guesses.
 Marking those reads as stale would also have removed them from the search, on servers that mostly have no cache. The first response of a URL is treated alike, because another client may have filled the cache. In the
-order check that turned 5% of the `likely` edges of REST and a quarter of its `proven` ones into lower grades, and changed no ordering.
+order check that turned 5% of the `likely` edges of REST and a quarter of its `proven` ones into lower grades, and changed no ordering. A first version accepted any written value in such a response. Behind a real nginx, the
+ID that a PUT repeats then gave a wrong `likely` edge into the cached document, so the other members must agree too.
 
 **No order depends on a guess alone.** On separate machines a cycle rejected two guessed read-write edges, and with them the only path to the next write. Such a request now also gets an edge to
 the first write that certainly follows it. A first version used only the times and did not help, because both reads overlapped that write: their value gave the order.

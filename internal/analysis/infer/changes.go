@@ -68,8 +68,8 @@ type review struct {
 	changes []*change
 	// stale are the addresses that served an overwritten value.
 	stale []*Address
-	// staleRequests are the requests that returned one.
-	staleRequests map[requestName]bool
+	// staleRequests are the requests that returned one. deviatingRequests returned any other value than the latest write had left.
+	staleRequests, deviatingRequests map[requestName]bool
 	// foreignCount counts the contents that nothing recorded wrote, and that no view or trigger is likely to have derived.
 	foreignCount int
 	// derived are the regions whose value changed although nothing that covers them was written.
@@ -82,7 +82,7 @@ type review struct {
 func (o *Orderer) reviewChanges() (found review) {
 	g := &o.group
 	g.listMutations()
-	found.staleRequests = map[requestName]bool{}
+	found.staleRequests, found.deviatingRequests = map[requestName]bool{}, map[requestName]bool{}
 	var indexes []int32
 	for regionIndex := range int32(len(g.regions)) {
 		current := &g.regions[regionIndex]
@@ -100,6 +100,9 @@ func (o *Orderer) reviewChanges() (found review) {
 		var uses valueUses
 		staleValue := digestUnknown
 		for earlier, observer := range o.listChanges(g.operations, indexes) {
+			if current.hasMutation && o.isCacheable(observer) {
+				found.deviatingRequests[getRequestName(observer)] = true
+			}
 			if observer.hasFlag(flagListed) && !current.hasMutation || o.hasCoverBetween(current, earlier, observer) {
 				continue
 			}

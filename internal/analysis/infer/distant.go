@@ -108,7 +108,7 @@ func (l *distantLinker) addDistantEdge(from, to int32, rule Rule) {
 		return
 	}
 	graded := gradeByTime(rule, earlier, later)
-	if (earlier.flags|later.flags)&flagAssumedLevel != 0 || l.isCacheable(later) && (!earlier.Installed.isContent() || earlier.Installed != later.Observed) {
+	if (earlier.flags|later.flags)&flagAssumedLevel != 0 || l.isCacheable(later) {
 		graded = grade{rule, min(graded.confidence, Guess), BasisStaleRead, 0}
 	}
 	l.addEdgeTo(from, to, graded)

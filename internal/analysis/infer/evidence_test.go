@@ -91,6 +91,26 @@ func TestFirstResponseMayBeCached(t *testing.T) {
 	}
 }
 
+// The write repeats the ID, which the cached document therefore has too.
+func TestRepeatedMemberDoesNotShowTheWrite(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		reads    []protocol.Operation
+		expected string
+	}{
+		{"current", []protocol.Operation{newRead("/ports/1", "{7}"), newRead("/ports/1.id", "1"), newRead("/ports/1.vlan", "7")}, "likely"},
+		{"cached", []protocol.Operation{newRead("/ports/1", "{10}"), newRead("/ports/1.id", "1"), newRead("/ports/1.vlan", "10")}, "guess"},
+		{"listing", []protocol.Operation{newRead("/ports", "[{}]"), newRead("/ports/1.id", "1")}, "guess"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			r := newRecording(infer.Address{Protocol: "http", HasDerivedState: true})
+			r.add("put", 0, 20, 30, newWrite("/ports/1.id", "1"), newWrite("/ports/1.vlan", "7"))
+			r.add("get", 1, 40, 50, test.reads...)
+			r.requireEdges(t, "put -> get write_read "+test.expected)
+		})
+	}
+}
+
 func TestCachedResponseNamesItsOriginalAndTheMissedWrite(t *testing.T) {
 	r := newRecording(infer.Address{Protocol: "http", HasDerivedState: true})
 	r.add("fill", 0, 0, 10, newRead("/ports/1", "old"))

@@ -115,8 +115,7 @@ func (o *Orderer) gradeObservation(write, observer int32) grade {
 		} else if graded.basis != BasisStaleRead && to.Observed == from.Installed {
 			return grade{rule, Guess, BasisRepeatedValue, 0}
 		}
-	case o.mayBeCached(from, to) && (current.source != write || current.isPresumed || !to.Observed.isContent() || to.Observed != from.Installed || o.isRepeatedResponse(to) && !current.isUnique):
-		// Only a value that the cache cannot have held before shows that the response is later.
+	case o.mayBeCached(from, to) && !o.showsWrite(write, observer):
 		if graded.confidence == Likely {
 			return grade{rule, Guess, BasisStaleRead, 0}
 		}

@@ -15,6 +15,8 @@ type response struct {
 	// first is the first read in the run of equal responses of the URL. isChanged means that another run precedes it.
 	first     *Operation
 	isChanged bool
+	// deviates means that the response shows another value than some write had left.
+	deviates bool
 	// original is the read from whose response a cache seems to have answered this one, or nil.
 	original *Operation
 }
@@ -41,7 +43,7 @@ func (o *Orderer) listResponses(found *review) {
 		var history []response
 		for index := range operations {
 			if read := &operations[index]; read.Observed.isDefinite() && o.isCacheable(read) {
-				added := response{read: read, first: read, isChanged: len(history) > 0}
+				added := response{read: read, first: read, isChanged: len(history) > 0, deviates: found.deviatingRequests[getRequestName(read)]}
 				if last := len(history) - 1; last >= 0 && history[last].read.Observed == read.Observed {
 					added.first, added.isChanged = history[last].first, history[last].isChanged
 				}
@@ -112,6 +114,20 @@ func (o *Orderer) mayBeCached(write, read *Operation) bool {
 	}
 	found := o.group.responses[getRequestName(read)]
 	return found == nil || !found.isChanged || found.first.Node != found.read.Node && !isBefore(write, found.first)
+}
+
+// showsWrite reports whether a response that mayBeCached is later than write, because of the value that observer found. A write
+// mostly repeats some members of a document, so one member counts only if the others agree and the document is the written one.
+func (o *Orderer) showsWrite(write, observer int32) bool {
+	read, current := &o.operations[observer], &o.history.entries[observer]
+	if current.source != write || current.isPresumed || !read.Observed.isContent() || read.Observed != o.operations[write].Installed {
+		return false
+	}
+	if current.isUnique && o.history.isInitialExcluded {
+		return true
+	}
+	found := o.group.responses[getRequestName(read)]
+	return found != nil && !found.deviates && found.read.Key == read.Key && (current.isUnique || found.first == found.read)
 }
 
 // isRepeatedResponse reports whether the response to read equals the previous one of its URL.
