@@ -198,7 +198,9 @@ func (g *conflictGraph) getSessionEnd(sent *request) time.Time {
 // describeActivity says what the peer did during a wait that has no blocker.
 func (a *peerActivity) describeActivity() string {
 	const minDuration = 100 * time.Millisecond
-	if a.sent.isFile || a.sent.waitsForMessage() || !a.isTimed() || a.waited.attemptCount > 1 {
+	if a.sent.waitsForMessage() && findSubscription(a.sent) == nil && !a.hasOtherWriter(getMainOperation(a.sent)) && a.waited.getDuration() >= minDuration {
+		return " No recorded script wrote to it."
+	} else if a.sent.isFile || a.sent.waitsForMessage() || !a.isTimed() || a.waited.attemptCount > 1 {
 		return ""
 	}
 	text := ""

@@ -201,6 +201,10 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 		found = &finding{kind: KindError, channel: subject.channel, notes: map[*request]string{subject: "is rejected"},
 			description: fmt.Sprintf("%s answered %s with an error: %s", display.Escape(subject.channel), name, subject.summary)}
 		i.addPartialChange(found, rejected)
+		if getTerminationPattern().MatchString(subject.formatReply()) {
+			found.description += "."
+			i.addBusyRequests(found, subject, subject.replyTime)
+		}
 	}
 	found.subject, found.alternatives = rejected, []alternative{{isSuccess: true, isExact: !getQueryPattern().MatchString(subject.summary) && !subject.isOpaque && !isOccupied}}
 	found.isNamed = (subject.isFailed() || getStatusPattern().Match(subject.received)) && quotesReply(i.failure.full, subject) || subject.isFile && slices.ContainsFunc(i.findTrace(subject.id.Process).errors, func(call failedCall) bool {

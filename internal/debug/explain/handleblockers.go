@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -85,9 +86,10 @@ func (a *peerActivity) listOpenConnections() (blockers []*blocker) {
 	}) {
 		return nil
 	}
-	// An idle connection costs a server with a decoded protocol little, unless it says otherwise.
+	// Without a refusal, a request that is slow by itself looks the same, unless the peer answers it quickly at other times or has one idle session.
 	evidence := strengthCircumstantial
-	if isRefused && getStatusPattern().Match(a.sent.received) && !getConnectionLimitPattern().MatchString(a.reply) || !isRefused && !a.sent.isOpaque && !a.sent.isSessionSetup() && !a.isUsuallyFast() ||
+	if isRefused && getStatusPattern().Match(a.sent.received) && !getConnectionLimitPattern().MatchString(a.reply) ||
+		!isRefused && !isDropped && a.waited.request != nil && !a.sent.isSessionSetup() && !a.isUsuallyFast() && (!a.sent.isOpaque || len(a.answered) > 0 || len(occupants) > 1) ||
 		!isRefused && isDropped && (!own.FirstReceive.IsZero() || slices.ContainsFunc(occupants, func(handle *inspect.Handle) bool { return !handle.Disconnect.IsZero() })) {
 		evidence = strengthOpen
 	}
@@ -116,7 +118,7 @@ func (a *peerActivity) listNamedSessions() (blockers []*blocker) {
 
 var getDatabaseStatementPattern = compileLazily(`(?i)^\W*(drop|alter|create)\s+database\b`)
 
-var getConnectionLimitPattern = compileLazily(`(?i)(many|max\w*) .{0,20}(connection|session|client)|(connection|session) limit`)
+var getConnectionLimitPattern = compileLazily(`(?i)too many .{0,20}(connection|session|client|user)|max\w* .{0,20}(connection|session|client)s.{0,20}(reached|exceeded)|(connection|session) limit (reached|exceeded)`)
 
 // isNamedByRefusal reports whether the first request of a connection has a name that the refusal quotes.
 func (a *peerActivity) isNamedByRefusal(handle *inspect.Handle) bool {
@@ -145,7 +147,7 @@ func (e *Explainer) listScannableProcesses() []int {
 func (e *Explainer) isListeningOn(socket *inspect.Handle, client int, address descriptor.Address) bool {
 	local := socket.Description.Local
 	isWildcard := local.IP.Port() == address.IP.Port() && address.Path == "" && (local.IP.Addr().IsUnspecified() || address.IP.Addr().IsUnspecified()) && e.isOnSameHost(socket.Process, client)
-	return !address.IsZero() && socket.Setup != nil && socket.Setup.GetCall() != unix.SYS_CONNECT && (isWildcard || local == address && e.isSamePeer(socket.Process, client, address))
+	return !address.IsZero() && socket.Setup != nil && socket.Setup.GetCall() != unix.SYS_CONNECT && (isWildcard || (local == address || address.Path != "" && strings.HasSuffix(local.Path, "/"+address.Path)) && e.isSamePeer(socket.Process, client, address))
 }
 
 // listListeners returns the sockets by which recorded processes served an address that client used, in order of time.
@@ -289,6 +291,18 @@ func (g *conflictGraph) listLateOpeners(waited *wait) []*blocker {
 	return []*blocker{g.newHandleBlocker(end, EarlyRead, strengthExact, "comes too late", "%s only %s after that", verb, g.describeDuration(waited.end, end.Start))}
 }
 
+// listSemaphoreBlockers returns the other processes of a script that were busy while one waited for a semaphore which they share.
+func (g *conflictGraph) listSemaphoreBlockers(waited *wait) (blockers []*blocker) {
+	for _, index := range g.listRunningProcesses(waited.getMiddle(), func(index int) bool {
+		return index != waited.process && g.GetScriptIndex(index) == g.GetScriptIndex(waited.process)
+	}) {
+		if inner := g.findThreadWait(index, 0, waited); inner != nil && (inner.request != nil && !inner.isIdle || inner.hasBlock(inspect.BlockOnFileLock, inspect.BlockInSleep)) {
+			blockers = append(blockers, &blocker{process: index, kind: LockWait, strength: strengthCircumstantial, text: "was busy, and can have held it"})
+		}
+	}
+	return blockers
+}
+
 // listThreadBlockers returns the other threads of a process that waits for one, and its connections that were left in a transaction.
 // The recording does not show which thread owns a lock or a pooled connection, so an idle thread ranks below one that has work outstanding.
 func (g *conflictGraph) listThreadBlockers(waited *wait) (blockers []*blocker) {
@@ -309,7 +323,7 @@ func (g *conflictGraph) listThreadBlockers(waited *wait) (blockers []*blocker) {
 		case inner.hasBlock(inspect.BlockInSleep), inner.request != nil && !inner.isIdle && inner.request.waitsForMessage():
 			found.strength = strengthCircumstantial
 			blockers = append(blockers, found)
-		case inner.request != nil && !inner.isIdle, inner.hasBlock(inspect.BlockOnFileLock, inspect.BlockOnChild):
+		case inner.request != nil && !inner.isIdle, inner.hasBlock(inspect.BlockOnFileLock, inspect.BlockOnChild), inner.awaited != nil && inner.awaited.IsOutput:
 			blockers = append(blockers, found)
 		}
 	}

@@ -78,6 +78,8 @@ func (a *peerActivity) isConcurrentPeer() bool {
 	})
 }
 
+var getTerminationPattern = compileLazily(`(?i)terminat|killed|shut(ting )?down|restarting`)
+
 var getDisruptionPattern = compileLazily(`(?i)\b(reload|reboot|restart|shutdown|halt|poweroff|failover|switchover|kill|pg_terminate_backend)\b`)
 
 // listDisruptions returns the other actor whose restart or shutdown was the last request that the peer took before it fell silent.
@@ -85,9 +87,11 @@ func (a *peerActivity) listDisruptions() []*blocker {
 	for _, last := range slices.Backward(a.others) {
 		isDisruption := getDisruptionPattern().MatchString(last.formatSent()) && !last.isFailed() && !a.isSameActor(last, a.sent)
 		switch {
-		case last.sendTime.After(a.waited.end) || !a.isTimed():
+		case last.sendTime.After(a.waited.end) || !a.isTimed() && !getTerminationPattern().MatchString(a.reply):
+		case isDisruption && a.reply != "":
+			return []*blocker{newRequestBlocker(last, KindError, strengthCircumstantial, "interrupts the service", "had just sent %s", last.formatSent())}
 		case isDisruption:
-			return []*blocker{newRequestBlocker(last, Timeout, strengthCircumstantial, "interrupts the service", "had sent %s, and the service answered nobody from then on", last.formatSent())}
+			return []*blocker{newRequestBlocker(last, Timeout, strengthCircumstantial, "interrupts the service", "had sent %s, and the service served nobody from then on", last.formatSent())}
 		case last.replyAccess != 0 && last.replyTime.Before(a.waited.end) && last.isServed():
 			return nil
 		}

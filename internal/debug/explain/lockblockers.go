@@ -144,7 +144,18 @@ func (a *peerActivity) gradeStatement(statement *request) *blocker {
 			found.strength, found.key = max(found.strength, strengthCircumstantial), own.target
 		}
 	}
+	isOverlapping := slices.ContainsFunc(statement.operations, func(own *operation) bool {
+		return slices.ContainsFunc(slices.Concat(a.sent.operations, listNeededLocks(a.sent)), func(needed *operation) bool {
+			row := *own
+			row.Namespace, row.Field = needed.Namespace, nil
+			return getTableName(own) == getTableName(needed) && mayOverlap(&row, needed)
+		})
+	})
 	switch {
+	case isSameTable && isOverlapping && !isExclusive:
+		found.strength, found.text = strengthRelated, "held a lock on those rows: it "+found.text
+	case isSameTable && !isExclusive && !a.sent.isInsertStatement() && len(a.sent.operations) > 0:
+		return nil
 	case !isSameTable && !statement.isPlainRead() && slices.ContainsFunc(a.sent.operations, func(needed *operation) bool { return containsWord(statement.formatSent(), getTableName(needed)) }):
 		found.strength, found.text = strengthRelated, "held locks on the rows that it had read: it "+found.text
 	case found.strength > strengthOpen:

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 )
 
@@ -91,4 +92,17 @@ func (g *conflictGraph) listWorkers(waited *wait) []*blocker {
 func (r *request) isNotFound() bool {
 	status := getStatusPattern().FindSubmatch(r.received)
 	return status != nil && string(status[1]) == "404"
+}
+
+// listLateAppenders returns the actor that wrote to the file which a process had read last, after that process stopped watching it as tail -f does.
+func (g *conflictGraph) listLateAppenders(waited *wait) []*blocker {
+	requests := g.listProcessRequests(waited.process, waited.start)
+	if !waited.hasBlock(inspect.BlockOnDescriptors) || len(requests) == 0 || !requests[0].isFile || requests[0].hasMutation() {
+		return nil
+	}
+	late := findFirst(g.listOverlapping(requests[0].operations[0]), func(other *operation) bool { return other.isWrite() && other.sendTime.After(waited.end) })
+	if late == nil {
+		return nil
+	}
+	return []*blocker{newRequestBlocker(late.request, EarlyRead, strengthCircumstantial, "late write", "wrote %s, which it had read last, only %s after that", g.formatKey(late), g.describeDuration(waited.end, late.sendTime))}
 }

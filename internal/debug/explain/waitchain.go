@@ -49,7 +49,10 @@ func (g *conflictGraph) listBlockers(waited *wait) (blockers []*blocker, peerTex
 		if waited.hasBlock(inspect.BlockOnThread, inspect.BlockWithoutCall) {
 			return g.listThreadBlockers(waited), ""
 		}
-		return g.listLateOpeners(waited), ""
+		if waited.isOnSemaphore() {
+			return g.listSemaphoreBlockers(waited), ""
+		}
+		return append(g.listLateOpeners(waited), g.listLateAppenders(waited)...), ""
 	case waited.request == nil && awaited.Peer.IsZero():
 		return append(g.listPipeBlockers(waited), g.listLateOpeners(waited)...), ""
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -169,10 +170,10 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 		opening = fmt.Sprintf("%s did not get the lock of %s.", i.GetProcessName(waited.process), i.Formatter.FormatText(waited.block.Record.Description.Path))
 	}
 	found, hasBlocker := i.explainWait(waited, opening)
-	// What another thread is told after the script has given up is no cause.
+	// What another thread or a child is told after the script has given up is no cause.
 	known = slices.DeleteFunc(known, func(other *finding) bool {
 		late := other.fault.request
-		return late != nil && waited.block != nil && late.id.Process == waited.process && late.thread != waited.thread && late.replyTime.Sub(waited.end) > timeTolerance
+		return late != nil && waited.block != nil && i.isInSubtree(late.id.Process, waited.process) && (late.id.Process != waited.process || late.thread != waited.thread) && late.sendTime.Before(waited.end) && late.replyTime.Sub(waited.end) > timeTolerance
 	})
 	found.fault = &fault{id: causal.AccessID{Process: waited.process}, time: waited.end, text: opening}
 	if waited.block != nil && waited.block.Record != nil {
@@ -187,7 +188,7 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 		known = slices.DeleteFunc(known, func(other *finding) bool {
 			return other.fault.request != nil && other.fault.request.isFile && other.fault.request.operations[0].isOnLock()
 		})
-	} else if slices.ContainsFunc(known, isKnown) || isLock && waited.getDuration() < timeTolerance || waited.block == nil && !hasBlocker {
+	} else if slices.ContainsFunc(known, isKnown) || isLock && waited.getDuration() < timeTolerance || waited.block == nil && !hasBlocker && !waited.request.hasUsedOwnTimeout() {
 		return known
 	}
 	// A timed wait for an event, or in an event loop, is also a way to sleep.
@@ -236,6 +237,17 @@ func (i *investigation) findLastWait(source *trace) *wait {
 	return nil
 }
 
+// hasUsedOwnTimeout reports whether the reply to a request came after as many seconds or milliseconds as one of its operands says.
+func (r *request) hasUsedOwnTimeout() bool {
+	const minRatio, maxRatio = 0.98, 1.2
+	duration := r.replyTime.Sub(r.sendTime)
+	isEmpty := slices.Contains([]string{"-> nil", "-> 0", "-> []"}, strings.TrimSpace(r.formatReply()))
+	return isEmpty && duration > inspect.MaxLoopWork && slices.ContainsFunc(listTokens([]byte(r.formatSent())), func(token string) bool {
+		limit, err := strconv.ParseFloat(token, 64)
+		return err == nil && slices.ContainsFunc([]float64{duration.Seconds() / limit, float64(duration.Milliseconds()) / limit}, func(ratio float64) bool { return ratio > minRatio && ratio < maxRatio })
+	})
+}
+
 // findLastLoop returns the last loop of equal requests or the last subscription without a delivery, if it has a blocker. Otherwise it returns nil.
 func (i *investigation) findLastLoop() *wait {
 	const minAttemptCount, minDuration, maxDistance = 3, 200 * time.Millisecond, 64
@@ -252,6 +264,9 @@ func (i *investigation) findLastLoop() *wait {
 			}) {
 				continue
 			}
+		}
+		if loop.attemptCount == 1 && last.hasUsedOwnTimeout() && !i.isFollowedByWork(last.id.Process, loop.end) {
+			return loop
 		}
 		if (isSubscription || loop.attemptCount >= minAttemptCount || last.waitsForMessage()) && loop.getDuration() >= minDuration && !i.isFollowedByWork(last.id.Process, loop.end) {
 			if blockers, _ := i.listBlockers(loop); len(blockers) > 0 && !(isSubscription && i.isFollowedByWork(last.id.Process, last.getEndTime()) && !i.isInChain(last.id.Process)) {

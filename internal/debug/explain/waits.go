@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/descriptor"
@@ -52,6 +54,10 @@ func (w *wait) hasBlock(kinds ...inspect.BlockKind) bool {
 	return w.block != nil && slices.Contains(kinds, w.block.Kind)
 }
 
+func (w *wait) isOnSemaphore() bool {
+	return w.hasBlock(inspect.BlockInCall) && slices.Contains([]event.Call{event.CallSemaphoreWait, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP}, w.block.Record.GetCall())
+}
+
 func (w *wait) isSame(other *wait) bool {
 	if w.request == nil || other.request == nil {
 		return w.request == other.request && w.block == other.block
@@ -94,7 +100,8 @@ func (g *conflictGraph) newRequestWait(last *request, end time.Time) *wait {
 func (r *request) formatReply() string { return r.summary[len(r.formatSent()):] }
 
 func (r *request) isRefused() bool {
-	return r.isFailed() || slices.ContainsFunc(r.operations, (*operation).isRejected)
+	const maxRefusalSize = 200
+	return r.isFailed() || r.isOpaque && len(r.received) < maxRefusalSize && getConnectionLimitPattern().Match(r.received) || slices.ContainsFunc(r.operations, (*operation).isRejected)
 }
 
 // newBlockWait attributes a block to the descriptor on which most was outstanding. focus may be zero.
@@ -162,6 +169,8 @@ func rankDescriptor(awaited *inspect.Awaited, last *request, instant time.Time) 
 		return 4
 	case description.IsSocket() && !description.IsPair:
 		return 3
+	case description.Kind == descriptor.KindPipe && description.OpenFlags&unix.O_ACCMODE == unix.O_WRONLY:
+		return 0 // only the close of its reader is awaited
 	case description.Kind == descriptor.KindPipe || description.Kind == descriptor.KindDevice:
 		return 2
 	case description.Stream == descriptor.Stdin:
@@ -252,7 +261,7 @@ func (g *conflictGraph) findThreadWait(processIndex int, thread uint32, outer *w
 	}
 	if waited == nil || waited.request == nil && waited.hasBlock(inspect.BlockOnThread, inspect.BlockWithoutCall) {
 		for _, own := range g.listProcessRequests(processIndex, middle) {
-			if own.thread == thread && own.replyTime.After(middle) && !own.isFile {
+			if own.thread == thread && own.replyTime.After(middle) && own.replyTime.Sub(own.sendTime) > timeTolerance && !own.isFile {
 				return g.newRequestWait(own, own.replyTime)
 			}
 		}
@@ -312,7 +321,7 @@ func (g *conflictGraph) listOtherEnds(end *inspect.Handle, instant time.Time) []
 	return g.listHandles(processIndexes, func(handle *inspect.Handle) bool {
 		other := handle.Description
 		return handle.IsOpenAt(instant) && (own.IsPair && other.ID.Process == own.ID.Process && other.ID.Access == own.ID.Access && other.ID.Ordinal != own.ID.Ordinal ||
-			own.Terminal != "" && other.Terminal == own.Terminal && other.IsTerminalMaster != own.IsTerminalMaster || isFIFO && other.Path == own.Path && other.OpenFlags&3 != own.OpenFlags&3)
+			own.Terminal != "" && other.Terminal == own.Terminal && other.IsTerminalMaster != own.IsTerminalMaster || isFIFO && other.Path == own.Path && other.OpenFlags&unix.O_ACCMODE != own.OpenFlags&unix.O_ACCMODE)
 	})
 }
 

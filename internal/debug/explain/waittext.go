@@ -20,7 +20,7 @@ func (g *conflictGraph) describeWait(waited *wait) string {
 	switch {
 	case sent != nil && waited.attemptCount > 1:
 		return fmt.Sprintf("tried %d times in %s: %s", waited.attemptCount, duration, sent.summary)
-	case sent != nil && waited.block == nil && sent.waitsForMessage() && findSubscription(sent) == nil:
+	case sent != nil && waited.block == nil && (sent.waitsForMessage() || sent.hasUsedOwnTimeout()) && findSubscription(sent) == nil:
 		return fmt.Sprintf("waited %s at %s: %s", duration, display.Escape(sent.channel), sent.summary)
 	case sent != nil && sent.isFile:
 		return fmt.Sprintf("waited %s in %s", duration, sent.summary)
@@ -59,7 +59,9 @@ func (g *conflictGraph) describeWait(waited *wait) string {
 	case inspect.BlockOnDescriptors:
 		return "waited " + duration + " in its event loop, with no request outstanding"
 	default:
-		if name := getOpenedPath(waited.block); name != "" {
+		if waited.isOnSemaphore() {
+			return "waited " + duration + " for a semaphore"
+		} else if name := getOpenedPath(waited.block); name != "" {
 			return fmt.Sprintf("waited %s to open %s, as for a FIFO whose other end nobody has open", duration, g.Formatter.FormatText(name))
 		}
 		return fmt.Sprintf("waited %s in %s", duration, g.FormatRecord(record))

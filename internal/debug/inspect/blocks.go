@@ -261,7 +261,7 @@ func (b *timelineBuilder) listAwaited(record *Record) (listed []Awaited) {
 			add(handle, false)
 		}
 	default:
-		if record.Description != nil {
+		if record.Description != nil && record.Description.Kind != descriptor.KindFile {
 			add(b.open[record.Description.ID], record.Access.IsSend() || entry.Call == unix.SYS_CONNECT)
 		}
 	}
