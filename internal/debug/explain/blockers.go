@@ -45,6 +45,8 @@ type blocker struct {
 	key string
 	// isOutstanding means that the hold is request itself, which had no reply yet.
 	isOutstanding bool
+	// isCapacity means that the hold is one of several interchangeable ones, so that it closes no cycle.
+	isCapacity bool
 }
 
 func newRequestBlocker(held *request, kind Kind, evidence strength, note, format string, arguments ...any) *blocker {
@@ -110,7 +112,7 @@ func (g *conflictGraph) newPeerActivity(waited *wait) *peerActivity {
 		}
 		activity.others = append(activity.others, other)
 		// A request that its client abandoned may still be running, but one that needs no reply is not.
-		if other.isOutstandingAt(middle) && !other.waitsForMessage() && (other.replyAccess != 0 || g.findReplyWait(other, true) != nil) {
+		if other.isOutstandingAt(middle) && !other.waitsForMessage() && (other.replyTime.Sub(other.sendTime) > min(waited.getDuration()/4, timeTolerance) && other.replyAccess != 0 || other.replyAccess == 0 && g.findReplyWait(other, true) != nil) {
 			activity.outstanding = append(activity.outstanding, other)
 		} else if other.sendTime.After(waited.start) && other.replyAccess != 0 && other.replyTime.Before(waited.end) && (sent.replyAccess == 0 || (sent.replyTime.Sub(other.replyTime)).Abs() > timeTolerance) && other.isServed() {
 			activity.answered = append(activity.answered, other)
@@ -146,7 +148,7 @@ func (r *request) isServed() bool {
 
 // waitsForMessage reports whether a request is a blocking pop or a watch, which takes long without loading its peer.
 func (r *request) waitsForMessage() bool {
-	return findSubscription(r) != nil || r.isBlocking && slices.ContainsFunc(r.operations, func(own *operation) bool {
+	return findSubscription(r) != nil || !r.hasMutation() && len(r.operations) > 0 && r.hasUsedOwnTimeout() && !r.operations[0].isOnLock() || r.isBlocking && slices.ContainsFunc(r.operations, func(own *operation) bool {
 		return own.Kind == protocol.KindPop || !own.isOnLock() && own.isRead() && own.Value.State == protocol.StateAbsent && own.KeyColumns == ""
 	})
 }
@@ -198,8 +200,8 @@ func (g *conflictGraph) getSessionEnd(sent *request) time.Time {
 // describeActivity says what the peer did during a wait that has no blocker.
 func (a *peerActivity) describeActivity() string {
 	const minDuration = 100 * time.Millisecond
-	if a.sent.waitsForMessage() && findSubscription(a.sent) == nil && !a.hasOtherWriter(getMainOperation(a.sent)) && a.waited.getDuration() >= minDuration {
-		return " No recorded script wrote to it."
+	if a.sent.waitsForMessage() && a.waited.getDuration() >= minDuration {
+		return a.describeMissingProducer(a.waited)
 	} else if a.sent.isFile || a.sent.waitsForMessage() || !a.isTimed() || a.waited.attemptCount > 1 {
 		return ""
 	}

@@ -77,6 +77,8 @@ func (i *investigation) addOccupants(found *finding, processIndex int, id descri
 				}
 				chain.addCandidates("At that time", slices.DeleteFunc(occupants, func(other *blocker) bool { return other.kind != occupants[0].kind }), waited)
 			}
+		} else {
+			i.addIdleTime(found, socket, instant)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,12 +14,17 @@ import (
 
 // A wait that succeeds can still use up a time limit, so that the script fails later.
 
-// findLongestDelay returns the longest wait that the script completed between two times and that has a blocker, with its finding.
-func (i *investigation) findLongestDelay(start, end time.Time) (*wait, *finding) {
+// findLongestWait returns the longest wait for a peer or a file lock that the script completed between two times, or nil if none took a notable part of them.
+func (i *investigation) findLongestWait(start, end time.Time) *wait {
 	var waits []*wait
-	for _, own := range i.byScript[i.GetScriptIndex(i.failure.ID.Process)] {
+	isSeen := map[string]bool{}
+	for _, own := range slices.Backward(i.byScript[i.GetScriptIndex(i.failure.ID.Process)]) {
+		// A loop counts once, by its last attempt.
+		if isSeen[own.summary] && own.isRefused() || len(waits) == maxObservationCount {
+			continue
+		}
 		if !own.isFile && !own.sendTime.Before(start) && own.replyAccess != 0 && !own.replyTime.After(end) && (own.isRefused() || own.replyTime.Sub(own.sendTime) > inspect.MaxLoopWork) {
-			waits = append(waits, i.newRequestWait(own, own.replyTime))
+			waits, isSeen[own.summary] = append(waits, i.newRequestWait(own, own.replyTime)), true
 		}
 	}
 	for _, source := range i.traces {
@@ -29,17 +35,23 @@ func (i *investigation) findLongestDelay(start, end time.Time) (*wait, *finding)
 		}
 	}
 	if len(waits) == 0 {
-		return nil, nil
+		return nil
 	}
-	longest := slices.MaxFunc(waits, func(first, second *wait) int { return int(first.getDuration() - second.getDuration()) })
+	longest := slices.MaxFunc(waits, func(first, second *wait) int { return cmp.Compare(first.getDuration(), second.getDuration()) })
 	if longest.getDuration() < max(end.Sub(start)/8, inspect.MaxLoopWork) {
-		return nil, nil
+		return nil
 	}
-	delay, hasBlocker := i.explainWait(longest, fmt.Sprintf(" %s %s.", i.GetProcessName(longest.process), i.describeWait(longest)))
-	if !hasBlocker {
-		return nil, nil
+	return longest
+}
+
+// findLongestDelay returns that wait with its finding if it has a blocker, and otherwise nil.
+func (i *investigation) findLongestDelay(start, end time.Time) (*wait, *finding) {
+	if longest := i.findLongestWait(start, end); longest != nil {
+		if delay, hasBlocker := i.explainWait(longest, fmt.Sprintf(" %s %s.", i.GetProcessName(longest.process), i.describeWait(longest))); hasBlocker {
+			return longest, delay
+		}
 	}
-	return longest, delay
+	return nil, nil
 }
 
 // addEarlierDelay finds a completed wait that used up a time limit: one between a refused request and the previous
@@ -86,3 +98,23 @@ func (e *Explainer) wasTerminated(processIndex int) bool {
 }
 
 func trimSentenceEnd(text string) string { return strings.TrimRight(text, ".") }
+
+// addIdleTime says for how long a connection had been idle when a request found it closed at instant, and what the script had waited for in that time.
+func (i *investigation) addIdleTime(found *finding, socket *inspect.Handle, instant time.Time) {
+	requests := slices.DeleteFunc(i.listProcessRequests(socket.Process, instant), func(own *request) bool { return !own.isSentOn(socket) || own.replyAccess == 0 })
+	if len(requests) == 0 || instant.Sub(requests[0].replyTime) < 2*inspect.MaxLoopWork {
+		return
+	}
+	last := requests[0]
+	found.description = trimSentenceEnd(found.description) + fmt.Sprintf(". The connection had been idle for %s, since %s, so the peer may have closed it for that reason.", i.describeDuration(last.replyTime, instant), last.formatSent())
+	found.notes[last] = "last use of the connection"
+	if slices.ContainsFunc(requests, func(own *request) bool { return getTimeoutPattern().MatchString(own.formatSent()) }) {
+		found.kind = Timeout
+	}
+	if waited := i.findLongestWait(last.replyTime, instant); waited != nil {
+		delay, hasBlocker := i.explainWait(waited, fmt.Sprintf(" In that time %s %s.", i.GetProcessName(waited.process), i.describeWait(waited)))
+		if found.addDelay(delay); hasBlocker {
+			found.kind, found.isUnattributed = delay.kind, true
+		}
+	}
+}

@@ -1,7 +1,9 @@
 package explain
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -71,16 +73,15 @@ func (a *peerActivity) listOpenConnections() (blockers []*blocker) {
 				return other.isSentOn(handle) && getCapacityPattern().Match(other.received) && other.isFailed()
 			})
 	})
-	// A peer that limits one user or database names it in the refusal, as the connections of that user do in their first requests.
+	if comparable := slices.DeleteFunc(slices.Clone(served), func(handle *inspect.Handle) bool { return !a.isComparableSession(handle) }); len(comparable) > 0 && (isRefused || isDropped) {
+		served = comparable
+	}
 	listServedAt := func(instant time.Time) []*inspect.Handle {
 		return slices.DeleteFunc(slices.Clone(served), func(handle *inspect.Handle) bool {
 			return !handle.IsOpenAt(instant) || !handle.Disconnect.IsZero() && handle.Disconnect.Before(instant) || !isRefused && (handle.FirstReceive.IsZero() || handle.FirstReceive.After(instant))
 		})
 	}
 	occupants := slices.DeleteFunc(listServedAt(middle), func(handle *inspect.Handle) bool { return !isRefused && handle.FirstReceive.After(own.Start) })
-	if sameUser := slices.DeleteFunc(slices.Clone(occupants), func(handle *inspect.Handle) bool { return !a.isNamedByRefusal(handle) }); len(sameUser) > 0 {
-		occupants = sameUser
-	}
 	if len(occupants) == 0 || !isRefused && slices.ContainsFunc(served, func(handle *inspect.Handle) bool {
 		return !handle.FirstReceive.IsZero() && len(listServedAt(handle.FirstReceive)) > len(occupants)
 	}) {
@@ -93,10 +94,22 @@ func (a *peerActivity) listOpenConnections() (blockers []*blocker) {
 		!isRefused && isDropped && (!own.FirstReceive.IsZero() || slices.ContainsFunc(occupants, func(handle *inspect.Handle) bool { return !handle.Disconnect.IsZero() })) {
 		evidence = strengthOpen
 	}
+	byScript := map[int][]*inspect.Handle{}
 	for _, handle := range occupants {
-		found := a.newHandleBlocker(handle, LockWait, evidence, "occupies the service", "held a connection to %s for %s", display.Escape(a.sent.channel), a.describeDuration(handle.Start, handle.End))
-		if evidence > strengthOpen && len(blockers) == 0 {
-			found.text += fmt.Sprintf(", and the service admitted no more than %s", display.FormatCount(len(occupants), "such connection", "such connections"))
+		byScript[a.GetScriptIndex(handle.Process)] = append(byScript[a.GetScriptIndex(handle.Process)], handle)
+	}
+	// The script with most connections comes first, and one with far fewer is a bystander.
+	groups := slices.SortedFunc(maps.Values(byScript), func(first, second []*inspect.Handle) int {
+		return cmp.Or(len(second)-len(first), first[0].Start.Compare(second[0].Start))
+	})
+	for _, handles := range groups {
+		if 2*len(handles) < len(groups[0]) {
+			break
+		}
+		count := display.FormatCount(len(handles), "connection", "connections")
+		found := a.newHandleBlocker(handles[0], LockWait, evidence, "occupies the service", "held %s to %s for %s", count, display.Escape(a.sent.channel), a.describeDuration(handles[0].Start, handles[0].End))
+		if found.isCapacity = true; evidence > strengthOpen && len(blockers) == 0 {
+			found.text += fmt.Sprintf(", and the service admitted no more than %d", len(occupants))
 		}
 		blockers = append(blockers, found)
 	}
@@ -120,11 +133,14 @@ var getDatabaseStatementPattern = compileLazily(`(?i)^\W*(drop|alter|create)\s+d
 
 var getConnectionLimitPattern = compileLazily(`(?i)too many .{0,20}(connection|session|client|user)|max\w* .{0,20}(connection|session|client)s.{0,20}(reached|exceeded)|(connection|session) limit (reached|exceeded)`)
 
-// isNamedByRefusal reports whether the first request of a connection has a name that the refusal quotes.
-func (a *peerActivity) isNamedByRefusal(handle *inspect.Handle) bool {
-	index := slices.IndexFunc(a.others, func(other *request) bool { return other.isSentOn(handle) })
-	return index >= 0 && slices.ContainsFunc(getQuotationPattern().FindAllStringSubmatch(a.reply, -1), func(match []string) bool {
-		return containsWord(string(a.others[index].sent), match[1]+match[2])
+// isComparableSession reports whether a connection made a request like the one that was turned away: it has the same
+// verb, and each name that the refusal quotes as often, as the user of a database login does.
+func (a *peerActivity) isComparableSession(handle *inspect.Handle) bool {
+	return slices.ContainsFunc(a.others, func(other *request) bool {
+		return other.isSentOn(handle) && other.formatCallName() == a.sent.formatCallName() && (other.isOpaque || other.isSessionSetup()) &&
+			!slices.ContainsFunc(getQuotationPattern().FindAllStringSubmatch(a.reply, -1), func(match []string) bool {
+				return strings.Count(string(other.sent), match[1]+match[2]) < strings.Count(string(a.sent.sent), match[1]+match[2])
+			})
 	})
 }
 

@@ -7,8 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
+
+	"reprise/internal/analysis/causal"
 )
 
 // These blockers changed how a peer treats everyone: they kept it busy, used up its quota or restarted it.
@@ -29,6 +30,7 @@ func (a *peerActivity) listOutstandingRequests() (blockers []*blocker) {
 	earlier := slices.DeleteFunc(slices.Clone(a.outstanding), func(other *request) bool { return other.sendTime.After(a.sent.sendTime) || !a.isTimed() && !isFull })
 	// A pool of workers is full only since the last of the requests came.
 	isSaturated := len(earlier) > 0 && len(a.answered) == 0 && !isOvertaken(earlier[len(earlier)-1]) && !a.isConcurrentPeer()
+	neededLocks := listNeededLocks(a.sent)
 	for _, other := range earlier {
 		duration := "had no reply"
 		if other.replyAccess != 0 {
@@ -43,7 +45,9 @@ func (a *peerActivity) listOutstandingRequests() (blockers []*blocker) {
 		case isFull && (other.isFailed() || a.sent.isBareConflict() && !other.hasMutation()):
 		case isFull:
 			found.kind, found.strength = LockWait, strengthCircumstantial
-		case a.sharesOperand(other) && (!other.isPlainRead() || !a.sent.isPlainRead() || isLocking) && (isLocking || len(a.answered) > 0):
+		case slices.ContainsFunc(other.operations, func(own *operation) bool {
+			return own.Kind == protocol.KindLock && slices.ContainsFunc(neededLocks, func(needed *operation) bool { return !a.sent.isPlainRead() && mayOverlap(own, needed) })
+		}), a.sharesOperand(other) && (!other.isPlainRead() || !a.sent.isPlainRead() || isLocking) && (isLocking || len(a.answered) > 0):
 			found.strength, found.notes[other] = strengthRelated, "comes first"
 			found.text = fmt.Sprintf("was ahead of it on the same resource: its request %s came first and %s", other.formatSent(), duration)
 			if isLocking {

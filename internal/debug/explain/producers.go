@@ -43,21 +43,39 @@ func (g *conflictGraph) listProducers(waited *wait) []*blocker {
 			found := newRequestBlocker(late.request, EarlyRead, strengthOverlapping, "late write", "wrote %s only %s after that, with %s", g.formatKey(late), g.describeDuration(waited.end, late.getEndTime()), late.formatSent())
 			found.start, found.key = waited.start, late.target
 			return []*blocker{found}
-		} else if isForeign {
+		} else if isForeign && needed.Kind == protocol.KindSubscribe && last.sendTime.Before(sent.sendTime) {
+			return []*blocker{newRequestBlocker(last.request, MissedMessage, strengthRelated, "comes too early", "had written %s %s before the subscription began, with %s", g.formatKey(last), g.describeDuration(last.sendTime, sent.sendTime), last.formatSent())}
+		} else if isForeign && findFirst(operations, func(other *operation) bool { return isProduction(other) && !g.isSameActor(other.request, last.request) }) == nil { // several writers may have raced
 			return []*blocker{newRequestBlocker(last.request, Timeout, strengthRelated, "last write", "had last written %s, with %s, and did not write it again", g.formatKey(last), last.formatSent())}
 		}
 	}
 	return workers
 }
 
-// listWorkers follows the last element that the waiter had pushed before a wait. It returns the actor
-// whose elements were ahead of it during the whole wait, or the one that took it and so owed a result.
-func (g *conflictGraph) listWorkers(waited *wait) []*blocker {
+// findOwnPush returns the last element that an actor pushed shortly before it waited, or nil.
+func (g *conflictGraph) findOwnPush(waited *wait) (push *operation) {
 	earlier, _ := g.listActorRequests(waited.request, waited.attemptCount+maxSpanLength)
-	var push *operation
 	for _, own := range earlier {
 		push = cmp.Or(push, findFirst(own.operations, func(candidate *operation) bool { return candidate.Kind == protocol.KindPush }))
 	}
+	return push
+}
+
+// describeMissingProducer says that nobody produced what a wait was for, if that is so.
+func (g *conflictGraph) describeMissingProducer(waited *wait) string {
+	if g.hasOtherWriter(getMainOperation(waited.request)) {
+		return ""
+	}
+	if push := g.findOwnPush(waited); push != nil && findFirst(g.listOverlapping(push), func(other *operation) bool { return other.Kind == protocol.KindPop }) == nil {
+		return " No recorded script wrote to it, and none consumed the element of " + push.formatSent() + "."
+	}
+	return " No recorded script wrote to it."
+}
+
+// listWorkers follows the last element that the waiter had pushed before a wait. It returns the actor
+// whose elements were ahead of it during the whole wait, or the one that took it and so owed a result.
+func (g *conflictGraph) listWorkers(waited *wait) []*blocker {
+	push := g.findOwnPush(waited)
 	if push == nil {
 		return nil
 	}

@@ -149,7 +149,7 @@ func (c *waitChain) followWait(waited *wait) {
 		}
 	}
 	if next == nil {
-		if held.strength > strengthCircumstantial {
+		if held.strength > strengthCircumstantial && held.kind != MissedMessage {
 			c.addActorEnd(held, waited)
 		}
 	} else if held.isOutstanding && !slices.ContainsFunc(c.waits, next.isSame) {
@@ -194,6 +194,10 @@ func (c *waitChain) findHolderWait(held *blocker, waited *wait) *wait {
 		return c.newRequestWait(held.request, cmp.Or(held.end, waited.end))
 	}
 	inner := c.findActiveWait(held.process, held.thread, waited)
+	// One short sleep says nothing of what an actor did during a long wait.
+	if inner != nil && (held.isCapacity && slices.ContainsFunc(c.waits, inner.isSame) || inner.hasBlock(inspect.BlockInSleep) && inner.getDuration() < c.waits[0].getDuration()/2) {
+		return nil
+	}
 	// The tasks of an event loop share its thread, and do not wait for each other.
 	if inner != nil && held.process == waited.process && held.thread == waited.thread && (inner.block != nil && len(inner.block.Awaited) > 1 || waited.request != nil && waited.attemptCount > 1 && inner.request == nil) {
 		return nil

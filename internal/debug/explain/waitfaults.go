@@ -77,6 +77,9 @@ func (i *investigation) explainDisconnect(subject *request, socket *inspect.Hand
 		if found = i.findUnknownOutcome(getMainOperation(subject), opening); found == nil {
 			found = &finding{kind: KindError, channel: subject.channel, description: opening, notes: map[*request]string{subject: "gets no reply"}}
 		}
+		if socket.Disconnect.Sub(subject.sendTime) < timeTolerance {
+			i.addIdleTime(found, socket, subject.sendTime)
+		}
 	}
 	found.subject, found.alternatives = getMainOperation(subject), []alternative{{isSuccess: true, isExact: !subject.isOpaque && !getQueryPattern().MatchString(subject.summary)}}
 	return found
@@ -139,7 +142,9 @@ func (i *investigation) addWaitFaults(ctx context.Context, known []*finding) []*
 			known = append(known, found)
 		}
 	}
-	if waited := i.findLastLoop(); waited != nil {
+	// The attempts at a lock also repeat the requests around them.
+	isLockKnown := slices.ContainsFunc(known, func(found *finding) bool { return found.isLast && (found.kind == LockWait || found.kind == Deadlock) })
+	if waited := i.findLastLoop(); waited != nil && !isLockKnown {
 		// The replies of the other order are those of the dependency that the last attempt is part of.
 		read := findLast(waited.request.operations, func(own *operation) bool { return !own.isBookkeeping() })
 		dependencies := i.listFindings(ctx, cmp.Or(read, getMainOperation(waited.request)))
