@@ -180,7 +180,7 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 	}
 	faults = slices.DeleteFunc(faults, i.isSuperseded)
 	for _, found := range faults {
-		found.isLast = found.isLast && !i.readsSharedFileAfter(found.fault.time)
+		found.isLast = found.isLast && (found.fault.isWait || !i.readsSharedFileAfter(found.fault.time))
 		if found.kind == KindError && found.fault.request != nil && len(found.notes) == 1 {
 			i.addChangeBeforeError(found, found.fault.request)
 			i.addMissingInput(found, found.fault.request)

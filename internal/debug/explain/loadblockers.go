@@ -30,7 +30,6 @@ func (a *peerActivity) listOutstandingRequests() (blockers []*blocker) {
 	earlier := slices.DeleteFunc(slices.Clone(a.outstanding), func(other *request) bool { return other.sendTime.After(a.sent.sendTime) || !a.isTimed() && !isFull })
 	// A pool of workers is full only since the last of the requests came.
 	isSaturated := len(earlier) > 0 && len(a.answered) == 0 && !isOvertaken(earlier[len(earlier)-1]) && !a.isConcurrentPeer()
-	neededLocks := listNeededLocks(a.sent)
 	for _, other := range earlier {
 		duration := "had no reply"
 		if other.replyAccess != 0 {
@@ -38,16 +37,15 @@ func (a *peerActivity) listOutstandingRequests() (blockers []*blocker) {
 		}
 		found := newRequestBlocker(other, Timeout, strengthOpen, "keeps the service busy", "kept the service busy: its request %s came first and %s", other.formatSent(), duration)
 		found.end, found.isOutstanding = other.replyTime, true
-		isLocking := other.isBlocking || getClaimPattern().MatchString(other.formatSent()) || getTableLockPattern().MatchString(other.summary) || getTableLockPattern().MatchString(a.sent.summary)
+		isRowConflict := a.isConcurrentPeer() && !a.sent.isPlainRead() && !other.isPlainRead() && a.sharesRows(other)
+		isLocking := isRowConflict || other.isBlocking || getClaimPattern().MatchString(other.formatSent()) || getTableLockPattern().MatchString(other.summary) || getTableLockPattern().MatchString(a.sent.summary)
 		switch {
 		case !isDraining && !isFull && a.isVictim(other):
 			continue
 		case isFull && (other.isFailed() || a.sent.isBareConflict() && !other.hasMutation()):
 		case isFull:
 			found.kind, found.strength = LockWait, strengthCircumstantial
-		case slices.ContainsFunc(other.operations, func(own *operation) bool {
-			return own.Kind == protocol.KindLock && slices.ContainsFunc(neededLocks, func(needed *operation) bool { return !a.sent.isPlainRead() && mayOverlap(own, needed) })
-		}), a.sharesOperand(other) && (!other.isPlainRead() || !a.sent.isPlainRead() || isLocking) && (isLocking || len(a.answered) > 0):
+		case isRowConflict, a.sharesOperand(other) && (!other.isPlainRead() || !a.sent.isPlainRead() || isLocking) && (isLocking || len(a.answered) > 0):
 			found.strength, found.notes[other] = strengthRelated, "comes first"
 			found.text = fmt.Sprintf("was ahead of it on the same resource: its request %s came first and %s", other.formatSent(), duration)
 			if isLocking {

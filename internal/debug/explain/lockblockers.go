@@ -144,15 +144,8 @@ func (a *peerActivity) gradeStatement(statement *request) *blocker {
 			found.strength, found.key = max(found.strength, strengthCircumstantial), own.target
 		}
 	}
-	isOverlapping := slices.ContainsFunc(statement.operations, func(own *operation) bool {
-		return slices.ContainsFunc(slices.Concat(a.sent.operations, listNeededLocks(a.sent)), func(needed *operation) bool {
-			row := *own
-			row.Namespace, row.Field = needed.Namespace, nil
-			return getTableName(own) == getTableName(needed) && mayOverlap(&row, needed)
-		})
-	})
 	switch {
-	case isSameTable && isOverlapping && !isExclusive:
+	case isSameTable && a.sharesRows(statement) && !isExclusive:
 		found.strength, found.text = strengthRelated, "held a lock on those rows: it "+found.text
 	case isSameTable && !isExclusive && !a.sent.isInsertStatement() && len(a.sent.operations) > 0:
 		return nil
@@ -168,6 +161,17 @@ func (a *peerActivity) gradeStatement(statement *request) *blocker {
 		found.strength, found.text = strengthCircumstantial, "can have held the lock: it "+found.text
 	}
 	return found
+}
+
+// sharesRows reports whether a statement may use a row that the waiter does, in whichever columns.
+func (a *peerActivity) sharesRows(statement *request) bool {
+	return slices.ContainsFunc(statement.operations, func(own *operation) bool {
+		return slices.ContainsFunc(a.sent.operations, func(needed *operation) bool {
+			row := *own
+			row.Namespace, row.Field = needed.Namespace, nil
+			return getTableName(own) != "" && getTableName(own) == getTableName(needed) && mayOverlap(&row, needed)
+		})
+	})
 }
 
 func (r *request) isInsertStatement() bool { return getInsertPattern().MatchString(r.summary) }

@@ -223,6 +223,7 @@ func (i *investigation) findLastWait(source *trace) *wait {
 		threads = append(threads, source.last.Access.Entry.Thread)
 	}
 	for _, thread := range slices.Compact(threads) {
+		var attempt *wait
 		for _, block := range slices.Backward(timeline.Blocks) {
 			if block.Thread != thread || block.IsSatisfied || block.Record != nil && block.Record.AccessNumber > source.id.Number || block.Kind == inspect.BlockInSleep && !block.IsUnfinished {
 				continue
@@ -236,7 +237,15 @@ func (i *investigation) findLastWait(source *trace) *wait {
 			if isTakenLater || i.isFollowedByWork(processIndex, block.End) && !i.saysTimeout() && block.Kind != inspect.BlockOnFileLock || block.Kind == inspect.BlockWithoutCall && !isSignaled(&i.Processes[processIndex]) && len(threads) == 1 {
 				break
 			}
-			return waited
+			// A single attempt at a lock may be clean-up after the wait that failed, as when SQLite closes a database.
+			if attempt == nil && block.Kind == inspect.BlockOnFileLock && waited.getDuration() < timeTolerance {
+				attempt = waited
+			} else if attempt == nil || block.Kind == inspect.BlockOnFileLock && waited.getDuration() >= timeTolerance && attempt.start.Sub(waited.end) < maxPollInterval {
+				return waited
+			}
+		}
+		if attempt != nil {
+			return attempt
 		}
 	}
 	return nil
@@ -274,7 +283,7 @@ func (i *investigation) findLastLoop() *wait {
 			return loop
 		}
 		if (isSubscription || loop.attemptCount >= minAttemptCount || last.waitsForMessage()) && loop.getDuration() >= minDuration && !i.isFollowedByWork(last.id.Process, loop.end) {
-			if blockers, _ := i.listBlockers(loop); len(blockers) > 0 && !(isSubscription && i.isFollowedByWork(last.id.Process, last.getEndTime()) && !i.isInChain(last.id.Process)) {
+			if blockers, _ := i.listBlockers(loop); len(blockers) > 0 && (!isSubscription || i.isInChain(last.id.Process) || !i.isFollowedByWork(last.id.Process, last.getEndTime())) {
 				return loop
 			}
 		}
