@@ -38,6 +38,6 @@ require (
 	github.com/prometheus/procfs v0.22.0
 	github.com/russross/blackfriday/v2 v2.1.0 // indirect
 	github.com/spf13/pflag v1.0.9
-	github.com/tidwall/btree v1.1.0 // indirect
+	github.com/tidwall/btree v1.8.2
 	go.yaml.in/yaml/v3 v3.0.5 // indirect
 )

@@ -2,6 +2,7 @@
 package disk
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ type Disk interface {
 	// WriteAt creates the file only if offset is 0.
 	WriteAt(path string, data []byte, offset int64) error
 	Truncate(path string, size int64) error
+	// Erase replaces a range by zeros, and frees its blocks if it can. The file keeps its size.
+	Erase(path string, offset, size int64) error
 	Sync(path string) error
 	Remove(path string) error
 	GetSize(path string) (int64, error)
@@ -119,6 +122,28 @@ func (d *Directory) WriteAt(path string, data []byte, offset int64) error {
 func (d *Directory) Truncate(path string, size int64) error {
 	return os.Truncate(filepath.Join(d.root, path), size)
 }
+
+// Erase extends the hole over the zeros beside it, since only whole blocks are freed. No write to the file may run meanwhile.
+func (d *Directory) Erase(path string, offset, size int64) error {
+	const blockSize = 4096
+	return d.useFile("erase", path, unix.O_RDWR, func(descriptor int) error {
+		start, end, margin := offset, offset+size, make([]byte, blockSize)
+		if count, _ := unix.Pread(descriptor, margin[:start%blockSize], start-start%blockSize); IsZero(margin[:max(count, 0)]) && count > 0 {
+			start -= int64(count)
+		}
+		if count, _ := unix.Pread(descriptor, margin[:-end&(blockSize-1)], end); IsZero(margin[:max(count, 0)]) && count > 0 {
+			end += int64(count)
+		}
+		err := unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, start, end-start)
+		if errors.Is(err, unix.EOPNOTSUPP) {
+			return d.WriteAt(path, make([]byte, size), offset)
+		}
+		return err
+	})
+}
+
+// IsZero reports whether data has only zero bytes.
+func IsZero(data []byte) bool { return len(bytes.TrimLeft(data, "\x00")) == 0 }
 
 // Sync opens the file anew. Since Linux 4.17 that still reports a failed writeback that no one has
 // seen, unless the inode has left the cache; checksums then find the damage.

@@ -467,6 +467,11 @@ func TestRetentionSimulation(t *testing.T) {
 	requireSuccess(t, runSchedules(t, *retentionScheduleCount, func(index int) error { return runRetentionSchedule(getSelectedSeed(index), directory, false) }))
 }
 
+func TestArchiveRetentionSimulation(t *testing.T) {
+	directory := t.TempDir()
+	requireSuccess(t, runSchedules(t, *retentionScheduleCount/3, func(index int) error { return runRetentionSchedule(getArchivingSeed(11+index), directory, false) }))
+}
+
 func TestPinnedNameSimulation(t *testing.T) {
 	directory := t.TempDir()
 	requireSuccess(t, runSchedules(t, *retentionScheduleCount/3, func(index int) error { return runRetentionSchedule(getSelectedSeed(index), directory, true) }))

@@ -34,6 +34,9 @@ var (
 	simulationSeed = flag.Int("seed", -1, "repeat only this seed in TestSimulation, and print the trace of a failure")
 )
 
+// firstArchivingSeed starts the seeds with which the stores use their archives. The others leave too few objects for that.
+const firstArchivingSeed = 1_200_000
+
 // mutation weakens the protocol.
 type mutation struct {
 	quorumRule  func(first, second storerpc.View) bool
@@ -57,6 +60,8 @@ type simulation struct {
 	isUnfenced bool
 	// configureStore, if set, adjusts the options of a store that runs until ctx ends.
 	configureStore func(ctx context.Context, options *store.Options)
+	// checkpointInterval, unless it is 0, makes the stores archive every object that they can, that often.
+	checkpointInterval time.Duration
 	// isIsolating concentrates confirmations and data loss on the first store.
 	isIsolating bool
 	tasks       sync.WaitGroup
@@ -114,6 +119,9 @@ func (s *simulation) startStore(node *simulatedStore) {
 		Peers:          slices.DeleteFunc(slices.Clone(s.group.Stores), func(e quorum.Endpoint) bool { return e.Name == node.name }),
 		DirectSyncSize: s.directSyncSize, ScrubInterval: 2 * time.Second, TombstoneMergeCount: 2,
 		Signer: simulatedSigner{Name: node.name, Role: pki.RoleStore},
+	}
+	if s.checkpointInterval > 0 {
+		options.ArchiveCount, options.LargeTombstoneSize, options.CheckpointInterval = 1, 150, s.checkpointInterval
 	}
 	if s.configureStore != nil {
 		s.configureStore(ctx, &options)
@@ -198,6 +206,9 @@ func newSimulation(seed int, weakened mutation) (s *simulation, finish func(err 
 		mutation: weakened, ctx: ctx, random: random, rates: map[string]float64{}, isIsolating: seed%4 == 0, isUnfenced: seed%3 != 0,
 		failureProbability: []float64{0, 0.005, 0.03}[random.IntN(3)], directSyncSize: []int{1, 150, 1 << 20}[random.IntN(3)],
 		tombstoneDelay: []time.Duration{0, 0, 300 * time.Millisecond, 3 * time.Second}[random.IntN(4)],
+	}
+	if seed >= firstArchivingSeed {
+		s.checkpointInterval = []time.Duration{100 * time.Millisecond, time.Second, 3 * time.Second}[seed/12%3]
 	}
 	for _, name := range []string{"A", "B", "C"} {
 		s.stores = append(s.stores, &simulatedStore{name: name, disk: storetest.NewMemoryDisk(), backup: storetest.NewMemoryDisk()})
@@ -306,6 +317,14 @@ func getSelectedSeed(index int) int {
 
 func TestSimulation(t *testing.T) {
 	requireSuccess(t, findViolation(t, *scheduleCount, getSelectedSeed, mutation{}))
+}
+
+func getArchivingSeed(index int) int {
+	return getSelectedSeed(index)%firstArchivingSeed + firstArchivingSeed
+}
+
+func TestArchiveSimulation(t *testing.T) {
+	requireSuccess(t, findViolation(t, *scheduleCount*2/3, getArchivingSeed, mutation{}))
 }
 
 func TestSimulationDetectsWeakenedProtocols(t *testing.T) {

@@ -130,7 +130,9 @@ func (e *engine) appendAndWait(operation appendOperation) error {
 
 // lockFile returns the operation's object, created if needed, with its mutex held.
 func (e *engine) lockFile(operation appendOperation) (*objectFile, error) {
-	for key, fingerprint := operation.key, operation.key.GetFingerprint(); ; {
+	key, fingerprint := operation.key, operation.key.GetFingerprint()
+	var isLookedUp, isRemovedInArchive bool
+	for closedCount := uint64(0); ; {
 		e.mutex.Lock()
 		file := e.filesByFingerprint[fingerprint]
 		var err error
@@ -142,7 +144,9 @@ func (e *engine) lockFile(operation appendOperation) (*objectFile, error) {
 		case file != nil && file.isDamaged:
 			err = storerpc.CodeDamaged.Errorf("%s awaits repair", key)
 		case file != nil:
-		case e.isRemovedLocked(key.Kind, fingerprint, operation.sourceLength):
+		case !isLookedUp || closedCount != e.closedCount:
+			closedCount = e.closedCount
+		case isRemovedInArchive || e.isRemovedLocked(key.Kind, fingerprint, operation.sourceLength):
 			err = storerpc.CodeRemoved.Errorf("%s has a tombstone", key)
 		case operation.from.Size > 0 || len(operation.entries) == 0:
 			err = storerpc.CodeBehind.Errorf("%s is empty here", key)
@@ -154,7 +158,12 @@ func (e *engine) lockFile(operation appendOperation) (*objectFile, error) {
 		if err != nil {
 			return nil, err
 		}
-		if file.mutex.Lock(); !file.isRemoved {
+		if file == nil {
+			e.openArchived(fingerprint)
+			isLookedUp, isRemovedInArchive = true, e.isRemovedInArchive(key.Kind, fingerprint, operation.sourceLength)
+			continue
+		}
+		if file.mutex.Lock(); !file.isRemoved && !file.isClosed() {
 			return file, nil
 		}
 		file.mutex.Unlock()
@@ -203,7 +212,7 @@ func (e *engine) writeEntries(file *objectFile, operation appendOperation) ([]by
 		}
 		return nil, err
 	}
-	file.written, file.writeTime = operation.end, time.Now()
+	file.written, file.writeTime, file.isPulled = operation.end, time.Now(), operation.sourceLength > 0
 	if hash, isBlob := getBlobHash(file.key); isBlob {
 		e.mutex.Lock()
 		e.renewLeaseLocked(hash)

@@ -34,18 +34,16 @@ func (e *engine) findUnapproved(data []byte) (unapproved []byte) {
 	for _, key := range tombstone.Keys {
 		isExempt[key.GetFingerprint()] = !key.Kind.NeedsApproval()
 	}
-	for batch := range slices.Chunk(removals, removalBatchSize) {
-		e.mutex.Lock()
-		for _, removal := range batch {
-			file := e.filesByFingerprint[removal.Fingerprint]
-			if !isExempt[removal.Fingerprint] && (file == nil || file.key.Kind.NeedsApproval()) && !e.removals.Covers(removal.Fingerprint, uint64(removal.Length)) {
-				unapproved = object.AppendRemoval(unapproved, removal)
-			}
-		}
-		e.mutex.Unlock()
-	}
-	if len(unapproved) == 0 || storerpc.IsApproved(e.options.Signer, tombstone) {
+	if storerpc.IsApproved(e.options.Signer, tombstone) {
 		return nil
+	}
+	for _, removal := range removals {
+		if isExempt[removal.Fingerprint] || e.isRemoved(object.KindStream, removal.Fingerprint, uint64(removal.Length)) {
+			continue
+		}
+		if file, _ := e.findByFingerprint(removal.Fingerprint); file == nil || file.key.Kind.NeedsApproval() {
+			unapproved = object.AppendRemoval(unapproved, removal)
+		}
 	}
 	return unapproved
 }
@@ -126,9 +124,8 @@ func (p *peer) confirmRemovals(encoded []byte) (object.Removals, error) {
 }
 
 func (e *engine) hasFile(fingerprint object.Fingerprint) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.filesByFingerprint[fingerprint] != nil
+	file, _ := e.findByFingerprint(fingerprint)
+	return file != nil || e.getIndexError() != nil
 }
 
 // findRemoved returns those of the encoded candidates that the peer has removed. limit is 0 or storerpc.IncludeAbsent.
@@ -167,17 +164,9 @@ func (e *engine) approveRemoval(request *storerpc.Request, response *storerpc.Re
 
 // getStreamAges serves MethodGetStreamAges. The age of a stream that this process has written is measured on the monotonic clock.
 func (e *engine) getStreamAges(request *storerpc.Request, response *storerpc.Response) (err error) {
-	ends := map[*objectFile]object.Position{}
-	e.mutex.Lock()
-	for key, file := range e.runs[request.Run] {
-		if key.Kind == object.KindStream && file.durable.Size > 0 {
-			ends[file] = file.durable
-		}
-	}
-	e.mutex.Unlock()
 	oldest := map[string]storerpc.StreamAge{} // of the generations
-	for file, end := range ends {
-		age := storerpc.StreamAge{Name: file.key.Name, Length: end.Length, Age: e.getAge(file)}
+	for _, stream := range e.listKind(request.Run, object.KindStream) {
+		age := storerpc.StreamAge{Name: stream.file.key.Name, Length: stream.end.Length, Age: max(time.Since(e.getModificationTime(stream.file)), 0)}
 		if other := oldest[age.Name]; age.Length > other.Length || age.Length == other.Length && age.Age > other.Age {
 			oldest[age.Name] = age
 		}
@@ -186,16 +175,14 @@ func (e *engine) getStreamAges(request *storerpc.Request, response *storerpc.Res
 	return err
 }
 
-// getAge returns the time since the last write to an object, or 0 if that is unknown.
-func (e *engine) getAge(file *objectFile) time.Duration {
-	file.mutex.Lock()
-	defer file.mutex.Unlock()
-	writeTime := file.writeTime
+// getModificationTime returns the time of the last write to an object, or the present time if that is unknown.
+func (e *engine) getModificationTime(file *objectFile) time.Time {
+	writeTime := file.getWriteTime()
 	if writeTime.IsZero() {
 		var err error
 		if writeTime, err = e.disk.GetModificationTime(file.path); err != nil {
-			return 0
+			return time.Now()
 		}
 	}
-	return max(time.Since(writeTime), 0)
+	return writeTime
 }

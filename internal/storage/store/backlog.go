@@ -35,7 +35,9 @@ func getPhase(kind object.Kind) int {
 type backlog struct {
 	incarnation uint64 // of the peer, to which cursor refers
 	cursor      uint64
-	isListed    bool // the peer's changes have been read to their end once
+	// isResuming says that incarnation may have ended, and that no item has been listed from cursor yet.
+	isResuming bool
+	isListed   bool // the peer's changes have been read to their end once
 	// checkBlobs is set when a link or blob has changed on the peer.
 	checkBlobs bool
 	items      map[object.Key]*backlogItem
@@ -45,6 +47,7 @@ type backlogItem struct {
 	object.Info // the peer's copy; the position is zero for a blob
 	// requiredSize is how much of the object catch-up needs, or 0.
 	requiredSize uint64
+	pageCursor   uint64 // from which it was last listed
 	dueTime      time.Time
 	dueSize      uint64 // the size when dueTime was set, or 0 for the present size
 	isAbandoned  bool   // the peer cannot supply it
@@ -58,27 +61,47 @@ type backlogItem struct {
 // confirmations can still pair with those of the previous incarnation, and
 // catch-up would miss such writes.
 func (b *backlog) acceptPage(own storerpc.View, page *storerpc.Response, isLacking func(object.Info) bool) bool {
-	if page.View.Own != b.incarnation {
-		wasAtStart := b.cursor == 0
-		*b = backlog{incarnation: page.View.Own, items: map[object.Key]*backlogItem{}}
-		if !wasAtStart {
-			return false
-		}
+	if page.View.Own != b.incarnation && !b.isResuming && b.cursor > 0 {
+		b.resumeAt(b.getSafeCursor())
+		return false
 	}
 	if !page.View.Recognizes(own) {
 		return false
 	}
+	if page.View.Own != b.incarnation {
+		isAtStart := b.cursor == 0 || page.Generation != 0 // release 0.1.0 takes any cursor for its own
+		if b.resumeAt(changeCursor{Incarnation: page.View.Own}); !isAtStart {
+			return false
+		}
+	}
+	b.isResuming = false
 	for _, listed := range page.Objects {
 		b.checkBlobs = b.checkBlobs || listed.Kind == object.KindLink || listed.Kind == object.KindBlob
 		if listed.Kind != object.KindBlob && isLacking(listed.Info) {
-			b.addItem(listed.Info, !b.isListed)
+			b.addItem(listed.Info, !b.isListed).pageCursor = b.cursor
 		}
 	}
 	b.cursor, b.isListed = page.Cursor, b.isListed || !page.HasMore
 	return true
 }
 
-func (b *backlog) addItem(info object.Info, isRequired bool) {
+// resumeAt drops the items, and continues from a cursor before which nothing is lacking.
+func (b *backlog) resumeAt(cursor changeCursor) {
+	*b = backlog{incarnation: cursor.Incarnation, cursor: cursor.Sequence, isResuming: true, checkBlobs: true, items: map[object.Key]*backlogItem{}}
+}
+
+// getSafeCursor returns a cursor for resumeAt. Missing blobs are found through the links.
+func (b *backlog) getSafeCursor() changeCursor {
+	safe := changeCursor{Incarnation: b.incarnation, Sequence: b.cursor}
+	for _, item := range b.items {
+		if item.Kind != object.KindBlob {
+			safe.Sequence = min(safe.Sequence, item.pageCursor)
+		}
+	}
+	return safe
+}
+
+func (b *backlog) addItem(info object.Info, isRequired bool) *backlogItem {
 	item := b.items[info.Key]
 	if item == nil {
 		item = &backlogItem{}
@@ -87,6 +110,7 @@ func (b *backlog) addItem(info object.Info, isRequired bool) {
 	if item.Info = info; isRequired {
 		item.requiredSize = max(info.Size, 1)
 	}
+	return item
 }
 
 // addMissingBlobs queues the blobs that local links name and this store lacks.

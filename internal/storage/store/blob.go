@@ -19,45 +19,64 @@ func getBlobHash(key object.Key) (object.Hash, bool) {
 	return hash, err == nil
 }
 
-// changeReferences counts (+1) or stops counting (-1) the blobs in the data of a link.
-func (e *engine) changeReferences(link *objectFile, data []byte, delta int) error {
+// addReferences counts the blobs in the data of a link.
+func (e *engine) addReferences(link *objectFile, data []byte) error {
 	hashes, err := object.DecodeHashes(data)
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	isPresent := e.runs[link.key.Run][link.key] == link
-	if err != nil || link.isApplied == (delta > 0) || (delta > 0 && !isPresent) {
+	if err != nil {
 		return err
 	}
-	link.isApplied = delta > 0
+	// With archive.mutex no blob leaves the store, and none becomes archived.
+	e.archive.mutex.Lock()
+	defer e.archive.mutex.Unlock()
+	needsNoCheck := make([]bool, len(hashes))
+	for index, hash := range hashes {
+		e.mutex.Lock()
+		isKnown := e.blobReferences[hash] > 0
+		e.mutex.Unlock()
+		needsNoCheck[index] = isKnown || e.findArchived(object.GetBlobKey(hash).GetFingerprint()) != nil
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if link.isApplied || link.isRemoved || link.isClosed() {
+		return nil
+	}
+	link.isApplied, link.references = true, hashes
 	delete(e.unappliedLinks, link)
-	for _, hash := range hashes {
-		count := e.blobReferences[hash] + delta
-		e.blobReferences[hash] = count
-		switch count {
-		case 0:
-			delete(e.blobReferences, hash)
-			delete(e.missingBlobs, hash)
-			e.unreferencedBlobs[hash] = struct{}{}
-		case 1:
-			if blob, _ := e.findFileLocked(object.GetBlobKey(hash)); blob == nil && delta > 0 {
-				e.missingBlobs[hash] = time.Time{}
-			}
+	for index, hash := range hashes {
+		if e.blobReferences[hash]++; needsNoCheck[index] {
+			continue
+		}
+		if blob := e.filesByFingerprint[object.GetBlobKey(hash).GetFingerprint()]; blob == nil || blob.durable.Size == 0 {
+			e.missingBlobs[hash] = e.missingBlobs[hash] // keeps a lease
 		}
 	}
 	return nil
 }
 
+// releaseReferencesLocked undoes addReferences for a link that is closed or removed.
+func (e *engine) releaseReferencesLocked(link *objectFile, isRemoved bool) {
+	for _, hash := range link.references {
+		if e.blobReferences[hash]--; e.blobReferences[hash] == 0 {
+			if delete(e.blobReferences, hash); isRemoved {
+				e.unreferencedBlobs[hash] = struct{}{}
+			}
+		}
+	}
+	link.references = nil
+}
+
 // assignUploads returns the hashes in the data of an applied link whose blobs are not stored. The first
 // assignedCount of them, at most limit, are now assigned to the caller. Hundreds of hosts may start with
 // the same new code, and the others then wait for it.
-func (e *engine) assignUploads(linkData []byte, limit uint64) (missing []object.Hash, assignedCount uint64) {
+func (e *engine) assignUploads(key object.Key, linkData []byte, limit uint64) (missing []object.Hash, assignedCount uint64) {
 	hashes, _ := object.DecodeHashes(linkData)
 	now := time.Now()
+	link, _ := e.findFile(key)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, hash := range hashes {
 		leaseEnd, isMissing := e.missingBlobs[hash]
-		if !isMissing && e.blobReferences[hash] > 0 {
+		if !isMissing && link != nil { // otherwise it has been removed meanwhile
 			continue
 		}
 		if missing = append(missing, hash); assignedCount < limit && !now.Before(leaseEnd) {
@@ -100,12 +119,23 @@ func (e *engine) sweepBlobs() {
 	}
 	e.mutex.Unlock()
 	for hash := range candidates {
-		key := object.GetBlobKey(hash)
-		e.mutex.Lock()
-		file := e.runs[key.Run][key]
-		e.mutex.Unlock()
-		if file != nil {
-			e.removeFile(file, func() bool { return e.blobReferences[hash] == 0 })
-		}
+		e.sweepBlob(hash)
+	}
+}
+
+func (e *engine) sweepBlob(hash object.Hash) {
+	e.archive.mutex.Lock()
+	defer e.archive.mutex.Unlock()
+	if e.isReferencedInArchive(hash) || e.getIndexError() != nil {
+		return
+	}
+	e.mutex.Lock()
+	isReferenced := e.blobReferences[hash] > 0
+	if !isReferenced {
+		delete(e.missingBlobs, hash)
+	}
+	e.mutex.Unlock()
+	if !isReferenced {
+		e.removeObjectLocked(object.GetBlobKey(hash).GetFingerprint(), func(*objectFile) bool { return true })
 	}
 }

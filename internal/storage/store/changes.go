@@ -8,7 +8,7 @@ import (
 // changeChunkSize bounds the work of compacting the change log, which holds up all appends.
 const changeChunkSize = 1024
 
-// changeLog holds every durable object, in the order of its latest change.
+// changeLog holds every open object that has changed, in the order of its latest change.
 type changeLog struct {
 	chunks       []*changeChunk
 	lastSequence uint64
@@ -56,6 +56,12 @@ func (l *changeLog) removeChange(file *objectFile) {
 	} else if chunk.staleCount > len(chunk.changes)*3/4 {
 		chunk.changes, chunk.staleCount = slices.Clone(slices.DeleteFunc(chunk.changes, change.isStale)), 0
 	}
+}
+
+// takeEnd returns the cursor that follows all changes so far.
+func (l *changeLog) takeEnd() uint64 {
+	l.listedSequence = l.lastSequence
+	return l.lastSequence
 }
 
 // findChunk returns the index of the first chunk that ends after cursor.

@@ -64,7 +64,7 @@ func (p emptyPeer) Send(request *storerpc.Request, onResponse func(*storerpc.Res
 	case storerpc.MethodFindRemoved:
 		response.Payload = request.Payload[0]
 	case storerpc.MethodRead:
-		response.Code = storerpc.CodeUnavailable
+		response.Code = storerpc.CodeAbsent
 	default:
 	}
 	go onResponse(response, nil)
@@ -73,7 +73,7 @@ func (p emptyPeer) Send(request *storerpc.Request, onResponse func(*storerpc.Res
 // runBesideEmptyPeers must run in a bubble.
 func runBesideEmptyPeers(t *testing.T, disk store.Disk, use func(*store.Store)) {
 	opened, err := store.Open(store.Options{
-		Disk: disk, Peers: []storerpc.Endpoint{{Name: "b"}, {Name: "cc"}}, TombstoneMergeCount: 2, DirectSyncSize: 1000,
+		Disk: disk, Peers: []storerpc.Endpoint{{Name: "b"}, {Name: "cc"}}, TombstoneMergeCount: 2, DirectSyncSize: 1000, ArchiveCount: 3, LargeTombstoneSize: 150,
 		Dialer: func(peer storerpc.Endpoint) storerpc.Connection { return emptyPeer{uint64(2 * len(peer.Name))} },
 	})
 	requireSuccess(t, err)
@@ -119,6 +119,11 @@ func (d *crashingDisk) noteCrash(operation, path string) {
 func (d *crashingDisk) WriteAt(path string, data []byte, offset int64) error {
 	d.noteCrash("write", path)
 	return d.MemoryDisk.WriteAt(path, data, offset)
+}
+
+func (d *crashingDisk) Erase(path string, offset, size int64) error {
+	d.noteCrash("erase", path)
+	return d.MemoryDisk.Erase(path, offset, size)
 }
 
 func (d *crashingDisk) Sync(path string) error {

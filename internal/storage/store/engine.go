@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidwall/btree"
+
+	"reprise/internal/storage/lsm"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
-
-// changePageLength is the number of objects in one response to MethodListChanges.
-const changePageLength = 8192
 
 // engine is one incarnation of a store. It ends at the first sign that the disk
 // has lost a write; the Store then recovers a new one from the disk.
@@ -34,35 +34,41 @@ type engine struct {
 	view        atomic.Pointer[storerpc.View]
 	revocations atomic.Pointer[map[string]bool]
 
-	flushQueue  chan *bufferedFile
-	scrubWakeup signal
-	runIndex    runIndex
-	groups      groupState
-	epoch       epochState
+	flushQueue       chan *bufferedFile
+	scrubWakeup      signal
+	compactionWakeup signal
+	pacer            pacer
+	archive          archive
+	// pastIncarnations are those whose cursors can be resumed.
+	pastIncarnations []changeCursor
+	groups           groupState
+	epoch            epochState
 	// hasForgotten says that removals may hold some whose tombstones are gone.
 	hasForgotten atomic.Bool
 
-	mutex              sync.Mutex                            // protects the remaining fields
-	runs               map[string]map[object.Key]*objectFile // objects without a run are in run ""
+	mutex              sync.Mutex                 // protects the remaining fields
+	files              *btree.BTreeG[*objectFile] // the open objects
 	filesByFingerprint map[object.Fingerprint]*objectFile
-	changedRuns        map[string]bool // whether each exists, for those that runIndex may have wrong
-	changes            changeLog
-	objectCount        int
-	storedBytes        uint64
-	dirty              []*objectFile // durable only through the journal
-	incomplete         fileSet       // awaiting a final entry
-	rewritten          fileSet       // of a generation above 0
-	pulling            map[object.Key]chan struct{}
+	addedCount         int // since the last checkpoint
+	// closedCount rises whenever something leaves memory or the archive. A lookup in the index, which holds no mutex, is repeated then.
+	closedCount   uint64
+	removalEvents []removalEvent // the latest ones
+	changes       changeLog
+	objectCount   int
+	storedBytes   uint64
+	dirty         []*objectFile // durable only through the journal
+	incomplete    fileSet       // awaiting a final entry
+	pulling       map[object.Key]chan struct{}
 
 	suspects     fileSet // to be scrubbed next
 	damagedCount int
 
-	removals            object.Removals
+	removals            object.Removals           // of the open tombstones
 	recentRemovals      object.Removals           // those added during rebuildRemovals, and otherwise nil
 	unappliedTombstones fileSet                   // durable, and not yet in removals
 	smallTombstones     map[*objectFile]time.Time // since when each is durable
 
-	blobReferences    map[object.Hash]int
+	blobReferences    map[object.Hash]int       // by the open links
 	unappliedLinks    fileSet                   // durable, and not yet in blobReferences
 	missingBlobs      map[object.Hash]time.Time // referenced and not stored, with the end of the uploadLease
 	unreferencedBlobs map[object.Hash]struct{}  // some may be referenced again
@@ -116,14 +122,15 @@ func (g *taskGroup) closeAndWait() {
 
 func newEngine(store *Store) *engine {
 	e := &engine{
-		Store: store, flushQueue: make(chan *bufferedFile, flushQueueLength), scrubWakeup: newSignal(),
-		runs: map[string]map[object.Key]*objectFile{}, filesByFingerprint: map[object.Fingerprint]*objectFile{},
-		changedRuns: map[string]bool{}, incomplete: fileSet{}, rewritten: fileSet{}, pulling: map[object.Key]chan struct{}{}, suspects: fileSet{},
+		Store: store, flushQueue: make(chan *bufferedFile, flushQueueLength), scrubWakeup: newSignal(), compactionWakeup: newSignal(),
+		files: btree.NewBTreeGOptions(isOrderedBefore, btree.Options{NoLocks: true}), filesByFingerprint: map[object.Fingerprint]*objectFile{},
+		incomplete: fileSet{}, pulling: map[object.Key]chan struct{}{}, suspects: fileSet{},
 		removals: object.Removals{}, unappliedTombstones: fileSet{}, smallTombstones: map[*objectFile]time.Time{},
 		blobReferences: map[object.Hash]int{}, unappliedLinks: fileSet{},
 		missingBlobs: map[object.Hash]time.Time{}, unreferencedBlobs: map[object.Hash]struct{}{},
 	}
 	e.groups.unmergedLists, e.groups.oldStoreTimes = fileSet{}, map[string]time.Time{}
+	e.archive.index, e.archive.state.Bundles = lsm.New(e.getIndexOptions()), map[uint64]*bundleState{}
 	e.view.Store(&storerpc.View{Own: rand.Uint64() | 1})
 	e.revocations.Store(&map[string]bool{})
 	e.ctx, e.fail = context.WithCancelCause(context.Background())
@@ -145,40 +152,47 @@ func (e *engine) isCaughtUp() bool {
 
 // findFile returns an object that has durable content, and its end.
 func (e *engine) findFile(key object.Key) (*objectFile, object.Position) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.findFileLocked(key)
+	if file, end := e.findByFingerprint(key.GetFingerprint()); end.Size > 0 && file.key == key {
+		return file, end
+	}
+	return nil, object.Position{}
 }
 
-func (e *engine) findFileLocked(key object.Key) (*objectFile, object.Position) {
-	if file := e.runs[key.Run][key]; file != nil && file.durable.Size > 0 {
+// findByFingerprint returns an open or archived object, or nil, and its durable end.
+func (e *engine) findByFingerprint(fingerprint object.Fingerprint) (*objectFile, object.Position) {
+	e.mutex.Lock()
+	if file := e.filesByFingerprint[fingerprint]; file != nil {
+		defer e.mutex.Unlock()
 		return file, file.durable
+	}
+	e.mutex.Unlock()
+	if archived := e.findArchived(fingerprint); archived != nil {
+		return e.newArchivedFile(archived), archived.Position
 	}
 	return nil, object.Position{}
 }
 
 func (e *engine) addFileLocked(file *objectFile) {
-	if e.runs[file.key.Run] == nil {
-		e.runs[file.key.Run], e.changedRuns[file.key.Run] = map[object.Key]*objectFile{}, true
-	}
-	e.runs[file.key.Run][file.key] = file
-	if file.key.Kind != object.KindStream {
+	if file.key.Kind != object.KindStream && file.durable.Size == 0 {
 		e.incomplete[file] = struct{}{}
 	}
-	if file.key.Generation > 0 {
-		e.rewritten[file] = struct{}{}
+	e.files.Set(file)
+	if e.filesByFingerprint[file.fingerprint], e.addedCount = file, e.addedCount+1; e.addedCount == maxAddedCount {
+		e.journal.checkpointWakeup.notify()
 	}
-	e.filesByFingerprint[file.fingerprint] = file
 }
 
-func (e *engine) dropFileLocked(file *objectFile) {
-	run := file.key.Run
-	if delete(e.runs[run], file.key); len(e.runs[run]) == 0 {
-		delete(e.runs, run)
-		e.changedRuns[run] = false
+// deleteFile follows the removal or the closing of an object, whose mutex the caller holds.
+func (e *engine) deleteFile(file *objectFile) {
+	// The object stays in the engine until its file is gone, so that no new file takes the same path.
+	if err := e.resetFile(file); err != nil {
+		e.logger.Warn("cannot delete object file", "error", err)
 	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.files.Delete(file)
 	delete(e.filesByFingerprint, file.fingerprint)
-	delete(e.rewritten, file)
+	e.closedCount++
 }
 
 // publishPosition makes a durable position visible to readers and peers.
@@ -189,7 +203,7 @@ func (e *engine) publishPosition(file *objectFile, position object.Position) {
 }
 
 func (e *engine) publishPositionLocked(file *objectFile, position object.Position) {
-	if (!position.IsFinal && file.key.Kind != object.KindStream) || position.Size <= file.durable.Size || file.isRemoved {
+	if (!position.IsFinal && file.key.Kind != object.KindStream) || position.Size <= file.durable.Size || file.isRemoved || file.isClosed() {
 		return
 	}
 	if file.durable.Size == 0 {
@@ -210,7 +224,7 @@ func (e *engine) publishObjectLocked(file *objectFile, position object.Position)
 		revocations[file.key.Name] = true
 		e.revocations.Store(&revocations)
 	case object.KindTombstone:
-		if e.unappliedTombstones[file] = struct{}{}; position.Size < maxSmallTombstoneSize {
+		if e.unappliedTombstones[file] = struct{}{}; position.Size < uint64(e.options.LargeTombstoneSize) {
 			e.smallTombstones[file] = time.Now()
 		}
 	case object.KindGroupList:
@@ -223,28 +237,4 @@ func (e *engine) publishObjectLocked(file *objectFile, position object.Position)
 			e.unreferencedBlobs[hash] = struct{}{}
 		}
 	}
-}
-
-// listChanges fills response with the objects that changed after cursor.
-func (e *engine) listChanges(cursor uint64, response *storerpc.Response) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	var files []*objectFile
-	files, response.Cursor, response.HasMore = e.changes.listFiles(cursor, changePageLength)
-	response.Objects = make([]storerpc.Listed, len(files))
-	for index, file := range files {
-		response.Objects[index].Info = object.Info{Key: file.key, Position: file.durable}
-	}
-}
-
-// listAllFiles returns the durable objects. One that changes meanwhile may be there twice.
-func (e *engine) listAllFiles() (files []*objectFile) {
-	for cursor, hasMore := uint64(0), true; hasMore; {
-		var page []*objectFile
-		e.mutex.Lock()
-		page, cursor, hasMore = e.changes.listFiles(cursor, changePageLength)
-		e.mutex.Unlock()
-		files = append(files, page...)
-	}
-	return files
 }

@@ -14,7 +14,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -64,7 +63,8 @@ func (e *engine) loadEpoch() error {
 	if err != nil && !disk.IsFull(err) { // a full disk may lack the directory
 		return err
 	}
-	if err := e.loadHistories(len(names) == 0 && len(e.filesByFingerprint) > 0); err != nil {
+	hasObjects := e.objectCount > 0
+	if err := e.loadHistories(len(names) == 0 && hasObjects); err != nil {
 		return err
 	}
 	state := &e.epoch
@@ -76,11 +76,11 @@ func (e *engine) loadEpoch() error {
 		isRecent := time.Since(state.startTime) < staleDistance*e.options.EpochLength
 		state.isAdmitted.Store(isRecent)
 		// A disk that got data before it had adopted an epoch must not adopt one weeks later.
-		if state.number.Store(state.savedNumber); !isRecent && len(e.filesByFingerprint) > 0 {
+		if state.number.Store(state.savedNumber); !isRecent && hasObjects {
 			state.number.CompareAndSwap(0, 1)
 		}
 		return err
-	case len(e.filesByFingerprint) > 0:
+	case hasObjects:
 		state.number.Store(1)
 		return nil
 	default:
@@ -163,7 +163,7 @@ func listDataDirectories() []string {
 
 // emptyDisk deletes what a stale disk holds. The peers have all of it that was not removed. The epoch goes last, so that a crash leaves the disk stale.
 func (s *Store) emptyDisk() error {
-	for _, directory := range append(listDataDirectories(), historyDirectory, epochDirectory) {
+	for _, directory := range append(listDataDirectories(), indexDirectory, bundleDirectory, historyDirectory, epochDirectory) {
 		if err := disk.EmptyDirectory(s.disk, directory); err != nil {
 			return err
 		}
@@ -183,7 +183,7 @@ func (e *engine) getPeerEpochs() (lower, higher uint64, isConfirmed bool) {
 func (e *engine) writeCheckpointAndEpoch() error {
 	lower, higher, isConfirmed := e.getPeerEpochs()
 	own := e.epoch.number.Load()
-	if err := e.journal.writeCheckpoint(); err != nil || !isConfirmed || e.ctx.Err() != nil {
+	if err := e.journal.writeCheckpoint(true); err != nil || !isConfirmed || e.ctx.Err() != nil {
 		return err
 	}
 	if own != e.epoch.savedNumber {
@@ -214,24 +214,23 @@ func (e *engine) writeCheckpointAndEpoch() error {
 	return e.forgetTombstones(own + 1)
 }
 
-// listTombstones returns the durable tombstones.
-func (e *engine) listTombstones() map[*objectFile]object.Position {
+// listOpenTombstones returns the durable tombstones that are open, also those that a later one covers.
+func (e *engine) listOpenTombstones() (tombstones []listedFile) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	ends := map[*objectFile]object.Position{}
-	for key, file := range e.runs[""] {
-		if key.Kind == object.KindTombstone && file.durable.Size > 0 {
-			ends[file] = file.durable
+	e.files.Ascend(&objectFile{key: object.Key{Kind: object.KindTombstone}}, func(file *objectFile) bool {
+		if file.key.Kind == object.KindTombstone && file.durable.Size > 0 {
+			tombstones = append(tombstones, listedFile{file, file.durable})
 		}
-	}
-	return ends
+		return file.key.Kind == object.KindTombstone
+	})
+	return tombstones
 }
 
 // listReplicatedTombstones returns the names of the tombstones all of whose removals both peers have made.
 func (e *engine) listReplicatedTombstones() (names []string) {
-	ends := e.listTombstones()
-	for _, file := range slices.SortedFunc(maps.Keys(ends), func(a, b *objectFile) int { return a.key.Compare(b.key) }) {
-		data, err := e.readData(file, ends[file])
+	for _, tombstone := range e.listKind("", object.KindTombstone) {
+		data, err := e.readData(tombstone.file, tombstone.end)
 		isReplicated := err == nil
 		for _, peer := range e.peers {
 			removed, err := peer.findRemoved(data, 0)
@@ -241,7 +240,7 @@ func (e *engine) listReplicatedTombstones() (names []string) {
 			isReplicated = isReplicated && len(selectUncovered(removed, data)) == 0
 		}
 		if isReplicated {
-			names = append(names, file.key.Name)
+			names = append(names, tombstone.file.key.Name)
 		}
 	}
 	return names
@@ -276,7 +275,7 @@ func (e *engine) removeListedTombstones(path string) error {
 	return e.saveTombstone(tombstone.Encode())
 }
 
-// rebuildRemovals frees the memory of forgotten tombstones, by reading the others again.
+// rebuildRemovals frees the memory of forgotten and archived tombstones, by reading the others again.
 func (e *engine) rebuildRemovals() error {
 	if !e.hasForgotten.Swap(false) {
 		return nil
@@ -286,9 +285,9 @@ func (e *engine) rebuildRemovals() error {
 	e.mutex.Unlock()
 	rebuilt := object.Removals{}
 	var failure error
-	for file, end := range e.listTombstones() {
+	for _, tombstone := range e.listOpenTombstones() {
 		// A tombstone that is merged meanwhile is part of one that is listed or recent.
-		data, err := e.readData(file, end)
+		data, err := e.readData(tombstone.file, tombstone.end)
 		if err != nil && !errors.Is(err, storerpc.CodeRemoved) {
 			failure = err
 		}
@@ -304,6 +303,7 @@ func (e *engine) rebuildRemovals() error {
 	}
 	if e.recentRemovals = nil; failure == nil {
 		e.removals = rebuilt
+		e.closedCount++
 	} else {
 		e.hasForgotten.Store(true)
 	}

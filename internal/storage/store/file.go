@@ -10,6 +10,7 @@ import (
 	"hash"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/storage/object"
@@ -31,6 +32,8 @@ type objectFile struct {
 	key         object.Key
 	fingerprint object.Fingerprint
 	dataOffset  int64
+	// source is set once the object is closed, and then has its bytes.
+	source atomic.Pointer[archivedObject]
 
 	// mutex serializes writes and protects the next fields. It is taken before
 	// engine.mutex, and is never held during a sync.
@@ -43,14 +46,20 @@ type objectFile struct {
 	isSyncing         bool
 	hasDirectoryEntry bool // durably
 	isRemoved         bool // set with engine.mutex held as well
+	isPulled          bool // its last write came from a peer
+	hasReadError      bool // some of its bytes were unreadable when it was opened
+	isArchiveVerified bool // this incarnation has written archived
+	// archived is its durable prefix in the archive, or nil. It is set with engine.mutex held as well.
+	archived *archivedObject
 
 	// engine.mutex protects the remaining fields.
-	durable        object.Position // what listings show; zero until a final entry, except for streams
-	changeSequence uint64
-	isDirty        bool // it is in engine.dirty
-	isDamaged      bool
-	listedData     []byte // of a small record, once a listing has read it
-	isApplied      bool   // the content of a link or tombstone has taken effect
+	durable           object.Position // what listings show; zero until a final entry, except for streams
+	changeSequence    uint64
+	isDirty           bool // it is in engine.dirty
+	isDamaged         bool
+	references        []object.Hash // of a link that is applied
+	hasRemovedObjects bool          // of a tombstone: all that it names is gone
+	isApplied         bool          // the content of a link or tombstone has taken effect
 }
 
 func newObjectFile(key object.Key) *objectFile {
@@ -61,6 +70,8 @@ func newObjectFile(key object.Key) *objectFile {
 	file.path = "objects-" + name[:1] + "/" + name
 	return file
 }
+
+func (f *objectFile) isClosed() bool { return f.source.Load() != nil }
 
 func getDirectoryName(index int) string { return fmt.Sprintf("objects-%x", index) }
 
@@ -132,7 +143,14 @@ func (f *objectFile) readEntries(disk Disk, offset, end, limit uint64) ([]byte, 
 // readBytes reads up to size bytes of entries. A truncated file gives fewer.
 func (f *objectFile) readBytes(disk Disk, offset, size uint64) ([]byte, error) {
 	buffer := make([]byte, size)
-	count, err := f.readAt(disk, buffer, f.dataOffset+int64(offset))
+	var count int
+	var err error
+	if !f.isClosed() {
+		count, err = f.readAt(disk, buffer, f.dataOffset+int64(offset))
+	}
+	if source := f.source.Load(); source != nil { // possibly since the read
+		count, err = source.readAt(disk, buffer[:min(size, source.Position.Size-min(offset, source.Position.Size))], offset)
+	}
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
@@ -157,4 +175,10 @@ func (f *objectFile) getWriteTime() time.Time {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.writeTime
+}
+
+func (f *objectFile) isOpenedFromArchive() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.archived != nil
 }

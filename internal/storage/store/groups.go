@@ -127,10 +127,12 @@ func (e *engine) notePeerGroups(peerIndex int, status []byte) {
 	}
 }
 
-func (e *engine) hasRuns() bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return len(e.runs) > 1 || len(e.runs) == 1 && e.runs[""] == nil
+func (e *engine) hasRuns() (hasRuns bool) {
+	e.visitFiles(object.Key{Run: "\x00"}, false, func(*objectFile) bool {
+		hasRuns = true
+		return false
+	})
+	return hasRuns
 }
 
 // HasRuns reports whether the store holds an object of a run, which proves that its group was in use.

@@ -52,7 +52,8 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 	default:
 		e.tasks.running.Go(func() {
 			response := e.newResponse()
-			finish(response, e.handleQuery(caller, request, response))
+			err := e.handleQuery(caller, request, response)
+			finish(response, cmp.Or(e.getIndexError(), err))
 		})
 	}
 }
@@ -89,7 +90,7 @@ func (e *engine) handleAppend(caller pki.Principal, request *storerpc.Request, e
 		var assignedCount uint64
 		if err == nil && operation.key.Kind == object.KindLink {
 			link, _, _, _ := object.DecodeEntry(entries) // empty in a request for a confirmation
-			missing, assignedCount = e.assignUploads(link.Data, request.Limit)
+			missing, assignedCount = e.assignUploads(operation.key, link.Data, request.Limit)
 		}
 		response := e.newConfirmation(isCaughtUp)
 		response.Size, response.Payload, response.Cursor = size, object.EncodeHashes(missing), assignedCount
@@ -120,6 +121,7 @@ func (e *engine) handleAppendBatch(caller pki.Principal, groupCount uint64, payl
 	}
 	outcomes, isCaughtUp := make([]storerpc.Outcome, len(appends)), e.isCaughtUp()
 	var finishedCount atomic.Int64
+	startTime := time.Now()
 	for index, next := range appends {
 		onDurable := func(size uint64, err error) {
 			if outcomes[index] = storerpc.NewOutcome(size, err); err != nil {
@@ -127,6 +129,7 @@ func (e *engine) handleAppendBatch(caller pki.Principal, groupCount uint64, payl
 				e.metrics.responses[outcomes[index].Code].Inc()
 			}
 			if finishedCount.Add(1) == int64(len(outcomes)) {
+				e.pacer.observeAppend(len(payload), time.Since(startTime))
 				response := e.newConfirmation(isCaughtUp)
 				response.Payload = storerpc.EncodeOutcomes(outcomes)
 				finish(response, nil)
@@ -150,6 +153,8 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		err := e.readObject(request, response)
 		if isAbsence(err) {
 			e.attachGroupReport(response)
+		} else if caller.Role == pki.RoleStore {
+			_ = e.pacer.wait(e.ctx, len(response.Payload)) // the bytes are valid even if the incarnation ends
 		}
 		return err
 	case storerpc.MethodListRevocations:
@@ -164,7 +169,12 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 			return nil
 		}
 		return newAbsenceError(request.Key, response)
-	case storerpc.MethodList, storerpc.MethodFindRemoved:
+	case storerpc.MethodSearchRuns:
+		return e.searchRuns(request, response)
+	case storerpc.MethodListChangedRuns:
+		e.listChangedRuns(request, response)
+		return e.recoveryErr
+	case storerpc.MethodList, storerpc.MethodListRuns, storerpc.MethodFindRemoved:
 		if err := cmp.Or(e.recoveryErr, e.applyPending(e.unappliedTombstones)); err != nil {
 			return err
 		}
@@ -174,9 +184,8 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		if err := e.checkListingClient(caller, request); err != nil {
 			return err
 		}
-		e.listObjects(request, response)
-		e.attachGroupReport(response)
-		return nil
+		defer e.attachGroupReport(response)
+		return e.listObjects(request, response)
 	case storerpc.MethodListChanges:
 		if !slices.Contains(response.View.Peers[:], request.Incarnation) {
 			for _, peer := range e.peers {
@@ -184,11 +193,20 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 			}
 			return nil
 		}
-		e.listChanges(request.Cursor, response)
+		e.listChanges(e.translateCursor(request, response), response)
 		return e.recoveryErr
 	default:
 		return storerpc.CodeInvalid.Errorf("unknown method %d", request.Method)
 	}
+}
+
+func (e *engine) searchRuns(request *storerpc.Request, response *storerpc.Response) error {
+	if e.options.SearchRuns == nil {
+		return errors.New("this store has no index of the runs")
+	}
+	runs, err := e.options.SearchRuns(e.ctx, joinParts(request.Payload))
+	response.Payload = storerpc.EncodeRunNames(runs)
+	return err
 }
 
 func (e *engine) getStatus() storerpc.Status {

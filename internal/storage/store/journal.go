@@ -202,9 +202,9 @@ func (j *journal) writeRecords(target *journalFile, records []byte) error {
 	return err
 }
 
-// writeCheckpoint starts a new journal file, syncs the object files that
+// writeCheckpoint starts a new journal file, archives or syncs the objects that
 // earlier ones cover, and deletes those. After an error it can be repeated.
-func (j *journal) writeCheckpoint() error {
+func (j *journal) writeCheckpoint(mayArchive bool) error {
 	e := j.engine
 	j.mutex.Lock()
 	e.mutex.Lock()
@@ -212,7 +212,7 @@ func (j *journal) writeCheckpoint() error {
 	for _, file := range files {
 		file.isDirty = false
 	}
-	e.dirty = nil
+	e.dirty, e.addedCount = nil, 0
 	e.mutex.Unlock()
 	j.current = &journalFile{number: j.current.number + 1}
 	currentPath := getJournalPath(j.current.number)
@@ -221,9 +221,17 @@ func (j *journal) writeCheckpoint() error {
 	for _, file := range idle {
 		file.freeBuffer()
 	}
-	j.checkpointed = files
-	if err := e.syncFiles(files); err != nil {
-		for _, file := range files {
+	var archiveErr error
+	if mayArchive {
+		archiveErr = e.archiveObjects()
+	}
+	j.checkpointed = slices.DeleteFunc(files, func(file *objectFile) bool {
+		file.mutex.Lock()
+		defer file.mutex.Unlock()
+		return file.isClosed() || mayArchive && archiveErr == nil && file.isArchivedInFull()
+	})
+	if err := cmp.Or(context.Cause(e.ctx), e.syncFiles(j.checkpointed)); err != nil {
+		for _, file := range j.checkpointed {
 			e.markDirty(file)
 		}
 		return err
@@ -234,7 +242,7 @@ func (j *journal) writeCheckpoint() error {
 			err = e.disk.Remove(path)
 		}
 	}
-	return err
+	return cmp.Or(err, archiveErr)
 }
 
 // replayRecords writes the records of all journal files to their objects again.

@@ -2,10 +2,9 @@ package store
 
 import (
 	"errors"
-	"maps"
 	"slices"
-	"sync"
 
+	"reprise/internal/storage/lsm"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -15,110 +14,147 @@ const (
 	maxListPageSize = 2 << 20
 	// listedSize is about the encoded size of an object in a listing, besides its names and data.
 	listedSize = 80
-	// maxCachedDataSize bounds the records that stay in memory, so that a listing opens no file for a run.
-	maxCachedDataSize = 2 << 10
 )
 
-// runIndex has the names of the runs as of the latest listing of all of them.
-type runIndex struct {
-	mutex sync.Mutex // is taken before engine.mutex
-	names []string   // sorted, and replaced instead of modified
-}
+func isOrderedBefore(a, b *objectFile) bool { return a.key.Compare(b.key) < 0 }
 
-// getRunNames returns the sorted names of the runs that exist now.
-// It holds the engine's mutex only to take the names that have come or gone.
-func (e *engine) getRunNames() []string {
-	e.runIndex.mutex.Lock()
-	defer e.runIndex.mutex.Unlock()
+// visitFiles visits the objects after key in order, up to the end of its run if isSingleRun is set. It skips archived blobs, and may visit objects that are not durable.
+func (e *engine) visitFiles(after object.Key, isSingleRun bool, visit func(*objectFile) bool) {
 	e.mutex.Lock()
-	isPresent := e.changedRuns
-	e.changedRuns = map[string]bool{}
+	files, index := e.files.Copy(), e.archive.index.NewSnapshot()
 	e.mutex.Unlock()
-	if delete(isPresent, ""); len(isPresent) == 0 {
-		return e.runIndex.names
-	}
-	rest := e.runIndex.names
-	names := make([]string, 0, len(rest)+len(isPresent))
-	for _, name := range slices.Sorted(maps.Keys(isPresent)) {
-		index, isFound := slices.BinarySearch(rest, name)
-		if names, rest = append(names, rest[:index]...), rest[index:]; isFound {
-			rest = rest[1:]
-		}
-		if isPresent[name] {
-			names = append(names, name)
-		}
-	}
-	e.runIndex.names = append(names, rest...)
-	return e.runIndex.names
-}
-
-// listObjects serves MethodList.
-func (e *engine) listObjects(request *storerpc.Request, response *storerpc.Response) {
-	runs := []string{request.Run}
-	if request.Run == "" {
-		runs = e.getRunNames()
-		first, _ := slices.BinarySearch(runs, request.Key.Run)
-		runs = runs[first:]
-		response.Objects = make([]storerpc.Listed, 0, min(4*len(runs), maxListPageSize/listedSize))
-	}
-	remainingSize := maxListPageSize
-	for _, run := range runs {
-		objects, size, isStale := e.listRun(response.Objects, run, request, remainingSize)
-		for isStale {
-			objects, size, isStale = e.listRun(response.Objects, run, request, remainingSize)
-		}
-		response.Objects = objects
-		if remainingSize -= size; remainingSize <= 0 {
-			response.HasMore = true
-			return
-		}
-	}
-}
-
-// listRun appends to objects until their added size reaches sizeLimit. The result is stale
-// if one was removed meanwhile, because it may then show a part of a removed run.
-func (e *engine) listRun(objects []storerpc.Listed, run string, request *storerpc.Request, sizeLimit int) (_ []storerpc.Listed, size int, isStale bool) {
-	type snapshot struct {
-		file *objectFile
-		end  object.Position
-		data []byte
-	}
-	snapshots := make([]snapshot, 0, 16)
-	e.mutex.Lock()
-	for _, file := range e.runs[run] {
-		isListed := file.durable.Size > 0 && (run != request.Key.Run || file.key.Compare(request.Key) > 0)
-		if isListed && !e.isRemovedLocked(file.key.Kind, file.fingerprint, file.durable.Length) {
-			snapshots = append(snapshots, snapshot{file, file.durable, file.listedData})
-		}
-	}
-	e.mutex.Unlock()
-	slices.SortFunc(snapshots, func(a, b snapshot) int { return a.file.key.Compare(b.file.key) })
-	for _, next := range snapshots {
-		listed := storerpc.Listed{Info: object.Info{Key: next.file.key, Position: next.end}}
-		if storerpc.NeedsData(listed.Key, request.Prefixes) {
-			var err error
-			if listed.Data = next.data; listed.Data == nil {
-				listed.Data, err = e.readListedData(next.file, next.end)
+	defer index.Release()
+	open := files.Iter()
+	defer open.Release()
+	hasOpen, isStopped := open.Seek(&objectFile{key: after}), false
+	// visitOpen visits the open objects up to last, or all, and reports whether last was one of them.
+	visitOpen := func(last *object.Key) (isOpen bool) {
+		for ; hasOpen && !isStopped && (last == nil || open.Item().key.Compare(*last) <= 0); hasOpen = open.Next() {
+			file := open.Item()
+			if isSingleRun && file.key.Run != after.Run {
+				break
 			}
-			if errors.Is(err, storerpc.CodeRemoved) {
-				return nil, 0, true
+			isOpen, isStopped = last != nil && file.key == *last, file.key != after && !visit(file)
+		}
+		return isOpen
+	}
+	end := lsm.GetPrefixEnd(objectPrefix)
+	if isSingleRun {
+		end = lsm.GetPrefixEnd(getRunPrefix(after.Run))
+	}
+	e.checkIndexError(index.Scan(getObjectKey(after)+"\x00", end, func(_, value string) bool {
+		if archived := decodeArchived(value); !visitOpen(&archived.Key) && !isStopped {
+			isStopped = !visit(e.newArchivedFile(archived))
+		}
+		return !isStopped
+	}))
+	visitOpen(nil)
+}
+
+// listedFile is an object and its durable end at one moment.
+type listedFile struct {
+	file *objectFile
+	end  object.Position
+}
+
+// listDurable returns those of files that are durable and that no tombstone covers, at one moment.
+func (e *engine) listDurable(files []*objectFile) (listed []listedFile) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, file := range files {
+		if file.durable.Size > 0 && !e.isRemovedLocked(file.key.Kind, file.fingerprint, file.durable.Length) {
+			listed = append(listed, listedFile{file, file.durable})
+		}
+	}
+	return listed
+}
+
+// listKind returns the objects of one kind in a run.
+func (e *engine) listKind(run string, kind object.Kind) []listedFile {
+	var files []*objectFile
+	e.visitFiles(object.Key{Run: run, Kind: kind}, true, func(file *objectFile) bool {
+		if file.key.Kind == kind {
+			files = append(files, file)
+		}
+		return file.key.Kind == kind
+	})
+	return e.listDurable(files)
+}
+
+// listObjects serves MethodList and MethodListRuns.
+func (e *engine) listObjects(request *storerpc.Request, response *storerpc.Response) error {
+	runs := []string{request.Run}
+	if request.Method == storerpc.MethodListRuns {
+		var err error
+		if runs, err = storerpc.DecodeRunNames(joinParts(request.Payload)); err != nil {
+			return storerpc.CodeInvalid.Errorf("%v", err)
+		}
+	}
+	page := listPage{engine: e, prefixes: request.Prefixes, response: response, remainingSize: maxListPageSize}
+	for _, run := range runs {
+		switch after := request.Key; {
+		case response.HasMore:
+		case run == "": // "\x00" is the first name of a run
+			page.addRuns(slices.MaxFunc([]object.Key{after, {Run: "\x00"}}, object.Key.Compare), false)
+		case run == after.Run:
+			page.addRuns(after, true)
+		case run > after.Run || request.Method == storerpc.MethodList:
+			page.addRuns(object.Key{Run: run}, true)
+		}
+	}
+	return nil
+}
+
+// listPage fills one response.
+type listPage struct {
+	engine        *engine
+	prefixes      []string
+	response      *storerpc.Response
+	remainingSize int
+}
+
+// addRuns starts a run again if one of its objects is removed meanwhile, because the page would otherwise show a part of a removed run.
+func (p *listPage) addRuns(after object.Key, isSingleRun bool) {
+	for isStale := true; isStale; {
+		var files []*objectFile
+		finishRun := func() (canContinue bool) {
+			if isStale = !p.addRun(files); !isStale && len(files) > 0 {
+				after = files[len(files)-1].key
+			}
+			files = files[:0]
+			return !isStale && !p.response.HasMore
+		}
+		canContinue := true
+		p.engine.visitFiles(after, isSingleRun, func(file *objectFile) bool {
+			if len(files) > 0 && (files[0].key.Run != file.key.Run || len(files)*listedSize > maxListPageSize) {
+				canContinue = finishRun()
+			}
+			files = append(files, file)
+			return canContinue
+		})
+		if canContinue {
+			finishRun()
+		}
+	}
+}
+
+// addRun adds objects of one run until the page is full. It adds none, and returns false, if one has been removed.
+func (p *listPage) addRun(files []*objectFile) (isCurrent bool) {
+	objects, remainingSize := p.response.Objects, p.remainingSize
+	for _, next := range p.engine.listDurable(files) {
+		listed := storerpc.Listed{Info: object.Info{Key: next.file.key, Position: next.end}}
+		if storerpc.NeedsData(listed.Key, p.prefixes) {
+			var err error
+			if listed.Data, err = p.engine.readData(next.file, next.end); errors.Is(err, storerpc.CodeRemoved) && p.engine.getIndexError() == nil {
+				return false
 			}
 			listed.HasData = err == nil
 		}
 		objects = append(objects, listed)
-		if size += listedSize + len(run) + len(listed.Name) + len(listed.Data); size >= sizeLimit {
+		if remainingSize -= listedSize + len(listed.Run) + len(listed.Name) + len(listed.Data); remainingSize <= 0 {
 			break
 		}
 	}
-	return objects, size, false
-}
-
-func (e *engine) readListedData(file *objectFile, end object.Position) ([]byte, error) {
-	data, err := e.readData(file, end)
-	if err == nil && len(data) <= maxCachedDataSize {
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		file.listedData = data
-	}
-	return data, err
+	p.response.Objects, p.remainingSize, p.response.HasMore = objects, remainingSize, remainingSize <= 0
+	return true
 }

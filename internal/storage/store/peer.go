@@ -31,6 +31,8 @@ const (
 	// maxPhaseDuration keeps a long catch-up from delaying objects for which a writer waits.
 	maxPhaseDuration = 2 * time.Second
 	maxRequestCount  = 1 << 16
+	// maxBacklogLength bounds the memory of a catch-up.
+	maxBacklogLength = 1 << 14
 )
 
 var errPeerChanged = errors.New("peer does not know this incarnation yet, or has restarted")
@@ -46,14 +48,29 @@ type peer struct {
 	// hasRepairedLink means that blobs may be missing although nothing has changed on the peer.
 	hasRepairedLink atomic.Bool
 
-	mutex     sync.Mutex
-	requested map[object.Key]struct{} // objects for which a writer is waiting
+	mutex      sync.Mutex
+	requested  map[object.Key]struct{} // objects for which a writer is waiting
+	safeCursor changeCursor            // of the backlog, after the last pass
 
-	backlog backlog // only runAntiEntropy uses it
+	// Only runAntiEntropy uses the remaining fields.
+	backlog backlog
+	isStuck bool // the last pass completed no item
 }
 
 func newPeer(e *engine, index int) *peer {
 	return &peer{engine: e, index: index, identifyWakeup: newSignal(), pullWakeup: newSignal(), requested: map[object.Key]struct{}{}}
+}
+
+// resumeAt precedes the first pass.
+func (p *peer) resumeAt(cursor changeCursor) {
+	p.backlog.resumeAt(cursor)
+	p.safeCursor = cursor
+}
+
+func (p *peer) getCursor() changeCursor {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.safeCursor
 }
 
 func (p *peer) callPeer(request *storerpc.Request) (*storerpc.Response, error) {
@@ -120,6 +137,10 @@ func (p *peer) runAntiEntropy() {
 		if err == nil {
 			err = p.pullBacklog()
 		}
+		safeCursor := p.backlog.getSafeCursor()
+		p.mutex.Lock()
+		p.safeCursor = safeCursor
+		p.mutex.Unlock()
 		if err == nil && p.backlog.isComplete() {
 			if e.notePeerCopied(p.index, p.backlog.incarnation); !p.isCaughtUp.Swap(true) {
 				e.logger.Info("caught up", "peer", name)
@@ -138,7 +159,13 @@ func (p *peer) readChanges() error {
 	e := p.engine
 	own := e.newResponse().View
 	for {
-		response, err := p.callPeer(&storerpc.Request{Method: storerpc.MethodListChanges, Cursor: p.backlog.cursor, Incarnation: own.Own})
+		// A store that can pull nothing has to go on to the tombstones that free its space.
+		if len(p.backlog.items) >= maxBacklogLength && !p.isStuck {
+			p.pullWakeup.notify()
+			return nil
+		}
+		request := &storerpc.Request{Method: storerpc.MethodListChanges, Incarnation: own.Own}
+		response, err := p.callPeer(request.WithChangeCursor(changeCursor{Incarnation: p.backlog.incarnation, Sequence: p.backlog.cursor}))
 		if err != nil {
 			return err
 		}
@@ -157,11 +184,9 @@ func (p *peer) readChanges() error {
 
 // isLacking reports whether this store should fetch a peer's copy of an object.
 func (e *engine) isLacking(info object.Info) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	file, end := e.findFileLocked(info.Key)
+	file, end := e.findFile(info.Key)
 	if file == nil {
-		return !e.isRemovedLocked(info.Kind, info.GetFingerprint(), info.Length)
+		return !e.isRemoved(info.Kind, info.GetFingerprint(), info.Length)
 	}
 	return !end.IsFinal && end.Size < info.Size
 }
@@ -175,6 +200,8 @@ func (p *peer) pullBacklog() error {
 	p.requested = map[object.Key]struct{}{}
 	p.mutex.Unlock()
 	var firstErr error
+	itemCount := len(p.backlog.items)
+	defer func() { p.isStuck = len(p.backlog.items) >= itemCount }()
 	for phase := range phaseCount {
 		if phase == phaseBlobs {
 			p.backlog.checkBlobs = p.hasRepairedLink.Swap(false) || p.backlog.checkBlobs
@@ -277,7 +304,7 @@ func (p *peer) pullObject(item *backlogItem, endTransfer func()) error {
 			if operation.sourceLength = item.Length; !response.HasMore && len(response.Payload) <= maxSmallPullSize {
 				endTransfer()
 			}
-			err = e.appendAndWait(operation)
+			err = cmp.Or(e.appendAndWait(operation), e.pacer.wait(e.ctx, len(response.Payload)))
 		}
 		if errors.Is(err, storerpc.CodeConflict) || errors.Is(err, storerpc.CodeInvalid) || errors.Is(err, storerpc.CodeRemoved) {
 			item.isAbandoned = true // it was removed meanwhile, or two writers used one key

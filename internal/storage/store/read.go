@@ -60,21 +60,19 @@ func newAbsenceError(key object.Key, response *storerpc.Response) error {
 
 // resolveGeneration returns the first generation, from that of key, that exists. The tombstones of earlier ones may be forgotten.
 func (e *engine) resolveGeneration(key object.Key) (*objectFile, object.Position) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if file, end := e.findFileLocked(key); file != nil || key.Run == "" {
+	if file, end := e.findFile(key); file != nil || key.Run == "" {
 		return file, end
 	}
-	var first *objectFile
-	for file := range e.rewritten {
-		other := file.key
-		isLater := other.Generation > key.Generation && (first == nil || other.Generation < first.key.Generation)
-		if other.Generation = key.Generation; other == key && isLater && file.durable.Size > 0 {
-			first = file
+	var later []*objectFile
+	e.visitFiles(key, true, func(file *objectFile) bool {
+		isLater := file.key.Kind == key.Kind && file.key.Name == key.Name
+		if isLater {
+			later = append(later, file)
 		}
+		return isLater
+	})
+	if listed := e.listDurable(later); len(listed) > 0 {
+		return listed[0].file, listed[0].end
 	}
-	if first == nil {
-		return nil, object.Position{}
-	}
-	return first, first.durable
+	return nil, object.Position{}
 }

@@ -21,9 +21,11 @@ const (
 	loadBatchSize   = 64
 )
 
-// recoverState builds the engine's state from the object files and the journal.
-// There is no index that could be damaged: each file describes itself.
-func (e *engine) recoverState() error {
+// recoverState builds the engine's state from the archive, the object files and the journal.
+func (e *engine) recoverState(isIndexDamaged bool) error {
+	if err := e.loadArchive(isIndexDamaged); err != nil {
+		return err
+	}
 	var loads errgroup.Group
 	loads.SetLimit(loadConcurrency)
 	var listErr error
@@ -45,15 +47,22 @@ func (e *engine) recoverState() error {
 	if err = errors.Join(listErr, loadErr, err); err == nil {
 		err = e.syncPath(".")
 	}
-	if err == nil {
-		err = e.journal.writeCheckpoint()
+	if err == nil && len(e.dirty) > e.options.ArchiveCount { // the first checkpoint archives most of them
+		e.journal.current.number++
+		e.journal.checkpointWakeup.notify()
+		err = e.publishWithoutCheckpoint(journalFiles)
+	} else if err == nil {
+		err = e.journal.writeCheckpoint(false)
 		if e.ctx.Err() == nil && disk.IsFull(err) {
 			e.logger.Error("disk is full; keeping the journal's records in memory", "error", err)
 			err = e.publishWithoutCheckpoint(journalFiles)
 		}
 	}
 	e.applyAllContent()
-	return err
+	if e.resumeFromState(); err == nil {
+		err = ignoreFull(e.commitIndex()) // so that the next incarnation can resume this one's cursors
+	}
+	return cmp.Or(e.getIndexError(), err)
 }
 
 // publishWithoutCheckpoint makes the recovered state durable where it is, in the tails of the object
@@ -70,10 +79,18 @@ func (e *engine) publishWithoutCheckpoint(journalFiles map[string][]byte) error 
 		paths = append(paths, file.path, filepath.Dir(file.path))
 	}
 	slices.Sort(paths)
+	var syncs errgroup.Group
+	syncs.SetLimit(loadConcurrency)
 	for _, path := range slices.Compact(paths) {
-		if err := e.syncPath(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+		syncs.Go(func() error {
+			if err := e.syncPath(path); !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			return nil
+		})
+	}
+	if err := syncs.Wait(); err != nil {
+		return err
 	}
 	for _, file := range e.dirty {
 		file.journaledSize = file.written.Size
@@ -107,18 +124,29 @@ func (e *engine) loadFile(path string) error {
 		return nil
 	}
 	file.written, file.journaledSize, file.hasDirectoryEntry = synced, synced.Size, synced.Size > 0
-	e.mutex.Lock()
-	e.addFileLocked(file)
-	e.mutex.Unlock()
-	e.publishPosition(file, synced)
 	size := uint64(fileSize - file.dataOffset)
+	if size > synced.Size {
+		err = e.recoverTail(file, size)
+	}
+	// A crash may have undone the deletion of the file, or have come before an opened object was written in full.
+	archived := e.findArchived(file.fingerprint)
+	isObsolete := archived != nil && (archived.Position.Size > file.written.Size || archived.Position == synced && size < synced.Size)
+	if err == nil && (isObsolete || e.isRemovedInArchive(key.Kind, file.fingerprint, file.written.Length)) {
+		return e.resetFile(file)
+	}
+	e.mutex.Lock()
+	if file.archived = archived; archived != nil {
+		file.durable = archived.Position
+	}
+	e.addFileLocked(file)
+	if e.publishPositionLocked(file, synced); file.written.Size > synced.Size {
+		e.markDirtyLocked(file)
+	}
+	e.mutex.Unlock()
 	if size < synced.Size {
 		e.markSuspect(file)
 	}
-	if size <= synced.Size {
-		return nil
-	}
-	return e.recoverTail(file, size)
+	return err
 }
 
 // recoverTail keeps the valid entries after the slot's position and cuts off the
@@ -147,9 +175,6 @@ func (e *engine) recoverTail(file *objectFile, size uint64) error {
 	if file.key.Kind != object.KindStream && !file.written.IsFinal {
 		return e.resetFile(file)
 	}
-	if file.written.Size > 0 {
-		e.markDirty(file)
-	}
 	return e.disk.Truncate(file.path, file.dataOffset+int64(file.written.Size))
 }
 
@@ -158,7 +183,8 @@ func (e *engine) recoverTail(file *objectFile, size uint64) error {
 func (e *engine) replayRecord(record []byte) error {
 	decoder := object.Decoder{Buffer: record}
 	from := decoder.GetInfo()
-	if file := e.runs[from.Run][from.Key]; file != nil && from.Kind == object.KindStream && file.written.Size >= from.Size+uint64(len(decoder.Buffer)) {
+	end := from.Size + uint64(len(decoder.Buffer))
+	if file, durable := e.findByFingerprint(from.GetFingerprint()); file != nil && (file.isClosed() && durable.Size >= end || from.Kind == object.KindStream && file.written.Size >= end) {
 		return nil
 	}
 	operation, err := parseAppend(from.Key, from.Position, decoder.Buffer)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"reprise/internal/storage/lsm"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -25,7 +26,7 @@ func (e *engine) applyContent(file *objectFile) error {
 	e.mutex.Lock()
 	end, isApplied := file.durable, file.isApplied
 	e.mutex.Unlock()
-	if isApplied {
+	if isApplied || file.isClosed() {
 		return nil
 	}
 	data, err := e.readData(file, end)
@@ -33,7 +34,7 @@ func (e *engine) applyContent(file *objectFile) error {
 		return err
 	}
 	if file.key.Kind == object.KindLink {
-		return e.changeReferences(file, data, +1)
+		return e.addReferences(file, data)
 	}
 	return e.applyTombstone(file, data)
 }
@@ -57,7 +58,16 @@ func (e *engine) readData(file *objectFile, end object.Position) ([]byte, error)
 	return data, nil
 }
 
+// classifyReadError schedules the repair of an object that has not been removed.
 func (e *engine) classifyReadError(file *objectFile, err error) error {
+	for file.isClosed() {
+		e.openArchived(file.fingerprint)
+		opened, _ := e.findByFingerprint(file.fingerprint)
+		if opened == nil {
+			return storerpc.CodeRemoved.Errorf("%s was removed", file.key)
+		}
+		file = opened
+	}
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	if file.isRemoved {
@@ -67,51 +77,81 @@ func (e *engine) classifyReadError(file *objectFile, err error) error {
 	return storerpc.CodeDamaged.Errorf("%s: %v", file.key, err)
 }
 
-// removeFile deletes an object if isRemovable, which runs with both mutexes held, allows it.
-func (e *engine) removeFile(file *objectFile, isRemovable func() bool) {
+// removeObject deletes an open or archived object if isRemovable, which runs with all mutexes held, allows it.
+func (e *engine) removeObject(fingerprint object.Fingerprint, isRemovable func(*objectFile) bool) {
+	e.archive.mutex.Lock()
+	defer e.archive.mutex.Unlock()
+	e.removeObjectLocked(fingerprint, isRemovable)
+}
+
+// removeObjectLocked is removeObject for a caller that holds archive.mutex.
+func (e *engine) removeObjectLocked(fingerprint object.Fingerprint, isRemovable func(*objectFile) bool) {
+	for {
+		file, _ := e.findByFingerprint(fingerprint)
+		if file == nil || e.tryRemove(file, isRemovable) {
+			return
+		}
+	}
+}
+
+// tryRemove returns false if the object has been opened or closed since it was found.
+func (e *engine) tryRemove(file *objectFile, isRemovable func(*objectFile) bool) bool {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	var linkData []byte
+	archived, isOpen := file.archived, !file.isClosed()
+	if !isOpen {
+		archived, file.written = file.source.Load(), file.durable
+	}
+	var data []byte
 	var readErr error
-	if file.key.Kind == object.KindLink && file.written.IsFinal {
-		linkData, readErr = file.readData(e.disk, file.written)
+	if archived != nil && hasContentToApply(file.key.Kind) {
+		data, readErr = file.readData(e.disk, archived.Position)
 	}
 	e.mutex.Lock()
-	if file.isRemoved || !isRemovable() {
+	if current := e.filesByFingerprint[file.fingerprint]; current != nil && current != file || file.isRemoved || !isRemovable(file) {
 		e.mutex.Unlock()
-		return
-	}
-	if readErr != nil && file.isApplied {
-		// Its blobs could never be freed, but recovery counts all references again.
-		e.fail(fmt.Errorf("remove %s: %w", file.key, readErr))
+		return current == nil || current == file
 	}
 	if file.durable.Size > 0 {
 		e.objectCount--
 		e.storedBytes -= file.durable.Size
+		e.noteRemovalLocked(file.key.Run)
 	}
 	e.setDamagedLocked(file, false)
 	e.changes.removeChange(file)
+	e.releaseReferencesLocked(file, true)
 	file.isRemoved, file.durable = true, object.Position{}
 	delete(e.unappliedLinks, file)
 	delete(e.incomplete, file)
 	delete(e.suspects, file)
 	delete(e.unappliedTombstones, file)
 	delete(e.smallTombstones, file)
-	e.mutex.Unlock()
-
-	// The object stays in e.runs until its file is gone, so that no new file takes the same path.
-	if err := e.resetFile(file); err != nil {
-		e.logger.Warn("cannot delete object file", "error", err)
+	if archived != nil {
+		e.replaceInIndexLocked(archived, nil)
+		e.closedCount++
 	}
-	e.mutex.Lock()
-	e.dropFileLocked(file)
 	e.mutex.Unlock()
-	_ = e.changeReferences(file, linkData, -1)
+	if isOpen {
+		e.deleteFile(file)
+	}
+	if readErr != nil { // its blobs or removals could never be freed, but a new index counts them all again
+		e.checkIndexError(fmt.Errorf("%w: remove %s: %w", lsm.ErrDamaged, file.key, readErr))
+	} else if archived != nil {
+		released := e.countContentLocked(archived, data, -1)
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		for _, hash := range released {
+			e.unreferencedBlobs[hash] = struct{}{}
+		}
+	}
+	return true
 }
 
 // sweepUploads deletes abandoned uploads.
 func (e *engine) sweepUploads() {
 	for _, file := range e.listSet(e.incomplete) {
-		e.removeFile(file, func() bool { return !file.written.IsFinal && time.Since(file.writeTime) > uploadTimeout })
+		e.removeObject(file.fingerprint, func(file *objectFile) bool {
+			return !file.written.IsFinal && time.Since(file.writeTime) > uploadTimeout
+		})
 	}
 }

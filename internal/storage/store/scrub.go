@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"reprise/internal/storage/lsm"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -23,7 +24,7 @@ const (
 func (e *engine) markSuspect(file *objectFile) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if _, isSuspect := e.suspects[file]; !isSuspect {
+	if _, isSuspect := e.suspects[file]; !isSuspect && !file.isClosed() {
 		e.suspects[file] = struct{}{}
 		e.scrubWakeup.notify()
 	}
@@ -76,6 +77,7 @@ func (e *engine) runScrubber() {
 		}
 	}
 	throttle := func(size int) {
+		_ = e.pacer.wait(e.ctx, size) // scrubFile checks the context
 		sleep(time.Duration(size+scrubFileCost) * time.Second / time.Duration(e.options.ScrubBytesPerSecond))
 	}
 	report := func(file *objectFile, _ object.Position, _ []byte, cause error) error {
@@ -83,13 +85,46 @@ func (e *engine) runScrubber() {
 	}
 	for delay := min(e.options.ScrubInterval, time.Minute); ; delay = e.options.ScrubInterval {
 		sleep(delay)
-		files := e.listAllFiles()
+		files := e.listOpenFiles()
 		rand.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
 		for _, file := range files {
 			_ = e.scrubFile(file, report, throttle)
 		}
-		if e.ctx.Err() != nil {
+		if e.scrubArchive(sleep); e.ctx.Err() != nil {
 			return
+		}
+	}
+}
+
+// scrubArchive verifies the archived objects from a random one on. It takes at least half of the scrub interval, so that the store stays idle.
+func (e *engine) scrubArchive(sleep func(time.Duration)) {
+	const batchLength = 256
+	lastSequence := e.archive.lastSequence.Load()
+	start := rand.Uint64N(lastSequence + 1)
+	for _, part := range [][2]uint64{{start, lastSequence + 1}, {0, start}} {
+		for next, end := part[0], part[1]; next < end && e.ctx.Err() == nil; {
+			var batch []*archivedObject
+			e.checkIndexError(e.archive.index.Scan(changePrefix+encodeSequence(next), changePrefix+encodeSequence(end), func(_, value string) bool {
+				batch = append(batch, decodeArchived(value))
+				return len(batch) < batchLength
+			}))
+			if len(batch) == 0 {
+				break
+			}
+			size := 0
+			for _, archived := range batch {
+				if err := archived.verify(e.disk); err != nil {
+					_ = e.classifyReadError(e.newArchivedFile(archived), err)
+				}
+				size, next = size+int(archived.extent.Size), archived.sequence+1
+				if e.pacer.wait(e.ctx, int(archived.extent.Size)) != nil {
+					return
+				}
+			}
+			e.mutex.Lock()
+			share := float64(len(batch)) / float64(max(e.objectCount, batchLength))
+			e.mutex.Unlock()
+			sleep(max(time.Duration(share*float64(e.options.ScrubInterval/2)), time.Duration(size)*time.Second/time.Duration(e.options.ScrubBytesPerSecond)))
 		}
 	}
 }
@@ -103,11 +138,14 @@ func (e *engine) scrubFile(file *objectFile, handleDamage damageHandler, throttl
 	e.mutex.Lock()
 	end := file.durable
 	e.mutex.Unlock()
-	if end.Size == 0 || e.ctx.Err() != nil {
+	if end.Size == 0 || file.isClosed() || e.ctx.Err() != nil {
 		return e.ctx.Err()
 	}
 	header := make([]byte, file.dataOffset)
 	_, err := file.readAt(e.disk, header, 0)
+	if file.isClosed() {
+		return nil
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = e.classifyReadError(file, err); !errors.Is(err, storerpc.CodeRemoved) {
 			e.fail(err) // the directory was changed underneath the store; more may be lost
@@ -154,12 +192,17 @@ func (e *engine) repairEntries(file *objectFile, at object.Position, header []by
 		replacement, isOnlyCopy = e.fetchReplacement(file.key, at, end)
 		offset = file.dataOffset + int64(at.Size)
 	}
+	if isOnlyCopy && file.isOpenedFromArchive() { // the part before the damage must outlast the archived copy
+		if err := e.syncAndWait(file); err != nil {
+			return err
+		}
+	}
 	file.mutex.Lock()
 	var err error
 	switch {
 	case file.isRemoved:
 		err = storerpc.CodeRemoved.Errorf("%s was removed", file.key)
-	case isOnlyCopy && errors.Is(cause, object.ErrCorrupt): // an I/O error may pass
+	case isOnlyCopy && errors.Is(cause, object.ErrCorrupt) && !file.hasReadError: // an I/O error may pass
 		err = e.discardDamage(file, at)
 	case replacement == nil:
 		err = fmt.Errorf("no peer supplied %s at offset %d", file.key, at.Size)
@@ -186,6 +229,13 @@ func (e *engine) discardDamage(file *objectFile, at object.Position) error {
 	}
 	if writeErr := e.disk.WriteAt(file.path, encodeSlot(at), int64(slotOffset)); writeErr != nil {
 		return writeErr
+	}
+	// The archived copy stays if it is intact, and then replaces the file.
+	if archived := file.archived; archived != nil && archived.verify(e.disk) != nil {
+		if eraseErr := e.disk.Erase(getBundlePath(archived.Bundle), archived.Offset, int64(bundleFieldOffset)); isIOError(eraseErr) {
+			return eraseErr
+		}
+		e.checkIndexError(fmt.Errorf("%w: %w", lsm.ErrDamaged, err))
 	}
 	e.fail(err)
 	return err

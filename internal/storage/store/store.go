@@ -2,7 +2,7 @@
 //
 // # On disk
 //
-// Each object is one append-only file, objects-X/HASH, named by the hash of its key:
+// An object that is large or still changes is open: it is one append-only file, objects-X/HASH, named by the hash of its key:
 //
 //	 0  "RPOBJEC", format version 1
 //	 8  slot: a position up to which the file is known to be synced, and a CRC-32C
@@ -10,8 +10,7 @@
 //	    entries
 //
 // A stream of millions of segments is therefore one file and one map entry, is
-// read sequentially, and is freed by one unlink. Files describe themselves;
-// there is no index to damage.
+// read sequentially, and is freed by one unlink. Files describe themselves.
 //
 // A large append is written to its file and made durable by a sync of that file.
 // A small one is copied to journal/NUMBER, so that one sync confirms appends to
@@ -21,8 +20,9 @@
 //	4  u32  length of what follows
 //	8       version 1, key, starting position, entries
 //
-// A checkpoint writes and syncs those files and deletes the journal. Recovery reads each
-// header, verifies the entries past its slot and replays the journal.
+// A checkpoint moves small objects that have stopped changing to the archive (archive.go), where they need
+// neither a file nor memory. It syncs the other files and deletes the journal. Recovery opens the archive's index,
+// reads the header of each file, verifies the entries past its slot and replays the journal.
 //
 // # Replication
 //
@@ -30,7 +30,7 @@
 // incarnation and reports absent objects as unknown until it has caught up from
 // both peers (backlog.go). It confirms writes meanwhile: package quorum counts
 // two confirmations only if each names the other's incarnation. Anti-entropy
-// keeps following each peer's changes (peer.go), and a scrubber repairs damage
+// keeps following each peer's changes (peer.go, feed.go), and a scrubber repairs damage
 // in place from a peer (scrub.go).
 //
 // # Removal
@@ -55,12 +55,12 @@ import (
 	"reprise/internal/fleet/pki"
 	"reprise/internal/fleet/transport"
 	"reprise/internal/storage/disk"
+	"reprise/internal/storage/lsm"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
 
 const (
-	checkpointInterval   = 30 * time.Second
 	checkpointRetryDelay = time.Second
 	sweepInterval        = time.Second
 	minRecoveryDelay     = 100 * time.Millisecond
@@ -97,6 +97,12 @@ type Options struct {
 	DirectSyncSize int
 	// TombstoneMergeCount is the number of small tombstones that are merged into one. The default is 256.
 	TombstoneMergeCount int
+	// LargeTombstoneSize is the size from which a tombstone is archived instead of merged. The default is 64 KiB.
+	LargeTombstoneSize int
+	// ArchiveCount is the number of small objects from which a checkpoint archives them. The default is 256.
+	ArchiveCount int
+	// CheckpointInterval is the longest time between two checkpoints. The default is 30 s.
+	CheckpointInterval time.Duration
 	// ExpiryLease is how long after its intent an expiry may still remove a run. The default is 5 s.
 	ExpiryLease time.Duration
 	// EpochLength is the least length of an epoch, four to five of which a tombstone lasts. The default is 7 days.
@@ -104,8 +110,10 @@ type Options struct {
 	// CheckRemoval returns nil if this store's retention policy allows the removals from a run, which another
 	// store has proposed. Without it, the store approves nothing.
 	CheckRemoval func(ctx context.Context, run string, removals []object.Removal) error
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// SearchRuns, if not nil, serves storerpc.MethodSearchRuns.
+	SearchRuns func(ctx context.Context, query []byte) ([]string, error)
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 
 	// Disk, Dialer and Signer replace Directory, TLS connections and Identity, for tests.
 	Disk   Disk
@@ -117,6 +125,7 @@ type Options struct {
 type Store struct {
 	options        Options
 	disk           Disk
+	startTime      time.Time
 	logger         *slog.Logger
 	metrics        *metrics
 	connections    [2]storerpc.Connection
@@ -126,7 +135,7 @@ type Store struct {
 
 // Open locks the data directory and recovers its contents. The caller must then call Run or Serve.
 func Open(options Options) (*Store, error) {
-	s := &Store{disk: options.Disk, logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler))}
+	s := &Store{disk: options.Disk, startTime: time.Now(), logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler))}
 	if len(options.Peers) != len(s.connections) {
 		return nil, fmt.Errorf("store %q has %d peers, expected %d", options.Name, len(options.Peers), len(s.connections))
 	}
@@ -138,6 +147,9 @@ func Open(options Options) (*Store, error) {
 	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, 32<<20)
 	options.DirectSyncSize = min(cmp.Or(options.DirectSyncSize, 128<<10), maxJournalRecordSize/2)
 	options.TombstoneMergeCount = max(cmp.Or(options.TombstoneMergeCount, 256), 2)
+	options.LargeTombstoneSize = cmp.Or(options.LargeTombstoneSize, 64<<10)
+	options.ArchiveCount = cmp.Or(options.ArchiveCount, 256)
+	options.CheckpointInterval = cmp.Or(options.CheckpointInterval, 30*time.Second)
 	options.ExpiryLease = cmp.Or(options.ExpiryLease, 5*time.Second)
 	options.EpochLength = cmp.Or(options.EpochLength, 7*24*time.Hour)
 	options.Signer = storerpc.SelectSigner(options.Signer, options.Identity)
@@ -176,7 +188,7 @@ func (s *Store) recoverEngine() {
 			s.logger.Error("cannot empty the data directory", "error", err)
 		}
 	}
-	if e.recoveryErr = errors.Join(e.recoverState(), e.loadEpoch()); e.recoveryErr != nil {
+	if e.recoveryErr = errors.Join(e.recoverState(errors.Is(s.engine.Load().getIndexError(), lsm.ErrDamaged)), e.loadEpoch()); e.recoveryErr != nil {
 		e.fail(e.recoveryErr)
 	}
 	s.engine.Store(e)
@@ -239,6 +251,7 @@ func (e *engine) runTasks(ctx context.Context) {
 		tasks.Go(peer.runAntiEntropy)
 	}
 	tasks.Go(e.runFlusher)
+	tasks.Go(e.runCompaction)
 	tasks.Go(e.runRepair)
 	tasks.Go(e.runScrubber)
 	tasks.Go(func() {
@@ -262,13 +275,21 @@ func (e *engine) runTasks(ctx context.Context) {
 			return true
 		})
 	})
+	interval := min(e.options.CheckpointInterval, e.options.EpochLength/2)
+	checkpoints, erasures := time.NewTimer(interval), time.Tick(min(erasureInterval, interval))
+	defer checkpoints.Stop()
 	for e.ctx.Err() == nil {
 		select {
 		case <-e.ctx.Done():
 			continue
+		case <-erasures:
+			if e.hasErasures() {
+				_ = e.commitIndex() // the next checkpoint reports a failure
+			}
+			continue
 		case <-ctx.Done():
 		case <-e.journal.checkpointWakeup:
-		case <-time.After(min(checkpointInterval, e.options.EpochLength/2)):
+		case <-checkpoints.C:
 		}
 		if err := e.writeCheckpointAndEpoch(); err != nil {
 			e.logger.Error("checkpoint failed; keeping the journal", "error", err)
@@ -278,7 +299,7 @@ func (e *engine) runTasks(ctx context.Context) {
 			case <-time.After(checkpointRetryDelay):
 			}
 		}
-		if ctx.Err() != nil {
+		if checkpoints.Reset(interval); ctx.Err() != nil {
 			e.fail(errStopped)
 		}
 	}

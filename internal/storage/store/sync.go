@@ -67,6 +67,9 @@ func (e *engine) syncFile(file *objectFile) error {
 	file.mutex.Lock()
 	position, hasDirectoryEntry := file.written, file.hasDirectoryEntry
 	file.mutex.Unlock()
+	if file.isClosed() {
+		return nil
+	}
 	err := context.Cause(e.ctx)
 	if err == nil {
 		if err := file.flushBuffer(e.disk); err != nil {

@@ -13,34 +13,37 @@ import (
 )
 
 const (
-	// A tombstone below maxSmallTombstoneSize is merged into one of about maxMergedSize at most.
-	maxSmallTombstoneSize = 64 << 10
-	maxMergedSize         = 1 << 20
+	// A tombstone below Options.LargeTombstoneSize is merged into one of about maxMergedSize at most.
+	maxMergedSize = 1 << 20
 	// mergeDelay, times a store's rank in its group, keeps all three from merging the same tombstones.
 	mergeDelay = 10 * time.Second
 	// removalBatchSize is the number of removals that are applied with the engine's mutex held.
 	removalBatchSize = 4096
 )
 
-// isRemovedLocked reports whether a tombstone covers an object that has length entries.
+func isRemovable(kind object.Kind) bool {
+	return kind != object.KindBlob && kind != object.KindRevocation
+}
+
+// isRemoved reports whether a tombstone covers an object that has length entries.
+func (e *engine) isRemoved(kind object.Kind, fingerprint object.Fingerprint, length uint64) bool {
+	e.mutex.Lock()
+	isRemoved := e.isRemovedLocked(kind, fingerprint, length)
+	e.mutex.Unlock()
+	return isRemoved || e.isRemovedInArchive(kind, fingerprint, length) // in the order in which a tombstone moves
+}
+
+// isRemovedLocked is isRemoved for the open tombstones. The others cover nothing that the store has.
 func (e *engine) isRemovedLocked(kind object.Kind, fingerprint object.Fingerprint, length uint64) bool {
-	return kind != object.KindBlob && kind != object.KindRevocation && e.removals.Covers(fingerprint, length)
+	return isRemovable(kind) && e.removals.Covers(fingerprint, length)
 }
 
 // checkFence refuses the tombstone of an expiry that has stalled, since its run may be being copied for
 // a pin by now. A store that was paused with the expiry lacks that pin, so it goes by the age of the
 // intent. The copy is safe without this check, which only keeps it from being interrupted.
 func (e *engine) checkFence(intentKey, tombstoneKey object.Key) error {
-	var pins []*objectFile
-	e.mutex.Lock()
-	intent := e.runs[intentKey.Run][intentKey]
-	isAccepted := e.runs[tombstoneKey.Run][tombstoneKey] != nil || e.isRemovedLocked(tombstoneKey.Kind, tombstoneKey.GetFingerprint(), 0)
-	for key, file := range e.runs[intentKey.Run] {
-		if key.Kind == object.KindPin {
-			pins = append(pins, file)
-		}
-	}
-	e.mutex.Unlock()
+	intent, _ := e.findByFingerprint(intentKey.GetFingerprint())
+	isAccepted := e.hasFile(tombstoneKey.GetFingerprint()) || e.isRemoved(tombstoneKey.Kind, tombstoneKey.GetFingerprint(), 0)
 	switch {
 	case isAccepted:
 		return nil
@@ -49,7 +52,7 @@ func (e *engine) checkFence(intentKey, tombstoneKey object.Key) error {
 	}
 	// The expiry has considered the pins that preceded its intent.
 	intentTime := intent.getWriteTime()
-	if slices.ContainsFunc(pins, func(pin *objectFile) bool { return !pin.getWriteTime().Before(intentTime) }) {
+	if slices.ContainsFunc(e.listKind(intentKey.Run, object.KindPin), func(pin listedFile) bool { return !pin.file.getWriteTime().Before(intentTime) }) {
 		return storerpc.CodeFenced.Errorf("run %q has a pin", intentKey.Run)
 	}
 	if time.Since(intentTime) > e.options.ExpiryLease {
@@ -64,15 +67,11 @@ func (e *engine) applyTombstone(tombstone *objectFile, data []byte) error {
 	if err != nil {
 		return err
 	}
-	var named []*objectFile
 	for batch := range slices.Chunk(removals, removalBatchSize) {
 		e.mutex.Lock()
 		for _, removal := range batch {
 			if e.removals.Add(removal); e.recentRemovals != nil {
 				e.recentRemovals.Add(removal)
-			}
-			if target := e.filesByFingerprint[removal.Fingerprint]; target != nil {
-				named = append(named, target)
 			}
 		}
 		e.mutex.Unlock()
@@ -81,13 +80,18 @@ func (e *engine) applyTombstone(tombstone *objectFile, data []byte) error {
 	tombstone.isApplied = true
 	delete(e.unappliedTombstones, tombstone)
 	e.mutex.Unlock()
-	for _, target := range named {
-		e.removeFile(target, func() bool { return e.isRemovedLocked(target.key.Kind, target.fingerprint, target.written.Length) })
+	for _, removal := range removals {
+		e.removeObject(removal.Fingerprint, func(target *objectFile) bool {
+			return e.isRemovedLocked(target.key.Kind, target.fingerprint, target.written.Length)
+		})
 	}
+	e.mutex.Lock()
+	tombstone.hasRemovedObjects = true
+	e.mutex.Unlock()
 	if decoded, _ := object.DecodeTombstone(data); slices.ContainsFunc(decoded.Keys, func(key object.Key) bool { return key.Kind == object.KindTombstone }) {
 		e.hasForgotten.Store(true)
 	}
-	return nil
+	return e.getIndexError()
 }
 
 // findRemoved serves MethodFindRemoved.
@@ -96,15 +100,11 @@ func (e *engine) findRemoved(request *storerpc.Request, response *storerpc.Respo
 	if err != nil {
 		return storerpc.CodeInvalid.Errorf("%v", err)
 	}
-	for batch := range slices.Chunk(candidates, removalBatchSize) {
-		e.mutex.Lock()
-		for _, candidate := range batch {
-			isAbsent := request.Limit == storerpc.IncludeAbsent && response.IsCaughtUp && e.filesByFingerprint[candidate.Fingerprint] == nil
-			if isAbsent || e.removals.Covers(candidate.Fingerprint, uint64(candidate.Length)) {
-				response.Payload = object.AppendRemoval(response.Payload, candidate)
-			}
+	for _, candidate := range candidates {
+		isAbsent := request.Limit == storerpc.IncludeAbsent && response.IsCaughtUp && !e.hasFile(candidate.Fingerprint)
+		if isAbsent || e.isRemoved(object.KindStream, candidate.Fingerprint, uint64(candidate.Length)) {
+			response.Payload = object.AppendRemoval(response.Payload, candidate)
 		}
-		e.mutex.Unlock()
 	}
 	return nil
 }

@@ -178,7 +178,7 @@ func DecodeGroupReport(payload []byte) (report GroupReport, err error) {
 
 // hasGroupCount reports whether Cursor is the number of groups in which the caller places data.
 func (r *Request) hasGroupCount() bool {
-	return r.Method == MethodAppend || r.Method == MethodAppendBatch || r.Method == MethodList
+	return r.Method == MethodAppend || r.Method == MethodAppendBatch || r.Method == MethodList || r.Method == MethodListRuns
 }
 
 // WithGroupCount returns the request of a client that places data in groupCount groups.

@@ -36,7 +36,7 @@ const (
 	// MethodList returns the objects of Run, or of all runs, that follow Key. It
 	// includes the data of records that match Prefixes. The response's Payload is a GroupReport.
 	MethodList
-	// MethodListChanges returns the objects that changed after Cursor, but
+	// MethodListChanges returns the objects that changed after its ChangeCursor, but
 	// only if the response's View names the caller's Incarnation.
 	MethodListChanges
 	// MethodGetStatus returns a JSON Status as the Payload.

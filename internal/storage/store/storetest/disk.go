@@ -98,6 +98,16 @@ func (d *MemoryDisk) Truncate(name string, size int64) error {
 	})
 }
 
+// Erase implements store.Disk.
+func (d *MemoryDisk) Erase(name string, offset, size int64) error {
+	return d.useFile(name, func(file *memoryFile) error {
+		erased := byteRange{min(int(offset), len(file.cache)), min(int(offset+size), len(file.cache))}
+		clear(file.cache[erased.start:erased.end])
+		file.dirty = append(file.dirty, erased)
+		return nil
+	})
+}
+
 // Sync implements store.Disk. It covers only what was written before it began.
 func (d *MemoryDisk) Sync(name string) (err error) {
 	d.mutex.Lock()

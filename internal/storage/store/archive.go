@@ -1,0 +1,272 @@
+package store
+
+// The archive holds the small objects that have stopped changing, so that they need neither a file nor memory. Their
+// bytes are in bundles (bundle.go). An index that can be rebuilt from those (rebuild.go) has these keys:
+//
+//	c SEQUENCE     the archivedObject, in the order of the change log
+//	o KEY          the same, in the order of a listing; blobs have none
+//	f FINGERPRINT  its SEQUENCE
+//	r FINGERPRINT  the number of archived tombstones that name it, and the length up to which they do
+//	l HEAD         the number of archived links with that content
+//	b HASH         the number of such contents that name the blob
+//	u HASH         present if the blob is archived and none does
+//
+// An object may be both open, with an objectFile in the engine, and archived. The open one then counts, and the archived one
+// is a durable prefix of it. So an object moves in either direction without a moment at which a lookup or a crash could miss it.
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"reprise/internal/storage/lsm"
+	"reprise/internal/storage/object"
+)
+
+const (
+	indexDirectory = "index"
+
+	changePrefix       = "c"
+	objectPrefix       = "o"
+	fingerprintPrefix  = "f"
+	removalPrefix      = "r"
+	linkPrefix         = "l"
+	referencePrefix    = "b"
+	unreferencedPrefix = "u"
+)
+
+// archive is an incarnation's part of the archive that is in memory.
+type archive struct {
+	index *lsm.Tree
+	// indexErr is the first failure to read the index. No answer that was computed since is valid.
+	indexErr atomic.Pointer[error]
+	// lastSequence is at least the highest sequence in the index.
+	lastSequence atomic.Uint64
+
+	// mutex serializes changes of the index and of state. It is taken before objectFile.mutex, and is never held during a sync.
+	mutex sync.Mutex
+	state archiveState
+
+	// Only recovery and the checkpoint loop use the remaining fields.
+	savedState    []byte // nil until the index exists on the disk
+	currentBundle uint64 // to which objects are added, or 0
+}
+
+// archivedObject is the value of an object in the index.
+type archivedObject struct {
+	object.Info
+	extent
+	sequence  uint64
+	writeTime int64 // see Store.encodeTime
+}
+
+func (a *archivedObject) encode() string {
+	encoder := object.Encoder{Buffer: make([]byte, 0, 256)}
+	encoder.PutInfo(a.Info)
+	for _, field := range []uint64{a.Bundle, uint64(a.Offset), uint64(a.extent.Size), a.sequence, uint64(a.writeTime)} {
+		encoder.PutUint(field)
+	}
+	return string(encoder.Buffer)
+}
+
+// decodeArchived returns nil for the empty value. The index has checked the bytes.
+func decodeArchived(value string) *archivedObject {
+	if value == "" {
+		return nil
+	}
+	d := object.Decoder{Buffer: []byte(value)}
+	return &archivedObject{Info: d.GetInfo(), extent: extent{d.GetUint(), int64(d.GetUint()), int64(d.GetUint())}, sequence: d.GetUint(), writeTime: int64(d.GetUint())}
+}
+
+// encodeTime counts on the monotonic clock from the start of the process, so that setting the clock changes no age until a restart.
+func (s *Store) encodeTime(moment time.Time) int64 {
+	return s.startTime.UnixNano() + int64(moment.Sub(s.startTime))
+}
+
+func (s *Store) decodeTime(encoded int64) time.Time {
+	return s.startTime.Add(time.Duration(encoded - s.startTime.UnixNano()))
+}
+
+func encodeSequence(sequence uint64) string {
+	return string(binary.BigEndian.AppendUint64(nil, sequence))
+}
+
+// encodeOrdered keeps the order of strings that are followed by more.
+func encodeOrdered(text string) string {
+	return strings.ReplaceAll(text, "\x00", "\x00\xff") + "\x00\x01"
+}
+
+func getRunPrefix(run string) string { return objectPrefix + encodeOrdered(run) }
+
+func getObjectKey(key object.Key) string {
+	return getRunPrefix(key.Run) + string([]byte{byte(key.Kind)}) + encodeOrdered(key.Name) + encodeSequence(key.Generation)
+}
+
+// checkIndexError ends the incarnation unless err is nil. The next one rebuilds the index if err is lsm.ErrDamaged.
+func (e *engine) checkIndexError(err error) {
+	if err != nil {
+		e.archive.indexErr.CompareAndSwap(nil, &err)
+		e.fail(err)
+	}
+}
+
+func (e *engine) getIndexError() error {
+	if err := e.archive.indexErr.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// readIndex returns "" after an error too, so the caller's result counts only if getIndexError is nil afterwards.
+func (e *engine) readIndex(key string) string {
+	value, err := e.archive.index.Get(key)
+	e.checkIndexError(err)
+	return value
+}
+
+// findArchived returns nil if the archive lacks the object.
+func (e *engine) findArchived(fingerprint object.Fingerprint) *archivedObject {
+	for previous := ""; ; { // it may be archived again between the two reads
+		sequence := e.readIndex(fingerprintPrefix + string(fingerprint[:]))
+		if sequence == "" || sequence == previous {
+			return nil
+		}
+		if archived := decodeArchived(e.readIndex(changePrefix + sequence)); archived != nil {
+			return archived
+		}
+		previous = sequence
+	}
+}
+
+// isRemovedInArchive is isRemovedLocked for the archived tombstones.
+func (e *engine) isRemovedInArchive(kind object.Kind, fingerprint object.Fingerprint, length uint64) bool {
+	if !isRemovable(kind) {
+		return false
+	}
+	count, removedLength := decodeCounts(e.readIndex(removalPrefix + string(fingerprint[:])))
+	return count > 0 && object.Removals{fingerprint: uint32(removedLength)}.Covers(fingerprint, length)
+}
+
+func decodeCounts(value string) (count, maximum uint64) {
+	decoder := object.Decoder{Buffer: []byte(value)}
+	return decoder.GetUint(), decoder.GetUint()
+}
+
+// changeCount adds delta, which is +1 or -1, to the count of key, and raises its maximum. It reports whether the key has come or gone.
+func (e *engine) changeCount(key string, delta int, maximum uint64) (isToggled bool) {
+	count, previousMaximum := decodeCounts(e.readIndex(key))
+	if count == 0 && delta < 0 {
+		e.checkIndexError(fmt.Errorf("%w: the count of %q is negative", lsm.ErrDamaged, key))
+		return false
+	}
+	var value []byte
+	if count+uint64(delta) > 0 {
+		value = binary.AppendUvarint(binary.AppendUvarint(nil, count+uint64(delta)), max(maximum, previousMaximum))
+	}
+	e.archive.index.Set(key, string(value))
+	return count == 0 || value == nil
+}
+
+func (e *engine) isReferencedInArchive(hash object.Hash) bool {
+	return e.readIndex(referencePrefix+string(hash[:])) != ""
+}
+
+// countContentLocked counts (+1) or stops counting (-1) what an archived object refers to. data is that of a link or tombstone.
+// It returns the blobs that no archived link names any longer. The caller holds archive.mutex.
+func (e *engine) countContentLocked(archived *archivedObject, data []byte, delta int) (released []object.Hash) {
+	setUnreferenced := func(hash object.Hash, isUnreferenced bool) {
+		e.archive.index.Set(unreferencedPrefix+string(hash[:]), map[bool]string{true: "1"}[isUnreferenced])
+	}
+	switch hash, isBlob := getBlobHash(archived.Key); {
+	case isBlob && !e.isReferencedInArchive(hash):
+		setUnreferenced(hash, delta > 0)
+	case archived.Kind == object.KindTombstone:
+		removals, _ := object.DecodeRemovals(data) // checkEntry has accepted it
+		for _, removal := range removals {
+			e.changeCount(removalPrefix+string(removal.Fingerprint[:]), delta, uint64(removal.Length))
+		}
+	case archived.Kind == object.KindLink && e.changeCount(linkPrefix+string(archived.Head[:]), delta, 0):
+		hashes, _ := object.DecodeHashes(data)
+		for _, hash := range hashes {
+			if !e.changeCount(referencePrefix+string(hash[:]), delta, 0) {
+				continue
+			}
+			if e.findArchived(object.GetBlobKey(hash).GetFingerprint()) != nil {
+				setUnreferenced(hash, delta < 0)
+			}
+			if delta < 0 {
+				released = append(released, hash)
+			}
+		}
+	}
+	return released
+}
+
+// replaceInIndexLocked replaces previous by next, which are one object or nil. It schedules the erasure
+// of previous, and leaves the counts of its content to the caller, which holds archive.mutex.
+func (e *engine) replaceInIndexLocked(previous, next *archivedObject) {
+	index, state := e.archive.index, &e.archive.state
+	var value, sequence string
+	changed := previous
+	if next != nil {
+		changed, value, sequence = next, next.encode(), encodeSequence(next.sequence)
+		e.archive.lastSequence.Store(max(e.archive.lastSequence.Load(), next.sequence))
+		index.Set(changePrefix+sequence, value)
+		state.ObjectCount, state.StoredBytes = state.ObjectCount+1, state.StoredBytes+next.Position.Size
+		state.Bundles[next.Bundle].ObjectCount++
+	}
+	fingerprint := changed.GetFingerprint()
+	if index.Set(fingerprintPrefix+string(fingerprint[:]), sequence); changed.Kind != object.KindBlob {
+		index.Set(getObjectKey(changed.Key), value)
+	}
+	if previous == nil {
+		return
+	}
+	if next == nil || next.sequence != previous.sequence {
+		index.Set(changePrefix+encodeSequence(previous.sequence), "")
+	}
+	state.ObjectCount, state.StoredBytes = state.ObjectCount-1, state.StoredBytes-previous.Position.Size
+	state.Bundles[previous.Bundle].ObjectCount--
+	state.Erasures = append(state.Erasures, previous.extent)
+}
+
+// newArchivedFile returns a handle for reading an archived object, which the engine does not know.
+func (e *engine) newArchivedFile(archived *archivedObject) *objectFile {
+	file := &objectFile{key: archived.Key, fingerprint: archived.GetFingerprint(), durable: archived.Position, writeTime: e.decodeTime(archived.writeTime)}
+	file.source.Store(archived)
+	return file
+}
+
+// openArchived makes an archived object an open one, unless it is open or gone. A part that is unreadable becomes zeros, which a repair replaces.
+func (e *engine) openArchived(fingerprint object.Fingerprint) {
+	for {
+		version := e.getClosedCount()
+		archived := e.findArchived(fingerprint)
+		if archived == nil {
+			return
+		}
+		file := newObjectFile(archived.Key)
+		content := append(encodeHeader(file.key, object.Position{}), make([]byte, archived.Position.Size)...)
+		_, err := archived.readAt(e.disk, content[file.dataOffset:], 0)
+		file.bufferBytes(content, 0)
+		file.written, file.durable, file.writeTime, file.archived, file.hasReadError = archived.Position, archived.Position, e.decodeTime(archived.writeTime), archived, isIOError(err)
+		e.mutex.Lock()
+		isCurrent := e.closedCount == version
+		if isCurrent && e.filesByFingerprint[fingerprint] == nil {
+			e.addFileLocked(file)
+		}
+		e.mutex.Unlock()
+		if isCurrent {
+			return
+		}
+	}
+}
+
+func (e *engine) getClosedCount() uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.closedCount
+}
