@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/x509"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -81,8 +81,12 @@ type remoteWorker struct {
 
 func newRemoteWorker(address string, identity *pki.Identity) *remoteWorker {
 	remote, config := &remoteWorker{address: address}, identity.NewClientConfig(pki.RoleWorker, "")
-	config.VerifyPeerCertificate = func(_ [][]byte, chains [][]*x509.Certificate) error {
-		remote.principal.Store(new(pki.GetPrincipal(chains[0][0])))
+	verifyConnection := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := verifyConnection(state); err != nil {
+			return err
+		}
+		remote.principal.Store(new(pki.GetPrincipal(state.PeerCertificates[0])))
 		return nil
 	}
 	remote.client = transport.NewClient(address, protocolName, config)
