@@ -319,13 +319,15 @@ _Static_assert(sizeof(struct record_header) == 32, "layout differs from Go");
 
 struct control {
   uint32_t command_head;
+  uint32_t command_base;
   uint32_t call_tail;
-  uint32_t spin_count;
   uint32_t doorbell_offset;
   uint32_t padding_16[12];
   uint32_t command_tail;
   uint32_t call_head;
-  uint32_t padding_72[14];
+  uint32_t call_base;
+  uint32_t blocked_tail;
+  uint32_t padding_80[12];
   uint32_t is_waiting;
   uint32_t owner;
 };

@@ -7,7 +7,7 @@ struct replay_thread {
   struct output output;
   struct control *control;
   uint32_t call_head, command_tail; // ahead of the published ones
-  uint32_t known_command_head;
+  uint32_t known_command_head, command_base;
   char *output_start;
   size_t payload_size,
       buffer_size;      // what is unread of the command's payload and of its current buffer
@@ -20,13 +20,17 @@ static char *get_ring(struct replay_thread *thread, size_t offset) {
   return (char *)thread->control + offset;
 }
 
-// Rings a doorbell that is armed with at least the level.
-static void publish_calls(struct replay_thread *thread, uint32_t level) {
-  uint32_t *doorbell = (uint32_t *)(ARENA_ADDRESS + thread->control->doorbell_offset);
+static void publish_calls(struct replay_thread *thread) {
   thread->call_head += thread->output.cursor - thread->output_start;
   thread->output_start = thread->output.cursor;
   STORE(thread->control->command_tail, thread->command_tail);
-  EXCHANGE(thread->control->call_head, thread->call_head);
+  STORE(thread->control->call_head, thread->call_head);
+}
+
+// Rings a doorbell that is armed with at least the level. Without a fence before it, a worker that
+// arms it at the same moment may miss the last record, until the next ring or its own timeout.
+static void ring_doorbell(struct replay_thread *thread, uint32_t level) {
+  uint32_t *doorbell = (uint32_t *)(ARENA_ADDRESS + LOAD(thread->control->doorbell_offset));
   if (LOAD(*doorbell) >= level && EXCHANGE(*doorbell, 0))
     INVOKE(SYS_futex, doorbell, FUTEX_WAKE, 1);
 }
@@ -35,12 +39,10 @@ static void wait_while_equal(struct replay_thread *thread, uint32_t *variable, u
   struct control *control = thread->control;
   if (LOAD(*variable) != value)
     return;
-  publish_calls(thread, WAKE_ON_BLOCK);
-  for (uint32_t count = 0; LOAD(*variable) == value; count++) {
-    if (count < LOAD(control->spin_count)) {
-      INVOKE(SYS_sched_yield, 0);
-      continue;
-    }
+  publish_calls(thread);
+  EXCHANGE(control->blocked_tail, thread->command_tail);
+  ring_doorbell(thread, WAKE_ON_BLOCK);
+  while (LOAD(*variable) == value) {
     EXCHANGE(control->is_waiting, 1);
     if (LOAD(*variable) == value)
       INVOKE(SYS_futex, &control->is_waiting, FUTEX_WAIT, 1, 0);
@@ -50,10 +52,12 @@ static void wait_while_equal(struct replay_thread *thread, uint32_t *variable, u
 
 bool extend_output(struct thread *base) {
   struct replay_thread *thread = (struct replay_thread *)base;
-  publish_calls(thread, WAKE_ON_RECORD);
+  publish_calls(thread);
   wait_while_equal(thread, &thread->control->call_tail, thread->call_head - CHANNEL_RING_SIZE);
-  size_t offset = thread->call_head % CHANNEL_RING_SIZE;
   size_t free_size = CHANNEL_RING_SIZE - (thread->call_head - LOAD(thread->control->call_tail));
+  if (free_size == CHANNEL_RING_SIZE)
+    STORE(thread->control->call_base, thread->call_head);
+  size_t offset = (thread->call_head - thread->control->call_base) % CHANNEL_RING_SIZE;
   thread->output.cursor = thread->output_start = get_ring(thread, CHANNEL_CALL_OFFSET) + offset;
   thread->output.limit = thread->output.cursor + MIN(free_size, CHANNEL_RING_SIZE - offset);
   return true;
@@ -65,8 +69,10 @@ static void read_bytes(struct replay_thread *thread, void *target, size_t size) 
     if (thread->known_command_head == thread->command_tail) {
       wait_while_equal(thread, &thread->control->command_head, thread->command_tail);
       thread->known_command_head = LOAD(thread->control->command_head);
+      thread->command_base = LOAD(thread->control->command_base);
+      thread->output.limit = thread->output.cursor; // so that extend_output may move call_base
     }
-    size_t offset = thread->command_tail % CHANNEL_RING_SIZE;
+    size_t offset = (thread->command_tail - thread->command_base) % CHANNEL_RING_SIZE;
     size_t part = MIN(MIN(size, thread->known_command_head - thread->command_tail),
                       CHANNEL_RING_SIZE - offset);
     if (target) {
@@ -109,7 +115,8 @@ static void begin_reply(struct replay_thread *thread, long result) {
 
 static void end_record(struct replay_thread *thread) {
   write_bytes(&thread->base, "", 1);
-  publish_calls(thread, WAKE_ON_RECORD);
+  publish_calls(thread);
+  ring_doorbell(thread, WAKE_ON_RECORD);
 }
 
 static void send_reply(struct replay_thread *thread, long result) {

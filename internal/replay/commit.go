@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
 )
 
@@ -15,6 +16,8 @@ const (
 	maxUncommittedCount = 4096
 	// commitBatchSize is how many commits free their entries of the queue together.
 	commitBatchSize = 512
+	// earlyChildrenPerCore bounds the children that run before their forks have taken effect.
+	earlyChildrenPerCore = 4
 )
 
 // verifiedEvent is an Entry or Exit that has been compared, and has not taken effect.
@@ -50,11 +53,12 @@ type commitQueue struct {
 	_ [cacheLineSize]byte // the rest is the committer's
 
 	committedCount uint64
+	awaitsFork     bool
 	state          State // why the next event is not committed, or StateNotStarted if there was none
 }
 
 func (q *commitQueue) allocate(eventCount uint64) {
-	q.events = make([]verifiedEvent, min(uint64(1)<<bits.Len64(eventCount+2), maxUncommittedCount))
+	q.events = make([]verifiedEvent, min(uint64(1)<<bits.Len64(eventCount+3), maxUncommittedCount))
 }
 
 // isFull keeps one entry for a divergence.
@@ -87,6 +91,8 @@ type committer struct {
 	// isDelayed says that an event waits for one of those.
 	isDelayed atomic.Bool
 
+	earlyChildCount atomic.Int32
+
 	mutex         sync.Mutex
 	pendingBuffer []int
 	ready         []*process
@@ -108,6 +114,33 @@ func (p *process) submitVerified() {
 		p.commits.verifiedCount.Store(p.commits.addedCount)
 		p.session.committer.enqueueProcess(p.index)
 	}
+}
+
+// mayFork reports whether a child may start. If the script runs ahead, its fork need not have taken effect.
+func (p *process) mayFork() bool {
+	return p.commits.isEmpty() || int(p.session.committer.earlyChildCount.Load()) < earlyChildrenPerCore*p.session.options.CoreCount
+}
+
+// awaitFork starts the queue of a child with an entry that holds all others until its fork has taken effect.
+func (p *process) awaitFork() {
+	p.session.committer.earlyChildCount.Add(1)
+	p.commits.awaitsFork = true
+	p.commits.addEvent(&event.Event{}, 0, nil)
+	p.submitVerified()
+}
+
+// commitFork reports whether it has removed the entry of awaitFork.
+func (c *committer) commitFork(child *process) bool {
+	parent, access := child.summary.Parent, child.summary.ForkAccess
+	if c.session.counters[parent].enteredCount.Load() < access {
+		child.commits.state, child.gates.closed = StateWaiting, plan.Gate{Process: int32(parent), EnteredAccess: uint32(access)}
+		c.waiters[parent] = append(c.waiters[parent], child)
+		return false
+	}
+	c.earlyChildCount.Add(-1)
+	child.commits.awaitsFork = false
+	child.commits.committedCount++
+	return true
 }
 
 // deferDivergence reports whether err is a divergence, and makes it wait for its turn like an event.
@@ -167,13 +200,16 @@ func (c *committer) releaseWaiters(processIndex int) {
 
 // commitProcess commits the events of a process up to its next closed gate.
 func (c *committer) commitProcess(p *process) {
+	if p.commits.awaitsFork && !c.commitFork(p) {
+		return
+	}
 	queue, enteredCount := &p.commits, p.counter.enteredCount.Load()
 	verifiedCount, outputTime := queue.verifiedCount.Load(), int64(0)
 	hasCallbacks := c.session.options.Control != nil || c.session.options.Observe != nil
 	for queue.state = StateNotStarted; queue.committedCount < verifiedCount; queue.committedCount++ {
 		next := queue.getEvent(queue.committedCount)
 		outputTime = max(outputTime, next.outputTime)
-		isPermitted, state := p.checkGates(next.access, next.phase, enteredCount, nil)
+		isPermitted, state := p.checkGates(next.access, next.phase, enteredCount)
 		if isPermitted && hasCallbacks {
 			c.described = next.describeEvent()
 			isPermitted, state = p.askControl(&c.described)

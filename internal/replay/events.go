@@ -2,6 +2,7 @@ package replay
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -11,7 +12,7 @@ import (
 // eventChunk is the memory into which the feeder decodes a few events at a time. It is reused
 // once the verifier has passed them, so whatever needs an event for longer copies it.
 type eventChunk struct {
-	events [32]event.Event
+	events [16]event.Event
 	// checkCount is the number of checks of the process that were queued when the feeder left the chunk.
 	checkCount uint64
 	next       *eventChunk
@@ -22,8 +23,9 @@ var idleChunks = sync.Pool{New: func() any { return new(eventChunk) }}
 // eventSource is the feeder's side of a prefetcher.
 type eventSource struct {
 	blocks      <-chan prefetchedBlock
-	block       event.Block // nil before the first
-	first, last *eventChunk // the list of those in use
+	isTaken     chan<- struct{} // lets the prefetcher read another, so that two are in memory
+	block       event.Block     // nil before the first
+	first, last *eventChunk     // the list of those in use
 }
 
 // peekEvent returns the next event, or nil if the prefetcher has not delivered it yet.
@@ -46,6 +48,8 @@ func (p *process) decodeBatch() error {
 			}
 			if source.block = next.block; !isOpen {
 				source.block = &event.DecodedBlock{event.NewGapEvent(p.findTrailingGap(), 0)}
+			} else {
+				source.isTaken <- struct{}{}
 			}
 		default:
 			return nil
@@ -65,17 +69,9 @@ func (s *eventSource) addChunk(checks *checkQueue) *eventChunk {
 	if s.last != nil {
 		s.last.checkCount = checks.pushedCount
 	}
-	var added *eventChunk
-	for s.first != nil && s.first.checkCount <= checks.poppedCount {
-		if added != nil {
-			idleChunks.Put(added)
-		}
-		added, s.first = s.first, s.first.next
-	}
-	if added == nil {
-		added = idleChunks.Get().(*eventChunk)
-	}
-	if added.next = nil; s.first == nil {
+	s.releaseVerified(checks)
+	added := idleChunks.Get().(*eventChunk)
+	if added.next, added.checkCount = nil, math.MaxUint64; s.first == nil {
 		s.first = added
 	} else {
 		s.last.next = added
@@ -84,13 +80,18 @@ func (s *eventSource) addChunk(checks *checkQueue) *eventChunk {
 	return added
 }
 
-// releaseEvents follows the end of the process.
-func (s *eventSource) releaseEvents() {
-	for s.first != nil {
+// releaseVerified leaves the last chunk unless the feeder has left it.
+func (s *eventSource) releaseVerified(checks *checkQueue) {
+	for s.first != nil && s.first.checkCount <= checks.poppedCount {
 		released := s.first
 		s.first = released.next
 		idleChunks.Put(released)
 	}
+}
+
+// releaseEvents follows the end of the process.
+func (s *eventSource) releaseEvents() {
+	s.releaseVerified(&checkQueue{poppedCount: math.MaxUint64})
 	*s = eventSource{}
 }
 

@@ -12,12 +12,12 @@ import (
 
 // Bounds on how far the feeder runs ahead of the script, and on one step.
 const (
-	maxQueuedChecks  = 4096
+	maxQueuedChecks  = 1024
 	maxEventsPerStep = 512
 )
 
 func (p *process) feedAvailable() (hasProgress bool, err error) {
-	p.state = StateRunning
+	p.state, p.isAwaitingVfork = StateRunning, false
 	// Refilling in bursts wakes the script once for hundreds of calls.
 	if p.isQueueFull && p.checks.getLength() > maxQueuedChecks/2 {
 		return false, nil
@@ -89,7 +89,7 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	}
 	if e.Kind != event.KindInput && !p.session.options.RunsAhead {
 		var isPermitted bool
-		if isPermitted, p.state = p.checkGates(uint32(e.Access), getPhase(e), p.fedCount, p.poller); isPermitted {
+		if isPermitted, p.state = p.checkGates(uint32(e.Access), getPhase(e), p.fedCount); isPermitted {
 			isPermitted, p.state = p.askControl(e)
 		}
 		if !isPermitted {

@@ -3,7 +3,6 @@ package replay
 import (
 	"fmt"
 	"math"
-	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
+	"reprise/internal/replay/cpu"
 )
 
 const cacheLineSize = 64
@@ -18,33 +18,16 @@ const cacheLineSize = 64
 // counter is what the gates of other processes read. Each fills one cache line.
 type counter struct {
 	enteredCount atomic.Uint64
-	// waitingPollers has a bit for each poller to wake when enteredCount or process.hasLeftImage changes.
-	waitingPollers atomic.Uint64
-	_              [cacheLineSize - 16]byte
+	// leastAwaitedCount is at most the least value that one of waiters needs, or 0 if there has been none.
+	leastAwaitedCount atomic.Uint64
+	waiters           []waiter
+	lock              cpu.SpinLock
+	_                 [cacheLineSize - 44]byte
 }
 
-// watch makes the next change wake poller. The caller checks its condition again afterwards.
-func (c *counter) watch(poller *poller) {
-	if bit := uint64(1) << poller.index; c.waitingPollers.Load()&bit == 0 {
-		c.waitingPollers.Or(bit)
-	}
-}
-
-// hasReached asks for a wake-up if it returns false and watcher, which may be nil, is about to sleep.
-func (c *counter) hasReached(enteredCount uint64, watcher *poller) bool {
-	if watcher != nil && watcher.isArmed && c.enteredCount.Load() < enteredCount {
-		c.watch(watcher)
-	}
-	return c.enteredCount.Load() >= enteredCount
-}
-
-func (c *counter) wakeWatchers(session *Session) {
-	if c.waitingPollers.Load() == 0 {
-		return
-	}
-	for pollers := c.waitingPollers.Swap(0); pollers != 0; pollers &= pollers - 1 {
-		session.pollers[bits.TrailingZeros64(pollers)].doorbell.Ring()
-	}
+// isAwaitedUpTo reports whether enteredCount may release a waiter.
+func (c *counter) isAwaitedUpTo(enteredCount uint64) bool {
+	return c.leastAwaitedCount.Load()-1 < enteredCount
 }
 
 // publishCounter reports whether the counter has grown.
@@ -56,7 +39,7 @@ func (p *process) publishCounter(enteredCount uint64) bool {
 		advance(p.index, enteredCount)
 	}
 	p.counter.enteredCount.Store(enteredCount)
-	p.counter.wakeWatchers(p.session)
+	p.session.scheduler.releaseWaiters(p.counter)
 	return true
 }
 
@@ -66,7 +49,8 @@ func (s *Session) SetCounter(processIndex int, enteredCount uint64) {
 	target := &s.counters[processIndex]
 	for previous := target.enteredCount.Load(); previous < enteredCount; previous = target.enteredCount.Load() {
 		if target.enteredCount.CompareAndSwap(previous, enteredCount) {
-			target.wakeWatchers(s)
+			s.scheduler.releaseWaiters(target)
+			s.scheduler.wakeSleeper(0)
 		}
 	}
 	if s.options.RunsAhead {
@@ -153,7 +137,7 @@ func (s *Session) throttleGateStream() {
 
 // checkGates reports whether the gates of an Entry or Exit are open. enteredCount is the number of
 // entries before the event. A process that is not permitted but StateRunning waits for its gates to be planned.
-func (p *process) checkGates(access uint32, phase causal.Phase, enteredCount uint64, watcher *poller) (isPermitted bool, state State) {
+func (p *process) checkGates(access uint32, phase causal.Phase, enteredCount uint64) (isPermitted bool, state State) {
 	for gates := &p.gates; ; {
 		if len(gates.current) == 0 {
 			if enteredCount < gates.coveredCount {
@@ -174,7 +158,7 @@ func (p *process) checkGates(access uint32, phase causal.Phase, enteredCount uin
 		if gate.Access != access || gate.Phase != phase {
 			break
 		}
-		if !p.session.counters[gate.Process].hasReached(uint64(gate.EnteredAccess), watcher) {
+		if p.session.counters[gate.Process].enteredCount.Load() < uint64(gate.EnteredAccess) {
 			gates.closed = *gate
 			return false, StateWaiting
 		}

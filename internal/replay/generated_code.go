@@ -38,7 +38,7 @@ func (p *process) hasGeneratedUnrecordedInstruction() bool {
 	if p.memory.hasDiscardedCode || p.channel == nil {
 		return true
 	}
-	hostID, examinedSize := p.session.sandbox.MapProcessIDs()[p.channel.GetProcessID()], uint64(0)
+	hostID, examinedSize := p.findHostID(), uint64(0)
 	for _, part := range p.memory.generated {
 		if examinedSize += part.end - part.start; examinedSize > maxExaminedCodeSize {
 			return true

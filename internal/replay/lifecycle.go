@@ -9,6 +9,7 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
+	"reprise/internal/replay/cpu"
 	"reprise/internal/replay/sandbox"
 	"reprise/internal/replay/shm"
 )
@@ -35,8 +36,7 @@ func (p *process) openChannel(e *event.Event) (err error) {
 	if p.channel, err = p.session.sandbox.Arena.Allocate(p.poller.doorbell); err != nil {
 		return err
 	}
-	_, spinCount := p.session.getSpinLimits()
-	p.channel.SetSpinCount(spinCount)
+	p.core, p.stopCount = cpu.NoCore, 0
 	p.sendSystemCall(e, 0, unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, uint64(unix.SIGKILL))
 	return nil
 }
@@ -46,7 +46,7 @@ func (p *process) closeChannel() bool {
 	if p.channel == nil {
 		return true
 	}
-	if !p.isSettled() || p.channel.GetUnsentSize() > 0 {
+	if !p.checks.isEmpty() || p.channel.GetUnsentSize() > 0 || p.isVforkChild && !p.hasLeftImage.Load() && !p.isSettled() {
 		return false
 	}
 	if !p.isExitSent {
@@ -58,8 +58,9 @@ func (p *process) closeChannel() bool {
 	}
 	p.session.sandbox.Arena.Release(p.channel)
 	p.channel, p.hostID, p.isExitSent, p.needsResume = nil, 0, false, false
-	p.hasLeftImage.Store(true)
-	p.counter.wakeWatchers(p.session)
+	if !p.hasLeftImage.Swap(true) && p.isVforkChild {
+		p.session.processes[p.summary.Parent].doorbell.Load().Ring()
+	}
 	return true
 }
 
@@ -91,8 +92,9 @@ func (p *process) forkChild(owner *thread, entry *event.Event) error {
 
 	flags := sandbox.ForkFlags
 	if entry.Call == unix.SYS_VFORK || arguments[cloneFlags]&unix.CLONE_VFORK != 0 && arguments[cloneFlags]&unix.CLONE_VM != 0 {
-		flags, p.vforkChildren[owner] = sandbox.VforkFlags, child
+		flags, p.vforkChildren[owner], child.isVforkChild = sandbox.VforkFlags, child, true
 	}
+	p.unpin() // the child would inherit the core
 	p.switchTo(owner)
 	p.channel.Send(shm.CommandClone, nil, flags, child.channel.GetAddress())
 	p.checks.push(check{kind: checkSuccess, event: entry})
@@ -106,11 +108,12 @@ func (p *process) forkChild(owner *thread, entry *event.Event) error {
 
 // isForkComplete reports whether the Exit of a fork may be fed.
 func (p *process) isForkComplete(owner *thread, exit *event.Event) bool {
-	if !p.isSettled() {
-		return false
-	}
 	if child := p.vforkChildren[owner]; child != nil {
-		if child.counter.watch(p.poller); !child.hasLeftImage.Load() {
+		if !p.isSettled() {
+			return false
+		}
+		if !child.hasLeftImage.Load() {
+			p.isAwaitingVfork = true
 			p.state, p.gates.closed = StateWaiting, plan.Gate{Access: uint32(exit.Access), Phase: causal.PhaseExit, Process: int32(child.index), EnteredAccess: uint32(child.counter.enteredCount.Load() + 1)}
 			p.advanceOutputTime(exit.Time)
 			return false
@@ -131,12 +134,18 @@ func (p *process) feedExec(owner *thread, exit *event.Event) (isFed bool, err er
 	p.checks.push(check{kind: checkRecorded, thread: owner, event: exit})
 	p.resetThreads()
 	p.isLoading, p.memory, p.passedGaps = true, addressSpace{}, nil
-	return true, p.session.sandbox.StartProcess(p.channel)
+	started := p.channel
+	p.session.prefetchers.Go(func() { // the commands wait in the channel
+		if err := p.session.sandbox.StartProcess(started); err != nil {
+			p.session.recordFailure(err)
+		}
+	})
+	return true, nil
 }
 
 // feedEnd does not resume the script: it made no further call, and a signal may have ended it anywhere.
 func (p *process) feedEnd(end *event.Event) (isFed bool, err error) {
-	if !p.isSettled() || !p.closeChannel() {
+	if !p.closeChannel() || !p.isSettled() {
 		return false, nil
 	}
 	for _, gap := range p.summary.Gaps {

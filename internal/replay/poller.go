@@ -8,49 +8,40 @@ import (
 	"sync/atomic"
 	"time"
 
+	"reprise/internal/replay/cpu"
 	"reprise/internal/replay/shm"
 )
 
 // The measurements behind these values are in journal/gating.md and journal/replay-scale.md.
 const (
-	// When scripts run ahead, a poller never spins. It collects their calls once per round,
-	// instead of being woken for each.
+	// A busy poller collects the calls of running scripts once per round, instead of being woken for each.
 	roundInterval = 500 * time.Microsecond
 	// partialIdleTime keeps the pollers of a partial session alive between counters from elsewhere.
 	partialIdleTime = 50 * time.Millisecond
 )
 
-// watch lets a poller skip a process at a closed gate, without touching the process's memory.
-type watch struct {
-	process      *process
-	counter      *counter // nil if the process must be stepped in every pass
-	awaitedCount uint64
-	records      shm.RecordWatch
-}
-
-// poller steps a share of the processes.
+// poller steps the processes that it has taken, until they end or stop at a closed gate.
 type poller struct {
-	session     *Session
-	index       int
-	doorbell    *shm.Doorbell
-	watches     []watch
-	wakeUps     []*process
-	scriptCores []*scriptCore
-	spinTime    time.Duration
-	round       uint64
-	isArmed     bool
-	stallCount  uint64 // since the watchdog last added it to the scheduler's
+	session   *Session
+	doorbell  *shm.Doorbell
+	processes []*process
+	thread    cpu.Thread
+	// The memory of the process that was parked last, which is in this core's cache.
+	spareChecks  []check
+	spareBuffers shm.Buffers
+	round        uint64
+	isArmed      bool
 
-	_      [cacheLineSize]byte // other threads write the rest
-	isIdle bool                // guarded by session.mutex
+	_      [cacheLineSize]byte // other threads use the rest
+	pinned pinnedRun
+	_      [cacheLineSize]byte
+
+	isIdle       bool        // guarded by session.mutex
+	hasProcesses atomic.Bool // while it sleeps
 
 	arrivalMutex sync.Mutex
 	arrivals     []*process
 	hasArrivals  atomic.Bool
-}
-
-func newPoller(session *Session, index int) *poller {
-	return &poller{session: session, index: index, doorbell: session.sandbox.Arena.GetDoorbell(index)}
 }
 
 func (p *poller) addProcess(arrival *process) {
@@ -62,135 +53,137 @@ func (p *poller) addProcess(arrival *process) {
 }
 
 func (p *poller) run(ctx context.Context) {
-	startTime := time.Now()
+	session := p.session
+	defer p.thread.Unpin(&session.scheduler.cores)
 	p.runWatchdog(ctx, 0)
-	var lastProgress, nextRound, lastWatchdog time.Duration
-	for !p.session.isStopping.Load() {
-		hasProgress, now := p.stepAll(), time.Since(startTime)
-		if now >= nextRound {
+	now := session.getTime()
+	lastProgress, nextRound, lastWatchdog := now, now, now
+	for !session.isStopping.Load() {
+		hasProgress := p.stepAll()
+		if p.pinned.process == nil && p.takeReady() {
+			hasProgress = true
+		}
+		if p.pinned.process != nil {
+			p.runPinned()
+		} else {
+			session.scheduler.wakeSleeper(0)
+		}
+		if now = session.getTime(); now >= nextRound {
 			nextRound, p.round = now+roundInterval, p.round+1
 		}
 		if interval := now - lastWatchdog; interval >= watchdogInterval {
 			lastWatchdog = now
 			p.runWatchdog(ctx, interval)
+			p.thread.Rebalance(&session.scheduler.cores)
 		}
-		if idleTime := now - lastProgress; hasProgress || idleTime >= p.spinTime && p.sleep(idleTime) {
+		if hasProgress || p.thread.IsPinned() && len(p.processes) == 0 && p.search(false) || p.sleep(now-lastProgress) {
 			lastProgress = now
 		}
 	}
-	for p.wakeOneShim() {
+	if pinned := p.pinned.process; pinned != nil && pinned.channel != nil {
+		pinned.channel.WakeShim()
 	}
+	p.pinned.process = nil
 }
 
-func (p *poller) takeArrivals() {
-	p.arrivalMutex.Lock()
-	defer p.arrivalMutex.Unlock()
-	for _, arrival := range p.arrivals {
-		p.watches = append(p.watches, watch{process: arrival})
+// takeReady steps one process whose gate has opened, and reports whether there was one.
+func (p *poller) takeReady() bool {
+	taken := p.session.scheduler.takeReady(p.thread.GetCore())
+	if taken == nil {
+		return false
 	}
-	p.arrivals = nil
-	p.hasArrivals.Store(false)
-}
-
-// removeProcesses returns the processes of a poller that has stopped.
-func (p *poller) removeProcesses() (removed []*process) {
-	p.takeArrivals()
-	for _, current := range p.watches {
-		removed = append(removed, current.process)
+	taken.setPoller(p)
+	p.swapMemory(taken)
+	if _, isKept := p.stepProcess(taken); isKept {
+		p.processes = append(p.processes, taken)
 	}
-	p.watches, p.scriptCores = nil, nil
-	return removed
+	return true
 }
 
 func (p *poller) stepAll() (hasProgress bool) {
 	if p.hasArrivals.Load() {
-		p.takeArrivals()
+		p.arrivalMutex.Lock()
+		p.processes, p.arrivals = append(p.processes, p.arrivals...), nil
+		p.hasArrivals.Store(false)
+		p.arrivalMutex.Unlock()
 	}
-	hasEndedProcess := false
-	for index := range p.watches {
-		current := &p.watches[index]
-		if current.counter != nil && !current.counter.hasReached(current.awaitedCount, p) && !current.records.HasFired() {
-			continue
+	kept := p.processes[:0]
+	for _, process := range p.processes {
+		hasProcessProgress, isKept := p.stepProcess(process)
+		if hasProgress = hasProgress || hasProcessProgress; isKept {
+			kept = append(kept, process)
 		}
-		process := current.process
-		hasProcessProgress, err := process.step()
-		if err != nil {
-			process.fail(err)
-		}
-		if hasProcessProgress {
-			hasProgress, *current = true, watch{process: process}
-		} else {
-			*current = process.getWatch()
-		}
-		hasEndedProcess = hasEndedProcess || process.state == StateEnded
 	}
-	if p.session.options.RunsAhead && p.session.committer.commitAvailable() {
-		hasProgress = true
-	}
-	if hasEndedProcess {
-		p.watches = slices.DeleteFunc(p.watches, func(current watch) bool { return current.process.state == StateEnded })
-	}
-	return p.wakeOneShim() || hasProgress
+	p.processes = kept
+	return p.session.options.RunsAhead && p.session.committer.commitAvailable() || hasProgress
 }
 
-// queueWakeUp follows Channel.Publish. A chain of hand-offs needs no script to wake up, so
-// the system calls are spread over the passes, and the gates are checked between them.
-func (p *poller) queueWakeUp(fed *process, wasStalled bool) {
-	if wasStalled {
-		p.stallCount++
+// stepProcess also reports whether the process still belongs to the poller.
+func (p *poller) stepProcess(stepped *process) (hasProgress, isKept bool) {
+	hasProgress, err := stepped.step()
+	if err != nil {
+		stepped.fail(err)
 	}
-	if fed.channel.IsShimWaiting() {
-		p.wakeUps = append(p.wakeUps, fed)
-	} else {
-		fed.placement.markRunning()
+	if stepped.isStoppedAtGate() && stepped != p.pinned.process {
+		stepped.events.releaseVerified(&stepped.checks)
+		p.swapMemory(stepped)
+		isParked := stepped.park()
+		return hasProgress || !isParked, !isParked
+	}
+	return hasProgress, stepped.state != StateEnded
+}
+
+// swapMemory exchanges the empty queues of a process at a gate for the poller's spare ones.
+func (p *poller) swapMemory(stopped *process) {
+	stopped.checks.checks, p.spareChecks, stopped.checks.baseCount = p.spareChecks, stopped.checks.checks, stopped.checks.pushedCount
+	if stopped.channel != nil {
+		stopped.channel.SwapBuffers(&p.spareBuffers)
 	}
 }
 
-func (p *poller) wakeOneShim() (isWoken bool) {
-	if len(p.wakeUps) == 0 {
-		return false
-	}
-	if next := p.wakeUps[0]; next.channel != nil {
-		next.moveToIdlestCore()
-		next.placement.markRunning()
-		next.channel.WakeShim()
-	}
-	p.wakeUps = slices.Delete(p.wakeUps, 0, 1)
-	return true
-}
-
-// sleep waits for the doorbell. The poller that is last to become idle ends the run: a
-// doorbell that is still armed has not been rung since its poller found nothing to do.
-func (p *poller) sleep(idleTime time.Duration) (hasProgress bool) {
-	if p.session.options.IsPartial {
+// sleep waits for the doorbell, and reports whether there is work. The poller that is last to become idle
+// ends the run: a doorbell that is still armed has not been rung since its poller found nothing to do.
+func (p *poller) sleep(idleTime time.Duration) (hasWork bool) {
+	session := p.session
+	p.thread.Unpin(&session.scheduler.cores)
+	if session.options.IsPartial {
 		runtime.Gosched() // this thread sends the counters that Options.Advance has queued, before another could wake up
 	}
 	level, timeout := uint32(shm.WakeOnRecord), watchdogInterval
-	if p.session.options.RunsAhead && idleTime < roundInterval {
+	if idleTime < roundInterval && len(p.processes) > 0 {
 		level, timeout = shm.WakeOnBlock, roundInterval
 	} else {
 		p.round++ // the last look at the channels must not be skipped
 	}
 	p.doorbell.Arm(level)
-	defer p.doorbell.Disarm()
+	p.hasProcesses.Store(len(p.processes) > 0 || p.hasArrivals.Load())
+	session.scheduler.addSleeper(p)
 	p.isArmed = true
-	hasProgress, p.isArmed = p.stepAll(), false
-	if hasProgress || p.session.isStopping.Load() {
-		return hasProgress
+	hasWork, p.isArmed = p.stepAll() || session.scheduler.readyCount.Load() > 0, false
+	if !hasWork && !session.isStopping.Load() {
+		mayEnd := !session.options.IsPartial || idleTime >= partialIdleTime || session.liveCount.Load() == 0
+		if mayEnd && !session.committer.isDelayed.Load() && !slices.ContainsFunc(p.processes, (*process).isBusy) && p.setIdle(true) {
+			session.requestStop()
+		}
+		p.doorbell.Wait(timeout)
+		p.setIdle(false)
+		p.round++
 	}
-	mayEnd := !p.session.options.IsPartial || idleTime >= partialIdleTime || p.session.liveCount.Load() == 0
-	if mayEnd && !p.session.committer.isDelayed.Load() && !slices.ContainsFunc(p.watches, func(current watch) bool { return current.process.isBusy() }) && p.setIdle(true) {
-		p.session.requestStop()
+	p.doorbell.Disarm()
+	if session.scheduler.removeSleeper(p) {
+		if hasWork || len(p.processes) > 0 {
+			session.scheduler.searchingCount.Add(-1)
+		} else {
+			hasWork = p.search(true)
+		}
 	}
-	p.doorbell.Wait(timeout)
-	p.setIdle(false)
-	p.round++
-	return false
+	return hasWork
 }
 
 func (p *poller) setIdle(isIdle bool) (areAllIdle bool) {
 	p.session.mutex.Lock()
 	defer p.session.mutex.Unlock()
 	p.isIdle = isIdle
-	return !slices.ContainsFunc(p.session.pollers[:p.session.layout.pollerCount], func(other *poller) bool { return !other.isIdle || !other.doorbell.IsArmed() })
+	return p.session.scheduler.readyCount.Load() == 0 &&
+		!slices.ContainsFunc(p.session.pollers, func(other *poller) bool { return !other.isIdle || !other.doorbell.IsArmed() })
 }

@@ -22,13 +22,14 @@ type prefetchedBlock struct {
 
 // startPrefetcher reads the process's events from firstIndex on, and the code that they name, ahead of the poller.
 func (p *process) startPrefetcher(firstIndex uint64) {
-	blocks := make(chan prefetchedBlock, 1)
-	p.events = eventSource{blocks: blocks}
+	blocks, isTaken := make(chan prefetchedBlock, 1), make(chan struct{}, 1)
+	p.events = eventSource{blocks: blocks, isTaken: isTaken}
 	ctx := p.session.lifetime
 	deliver := func(next prefetchedBlock) bool {
+		blocks <- next
+		p.doorbell.Load().Ring()
 		select {
-		case blocks <- next:
-			p.doorbell.Load().Ring()
+		case <-isTaken:
 			return true
 		case <-ctx.Done():
 			return false
@@ -54,7 +55,7 @@ func (p *process) readBlocks(ctx context.Context, firstIndex uint64, deliver fun
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
-		if err == nil && block.HasReferences() {
+		if err == nil {
 			block, err = p.session.resolveReferences(ctx, block)
 		}
 		if err != nil || !deliver(prefetchedBlock{block: block}) {
@@ -63,35 +64,42 @@ func (p *process) readBlocks(ctx context.Context, firstIndex uint64, deliver fun
 	}
 }
 
-// resolveReferences inlines the payloads that are stored by hash, and loads mapped files into the sandbox.
+// resolveReferences loads the mapped files of a block into the sandbox, and inlines its payloads that are stored by hash.
 func (s *Session) resolveReferences(ctx context.Context, block event.Block) (event.Block, error) {
-	events, err := decodeRemaining(block)
-	if err != nil {
-		return nil, err
-	}
 	var group errgroup.Group
 	group.SetLimit(concurrentBlobReads)
-	for index := range events {
-		e := &events[index]
-		for role, content := range e.Buffers.All() {
-			if role&event.RoleReference == 0 {
-				continue
-			}
-			if len(content) != len(event.Hash{}) {
-				return nil, errors.Join(fmt.Errorf("event %d has a reference of %d bytes", e.Index, len(content)), group.Wait())
-			}
-			if role == event.RoleFileContent|event.RoleReference {
-				group.Go(func() error {
-					_, err := s.loadCode(ctx, event.Hash(content))
-					return err
-				})
-				break
-			}
-			group.Go(func() error { return s.inlinePayloads(ctx, e) })
-			break
+	hasPayloads := false
+	for role, content := range block.ListBuffers {
+		switch {
+		case role&event.RoleReference == 0:
+		case len(content) != len(event.Hash{}):
+			return nil, errors.Join(fmt.Errorf("an event has a reference of %d bytes", len(content)), group.Wait())
+		case isPayloadReference(role):
+			hasPayloads = true
+		default:
+			group.Go(func() error {
+				_, err := s.loadCode(ctx, event.Hash(content))
+				return err
+			})
 		}
 	}
-	return new(event.DecodedBlock(events)), group.Wait()
+	if !hasPayloads {
+		return block, group.Wait()
+	}
+	events, err := decodeRemaining(block)
+	for index := range events {
+		for role := range events[index].Buffers.All() {
+			if isPayloadReference(role) {
+				group.Go(func() error { return s.inlinePayloads(ctx, &events[index]) })
+				break
+			}
+		}
+	}
+	return new(event.DecodedBlock(events)), errors.Join(err, group.Wait())
+}
+
+func isPayloadReference(role event.Role) bool {
+	return role&event.RoleReference != 0 && role != event.RoleFileContent|event.RoleReference
 }
 
 func (s *Session) loadCode(ctx context.Context, hash event.Hash) (sandbox.Extent, error) {
@@ -101,12 +109,13 @@ func (s *Session) loadCode(ctx context.Context, hash event.Hash) (sandbox.Extent
 func (s *Session) inlinePayloads(ctx context.Context, e *event.Event) (err error) {
 	var buffers event.Buffers
 	for role, content := range e.Buffers.All() {
-		if role&event.RoleReference != 0 && len(content) == len(event.Hash{}) {
+		if isPayloadReference(role) && len(content) == len(event.Hash{}) {
 			if content, err = s.options.Log.ReadBlob(ctx, event.Hash(content)); err != nil {
 				return err
 			}
+			role &^= event.RoleReference
 		}
-		buffers = buffers.Append(role&^event.RoleReference, content)
+		buffers = buffers.Append(role, content)
 	}
 	e.Buffers = buffers
 	return nil

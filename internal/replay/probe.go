@@ -51,6 +51,7 @@ func (s *Session) OpenProbe(processIndex int) (*Probe, error) {
 	if err := probe.process.openChannel(origin); err != nil {
 		return nil, err
 	}
+	original.unpin()
 	running := original.thread
 	if len(original.batch) > 0 && int(original.batch[0].Thread) < len(original.threads) {
 		original.switchTo(original.threads[original.batch[0].Thread])

@@ -6,12 +6,13 @@ import (
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/model/processor"
+	"reprise/internal/replay/cpu"
 	"reprise/internal/replay/edit"
 	"reprise/internal/replay/shm"
 )
 
-// process is one replayed process. Only its poller touches it once it is active,
-// except for the atomic fields.
+// process is one replayed process. Only the poller that has taken it touches it once it is active,
+// except for the atomic fields and as pinnedRun describes.
 type process struct {
 	session   *Session
 	poller    *poller
@@ -34,7 +35,8 @@ type process struct {
 	commits commitQueue // used only if the script runs ahead
 	gates   gateList    // then the committer's, and otherwise the feeder's
 
-	placement placement
+	core      int // to which channel's process is pinned, or cpu.NoCore
+	stopCount int // how often it has lately run out of commands; see minStopCount
 
 	// The feeder.
 	events              eventSource
@@ -49,6 +51,8 @@ type process struct {
 	memory              addressSpace
 	isForking           bool                 // the Entry of a fork is fed and not yet verified
 	vforkChildren       map[*thread]*process // by the thread that waits for each
+	isVforkChild        bool
+	isAwaitingVfork     bool // and not a gate, although it is StateWaiting
 	hasCompetingThreads bool
 	hasParallelThreads  bool // they were recorded with REPRISE_THREADS=parallel
 	isExitSent          bool
@@ -88,7 +92,7 @@ type thread struct {
 func newProcess(session *Session, index int, summary *event.Process) *process {
 	created := &process{
 		session: session, index: index, summary: summary, children: map[uint64]*process{},
-		counter: &session.counters[index], waitStatus: event.UnknownStatus, isLoading: summary.Parent == event.NoParent,
+		counter: &session.counters[index], core: cpu.NoCore, waitStatus: event.UnknownStatus, isLoading: summary.Parent == event.NoParent,
 	}
 	if summary.Parent == event.NoParent && session.options.Sources != nil {
 		created.editor = session.options.Sources.NewProcess(summary.PID)
@@ -103,8 +107,10 @@ func (p *process) resetThreads() {
 	p.threads, p.vforkChildren = []*thread{p.thread}, map[*thread]*process{}
 }
 
-// setPoller must not be called while pollers run.
 func (p *process) setPoller(owner *poller) {
+	if p.poller == owner {
+		return
+	}
 	p.poller = owner
 	p.doorbell.Store(owner.doorbell)
 	if p.channel != nil {
@@ -121,7 +127,9 @@ func (p *process) activate(startTime int64) {
 	p.startPrefetcher(0)
 	p.output.addProcess(p, startTime)
 	p.session.liveCount.Add(1)
-	p.session.startedCount.Add(1)
+	if p.session.options.RunsAhead && p.summary.Parent != event.NoParent {
+		p.awaitFork()
+	}
 	p.poller.addProcess(p)
 }
 
@@ -133,14 +141,11 @@ func (p *process) step() (hasProgress bool, err error) {
 	if hasProgress, err = p.verifyAvailable(); err != nil || p.state == StateAtGap {
 		return hasProgress, err
 	}
-	isStalled := p.checks.isEmpty()
-	if isStalled {
-		p.placement.markWaiting()
-	}
+	wasStopped := p.checks.isEmpty()
 	hasFed, err := p.feedAvailable()
 	if p.channel != nil && p.channel.Publish() {
 		hasProgress = true
-		p.poller.queueWakeUp(p, isStalled)
+		p.poller.wakeScript(p, wasStopped)
 	}
 	if hasFed && err == nil {
 		// The script usually waits inside the call whose gate has just opened, so its Entry can be verified at once.
@@ -151,16 +156,9 @@ func (p *process) step() (hasProgress bool, err error) {
 	return hasProgress, err
 }
 
-// getWatch returns what a process waits for after a step without progress.
-func (p *process) getWatch() watch {
-	if p.state != StateWaiting || len(p.vforkChildren) > 0 || p.channel == nil || p.channel.GetUnsentSize() > 0 {
-		return watch{process: p}
-	}
-	next := watch{process: p, counter: &p.session.counters[p.gates.closed.Process], awaitedCount: uint64(p.gates.closed.EnteredAccess)}
-	if !p.checks.isEmpty() {
-		next.records = p.channel.WatchRecords()
-	}
-	return next
+// isStoppedAtGate reports whether nothing but the counter of gates.closed lets the process advance.
+func (p *process) isStoppedAtGate() bool {
+	return p.state == StateWaiting && !p.isAwaitingVfork && p.checks.isEmpty() && (p.channel == nil || p.channel.GetUnsentSize() == 0)
 }
 
 // fail halts the replay, and discards the checks that follow the failed one.
@@ -185,6 +183,9 @@ func (p *process) isSettled() bool { return p.checks.isEmpty() && p.commits.isEm
 func (p *process) getStatus() ProcessStatus {
 	status := ProcessStatus{Process: p.index, State: p.state, EnteredCount: p.counter.enteredCount.Load(), Gap: p.gap, WaitStatus: p.waitStatus, Output: p.getOutputLimits(),
 		HasCompetingThreads: p.hasCompetingThreads && !p.hasParallelThreads}
+	if p.commits.awaitsFork {
+		return ProcessStatus{Process: p.index, WaitStatus: event.UnknownStatus}
+	}
 	if queue := &p.commits; queue.committedCount < queue.addedCount {
 		status.State, status.Next = max(queue.state, StateRunning), new(queue.getEvent(queue.committedCount).describeEvent())
 	} else if p.state == StateWaiting || p.state == StateHeld {

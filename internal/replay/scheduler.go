@@ -2,136 +2,160 @@ package replay
 
 import (
 	"context"
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"reprise/internal/replay/cpu"
 )
 
+// The measurements behind these values are in journal/replay-engine.md.
 const (
-	// sampleInterval is ten units of the kernel's idle times. A shorter replay reserves nothing.
-	sampleInterval = 100 * time.Millisecond
-	// stallsPerStart are not counted for each new process, since the kernel places short ones better.
-	stallsPerStart = 20
+	// Processes start on a few pollers, each of which serves this many cores or processes.
+	coresPerPoller     = 4
+	processesPerPoller = 8
+	maxPollerCount     = 256
+	// localSearchCount is how many ready processes a poller examines for one that last ran on its core.
+	localSearchCount = 16
 )
 
-// scheduler runs the pollers of a session, and moves them and the scripts between shared and
-// reserved cores as its policy decides. That affects only the speed of a replay.
+// scheduler hands the processes whose gates have opened to the pollers. A process at a closed
+// gate belongs to no poller: it is on the list of the counter that it waits for, and then in the ready queue.
 type scheduler struct {
-	session         *Session
-	interval        time.Duration
-	chooseCoreCount func(loadSample) int
-	reservation     cpu.Reservation
+	lock  cpu.SpinLock
+	ready []readyProcess
+	// sleepers are the pollers that wait for work. The last to fall asleep is woken first, so that spare ones stay asleep.
+	sleepers []*poller
 
-	stallCount atomic.Uint64
-	// isContended says that spinning on shared cores would keep other threads from them.
-	isContended atomic.Bool
+	// readyCount is len(ready), and searchingCount the number of pollers that poll it or have been woken to do so.
+	readyCount, searchingCount, sleeperCount atomic.Int32
 
-	// The values at the last sample.
-	sampleTime                time.Time
-	accessCount, startedCount uint64
-	// placedCount is the session's startedCount when the processes were placed, placementAge samples ago.
-	placedCount  uint64
-	placementAge int
+	cores cpu.CoreSet // those to which a poller is pinned
 }
 
-func newScheduler(session *Session) *scheduler {
-	return &scheduler{
-		session: session, interval: sampleInterval, chooseCoreCount: (&reservationPolicy{}).chooseCoreCount,
-		reservation: cpu.Reservation{ClaimPath: cpu.SharedClaimPath, CoreCount: session.options.CoreCount},
+type readyProcess struct {
+	process *process
+	core    int // process.core, which would be a cache miss
+}
+
+// waiter is a process at a closed gate.
+type waiter struct {
+	readyProcess
+	awaitedCount uint64
+}
+
+// countPollers returns the number of all pollers, and of those on which processes start.
+func countPollers(options *Options) (totalCount, initialCount int) {
+	processCount := len(options.Selected)
+	initialCount = max(1, min(options.CoreCount/coresPerPoller, (processCount+processesPerPoller-1)/processesPerPoller, maxPollerCount))
+	if options.RunsAhead {
+		return initialCount, initialCount
 	}
+	return max(1, min(options.CoreCount, processCount, maxPollerCount)), initialCount
 }
 
-// runPollers returns when the session has stopped. It then holds no reservation.
-func (s *scheduler) runPollers(ctx context.Context) {
-	stopped := s.startPollers(ctx)
-	if s.session.options.RunsAhead {
-		<-stopped
+// runPollers returns when the session has stopped.
+func (s *Session) runPollers(ctx context.Context) {
+	if s.isStopping.Store(false); s.hasFailed.Load() {
+		s.requestStop()
+	}
+	s.committer.shouldRetry.Store(true)
+	var running sync.WaitGroup
+	for _, poller := range s.pollers {
+		running.Go(func() { poller.run(ctx) })
+	}
+	running.Wait()
+}
+
+// park puts a process on the list of the counter that it waits for, unless its gate has opened. Its poller must then not touch it.
+func (p *process) park() (isParked bool) {
+	awaited, awaitedCount := &p.session.counters[p.gates.closed.Process], uint64(p.gates.closed.EnteredAccess)
+	awaited.lock.Lock()
+	defer awaited.lock.Unlock()
+	if least := awaited.leastAwaitedCount.Load(); least == 0 || awaitedCount < least {
+		awaited.leastAwaitedCount.Store(awaitedCount)
+	}
+	if awaited.enteredCount.Load() >= awaitedCount { // after the store, which a later change of the counter thus sees
+		return false
+	}
+	awaited.waiters = append(awaited.waiters, waiter{readyProcess{p, p.core}, awaitedCount})
+	return true
+}
+
+// releaseWaiters follows a change of a counter. The caller then takes the ready processes or calls wakeSleeper.
+func (s *scheduler) releaseWaiters(changed *counter) {
+	if !changed.isAwaitedUpTo(changed.enteredCount.Load()) {
 		return
 	}
-	defer s.reservation.Close()
-	ticker := time.NewTicker(s.interval)
-	defer ticker.Stop()
-	for s.takeSample(); ; {
-		select {
-		case <-stopped:
-			if s.session.layout.isReserved() {
-				s.session.applyLayout(newSharedLayout(&s.session.options))
-			}
-			return
-		case <-ticker.C:
-		}
-		sample := s.takeSample()
-		coreCount := s.chooseCoreCount(sample)
-		s.isContended.Store(sample.idleCoreCount < 1 || sample.stallRate >= minStallRate)
-		if coreCount == sample.reservedCount && !s.isPlacementStale() {
-			s.reservation.ConfineThreads()
-			s.session.restartIdleLoops()
-			continue
-		}
-		s.session.requestStop()
-		<-stopped
-		s.reserveCores(coreCount)
-		stopped = s.startPollers(ctx)
-		s.takeSample()
-		ticker.Reset(s.interval)
-	}
-}
-
-// startPollers returns a channel that is closed when all have stopped.
-func (s *scheduler) startPollers(ctx context.Context) <-chan struct{} {
-	session := s.session
-	if session.isStopping.Store(false); session.hasFailed.Load() {
-		session.requestStop()
-	}
-	session.committer.shouldRetry.Store(true)
-	var running sync.WaitGroup
-	for index, poller := range session.pollers[:session.layout.pollerCount] {
-		if cores := session.layout.pollerCores; len(cores) > 0 {
-			running.Go(func() { cpu.RunOnCore(cores[index], func() { poller.run(ctx) }) })
+	changed.lock.Lock()
+	defer changed.lock.Unlock()
+	s.lock.Lock()
+	enteredCount, least, remaining := changed.enteredCount.Load(), uint64(math.MaxUint64), changed.waiters[:0]
+	for _, next := range changed.waiters {
+		if next.awaitedCount <= enteredCount {
+			s.ready = append(s.ready, next.readyProcess)
 		} else {
-			running.Go(func() { poller.run(ctx) })
+			least, remaining = min(least, next.awaitedCount), append(remaining, next)
 		}
 	}
-	stopped := make(chan struct{})
-	go func() {
-		running.Wait()
-		close(stopped)
-	}()
-	return stopped
+	s.readyCount.Store(int32(len(s.ready)))
+	s.lock.Unlock()
+	changed.waiters = remaining
+	changed.leastAwaitedCount.Store(least)
 }
 
-// takeSample describes the time since its last call.
-func (s *scheduler) takeSample() loadSample {
-	now, accessCount, startedCount := time.Now(), s.session.GetProgress(), s.session.startedCount.Load()
-	stallCount := max(0, float64(s.stallCount.Swap(0))-float64(stallsPerStart*(startedCount-s.startedCount)))
-	seconds := now.Sub(s.sampleTime).Seconds()
-	sample := loadSample{
-		accessRate: float64(accessCount-s.accessCount) / seconds, stallRate: stallCount / seconds,
-		idleCoreCount: s.reservation.MeasureIdleTime().Seconds() / seconds,
-		liveCount:     int(s.session.liveCount.Load()), reservedCount: len(s.reservation.ListCores()),
+// takeReady returns a ready process, preferably one that last ran on core, or nil.
+func (s *scheduler) takeReady(core int) *process {
+	if s.readyCount.Load() == 0 {
+		return nil
 	}
-	if sample.stallRate >= minStallRate {
-		s.reservation.Register()
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	if len(s.ready) == 0 {
+		return nil
 	}
-	sample.coreLimit = s.reservation.GetCoreLimit()
-	s.sampleTime, s.accessCount, s.startedCount = now, accessCount, startedCount
-	s.placementAge++
-	return sample
+	index := max(0, slices.IndexFunc(s.ready[:min(len(s.ready), localSearchCount)], func(next readyProcess) bool { return next.core == core }))
+	taken := s.ready[index].process
+	s.ready = slices.Delete(s.ready, index, index+1)
+	s.readyCount.Store(int32(len(s.ready)))
+	return taken
 }
 
-// isPlacementStale reports whether processes have been sharing the cores of their parents for a while.
-func (s *scheduler) isPlacementStale() bool {
-	return s.session.layout.isReserved() && s.placementAge > stableSampleCount && s.placedCount != s.session.startedCount.Load()
+// wakeSleeper wakes a poller unless those that search can take every ready process, with spareCount of them left.
+func (s *scheduler) wakeSleeper(spareCount int32) {
+	if s.sleeperCount.Load() == 0 || s.searchingCount.Load() >= s.readyCount.Load()+spareCount {
+		return
+	}
+	s.lock.Lock()
+	var woken *poller
+	if last := len(s.sleepers) - 1; last >= 0 {
+		woken, s.sleepers = s.sleepers[last], s.sleepers[:last]
+		s.sleeperCount.Add(-1)
+		s.searchingCount.Add(1)
+	}
+	s.lock.Unlock()
+	if woken != nil {
+		woken.doorbell.Ring()
+	}
 }
 
-func (s *scheduler) reserveCores(coreCount int) {
-	if s.reservation.Resize(coreCount); len(s.reservation.ListCores()) >= 2 {
-		s.session.applyLayout(newReservedLayout(s.reservation.ListCores(), int(s.session.liveCount.Load())))
-	} else {
-		s.reservation.Resize(0)
-		s.session.applyLayout(newSharedLayout(&s.session.options))
+// addSleeper follows Doorbell.Arm, and precedes the poller's last look at the ready queue.
+func (s *scheduler) addSleeper(added *poller) {
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	s.sleepers = append(s.sleepers, added)
+	s.sleeperCount.Add(1)
+}
+
+// removeSleeper reports whether wakeSleeper has done so before. The poller is then counted as searching.
+func (s *scheduler) removeSleeper(removed *poller) (isSearching bool) {
+	s.lock.Lock()
+	defer s.lock.Unlock()
+	index := slices.Index(s.sleepers, removed)
+	if index >= 0 {
+		s.sleepers = slices.Delete(s.sleepers, index, index+1)
+		s.sleeperCount.Add(-1)
 	}
-	s.placedCount, s.placementAge = s.session.startedCount.Load(), 0
+	return index < 0
 }

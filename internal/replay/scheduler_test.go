@@ -1,9 +1,9 @@
 package replay_test
 
 import (
-	"path/filepath"
-	"runtime"
+	"os"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -16,13 +16,8 @@ import (
 	"reprise/internal/replay/cpu"
 )
 
-func cycleReservations(t *testing.T, session *replayer) {
-	t.Helper()
-	session.CycleReservations(writeFile(t, filepath.Join(t.TempDir(), "claims"), ""), 2, 3, 0, 7, 2, 0)
-}
-
-// Eight children write in turn, so that the smaller reservations make them sleep and the largest lets them spin.
-func TestGatesHoldWhileReservationsChange(t *testing.T) {
+// Eight children write in turn, often enough to be pinned, on fewer and on more pollers than there are scripts.
+func TestGatesHoldOnAnyNumberOfPollers(t *testing.T) {
 	const childCount, roundCount = 8, 500
 	log, _ := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null";
 		for (1 .. 8) { next if fork; syswrite $null, "x" for 1 .. 500; exit } 1 while wait > 0`)
@@ -31,7 +26,7 @@ func TestGatesHoldWhileReservationsChange(t *testing.T) {
 		firstWrites[child] = uint32(log.Events[child][findEvent(t, log.Events[child], event.KindEntry, unix.SYS_WRITE)].Access)
 	}
 	gatePlan, previous := &plan.Plan{Gates: make([][]plan.Gate, 1+childCount)}, plan.Gate{}
-	var writers, expectedWriters []int
+	var expectedWriters []int
 	for round := range uint32(roundCount) {
 		for child := childCount; child >= 1; child-- {
 			previous.Access = firstWrites[child] + round
@@ -39,33 +34,33 @@ func TestGatesHoldWhileReservationsChange(t *testing.T) {
 			previous = plan.Gate{Process: int32(child), EnteredAccess: previous.Access}
 		}
 	}
-	runtime.LockOSThread() // a thread whose creation overlaps a change of the reservation may keep the earlier cores
-	defer runtime.UnlockOSThread()
-	var mutex sync.Mutex
-	session := startReplay(t, log, replay.Options{Plan: gatePlan, Observe: func(process int, e *event.Event) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if e.Kind == event.KindEntry && e.Call == unix.SYS_WRITE {
-			writers = append(writers, process)
+	for _, coreCount := range []int{1, 2, 3, 7, 16} {
+		var mutex sync.Mutex
+		var writers []int
+		session := startReplay(t, log, replay.Options{Plan: gatePlan, CoreCount: coreCount, Observe: func(process int, e *event.Event) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if e.Kind == event.KindEntry && e.Call == unix.SYS_WRITE {
+				writers = append(writers, process)
+			}
+			return nil
+		}})
+		session.requireStatus(t, replay.StatusReproduced)
+		if !slices.Equal(writers, expectedWriters) {
+			t.Errorf("with %d cores the %d writes are not in the order of the gates", coreCount, len(writers))
 		}
-		return nil
-	}})
-	cycleReservations(t, session)
-	session.requireStatus(t, replay.StatusReproduced)
-	if !slices.Equal(writers, expectedWriters) {
-		t.Errorf("the %d writes are not in the order of the gates", len(writers))
 	}
-	var cores unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &cores); err != nil || cores.Count() != len(cpu.ListAllowedCores()) {
-		t.Errorf("after the replay a thread has %d cores, expected %d; error: %v", cores.Count(), len(cpu.ListAllowedCores()), err)
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		var cores unix.CPUSet
+		if threadID, _ := strconv.Atoi(thread.Name()); unix.SchedGetaffinity(threadID, &cores) == nil && cores.Count() != len(cpu.ListAllowedCores()) {
+			t.Errorf("after the replays thread %d has %d cores, expected %d", threadID, cores.Count(), len(cpu.ListAllowedCores()))
+		}
 	}
 }
 
-func TestProcessesStartWhileReservationsChange(t *testing.T) {
+// The shell stops at each fork, so it is pinned while it creates the later children.
+func TestPinnedScriptStartsProcesses(t *testing.T) {
 	log, recorded := shimtest.Record(t, "bash", "-c", `for count in {1..30}; do echo $count | cat | tr 0-9 a-j; done`)
-	session := startReplay(t, log, replay.Options{})
-	cycleReservations(t, session)
-	if replayed := session.getOutcome(session.requireStatus(t, replay.StatusReproduced)); replayed != recorded {
-		t.Errorf("replayed %+v, recorded %+v", replayed, recorded)
-	}
+	requireReproduced(t, log, recorded)
 }

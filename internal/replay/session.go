@@ -11,9 +11,9 @@
 // its own log, so it may compute early, in long bursts. Its verified calls are queued, and
 // the gates decide when each takes effect (commit.go). See journal/replay-scale.md.
 //
-// There is no sequencer. A few pollers each step a share of the processes without
-// blocking, and a gate is one atomic load of another process's counter. A replay whose
-// scripts often stop at gates reserves cores, on which no thread has to be woken (scheduler.go).
+// There is no sequencer. Pollers step processes without blocking, and a gate is one atomic load of
+// another process's counter. A process whose gate has opened is taken by any poller that is free
+// (scheduler.go), and a script that stops often runs on the core of that poller (pinning.go).
 package replay
 
 import (
@@ -31,10 +31,8 @@ import (
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/model/processor"
-	"reprise/internal/replay/cpu"
 	"reprise/internal/replay/edit"
 	"reprise/internal/replay/sandbox"
-	"reprise/internal/replay/shm"
 )
 
 // DefaultStallTimeout is the default of Options.StallTimeout.
@@ -101,13 +99,10 @@ type Session struct {
 	sandbox   *sandbox.Sandbox
 	processes []*process // by index; nil if not selected
 	counters  []counter  // by index
-	pollers   []*poller  // of which the first layout.pollerCount run
-	layout    layout     // changes only while no poller runs
-	scheduler *scheduler
-	// idleLoops has a process for each core that scripts sleep on. The first idleLoopCount are in use.
-	idleLoops     []*shm.Channel
-	idleLoopCount int
-	committer     committer
+	pollers   []*poller
+	startTime time.Time
+	scheduler scheduler
+	committer committer
 	// isGateListComplete is set once Options.StreamGates has delivered every gate.
 	isGateListComplete atomic.Bool
 	queuedGateCount    atomic.Int64 // in the updates of all gate lists
@@ -117,10 +112,9 @@ type Session struct {
 	cancel      context.CancelFunc
 	prefetchers sync.WaitGroup
 
-	startedCount atomic.Uint64
-	liveCount    atomic.Int32
-	isStopping   atomic.Bool
-	hasFailed    atomic.Bool
+	liveCount  atomic.Int32
+	isStopping atomic.Bool
+	hasFailed  atomic.Bool
 
 	mutex   sync.Mutex // guards failure and each poller's isIdle
 	failure error
@@ -153,31 +147,28 @@ func Start(options Options) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, hostID := range started.MapProcessIDs() { // the reservation of another session may have confined this thread
-		cpu.MoveTask(hostID, cpu.ListAllowedCores()...)
-	}
-	session := &Session{options: options, sandbox: started, processes: make([]*process, len(options.Log.ListProcesses()))}
+	session := &Session{options: options, sandbox: started, startTime: time.Now(), processes: make([]*process, len(options.Log.ListProcesses()))}
 	session.lifetime, session.cancel = context.WithCancel(context.Background())
 	session.counters = make([]counter, len(session.processes))
 	session.committer.session, session.committer.waiters = session, make([][]*process, len(session.processes))
-	for index := range min(options.CoreCount, maxPollerCount) {
-		session.pollers = append(session.pollers, newPoller(session, index))
+	pollerCount, initialCount := countPollers(&options)
+	for index := range pollerCount {
+		session.pollers = append(session.pollers, &poller{session: session, doorbell: started.Arena.GetDoorbell(index)})
 	}
-	session.scheduler, session.layout = newScheduler(session), newSharedLayout(&options)
-	if err := session.createProcesses(); err != nil {
+	if err := session.createProcesses(session.pollers[:initialCount]); err != nil {
 		return nil, errors.Join(err, session.Close())
 	}
 	session.startGateStream()
 	return session, nil
 }
 
-func (s *Session) createProcesses() error {
+func (s *Session) createProcesses(pollers []*poller) error {
 	summaries := s.options.Log.ListProcesses()
 	var scripts []*process
 	for ordinal, index := range s.options.Selected {
 		summary := &summaries[index]
 		created := newProcess(s, index, summary)
-		created.setPoller(s.pollers[ordinal%s.layout.pollerCount])
+		created.setPoller(pollers[ordinal%len(pollers)])
 		s.processes[index] = created
 		if summary.Parent == event.NoParent {
 			created.output = &scriptOutput{scriptIndex: index, write: s.options.WriteOutput}
@@ -205,7 +196,7 @@ func (s *Session) createProcesses() error {
 // Run replays until every process has ended or is held, or until the first divergence.
 // After StatusStopped it may be called again.
 func (s *Session) Run(ctx context.Context) (*Result, error) {
-	s.scheduler.runPollers(ctx)
+	s.runPollers(ctx)
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("replay interrupted: %w", err)
 	}
@@ -217,10 +208,17 @@ func (s *Session) Wake() {
 	if s.options.RunsAhead {
 		s.committer.shouldRetry.Store(true)
 		s.wakeOnePoller()
-	} else {
-		s.wakeAllPollers()
+		return
+	}
+	for _, poller := range s.pollers {
+		if poller.hasProcesses.Load() {
+			poller.doorbell.Ring()
+		}
 	}
 }
+
+// getTime returns the time since Start.
+func (s *Session) getTime() time.Duration { return time.Since(s.startTime) }
 
 // wakeOnePoller is enough for new work of the committer, which any poller runs before it sleeps.
 func (s *Session) wakeOnePoller() {
@@ -229,15 +227,11 @@ func (s *Session) wakeOnePoller() {
 	}
 }
 
-func (s *Session) wakeAllPollers() {
+func (s *Session) requestStop() {
+	s.isStopping.Store(true)
 	for _, poller := range s.pollers {
 		poller.doorbell.Ring()
 	}
-}
-
-func (s *Session) requestStop() {
-	s.isStopping.Store(true)
-	s.wakeAllPollers()
 }
 
 // recordFailure halts the replay. The first failure is the one that is reported.

@@ -39,13 +39,14 @@ type check struct {
 type checkQueue struct {
 	checks                   []check
 	pushedCount, poppedCount uint64
+	baseCount                uint64 // a position whose check is at index 0
 }
 
 func (q *checkQueue) getLength() int { return int(q.pushedCount - q.poppedCount) }
 func (q *checkQueue) isEmpty() bool  { return q.pushedCount == q.poppedCount }
 
 func (q *checkQueue) getCheck(position uint64) *check {
-	return &q.checks[position&uint64(len(q.checks)-1)]
+	return &q.checks[(position-q.baseCount)&uint64(len(q.checks)-1)]
 }
 func (q *checkQueue) getFirst() *check { return q.getCheck(q.poppedCount) }
 
@@ -94,7 +95,7 @@ func (p *process) verifyAvailable() (hasProgress bool, err error) {
 func (p *process) prepareCheck(next *check) (isReady bool, err error) {
 	switch runsAhead := p.session.options.RunsAhead; {
 	case next.kind == checkFork:
-		return p.commits.isEmpty(), nil
+		return p.mayFork(), nil
 	case next.kind >= checkEqual:
 		return !runsAhead || !p.commits.isFull(), nil
 	case runsAhead && p.polledRound == p.poller.round && (!p.poller.isArmed || !p.channel.IsShimWaiting()):

@@ -44,19 +44,10 @@ func (p *poller) runWatchdog(ctx context.Context, interval time.Duration) {
 	if ctx.Err() != nil {
 		p.session.requestStop()
 	}
-	p.session.scheduler.stallCount.Add(p.stallCount)
-	p.stallCount = 0
-	var spinCount uint32
-	p.spinTime, spinCount = p.session.getSpinLimits()
-	for index := range p.watches {
-		process := p.watches[index].process
-		if process.channel != nil {
-			process.channel.SetSpinCount(spinCount)
-		}
+	for _, process := range p.processes {
 		if err := process.checkLiveness(interval); err != nil {
 			process.fail(err)
 		}
-		p.watches[index] = watch{process: process} // checkLiveness may have verified calls
 	}
 }
 
@@ -104,11 +95,14 @@ func (p *process) checkAlignment(e *event.Event) error {
 }
 
 // readUsage returns the zero value for a process that cannot be found, whose stall is thus measured in real time.
-func (p *process) readUsage() cpu.Usage {
+func (p *process) readUsage() cpu.Usage { return cpu.ReadUsage(p.findHostID()) }
+
+// findHostID returns 0 if the process cannot be found.
+func (p *process) findHostID() int {
 	if p.hostID == 0 {
 		p.hostID = p.session.sandbox.FindHostID(p.channel.GetProcessID())
 	}
-	return cpu.ReadUsage(p.hostID)
+	return p.hostID
 }
 
 // checkStallTime reports whether the process has taken too long to make its next recorded call.

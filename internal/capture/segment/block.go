@@ -42,12 +42,7 @@ func (b *Block) DecodeEvents(events []event.Event) (int, error) {
 // CountRemaining implements event.Block.
 func (b *Block) CountRemaining() int { return b.remainingCount }
 
-// HasReferences implements event.Block.
-func (b *Block) HasReferences() bool {
-	for role := range event.Buffers(b.decoder.buffers.data[b.decoder.buffers.offset:]).All() {
-		if role&event.RoleReference != 0 {
-			return true
-		}
-	}
-	return false
+// ListBuffers implements event.Block. It leaves out clock readings, which are encoded as times.
+func (b *Block) ListBuffers(yield func(event.Role, []byte) bool) {
+	event.Buffers(b.decoder.buffers.data[b.decoder.buffers.offset:]).All()(yield)
 }

@@ -10,8 +10,8 @@ type Block interface {
 	DecodeEvents(events []Event) (int, error)
 	// CountRemaining returns the number of events that have not been decoded.
 	CountRemaining() int
-	// HasReferences returns false only if no remaining event has a RoleReference buffer.
-	HasReferences() bool
+	// ListBuffers iterates over the buffers of those events, without decoding them.
+	ListBuffers(yield func(Role, []byte) bool)
 }
 
 // BlockReader iterates over the blocks of one process.
@@ -63,5 +63,13 @@ func (b *DecodedBlock) DecodeEvents(events []Event) (int, error) {
 // CountRemaining implements Block.
 func (b *DecodedBlock) CountRemaining() int { return len(*b) }
 
-// HasReferences implements Block.
-func (b *DecodedBlock) HasReferences() bool { return true }
+// ListBuffers implements Block.
+func (b *DecodedBlock) ListBuffers(yield func(Role, []byte) bool) {
+	for index := range *b {
+		for role, content := range (*b)[index].Buffers.All() {
+			if !yield(role, content) {
+				return
+			}
+		}
+	}
+}

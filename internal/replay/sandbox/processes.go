@@ -7,37 +7,36 @@ import (
 	"strings"
 )
 
-// MapProcessIDs returns the host's PID of the template and of each live process, by its PID
-// inside the sandbox. A process that starts or ends meanwhile may be missing, and without
-// CONFIG_PROC_CHILDREN the result is empty.
-func (s *Sandbox) MapProcessIDs() map[int]int {
-	template := s.command.Process.Pid
-	children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", template))
-	if err != nil {
-		return nil
-	}
-	hostIDs := map[int]int{}
-	for _, name := range append(strings.Fields(string(children)), strconv.Itoa(template)) {
-		hostID, _ := strconv.Atoi(name)
-		if innerID := readInnerID(hostID); innerID != 0 {
-			hostIDs[innerID] = hostID
-		}
-	}
-	return hostIDs
-}
-
-// FindHostID returns the host's PID of the process that has innerID inside the sandbox, or 0. It
-// lists the processes only if the last listing lacks that one, so finding all of them takes linear time.
+// FindHostID returns the host's PID of the process that has innerID inside the sandbox, or 0, which
+// it always does without CONFIG_PROC_CHILDREN. Finding all processes reads the status of each about once.
 func (s *Sandbox) FindHostID(innerID int) int {
 	if innerID == 0 {
 		return 0
 	}
 	s.hostIDMutex.Lock()
 	defer s.hostIDMutex.Unlock()
-	if readInnerID(s.hostIDs[innerID]) != innerID { // PIDs are reused
-		s.hostIDs = s.MapProcessIDs()
+	isFound := func() bool { return readInnerID(s.hostIDs[innerID]) == innerID } // PIDs are reused
+	if !isFound() {
+		s.listProcesses(s.innerIDs)
+	}
+	if !isFound() {
+		s.listProcesses(nil)
 	}
 	return s.hostIDs[innerID]
+}
+
+// listProcesses reads the inner PID of each live process that knownIDs lacks. One that starts or ends meanwhile may be missing.
+func (s *Sandbox) listProcesses(knownIDs map[int]int) {
+	children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", s.command.Process.Pid))
+	s.hostIDs, s.innerIDs = map[int]int{}, map[int]int{}
+	for name := range strings.FieldsSeq(string(children)) {
+		hostID, _ := strconv.Atoi(name)
+		innerID := knownIDs[hostID]
+		if innerID == 0 {
+			innerID = readInnerID(hostID)
+		}
+		s.hostIDs[innerID], s.innerIDs[hostID] = hostID, innerID
+	}
 }
 
 // readInnerID returns 0 if no process has hostID.

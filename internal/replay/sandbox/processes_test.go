@@ -30,11 +30,13 @@ func TestFindingEveryHostIDListsTheProcessesOnce(t *testing.T) {
 		}
 		innerIDs = append(innerIDs, channel.GetProcessID())
 	}
-	expected := started.MapProcessIDs()
+	started.listProcesses(nil)
+	expected := started.hostIDs
 	if len(expected) == 0 {
 		t.Skip("the kernel lacks CONFIG_PROC_CHILDREN")
 	}
-	started.hostIDs = map[int]int{innerIDs[0]: expected[innerIDs[1]]} // as after the reuse of a PID
+	// As after the reuse of PIDs.
+	started.hostIDs, started.innerIDs = map[int]int{innerIDs[0]: expected[innerIDs[1]]}, map[int]int{expected[innerIDs[0]]: innerIDs[1]}
 	const markerID = -1
 	for index, innerID := range innerIDs {
 		if hostID := started.FindHostID(innerID); hostID == 0 || hostID != expected[innerID] {

@@ -48,7 +48,8 @@ type Sandbox struct {
 	doorbell *shm.Doorbell
 
 	hostIDMutex sync.Mutex
-	hostIDs     map[int]int // the last result of MapProcessIDs in FindHostID
+	// The last listing of the processes, by their PIDs inside and outside the sandbox.
+	hostIDs, innerIDs map[int]int
 }
 
 // TemplateDoorbell is the index of the doorbell that the sandbox itself uses.

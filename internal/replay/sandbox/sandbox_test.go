@@ -97,14 +97,8 @@ func TestCoreDumpsAreDisabledAlsoForPipes(t *testing.T) {
 	if err := unix.Getrlimit(unix.RLIMIT_CORE, &inherited); err != nil {
 		t.Fatal(err)
 	}
-	hostIDs := started.MapProcessIDs()
-	if len(hostIDs) != 1 {
-		t.Fatalf("the sandbox has the processes %v, expected the template", hostIDs)
-	}
-	for _, template := range hostIDs {
-		var actual unix.Rlimit
-		if err := unix.Prlimit(template, unix.RLIMIT_CORE, nil, &actual); err != nil || actual.Cur != min(1, inherited.Max) {
-			t.Errorf("RLIMIT_CORE is %+v with error %v, expected 1", actual, err)
-		}
+	var actual unix.Rlimit
+	if err := unix.Prlimit(started.GetTemplateID(), unix.RLIMIT_CORE, nil, &actual); err != nil || actual.Cur != min(1, inherited.Max) {
+		t.Errorf("RLIMIT_CORE is %+v with error %v, expected 1", actual, err)
 	}
 }

@@ -26,12 +26,12 @@ type Channel struct {
 	control         *Control
 	commands, calls []byte
 
-	commandHead, callTail uint32
-	unsent                []byte
-	sentCount             int // of unsent
-	lastCommand           int // index into unsent
-	received              []byte
-	parsedCount           int // of received
+	commandHead, commandBase, callTail uint32
+	unsent                             []byte
+	sentCount                          int // of unsent
+	lastCommand                        int // index into unsent
+	received                           []byte
+	parsedCount                        int // of received
 }
 
 // GetAddress returns the address of the channel in the sandbox.
@@ -43,13 +43,6 @@ func (c *Channel) GetFrameAddress() uint64 { return c.GetAddress() + ThreadOffse
 // HasEmulatedTimestamp reports whether the shim has answered an rdtsc from Thread.Timestamp, which it leaves odd.
 func (c *Channel) HasEmulatedTimestamp() bool {
 	return atomic.LoadUint64((*uint64)(unsafe.Add(unsafe.Pointer(c.control), ThreadOffset+TimestampOffset)))&1 != 0
-}
-
-// SetSpinCount sets Control.SpinCount.
-func (c *Channel) SetSpinCount(spinCount uint32) {
-	if atomic.LoadUint32(&c.control.SpinCount) != spinCount {
-		atomic.StoreUint32(&c.control.SpinCount, spinCount)
-	}
 }
 
 // SetDoorbell replaces the doorbell that the shim rings.
@@ -69,6 +62,21 @@ func (c *Channel) HasEnded() bool {
 
 // IsShimWaiting reports whether the shim sleeps.
 func (c *Channel) IsShimWaiting() bool { return atomic.LoadUint32(&c.control.IsWaiting) != 0 }
+
+// IsShimBlocked reports whether the shim has run out of commands, although it may not sleep yet.
+func (c *Channel) IsShimBlocked() bool {
+	return atomic.LoadUint32(&c.control.BlockedTail) == c.commandHead
+}
+
+// Buffers is the private memory of a channel.
+type Buffers struct{ unsent, received []byte }
+
+// SwapBuffers exchanges the channel's memory for other, unless it has content.
+func (c *Channel) SwapBuffers(other *Buffers) {
+	if len(c.unsent) == 0 && c.parsedCount == len(c.received) {
+		c.unsent, c.received, c.parsedCount, *other = other.unsent[:0], other.received[:0], 0, Buffers{c.unsent, c.received}
+	}
+}
 
 // Send queues a command until Flush.
 func (c *Channel) Send(kind uint16, payload []byte, arguments ...uint64) {
@@ -133,7 +141,10 @@ func (c *Channel) Publish() bool {
 	if len(pending) == 0 {
 		return false
 	}
-	firstPart := copy(c.commands[c.commandHead%RingSize:], pending)
+	if usedSize == 0 {
+		c.commandBase, c.control.CommandBase = c.commandHead, c.commandHead
+	}
+	firstPart := copy(c.commands[(c.commandHead-c.commandBase)%RingSize:], pending)
 	copy(c.commands, pending[firstPart:])
 	c.commandHead += uint32(len(pending))
 	c.sentCount += len(pending)
@@ -146,17 +157,20 @@ func (c *Channel) Publish() bool {
 	return true
 }
 
-// RecordWatch tells with one load whether a shim has written since the watch was made.
+// RecordWatch tells whether a shim has written bytes that Receive had not read at Reset. It is safe for concurrent use.
 type RecordWatch struct {
-	head *uint32
-	tail uint32
+	head atomic.Pointer[uint32]
+	tail atomic.Uint32
 }
 
-// WatchRecords returns a watch for bytes that Receive has not read.
-func (c *Channel) WatchRecords() RecordWatch { return RecordWatch{&c.control.CallHead, c.callTail} }
+// Reset makes w watch the channel.
+func (w *RecordWatch) Reset(watched *Channel) {
+	w.head.Store(&watched.control.CallHead)
+	w.tail.Store(watched.callTail)
+}
 
-// HasFired reports whether there are such bytes. The zero watch never fires.
-func (w RecordWatch) HasFired() bool { return w.head != nil && atomic.LoadUint32(w.head) != w.tail }
+// HasFired reports whether there are such bytes. It must follow a Reset.
+func (w *RecordWatch) HasFired() bool { return atomic.LoadUint32(w.head.Load()) != w.tail.Load() }
 
 // Receive parses the next record into record, and reports whether one was complete. The
 // buffers are private memory, and valid until the next call.
@@ -179,7 +193,7 @@ func (c *Channel) Receive(record *event.Event) (bool, error) {
 		if c.parsedCount > 0 {
 			c.received, c.parsedCount = c.received[:copy(c.received, c.received[c.parsedCount:])], 0
 		}
-		firstPart := c.calls[c.callTail%RingSize:]
+		firstPart := c.calls[(c.callTail-atomic.LoadUint32(&c.control.CallBase))%RingSize:]
 		firstPart = firstPart[:min(size, len(firstPart))]
 		c.received = append(append(slices.Grow(c.received, size), firstPart...), c.calls[:size-len(firstPart)]...)
 		c.callTail += uint32(size)

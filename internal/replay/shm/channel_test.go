@@ -44,7 +44,9 @@ func TestRecordLargerThanTheRingArrivesInParts(t *testing.T) {
 	unwritten := ring.AppendRecord(nil, &event.Event{Kind: event.KindEntry, Buffers: event.Buffers(nil).Append(event.RolePayload, payload)})
 	var record event.Event
 	for len(unwritten) > 0 {
-		watch, part := receiver.WatchRecords(), unwritten[:min(len(unwritten), RingSize/3)]
+		var watch RecordWatch
+		watch.Reset(receiver)
+		part := unwritten[:min(len(unwritten), RingSize/3)]
 		if watch.HasFired() {
 			t.Fatal("the watch has fired before the shim wrote")
 		}

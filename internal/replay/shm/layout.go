@@ -43,20 +43,23 @@ const (
 	ArenaSize       = ArenaHeaderSize + MaxCount*Size
 )
 
-// Control starts each channel. Heads and tails count bytes modulo 2^32. Fields that
-// different sides write are on different cache lines.
+// Control starts each channel. Heads and tails count bytes modulo 2^32. A base is the count at
+// the start of its ring, which the writer moves when the ring is empty, so that a script that stops often
+// keeps to a few cache lines. Fields that different sides write are on different cache lines.
 type Control struct {
 	CommandHead uint32
+	CommandBase uint32
 	CallTail    uint32
-	// SpinCount is how many times the shim polls, and yields its core, before it sleeps.
-	SpinCount uint32
 	// DoorbellOffset locates a futex in the arena. See WakeOnBlock.
 	DoorbellOffset uint32
 	_              [12]uint32
 
 	CommandTail uint32
 	CallHead    uint32
-	_           [14]uint32
+	CallBase    uint32
+	// BlockedTail is CommandTail when the shim last had to wait.
+	BlockedTail uint32
+	_           [12]uint32
 
 	// IsWaiting is the futex on which the shim sleeps, with the value 1.
 	IsWaiting uint32
