@@ -171,7 +171,7 @@ var getRemovalPattern = compileLazily(`^(unlink|rmdir|rename)`)
 func (g *conflictGraph) listFileChanges(subject *operation, other alternative) []counterfactual.Changes {
 	value := g.getAlternativeValue(other)
 	switch {
-	case subject.isLink:
+	case subject.isLink, !other.isSuccess && subject.isRead() && !subject.IsWide() && subject.Value.State == protocol.StateUnknown: // such as the pages of a database
 		return nil
 	case other.isSuccess:
 		return []counterfactual.Changes{{SucceededAccesses: []uint64{subject.access}}}
@@ -206,10 +206,7 @@ func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]b
 		if !subject.isFailed() && subject.replyAccess != 0 { // a function such as pg_try_advisory_lock
 			replies = append(replies, format.ReplaceValue(subject.received, "", []byte("f"), []byte("t")), format.ReplaceValue(subject.received, "", []byte("0"), []byte("1")))
 		}
-		if subject.isOpaque || !getQueryPattern().MatchString(subject.summary) {
-			replies = append(replies, g.findSimilarReply(subject.request))
-		}
-		return replies
+		return append(replies, g.findSimilarReply(subject.request))
 	}
 	if other.isSwap {
 		return [][]byte{format.SwapValues(subject.received, other.restored.Value.Bytes, other.undone.Value.Bytes)}
@@ -273,7 +270,7 @@ func isAggregate(read *operation) bool { return getAggregatePattern().MatchStrin
 // isFaithful reports whether a reply can be rewritten to just what the peer would have sent. Where a row goes in a list, how it changes a sum,
 // or which bytes hold a value that was not decoded, is not known.
 func isFaithful(read *operation) bool {
-	return !read.IsWide() && !isAggregate(read) && (read.isFile || !read.isRead() || read.Value.State != protocol.StateUnknown)
+	return !read.IsWide() && !isAggregate(read) && (!read.isRead() || read.Value.State != protocol.StateUnknown)
 }
 
 // listFieldValues returns what a request says of the key of one of its operations, which has value.

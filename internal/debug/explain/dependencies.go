@@ -165,6 +165,14 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 	default:
 		found.description += " Nothing orders the two, so the read could have come first."
 	}
+	if _, later := g.listActorRequests(write.request, maxSpanLength); found.kind == ObservedWrite && !slices.ContainsFunc(later, func(own *request) bool { return own.channelID == write.channelID && own.hasMutation() }) {
+		if index := slices.IndexFunc(later, func(own *request) bool {
+			return !own.isFile && own.position < read.position && (own.isFailed() || own.replyAccess == 0 && own.hasMutation())
+		}); index >= 0 && index < 3 {
+			found.description += fmt.Sprintf(" %s's change may be incomplete: it made no further one there after %s.", writer, later[index].summary)
+			found.notes[later[index]] = "fails"
+		}
+	}
 	if rival := findLast(before, func(other *operation) bool { return other.isWrite() && !g.isSameActor(other.request, write.request) }); rival != nil && found.kind == ObservedWrite &&
 		!g.isSameActor(rival.request, read.request) && g.haveOverlapped(rival.request, write.request) && !g.isRecordedBefore(ctx, rival.request, write.request) {
 		found.description += fmt.Sprintf(" %s had written it before %s did, and nothing orders those two writes.", g.getActorName(rival.request, write.request), writer)
@@ -193,7 +201,7 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 	}
 	before, _ := splitAt(g.listOverlapping(read), read.position)
 	previous := findLast(before, func(other *operation) bool {
-		return other.isWrite() || other.isRead() && other.target == read.target && !other.isRejected()
+		return other.isWrite() || other.isRead() && other.target == read.target && !other.isRejected() && !read.isGuessed && (!other.hasEqualValue(read) || other.MayBeStale)
 	})
 	if !slices.ContainsFunc(before, (*operation).isWrite) && !read.isGuessed && !read.isFile && !g.isWritten[read.channelID] {
 		if source := findLast(g.listCopies(read), func(write *operation) bool {

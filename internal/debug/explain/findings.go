@@ -78,6 +78,8 @@ type finding struct {
 	// key and channel are raw.
 	key, channel string
 	description  string
+	// source says who wrote a value. It follows the description unless another finding explains the value.
+	source string
 	// notes holds the requests that make up the finding, with the role of each.
 	notes map[*request]string
 	// accessSteps are further steps that are not requests.

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/model/display"
+	"reprise/internal/replay/counterfactual/reply"
 )
 
 var getQuotationPattern = compileLazily(`'([^'\n]{2,80})'|"([^"\n]{2,80})"`)
@@ -48,16 +50,22 @@ func (g *conflictGraph) hasOtherWriter(read *operation) bool {
 }
 
 // listInputFindings returns the inputs that no other actor wrote, and that were polled in vain or hold what an exception quotes.
-func (i *investigation) listInputFindings() (findings []*finding) {
+func (i *investigation) listInputFindings(ctx context.Context) (findings []*finding) {
 	const maxInputCount = 8
 	for index, read := range i.listInputs(maxInputCount) {
 		if i.hasOtherWriter(read) {
 			continue
 		}
 		if attempts := i.describeAttempts(read.request); attempts != "" && (!read.isFile || read.id.Process == i.failure.ID.Process) {
-			found := i.newFinding(Timeout, read, "%s polled %s%s, and the reply never changed: %s. No recorded script changed it.", i.getScriptName(read.request), display.Escape(read.channel), attempts, read.summary)
+			found := i.newFinding(Timeout, read, "%s polled %s%s, and the reply never changed: %s.", i.getScriptName(read.request), display.Escape(read.channel), attempts, read.summary)
+			found.source = "No recorded request wrote it."
 			found.isNamed, found.isLast = getTimeoutPattern().MatchString(i.failure.full), index == 0
 			findings = append(findings, found.addNote(read, "last attempt"))
+		}
+		if field := i.findNullField(ctx, read); field != "" && index == 0 {
+			found := i.newFinding(UnexpectedValue, read, "The field %s is null in %s. %s", i.Formatter.FormatText(field), i.describeInput(read), i.describeSource(read, field))
+			found.isNamed = true
+			findings = append(findings, found.addNote(read, "has the value"))
 		}
 		for _, match := range getQuotationPattern().FindAllStringSubmatch(i.failure.summary, -1) {
 			if quoted := match[1] + match[2]; len(i.failure.tracebackAccesses) > 0 && containsWord(string(getBody(read.received)), quoted) && !containsWord(string(read.sent), quoted) {
@@ -69,6 +77,23 @@ func (i *investigation) listInputFindings() (findings []*finding) {
 		}
 	}
 	return findings
+}
+
+var getNullPattern = compileLazily(`\b(null|nil|None|NoneType)\b`)
+
+// findNullField returns a field of a reply that is null and that the script's code names, if the message is about a null. Otherwise it returns "".
+func (i *investigation) findNullField(ctx context.Context, read *operation) string {
+	if !getNullPattern().MatchString(i.failure.summary) {
+		return ""
+	}
+	for _, mutation := range reply.FindFormat(i.getProtocol(read.request)).ListMutations(read.received, nil) {
+		if mutation.Old == "null" && mutation.Field != "" && (containsWord(i.failure.recent, mutation.Field) || slices.ContainsFunc(i.loadFailingCode(ctx), func(file *codeFile) bool {
+			return slices.ContainsFunc(file.lines, func(line string) bool { return containsWord(line, mutation.Field) })
+		})) {
+			return mutation.Field
+		}
+	}
+	return ""
 }
 
 var getComputationErrorPattern = compileLazily(`(?m)^(Type|ZeroDivision|Index|Key|Value|Attribute|UnboundLocal|Recursion|Overflow|Unicode\w+)Error\b`)
@@ -130,7 +155,9 @@ func (i *investigation) readsSharedFileAfter(instant time.Time) bool {
 func (i *investigation) findForeignWrite(decisive *dependence) *finding {
 	read := decisive.read
 	before, _ := i.listNeighbors(read)
-	write := findLast(before, func(other *operation) bool { return other.isWrite() && !i.isSameActor(other.request, read.request) })
+	write := findLast(before, func(other *operation) bool {
+		return other.isWrite() && !i.isSameActor(other.request, read.request) && (!other.hasUnknownFootprint() || len(other.Namespace) > 0) && !read.ignoresUpdate(other)
+	})
 	if write == nil {
 		return nil
 	}
@@ -161,8 +188,9 @@ func (i *investigation) explainInput(decisive *dependence, findings []*finding) 
 	if field := i.Formatter.FormatText(decisive.Field); field != "" {
 		value = "the field " + field + " of " + value
 	}
-	found := i.newFinding(UnexpectedValue, read, "The failure depends on %s. %s", value, i.describeSource(read, decisive.Field))
-	found.subject = read
+	found := i.newFinding(UnexpectedValue, read, "The failure depends on %s.", value)
+	found.subject, found.source = read, i.describeSource(read, decisive.Field)
+	found.isAmbiguous = i.findForeignWrite(decisive) != nil
 	return found.addNote(read, "decides the failure")
 }
 

@@ -186,7 +186,7 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 			i.addMissingInput(found, found.fault.request)
 		}
 	}
-	findings := slices.Concat(faults, i.listValueFindings(ctx, faults), i.listInputFindings())
+	findings := slices.Concat(faults, i.listValueFindings(ctx, faults), i.listInputFindings(ctx))
 	if getDefectPattern().MatchString(i.failure.summary) {
 		exception, _, _ := strings.Cut(i.failure.summary, "\n")
 		findings = append(findings, &finding{kind: ScriptError, evidence: evidence{isNamed: true},

@@ -73,7 +73,7 @@ func (g *conflictGraph) findRepeatedCommand(query *request) *finding {
 // findUnknownOutcome matches a change whose result the script did not learn, and adds what later reads
 // at each component saw, and where the same change was acknowledged. waited describes the wait, and may be empty.
 func (g *conflictGraph) findUnknownOutcome(change *operation, waited string) *finding {
-	if !change.isWrite() || change.outcome != protocol.OutcomeUnknown || change.Kind == protocol.KindPop || change.Kind == protocol.KindLock && change.isBlocking {
+	if !change.isWrite() || change.outcome != protocol.OutcomeUnknown || change.isAccepted() || change.Kind == protocol.KindPop || change.Kind == protocol.KindLock && change.isBlocking {
 		return nil
 	}
 	_, after := g.listNeighbors(change)

@@ -20,6 +20,8 @@ type dependence struct {
 	read *operation
 	trialOutcome
 	reply.Mutation
+	// anyWrites holds what the script sent differently with any mutation.
+	anyWrites []changedWrite
 }
 
 // probeInputs tests the last inputs of the script and those of the open findings. It credits the findings whose
@@ -41,7 +43,15 @@ func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (a
 	dependences := make([]*dependence, len(reads))
 	i.runSeries(ctx, len(reads), func(ctx context.Context, index int) { dependences[index] = i.searchDependence(ctx, reads[index]) })
 	for _, found := range dependences {
-		if found == nil || found.effect < effectLine {
+		if found == nil {
+			continue
+		}
+		for _, open := range findings {
+			if open.isOpen() && open.subject.request == found.read.request && open.effect == effectUnknown {
+				open.writes = append(open.writes, found.anyWrites...)
+			}
+		}
+		if found.effect < effectLine {
 			continue
 		}
 		isCredited := false
@@ -56,6 +66,9 @@ func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (a
 		}
 		if !isCredited {
 			explained := i.explainInput(found, findings)
+			explained.isOutranked = explained.kind == UnexpectedValue && slices.ContainsFunc(i.listInputs(maxInputCount), func(later *operation) bool {
+				return later.sendTime.After(found.read.sendTime) && i.effects[later.request] == effectUnknown && i.hasOtherWriter(later)
+			})
 			explained.effect, explained.skipped, explained.writes, explained.isProbed = found.effect, found.skipped, found.writes, true
 			added = append(added, explained)
 		}
@@ -65,7 +78,8 @@ func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (a
 
 // isOpen reports whether a finding explains a value, and no exact trial has decided it.
 func (f *finding) isOpen() bool {
-	return f.fault == nil && f.subject != nil && !f.isDissolved && (!f.isRefuted || f.final != nil)
+	isVague := !f.isCycle && f.lost != nil && f.lost.hasUnknownFootprint() && len(f.lost.Namespace) == 0
+	return !isVague && f.fault == nil && f.subject != nil && !f.isDissolved && (!f.isRefuted || f.final != nil)
 }
 
 // mayHaveWritten is false if the failure depends on a named field, and the writes of the finding are all to other fields.
@@ -98,6 +112,7 @@ func (i *investigation) searchDependence(ctx context.Context, read *operation) *
 			continue
 		}
 		outcome := i.runChange(ctx, read.getStart(), changes)
+		best.anyWrites = append(best.anyWrites, outcome.writes...)
 		// A garbled input changes the error of any script that parses it. Only the value that the error is about counts.
 		if outcome.effect == effectMessage && !containsWord(i.failure.summary, mutation.Old) || outcome.effect == effectLine {
 			outcome.effect = map[bool]effect{true: effectLine}[mutation.IsAddition && len(i.failure.tracebackAccesses) > 0]
@@ -128,11 +143,16 @@ var getLiteralPattern = compileLazily(`((?:[=!<>]=|[<>]|\b(?:eq|ne|in|ge|le|gt|l
 // listExpectedValues returns what the script may have expected of a read: the values that it had written there, the words of a
 // message that quotes the read, and the literals of its code, nearest first to the line that failed or to one that names the key.
 func (i *investigation) listExpectedValues(ctx context.Context, read *operation) (values []string) {
-	const maxValueCount, maxOwnCount, maxPlainDistance = 16, 3, 2
+	const maxValueCount, maxOwnCount, maxPlainDistance = 18, 3, 2
 	before, _ := i.listNeighbors(read)
 	for _, write := range slices.Backward(before) {
 		if write.Value.State == protocol.StateKnown && len(values) < maxOwnCount && len(write.Value.Bytes) < maxMessageSize/16 {
 			values = append(values, strings.TrimSpace(string(write.Value.Bytes)))
+		}
+	}
+	for _, other := range i.listInputs(maxOwnCount) { // the script may compare two inputs
+		if value := strings.TrimSpace(string(other.Value.Bytes)); other.request != read.request && len(value) < maxMessageSize/16 {
+			values = append(values, value)
 		}
 	}
 	for _, match := range getQuotationPattern().FindAllStringSubmatch(i.failure.summary, maxOwnCount) {

@@ -30,7 +30,11 @@ func (f *finding) getSymptomAccess() *fault {
 	if f.fault != nil {
 		return f.fault
 	}
-	return &fault{id: f.subject.getAccessID(), time: f.subject.sendTime, request: f.subject.request, text: string(f.subject.sent)}
+	shown := f.listRequests()[len(f.notes)-1]
+	if f.subject != nil {
+		shown = f.subject.request
+	}
+	return &fault{id: shown.getAccessID(), time: shown.sendTime, request: shown, text: string(shown.sent)}
 }
 
 var getAbortedTransactionPattern = compileLazily(`(?i)transaction is aborted|EXECABORT`)
@@ -66,9 +70,17 @@ func (i *investigation) flowsInto(found, symptom *finding) bool {
 		found.kind == EarlyRead && (found.lost == nil || !found.lost.sendTime.Before(shown.time)) || found.kind == UnexpectedValue && found.isProbed {
 		return false
 	}
-	value := string(bytes.TrimSpace(found.subject.Value.Bytes))
-	return !found.isRefuted && len(value) >= minValueSize && containsWord(shown.text, value) || slices.ContainsFunc(found.writes, func(write changedWrite) bool {
-		if write.process == shown.id.Process && (slices.Contains(write.Accesses, shown.id.Number) || write.Accesses == nil) {
+	isCopied := slices.ContainsFunc(found.subject.operations, func(read *operation) bool {
+		value := string(bytes.TrimSpace(read.Value.Bytes))
+		return (read == found.subject || found.isCycle) && len(value) >= minValueSize && containsWord(shown.text, value)
+	})
+	// In the other order the script would not have sent a command to the device whose answer is the symptom.
+	isCommandSkipped := symptom.fault == nil && found.effect == effectNone && shown.request.isOpaque && slices.ContainsFunc(i.observations, func(command *request) bool {
+		return command.channelID == shown.request.channelID && command.hasMutation() && slices.Contains(found.skipped, command.getAccessID())
+	})
+	return !found.isRefuted && isCopied || isCommandSkipped || slices.ContainsFunc(found.writes, func(write changedWrite) bool {
+		if write.process == shown.id.Process && (slices.Contains(write.Accesses, shown.id.Number) || write.Accesses == nil) ||
+			shown.request != nil && shown.request.isFile && write.Path == shown.request.operations[0].target {
 			return true
 		}
 		changed := i.findRequest(write)

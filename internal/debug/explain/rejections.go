@@ -24,7 +24,13 @@ var (
 
 // isFailed reports whether the peer answered with an error.
 func (r *request) isFailed() bool {
-	return r.outcome == protocol.OutcomeFailed || r.outcome == protocol.OutcomeUnknown && r.replyAccess != 0 && !r.isOpaque || r.isOpaque && getTextErrorPattern().Match(r.received)
+	return r.outcome == protocol.OutcomeFailed || r.outcome == protocol.OutcomeUnknown && r.replyAccess != 0 && !r.isOpaque && !r.isAccepted() || r.isOpaque && getTextErrorPattern().Match(r.received)
+}
+
+// isAccepted reports whether the reply has an HTTP status such as 202, which leaves the outcome unknown but is no error.
+func (r *request) isAccepted() bool {
+	status := getStatusPattern().FindSubmatch(r.received)
+	return status != nil && status[1][0] < '4'
 }
 
 // mayHaveWritten is hasMutation, and also true for a request whose meaning is unknown.

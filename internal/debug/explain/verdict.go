@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"reprise/internal/analysis/causal"
@@ -38,6 +39,10 @@ type evidence struct {
 	isHousekeeping bool
 	// isUnattributed means that the peer's error does not say that it refused a request because of another one.
 	isUnattributed bool
+	// isAtSamePeer means that only the peer links it to the symptom that it feeds.
+	isAtSamePeer bool
+	// isOutranked means that a later input, which could not be tested, has a conflict.
+	isOutranked bool
 	// isProgram marks the error with which a child ended.
 	isProgram bool
 	// feeds is the symptom that the finding leads to, or nil.
@@ -85,6 +90,8 @@ func (f *finding) getTier() tier {
 		return tierQuotedError
 	case f.kind == ScriptError:
 		return tierRemaining
+	case f.isOutranked:
+		return tierPreceding
 	case f.isProgram && !f.isLast:
 		return tierRemaining
 	case f.fault != nil && f.fault.isIdleWait:
@@ -113,6 +120,8 @@ func (f *finding) getTier() tier {
 		return tierNamed
 	case f.isLast && isUntested && f.kind != ObservedWrite, f.kind == UnknownOutcome, f.kind == HalfApplied:
 		return tierLast
+	case f.isLast && isUntested && !f.isOrdered:
+		return tierRemaining
 	case f.isCycle && (!f.isAcrossFootprints || f.isLast):
 		return tierPreceding
 	default:
@@ -154,13 +163,16 @@ func (i *investigation) rankFindings(findings []*finding) {
 
 // newCause grades a finding, and says on what grounds.
 func (i *investigation) newCause(found *finding) *Cause {
-	cause := &Cause{Kind: found.kind, Key: found.key, Channel: found.channel, Description: found.description, Confidence: Consistent}
+	cause := &Cause{Kind: found.kind, Key: found.key, Channel: found.channel, Description: strings.TrimSpace(found.description + " " + found.source), Confidence: Consistent}
 	name := i.GetProcessName(i.failure.ID.Process)
 	replaced := "the reply that the other order would have given"
 	if found.fault != nil && (found.subject == nil || found.alternatives[0].isSuccess) {
 		replaced = "a success in place of this error"
 	}
 	switch tier := found.getTier(); {
+	case found.isAtSamePeer:
+		cause.Description += " " + found.feeds.description
+		cause.Evidence = "That reply came from the same peer afterwards. No replay can show how the peer would have answered otherwise."
 	case found.feeds != nil && found.fault != nil:
 		cause.Evidence = "That aborted the transaction, so the peer also refused the statement at which the script failed."
 	case found.feeds != nil && found.feeds.fault != nil:
@@ -173,6 +185,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Confidence, cause.Evidence = Refuted, "Replayed with a fresh read, the script that made it does the same."
 	case tier == tierRefuted:
 		cause.Confidence, cause.Evidence = Refuted, fmt.Sprintf("Replayed with %s, %s fails in the same way.", replaced, name)
+	case found.isOutranked:
+		cause.Confidence, cause.Evidence = Unconfirmed, "The script also read a shared value after it, which no replay could test."
 	case found.effect == effectPassed && found.isDerived && tier <= tierQuotedError:
 		cause.Confidence, cause.Evidence = Confirmed, fmt.Sprintf("Replayed with %s, %s exits with 0. With the recorded reply it fails as before.", replaced, name)
 	case found.effect == effectPassed && found.isJoint:
@@ -185,6 +199,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Confidence, cause.Evidence = Confirmed, "The process was ended while it waited for this."
 	case tier == tierQuotedError:
 		cause.Confidence, cause.Evidence = Confirmed, "The script's message reports this error."
+	case tier == tierRemaining && found.kind == ObservedWrite:
+		cause.Confidence, cause.Evidence = Unconfirmed, "It is the last thing that the script learned before it failed, and no replay could test it."
 	case tier == tierRemaining && found.isProgram:
 		cause.Confidence, cause.Evidence = Unconfirmed, "Nothing shows why that program failed."
 	case tier == tierRemaining && found.isSelfContained:
@@ -217,7 +233,7 @@ func (i *investigation) newCause(found *finding) *Cause {
 		// A replay shows only that the value matters. That no recorded request wrote it rests on the decoders.
 		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" A recorded request whose effect was not decoded may also have changed it."
 	} else if cause.Confidence != Refuted && found.isAmbiguous {
-		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" Nothing shows which request changed it, and an unrecorded client may have."
+		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" Nothing shows which request, if any, led to that reply."
 	} else if cause.Confidence == Confirmed && found.isUnattributed {
 		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+map[bool]string{
 			false: " That shows that the error ends the script, but not that the other request caused the error.", true: " The holder is inferred from timing alone."}[found.kind == LockWait]

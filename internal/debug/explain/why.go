@@ -155,6 +155,9 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 	if err != nil {
 		return nil, err
 	}
+	if found := i.findCauseAtPeer(ctx, findings); found != nil {
+		findings = slices.Insert(findings, 0, found)
+	}
 	explanation := &Explanation{Failure: i.failure, Steps: []*Step{}, Suspects: []*Cause{}, OtherFailures: []*Failure{}, Caveats: []string{}, NextSteps: []NextStep{}, graph: i.conflictGraph}
 	if len(findings) > 0 && findings[0].getTier() <= tierPreceding {
 		explanation.finding, explanation.Cause, findings = findings[0], i.newCause(findings[0]), findings[1:]

@@ -1712,6 +1712,30 @@ def link_switched_between_reads():
     check(read_file("current/second") == first)
 
 
+@scenario("overwritten_write", "admin", "b then sent", quick=True)
+def derived_state_after_overwritten_setting():
+    if SETUP:
+        return send_command(f"set {NAME}-session state active")
+    step(0 if A else 1)
+    send_command(f"set {NAME} admin {'up' if A else 'down'}")
+    if A:
+        step(2)
+        if send_command(f"show {NAME}-session state") != "state established":
+            sys.exit("verification failed")
+
+
+@scenario("observed_write|intermediate_read", "filter", "b ")
+def shared_value_copied_to_own_file():
+    if SETUP:
+        return run_sql("create table filter(asn int, prefix text); insert into filter values (1, 'p1')")
+    step(1 if A else 0)
+    if B:
+        return run_sql("delete from filter where asn = 1")
+    write_file("filter", "".join(prefix for prefix, in run_sql("select prefix from filter where asn = 1")) + "deny")
+    if read_file("filter") == "deny":
+        sys.exit("verification failed")
+
+
 def run_harmless_race():
     """Both scripts count their runs without a lock, in the steps before 0."""
     for number in ((-4, -1) if A else (-3, -2)) if "b" in SCENARIOS[NAME][1]["roles"] else range(-4, 0):
