@@ -171,7 +171,7 @@ var getRemovalPattern = compileLazily(`^(unlink|rmdir|rename)`)
 func (g *conflictGraph) listFileChanges(subject *operation, other alternative) []counterfactual.Changes {
 	value := g.getAlternativeValue(other)
 	switch {
-	case subject.isLink, !other.isSuccess && subject.isRead() && !subject.IsWide() && subject.Value.State == protocol.StateUnknown: // such as the pages of a database
+	case subject.isLink, g.isDatabaseFile(subject):
 		return nil
 	case other.isSuccess:
 		return []counterfactual.Changes{{SucceededAccesses: []uint64{subject.access}}}

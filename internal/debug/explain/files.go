@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -92,6 +93,14 @@ func addLinkReads(requests []*request) {
 			}
 		}
 	}
+}
+
+// isDatabaseFile reports whether the file of an operation, or the one whose journal it is, is written in pages. A trial cannot give it another consistent content.
+func (g *conflictGraph) isDatabaseFile(subject *operation) bool {
+	database := *subject
+	database.target = strings.TrimSuffix(strings.TrimSuffix(subject.target, "-journal"), "-wal")
+	database.Key = []byte(database.target)
+	return !subject.isOnLock() && !subject.IsWide() && slices.ContainsFunc(g.listOverlapping(&database), func(other *operation) bool { return strings.HasPrefix(other.summary, "pwrite") })
 }
 
 var getReplacementPattern = compileLazily(`^(rename|symlink)`)

@@ -120,8 +120,6 @@ func (f *finding) getTier() tier {
 		return tierNamed
 	case f.isLast && isUntested && f.kind != ObservedWrite, f.kind == UnknownOutcome, f.kind == HalfApplied:
 		return tierLast
-	case f.isLast && isUntested && !f.isOrdered:
-		return tierRemaining
 	case f.isCycle && (!f.isAcrossFootprints || f.isLast):
 		return tierPreceding
 	default:
@@ -199,8 +197,6 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Confidence, cause.Evidence = Confirmed, "The process was ended while it waited for this."
 	case tier == tierQuotedError:
 		cause.Confidence, cause.Evidence = Confirmed, "The script's message reports this error."
-	case tier == tierRemaining && found.kind == ObservedWrite:
-		cause.Confidence, cause.Evidence = Unconfirmed, "It is the last thing that the script learned before it failed, and no replay could test it."
 	case tier == tierRemaining && found.isProgram:
 		cause.Confidence, cause.Evidence = Unconfirmed, "Nothing shows why that program failed."
 	case tier == tierRemaining && found.isSelfContained:

@@ -1642,6 +1642,19 @@ def sqlite_row_renamed():
         sys.exit("verification failed")
 
 
+@scenario("non_repeatable_read|check_then_act|check_then_insert", "hosts", "b ")
+def sqlite_row_inserted_after_check():
+    import sqlite3
+    database = sqlite3.connect(get_path("hosts"), isolation_level=None)
+    if SETUP:
+        write_file("names", "sw1\nsw2\n")
+        return database.executescript("create table nodes(name unique)")
+    with hide_errors():
+        for name in read_file("names").split() if A else ["sw2"]:
+            if name == "sw2":
+                race_on(lambda: database.execute("select 1 from nodes where name = 'sw2'").fetchall(), lambda _: database.execute("insert into nodes values ('sw2')"))
+
+
 @scenario("error", "ls (a/1) exited with 2", "unrecognized option", roles="a")
 def program_with_discarded_error():
     if A and subprocess.run(["ls", "--no-such-option"], stderr=subprocess.DEVNULL).returncode:
