@@ -44,7 +44,7 @@ func newRacesCommand() *cobra.Command {
 			if list.RemainingCount > 0 {
 				fmt.Fprintf(command.ErrOrStderr(), "%s conflicts; see --limit.\n", display.FormatCount(list.RemainingCount, "more key has", "more keys have"))
 			} else if len(list.Races) == 0 {
-				fmt.Fprintln(command.ErrOrStderr(), "No races were found in the decoded requests. 'reprise peers' and 'reprise ps' show what was not decoded or not recorded.")
+				fmt.Fprintln(command.ErrOrStderr(), "No races were found in the decoded requests. 'reprise peers' and 'reprise ps' show what was not decoded or not recorded.\n"+threadsNotice)
 			}
 			if flags.isJSON {
 				return display.WriteJSONLines(run.output, list.Races...)

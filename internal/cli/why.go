@@ -37,7 +37,7 @@ as confirmed, consistent or unconfirmed. It also says what it could not see, and
 			explainer := newExplainer(analyzer)
 			explanation, err := explainRun(command.Context(), run, explainer, arguments[1:])
 			if progress.Clear(); errors.Is(err, explain.ErrNoFailure) {
-				fmt.Fprintf(command.ErrOrStderr(), "%s Name an access from 'reprise logs %[2]s', or try 'reprise races %[2]s'.\n", describeNoFailure(run), display.QuoteShellWord(arguments[0]))
+				fmt.Fprintf(command.ErrOrStderr(), "%s Name an access from 'reprise logs %[2]s', or try 'reprise races %[2]s'.\n%[3]s\n", describeNoFailure(run), display.QuoteShellWord(arguments[0]), threadsNotice)
 				return nil
 			} else if err != nil {
 				return err
@@ -77,6 +77,9 @@ func addExperimentsFlag(command *cobra.Command) func(*inspect.Analyzer) *explain
 		return explainer
 	}
 }
+
+// threadsNotice follows a report that nothing was found.
+const threadsNotice = "Recorded threads take turns, which can hide a data race; to catch one, record with REPRISE_THREADS=parallel."
 
 func describeNoFailure(run *inspectedRun) string {
 	if gapCount := run.opened.GetSummary().GapCount; gapCount > 0 {

@@ -48,9 +48,9 @@ func (i *investigation) addBlindSpots(explanation *Explanation) {
 				(100*statistics.UndecodedSize-1)/(statistics.UndecodedSize+statistics.DecodedSize)+1, display.Escape(component.Name), reason, i.listScriptNames(component.Processes))
 		}
 	}
-	if origin := i.failure.getOrigin(); origin.threadCount > 0 && explanation.Cause == nil {
+	if index := slices.IndexFunc(i.traces, func(source *trace) bool { return source.threadCount > 0 }); index >= 0 && (explanation.Cause == nil || explanation.Cause.Confidence == Unconfirmed) {
 		addCaveat("%s created %s. Accesses to memory are not recorded, so a data race between its threads cannot be seen.",
-			i.GetProcessName(origin.id.Process), display.FormatCount(origin.threadCount, "thread", "threads"))
+			i.GetProcessName(i.traces[index].id.Process), display.FormatCount(i.traces[index].threadCount, "thread", "threads"))
 	}
 	if i.readCount < len(i.Processes) {
 		addCaveat("Only %d of %d processes were read, those that edges or peers connect to the failure; history --key reads all.", i.readCount, len(i.Processes))

@@ -210,16 +210,20 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 			previous = source
 		}
 	}
+	isStale := read.missedWrite != nil && getMainOperation(read.missedWrite).isWrite() && read == getMainOperation(read.request)
+	if isStale {
+		previous = getMainOperation(read.missedWrite)
+	}
 	// An insert without column names has no key, but its text has the one that was not found.
 	isAfterSnapshot := previous != nil && read.IsSnapshotRead && previous.position > read.getStatePosition() && previous.isInsert() && !g.isSameActor(previous.request, read.request) &&
 		read.Value.State == protocol.StateAbsent && countTokens(previous.request, listTokens(read.Key)) > 0
-	if previous == nil || previous.outcome != protocol.OutcomeAcknowledged || !read.hasMissed(previous) && !isAfterSnapshot || previous.isRead() && (read.isGuessed || read.isFile) {
+	if previous == nil || previous.outcome != protocol.OutcomeAcknowledged || !read.hasMissed(previous) && !isAfterSnapshot && !isStale || previous.isRead() && (read.isGuessed || read.isFile) {
 		return nil
 	}
 	reader := g.getActorName(read.request, previous.request)
 	var found *finding
 	switch {
-	case previous.isWrite() && (previous.channelID != read.channelID || read.MayBeStale || read.IsSnapshotRead):
+	case previous.isWrite() && (previous.channelID != read.channelID || read.MayBeStale || read.IsSnapshotRead || isStale):
 		found = g.newFinding(StaleRead, read, "%s read %s from a replica, cache or snapshot that lacked %s's write to %s.",
 			reader, g.formatKey(read), g.getActorName(previous.request, read.request), display.Escape(previous.channel))
 		found.addNote(previous, "acknowledged write").addNote(read, "stale read")

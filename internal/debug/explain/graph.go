@@ -108,7 +108,7 @@ func (g *conflictGraph) orderRequests(ctx context.Context, requests []*request) 
 			if err != nil {
 				return nil, err
 			}
-			if !edge.IsRejected && edge.Rule != infer.RuleUnseenConflict && byID[edge.ToRequest] != nil && byID[edge.FromRequest] != nil {
+			if (!edge.IsRejected || edge.Rule == infer.RuleStaleRead) && edge.Rule != infer.RuleUnseenConflict && byID[edge.ToRequest] != nil && byID[edge.FromRequest] != nil {
 				edges = append(edges, edge)
 			}
 		}
@@ -119,6 +119,10 @@ func (g *conflictGraph) orderRequests(ctx context.Context, requests []*request) 
 	}
 	for _, edge := range slices.Concat(edgesByProcess...) {
 		to := byID[edge.ToRequest]
+		if edge.IsRejected {
+			byID[edge.FromRequest].missedWrite = to
+			continue
+		}
 		g.edgesTo[to.id], g.predecessors[to] = append(g.edgesTo[to.id], edge), append(g.predecessors[to], byID[edge.FromRequest])
 	}
 	isVisited := make(map[*request]bool, len(requests))

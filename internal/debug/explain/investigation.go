@@ -40,6 +40,8 @@ type investigation struct {
 	codeFiles  []*codeFile
 	// trialProblem says why a trial could not run.
 	trialProblem string
+	// hasTimedOut means that the time ended before every suspect had been tested.
+	hasTimedOut bool
 }
 
 // startInvestigation reads what a failure may depend on.
@@ -211,9 +213,13 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 	trialContext, cancel := context.WithDeadline(ctx, i.deadline)
 	defer cancel()
 	i.runExperiments(trialContext, findings[:min(len(findings), maxTestedCount)])
+	i.hasTimedOut = trialContext.Err() != nil
 	i.rankFindings(findings)
 	if len(findings) == 0 || findings[0].getTier() >= tierAvoided && findings[0].getTier() != tierLastError || findings[0].getTier() == tierLastError && findings[0].kind == KindError {
-		if added := i.probeInputs(trialContext, findings); !i.isCombined {
+		// A third of the time stays for the suspects in other runs.
+		probeContext, cancel := context.WithTimeout(trialContext, time.Until(i.deadline)*2/3)
+		defer cancel()
+		if added := i.probeInputs(probeContext, findings); !i.isCombined {
 			findings = append(findings, added...)
 		}
 		i.rankFindings(findings)

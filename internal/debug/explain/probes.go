@@ -99,7 +99,7 @@ func (f *finding) mayHaveWritten(found *dependence) bool {
 func (i *investigation) searchDependence(ctx context.Context, read *operation) *dependence {
 	const maxTrialCount, maxFurtherCount = 64, 8
 	best := &dependence{read: read}
-	if read.isEncrypted || !read.isRead() && read.Kind != protocol.KindPop && read.Kind != protocol.KindCounter {
+	if read.isEncrypted || read.isFile && read.operations[0].Value.State != protocol.StateKnown || !read.isRead() && read.Kind != protocol.KindPop && read.Kind != protocol.KindCounter {
 		return best
 	}
 	mutations := reply.FindFormat(i.getProtocol(read.request)).ListMutations(read.received, i.listExpectedValues(ctx, read))

@@ -51,6 +51,8 @@ type request struct {
 
 	// position is the index in the order of effects, and snapshotPosition that of the state which its snapshot reads saw.
 	position, snapshotPosition int
+	// missedWrite is an earlier write that inference found it not to have seen, or nil.
+	missedWrite *request
 	// locks are those that its script held. See listHeldLocks.
 	locks []*lockInterval
 }

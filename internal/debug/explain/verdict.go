@@ -216,6 +216,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Evidence = "The script's message changes with that reply."
 	case tier == tierNamed:
 		cause.Evidence = "The script's message names the key or the value. No replay confirmed it."
+	case tier == tierLast && i.hasTimedOut && found.subject != nil && !found.subject.isEncrypted:
+		cause.Confidence, cause.Evidence = Unconfirmed, "It is the last thing that the script learned before it failed. A longer --experiment-timeout may test it."
 	case tier <= tierIdleWait:
 		cause.Evidence = "It is the last thing that the script learned before it failed. No replay confirmed it."
 	case found.effect == effectNone:
