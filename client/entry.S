@@ -71,7 +71,8 @@ LABEL(return_from_signal)
   syscall
   ud2
 
-// void invoke_list(calls, count): makes system calls, each a number and six arguments. It can be copied.
+// void invoke_list(calls, count): makes system calls, each a number and six arguments.
+// The results replace the numbers. It can be copied.
 LABEL(invoke_list)
   push %rsi
   push %rdi
@@ -83,6 +84,8 @@ LABEL(invoke_list)
   offset = offset + 8
   .endr
   syscall
+  mov (%rsp), %rcx
+  mov %rax, (%rcx)
   addq $offset, (%rsp)
   decq 8(%rsp)
   jnz 1b

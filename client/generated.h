@@ -1311,7 +1311,6 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 72: /* fcntl */ if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 6) return execute_file_lock(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 37) return execute_file_lock(thread, call); break; \
   case 89: /* readlink */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
   case 96: /* gettimeofday */ if (HAS_FEATURE(0x0)) return execute_clock(thread, call); break; \
-  case 126: /* capset */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
   case 130: /* rt_sigsuspend */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
   case 131: /* sigaltstack */ if (HAS_FEATURE(0x0)) return execute_sigaltstack(thread, call); break; \
   case 155: /* pivot_root */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \

@@ -126,7 +126,7 @@ extern bool has_seccomp_filter;
 void kill_strict_thread(struct record_thread *thread);
 
 // record_identity.c
-extern bool is_link_final, needs_shim_copy;
+extern bool is_link_final;
 const char *get_shim_path(void);
 long open_shim(void);
 void initialize_identity(int program, uint64_t *stack, const char *parameters);

@@ -193,10 +193,10 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   slot[variable_count] = parameters;
   slot[variable_count + 1] = NULL;
   set_kept_descriptor_flags(thread->process, 0);
-  long shim = kept ? kept + KEPT_SHIM : needs_shim_copy ? open_shim() : AT_FDCWD;
-  long result = invoke_exec(
-      thread, SYS_execveat,
-      ARGUMENTS(shim, shim == AT_FDCWD ? get_shim_path() : "", new_argv, slot, AT_EMPTY_PATH));
+  const char *shim_path = kept ? NULL : get_shim_path();
+  long shim = kept ? kept + KEPT_SHIM : shim_path ? AT_FDCWD : open_shim();
+  long result = invoke_exec(thread, SYS_execveat,
+                            ARGUMENTS(shim, shim_path ?: "", new_argv, slot, AT_EMPTY_PATH));
   set_kept_descriptor_flags(thread->process, FD_CLOEXEC);
   if (!kept) {
     INVOKE(SYS_close, ring_descriptor);

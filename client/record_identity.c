@@ -11,22 +11,32 @@
 #include <sys/wait.h>
 
 static struct prctl_mm_map description;
-static char mapped_shim_path[64];
-bool is_link_final, needs_shim_copy;
+static bool is_link_replaced;
+bool is_link_final;
 
 #define SEGMENTS ((const Elf64_Phdr *)(__ehdr_start + ((Elf64_Ehdr *)__ehdr_start)->e_phoff))
 #define TEXT_SIZE ROUND_UP(SEGMENTS[0].p_memsz, PAGE_SIZE)
 // The only page of the second segment that the file backs. Nothing reads its dynamic section.
 #define SPARE_PAGE (__ehdr_start + ROUND_DOWN(SEGMENTS[1].p_vaddr, PAGE_SIZE))
 
-const char *get_shim_path(void) { return *mapped_shim_path ? mapped_shim_path : SELF_EXECUTABLE; }
+// Returns NULL if no path leads to the shim.
+const char *get_shim_path(void) {
+  static char mapped_path[64];
+  if (!is_link_replaced)
+    return SELF_EXECUTABLE;
+  char *cursor =
+      append_number(append_string(mapped_path, MAPPED_FILES), (uint64_t)__ehdr_start, 16, 1);
+  append_number(append_string(cursor, "-"), (uint64_t)__ehdr_start + TEXT_SIZE, 16, 1);
+  return INVOKE(SYS_access, mapped_path, X_OK) ? NULL : mapped_path;
+}
 
 // Returns a descriptor from which the shim can be executed.
 long open_shim(void) {
   struct rlimit limit;
   long size = SPARE_PAGE + PAGE_SIZE - __ehdr_start;
-  if (!needs_shim_copy)
-    return INVOKE(SYS_open, get_shim_path(), O_PATH | O_CLOEXEC);
+  const char *path = get_shim_path();
+  if (path)
+    return INVOKE(SYS_open, path, O_PATH | O_CLOEXEC);
   if (INVOKE(SYS_getrlimit, RLIMIT_FSIZE, &limit) || limit.rlim_cur < (rlim_t)size)
     return -EFBIG; // and not SIGXFSZ
   long copy = INVOKE(SYS_memfd_create, SHIM_FILE_NAME, MFD_CLOEXEC | EXECUTABLE_MEMFD);
@@ -36,22 +46,24 @@ long open_shim(void) {
   return copy;
 }
 
-static void remap_shim(int shim) {
-  const uint64_t calls[][7] = {
-      {SYS_munmap, (uint64_t)__ehdr_start, TEXT_SIZE},
-      {SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, (uint64_t)&description, sizeof description},
-      {SYS_mmap, (uint64_t)__ehdr_start, TEXT_SIZE, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_FIXED,
-       shim}};
-  if (is_error(INVOKE(SYS_mmap, SPARE_PAGE, PAGE_SIZE, PROT_READ | PROT_WRITE,
-                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0)))
-    return;
-  memcpy(SPARE_PAGE, invoke_list, invoke_list_end - invoke_list);
-  if (!INVOKE(SYS_mprotect, SPARE_PAGE, PAGE_SIZE, PROT_READ | PROT_EXEC))
-    ((void (*)(const void *, size_t))SPARE_PAGE)(calls, sizeof calls / sizeof *calls);
+// No signal handler may run meanwhile.
+static void replace_link(void) {
+  long shim = INVOKE(SYS_open, SELF_EXECUTABLE, O_RDONLY);
+  long calls[][7] = {{SYS_munmap, (long)__ehdr_start, TEXT_SIZE},
+                     {SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, (long)&description, sizeof description},
+                     {SYS_mmap, (long)__ehdr_start, TEXT_SIZE, PROT_READ | PROT_EXEC,
+                      MAP_PRIVATE | MAP_FIXED, shim}};
+  if (shim >= 0 && !is_error(INVOKE(SYS_mmap, SPARE_PAGE, PAGE_SIZE, PROT_READ | PROT_WRITE,
+                                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0))) {
+    memcpy(SPARE_PAGE, invoke_list, invoke_list_end - invoke_list);
+    if (!INVOKE(SYS_mprotect, SPARE_PAGE, PAGE_SIZE, PROT_READ | PROT_EXEC))
+      ((void (*)(void *, size_t))SPARE_PAGE)(calls, sizeof calls / sizeof *calls);
+  }
+  is_link_replaced = !calls[1][0];
+  INVOKE(SYS_close, shim);
 }
 
 // The program's arguments and environment are the strings from argv[0] to the shim's parameters.
-// All signals must be blocked.
 void initialize_identity(int program, uint64_t *stack, const char *parameters) {
   uint64_t start = (uint64_t)__ehdr_start, program_break = INVOKE(SYS_brk, 0);
   if ((is_link_final = !stack[0]))
@@ -69,16 +81,9 @@ void initialize_identity(int program, uint64_t *stack, const char *parameters) {
                                       .env_start = arguments_end,
                                       .env_end = (uint64_t)parameters,
                                       .exe_fd = program};
-  if (INVOKE(SYS_geteuid, 0))
-    return;
-  char *cursor = append_number(append_string(mapped_shim_path, MAPPED_FILES), start, 16, 1);
-  append_number(append_string(cursor, "-"), start + TEXT_SIZE, 16, 1);
-  long shim = INVOKE(SYS_open, mapped_shim_path, O_RDONLY);
-  if ((is_link_final = shim >= 0))
-    remap_shim(shim);
-  else
-    *mapped_shim_path = 0;
-  INVOKE(SYS_close, shim);
+  if (!INVOKE(SYS_geteuid, 0))
+    replace_link();
+  is_link_final = is_link_replaced;
 }
 
 // Makes /proc/PID/auxv and /proc/PID/environ those of the program, which needs no capability. A
@@ -91,9 +96,7 @@ void replace_auxiliary_vector(void) {
 }
 
 static void start_link_child(UNUSED struct thread *child) {
-  long shim = INVOKE(SYS_open, SELF_EXECUTABLE, O_RDONLY);
-  if (shim >= 0)
-    remap_shim(shim);
+  replace_link();
   INVOKE(SYS_exit, 0);
 }
 
@@ -101,11 +104,9 @@ static void start_link_child(UNUSED struct thread *child) {
 // that forbids user namespaces may log each attempt.
 OUT_OF_LINE void replace_link_in_child(void) {
   char stack[1024] __attribute__((aligned(16)));
-  struct stat before, after;
   uint64_t mask;
   is_link_final = true;
-  if (ring->is_link_refused || has_seccomp_filter || INVOKE(SYS_prctl, PR_GET_SECCOMP) ||
-      INVOKE(SYS_stat, SELF_EXECUTABLE, &before))
+  if (ring->is_link_refused || has_seccomp_filter || INVOKE(SYS_prctl, PR_GET_SECCOMP))
     return;
   description.brk = INVOKE(SYS_brk, 0);
   description.auxv_size = 0;
@@ -117,8 +118,6 @@ OUT_OF_LINE void replace_link_in_child(void) {
   if (child > 0)
     INVOKE(SYS_wait4, child, 0, __WCLONE, 0);
   set_kernel_mask(mask, NULL);
-  needs_shim_copy = INVOKE(SYS_stat, SELF_EXECUTABLE, &after) || after.st_ino != before.st_ino ||
-                    after.st_dev != before.st_dev;
-  if (!INVOKE(SYS_close, description.exe_fd) && !needs_shim_copy)
+  if (!INVOKE(SYS_close, description.exe_fd) && !is_link_replaced)
     STORE(ring->is_link_refused, true);
 }

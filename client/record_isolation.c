@@ -64,8 +64,7 @@ long execute_close(struct record_thread *thread, struct call *call) {
   return invoke_call(thread);
 }
 
-// Makes a call that may change the root directory or the mounts, or give up the capability that
-// get_shim_path needs.
+// Makes a call that may change the root directory or the mounts.
 OUT_OF_LINE long execute_isolation(struct record_thread *thread, struct call *call) {
   int namespaces = call->number == SYS_unshare ? call->arguments[0]
                    : call->number == SYS_setns ? call->arguments[1]

@@ -96,9 +96,11 @@ static const char *parameter_variable;
 // path is in the initial stack.
 void start_program(int descriptor, const char *path) {
   uint64_t *stack = initial_stack, mask;
-  set_kernel_mask(~0ul, &mask);
-  initialize_identity(descriptor, stack, parameter_variable);
-  set_kernel_mask(mask, NULL);
+  if (first_thread.access) { // the script's command
+    set_kernel_mask(~0ul, &mask);
+    initialize_identity(descriptor, stack, parameter_variable);
+    set_kernel_mask(mask, NULL);
+  }
   if (HAS_FEATURE(FEATURE_INSTRUCTIONS))
     map_site_table(first_thread.process->kept_descriptor);
   first_thread.access = first_thread.process->chunk->access_count;
@@ -193,6 +195,8 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   mapped_chunk_count = parse_number(&parameters);
   initial_stack = stack;
   parameter_variable = *slot;
+  if (program != NO_PROGRAM) // while few pages of the shim are mapped
+    initialize_identity(program, stack, *slot);
   struct rlimit limit;
   if (program == NO_PROGRAM && !INVOKE(SYS_getrlimit, RLIMIT_AS, &limit))
     execute_address_space_limit(NULL, &(struct call){.arguments[2] = (uint64_t)&limit});
