@@ -71,7 +71,13 @@ func (f Format) editRows(reply []byte, edit func(*table) [][][]byte) []byte {
 		return nil
 	}
 	original := parsed.encode(parsed.rows)
-	if edited := parsed.encode(edit(parsed)); !bytes.Equal(edited, original) {
+	rows := edit(parsed)
+	for _, row := range rows {
+		for index, cell := range row {
+			row[index] = copySpacing(reply, cell)
+		}
+	}
+	if edited := parsed.encode(rows); !bytes.Equal(edited, original) {
 		return edited
 	}
 	return nil
@@ -141,6 +147,15 @@ func parseJSON(content []byte) (parsed any) {
 func formatJSON(parsed any) []byte {
 	text, _ := json.Marshal(parsed) // it was decoded from JSON
 	return text
+}
+
+// copySpacing puts a space after each separator of a compact JSON text if original has them, since a script may match it with grep.
+func copySpacing(original, text []byte) []byte {
+	var spaced bytes.Buffer
+	if !bytes.Contains(original, []byte(`": `)) || bytes.Contains(text, []byte(`": `)) || !bytes.Contains(text, []byte(`":`)) || json.Indent(&spaced, text, "", "") != nil {
+		return text
+	}
+	return []byte(strings.NewReplacer(",\n", ", ", "\n", "").Replace(spaced.String()))
 }
 
 // replaceJSON replaces a member of an object. A whole object keeps the members that replacement

@@ -74,6 +74,12 @@ func TestMutationsNameTheirField(t *testing.T) {
 	}
 }
 
+func TestEditKeepsTheSpacingOfJSON(t *testing.T) {
+	if actual := FindFormat("").ReplaceValue([]byte(`{"id": 2, "vlan": 10}`), "vlan", []byte("10"), []byte("7")); string(actual) != `{"id": 2, "vlan": 7}` {
+		t.Errorf("the reply is %s", actual)
+	}
+}
+
 func TestEditsOfLists(t *testing.T) {
 	redis, list := FindFormat("redis"), []byte("*2\r\n$4\r\nopen\r\n$5\r\nclose\r\n")
 	for expected, actual := range map[string][]byte{
