@@ -170,6 +170,16 @@ static struct replay_thread *prepare_thread(uint64_t channel) {
 
 static void run_commands(struct replay_thread *thread);
 
+static _Noreturn void serve_calls(struct thread *base) {
+  if (base->frame.state & FRAME_PENDING)
+    base->alternate_top = 0;
+  while (base->frame.state & FRAME_PENDING) {
+    report_call((struct replay_thread *)base);
+    run_commands((struct replay_thread *)base);
+  }
+  leave_shim(base);
+}
+
 static _Noreturn void start_process(struct thread *base) {
   struct replay_thread *thread = (struct replay_thread *)base;
   activate_thread(base);
@@ -181,8 +191,7 @@ static _Noreturn void start_process(struct thread *base) {
   STORE(thread->control->owner, INVOKE(SYS_gettid, 0));
   INVOKE(SYS_set_robust_list, &thread->robust_head, sizeof thread->robust_head);
   run_commands(thread);
-  base->frame.state &= ~FRAME_TRAPPED;
-  handle_call(base);
+  serve_calls(base);
 }
 
 static long clone_process(struct replay_thread *thread, uint64_t flags, uint64_t channel) {
@@ -242,13 +251,7 @@ static void run_commands(struct replay_thread *thread) {
 __attribute__((used)) void handle_call(struct thread *base) {
   if (base->frame.state & FRAME_TRAPPED)
     count_trap(&base->frame);
-  if (base->frame.state & FRAME_PENDING)
-    base->alternate_top = 0;
-  while (base->frame.state & FRAME_PENDING) {
-    report_call((struct replay_thread *)base);
-    run_commands((struct replay_thread *)base);
-  }
-  leave_shim(base);
+  serve_calls(base);
 }
 
 static bool emulate_timestamp(uint64_t *registers) {

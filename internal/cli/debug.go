@@ -61,7 +61,7 @@ Unless that is a terminal, the first command that fails ends the debugger with s
 			if err != nil {
 				return err
 			}
-			replayer.EnableCheckpoints()
+			replayer.EnableSnapshots()
 			if err = flags.runCommands(command, replayer); errors.Is(err, prompt.ErrQuit) {
 				err = nil
 			}

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -26,6 +27,7 @@ type eventSource struct {
 	isTaken     chan<- struct{} // lets the prefetcher read another, so that two are in memory
 	block       event.Block     // nil before the first
 	first, last *eventChunk     // the list of those in use
+	cancel      context.CancelFunc
 }
 
 // peekEvent returns the next event, or nil if the prefetcher has not delivered it yet.
@@ -91,6 +93,9 @@ func (s *eventSource) releaseVerified(checks *checkQueue) {
 
 // releaseEvents follows the end of the process.
 func (s *eventSource) releaseEvents() {
+	if s.cancel != nil {
+		s.cancel()
+	}
 	s.releaseVerified(&checkQueue{poppedCount: math.MaxUint64})
 	*s = eventSource{}
 }

@@ -70,8 +70,9 @@ func (s *Session) GetProgress() (accessCount uint64) {
 // gateList holds the gates that a process has yet to pass.
 type gateList struct {
 	current      []plan.Gate
-	coveredCount uint64    // as plan.GateUpdate.CoveredCount, for current
-	closed       plan.Gate // where the process last waited
+	coveredCount uint64      // as plan.GateUpdate.CoveredCount, for current
+	closed       plan.Gate   // where the process last waited
+	history      []plan.Gate // with Options.KeepsGates, the passed gates and then current
 
 	mutex      sync.Mutex
 	updates    []plan.GateUpdate
@@ -146,6 +147,9 @@ func (p *process) checkGates(access uint32, phase causal.Phase, enteredCount uin
 			isComplete := p.session.isGateListComplete.Load()
 			if gates.takeUpdate() {
 				p.session.queuedGateCount.Add(-int64(len(gates.current)))
+				if p.session.options.KeepsGates {
+					gates.history = append(gates.history, gates.current...)
+				}
 				continue
 			}
 			if !isComplete {

@@ -36,6 +36,7 @@ func (p *process) trackMapping(call, e *event.Event) {
 		p.memory.locked = p.memory.locked.replace(mapped.start, mapped.end, mapped)
 	}
 	if flags&unix.MAP_TYPE == unix.MAP_DROPPABLE {
+		p.memory.hasForkAdvice = true
 		p.sendSystemCall(e, 0, unix.SYS_MADVISE, mapped.start, mapped.end-mapped.start, unix.MADV_WIPEONFORK)
 	}
 	// The shim compares small mappings at calls only, and large ones never. Shared writable memory is a gap already.
@@ -91,6 +92,7 @@ func (p *process) adviseMemory(call, e *event.Event) {
 			p.mapAnonymous(e, part.start, part.end-part.start, part.protection, unix.MAP_FIXED)
 		}
 	case slices.Contains(sandbox.AllowedAdvice, uint32(advice)):
+		p.memory.hasForkAdvice = true
 		p.attemptSystemCall(e, unix.SYS_MADVISE, start, end-start, advice)
 	}
 }

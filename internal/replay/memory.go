@@ -41,6 +41,7 @@ type addressSpace struct {
 	generated        regions // executable memory without a file
 	smallShared      smallSharedMappings
 	hasDiscardedCode bool // some of generated was unmapped
+	hasForkAdvice    bool // a fork may not copy every mapping
 }
 
 // mappedObject is the start of a mapped file, which may be a program or a library.

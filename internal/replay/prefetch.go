@@ -23,8 +23,8 @@ type prefetchedBlock struct {
 // startPrefetcher reads the process's events from firstIndex on, and the code that they name, ahead of the poller.
 func (p *process) startPrefetcher(firstIndex uint64) {
 	blocks, isTaken := make(chan prefetchedBlock, 1), make(chan struct{}, 1)
-	p.events = eventSource{blocks: blocks, isTaken: isTaken}
-	ctx := p.session.lifetime
+	ctx, cancel := context.WithCancel(p.session.lifetime)
+	p.events = eventSource{blocks: blocks, isTaken: isTaken, cancel: cancel}
 	deliver := func(next prefetchedBlock) bool {
 		blocks <- next
 		p.doorbell.Load().Ring()

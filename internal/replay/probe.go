@@ -33,7 +33,6 @@ var returnCode = []byte{0x48, 0x89, 0xc7, 0xb8, returnCall & 0xff, returnCall >>
 // debugger calls functions. Nothing that happens in it affects the replay.
 type Probe struct {
 	process      *process
-	doorbell     *shm.Doorbell
 	stackPointer uint64
 }
 
@@ -41,30 +40,17 @@ type Probe struct {
 // next event runs in the copy. One probe may be open at a time; the caller closes it.
 func (s *Session) OpenProbe(processIndex int) (*Probe, error) {
 	original := s.processes[processIndex]
-	if original == nil || original.channel == nil || original.isLoading || len(original.vforkChildren) > 0 || !original.checks.isEmpty() {
+	if original == nil || original.channel == nil || original.state == StateAtGap || original.isLoading || len(original.vforkChildren) > 0 || !original.checks.isEmpty() {
 		return nil, errors.New("the process is not stopped inside a program")
 	}
-	probe := &Probe{doorbell: s.sandbox.Arena.GetDoorbell(probeDoorbell)}
-	probe.process = &process{session: s, summary: original.summary, memory: original.memory, emulation: original.emulation, poller: &poller{doorbell: probe.doorbell}}
-	probe.process.resetThreads()
-	origin := &event.Event{Call: unix.SYS_FORK}
-	if err := probe.process.openChannel(origin); err != nil {
+	probe := &Probe{process: original.newDetachedProcess()}
+	if err := startCopy(original, probe.process).finishCopy(); err != nil {
 		return nil, err
 	}
-	original.unpin()
-	running := original.thread
 	if len(original.batch) > 0 && int(original.batch[0].Thread) < len(original.threads) {
-		original.switchTo(original.threads[original.batch[0].Thread])
+		probe.process.switchTo(probe.process.threads[original.batch[0].Thread])
 	}
-	original.channel.Send(shm.CommandClone, nil, sandbox.ForkFlags, probe.process.channel.GetAddress())
-	original.switchTo(running)
-	var reply event.Event
-	if err := original.channel.Await(original.poller.doorbell, &reply, probeTimeout); err != nil {
-		return nil, fmt.Errorf("copy the process: %w", err)
-	}
-	if errno := reply.GetErrno(); errno != 0 {
-		return nil, fmt.Errorf("copy the process: %w", errno)
-	}
+	probe.process.rawClockRead = nil
 	stackTop := probe.allocate(probeStackSize, readWrite) + probeStackSize
 	probe.stackPointer = stackTop - 8 // as after a call instruction
 	returnAddress := probe.allocate(pageSize, readWrite|unix.PROT_EXEC)
@@ -122,7 +108,7 @@ func (p *Probe) CallFunction(serve func(call *event.Event) (edit.Answer, error),
 	p.process.channel.Send(shm.CommandWrite, encoded, p.process.channel.GetFrameAddress())
 	for owner := p.process.thread; ; {
 		p.process.resume()
-		if err := p.awaitChecks(); err != nil {
+		if err := p.process.awaitChecks(); err != nil {
 			return 0, err
 		}
 		switch call := &owner.call; {
@@ -144,21 +130,5 @@ func (p *Probe) CallFunction(serve func(call *event.Event) (edit.Answer, error),
 	}
 }
 
-func (p *Probe) awaitChecks() error {
-	for checks := &p.process.checks; !checks.isEmpty(); checks.poppedCount++ {
-		if err := p.process.channel.Await(p.doorbell, &p.process.record, probeTimeout); err != nil {
-			return err
-		}
-		if err := p.process.runCheck(checks.getFirst()); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // Close ends the copy. One that no longer makes calls ends with the session.
-func (p *Probe) Close() {
-	p.process.channel.SendSystemCall(unix.SYS_EXIT_GROUP)
-	p.process.channel.Flush()
-	p.process.session.sandbox.Arena.Release(p.process.channel)
-}
+func (p *Probe) Close() { p.process.discardChannel() }

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"reprise/internal/model/descriptor"
@@ -31,6 +32,8 @@ type process struct {
 	gap     event.Gap
 	channel *shm.Channel // nil before the first program starts and after the end
 	hostID  int          // the PID of channel's process outside the sandbox, or 0 if it has not been looked up
+
+	suspended *suspendedProcess // its copy in the last Snapshot, or nil
 
 	commits commitQueue // used only if the script runs ahead
 	gates   gateList    // then the committer's, and otherwise the feeder's
@@ -98,6 +101,7 @@ func newProcess(session *Session, index int, summary *event.Process) *process {
 		created.editor = session.options.Sources.NewProcess(summary.PID)
 	}
 	created.gates.current = session.options.Plan.Gates[index]
+	created.gates.history = slices.Clip(created.gates.current)
 	created.resetThreads()
 	return created
 }

@@ -60,6 +60,8 @@ type Options struct {
 	Plan     *plan.Plan
 	// StreamGates, if not nil, supplies the gates during the replay, like causal.Index.StreamGates.
 	StreamGates func(ctx context.Context, deliver func([]plan.GateUpdate) error) error
+	// KeepsGates keeps the gates that processes have passed, which a Snapshot needs.
+	KeepsGates bool
 	// RunsAhead lets a script compute past a closed gate or a Hold. Its calls still take effect
 	// only after the gate has opened, but a stopped process cannot be probed, and the events of Control, Observe
 	// and ProcessStatus have only their Kind, Access and Call. Edited sources exclude it.

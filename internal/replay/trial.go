@@ -126,18 +126,12 @@ func (r *TrialRunner) startStop(processIndex int) (stop *trialStop, err error) {
 
 // runCopy copies a held process with all its threads, and runs each of them until it blocks.
 func (s *Session) runCopy(ctx context.Context, processIndex int, kernel *counterfactual.Kernel) error {
-	original := s.processes[processIndex]
 	probe, err := s.OpenProbe(processIndex)
 	if err != nil {
 		return err
 	}
 	defer probe.Close()
 	copied := probe.process
-	copied.threads = nil
-	for _, source := range original.threads {
-		copied.threads = append(copied.threads, &thread{number: source.number, call: source.call.Clone(), exitFutex: source.exitFutex})
-	}
-	copied.thread = copied.threads[original.batch[0].Thread]
 	for callCount := 0; !kernel.IsFinished(); {
 		previousCount := callCount
 		for _, owner := range slices.Concat([]*thread{copied.thread}, copied.threads) {
@@ -207,5 +201,5 @@ func (p *Probe) serveThread(ctx context.Context, owner *thread, kernel *counterf
 		return false, err
 	}
 	copied.resume()
-	return true, p.awaitChecks()
+	return true, copied.awaitChecks()
 }

@@ -17,6 +17,8 @@ import (
 
 var debugCommand = flag.String("debug", "", "measure the latency of stepping at the prompt of this `command`, which has --until")
 
+var debugStepCount = flag.Int("steps", 200, "with -debug, the `number` of steps back of each kind")
+
 var pageAddress = flag.String("page", "", "measure the latency of the running `reprise view` at this `address`")
 
 // TestPageLatency is a measurement. It times, inside the page, each action up to the drawing of its result.
@@ -52,10 +54,9 @@ func TestPageLatency(t *testing.T) {
 	t.Logf("scroll to new lanes: %v, %v", measureKey("ArrowDown"), measureKey("ArrowDown"))
 }
 
-// TestStepLatency is a measurement. It steps back at the pace of a reader, and then without pauses.
+// TestStepLatency is a measurement. It steps back without pauses.
 func TestStepLatency(t *testing.T) {
-	const readingTime, stepCount = 3 * time.Second, 6
-	words := strings.Fields(*debugCommand)
+	words, stepCount := strings.Fields(*debugCommand), *debugStepCount
 	if len(words) == 0 {
 		t.Skip("-debug is not set")
 	}
@@ -80,15 +81,14 @@ func TestStepLatency(t *testing.T) {
 	}
 	t.Logf("first stop: %v", measureCommand(""))
 	t.Logf("step forward: %v", measureCommand("next"))
-	for _, pause := range []time.Duration{readingTime, 0} {
+	for _, line := range []string{"reverse-next", "reverse-step"} {
 		var latencies []time.Duration
 		for range stepCount {
-			time.Sleep(pause)
-			latencies = append(latencies, measureCommand("reverse-next"))
+			latencies = append(latencies, measureCommand(line))
 		}
-		t.Logf("step back after a pause of %v: %v", pause, latencies)
+		slices.Sort(latencies)
+		t.Logf("%s, %d times: median %v, p99 %v, maximum %v", line, stepCount, latencies[stepCount/2], latencies[(stepCount-1)*99/100], latencies[stepCount-1])
 	}
-	time.Sleep(readingTime)
 	t.Logf("step back by 20: %v", measureCommand("reverse-next 20"))
 	if err := errors.Join(input.Close(), command.Wait()); err != nil {
 		t.Error(err)

@@ -131,7 +131,7 @@ for index in range(22000):
     os.write(null if index % 100 else 1, b"\n")
 `
 
-// The pipeline is long enough for checkpoints, and goes back more often than there are checkpoints.
+// The pipeline is long enough for snapshots, and goes back both near and far.
 func testGoingBackFromACheckpoint(t *testing.T, cluster *testcluster.Cluster) {
 	cluster.RequireSuccess("record", "--run", "long", "--name", "sh", "--", "/bin/sh", "-c", `/usr/bin/python3 -c "$0" | while read -r line; do :; done`, longScript)
 	outputs := runPrompt(t, cluster, "long", "goto sh/1:21000", "ps", "print index", "rs", "print index", "rs 4", "print index",

@@ -2,8 +2,10 @@ package player
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
@@ -11,80 +13,120 @@ import (
 	"reprise/internal/replay"
 )
 
-// execution is one replay session with the limits that hold its processes.
-type execution struct {
-	session *replay.Session
-	// isOutputSuppressed is true while the session repeats what an earlier one has shown.
-	isOutputSuppressed bool
-	limits             []processLimit // by process
-	// timeLimit lets every process without a pin pass the events that were recorded before it.
-	timeLimit time.Time
-	statuses  map[int]replay.ProcessStatus
-}
-
 // processLimit says how far one process may run. Only that process's poller writes it during a run.
 type processLimit struct {
-	clock *access.Clock
+	processPosition
+	script *script
+	clock  *access.Clock
 	// eventIndex lets it pass the events before this one.
 	eventIndex uint64
 	// requiredAccess lets it run until it has entered this access, on which another process waits.
-	requiredAccess, enteredAccess uint64
+	requiredAccess uint64
 	// pin, unless 0, lets it run exactly up to the Entry of this access.
 	pin uint64
 }
 
-func (p *Player) newExecution() *execution {
-	created := &execution{isOutputSuppressed: true, limits: make([]processLimit, len(p.Processes))}
-	for _, processIndex := range p.selected {
-		created.limits[processIndex].clock = access.NewClock(p.Log, p.Processes[processIndex].Script)
-	}
-	return created
+// processPosition describes the entries and exits that a process has been permitted to pass.
+type processPosition struct {
+	enteredAccess uint64
+	// nextIndex follows the index of the last, and latestTime is the latest of their recorded times.
+	nextIndex  uint64
+	latestTime int64
+	// workTime is the recorded time up to which the process's work has been added to its script's.
+	workTime int64
 }
 
-// startExecution starts a session whose processes may run to a consistent cut, or nowhere if cut is nil.
-//
-// A process's state depends only on its own log, so any schedule that ends at a consistent
-// cut reaches the same state. The processes therefore run there without gates, in parallel,
-// instead of handing off at every edge. The gates after the cut stay in force.
-// See journal/going-back.md.
-func (p *Player) startExecution(started *execution, cut []uint64) (err error) {
-	if cut != nil {
-		for _, processIndex := range p.selected {
-			started.limits[processIndex].requiredAccess = cut[processIndex]
+// restartSession replaces the replay by one that stands at its start, and has no snapshots.
+func (p *Player) restartSession(ctx context.Context) (err error) {
+	if err := p.closeSession(); err != nil {
+		return err
+	}
+	p.limits, p.scripts, p.isReported = make([]processLimit, len(p.Processes)), nil, map[causal.AccessID]bool{}
+	for _, processIndex := range p.selected {
+		summary, limit := &p.Processes[processIndex], &p.limits[processIndex]
+		if summary.Parent == event.NoParent {
+			limit.script = &script{pauseWork: int64(snapshotInterval)}
+			p.scripts = append(p.scripts, limit.script)
+		} else {
+			limit.script = p.limits[summary.Parent].script
 		}
+		limit.clock, limit.script.processes = access.NewClock(p.Log, summary.Script), append(limit.script.processes, processIndex)
 	}
 	streamGates := func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
-		return p.gates.followGates(ctx, cut, deliver)
+		return plan.StreamGates(ctx, p.Index, p.selected, true, deliver)
 	}
 	writeOutput := func(scriptIndex int, stream descriptor.Stream, content []byte) error {
-		if started.isOutputSuppressed || p.OnOutput == nil {
+		if p.isOutputSuppressed || p.OnOutput == nil {
 			return nil
 		}
 		return p.OnOutput(scriptIndex, stream, content)
 	}
-	started.session, err = replay.Start(replay.Options{Log: p.Log, Selected: p.selected, Plan: p.plan, StreamGates: streamGates,
-		Control: started.controlEvent, WriteOutput: writeOutput})
-	return err
+	p.session, err = replay.Start(replay.Options{Log: p.Log, Selected: p.selected, Plan: p.plan, StreamGates: streamGates, KeepsGates: true,
+		Control: p.controlEvent, WriteOutput: writeOutput})
+	if err != nil {
+		return err
+	}
+	p.clearLimits()
+	return p.runSession(ctx)
 }
 
-func (x *execution) controlEvent(processIndex int, next *event.Event) replay.Decision {
-	limit := &x.limits[processIndex]
+func (p *Player) controlEvent(processIndex int, next *event.Event) replay.Decision {
+	limit := &p.limits[processIndex]
+	if next.Index < limit.nextIndex { // the feeder asks again until it can pass the event
+		return replay.Proceed
+	}
 	isPermitted := next.Kind == event.KindExit || next.Access < limit.pin
 	if limit.pin == 0 {
-		isPermitted = next.Index < limit.eventIndex || limit.enteredAccess < limit.requiredAccess || limit.clock.GetWallTime(next.Time).Before(x.timeLimit)
+		isPermitted = next.Index < limit.eventIndex || limit.enteredAccess < limit.requiredAccess || limit.clock.GetWallTime(next.Time).Before(p.timeLimit)
 	}
-	if !isPermitted {
+	if !isPermitted || p.addWork(limit, next) {
 		return replay.Hold
 	}
-	if next.Kind == event.KindEntry {
+	if limit.nextIndex, limit.latestTime = next.Index+1, max(limit.latestTime, next.Time); next.Kind == event.KindEntry {
 		limit.enteredAccess = next.Access
 	}
 	return replay.Proceed
 }
 
-func (x *execution) closeSession() error {
-	session := x.session
-	if x.session, x.isOutputSuppressed = nil, true; session == nil {
+// runSession runs until every process is held by its limit or a gate. If ctx is canceled, the
+// processes stop wherever they are, which is also a consistent cut.
+func (p *Player) runSession(ctx context.Context) error {
+	if p.session == nil {
+		return errors.New("the replay has ended after an error; restart it")
+	}
+	result, err := p.runWithSnapshots(ctx)
+	if err != nil && ctx.Err() != nil {
+		p.clearLimits()
+		result, err = p.session.Run(context.WithoutCancel(ctx))
+	}
+	if err != nil {
+		return err
+	}
+	p.statuses = make(map[int]replay.ProcessStatus, len(result.Processes))
+	for _, status := range result.Processes {
+		p.statuses[status.Process] = status
+	}
+	if divergence := result.Divergence; divergence != nil {
+		return p.describeDivergence(divergence)
+	}
+	return ctx.Err()
+}
+
+func (p *Player) runWithSnapshots(ctx context.Context) (*replay.Result, error) {
+	for {
+		startTime := time.Now()
+		result, err := p.session.Run(ctx)
+		p.schedule.runTime += time.Since(startTime)
+		if !p.schedule.isPaused.Swap(false) || err != nil || result.Divergence != nil {
+			return result, err
+		}
+		p.takeSnapshots()
+	}
+}
+
+func (p *Player) closeSession() error {
+	session := p.session
+	if p.session, p.isOutputSuppressed = nil, true; session == nil {
 		return nil
 	}
 	return session.Close()

@@ -96,7 +96,7 @@ func (p *Player) StepProcess(ctx context.Context) error {
 }
 
 // StepProcessBack returns the fleet to just before the current process's previous access, count times.
-// Like StepFleetBack it goes back once, since each time costs a checkpoint or a replay.
+// Like StepFleetBack it goes back once, since each time restores a snapshot.
 func (p *Player) StepProcessBack(ctx context.Context, count int) error {
 	id := causal.AccessID{Process: p.stop.current, Number: p.statuses[p.stop.current].EnteredCount}
 	return p.stepBack(ctx, count, targetsWithGatesOpen, func() (*target, error) {
@@ -222,7 +222,7 @@ func (p *Player) RunToEnd(ctx context.Context) error {
 func (p *Player) RestartReplay(ctx context.Context) error {
 	return p.movePlayer(func() error {
 		p.stop.time, p.stop.targets = time.Time{}, nil
-		return p.restartSession(ctx, nil)
+		return p.rewindSession(ctx, make([]uint64, len(p.Processes)), func(_ int, position processPosition) bool { return position.nextIndex > 0 })
 	})
 }
 
@@ -234,11 +234,18 @@ func (p *Player) UndoMove(ctx context.Context) error {
 	remaining, previous := p.history[:len(p.history)-1], p.history[len(p.history)-1]
 	err := p.movePlayer(func() error {
 		p.stop = previous
-		if err := p.rewindSession(ctx, previous.enteredCounts); err != nil {
+		eventIndexes := make([]uint64, len(p.Processes))
+		for position, eventIndex := range previous.cut {
+			eventIndexes[p.selected[position]] = eventIndex
+		}
+		isPastCut := func(processIndex int, position processPosition) bool {
+			return position.nextIndex > eventIndexes[processIndex]
+		}
+		if err := p.rewindSession(ctx, previous.enteredCounts, isPastCut); err != nil {
 			return err
 		}
-		for position, eventIndex := range previous.cut {
-			p.limits[p.selected[position]].eventIndex = eventIndex
+		for _, processIndex := range p.selected {
+			p.limits[processIndex].eventIndex = eventIndexes[processIndex]
 		}
 		for _, id := range previous.targets {
 			p.isReported[id] = id.Process == previous.current

@@ -3,7 +3,8 @@
 // A stop is a limit on each process of a real replay, whose gates stay in force, so every stop is a state
 // that could have existed (player.go). A move sets new limits and runs until all processes are held
 // (moves.go). Breakpoints are resolved to accesses before the replay reaches them (breakpoints.go), which
-// makes them work in both directions. Going back continues an earlier replay or starts one (rewind.go).
+// makes them work in both directions. Going back restores the scripts that have run too far (rewind.go)
+// from the snapshots that a move forward leaves behind (snapshots.go).
 // Python is inspected in a copy of the process, so an expression cannot disturb the replay (python.go).
 package player
 
@@ -29,8 +30,8 @@ import (
 // cut, because the replay's gates stay in force and the player only holds processes back.
 //
 // A process stops before the Entry of an access, where its stack shows the line that makes
-// the call, or inside an access that had not returned at that time. Going back continues
-// from a checkpoint, or starts a new replay, and runs to the earlier cut. Methods must not be called concurrently.
+// the call, or inside an access that had not returned at that time. Going back restores
+// snapshots and runs to the earlier cut. Methods must not be called concurrently.
 type Player struct {
 	*timeline.Timeline
 	// OnOutput, if set, receives what the scripts write while the player moves forward.
@@ -39,13 +40,21 @@ type Player struct {
 
 	selected []int
 	// plan has no gates.
-	plan  *plan.Plan
-	gates *gateLog
-	// background ends after cancel.
+	plan *plan.Plan
+	// background ends after cancel has ended lifetime.
 	background sync.WaitGroup
+	lifetime   context.Context
 	cancel     context.CancelFunc
-	*execution
-	checkpoints checkpointSet
+
+	session *replay.Session
+	// isOutputSuppressed is true while the session repeats what it has shown.
+	isOutputSuppressed bool
+	limits             []processLimit // by process
+	// timeLimit lets every process without a pin pass the events that were recorded before it.
+	timeLimit time.Time
+	statuses  map[int]replay.ProcessStatus
+	scripts   []*script
+	schedule  snapshotSchedule
 
 	stop    stop
 	history []stop
@@ -98,27 +107,25 @@ func New(ctx context.Context, lanes *timeline.Timeline, processIndexes []int) (*
 	if len(processIndexes) == 0 {
 		return nil, errors.New("the recording has no process to replay")
 	}
-	created := &Player{Timeline: lanes, selected: replay.ExpandSelection(lanes.Processes, processIndexes), execution: &execution{}}
+	created := &Player{Timeline: lanes, selected: replay.ExpandSelection(lanes.Processes, processIndexes)}
 	created.stop.enteredCounts = make([]uint64, len(lanes.Processes))
 	created.stop.current, created.filesByProcess = created.selected[0], map[int][]*inspect.CodeFile{}
 	var err error
 	if created.plan, err = plan.CountEdges(lanes.Index, created.selected, true); err != nil {
 		return nil, err
 	}
-	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	created.gates, created.cancel = newGateLog(len(lanes.Processes), created.selected), cancel
-	created.background.Go(func() { created.gates.collectGates(lifetime, lanes.Index) })
-	if err = created.restartSession(ctx, nil); err != nil {
+	created.lifetime, created.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	if err = created.restartSession(ctx); err != nil {
 		return nil, errors.Join(err, created.Close())
 	}
 	return created, nil
 }
 
-// Close ends the replay and its checkpoints.
+// Close ends the replay and its snapshots.
 func (p *Player) Close() error {
 	defer p.background.Wait()
 	defer p.cancel()
-	return errors.Join(p.closeSession(), p.discardCheckpoints(func(*checkpoint) bool { return true }))
+	return p.closeSession()
 }
 
 // ListSelected returns the indexes of the replayed processes.
@@ -144,43 +151,6 @@ func (p *Player) checkSelected(processIndex int) error {
 		return fmt.Errorf("%s is not being replayed; select it with -p", p.GetProcessName(processIndex))
 	}
 	return nil
-}
-
-// restartSession starts a new replay and runs each process until it has entered the access
-// in enteredCounts, which is nil for the start.
-func (p *Player) restartSession(ctx context.Context, enteredCounts []uint64) error {
-	if err := p.closeSession(); err != nil {
-		return err
-	}
-	p.execution, p.isReported = p.newExecution(), map[causal.AccessID]bool{}
-	if err := p.startExecution(p.execution, enteredCounts); err != nil {
-		return err
-	}
-	return p.runSession(ctx)
-}
-
-// runSession runs until every process is held by its limit or a gate. If ctx is canceled, the
-// processes stop wherever they are, which is also a consistent cut.
-func (p *Player) runSession(ctx context.Context) error {
-	if p.session == nil {
-		return errors.New("the replay has ended after an error; restart it")
-	}
-	result, err := p.session.Run(ctx)
-	if err != nil && ctx.Err() != nil {
-		p.clearLimits()
-		result, err = p.session.Run(context.WithoutCancel(ctx))
-	}
-	if err != nil {
-		return err
-	}
-	p.statuses = make(map[int]replay.ProcessStatus, len(result.Processes))
-	for _, status := range result.Processes {
-		p.statuses[status.Process] = status
-	}
-	if divergence := result.Divergence; divergence != nil {
-		return p.describeDivergence(divergence)
-	}
-	return ctx.Err()
 }
 
 func (p *Player) describeDivergence(divergence *replay.Divergence) error {
@@ -219,7 +189,7 @@ func (p *Player) movePlayer(move func() error) error {
 	if !slices.Equal(previous.cut, p.stop.cut) {
 		p.history = append(p.history, previous)
 	}
-	return errors.Join(err, p.updateCheckpoints())
+	return err
 }
 
 // isPassed reports whether a process has entered an access.

@@ -9,22 +9,83 @@ import (
 	"reprise/internal/analysis/plan"
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/timeline"
+	"reprise/internal/replay"
 )
 
-// rewindSession replaces the replay by one in which each process has entered at most the
-// access in enteredCounts, which is indexed by process.
-func (p *Player) rewindSession(ctx context.Context, enteredCounts []uint64) error {
-	cut := findConsistentCut(p.gates.listGates(), p.selected, enteredCounts)
-	isRestored, err := p.restoreCheckpoint(ctx, cut)
-	if err == nil && !isRestored {
-		err = p.restartSession(ctx, cut)
+// rewindSession returns to a consistent cut in which each process has entered at most the access in
+// enteredCounts, which is indexed by process, and has no position for which isTooFar is true.
+func (p *Player) rewindSession(ctx context.Context, enteredCounts []uint64, isTooFar func(processIndex int, position processPosition) bool) (err error) {
+	p.isOutputSuppressed, p.isReported = true, map[causal.AccessID]bool{}
+	p.clearLimits()
+	cut := enteredCounts
+	if p.session != nil {
+		cut, err = p.restoreSnapshots(enteredCounts, isTooFar)
 	}
+	if p.session == nil || err != nil { // as after a divergence
+		if err := p.restartSession(ctx); err != nil {
+			return err
+		}
+	}
+	for _, processIndex := range p.selected {
+		p.limits[processIndex].requiredAccess = cut[processIndex]
+	}
+	err = p.runSession(ctx)
 	isBeforeCut := func(processIndex int) bool { return p.statuses[processIndex].EnteredCount < cut[processIndex] }
 	if err != nil || slices.ContainsFunc(p.selected, isBeforeCut) {
 		// Before the cut, the state may be one that the gates forbid.
-		return errors.Join(err, p.restartSession(context.WithoutCancel(ctx), nil))
+		return errors.Join(err, p.restartSession(context.WithoutCancel(ctx)))
 	}
 	return nil
+}
+
+// restoreSnapshots lowers enteredCounts to a consistent cut, and returns each script that is past it to its last snapshot before it.
+func (p *Player) restoreSnapshots(enteredCounts []uint64, isTooFar func(int, processPosition) bool) (cut []uint64, err error) {
+	gates := make([][]plan.Gate, len(p.Processes))
+	for _, processIndex := range p.selected {
+		gates[processIndex] = p.session.ListPassedGates(processIndex)
+	}
+	cut = findConsistentCut(gates, p.selected, enteredCounts)
+	openCounts := make([]int, len(p.Processes))
+	for _, processIndex := range p.selected {
+		passed := gates[processIndex]
+		for openCounts[processIndex] < len(passed) && isGateOpen(passed[openCounts[processIndex]], cut) {
+			openCounts[processIndex]++
+		}
+	}
+	isPastCut := func(processIndex int, position processPosition, gateCount int) bool {
+		return position.enteredAccess > cut[processIndex] || gateCount > openCounts[processIndex] || isTooFar(processIndex, position)
+	}
+	restored := map[int]*replay.Snapshot{}
+	var released []*snapshot
+	for _, current := range p.scripts {
+		if !slices.ContainsFunc(current.processes, func(index int) bool { return isPastCut(index, p.limits[index].processPosition, len(gates[index])) }) {
+			continue
+		}
+		latest := &snapshot{} // the start
+		for _, candidate := range slices.Backward(current.snapshots) {
+			if !slices.ContainsFunc(current.processes, func(index int) bool {
+				return isPastCut(index, candidate.positions[index], candidate.GetGateCount(index))
+			}) {
+				latest = candidate
+				break
+			}
+			released, current.snapshots = append(released, candidate), current.snapshots[:len(current.snapshots)-1]
+		}
+		for _, processIndex := range current.processes {
+			p.limits[processIndex].processPosition = latest.positions[processIndex]
+		}
+		current.work.Store(latest.work)
+		current.pauseWork, restored[current.processes[0]] = latest.work+int64(snapshotInterval), latest.Snapshot
+	}
+	err = p.session.RestoreSnapshots(restored)
+	for _, later := range released {
+		later.Release()
+	}
+	return cut, err
+}
+
+func isGateOpen(gate plan.Gate, enteredCounts []uint64) bool {
+	return uint64(gate.EnteredAccess) <= enteredCounts[gate.Process]
 }
 
 // isGatePassed reports whether a gate may precede the Entry of the access enteredCount.
@@ -39,7 +100,7 @@ func findConsistentCut(gates [][]plan.Gate, selected []int, enteredCounts []uint
 		isLowered = false
 		for _, processIndex := range selected {
 			for _, gate := range gates[processIndex] {
-				if !isGatePassed(gate, cut[processIndex]) || uint64(gate.EnteredAccess) <= cut[gate.Process] {
+				if isGateOpen(gate, cut) || !isGatePassed(gate, cut[processIndex]) {
 					continue
 				}
 				if cut[processIndex], isLowered = uint64(gate.Access), true; gate.Phase == causal.PhaseEntry {
@@ -84,5 +145,7 @@ func (p *Player) rewindBefore(ctx context.Context, earliest target, targets []ta
 	for _, current := range targets {
 		enteredCounts[current.Process] = min(enteredCounts[current.Process], current.Number-1)
 	}
-	return p.rewindSession(ctx, enteredCounts)
+	return p.rewindSession(ctx, enteredCounts, func(processIndex int, position processPosition) bool {
+		return position.nextIndex > 0 && !p.limits[processIndex].clock.GetWallTime(position.latestTime).Before(earliest.time)
+	})
 }

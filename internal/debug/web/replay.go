@@ -63,7 +63,7 @@ func (s *Server) moveReplay(ctx context.Context, parameters *query) (any, error)
 		if replay.player, err = player.New(ctx, s.timeline, processIndexes); err != nil {
 			return nil, err
 		}
-		replay.player.EnableCheckpoints()
+		replay.player.EnableSnapshots()
 	}
 	if err := move(replay.player); err != nil && !errors.Is(err, player.ErrNoEarlierStop) {
 		return nil, err

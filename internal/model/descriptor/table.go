@@ -95,6 +95,13 @@ func (t *Table) Fork(childIndex int, childPID uint32) *Table {
 	return child
 }
 
+// Clone returns an independent table of the same process, without OnRelease.
+func (t *Table) Clone() *Table {
+	clone := t.Fork(int(t.processIndex), t.pid)
+	clone.isSessionLeader = t.isSessionLeader
+	return clone
+}
+
 // Get returns the description of a descriptor, or nil if it is not known to be open.
 func (t *Table) Get(number int) *Description {
 	if found := t.getHandle(number); found != nil {

@@ -1,0 +1,166 @@
+package player
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+	"reprise/internal/replay"
+)
+
+// A script's work estimates the time that its replay takes: the recorded time between its accesses, and
+// eventWork for each event. The player pauses the replay for a snapshot whenever a script has done enough
+// work, and thins out the older snapshots. The measurements behind these values are in journal/going-back.md.
+const (
+	eventWork        = 2 * time.Microsecond
+	snapshotInterval = 20 * time.Millisecond
+	// snapshotCostRatio is how many times longer than its last snapshots the replay runs before the next.
+	snapshotCostRatio = 4
+	// memoryFraction divides the machine's memory into the budget of all snapshots of a player.
+	memoryFraction = 8
+)
+
+// script holds the snapshots of one script.
+type script struct {
+	// processes are indexes. The first is the script's first process.
+	processes []int
+	work      atomic.Int64
+	// pauseWork is the work at which the script is held for a snapshot.
+	pauseWork int64
+	snapshots []*snapshot // by work
+}
+
+type snapshot struct {
+	*replay.Snapshot
+	work       int64
+	positions  map[int]processPosition // by process, of those that have passed an event
+	memorySize uint64                  // when it was last measured
+}
+
+// snapshotSchedule decides when snapshots are taken.
+type snapshotSchedule struct {
+	// memoryBudget is 0 if no snapshots are taken.
+	memoryBudget uint64
+	// isPaused says that a script is held for a snapshot.
+	isPaused atomic.Bool
+	// runTime has been spent replaying since the last snapshots. Those took cost.
+	runTime, cost time.Duration
+	roundCount    int
+}
+
+// EnableSnapshots makes going back quick in long scripts, at the cost of memory and of a slower move forward.
+// It suits a player that a person drives, so it also starts to load the lanes that the first step needs.
+func (p *Player) EnableSnapshots() {
+	const maxPreloadedLaneCount = 32
+	var info unix.Sysinfo_t
+	_ = unix.Sysinfo(&info) // it cannot fail
+	if p.schedule.memoryBudget = info.Totalram * uint64(info.Unit) / memoryFraction; len(p.selected) <= maxPreloadedLaneCount {
+		p.background.Go(func() { _ = p.LoadLanes(p.lifetime, p.selected) }) // a step reports any error
+	}
+}
+
+// addWork reports whether the script must pause before next, which it is about to pass.
+func (p *Player) addWork(limit *processLimit, next *event.Event) (isPaused bool) {
+	if p.schedule.memoryBudget == 0 {
+		return false
+	}
+	work := int64(eventWork)
+	if next.Kind == event.KindEntry && limit.workTime != 0 {
+		work += max(0, next.Time-limit.workTime)
+	}
+	limit.workTime = max(limit.workTime, next.Time)
+	if isPaused = limit.script.work.Add(work) >= limit.script.pauseWork && next.Kind == event.KindEntry; isPaused {
+		p.schedule.isPaused.Store(true)
+	}
+	return isPaused
+}
+
+// takeSnapshots follows a pause. It includes the scripts that would soon cause the next one.
+func (p *Player) takeSnapshots() {
+	var due []int
+	for _, current := range p.scripts {
+		if work := current.work.Load(); work >= current.pauseWork-int64(snapshotInterval/2) {
+			current.pauseWork, due = work+int64(snapshotInterval), append(due, current.processes[0])
+		}
+	}
+	if p.schedule.runTime < snapshotCostRatio*p.schedule.cost {
+		return
+	}
+	startTime := time.Now()
+	for position, taken := range p.session.TakeSnapshots(due) {
+		if owner := p.limits[due[position]].script; taken == nil {
+			owner.pauseWork -= int64(snapshotInterval * 3 / 4)
+		} else {
+			p.addSnapshot(owner, taken)
+		}
+	}
+	p.schedule.roundCount++
+	p.enforceMemoryBudget()
+	// One round that had to wait for a core at most doubles the interval.
+	p.schedule.runTime, p.schedule.cost = 0, min(time.Since(startTime), 2*p.schedule.cost+snapshotInterval/snapshotCostRatio)
+}
+
+func (p *Player) addSnapshot(owner *script, taken *replay.Snapshot) {
+	added := &snapshot{Snapshot: taken, work: owner.work.Load(), positions: map[int]processPosition{}}
+	for _, processIndex := range owner.processes {
+		if position := p.limits[processIndex].processPosition; position.workTime != 0 {
+			added.positions[processIndex] = position
+		}
+	}
+	owner.snapshots = append(owner.snapshots, added)
+	for index := len(owner.snapshots) - 2; index >= 0; index-- {
+		if owner.getSpacing(index) <= 1 {
+			owner.releaseSnapshots(index, index+1)
+		}
+	}
+	// Measuring takes as long as a fork, so the snapshots take turns. The newest shares all its pages with the script.
+	if count := len(owner.snapshots) - 1; count > 0 {
+		measured := owner.snapshots[count-1-p.schedule.roundCount%count]
+		measured.memorySize = measured.MeasureMemory()
+		for _, other := range owner.snapshots[:count] {
+			if other.memorySize == 0 {
+				other.memorySize = measured.memorySize
+			}
+		}
+	}
+}
+
+// getSpacing returns the interval that the removal of a snapshot leaves, divided by the age of that interval.
+// If all exceed 1, their number grows with the logarithm of the work, and going back costs at most about as much as it undoes.
+func (s *script) getSpacing(index int) float64 {
+	previousWork, nextWork := int64(0), s.snapshots[index+1].work
+	if index > 0 {
+		previousWork = s.snapshots[index-1].work
+	}
+	return float64(nextWork-previousWork) / float64(s.work.Load()-nextWork+1)
+}
+
+func (s *script) releaseSnapshots(first, end int) {
+	for _, released := range s.snapshots[first:end] {
+		released.Release()
+	}
+	s.snapshots = slices.Delete(s.snapshots, first, end)
+}
+
+// enforceMemoryBudget releases the snapshots that are missed least. Each script keeps its newest.
+func (p *Player) enforceMemoryBudget() {
+	for {
+		var size uint64
+		var owner *script
+		var ownerIndex int
+		for _, current := range p.scripts {
+			for index, candidate := range current.snapshots[:max(0, len(current.snapshots)-1)] {
+				if size += candidate.memorySize; owner == nil || current.getSpacing(index) < owner.getSpacing(ownerIndex) {
+					owner, ownerIndex = current, index
+				}
+			}
+		}
+		if size <= p.schedule.memoryBudget {
+			return
+		}
+		owner.releaseSnapshots(ownerIndex, ownerIndex+1)
+	}
+}

@@ -1,0 +1,21 @@
+package replay
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A field that copyState forgets would make a restored process differ silently from its original.
+func TestEveryFieldOfAProcessIsCopiedOrExempt(t *testing.T) {
+	copied := strings.Fields(`state gap waitStatus outputLimits fedCount enteredCount recordedTime timestamp needsResume isLoading rawClockRead
+		hasCompetingThreads memory passedGaps streamWrites hasLeftImage outputTime table thread threads vforkChildren isVforkChild isAwaitingVfork hasParallelThreads`)
+	exempt := strings.Fields(`session poller index summary children output emulation doorbell counter channel hostID suspended commits gates core stopCount
+		events batch isForking isExitSent isQueueFull editor alignment checks polledRound record hasProgress stall`)
+	for field := range reflect.TypeFor[process]().Fields() {
+		if !slices.Contains(copied, field.Name) && !slices.Contains(exempt, field.Name) {
+			t.Errorf("process.%s is new: copy it in copyState, unless a settled process does not depend on it, and list it here", field.Name)
+		}
+	}
+}
