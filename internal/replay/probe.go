@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -76,26 +77,48 @@ func (p *Probe) AddString(text string) uint64 {
 // FindSymbol returns the address of a dynamic symbol of the program or its libraries, or 0.
 func (p *Probe) FindSymbol(ctx context.Context, name string) (uint64, error) {
 	for _, object := range p.process.memory.objects {
-		content, err := p.process.session.options.Log.ReadBlob(ctx, object.hash)
+		table, err := p.process.session.loadSymbols(ctx, object.hash)
 		if err != nil {
 			return 0, err
 		}
-		file, err := elf.NewFile(bytes.NewReader(content))
-		if err != nil {
-			continue // a mapped data file
-		}
-		symbols, _ := file.DynamicSymbols() // an object without any defines nothing
-		for _, symbol := range symbols {
-			if symbol.Name != name || symbol.Section == elf.SHN_UNDEF {
-				continue
-			}
-			if file.Type == elf.ET_EXEC {
-				return symbol.Value, nil
-			}
-			return object.address + symbol.Value, nil
+		if value, isDefined := table.values[name]; isDefined && table.isAbsolute {
+			return value, nil
+		} else if isDefined {
+			return object.address + value, nil
 		}
 	}
 	return 0, nil
+}
+
+// symbolTable holds the dynamic symbols that a mapped file defines.
+type symbolTable struct {
+	values     map[string]uint64
+	isAbsolute bool
+}
+
+func (s *Session) loadSymbols(ctx context.Context, hash event.Hash) (*symbolTable, error) {
+	if table := s.symbolTables[hash]; table != nil {
+		return table, nil
+	}
+	content, err := s.options.Log.ReadBlob(ctx, hash)
+	if err != nil {
+		return nil, err
+	}
+	table := &symbolTable{values: map[string]uint64{}}
+	if file, err := elf.NewFile(bytes.NewReader(content)); err == nil { // otherwise it is a data file
+		symbols, _ := file.DynamicSymbols() // an object without any defines nothing
+		for _, symbol := range slices.Backward(symbols) {
+			if symbol.Section != elf.SHN_UNDEF {
+				table.values[symbol.Name] = symbol.Value
+			}
+		}
+		table.isAbsolute = file.Type == elf.ET_EXEC
+	}
+	if s.symbolTables == nil {
+		s.symbolTables = map[event.Hash]*symbolTable{}
+	}
+	s.symbolTables[hash] = table
+	return table, nil
 }
 
 // CallFunction calls the function at address with up to three integer arguments and

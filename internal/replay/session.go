@@ -109,6 +109,8 @@ type Session struct {
 	isGateListComplete atomic.Bool
 	queuedGateCount    atomic.Int64 // in the updates of all gate lists
 
+	symbolTables map[event.Hash]*symbolTable // that probes have searched
+
 	// lifetime ends the prefetchers at Close.
 	lifetime    context.Context
 	cancel      context.CancelFunc
