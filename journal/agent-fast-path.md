@@ -123,3 +123,26 @@ Six typical scripts, one store down, a proxy that delays each direction by 40 ms
 | 1% of the writes are held for 280 ms, as by a retransmission | 142 to 151; 468 to 486 | 113 to 119; 394 to 554 |
 
 The second row remains, and the 899 ms were not reproduced. With one store down every retransmission on either connection delays the quorum, and two in a row take 600 ms plus the round trips. Only a second connection to each store would hide that.
+
+## A target of 0.6 cores
+
+Not reached. An idle machine, `host.sh burst` at 2.0 million accesses/s, three alternated runs; CPU time per access and peak memory:
+
+| Agent | ns | MB | Bytes per access |
+|---|---|---|---|
+| Release 0.1.0 | 538, 533, 503 | 100 to 105 | 15.4 |
+| With chained segments | 569, 551, 524 | 118 to 127 | 15.4 |
+| The same, with a timer slack for the runtime's monitor | 552, 594, 542 | 98 to 139 | 15.4 |
+| The same, with the zstd library instead of `matcher` | 659, 639, 604 | 175 to 208 | 16.1 |
+
+**The hand-written zstd writer stays:** it saves 16, 7 and 10% of the agent's CPU in those pairs, 14% between the medians. The agent is 4% slower than it was. The two scripts of the sample run are chained, which explains about half of that.
+
+In a profile at a quarter of the rate, the transcoder was 18%, copies 10%, matching 23%, entropy coding 15%, the kernel 14%, and hashing and encryption 5%. The target needs a third less, so it needs most of the compression to go.
+
+| Idea | Result |
+|---|---|
+| A timer slack of 500 µs for the runtime's monitor thread, whose sleeps were 5% of that profile | Nothing at the burst, where the process is rarely idle. With six typical scripts, 0.031 to 0.033 cores instead of 0.038 to 0.045, which pays for their chains (0.1.0: 0.030 to 0.036). Kept |
+| Do not chain the remainders between the full segments of a busy stream | They were 4% of that profile. Kept; not timed by itself |
+| No Huffman coding of literals | About 20 ns of 145 for encoding, but 18.6 bytes instead of 14.1 |
+| Matches of at least 8 bytes; no search in fewer than 64 literals; a quarter of the tables; no extension backwards | Each within the noise of 142 to 166 ns, and 2 to 5% larger |
+| A private format that stores a message as a reference or a difference, without zstd's sequences | Not built. Finding the repeats would cost the same, so it saves at most 14% |

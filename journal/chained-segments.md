@@ -61,9 +61,15 @@ Each constant was varied by itself. Bytes per access of `one`, `six`, `py6` and 
 On a machine at a load average of 55, chaining took 1.4 to 2.2 µs per access, including the decoding of version 1. Decoding took 0.55 to 1.1 µs, against 0.16 to 0.25 µs, and the bodies of one stream decode on one core. So building a pack
 costs more. For six scripts the agent pays 0.5% of a core. A busy host would pay too much, and its large segments gain little, so only segments of up to 32 KiB are chained, within a sixteenth of a core.
 
+The limit of chains was first 96. With 100 typical scripts as separate runs, the agent's memory rose from 40 to 185 MB and its CPU from 0.12 to 0.17 cores, for 35 bytes instead of 42: the models did not fit the cache, and
+each stream got a turn only now and then. With 32 it is 85 MB and 34 bytes, at the same CPU.
+
 Stores of release 0.1.0 could hold chained segments but not seal them, so a store's status says which version it reads, and an agent chains only while no store has answered without that.
 
 ## Freeing the segments of a kept run
 
-Not built. With chains the typical run has about 2 GB of segments instead of 13.2, and one run in 2,000 is kept, so freeing them saves 0.05% of a store. The recording's ID is a hash over its streams, which `export`, `verify`,
+Not built, although it would meet the target of 6 GB. A fiftieth of the typical run, in segments of 10 events, took 405 MB in each store with release 0.1.0. Chains took 171 MB from that, and the compressed index and whatever else changed
+in it 53 MB, which leaves 181 MB, or 9.0 GB at full size; with segments of 30 events, 7.7 GB. Without segments it would be 4.8 GB. But one run in 2,000 is kept, so that is 0.05% of a store. The recording's ID is a hash over its streams, which `export`, `verify`,
 a combination and every later seal read. Retention, also that of release 0.1.0, takes the tombstone of a stream to mean that its recordings are gone, and removes their packs. A mistake there would lose exactly the runs that failed.
+
+The reverse would be safe, and leave 2.9 to 4.3 GB: remove the pack and the index of a kept run that nobody has opened for a retention period. It is not built either, since opening an old failure would then take as long as opening a run that passed.

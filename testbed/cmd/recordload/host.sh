@@ -78,8 +78,6 @@ raise_priority
 for scenario in "$@"; do
   case $scenario in
   six) flags=(-processes 6 "${typical[@]}" -separate-runs) ;;
-  python-one) flags=(-processes 1 -python -rate 210 -requests 12000) ;;
-  python-six) flags=(-processes 6 -python -rate 210 -requests 12000) ;;
   typical) flags=(-processes 400 "${typical[@]}") ;;
   typical-runs) flags=(-processes 400 "${typical[@]}" -separate-runs) ;;
   burst) flags=("${burst[@]}" -requests 30000 -sample-run) ;;
