@@ -89,10 +89,20 @@ func runAsChildProcess(storeName string, run func(*recording.Catalog) error) err
 
 // followRun extends the pack, the list of secrets and the index of a run until that has ended.
 func followRun(ctx context.Context, catalog *recording.Catalog, runName string) error {
+	inference, err := loadInferenceConfig()
+	if err != nil {
+		return err
+	}
+	options := causal.Options{CacheDirectory: catalog.GetOptions().CacheDirectory, Config: inference, Runs: []string{runName}}
+	logger := slog.New(slog.NewJSONHandler(os.Stdout, nil)).With("role", "follower")
+	options.OnWholeRun = func(reason error) {
+		logger.Info("the index is left until the run has ended", "run", runName, "reason", reason)
+	}
 	files := []recording.FollowedFile{
+		{Name: options.GetFileName(), NewBuilder: func(file *os.File) (recording.FileBuilder, error) { return causal.NewPeriodBuilder(options, file) }},
 		{Name: inspect.GetSecretsFileName(), NewBuilder: func(file *os.File) (recording.FileBuilder, error) { return inspect.NewSecretsBuilder(file), nil }},
 	}
-	follower, err := recording.NewFollower(catalog, runName, files, slog.New(slog.NewJSONHandler(os.Stdout, nil)).With("role", "follower"))
+	follower, err := recording.NewFollower(catalog, runName, files, logger)
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// maxAccessNumber leaves two bits of a 32-bit counter for flags.
+	// maxAccessNumber leaves two bits of a 32-bit counter for flags. In a long run it applies to each period.
 	maxAccessNumber = 1<<30 - 1
 	// defaultMemoryBudget is what each stage may keep in memory before it spills.
 	defaultMemoryBudget = 128 << 20
@@ -47,6 +47,10 @@ type builder struct {
 	eventCount uint64
 	// sampleInterval is a power of two: the number of accesses between two timeSamples of a process.
 	sampleInterval uint32
+	// maxAccessNumber is the highest that the scan accepts.
+	maxAccessNumber uint64
+	// period is nil if the build is of a whole recording.
+	period *period
 
 	source   *access.Source
 	resolver *traffic.Resolver
@@ -89,34 +93,36 @@ type worker struct {
 	_          cpu.CacheLinePad
 }
 
-// buildIndex writes the index of log to file and returns its metadata.
-func buildIndex(ctx context.Context, log event.Log, options *Options, resolver *traffic.Resolver, file *blockFile) (_ *metadata, err error) {
+// buildWholeIndex is buildIndex without periods.
+func buildWholeIndex(ctx context.Context, log event.Log, options *Options, resolver *traffic.Resolver, file *blockFile) (_ *metadata, err error) {
 	if processCount := len(log.ListProcesses()); processCount > maxProcessCount {
 		return nil, fmt.Errorf("the recording has %d processes, and the causal index holds at most %d", processCount, maxProcessCount)
 	}
-	b := newBuilder(log, options, resolver, file)
+	b := newBuilder(log, options, resolver, file, infer.NewHostClocks(log))
+	b.source, b.knownLabels = access.NewSource(log), newHashCache(b.eventCount)
 	defer func() { err = errors.Join(err, b.freeStores()) }()
 	if b.isLarge && options.OnLargeBuild != nil {
 		defer options.OnLargeBuild()()
 	}
-	for _, stage := range []struct {
-		name string
-		run  func(context.Context) error
-	}{
-		{"scan", b.scanProcesses},
-		{"match", b.matchRecordedEdges},
-		{"infer", b.inferEdges},
-		{"compile", b.compilePrograms},
-		{"sweep", b.sweepGraph},
-	} {
-		if options.OnStage != nil {
-			options.OnStage(stage.name)
+	return &b.metadata, b.runStages(ctx, stage{"scan", b.scanProcesses}, stage{"match", b.matchRecordedEdges},
+		stage{"infer", b.inferEdges}, stage{"compile", b.compilePrograms}, stage{"sweep", b.sweepGraph})
+}
+
+type stage struct {
+	name string
+	run  func(context.Context) error
+}
+
+func (b *builder) runStages(ctx context.Context, stages ...stage) error {
+	for _, current := range stages {
+		if b.options.OnStage != nil {
+			b.options.OnStage(current.name)
 		}
-		if err := cmp.Or(stage.run(ctx), b.scanStore.GetError(), b.edgeStore.GetError(), b.stepStore.GetError()); err != nil {
-			return nil, fmt.Errorf("build the causal index: %w", err)
+		if err := cmp.Or(current.run(ctx), b.scanStore.GetError(), b.edgeStore.GetError(), b.stepStore.GetError()); err != nil {
+			return fmt.Errorf("build the causal index: %w", err)
 		}
 	}
-	return &b.metadata, nil
+	return nil
 }
 
 func (b *builder) freeStores() error {
@@ -125,7 +131,7 @@ func (b *builder) freeStores() error {
 	return errors.Join(b.scanStore.Close(), b.edgeStore.Close(), b.stepStore.Close())
 }
 
-func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, file *blockFile) *builder {
+func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, file *blockFile, clocks map[string]*infer.HostClock) *builder {
 	processes := log.ListProcesses()
 	var eventCount uint64
 	for _, process := range processes {
@@ -141,26 +147,32 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 	b := &builder{
 		log: log, processes: processes, options: options, file: file, resolver: resolver, isLarge: partitionCount == maxPartitionCount,
 		metadata: metadata{Processes: make([]processMetadata, len(processes))},
-		source:   access.NewSource(log), clocks: infer.NewHostClocks(log), hosts: newHostTable(processes), labels: &labelTable{},
-		knownLabels: newHashCache(eventCount),
-		workers:     make([]worker, workerCount),
-		scanStore:   spill.NewStore(options.CacheDirectory, budget), edgeStore: spill.NewStore(options.CacheDirectory, budget),
-		stepStore: spill.NewStore(options.CacheDirectory, budget),
-		scans:     make([]processScan, len(processes)), programs: make([]spill.List[step], len(processes)),
+		clocks:   clocks, hosts: newHostTable(processes), labels: &labelTable{}, workers: newWorkers(workerCount), maxAccessNumber: maxAccessNumber,
+		scans: make([]processScan, len(processes)), programs: make([]spill.List[step], len(processes)),
 	}
 	b.eventCount, b.sampleInterval = eventCount, 1<<bits.Len(uint(b.getWindowEventCount()/samplesPerWindow/2))
-	for index := range b.workers {
-		b.workers[index].index, b.workers[index].addresses = index, map[uint64]*address{}
+	b.createStores(budget, partitionCount, max(min(2*partitionCount, len(processes)), 1))
+	return b
+}
+
+func newWorkers(workerCount int) []worker {
+	workers := make([]worker, workerCount)
+	for index := range workers {
+		workers[index].index, workers[index].addresses = index, map[uint64]*address{}
 	}
+	return workers
+}
+
+func (b *builder) createStores(budget int64, partitionCount, edgePartitionCount int) {
+	directory, workerCount := b.options.CacheDirectory, len(b.workers)
+	b.scanStore, b.edgeStore, b.stepStore = spill.NewStore(directory, budget), spill.NewStore(directory, budget), spill.NewStore(directory, budget)
 	b.keys = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}
 	b.tokens = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}
 	b.opaqueRequests = b.newOperations(partitionCount)
 	b.sharedFiles, b.lookups = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}, b.newOperations(partitionCount)
 	b.datagrams = spill.NewPartitions[datagram](b.scanStore, workerCount, partitionCount)
-	edgePartitionCount := max(min(2*partitionCount, len(processes)), 1)
 	b.edges = spill.NewPartitions[storedEdge](b.edgeStore, workerCount, edgePartitionCount)
 	b.sources = spill.NewPartitions[sourceMark](b.edgeStore, workerCount, edgePartitionCount)
-	return b
 }
 
 // runParallel calls run for each task from 0 to taskCount, in that order, on all workers.
@@ -215,16 +227,23 @@ func getNodeKey(accessNumber, effect uint32) nodeKey {
 	return getEntryKey(accessNumber)
 }
 
-// addEdge adds an edge to the graph, unless the configuration vetoes it.
+// addEdge adds an edge to the graph, unless the configuration vetoes it. It may modify the edge.
 func (b *builder) addEdge(w *worker, edge *infer.Edge) {
 	if len(b.options.Config.Vetoes) > 0 && b.isVetoed(edge) {
 		return
 	}
+	var flags edgeHeader
+	if b.period != nil {
+		isOwned := false
+		if flags, isOwned = b.period.placeEdge(edge); !isOwned {
+			return
+		}
+	}
 	if edge.Label != w.lastLabel || w.lastLabelNumber == 0 {
 		w.lastLabel, w.lastLabelNumber = edge.Label, b.labels.numberLabel(edge.Label)
 	}
-	b.edges.AddRecord(w.index, edge.To.Process).setEdge(edge, w.lastLabelNumber)
-	if edge.Rule == infer.RuleStaleRead { // it is listed, but is no part of the graph
+	b.edges.AddRecord(w.index, edge.To.Process).setEdge(edge, w.lastLabelNumber, flags)
+	if edge.Rule == infer.RuleStaleRead || flags&edgeUnorderedFlag != 0 { // it is listed, but is no part of the graph
 		return
 	}
 	source := b.sources.AddRecord(w.index, edge.From.Process)

@@ -36,6 +36,9 @@ const compileBudgetFactor, bytesPerEdge, bytesPerEffect, bytesPerAccess = 16, 12
 
 // compilePrograms stores the edges of each process and turns them into its program.
 func (b *builder) compilePrograms(ctx context.Context) error {
+	if b.period != nil {
+		parallel.RunForEach(len(b.scans), b.period.rebaseProcess)
+	}
 	tasks := listLargestFirst(b.edges.GetPartitionCount(), b.edges.GetCount)
 	maxProcessSize := 0
 	for index := range b.scans {
@@ -50,11 +53,12 @@ func (b *builder) compilePrograms(ctx context.Context) error {
 	}
 	b.placeCuts()
 	err := runTasks(ctx, b.workers[:len(compilers)], 1+len(tasks), func(w *worker, task int) (err error) {
-		if task == 0 {
+		if task > 0 {
+			return compilers[w.index].compilePartition(tasks[task-1])
+		} else if b.period == nil { // the periods share their labels
 			b.metadata.Labels, err = b.file.writeValue(labels)
-			return err
 		}
-		return compilers[w.index].compilePartition(tasks[task-1])
+		return err
 	})
 	parallel.RunForEach(len(compilers), func(index int) { compilers[index].freeBuffers() })
 	b.scans = nil
@@ -95,7 +99,9 @@ func (c *compiler) compilePartition(partition int) error {
 		}
 	}
 	c.sources.Discard(partition)
-	edges, ends := c.sortEdges(partition, accessCount, func(edge *storedEdge) int { return getBase(edge.toProcess).firstAccess + int(edge.toAccess) })
+	edges, ends := c.sortEdges(partition, accessCount, func(edge *storedEdge) int {
+		return getBase(edge.toProcess).firstAccess + max(edge.getTargetAccess(), 0)
+	})
 	if err := c.edgeStore.GetError(); err != nil {
 		return err
 	}
@@ -157,6 +163,9 @@ func (c *compiler) sortRun(edges []storedEdge) {
 }
 
 func (c *compiler) compareEdges(first, second *storedEdge) int {
+	if first.toAccess != second.toAccess {
+		return first.getTargetAccess() - second.getTargetAccess()
+	}
 	getKey := func(edge *storedEdge) int { return int(edge.getToEffect())<<32 | int(edge.fromProcess) }
 	if order := getKey(first) - getKey(second); order != 0 {
 		return order // the arguments of cmp.Or are all evaluated
@@ -186,10 +195,11 @@ func (c *compiler) compileProcess(process uint32, writer *programWriter, edges [
 		}
 	}
 	for index := range edges {
-		effect := edges[index].getToEffect()
-		writer.survivors[effect] = effect
+		if edge := &edges[index]; edge.header&(edgeUnorderedFlag|edgeAtReplyFlag) == 0 {
+			writer.survivors[edge.getToEffect()] = edge.getToEffect()
+		}
 	}
 	writer.writeProgram(edges, writer.listDeclaredEffects(c.declared.Resize(len(writer.effects))[:0]))
-	c.exits = writer.exits
+	c.exits, c.metadata.Processes[process].MovedGates = writer.exits, writer.movedGates
 	return c.writeEdges(process, edges)
 }

@@ -59,6 +59,9 @@ func (b *builder) matchRecordedEdges(ctx context.Context) error {
 		b.scans[processIndex].endpoints = nil
 	}
 	connections := slices.Concat(b.pairLocalSides(sides), b.pairSockets(sides), b.pairTerminals(sides))
+	if b.period != nil {
+		b.period.connections = connections
+	}
 	// Several processes that accept from one socket can each see it ready for another's connection.
 	acceptors := map[descriptor.ID]uint32{}
 	isShared := map[descriptor.ID]bool{}

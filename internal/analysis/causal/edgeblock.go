@@ -38,6 +38,9 @@ const (
 
 	edgeToEffectFlag edgeHeader = 1 << 13
 	edgeNearGapFlag  edgeHeader = 1 << 14
+	// An edge with edgeUnorderedFlag has no step in its period. One with edgeAtReplyFlag can only hold the Exit of its reply.
+	edgeUnorderedFlag edgeHeader = 1 << 15
+	edgeAtReplyFlag   edgeHeader = 1 << 16
 )
 
 func (h edgeHeader) getRule() infer.Rule { return infer.Rule(h % (1 << confidenceShift)) }
@@ -56,9 +59,9 @@ type storedEdge struct {
 	header                                                 edgeHeader
 }
 
-func (e *storedEdge) setEdge(edge *infer.Edge, labelNumber uint32) {
+func (e *storedEdge) setEdge(edge *infer.Edge, labelNumber uint32, flags edgeHeader) {
 	from, to := &edge.From, &edge.To
-	header := edgeHeader(edge.Rule) | edgeHeader(edge.Confidence)<<confidenceShift | edgeHeader(edge.Basis)<<basisShift
+	header := flags | edgeHeader(edge.Rule) | edgeHeader(edge.Confidence)<<confidenceShift | edgeHeader(edge.Basis)<<basisShift
 	if edge.IsNearGap {
 		header |= edgeNearGapFlag
 	}
@@ -69,6 +72,9 @@ func (e *storedEdge) setEdge(edge *infer.Edge, labelNumber uint32) {
 	e.toProcess, e.toAccess, e.toRequest, e.toEffectOffset = to.Process, to.Access, to.Request, to.Effect-to.Request
 	e.detail, e.label, e.header = edge.Detail, labelNumber, header
 }
+
+// getTargetAccess is negative or 0 for an access that was entered in an earlier period.
+func (e *storedEdge) getTargetAccess() int { return int(int32(e.toAccess)) }
 
 func (e *storedEdge) getFromEffect() uint32 { return e.fromRequest + e.fromEffectOffset }
 func (e *storedEdge) getToEffect() uint32   { return e.toRequest + e.toEffectOffset }

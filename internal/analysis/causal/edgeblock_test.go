@@ -25,7 +25,7 @@ func TestHeaderKeepsEveryRuleAndBasis(t *testing.T) {
 	for basis := infer.BasisOffset; (infer.Evidence{Basis: basis}).String() != ""; basis++ {
 		for rule := infer.RuleSendReceive; !strings.HasPrefix(rule.String(), "rule_"); rule++ {
 			var stored storedEdge
-			stored.setEdge(&infer.Edge{Rule: rule, Confidence: infer.Recorded, Basis: basis}, 1)
+			stored.setEdge(&infer.Edge{Rule: rule, Confidence: infer.Recorded, Basis: basis}, 1, 0)
 			if h := stored.header; h.getRule() != rule || h.getConfidence() != infer.Recorded || h.getBasis() != basis || h&(edgeNearGapFlag|edgeToEffectFlag) != 0 {
 				t.Errorf("rule %d and basis %d give the header %#x", rule, basis, h)
 			}

@@ -83,6 +83,8 @@ type processMetadata struct {
 	MovedGates flatSlice[storedGate] // by ordinal
 	// HasStaleReadEdges means that an edge of infer.RuleStaleRead ends in the process.
 	HasStaleReadEdges bool
+	// BlockPeriods has the period of each edge block, if the index has periods.
+	BlockPeriods flatSlice[uint32]
 }
 
 func (m *processMetadata) findMovedGate(ordinal uint32) (accessNumber uint32, isMoved bool) {
@@ -108,6 +110,8 @@ type metadata struct {
 	Order      flatSlice[blockLocation]
 	Progress   progressTable
 	SlotCount  int
+	// Periods replaces Progress and SlotCount in the index of a long run.
+	Periods []periodMetadata
 }
 
 // blockFile reads and appends checksummed blocks. It is safe for concurrent use.
@@ -136,6 +140,12 @@ func (f *blockFile) readAt(content []byte, offset int64) error {
 		return fmt.Errorf("%w: %w", errCorruptIndex, err)
 	}
 	return nil
+}
+
+// truncateBlocks makes the next block start at size.
+func (f *blockFile) truncateBlocks(size int64) {
+	f.size.Store(size)
+	f.extendedSize = max(f.extendedSize, 1) // so that writeFooter cuts the file
 }
 
 func (f *blockFile) reserveBlock(size int) blockLocation {
@@ -214,7 +224,7 @@ func (f *blockFile) writeFooter(root *metadata) error {
 		_, err = f.writeBlock(append(footer, fileMagic...))
 	}
 	if err == nil && f.extendedSize > 0 {
-		err = f.file.Truncate(f.size.Load())
+		err, f.extendedSize = f.file.Truncate(f.size.Load()), 0
 	}
 	return err
 }

@@ -10,6 +10,8 @@
 //  4. compile stores the edges of each process and lists its nodes in event order, in parallel.
 //  5. sweep sorts the nodes topologically, in parallel over windows of time, rejects the weakest edge
 //     of each cycle, and writes the order log, from which package plan derives the gates of any subset of processes.
+//
+// A long run goes through these stages in periods of time; see periods.go.
 package causal
 
 import (
@@ -49,6 +51,9 @@ type Options struct {
 	PartSize int
 	// WindowEventCount is the number of events that one worker sorts at a time. 0 selects a default.
 	WindowEventCount int
+	Periods          PeriodOptions
+	// OnWholeRun, if set, is called with the reason why a long recording is not divided into periods.
+	OnWholeRun func(reason error)
 	// OnStage, if set, is called with the name of each stage of a build as it starts.
 	OnStage func(name string)
 	// OpenPublished, if set, opens the index of that GetFileName which another host has built.
@@ -66,6 +71,7 @@ type Index struct {
 
 	cycles      map[edgeID][]edgeID
 	hasOutgoing []bool
+	periods     []Period
 	readLabels  func() ([]label, error)
 }
 
@@ -91,7 +97,7 @@ func Open(ctx context.Context, log event.Log, options Options) (*Index, error) {
 		index.path = filepath.Join(options.CacheDirectory, options.GetFileName())
 	}
 	if !index.loadFile() && !index.loadPublished(ctx, &options) {
-		if err := index.buildFile(ctx, log, &options); err != nil {
+		if err := index.buildFile(ctx, log, &options, services); err != nil {
 			return nil, err
 		}
 	}
@@ -103,6 +109,9 @@ func Open(ctx context.Context, log event.Log, options Options) (*Index, error) {
 		for _, count := range process.EdgeCounts {
 			index.hasOutgoing[count.From] = true
 		}
+	}
+	for number := range index.metadata.Periods {
+		index.periods = append(index.periods, Period{index, number, newPeriodTable(&index.metadata.Periods[number])})
 	}
 	index.readLabels = sync.OnceValues(func() (labels []label, err error) {
 		content, err := index.readBlock(index.metadata.Labels, nil)
@@ -170,14 +179,14 @@ func (i *Index) verifySmallFile() bool {
 
 // buildFile builds under a temporary name, so that concurrent builds do not conflict.
 // The file is not synchronized: its checksums detect a crash.
-func (i *Index) buildFile(ctx context.Context, log event.Log, options *Options) error {
+func (i *Index) buildFile(ctx context.Context, log event.Log, options *Options, services []traffic.Service) error {
 	file, err := os.CreateTemp(options.CacheDirectory, fileNamePrefix+"*.partial")
 	if err != nil {
 		return fmt.Errorf("create the causal index: %w", err)
 	}
 	defer os.Remove(file.Name()) // fails once the file is renamed
 	i.file = &blockFile{file: file}
-	if i.metadata, err = buildIndex(ctx, log, options, i.resolver, i.file); err == nil && i.path != "" {
+	if i.metadata, err = buildIndex(ctx, log, options, services, i.resolver, i.file); err == nil && i.path != "" {
 		removeSuperseded(options.CacheDirectory)
 		if err = i.file.writeFooter(i.metadata); err == nil {
 			err = os.Rename(file.Name(), i.path)

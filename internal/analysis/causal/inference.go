@@ -129,8 +129,12 @@ func (i *inference) orderOperations(ctx context.Context) error {
 	if err := i.surveyAddresses(ctx, survey); err != nil {
 		return err
 	}
+	sampleSize := surveySampleSize
+	if i.period != nil { // a key that withdraws its grades in one period would keep them in the others
+		sampleSize = 0
+	}
 	err := i.runPass(ctx, &pass{
-		partitions: i.keys, keyMask: wholeKeyMask, isSurvey: true, sampleSize: surveySampleSize,
+		partitions: i.keys, keyMask: wholeKeyMask, isSurvey: true, sampleSize: sampleSize,
 		routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, true} }),
 		order:  func(orderer *infer.Orderer, group []infer.Operation) { orderer.ReviewKey(group, survey) },
 	})
@@ -187,6 +191,9 @@ func (i *inference) orderOperations(ctx context.Context) error {
 		if err := i.runPass(ctx, current); err != nil {
 			return err
 		}
+	}
+	if i.period != nil {
+		i.period.noteConclusions(i, survey, isCoupled)
 	}
 	return nil
 }

@@ -92,7 +92,12 @@ type programWriter struct {
 	exitIndex int
 	// declaration is the last step, if that is a stepDeclare.
 	declaration *step
+	// movedGates are those of the edges with edgeAtReplyFlag.
+	movedGates []storedGate
 }
+
+// replyAtStart is the storedGate.Access of the access that was entered last before a period, whose number there is 0.
+const replyAtStart = 1 << 31
 
 func (w *programWriter) getExitPosition(accessNumber uint32) position {
 	if len(w.lateExits) > 0 {
@@ -126,8 +131,10 @@ func (w *programWriter) writeProgram(edges []storedEdge, declared []uint32) {
 	for number := range uint32(len(w.entryCounts)) {
 		w.cuts.passCuts(number, w.program.GetCount())
 		hasRetry := false
-		for ; ordinal < len(edges) && edges[ordinal].toAccess == number; ordinal++ {
-			if edge := &edges[ordinal]; edge.header.getRule() != infer.RuleStaleRead {
+		for ; ordinal < len(edges) && edges[ordinal].getTargetAccess() <= int(number); ordinal++ {
+			if edge := &edges[ordinal]; edge.header&edgeAtReplyFlag != 0 {
+				w.addReplyEdge(edge, uint32(ordinal))
+			} else if edge.header.getRule() != infer.RuleStaleRead && edge.header&edgeUnorderedFlag == 0 {
 				hasRetry = hasRetry || edge.header&edgeToEffectFlag != 0
 				w.addEdge(edge, uint32(ordinal))
 			}
@@ -222,6 +229,21 @@ func (w *programWriter) addEdge(edge *storedEdge, ordinal uint32) {
 	}
 }
 
+// addReplyEdge takes an edge to a request that was sent in an earlier period.
+func (w *programWriter) addReplyEdge(edge *storedEdge, ordinal uint32) {
+	gate := uint32(0)
+	if effect := edge.getToEffect(); effect != 0 {
+		gate = w.effects[effect-1].replyAccess
+	}
+	if w.movedGates = append(w.movedGates, storedGate{ordinal, gate}); edge.header&edgeUnorderedFlag != 0 {
+		return
+	}
+	if gate == replyAtStart {
+		gate = 0
+	}
+	w.addExitStep(stepWaitExit, gate).setWait(edge, ordinal, 0)
+}
+
 func (s *step) setWait(edge *storedEdge, ordinal uint32, flags stepFlags) {
 	s.process, s.sourceAccess, s.node = edge.fromProcess, edge.fromAccess, getNodeKey(edge.fromAccess, edge.getFromEffect())
 	s.count, s.confidence, s.flags = ordinal, edge.header.getConfidence(), flags
@@ -232,7 +254,7 @@ func (w *programWriter) addEffect(effect uint32) {
 	declaration := w.addStep(stepDeclare, record.sendAccess)
 	declaration.node, declaration.sourceAccess, declaration.count = getEffectKey(effect), w.survivors[record.previous], w.effectCounts[effect]
 	// A server can reply before the request is complete. That reply says nothing about the effect.
-	if reply := record.replyAccess; reply != 0 && w.getExitPosition(reply) > newPosition(record.sendAccess, 0) {
+	if reply := record.replyAccess; reply != 0 && reply != replyAtStart && w.getExitPosition(reply) > newPosition(record.sendAccess, 0) {
 		if added := w.addExitStep(stepReply, reply); added != nil {
 			added.node, declaration.operand = declaration.node, reply
 		}

@@ -26,6 +26,8 @@ func (i *Index) ReadEdges() iter.Seq2[Edge, error] {
 // EdgeFilter selects edges before they are expanded, which is most of the cost of reading them.
 // The zero value selects all.
 type EdgeFilter struct {
+	// IsRecordedOnly leaves out the inferred edges.
+	IsRecordedOnly bool
 	// isSelectedLabel and isSelectedProcess are nil if they select all.
 	isSelectedLabel, isSelectedProcess []bool
 }
@@ -77,8 +79,10 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 	block := idleEdgeBlocks.Get().(*decodedEdgeBlock)
 	defer idleEdgeBlocks.Put(block)
 	var edge Edge
-	for blockIndex, stored := range i.metadata.Processes[process].EdgeBlocks {
-		if uint64(stored.LastAccess) < firstAccess || uint64(stored.FirstAccess) > lastAccess {
+	blocks, sorter := i.metadata.Processes[process].EdgeBlocks, edgeSorter{visit: visit}
+	limits := listLaterAccesses(blocks)
+	for blockIndex, stored := range blocks {
+		if sorter.limit = limits[blockIndex]; uint64(stored.LastAccess) < firstAccess || uint64(stored.FirstAccess) > lastAccess {
 			continue
 		}
 		if err := i.readEdgeBlock(process, blockIndex, block); err != nil {
@@ -86,7 +90,7 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 		}
 		for offset := range block.edges {
 			source := &block.edges[offset]
-			if uint64(source.toAccess) < firstAccess || uint64(source.toAccess) > lastAccess ||
+			if uint64(source.toAccess) < firstAccess || uint64(source.toAccess) > lastAccess || filter.IsRecordedOnly && source.header.getConfidence() != infer.Recorded ||
 				!isSelectedIndex(filter.isSelectedLabel, source.label) || !isSelectedIndex(sources, source.fromProcess) {
 				continue
 			}
@@ -95,12 +99,13 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 					return err
 				}
 			}
-			if isContinued, err := visit(&edge, source.label); err != nil || !isContinued {
+			if isContinued, err := sorter.addEdge(&edge, source.label); err != nil || !isContinued {
 				return err
 			}
 		}
 	}
-	return nil
+	_, err = sorter.releaseEdges(math.MaxUint64)
+	return err
 }
 
 // CountRejected returns the number of edges that were rejected for a cycle.
@@ -184,6 +189,9 @@ func (i *Index) readEdgeBlock(process uint32, blockIndex int, block *decodedEdge
 	}
 	block.content, err = i.readBlock(i.metadata.Processes[process].EdgeBlocks[blockIndex].Location, block.content)
 	block.first, block.edges = edgeID{process, uint32(blockIndex * edgesPerBlock)}, decodeEdges(block.edges[:0], block.content)
+	if periods := i.metadata.Processes[process].BlockPeriods; err == nil && len(periods) > 0 {
+		return i.periods[periods[blockIndex]].convertEdges(process, block.edges)
+	}
 	return err
 }
 

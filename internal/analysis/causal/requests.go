@@ -82,6 +82,9 @@ func (s *scanner) addRequest(request *traffic.Request) {
 	if request.GetAccess() == 0 || !hasEffect && !endsTransaction && request.Server == nil {
 		return
 	}
+	if s.followed != nil {
+		s.checkFollowedRequest(request)
+	}
 	s.selectConnection(request.Connection)
 	operation, connection := &s.operation, s.connection
 	if request.Server != nil {
@@ -267,7 +270,7 @@ func (s *scanner) addEffect(request *traffic.Request, previous uint32) uint32 {
 		record.replyAccess = uint32(request.GetReplyAccess())
 	}
 	s.effects.Append(s.edgeStore, record)
-	s.operation.Effect = uint32(s.effects.GetCount())
+	s.operation.Effect = s.effectBase + uint32(s.effects.GetCount())
 	return s.operation.Effect
 }
 

@@ -60,6 +60,7 @@ func generateLog(processCount, eventCount, keyCount, writePercent int) *generate
 		script.ConnectSocket(5, host+":40001", getHost(process+1)+":7000").SetInterval(0, 1).AcceptConnection(4, 6, host+":7000", previous+":40001")
 		log.prologues = append(log.prologues, script.Events)
 		script.EventCount += uint64(eventCount / processCount)
+		script.AccessCount += uint64(eventCount / processCount / 2)
 		log.SetClockOffset(host, 0, 50*time.Microsecond)
 	}
 	random := rand.New(rand.NewPCG(1, 0))

@@ -18,8 +18,9 @@ import (
 
 // processScan is what the scan keeps of one process, apart from its partitioned records.
 type processScan struct {
-	// effects is indexed by effect number minus 1.
-	effects spill.List[effectRecord]
+	// effects is indexed by effect number minus effectBase minus 1.
+	effects    spill.List[effectRecord]
+	effectBase uint32
 	// lateExits lists the accesses whose Exit does not directly follow their Entry.
 	lateExits     spill.List[lateExit]
 	lastEntry     accessTime
@@ -81,6 +82,9 @@ type scanner struct {
 	transfers transferScanner
 	// semaphoreAdjustments has, by datagram.key, what the end of the process adds to a System V semaphore.
 	semaphoreAdjustments map[uint64]int
+	// followed is nil unless the scan proceeds in steps. failure is then its first error outside addEvent.
+	followed *followedProcess
+	failure  error
 }
 
 func (b *builder) scanProcesses(ctx context.Context) error {
@@ -91,7 +95,11 @@ func (b *builder) scanProcesses(ctx context.Context) error {
 		}
 		return nil
 	})
-	return cmp.Or(err, b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
+	return cmp.Or(err, b.flushScan(ctx))
+}
+
+func (b *builder) flushScan(ctx context.Context) error {
+	return b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
 		b.flushLabels(&b.workers[writer])
 		for _, partitions := range []interface{ Flush(int) }{
 			b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.sharedFiles.reads, b.sharedFiles.writes, b.lookups, b.datagrams,
@@ -99,7 +107,7 @@ func (b *builder) scanProcesses(ctx context.Context) error {
 			partitions.Flush(writer)
 		}
 		return nil
-	}))
+	})
 }
 
 func (b *builder) scanProcess(ctx context.Context, w *worker, processIndex int) error {
@@ -108,18 +116,30 @@ func (b *builder) scanProcess(ctx context.Context, w *worker, processIndex int) 
 		return err
 	}
 	defer reader.Close()
+	s := b.newScanner(processIndex, &b.scans[processIndex], reader, b.getClock(uint32(processIndex)))
+	s.worker = w
+	err = s.scanEvents(ctx)
+	b.metadata.Processes[processIndex].Span = s.span
+	return err
+}
+
+func (b *builder) newScanner(processIndex int, scan *processScan, reader *access.Reader, clock *infer.HostClock) *scanner {
 	s := &scanner{
-		builder: b, processScan: &b.scans[processIndex], worker: w, process: uint32(processIndex), script: b.processes[processIndex].Script,
-		clock: infer.ClockCursor{HostClock: b.getClock(uint32(processIndex))}, reader: reader,
+		builder: b, processScan: scan, process: uint32(processIndex), script: b.processes[processIndex].Script,
+		clock: infer.ClockCursor{HostClock: clock}, reader: reader,
 	}
 	s.decoder = traffic.NewDecoder(processIndex, s.script, b.resolver, traffic.Handler{OnRequest: s.addRequest, OnClose: s.addConnection})
-	table := reader.GetTable()
-	table.OnRelease = func(description *descriptor.Description) {
+	reader.GetTable().OnRelease = func(description *descriptor.Description) {
 		s.decoder.Release(description, reader.GetLastEntry())
 		s.releaseEndpoint(description, reader.GetLastEntry())
 	}
-	for {
-		current, made, err := reader.ReadEvent()
+	return s
+}
+
+// scanEvents reads to the end of the process, or up to an error of its reader, after which it can be called again.
+func (s *scanner) scanEvents(ctx context.Context) error {
+	for table := s.reader.GetTable(); ; {
+		current, made, err := s.reader.ReadEvent()
 		if errors.Is(err, io.EOF) {
 			return s.finishProcess(ctx)
 		} else if err != nil {
@@ -147,13 +167,16 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 			s.isInGap = false
 		}
 	}
+	if made != nil && s.followed != nil {
+		s.addMark(current, made)
+	}
 	switch {
 	case current.Kind == event.KindGap:
 		s.addGap(current)
 	case made == nil:
 	case current.Kind == event.KindEntry:
-		if current.Access > maxAccessNumber || current.Access <= uint64(s.lastEntry.access) || s.effects.GetCount() > maxAccessNumber {
-			return fmt.Errorf("access number %d follows %d: expected ascending numbers up to %d", current.Access, s.lastEntry.access, maxAccessNumber)
+		if current.Access > s.maxAccessNumber || current.Access <= uint64(s.lastEntry.access) || uint64(s.effectBase)+uint64(s.effects.GetCount()) > s.maxAccessNumber {
+			return fmt.Errorf("access number %d follows %d: expected ascending numbers up to %d", current.Access, s.lastEntry.access, s.maxAccessNumber)
 		}
 		s.lastEntry, s.exitRank = accessTime{current.Time, s.process, uint32(current.Access)}, 0
 		if s.lastEntry.access&(s.sampleInterval-1) == 0 {
@@ -215,6 +238,5 @@ func (s *scanner) finishProcess(ctx context.Context) error {
 	s.addTimeSample(s.lastEntry.access)
 	s.effects.Flush(s.edgeStore)
 	s.lateExits.Flush(s.edgeStore)
-	s.metadata.Processes[s.process].Span = s.span
 	return err
 }

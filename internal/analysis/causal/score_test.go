@@ -190,7 +190,11 @@ func scoreIndex(t *testing.T, log event.Log, truth []trueRequest) *score {
 
 func scoreConfiguredIndex(t *testing.T, log event.Log, truth []trueRequest, config infer.Config) *score {
 	t.Helper()
-	index := openIndex(t, log, config)
+	return scoreOpenIndex(t, log, truth, openIndex(t, log, config))
+}
+
+func scoreOpenIndex(t *testing.T, log event.Log, truth []trueRequest, index *causal.Index) *score {
+	t.Helper()
 	requests, edges := matchRequests(t, log, index, truth), listEdges(t, index)
 	result := &score{precision: map[infer.Confidence]*ratio{infer.Proven: {}, infer.Likely: {}, infer.Guess: {}}}
 	positions := map[traffic.RequestID]int{}

@@ -141,6 +141,7 @@ func (w workload) recordRequests(byProcess [][]*simulatedRequest) event.Log {
 			script.SendPayload(storeSocket, sent).SetInterval(request.send+skew, request.send+skew+1)
 			script.ReceivePayload(storeSocket, received).SetInterval(request.send+skew+2, request.receive+skew)
 		}
+		script.SetTime(time.Millisecond) // so that the next script starts before its requests too
 		// The measured offset is off by up to its bound, and the wall clock is stepped halfway.
 		log.samples[host] = nil
 		for now, end := time.Duration(0), 2*requests[len(requests)-1].receive; now < end; now += 250 * time.Millisecond {

@@ -115,6 +115,7 @@ const (
 	flagAssumedLevel  // the isolation level is unknown, and Revision is the index of the read's other Placement
 	flagAfterSnapshot // the statement of a snapshot read, which precedes later writes but follows none
 	flagContested     // another address, which may be the same server, received a write of the observed value
+	flagRepeated      // a write that an earlier period has dropped may have installed the observed value
 )
 
 // NoEnd is the End of a request that has no reply: it may take effect at any later time.

@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -71,7 +72,10 @@ func getDistance(first, second int64) int64 { return max(first-second, second-fi
 
 // NewHostClocks returns the clock of each Script.BootID. The common clock is the reference
 // that most hosts measured. Other references are related to it through hosts that measured both.
-func NewHostClocks(log event.Log) map[string]*HostClock {
+func NewHostClocks(log event.Log) map[string]*HostClock { return newHostClocks(log, math.MaxInt) }
+
+// newHostClocks selects the reference by the last sampleCount samples of each host.
+func newHostClocks(log event.Log, sampleCount int) map[string]*HostClock {
 	samples := map[string][]event.ClockSample{}
 	for _, process := range log.ListProcesses() {
 		if _, isKnown := samples[process.Script.BootID]; !isKnown {
@@ -83,7 +87,7 @@ func NewHostClocks(log event.Log) map[string]*HostClock {
 	for index, bootID := range bootIDs {
 		clocks[bootID] = &HostClock{Host: uint16(index)}
 	}
-	references := map[string]*HostClock{selectReference(samples): {points: []clockPoint{{}}}}
+	references := map[string]*HostClock{selectReference(samples, sampleCount): {points: []clockPoint{{}}}}
 	for hasGrown := len(bootIDs) > 1; hasGrown; {
 		hasGrown = false
 		for _, bootID := range bootIDs {
@@ -113,12 +117,13 @@ func NewHostClocks(log event.Log) map[string]*HostClock {
 // commonReference is the Host of the reference that defines the common clock; see NewHostClocks.
 const commonReference = 0
 
-func selectReference(samples map[string][]event.ClockSample) string {
-	hostCounts := map[string]int{}
+// selectReference prefers, among the references of equally many hosts, one that was not lost during the run.
+func selectReference(samples map[string][]event.ClockSample, sampleCount int) string {
+	hostCounts, sampleCounts := map[string]int{}, map[string]int{}
 	for _, hostSamples := range samples {
 		measured := map[string]bool{"": true}
-		for _, sample := range hostSamples {
-			if !measured[sample.Reference] {
+		for _, sample := range hostSamples[max(len(hostSamples)-sampleCount, 0):] {
+			if sampleCounts[sample.Reference]++; !measured[sample.Reference] {
 				measured[sample.Reference] = true
 				hostCounts[sample.Reference]++
 			}
@@ -126,7 +131,7 @@ func selectReference(samples map[string][]event.ClockSample) string {
 	}
 	selected := ""
 	for _, reference := range slices.Sorted(maps.Keys(hostCounts)) {
-		if hostCounts[reference] > hostCounts[selected] {
+		if cmp.Or(hostCounts[reference]-hostCounts[selected], sampleCounts[reference]-sampleCounts[selected]) > 0 {
 			selected = reference
 		}
 	}

@@ -57,7 +57,7 @@ func (o *Orderer) findUniqueValues() (values valueSummary) {
 			case len(writes) == 0:
 				current.isUnexplained = true
 			case len(writes) == 1 && observed.isContent() && writes[0].index != index:
-				current.isUnique, current.uniqueWrite = (values.isMonotonic || !hasUnknownWrite) && !hasForeignWriter && !o.operations[index].hasFlag(flagContested), writes[0].index
+				current.isUnique, current.uniqueWrite = (values.isMonotonic || !hasUnknownWrite) && !hasForeignWriter && !o.operations[index].hasFlag(flagContested|flagRepeated), writes[0].index
 			}
 		}
 	})

@@ -166,7 +166,7 @@ func (p *projection) addGates(process uint32, gate Gate, awaited *clock, mask ui
 	for column, followed := range p.columns {
 		if value := awaited[column] & mask; value&clockImplied == 0 && value>>clockShift > known[column]>>clockShift && followed != int(process) {
 			gate.EnteredAccess, gate.Process, gate.IsInferred = value>>clockShift, int32(followed), value&clockRecorded == 0
-			p.addGate(process, gate, p.waitCounts[process], max(p.enteredCount, gate.Access))
+			p.addGate(process, gate, p.waitCounts[process], uint32(max(int32(p.enteredCount), int32(gate.Access)))) // an access of an earlier period is negative
 		}
 	}
 }
@@ -277,7 +277,17 @@ func mergeGates(byPass [][][]rankedGate, processCount int) [][]Gate {
 // BuildPlan projects the graph onto the selected processes. Order that passes through other
 // processes or through effects becomes a direct gate, and gates that others imply are dropped.
 func BuildPlan(ctx context.Context, index *causal.Index, selected []int, useInferred bool) (*Plan, error) {
-	return orderLog{index.GetOrderLog()}.buildPlan(ctx, selected, useInferred)
+	log := orderLog{index.GetOrderLog()}
+	if index.ListPeriods() == nil {
+		return log.buildPlan(ctx, selected, useInferred)
+	}
+	plan, err := log.countEdges(selected, useInferred)
+	if err == nil {
+		plan.Gates, err = collectGates(len(log.HasOutgoing), func(deliver func([]GateUpdate) error) error {
+			return StreamGates(ctx, index, selected, useInferred, deliver)
+		})
+	}
+	return plan, err
 }
 
 func (l orderLog) buildPlan(ctx context.Context, selected []int, useInferred bool) (*Plan, error) {

@@ -13,9 +13,12 @@ import (
 // RecordedOrder answers happens-before queries from recorded edges alone. A query reads the
 // part of the order log between its two accesses. It is safe for concurrent use.
 type RecordedOrder struct {
-	log    orderLog
-	mutex  sync.Mutex
-	passes map[int]*recordedPass // by group of columns
+	index *causal.Index
+	log   orderLog
+	// periods has the order within each period that has been asked about, if the index has periods.
+	periods map[int]*RecordedOrder
+	mutex   sync.Mutex
+	passes  map[int]*recordedPass // by group of columns
 }
 
 // recordedPass has followed one group of processes through the blocks [firstBlock, endBlock).
@@ -35,7 +38,7 @@ type knowledge struct {
 
 // NewRecordedOrder returns a RecordedOrder that has read nothing yet.
 func NewRecordedOrder(index *causal.Index) *RecordedOrder {
-	return &RecordedOrder{log: orderLog{index.GetOrderLog()}, passes: map[int]*recordedPass{}}
+	return &RecordedOrder{index: index, log: orderLog{index.GetOrderLog()}, periods: map[int]*RecordedOrder{}, passes: map[int]*recordedPass{}}
 }
 
 // IsOrdered reports whether the Entry of before precedes the Entry of after.
@@ -43,7 +46,32 @@ func (o *RecordedOrder) IsOrdered(ctx context.Context, before, after causal.Acce
 	if before.Process == after.Process {
 		return before.Number < after.Number, nil
 	}
+	if o.index.ListPeriods() != nil {
+		return o.searchPeriods(ctx, before, after)
+	}
 	firstBlock, endBlock := o.log.FindBlocks(before, after)
+	return o.searchBlocks(ctx, before, after, firstBlock, endBlock)
+}
+
+func (o *RecordedOrder) searchPeriods(ctx context.Context, before, after causal.AccessID) (bool, error) {
+	first, localBefore := o.index.LocateEntry(before)
+	last, localAfter := o.index.LocateEntry(after)
+	switch {
+	case first < 0 || first > last:
+		return false, nil
+	case first < last:
+		return searchBackward(ctx, o.index, &o.index.ListPeriods()[first], before, after)
+	}
+	o.mutex.Lock()
+	if o.periods[first] == nil {
+		o.periods[first] = &RecordedOrder{log: orderLog{o.index.ListPeriods()[first].GetOrderLog()}, passes: map[int]*recordedPass{}}
+	}
+	period := o.periods[first]
+	o.mutex.Unlock()
+	return period.searchBlocks(ctx, localBefore, localAfter, 0, period.log.GetBlockCount())
+}
+
+func (o *RecordedOrder) searchBlocks(ctx context.Context, before, after causal.AccessID, firstBlock, endBlock int) (bool, error) {
 	if firstBlock >= endBlock {
 		return false, nil
 	}

@@ -46,7 +46,11 @@ func (l orderLog) countEdges(selected []int, useInferred bool) (plan *Plan, err 
 // StreamGates passes gates that enforce the order of BuildPlan to deliver while it reads the
 // order log, so that a replay can start at once. When it returns nil, every gate has been delivered.
 func StreamGates(ctx context.Context, index *causal.Index, selected []int, useInferred bool, deliver func([]GateUpdate) error) error {
-	return orderLog{index.GetOrderLog()}.streamGates(ctx, selected, useInferred, deliver)
+	log := orderLog{index.GetOrderLog()}
+	if periods := index.ListPeriods(); periods != nil && len(selected) > 1 {
+		return streamPeriods(ctx, periods, log.markProcesses(selected), useInferred, deliver)
+	}
+	return log.streamGates(ctx, selected, useInferred, deliver)
 }
 
 func (l orderLog) streamGates(ctx context.Context, selected []int, useInferred bool, deliver func([]GateUpdate) error) error {

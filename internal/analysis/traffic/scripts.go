@@ -27,13 +27,15 @@ const (
 type scriptTable struct {
 	mutex  sync.Mutex
 	byHash map[string][]byte // nil until the search has succeeded
+	// isOutdated means that the log has grown since the search.
+	isOutdated, hasMissed bool
 }
 
 // FindScript returns the text of the Redis script with a hash, or nil if no process is known to have sent it.
 func (r *Resolver) FindScript(ctx context.Context, hash string) ([]byte, error) {
 	r.scripts.mutex.Lock()
 	defer r.scripts.mutex.Unlock()
-	if r.scripts.byHash == nil {
+	if r.scripts.byHash == nil || r.scripts.isOutdated && r.scripts.byHash[hash] == nil {
 		tables := make([]map[string][]byte, len(r.source.ListProcesses()))
 		err := parallel.RunWithLimit(ctx, len(tables), runtime.GOMAXPROCS(0), func(ctx context.Context, index int) (err error) {
 			tables[index], err = searchScripts(ctx, r.source, index)
@@ -42,11 +44,12 @@ func (r *Resolver) FindScript(ctx context.Context, hash string) ([]byte, error) 
 		if err != nil {
 			return nil, err
 		}
-		r.scripts.byHash = map[string][]byte{}
+		r.scripts.byHash, r.scripts.isOutdated = map[string][]byte{}, false
 		for _, table := range tables {
 			maps.Copy(r.scripts.byHash, table)
 		}
 	}
+	r.scripts.hasMissed = r.scripts.hasMissed || r.scripts.byHash[hash] == nil
 	return r.scripts.byHash[hash], nil
 }
 

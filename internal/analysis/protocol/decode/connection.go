@@ -96,10 +96,16 @@ func (c *Connection) Close() Statistics {
 	}
 	c.fallBack(nil)
 	c.decoder.Finish()
-	c.statistics.UndecodedSize = c.conversation.UndecodedSize
-	c.statistics.DecodedSize = c.conversation.Sent.GetOffset() + c.conversation.Received.GetOffset() - c.conversation.UndecodedSize
-	c.statistics.IsEncrypted = c.statistics.IsEncrypted || matchEncryption(c.firstSent) == protocol.MatchYes
-	return c.statistics
+	return c.GetStatistics()
+}
+
+// GetStatistics returns what Close would if the connection had no incomplete message.
+func (c *Connection) GetStatistics() Statistics {
+	statistics := c.statistics
+	statistics.UndecodedSize = c.conversation.UndecodedSize
+	statistics.DecodedSize = c.conversation.Sent.GetOffset() + c.conversation.Received.GetOffset() - c.conversation.UndecodedSize
+	statistics.IsEncrypted = statistics.IsEncrypted || matchEncryption(c.firstSent) == protocol.MatchYes
+	return statistics
 }
 
 func (c *Connection) selectProtocol(selected *protocol.Protocol) {

@@ -1,0 +1,154 @@
+package causal
+
+import (
+	"math"
+	"slices"
+
+	"reprise/internal/model/event"
+)
+
+// keptEndpoint is an endpoint between two steps.
+type keptEndpoint struct {
+	*endpoint
+	// history replaces transfers. One without an access stands for many earlier ones.
+	history []transfer
+	// isCollapsed means that sends or receives are gone although no peer was known.
+	isCollapsed bool
+}
+
+// loadEndpoints gives each scan copies of its endpoints. One that is still open ends with a gap.
+func (p *period) loadEndpoints() {
+	p.endpoints = map[*endpoint]*keptEndpoint{}
+	for index := range p.processes {
+		process := p.getFollowed(index)
+		for _, kept := range process.endpoints {
+			copied := new(*kept.endpoint)
+			copied.process = uint32(index)
+			for _, named := range []*accessTime{&copied.opening, &copied.release, &copied.failure, &copied.listenerReady} {
+				named.process = copied.process
+			}
+			for _, made := range kept.history {
+				copied.transfers.Append(p.scanStore, made)
+			}
+			if process.scanner != nil && process.scanner.transfers.open[kept.description.ID] == kept.endpoint {
+				if ready := kept.ready; ready.access != 0 && !isTerminal(kept.description) {
+					copied.transfers.Append(p.scanStore, transfer{time: ready.time, access: ready.access, kind: transferReady})
+					copied.transfers.Append(p.scanStore, transfer{time: process.span.LastTime, kind: transferReceive})
+				}
+				copied.transfers.Append(p.scanStore, transfer{time: math.MaxInt64, kind: transferGap})
+			}
+			copied.transfers.Flush(p.scanStore)
+			p.scans[index].endpoints, p.endpoints[copied] = append(p.scans[index].endpoints, copied), kept
+		}
+	}
+}
+
+func (c *connection) isPaired() bool { return len(c.client) > 0 && len(c.server) > 0 }
+
+func (p *period) checkConnections() error {
+	for index := range p.connections {
+		paired := &p.connections[index]
+		if paired.isPaired() && slices.ContainsFunc(slices.Concat(paired.client, paired.server), func(user *endpoint) bool { return p.endpoints[user].isCollapsed }) {
+			return newWholeRunError("the other end of %s appears after its transfers are gone", paired.name)
+		}
+	}
+	return nil
+}
+
+func (p *period) getSettledTime(user *endpoint) int64 {
+	return p.getFollowed(int(user.process)).host.settledTime
+}
+
+// collapseTransfers replaces the first sends or receives, as far as they are settled and have at most maxSize bytes, by their sum. It returns that.
+func (k *keptEndpoint) collapseTransfers(kind transferKind, settledTime int64, maxSize uint64) (size uint64) {
+	var lastTime int64
+	remaining, isDone := k.history[:0], false
+	for _, made := range k.history {
+		if isDone = isDone || made.kind == transferGap || made.kind == kind && (made.time >= settledTime || size+uint64(made.size) > maxSize); isDone || made.kind != kind {
+			remaining = append(remaining, made)
+			continue
+		}
+		if size, lastTime = size+uint64(made.size), made.time; len(remaining) > 0 && remaining[len(remaining)-1].kind == transferReady && kind == transferReceive {
+			remaining = remaining[:len(remaining)-1]
+		}
+	}
+	if kind == transferSend {
+		lastTime = 0 // so that it can precede any receive
+	}
+	var sums []transfer
+	for rest := size; rest > 0; rest -= min(rest, math.MaxUint32) {
+		sums = append(sums, transfer{time: lastTime, size: uint32(min(rest, math.MaxUint32)), kind: kind})
+	}
+	k.history = append(sums, remaining...)
+	return size
+}
+
+// findOnlyUser returns the only user of a side that has transfers of a kind, or nil.
+func (p *period) findOnlyUser(users side, kind transferKind) (only *endpoint) {
+	for _, user := range users {
+		if slices.ContainsFunc(p.endpoints[user].history, func(made transfer) bool { return made.kind == kind }) {
+			if only != nil {
+				return nil
+			}
+			only = user
+		}
+	}
+	return only
+}
+
+// collapseStream drops the bytes that have been both sent and received, if one process did each.
+func (p *period) collapseStream(senders, receivers side) {
+	if sender, receiver := p.findOnlyUser(senders, transferSend), p.findOnlyUser(receivers, transferReceive); sender != nil && receiver != nil && sender != receiver {
+		receivedSize := p.endpoints[receiver].collapseTransfers(transferReceive, p.getSettledTime(receiver), math.MaxUint64)
+		p.endpoints[sender].collapseTransfers(transferSend, p.getSettledTime(sender), receivedSize)
+	}
+}
+
+// compactEndpoints also drops the sockets that are closed, unless a child may still have them.
+func (p *period) compactEndpoints() error {
+	const maxUnpairedCount = 1024 // of the transfers of an endpoint whose peer may yet appear
+	hasChild, isPaired, isDropped := make([]bool, len(p.processes)), map[*endpoint]bool{}, map[*keptEndpoint]bool{}
+	for _, process := range p.processes {
+		if process.Parent != event.NoParent {
+			hasChild[process.Parent] = true
+		}
+	}
+	isClosed := func(user *endpoint) bool {
+		return user.opening.access != 0 && user.release.access != 0 && user.release.time < p.getSettledTime(user) && !hasChild[user.process]
+	}
+	for index := range p.connections {
+		paired := &p.connections[index]
+		if !paired.isPaired() {
+			continue
+		}
+		users := slices.Concat(paired.client, paired.server)
+		for _, user := range users {
+			isPaired[user], isDropped[p.endpoints[user]] = true, len(users) == 2 && isClosed(users[0]) && isClosed(users[1])
+		}
+		if !paired.isTerminal && !isEventCounter(users[0].description) {
+			p.collapseStream(paired.client, paired.server)
+			p.collapseStream(paired.server, paired.client)
+		}
+	}
+	transferCount := 0
+	for user, kept := range p.endpoints {
+		if !isPaired[user] {
+			isDropped[kept] = isClosed(user) && p.findOnlyUser(side{user}, transferReceive) != nil // so its peer is not recorded
+			if len(kept.history) > maxUnpairedCount && !isTerminal(user.description) {
+				kept.collapseTransfers(transferSend, p.getSettledTime(user), math.MaxUint64)
+				kept.collapseTransfers(transferReceive, p.getSettledTime(user), math.MaxUint64)
+				kept.isCollapsed = true
+			}
+		}
+		for index := 0; !isDropped[kept] && index < len(kept.history) && kept.history[index].time < p.getSettledTime(user); index++ {
+			transferCount++
+		}
+	}
+	for _, process := range p.owner.processes {
+		process.endpoints = slices.DeleteFunc(process.endpoints, func(kept *keptEndpoint) bool { return isDropped[kept] })
+	}
+	if transferCount > maxRepeatedCount {
+		return newWholeRunError("%d transfers on pipes and sockets must be matched again in each period", transferCount)
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+package causal
+
+import (
+	"math"
+	"slices"
+	"sort"
+)
+
+// Period is one period of the index of a long run.
+type Period struct {
+	index    *Index
+	number   int
+	getTable periodTable
+}
+
+// PeriodProcess is a process that has an Entry or Exit in a period.
+type PeriodProcess struct {
+	// Index is that in the recording, and Position that in the period's order log.
+	Index, Position int
+	// StartCount and EndCount are the accesses that have been entered at the boundaries. The order log counts from StartCount.
+	StartCount, EndCount uint32
+	FirstAccess          uint32
+	FirstPhase           Phase
+}
+
+// ListPeriods returns nil if the index is not divided. Otherwise only the periods have an order log.
+func (i *Index) ListPeriods() []Period { return i.periods }
+
+// ListProcesses returns a new slice, by ascending index and position.
+func (p *Period) ListProcesses() (processes []PeriodProcess) {
+	for _, row := range p.index.metadata.Periods[p.number].Processes {
+		if row.FirstAccess != 0 {
+			processes = append(processes, PeriodProcess{int(row.Index), int(row.Position), row.StartCount, row.EndCount, row.FirstAccess, Phase(row.FirstPhase)})
+		}
+	}
+	return processes
+}
+
+// GetOrderLog returns the log of the period. Only its blocks can be read.
+func (p *Period) GetOrderLog() OrderLog {
+	periods, first, table := p.index.metadata.Periods, 0, p.getTable()
+	if p.number > 0 {
+		first = periods[p.number-1].BlockCount
+	}
+	log := OrderLog{SlotCount: periods[p.number].SlotCount, HasOutgoing: make([]bool, len(table)), index: p.index, blocks: p.index.metadata.Order[first:periods[p.number].BlockCount]}
+	for position, row := range table {
+		log.HasOutgoing[position] = row.EndCount > row.StartCount && p.index.hasOutgoing[row.Index]
+	}
+	return log
+}
+
+func (p *Period) findProcess(processIndex int) (row periodProcess, isFound bool) {
+	rows := p.index.metadata.Periods[p.number].Processes
+	if position := sort.Search(len(rows), func(position int) bool { return int(rows[position].Index) >= processIndex }); position < len(rows) {
+		row = rows[position]
+		return row, int(row.Index) == processIndex
+	}
+	return row, false
+}
+
+// LocateEntry returns the period with the Entry of an access, and the access as its order log names it. The period is -1 if there is none.
+func (i *Index) LocateEntry(id AccessID) (period int, local AccessID) {
+	for period := range i.periods {
+		if row, isFound := i.periods[period].findProcess(id.Process); isFound && id.Number > uint64(row.StartCount) && id.Number <= uint64(row.EndCount) {
+			return period, AccessID{int(row.Position), id.Number - uint64(row.StartCount)}
+		}
+	}
+	return -1, local
+}
+
+// FindFirstAccess returns the lowest access of a process whose Entry or Exit starts a period from first on.
+func (i *Index) FindFirstAccess(first *Period, processIndex int) uint64 {
+	lowest := uint64(math.MaxUint64)
+	for period := range i.periods[first.number:] {
+		if row, isFound := i.periods[first.number+period].findProcess(processIndex); isFound && row.FirstAccess != 0 {
+			lowest = min(lowest, uint64(row.FirstAccess))
+		}
+	}
+	blocks := &i.metadata.Processes[processIndex]
+	for index, block := range blocks.EdgeBlocks {
+		if int(blocks.BlockPeriods[index]) >= first.number {
+			lowest = min(lowest, uint64(block.FirstAccess))
+		}
+	}
+	return lowest
+}
+
+// HasRecordedEdgesTo reports whether a recorded edge ends in a process.
+func (i *Index) HasRecordedEdgesTo(processIndex int) bool {
+	return slices.ContainsFunc(i.metadata.Processes[processIndex].EdgeCounts, func(count edgeCount) bool { return count.Recorded > 0 })
+}
+
+// convertEdges gives the edges of a block of a period the recording's numbers.
+func (p *Period) convertEdges(processIndex uint32, edges []storedEdge) error {
+	table := p.getTable()
+	target, _ := p.findProcess(int(processIndex))
+	for index := range edges {
+		edge := &edges[index]
+		if int(edge.fromProcess) >= len(table) {
+			return errCorruptIndex
+		}
+		source := &table[edge.fromProcess]
+		edge.fromProcess, edge.fromAccess, edge.toAccess = source.Index, edge.fromAccess+source.StartCount, edge.toAccess+target.StartCount
+	}
+	return nil
+}
+
+// edgeSorter restores the order by access, since a period can have edges into accesses that an earlier one has entered.
+type edgeSorter struct {
+	visit EdgeVisitor
+	// limit is the lowest access in any later block.
+	limit uint64
+	held  []heldEdge
+}
+
+type heldEdge struct {
+	Edge
+	labelNumber uint32
+}
+
+func (s *edgeSorter) releaseEdges(lastAccess uint64) (isContinued bool, err error) {
+	for ; len(s.held) > 0 && s.held[0].To.Number <= lastAccess; s.held = s.held[1:] {
+		if isContinued, err := s.visit(&s.held[0].Edge, s.held[0].labelNumber); err != nil || !isContinued {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (s *edgeSorter) addEdge(edge *Edge, labelNumber uint32) (isContinued bool, err error) {
+	if edge.To.Number > s.limit {
+		position := sort.Search(len(s.held), func(index int) bool { return s.held[index].To.Number > edge.To.Number })
+		s.held = slices.Insert(s.held, position, heldEdge{*edge, labelNumber})
+		return true, nil
+	}
+	if isContinued, err := s.releaseEdges(edge.To.Number); !isContinued {
+		return false, err
+	}
+	return s.visit(edge, labelNumber)
+}
+
+// listLaterAccesses returns edgeSorter.limit for each block.
+func listLaterAccesses(blocks []edgeBlock) []uint64 {
+	limits, lowest := make([]uint64, len(blocks)), uint64(math.MaxUint64)
+	for index := range slices.Backward(blocks) {
+		limits[index], lowest = lowest, min(lowest, uint64(blocks[index].FirstAccess))
+	}
+	return limits
+}
