@@ -22,6 +22,7 @@ import (
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
 	"reprise/internal/recording/retention"
+	"reprise/internal/storage/disk"
 	"reprise/internal/storage/quorum"
 )
 
@@ -37,7 +38,7 @@ func newStoreCatalog(configuration *config.Config, storeName string, client *quo
 }
 
 // newStoreMaintainer returns what seals, repacks, indexes and expires runs beside one store.
-func newStoreMaintainer(configuration *config.Config, storeName string, client *quorum.Client, logger *slog.Logger) *retention.Maintainer {
+func newStoreMaintainer(configuration *config.Config, storeName string, client *quorum.Client, indexDisk disk.Disk, logger *slog.Logger) *retention.Maintainer {
 	deriver := &recording.Deriver{
 		ListNames: func(runs []string) []string {
 			inference, _ := loadInferenceConfig() // the child process reports an invalid file
@@ -48,7 +49,7 @@ func newStoreMaintainer(configuration *config.Config, storeName string, client *
 		},
 	}
 	return retention.NewMaintainer(newStoreCatalog(configuration, storeName, client), retention.Options{
-		StoreName: storeName, Logger: logger, Deriver: deriver,
+		StoreName: storeName, Logger: logger, Deriver: deriver, Disk: indexDisk,
 		RunFollower: func(ctx context.Context, runName string) error {
 			return runChildProcess(ctx, storeName, followFlag, runName, os.Stderr)
 		},

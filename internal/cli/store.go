@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"path/filepath"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,7 @@ import (
 	"reprise/internal/fleet/node"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/recording"
+	"reprise/internal/storage/disk"
 	"reprise/internal/storage/membership"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
@@ -85,8 +87,15 @@ func runStore(command *cobra.Command, name string) error {
 	nodeOptions := node.Options{Role: "store", Name: name, MetricsAddress: member.MetricsAddress}
 	return runNode(command, configuration, nodeOptions, func(ctx context.Context, running *node.Node) error {
 		options.Logger, options.Registerer = running.Logger, running.Registerer
-		maintainer := newStoreMaintainer(configuration, name, client, running.Logger)
-		options.CheckRemoval = maintainer.CheckRemoval
+		var indexDisk disk.Disk
+		if directory, err := disk.Lock(filepath.Join(options.Directory, "runs")); err == nil {
+			defer directory.Unlock()
+			indexDisk = directory
+		} else if !disk.IsFull(err) { // the index then stays in memory
+			return err
+		}
+		maintainer := newStoreMaintainer(configuration, name, client, indexDisk, running.Logger)
+		options.CheckRemoval, options.SearchRuns = maintainer.CheckRemoval, maintainer.SearchRuns
 		opened, err := store.Open(options)
 		if err != nil {
 			return err

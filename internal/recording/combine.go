@@ -96,7 +96,7 @@ func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) erro
 		return fmt.Errorf("list run %q: %w", named.Name, quorum.ErrNoQuorum)
 	}
 	aliases := listSummaries(named, aliasPrefix)
-	err := c.client.ScanRuns(ctx, []string{aliasPrefix}, func(runs []*quorum.Run, _ bool) {
+	err := c.scanResult(ctx, c.searchRuns(ctx, Search{OnlyAliases: true}), []string{aliasPrefix}, func(runs []*quorum.Run, _ bool) {
 		for _, run := range runs {
 			if other, isAlias := FindAlias(run); isAlias && run.Name != named.Name {
 				aliases = slices.DeleteFunc(aliases, other.hasSameRuns)

@@ -61,17 +61,29 @@ type Filter struct {
 // ListRuns returns the runs in the stores and the imported recordings that match filter,
 // newest first. Runs that have ended and that nobody has sealed are sealed on the way.
 func (c *Catalog) ListRuns(ctx context.Context, filter Filter) ([]RunStatus, error) {
+	statuses, err := c.listWithImports(ctx, func() ([]RunStatus, error) { return c.listStoredRuns(ctx, &filter) })
+	if err != nil {
+		return nil, err
+	}
+	return c.FilterRuns(ctx, statuses, filter)
+}
+
+// listWithImports adds the imported recordings to the result of listStored, which is called only if there is a client.
+func (c *Catalog) listWithImports(ctx context.Context, listStored func() ([]RunStatus, error)) ([]RunStatus, error) {
 	statuses, err := c.listImports()
 	if err != nil {
 		return nil, err
 	}
-	stored, err := c.listStoredRuns(ctx, &filter)
+	var stored []RunStatus
+	if err = c.options.ClientError; c.client != nil {
+		stored, err = listStored()
+	}
 	if err != nil && (len(statuses) == 0 || ctx.Err() != nil) {
 		return nil, err
 	} else if err != nil && c.client != nil {
 		c.notify("only imported recordings are listed: %v", err)
 	}
-	return c.FilterRuns(ctx, append(stored, statuses...), filter)
+	return append(stored, statuses...), nil
 }
 
 // FilterRuns returns those of statuses that match filter, newest first. It reuses their memory.
@@ -112,10 +124,15 @@ func (c *Catalog) listStoredRuns(ctx context.Context, filter *Filter) ([]RunStat
 		return nil, c.options.ClientError
 	}
 	c.flushAgent(ctx, cmp.Or(filter.RunPattern, "*"))
+	return c.listResult(ctx, c.searchRuns(ctx, Search{Filter: *filter}), filter)
+}
+
+// listResult describes the runs of a search that match filter, except for its peers.
+func (c *Catalog) listResult(ctx context.Context, result SearchResult, filter *Filter) ([]RunStatus, error) {
 	var statuses []RunStatus
 	var hasSaveFailed atomic.Bool
 	warnOnce := sync.OnceFunc(func() { c.notify("too few stores are up and caught up: the listing may lack runs and events") })
-	err := c.client.ScanRuns(ctx, ListedPrefixes, func(runs []*quorum.Run, isVerified bool) {
+	err := c.scanResult(ctx, result, ListedPrefixes, func(runs []*quorum.Run, isVerified bool) {
 		if !isVerified {
 			warnOnce()
 		}
@@ -255,20 +272,12 @@ func matchesGlob(pattern, name string) bool {
 
 func (f *Filter) matchesSummary(status *RunStatus) bool {
 	isMissing := func(label string) bool {
-		return !slices.ContainsFunc(status.Labels, func(actual string) bool {
-			key, _, _ := strings.Cut(actual, "=")
-			return actual == label || key == label
-		})
-	}
-	matchesHost := func(host string) bool {
-		pattern, host := strings.ToLower(f.HostPattern), strings.ToLower(host)
-		shortName, _, _ := strings.Cut(host, ".")
-		return matchesGlob(pattern, host) || matchesGlob(pattern, shortName)
+		return !slices.ContainsFunc(status.Labels, func(actual string) bool { return MatchLabel(label, actual) })
 	}
 	return matchesGlob(f.RunPattern, status.Name) &&
 		(status.IsRunning || !status.EndTime.Before(f.Since)) &&
 		(f.Until.IsZero() || !status.StartTime.After(f.Until)) &&
-		(f.HostPattern == "" || slices.ContainsFunc(status.Hosts, matchesHost)) &&
+		(f.HostPattern == "" || slices.ContainsFunc(status.Hosts, f.MatchesHost)) &&
 		(!f.OnlyFailed || status.IsFailed()) &&
 		!slices.ContainsFunc(f.Labels, isMissing)
 }

@@ -174,7 +174,7 @@ func (c *Catalog) findRecording(ctx context.Context, prefix string) (*target, er
 }
 
 func (c *Catalog) listIDs(ctx context.Context, prefix string) (ids []Hash, err error) {
-	err = c.client.ScanRuns(ctx, []string{summaryPrefix + prefix}, func(runs []*quorum.Run, _ bool) {
+	err = c.scanResult(ctx, c.searchRuns(ctx, Search{IDPrefix: prefix}), []string{summaryPrefix + prefix}, func(runs []*quorum.Run, _ bool) {
 		for _, run := range runs {
 			for _, summary := range listSummaries(run, summaryPrefix+prefix) {
 				ids = append(ids, summary.Recording)

@@ -19,6 +19,7 @@ import (
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
@@ -59,21 +60,31 @@ type fixture struct {
 	retentions  []time.Duration
 	quota       uint64
 	maintainers []*Maintainer
+	// indexDisks, where they are not nil, keep the maintainers' indexes across restarts.
+	indexDisks [2 * quorum.GroupSize]disk.Disk
+	// listedCount counts the objects in the listings that the maintainers have got.
+	listedCount atomic.Int64
 	// areBlobsUnreadable makes the maintainers' reads of blobs fail.
 	areBlobsUnreadable atomic.Bool
 }
 
-// blobReadBlocker fails the reads of blobs while isBlocking is set.
+// blobReadBlocker fails the reads of blobs while isBlocking is set, and counts listed objects.
 type blobReadBlocker struct {
 	storerpc.Connection
-	isBlocking *atomic.Bool
+	isBlocking  *atomic.Bool
+	listedCount *atomic.Int64
 }
 
 func (c blobReadBlocker) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
 	if c.isBlocking.Load() && request.Method == storerpc.MethodRead && request.Key.Kind == object.KindBlob {
 		go onResponse(nil, errors.New("injected read error"))
 	} else {
-		c.Connection.Send(request, onResponse)
+		c.Connection.Send(request, func(response *storerpc.Response, err error) {
+			if err == nil {
+				c.listedCount.Add(int64(len(response.Objects)))
+			}
+			onResponse(response, err)
+		})
 	}
 }
 
@@ -86,13 +97,14 @@ func startGroups(t *testing.T, groupCount int) *fixture {
 	cacheDirectory := t.TempDir()
 	f.Cluster = recordingtest.NewCluster(t, storetest.StartGroups(t, groupCount, func(index int, options *store.Options) {
 		client, err := quorum.NewClient(quorum.Config{Groups: options.Groups, Identity: options.Identity, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
-			return blobReadBlocker{storerpc.NewDialer(options.Identity, nil)(endpoint), &f.areBlobsUnreadable}
+			return blobReadBlocker{storerpc.NewDialer(options.Identity, nil)(endpoint), &f.areBlobsUnreadable, &f.listedCount}
 		}})
 		requireNoError(t, err)
 		t.Cleanup(client.Close)
 		catalog := recording.NewCatalog(recording.Options{Client: client, CacheDirectory: filepath.Join(cacheDirectory, rand.Text()), Retention: f.retentions[index]})
-		f.maintainers[index] = NewMaintainer(catalog, Options{StoreName: options.Name, Logger: slog.New(slog.DiscardHandler)})
+		f.maintainers[index] = NewMaintainer(catalog, Options{StoreName: options.Name, Logger: slog.New(slog.DiscardHandler), Disk: f.indexDisks[index], MinIndexedCount: 1})
 		f.maintainers[index].probeTimeout = storetest.Timeout
+		options.SearchRuns = f.maintainers[index].SearchRuns
 		options.CheckRemoval, options.MaxStoredBytes = f.maintainers[index].CheckRemoval, f.quota
 	}))
 	f.client = f.Client

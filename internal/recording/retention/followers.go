@@ -72,12 +72,12 @@ func (m *Maintainer) followRun(run *quorum.Run, isGrowing bool) bool {
 	return true
 }
 
-// forgetRuns drops the runs that entries lack.
-func (t *followerTable) forgetRuns(entries map[string]*entry) {
+// forgetRuns drops the runs that the index lacks.
+func (t *followerTable) forgetRuns(current *index) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for name, state := range t.runs {
-		if entries[name] == nil && !state.isRunning {
+		if !state.isRunning && current.findEntry(name) == nil {
 			delete(t.runs, name)
 		}
 	}

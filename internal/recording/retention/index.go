@@ -3,100 +3,256 @@ package retention
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"hash/fnv"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise/internal/recording"
+	"reprise/internal/storage/disk"
+	"reprise/internal/storage/lsm"
 	"reprise/internal/storage/quorum"
 )
 
-// index is one store's reading of all runs, from one complete and verified listing. It is immutable.
+// index is one store's reading of all runs, each from a verified listing. It is on disk (storage.go), and passes keep it current (queue.go).
 type index struct {
-	startTime time.Time // of the listing
-	entries   map[string]*entry
-	neighbors map[string][]*failure
-	// isIncomplete says that a run which could not be read may have failed, so that neighbors may lack runs.
+	policy
+	tree    *lsm.Tree
+	disk    disk.Disk     // may be nil
+	reading chan struct{} // a semaphore for readChanges
+
+	// Only the running pass uses these.
+	savedState []byte // nil until the index is on disk
+	saveTime   time.Time
+
+	// mutex protects the remaining fields, and makes the change of an entry atomic.
+	mutex     sync.Mutex
+	state     indexState
+	markCount uint64
+	err       error // of the first failed read
+	// completeTime is the start of the latest pass that left no change unread, or zero.
+	completeTime time.Time
+	// isIncomplete says that a run which could not be read may have failed, so that its neighbors are unknown.
 	isIncomplete bool
+	failures     map[string][]*indexedFailure
+	members      map[string]*entry // those of combinations that this pass has read
+}
+
+func newIndex(tree *lsm.Tree, state indexState, source disk.Disk, rules policy) *index {
+	return &index{
+		policy: rules, tree: tree, disk: source, reading: make(chan struct{}, 1), state: state, markCount: rand.Uint64(),
+		failures: map[string][]*indexedFailure{}, members: map[string]*entry{},
+	}
+}
+
+func (i *index) noteError(err error) {
+	if err != nil {
+		i.mutex.Lock()
+		defer i.mutex.Unlock()
+		i.err = cmp.Or(i.err, err)
+	}
+}
+
+func (i *index) getError() error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.err
+}
+
+func (i *index) getState() indexState { return i.changeState(func(*indexState) {}) }
+
+func (i *index) changeState(change func(*indexState)) indexState {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	change(&i.state)
+	return i.state
+}
+
+func (i *index) getCompleteTime() time.Time {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.completeTime
+}
+
+// isUsable reports whether an expiry may rest on the index.
+func (i *index) isUsable() bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.err == nil && !i.completeTime.IsZero() && !i.isIncomplete
+}
+
+func (i *index) finishPass(startTime time.Time, isComplete, hasUnreadableRun bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if isComplete {
+		i.completeTime, i.isIncomplete = startTime, hasUnreadableRun
+	}
+	clear(i.members)
+	maps.DeleteFunc(i.failures, func(_ string, loaded []*indexedFailure) bool { return time.Since(loaded[0].loadTime) > i.getStep() })
 }
 
 // entry is what a store knows of one run.
 type entry struct {
-	// status has the latest summary, which may predate input.
-	status     recording.RunStatus
-	hasSummary bool
-	// summaryTime is the time before which the run has done nothing that status lacks.
-	summaryTime time.Time
-	// errorTime is the start of the first listing in a row after which the run could not be summarized, or zero.
-	errorTime  time.Time
-	hasStreams bool
-	input      recording.Hash
-	// objects changes with the names of the run's objects.
-	objects uint64
-	// combinationTime is the start of the listing that first showed status.Combinations.
-	combinationTime time.Time
+	// Status has the latest summary, which may predate Input. Of its Combinations only the IDs are kept.
+	Status     recording.RunStatus
+	HasSummary bool `json:",omitzero"`
+	// IsCurrent says that the summary is final and covers Input. It then lacks nothing as of index.completeTime.
+	IsCurrent bool `json:",omitzero"`
+	// SummaryTime is otherwise the time before which the run has done nothing that Status lacks.
+	SummaryTime time.Time `json:",omitzero"`
+	// SubjectTime is when getSubject last changed.
+	SubjectTime time.Time `json:",omitzero"`
+	// ErrorTime is the start of the first pass in a row in which the run could not be summarized, or zero.
+	ErrorTime  time.Time `json:",omitzero"`
+	HasStreams bool      `json:",omitzero"`
+	Input      recording.Hash
+	// Objects changes with the names of the run's objects.
+	Objects uint64
+	// CombinationTime is the start of the pass that first showed Status.Combinations.
+	CombinationTime time.Time `json:",omitzero"`
+	IDs             []string  `json:",omitzero"` // the first digits of those of its recordings
+	IsAlias         bool      `json:",omitzero"`
+	// DueTime is when it next needs a look, or zero.
+	DueTime time.Time `json:",omitzero"`
 
-	// hasTimes says that the stores have been asked since when they have the streams that status covers.
-	hasTimes    bool
-	oldestTime  time.Time
-	clockOffset time.Duration
+	// HasTimes says that the stores have been asked since when they have the streams that Status covers.
+	HasTimes    bool          `json:",omitzero"`
+	NeedsTimes  bool          `json:",omitzero"` // they have not answered
+	OldestTime  time.Time     `json:",omitzero"`
+	ClockOffset time.Duration `json:",omitzero"` // 0 within maxClockError
 }
 
-// findEntry returns nil if the index, which may be nil too, lacks the run.
-func (i *index) findEntry(name string) *entry {
-	if i == nil {
+func (e *entry) getSubject() subject { return subject{&e.Status, e.ClockOffset} }
+
+func (e *entry) isFailure() bool { return e.HasSummary && (e.Status.IsFailed() || e.Status.IsRunning) }
+
+// getFacts returns a value that changes with all that the fate of other runs depends on. e may be nil.
+func (e *entry) getFacts() string {
+	if e == nil {
+		return ""
+	}
+	input := e.Input
+	if !e.IsCurrent && e.HasStreams { // it changes in each pass
+		input = recording.Hash{}
+	}
+	return fmt.Sprint(input, e.Status.Input, e.SummaryTime.UnixNano(), e.SubjectTime.UnixNano(), e.HasStreams, e.isFailure(), e.Status.IsMarked, e.listTopics())
+}
+
+// listTopics returns what the watchers of a run watch. e may be nil.
+func (e *entry) listTopics() (topics []string) {
+	if e == nil {
 		return nil
 	}
-	return i.entries[name]
+	for _, combination := range e.Status.Combinations {
+		topics = append(topics, getCombinationTopic(combination.Recording))
+	}
+	return append(topics, getRunTopic(e.Status.Name))
 }
 
-// updateEntry returns the entry of run for the listing that began at startTime. It is valid even with an error.
+// getSummaryTime returns the time before which the run has done nothing that its summary lacks.
+func (i *index) getSummaryTime(known *entry) time.Time {
+	if known.IsCurrent {
+		return i.getCompleteTime()
+	}
+	return known.SummaryTime
+}
+
+// findMember is findEntry for a run of a combination, each of whose runs asks for all the others.
+func (i *index) findMember(name string) *entry {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	known, isRead := i.members[name]
+	if !isRead {
+		var err error
+		known, err = i.readEntry(name)
+		i.members[name], i.err = known, cmp.Or(i.err, err)
+	}
+	return known
+}
+
+// updateEntry returns the entry that follows known, which may be nil, for a listing after startTime. It is valid even with an error.
 //
 // An expiry depends only on what happened a retention period ago. A run that is being written is therefore
 // scanned four times in that period, and the stores are asked for the age only of a run that may be due or has failed.
-func (m *Maintainer) updateEntry(ctx context.Context, previous *index, run *quorum.Run, startTime time.Time) (*entry, error) {
-	var next entry
-	if known := previous.findEntry(run.Name); known != nil && known.hasStreams {
-		next = *known
-	} else if previous != nil {
-		next.summaryTime = previous.startTime
+func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *entry, run *quorum.Run, startTime time.Time) (*entry, error) {
+	next := &entry{SummaryTime: current.getCompleteTime()}
+	if known != nil && known.HasStreams {
+		*next = *known
+		next.SummaryTime, next.IsCurrent, next.DueTime = current.getSummaryTime(known), false, time.Time{}
 	}
-	described, input := recording.DescribeRun(run), recording.HashRun(run)
-	if !slices.EqualFunc(described.Combinations, next.status.Combinations, func(a, b recording.Summary) bool { return a.Recording == b.Recording }) {
-		next.combinationTime = startTime
+	described := recording.DescribeRun(run)
+	var combinations []recording.Summary
+	for _, combination := range described.Combinations {
+		combinations = append(combinations, recording.Summary{Recording: combination.Recording})
 	}
-	next.hasStreams, next.input, next.objects = len(run.Streams) > 0, input, hashObjects(run)
-	next.status.Name, next.status.IsMarked, next.status.IsPinned, next.status.Combinations = run.Name, described.IsMarked, described.IsPinned, described.Combinations
-	switch isCurrent := next.hasSummary && next.status.Input == input && !next.status.IsRunning; {
-	case !next.hasStreams:
-		return &entry{status: next.status, objects: next.objects}, nil
-	case isCurrent:
-		next.summaryTime = startTime
-	case described.IsSealed || startTime.Sub(next.summaryTime) > m.retention/4:
+	if !slices.EqualFunc(combinations, next.Status.Combinations, func(a, b recording.Summary) bool { return a.Recording == b.Recording }) {
+		next.CombinationTime = startTime
+	}
+	next.HasStreams, next.Input, next.Objects, next.IDs = len(run.Streams) > 0, recording.HashRun(run), hashObjects(run), nil
+	for _, id := range recording.ListRecordingIDs(run) {
+		next.IDs = append(next.IDs, id.String()[:indexedIDLength])
+	}
+	_, next.IsAlias = recording.FindAlias(run)
+	var err error
+	if next.HasStreams {
+		err = m.updateSummary(ctx, next, run, described.IsSealed, startTime)
+	} else {
+		*next = entry{Objects: next.Objects, IDs: next.IDs, IsAlias: next.IsAlias}
+	}
+	next.Status.Name, next.Status.IsMarked, next.Status.IsPinned, next.Status.Combinations = run.Name, described.IsMarked, described.IsPinned, combinations
+	if err == nil {
+		err = m.updateTimes(ctx, next, run, startTime)
+	}
+	if next.HasSummary && (known == nil || encodeSubject(known.getSubject()) != encodeSubject(next.getSubject())) {
+		next.SubjectTime = time.Now()
+	}
+	return next, err
+}
+
+func (m *Maintainer) updateSummary(ctx context.Context, next *entry, run *quorum.Run, isSealed bool, startTime time.Time) error {
+	isCurrent := func() bool { return next.HasSummary && next.Status.Input == next.Input && !next.Status.IsRunning }
+	if !isCurrent() && (isSealed || startTime.Sub(next.SummaryTime) > m.retention/4) {
 		status, err := m.catalog.SummarizeRun(ctx, run)
 		if err != nil {
-			next.errorTime = cmp.Or(next.errorTime, startTime)
-			return &next, err
+			next.ErrorTime = cmp.Or(next.ErrorTime, startTime)
+			return err
 		}
-		next.hasTimes = next.hasTimes && status.StartTime.Equal(next.status.StartTime) && !next.status.IsRunning
-		next.status, next.hasSummary, next.summaryTime, next.errorTime = status, true, startTime, time.Time{}
-	}
-	status := &next.status
-	isDoubtful := status.StartTime.Before(startTime.Add(-m.retention)) || status.EndTime.After(startTime.Add(maxClockError))
-	if next.hasSummary && !next.hasTimes && (isDoubtful || status.IsFailed()) {
-		ages, err := m.client.GetStreamAges(ctx, run)
-		values, now := slices.DeleteFunc(slices.Collect(maps.Values(ages)), func(age time.Duration) bool { return age == 0 }), m.getTime()
-		if err != nil || len(values) == 0 {
-			return &next, err
-		}
-		next.hasTimes, next.oldestTime = true, now.Add(-slices.Max(values))
-		if status.Input == input {
-			next.clockOffset = now.Add(-slices.Min(values)).Sub(status.EndTime)
+		next.HasTimes = next.HasTimes && status.StartTime.Equal(next.Status.StartTime) && !next.Status.IsRunning
+		next.Status, next.HasSummary, next.SummaryTime, next.ErrorTime = status, true, startTime, time.Time{}
+		if next.Status.Runs = nil; !next.HasTimes {
+			next.OldestTime = time.Time{}
 		}
 	}
-	return &next, nil
+	if next.IsCurrent = isCurrent(); next.IsCurrent {
+		next.SummaryTime = time.Time{}
+	}
+	return nil
+}
+
+func (m *Maintainer) updateTimes(ctx context.Context, next *entry, run *quorum.Run, startTime time.Time) error {
+	status := &next.Status
+	next.NeedsTimes = false
+	isDoubtful := m.retention > 0 && status.StartTime.Before(startTime.Add(-m.retention)) || status.EndTime.After(startTime.Add(maxClockError))
+	if !next.HasSummary || next.HasTimes || !isDoubtful && !status.IsFailed() {
+		return nil
+	}
+	ages, err := m.client.GetStreamAges(ctx, run)
+	values, now := slices.DeleteFunc(slices.Collect(maps.Values(ages)), func(age time.Duration) bool { return age == 0 }), m.getTime()
+	if err != nil || len(values) == 0 {
+		next.NeedsTimes = true
+		return err
+	}
+	next.HasTimes, next.OldestTime = true, now.Add(-slices.Max(values))
+	if status.Input == next.Input {
+		if next.ClockOffset = now.Add(-slices.Min(values)).Sub(status.EndTime); next.ClockOffset.Abs() <= maxClockError {
+			next.ClockOffset = 0
+		}
+	}
+	return nil
 }
 
 func hashObjects(run *quorum.Run) uint64 {
@@ -108,34 +264,20 @@ func hashObjects(run *quorum.Run) uint64 {
 	return digest.Sum64()
 }
 
-func (p policy) newIndex(entries map[string]*entry, startTime time.Time) *index {
-	var subjects []subject
-	var isIncomplete bool
-	for _, known := range entries {
-		// A run that stays unreadable delays expiry for only one step, or it would fill the disks.
-		isBehind := startTime.Sub(known.summaryTime) > p.retention/2
-		isIncomplete = isIncomplete || isBehind && startTime.Sub(known.errorTime) <= p.getStep()
-		if known.hasSummary {
-			subjects = append(subjects, subject{&known.status, known.clockOffset})
-		}
-	}
-	return &index{startTime: startTime, entries: entries, neighbors: p.findNeighbors(subjects), isIncomplete: isIncomplete}
-}
-
 // getCombinationState describes a combination that includes the run name. One in which a script had failed keeps its runs for as long as any of them has
-// failed. That is known only if an earlier listing showed the combination: this one may have passed the failed run before the failure.
+// failed. That is known only if an earlier pass showed the combination: the last one may have passed the failed run before the failure.
 func (i *index) getCombinationState(name string, combination *recording.Summary) (state recording.CombinationState) {
 	hasCombination := func(known *entry) bool {
-		return known != nil && known.hasStreams && slices.ContainsFunc(known.status.Combinations, func(other recording.Summary) bool { return other.Recording == combination.Recording })
+		return known != nil && known.HasStreams && slices.ContainsFunc(known.Status.Combinations, func(other recording.Summary) bool { return other.Recording == combination.Recording })
 	}
-	own := i.findEntry(name)
-	if !hasCombination(own) || !own.combinationTime.Before(i.startTime) {
+	own := i.findMember(name)
+	if !hasCombination(own) || !own.CombinationTime.Before(i.getCompleteTime()) {
 		return recording.CombinationState{KeepsRuns: combination.IsFailedCombination()}
 	}
 	for _, memberName := range combination.Runs {
-		member := i.entries[memberName]
-		state.MayBeRemoved = state.MayBeRemoved || !hasCombination(member) || member.status.StartTime.After(combination.EndTime)
-		mayHaveFailed := hasCombination(member) && (member.status.IsFailed() || member.summaryTime.Before(own.combinationTime))
+		member := i.findMember(memberName)
+		state.MayBeRemoved = state.MayBeRemoved || !hasCombination(member) || member.Status.StartTime.After(combination.EndTime)
+		mayHaveFailed := hasCombination(member) && (member.Status.IsFailed() || i.getSummaryTime(member).Before(own.CombinationTime))
 		state.KeepsRuns = state.KeepsRuns || combination.IsFailedCombination() && mayHaveFailed
 	}
 	return state
@@ -145,9 +287,9 @@ func (i *index) getCombinationState(name string, combination *recording.Summary)
 func (i *index) hashInputs(names []string) (isAnyAbsent bool, hash uint64) {
 	digest := fnv.New64a()
 	for _, name := range names {
-		known := cmp.Or(i.findEntry(name), &entry{})
-		_, _ = digest.Write(known.input[:])
-		isAnyAbsent = isAnyAbsent || !known.hasStreams
+		known := cmp.Or(i.findMember(name), &entry{})
+		_, _ = digest.Write(known.Input[:])
+		isAnyAbsent = isAnyAbsent || !known.HasStreams
 	}
 	return isAnyAbsent, digest.Sum64()
 }

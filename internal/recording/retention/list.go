@@ -22,11 +22,7 @@ type Status struct {
 
 // ListRuns is recording.Catalog.ListRuns with the time at which each run expires, by the catalog's retention period.
 func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.Filter) ([]Status, error) {
-	all, err := catalog.ListRuns(ctx, recording.Filter{}) // any run may keep one that matches
-	if err != nil {
-		return nil, err
-	}
-	listed, err := catalog.FilterRuns(ctx, slices.Clone(all), filter)
+	listed, all, search, err := catalog.ListRunsWithContext(ctx, filter)
 	if err != nil {
 		return nil, err
 	}
@@ -49,8 +45,18 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 		if options.Retention == 0 || status.IsAlias || status.IsImported || status.IsPinned || status.IsMarked || !isClean(&status.Summary) {
 			return nil
 		}
+		// A store has ranked the runs that it has indexed, of which only some are here.
+		isIndexed := func(name string) bool {
+			_, isUnindexed := slices.BinarySearch(search.Unindexed, name)
+			return search.IsIndexed && !isUnindexed
+		}
+		if isIndexed(status.Name) {
+			status.KeptFor = slices.DeleteFunc(slices.Clone(search.KeptFor[status.Name]), func(name string) bool { return !isIndexed(name) })
+		}
 		for _, other := range neighbors[status.Name] {
-			status.KeptFor = append(status.KeptFor, other.Name)
+			if !isIndexed(status.Name) || !isIndexed(other.Name) {
+				status.KeptFor = append(status.KeptFor, other.Name)
+			}
 		}
 		for _, combination := range status.Combinations {
 			for _, name := range combination.Runs {

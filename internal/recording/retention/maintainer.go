@@ -14,10 +14,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"reprise/internal/base/parallel"
 	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/recording"
+	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
@@ -26,10 +26,7 @@ const (
 	// maintenanceInterval exceeds the time for which a seal waits for a heartbeat, so a run that has
 	// not changed between two passes has no live host.
 	maintenanceInterval = 5 * time.Second
-	// idleFactor is the least ratio of the time between passes to the time for listing all runs,
-	// which grows with their number.
-	idleFactor     = 10
-	runConcurrency = 32
+	runConcurrency      = 32
 	// takeoverDelay is how long after its time a second store proposes an expiry. The first may have a slow clock or a longer retention.
 	takeoverDelay = 30 * time.Second
 	// refusalWarningDelay is how long proposals must be refused before that is logged. Stores that agree still differ for a pass or two.
@@ -56,19 +53,19 @@ type Maintainer struct {
 	getTime     func() time.Time
 	// probeTimeout bounds the wait for the status of a store, after which the others maintain its runs.
 	probeTimeout    time.Duration
-	listingDuration time.Duration
-	index           atomic.Pointer[index] // of the latest complete pass
+	minIndexedCount int
+	index           atomic.Pointer[index]
 
-	mutex sync.Mutex
-	scans map[string]*scanResult
-	notes map[string]runNotes
+	mutex     sync.Mutex
+	scans     map[string]*scanResult
+	scanTimes map[string]time.Time // of the last step
+	notes     map[string]runNotes  // of the runs in the queue
 }
 
 // runNotes keep a maintainer from repeating work on a run that it maintains.
 type runNotes struct {
 	// cleanState is the garbageState at which the run had no garbage.
 	cleanState  string
-	scanTime    time.Time
 	refusalTime time.Time // of the first refusal in a row
 }
 
@@ -80,6 +77,10 @@ type Options struct {
 	Deriver *recording.Deriver
 	// RunFollower, if not nil, runs a recording.Follower of a large run that is growing, and returns when that has ended.
 	RunFollower func(ctx context.Context, runName string) error
+	// Disk, if not nil, holds the index of the runs, which otherwise stays in memory.
+	Disk disk.Disk
+	// MinIndexedCount replaces defaultMinIndexedCount, for tests.
+	MinIndexedCount int
 	// GetTime replaces the store's clock, for tests.
 	GetTime func() time.Time
 }
@@ -89,12 +90,15 @@ func NewMaintainer(catalog *recording.Catalog, options Options) *Maintainer {
 	if options.GetTime == nil {
 		options.GetTime = time.Now
 	}
-	return &Maintainer{
+	m := &Maintainer{
 		policy: policy{catalog.GetOptions().Retention}, catalog: catalog, client: catalog.GetOptions().Client,
 		publisher: recording.NewPublisher(catalog, options.Deriver, options.Logger), storeName: options.StoreName, logger: options.Logger,
 		getTime: options.GetTime, probeTimeout: time.Second, scans: map[string]*scanResult{}, notes: map[string]runNotes{},
 		runFollower: options.RunFollower, followers: followerTable{runs: map[string]*followedRun{}},
+		scanTimes: map[string]time.Time{}, minIndexedCount: cmp.Or(options.MinIndexedCount, defaultMinIndexedCount),
 	}
+	m.index.Store(openIndex(options.Disk, m.policy))
+	return m
 }
 
 // RunPasses maintains the runs until ctx ends. Publishing a large run takes many passes, so it
@@ -105,18 +109,24 @@ func (m *Maintainer) RunPasses(ctx context.Context) {
 			m.logger.Warn("run maintenance failed and will be retried", "error", err)
 		}
 	}
-	var publisher sync.WaitGroup
-	defer publisher.Wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	m.followers.ctx = ctx
 	defer m.followers.running.Wait()
+	defer func() { reportFailure(m.index.Load().saveIfDue(m.minIndexedCount, true)) }()
+	tasks.Go(func() {
+		for retry.SleepFor(ctx, time.Second) == nil {
+			m.index.Load().mergeTables(ctx)
+		}
+	})
 	var isPublishing atomic.Bool
-	for retry.SleepFor(ctx, max(maintenanceInterval, idleFactor*m.listingDuration)) == nil {
+	for retry.SleepFor(ctx, maintenanceInterval) == nil {
 		// A listing that starts while something is being published may lack its record.
 		wasPublishing := isPublishing.Load()
 		publications, err := m.runPass(ctx)
 		if reportFailure(err); !wasPublishing && len(publications) > 0 {
 			isPublishing.Store(true)
-			publisher.Go(func() {
+			tasks.Go(func() {
 				defer isPublishing.Store(false)
 				reportFailure(m.publisher.PublishRecordings(ctx, publications, time.Now()))
 			})
@@ -124,46 +134,20 @@ func (m *Maintainer) RunPasses(ctx context.Context) {
 	}
 }
 
-// runPass returns the recordings that should be published. It goes on after the failure of one
-// run, and returns the first such failure.
-func (m *Maintainer) runPass(ctx context.Context) (publications []recording.Publication, firstErr error) {
-	storeNames, previous := m.listAvailableStores(ctx), m.index.Load()
-	entries, startTime, isComplete := map[string]*entry{}, m.getTime(), true
-	var mutex sync.Mutex
-	listingStartTime, listingDuration := time.Now(), time.Duration(0)
-	err := m.client.ScanRuns(ctx, recording.ListedPrefixes, func(runs []*quorum.Run, isVerified bool) {
-		listingDuration += time.Since(listingStartTime)
-		isComplete = isComplete && isVerified
-		if runs = slices.DeleteFunc(runs, func(run *quorum.Run) bool { return !run.IsVerified }); len(runs) > 0 {
-			_ = parallel.RunWithLimit(ctx, len(runs), runConcurrency, func(ctx context.Context, index int) error {
-				run := runs[index]
-				next, indexErr := m.updateEntry(ctx, previous, run, startTime)
-				added, err := m.maintainRun(ctx, previous, next, run, slices.Index(rankStores(storeNames, run.Name), m.storeName))
-				mutex.Lock()
-				defer mutex.Unlock()
-				entries[run.Name], publications, firstErr = next, append(publications, added...), cmp.Or(firstErr, err, indexErr)
-				return nil
-			})
-		}
-		listingStartTime = time.Now()
-	})
-	if err = cmp.Or(err, ctx.Err()); err == nil && isComplete {
-		m.listingDuration = listingDuration
-		m.index.Store(m.newIndex(entries, startTime))
-		m.forgetRuns(entries)
-		m.followers.forgetRuns(entries)
-	}
-	return publications, cmp.Or(firstErr, err)
-}
-
-// forgetRuns drops what no longer applies to entries. A scan goes after an hour, since it also holds ages.
-func (m *Maintainer) forgetRuns(entries map[string]*entry) {
+// forgetScans drops a scan after an hour, since it also holds ages, and at once if its run is gone or has changed.
+func (m *Maintainer) forgetScans() {
+	current := m.index.Load()
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	maps.DeleteFunc(m.notes, func(name string, _ runNotes) bool { return entries[name] == nil })
-	maps.DeleteFunc(m.scans, func(name string, scan *scanResult) bool {
-		return entries[name] == nil || entries[name].input != scan.input || m.getTime().Sub(scan.time) > time.Hour
-	})
+	scans := maps.Clone(m.scans)
+	maps.DeleteFunc(m.scanTimes, func(_ string, scanTime time.Time) bool { return m.getTime().Sub(scanTime).Abs() > m.getStep() })
+	m.mutex.Unlock()
+	for name, scan := range scans {
+		if known := current.findEntry(name); known == nil || known.Input != scan.input || m.getTime().Sub(scan.time) > time.Hour {
+			m.mutex.Lock()
+			delete(m.scans, name)
+			m.mutex.Unlock()
+		}
+	}
 }
 
 // listAvailableStores returns the stores that are caught up and accept data. If all are full, they still have to expire runs.
@@ -197,113 +181,122 @@ func rankStores(storeNames []string, run string) []string {
 	return slices.SortedFunc(slices.Values(storeNames), func(a, b string) int { return bytes.Compare(getScore(b), getScore(a)) })
 }
 
-// maintainRun does the work of the store with the given rank, by the index of the previous pass.
-// It returns the recordings of the run that lack a published pack or derived file.
-func (m *Maintainer) maintainRun(ctx context.Context, previous *index, next *entry, run *quorum.Run, rank int) ([]recording.Publication, error) {
-	if rank != 0 && (rank != 1 || !m.mayExpire(previous, run, m.getTime().Add(-m.retention-takeoverDelay))) {
-		return nil, nil
-	}
-	m.mutex.Lock()
-	notes := m.notes[run.Name]
-	m.mutex.Unlock()
-	defer func() {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.notes[run.Name] = notes
-	}()
-	known := cmp.Or(previous.findEntry(run.Name), &entry{})
-	var firstErr error
-	if rank == 0 && run.HasExpiryIntent() {
-		if firstErr = m.classifyError(&notes, m.client.ResolveIntents(ctx, run)); run.IsPinned {
-			return nil, firstErr
-		}
-	}
-	if isExpired, err := m.expireRun(ctx, previous, run, &notes); isExpired || rank != 0 {
-		return nil, cmp.Or(firstErr, err)
-	} else if err != nil {
-		firstErr = err
-	}
-	err := cmp.Or(firstErr, m.collectGarbage(ctx, previous, run, next.hasStreams || known.objects == next.objects, &notes))
-	status := recording.DescribeRun(run)
-	isFollowed := m.followRun(run, !status.IsSealed && known.input != next.input)
-	if next.hasStreams && !status.IsSealed {
-		return nil, cmp.Or(m.catalog.AdvanceRun(ctx, run, known.input == next.input), err)
-	}
-	if isFollowed {
-		return nil, err
-	}
-	return m.publisher.ListPublications(run, &status), err
+// runLook is a run in one pass.
+type runLook struct {
+	run *quorum.Run
+	// known is its entry before the pass, which is empty for a new run, and next the one for this listing.
+	known, next *entry
+	notes       *runNotes
+	rank        int // of this store
 }
 
-// expireRun scans a run that keeps changing, as one that cron starts does, only once in each step.
-func (m *Maintainer) expireRun(ctx context.Context, previous *index, run *quorum.Run, notes *runNotes) (isExpired bool, err error) {
-	now := m.getTime()
-	if !m.mayExpire(previous, run, now.Add(-m.retention)) {
-		return false, nil
+// maintainRun does the work of the store with the look's rank. It returns the recordings of the run that lack a published pack
+// or derived file, and whether no store has anything else left to do but an expiry. Each store watches for that, since any may have to take over.
+func (m *Maintainer) maintainRun(ctx context.Context, current *index, look runLook) (_ []recording.Publication, isFinished bool, _ error) {
+	run := look.run
+	var firstErr error
+	if look.rank == 0 && run.HasExpiryIntent() {
+		if firstErr = m.classifyError(look.notes, m.client.ResolveIntents(ctx, run)); run.IsPinned {
+			return nil, false, firstErr
+		}
+	}
+	isExpired, isPending, expiryErr := m.expireRun(ctx, current, look)
+	if firstErr = cmp.Or(firstErr, expiryErr); isExpired {
+		return nil, false, firstErr
+	}
+	status := recording.DescribeRun(run)
+	isUnsealed := look.next.HasStreams && !status.IsSealed
+	if isUnsealed && look.rank != 0 {
+		return nil, false, firstErr
+	}
+	isClean, garbageErr := m.collectGarbage(ctx, current, look)
+	isFollowed := look.rank == 0 && m.followRun(run, isUnsealed && look.known.Input != look.next.Input)
+	if firstErr = cmp.Or(firstErr, garbageErr); isUnsealed {
+		return nil, false, cmp.Or(m.catalog.AdvanceRun(ctx, run, look.known.Input == look.next.Input), firstErr)
+	}
+	if isFollowed {
+		return nil, false, firstErr
+	}
+	return m.publisher.ListPublications(run, &status), isClean && !isPending && !run.HasExpiryIntent(), firstErr
+}
+
+// expireRun sets isPending if this store has proposed an expiry in vain. It scans a run that keeps changing, as one that cron starts does, only once in each step.
+func (m *Maintainer) expireRun(ctx context.Context, current *index, look runLook) (isExpired, isPending bool, err error) {
+	run, notes, now := look.run, look.notes, m.getTime()
+	if look.rank != 0 && look.rank != 1 || !m.mayExpire(current, look.next, run, now.Add(-m.retention-time.Duration(look.rank)*takeoverDelay)) {
+		return false, false, nil
 	}
 	m.mutex.Lock()
-	scan := m.scans[run.Name]
-	m.mutex.Unlock()
+	scan, scanTime := m.scans[run.Name], m.scanTimes[run.Name]
 	if scan == nil || scan.input != recording.HashRun(run) {
-		if now.Sub(notes.scanTime).Abs() < m.getStep() {
-			return false, nil
+		if now.Sub(scanTime).Abs() < m.getStep() {
+			m.mutex.Unlock()
+			return false, false, nil
 		}
-		notes.scanTime = now
+		m.scanTimes[run.Name] = now
 	}
-	objects, err := m.planExpiry(ctx, previous, run)
+	m.mutex.Unlock()
+	objects, err := m.planExpiry(ctx, current, run)
 	if err == nil && len(objects) == 0 {
-		return false, nil
+		return false, false, nil
 	} else if err == nil {
 		err = m.client.Expire(ctx, run, objects)
 	}
+	streamCount := len(slices.DeleteFunc(objects, func(listed quorum.Object) bool { return listed.Kind != object.KindStream }))
+	if err != nil || streamCount == len(run.Streams) {
+		m.mutex.Lock()
+		delete(m.scanTimes, run.Name)
+		m.mutex.Unlock()
+	}
 	if err != nil {
-		notes.scanTime = time.Time{}
-		return false, m.classifyError(notes, err)
+		return false, true, m.classifyError(notes, err)
 	}
 	notes.refusalTime = time.Time{}
-	m.logger.Info("run expired", "run", run.Name, "streams", len(slices.DeleteFunc(objects, func(listed quorum.Object) bool { return listed.Kind != object.KindStream })), "of", len(run.Streams))
-	return true, nil
+	m.logger.Info("run expired", "run", run.Name, "streams", streamCount, "of", len(run.Streams))
+	return true, false, nil
 }
 
-// collectGarbage examines a run whenever its objects or combinations have changed. isSettled gives
-// a writer one pass to save the stream for a link that it has saved first.
-func (m *Maintainer) collectGarbage(ctx context.Context, previous *index, run *quorum.Run, isSettled bool, notes *runNotes) error {
-	state := fmt.Sprint(hashObjects(run))
+// collectGarbage examines a run whenever its objects or combinations have changed, and reports whether it has none. Only the store
+// of rank 0 removes any. A writer gets one pass to save the stream for a link that it has saved first.
+func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look runLook) (isClean bool, err error) {
+	run, notes, state := look.run, look.notes, fmt.Sprint(look.next.Objects)
 	for _, combination := range recording.DescribeRun(run).Combinations {
-		if known := previous.getCombinationState(run.Name, &combination); known.MayBeRemoved {
-			_, inputs := previous.hashInputs(combination.Runs)
+		if known := current.getCombinationState(run.Name, &combination); known.MayBeRemoved {
+			_, inputs := current.hashInputs(combination.Runs)
 			state += fmt.Sprint(known, inputs)
 		}
 	}
 	alias, isAlias := recording.FindAlias(run)
-	if isAnyAbsent, inputs := previous.hashInputs(alias.Runs); isAnyAbsent {
+	if isAnyAbsent, inputs := current.hashInputs(alias.Runs); isAnyAbsent {
 		state += fmt.Sprint(isAnyAbsent, inputs)
 	}
-	if !isSettled || state == notes.cleanState {
-		return nil
+	if !look.next.HasStreams && look.known.Objects != look.next.Objects || state == notes.cleanState {
+		return state == notes.cleanState, nil
 	}
-	if len(run.Records) > 1 { // the listing of all runs lacks the data of deltas
-		var err error
+	if len(run.Records) > 1 { // a listing of many runs lacks the data of deltas
 		if run, err = m.client.GetRun(ctx, run.Name); err != nil || !run.IsVerified {
-			return err
+			return false, err
 		}
 	}
-	garbage, err := m.planGarbage(ctx, previous, run)
-	if err != nil {
-		return err
+	garbage, err := m.planGarbage(ctx, current, run)
+	var remainders []quorum.Object
+	if err == nil && len(garbage) == 0 {
+		remainders, err = m.catalog.SelectRemainders(ctx, run)
 	}
-	if len(garbage) > 0 {
-		return m.classifyError(notes, m.client.RemoveGarbage(ctx, run.Name, garbage))
+	switch {
+	case err != nil || look.rank != 0 && len(garbage)+len(remainders) > 0:
+		return false, err
+	case len(garbage) > 0:
+		return false, m.classifyError(notes, m.client.RemoveGarbage(ctx, run.Name, garbage))
+	case len(remainders) > 0:
+		return false, m.classifyError(notes, m.client.Expire(ctx, run, remainders))
+	case look.rank == 0:
+		err = m.catalog.SaveDeltas(ctx, run)
 	}
-	if remainders, err := m.catalog.SelectRemainders(ctx, run); err != nil {
-		return err
-	} else if len(remainders) > 0 {
-		return m.classifyError(notes, m.client.Expire(ctx, run, remainders))
-	}
-	if err = m.catalog.SaveDeltas(ctx, run); err == nil && (len(run.Streams) > 0 || isAlias) {
+	if isClean = err == nil && (len(run.Streams) > 0 || isAlias); isClean {
 		notes.cleanState = state
 	}
-	return err
+	return isClean, err
 }
 
 // classifyError returns nil for the failure of a removal that is no fault: a pin, new data, or a brief disagreement.

@@ -151,7 +151,7 @@ func (p policy) findNeighbors(runs []subject) map[string][]*failure {
 	}
 	margin, candidates := p.getOverlapMargin(), map[*failure][]subject{}
 	for _, run := range runs {
-		if !isClean(&run.Summary) && !run.HasRepeatedScript && !run.IsRunning { // it stays anyway
+		if run.staysAnyway() {
 			continue
 		}
 		for _, lifetime := range run.listLifetimes() {
@@ -167,13 +167,38 @@ func (p policy) findNeighbors(runs []subject) map[string][]*failure {
 	}
 	neighbors := map[string][]*failure{}
 	for other, runs := range candidates {
-		reused := slices.DeleteFunc(slices.Clone(runs), func(run subject) bool { return !run.HasRepeatedScript })
-		single := slices.DeleteFunc(runs, func(run subject) bool { return run.HasRepeatedScript })
-		for _, run := range slices.Concat(other.selectClosest(single), other.selectClosest(reused)) {
+		for _, run := range other.selectNeighbors(runs) {
 			neighbors[run.Name] = append(neighbors[run.Name], other)
 		}
 	}
 	return neighbors
+}
+
+func (s subject) staysAnyway() bool {
+	return !isClean(&s.Summary) && !s.HasRepeatedScript && !s.IsRunning
+}
+
+// isCandidate reports whether the failure may keep run, if they share a key.
+func (p policy) isCandidate(f *failure, run subject) bool {
+	return f.Name != run.Name && !run.staysAnyway() && overlaps(run.listLifetimes(), f.intervals, p.getOverlapMargin())
+}
+
+// selectNeighbors returns those of the candidates that the failure keeps. It reuses their memory.
+func (f *failure) selectNeighbors(candidates []subject) []subject {
+	reused := slices.DeleteFunc(slices.Clone(candidates), func(run subject) bool { return !run.HasRepeatedScript })
+	single := slices.DeleteFunc(candidates, func(run subject) bool { return run.HasRepeatedScript })
+	return slices.Concat(f.selectClosest(single), f.selectClosest(reused))
+}
+
+// getDistance returns the time between the ends of run and of the failure.
+func (f *failure) getDistance(run subject) time.Duration {
+	distance := time.Duration(math.MaxInt64)
+	for _, lifetime := range run.listLifetimes() {
+		for _, interval := range f.intervals {
+			distance = min(distance, lifetime.End.Sub(interval.End).Abs())
+		}
+	}
+	return distance
 }
 
 // selectClosest applies maxNeighborCount. It prefers the runs that share a peer which few of the
@@ -194,14 +219,9 @@ func (f *failure) selectClosest(runs []subject) []subject {
 		}
 	}
 	for index, run := range runs {
-		ranks[index] = rank{run, math.MaxInt, math.MaxInt64}
+		ranks[index] = rank{run, math.MaxInt, f.getDistance(run)}
 		for _, key := range f.listSharedKeys(&run.Summary) {
 			ranks[index].userCount = min(ranks[index].userCount, userCounts[key])
-		}
-		for _, lifetime := range run.listLifetimes() {
-			for _, interval := range f.intervals {
-				ranks[index].distance = min(ranks[index].distance, lifetime.End.Sub(interval.End).Abs())
-			}
 		}
 	}
 	slices.SortFunc(ranks, func(a, b rank) int {

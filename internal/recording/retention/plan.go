@@ -49,29 +49,41 @@ func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run) ([]start, e
 	return result.starts, result.err
 }
 
-// mayExpire reports, without any I/O, whether a start of run may have been saved before deadline and be expirable.
-func (m *Maintainer) mayExpire(current *index, run *quorum.Run, deadline time.Time) bool {
-	known := current.findEntry(run.Name)
-	if m.retention == 0 || known == nil || current.isIncomplete || !known.hasTimes || !known.oldestTime.Before(deadline) {
+// findReasonsToKeep returns the failures whose neighbor a run is, and whether those or anything else keeps it, unless its name is reused.
+func (m *Maintainer) findReasonsToKeep(current *index, known *entry, status *recording.RunStatus) (keepers []*failure, isKept bool) {
+	keepsRun := func(combination recording.Summary) bool {
+		return current.getCombinationState(status.Name, &combination).KeepsRuns
+	}
+	isKept = !isClean(&known.Status.Summary) && !known.Status.IsRunning || known.Status.HasFailed || status.IsPinned || status.IsMarked || slices.ContainsFunc(status.Combinations, keepsRun)
+	if !isKept || known.Status.HasRepeatedScript {
+		keepers = current.findKeepers(known)
+	}
+	return keepers, isKept || len(keepers) > 0
+}
+
+// mayExpire reports, without asking a store, whether a start of run may have been saved before deadline and be expirable. known may be nil.
+func (m *Maintainer) mayExpire(current *index, known *entry, run *quorum.Run, deadline time.Time) bool {
+	if m.retention == 0 || known == nil || !known.HasTimes || !known.OldestTime.Before(deadline) || !current.isUsable() {
 		return false
 	}
-	status := recording.DescribeRun(run)
-	isKept := !isClean(&known.status.Summary) && !known.status.IsRunning || known.status.HasFailed || len(current.neighbors[run.Name]) > 0
-	keepsRun := func(combination recording.Summary) bool {
-		return current.getCombinationState(run.Name, &combination).KeepsRuns
+	if known.Status.HasRepeatedScript {
+		return true
 	}
-	return known.status.HasRepeatedScript || !isKept && !status.IsPinned && !status.IsMarked && !slices.ContainsFunc(status.Combinations, keepsRun)
+	_, isKept := m.findReasonsToKeep(current, known, new(recording.DescribeRun(run)))
+	return !isKept
 }
 
 // planExpiry returns the objects of run that have expired by this store's clock and setting, or nil.
 func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum.Run) ([]quorum.Object, error) {
-	deadline := m.getTime().Add(-m.retention)
-	if !m.mayExpire(current, run, deadline) {
+	deadline, known := m.getTime().Add(-m.retention), current.findEntry(run.Name)
+	if !m.mayExpire(current, known, run, deadline) {
 		return nil, nil
 	}
 	// The index covers a start, and whatever overlapped it, only some time after its end.
-	if coveredTime := current.entries[run.Name].summaryTime.Add(-m.retention / 2); coveredTime.Before(deadline) {
-		deadline = coveredTime
+	for _, coveredTime := range []time.Time{current.getSummaryTime(known), current.getCompleteTime()} {
+		if coveredTime = coveredTime.Add(-m.retention / 2); coveredTime.Before(deadline) {
+			deadline = coveredTime
+		}
 	}
 	starts, err := m.getStarts(ctx, run)
 	if err != nil {
@@ -90,11 +102,14 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 	if !coverage.IsEmpty() && !slices.ContainsFunc(starts, func(next start) bool { return next.isCovered }) {
 		return nil, nil // what was pinned is missing, so the listing is no basis for a removal
 	}
-	if known := current.entries[run.Name]; known.status.Input == recording.HashRun(run) && isClean(&known.status.Summary) &&
+	if known.Status.Input == recording.HashRun(run) && isClean(&known.Status.Summary) &&
 		slices.ContainsFunc(all, func(next recording.Start) bool { return !isClean(&next.Summary) }) {
 		return nil, fmt.Errorf("run %q is kept: its summary says that it has succeeded, but its segments do not", run.Name)
 	}
-	expired := m.selectExpired(starts, deadline, current.neighbors[run.Name])
+	expired := m.selectExpired(starts, deadline, current.findKeepers(known))
+	if err := current.getError(); err != nil { // a failure or a combination may have been missed
+		return nil, err
+	}
 	if len(expired) > maxExpiredStartCount {
 		expired = expired[:maxExpiredStartCount]
 	}
@@ -105,9 +120,10 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 const maxExpiredStartCount = 10000
 
 func (m *Maintainer) planGarbage(ctx context.Context, current *index, run *quorum.Run) ([]quorum.Object, error) {
-	return m.catalog.SelectGarbage(ctx, run, func(combination *recording.Summary) recording.CombinationState {
+	garbage, err := m.catalog.SelectGarbage(ctx, run, func(combination *recording.Summary) recording.CombinationState {
 		return current.getCombinationState(run.Name, combination)
 	})
+	return garbage, cmp.Or(err, current.getError())
 }
 
 // CheckRemoval returns nil if this store would itself remove what another store proposes to remove from the run name.

@@ -4,8 +4,9 @@
 // A start expires only if there is proof that nobody needs it (selectExpired): it succeeded, two stores
 // have had it for the retention period, and no pin, mark, combination or nearby failure (neighbors.go) keeps it.
 //
-// Each store lists all runs every few seconds into an index (index.go), and maintains its share of
-// them (maintainer.go). It deletes nothing by itself. It proposes a removal to another store, which makes the same
+// Each store keeps an index of all runs (index.go), which also answers searches (search.go). Every few seconds it looks at the
+// runs that have changed or are due (queue.go), and maintains its share of them (maintainer.go).
+// It deletes nothing by itself. It proposes a removal to another store, which makes the same
 // plan from its own clock, its own setting and its own listing (plan.go), and signs if the proposal is within that plan.
 package retention
 

@@ -117,19 +117,23 @@ func (c *Client) Repair(ctx context.Context, run *Run) error {
 
 // listBatch is the answer to one listRequest.
 type listBatch struct {
-	runs       []*Run
-	isVerified bool
-	nextRun    string // the first name that it does not cover, or ""
+	runs []*Run
+	// isAnswered says that enough stores have answered, and isVerified also that they dispute no removal.
+	isAnswered, isVerified bool
+	nextRun                string // the first name that it does not cover, or ""
 }
 
 // listRequest is a MethodList, which ends after about one page if isPartial is set.
 type listRequest struct {
 	storerpc.Request
 	isPartial bool
+	names     []string // the runs of a MethodListRuns, or nil
 }
 
 func (c *Client) listRuns(ctx context.Context, request listRequest) (listBatch, error) {
-	request.Method = storerpc.MethodList
+	if request.Method = storerpc.MethodList; request.names != nil {
+		request.Method, request.Payload = storerpc.MethodListRuns, [][]byte{storerpc.EncodeRunNames(request.names)}
+	}
 	answers, err := c.listGroups(ctx, request)
 	if err != nil {
 		return listBatch{}, fmt.Errorf("list runs: %w", err)
@@ -153,7 +157,7 @@ func (c *Client) listRuns(ctx context.Context, request listRequest) (listBatch, 
 		}
 	}
 	objects = c.dropExpiring(ctx, objects)
-	batch.runs = buildRuns(objects, batch.isVerified)
+	batch.runs, batch.isAnswered = buildRuns(objects, batch.isVerified), batch.isVerified
 	batch.isVerified = batch.isVerified && !slices.ContainsFunc(objects, func(listed Object) bool { return listed.isDisputed })
 	return batch, nil
 }
@@ -218,7 +222,9 @@ func (c *Client) listMember(ctx context.Context, group *group, member *member, r
 	for {
 		page := request.Request
 		response, err := c.callMember(ctx, member, &page)
-		if err != nil {
+		if errors.Is(err, storerpc.CodeInvalid) && request.names != nil {
+			return c.listEachRun(ctx, group, member, request)
+		} else if err != nil {
 			return listing{}, err
 		}
 		if result.view.Own == 0 {

@@ -200,12 +200,11 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 	}
 }
 
-func (e *engine) searchRuns(request *storerpc.Request, response *storerpc.Response) error {
+func (e *engine) searchRuns(request *storerpc.Request, response *storerpc.Response) (err error) {
 	if e.options.SearchRuns == nil {
 		return errors.New("this store has no index of the runs")
 	}
-	runs, err := e.options.SearchRuns(e.ctx, joinParts(request.Payload))
-	response.Payload = storerpc.EncodeRunNames(runs)
+	response.Payload, err = e.options.SearchRuns(e.ctx, joinParts(request.Payload))
 	return err
 }
 

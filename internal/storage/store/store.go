@@ -111,7 +111,7 @@ type Options struct {
 	// store has proposed. Without it, the store approves nothing.
 	CheckRemoval func(ctx context.Context, run string, removals []object.Removal) error
 	// SearchRuns, if not nil, serves storerpc.MethodSearchRuns.
-	SearchRuns func(ctx context.Context, query []byte) ([]string, error)
+	SearchRuns func(ctx context.Context, query []byte) ([]byte, error)
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 

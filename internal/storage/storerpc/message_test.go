@@ -42,3 +42,13 @@ func FuzzDecodeResponse(f *testing.F) {
 		HasMore: true, Objects: []Listed{{Info: exampleInfo, HasData: true, Data: []byte("data")}}, Payload: []byte("payload"),
 	}, DecodeResponse)
 }
+
+func FuzzDecodeRunNames(f *testing.F) {
+	f.Add(EncodeRunNames([]string{"first", "second"}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		names, err := DecodeRunNames(payload)
+		if again, _ := DecodeRunNames(EncodeRunNames(names)); err == nil && !reflect.DeepEqual(again, names) {
+			t.Errorf("%q became %q", names, again)
+		}
+	})
+}

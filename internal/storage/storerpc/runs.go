@@ -13,7 +13,7 @@ const (
 	// MethodListChangedRuns returns, as its Payload, the runs that have gained or lost something after the request's ChangeCursor.
 	// Losses are remembered only until a restart. If it cannot resume the cursor, it returns none and the present end.
 	MethodListChangedRuns
-	// MethodSearchRuns returns, as its Payload, the runs that may match the query in Payload. Package retention defines that.
+	// MethodSearchRuns answers the query in Payload from the index of the runs. Package recording defines both payloads.
 	MethodSearchRuns
 )
 

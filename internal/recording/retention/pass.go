@@ -1,0 +1,199 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"reprise/internal/base/parallel"
+	"reprise/internal/recording"
+	"reprise/internal/storage/quorum"
+)
+
+const (
+	// queueBatchLength is the number of names that are read from the queue at once.
+	queueBatchLength = 4096
+	// maxScanDuration is the part of a pass that building the index may take.
+	maxScanDuration = 20 * time.Second
+	// maxScanPeriod is the longest time in which the slow scan covers all runs.
+	maxScanPeriod = 24 * time.Hour
+	// feedGraceTime keeps the cursor of a group's slowest store from falling behind.
+	feedGraceTime = 200 * time.Millisecond
+)
+
+// pass is one round of a Maintainer.
+type pass struct {
+	*Maintainer
+	current    *index
+	storeNames []string
+	startTime  time.Time
+
+	resultMutex  sync.Mutex
+	publications []recording.Publication
+	firstErr     error
+	// isUnverified says that some run could not be looked at, and isIncomplete that one may have failed without the index knowing.
+	isUnverified, isIncomplete bool
+}
+
+// runPass returns the recordings that should be published. It goes on after the failure of one
+// run, and returns the first such failure.
+func (m *Maintainer) runPass(ctx context.Context) ([]recording.Publication, error) {
+	if err := m.index.Load().getError(); err != nil {
+		m.logger.Warn("rebuilding the index of the runs", "reason", err)
+		m.index.Store(newEmptyIndex(m.index.Load().disk, m.policy))
+	}
+	p := &pass{Maintainer: m, current: m.index.Load(), storeNames: m.listAvailableStores(ctx), startTime: m.getTime()}
+	if err := p.current.readChanges(ctx, m.client, feedGraceTime); errors.Is(err, quorum.ErrNoQuorum) {
+		return nil, nil // doctor and the stores' own logs report that
+	} else if err != nil {
+		return nil, err
+	}
+	p.current.queueDueRuns(p.startTime)
+	err := p.visitQueue(ctx)
+	var isScanned bool
+	if err == nil {
+		isScanned, err = p.continueScan(ctx)
+	}
+	p.current.queueWatchers()
+	p.current.finishPass(p.startTime, cmp.Or(err, ctx.Err()) == nil && isScanned && !p.isUnverified, p.isIncomplete)
+	m.forgetScans()
+	m.followers.forgetRuns(p.current)
+	return p.publications, cmp.Or(p.firstErr, err, ctx.Err(), p.current.saveIfDue(m.minIndexedCount, false))
+}
+
+func (p *pass) visitQueue(ctx context.Context) error {
+	for after := ""; ; {
+		names, marks := p.current.listQueue(after, queueBatchLength)
+		if len(names) == 0 {
+			return nil
+		}
+		after = names[len(names)-1]
+		err := p.client.ScanNamedRuns(ctx, names, recording.ListedPrefixes, func(runs []*quorum.Run, _ bool) { p.visitRuns(ctx, runs, marks) })
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// continueScan reports whether the index now lacks no run, as of the start of the pass.
+func (p *pass) continueScan(ctx context.Context) (isScanned bool, err error) {
+	state := p.current.changeState(func(state *indexState) {
+		if state.NeedsScan && !state.IsScanning {
+			state.NeedsScan, state.IsScanning, state.ScanCursor = false, true, ""
+		}
+	})
+	period := min(cmp.Or(p.retention/3, maxScanPeriod), maxScanPeriod)
+	if wait := state.NextScanTime.Sub(p.startTime); !state.IsScanning && wait > 0 && wait <= period {
+		return !state.NeedsScan, nil
+	}
+	for deadline := time.Now().Add(maxScanDuration); ; {
+		runs, next, err := p.client.ListRunsFrom(ctx, state.ScanCursor, recording.ListedPrefixes)
+		if err != nil {
+			return false, err
+		}
+		p.current.queueVanished(state.ScanCursor, next, runs)
+		runCount := len(runs)
+		// A second look within one pass would take a running script's host for lost.
+		p.visitRuns(ctx, slices.DeleteFunc(runs, func(run *quorum.Run) bool { return p.current.getMark(run.Name) != "" }), nil)
+		if ctx.Err() != nil {
+			return false, nil
+		}
+		state = p.current.changeState(func(state *indexState) {
+			state.ScanCursor, state.IsScanning = next, state.IsScanning && next != ""
+			state.NextScanTime = p.startTime.Add(time.Duration(float64(period) * float64(runCount+1) / float64(max(state.RunCount, runCount)+1)))
+		})
+		if !state.IsScanning || time.Now().After(deadline) {
+			return !state.IsScanning && !state.NeedsScan, nil
+		}
+	}
+}
+
+// visitRuns looks at runs, which had marks in the queue when they were listed.
+func (p *pass) visitRuns(ctx context.Context, runs []*quorum.Run, marks map[string]string) {
+	_ = parallel.RunWithLimit(ctx, len(runs), runConcurrency, func(ctx context.Context, index int) error {
+		if run := runs[index]; run.IsVerified && p.visitRun(ctx, run) {
+			p.current.removeFromQueue(run.Name, marks[run.Name])
+		} else if marks[run.Name] == "" {
+			p.current.addToQueue(run.Name)
+		}
+		return nil
+	})
+	saveErr := p.current.saveIfDue(p.minIndexedCount, false)
+	p.resultMutex.Lock()
+	defer p.resultMutex.Unlock()
+	p.isUnverified = p.isUnverified || slices.ContainsFunc(runs, func(run *quorum.Run) bool { return !run.IsVerified })
+	p.firstErr = cmp.Or(p.firstErr, saveErr)
+}
+
+// visitRun indexes and maintains a run, and reports whether it needs no other look before its due time.
+func (p *pass) visitRun(ctx context.Context, run *quorum.Run) (isSettled bool) {
+	known := p.current.findEntry(run.Name)
+	p.mutex.Lock()
+	notes := p.notes[run.Name]
+	p.mutex.Unlock()
+	defer func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.notes[run.Name] = notes; isSettled {
+			delete(p.notes, run.Name)
+		}
+	}()
+	if len(run.ListObjects()) == 0 {
+		p.current.replaceEntry(run.Name, known, nil)
+		return true
+	}
+	next, indexErr := p.updateEntry(ctx, p.current, known, run, p.startTime)
+	p.current.replaceEntry(run.Name, known, next)
+	look := runLook{run: run, known: cmp.Or(known, &entry{}), next: next, notes: &notes, rank: slices.Index(rankStores(p.storeNames, run.Name), p.storeName)}
+	publications, isFinished, err := p.maintainRun(ctx, p.current, look)
+	if isSettled = isFinished && cmp.Or(err, indexErr) == nil && len(publications) == 0; isSettled {
+		isSettled = p.scheduleRun(run, next)
+	}
+	// A run that stays unreadable delays expiry for only one step, or it would fill the disks.
+	isBehind := next.HasStreams && !next.IsCurrent && p.startTime.Sub(next.SummaryTime) > p.retention/2
+	p.resultMutex.Lock()
+	defer p.resultMutex.Unlock()
+	p.isIncomplete, p.firstErr = p.isIncomplete || isBehind && p.startTime.Sub(next.ErrorTime) <= p.getStep(), cmp.Or(p.firstErr, err, indexErr)
+	if look.rank == 0 {
+		p.publications = append(p.publications, publications...)
+	}
+	return isSettled
+}
+
+// scheduleRun arranges for the next look at a run with which nothing is left to do now. It returns false if that has to be in the next pass.
+func (p *pass) scheduleRun(run *quorum.Run, next *entry) bool {
+	status := recording.DescribeRun(run)
+	if next.NeedsTimes || len(status.Combinations) > 0 && !next.CombinationTime.Before(p.current.getCompleteTime()) {
+		return false
+	}
+	for _, combination := range status.Combinations {
+		p.current.addWatcher(getCombinationTopic(combination.Recording), run.Name)
+	}
+	alias, _ := recording.FindAlias(run)
+	for _, name := range alias.Runs {
+		p.current.addWatcher(getRunTopic(name), run.Name)
+	}
+	scheduled := *next
+	switch oldestTime := cmp.Or(next.OldestTime, next.Status.StartTime); {
+	case p.retention == 0 || !next.HasStreams || !next.Status.HasRepeatedScript && !isClean(&next.Status.Summary):
+	case !oldestTime.Before(p.startTime.Add(-p.retention)):
+		scheduled.DueTime = oldestTime.Add(p.retention)
+	case !p.current.isUsable():
+		return false
+	case next.Status.HasRepeatedScript:
+		scheduled.DueTime = p.startTime.Add(p.getStep())
+	default:
+		keepers, isKept := p.findReasonsToKeep(p.current, next, &status)
+		for _, keeper := range keepers {
+			p.current.addWatcher(getRunTopic(keeper.Name), run.Name)
+		}
+		if !isKept { // it is another store's turn, or a later stream is not due yet
+			return false
+		}
+	}
+	p.current.replaceEntry(run.Name, next, &scheduled)
+	return true
+}

@@ -1,0 +1,119 @@
+package recording
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"reprise/internal/storage/quorum"
+)
+
+// Search asks the index that each store keeps of the runs. The answer only selects the runs to list, so what a reader shows comes from a quorum.
+type Search struct {
+	Filter Filter
+	// IDPrefix, unless it is empty, selects the runs that have a recording with that prefix instead.
+	IDPrefix string
+	// OnlyAliases selects the names of combinations instead.
+	OnlyAliases bool
+	// NeedsKeepers asks for SearchResult.KeptFor.
+	NeedsKeepers bool
+}
+
+// SearchResult is the answer to a Search.
+type SearchResult struct {
+	// IsIndexed is false if listing all runs is as good. The other fields are then empty.
+	IsIndexed bool
+	// Names are sorted. They include every run that matches, all of Unindexed, and the failed runs that may keep one of those.
+	Names []string
+	// Unindexed are the runs that have changed since they were indexed, sorted.
+	Unindexed []string
+	// KeptFor has, for each other run that matches, the failed or running runs that keep it as a neighbor.
+	KeptFor map[string][]string
+}
+
+// searchRuns returns the zero result if no store has an index, as during an upgrade.
+func (c *Catalog) searchRuns(ctx context.Context, search Search) (result SearchResult) {
+	query, err := json.Marshal(search)
+	if err != nil || search.IDPrefix == "" && !search.OnlyAliases && search.Filter.isEmpty() {
+		return SearchResult{}
+	}
+	answer, err := c.client.SearchRuns(ctx, query)
+	if err != nil || json.Unmarshal(answer, &result) != nil || !slices.IsSorted(result.Names) {
+		return SearchResult{}
+	}
+	return result
+}
+
+func (f *Filter) isEmpty() bool {
+	return f.RunPattern == "" && f.Since.IsZero() && f.Until.IsZero() && f.HostPattern == "" && len(f.Peers)+len(f.Labels) == 0 && !f.OnlyFailed
+}
+
+// scanResult is quorum.Client.ScanRuns for the runs of a search.
+func (c *Catalog) scanResult(ctx context.Context, result SearchResult, recordPrefixes []string, visit func(runs []*quorum.Run, isVerified bool)) error {
+	if !result.IsIndexed {
+		return c.client.ScanRuns(ctx, recordPrefixes, visit)
+	}
+	return c.client.ScanNamedRuns(ctx, result.Names, recordPrefixes, visit)
+}
+
+// ListRunsWithContext returns the result of ListRuns, and all runs that decide whether those expire unless result.KeptFor does.
+func (c *Catalog) ListRunsWithContext(ctx context.Context, filter Filter) (listed, all []RunStatus, result SearchResult, err error) {
+	all, err = c.listWithImports(ctx, func() ([]RunStatus, error) {
+		c.flushAgent(ctx, "*")
+		result = c.searchRuns(ctx, Search{Filter: filter, NeedsKeepers: !filter.OnlyFailed})
+		statuses, err := c.listResult(ctx, result, &Filter{})
+		if err != nil || !result.IsIndexed {
+			return statuses, err
+		}
+		members, err := c.listResult(ctx, SearchResult{IsIndexed: true, Names: listOtherMembers(statuses, result.Names)}, &Filter{})
+		return append(statuses, members...), err
+	})
+	if err == nil {
+		listed, err = c.FilterRuns(ctx, slices.Clone(all), filter)
+	}
+	return listed, all, result, err
+}
+
+// listOtherMembers returns the sorted runs, besides names, of the failed combinations that include one of statuses.
+func listOtherMembers(statuses []RunStatus, names []string) (others []string) {
+	isSeen := map[Hash]bool{}
+	for index := range statuses {
+		for _, combination := range statuses[index].Combinations {
+			if combination.IsFailedCombination() && !isSeen[combination.Recording] {
+				isSeen[combination.Recording], others = true, append(others, combination.Runs...)
+			}
+		}
+	}
+	slices.Sort(others)
+	return slices.DeleteFunc(slices.Compact(others), func(name string) bool {
+		_, isListed := slices.BinarySearch(names, name)
+		return isListed
+	})
+}
+
+// MatchesName reports whether the filter's RunPattern selects a run.
+func (f *Filter) MatchesName(name string) bool { return matchesGlob(f.RunPattern, name) }
+
+// MatchesHost reports whether the filter's HostPattern selects a host.
+func (f *Filter) MatchesHost(host string) bool {
+	pattern, host := strings.ToLower(f.HostPattern), strings.ToLower(host)
+	shortName, _, _ := strings.Cut(host, ".")
+	return matchesGlob(pattern, host) || matchesGlob(pattern, shortName)
+}
+
+// MatchLabel reports whether a label KEY=VALUE matches an element of Filter.Labels.
+func MatchLabel(pattern, label string) bool {
+	key, _, _ := strings.Cut(label, "=")
+	return label == pattern || key == pattern
+}
+
+// ListRecordingIDs returns the recordings of which run has a summary.
+func ListRecordingIDs(run *quorum.Run) (ids []Hash) {
+	for _, record := range run.Records {
+		if id, isFound := getRecordingID(record); isFound && strings.HasPrefix(record.Name, summaryPrefix) {
+			ids = append(ids, id)
+		}
+	}
+	return slices.Compact(ids)
+}
