@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -149,7 +150,8 @@ func (b *backlog) takeDue(phase int, requested map[object.Key]struct{}, now time
 			due = append(due, item)
 		}
 	}
-	slices.SortFunc(due, func(a, b *backlogItem) int { return a.Compare(b.Key) })
+	// The oldest pages go first, since they hold back the cursor from which a restart resumes.
+	slices.SortFunc(due, func(a, b *backlogItem) int { return cmp.Or(cmp.Compare(a.pageCursor, b.pageCursor), a.Compare(b.Key)) })
 	return append(urgent, due...)
 }
 
