@@ -228,7 +228,7 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
     report_gap(&plan, -ENOTSUP);
   } else if (thread->process->chunk != &thread->process->private_chunk) {
     int program = result = open_program(path, &plan);
-    if (program >= 0 && !*executable_path && !plan.count)
+    if (program >= 0 && !auxiliary_start && !plan.count)
       start_program(program, path); // the script's command, whose arguments this shim has
     if (program >= 0) {
       result = execute_shim(thread, program, &plan, path, (const char **)arguments[1],
