@@ -93,6 +93,8 @@ type peerActivity struct {
 	others, answered, outstanding []*request
 	// tokens are the operands of sent that no answered request has.
 	tokens []string
+	// fastShapes is filled by isUsuallyFast.
+	fastShapes map[string]bool
 }
 
 func (g *conflictGraph) newPeerActivity(waited *wait) *peerActivity {

@@ -90,7 +90,7 @@ func (a *peerActivity) listOpenConnections() (blockers []*blocker) {
 	// Without a refusal, a request that is slow by itself looks the same, unless the peer answers it quickly at other times or has one idle session.
 	evidence := strengthCircumstantial
 	if isRefused && getStatusPattern().Match(a.sent.received) && !getConnectionLimitPattern().MatchString(a.reply) ||
-		!isRefused && !isDropped && a.waited.request != nil && !a.sent.isSessionSetup() && !a.isUsuallyFast() && (!a.sent.isOpaque || len(a.answered) > 0 || len(occupants) > 1) ||
+		!isRefused && !isDropped && a.waited.request != nil && !a.sent.isSessionSetup() && !a.isUsuallyFast(a.sent) && (!a.sent.isOpaque || len(a.answered) > 0 || len(occupants) > 1) ||
 		!isRefused && isDropped && (!own.FirstReceive.IsZero() || slices.ContainsFunc(occupants, func(handle *inspect.Handle) bool { return !handle.Disconnect.IsZero() })) {
 		evidence = strengthOpen
 	}
@@ -141,13 +141,6 @@ func (a *peerActivity) isComparableSession(handle *inspect.Handle) bool {
 			!slices.ContainsFunc(getQuotationPattern().FindAllStringSubmatch(a.reply, -1), func(match []string) bool {
 				return strings.Count(string(other.sent), match[1]+match[2]) < strings.Count(string(a.sent.sent), match[1]+match[2])
 			})
-	})
-}
-
-// isUsuallyFast reports whether the peer answered a request like the waiter's quickly at another time.
-func (a *peerActivity) isUsuallyFast() bool {
-	return slices.ContainsFunc(a.requests, func(equal *request) bool {
-		return equal.channelID == a.sent.channelID && equal.formatSent() == a.sent.formatSent() && equal.replyAccess != 0 && equal.replyTime.Sub(equal.sendTime) < a.waited.getDuration()/8
 	})
 }
 

@@ -1,11 +1,13 @@
 package explain
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"reprise/internal/analysis/protocol"
 
@@ -64,12 +66,40 @@ func (a *peerActivity) listOutstandingRequests() (blockers []*blocker) {
 // isBareConflict reports whether the reply is a 409 whose body the client did not read.
 func (r *request) isBareConflict() bool { return strings.TrimSpace(r.formatReply()) == "-> 409" }
 
-// isVictim reports whether an outstanding request is no heavier than the waiter's: the two are equal and it never got
-// a reply, or the peer answered an equal one quickly at another time.
+// isVictim reports whether an outstanding request is no heavier than the waiter's: the two are alike and it never got
+// a reply, or the peer answered one like it quickly at another time.
 func (a *peerActivity) isVictim(other *request) bool {
-	return other.replyAccess == 0 && other.formatSent() == a.sent.formatSent() || slices.ContainsFunc(a.others, func(equal *request) bool {
-		return equal.formatSent() == other.formatSent() && equal.replyAccess != 0 && !equal.isFailed() && equal.replyTime.Sub(equal.sendTime) < a.waited.getDuration()/8
-	})
+	return other.replyAccess == 0 && other.getShape() == a.sent.getShape() || a.isUsuallyFast(other)
+}
+
+// getShape returns what requests of equal cost have in common: the verb of a command on single keys, and otherwise the text without its numbers.
+func (r *request) getShape() string {
+	isSimple := func(own *operation) bool {
+		return !own.isGuessed && !own.IsWide() && !own.IsUncertain && len(own.Namespace) == 0
+	}
+	if len(r.operations) > 0 && !slices.ContainsFunc(r.operations, func(own *operation) bool { return !isSimple(own) }) && !bytes.Contains(r.sent, []byte(" HTTP/1.")) && !r.isOpaque {
+		verb, _, _ := strings.Cut(r.summary, " ")
+		return verb
+	}
+	return strings.Map(func(character rune) rune {
+		if unicode.IsDigit(character) {
+			return -1
+		}
+		return character
+	}, r.formatSent())
+}
+
+// isUsuallyFast reports whether the peer answered a request of the same shape quickly at another time.
+func (a *peerActivity) isUsuallyFast(subject *request) bool {
+	if a.fastShapes == nil {
+		a.fastShapes = map[string]bool{}
+		for _, other := range a.requests {
+			if other.channelID == a.sent.channelID && other.replyAccess != 0 && other.replyTime.Sub(other.sendTime) < a.waited.getDuration()/8 && other.isServed() {
+				a.fastShapes[other.getShape()] = true
+			}
+		}
+	}
+	return a.fastShapes[subject.getShape()]
 }
 
 // isConcurrentPeer reports whether the peer is a SQL server, which runs each session by itself.

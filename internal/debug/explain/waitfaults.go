@@ -205,12 +205,23 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 		return known // the signal or the error says more
 	}
 	found.isNamed = i.saysTimeout() || isEnded && !isVague || isLock && getLockErrorPattern().MatchString(i.failure.full)
-	isFollowed := i.isFollowedByWork(waited.process, waited.end) || slices.ContainsFunc(i.listInputs(1), func(read *operation) bool {
+	isFollowed := i.isWaitFollowedByWork(waited) || slices.ContainsFunc(i.listInputs(1), func(read *operation) bool {
 		return read.isFile && read.id.Process == i.failure.ID.Process && read.sendTime.After(waited.end)
 	})
 	found.fault.isWait = !isVague
 	found.isLast, found.fault.isIdleWait = !isFollowed && (!isVague || found.isNamed || isEnded), isVague
 	return append(known, found)
+}
+
+// isWaitFollowedByWork ignores the replies that other threads and children were still waiting for when a wait ended.
+func (i *investigation) isWaitFollowedByWork(waited *wait) bool {
+	settled := waited.end
+	for _, other := range i.observations {
+		if (other.id.Process != waited.process || other.thread != waited.thread) && other.sendTime.Before(waited.end) && other.replyTime.After(settled) {
+			settled = other.replyTime
+		}
+	}
+	return i.isFollowedByWork(waited.process, settled)
 }
 
 // findLastWait returns the last wait of a process that did not get what it was for, or nil if the script went on after it.
@@ -234,7 +245,7 @@ func (i *investigation) findLastWait(source *trace) *wait {
 				needed, _ := block.Record.ParseFileLock()
 				return call.AccessNumber > block.Record.AccessNumber && taken == needed
 			})
-			if isTakenLater || i.isFollowedByWork(processIndex, block.End) && !i.saysTimeout() && block.Kind != inspect.BlockOnFileLock || block.Kind == inspect.BlockWithoutCall && !isSignaled(&i.Processes[processIndex]) && len(threads) == 1 {
+			if isTakenLater || i.isWaitFollowedByWork(waited) && !i.saysTimeout() && block.Kind != inspect.BlockOnFileLock || block.Kind == inspect.BlockWithoutCall && !isSignaled(&i.Processes[processIndex]) && len(threads) == 1 {
 				break
 			}
 			// A single attempt at a lock may be clean-up after the wait that failed, as when SQLite closes a database.
