@@ -72,6 +72,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 
 - [Explaining a failure](explaining-failures.md)
 - [One conflict graph, and experiments on it](conflict-graph.md)
+- [One wait-for graph for timeouts](waits.md)
 - [Finding the input that decides a failure](decisive-inputs.md)
 - [Stopping and going back](going-back.md)
 - [The timeline](timeline.md)

@@ -214,6 +214,8 @@ func (e *Explainer) loadGraph(ctx context.Context, scope graphScope) (*conflictG
 	const minAccessCount, minLongDuration = 1024, 100 * time.Millisecond
 	accessCount := uint64(max(maxGraphAccessCount/max(len(scope.processes), 1), minAccessCount))
 	windows, lockKeys := make([]time.Duration, len(e.Processes)), make([]map[string]bool, len(e.Processes))
+	const followerCount = 8
+	followerCounts := make([]int, len(e.Processes))
 	var totalCount uint64
 	for _, index := range scope.processes {
 		totalCount += e.Processes[index].AccessCount
@@ -226,8 +228,12 @@ func (e *Explainer) loadGraph(ctx context.Context, scope graphScope) (*conflictG
 	}
 	requests, err := e.loadRequests(ctx, scope.processes, 0, func(decoded *inspect.DecodedRequest) bool {
 		window, sendTime := windows[decoded.ID.Process], decoded.GetSendTime()
-		isKept := window < 0 || sendTime.Sub(scope.focus).Abs() < window || scope.isRelevant(decoded) ||
-			!decoded.Reply.IsPresent() || decoded.Reply.Last.Time-decoded.Send.Last.Time > int64(minLongDuration) && !decoded.IsNotification
+		isLong := !decoded.Reply.IsPresent() || decoded.Reply.Last.Time-decoded.Send.Last.Time > int64(minLongDuration) && !decoded.IsNotification
+		// The requests after a long one show how long such a request usually takes.
+		isKept := window < 0 || sendTime.Sub(scope.focus).Abs() < window || scope.isRelevant(decoded) || isLong || followerCounts[decoded.ID.Process] > 0
+		if followerCounts[decoded.ID.Process]--; isLong {
+			followerCounts[decoded.ID.Process] = followerCount
+		}
 		for index := range decoded.Operations {
 			if own, held := &decoded.Operations[index], lockKeys[decoded.ID.Process]; own.Kind == protocol.KindLock && (isKept || own.KeyColumns == "") {
 				held[string(own.Key)], isKept = true, true

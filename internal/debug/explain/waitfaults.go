@@ -262,6 +262,21 @@ func (i *investigation) findLastWait(source *trace) *wait {
 	return nil
 }
 
+// isFilePolling reports whether equal calls on a file were a wait. A program also repeats them while it works on the
+// file, and a tool with workers creates and removes its own files at any time.
+func (i *investigation) isFilePolling(loop *wait, held *blocker) bool {
+	const minPause = 10 * time.Millisecond
+	last := loop.request
+	isUsed := slices.ContainsFunc(i.observations, func(other *request) bool {
+		return other.isFile && other.sendTime.After(loop.start) && other.summary != last.summary && other.operations[0].target == last.operations[0].target && !getStatusCallPattern().MatchString(other.summary)
+	})
+	isContent := last.operations[0].Value.State == protocol.StateKnown
+	return (isContent || last.isRefused() || !isUsed && getStatusCallPattern().MatchString(last.summary)) && loop.getDuration() > time.Duration(loop.attemptCount)*minPause &&
+		(!i.isOwn(held.process) || getTimeoutPattern().MatchString(i.failure.summary))
+}
+
+var getStatusCallPattern = compileLazily(`^(\w*stat\w*|\w*access\w*|open\w*|getdents64) `)
+
 // hasUsedOwnTimeout reports whether the reply to a request came after as many seconds or milliseconds as one of its operands says.
 func (r *request) hasUsedOwnTimeout() bool {
 	const minRatio, maxRatio = 0.98, 1.2
@@ -294,7 +309,7 @@ func (i *investigation) findLastLoop() *wait {
 			return loop
 		}
 		if (isSubscription || loop.attemptCount >= minAttemptCount || last.waitsForMessage()) && loop.getDuration() >= minDuration && !i.isFollowedByWork(last.id.Process, loop.end) {
-			if blockers, _ := i.listBlockers(loop); len(blockers) > 0 && (!isSubscription || i.isInChain(last.id.Process) || !i.isFollowedByWork(last.id.Process, last.getEndTime())) {
+			if blockers, _ := i.listBlockers(loop); len(blockers) > 0 && (!last.isFile || i.isFilePolling(loop, blockers[0])) && (!isSubscription || i.isInChain(last.id.Process) || !i.isFollowedByWork(last.id.Process, last.getEndTime())) {
 				return loop
 			}
 		}

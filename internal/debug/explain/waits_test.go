@@ -196,6 +196,14 @@ var waitCases = map[string]struct {
 		}
 		a.ExitProcess(1)
 	}, "timeout: a gave up: it tried 3 times in D: GET result -> nil. b had filled the queue: 1 element was ahead of RPUSH jobs own in jobs on P, and no consumer reached it in time."},
+	"status checks of a file of the script's own worker": {func(a, _, _ script) {
+		worker := script{a.setSecond(1).ForkChild()}
+		for _, second := range []float64{2, 2.5, 3} {
+			a.sleepUntil(second).OpenFile(3, "/run/control", unix.O_RDONLY).SetErrno(unix.ENOENT)
+		}
+		a.connectPeer(socket, deviceAddress).runCommand(3.1, 3.1, "shw vlan", "% Invalid input").ExitProcess(1)
+		worker.setSecond(4).OpenFile(3, "/run/control", unix.O_WRONLY|unix.O_CREAT).ExitProcess(0)
+	}, "error: P answered a with an error: shw vlan -> % Invalid input"},
 	"timer that expires during a completed wait": {func(a, b, _ script) {
 		b.setSecond(1).takeFileLock(3, "/run/first").sleepUntil(4).ExitProcess(0)
 		a.setSecond(2).connectPeer(socket, deviceAddress).runCommand(2.1, 2.1, "commit confirmed 1", "ok").awaitFileLock(3, "/run/first", 4.1, 0).
