@@ -37,14 +37,14 @@ type Deriver struct {
 }
 
 type chunkList struct {
-	Size int64
+	Size, ChunkSize int64
 	// Chunks are the hashes of the content, and Blobs those of the zstd frames in which the stores hold it. That halves an index.
 	Chunks, Blobs []event.Hash
 	// Ranges locate the frames of the first chunks in windows. Blobs has those of the others.
 	Ranges []windowRange
 }
 
-func (l *chunkList) countChunks() int { return int((l.Size + derivedChunkSize - 1) / derivedChunkSize) }
+func (l *chunkList) countChunks() int { return int((l.Size + l.ChunkSize - 1) / l.ChunkSize) }
 
 func getDerivedRecordPrefix(id event.Hash, name string) string {
 	return derivedPrefix + id.String() + "/" + name + "/"
@@ -60,7 +60,7 @@ func (r *Recording) publishFile(ctx context.Context, name, path string) error {
 	if err != nil {
 		return err
 	}
-	return r.publishChunks(ctx, name, file, chunkList{Size: status.Size()})
+	return r.publishChunks(ctx, name, file, chunkList{Size: status.Size(), ChunkSize: derivedChunkSize})
 }
 
 var getChunkCompressor = sync.OnceValue(func() *zstd.Encoder {
@@ -72,9 +72,9 @@ var getChunkCompressor = sync.OnceValue(func() *zstd.Encoder {
 })
 
 // compressChunk returns the frame of a chunk of the first fileSize bytes of file, and the hash of its content.
-func compressChunk(file *os.File, fileSize int64, index int) (frame []byte, hash event.Hash, err error) {
-	offset := int64(index) * derivedChunkSize
-	chunk := make([]byte, min(derivedChunkSize, fileSize-offset))
+func compressChunk(file *os.File, fileSize, chunkSize int64, index int) (frame []byte, hash event.Hash, err error) {
+	offset := int64(index) * chunkSize
+	chunk := make([]byte, min(chunkSize, fileSize-offset))
 	_, err = file.ReadAt(chunk, offset)
 	return getChunkCompressor().EncodeAll(chunk, nil), sha256.Sum256(chunk), err
 }
@@ -84,7 +84,7 @@ func (r *Recording) publishChunks(ctx context.Context, name string, file *os.Fil
 	savedCount := len(list.Chunks)
 	list.Chunks = append(list.Chunks, make([]event.Hash, list.countChunks()-savedCount)...)
 	list.Blobs, err = r.saveChunks(ctx, len(list.Chunks)-savedCount, func(index int) (frame []byte, err error) {
-		frame, list.Chunks[savedCount+index], err = compressChunk(file, list.Size, savedCount+index)
+		frame, list.Chunks[savedCount+index], err = compressChunk(file, list.Size, list.ChunkSize, savedCount+index)
 		return frame, err
 	})
 	if err != nil {
@@ -101,7 +101,7 @@ func (r *Recording) OpenPublishedFile(ctx context.Context, name string) (*io.Sec
 	if err := r.fetchAnnouncedValue(ctx, getDerivedRecordPrefix(r.ID, name), &file.chunkList); err != nil {
 		return nil, err
 	}
-	if file.Size < 0 || file.countChunks() != len(file.Chunks) || len(file.Ranges)+len(file.Blobs) != len(file.Chunks) ||
+	if file.Size < 0 || file.ChunkSize <= 0 || file.ChunkSize > derivedChunkSize || file.countChunks() != len(file.Chunks) || len(file.Ranges)+len(file.Blobs) != len(file.Chunks) ||
 		slices.ContainsFunc(file.Ranges, func(frame windowRange) bool { return frame.Size < 0 || frame.Size > 2*derivedChunkSize }) {
 		return nil, fmt.Errorf("published file %s has %d chunks for %d bytes", name, len(file.Chunks), file.Size)
 	}
@@ -111,10 +111,11 @@ func (r *Recording) OpenPublishedFile(ctx context.Context, name string) (*io.Sec
 
 type publishedFile struct {
 	chunkList
-	ctx     context.Context
-	catalog *Catalog
-	runName string
-	states  []chunkState
+	ctx       context.Context
+	catalog   *Catalog
+	runName   string
+	states    []chunkState
+	isAdvised atomic.Bool
 }
 
 type chunkState struct {
@@ -124,10 +125,10 @@ type chunkState struct {
 // ReadAt implements io.ReaderAt for a range within the file.
 func (f *publishedFile) ReadAt(buffer []byte, offset int64) (size int, err error) {
 	for size < len(buffer) {
-		index, chunkOffset := int((offset+int64(size))/derivedChunkSize), (offset+int64(size))%derivedChunkSize
-		part := buffer[size:min(len(buffer), size+derivedChunkSize-int(chunkOffset))]
-		if !f.states[index].isRead.Swap(true) && index > 1 && f.states[index-1].isRead.Load() && f.states[index-2].isRead.Load() {
-			f.requestChunks(index + 1)
+		index, chunkOffset := int((offset+int64(size))/f.ChunkSize), (offset+int64(size))%f.ChunkSize
+		part := buffer[size:min(len(buffer), size+int(f.ChunkSize-chunkOffset))]
+		if !f.states[index].isRead.Swap(true) && !f.isAdvised.Load() && index > 1 && f.states[index-1].isRead.Load() && f.states[index-2].isRead.Load() {
+			f.requestChunks(index+1, index+1+readAheadCount)
 		}
 		if err := f.readChunk(index, part, chunkOffset); err != nil {
 			return size, err
@@ -137,8 +138,14 @@ func (f *publishedFile) ReadAt(buffer []byte, offset int64) (size int, err error
 	return size, nil
 }
 
-func (f *publishedFile) requestChunks(first int) {
-	for index := first; index < min(first+readAheadCount, len(f.Chunks)); index++ {
+// Prefetch starts to fetch a range that will be read soon. From then on nothing else is fetched ahead.
+func (f *publishedFile) Prefetch(offset, size int64) {
+	f.isAdvised.Store(true)
+	f.requestChunks(int(max(offset, 0)/f.ChunkSize), int((offset+size+f.ChunkSize-1)/f.ChunkSize))
+}
+
+func (f *publishedFile) requestChunks(first, end int) {
+	for index := first; index < min(end, len(f.Chunks)); index++ {
 		if !f.states[index].isRequested.Swap(true) {
 			go func() { _, _ = f.fetchChunk(index) }() // the read that needs the chunk reports a failure
 		}

@@ -34,6 +34,9 @@ type FileBuilder interface {
 	Close()
 }
 
+// followedChunkSize is small because the parts of the file that a reader needs alternate with others.
+const followedChunkSize = 256 << 10
+
 // rebuildPauseFactor bounds the time that a follower spends on starting again unasked, to one part in this many.
 const rebuildPauseFactor = 5
 
@@ -103,9 +106,9 @@ func (f *followedFile) extendFile(ctx context.Context, opened *Recording) error 
 	if errors.Is(err, growing.ErrDeclined) {
 		return nil
 	}
-	const maxChunkCount = 64 // in one window, which is held in memory
-	for err == nil && int64(len(f.saved.Chunks)+1)*derivedChunkSize <= f.stableSize {
-		err = f.saveChunks(ctx, min(int(f.stableSize/derivedChunkSize)-len(f.saved.Chunks), maxChunkCount))
+	const maxChunkCount = 512 // in one window, which is held in memory
+	for err == nil && int64(len(f.saved.Chunks)+1)*followedChunkSize <= f.stableSize {
+		err = f.saveChunks(ctx, min(int(f.stableSize/followedChunkSize)-len(f.saved.Chunks), maxChunkCount))
 	}
 	return f.wrapError(err)
 }
@@ -120,7 +123,7 @@ func (f *followedFile) wrapError(err error) error {
 func (f *followedFile) saveChunks(ctx context.Context, chunkCount int) error {
 	frames, hashes := make([][]byte, chunkCount), make([]event.Hash, chunkCount)
 	err := parallel.RunWithLimit(ctx, chunkCount, uploadConcurrency, func(_ context.Context, index int) (err error) {
-		frames[index], hashes[index], err = compressChunk(f.file, f.stableSize, len(f.saved.Chunks)+index)
+		frames[index], hashes[index], err = compressChunk(f.file, f.stableSize, followedChunkSize, len(f.saved.Chunks)+index)
 		return err
 	})
 	if err != nil {
@@ -149,7 +152,7 @@ func (f *followedFile) publishFile(ctx context.Context, opened *Recording) error
 		f.follower.logger.Info("derived file is left to the reader", "run", f.follower.runName, "file", f.Name, "reason", err)
 		return nil
 	} else if err == nil {
-		err = opened.publishChunks(ctx, f.Name, f.file, chunkList{Size: size, Chunks: slices.Clone(f.saved.Chunks), Ranges: f.saved.Ranges})
+		err = opened.publishChunks(ctx, f.Name, f.file, chunkList{Size: size, ChunkSize: followedChunkSize, Chunks: slices.Clone(f.saved.Chunks), Ranges: f.saved.Ranges})
 	}
 	return f.wrapError(err)
 }

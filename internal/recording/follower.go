@@ -21,7 +21,7 @@ import (
 
 const (
 	// windowInterval is how often a follower extends the pack and the derived files. It bounds the work that is left when a reader asks.
-	windowInterval = 5 * time.Second
+	windowInterval = 10 * time.Second
 	// followerPollInterval is how often a follower lists the run for requests.
 	followerPollInterval = 100 * time.Millisecond
 	// FollowerIdleTimeout is how long a run or one of its streams must not grow before a follower takes it for ended.

@@ -25,7 +25,7 @@ type countingBuilder struct {
 	size int64
 }
 
-const countedBlockSize = derivedChunkSize / 50
+const countedBlockSize = followedChunkSize / 50
 
 func encodeCountedFile(eventCount uint64) (content []byte) {
 	for index := range eventCount {

@@ -42,7 +42,7 @@ func (r *Recording) fetchPublishedPack(ctx context.Context) (*pack.Pack, error) 
 	if err := r.fetchAnnouncedValue(ctx, getPackRecordPrefix(r.ID), &published.Index); err != nil {
 		return nil, err
 	}
-	return &published, validatePack(&published.Index, len(r.processes))
+	return &published, errors.Join(published.UnpackSamples(), validatePack(&published.Index, len(r.processes)))
 }
 
 // validatePack checks the bounds on which readers rely.

@@ -80,6 +80,7 @@ func (r *Recording) readWindowBlock(ctx context.Context, source *pack.Pack, bloc
 // locateBlocks returns a copy of a local index whose blocks refer to windows. starts has the offset in the file of each window.
 func locateBlocks(local *pack.Index, windows []string, starts []int64) *pack.Index {
 	published := &pack.Index{ClockSamples: local.ClockSamples, Windows: windows}
+	published.PackSamples()
 	for _, blocks := range local.Blocks {
 		blocks = slices.Clone(blocks)
 		for index := range blocks {

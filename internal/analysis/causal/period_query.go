@@ -1,6 +1,7 @@
 package causal
 
 import (
+	"io"
 	"math"
 	"slices"
 	"sort"
@@ -47,6 +48,22 @@ func (p *Period) GetOrderLog() OrderLog {
 		log.HasOutgoing[position] = row.EndCount > row.StartCount && p.index.hasOutgoing[row.Index]
 	}
 	return log
+}
+
+// Prefetch starts to fetch the order log of the period, if the index is read from the stores.
+func (p *Period) Prefetch() {
+	published, isPublished := p.index.file.published.(*io.SectionReader)
+	if !isPublished {
+		return
+	}
+	start, end := int64(math.MaxInt64), int64(0)
+	for _, block := range p.GetOrderLog().blocks {
+		start, end = min(start, block.Offset), max(end, block.Offset+block.Size)
+	}
+	file, _, _ := published.Outer()
+	if remote, canPrefetch := file.(interface{ Prefetch(offset, size int64) }); canPrefetch && start < end {
+		remote.Prefetch(start, end-start)
+	}
 }
 
 func (p *Period) findProcess(processIndex int) (row periodProcess, isFound bool) {

@@ -67,6 +67,9 @@ func streamPeriods(ctx context.Context, periods []causal.Period, isSelected []bo
 			case <-ctx.Done():
 				return ctx.Err()
 			}
+			if len(plans[index].processes) > 1 {
+				periods[index].Prefetch()
+			}
 			group.Go(func() error {
 				err := plans[index].projectPeriod(ctx, orderLog{periods[index].GetOrderLog()}, useInferred)
 				if err == nil {

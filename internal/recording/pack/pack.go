@@ -49,6 +49,8 @@ type Index struct {
 	Chunks []event.Hash
 	// Windows replaces Chunks in a pack that was published while the run went on. It names derived objects of the run.
 	Windows []string
+	// PackedSamples replaces ClockSamples in the published form of such a pack.
+	PackedSamples map[string]PackedSamples
 }
 
 // Pack is an open pack. A local one is a single file,

@@ -1,4 +1,7 @@
-"""The load of loadgen.c in Python, with the same arguments. Its output ends with its user CPU time."""
+"""The load of loadgen.c in Python, with the same arguments. Its output ends with its user CPU time.
+
+On several hosts, LOAD_STORE_HOST is the address of the stores. Scripts with equal LOAD_GROUP form one ring.
+"""
 
 import bisect
 import itertools
@@ -11,11 +14,12 @@ import zlib
 
 (index, process_count, request_count, key_count, request_interval_ns, _,
  peer_interval, coordinator_port, store_port, lease_request, _) = map(int, sys.argv[1:])
+store_host, group = os.environ.get("LOAD_STORE_HOST", "127.0.0.1"), os.environ.get("LOAD_GROUP", "")
 reply_checksum = 0
 
 
-def connect_to_port(port):
-    connection = socket.create_connection(("127.0.0.1", port))
+def connect_to_port(port, host=store_host):
+    connection = socket.create_connection((host, port))
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return connection
 
@@ -59,12 +63,14 @@ def send_request(key_index):
 weights = list(itertools.accumulate(1 / (key + 1) for key in range(key_count)))
 coordinator, store = connect_to_port(coordinator_port), connect_to_port(store_port)
 if peer_interval:
-    listener = socket.create_server(("127.0.0.1", 0))
-    send_command(coordinator, "SET", f"port:{index}", str(listener.getsockname()[1]))
-    next_script = connect_to_port(wait_until_at_least(f"port:{(index + 1) % process_count}", 1))
+    listener = socket.create_server((coordinator.getsockname()[0], 0))
+    send_command(coordinator, "SET", f"{group}host:{index}", listener.getsockname()[0])
+    send_command(coordinator, "SET", f"{group}port:{index}", str(listener.getsockname()[1]))
+    next_port = wait_until_at_least(f"{group}port:{(index + 1) % process_count}", 1)
+    next_script = connect_to_port(next_port, send_command(coordinator, "GET", f"{group}host:{(index + 1) % process_count}"))
     previous_script, _ = listener.accept()
-send_command(coordinator, "INCR", "ready_count")
-wait_until_at_least("ready_count", process_count)
+send_command(coordinator, "INCR", f"{group}ready_count")
+wait_until_at_least(f"{group}ready_count", process_count)
 
 start_ns, increment_count, received_count = time.monotonic_ns(), 0, 0
 for request in range(1, request_count + 1):
