@@ -46,9 +46,11 @@ func (s *initialStack) getEnvironment() []*byte {
 // DeferredBSSSize is the part of the zero-initialized data that the build removes from what the kernel loads.
 const DeferredBSSSize = 32 << 20
 
-func prepareProcess(stack *initialStack, runtimeCallHandler, bssEnd uintptr) {
+// prepareProcess returns the stack for the runtime, which may start one word earlier.
+func prepareProcess(stack *initialStack, runtimeCallHandler, bssEnd uintptr) *initialStack {
 	if stack.getArgument(1) == "record" {
 		prepareRecord(stack, runtimeCallHandler)
+		stack = stack.prependVariable(&singleProcessor[0])
 	}
 	const pageSize = 4096
 	start := (bssEnd - DeferredBSSSize + pageSize - 1) &^ (pageSize - 1)
@@ -58,6 +60,21 @@ func prepareProcess(stack *initialStack, runtimeCallHandler, bssEnd uintptr) {
 		writeMessage(standardError, messagePrefix, "cannot start: out of memory, or ulimit -v or ulimit -d is too low")
 		unix.RawSyscallNoError(unix.SYS_EXIT_GROUP, ExitNotRecorded, 0, 0)
 	}
+	return stack
+}
+
+const processorVariable = "GOMAXPROCS"
+
+// singleProcessor spares record the runtime's memory and threads for each core. The command does not get it.
+var singleProcessor = []byte(processorVariable + "=1\x00")
+
+func (s *initialStack) prependVariable(variable *byte) *initialStack {
+	moved, size := (*initialStack)(unsafe.Add(unsafe.Pointer(s), -int(unsafe.Sizeof(variable)))), s.getArgumentCount()+2
+	for index := range size {
+		moved[index] = s[index]
+	}
+	moved[size] = variable
+	return moved
 }
 
 // prepareRecord lets `reprise record` start under any resource limits and later restore the state that it inherited.

@@ -31,12 +31,12 @@ TEXT ·startProcess(SB), NOSPLIT|NOFRAME, $0-0
 	MOVQ SP, AX
 	LEAQ ·handleRuntimeCall(SB), BX
 	LEAQ runtime·enoptrbss(SB), CX
-	SUBQ $32, SP
+	SUBQ $48, SP // the arguments, the result, and room for the stack to start earlier
 	MOVQ AX, 0(SP)
 	MOVQ BX, 8(SP)
 	MOVQ CX, 16(SP)
 	CALL ·prepareProcess(SB)
-	ADDQ $32, SP
+	MOVQ 24(SP), SP
 	JMP  _rt0_amd64_linux(SB)
 
 // handleRuntimeCall is the SIGSYS handler of simulateReservations.

@@ -3,6 +3,7 @@ package launch_test
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -109,6 +110,18 @@ func TestRequiredRefusesAProgramThatCannotBeRecorded(t *testing.T) {
 		}
 		if output := cluster.RequireSuccess(append([]string{"record", "--"}, argv...)...); output != "started\n" {
 			t.Errorf("%q printed %q", argv, output)
+		}
+	}
+}
+
+func TestNodesThatRecordStartsGetItsEnvironment(t *testing.T) {
+	for _, variables := range [][]string{{}, {"GOMAXPROCS=3"}} {
+		cluster := testcluster.New(t)
+		testcluster.RequireOutput(t, cluster.NewProgramCommand("env", slices.Concat([]string{"-u", "GOMAXPROCS"}, variables, []string{cluster.Binary, "record", "true"})...))
+		content, err := os.ReadFile(fmt.Sprintf("/proc/%d/environ", cluster.GetNode("agent").PID))
+		actual := slices.DeleteFunc(strings.Split(string(content), "\x00"), func(variable string) bool { return !strings.HasPrefix(variable, "GOMAXPROCS=") })
+		if err != nil || !slices.Equal(actual, variables) {
+			t.Errorf("the agent has the variables %q with error %v, expected %q", actual, err, variables)
 		}
 	}
 }

@@ -5,10 +5,13 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"reprise/internal/capture/admission"
 )
 
 const (
@@ -61,6 +64,13 @@ func init() {
 	for _, signal := range []unix.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGABRT, unix.SIGUSR1, unix.SIGUSR2,
 		unix.SIGALRM, unix.SIGTERM, unix.SIGXCPU, unix.SIGVTALRM, unix.SIGPWR} {
 		exchangeAction(int(signal), &inherited.actions[signal], nil)
+	}
+	// The nodes of a local cluster that record starts must not get singleProcessor.
+	_ = os.Unsetenv(processorVariable)
+	for _, variable := range slices.Backward(inherited.environment) {
+		if value, isFound := strings.CutPrefix(admission.GetCString(variable), processorVariable+"="); isFound {
+			_ = os.Setenv(processorVariable, value)
+		}
 	}
 }
 
