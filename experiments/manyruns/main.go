@@ -32,6 +32,7 @@ var (
 	fillCount = flag.Int("fill", 0, "number of runs to save, instead of measuring")
 	idleTime  = flag.Duration("idle", 20*time.Second, "length of the measurement of an idle store")
 	settle    = flag.Duration("settle", 0, "time for the stores to finish their background work after a start or a fill, at most")
+	listsAll  = flag.Bool("all", false, "also list all runs")
 	wipes     = flag.Bool("wipe", false, "also erase one store, and measure its catch-up and the restart after that")
 )
 
@@ -173,7 +174,11 @@ func (c *cluster) describeDisk() string {
 
 func (c *cluster) measure(ctx context.Context) error {
 	fmt.Printf("idle %.3f cores; %s; %s\n", c.measureCores(*idleTime), c.describeMemory(0), c.describeDisk())
-	for _, arguments := range []string{"--failed", "--peer " + getDevice(deviceCount/2), "--since 2h --until 118m"} {
+	filters := []string{"--failed", "--peer " + getDevice(deviceCount/2), "--since 2h --until 118m"}
+	if *listsAll {
+		filters = append(filters, "")
+	}
+	for _, arguments := range filters {
 		startTime := time.Now()
 		output, err := exec.Command(*binary, append([]string{"ls", "--json"}, strings.Fields(arguments)...)...).Output()
 		if err != nil {

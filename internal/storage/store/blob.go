@@ -125,17 +125,11 @@ func (e *engine) sweepBlobs() {
 
 func (e *engine) sweepBlob(hash object.Hash) {
 	e.archive.mutex.Lock()
-	defer e.archive.mutex.Unlock()
-	if e.isReferencedInArchive(hash) || e.getIndexError() != nil {
-		return
-	}
+	isReferenced := e.isReferencedInArchive(hash) || e.getIndexError() != nil
 	e.mutex.Lock()
-	isReferenced := e.blobReferences[hash] > 0
-	if !isReferenced {
+	if isReferenced = isReferenced || e.blobReferences[hash] > 0; !isReferenced {
 		delete(e.missingBlobs, hash)
 	}
 	e.mutex.Unlock()
-	if !isReferenced {
-		e.removeObjectLocked(object.GetBlobKey(hash).GetFingerprint(), func(*objectFile) bool { return true })
-	}
+	e.removeAndUnlock(object.GetBlobKey(hash).GetFingerprint(), func(*objectFile) bool { return !isReferenced })
 }

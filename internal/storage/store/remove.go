@@ -80,26 +80,33 @@ func (e *engine) classifyReadError(file *objectFile, err error) error {
 // removeObject deletes an open or archived object if isRemovable, which runs with all mutexes held, allows it.
 func (e *engine) removeObject(fingerprint object.Fingerprint, isRemovable func(*objectFile) bool) {
 	e.archive.mutex.Lock()
-	defer e.archive.mutex.Unlock()
-	e.removeObjectLocked(fingerprint, isRemovable)
+	e.removeAndUnlock(fingerprint, isRemovable)
 }
 
-// removeObjectLocked is removeObject for a caller that holds archive.mutex.
-func (e *engine) removeObjectLocked(fingerprint object.Fingerprint, isRemovable func(*objectFile) bool) {
-	for {
+// removeAndUnlock is removeObject for a caller that holds archive.mutex. It releases that before it deletes a file, which may take long.
+func (e *engine) removeAndUnlock(fingerprint object.Fingerprint, isRemovable func(*objectFile) bool) {
+	for isStale := true; isStale; {
 		file, _ := e.findByFingerprint(fingerprint)
-		if file == nil || e.tryRemove(file, isRemovable) {
+		if file == nil {
+			e.archive.mutex.Unlock()
 			return
 		}
+		file.mutex.Lock()
+		var isRemoved bool
+		if isRemoved, isStale = e.tryRemove(file, isRemovable); !isStale {
+			e.archive.mutex.Unlock()
+		}
+		if isRemoved && !file.isClosed() {
+			e.deleteFile(file)
+		}
+		file.mutex.Unlock()
 	}
 }
 
-// tryRemove returns false if the object has been opened or closed since it was found.
-func (e *engine) tryRemove(file *objectFile, isRemovable func(*objectFile) bool) bool {
-	file.mutex.Lock()
-	defer file.mutex.Unlock()
-	archived, isOpen := file.archived, !file.isClosed()
-	if !isOpen {
+// tryRemove leaves the object's file to the caller. isStale says that the object has been opened again since it was found.
+func (e *engine) tryRemove(file *objectFile, isRemovable func(*objectFile) bool) (isRemoved, isStale bool) {
+	archived := file.archived
+	if file.isClosed() {
 		archived, file.written = file.source.Load(), file.durable
 	}
 	var data []byte
@@ -110,7 +117,7 @@ func (e *engine) tryRemove(file *objectFile, isRemovable func(*objectFile) bool)
 	e.mutex.Lock()
 	if current := e.filesByFingerprint[file.fingerprint]; current != nil && current != file || file.isRemoved || !isRemovable(file) {
 		e.mutex.Unlock()
-		return current == nil || current == file
+		return false, current != nil && current != file
 	}
 	if file.durable.Size > 0 {
 		e.objectCount--
@@ -131,9 +138,6 @@ func (e *engine) tryRemove(file *objectFile, isRemovable func(*objectFile) bool)
 		e.closedCount++
 	}
 	e.mutex.Unlock()
-	if isOpen {
-		e.deleteFile(file)
-	}
 	if readErr != nil { // its blobs or removals could never be freed, but a new index counts them all again
 		e.checkIndexError(fmt.Errorf("%w: remove %s: %w", lsm.ErrDamaged, file.key, readErr))
 	} else if archived != nil {
@@ -144,7 +148,7 @@ func (e *engine) tryRemove(file *objectFile, isRemovable func(*objectFile) bool)
 			e.unreferencedBlobs[hash] = struct{}{}
 		}
 	}
-	return true
+	return true, false
 }
 
 // sweepUploads deletes abandoned uploads.
