@@ -75,12 +75,18 @@ type dumpReader struct {
 	addresses []string
 	streams   map[streamName]*stream
 	steps     map[actorName][]step
+	lastTimes map[string]time.Time // by process
 }
 
 func (d *dumpReader) addRow(row dumpRow) error {
 	if row.Gap != "" {
 		return nil // Sends that a gap hides make the connection's hash differ.
 	}
+	// The steps are sorted by these times, which come from the wall clock and so can decrease.
+	if last := d.lastTimes[row.Process]; row.Time.Before(last) {
+		row.Time = last
+	}
+	d.lastTimes[row.Process] = row.Time
 	script, _, _ := strings.Cut(row.Process, "/")
 	if !strings.HasPrefix(script, threadedPrefix) {
 		row.Thread = 0

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"testing"
+	"time"
 
 	"reprise/testbed/driver"
 )
@@ -11,7 +12,7 @@ import (
 // TestBuildRequests joins a pipeline of two commands, the second of which spans two sends, with a proxy's ticks.
 func TestBuildRequests(t *testing.T) {
 	const address = "127.0.0.1:1"
-	dump := dumpReader{addresses: []string{address}, streams: map[streamName]*stream{}, steps: map[actorName][]step{}}
+	dump := dumpReader{addresses: []string{address}, streams: map[streamName]*stream{}, lastTimes: map[string]time.Time{}, steps: map[actorName][]step{}}
 	for index, row := range []driver.DumpRow{
 		{Call: "connect", Peer: address},
 		{Call: "sendto", Peer: address, Payload: []byte("GET a\nSET")},

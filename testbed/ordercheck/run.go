@@ -71,7 +71,7 @@ func Record(ctx context.Context, binary string, plan Plan, directory string) (er
 	if _, err := client.NewCommand("export", runName, "-o", filepath.Join(directory, recordingFile)).RunSuccessfully(ctx); err != nil {
 		return err
 	}
-	dump := dumpReader{addresses: servers.addresses, streams: map[streamName]*stream{}, steps: map[actorName][]step{}}
+	dump := dumpReader{addresses: servers.addresses, streams: map[streamName]*stream{}, lastTimes: map[string]time.Time{}, steps: map[actorName][]step{}}
 	if err := streamRows(ctx, client, dump.addRow, "dump", runName); err != nil {
 		return err
 	}

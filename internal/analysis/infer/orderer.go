@@ -158,10 +158,12 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 		}
 	default:
 	}
-	if graded.basis == BasisToken {
+	switch graded.basis {
+	case BasisToken:
 		edge.Label = to.Field
-	} else if graded.basis == BasisHiddenSchema { // no key is known to be shared
+	case BasisHiddenSchema: // no key is known to be shared
 		edge.Label = o.context.getAddress(to).ChannelID
+	default:
 	}
 	if o.group.isHoldingEdges {
 		isCertain := graded.confidence > Guess || isBefore(from, to)
