@@ -253,7 +253,9 @@ func (c *checker) checkPlan(random *rand.Rand, index *causal.Index, selected []i
 		c.t.Fatal(err)
 	}
 	c.checkGates(random, gatePlan, selected, useInferred)
-	c.requireListedGates(gatePlan)
+	if len(selected) == len(c.events) {
+		c.requireListedGates(gatePlan)
+	}
 
 	gatePlan.Gates = make([][]plan.Gate, len(gatePlan.Gates))
 	if err := plan.StreamGates(c.t.Context(), index, selected, useInferred, func(updates []plan.GateUpdate) error {

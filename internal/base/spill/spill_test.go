@@ -95,3 +95,17 @@ func BenchmarkAppendAndRead(b *testing.B) {
 		list.CopyRecords(store, records, 0)
 	}
 }
+
+func TestPackedRecordsAreRestored(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, count := range []int{0, 1, 1365, 1366, 5000} {
+		records := make([][3]uint32, count)
+		for index := range records {
+			records[index] = [3]uint32{7, random.Uint32N(1 << 12), random.Uint32()}
+		}
+		packed := spill.AppendPacked([]byte("prefix"), records)[len("prefix"):]
+		if actual := spill.UnpackRecords(make([][3]uint32, 2), packed); !slices.Equal(actual, records) || len(packed) > 6*count+100 {
+			t.Errorf("%d records take %d bytes, and %d are restored or differ", count, len(packed), len(actual))
+		}
+	}
+}
