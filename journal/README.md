@@ -54,6 +54,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Inferring order when values repeat](inference.md)
 - [Ordering footprints in one search](footprints.md)
 - [Stating what a stale read missed](stale-reads.md)
+- [The cost of ordering an SQL or HTTP server](component-cost.md)
 - [Dividing a large component](large-components.md)
 - [The causal index](causal-index.md)
 - [What the causal index and the Redis decoder assume](index-assumptions.md)

@@ -164,3 +164,15 @@ func TestValueOfAnotherColumnDoesNotDelayItsRead(t *testing.T) {
 		t.Error("first does not precede second")
 	}
 }
+
+// PostgreSQL keeps the lock of a row for which an UPDATE waited, even if the row no longer matches. No traffic shows that holder.
+func TestRefusedLockMayHaveAnUnseenHolder(t *testing.T) {
+	r := newRecording(infer.Address{Protocol: "sql", HasDerivedState: true})
+	r.add("", 0, 0, 10, newOperation(protocol.KindLock, "lock:row", unknown))
+	r.add("commit", 0, 20, 30, newOperation(protocol.KindUnlock, "lock:row", unknown))
+	r.add("victim", 1, 40, 90, modifyOperation(newRead("lock:row", unknown), func(o *protocol.Operation) {
+		o.Value, o.Rejection = protocol.NewExistence(true), protocol.RejectionDeadlock
+	}))
+	r.add("later", 2, 85, 100, newOperation(protocol.KindLock, "lock:row", unknown))
+	r.requireEdges(t, "commit -> later release_acquire likely", "later -> victim write_read guess")
+}

@@ -210,12 +210,12 @@ func (o *Orderer) selectSource(index int32) {
 
 // isDoubtfulSource reports whether the value of a write that overlaps observer shows nothing, because of a schema that the
 // traffic lacks. A statement that outlasts a query may be waiting for a lock, while a trigger, a cascade or a view has
-// stored its value. A sequence may count down, or give each session a range.
+// stored its value. A sequence may count down, or give each session a range. A lock may be held by a statement that changed no row.
 func (o *Orderer) isDoubtfulSource(write, observer *Operation) bool {
 	if !write.hasFlag(flagBlocking|flagIndirect) || isBefore(write, observer) || !o.context.getAddress(write).HasDerivedState {
 		return false
 	}
-	if write.hasFlag(flagIndirect) && write.Kind == protocol.KindCounter {
+	if write.hasFlag(flagIndirect) && write.Kind == protocol.KindCounter || write.Kind == protocol.KindLock && observer.hasFlag(flagRejected) {
 		return true
 	}
 	return write.hasFlag(flagBlocking) && observer.Observed.isContent() && !observer.IsMutation() && write.End > observer.End
