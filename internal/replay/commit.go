@@ -220,7 +220,12 @@ func (c *committer) commitProcess(p *process) {
 		}
 		if err := p.applyOutcome(&c.described, next.outcome); err != nil {
 			queue.state = StateFailed
-			c.session.recordFailure(err)
+			if forward := c.session.options.ForwardDivergence; forward != nil && next.outcome != nil && next.outcome.divergence != nil {
+				err = forward(next.outcome.divergence)
+			}
+			if err != nil {
+				c.session.recordFailure(err)
+			}
 			break
 		}
 		if next.phase == causal.PhaseEntry {

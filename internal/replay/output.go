@@ -14,7 +14,7 @@ import (
 // No gate orders those writes, so they are released by the times at which they began.
 type scriptOutput struct {
 	scriptIndex int
-	write       func(scriptIndex int, stream descriptor.Stream, content []byte) error
+	options     *Options
 	hasPending  atomic.Bool
 
 	mutex     sync.Mutex
@@ -31,6 +31,8 @@ type outputChunk struct {
 	endTime int64 // 0 for a write of an edited script
 	stream  descriptor.Stream
 	content []byte
+	process int
+	access  uint64
 }
 
 func (o *scriptOutput) addProcess(added *process, startTime int64) {
@@ -48,7 +50,7 @@ func (o *scriptOutput) removeProcess(removed *process) error {
 }
 
 func (o *scriptOutput) addChunk(chunk outputChunk) error {
-	if o.write == nil {
+	if o.options.WriteOutput == nil && o.options.ForwardOutput == nil {
 		return nil
 	}
 	o.mutex.Lock()
@@ -73,7 +75,11 @@ func (o *scriptOutput) flush() error {
 			o.overlapCount++
 		}
 		o.endTimes[chunk.stream] = max(o.endTimes[chunk.stream], chunk.endTime)
-		o.err = o.write(o.scriptIndex, chunk.stream, chunk.content)
+		if forward := o.options.ForwardOutput; forward != nil {
+			forward(Output{o.scriptIndex, chunk.process, chunk.access, chunk.stream, chunk.content})
+		} else {
+			o.err = o.options.WriteOutput(o.scriptIndex, chunk.stream, chunk.content)
+		}
 	}
 	o.hasPending.Store(len(o.pending) > 0)
 	return o.err

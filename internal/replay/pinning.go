@@ -22,9 +22,8 @@ const (
 	maxPinnedCheckCount = 512
 	// pinnedRunTimeout exceeds a timer tick, so that no wait reprograms the core's timer.
 	pinnedRunTimeout = 5 * time.Millisecond
-	// A poller without work searches for about as long as waking it takes. The last one goes on for longer while scripts are pinned.
-	searchTime     = 100 * time.Microsecond
-	lastSearchTime = time.Millisecond
+	// searchTime is how long a poller that has run a pinned script polls for more work before it sleeps.
+	searchTime = time.Millisecond
 )
 
 // The values of pinnedRun.state.
@@ -105,15 +104,11 @@ func (p *poller) runPinned() {
 	}
 }
 
-// verifyPinned verifies the calls for which a process waits, and reports whether any poller runs a pinned script.
-func (s *Session) verifyPinned() (isAnyPinned bool) {
+// verifyPinned verifies the calls for which a process waits.
+func (s *Session) verifyPinned() {
 	for _, other := range s.pollers {
 		run := &other.pinned
-		if run.state.Load() != runShared {
-			continue
-		}
-		isAnyPinned = true
-		if !run.counter.Load().isAwaitedUpTo(run.fedCount.Load()) || !run.records.HasFired() || !run.state.CompareAndSwap(runShared, runVerified) {
+		if run.state.Load() != runShared || !run.counter.Load().isAwaitedUpTo(run.fedCount.Load()) || !run.records.HasFired() || !run.state.CompareAndSwap(runShared, runVerified) {
 			continue
 		}
 		verified := run.process
@@ -128,7 +123,6 @@ func (s *Session) verifyPinned() (isAnyPinned bool) {
 			break
 		}
 	}
-	return isAnyPinned
 }
 
 // search polls for work for a short time, and reports whether there may be some. isCounted says that wakeSleeper has counted the poller.
@@ -139,11 +133,7 @@ func (p *poller) search(isCounted bool) (hasWork bool) {
 	}
 	defer scheduler.searchingCount.Add(-1)
 	for startTime := p.session.getTime(); scheduler.readyCount.Load() == 0 && !p.hasArrivals.Load(); {
-		limit := searchTime
-		if p.session.verifyPinned() && scheduler.searchingCount.Load() == 1 {
-			limit = lastSearchTime
-		}
-		if p.session.getTime()-startTime >= limit || p.session.isStopping.Load() {
+		if p.session.verifyPinned(); p.session.getTime()-startTime >= searchTime || p.session.isStopping.Load() {
 			return false
 		}
 	}

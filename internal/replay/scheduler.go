@@ -15,7 +15,9 @@ const (
 	// Processes start on a few pollers, each of which serves this many cores or processes.
 	coresPerPoller     = 4
 	processesPerPoller = 8
-	maxPollerCount     = 256
+	// The plan, the prefetchers and the garbage collector get one core of this many, so that they do not preempt a pinned script.
+	coresPerSpareCore = 8
+	maxPollerCount    = 256
 	// localSearchCount is how many ready processes a poller examines for one that last ran on its core.
 	localSearchCount = 16
 )
@@ -52,7 +54,7 @@ func countPollers(options *Options) (totalCount, initialCount int) {
 	if options.RunsAhead {
 		return initialCount, initialCount
 	}
-	return max(1, min(options.CoreCount, processCount, maxPollerCount)), initialCount
+	return max(1, min(options.CoreCount-options.CoreCount/coresPerSpareCore, processCount, maxPollerCount)), initialCount
 }
 
 // runPollers returns when the session has stopped.

@@ -92,6 +92,19 @@ type Options struct {
 	// WriteOutput receives what a script and its descendants wrote to its standard
 	// output and error, in the recorded order. scriptIndex is the script's first process.
 	WriteOutput func(scriptIndex int, stream descriptor.Stream, content []byte) error
+
+	// The last two are for scripts that run ahead of gates that are evaluated elsewhere. ForwardOutput replaces
+	// WriteOutput. With ForwardDivergence, a divergence stops only its own process.
+	ForwardOutput     func(Output)
+	ForwardDivergence func(*Divergence) error
+}
+
+// Output is what one access wrote to a standard stream of the script whose first process is Script.
+type Output struct {
+	Script, Process int
+	Access          uint64
+	Stream          descriptor.Stream
+	Content         []byte
 }
 
 // Session is one replay. Its methods, except Wake, SetCounter and GetProgress,
@@ -175,7 +188,7 @@ func (s *Session) createProcesses(pollers []*poller) error {
 		created.setPoller(pollers[ordinal%len(pollers)])
 		s.processes[index] = created
 		if summary.Parent == event.NoParent {
-			created.output = &scriptOutput{scriptIndex: index, write: s.options.WriteOutput}
+			created.output = &scriptOutput{scriptIndex: index, options: &s.options}
 			created.table = descriptor.NewTable(index, summary.Script)
 			scripts = append(scripts, created)
 		} else {

@@ -95,7 +95,7 @@ func (p *process) endOutput(entry, exit *event.Event) *outcome {
 		p.outputLimits.HasChangedSource = p.outputLimits.HasChangedSource || role == event.RoleFileStatus
 	}
 	content := slices.Concat(entry.Buffers.Find(event.RolePayload), exit.Buffers.Find(event.RolePayloadRest))
-	chunk := outputChunk{entry.Time, exit.Time, stream, content[:min(int64(len(content)), exit.Result)]}
+	chunk := outputChunk{entry.Time, exit.Time, stream, content[:min(int64(len(content)), exit.Result)], p.index, exit.Access}
 	if interval := exit.Buffers.Find(event.RoleOutputInterval); len(interval) == 16 {
 		chunk.time, chunk.endTime = int64(binary.LittleEndian.Uint64(interval)), int64(binary.LittleEndian.Uint64(interval[8:]))
 	}

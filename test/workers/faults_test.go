@@ -29,7 +29,7 @@ type faultCase struct {
 	// cutLinks are directions, as "FROM>TO". Both names are globs.
 	cutLinks []string
 	isShort  bool
-	// namedWorkers and errorText must appear in the error. Without either, the replay must succeed.
+	// namedWorkers and errorText must appear in the notice that scripts have moved. Without either, none may.
 	namedWorkers []int
 	errorText    string
 }
@@ -93,23 +93,19 @@ func (f *fleet) runFaultCase(fault faultCase) {
 			time.AfterFunc(shortFaultDuration, f.endFault)
 		}
 	})
-	if fault.namedWorkers != nil {
-		f.t.Log(strings.TrimSpace(replay.Stderr))
-		for _, index := range fault.namedWorkers {
-			if replay.ExitStatus != driver.ExitFailure || !strings.Contains(replay.Stderr, "worker "+f.addresses[index]) || !strings.Contains(replay.Stderr, fault.errorText) {
-				f.t.Fatalf("expected an error that names %s and %q, got exit status %d and %s", f.addresses[index], fault.errorText, replay.ExitStatus, replay.Describe())
-			}
+	if hasMoved := strings.Contains(replay.Stderr, "its scripts move"); hasMoved != (fault.namedWorkers != nil) || !strings.Contains(replay.Stderr, fault.errorText) {
+		f.t.Fatalf("expected that the scripts of the workers %v move because of %q, got %s", fault.namedWorkers, fault.errorText, replay.Describe())
+	}
+	for _, index := range fault.namedWorkers {
+		if !strings.Contains(replay.Stderr, "worker "+f.addresses[index]) {
+			f.t.Fatalf("expected a notice that names %s, got %s", f.addresses[index], replay.Describe())
 		}
-		if f.endFault(); fault.signal == syscall.SIGKILL || fault.signal == syscall.SIGTERM {
-			f.addresses = []string{f.addresses[0], f.addresses[2]}
-		}
-		replay, trace = f.replayLoad()
 	}
 	f.requireSameResult(replay, trace, loadScriptCount)
 }
 
 // The cases mostly wait for timeouts, so they run at once whatever the limit on parallel tests.
-func TestFaultGivesSameResultOrNamesItsCause(t *testing.T) {
+func TestFaultGivesSameResultAndNamesItsCause(t *testing.T) {
 	f := startFixture(t).recordLoad(t)
 	var cases sync.WaitGroup
 	for _, fault := range faultCases {

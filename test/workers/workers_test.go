@@ -18,15 +18,15 @@ func TestWorkersReproduceAndHonorEveryEdge(t *testing.T) {
 	for _, flags := range [][]string{nil, {"--run-ahead"}} {
 		replay, trace := f.replayLoad(flags...)
 		f.requireSameResult(replay, trace, loadScriptCount)
-	}
-	replay, trace := f.replayLoad("-p", "load-000[0-2]")
-	if verdict := f.requireSameResult(replay, trace, 3); verdict.IndirectCount == 0 {
-		t.Error("no path led through a stand-in")
-	}
-	replay, _ = f.replayLoad("--until", "load-0003/1:2000")
-	isStopped := func(process driver.Process) bool { return process.Name == "load-0003/1" && process.AccessCount == 2000 }
-	if replay.ExitStatus != driver.ExitReproduced || !slices.ContainsFunc(replay.Report.Processes, isStopped) {
-		t.Errorf("--until gave %+v; %s", replay.Report, replay.Describe())
+		replay, trace = f.replayLoad(append(flags, "-p", "load-000[0-2]")...)
+		if verdict := f.requireSameResult(replay, trace, 3); verdict.IndirectCount == 0 {
+			t.Error("no path led through a stand-in")
+		}
+		replay, _ = f.replayLoad(append(flags, "--until", "load-0003/1:2000")...)
+		isStopped := func(process driver.Process) bool { return process.Name == "load-0003/1" && process.AccessCount == 2000 }
+		if replay.ExitStatus != driver.ExitReproduced || !slices.ContainsFunc(replay.Report.Processes, isStopped) {
+			t.Errorf("--until gave %+v; %s", replay.Report, replay.Describe())
+		}
 	}
 }
 
@@ -39,6 +39,9 @@ func TestGapOnOneWorkerEndsTheWaitOfAnother(t *testing.T) {
 	local, remote := f.RunCommand("replay", "gap", "--json"), f.RunCommand(f.addWorkerFlags("replay", "gap", "--json")...)
 	if local.ExitStatus != driver.ExitGap || !strings.Contains(local.Stdout, `"reader","exit_status":null`) || remote != local {
 		t.Errorf("the workers gave %+v, and a local replay %+v; expected the same gap", remote, local)
+	}
+	if ahead := f.RunCommand(f.addWorkerFlags("replay", "gap", "--json", "--run-ahead")...); ahead != local {
+		t.Errorf("with --run-ahead the workers gave %+v, and a local replay %+v", ahead, local)
 	}
 }
 

@@ -29,46 +29,64 @@ const (
 	minPacedRoundTripTime = time.Millisecond
 )
 
-// chooseWorkers probes every address, and leaves in c.workers those that get a share of the scripts.
-func (c *Coordinator) chooseWorkers(ctx context.Context) error {
-	options := &c.options
-	model := placement.Model{Processes: options.Recording.ListProcesses()}
+// costSample is what the division of the scripts needs of the recording.
+type costSample struct {
+	model    placement.Model
+	sequence *placement.Sequence
+}
+
+// measureCosts probes every address, sorts c.workers by speed, and samples the recording.
+func (c *Coordinator) measureCosts(ctx context.Context) error {
+	options, model := &c.options, &c.costs.model
 	if len(c.workers) == 1 {
-		c.assignShares(placement.Division{options.Replay.Selected})
-		return c.forEachWorker(ctx, c.probeWorker)
+		return c.probeWorker(ctx, 0)
 	}
+	*model = placement.Model{Processes: options.Recording.ListProcesses(), SampleFraction: 1}
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.forEachWorker(groupContext, c.probeWorker) })
-	group.Go(func() (err error) {
-		model.SampleGates, model.SampleFraction, err = plan.SampleGates(groupContext, options.Index, options.Replay.Selected, options.UsesInferred, sampleBlockCount)
-		return err
-	})
+	group.Go(func() error { return runForEach(groupContext, len(c.workers), c.probeWorker) })
 	group.Go(func() (err error) {
 		model.ScriptTime, err = c.sampleScriptTime(groupContext)
 		return err
 	})
-	sequence := placement.NewSequence(model.Processes, options.Replay.Selected, options.Index.CountEdgesTo)
+	countEdgesTo := options.Index.CountEdgesTo
+	if options.Replay.RunsAhead { // no hand-off crosses the network, so only the work counts
+		model.SampleGates, countEdgesTo = make([][]plan.Gate, len(model.Processes)), func(int) map[int]int { return nil }
+	} else {
+		group.Go(func() (err error) {
+			model.SampleGates, model.SampleFraction, err = plan.SampleGates(groupContext, options.Index, options.Replay.Selected, options.UsesInferred, sampleBlockCount)
+			return err
+		})
+	}
+	c.costs.sequence = placement.NewSequence(model.Processes, options.Replay.Selected, countEdgesTo)
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	slices.SortStableFunc(c.workers, func(first, second *remoteWorker) int { return cmp.Compare(second.probed.Speed, first.probed.Speed) })
+	return nil
+}
+
+// divideScripts returns the shares of the first of c.workers, and their jobSpec.MessageInterval.
+func (c *Coordinator) divideScripts() (shares placement.Division, messageInterval time.Duration) {
+	options, model := &c.options, &c.costs.model
+	if len(c.workers) == 1 {
+		return placement.Division{options.Replay.Selected}, 0
+	}
 	var roundTripTime time.Duration
 	model.Workers, roundTripTime = c.summarizeProbes()
 	if roundTripTime >= minPacedRoundTripTime {
-		c.messageInterval = min(roundTripTime/messagesPerRoundTrip, maxMessageInterval)
+		messageInterval = min(roundTripTime/messagesPerRoundTrip, maxMessageInterval)
 	}
-	model.NetworkDelay = (roundTripTime + c.messageInterval) / 2
+	model.NetworkDelay = (roundTripTime + messageInterval) / 2
 	minWorkerCount := 1
 	if options.UsesAllWorkers {
 		minWorkerCount = len(c.workers)
 	}
-	shares := model.ChooseDivision(sequence, minWorkerCount)
+	shares = model.ChooseDivision(c.costs.sequence, minWorkerCount)
 	if len(shares) < len(c.workers) && !options.UsesAllWorkers {
 		options.Notify(fmt.Sprintf("using %d of %d workers: with a round trip of %v between them, more would not be faster",
 			len(shares), len(c.workers), roundTripTime.Round(10*time.Microsecond)))
 	}
-	c.assignShares(shares)
-	return nil
+	return shares, messageInterval
 }
 
 func (c *Coordinator) summarizeProbes() (workers []placement.Worker, medianRoundTripTime time.Duration) {
@@ -84,20 +102,6 @@ func (c *Coordinator) summarizeProbes() (workers []placement.Worker, medianRound
 	return workers, findMedian(roundTripTimes)
 }
 
-// assignShares drops the workers that get none.
-func (c *Coordinator) assignShares(shares placement.Division) {
-	for _, unused := range c.workers[len(shares):] {
-		unused.client.Close()
-	}
-	c.workers = c.workers[:len(shares)]
-	for ordinal, share := range shares {
-		c.workers[ordinal].share = share
-		for _, process := range share {
-			c.ordinals[process] = ordinal
-		}
-	}
-}
-
 // findMedian sorts values, which must not be empty.
 func findMedian[T cmp.Ordered](values []T) T {
 	slices.Sort(values)
@@ -109,10 +113,13 @@ func (c *Coordinator) probeWorker(ctx context.Context, ordinal int) error {
 	if len(c.workers) > 1 {
 		request.PeerAddress = c.workers[(ordinal+1)%len(c.workers)].address
 	}
-	if err := callWorker(ctx, remote.client, methodProbe, c.id, &request, &remote.probed); err != nil {
+	if err := remote.call(ctx, methodProbe, jobID{}, &request, &remote.probed); err != nil {
 		return err
 	}
-	return checkRevocation(ctx, *remote.principal.Load(), c.options.IsRevoked)
+	if err := checkRevocation(ctx, *remote.principal.Load(), c.options.IsRevoked); err != nil {
+		return &workerError{remote, err}
+	}
+	return nil
 }
 
 // sampleScriptTime reads the middle of some processes, chosen in proportion to their accesses.

@@ -1,24 +1,19 @@
 package worker
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/fleet/transport"
-	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
 )
@@ -51,23 +46,10 @@ type Options struct {
 
 // Coordinator runs one replay on workers.
 type Coordinator struct {
-	options         Options
-	id              jobID
-	workers         []*remoteWorker
-	ordinals        []int // the worker of each process, or -1
-	messageInterval time.Duration
-	accessCount     atomic.Uint64
-
-	// isSettled is closed when no process will advance, one has diverged, or Options.Until is reached.
-	isSettled chan struct{}
-	settle    func()
-
-	mutex  sync.Mutex // guards the fields below and each snapshot
-	merger reportMerger
-	// observed is reused, since an argument of Observe escapes.
-	observed       event.Event
-	divergence     *replay.Divergence // the first that was merged
-	isUntilReached bool
+	options     Options
+	workers     []*remoteWorker // those that have not failed, the fastest first
+	costs       costSample
+	accessCount atomic.Uint64
 }
 
 type remoteWorker struct {
@@ -75,8 +57,6 @@ type remoteWorker struct {
 	client    *transport.Client
 	principal atomic.Pointer[pki.Principal] // set by the TLS handshake
 	probed    probeReply
-	share     []int
-	snapshot  *snapshot
 }
 
 func newRemoteWorker(address string, identity *pki.Identity) *remoteWorker {
@@ -93,11 +73,31 @@ func newRemoteWorker(address string, identity *pki.Identity) *remoteWorker {
 	return remote
 }
 
+// workerError is the failure of a call to one worker.
+type workerError struct {
+	worker *remoteWorker
+	cause  error
+}
+
+func (e *workerError) Error() string { return fmt.Sprintf("worker %s: %v", e.worker.address, e.cause) }
+func (e *workerError) Unwrap() error { return e.cause }
+
+func (w *remoteWorker) call(ctx context.Context, requested method, id jobID, request, response any) error {
+	err := callWorker(ctx, w.client, requested, id, request, response)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errConnectionClosed
+	}
+	if err != nil {
+		return &workerError{w, err}
+	}
+	return nil
+}
+
+var errConnectionClosed = errors.New("the connection was closed")
+
 // NewCoordinator does no I/O.
 func NewCoordinator(options Options) *Coordinator {
-	c := &Coordinator{options: options, ordinals: slices.Repeat([]int{-1}, len(options.Recording.ListProcesses())), isSettled: make(chan struct{})}
-	c.settle = sync.OnceFunc(func() { close(c.isSettled) })
-	_, _ = rand.Read(c.id[:]) // never fails
+	c := &Coordinator{options: options}
 	for _, address := range options.Addresses {
 		c.workers = append(c.workers, newRemoteWorker(address, options.Identity))
 	}
@@ -107,209 +107,51 @@ func NewCoordinator(options Options) *Coordinator {
 // GetProgress returns the number of accesses that have been entered. It may be called during Run.
 func (c *Coordinator) GetProgress() (accessCount uint64) { return c.accessCount.Load() }
 
-// Run replays once. The loss of a worker is an error that names it.
+// Run replays once. A worker that refuses the replay or does not answer at the start is an error that names it.
 func (c *Coordinator) Run(ctx context.Context) (*replay.Result, error) {
-	defer c.closeWorkers(ctx)
-	if err := c.runWorkers(ctx); ctx.Err() != nil {
+	for _, remote := range c.workers {
+		defer remote.client.Close()
+	}
+	result, err := c.runAttempts(ctx)
+	if ctx.Err() != nil {
 		return nil, fmt.Errorf("replay interrupted: %w", ctx.Err())
-	} else if err != nil {
+	}
+	return result, err
+}
+
+// runAttempts starts again without each worker that fails. Its scripts have to run from their start in any
+// case, and the others would wait for them. An error that two workers report is that of the replay itself.
+func (c *Coordinator) runAttempts(ctx context.Context) (*replay.Result, error) {
+	processes := c.options.Recording.ListProcesses()
+	if len(c.options.Replay.Selected) == 0 {
+		return replay.NewResult(processes, nil, nil)
+	}
+	if err := c.measureCosts(ctx); err != nil {
 		return nil, err
 	}
-	return c.buildResult(c.options.Recording.ListProcesses())
-}
-
-func (c *Coordinator) buildResult(processes []event.Process) (*replay.Result, error) {
-	if c.isUntilReached && c.divergence == nil && !c.isQuiescent() { // the other workers were stopped, and hold no process
-		return &replay.Result{Status: replay.StatusStopped, Processes: c.listStatuses()}, nil
-	}
-	return replay.NewResult(processes, c.listStatuses(), c.divergence)
-}
-
-func (c *Coordinator) runWorkers(ctx context.Context) error {
-	if len(c.options.Replay.Selected) == 0 {
-		return nil
-	}
-	if err := c.chooseWorkers(ctx); err != nil {
-		return err
-	}
-	c.merger = reportMerger{streams: make([]mergedStream, len(c.workers)), handle: c.handleRecord}
-	// Every worker knows the job before any has a gate, and thus before any sends a counter.
-	if err := c.forEachWorker(ctx, c.startWorker); err != nil {
-		return err
-	}
-	group, groupContext := errgroup.WithContext(ctx)
-	planContext, stopPlan := context.WithCancelCause(groupContext)
-	defer stopPlan(nil)
-	group.Go(func() error { return c.forEachWorker(groupContext, c.pollWorker) })
-	group.Go(func() error {
-		if err := c.distributeGates(planContext); !errors.Is(context.Cause(planContext), errFinished) {
-			return err
-		}
-		return nil
-	})
-	group.Go(func() error {
-		select {
-		case <-c.isSettled:
-			stopPlan(errFinished)
-			return c.forEachWorker(groupContext, c.finishWorker)
-		case <-groupContext.Done():
-			return nil
-		}
-	})
-	return group.Wait()
-}
-
-func (c *Coordinator) forEachWorker(ctx context.Context, run func(ctx context.Context, ordinal int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	for ordinal, remote := range c.workers {
-		group.Go(func() error {
-			if err := run(ctx, ordinal); err != nil {
-				return fmt.Errorf("worker %s: %w", remote.address, err)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
-}
-
-func (c *Coordinator) startWorker(ctx context.Context, ordinal int) error {
-	local := &c.options.Replay
-	spec := jobSpec{
-		Recording: c.options.RecordingID, Ordinal: ordinal, Selected: c.workers[ordinal].share, MessageInterval: c.messageInterval,
-		RunsAhead: local.RunsAhead, ReportsEvents: local.Observe != nil, ReportsOutput: local.WriteOutput != nil,
-	}
-	for _, remote := range c.workers {
-		spec.Addresses = append(spec.Addresses, remote.address)
-	}
-	if until := c.options.Until; until != nil && c.ordinals[until.Process] == ordinal {
-		spec.Until = until
-	}
-	return callWorker(ctx, c.workers[ordinal].client, methodStart, c.id, &spec, nil)
-}
-
-func (c *Coordinator) finishWorker(ctx context.Context, ordinal int) error {
-	return callWorker(ctx, c.workers[ordinal].client, methodFinish, c.id, nil, nil)
-}
-
-// closeWorkers stops the workers that can be reached at once. The leases of the others expire.
-func (c *Coordinator) closeWorkers(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
-	defer cancel()
-	_ = c.forEachWorker(ctx, func(ctx context.Context, ordinal int) error {
-		if c.workers[ordinal].share != nil {
-			_ = c.finishWorker(ctx, ordinal)
-		}
-		c.workers[ordinal].client.Close()
-		return nil
-	})
-}
-
-func (c *Coordinator) pollWorker(ctx context.Context, ordinal int) error {
-	remote := c.workers[ordinal]
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go c.renewLease(ctx, remote)
-	var accessCount uint64
-	for request := (pollRequest{}); ; {
-		var reply pollReply
-		err := callWorker(ctx, remote.client, methodPoll, c.id, &request, &reply)
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return errors.New("the connection was closed during the replay")
-		} else if err != nil {
-			return err
-		}
-		if reply.AccessCount > accessCount {
-			c.accessCount.Add(reply.AccessCount - accessCount)
-			accessCount = reply.AccessCount
-		}
-		c.mutex.Lock()
-		err = c.merger.addContent(ordinal, reply.Content)
-		request.IsFull = c.merger.isFull(ordinal)
-		c.mutex.Unlock()
-		if err != nil || reply.IsLast {
-			return err
-		}
-	}
-}
-
-// renewLease keeps a job alive while pollWorker is blocked on its output, for example by a pager.
-func (c *Coordinator) renewLease(ctx context.Context, remote *remoteWorker) {
+	filter, isReported := newRepeatFilter(len(processes)), map[reportedError]bool{}
 	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(leaseTimeout / 6):
-			_ = callWorker(ctx, remote.client, methodPoll, c.id, &pollRequest{IsFull: true}, nil) // pollWorker meets any error too
+		result, err := c.newAttempt(filter.startAttempt(c.options.Replay)).run(ctx)
+		failure, isWorkerError := errors.AsType[*workerError](err)
+		if !isWorkerError || ctx.Err() != nil || len(c.workers) == 1 {
+			return result, err
 		}
+		if reported, isReport := errors.AsType[reportedError](err); isReport && reported.isOfReplay() {
+			if isReported[reported] {
+				return nil, err
+			}
+			isReported[reported] = true
+		}
+		c.workers = slices.DeleteFunc(c.workers, func(other *remoteWorker) bool { return other == failure.worker })
+		c.options.Notify(fmt.Sprintf("%v; its scripts move to the other workers", err))
 	}
 }
 
-func (c *Coordinator) handleRecord(ordinal int, merged *record) error {
-	if merged.kind == recordSnapshot {
-		return c.handleSnapshot(ordinal, merged.content)
+// runForEach returns the first error, which cancels the other calls.
+func runForEach(ctx context.Context, count int, run func(ctx context.Context, ordinal int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for ordinal := range count {
+		group.Go(func() error { return run(ctx, ordinal) })
 	}
-	process, local := int(merged.subject), &c.options.Replay
-	switch isEvent := merged.kind < recordReceipt; {
-	case process >= len(c.ordinals) || c.ordinals[process] != ordinal:
-	case isEvent && local.Observe != nil:
-		c.observed.Kind, c.observed.Access = event.KindEntry, merged.value
-		if merged.kind == recordExit {
-			c.observed.Kind = event.KindExit
-		}
-		return local.Observe(process, &c.observed)
-	case merged.kind == recordStdout && local.WriteOutput != nil:
-		return local.WriteOutput(process, descriptor.Stdout, merged.content)
-	case merged.kind == recordStderr && local.WriteOutput != nil:
-		return local.WriteOutput(process, descriptor.Stderr, merged.content)
-	}
-	return fmt.Errorf("unexpected report record of kind %d for process %d", merged.kind, process)
-}
-
-func (c *Coordinator) handleSnapshot(ordinal int, content []byte) error {
-	var received snapshot
-	if err := decodeValue(content, &received); err != nil {
-		return err
-	}
-	share := c.workers[ordinal].share
-	isValid := slices.EqualFunc(received.Statuses, share, func(status replay.ProcessStatus, process int) bool {
-		return status.Process == process && status.Gate.Process >= 0 && int(status.Gate.Process) < len(c.ordinals)
-	})
-	if !isValid || received.Divergence != nil && !slices.Contains(share, received.Divergence.Process) {
-		return errors.New("a snapshot names processes that the worker does not run")
-	}
-	c.workers[ordinal].snapshot, c.divergence = &received, cmp.Or(c.divergence, received.Divergence)
-	if c.isUntilReached = c.isUntilReached || received.IsUntilReached; c.isUntilReached || received.Divergence != nil || c.isQuiescent() {
-		c.settle()
-	}
-	return nil
-}
-
-// isQuiescent reports whether every waiting process is at a gate that the snapshots show as
-// closed. They need not be simultaneous: the first process to advance after its snapshot
-// would need another to have done so before.
-func (c *Coordinator) isQuiescent() bool {
-	if slices.ContainsFunc(c.workers, func(remote *remoteWorker) bool { return remote.snapshot == nil }) {
-		return false
-	}
-	statuses, enteredCounts := c.listStatuses(), make([]uint64, len(c.ordinals))
-	for _, status := range statuses {
-		enteredCounts[status.Process] = status.EnteredCount
-	}
-	return !slices.ContainsFunc(statuses, func(status replay.ProcessStatus) bool {
-		return status.State == replay.StateRunning || status.State == replay.StateWaiting && enteredCounts[status.Gate.Process] >= uint64(status.Gate.EnteredAccess)
-	})
-}
-
-func (c *Coordinator) listStatuses() (statuses []replay.ProcessStatus) {
-	for _, remote := range c.workers {
-		if remote.snapshot != nil {
-			statuses = append(statuses, remote.snapshot.Statuses...)
-			continue
-		}
-		for _, process := range remote.share {
-			statuses = append(statuses, replay.ProcessStatus{Process: process, WaitStatus: event.UnknownStatus})
-		}
-	}
-	slices.SortFunc(statuses, func(first, second replay.ProcessStatus) int { return cmp.Compare(first.Process, second.Process) })
-	return statuses
+	return group.Wait()
 }

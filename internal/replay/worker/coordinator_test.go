@@ -72,6 +72,8 @@ type testFleet struct {
 	output    strings.Builder
 	// observed has the process index of each observed event.
 	observed []int
+	// stopWorker has a function for each address, which returns when that worker has ended.
+	stopWorker []func()
 }
 
 func (f *testFleet) issueIdentity(t *testing.T, name string, role pki.Role) *pki.Identity {
@@ -110,8 +112,6 @@ func startFleet(t *testing.T, logs scriptLogs) *testFleet {
 			}
 			return nil
 		}}
-	var serving sync.WaitGroup
-	t.Cleanup(serving.Wait)
 	for _, name := range []string{"worker1", "worker2"} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		requireNoError(t, err)
@@ -119,22 +119,77 @@ func startFleet(t *testing.T, logs scriptLogs) *testFleet {
 			OpenLog: func(context.Context, event.Hash) (event.Log, func() error, error) {
 				return logs, func() error { return nil }, nil
 			}}
-		serving.Go(func() { server.Serve(t.Context(), listener) })
+		var serving sync.WaitGroup
+		ctx, cancel := context.WithCancel(t.Context())
+		serving.Go(func() { server.Serve(ctx, listener) })
+		t.Cleanup(serving.Wait)
+		fleet.stopWorker = append(fleet.stopWorker, func() {
+			cancel()
+			serving.Wait()
+		})
 		fleet.Addresses = append(fleet.Addresses, listener.Addr().String())
 	}
 	return fleet
 }
 
-func TestGateHoldsAScriptOnAnotherWorker(t *testing.T) {
-	fleet := startFleet(t, recordScripts(t, "second", "first"))
+// forEachMode runs test on a fleet whose scripts stop at gates, and on one whose scripts run ahead.
+func forEachMode(t *testing.T, logs scriptLogs, test func(t *testing.T, fleet *testFleet)) {
+	for name, runsAhead := range map[string]bool{"lockstep": false, "ahead": true} {
+		t.Run(name, func(t *testing.T) {
+			fleet := startFleet(t, logs)
+			fleet.Replay.RunsAhead = runsAhead
+			test(t, fleet)
+		})
+	}
+}
+
+func requireOrderedReplay(t *testing.T, fleet *testFleet) {
 	result, err := NewCoordinator(fleet.Options).Run(t.Context())
 	requireNoError(t, err)
 	if result.Status != replay.StatusReproduced || fleet.output.String() != "first\nsecond\n" {
 		t.Errorf("the status is %v and the output %q", result.Status, fleet.output.String())
 	}
+	if expectedCount := int(result.Processes[0].EnteredCount+result.Processes[1].EnteredCount) - 2; len(fleet.observed) != expectedCount {
+		t.Errorf("%d entries were observed, expected %d", len(fleet.observed), expectedCount)
+	}
 	if actual := slices.Compact(fleet.observed); !slices.Equal(actual, []int{1, 0}) {
 		t.Errorf("the scripts ran in the order %v, expected [1 0]", actual)
 	}
+}
+
+func TestGateHoldsAScriptOnAnotherWorker(t *testing.T) {
+	forEachMode(t, recordScripts(t, "second", "first"), requireOrderedReplay)
+}
+
+// stopWorkersAtFirstOutput makes the first stoppedCount workers end once some output has been shown.
+func (f *testFleet) stopWorkersAtFirstOutput(stoppedCount int) {
+	write := f.Replay.WriteOutput
+	f.Replay.WriteOutput = func(script int, stream descriptor.Stream, content []byte) error {
+		for _, stop := range f.stopWorker[:stoppedCount] {
+			stop()
+		}
+		return write(script, stream, content)
+	}
+}
+
+func TestScriptsOfALostWorkerMoveAndNothingIsShownTwice(t *testing.T) {
+	forEachMode(t, recordScripts(t, "second", "first"), func(t *testing.T, fleet *testFleet) {
+		var notices []string
+		fleet.Notify = func(message string) { notices = append(notices, message) }
+		fleet.stopWorkersAtFirstOutput(1)
+		if requireOrderedReplay(t, fleet); len(notices) != 1 || !strings.Contains(notices[0], fleet.Addresses[0]) {
+			t.Errorf("the notices are %q, expected one that names %s", notices, fleet.Addresses[0])
+		}
+	})
+}
+
+func TestLossOfEveryWorkerIsAnError(t *testing.T) {
+	forEachMode(t, recordScripts(t, "second", "first"), func(t *testing.T, fleet *testFleet) {
+		fleet.stopWorkersAtFirstOutput(2)
+		if _, err := NewCoordinator(fleet.Options).Run(t.Context()); err == nil || !strings.HasPrefix(err.Error(), "worker 127.0.0.1:") {
+			t.Errorf("the error is %v, expected one that names a worker", err)
+		}
+	})
 }
 
 func TestDivergenceKeepsTheGateOfAnotherWorkerClosed(t *testing.T) {
@@ -142,12 +197,13 @@ func TestDivergenceKeepsTheGateOfAnotherWorkerClosed(t *testing.T) {
 	events := logs[1].Events[0]
 	write := &events[slices.IndexFunc(events, func(e event.Event) bool { return e.Kind == event.KindEntry && e.Call == unix.SYS_WRITE })]
 	write.Buffers.Find(event.RolePayload)[0] = 'X'
-	fleet := startFleet(t, logs)
-	result, err := NewCoordinator(fleet.Options).Run(t.Context())
-	requireNoError(t, err)
-	if result.Status != replay.StatusDiverged || result.Divergence.Process != 1 || result.Divergence.Access != write.Access || fleet.output.Len() > 0 {
-		t.Errorf("the result is %+v and the output %q, expected a divergence at 1:%d and no output", result, fleet.output.String(), write.Access)
-	}
+	forEachMode(t, logs, func(t *testing.T, fleet *testFleet) {
+		result, err := NewCoordinator(fleet.Options).Run(t.Context())
+		requireNoError(t, err)
+		if result.Status != replay.StatusDiverged || result.Divergence.Process != 1 || result.Divergence.Access != write.Access || fleet.output.Len() > 0 {
+			t.Errorf("the result is %+v and the output %q, expected a divergence at 1:%d and no output", result, fleet.output.String(), write.Access)
+		}
+	})
 }
 
 func TestAgentMayNotStartAReplay(t *testing.T) {

@@ -18,8 +18,8 @@ const (
 )
 
 // distributeGates sends each worker its gates, and the counter values that the gates of others name.
-func (c *Coordinator) distributeGates(ctx context.Context) error {
-	queues := make([]chan gateBatch, len(c.workers))
+func (a *attempt) distributeGates(ctx context.Context) error {
+	queues := make([]chan gateBatch, len(a.workers))
 	for ordinal := range queues {
 		queues[ordinal] = make(chan gateBatch, queuedBatchCount)
 	}
@@ -35,28 +35,28 @@ func (c *Coordinator) distributeGates(ctx context.Context) error {
 		return nil
 	}
 	group.Go(func() error {
-		if err := c.options.Replay.StreamGates(ctx, func(updates []plan.GateUpdate) error { return queueBatches(c.divideUpdates(updates)) }); err != nil {
+		if err := a.options.Replay.StreamGates(ctx, func(updates []plan.GateUpdate) error { return queueBatches(a.divideUpdates(updates)) }); err != nil {
 			return err
 		}
 		return queueBatches(slices.Repeat([]gateBatch{{IsLast: true}}, len(queues)))
 	})
 	group.Go(func() error {
-		return c.forEachWorker(ctx, func(ctx context.Context, ordinal int) error { return c.sendBatches(ctx, ordinal, queues[ordinal]) })
+		return runForEach(ctx, len(a.workers), func(ctx context.Context, ordinal int) error { return a.sendBatches(ctx, ordinal, queues[ordinal]) })
 	})
 	return group.Wait()
 }
 
-func (c *Coordinator) sendBatches(ctx context.Context, ordinal int, queue <-chan gateBatch) error {
+func (a *attempt) sendBatches(ctx context.Context, ordinal int, queue <-chan gateBatch) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case whole := <-queue:
 			if whole.IsLast {
-				return callWorker(ctx, c.workers[ordinal].client, methodAddGates, c.id, &whole, nil)
+				return a.workers[ordinal].call(ctx, methodAddGates, a.id, &whole, nil)
 			}
 			for _, part := range splitBatch(whole) {
-				if err := callWorker(ctx, c.workers[ordinal].client, methodAddGates, c.id, &part, nil); err != nil {
+				if err := a.workers[ordinal].call(ctx, methodAddGates, a.id, &part, nil); err != nil {
 					return err
 				}
 			}
@@ -64,13 +64,13 @@ func (c *Coordinator) sendBatches(ctx context.Context, ordinal int, queue <-chan
 	}
 }
 
-func (c *Coordinator) divideUpdates(updates []plan.GateUpdate) []gateBatch {
-	batches := make([]gateBatch, len(c.workers))
+func (a *attempt) divideUpdates(updates []plan.GateUpdate) []gateBatch {
+	batches := make([]gateBatch, len(a.workers))
 	for _, update := range updates {
-		waiting := c.ordinals[update.Process]
+		waiting := a.ordinals[update.Process]
 		batches[waiting].Updates = append(batches[waiting].Updates, update)
 		for _, gate := range update.Gates {
-			if awaited := c.ordinals[gate.Process]; awaited != waiting {
+			if awaited := a.ordinals[gate.Process]; awaited != waiting {
 				batches[awaited].Exports = append(batches[awaited].Exports, export{uint32(gate.Process), gate.EnteredAccess, uint32(waiting)})
 			}
 		}

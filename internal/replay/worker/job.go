@@ -27,6 +27,7 @@ type job struct {
 	identity *pki.Identity
 	timeline timeline
 	report   *reportWriter
+	ranges   rangeReporter // used only if the scripts run ahead
 	peers    []*peer
 	exports  map[uint32]*exportList // has each selected process
 	lease    *stall.Timer
@@ -61,6 +62,7 @@ func newJob(ctx context.Context, id jobID, spec jobSpec, owner pki.Principal, id
 		id: id, spec: spec, owner: owner, identity: identity, report: newReportWriter(), exports: map[uint32]*exportList{}, isDone: make(chan struct{}),
 		gateBatches: make(chan gateBatch, queuedBatchCount), hasCounters: make(signal, 1), hasSnapshot: make(signal, 1), earlyCounters: map[uint32]uint32{},
 	}
+	created.ranges.report, created.ranges.until = created.report, spec.Until
 	created.timeline.startTime = time.Now()
 	created.running, created.stop = context.WithCancelCause(ctx)
 	for _, address := range spec.Addresses {
@@ -95,6 +97,9 @@ func (j *job) runJob(server *Server) (err error) {
 	final, err := j.runSession(session)
 	j.timeline.markStage("finished")
 	j.setSession(nil)
+	if err != nil {
+		j.report.abort() // Close writes the output that is held back, which a later attempt must write in its order
+	}
 	if err = errors.Join(err, session.Close()); err != nil {
 		return err
 	}
@@ -102,12 +107,15 @@ func (j *job) runJob(server *Server) (err error) {
 }
 
 func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
-	options := replay.Options{
-		Log: log, Selected: j.spec.Selected, Plan: &plan.Plan{Gates: make([][]plan.Gate, j.processCount)}, StreamGates: j.streamGates,
-		RunsAhead: j.spec.RunsAhead, IsPartial: true, CoreCount: coreCount,
-		Advance: func(process int, enteredCount uint64) {
-			j.exports[uint32(process)].advanceCounter(uint32(enteredCount), j.peers)
-		},
+	options := replay.Options{Log: log, Selected: j.spec.Selected, Plan: &plan.Plan{Gates: make([][]plan.Gate, j.processCount)},
+		RunsAhead: j.spec.RunsAhead, IsPartial: true, CoreCount: coreCount}
+	if j.spec.RunsAhead {
+		j.ranges.configure(&options, j.spec.ReportsOutput)
+		return options
+	}
+	options.StreamGates = j.streamGates
+	options.Advance = func(process int, enteredCount uint64) {
+		j.exports[uint32(process)].advanceCounter(uint32(enteredCount), j.peers)
 	}
 	if j.spec.Until != nil {
 		options.Control = j.spec.Until.DecideEvent
@@ -166,6 +174,7 @@ func (j *job) addSnapshot(current snapshot) error {
 	for index := range current.Statuses {
 		current.Statuses[index].Next = nil
 	}
+	j.ranges.flushRanges(j.spec.Selected, true)
 	content, err := encodeValue(&current)
 	if err == nil {
 		j.report.addRecord(record{kind: recordSnapshot, content: content})
@@ -183,6 +192,14 @@ func (j *job) setSession(session *replay.Session) {
 	}
 }
 
+func (j *job) wakeSession() {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if j.session != nil {
+		j.session.Wake()
+	}
+}
+
 func (j *job) setCounterLocked(counter counterValue) {
 	if j.session == nil {
 		j.earlyCounters[counter.process] = max(j.earlyCounters[counter.process], counter.enteredCount)
@@ -196,7 +213,7 @@ func (j *job) receiveCounters(body []byte) error {
 	if err != nil {
 		return err
 	}
-	j.report.addRecord(record{kind: recordReceipt, subject: message.sender, value: message.reportSize})
+	j.report.appendRecord(record{kind: recordReceipt, subject: message.sender, value: message.reportSize})
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	for _, counter := range message.counters {
@@ -208,6 +225,9 @@ func (j *job) receiveCounters(body []byte) error {
 
 // awaitReport answers a poll: at once if there is much to send, and otherwise within pollInterval.
 func (j *job) awaitReport(request pollRequest) (reply pollReply, err error) {
+	if !request.IsFull && j.ranges.setPaused(request.Paused) {
+		j.wakeSession()
+	}
 	if _, unreadSize := j.report.getSizes(); request.IsFull {
 		time.Sleep(pollInterval)
 	} else if unreadSize < maxPollSize/16 {
@@ -224,6 +244,7 @@ func (j *job) awaitReport(request pollRequest) (reply pollReply, err error) {
 	}
 	if !request.IsFull {
 		var isDrained bool
+		j.ranges.flushRanges(j.spec.Selected, false)
 		reply.Content, isDrained = j.report.takeContent()
 		reply.IsLast = reply.IsLast && isDrained
 	}

@@ -4,7 +4,8 @@
 // scripts to those that are of use (package placement), streams each its own gates and collects
 // the results. It takes no part in any hand-off: a worker sends a counter straight to the workers
 // that wait for it, and only when it passes a value that one of their gates names. Workers read
-// events and code from the stores.
+// events and code from the stores. If scripts run ahead, the coordinator keeps the gates instead (epochs.go).
+// If a worker fails, the others start again with its scripts, and what has been shown is not shown twice.
 //
 // A request is a method byte, the 16 bytes of a jobID and a body. A reply is a status byte and
 // either a body or the text of an error. Bodies are gobs, except for the frequent methodSetCounters.
@@ -28,12 +29,12 @@ import (
 	"reprise/internal/replay"
 )
 
-const protocolName = "reprise-worker/1"
+const protocolName = "reprise-worker/2"
 
 // MaxCount bounds the workers of one replay.
 const MaxCount = 1024
 
-// A worker that is silent for the 15 s of package transport ends the replay too.
+// A worker that is silent for the 15 s of package transport has failed too.
 const (
 	revocationTimeout = 10 * time.Second
 	// pollInterval bounds the delay of output and progress. The end of a worker's share is reported at once.
@@ -107,6 +108,8 @@ type gateBatch struct {
 type pollRequest struct {
 	// IsFull asks for no content: the coordinator cannot merge what it has yet.
 	IsFull bool
+	// Paused lists the processes that must not get further ahead of their gates, unless IsFull.
+	Paused []int
 }
 
 type pollReply struct {
@@ -188,6 +191,18 @@ func newRequestHeader(requested method, id jobID) []byte {
 	return append([]byte{byte(requested)}, id[:]...)
 }
 
+// reportedError is the text of an error in a reply.
+type reportedError string
+
+// The errors that concern only the worker that reports them.
+const (
+	errUnknownJob reportedError = "the worker does not know this replay: it has restarted, or has not heard from the coordinator in time"
+	errStopping   reportedError = "the worker is stopping"
+)
+
+func (e reportedError) Error() string    { return string(e) }
+func (e reportedError) isOfReplay() bool { return e != errUnknownJob && e != errStopping }
+
 // parseReply returns the body of a reply, or the error that it or the transport reports.
 func parseReply(reply []byte, err error) ([]byte, error) {
 	switch {
@@ -196,7 +211,7 @@ func parseReply(reply []byte, err error) ([]byte, error) {
 	case len(reply) == 0:
 		return nil, errors.New("the reply is empty")
 	case reply[0] != statusOK:
-		return nil, errors.New(string(reply[1:]))
+		return nil, reportedError(reply[1:])
 	}
 	return reply[1:], nil
 }

@@ -16,12 +16,16 @@ import (
 type recordKind uint8
 
 const (
-	recordEntry    recordKind = iota + 1 // process, access
-	recordExit                           // process, access
-	recordReceipt                        // peer, size of its stream
-	recordStdout                         // script; content
-	recordStderr                         // script; content
-	recordSnapshot                       // content: a snapshot
+	recordEntry      recordKind = iota + 1 // process, access
+	recordExit                             // process, access
+	recordReceipt                          // peer, size of its stream
+	recordRange                            // process, an eventRange
+	recordLastRange                        // the same, with isLast
+	recordStdout                           // script; content
+	recordStderr                           // script; content
+	recordHeldOutput                       // process; content: see heldOutputHeaderSize
+	recordDivergence                       // process; content: a replay.Divergence
+	recordSnapshot                         // content: a snapshot
 )
 
 const (
@@ -72,12 +76,26 @@ func newReportWriter() *reportWriter {
 	return writer
 }
 
-// addRecord waits while the stream is full, except for a receipt, which comes from the network.
+// addRecord waits while the stream is full.
 func (w *reportWriter) addRecord(added record) {
+	w.waitForSpace()
+	w.appendRecord(added)
+}
+
+func (w *reportWriter) waitForSpace() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for len(w.unread) > maxUnreadSize && added.kind != recordReceipt && !w.isAborted {
+	for len(w.unread) > maxUnreadSize && !w.isAborted {
 		w.hasSpace.Wait()
+	}
+}
+
+// appendRecord does not wait, as the handler of a request must not.
+func (w *reportWriter) appendRecord(added record) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isAborted {
+		return
 	}
 	if added.kind >= recordStdout {
 		added.value = uint64(len(added.content))
@@ -102,7 +120,7 @@ func (w *reportWriter) takeContent() (content []byte, isDrained bool) {
 	return content, len(w.unread) == 0
 }
 
-// abort releases the writers of a stream that nobody will read.
+// abort releases the writers of a stream, and discards what they add.
 func (w *reportWriter) abort() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -95,7 +95,7 @@ func (s *Server) handleRequest(ctx context.Context, caller pki.Principal, reques
 	case found == nil && requested == methodSetCounters:
 		return nil, nil // this share has ended, or the coordinator's next poll fails
 	case found == nil:
-		return nil, errors.New("the worker does not know this replay: it has restarted, or has not heard from the coordinator in time")
+		return nil, errUnknownJob
 	case requested == methodSetCounters && caller.Role == pki.RoleWorker:
 		return nil, found.receiveCounters(body)
 	case caller != found.owner:
@@ -161,6 +161,9 @@ func (s *Server) startJob(ctx context.Context, caller pki.Principal, id jobID, b
 		started.err = started.runJob(s)
 		if errors.Is(context.Cause(started.running), errFinished) && errors.Is(started.err, context.Canceled) {
 			started.err = nil // it was still opening the recording
+		}
+		if ctx.Err() != nil {
+			started.err = errStopping
 		}
 		started.stop(errFinished)
 		started.timeline.markStage("closed")

@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/analysis/plan"
 	"reprise/internal/fleet/pki"
+	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
 )
@@ -29,7 +30,7 @@ func TestExportIsNotHeldBehindAnEarlierHigherOne(t *testing.T) {
 // The script of the first worker ends with that access, so no process there is held.
 func TestUntilStopsTheOtherWorkers(t *testing.T) {
 	isSettled := false
-	coordinator := &Coordinator{ordinals: []int{0, 1}, workers: []*remoteWorker{{share: []int{0}}, {share: []int{1}}}, settle: func() { isSettled = true }}
+	coordinator := &attempt{ordinals: []int{0, 1}, workers: []*assignedWorker{{share: []int{0}}, {share: []int{1}}}, settle: func() { isSettled = true }}
 	for ordinal, state := range []replay.State{replay.StateEnded, replay.StateRunning} {
 		content, err := encodeValue(&snapshot{Statuses: []replay.ProcessStatus{{Process: ordinal, State: state}}, IsUntilReached: ordinal == 0})
 		if err = errors.Join(err, coordinator.handleSnapshot(ordinal, content)); err != nil || !isSettled {
@@ -118,7 +119,11 @@ func FuzzDecodeCounters(f *testing.F) {
 func FuzzMergeReports(f *testing.F) {
 	f.Add(append(binary.LittleEndian.AppendUint64([]byte{byte(recordSnapshot), 0, 0, 0, 0}, 2), "ab"...))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		coordinator := &Coordinator{ordinals: []int{0}, workers: []*remoteWorker{{share: []int{0}}}, settle: func() {}}
+		coordinator := &attempt{ordinals: []int{0}, workers: []*assignedWorker{{share: []int{0}}}, settle: func() {}}
+		if len(content)%2 == 1 {
+			coordinator.options.Replay.WriteOutput = func(int, descriptor.Stream, []byte) error { return nil }
+			coordinator.committer = newEpochCommitter(&coordinator.options.Replay, []event.Process{{Parent: event.NoParent}})
+		}
 		merger := reportMerger{streams: make([]mergedStream, 1), handle: coordinator.handleRecord}
 		if err := merger.addContent(0, content); err == nil && int(merger.streams[0].mergedSize)+len(merger.streams[0].unread) != len(content) {
 			t.Errorf("the merger lost bytes of %x", content)

@@ -1,0 +1,279 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+	"reprise/internal/replay"
+)
+
+// attempt is a replay on a fixed set of workers.
+type attempt struct {
+	options         Options
+	id              jobID
+	workers         []*assignedWorker
+	ordinals        []int // the worker of each process, or -1
+	messageInterval time.Duration
+	accessCount     *atomic.Uint64
+
+	// isSettled is closed when no process will advance, one has diverged, or Options.Until is reached.
+	isSettled chan struct{}
+	settle    func()
+
+	mutex        sync.Mutex // guards the fields below and each snapshot
+	merger       reportMerger
+	committer    *epochCommitter // nil unless the scripts run ahead
+	hasCommitted sync.Cond
+	// observed is reused, since an argument of Observe escapes.
+	observed       event.Event
+	divergence     *replay.Divergence // the first that was merged
+	isUntilReached bool
+}
+
+type assignedWorker struct {
+	*remoteWorker
+	share    []int
+	snapshot *snapshot
+}
+
+func (c *Coordinator) newAttempt(local replay.Options) *attempt {
+	processes := c.options.Recording.ListProcesses()
+	a := &attempt{options: c.options, ordinals: slices.Repeat([]int{-1}, len(processes)), accessCount: &c.accessCount, isSettled: make(chan struct{})}
+	a.options.Replay, a.settle, a.hasCommitted.L = local, sync.OnceFunc(func() { close(a.isSettled) }), &a.mutex
+	_, _ = rand.Read(a.id[:]) // never fails
+	shares, messageInterval := c.divideScripts()
+	for ordinal, share := range shares {
+		a.workers = append(a.workers, &assignedWorker{remoteWorker: c.workers[ordinal], share: share})
+		for _, process := range share {
+			a.ordinals[process] = ordinal
+		}
+	}
+	a.messageInterval, a.merger = messageInterval, reportMerger{streams: make([]mergedStream, len(shares)), handle: a.handleRecord}
+	if local.RunsAhead {
+		a.committer = newEpochCommitter(&a.options.Replay, processes)
+	}
+	c.accessCount.Store(0)
+	return a
+}
+
+func (a *attempt) run(ctx context.Context) (*replay.Result, error) {
+	err := a.runWorkers(ctx)
+	if err != nil {
+		a.stopWorkers(ctx)
+	} else if a.committer != nil {
+		err = a.committer.flushOutput()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return a.buildResult(a.options.Recording.ListProcesses())
+}
+
+func (a *attempt) buildResult(processes []event.Process) (*replay.Result, error) {
+	statuses := a.listStatuses()
+	if a.committer != nil {
+		for index := range statuses {
+			statuses[index] = a.committer.getStatus(statuses[index])
+		}
+	}
+	if a.isUntilReached && a.divergence == nil && a.committer == nil && !a.isQuiescent() {
+		return &replay.Result{Status: replay.StatusStopped, Processes: statuses}, nil // the other workers were stopped, and hold no process
+	}
+	return replay.NewResult(processes, statuses, a.divergence)
+}
+
+func (a *attempt) runWorkers(ctx context.Context) error {
+	// Every worker knows the job before any has a gate, and thus before any sends a counter.
+	if err := runForEach(ctx, len(a.workers), a.startWorker); err != nil {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	planContext, stopPlan := context.WithCancelCause(groupContext)
+	defer stopPlan(nil)
+	group.Go(func() error { return runForEach(groupContext, len(a.workers), a.pollWorker) })
+	group.Go(func() error {
+		followPlan := a.distributeGates
+		if a.committer != nil {
+			followPlan = a.commitEpochs
+		}
+		if err := followPlan(planContext); !errors.Is(context.Cause(planContext), errFinished) || err != nil && !errors.Is(err, context.Canceled) && a.committer != nil {
+			return err
+		}
+		return nil
+	})
+	group.Go(func() error {
+		select {
+		case <-a.isSettled:
+			stopPlan(errFinished)
+			return runForEach(groupContext, len(a.workers), a.finishWorker)
+		case <-groupContext.Done():
+			return nil
+		}
+	})
+	return group.Wait()
+}
+
+func (a *attempt) startWorker(ctx context.Context, ordinal int) error {
+	local := &a.options.Replay
+	spec := jobSpec{
+		Recording: a.options.RecordingID, Ordinal: ordinal, Selected: a.workers[ordinal].share, MessageInterval: a.messageInterval,
+		RunsAhead: local.RunsAhead, ReportsEvents: local.Observe != nil, ReportsOutput: local.WriteOutput != nil,
+	}
+	for _, remote := range a.workers {
+		spec.Addresses = append(spec.Addresses, remote.address)
+	}
+	if until := a.options.Until; until != nil && a.ordinals[until.Process] == ordinal {
+		spec.Until = &replay.Until{Process: until.Process, Access: until.Access}
+	}
+	return a.workers[ordinal].call(ctx, methodStart, a.id, &spec, nil)
+}
+
+func (a *attempt) finishWorker(ctx context.Context, ordinal int) error {
+	return a.workers[ordinal].call(ctx, methodFinish, a.id, nil, nil)
+}
+
+// stopWorkers stops the workers that can be reached at once. The leases of the others expire.
+func (a *attempt) stopWorkers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	_ = runForEach(ctx, len(a.workers), func(ctx context.Context, ordinal int) error {
+		_ = a.finishWorker(ctx, ordinal)
+		return nil
+	})
+}
+
+func (a *attempt) pollWorker(ctx context.Context, ordinal int) error {
+	remote := a.workers[ordinal]
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go a.renewLease(ctx, remote.remoteWorker)
+	var accessCount uint64
+	for request := (pollRequest{}); ; {
+		var reply pollReply
+		err := remote.call(ctx, methodPoll, a.id, &request, &reply)
+		if err != nil {
+			return err
+		}
+		if reply.AccessCount > accessCount && a.committer == nil {
+			a.accessCount.Add(reply.AccessCount - accessCount)
+			accessCount = reply.AccessCount
+		}
+		if request, err = a.addReport(ordinal, reply.Content); err != nil || reply.IsLast {
+			return err
+		}
+	}
+}
+
+// addReport returns the next request to the worker.
+func (a *attempt) addReport(ordinal int, content []byte) (request pollRequest, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err := a.merger.addContent(ordinal, content); err != nil || a.committer == nil {
+		return pollRequest{IsFull: a.merger.isFull(ordinal)}, err
+	}
+	err = a.commitReports()
+	return pollRequest{Paused: a.committer.listPaused(a.workers[ordinal].share)}, err
+}
+
+// renewLease keeps a job alive while pollWorker is blocked on its output, for example by a pager.
+func (a *attempt) renewLease(ctx context.Context, remote *remoteWorker) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(leaseTimeout / 6):
+			_ = remote.call(ctx, methodPoll, a.id, &pollRequest{IsFull: true}, nil) // pollWorker meets any error too
+		}
+	}
+}
+
+func (a *attempt) handleRecord(ordinal int, merged *record) error {
+	if merged.kind == recordSnapshot {
+		return a.handleSnapshot(ordinal, merged.content)
+	}
+	process, local := int(merged.subject), &a.options.Replay
+	switch isEvent := merged.kind < recordReceipt; {
+	case process >= len(a.ordinals) || a.ordinals[process] != ordinal || merged.kind == recordHeldOutput && local.WriteOutput == nil:
+	case a.committer != nil:
+		return a.committer.addRecord(merged)
+	case isEvent && local.Observe != nil:
+		a.observed.Kind, a.observed.Access = event.KindEntry, merged.value
+		if merged.kind == recordExit {
+			a.observed.Kind = event.KindExit
+		}
+		return local.Observe(process, &a.observed)
+	case merged.kind == recordStdout && local.WriteOutput != nil:
+		return local.WriteOutput(process, descriptor.Stdout, merged.content)
+	case merged.kind == recordStderr && local.WriteOutput != nil:
+		return local.WriteOutput(process, descriptor.Stderr, merged.content)
+	}
+	return fmt.Errorf("unexpected report record of kind %d for process %d", merged.kind, process)
+}
+
+func (a *attempt) handleSnapshot(ordinal int, content []byte) error {
+	var received snapshot
+	if err := decodeValue(content, &received); err != nil {
+		return err
+	}
+	share := a.workers[ordinal].share
+	isValid := slices.EqualFunc(received.Statuses, share, func(status replay.ProcessStatus, process int) bool {
+		return status.Process == process && status.Gate.Process >= 0 && int(status.Gate.Process) < len(a.ordinals)
+	})
+	if !isValid || received.Divergence != nil && !slices.Contains(share, received.Divergence.Process) {
+		return errors.New("a snapshot names processes that the worker does not run")
+	}
+	if a.workers[ordinal].snapshot = &received; a.committer != nil {
+		return nil
+	}
+	a.divergence = cmp.Or(a.divergence, received.Divergence)
+	if a.isUntilReached = a.isUntilReached || received.IsUntilReached; a.isUntilReached || received.Divergence != nil || a.isQuiescent() {
+		a.settle()
+	}
+	return nil
+}
+
+// areWorkersIdle reports whether each has sent a snapshot. A worker without gates sends one only at its end.
+func (a *attempt) areWorkersIdle() bool {
+	return !slices.ContainsFunc(a.workers, func(remote *assignedWorker) bool { return remote.snapshot == nil })
+}
+
+// isQuiescent reports whether every waiting process is at a gate that the snapshots show as
+// closed. They need not be simultaneous: the first process to advance after its snapshot
+// would need another to have done so before.
+func (a *attempt) isQuiescent() bool {
+	if !a.areWorkersIdle() {
+		return false
+	}
+	statuses, enteredCounts := a.listStatuses(), make([]uint64, len(a.ordinals))
+	for _, status := range statuses {
+		enteredCounts[status.Process] = status.EnteredCount
+	}
+	return !slices.ContainsFunc(statuses, func(status replay.ProcessStatus) bool {
+		return status.State == replay.StateRunning || status.State == replay.StateWaiting && enteredCounts[status.Gate.Process] >= uint64(status.Gate.EnteredAccess)
+	})
+}
+
+func (a *attempt) listStatuses() (statuses []replay.ProcessStatus) {
+	for _, remote := range a.workers {
+		if remote.snapshot != nil {
+			statuses = append(statuses, remote.snapshot.Statuses...)
+			continue
+		}
+		for _, process := range remote.share {
+			statuses = append(statuses, replay.ProcessStatus{Process: process, WaitStatus: event.UnknownStatus})
+		}
+	}
+	slices.SortFunc(statuses, func(first, second replay.ProcessStatus) int { return cmp.Compare(first.Process, second.Process) })
+	return statuses
+}
