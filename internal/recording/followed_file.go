@@ -129,7 +129,7 @@ func (f *followedFile) saveChunks(ctx context.Context, chunkCount int) error {
 	if err != nil {
 		return err
 	}
-	name, err := f.follower.catalog.saveWindow(ctx, f.follower.runName, quorum.NewBytesContent(slices.Concat(frames...)))
+	name, err := f.follower.saveWindow(ctx, quorum.NewBytesContent(slices.Concat(frames...)))
 	if err != nil {
 		return err
 	}
@@ -141,17 +141,14 @@ func (f *followedFile) saveChunks(ctx context.Context, chunkCount int) error {
 	return nil
 }
 
-// publishFile saves the chunks that no window has as blobs of the recording. It publishes nothing if the builder declines.
+// publishFile saves the chunks that no window has as blobs of the recording.
 func (f *followedFile) publishFile(ctx context.Context, opened *Recording) error {
 	var size int64
 	err := f.runBuilder(true, func() (err error) {
 		size, err = f.builder.Finish(ctx, opened)
 		return err
 	})
-	if errors.Is(err, growing.ErrDeclined) {
-		f.follower.logger.Info("derived file is left to the reader", "run", f.follower.runName, "file", f.Name, "reason", err)
-		return nil
-	} else if err == nil {
+	if err == nil {
 		err = opened.publishChunks(ctx, f.Name, f.file, chunkList{Size: size, ChunkSize: followedChunkSize, Chunks: slices.Clone(f.saved.Chunks), Ranges: f.saved.Ranges})
 	}
 	return f.wrapError(err)

@@ -3,18 +3,23 @@ package recording
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"path"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/base/retry"
 	"reprise/internal/model/event"
+	"reprise/internal/model/growing"
 	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
 )
@@ -34,8 +39,10 @@ const (
 type Follower struct {
 	catalog *Catalog
 	runName string
-	logger  *slog.Logger
-	sealer  *sealer
+	// name starts the names of the follower's windows.
+	name   string
+	logger *slog.Logger
+	sealer *sealer
 	// growthTimes has the time at which each stream last grew, and lengths its length then.
 	growthTimes map[string]time.Time
 	lengths     map[string]uint64
@@ -60,7 +67,7 @@ func NewFollower(catalog *Catalog, runName string, files []FollowedFile, logger 
 		return nil, err
 	}
 	follower := &Follower{
-		catalog: catalog, runName: runName, logger: logger, sealer: catalog.newSealer(1), growthTimes: map[string]time.Time{}, lengths: map[string]uint64{},
+		catalog: catalog, runName: runName, name: rand.Text(), logger: logger, sealer: catalog.newSealer(1), growthTimes: map[string]time.Time{}, lengths: map[string]uint64{},
 		packFile: packFile, pack: pack.NewGrowing(packFile, catalog.repackCoreCount), requests: map[Hash]*Summary{},
 	}
 	for _, file := range files {
@@ -99,8 +106,10 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		isUnchanged, err := HashRun(run) == input, f.publishRequests(ctx)
-		if !isUnchanged {
+		// After a request the listing is outdated, so the follower does not end with it.
+		isUnchanged, isRequested := HashRun(run) == input, len(f.listPending()) > 0
+		err := f.publishRequests(ctx)
+		if !isUnchanged || isRequested {
 			input, growthTime = HashRun(run), time.Now()
 		}
 		switch {
@@ -174,15 +183,14 @@ func (f *Follower) listPending() (pending []*Summary) {
 
 func (f *Follower) publishRequests(ctx context.Context) error {
 	for pending := f.listPending(); len(pending) > 0; pending = f.listPending() {
-		id, startTime := pending[0].Recording, time.Now()
+		id := pending[0].Recording
 		err := f.publishRecording(ctx, id)
 		f.mutex.Lock()
 		f.requests[id] = nil
 		f.mutex.Unlock()
-		if err = cmp.Or(err, f.catalog.client.PutRecord(ctx, f.runName, repackPrefix+id.String()+doneSuffix, nil)); err != nil {
+		if err = cmp.Or(err, f.catalog.client.PutRecord(ctx, f.runName, repackPrefix+id.String()+doneSuffix+f.name, nil)); err != nil {
 			return err
 		}
-		f.logger.Info("recording published", "run", f.runName, "recording", id.String(), "duration", time.Since(startTime))
 	}
 	return nil
 }
@@ -253,7 +261,7 @@ func (f *Follower) savePackWindow(ctx context.Context) error {
 	if f.savedPackSize == f.pack.GetSize() {
 		return nil
 	}
-	name, err := f.catalog.saveWindow(ctx, f.runName, newFileContent(f.packFile, f.savedPackSize, f.pack.GetSize()))
+	name, err := f.saveWindow(ctx, newFileContent(f.packFile, f.savedPackSize, f.pack.GetSize()))
 	if err == nil {
 		f.packWindows, f.packStarts, f.savedPackSize = append(f.packWindows, name), append(f.packStarts, f.savedPackSize), f.pack.GetSize()
 	}
@@ -262,6 +270,7 @@ func (f *Follower) savePackWindow(ctx context.Context) error {
 
 // publishRecording announces the pack and the derived files of a recording, each as soon as it is complete.
 func (f *Follower) publishRecording(ctx context.Context, id Hash) error {
+	startTime := time.Now()
 	manifest, err := f.catalog.fetchManifest(ctx, event.Hash(id))
 	if err != nil {
 		return err
@@ -271,15 +280,31 @@ func (f *Follower) publishRecording(ctx context.Context, id Hash) error {
 	if err != nil {
 		return err
 	}
+	logResult := func(message string, isPublished bool) {
+		if isPublished {
+			f.logger.Info(message, "run", f.runName, "recording", id.String(), "duration", time.Since(startTime))
+		}
+	}
 	var tasks errgroup.Group
 	tasks.Go(func() error {
-		if err := f.savePackWindow(ctx); err != nil {
-			return err
+		err := f.savePackWindow(ctx)
+		if err == nil {
+			err = opened.announceValue(ctx, getPackRecordPrefix(opened.ID), locateBlocks(&opened.pack.Load().Index, f.packWindows, f.packStarts))
 		}
-		return opened.announceValue(ctx, getPackRecordPrefix(opened.ID), locateBlocks(&opened.pack.Load().Index, f.packWindows, f.packStarts))
+		logResult("pack published", err == nil)
+		return err
 	})
+	var publishedCount atomic.Int64
 	for _, file := range f.files {
-		tasks.Go(func() error { return file.publishFile(ctx, opened) })
+		tasks.Go(func() error {
+			err := file.publishFile(ctx, opened)
+			if errors.Is(err, growing.ErrDeclined) {
+				f.logger.Info("a file is left to the reader", "run", f.runName, "reason", err)
+				return nil
+			}
+			logResult("index published", err == nil && int(publishedCount.Add(1)) == len(f.files))
+			return err
+		})
 	}
 	return tasks.Wait()
 }
@@ -299,10 +324,13 @@ func (f *Follower) adoptLostTails(manifest *Manifest) {
 	}
 }
 
-// removeUnusedWindows frees the windows of a run that nobody has opened and that is not kept.
+// removeUnusedWindows frees the windows of each follower that has published nothing: it was lost, or the run has passed unopened.
 func (f *Follower) removeUnusedWindows(ctx context.Context, run *quorum.Run) error {
-	if status := DescribeRun(run); status.isKept() || hasRecord(run, repackPrefix) {
-		return nil
+	isUsed := map[string]bool{}
+	for _, record := range run.Records {
+		if _, follower, isDone := strings.Cut(record.Name, doneSuffix); isDone && strings.HasPrefix(record.Name, repackPrefix) {
+			isUsed[windowPrefix+follower] = true
+		}
 	}
-	return f.catalog.client.RemoveObjects(ctx, ListWindows(run))
+	return f.catalog.client.RemoveObjects(ctx, slices.DeleteFunc(ListWindows(run), func(window quorum.Object) bool { return isUsed[path.Dir(window.Name)] }))
 }

@@ -17,6 +17,7 @@ import (
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/model/growing"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/storage/quorum"
 )
 
 // countingBuilder writes a block for each event of the first process, so its stable prefix grows with the run.
@@ -184,19 +185,24 @@ func TestReaderAsksTheFollowerAndBuildsWhatIsLost(t *testing.T) {
 	}
 }
 
-func TestFollowerRemovesTheWindowsOfAPassingRun(t *testing.T) {
+func TestFollowerRemovesTheWindowsThatNoRecordingUses(t *testing.T) {
 	t.Parallel()
 	for exitCode := range 2 {
 		run := &growingRun{fixture: startFixture(t)}
 		run.SaveRun(growingRunName, exitCode)
-		follower := run.newFollower()
+		lost, follower := run.newFollower(), run.newFollower()
+		run.extendWindows(lost)
 		run.extendWindows(follower)
 		run.sealRun()
-		for _, hasWindows := range []bool{true, exitCode != 0} {
+		listRun := func() *quorum.Run {
 			listed, err := run.client.GetRun(run.ctx, growingRunName)
 			requireNoError(t, err)
-			requireEqual(t, "whether the run has windows", len(ListWindows(listed)) > 0, hasWindows)
-			requireNoError(t, follower.removeUnusedWindows(run.ctx, listed))
+			return listed
 		}
+		requireEqual(t, "windows", len(ListWindows(listRun())), 2)
+		follower.noteRequests(listRun())
+		requireNoError(t, follower.publishRequests(run.ctx))
+		requireNoError(t, follower.removeUnusedWindows(run.ctx, listRun()))
+		requireEqual(t, "remaining windows", len(ListWindows(listRun())), exitCode)
 	}
 }

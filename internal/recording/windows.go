@@ -22,10 +22,10 @@ import (
 // index of a recording locates blocks and chunks in windows, and has their hashes.
 //
 // A reader asks for a recording with the record repack/ID. The follower saves repack/ID/NUMBER at once and then at
-// every progressInterval, and repack/ID/done when it has published all that it will.
+// every progressInterval, and repack/ID/done/FOLLOWER when it has published all that it will.
 const (
 	windowPrefix     = "window1/"
-	doneSuffix       = "/done"
+	doneSuffix       = "/done/"
 	progressInterval = 2 * time.Second
 	// requestPollInterval is how often a waiting reader lists the run.
 	requestPollInterval = 40 * time.Millisecond
@@ -46,9 +46,9 @@ func (c *Catalog) NeedsFollower(run *quorum.Run) bool {
 }
 
 // saveWindow returns the name of a new window. It is random, since a removed name cannot be saved again.
-func (c *Catalog) saveWindow(ctx context.Context, run string, content quorum.Content) (string, error) {
-	name := windowPrefix + rand.Text()
-	return name, c.client.PutDerived(ctx, run, name, content)
+func (f *Follower) saveWindow(ctx context.Context, content quorum.Content) (string, error) {
+	name := windowPrefix + f.name + "/" + rand.Text()
+	return name, f.catalog.client.PutDerived(ctx, f.runName, name, content)
 }
 
 func newFileContent(file *os.File, start, end int64) quorum.Content {

@@ -107,7 +107,9 @@ func (p *period) placeEdge(edge *infer.Edge) (flags edgeHeader, isOwned bool) {
 	source, target := from.locateEntry(edge.From.Access), to.locateEntry(edge.To.Access)
 	gate := target // the last event that can wait for the edge
 	if edge.To.Effect != 0 {
-		gate, flags = to.locateReply(edge.To.Effect), edgeToEffectFlag
+		if flags = edgeToEffectFlag; source != inPeriod || target != inPeriod { // most edges need no look-up
+			gate = to.locateReply(edge.To.Effect)
+		}
 	} else if edge.Rule != infer.RuleForkStart {
 		target = to.locateExit(edge.To.Access)
 		gate = target

@@ -18,6 +18,7 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/plan"
+	"reprise/internal/fleet/testcluster"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/model/growing"
@@ -413,4 +414,33 @@ func TestAccessNumbersOfADaemon(t *testing.T) {
 	if err != nil || !slices.Contains(gatePlan.Gates[1], expected) {
 		t.Errorf("the plan is %+v with error %v, expected the gate %+v", gatePlan, err, expected)
 	}
+}
+
+func TestExtendedIndexOfRealScriptsEqualsBatchBuild(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t)
+	recorded, _ := recordScripts(t, cluster, newLocalLauncher(cluster), "long_client.py", startService(t, "redis").GetVariable("REDIS"), t.TempDir(), "5")
+	log, err := eventtest.CopyLog(t.Context(), recorded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	samples, random := log.ListClockSamples(log.ListProcesses()[0].Script.BootID), rand.New(rand.NewPCG(4, 4))
+	follower, dividedCount := periodFollower{t: t}, 0
+	follower.options.Periods = causal.PeriodOptions{Step: time.Duration(400+random.IntN(400)) * time.Millisecond, Margin: time.Second, MinEventCount: 1, MinRunEventCount: 1}
+	follower.options.OnWholeRun = func(reason error) { t.Log(reason) }
+	follower.restart()
+	firstTime, lastTime := samples[0].Monotonic, samples[len(samples)-1].Monotonic
+	for now := (firstTime + lastTime) / 2; now < lastTime; now += random.Int64N((lastTime - firstTime) / 3) {
+		if follower.requireBatchResult(log.CopyPrefix(func(string) int64 { return now })) {
+			dividedCount++
+		}
+	}
+	if !follower.requireBatchResult(log) && dividedCount == 0 {
+		t.Error("no recording of the run was divided")
+	}
+	divided, whole := openIndexWithOptions(t, log, follower.options), openIndex(t, log, infer.Config{})
+	if actual, expected := listRecordedEdges(t, divided), listRecordedEdges(t, whole); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the recorded edges are\n%+v, expected\n%+v", actual, expected)
+	}
+	t.Logf("%d periods have %d edges, and the whole run has %d", len(divided.ListPeriods()), len(listEdges(t, divided)), len(listEdges(t, whole)))
 }

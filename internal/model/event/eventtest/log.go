@@ -43,6 +43,8 @@ type Log struct {
 	samples   map[string][]event.ClockSample
 	inodes    map[string]uint64
 	now       int64
+	// readBlob is that of the log which CopyLog has read, or nil.
+	readBlob func(context.Context, event.Hash) ([]byte, error)
 }
 
 var _ event.Log = (*Log)(nil)
@@ -116,7 +118,10 @@ func (l *Log) OpenEvents(_ context.Context, processIndex int) (event.Reader, err
 }
 
 // ReadBlob implements event.Log.
-func (l *Log) ReadBlob(_ context.Context, hash event.Hash) ([]byte, error) {
+func (l *Log) ReadBlob(ctx context.Context, hash event.Hash) ([]byte, error) {
+	if l.readBlob != nil {
+		return l.readBlob(ctx, hash)
+	}
 	content, isPresent := l.blobs[hash]
 	if !isPresent {
 		return nil, fmt.Errorf("blob %s does not exist", hash)

@@ -1,16 +1,42 @@
 package eventtest
 
 import (
+	"context"
+	"errors"
+	"io"
 	"math"
 	"slices"
 
 	"reprise/internal/model/event"
 )
 
+// CopyLog reads a recording into memory.
+func CopyLog(ctx context.Context, source event.Log) (*Log, error) {
+	log := NewLog()
+	for index, summary := range source.ListProcesses() {
+		process := &Process{Process: summary, Index: index, log: log}
+		log.processes, log.samples[summary.Script.BootID] = append(log.processes, process), source.ListClockSamples(summary.Script.BootID)
+		reader, err := source.OpenEvents(ctx, index)
+		if err != nil {
+			return nil, err
+		}
+		for err == nil {
+			var batch []event.Event
+			batch, err = reader.ReadBatch()
+			process.Events = append(process.Events, batch...)
+		}
+		if _ = reader.Close(); !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+	}
+	log.readBlob = source.ReadBlob
+	return log, nil
+}
+
 // CopyPrefix returns the recording of a run that is going on, in which each host has saved the events and
 // clock samples before the time that getEndTime returns for its boot ID. A process without a saved event is absent.
 func (l *Log) CopyPrefix(getEndTime func(bootID string) int64) *Log {
-	prefix := &Log{blobs: l.blobs, samples: map[string][]event.ClockSample{}}
+	prefix := &Log{blobs: l.blobs, readBlob: l.readBlob, samples: map[string][]event.ClockSample{}}
 	indexes := make([]int, len(l.processes))
 	for index, process := range l.processes {
 		copied, bootID := *process, process.Script.BootID
