@@ -31,6 +31,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 
 - [Store replication: mutual recognition instead of ordered incarnations](store-protocol.md)
 - [Store layout: a file for each object, and a shared journal](store-layout.md)
+- [A million runs: bundles, an index, and cursors that survive a restart](store-index.md)
 - [Timeouts on an overloaded host](store-timeouts.md)
 - [Our own RPC layer, or gRPC](rpc.md)
 - [The list of groups as replicated state](group-list.md)

@@ -20,6 +20,7 @@ Files are byte-identical on all stores, so a byte offset is the only cursor, and
 Truncating at the damage and catching up was simpler, but loses the stream when each copy is damaged somewhere else.
 
 The price is a file, a 4 KiB block and a map entry for each small record, and a start-up time that grows with the number of objects.
+[Bundles](store-index.md) later removed it for small objects.
 
 ## Throughput
 

@@ -38,33 +38,57 @@ type Disk interface {
 // Directory is a Disk on the file system. It opens a file for each operation, which costs a few microseconds and
 // leaves the number of objects independent of the descriptor limit.
 type Directory struct {
-	root string
-	lock *os.File
+	root  string
+	locks []*os.File
 }
+
+// firstReleaseLockName is the file that release 0.1.0 creates and locks instead of the directory.
+const firstReleaseLockName = "store.lock"
 
 // Lock creates the directory root if needed, and fails if another process has locked it.
 func Lock(root string) (*Directory, error) {
 	if err := os.MkdirAll(root, 0o700); err != nil {
 		return nil, err
 	}
-	lock, err := os.OpenFile(filepath.Join(root, "store.lock"), os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
+	d := &Directory{root: root}
+	for _, path := range []string{root, filepath.Join(root, firstReleaseLockName)} {
+		lock, err := os.Open(path)
+		if errors.Is(err, fs.ErrNotExist) && path != root {
+			lock, err = os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o600)
+		}
+		if err == nil {
+			if d.locks, err = append(d.locks, lock), unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+				err = fmt.Errorf("data directory %s is in use by another store: %w", root, err)
+			}
+		}
+		if err != nil {
+			d.Unlock()
+			return nil, err
+		}
+	}
+	if err := d.Sync(".."); err != nil && !errors.Is(err, fs.ErrPermission) {
+		d.Unlock()
 		return nil, err
 	}
-	disk := &Directory{root: root, lock: lock}
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("data directory %s is in use by another store: %w", root, err), lock.Close())
-	}
-	if err := disk.Sync(".."); err != nil && !errors.Is(err, fs.ErrPermission) {
-		return nil, errors.Join(err, lock.Close())
-	}
-	return disk, nil
+	return d, nil
 }
 
 // Unlock does not rely on close: a child process holds a copy of the descriptor until its exec.
 func (d *Directory) Unlock() {
-	_ = unix.Flock(int(d.lock.Fd()), unix.LOCK_UN)
-	_ = d.lock.Close()
+	for _, lock := range d.locks {
+		_ = unix.Flock(int(lock.Fd()), unix.LOCK_UN)
+		_ = lock.Close()
+	}
+}
+
+// ExcludeFirstRelease keeps release 0.1.0 from starting in the directory, by making its lock file a directory.
+func (d *Directory) ExcludeFirstRelease() error {
+	path := filepath.Join(d.root, firstReleaseLockName)
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return nil
+	}
+	_ = os.Remove(path) // Mkdir reports a failure
+	return cmp.Or(os.Mkdir(path, 0o700), d.Sync("."))
 }
 
 func (d *Directory) useFile(operation, path string, flags int, use func(descriptor int) error) error {
@@ -191,7 +215,7 @@ func (d *Directory) ListDirectory(path string) ([]string, error) {
 
 // GetFreeBytes may run while the store closes, since a status can be requested at any time.
 func (d *Directory) GetFreeBytes() (uint64, error) {
-	lock, err := d.lock.SyscallConn()
+	lock, err := d.locks[0].SyscallConn()
 	if err != nil {
 		return 0, err
 	}

@@ -215,3 +215,13 @@ func TestArchivedStreamGrowsAndRemovedRunsLeaveNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstReleaseCannotStartOnAnArchive(t *testing.T) {
+	f := newArchiveFixture(t)
+	f.StopStore(0)
+	if file, err := os.OpenFile(filepath.Join(f.GetDirectory(0), "store.lock"), os.O_RDWR|os.O_CREATE, 0o600); err == nil { // as that release does
+		t.Errorf("%s can be opened", file.Name())
+	}
+	f.StartStore(0)
+	f.requireRuns()
+}

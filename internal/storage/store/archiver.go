@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
 )
 
@@ -89,6 +90,12 @@ func (e *engine) archiveObjects() error {
 	candidates, isDue := e.selectCandidates(files)
 	if !isDue {
 		return e.commitIndex()
+	}
+	// Release 0.1.0 cannot see archived links, so three such stores would delete the blobs that are still files.
+	if directory, isReal := e.disk.(*disk.Directory); isReal {
+		if err := directory.ExcludeFirstRelease(); err != nil {
+			return cmp.Or(e.commitIndex(), err)
+		}
 	}
 	if e.archive.savedState == nil { // so that a bundle without an index means damage
 		if err := e.saveIndex(); err != nil {
