@@ -73,6 +73,7 @@
 #define TLS_WRITE_OPCODE 0x6e
 #define STEP_OPCODE 0x90
 #define RECORDED_OPCODE 0xf4
+#define ESCAPE_OPCODE 0xf
 #define IDENTITY_OPCODE 0xfa
 #define PATCHED_VSYSCALL_ADDRESS 0xfffffffffff40000
 #define VSYSCALL_SPACING 0x400
@@ -438,6 +439,23 @@ struct preemption_position {
   uint8_t code[24];
 };
 _Static_assert(sizeof(struct preemption_position) == 176, "layout differs from Go");
+
+struct instruction_spec {
+  uint8_t kind;
+  uint8_t opcode;
+  uint8_t mod_rm;
+  uint8_t has_operand;
+  uint8_t has_repeat_prefix;
+  uint8_t sets_carry;
+  uint8_t registers;
+};
+_Static_assert(sizeof(struct instruction_spec) == 7, "layout differs from Go");
+
+struct decision_node {
+  uint16_t fact;
+  uint16_t branches[2];
+};
+_Static_assert(sizeof(struct decision_node) == 6, "layout differs from Go");
 
 struct table_header {
   struct processor_table processor;
@@ -1350,6 +1368,147 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 528: /* instruction */ if (HAS_FEATURE(0x0)) return execute_instruction(thread, call); break; \
   case 529: /* cipher_key */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
   case 533: /* parallel */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break;
+
+#define INSTRUCTION_SPECS { \
+  {8, 0x90, 0x0, false, false, false, 0x0}, \
+  {1, 0x31, 0x0, false, false, false, 0x9}, \
+  {2, 0x1, 0xf9, false, false, false, 0xd}, \
+  {6, 0xa2, 0x0, false, false, false, 0xf}, \
+  {7, 0x1, 0xd0, false, false, false, 0x9}, \
+  {5, 0xc7, 0xf8, true, true, false, 0x0}, \
+  {4, 0xc7, 0xf8, true, false, true, 0x0}, \
+  {3, 0xc7, 0xf0, true, false, true, 0x0}, \
+  {0}}
+#define RESULT_REGISTERS {REG_RAX, REG_RBX, REG_RCX, REG_RDX}
+#define ENCODED_REGISTERS {REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP, REG_RSI, REG_RDI, REG_R8, REG_R9, REG_R10, REG_R11, REG_R12, REG_R13, REG_R14, REG_R15}
+#define FRAME_REGISTERS {REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9, REG_RAX, REG_RIP, REG_RSP, REG_RBX, REG_RBP, REG_R12, REG_R13, REG_R14, REG_R15}
+#define FACT_IS_REGULAR 0
+#define FACT_IS_SHARED 1
+#define FACT_IS_READABLE 2
+#define FACT_IS_WRITABLE 3
+#define FACT_IS_EXECUTABLE 4
+#define FACT_IS_FIXED 5
+#define FACT_IS_FROM_LOADER 6
+#define FACT_IS_AT_START 7
+#define FACT_IS_SMALL 8
+#define FACT_IS_MEDIUM 9
+#define FACT_IS_INLINABLE 10
+#define FACT_HAS_KNOWN_PROTOCOL 11
+#define FACT_IS_UNREACHABLE 12
+#define FACT_IS_RECENT 13
+#define FACT_IS_INSTALLED 14
+#define FACT_IS_OPEN_FOR_WRITING 15
+#define ACTION_CREATE_VIEW 1
+#define ACTION_WATCH 2
+#define ACTION_INLINE_CONTENT 4
+#define ACTION_WATCH_SETTLED 8
+#define ACTION_ADD_SITES 16
+#define LEAF_LIMIT 32
+#define FIRST_DECISION 133
+#define MAPPING_DECISIONS { \
+  {10, {0, 4}}, \
+  {2, {0, 32}}, \
+  {11, {0, 1}}, \
+  {11, {4, 5}}, \
+  {10, {34, 35}}, \
+  {7, {32, 36}}, \
+  {5, {37, 32}}, \
+  {4, {38, 32}}, \
+  {3, {32, 39}}, \
+  {2, {0, 40}}, \
+  {1, {33, 41}}, \
+  {15, {0, 2}}, \
+  {13, {43, 2}}, \
+  {8, {43, 44}}, \
+  {6, {45, 0}}, \
+  {5, {46, 0}}, \
+  {4, {47, 16}}, \
+  {5, {46, 16}}, \
+  {4, {49, 16}}, \
+  {3, {48, 50}}, \
+  {15, {4, 6}}, \
+  {12, {43, 52}}, \
+  {10, {43, 53}}, \
+  {15, {0, 6}}, \
+  {13, {55, 6}}, \
+  {13, {52, 6}}, \
+  {12, {56, 57}}, \
+  {10, {44, 58}}, \
+  {8, {54, 59}}, \
+  {12, {0, 4}}, \
+  {10, {0, 61}}, \
+  {13, {0, 4}}, \
+  {12, {63, 4}}, \
+  {10, {0, 64}}, \
+  {8, {62, 65}}, \
+  {6, {60, 66}}, \
+  {5, {67, 66}}, \
+  {12, {16, 20}}, \
+  {10, {16, 69}}, \
+  {13, {16, 20}}, \
+  {12, {71, 20}}, \
+  {10, {16, 72}}, \
+  {8, {70, 73}}, \
+  {4, {68, 74}}, \
+  {5, {67, 74}}, \
+  {4, {76, 74}}, \
+  {3, {75, 77}}, \
+  {2, {51, 78}}, \
+  {15, {10, 2}}, \
+  {14, {80, 43}}, \
+  {13, {81, 2}}, \
+  {9, {81, 82}}, \
+  {8, {83, 82}}, \
+  {4, {84, 0}}, \
+  {9, {81, 2}}, \
+  {8, {86, 2}}, \
+  {4, {87, 0}}, \
+  {3, {85, 88}}, \
+  {15, {14, 6}}, \
+  {14, {90, 52}}, \
+  {12, {81, 91}}, \
+  {10, {81, 92}}, \
+  {13, {81, 6}}, \
+  {13, {91, 6}}, \
+  {12, {94, 95}}, \
+  {10, {82, 96}}, \
+  {9, {93, 97}}, \
+  {14, {90, 55}}, \
+  {13, {99, 6}}, \
+  {12, {100, 95}}, \
+  {10, {82, 101}}, \
+  {8, {98, 102}}, \
+  {9, {62, 65}}, \
+  {8, {104, 65}}, \
+  {4, {103, 105}}, \
+  {10, {2, 6}}, \
+  {9, {93, 107}}, \
+  {8, {108, 107}}, \
+  {15, {11, 3}}, \
+  {15, {1, 3}}, \
+  {14, {110, 111}}, \
+  {11, {81, 112}}, \
+  {15, {15, 7}}, \
+  {15, {5, 7}}, \
+  {14, {114, 115}}, \
+  {12, {112, 116}}, \
+  {11, {92, 117}}, \
+  {10, {113, 118}}, \
+  {11, {2, 3}}, \
+  {11, {6, 7}}, \
+  {10, {120, 121}}, \
+  {9, {119, 122}}, \
+  {8, {123, 122}}, \
+  {7, {109, 124}}, \
+  {5, {125, 109}}, \
+  {9, {62, 32}}, \
+  {8, {127, 32}}, \
+  {4, {126, 128}}, \
+  {3, {106, 129}}, \
+  {2, {89, 130}}, \
+  {1, {79, 131}}, \
+  {0, {42, 132}}, \
+}
 
 #define HOOKED_FUNCTIONS(X) \
   X(LOOKUP, SSL_get_fd_3, "SSL_get_fd", original_SSL_write_2 && !original_SSL_write_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), ) \

@@ -6,43 +6,35 @@
 #include "shim.h"
 
 const struct processor_table *processor;
+bool is_timestamp_emulated;
 
-const uint8_t register_indexes[] = {REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP,
-                                    REG_RSI, REG_RDI, REG_R8,  REG_R9,  REG_R10, REG_R11,
-                                    REG_R12, REG_R13, REG_R14, REG_R15};
+const uint8_t register_indexes[] = ENCODED_REGISTERS;
 
 struct instruction {
-  int kind, size, operand_size, operand; // operand is the number of a register
-  bool is_recorded;
+  const struct instruction_spec *spec; // its kind is 0 for any other instruction
+  int size, operand_size, operand;     // operand is the number of a register
+  uint8_t first_opcode;
 };
 
-// Returns a kind of 0 for any other instruction.
 static struct instruction decode_instruction(uint64_t address) {
+  static const struct instruction_spec specs[] = INSTRUCTION_SPECS;
   const uint8_t *bytes = (uint8_t *)address, *code = bytes;
-  struct instruction decoded = {.operand_size = 4};
+  int operand_size = 4, operand = 0;
   bool has_repeat_prefix = false;
   for (; code < bytes + 4 && (*code == 0x66 || *code == 0xf3 || *code >> 4 == 4); code++) {
     has_repeat_prefix |= *code == 0xf3;
     if (*code == 0x66 || (*code & 0xf8) == 0x48)
-      decoded.operand_size = *code == 0x66 ? 2 : 8;
-    decoded.operand = (*code & 0xf1) == 0x41 ? 8 : 0;
+      operand_size = *code == 0x66 ? 2 : 8;
+    operand = (*code & 0xf1) == 0x41 ? 8 : 0;
   }
-  if (*code != RECORDED_OPCODE && *code != IDENTITY_OPCODE && *code != 0x0f)
-    return decoded;
-  if (*code == RECORDED_OPCODE && code[1] == STEP_OPCODE)
-    decoded.kind = INSTRUCTION_STEP;
-  else if (code[1] == 0x31 || code[1] == 0xa2)
-    decoded.kind = code[1] == 0x31 ? INSTRUCTION_RDTSC : INSTRUCTION_CPUID;
-  else if (code[1] == 0x01 && (code[2] == 0xf9 || code[2] == 0xd0))
-    decoded.kind = code[2] == 0xf9 ? INSTRUCTION_RDTSCP : INSTRUCTION_XGETBV;
-  else if (code[1] == 0xc7 && code[2] >= 0xf8)
-    decoded.kind = has_repeat_prefix ? INSTRUCTION_RDPID : INSTRUCTION_RDSEED;
-  else if (code[1] == 0xc7 && code[2] >= 0xf0)
-    decoded.kind = INSTRUCTION_RDRAND;
-  decoded.size = code - bytes + (code[1] == 0x01 || code[1] == 0xc7 ? 3 : 2);
-  decoded.operand += bytes[decoded.size - 1] & 7;
-  decoded.is_recorded = *code == RECORDED_OPCODE;
-  return decoded;
+  bool is_site = *code == RECORDED_OPCODE || *code == IDENTITY_OPCODE || *code == ESCAPE_OPCODE;
+  const struct instruction_spec *spec = specs;
+  while (spec->kind &&
+         !(is_site && code[1] == spec->opcode && has_repeat_prefix >= spec->has_repeat_prefix &&
+           (!spec->mod_rm || (code[2] & (spec->has_operand ? 0xf8 : 0xff)) == spec->mod_rm)))
+    spec++;
+  return (struct instruction){spec, code - bytes + (spec->mod_rm ? 3 : 2), operand_size,
+                              operand + (spec->has_operand ? code[2] & 7 : 0), *code};
 }
 
 void find_leaf(uint32_t number, uint32_t subleaf, uint32_t *results) {
@@ -57,32 +49,21 @@ void find_leaf(uint32_t number, uint32_t subleaf, uint32_t *results) {
 // Gives the registers of context the results of its instruction, and skips that.
 OUT_OF_LINE void finish_instruction(struct signal_frame *context) {
   enum { CARRY_FLAG = 1, ARITHMETIC_FLAGS = 0x8d5 };
+  static const uint8_t result_registers[] = RESULT_REGISTERS;
   uint64_t *registers = context->registers;
-  const uint32_t *results = context->results;
   struct instruction decoded = decode_instruction(registers[REG_RIP]);
   uint64_t *operand = &registers[register_indexes[decoded.operand]];
   registers[REG_RIP] += decoded.size;
-  switch (decoded.kind) {
-  case INSTRUCTION_CPUID:
-    registers[REG_RBX] = results[1];
-    // fall through
-  case INSTRUCTION_RDTSCP:
-    registers[REG_RCX] = results[2];
-    // fall through
-  case INSTRUCTION_RDTSC:
-  case INSTRUCTION_XGETBV:
-    registers[REG_RAX] = results[0];
-    registers[REG_RDX] = results[3];
-    break;
-  case INSTRUCTION_RDRAND:
-  case INSTRUCTION_RDSEED:
-    registers[REG_EFL] = (registers[REG_EFL] & ~ARITHMETIC_FLAGS) | (results[2] & CARRY_FLAG);
-    // fall through
-  default:
-    if (decoded.operand_size > 2)
-      *operand = 0;
-    memcpy(operand, results, decoded.operand_size);
-  }
+  for (size_t index = 0; index < sizeof result_registers; index++)
+    if (decoded.spec->registers >> index & 1)
+      registers[result_registers[index]] = context->results[index];
+  if (decoded.spec->sets_carry)
+    registers[REG_EFL] =
+        (registers[REG_EFL] & ~ARITHMETIC_FLAGS) | (context->results[2] & CARRY_FLAG);
+  if (decoded.spec->has_operand && decoded.operand_size > 2)
+    *operand = 0;
+  if (decoded.spec->has_operand)
+    memcpy(operand, context->results, decoded.operand_size);
 }
 
 // Continues a call of the vsyscall page as if the script had made the system call.
@@ -154,25 +135,32 @@ bool handle_instruction(struct signal_frame *context) {
     return true;
 
   struct instruction decoded = decode_instruction(registers[REG_RIP]);
-  bool is_cpuid = decoded.kind == INSTRUCTION_CPUID;
+  int kind = decoded.spec->kind;
+  bool is_cpuid = kind == INSTRUCTION_CPUID, is_recorded = decoded.first_opcode == RECORDED_OPCODE;
   uint32_t leaf = registers[REG_RAX], subleaf = registers[REG_RCX];
   struct thread *thread = get_thread();
-  if (decoded.kind == INSTRUCTION_STEP) { // as preempt_step in hooks.c
+  if (kind == INSTRUCTION_STEP && is_recorded) { // as preempt_step in hooks.c
     registers[REG_RIP] += decoded.size;
     suspend_script(context, thread->instruction_top, CALL_PREEMPT);
     thread->frame.arguments[0] = true;
     handle_frame();
   }
-  if (decoded.kind && decoded.is_recorded) {
+  if (kind && is_recorded) {
     struct signal_frame *saved = suspend_script(context, thread->instruction_top, CALL_INSTRUCTION);
     memcpy(thread->frame.arguments,
-           ARGUMENTS(decoded.kind, is_cpuid ? leaf : 0, is_cpuid ? subleaf : 0, saved->results),
+           ARGUMENTS(kind, is_cpuid ? leaf : 0, is_cpuid ? subleaf : 0, saved->results),
            sizeof thread->frame.arguments);
     handle_frame();
   }
-  if (!processor || (!is_cpuid && decoded.kind != INSTRUCTION_XGETBV))
+  if (processor && (is_cpuid || kind == INSTRUCTION_XGETBV)) {
+    find_leaf(is_cpuid ? leaf : XCR0_LEAF, subleaf, context->results);
+  } else if (is_timestamp_emulated && (kind == INSTRUCTION_RDTSC || kind == INSTRUCTION_RDTSCP)) {
+    thread->timestamp = (thread->timestamp + 1000) | 1; // see HasEmulatedTimestamp
+    memcpy(context->results, (uint32_t[]){thread->timestamp, 0, 0, thread->timestamp >> 32},
+           sizeof context->results);
+  } else {
     return false;
-  find_leaf(is_cpuid ? leaf : XCR0_LEAF, subleaf, context->results);
+  }
   finish_instruction(context);
   return true;
 }

@@ -119,7 +119,8 @@ bool watch_mapping(const struct call *call, const struct stat *status, size_t co
 void record_file_write(struct record_thread *thread, const struct call *call);
 void update_mappings(const struct call *call);
 void record_changes(struct record_thread *thread, const struct call *call, bool is_after_call);
-bool create_view(const struct call *call, const struct stat *status, const char *path);
+bool has_known_protocol(const struct call *call, const struct stat *status, const char *path);
+bool create_view(const struct call *call, const struct stat *status);
 
 // record_seccomp.c
 extern bool has_seccomp_filter;

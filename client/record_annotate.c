@@ -73,16 +73,46 @@ static OUT_OF_LINE void add_received_files(struct thread *thread, const struct m
 
 #define MATCH_LIBRARY(prefix, feature) (HAS_FEATURE(feature) && has_prefix(name, prefix)) ||
 static bool is_hooked_library(const char *path) {
-  const char *name = path;
-  for (; *path; path++)
-    if (*path == '/')
-      name = path + 1;
+  const char *name = get_file_name(path);
   return HOOKED_LIBRARIES(MATCH_LIBRARY) false;
 }
 
+// Returns the actions for size bytes of the file at last_path. The rules are in
+// internal/capture/shim/header/mappings.go.
+static int decide_mapping(const struct process *process, const struct call *call, size_t size) {
+  static const struct decision_node nodes[] = MAPPING_DECISIONS;
+  uint64_t protection = call->arguments[2], flags = call->arguments[3];
+  const bool facts[] = {
+      [FACT_IS_REGULAR] = S_ISREG(last_status.st_mode),
+      [FACT_IS_SHARED] = flags & MAP_SHARED,
+      [FACT_IS_READABLE] = protection & PROT_READ,
+      [FACT_IS_WRITABLE] = protection & PROT_WRITE,
+      [FACT_IS_EXECUTABLE] = protection & PROT_EXEC,
+      [FACT_IS_FIXED] = flags & MAP_FIXED,
+      [FACT_IS_FROM_LOADER] = flags & MAP_DENYWRITE,
+      [FACT_IS_AT_START] = !call->arguments[5],
+      [FACT_IS_SMALL] = size <= NEW_FILE_MAX_SIZE,
+      [FACT_IS_MEDIUM] = size <= SHARED_FILE_MAX_SIZE,
+      [FACT_IS_INLINABLE] = size <= MAX_INLINE_SIZE,
+      [FACT_HAS_KNOWN_PROTOCOL] = has_known_protocol(call, &last_status, last_path),
+      [FACT_IS_UNREACHABLE] = !last_status.st_nlink || has_foreign_root ||
+                              (process->kept_descriptor && last_status.st_dev != ring->root_device),
+      [FACT_IS_RECENT] = last_status.st_ctime + NEW_FILE_AGE_SECONDS >
+                         read_clock(CLOCK_REALTIME_COARSE) / NANOSECONDS,
+      [FACT_IS_INSTALLED] = has_prefix(last_path, INSTALLED_FILE_PREFIX)};
+  int branch = FIRST_DECISION;
+  while (branch >= LEAF_LIMIT) {
+    const struct decision_node *node = &nodes[branch - LEAF_LIMIT];
+    branch = node->branches[node->fact != FACT_IS_OPEN_FOR_WRITING
+                                ? facts[node->fact]
+                                : !has_seccomp_filter &&
+                                      INVOKE(SYS_fcntl, call->arguments[4], F_GETFL) & O_RDWR];
+  }
+  return branch;
+}
+
 static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call *call) {
-  uint64_t length = call->arguments[1], protection = call->arguments[2];
-  uint64_t flags = call->arguments[3], offset = call->arguments[5];
+  uint64_t length = call->arguments[1], flags = call->arguments[3], offset = call->arguments[5];
   struct stat status = last_status;
   if (!auxiliary_start) // the loader maps the file that it has just passed to remember_file
     write_buffer(thread, ROLE_FILE_STATUS, &status, sizeof status);
@@ -97,31 +127,15 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
   size_t size = (uint64_t)status.st_size > offset
                     ? MIN(ROUND_UP(length, PAGE_SIZE), status.st_size - offset)
                     : 0;
-  size_t max_size = flags & MAP_SHARED ? SHARED_FILE_MAX_SIZE : NEW_FILE_MAX_SIZE;
-  bool is_new =
-      (status.st_ctime + NEW_FILE_AGE_SECONDS > read_clock(CLOCK_REALTIME_COARSE) / NANOSECONDS ||
-       (flags & MAP_SHARED && protection & PROT_WRITE)) &&
-      size <= max_size;
-  // The agent may lack a file system that was mounted in the script's own namespace.
-  bool is_foreign =
-      has_foreign_root || (((struct record_thread *)thread)->process->kept_descriptor &&
-                           status.st_dev != ring->root_device);
-  bool is_data = S_ISREG(status.st_mode) && !(protection & PROT_EXEC) &&
-                 (flags & MAP_SHARED || !(flags & (MAP_DENYWRITE | MAP_FIXED)));
-  bool is_settled =
-      is_data && !is_new &&
-      (has_seccomp_filter || !(INVOKE(SYS_fcntl, call->arguments[4], F_GETFL) & O_RDWR));
-  bool is_changing =
-      is_data &&
-      (!is_settled || (flags & MAP_SHARED && !has_prefix(last_path, INSTALLED_FILE_PREFIX)));
-  is_new |= is_changing && size <= NEW_FILE_MAX_SIZE;
-  if (create_view(call, &status, last_path) ||
-      (is_changing && watch_mapping(call, &status, size, is_settled)))
+  int actions = decide_mapping(((struct record_thread *)thread)->process, call, size);
+  if ((actions & ACTION_CREATE_VIEW && create_view(call, &status)) ||
+      (actions & ACTION_WATCH &&
+       watch_mapping(call, &status, size, actions & ACTION_WATCH_SETTLED)))
     write_buffer(thread, ROLE_FILE_CONTENT, NULL, 0);
-  else if ((is_new || is_foreign || !status.st_nlink || !S_ISREG(status.st_mode)) &&
-           protection & PROT_READ && size <= MAX_INLINE_SIZE)
+  else if (actions & ACTION_INLINE_CONTENT)
     write_buffer(thread, ROLE_FILE_CONTENT, (void *)call->result, size);
-  add_sites(thread, call, &status);
+  if (actions & ACTION_ADD_SITES)
+    add_sites(thread, call, &status);
   if ((!offset || HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && flags & MAP_DENYWRITE &&
       is_hooked_library(last_path))
     hook_library((char *)call->result, length, offset);

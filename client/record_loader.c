@@ -118,7 +118,6 @@ void start_program(int descriptor, const char *path) {
   }
 
   const char *last_string = (char *)find_auxiliary(auxiliary, AT_EXECFN)->a_un.a_val;
-  const char *name = path;
   uint64_t stack_end = (uint64_t)last_string + measure_string(last_string) + 1;
   find_auxiliary(auxiliary, AT_PHDR)->a_un.a_val = segments_address;
   find_auxiliary(auxiliary, AT_PHNUM)->a_un.a_val = program.header.e_phnum;
@@ -130,10 +129,7 @@ void start_program(int descriptor, const char *path) {
   auxiliary_start = (char *)auxiliary;
   auxiliary_end = (char *)(find_auxiliary(auxiliary, AT_NULL) + 1);
   replace_auxiliary_vector();
-  for (; *path; path++)
-    if (*path == '/')
-      name = path + 1;
-  INVOKE(SYS_prctl, PR_SET_NAME, name);
+  INVOKE(SYS_prctl, PR_SET_NAME, get_file_name(path));
 
   int stack_permission = 0;
   for (int index = 0; index < program.header.e_phnum; index++)

@@ -83,26 +83,25 @@ static bool add_mapping(struct mapping model, uint64_t start, uint64_t end) {
   return model.shadow_size;
 }
 
-static bool is_packet_socket(int descriptor) {
+bool has_known_protocol(const struct call *call, const struct stat *status, const char *path) {
   int domain = 0;
-  INVOKE(SYS_getsockopt, descriptor, SOL_SOCKET, SO_DOMAIN, &domain, &(socklen_t){sizeof domain});
-  return domain == AF_PACKET;
+  if (call->arguments[1] > SHARED_FILE_MAX_SIZE || has_seccomp_filter ||
+      ring->are_threads_parallel || !HAS_FEATURE(FEATURE_MAPPED_CHANGES))
+    return false;
+  if (S_ISSOCK(status->st_mode))
+    INVOKE(SYS_getsockopt, call->arguments[4], SOL_SOCKET, SO_DOMAIN, &domain,
+           &(socklen_t){sizeof domain});
+  return domain == AF_PACKET || (has_sqlite_lock && call->arguments[1] == WAL_REGION_SIZE &&
+                                 has_suffix(path, WAL_INDEX_SUFFIX));
 }
 
 // Replaces the mapping that call has just made by a view. Its content follows as changes.
-OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status, const char *path) {
-  const uint64_t size = call->arguments[1], descriptor = call->arguments[4];
-  const int protection = PROT_READ | PROT_WRITE;
-  bool is_socket = S_ISSOCK(status->st_mode);
-  if (call->arguments[2] != protection || call->arguments[3] != MAP_SHARED || call->arguments[5] ||
-      size > SHARED_FILE_MAX_SIZE || has_seccomp_filter || ring->are_threads_parallel ||
-      !HAS_FEATURE(FEATURE_MAPPED_CHANGES) ||
-      !(is_socket
-            ? is_packet_socket(descriptor)
-            : has_sqlite_lock && size == WAL_REGION_SIZE && has_suffix(path, WAL_INDEX_SUFFIX)))
-    return false;
-  struct mapping model = {
-      .shadow_size = size, .socket = is_socket ? descriptor + 1 : 0, .is_shared = true};
+OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status) {
+  const uint64_t size = call->arguments[1], protection = call->arguments[2],
+                 descriptor = call->arguments[4];
+  struct mapping model = {.shadow_size = size,
+                          .socket = S_ISSOCK(status->st_mode) ? descriptor + 1 : 0,
+                          .is_shared = true};
   model.source = (char *)INVOKE(SYS_mmap, 0, size, protection, MAP_SHARED, descriptor, 0);
   if (!is_error((long)model.source) && add_mapping(model, call->result, call->result + size))
     return INVOKE(SYS_mmap, call->result, size, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED,

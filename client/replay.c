@@ -254,22 +254,8 @@ __attribute__((used)) void handle_call(struct thread *base) {
   serve_calls(base);
 }
 
-static bool emulate_timestamp(uint64_t *registers) {
-  const char *instruction = (char *)registers[REG_RIP];
-  if (has_prefix(instruction, "\x0f\x31"))
-    registers[REG_RIP] += 2;
-  else if (has_prefix(instruction, "\x0f\x01\xf9"))
-    registers[REG_RIP] += 3;
-  else
-    return false;
-  get_thread()->timestamp = (get_thread()->timestamp + 1000) | 1; // see HasEmulatedTimestamp
-  registers[REG_RAX] = (uint32_t)get_thread()->timestamp;
-  registers[REG_RDX] = get_thread()->timestamp >> 32;
-  return true;
-}
-
 // Faults and the worker's preemption timer become calls, as they were when recorded.
-void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
+void handle_signal(int number, UNUSED siginfo_t *info, struct signal_frame *context) {
   bool is_in_script = get_thread()->is_in_script;
   if (number != SIGPROF && !is_in_script)
     INVOKE(SYS_exit_group, 126);
@@ -287,8 +273,6 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
   } else if (thread->breakpoint && number == SIGPROF && stub_offset < PAGE_SIZE) {
     return;
   }
-  if (number == SIGSEGV && info->si_code == SI_KERNEL && emulate_timestamp(registers))
-    return;
   if (number != SIGPROF || (is_in_script && !is_shim_address(registers[REG_RIP])))
     interrupt_script(context, get_thread()->alternate_top,
                      number == SIGPROF ? CALL_PREEMPT : CALL_FAULT, number == SIGPROF ? 0 : number);
@@ -302,6 +286,7 @@ __attribute__((used)) void start_shim(UNUSED uint64_t *initial_stack) {
   for (size_t index = 0; index < sizeof signals; index++)
     install_handler(signals[index], SA_RESTART, 0, NULL);
   processor = (const struct processor_table *)PROCESSOR_ADDRESS;
+  is_timestamp_emulated = true;
   struct thread *thread = &prepare_thread(ARENA_ADDRESS + ARENA_HEADER_SIZE)->base;
   thread->instruction_top = INSTRUCTION_AREA_ADDRESS + PAGE_SIZE;
   start_process(thread);

@@ -32,6 +32,13 @@ bool has_suffix(const char *string, const char *suffix) {
   return offset >= 0 && is_equal(string + offset, suffix);
 }
 
+const char *get_file_name(const char *path) {
+  const char *name = path + measure_string(path);
+  while (name > path && name[-1] != '/')
+    name--;
+  return name;
+}
+
 bool is_equal(const char *left, const char *right) {
   return !memcmp(left, right, measure_string(right) + 1);
 }

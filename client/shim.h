@@ -172,6 +172,7 @@ int memcmp(const void *left, const void *right, size_t size);
 size_t measure_string(const char *string);
 bool has_prefix(const char *string, const char *prefix);
 bool has_suffix(const char *string, const char *suffix);
+const char *get_file_name(const char *path);
 bool is_equal(const char *left, const char *right);
 char *append_string(char *cursor, const char *string);
 char *append_number(char *cursor, uint64_t value, unsigned base, int min_digit_count);
@@ -210,6 +211,7 @@ void hook_library(char *address, size_t length, uint64_t offset);
 // instruction.c
 extern const struct processor_table *processor; // what the script sees instead of the real one
 extern const uint8_t register_indexes[16]; // in a signal frame, by the number in an instruction
+extern bool is_timestamp_emulated;         // if PR_SET_TSC makes an unpatched rdtsc fault
 void find_leaf(uint32_t number, uint32_t subleaf, uint32_t *results);
 bool handle_instruction(struct signal_frame *context);
 void finish_instruction(struct signal_frame *context);

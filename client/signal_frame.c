@@ -5,10 +5,7 @@
 // an ordinary rt_sigreturn call.
 #include "shim.h"
 
-// The ucontext register that holds each field of struct frame.
-static const uint8_t frame_registers[] = {REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8,
-                                          REG_R9,  REG_RAX, REG_RIP, REG_RSP, REG_RBX,
-                                          REG_RBP, REG_R12, REG_R13, REG_R14, REG_R15};
+static const uint8_t frame_registers[] = FRAME_REGISTERS;
 _Static_assert(sizeof frame_registers * 8 == FRAME_STATE, "one register per field");
 
 static void load_frame(struct frame *frame, const struct signal_frame *saved) {

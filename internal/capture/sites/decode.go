@@ -1,5 +1,7 @@
 package sites
 
+import "reprise/internal/model/event"
+
 // The opcode maps give the form of each instruction by its opcode, 16 to a line:
 //
 //	.  no operand bytes      m  ModRM               x  invalid, or never in an application
@@ -26,7 +28,7 @@ const modRMForms = "mBZtT"
 
 const (
 	maxInstructionSize = 15
-	escapeOpcode       = 0x0f
+	escapeOpcode       = event.EscapeOpcode
 	operandSizePrefix  = 0x66
 	repeatPrefix       = 0xf3
 )

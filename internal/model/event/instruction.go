@@ -62,12 +62,12 @@ type Site struct {
 	_          uint16
 }
 
-// escapeOpcode is the first opcode byte of the instructions that have sites.
-const escapeOpcode = 0x0f
+// EscapeOpcode is the first opcode byte of the instructions that have sites.
+const EscapeOpcode = 0x0f
 
 // NewUnrecordedSite marks bytes that may be an instruction whose result is not recorded. Patching it changes nothing.
 func NewUnrecordedSite(offset uint32) Site {
-	return Site{Offset: offset, Value: escapeOpcode, IsIdentity: true}
+	return Site{Offset: offset, Value: EscapeOpcode, IsIdentity: true}
 }
 
 // IsUnrecorded reports whether s is from NewUnrecordedSite.

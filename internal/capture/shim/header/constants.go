@@ -88,6 +88,7 @@ var constants = []constant{
 	{"TLS_WRITE_OPCODE", event.TLSWriteOpcode},
 	{"STEP_OPCODE", event.StepOpcode},
 	{"RECORDED_OPCODE", event.RecordedOpcode},
+	{"ESCAPE_OPCODE", event.EscapeOpcode},
 	{"IDENTITY_OPCODE", event.IdentityOpcode},
 	{"PATCHED_VSYSCALL_ADDRESS", event.PatchedVsyscallAddress},
 	{"VSYSCALL_SPACING", event.VsyscallSpacing},

@@ -18,7 +18,7 @@ var texts = []struct{ name, value string }{
 	{"PARAMETER_PREFIX", shim.ParameterPrefix},
 	{"SHIM_FILE_NAME", shim.FileName},
 	{"OWN_BUILD_PATH", "path\t" + shim.MainPackage + "\n"},
-	{"INSTALLED_FILE_PREFIX", "/usr/"}, // a mapping of such a file is compared only if that is new or open for writing
+	{"INSTALLED_FILE_PREFIX", "/usr/"},
 	{"SQLITE_HEADER", "SQLite format 3"},
 	{"DOUBLE_MAPPED_FILE", "doublemapper"},
 	{"WAL_INDEX_SUFFIX", "-shm"},
@@ -42,11 +42,10 @@ var limits = []constant{
 	{"KNOWN_ACTION_FLAGS", 0xdc000807}, // UAPI_SA_FLAGS
 
 	{"MAX_STRUCT_SIZE", 16 << 20},
-	// A mapped file that is this new and this small may be temporary, and be gone before
-	// the agent reads it. Its content goes through the ring.
+	// See mappingFacts.
 	{"NEW_FILE_AGE_SECONDS", 10},
 	{"NEW_FILE_MAX_SIZE", 4 << 20},
-	{"SHARED_FILE_MAX_SIZE", 16 << 20}, // the same for a shared mapping, also of an older file if it is writable
+	{"SHARED_FILE_MAX_SIZE", 16 << 20},
 	{"MAX_INLINE_SIZE", 1 << 30},
 	{"STALL_SLEEP", uint64(50 * time.Microsecond)}, // timer slack makes it about twice as long
 

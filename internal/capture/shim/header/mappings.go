@@ -1,0 +1,98 @@
+package header
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// mappingFacts are what the shim finds out about the mmap of a file. It looks at no more of them than the decision needs, in this order.
+type mappingFacts struct {
+	IsRegular, IsShared, IsReadable, IsWritable, IsExecutable bool
+	IsFixed, IsFromLoader, IsAtStart                          bool
+	// The mapped part of the file is at most NEW_FILE_MAX_SIZE, SHARED_FILE_MAX_SIZE and MAX_INLINE_SIZE.
+	IsSmall, IsMedium, IsInlinable bool
+	// HasKnownProtocol says that it is a packet ring or a region of SQLite's WAL index, and the process can have a view.
+	HasKnownProtocol bool
+	// IsUnreachable says that the agent cannot open it: it is deleted, or in a file system of the script's own.
+	IsUnreachable    bool
+	IsRecent         bool // changed within NEW_FILE_AGE_SECONDS
+	IsInstalled      bool // under INSTALLED_FILE_PREFIX
+	IsOpenForWriting bool
+}
+
+// mappingActions are what the shim does about it. Of the first three it takes the first that succeeds.
+type mappingActions struct {
+	CreateView    bool // see client/record_mappings.c
+	Watch         bool // record its changes
+	InlineContent bool // write it to the ring, because the agent might not find it
+	WatchSettled  bool // within a time budget
+	AddSites      bool
+}
+
+func decideMapping(f mappingFacts) (actions mappingActions) {
+	isSharedWritable := f.IsShared && f.IsWritable
+	// A new file may be temporary, and be gone before the agent reads it.
+	isNew := (f.IsRecent || isSharedWritable) && (f.IsSmall || f.IsShared && f.IsMedium)
+	isData := f.IsRegular && !f.IsExecutable && (f.IsShared || !f.IsFromLoader && !f.IsFixed)
+	isSettled := !isNew && !f.IsOpenForWriting
+
+	actions.CreateView = f.HasKnownProtocol && isSharedWritable && f.IsReadable && !f.IsExecutable && !f.IsFixed && f.IsAtStart
+	actions.Watch = isData && (!isSettled || f.IsShared && !f.IsInstalled)
+	actions.WatchSettled = actions.Watch && isSettled
+	actions.InlineContent = f.IsReadable && f.IsInlinable && (isNew || actions.Watch && f.IsSmall || f.IsUnreachable || !f.IsRegular)
+	// Writable segments have sites too, for their pointers to the vsyscall page.
+	actions.AddSites = f.IsRegular && !f.IsShared && (f.IsExecutable || f.IsFixed && f.IsWritable)
+	return actions
+}
+
+// decisionNode is a node of a binary decision diagram. A branch below leafLimit is a set of actions, and any other the index of a node plus that.
+type decisionNode struct {
+	Fact     uint16
+	Branches [2]uint16 // if the fact is false, and if it is true
+}
+
+var leafLimit = 1 << reflect.TypeFor[mappingActions]().NumField()
+
+// buildDecisions adds the nodes that decide from fact number index on, given the earlier ones, and returns the branch to them.
+func buildDecisions(nodes *[]decisionNode, facts *mappingFacts, index int) (branch uint16) {
+	fields := reflect.ValueOf(facts).Elem()
+	if index == fields.NumField() {
+		for field, value := range reflect.ValueOf(decideMapping(*facts)).Fields() {
+			if value.Bool() {
+				branch |= 1 << field.Index[0]
+			}
+		}
+		return branch
+	}
+	node := decisionNode{Fact: uint16(index)}
+	for value := range node.Branches {
+		fields.Field(index).SetBool(value == 1)
+		node.Branches[value] = buildDecisions(nodes, facts, index+1)
+	}
+	if node.Branches[0] == node.Branches[1] {
+		return node.Branches[0]
+	}
+	if !slices.Contains(*nodes, node) {
+		*nodes = append(*nodes, node)
+	}
+	return uint16(leafLimit + slices.Index(*nodes, node))
+}
+
+func writeMappingDecisions(output *bytes.Buffer) {
+	for field := range reflect.TypeFor[mappingFacts]().Fields() {
+		fmt.Fprintf(output, "#define FACT_%s %d\n", strings.ToUpper(convertName(field.Name)), field.Index[0])
+	}
+	for field := range reflect.TypeFor[mappingActions]().Fields() {
+		fmt.Fprintf(output, "#define ACTION_%s %d\n", strings.ToUpper(convertName(field.Name)), 1<<field.Index[0])
+	}
+	var nodes []decisionNode
+	root := buildDecisions(&nodes, &mappingFacts{}, 0)
+	fmt.Fprintf(output, "#define LEAF_LIMIT %d\n#define FIRST_DECISION %d\n#define MAPPING_DECISIONS { \\\n", leafLimit, root)
+	for _, node := range nodes {
+		fmt.Fprintf(output, "  {%d, {%d, %d}}, \\\n", node.Fact, node.Branches[0], node.Branches[1])
+	}
+	output.WriteString("}\n")
+}
