@@ -157,11 +157,14 @@ func (p *PeriodBuilder) Finish(ctx context.Context, log event.Log) (size int64, 
 		if isLong && slices.ContainsFunc(log.ListProcesses(), func(process event.Process) bool { return growing.IsRunning(&process) }) {
 			return 0, fmt.Errorf("%w: %w", growing.ErrDeclined, cmp.Or(err, p.failure))
 		}
+		isCertain, resolver := isLong && p.failure == nil, traffic.NewResolver(access.NewSource(log), p.services)
 		p.Close()
 		p.periodState, p.stableSize = &periodState{}, 0
-		p.file.truncateBlocks(0)
-		// A failure may be due to what an earlier recording lacked, so the periods are tried again.
-		root, err = buildIndex(ctx, log, p.options, p.services, traffic.NewResolver(access.NewSource(log), p.services), p.file)
+		if p.file.truncateBlocks(0); isCertain { // the last period has failed
+			root, err = buildWholeIndex(ctx, log, p.options, resolver, p.file)
+		} else { // a step may have failed for what an earlier recording lacked
+			root, err = buildIndex(ctx, log, p.options, p.services, resolver, p.file)
+		}
 	}
 	if err == nil {
 		err = p.file.writeFooter(root)
@@ -188,16 +191,15 @@ func (p *PeriodBuilder) runSteps(ctx context.Context, log event.Log, isFinal boo
 		err = newWholeRunError("its times are inconsistent (%v)", err)
 	}
 	if errors.Is(err, errNeedsWholeRun) {
-		if p.options.OnWholeRun != nil {
-			p.options.OnWholeRun(err)
-		}
 		p.Close()
 		p.failure, p.periodState, p.stableSize = err, &periodState{}, 0
+	} else if err == nil && isFinal {
+		root, err = p.finishIndex(ctx) // a later recording may not have its failure
 	}
-	if err != nil || !isFinal {
-		return nil, err
+	if errors.Is(err, errNeedsWholeRun) && p.options.OnWholeRun != nil {
+		p.options.OnWholeRun(err)
 	}
-	return p.finishIndex(ctx)
+	return root, err
 }
 
 func (p *PeriodBuilder) advanceLog(log event.Log) error {
