@@ -81,6 +81,7 @@ func (quietLogger) Fatalf(format string, arguments ...any) {
 
 func newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, MemTableSize: 32 << 20, CacheSize: 96 << 20, Logger: quietLogger{}}
+	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}} // the default ends the process
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	return options
 }

@@ -30,7 +30,9 @@ func (m *Maintainer) SearchRuns(ctx context.Context, query []byte) ([]byte, erro
 	}
 	current := m.index.Load()
 	state := current.getState()
-	if state.RunCount < m.minIndexedCount {
+	if state.NeedsScan || state.IsScanning {
+		return nil, errIndexIncomplete
+	} else if state.RunCount < m.minIndexedCount {
 		return json.Marshal(recording.SearchResult{})
 	}
 	if err := current.readChanges(ctx, m.client, 0); err != nil {

@@ -17,6 +17,8 @@ const (
 	maxArchivedSize = 4 << 20
 	// archiveBatchSize bounds the bytes of one write and sync of a bundle.
 	archiveBatchSize = 4 << 20
+	// maxRoundSize bounds the bytes that are copied before a checkpoint, an erasure or a stop gets its turn.
+	maxRoundSize = 64 << 20
 	// maxIndexChangeSize is the memory of uncommitted changes from which the index is committed at once.
 	maxIndexChangeSize = 32 << 20
 	// maxAddedCount new objects start a checkpoint, which bounds their memory and the time to recover them.
@@ -67,8 +69,8 @@ func (e *engine) selectCandidates(files []*objectFile) (candidates []archiveCand
 	for _, file := range files {
 		file.mutex.Lock()
 		e.mutex.Lock()
-		// A new stream is archived in place of its first sync, since most never grow again.
-		if e.isClosableLocked(file) && (file.isIdle() || file.archived == nil && !file.hasDirectoryEntry) {
+		// A short new stream is archived in place of its first sync, since most never grow again.
+		if e.isClosableLocked(file) && (file.isIdle() || file.archived == nil && !file.hasDirectoryEntry && file.durable.Size < flushSize) {
 			switch next := (archiveCandidate{file: file, end: file.durable}); {
 			case file.isArchivedInFull():
 			case file.hasDirectoryEntry:
@@ -84,7 +86,7 @@ func (e *engine) selectCandidates(files []*objectFile) (candidates []archiveCand
 	return append(candidates, synced...), isDue || len(candidates)+len(synced) >= e.options.ArchiveCount
 }
 
-// archiveObjects moves what it can to the archive and commits the index.
+// archiveObjects moves a round of objects to the archive and commits the index.
 func (e *engine) archiveObjects() error {
 	files := e.listOpenFiles()
 	candidates, isDue := e.selectCandidates(files)
@@ -102,7 +104,7 @@ func (e *engine) archiveObjects() error {
 			return err
 		}
 	}
-	for len(candidates) > 0 {
+	for roundSize := uint64(0); len(candidates) > 0; {
 		count, size := 0, uint64(0)
 		for ; count < len(candidates) && size < archiveBatchSize; count++ {
 			size += candidates[count].end.Size
@@ -110,9 +112,9 @@ func (e *engine) archiveObjects() error {
 		if err := e.archiveBatch(candidates[:count]); err != nil {
 			return cmp.Or(e.commitIndex(), err) // that may free space
 		}
-		// The first checkpoint after an upgrade has all objects of the store, and must delay neither a stop nor the journal's end.
-		if candidates = candidates[count:]; len(candidates) > 0 && e.archive.index.GetChangeSize() > maxIndexChangeSize {
-			e.journal.checkpointWakeup.notify()
+		_ = e.pacer.wait(e.ctx, int(size)) // the commit follows either way
+		if candidates, roundSize = candidates[count:], roundSize+size; len(candidates) > 0 && (roundSize > maxRoundSize || e.archive.index.GetChangeSize() > maxIndexChangeSize) {
+			e.archiveWakeup.notify()
 			break
 		}
 	}

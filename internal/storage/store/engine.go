@@ -37,6 +37,7 @@ type engine struct {
 	flushQueue       chan *bufferedFile
 	scrubWakeup      signal
 	compactionWakeup signal
+	archiveWakeup    signal
 	pacer            pacer
 	archive          archive
 	// pastIncarnations are those whose cursors can be resumed.
@@ -122,7 +123,7 @@ func (g *taskGroup) closeAndWait() {
 
 func newEngine(store *Store) *engine {
 	e := &engine{
-		Store: store, flushQueue: make(chan *bufferedFile, flushQueueLength), scrubWakeup: newSignal(), compactionWakeup: newSignal(),
+		Store: store, flushQueue: make(chan *bufferedFile, flushQueueLength), scrubWakeup: newSignal(), compactionWakeup: newSignal(), archiveWakeup: newSignal(),
 		files: btree.NewBTreeGOptions(isOrderedBefore, btree.Options{NoLocks: true}), filesByFingerprint: map[object.Fingerprint]*objectFile{},
 		incomplete: fileSet{}, pulling: map[object.Key]chan struct{}{}, suspects: fileSet{},
 		removals: object.Removals{}, unappliedTombstones: fileSet{}, smallTombstones: map[*objectFile]time.Time{},

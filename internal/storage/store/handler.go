@@ -154,7 +154,7 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		if isAbsence(err) {
 			e.attachGroupReport(response)
 		} else if caller.Role == pki.RoleStore {
-			_ = e.pacer.wait(e.ctx, len(response.Payload)) // the bytes are valid even if the incarnation ends
+			e.pacer.delayRead(e.ctx, request, len(response.Payload))
 		}
 		return err
 	case storerpc.MethodListRevocations:

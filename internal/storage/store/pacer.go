@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"reprise/internal/base/retry"
+	"reprise/internal/storage/storerpc"
 )
 
 const (
@@ -68,6 +69,17 @@ func (p *pacer) reserve(size int, now time.Time) time.Duration {
 		return 0
 	}
 	return delay
+}
+
+// delayRead holds back the response to a store's read. Only a catch-up waits in full: other readers would ask the next store as well.
+func (p *pacer) delayRead(ctx context.Context, request *storerpc.Request, size int) {
+	delay := p.reserve(size, time.Now())
+	if request.Limit < maxReadSize {
+		delay = min(delay, pacingInterval)
+	}
+	if delay > 0 {
+		_ = retry.SleepFor(ctx, delay) // the bytes are valid even if the incarnation ends
+	}
 }
 
 // wait returns the error of ctx, or nil once work of size bytes may go on.

@@ -282,6 +282,9 @@ func (e *engine) runTasks(ctx context.Context) {
 		select {
 		case <-e.ctx.Done():
 			continue
+		case <-e.archiveWakeup:
+			_ = e.archiveObjects() // the next checkpoint reports a failure
+			continue
 		case <-erasures:
 			if e.hasErasures() {
 				_ = e.commitIndex() // the next checkpoint reports a failure
