@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
+
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 )
@@ -175,4 +177,14 @@ func TestRefusedLockMayHaveAnUnseenHolder(t *testing.T) {
 	}))
 	r.add("later", 2, 85, 100, newOperation(protocol.KindLock, "lock:row", unknown))
 	r.requireEdges(t, "commit -> later release_acquire likely", "later -> victim write_read guess")
+}
+
+// A statement that fails releases the locks of its transaction, long before its reply may be received. It acquires none.
+func TestReleaseDoesNotFollowAnotherReleaseByExclusion(t *testing.T) {
+	r := newRecording(infer.Address{Protocol: "sql", HasDerivedState: true})
+	r.add("failure", 0, 20, 200, newOperation(protocol.KindLock, "lock:other", unknown), newOperation(protocol.KindUnlock, "lock:row", unknown))
+	r.operations[len(r.operations)-1].SetContent(xxhash.Sum64String("lock"), &protocol.Request{Outcome: protocol.OutcomeFailed, IsBlocking: true}, new(newOperation(protocol.KindUnlock, "lock:row", unknown)))
+	r.add("lock", 1, 30, 40, newOperation(protocol.KindLock, "lock:row", unknown))
+	r.add("commit", 1, 50, 60, newOperation(protocol.KindUnlock, "lock:row", unknown))
+	r.requireEdges(t, "commit -> failure write_write guess")
 }

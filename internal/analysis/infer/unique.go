@@ -111,7 +111,7 @@ func selectRule(from, to *Operation) Rule {
 	switch {
 	case !from.IsMutation():
 		return RuleReadWrite
-	case from.Kind == protocol.KindUnlock && to.hasFlag(flagBlocking):
+	case from.Kind == protocol.KindUnlock && to.Kind != protocol.KindUnlock && to.hasFlag(flagBlocking):
 		return RuleReleaseAcquire
 	case !to.IsMutation():
 		return RuleWriteRead
