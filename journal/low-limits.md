@@ -16,4 +16,4 @@ The build fails if a Go release moves or removes the array.
 
 That left a silent death below 23 MB. The rejected stub needs no `/proc` after all: `mremap` extends a mapping of a file without a descriptor. The kernel now maps one page of the text and one of the
 read-only data, and 40 instructions extend both. Under a hard limit that is too low for the runtime anyway, they install a handler that maps each page at its first use. The code that saves the refusal and runs the
-command unrecorded then works unchanged, where a fallback in assembly would have lost the run's gap. The price is that `strip` breaks the installed binary, and that debuggers need `build/linked/reprise`.
+command unrecorded then works unchanged, where a fallback in assembly would have lost the run's gap. Under QEMU's user-mode emulation `mremap` fails, and the first version crashed; it now maps `/proc/self/exe` there. The price is that `strip` breaks the installed binary, and that debuggers and `perf record -- reprise` need `build/linked/reprise`.

@@ -206,3 +206,52 @@ Static programs, instruction sites, mappings and the process's identity were add
 
 Only the bash row is outside the noise. The aim was no added cost, so that is a miss. An exec now looks up the sites of each file that it maps, and as root replaces
 the shim's mapping so that `/proc/PID/exe` names the program; which of the two costs more was not measured.
+
+## Rooflines, and a second attempt at the start
+
+### Fork and exec
+
+An iteration takes 4.2 ms natively, so 88% allows 0.57 ms. A page fault costs about 5 µs on these virtual machines, with its share of the teardown. The floor of this design is about 4 faults for each of the four forks
+(the shim's text, its thread, the ring's header and a chunk), and 20 faults and the loader's 22 traps for each of the two execs: 0.4 ms, or 91%. The shim has 12 and 47 faults.
+
+Each row removes one feature, in 100 paired rounds of CPU time on a busy machine. The intervals are about ±2%.
+
+| Variant | Speed against the current shim |
+|---|---|
+| Release 0.1.0 | 102.9%, and 104.4% in 160 more rounds |
+| No replacement of `/proc/PID/exe` | 101.7%, and 100.8% |
+| No table of sites | 98.9% |
+| A site is patched at its 32nd trap instead of its 8th | 100.6% |
+| Write faults instead of read faults in the ring | 99.2% |
+| `-Os` without `flatten` | 98.7% |
+
+A shorter run resolved nothing for a ring of 8 MiB, for no hooks and for no handlers of real-time signals, and lost 2 points without the early patch of libc. Two simultaneous profiles of 0.1.0 and the current shim
+differ by 3%, nearly all in the calls and faults that replace the link and find the shim through `map_files`. Opening the shim through `/proc/self/exe` first gained 0.0%. Replacing the link only for programs that wait, as is done for other users,
+would recover about half, and would make `pidof` miss some of root's daemons. It was not kept.
+
+Patching and hooking libc in each process, with the traps before that, is 40% of what is added. Shared patched copies would therefore give about 76%, and still miss the target.
+
+### A call
+
+In a loop of socket calls the shim's own instructions are 8.3% of the samples, or about 95 ns, of which the two `rdtsc` are 25. The kernel's entry path for Syscall User Dispatch comes on top, so 100 ns is below the floor of a design that timestamps both ends of a call. Nothing was changed.
+
+### Start
+
+The floor while the registration must be saved first is one more exec (0.4 ms), the loader (0.5 ms) and a round trip with a sync on two stores, which takes 2 to 3 ms here. So 3 ms is out of reach unless the script runs before it is registered.
+
+The earlier finding that no package of ours can be initialized first was true of the linker, but its list is a plain array. The build now moves the package of `record` and its imports to the front, and the command runs from that initializer.
+Each row is three runs of 101 paired rounds on an idle machine, with the change added to those above it.
+
+| Change | Added to the start of `/bin/true` |
+|---|---|
+| Release 0.1.0 | 10.9, 10.2, 10.7 ms |
+| No tree of commands; the shim's image and the check of `--required` during the admission | 10.0, 9.5, 9.7 |
+| The initializers of `record` first | 8.3, 7.7, 8.3 |
+| No second exec for a command without `#!` | 8.2, 7.9, 7.8 |
+
+The last row is within the noise. Its first version recognized the script's start by an empty path of the executable, which is also empty in a chroot without `/proc`, and ran the next program with the wrong arguments. The corpus caught that.
+
+`GOMAXPROCS=1`, which had seemed worthless beside the other initializers, then saved 310 of 800 page faults, 1.7 ms of CPU time and 1.2 ms of wall time in 150 paired starts on a busy machine. The entry point gives it to the runtime alone.
+
+Two designs were not built. Asking for admission before the runtime starts would save its 2 to 3 ms, and needs a second implementation of `record` that allocates nothing. Letting the script run up to its first effect
+would hide the admission behind an interpreter's start, and needs a way to refuse a script that has already begun.

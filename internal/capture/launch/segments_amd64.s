@@ -17,6 +17,7 @@
 #define ACTION_FLAGS 0x04000004 // SA_RESTORER and SA_SIGINFO
 #define PROT_READ_EXEC 5
 #define MAP_PRIVATE_NOREPLACE 0x100002
+#define MAP_PRIVATE_FIXED 0x12
 #define PAGE_SIZE 4096
 #define FAULT_ADDRESS 16 // in siginfo_t
 
@@ -41,10 +42,30 @@ TEXT ·loadSegments(SB), NOSPLIT|NOFRAME, $0-0
 	MOVQ LoadParameters_TextSize(BX), DX
 	XORL R10, R10
 	INVOKE(SYS_mremap)
+	MOVQ AX, R13
 	MOVQ LoadParameters_ConstantsAddress(BX), DI
 	MOVQ LoadParameters_ConstantsSize(BX), DX
 	INVOKE(SYS_mremap)
+	ORQ  AX, R13
+	JPL  restoreLimit
 
+	// An emulator such as QEMU cannot extend them, so one mapping replaces both.
+	LEAQ LoadParameters_ExecutablePath(BX), DI
+	XORL SI, SI
+	INVOKE(SYS_open)
+	MOVL $const_TextAddress, DI
+	MOVQ LoadParameters_ConstantsAddress(BX), SI
+	ADDQ LoadParameters_ConstantsSize(BX), SI
+	SUBQ DI, SI
+	MOVL $PROT_READ_EXEC, DX
+	MOVL $MAP_PRIVATE_FIXED, R10
+	MOVQ AX, R8
+	XORL R9, R9
+	INVOKE(SYS_mmap)
+	MOVQ R8, DI
+	INVOKE(SYS_close)
+
+restoreLimit:
 	MOVL $RLIMIT_AS, DI
 	MOVQ R12, SI
 	INVOKE(SYS_setrlimit)
