@@ -372,7 +372,7 @@ func (g *conflictGraph) countWritesOfActor(read, write *operation) int {
 // isKnown reports whether the reply with an alternative can be written down. The value before the first recorded write cannot.
 func (g *conflictGraph) isKnown(subject *operation, other alternative) bool {
 	if other.isSuccess {
-		return true
+		return subject.isFile || reply.HasFormat(g.getProtocol(subject.request))
 	}
 	write := cmp.Or(other.restored, other.undone)
 	if len(subject.Field) == 0 && len(write.Field) > 0 && g.countWritesOfActor(subject, write) > 1 {

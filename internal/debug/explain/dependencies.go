@@ -167,7 +167,10 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 	}
 	if _, later := g.listActorRequests(write.request, maxSpanLength); found.kind == ObservedWrite && !slices.ContainsFunc(later, func(own *request) bool { return own.channelID == write.channelID && own.hasMutation() }) {
 		if index := slices.IndexFunc(later, func(own *request) bool {
-			return !own.isFile && own.position < read.position && (own.isFailed() || own.replyAccess == 0 && own.hasMutation())
+			return !own.isFile && own.position < read.position && (own.isFailed() || own.replyAccess == 0 && own.hasMutation()) &&
+				!slices.ContainsFunc(later, func(retry *request) bool {
+					return g.isRetryOf(retry, own) && !retry.isFailed() && retry.replyAccess != 0
+				})
 		}); index >= 0 && index < 3 {
 			found.description += fmt.Sprintf(" %s's change may be incomplete: it made no further one there after %s.", writer, later[index].summary)
 			found.notes[later[index]] = "fails"
@@ -176,7 +179,9 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 	if rival := findLast(before, func(other *operation) bool { return other.isWrite() && !g.isSameActor(other.request, write.request) }); rival != nil && found.kind == ObservedWrite &&
 		!g.isSameActor(rival.request, read.request) && g.haveOverlapped(rival.request, write.request) && !g.isRecordedBefore(ctx, rival.request, write.request) {
 		found.description += fmt.Sprintf(" %s had written it before %s did, and nothing orders those two writes.", g.getActorName(rival.request, write.request), writer)
-		found.addNote(rival, "writes first")
+		if found.addNote(rival, "writes first"); write.Kind == protocol.KindDelete && rival.Kind != protocol.KindDelete {
+			found.kind = OverwrittenWrite
+		}
 	}
 	return found
 }

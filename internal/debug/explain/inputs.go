@@ -51,8 +51,8 @@ func (g *conflictGraph) hasOtherWriter(read *operation) bool {
 
 // listInputFindings returns the inputs that no other actor wrote, and that were polled in vain or hold what an exception quotes.
 func (i *investigation) listInputFindings(ctx context.Context) (findings []*finding) {
-	const maxInputCount = 8
-	for index, read := range i.listInputs(maxInputCount) {
+	const maxReadCount = 8
+	for index, read := range i.listInputs(maxReadCount) {
 		if i.hasOtherWriter(read) {
 			continue
 		}
@@ -100,7 +100,7 @@ var getComputationErrorPattern = compileLazily(`(?m)^(Type|ZeroDivision|Index|Ke
 
 // explainByElimination blames the script's own code or input, if the replays have cleared every finding and no traffic that it shared was hidden. Otherwise it returns nil.
 func (i *investigation) explainByElimination(findings []*finding) *finding {
-	const maxInputCount = 3
+	const maxRecentCount = 3
 	isOpen := func(found *finding) bool {
 		isCleared := found.isRefuted || found.fault == nil && found.final == nil && slices.ContainsFunc(findings, func(other *finding) bool {
 			return other.isRefuted && !other.isDissolved && other.subject != nil && found.subject != nil && other.subject.request == found.subject.request && found.effect <= effectNone
@@ -123,7 +123,7 @@ func (i *investigation) explainByElimination(findings []*finding) *finding {
 				})
 		})
 	}
-	if len(i.failure.Output) == 0 || slices.ContainsFunc(i.listInputs(maxInputCount), isTableShared) || slices.ContainsFunc(findings, isOpen) || slices.ContainsFunc(i.observations[:min(len(i.observations), maxInputCount)], isHidden) ||
+	if len(i.failure.Output) == 0 || slices.ContainsFunc(i.listInputs(maxRecentCount), isTableShared) || slices.ContainsFunc(findings, isOpen) || slices.ContainsFunc(i.observations[:min(len(i.observations), maxRecentCount)], isHidden) ||
 		len(i.listUnrecordedPrograms()) > 0 || i.readCount < len(i.Processes) || i.failure.getOrigin().threadCount > 0 {
 		return nil
 	}
@@ -131,11 +131,11 @@ func (i *investigation) explainByElimination(findings []*finding) *finding {
 	found := &finding{kind: ScriptError, notes: map[*request]string{},
 		description: fmt.Sprintf("%s may have failed because of its own code or input, with: %s.", i.GetProcessName(i.failure.ID.Process), strings.TrimRight(i.Formatter.FormatText(message), "."))}
 	isUntested := func(read *operation) bool { return i.effects[read.request] == effectUnknown }
-	if getComputationErrorPattern().MatchString(i.failure.summary) && i.trialProblem == "" && !slices.ContainsFunc(i.listInputs(maxInputCount), isUntested) {
+	if getComputationErrorPattern().MatchString(i.failure.summary) && i.trialProblem == "" && !slices.ContainsFunc(i.listInputs(maxRecentCount), isUntested) {
 		found.isSelfContained, found.description = true, strings.Replace(found.description, "may have failed", "failed", 1)
 	}
 	for _, read := range i.listInputs(maxSpanLength) {
-		if !i.hasOtherWriter(read) && len(found.notes) < maxInputCount && (i.effects[read.request] != effectNone || read.Value.State == protocol.StateKnown) {
+		if !i.hasOtherWriter(read) && len(found.notes) < maxRecentCount && (i.effects[read.request] != effectNone || read.Value.State == protocol.StateKnown) {
 			found.description += fmt.Sprintf(" It had read %s.", i.describeInput(read))
 			found.addNote(read, "input")
 		}

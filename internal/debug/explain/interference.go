@@ -55,7 +55,9 @@ func (g *conflictGraph) findInterference(earlier, later, observer *request) *int
 			return own.channelID == other.channelID && own.formatSent() == other.formatSent()
 		}):
 			level = affinitySameStep
-		case len(other.operations) == 0 || slices.ContainsFunc(other.operations, (*operation).hasUnknownFootprint):
+		case len(other.operations) == 0 || slices.ContainsFunc(other.operations, func(own *operation) bool {
+			return own.hasUnknownFootprint() && (len(own.Namespace) == 0 && observer.isOpaque || bytes.Equal(own.Namespace, getMainOperation(observer).Namespace))
+		}):
 			level = affinityUnknown
 		default:
 			level = affinityPeer
@@ -192,6 +194,8 @@ func (g *conflictGraph) addChangesOfSharedState(found *finding, failed *request)
 	}
 }
 
+var getWholeConfigurationPattern = compileLazily(`(?i)^(commit|rollback|discard|abort|reload|restore)\b`)
+
 // findInterleavedCommand matches a query of a peer without a decoder, after commands of the script between which another actor sent
 // one of unknown effect. A peer with one context for all its clients then applies the script's later commands elsewhere. It may return nil.
 func (g *conflictGraph) findInterleavedCommand(query *request) *finding {
@@ -199,12 +203,21 @@ func (g *conflictGraph) findInterleavedCommand(query *request) *finding {
 		return nil
 	}
 	commands := g.listOwnCommands(query)
-	if len(commands) < 2 {
+	if len(commands) == 0 {
 		return nil
 	}
 	first, last := commands[len(commands)-1], commands[0]
 	between := g.findInterference(first, last, query)
 	if between == nil || between.affinity < affinityUnknown {
+		// After the script's last command, only one that acts on the whole configuration can still disturb its change.
+		last, between = query, &interference{isOneActor: true}
+		for _, other := range g.requests[commands[0].position:query.position] {
+			if other.channelID == query.channelID && !other.isFailed() && !g.isSameActor(other, query) && getWholeConfigurationPattern().MatchString(other.summary) {
+				between.requests = []*request{other}
+			}
+		}
+	}
+	if len(between.requests) == 0 {
 		return nil
 	}
 	read := getMainOperation(query)

@@ -180,7 +180,7 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 	} else if signal != nil {
 		faults = append(faults, signal)
 	}
-	faults = slices.DeleteFunc(faults, i.isSuperseded)
+	faults = slices.DeleteFunc(faults, func(found *finding) bool { return i.isSuperseded(found) || found.isSystemProbe() })
 	for _, found := range faults {
 		found.isLast = found.isLast && (found.fault.isWait || !i.readsSharedFileAfter(found.fault.time))
 		if found.kind == KindError && found.fault.request != nil && len(found.notes) == 1 {

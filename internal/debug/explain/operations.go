@@ -94,7 +94,9 @@ func (o *operation) isRowCreation(row *operation) bool {
 // isImplicitRead reports whether the operation is the read that a statement makes of the row which it changes.
 func (o *operation) isImplicitRead() bool {
 	return o.isRead() && o.Rejection == protocol.RejectionNone && o.Value.State != protocol.StateAbsent && o.hasMutation() && !o.isFile && !getSelectPattern().MatchString(o.summary) &&
-		(o.KeyColumns != "" || len(o.Key) == 0)
+		(o.KeyColumns != "" || len(o.Key) == 0) && (len(o.Namespace) == 0 || !containsWord(strings.ToLower(o.formatSent()), "select") || slices.ContainsFunc(o.operations, func(write *operation) bool {
+		return write.Kind.IsMutation() && bytes.HasSuffix(write.Namespace, o.Namespace)
+	}))
 }
 
 // ignoresUpdate reports whether the operation is a query that names its columns, and write updates another column.

@@ -15,6 +15,9 @@ import (
 // The result of another order often cannot be computed. Whether the failure depends on an input at all can
 // still be found, by replaying the script with mutations of it. That needs no knowledge of who wrote it.
 
+// maxInputCount is the number of the last inputs that are mutated.
+const maxInputCount = 5
+
 // dependence is the strongest effect that a mutation of one input had on the failure.
 type dependence struct {
 	read *operation
@@ -27,7 +30,7 @@ type dependence struct {
 // probeInputs tests the last inputs of the script and those of the open findings. It credits the findings whose
 // write can have made the decisive value, and returns an explanation for each decisive input that has none.
 func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (added []*finding) {
-	const maxInputCount, maxProbedCount = 5, 8
+	const maxProbedCount = 8
 	reads := i.listInputs(maxInputCount)
 	for _, found := range findings {
 		isListed := func(read *operation) bool { return read.request == found.subject.request }
@@ -57,7 +60,8 @@ func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (a
 		isCredited := false
 		for _, open := range findings {
 			isPoll := open.kind == Timeout && open.notes[found.read.request] != ""
-			if isPoll || open.isOpen() && open.subject.request == found.read.request && (!open.isRefuted || found.effect >= effectAvoided) && open.mayHaveWritten(found) {
+			isPart := open.isOpen() && (open.subject.request == found.read.request || open.notes[found.read.request] != "" && open.isCycle && !open.isAcrossFootprints && open.effect == effectUnknown)
+			if isPoll || isPart && (!open.isRefuted || found.effect >= effectAvoided) && open.mayHaveWritten(found) {
 				isCredited, open.writes = true, append(open.writes, found.writes...)
 				if found.effect > open.effect {
 					open.effect, open.skipped, open.isRefuted, open.isDerived, open.isProbed = found.effect, found.skipped, false, false, true
@@ -150,7 +154,7 @@ func (i *investigation) listExpectedValues(ctx context.Context, read *operation)
 			values = append(values, strings.TrimSpace(string(write.Value.Bytes)))
 		}
 	}
-	for _, other := range i.listInputs(maxOwnCount) { // the script may compare two inputs
+	for _, other := range i.listInputs(maxInputCount) { // the script may compare two inputs
 		if value := strings.TrimSpace(string(other.Value.Bytes)); other.request != read.request && len(value) < maxMessageSize/16 {
 			values = append(values, value)
 		}

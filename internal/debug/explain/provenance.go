@@ -109,6 +109,13 @@ func (i *investigation) isSuperseded(found *finding) bool {
 	})
 }
 
+var getSystemPathPattern = compileLazily(`^/(sys|proc|etc|usr|lib|var/lib|run)/|/\.[^/]+$`)
+
+// isSystemProbe reports whether a finding is a library's failed look for an optional file of the system or the user, which the message does not quote.
+func (f *finding) isSystemProbe() bool {
+	return f.kind == KindError && !f.isNamed && f.fault.request == nil && f.channel == "" && len(f.notes) == 0 && getSystemPathPattern().MatchString(f.fault.text)
+}
+
 // listLostChanges returns the changes that an error cost the script and that a later read would have seen: the refused
 // request, and those of the transaction that it aborted. It leaves out the ones that the script repeated.
 func (g *conflictGraph) listLostChanges(failed *request, read *operation) (lost []*request) {

@@ -103,7 +103,7 @@ func (i *investigation) addPathSteps(ctx context.Context, explanation *Explanati
 }
 
 func (i *investigation) addRecentSteps(ctx context.Context, explanation *Explanation) error {
-	const maxEdgeCount, maxAccessDistance, maxInputCount = 3, 256, 3
+	const maxEdgeCount, maxAccessDistance, maxShownCount = 3, 256, 3
 	var path []causal.Edge
 	for id := i.failure.ID; len(path) < maxEdgeCount; id = path[0].From {
 		edges, err := i.listRecentEdges(id, maxAccessDistance, func(edge *causal.Edge) bool {
@@ -118,7 +118,7 @@ func (i *investigation) addRecentSteps(ctx context.Context, explanation *Explana
 		path = append([]causal.Edge{edges[0]}, path...)
 	}
 	if explanation.Cause == nil {
-		for _, read := range slices.Backward(i.listInputs(maxInputCount)) {
+		for _, read := range slices.Backward(i.listInputs(maxShownCount)) {
 			before, _ := i.listNeighbors(read)
 			step := i.newRequestStep(read.request, map[bool]string{true: "finds nothing"}[read.Value.State == protocol.StateAbsent])
 			if write := findLast(before, (*operation).isWrite); write != nil && !i.isSameActor(write.request, read.request) {

@@ -27,20 +27,22 @@ type Format struct {
 	newSuccess func(request, rejection []byte) []byte
 }
 
+var formats = map[string]Format{
+	"redis":    {parseRedisTable, newRedisSuccess},
+	"postgres": {parsePostgresTable, newPostgresSuccess},
+	"mysql":    {parseMySQLTable, newMySQLSuccess},
+	"http":     {parseHTTPTable, newHTTPSuccess},
+}
+
+// HasFormat reports whether the framing of a decoder's replies is known.
+func HasFormat(protocolName string) bool { return formats[protocolName].parseTable != nil }
+
 // FindFormat returns the format of a decoder's name. An unknown protocol is plain text.
 func FindFormat(protocolName string) Format {
-	switch protocolName {
-	case "redis":
-		return Format{parseRedisTable, newRedisSuccess}
-	case "postgres":
-		return Format{parsePostgresTable, newPostgresSuccess}
-	case "mysql":
-		return Format{parseMySQLTable, newMySQLSuccess}
-	case "http":
-		return Format{parseHTTPTable, newHTTPSuccess}
-	default:
-		return Format{parseTextTable, newTextSuccess}
+	if HasFormat(protocolName) {
+		return formats[protocolName]
 	}
+	return Format{parseTextTable, newTextSuccess}
 }
 
 func parseTextTable(reply []byte) *table {
