@@ -60,7 +60,9 @@ func (p *PeriodBuilder) newPeriod(isLast bool) *period {
 	}
 	for bootID, host := range p.schedule.hosts {
 		samples := p.log.ListClockSamples(bootID)
-		log.samples[bootID] = samples[:countSamples(samples, p.getHorizon(host.boundary))]
+		if log.samples[bootID] = samples; !isLast { // a host that has just started keeps its first sample
+			log.samples[bootID] = samples[:max(countSamples(samples, p.getSampleHorizon(host.boundary)), min(len(samples), 1))]
+		}
 	}
 	current.builder = newBuilder(log, p.options, p.scan.resolver, p.file, infer.NewRecentHostClocks(log))
 	current.period, current.labels = current, p.scan.labels

@@ -25,9 +25,9 @@ type followedHost struct {
 	boundary int64
 	// settledTime is that before which the history may lack operations.
 	settledTime int64
-	// sampleCount is the number of its clock samples up to floor, the horizon of the previous step.
-	floor       int64
-	sampleCount int
+	// floor is the horizon of the previous step, which has seen the sampleCount clock samples up to sampleFloor.
+	floor, sampleFloor int64
+	sampleCount        int
 }
 
 type schedule struct {
@@ -45,13 +45,18 @@ func (p *PeriodBuilder) getHorizon(boundary int64) int64 {
 	return boundary + int64(p.limits.Step+p.limits.Margin)
 }
 
+// getSampleHorizon precedes the horizon, since an agent saves a sample up to a second after the events of its time.
+func (p *PeriodBuilder) getSampleHorizon(boundary int64) int64 {
+	return p.getHorizon(boundary) - int64(3*p.limits.Margin/8)
+}
+
 func countSamples(samples []event.ClockSample, endTime int64) int {
 	return sort.Search(len(samples), func(index int) bool { return samples[index].Monotonic > endTime })
 }
 
 func (s *schedule) checkSamples(log event.Log) error {
 	for _, host := range s.hosts {
-		if countSamples(log.ListClockSamples(host.bootID), host.floor) != host.sampleCount {
+		if countSamples(log.ListClockSamples(host.bootID), host.sampleFloor) != host.sampleCount {
 			return fmt.Errorf("the clock samples of host %s: %w", host.bootID, growing.ErrChanged)
 		}
 	}
@@ -133,7 +138,7 @@ func (p *PeriodBuilder) findHost(bootID string, firstTime int64) (*followedHost,
 	if s.hosts[bootID] != nil {
 		return s.hosts[bootID], nil
 	}
-	host := &followedHost{bootID: bootID, boundary: firstTime, settledTime: math.MinInt64, floor: math.MinInt64}
+	host := &followedHost{bootID: bootID, boundary: firstTime, settledTime: math.MinInt64, floor: math.MinInt64, sampleFloor: math.MinInt64}
 	if len(s.hosts) == 0 {
 		s.hosts[bootID] = host
 		s.readings = s.findReadings(&p.log)
@@ -195,8 +200,8 @@ func (p *PeriodBuilder) finishStep(boundaries map[string]int64) error {
 	const maxEmptyStepCount = 10_000
 	s := &p.schedule
 	for bootID, host := range s.hosts {
-		host.floor = p.getHorizon(host.boundary)
-		host.sampleCount = countSamples(p.log.ListClockSamples(bootID), host.floor)
+		host.floor, host.sampleFloor = p.getHorizon(host.boundary), p.getSampleHorizon(host.boundary)
+		host.sampleCount = countSamples(p.log.ListClockSamples(bootID), host.sampleFloor)
 		if host.boundary += int64(p.limits.Step); boundaries != nil {
 			host.boundary = boundaries[bootID]
 		}
