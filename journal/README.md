@@ -60,6 +60,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [The causal index](causal-index.md)
 - [What the causal index and the Redis decoder assume](index-assumptions.md)
 - [Speeding up and publishing the causal index](index-speed.md)
+- [Packing and indexing while a run goes on](following.md)
 
 ## Replay
 

@@ -94,8 +94,7 @@ million events. The two changes were measured together, and not side by side wit
 
 ## Not done
 
-- The pack is built after the run ends, so the first minutes after a large failure are slow. Repacking while the run is going on
-  would remove that, at 0.7 µs of CPU per event and a third more disk for the 1,999 of 2,000 runs that pass.
+- The pack was built after the run had ended. [following.md](following.md) changes that for large runs.
 - The segments of a kept run stay beside its pack. The ID is a hash over the segments, so without them `export` and `verify` could
   not prove a recording, and one run in 2,000 is kept, so the stores' disks are mostly the segments of runs that pass.
 - The manifest does not hold the hashes of blocks. Compressed bytes may change with the library's version, and hashing decoded

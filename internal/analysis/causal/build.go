@@ -150,9 +150,13 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 		clocks:   clocks, hosts: newHostTable(processes), labels: &labelTable{}, workers: newWorkers(workerCount), maxAccessNumber: maxAccessNumber,
 		scans: make([]processScan, len(processes)), programs: make([]spill.List[step], len(processes)),
 	}
-	b.eventCount, b.sampleInterval = eventCount, 1<<bits.Len(uint(b.getWindowEventCount()/samplesPerWindow/2))
+	b.eventCount, b.sampleInterval = eventCount, b.getSampleInterval()
 	b.createStores(budget, partitionCount, max(min(2*partitionCount, len(processes)), 1))
 	return b
+}
+
+func (b *builder) getSampleInterval() uint32 {
+	return 1 << bits.Len(uint(b.getWindowEventCount()/samplesPerWindow/2))
 }
 
 func newWorkers(workerCount int) []worker {

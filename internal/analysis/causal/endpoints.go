@@ -27,8 +27,9 @@ func (p *period) loadEndpoints() {
 			for _, named := range []*accessTime{&copied.opening, &copied.release, &copied.failure, &copied.listenerReady} {
 				named.process = copied.process
 			}
-			for _, made := range kept.history {
-				copied.transfers.Append(p.scanStore, made)
+			// Most transfers are with hidden components. If such a socket is paired after all, the period fails.
+			for position := 0; position < len(kept.history) && !(kept.isCollapsed && kept.description.IsSocket()); position++ {
+				copied.transfers.Append(p.scanStore, kept.history[position])
 			}
 			if process.scanner != nil && process.scanner.transfers.open[kept.description.ID] == kept.endpoint {
 				if ready := kept.ready; ready.access != 0 && !isTerminal(kept.description) {

@@ -66,6 +66,7 @@ func (p *PeriodBuilder) newPeriod(isLast bool) *period {
 	}
 	current.builder = newBuilder(log, p.options, p.scan.resolver, p.file, infer.NewRecentHostClocks(log))
 	current.period, current.labels = current, p.scan.labels
+	current.sampleInterval = current.getSampleInterval()
 	for _, scanned := range p.scan.addresses.addresses {
 		current.addresses.internAddress(scanned.id, scanned.channel)
 	}

@@ -53,6 +53,9 @@ func (c *cut) requireAccess(process, accessNumber uint32) {
 }
 
 func (b *builder) getWindowEventCount() int {
+	if b.period != nil { // it has about a million events, which should still occupy all workers
+		return cmp.Or(b.options.WindowEventCount, defaultWindowEventCount/8)
+	}
 	return cmp.Or(b.options.WindowEventCount, defaultWindowEventCount)
 }
 

@@ -1,0 +1,61 @@
+# Packing and indexing while a run goes on
+
+**Problem.** Right after a failure, a replay of ten scripts paid for the whole run. For a typical one (187 million accesses) that was about 615 core-seconds and a download of 13 GB.
+The stores did the same work, but began 10 s after the run's end and took 56 s, and never began while a script was running.
+
+**Where the time went**, from the earlier entries: packing about 250 core-seconds, the secrets 110, and the index 250 (scan 104, inference 62, compilation 41, sweep 44).
+Sealing already starts from a checkpoint that is at most one pass of maintenance old.
+
+**Roofline.** Twelve seconds on 8 cores are 96 core-seconds, so no tuning of 615 reaches the target. Spread over the run's hour they are 0.17 cores. What must be left at the failure is the
+last seconds: 52,000 accesses a second at 3.3 µs, so 20 s of them are 3.4 core-seconds. The ten scripts' own events are a fortieth of the pack.
+
+## Who holds the state
+
+| Option | Outcome |
+|---|---|
+| Save the decoders' state with each window, so that any host can do the tail | Rejected. A dozen decoders, TLS and SSH sessions and chained segments would each need a format |
+| A long-lived process beside one store, which readers ask for the tail | Chosen. Its loss costs one new pass over the run |
+| Index only the selected scripts | Unsound: it implies 9 to 32% of their gates |
+| Make only packing, the secrets and the scan incremental | It leaves 150 core-seconds that grow with the run. It is what a run that cannot be divided gets, less the scan |
+
+A recording's process indexes change with every fork, so the state numbers processes by itself, and each period is renumbered in the recording's order. That makes ties break as in a batch build.
+
+The tail must not change the state, or each command on a running run would cost a new pass. So the scan only moves forward and closes no decoder of a running process, and all later stages work on copies.
+The price is that a request which a running script has not had answered has no edges yet.
+
+## Periods
+
+- **Cuts.** The sweep's cuts, which are closed under predecessors, do not exist under pipelining, and a process that is blocked for minutes would hold every later one back. A cut at one instant always exists,
+  and cannot contradict a dependency that the graph lacks, such as that of `vfork`. Edges across it are implied by making replay wait there, as the barriers of large components do.
+- **One order log or many.** Carrying slots from period to period keeps one log, but every carried operation would need a pinned slot. Separate logs need none, can be projected in parallel, and number accesses from
+  their start, which lifts the limit of 2³⁰. Gates and operations still have 32 bits, so the limit is now 2³².
+- **Clocks.** A conversion at time t depends on later samples, so operations keep their host's times and each period converts them again. This exposed an older fault: of three stores that all hosts had measured, the first by name was
+  the reference even if it was lost in mid-run, after which every error bound grew by 200 µs a second. The reference with the most samples now wins.
+- **Whole-run evidence.** Carrying findings forward and starting again with them was designed and dropped: a read that is staler than the kept history looks like an unrecorded writer, so the stale edge would be missing.
+  Any new finding gives the undivided index instead. The survey therefore reads every key of a period and not a sample.
+
+**Wrong guess: dropping old writes only loses proofs.** It adds them. With four values, 13 periods had 698 `proven` edges where the whole run had 56, because the last write of a value looked unique.
+All were right, but they rested on times across hosts. A Bloom filter of the dropped values leaves 198, whose values are repeated only later.
+
+Simulated stores with 8,000 requests on four hosts, in 13 periods (`TestPeriodsAreAsAccurateAsTheWholeRun`). No `proven` or `likely` edge was wrong in either.
+
+| Commands, values | Write-read and read-write orderings found: whole run, periods | Write-write |
+|---|---|---|
+| `GET` and `SET`, 4 | 99.23%, 99.24% | 98.92%, 98.85% |
+| Mixed, 4 | 99.28%, 99.17% | 99.64%, 99.72% |
+| `GET` and `SET`, unique | 99.97%, 99.94% | 99.35%, 99.35% |
+| Mixed, unique | 99.67%, 99.58% | 99.75%, 99.78% |
+
+## The plan of a subset
+
+It still reads the order log of each period in which two selected scripts run, which grows with the other scripts. Two ways around that were rejected on paper. Gates for all pairs of processes would be
+billions with hot keys. One rank for each access in a total order needs only the selected scripts' data, but makes them run one at a time: 33 s of Python for ten scripts, against 8 s.
+The log is instead fetched and projected beside the replay. Edges and order blocks alternate in the file, so it has chunks of 256 KiB and an explicit prefetch; reading ahead would fetch both.
+
+## Not done
+
+- Large components that need one search (SQL, HTTP, pipelines) and undecoded ones. Their windows exist, but their aliases and isolation levels are voted on by the whole run.
+- Queues keep their whole history, and a key is never forgotten.
+- A recording that ends within the streams' lag of a step's horizon completes that step without the slowest host. The next one then starts the index again. That is about 2% of commands on a running run (estimated).
+- A new follower does not reuse the windows of a lost one.
+- A batch build runs its periods one after the other.
