@@ -51,8 +51,8 @@ sample of real failures. All labels are model-labelled.
 |---|---|---|---|
 | First | 25 | 19 (76%) | 1 |
 | Second | 25 | 15 (60%) | 2 |
-| Third | 24 | 17 (71%) | 2 |
-| Fourth | 20 | 17 (85%) | 0 |
+| Third | 24 | 17 (71%) | 3 |
+| Fourth | 20 | 17 (85%) | 2 |
 | Fifth | 25 | 16 (64%) | 3 |
 
 **No batch reached 90% on the first try.** The independent sets are in [why-check.md](why-check.md).

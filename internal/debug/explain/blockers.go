@@ -127,13 +127,18 @@ func (g *conflictGraph) newPeerActivity(waited *wait) *peerActivity {
 	return activity
 }
 
+// getStatement returns a text to match words in. The summary of a prepare may lack its statement. It is not masked.
+func (r *request) getStatement() string {
+	if strings.HasPrefix(r.summary, "(prepare") {
+		return string(r.sent)
+	}
+	return r.formatSent()
+}
+
 // listOperands returns the words of a request after its verb that may name a resource.
 func listOperands(sent *request) []string {
 	const minTokenSize = 3
-	tokens := listTokens([]byte(sent.formatSent()))
-	if strings.HasPrefix(sent.summary, "(prepare") {
-		tokens = listTokens(sent.sent)
-	}
+	tokens := listTokens([]byte(sent.getStatement()))
 	return slices.DeleteFunc(tokens[min(len(tokens), 1):], func(token string) bool { return len(token) < minTokenSize || isSQLKeyword(token) })
 }
 

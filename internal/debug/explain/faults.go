@@ -194,6 +194,10 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 	if found == nil && isOccupied {
 		found = i.findLockWait(subject, "")
 	}
+	if loop := i.newRequestWait(subject, subject.getEndTime()); found == nil && loop.attemptCount > 2 && loop.getDuration() > inspect.MaxLoopWork && !subject.isFile &&
+		(rejected.Rejection == protocol.RejectionLocked || rejected.Rejection == protocol.RejectionDuplicate || getOccupiedPattern().MatchString(subject.formatReply())) {
+		found, _ = i.explainWait(loop, fmt.Sprintf("%s gave up: it %s. No recorded script held it, so the holder was not recorded or ran earlier.", name, i.describeWait(loop)))
+	}
 	if found == nil {
 		found = i.findUnknownOutcome(rejected, "The reply was "+subject.summary+".")
 	}

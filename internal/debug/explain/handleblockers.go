@@ -89,8 +89,11 @@ func (a *peerActivity) listOpenConnections() (blockers []*blocker) {
 	}
 	// Without a refusal, a request that is slow by itself looks the same, unless the peer answers it quickly at other times or has one idle session.
 	evidence := strengthCircumstantial
+	isActive := slices.ContainsFunc(a.others, func(other *request) bool {
+		return other.isSentOn(occupants[0]) && other.sendTime.After(a.waited.start) && other.replyAccess != 0 && !getReleasePattern().MatchString(other.summary)
+	})
 	if isRefused && getStatusPattern().Match(a.sent.received) && !getConnectionLimitPattern().MatchString(a.reply) ||
-		!isRefused && !isDropped && a.waited.request != nil && !a.sent.isSessionSetup() && !a.isUsuallyFast(a.sent) && (!a.sent.isOpaque || len(a.answered) > 0 || len(occupants) > 1) ||
+		!isRefused && !isDropped && a.waited.request != nil && !a.sent.isSessionSetup() && !a.isUsuallyFast(a.sent) && (!a.sent.isOpaque || isActive || len(occupants) > 1) ||
 		!isRefused && isDropped && (!own.FirstReceive.IsZero() || slices.ContainsFunc(occupants, func(handle *inspect.Handle) bool { return !handle.Disconnect.IsZero() })) {
 		evidence = strengthOpen
 	}

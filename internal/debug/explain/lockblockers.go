@@ -30,8 +30,12 @@ func listNeededLocks(waiter *request) (needed []*operation) {
 
 // isPlainRead reports whether a request neither changes nor locks anything.
 func (r *request) isPlainRead() bool {
-	return !r.isBlocking && !r.hasMutation() && !getTableLockPattern().MatchString(r.summary) && !getWritePattern().MatchString(r.summary) &&
-		!slices.ContainsFunc(r.operations, func(own *operation) bool { return own.isOnLock() || own.Rejection != protocol.RejectionNone })
+	// A function in a SELECT may write, but seldom does.
+	isSelect := getSelectPattern().MatchString(r.summary) && !slices.ContainsFunc(r.operations, func(own *operation) bool { return own.Kind.IsMutation() && !own.IsUncertain })
+	return (isSelect || !r.isBlocking && !r.hasMutation()) && !getTableLockPattern().MatchString(r.summary) && !getWritePattern().MatchString(r.summary) &&
+		!slices.ContainsFunc(r.operations, func(own *operation) bool {
+			return own.isOnLock() && (!isSelect || string(own.Namespace) == protocol.LockNamespace) || own.Rejection != protocol.RejectionNone
+		})
 }
 
 var getWritePattern = compileLazily(`(?i)^\W*(insert|update|delete|replace|merge|call|copy|load|create)\b|\bfor (update|share|no key|key share)|lock in share mode`)
@@ -116,12 +120,18 @@ var getWholeDatabasePattern = compileLazily(`(?i)\bconcurrently\b|^\W*flush\s+ta
 
 // gradeStatement returns the hold that a statement of an open transaction has on the waiter, or nil if the two cannot conflict.
 func (a *peerActivity) gradeStatement(statement *request) *blocker {
-	text := a.sent.formatSent()
+	text := a.sent.getStatement()
 	isExclusive := getTableLockPattern().MatchString(text) || getTableLockPattern().MatchString(statement.summary)
-	if !isExclusive && (a.sent.isPlainRead() && !getOccupiedPattern().MatchString(a.reply) || statement.isPlainRead() && statement.transaction.Isolation != protocol.IsolationSerializable) || statement.isFailed() {
+	isReader := !isExclusive && a.sent.isPlainRead() && !getOccupiedPattern().MatchString(a.reply)
+	if !isExclusive && (isReader && !a.sent.hasMutation() || statement.isPlainRead() && statement.transaction.Isolation != protocol.IsolationSerializable) || statement.isFailed() {
 		return nil
 	}
 	found := newRequestBlocker(statement, LockWait, strengthOpen, "runs in the open transaction", "had run %s in a transaction that was still open", statement.formatSent())
+	if isReader && statement.hasMutation() {
+		return found
+	} else if isReader {
+		return nil
+	}
 	// The tables of a foreign key are not in the traffic. One names the other in a column, or the two statements share a key.
 	isReferenced := func(table, text string) bool {
 		stem := strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(table), "s"), "ie")

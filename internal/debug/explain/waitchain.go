@@ -44,7 +44,7 @@ func (c *waitChain) addSentence(format string, arguments ...any) {
 func (g *conflictGraph) listBlockers(waited *wait) (blockers []*blocker, peerText string) {
 	switch awaited := waited.awaited; {
 	case waited.hasBlock(inspect.BlockOnFileLock):
-		return g.listFileLockHolders(waited), ""
+		return g.listFileLockHolders(waited), " No recorded process is known to have held it."
 	case waited.request == nil && awaited == nil:
 		if waited.hasBlock(inspect.BlockOnThread, inspect.BlockWithoutCall) {
 			return g.listThreadBlockers(waited), ""

@@ -2,7 +2,6 @@ package explain
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -146,8 +145,13 @@ func (i *investigation) addWaitFaults(ctx context.Context, known []*finding) []*
 	isLockKnown := slices.ContainsFunc(known, func(found *finding) bool { return found.isLast && (found.kind == LockWait || found.kind == Deadlock) })
 	if waited := i.findLastLoop(); waited != nil && !isLockKnown {
 		// The replies of the other order are those of the dependency that the last attempt is part of.
-		read := findLast(waited.request.operations, func(own *operation) bool { return !own.isBookkeeping() })
-		dependencies := i.listFindings(ctx, cmp.Or(read, getMainOperation(waited.request)))
+		var read *operation
+		var dependencies []*finding
+		for _, own := range slices.Backward(waited.request.operations) {
+			if len(dependencies) == 0 && !own.isBookkeeping() {
+				read, dependencies = own, i.listFindings(ctx, own)
+			}
+		}
 		if !slices.ContainsFunc(dependencies, func(found *finding) bool {
 			return !slices.Contains([]Kind{EarlyRead, ObservedWrite, IntermediateRead, LockWait}, found.kind)
 		}) {

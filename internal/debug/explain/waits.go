@@ -85,15 +85,26 @@ func (g *conflictGraph) listProcessRequests(processIndex int, until time.Time) (
 func (g *conflictGraph) newRequestWait(last *request, end time.Time) *wait {
 	waited := &wait{process: last.id.Process, thread: last.thread, start: last.sendTime, end: end, request: last, attemptCount: 1}
 	earlier, _ := splitRequests(g.byScript[g.GetScriptIndex(last.id.Process)], last)
+	isRefused := last.isRefused()
 	for _, previous := range slices.Backward(earlier[max(len(earlier)-4*maxSearchDistance, 0):]) {
-		if previous.channelID != last.channelID || previous.formatSent() != last.formatSent() || last.isFile && previous.operations[0].target != last.operations[0].target || !g.isSameActor(previous, last) {
+		if !previous.isSameAttempt(last) || !g.isSameActor(previous, last) {
 			continue
-		} else if last.replyAccess == 0 || previous.summary != last.summary || previous.isRefused() != last.isRefused() || waited.start.Sub(previous.sendTime) > maxPollInterval {
+		} else if last.replyAccess == 0 || previous.isRefused() != isRefused || !isRefused && previous.summary != last.summary || waited.start.Sub(previous.sendTime) > maxPollInterval {
 			break
 		}
 		waited.start, waited.attemptCount = previous.sendTime, waited.attemptCount+1
 	}
 	return waited
+}
+
+// isSameAttempt reports whether two requests are equal, or are rejected attempts at one key that differ in their tokens.
+func (r *request) isSameAttempt(other *request) bool {
+	if r.channelID != other.channelID {
+		return false
+	}
+	hasSameTarget := len(r.operations) > 0 && len(other.operations) > 0 && r.operations[0].target == other.operations[0].target
+	return r.formatSent() == other.formatSent() && (hasSameTarget || !r.isFile) ||
+		hasSameTarget && !r.isFile && !r.operations[0].IsWide() && r.operations[0].Rejection != protocol.RejectionNone && r.operations[0].Rejection == other.operations[0].Rejection
 }
 
 // formatReply returns the part of the summary that formatSent leaves out.

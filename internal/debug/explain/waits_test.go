@@ -153,7 +153,7 @@ var waitCases = map[string]struct {
 		b.setSecond(1).takeFileLock(3, "/run/first").sleepUntil(1.5).CloseDescriptor(3)
 		b.sleepUntil(4).ExitProcess(0)
 		a.setSecond(2).awaitFileLock(3, "/run/first", 3, unix.EINTR).ExitProcess(1)
-	}, "timeout: a timed out: it waited D for the lock of /run/first."},
+	}, "timeout: a timed out: it waited D for the lock of /run/first. No recorded process is known to have held it."},
 	"file lock that an orphan inherited": {func(a, b, _ script) {
 		child := script{b.setSecond(1).takeFileLock(3, "/run/first").ForkChild().ExecProgram("daemon")}
 		b.ExitProcess(0)
