@@ -54,6 +54,7 @@ sample of real failures. All labels are model-labelled.
 | Third | 24 | 17 (71%) | 3 |
 | Fourth | 20 | 17 (85%) | 2 |
 | Fifth | 25 | 16 (64%) | 3 |
+| Sixth | 20 | 16 (80%) | 2 |
 
 **No batch reached 90% on the first try.** The independent sets are in [why-check.md](why-check.md).
 
@@ -67,6 +68,9 @@ sample of real failures. All labels are model-labelled.
   requests after each long one.
 - **`lock` as a substring.** `SET lock_timeout` of another run, and a `POST /locks/` beside an unrelated slow request, were named as holders. A claim now has to share an
   operand with the waiter or have a verb that stops everyone.
+- **A statement timeout as a refused lock.** A slow `SELECT` was blamed on an open `UPDATE` of its table, which blocks no reader.
+- **Any open transaction as the holder of an unknown lock.** With an unrecorded holder it named transactions in other databases. Such a guess now needs the same
+  database, the same run and no second candidate.
 - **Idle threads as a deadlock.** Every worker thread of a Go program waits on a futex. They count only if no thread of the process does anything else.
 - **Equal file calls as a polling loop.** Ansible checks its control socket, and SQLite reads its header, again and again. A file loop now needs pauses, no other use
   of the file, and another script as its blocker or a message that says timeout.

@@ -79,7 +79,7 @@ var (
 	getGlobalClaimPattern = compileLazily(`(?i)\b(pause|freeze|suspend|exclusive|backup stage|with read lock)\b`)
 	getReleasePattern     = compileLazily(`(?i)unlock|unpause|unfreeze|release|resume|checkin|close-session|^\W*(del|delete|exit|quit|end|logout|abort|rollback)\b`)
 	// getTableLockPattern matches the statements that conflict with every other use of their table.
-	getTableLockPattern = compileLazily(`(?i)^\W*(alter|drop|truncate|rename|lock|vacuum|reindex|cluster|refresh|optimize|flush|create\s+(or\s+replace\s+)?(unique\s+)?(index|trigger))\b`)
+	getTableLockPattern = compileLazily(`(?i)(^|;)\W*(alter|drop|truncate|rename|lock|vacuum|reindex|cluster|refresh|optimize|flush|create\s+(or\s+replace\s+)?(unique\s+)?(index|trigger))\b`)
 )
 
 // peerActivity is what the other connections of a peer did around a wait.
@@ -91,7 +91,7 @@ type peerActivity struct {
 	reply string
 	// others are in order of effect. answered were sent and answered during the wait, and outstanding had no reply in its middle.
 	others, answered, outstanding []*request
-	// tokens are the operands of sent that no answered request has.
+	// tokens are the operands of sent that no answered request has. An answered read says nothing about a write.
 	tokens []string
 	// fastShapes is filled by isUsuallyFast.
 	fastShapes map[string]bool
@@ -122,7 +122,9 @@ func (g *conflictGraph) newPeerActivity(waited *wait) *peerActivity {
 	}
 	slices.SortStableFunc(activity.outstanding, func(first, second *request) int { return first.sendTime.Compare(second.sendTime) })
 	activity.tokens = slices.DeleteFunc(listOperands(sent), func(token string) bool {
-		return slices.ContainsFunc(activity.answered, func(other *request) bool { return containsWord(other.formatSent(), token) })
+		return slices.ContainsFunc(activity.answered, func(other *request) bool {
+			return (sent.isPlainRead() || !other.isPlainRead()) && containsWord(other.formatSent(), token)
+		})
 	})
 	return activity
 }

@@ -214,6 +214,9 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 	found.isNamed = (subject.isFailed() || getStatusPattern().Match(subject.received)) && quotesReply(i.failure.full, subject) || subject.isFile && slices.ContainsFunc(i.findTrace(subject.id.Process).errors, func(call failedCall) bool {
 		return call.AccessNumber == subject.access && quotesErrno(i.failure.full, call.errno)
 	})
+	// A success of the last attempt may come too late for the deadline, so a replay cannot refute a loop that the message says has expired.
+	found.isNamed = found.isNamed || found.kind == LockWait && getExpiryPattern().MatchString(i.failure.summary) &&
+		i.newRequestWait(subject, subject.getEndTime()).attemptCount > 2 && !i.isFollowedByWork(subject.id.Process, subject.getEndTime())
 	return found
 }
 

@@ -34,7 +34,7 @@ func (r *request) isPlainRead() bool {
 	isSelect := getSelectPattern().MatchString(r.summary) && !slices.ContainsFunc(r.operations, func(own *operation) bool { return own.Kind.IsMutation() && !own.IsUncertain })
 	return (isSelect || !r.isBlocking && !r.hasMutation()) && !getTableLockPattern().MatchString(r.summary) && !getWritePattern().MatchString(r.summary) &&
 		!slices.ContainsFunc(r.operations, func(own *operation) bool {
-			return own.isOnLock() && (!isSelect || string(own.Namespace) == protocol.LockNamespace) || own.Rejection != protocol.RejectionNone
+			return own.isOnLock() && (!isSelect || string(own.Namespace) == protocol.LockNamespace) || own.Rejection != protocol.RejectionNone && !isSelect
 		})
 }
 
@@ -112,6 +112,13 @@ func (a *peerActivity) listOpenTransactions() (blockers []*blocker) {
 			blockers = append(blockers, best)
 		}
 	}
+	// A transaction that is linked by timing alone is named only if it is the only one, and of the same run.
+	guessed := slices.DeleteFunc(slices.Clone(blockers), func(held *blocker) bool { return held.strength != strengthCircumstantial })
+	for _, held := range guessed {
+		if len(guessed) > 1 || a.Processes[held.process].Script.Run != a.Processes[a.waited.process].Script.Run {
+			held.strength = strengthOpen
+		}
+	}
 	slices.SortFunc(blockers, func(first, second *blocker) int { return first.request.position - second.request.position })
 	return blockers
 }
@@ -120,6 +127,9 @@ var getWholeDatabasePattern = compileLazily(`(?i)\bconcurrently\b|^\W*flush\s+ta
 
 // gradeStatement returns the hold that a statement of an open transaction has on the waiter, or nil if the two cannot conflict.
 func (a *peerActivity) gradeStatement(statement *request) *blocker {
+	if own, other := getDatabaseName(a.sent), getDatabaseName(statement); own != other && own != "" && other != "" {
+		return nil
+	}
 	text := a.sent.getStatement()
 	isExclusive := getTableLockPattern().MatchString(text) || getTableLockPattern().MatchString(statement.summary)
 	isReader := !isExclusive && a.sent.isPlainRead() && !getOccupiedPattern().MatchString(a.reply)
@@ -144,8 +154,7 @@ func (a *peerActivity) gradeStatement(statement *request) *blocker {
 		switch {
 		case own.IsIndirect || table == "":
 		case containsWord(text, table) && isExclusive:
-			found.strength, found.key = strengthRelated, own.target
-			found.text = fmt.Sprintf("held a lock on that table: it had used %s in a transaction that was still open", a.formatKey(own))
+			found.strength, found.key, found.text = strengthRelated, own.target, "held a lock on that table: it "+found.text
 			return found
 		case isSameTable || isExclusive:
 		case hasCommonKey(statement, a.sent) && (isReferenced(table, text) || slices.ContainsFunc(a.sent.operations, func(needed *operation) bool { return isReferenced(getTableName(needed), statement.formatSent()) })):
@@ -185,6 +194,16 @@ func (a *peerActivity) sharesRows(statement *request) bool {
 }
 
 func (r *request) isInsertStatement() bool { return getInsertPattern().MatchString(r.summary) }
+
+// getDatabaseName returns the database of the first table that a statement uses, or "".
+func getDatabaseName(statement *request) string {
+	for _, own := range statement.operations {
+		if name, _, isQualified := strings.Cut(string(own.Namespace[bytes.LastIndexByte(own.Namespace, ':')+1:]), "."); isQualified {
+			return name
+		}
+	}
+	return ""
+}
 
 func getTableName(own *operation) string {
 	if string(own.Namespace) == protocol.LockNamespace {

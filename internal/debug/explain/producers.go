@@ -6,6 +6,7 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/model/descriptor"
 	"reprise/internal/model/display"
 )
 
@@ -22,8 +23,11 @@ func (g *conflictGraph) listProducers(waited *wait) []*blocker {
 		return workers
 	}
 	for _, needed := range slices.Backward(sent.operations) {
+		if needed.isBookkeeping() {
+			continue
+		}
 		isProduction := func(other *operation) bool {
-			return other.isWrite() && other.Kind != protocol.KindPop && !other.hasUnknownFootprint() && !g.isSameActor(other.request, sent) && !needed.hasObserved(other)
+			return other.isWrite() && other.Kind != protocol.KindPop && !other.hasUnknownFootprint() && string(other.Field) != "(etag)" && !g.isSameActor(other.request, sent) && !needed.hasObserved(other)
 		}
 		operations := g.listOverlapping(needed)
 		last := findLast(operations, func(other *operation) bool {
@@ -42,6 +46,10 @@ func (g *conflictGraph) listProducers(waited *wait) []*blocker {
 		} else if late != nil {
 			found := newRequestBlocker(late.request, EarlyRead, strengthOverlapping, "late write", "wrote %s only %s after that, with %s", g.formatKey(late), g.describeDuration(waited.end, late.getEndTime()), late.formatSent())
 			found.start, found.key = waited.start, late.target
+			return []*blocker{found}
+		} else if created := findLast(operations, func(other *operation) bool { return isProduction(other) && other.Kind != protocol.KindDelete }); isForeign && last.Kind == protocol.KindDelete && created != nil {
+			found := newRequestBlocker(last.request, ObservedWrite, strengthRelated, "deletes it", "had deleted %s, after %s wrote it with %s", g.formatKey(last), g.getActorName(created.request, sent), created.formatSent())
+			found.notes[created.request], found.end = "writes it", last.sendTime
 			return []*blocker{found}
 		} else if isForeign && needed.Kind == protocol.KindSubscribe && last.sendTime.Before(sent.sendTime) {
 			return []*blocker{newRequestBlocker(last.request, MissedMessage, strengthRelated, "comes too early", "had written %s %s before the subscription began, with %s", g.formatKey(last), g.describeDuration(last.sendTime, sent.sendTime), last.formatSent())}
@@ -115,7 +123,10 @@ func (r *request) isNotFound() bool {
 // listLateAppenders returns the actor that wrote to the file which a process had read last, after that process stopped watching it as tail -f does.
 func (g *conflictGraph) listLateAppenders(waited *wait) []*blocker {
 	requests := g.listProcessRequests(waited.process, waited.start)
-	if !waited.hasBlock(inspect.BlockOnDescriptors) || len(requests) == 0 || !requests[0].isFile || requests[0].hasMutation() {
+	isWatch := slices.ContainsFunc(waited.block.Awaited, func(awaited inspect.Awaited) bool {
+		return awaited.Description.Kind == descriptor.KindOther && awaited.Description.Path != descriptor.EventCounterPath && awaited.Description.Path != descriptor.SignalQueuePath
+	})
+	if !isWatch || len(requests) == 0 || !requests[0].isFile || requests[0].hasMutation() || requests[0].isRefused() {
 		return nil
 	}
 	late := findFirst(g.listOverlapping(requests[0].operations[0]), func(other *operation) bool { return other.isWrite() && other.sendTime.After(waited.end) })

@@ -53,6 +53,12 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 	if waited == nil || isPartial && (waited.block.IsSatisfied && waited.block.Thread == subject.thread || !isEcho && i.isFollowedByWork(subject.id.Process, waited.end)) || isCiphertext && !i.saysTimeout() && !i.failure.isKilled {
 		return nil
 	}
+	// An event loop also watches the connections that have had their replies.
+	if isPartial && len(waited.block.Awaited) > 1 {
+		if pending := i.newBlockWait(waited.process, waited.block, time.Time{}); pending.request != nil && !pending.isIdle {
+			return nil
+		}
+	}
 	if waited.block.IsUnfinished && i.Processes[waited.process].WaitStatus == event.UnknownStatus && i.failure.Time.After(waited.end) {
 		waited.end = i.failure.Time // the end of the process has no time
 	}
@@ -203,10 +209,13 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 	// A timed wait for an event, or in an event loop, is also a way to sleep.
 	isVague := !hasBlocker && waited.request == nil && waited.awaited == nil && !isLock && getOpenedPath(waited.block) == ""
 	isEnded := waited.block != nil && waited.block.IsUnfinished
-	if isVague && (isEnded && waited.block.Record != nil || slices.ContainsFunc(i.findTrace(waited.process).errors, func(call failedCall) bool {
+	isPause := slices.ContainsFunc(known, func(other *finding) bool {
+		return other.isLast && waited.start.Sub(other.fault.time).Abs() < inspect.MaxLoopWork
+	})
+	if isVague && (isPause || isEnded && waited.block.Record != nil || slices.ContainsFunc(i.findTrace(waited.process).errors, func(call failedCall) bool {
 		return call.errno != 0 && call.Description.IsSocket() && call.GetTime().After(waited.start)
 	})) {
-		return known // the signal or the error says more
+		return known // the attempt before the pause, the signal or the error says more
 	}
 	found.isNamed = i.saysTimeout() || isEnded && !isVague || isLock && getLockErrorPattern().MatchString(i.failure.full)
 	isFollowed := i.isWaitFollowedByWork(waited) || slices.ContainsFunc(i.listInputs(1), func(read *operation) bool {

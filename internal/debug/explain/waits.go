@@ -89,7 +89,7 @@ func (g *conflictGraph) newRequestWait(last *request, end time.Time) *wait {
 	for _, previous := range slices.Backward(earlier[max(len(earlier)-4*maxSearchDistance, 0):]) {
 		if !previous.isSameAttempt(last) || !g.isSameActor(previous, last) {
 			continue
-		} else if last.replyAccess == 0 || previous.isRefused() != isRefused || !isRefused && previous.summary != last.summary || waited.start.Sub(previous.sendTime) > maxPollInterval {
+		} else if last.replyAccess == 0 || previous.isRefused() != isRefused || !isRefused && !previous.hasSameResult(last) || waited.start.Sub(previous.sendTime) > maxPollInterval {
 			break
 		}
 		waited.start, waited.attemptCount = previous.sendTime, waited.attemptCount+1
@@ -105,6 +105,11 @@ func (r *request) isSameAttempt(other *request) bool {
 	hasSameTarget := len(r.operations) > 0 && len(other.operations) > 0 && r.operations[0].target == other.operations[0].target
 	return r.formatSent() == other.formatSent() && (hasSameTarget || !r.isFile) ||
 		hasSameTarget && !r.isFile && !r.operations[0].IsWide() && r.operations[0].Rejection != protocol.RejectionNone && r.operations[0].Rejection == other.operations[0].Rejection
+}
+
+// hasSameResult reports whether two reads saw the same, although their replies may differ in a revision or a date.
+func (r *request) hasSameResult(other *request) bool {
+	return r.summary == other.summary || len(r.operations) > 0 && !r.hasMutation() && slices.EqualFunc(r.operations, other.operations, (*operation).hasEqualValue)
 }
 
 // formatReply returns the part of the summary that formatSent leaves out.
