@@ -58,6 +58,9 @@ sample of real failures. All labels are model-labelled.
 
 **No batch reached 90% on the first try.** The independent sets are in [why-check.md](why-check.md).
 
+On a run of 12 `redis-benchmark` clients with 8.6 million accesses, one `DEBUG SLEEP` and one timeout, `why --experiments=false` took 1.2 to 1.8 s with a built index, at
+a load of 70 to 170 on 32 cores. It was not compared with the earlier code, which cannot read that recording.
+
 ## Wrong guesses
 
 - **An open connection as evidence.** "The peer never served more connections than were open" holds for any peer with few clients. It blamed the waiter's own
@@ -74,6 +77,7 @@ sample of real failures. All labels are model-labelled.
 - **Idle threads as a deadlock.** Every worker thread of a Go program waits on a futex. They count only if no thread of the process does anything else.
 - **Equal file calls as a polling loop.** Ansible checks its control socket, and SQLite reads its header, again and again. A file loop now needs pauses, no other use
   of the file, and another script as its blocker or a message that says timeout.
+- **A success of the last attempt as a refutation.** In a replay the script's timer fires all the same, so such a replay now decides nothing for a loop.
 - **A signal as a deadline.** A crash after a wait was reported as running out of time. Only the signals of timers and supervisors count.
 - **The last lock attempt as the one that failed.** SQLite tries an exclusive lock when it closes a database, after the wait that mattered.
 - **Polling a pipe's write end as waiting for input.** `tail -f` does that to notice its reader's exit, which made a false deadlock with `grep`.

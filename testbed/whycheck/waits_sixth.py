@@ -21,8 +21,7 @@ from waits_first import hold_transaction
 def poll_services(scenario: Scenario) -> None:
     """Keep a session with each service, and use it every half second."""
     device, client, session = Device(), connect_redis(), requests.Session()
-    databases = [connect() for connect, schema in ((connect_postgres, scenario.postgres),
-                                                   (connect_mysql, scenario.mysql)) if schema]
+    databases = [connect_postgres()] if scenario.postgres else [connect_mysql()] if scenario.mysql else []
     for slot in range(-1, 12, 2):
         wait_slot(slot)
         device.send_command("set heartbeat 1")

@@ -129,9 +129,10 @@ func (g *conflictGraph) newPeerActivity(waited *wait) *peerActivity {
 	return activity
 }
 
-// getStatement returns a text to match words in. The summary of a prepare may lack its statement. It is not masked.
+// getStatement returns a text to match words in. The summary of a prepare or of a long SQL statement lacks some. It is not masked.
 func (r *request) getStatement() string {
-	if strings.HasPrefix(r.summary, "(prepare") {
+	isShortened := strings.HasSuffix(r.formatSent(), "...") && (getSelectPattern().MatchString(r.summary) || getWritePattern().MatchString(r.summary))
+	if r.sent != nil && (isShortened || strings.HasPrefix(r.summary, "(prepare")) {
 		return string(r.sent)
 	}
 	return r.formatSent()

@@ -104,7 +104,7 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 		if found.subject != nil {
 			i.effects[found.subject.request] = max(i.effects[found.subject.request], outcome.effect)
 		}
-		if outcome.effect == effectNone && (!isInformative || found.fault != nil && i.isMissedByLaterRead(found.fault.request) || found.fault != nil && found.subject != nil && (found.subject.isOpaque || !isExact && (len(outcome.writes) > 0 || found.isLast))) {
+		if outcome.effect == effectNone && (!isInformative || found.fault != nil && i.isMissedByLaterRead(found.fault.request) || found.fault != nil && found.subject != nil && (found.subject.isOpaque || found.fault.isWait || !isExact && (len(outcome.writes) > 0 || found.isLast))) {
 			outcome.effect = effectUnknown
 		}
 		if outcome.effect > found.effect {

@@ -37,7 +37,7 @@ type fault struct {
 	text string
 	// isIdleWait marks a wait that expired while no request was open.
 	isIdleWait bool
-	// isWait marks a wait without a request of its own.
+	// isWait marks a blocked call or a loop. A success in place of its end may come too late for its deadline, and so refutes nothing.
 	isWait bool
 }
 
@@ -87,6 +87,7 @@ func (i *investigation) listFaults(ctx context.Context) []*finding {
 		}
 		if found := i.explainRequestFault(ctx, observed); found != nil {
 			found.fault = &fault{id: observed.getAccessID(), time: observed.sendTime, request: observed, text: string(observed.sent)}
+			found.fault.isWait = found.kind == LockWait && i.newRequestWait(observed, observed.getEndTime()).attemptCount > 2
 			found.isLast = !i.isFollowedByWork(observed.id.Process, observed.getEndTime())
 			findings = append(findings, found)
 		}
@@ -214,9 +215,6 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 	found.isNamed = (subject.isFailed() || getStatusPattern().Match(subject.received)) && quotesReply(i.failure.full, subject) || subject.isFile && slices.ContainsFunc(i.findTrace(subject.id.Process).errors, func(call failedCall) bool {
 		return call.AccessNumber == subject.access && quotesErrno(i.failure.full, call.errno)
 	})
-	// A success of the last attempt may come too late for the deadline, so a replay cannot refute a loop that the message says has expired.
-	found.isNamed = found.isNamed || found.kind == LockWait && getExpiryPattern().MatchString(i.failure.summary) &&
-		i.newRequestWait(subject, subject.getEndTime()).attemptCount > 2 && !i.isFollowedByWork(subject.id.Process, subject.getEndTime())
 	return found
 }
 

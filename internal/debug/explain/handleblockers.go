@@ -49,7 +49,7 @@ func (a *peerActivity) listOpenConnections() (blockers []*blocker) {
 	if own == nil || own.Description.IsDatagram() {
 		return nil
 	}
-	isRefused := getCapacityPattern().MatchString(a.reply) || getOccupiedPattern().MatchString(a.reply) && !a.isTimed()
+	isRefused := getCapacityPattern().MatchString(a.reply) || getOccupiedPattern().MatchString(a.reply) && a.sent.isNotification // a greeting
 	if a.reply != "" && !isRefused {
 		return a.listNamedSessions()
 	}

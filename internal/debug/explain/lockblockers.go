@@ -32,7 +32,7 @@ func listNeededLocks(waiter *request) (needed []*operation) {
 func (r *request) isPlainRead() bool {
 	// A function in a SELECT may write, but seldom does.
 	isSelect := getSelectPattern().MatchString(r.summary) && !slices.ContainsFunc(r.operations, func(own *operation) bool { return own.Kind.IsMutation() && !own.IsUncertain })
-	return (isSelect || !r.isBlocking && !r.hasMutation()) && !getTableLockPattern().MatchString(r.summary) && !getWritePattern().MatchString(r.summary) &&
+	return (isSelect || !r.isBlocking && !r.hasMutation()) && !getTableLockPattern().MatchString(r.summary) && !getWritePattern().MatchString(r.summary) && !getWritePattern().MatchString(r.getStatement()) &&
 		!slices.ContainsFunc(r.operations, func(own *operation) bool {
 			return own.isOnLock() && (!isSelect || string(own.Namespace) == protocol.LockNamespace) || own.Rejection != protocol.RejectionNone && !isSelect
 		})
