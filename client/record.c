@@ -75,6 +75,8 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
   if (base->frame.state & FRAME_TRAPPED &&
       (!ring->are_threads_parallel || thread->process->thread_count == 1))
     count_trap(&base->frame);
+  if (ring->checkpoint_process)
+    serve_checkpoint_request(thread);
   do {
     // These two must be the next event, so that replay knows that no call precedes them.
     uint32_t number = base->frame.accumulator;

@@ -70,7 +70,14 @@ struct record_thread {
   char *scratch;
   size_t scratch_size;
   struct process own_process; // used by the first thread of a process
+  struct recorded_thread saved __attribute__((aligned(16))); // see record_checkpoint.c
 };
+
+// The shim leaves these registers as the script had them.
+static inline void save_floating_point(struct record_thread *thread, struct process *process) {
+  __asm__ volatile("fxsave64 %0" : "=m"(thread->saved.context.floating_point));
+  thread->saved.process = process->chunk->process;
+}
 
 // Sets the sign bit with a store that cannot change the count. The thread's own increment may undo
 // it.
@@ -107,7 +114,11 @@ long read_descriptor_path(int descriptor, char *path);
 void remember_file(int descriptor, const char *path);
 void annotate_call(struct record_thread *thread, const struct call *call);
 
+// record_checkpoint.c
+void serve_checkpoint_request(struct record_thread *thread);
+
 // record_sites.c
+long ask_agent(const int *descriptors, size_t count, void *request, size_t size, int64_t limit);
 void map_site_table(int kept_descriptor);
 void add_sites(struct thread *thread, const struct call *call, const struct stat *status);
 
@@ -166,6 +177,7 @@ void begin_parallel(struct record_thread *thread, bool is_function);
 void end_parallel(struct record_thread *thread);
 
 // record_clone.c
+extern struct record_thread *allocated_threads;
 void initialize_process(struct record_thread *thread, struct process *process,
                         struct chunk_header *chunk);
 _Noreturn void exit_thread(struct record_thread *thread, int status);

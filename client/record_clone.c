@@ -1,7 +1,7 @@
 // Creates and ends threads and processes.
 #include "record.h"
 
-static struct record_thread *allocated_threads;
+struct record_thread *allocated_threads;
 
 static struct record_thread *allocate_thread(void) {
   struct record_thread *thread = allocated_threads;
@@ -104,9 +104,16 @@ static void prepare_child(struct record_thread *parent, struct record_thread *ch
                                ? (stack_t){0}
                                : parent->alternate_stack;
   child->number = arguments[0] & CLONE_THREAD ? process->last_thread_number + 1 : 0;
-  if (!child->number) {
-    if (child != parent)
+  if (child->number) {
+    INVOKE(SYS_arch_prctl, ARCH_GET_FS, &parent->saved.context.thread_pointer);
+    child->saved.context.thread_pointer =
+        arguments[0] & CLONE_SETTLS ? arguments[4] : parent->saved.context.thread_pointer;
+    save_floating_point(child, process);
+  } else {
+    if (child != parent) {
       process = memcpy(&child->own_process, process, sizeof *process);
+      child->saved.process = 0;
+    }
     memcpy(child->start_arguments, parent->start_arguments, sizeof child->start_arguments);
     initialize_process(child, process, chunk);
   }

@@ -63,6 +63,7 @@ void acquire_run_lock(struct record_thread *thread) {
 }
 
 void release_run_lock(struct process *process) {
+  save_floating_point(process->running_thread, process);
   if (EXCHANGE(process->run_lock, LOCK_FREE) == LOCK_CONTENDED)
     INVOKE(SYS_futex, &process->run_lock, FUTEX_WAKE_PRIVATE, 1);
 }

@@ -39,18 +39,19 @@ static const struct table_entry *find_entry(const struct stat *status) {
   return NULL;
 }
 
-// After one timeout no process of the script waits again.
-static void request_scan(int descriptor) {
+// Sends a request, and waits for the agent to close the connection. Returns 0 after the timeout.
+long ask_agent(const int *descriptors, size_t count, void *request, size_t size, int64_t limit) {
   struct sockaddr_un address = {.sun_family = AF_UNIX};
   struct {
     struct cmsghdr header;
-    int descriptor;
-  } control = {{CMSG_LEN(sizeof descriptor), SOL_SOCKET, SCM_RIGHTS}, descriptor};
-  struct msghdr message = {.msg_iov = &(struct iovec){"", 1},
+    int descriptors[4];
+  } control = {.header = {CMSG_LEN(count * sizeof(int)), SOL_SOCKET, SCM_RIGHTS}};
+  struct msghdr message = {.msg_iov = &(struct iovec){request, size},
                            .msg_iovlen = 1,
                            .msg_control = &control,
-                           .msg_controllen = sizeof control};
-  struct timespec timeout = TIMESPEC(ring->scan_timeout);
+                           .msg_controllen = control.header.cmsg_len};
+  struct timespec timeout = TIMESPEC(limit);
+  memcpy(control.descriptors, descriptors, count * sizeof(int));
   memcpy(address.sun_path, ring->scanner_path, sizeof address.sun_path);
   long server = INVOKE(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
   long result = INVOKE(SYS_connect, server, &address, sizeof address)
@@ -60,9 +61,14 @@ static void request_scan(int descriptor) {
       result = INVOKE(SYS_ppoll, (&(struct pollfd){server, POLLIN, 0}), 1, &timeout);
     while (result == -EINTR);
   }
-  if (!result)
-    STORE(ring->scan_timeout, 0);
   INVOKE(SYS_close, server);
+  return result;
+}
+
+// After one timeout no process of the script waits again.
+static void request_scan(int descriptor) {
+  if (!ask_agent(&descriptor, 1, "", 1, ring->scan_timeout))
+    STORE(ring->scan_timeout, 0);
   map_site_table(0);
 }
 

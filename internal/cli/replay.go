@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,10 +27,10 @@ func init() { registerCommand(newReplayCommand) }
 
 type replayFlags struct {
 	*inspection
-	outputDirectory, tracePath, until string
-	sources, workerAddresses          []string
-	omitsInferred, runsAhead          bool
-	usesAllWorkers                    bool
+	outputDirectory, tracePath, until, from string
+	sources, workerAddresses                []string
+	omitsInferred, runsAhead                bool
+	usesAllWorkers                          bool
 
 	untilAccess *replay.Until
 	live        liveReplay
@@ -55,6 +56,7 @@ It exits with 0 if it reproduced the recording (also if a script failed as recor
 	command.Flags().StringVar(&flags.outputDirectory, "output-directory", "", "write each script's output to `DIR`/NAME.stdout and DIR/NAME.stderr")
 	command.Flags().StringVar(&flags.tracePath, "trace", "", "write a JSON line to `FILE` for each entry and exit, in the order in which they ran")
 	command.Flags().StringVar(&flags.until, "until", "", "stop when `PROCESS:NUMBER` has completed")
+	command.Flags().StringVar(&flags.from, "from", "", "start each script at its last checkpoint before `TIME`, such as \"2m\" (ago) or \"02:10\"")
 	command.Flags().StringArrayVar(&flags.sources, "source", nil, "use an edited file or directory: `RECORDED_PATH=LOCAL_PATH` (repeatable)")
 	command.Flags().BoolVar(&flags.omitsInferred, "no-inferred", false, "leave out the inferred edges")
 	command.Flags().StringArrayVar(&flags.live.routes, "live", nil, "forward a peer's requests to a scratch copy and compare the replies: `RECORDED_ADDRESS=SCRATCH_ADDRESS` (repeatable)")
@@ -68,6 +70,9 @@ It exits with 0 if it reproduced the recording (also if a script failed as recor
 	// it. It is off because scripts that share keys are many times slower on several workers. See journal/workers.md.
 	command.Flags().BoolVar(&flags.usesAllWorkers, "all-workers", false, "use every address of --workers, also if fewer are predicted to be faster")
 	command.MarkFlagsMutuallyExclusive("live", "until")
+	for _, name := range []string{"live", "source", "workers"} {
+		command.MarkFlagsMutuallyExclusive("from", name)
+	}
 	command.MarkFlagsMutuallyExclusive("workers", "live")
 	command.MarkFlagsMutuallyExclusive("workers", "source")
 	return command
@@ -76,6 +81,10 @@ It exits with 0 if it reproduced the recording (also if a script failed as recor
 func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err error) {
 	if err := validateWorkerAddresses(f.workerAddresses); err != nil {
 		return err
+	}
+	fromTime, _, err := parseTime(f.from, time.Now())
+	if err != nil {
+		return newUsageError("--from: %w", err)
 	}
 	ctx, stop := newInterruptContext(command)
 	defer stop()
@@ -88,14 +97,23 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 	if err != nil {
 		return err
 	}
-	index, err := openIndex(ctx, opened)
+	// One process has no gates, and the index of a daemon may take far longer to build than its last minutes take to replay.
+	var index *causal.Index
+	if fromTime.IsZero() || len(replay.ExpandSelection(opened.ListProcesses(), selected)) > 1 {
+		if index, err = openIndex(ctx, opened); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, index.Close()) }()
+	}
+	options, err := f.buildOptions(ctx, opened, index, selected)
+	if err == nil && !fromTime.IsZero() {
+		options.Origin, err = findOrigin(ctx, command, opened, options.Selected, fromTime)
+	}
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, index.Close()) }()
-	options, err := f.buildOptions(ctx, opened, index, selected)
-	if err != nil {
-		return err
+	if until := f.untilAccess; until != nil && options.Origin != nil && options.Origin.IsSkipped(until.Process, until.Access) {
+		return newUsageError("--until %s precedes the checkpoint of --from %s", f.until, f.from)
 	}
 	// Learning the secrets may read the whole recording, so a replay that shows no recorded data does without.
 	showsData := f.outputDirectory == "" && !f.isJSON || len(f.live.routes) > 0
@@ -117,7 +135,7 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 		}
 	}
 	summary := report.NewSummary(opened, options, result, &f.formatter)
-	if !f.omitsInferred {
+	if !f.omitsInferred && index != nil {
 		if err := summary.AddRejectedEdges(opened.ListProcesses(), index); err != nil {
 			return err
 		}
@@ -143,13 +161,9 @@ func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Record
 			return nil, newUsageError("%w", err)
 		}
 	}
-	if options.Plan, err = plan.CountEdges(index, options.Selected, !f.omitsInferred); err != nil {
-		return nil, err
-	}
-	options.StreamGates = func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
-		return plan.StreamGates(ctx, index, options.Selected, !f.omitsInferred, deliver)
-	}
-	if err := f.live.prepareStandIn(ctx, options, index, !f.omitsInferred); err != nil {
+	if index == nil {
+		options.Plan = &plan.Plan{Gates: make([][]plan.Gate, len(processes))}
+	} else if err := f.addGates(ctx, options, index); err != nil {
 		return nil, err
 	}
 	if f.until != "" {
@@ -164,6 +178,16 @@ func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Record
 		options.Control = f.untilAccess.DecideEvent
 	}
 	return options, nil
+}
+
+func (f *replayFlags) addGates(ctx context.Context, options *replay.Options, index *causal.Index) (err error) {
+	if options.Plan, err = plan.CountEdges(index, options.Selected, !f.omitsInferred); err != nil {
+		return err
+	}
+	options.StreamGates = func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
+		return plan.StreamGates(ctx, index, options.Selected, !f.omitsInferred, deliver)
+	}
+	return f.live.prepareStandIn(ctx, options, index, !f.omitsInferred)
 }
 
 func listWorkingDirectories(processes []event.Process) []string {

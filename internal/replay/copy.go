@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/capture/checkpoint"
 	"reprise/internal/model/event"
 	"reprise/internal/replay/cpu"
 	"reprise/internal/replay/sandbox"
@@ -18,7 +19,7 @@ import (
 type processCopy struct {
 	source, target *process
 	// advised are the mappings of source that a fork would not copy.
-	advised []sandbox.Mapping
+	advised []checkpoint.ListedMapping
 	err     error
 }
 
@@ -62,7 +63,7 @@ func startCopy(source, target *process) *processCopy {
 	}
 	if source.memory.hasForkAdvice {
 		started.advised, started.err = source.session.sandbox.ListMappings(source.channel.GetProcessID())
-		started.advised = slices.DeleteFunc(started.advised, func(mapping sandbox.Mapping) bool { return !mapping.IsWiped && !mapping.IsOmitted })
+		started.advised = slices.DeleteFunc(started.advised, func(mapping checkpoint.ListedMapping) bool { return !mapping.IsWiped && !mapping.IsOmitted })
 	}
 	if started.err == nil {
 		started.err = target.openChannel(copyOrigin)
@@ -82,7 +83,7 @@ func startCopy(source, target *process) *processCopy {
 	return started
 }
 
-func (p *process) adviseMappings(mappings []sandbox.Mapping, adviceIfWiped, adviceIfOmitted uint64) {
+func (p *process) adviseMappings(mappings []checkpoint.ListedMapping, adviceIfWiped, adviceIfOmitted uint64) {
 	for _, mapping := range mappings {
 		if mapping.IsWiped {
 			p.sendSystemCall(copyOrigin, 0, unix.SYS_MADVISE, mapping.Start, mapping.End-mapping.Start, adviceIfWiped)

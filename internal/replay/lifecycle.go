@@ -150,7 +150,7 @@ func (p *process) feedEnd(end *event.Event) (isFed bool, err error) {
 	}
 	for _, gap := range p.summary.Gaps {
 		// feedEvent has met the events of these two kinds.
-		if gap.Kind != event.GapConcurrentThreads && gap.Kind != event.GapUnsupportedCall {
+		if gap.Kind != event.GapConcurrentThreads && gap.Kind != event.GapUnsupportedCall && gap.EventIndex >= p.firstIndex {
 			return p.haltAtGap(gap), nil
 		}
 	}

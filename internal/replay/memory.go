@@ -41,6 +41,7 @@ type addressSpace struct {
 	generated        regions // executable memory without a file
 	smallShared      smallSharedMappings
 	hasDiscardedCode bool // some of generated was unmapped
+	isRestored       bool // from a checkpoint, which may have mappings that the recording shim has since removed
 	hasForkAdvice    bool // a fork may not copy every mapping
 }
 
@@ -98,7 +99,7 @@ func (p *process) mapMemory(call, e *event.Event) error {
 		}
 	}
 	placement := uint64(unix.MAP_FIXED_NOREPLACE)
-	if flags&unix.MAP_FIXED != 0 {
+	if flags&unix.MAP_FIXED != 0 || p.memory.isRestored {
 		placement = unix.MAP_FIXED
 	}
 	if reference := e.Buffers.Find(event.RoleFileContent | event.RoleReference); len(reference) == len(event.Hash{}) {

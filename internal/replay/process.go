@@ -33,7 +33,9 @@ type process struct {
 	channel *shm.Channel // nil before the first program starts and after the end
 	hostID  int          // the PID of channel's process outside the sandbox, or 0 if it has not been looked up
 
-	suspended *suspendedProcess // its copy in the last Snapshot, or nil
+	// firstIndex is the event at which the process starts, after skippedCount accesses. Both are 0 without Options.Origin.
+	firstIndex, skippedCount uint64
+	suspended                *suspendedProcess // its copy in the last Snapshot, or nil
 
 	commits commitQueue // used only if the script runs ahead
 	gates   gateList    // then the committer's, and otherwise the feeder's
@@ -86,6 +88,7 @@ type thread struct {
 	// The Entry of the access in progress, as the feeder and the verifier see it.
 	fedEntry, verifiedEntry event.Event
 	exitFutex               uint64
+	hasExited               bool
 	followsCPUID            bool              // its last recorded call was cpuid, and the processor is emulated
 	isSkipping              bool              // an edited script did not make the access in progress
 	isCountingSteps         bool              // towards the preemption that is being fed
@@ -128,7 +131,7 @@ func (p *process) activate(startTime int64) {
 	if p.session.options.RunsAhead {
 		p.commits.allocate(p.summary.EventCount)
 	}
-	p.startPrefetcher(0)
+	p.startPrefetcher(p.firstIndex)
 	p.output.addProcess(p, startTime)
 	p.session.liveCount.Add(1)
 	if p.session.options.RunsAhead && p.summary.Parent != event.NoParent {
@@ -185,7 +188,7 @@ func (p *process) isBusy() bool {
 func (p *process) isSettled() bool { return p.checks.isEmpty() && p.commits.isEmpty() }
 
 func (p *process) getStatus() ProcessStatus {
-	status := ProcessStatus{Process: p.index, State: p.state, EnteredCount: p.counter.enteredCount.Load(), Gap: p.gap, WaitStatus: p.waitStatus, Output: p.getOutputLimits(),
+	status := ProcessStatus{Process: p.index, SkippedCount: p.skippedCount, State: p.state, EnteredCount: p.counter.enteredCount.Load(), Gap: p.gap, WaitStatus: p.waitStatus, Output: p.getOutputLimits(),
 		HasCompetingThreads: p.hasCompetingThreads && !p.hasParallelThreads}
 	if p.commits.awaitsFork {
 		return ProcessStatus{Process: p.index, WaitStatus: event.UnknownStatus}

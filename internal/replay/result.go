@@ -58,6 +58,8 @@ type ProcessStatus struct {
 	State   State
 	// EnteredCount is the number of the last access whose Entry was verified.
 	EnteredCount uint64
+	// SkippedCount is the number of accesses before Options.Origin, which EnteredCount includes.
+	SkippedCount uint64
 	// Next is the event before which a waiting or held process stopped.
 	Next *event.Event
 	// Gate is what a waiting process waits for.

@@ -60,6 +60,8 @@ type Options struct {
 	Plan     *plan.Plan
 	// StreamGates, if not nil, supplies the gates during the replay, like causal.Index.StreamGates.
 	StreamGates func(ctx context.Context, deliver func([]plan.GateUpdate) error) error
+	// Origin, if not nil, starts processes from checkpoints. It excludes Sources and snapshots.
+	Origin *Origin
 	// KeepsGates keeps the gates that processes have passed, which a Snapshot needs.
 	KeepsGates bool
 	// RunsAhead lets a script compute past a closed gate or a Hold. Its calls still take effect
@@ -204,8 +206,13 @@ func (s *Session) createProcesses(pollers []*poller) error {
 	if err := s.prepareEmulations(); err != nil {
 		return err
 	}
+	if err := s.applyOrigin(); err != nil {
+		return err
+	}
 	for _, script := range scripts {
-		script.activate(0)
+		if script.state == StateNotStarted {
+			script.activate(0)
+		}
 	}
 	return nil
 }

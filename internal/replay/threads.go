@@ -58,7 +58,7 @@ func (p *process) releaseFutexes(owner *thread, exit *event.Event) {
 	for _, address, rest, ok := exit.Buffers.Cut(); ok && len(address) == 8 && p.editor == nil; _, address, rest, ok = rest.Cut() {
 		p.writeUint32(binary.LittleEndian.Uint64(address), event.AbandonedFutex)
 	}
-	if owner.exitFutex != 0 {
+	if owner.hasExited = true; owner.exitFutex != 0 {
 		p.writeUint32(owner.exitFutex, 0)
 	}
 }

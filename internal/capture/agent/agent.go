@@ -61,6 +61,8 @@ type Options struct {
 	// ScriptQuota bounds the uncompressed events of one script. 0 means no bound.
 	ScriptQuota      int64
 	AdmissionTimeout time.Duration
+	// MaxCheckpointDelay bounds the estimated time of the fork for a checkpoint after a gap. 0 means no checkpoints.
+	MaxCheckpointDelay time.Duration
 	// DescribeScript completes the Script of a refusal from its RecordArguments, or says why that script is not to be recorded.
 	DescribeScript func(*admission.Refusal) error
 	// Processor, if not nil, is what scripts see instead of the host's processor.
@@ -85,6 +87,7 @@ type Agent struct {
 	files            fileCache
 	sites            *sites.Server
 	encodedProcessor string
+	checkpoints      checkpointTaker
 	goroutines       sync.WaitGroup
 
 	refusalDirectories   [2]refusalDirectory

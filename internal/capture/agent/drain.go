@@ -104,6 +104,7 @@ func (a *Agent) drainProcess(p *process) (hasBacklog bool) {
 	}
 	if isDrained {
 		p.drainedPass = a.pass
+		a.requestCheckpoint(p)
 	}
 	if s.run.batch.isFull() {
 		a.flushRun(s.run)

@@ -11,7 +11,7 @@ import (
 type metrics struct {
 	events, accesses, droppedAccesses, stallSeconds prometheus.Counter
 	admissions, refusals, segmentBytes              prometheus.Counter
-	eventBytes, spoolErrors, lostBlobs              prometheus.Counter
+	eventBytes, spoolErrors, lostBlobs, checkpoints prometheus.Counter
 	gaps                                            *prometheus.CounterVec
 	scripts, ringBytes, spoolBytes                  prometheus.Gauge
 	saveDelay                                       *delayHistogram
@@ -38,6 +38,7 @@ func newMetrics(registerer prometheus.Registerer, spoolQuota int64) *metrics {
 		segmentBytes:    newCounter("segment_bytes_total", "Compressed bytes appended to streams."),
 		spoolErrors:     newCounter("spool_errors_total", "Spool files that could not be written or read."),
 		lostBlobs:       newCounter("lost_blobs_total", "Blobs that changed or disappeared before they were saved."),
+		checkpoints:     newCounter("checkpoints_total", "Checkpoints that were taken after gaps."),
 		gaps:            factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "gaps_total", Help: "Gaps recorded."}, []string{"kind"}),
 		scripts:         newGauge("scripts", "Scripts that have a ring."),
 		ringBytes:       newGauge("ring_bytes", "Ring memory that is open or holds events that are not durable."),

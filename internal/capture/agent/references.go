@@ -45,6 +45,7 @@ type mappedFile struct {
 // addReferences rewrites e to name code by hash. It returns false, and leaves e as it
 // is, while the file that e maps is being looked up.
 func (a *Agent) addReferences(p *process, e *event.Event) (isReady bool) {
+	a.applyCheckpointEvent(p, e)
 	if isCodeRead := p.code.applyEvent(e); isCodeRead || len(e.Buffers) > maxEventSize {
 		a.referenceBuffers(p.script.run, e)
 	}

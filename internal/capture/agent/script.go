@@ -63,11 +63,12 @@ type script struct {
 
 // process is the agent's state for a process of a script.
 type process struct {
-	script   *script
-	source   *ring.Process
-	position ring.Position         // after the last event that entered a batch
-	encoder  *segment.RangeEncoder // nil unless the run's open batch has a range of this process
-	code     codeTracker
+	script     *script
+	source     *ring.Process
+	position   ring.Position         // after the last event that entered a batch
+	encoder    *segment.RangeEncoder // nil unless the run's open batch has a range of this process
+	code       codeTracker
+	checkpoint checkpointState
 	// heldEvent was read and waits for the hash of the file that it maps.
 	heldEvent *event.Event
 	// drainedPass is the latest pass that left none of the process's events in the ring.

@@ -17,7 +17,9 @@ func (a *Agent) startSiteServer() (err error) {
 	}
 	a.encodedProcessor = identity.Encode()
 	socketPath := strings.TrimSuffix(a.options.SocketPath, ".sock") + ".scan"
-	a.sites, err = sites.StartServer(a.options.RingDirectory, socketPath, a.options.Processor, a.logger)
+	if a.sites, err = sites.StartServer(a.options.RingDirectory, socketPath, a.options.Processor, a.logger); err == nil {
+		a.sites.SetMessageHandler(a.saveCheckpoint)
+	}
 	return err
 }
 

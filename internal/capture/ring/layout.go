@@ -85,6 +85,11 @@ type Header struct {
 	AreThreadsParallel uint64
 	// IsLinkRefused is set by the shim once the host has refused it a user namespace. See client/record_identity.c.
 	IsLinkRefused uint64
+	// CheckpointProcess is 0 or the process that is to serve CheckpointToken. See Reader.RequestCheckpoint.
+	CheckpointProcess uint32
+	// HasSubreaper is set by the shim once a process has called PR_SET_CHILD_SUBREAPER.
+	HasSubreaper    uint32
+	CheckpointToken uint64
 }
 
 // OutputStream is a file whose writes the shim orders. See client/record_output.c.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -40,6 +41,13 @@ type Server struct {
 	listener *net.UnixListener
 	logger   *slog.Logger
 	scans    singleflight.Group
+
+	serveMessage atomic.Pointer[func([]byte, []*os.File) error]
+}
+
+// SetMessageHandler makes serve handle the requests of more than one byte, which are not for scans. The server closes their files.
+func (s *Server) SetMessageHandler(serve func(message []byte, files []*os.File) error) {
+	s.serveMessage.Store(&serve)
 }
 
 // StartServer serves a table in directory, which must be on tmpfs. identity is what scripts
@@ -121,11 +129,17 @@ func readPeerUID(connection *net.UnixConn) (uid uint32, err error) {
 }
 
 func (s *Server) serveRequest(connection *net.UnixConn) error {
-	file, err := receiveFile(connection)
+	message, files, err := receiveRequest(connection)
+	for _, file := range files {
+		defer file.Close()
+	}
 	if err != nil {
 		return err
 	}
-	defer file.Close()
+	if serve := s.serveMessage.Load(); len(message) > 1 && serve != nil {
+		return (*serve)(message, files)
+	}
+	file := files[0]
 	version, err := readVersion(file)
 	if err != nil {
 		return err
@@ -149,25 +163,29 @@ func (s *Server) scanFile(file *os.File, version FileVersion) error {
 	return errors.Join(s.table.addEntry(version, sites, scanError == nil), scanError)
 }
 
-func receiveFile(connection *net.UnixConn) (*os.File, error) {
+func receiveRequest(connection *net.UnixConn) (message []byte, files []*os.File, err error) {
+	const maxMessageSize, maxDescriptorCount = 256, 3
 	// The kernel discards the descriptors for which there is no room.
-	control := make([]byte, unix.CmsgLen(4))
+	message, control := make([]byte, maxMessageSize), make([]byte, unix.CmsgLen(4*maxDescriptorCount))
 	if err := connection.SetReadDeadline(time.Now().Add(requestTimeout)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	_, controlSize, _, _, err := connection.ReadMsgUnix(make([]byte, 1), control)
+	size, controlSize, _, _, err := connection.ReadMsgUnix(message, control)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	messages, err := unix.ParseSocketControlMessage(control[:controlSize])
 	if err != nil || len(messages) == 0 {
-		return nil, errors.Join(errors.New("the request has no descriptor"), err)
+		return nil, nil, errors.Join(errors.New("the request has no descriptor"), err)
 	}
 	descriptors, err := unix.ParseUnixRights(&messages[0])
 	if err != nil || len(descriptors) == 0 {
-		return nil, errors.Join(errors.New("the request has no descriptor"), err)
+		return nil, nil, errors.Join(errors.New("the request has no descriptor"), err)
 	}
-	return os.NewFile(uintptr(descriptors[0]), "the mapped file"), nil
+	for _, descriptor := range descriptors {
+		files = append(files, os.NewFile(uintptr(descriptor), "a file of the request"))
+	}
+	return message[:size], files, nil
 }
 
 func readVersion(file *os.File) (FileVersion, error) {

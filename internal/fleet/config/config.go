@@ -94,6 +94,10 @@ type Agent struct {
 	// 0 means the default.
 	AdmissionTimeout Duration `toml:"admission_timeout"`
 	MetricsAddress   string   `toml:"metrics_address"`
+	// MaxCheckpointDelay is how long the fork for a checkpoint after a gap may be expected to hold up a process. A larger value makes
+	// what follows a gap replayable for larger processes. The default keeps the bound on the delay of one event. Raise it on hosts whose
+	// daemons tolerate one such pause after a gap. 0 turns these checkpoints off. See journal/checkpoints.md.
+	MaxCheckpointDelay Duration `toml:"max_checkpoint_delay"`
 	// CPUBaseline hides the processor's features beyond a baseline from scripts, so that their recordings replay
 	// on any machine that has it. It is off because scripts then lose AVX-512 and the SHA instructions. Turn
 	// it on if engineers replay on smaller processors than the fleet has. See journal/processor.md.
@@ -118,8 +122,9 @@ func newDefaultConfig(home string) *Config {
 		LogLevel:             "info",
 		Store:                Store{Retention: Duration{72 * time.Hour}},
 		Agent: Agent{
-			SpoolQuota: 4 * GiB,
-			RingQuota:  maxRingQuota,
+			SpoolQuota:         4 * GiB,
+			RingQuota:          maxRingQuota,
+			MaxCheckpointDelay: Duration{time.Millisecond},
 		},
 		Recording: Policy{Enabled: true, Percentage: 100},
 	}

@@ -22,6 +22,26 @@ func (t *Table) findOutput(device, inode uint64) *Description {
 	return nil
 }
 
+// FindStream returns the script's standard output or error if it is that file, and otherwise NoStream. If both
+// are, the descriptor's number decides.
+func (t *Table) FindStream(number int, device, inode uint64) Stream {
+	if last := len(t.outputs) - 1; number == unix.Stderr && last >= 0 && t.outputs[last].Device == device && t.outputs[last].Inode == inode {
+		return t.outputs[last].Stream
+	}
+	return t.findOutput(device, inode).GetOutput()
+}
+
+// ResetToStreams makes the table of a script's start forget every descriptor, and then know those of streams.
+func (t *Table) ResetToStreams(streams map[int]Stream) {
+	descriptions := map[Stream]*Description{Stdout: t.Get(unix.Stdout), Stderr: t.Get(unix.Stderr)}
+	t.CloseAll()
+	for number, stream := range streams {
+		if description := descriptions[stream]; description != nil {
+			t.install(number, &handle{description: description}, false)
+		}
+	}
+}
+
 // parseIdentity returns the device and the inode of a struct stat of at least modeOffset bytes.
 func parseIdentity(status []byte) (device, inode uint64) {
 	return binary.LittleEndian.Uint64(status[deviceOffset:]), binary.LittleEndian.Uint64(status[inodeOffset:])

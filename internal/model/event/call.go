@@ -69,6 +69,9 @@ const (
 	CallMappedChange
 	// CallParallel is an input whose argument is a ParallelScope: the thread runs beside the others for that long.
 	CallParallel
+	// CallCheckpoint is an input that has no effect. Its RoleFileContent refers to a checkpoint.Script with the
+	// state of the process shortly before, unless the agent was restarted in between.
+	CallCheckpoint
 
 	// CallCount bounds the call numbers.
 	CallCount

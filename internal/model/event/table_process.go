@@ -34,6 +34,7 @@ func defineLifecycle() {
 
 	defineInput(CallImage, "image", "aaalal")
 	defineInput(CallZeroMemory, "zero_memory", "al")
+	defineInput(CallCheckpoint, "checkpoint", "")
 	defineInput(CallUnrecordedExec, "unrecorded_exec", "i")
 	specs[CallUnsupported] = newSpec("unsupported", "iaa", FlagBlocking)
 }

@@ -5,8 +5,10 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/model/access"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
@@ -53,6 +55,10 @@ type ProcessSummary struct {
 	Process     string `json:"process"`
 	ExitStatus  *int   `json:"exit_status"` // nil unless the process ended
 	AccessCount uint64 `json:"access_count"`
+	// SkippedCount is the number of accesses before the checkpoint of --from, which AccessCount leaves out.
+	SkippedCount uint64 `json:"skipped_count,omitempty"`
+	// CheckpointTime is, for a script, the time of the latest checkpoint from which one of its processes started.
+	CheckpointTime time.Time `json:"checkpoint_time,omitzero"`
 	// OutputLimits say how the replayed output may differ from the original, although every call is as recorded.
 	OutputLimits []string `json:"output_limits,omitempty"`
 
@@ -95,7 +101,11 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 	haltingGaps := map[int]event.Gap{}
 	for _, status := range result.Processes {
 		process := &processes[status.Process]
-		added := ProcessSummary{Process: process.Name, AccessCount: status.EnteredCount, isScript: process.Parent == event.NoParent, outcome: "did not finish"}
+		added := ProcessSummary{Process: process.Name, AccessCount: status.EnteredCount - status.SkippedCount, SkippedCount: status.SkippedCount,
+			isScript: process.Parent == event.NoParent, outcome: "did not finish"}
+		if options.Origin != nil && options.Origin.Times[status.Process] != 0 {
+			added.CheckpointTime, summary.IsOutputExact = access.NewClock(log, process.Script).GetWallTime(options.Origin.Times[status.Process]), false
+		}
 		switch status.State {
 		case replay.StateEnded:
 			added.ExitStatus, added.outcome = display.GetExitStatus(status.WaitStatus), display.FormatWaitStatus(status.WaitStatus)
@@ -191,6 +201,9 @@ func (s *Summary) WriteText(output io.Writer) error {
 	accessCount := uint64(0)
 	for _, process := range s.Processes {
 		accessCount += process.AccessCount
+		if !process.CheckpointTime.IsZero() {
+			fmt.Fprintf(&text, "reprise: %s started from its checkpoint of %s\n", display.Escape(process.Process), process.CheckpointTime.Format(time.RFC3339Nano))
+		}
 		if process.isScript {
 			fmt.Fprintf(&text, "reprise: %s: %s\n", display.Escape(process.Process), process.outcome)
 		}

@@ -116,6 +116,9 @@ const (
 	FrameInterrupted = 4
 )
 
+// PseudoCallBit, in Frame.Accumulator, tells the shim's pseudo-calls from system calls with the same number.
+const PseudoCallBit = 32
+
 // Frame holds the registers of a thread that is inside the shim.
 type Frame struct {
 	Arguments     [6]uint64 // rdi, rsi, rdx, r10, r8, r9

@@ -1,6 +1,7 @@
 package header
 
 import (
+	"reprise/internal/capture/checkpoint"
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/shim"
 	"reprise/internal/capture/sites"
@@ -95,6 +96,10 @@ var constants = []constant{
 	{"VSYSCALL_COUNT", uint64(len(event.Vsyscalls))},
 	{"ROLE_SITES", uint64(event.RoleSites)},
 	{"ROLE_UNSCANNED", uint64(event.RoleUnscanned)},
+	{"PSEUDO_CALL_BIT", shm.PseudoCallBit},
+	{"CALL_CHECKPOINT", uint64(event.CallCheckpoint)},
+	{"CHECKPOINT_FILE_COUNT", checkpoint.FileCount},
+	{"CHECKPOINT_TIMEOUT", uint64(checkpoint.Timeout)},
 	{"SITE_TABLE_SIZE", sites.TableSize},
 	{"JUMP_SIZE", sites.JumpSize},
 	{"MATCH_OFFSET", sites.MatchOffset},

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"reprise/internal/capture/checkpoint"
 	"reprise/internal/capture/launch"
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/sites"
@@ -47,6 +48,8 @@ func Generate() []byte {
 	writeStruct[shm.Frame](output, "frame")
 	writeStruct[shm.Thread](output, "thread")
 	writeStruct[shm.Context](output, "context")
+	writeStruct[checkpoint.RecordedProcess](output, "recorded_process")
+	writeStruct[checkpoint.RecordedThread](output, "recorded_thread")
 	writeStruct[event.BufferSpec](output, "buffer_spec")
 	writeStruct[callSpec](output, "call_spec")
 	writeStruct[event.EthtoolLayout](output, "ethtool_layout")

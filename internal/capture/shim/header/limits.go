@@ -27,7 +27,7 @@ var texts = []struct{ name, value string }{
 // limits are the shim's limits and policies that do not depend on the configuration.
 var limits = []constant{
 	{"STACK_SIZE", 45 << 10},
-	{"INITIAL_THREAD_SIZE", 3072},  // the rest of its page is the top of its stack
+	{"INITIAL_THREAD_SIZE", 4096},  // its first 3072 bytes share a page with the top of its stack
 	{"MAX_STACK_SLOT_COUNT", 1024}, // pointers of an exec's arguments and environment that are copied to that stack
 
 	// The kernel's limits.
@@ -66,7 +66,6 @@ var limits = []constant{
 	{"MAX_STUB_COUNT", maxStubCount},
 	{"STUB_AREA_SIZE", stubSize * maxStubCount},
 
-	{"PSEUDO_CALL_BIT", 32}, // in rax; tells the shim's pseudo-calls from system calls with the same number
 	{"PREEMPT_SIGNAL", uint64(preemptSignal)},
 	{"PREEMPT_VALUE", 0x52505253}, // tells the shim's signal from the script's
 	{"RESERVED_SIGNALS", newSignalSet(unix.SIGSYS, preemptSignal, unix.SIGSEGV, unix.SIGBUS)}, // the last two end a copy from a bad pointer

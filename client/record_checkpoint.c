@@ -1,0 +1,87 @@
+// Forks the process when the agent asks for a checkpoint, and lends the copy's memory to the agent.
+// internal/capture/checkpoint/recorded.go is the other end.
+#include "record.h"
+#include <linux/close_range.h>
+#include <sys/wait.h>
+
+static struct recorded_process description;
+static struct statx files[CHECKPOINT_FILE_COUNT] SPARSE;
+
+// The orphan of a checkpoint would become the child of a subreaper.
+long note_subreaper(struct record_thread *thread, UNUSED struct call *call) {
+  STORE(ring->has_subreaper, true);
+  return invoke_call(thread);
+}
+
+// Runs in the copy. The frames of the other threads are current, since they wait for the run lock.
+static void lend_memory(struct record_thread *running) {
+  struct record_thread *first = (struct record_thread *)initial_stack_top;
+  INVOKE(SYS_arch_prctl, ARCH_GET_FS, &running->saved.context.thread_pointer);
+  save_floating_point(running, running->process);
+  first->next = allocated_threads;
+  for (struct record_thread *thread = first; thread; thread = thread->next) {
+    struct recorded_thread *saved = &thread->saved;
+    *saved = (struct recorded_thread){
+        saved->context,     thread->next ? (uint64_t)&thread->next->saved : 0,
+        thread->access,     (uint64_t)thread->exit_futex,
+        saved->process,     thread->number,
+        thread->is_sending, thread->is_parallel};
+    saved->context.frame = thread->base.frame;
+  }
+  description.threads = (uint64_t)&first->saved;
+  description.program_break = INVOKE(SYS_brk, 0);
+  int descriptors[] = {INVOKE(SYS_open, "/proc/self/smaps", O_RDONLY),
+                       INVOKE(SYS_open, "/proc/self/pagemap", O_RDONLY),
+                       INVOKE(SYS_open, "/proc/self/mem", O_RDONLY)};
+  ask_agent(descriptors, 3, &description, sizeof description, CHECKPOINT_TIMEOUT);
+}
+
+// Runs in the script's memory while that waits. It ends at once, so the copy is no child of the
+// script, and it holds none of the script's descriptors.
+static void start_intermediate(UNUSED struct thread *unused) {
+  for (int number = 0; number < CHECKPOINT_FILE_COUNT; number++)
+    if (INVOKE(SYS_statx, number, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO,
+               &files[number]))
+      files[number].stx_mask = 0;
+  if (!INVOKE(SYS_close_range, 0, ~0u, CLOSE_RANGE_UNSHARE) && !INVOKE(SYS_clone, 0))
+    lend_memory((struct record_thread *)get_thread());
+  INVOKE(SYS_exit, 0);
+}
+
+// A request without a token is for the event to which the agent attaches the checkpoint.
+OUT_OF_LINE void serve_checkpoint_request(struct record_thread *thread) {
+  char stack[2048] __attribute__((aligned(16)));
+  struct process *process = thread->process;
+  uint32_t number = process->chunk->process, is_subreaper = true;
+  if (thread->base.frame.accumulator >> PSEUDO_CALL_BIT ||
+      !__sync_bool_compare_and_swap(&ring->checkpoint_process, number, 0))
+    return;
+  uint64_t mask, token = EXCHANGE(ring->checkpoint_token, 0);
+  if (!token)
+    return write_event(thread, KIND_INPUT, CALL_CHECKPOINT, 0, NULL, 0);
+  if (has_seccomp_filter || thread->is_strict || ring->has_subreaper ||
+      INVOKE(SYS_prctl, PR_GET_CHILD_SUBREAPER, &is_subreaper) || is_subreaper)
+    return;
+  description = (struct recorded_process){.token = token,
+                                          .chunk = (uint64_t)process->chunk,
+                                          .event_count = process->chunk->event_count,
+                                          .access_count = process->chunk->access_count,
+                                          .time = read_clock(CLOCK_MONOTONIC),
+                                          .features = features,
+                                          .files = (uint64_t)files,
+                                          .pseudo_call = (uint64_t)issue_pseudo_call,
+                                          .stub_area = (uint64_t)stub_area,
+                                          .stub_count = stub_count,
+                                          .thread_count = process->thread_count,
+                                          .last_thread_number = process->last_thread_number};
+  set_kernel_mask(~0ul, &mask);
+  long child = invoke_clone(CLONE_VM | CLONE_VFORK | CLONE_FILES,
+                            &(struct thread){.stack_top = stack + sizeof stack}, 0, 0, 0,
+                            start_intermediate);
+  if (child > 0)
+    INVOKE(SYS_wait4, child, 0, __WCLONE, 0);
+  set_kernel_mask(mask, NULL);
+  int64_t stall = read_clock(CLOCK_MONOTONIC) - description.time;
+  process->window_stall += stall;
+  ADD(ring->stall_time, stall);
+}

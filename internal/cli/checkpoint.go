@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"reprise/internal/model/access"
+	"reprise/internal/model/display"
+	"reprise/internal/recording"
+	"reprise/internal/replay"
+)
+
+func init() { registerCommand(newCheckpointCommand) }
+
+type checkpointFlags struct {
+	*inspection
+	interval uint64
+}
+
+// checkpointLine is a line of `checkpoint --json`.
+type checkpointLine struct {
+	Process      string    `json:"process"`
+	Time         time.Time `json:"time"`
+	ProcessCount int       `json:"process_count"`
+	StoredBytes  int       `json:"stored_bytes"`
+}
+
+func newCheckpointCommand() *cobra.Command {
+	flags := &checkpointFlags{}
+	command := &cobra.Command{
+		Use:     "checkpoint RUN",
+		Short:   "Save points from which a long script can be replayed",
+		GroupID: groupReplay,
+		Long: `Checkpoint replays each script from its last checkpoint on, and saves the memory of its
+processes in the stores, for 'reprise replay --from'. The running script is not involved.
+Run it every few minutes for a daemon, so that its last minutes can be replayed at once.`,
+		Example: "  reprise checkpoint poller\n  reprise replay poller --from 2m",
+		Args:    cobra.ExactArgs(1),
+		RunE:    flags.saveCheckpoints,
+	}
+	flags.inspection = newInspection(command).addJSONFlag(command).addProcessFlag(command)
+	command.Flags().Uint64Var(&flags.interval, "interval", replay.DefaultCheckpointInterval, "save the last checkpoint `COUNT` accesses before the end, and the earlier ones at growing intervals")
+	return command
+}
+
+func (f *checkpointFlags) saveCheckpoints(command *cobra.Command, arguments []string) (err error) {
+	if f.interval == 0 || f.interval > 1<<40 {
+		return newUsageError("--interval is %d, expected a number of accesses from 1 to 2^40", f.interval)
+	}
+	ctx, stop := newInterruptContext(command)
+	defer stop()
+	opened, err := openRecording(ctx, arguments[0])
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, opened.Close()) }()
+	selected, err := selectProcesses(opened, f.processPatterns)
+	if err != nil {
+		return err
+	}
+	progress.Clear()
+	processes, savedCount := opened.ListProcesses(), 0
+	err = replay.SaveCheckpoints(ctx, opened, opened, replay.ExpandSelection(processes, selected), f.interval, func(saved replay.SavedCheckpoint) error {
+		root := &processes[saved.Script]
+		line := checkpointLine{root.Name, access.NewClock(opened, root.Script).GetWallTime(saved.Time), saved.ProcessCount, saved.Size}
+		if savedCount++; f.isJSON {
+			return display.WriteJSONLines(command.OutOrStdout(), line)
+		}
+		_, err := fmt.Fprintf(command.OutOrStdout(), "%s at %s: %s, %d bytes\n", display.Escape(line.Process), line.Time.Format(time.RFC3339Nano),
+			display.FormatCount(line.ProcessCount, "process", "processes"), line.StoredBytes)
+		return err
+	})
+	if err == nil && savedCount == 0 {
+		_, err = fmt.Fprintf(command.ErrOrStderr(), "reprise: nothing was saved, since no script has run on for %d accesses after its last checkpoint\n", 2*f.interval)
+	}
+	return err
+}
+
+// findOrigin resolves --from, and says where each script starts.
+func findOrigin(ctx context.Context, command *cobra.Command, opened *recording.Recording, selected []int, instant time.Time) (*replay.Origin, error) {
+	origin, err := replay.FindOrigin(ctx, opened, opened, selected, instant)
+	if err != nil {
+		return nil, err
+	}
+	notes := origin.Warnings
+	if len(origin.Times) == 0 {
+		notes = append(notes, fmt.Errorf("no checkpoint precedes %s, so the replay starts at the beginning; see 'reprise checkpoint'", instant.Format(time.RFC3339)))
+	}
+	return origin, progress.Suspend(func() (err error) {
+		for _, note := range notes {
+			_, err = fmt.Fprintf(command.ErrOrStderr(), "reprise: %s\n", display.Escape(note.Error()))
+		}
+		return err
+	})
+}

@@ -1,0 +1,131 @@
+package replay
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/capture/checkpoint"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/replay/shm"
+)
+
+// errNotSaveable says that a process is in a passing state that a checkpoint cannot describe.
+var errNotSaveable = errors.New("a process is inside an exec, a vfork or the delivery of a signal")
+
+// isSaveable reports whether each live thread of a stopped process has a pending call.
+func (p *process) isSaveable() bool {
+	hasOldSharedMapping := slices.ContainsFunc(p.memory.smallShared.ranges[:], func(mapped struct{ address, size uint64 }) bool { return mapped.size > 0 })
+	return p.isCopyable() && p.channel != nil && !p.isLoading && !p.needsResume && len(p.vforkChildren) == 0 &&
+		p.memory.glibcFeatures == 0 && (!hasOldSharedMapping || p.memory.features != 0)
+}
+
+// saveScript returns the checkpoint of a script between two runs. It lacks the processes that have halted at a gap.
+func (s *Session) saveScript() (*checkpoint.Script, error) {
+	saved := &checkpoint.Script{}
+	var live []*process
+	for _, index := range s.options.Selected {
+		switch p := s.processes[index]; {
+		case p.state == StateEnded:
+			saved.EndedNumbers = append(saved.EndedNumbers, p.summary.Key.Number)
+		case p.state == StateNotStarted || p.state == StateAtGap:
+		case !p.isSaveable():
+			return nil, errNotSaveable
+		default:
+			live = append(live, p)
+		}
+	}
+	for _, p := range live {
+		process, err := p.saveProcess()
+		if err != nil {
+			return nil, fmt.Errorf("save %s: %w", p.summary.Name, err)
+		}
+		saved.Processes = append(saved.Processes, process)
+	}
+	return saved, nil
+}
+
+func (p *process) saveProcess() (*checkpoint.Process, error) {
+	memory := &p.memory
+	saved := &checkpoint.Process{
+		Number: p.summary.Key.Number, NextIndex: p.batch[0].Index, EnteredCount: p.enteredCount, Time: p.recordedTime,
+		ThreadCount: uint32(len(p.threads)), Streams: map[int]descriptor.Stream{}, PassedGaps: p.passedGaps,
+		Layout: checkpoint.Layout{
+			Features: memory.features, ProgramBreak: memory.programBreak, StackStart: memory.stackStart, StackEnd: memory.stackEnd, HasGeneratedCode: memory.hasGeneratedCode,
+			Special: memory.regions.export(), Locked: memory.locked.export(), Patched: memory.patched.export(), Generated: memory.generated.export(),
+		},
+	}
+	for number, description := range p.table.All() {
+		if stream := description.GetOutput(); stream != descriptor.NoStream {
+			saved.Streams[number] = stream
+		}
+	}
+	context := getContextAddress(p.thread)
+	p.channel.Send(shm.CommandSwitch, nil, context, context, getInstructionTop(p.thread))
+	if err := p.awaitCommands(); err != nil {
+		return nil, err
+	}
+	mappings, err := p.session.sandbox.ListMappings(p.channel.GetProcessID())
+	if err != nil {
+		return nil, err
+	}
+	return saved, p.session.sandbox.ReadMemory(p.channel.GetProcessID(), func(reader *checkpoint.MemoryReader) error {
+		return errors.Join(p.saveThreads(saved, reader), saveMemory(saved, reader, mappings))
+	})
+}
+
+// awaitCommands returns when the process has executed all queued commands.
+func (p *process) awaitCommands() error {
+	p.sendSystemCall(copyOrigin, 0, unix.SYS_MPROTECT, 0, 0, 0)
+	return p.awaitChecks()
+}
+
+func getContextBytes(context *shm.Context) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(context)), unsafe.Sizeof(*context))
+}
+
+func (p *process) saveThreads(saved *checkpoint.Process, reader *checkpoint.MemoryReader) error {
+	for _, live := range p.threads {
+		if live.hasExited {
+			continue
+		}
+		added := checkpoint.Thread{Number: live.number, Access: live.fedEntry.Access, ExitFutex: live.exitFutex}
+		added.IsSending = slices.ContainsFunc(p.streamWrites, func(write streamWrite) bool { return write.access == added.Access })
+		if _, err := reader.Memory.ReadAt(getContextBytes(&added.Context), int64(getContextAddress(live))); err != nil {
+			return fmt.Errorf("read the registers of thread %d: %w", live.number, err)
+		}
+		saved.Threads = append(saved.Threads, added)
+	}
+	return nil
+}
+
+// saveMemory includes the shim's variables and the pages from shm.ProcessorAddress on, which every process of a sandbox maps.
+func saveMemory(saved *checkpoint.Process, reader *checkpoint.MemoryReader, mappings []checkpoint.ListedMapping) error {
+	for _, mapping := range mappings {
+		switch isReserved := mapping.Start >= shm.ShimAddress && mapping.Start < shm.ReservedEnd; {
+		case mapping.Path == "[vsyscall]":
+			continue
+		case !isReserved:
+			saved.Mappings = append(saved.Mappings, mapping.Mapping)
+		case mapping.Protection&unix.PROT_WRITE == 0 || mapping.Start >= shm.ArenaAddress && mapping.Start < shm.ProcessorAddress:
+			continue
+		}
+		chunks, err := reader.ReadChunks(&mapping)
+		if err != nil {
+			return err
+		}
+		saved.Chunks = append(saved.Chunks, chunks...)
+	}
+	return nil
+}
+
+func (list regions) export() (exported []checkpoint.Region) {
+	for _, r := range list {
+		exported = append(exported, checkpoint.Region{Content: r.content,
+			Mapping: checkpoint.Mapping{Start: r.start, End: r.end, Protection: r.protection, IsShared: r.isShared, IsFile: r.isFile}})
+	}
+	return exported
+}

@@ -1,0 +1,114 @@
+package replay_test
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"reprise/internal/capture/checkpoint"
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/model/event"
+	"reprise/internal/replay"
+)
+
+// memoryStore is a CheckpointStore for one script.
+type memoryStore map[int64][]byte
+
+func (s memoryStore) ListCheckpoints(*event.Script, string) []int64 { return slices.Sorted(maps.Keys(s)) }
+
+func (s memoryStore) ReadCheckpoint(_ context.Context, _ *event.Script, _ string, time int64) ([]byte, error) {
+	return s[time], nil
+}
+
+func (s memoryStore) SaveCheckpoint(_ context.Context, _ *event.Script, _ string, time int64, content []byte) error {
+	s[time] = content
+	return nil
+}
+
+func saveCheckpoints(t *testing.T, log event.Log, store memoryStore, interval uint64) {
+	t.Helper()
+	selected := replay.ExpandSelection(log.ListProcesses(), []int{0})
+	requireNoError(t, replay.SaveCheckpoints(t.Context(), log, store, selected, interval, func(replay.SavedCheckpoint) error { return nil }))
+}
+
+// findOrigin takes a recorded time, which the log of a test also has as its wall time.
+func findOrigin(t *testing.T, log event.Log, store memoryStore, recordedTime int64) *replay.Origin {
+	t.Helper()
+	origin, err := replay.FindOrigin(t.Context(), log, store, replay.ExpandSelection(log.ListProcesses(), []int{0}), time.Unix(0, recordedTime))
+	requireNoError(t, err)
+	return origin
+}
+
+func TestEachCheckpointReplaysToTheEnd(t *testing.T) {
+	for name, script := range statefulScripts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			log, recorded := shimtest.Record(t, python, "-I", "-S", "-c", script)
+			store := memoryStore{}
+			saveCheckpoints(t, log, store, 8)
+			saveCheckpoints(t, log, store, 2) // from a restored process
+			if len(store) < 4 {
+				t.Fatalf("%d checkpoints were saved, expected at least 4", len(store))
+			}
+			previous := recorded
+			for ordinal, savedTime := range store.ListCheckpoints(nil, "") {
+				origin := findOrigin(t, log, store, savedTime)
+				session := startReplay(t, log, replay.Options{Origin: origin, RunsAhead: ordinal%2 == 1})
+				result := session.requireStatus(t, replay.StatusReproduced)
+				replayed := session.getOutcome(result)
+				if origin.Times[0] != savedTime || result.Processes[0].SkippedCount == 0 || replayed.WaitStatus != recorded.WaitStatus ||
+					!strings.HasSuffix(previous.Stdout, replayed.Stdout) || !strings.HasSuffix(previous.Stderr, replayed.Stderr) || ordinal == 0 && replayed.Stdout == "" {
+					t.Fatalf("checkpoint %d skipped %d accesses and replayed %+v, expected the end of %+v", ordinal, result.Processes[0].SkippedCount, replayed, previous)
+				}
+				previous = replayed
+			}
+		})
+	}
+}
+
+const markedScript = `
+import os
+mark = bytearray(b"recorded" * 2)
+mark[0:2] = b"RE"
+for count in range(200): os.write(1, b"%d\n" % count)
+os.write(1, mark)`
+
+func TestAlteredCheckpointDiverges(t *testing.T) {
+	log, _ := shimtest.Record(t, python, "-I", "-S", "-c", markedScript)
+	store := memoryStore{}
+	saveCheckpoints(t, log, store, 50)
+	savedTime := slices.Max(store.ListCheckpoints(nil, ""))
+	saved, err := checkpoint.Decode(store[savedTime])
+	requireNoError(t, err)
+	process := saved.Processes[0]
+	for _, chunk := range process.Chunks {
+		content, err := chunk.Decompress(nil)
+		requireNoError(t, err)
+		if offset := strings.Index(string(content), "REcordedrecorded"); offset >= 0 {
+			process.Chunks = append(process.Chunks, checkpoint.NewChunk(chunk.Address+uint64(offset), []byte("XX")))
+		}
+	}
+	store[savedTime] = saved.Encode()
+	session := startReplay(t, log, replay.Options{Origin: findOrigin(t, log, store, savedTime)})
+	divergence := session.requireStatus(t, replay.StatusDiverged).Divergence
+	if payload := string(divergence.Actual.Buffers.Find(event.RolePayload)); payload != "XXcordedrecorded" {
+		t.Errorf("the differing call sent %q", payload)
+	}
+}
+
+func TestDamagedCheckpointFallsBackToAnEarlierOne(t *testing.T) {
+	log, _ := shimtest.Record(t, python, "-I", "-S", "-c", markedScript)
+	store := memoryStore{}
+	saveCheckpoints(t, log, store, 20)
+	times := store.ListCheckpoints(nil, "")
+	last := times[len(times)-1]
+	store[last] = store[last][:len(store[last])/2]
+	origin := findOrigin(t, log, store, last)
+	if origin.Times[0] != times[len(times)-2] || len(origin.Warnings) != 1 {
+		t.Fatalf("the origin is at %d of %v, with the warnings %v", origin.Times[0], times, origin.Warnings)
+	}
+	startReplay(t, log, replay.Options{Origin: origin}).requireStatus(t, replay.StatusReproduced)
+}
