@@ -1330,7 +1330,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   call_handler execute_lazy_free; \
   call_handler execute_futex; \
   call_handler read_auxiliary_vector; \
-  call_handler note_subreaper; \
+  call_handler forbid_checkpoints; \
   call_handler enter_strict_mode; \
   call_handler install_filter; \
   call_handler execute_address_space_limit; \
@@ -1356,7 +1356,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 14: /* rt_sigprocmask */ if (HAS_FEATURE(0x0)) return execute_sigprocmask(thread, call); break; \
   case 15: /* rt_sigreturn */ if (HAS_FEATURE(0x0)) return execute_sigreturn(thread, call); break; \
   case 20: /* writev */ if (HAS_FEATURE(0x0)) return execute_write(thread, call); break; \
-  case 28: /* madvise */ if (HAS_FEATURE(0x8) && (int)call->arguments[2] == 8) return execute_lazy_free(thread, call); break; \
+  case 28: /* madvise */ if (HAS_FEATURE(0x8) && (int)call->arguments[2] == 8) return execute_lazy_free(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[2] == 10) return forbid_checkpoints(thread, call); break; \
   case 33: /* dup2 */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
   case 40: /* sendfile */ if (HAS_FEATURE(0x0)) return execute_write(thread, call); break; \
   case 56: /* clone */ if (HAS_FEATURE(0x0)) return execute_clone(thread, call); break; \
@@ -1370,7 +1370,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 130: /* rt_sigsuspend */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
   case 131: /* sigaltstack */ if (HAS_FEATURE(0x0)) return execute_sigaltstack(thread, call); break; \
   case 155: /* pivot_root */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
-  case 157: /* prctl */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1096112214) return read_auxiliary_vector(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 36) return note_subreaper(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 1) return enter_strict_mode(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 2) return install_filter(thread, call); break; \
+  case 157: /* prctl */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1096112214) return read_auxiliary_vector(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 36) return forbid_checkpoints(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 1) return enter_strict_mode(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 2) return install_filter(thread, call); break; \
   case 161: /* chroot */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
   case 201: /* time */ if (HAS_FEATURE(0x0)) return execute_clock(thread, call); break; \
   case 202: /* futex */ if (HAS_FEATURE(0x0)) return execute_futex(thread, call); break; \

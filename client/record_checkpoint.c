@@ -6,10 +6,11 @@
 
 static struct recorded_process description;
 static struct statx files[CHECKPOINT_FILE_COUNT] SPARSE;
+static uint32_t has_omitted_pages;
 
-// The orphan of a checkpoint would become the child of a subreaper.
-long note_subreaper(struct record_thread *thread, UNUSED struct call *call) {
-  STORE(ring->has_subreaper, true);
+// A copy would lack the pages of MADV_DONTFORK, and would become the child of a subreaper.
+long forbid_checkpoints(struct record_thread *thread, struct call *call) {
+  STORE(*(call->number == SYS_madvise ? &has_omitted_pages : &ring->has_subreaper), true);
   return invoke_call(thread);
 }
 
@@ -21,11 +22,12 @@ static void lend_memory(struct record_thread *running) {
   first->next = allocated_threads;
   for (struct record_thread *thread = first; thread; thread = thread->next) {
     struct recorded_thread *saved = &thread->saved;
-    *saved = (struct recorded_thread){
-        saved->context,     thread->next ? (uint64_t)&thread->next->saved : 0,
-        thread->access,     (uint64_t)thread->exit_futex,
-        saved->process,     thread->number,
-        thread->is_sending, thread->is_parallel};
+    saved->next = thread->next ? (uint64_t)&thread->next->saved : 0;
+    saved->access = thread->access;
+    saved->exit_futex = (uint64_t)thread->exit_futex;
+    saved->number = thread->number;
+    saved->is_sending = thread->is_sending;
+    saved->is_parallel = thread->is_parallel;
     saved->context.frame = thread->base.frame;
   }
   description.threads = (uint64_t)&first->saved;
@@ -59,7 +61,7 @@ OUT_OF_LINE void serve_checkpoint_request(struct record_thread *thread) {
   uint64_t mask, token = EXCHANGE(ring->checkpoint_token, 0);
   if (!token)
     return write_event(thread, KIND_INPUT, CALL_CHECKPOINT, 0, NULL, 0);
-  if (has_seccomp_filter || thread->is_strict || ring->has_subreaper ||
+  if (has_seccomp_filter || thread->is_strict || ring->has_subreaper || has_omitted_pages ||
       INVOKE(SYS_prctl, PR_GET_CHILD_SUBREAPER, &is_subreaper) || is_subreaper)
     return;
   description = (struct recorded_process){.token = token,

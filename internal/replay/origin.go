@@ -191,7 +191,7 @@ func (f *originFinder) skipIfPassed(ctx context.Context, index int) error {
 	if f.checkpoints[index] != nil || !isPassed {
 		return nil
 	}
-	if f.skipped[index] = nil; f.hasEnded[summary.Key.Number] {
+	if f.skipped[index] = nil; f.hasEnded[summary.Key.Number] || !summary.Recorded { // a replay never runs an unrecorded program
 		return nil
 	}
 	endTime, err := readEndTime(ctx, f.log, index)

@@ -106,7 +106,7 @@ func (a *Agent) requestCheckpoint(p *process) {
 // checkCheckpointAttempt returns the reason why a fork could harm the process, or is of no use.
 func (a *Agent) checkCheckpointAttempt(p *process) error {
 	if p.checkpoint.attemptCount >= maxCheckpointAttemptCount {
-		return fmt.Errorf("%d attempts failed; the process may be a subreaper, or not dumpable", p.checkpoint.attemptCount)
+		return fmt.Errorf("%d attempts failed; the process may have a subreaper or MADV_DONTFORK pages, or not be dumpable", p.checkpoint.attemptCount)
 	}
 	if p.source.InitPID != 0 {
 		return errors.New("it is in a PID namespace of its script, whose first process would see the fork")

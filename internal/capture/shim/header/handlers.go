@@ -35,7 +35,8 @@ var handlers = []handler{
 	{function: "execute_futex", calls: []event.Call{unix.SYS_FUTEX}},
 
 	{function: "read_auxiliary_vector", calls: []event.Call{unix.SYS_PRCTL}, arguments: map[int]int{0: unix.PR_GET_AUXV}},
-	{function: "note_subreaper", calls: []event.Call{unix.SYS_PRCTL}, arguments: map[int]int{0: unix.PR_SET_CHILD_SUBREAPER}},
+	{function: "forbid_checkpoints", calls: []event.Call{unix.SYS_MADVISE}, arguments: map[int]int{2: unix.MADV_DONTFORK}},
+	{function: "forbid_checkpoints", calls: []event.Call{unix.SYS_PRCTL}, arguments: map[int]int{0: unix.PR_SET_CHILD_SUBREAPER}},
 	{function: "enter_strict_mode", calls: []event.Call{unix.SYS_PRCTL}, arguments: map[int]int{0: unix.PR_SET_SECCOMP, 1: unix.SECCOMP_MODE_STRICT}},
 	{function: "enter_strict_mode", calls: []event.Call{unix.SYS_SECCOMP}, arguments: map[int]int{0: unix.SECCOMP_SET_MODE_STRICT, 1: 0, 2: 0}},
 	{function: "install_filter", calls: []event.Call{unix.SYS_PRCTL}, arguments: map[int]int{0: unix.PR_SET_SECCOMP, 1: unix.SECCOMP_MODE_FILTER}},
