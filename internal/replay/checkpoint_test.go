@@ -17,7 +17,9 @@ import (
 // memoryStore is a CheckpointStore for one script.
 type memoryStore map[int64][]byte
 
-func (s memoryStore) ListCheckpoints(*event.Script, string) []int64 { return slices.Sorted(maps.Keys(s)) }
+func (s memoryStore) ListCheckpoints(*event.Script, string) []int64 {
+	return slices.Sorted(maps.Keys(s))
+}
 
 func (s memoryStore) ReadCheckpoint(_ context.Context, _ *event.Script, _ string, time int64) ([]byte, error) {
 	return s[time], nil

@@ -224,7 +224,8 @@ func scanEvents(ctx context.Context, log event.Log, index int, firstIndex uint64
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
-		for count := 0; err == nil && block.CountRemaining() > 0; {
+		for err == nil && block.CountRemaining() > 0 {
+			var count int
 			count, err = block.DecodeEvents(events)
 			for position := range events[:count] {
 				if !visit(&events[position]) {

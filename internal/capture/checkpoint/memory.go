@@ -132,13 +132,14 @@ func (r *MemoryReader) ReadChunks(mapping *ListedMapping) (chunks []Chunk, err e
 		if _, err := r.PageMap.ReadAt(entries[:pageCount*entrySize], int64(start/pageSize*entrySize)); err != nil {
 			return nil, fmt.Errorf("list the pages at %#x: %w", start, err)
 		}
-		for first, end := uint64(0), uint64(0); first < pageCount; first = end + 1 {
-			for end = first; end < pageCount && (isWhole || binary.LittleEndian.Uint64(entries[end*entrySize:])&isPresentOrSwapped != 0); {
-				end++
+		for first, end := uint64(0), uint64(0); end <= pageCount; end++ {
+			if end < pageCount && (isWhole || binary.LittleEndian.Uint64(entries[end*entrySize:])&isPresentOrSwapped != 0) {
+				continue
 			}
 			if chunks, err = r.appendChunk(chunks, start+first*pageSize, (end-first)*pageSize, mapping.IsFile); err != nil {
 				return nil, err
 			}
+			first = end + 1
 		}
 	}
 	return chunks, nil
