@@ -85,10 +85,12 @@ func (i *investigation) explainInCombination(ctx context.Context, combined *insp
 	}
 	findings, err := search.listCandidates(ctx)
 	findings = slices.DeleteFunc(findings, func(found *finding) bool {
-		// A reply on which the failure does not depend stays irrelevant, whoever influenced it.
-		isIrrelevant := found.fault == nil && found.subject != nil && slices.ContainsFunc(i.observations, func(own *request) bool {
-			return own.id == found.subject.id && i.effects[own] == effectNone && i.hasOtherWriter(getMainOperation(own))
+		// A reply on which the failure does not depend stays irrelevant, whoever influenced it. After mutations alone, a trial must show otherwise.
+		index := slices.IndexFunc(i.observations, func(own *request) bool {
+			return found.fault == nil && found.subject != nil && own.id == found.subject.id && i.effects[own] == effectNone
 		})
+		isIrrelevant := index >= 0 && i.hasOtherWriter(getMainOperation(i.observations[index]))
+		found.isLast = found.isLast && (index < 0 || !isFaithful(found.subject) || found.subject.received == nil)
 		return isIrrelevant || !slices.ContainsFunc(found.listRequests(), func(part *request) bool { return part.id.Process >= len(i.Processes) }) &&
 			!slices.ContainsFunc(found.accessSteps, func(step *Step) bool { return step.ID.Process >= len(i.Processes) })
 	})
