@@ -32,7 +32,8 @@ transaction's end and is answered right after it. The first version emitted that
 where the linearization agrees left none, and the orderings found stayed the same to 0.01%.
 
 **A lock can have an unseen holder.** One of 1.8 million `likely` edges on PostgreSQL led to a deadlock's victim from a statement that got the lock only afterwards. No recorded request had the lock, so the holder was probably an
-`UPDATE` that had waited for the row and then matched nothing. An acquisition that overlaps the refusal is now a guess. Another wrong `likely` edge took the release by a failed statement for an acquisition.
+`UPDATE` that had waited for the row and then matched nothing. An acquisition that overlaps the refusal is now a guess. Another wrong `likely` edge took the release by a failed statement for an acquisition,
+and a third ordered two releases, of which the later belonged to a query that had read an older snapshot. Releases now get only guesses among themselves.
 
 **A queue has initial content too.** A pop of an element that the list held from the start made a later push of an equal element its proven source. The proof now needs a
 request of the same host that saw the queue empty. Comparing across hosts made the set of `proven` edges depend on the clocks, which a test forbids.

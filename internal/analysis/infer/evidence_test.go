@@ -188,3 +188,10 @@ func TestReleaseDoesNotFollowAnotherReleaseByExclusion(t *testing.T) {
 	r.add("commit", 1, 50, 60, newOperation(protocol.KindUnlock, "lock:row", unknown))
 	r.requireEdges(t, "commit -> failure write_write guess")
 }
+
+func TestReleasesAreOrderedOnlyByGuess(t *testing.T) {
+	r := newRecording()
+	r.add("commit", 0, 0, 10, newOperation(protocol.KindUnlock, "lock:", unknown))
+	r.add("abort", 1, 20, 30, newOperation(protocol.KindUnlock, "lock:", unknown))
+	r.requireEdges(t, "commit -> abort write_write guess")
+}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sort"
 	"sync"
+
+	"reprise/internal/analysis/protocol"
 )
 
 // Orderer applies the rules to one group of operations at a time. It reuses its
@@ -128,7 +130,8 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	if !o.Part.ownsEdge(from, to) || to.hasFlag(flagAfterSnapshot) && graded.rule != RuleTiming {
 		return
 	}
-	if from.hasFlag(flagAssumed) {
+	// Two releases commute, so an edge between them serves only to imply others.
+	if from.hasFlag(flagAssumed) || from.Kind == protocol.KindUnlock && to.Kind == protocol.KindUnlock {
 		graded.confidence = Guess
 	}
 	// A writer that the recording lacks may have written this key too. Only revisions and the times of one host hold anyway.
