@@ -17,8 +17,9 @@ printf '[agent]\nadmission_timeout = "1m"\n' >>"$REPRISE_HOME/reprise.toml"
 "$REPRISE" cluster down >/dev/null
 "$REPRISE" cluster up >/dev/null
 coproc kvstore { exec "${KVSTORE:-bin/kvstore}"; }
+kvstore_pid=$!
 # The scripts end when the key-value store does.
-trap 'kill "$kvstore_PID"; wait; "$REPRISE" cluster down >/dev/null' EXIT
+trap 'kill "$kvstore_pid"; wait; "$REPRISE" cluster down >/dev/null' EXIT
 read -r address <&"${kvstore[0]}"
 
 SECONDS=0

@@ -136,9 +136,10 @@ func TestFollowerPublishesWhatAReaderWouldBuild(t *testing.T) {
 			saveSome()
 			run.extendWindows(follower)
 		}
-		if round == 3 {
+		switch round {
+		case 3:
 			run.StopStore(0)
-		} else if round == 5 { // another store takes over
+		case 5: // another store takes over
 			follower = run.newFollower()
 		}
 		requireNoError(t, follower.publishRecording(run.ctx, id))

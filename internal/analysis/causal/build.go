@@ -238,7 +238,7 @@ func (b *builder) addEdge(w *worker, edge *infer.Edge) {
 	}
 	var flags edgeHeader
 	if b.period != nil {
-		isOwned := false
+		var isOwned bool
 		if flags, isOwned = b.period.placeEdge(edge); !isOwned {
 			return
 		}

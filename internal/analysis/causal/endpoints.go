@@ -28,7 +28,7 @@ func (p *period) loadEndpoints() {
 				named.process = copied.process
 			}
 			// Most transfers are with hidden components. If such a socket is paired after all, the period fails.
-			for position := 0; position < len(kept.history) && !(kept.isCollapsed && kept.description.IsSocket()); position++ {
+			for position := 0; position < len(kept.history) && (!kept.isCollapsed || !kept.description.IsSocket()); position++ {
 				copied.transfers.Append(p.scanStore, kept.history[position])
 			}
 			if process.scanner != nil && process.scanner.transfers.open[kept.description.ID] == kept.endpoint {

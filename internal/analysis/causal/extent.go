@@ -127,7 +127,7 @@ func (p *period) placeEdge(edge *infer.Edge) (flags edgeHeader, isOwned bool) {
 		if flags |= edgeAtReplyFlag; source == beforePeriod || gate != inPeriod {
 			flags |= edgeUnorderedFlag
 		}
-		if gate == beforePeriod && edge.Confidence == infer.Recorded {
+		if gate == beforePeriod && edge.Confidence > infer.Guess {
 			p.hasLateEdge.Store(true)
 		}
 		if gate == beforePeriod {

@@ -101,7 +101,7 @@ func (p *period) inferPeriod(ctx context.Context) error {
 	}
 	switch {
 	case p.hasLateEdge.Load():
-		return newWholeRunError("a recorded edge ends in an earlier period")
+		return newWholeRunError("an edge that is no guess ends in an earlier period")
 	case p.hasBackwardEdge.Load():
 		p.obstacle = newWholeRunError("an edge leads backward across each of %d boundaries", maxRetryCount+1)
 	default:
