@@ -240,7 +240,7 @@ func (g *conflictGraph) newCrossCycle(first, other, second, last *operation) *fi
 			found = g.newCycle(CheckThenInsert, last, "%s and %s each checked %s and then inserted. Neither saw the other's insert.", name, otherName, g.formatKey(first))
 		}
 		found.addNote(first, "misses "+otherName+"'s write").addNote(second, "misses "+name+"'s write").addNote(other, "writes").addNote(last, "writes")
-	case first.isRead() && last.isRead() && !last.isRejected() && !last.isCumulative() && second != other && !mayOverlap(first, last) && g.areConsecutive(first, last) && g.areConsecutive(other, second) &&
+	case first.isRead() && last.isRead() && !last.isRejected() && !last.isCumulative() && (second != other || other.IsWide()) && !mayOverlap(first, last) && g.areConsecutive(first, last) && g.areConsecutive(other, second) &&
 		(first.channelID == last.channelID || g.isReadModifyWrite(other) == g.isReadModifyWrite(second)):
 		found = g.newCycle(ReadSkew, last, "%s read %s before %s changed it, and %s after that change.", name, g.formatKey(first), otherName, g.formatTarget(last))
 		found.addAlternative(last, alternative{undone: second, isExact: true})

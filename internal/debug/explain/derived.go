@@ -52,12 +52,22 @@ func (i *investigation) findCauseAtPeer(ctx context.Context, findings []*finding
 	if isDevice := shown.isOpaque || slices.Contains([]string{"device", "ssh", "netconf", "snmp"}, i.getProtocol(shown)); isDevice {
 		found = i.findDisturbance(ctx, shown, own, foreign, symptom.fault != nil)
 	}
+	if found == nil && symptom.fault != nil {
+		found = i.findInterleavedCommand(shown)
+	}
 	if found == nil && symptom.fault == nil {
 		found = i.findSupersedingRequest(shown, own, foreign)
 	}
 	if found != nil {
 		found.subject, found.feeds, found.isAtSamePeer = getMainOperation(shown), symptom, true
 		return found
+	}
+	for _, other := range i.requests[max(shown.position-maxSearchDistance, 0):min(shown.position+maxSearchDistance, len(i.requests))] {
+		if other.channelID == shown.channelID && other.isOpaque && other.mayHaveWritten() && other.sendTime.Before(shown.sendTime) && other.getEndTime().After(shown.replyTime) && !i.isSameActor(other, shown) {
+			symptom.description = fmt.Sprintf("%s. %s's %s was still running there, which may have caused it.", strings.TrimRight(symptom.description, "."), i.getActorName(other, shown), other.formatSent())
+			symptom.notes[other] = "is still running"
+			return nil
+		}
 	}
 	if rivals := slices.DeleteFunc(foreign, func(other *request) bool { return !shown.isOpaque || !hasSameVerb(own, other) }); len(rivals) > 0 && symptom.fault == nil {
 		changes := &interference{requests: rivals[:min(len(rivals), maxInterferenceCount)]}

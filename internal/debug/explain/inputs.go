@@ -38,7 +38,9 @@ func (i *investigation) listInputs(count int) (reads []*operation) {
 }
 
 func (i *investigation) describeInput(read *operation) string {
-	if read.isFile {
+	if read.isFile && read.Value.State == protocol.StateAbsent {
+		return "the absence of " + i.formatTarget(read)
+	} else if read.isFile {
 		return "the content of " + i.formatTarget(read)
 	}
 	return fmt.Sprintf("the reply %s from %s", read.summary, display.Escape(read.channel))
@@ -182,6 +184,9 @@ func (i *investigation) findForeignWrite(decisive *dependence) *finding {
 func (i *investigation) explainInput(decisive *dependence, findings []*finding) *finding {
 	read := decisive.read
 	if found := i.findForeignWrite(decisive); found != nil && !slices.ContainsFunc(findings, func(known *finding) bool { return known.isRefuted && known.notes[found.lost.request] != "" }) {
+		return found
+	}
+	if found := i.findUncommittedChange(read); found != nil {
 		return found
 	}
 	value := i.describeInput(read)

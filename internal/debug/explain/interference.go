@@ -199,7 +199,7 @@ var getWholeConfigurationPattern = compileLazily(`(?i)^(commit|rollback|discard|
 // findInterleavedCommand matches a query of a peer without a decoder, after commands of the script between which another actor sent
 // one of unknown effect. A peer with one context for all its clients then applies the script's later commands elsewhere. It may return nil.
 func (g *conflictGraph) findInterleavedCommand(query *request) *finding {
-	if !query.isOpaque || query.mayHaveWritten() || query.isFailed() || query.received == nil {
+	if !query.isOpaque || query.mayHaveWritten() || query.received == nil {
 		return nil
 	}
 	commands := g.listOwnCommands(query)

@@ -128,7 +128,7 @@ func (i *investigation) listValueFindings(ctx context.Context, faults []*finding
 				own = append([]*finding{found}, own...)
 			}
 		}
-		if found := i.findInterleavedCommand(observed); found != nil && len(own) == 0 {
+		if found := i.findInterleavedCommand(observed); found != nil && len(own) == 0 && !observed.isFailed() {
 			own = append(own, found)
 		}
 		isVague := !slices.ContainsFunc(own, func(found *finding) bool {

@@ -32,6 +32,9 @@ type dependence struct {
 func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (added []*finding) {
 	const maxProbedCount = 8
 	reads := i.listInputs(maxInputCount)
+	if missing := i.findMissingFile(); missing != nil {
+		reads = append(reads, missing)
+	}
 	for _, found := range findings {
 		isListed := func(read *operation) bool { return read.request == found.subject.request }
 		if found.isOpen() && len(reads) < maxProbedCount && !slices.ContainsFunc(reads, isListed) {
@@ -80,6 +83,19 @@ func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (a
 	return added
 }
 
+// findMissingFile returns the last thing that the script looked at if it is a data file that did not exist, or else nil.
+func (i *investigation) findMissingFile() *operation {
+	for _, observed := range i.observations {
+		read := getMainOperation(observed)
+		if observed.isFile && read.isRead() && read.Value.State == protocol.StateAbsent && observed.id.Process == i.failure.ID.Process && !getSystemPathPattern().MatchString(read.target) {
+			return read
+		} else if !observed.isFile && !observed.hasMutation() && i.isSubstantial(observed) {
+			break
+		}
+	}
+	return nil
+}
+
 // isOpen reports whether a finding explains a value, and no exact trial has decided it.
 func (f *finding) isOpen() bool {
 	isVague := !f.isCycle && f.lost != nil && f.lost.hasUnknownFootprint() && len(f.lost.Namespace) == 0
@@ -103,7 +119,7 @@ func (f *finding) mayHaveWritten(found *dependence) bool {
 func (i *investigation) searchDependence(ctx context.Context, read *operation) *dependence {
 	const maxTrialCount, maxFurtherCount = 64, 8
 	best := &dependence{read: read}
-	if read.isEncrypted || read.isFile && read.operations[0].Value.State != protocol.StateKnown || !read.isRead() && read.Kind != protocol.KindPop && read.Kind != protocol.KindCounter {
+	if read.isEncrypted || read.isFile && !slices.Contains([]protocol.State{protocol.StateKnown, protocol.StateAbsent}, read.operations[0].Value.State) || !read.isRead() && read.Kind != protocol.KindPop && read.Kind != protocol.KindCounter {
 		return best
 	}
 	mutations := reply.FindFormat(i.getProtocol(read.request)).ListMutations(read.received, i.listExpectedValues(ctx, read))

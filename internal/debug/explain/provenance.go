@@ -74,20 +74,26 @@ func (i *investigation) flowsInto(found, symptom *finding) bool {
 		value := string(bytes.TrimSpace(read.Value.Bytes))
 		return (read == found.subject || found.isCycle) && len(value) >= minValueSize && containsWord(shown.text, value)
 	})
+	if found.lost != nil && found.kind != EarlyRead && found.lost.position < found.subject.position { // a value that the decoder did not find in the reply
+		value := string(found.lost.Value.Bytes)
+		isCopied = isCopied || len(value) >= minValueSize && containsWord(string(found.subject.received), value) && containsWord(shown.text, value)
+	}
 	// In the other order the script would not have sent a command to the device whose answer is the symptom.
 	isCommandSkipped := symptom.fault == nil && found.effect == effectNone && shown.request.isOpaque && slices.ContainsFunc(i.observations, func(command *request) bool {
 		return command.channelID == shown.request.channelID && command.hasMutation() && slices.Contains(found.skipped, command.getAccessID())
 	})
-	return !found.isRefuted && isCopied || isCommandSkipped || slices.ContainsFunc(found.writes, func(write changedWrite) bool {
+	// A tool's own file, such as known_hosts, changes what the tool sends without being part of the request.
+	isToolFile := found.subject.isFile && found.subject.id.Process == shown.id.Process && shown.id.Process != i.failure.ID.Process
+	return !found.isRefuted && isCopied || isCommandSkipped || !isToolFile && slices.ContainsFunc(found.writes, func(write changedWrite) bool {
 		if write.process == shown.id.Process && (slices.Contains(write.Accesses, shown.id.Number) || write.Accesses == nil) ||
 			shown.request != nil && shown.request.isFile && write.Path == shown.request.operations[0].target {
 			return true
 		}
 		changed := i.findRequest(write)
 		return changed != nil && shown.request != nil && changed.channelID == shown.request.channelID && changed.position < shown.request.position && changed.mayHaveWritten() &&
-			slices.ContainsFunc(i.listRareTokens(shown.request), func(token string) bool {
+			(changed.isOpaque && changed.hasMutation() || slices.ContainsFunc(i.listRareTokens(shown.request), func(token string) bool {
 				return containsWord(string(write.New), token) != containsWord(string(write.Old), token)
-			})
+			}))
 	})
 }
 
@@ -155,6 +161,29 @@ func (i *investigation) findIgnoredError(ctx context.Context, read *operation) *
 			found.alternatives = []alternative{{restored: attempt}}
 		}
 		return found.addNote(getMainOperation(lost[0]), "is rolled back").addNote(read, "lacks the change")
+	}
+	return nil
+}
+
+// findUncommittedChange matches a read of a table that the script had changed on another connection, in a transaction that it never committed. It may return nil.
+func (g *conflictGraph) findUncommittedChange(read *operation) *finding {
+	earlier, later := g.listActorRequests(read.request, maxObservationCount)
+	for _, change := range earlier {
+		isSameTransaction := func(other *request) bool {
+			return g.getRelation(other, change) == sameConnection && other.transaction.ID == change.transaction.ID
+		}
+		if change.channelID != read.channelID || change.transaction.ID == 0 || len(read.Namespace) == 0 || getQueryPattern().MatchString(change.summary) || isSameTransaction(read.request) ||
+			!slices.ContainsFunc(change.operations, func(own *operation) bool {
+				return own.Kind == protocol.KindLock && bytes.HasSuffix(own.Namespace, read.Namespace)
+			}) ||
+			slices.ContainsFunc(slices.Concat(earlier, later), func(other *request) bool {
+				return isSameTransaction(other) && (other.transaction.IsCommitted && other.position < read.position || other.isFailed())
+			}) {
+			continue
+		}
+		found := g.newFinding(UnexpectedValue, read, "%s had not committed %s, and then read the table on another connection: %s.", g.getScriptName(change), change.formatSent(), read.summary)
+		found.subject = read
+		return found.addNote(getMainOperation(change), "is not committed").addNote(read, "lacks the change")
 	}
 	return nil
 }

@@ -209,6 +209,9 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 	// A timed wait for an event, or in an event loop, is also a way to sleep.
 	isVague := !hasBlocker && waited.request == nil && waited.awaited == nil && !isLock && getOpenedPath(waited.block) == ""
 	isEnded := waited.block != nil && waited.block.IsUnfinished
+	if isEnded && !hasBlocker && waited.request == nil && i.Processes[waited.process].WaitStatus > 0 && !isSignaled(&i.Processes[waited.process]) {
+		return known // an idle thread of a process that exited by itself
+	}
 	isPause := slices.ContainsFunc(known, func(other *finding) bool {
 		return other.isLast && waited.start.Sub(other.fault.time).Abs() < inspect.MaxLoopWork
 	})

@@ -1749,6 +1749,23 @@ def shared_value_copied_to_own_file():
         sys.exit("verification failed")
 
 
+@scenario("unexpected_value", "had not committed", roles="a")
+def forgotten_commit():
+    import psycopg2
+    if SETUP:
+        return run_sql("create table lease(mac text)")
+    connection = psycopg2.connect(os.environ["POSTGRES_URL"], options=f"-c search_path={NAME}")
+    connection.cursor().execute("insert into lease values ('aa')")
+    connection.close()
+    check(run_sql("select mac from lease"))
+
+
+@scenario("unexpected_value", "absence of", "template", roles="a")
+def missing_data_file():
+    if A and not os.path.isfile(get_path("template")):
+        sys.exit("verification failed")
+
+
 def run_harmless_race():
     """Both scripts count their runs without a lock, in the steps before 0."""
     for number in ((-4, -1) if A else (-3, -2)) if "b" in SCENARIOS[NAME][1]["roles"] else range(-4, 0):
