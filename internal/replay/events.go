@@ -103,18 +103,13 @@ func (s *eventSource) releaseEvents() {
 // decodeWholeBlock extends the batch to the end of its block.
 func (p *process) decodeWholeBlock() {
 	if block := p.events.block; block != nil && block.CountRemaining() > 0 {
-		if events, err := decodeRemaining(block); err == nil {
+		events := make([]event.Event, block.CountRemaining())
+		if _, err := block.DecodeEvents(events); err == nil {
 			p.batch = slices.Concat(p.batch, events)
 		} else {
 			p.fail(fmt.Errorf("read the events of %s: %w", p.summary.Name, err))
 		}
 	}
-}
-
-func decodeRemaining(block event.Block) ([]event.Event, error) {
-	events := make([]event.Event, block.CountRemaining())
-	_, err := block.DecodeEvents(events)
-	return events, err
 }
 
 // findTrailingGap explains why the events stop before the process's end.

@@ -24,6 +24,8 @@ const (
 	pinnedRunTimeout = 5 * time.Millisecond
 	// searchTime is how long a poller that has run a pinned script polls for more work before it sleeps.
 	searchTime = time.Millisecond
+	// On contended cores a pinned script waits for whole time slices. That pays only with this many scripts per core to run meanwhile.
+	minContendedScriptsPerCore = 4
 )
 
 // The values of pinnedRun.state.
@@ -50,7 +52,7 @@ func (p *poller) wakeScript(fed *process, wasStopped bool) {
 	}
 	switch {
 	case p.pinned.process == fed:
-	case p.pinned.process == nil && wasStopped && fed.stopCount >= minStopCount && !p.session.options.RunsAhead &&
+	case p.pinned.process == nil && wasStopped && fed.stopCount >= minStopCount && p.mayPin() &&
 		!fed.checks.isEmpty() && fed.checks.getLength() <= maxPinnedCheckCount && fed.findHostID() != 0:
 		p.pinned.process = fed
 	default:
@@ -81,8 +83,11 @@ func (p *poller) runPinned() {
 		running.core = core
 		cpu.MoveTask(running.hostID, core)
 	}
-	scheduler.wakeSleeper(1) // for verifyPinned
-	startTime := p.session.getTime()
+	startTime, spareCount := p.session.getTime(), int32(0)
+	if !p.isContended {
+		spareCount = 1 // for verifyPinned
+	}
+	scheduler.wakeSleeper(spareCount)
 	p.doorbell.Arm(shm.WakeOnBlock)
 	isFinished := running.channel.IsShimBlocked() // it was still awake, and has not rung an armed doorbell
 	run.process = running
@@ -92,7 +97,7 @@ func (p *poller) runPinned() {
 	channel := running.channel
 	run.state.Store(runShared)
 	if channel.WakeShim(); !isFinished && !p.session.isStopping.Load() {
-		p.doorbell.Wait(pinnedRunTimeout)
+		p.doorbell.WaitBriefly(pinnedRunTimeout)
 	}
 	p.doorbell.Disarm()
 	cpu.SpinUntil(func() bool { return run.state.CompareAndSwap(runShared, runOwned) })
@@ -132,10 +137,24 @@ func (p *poller) search(isCounted bool) (hasWork bool) {
 		scheduler.searchingCount.Add(1)
 	}
 	defer scheduler.searchingCount.Add(-1)
-	for startTime := p.session.getTime(); scheduler.readyCount.Load() == 0 && !p.hasArrivals.Load(); {
-		if p.session.verifyPinned(); p.session.getTime()-startTime >= searchTime || p.session.isStopping.Load() {
-			return false
+	if p.isContended {
+		return scheduler.readyCount.Load() > 0
+	}
+	startTime := p.session.getTime()
+	now, lostTime := startTime, time.Duration(0)
+	for !hasWork && now-startTime < searchTime && !p.session.isStopping.Load() {
+		p.session.verifyPinned()
+		previous := now
+		if now, hasWork = p.session.getTime(), scheduler.readyCount.Load() > 0 || p.hasArrivals.Load(); now-previous >= minPreemptionTime {
+			lostTime += now - previous
 		}
 	}
-	return true
+	scheduler.contention.addSearch(now, now-startTime, lostTime)
+	return hasWork
+}
+
+// mayPin reports whether the poller pins scripts. If not, it wakes them on any core, and needs no other poller.
+func (p *poller) mayPin() bool {
+	options := &p.session.options
+	return !options.RunsAhead && (!p.isContended || int(p.session.liveCount.Load()) >= minContendedScriptsPerCore*options.CoreCount)
 }

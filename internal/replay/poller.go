@@ -30,6 +30,7 @@ type poller struct {
 	spareChecks  []check
 	spareBuffers shm.Buffers
 	round        uint64
+	isContended  bool // as of the last pass
 	isArmed      bool
 
 	_      [cacheLineSize]byte // other threads use the rest
@@ -65,12 +66,13 @@ func (p *poller) run(ctx context.Context) {
 		}
 		if p.pinned.process != nil {
 			p.runPinned()
-		} else {
+		} else if p.mayPin() {
 			session.scheduler.wakeSleeper(0)
 		}
 		if now = session.getTime(); now >= nextRound {
 			nextRound, p.round = now+roundInterval, p.round+1
 		}
+		p.isContended = session.scheduler.contention.isContended(now)
 		if interval := now - lastWatchdog; interval >= watchdogInterval {
 			lastWatchdog = now
 			p.runWatchdog(ctx, interval)

@@ -64,38 +64,36 @@ func (p *process) readBlocks(ctx context.Context, firstIndex uint64, deliver fun
 	}
 }
 
-// resolveReferences loads the mapped files of a block into the sandbox, and inlines its payloads that are stored by hash.
+// resolveReferences loads the mapped files of a block into the sandbox, and the payloads that it stores by hash into the result.
 func (s *Session) resolveReferences(ctx context.Context, block event.Block) (event.Block, error) {
 	var group errgroup.Group
 	group.SetLimit(concurrentBlobReads)
-	hasPayloads := false
+	payloads := map[event.Hash]*[]byte{}
 	for role, content := range block.ListBuffers {
-		switch {
-		case role&event.RoleReference == 0:
-		case len(content) != len(event.Hash{}):
+		if role&event.RoleReference == 0 {
+			continue
+		}
+		if len(content) != len(event.Hash{}) {
 			return nil, errors.Join(fmt.Errorf("an event has a reference of %d bytes", len(content)), group.Wait())
-		case isPayloadReference(role):
-			hasPayloads = true
-		default:
+		}
+		if hash := event.Hash(content); !isPayloadReference(role) {
 			group.Go(func() error {
-				_, err := s.loadCode(ctx, event.Hash(content))
+				_, err := s.loadCode(ctx, hash)
+				return err
+			})
+		} else if payloads[hash] == nil {
+			payload := new([]byte)
+			payloads[hash] = payload
+			group.Go(func() (err error) {
+				*payload, err = s.options.Log.ReadBlob(ctx, hash)
 				return err
 			})
 		}
 	}
-	if !hasPayloads {
-		return block, group.Wait()
+	if len(payloads) > 0 {
+		block = &inliningBlock{block, payloads}
 	}
-	events, err := decodeRemaining(block)
-	for index := range events {
-		for role := range events[index].Buffers.All() {
-			if isPayloadReference(role) {
-				group.Go(func() error { return s.inlinePayloads(ctx, &events[index]) })
-				break
-			}
-		}
-	}
-	return new(event.DecodedBlock(events)), errors.Join(err, group.Wait())
+	return block, group.Wait()
 }
 
 func isPayloadReference(role event.Role) bool {
@@ -106,17 +104,31 @@ func (s *Session) loadCode(ctx context.Context, hash event.Hash) (sandbox.Extent
 	return s.sandbox.Code.Add(hash, func() ([]byte, error) { return s.options.Log.ReadBlob(ctx, hash) })
 }
 
-func (s *Session) inlinePayloads(ctx context.Context, e *event.Event) (err error) {
-	var buffers event.Buffers
-	for role, content := range e.Buffers.All() {
-		if isPayloadReference(role) && len(content) == len(event.Hash{}) {
-			if content, err = s.options.Log.ReadBlob(ctx, event.Hash(content)); err != nil {
-				return err
+// inliningBlock replaces each payload reference of its events by the payload.
+type inliningBlock struct {
+	event.Block
+	payloads map[event.Hash]*[]byte
+}
+
+func (b *inliningBlock) DecodeEvents(events []event.Event) (int, error) {
+	count, err := b.Block.DecodeEvents(events)
+	for index := range events[:count] {
+		for role := range events[index].Buffers.All() {
+			if isPayloadReference(role) {
+				events[index].Buffers = b.inlinePayloads(events[index].Buffers)
+				break
 			}
-			role &^= event.RoleReference
 		}
-		buffers = buffers.Append(role, content)
 	}
-	e.Buffers = buffers
-	return nil
+	return count, err
+}
+
+func (b *inliningBlock) inlinePayloads(buffers event.Buffers) (inlined event.Buffers) {
+	for role, content := range buffers.All() {
+		if isPayloadReference(role) {
+			role, content = role&^event.RoleReference, *b.payloads[event.Hash(content)]
+		}
+		inlined = inlined.Append(role, content)
+	}
+	return inlined
 }

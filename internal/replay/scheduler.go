@@ -33,7 +33,9 @@ type scheduler struct {
 	// readyCount is len(ready), and searchingCount the number of pollers that poll it or have been woken to do so.
 	readyCount, searchingCount, sleeperCount atomic.Int32
 
-	cores cpu.CoreSet // those to which a poller is pinned
+	_          [cacheLineSize]byte
+	contention contentionMeter
+	cores      cpu.CoreSet // those to which a poller is pinned
 }
 
 type readyProcess struct {

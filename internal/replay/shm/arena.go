@@ -109,14 +109,21 @@ func (d *Doorbell) Ring() { wakeIfSet(d.isArmed) }
 
 // Wait blocks while the doorbell is armed, for at most timeout.
 func (d *Doorbell) Wait(timeout time.Duration) {
-	const futexWait = 0
 	timespec := unix.NsecToTimespec(int64(timeout))
 	// Every error (interruption, timeout, changed value) means that the caller checks again.
 	_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(d.isArmed)), futexWait, uintptr(d.level), uintptr(unsafe.Pointer(&timespec)), 0, 0)
 }
 
+// WaitBriefly is Wait without telling the Go scheduler, whose monitor would otherwise poll every 20 µs
+// to take the processor away. A request to preempt the goroutine is a signal, and ends the wait.
+func (d *Doorbell) WaitBriefly(timeout time.Duration) {
+	timespec := unix.NsecToTimespec(int64(timeout))
+	_, _, _ = unix.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(d.isArmed)), futexWait, uintptr(d.level), uintptr(unsafe.Pointer(&timespec)), 0, 0)
+}
+
+const futexWait, futexWake = 0, 1
+
 func wakeIfSet(futex *uint32) {
-	const futexWake = 1
 	if atomic.LoadUint32(futex) != 0 && atomic.SwapUint32(futex, 0) != 0 {
 		_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(futex)), futexWake, 1) // cannot fail on a mapped address
 	}
