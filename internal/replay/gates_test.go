@@ -2,9 +2,11 @@ package replay_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -91,4 +93,33 @@ func TestThrottledGateStreamContinuesForAWaitingProcess(t *testing.T) {
 		})
 	}
 	startReplay(t, log, replay.Options{StreamGates: streamGates}).requireStatus(t, replay.StatusReproduced)
+}
+
+// A script that runs ahead has created the child, which differs at once, but must not be seen to.
+func TestChildWaitsForItsFork(t *testing.T) {
+	log, firstWrites := recordTwoWriters(t)
+	log.Events[1][findEvent(t, log.Events[1], event.KindEntry, unix.SYS_WRITE)].Buffers.Find(event.RolePayload)[0] = 'y'
+	forEachMode(t, func(t *testing.T, options replay.Options) {
+		var isReleased atomic.Bool
+		options.Control = func(process int, e *event.Event) replay.Decision {
+			if process == 0 && e.Access == log.ListProcesses()[1].ForkAccess && !isReleased.Load() {
+				return replay.Hold
+			}
+			return replay.Proceed
+		}
+		options.Observe = func(process int, _ *event.Event) error {
+			if process == 1 && !isReleased.Load() {
+				return errors.New("the child was observed before its fork")
+			}
+			return nil
+		}
+		session := startReplay(t, log, options)
+		if child := session.requireStatus(t, replay.StatusStopped).Processes[1]; child.State != replay.StateNotStarted || child.EnteredCount != 0 {
+			t.Errorf("the child is %+v, expected it not to have started", child)
+		}
+		isReleased.Store(true)
+		if divergence := session.requireStatus(t, replay.StatusDiverged).Divergence; divergence.Process != 1 || divergence.Access != uint64(firstWrites[1]) {
+			t.Errorf("the divergence is %v, expected one at access %d of the child", divergence, firstWrites[1])
+		}
+	})
 }
