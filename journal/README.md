@@ -67,6 +67,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Gating and the replay engine](gating.md)
 - [Replay at scale](replay-scale.md)
 - [Replay on a busy machine](replay-load.md)
+- [The replay engine without reserved cores](replay-engine.md)
 - [Workers](workers.md)
 - [Live replay](live-replay.md)
 - [Live replay of a SQL database](sql-live-replay.md)

@@ -17,7 +17,7 @@ Hand-off times and rates are from the scale prototype: 10 of 400 processes, Zipf
 | Scripts read each other's counters (gating in C) | 0.28 µs | 1,284,000 |
 
 Spinning fell to 29,000/s with 400 processes on 32 cores, so on shared cores scripts spin only while live processes and pollers
-fit them. Longer replays [reserve cores](replay-scale.md#the-default-mode).
+fit them. Longer replays then [reserved cores](replay-scale.md#the-default-mode); [now nothing does](replay-engine.md).
 
 ## Decision
 

@@ -148,3 +148,27 @@ changes took `hot` on four workers from 6.90–7.04 s to 5.42–5.90, and `sites
 
 With 16 stores, four workers of two cores took 5.1 to 5.2 s and one worker with the same eight cores 4.6 to 4.8 s, so distribution costs a tenth.
 Eight workers of one core took 5.5 s.
+
+## Running ahead by epochs
+
+Workers that ran ahead sent *committed* counters, so every crossing of the critical path still waited for the network, and hot keys gained nothing.
+
+| Option | Verdict |
+|---|---|
+| Send verified counters instead | Ten times faster in a prototype, but it checks only direct predecessors, and so can show what follows a divergence |
+| Workers report the last prefix of the order log that they have verified, and the command releases the least | Sound. But a gap stops everything at its prefix, `--until` and the trace need the gates anyway, and each worker needs the prefixes' bounds |
+| **Workers have no gates, and the command passes them as reports arrive** | The same results as a local replay, by construction. A batch of the plan is the epoch, and bounds the gates in memory |
+
+The fear was the command's work for each event. But an event's key is twice its access plus its phase, so all events of a process without threads are one range of keys, and the command
+works only at gates. `hot` with 21 million accesses took 2.7 s on 60 workers, start-up included.
+
+A test found that output of different scripts came in the order of a map. It is now released as its call is committed, and a worker reports an Entry only after the output before it.
+
+A worker cannot halt at a divergence, since an earlier one may be on the same worker. Nor can the command stop reading from one that is far ahead, since it may have the script that all
+wait for. So it pauses single processes: those with uncommitted calls, which are never the end of a chain of waits.
+
+## A lost worker
+
+Its scripts have to run from their start, and with gates all others wait for them. Moving only those scripts would need new gates and exports on running workers, and a second
+job on each. So the command starts again without the worker, and drops as many events of each process and bytes of each stream as it has shown. That is the same code in both modes. It
+costs up to one more replay, where moving only the lost scripts would cost about one worker's share with `--run-ahead`.

@@ -82,13 +82,20 @@ time_sequencer() {
     awk '/reproduced/ { print $(NF - 1) * 1000 }' "$directory/sequencer"
 }
 
+# Prints the CPU time of the whole machine in milliseconds. Replayed processes are not waited for, so no parent has theirs.
+read_cpu_time() {
+    awk '$1 == "cpu" { printf "%.0f\n", ($2 + $3 + $4 + $7 + $8) * 10 }' /proc/stat
+}
+
 # Arguments: the row's name, and a command that prints milliseconds.
 print_row() {
-    local times=() index
+    local times=() cpu_times=() index start_cpu_ms
     for ((index = 0; index < ${REPEAT_COUNT:-1}; index++)); do
+        start_cpu_ms=$(read_cpu_time)
         times+=("$("${@:2}")")
+        cpu_times+=($(($(read_cpu_time) - start_cpu_ms)))
     done
-    echo "$run $1 ${flags[*]}: ${times[*]} ms"
+    echo "$run $1 ${flags[*]}: ${times[*]} ms; CPU time of the machine: ${cpu_times[*]} ms"
 }
 
 # Sets run and recorded to a new, indexed run of Python scripts. Arguments: flags of load.

@@ -23,7 +23,7 @@ func OpenBlock(encoded []byte) (*Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	block := &Block{decoder: newBodyDecoder(header, columns, new(arena[byte])), summary: header.Ranges[0], remainingCount: int(header.Ranges[0].EventCount)}
+	block := &Block{decoder: newBodyDecoder(header, columns, new(arena[byte])), summary: header.Ranges[0], remainingCount: header.Ranges[0].EventCount}
 	block.decoder.startRange(&block.summary)
 	return block, nil
 }

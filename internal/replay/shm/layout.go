@@ -116,7 +116,7 @@ const (
 	FrameInterrupted = 4
 )
 
-// PseudoCallBit, in Frame.Accumulator, tells the shim's pseudo-calls from system calls with the same number.
+// PseudoCallBit in Frame.Accumulator tells the shim's pseudo-calls from system calls with the same number.
 const PseudoCallBit = 32
 
 // Frame holds the registers of a thread that is inside the shim.
