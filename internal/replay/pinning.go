@@ -79,7 +79,7 @@ func (p *poller) runPinned() {
 		}
 		return
 	}
-	if core := p.thread.Pin(&scheduler.cores); running.core != core {
+	if core := p.thread.Pin(&scheduler.cores); running.core != core && !running.channel.HasEnded() {
 		running.core = core
 		cpu.MoveTask(running.hostID, core)
 	}
