@@ -6,7 +6,7 @@ The protocol's first decisions are in [replay-scale.md](replay-scale.md#workers)
 
 64 workers were slower than 16, on a run of seven seconds, and nobody had looked why. All figures below are in the default mode, on
 virtual machines of two cores whose software tunnels give a round trip of 1.7 to 4.6 ms and cost 75 µs of CPU per packet. The runs
-(`sites`, `paced`, `hot`) are those of [the manual](../docs/workers.md#performance). Unless a range is given, a figure is one run, and the
+(`sites`, `paced`, `hot`) are 400 scripts on 64 stores, the same paced, and on one store. Unless a range is given, a figure is one run, and the
 same command varied by 30% within ten minutes, so only large steps mean anything.
 
 ## The timeline
@@ -143,11 +143,26 @@ The yield after each counter would be costly for a poller that is locked to a re
 measured. Idle loops on all cores (15.0 s against 9.7 for the whole run) and dropping the batch policy (9.9) did not help. The next step would be
 a poller that writes and reads the sockets itself.
 
-On an idle 32-core machine, with the loopback runs of [the manual](../docs/workers.md#on-one-machine) and the two builds alternating three times, both
+On an idle 32-core machine, with shorter runs on loopback (`sites` with `-requests 6000`, `hot` with `-requests 1500`) and the two builds alternating three times, both
 changes took `hot` on four workers from 6.90–7.04 s to 5.42–5.90, and `sites` from 6.00–6.08 s to 5.68–6.05.
 
 With 16 stores, four workers of two cores took 5.1 to 5.2 s and one worker with the same eight cores 4.6 to 4.8 s, so distribution costs a tenth.
 Eight workers of one core took 5.5 s.
+
+## Release 0.1.0
+
+`experiments/sequencer` runs the same engine with all gates in one process; its times leave out planning and start-up. These figures are
+from other recordings of the same runs, and from a build whose workers were about a tenth slower, so each has `replay` of that build beside it.
+
+| Run | Workers | Sequencer, in s | `replay --workers`, in s |
+|---|---|---|---|
+| `sites` | 4 | 59, one run | 61 (59–65) |
+| | 16 | 21 (19–24) | 23 (20–23) |
+| | 64 | 26 (24–27) | 12.7 (12.7–12.9) |
+| `paced` | 4 | 40, one run | 40 (38–43) |
+| | 16 | 47 (45–52) | 13.7 (13.2–14.0) |
+| | 64 | 33, one run | 7.8 (7.8–9.6) |
+| `hot` | 4 | Stopped after 430 s, planning included | 136 (115–146) |
 
 ## Running ahead by epochs
 
@@ -166,6 +181,9 @@ A test found that output of different scripts came in the order of a map. It is 
 
 A worker cannot halt at a divergence, since an earlier one may be on the same worker. Nor can the command stop reading from one that is far ahead, since it may have the script that all
 wait for. So it pauses single processes: those with uncommitted calls, which are never the end of a chain of waits.
+
+On 64 workers and `sites`, with gates, the command often chose 31 workers and took 11.9 to 13.9 s, where all took 11.1 to 11.2. The guess was that a short probe exaggerates the
+differences between workers. With the square root of each relative speed it chose all 64, divided them worse, and took 12.3 to 13.2 s, so that was dropped.
 
 ## A lost worker
 
