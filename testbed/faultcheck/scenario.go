@@ -18,6 +18,7 @@ type Scenario struct {
 	agentSettings                string
 	extraGroupCount, workerCount int
 	smallRuns                    *SmallRuns // nil leaves out the retention verdict
+	hasInventory                 bool
 	listFaults                   func(*injector) []fault
 }
 
@@ -52,6 +53,7 @@ var Scenarios = []Scenario{
 	{Name: "edit-groups", Expectation: permitGaps(gapRefused), smallRuns: expiringRuns, listFaults: listEditGroupFaults},
 	{Name: "early-expiry", smallRuns: &SmallRuns{}, listFaults: listEarlyExpiryFaults},
 	{Name: "removal", listFaults: listRemovalFaults},
+	{Name: "archive", Expectation: permitGaps(gapRefused), smallRuns: expiringRuns, hasInventory: true, listFaults: listArchiveFaults},
 	{Name: "upgrade", Expectation: permitGaps(gapRefused), IsUpgrade: true, smallRuns: &SmallRuns{}, listFaults: listUpgradeFaults},
 	{Name: "upgrade-expiring", Expectation: permitGaps(gapRefused), IsUpgrade: true, extraGroupCount: 1, smallRuns: &SmallRuns{IsExpiring: true}, listFaults: listUpgradeFaults},
 }

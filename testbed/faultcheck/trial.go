@@ -46,6 +46,7 @@ type injector struct {
 	duration    time.Duration
 	killScripts func()
 	removals    *removalLoad
+	inventory   *inventory
 }
 
 // Run injects the scenario's faults under load, in an order that the seed determines, and judges the result.
@@ -89,7 +90,17 @@ func (t Trial) Run(ctx context.Context, scenario Scenario) (verdict *Verdict, er
 		retention.IsPython = t.IsPython
 	}
 	removals := &removalLoad{Fleet: fleet}
-	if err := t.runLoad(ctx, scenario, removals, reader, retention); err != nil {
+	var runs *inventory
+	if scenario.hasInventory {
+		runs = &inventory{removalLoad: removals}
+		if runs.lister, err = fleet.IssueHome(ctx, "reader", "lister"); err != nil {
+			return nil, err
+		}
+		if err := runs.fill(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := t.runLoad(ctx, scenario, removals, reader, retention, runs); err != nil {
 		return nil, err
 	}
 	reader.StoreNames = fleet.listStoreNames() // a fault may have added a group
@@ -103,13 +114,18 @@ func (t Trial) Run(ctx context.Context, scenario Scenario) (verdict *Verdict, er
 	if verdict, err = reader.Judge(ctx, expectation); err != nil {
 		return nil, err
 	}
+	if runs != nil {
+		if err := runs.checkRuns(ctx, verdict); err != nil {
+			return verdict, err
+		}
+	}
 	if err := removals.checkRemovedRuns(ctx, verdict); err != nil || retention == nil {
 		return verdict, err
 	}
 	return verdict, retention.checkRuns(ctx, verdict, reader)
 }
 
-func (t Trial) runLoad(ctx context.Context, scenario Scenario, removals *removalLoad, reader Reader, retention *retentionLoad) error {
+func (t Trial) runLoad(ctx context.Context, scenario Scenario, removals *removalLoad, reader Reader, retention *retentionLoad, runs *inventory) error {
 	fleet := removals.Fleet
 	programDirectory, err := BuildPrograms(ctx, t.Directory)
 	if err != nil {
@@ -149,9 +165,12 @@ func (t Trial) runLoad(ctx context.Context, scenario Scenario, removals *removal
 		}
 		tasks.Go(func() error { retention.runUntilDone(ctx, runContext); return nil })
 	}
+	if err == nil && runs != nil {
+		tasks.Go(func() error { runs.runUntilDone(ctx, runContext, t.Seed); return nil })
+	}
 	if err == nil {
 		tasks.Go(func() error { return reader.Observe(runContext, t.FaultDuration/2) })
-		err = t.injectFaults(scenario, &injector{fleet, ctx, rand.New(rand.NewPCG(t.Seed, 0)), t.FaultDuration, killScripts, removals})
+		err = t.injectFaults(scenario, &injector{fleet, ctx, rand.New(rand.NewPCG(t.Seed, 0)), t.FaultDuration, killScripts, removals, runs})
 	}
 	if err != nil {
 		killScripts()

@@ -30,9 +30,10 @@ const (
 	Order      Promise = "order"      // edges are true and labeled, and a replay honors them
 	Retention  Promise = "retention"  // a run that must be kept stays, and one that was removed or has expired does not return
 	Removal    Promise = "removal"    // nothing of a removed run stays on any store's disk, whoever was writing it
+	Listing    Promise = "listing"    // a filtered ls shows every confirmed run that matches and no removed one, or warns
 )
 
-var promises = []Promise{Durability, Accounting, NoLoss, Tail, Delay, Identical, Replay, Order, Retention, Removal}
+var promises = []Promise{Durability, Accounting, NoLoss, Tail, Delay, Identical, Replay, Order, Retention, Removal, Listing}
 
 const maxPrintedViolations = 4
 

@@ -69,6 +69,8 @@ func (s *stream) encodeEntry(encoded []byte) (entry quorum.Segment) {
 	}
 	if entry.Metadata == nil {
 		entry.Metadata, entry.Data = segment.Split(encoded, object.MaxMetadataSize)
+	} else {
+		s.metrics.chainedSegments.Inc()
 	}
 	return entry
 }

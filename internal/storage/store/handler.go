@@ -204,7 +204,9 @@ func (e *engine) searchRuns(request *storerpc.Request, response *storerpc.Respon
 	if e.options.SearchRuns == nil {
 		return errors.New("this store has no index of the runs")
 	}
-	response.Payload, err = e.options.SearchRuns(e.ctx, joinParts(request.Payload))
+	if response.Payload, err = e.options.SearchRuns(e.ctx, joinParts(request.Payload)); err == nil {
+		e.metrics.searches.Inc()
+	}
 	return err
 }
 

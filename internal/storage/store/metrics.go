@@ -13,6 +13,7 @@ type metrics struct {
 	readBytes    prometheus.Counter
 	pulledBytes  prometheus.Counter
 	repairs      prometheus.Counter
+	searches     prometheus.Counter
 	failures     prometheus.Counter
 	syncSeconds  prometheus.Histogram
 }
@@ -28,6 +29,7 @@ func newMetrics(registerer prometheus.Registerer, getStatus func() storerpc.Stat
 		readBytes:    newCounter("read_bytes_total", "Bytes of objects read by clients and peers."),
 		pulledBytes:  newCounter("pulled_bytes_total", "Bytes copied from peers by catch-up and anti-entropy."),
 		repairs:      newCounter("repairs_total", "Damaged ranges overwritten with a peer's copy."),
+		searches:     newCounter("searches_total", "Filtered listings for which the index of the runs was consulted."),
 		failures:     newCounter("disk_failures_total", "Incarnations ended by a disk error."),
 		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "sync_seconds", Help: "Duration of fdatasync.", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
