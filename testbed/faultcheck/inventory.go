@@ -59,7 +59,7 @@ func (v *inventory) recordRun(ctx context.Context, index int, needsSeal bool) (r
 	return run, fateKept
 }
 
-// fill returns when every store has archived objects and an index of the runs.
+// fill records the first runs, and returns when they are saved.
 func (v *inventory) fill(ctx context.Context) error {
 	v.payloadMarkers = map[string][]byte{}
 	for index := range archivedPayloadCount {
@@ -85,12 +85,12 @@ func (v *inventory) fill(ctx context.Context) error {
 			return ctx.Err()
 		})
 	}
-	return runSteps([]step{records.Wait, func() error { return v.WaitUntilSaved(ctx) }, func() error { return v.waitUntilConverted(ctx) }})
+	return errors.Join(records.Wait(), v.WaitUntilSaved(ctx))
 }
 
 // measureFiles returns the total size of the files in a subdirectory of a store's data directory.
 func measureFiles(store *node, directory string) (size int64) {
-	entries, _ := os.ReadDir(filepath.Join(store.getDataDirectory(), directory)) // it may not exist yet
+	entries, _ := os.ReadDir(filepath.Join(store.getDataDirectory(), store.name, directory)) // it may not exist yet
 	for _, entry := range entries {
 		if information, err := entry.Info(); err == nil {
 			size += information.Size()
@@ -200,6 +200,18 @@ func listArchiveFaults(i *injector) []fault {
 		faults[index].steps = append([]step{i.waitUntilAllPathsUsed}, faults[index].steps...)
 	}
 	return faults
+}
+
+// listUpgradeArchiveFaults upgrades the clients first, and kills each store again and again while it converts the old release's files.
+func listUpgradeArchiveFaults(i *injector) []fault {
+	install := func(name string) step { return func() error { return i.installBinary(name) } }
+	steps := []step{i.waitForExpiry, install("admin"), install("reader"), install("lister"), i.waitForExpiry}
+	for _, store := range i.stores {
+		steps = append(steps, install(store.name), store.kill, store.start, i.waitForArchiving(store), store.kill,
+			store.start, i.waitBriefly, store.kill, store.start, i.wait, store.kill, i.recoverNodes, i.wait)
+	}
+	steps = append(steps, install(i.agent.name), i.agent.kill, i.recoverNodes, i.waitUntilAllPathsUsed, i.stores[0].kill, i.eraseDisk(i.stores[0]))
+	return []fault{newFault("upgrade every node, with crashes", steps...)}
 }
 
 // waitForArchiving returns as soon as the store's bundles have grown, which is before it has committed their index.

@@ -56,6 +56,7 @@ var Scenarios = []Scenario{
 	{Name: "archive", Expectation: permitGaps(gapRefused), smallRuns: expiringRuns, hasInventory: true, listFaults: listArchiveFaults},
 	{Name: "upgrade", Expectation: permitGaps(gapRefused), IsUpgrade: true, smallRuns: &SmallRuns{}, listFaults: listUpgradeFaults},
 	{Name: "upgrade-expiring", Expectation: permitGaps(gapRefused), IsUpgrade: true, extraGroupCount: 1, smallRuns: &SmallRuns{IsExpiring: true}, listFaults: listUpgradeFaults},
+	{Name: "upgrade-archive", Expectation: permitGaps(gapRefused), IsUpgrade: true, smallRuns: &SmallRuns{}, hasInventory: true, listFaults: listUpgradeArchiveFaults},
 }
 
 func listStoreFaults(i *injector) (faults []fault) {
