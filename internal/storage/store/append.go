@@ -23,7 +23,7 @@ type appendOperation struct {
 	entries   []byte
 	// sourceLength is the number of entries on the peer that the object is pulled from, or 0.
 	sourceLength uint64
-	isReplayed   bool // from the journal, and so exempt from the space reserve
+	isReplayed   bool // from the journal, and so exempt from the space reserve and, until the replay ends, from tombstones
 }
 
 // parseAppend checks the hash chain, and the shape that the key's kind requires.
@@ -160,7 +160,7 @@ func (e *engine) lockFile(operation appendOperation) (*objectFile, error) {
 		}
 		if file == nil {
 			e.openArchived(fingerprint)
-			isLookedUp, isRemovedInArchive = true, e.isRemovedInArchive(key.Kind, fingerprint, operation.sourceLength)
+			isLookedUp, isRemovedInArchive = true, !operation.isReplayed && e.isRemovedInArchive(key.Kind, fingerprint, operation.sourceLength)
 			continue
 		}
 		if file.mutex.Lock(); !file.isRemoved && !file.isClosed() {

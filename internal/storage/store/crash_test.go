@@ -281,3 +281,38 @@ func TestPowerLossAtEveryStep(t *testing.T) {
 		})
 	}
 }
+
+// An expiry's tombstone covers a stream only up to the length that it saw. The entries that outgrow it may be in the journal alone.
+func TestStreamThatOutgrewAnArchivedTombstoneSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		disk := &crashingDisk{MemoryDisk: storetest.NewMemoryDisk(), random: rand.New(rand.NewPCG(1, 0)), promised: promises{saved: map[object.Key][]byte{}}}
+		runBesideEmptyPeers(t, disk, func(opened *store.Store) {
+			stream := object.Info{Key: object.Key{Run: "run", Kind: object.KindStream, Name: "stream"}}
+			extendStream := func(size int) {
+				encoded, end := object.EncodeEntry(stream.Position, object.Entry{Data: make([]byte, size)})
+				requireSuccess(t, handleRequest(opened, &storerpc.Request{Method: storerpc.MethodAppend, Key: stream.Key, Position: stream.Position, Payload: [][]byte{encoded}}).GetError())
+				stream.Position = end
+				disk.changePromises(func(p *promises) { p.saved[stream.Key] = slices.Concat(p.saved[stream.Key], encoded) })
+			}
+			time.Sleep(28 * time.Second) // virtual; the stream is not idle at the next checkpoint
+			extendStream(2000)           // syncs its file
+			data := object.AppendRemoval(nil, object.NewRemoval(stream))
+			extendStream(10)
+			for index := range 20 {
+				key := object.Key{Run: "other", Kind: object.KindRecord, Name: fmt.Sprint(index)}
+				requireSuccess(t, handleRequest(opened, newAppendRequest(key, nil)).GetError())
+				if index >= 5 {
+					data = object.AppendRemoval(data, object.NewRemoval(object.Info{Key: key, Position: object.Position{Length: 1}}))
+				}
+			}
+			requireSuccess(t, handleRequest(opened, newAppendRequest(object.GetTombstoneKey(data), data)).GetError())
+			time.Sleep(3 * time.Second)
+		})
+		for index, crashed := range disk.crashes {
+			if checkRecovery(t, crashed); t.Failed() {
+				t.Fatalf("after a power loss before step %d of %d: %s", index, len(disk.crashes), crashed.step)
+			}
+		}
+	})
+}

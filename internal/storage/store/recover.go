@@ -45,6 +45,7 @@ func (e *engine) recoverState(isIndexDamaged bool) error {
 	loadErr := loads.Wait()
 	journalFiles, err := e.journal.replayRecords()
 	if err = errors.Join(listErr, loadErr, err); err == nil {
+		e.applyArchivedTombstones()
 		err = e.syncPath(".")
 	}
 	if err == nil && len(e.dirty) > e.options.ArchiveCount { // the first checkpoint archives most of them
@@ -131,7 +132,7 @@ func (e *engine) loadFile(path string) error {
 	// A crash may have undone the deletion of the file, or have come before an opened object was written in full.
 	archived := e.findArchived(file.fingerprint)
 	isObsolete := archived != nil && (archived.Position.Size > file.written.Size || archived.Position == synced && size < synced.Size)
-	if err == nil && (isObsolete || e.isRemovedInArchive(key.Kind, file.fingerprint, file.written.Length)) {
+	if err == nil && isObsolete {
 		return e.resetFile(file)
 	}
 	e.mutex.Lock()
@@ -203,6 +204,15 @@ func (e *engine) replayRecord(record []byte) error {
 		return nil
 	}
 	return err
+}
+
+// applyArchivedTombstones removes what a crash has brought back. It follows the replay, since a stream may outgrow its tombstone in the journal.
+func (e *engine) applyArchivedTombstones() {
+	for _, file := range e.listOpenFiles() {
+		if e.isRemovedInArchive(file.key.Kind, file.fingerprint, file.written.Length) {
+			e.removeObject(file.fingerprint, func(*objectFile) bool { return true })
+		}
+	}
 }
 
 // applyAllContent applies the links and then the tombstones that were loaded.
