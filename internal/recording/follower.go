@@ -40,9 +40,11 @@ type Follower struct {
 	catalog *Catalog
 	runName string
 	// name starts the names of the follower's windows.
-	name   string
-	logger *slog.Logger
-	sealer *sealer
+	name string
+	// streamTag identifies the first stream that it has packed. Its windows are garbage once the run lacks that.
+	streamTag string
+	logger    *slog.Logger
+	sealer    *sealer
 	// growthTimes has the time at which each stream last grew, and lengths its length then.
 	growthTimes map[string]time.Time
 	lengths     map[string]uint64
@@ -248,6 +250,9 @@ func (f *Follower) extendWindows(ctx context.Context, run *quorum.Run, now time.
 
 // extendPack returns the recording of manifest, which reads the follower's pack and needs no Close.
 func (f *Follower) extendPack(ctx context.Context, manifest *sealedManifest) (*Recording, error) {
+	if f.streamTag == "" && len(manifest.Streams) > 0 {
+		f.streamTag = getStreamTag(manifest.Streams[0].Name)
+	}
 	index, err := f.pack.Extend(ctx, manifest.describePack(quorumSource{f.catalog, manifest.Manifest}))
 	if err != nil {
 		return nil, followerError{err}

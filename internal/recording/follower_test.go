@@ -207,3 +207,28 @@ func TestFollowerRemovesTheWindowsThatNoRecordingUses(t *testing.T) {
 		requireEqual(t, "remaining windows", len(ListWindows(listRun())), exitCode)
 	}
 }
+
+func TestWindowThatIsSavedAfterRemovalIsGarbageUnderAReusedName(t *testing.T) {
+	t.Parallel()
+	run := newGrowingRun(t)
+	follower := run.newFollower()
+	run.saveEvents(func() int { return 60 })
+	manifest, err := follower.catalog.fetchManifest(run.ctx, event.Hash(run.sealRun()))
+	requireNoError(t, err)
+	_, err = follower.extendPack(run.ctx, manifest)
+	requireNoError(t, err)
+	requireNoError(t, run.newCatalog().RemoveRun(run.ctx, growingRunName, false))
+	run.SaveRun(growingRunName, 1)
+	requireNoError(t, follower.savePackWindow(run.ctx))
+	run.extendWindows(run.newFollower())
+
+	listed, err := run.client.GetRun(run.ctx, growingRunName)
+	requireNoError(t, err)
+	garbage, err := run.newCatalog().SelectGarbage(run.ctx, listed, nil)
+	requireNoError(t, err)
+	var names []string
+	for _, selected := range garbage {
+		names = append(names, selected.Name)
+	}
+	requireEqual(t, "garbage", names, follower.packWindows)
+}
