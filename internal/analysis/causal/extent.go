@@ -41,11 +41,12 @@ type extent struct {
 	// effects are numbered from effectBase+1.
 	effects    []effectRecord
 	effectBase uint32
+	nearby     nearbyEvents
 	// isNamed means that an edge of the period has an end in the process.
 	isNamed atomic.Bool
 }
 
-// side says whether an event lies before, in or after a period.
+// periodSide says whether an event lies before, in or after a period.
 type periodSide int
 
 const (
@@ -103,6 +104,7 @@ func (e *extent) rebaseNode(node *infer.Node) {
 // The boundary implies an edge from an earlier period. An edge to a request that was sent in an earlier
 // period holds the Exit of its reply. If that lies before the boundary too, the period must not end there.
 func (p *period) placeEdge(edge *infer.Edge) (flags edgeHeader, isOwned bool) {
+	p.noteOvertaking(edge)
 	from, to := &p.extents[edge.From.Process], &p.extents[edge.To.Process]
 	source, target := from.locateEntry(edge.From.Access), to.locateEntry(edge.To.Access)
 	gate := target // the last event that can wait for the edge

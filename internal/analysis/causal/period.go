@@ -30,6 +30,7 @@ type period struct {
 	// conclusions is indexed by address.
 	conclusions []conclusion
 
+	overtakings                  overtakings
 	hasBackwardEdge, hasLateEdge atomic.Bool
 	// obstacle says why the period cannot end at its boundary. It may be gone one step later.
 	obstacle error
@@ -46,7 +47,8 @@ func (l *periodLog) ListProcesses() []event.Process { return l.processes }
 
 func (l *periodLog) ListClockSamples(bootID string) []event.ClockSample { return l.samples[bootID] }
 
-func (p *PeriodBuilder) newPeriod(isLast bool) *period {
+// newPeriod moves the boundary by shift nanoseconds from the end of the step.
+func (p *PeriodBuilder) newPeriod(isLast bool, shift int64) *period {
 	current := &period{owner: p, isLast: isLast, indexes: make([]uint32, len(p.processes)), extents: make([]extent, len(p.processes)), endTime: infer.NoEnd}
 	log := &periodLog{Log: &p.log, samples: map[string][]event.ClockSample{}}
 	for index := range p.log.Log.ListProcesses() {
@@ -71,7 +73,7 @@ func (p *PeriodBuilder) newPeriod(isLast bool) *period {
 		current.addresses.internAddress(scanned.id, scanned.channel)
 	}
 	if !isLast {
-		current.boundaries, current.endTime = p.alignBoundaries(current.clocks)
+		current.boundaries, current.endTime = p.alignBoundaries(current.clocks, shift)
 	}
 	return current
 }
@@ -136,6 +138,7 @@ func (p *period) loadProcess(index int) {
 	own.end, own.oldRequestCount, own.effects, own.effectBase = own.start.advance(own.marks), process.ownedRequestCount, process.effects, process.effectBase
 
 	original, clock := process.scan, infer.ClockCursor{HostClock: p.getClock(uint32(index))}
+	own.nearby = p.findNearbyEvents(process, &clock)
 	p.metadata.Processes[index].Span = process.span
 	scan.lastEntry, scan.listeners, scan.socketLinks, scan.fileScan = original.lastEntry, original.listeners, original.socketLinks, original.fileScan
 	scan.lastEntry.process = uint32(index)

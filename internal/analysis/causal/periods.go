@@ -251,7 +251,7 @@ func (p *PeriodBuilder) finishIndex(ctx context.Context) (*metadata, error) {
 	if err := p.schedule.checkStarted(&p.log); err != nil {
 		return nil, err
 	}
-	last := p.newPeriod(true)
+	last := p.newPeriod(true, 0)
 	defer last.freeStores() //nolint:errcheck // the stages report the errors of the stores
 	if err := last.inferPeriod(ctx); err != nil {
 		return nil, err
@@ -280,13 +280,22 @@ func (p *PeriodBuilder) tryPeriod(ctx context.Context) (map[string]int64, error)
 	} else if eventCount < p.limits.MinEventCount {
 		return nil, nil
 	}
-	current := p.newPeriod(false)
-	defer current.freeStores() //nolint:errcheck // the stages report the errors of the stores
+	current := p.newPeriod(false, 0)
+	defer func() { _ = current.freeStores() }() // the stages report the errors of the stores
 	if current.hasBlockedSend() {
 		return nil, nil
 	}
 	if err := current.inferPeriod(ctx); err != nil {
 		return nil, err
+	}
+	if shift := current.findShift(); shift != 0 {
+		_ = current.freeStores()
+		if current = p.newPeriod(false, shift); current.hasBlockedSend() {
+			return nil, nil
+		}
+		if err := current.inferPeriod(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if current.obstacle != nil {
 		if p.retryCount++; p.retryCount > maxRetryCount {

@@ -388,6 +388,11 @@ func TestPeriodsAreAsAccurateAsTheWholeRun(t *testing.T) {
 			divided, whole := scoreOpenIndex(t, log, truth, index), scoreIndex(t, log, truth)
 			t.Logf("without its %d periods: %v", len(index.ListPeriods()), whole)
 			divided.requirePrecision(t)
+			for _, edge := range listEdges(t, index) {
+				if edge.GateAccess != edge.To.Number && !edge.IsRejected {
+					t.Errorf("edge %+v does not hold its send, so a boundary lies between two requests of which one overtook the other", edge)
+				}
+			}
 			if actual, expected := divided.precision[infer.Proven].total, whole.precision[infer.Proven].total; valueCount < 10 && actual > expected+300 {
 				t.Errorf("%d edges are proven, and %d in the whole run: a value that an earlier period wrote is not unique", actual, expected)
 			}

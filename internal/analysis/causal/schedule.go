@@ -216,13 +216,14 @@ func (p *PeriodBuilder) finishStep(boundaries map[string]int64) error {
 	return nil
 }
 
-// alignBoundaries returns the end of the current step on each host, at one instant of the common clock, and that instant.
+// alignBoundaries returns the end of the current step on each host, at one instant of the common clock, and that instant,
+// to which it adds shift.
 // It moves no end by more than a quarter of the margin.
-func (p *PeriodBuilder) alignBoundaries(clocks map[string]*infer.HostClock) (boundaries map[string]int64, common int64) {
+func (p *PeriodBuilder) alignBoundaries(clocks map[string]*infer.HostClock, shift int64) (boundaries map[string]int64, common int64) {
 	bootIDs, leastError, limit := slices.Sorted(maps.Keys(p.schedule.hosts)), int64(math.MaxInt64), int64(p.limits.Margin/4)
 	for _, bootID := range bootIDs {
 		if converted, clockError := clocks[bootID].ConvertTime(p.schedule.hosts[bootID].boundary + int64(p.limits.Step)); int64(clockError) < leastError {
-			common, leastError = converted, int64(clockError)
+			common, leastError = converted+shift, int64(clockError)
 		}
 	}
 	boundaries = map[string]int64{}
