@@ -60,13 +60,22 @@ type archivedObject struct {
 	object.Info
 	extent
 	sequence  uint64
-	writeTime int64 // see Store.encodeTime
+	writeTime timestamp
+}
+
+// timestamp is a time.Time on the disk. A bundle has only its wallTime.
+type timestamp struct {
+	wallTime int64 // as the clock stood when the object was archived
+	// processID names the process that made the write, uptime after its start, or is 0.
+	processID int64
+	uptime    time.Duration
 }
 
 func (a *archivedObject) encode() string {
 	encoder := object.Encoder{Buffer: make([]byte, 0, 256)}
 	encoder.PutInfo(a.Info)
-	for _, field := range []uint64{a.Bundle, uint64(a.Offset), uint64(a.extent.Size), a.sequence, uint64(a.writeTime)} {
+	for _, field := range []uint64{a.Bundle, uint64(a.Offset), uint64(a.extent.Size), a.sequence,
+		uint64(a.writeTime.wallTime), uint64(a.writeTime.processID), uint64(a.writeTime.uptime)} {
 		encoder.PutUint(field)
 	}
 	return string(encoder.Buffer)
@@ -78,16 +87,26 @@ func decodeArchived(value string) *archivedObject {
 		return nil
 	}
 	d := object.Decoder{Buffer: []byte(value)}
-	return &archivedObject{Info: d.GetInfo(), extent: extent{d.GetUint(), int64(d.GetUint()), int64(d.GetUint())}, sequence: d.GetUint(), writeTime: int64(d.GetUint())}
+	return &archivedObject{Info: d.GetInfo(), extent: extent{d.GetUint(), int64(d.GetUint()), int64(d.GetUint())}, sequence: d.GetUint(),
+		writeTime: timestamp{int64(d.GetUint()), int64(d.GetUint()), time.Duration(d.GetUint())}}
 }
 
-// encodeTime counts on the monotonic clock from the start of the process, so that setting the clock changes no age until a restart.
-func (s *Store) encodeTime(moment time.Time) int64 {
-	return s.startTime.UnixNano() + int64(moment.Sub(s.startTime))
+// encodeTime keeps the age of this process's writes on the monotonic clock, so that setting the clock changes none until a restart.
+// The wall clock at the start does not count, since a machine may boot without the time.
+func (s *Store) encodeTime(moment time.Time) timestamp {
+	now := time.Now()
+	encoded := timestamp{wallTime: now.UnixNano() - int64(now.Sub(moment))}
+	if moment != moment.Round(0) { // it has a monotonic reading
+		encoded.processID, encoded.uptime = s.startTime.UnixNano(), moment.Sub(s.startTime)
+	}
+	return encoded
 }
 
-func (s *Store) decodeTime(encoded int64) time.Time {
-	return s.startTime.Add(time.Duration(encoded - s.startTime.UnixNano()))
+func (s *Store) decodeTime(encoded timestamp) time.Time {
+	if encoded.processID == s.startTime.UnixNano() {
+		return s.startTime.Add(encoded.uptime)
+	}
+	return time.Unix(0, encoded.wallTime)
 }
 
 func encodeSequence(sequence uint64) string {

@@ -45,7 +45,7 @@ func isIOError(err error) bool {
 func (a *archivedObject) encodeHeader() []byte {
 	fields := object.Encoder{Buffer: make([]byte, 2, 256)}
 	fields.PutInfo(a.Info)
-	fields.PutUint(uint64(a.writeTime))
+	fields.PutUint(uint64(a.writeTime.wallTime))
 	binary.LittleEndian.PutUint16(fields.Buffer, uint16(len(fields.Buffer)-2))
 	place := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, a.Bundle), uint64(a.Offset))
 	return append(binary.LittleEndian.AppendUint32([]byte(bundleMagic), object.Checksum(append(place, fields.Buffer...))), fields.Buffer...)
@@ -89,7 +89,7 @@ func scanBundle(id uint64, content []byte, visit func(archived *archivedObject, 
 			return nil
 		}
 		decoder := object.Decoder{Buffer: content[offset+bundleFieldOffset:]}
-		archived := &archivedObject{Info: decoder.GetInfo(), writeTime: int64(decoder.GetUint()), extent: extent{Bundle: id, Offset: int64(offset)}}
+		archived := &archivedObject{Info: decoder.GetInfo(), writeTime: timestamp{wallTime: int64(decoder.GetUint())}, extent: extent{Bundle: id, Offset: int64(offset)}}
 		if archived.Validate() != nil || archived.Position.Size > maxArchivedSize || !bytes.HasPrefix(content[offset:], archived.encodeHeader()) {
 			offset++
 			continue
