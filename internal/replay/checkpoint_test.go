@@ -44,6 +44,13 @@ func findOrigin(t *testing.T, log event.Log, store memoryStore, recordedTime int
 	return origin
 }
 
+func countAccesses(log event.Log) (count uint64) {
+	for _, process := range log.ListProcesses() {
+		count += process.AccessCount
+	}
+	return count
+}
+
 // isEndOf reports whether part ends whole, after the lines of the writes that were in progress at a checkpoint. No script has more than three.
 func isEndOf(whole, part string) bool {
 	for range 3 {
@@ -62,10 +69,11 @@ func TestEachCheckpointReplaysToTheEnd(t *testing.T) {
 			t.Parallel()
 			log, recorded := shimtest.Record(t, python, "-I", "-S", "-c", script)
 			store := memoryStore{}
-			saveCheckpoints(t, log, store, 8)
-			saveCheckpoints(t, log, store, 2) // from a restored process
-			if len(store) < 4 {
-				t.Fatalf("%d checkpoints were saved, expected at least 4", len(store))
+			saveCheckpoints(t, log, store, countAccesses(log)/3+1)
+			firstCount := len(store)
+			saveCheckpoints(t, log, store, countAccesses(log)/9) // from a restored process
+			if firstCount == 0 || len(store) == firstCount {
+				t.Fatalf("%d checkpoints were saved, and then %d more", firstCount, len(store)-firstCount)
 			}
 			previous := recorded
 			for ordinal, savedTime := range store.ListCheckpoints(nil, "") {
@@ -91,9 +99,10 @@ for count in range(200): os.write(1, b"%d\n" % count)
 os.write(1, mark)`
 
 func TestAlteredCheckpointDiverges(t *testing.T) {
+	t.Parallel()
 	log, _ := shimtest.Record(t, python, "-I", "-S", "-c", markedScript)
 	store := memoryStore{}
-	saveCheckpoints(t, log, store, 50)
+	saveCheckpoints(t, log, store, countAccesses(log)/2)
 	savedTime := slices.Max(store.ListCheckpoints(nil, ""))
 	saved, err := checkpoint.Decode(store[savedTime])
 	requireNoError(t, err)
@@ -114,9 +123,10 @@ func TestAlteredCheckpointDiverges(t *testing.T) {
 }
 
 func TestDamagedCheckpointFallsBackToAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	log, _ := shimtest.Record(t, python, "-I", "-S", "-c", markedScript)
 	store := memoryStore{}
-	saveCheckpoints(t, log, store, 20)
+	saveCheckpoints(t, log, store, countAccesses(log)/4)
 	times := store.ListCheckpoints(nil, "")
 	last := times[len(times)-1]
 	store[last] = store[last][:len(store[last])/2]

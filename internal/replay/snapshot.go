@@ -112,6 +112,16 @@ func (s *Snapshot) Release() {
 // GetGateCount returns the length that Session.ListPassedGates had for a process.
 func (s *Snapshot) GetGateCount(processIndex int) int { return s.processes[processIndex].gateCount }
 
+// CountForks returns the number of suspended processes that no other snapshot shares.
+func (s *Snapshot) CountForks() (count int) {
+	for _, saved := range s.processes {
+		if saved.channel != nil && saved.referenceCount == 1 {
+			count++
+		}
+	}
+	return count
+}
+
 // MeasureMemory returns the snapshot's share of the memory that its forks use. That grows as the
 // script overwrites the pages that they share.
 func (s *Snapshot) MeasureMemory() (size uint64) {

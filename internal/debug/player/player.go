@@ -188,6 +188,7 @@ func (p *Player) movePlayer(move func() error) error {
 	}
 	if !slices.Equal(previous.cut, p.stop.cut) {
 		p.history = append(p.history, previous)
+		p.preloadSteps()
 	}
 	return err
 }

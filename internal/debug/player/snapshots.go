@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
 )
@@ -21,6 +22,10 @@ const (
 	snapshotCostRatio = 4
 	// memoryFraction divides the machine's memory into the budget of all snapshots of a player.
 	memoryFraction = 8
+	// maxForkCount divides the budget into the least that a fork is charged, so that snapshots leave process IDs for the replay.
+	maxForkCount = 4096
+	// maxPreloadedCount bounds the processes for which the player reads in the background what a step will need.
+	maxPreloadedCount = 32
 )
 
 // script holds the snapshots of one script.
@@ -35,9 +40,10 @@ type script struct {
 
 type snapshot struct {
 	*replay.Snapshot
-	work       int64
-	positions  map[int]processPosition // by process, of those that have passed an event
-	memorySize uint64                  // when it was last measured
+	work          int64
+	positions     map[int]processPosition // by process, of those that have passed an event
+	minMemorySize uint64
+	memorySize    uint64 // when it was last measured
 }
 
 // snapshotSchedule decides when snapshots are taken.
@@ -54,11 +60,25 @@ type snapshotSchedule struct {
 // EnableSnapshots makes going back quick in long scripts, at the cost of memory and of a slower move forward.
 // It suits a player that a person drives, so it also starts to load the lanes that the first step needs.
 func (p *Player) EnableSnapshots() {
-	const maxPreloadedLaneCount = 32
 	var info unix.Sysinfo_t
 	_ = unix.Sysinfo(&info) // it cannot fail
-	if p.schedule.memoryBudget = info.Totalram * uint64(info.Unit) / memoryFraction; len(p.selected) <= maxPreloadedLaneCount {
+	if p.schedule.memoryBudget = info.Totalram * uint64(info.Unit) / memoryFraction; len(p.selected) <= maxPreloadedCount {
 		p.background.Go(func() { _ = p.LoadLanes(p.lifetime, p.selected) }) // a step reports any error
+	}
+}
+
+// preloadSteps reads the lanes of the live processes, and the accesses around their positions.
+func (p *Player) preloadSteps() {
+	live := slices.DeleteFunc(slices.Clone(p.selected), func(processIndex int) bool { return p.statuses[processIndex].Next == nil })
+	if p.schedule.memoryBudget == 0 || len(live) > maxPreloadedCount {
+		return
+	}
+	for _, processIndex := range live {
+		id := causal.AccessID{Process: processIndex, Number: p.statuses[processIndex].Next.Access}
+		p.background.Go(func() { // a step reports any error
+			_ = p.LoadLanes(p.lifetime, []int{processIndex})
+			_, _ = p.FormatAccessText(p.lifetime, id, p.Formatter.PayloadLimit)
+		})
 	}
 }
 
@@ -67,15 +87,16 @@ func (p *Player) addWork(limit *processLimit, next *event.Event) (isPaused bool)
 	if p.schedule.memoryBudget == 0 {
 		return false
 	}
-	work := int64(eventWork)
-	if next.Kind == event.KindEntry && limit.workTime != 0 {
-		work += max(0, next.Time-limit.workTime)
+	if next.Kind == event.KindEntry && limit.workTime != 0 && next.Time > limit.workTime {
+		limit.script.work.Add(next.Time - limit.workTime)
 	}
 	limit.workTime = max(limit.workTime, next.Time)
-	if isPaused = limit.script.work.Add(work) >= limit.script.pauseWork && next.Kind == event.KindEntry; isPaused {
+	if next.Kind == event.KindEntry && limit.script.work.Load() >= limit.script.pauseWork {
 		p.schedule.isPaused.Store(true)
+		return true
 	}
-	return isPaused
+	limit.script.work.Add(int64(eventWork))
+	return false
 }
 
 // takeSnapshots follows a pause. It includes the scripts that would soon cause the next one.
@@ -105,6 +126,7 @@ func (p *Player) takeSnapshots() {
 
 func (p *Player) addSnapshot(owner *script, taken *replay.Snapshot) {
 	added := &snapshot{Snapshot: taken, work: owner.work.Load(), positions: map[int]processPosition{}}
+	added.minMemorySize = p.schedule.memoryBudget / maxForkCount * uint64(taken.CountForks())
 	for _, processIndex := range owner.processes {
 		if position := p.limits[processIndex].processPosition; position.workTime != 0 {
 			added.positions[processIndex] = position
@@ -153,7 +175,7 @@ func (p *Player) enforceMemoryBudget() {
 		var ownerIndex int
 		for _, current := range p.scripts {
 			for index, candidate := range current.snapshots[:max(0, len(current.snapshots)-1)] {
-				if size += candidate.memorySize; owner == nil || current.getSpacing(index) < owner.getSpacing(ownerIndex) {
+				if size += max(candidate.memorySize, candidate.minMemorySize); owner == nil || current.getSpacing(index) < owner.getSpacing(ownerIndex) {
 					owner, ownerIndex = current, index
 				}
 			}

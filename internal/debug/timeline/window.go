@@ -21,6 +21,7 @@ import (
 type Timeline struct {
 	*inspect.Analyzer
 	lanes laneCache
+	texts textCache
 }
 
 // New returns a timeline with no lane built.
@@ -257,13 +258,11 @@ type AccessDetail struct {
 
 // DescribeAccess returns an access with up to payloadLimit bytes of its payload, and the edges that end at it.
 func (t *Timeline) DescribeAccess(ctx context.Context, id causal.AccessID, payloadLimit int) (*AccessDetail, error) {
-	verbose := *t.Engine
-	verbose.Formatter.PayloadLimit = payloadLimit
-	record, err := t.ReadAccess(ctx, id)
+	text, err := t.FormatAccessText(ctx, id, payloadLimit)
 	if err != nil {
 		return nil, err
 	}
-	detail := &AccessDetail{Location: t.FormatAccess(id.Process, id.Number), Text: verbose.FormatRecord(record), After: []inspect.Link{}}
+	detail := &AccessDetail{Location: t.FormatAccess(id.Process, id.Number), Text: text, After: []inspect.Link{}}
 	mark, err := t.FindMark(ctx, id, false)
 	if err != nil {
 		return nil, err
