@@ -215,7 +215,7 @@ func (e *Explainer) loadGraph(ctx context.Context, scope graphScope) (*conflictG
 	accessCount := uint64(max(maxGraphAccessCount/max(len(scope.processes), 1), minAccessCount))
 	windows, lockKeys := make([]time.Duration, len(e.Processes)), make([]map[string]bool, len(e.Processes))
 	const followerCount = 8
-	followerCounts := make([]int, len(e.Processes))
+	followerCounts, rates := make([]int, len(e.Processes)), make([]keyedRate, len(e.Processes))
 	var totalCount uint64
 	for _, index := range scope.processes {
 		totalCount += e.Processes[index].AccessCount
@@ -230,7 +230,8 @@ func (e *Explainer) loadGraph(ctx context.Context, scope graphScope) (*conflictG
 		window, sendTime := windows[decoded.ID.Process], decoded.GetSendTime()
 		isLong := !decoded.Reply.IsPresent() || decoded.Reply.Last.Time-decoded.Send.Last.Time > int64(minLongDuration) && !decoded.IsNotification
 		// The requests after a long one show how long such a request usually takes.
-		isKept := window < 0 || sendTime.Sub(scope.focus).Abs() < window || scope.isRelevant(decoded) || isLong || followerCounts[decoded.ID.Process] > 0
+		isKept := window < 0 || sendTime.Sub(scope.focus).Abs() < window || isLong || followerCounts[decoded.ID.Process] > 0
+		isKept = isKept || scope.isRelevant(decoded) && !rates[decoded.ID.Process].addRequest(decoded, scope.focus)
 		if followerCounts[decoded.ID.Process]--; isLong {
 			followerCounts[decoded.ID.Process] = followerCount
 		}
@@ -251,6 +252,27 @@ func (e *Explainer) loadGraph(ctx context.Context, scope graphScope) (*conflictG
 		return nil, err
 	}
 	return e.newConflictGraph(ctx, requests)
+}
+
+// keyedRate counts the requests of one process on the footprints in question.
+type keyedRate struct {
+	firstTime   time.Time
+	count       int
+	countsByKey map[string]int
+}
+
+// addRequest reports whether a request is on a frequent key, and so far before focus that trimRequests would drop it at the rate so far.
+func (r *keyedRate) addRequest(decoded *inspect.DecodedRequest, focus time.Time) (isExpendable bool) {
+	const minKeyCount, margin = 16, 2
+	sendTime := decoded.GetSendTime()
+	if r.count++; r.count == 1 {
+		r.firstTime, r.countsByKey = sendTime, map[string]int{}
+	}
+	if key := decoded.Operations[0].Key; r.countsByKey[string(key)] < minKeyCount {
+		r.countsByKey[string(key)]++
+		return false
+	}
+	return r.count > maxKeyedCount && float64(r.count)*float64(focus.Sub(sendTime)) > margin*maxKeyedCount*float64(sendTime.Sub(r.firstTime))
 }
 
 // trimRequests keeps maxKeyedCount requests of each process on either side of a time.
