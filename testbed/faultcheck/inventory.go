@@ -19,9 +19,10 @@ import (
 )
 
 const (
-	// inventoryRunCount exceeds the 2,000 runs from which stores answer a filtered ls from their index.
-	inventoryRunCount = 2200
-	shardCount        = 16
+	// minIndexedRunCount is the number of runs from which stores answer a filtered ls from their index.
+	minIndexedRunCount = 2000
+	inventoryRunCount  = 2200
+	shardCount         = 16
 	// archivedPayloadCount runs have a payload that must leave the bundles after rm.
 	archivedPayloadCount = 4
 )
@@ -168,7 +169,16 @@ func (v *inventory) checkRuns(ctx context.Context, verdict *Verdict) error {
 			verdict.addViolation(Durability, "%v", err)
 		}
 	}
-	verdict.setEvidence(Listing, "%d runs, %d listings during the faults", v.nextIndex, faultListingCount)
+	counts := map[fate]int{}
+	for _, fates := range v.fates {
+		for _, result := range fates {
+			counts[result]++
+		}
+	}
+	if counts[fateKept] < minIndexedRunCount {
+		verdict.addViolation(Listing, "%d runs are confirmed, expected at least %d", counts[fateKept], minIndexedRunCount)
+	}
+	verdict.setEvidence(Listing, "runs %v, %d listings during the faults", counts, faultListingCount)
 	return nil
 }
 
