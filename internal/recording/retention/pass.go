@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -41,7 +42,7 @@ type pass struct {
 // runPass returns the recordings that should be published. It goes on after the failure of one
 // run, and returns the first such failure.
 func (m *Maintainer) runPass(ctx context.Context) ([]recording.Publication, error) {
-	if err := m.index.Load().getError(); err != nil {
+	if err := cmp.Or(m.index.Load().getError(), m.checkClock()); err != nil {
 		m.logger.Warn("rebuilding the index of the runs", "reason", err)
 		m.index.Store(newEmptyIndex(m.index.Load().disk, m.policy))
 	}
@@ -62,6 +63,19 @@ func (m *Maintainer) runPass(ctx context.Context) ([]recording.Publication, erro
 	m.forgetScans()
 	m.followers.forgetRuns(p.current)
 	return p.publications, cmp.Or(p.firstErr, err, ctx.Err(), p.current.saveIfDue(m.minIndexedCount, false))
+}
+
+// getScanPeriod returns the time in which the slow scan covers all runs.
+func (p policy) getScanPeriod() time.Duration {
+	return min(cmp.Or(p.retention/3, maxScanPeriod), maxScanPeriod)
+}
+
+// checkClock fails if the store's clock has been set back. The times in the index would then delay expiries by as much, also after a restart.
+func (m *Maintainer) checkClock() error {
+	if step := m.index.Load().getState().NextScanTime.Round(0).Sub(m.getTime().Add(m.getScanPeriod())); step > maxClockError {
+		return fmt.Errorf("the store's clock has gone back by at least %v", step.Round(time.Second))
+	}
+	return nil
 }
 
 func (p *pass) visitQueue(ctx context.Context) error {
@@ -85,7 +99,7 @@ func (p *pass) continueScan(ctx context.Context) (isScanned bool, err error) {
 			state.NeedsScan, state.IsScanning, state.ScanCursor = false, true, ""
 		}
 	})
-	period := min(cmp.Or(p.retention/3, maxScanPeriod), maxScanPeriod)
+	period := p.getScanPeriod()
 	if wait := state.NextScanTime.Sub(p.startTime); !state.IsScanning && wait > 0 && wait <= period {
 		return !state.NeedsScan, nil
 	}

@@ -140,3 +140,27 @@ func TestIndexFindsTheNeighborsThatRankingAllRunsFinds(t *testing.T) {
 		t.Errorf("5 failures keep %d runs, expected nearly %d each", len(actual), maxNeighborCount)
 	}
 }
+
+func TestSavedIndexDoesNotOutlastACorrectionOfTheClock(t *testing.T) {
+	f := startFixture(t)
+	setClocks := func(offset time.Duration) {
+		for _, maintainer := range f.maintainers {
+			maintainer.getTime = func() time.Time { return time.Now().Add(offset).Round(0) }
+		}
+	}
+	for index := range f.maintainers {
+		f.indexDisks[index] = storetest.NewMemoryDisk()
+	}
+	f.advanceClocks(0)
+	f.saveScript("passed", "job", 0, 0)
+	setClocks(40 * 24 * time.Hour)
+	f.runMaintenance()
+	f.requireRuns("passed")
+	for _, maintainer := range f.maintainers {
+		requireNoError(t, maintainer.index.Load().saveIfDue(1, true))
+	}
+	f.advanceClocks(testRetention + time.Minute)
+	setClocks(testRetention + time.Minute)
+	f.runMaintenance()
+	f.requireRuns()
+}
