@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"reprise/internal/analysis/causal"
@@ -164,8 +165,30 @@ func (p *Player) StepFleet(ctx context.Context) error {
 }
 
 // findAdjacentTarget returns the first access of any process after instant, or the last before it, or nil.
-func (p *Player) findAdjacentTarget(ctx context.Context, instant time.Time, isBackward bool) (best *target, err error) {
-	marks, err := parallel.MapSlice(ctx, p.selected, func(ctx context.Context, processIndex int) (*timeline.Mark, error) {
+func (p *Player) findAdjacentTarget(ctx context.Context, instant time.Time, isBackward bool) (*target, error) {
+	const sampleSize = 32
+	if !isBackward || len(p.selected) <= sampleSize {
+		return p.findBestTarget(ctx, p.selected, instant, isBackward)
+	}
+	// The processes that ran last give a bound, which excludes those that have long been idle or have ended without a look at their lanes.
+	recent := slices.SortedFunc(slices.Values(p.selected), func(left, right int) int { return p.getLatestTime(right).Compare(p.getLatestTime(left)) })
+	bound, err := p.findBestTarget(ctx, recent[:sampleSize], instant, true)
+	if err != nil {
+		return nil, err
+	}
+	isExcluded := func(processIndex int) bool {
+		return bound != nil && processIndex != bound.Process && p.getLatestTime(processIndex).Before(bound.time)
+	}
+	return p.findBestTarget(ctx, slices.DeleteFunc(slices.Clone(p.selected), isExcluded), instant, true)
+}
+
+// getLatestTime returns the latest recorded time of the events that a process has passed.
+func (p *Player) getLatestTime(processIndex int) time.Time {
+	return p.limits[processIndex].clock.GetWallTime(p.limits[processIndex].latestTime)
+}
+
+func (p *Player) findBestTarget(ctx context.Context, processIndexes []int, instant time.Time, isBackward bool) (best *target, err error) {
+	marks, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) (*timeline.Mark, error) {
 		return p.findAdjacentMark(ctx, processIndex, instant, isBackward)
 	})
 	if err != nil {
@@ -173,7 +196,7 @@ func (p *Player) findAdjacentTarget(ctx context.Context, instant time.Time, isBa
 	}
 	for position, mark := range marks {
 		if mark != nil && (best == nil || mark.Start < best.time.UnixNano() != isBackward) {
-			best = new(newTarget(p.selected[position], mark))
+			best = new(newTarget(processIndexes[position], mark))
 		}
 	}
 	return best, nil

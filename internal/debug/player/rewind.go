@@ -125,7 +125,7 @@ func (p *Player) listEnteredCounts() []uint64 {
 func (p *Player) rewindBefore(ctx context.Context, earliest target, targets []target) error {
 	enteredCounts := p.listEnteredCounts()
 	_, err := parallel.MapSlice(ctx, p.selected, func(ctx context.Context, processIndex int) (*timeline.Mark, error) {
-		if enteredCounts[processIndex] == 0 {
+		if enteredCounts[processIndex] == 0 || p.getLatestTime(processIndex).Before(earliest.time) {
 			return nil, nil
 		}
 		loaded, err := p.GetLane(ctx, processIndex)

@@ -104,3 +104,19 @@ func TestSnapshotsAreThinnedAndBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestStepBackAmongManyProcessesMatchesAFullSearch(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, "/bin/sh", "-c", "for name in $(seq 25); do echo $name | /bin/cat; done")
+	replayer, ctx := startPipeline(t, timeline.New(inspecttest.NewAnalyzer(t, log))), t.Context()
+	replayer.EnableSnapshots()
+	if err := replayer.RunToEnd(ctx); err != nil {
+		t.Fatal(err)
+	}
+	for range 30 {
+		expected := inspecttest.RequireValue(replayer.findBestTarget(ctx, replayer.selected, replayer.GetTime(), true))
+		if err := replayer.StepFleetBack(ctx, 1); err != nil || !slices.Equal(replayer.ListTargets(), []causal.AccessID{expected.AccessID}) {
+			t.Fatalf("the step went to %v with the error %v, expected %v", replayer.ListTargets(), err, expected.AccessID)
+		}
+	}
+}
