@@ -210,7 +210,7 @@ func (m *Maintainer) maintainRun(ctx context.Context, current *index, look runLo
 		return nil, false, firstErr
 	}
 	isClean, garbageErr := m.collectGarbage(ctx, current, look)
-	isFollowed := look.rank == 0 && m.followRun(run, isUnsealed && look.known.Input != look.next.Input)
+	isFollowed := look.rank == 0 && m.followRun(run, isUnsealed && look.known.HasStreams && look.known.Input != look.next.Input)
 	if firstErr = cmp.Or(firstErr, garbageErr); isUnsealed {
 		return nil, false, cmp.Or(m.catalog.AdvanceRun(ctx, run, look.known.Input == look.next.Input), firstErr)
 	}
