@@ -58,6 +58,8 @@ type eventCursor struct {
 	processIndex int
 	index        uint64
 	gaps         []GapEntry
+	// readCount is the number of blocks that have been read, and those before prefetchedIndex have been asked for.
+	readCount, prefetchedIndex int
 	// memory is nil unless the events are transient.
 	memory *blockMemory
 }
@@ -136,6 +138,7 @@ func (c *eventCursor) readFromPack(ctx context.Context, source *pack.Pack, memor
 		return fmt.Errorf("the pack has no block for event %d", c.index)
 	}
 	stored := &blocks[index]
+	c.prefetchBlocks(ctx, source, index)
 	memory.encoded = slices.Grow(memory.encoded[:0], stored.Size)[:stored.Size]
 	if err := c.recording.readEncodedBlock(ctx, source, stored, memory.encoded); err != nil {
 		return err
