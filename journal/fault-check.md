@@ -284,3 +284,30 @@ combination's name; a reused name on two hosts, and with one failed start; a nam
 | `c5f5cff`: the lost-segments test deletes files | As strict, with the same assertions, and closer to a real loss |
 | `d6967ff`: the backdated stream of another agent | As strict for the clock: every host in the expiry test is far behind. No test still mixes a backdated and a current stream in one run, but hosts' times no longer decide an age |
 | `c5f5cff`: interrupted expiries, and the takeover from a stopped store | Stricter: a full expiry follows, and the count of objects replaces the listing |
+
+## The archive, the index of the runs, chains and followers
+
+No scenario had the 2,000 runs from which `ls` uses the stores' index, and none showed whether it had reached the archive, a chained segment or a follower.
+`archive` and `upgrade-archive` record 2,200 runs first, which takes about 10 s. Lowering the thresholds by a setting would have been faster, but would have tested
+a configuration that nobody runs. They kill a store when its bundles grow, which falls between the write of a bundle and the commit of its index or shortly after.
+Two counters and the stores' files prove that each path was used. The first run timed out because the check looked for the bundles in the wrong directory.
+
+The scenarios found nothing. Reading the code found four faults, and an older external case found the fifth. Each has a test that failed before its fix.
+
+| Fault | What it needs | Fix |
+|---|---|---|
+| Recovery deleted a confirmed stream | The stream outgrew a tombstone that was then archived, and power failed before its file was synced | Archived tombstones apply after the journal's replay |
+| A removed payload stayed on the stores | A follower finished a window after `rm`, and the name was reused | A window names one of its streams, and is garbage without it |
+| Archived objects had a wrong age, which could expire starts early | The store booted with a wrong clock, which was corrected later | Only the process's own writes count from its start |
+| Expiries waited for as long as a clock had been ahead | The index of the runs, which now outlasts a restart, kept the wrong times | A clock that has gone back by more than the scan's period rebuilds the index |
+| Every finished run of 8 MiB got a follower for 30 s | The first look at a run counted as growth | Two looks must differ |
+
+Suspicions that were wrong: that release 0.1.0 misses the new names of marks (it matches a prefix), that it misreads a pack in windows (it rejects the index and
+builds its own), that the check of certificates accepts an expired or foreign one, and that the chained coder loses an event (5,000 random chains round-trip).
+
+Two cases were reasoned about and not tested. If a store skips its changes after a reset, an object that only it had is missing from a search until another store that
+answers has copied it, usually within a second. If all three stores crash between their first epoch and their first history, a later backup of release 0.1.0 counts as
+foreign and is merged instead of emptied, which revives removed runs.
+
+The tests that the work on these parts changed were compared with their earlier versions. The export tests moved and have the same assertions. The retention simulation
+lost an exemption for a hidden neighbor, so it is stricter. It now also restarts a store that an actor has crashed after the last fault, and its checks are unchanged.
