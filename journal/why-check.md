@@ -13,9 +13,7 @@ user documentation, without reading the code of `why`. Each docstring states the
 
 ```sh
 make build
-/usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'first_*'     # about 3 minutes, as root
-/usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'second_*'
-/usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'third_*'
+/usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'eighth_*'     # a few minutes, as root; DIR/report.txt has the answers
 ```
 
 It needs the Debian packages of those clients and servers, and it is not part of CI.
@@ -40,9 +38,14 @@ It needs the Debian packages of those clients and servers, and it is not part of
 | First, recorded again after fixes for it | 0dc7f24 | 60 | 15 | 60 | 0 | 0 | 60 |
 | Second, withheld until then | 0dc7f24 | 43 | 11 | 26 (60%) | 9 | 8 | 43 |
 | Third, withheld until after fixes for the second | 2b89c98 | 32 | 8 | 11 (34%) | 14 | 7 | 32 |
+| Fourth, after [mutating inputs](decisive-inputs.md) | fa813e9 | 60 | 15 | 39 (65%) | 11 | 10 | 60 |
+| Fifth, after [the wait-for graph](waits.md) and following symptoms back | e98d267 | 60 | 15 | 42 (70%) | 12 | 6 | 59 |
+| Sixth, after looking at a whole device | c431a57 | 60 | 15 | 50 (83%) | 5 | 5 | 60 |
+| Seventh | e388ced | 60 | 15 | 51 (85%) | 7 | 2 | 59 |
 
-The second row shows only that the reported misses were fixed. The last two rows are the estimates for new failures. The second set avoids the mechanisms of the first,
-so it has more unusual ones, and its lower rate does not show a regression.
+The second row shows only that the reported misses were fixed. Every other set was unseen when it was scored, and its misses were then fixed. The second and third sets avoid the
+mechanisms of the earlier ones, so they have more unusual failures. From the fourth on, each is a sample of what its author took to be common, so mechanisms recur. The fourth and fifth
+have one author, and so have the sixth and seventh. Those four were graded by the author of the changes to `why`. Where no replay is suggested, SQLite in WAL mode had left a gap.
 
 | Unsure because | First try | Second set |
 |---|---|---|
@@ -137,3 +140,17 @@ phantom read of a lock file), `SlowPollOverwritesRepair` (the write, without its
 
 Three of its seven wrong answers named an unrecorded client as the probable cause, where a recorded request had made the change or nothing had changed. That finding
 rests on the absence of a decoded write, so it is now always unconfirmed. This was not scored again, and the causes of those three are still not found.
+
+## Wrong answers of the later sets
+
+| Set | Scenarios | What was wrong in the model |
+|---|---|---|
+| Fourth | `EtcdShellLostUpdate`, `RedisStaleCacheFill`, `MariaVersionCheckIgnored`, `MariaDeadlockSwallowed` | A stand-in answered a changed request as recorded, so the true cause was ruled out and its symptom named |
+| Fourth | `DeviceConfirmationPrompt`, `DeviceHostnameChangesPrompt`, `AgentRefusesUntilDeadline`, `RestChangeLockHeld` | Waits were matched by service, and not by what was outstanding |
+| Fourth | `DownloadStalls`, `SymlinkSwitchedMidDeploy` | A mutation passed by ending the script early; a replaced link was no write of the path |
+| Fifth | `PgBothUplinksDrained`, `BgpNeverEstablished`, `PgDeleteReinsertRead`, `SqliteCheckThenInsert` | A decisive value that no request wrote was taken for one that no script influenced |
+| Fifth | `RestJobSuperseded`, `PgRoleConnectionLimit` | Status 202 counted as an error, and a full pool as a deadlock |
+| Sixth | `SubnetSwapLosesComparison`, `EtcdMemberListOverwritten` | A library's look for an optional file was the last thing learned |
+| Sixth | `OperatorEditsIntentDuringPush`, `IndexBuildBlocksEvents` | A bystander in another database was blamed for what an unrecorded client did |
+| Sixth | `SnmpRowIndexCreatedFirst` | A success in a protocol whose framing is not known was ignored by the client, which refuted the true cause |
+| Seventh | `OwnLeaseExpiresUnrefreshed`, `SshUploadReadBeforeComplete` | An idle thread at exit counted as a timeout; `known_hosts` counted as part of a request |
