@@ -297,7 +297,7 @@ The scenarios found nothing. Reading the code found four faults, and an older ex
 | Fault | What it needs | Fix |
 |---|---|---|
 | Recovery deleted a confirmed stream | The stream outgrew a tombstone that was then archived, and power failed before its file was synced | Archived tombstones apply after the journal's replay |
-| A removed payload stayed on the stores | A follower finished a window after `rm`, and the name was reused | A window names one of its streams, and is garbage without it |
+| A removed payload stayed on the stores | A follower finished a window, or a replay a memory checkpoint, after `rm`, and the name was reused | Each names one stream of its recording, and is garbage without it |
 | Archived objects had a wrong age, which could expire starts early | The store booted with a wrong clock, which was corrected later | Only the process's own writes count from its start |
 | Expiries waited for as long as a clock had been ahead | The index of the runs, which now outlasts a restart, kept the wrong times | A clock that has gone back by more than the scan's period rebuilds the index |
 | Every finished run of 8 MiB got a follower for 30 s | The first look at a run counted as growth | Two looks must differ |

@@ -13,7 +13,7 @@ import (
 )
 
 // memoryPrefix starts the name of the derived object that holds a checkpoint of a script's processes:
-// memory1/SCRIPT/VERSION/TIME-SIZE-SHA256. It belongs to the run, so it serves each later recording of a script that is still running.
+// memory1/SCRIPT/VERSION/STREAM-TIME-SIZE-SHA256. It belongs to the run, so it serves each later recording of a script that is still running.
 const memoryPrefix = "memory1/"
 
 // storedCheckpoint is a parsed name.
@@ -32,6 +32,7 @@ func (r *Recording) listStoredCheckpoints(script *event.Script, version string) 
 		for _, derived := range run.Derived {
 			if suffix, isMatch := strings.CutPrefix(derived.Name, getMemoryPrefix(script, version)); isMatch {
 				parsed := storedCheckpoint{object: derived}
+				_, suffix, _ = strings.Cut(suffix, "-")
 				if _, err := fmt.Sscanf(suffix, "%d-%d-%x", &parsed.time, &parsed.size, &parsed.hash); err == nil && uint64(parsed.size) <= derived.Size {
 					stored = append(stored, parsed)
 				}
@@ -75,6 +76,10 @@ func (r *Recording) SaveCheckpoint(ctx context.Context, script *event.Script, ve
 		return errors.New("an export file cannot hold checkpoints; import it first")
 	}
 	run := r.runs[max(0, slices.IndexFunc(r.runs, func(run *quorum.Run) bool { return run.Name == script.Run }))]
-	name := fmt.Sprintf("%s%d-%d-%x", getMemoryPrefix(script, version), time, len(content), sha256.Sum256(content))
+	index := slices.IndexFunc(r.manifest.Streams, func(stream Stream) bool { return stream.Run == run.Name })
+	if index < 0 {
+		return fmt.Errorf("the recording has no stream of run %q", run.Name)
+	}
+	name := fmt.Sprintf("%s%s-%d-%d-%x", getMemoryPrefix(script, version), getStreamTag(r.manifest.Streams[index].Name), time, len(content), sha256.Sum256(content))
 	return r.catalog.client.PutDerived(ctx, run.Name, name, quorum.NewBytesContent(content))
 }

@@ -152,7 +152,7 @@ func (c *Catalog) SelectGarbage(ctx context.Context, run *quorum.Run, getState f
 	checkpoints := listCheckpoints(run)
 	stray, strayErr := c.selectStrayLinks(ctx, run)
 	superseded, err := c.selectSuperseded(ctx, run)
-	return slices.Concat(garbage, checkpoints[:max(len(checkpoints)-1, 0)], stray, superseded, selectStrayWindows(run)), cmp.Or(strayErr, err)
+	return slices.Concat(garbage, checkpoints[:max(len(checkpoints)-1, 0)], stray, superseded, selectStrayDerived(run)), cmp.Or(strayErr, err)
 }
 
 // isAliasNeeded reports whether run has the name of a combination that is pinned or still has all its runs.

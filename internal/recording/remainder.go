@@ -7,10 +7,13 @@ package recording
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"strings"
 
 	"reprise/internal/model/event"
 	"reprise/internal/storage/object"
@@ -87,6 +90,24 @@ func (c *Catalog) SelectRemainders(ctx context.Context, run *quorum.Run) ([]quor
 	}
 	remainders := slices.DeleteFunc(slices.Clone(starts), func(start Start) bool { return slices.ContainsFunc(start.ScriptIDs, isKept) })
 	return c.SelectStarts(ctx, run, starts, remainders, quorum.Coverage{})
+}
+
+// getStreamTag returns what precedes the first "-" in the last part of the name of a window or a memory checkpoint.
+func getStreamTag(streamName string) string {
+	return FormatID(Hash(sha256.Sum256([]byte(streamName))))
+}
+
+// selectStrayDerived returns the windows and memory checkpoints whose stream is gone. Their
+// writer may finish one after the run's removal, when its name is in use again.
+func selectStrayDerived(run *quorum.Run) []quorum.Object {
+	isPresent := map[string]bool{}
+	for _, stream := range run.Streams {
+		isPresent[getStreamTag(stream.Name)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(run.Derived), func(derived quorum.Object) bool {
+		tag, _, _ := strings.Cut(path.Base(derived.Name), "-")
+		return isPresent[tag] || !strings.HasPrefix(derived.Name, windowPrefix) && !strings.HasPrefix(derived.Name, memoryPrefix)
+	})
 }
 
 // selectStrayLinks returns the links of a sealed run whose stream has been removed, and whose blobs no other stream uses.

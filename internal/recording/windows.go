@@ -3,12 +3,10 @@ package recording
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path"
 	"slices"
 	"sort"
 	"strings"
@@ -45,20 +43,6 @@ func (c *Catalog) NeedsFollower(run *quorum.Run) bool {
 		size += stream.Size
 	}
 	return size >= c.largeRunSize/4
-}
-
-func getStreamTag(streamName string) string { return FormatID(Hash(sha256.Sum256([]byte(streamName)))) }
-
-// selectStrayWindows returns the windows whose stream is gone. A follower may finish one after the run's removal, when its name is in use again.
-func selectStrayWindows(run *quorum.Run) []quorum.Object {
-	isPresent := map[string]bool{}
-	for _, stream := range run.Streams {
-		isPresent[getStreamTag(stream.Name)] = true
-	}
-	return slices.DeleteFunc(ListWindows(run), func(window quorum.Object) bool {
-		tag, _, _ := strings.Cut(path.Base(window.Name), "-")
-		return isPresent[tag]
-	})
 }
 
 // saveWindow returns the name of a new window. It is random, since a removed name cannot be saved again.
