@@ -29,6 +29,8 @@ struct process {
   uint32_t thread_count, last_thread_number;
   int64_t vfork_time; // when the holder of the run lock began to wait for its child, or 0
 
+  uint16_t deferred_counts[SIGNAL_COUNT]; // of the threads with each pending_signal
+
   uint64_t known_descriptors; // the valid elements of stream_indexes; see record_output.c
   uint8_t stream_indexes[64];
 
@@ -166,6 +168,7 @@ void initialize_signals(struct record_thread *thread);
 long invoke_exec(struct record_thread *thread, long number, const uint64_t *arguments);
 long set_signal_mask(struct record_thread *thread, uint64_t mask);
 void deliver_signal(struct record_thread *thread, bool is_after_call);
+void set_pending_signal(struct record_thread *thread, int number);
 void request_preemption(int thread_id);
 void stop_recording(struct record_thread *thread);
 

@@ -222,6 +222,7 @@ OUT_OF_LINE void exit_thread(struct record_thread *thread, int status) {
     INVOKE(SYS_timer_delete, thread->preempt_timer - 1);
   if (thread->pending_signal)
     INVOKE(SYS_kill, INVOKE(SYS_getpid, 0), thread->pending_signal);
+  set_pending_signal(thread, 0);
   if (thread->exit_futex)
     release_futex(thread->exit_futex, 0);
   // The list is in the script's stack, which another thread may unmap once the run lock is

@@ -61,6 +61,11 @@ static void postpone_signal(struct record_thread *thread, siginfo_t *info,
   INVOKE(SYS_rt_sigqueueinfo, thread->id, info->si_signo, info); // another thread may not block it
 }
 
+void set_pending_signal(struct record_thread *thread, int number) {
+  ADD(thread->process->deferred_counts[number], 1);
+  ADD(thread->process->deferred_counts[EXCHANGE(thread->pending_signal, number)], -1);
+}
+
 // A signal that arrives as a call returns is delivered at once, and needs no timer.
 static void defer_signal(struct record_thread *thread, siginfo_t *info,
                          struct signal_frame *context) {
@@ -68,7 +73,7 @@ static void defer_signal(struct record_thread *thread, siginfo_t *info,
   context->mask |= (thread->process->handled_signals | SIGNAL_BIT(info->si_signo)) &
                    ~(FAULT_SIGNALS | RESERVED_SIGNALS);
   thread->pending_info = *info;
-  thread->pending_signal = info->si_signo;
+  set_pending_signal(thread, info->si_signo);
   for (int distance = 2; distance <= 4; distance += 2) {
     if (!is_cancel_marker(registers[REG_RIP] + distance))
       continue;
@@ -207,6 +212,15 @@ OUT_OF_LINE long execute_sigaction(struct record_thread *thread, struct call *ca
       return -EFAULT;
     *current = (struct action){action.handler, action.flags & KNOWN_ACTION_FLAGS, action.restorer,
                                action.mask & ~UNCATCHABLE_SIGNALS};
+    __atomic_thread_fence(__ATOMIC_SEQ_CST);
+    // A signal that has already arrived must get the old handler, and not kill the process.
+    if (action.handler == DEFAULT_ACTION && LOAD(thread->process->deferred_counts[number])) {
+      *current = previous;
+      release_run_lock(thread->process);
+      INVOKE(SYS_nanosleep, &TIMESPEC(STALL_SLEEP));
+      acquire_run_lock(thread);
+      return -ERRNO_RESTART;
+    }
     apply_action(thread->process, number);
   }
   return copy_result(arguments[2], &previous, sizeof previous);
@@ -301,6 +315,6 @@ OUT_OF_LINE void deliver_signal(struct record_thread *thread, bool is_after_call
     }
   }
   thread->mask_change = thread->preempt_timer = 0;
-  STORE(thread->pending_signal, 0);
+  set_pending_signal(thread, 0);
   set_signal_mask(thread, mask);
 }

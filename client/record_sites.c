@@ -94,14 +94,10 @@ static bool patch_sites(const struct site *first, const struct site *limit, uint
   return true;
 }
 
-// Writable segments are looked up too, for their pointers to the vsyscall page.
 OUT_OF_LINE void add_sites(struct thread *thread, const struct call *call,
                            const struct stat *status) {
-  uint64_t protection = call->arguments[2], flags = call->arguments[3], offset = call->arguments[5];
+  uint64_t protection = call->arguments[2], offset = call->arguments[5];
   bool is_code = protection & PROT_EXEC;
-  if (flags & MAP_SHARED || !S_ISREG(status->st_mode) ||
-      (!is_code && !(flags & MAP_FIXED && protection & PROT_WRITE)))
-    return;
   const struct table_entry *entry = find_entry(status);
   if (!entry && is_code && HAS_FEATURE(FEATURE_INSTRUCTIONS) && ring->scan_timeout &&
       !has_seccomp_filter) {

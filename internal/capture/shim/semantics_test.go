@@ -42,3 +42,11 @@ func TestReplayContinuesPastExecOfAnotherUser(t *testing.T) {
 		t.Errorf("replayed %+v, expected output %q and a note of the gap", replayed, recorded)
 	}
 }
+
+func TestDeferredSignalGetsTheHandlerOfItsArrival(t *testing.T) {
+	cluster, program := testcluster.Start(t), filepath.Join(t.TempDir(), "program")
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("cc", "-pthread", "-o", program, "testdata/removed_handler.c"))
+	if recorded, replayed := cluster.RequireSuccess("record", "--required", "--run", "removed", program), cluster.RequireSuccess("replay", "removed"); recorded != "handled\n" || replayed != recorded {
+		t.Errorf("recorded %q and replayed %q, expected that the handler runs", recorded, replayed)
+	}
+}
