@@ -146,3 +146,14 @@ In a profile at a quarter of the rate, the transcoder was 18%, copies 10%, match
 | No Huffman coding of literals | About 20 ns of 145 for encoding, but 18.6 bytes instead of 14.1 |
 | Matches of at least 8 bytes; no search in fewer than 64 literals; a quarter of the tables; no extension backwards | Each within the noise of 142 to 166 ns, and 2 to 5% larger |
 | A private format that stores a message as a reference or a difference, without zstd's sequences | Not built. Finding the repeats would cost the same, so it saves at most 14% |
+
+`host.sh store-loss-70`, with all three stores on one disk, alternated three times in each of two sets. No run had a gap or a stall, and all counts and replays agreed. Ten minutes were not run.
+
+| Set | Commit | Agent cores | p99, ms | Worst second's p99, ms |
+|---|---|---|---|---|
+| 1, on a contended host | ca6a366 | 1.14, 1.02, 0.97 | 107, 65, 60 | 720, 100, 336 |
+| 1 | 93407ba | 1.15, 1.08, 1.01 | 141, 105, 98 | 245, 274, 246 |
+| 2 | c79cf70, which has chains | 1.08, 1.05, 1.07 | 65, 64, 64 | 86, 181, 82 |
+| 2 | 5a1d4db, whose stores also pack a run while it goes on, and have an archive | 1.08, 1.05, 1.07 | 71, 73, 93 | 291, 370, 387 |
+
+The last row was slow in its 10th and 22nd second in every run, before the store was killed. The cause was not isolated.
