@@ -34,6 +34,10 @@ The price is that a request which a running script has not had answered has no e
 - **Whole-run evidence.** Carrying findings forward and starting again with them was designed and dropped: a read that is staler than the kept history looks like an unrecorded writer, so the stale edge would be missing.
   Any new finding gives the undivided index instead. The survey therefore reads every key of a period and not a sample.
 
+**Wrong guess: holding the reply is enough at a boundary.** An edge to a request that was sent before the boundary held that request's reply, which is true to the recording. `checktrace` requires the send to wait, and found
+3 violations among 834,000 edges of a saturated run on four hosts. The boundary now moves to an instant that no such edge spans, which costs that period a second inference, and the same run has none.
+A request that blocks across the boundary for more than 0.25 s is still held at its reply.
+
 **Wrong guess: dropping old writes only loses proofs.** It adds them. With four values, 13 periods had 698 `proven` edges where the whole run had 56, because the last write of a value looked unique.
 All were right, but they rested on times across hosts. A Bloom filter of the dropped values leaves 198, whose values are repeated only later.
 
@@ -51,6 +55,7 @@ Simulated stores with 8,000 requests on four hosts, in 13 periods (`TestPeriodsA
 It still reads the order log of each period in which two selected scripts run, which grows with the other scripts. Two ways around that were rejected on paper. Gates for all pairs of processes would be
 billions with hot keys. One rank for each access in a total order needs only the selected scripts' data, but makes them run one at a time: 33 s of Python for ten scripts, against 8 s.
 The log is instead fetched and projected beside the replay. Edges and order blocks alternate in the file, so it has chunks of 256 KiB and an explicit prefetch; reading ahead would fetch both.
+A process's blocks lie in different windows. Fetching up to 16 ahead took a cold replay of ten scripts from 3.66, 3.27 and 3.44 s to 3.38, 2.94 and 2.90 s (32 million accesses on 100 hosts, alternating).
 
 ## Not done
 
@@ -58,4 +63,5 @@ The log is instead fetched and projected beside the replay. Edges and order bloc
 - Queues keep their whole history, and a key is never forgotten.
 - A recording that ends within the streams' lag of a step's horizon completes that step without the slowest host. The next one then starts the index again. That is about 2% of commands on a running run (estimated).
 - A new follower does not reuse the windows of a lost one.
-- A batch build runs its periods one after the other.
+- A batch build runs its periods one after the other, and takes 48 s of CPU where the undivided one takes 21 s (24 million generated events). Inference went from 4.7 to 13 s, for the
+  full survey, the margins and the carried operations. Compaction adds 5.5 s, and converting the times again 3.7 s.

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -36,6 +37,7 @@ var (
 	benchmarkRecording  = flag.String("recording", "", "export file, or run in REPRISE_HOME, that BenchmarkBuild indexes instead of generated events")
 	benchmarkLoad       = flag.String("load", "redis", "generated requests: redis, listing (the same with one KEYS) or sql")
 	shouldPlan          = flag.Bool("plan", false, "also time the plans for 10 and for all processes")
+	isWhole             = flag.Bool("whole", false, "do not divide a long run into periods")
 	shouldDigest        = flag.Bool("digest", false, "also print a hash of all edges")
 )
 
@@ -126,6 +128,13 @@ type stageTimer struct {
 	user, system time.Duration
 	// peakSize is the largest resident set of any stage, in bytes.
 	peakSize float64
+	totals   []*stageTotal
+}
+
+// stageTotal sums a stage over the periods.
+type stageTotal struct {
+	name                            string
+	elapsed, user, system, peakSize float64
 }
 
 // resetPeakSize returns the largest resident set since its last call, in bytes.
@@ -138,17 +147,24 @@ func resetPeakSize() float64 {
 	return kibibyteCount * 1024
 }
 
-// startStage ends the current stage. An empty name starts none.
+// startStage ends the current stage. An empty name starts none, and prints the sums.
 func (t *stageTimer) startStage(name string) {
 	user, system := getCPUTimes()
 	peakSize := resetPeakSize()
 	if elapsed := time.Since(t.start).Seconds(); t.name != "" {
-		userSeconds, systemSeconds := (user - t.user).Seconds(), (system - t.system).Seconds()
-		fmt.Printf("%-8s %6.2f s, user %5.1f s, system %5.1f s, %4.1f cores, %4.0f MB\n",
-			t.name, elapsed, userSeconds, systemSeconds, (userSeconds+systemSeconds)/elapsed, peakSize/1e6)
-		t.peakSize = max(t.peakSize, peakSize)
+		if !slices.ContainsFunc(t.totals, func(total *stageTotal) bool { return total.name == t.name }) {
+			t.totals = append(t.totals, &stageTotal{name: t.name})
+		}
+		total := t.totals[slices.IndexFunc(t.totals, func(total *stageTotal) bool { return total.name == t.name })]
+		total.elapsed, total.user, total.system = total.elapsed+elapsed, total.user+(user-t.user).Seconds(), total.system+(system-t.system).Seconds()
+		total.peakSize, t.peakSize = max(total.peakSize, peakSize), max(t.peakSize, peakSize)
 	}
-	*t = stageTimer{name, time.Now(), user, system, t.peakSize}
+	for ; name == "" && len(t.totals) > 0; t.totals = t.totals[1:] {
+		total := t.totals[0]
+		fmt.Printf("%-8s %6.2f s, user %5.1f s, system %5.1f s, %4.1f cores, %4.0f MB\n",
+			total.name, total.elapsed, total.user, total.system, (total.user+total.system)/total.elapsed, total.peakSize/1e6)
+	}
+	*t = stageTimer{name, time.Now(), user, system, t.peakSize, t.totals}
 }
 
 func measureIndex(b *testing.B, log event.Log, parentDirectory string) (index *causal.Index) {
@@ -167,6 +183,9 @@ func measureIndex(b *testing.B, log event.Log, parentDirectory string) (index *c
 		timer.startStage(name)
 		pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("stage", name)))
 	}}
+	if *isWhole {
+		options.Periods.MinRunEventCount = math.MaxUint64
+	}
 	debug.FreeOSMemory()
 	start := time.Now()
 	if index, err = causal.Open(b.Context(), log, options); err != nil {
