@@ -2,7 +2,7 @@ package lsm
 
 // A table is blocks of sorted entries, followed by a block that describes them. Each block is
 //
-//	S2-compressed content, CRC-32C of that (u32, little-endian)
+//	Snappy-compressed content, CRC-32C of that (u32, little-endian)
 //
 // The content of the last has the last key, the stored size and the Bloom filter of each other block. That of the others is
 // pairs of a key and a value. All are length-prefixed, and an empty value marks a deleted key.
@@ -19,7 +19,7 @@ import (
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
@@ -77,7 +77,7 @@ func cutString(content string) (text, rest string, isValid bool) {
 }
 
 func appendBlock(buffer, content []byte) []byte {
-	compressed := s2.Encode(nil, content)
+	compressed := snappy.Encode(nil, content)
 	return binary.LittleEndian.AppendUint32(append(buffer, compressed...), object.Checksum(compressed))
 }
 
@@ -102,9 +102,9 @@ func readBlock(source disk.Disk, path string, start, end int64) (string, error) 
 		return "", err
 	}
 	compressed := stored[:len(stored)-4]
-	size, err := s2.DecodedLen(compressed)
+	size, err := snappy.DecodedLen(compressed)
 	if err == nil && size <= maxBlockSize && object.Checksum(compressed) == binary.LittleEndian.Uint32(stored[len(compressed):]) {
-		if buffers[1], err = s2.Decode(buffers[1][:cap(buffers[1])], compressed); err == nil {
+		if buffers[1], err = snappy.Decode(buffers[1][:cap(buffers[1])], compressed); err == nil {
 			return string(buffers[1]), nil
 		}
 	}

@@ -74,7 +74,7 @@ type timestamp struct {
 func (a *archivedObject) encode() string {
 	encoder := object.Encoder{Buffer: make([]byte, 0, 256)}
 	encoder.PutInfo(a.Info)
-	for _, field := range []uint64{a.Bundle, uint64(a.Offset), uint64(a.extent.Size), a.sequence,
+	for _, field := range []uint64{a.Bundle, uint64(a.Offset), uint64(a.ByteCount), a.sequence,
 		uint64(a.writeTime.wallTime), uint64(a.writeTime.processID), uint64(a.writeTime.uptime)} {
 		encoder.PutUint(field)
 	}
@@ -234,7 +234,7 @@ func (e *engine) replaceInIndexLocked(previous, next *archivedObject) {
 		changed, value, sequence = next, next.encode(), encodeSequence(next.sequence)
 		e.archive.lastSequence.Store(max(e.archive.lastSequence.Load(), next.sequence))
 		index.Set(changePrefix+sequence, value)
-		state.ObjectCount, state.StoredBytes = state.ObjectCount+1, state.StoredBytes+next.Position.Size
+		state.ObjectCount, state.StoredBytes = state.ObjectCount+1, state.StoredBytes+next.Size
 		state.Bundles[next.Bundle].ObjectCount++
 	}
 	fingerprint := changed.GetFingerprint()
@@ -247,7 +247,7 @@ func (e *engine) replaceInIndexLocked(previous, next *archivedObject) {
 	if next == nil || next.sequence != previous.sequence {
 		index.Set(changePrefix+encodeSequence(previous.sequence), "")
 	}
-	state.ObjectCount, state.StoredBytes = state.ObjectCount-1, state.StoredBytes-previous.Position.Size
+	state.ObjectCount, state.StoredBytes = state.ObjectCount-1, state.StoredBytes-previous.Size
 	state.Bundles[previous.Bundle].ObjectCount--
 	state.Erasures = append(state.Erasures, previous.extent)
 }
@@ -268,7 +268,7 @@ func (e *engine) openArchived(fingerprint object.Fingerprint) {
 			return
 		}
 		file := newObjectFile(archived.Key)
-		content := append(encodeHeader(file.key, object.Position{}), make([]byte, archived.Position.Size)...)
+		content := append(encodeHeader(file.key, object.Position{}), make([]byte, archived.Size)...)
 		_, err := archived.readAt(e.disk, content[file.dataOffset:], 0)
 		file.bufferBytes(content, 0)
 		file.written, file.durable, file.writeTime, file.archived, file.hasReadError = archived.Position, archived.Position, e.decodeTime(archived.writeTime), archived, isIOError(err)

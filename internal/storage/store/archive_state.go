@@ -131,10 +131,10 @@ func (e *engine) eraseExtents(extents []extent, emptyBundles []uint64) error {
 	sorted := slices.SortedFunc(slices.Values(extents), func(a, b extent) int { return cmp.Or(cmp.Compare(a.Bundle, b.Bundle), cmp.Compare(a.Offset, b.Offset)) })
 	for len(sorted) > 0 {
 		hole := sorted[0]
-		for sorted = sorted[1:]; len(sorted) > 0 && sorted[0].Bundle == hole.Bundle && sorted[0].Offset == hole.Offset+hole.Size; sorted = sorted[1:] {
-			hole.Size += sorted[0].Size
+		for sorted = sorted[1:]; len(sorted) > 0 && sorted[0].Bundle == hole.Bundle && sorted[0].Offset == hole.Offset+hole.ByteCount; sorted = sorted[1:] {
+			hole.ByteCount += sorted[0].ByteCount
 		}
-		if err := e.disk.Erase(getBundlePath(hole.Bundle), hole.Offset, hole.Size); err == nil {
+		if err := e.disk.Erase(getBundlePath(hole.Bundle), hole.Offset, hole.ByteCount); err == nil {
 			paths = append(paths, getBundlePath(hole.Bundle))
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -133,7 +133,7 @@ func (e *engine) archiveBatch(candidates []archiveCandidate) error {
 	var copied []archiveCandidate
 	for _, next := range candidates {
 		archived := &archivedObject{Info: object.Info{Key: next.file.key, Position: next.end}}
-		entries, err := next.file.readBytes(e.disk, 0, archived.Position.Size)
+		entries, err := next.file.readBytes(e.disk, 0, archived.Size)
 		if err == nil {
 			next.data, err = verifyEntries(entries, archived.Position)
 		}
@@ -143,7 +143,7 @@ func (e *engine) archiveBatch(candidates []archiveCandidate) error {
 		}
 		archived.Bundle, archived.Offset, archived.writeTime = bundle, offset+int64(len(content)), e.encodeTime(e.getModificationTime(next.file))
 		content = append(append(content, archived.encodeHeader()...), entries...)
-		archived.extent.Size = offset + int64(len(content)) - archived.Offset
+		archived.ByteCount = offset + int64(len(content)) - archived.Offset
 		next.archived = archived
 		copied = append(copied, next)
 	}

@@ -46,8 +46,9 @@ func (e *engine) addReferences(link *objectFile, data []byte) error {
 		if e.blobReferences[hash]++; needsNoCheck[index] {
 			continue
 		}
-		if blob := e.filesByFingerprint[object.GetBlobKey(hash).GetFingerprint()]; blob == nil || blob.durable.Size == 0 {
-			e.missingBlobs[hash] = e.missingBlobs[hash] // keeps a lease
+		_, isMissing := e.missingBlobs[hash]
+		if blob := e.filesByFingerprint[object.GetBlobKey(hash).GetFingerprint()]; !isMissing && (blob == nil || blob.durable.Size == 0) {
+			e.missingBlobs[hash] = time.Time{}
 		}
 	}
 	return nil

@@ -30,9 +30,9 @@ const (
 
 // extent is the place of an object and its header.
 type extent struct {
-	Bundle uint64 `json:"bundle"`
-	Offset int64  `json:"offset"`
-	Size   int64  `json:"size"`
+	Bundle    uint64 `json:"bundle"`
+	Offset    int64  `json:"offset"`
+	ByteCount int64  `json:"byte_count"`
 }
 
 func getBundlePath(id uint64) string { return fmt.Sprintf("%s/%016x", bundleDirectory, id) }
@@ -53,7 +53,7 @@ func (a *archivedObject) encodeHeader() []byte {
 
 // readAt is Disk.ReadAt on the object's entries. buffer must not extend past them.
 func (a *archivedObject) readAt(disk Disk, buffer []byte, offset uint64) (int, error) {
-	return disk.ReadAt(getBundlePath(a.Bundle), buffer, a.Offset+a.extent.Size-int64(a.Position.Size-offset))
+	return disk.ReadAt(getBundlePath(a.Bundle), buffer, a.Offset+a.ByteCount-int64(a.Size-offset))
 }
 
 // verifyEntries checks the whole hash chain of an object, and returns the data of its last entry.
@@ -70,7 +70,7 @@ func verifyEntries(entries []byte, end object.Position) (data []byte, err error)
 
 // verify reads the object and its header.
 func (a *archivedObject) verify(disk Disk) error {
-	content, header := make([]byte, a.extent.Size), a.encodeHeader()
+	content, header := make([]byte, a.ByteCount), a.encodeHeader()
 	if _, err := disk.ReadAt(getBundlePath(a.Bundle), content, a.Offset); err != nil {
 		return err
 	}
@@ -90,13 +90,13 @@ func scanBundle(id uint64, content []byte, visit func(archived *archivedObject, 
 		}
 		decoder := object.Decoder{Buffer: content[offset+bundleFieldOffset:]}
 		archived := &archivedObject{Info: decoder.GetInfo(), writeTime: timestamp{wallTime: int64(decoder.GetUint())}, extent: extent{Bundle: id, Offset: int64(offset)}}
-		if archived.Validate() != nil || archived.Position.Size > maxArchivedSize || !bytes.HasPrefix(content[offset:], archived.encodeHeader()) {
+		if archived.Validate() != nil || archived.Size > maxArchivedSize || !bytes.HasPrefix(content[offset:], archived.encodeHeader()) {
 			offset++
 			continue
 		}
 		start := offset + len(archived.encodeHeader())
-		archived.extent.Size = int64(start-offset) + int64(archived.Position.Size)
-		offset = min(start+int(archived.Position.Size), len(content))
+		archived.ByteCount = int64(start-offset) + int64(archived.Size)
+		offset = min(start+int(archived.Size), len(content))
 		if err := visit(archived, content[start:offset]); err != nil {
 			return err
 		}

@@ -149,7 +149,7 @@ func (f *objectFile) readBytes(disk Disk, offset, size uint64) ([]byte, error) {
 		count, err = f.readAt(disk, buffer, f.dataOffset+int64(offset))
 	}
 	if source := f.source.Load(); source != nil { // possibly since the read
-		count, err = source.readAt(disk, buffer[:min(size, source.Position.Size-min(offset, source.Position.Size))], offset)
+		count, err = source.readAt(disk, buffer[:min(size, source.Size-min(offset, source.Size))], offset)
 	}
 	if errors.Is(err, io.EOF) {
 		err = nil

@@ -75,10 +75,10 @@ func (e *engine) indexBundle(id uint64) error {
 		if gap := content[lastOffset:archived.Offset]; !disk.IsZero(gap) {
 			state.Erasures = append(state.Erasures, extent{id, lastOffset, int64(len(gap))})
 		}
-		lastOffset = min(archived.Offset+archived.extent.Size, int64(len(content)))
+		lastOffset = min(archived.Offset+archived.ByteCount, int64(len(content)))
 		data, err := verifyEntries(entries, archived.Position)
 		previous := e.findArchived(archived.GetFingerprint())
-		if err != nil || previous != nil && previous.Position.Size >= archived.Position.Size {
+		if err != nil || previous != nil && previous.Size >= archived.Size {
 			if state.Erasures = append(state.Erasures, archived.extent); err != nil {
 				return e.extractDamaged(archived, entries)
 			}
@@ -100,7 +100,7 @@ func (e *engine) indexBundle(id uint64) error {
 	// The end of the bundle may never have been synced, or be in the page cache only after a failed sync.
 	for _, next := range intact {
 		if err == nil && next.Offset >= int64(len(content))-2*(archiveBatchSize+maxArchivedSize) {
-			err = e.disk.WriteAt(getBundlePath(id), content[next.Offset:][:next.Size], next.Offset)
+			err = e.disk.WriteAt(getBundlePath(id), content[next.Offset:][:next.ByteCount], next.Offset)
 		}
 	}
 	return cmp.Or(err, e.syncPath(getBundlePath(id)))

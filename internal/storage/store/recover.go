@@ -131,7 +131,7 @@ func (e *engine) loadFile(path string) error {
 	}
 	// A crash may have undone the deletion of the file, or have come before an opened object was written in full.
 	archived := e.findArchived(file.fingerprint)
-	isObsolete := archived != nil && (archived.Position.Size > file.written.Size || archived.Position == synced && size < synced.Size)
+	isObsolete := archived != nil && (archived.Size > file.written.Size || archived.Position == synced && size < synced.Size)
 	if err == nil && isObsolete {
 		return e.resetFile(file)
 	}

@@ -116,8 +116,8 @@ func (e *engine) scrubArchive(sleep func(time.Duration)) {
 				if err := archived.verify(e.disk); err != nil {
 					_ = e.classifyReadError(e.newArchivedFile(archived), err)
 				}
-				size, next = size+int(archived.extent.Size), archived.sequence+1
-				if e.pacer.wait(e.ctx, int(archived.extent.Size)) != nil {
+				size, next = size+int(archived.ByteCount), archived.sequence+1
+				if e.pacer.wait(e.ctx, int(archived.ByteCount)) != nil {
 					return
 				}
 			}
