@@ -31,6 +31,7 @@ const (
 type archiveCandidate struct {
 	file     *objectFile
 	end      object.Position
+	hasFile  bool            // that has been synced
 	archived *archivedObject // once it is copied
 	data     []byte          // of a link or tombstone
 }
@@ -71,9 +72,9 @@ func (e *engine) selectCandidates(files []*objectFile) (candidates []archiveCand
 		e.mutex.Lock()
 		// A short new stream is archived in place of its first sync, since most never grow again.
 		if e.isClosableLocked(file) && (file.isIdle() || file.archived == nil && !file.hasDirectoryEntry && file.durable.Size < flushSize) {
-			switch next := (archiveCandidate{file: file, end: file.durable}); {
+			switch next := (archiveCandidate{file: file, end: file.durable, hasFile: file.hasDirectoryEntry}); {
 			case file.isArchivedInFull():
-			case file.hasDirectoryEntry:
+			case next.hasFile:
 				synced = append(synced, next)
 			default:
 				candidates = append(candidates, next)
@@ -112,8 +113,12 @@ func (e *engine) archiveObjects() error {
 		if err := e.archiveBatch(candidates[:count]); err != nil {
 			return cmp.Or(e.commitIndex(), err) // that may free space
 		}
-		_ = e.pacer.wait(e.ctx, int(size)) // the commit follows either way
-		if candidates, roundSize = candidates[count:], roundSize+size; len(candidates) > 0 && (roundSize > maxRoundSize || e.archive.index.GetChangeSize() > maxIndexChangeSize) {
+		if candidates[0].hasFile {
+			_ = e.pacer.wait(e.ctx, int(size)) // the commit follows either way
+		}
+		candidates, roundSize = candidates[count:], roundSize+size
+		// What is only in the journal cannot wait, since the checkpoint would give it a file and a sync.
+		if len(candidates) > 0 && candidates[0].hasFile && (roundSize > maxRoundSize || e.archive.index.GetChangeSize() > maxIndexChangeSize) {
 			e.archiveWakeup.notify()
 			break
 		}
