@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"reprise/internal/base/parallel"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -75,15 +76,21 @@ func (c *Client) confirmRemoval(ctx context.Context, data []byte) (isSaved bool,
 
 // selectFinishedIntents returns those of intents for which confirmRemoval succeeds. It returns no
 // copy of an intent, because that also stands for the copies of the run.
-func (c *Client) selectFinishedIntents(ctx context.Context, intents []Object) []Object {
-	return slices.DeleteFunc(intents, func(intent Object) bool {
-		data, err := c.readData(ctx, intent.Key)
-		if err != nil || isIntentCopy(intent) {
-			return true
+// It takes them concurrently: each attempt that times out adds one, and the next must not be slower for it.
+func (c *Client) selectFinishedIntents(ctx context.Context, intents []Object) (finished []Object) {
+	isFinished := make([]bool, len(intents))
+	_ = parallel.RunWithLimit(ctx, len(intents), uploadConcurrency, func(ctx context.Context, index int) error {
+		if data, err := c.readData(ctx, intents[index].Key); err == nil && !isIntentCopy(intents[index]) {
+			isFinished[index], _ = c.confirmRemoval(ctx, data)
 		}
-		isSaved, _ := c.confirmRemoval(ctx, data)
-		return !isSaved
+		return nil
 	})
+	for index, intent := range intents {
+		if isFinished[index] {
+			finished = append(finished, intent)
+		}
+	}
+	return finished
 }
 
 func isIntentCopy(intent Object) bool {
