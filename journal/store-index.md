@@ -83,3 +83,5 @@ were to come from the same run, so the pacer has only a unit test. Next time: fi
 
 The simulations run with archiving from seed 1,200,000 on. Seed 1205935 found that a store made no progress when it finished the intents of interrupted expiries one after the other.
 Review found two faults that they had missed: an archived tombstone that was applied before the journal's replay deleted a confirmed stream, and ages were wrong after a boot with a wrong clock.
+Seed 1200431 of `TestRetentionSimulation` still fails. The maintainers mostly find no available store for over two minutes, by when the simulation's short-lived tombstone is forgotten, so a removed script's
+remainder stays. Real tombstones last four weeks. I did not find out why the status probes fail for so long in that schedule.
