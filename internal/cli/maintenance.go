@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -61,7 +62,7 @@ func newStoreMaintainer(configuration *config.Config, storeName string, client *
 func runChildProcess(ctx context.Context, storeName, flag, value string, logs io.Writer) error {
 	var output bytes.Buffer
 	child := exec.CommandContext(ctx, "/proc/self/exe", "store", "--name", storeName, "--"+flag+"="+value)
-	child.Args[0], child.SysProcAttr = os.Args[0], &syscall.SysProcAttr{Setpgid: true, Pdeathsig: unix.SIGKILL}
+	child.Args[0], child.SysProcAttr = os.Args[0], &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGKILL}
 	child.Stdout, child.Stderr = logs, &output
 	if err := child.Run(); err != nil {
 		firstLine, _, _ := bytes.Cut(output.Bytes(), []byte("\n"))
@@ -72,9 +73,11 @@ func runChildProcess(ctx context.Context, storeName, flag, value string, logs io
 
 // runAsChildProcess calls run in the child of runChildProcess.
 func runAsChildProcess(storeName string, run func(*recording.Catalog) error) error {
-	// A build also works where these two are denied. Only a process group names all threads.
+	// A build also works where these are denied. Only a process group names all threads. Linux first divides
+	// the CPU between sessions, so the child has its own, and not the share of the store.
 	const niceness, maxOOMScore = 10, "1000"
 	_ = unix.Setpriority(unix.PRIO_PGRP, os.Getpid(), niceness)
+	_ = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(niceness)), 0)
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte(maxOOMScore), 0)
 	configuration, err := loadConfig()
 	if err != nil {

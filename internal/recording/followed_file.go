@@ -106,7 +106,7 @@ func (f *followedFile) extendFile(ctx context.Context, opened *Recording) error 
 	if errors.Is(err, growing.ErrDeclined) {
 		return nil
 	}
-	const maxChunkCount = 512 // in one window, which is held in memory
+	const maxChunkCount = maxWindowSize / followedChunkSize
 	for err == nil && int64(len(f.saved.Chunks)+1)*followedChunkSize <= f.stableSize {
 		err = f.saveChunks(ctx, min(int(f.stableSize/followedChunkSize)-len(f.saved.Chunks), maxChunkCount))
 	}

@@ -49,8 +49,9 @@ type Follower struct {
 	growthTimes map[string]time.Time
 	lengths     map[string]uint64
 
-	packFile *os.File
-	pack     *pack.Growing
+	maxWindowSize int64
+	packFile      *os.File
+	pack          *pack.Growing
 	// packWindows hold the first savedPackSize bytes of packFile. packStarts has the offset of each.
 	packWindows   []string
 	packStarts    []int64
@@ -70,7 +71,7 @@ func NewFollower(catalog *Catalog, runName string, files []FollowedFile, logger 
 	}
 	follower := &Follower{
 		catalog: catalog, runName: runName, name: rand.Text(), logger: logger, sealer: catalog.newSealer(1), growthTimes: map[string]time.Time{}, lengths: map[string]uint64{},
-		packFile: packFile, pack: pack.NewGrowing(packFile, catalog.repackCoreCount), requests: map[Hash]*Summary{},
+		maxWindowSize: maxWindowSize, packFile: packFile, pack: pack.NewGrowing(packFile, catalog.repackCoreCount), requests: map[Hash]*Summary{},
 	}
 	for _, file := range files {
 		follower.files = append(follower.files, &followedFile{FollowedFile: file, follower: follower})
@@ -241,7 +242,7 @@ func (f *Follower) extendWindows(ctx context.Context, run *quorum.Run, now time.
 		return err
 	}
 	var tasks errgroup.Group
-	tasks.Go(func() error { return f.savePackWindow(ctx) })
+	tasks.Go(func() error { return f.savePackWindows(ctx) })
 	for _, file := range f.files {
 		tasks.Go(func() error { return file.extendFile(ctx, opened) })
 	}
@@ -262,15 +263,17 @@ func (f *Follower) extendPack(ctx context.Context, manifest *sealedManifest) (*R
 	return opened, nil
 }
 
-func (f *Follower) savePackWindow(ctx context.Context) error {
-	if f.savedPackSize == f.pack.GetSize() {
-		return nil
+// savePackWindows saves the blocks that no window has, in windows of about maxWindowSize.
+func (f *Follower) savePackWindows(ctx context.Context) error {
+	for f.savedPackSize < f.pack.GetSize() {
+		end := f.pack.FindBlockEnd(f.savedPackSize + f.maxWindowSize)
+		name, err := f.saveWindow(ctx, newFileContent(f.packFile, f.savedPackSize, end))
+		if err != nil {
+			return err
+		}
+		f.packWindows, f.packStarts, f.savedPackSize = append(f.packWindows, name), append(f.packStarts, f.savedPackSize), end
 	}
-	name, err := f.saveWindow(ctx, newFileContent(f.packFile, f.savedPackSize, f.pack.GetSize()))
-	if err == nil {
-		f.packWindows, f.packStarts, f.savedPackSize = append(f.packWindows, name), append(f.packStarts, f.savedPackSize), f.pack.GetSize()
-	}
-	return err
+	return nil
 }
 
 // publishRecording announces the pack and the derived files of a recording, each as soon as it is complete.
@@ -292,7 +295,7 @@ func (f *Follower) publishRecording(ctx context.Context, id Hash) error {
 	}
 	var tasks errgroup.Group
 	tasks.Go(func() error {
-		err := f.savePackWindow(ctx)
+		err := f.savePackWindows(ctx)
 		if err == nil {
 			err = opened.announceValue(ctx, getPackRecordPrefix(opened.ID), locateBlocks(&opened.pack.Load().Index, f.packWindows, f.packStarts))
 		}

@@ -127,6 +127,7 @@ func TestFollowerPublishesWhatAReaderWouldBuild(t *testing.T) {
 	run, random := newGrowingRun(t), rand.New(rand.NewPCG(1, 2))
 	saveSome := func() { run.saveEvents(func() int { return 1 + random.IntN(20) }) }
 	follower := run.newFollower()
+	follower.maxWindowSize = 500 // so that an extension has several windows
 	for round := range 8 {
 		saveSome()
 		run.extendWindows(follower)
@@ -219,7 +220,7 @@ func TestWindowThatIsSavedAfterRemovalIsGarbageUnderAReusedName(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, run.newCatalog().RemoveRun(run.ctx, growingRunName, false))
 	run.SaveRun(growingRunName, 1)
-	requireNoError(t, follower.savePackWindow(run.ctx))
+	requireNoError(t, follower.savePackWindows(run.ctx))
 	run.extendWindows(run.newFollower())
 
 	listed, err := run.client.GetRun(run.ctx, growingRunName)

@@ -27,6 +27,9 @@ const (
 	windowPrefix     = "window1/"
 	doneSuffix       = "/done/"
 	progressInterval = 2 * time.Second
+	// A store syncs a window at once, and the segments of all runs wait behind that. maxWindowSize keeps it short.
+	maxWindowSize                     = 8 << 20
+	windowPauseFactor, maxWindowPause = 2, 200 * time.Millisecond
 	// requestPollInterval is how often a waiting reader lists the run.
 	requestPollInterval = 40 * time.Millisecond
 )
@@ -46,9 +49,15 @@ func (c *Catalog) NeedsFollower(run *quorum.Run) bool {
 }
 
 // saveWindow returns the name of a new window. It is random, since a removed name cannot be saved again.
+// Unless a reader waits, it then pauses, to leave the stores' disks to the agents.
 func (f *Follower) saveWindow(ctx context.Context, content quorum.Content) (string, error) {
 	name := windowPrefix + f.name + "/" + f.streamTag + "-" + rand.Text()
-	return name, f.catalog.client.PutDerived(ctx, f.runName, name, content)
+	startTime := time.Now()
+	err := f.catalog.client.PutDerived(ctx, f.runName, name, content)
+	if err == nil && len(f.listPending()) == 0 {
+		err = retry.SleepFor(ctx, min(windowPauseFactor*time.Since(startTime), maxWindowPause))
+	}
+	return name, err
 }
 
 func newFileContent(file *os.File, start, end int64) quorum.Content {

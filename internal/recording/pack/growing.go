@@ -16,8 +16,10 @@ import (
 // Growing is the pack of a run that is still being saved. It reads each segment once, and only appends
 // to its file, so the packs of all recordings of the run share their blocks.
 type Growing struct {
-	file      *os.File
-	size      int64
+	file *os.File
+	size int64
+	// blockEnds has the end of each block in the file, ascending.
+	blockEnds []int64
 	coreCount int
 	streams   map[string]*streamState
 	blocks    map[supplier][]StoredBlock // in event order
@@ -46,6 +48,14 @@ func NewGrowing(file *os.File, coreCount int) *Growing {
 // GetSize returns the size of the blocks in the file.
 func (g *Growing) GetSize() int64 { return g.size }
 
+// FindBlockEnd returns the first offset from offset on that no block spans, or else the size.
+func (g *Growing) FindBlockEnd(offset int64) int64 {
+	if index, _ := slices.BinarySearch(g.blockEnds, offset); index < len(g.blockEnds) {
+		return g.blockEnds[index]
+	}
+	return g.size
+}
+
 // Extend packs the segments of input that are new, and returns the index of input, which may also be
 // older than an earlier one. The pack cannot be used after an error.
 func (g *Growing) Extend(ctx context.Context, input *Input) (*Index, error) {
@@ -72,12 +82,17 @@ func (g *Growing) Extend(ctx context.Context, input *Input) (*Index, error) {
 	if err := packer.repackStreams(ctx, states); err != nil {
 		return nil, err
 	}
+	knownCount := len(g.blockEnds)
 	for _, writers := range packer.spans {
 		for _, writer := range writers {
+			for _, block := range writer.blocks {
+				g.blockEnds = append(g.blockEnds, block.Offset+int64(block.Size))
+			}
 			key := supplier{writer.key, input.Streams[writer.Stream].Name}
 			g.blocks[key] = append(g.blocks[key], writer.blocks...)
 		}
 	}
+	slices.Sort(g.blockEnds[knownCount:])
 	defer func() { g.size = packer.fileSize }()
 	return g.buildIndex(input, packer, states)
 }
