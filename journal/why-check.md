@@ -3,7 +3,7 @@
 ## The problem
 
 `why` had been scored on its author's examples, and then stated wrong causes with confidence on other failures. The target is 90% right on the first try,
-no wrong cause stated as confirmed or probable, and no denial of a real race. **No set below meets it on the first try.**
+no wrong cause stated as confirmed or probable, and no denial of a real race. Only the eighth set meets it on the first try, and by the smallest margin.
 
 ## The method
 
@@ -42,8 +42,9 @@ It needs the Debian packages of those clients and servers, and it is not part of
 | Fifth, after [the wait-for graph](waits.md) and following symptoms back | e98d267 | 60 | 15 | 42 (70%) | 12 | 6 | 59 |
 | Sixth, after looking at a whole device | c431a57 | 60 | 15 | 50 (83%) | 5 | 5 | 60 |
 | Seventh | e388ced | 60 | 15 | 51 (85%) | 7 | 2 | 59 |
+| Eighth, graded by its author | 118b358 | 60 | 15 | 54 (90%) | 6 | 0 | 60 |
 
-The second row shows only that the reported misses were fixed. Every other set was unseen when it was scored, and its misses were then fixed. The second and third sets avoid the
+The second row shows only that the reported misses were fixed. Every other set was unseen when it was scored, and the misses of all but the eighth were then worked on. The second and third sets avoid the
 mechanisms of the earlier ones, so they have more unusual failures. From the fourth on, each is a sample of what its author took to be common, so mechanisms recur. The fourth and fifth
 have one author, and so have the sixth and seventh. Those four were graded by the author of the changes to `why`. Where no replay is suggested, SQLite in WAL mode had left a gap.
 
@@ -154,3 +155,17 @@ rests on the absence of a decoded write, so it is now always unconfirmed. This w
 | Sixth | `OperatorEditsIntentDuringPush`, `IndexBuildBlocksEvents` | A bystander in another database was blamed for what an unrecorded client did |
 | Sixth | `SnmpRowIndexCreatedFirst` | A success in a protocol whose framing is not known was ignored by the client, which refuted the true cause |
 | Seventh | `OwnLeaseExpiresUnrefreshed`, `SshUploadReadBeforeComplete` | An idle thread at exit counted as a timeout; `known_hosts` counted as part of a request |
+
+## Misses of the eighth set
+
+It was scored at a load of 150 to 505 on 32 cores. Three answers that count as right are partial or have an unfitting heading; without them the rate is 85%.
+With 60 cases, the 95% interval of 90% reaches from about 80% to 95%, and that of no wrong answer up to 6%.
+
+| Scenario | What `why` printed |
+|---|---|
+| `ApprovalSweptBeforePoll`, `ImageAndDigestReadMidRelease` | An unconfirmed cause, since the time for experiments ran out. The first was the true one |
+| `NightlyTableCopyBlocksWriter` | The timeout. The holder was not recorded |
+| `OperatorOverwritesSnmpLocation` | An error in the script, unconfirmed. The writer was not recorded |
+| `NeighborRegisteredBetweenCheckAndInsert`, `WorkOrderClaimedByTwoDispatchers` | The other script, without the check that had gone stale |
+
+`testbed/whycheck/waits_*.py` holds 139 more failures, which the author of the wait-for graph wrote in batches to find its gaps. 72% of them were right on the first try; see [waits.md](waits.md).

@@ -197,6 +197,9 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Confidence, cause.Evidence = Confirmed, "The process was ended while it waited for this."
 	case tier == tierQuotedError:
 		cause.Confidence, cause.Evidence = Confirmed, "The script's message reports this error."
+		if found.kind == LockWait && !found.isUnattributed {
+			cause.Evidence += " The holder follows from the recorded requests."
+		}
 	case tier == tierRemaining && found.isProgram:
 		cause.Confidence, cause.Evidence = Unconfirmed, "Nothing shows why that program failed."
 	case tier == tierRemaining && found.isSelfContained:
