@@ -41,6 +41,9 @@ The intermediate process shares the script's descriptor table and drops it with 
 A fork cannot keep the bound of 1 ms for a large heap, so the agent estimates it and by default asks only within that bound. Such a default leaves out most real daemons, and the other
 choice, one pause of 3 to 70 ms after a gap, breaks a promise that operators have been given. It is therefore a setting.
 
+The first estimate, 0.4 ms plus 0.03 ms per MiB, was a guess, and would have admitted a Python process of 16 MiB. That paused for 1.5, 1.5 and 2.8 ms on a busy machine, so the estimate is now 0.5 ms plus 0.07 ms per MiB.
+It has not been measured on an idle one.
+
 The first design held the process's events until the memory had been read, so that the event of the fork could carry the blob's hash. That risks the next overflow. The agent now asks for a separate
 event when the blob is ready, and the position is inside the checkpoint.
 

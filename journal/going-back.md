@@ -78,3 +78,15 @@ With snapshots, most of a step was no longer the move. These figures are for the
 
 Snapshots took 15% of the first move, half of it to measure their memory. A process with a heap of 480 MB stepped back in a median of 126 ms. One that computes for 50 ms between accesses took a median of 11 ms and at most
 677 ms, when a step crossed the wider interval behind the last few snapshots.
+
+Alternately with release 0.1.0, on the same recordings and 32 cores. That release made 3 steps of each kind, and snapshots 100. No idle machine was available.
+
+| Run | Load average | 0.1.0: slowest step | Snapshots: p99 of the slower kind | First stop: 0.1.0, snapshots |
+|---|---|---|---|---|
+| `family` | 150 | 7.6 s | 136 ms | 6.7 s, 8.3 s |
+| `family` | 150 to 200 | 7.8 s | 265 ms | 8.4 s, 17.5 s |
+| `ten` | 145 | 4.9 s | 136 ms | 8.1 s, 18.6 s |
+| `ten` | 280 to 530 | 19.4 s | 337 ms | 20.2 s, 36.1 s |
+
+The first stop is the price. Each pause waits for the slowest process to get a core, and each fork is followed by page faults. On `ten` it took 6.7 to 7.3 s of CPU time, where `replay --until` of the same build took 5.3 s.
+Pausing only the script that is due, while the others run on, would remove the first cost, and is not built.

@@ -33,8 +33,8 @@ const (
 	minCheckpointInterval = 10 * time.Second
 	checkpointSpacing     = 250 * time.Millisecond
 
-	// These estimate how long a fork holds up a process, on a machine with a free core.
-	forkBaseTime, forkTimePerMiB, forkTimePerThread = 400 * time.Microsecond, 30 * time.Microsecond, 5 * time.Microsecond
+	// These estimate how long a fork holds up a process. Time in which it waits for a core adds to that.
+	forkBaseTime, forkTimePerMiB, forkTimePerThread = 500 * time.Microsecond, 70 * time.Microsecond, 5 * time.Microsecond
 )
 
 // checkpointState is the progress of one process. The zero value needs no checkpoint.
