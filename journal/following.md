@@ -41,7 +41,7 @@ A request that blocks across the boundary for more than 0.25 s is still held at 
 **Wrong guess: dropping old writes only loses proofs.** It adds them. With four values, 13 periods had 698 `proven` edges where the whole run had 56, because the last write of a value looked unique.
 All were right, but they rested on times across hosts. A Bloom filter of the dropped values leaves 198, whose values are repeated only later.
 
-Simulated stores with 8,000 requests on four hosts, in 13 periods (`TestPeriodsAreAsAccurateAsTheWholeRun`). No `proven` or `likely` edge was wrong in either.
+Simulated stores with 8,000 requests on four hosts, in 13 periods (`TestPeriodsAreAsAccurateAsTheWholeRun` with 1,000 requests for each script). No `proven` or `likely` edge was wrong in either.
 
 | Commands, values | Write-read and read-write orderings found: whole run, periods | Write-write |
 |---|---|---|

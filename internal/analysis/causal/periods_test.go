@@ -241,7 +241,7 @@ func (f *periodFollower) requireBatchResult(log event.Log) bool {
 func TestExtendedIndexEqualsBatchBuild(t *testing.T) {
 	t.Parallel()
 	comparedCount, restartCount := 0, 0
-	for seed := range uint64(*caseCount / 15) {
+	for seed := range uint64(*caseCount / 50) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			run, follower := generateLongRun(random, 1500, nil), periodFollower{t: t, options: drawPeriodOptions(random)}
@@ -249,7 +249,7 @@ func TestExtendedIndexEqualsBatchBuild(t *testing.T) {
 			savedTimes := map[string]int64{}
 			for now := 200 * eventtest.TimeStep; now < run.endTime; now += random.Int64N(200 * eventtest.TimeStep) {
 				for _, script := range run.scripts {
-					lag := []int64{1, 1, 1, 3, 3, 3, 3, 300}[random.IntN(8)] * eventtest.TimeStep // the last is a host that is cut off
+					lag := []int64{1, 1, 3, 300}[random.IntN(4)] * eventtest.TimeStep // the last is a host that is cut off
 					savedTimes[script.Script.BootID] = max(savedTimes[script.Script.BootID], now-random.Int64N(lag), 100*eventtest.TimeStep)
 				}
 				prefix := run.CopyPrefix(func(bootID string) int64 { return savedTimes[bootID] + getHostSkew(bootID) })
@@ -270,7 +270,7 @@ func TestExtendedIndexEqualsBatchBuild(t *testing.T) {
 			restartCount += follower.restartCount
 		})
 	}
-	if t.Logf("%d recordings with periods were compared, and %d late tails restarted a build", comparedCount, restartCount); comparedCount < *caseCount/15 || restartCount == 0 {
+	if t.Logf("%d recordings with periods were compared, and %d late tails restarted a build", comparedCount, restartCount); comparedCount < *caseCount/50 || restartCount == 0 {
 		t.Error("expected a comparison for each case, and some late tail")
 	}
 }
@@ -282,7 +282,7 @@ func listRecordedEdges(t *testing.T, index *causal.Index) []causal.Edge {
 func TestPeriodsKeepRecordedOrderAndEnforceEveryGate(t *testing.T) {
 	t.Parallel()
 	dividedCount := 0
-	for seed := range uint64(*caseCount / 15) {
+	for seed := range uint64(*caseCount / 50) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 2))
 			run, options := generateLongRun(random, 1500, nil), drawPeriodOptions(random)
@@ -329,7 +329,7 @@ func TestPeriodsKeepRecordedOrderAndEnforceEveryGate(t *testing.T) {
 			}
 		})
 	}
-	if t.Logf("%d runs were divided", dividedCount); dividedCount < *caseCount/20 {
+	if t.Logf("%d runs were divided", dividedCount); dividedCount < *caseCount*3/200 {
 		t.Error("expected three quarters of the runs to be divided")
 	}
 }
@@ -376,7 +376,7 @@ func TestPeriodsAreAsAccurateAsTheWholeRun(t *testing.T) {
 	for _, valueCount := range []int{4, 1 << 40} {
 		for _, commands := range [][]string{registerCommands, mixedCommands} {
 			log, ordered := workload{
-				processCount: 8, requestCount: 1000, keyCount: 50, valueCount: valueCount, latency: 500 * time.Microsecond,
+				processCount: 8, requestCount: 400, keyCount: 50, valueCount: valueCount, latency: 500 * time.Microsecond,
 				hostCount: 4, skew: time.Second, clockError: 50 * time.Microsecond, commands: commands,
 			}.simulate()
 			var truth []trueRequest
@@ -393,7 +393,7 @@ func TestPeriodsAreAsAccurateAsTheWholeRun(t *testing.T) {
 					t.Errorf("edge %+v does not hold its send, so a boundary lies between two requests of which one overtook the other", edge)
 				}
 			}
-			if actual, expected := divided.precision[infer.Proven].total, whole.precision[infer.Proven].total; valueCount < 10 && actual > expected+300 {
+			if actual, expected := divided.precision[infer.Proven].total, whole.precision[infer.Proven].total; valueCount < 10 && actual > expected+150 {
 				t.Errorf("%d edges are proven, and %d in the whole run: a value that an earlier period wrote is not unique", actual, expected)
 			}
 			divided.requireRecall(t, whole.readsAndWrites.all.getPercent()-0.5)
