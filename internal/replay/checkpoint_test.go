@@ -71,7 +71,7 @@ func TestEachCheckpointReplaysToTheEnd(t *testing.T) {
 			store := memoryStore{}
 			saveCheckpoints(t, log, store, countAccesses(log)/3+1)
 			firstCount := len(store)
-			saveCheckpoints(t, log, store, countAccesses(log)/9) // from a restored process
+			saveCheckpoints(t, log, store, countAccesses(log)/8) // from a restored process
 			if firstCount == 0 || len(store) == firstCount {
 				t.Fatalf("%d checkpoints were saved, and then %d more", firstCount, len(store)-firstCount)
 			}
