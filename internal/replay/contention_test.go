@@ -5,14 +5,15 @@ import (
 	"time"
 )
 
-func TestContentionNeedsAQuarterOfASampleAndExpires(t *testing.T) {
+func TestContentionNeedsAQuarterOfASampleAndBacksOff(t *testing.T) {
 	var meter contentionMeter
-	meter.addSearch(time.Second, sampleTime/2, sampleTime/5)
-	if meter.addSearch(time.Second, sampleTime/2, 0); meter.isContended(time.Second) {
-		t.Error("the loss of a fifth of the time is contention")
-	}
-	meter.addSearch(time.Second, sampleTime, sampleTime/2)
-	if !meter.isContended(time.Second) || meter.isContended(time.Second+contentionTime) {
-		t.Errorf("after the loss of half of the time, contention does not last for %v", contentionTime)
+	for index, sample := range []struct{ lostTime, expectedTime time.Duration }{
+		{sampleTime / 5, 0}, {sampleTime / 2, sampleTime}, {sampleTime / 2, 2 * sampleTime}, {0, 0}, {sampleTime / 2, sampleTime},
+	} {
+		now := time.Duration(index+1) * time.Minute
+		meter.addSearch(now, sampleTime, sample.lostTime)
+		if !meter.isContended(now+sample.expectedTime-1) || meter.isContended(now+sample.expectedTime) {
+			t.Errorf("after sample %d contention does not last for %v", index, sample.expectedTime)
+		}
 	}
 }
