@@ -74,7 +74,11 @@ user time from 8.7 to 6.9 s, which hardly showed in the wall time. So gated repl
 
 Beside eight busy loops on 8 cores, 400 scripts took 14.6 s instead of 22.7, but ten Python scripts took 4.8 s instead of 2.8. The first guess was the search, which uses
 up the poller's share. Ending it after a preemption left 5.0 s. The cause is the pinning: a pinned script waits for the whole time slice of its neighbor, and with ten scripts all
-others soon wait for it. So searches measure how much of their time they lose. Above a quarter, nothing searches for a second, and scripts are pinned only if there are four per core.
+others soon wait for it. So searches measure how much of their time they lose. Above a quarter, nothing searches for a while, and scripts are pinned only if there are four per core.
+
+The first version took 40 ms of all searches together as a sample, and then held for a second. With 28 pollers that is shorter than one garbage collection. On 32 idle cores 100 Python scripts
+took 4.0–4.9 s, against 2.9–3.1 for release 0.1.0, and 400 C scripts gained nothing. A sample now spans 0.1 s, and the hold doubles from that: 3.2–4.2 s against 3.4–4.0, and 4.6–5.3 s against
+5.7–6.7. The rows for 4 cores and the busy machine in the manual were measured before this change.
 
 ## Short processes
 
