@@ -152,3 +152,8 @@ did nothing, since 128 MiB is also the maximum. The test now accepts that one ki
 `gdb -ex run` hung. Its `vfork` child calls `PTRACE_TRACEME`, and the next trap of the shim then stopped it for a parent that was still waiting in `vfork`. Postponing that call until the exec would
 break the probes with which `gdb` and `strace` test the kernel. The process now leaves the recording at that call, which was a gap already. The first version left patched call sites leading into the shim, and a
 program that traced itself and then started threads crashed, because they shared one frame. Those sites now go straight to the kernel.
+
+## A handler that was removed too soon
+
+One of 10,070 recordings of the corpus died of `SIGALRM`, which it never does natively. A worker had deferred the signal and waited for the run lock, while Python's main thread restored the default action on its way out.
+Running the handler that was current at the arrival could enter an interpreter that is already finalized. So `sigaction` now waits until no thread has that signal deferred. A program that provokes this died 10 of 10 times, and now in 0 of 200.

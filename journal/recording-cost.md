@@ -255,3 +255,15 @@ The last row is within the noise. Its first version recognized the script's star
 
 Two designs were not built. Asking for admission before the runtime starts would save its 2 to 3 ms, and needs a second implementation of `record` that allocates nothing. Letting the script run up to its first effect
 would hide the admission behind an interpreter's start, and needs a way to refuse a script that has already begun.
+
+The final code, alternated with 0.1.0 in three runs on an idle machine:
+
+| Measure | 0.1.0 | After |
+|---|---|---|
+| Added to the start of `/bin/true`, ms | 10.1, 11.1, 11.7 | 6.9, 8.3, 8.4 |
+| Fork-heavy bash, % of native | 71.5, 69.9, 70.5 | 69.4, 68.6, 65.0 |
+| Added to a socket call, ns | 158, 169, 154 | 170, 192, 177 |
+| Added to a `write` to `/dev/null`, ns | 104, 102, 105 | 173, 132, 102 |
+| redis-py, % of native | 105.7, 96.9, 96.0 | 102.4, 99.4, 96.6 |
+
+On that machine the single processor's gain was not resolved. The intervals of the last three rows overlap widely, and twelve pinned alternations showed no difference for either call.
