@@ -40,3 +40,18 @@ Running to the first stop without gates, as going back does, would save about 2 
 - That `why` could stop reading a process after the access that it explains. A request without a reply is emitted only when its connection ends, and those matter most.
 - That the number of an edge's label could be a field of `Edge`. It differs between two builds of one index, and broke the tests that compare them.
 - The test for the masking windows found an older fault: the `END` line of a private key started a second match, which masked everything after it.
+
+## Figures of earlier builds
+
+These are seconds, on the runs and by the method of [Command performance](../docs/command-performance.md). The rows of `why`, `races` and `diff` are from release 0.1.0.
+
+| Command | Python | Shell | Payloads | Typical | Target for Typical |
+|---|---|---|---|---|---|
+| `why` | 0.27 | 0.77 | 2.39 | 1.5 | 2 |
+| `why`, hot key | 0.51 | 0.87 | 2.37 | 1.7 | 2 |
+| `races` | 0.41 | 0.94 | 1.57 | 2.7 |  |
+| `diff` | 1.02 | 1.85 | 1.55 | 4.2 |  |
+| `view`, first window | 0.44 | 1.49 | 1.99 | **2.05** | 2 |
+
+`why` missed 2 s on the payloads. The first window of `view` missed 2 s the first time, and then took 1.5 s. That build prepared 4 lanes in advance instead of 12.
+On 24 of the typical run's 400 scripts, on the idle machine, 4 lanes took 1.57 to 1.80 s against 1.14 to 1.26 s for 12.
