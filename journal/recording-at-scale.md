@@ -87,3 +87,107 @@ Alternating with the baseline, commit 91ac98b, on an idle machine:
 |---|---|---|---|---|---|---|---|
 | `typical` | 400 typical scripts, one run | 131,000 | 0.14 to 0.16 | 0.30 | 71 to 77 | 26 | 48 to 49 |
 | `burst` | 400 burst scripts, one run | 2.00 to 2.02 million | 1.01 to 1.21 | 1.80 to 1.84 | 95 to 203 | 37 to 40 | 62 to 89 |
+
+## Measurements of release 0.1.0
+
+[Recording performance](../docs/recording-performance.md#method) has the method.
+
+| Target | Result |
+|---|---|
+| 400 processes at 5,000 accesses/s on one agent for 10 minutes, one store erased: no gap, no stall | Met |
+| That agent within one core and 256 MB | Memory met. CPU met in that run, with 0.92 cores. **Missed** in short runs on other machines: 1.01 to 1.21, and 1.40 to 1.46 on a contended one |
+| Delay to saved at that load: p99 100 ms | Met |
+| 250 ms while a store is down or catches up | Met on 500 hosts. **Missed** on one host for 3 of those 100 seconds, with 750 ms |
+| 400 interpreters starting at once, within the delay target | Met in one run. **Missed** as 400 runs: 132 to 156 ms |
+| Ten times the load that the agent can take | Met |
+| 3,000 scripts on 500 hosts, with a burst and failures | Met |
+| 15 million accesses/s | Met for 66 s with four groups of stores, at a p99 of 52 ms |
+| 1,000 machines at the typical load | **Not measured** with this version. An earlier one had no gap on 979 machines, at a p99 of 250 to 500 ms |
+| 1.7 times the throughput per doubling of store groups | Met in five of six comparisons; the other is 1.5 |
+
+### One host
+
+`host.sh SCENARIO...` runs the three stores and the scripts' servers on the same machine. Ranges are over three runs of 8 to 22 s. None had a gap, a stall or a refusal.
+
+On an otherwise idle machine with 32 vCPUs:
+
+| Scenario | Load | Accesses/s | Agent cores | Memory, MB | Delay p50, ms | p99 |
+|---|---|---|---|---|---|---|
+| `typical` | 400 typical scripts, one run | 131,000 | 0.14 to 0.16 | 71 to 77 | 26 | 48 to 49 |
+| `burst` | 400 burst scripts, one run | 2.00 to 2.02 million | 1.01 to 1.21 | 95 to 203 | 37 to 40 | 62 to 89 |
+
+On 32 vCPUs that waited 120 to 240 s per minute for their physical host:
+
+| Scenario | Load | Accesses/s | Agent cores | Memory, MB | Delay p50, ms | p99 |
+|---|---|---|---|---|---|---|
+| `burst` | As above | 1.94 to 1.99 million | 1.40 to 1.46 | 124 to 192 | 41 to 44 | 77 to 89 |
+| `burst-runs` | `burst` as 400 runs | 1.33 to 1.47 million | 1.69 to 1.85 | 177 to 195 | 38 to 46 | 78 to 121 |
+
+On 16 vCPUs of a machine that was busy with other work:
+
+| Scenario | Load | Accesses/s | Agent cores | Memory, MB | Delay p50, ms | p99 |
+|---|---|---|---|---|---|---|
+| `six` | 6 typical scripts, each its own run, on empty stores | 1,970 | 0.04 | 35 | 23 to 25 | 49 to 111 |
+| `typical-runs` | `typical` as 400 runs | 117,000 to 123,000 | 0.36 to 0.39 | 80 to 85 | 37 to 40 | 62 to 117 |
+| `burst-runs` | `burst` as 400 runs, on too few free cores | 1.1 to 1.8 million | 1.0 to 1.3 | 196 | 32 to 37 | 72 to 172 |
+| `netmiko-one` | One interpreter imports netmiko, on empty stores | | | 88 to 114 | 230 to 236 | 298 to 396 |
+| `netmiko` | Then 400 do so at once, in one run | | 0.7 to 0.8 | 175 to 187 | 44 to 47 | 93 to 96 |
+| `netmiko-runs` | The same as 400 runs | | 1.1 to 1.2 | 194 to 199 | 66 to 77 | 132 to 156 |
+
+Separate runs cost more because each has its own segments, and must link its code in the stores before its events can follow.
+
+#### Ten minutes with a store erased
+
+`host.sh store-loss-600`, one run on those 16 vCPUs. One store was killed after 240 s and started empty 32 s later. For lack of disk space, **two of the three stores
+were on tmpfs**, the erased one included, so the disk's fsync was needed for a quorum only while that one was away.
+
+| | |
+|---|---|
+| Accesses | 1,201,045,345, at 2.006 million/s; the stores have the same count, in 18.6 GB |
+| Gaps, stalls, refusals | None |
+| Agent | 0.92 cores (1.25 in the worst second), 209 MB, and at most 128 MB of rings |
+| Delay | p50 37 ms, p99 78 ms, p99.9 574 ms |
+| Seconds with a p99 over 100 ms | 11 of 600. Three in a row, during the catch-up, had about 740 ms; the next worst had 175. Slow syncs of the one disk are the likely cause, which is not proven |
+| Catch-up under load | 68 s, the first 60 without priority over the scripts |
+
+#### Overload
+
+`host.sh overload`, one run on those 16 vCPUs, confines the agent to a quarter of a CPU. For 20 s, 24 copies of `dd` offered 24 million accesses/s, of which it read at most 2.5 million/s.
+The saved accesses (53 million) and those in gaps (427 million) added up exactly. Scripts stalled for 2.2% of their time on average, against a bound of 5%. A new script was refused.
+The agent stayed within 164 MB, and the rings within their quotas (3.2 GB). It emptied them by itself in about 16 s, and then recorded new scripts at a p99 of 79 ms. Full rings delay saving by up to 30 s.
+
+With 20 or 200 runs that read 1.3 GB of random bytes in 3 s, and stores that share one core, the agent stayed within 209 MB and spooled the excess. That is one run of each, with `recordload -separate-runs`.
+
+### Fleet
+
+`testbed/cmd/recordload/fleet.sh` on 500 hosts with one vCPU and six scripts each, and stores with 8 vCPUs. A run covers up to 67 hosts. The network is a user-space tunnel that uses the
+machines' own processors, which differ in speed by up to a factor of two. Each row is one run.
+
+| Scenario | Load | Groups | Seconds | Saved accesses/s | Delay p50, p99, ms | Agent cores | Each store: cores, MB/s |
+|---|---|---|---|---|---|---|---|
+| `start` | Typical, with a program that no store has | 4 | 5 | Up to 0.98 million | 26, 52 | 0.04 | |
+| `typical` | Typical | 1 | 20 | 0.98 million | 28, 81 | 0.04 | 1.7, 21 |
+| `typical-runs` | Typical, each script its own run | 1 | 20 | 0.98 million | 28, 53 | 0.04 | 2.1 to 2.3, 40 |
+| `mixed` | Typical, with 402 burst scripts. One store was erased and down for 20 s, and four hosts lost power | 1 | 50 | 2.86 million | 31, 62 | 0.04 | 2.0, 48 |
+| `burst` | 3,000 burst scripts | 4 | 66 | 15.3 million | 28, 52 | 0.06 | 1.4 to 1.8, 48 to 63 |
+
+No row had an overflow, a stall or a refusal. The only gaps were one for each of the 24 scripts of the four hosts. For all other hosts, the stores have exactly the accesses that
+the agents read: 1,008,022,554 in `burst`. Every 50th host replayed two scripts in each row. The worst second of any row, its first, had a p99 of 212 ms; while the store was
+down or catching up, the worst had 87 ms. That catch-up was still going on when the load ended. The hosts of `start` began over four seconds.
+
+**What limits the rate.** At 15.3 million accesses/s nothing did: that is all that 3,000 scripts offer, and each store had three to five idle cores. Every store of a group receives every
+byte, here 14 per access, and the tunnel used more of its processors than the store. One group carried 4 million accesses/s without queueing. Above its network's capacity, connections stall for seconds
+and agents spool, so add a group for each further 4 million.
+
+### Groups of stores
+
+`fleet.sh` with the scenarios `bytes-3`, `bytes-6` and `bytes-12`: eight hosts offer 98 MB/s of random bytes per group for 12 s, which saturates stores with one vCPU each. The figure is what the
+agents saw confirmed in the last 9 of those seconds. Twelve machines form four groups, of which each round uses others. After each run every host checked its counts and replayed a script.
+
+| Groups | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| 1 | 62 MB/s | 73 | 63 |
+| 2 | 125 (2.0 times) | 108 (**1.5**) | 144 (2.3) |
+| 4 | 252 (2.0) | 267 (2.5) | 258 (1.8) |
+
+A stream never changes its group, so the slowest group decides when a backlog is gone. Up to the last confirmation, four groups averaged 128 to 215 MB/s, two 69 to 112, and one 56 to 79.
