@@ -11,7 +11,7 @@ Each assumption of `client/`, `internal/capture/shim` and `internal/capture/laun
 Paths below are in those trees. For each suspected difference a case went into `internal/capture/shim/testdata`, which `TestShimKeepsNativeSemantics` runs natively, recorded
 and replayed. The shim of `80cb96d` differed from the kernel in 12 of the first 17 cases. The cases also passed, once, linked with glibc 2.41. The machine ran Linux 7.3.
 
-**Fixed** names the test. **Limit** is a difference that remains; those that a script is likely to meet are in [the manual](../docs/recording.md#what-recording-changes).
+**Fixed** names the test. **Limit** is a difference that remains; those that a script is likely to meet are in [the manual](../docs/recording-effects.md).
 
 ## Trapping calls
 

@@ -76,7 +76,7 @@ that it shares, 64 others ended within five minutes of the failure. Many long fa
 
 ## Results
 
-[Store internals](../docs/internals/stores.md#many-objects) has the figures at 100,000 runs. **The targets are for a million, and that was not measured.** My one run on the benchmark machine
+[Store internals](../docs/internals/stores.md#many-objects) has the figures at 100,000 runs. **The targets are for a million, and that was not measured.** My one run on a dedicated machine
 gave no figure: filling timed out after nine minutes, and the stores still used 4 to 5 cores in each of the three measurements that followed. The likely cause is the index of the runs, which
 costs each store about 0.5 ms for a run, and `ls` lists all runs while it is behind. The comparison with release 0.1.0, each change's own gain, and the delay of appends during a catch-up
 were to come from the same run, so the pacer has only a unit test. Next time: fill once, wait for the index, and keep the directory.
@@ -85,3 +85,17 @@ The simulations run with archiving from seed 1,200,000 on. Seed 1205935 found th
 Review found two faults that they had missed: an archived tombstone that was applied before the journal's replay deleted a confirmed stream, and ages were wrong after a boot with a wrong clock.
 Seed 1200431 of `TestRetentionSimulation` still fails. The maintainers mostly find no available store for over two minutes, by when the simulation's short-lived tombstone is forgotten, so a removed script's
 remainder stays. Real tombstones last four weeks. I did not find out why the status probes fail for so long in that schedule.
+
+## Before bundles
+
+The following were measured before stores had bundles, with other work running. The first two rows had 10 cores of their own, and the first its stores on tmpfs.
+
+| Measure | Result |
+|---|---|
+| List 10,000 runs of four records; 100,000 (`-runs 100000`) | 0.08 to 0.13 s; 0.9 to 1.6 s |
+| 10,000 such runs: restart until caught up; catch up from an empty disk | 0.39 to 0.43 s; 1.2 to 1.3 s |
+| Verified read of one stream of 200-byte segments | 0.3 to 1.0 million segments/s |
+
+```
+go test ./internal/storage/quorum -run '^$' -bench 'ManyRuns|ListAfterExpiry|ReadTinySegments' -benchtime 1x
+```
