@@ -95,7 +95,11 @@ const MaxThreadCount = 1<<22 - 1
 // Decode parses the result of Encode. It checks all that is used outside the sandbox.
 func Decode(encoded []byte) (*Script, error) {
 	decoded := &Script{}
-	if err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(decoded); err != nil {
+	err := checkDecodedSize(encoded)
+	if err == nil {
+		err = decodeValue(encoded, decoded)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("the checkpoint is invalid: %w", err)
 	}
 	for _, process := range decoded.Processes {
@@ -104,6 +108,10 @@ func Decode(encoded []byte) (*Script, error) {
 		}
 	}
 	return decoded, nil
+}
+
+func decodeValue(encoded []byte, value any) error {
+	return gob.NewDecoder(bytes.NewReader(encoded)).Decode(value)
 }
 
 func (p *Process) validate() error {
@@ -115,10 +123,13 @@ func (p *Process) validate() error {
 			return fmt.Errorf("it has the thread %d of %d", thread.Number, p.ThreadCount)
 		}
 	}
-	var size uint64
+	size, maxSize := uint64(0), uint64(MaxMemorySize)
+	if p.RecordShim != nil {
+		maxSize = maxRecordedSize
+	}
 	for _, chunk := range p.Chunks {
-		if size += uint64(chunk.Size); chunk.Size > maxChunkSize || size > MaxMemorySize {
-			return fmt.Errorf("a chunk of %d bytes brings its memory to %d bytes", chunk.Size, size)
+		if size += uint64(chunk.Size); chunk.Size > maxChunkSize || size > maxSize {
+			return fmt.Errorf("a chunk of %d bytes brings its memory to %d bytes, expected at most %d and %d", chunk.Size, size, maxChunkSize, maxSize)
 		}
 	}
 	for _, regions := range [][]Region{p.Layout.Special, p.Layout.Locked, p.Layout.Patched, p.Layout.Generated} {

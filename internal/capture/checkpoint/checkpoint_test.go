@@ -2,7 +2,10 @@ package checkpoint
 
 import (
 	"bytes"
+	"encoding/gob"
 	"reflect"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,12 +26,90 @@ func TestDecodeRejectsInvalidProcesses(t *testing.T) {
 		"too many threads": func(p *Process) { p.ThreadCount = MaxThreadCount + 1 },
 		"large chunk":      func(p *Process) { p.Chunks[0].Size = maxChunkSize + 1 },
 		"reversed region":  func(p *Process) { p.Layout.Locked = []Region{{Mapping: Mapping{Start: 2, End: 1}}} },
+		"more memory than an agent saves": func(p *Process) {
+			p.RecordShim, p.Chunks = &RecordShim{}, slices.Repeat([]Chunk{{Size: maxChunkSize}}, maxRecordedSize/maxChunkSize+1)
+		},
 	} {
 		damaged := newValidScript()
 		damage(damaged.Processes[0])
 		if _, err := Decode(damaged.Encode()); err == nil {
 			t.Errorf("%s: the checkpoint was accepted", name)
 		}
+	}
+}
+
+// listPathsOfLists returns the field names that lead to each list of structs in a type.
+func listPathsOfLists(structType reflect.Type) (paths [][]reflect.StructField) {
+	for index := range structType.NumField() {
+		field := structType.Field(index)
+		inner := field.Type
+		for inner.Kind() == reflect.Slice || inner.Kind() == reflect.Pointer {
+			inner = inner.Elem()
+		}
+		if inner.Kind() != reflect.Struct {
+			continue
+		}
+		if field.Type.Kind() == reflect.Slice {
+			paths = append(paths, []reflect.StructField{field})
+		}
+		for _, path := range listPathsOfLists(inner) {
+			paths = append(paths, append([]reflect.StructField{field}, path...))
+		}
+	}
+	return paths
+}
+
+// newSparseValue returns a struct with only the fields of path. The last has elementCount elements of one byte each in a gob.
+func newSparseValue(path []reflect.StructField, elementCount int) reflect.Value {
+	content := reflect.ValueOf(make([]struct{ Unknown bool }, elementCount))
+	for index, field := range slices.Backward(path) {
+		if index < len(path)-1 && field.Type.Kind() == reflect.Slice {
+			content = reflect.Append(reflect.Zero(reflect.SliceOf(content.Type())), content)
+		}
+		outer := reflect.New(reflect.StructOf([]reflect.StructField{{Name: field.Name, Type: content.Type()}})).Elem()
+		outer.Field(0).Set(content)
+		content = outer
+	}
+	return content
+}
+
+func TestDecodeRejectsLongListsWithoutAllocatingThem(t *testing.T) {
+	const elementCount, maxAllocatedSize = 200_000, 2 << 20
+	for _, path := range listPathsOfLists(reflect.TypeFor[Script]()) {
+		var encoded bytes.Buffer
+		if err := gob.NewEncoder(&encoded).EncodeValue(newSparseValue(path, elementCount)); err != nil {
+			t.Fatal(err)
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := Decode(encoded.Bytes())
+		runtime.ReadMemStats(&after)
+		if size := after.TotalAlloc - before.TotalAlloc; size > maxAllocatedSize || err == nil || !strings.Contains(err.Error(), "have lists that decode to") {
+			t.Errorf("%s: Decode allocated %d bytes and returned %v, expected a refusal within %d bytes", path[len(path)-1].Name, size, err, maxAllocatedSize)
+		}
+	}
+}
+
+func TestDecodeCountsListsOfARepeatedField(t *testing.T) {
+	type sparseProcess struct{ Threads []struct{ Number uint32 } }
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(struct{ Processes, Duplicate []sparseProcess }{
+		[]sparseProcess{{make([]struct{ Number uint32 }, 200_000)}}, slices.Repeat([]sparseProcess{{make([]struct{ Number uint32 }, 1)}}, 2),
+	}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Decode(bytes.ReplaceAll(encoded.Bytes(), []byte("Duplicate"), []byte("Processes"))); err == nil || !strings.Contains(err.Error(), "have lists that decode to") {
+		t.Errorf("the error is %v, expected one about the size of the lists", err)
+	}
+}
+
+func TestDecodeAcceptsManyRegions(t *testing.T) {
+	script := newValidScript()
+	for index := range uint64(100_000) {
+		script.Processes[0].Layout.Patched = append(script.Processes[0].Layout.Patched, Region{Mapping: Mapping{Start: index * pageSize, End: (index + 1) * pageSize}})
+	}
+	if _, err := Decode(script.Encode()); err != nil {
+		t.Error(err)
 	}
 }
 
