@@ -66,3 +66,11 @@ Events before a checkpoint could go. That deletes saved data, and four things ar
 4. **What is gone must be a gap.** Sealing would turn the missing prefix into a gap of a new kind, `expired`, which unlike `data_loss` does not keep the run. Release 0.1.0 would call it `data_loss`, so expiry has to wait until every store is upgraded.
 
 A daemon that fails later keeps only what is left by then, which is the retention period plus one epoch.
+
+## Found in review
+
+- **A gate was skipped.** A restored process dropped every gate up to its last entered access, also that at the Exit of a call in progress. A daemon is nearly always
+  inside such a call, so its first read could return before the write that it read. A checkpoint does not say which threads are inside an access, and a gate that is kept
+  for an Exit that has passed would hide all later ones. `FindOrigin` therefore reads each thread's first Entry or Exit after the checkpoint.
+- **A gob can expand 700 times**, since a thread of zeros is one byte. `Decode` first decodes the lists into elements of size 0, and refuses them if they would take more than
+  8 times the gob plus 1 MiB. That takes two more passes. A recorded checkpoint may also expand to no more memory than the 512 MiB that an agent saves.

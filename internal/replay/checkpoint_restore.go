@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/capture/checkpoint"
 	"reprise/internal/capture/shim"
@@ -56,8 +57,12 @@ func (s *Session) applyOrigin() error {
 	return nil
 }
 
+// dropSkippedGates keeps those at the Exit of a call that was in progress at the checkpoint.
 func (p *process) dropSkippedGates(gates []plan.Gate) []plan.Gate {
-	isSkipped := func(gate plan.Gate) bool { return uint64(gate.Access) <= p.skippedCount }
+	openAccesses := p.session.options.Origin.openAccesses[p.index]
+	isSkipped := func(gate plan.Gate) bool {
+		return uint64(gate.Access) <= p.skippedCount && (gate.Phase != causal.PhaseExit || !slices.Contains(openAccesses, uint64(gate.Access)))
+	}
 	if !slices.ContainsFunc(gates, isSkipped) {
 		return gates
 	}

@@ -8,6 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/capture/checkpoint"
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/model/event"
@@ -135,4 +139,40 @@ func TestDamagedCheckpointFallsBackToAnEarlierOne(t *testing.T) {
 		t.Fatalf("the origin is at %d of %v, with the warnings %v", origin.Times[0], times, origin.Warnings)
 	}
 	startReplay(t, log, replay.Options{Origin: origin}).requireStatus(t, replay.StatusReproduced)
+}
+
+// The parent is inside its read at the checkpoint, so the Exit is replayed although the Entry is not.
+func TestCallInProgressAtACheckpointWaitsForItsGate(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null"; pipe my $reader, my $writer;
+		if (fork) { sysread $reader, my $byte, 1; wait; exit }
+		select undef, undef, undef, 0.01 until do { open my $status, "<", "/proc/" . getppid . "/stat"; <$status> =~ /\) S/ };
+		syswrite $null, "x" for 1 .. 3000; syswrite $writer, "x"`)
+	findLastAccess := func(process int, call event.Call) (access uint32) {
+		for _, e := range log.Events[process] {
+			if e.Kind == event.KindEntry && e.Call == call {
+				access = uint32(e.Access)
+			}
+		}
+		return access
+	}
+	store := memoryStore{}
+	saveCheckpoints(t, log, store, countAccesses(log)/3)
+	origin := findOrigin(t, log, store, slices.Max(store.ListCheckpoints(nil, "")))
+	gate := plan.Gate{Access: findLastAccess(0, unix.SYS_READ), Phase: causal.PhaseExit, Process: 1, EnteredAccess: findLastAccess(1, unix.SYS_WRITE)}
+	passedGate := plan.Gate{Access: gate.Access - 1, Phase: causal.PhaseExit, Process: 1}
+	forEachMode(t, func(t *testing.T, options replay.Options) {
+		options.Origin, options.Plan = origin, &plan.Plan{Gates: [][]plan.Gate{{passedGate, gate}, nil}}
+		options.Control = func(process int, e *event.Event) replay.Decision {
+			if process == 1 && e.Access == uint64(gate.EnteredAccess) {
+				return replay.Hold
+			}
+			return replay.Proceed
+		}
+		if parent := startReplay(t, log, options).requireStatus(t, replay.StatusStopped).Processes[0]; parent.State != replay.StateWaiting || parent.Gate != gate {
+			t.Errorf("the parent is %+v, expected it to wait at %+v", parent, gate)
+		}
+		options.Control = nil
+		startReplay(t, log, options).requireStatus(t, replay.StatusReproduced)
+	})
 }

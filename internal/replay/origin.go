@@ -31,6 +31,8 @@ type Origin struct {
 	Warnings []error
 
 	checkpoints map[int]*checkpoint.Process
+	// openAccesses has, by process, the accesses whose Entry precedes its checkpoint and whose Exit follows it.
+	openAccesses map[int][]uint64
 	// skipped has the processes that do not run, with the gap that keeps one from running, or nil if it had ended.
 	skipped map[int]*event.Gap
 }
@@ -68,7 +70,8 @@ func groupByScript(processes []event.Process, selected []int) (scripts [][]int) 
 
 // FindOrigin returns the last checkpoints at or before instant, or for the zero time the last of all.
 func FindOrigin(ctx context.Context, log event.Log, store CheckpointStore, selected []int, instant time.Time) (*Origin, error) {
-	origin, processes := &Origin{Times: map[int]int64{}, checkpoints: map[int]*checkpoint.Process{}, skipped: map[int]*event.Gap{}}, log.ListProcesses()
+	origin := &Origin{Times: map[int]int64{}, checkpoints: map[int]*checkpoint.Process{}, openAccesses: map[int][]uint64{}, skipped: map[int]*event.Gap{}}
+	processes := log.ListProcesses()
 	for _, members := range groupByScript(processes, selected) {
 		clock := access.NewClock(log, processes[members[0]].Script)
 		finder := &originFinder{Origin: origin, log: log, processes: processes, members: members,
@@ -77,7 +80,11 @@ func FindOrigin(ctx context.Context, log event.Log, store CheckpointStore, selec
 			}}
 		finder.loadSavedCheckpoint(ctx, store)
 		for _, index := range members {
-			if err := errors.Join(finder.loadRecordedCheckpoint(ctx, index), finder.skipIfPassed(ctx, index)); err != nil {
+			err := errors.Join(finder.loadRecordedCheckpoint(ctx, index), finder.skipIfPassed(ctx, index))
+			if err == nil && len(selected) > 1 { // one process has no gates
+				err = finder.findOpenAccesses(ctx, index)
+			}
+			if err != nil {
 				return nil, fmt.Errorf("find a checkpoint of %s: %w", processes[index].Name, err)
 			}
 		}
@@ -147,8 +154,8 @@ func (f *originFinder) loadRecordedCheckpoint(ctx context.Context, index int) er
 			continue
 		}
 		saved, err := decodeCheckpoint(f.log.ReadBlob(ctx, event.Hash(marker.Buffers.Find(event.RoleFileContent|event.RoleReference))))
-		if err == nil && (len(saved.Processes) != 1 || saved.Processes[0].NextIndex <= gap.EventIndex || saved.Processes[0].NextIndex > marker.Index) {
-			err = fmt.Errorf("it is not that of one process between the events %d and %d", gap.EventIndex, marker.Index)
+		if err == nil && (len(saved.Processes) != 1 || saved.Processes[0].RecordShim == nil || saved.Processes[0].NextIndex <= gap.EventIndex || saved.Processes[0].NextIndex > marker.Index) {
+			err = fmt.Errorf("it is not that of one recorded process between the events %d and %d", gap.EventIndex, marker.Index)
 		}
 		if err != nil {
 			f.Warnings = append(f.Warnings, fmt.Errorf("a checkpoint of %s is not used: %w", summary.Name, err))
@@ -172,12 +179,36 @@ func (f *originFinder) findMarker(ctx context.Context, index int, gap event.Gap)
 				return false
 			}
 		}
-		if e.Call == event.CallCheckpoint && len(e.Buffers.Find(event.RoleFileContent|event.RoleReference)) == len(event.Hash{}) {
+		if isMarker(e) {
 			marker = new(*e)
 		}
 		return marker == nil && (e.Kind != event.KindGap || e.Index == gap.EventIndex) && e.Index < gap.EventIndex+maxMarkerDistance
 	})
 	return marker, err
+}
+
+// isMarker reports whether an event refers to a recorded checkpoint.
+func isMarker(e *event.Event) bool {
+	return e.Call == event.CallCheckpoint && len(e.Buffers.Find(event.RoleFileContent|event.RoleReference)) == len(event.Hash{})
+}
+
+// ListCheckpointedProcesses returns the indexes of the processes whose memory the recording holds. A checkpoint always follows a gap.
+func ListCheckpointedProcesses(ctx context.Context, log event.Log) (indexes []int, err error) {
+	for index, summary := range log.ListProcesses() {
+		if len(summary.Gaps) == 0 || summary.Gaps[0].EventIndex >= summary.EventCount {
+			continue
+		}
+		err := scanEvents(ctx, log, index, summary.Gaps[0].EventIndex, func(e *event.Event) bool {
+			if isMarker(e) {
+				indexes = append(indexes, index)
+			}
+			return !isMarker(e)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("find the checkpoints of %s: %w", summary.Name, err)
+		}
+	}
+	return indexes, nil
 }
 
 // skipIfPassed skips a process without a checkpoint that the replay cannot create, because it starts after that.
@@ -199,6 +230,27 @@ func (f *originFinder) skipIfPassed(ctx context.Context, index int) error {
 		f.skipped[index] = &event.Gap{Kind: event.GapOverflow, FirstAccess: 1, AccessCount: event.UnknownCount, Detail: "a gap precedes the start of the replay, and this process has no checkpoint after it"}
 	}
 	return err
+}
+
+// findOpenAccesses reads the first Entry or Exit of each thread after the checkpoint of a process, if it has one.
+func (f *originFinder) findOpenAccesses(ctx context.Context, index int) error {
+	saved := f.checkpoints[index]
+	if saved == nil {
+		return nil
+	}
+	unseenThreads := map[uint32]bool{}
+	for _, live := range saved.Threads {
+		unseenThreads[live.Number] = true
+	}
+	return scanEvents(ctx, f.log, index, saved.NextIndex, func(e *event.Event) bool {
+		if e.Kind == event.KindExit && e.Access <= saved.EnteredCount {
+			f.openAccesses[index] = append(f.openAccesses[index], e.Access)
+		}
+		if e.Kind == event.KindEntry || e.Kind == event.KindExit {
+			delete(unseenThreads, e.Thread)
+		}
+		return len(unseenThreads) > 0
+	})
 }
 
 // readEndTime returns the time of the last event that has one, if that is near the end, and otherwise 0.
