@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -47,24 +46,21 @@ Run it every few minutes for a daemon, so that its last minutes can be replayed 
 	return command
 }
 
-func (f *checkpointFlags) saveCheckpoints(command *cobra.Command, arguments []string) (err error) {
+func (f *checkpointFlags) saveCheckpoints(command *cobra.Command, arguments []string) error {
 	if f.interval == 0 || f.interval > 1<<40 {
 		return newUsageError("--interval is %d, expected a number of accesses from 1 to 2^40", f.interval)
 	}
 	ctx, stop := newInterruptContext(command)
 	defer stop()
-	opened, err := openRecording(ctx, arguments[0])
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, opened.Close()) }()
-	selected, err := selectProcesses(opened, f.processPatterns)
-	if err != nil {
-		return err
-	}
+	return visitSelection(ctx, arguments[0], f.processPatterns, func(opened *recording.Recording, selected []int) error {
+		return f.saveSelection(ctx, command, opened, selected)
+	})
+}
+
+func (f *checkpointFlags) saveSelection(ctx context.Context, command *cobra.Command, opened *recording.Recording, selected []int) error {
 	progress.Clear()
 	processes, savedCount := opened.ListProcesses(), 0
-	err = replay.SaveCheckpoints(ctx, opened, opened, replay.ExpandSelection(processes, selected), f.interval, func(saved replay.SavedCheckpoint) error {
+	err := replay.SaveCheckpoints(ctx, opened, opened, replay.ExpandSelection(processes, selected), f.interval, func(saved replay.SavedCheckpoint) error {
 		root := &processes[saved.Script]
 		line := checkpointLine{root.Name, access.NewClock(opened, root.Script).GetWallTime(saved.Time), saved.ProcessCount, saved.Size}
 		if savedCount++; f.isJSON {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -14,6 +15,7 @@ import (
 	"reprise/internal/model/display"
 	"reprise/internal/recording"
 	"reprise/internal/recording/export"
+	"reprise/internal/replay"
 )
 
 func init() { registerCommand(newExportCommand) }
@@ -42,12 +44,18 @@ nothing that the others sent, received or were started with.`,
 		var record exportRecord
 		options.Inspect = func(opened *recording.Recording, err error) {
 			if err == nil {
+				record.CheckpointedProcesses, err = listCheckpointedNames(ctx, opened)
+			}
+			if err == nil {
 				record.Secrets, err = listSecretSources(ctx, opened)
 			}
 			if err != nil {
 				printNotice(fmt.Sprintf("the file holds secrets that could not be listed: %v", err))
 			} else {
 				printSecretSources(record.Secrets)
+			}
+			if names := record.CheckpointedProcesses; len(names) > 0 {
+				printNotice("the file also holds a checkpoint with the whole memory of " + display.Escape(strings.Join(names, ", ")) + "; the secrets in that memory are not listed")
 			}
 		}
 		var result export.Result
@@ -78,6 +86,8 @@ type exportRecord struct {
 	FileBytes int64 `json:"file_bytes"`
 	// Secrets is null if they could not be listed.
 	Secrets []secretSource `json:"secrets"`
+	// CheckpointedProcesses names those whose whole memory is in the file.
+	CheckpointedProcesses []string `json:"checkpointed_processes,omitempty"`
 }
 
 // secretSource says where a script got or used secrets, without their values.
@@ -102,6 +112,14 @@ func listSecretSources(ctx context.Context, opened *recording.Recording) ([]secr
 		}
 	}
 	return sources, nil
+}
+
+func listCheckpointedNames(ctx context.Context, opened *recording.Recording) (names []string, err error) {
+	indexes, err := replay.ListCheckpointedProcesses(ctx, opened)
+	for _, index := range indexes {
+		names = append(names, opened.ListProcesses()[index].Name)
+	}
+	return names, err
 }
 
 func printSecretSources(sources []secretSource) {

@@ -51,23 +51,16 @@ type inspectedRun struct {
 }
 
 // inspectRun opens RUN and calls visit with a buffered standard output.
-func (i *inspection) inspectRun(command *cobra.Command, run string, visit func(*inspectedRun) error) (err error) {
+func (i *inspection) inspectRun(command *cobra.Command, run string, visit func(*inspectedRun) error) error {
 	defer reserveHeap()()
-	opened, err := openRecording(command.Context(), run)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, opened.Close()) }()
-	selected, err := selectProcesses(opened, i.processPatterns)
-	if err != nil {
-		return err
-	}
-	engine, err := inspect.NewEngine(command.Context(), opened, i.formatter)
-	if err != nil {
-		return err
-	}
-	output := bufio.NewWriter(command.OutOrStdout())
-	return errors.Join(visit(&inspectedRun{engine, opened, selected, output}), output.Flush())
+	return visitSelection(command.Context(), run, i.processPatterns, func(opened *recording.Recording, selected []int) error {
+		engine, err := inspect.NewEngine(command.Context(), opened, i.formatter)
+		if err != nil {
+			return err
+		}
+		output := bufio.NewWriter(command.OutOrStdout())
+		return errors.Join(visit(&inspectedRun{engine, opened, selected, output}), output.Flush())
+	})
 }
 
 // reserveHeap makes the collector wait for at least reservedSize of garbage until release is

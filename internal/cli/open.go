@@ -116,6 +116,20 @@ func selectProcesses(log event.Log, patterns []string) ([]int, error) {
 	return indexes, nil
 }
 
+// visitSelection opens RUN, resolves the values of -p, calls visit and closes the recording.
+func visitSelection(ctx context.Context, runOrID string, patterns []string, visit func(opened *recording.Recording, selected []int) error) (err error) {
+	opened, err := openRecording(ctx, runOrID)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, opened.Close()) }()
+	selected, err := selectProcesses(opened, patterns)
+	if err != nil {
+		return err
+	}
+	return visit(opened, selected)
+}
+
 // parseAccess resolves a PROCESS:NUMBER argument.
 func parseAccess(log event.Log, text string) (processIndex int, access uint64, err error) {
 	processIndex, access, err = recording.ParseAccess(log.ListProcesses(), text)

@@ -78,7 +78,7 @@ It exits with 0 if it reproduced the recording (also if a script failed as recor
 	return command
 }
 
-func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err error) {
+func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) error {
 	if err := validateWorkerAddresses(f.workerAddresses); err != nil {
 		return err
 	}
@@ -88,15 +88,12 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) (err
 	}
 	ctx, stop := newInterruptContext(command)
 	defer stop()
-	opened, err := openRecording(ctx, arguments[0])
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, opened.Close()) }()
-	selected, err := selectProcesses(opened, f.processPatterns)
-	if err != nil {
-		return err
-	}
+	return visitSelection(ctx, arguments[0], f.processPatterns, func(opened *recording.Recording, selected []int) error {
+		return f.replaySelection(ctx, command, opened, selected, fromTime)
+	})
+}
+
+func (f *replayFlags) replaySelection(ctx context.Context, command *cobra.Command, opened *recording.Recording, selected []int, fromTime time.Time) (err error) {
 	// One process has no gates, and the index of a daemon may take far longer to build than its last minutes take to replay.
 	var index *causal.Index
 	if fromTime.IsZero() || len(replay.ExpandSelection(opened.ListProcesses(), selected)) > 1 {

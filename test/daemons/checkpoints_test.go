@@ -54,6 +54,8 @@ while command := (os.read(requests[0], 16) if is_worker else sys.stdin.buffer.re
         os.write(output, b"%s %s\n" % (answer, " ".join(observations).encode()))
 `
 
+const memoryNotice = "a checkpoint with the whole memory of "
+
 type daemon struct {
 	t       *testing.T
 	cluster *testcluster.Cluster
@@ -164,7 +166,10 @@ func TestReplayStartsAtTheCheckpointAfterAGap(t *testing.T) {
 			}
 			d.requireReplay("poller", "now", 0, 12, len(d.answers)-gapCount)
 			exportPath := filepath.Join(t.TempDir(), "poller.reprise")
-			d.cluster.RequireSuccess("export", "poller", "-o", exportPath)
+			notice := memoryNotice + map[string]string{"single": "poller;", "worker": "poller, poller/1;"}[mode]
+			if result := d.cluster.RunCommand("export", "poller", "-o", exportPath); result.ExitStatus != 0 || !strings.Contains(result.Stderr, notice) {
+				t.Fatalf("export: %+v, expected the notice %q", result, notice)
+			}
 			d.requireReplay(exportPath, "now", 0, 12, len(d.answers)-gapCount)
 			d.cluster.RequireSuccess("checkpoint", "poller", "--interval", "500")
 			d.requireReplay("poller", "now", 0, 1, 6)
@@ -184,5 +189,8 @@ func TestForkThatWouldExceedTheDelayIsNotRequested(t *testing.T) {
 	d.stop()
 	if result := d.cluster.RunCommand("replay", "poller", "--from", "now"); result.ExitStatus != 3 || !strings.Contains(result.Stderr, "no checkpoint precedes") {
 		t.Errorf("replay: %+v, expected the status 3 without a checkpoint", result)
+	}
+	if result := d.cluster.RunCommand("export", "poller", "-o", os.DevNull); result.ExitStatus != 0 || strings.Contains(result.Stderr, memoryNotice) {
+		t.Errorf("export: %+v, expected no notice of a checkpoint", result)
 	}
 }
