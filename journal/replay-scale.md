@@ -219,3 +219,17 @@ On a run a twenty-fifth as long (`bin/load -processes 400 -requests 8930 -keys 1
 | `all` | 9.6 s (9.5–10.5) | 5.0 s (4.9–5.1) |
 
 Before the stores had published, an earlier build took up to 54 s for ten scripts of the typical run, shortly after heavy use of the machine.
+
+## Release 0.1.0 against a central sequencer
+
+`experiments/sequencer` runs the same engine under a process that holds all gates. It has a fully reduced
+plan, batches both directions over loopback TCP, and needs no round trip for an access without a closed gate. Its times leave out
+planning and start-up.
+
+| All 400 scripts | Name in the script | The typical run | Ratio | The shorter run, 16 busy cores | Ratio |
+|---|---|---|---|---|---|
+| `reprise replay` | `all` | 123 s | | 8.4 s | |
+| Sequencer that polls its sockets, on two further cores | `polling-sequencer` | 271 s | **2.2** | 13.1 s | **1.6** |
+| Sequencer that sleeps on them | `sequencer` | Not measured | | 26.6 s | **3.2** |
+
+Each sequencer figure is one run. The target of 5 times is **missed** on one machine; [across machines](workers.md#release-010) the ratio depends on the graph.
