@@ -30,7 +30,7 @@ Ten local scenarios with the default load and three runs on separate machines fo
   Every stall had 30 or more batches unanswered by the witness, and unrecorded scripts stalled as long. Run without the other ten, both
   passed. The check still cannot tell a starved witness from a slow recorder.
 
-## Review by a second tester
+## A second review of the check
 
 **The two corrections are as strict.** The queue drops no message and changes no clock reading. A disk of any size is still filled to `ENOSPC`.
 
@@ -213,7 +213,7 @@ was created during a wipe or truncated during a corruption, and one test did not
 | `c911cb4`: stores refuse a stalled expiry | As strict. Two thirds of the simulation's seeds turn the refusal off |
 | `d1887ff`, `c969e09`: tests await an empty spool, a flush or a replicated pin | As strict. The end states are the same |
 
-The two changes to this check, `968d296` and `25d9429`, were reviewed by someone who did not write them.
+The two changes to this check, `968d296` and `25d9429`, had a separate review.
 
 ## Results at `9299ed6` and `268b27b`, including the failures
 

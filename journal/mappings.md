@@ -72,7 +72,7 @@ The agent watches each process by its ID, and inside a new namespace a process k
 That fails for a process that joins a namespace, whose children may outlive it, so it reports a gap. The edges of kill and exit now match IDs within a namespace,
 which begins at each child with the ID 1. That process also ignores signals without a handler, which the shim had recorded as its end.
 
-## Faults that a second tester found
+## Faults that a second round of tests found
 
 | Program | Fault | Change |
 |---|---|---|
