@@ -92,6 +92,7 @@ func (p *process) restoreProcess(saved *checkpoint.Process) error {
 		hasGeneratedCode: layout.HasGeneratedCode, isRestored: true,
 	}
 	p.fedCount, p.enteredCount, p.passedGaps, p.isLoading = saved.EnteredCount, saved.EnteredCount, saved.PassedGaps, false
+	p.hasCompetingThreads, p.hasParallelThreads = saved.HasCompetingThreads || len(saved.Threads) > 1, saved.HasParallelThreads
 	p.table.ResetToStreams(saved.Streams)
 	if err := p.openChannel(copyOrigin); err != nil {
 		return err

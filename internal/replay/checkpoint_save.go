@@ -53,6 +53,7 @@ func (p *process) saveProcess() (*checkpoint.Process, error) {
 	saved := &checkpoint.Process{
 		Number: p.summary.Key.Number, NextIndex: p.batch[0].Index, EnteredCount: p.enteredCount, Time: p.recordedTime,
 		ThreadCount: uint32(len(p.threads)), Streams: map[int]descriptor.Stream{}, PassedGaps: p.passedGaps,
+		HasCompetingThreads: p.hasCompetingThreads, HasParallelThreads: p.hasParallelThreads,
 		Layout: checkpoint.Layout{
 			Features: memory.features, ProgramBreak: memory.programBreak, StackStart: memory.stackStart, StackEnd: memory.stackEnd, HasGeneratedCode: memory.hasGeneratedCode,
 			Special: memory.regions.export(), Locked: memory.locked.export(), Patched: memory.patched.export(), Generated: memory.generated.export(),

@@ -176,3 +176,24 @@ func TestCallInProgressAtACheckpointWaitsForItsGate(t *testing.T) {
 		startReplay(t, log, options).requireStatus(t, replay.StatusReproduced)
 	})
 }
+
+const joinedThreadScript = `
+import os, threading
+thread = threading.Thread(target=os.getppid); thread.start(); thread.join()
+for count in range(1000): os.write(1, b"x")`
+
+func TestCompetingThreadsAreReportedAfterACheckpoint(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, python, "-I", "-S", "-c", joinedThreadScript)
+	store := memoryStore{}
+	saveCheckpoints(t, log, store, countAccesses(log)/3)
+	origin := findOrigin(t, log, store, slices.Max(store.ListCheckpoints(nil, "")))
+	if !startReplay(t, log, replay.Options{Origin: origin}).requireStatus(t, replay.StatusReproduced).Processes[0].HasCompetingThreads {
+		t.Error("HasCompetingThreads is false after a restore, expected true")
+	}
+	position := findEvent(t, log.Events[0], event.KindEntry, unix.SYS_WRITE)
+	log.Events[0] = slices.Insert(log.Events[0], position, event.Event{Kind: event.KindInput, Call: event.CallCheckpoint, Index: log.Events[0][position].Index})
+	if !startReplay(t, log, replay.Options{}).requireStatus(t, replay.StatusReproduced).Processes[0].HasCompetingThreads {
+		t.Error("HasCompetingThreads is false after the event of a checkpoint, expected true")
+	}
+}

@@ -30,6 +30,8 @@ type Process struct {
 	// ThreadCount includes the threads that have exited, which Threads lacks.
 	ThreadCount uint32
 	Threads     []Thread
+	// HasCompetingThreads says that threads took turns before the checkpoint, and HasParallelThreads that they were recorded in parallel.
+	HasCompetingThreads, HasParallelThreads bool
 	// Streams has the descriptors that lead to the script's standard output or error.
 	Streams map[int]descriptor.Stream
 
