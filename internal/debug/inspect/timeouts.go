@@ -61,11 +61,6 @@ func (r *recordReader) mayHaveTimeout(socket *descriptor.Description) bool {
 	return r.socketsWithTimeout[socket.ID] || int(socket.ID.Process) != r.processIndex || socket.IsAccepted && len(r.socketsWithTimeout) > 0
 }
 
-// IsWait reports whether the record can wait for a reply.
-func (r *Record) IsWait() bool {
-	return r.Access != nil && (display.IsPollCall(r.Access.Entry.Call) || r.Description.IsSocket() && r.Access.IsReceive())
-}
-
 // IsUnfinished reports whether the record is an access inside which its process ended against its will.
 func (r *Record) IsUnfinished() bool {
 	call := r.Access.Entry.Call

@@ -121,9 +121,6 @@ func (t *Table) All() iter.Seq2[int, *Description] {
 	}
 }
 
-// GetWorkingDirectory returns the current directory.
-func (t *Table) GetWorkingDirectory() string { return t.workingDirectory }
-
 // ResolvePath makes name absolute relative to a directory descriptor or unix.AT_FDCWD.
 // It does not follow symbolic links.
 func (t *Table) ResolvePath(directoryNumber int, name string) string {
