@@ -311,3 +311,6 @@ foreign and is merged instead of emptied, which revives removed runs.
 
 The tests that the work on these parts changed were compared with their earlier versions. The export tests moved and have the same assertions. The retention simulation
 lost an exemption for a hidden neighbor, so it is stricter. It now also restarts a store that an actor has crashed after the last fault, and its checks are unchanged.
+
+At a load average of 400, the external case for damaged caches failed once: its first `logs` ran before the agent had saved the script's end, and showed a `still_running` gap,
+so the two outputs differed. A scenario's data grows with its duration, and so does its judging: `upgrade-archive` took 393 s at a load of about 150, and 1,009 s at up to 500.
