@@ -89,7 +89,7 @@ func (p *process) restoreProcess(saved *checkpoint.Process) error {
 	p.memory = addressSpace{
 		features: layout.Features, programBreak: layout.ProgramBreak, stackStart: layout.StackStart, stackEnd: layout.StackEnd,
 		regions: importRegions(layout.Special), locked: importRegions(layout.Locked), patched: importRegions(layout.Patched), generated: importRegions(layout.Generated),
-		hasGeneratedCode: layout.HasGeneratedCode, isRestored: true,
+		hasGeneratedCode: layout.HasGeneratedCode, hasDiscardedCode: layout.HasDiscardedCode, isRestored: true,
 	}
 	p.fedCount, p.enteredCount, p.passedGaps, p.isLoading = saved.EnteredCount, saved.EnteredCount, saved.PassedGaps, false
 	p.hasCompetingThreads, p.hasParallelThreads = saved.HasCompetingThreads || len(saved.Threads) > 1, saved.HasParallelThreads

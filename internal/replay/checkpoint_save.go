@@ -55,7 +55,8 @@ func (p *process) saveProcess() (*checkpoint.Process, error) {
 		ThreadCount: uint32(len(p.threads)), Streams: map[int]descriptor.Stream{}, PassedGaps: p.passedGaps,
 		HasCompetingThreads: p.hasCompetingThreads, HasParallelThreads: p.hasParallelThreads,
 		Layout: checkpoint.Layout{
-			Features: memory.features, ProgramBreak: memory.programBreak, StackStart: memory.stackStart, StackEnd: memory.stackEnd, HasGeneratedCode: memory.hasGeneratedCode,
+			Features: memory.features, ProgramBreak: memory.programBreak, StackStart: memory.stackStart, StackEnd: memory.stackEnd,
+			HasGeneratedCode: memory.hasGeneratedCode, HasDiscardedCode: memory.hasDiscardedCode,
 			Special: memory.regions.export(), Locked: memory.locked.export(), Patched: memory.patched.export(), Generated: memory.generated.export(),
 		},
 	}

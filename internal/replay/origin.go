@@ -226,7 +226,7 @@ func (f *originFinder) skipIfPassed(ctx context.Context, index int) error {
 		return nil
 	}
 	endTime, err := readEndTime(ctx, f.log, index)
-	if summary.WaitStatus == event.UnknownStatus || endTime > f.Times[f.members[0]] {
+	if summary.WaitStatus == event.UnknownStatus || endTime == 0 || endTime > f.Times[f.members[0]] {
 		f.skipped[index] = &event.Gap{Kind: event.GapOverflow, FirstAccess: 1, AccessCount: event.UnknownCount, Detail: "a gap precedes the start of the replay, and this process has no checkpoint after it"}
 	}
 	return err

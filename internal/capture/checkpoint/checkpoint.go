@@ -60,7 +60,7 @@ type Layout struct {
 	ProgramBreak, StackStart, StackEnd uint64
 	// Special has the shared mappings, and those of files whose content the recording holds inline.
 	Special, Locked, Patched, Generated []Region
-	HasGeneratedCode                    bool
+	HasGeneratedCode, HasDiscardedCode  bool
 }
 
 // Region is a range of addresses. Content is what a private mapping reverts to, or nil.
