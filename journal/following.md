@@ -57,6 +57,12 @@ billions with hot keys. One rank for each access in a total order needs only the
 The log is instead fetched and projected beside the replay. Edges and order blocks alternate in the file, so it has chunks of 256 KiB and an explicit prefetch; reading ahead would fetch both.
 A process's blocks lie in different windows. Fetching up to 16 ahead took a cold replay of ten scripts from 3.66, 3.27 and 3.44 s to 3.38, 2.94 and 2.90 s (32 million accesses on 100 hosts, alternating).
 
+## What the real run found
+
+**A window must be small.** At first each extension was one object. At two million accesses a second that was hundreds of megabytes, and the worst second's p99 of the agents' saves rose from 85 ms to 290 to 387 ms.
+On 100 hosts, the follower that took over from a lost store had 1.6 GB to save, timed out, and tried again under a new name until it was stopped by hand. Windows now have 8 MiB and are paced, and the follower has its own
+scheduling group; the two were changed together. After the first second, which precedes any follower, the worst p99 is then 83, 89 and 120 ms, against 63, 63 and 69 ms without followers (`host.sh store-loss-70`, alternating). The machine uses 22% more CPU.
+
 ## Not done
 
 - Large components that need one search (SQL, HTTP, pipelines) and undecoded ones. Their windows exist, but their aliases and isolation levels are voted on by the whole run.
