@@ -115,6 +115,9 @@ func Flush(ctx context.Context, socketPath, run string) error {
 
 func sendRequest(ctx context.Context, socketPath string, request Request) (ringPath string, err error) {
 	connection, err := new(net.Dialer).DialContext(ctx, "unix", socketPath)
+	if err != nil && ctx.Err() != nil {
+		return "", context.Cause(ctx)
+	}
 	if os.IsTimeout(err) { // which includes the EAGAIN of a full accept queue
 		return "", fmt.Errorf("the agent did not accept the connection: %w", err)
 	}
