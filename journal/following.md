@@ -61,7 +61,13 @@ A process's blocks lie in different windows. Fetching up to 16 ahead took a cold
 
 **A window must be small.** At first each extension was one object. At two million accesses a second that was hundreds of megabytes, and the worst second's p99 of the agents' saves rose from 85 ms to 290 to 387 ms.
 On 100 hosts, the follower that took over from a lost store had 1.6 GB to save, timed out, and tried again under a new name until it was stopped by hand. Windows now have 8 MiB and are paced, and the follower has its own
-scheduling group; the two were changed together. After the first second, which precedes any follower, the worst p99 is then 83, 89 and 120 ms, against 63, 63 and 69 ms without followers (`host.sh store-loss-70`, alternating). The machine uses 22% more CPU.
+scheduling group; the two were changed together. After the first second, which precedes any follower, the worst p99 is then 83, 89 and 120 ms, against 63, 65 and 69 ms without followers (`host.sh store-loss-70`, alternating). The machine uses 22% more CPU.
+
+**The order log is the remaining cost.** Ten scripts that ran for the whole hour (188 million accesses) took 24.7 s cold and 9.3 s warm, against a target of 12 s. The follower's tail took 2.3 to 2.8 s, and most of the
+rest of the difference is the download of the order log at 100 MB/s. In the first replay, the follower also received the request only about 7 s after the command began; the cause is unknown.
+The next step is to compute a subset's plan on the store, so that only the plan is downloaded.
+
+**A warm replay of a running run became slower** on one shared machine: 3.6 to 4.7 s against 1.6 to 2.4 s. It has not been profiled.
 
 ## Not done
 
