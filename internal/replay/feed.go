@@ -90,6 +90,10 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	if isSignalAfterCall := e.Call == event.CallSignal && (e.Kind == event.KindExit || e.Arguments[2] != 0); p.needsResume && !isSignalAfterCall {
 		p.resume()
 	}
+	// The kernel releases the parent of a vfork during the exec, so the gates of that Exit may wait for the parent.
+	if p.isVforkChild && isExecExit(e) && !p.hasLeftImage.Load() && !p.closeChannel() {
+		return false, nil
+	}
 	if e.Kind != event.KindInput && !p.session.options.RunsAhead {
 		var isPermitted bool
 		if isPermitted, p.state = p.checkGates(uint32(e.Access), getPhase(e), p.fedCount); isPermitted {
@@ -181,8 +185,13 @@ func (p *process) feedEntry(owner *thread, e *event.Event) bool {
 	return true
 }
 
+// isExecExit reports whether e is the Exit of an exec that succeeded.
+func isExecExit(e *event.Event) bool {
+	return e.Kind == event.KindExit && (e.Call == unix.SYS_EXECVE || e.Call == unix.SYS_EXECVEAT) && e.Result == 0
+}
+
 func (p *process) feedExit(owner *thread, e *event.Event) (isFed bool, err error) {
-	isExec := (e.Call == unix.SYS_EXECVE || e.Call == unix.SYS_EXECVEAT) && e.Result == 0
+	isExec := isExecExit(e)
 	if isExec { // thread 0 of the new program records the Exit, whichever thread made the call
 		owner = p.threads[max(0, slices.IndexFunc(p.threads, func(other *thread) bool { return other.fedEntry.Access == e.Access }))]
 	}

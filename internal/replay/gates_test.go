@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/model/event"
@@ -122,4 +123,45 @@ func TestChildWaitsForItsFork(t *testing.T) {
 			t.Errorf("the divergence is %v, expected one at access %d of the child", divergence, firstWrites[1])
 		}
 	})
+}
+
+// recordVfork returns a parent, its vfork child, and the access of the child's exec.
+func recordVfork(t *testing.T) (log *shimtest.Log, execAccess uint64) {
+	t.Helper()
+	log, _ = shimtest.Record(t, python, "-I", "-S", "-c", `import os; os.posix_spawn("/bin/true", ["true"], {}); os.wait()`)
+	return log, log.Events[1][findEvent(t, log.Events[1], event.KindExit, unix.SYS_EXECVE)].Access
+}
+
+// The kernel lets the parent go on during the exec, so a period can end between its next access and that Exit.
+func TestExitOfExecMayWaitForTheParentOfTheVfork(t *testing.T) {
+	log, execAccess := recordVfork(t)
+	gate := plan.Gate{Access: uint32(execAccess), Phase: causal.PhaseExit, EnteredAccess: uint32(log.ListProcesses()[1].ForkAccess + 1)}
+	forEachMode(t, func(t *testing.T, options replay.Options) {
+		options.Plan = &plan.Plan{Gates: [][]plan.Gate{nil, {gate}}}
+		startReplay(t, log, options).requireStatus(t, replay.StatusReproduced)
+	})
+}
+
+func TestUntilCompletesVforkAndExec(t *testing.T) {
+	log, execAccess := recordVfork(t)
+	index, err := causal.Open(t.Context(), log, causal.Options{})
+	requireNoError(t, err)
+	defer index.Close()
+	for process, access := range []uint64{log.ListProcesses()[1].ForkAccess, execAccess} {
+		forEachMode(t, func(t *testing.T, options replay.Options) {
+			var hasExited atomic.Bool
+			options.Plan, err = plan.BuildPlan(t.Context(), index, []int{0, 1}, true)
+			requireNoError(t, err)
+			options.Control = (&replay.Until{Process: process, Access: access}).DecideEvent
+			options.Observe = func(observed int, e *event.Event) error {
+				if observed == process && e.Access == access && e.Kind == event.KindExit {
+					hasExited.Store(true)
+				}
+				return nil
+			}
+			if startReplay(t, log, options).requireStatus(t, replay.StatusStopped); !hasExited.Load() {
+				t.Errorf("the replay stopped before the Exit of access %d of process %d", access, process)
+			}
+		})
+	}
 }

@@ -19,13 +19,12 @@ type Until struct {
 // IsReached reports whether the access has completed.
 func (u *Until) IsReached() bool { return u.isReached.Load() }
 
-// DecideEvent is an Options.Control.
+// DecideEvent is an Options.Control. The feeder may ask about the last event repeatedly.
 func (u *Until) DecideEvent(processIndex int, e *event.Event) Decision {
-	if u.IsReached() {
-		return Hold
-	}
 	if processIndex == u.Process && e.Access == u.Access && (e.Kind == event.KindExit || e.Call == unix.SYS_EXIT_GROUP) {
 		u.isReached.Store(true)
+	} else if u.IsReached() {
+		return Hold
 	}
 	return Proceed
 }

@@ -1,6 +1,7 @@
 package causal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -48,6 +49,10 @@ type lifecycle struct {
 	descriptorPIDs map[uint64]uint64
 	// childPIDs has the result of each fork, by access number.
 	childPIDs map[uint64]int32
+	// vforkTimes has the time of the Exit of each fork with CLONE_VFORK, by access number.
+	vforkTimes map[uint64]int64
+	// firstExec is the first exec that succeeded. Its process is not set.
+	firstExec accessTime
 }
 
 // addKill ignores signal 0, which is not delivered. A pid that is not positive matches any process.
@@ -71,9 +76,14 @@ func (l *lifecycle) addAccess(process uint32, made *access.Access) {
 	case exit == nil:
 	case call == unix.SYS_CLONE || call == unix.SYS_FORK || call == unix.SYS_VFORK:
 		if l.childPIDs == nil {
-			l.childPIDs = map[uint64]int32{}
+			l.childPIDs, l.vforkTimes = map[uint64]int32{}, map[uint64]int64{}
 		}
 		l.childPIDs[entry.Access] = int32(exit.Result)
+		if call == unix.SYS_VFORK || call == unix.SYS_CLONE && entry.Arguments[0]&unix.CLONE_VFORK != 0 {
+			l.vforkTimes[entry.Access] = exit.Time
+		}
+	case call == unix.SYS_EXECVE || call == unix.SYS_EXECVEAT:
+		l.firstExec = cmp.Or(l.firstExec, accessTime{time: entry.Time, access: message.access})
 	case call == unix.SYS_PIDFD_OPEN:
 		if l.descriptorPIDs == nil {
 			l.descriptorPIDs = map[uint64]uint64{}
@@ -140,6 +150,7 @@ func (b *builder) matchLifecycles(w *worker) {
 		if process.Parent >= 0 && b.scans[index].lastEntry.access > 0 && process.ForkAccess <= uint64(b.scans[process.Parent].lastEntry.access) {
 			fork, start := accessTime{process: uint32(process.Parent), access: uint32(process.ForkAccess)}, accessTime{process: uint32(index), access: 1}
 			m.addMatch(infer.RuleForkStart, fork, start, 1)
+			m.matchVfork(fork, start.process)
 		}
 	}
 	for index := range b.scans {
@@ -152,6 +163,16 @@ func (b *builder) matchLifecycles(w *worker) {
 	for index := range b.scans {
 		m.matchWaits(index)
 		m.matchSignals(index)
+	}
+}
+
+// matchVfork adds the wait of a parent for the child that runs in its memory, which a replay repeats.
+func (m *lifecycleMatcher) matchVfork(fork accessTime, child uint32) {
+	var isVfork bool
+	if fork.time, isVfork = m.scans[fork.process].lifecycle.vforkTimes[uint64(fork.access)]; isVfork {
+		release := cmp.Or(m.scans[child].lifecycle.firstExec, m.scans[child].lastEntry)
+		release.process = child
+		m.addMatch(infer.RuleExecReturn, release, fork, 1)
 	}
 }
 
