@@ -10,6 +10,7 @@ import (
 
 	"reprise/internal/capture/checkpoint"
 	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
 	"reprise/internal/replay/shm"
 )
 
@@ -23,15 +24,27 @@ func (p *process) isSaveable() bool {
 		p.memory.glibcFeatures == 0 && (!hasOldSharedMapping || p.memory.features != 0)
 }
 
-// saveScript returns the checkpoint of a script between two runs. It lacks the processes that have halted at a gap.
+// isAtEndOfRecording reports whether the process has passed its last event, and a later recording of the run will have more.
+func (p *process) isAtEndOfRecording() bool {
+	return p.state == StateAtGap && p.gap.Kind == event.GapStillRunning
+}
+
+// saveScript returns the checkpoint of a script between two runs. It lacks the processes that have halted at lost events.
 func (s *Session) saveScript() (*checkpoint.Script, error) {
 	saved := &checkpoint.Script{}
 	var live []*process
 	for _, index := range s.options.Selected {
-		switch p := s.processes[index]; {
+		p := s.processes[index]
+		if p.isAtEndOfRecording() && p.needsResume { // it is blocked in an input, which is recorded only when it returns
+			p.resume()
+			if err := p.awaitChecks(); err != nil {
+				return nil, fmt.Errorf("run %s to the call after its last recorded one: %w", p.summary.Name, err)
+			}
+		}
+		switch {
 		case p.state == StateEnded:
 			saved.EndedNumbers = append(saved.EndedNumbers, p.summary.Key.Number)
-		case p.state == StateNotStarted || p.state == StateAtGap:
+		case p.state == StateNotStarted || p.state == StateAtGap && (!p.isAtEndOfRecording() || !p.summary.Recorded):
 		case !p.isSaveable():
 			return nil, errNotSaveable
 		default:
@@ -49,9 +62,12 @@ func (s *Session) saveScript() (*checkpoint.Script, error) {
 }
 
 func (p *process) saveProcess() (*checkpoint.Process, error) {
-	memory := &p.memory
+	memory, nextIndex := &p.memory, p.gap.EventIndex
+	if !p.isAtEndOfRecording() {
+		nextIndex = p.batch[0].Index
+	}
 	saved := &checkpoint.Process{
-		Number: p.summary.Key.Number, NextIndex: p.batch[0].Index, EnteredCount: p.enteredCount, Time: p.recordedTime,
+		Number: p.summary.Key.Number, NextIndex: nextIndex, EnteredCount: p.enteredCount, Time: p.recordedTime,
 		ThreadCount: uint32(len(p.threads)), Streams: map[int]descriptor.Stream{}, PassedGaps: p.passedGaps,
 		HasCompetingThreads: p.hasCompetingThreads, HasParallelThreads: p.hasParallelThreads,
 		Layout: checkpoint.Layout{

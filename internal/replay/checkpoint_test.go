@@ -197,3 +197,45 @@ func TestCompetingThreadsAreReportedAfterACheckpoint(t *testing.T) {
 		t.Error("HasCompetingThreads is false after the event of a checkpoint, expected true")
 	}
 }
+
+// runningLog is an earlier recording of a run.
+type runningLog struct {
+	*shimtest.Log
+	processes []event.Process
+}
+
+func (l runningLog) ListProcesses() []event.Process { return l.processes }
+
+// truncateLog keeps the first eventCounts events of each process.
+func truncateLog(log *shimtest.Log, eventCounts ...int) runningLog {
+	truncated := runningLog{new(*log), slices.Clone(log.ListProcesses())}
+	truncated.Events = nil
+	for index, count := range eventCounts {
+		truncated.Events = append(truncated.Events, log.Events[index][:count])
+		truncated.processes[index].EventCount = uint64(count)
+		truncated.processes[index].Gaps = []event.Gap{{Kind: event.GapStillRunning, EventIndex: uint64(count), AccessCount: event.UnknownCount}}
+	}
+	return truncated
+}
+
+func TestCheckpointOfRunningScriptHasItsBlockedProcess(t *testing.T) {
+	t.Parallel()
+	log, recorded := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null"; if (fork) { wait; print "failed"; exit 1 }
+		select undef, undef, undef, 0.01 until do { open my $status, "<", "/proc/" . getppid . "/stat"; <$status> =~ /\) S/ };
+		syswrite $null, "x" for 1 .. 3000`)
+	waitIndex := findEvent(t, log.Events[0], event.KindEntry, unix.SYS_WAIT4)
+	for _, parentEventCount := range []int{waitIndex + 1, waitIndex} { // inside the call, and before it
+		store := memoryStore{}
+		saveCheckpoints(t, truncateLog(log, parentEventCount, len(log.Events[1])-100), store, countAccesses(log)/3)
+		savedTime := slices.Max(store.ListCheckpoints(nil, ""))
+		session := startReplay(t, log, replay.Options{Origin: findOrigin(t, log, store, savedTime)})
+		if result := session.requireStatus(t, replay.StatusReproduced); result.Processes[0].SkippedCount == 0 || session.getOutcome(result) != recorded {
+			t.Errorf("the replay skipped %d accesses and gave %+v, expected a checkpoint and %+v", result.Processes[0].SkippedCount, session.getOutcome(result), recorded)
+		}
+		// An earlier release saved such a checkpoint without the parent.
+		saved, err := checkpoint.Decode(store[savedTime])
+		requireNoError(t, err)
+		saved.Processes = saved.Processes[1:]
+		startReplay(t, log, replay.Options{Origin: findOrigin(t, log, memoryStore{savedTime: saved.Encode()}, savedTime)}).requireStatus(t, replay.StatusReproduced)
+	}
+}

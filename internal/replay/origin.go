@@ -104,7 +104,7 @@ func (f *originFinder) loadSavedCheckpoint(ctx context.Context, store Checkpoint
 			f.Warnings = append(f.Warnings, fmt.Errorf("a checkpoint of %s is not used: %w", root.Name, err))
 			continue
 		}
-		if restored, isCovered := f.matchProcesses(saved); isCovered {
+		if restored, isCovered := f.matchProcesses(saved); isCovered && !f.lacksProcess(saved, restored) {
 			f.Times[f.members[0]], f.hasEnded = savedTime, map[uint32]bool{}
 			for _, number := range saved.EndedNumbers {
 				f.hasEnded[number] = true
@@ -115,6 +115,23 @@ func (f *originFinder) loadSavedCheckpoint(ctx context.Context, store Checkpoint
 			return
 		}
 	}
+}
+
+// lacksProcess reports whether a checkpoint omits a process that was alive and has lost no event. It was then
+// taken from an earlier recording of the run, which had no event of that process, or by an earlier release.
+func (f *originFinder) lacksProcess(saved *checkpoint.Script, restored map[int]*checkpoint.Process) bool {
+	hasEnded := map[uint32]bool{}
+	for _, number := range saved.EndedNumbers {
+		hasEnded[number] = true
+	}
+	return slices.ContainsFunc(f.members, func(index int) bool {
+		summary := &f.processes[index]
+		if restored[index] != nil || hasEnded[summary.Key.Number] || !summary.Recorded || len(summary.Gaps) > 0 && summary.Gaps[0].Kind != event.GapStillRunning {
+			return false
+		}
+		parent := restored[summary.Parent]
+		return summary.Parent == event.NoParent || hasEnded[f.processes[summary.Parent].Key.Number] || parent != nil && parent.EnteredCount >= summary.ForkAccess
+	})
 }
 
 func decodeCheckpoint(encoded []byte, err error) (*checkpoint.Script, error) {
