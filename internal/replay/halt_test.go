@@ -103,3 +103,14 @@ func TestSpinningScriptIsReported(t *testing.T) {
 		t.Errorf("the divergence is %q, expected a stall after access %d", divergence, failed.Access)
 	}
 }
+
+func TestTimeoutIncludesTheRecordedTimeBeforeManyUntimedCalls(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, python, "-I", "-S", "-c", `
+import os, time
+start_time = time.process_time(); sum(range(10 ** 7))
+iteration_count = int(2.5 * 10 ** 7 / (time.process_time() - start_time))
+os.write(1, b"computing"); sum(range(iteration_count))
+for _ in range(3000): os.stat("/")`)
+	startReplay(t, log, replay.Options{StallTimeout: time.Second}).requireStatus(t, replay.StatusReproduced)
+}

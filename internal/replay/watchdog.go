@@ -24,6 +24,8 @@ type stallTimer struct {
 	// unsampledTime has passed since cpuTime was read, which hasSample says it was.
 	unsampledTime, cpuTime time.Duration
 	hasSample              bool
+	// nextTime is the result of findNextTime once that has been needed.
+	nextTime int64
 }
 
 // advance adds the time since the last call of the watchdog.
@@ -65,7 +67,7 @@ func (p *process) checkLiveness(interval time.Duration) error {
 		return p.newDivergence(p.findNextEvent(), nil, "the process crashed or was killed")
 	}
 	p.stall.advance(interval, p.readUsage)
-	if timeout, isExceeded := p.checkStallTime(p.stall.stallTime); isExceeded {
+	if timeout, isExceeded := p.checkStallTime(&p.stall); isExceeded {
 		return p.newDivergence(p.findNextEvent(), nil, fmt.Sprintf("the process made no call for %v", timeout.Round(time.Second)))
 	}
 	return nil
@@ -88,7 +90,7 @@ func (p *process) checkAlignment(e *event.Event) error {
 	}
 	current.stall.advance(now.Sub(current.checkTime), func() cpu.Usage { return cpu.Usage{IsRunnable: true, CPUTime: p.readUsage().CPUTime} })
 	current.stall.stallTime, current.checkTime = current.stall.stallTime+addedCallTime, now
-	if timeout, isExceeded := p.checkStallTime(current.stall.stallTime); isExceeded {
+	if timeout, isExceeded := p.checkStallTime(&current.stall); isExceeded {
 		return p.newDivergence(e, nil, fmt.Sprintf("the process made only calls that are not recorded for %v", timeout.Round(time.Second)))
 	}
 	return nil
@@ -106,16 +108,33 @@ func (p *process) findHostID() int {
 }
 
 // checkStallTime reports whether the process has taken too long to make its next recorded call.
-func (p *process) checkStallTime(stallTime time.Duration) (timeout time.Duration, isExceeded bool) {
+func (p *process) checkStallTime(timer *stallTimer) (timeout time.Duration, isExceeded bool) {
 	const recordedTimeFactor = 10
-	if timeout = p.session.options.StallTimeout; stallTime <= timeout {
+	if timeout = p.session.options.StallTimeout; timer.stallTime <= timeout {
 		return timeout, false
 	}
+	if timer.nextTime == 0 {
+		timer.nextTime = max(p.findNextTime(), 1)
+	}
+	timeout += recordedTimeFactor * time.Duration(max(0, timer.nextTime-p.recordedTime))
+	return timeout, timer.stallTime > timeout
+}
+
+// findNextTime returns the time of the first unverified event that has one, or 0. That event may lie beyond the loaded block.
+func (p *process) findNextTime() (nextTime int64) {
+	nextIndex := p.summary.EventCount
 	for e := range p.listUnverified {
-		if e.Time != 0 {
-			timeout += recordedTimeFactor * time.Duration(max(0, e.Time-p.recordedTime))
-			break
+		if nextIndex = e.Index + 1; e.Time != 0 {
+			return e.Time
 		}
 	}
-	return timeout, stallTime > timeout
+	if nextIndex < p.summary.EventCount {
+		if err := scanEvents(p.session.lifetime, p.session.options.Log, p.index, nextIndex, func(e *event.Event) bool {
+			nextTime = e.Time
+			return nextTime == 0
+		}); err != nil {
+			p.session.recordFailure(fmt.Errorf("read the events of %s: %w", p.summary.Name, err))
+		}
+	}
+	return nextTime
 }
