@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"reprise/internal/analysis/infer"
 	"reprise/internal/base/parallel"
 	"reprise/internal/base/spill"
 )
@@ -201,5 +202,21 @@ func (c *compiler) compileProcess(process uint32, writer *programWriter, edges [
 	}
 	writer.writeProgram(edges, writer.listDeclaredEffects(c.declared.Resize(len(writer.effects))[:0]))
 	c.exits, c.metadata.Processes[process].MovedGates = writer.exits, writer.movedGates
+	if c.period != nil && len(writer.lateExits) > 0 {
+		writer.markLateExits(edges)
+	}
 	return c.writeEdges(process, edges)
+}
+
+// markLateExits sets edgeLateExitFlag. The order logs have those positions only for edges within one period.
+func (w *programWriter) markLateExits(edges []storedEdge) {
+	for index := range edges {
+		edge := &edges[index]
+		if edge.header.getConfidence() != infer.Recorded || edge.header.getRule() == infer.RuleForkStart {
+			continue
+		}
+		if exit := w.getExitPosition(edge.toAccess); exit != noPosition && exit.getEnteredCount() != edge.toAccess {
+			edge.header, edge.toRequest = edge.header|edgeLateExitFlag, exit.getEnteredCount()-edge.toAccess
+		}
+	}
 }

@@ -41,6 +41,8 @@ const (
 	// An edge with edgeUnorderedFlag has no step in its period. One with edgeAtReplyFlag can only hold the Exit of its reply.
 	edgeUnorderedFlag edgeHeader = 1 << 15
 	edgeAtReplyFlag   edgeHeader = 1 << 16
+	// A recorded edge of a period has edgeLateExitFlag if further entries precede the Exit of its target. toRequest counts them.
+	edgeLateExitFlag edgeHeader = 1 << 17
 )
 
 func (h edgeHeader) getRule() infer.Rule { return infer.Rule(h % (1 << confidenceShift)) }

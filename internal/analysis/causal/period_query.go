@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"reprise/internal/analysis/infer"
 )
 
 // Period is one period of the index of a long run.
@@ -105,6 +107,43 @@ func (i *Index) FindFirstAccess(first *Period, processIndex int) uint64 {
 // HasRecordedEdgesTo reports whether a recorded edge ends in a process.
 func (i *Index) HasRecordedEdgesTo(processIndex int) bool {
 	return slices.ContainsFunc(i.metadata.Processes[processIndex].EdgeCounts, func(count edgeCount) bool { return count.Recorded > 0 })
+}
+
+// RecordedWait says that the entries of a process from FirstAccess on follow the Entry of From.
+type RecordedWait struct {
+	From        AccessID
+	FirstAccess uint64
+}
+
+// VisitRecordedWaits passes the enforced recorded edges that end at accesses firstAccess to lastAccess of a process to visit.
+// The index must have periods.
+func (i *Index) VisitRecordedWaits(processIndex int, firstAccess, lastAccess uint64, visit func(RecordedWait)) error {
+	block := idleEdgeBlocks.Get().(*decodedEdgeBlock)
+	defer idleEdgeBlocks.Put(block)
+	for blockIndex, stored := range i.metadata.Processes[processIndex].EdgeBlocks {
+		if uint64(stored.LastAccess) < firstAccess || uint64(stored.FirstAccess) > lastAccess {
+			continue
+		}
+		if err := i.readEdgeBlock(uint32(processIndex), blockIndex, block); err != nil {
+			return err
+		}
+		for offset := range block.edges {
+			edge := &block.edges[offset]
+			wait := RecordedWait{AccessID{int(edge.fromProcess), uint64(edge.fromAccess)}, uint64(edge.toAccess)}
+			if wait.FirstAccess < firstAccess || wait.FirstAccess > lastAccess || edge.header.getConfidence() != infer.Recorded ||
+				i.cycles[edgeID{block.first.Process, block.first.Ordinal + uint32(offset)}] != nil {
+				continue
+			}
+			if edge.header&edgeLateExitFlag != 0 {
+				wait.FirstAccess += uint64(edge.toRequest)
+			}
+			if edge.header.getRule() != infer.RuleForkStart {
+				wait.FirstAccess++
+			}
+			visit(wait)
+		}
+	}
+	return nil
 }
 
 // convertEdges gives the edges of a block of a period the recording's numbers.

@@ -282,7 +282,12 @@ func listRecordedEdges(t *testing.T, index *causal.Index) []causal.Edge {
 func TestPeriodsKeepRecordedOrderAndEnforceEveryGate(t *testing.T) {
 	t.Parallel()
 	dividedCount := 0
+	// With these seeds a query depends on an Exit that follows later entries of other threads.
+	seeds := []uint64{126, 140, 166, 223, 253, 255, 298, 343, 359, 366, 387, 408, 475, 523, 546, 601, 621}
 	for seed := range uint64(*caseCount / 50) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 2))
 			run, options := generateLongRun(random, 1500, nil), drawPeriodOptions(random)
@@ -320,7 +325,7 @@ func TestPeriodsKeepRecordedOrderAndEnforceEveryGate(t *testing.T) {
 					t.Fatalf("edge %+v has no gate", edge)
 				}
 			}
-			for _, selected := range [][]int{random.Perm(len(processes)), random.Perm(len(run.scripts))[:2], random.Perm(len(processes))[:5]} {
+			for _, selected := range [][]int{random.Perm(len(processes)), random.Perm(len(run.scripts))[:2], random.Perm(len(processes))[:min(5, len(processes))]} {
 				gatePlan, err := plan.BuildPlan(t.Context(), index, selected, true)
 				if err != nil {
 					t.Fatal(err)
@@ -329,7 +334,7 @@ func TestPeriodsKeepRecordedOrderAndEnforceEveryGate(t *testing.T) {
 			}
 		})
 	}
-	if t.Logf("%d runs were divided", dividedCount); dividedCount < *caseCount*3/200 {
+	if t.Logf("%d runs were divided", dividedCount); dividedCount < len(seeds)*3/4 {
 		t.Error("expected three quarters of the runs to be divided")
 	}
 }

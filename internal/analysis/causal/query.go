@@ -207,6 +207,9 @@ func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cyc
 		Evidence:   infer.Evidence{Detail: source.detail, Basis: source.header.getBasis(), IsNearGap: source.header&edgeNearGapFlag != 0},
 		GateAccess: uint64(source.toAccess), GatePhase: PhaseExit, IsRejected: cycle != nil,
 	}
+	if source.header&edgeLateExitFlag != 0 {
+		edge.ToRequest.Number = 0
+	}
 	if moved, isMoved := i.metadata.Processes[id.Process].findMovedGate(id.Ordinal); edge.Rule == infer.RuleStaleRead {
 		edge.GateAccess, edge.IsRejected = 0, true
 	} else if isMoved {

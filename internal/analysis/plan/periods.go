@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -20,6 +21,8 @@ type periodPlan struct {
 	// gates is indexed likewise. It is set once isDone is closed.
 	gates  [][]Gate
 	isDone chan struct{}
+	// isAwaited is the result of findAwaited, if some process ends in the period and another period follows.
+	isAwaited []bool
 }
 
 func selectProcesses(period *causal.Period, isSelected []bool) []causal.PeriodProcess {
@@ -71,7 +74,12 @@ func streamPeriods(ctx context.Context, periods []causal.Period, isSelected []bo
 				periods[index].Prefetch()
 			}
 			group.Go(func() error {
-				err := plans[index].projectPeriod(ctx, orderLog{periods[index].GetOrderLog()}, useInferred)
+				current, log := &plans[index], orderLog{periods[index].GetOrderLog()}
+				err := current.projectPeriod(ctx, log, useInferred)
+				hasEnded := func(process causal.PeriodProcess) bool { return lastPeriods[process.Index] == index }
+				if err == nil && index+1 < len(plans) && len(current.processes) > 1 && slices.ContainsFunc(current.processes, hasEnded) {
+					current.isAwaited, err = current.findAwaited(log)
+				}
 				if err == nil {
 					close(plans[index].isDone)
 				}
@@ -92,15 +100,17 @@ func streamPeriods(ctx context.Context, periods []causal.Period, isSelected []bo
 			current := &plans[index]
 			updates := make([]GateUpdate, len(current.processes))
 			for rank, process := range current.processes {
-				if updates[rank] = (GateUpdate{process.Index, append(listBoundaryGates(&process, earlier), current.gates[rank]...), process.EndCount}); lastPeriods[process.Index] == index {
+				if updates[rank] = (GateUpdate{process.Index, addBoundaryGates(current.gates[rank], &process, earlier), process.EndCount}); lastPeriods[process.Index] == index {
 					updates[rank].CoveredCount = AllCovered
 				}
 			}
 			// A process that has entered an access in this period has waited for all earlier ones.
-			if entered := slices.DeleteFunc(current.processes, func(process causal.PeriodProcess) bool { return process.EndCount == process.StartCount }); len(entered) > 0 {
+			if entered := slices.DeleteFunc(current.processes, func(process causal.PeriodProcess) bool {
+				return process.EndCount == process.StartCount || current.isAwaited != nil && current.isAwaited[process.Position]
+			}); len(entered) > 0 {
 				earlier = entered
 			}
-			if current.gates = nil; len(updates) > 0 {
+			if current.gates, current.isAwaited = nil, nil; len(updates) > 0 {
 				if err := deliver(updates); err != nil {
 					return err
 				}
@@ -111,13 +121,48 @@ func streamPeriods(ctx context.Context, periods []causal.Period, isSelected []bo
 	return group.Wait()
 }
 
-func listBoundaryGates(process *causal.PeriodProcess, earlier []causal.PeriodProcess) (gates []Gate) {
+// findAwaited returns, by position, the processes whose last Entry in the period has a recorded edge to an event before the
+// last Entry of another selected one, as a child has to its parent's wait. A gate on that other process implies theirs.
+func (p *periodPlan) findAwaited(log orderLog) (isAwaited []bool, err error) {
+	isAwaited = make([]bool, len(log.HasOutgoing))
+	lastAccesses, slots := make([]uint32, len(log.HasOutgoing)), make([]entryID, log.SlotCount+1)
+	for _, process := range p.processes {
+		lastAccesses[process.Position] = process.EndCount - process.StartCount
+	}
+	var content []byte
+	var enteredCount uint32 // the operand of a pending causal.OpcodeEntered, or 0
+	for block := range log.GetBlockCount() {
+		if content, err = log.ReadBlock(block, content); err != nil {
+			return nil, err
+		}
+		for _, next := range causal.ListInstructions(content) {
+			switch process := next.Header >> causal.ProcessShift; next.Header & causal.OpcodeMask {
+			case causal.OpcodeSave:
+				slots[next.Slot] = entryID{process, next.Operand}
+			case causal.OpcodeEntered:
+				enteredCount = next.Operand
+			case causal.OpcodeWait:
+				source, isBeforeLast := slots[next.Slot], max(int32(enteredCount), int32(next.Operand)) < int32(lastAccesses[process])
+				if enteredCount = 0; isBeforeLast && next.Header&causal.OpcodeInferredFlag == 0 && source.access == lastAccesses[source.process] {
+					isAwaited[source.process] = true
+				}
+			}
+		}
+	}
+	return isAwaited, nil
+}
+
+// addBoundaryGates prepends the gates on earlier periods to own. A child needs none if its fork lies in the period.
+func addBoundaryGates(own []Gate, process *causal.PeriodProcess, earlier []causal.PeriodProcess) (gates []Gate) {
+	if process.StartCount == 0 && len(own) > 0 && own[0].Access == process.FirstAccess && own[0].Phase == process.FirstPhase {
+		return own
+	}
 	for _, awaited := range earlier {
 		if awaited.Index != process.Index {
 			gates = append(gates, Gate{Access: process.FirstAccess, Phase: process.FirstPhase, Process: int32(awaited.Index), EnteredAccess: awaited.EndCount, IsInferred: true})
 		}
 	}
-	return gates
+	return append(gates, own...)
 }
 
 // collectGates returns what stream delivers, by process.
@@ -134,28 +179,38 @@ func collectGates(processCount int, stream func(deliver func([]GateUpdate) error
 // searchBackward reports whether recorded edges lead from the Entry of before to that of after, which lie in different periods.
 // It reads the edges into whatever precedes after, down to the period of before.
 func searchBackward(ctx context.Context, index *causal.Index, first *causal.Period, before, after causal.AccessID) (isOrdered bool, err error) {
-	// The edges into the accesses of a process that are above searched and at most reached have not been read.
-	reached, searched, queue := map[int]uint64{after.Process: after.Number}, map[int]uint64{}, []int{after.Process}
-	for ; len(queue) > 0 && reached[before.Process] < before.Number && err == nil; queue = queue[1:] {
+	// The edges into the accesses of a process from unread on have not been read. deferred has those
+	// that have been, and whose Exit follows the last reached Entry, as that of a blocked thread does.
+	reached, unread, deferred := map[int]uint64{after.Process: after.Number}, map[int]uint64{}, map[int][]causal.RecordedWait{}
+	isQueued := map[int]bool{}
+	for queue := []int{after.Process}; len(queue) > 0 && reached[before.Process] < before.Number && err == nil; queue = queue[1:] {
 		process := queue[0]
 		last := reached[process]
-		start, isKnown := searched[process]
+		if !index.HasRecordedEdgesTo(process) {
+			continue
+		}
+		start, isKnown := unread[process]
 		if !isKnown {
 			start = index.FindFirstAccess(first, process)
 		}
-		if searched[process] = max(start, last); start > last || isKnown && start == last || !index.HasRecordedEdgesTo(process) {
-			continue
-		}
-		err = index.VisitEdgesTo(process, start, last, causal.EdgeFilter{IsRecordedOnly: true}, func(edge *causal.Edge, _ uint32) (bool, error) {
-			precedes := !edge.IsRejected && (edge.To.Number < last || edge.GatePhase == causal.PhaseEntry)
-			if from := edge.From; precedes && from.Number > reached[from.Process] {
-				if reached[from.Process] <= searched[from.Process] {
-					queue = append(queue, from.Process)
+		waits := deferred[process]
+		unread[process], deferred[process] = max(start, last+1), nil
+		delete(isQueued, process)
+		followWait := func(wait causal.RecordedWait) {
+			if from := wait.From; wait.FirstAccess > last {
+				deferred[process] = append(deferred[process], wait)
+			} else if from.Number > reached[from.Process] {
+				if reached[from.Process] = from.Number; !isQueued[from.Process] {
+					queue, isQueued[from.Process] = append(queue, from.Process), true
 				}
-				reached[from.Process] = from.Number
 			}
-			return true, ctx.Err()
-		})
+		}
+		for _, wait := range waits {
+			followWait(wait)
+		}
+		if start <= last {
+			err = cmp.Or(ctx.Err(), index.VisitRecordedWaits(process, start, last, followWait))
+		}
 	}
 	return reached[before.Process] >= before.Number, err
 }
