@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"runtime"
 	"slices"
@@ -255,9 +256,15 @@ func (b *builder) addEdge(w *worker, edge *infer.Edge) {
 }
 
 // addAccessEdge adds an edge between accesses of different processes, unless it runs backward on the
-// clock of one host. So a wrong match within a host cannot close a cycle.
+// clock of one host. So a wrong match within a host cannot close a cycle. Between hosts either the match or a
+// clock offset is wrong, so the edge becomes a guess, which a cycle rejects first.
 func (b *builder) addAccessEdge(w *worker, from, to accessTime, edge infer.Edge) {
 	if from.process != to.process && from.access != 0 && to.access != 0 && !b.isImpossible(from, to) {
+		if !b.isSameHost(from, to) {
+			if delay, errorBound := b.measureDelay(from, to); delay < -errorBound {
+				edge.Confidence = infer.Guess
+			}
+		}
 		edge.From, edge.To = infer.Node{Process: from.process, Access: from.access}, infer.Node{Process: to.process, Access: to.access}
 		b.addEdge(w, &edge)
 	}
@@ -273,6 +280,16 @@ type accessTime struct {
 // isImpossible reports whether an edge would run backward on the clock of one host.
 func (b *builder) isImpossible(from, to accessTime) bool {
 	return from.time > to.time && b.isSameHost(from, to)
+}
+
+// measureDelay returns the nanoseconds between two accesses on the common clock. errorBound is math.MaxInt64 if an offset is unknown.
+func (b *builder) measureDelay(from, to accessTime) (delay, errorBound int64) {
+	fromTime, fromError := b.getClock(from.process).ConvertTime(from.time)
+	toTime, toError := b.getClock(to.process).ConvertTime(to.time)
+	if max(fromError, toError) == infer.UnknownError {
+		return toTime - fromTime, math.MaxInt64
+	}
+	return toTime - fromTime, int64(fromError) + int64(toError)
 }
 
 func (b *builder) isSameHost(first, second accessTime) bool {

@@ -3,6 +3,7 @@ package causal
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,8 +16,10 @@ import (
 
 // datagram is the send or receive of one message, or a change of a semaphore.
 type datagram struct {
-	// key hashes the destination and the content, and source the sender's port or path (0 if unknown).
+	// key hashes the destination's port or path and the content, and source the sender's port or path (0 if unknown).
 	key, source, label uint64
+	// sourceIP, sourceHost and destinationHost are hashes, or 0 if unknown. The destinationHost of a broadcast is 0.
+	sourceIP, sourceHost, destinationHost uint32
 	accessTime
 	// readyTime and readyAccess are those of the poll or peek that announced a receive.
 	readyTime   int64
@@ -48,10 +51,12 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 				id.Ordinal ^= 1
 			}
 			record.key = infer.CombineHashes(id.Access<<1|uint64(id.Ordinal), uint64(id.Process))
-		case host == "":
+			record.destinationHost = hashName(traffic.GetHostScope(s.script))
+		case host == "" && !description.MayBroadcast && !destination.IP.Addr().IsMulticast():
 			continue
 		default:
-			record.key = infer.CombineHashes(xxhash.Sum64String(host), hashPort(destination))
+			record.key, record.destinationHost = hashPort(destination), hashName(host)
+			s.identifySource(&record, source)
 		}
 		if isSend {
 			record.label = s.labels.addChannel(nameSocketChannel(destination))
@@ -61,6 +66,30 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 		ready = accessTime{}
 	}
 	return nil
+}
+
+// hashName returns 0 only for the empty string.
+func hashName(name string) uint32 {
+	if name == "" {
+		return 0
+	}
+	return max(uint32(xxhash.Sum64String(name)), 1)
+}
+
+// identifySource sets sourceIP and sourceHost of an Internet datagram.
+func (s *scanner) identifySource(record *datagram, source descriptor.Address) {
+	address := source.IP.Addr()
+	if !address.IsValid() {
+		return
+	}
+	if encoded := address.As16(); !address.IsUnspecified() && !address.IsMulticast() {
+		record.sourceIP = hashName(string(encoded[:]))
+	}
+	if record.isSend {
+		record.sourceHost = hashName(traffic.GetHostScope(s.script))
+	} else {
+		record.sourceHost = hashName(s.hosts.findHost(s.script, traffic.NewEndpoint(s.script, source, true)))
+	}
 }
 
 // hashPort ignores the IP address, which an unconnected socket does not know.
@@ -91,30 +120,98 @@ func (b *builder) matchDatagrams(w *worker, partition int) {
 			b.matchSemaphore(w, group)
 			continue
 		}
-		if slices.ContainsFunc(group, func(message datagram) bool { return message.source == 0 }) {
-			b.matchEqualDatagrams(w, group)
-			continue
+		var broadcasts []datagram
+		for toOneHost := range groupDatagrams(group, func(message *datagram) uint64 { return uint64(message.destinationHost) }) {
+			if toOneHost[0].destinationHost == 0 {
+				broadcasts = toOneHost
+			} else if broadcasts == nil {
+				b.matchSourcePorts(w, toOneHost)
+			} else {
+				b.matchBroadcasts(w, broadcasts, toOneHost)
+			}
 		}
-		slices.SortStableFunc(group, func(first, second datagram) int { return cmp.Compare(first.source, second.source) })
-		for fromOneSource := range splitRuns(group, func(message *datagram) uint64 { return message.source }) {
-			b.matchEqualDatagrams(w, fromOneSource)
+	}
+}
+
+// groupDatagrams sorts messages stably by a key, and iterates over the runs of equal keys.
+func groupDatagrams(messages []datagram, getKey func(*datagram) uint64) iter.Seq[[]datagram] {
+	for index := range messages {
+		if getKey(&messages[index]) != getKey(&messages[0]) {
+			slices.SortStableFunc(messages, func(first, second datagram) int { return cmp.Compare(getKey(&first), getKey(&second)) })
+			break
 		}
+	}
+	return splitRuns(messages, getKey)
+}
+
+func selectDatagrams(messages []datagram, isSend bool) []datagram {
+	return slices.DeleteFunc(slices.Clone(messages), func(message datagram) bool { return message.isSend != isSend })
+}
+
+// matchBroadcasts matches each receiving process of one host separately, since each gets a copy.
+func (b *builder) matchBroadcasts(w *worker, broadcasts, toOneHost []datagram) {
+	sends := slices.Concat(broadcasts, selectDatagrams(toOneHost, true))
+	slices.SortStableFunc(sends, func(first, second datagram) int { return cmp.Compare(first.time, second.time) })
+	for receives := range groupDatagrams(selectDatagrams(toOneHost, false), func(message *datagram) uint64 { return uint64(message.process) }) {
+		b.matchSourcePorts(w, slices.Concat(sends, receives))
+	}
+}
+
+// matchSourcePorts takes the messages of one content and destination.
+func (b *builder) matchSourcePorts(w *worker, messages []datagram) {
+	if slices.ContainsFunc(messages, func(message datagram) bool { return message.source == 0 }) {
+		b.matchEqualDatagrams(w, messages, infer.Recorded)
+		return
+	}
+	for fromOnePort := range groupDatagrams(messages, func(message *datagram) uint64 { return message.source }) {
+		b.matchSourceAddresses(w, fromOnePort)
+	}
+}
+
+// matchSourceAddresses matches a receive only with the sends that can have had its source address. A send
+// from a socket that is bound to no address can have had any address of its host.
+func (b *builder) matchSourceAddresses(w *worker, messages []datagram) {
+	const isHostFlag, unknownSender = 1 << 32, 1 << 33
+	hasSend := map[uint64]bool{}
+	getSender := func(message *datagram) uint64 {
+		if host := uint64(message.sourceHost) | isHostFlag; hasSend[host] {
+			return host
+		} else if hasSend[uint64(message.sourceIP)] {
+			return uint64(message.sourceIP)
+		}
+		return unknownSender
+	}
+	for index := range messages {
+		if message := &messages[index]; message.isSend {
+			hasSend[cmp.Or(uint64(message.sourceIP), uint64(message.sourceHost)|isHostFlag)] = true
+		}
+	}
+	if !slices.ContainsFunc(messages, func(message datagram) bool { return !message.isSend && getSender(&message) != unknownSender }) {
+		b.matchEqualDatagrams(w, messages, infer.Guess) // the address may have been translated
+		return
+	}
+	for fromOneSender := range groupDatagrams(messages, getSender) {
+		b.matchEqualDatagrams(w, fromOneSender, infer.Recorded)
 	}
 }
 
 // matchEqualDatagrams links the n-th receive to the n-th send, which it follows even if
 // some were lost. Only a single send is a recorded edge.
-func (b *builder) matchEqualDatagrams(w *worker, messages []datagram) {
-	sends := slices.DeleteFunc(slices.Clone(messages), func(message datagram) bool { return !message.isSend })
+func (b *builder) matchEqualDatagrams(w *worker, messages []datagram, maxConfidence infer.Confidence) {
+	sends := selectDatagrams(messages, true)
 	if len(sends) == 0 {
 		return
 	}
-	edge, position := infer.Edge{Label: sends[0].label, Confidence: infer.Recorded}, -1
+	edge, position := infer.Edge{Label: sends[0].label, Confidence: maxConfidence}, -1
 	if len(sends) > 1 {
-		edge.Confidence, edge.Basis, edge.Detail = infer.Likely, infer.BasisAmbiguous, uint64(len(sends))
+		edge.Confidence, edge.Basis, edge.Detail = min(maxConfidence, infer.Likely), infer.BasisAmbiguous, uint64(len(sends))
 		if slices.ContainsFunc(sends, func(send datagram) bool { return send.process != sends[0].process }) {
 			edge.Confidence = infer.Guess
 		}
+	}
+	// Without its source, a surplus receive may be of another sender's message, and so may each of the others.
+	if receiveCount := len(messages) - len(sends); receiveCount > len(sends) && sends[0].sourceHost != 0 && slices.ContainsFunc(messages, func(message datagram) bool { return message.source == 0 }) {
+		edge.Confidence, edge.Basis, edge.Detail = infer.Guess, infer.BasisAmbiguous, uint64(receiveCount)
 	}
 	for _, receive := range messages {
 		if receive.isSend {

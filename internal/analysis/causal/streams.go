@@ -52,10 +52,23 @@ func (b *builder) loadEvents(users side, isSelected func(transferKind) bool) (ev
 	return events
 }
 
+// sortByEntry orders each run of sends of one process, which are listed at their Exits. The Exit of one thread's
+// send can follow a later send of another, but whoever has n bytes follows the first entries that add up to n.
+func sortByEntry(events []streamEvent) {
+	for end := 1; end < len(events); end++ {
+		for index := end; index > 0 && events[index].kind == transferSend && events[index-1].kind == transferSend && events[index].access < events[index-1].access; index-- {
+			events[index], events[index-1] = events[index-1], events[index]
+		}
+	}
+}
+
 func (b *builder) loadStreamSide(users side, isSender bool) streamSide {
 	events := b.loadEvents(users, func(kind transferKind) bool {
 		return (kind == transferReceive || kind == transferEOF) != isSender || kind == transferGap
 	})
+	if isSender && len(users) == 1 {
+		sortByEntry(events)
+	}
 	loaded, isShutDown, processes := streamSide{transfers: events[:0]}, false, []uint32(nil)
 	for _, current := range events {
 		switch {
@@ -98,8 +111,9 @@ func (b *builder) matchStream(w *worker, senders, receivers side, template infer
 		}
 		if receive.kind == transferEOF {
 			for _, origin := range sent.closings {
-				b.addAccessEdge(w, origin, receive.accessTime, closing)
-				b.addAccessEdge(w, origin, ready, closing)
+				isAborted := receivers.isAbortedBefore(receive.time)
+				b.addClosingEdge(w, origin, receive.accessTime, closing, isAborted)
+				b.addClosingEdge(w, origin, ready, closing, isAborted)
 			}
 			continue
 		}
@@ -125,6 +139,24 @@ func (b *builder) matchStream(w *worker, senders, receivers side, template infer
 		}
 		offset += uint64(receive.size)
 	}
+}
+
+// isAbortedBefore reports whether an error or the side's own shutdown can explain an end of the stream at instant.
+func (s side) isAbortedBefore(instant int64) bool {
+	return slices.ContainsFunc(s, func(user *endpoint) bool { return user.abortTime != 0 && user.abortTime <= instant })
+}
+
+// addClosingEdge links a close to an access that saw the end of the stream. If isAborted, only the times suggest that the close came first.
+func (b *builder) addClosingEdge(w *worker, origin, target accessTime, edge infer.Edge, isAborted bool) {
+	if isAborted && !b.isSameHost(origin, target) {
+		delay, errorBound := b.measureDelay(origin, target)
+		if delay < 0 {
+			return
+		} else if delay <= errorBound {
+			edge.Confidence, edge.Basis, edge.Detail = infer.Guess, infer.BasisEstimate, uint64(delay)
+		}
+	}
+	b.addAccessEdge(w, origin, target, edge)
 }
 
 // listReleases returns the closes of a side, the latest last.

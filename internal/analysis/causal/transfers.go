@@ -1,6 +1,7 @@
 package causal
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -55,6 +56,8 @@ type endpoint struct {
 	ready           accessTime
 	lastReceiveTime int64
 	isReadShutdown  bool
+	// abortTime is the first Entry of a call after which a receive may return 0 although the peer has not closed, or 0.
+	abortTime int64
 }
 
 // transferScanner is the part of a scanner that follows pipes and sockets.
@@ -197,8 +200,8 @@ func (s *scanner) addStreamTransfer(target *endpoint, added transfer) {
 func (s *scanner) addSocketCall(target *endpoint, made *access.Access) {
 	description, number, errno := made.Description, uint32(made.GetNumber()), made.GetErrno()
 	switch call := made.Entry.Call; {
-	case call == unix.SYS_CONNECT && (errno == 0 || errno == unix.EINPROGRESS || errno == unix.EINTR) && target.opening.access == 0:
-		target.opening, target.ready = accessTime{made.Entry.Time, s.process, number}, accessTime{} // an unconnected socket reports POLLHUP
+	case call == unix.SYS_CONNECT:
+		target.noteConnect(made)
 	case call == unix.SYS_ACCEPT || call == unix.SYS_ACCEPT4:
 		if listener := s.getEndpoint(s.reader.GetTable().Get(int(made.Entry.Arguments[0]))); listener != nil {
 			target.listener, target.listenerReady = listener.description.ID, listener.takeReady(made.Exit.Time)
@@ -212,10 +215,33 @@ func (s *scanner) addSocketCall(target *endpoint, made *access.Access) {
 		s.addListener(description)
 	case call == unix.SYS_SHUTDOWN:
 		how := made.Entry.Arguments[1]
-		target.isReadShutdown = target.isReadShutdown || how != unix.SHUT_WR
+		if how != unix.SHUT_WR {
+			target.isReadShutdown, target.abortTime = true, cmp.Or(target.abortTime, made.Entry.Time)
+		}
 		if how != unix.SHUT_RD {
 			s.addStreamTransfer(target, transfer{time: made.Entry.Time, access: number, kind: transferShutdown})
 		}
+	}
+}
+
+// isConnectionError reports whether errno says that the kernel has ended a connection, or the attempt to make one.
+func isConnectionError(errno unix.Errno) bool {
+	switch errno {
+	case unix.ECONNREFUSED, unix.ECONNABORTED, unix.ECONNRESET, unix.EPIPE, unix.ETIMEDOUT, unix.EHOSTUNREACH, unix.EHOSTDOWN, unix.ENETUNREACH:
+		return true
+	default:
+		return false
+	}
+}
+
+// noteConnect keeps the call that began the last attempt. A later call returns 0 once that has succeeded.
+func (e *endpoint) noteConnect(made *access.Access) {
+	switch errno := made.GetErrno(); {
+	case errno == unix.EINPROGRESS || (errno == 0 || errno == unix.EINTR) && e.opening.access == 0:
+		e.opening = accessTime{made.Entry.Time, e.process, uint32(made.GetNumber())}
+		e.ready, e.failure, e.abortTime = accessTime{}, accessTime{}, 0 // an unconnected socket reports POLLHUP
+	case isConnectionError(errno):
+		e.opening = accessTime{}
 	}
 }
 
@@ -245,6 +271,9 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 			return nil
 		}
 		added.time, added.kind, ready = made.Exit.Time, transferReceive, target.takeReady(made.Exit.Time)
+	}
+	if isConnectionError(errno) {
+		target.abortTime = cmp.Or(target.abortTime, made.Entry.Time)
 	}
 	switch description := made.Description; {
 	case errno == unix.EPIPE || errno == unix.ECONNRESET || errno == unix.EIO:

@@ -45,6 +45,8 @@ func (t *Table) ApplyInput(input *event.Event) {
 		t.setCloseOnExec(number, request == event.IoctlSetCloseOnExec)
 	case input.Call == unix.SYS_IOCTL:
 		t.applyTerminalControl(input)
+	case input.Call == unix.SYS_SETSOCKOPT && request == unix.SOL_SOCKET && input.Arguments[2] == unix.SO_BROADCAST:
+		t.update(number, func(d *Description) { d.MayBroadcast = true })
 	case input.Call == unix.SYS_SETSID:
 		t.isSessionLeader, t.controllingTerminal = true, nil
 	}

@@ -82,6 +82,8 @@ type Description struct {
 	SocketType    int
 	Local, Remote Address
 	IsAccepted    bool
+	// MayBroadcast says that SO_BROADCAST has been set.
+	MayBroadcast bool
 	// PeerPID is the process that connected to an accepted Unix socket.
 	PeerPID uint32
 }

@@ -1,0 +1,91 @@
+package causal_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+)
+
+func addConnect(process *eventtest.Process, localAddress string, errno unix.Errno) *eventtest.Process {
+	return process.EnterAccess(unix.SYS_CONNECT, eventtest.NewBuffers(event.RolePeerAddress, eventtest.EncodeAddress("10.0.0.2:7000")), 3).
+		ExitAccess(-int(errno), eventtest.NewBuffers(event.RoleLocalAddress, eventtest.EncodeAddress(localAddress)))
+}
+
+func TestPollOfRefusedConnectAnnouncesNoData(t *testing.T) {
+	s := newScenario()
+	client := addConnect(s.AddScript("client", "10.0.0.1").OpenSocket(3, unix.AF_INET, unix.SOCK_STREAM), "10.0.0.1:40000", unix.EINPROGRESS)
+	addConnect(client.PollDescriptor(3, unix.POLLOUT, unix.POLLOUT|unix.POLLHUP), "10.0.0.1:40000", unix.ECONNABORTED)
+	server := s.AddScript("server", "10.0.0.2").ListenSocket(3, "0.0.0.0:7000")
+	s.nameAccess("connect", addConnect(client, "10.0.0.1:40001", unix.EINPROGRESS))
+	s.nameAccess("accept", server.AcceptConnection(3, 4, "10.0.0.2:7000", "10.0.0.1:40001"))
+	s.nameAccess("send", server.SendPayload(4, "hello"))
+	s.nameAccess("read", client.ReceivePayload(3, "hello"))
+	s.requireEdges(t, connectEdge, "send -> read send_receive recorded")
+}
+
+func TestEndOfStreamAfterTimeoutDoesNotFollowALaterClose(t *testing.T) {
+	s := newScenario()
+	client, server := connectScripts(s)
+	client.SendPayload(3, "heartbeat").SetErrno(unix.ETIMEDOUT).ReceivePayload(3, "")
+	server.CloseDescriptor(4)
+	s.requireEdges(t, connectEdge)
+}
+
+func TestMatchThatContradictsTheClocksIsAGuess(t *testing.T) {
+	s := newScenario()
+	client, server := connectScripts(s)
+	s.SetClockOffset("10.0.0.1", 0, time.Millisecond)
+	s.SetClockOffset("10.0.0.2", 0, time.Millisecond)
+	s.nameAccess("eof", client.ReceivePayload(3, ""))
+	s.nameAccess("close", server.SetTime(time.Second).CloseDescriptor(4))
+	s.requireEdges(t, connectEdge, "close -> eof close_eof guess")
+}
+
+// The Exit of the first send waits for its thread's turn, while the other thread completes a round trip.
+func TestSendsOfThreadsAreMatchedInOrderOfEntry(t *testing.T) {
+	s := newScenario()
+	client, server := connectScripts(s)
+	s.nameAccess("first-send", client.EnterAccess(unix.SYS_WRITE, eventtest.NewBuffers(event.RolePayload, "a"), 3, 1, 1))
+	s.nameAccess("first-read", server.ReceivePayload(4, "a"))
+	s.nameAccess("reply", server.SendPayload(4, "ok"))
+	s.nameAccess("read-reply", client.SetThread(1).ReceivePayload(3, "ok"))
+	s.nameAccess("second-send", client.SendPayload(3, "b"))
+	client.SetThread(0).ExitAccess(1, nil)
+	s.nameAccess("second-read", server.ReceivePayload(4, "b"))
+	s.requireEdges(t, connectEdge, "first-send -> first-read send_receive recorded", "reply -> read-reply send_receive recorded", "second-send -> second-read send_receive recorded")
+}
+
+func TestDatagramFromAnotherAddressIsNotMatched(t *testing.T) {
+	for _, boundAddress := range []string{"10.0.0.2:9000", "0.0.0.0:9000"} {
+		s := newScenario()
+		coordinator, responder := s.AddScript("coordinator", "10.0.0.1").BindDatagramSocket(3, "0.0.0.0:5000"), s.AddScript("responder", "10.0.0.2").BindDatagramSocket(3, boundAddress)
+		coordinator.ReceiveDatagram(3, "10.0.0.3:9000", "ok")
+		s.nameAccess("send", responder.SendDatagram(3, "10.0.0.1:5000", "ok"))
+		s.nameAccess("read", coordinator.ReceiveDatagram(3, "10.0.0.2:9000", "ok"))
+		s.requireEdges(t, "send -> read send_receive recorded")
+	}
+}
+
+func TestBroadcastReachesEveryReceiver(t *testing.T) {
+	for _, destination := range []string{"10.0.0.255:6000", "239.1.1.1:6000"} {
+		s := newScenario()
+		sender := s.AddScript("sender", "10.0.0.1").BindDatagramSocket(3, "0.0.0.0:5000")
+		if strings.HasPrefix(destination, "10.") {
+			sender.AddInput(unix.SYS_SETSOCKOPT, 0, nil, 3, unix.SOL_SOCKET, unix.SO_BROADCAST)
+		}
+		s.nameAccess("send", sender.SendDatagram(3, destination, "go"))
+		var expected []string
+		for index, host := range []string{"10.0.0.1", "10.0.0.2", "10.0.0.2"} {
+			name := fmt.Sprint("receiver", index)
+			s.nameAccess(name, s.AddScript(name, host).BindDatagramSocket(3, "0.0.0.0:6000").ReceivePayload(3, "go"))
+			expected = append(expected, "send -> "+name+" send_receive recorded")
+		}
+		s.requireEdges(t, expected...)
+	}
+}

@@ -1,0 +1,7 @@
+# Broadcast and multicast datagrams had no edges
+
+- **Found by:** An independent test of replay.
+- **Symptom:** The receiver's later output was replayed before the sender's earlier output.
+- **Cause:** A send was dropped unless its destination was the address of a recorded host.
+- **Fix:** A send to a multicast address, or to an unknown one on a socket with `SO_BROADCAST`, is matched with each receiving process of each host.
+- **Test:** `TestBroadcastReachesEveryReceiver`.
