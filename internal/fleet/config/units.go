@@ -27,6 +27,9 @@ func (d *Duration) UnmarshalText(text []byte) error {
 	if err != nil || value < 0 {
 		return fmt.Errorf(`invalid duration %q: expected a number and a unit, such as "200ms", "72h" or "7d"`, text)
 	}
+	if strings.TrimFunc(string(text), func(character rune) bool { return !unicode.IsLetter(character) }) == "M" {
+		return fmt.Errorf(`invalid duration %q: the unit "M" is ambiguous; write minutes as "m", and months in days, such as "90d"`, text)
+	}
 	d.Duration = value
 	return nil
 }
