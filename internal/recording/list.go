@@ -243,7 +243,7 @@ func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status
 	}
 	if manifest.countGaps(event.GapStillRunning) > 0 && run.IsVerified {
 		if ages, err := c.client.GetStreamAges(ctx, run); err == nil {
-			manifest = sealer.buildManifest(newLivenessTest(ages))
+			manifest = sealer.buildManifest(newLivenessTest(ages.Saved))
 		}
 	}
 	status.Summary = manifest.summarizeFully()

@@ -172,7 +172,7 @@ func (c *Catalog) isAliasNeeded(ctx context.Context, run *quorum.Run) (bool, err
 // anything else, so only a writer that raced with a removal leaves such objects.
 func (c *Catalog) selectOrphans(ctx context.Context, run *quorum.Run, isAliasNeeded bool) ([]quorum.Object, error) {
 	// One store's tombstone hides a stream from a listing, so the stores have to confirm that there is none.
-	if ages, err := c.client.GetStreamAges(ctx, run); err != nil || len(ages) > 0 || run.HasExpiryIntent() {
+	if ages, err := c.client.GetStreamAges(ctx, run); err != nil || len(ages.Saved) > 0 || run.HasExpiryIntent() {
 		return nil, err
 	}
 	return slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool {

@@ -3,10 +3,8 @@ package recording
 import (
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
@@ -41,8 +39,6 @@ type Start struct {
 	Blobs       []Hash
 	Scripts     []ScriptKey
 	ScriptIDs   []event.ScriptID
-	// Age is how long two stores have had all its segments.
-	Age time.Duration
 }
 
 // ScriptKey is the same for two starts of one command.
@@ -62,11 +58,11 @@ func (c *Catalog) ScanStarts(ctx context.Context, run *quorum.Run) (starts []Sta
 	}
 	state := runState{name: run.Name, isVerified: run.IsVerified, loss: sealer.losses[0]}
 	for _, scans := range groupByScript(sealer.scanners[0].listScans()) {
-		manifest := buildManifest(&scanSet{scans: scans, runs: []runState{state}, isLive: newLivenessTest(ages)})
-		start := Start{Summary: manifest.summarizeFully(), Blobs: manifest.Blobs, Age: math.MaxInt64}
+		manifest := buildManifest(&scanSet{scans: scans, runs: []runState{state}, isLive: newLivenessTest(ages.Saved)})
+		start := Start{Summary: manifest.summarizeFully(), Blobs: manifest.Blobs}
 		start.HasSucceeded = start.HasSucceeded || start.ProcessCount == 0 // it has only heartbeats
 		for _, stream := range manifest.Streams {
-			start.StreamNames, start.Age = append(start.StreamNames, stream.Name), min(start.Age, ages[stream.Name])
+			start.StreamNames = append(start.StreamNames, stream.Name)
 		}
 		for _, script := range manifest.Scripts {
 			start.ScriptIDs = append(start.ScriptIDs, script.ID)

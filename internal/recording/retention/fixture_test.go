@@ -66,6 +66,22 @@ type fixture struct {
 	listedCount atomic.Int64
 	// areBlobsUnreadable makes the maintainers' reads of blobs fail.
 	areBlobsUnreadable atomic.Bool
+	// isRequestDropped, if set, selects the maintainers' requests that fail.
+	isRequestDropped atomic.Pointer[func(storeName string, request *storerpc.Request) bool]
+}
+
+// requestFilter fails the requests for which isDropped holds.
+type requestFilter struct {
+	storerpc.Connection
+	isDropped func(*storerpc.Request) bool
+}
+
+func (c requestFilter) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
+	if c.isDropped(request) {
+		go onResponse(nil, errors.New("injected request error"))
+	} else {
+		c.Connection.Send(request, onResponse)
+	}
 }
 
 // blobReadBlocker fails the reads of blobs while isBlocking is set, and counts listed objects.
@@ -97,7 +113,10 @@ func startGroups(t *testing.T, groupCount int) *fixture {
 	cacheDirectory := t.TempDir()
 	f.Cluster = recordingtest.NewCluster(t, storetest.StartGroups(t, groupCount, func(index int, options *store.Options) {
 		client, err := quorum.NewClient(quorum.Config{Groups: options.Groups, Identity: options.Identity, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
-			return blobReadBlocker{storerpc.NewDialer(options.Identity, nil)(endpoint), &f.areBlobsUnreadable, &f.listedCount}
+			return requestFilter{blobReadBlocker{storerpc.NewDialer(options.Identity, nil)(endpoint), &f.areBlobsUnreadable, &f.listedCount}, func(request *storerpc.Request) bool {
+				isDropped := f.isRequestDropped.Load()
+				return isDropped != nil && (*isDropped)(endpoint.Name, request)
+			}}
 		}})
 		requireNoError(t, err)
 		t.Cleanup(client.Close)

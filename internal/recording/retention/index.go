@@ -124,6 +124,8 @@ type entry struct {
 	NeedsTimes  bool          `json:",omitzero"` // they have not answered
 	OldestTime  time.Time     `json:",omitzero"`
 	ClockOffset time.Duration `json:",omitzero"` // 0 within maxClockError
+	// HasPartialTimes says that a store has not answered. OldestTime may then be too early, and the next look asks again.
+	HasPartialTimes bool `json:",omitzero"`
 }
 
 func (e *entry) getSubject() subject { return subject{&e.Status, e.ClockOffset} }
@@ -237,22 +239,30 @@ func (m *Maintainer) updateTimes(ctx context.Context, next *entry, run *quorum.R
 	status := &next.Status
 	next.NeedsTimes = false
 	isDoubtful := m.retention > 0 && status.StartTime.Before(startTime.Add(-m.retention)) || status.EndTime.After(startTime.Add(maxClockError))
-	if !next.HasSummary || next.HasTimes || !isDoubtful && !status.IsFailed() {
+	if !next.HasSummary || next.HasTimes && !next.HasPartialTimes || !isDoubtful && !status.IsFailed() {
 		return nil
 	}
 	ages, err := m.client.GetStreamAges(ctx, run)
-	values, now := slices.DeleteFunc(slices.Collect(maps.Values(ages)), func(age time.Duration) bool { return age == 0 }), m.getTime()
+	values, now := slices.DeleteFunc(slices.Collect(maps.Values(getMaxSavedAges(ages))), func(age time.Duration) bool { return age == 0 }), m.getTime()
 	if err != nil || len(values) == 0 {
 		next.NeedsTimes = true
 		return err
 	}
-	next.HasTimes, next.OldestTime = true, now.Add(-slices.Max(values))
+	next.HasTimes, next.HasPartialTimes, next.OldestTime = true, !ages.IsComplete, now.Add(-slices.Max(values))
 	if status.Input == next.Input {
 		if next.ClockOffset = now.Add(-slices.Min(values)).Sub(status.EndTime); next.ClockOffset.Abs() <= maxClockError {
 			next.ClockOffset = 0
 		}
 	}
 	return nil
+}
+
+// getMaxSavedAges returns the highest values that ages.Saved can have once all stores answer.
+func getMaxSavedAges(ages quorum.StreamAges) map[string]time.Duration {
+	if ages.IsComplete {
+		return ages.Saved
+	}
+	return ages.Highest
 }
 
 func hashObjects(run *quorum.Run) uint64 {

@@ -96,8 +96,8 @@ func getExpiryTime(ctx context.Context, options recording.Options, status *recor
 		return expiryTime
 	}
 	ages, err := options.Client.GetStreamAges(ctx, &quorum.Run{Name: status.Name})
-	if err != nil || len(ages) == 0 {
+	if err != nil || len(ages.Saved) == 0 {
 		return expiryTime
 	}
-	return time.Now().Add(options.Retention - slices.Min(slices.Collect(maps.Values(ages)))).UTC()
+	return time.Now().Add(options.Retention - slices.Min(slices.Collect(maps.Values(getMaxSavedAges(ages))))).UTC()
 }

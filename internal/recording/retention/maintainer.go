@@ -134,7 +134,7 @@ func (m *Maintainer) RunPasses(ctx context.Context) {
 	}
 }
 
-// forgetScans drops a scan after an hour, since it also holds ages, and at once if its run is gone or has changed.
+// forgetScans drops a scan after an hour, since it says which hosts were live, and at once if its run is gone or has changed.
 func (m *Maintainer) forgetScans() {
 	current := m.index.Load()
 	m.mutex.Lock()

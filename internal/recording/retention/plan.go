@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -19,11 +20,11 @@ type scanResult struct {
 	input  recording.Hash
 	time   time.Time
 	done   chan struct{} // is closed once starts and err are set
-	starts []start
+	starts []recording.Start
 	err    error
 }
 
-// getStarts returns the starts of run. It scans the run once for each input.
+// getStarts returns the starts of run. It scans the run once for each input, but asks for the ages each time, since a reply may lack a store.
 func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run) ([]start, error) {
 	m.mutex.Lock()
 	result, input := m.scans[run.Name], recording.HashRun(run)
@@ -34,19 +35,29 @@ func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run) ([]start, e
 	}
 	m.mutex.Unlock()
 	if isNew {
-		var scanned []recording.Start
-		if scanned, result.err = m.catalog.ScanStarts(ctx, run); result.err != nil {
+		if result.starts, result.err = m.catalog.ScanStarts(ctx, run); result.err != nil {
 			m.mutex.Lock()
 			delete(m.scans, run.Name)
 			m.mutex.Unlock()
 		}
-		for _, next := range scanned {
-			result.starts = append(result.starts, start{Start: next, savedTime: m.getTime().Add(-next.Age)})
-		}
 		close(result.done)
 	}
-	<-result.done
-	return result.starts, result.err
+	if <-result.done; result.err != nil {
+		return nil, result.err
+	}
+	ages, err := m.client.GetStreamAges(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	starts, now := make([]start, len(result.starts)), m.getTime()
+	for index, scanned := range result.starts {
+		age := time.Duration(math.MaxInt64)
+		for _, name := range scanned.StreamNames {
+			age = min(age, ages.Saved[name])
+		}
+		starts[index] = start{Start: scanned, savedTime: now.Add(-age)}
+	}
+	return starts, nil
 }
 
 // findReasonsToKeep returns the failures whose neighbor a run is, and whether those or anything else keeps it, unless its name is reused.
@@ -95,7 +106,7 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 	if err != nil {
 		return nil, err
 	}
-	all, starts := make([]recording.Start, len(starts)), slices.Clone(starts)
+	all := make([]recording.Start, len(starts))
 	for index := range starts {
 		all[index], starts[index].isCovered = starts[index].Start, slices.ContainsFunc(starts[index].StreamNames, coverage.Includes)
 	}

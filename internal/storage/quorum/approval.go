@@ -5,6 +5,7 @@ package quorum
 // tombstone carries both signatures, so every store can check it, also one that gets it from a single peer.
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -76,15 +77,17 @@ func (c *Client) RemoveGarbage(ctx context.Context, run string, objects []Object
 	return nil
 }
 
-// askEveryGroup returns the payloads of at least two stores of each group. It waits only briefly for the third.
-func (c *Client) askEveryGroup(ctx context.Context, request storerpc.Request) (payloads [][]byte, err error) {
+// askEveryGroup returns the payloads of at least two stores of each group, and whether all stores have answered. It waits only
+// briefly for the third, unless needsMajority is set and the first two payloads differ: without the third it then fails.
+func (c *Client) askEveryGroup(ctx context.Context, request storerpc.Request, needsMajority bool) (payloads [][]byte, isComplete bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
 		response *storerpc.Response
 		err      error
 	}
-	for _, group := range c.getGroups() {
+	groups := c.getGroups()
+	for _, group := range groups {
 		outcomes := make(chan outcome, GroupSize)
 		for _, member := range group.members {
 			go func() {
@@ -94,6 +97,7 @@ func (c *Client) askEveryGroup(ctx context.Context, request storerpc.Request) (p
 		}
 		var failures []error
 		var deadline <-chan time.Time
+		var needsThird bool
 		for answerCount := 0; answerCount+len(failures) < GroupSize; {
 			select {
 			case next := <-outcomes:
@@ -102,48 +106,59 @@ func (c *Client) askEveryGroup(ctx context.Context, request storerpc.Request) (p
 					continue
 				}
 				if payloads, answerCount = append(payloads, next.response.Payload), answerCount+1; answerCount == 2 {
-					deadline = time.After(hedgeDelay)
+					if needsThird = needsMajority && !bytes.Equal(payloads[len(payloads)-2], next.response.Payload); !needsThird {
+						deadline = time.After(hedgeDelay)
+					}
 				}
 			case <-deadline:
 				answerCount = GroupSize
 			}
 		}
-		if len(failures) >= 2 {
-			return nil, fmt.Errorf("group %q: %w: %w", group.name, ErrNoQuorum, joinErrors(failures))
+		if len(failures) >= 2 || needsThird && len(failures) > 0 {
+			return nil, false, fmt.Errorf("group %q: %w: %w", group.name, ErrNoQuorum, joinErrors(failures))
 		}
 	}
-	return payloads, nil
+	return payloads, len(payloads) == GroupSize*len(groups), nil
 }
 
-// GetStreamAges returns, by name, for how long two stores have had each stream of run as it was listed, each by
-// its own clock. The age is 0 if only one has it. The result includes streams that the listing lacked.
-func (c *Client) GetStreamAges(ctx context.Context, run *Run) (map[string]time.Duration, error) {
-	payloads, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodGetStreamAges, Run: run.Name})
+// StreamAges says, by name, for how long the stores have had each stream of a run as it was listed, each by its own clock.
+type StreamAges struct {
+	// Saved is the age on two stores, or 0 if only one has the stream. It is only a lower bound unless IsComplete is set.
+	Saved map[string]time.Duration
+	// Highest is the age of the oldest copy. It is an upper bound of Saved even if a store has not answered.
+	Highest map[string]time.Duration
+	// IsComplete says that every store has answered.
+	IsComplete bool
+}
+
+// GetStreamAges returns the ages of the streams of run, including those that the listing lacked.
+func (c *Client) GetStreamAges(ctx context.Context, run *Run) (StreamAges, error) {
+	payloads, isComplete, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodGetStreamAges, Run: run.Name}, false)
 	if err != nil {
-		return nil, fmt.Errorf("get the age of run %q: %w", run.Name, err)
+		return StreamAges{}, fmt.Errorf("get the age of run %q: %w", run.Name, err)
 	}
-	lengths, highestAges, ages := map[string]uint64{}, map[string]time.Duration{}, map[string]time.Duration{}
+	lengths, ages := map[string]uint64{}, StreamAges{map[string]time.Duration{}, map[string]time.Duration{}, isComplete}
 	for _, stream := range run.Streams {
 		lengths[stream.Name] = stream.Length
 	}
 	for _, payload := range payloads {
 		var reports []storerpc.StreamAge
 		if err := json.Unmarshal(payload, &reports); err != nil {
-			return nil, err
+			return StreamAges{}, err
 		}
 		for _, report := range reports {
 			if report.Length < lengths[report.Name] {
 				continue
 			}
-			highest := highestAges[report.Name]
-			highestAges[report.Name] = max(highest, report.Age)
-			ages[report.Name] = max(ages[report.Name], min(highest, report.Age))
+			highest := ages.Highest[report.Name]
+			ages.Highest[report.Name] = max(highest, report.Age)
+			ages.Saved[report.Name] = max(ages.Saved[report.Name], min(highest, report.Age))
 		}
 	}
 	return ages, nil
 }
 
-// SelectRemoved returns those of objects for which two stores have a tombstone.
+// SelectRemoved returns those of objects for which two stores have a tombstone. It fails if that depends on a store that does not answer.
 func (c *Client) SelectRemoved(ctx context.Context, objects []object.Info) ([]object.Info, error) {
 	witnessCounts := map[object.Removal]int{}
 	for batch := range slices.Chunk(objects, maxRemovalCount) {
@@ -151,7 +166,7 @@ func (c *Client) SelectRemoved(ctx context.Context, objects []object.Info) ([]ob
 		for _, info := range batch {
 			candidates = object.AppendRemoval(candidates, object.NewRemoval(info))
 		}
-		payloads, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{candidates}})
+		payloads, _, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{candidates}}, true)
 		if err != nil {
 			return nil, err
 		}

@@ -26,17 +26,23 @@ const pinPollInterval = 250 * time.Millisecond
 // Pin exempts the streams that a run has now from expiry. If an expiry is under way, Pin waits until it has ended or
 // CancelExpiry has run. After ErrExpiring the pin still stops later attempts.
 func (c *Client) Pin(ctx context.Context, name string) error {
+	_, err := c.PinWithPrefix(ctx, name, "")
+	return err
+}
+
+// PinWithPrefix is Pin with a pin whose name starts with namePrefix. It returns the snapshot that the pin covers.
+func (c *Client) PinWithPrefix(ctx context.Context, name, namePrefix string) (*Run, error) {
 	before, err := c.getExistingRun(ctx, name)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := c.savePin(ctx, before); err != nil {
-		return err
+	if err := c.savePin(ctx, before, namePrefix); err != nil {
+		return nil, err
 	}
 	if err := c.repairData(ctx, before); err != nil {
-		return err
+		return nil, err
 	}
-	return c.checkNotExpired(ctx, before)
+	return before, c.checkNotExpired(ctx, before)
 }
 
 // ConfirmKept returns nil if no expiry can remove the snapshot before. A record that makes later expiries keep the
@@ -47,7 +53,7 @@ func (c *Client) ConfirmKept(ctx context.Context, before *Run) error {
 	}
 	run, err := c.getVerifiedRun(ctx, before.Name)
 	if err == nil && run.HasExpiryIntent() {
-		err = c.savePin(ctx, before)
+		err = c.savePin(ctx, before, "")
 	}
 	if err != nil {
 		return err
@@ -76,9 +82,9 @@ func (c *Client) checkNotExpired(ctx context.Context, before *Run) error {
 }
 
 // savePin returns once a listing that follows the pin shows no intent to expire.
-func (c *Client) savePin(ctx context.Context, before *Run) error {
+func (c *Client) savePin(ctx context.Context, before *Run, namePrefix string) error {
 	name := before.Name
-	if _, err := c.putIntent(ctx, name, object.KindPin, "", before.EncodeCoverage()); err != nil {
+	if _, err := c.putIntent(ctx, name, object.KindPin, namePrefix, before.EncodeCoverage()); err != nil {
 		return err
 	}
 	waiting, cancel := stall.WithTimeout(context.Background(), 2*c.timeout)
