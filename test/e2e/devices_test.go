@@ -111,11 +111,16 @@ func TestAnsibleForksRaceOnOneDevice(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	// With one user, both forks send their commands through one ControlMaster.
-	for run, test := range map[string]struct{ playbook, secondUser string }{"masters": {"ssh", "second"}, "shared-master": {"ssh", "first"}, "modules": {"cli", "second"}} {
+	// With a writeThrottle of 1, ios_config of the second fork rereads the configuration after the first fork's write.
+	for run, test := range map[string]struct {
+		playbook, secondUser string
+		writeThrottle        int
+	}{"masters": {"ssh", "second", 0}, "shared-master": {"ssh", "first", 0}, "modules": {"cli", "second", 0}, "modules-reread": {"cli", "second", 1}} {
 		f.runSubtest(run, func(f fixture) {
 			port, logPath := f.startRouter()
 			script := f.newScript("ansible-playbook", "--forks", "2", "-i", "inventory", f.getTestdataPath("devices/add_vlan_"+test.playbook+".yml"))
-			inventory := fmt.Sprintf("[all]\nfirst ansible_user=first vlan=10\nsecond ansible_user=%s vlan=20\n[all:vars]\nansible_host=127.0.0.1\nansible_port=%s\n", test.secondUser, port)
+			inventory := fmt.Sprintf("[all]\nfirst ansible_user=first vlan=10\nsecond ansible_user=%s vlan=20\n[all:vars]\nansible_host=127.0.0.1\nansible_port=%s\nwrite_throttle=%d\n",
+				test.secondUser, port, test.writeThrottle)
 			f.requireNoError(os.WriteFile(filepath.Join(script.Directory, "inventory"), []byte(inventory), 0o600))
 			script.Environment = append(script.Environment, "HOME="+script.Directory, "LC_ALL=C.UTF-8", "ANSIBLE_HOST_KEY_CHECKING=false", "ANSIBLE_PARAMIKO_LOOK_FOR_KEYS=false",
 				"ANSIBLE_SSH_ARGS=-F none -o UserKnownHostsFile=/dev/null -o IdentityAgent=none -o IdentityFile=none -o ControlMaster=auto -o ControlPersist=120s",

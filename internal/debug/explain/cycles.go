@@ -85,6 +85,8 @@ func (g *conflictGraph) findCycleOnOneFootprint(ctx context.Context, last *opera
 	})
 	if other != nil {
 		first = findMissing(other)
+	} else if base, lost := g.findDiscardedAddition(first, last, before, isForeign); lost != nil {
+		first, other = base, lost
 	}
 	switch {
 	case other == nil:
@@ -98,6 +100,43 @@ func (g *conflictGraph) findCycleOnOneFootprint(ctx context.Context, last *opera
 	default:
 		return nil
 	}
+}
+
+// findDiscardedAddition matches: A reads, B adds to the value, A reads again, and A writes an addition to what it had read first.
+// The second read, which a tool such as Ansible makes by itself, is then not the basis of the write. It returns the first read and B's write, or nil.
+func (g *conflictGraph) findDiscardedAddition(reread, write *operation, before []*operation, isForeign func(*operation) bool) (base, lost *operation) {
+	if !reread.isRead() || !write.isBlindWrite() || write.Value.State != protocol.StateKnown {
+		return nil, nil
+	}
+	lost = findLast(before, (*operation).isWrite)
+	if lost == nil || !isForeign(lost) || lost.target != write.target || lost.Value.State != protocol.StateKnown {
+		return nil, nil
+	}
+	earlier, _ := splitAt(before, lost.position)
+	if base, _ = g.findOwnPrevious(write, earlier); base == nil || !base.isRead() || hasAllTokens(write.Value.Bytes, lost.Value.Bytes) || hasAllTokens(lost.Value.Bytes, write.Value.Bytes) {
+		return nil, nil
+	}
+	isExtendedByBoth := func(value []byte) bool {
+		return len(listTokens(value)) > 0 && hasAllTokens(slices.Concat(lost.Key, []byte(" "), lost.Value.Bytes), value) && hasAllTokens(slices.Concat(write.Key, []byte(" "), write.Value.Bytes), value)
+	}
+	if base.Value.State == protocol.StateKnown && !base.isGuessed {
+		if isExtendedByBoth(base.Value.Bytes) {
+			return base, lost
+		}
+		return nil, nil
+	}
+	for line := range bytes.Lines(base.received) { // a configuration, of which one line has the value
+		if !hasAllTokens(write.Key, line) && isExtendedByBoth(line) {
+			return base, lost
+		}
+	}
+	return nil, nil
+}
+
+// hasAllTokens reports whether text contains every token of part.
+func hasAllTokens(text, part []byte) bool {
+	whole := string(text)
+	return !slices.ContainsFunc(listTokens(part), func(token string) bool { return !containsWord(whole, token) })
 }
 
 // newUpdateCycle names: A reads, B writes, A writes or tries to.

@@ -12,6 +12,7 @@
         lines:
           - "switchport trunk allowed vlan {{ (before.stdout[0] | regex_findall('allowed vlan (\\S+)') + [vlan]) | join(',') }}"
         match: none
+      throttle: "{{ write_throttle }}"
     - cisco.ios.ios_command:
         commands: [ping barrier, show running-config interface Gi0/9]
       register: after
