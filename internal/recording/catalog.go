@@ -38,6 +38,8 @@ type Options struct {
 	// ClientError says why, and only imported recordings and export files can be read.
 	Client      *quorum.Client
 	ClientError error
+	// HasCluster says that stores are configured, even if Client is nil.
+	HasCluster bool
 	// CacheDirectory holds at most about CacheSize bytes, besides recordings that are open.
 	CacheDirectory string
 	CacheSize      int64
@@ -171,7 +173,7 @@ func (c *Catalog) resolveTarget(ctx context.Context, found *target) (*resolved, 
 // recording if name is a run with newer data. A recording that the stores cannot save is
 // an error, unless its unverified gap says so: that one is in this host's cache only.
 func (c *Catalog) SealRun(ctx context.Context, name string) (Summary, error) {
-	named, err := c.findTarget(ctx, name)
+	named, err := c.findConfirmedTarget(ctx, name)
 	if err != nil {
 		return Summary{}, err
 	}

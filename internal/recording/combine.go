@@ -96,13 +96,12 @@ func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) erro
 		return fmt.Errorf("list run %q: %w", named.Name, quorum.ErrNoQuorum)
 	}
 	aliases := listSummaries(named, aliasPrefix)
-	err := c.scanResult(ctx, c.searchRuns(ctx, Search{OnlyAliases: true}), []string{aliasPrefix}, func(runs []*quorum.Run, _ bool) {
-		for _, run := range runs {
-			if other, isAlias := FindAlias(run); isAlias && run.Name != named.Name {
-				aliases = slices.DeleteFunc(aliases, other.hasSameRuns)
-			}
+	aliasRuns, err := c.listAliasRuns(ctx)
+	for _, run := range aliasRuns {
+		if other, _ := FindAlias(run); run.Name != named.Name {
+			aliases = slices.DeleteFunc(aliases, other.hasSameRuns)
 		}
-	})
+	}
 	var memberNames []string
 	for _, alias := range aliases {
 		memberNames = append(memberNames, alias.Runs...)
@@ -112,11 +111,9 @@ func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) erro
 		return err
 	}
 	err = forEach(ctx, len(memberNames), func(ctx context.Context, index int) error {
-		run, err := c.client.GetRun(ctx, memberNames[index])
+		run, err := c.getVerifiedRun(ctx, memberNames[index])
 		if err != nil {
 			return err
-		} else if !run.IsVerified {
-			return fmt.Errorf("list run %q: %w", run.Name, quorum.ErrNoQuorum)
 		}
 		var ids []Hash
 		for _, summary := range DescribeRun(run).Combinations {
@@ -136,6 +133,23 @@ func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) erro
 	}
 	// It removes only what was listed, since a run may have been recorded under the name meanwhile.
 	return c.client.RemoveObjects(ctx, slices.DeleteFunc(named.ListObjects(), func(listed quorum.Object) bool { return len(named.Streams) > 0 && !isAliasRecord(listed) }))
+}
+
+// listAliasRuns returns verified snapshots of all names of combinations.
+func (c *Catalog) listAliasRuns(ctx context.Context) (aliasRuns []*quorum.Run, err error) {
+	isComplete := true
+	err = c.scanResult(ctx, c.searchRuns(ctx, Search{OnlyAliases: true}), []string{aliasPrefix}, func(runs []*quorum.Run, isVerified bool) {
+		isComplete = isComplete && isVerified
+		for _, run := range runs {
+			if _, isAlias := FindAlias(run); isAlias {
+				aliasRuns = append(aliasRuns, run)
+			}
+		}
+	})
+	if err == nil && !isComplete {
+		err = fmt.Errorf("list the combinations: %w", quorum.ErrNoQuorum)
+	}
+	return aliasRuns, err
 }
 
 func (s Summary) hasSameRuns(other Summary) bool { return slices.Equal(s.Runs, other.Runs) }

@@ -151,7 +151,11 @@ type CopyReport struct {
 // VerifyRecording reads every byte of the recording from each store separately. Copies
 // that pass are identical, since the ID determines them.
 func (c *Catalog) VerifyRecording(ctx context.Context, name string) (Summary, []CopyReport, error) {
-	found, err := c.resolveName(ctx, name)
+	named, err := c.findConfirmedTarget(ctx, name)
+	if err != nil {
+		return Summary{}, nil, err
+	}
+	found, err := c.resolveTarget(ctx, named)
 	if err != nil {
 		return Summary{}, nil, err
 	}

@@ -2,10 +2,8 @@ package recording
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"strings"
 
 	"reprise/internal/base/atomicfile"
@@ -15,38 +13,43 @@ import (
 
 // findChangeable resolves a name whose retention is to change. An export file has none.
 func (c *Catalog) findChangeable(ctx context.Context, name string) (*target, error) {
-	found, err := c.findTarget(ctx, name)
-	if err == nil && found.archivePath != "" && !found.isImported {
+	found, err := c.findConfirmedTarget(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if found.archivePath != "" && !found.isImported {
 		return nil, fmt.Errorf("%s is an export file, not a run in the stores or an imported recording", name)
+	}
+	if found.isShortIDPrefix(name) {
+		c.notify("no run is named %q, which is a prefix of the recording ID %s", name, FormatID(found.getID()))
+	}
+	return found, nil
+}
+
+// findRemovable is findChangeable for a command that can cause a deletion. The name of a run that is gone, such as 4711, may be a prefix of any ID.
+func (c *Catalog) findRemovable(ctx context.Context, name string) (*target, error) {
+	found, err := c.findChangeable(ctx, name)
+	if err == nil && found.isShortIDPrefix(name) {
+		return nil, fmt.Errorf("%w is named %q: removing or unpinning takes at least %d digits of a recording ID", ErrNotFound, name, shortIDLength)
 	}
 	return found, err
 }
 
-// changeRuns applies change to each run of a recording, and to the name of a combination.
+// changeRuns applies change to each run of a recording, and last to the name of a combination, whose state therefore shows a complete change.
 func (t *target) changeRuns(ctx context.Context, change func(ctx context.Context, run string) error) error {
-	names := getRunNames(t.runs)
-	if t.alias != "" {
-		names = append(names, t.alias)
-	}
-	return forEach(ctx, len(names), func(ctx context.Context, index int) error { return change(ctx, names[index]) })
-}
-
-// PinRun exempts the runs that name stands for from expiry. An imported recording never expires.
-func (c *Catalog) PinRun(ctx context.Context, name string) error {
-	found, err := c.findChangeable(ctx, name)
-	if err != nil {
+	err := forEach(ctx, len(t.runs), func(ctx context.Context, index int) error { return change(ctx, t.runs[index].Name) })
+	if err != nil || t.alias == "" {
 		return err
 	}
-	return found.changeRuns(ctx, c.client.Pin)
+	return change(ctx, t.alias)
 }
 
-// UnpinRun withdraws the pins of the runs that name stands for.
-func (c *Catalog) UnpinRun(ctx context.Context, name string) error {
-	found, err := c.findChangeable(ctx, name)
-	if err != nil {
-		return err
+func (c *Catalog) getVerifiedRun(ctx context.Context, name string) (*quorum.Run, error) {
+	run, err := c.client.GetRun(ctx, name)
+	if err == nil && !run.IsVerified {
+		return nil, fmt.Errorf("list run %q: %w", name, quorum.ErrNoQuorum)
 	}
-	return found.changeRuns(ctx, c.client.Unpin)
+	return run, err
 }
 
 // MarkFailed makes the runs that name stands for count as failed, which also keeps them.
@@ -58,27 +61,7 @@ func (c *Catalog) MarkFailed(ctx context.Context, name string) error {
 	if found.isImported {
 		return atomicfile.WriteFile(getSibling(found.archivePath, markExtension), nil, privateFileMode)
 	}
-	return found.changeRuns(ctx, c.markRun)
-}
-
-// markRun holds a pin while it saves the mark, which every later expiry sees. A confirmed
-// mark therefore never loses to an expiry, just as a confirmed pin does not.
-func (c *Catalog) markRun(ctx context.Context, name string) error {
-	before, err := c.client.GetRun(ctx, name)
-	if err != nil {
-		return err
-	}
-	if err := c.client.Pin(ctx, name); err != nil {
-		return err
-	}
-	if err := c.client.PutRecord(ctx, name, markRecord+"/"+rand.Text(), before.EncodeCoverage()); err != nil || before.IsPinned {
-		return err
-	}
-	// A reader may pin but not unpin, and the pin is harmless on a run that is kept anyway.
-	if err := c.client.Unpin(ctx, name); !errors.Is(err, quorum.ErrDenied) {
-		return err
-	}
-	return nil
+	return found.changeRuns(ctx, func(ctx context.Context, runName string) error { return c.markRun(ctx, found, runName) })
 }
 
 // GetCoverage returns the streams that the run's pins and marks keep, and those of its combinations for which keepsRuns holds.
@@ -123,15 +106,15 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 			return c.client.Remove(ctx, name)
 		}
 	}
-	found, err := c.findChangeable(ctx, name)
+	found, err := c.findRemovable(ctx, name)
 	if err != nil {
 		return err
 	}
+	if found.alias != "" { // the first listing has failed, or has preceded the seal
+		return fmt.Errorf("remove combination %q: %w", name, quorum.ErrRunChanged)
+	}
 	if found.isImported {
-		var id Hash
-		if id.UnmarshalText([]byte(filepath.Base(getSibling(found.archivePath, "")))) == nil {
-			c.cache.RemoveRecording(event.Hash(id))
-		}
+		c.cache.RemoveRecording(event.Hash(found.getID()))
 		return removeImport(found.archivePath)
 	}
 	if len(found.runs) > 1 && !force {

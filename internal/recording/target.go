@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -26,12 +27,51 @@ type target struct {
 	// archivePath is an export file, which isImported says is in the import directory.
 	archivePath string
 	isImported  bool
+	// storeErr, if archivePath is set, says why it is unknown whether the stores have a run of that name, which would take precedence.
+	storeErr error
 }
 
-// findTarget resolves a run name, a recording ID or a unique prefix of one, or the path of
+// getID returns the zero Hash unless the target is one recording in the stores, or an import.
+func (t *target) getID() (id Hash) {
+	if t.manifest != nil {
+		return Hash(t.manifest.id)
+	}
+	if !t.isImported || id.UnmarshalText([]byte(filepath.Base(getSibling(t.archivePath, "")))) != nil {
+		return Hash{}
+	}
+	return id
+}
+
+func (t *target) hasIDPrefix(name string) bool {
+	return t.getID() != Hash{} && isIDPrefix(name) && strings.HasPrefix(t.getID().String(), strings.ToLower(name))
+}
+
+func (t *target) isShortIDPrefix(name string) bool {
+	return len(name) < shortIDLength && t.hasIDPrefix(name)
+}
+
+// findTarget is lookUpTarget for a command that only reads, which works without the stores.
+func (c *Catalog) findTarget(ctx context.Context, name string) (*target, error) {
+	found, err := c.lookUpTarget(ctx, name)
+	if err == nil && found.storeErr != nil && !found.hasIDPrefix(name) {
+		c.notify("using this host's copy of %q, which may lack what the stores have: %v", name, found.storeErr)
+	}
+	return found, err
+}
+
+// findConfirmedTarget is lookUpTarget for a command whose success is a statement about the stores.
+func (c *Catalog) findConfirmedTarget(ctx context.Context, name string) (*target, error) {
+	found, err := c.lookUpTarget(ctx, name)
+	if err == nil && found.storeErr != nil {
+		return nil, fmt.Errorf("this host has a copy of %q, but the stores may have that run too: %w", name, found.storeErr)
+	}
+	return found, err
+}
+
+// lookUpTarget resolves a run name, a recording ID or a unique prefix of one, or the path of
 // an export file. The stores come first, then imports, and then files, except that a name
 // with a slash or the extension of an export file is tried as a path first. It seals nothing.
-func (c *Catalog) findTarget(ctx context.Context, name string) (*target, error) {
+func (c *Catalog) lookUpTarget(ctx context.Context, name string) (*target, error) {
 	if name == "" {
 		return nil, fmt.Errorf("%w has an empty name", ErrNotFound)
 	}
@@ -44,13 +84,18 @@ func (c *Catalog) findTarget(ctx context.Context, name string) (*target, error) 
 	if storeErr == nil || ctx.Err() != nil {
 		return found, storeErr
 	}
+	found = &target{archivePath: name}
+	if !errors.Is(storeErr, ErrNotFound) || c.client == nil && c.options.HasCluster {
+		found.storeErr = storeErr
+	}
 	switch path, err := c.imports.findArchive(name); {
 	case err != nil:
 		return nil, err
 	case path != "":
-		return &target{archivePath: path, isImported: true}, nil
+		found.archivePath, found.isImported = path, true
+		return found, nil
 	case isFile && archive.HasMagic(name):
-		return &target{archivePath: name}, nil
+		return found, nil
 	case isFile:
 		return nil, fmt.Errorf("the file %q is not an export file, and %w", name, storeErr)
 	default:

@@ -1,0 +1,160 @@
+package recording
+
+// The name of a pin starts with a tag for the command that saved it, so that withdrawing one promise leaves the others:
+//
+//	run-                        pin RUN
+//	mark-RANDOM-                mark, until the mark is saved
+//	combination-RUNS-ALIAS-     pin COMBINATION, with the hashes of its run names and of its own name, which is "" for an ID
+//
+// The pins of earlier releases have no tag.
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
+)
+
+const runPinTag, markPinTag, combinationPinTag = "run-", "mark-", "combination-"
+
+func listPins(run *quorum.Run, isSelected func(pinName string) bool) []quorum.Object {
+	return slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool { return listed.Kind != object.KindPin || !isSelected(listed.Name) })
+}
+
+func isUntaggedPin(pinName string) bool { return !strings.Contains(pinName, "-") }
+
+func (t *target) isCombination() bool { return t.alias != "" || len(t.runs) > 1 }
+
+func (t *target) getPinTag() string {
+	if !t.isCombination() {
+		return runPinTag
+	}
+	return combinationPinTag + getStreamTag(fmt.Sprintf("%q", getRunNames(t.runs))) + "-" + getStreamTag(t.alias) + "-"
+}
+
+// isSameCombination reports whether the tags of two pins have the same alias or, unless both have one, the same runs.
+func isSameCombination(tag, pinName string) bool {
+	own, other, noAlias := strings.Split(tag, "-"), strings.Split(pinName, "-"), getStreamTag("")
+	if !strings.HasPrefix(pinName, combinationPinTag) || len(other) != len(own) {
+		return false
+	}
+	if own[2] == noAlias || other[2] == noAlias {
+		return own[1] == other[1]
+	}
+	return own[2] == other[2]
+}
+
+// PinRun exempts the runs that name stands for from expiry. An imported recording never expires.
+func (c *Catalog) PinRun(ctx context.Context, name string) error {
+	found, err := c.findChangeable(ctx, name)
+	if err != nil {
+		return err
+	}
+	tag := found.getPinTag()
+	return found.changeRuns(ctx, func(ctx context.Context, runName string) error {
+		_, err := c.pinMember(ctx, found, runName, tag)
+		return err
+	})
+}
+
+// pinMember returns the snapshot that the pin covers. It fails if a start of the named recording has expired since it was found.
+func (c *Catalog) pinMember(ctx context.Context, found *target, runName, tag string) (*quorum.Run, error) {
+	pinned, err := c.client.PinWithPrefix(ctx, runName, tag)
+	if err != nil {
+		return nil, err
+	}
+	isExpired := func(stream Stream) bool { return stream.Run == runName && !hasStream(pinned, stream.Name) }
+	if len(pinned.Streams) == 0 && runName != found.alias || found.manifest != nil && slices.ContainsFunc(found.manifest.Streams, isExpired) {
+		return nil, fmt.Errorf("keep run %q: %w", runName, quorum.ErrExpiring)
+	}
+	return pinned, nil
+}
+
+// markRun holds a pin while it saves the mark, which every later expiry sees. A confirmed
+// mark therefore never loses to an expiry, just as a confirmed pin does not.
+func (c *Catalog) markRun(ctx context.Context, found *target, name string) error {
+	tag := markPinTag + rand.Text() + "-"
+	before, err := c.pinMember(ctx, found, name, tag)
+	if err != nil {
+		return err
+	}
+	if err := c.client.PutRecord(ctx, name, markRecord+"/"+rand.Text(), before.EncodeCoverage()); err != nil {
+		return err
+	}
+	after, err := c.getVerifiedRun(ctx, name)
+	if err != nil {
+		return err
+	}
+	pins := listPins(after, func(pinName string) bool { return strings.HasPrefix(pinName, tag) })
+	if len(pins) == 0 { // a concurrent unpin has withdrawn it
+		return c.client.ConfirmKept(ctx, before)
+	}
+	// A reader may pin but not unpin, and the pin is harmless on a run that is kept anyway.
+	if err := c.client.RemoveObjects(ctx, pins); !errors.Is(err, quorum.ErrDenied) {
+		return err
+	}
+	return nil
+}
+
+// UnpinRun withdraws all pins of a run, or those that a combination has on its runs.
+func (c *Catalog) UnpinRun(ctx context.Context, name string) error {
+	found, err := c.findRemovable(ctx, name)
+	if err != nil {
+		return err
+	}
+	if !found.isCombination() {
+		return found.changeRuns(ctx, c.client.Unpin)
+	}
+	ownsUntaggedPins, err := c.findUntaggedPinOwnership(ctx, found)
+	if err != nil {
+		return err
+	}
+	var pinnedCount atomic.Int64
+	tag := found.getPinTag()
+	err = found.changeRuns(ctx, func(ctx context.Context, runName string) error {
+		run, err := c.getVerifiedRun(ctx, runName)
+		if err != nil {
+			return err
+		}
+		isOwn := func(pinName string) bool {
+			return isSameCombination(tag, pinName) || isUntaggedPin(pinName) && ownsUntaggedPins[runName]
+		}
+		if len(listPins(run, func(pinName string) bool { return !isOwn(pinName) })) > 0 {
+			pinnedCount.Add(1)
+		}
+		return c.client.RemoveObjects(ctx, listPins(run, isOwn))
+	})
+	if err == nil && pinnedCount.Load() > 0 {
+		c.notify("other pins still keep %d of the runs of %q; 'reprise ls' shows them, and 'reprise unpin RUN' withdraws all pins of one", pinnedCount.Load(), name)
+	}
+	return err
+}
+
+// findUntaggedPinOwnership reports, by run name, whether the pins without a tag are those of the combination: an
+// earlier release has pinned it, and no other combination with that run.
+func (c *Catalog) findUntaggedPinOwnership(ctx context.Context, found *target) (map[string]bool, error) {
+	aliasRuns, err := c.listAliasRuns(ctx)
+	lacksUntaggedPin := func(run *quorum.Run) bool { return len(listPins(run, isUntaggedPin)) == 0 }
+	runNames, isShared := getRunNames(found.runs), map[string]bool{}
+	wasPinned := !slices.ContainsFunc(found.runs, lacksUntaggedPin)
+	for _, run := range slices.DeleteFunc(aliasRuns, lacksUntaggedPin) {
+		if alias, _ := FindAlias(run); run.Name == found.alias || found.alias == "" && slices.Equal(alias.Runs, runNames) {
+			wasPinned = true
+		} else {
+			for _, name := range alias.Runs {
+				isShared[name] = true
+			}
+		}
+	}
+	isOwned := map[string]bool{}
+	for _, name := range append(runNames, found.alias) {
+		isOwned[name] = wasPinned && !isShared[name]
+	}
+	return isOwned, err
+}

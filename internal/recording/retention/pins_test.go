@@ -1,0 +1,113 @@
+package retention
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"reprise/internal/fleet/pki"
+	"reprise/internal/recording"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store/storetest"
+	"reprise/internal/storage/storerpc"
+)
+
+func TestUnpinOfACombinationLeavesOtherPins(t *testing.T) {
+	f := startFixture(t)
+	catalog := f.newCatalog()
+	for _, run := range []string{"a", "ab", "ac", "a-own", "b", "c"} {
+		f.saveScript(run, "job", 0, 0)
+	}
+	f.combineRuns("first", "a*")
+	f.combineRuns("second", "*b")
+	f.combineRuns("duplicate", "*b")
+	id := f.combineRuns("", "*c").Recording.String()
+	for _, name := range []string{"first", "second", "duplicate", id, "a-own"} {
+		requireNoError(t, catalog.PinRun(f.ctx, name))
+	}
+	requireNoError(t, errors.Join(catalog.UnpinRun(f.ctx, "first"), catalog.UnpinRun(f.ctx, "duplicate")))
+	f.expireRuns()
+	f.requireRuns("a-own", "ab", "ac", "b", "c", "duplicate", "second")
+	requireNoError(t, errors.Join(catalog.UnpinRun(f.ctx, "second"), catalog.UnpinRun(f.ctx, id)))
+	f.runMaintenance()
+	f.requireRuns("a-own")
+}
+
+func TestUnpinOfACombinationLeavesUntaggedPinsOfAnother(t *testing.T) {
+	f := startFixture(t)
+	for _, run := range []string{"a", "ab", "b"} {
+		f.saveScript(run, "job", 0, 0)
+	}
+	f.combineRuns("first", "a*")
+	f.combineRuns("second", "*b")
+	for _, name := range []string{"first", "a", "ab", "second", "ab", "b"} {
+		requireNoError(t, f.client.Pin(f.ctx, name))
+	}
+	requireNoError(t, f.newCatalog().UnpinRun(f.ctx, "first"))
+	f.expireRuns()
+	f.requireRuns("ab", "b", "second")
+	requireNoError(t, f.newCatalog().UnpinRun(f.ctx, "second"))
+	f.runMaintenance()
+	f.requireRuns()
+}
+
+// newInterceptedClient returns an administrator's client whose requests pass through isDropped.
+func (f *fixture) newInterceptedClient(isDropped func(*storerpc.Request) bool) *quorum.Client {
+	identity := f.IssueIdentity("intercepted", pki.RoleAdmin)
+	return f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Identity: identity, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
+		return requestFilter{storerpc.NewDialer(identity, nil)(endpoint), isDropped}
+	}})
+}
+
+func TestMarkLeavesAConcurrentPin(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("run", "job", 0, 0)
+	catalog := f.newCatalog()
+	pinOnce := sync.OnceValue(func() error { return catalog.PinRun(f.ctx, "run") })
+	client := f.newInterceptedClient(func(request *storerpc.Request) bool {
+		return request.Method == storerpc.MethodAppend && request.Key.Kind == object.KindRecord && pinOnce() != nil
+	})
+	requireNoError(t, recording.NewCatalog(recording.Options{Client: client, CacheDirectory: t.TempDir()}).MarkFailed(f.ctx, "run"))
+	requireError(t, catalog.RemoveRun(f.ctx, "run", false), "is pinned")
+}
+
+func TestImportDoesNotReplaceARunOnUnreachableStores(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("run", "job", 0, 0)
+	summary, err := f.newCatalog().SealRun(f.ctx, "run")
+	requireNoError(t, err)
+	var notices []string
+	options := recording.Options{
+		Client: f.newInterceptedClient(func(*storerpc.Request) bool { return true }), CacheDirectory: t.TempDir(), ImportDirectory: t.TempDir(),
+		Notify: func(message string) { notices = append(notices, message) },
+	}
+	catalog := recording.NewCatalog(options)
+	requireNoError(t, catalog.AddImport(&summary, func(*os.File) error { return nil }))
+	_, sealErr := catalog.SealRun(f.ctx, "run")
+	_, _, verifyErr := catalog.VerifyRecording(f.ctx, "run")
+	for _, err := range []error{catalog.PinRun(f.ctx, "run"), catalog.MarkFailed(f.ctx, "run"), catalog.UnpinRun(f.ctx, "run"), catalog.RemoveRun(f.ctx, "run", false), sealErr, verifyErr} {
+		requireError(t, err, "the stores may have that run too")
+	}
+	paths, _ := filepath.Glob(filepath.Join(options.ImportDirectory, "*"))
+	requireEqual(t, "number of files of the import", len(paths), 2)
+	_, _ = catalog.OpenRecording(f.ctx, "run") // the imported file is empty
+	requireEqual(t, "whether a reader is warned", slices.ContainsFunc(notices, func(notice string) bool { return strings.Contains(notice, "may lack what the stores have") }), true)
+}
+
+func TestNameOfAnAbsentRunRemovesNoRecordingWithThatIDPrefix(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("other", "job", 1, 0)
+	catalog := f.newCatalog()
+	summary, err := catalog.SealRun(f.ctx, "other")
+	requireNoError(t, err)
+	id := recording.FormatID(summary.Recording)
+	requireError(t, catalog.RemoveRun(f.ctx, id[:4], true), "at least 12 digits")
+	requireError(t, catalog.UnpinRun(f.ctx, id[:4]), "at least 12 digits")
+	requireNoError(t, catalog.RemoveRun(f.ctx, id, false))
+	f.requireRuns()
+}
