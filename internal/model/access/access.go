@@ -215,10 +215,30 @@ func (a *Access) resolveBuffer(ctx context.Context, role event.Role, content []b
 // AppendReadable appends the descriptions that a completed poll, select or epoll_wait
 // reported as readable. table is the reader's table at the Exit.
 func (a *Access) AppendReadable(descriptions []*descriptor.Description, table *descriptor.Table) []*descriptor.Description {
-	const pollEntrySize, epollEventSize = 8, 12
+	const returnedEventsOffset = 6 // in a struct pollfd
 	if a.Exit == nil || a.Exit.Result <= 0 {
 		return descriptions
 	}
+	return a.appendReadSet(descriptions, table, a.Exit, returnedEventsOffset)
+}
+
+// ListPolled returns the descriptions that a poll or select asked to become readable.
+func (a *Access) ListPolled(table *descriptor.Table) []*descriptor.Description {
+	const requestedEventsOffset = 4 // in a struct pollfd
+	if a.IsEpollWait() {
+		return nil
+	}
+	return a.appendReadSet(nil, table, a.Entry, requestedEventsOffset)
+}
+
+// IsEpollWait reports whether the call is epoll_wait or one of its variants.
+func (a *Access) IsEpollWait() bool {
+	return a.Entry.Call == unix.SYS_EPOLL_WAIT || a.Entry.Call == unix.SYS_EPOLL_PWAIT || a.Entry.Call == unix.SYS_EPOLL_PWAIT2
+}
+
+// appendReadSet reads the buffers of source, which is the Entry or the Exit.
+func (a *Access) appendReadSet(descriptions []*descriptor.Description, table *descriptor.Table, source *event.Event, eventsOffset int) []*descriptor.Description {
+	const pollEntrySize, epollEventSize = 8, 12
 	add := func(description *descriptor.Description) {
 		if description != nil {
 			descriptions = append(descriptions, description)
@@ -226,13 +246,13 @@ func (a *Access) AppendReadable(descriptions []*descriptor.Description, table *d
 	}
 	switch a.Entry.Call {
 	case unix.SYS_POLL, unix.SYS_PPOLL:
-		for entries := a.Exit.Buffers.Find(event.RoleStruct); len(entries) >= pollEntrySize; entries = entries[pollEntrySize:] {
-			if binary.LittleEndian.Uint16(entries[6:])&(unix.POLLIN|unix.POLLHUP) != 0 {
+		for entries := source.Buffers.Find(event.RoleStruct); len(entries) >= pollEntrySize; entries = entries[pollEntrySize:] {
+			if binary.LittleEndian.Uint16(entries[eventsOffset:])&(unix.POLLIN|unix.POLLHUP) != 0 {
 				add(table.Get(int(int32(binary.LittleEndian.Uint32(entries)))))
 			}
 		}
 	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2:
-		for events := a.Exit.Buffers.Find(event.RoleStruct); len(events) >= epollEventSize; events = events[epollEventSize:] {
+		for events := source.Buffers.Find(event.RoleStruct); len(events) >= epollEventSize; events = events[epollEventSize:] {
 			if binary.LittleEndian.Uint32(events)&(unix.EPOLLIN|unix.EPOLLHUP) != 0 {
 				add(table.GetRegistered(int(a.Entry.Arguments[0]), binary.LittleEndian.Uint64(events[4:])))
 			}
@@ -241,7 +261,7 @@ func (a *Access) AppendReadable(descriptions []*descriptor.Description, table *d
 		if a.Entry.Arguments[1] == 0 { // no read set
 			break
 		}
-		readSet := a.Exit.Buffers.Find(event.RoleStruct)
+		readSet := source.Buffers.Find(event.RoleStruct)
 		for number := range min(int(a.Entry.Arguments[0]), 8*len(readSet)) {
 			if readSet[number/8]&(1<<(number%8)) != 0 {
 				add(table.Get(number))
