@@ -46,7 +46,7 @@
 #define CALL_SEMAPHORE_POST 0x20c
 #define CALL_SEMAPHORE_VALUE 0x20d
 #define CALL_ZERO_MEMORY 0x20e
-#define ALL_FEATURES 0x3ff
+#define ALL_FEATURES 0x7ff
 #define FEATURE_INSTRUCTIONS 0x1
 #define FEATURE_BUNDLED_LIBRARIES 0x2
 #define FEATURE_MAPPED_CHANGES 0x8
@@ -69,6 +69,7 @@
 #define INSTRUCTION_CPUID 0x6
 #define INSTRUCTION_XGETBV 0x7
 #define INSTRUCTION_STEP 0x8
+#define HELLO_ID_MASK 0x3fffffff
 #define TLS_READ_OPCODE 0x6c
 #define TLS_WRITE_OPCODE 0x6e
 #define STEP_OPCODE 0x90
@@ -1550,25 +1551,33 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
 
 #define HOOKED_FUNCTIONS(X) \
   X(LOOKUP, SSL_get_fd_3, "SSL_get_fd", original_SSL_write_2 && !original_SSL_write_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), ) \
-  X(TLS, SSL_read_ex_3, "SSL_read_ex", original_SSL_write_2 && !original_SSL_write_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), original_SSL_get_fd_3, *(size_t *)d, CALL_TLS_READ) \
-  X(TLS, SSL_write_ex_3, "SSL_write_ex", original_SSL_write_2 && !original_SSL_write_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), original_SSL_get_fd_3, *(size_t *)d, CALL_TLS_WRITE) \
-  X(TLS, SSL_read_3, "SSL_read", original_SSL_write_2 && !original_SSL_write_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), original_SSL_get_fd_3, result, CALL_TLS_READ) \
-  X(TLS, SSL_write_3, "SSL_write", original_SSL_write_2 && !original_SSL_write_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), original_SSL_get_fd_3, result, CALL_TLS_WRITE) \
+  X(LOOKUP, SSL_is_server_3, "SSL_is_server", original_SSL_write_2 && !original_SSL_write_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x400), ) \
+  X(LOOKUP, SSL_get_client_random_3, "SSL_get_client_random", original_SSL_write_2 && !original_SSL_write_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x400), ) \
+  X(TLS, SSL_read_ex_3, "SSL_read_ex", original_SSL_write_2 && !original_SSL_write_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), *(size_t *)d, CALL_TLS_READ, original_SSL_get_fd_3, original_SSL_is_server_3, original_SSL_get_client_random_3) \
+  X(TLS, SSL_write_ex_3, "SSL_write_ex", original_SSL_write_2 && !original_SSL_write_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), *(size_t *)d, CALL_TLS_WRITE, original_SSL_get_fd_3, original_SSL_is_server_3, original_SSL_get_client_random_3) \
+  X(TLS, SSL_read_3, "SSL_read", original_SSL_write_2 && !original_SSL_write_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), result, CALL_TLS_READ, original_SSL_get_fd_3, original_SSL_is_server_3, original_SSL_get_client_random_3) \
+  X(TLS, SSL_write_3, "SSL_write", original_SSL_write_2 && !original_SSL_write_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), result, CALL_TLS_WRITE, original_SSL_get_fd_3, original_SSL_is_server_3, original_SSL_get_client_random_3) \
   X(LOOKUP, SSL_get_fd_2, "SSL_get_fd", original_SSL_write_1 && !original_SSL_write_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), ) \
-  X(TLS, SSL_read_ex_2, "SSL_read_ex", original_SSL_write_1 && !original_SSL_write_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), original_SSL_get_fd_2, *(size_t *)d, CALL_TLS_READ) \
-  X(TLS, SSL_write_ex_2, "SSL_write_ex", original_SSL_write_1 && !original_SSL_write_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), original_SSL_get_fd_2, *(size_t *)d, CALL_TLS_WRITE) \
-  X(TLS, SSL_read_2, "SSL_read", original_SSL_write_1 && !original_SSL_write_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), original_SSL_get_fd_2, result, CALL_TLS_READ) \
-  X(TLS, SSL_write_2, "SSL_write", original_SSL_write_1 && !original_SSL_write_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), original_SSL_get_fd_2, result, CALL_TLS_WRITE) \
+  X(LOOKUP, SSL_is_server_2, "SSL_is_server", original_SSL_write_1 && !original_SSL_write_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x400), ) \
+  X(LOOKUP, SSL_get_client_random_2, "SSL_get_client_random", original_SSL_write_1 && !original_SSL_write_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x400), ) \
+  X(TLS, SSL_read_ex_2, "SSL_read_ex", original_SSL_write_1 && !original_SSL_write_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), *(size_t *)d, CALL_TLS_READ, original_SSL_get_fd_2, original_SSL_is_server_2, original_SSL_get_client_random_2) \
+  X(TLS, SSL_write_ex_2, "SSL_write_ex", original_SSL_write_1 && !original_SSL_write_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), *(size_t *)d, CALL_TLS_WRITE, original_SSL_get_fd_2, original_SSL_is_server_2, original_SSL_get_client_random_2) \
+  X(TLS, SSL_read_2, "SSL_read", original_SSL_write_1 && !original_SSL_write_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), result, CALL_TLS_READ, original_SSL_get_fd_2, original_SSL_is_server_2, original_SSL_get_client_random_2) \
+  X(TLS, SSL_write_2, "SSL_write", original_SSL_write_1 && !original_SSL_write_2 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), result, CALL_TLS_WRITE, original_SSL_get_fd_2, original_SSL_is_server_2, original_SSL_get_client_random_2) \
   X(LOOKUP, SSL_get_fd_1, "SSL_get_fd", original_SSL_write_0 && !original_SSL_write_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), ) \
-  X(TLS, SSL_read_ex_1, "SSL_read_ex", original_SSL_write_0 && !original_SSL_write_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), original_SSL_get_fd_1, *(size_t *)d, CALL_TLS_READ) \
-  X(TLS, SSL_write_ex_1, "SSL_write_ex", original_SSL_write_0 && !original_SSL_write_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), original_SSL_get_fd_1, *(size_t *)d, CALL_TLS_WRITE) \
-  X(TLS, SSL_read_1, "SSL_read", original_SSL_write_0 && !original_SSL_write_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), original_SSL_get_fd_1, result, CALL_TLS_READ) \
-  X(TLS, SSL_write_1, "SSL_write", original_SSL_write_0 && !original_SSL_write_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), original_SSL_get_fd_1, result, CALL_TLS_WRITE) \
+  X(LOOKUP, SSL_is_server_1, "SSL_is_server", original_SSL_write_0 && !original_SSL_write_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x400), ) \
+  X(LOOKUP, SSL_get_client_random_1, "SSL_get_client_random", original_SSL_write_0 && !original_SSL_write_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x400), ) \
+  X(TLS, SSL_read_ex_1, "SSL_read_ex", original_SSL_write_0 && !original_SSL_write_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), *(size_t *)d, CALL_TLS_READ, original_SSL_get_fd_1, original_SSL_is_server_1, original_SSL_get_client_random_1) \
+  X(TLS, SSL_write_ex_1, "SSL_write_ex", original_SSL_write_0 && !original_SSL_write_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), *(size_t *)d, CALL_TLS_WRITE, original_SSL_get_fd_1, original_SSL_is_server_1, original_SSL_get_client_random_1) \
+  X(TLS, SSL_read_1, "SSL_read", original_SSL_write_0 && !original_SSL_write_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), result, CALL_TLS_READ, original_SSL_get_fd_1, original_SSL_is_server_1, original_SSL_get_client_random_1) \
+  X(TLS, SSL_write_1, "SSL_write", original_SSL_write_0 && !original_SSL_write_1 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x0), result, CALL_TLS_WRITE, original_SSL_get_fd_1, original_SSL_is_server_1, original_SSL_get_client_random_1) \
   X(LOOKUP, SSL_get_fd_0, "SSL_get_fd", (!original_SSL_write_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x0), ) \
-  X(TLS, SSL_read_ex_0, "SSL_read_ex", (!original_SSL_write_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x0), original_SSL_get_fd_0, *(size_t *)d, CALL_TLS_READ) \
-  X(TLS, SSL_write_ex_0, "SSL_write_ex", (!original_SSL_write_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x0), original_SSL_get_fd_0, *(size_t *)d, CALL_TLS_WRITE) \
-  X(TLS, SSL_read_0, "SSL_read", (!original_SSL_write_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x0), original_SSL_get_fd_0, result, CALL_TLS_READ) \
-  X(TLS, SSL_write_0, "SSL_write", (!original_SSL_write_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x0), original_SSL_get_fd_0, result, CALL_TLS_WRITE) \
+  X(LOOKUP, SSL_is_server_0, "SSL_is_server", (!original_SSL_write_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x400), ) \
+  X(LOOKUP, SSL_get_client_random_0, "SSL_get_client_random", (!original_SSL_write_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x400), ) \
+  X(TLS, SSL_read_ex_0, "SSL_read_ex", (!original_SSL_write_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x0), *(size_t *)d, CALL_TLS_READ, original_SSL_get_fd_0, original_SSL_is_server_0, original_SSL_get_client_random_0) \
+  X(TLS, SSL_write_ex_0, "SSL_write_ex", (!original_SSL_write_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x0), *(size_t *)d, CALL_TLS_WRITE, original_SSL_get_fd_0, original_SSL_is_server_0, original_SSL_get_client_random_0) \
+  X(TLS, SSL_read_0, "SSL_read", (!original_SSL_write_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x0), result, CALL_TLS_READ, original_SSL_get_fd_0, original_SSL_is_server_0, original_SSL_get_client_random_0) \
+  X(TLS, SSL_write_0, "SSL_write", (!original_SSL_write_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x0), result, CALL_TLS_WRITE, original_SSL_get_fd_0, original_SSL_is_server_0, original_SSL_get_client_random_0) \
   X(LOOKUP, EVP_CIPHER_CTX_get_key_length_3, "EVP_CIPHER_CTX_get_key_length", original_RAND_bytes_2 && !original_RAND_bytes_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x4), ) \
   X(LOOKUP, EVP_CIPHER_CTX_key_length_3, "EVP_CIPHER_CTX_key_length", original_RAND_bytes_2 && !original_RAND_bytes_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x4), ) \
   X(LOOKUP, EVP_CIPHER_CTX_get_iv_length_3, "EVP_CIPHER_CTX_get_iv_length", original_RAND_bytes_2 && !original_RAND_bytes_3 && HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES) && HAS_FEATURE(0x4), ) \

@@ -73,8 +73,19 @@ typedef long function(long, long, long, long);
       issue_pseudo_call(__VA_ARGS__);                                                              \
     return result;                                                                                 \
   }
-#define DEFINE_TLS_HOOK(name, get_descriptor, size, call)                                          \
-  DEFINE_RESULT_HOOK(name, a, (int)get_descriptor(a, 0, 0, 0), b, size, call)
+
+// Returns the descriptor argument of CALL_TLS_READ and CALL_TLS_WRITE; see event.GetHelloID.
+static __attribute__((noinline)) int identify_connection(long session, function *get_descriptor,
+                                                         function *is_server,
+                                                         function *get_random) {
+  int descriptor = get_descriptor(session, 0, 0, 0), random_bits = 0;
+  if (descriptor >= 0 || !is_server || !get_random)
+    return descriptor;
+  get_random(session, (long)&random_bits, sizeof random_bits, 0);
+  return (int)is_server(session, 0, 0, 0) ? -2 : -3 - (int)(random_bits & HELLO_ID_MASK);
+}
+#define DEFINE_TLS_HOOK(name, size, call, ...)                                                     \
+  DEFINE_RESULT_HOOK(name, a, identify_connection(a, __VA_ARGS__), b, size, call)
 #define DEFINE_RANDOM_HOOK(name, buffer, size)                                                     \
   DEFINE_RESULT_HOOK(name, buffer, size, 0, size, CALL_RANDOM_BYTES)
 

@@ -2,6 +2,9 @@ package traffic
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/model/descriptor"
@@ -15,6 +18,7 @@ const maxHandshakeChunkCount = 64
 // tlsState attributes the plaintext of a session to the accesses that carried its ciphertext.
 type tlsState struct {
 	session   uint64
+	helloID   int64
 	handshake []chunk // ciphertext that is discarded if plaintext follows
 	isOpaque  bool    // the handshake was passed to the decoder
 
@@ -29,6 +33,10 @@ type tlsState struct {
 type tlsSessions struct {
 	bySession    map[uint64]*Connection
 	lastByThread map[uint32]*Connection
+	// byHello is indexed by event.GetHelloID.
+	byHello map[int64]*Connection
+	// unattributed holds the first writes of sessions without such an ID, oldest first, until their ciphertext is sent.
+	unattributed []event.Event
 }
 
 // isTLSHandshake recognizes a ClientHello, and the request by which PostgreSQL starts TLS.
@@ -40,9 +48,15 @@ func isTLSHandshake(content []byte) bool {
 func (d *Decoder) addCiphertext(connection *Connection, added chunk) {
 	state := connection.tls
 	if d.sessions.lastByThread == nil {
-		d.sessions = tlsSessions{bySession: map[uint64]*Connection{}, lastByThread: map[uint32]*Connection{}}
+		d.sessions = tlsSessions{bySession: map[uint64]*Connection{}, lastByThread: map[uint32]*Connection{}, byHello: map[int64]*Connection{}}
 	}
 	d.sessions.lastByThread[added.tag.Thread] = connection
+	if added.isSent && !connection.IsTLS {
+		if id, isHello := event.GetHelloID(added.content); isHello && state.helloID == 0 {
+			state.helloID, d.sessions.byHello[id] = id, connection
+		}
+		d.attributeWrites(connection, added.content)
+	}
 	switch {
 	case !added.isSent:
 		state.lastReceive, state.unclaimedSize = added.tag, 0
@@ -51,9 +65,11 @@ func (d *Decoder) addCiphertext(connection *Connection, added chunk) {
 			connection.addChunk(chunk{plaintext, added.tag, true})
 		}
 		state.lastSend, state.unsent = added.tag, state.unsent[:0]
-	default:
+	case connection.IsTLS || state.unclaimedSize > 0 || measureFirstData(added.content) > 0:
 		state.lastSend = added.tag
 		state.unclaimedSize += len(added.content)
+	default:
+		state.lastSend = added.tag
 	}
 	if connection.IsTLS {
 		return
@@ -74,11 +90,48 @@ func (c *Connection) flushHandshake() {
 }
 
 func (d *Decoder) addPlaintext(input *event.Event, table *descriptor.Table) {
-	plaintext, connection := input.Buffers.Find(event.RolePayload), d.findSession(input, table)
-	if connection == nil || len(plaintext) == 0 {
-		return
+	switch connection := d.findSession(input, table); {
+	case len(input.Buffers.Find(event.RolePayload)) == 0:
+	case connection != nil:
+		d.addSessionPlaintext(connection, input)
+	case input.Call == event.CallTLSWrite && int64(input.Arguments[1]) == event.NoTLSDescriptor:
+		const maxUnattributedCount = 1024
+		pending := d.sessions.unattributed
+		d.sessions.unattributed = append(pending[max(len(pending)-maxUnattributedCount, 0):], input.Clone())
 	}
-	state := connection.tls
+}
+
+// measureFirstData returns the size of the first record of application data that a client sent in ciphertext, or 0.
+// In TLS 1.3, the record of that type which directly follows a ChangeCipherSpec ends the handshake.
+func measureFirstData(ciphertext []byte) int {
+	const headerSize, typeChangeCipherSpec, typeData = 5, 20, 23
+	for previousType := byte(0); len(ciphertext) >= headerSize; {
+		size := min(int(binary.BigEndian.Uint16(ciphertext[3:])), len(ciphertext)-headerSize)
+		if ciphertext[0] == typeData && previousType != typeChangeCipherSpec {
+			return size
+		}
+		previousType, ciphertext = ciphertext[0], ciphertext[headerSize+size:]
+	}
+	return 0
+}
+
+// attributeWrites gives a connection without a session the oldest one whose first write fits the ciphertext that it sent.
+func (d *Decoder) attributeWrites(connection *Connection, ciphertext []byte) {
+	const maxPlaintextSize, maxOverhead = 1 << 14, 80
+	recordSize := measureFirstData(ciphertext)
+	d.sessions.unattributed = slices.DeleteFunc(d.sessions.unattributed, func(write event.Event) bool {
+		overhead := recordSize - min(len(write.Buffers.Find(event.RolePayload)), maxPlaintextSize)
+		isFit := recordSize > 0 && overhead <= maxOverhead && (overhead > 0 || event.PrecedesCiphertext(&write)) // Go starts with small records
+		isMatch := !connection.IsTLS && isFit || connection.IsTLS && connection.tls.session == write.Arguments[0]
+		if isMatch {
+			d.addSessionPlaintext(connection, &write)
+		}
+		return isMatch
+	})
+}
+
+func (d *Decoder) addSessionPlaintext(connection *Connection, input *event.Event) {
+	state, plaintext := connection.tls, input.Buffers.Find(event.RolePayload)
 	if !connection.IsTLS {
 		if state.isOpaque {
 			d.startDecoder(connection, connection.Channel.protocol)
@@ -98,8 +151,8 @@ func (d *Decoder) addPlaintext(input *event.Event, table *descriptor.Table) {
 	}
 }
 
-// findSession returns the connection that carries a session. A session without a descriptor
-// belongs to the connection on which its thread has just completed a handshake.
+// findSession returns the connection that carries a session. One that has neither a descriptor nor the ID of its
+// hello, as in older recordings, belongs to the connection on which its thread has just transferred the ciphertext, if it has.
 func (d *Decoder) findSession(input *event.Event, table *descriptor.Table) *Connection {
 	if description := table.Get(int(input.Arguments[1])); description != nil {
 		if owner := d.sockets[description.ID]; owner != nil {
@@ -109,11 +162,17 @@ func (d *Decoder) findSession(input *event.Event, table *descriptor.Table) *Conn
 		}
 		return nil
 	}
-	if connection := d.sessions.bySession[input.Arguments[0]]; connection != nil {
+	id := int64(input.Arguments[1])
+	if id == event.TLSServerSession {
+		return nil
+	}
+	// A renegotiation changes the ID.
+	if connection := cmp.Or(d.sessions.byHello[id], d.sessions.bySession[input.Arguments[0]]); connection != nil || id != event.NoTLSDescriptor {
 		return connection
 	}
-	if connection := d.sessions.lastByThread[input.Thread]; connection != nil && !connection.IsTLS {
-		return connection
+	if last := d.sessions.lastByThread[input.Thread]; last != nil && !last.IsTLS &&
+		(input.Call == event.CallTLSRead || !event.PrecedesCiphertext(input) && last.tls.unclaimedSize > len(input.Buffers.Find(event.RolePayload))) {
+		return last
 	}
 	return nil
 }
@@ -123,6 +182,9 @@ func (d *Decoder) closeSession(connection *Connection) {
 		connection.flushHandshake()
 	} else if d.sessions.bySession[connection.tls.session] == connection {
 		delete(d.sessions.bySession, connection.tls.session)
+	}
+	if d.sessions.byHello[connection.tls.helloID] == connection {
+		delete(d.sessions.byHello, connection.tls.helloID)
 	}
 	for thread, last := range d.sessions.lastByThread {
 		if last == connection {

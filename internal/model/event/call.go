@@ -37,8 +37,8 @@ const (
 	// number and its first arguments.
 	CallUnsupported
 	// CallTLSRead and CallTLSWrite are inputs that have a Time and follow a successful read or
-	// write of the TLS library. Arguments: session identifier, descriptor (-1 for a memory
-	// BIO). RolePayload is the plaintext.
+	// write of the TLS library. Arguments: session identifier, descriptor (see
+	// NoTLSDescriptor). RolePayload is the plaintext.
 	CallTLSRead
 	CallTLSWrite
 	// CallRandomBytes is an input: the output of the TLS library's random generator.

@@ -33,6 +33,8 @@ const (
 	FeatureSharedSecrets
 	// FeatureUnmappedGDBM says that the shim makes GDBM read and write its file instead of mapping it.
 	FeatureUnmappedGDBM
+	// FeatureTLSHellos says that the shim identifies a TLS session without a descriptor by its hello; see GetHelloID.
+	FeatureTLSHellos
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

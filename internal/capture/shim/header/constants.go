@@ -85,6 +85,7 @@ var constants = []constant{
 	{"INSTRUCTION_CPUID", uint64(event.InstructionCPUID)},
 	{"INSTRUCTION_XGETBV", uint64(event.InstructionXGETBV)},
 	{"INSTRUCTION_STEP", uint64(event.InstructionStep)},
+	{"HELLO_ID_MASK", event.HelloIDMask},
 	{"TLS_READ_OPCODE", event.TLSReadOpcode},
 	{"TLS_WRITE_OPCODE", event.TLSWriteOpcode},
 	{"STEP_OPCODE", event.StepOpcode},

@@ -19,6 +19,8 @@ type hookedFunction struct {
 // libraryCopyCount is the number of copies of libssl, and of libcrypto, that one process can have hooked.
 const libraryCopyCount = 4
 
+const sessionFunctions = "original_SSL_get_fd$, original_SSL_is_server$, original_SSL_get_client_random$"
+
 // cipherSizeFunctions have one name in OpenSSL 3 and another in 1.1.
 const cipherSizeFunctions = "original_EVP_CIPHER_CTX_get_key_length$ ?: original_EVP_CIPHER_CTX_key_length$, " +
 	"original_EVP_CIPHER_CTX_get_iv_length$ ?: original_EVP_CIPHER_CTX_iv_length$"
@@ -40,11 +42,13 @@ const (
 // identifiers. Every version of a library has its last function, which marks the set as used.
 var copiedLibraries = [][]hookedFunction{{
 	{"LOOKUP", "SSL_get_fd", "", 0},
-	// The function that returns the descriptor, the size of the plaintext, and the call.
-	{"TLS", "SSL_read_ex", "original_SSL_get_fd$, *(size_t *)d, CALL_TLS_READ", 0},
-	{"TLS", "SSL_write_ex", "original_SSL_get_fd$, *(size_t *)d, CALL_TLS_WRITE", 0},
-	{"TLS", "SSL_read", "original_SSL_get_fd$, result, CALL_TLS_READ", 0},
-	{"TLS", "SSL_write", "original_SSL_get_fd$, result, CALL_TLS_WRITE", 0},
+	{"LOOKUP", "SSL_is_server", "", event.FeatureTLSHellos},
+	{"LOOKUP", "SSL_get_client_random", "", event.FeatureTLSHellos},
+	// The size of the plaintext, the call, and the functions that identify the connection.
+	{"TLS", "SSL_read_ex", "*(size_t *)d, CALL_TLS_READ, " + sessionFunctions, 0},
+	{"TLS", "SSL_write_ex", "*(size_t *)d, CALL_TLS_WRITE, " + sessionFunctions, 0},
+	{"TLS", "SSL_read", "result, CALL_TLS_READ, " + sessionFunctions, 0},
+	{"TLS", "SSL_write", "result, CALL_TLS_WRITE, " + sessionFunctions, 0},
 }, {
 	{"LOOKUP", "EVP_CIPHER_CTX_get_key_length", "", event.FeatureCipherKeys},
 	{"LOOKUP", "EVP_CIPHER_CTX_key_length", "", event.FeatureCipherKeys},
