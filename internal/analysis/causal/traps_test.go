@@ -207,7 +207,10 @@ func TestOpaqueRequests(t *testing.T) {
 	p.addExchange("set", 10, 60, "set owner ticket-17\n", "ok\n")
 	q.addExchange("show", 0, 20, "show owner\n", "value ticket-17\n")
 	r.addExchange("later", 70, 80, "counters\n", "rx=1\n")
-	s.requireEdges(t, "set -> show content likely", "set -> show overlap guess", "set -> later timing likely", "show -> later timing likely")
+	expected := []string{"set -> show content guess", "set -> show overlap guess", "set -> later timing likely", "show -> later timing likely"}
+	s.requireEdges(t, expected...) // the overlapping read may have returned the initial value
+	r.addExchange("audit", 90, 95, "show owner\n", "value ticket-17\n")
+	s.requireEdges(t, append(expected, "set -> audit content likely")...)
 }
 
 func TestTimingNeedsMoreThanClockError(t *testing.T) {

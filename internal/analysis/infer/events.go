@@ -16,6 +16,9 @@ func (o *Orderer) orderKeyEvents(current *region) {
 		if event.Kind == protocol.KindDeliver && o.context.getAddress(event).HasDerivedState {
 			o.orderTriggeredMessage(current, event)
 		}
+		if event.Kind == protocol.KindDeliver && event.Observed == digestAbsent && !event.hasFlag(flagLength) {
+			o.orderDeletionEvent(current, event)
+		}
 		if event.Kind != protocol.KindDeliver || event.Observed != digestUnknown || event.Revision != 0 {
 			continue
 		}
@@ -30,6 +33,35 @@ func (o *Orderer) orderKeyEvents(current *region) {
 		if cause != nil {
 			o.addEdge(cause, event, grade{RuleMessage, Guess, BasisEstimate, getDistance(cause.Start, event.End)})
 		}
+	}
+}
+
+// orderDeletionEvent links the watch event of a deletion to the range delete that has its revision. If no delete has it, the event
+// is guessed to follow the latest request that may have deleted the key, such as the revocation of a lease.
+func (o *Orderer) orderDeletionEvent(current *region, event *Operation) {
+	g := &o.group
+	if g.deletes == nil {
+		g.deletes = map[int64][]*Operation{}
+		for index := range g.operations {
+			if mutation := &g.operations[index]; mutation.Kind == protocol.KindDelete && mutation.Revision != 0 {
+				g.deletes[mutation.Revision] = append(g.deletes[mutation.Revision], mutation)
+			}
+		}
+	}
+	if deletes := g.deletes[event.Revision]; len(deletes) > 0 {
+		if index := slices.IndexFunc(deletes, func(mutation *Operation) bool { return mutation.hasFlag(flagWide) }); index >= 0 {
+			o.addEdge(deletes[index], event, grade{RuleRevision, Proven, BasisRevision, event.Revision})
+		}
+		return
+	}
+	for _, sideIndex := range current.writtenSides {
+		o.hasMutationBetween(&g.sides[sideIndex^1].mutations.direct, nil, event, func(mutation *Operation) bool {
+			isCause := mutation.Revision == 0 && mutation.Installed == digestAbsent
+			if isCause {
+				o.addEdge(mutation, event, grade{RuleMessage, Guess, BasisEstimate, getDistance(mutation.Start, event.End)})
+			}
+			return isCause
+		})
 	}
 }
 
@@ -67,7 +99,7 @@ func (o *Orderer) orderExpiries() {
 	for _, current := range [...]*region{h.region, h.whole} {
 		for index := 0; current != nil && len(current.expiries) > 0 && index < len(o.operations); index++ {
 			observer := &o.operations[index]
-			if observer.Observed != digestAbsent && observer.Kind != protocol.KindCounter || h.entries[index].source != sourceUnknown {
+			if !observer.mayBeAbsent(observer.Observed) && observer.Kind != protocol.KindCounter || h.entries[index].source != sourceUnknown {
 				continue
 			}
 			end := sort.Search(len(current.expiries), func(position int) bool { return operations[current.expiries[position]].Start > observer.Start })

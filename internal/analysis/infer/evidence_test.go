@@ -195,3 +195,27 @@ func TestReleasesAreOrderedOnlyByGuess(t *testing.T) {
 	r.add("abort", 1, 20, 30, newOperation(protocol.KindUnlock, "lock:", unknown))
 	r.requireEdges(t, "commit -> abort write_write guess")
 }
+
+// The second REPLACE may have removed row 1 through a unique column, so its absence does not show that the DELETE came last.
+func TestCascadeMayExplainAbsentRow(t *testing.T) {
+	for hasCascade, expected := range map[bool]infer.Confidence{false: infer.Likely, true: infer.Guess} {
+		r := newRecording(infer.Address{Protocol: "mysql", HasDerivedState: true})
+		first := r.add("first", 0, 0, 50, newWrite("t:id=1", "a"))
+		deletion := r.add("delete", 1, 10, 20, newOperation(protocol.KindDelete, "t:id=1", absent))
+		second := []protocol.Operation{newWrite("t:id=2", "b")}
+		if hasCascade {
+			second = append(second, protocol.Operation{Kind: protocol.KindWrite, Extent: protocol.ExtentComponent, IsUncertain: true, IsIndirect: true})
+		}
+		r.add("second", 0, 60, 65, second...)
+		r.add("read", 0, 70, 75, newRead("t:id=1", absent))
+		var actual infer.Confidence
+		for _, edge := range r.inferEdges() {
+			if r.getRequest(edge.From) == first && r.getRequest(edge.To) == deletion {
+				actual = max(actual, edge.Confidence)
+			}
+		}
+		if actual != expected {
+			t.Errorf("hasCascade is %v, and the edge from the first write to the delete is %q, expected %s", hasCascade, actual, expected)
+		}
+	}
+}

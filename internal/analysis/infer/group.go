@@ -47,6 +47,10 @@ type group struct {
 
 	// firstWrites is empty until hasEarlierTwin needs it.
 	firstWrites map[fieldValue]*Operation
+	// subscriptions is nil until findSubscription needs it.
+	subscriptions map[subscriber][]*Operation
+	// deletes is indexed by revision, and nil until orderDeletionEvent needs it.
+	deletes map[int64][]*Operation
 	// responses is nil unless the component is an HTTP server.
 	responses map[requestName]*response
 	// hasUnknownWriter is Address.hasUnknownWriter, or means that the group itself shows such a writer.
@@ -175,6 +179,7 @@ func (o *Orderer) divideGroup(operations []Operation) {
 	g.operations, g.entries, g.capacity = operations, g.entryBuffer.Resize(len(operations)), max(g.capacity, len(operations))
 	g.byStart, g.sides, g.listedSideCount, g.estimates = nil, g.sides[:0], 0, g.estimates[:0]
 	g.firstWrites, g.hasUnknownWriter = nil, len(operations) > 0 && o.context.getAddress(&operations[0]).hasUnknownWriter
+	g.subscriptions, g.deletes = nil, nil
 	g.regions = append(g.regions[:0], region{end: int32(len(operations))})
 	for index := range operations {
 		if operations[index].Key != operations[0].Key || operations[index].Field != operations[0].Field {
@@ -244,6 +249,7 @@ func (o *Orderer) orderRegions() []int32 {
 		o.analyzeRegion(index)
 		o.orderExpiries()
 	}
+	o.orderUnanswered()
 	if len(g.regions) == 1 && g.regions[0].hasRevisions {
 		return nil
 	}

@@ -2,6 +2,7 @@ package infer
 
 import (
 	"slices"
+	"sort"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -34,11 +35,14 @@ func (o *Orderer) matchMessages() {
 			key.process = int64(operation.Process)
 		}
 		position := consumedCounts[key]
+		if operation.Kind == protocol.KindDeliver && len(candidates) > 1 {
+			position = o.selectPublish(operation, candidates, position)
+		}
 		if position >= len(candidates) || isBefore(operation, &o.operations[candidates[position]]) {
 			o.emitValueToken(operation, operation.Observed, false)
 			continue
 		}
-		consumedCounts[key]++
+		consumedCounts[key] = position + 1
 		producer, graded := &o.operations[candidates[position]], grade{RuleMessage, Proven, BasisUniqueValue, 0}
 		switch {
 		case len(candidates) > 1 && isBefore(producer, operation):
@@ -48,8 +52,8 @@ func (o *Orderer) matchMessages() {
 		case len(candidates) > 1:
 			graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
 		case operation.Kind == protocol.KindPop && !isBeforeOnHost(producer, operation) && !isBeforeOnHost(emptyQueues[operation.Host], operation):
-			// The queue may have held an equal element from the start. A blocking pop would then have returned at once.
-			if graded.confidence = Likely; !operation.hasFlag(flagBlocking) && !isBefore(producer, operation) && !isAnyBefore(emptyQueues, operation) {
+			// The queue may have held an equal element from the start.
+			if graded.confidence = Likely; !o.hasWaitedFor(operation, candidates[position]) && !isBefore(producer, operation) && !isAnyBefore(emptyQueues, operation) {
 				graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
 			}
 		case hasUnknownProducer && !isBefore(producer, operation) && o.mayHaveEarlierProducer(operation):
@@ -66,6 +70,61 @@ func (o *Orderer) matchMessages() {
 	for index := range o.operations {
 		o.replaceMessageByLength(int32(index))
 	}
+}
+
+// hasWaitedFor reports whether a blocking pop was outstanding for most of its time before a push that found the queue empty.
+// With an element in the queue, it would have returned at once.
+func (o *Orderer) hasWaitedFor(pop *Operation, pushIndex int32) bool {
+	for pushIndex > 0 && isSameRequest(&o.operations[pushIndex-1], &o.operations[pushIndex]) && o.operations[pushIndex-1].Kind == protocol.KindPush {
+		pushIndex--
+	}
+	push := &o.operations[pushIndex]
+	return pop.hasFlag(flagBlocking) && push.Revision <= 1 && isEarlier(pop, pop.Start+(pop.End-pop.Start)/2, push, push.Start)
+}
+
+// subscriber is a process and the Key of a channel, or 0 for its patterns.
+type subscriber struct {
+	process uint32
+	key     uint64
+}
+
+// findSubscription returns the latest subscribe that may have caused a delivery, or nil.
+func (g *group) findSubscription(delivery *Operation) (latest *Operation) {
+	if g.subscriptions == nil {
+		g.subscriptions = map[subscriber][]*Operation{}
+		for rank := range g.operations {
+			if operation := &g.operations[g.getIndex(rank)]; operation.Kind == protocol.KindSubscribe {
+				key := subscriber{operation.Process, operation.Key}
+				if operation.hasFlag(flagWide) {
+					key.key = 0
+				}
+				g.subscriptions[key] = append(g.subscriptions[key], operation)
+			}
+		}
+	}
+	for _, key := range [...]uint64{delivery.Key, 0} {
+		subscribes := g.subscriptions[subscriber{delivery.Process, key}]
+		end := sort.Search(len(subscribes), func(position int) bool { return subscribes[position].Start > delivery.End })
+		if end > 0 && (latest == nil || subscribes[end-1].Start > latest.Start) {
+			latest = subscribes[end-1]
+		}
+	}
+	return latest
+}
+
+// selectPublish takes the publishes of a delivery's content, of which the process has not received those from position on. It returns the
+// position of the first that did not precede the subscription. A later one may be the cause instead, so the delivery also follows the last.
+func (o *Orderer) selectPublish(delivery *Operation, publishes []int32, position int) int {
+	last := sort.Search(len(publishes), func(index int) bool { return o.operations[publishes[index]].Start > delivery.End }) - 1
+	subscription := o.group.findSubscription(delivery)
+	for subscription != nil && position < last && isBefore(&o.operations[publishes[position]], subscription) {
+		position++
+	}
+	if position < last {
+		publish := &o.operations[publishes[last]]
+		o.addEdge(publish, delivery, gradeByTime(RuleTiming, publish, delivery))
+	}
+	return position
 }
 
 // mayHaveEarlierProducer reports whether a mutation of unknown content, such as a rename, may precede a consumer.

@@ -63,9 +63,14 @@ func (g *group) getCoverValue(sideIndex int32, mutation, observer *Operation) Di
 	switch {
 	case g.sides[sideIndex^1].isPassive || mutation.isSpeculative():
 		return digestUnknown
-	case mutation.Field == observer.Field || mutation.Field == 0 && mutation.Installed == digestAbsent:
+	case (mutation.Field == observer.Field || mutation.Field == 0) && mutation.Installed == digestAbsent:
+		if observer.hasFlag(flagZeroIsAbsent) {
+			return digestZero
+		}
+		return digestAbsent
+	case mutation.Field == observer.Field:
 		return mutation.Installed
-	case observer.Field == 0 && mutation.Installed != digestAbsent && mutation.Installed != digestUnknown:
+	case observer.Field == 0 && !mutation.mayBeAbsent(mutation.Installed) && mutation.Installed != digestUnknown:
 		return digestExists
 	default:
 		return digestUnknown
@@ -102,6 +107,21 @@ func (o *Orderer) hasCoverBetween(current *region, earlier, observer *Operation)
 		}
 	}
 	return false
+}
+
+// hasCascadeRival reports whether an operation found its key absent, and a request that does not name the key may have removed
+// it since the last write, as a cascade or a REPLACE does. No value need reveal that, since any delete leaves the same state.
+func (o *Orderer) hasCascadeRival(index int32) bool {
+	observer, current := &o.operations[index], o.history.region
+	if !observer.mayBeAbsent(observer.Observed) || len(o.history.writes) == 0 {
+		return false
+	}
+	earlier := cmp.Or(o.getOverwrite(index), &o.operations[o.history.writes[0]])
+	return slices.ContainsFunc(current.writtenSides, func(sideIndex int32) bool {
+		return o.hasMutationBetween(&o.group.sides[sideIndex^1].mutations.indirect, earlier, observer, func(mutation *Operation) bool {
+			return mutation.hasFlag(flagWide) && !isSameRequest(mutation, observer) && !o.group.isStatedBy(current, mutation)
+		})
+	})
 }
 
 // hasCoverMutation reports whether a mutation of another region may change the current one.

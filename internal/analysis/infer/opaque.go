@@ -14,6 +14,7 @@ const maxTimingEdgeCount = 16
 func (o *Orderer) OrderOpaque(operations []Operation, hints *Hints) {
 	o.setGroup(operations)
 	o.orderDisjoint()
+	o.orderUnansweredOpaque()
 	o.learnEffectModel()
 	estimates := make([]int64, len(operations))
 	for index := range operations {

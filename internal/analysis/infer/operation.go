@@ -65,6 +65,8 @@ func digestContent(content []byte) Digest {
 	return Digest(xxhash.Sum64(content))&^negationBit | contentBit
 }
 
+var digestZero = digestContent([]byte("0"))
+
 func digestValue(value *protocol.Value) Digest {
 	if value.State == protocol.StateKnown {
 		return digestContent(value.Bytes)
@@ -116,6 +118,7 @@ const (
 	flagAfterSnapshot // the statement of a snapshot read, which precedes later writes but follows none
 	flagContested     // another address, which may be the same server, received a write of the observed value
 	flagRepeated      // a write that an earlier period has dropped may have installed the observed value
+	flagZeroIsAbsent  // digestZero also stands for an absent key, as it does for a counter
 )
 
 // NoEnd is the End of a request that has no reply: it may take effect at any later time.
@@ -312,6 +315,11 @@ func (o *Operation) getState() Digest {
 	default:
 		return o.Installed
 	}
+}
+
+// mayBeAbsent reports whether state, which the operation observed or installed, can be that of an absent key.
+func (o *Operation) mayBeAbsent(state Digest) bool {
+	return state == digestAbsent || state == digestZero && o.hasFlag(flagZeroIsAbsent)
 }
 
 func isSameRequest(first, second *Operation) bool {

@@ -26,8 +26,10 @@ func (o *Orderer) orderByRevision() bool {
 			confidence = Likely
 		}
 	}
+	growth := o.gradeGrowth(mutations)
 	for index := 1; index < len(mutations); index++ {
-		o.addEdge(&o.operations[mutations[index-1].index], &o.operations[mutations[index].index], grade{rule, confidence, basis, mutations[index].time})
+		previous, current := &o.operations[mutations[index-1].index], &o.operations[mutations[index].index]
+		o.addEdge(previous, current, grade{rule, min(confidence, max(growth, gradeChange(previous, current))), basis, mutations[index].time})
 	}
 	// nextMutations holds, by read, the position in mutations of the first that follows it.
 	nextMutations := make([]int32, len(o.operations))
@@ -59,7 +61,7 @@ func (o *Orderer) orderByRevision() bool {
 			continue
 		}
 		read, graded := &o.operations[index], grade{RuleReadWrite, Likely, basis, mutations[next].time}
-		if read.hasFlag(flagMayBeStale) {
+		if read.hasFlag(flagMayBeStale) || growth == Guess && !isBefore(read, &o.operations[mutations[next].index]) {
 			graded.confidence = Guess
 		} else if read.hasFlag(flagStoreRevision) {
 			graded.rule, graded.confidence = RuleRevision, Proven
@@ -67,6 +69,22 @@ func (o *Orderer) orderByRevision() bool {
 		o.addEdgeFrom(int32(index), mutations[next].index, graded)
 	}
 	return true
+}
+
+// gradeGrowth returns the confidence that nothing removed elements between pushes, which are sorted by length. A queue usually has
+// a consumer. If the lengths are consecutive, a removal requires the push of the greatest length to have preceded that of the least.
+func (o *Orderer) gradeGrowth(mutations []sortKey) Confidence {
+	first, last := &o.operations[mutations[0].index], &o.operations[mutations[len(mutations)-1].index]
+	switch {
+	case first.Kind != protocol.KindPush || isSameRequest(first, last):
+		return Proven
+	case last.Revision-first.Revision != int64(len(mutations)-1):
+		return Guess
+	case !o.hasCoverMutation() && isBeforeOnHost(o.findEmptyQueues()[last.Host], last):
+		return Proven
+	default:
+		return gradeChange(first, last)
+	}
 }
 
 // gradeChange returns the confidence that read followed mutation, from their times. An equal length
@@ -84,21 +102,22 @@ func gradeChange(mutation, read *Operation) Confidence {
 
 // listRevisions returns the mutations in order of revision, which is in sortKey.time.
 func (o *Orderer) listRevisions() (mutations []sortKey, isLength, hasRevisions bool) {
-	mutations, hasUnanswered, expires := o.sortKeys[:0], false, false
+	mutations, hasUnanswered, mayShrink := o.sortKeys[:0], false, false
 	for index := range o.operations {
 		operation := &o.operations[index]
-		expires = expires || operation.hasFlag(flagExpires)
+		mayShrink = mayShrink || operation.hasFlag(flagExpires)
 		switch {
 		case !operation.IsMutation() || operation.isSubscription():
 		case operation.Revision == 0 && operation.hasFlag(flagUncertain):
 			hasUnanswered = true
+			mayShrink = mayShrink || operation.Kind != protocol.KindPush && operation.Kind != protocol.KindAppend
 		case operation.Revision == 0 || operation.Kind == protocol.KindPop || len(mutations) > 0 && operation.hasFlag(flagLength) != isLength:
 			return nil, false, false
 		default:
 			mutations, isLength = append(mutations, sortKey{operation.Revision, int32(index)}), operation.hasFlag(flagLength)
 		}
 	}
-	if len(mutations) == 0 || isLength && expires {
+	if len(mutations) == 0 || isLength && mayShrink {
 		return nil, false, false
 	}
 	if hasUnanswered && !isLength {
@@ -146,7 +165,7 @@ func (o *Orderer) recoverRevisions(mutations []sortKey) []sortKey {
 
 // orderWithoutRevision links an operation to the nearest mutations that it does not overlap.
 func (o *Orderer) orderWithoutRevision(operation *Operation, mutations []sortKey) {
-	if operation.IsMutation() && operation.hasFlag(flagUncertain) {
+	if operation.IsMutation() && operation.End == NoEnd {
 		return
 	}
 	middle := sort.Search(len(mutations), func(position int) bool { return o.operations[mutations[position].index].Start > operation.Start })

@@ -98,6 +98,7 @@ const (
 	BasisCachedCopy          // the nanoseconds between the two requests
 	BasisMissedWrite         // nothing: the read returned the value that the write had replaced
 	BasisHiddenSchema        // nothing: the requests do not overlap, and the server may link their keys
+	BasisUnanswered          // nothing: the write has no reply, and the other request may have observed it
 )
 
 // Evidence is the compact form of the reason for an edge.
@@ -157,6 +158,8 @@ func (e Evidence) String() string {
 		text = "a cache or replica returned a value that the write had already replaced"
 	case BasisHiddenSchema:
 		text = "answered before the other was sent, and a view, a trigger or other logic of the server may link the two"
+	case BasisUnanswered:
+		text = "the request was not answered, and may have taken effect before the other"
 	case BasisUnknownSource:
 		text = "source unknown: no recorded write explains the observed value"
 	}

@@ -166,12 +166,16 @@ func (o *Orderer) findSources() {
 	}
 }
 
-func (o *Orderer) hasCoverRival(index int32) bool {
-	var earlier *Operation
+// getOverwrite returns candidates.overwrite of an operation, or nil.
+func (o *Orderer) getOverwrite(index int32) *Operation {
 	if overwrite := o.history.entries[index].candidates.overwrite; overwrite >= 0 {
-		earlier = &o.operations[overwrite]
+		return &o.operations[overwrite]
 	}
-	return o.hasCoverBetween(o.history.region, earlier, &o.operations[index])
+	return nil
+}
+
+func (o *Orderer) hasCoverRival(index int32) bool {
+	return o.hasCoverBetween(o.history.region, o.getOverwrite(index), &o.operations[index])
 }
 
 // selectSource makes the only candidate the source, unless something else may have produced the value.
@@ -188,11 +192,11 @@ func (o *Orderer) selectSource(index int32) {
 		current.isUnique = false
 	}
 	found := current.candidates
-	isDoubtful := found.count == 1 && o.isDoubtfulSource(&o.operations[found.write], operation)
+	isDoubtful := found.count == 1 && (o.isDoubtfulSource(&o.operations[found.write], operation) || o.hasCascadeRival(index))
 	if unique := &o.operations[current.uniqueWrite]; current.isUnique && (o.isDoubtfulSource(unique, operation) || !operation.IsMutation() && o.hasEarlierTwin(unique, operation)) {
 		current.isUnique, isDoubtful = false, true
 	}
-	mayHaveExpired := operation.Observed == digestAbsent && operation.End >= h.firstExpiry
+	mayHaveExpired := operation.mayBeAbsent(operation.Observed) && operation.End >= h.firstExpiry
 	if operation.hasFlag(flagWriteConflict) {
 		current.source = o.findConflictingWrite(operation)
 	} else if found.count == 1 && !current.hasRival && !mayHaveExpired && !o.hasUncertainRival(operation) &&
@@ -204,6 +208,8 @@ func (o *Orderer) selectSource(index int32) {
 		if writes := h.values.listWrites(operation.Observed); len(writes) == 1 && o.isCandidate(writes[0].index, index) {
 			current.source, current.isPresumed = writes[0].index, true
 		}
+	} else if current.source == sourceInitial {
+		current.isPresumed = o.hasCascadeRival(index)
 	}
 	o.addObserver(index)
 }
@@ -252,17 +258,17 @@ func (o *Orderer) findConflictingWrite(rejected *Operation) int32 {
 
 // equateAbsentWithZero handles counters, which treat an absent key as 0.
 func (o *Orderer) equateAbsentWithZero() {
-	zero := digestContent([]byte("0"))
 	if o.kinds&(1<<protocol.KindCounter) == 0 || !slices.ContainsFunc(o.operations, func(operation Operation) bool {
-		return operation.Kind == protocol.KindCounter && operation.Observed == zero
+		return operation.Kind == protocol.KindCounter && operation.Observed == digestZero
 	}) {
 		return
 	}
-	o.history.initial = zero
+	o.history.initial = digestZero
 	for index := range o.operations {
+		o.operations[index].flags |= flagZeroIsAbsent
 		for _, digest := range []*Digest{&o.operations[index].Observed, &o.operations[index].Installed} {
 			if *digest == digestAbsent {
-				*digest = zero
+				*digest = digestZero
 			}
 		}
 	}
@@ -380,7 +386,7 @@ func (o *Orderer) explainObservation(index int32) {
 		current.source, h.initial, h.isInitialObserved = sourceInitial, operation.Observed, true
 	case !current.hasRival && operation.hasFlag(flagListed) && len(h.writes) == 0:
 		current.source = sourceIgnored // the key may be a second name of what a listing returned
-	case current.hasRival, operation.Observed == digestAbsent && operation.End >= h.firstExpiry:
+	case current.hasRival, operation.mayBeAbsent(operation.Observed) && operation.End >= h.firstExpiry:
 	case isPlainRead && (wasWritten || isInitial) && (operation.Observed.isContent() || operation.hasFlag(flagMayBeStale)) && !h.acceptsIndirect:
 		current.source, h.hasStaleRead = sourceIgnored, true // a replica or a cache served an overwritten value
 		return

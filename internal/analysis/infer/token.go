@@ -109,11 +109,12 @@ func (o *Orderer) OrderToken(operations []Operation, hints *Hints) {
 		end := sort.Search(len(candidates), func(position int) bool { return operations[candidates[position]].Start > receiver.End })
 		switch {
 		case isDirect && len(candidates) == 1:
-			sender := &operations[candidates[0]]
-			o.addEdgeTo(candidates[0], index, grade{RuleContent, Likely, BasisToken, 0})
-			if !isBefore(sender, receiver) {
+			sender, graded := &operations[candidates[0]], grade{RuleContent, Likely, BasisToken, 0}
+			if !isBefore(sender, receiver) { // the component may have held the token from the start
+				graded.confidence = Guess
 				hints.addOverlap(sender, receiver)
 			}
+			o.addEdgeTo(candidates[0], index, graded)
 		case isDirect: // the timing rule covers repeated tokens
 		case end == 0:
 			isNative[receiver.Address] = receiver.hasFlag(flagOpaque)

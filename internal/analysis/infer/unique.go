@@ -50,7 +50,7 @@ func (o *Orderer) findUniqueValues() (values valueSummary) {
 	o.forEachRange(func(start, end int32) {
 		for index := start; index < end; index++ {
 			observed, current := o.operations[index].Observed, &h.entries[index]
-			if !observed.isDefinite() || observed == digestAbsent && expires {
+			if !observed.isDefinite() || o.operations[index].mayBeAbsent(observed) && expires {
 				continue
 			}
 			switch writes := h.values.listWrites(observed); {

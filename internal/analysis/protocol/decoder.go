@@ -24,6 +24,8 @@ type Conversation struct {
 	IsDatagram bool
 	// HasServerClosed is true once the client has read the end of the stream.
 	HasServerClosed bool
+	// HasTimedOut is true if the client has waited in vain for more since the last chunk.
+	HasTimedOut bool
 	// UndecodedSize counts the consumed bytes of requests that were emitted with IsOpaque.
 	UndecodedSize int64
 }

@@ -172,6 +172,9 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 	d.sshReader.noteEvent(current, made)
 	switch {
 	case made != nil && current.Kind == event.KindExit:
+		if current.Result <= 0 {
+			d.markTimeouts(made, table)
+		}
 		return d.addAccess(ctx, made, table)
 	case current.Kind == event.KindInput && (current.Call == event.CallTLSRead || current.Call == event.CallTLSWrite):
 		d.addPlaintext(current, table)
@@ -214,7 +217,7 @@ func (d *Decoder) disconnectSocket(connection *Connection, lastEntry *event.Even
 // Close ends the process. pending are the accesses that have no Exit.
 func (d *Decoder) Close(ctx context.Context, pending []*access.Access, table *descriptor.Table) error {
 	for _, unfinished := range pending {
-		if unfinished.IsSend() {
+		if d.markTimeouts(unfinished, table); unfinished.IsSend() {
 			if err := d.addAccess(ctx, unfinished, table); err != nil {
 				return err
 			}

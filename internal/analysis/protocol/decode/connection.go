@@ -73,6 +73,9 @@ func (c *Connection) AddReceived(content []byte, tag protocol.Tag) {
 // MarkEndOfStream says that the client has received everything that the server sent.
 func (c *Connection) MarkEndOfStream() { c.conversation.HasServerClosed = true }
 
+// MarkTimeout says that the client has waited for more from the server, and has not received it.
+func (c *Connection) MarkTimeout() { c.conversation.HasTimedOut = true }
+
 // Disconnect emits the releases of the locks that the connection holds when the access closing ends it. Call it before Close.
 // It emits nothing while a request is unanswered, since that leaves open which locks are held.
 func (c *Connection) Disconnect(closing protocol.Tag) {
@@ -117,6 +120,7 @@ func (c *Connection) addChunk(stream *protocol.Stream, content []byte, tag proto
 	if len(content) == 0 {
 		return
 	}
+	c.conversation.HasTimedOut = false
 	wasReceiving := c.isReceiving
 	if c.isReceiving = stream == &c.conversation.Received; wasReceiving && !c.isReceiving {
 		c.startTurn()

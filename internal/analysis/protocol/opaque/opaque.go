@@ -79,7 +79,9 @@ func (d *decoder) emitRequest() {
 	received.Consume(measureRun(received, getFirstSequence(sent)), &request.Reply)
 	request.IsNotification = !request.Send.IsPresent()
 	request.Outcome = protocol.OutcomeUnknown
-	if request.Reply.IsPresent() {
+	// What arrived before a timeout may be a greeting, an echo or a part of the reply.
+	isCutShort := d.conversation.HasTimedOut && !d.conversation.HasServerClosed && sent.GetSize()+received.GetSize() == 0
+	if request.Reply.IsPresent() && !isCutShort {
 		request.Outcome = protocol.OutcomeAcknowledged
 	}
 	request.Summarize = SummarizeRequest

@@ -1,0 +1,67 @@
+package causal_test
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+)
+
+func TestTimedOutWritePrecedesTheListingThatShowsIt(t *testing.T) {
+	for write, test := range map[string]struct{ read, oldReply, newReply string }{
+		"RPUSH k b": {"LRANGE k 0 -1", encodeCommands("a"), encodeCommands("a b")},
+		"HDEL k b":  {"HGETALL k", encodeCommands("a 1 b 2"), encodeCommands("a 1")},
+		"SREM k b":  {"SMEMBERS k", encodeCommands("a b"), encodeCommands("a")},
+		"DEL k":     {"KEYS *", encodeCommands("j k"), encodeCommands("j")},
+	} {
+		t.Run(write, func(t *testing.T) {
+			s := newScenario()
+			p, q, _ := s.addClients()
+			q.addCommand("old", 0, 5, test.read, test.oldReply)
+			p.addCommand("write", 10, 0, write, "")
+			q.addCommand("new", 20, 25, test.read, test.newReply)
+			q.addCommand("repeated", 30, 35, test.read, test.newReply)
+			s.requireEdges(t, "old -> write read_write likely", "write -> new write_read guess")
+		})
+	}
+}
+
+func TestTimedOutEtcdDeletePrecedesOnlyTheReadThatShowsIt(t *testing.T) {
+	const key = `{"key":"aw=="}`
+	s := newScenario()
+	p, q, _ := s.addClients()
+	q.addEtcdCall("put", 0, 5, "kv/put", `{"key":"aw==","value":"dg=="}`, `{"header":{"revision":"5"}}`)
+	p.addEtcdCall("delete", 10, 0, "kv/deleterange", key, "")
+	q.addEtcdCall("old", 20, 25, "kv/range", key, `{"header":{"revision":"5"},"kvs":[{"key":"aw==","value":"dg==","mod_revision":"5"}],"count":"1"}`)
+	q.addEtcdCall("new", 30, 35, "kv/range", key, `{"header":{"revision":"6"}}`)
+	s.requireEdges(t, "put -> delete write_write likely", "delete -> new write_read guess")
+}
+
+func TestGreetingIsNoReplyToTimedOutCommand(t *testing.T) {
+	pollEntry := func(descriptor byte) event.Buffers {
+		return eventtest.NewBuffers(event.RoleStruct, []byte{descriptor, 0, 0, 0, unix.POLLIN, 0, 0, 0})
+	}
+	for name, test := range map[string]struct {
+		call     event.Call
+		buffers  event.Buffers
+		result   int
+		expected string
+	}{
+		"poll timeout":       {unix.SYS_POLL, pollEntry(storeSocket), 0, "overlap guess"},
+		"receive timeout":    {unix.SYS_READ, nil, -int(unix.EAGAIN), "overlap guess"},
+		"end of stream":      {unix.SYS_READ, nil, 0, "timing likely"},
+		"another descriptor": {unix.SYS_POLL, pollEntry(0), 0, "timing likely"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario()
+			p, q := s.addClient("p", "10.0.0.1", "10.0.0.200:7000"), s.addClient("q", "10.0.0.1", "10.0.0.200:7000")
+			p.addExchange("set", 0, 5, "set mtu 9000\n", "agent ready\n")
+			p.EnterAccess(test.call, test.buffers, storeSocket, 1, 100).SetTime(1100*time.Millisecond).ExitAccess(test.result, test.buffers)
+			q.addExchange("get", 200, 205, "show mtu\n", "1500\n")
+			s.requireEdges(t, "set -> get "+test.expected)
+		})
+	}
+}

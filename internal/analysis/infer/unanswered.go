@@ -1,0 +1,155 @@
+package infer
+
+import "slices"
+
+// A write without a reply joins the linearization only if a read of its footprint returned its value. Many reads show a write
+// without doing so: a listing, a count, a length or an undecoded reply. This file guesses that such a read followed the write.
+
+// conflictSet names operations that conflict with those of a region: all of one side of a cover, or those of the region that installed value.
+type conflictSet struct {
+	value  Digest
+	index  int32
+	isSide bool
+}
+
+// digestAny is the conflictSet.value that selects every mutation of a region.
+const digestAny = negationBit
+
+// unansweredSweep visits the operations of a group by Start, or in reverse.
+type unansweredSweep struct {
+	writes map[conflictSet][]*Operation
+	// linkedCounts holds the number of the writes of each set that an actor has been ordered against.
+	linkedCounts map[setActor]int
+}
+
+type setActor struct {
+	set   conflictSet
+	actor actorName
+}
+
+func newUnansweredSweep() unansweredSweep {
+	return unansweredSweep{map[conflictSet][]*Operation{}, map[setActor]int{}}
+}
+
+func (s *unansweredSweep) addWrite(g *group, index int32) {
+	write, regionIndex := &g.operations[index], g.entries[index].region
+	value := digestUnknown
+	if write.Installed.isDefinite() {
+		value = write.Installed
+	}
+	sets := []conflictSet{{digestAny, regionIndex, false}, {value, regionIndex, false}}
+	for _, sideIndex := range g.regions[regionIndex].sides {
+		if !g.sides[sideIndex].isPassive {
+			sets = append(sets, conflictSet{index: sideIndex, isSide: true})
+		}
+	}
+	for _, set := range sets {
+		s.writes[set] = append(s.writes[set], write)
+	}
+}
+
+// linkWrites passes to link the writes that may conflict with the operation at index, and that link has not yet accepted for its actor.
+// values selects among the writes of its own region.
+func (s *unansweredSweep) linkWrites(g *group, index int32, link func(write *Operation) bool, values ...Digest) {
+	regionIndex := g.entries[index].region
+	linkSet := func(set conflictSet) {
+		if writes := s.writes[set]; len(writes) > 0 {
+			key := setActor{set, g.operations[index].getActor()}
+			count := max(s.linkedCounts[key], len(writes)-maxWindowSize)
+			for count < len(writes) && link(writes[count]) {
+				count++
+			}
+			s.linkedCounts[key] = count
+		}
+	}
+	for _, value := range values {
+		linkSet(conflictSet{value, regionIndex, false})
+	}
+	for _, sideIndex := range g.regions[regionIndex].writtenSides {
+		linkSet(conflictSet{index: sideIndex ^ 1, isSide: true})
+	}
+}
+
+// orderUnanswered links each excluded write to the first operation of each actor that may have observed it.
+// If there is one, the write also follows the last conflicting operation of each actor that ended before it.
+func (o *Orderer) orderUnanswered() {
+	g := &o.group
+	isUnanswered := func(index int32) bool {
+		return g.operations[index].End == NoEnd && g.entries[index].isExcluded && g.operations[index].changesValue()
+	}
+	firstRank := 0
+	for firstRank < len(g.operations) && !isUnanswered(g.getIndex(firstRank)) {
+		firstRank++
+	}
+	if firstRank == len(g.operations) {
+		return
+	}
+	sweep, isObserved := newUnansweredSweep(), map[*Operation]bool{}
+	for rank := firstRank; rank < len(g.operations); rank++ {
+		index := g.getIndex(rank)
+		observer, source := &g.operations[index], g.entries[index].source
+		link := func(write *Operation) bool {
+			if observer.estimateEffect() <= write.Start {
+				return false
+			}
+			isObserved[write] = true
+			o.addLabeledEdge(write, observer, write, gradeUnanswered(selectRule(write, observer), write, observer))
+			return true
+		}
+		switch {
+		case isUnanswered(index):
+			sweep.addWrite(g, index)
+		case observer.End == NoEnd || observer.hasFlag(flagAfterSnapshot) || observer.IsMutation() && observer.Observed == digestUnknown && !observer.hasFlag(flagLength|flagOpaque):
+		case !observer.Observed.isDefinite() || g.regions[g.entries[index].region].isQueue:
+			sweep.linkWrites(g, index, link, digestAny)
+		case source < 0 && source != sourceInitial:
+			sweep.linkWrites(g, index, link, observer.Observed, digestUnknown)
+		}
+	}
+	sweep = newUnansweredSweep()
+	for rank := len(g.operations) - 1; rank >= 0 && len(isObserved) > 0; rank-- {
+		index := g.getIndex(rank)
+		if earlier := &g.operations[index]; isObserved[earlier] {
+			sweep.addWrite(g, index)
+		} else if earlier.End != NoEnd && earlier.Effect != 0 {
+			sweep.linkWrites(g, index, func(write *Operation) bool {
+				if !isBefore(earlier, write) {
+					return false
+				}
+				o.addEdge(earlier, write, gradeByTime(selectRule(earlier, write), earlier, write))
+				return true
+			}, digestAny)
+		}
+	}
+}
+
+// orderUnansweredOpaque links each undecoded request without a reply to the answered ones that follow it, until timing edges imply that.
+func (o *Orderer) orderUnansweredOpaque() {
+	// successor is the linked request that ended first.
+	type pendingRequest struct{ request, successor *Operation }
+	var pending []pendingRequest
+	for index := range o.operations {
+		operation := &o.operations[index]
+		pending = slices.DeleteFunc(pending, func(earlier pendingRequest) bool {
+			return earlier.successor != nil && isBefore(earlier.successor, operation) || operation.End == NoEnd && isSameActor(earlier.request, operation)
+		})
+		if operation.End == NoEnd {
+			pending = append(pending[max(len(pending)-maxWindowSize, 0):], pendingRequest{request: operation})
+			continue
+		}
+		for position := range pending {
+			earlier := &pending[position]
+			if o.addEdge(earlier.request, operation, gradeUnanswered(RuleOverlap, earlier.request, operation)); earlier.successor == nil || operation.End < earlier.successor.End {
+				earlier.successor = operation
+			}
+		}
+	}
+}
+
+// gradeUnanswered returns a confidence of 0 if the clocks of the two were not compared.
+func gradeUnanswered(rule Rule, write, observer *Operation) grade {
+	if !isMeasured(write, observer) {
+		return grade{}
+	}
+	return grade{rule, Guess, BasisUnanswered, 0}
+}

@@ -1,0 +1,13 @@
+# A greeting counted as the reply to a command that timed out
+
+**Found by** an independent test of the connectors.
+
+**Symptom.** `socat -t 1` sent a command to an undecoded agent, received only its greeting, and timed out. `history` showed the command as acknowledged, and a `likely` edge put it before a read that returned the old value.
+
+**Cause.** Any bytes that followed an undecoded request were its complete reply.
+
+**Fix.** The last request of a connection has an unknown outcome if the client then waited on that socket for 10 ms or more without a result, and never read the end of the stream. Later requests follow it by a guess.
+
+**Cost.** A client that always waits for silence, such as `nc -w 1`, gets an unknown outcome for its last request even if the reply was complete. The traffic cannot tell the two apart.
+
+**Test.** `TestGreetingIsNoReplyToTimedOutCommand` in `internal/analysis/causal`.
