@@ -50,7 +50,7 @@ func hasEquivalentBuffers(recorded *event.Event, expected, actual event.Buffers)
 		expectedRole, expectedContent, expectedRest, isExpectedValid := expected.Cut()
 		actualRole, actualContent, actualRest, isActualValid := actual.Cut()
 		if !isExpectedValid || !isActualValid || expectedRole != actualRole ||
-			!bytes.Equal(removePadding(recorded.Call, index, expectedRole, expectedContent), removePadding(recorded.Call, index, actualRole, actualContent)) {
+			!bytes.Equal(removePadding(recorded, index, expectedRole, expectedContent), removePadding(recorded, index, actualRole, actualContent)) {
 			return false
 		}
 		expected, actual = expectedRest, actualRest
@@ -60,8 +60,8 @@ func hasEquivalentBuffers(recorded *event.Event, expected, actual event.Buffers)
 
 // removePadding returns the bytes of a buffer that the kernel reads. Programs need not
 // initialize the others. index counts the buffers of the call.
-func removePadding(call event.Call, index int, role event.Role, content []byte) []byte {
-	switch {
+func removePadding(recorded *event.Event, index int, role event.Role, content []byte) []byte {
+	switch call := recorded.Call; {
 	case role == event.RolePeerAddress:
 		return trimAddress(content)
 	case role == event.RoleControl:
@@ -75,8 +75,10 @@ func removePadding(call event.Call, index int, role event.Role, content []byte) 
 			requests = append(requests, entry[:min(len(entry), requestSize)]...)
 		}
 		return requests
+	case call == unix.SYS_EPOLL_CTL && recorded.Arguments[1] == unix.EPOLL_CTL_DEL:
+		return nil
 	case call == unix.SYS_EPOLL_CTL:
-		return nil // a pointer or an uninitialized union, and unread by EPOLL_CTL_DEL
+		return content[:min(len(content), 4)] // the events precede a pointer or an uninitialized union
 	case call == unix.SYS_FCNTL && len(content) >= 24:
 		return slices.Concat(content[:4], content[8:24]) // struct flock: type and whence, start and length
 	}

@@ -42,6 +42,12 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		p.skipEvent(owner, e)
 		return true, true, nil
 	case isEqualCall(e, actual, !isMemoryCall(e)):
+		if recordedTolerance == edit.Required {
+			if isCompared, err := p.compareSetting(owner, e); !isCompared {
+				p.alignment.stall = stallTimer{} // the script is waiting for the reference
+				return true, false, err
+			}
+		}
 		return p.feedMatch(owner, e)
 	case isFutexWait(e) && (isFutexWait(actual) || actualTolerance == edit.Required):
 		p.skipEvent(owner, e)
@@ -80,6 +86,7 @@ func (p *process) classifyCall(call *event.Event) edit.Tolerance {
 func (p *process) feedMatch(owner *thread, e *event.Event) (isHandled, isFed bool, err error) {
 	if e.Kind == event.KindInput {
 		p.editor.Remember(e)
+		p.editor.RememberLink(e, p.table)
 	}
 	if e.Call != unix.SYS_MMAP || e.GetErrno() != 0 || !p.memory.isLayoutChanged {
 		return false, false, nil

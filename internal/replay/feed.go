@@ -57,6 +57,11 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	case event.KindStart:
 		return true, nil
 	case event.KindEnd:
+		if p.mayHaveCrashed() {
+			if isCompared, err := p.compareCrash(e); !isCompared {
+				return false, err
+			}
+		}
 		return p.feedEnd(e)
 	default:
 	}
@@ -113,6 +118,11 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	} else if p.emulation != nil && (owner.followsCPUID || isCPUID(e)) {
 		if isHandled, isFed := p.alignCPUID(owner, e); isHandled {
 			return isFed, nil
+		}
+	}
+	if p.session.reference != nil && p.editor == nil && e.Kind != event.KindExit && p.isMadeByScript(e) {
+		if isCompared, err := p.compareSetting(owner, e); !isCompared {
+			return false, err
 		}
 	}
 	switch e.Kind {

@@ -120,6 +120,8 @@ type Session struct {
 	startTime time.Time
 	scheduler scheduler
 	committer committer
+	// reference is shared by a session with Options.Sources and by its replay of the unedited scripts.
+	reference *referenceReplay
 	// isGateListComplete is set once Options.StreamGates has delivered every gate.
 	isGateListComplete atomic.Bool
 	queuedGateCount    atomic.Int64 // in the updates of all gate lists
@@ -176,6 +178,11 @@ func Start(options Options) (*Session, error) {
 	}
 	if err := session.createProcesses(session.pollers[:initialCount]); err != nil {
 		return nil, errors.Join(err, session.Close())
+	}
+	if options.Sources != nil {
+		if err := session.startReference(); err != nil {
+			return nil, errors.Join(err, session.Close())
+		}
 	}
 	session.startGateStream()
 	return session, nil

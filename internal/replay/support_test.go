@@ -54,7 +54,9 @@ func (r *replayer) requireStatus(t *testing.T, expected replay.Status) *replay.R
 		t.Fatal(err)
 	}
 	if result.Status != expected {
-		if divergence := result.Divergence; divergence != nil {
+		if divergence := result.Divergence; divergence != nil && divergence.Expected == nil {
+			t.Logf("%v\nexpected %s", divergence, divergence.ExpectedText)
+		} else if divergence != nil {
 			formatter := &display.Formatter{PayloadLimit: 200}
 			t.Logf("%v\nexpected event %d: %s", divergence, divergence.Expected.Index, formatter.FormatEvent(divergence.Expected))
 			if divergence.Actual != nil {

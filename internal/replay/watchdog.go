@@ -61,7 +61,7 @@ func (p *process) checkLiveness(interval time.Duration) error {
 	}
 	if p.channel.HasEnded() {
 		p.poller.round++
-		if hasProgress, err := p.verifyAvailable(); hasProgress || err != nil {
+		if hasProgress, err := p.verifyAvailable(); hasProgress || err != nil || p.acceptFatalFault() {
 			return err
 		}
 		return p.newDivergence(p.findNextEvent(), nil, "the process crashed or was killed")

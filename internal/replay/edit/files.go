@@ -107,10 +107,11 @@ func AnswerFileCall(call *event.Event, content []byte, offset *int64) Answer {
 func (p *Process) CheckMapping(mapping *event.Event) error {
 	const offsetArgument = 5
 	path := string(mapping.Buffers.Find(event.RoleFilePath))
-	content := p.sources.findContent(path)
+	content, source := p.findSource(path)
 	if content == nil {
 		return nil
 	}
+	source.isUsed.Store(true)
 	hash, recordedRange := sha256.Sum256(content), mapping.Buffers.Find(event.RoleFileContent)
 	if bytes.Equal(hash[:], mapping.Buffers.Find(event.RoleFileContent|event.RoleReference)) ||
 		recordedRange != nil && bytes.HasPrefix(content[min(mapping.Arguments[offsetArgument], uint64(len(content))):], recordedRange) {

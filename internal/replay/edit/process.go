@@ -47,16 +47,20 @@ type Process struct {
 	addedCount      int
 	offsets         map[descriptor.ID]int64 // in edited files
 	recordedAnswers map[query]Answer
+	// links has the absolute target of each known symbolic link. The content of uneditedPaths has been read as recorded, so no later link may change it.
+	links         map[string]string
+	uneditedPaths map[string]bool
 }
 
 // NewProcess returns the state of a script's first process.
 func (s *Sources) NewProcess(pid uint32) *Process {
-	return &Process{sources: s, pid: pid, added: map[int]*descriptor.Description{}, offsets: map[descriptor.ID]int64{}, recordedAnswers: map[query]Answer{}}
+	return &Process{sources: s, pid: pid, added: map[int]*descriptor.Description{}, offsets: map[descriptor.ID]int64{}, recordedAnswers: map[query]Answer{},
+		links: map[string]string{}, uneditedPaths: map[string]bool{}}
 }
 
 // Fork returns the state of a child.
 func (p *Process) Fork(pid uint32) *Process {
-	return &Process{p.sources, pid, maps.Clone(p.added), p.addedCount, maps.Clone(p.offsets), maps.Clone(p.recordedAnswers)}
+	return &Process{p.sources, pid, maps.Clone(p.added), p.addedCount, maps.Clone(p.offsets), maps.Clone(p.recordedAnswers), maps.Clone(p.links), maps.Clone(p.uneditedPaths)}
 }
 
 // target is what a call operates on.
@@ -100,16 +104,18 @@ func (p *Process) Classify(call *event.Event, table *descriptor.Table) Tolerance
 		return Replaced
 	case target.description.GetOutput() != descriptor.NoStream:
 		return classifyStreamCall(call)
-	case target.description != nil && target.description.Kind == descriptor.KindPipe && (call.Call == unix.SYS_FSTAT || call.Call == unix.SYS_NEWFSTATAT):
+	case target.description != nil && (target.description.Kind == descriptor.KindPipe || int(call.Arguments[0]) == unix.Stdout) && (call.Call == unix.SYS_FSTAT || call.Call == unix.SYS_NEWFSTATAT):
 		return Optional // stdio sizes its buffer at the first output, which an added line moves
 	case target.path == "":
 		return Required
-	case p.sources.isStaleBytecode(target.path):
+	case p.isStaleBytecode(target.path):
 		return Replaced
 	case filepath.Base(target.path) == bytecodeDirectory || isTimeZoneFile(target.path):
 		return Optional
-	case !isWritable(call, target) && p.sources.findContent(target.path) != nil:
+	case !isWritable(call, target) && p.findContent(target.path) != nil:
 		return classifyFileCall(call)
+	case call.Call == unix.SYS_READ:
+		p.uneditedPaths[target.path] = true
 	}
 	return Required
 }
@@ -132,7 +138,10 @@ func (p *Process) Emulate(call *event.Event, table *descriptor.Table, now Instan
 	if target.description.GetOutput() != descriptor.NoStream {
 		return p.emulateStreamCall(call, target, table)
 	}
-	if content := p.sources.findContent(target.path); content != nil {
+	if content, source := p.findSource(target.path); content != nil {
+		if call.Call == unix.SYS_READ || call.Call == unix.SYS_PREAD64 {
+			source.isUsed.Store(true)
+		}
 		return p.emulateFileCall(call, target, content)
 	}
 	return newFailure(unix.ENOENT)

@@ -13,6 +13,11 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
 )
 
 // Sources maps recorded paths to edited files. It is safe for concurrent use.
@@ -53,7 +58,7 @@ func ParseSources(arguments, workingDirectories []string) (*Sources, error) {
 	return sources, nil
 }
 
-// ListUnused returns the arguments that no replayed process has used so far.
+// ListUnused returns the arguments that no replayed process has read so far.
 func (s *Sources) ListUnused() []string {
 	var unused []string
 	for _, mapping := range s.mappings {
@@ -65,20 +70,61 @@ func (s *Sources) ListUnused() []string {
 }
 
 // findContent returns the edited content of a recorded path, or nil if it is not edited.
-func (s *Sources) findContent(path string) []byte {
-	for _, mapping := range s.mappings {
+func (p *Process) findContent(path string) []byte {
+	content, _ := p.findSource(path)
+	return content
+}
+
+func cutDirectory(path, directory string) (rest string, isInside bool) {
+	rest, isInside = strings.CutPrefix(path, directory)
+	return rest, isInside && (rest == "" || rest[0] == '/')
+}
+
+// findSource is findContent with the mapping that supplies the content.
+func (p *Process) findSource(path string) ([]byte, *mapping) {
+	for _, mapping := range p.sources.mappings {
 		for _, recordedPath := range mapping.recordedPaths {
-			rest, hasPrefix := strings.CutPrefix(path, recordedPath)
-			if !hasPrefix || rest != "" && rest[0] != '/' {
+			rest, isInside := cutDirectory(path, recordedPath)
+			if !isInside && len(p.links) > 0 && !p.uneditedPaths[path] {
+				rest, isInside = cutDirectory(p.resolveLinks(path), p.resolveLinks(recordedPath))
+			}
+			if !isInside {
 				continue
 			}
-			if content := s.readFile(mapping.localPath + rest); content != nil {
-				mapping.isUsed.Store(true)
-				return content
+			if content := p.sources.readFile(mapping.localPath + rest); content != nil {
+				return content, mapping
 			}
 		}
 	}
-	return nil
+	return nil, nil
+}
+
+// RememberLink notes the target of a symbolic link that a recorded input has read.
+func (p *Process) RememberLink(input *event.Event, table *descriptor.Table) {
+	if input.Call != unix.SYS_READLINK && input.Call != unix.SYS_READLINKAT || input.GetErrno() != 0 {
+		return
+	}
+	path, linked := p.findTarget(input, table).path, string(input.Buffers.Find(event.RoleStruct))
+	if !filepath.IsAbs(linked) {
+		linked = filepath.Join(filepath.Dir(path), linked)
+	}
+	if !strings.HasPrefix(path, "/proc/") && !strings.HasPrefix(path, "/dev/") { // those change with the descriptors
+		p.links[path] = linked
+	}
+}
+
+// resolveLinks follows the symbolic links that the process has read.
+func (p *Process) resolveLinks(path string) string {
+	const maxLinkCount = 40 // as in the kernel
+	for prefix, linkCount := path, 0; len(prefix) > 1 && linkCount < maxLinkCount; {
+		if linked, isLink := p.links[prefix]; isLink {
+			path = filepath.Join(linked, path[len(prefix):])
+			prefix, linkCount = path, linkCount+1
+		} else {
+			prefix = filepath.Dir(prefix)
+		}
+	}
+	return path
 }
 
 // readFile reads each file once, so that all processes see the same content.
@@ -96,8 +142,8 @@ func (s *Sources) readFile(localPath string) []byte {
 const bytecodeDirectory = "__pycache__"
 
 // isStaleBytecode reports whether path is Python's cache of an edited module.
-func (s *Sources) isStaleBytecode(path string) bool {
+func (p *Process) isStaleBytecode(path string) bool {
 	directory, name := filepath.Split(path)
 	module, _, _ := strings.Cut(name, ".")
-	return filepath.Base(directory) == bytecodeDirectory && s.findContent(filepath.Join(directory, "..", module+".py")) != nil
+	return filepath.Base(directory) == bytecodeDirectory && p.findContent(filepath.Join(directory, "..", module+".py")) != nil
 }
