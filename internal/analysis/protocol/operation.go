@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // Kind is the type of an Operation.
@@ -115,8 +116,10 @@ type Operation struct {
 	StoreRevision int64
 	Delta         int64 // of a KindCounter
 	Length        int64 // see Kind; 0 if unknown
-	Kind          Kind
-	Extent        Extent
+	// TimeToLive is the time after which a key or lease that has Expires ends, from this operation on. 0 means unknown.
+	TimeToLive time.Duration
+	Kind       Kind
+	Extent     Extent
 	// Rejection is set for a KindRead that stands for a refused write.
 	Rejection Rejection
 	// Expires is true if the component may later delete the key by itself.

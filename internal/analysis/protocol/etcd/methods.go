@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -77,6 +78,11 @@ func (c *interpreter) addLeaseOperation(kind protocol.Kind, leaseID int64, exist
 		Value: protocol.NewExistence(exists), Expires: kind == protocol.KindWrite})
 }
 
+// setTimeToLive gives the last operation the lifetime that a grant or a keep-alive returned.
+func (c *interpreter) setTimeToLive(response message) {
+	c.operations[len(c.operations)-1].TimeToLive = time.Duration(max(response.getInteger(leaseGrantedLifetime), 0)) * time.Second
+}
+
 func (c *interpreter) interpretMethod(method string, sent, response message) {
 	switch method {
 	case methodRange:
@@ -90,6 +96,7 @@ func (c *interpreter) interpretMethod(method string, sent, response message) {
 	case methodLeaseGrant:
 		if response != nil {
 			c.addLeaseOperation(protocol.KindWrite, response.getInteger(leaseGrantedID), true)
+			c.setTimeToLive(response)
 		}
 	case methodLeaseRevoke: // the request does not name the keys that it deletes
 		c.addLeaseOperation(protocol.KindDelete, sent.getInteger(leaseRequestID), false)
@@ -101,6 +108,9 @@ func (c *interpreter) interpretMethod(method string, sent, response message) {
 		c.addOperation(protocol.Operation{Kind: protocol.KindUnlock, Namespace: []byte(lockNamespace), Key: key[:max(bytes.LastIndexByte(key, '/'), 0)]})
 	case methodLeaseKeepAlive, methodLeaseTimeToLive:
 		c.addOperation(protocol.Operation{Kind: protocol.KindRead, Namespace: []byte(leaseNamespace), Key: fmt.Appendf(nil, "%x", sent.getInteger(leaseRequestID))})
+		if method == methodLeaseKeepAlive && response != nil {
+			c.setTimeToLive(response)
+		}
 	case methodAuthenticate, methodStatus, methodMemberList, methodCompact:
 	default:
 		c.isOpaque = true

@@ -2,7 +2,9 @@ package redis
 
 import (
 	"bytes"
+	"math"
 	"slices"
+	"time"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -58,8 +60,10 @@ func interpretSet(s *session, arguments [][]byte, reply value) {
 		case "GET":
 			returnsPrevious = true
 		case "EX", "PX", "EXAT", "PXAT":
+			if index++; index < len(arguments) {
+				operation.TimeToLive = parseTimeToLive(arguments[index-1], arguments[index])
+			}
 			operation.Expires = true
-			index++
 		case "KEEPTTL":
 			operation.Expires = true
 		default:
@@ -98,7 +102,25 @@ func interpretSetIfAbsent(s *session, arguments [][]byte, reply value) {
 }
 
 func interpretSetWithExpiry(s *session, arguments [][]byte, _ value) {
-	s.addWrite(arguments[1], arguments[3]).Expires = true
+	operation := s.addWrite(arguments[1], arguments[3])
+	operation.Expires, operation.TimeToLive = true, parseTimeToLive(arguments[0], arguments[2])
+}
+
+// parseTimeToLive returns amount in the unit of the command or option name. It returns 0 for an absolute time or an invalid amount.
+func parseTimeToLive(name, amount []byte) time.Duration {
+	var buffer nameBuffer
+	var unit time.Duration
+	switch string(buffer.convert(name)) {
+	case "EX", "SETEX", "EXPIRE":
+		unit = time.Second
+	case "PX", "PSETEX", "PEXPIRE":
+		unit = time.Millisecond
+	}
+	count, isValid := parseInteger(amount)
+	if unit == 0 || !isValid || count < 0 {
+		return 0
+	}
+	return min(time.Duration(count), math.MaxInt64/unit) * unit
 }
 
 func interpretGetSet(s *session, arguments [][]byte, reply value) {
@@ -196,7 +218,7 @@ func interpretExpire(s *session, arguments [][]byte, reply value) {
 		operation.Kind = protocol.KindDelete
 		applyDeletion(operation, getCommonState(reply.getInteger(), 1))
 	default:
-		operation.Expires = true
+		operation.Expires, operation.TimeToLive = true, parseTimeToLive(arguments[0], arguments[2])
 		s.addLifetimeOperation(protocol.KindWrite, arguments[1])
 	}
 }
