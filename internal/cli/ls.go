@@ -129,6 +129,10 @@ func writeRunTable(output io.Writer, statuses []retention.Status) error {
 }
 
 func formatExpiry(status *retention.Status) string {
+	var note string
+	if status.HasRepeatedScript {
+		note = " (old repetitions earlier)"
+	}
 	switch {
 	case status.IsImported:
 		return "never (imported)"
@@ -139,13 +143,13 @@ func formatExpiry(status *retention.Status) string {
 	case status.IsAlias:
 		return "with its runs"
 	case len(status.KeptFor) > 0:
-		return "with " + formatNames(status.KeptFor)
+		return "with " + formatNames(status.KeptFor) + note
 	case status.ExpiryTime.IsZero() && status.HasRepeatedScript:
 		return "never (old repetitions do)"
 	case status.ExpiryTime.IsZero():
 		return "never"
 	default:
-		return display.FormatTime(status.ExpiryTime)
+		return display.FormatTime(status.ExpiryTime) + note
 	}
 }
 

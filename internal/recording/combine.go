@@ -46,15 +46,31 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 }
 
 // confirmCombinationKept follows a seal of runs. The summary of a failed combination keeps them, unless an expiry has already decided.
+// A store's index may predate the mark or the failed run's summary, so a new record makes it read the other runs again.
 func (c *Catalog) confirmCombinationKept(ctx context.Context, summary *Summary, runs []*quorum.Run) error {
-	if !summary.IsFailedCombination() {
+	status := RunStatus{Summary: *summary, IsMarked: slices.ContainsFunc(runs, func(run *quorum.Run) bool { return hasRecord(run, markRecord) })}
+	if len(runs) == 1 || !status.IsFailed() {
 		return nil
 	}
-	return forEach(ctx, len(runs), func(ctx context.Context, index int) error { return c.client.ConfirmKept(ctx, runs[index]) })
+	return forEach(ctx, len(runs), func(ctx context.Context, index int) error {
+		if name := summaryPrefix + summary.Recording.String() + keptSuffix; !hasRecord(runs[index], name) {
+			if err := c.client.PutRecord(ctx, runs[index].Name, name, nil); err != nil {
+				return err
+			}
+		}
+		return c.client.ConfirmKept(ctx, runs[index])
+	})
 }
 
-// IsFailedCombination reports whether the recording combines runs, in one of which a script failed or lost its host.
-func (s Summary) IsFailedCombination() bool { return len(s.Runs) > 1 && (s.HasFailed || s.HasLostHost) }
+// ListKeptCombinations returns the recordings of the combinations whose seal has promised to keep run.
+func ListKeptCombinations(run *quorum.Run) (ids []Hash) {
+	for _, record := range run.Records {
+		if id, isFound := getRecordingID(record); isFound && strings.HasSuffix(record.Name, keptSuffix) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
 
 // selectRuns returns the sorted names of the runs to combine, and whether name is none of them.
 func (c *Catalog) selectRuns(ctx context.Context, name string, filter Filter) (runNames []string, isAlias bool, err error) {
@@ -152,7 +168,7 @@ func (c *Catalog) listAliasRuns(ctx context.Context) (aliasRuns []*quorum.Run, e
 	return aliasRuns, err
 }
 
-func (s Summary) hasSameRuns(other Summary) bool { return slices.Equal(s.Runs, other.Runs) }
+func (s Summary) hasSameRuns(other Summary) bool { return s.getRunsHash() == other.getRunsHash() }
 
 func isAliasRecord(listed quorum.Object) bool {
 	return listed.Kind == object.KindRecord && strings.HasPrefix(listed.Name, aliasPrefix)

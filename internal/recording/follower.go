@@ -162,7 +162,7 @@ func (f *Follower) noteRequests(run *quorum.Run) []*Summary {
 	f.mutex.Lock()
 	for _, summary := range listSummaries(run, summaryPrefix) {
 		request := repackPrefix + summary.Recording.String()
-		isNeeded := hasRecord(run, request) || summary.Recording == status.Recording && status.isKept()
+		isNeeded := hasRecord(run, request) || summary.Recording == status.Recording && status.IsKept()
 		if _, isKnown := f.requests[summary.Recording]; !isKnown && isNeeded && len(summary.Runs) == 1 && !hasRecord(run, request+doneSuffix) && hasManifest(run, summary.Recording) {
 			f.requests[summary.Recording] = &summary
 		}

@@ -181,6 +181,7 @@ func TestReaderAsksTheFollowerAndBuildsWhatIsLost(t *testing.T) {
 	listed, err := run.client.GetRun(run.ctx, growingRunName)
 	requireNoError(t, err)
 	requireNoError(t, run.client.RemoveObjects(run.ctx, ListWindows(listed)))
+	run.WaitUntilReplicated() // the third store may still serve the windows
 	run.requireEvents(opened, run.savedCounts)
 	if _, err := io.ReadAll(published); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("error of reading a removed window is %v, expected %v", err, os.ErrNotExist)

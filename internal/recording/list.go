@@ -40,9 +40,6 @@ type RunStatus struct {
 	Combinations []Summary
 }
 
-// IsFailed reports whether a script failed or lost its host, or someone marked the run.
-func (s *RunStatus) IsFailed() bool { return s.HasFailed || s.HasLostHost || s.IsMarked }
-
 // Filter selects runs. Zero fields select all; the others must all match.
 type Filter struct {
 	// RunPattern is a glob of run names.
@@ -129,6 +126,15 @@ func (c *Catalog) listStoredRuns(ctx context.Context, filter *Filter) ([]RunStat
 
 // listResult describes the runs of a search that match filter, except for its peers.
 func (c *Catalog) listResult(ctx context.Context, result SearchResult, filter *Filter) ([]RunStatus, error) {
+	statuses, err := c.describeResult(ctx, result, filter)
+	if err == nil {
+		err = c.updateAliases(ctx, statuses)
+	}
+	return slices.DeleteFunc(statuses, func(status RunStatus) bool { return err != nil || status.IsAlias && !filter.matchesSummary(&status) }), err
+}
+
+// describeResult is listResult with all combinations whose names match, as they were sealed.
+func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filter *Filter) ([]RunStatus, error) {
 	var statuses []RunStatus
 	var hasSaveFailed atomic.Bool
 	warnOnce := sync.OnceFunc(func() { c.notify("too few stores are up and caught up: the listing may lack runs and events") })
@@ -150,7 +156,9 @@ func (c *Catalog) listResult(ctx context.Context, result SearchResult, filter *F
 			}
 			return nil
 		})
-		statuses = append(statuses, slices.DeleteFunc(batch, func(status RunStatus) bool { return status.Name == "" || !filter.matchesSummary(&status) })...)
+		statuses = append(statuses, slices.DeleteFunc(batch, func(status RunStatus) bool {
+			return status.Name == "" || !status.IsAlias && !filter.matchesSummary(&status)
+		})...)
 	})
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, err
@@ -176,7 +184,7 @@ func (c *Catalog) getRunStatus(ctx context.Context, run *quorum.Run, hasSaveFail
 
 // needsMigration reports whether the summary is of version 0.1.0, and the fields that it lacks may not be zero.
 func (s *Summary) needsMigration() bool {
-	return s.Version < summaryVersion && (s.GapCount > 0 || s.ProcessCount > 1)
+	return s.Version == 0 && (s.GapCount > 0 || s.ProcessCount > 1)
 }
 
 // SummarizeRun describes a run that has streams, with all its peers and failures. It saves nothing.

@@ -35,7 +35,7 @@ func (t *target) getPinTag() string {
 	if !t.isCombination() {
 		return runPinTag
 	}
-	return combinationPinTag + getStreamTag(fmt.Sprintf("%q", getRunNames(t.runs))) + "-" + getStreamTag(t.alias) + "-"
+	return combinationPinTag + FormatID(hashRunNames(getRunNames(t.runs))) + "-" + getStreamTag(t.alias) + "-"
 }
 
 // isSameCombination reports whether the tags of two pins have the same alias or, unless both have one, the same runs.

@@ -40,14 +40,11 @@ func NewPublisher(catalog *Catalog, deriver *Deriver, logger *slog.Logger) *Publ
 	return &Publisher{catalog: catalog, deriver: deriver, logger: logger, deriveRetryTimes: map[Hash]time.Time{}}
 }
 
-// isKept reports whether someone is likely to open the run.
-func (s *RunStatus) isKept() bool { return s.IsFailed() || s.IsPinned || s.IsIncomplete }
-
 // ListPublications returns the recordings of a sealed run that someone is likely to open, and that lack a pack or derived file.
 func (p *Publisher) ListPublications(run *quorum.Run, status *RunStatus) (publications []Publication) {
 	for _, summary := range listSummaries(run, summaryPrefix) {
 		candidate := Publication{summary, run}
-		isNeeded := summary.Recording == status.Recording && status.isKept() || summary.IsFailedCombination() || hasRecord(run, repackPrefix+summary.Recording.String())
+		isNeeded := summary.Recording == status.Recording && status.IsKept() || len(summary.Runs) > 1 && !summary.IsClean() || hasRecord(run, repackPrefix+summary.Recording.String())
 		if isNeeded && summary.Runs[0] == run.Name && (p.catalog.needsPublishedPack(&summary, run) || len(p.listMissingFiles(&candidate)) > 0) &&
 			hasManifest(run, summary.Recording) {
 			publications = append(publications, candidate)

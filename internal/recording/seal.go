@@ -224,16 +224,20 @@ func (s *sealer) saveManifest(ctx context.Context, manifest *Manifest) (*sealedM
 
 // announceManifest saves, in each of its runs, the manifest and then the summary that names it.
 func (c *Catalog) announceManifest(ctx context.Context, sealed *sealedManifest) error {
-	summary, err := json.Marshal(sealed.computeSummary())
-	if err != nil {
-		return err
+	var summaries [][]byte
+	for _, computeSummary := range []func() Summary{sealed.computeSummary, sealed.computeMemberSummary}[:min(len(sealed.Runs), 2)] {
+		encoded, err := json.Marshal(computeSummary())
+		if err != nil {
+			return err
+		}
+		summaries = append(summaries, encoded)
 	}
 	blobs := []quorum.Blob{{Hash: quorum.Hash(sealed.id), Open: quorum.NewBytesContent(sealed.encoded)}}
 	return forEach(ctx, len(sealed.Runs), func(ctx context.Context, index int) error {
 		if err := c.client.SaveBlobs(ctx, sealed.Runs[index], sealed.id.String()+manifestLabel+"/", blobs); err != nil {
 			return err
 		}
-		return c.client.PutRecord(ctx, sealed.Runs[index], fmt.Sprintf("%s%s/%d", summaryPrefix, sealed.id, summaryVersion), summary)
+		return c.client.PutRecord(ctx, sealed.Runs[index], fmt.Sprintf("%s%s/%d", summaryPrefix, sealed.id, summaryVersion), summaries[min(index, 1)])
 	})
 }
 

@@ -66,7 +66,12 @@ func (c *Catalog) ListRunsWithContext(ctx context.Context, filter Filter) (liste
 		if err != nil || !result.IsIndexed {
 			return statuses, err
 		}
-		members, err := c.listResult(ctx, SearchResult{IsIndexed: true, Names: listOtherMembers(statuses, result.Names)}, &Filter{})
+		names, isComplete := c.listOtherMembers(ctx, statuses, result.Names)
+		if !isComplete {
+			result = SearchResult{}
+			return c.listResult(ctx, result, &Filter{})
+		}
+		members, err := c.listResult(ctx, SearchResult{IsIndexed: true, Names: names}, &Filter{})
 		return append(statuses, members...), err
 	})
 	if err == nil {
@@ -75,13 +80,20 @@ func (c *Catalog) ListRunsWithContext(ctx context.Context, filter Filter) (liste
 	return listed, all, result, err
 }
 
-// listOtherMembers returns the sorted runs, besides names, of the failed combinations that include one of statuses.
-func listOtherMembers(statuses []RunStatus, names []string) (others []string) {
+// listOtherMembers returns the sorted runs, besides names, of the combinations that include one of statuses.
+// isComplete is false if only a listing of all runs can find them.
+func (c *Catalog) listOtherMembers(ctx context.Context, statuses []RunStatus, names []string) (others []string, isComplete bool) {
 	isSeen := map[Hash]bool{}
 	for index := range statuses {
 		for _, combination := range statuses[index].Combinations {
-			if combination.IsFailedCombination() && !isSeen[combination.Recording] {
-				isSeen[combination.Recording], others = true, append(others, combination.Runs...)
+			if isSeen[combination.Recording] || statuses[index].IsKept() {
+				continue
+			}
+			if isSeen[combination.Recording], others = true, append(others, combination.Runs...); combination.OmittedRunCount > 0 {
+				members := c.searchRuns(ctx, Search{IDPrefix: combination.Recording.String()})
+				if others = append(others, members.Names...); !members.IsIndexed {
+					return nil, false
+				}
 			}
 		}
 	}
@@ -89,7 +101,7 @@ func listOtherMembers(statuses []RunStatus, names []string) (others []string) {
 	return slices.DeleteFunc(slices.Compact(others), func(name string) bool {
 		_, isListed := slices.BinarySearch(names, name)
 		return isListed
-	})
+	}), true
 }
 
 // MatchesName reports whether the filter's RunPattern selects a run.

@@ -19,6 +19,8 @@ import (
 const (
 	// summaryPrefix, an ID, "/" and summaryVersion name the Summary of a recording, in each of its runs. Version 0 ends at the ID.
 	summaryPrefix = "seal1/"
+	// summaryPrefix, an ID and keptSuffix name an empty record in each run of a failed combination, which is saved after all its summaries.
+	keptSuffix = "/kept"
 	// aliasPrefix and a time name the Summary of a combination, in the run that has the combination's name.
 	aliasPrefix = "alias1/"
 	// deltaPrefix and an ID name the manifestDelta that replaces the manifest of a superseded recording.
@@ -32,7 +34,10 @@ const (
 )
 
 const (
-	summaryVersion = 1
+	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources.
+	summaryVersion = 2
+	// maxSummaryRunCount bounds Summary.Runs in all runs of a combination but the first.
+	maxSummaryRunCount = 16
 	// maxSummaryPeerCount keeps listings small. Beyond it a filter by peer reads the manifest.
 	maxSummaryPeerCount = 64
 	// maxFailureCount bounds Summary.Failures. Beyond it the stores read the manifest.
@@ -86,6 +91,38 @@ type Summary struct {
 	// Resources are the first of the ResourceCount files and bound addresses that the scripts used or inherited.
 	Resources     []resource.Use `json:"resources,omitempty"`
 	ResourceCount int            `json:"resource_count,omitempty"`
+	// OmittedRunCount is the number of runs that Runs lacks. If it is not 0, RunsHash identifies the whole list.
+	OmittedRunCount int  `json:"omitted_run_count,omitempty"`
+	RunsHash        Hash `json:"runs_hash,omitzero"`
+}
+
+func hashRunNames(names []string) Hash { return sha256.Sum256(fmt.Appendf(nil, "%q", names)) }
+
+func (s *Summary) getRunsHash() Hash {
+	if s.OmittedRunCount > 0 {
+		return s.RunsHash
+	}
+	return hashRunNames(s.Runs)
+}
+
+// computeMemberSummary returns the summary that is saved in all runs but the first, whose size does not depend on their number.
+// It names the first run and prefers those that failed, since stores of earlier releases keep a combination only for a run that it names.
+func (m *sealedManifest) computeMemberSummary() Summary {
+	summary := m.computeSummary()
+	if len(m.Runs) <= maxSummaryRunCount {
+		return summary
+	}
+	isNamed := map[string]bool{m.Runs[0]: true, m.Runs[1]: true}
+	for _, hasFailed := range []func(int64) bool{func(status int64) bool { return status > 0 }, func(status int64) bool { return status != 0 }} {
+		for _, process := range m.Processes {
+			if process.Parent == event.NoParent && hasFailed(process.WaitStatus) && len(isNamed) < maxSummaryRunCount {
+				isNamed[m.Scripts[process.Script].Run] = true
+			}
+		}
+	}
+	summary.Runs, summary.OmittedRunCount, summary.RunsHash = slices.Sorted(maps.Keys(isNamed)), len(m.Runs)-len(isNamed), hashRunNames(m.Runs)
+	summary.Hosts, summary.Labels, summary.Peers, summary.Resources = nil, nil, nil, nil
+	return summary
 }
 
 // IsTruncated reports whether the manifest may have more peers, resources or failures than the summary.

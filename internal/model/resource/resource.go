@@ -11,11 +11,13 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"iter"
+	"math"
 	"net/netip"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -44,8 +46,10 @@ var (
 	systemPrefixes = []string{"/usr/", "/lib/", "/lib64/", "/bin/", "/sbin/", "/etc/ld.so.", "/etc/ssl/"}
 	codeSuffixes   = []string{".py", ".pyc", ".so"}
 	codeParts      = []string{"/site-packages", "/node_modules/", "/lib/python"}
+	// These are under systemPrefixes, but hold configuration and state.
+	localDataPrefixes = []string{"/usr/local/etc/", "/usr/local/var/"}
 	// Neither reads nor writes of these count.
-	privatePrefixes = []string{"/proc/", "/sys/", "/dev/null", "/dev/zero", "/dev/tty", "/dev/pts/", "/dev/ptmx", "/dev/std", "/dev/fd/", "/dev/urandom", "/dev/random"}
+	privatePrefixes = []string{"/proc/", "/sys/", "/dev/null", "/dev/zero", "/dev/pts/", "/dev/ptmx", "/dev/std", "/dev/fd/", "/dev/urandom", "/dev/random"}
 )
 
 func hashName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) | 1 }
@@ -69,20 +73,23 @@ func newFileUse(name string, flags Use) (use Use, isCounted bool) {
 	matches := func(test func(string, string) bool, patterns []string) bool {
 		return slices.ContainsFunc(patterns, func(pattern string) bool { return test(name, pattern) })
 	}
-	isCode := flags&flagWrite == 0 && (matches(strings.HasPrefix, systemPrefixes) || matches(strings.HasSuffix, codeSuffixes) || matches(strings.Contains, codeParts))
-	if name == "" || isCode || matches(strings.HasPrefix, privatePrefixes) || strings.Contains(name, "__pycache__") {
+	isSystem := matches(strings.HasPrefix, systemPrefixes) && !matches(strings.HasPrefix, localDataPrefixes)
+	isCode := flags&flagWrite == 0 && (isSystem || matches(strings.HasSuffix, codeSuffixes) || matches(strings.Contains, codeParts))
+	if name == "" || name == "/dev/tty" || isCode || matches(strings.HasPrefix, privatePrefixes) || strings.Contains(name, "__pycache__") {
 		return 0, false
 	}
 	name = path.Clean(name)
 	return newUse(path.Base(name), path.Base(path.Dir(name)), flags), true
 }
 
+func formatPortName(port int) string { return "/" + strconv.Itoa(port) }
+
 // newAddressUse names a port on any interface, since a server usually binds all of them.
 func newAddressUse(address descriptor.Address, flags Use) (use Use, isCounted bool) {
 	if address.Path != "" {
 		return newFileUse(address.Path, flags)
 	}
-	return newUse("/"+strconv.Itoa(int(address.IP.Port())), "", flags), address.IP.Port() != 0
+	return newUse(formatPortName(int(address.IP.Port())), "", flags), address.IP.Port() != 0
 }
 
 // NewPeerUse returns the use of a bound address that a peer, as descriptor.Address.String gives it, implies.
@@ -139,8 +146,11 @@ func ListUses(e *event.Event) iter.Seq[Use] {
 	}
 }
 
-// ListInheritedUses returns the uses of the files that a script starts with, as after a shell's redirection.
+// ListInheritedUses returns the uses of the files that a script starts with, as after a shell's redirection, and of its working directory.
 func ListInheritedUses(script *event.Script) (uses []Use) {
+	if use, isCounted := newFileUse(script.WorkingDirectory, 0); isCounted {
+		uses = append(uses, use)
+	}
 	for _, inherited := range script.Descriptors {
 		flags := flagsRedirection
 		if inherited.Descriptor == unix.Stdin {
@@ -151,6 +161,46 @@ func ListInheritedUses(script *event.Script) (uses []Use) {
 		}
 	}
 	return uses
+}
+
+// listPortNames returns the sorted names of all ports, which have no parent either.
+var listPortNames = sync.OnceValue(func() (names []uint32) {
+	for port := range math.MaxUint16 + 1 {
+		names = append(names, hashName(formatPortName(port)))
+	}
+	slices.Sort(names)
+	return names
+})
+
+func (u Use) isPort() bool {
+	if u.getParent() != 0 {
+		return false
+	}
+	_, isFound := slices.BinarySearch(listPortNames(), u.GetName())
+	return isFound
+}
+
+func (u Use) isDotName() bool { return u.GetName() == hashName(".") || u.GetName() == hashName("..") }
+
+// ResolveRelativePaths returns a copy of the uses of one run, with those that its relative paths may stand for. The directory
+// of a write without a parent, and that of a listing of ".", is one that the run has opened, entered or started in.
+func ResolveRelativePaths(uses []Use) []Use {
+	hasRelativeWrite := slices.ContainsFunc(uses, func(use Use) bool { return use&flagWrite != 0 && use.getParent() == 0 && !use.isPort() })
+	hasRelativeListing := slices.ContainsFunc(uses, func(use Use) bool { return use.isListing() && use.isDotName() })
+	resolved := slices.Clone(uses)
+	for _, directory := range uses {
+		if directory&flagWrite != 0 || directory.isDotName() {
+			continue
+		}
+		if name := directory.GetName(); hasRelativeWrite {
+			// No file has an even hash, and two redirections do not conflict, so this conflicts only with a listing.
+			resolved = append(resolved, Use(name&^1|2)<<18|Use(uint16(name))<<2|flagsRedirection)
+		}
+		if hasRelativeListing && !directory.isListing() {
+			resolved = append(resolved, directory|flagListing)
+		}
+	}
+	return resolved
 }
 
 // encodingPrefix is an address family that does not exist.

@@ -40,12 +40,13 @@ type index struct {
 	isIncomplete bool
 	failures     map[string][]*indexedFailure
 	members      map[string]*entry // those of combinations that this pass has read
+	memberNames  map[recording.Hash][]string
 }
 
 func newIndex(tree *lsm.Tree, state indexState, source disk.Disk, rules policy) *index {
 	return &index{
 		policy: rules, tree: tree, disk: source, reading: make(chan struct{}, 1), state: state, markCount: rand.Uint64(),
-		failures: map[string][]*indexedFailure{}, members: map[string]*entry{},
+		failures: map[string][]*indexedFailure{}, members: map[string]*entry{}, memberNames: map[recording.Hash][]string{},
 	}
 }
 
@@ -92,6 +93,7 @@ func (i *index) finishPass(startTime time.Time, isComplete, hasUnreadableRun boo
 		i.completeTime, i.isIncomplete = startTime, hasUnreadableRun
 	}
 	clear(i.members)
+	clear(i.memberNames)
 	maps.DeleteFunc(i.failures, func(_ string, loaded []*indexedFailure) bool { return time.Since(loaded[0].loadTime) > i.getStep() })
 }
 
@@ -112,10 +114,11 @@ type entry struct {
 	Input      recording.Hash
 	// Objects changes with the names of the run's objects.
 	Objects uint64
-	// CombinationTime is the start of the pass that first showed Status.Combinations.
-	CombinationTime time.Time `json:",omitzero"`
-	IDs             []string  `json:",omitzero"` // the first digits of those of its recordings
-	IsAlias         bool      `json:",omitzero"`
+	// CombinationTime is the start of the pass that first showed Status.Combinations and KeptCombinations.
+	CombinationTime  time.Time        `json:",omitzero"`
+	KeptCombinations []recording.Hash `json:",omitzero"`
+	IDs              []string         `json:",omitzero"` // the first digits of those of its recordings
+	IsAlias          bool             `json:",omitzero"`
 	// DueTime is when it next needs a look, or zero.
 	DueTime time.Time `json:",omitzero"`
 
@@ -141,7 +144,7 @@ func (e *entry) getFacts() string {
 	if !e.IsCurrent && e.HasStreams { // it changes in each pass
 		input = recording.Hash{}
 	}
-	return fmt.Sprint(input, e.Status.Input, e.SummaryTime.UnixNano(), e.SubjectTime.UnixNano(), e.HasStreams, e.isFailure(), e.Status.IsMarked, e.listTopics())
+	return fmt.Sprint(input, e.Status.Input, e.SummaryTime.UnixNano(), e.SubjectTime.UnixNano(), e.HasStreams, e.isFailure(), e.Status.IsMarked, e.Status.MayHaveFailed(), e.listTopics())
 }
 
 // listTopics returns what the watchers of a run watch. e may be nil.
@@ -191,8 +194,9 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 	for _, combination := range described.Combinations {
 		combinations = append(combinations, recording.Summary{Recording: combination.Recording})
 	}
-	if !slices.EqualFunc(combinations, next.Status.Combinations, func(a, b recording.Summary) bool { return a.Recording == b.Recording }) {
-		next.CombinationTime = startTime
+	keptIDs := recording.ListKeptCombinations(run)
+	if !slices.Equal(keptIDs, next.KeptCombinations) || !slices.EqualFunc(combinations, next.Status.Combinations, func(a, b recording.Summary) bool { return a.Recording == b.Recording }) {
+		next.CombinationTime, next.KeptCombinations = startTime, keptIDs
 	}
 	next.HasStreams, next.Input, next.Objects, next.IDs = len(run.Streams) > 0, recording.HashRun(run), hashObjects(run), nil
 	for _, id := range recording.ListRecordingIDs(run) {
@@ -250,7 +254,8 @@ func (m *Maintainer) updateTimes(ctx context.Context, next *entry, run *quorum.R
 	}
 	next.HasTimes, next.HasPartialTimes, next.OldestTime = true, !ages.IsComplete, now.Add(-slices.Max(values))
 	if status.Input == next.Input {
-		if next.ClockOffset = now.Add(-slices.Min(values)).Sub(status.EndTime); next.ClockOffset.Abs() <= maxClockError {
+		// A copy that a store has fetched from a peer, as after the loss of its disk, is younger than the run.
+		if next.ClockOffset = now.Add(-slices.Min(slices.Collect(maps.Values(ages.Highest)))).Sub(status.EndTime); next.ClockOffset.Abs() <= maxClockError {
 			next.ClockOffset = 0
 		}
 	}
@@ -274,21 +279,39 @@ func hashObjects(run *quorum.Run) uint64 {
 	return digest.Sum64()
 }
 
-// getCombinationState describes a combination that includes the run name. One in which a script had failed keeps its runs for as long as any of them has
-// failed. That is known only if an earlier pass showed the combination: the last one may have passed the failed run before the failure.
+// listMembers returns the names of the runs of a combination. If its summary omits some, those are the ones that still have it.
+func (i *index) listMembers(combination *recording.Summary) []string {
+	if combination.OmittedRunCount == 0 {
+		return combination.Runs
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	id := combination.Recording
+	if i.memberNames[id] == nil {
+		names := slices.Clone(combination.Runs)
+		err := scanTerms(i.tree, idPrefix, id.String()[:indexedIDLength], matchesAll, getInterval(&recording.Filter{}), func(name string) { names = append(names, name) })
+		slices.Sort(names)
+		i.memberNames[id], i.err = slices.Compact(names), cmp.Or(i.err, err)
+	}
+	return i.memberNames[id]
+}
+
+// getCombinationState describes a combination that includes the run name. It keeps its runs for as long as any of them may have
+// failed. That can be excluded only if an earlier pass showed the combination: the last one may have passed the failed run before the failure.
 func (i *index) getCombinationState(name string, combination *recording.Summary) (state recording.CombinationState) {
 	hasCombination := func(known *entry) bool {
-		return known != nil && known.HasStreams && slices.ContainsFunc(known.Status.Combinations, func(other recording.Summary) bool { return other.Recording == combination.Recording })
+		return known != nil && known.HasStreams && known.Status.HasCombination(combination.Recording)
 	}
 	own := i.findMember(name)
 	if !hasCombination(own) || !own.CombinationTime.Before(i.getCompleteTime()) {
-		return recording.CombinationState{KeepsRuns: combination.IsFailedCombination()}
+		return recording.CombinationState{KeepsRuns: true}
 	}
-	for _, memberName := range combination.Runs {
+	names := i.listMembers(combination)
+	state.MayBeRemoved = len(names) < len(combination.Runs)+combination.OmittedRunCount
+	for _, memberName := range names {
 		member := i.findMember(memberName)
 		state.MayBeRemoved = state.MayBeRemoved || !hasCombination(member) || member.Status.StartTime.After(combination.EndTime)
-		mayHaveFailed := hasCombination(member) && (member.Status.IsFailed() || i.getSummaryTime(member).Before(own.CombinationTime))
-		state.KeepsRuns = state.KeepsRuns || combination.IsFailedCombination() && mayHaveFailed
+		state.KeepsRuns = state.KeepsRuns || hasCombination(member) && (member.Status.KeepsCombination(combination.Recording) || i.getSummaryTime(member).Before(own.CombinationTime))
 	}
 	return state
 }

@@ -98,7 +98,11 @@ func (i *index) loadFailures(name string, minTime time.Time) []*indexedFailure {
 	if known == nil || !known.isFailure() {
 		return nil
 	}
-	for _, f := range listFailures(known.getSubject()) {
+	failures := listFailures(known.getSubject())
+	for _, f := range failures {
+		failures = append(failures, newUncorrectedFailure(f))
+	}
+	for _, f := range failures {
 		loaded = append(loaded, &indexedFailure{
 			failure: f, loadTime: loadTime,
 			getNearCounts: sync.OnceValue(func() [2]map[string]int { return i.countNear(f) }),

@@ -27,22 +27,27 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 		return nil, err
 	}
 	var subjects []subject
-	isFailed := map[string]bool{}
+	combinationKeepers := map[recording.Hash][]string{}
 	for index := range all {
 		if status := &all[index]; !status.IsAlias && !status.IsImported {
-			subjects, isFailed[status.Name] = append(subjects, subject{RunStatus: status}), status.IsFailed()
+			subjects = append(subjects, subject{RunStatus: status})
+			for _, combination := range status.Combinations {
+				if id := combination.Recording; status.KeepsCombination(id) {
+					combinationKeepers[id] = append(combinationKeepers[id], status.Name)
+				}
+			}
 		}
 	}
 	options := catalog.GetOptions()
 	rules := policy{options.Retention}
-	if slices.ContainsFunc(listed, func(status recording.RunStatus) bool { return isClean(&status.Summary) }) {
+	if slices.ContainsFunc(listed, func(status recording.RunStatus) bool { return status.IsClean() }) {
 		rules.completeSubjects(ctx, catalog, subjects)
 	}
 	neighbors, statuses := rules.findNeighbors(subjects), make([]Status, len(listed))
 	return statuses, parallel.RunWithLimit(ctx, len(listed), runConcurrency, func(ctx context.Context, index int) error {
 		status := &statuses[index]
 		status.RunStatus = listed[index]
-		if options.Retention == 0 || status.IsAlias || status.IsImported || status.IsPinned || status.IsMarked || !isClean(&status.Summary) {
+		if options.Retention == 0 || status.IsAlias || status.IsImported || status.IsKept() {
 			return nil
 		}
 		// A store has ranked the runs that it has indexed, of which only some are here.
@@ -59,11 +64,7 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 			}
 		}
 		for _, combination := range status.Combinations {
-			for _, name := range combination.Runs {
-				if combination.IsFailedCombination() && isFailed[name] {
-					status.KeptFor = append(status.KeptFor, name)
-				}
-			}
+			status.KeptFor = append(status.KeptFor, combinationKeepers[combination.Recording]...)
 		}
 		slices.Sort(status.KeptFor)
 		if status.KeptFor = slices.Compact(status.KeptFor); len(status.KeptFor) == 0 {

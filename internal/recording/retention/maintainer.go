@@ -262,7 +262,7 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 	run, notes, state := look.run, look.notes, fmt.Sprint(look.next.Objects)
 	for _, combination := range recording.DescribeRun(run).Combinations {
 		if known := current.getCombinationState(run.Name, &combination); known.MayBeRemoved {
-			_, inputs := current.hashInputs(combination.Runs)
+			_, inputs := current.hashInputs(current.listMembers(&combination))
 			state += fmt.Sprint(known, inputs)
 		}
 	}

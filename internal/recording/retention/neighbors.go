@@ -42,6 +42,22 @@ type failure struct {
 	intervals []recording.Interval
 	peerKeys  map[string]bool
 	resources resource.Set
+	// ignoresClockOffsets says that it compares the times that the hosts have recorded.
+	ignoresClockOffsets bool
+}
+
+// listLifetimesOf returns the intervals in which the failure takes run to have been active.
+func (f *failure) listLifetimesOf(run subject) []recording.Interval {
+	if f.ignoresClockOffsets {
+		run.clockOffset = 0
+	}
+	return run.listLifetimes()
+}
+
+// newUncorrectedFailure returns a copy of f that ignores clock offsets. Data that reached the stores late, or was copied to new disks, looks like that
+// of a host with a slow clock. The copy has neighbors of its own, so that such runs displace none of those that a listing shows.
+func newUncorrectedFailure(f *failure) *failure {
+	return &failure{subject{RunStatus: f.RunStatus}, f.intervals[:1], f.peerKeys, f.resources, true}
 }
 
 // getPeerKey returns what two runs must have in common to share a peer, or "" if it does not count. A device
@@ -62,7 +78,7 @@ func getPeerKey(peer string) string {
 
 // listUses returns the resources of a run, with the bound addresses that its peers stand for.
 func listUses(summary *recording.Summary) []resource.Use {
-	uses := slices.Clone(summary.Resources)
+	uses := resource.ResolveRelativePaths(summary.Resources)
 	for _, peer := range summary.Peers {
 		if use, isCounted := resource.NewPeerUse(peer); isCounted {
 			uses = append(uses, use)
@@ -117,10 +133,10 @@ func listFailures(run subject) (failures []*failure) {
 		}
 	}
 	for _, interval := range run.Failures {
-		failures = append(failures, &failure{run, addCorrected([]recording.Interval{interval}, run.clockOffset), peerKeys, resources})
+		failures = append(failures, &failure{run, addCorrected([]recording.Interval{interval}, run.clockOffset), peerKeys, resources, false})
 	}
 	if len(failures) == 0 || run.IsMarked {
-		failures = append(failures, &failure{run, run.listLifetimes(), peerKeys, resources})
+		failures = append(failures, &failure{run, run.listLifetimes(), peerKeys, resources, false})
 	}
 	return failures
 }
@@ -175,12 +191,12 @@ func (p policy) findNeighbors(runs []subject) map[string][]*failure {
 }
 
 func (s subject) staysAnyway() bool {
-	return !isClean(&s.Summary) && !s.HasRepeatedScript && !s.IsRunning
+	return !s.IsClean() && !s.HasRepeatedScript && !s.IsRunning
 }
 
 // isCandidate reports whether the failure may keep run, if they share a key.
 func (p policy) isCandidate(f *failure, run subject) bool {
-	return f.Name != run.Name && !run.staysAnyway() && overlaps(run.listLifetimes(), f.intervals, p.getOverlapMargin())
+	return f.Name != run.Name && !run.staysAnyway() && overlaps(f.listLifetimesOf(run), f.intervals, p.getOverlapMargin())
 }
 
 // selectNeighbors returns those of the candidates that the failure keeps. It reuses their memory.
@@ -193,7 +209,7 @@ func (f *failure) selectNeighbors(candidates []subject) []subject {
 // getDistance returns the time between the ends of run and of the failure.
 func (f *failure) getDistance(run subject) time.Duration {
 	distance := time.Duration(math.MaxInt64)
-	for _, lifetime := range run.listLifetimes() {
+	for _, lifetime := range f.listLifetimesOf(run) {
 		for _, interval := range f.intervals {
 			distance = min(distance, lifetime.End.Sub(interval.End).Abs())
 		}

@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
@@ -49,4 +53,55 @@ func TestNeighborsAreBoundedAndPreferARarePeer(t *testing.T) {
 
 	failed.HasFailed, failed.IsRunning = false, true
 	requireEqual(t, "neighbors of a run that may still fail", slices.Sorted(maps.Keys(policy{testRetention}.findNeighbors(runs[:3]))), expected[:1])
+}
+
+// All streams have about the same age, as after the replacement of all disks.
+func TestCopiedRunsDisplaceNoNeighbor(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("writer", "job", 0, -30*time.Second, "10.0.0.9:6379")
+	f.advanceClocks(30 * time.Second)
+	f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
+	for index := range maxNeighborCount {
+		f.saveScript(fmt.Sprint("unrelated", index), "job", 0, -10*time.Hour, "10.0.0.9:6379")
+	}
+	f.saveScript("passed", "job", 0, 0)
+	f.expireRuns()
+	if names := f.listRunNames(f.newCatalog(), recording.Filter{}); !slices.Contains(names, "writer") || slices.Contains(names, "passed") {
+		t.Errorf(`the runs are %q, expected "writer" and not "passed"`, names)
+	}
+}
+
+func TestOldestCopyGivesTheClockOffset(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("unrelated", "job", 0, -10*time.Hour, "10.0.0.9:6379")
+	f.advanceClocks(10*time.Hour, 2) // the other two stores have new disks
+	f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
+	f.expireRuns()
+	f.requireRuns("failed")
+}
+
+func TestRunsThatShareADirectoryThroughRelativePathsAreNeighbors(t *testing.T) {
+	f := startFixture(t)
+	newScript := func(directory string) *eventtest.Process {
+		script := eventtest.NewLog().AddScript(strings.ReplaceAll(directory, "/", "job-"), "10.0.0.1")
+		script.Script.WorkingDirectory = directory
+		return script
+	}
+	for name, script := range map[string]*eventtest.Process{
+		"failed-lister":    newScript("/a").OpenFile(3, "/srv/queue", unix.O_DIRECTORY),
+		"passed-find":      newScript("/b").OpenFile(3, "/srv/queue", unix.O_DIRECTORY).EnterAccess(unix.SYS_UNLINKAT, eventtest.NewBuffers(event.RolePath, "job-17")).ExitAccess(0, nil),
+		"passed-creator":   newScript("/srv/queue").OpenFile(3, "job-18", unix.O_WRONLY|unix.O_CREAT),
+		"unrelated-writer": newScript("/c").OpenFile(3, "output", unix.O_WRONLY|unix.O_CREAT),
+		"unrelated-server": newScript("/srv/queue").ListenSocket(3, "0.0.0.0:8000"),
+		"failed-glob":      newScript("/srv/inbox").OpenFile(3, ".", unix.O_DIRECTORY),
+		"passed-sender":    newScript("/d").OpenFile(3, "/srv/inbox/1", unix.O_WRONLY|unix.O_CREAT),
+		"failed-console":   newScript("/e").OpenFile(3, "/dev/ttyUSB0", unix.O_RDWR).OpenFile(4, "/usr/local/etc/devices", 0).OpenFile(5, "/dev/tty", unix.O_RDWR),
+		"passed-console":   newScript("/f").OpenFile(3, "/dev/ttyUSB0", unix.O_RDWR),
+		"passed-editor":    newScript("/g").OpenFile(3, "/usr/local/etc/devices", unix.O_WRONLY),
+		"unrelated-prompt": newScript("/h").OpenFile(3, "/dev/tty", unix.O_RDWR),
+	} {
+		f.SaveStream(name, recordingtest.NewStream("first", script.ExitProcess(strings.Count(name, "failed"))))
+	}
+	f.expireRuns()
+	f.requireRuns("failed-console", "failed-glob", "failed-lister", "passed-console", "passed-creator", "passed-editor", "passed-find", "passed-sender")
 }

@@ -192,7 +192,7 @@ func (p *pass) scheduleRun(run *quorum.Run, next *entry) bool {
 	}
 	scheduled := *next
 	switch oldestTime := cmp.Or(next.OldestTime, next.Status.StartTime); {
-	case p.retention == 0 || !next.HasStreams || !next.Status.HasRepeatedScript && !isClean(&next.Status.Summary):
+	case p.retention == 0 || !next.HasStreams || !next.Status.HasRepeatedScript && !next.Status.IsClean():
 	case !oldestTime.Before(p.startTime.Add(-p.retention)):
 		scheduled.DueTime = oldestTime.Add(p.retention)
 	case !p.current.isUsable():

@@ -65,7 +65,8 @@ func (m *Maintainer) findReasonsToKeep(current *index, known *entry, status *rec
 	keepsRun := func(combination recording.Summary) bool {
 		return current.getCombinationState(status.Name, &combination).KeepsRuns
 	}
-	isKept = !isClean(&known.Status.Summary) && !known.Status.IsRunning || known.Status.HasFailed || status.IsPinned || status.IsMarked || slices.ContainsFunc(status.Combinations, keepsRun)
+	own := recording.RunStatus{Summary: known.Status.Summary, IsPinned: status.IsPinned, IsMarked: status.IsMarked}
+	isKept = own.IsKept() || slices.ContainsFunc(status.Combinations, keepsRun)
 	if !isKept || known.Status.HasRepeatedScript {
 		keepers = current.findKeepers(known)
 	}
@@ -113,8 +114,8 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 	if !coverage.IsEmpty() && !slices.ContainsFunc(starts, func(next start) bool { return next.isCovered }) {
 		return nil, nil // what was pinned is missing, so the listing is no basis for a removal
 	}
-	if known.Status.Input == recording.HashRun(run) && isClean(&known.Status.Summary) &&
-		slices.ContainsFunc(all, func(next recording.Start) bool { return !isClean(&next.Summary) }) {
+	if known.Status.Input == recording.HashRun(run) && known.Status.IsClean() &&
+		slices.ContainsFunc(all, func(next recording.Start) bool { return !next.IsClean() }) {
 		return nil, fmt.Errorf("run %q is kept: its summary says that it has succeeded, but its segments do not", run.Name)
 	}
 	expired := m.selectExpired(starts, deadline, current.findKeepers(known))

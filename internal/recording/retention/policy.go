@@ -1,6 +1,6 @@
 // Package retention decides which runs are kept, and maintains them beside each store.
 //
-// The unit of expiry is a recording.Start, so a name that cron uses again loses its old starts one by one.
+// The unit of expiry is a recording.Start, so a name that cron uses again loses its old repetitions one by one.
 // A start expires only if there is proof that nobody needs it (selectExpired): it succeeded, two stores
 // have had it for the retention period, and no pin, mark, combination or nearby failure (neighbors.go) keeps it.
 //
@@ -33,9 +33,6 @@ func (p policy) getStep() time.Duration { return min(p.retention/stepDivisor, ti
 
 func (p policy) getOverlapMargin() time.Duration { return min(p.getStep(), maxOverlapMargin) }
 
-// isClean reports whether nothing in a recording is a reason to keep it.
-func isClean(summary *recording.Summary) bool { return summary.HasSucceeded && !summary.IsIncomplete }
-
 // start is a recording.Start and the time, on this store's clock, since which two stores have had it.
 type start struct {
 	recording.Start
@@ -58,34 +55,50 @@ func (s *start) isWithin(other *start, margin time.Duration) bool {
 
 // selectExpired returns those of a run's starts that expire, of the ones saved before deadline. failures are those that keep the run as a neighbor.
 //
-// Once a failure keeps a part of a run, the rest may be the other steps of the same job.
-// Only a start that repeats another then expires, and only if it is not close to the failure.
+// The starts may be the steps of one job, so they expire together, with the last one. Only a start
+// that repeats another expires by itself, and only if it is not close to one that is kept.
 func (p policy) selectExpired(starts []start, deadline time.Time, failures []*failure) (expired []recording.Start) {
 	var kept []start
-	var hasFailure bool
 	for _, next := range starts {
 		isNeeded := next.isCovered || slices.ContainsFunc(failures, func(other *failure) bool {
 			return overlaps(next.listLifetimes(), other.intervals, p.getOverlapMargin()) && len(other.listSharedKeys(&next.Summary)) > 0
 		})
-		if !isClean(&next.Summary) || isNeeded {
-			kept, hasFailure = append(kept, next), hasFailure || isNeeded || !next.IsRunning || next.HasFailed
+		if !next.IsClean() || isNeeded {
+			kept = append(kept, next)
 		}
 	}
-	isRepetition := p.findRepetitions(starts)
+	isRecent := func(next start) bool { return !next.savedTime.Before(deadline) }
+	isRunExpired, isRepetition := len(kept) == 0 && !slices.ContainsFunc(starts, isRecent), p.findRepetitions(starts)
 	for index, next := range starts {
 		isClose := func(other start) bool { return next.isWithin(&other, p.getStep()) }
-		if isClean(&next.Summary) && next.savedTime.Before(deadline) && (!hasFailure || isRepetition[index]) && !slices.ContainsFunc(kept, isClose) {
+		if isRunExpired || isRepetition[index] && next.IsClean() && !next.isCovered && !isRecent(next) && !slices.ContainsFunc(kept, isClose) {
 			expired = append(expired, next.Start)
 		}
 	}
 	return expired
 }
 
+// isLongLived reports whether a start began more than the retention period after another had ended. The clocks
+// of the hosts and of the stores must agree on that: the former may be wrong, and a restored copy has a new age.
+func (p policy) isLongLived(starts []start) bool {
+	exceedsRetention := func(getEndTime func(*start) time.Time) bool {
+		var firstEndTime, lastStartTime time.Time
+		for index := range starts {
+			next := &starts[index]
+			endTime := getEndTime(next)
+			if lastStartTime = getLater(lastStartTime, endTime.Add(next.StartTime.Sub(next.EndTime))); index == 0 || endTime.Before(firstEndTime) {
+				firstEndTime = endTime
+			}
+		}
+		return lastStartTime.Sub(firstEndTime) > p.retention
+	}
+	return exceedsRetention(func(s *start) time.Time { return s.savedTime }) && exceedsRetention(func(s *start) time.Time { return s.EndTime })
+}
+
 // findRepetitions reports, for each start, whether its host ran each of its scripts in another start too. The command
-// line has to match, unless the name has been in use for longer than the retention period, which no single job lasts.
+// line has to match, unless the name has been in use for longer than the retention period.
 func (p policy) findRepetitions(starts []start) []bool {
-	compareTimes := func(a, b start) int { return a.savedTime.Compare(b.savedTime) }
-	isLongLived := len(starts) > 0 && slices.MaxFunc(starts, compareTimes).savedTime.Sub(slices.MinFunc(starts, compareTimes).savedTime) > p.retention
+	isLongLived := p.isLongLived(starts)
 	normalizeKey := func(key recording.ScriptKey) recording.ScriptKey {
 		if isLongLived {
 			key.Command = ""

@@ -144,7 +144,7 @@ func (i *index) listKeepers(names []string) map[string][]string {
 	var hull recording.Interval
 	var subjectTime time.Time
 	for _, name := range names {
-		if known := i.findEntry(name); known != nil && known.HasSummary && isClean(&known.Status.Summary) {
+		if known := i.findEntry(name); known != nil && known.HasSummary && known.Status.IsClean() {
 			runs, subjectTime = append(runs, known.getSubject()), getLater(subjectTime, known.SubjectTime)
 			for _, lifetime := range known.getSubject().listLifetimes() {
 				if hull.End = getLater(hull.End, lifetime.End); hull.Start.IsZero() || lifetime.Start.Before(hull.Start) {

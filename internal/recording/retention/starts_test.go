@@ -19,7 +19,7 @@ func TestOldSuccessfulStartsOfAReusedNameExpire(t *testing.T) {
 	for day := range 5 {
 		clockOffset := time.Duration(day) * 24 * time.Hour
 		f.saveScript("cron", "job", 0, clockOffset)
-		f.saveScript("passing-cron", fmt.Sprint("job", day), 0, clockOffset)
+		f.saveScript("passing-cron", "job", 0, clockOffset, fmt.Sprintf("10.2.0.%d:22", day))
 		if day == 1 {
 			f.advanceClocks(12 * time.Hour)
 			f.saveScript("cron", "job", 3, clockOffset+12*time.Hour)
@@ -31,7 +31,7 @@ func TestOldSuccessfulStartsOfAReusedNameExpire(t *testing.T) {
 	}
 	f.advanceClocks(time.Hour)
 	f.runMaintenance()
-	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "passing-cron"), []string{"job2", "job3", "job4"})
+	requireEqual(t, "peers", f.openRecording(f.newCatalog(), "passing-cron").GetSummary().Peers, []string{"10.2.0.2:22", "10.2.0.3:22", "10.2.0.4:22"})
 	opened := f.openRecording(f.newCatalog(), "cron")
 	summary := opened.GetSummary()
 	requireEqual(t, "script count, gap count and failure", []any{summary.ScriptCount, summary.GapCount, summary.HasFailed}, []any{4, 0, true})
@@ -54,6 +54,8 @@ func TestWhichStartsOfARunExpire(t *testing.T) {
 	}
 	running, neighbor := newStart("d", "", 9, false), newStart("other", "", 3, false)
 	running.IsRunning = true
+	long, restored := newStart("sh", "rollout", 90, false), newStart("push", "2", 6, false)
+	long.StartTime, restored.savedTime = long.EndTime.Add(-80*time.Hour), long.savedTime
 	for name, testCase := range map[string]struct {
 		starts   []start
 		failures []*failure
@@ -69,7 +71,12 @@ func TestWhichStartsOfARunExpire(t *testing.T) {
 			starts:   []start{newStart("job", "1", 0, true), newStart("job", "2", 24, false), newStart("job", "3", 96, true), newStart("job", "4", 200, true)},
 			expected: []string{"0", "96"},
 		},
-		"running start": {starts: []start{newStart("a", "", 0, true), newStart("b", "", 8, true), running}, expected: []string{"0"}},
+		"repetitions before a running start": {starts: []start{newStart("a", "", 0, true), newStart("a", "", 8, true), running}, expected: []string{"0"}},
+		"steps before a running start":       {starts: []start{newStart("a", "", 0, true), newStart("b", "", 8, true), running}},
+		"steps before a recent start":        {starts: []start{newStart("a", "", 0, true), newStart("b", "", 101, true)}},
+		"steps of a job that has expired":    {starts: []start{newStart("a", "", 0, true), newStart("b", "", 8, true)}, expected: []string{"0", "8"}},
+		"other command before a long start":  {starts: []start{newStart("sh", "prepare", 0, true), long}},
+		"loop whose last step has a new age": {starts: []start{newStart("push", "1", 0, true), restored}},
 		"neighbor of a failure": {
 			starts:   []start{newStart("job", "", 0, true), newStart("job", "", 3, true), newStart("job", "", 6, true)},
 			failures: listFailures(subject{RunStatus: &recording.RunStatus{Summary: neighbor.Summary}}),

@@ -66,7 +66,7 @@ func encodeSubject(run subject) string {
 		encoder.PutUint(uint64(moment.Nanosecond()))
 	}
 	encoder.PutUint(uint64(run.clockOffset))
-	for _, flag := range []bool{isClean(&run.Summary), run.IsRunning, run.HasRepeatedScript} {
+	for _, flag := range []bool{run.IsClean(), run.IsRunning, run.HasRepeatedScript} {
 		encoder.PutBool(flag)
 	}
 	encoder.PutUint(uint64(len(run.Peers)))
