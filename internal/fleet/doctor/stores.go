@@ -34,7 +34,7 @@ func CheckStores(ctx context.Context, configuration *config.Config, client *quor
 		probedCount++
 		probes := probeStores(ctx, group, client)
 		findings = append(findings, checkGroup(group.Name, probes)...)
-		answers = append(answers, slices.DeleteFunc(probes, func(probe storeProbe) bool { return probe.err != nil || probe.status.WallTime == 0 })...)
+		answers = append(answers, slices.DeleteFunc(probes, func(probe storeProbe) bool { return probe.err != nil || probe.status.IsFirstRelease() })...)
 	}
 	if len(answers) == 0 { // stores of release 0.1.0 report none of the following
 		return findings

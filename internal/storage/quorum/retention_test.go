@@ -15,7 +15,7 @@ import (
 
 func sumObjectFileSizes(t *testing.T, directory string) (total int64) {
 	requireSuccess(t, filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.Name() == "journal" {
+		if err != nil || entry.Name() == "journal" || entry.Name() == "lineage" {
 			return fs.SkipDir
 		}
 		if info, err := entry.Info(); err == nil && !entry.IsDir() {

@@ -44,6 +44,7 @@ type engine struct {
 	pastIncarnations []changeCursor
 	groups           groupState
 	epoch            epochState
+	lineage          lineageState
 	// hasForgotten says that removals may hold some whose tombstones are gone.
 	hasForgotten atomic.Bool
 
@@ -134,6 +135,7 @@ func newEngine(store *Store) *engine {
 	e.archive.index, e.archive.state.Bundles = lsm.New(e.getIndexOptions()), map[uint64]*bundleState{}
 	e.view.Store(&storerpc.View{Own: rand.Uint64() | 1})
 	e.revocations.Store(&map[string]bool{})
+	e.lineage.saveWakeup = newSignal()
 	e.ctx, e.fail = context.WithCancelCause(context.Background())
 	e.journal = &journal{engine: e, checkpointWakeup: newSignal()}
 	for index := range e.peers {

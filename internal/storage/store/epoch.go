@@ -5,15 +5,15 @@ package store
 // Each disk has an epoch number. A store enters the next epoch when its own clock says that it is time and both
 // peers have reached its present one. The three numbers therefore differ by at most one, no single clock moves them on,
 // and a store that is down stops them. A disk that both peers are two epochs ahead of was restored from a backup, and is emptied
-// if they have had its data (history.go).
+// if they have had its data (history.go, lineage.go).
 //
 // On entering epoch n, a store writes the names of the tombstones that all three have to the file epochs/n. Every disk in a later
 // epoch has applied those. The store removes them on entering n+forgetDistance, when no other disk is admitted.
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -63,6 +63,13 @@ func (e *engine) loadEpoch() error {
 	if err != nil && !disk.IsFull(err) { // a full disk may lack the directory
 		return err
 	}
+	recordedNames, err := e.loadLineage()
+	if err == nil {
+		names, err = e.revertToRestoredEpoch(names, recordedNames)
+	}
+	if err != nil {
+		return err
+	}
 	hasObjects := e.objectCount > 0
 	if err := e.loadHistories(len(names) == 0 && hasObjects); err != nil {
 		return err
@@ -82,36 +89,56 @@ func (e *engine) loadEpoch() error {
 		return err
 	case hasObjects:
 		state.number.Store(1)
-		return nil
+		return ignoreFull(e.saveHistories()) // before the first epoch file, after which the disk no longer counts as upgraded
 	default:
 		state.isAdmitted.Store(true)
 		return e.saveEpoch(0, nil)
 	}
 }
 
+// revertToRestoredEpoch detects a backup that was extracted into the data directory, by an earlier epoch file than the last of recordedNames
+// that those lack. The disk then has objects of that epoch, so it deletes the later files. It returns the remaining names.
+func (e *engine) revertToRestoredEpoch(names, recordedNames []string) ([]string, error) {
+	if len(recordedNames) == 0 {
+		return names, nil
+	}
+	for index := slices.Index(names, slices.Max(recordedNames)) - 1; index >= 0; index-- {
+		if slices.Contains(recordedNames, names[index]) {
+			continue
+		}
+		e.logger.Warn("a backup was restored into the data directory; returning to its epoch", "epoch_file", names[index])
+		for _, name := range names[index+1:] {
+			if err := errors.Join(e.disk.Remove(epochDirectory+"/"+name), e.syncPath(epochDirectory)); err != nil {
+				return nil, err
+			}
+		}
+		return names[:index+1], nil
+	}
+	return names, nil
+}
+
+// writeDurableFile creates a file in an existing subdirectory.
+func (e *engine) writeDurableFile(path string, content []byte) error {
+	if err := e.disk.WriteAt(path, content, 0); err != nil {
+		return err
+	}
+	return e.syncPaths(path, filepath.Dir(path), ".")
+}
+
 func (e *engine) saveEpoch(number uint64, tombstoneNames []string) error {
-	path := getEpochPath(number)
 	if _, err := e.disk.ListDirectory(epochDirectory); err != nil {
 		return err
 	}
-	if err := e.disk.WriteAt(path, []byte(strings.Join(tombstoneNames, "\n")), 0); err != nil {
+	if err := e.writeDurableFile(getEpochPath(number), []byte(strings.Join(tombstoneNames, "\n"))); err != nil {
 		return err
-	}
-	for _, synced := range []string{path, epochDirectory, "."} {
-		if err := e.syncPath(synced); err != nil {
-			return err
-		}
 	}
 	e.epoch.savedNumber, e.epoch.startTime = number, time.Now()
 	return nil
 }
 
-// notePeerEpoch takes the status of a peer, and reports whether that peer's disk may be used.
-func (e *engine) notePeerEpoch(peerIndex int, encodedStatus []byte) bool {
-	var status storerpc.Status
-	if json.Unmarshal(encodedStatus, &status) != nil {
-		return false
-	}
+// notePeerEpoch takes the status of a peer. It reports whether this disk may be used, and whether the peer's epoch is too low for its disk to be.
+func (e *engine) notePeerEpoch(peerIndex int, status storerpc.Status) (isConfirmed, isPeerStale bool) {
+	e.lineage.notePeerLineage(peerIndex, status.Lineage)
 	state := &e.epoch
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -128,7 +155,8 @@ func (e *engine) notePeerEpoch(peerIndex int, encodedStatus []byte) bool {
 	isUnrelated := state.isForeign(peerIndex) || state.hasAnswered[1-peerIndex] && !state.hasSuccessor()
 	// Two old disks are a quorum, and may have saved data that the third store lacks.
 	isRestoredPair := state.isConfirmed && status.Epoch > own+staleDistance
-	if (isUnrelated || isRestoredPair) && status.Epoch > own && state.number.CompareAndSwap(own, status.Epoch) {
+	isForked := !state.isConfirmed && slices.Min(state.peerNumbers[:]) >= own+staleDistance && !e.lineage.isIncludedByPeers(e.options.Name)
+	if (isUnrelated || isRestoredPair || isForked) && status.Epoch > own && state.number.CompareAndSwap(own, status.Epoch) {
 		e.logger.Warn("a peer is epochs ahead and may lack this store's data; both will keep all that they have", "peer", e.options.Peers[peerIndex].Name)
 		own = status.Epoch
 		e.journal.checkpointWakeup.notify()
@@ -145,12 +173,13 @@ func (e *engine) notePeerEpoch(peerIndex int, encodedStatus []byte) bool {
 	default:
 		state.isAdmitted.Store(false)
 	}
-	isPeerStale := status.Epoch+staleDistance < own
+	// Two peers of release 0.1.0 are a quorum too.
+	isPeerStale = status.Epoch+staleDistance < own && (!status.IsFirstRelease() || !e.peers[1-peerIndex].isFirstRelease.Load())
 	if isPeerStale && isChanged && status.Epoch > 0 {
 		e.logger.Warn("ignoring a peer whose data directory is too old, until it has emptied that or joined this epoch",
 			"peer", e.options.Peers[peerIndex].Name, "its_epoch", status.Epoch, "epoch", own)
 	}
-	return state.isConfirmed && !isPeerStale
+	return state.isConfirmed, isPeerStale
 }
 
 func listDataDirectories() []string {
@@ -163,7 +192,7 @@ func listDataDirectories() []string {
 
 // emptyDisk deletes what a stale disk holds. The peers have all of it that was not removed. The epoch goes last, so that a crash leaves the disk stale.
 func (s *Store) emptyDisk() error {
-	for _, directory := range append(listDataDirectories(), indexDirectory, bundleDirectory, historyDirectory, epochDirectory) {
+	for _, directory := range append(listDataDirectories(), indexDirectory, bundleDirectory, historyDirectory, lineageDirectory, epochDirectory) {
 		if err := disk.EmptyDirectory(s.disk, directory); err != nil {
 			return err
 		}
@@ -198,10 +227,8 @@ func (e *engine) writeCheckpointAndEpoch() error {
 	if !e.isCaughtUp() || lower < own || lower == own && time.Since(e.epoch.startTime) < e.options.EpochLength {
 		return nil
 	}
-	for _, directory := range listDataDirectories() {
-		if err := e.syncPath(directory); err != nil {
-			return err
-		}
+	if err := e.syncPaths(listDataDirectories()...); err != nil {
+		return err
 	}
 	var names []string
 	if higher <= own+1 {

@@ -24,6 +24,8 @@ type groupState struct {
 	hasJoined atomic.Bool
 	// hasPeerWithOtherGroups is set if the latest status of that peer names several groups.
 	hasPeerWithOtherGroups [2]atomic.Bool
+	// peerGroups are the groups in the last configuration that each peer has reported.
+	peerGroups [2]atomic.Pointer[[]storerpc.Group]
 
 	// engine.mutex protects the remaining fields.
 	saved         storerpc.GroupList
@@ -120,11 +122,33 @@ func (e *engine) checkAppendJoined(operation appendOperation, writerGroupCount u
 }
 
 // notePeerGroups takes the status of a peer, before the view names its incarnation.
-func (e *engine) notePeerGroups(peerIndex int, status []byte) {
+func (e *engine) notePeerGroups(peerIndex int, status storerpc.Status) {
 	if !e.groups.hasJoined.Load() {
-		report, _ := storerpc.DecodeGroupReport(status)
-		e.groups.hasPeerWithOtherGroups[peerIndex].Store(len(report.ListGroups()) > 1)
+		e.groups.hasPeerWithOtherGroups[peerIndex].Store(len(status.ListGroups()) > 1)
 	}
+	if !status.IsFirstRelease() {
+		e.groups.peerGroups[peerIndex].Store(&status.ConfiguredGroups)
+	}
+}
+
+// checkDowngrade keeps a peer of release 0.1.0 from catching up while the configuration of a store of this group lacks a group
+// that has joined. That release uses only its configuration, and would expire the runs whose pins or failures are in the other group.
+// All three files count, because no store can refuse once the last one runs that release.
+func (e *engine) checkDowngrade(peerIndex int) error {
+	if !e.peers[peerIndex].isFirstRelease.Load() {
+		return nil
+	}
+	saved := e.getGroupReport().SavedGroups
+	names := []string{e.options.Name, e.options.Peers[0].Name, e.options.Peers[1].Name}
+	for index, configured := range []*[]storerpc.Group{&e.options.Groups, e.groups.peerGroups[0].Load(), e.groups.peerGroups[1].Load()} {
+		for _, group := range saved.Groups {
+			if saved.RefusesOldClients && configured != nil && !slices.ContainsFunc(*configured, group.IsSameGroup) {
+				return storerpc.CodeDenied.Errorf("the configuration of store %s lacks group %q, so release 0.1.0 would delete pinned runs: "+
+					"correct that file and start that store with the newer release first", names[index], group.Name)
+			}
+		}
+	}
+	return nil
 }
 
 func (e *engine) hasRuns() (hasRuns bool) {

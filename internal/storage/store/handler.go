@@ -45,9 +45,12 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 	case request.Method == storerpc.MethodAppendBatch:
 		e.handleAppendBatch(caller, request.GetGroupCount(), entries, finish)
 	case request.Method == storerpc.MethodGetStatus:
-		response := e.newResponse()
+		response, status := e.newResponse(), e.getStatus()
+		if caller.Role == pki.RoleStore && request.Limit == storerpc.IncludeLineage {
+			status.Lineage = e.getLineage()
+		}
 		var err error
-		response.Payload, err = json.Marshal(e.getStatus())
+		response.Payload, err = json.Marshal(status)
 		finish(response, err)
 	default:
 		e.tasks.running.Go(func() {
@@ -187,11 +190,15 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		defer e.attachGroupReport(response)
 		return e.listObjects(request, response)
 	case storerpc.MethodListChanges:
-		if !slices.Contains(response.View.Peers[:], request.Incarnation) {
+		peerIndex := slices.Index(response.View.Peers[:], request.Incarnation)
+		if peerIndex < 0 {
 			for _, peer := range e.peers {
 				peer.identifyWakeup.notify()
 			}
 			return nil
+		}
+		if err := e.checkDowngrade(peerIndex); err != nil {
+			return err
 		}
 		e.listChanges(e.translateCursor(request, response), response)
 		return e.recoveryErr

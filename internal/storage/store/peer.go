@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,8 @@ type peer struct {
 	isCaughtUp atomic.Bool
 	// hasRepairedLink means that blobs may be missing although nothing has changed on the peer.
 	hasRepairedLink atomic.Bool
+	// isFirstRelease is set if the peer's latest status is of release 0.1.0.
+	isFirstRelease atomic.Bool
 
 	mutex      sync.Mutex
 	requested  map[object.Key]struct{} // objects for which a writer is waiting
@@ -102,12 +105,28 @@ func (e *engine) repeatStep(interval time.Duration, wakeup signal, step func() (
 // only this loop changes it, from answers to requests that it sends one by one.
 func (p *peer) runIdentification() {
 	e := p.engine
-	e.repeatStep(identifyInterval, p.identifyWakeup, func() bool {
-		response, err := p.callPeer(&storerpc.Request{Method: storerpc.MethodGetStatus})
-		if err != nil || !e.notePeerEpoch(p.index, response.Payload) {
+	var lastWarning time.Time
+	// Each epoch needs a new status of both peers, so a longer interval than EpochLength would lengthen the epochs.
+	e.repeatStep(min(identifyInterval, e.options.EpochLength), p.identifyWakeup, func() bool {
+		response, err := p.callPeer(&storerpc.Request{Method: storerpc.MethodGetStatus, Limit: storerpc.IncludeLineage})
+		var status storerpc.Status
+		if err != nil || json.Unmarshal(response.Payload, &status) != nil {
 			return false
 		}
-		e.notePeerGroups(p.index, response.Payload)
+		p.isFirstRelease.Store(status.IsFirstRelease())
+		isConfirmed, isPeerStale := e.notePeerEpoch(p.index, status)
+		if isConfirmed && isPeerStale && status.IsFirstRelease() {
+			err := p.admitFirstRelease(response.View.Own)
+			if isPeerStale = err != nil; isPeerStale && !errors.Is(err, errPeerChanged) && e.ctx.Err() == nil && time.Since(lastWarning) > time.Minute {
+				e.logger.Warn("ignoring a peer whose data directory may be too old", "peer", status.Name, "reason", err)
+				lastWarning = time.Now()
+			}
+		}
+		if !isConfirmed || isPeerStale {
+			return false
+		}
+		e.notePeerGroups(p.index, status)
+		e.lineage.addPeerIncarnation(p.index)
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
 		if view := *e.view.Load(); view.Peers[p.index] != response.View.Own {
@@ -142,6 +161,7 @@ func (p *peer) runAntiEntropy() {
 		p.safeCursor = safeCursor
 		p.mutex.Unlock()
 		if err == nil && p.backlog.isComplete() {
+			e.lineage.addCopiedLineage(p.index, safeCursor)
 			if e.notePeerCopied(p.index, p.backlog.incarnation); !p.isCaughtUp.Swap(true) {
 				e.logger.Info("caught up", "peer", name)
 			}

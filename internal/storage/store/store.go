@@ -190,6 +190,8 @@ func (s *Store) recoverEngine() {
 	}
 	if e.recoveryErr = errors.Join(e.recoverState(errors.Is(s.engine.Load().getIndexError(), lsm.ErrDamaged)), e.loadEpoch()); e.recoveryErr != nil {
 		e.fail(e.recoveryErr)
+	} else if err := e.saveLineage(); err != nil {
+		s.logger.Warn("cannot save the lineage; the next checkpoint retries", "error", err)
 	}
 	s.engine.Store(e)
 	status := e.getStatus()
@@ -285,6 +287,9 @@ func (e *engine) runTasks(ctx context.Context) {
 		case <-e.archiveWakeup:
 			_ = e.archiveObjects() // the next checkpoint reports a failure
 			continue
+		case <-e.lineage.saveWakeup:
+			_ = e.saveLineage() // the next checkpoint reports a failure
+			continue
 		case <-erasures:
 			if e.hasErasures() {
 				_ = e.commitIndex() // the next checkpoint reports a failure
@@ -294,7 +299,7 @@ func (e *engine) runTasks(ctx context.Context) {
 		case <-e.journal.checkpointWakeup:
 		case <-checkpoints.C:
 		}
-		if err := e.writeCheckpointAndEpoch(); err != nil {
+		if err := cmp.Or(e.writeCheckpointAndEpoch(), e.saveLineage()); err != nil {
 			e.logger.Error("checkpoint failed; keeping the journal", "error", err)
 			select {
 			case <-e.ctx.Done():

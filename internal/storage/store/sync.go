@@ -138,3 +138,12 @@ func (e *engine) syncPath(path string) error {
 	defer func() { e.metrics.syncSeconds.Observe(time.Since(start).Seconds()) }()
 	return e.disk.Sync(path)
 }
+
+// syncPaths syncs a few paths concurrently, so that they share a commit of the file system.
+func (e *engine) syncPaths(paths ...string) error {
+	var syncs errgroup.Group
+	for _, path := range paths {
+		syncs.Go(func() error { return e.syncPath(path) })
+	}
+	return syncs.Wait()
+}

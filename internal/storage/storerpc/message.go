@@ -135,7 +135,31 @@ type Status struct {
 	SegmentVersion int `json:"segment_version"`
 	// IsJoining is set while the store refuses data because its group has not joined the others.
 	IsJoining bool `json:"joining"`
+	// Lineage is set only for a peer that requests it.
+	Lineage *Lineage `json:"lineage,omitempty"`
 	GroupReport
+}
+
+// IsFirstRelease reports whether the status is from a store of release 0.1.0.
+func (s Status) IsFirstRelease() bool { return s.WallTime == 0 }
+
+// IncludeLineage is the Limit with which MethodGetStatus sets Status.Lineage.
+const IncludeLineage = 1
+
+// Lineage is a version vector that says whose data a store's disk has had.
+type Lineage struct {
+	Entries []LineageEntry `json:"entries"`
+	// End is the store's latest change. A peer that has copied up to it has had the same data.
+	End ChangeCursor `json:"end"`
+}
+
+// LineageEntry stands for all that one incarnation of a store had at its change Sequence.
+type LineageEntry struct {
+	StoreName   string `json:"store"`
+	Incarnation uint64 `json:"incarnation"`
+	// StartTime orders the incarnations. It is a Unix time in nanoseconds.
+	StartTime int64  `json:"start_time"`
+	Sequence  uint64 `json:"sequence"`
 }
 
 // Encode returns the parts of the request's wire form.

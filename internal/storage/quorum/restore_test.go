@@ -1,0 +1,246 @@
+package quorum_test
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store"
+	"reprise/internal/storage/store/storetest"
+	"reprise/internal/storage/storerpc"
+)
+
+// restoreFixture is a cluster whose first group can change its epoch, its disks and its release.
+type restoreFixture struct {
+	*storetest.Cluster
+	t           *testing.T
+	client      *quorum.Client
+	epochLength time.Duration
+	// isFirstRelease makes the first store and its peers see each other's status as that of release 0.1.0.
+	isFirstRelease atomic.Bool
+	// hasStaleGroups makes the third store start with only its own group.
+	hasStaleGroups bool
+	// These count the requests for changes that the first store has served, and those that it was refused.
+	servedCount, refusedCount atomic.Int64
+}
+
+func newRestoreFixture(t *testing.T, groupCount int) *restoreFixture {
+	f := &restoreFixture{t: t, epochLength: time.Hour}
+	f.Cluster = storetest.StartGroups(t, groupCount, func(index int, options *store.Options) {
+		dialer := storerpc.NewDialer(options.Identity, nil)
+		options.EpochLength, options.Dialer = f.epochLength, func(endpoint quorum.Endpoint) storerpc.Connection {
+			if index != 0 && endpoint.Name != "store1" {
+				return dialer(endpoint)
+			}
+			return firstReleaseConnection{dialer(endpoint), f, index == 0}
+		}
+		if f.hasStaleGroups && index == 2 {
+			options.Groups = options.Groups[:1]
+		}
+	})
+	f.client = f.NewClient(pki.RoleAdmin)
+	return f
+}
+
+type firstReleaseConnection struct {
+	storerpc.Connection
+	fixture     *restoreFixture
+	isFromFirst bool
+}
+
+func (c firstReleaseConnection) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
+	c.Connection.Send(request, func(response *storerpc.Response, err error) {
+		var status storerpc.Status
+		switch {
+		case err != nil || !c.fixture.isFirstRelease.Load():
+		case request.Method == storerpc.MethodGetStatus && json.Unmarshal(response.Payload, &status) == nil:
+			response.Payload, _ = json.Marshal(storerpc.Status{Name: status.Name, Incarnation: status.Incarnation, IsCaughtUp: status.IsCaughtUp})
+		case request.Method != storerpc.MethodListChanges:
+		case !c.isFromFirst && len(response.Objects) > 0:
+			c.fixture.servedCount.Add(1)
+		case response.Code == storerpc.CodeDenied:
+			c.fixture.refusedCount.Add(1)
+		}
+		onResponse(response, err)
+	})
+}
+
+func (f *restoreFixture) stopGroup() {
+	for index := range quorum.GroupSize {
+		f.StopStore(index)
+	}
+}
+
+func (f *restoreFixture) restartGroup(epochLength time.Duration) {
+	f.stopGroup()
+	f.epochLength = epochLength
+	for index := range quorum.GroupSize {
+		f.StartStore(index)
+	}
+	f.WaitUntilCaughtUp()
+}
+
+func (f *restoreFixture) saveRun(name string) {
+	requireSuccess(f.t, f.client.PutRecord(f.t.Context(), name, "record", nil))
+	f.WaitUntilReplicated()
+}
+
+// removeAndForget returns once the stores have forgotten the removal of a run, which takes five epochs.
+func (f *restoreFixture) removeAndForget(name string) {
+	records := []object.Info{getRun(f.t, f.client, name).Records[0].Info}
+	requireSuccess(f.t, f.client.Remove(f.t.Context(), name))
+	f.WaitUntilReplicated()
+	f.restartGroup(20 * time.Millisecond)
+	f.WaitUntil("the removal is forgotten", func() bool {
+		removed, err := f.client.SelectRemoved(f.t.Context(), records)
+		return err == nil && len(removed) == 0
+	})
+	f.restartGroup(time.Hour)
+	f.WaitUntilReplicated()
+}
+
+// copyDirectory keeps the files of destination that source lacks.
+func (f *restoreFixture) copyDirectory(source, destination string) {
+	if output, err := exec.CommandContext(f.t.Context(), "cp", "-a", source+"/.", destination).CombinedOutput(); err != nil {
+		f.t.Fatalf("copy %s: %v: %s", source, err, output)
+	}
+}
+
+func (f *restoreFixture) createBackups() (backups []string) {
+	f.stopGroup()
+	for index := range quorum.GroupSize {
+		backups = append(backups, f.t.TempDir())
+		f.copyDirectory(f.GetDirectory(index), backups[index])
+	}
+	f.restartGroup(time.Hour)
+	return backups
+}
+
+// restoreBackups replaces the directories of the first len(backups) stores, and leaves those stopped.
+func (f *restoreFixture) restoreBackups(backups []string) {
+	for index, backup := range backups {
+		f.EraseStore(index)
+		f.copyDirectory(backup, f.GetDirectory(index))
+	}
+}
+
+func TestLaterBackupsOnTwoStoresDoNotEmptyTheThird(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	f.saveRun("first")
+	older := f.createBackups()
+	f.saveRun("removed")
+	f.removeAndForget("removed")
+	f.saveRun("second")
+	newer := f.createBackups()
+	f.restoreBackups(older)
+	f.restartGroup(time.Hour)
+	f.saveRun("third")
+	f.restoreBackups(newer[:2])
+	f.restartGroup(time.Hour)
+	requireRunNames(t, f.Cluster, f.client, "first", "second", "third")
+}
+
+func TestBackupThatIsExtractedInPlaceRevivesNothing(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	f.saveRun("removed")
+	backups := f.createBackups()
+	f.removeAndForget("removed")
+	f.saveRun("kept")
+	f.StopStore(0)
+	f.copyDirectory(backups[0], f.GetDirectory(0))
+	f.StartStore(0)
+	requireRunNames(t, f.Cluster, f.client, "kept")
+
+	// Backups on all stores are merged with what those have.
+	f.stopGroup()
+	for index, backup := range backups {
+		f.copyDirectory(backup, f.GetDirectory(index))
+	}
+	f.restartGroup(time.Hour)
+	requireRunNames(t, f.Cluster, f.client, "kept", "removed")
+}
+
+func TestBackupIsEmptiedAfterEveryDiskWasReplaced(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	f.saveRun("removed")
+	f.saveRun("kept")
+	backups := f.createBackups()
+	for index := range quorum.GroupSize {
+		f.EraseStore(index)
+		f.StartStore(index)
+		f.WaitUntilCaughtUp()
+	}
+	f.removeAndForget("removed")
+	f.restoreBackups(backups[:1])
+	f.StartStore(0)
+	requireRunNames(t, f.Cluster, f.client, "kept")
+}
+
+func TestUpgradedDiskSavesItsHistoryBeforeItsFirstEpoch(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	f.saveRun("run")
+	f.stopGroup()
+	directory := f.GetDirectory(0)
+	requireSuccess(t, errors.Join(os.RemoveAll(filepath.Join(directory, "epochs")), os.RemoveAll(filepath.Join(directory, "histories"))))
+	f.StartStore(0) // without a peer, it saves no epoch
+	_, err := os.Stat(filepath.Join(directory, "histories", "0000000000000001"))
+	requireSuccess(t, err)
+}
+
+func TestStoreOfTheFirstReleaseIsUsedUnlessItsDiskIsStale(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	f.saveRun("removed")
+	f.saveRun("kept")
+	backups := f.createBackups()
+	f.removeAndForget("removed")
+	f.restoreBackups(backups[:1])
+	f.isFirstRelease.Store(true)
+	f.StartStore(0)
+	f.WaitUntil("the peers have examined the backup repeatedly", func() bool { return f.servedCount.Load() > 4 })
+	if f.GetStatus(0).IsCaughtUp || !getRun(t, restrictToStore(t, f.client, 1), "removed").IsEmpty() {
+		t.Fatal("the peers use a stale backup")
+	}
+
+	f.EraseStore(0)
+	f.StartStore(0)
+	requireRunNames(t, f.Cluster, f.client, "kept")
+
+	// After a restart it has the only copy of a run.
+	f.StopStore(2)
+	requireSuccess(t, f.client.PutRecord(t.Context(), "later", "record", nil))
+	f.EraseStore(1)
+	f.restartGroup(time.Hour)
+	requireRunNames(t, f.Cluster, f.client, "kept", "later")
+}
+
+func TestStoreOfTheFirstReleaseCatchesUpOnlyIfEveryFileHasAllGroups(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 2)
+	f.WaitUntilReplicated()
+	f.hasStaleGroups = true
+	f.restartGroup(time.Hour)
+	f.EraseStore(0)
+	f.isFirstRelease.Store(true)
+	f.StartStore(0)
+	f.WaitUntil("the store is refused or caught up", func() bool { return f.refusedCount.Load() > 2 || f.GetStatus(0).IsCaughtUp })
+	if f.GetStatus(0).IsCaughtUp {
+		t.Fatal("the store has caught up although the third store's configuration lacks a group")
+	}
+	f.hasStaleGroups = false
+	f.StopStore(2)
+	f.StartStore(2)
+	f.WaitUntilCaughtUp()
+}

@@ -1,0 +1,186 @@
+package store
+
+// Restoring backups on two or three stores forks a group's history, so peers that are epochs ahead in it may never have had a disk's data.
+// Each disk therefore keeps a version vector, its lineage: for each incarnation of a store of the group, the change up to which the disk
+// has had all that the incarnation had. Saved data on this disk was also on a peer, whose incarnation is in the lineage.
+// The disk is emptied only if the peers' lineages include those entries.
+//
+// A store reports an entry of its own only once that is durable, so the loss of one disk leaves no entry that both other disks lack.
+
+import (
+	"cmp"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"reprise/internal/storage/disk"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+const (
+	// lineageDirectory has one lineageFile, and more after a crash or a restore.
+	lineageDirectory = "lineage"
+	// maxLineageLength bounds a lineage. A disk that has missed about that many starts of stores is kept.
+	maxLineageLength = 1024
+	// comparedEntryCount is the number of a disk's latest entries that the peers must have. They may have dropped earlier ones.
+	comparedEntryCount = 64
+)
+
+// lineageFile is stored as JSON, followed by a CRC-32C.
+type lineageFile struct {
+	Entries []storerpc.LineageEntry `json:"entries"`
+	// EpochNames are the files that epochDirectory had.
+	EpochNames []string `json:"epoch_names"`
+}
+
+type lineageState struct {
+	saveWakeup signal
+
+	mutex sync.Mutex
+	// entries has the latest incarnation first, and is replaced instead of modified.
+	entries      []storerpc.LineageEntry
+	peerLineages [2]storerpc.Lineage
+
+	// Only recovery and the checkpoint loop use the remaining fields.
+	saved     lineageFile
+	own       storerpc.LineageEntry
+	saveCount uint64
+}
+
+// mergeLineages returns the highest entry of each incarnation.
+func mergeLineages(first, second []storerpc.LineageEntry) []storerpc.LineageEntry {
+	merged := slices.Concat(first, second)
+	slices.SortFunc(merged, func(a, b storerpc.LineageEntry) int {
+		return cmp.Or(cmp.Compare(b.StartTime, a.StartTime), cmp.Compare(a.Incarnation, b.Incarnation), cmp.Compare(b.Sequence, a.Sequence))
+	})
+	merged = slices.CompactFunc(merged, func(a, b storerpc.LineageEntry) bool { return a.Incarnation == b.Incarnation })
+	return merged[:min(len(merged), maxLineageLength)]
+}
+
+// loadLineage merges the intact files. It returns the EpochNames of the one with the highest epoch.
+func (e *engine) loadLineage() (epochNames []string, err error) {
+	names, err := e.disk.ListDirectory(lineageDirectory)
+	state := &e.lineage
+	for _, name := range names {
+		content, _ := disk.ReadFile(e.disk, lineageDirectory+"/"+name) // the checksum detects a failure
+		var file lineageFile
+		if size := len(content) - 4; size <= 0 || object.Checksum(content[:size]) != binary.LittleEndian.Uint32(content[size:]) || json.Unmarshal(content[:size], &file) != nil {
+			continue
+		}
+		state.entries = mergeLineages(state.entries, file.Entries)
+		if len(epochNames) == 0 || len(file.EpochNames) > 0 && slices.Max(file.EpochNames) > slices.Max(epochNames) {
+			epochNames = file.EpochNames
+		}
+	}
+	state.own = storerpc.LineageEntry{StoreName: e.options.Name, Incarnation: e.view.Load().Own, StartTime: time.Now().UnixNano()}
+	if len(state.entries) > 0 { // the clock may be behind
+		state.own.StartTime = max(state.own.StartTime, state.entries[0].StartTime+1)
+	}
+	return epochNames, ignoreFull(err)
+}
+
+// saveLineage makes the lineage durable, with this incarnation's latest change, unless nothing has changed or the disk is full.
+func (e *engine) saveLineage() error {
+	state := &e.lineage
+	current := e.getLineage()
+	state.own.Sequence = current.End.Sequence
+	epochNames, err := e.disk.ListDirectory(epochDirectory)
+	file := lineageFile{Entries: mergeLineages(current.Entries, []storerpc.LineageEntry{state.own}), EpochNames: epochNames}
+	if err != nil || slices.Equal(file.Entries, state.saved.Entries) && slices.Equal(file.EpochNames, state.saved.EpochNames) {
+		return ignoreFull(err)
+	}
+	previousNames, err := e.disk.ListDirectory(lineageDirectory)
+	if err == nil {
+		err = e.writeLineageFile(file)
+	}
+	if err != nil {
+		return ignoreFull(err)
+	}
+	state.mutex.Lock()
+	state.entries, state.saved = mergeLineages(state.entries, file.Entries), file
+	state.mutex.Unlock()
+	for _, name := range previousNames {
+		err = cmp.Or(err, e.disk.Remove(lineageDirectory+"/"+name))
+	}
+	return err
+}
+
+func (e *engine) writeLineageFile(file lineageFile) error {
+	state := &e.lineage
+	state.saveCount++
+	path := fmt.Sprintf("%s/%016x-%d", lineageDirectory, state.own.Incarnation, state.saveCount)
+	content, _ := json.Marshal(file) // cannot fail for this type
+	var err error
+	if !slices.Equal(file.EpochNames, state.saved.EpochNames) { // a deleted epoch file must not reappear after a power loss
+		err = e.syncPath(epochDirectory)
+	}
+	if err == nil {
+		err = e.writeDurableFile(path, appendChecksum(content))
+	}
+	if err != nil {
+		_ = e.disk.Remove(path) // loadLineage ignores an incomplete file
+	}
+	return err
+}
+
+func (e *engine) getLineage() *storerpc.Lineage {
+	e.lineage.mutex.Lock()
+	entries := e.lineage.entries
+	e.lineage.mutex.Unlock()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return &storerpc.Lineage{Entries: entries, End: changeCursor{Incarnation: e.view.Load().Own, Sequence: e.changes.lastSequence}}
+}
+
+// notePeerLineage takes the lineage in a peer's status, which is nil from an earlier release.
+func (s *lineageState) notePeerLineage(peerIndex int, lineage *storerpc.Lineage) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.peerLineages[peerIndex] = *cmp.Or(lineage, &storerpc.Lineage{})
+}
+
+// addPeerIncarnation precedes the first confirmation that names the peer's present incarnation.
+func (s *lineageState) addPeerIncarnation(peerIndex int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, entry := range s.peerLineages[peerIndex].Entries {
+		if entry.Sequence = 0; entry.Incarnation == s.peerLineages[peerIndex].End.Incarnation {
+			s.addEntriesLocked([]storerpc.LineageEntry{entry})
+		}
+	}
+}
+
+// addCopiedLineage takes over the peer's lineage if this disk has its changes up to the end of that.
+func (s *lineageState) addCopiedLineage(peerIndex int, copied changeCursor) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if lineage := &s.peerLineages[peerIndex]; copied.Incarnation == lineage.End.Incarnation && copied.Sequence >= lineage.End.Sequence {
+		s.addEntriesLocked(lineage.Entries)
+		lineage.End = changeCursor{} // so that later passes skip it
+	}
+}
+
+func (s *lineageState) addEntriesLocked(entries []storerpc.LineageEntry) {
+	previous := s.entries
+	s.entries = mergeLineages(previous, entries)
+	if !slices.EqualFunc(previous, s.entries, func(a, b storerpc.LineageEntry) bool { return a.Incarnation == b.Incarnation }) {
+		s.saveWakeup.notify()
+	}
+}
+
+// isIncludedByPeers reports whether the peers have had what this disk has had from other stores than ownName.
+func (s *lineageState) isIncludedByPeers(ownName string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	included := mergeLineages(s.peerLineages[0].Entries, s.peerLineages[1].Entries)
+	required := slices.DeleteFunc(slices.Clone(s.entries), func(entry storerpc.LineageEntry) bool { return entry.StoreName == ownName })
+	return !slices.ContainsFunc(required[:min(len(required), comparedEntryCount)], func(entry storerpc.LineageEntry) bool {
+		return !slices.ContainsFunc(included, func(other storerpc.LineageEntry) bool {
+			return other.Incarnation == entry.Incarnation && other.Sequence >= entry.Sequence
+		})
+	})
+}
