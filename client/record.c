@@ -7,7 +7,25 @@ void write_event(struct record_thread *thread, int kind, int call, int argument_
   end_record(thread);
 }
 
-static void record_call(struct record_thread *thread) {
+// Some versions of glibc implement fstat with newfstatat.
+static bool is_preparatory(const struct call *call) {
+  return call->spec->flags & FLAG_PREPARATORY ||
+         (call->number == SYS_newfstatat && call->arguments[3] & AT_EMPTY_PATH);
+}
+
+// Returns whether the call is made before the handler of a signal that is already deferred.
+static bool precedes_handler(const struct call *call) {
+  return call->spec->flags & FLAG_BLOCKING || is_preparatory(call) || call->number == CALL_PREEMPT;
+}
+
+static OUT_OF_LINE bool is_handler_next(const struct frame *frame) {
+  struct call call;
+  decode_call(frame, &call);
+  return !precedes_handler(&call);
+}
+
+// Returns whether the call may prepare a wait.
+static bool record_call(struct record_thread *thread) {
   struct call call;
   decode_call(&thread->base.frame, &call);
   const struct call_spec *spec = call.spec;
@@ -19,6 +37,7 @@ static void record_call(struct record_thread *thread) {
   if (spec->flags & FLAG_DAEMON && !is_link_final)
     replace_link_in_child();
   thread->is_sending = spec->flags & FLAG_SEND;
+  thread->interrupting_signals = precedes_handler(&call) ? ~0ul : 0;
   if (is_access) {
     begin_record(thread, KIND_ENTRY, call.number, spec->argument_count, call.arguments, 0, true);
     visit_buffers(&thread->base, &call, DIRECTION_IN, write_piece);
@@ -55,6 +74,10 @@ static void record_call(struct record_thread *thread) {
       call.arguments[1] == TRACE_ME && !call.result)
     stop_recording(thread);
   finish_call(&thread->base, &call);
+  if (call.number == CALL_PREEMPT || call.number == CALL_RESUME)
+    return !(thread->base.frame.state & FRAME_INTERRUPTED); // at a step of hooks.c
+  return call.result == -EAGAIN || call.result == -EINPROGRESS ||
+         (is_preparatory(&call) && call.result != -ERRNO_RESTART && call.result != -EINTR);
 }
 
 // Records a call that the loader makes on behalf of a program that has not started.
@@ -83,13 +106,15 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
     bool is_interruption = number == CALL_PREEMPT || number == CALL_FAULT;
     // The call of a patched instruction could not be restarted after a handler.
     bool is_at_site = base->frame.state & FRAME_INTERRUPTED && number != CALL_RESUME;
+    bool may_prepare_wait = false;
     if (thread->process->is_handoff_requested && !is_interruption)
       yield_run_lock(thread);
-    if (thread->pending_signal && !is_interruption && !is_at_site) {
+    if (thread->pending_signal && !is_interruption && !is_at_site &&
+        is_handler_next(&base->frame)) {
       deliver_signal(thread, false);
     } else {
       is_parallel_function = number == CALL_PARALLEL && base->frame.arguments[0];
-      record_call(thread);
+      may_prepare_wait = record_call(thread);
     }
     // Other threads run between the two events.
     if (number == CALL_PREEMPT) {
@@ -97,6 +122,8 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
       base->frame.state |= FRAME_PENDING;
     }
     base->step_count = thread->has_overrun = 0;
+    if (may_prepare_wait && (!thread->pending_signal || skip_boundary(thread, number)))
+      continue;
     for (; thread->pending_signal; is_parallel_function = false)
       deliver_signal(thread, true);
   } while (base->frame.state & FRAME_PENDING);

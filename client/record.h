@@ -40,6 +40,11 @@ struct process {
   int kept_descriptor;                 // the first of them, or 0; see record_isolation.c
 };
 
+// A call or step at which a signal stayed deferred; see skip_boundary.
+struct boundary {
+  uint32_t hash, cpu_time;
+};
+
 struct record_thread {
   struct thread base;
   struct process *process;
@@ -66,9 +71,14 @@ struct record_thread {
   bool is_parallel;  // it executes the script without the run lock
   bool is_strict;    // in seccomp's strict mode
   int preempt_timer; // its ID plus 1 while a signal is deferred, and otherwise 0
+  uint64_t
+      interrupting_signals; // if deferred, they interrupt the current call and do not precede it
+  volatile bool was_call_interrupted; // by the deferred signal, in the kernel
+  int skipped_count;                  // the valid elements of skipped_boundaries
 
   struct record_thread *next;
   volatile uint32_t is_in_use; // the kernel clears it when the thread no longer runs in this memory
+  struct boundary skipped_boundaries[MAX_SKIPPED_BOUNDARY_COUNT];
   char *scratch;
   size_t scratch_size;
   struct process own_process; // used by the first thread of a process
@@ -168,6 +178,8 @@ void initialize_signals(struct record_thread *thread);
 long invoke_exec(struct record_thread *thread, long number, const uint64_t *arguments);
 long set_signal_mask(struct record_thread *thread, uint64_t mask);
 void deliver_signal(struct record_thread *thread, bool is_after_call);
+bool skip_boundary(struct record_thread *thread, uint32_t number);
+long invoke_interrupted(struct record_thread *thread, long number, const uint64_t *arguments);
 void set_pending_signal(struct record_thread *thread, int number);
 void request_preemption(int thread_id);
 void stop_recording(struct record_thread *thread);

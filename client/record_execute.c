@@ -36,10 +36,10 @@ int64_t read_clock(clockid_t clock) {
 long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments) {
   long result;
   do {
-    thread->has_caught_signal = false;
+    thread->has_caught_signal = thread->was_call_interrupted = false;
     result = invoke_cancellable(number, arguments, &thread->pending_signal);
   } while (result == -EINTR && thread->has_caught_signal && !thread->pending_signal);
-  return result;
+  return result == -ERRNO_RESTART ? invoke_interrupted(thread, number, arguments) : result;
 }
 
 // Uses the registers, because call->number may be CALL_UNSUPPORTED.

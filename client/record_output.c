@@ -56,9 +56,13 @@ long execute_write(struct record_thread *thread, struct call *call) {
       long result = invoke_for_script(
           thread, SYS_futex,
           ARGUMENTS(&stream->lock, FUTEX_WAIT, OUTPUT_CONTENDED, &TIMESPEC(ring->output_timeout)));
-      if (result == -EINTR || result == -ERRNO_RESTART)
-        return -ERRNO_RESTART;
-      if (result && result != -EAGAIN)
+      if (result == -ERRNO_RESTART)
+        return result;
+      // A signal interrupts the write only if that waits too.
+      if (result == -EINTR)
+        result = INVOKE(SYS_futex, &stream->lock, FUTEX_WAIT, OUTPUT_CONTENDED,
+                        &TIMESPEC(ring->output_timeout));
+      if (result && result != -EAGAIN && result != -EINTR)
         break;
     }
   thread->output_interval[0] = read_clock(CLOCK_MONOTONIC);

@@ -3,6 +3,11 @@
 // The kernel runs handle_signal for every signal that the script handles. It keeps one
 // signal per thread and blocks the others, which stay pending in the kernel. A thread
 // that then makes no call is preempted, as one that keeps another thread waiting is.
+//
+// An interpreter's handler only sets a flag, which it has checked for the last time when it makes a
+// blocking call. So a deferred signal interrupts that call, as if it had arrived a little later.
+// For the same reason it stays deferred at the calls and steps that may prepare a wait.
+//
 // Signals that kill the process are caught too, only to note the exit status.
 // The shim needs the RESERVED_SIGNALS itself, so the kernel does not know that the script blocks or
 // ignores them.
@@ -22,14 +27,90 @@ void request_preemption(int thread_id) {
       &(siginfo_t){.si_signo = PREEMPT_SIGNAL, .si_code = SI_QUEUE, .si_int = PREEMPT_VALUE});
 }
 
-static void start_preempt_timer(struct record_thread *thread) {
+// Makes *timer send PREEMPT_SIGNAL to thread, and creates it if it is 0. It is the ID plus 1.
+// Returns false if the kernel has no timer, as when RLIMIT_SIGPENDING is exhausted.
+static bool start_timer(struct record_thread *thread, int *timer, clockid_t clock, int64_t delay,
+                        int64_t interval) {
   struct sigevent event = {.sigev_value.sival_int = PREEMPT_VALUE,
                            .sigev_signo = PREEMPT_SIGNAL,
                            .sigev_notify = SIGEV_THREAD_ID,
                            ._sigev_un._tid = thread->id};
-  struct itimerspec timeouts = {TIMESPEC(ring->preempt_after), TIMESPEC(ring->time_slice)};
-  if (!INVOKE(SYS_timer_create, CLOCK_THREAD_CPUTIME_ID, &event, &thread->preempt_timer))
-    INVOKE(SYS_timer_settime, thread->preempt_timer++, 0, &timeouts);
+  struct itimerspec timeouts = {TIMESPEC(interval), TIMESPEC(delay)};
+  int id;
+  // A signal handler may create the timer in between.
+  if (!*timer && !INVOKE(SYS_timer_create, clock, &event, &id) &&
+      !__sync_bool_compare_and_swap(timer, 0, id + 1))
+    INVOKE(SYS_timer_delete, id);
+  return *timer && !INVOKE(SYS_timer_settime, *timer - 1, 0, &timeouts);
+}
+
+static bool start_preempt_timer(struct record_thread *thread, int64_t delay) {
+  return start_timer(thread, &thread->preempt_timer, CLOCK_THREAD_CPUTIME_ID, delay,
+                     ring->preempt_after);
+}
+
+// Other threads may rely on the handler of such a signal having run.
+static bool is_signal_internal(const struct record_thread *thread) {
+  const siginfo_t *info = &thread->pending_info;
+  return info->si_code <= 0 && info->si_code != SI_TIMER &&
+         (uint32_t)info->si_pid == thread->process->chunk->pid;
+}
+
+static bool can_interrupt_call(const struct record_thread *thread) {
+  return thread->interrupting_signals & thread->process->handled_signals &
+         SIGNAL_BIT(thread->pending_signal);
+}
+
+// Returns whether the deferred signal stays deferred after a call or step that may prepare a wait.
+// One that the thread reaches again after MAX_PREPARATION_TIME has led to no wait.
+OUT_OF_LINE bool skip_boundary(struct record_thread *thread, uint32_t number) {
+  const struct frame *frame = &thread->base.frame;
+  struct boundary *first = thread->skipped_boundaries, *end = first + thread->skipped_count;
+  if (thread->skipped_count == MAX_SKIPPED_BOUNDARY_COUNT || !can_interrupt_call(thread) ||
+      is_signal_internal(thread))
+    return false;
+  *end = (struct boundary){(frame->stack_pointer * 31 + frame->return_address) * 1021 + number,
+                           read_clock(CLOCK_THREAD_CPUTIME_ID)};
+  while (first->hash != end->hash)
+    first++;
+  thread->skipped_count += first == end;
+  if (end->cpu_time - first->cpu_time > MAX_PREPARATION_TIME)
+    return false;
+  return start_preempt_timer(thread, number < CALL_SIGNAL ? ring->time_slice : INTERRUPT_INTERVAL);
+}
+
+// Returns the signals that are deferred, or that are pending in the kernel only for that reason.
+static uint64_t get_deferred_signals(const struct record_thread *thread, uint64_t mask) {
+  uint64_t signals = 0;
+  INVOKE(SYS_rt_sigpending, &signals, sizeof signals);
+  return (signals & thread->process->handled_signals & ~mask) | SIGNAL_BIT(thread->pending_signal);
+}
+
+static bool should_restart_call(const struct record_thread *thread) {
+  uint64_t signals = get_deferred_signals(thread, thread->mask);
+  for (int number = 1; number < SIGNAL_COUNT; number++)
+    if (signals & SIGNAL_BIT(number) && !(thread->process->actions[number].flags & SA_RESTART))
+      return false;
+  return true;
+}
+
+// Makes a call although a signal is deferred. If the call waits, a timer interrupts it in place of
+// that signal.
+OUT_OF_LINE long invoke_interrupted(struct record_thread *thread, long number,
+                                    const uint64_t *arguments) {
+  int timer = 0;
+  // A short wait for another thread may prepare a longer one.
+  int64_t delay =
+      number == SYS_futex && !is_signal_internal(thread) ? ring->preempt_after : INTERRUPT_INTERVAL;
+  if (thread->was_call_interrupted || !can_interrupt_call(thread) ||
+      !start_timer(thread, &timer, CLOCK_MONOTONIC, delay, delay))
+    return -ERRNO_RESTART;
+  long result;
+  do
+    result = invoke_cancellable(number, arguments, &(int){0});
+  while (result == -ERRNO_RESTART && !thread->was_call_interrupted);
+  INVOKE(SYS_timer_delete, timer - 1);
+  return result;
 }
 
 // Returns the top of the script's alternate stack if an action with flags would switch to it, and
@@ -66,22 +147,42 @@ void set_pending_signal(struct record_thread *thread, int number) {
   ADD(thread->process->deferred_counts[EXCHANGE(thread->pending_signal, number)], -1);
 }
 
-// A signal that arrives as a call returns is delivered at once, and needs no timer.
-static void defer_signal(struct record_thread *thread, siginfo_t *info,
+// Ends an invoke_cancellable that has not made its call, or whose call the kernel would restart.
+static void cancel_call(struct record_thread *thread, uint64_t *registers) {
+  for (int distance = 2; distance <= 4; distance += 2) {
+    if (!is_cancel_marker(registers[REG_RIP] + distance))
+      continue;
+    thread->was_call_interrupted = registers[REG_RCX];
+    registers[REG_RIP] += distance;
+    if (thread->was_call_interrupted && thread->interrupting_signals &&
+        !should_restart_call(thread))
+      registers[REG_RAX] = -EINTR;
+    else
+      registers[REG_RCX] = 0;
+  }
+}
+
+// Returns only if the thread is in the shim.
+static void preempt_script(struct record_thread *thread, struct signal_frame *context) {
+  uint64_t flags = thread->alternate_stack.ss_size >= MIN_PREEMPT_STACK_SIZE ? SA_ONSTACK : 0;
+  if (thread->pending_signal)
+    flags = thread->process->actions[thread->pending_signal].flags;
+  if (thread->base.is_in_script && !is_shim_address(context->registers[REG_RIP]))
+    interrupt_script(context, find_alternate_top(thread, flags, context->registers[REG_RSP]),
+                     CALL_PREEMPT, 0);
+}
+
+// A signal that arrives as a call returns is delivered at once, and needs no timer. Returns false
+// if the signal needs one and has none.
+static bool defer_signal(struct record_thread *thread, siginfo_t *info,
                          struct signal_frame *context) {
   uint64_t *registers = context->registers;
   context->mask |= (thread->process->handled_signals | SIGNAL_BIT(info->si_signo)) &
                    ~(FAULT_SIGNALS | RESERVED_SIGNALS);
   thread->pending_info = *info;
   set_pending_signal(thread, info->si_signo);
-  for (int distance = 2; distance <= 4; distance += 2) {
-    if (!is_cancel_marker(registers[REG_RIP] + distance))
-      continue;
-    registers[REG_RIP] += distance;
-    registers[REG_RCX] = 0;
-  }
-  if (!is_cancel_marker(registers[REG_RIP]) && !thread->preempt_timer)
-    start_preempt_timer(thread);
+  cancel_call(thread, registers);
+  return is_cancel_marker(registers[REG_RIP]) || start_preempt_timer(thread, ring->time_slice);
 }
 
 void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
@@ -99,15 +200,14 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
   thread->has_caught_signal = true;
 
   if (number == PREEMPT_SIGNAL && info->si_code < 0 && info->si_int == PREEMPT_VALUE) {
-    uint64_t flags = thread->alternate_stack.ss_size >= MIN_PREEMPT_STACK_SIZE ? SA_ONSTACK : 0;
     if (thread->pending_signal)
-      flags = actions[thread->pending_signal].flags;
+      cancel_call(thread, context->registers);
     // A slow page fault counts as CPU time too, so the thread gets until the next request to reach
     // a step.
     if (!EXCHANGE(thread->has_overrun, true))
       REQUEST_STEP_PREEMPTION(thread);
-    else if (thread->base.is_in_script && !is_shim_address(context->registers[REG_RIP]))
-      interrupt_script(context, find_alternate_top(thread, flags, stack_pointer), CALL_PREEMPT, 0);
+    else
+      preempt_script(thread, context);
   } else if ((is_forced && (is_blocked || handler <= IGNORE_ACTION)) ||
              (is_fault && !thread->base.is_in_script)) {
     terminate_by_signal(thread, number, context);
@@ -124,8 +224,8 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
   } else if (is_blocked || handler != IGNORE_ACTION) {
     if (is_blocked || thread->pending_signal)
       postpone_signal(thread, info, context);
-    else
-      defer_signal(thread, info, context);
+    else if (!defer_signal(thread, info, context))
+      preempt_script(thread, context);
   }
 }
 
@@ -133,6 +233,8 @@ static void apply_action(struct process *process, int number) {
   const struct action *action = &process->actions[number];
   uint64_t bit = SIGNAL_BIT(number),
            kernel_flags = action->flags & (SA_RESTART | SA_NOCLDSTOP | SA_NOCLDWAIT);
+  if (number == PREEMPT_SIGNAL)
+    kernel_flags |= SA_RESTART; // cancel_call decides
   process->handled_signals = action->handler > IGNORE_ACTION ? process->handled_signals | bit
                                                              : process->handled_signals & ~bit;
   bool is_caught = action->handler > IGNORE_ACTION ||
@@ -153,7 +255,7 @@ void initialize_signals(struct record_thread *thread) {
       INVOKE(SYS_rt_sigaction, number, 0, action, 8);
     else
       install_handler(number, 0, ~0ul, action);
-    if (action->handler == IGNORE_ACTION || number == SIGSYS)
+    if (action->handler == IGNORE_ACTION || number == SIGSYS || number == PREEMPT_SIGNAL)
       apply_action(thread->process, number);
   }
   INVOKE(SYS_rt_sigprocmask, SIG_UNBLOCK, &(uint64_t){RESERVED_SIGNALS}, &thread->mask, 8);
@@ -206,6 +308,9 @@ OUT_OF_LINE long execute_sigaction(struct record_thread *thread, struct call *ca
   if (number < 1 || number >= SIGNAL_COUNT || arguments[3] != 8 ||
       (arguments[1] && SIGNAL_BIT(number) & UNCATCHABLE_SIGNALS))
     return -EINVAL;
+  thread->interrupting_signals &= ~SIGNAL_BIT(number);
+  if (thread->pending_signal == number)
+    return -ERRNO_RESTART;
   struct action *current = &thread->process->actions[number], previous = *current, action;
   if (arguments[1]) {
     if (copy_checked(&action, (void *)arguments[1], sizeof action) < 0)
@@ -226,6 +331,18 @@ OUT_OF_LINE long execute_sigaction(struct record_thread *thread, struct call *ca
   return copy_result(arguments[2], &previous, sizeof previous);
 }
 
+// Gives the kernel thread->mask while a signal stays deferred. Returns false if that mask blocks a
+// signal that has arrived under the previous one.
+static OUT_OF_LINE bool set_deferring_mask(struct record_thread *thread, uint64_t previous) {
+  if (!can_interrupt_call(thread) || get_deferred_signals(thread, previous) & thread->mask)
+    return false;
+  uint64_t mask = thread->mask | (thread->process->handled_signals & ~FAULT_SIGNALS);
+  set_kernel_mask(mask & ~RESERVED_SIGNALS, NULL);
+  if (get_deferred_signals(thread, thread->mask) & previous) // the call has unblocked one
+    thread->interrupting_signals = 0;
+  return true;
+}
+
 long execute_sigprocmask(struct record_thread *thread, struct call *call) {
   const uint64_t *arguments = call->arguments;
   uint32_t operation = arguments[0];
@@ -237,7 +354,8 @@ long execute_sigprocmask(struct record_thread *thread, struct call *call) {
       return -EFAULT;
     if (operation != SIG_SETMASK)
       mask = operation == SIG_BLOCK ? previous | mask : previous & ~mask;
-    if (set_signal_mask(thread, mask)) {
+    thread->interrupting_signals &= ~previous; // the handler of an unblocked signal runs at once
+    if (set_signal_mask(thread, mask) && !set_deferring_mask(thread, previous)) {
       thread->mask = previous;
       return -ERRNO_RESTART;
     }
@@ -278,9 +396,11 @@ OUT_OF_LINE long execute_masked_wait(struct record_thread *thread, struct call *
                           : call->number == SYS_pselect6
                               ? read_integer(call->arguments[5], sizeof(void *))
                               : call->arguments[4];
+  uint64_t mask = read_integer(mask_address, sizeof mask);
+  thread->interrupting_signals &= ~mask;
   long result = invoke_call(thread);
   if (result == -EINTR && thread->pending_signal && mask_address)
-    thread->mask_change = thread->mask ^ read_integer(mask_address, sizeof thread->mask);
+    thread->mask_change = thread->mask ^ mask;
   return result;
 }
 
@@ -314,7 +434,7 @@ OUT_OF_LINE void deliver_signal(struct record_thread *thread, bool is_after_call
       apply_action(thread->process, number);
     }
   }
-  thread->mask_change = thread->preempt_timer = 0;
+  thread->mask_change = thread->preempt_timer = thread->skipped_count = 0;
   set_pending_signal(thread, 0);
   set_signal_mask(thread, mask);
 }

@@ -1,7 +1,7 @@
 package event
 
 // Flags say how the shim treats a call.
-type Flags uint16
+type Flags uint32
 
 // The flags of a Spec.
 const (
@@ -19,10 +19,11 @@ const (
 	FlagAdded                             // FlagUnsupported without FeatureAddedCalls
 
 	// Only the shim's table has these.
-	FlagDaemon // typical of a program that keeps running; see client/record_identity.c
-	FlagMemory // changes the address space
-	FlagFork   // copies the address space
-	FlagStrict // allowed in seccomp's strict mode
+	FlagDaemon      // typical of a program that keeps running; see client/record_identity.c
+	FlagMemory      // changes the address space
+	FlagFork        // copies the address space
+	FlagStrict      // allowed in seccomp's strict mode
+	FlagPreparatory // may lie between a program's check for signals and its wait; see client/record_signals.c
 )
 
 // Direction says when a buffer is captured.

@@ -124,6 +124,7 @@ var constants = []constant{
 	{"FLAG_MEMORY", uint64(event.FlagMemory)},
 	{"FLAG_FORK", uint64(event.FlagFork)},
 	{"FLAG_STRICT", uint64(event.FlagStrict)},
+	{"FLAG_PREPARATORY", uint64(event.FlagPreparatory)},
 	{"DIRECTION_IN", uint64(event.DirectionIn)},
 	{"DIRECTION_OUT", uint64(event.DirectionOut)},
 	{"DIRECTION_OUT_ALWAYS", uint64(event.DirectionOutAlways)},

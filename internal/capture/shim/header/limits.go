@@ -27,7 +27,7 @@ var texts = []struct{ name, value string }{
 // limits are the shim's limits and policies that do not depend on the configuration.
 var limits = []constant{
 	{"STACK_SIZE", 45 << 10},
-	{"INITIAL_THREAD_SIZE", 4096},  // its first 3072 bytes share a page with the top of its stack
+	{"INITIAL_THREAD_SIZE", 8192},  // its first 3072 bytes share a page with the top of its stack
 	{"MAX_STACK_SLOT_COUNT", 1024}, // pointers of an exec's arguments and environment that are copied to that stack
 
 	// The kernel's limits.
@@ -65,6 +65,10 @@ var limits = []constant{
 	{"STUB_SIZE", stubSize},
 	{"MAX_STUB_COUNT", maxStubCount},
 	{"STUB_AREA_SIZE", stubSize * maxStubCount},
+
+	{"MAX_SKIPPED_BOUNDARY_COUNT", 32},                       // at which one deferred signal is not delivered
+	{"MAX_PREPARATION_TIME", uint64(500 * time.Microsecond)}, // CPU time between a check for signals and the wait
+	{"INTERRUPT_INTERVAL", uint64(200 * time.Microsecond)},   // after which a deferred signal interrupts a call, or requests another step
 
 	{"PREEMPT_SIGNAL", uint64(preemptSignal)},
 	{"PREEMPT_VALUE", 0x52505253}, // tells the shim's signal from the script's

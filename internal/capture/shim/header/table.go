@@ -12,7 +12,7 @@ import (
 
 // callSpec is the C form of event.Spec. Variants follow the calls in one array.
 type callSpec struct {
-	Flags            uint16
+	Flags            uint32
 	ArgumentCount    uint8
 	Error            uint8
 	BufferCount      uint8
@@ -32,13 +32,19 @@ var addedFlags = map[event.Flags][]event.Call{
 	},
 	event.FlagMemory: {unix.SYS_MMAP, unix.SYS_MUNMAP, unix.SYS_MREMAP, unix.SYS_MPROTECT, unix.SYS_MADVISE, unix.SYS_MSYNC},
 	event.FlagFork:   {unix.SYS_CLONE, unix.SYS_FORK},
+	// Of the variants with FlagBlocking only those of futex get this flag, since Python may wait as it releases its interpreter lock.
+	event.FlagPreparatory: {
+		unix.SYS_TIME, unix.SYS_CLOCK_GETTIME, unix.SYS_GETTIMEOFDAY, unix.SYS_GETPID, unix.SYS_GETTID, unix.SYS_FUTEX, unix.SYS_RT_SIGACTION, unix.SYS_RT_SIGPROCMASK,
+		unix.SYS_FSTAT, unix.SYS_LSEEK, unix.SYS_IOCTL, unix.SYS_FCNTL, unix.SYS_EPOLL_CTL, unix.SYS_GETSOCKOPT, unix.SYS_SETSOCKOPT, unix.SYS_GETSOCKNAME,
+		unix.SYS_BRK, unix.SYS_MMAP, unix.SYS_MUNMAP, unix.SYS_MREMAP, unix.SYS_MPROTECT, unix.SYS_MADVISE,
+	},
 	// Natively the clocks are in the vDSO.
 	event.FlagStrict: {unix.SYS_READ, unix.SYS_WRITE, unix.SYS_EXIT, unix.SYS_RT_SIGRETURN, unix.SYS_TIME, unix.SYS_CLOCK_GETTIME, unix.SYS_GETTIMEOFDAY},
 }
 
 func addFlags(call event.Call, spec event.Spec) *event.Spec {
 	for flag, calls := range addedFlags {
-		if slices.Contains(calls, call) {
+		if slices.Contains(calls, call) && (flag != event.FlagPreparatory || spec.Flags&event.FlagBlocking == 0 || call == unix.SYS_FUTEX) {
 			spec.Flags |= flag
 		}
 	}

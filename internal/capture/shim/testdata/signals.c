@@ -307,3 +307,13 @@ CASE(changed_resume_address) {
   __asm__ volatile("abandoned_instruction: syscall; ud2; recovery_instruction:" : "+a"(result) : "D"(ends[0]), "S"(stack_memory), "d"(1) : "rcx", "r11", "memory");
   start_timer(0);
 }
+
+static void set_flag(int number) { handled_count = 1; }
+
+// The shim cannot create its timer.
+CASE(spin_loop_without_timers) {
+  setrlimit(RLIMIT_SIGPENDING, &(struct rlimit){0, 0});
+  set_handler(SIGALRM, set_flag, 0);
+  setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 50000}, 0);
+  while (!handled_count) {}
+}

@@ -1,0 +1,112 @@
+package shim_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/fleet/testcluster"
+)
+
+// Each worker prints "ready", computes for $1 iterations, and then executes a statement that waits for an hour.
+const (
+	pythonWorker = `
+import os, queue, select, signal, socket, sys, threading, time
+def stop(number, _):
+    os.write(1, b"signal %%d\n" %% number)
+    os._exit(0)
+for number in signal.SIGTERM, signal.SIGINT, signal.SIGALRM:
+    signal.signal(number, stop)
+near, far = socket.socketpair()
+near.settimeout(3600)
+%s
+os.write(1, b"ready\n")
+for index in range(int(sys.argv[1])): pass
+%s`
+	perlWorker = `$| = 1;
+for my $name (qw(TERM INT ALRM)) { $SIG{$name} = sub { print "signal $name\n"; exit 0 } }
+print "ready\n";
+for (my $index = 0; $index < $ARGV[0]; $index++) {}
+%s`
+	bashWorker = `for name in TERM INT ALRM; do trap "echo signal $name; exit 0" $name; done
+echo ready
+for ((index = 0; index < $1 / 40; index++)); do :; done
+%s`
+	// The thread blocks the signals, since Python's main thread does not notice one that another thread receives.
+	pythonIdleThread = `
+previous = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+threading.Thread(target=time.sleep, args=[3600]).start()
+signal.pthread_sigmask(signal.SIG_SETMASK, previous)`
+)
+
+// signalWorker sends number to command, delay after its first line. It returns the whole output, which lacks a second line if the worker hung.
+func signalWorker(t *testing.T, command *exec.Cmd, number unix.Signal, delay time.Duration) string {
+	t.Helper()
+	stdin, err := command.StdinPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stdin.Close()
+	stdout, err := command.StdoutPipe()
+	if err != nil || command.Start() != nil {
+		t.Fatalf("cannot start %v", command)
+	}
+	reader := bufio.NewReader(stdout)
+	firstLine, _ := reader.ReadString('\n')
+	time.Sleep(delay)
+	_ = command.Process.Signal(number) // the output shows a failure
+	timer := time.AfterFunc(20*time.Second, func() { _ = command.Process.Signal(os.Kill) })
+	defer timer.Stop()
+	rest, _ := io.ReadAll(reader)
+	_ = command.Wait()
+	return firstLine + string(rest)
+}
+
+func TestSignalDuringComputationEndsTheNextWait(t *testing.T) {
+	workers := map[string][]string{}
+	for name, wait := range map[string]string{"line": "sys.stdin.readline()", "all": "sys.stdin.buffer.read()", "read": "os.read(0, 1 << 20)",
+		"sleep": "time.sleep(3600)", "select": "select.select([0], [], [], 3600)", "recv": "near.recv(4096)", "queue": "queue.Queue().get(timeout=3600)"} {
+		workers["python_"+name] = []string{python, "-c", fmt.Sprintf(pythonWorker, "", wait)}
+	}
+	workers["python_threads"] = []string{python, "-c", fmt.Sprintf(pythonWorker, pythonIdleThread, "time.sleep(3600)")}
+	for name, wait := range map[string]string{"line": "<STDIN>", "sleep": "sleep 3600"} {
+		workers["perl_"+name] = []string{"perl", "-e", fmt.Sprintf(perlWorker, wait)}
+	}
+	for name, wait := range map[string]string{"read": "read -r line", "timeout": "read -r -t 3600 line"} {
+		workers["bash_"+name] = []string{"bash", "-c", fmt.Sprintf(bashWorker, wait), "worker"}
+	}
+	cluster := testcluster.Start(t)
+	for name, worker := range workers {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(1, uint64(len(name))))
+			// A signal in the few instructions between an interpreter's check and its call is lost natively too.
+			const trialCount, maxLostCount = 9, 1
+			lostCount := 0
+			for trial := range trialCount {
+				iterationCount, number := []int{100_000, 300_000, 1_000_000}[trial/3], []unix.Signal{unix.SIGTERM, unix.SIGINT, unix.SIGALRM}[trial%3]
+				argv, run := append(worker[:len(worker):len(worker)], fmt.Sprint(iterationCount)), fmt.Sprint(name, trial)
+				delay := time.Duration(random.IntN(10 * iterationCount))
+				native := signalWorker(t, cluster.NewProgramCommand(argv[0], argv[1:]...), number, delay)
+				recorded := signalWorker(t, cluster.NewCommand(append([]string{"record", "--required", "--run", run}, argv...)...), number, delay)
+				if strings.Contains(native, "signal") && recorded != native {
+					t.Logf("trial %d: recorded output %q, native output %q", trial, recorded, native)
+					if lostCount++; lostCount > maxLostCount {
+						t.Fatalf("%d recorded workers missed their signal", lostCount)
+					}
+				}
+				if replayed := testcluster.CaptureResult(t, cluster.NewCommand("replay", run)); replayed.Stdout != recorded || replayed.ExitStatus != 0 {
+					t.Errorf("trial %d: replayed %+v, recorded output %q", trial, replayed, recorded)
+				}
+			}
+		})
+	}
+}
