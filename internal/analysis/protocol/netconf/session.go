@@ -64,6 +64,13 @@ func (s *session) executeCall(request *protocol.Request, call, reply *element) (
 		}
 		return true
 	}
+	if method.findChild("test-option").text == "test-only" { // it only validates the edit (RFC 6241, section 7.2)
+		request.Operations = []protocol.Operation{{Kind: protocol.KindRead, Namespace: []byte(getDatastore(method, "target", device.CandidateNamespace))}}
+		if failure != nil {
+			request.Outcome = protocol.OutcomeFailed
+		}
+		return true
+	}
 	request.Operations, isUnderstood = s.listMutations(method, failure == nil)
 	if failure == nil || !isUnderstood {
 		return isUnderstood
