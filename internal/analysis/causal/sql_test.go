@@ -188,3 +188,13 @@ func TestKilledHolderReleasesItsLocksBeforeItsEndIsSeen(t *testing.T) {
 	holder.SetTime(2 * time.Second).EndProcess(9)
 	s.requireEdges(t, "kill -> wait release_acquire guess")
 }
+
+func TestQueryWithoutTableFollowsWrite(t *testing.T) {
+	for _, query := range []string{"SELECT to_regclass('ports')", "SHOW max_connections"} {
+		s := newScenario()
+		p, q := s.addSQLClient("p"), s.addSQLClient("q")
+		p.addStatement("write", 10, "CREATE TABLE ports (id int)", "")
+		q.addStatement("query", 50, query, "1")
+		s.findEdge(t, "write", "query")
+	}
+}

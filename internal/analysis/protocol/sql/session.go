@@ -150,6 +150,9 @@ func (s *Session) Execute(e *Execution) {
 	}
 	if e.Kind == syntax.KindUnknown || e.CallsUnknownFunction {
 		s.applyUnknownStatement(e)
+	} else if len(e.Tables)+len(e.Calls) == 0 && (e.Kind == syntax.KindData || e.Kind == syntax.KindNoEffect && e.ShownSetting != "") {
+		// It may show a setting, a privilege or the catalog.
+		s.addOperation(protocol.Operation{Kind: protocol.KindRead, Namespace: []byte("server"), Key: []byte("state"), IsIndirect: true})
 	}
 	s.applyTables(e)
 	for _, call := range e.Calls {
