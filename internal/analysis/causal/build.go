@@ -58,6 +58,8 @@ type builder struct {
 	clocks   map[string]*infer.HostClock
 	hosts    hostTable
 	labels   *labelTable
+	// unrecordedServers is described at addUnrecordedServers. Each period passes it on to the next.
+	unrecordedServers map[traffic.Endpoint]bool
 	// knownLabels has most of the labels that the scan has added.
 	knownLabels hashCache
 	addresses   addressTable
@@ -146,7 +148,8 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 		budget /= 8
 	}
 	b := &builder{
-		log: log, processes: processes, options: options, file: file, resolver: resolver, isLarge: partitionCount == maxPartitionCount,
+		unrecordedServers: map[traffic.Endpoint]bool{},
+		log:               log, processes: processes, options: options, file: file, resolver: resolver, isLarge: partitionCount == maxPartitionCount,
 		metadata: metadata{Processes: make([]processMetadata, len(processes))},
 		clocks:   clocks, hosts: newHostTable(processes), labels: &labelTable{}, workers: newWorkers(workerCount), maxAccessNumber: maxAccessNumber,
 		scans: make([]processScan, len(processes)), programs: make([]spill.List[step], len(processes)),

@@ -50,6 +50,28 @@ func addStatistics(total, added decode.Statistics) decode.Statistics {
 	}
 }
 
+// addUnrecordedServers notes the endpoints that answered a connection which no recorded process accepted.
+// Past the end of a period, the accept may only not have been scanned yet.
+func (b *builder) addUnrecordedServers(sides map[descriptor.ID]side, connections []connection) {
+	if b.period != nil {
+		maps.Copy(b.unrecordedServers, b.period.owner.scan.unrecordedServers)
+		b.period.owner.scan.unrecordedServers = b.unrecordedServers
+	}
+	isPaired := map[*endpoint]bool{}
+	for _, paired := range connections {
+		isPaired[paired.client.getOpener()] = true
+	}
+	for _, users := range sides {
+		client := users.getOpener()
+		if client == nil || client.description.IsAccepted || isPaired[client] || !slices.ContainsFunc(users, func(user *endpoint) bool { return user.lastReceiveTime != 0 }) {
+			continue
+		}
+		if connectTime, _ := b.getClock(client.process).ConvertTime(client.opening.time); b.period == nil || connectTime < b.period.endTime {
+			b.unrecordedServers[traffic.NewEndpoint(b.processes[client.process].Script, client.description.Remote, false)] = true
+		}
+	}
+}
+
 // classifyChannels separates hidden components from recorded servers, and lists the former in the metadata.
 // The result is true for a channel that a recorded process serves, so that nothing is inferred.
 func (b *builder) classifyChannels() map[*traffic.Channel]bool {
@@ -65,7 +87,7 @@ func (b *builder) classifyChannels() map[*traffic.Channel]bool {
 		for channel, usage := range b.scans[processIndex].usages {
 			isRecorded := slices.ContainsFunc(usage.endpoints, func(target traffic.Endpoint) bool {
 				wildcard := newWildcard(target, b.hosts.findHost(b.processes[processIndex].Script, target))
-				return listeners[target] || target.Address.IP.IsValid() && listeners[wildcard]
+				return !b.unrecordedServers[target] && (listeners[target] || target.Address.IP.IsValid() && listeners[wildcard])
 			})
 			classes[channel] = classes[channel] || isRecorded
 			users[channel] = append(users[channel], processIndex)

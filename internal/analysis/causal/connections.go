@@ -62,6 +62,7 @@ func (b *builder) matchRecordedEdges(ctx context.Context) error {
 	if b.period != nil {
 		b.period.connections = connections
 	}
+	b.addUnrecordedServers(sides, connections)
 	// Several processes that accept from one socket can each see it ready for another's connection.
 	acceptors := map[descriptor.ID]uint32{}
 	isShared := map[descriptor.ID]bool{}
@@ -101,7 +102,7 @@ func (b *builder) pairLocalSides(sides map[descriptor.ID]side) []connection {
 		case isEventCounter(description) && len(first) > 1: // a stream of as many bytes as its value
 			connections = append(connections, connection{client: first, server: first, name: "eventfd", isPipe: true})
 		case description.Kind == descriptor.KindPipe && description.Inode != 0:
-			key := inode{b.processes[first[0].process].Script.BootID, description.Device, description.Inode}
+			key := inode{b.processes[first[0].process].Script.GetKernelID(), description.Device, description.Inode}
 			byInode[key] = append(byInode[key], first...)
 		}
 	}

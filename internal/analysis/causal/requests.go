@@ -53,11 +53,11 @@ func (s *scanner) selectConnection(connection *traffic.Connection) {
 	if s.connection = s.connections[connection]; s.connection != nil {
 		return
 	}
-	name := connection.Endpoint.Address.String()
-	id := infer.CombineHashes(connection.Channel.ID, xxhash.Sum64String(connection.Endpoint.Scope+name))
+	name, localHost := connection.Endpoint.Address.String(), traffic.GetLocalHost(s.script, connection.Endpoint)
+	id := infer.CombineHashes(connection.Channel.ID, xxhash.Sum64String(localHost+name))
 	if s.addressUsages[id] == nil {
 		s.addressUsages[id] = &addressUsage{
-			localHost: connection.Endpoint.Scope, isDeclared: !strings.HasPrefix(connection.Channel.Name, name), isSocketPath: connection.Endpoint.Address.Path != "",
+			localHost: localHost, isDeclared: !strings.HasPrefix(connection.Channel.Name, name), isSocketPath: connection.Endpoint.Address.Path != "",
 		}
 	}
 	s.connection = &connectionState{Connection: connection, addressID: id, usage: s.addressUsages[id], lastEnd: -infer.NoEnd}

@@ -104,7 +104,6 @@ type grade struct {
 }
 
 // gradeByTime orders two operations for which there is no evidence but their times.
-// The confidence is 0 if they overlap and their clocks were not compared.
 func gradeByTime(rule Rule, from, to *Operation) grade {
 	switch {
 	case isBefore(from, to) && to.hasFlag(flagMayBeStale):
@@ -114,7 +113,7 @@ func gradeByTime(rule Rule, from, to *Operation) grade {
 	case isMeasured(from, to):
 		return grade{rule, Guess, BasisEstimate, getDistance(from.estimateEffect(), to.estimateEffect())}
 	default:
-		return grade{}
+		return grade{rule, Guess, BasisWallClock, 0}
 	}
 }
 

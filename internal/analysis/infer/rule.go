@@ -99,6 +99,7 @@ const (
 	BasisMissedWrite         // nothing: the read returned the value that the write had replaced
 	BasisHiddenSchema        // nothing: the requests do not overlap, and the server may link their keys
 	BasisUnanswered          // nothing: the write has no reply, and the other request may have observed it
+	BasisWallClock           // nothing: the hosts measured no common clock
 )
 
 // Evidence is the compact form of the reason for an edge.
@@ -160,6 +161,8 @@ func (e Evidence) String() string {
 		text = "answered before the other was sent, and a view, a trigger or other logic of the server may link the two"
 	case BasisUnanswered:
 		text = "the request was not answered, and may have taken effect before the other"
+	case BasisWallClock:
+		text = "only the wall clocks of the two hosts suggest this order"
 	case BasisUnknownSource:
 		text = "source unknown: no recorded write explains the observed value"
 	}

@@ -93,7 +93,7 @@ func (o *Orderer) orderUnanswered() {
 				return false
 			}
 			isObserved[write] = true
-			o.addLabeledEdge(write, observer, write, gradeUnanswered(selectRule(write, observer), write, observer))
+			o.addLabeledEdge(write, observer, write, grade{selectRule(write, observer), Guess, BasisUnanswered, 0})
 			return true
 		}
 		switch {
@@ -139,17 +139,9 @@ func (o *Orderer) orderUnansweredOpaque() {
 		}
 		for position := range pending {
 			earlier := &pending[position]
-			if o.addEdge(earlier.request, operation, gradeUnanswered(RuleOverlap, earlier.request, operation)); earlier.successor == nil || operation.End < earlier.successor.End {
+			if o.addEdge(earlier.request, operation, grade{RuleOverlap, Guess, BasisUnanswered, 0}); earlier.successor == nil || operation.End < earlier.successor.End {
 				earlier.successor = operation
 			}
 		}
 	}
-}
-
-// gradeUnanswered returns a confidence of 0 if the clocks of the two were not compared.
-func gradeUnanswered(rule Rule, write, observer *Operation) grade {
-	if !isMeasured(write, observer) {
-		return grade{}
-	}
-	return grade{rule, Guess, BasisUnanswered, 0}
 }

@@ -58,7 +58,15 @@ func NewEndpoint(script *event.Script, address descriptor.Address, isDatagram bo
 }
 
 // GetHostScope returns the Endpoint.Scope of the script's host.
-func GetHostScope(script *event.Script) string { return script.Host + "/" + script.BootID }
+func GetHostScope(script *event.Script) string { return script.Host + "/" + script.GetKernelID() }
+
+// GetLocalHost returns the host of an endpoint that is local to one, and otherwise "". Unlike its connections, the state of a server outlasts a reboot.
+func GetLocalHost(script *event.Script, endpoint Endpoint) string {
+	if endpoint.Scope == "" {
+		return ""
+	}
+	return script.Host
+}
 
 // Resolver maps addresses to channels, and holds what the processes of a script share. It is safe for concurrent use.
 type Resolver struct {
@@ -81,7 +89,7 @@ func NewResolver(source *access.Source, services []Service) *Resolver {
 // ResolveEndpoint returns the channel that script reaches at endpoint.
 func (r *Resolver) ResolveEndpoint(script *event.Script, endpoint Endpoint) *Channel {
 	channel := Channel{Name: endpoint.Address.String()}
-	identity := endpoint.Scope + " " + channel.Name
+	identity := GetLocalHost(script, endpoint) + " " + channel.Name
 	if endpoint.IsDatagram {
 		identity += " datagram"
 	}
@@ -104,7 +112,7 @@ func (r *Resolver) ResolveFileSystem(script *event.Script) *Channel {
 	if r.hasSeveralHosts {
 		channel.Name += "@" + script.Host
 	}
-	return r.internChannel("files "+GetHostScope(script), channel)
+	return r.internChannel("files "+script.Host, channel)
 }
 
 func (r *Resolver) internChannel(identity string, channel Channel) *Channel {

@@ -44,7 +44,7 @@ func (r *SSHReader) findClient(first *ssh.Message) *int {
 	r.sessionRequests = slices.Delete(r.sessionRequests, index, index+1)
 	var clients []int
 	for candidate := range processes {
-		if process := &processes[candidate]; process.PID == clientPID && process.Script.BootID == processes[r.processIndex].Script.BootID {
+		if process := &processes[candidate]; process.PID == clientPID && process.Script.GetKernelID() == processes[r.processIndex].Script.GetKernelID() {
 			clients = append(clients, candidate)
 		}
 	}

@@ -3,6 +3,7 @@ package event
 import (
 	"context"
 	"encoding/hex"
+	"strings"
 	"time"
 )
 
@@ -28,7 +29,7 @@ type Script struct {
 	Name             string            `json:"name"`
 	Labels           map[string]string `json:"labels,omitempty"`
 	Host             string            `json:"host"`
-	BootID           string            `json:"boot_id"`        // equal boot IDs share CLOCK_MONOTONIC, inodes and PIDs
+	BootID           string            `json:"boot_id"`        // equal boot IDs share CLOCK_MONOTONIC; see FormatBootID
 	HostAddresses    []string          `json:"host_addresses"` // the IP addresses of the host's interfaces
 	UID              uint32            `json:"uid"`
 	PID              uint32            `json:"pid"`
@@ -53,6 +54,15 @@ type Inherited struct {
 	SocketType    int    `json:"socket_type,omitempty"`
 	LocalAddress  []byte `json:"local_address,omitempty"` // sockaddr
 	RemoteAddress []byte `json:"remote_address,omitempty"`
+}
+
+// FormatBootID returns a Script.BootID. Containers and cloned machines have the same kernelID, but need not have the same clock.
+func FormatBootID(kernelID, host string) string { return kernelID + "@" + host }
+
+// GetKernelID returns the kernel's boot ID. Scripts with equal ones share inodes and PIDs.
+func (s *Script) GetKernelID() string {
+	kernelID, _, _ := strings.Cut(s.BootID, "@")
+	return kernelID
 }
 
 // ClockSample relates a host's CLOCK_MONOTONIC to other clocks at one instant.
