@@ -1,0 +1,82 @@
+package reproducers
+
+import (
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
+)
+
+var isEnabled = flag.Bool("reproducers", false, "run the scripts, which need idle cores")
+
+func listDirectories(t *testing.T) (directories []string) {
+	t.Helper()
+	scripts, err := filepath.Glob("testdata/*/*/run.sh")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, script := range scripts {
+		directories = append(directories, filepath.Dir(script))
+	}
+	return directories
+}
+
+func readText(t *testing.T, path string) string {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.TrimSpace(string(content))
+}
+
+// runReproducer returns the end of the output as an error if the bug shows.
+func runReproducer(t *testing.T, directory string) error {
+	t.Helper()
+	const timeoutSeconds, maxReportSize = "400", 2000
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer output.Close()
+	script := filepath.Join(testcluster.GetRepositoryRoot(t), "test", "reproducers", directory, "run.sh")
+	command := exec.Command("timeout", "--kill-after=10", timeoutSeconds, "bash", script)
+	command.Env = append(os.Environ(), "REPRISE="+testcluster.GetBinary(t), "PYTHONDONTWRITEBYTECODE=1")
+	command.Stdout, command.Stderr = output, output
+	if err = command.Run(); err == nil {
+		return nil
+	}
+	report := readText(t, output.Name())
+	if command.ProcessState.ExitCode() != 1 {
+		t.Fatalf("the setup failed: %v\n%s", err, report)
+	}
+	return errors.New(report[max(len(report)-maxReportSize, 0):])
+}
+
+func TestKnownIssues(t *testing.T) {
+	if !*isEnabled || os.Geteuid() != 0 {
+		t.Skip("the scripts run only with -reproducers, as root")
+	}
+	for _, directory := range listDirectories(t) {
+		name := filepath.Base(directory)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownissue.ExpectIntermittentFailure(t, name, readText(t, filepath.Join(directory, "expected.txt")), runReproducer(t, directory))
+		})
+	}
+}
+
+func TestREADMEListsEachKnownIssue(t *testing.T) {
+	_, section, _ := strings.Cut(readText(t, "../../README.md"), "## Known issues")
+	for _, directory := range listDirectories(t) {
+		if name := filepath.Base(directory); !strings.Contains(section, "`"+name+"`") {
+			t.Errorf("the known issues of README.md lack %s", name)
+		}
+	}
+}
