@@ -89,6 +89,8 @@ type Request struct {
 	// IsBlocking marks a request that can wait in the component for a later request of
 	// another client, such as a blocking pop or a lock.
 	IsBlocking bool
+	// IsContinuation marks a later step of a listing, such as SCAN, whose elements depend on the server's layout.
+	IsContinuation bool
 	// IsDisconnect marks the close of a connection that holds locks. It has no bytes and no reply, and its operations release them.
 	IsDisconnect bool
 	// IsUndoable marks a request that only reads or changes rows, so that a savepoint can undo it; see Trials.
@@ -100,6 +102,8 @@ type Request struct {
 	IsOpaque bool
 	// IsParsed marks a request whose Summarize shows its words, also if it is opaque because its effects are unknown.
 	IsParsed bool
+	// EndsStream marks an opaque request or notification after whose Reply the client read the end of the stream.
+	EndsStream bool
 	// IsVerbatim marks a reply whose end only heuristics find, such as the output before a prompt.
 	// A live replay expects exactly its bytes, as it does for an opaque request.
 	IsVerbatim bool

@@ -30,7 +30,9 @@ func (e *effect) addKeyUses(request *protocol.Request) {
 	for index := range request.Operations {
 		operation := &request.Operations[index]
 		use := keyUse{keyName: keyName{string(operation.Namespace), string(operation.Key)}, state: getFoundState(operation), isMutation: operation.Kind.IsMutation()}
-		if operation.IsWide() {
+		if operation.IsWide() && request.IsContinuation { // its elements are not compared
+			continue
+		} else if operation.IsWide() {
 			use.wide = new(operation.Clone())
 		} else if use.isMutation && (operation.Expires || request.HasUnknownEffects) {
 			e.ExpiringKeys = append(e.ExpiringKeys, protocol.Expiration{Namespace: use.namespace, Key: use.key})

@@ -71,9 +71,10 @@ func exchangeHTTP2(ctx context.Context, transport *http.Transport, sent []byte, 
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, protocol.MaxBufferedSize))
-	exchange := rest.Exchange{Response: response, ResponseBody: rest.DecodeBody(response.Header, body)}
+	exchange := rest.Exchange{Response: response}
+	exchange.SetResponseBody(body)
 	if grpc.IsCall(request.Header) && len(body) == 0 {
-		exchange.Response = new(grpc.NewErrorResponse(cmp.Or(response.Header.Get("Grpc-Message"), response.Trailer.Get("Grpc-Message"))))
+		exchange.Response = new(grpc.NewErrorResponse(cmp.Or(grpc.GetErrorText(response.Header), grpc.GetErrorText(response.Trailer))))
 	}
 	return exchange.FormatResponse(), err
 }

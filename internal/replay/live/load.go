@@ -51,6 +51,8 @@ type effect struct {
 	isReadOnly, mayBeStale bool
 	// The last effect of a connection either closes it or, if it has a subscription, leaves that to Finish.
 	closesConnection, leavesConnectionOpen bool
+	// endsStream marks an opaque request after whose Reply the script read the end of the stream.
+	endsStream bool
 
 	// receivers are the processes that wait for the effect.
 	receivers []*process
@@ -84,12 +86,15 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 		if isOpaque && !request.Connection.Endpoint.IsDatagram {
 			l.unsolicited = append(l.unsolicited, request.Reply.Bytes...)
 		}
+		if last := len(l.effects) - 1; request.EndsStream && last >= 0 && l.effects[last].isOpaque { // the rest of a long reply
+			l.effects[last].Reply, l.effects[last].endsStream = append(l.effects[last].Reply, l.unsolicited...), true
+		}
 		return
 	}
 	added := &effect{
 		Recorded: protocol.Recorded{Sent: bytes.Clone(request.Send.Bytes), Queued: bytes.Clone(request.Queued), Reply: append(l.unsolicited, request.Reply.Bytes...),
 			IsQueued: request.IsQueued, SendTime: l.getTime(request.Send.Last.Time)},
-		id: request.ID, summary: request.GetSummary(), streamOffset: request.Send.Start,
+		id: request.ID, summary: request.GetSummary(), streamOffset: request.Send.Start, endsStream: request.EndsStream,
 		sendAccess: request.GetAccess(), hasReply: request.Reply.IsPresent(), isOpaque: isOpaque, isBlocking: request.IsBlocking,
 	}
 	if added.isMultiplexed = request.FormatStandalone != nil; added.isMultiplexed {

@@ -102,7 +102,9 @@ func listRegisters(effects []*effect) (registers [][]registerAccess) {
 		for _, write := range wideWrites {
 			isExcluded[name] = isExcluded[name] || protocol.MayOverlap(write, key)
 		}
-		if isExcluded[name] {
+		// Each field gets a copy of the accesses to the whole key.
+		const maxCopyCount, copiesPerAccess = 1 << 16, 32
+		if isExcluded[name] || len(fields)*len(fields[""]) > maxCopyCount+copiesPerAccess*(len(fields)+len(fields[""])) {
 			continue
 		}
 		for _, field := range slices.Sorted(maps.Keys(fields)) {

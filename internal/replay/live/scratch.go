@@ -93,10 +93,16 @@ func (c *scratchConnection) closeSocket() {
 // awaitClose closes a socket that its last request left open. It returns once the scratch service has
 // closed its side, which shows that it has ended the connection's subscriptions, or after timeout.
 func (c *scratchConnection) awaitClose(timeout time.Duration) {
-	if stream, isStream := c.socket.(*net.TCPConn); isStream && stream.CloseWrite() == nil && stream.SetDeadline(time.Now().Add(timeout)) == nil {
-		_, _ = io.Copy(io.Discard, stream) // any error also ends the connection
-	}
+	_, _ = io.Copy(io.Discard, c.openRemainder(timeout)) // any error also ends the connection
 	c.closeSocket()
+}
+
+// openRemainder ends the sending side, and returns what the scratch service still sends within timeout.
+func (c *scratchConnection) openRemainder(timeout time.Duration) io.Reader {
+	if stream, isStream := c.socket.(*net.TCPConn); isStream && stream.CloseWrite() == nil && stream.SetDeadline(time.Now().Add(timeout)) == nil {
+		return stream
+	}
+	return http.NoBody
 }
 
 // forwardRequest sends a recorded request and waits until it has taken effect.
@@ -209,7 +215,11 @@ func (c *scratchConnection) hasReply(current *effect) bool {
 
 func (c *scratchConnection) compareOpaqueReply(current *effect) error {
 	actual := c.received
-	if !c.isDatagram && bytes.HasPrefix(actual, current.Reply) {
+	if current.endsStream {
+		remainder, _ := io.ReadAll(io.LimitReader(c.openRemainder(unansweredTimeout+current.recordedDuration), readBufferSize)) // any error also ends the reply
+		c.received = append(c.received, remainder...)
+		actual = c.received
+	} else if !c.isDatagram && bytes.HasPrefix(actual, current.Reply) {
 		actual = actual[:len(current.Reply)]
 	}
 	if c.received = c.received[len(actual):]; opaque.Protocol.CompareReplies(current.Sent, current.Reply, actual) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,6 +18,14 @@ import (
 
 // postponedLifetime is the time to live, in seconds, that keeps the scratch service from ending a lease by its own clock.
 const postponedLifetime = 365 * 24 * 3600
+
+// Fields that only a live replay needs.
+var (
+	rangeMinRevisions = [...]field{{10, "min_mod_revision"}, {12, "min_create_revision"}}
+	rangeMaxRevisions = [...]field{{11, "max_mod_revision"}, {13, "max_create_revision"}}
+	lockLease         = field{2, "lease"}
+	electionLeader    = field{2, "leader"}
+)
 
 // call is a recorded exchange with etcd, in either encoding.
 type call struct {
@@ -52,13 +61,22 @@ func parseCall(request, reply []byte) (parsed call, isValid bool) {
 	return parsed, len(requests) > 0
 }
 
-func (c *call) listOperations() []protocol.Operation {
-	var result interpreter
+func (c *call) interpretCall() (result interpreter) {
 	if c.response != nil {
 		result.revision = getRevision(c.response)
 	}
 	result.interpretMethod(c.method, c.sent, c.response)
-	return result.operations
+	return result
+}
+
+func (c *call) listOperations() []protocol.Operation { return c.interpretCall().operations }
+
+// describeUnmodeledResponse returns a response without its header, and without the revisions of an election's leader.
+func (c *call) describeUnmodeledResponse() []byte {
+	if leader, isFound := findMessage(c.response, electionLeader); isFound && strings.HasPrefix(c.exchange.Request.URL.Path, "/v3electionpb.") {
+		return fmt.Appendf(nil, "%q %q.", leader.getBytes(commonKey), leader.getBytes(keyValueValue))
+	}
+	return fmt.Appendf(nil, "%x.", c.response.mapMessages(responseHeader, func(message) message { return binaryMessage(nil) }))
 }
 
 // formatRequest returns a request like that of the call, with another path and message.
@@ -79,8 +97,13 @@ func (c call) formatRequest(gatewayPath, methodPath string, sent message) []byte
 func CompareCalls(request, recorded, actual []byte) (isEqual, isEtcd bool) {
 	describeReply := func(reply []byte) (description []byte) {
 		var parsed call
-		if parsed, isEtcd = parseCall(request, reply); !isEtcd || parsed.response == nil {
+		switch parsed, isEtcd = parseCall(request, reply); {
+		case !isEtcd || parsed.exchange.Response == nil:
 			return nil
+		case parsed.response == nil:
+			return []byte(parsed.exchange.Response.Header.Get("Grpc-Message"))
+		case parsed.interpretCall().isOpaque:
+			return parsed.describeUnmodeledResponse()
 		}
 		switch parsed.method {
 		case methodRange:
@@ -134,6 +157,14 @@ func (a *adapter) AdaptRequest(recorded *protocol.Recorded) (requests [][]byte, 
 		}
 	}
 	sent := parsed.sent
+	if len(recorded.Reply) > 0 && (parsed.response == nil || parsed.method == methodLeaseKeepAlive && parsed.response.getInteger(leaseGrantedLifetime) <= 0) {
+		const maxLatency = time.Second // from the send to the failure
+		for _, id := range listLeaseIDs(parsed.method, sent) {
+			if held, isKnown := a.leases[id]; isKnown && held.deadline.Before(recorded.SendTime.Add(maxLatency)) {
+				requests = append(requests, parsed.formatRequest("/v3/kv/lease/revoke", "/etcdserverpb.Lease/LeaseRevoke", sent.newEmptyMessage().setInteger(leaseRequestID, id)))
+			}
+		}
+	}
 	if parsed.method == methodLeaseGrant && parsed.response != nil {
 		id := parsed.response.getInteger(leaseGrantedID)
 		lifetime := time.Duration(parsed.response.getInteger(leaseGrantedLifetime)) * time.Second
@@ -145,6 +176,27 @@ func (a *adapter) AdaptRequest(recorded *protocol.Recorded) (requests [][]byte, 
 	return append(requests, parsed.formatRequest(path, path, a.translateMessage(parsed.method, sent, 0))), len(requests)
 }
 
+// listLeaseIDs returns the leases that a request needs.
+func listLeaseIDs(method string, sent message) (ids []int64) {
+	switch method {
+	case methodPut:
+		ids = append(ids, sent.getInteger(putLease))
+	case methodLock:
+		ids = append(ids, sent.getInteger(lockLease))
+	case methodLeaseKeepAlive, methodLeaseRevoke:
+		ids = append(ids, sent.getInteger(leaseRequestID))
+	case methodTransaction:
+		for _, step := range append(sent.listMessages(transactionSuccess), sent.listMessages(transactionFailure)...) {
+			for _, alternative := range transactionSteps {
+				if request, isFound := findMessage(step, alternative.request); isFound && alternative.method == methodPut {
+					ids = append(ids, request.getInteger(putLease))
+				}
+			}
+		}
+	}
+	return ids
+}
+
 // translateRevision leaves a revision that no reply has shown.
 func (a *adapter) translateRevision(sent message, f field) message {
 	if translated, isKnown := a.revisions[sent.getInteger(f)]; isKnown {
@@ -153,8 +205,19 @@ func (a *adapter) translateRevision(sent message, f field) message {
 	return sent
 }
 
+// translateBound translates an inclusive bound. Clients derive one from the revision that it excludes, which is the bound plus step.
+func (a *adapter) translateBound(sent message, f field, step int64) message {
+	if excluded, isKnown := a.revisions[sent.getInteger(f)+step]; isKnown && sent.getInteger(f) != 0 {
+		return sent.setInteger(f, excluded-step)
+	}
+	return a.translateRevision(sent, f)
+}
+
 func (a *adapter) translateMessage(method string, sent message, depth int) message {
 	if method == methodRange {
+		for index := range rangeMinRevisions {
+			sent = a.translateBound(a.translateBound(sent, rangeMinRevisions[index], -1), rangeMaxRevisions[index], 1)
+		}
 		return a.translateRevision(sent, rangeRevision)
 	}
 	if method != methodTransaction || depth > maxTransactionDepth {

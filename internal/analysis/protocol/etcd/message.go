@@ -28,6 +28,7 @@ type message interface {
 	mapMessages(f field, replace func(message) message) message
 	// newKeyMessage returns a request for one key, in the same encoding.
 	newKeyMessage(key []byte) message
+	newEmptyMessage() message
 }
 
 // findMessage returns a singular field, or an empty message and false.
@@ -107,6 +108,8 @@ func (m binaryMessage) mapMessages(f field, replace func(message) message) messa
 	return binaryMessage(append(result, m...))
 }
 
+func (binaryMessage) newEmptyMessage() message { return binaryMessage(nil) }
+
 func (binaryMessage) newKeyMessage(key []byte) message {
 	return binaryMessage(protowire.AppendBytes(protowire.AppendTag(nil, commonKey.number, protowire.BytesType), key))
 }
@@ -183,6 +186,8 @@ func (m jsonMessage) mapMessages(f field, replace func(message) message) message
 	}
 	return m
 }
+
+func (jsonMessage) newEmptyMessage() message { return jsonMessage{} }
 
 func (jsonMessage) newKeyMessage(key []byte) message {
 	return jsonMessage{commonKey.name: base64.StdEncoding.EncodeToString(key)}

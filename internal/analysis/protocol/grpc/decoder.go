@@ -131,14 +131,19 @@ func (c *call) AddReceived(part *http2.Part) {
 			return c.service.IsAnswer(Exchange{Method: c.header.Get(":path"), Request: request.getPayload(), Response: response.getPayload()})
 		}), response, protocol.OutcomeAcknowledged)
 	})
-	switch encoded := part.Header.Get("Grpc-Message"); {
+	switch {
 	case !part.EndsStream:
 	case part.Header == nil: // such as the error page of a proxy
 		c.End(part.Position, "a response without a gRPC status", protocol.OutcomeUnknown)
 	default:
-		decoded, _ := url.PathUnescape(encoded) // an invalid value stays encoded
-		c.End(part.Position, cmp.Or(decoded, encoded), getErrorOutcome(part.Header.Get("Grpc-Status")))
+		c.End(part.Position, GetErrorText(part.Header), getErrorOutcome(part.Header.Get("Grpc-Status")))
 	}
+}
+
+// GetErrorText returns the message of the headers or trailers that end a call.
+func GetErrorText(header http.Header) string {
+	decoded, _ := url.PathUnescape(header.Get("Grpc-Message")) // an invalid value stays encoded
+	return cmp.Or(decoded, header.Get("Grpc-Message"))
 }
 
 // getErrorOutcome takes the grpc-status that ended a call before a request was answered.

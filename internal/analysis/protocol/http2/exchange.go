@@ -57,7 +57,8 @@ func (s *exchangeStream) AddSent(part *Part) {
 		s.send.Extend(&part.Position)
 	}
 	if s.requestBody = append(s.requestBody, part.Data...); part.EndsStream {
-		s.hasRequestEnded, s.exchange.RequestBody = true, rest.DecodeBody(s.exchange.Request.Header, s.requestBody)
+		s.hasRequestEnded = true
+		s.exchange.SetRequestBody(s.requestBody)
 		s.emitIfComplete()
 	}
 }
@@ -93,7 +94,7 @@ func (s *exchangeStream) End(position protocol.Message, reason string, outcome p
 		return
 	}
 	if s.hasResponseEnded {
-		s.exchange.ResponseBody = rest.DecodeBody(s.exchange.Response.Header, s.responseBody)
+		s.exchange.SetResponseBody(s.responseBody)
 	}
 	request := s.interpretExchange()
 	if s.exchange.Response == nil && position.IsPresent() {

@@ -79,8 +79,10 @@ func (d *decoder) emitRequest() {
 	received.Consume(measureRun(received, getFirstSequence(sent)), &request.Reply)
 	request.IsNotification = !request.Send.IsPresent()
 	request.Outcome = protocol.OutcomeUnknown
+	isLast := sent.GetSize()+received.GetSize() == 0
+	request.EndsStream = isLast && d.conversation.HasServerClosed
 	// What arrived before a timeout may be a greeting, an echo or a part of the reply.
-	isCutShort := d.conversation.HasTimedOut && !d.conversation.HasServerClosed && sent.GetSize()+received.GetSize() == 0
+	isCutShort := isLast && d.conversation.HasTimedOut && !request.EndsStream
 	if request.Reply.IsPresent() && !isCutShort {
 		request.Outcome = protocol.OutcomeAcknowledged
 	}

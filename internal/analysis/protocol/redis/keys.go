@@ -120,7 +120,7 @@ func parseTimeToLive(name, amount []byte) time.Duration {
 	if unit == 0 || !isValid || count < 0 {
 		return 0
 	}
-	return min(time.Duration(count), math.MaxInt64/unit) * unit
+	return time.Duration(min(count, math.MaxInt64/int64(unit))) * unit
 }
 
 func interpretGetSet(s *session, arguments [][]byte, reply value) {

@@ -30,6 +30,22 @@ type Exchange struct {
 	Request                   *http.Request
 	Response                  *http.Response // nil if there is none
 	RequestBody, ResponseBody []byte
+	// encodedRequest and encodedResponse are the complete bodies that could not be decoded.
+	encodedRequest, encodedResponse []byte
+}
+
+// SetRequestBody takes a complete body as it was transferred.
+func (e *Exchange) SetRequestBody(body []byte) {
+	if e.RequestBody = DecodeBody(e.Request.Header, body); e.RequestBody == nil {
+		e.encodedRequest = body
+	}
+}
+
+// SetResponseBody is SetRequestBody for the response.
+func (e *Exchange) SetResponseBody(body []byte) {
+	if e.ResponseBody = DecodeBody(e.Response.Header, body); e.ResponseBody == nil {
+		e.encodedResponse = body
+	}
 }
 
 // API interprets the exchanges of one kind of service.
