@@ -41,7 +41,7 @@ func (c *Catalog) removeStoredRun(ctx context.Context, run *quorum.Run) error {
 	return err
 }
 
-// listUnfinishedScripts returns the record names of the scripts that have a process without an end.
+// listUnfinishedScripts returns the record names of the scripts that have a process without an end, or without events that a spool may still hold.
 func (c *Catalog) listUnfinishedScripts(ctx context.Context, run *quorum.Run) (names []string, err error) {
 	if !run.IsVerified {
 		return nil, fmt.Errorf("list run %q: %w: two caught-up stores or all three must answer", run.Name, quorum.ErrNoQuorum)
@@ -55,7 +55,9 @@ func (c *Catalog) listUnfinishedScripts(ctx context.Context, run *quorum.Run) (n
 	}
 	manifest := buildManifest(&scanSet{scans: scanner.listScans(), runs: []runState{{name: run.Name, isVerified: true}}, isLive: isAlwaysLive})
 	for _, process := range manifest.Processes {
-		if slices.ContainsFunc(process.Gaps, func(gap GapEntry) bool { return gap.Kind == event.GapStillRunning }) {
+		if slices.ContainsFunc(process.Gaps, func(gap GapEntry) bool {
+			return gap.Kind == event.GapStillRunning || gap.Kind == event.GapDataLoss || gap.Kind == event.GapLostTail
+		}) {
 			names = append(names, getScriptRecordName(manifest.Scripts[process.Script].ID))
 		}
 	}

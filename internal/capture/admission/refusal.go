@@ -29,6 +29,9 @@ const (
 	flushDelay, flushTimeout = 100 * time.Millisecond, 300 * time.Millisecond
 )
 
+// ErrPolicyUnknown says that a refusal file has to wait until the configuration is valid.
+var ErrPolicyUnknown = errors.New("the recording policy is unknown")
+
 // Refusal is the content of a refusal file, which has its JSON, a line feed and the decimal checksum of that JSON.
 type Refusal struct {
 	Version int          `json:"version"`

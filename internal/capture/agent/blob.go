@@ -20,13 +20,14 @@ import (
 // maxBlobSize bounds a mapped file.
 const maxBlobSize = 512 << 20
 
-// blob is content that segments name by hash. It is in one of content, file and spoolPath.
+// blob is content that segments name by hash. It is in one of content, file and spoolPath, unless isHashOnly is set.
 type blob struct {
-	hash      event.Hash
-	size      int
-	content   []byte
-	file      *os.File
-	spoolPath string
+	hash       event.Hash
+	size       int
+	content    []byte
+	file       *os.File
+	spoolPath  string
+	isHashOnly bool
 	// firstAttempt is closed once some run has tried to save the blob.
 	firstAttempt atomic.Pointer[chan struct{}]
 }
@@ -63,38 +64,62 @@ func (b *blob) verify() error {
 // runs start with the same new code, one uploads each blob and the others then only link it.
 func (u *uploader) saveBlobs(ctx context.Context, run, streamName string, blobs []*blob) (lost []*blob) {
 	attempt := make(chan struct{})
-	var now, later []*blob
+	var now, later, unreadable []*blob
 	for _, b := range blobs {
-		if b.firstAttempt.CompareAndSwap(nil, &attempt) || isClosed(*b.firstAttempt.Load()) {
+		switch {
+		case b.isHashOnly:
+			unreadable = append(unreadable, b)
+		case b.firstAttempt.CompareAndSwap(nil, &attempt) || isClosed(*b.firstAttempt.Load()):
 			now = append(now, b)
-		} else {
+		default:
 			later = append(later, b)
 		}
 	}
-	lost = u.saveBlobsWithRetry(ctx, run, streamName, now, func() { close(attempt) })
+	owner := streamName + "/" + rand.Text() // the links expire with that stream
+	unreadable = append(unreadable, u.saveBlobsWithRetry(ctx, run, owner, now, func() { close(attempt) })...)
 	for _, b := range later {
 		<-*b.firstAttempt.Load()
 	}
-	return append(lost, u.saveBlobsWithRetry(ctx, run, streamName, later, func() {})...)
+	return u.linkStoredBlobs(ctx, run, owner, append(unreadable, u.saveBlobsWithRetry(ctx, run, owner, later, func() {})...))
 }
 
-func (u *uploader) saveBlobsWithRetry(ctx context.Context, run, streamName string, blobs []*blob, afterFirstAttempt func()) (lost []*blob) {
-	owner := streamName + "/" + rand.Text() // the link expires with that stream
+// linkStoredBlobs links those of blobs that the stores have, and returns the others.
+func (u *uploader) linkStoredBlobs(ctx context.Context, run, owner string, blobs []*blob) (lost []*blob) {
+	hashes := make([]quorum.Hash, len(blobs))
+	for index, b := range blobs {
+		hashes[index] = quorum.Hash(b.hash)
+	}
+	absent, err := u.stores.LinkStoredBlobs(ctx, run, owner, hashes)
+	for ; err != nil && retry.SleepFor(ctx, retry.MaxDelay) == nil; absent, err = u.stores.LinkStoredBlobs(ctx, run, owner, hashes) {
+		u.logger.Debug("cannot link blobs", "run", run, "error", err)
+	}
+	for _, b := range blobs {
+		if slices.Contains(absent, quorum.Hash(b.hash)) {
+			lost = append(lost, b)
+			u.metrics.lostBlobs.Inc()
+			u.logger.Error("a blob is lost; the events that refer to it become gaps", "run", run, "hash", b.hash.String())
+		}
+	}
+	return lost
+}
+
+func (u *uploader) saveBlobsWithRetry(ctx context.Context, run, owner string, blobs []*blob, afterFirstAttempt func()) (unreadable []*blob) {
 	err := u.trySaveBlobs(ctx, run, owner, blobs)
 	afterFirstAttempt()
 	for ; err != nil && retry.SleepFor(ctx, retry.MaxDelay) == nil; err = u.trySaveBlobs(ctx, run, owner, blobs) {
 		u.logger.Debug("cannot save blobs", "run", run, "error", err)
 		if !errors.Is(err, quorum.ErrNoQuorum) && !errors.Is(err, quorum.ErrDenied) {
 			blobs = slices.DeleteFunc(blobs, func(b *blob) bool {
-				isLost := u.isLost(run, b)
-				if isLost {
-					lost = append(lost, b)
+				err := retryRead(ctx, b.verify)
+				if err != nil {
+					unreadable = append(unreadable, b)
+					u.logger.Warn("cannot read a blob", "run", run, "hash", b.hash.String(), "error", err)
 				}
-				return isLost
+				return err != nil
 			})
 		}
 	}
-	return lost
+	return unreadable
 }
 
 func (u *uploader) trySaveBlobs(ctx context.Context, run, owner string, blobs []*blob) error {
@@ -103,16 +128,6 @@ func (u *uploader) trySaveBlobs(ctx context.Context, run, owner string, blobs []
 		sources[index] = quorum.Blob{Hash: quorum.Hash(b.hash), Open: b.open}
 	}
 	return u.stores.SaveBlobs(ctx, run, owner, sources)
-}
-
-// isLost reports whether b can never be saved.
-func (u *uploader) isLost(run string, b *blob) bool {
-	err := b.verify()
-	if err != nil {
-		u.metrics.lostBlobs.Inc()
-		u.logger.Error("a blob is lost; the events that refer to it become gaps", "run", run, "hash", b.hash.String(), "error", err)
-	}
-	return err != nil
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -134,7 +134,13 @@ func (a *Agent) lookUpMappedFile(file *mappedFile, key mappedFileKey, reader cre
 	}
 	timer := stall.NewTimer(mappedFileTimeout, func() { finishLookup(nil, stall.TimeoutError(mappedFileTimeout)) })
 	timer.Reset()
-	found, err := a.files.getBlob(key.path, key.version, reader)
+	ctx, cancel := context.WithTimeout(context.Background(), mappedFileTimeout)
+	defer cancel()
+	var found *blob
+	err := retryRead(ctx, func() (err error) {
+		found, err = a.files.getBlob(key.path, key.version, reader)
+		return err
+	})
 	timer.Stop()
 	finishLookup(found, err)
 }

@@ -71,7 +71,7 @@ func (a *Agent) collectRefusals(source *refusalDirectory) (hasBacklog bool) {
 		if err == nil {
 			err = a.addRefusal(name, refusal)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, admission.ErrPolicyUnknown) {
 			a.logger.Warn("discarding a refusal file", "path", path, "error", errors.Join(err, os.Remove(path)))
 		}
 	}

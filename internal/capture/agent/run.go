@@ -48,23 +48,24 @@ type run struct {
 	wasReset           atomic.Bool // its scripts may have been removed, so a later one must not share their streams
 	batch              batch
 	isPending          bool                // it is in Agent.pendingRuns
-	blobs              map[event.Hash]bool // what earlier batches have linked to the run
+	blobs              map[event.Hash]bool // those of batch
 
 	lastFlushTime, lastSampleTime, creationTime time.Time
 }
 
 // batch is the content of a run's next segment.
 type batch struct {
-	processes    []*process      // those that have an encoder
-	positions    []ring.Position // of the processes, at the flush
-	lostChildren []*script
-	blobs        []*blob
-	size         int   // of the ranges
-	eventSize    int64 // the part of size that is in Agent.openBatchSize
-	blobSize     int   // of the blobs that are in memory because of this batch
-	startTime    time.Time
-	accessTimes  accessTimes
-	isUrgent     bool
+	processes     []*process      // those that have an encoder
+	positions     []ring.Position // of the processes, at the flush
+	lostChildren  []*script
+	blobs         []*blob
+	size          int   // of the ranges
+	eventSize     int64 // the part of size that is in Agent.openBatchSize
+	blobSize      int   // of the blobs that are in memory because of this batch
+	startTime     time.Time
+	accessTimes   accessTimes
+	isUrgent      bool
+	needsNewLinks bool
 }
 
 var encoderPool = sync.Pool{New: func() any { return new(segment.RangeEncoder) }}
@@ -82,15 +83,10 @@ func (a *Agent) getRun(name string) *run {
 		a.runs[fmt.Sprintf("\x00%p", r)], r = r, nil
 	}
 	if r == nil || len(r.scripts) == 0 && len(r.refusals) == 0 && r.closeIfIdle(time.Now()) {
-		r = &run{name: name, scripts: map[*script]bool{}, lastFlushTime: time.Now(), creationTime: time.Now()}
-		r.forgetBlobs()
-		// A stream is reopened when its run was removed, and the run's blobs went with it.
+		r = &run{name: name, scripts: map[*script]bool{}, blobs: map[event.Hash]bool{}, lastFlushTime: time.Now(), creationTime: time.Now()}
 		origin, onReset := new(atomic.Pointer[string]), func() {
 			r.wasReset.Store(true) // before the stream confirms another registration
-			a.submitTask(func() {
-				r.forgetBlobs()
-				r.hasUnlistedScripts = true
-			})
+			a.submitTask(func() { r.hasUnlistedScripts = true })
 		}
 		r.events, r.admissions = a.uploader.startStream(name, origin, onReset), a.uploader.startStream(name, origin, onReset)
 		r.admissions.isAdmissions, a.runs[name] = true, r
@@ -119,19 +115,13 @@ func (a *Agent) resendSpoolFile(file *spoolFile) {
 	r.recovered.addUpload(&upload{file: file, blobs: a.uploader.spool.listBlobs(file)})
 }
 
-func (r *run) forgetBlobs() { r.blobs = map[event.Hash]bool{} }
-
 func (r *run) removeScript(s *script) {
 	if delete(r.scripts, s); len(r.scripts) == 0 {
-		r.forgetBlobs()
+		r.batch.needsNewLinks = true
 	}
 }
 
 func (r *run) addBlob(added *blob) {
-	const maxKnownCount = 1 << 16
-	if len(r.blobs) >= maxKnownCount {
-		r.forgetBlobs()
-	}
 	if !r.blobs[added.hash] {
 		r.blobs[added.hash] = true
 		r.batch.blobs = append(r.batch.blobs, added)
@@ -220,8 +210,9 @@ func (r *run) closeIfIdle(now time.Time) (isClosed bool) {
 func (a *Agent) flushRun(r *run) {
 	flushed, now := r.batch, time.Now()
 	r.batch, r.lastFlushTime = batch{}, now
+	clear(r.blobs)
 	a.openBatchSize -= flushed.eventSize
-	next := &upload{blobs: flushed.blobs, memorySize: flushed.size + flushed.blobSize, blobSize: flushed.blobSize, accessTimes: flushed.accessTimes}
+	next := &upload{blobs: flushed.blobs, needsNewLinks: flushed.needsNewLinks, memorySize: flushed.size + flushed.blobSize, blobSize: flushed.blobSize, accessTimes: flushed.accessTimes}
 	if r.hasUnlistedScripts || now.Sub(r.lastSampleTime) >= clockSampleInterval {
 		next.metadata.ClockSamples, r.lastSampleTime = a.clocks.getSamples(), now
 	}

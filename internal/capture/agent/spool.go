@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,8 +15,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/base/atomicfile"
+	"reprise/internal/base/retry"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/object"
 )
@@ -49,6 +52,7 @@ type spool struct {
 type spoolFile struct {
 	run, path    string
 	origin       string // of a recovered file
+	ownerPrefix  string // likewise
 	segmentCount int    // likewise
 	size         int64
 	blobs        []*spooledBlob
@@ -77,7 +81,7 @@ func (s *spool) recoverFiles() ([]*spoolFile, error) {
 	for _, entry := range entries {
 		if strings.HasSuffix(entry.Name(), segmentsSuffix) {
 			file := &spoolFile{path: filepath.Join(s.directory, entry.Name())}
-			if err := s.recoverFile(file); err != nil {
+			if err := retryRead(context.Background(), func() error { return s.recoverFile(file) }); err != nil {
 				s.setAside(file, err)
 			} else if file.segmentCount == 0 || file.origin == "" {
 				// It has only registrations, or no script of its run had been admitted. A registration
@@ -117,6 +121,7 @@ func (s *spool) recoverFile(file *spoolFile) error {
 		return err
 	}
 	file.run, file.origin, file.segmentCount, file.size = content.Run, content.Origin, content.SegmentCount, roundToBlocks(size)
+	file.ownerPrefix = content.OwnerPrefix
 	s.addUsedSize(file.size)
 	for _, name := range content.Blobs {
 		hash, _ := object.ParseHash(name) // decodeSpoolHeader has checked it
@@ -198,23 +203,34 @@ func (s *spool) writeWithinQuota(path string, size int64, content io.Reader) (er
 }
 
 // readFile returns what is intact of file, or nil.
-func (s *spool) readFile(file *spoolFile) *spoolContent {
-	input, err := os.Open(file.path)
-	if err != nil {
-		s.setAside(file, err)
-		return nil
-	}
-	defer input.Close()
-	buffered := bufio.NewReader(input)
-	content, err := decodeSpoolHeader(buffered)
-	if err != nil {
-		s.setAside(file, err)
-		return nil
-	}
-	if err := content.readSegments(buffered); err != nil {
+func (s *spool) readFile(ctx context.Context, file *spoolFile) (content *spoolContent) {
+	err := retryRead(ctx, func() error {
+		input, err := os.Open(file.path)
+		if err != nil {
+			return err
+		}
+		defer input.Close()
+		buffered := bufio.NewReader(input)
+		if content, err = decodeSpoolHeader(buffered); err != nil {
+			return err
+		}
+		return content.readSegments(buffered)
+	})
+	if err != nil && ctx.Err() == nil {
 		s.setAside(file, err)
 	}
 	return content
+}
+
+// retryRead repeats read until ctx ends while it fails for a shortage of resources, and a few times after an I/O error, which may be permanent.
+func retryRead(ctx context.Context, read func() error) error {
+	const maxIOErrorCount = 30
+	for attemptCount := 1; ; attemptCount++ {
+		err := read()
+		if isTransient := isResourceShortage(err) || errors.Is(err, unix.EIO) && attemptCount < maxIOErrorCount; !isTransient || retry.SleepFor(ctx, retry.MaxDelay) != nil {
+			return err
+		}
+	}
 }
 
 // setAside keeps a file that cannot be read, for an operator to examine and delete.

@@ -25,7 +25,9 @@ type spoolContent struct {
 	Run string `json:"run"`
 	// Origin, which is empty before any admission, names a stream that was saved no earlier than the admission of
 	// any of the scripts. If it has been removed, so have they. For a refusal it is the refusal's own stream.
-	Origin       string          `json:"origin,omitempty"`
+	Origin string `json:"origin,omitempty"`
+	// OwnerPrefix precedes Origin on the stores. An agent with another certificate may recover the file. Earlier releases omit it.
+	OwnerPrefix  string          `json:"owner_prefix,omitempty"`
 	Time         int64           `json:"time"` // of the last segment
 	Scripts      []*event.Script `json:"scripts"`
 	Blobs        []string        `json:"blobs"` // hexadecimal hashes
@@ -49,7 +51,7 @@ func (c *spoolContent) encode() (parts net.Buffers, size int64, err error) {
 func decodeSpoolHeader(input io.Reader) (*spoolContent, error) {
 	magic := make([]byte, len(spoolMagic))
 	if _, err := io.ReadFull(input, magic); err != nil || string(magic) != spoolMagic {
-		return nil, fmt.Errorf("spool file starts with %q, expected %q", magic, spoolMagic)
+		return nil, errors.Join(fmt.Errorf("spool file starts with %q, expected %q", magic, spoolMagic), err)
 	}
 	header, err := readFrame(input)
 	if err != nil {
@@ -68,7 +70,7 @@ func decodeSpoolHeader(input io.Reader) (*spoolContent, error) {
 		}
 	}
 	if content.Origin != "" {
-		err = errors.Join(err, object.Key{Run: content.Run, Kind: object.KindStream, Name: content.Origin}.Validate())
+		err = errors.Join(err, object.Key{Run: content.Run, Kind: object.KindStream, Name: content.OwnerPrefix + content.Origin}.Validate())
 	}
 	return &content, errors.Join(err, validateRun(content.Run))
 }

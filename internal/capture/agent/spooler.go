@@ -65,9 +65,8 @@ func (s *stream) startSpoolingIfDue() (dueTime time.Time, isPending bool) {
 		return dueTime, true
 	}
 	content, isListed, size := spoolContent{Run: s.run}, map[*event.Script]bool{}, 0
-	var blobs []*blob
 	for _, next := range s.queue[first:] {
-		s.spooling, blobs = append(s.spooling, next), append(blobs, next.blobs...)
+		s.spooling = append(s.spooling, next)
 		content.Time, content.segments = next.metadata.Time, append(content.segments, next.segments...)
 		for _, script := range next.scripts {
 			if !isListed[script] {
@@ -79,8 +78,9 @@ func (s *stream) startSpoolingIfDue() (dueTime time.Time, isPending bool) {
 		}
 	}
 	if origin := s.origin.Load(); origin != nil {
-		content.Origin = *origin
+		content.Origin, content.OwnerPrefix = *origin, s.stores.GetOwnerPrefix()
 	}
+	blobs := s.listUnlinked(s.spooling)
 	s.goroutines.Go(func() { s.spoolResults <- s.spool.writeFile(&content, blobs) })
 	return time.Time{}, false
 }
@@ -99,12 +99,10 @@ func (s *stream) finishSpooling(file *spoolFile) {
 		return
 	}
 	start, last := max(0, end-len(written)), s.queue[end-1]
-	merged := &upload{file: file, isAppended: last.isAppended, endLength: last.endLength}
+	merged := &upload{file: file, blobs: s.spool.listBlobs(file), isAppended: last.isAppended, endLength: last.endLength}
 	for _, spooled := range written {
 		if spooled.isAppended {
 			merged.appendedCount += len(spooled.segments)
-		} else if len(spooled.blobs) != 0 {
-			merged.blobs = s.spool.listBlobs(file)
 		}
 	}
 	for _, spooled := range s.queue[start:end] {
@@ -117,19 +115,23 @@ func (s *stream) finishSpooling(file *spoolFile) {
 }
 
 // loadUpload reads the segments of a spooled upload. It leaves it empty if the file is damaged or gone.
-func (s *stream) loadUpload(spooled *upload) {
-	content := s.spool.readFile(spooled.file)
+func (s *stream) loadUpload(ctx context.Context, spooled *upload) {
+	if spooled.isDamaged { // it still has what was intact
+		return
+	}
+	content := s.spool.readFile(ctx, spooled.file)
 	if spooled.isDamaged = content == nil || len(content.segments) != content.SegmentCount; content != nil {
 		spooled.metadata.Time, spooled.scripts, spooled.segments = content.Time, content.Scripts, content.segments
 	}
+	spooled.blobs = s.listReferencedBlobs(spooled)
 }
 
 // isObsolete reports whether a recovered file belongs to a run that has been removed, which
 // resending it would revive. It waits for a quorum, as the file's segments would.
 func (s *stream) isObsolete(ctx context.Context, file *spoolFile) bool {
-	for s.checkedOrigin != file.origin {
-		if isRemoved, err := s.stores.IsStreamRemoved(ctx, s.run, file.origin); err == nil {
-			s.checkedOrigin, s.isOriginRemoved = file.origin, isRemoved
+	for origin := file.ownerPrefix + file.origin; s.checkedOrigin != origin; {
+		if isRemoved, err := s.stores.IsStreamRemoved(ctx, s.run, origin); err == nil {
+			s.checkedOrigin, s.isOriginRemoved = origin, isRemoved
 		} else if retry.SleepFor(ctx, retry.MaxDelay) != nil {
 			return false
 		}

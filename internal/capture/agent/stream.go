@@ -4,10 +4,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"reprise/internal/base/retry"
 	"reprise/internal/capture/ring"
@@ -32,7 +32,7 @@ const (
 type stream struct {
 	*uploader
 	run string
-	// onReset is called when blobs and registrations that the stream was given may be missing from the run.
+	// onReset is called when registrations that the stream was given may be missing from the run.
 	onReset func()
 	// origin, which the streams of a run share, is the spoolContent.Origin of their next file.
 	origin       *atomic.Pointer[string]
@@ -54,10 +54,7 @@ type stream struct {
 	chain               *segment.ChainEncoder // of the writer's stream, or nil
 	largeLength         uint64                // the length before the latest segment that was too large to chain
 	registered          map[event.ScriptID]bool
-	// savingBlobs are the uploads whose blobs are being saved; blobsSaved then ends that.
-	savingBlobs []*upload
-	blobsSaved  chan []*blob // receives those that are lost
-	isBlobLost  map[event.Hash]bool
+	linker
 	spooler
 }
 
@@ -74,7 +71,8 @@ func (u *uploader) startStream(run string, origin *atomic.Pointer[string], onRes
 func (u *uploader) serveStream(s *stream) *stream {
 	ctx, cancel := context.WithCancel(u.ctx)
 	s.uploader, s.stop, s.wakeup = u, cancel, make(chan struct{}, 1)
-	s.blobsSaved, s.spoolResults = make(chan []*blob, 1), make(chan *spoolFile, 1)
+	s.blobsSaved, s.spoolResults = make(chan linkResult, 1), make(chan *spoolFile, 1)
+	s.sources = map[event.Hash]weak.Pointer[blob]{}
 	s.openWriter()
 	u.goroutines.Go(func() { s.serve(ctx) })
 	return s
@@ -152,8 +150,8 @@ func (s *stream) serve(ctx context.Context) {
 		case <-s.wakeup:
 			s.encodeIncoming(ctx)
 		case <-s.writer.GetNotifications():
-		case lost := <-s.blobsSaved:
-			s.finishBlobs(lost)
+		case result := <-s.blobsSaved:
+			s.finishBlobs(result)
 		case file := <-s.spoolResults:
 			s.finishSpooling(file)
 		case <-spoolTimer.C:
@@ -186,8 +184,9 @@ func (s *stream) encodeIncoming(ctx context.Context) {
 		encodedSize := uploadOverhead + next.blobSize + next.getSegmentSize()
 		s.addMemory(encodedSize - next.memorySize)
 		next.memorySize = encodedSize
-	} else if s.isObsolete(ctx, next.file) {
-		next.blobs, next.isAppended = nil, true
+		s.noteBlobs(next)
+	} else {
+		next.isAppended = s.isObsolete(ctx, next.file)
 	}
 	s.queue = append(s.queue, next)
 	if hasMore {
@@ -204,7 +203,7 @@ func (s *stream) openWriter() {
 		panic(err) // validateRun has accepted the run's name
 	}
 	s.releaseChain()
-	s.writer, s.registered = writer, map[event.ScriptID]bool{}
+	s.writer, s.registered, s.isLinked = writer, map[event.ScriptID]bool{}, map[event.Hash]bool{}
 }
 
 // appendUploads sends the queue up to the first upload whose blobs are not saved.
@@ -219,12 +218,15 @@ func (s *stream) appendUploads(ctx context.Context) {
 		if s.writer.GetUnsavedBytes() >= maxUnsavedSize {
 			return
 		}
-		if len(next.blobs) != 0 {
-			s.startSavingBlobs(ctx, s.queue[index:])
-			return
+		if next.file != nil && len(s.selectUnlinked(next)) == 0 {
+			if s.loadUpload(ctx, next); ctx.Err() != nil {
+				return
+			}
 		}
-		if next.file != nil {
-			s.loadUpload(next)
+		if len(s.selectUnlinked(next)) != 0 {
+			s.startSavingBlobs(ctx, s.queue[index:])
+			next.unloadFile()
+			return
 		}
 		if s.appendUpload(next) != nil {
 			s.wake() // removeSaved replaces the writer
@@ -254,9 +256,9 @@ func (s *stream) appendUpload(next *upload) error {
 		}
 	}
 	for _, encoded := range append(segments, next.segments[min(next.appendedCount, len(next.segments)):]...) {
-		if len(s.isBlobLost) != 0 {
+		if len(next.isBlobLost) != 0 {
 			var err error
-			if encoded, err = markLostBlobs(encoded, s.isBlobLost); err != nil {
+			if encoded, err = markLostBlobs(encoded, next.isBlobLost); err != nil {
 				s.logger.Error("cannot rewrite a segment; its run will show a gap", "run", s.run, "error", err)
 				continue
 			}
@@ -270,47 +272,9 @@ func (s *stream) appendUpload(next *upload) error {
 		s.length = end.Length
 		s.metrics.segmentBytes.Add(float64(len(entry.Metadata) + len(entry.Data)))
 	}
-	if next.isAppended, next.endLength = true, s.length; next.file != nil {
-		next.segments, next.scripts = nil, nil
-	}
+	next.isAppended, next.endLength = true, s.length
+	next.unloadFile()
 	return nil
-}
-
-func (s *stream) startSavingBlobs(ctx context.Context, candidates []*upload) {
-	const maxUploadCount = 64
-	if s.savingBlobs != nil {
-		return
-	}
-	s.savingBlobs = slices.Clone(candidates[:min(len(candidates), maxUploadCount)])
-	var blobs []*blob
-	for _, candidate := range s.savingBlobs {
-		blobs = append(blobs, candidate.blobs...)
-	}
-	streamName := s.name
-	s.goroutines.Go(func() {
-		if lost := s.saveBlobs(ctx, s.run, streamName, blobs); ctx.Err() == nil {
-			s.blobsSaved <- lost
-		}
-	})
-}
-
-func (s *stream) finishBlobs(lost []*blob) {
-	for _, saved := range s.savingBlobs {
-		for _, b := range saved.blobs {
-			delete(s.isBlobLost, b.hash)
-		}
-		saved.blobs = nil
-	}
-	if len(lost) != 0 {
-		s.onReset() // a later copy of the same content can be saved
-		if s.isBlobLost == nil {
-			s.isBlobLost = map[event.Hash]bool{}
-		}
-		for _, b := range lost {
-			s.isBlobLost[b.hash] = true
-		}
-	}
-	s.savingBlobs = nil
 }
 
 // removeSaved drops the saved prefix of the queue, and replaces a writer that has failed.
@@ -334,8 +298,9 @@ func (s *stream) removeSaved(ctx context.Context) {
 	}
 	s.openWriter()
 	s.length, s.savedLength, s.largeLength = 0, 0, 0
+	s.checkedOrigin, s.isOriginRemoved = "", false
 	for _, unsaved := range s.queue {
-		unsaved.isAppended, unsaved.appendedCount = false, 0
+		unsaved.isAppended, unsaved.appendedCount, unsaved.endLength = unsaved.file != nil && s.isObsolete(ctx, unsaved.file), 0, 0
 	}
 	s.wake()
 }

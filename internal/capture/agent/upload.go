@@ -39,7 +39,8 @@ type upload struct {
 	ranges             []*segment.RangeEncoder
 	isRegistrationOnly bool
 	scripts            []*event.Script // registered, if the stream has not done so, before the segments
-	blobs              []*blob         // saved before the segments
+	blobs              []*blob         // all that the segments name, or until file is loaded, those in the spool
+	needsNewLinks      bool            // an expiry in progress may remove the stream's earlier links
 	memorySize         int
 	blobSize           int         // the part of memorySize that remains after encoding
 	accessTimes        accessTimes // empty in a recovered file
@@ -49,6 +50,7 @@ type upload struct {
 	onFinished []func(isSaved bool)
 
 	creationTime time.Time
+	isBlobLost   map[event.Hash]bool
 	segments     [][]byte   // nil while they are only in file
 	file         *spoolFile // nil unless the upload was spooled
 	// appendedCount is how many of the segments of file were appended before they were spooled.
@@ -82,6 +84,13 @@ func (u *uploader) encodeUpload(run string, batch *upload) {
 		}
 	}
 	batch.ranges = nil
+}
+
+// unloadFile frees what loadUpload can read again.
+func (batch *upload) unloadFile() {
+	if batch.file != nil && !batch.isDamaged {
+		batch.segments, batch.scripts = nil, nil
+	}
 }
 
 func (batch *upload) getSegmentSize() (size int) {

@@ -225,6 +225,10 @@ func (p *Process) readExitedTail() *event.Event {
 		start := event.Event{Kind: event.KindStart, Time: GetMonotonicTime()}
 		start.Arguments[event.StartParent], start.Arguments[event.StartPID] = uint64(p.Parent), uint64(p.PID)
 		return p.deliverSynthetic(start)
+	case p.Number == event.RootProcess && p.delivered.EventCount == 1 && p.parsed.EventCount == 0 && !hasOverflowed:
+		// Only a refusal could say that the script ran without the shim, and that may not have been written.
+		return p.deliverSynthetic(event.NewGapEvent(event.Gap{Kind: event.GapRefused, FirstAccess: 1, AccessCount: event.UnknownCount,
+			Detail: "the script was admitted, but its recording never started"}, 1))
 	case p.live.exitStatus != event.UnknownStatus:
 		return p.deliverEnd(int64(p.live.exitStatus))
 	case p.observedStatus == event.UnknownStatus && !p.isUnrecorded && !hasOverflowed && p.parsed.EventCount != 0:

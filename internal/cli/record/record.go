@@ -148,8 +148,9 @@ func checkRecordingPolicy(configuration *config.Config, script *event.Script) er
 	return nil
 }
 
-// DescribeRefusedScript does in the agent what record could not do without the Go runtime or the configuration.
-func DescribeRefusedScript(configuration *config.Config, refusal *admission.Refusal) error {
+// DescribeRefusedScript does in the agent what record could not do without the Go runtime or the configuration. The policy changes
+// without a restart, so it reads the file again. While that is invalid, initial can include a script, but not skip it.
+func DescribeRefusedScript(initial *config.Config, refusal *admission.Refusal) error {
 	flags, argv, err := parseArguments(refusal.RecordArguments)
 	if err != nil {
 		return err
@@ -157,7 +158,13 @@ func DescribeRefusedScript(configuration *config.Config, refusal *admission.Refu
 	if err := flags.describeScript(&refusal.Script, argv, refusal.DefaultRun); err != nil {
 		return err
 	}
-	return checkRecordingPolicy(configuration, &refusal.Script)
+	if current, err := config.LoadHome(initial.Home); err == nil {
+		return checkRecordingPolicy(current, &refusal.Script)
+	}
+	if checkRecordingPolicy(initial, &refusal.Script) != nil {
+		return admission.ErrPolicyUnknown
+	}
+	return nil
 }
 
 // checkPrograms returns an error if the command must be recorded and leads to a program that the shim cannot enter.

@@ -10,11 +10,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/base/retry"
+	"reprise/internal/base/stall"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -60,11 +62,8 @@ func (c *Client) SaveBlobs(ctx context.Context, run, owner string, blobs []Blob)
 	for _, blob := range blobs {
 		contents[blob.Hash] = blob.Open
 	}
-	hashes := slices.SortedFunc(maps.Keys(contents), func(a, b Hash) int { return bytes.Compare(a[:], b[:]) })
-	for batch := range slices.Chunk(hashes, maxLinkHashCount) {
-		data := object.EncodeHashes(batch)
-		key := object.Key{Run: run, Kind: object.KindLink, Name: c.ownerPrefix + GetLinkName(owner, batch)}
-		link, _ := object.EncodeEntry(Position{}, object.Entry{Data: data, IsFinal: true})
+	for batch := range slices.Chunk(slices.SortedFunc(maps.Keys(contents), compareHashes), maxLinkHashCount) {
+		key, link := c.encodeLink(run, owner, batch)
 		err := c.putObject(ctx, c.selectGroup(key), key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
 			return c.writeLink(ctx, member, *newAppendRequest(key, Position{}, link), contents)
 		})
@@ -73,6 +72,71 @@ func (c *Client) SaveBlobs(ctx context.Context, run, owner string, blobs []Blob)
 		}
 	}
 	return nil
+}
+
+func compareHashes(a, b Hash) int { return bytes.Compare(a[:], b[:]) }
+
+func (c *Client) encodeLink(run, owner string, hashes []Hash) (key object.Key, entry []byte) {
+	entry, _ = object.EncodeEntry(Position{}, object.Entry{Data: object.EncodeHashes(hashes), IsFinal: true})
+	return object.Key{Run: run, Kind: object.KindLink, Name: c.ownerPrefix + GetLinkName(owner, hashes)}, entry
+}
+
+// LinkStoredBlobs is SaveBlobs for a caller that has no content. It returns the hashes of the blobs that no reachable store has.
+func (c *Client) LinkStoredBlobs(ctx context.Context, run, owner string, hashes []Hash) (absent []Hash, err error) {
+	for batch := range slices.Chunk(slices.SortedFunc(slices.Values(hashes), compareHashes), maxLinkHashCount) {
+		for _, group := range rotateGroups(c.getGroups(), c.selectGroup(object.Key{Run: run, Kind: object.KindLink})) {
+			if len(batch) == 0 || !slices.Contains(*c.groupSet.writable.Load(), group) {
+				continue
+			}
+			if batch, err = c.linkInGroup(ctx, group, run, owner, batch); err != nil {
+				return nil, err
+			}
+		}
+		absent = append(absent, batch...)
+	}
+	return absent, nil
+}
+
+// linkInGroup saves a link, and returns those of its sorted hashes that all answering stores lack, once two stores have the others.
+func (c *Client) linkInGroup(ctx context.Context, group *group, run, owner string, hashes []Hash) (absent []Hash, err error) {
+	key, link := c.encodeLink(run, owner, hashes)
+	var mutex sync.Mutex
+	var isStored [maxLinkHashCount]bool // by index in hashes
+	answered := map[*member]bool{}
+	listAbsent := func() (absent []Hash) {
+		for index, hash := range hashes {
+			if !isStored[index] {
+				absent = append(absent, hash)
+			}
+		}
+		return absent
+	}
+	err = c.putObject(ctx, group, key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
+		ctx, cancel := stall.WithTimeout(ctx, c.timeout/2) // a frozen store must not outlast the write
+		defer cancel()
+		response, err := c.callMember(ctx, member, newAppendRequest(key, Position{}, link))
+		var missing []Hash
+		if err == nil {
+			missing, err = object.DecodeHashes(response.Payload)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if answered[member] = true; err != nil {
+			return response, err
+		}
+		slices.SortFunc(missing, compareHashes)
+		for index, hash := range hashes {
+			_, isMissing := slices.BinarySearchFunc(missing, hash, compareHashes)
+			isStored[index] = isStored[index] || !isMissing
+		}
+		if len(missing) > 0 && (len(answered) < GroupSize || len(missing) > len(listAbsent())) {
+			return nil, fmt.Errorf("%d blobs are missing, which a peer may supply", len(missing))
+		}
+		return response, nil
+	})
+	mutex.Lock()
+	defer mutex.Unlock()
+	return listAbsent(), err
 }
 
 // GetLinkName returns the name of the link that SaveBlobs saves for owner and sorted hashes, without an agent's prefix.

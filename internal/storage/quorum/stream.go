@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -210,10 +211,16 @@ func (w *StreamWriter) resumeReplica(index int) {
 	w.scheduleRequests()
 }
 
+// GetOwnerPrefix returns the storerpc.GetOwnerPrefix of an agent, and "" for any other role.
+func (c *Client) GetOwnerPrefix() string { return c.ownerPrefix }
+
 // IsStreamRemoved reports whether a stream of OpenUniqueStream has a tombstone, in any group.
-// It only asks for confirmations, so a role that cannot read may call it.
+// It only asks for confirmations, so a role that cannot read may call it. A name without an owner's prefix gets the client's.
 func (c *Client) IsStreamRemoved(ctx context.Context, run, name string) (bool, error) {
-	key := object.Key{Run: run, Kind: object.KindStream, Name: c.ownerPrefix + name}
+	if storerpc.GetOwner(name) == "" {
+		name = c.ownerPrefix + name
+	}
+	key := object.Key{Run: run, Kind: object.KindStream, Name: name}
 	if err := key.Validate(); err != nil {
 		return false, err
 	}
@@ -228,6 +235,9 @@ func (c *Client) IsStreamRemoved(ctx context.Context, run, name string) (bool, e
 	})
 	if errors.Is(err, ErrRemoved) {
 		return true, nil
+	}
+	if errors.Is(err, ErrDenied) && !strings.HasPrefix(name, c.ownerPrefix) { // stores of earlier releases answer only the owner
+		return false, nil
 	}
 	return false, err
 }

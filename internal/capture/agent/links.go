@@ -1,0 +1,121 @@
+package agent
+
+// A stream appends a segment only once each blob that it names is saved and linked under the stream's present name, or has become a gap.
+// The link of another stream does not count: it may have been removed or lost with that stream, and a lost spool file never saves its own.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"weak"
+
+	"reprise/internal/capture/segment"
+	"reprise/internal/model/event"
+)
+
+// maxKnownBlobCount bounds each map of a linker.
+const maxKnownBlobCount = 1 << 16
+
+// linker is the part of a stream that saves blobs.
+type linker struct {
+	isLinked map[event.Hash]bool
+	// sources has the blobs of earlier batches for as long as a cache does, since the spool omits those that were linked.
+	sources map[event.Hash]weak.Pointer[blob]
+	// savingBlobs are the uploads whose blobs are being saved; blobsSaved then ends that.
+	savingBlobs []*upload
+	blobsSaved  chan linkResult
+}
+
+type linkResult struct {
+	streamName  string
+	blobs, lost []*blob
+}
+
+// noteBlobs takes a batch that enters the queue.
+func (s *stream) noteBlobs(next *upload) {
+	if next.needsNewLinks || len(s.isLinked) >= maxKnownBlobCount {
+		clear(s.isLinked)
+	}
+	if len(s.sources) >= maxKnownBlobCount {
+		clear(s.sources)
+	}
+	for _, b := range next.blobs {
+		s.sources[b.hash] = weak.Make(b)
+	}
+}
+
+// selectUnlinked returns the blobs of next that are neither linked nor lost.
+func (s *stream) selectUnlinked(next *upload) (unlinked []*blob) {
+	for _, b := range next.blobs {
+		if !s.isLinked[b.hash] && !next.isBlobLost[b.hash] {
+			unlinked = append(unlinked, b)
+		}
+	}
+	return unlinked
+}
+
+// listReferencedBlobs returns the blobs that the loaded segments of a spool file name.
+func (s *stream) listReferencedBlobs(spooled *upload) []*blob {
+	blobs := map[event.Hash]*blob{}
+	for _, encoded := range spooled.segments {
+		header, err := segment.DecodeHeader(encoded)
+		if err != nil {
+			continue // no reader can follow its references either
+		}
+		for _, summary := range header.Ranges {
+			for _, hash := range summary.Blobs {
+				if blobs[hash] = s.sources[hash].Value(); blobs[hash] == nil {
+					blobs[hash] = &blob{hash: hash, isHashOnly: true}
+				}
+			}
+		}
+	}
+	for _, b := range s.spool.listBlobs(spooled.file) {
+		blobs[b.hash] = b
+	}
+	return slices.Collect(maps.Values(blobs))
+}
+
+func (s *stream) startSavingBlobs(ctx context.Context, candidates []*upload) {
+	const maxUploadCount = 64
+	if s.savingBlobs != nil {
+		return
+	}
+	s.savingBlobs = slices.Clone(candidates[:min(len(candidates), maxUploadCount)])
+	result := linkResult{streamName: s.name, blobs: s.listUnlinked(s.savingBlobs)}
+	s.goroutines.Go(func() {
+		if result.lost = s.saveBlobs(ctx, s.run, result.streamName, result.blobs); ctx.Err() == nil {
+			s.blobsSaved <- result
+		}
+	})
+}
+
+// listUnlinked returns the latest copy of each blob that selectUnlinked returns for some of uploads.
+func (s *stream) listUnlinked(uploads []*upload) []*blob {
+	blobs := map[event.Hash]*blob{}
+	for _, next := range uploads {
+		for _, b := range s.selectUnlinked(next) {
+			blobs[b.hash] = b
+		}
+	}
+	return slices.Collect(maps.Values(blobs))
+}
+
+func (s *stream) finishBlobs(result linkResult) {
+	uploads := s.savingBlobs
+	if s.savingBlobs = nil; result.streamName != s.name {
+		return
+	}
+	for _, b := range result.blobs {
+		s.isLinked[b.hash] = true
+	}
+	for _, b := range result.lost {
+		delete(s.isLinked, b.hash) // a later upload may have another copy
+		for _, next := range uploads {
+			if next.isBlobLost == nil {
+				next.isBlobLost = map[event.Hash]bool{}
+			}
+			next.isBlobLost[b.hash] = true
+		}
+	}
+}
