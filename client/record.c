@@ -7,10 +7,8 @@ void write_event(struct record_thread *thread, int kind, int call, int argument_
   end_record(thread);
 }
 
-// Some versions of glibc implement fstat with newfstatat.
 static bool is_preparatory(const struct call *call) {
-  return call->spec->flags & FLAG_PREPARATORY ||
-         (call->number == SYS_newfstatat && call->arguments[3] & AT_EMPTY_PATH);
+  return call->spec->flags & FLAG_PREPARATORY || is_descriptor_status(call);
 }
 
 // Returns whether the call is made before the handler of a signal that is already deferred.
@@ -36,6 +34,7 @@ static bool record_call(struct record_thread *thread) {
     record_changes(thread, &call, false);
   if (spec->flags & FLAG_DAEMON && !is_link_final)
     replace_link_in_child();
+  classify_call(thread, &call);
   thread->is_sending = spec->flags & FLAG_SEND;
   thread->interrupting_signals = precedes_handler(&call) ? ~0ul : 0;
   if (is_access) {
@@ -44,12 +43,7 @@ static bool record_call(struct record_thread *thread) {
     end_record(thread);
   }
 
-  bool lets_others_run = spec->flags & FLAG_BLOCKING && thread->process->thread_count > 1;
-  if (lets_others_run)
-    release_run_lock(thread->process);
-  call.result = execute_call(thread, &call);
-  if (lets_others_run)
-    acquire_run_lock(thread);
+  call.result = execute_classified_call(thread, &call);
 
   if (is_access) {
     begin_record(thread, KIND_EXIT, call.number, 0, NULL, call.result, true);

@@ -14,6 +14,15 @@
 
 enum { KEPT_RING, KEPT_SHIM, KEPT_TABLE, KEPT_COUNT }; // offsets from kept_descriptor
 
+enum {
+  DESCRIPTOR_KNOWN = 1,
+  DESCRIPTOR_STDOUT = 2, // the script's standard output
+  DESCRIPTOR_STDERR = 4,
+  DESCRIPTOR_STREAM = DESCRIPTOR_STDOUT | DESCRIPTOR_STDERR,
+  DESCRIPTOR_LOCAL = 8,   // a file or directory that has no server
+  DESCRIPTOR_REMOTE = 16, // one that may have a server
+};
+
 // A vfork child shares memory with its parent, so nothing that differs between
 // processes is a global variable.
 struct process {
@@ -28,16 +37,17 @@ struct process {
   struct record_thread *running_thread;
   uint32_t thread_count, last_thread_number;
   int64_t vfork_time; // when the holder of the run lock began to wait for its child, or 0
+  int64_t query_time; // when it began a file query, or 0
 
   uint16_t deferred_counts[SIGNAL_COUNT]; // of the threads with each pending_signal
-
-  uint64_t known_descriptors; // the valid elements of stream_indexes; see record_output.c
-  uint8_t stream_indexes[64];
+  uint32_t remote_call_count;             // in progress; see record_files.c
 
   // A child inherits the remaining fields.
   uint64_t handled_signals;
   struct action actions[SIGNAL_COUNT]; // as the script set them
   int kept_descriptor;                 // the first of them, or 0; see record_isolation.c
+  bool catches_termination; // whether the shim handles the TERMINATION_SIGNALS that kill the script
+  uint8_t descriptor_flags[CACHED_DESCRIPTOR_COUNT];
 };
 
 // A call or step at which a signal stayed deferred; see skip_boundary.
@@ -59,6 +69,7 @@ struct record_thread {
 
   // A child clears the fields from access to next.
   uint64_t access;                 // the number of the access in progress
+  int descriptor_flags;            // of argument 0 of the call in progress; a path counts as remote
   uint32_t child_number;           // of the process that the access in progress created
   int64_t output_interval[2];      // of the write in progress, if it is to a standard stream
   long sent_end, sent_change_time; // of its source, if it is a sendfile
@@ -91,6 +102,12 @@ static inline void save_floating_point(struct record_thread *thread, struct proc
   thread->saved.process = process->chunk->process;
 }
 
+// Some versions of glibc implement fstat like this.
+static inline bool is_descriptor_status(const struct call *call) {
+  return call->number == SYS_newfstatat && call->arguments[3] & AT_EMPTY_PATH &&
+         (int)call->arguments[0] >= 0;
+}
+
 // Sets the sign bit with a store that cannot change the count. The thread's own increment may undo
 // it.
 #define REQUEST_STEP_PREEMPTION(thread) STORE(((uint8_t *)&(thread)->base.step_count)[7], 0x80)
@@ -117,6 +134,11 @@ int64_t read_clock(clockid_t clock);
 long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments);
 long invoke_call(struct record_thread *thread);
 long execute_call(struct record_thread *thread, struct call *call);
+
+// record_files.c
+int get_descriptor_flags(struct process *process, int descriptor);
+void classify_call(struct record_thread *thread, const struct call *call);
+long execute_classified_call(struct record_thread *thread, struct call *call);
 
 // record_output.c
 long read_change_time(int descriptor);
@@ -175,6 +197,7 @@ void end_record(struct record_thread *thread);
 
 // record_signals.c
 void initialize_signals(struct record_thread *thread);
+void catch_termination_signals(struct process *process, bool are_caught);
 long invoke_exec(struct record_thread *thread, long number, const uint64_t *arguments);
 long set_signal_mask(struct record_thread *thread, uint64_t mask);
 void deliver_signal(struct record_thread *thread, bool is_after_call);

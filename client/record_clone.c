@@ -80,6 +80,7 @@ static struct chunk_header *claim_child_chunk(struct record_thread *parent) {
   *chunk = (struct chunk_header){.process = number,
                                  .parent_process = parent_chunk->process,
                                  .init_pid = parent_chunk->init_pid,
+                                 .has_default_actions = parent_chunk->has_default_actions,
                                  .first_record_offset = NO_RECORD,
                                  .exit_status = -1};
   STORE(chunk->state, CHUNK_OPEN);

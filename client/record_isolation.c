@@ -46,7 +46,6 @@ void set_kept_descriptor_flags(const struct process *process, int flags) {
 long execute_close(struct record_thread *thread, struct call *call) {
   const uint64_t *arguments = call->arguments;
   uint32_t kept = thread->process->kept_descriptor, first = arguments[0], second = arguments[1];
-  thread->process->known_descriptors = 0;
   if (!kept)
     return invoke_call(thread);
   if (call->number == SYS_close && first - kept < KEPT_COUNT)

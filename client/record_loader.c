@@ -103,6 +103,7 @@ void start_program(int descriptor, const char *path) {
   }
   if (HAS_FEATURE(FEATURE_INSTRUCTIONS))
     map_site_table(first_thread.process->kept_descriptor);
+  first_thread.process->remote_call_count = 0; // the execve does not return
   first_thread.access = first_thread.process->chunk->access_count;
   write_event(&first_thread, KIND_EXIT, SYS_execve, 0, NULL, 0);
 

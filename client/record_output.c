@@ -6,25 +6,6 @@
 #include "record.h"
 
 enum { OUTPUT_FREE, OUTPUT_HELD, OUTPUT_CONTENDED };
-#define STREAM_COUNT (sizeof ring->output_streams / sizeof *ring->output_streams)
-
-// Returns the standard stream that descriptor refers to, or NULL.
-static struct output_stream *find_output_stream(struct process *process, uint32_t descriptor) {
-  struct stat status;
-  if (descriptor >= 64)
-    return NULL;
-  if (!(process->known_descriptors >> descriptor & 1)) {
-    uint8_t index = INVOKE(SYS_fstat, descriptor, &status) ? STREAM_COUNT : 0;
-    while (index < STREAM_COUNT && (ring->output_streams[index].inode != status.st_ino ||
-                                    ring->output_streams[index].device != status.st_dev))
-      index++;
-    process->stream_indexes[descriptor] = index;
-    process->known_descriptors |= 1ul << descriptor;
-  }
-  return process->stream_indexes[descriptor] < STREAM_COUNT
-             ? &ring->output_streams[process->stream_indexes[descriptor]]
-             : NULL;
-}
 
 long read_change_time(int descriptor) {
   struct stat status = {0};
@@ -46,10 +27,10 @@ static long execute_sendfile(struct record_thread *thread, const uint64_t *argum
 
 long execute_write(struct record_thread *thread, struct call *call) {
   bool is_only_writer = ring->process_count == 1 && thread->process->thread_count == 1;
-  struct output_stream *stream = is_only_writer && call->number != SYS_sendfile
-                                     ? NULL
-                                     : find_output_stream(thread->process, call->arguments[0]);
-  if (!stream)
+  struct output_stream *stream =
+      &ring->output_streams[!(thread->descriptor_flags & DESCRIPTOR_STDOUT)];
+  if (!(thread->descriptor_flags & DESCRIPTOR_STREAM) ||
+      (is_only_writer && call->number != SYS_sendfile))
     return invoke_for_script(thread, call->number, call->arguments);
   if (!__sync_bool_compare_and_swap(&stream->lock, OUTPUT_FREE, OUTPUT_HELD))
     while (EXCHANGE(stream->lock, OUTPUT_CONTENDED) != OUTPUT_FREE) {

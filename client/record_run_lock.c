@@ -14,11 +14,16 @@ static int64_t read_thread_clock(int thread_id) {
   return read_clock(~(unsigned)thread_id << 3 | 6);
 }
 
+// Takes the lock from a holder that has been in one call since *start_time.
+static bool take_lock_from_call(int64_t *start_time) {
+  int64_t start = LOAD(*start_time);
+  return start && read_clock(CLOCK_MONOTONIC) - start >= ring->preempt_after &&
+         __sync_bool_compare_and_swap(start_time, start, 0);
+}
+
 // The child of the vfork may be waiting for this thread.
 static bool take_lock_from_vfork(struct process *process) {
-  int64_t start = LOAD(process->vfork_time);
-  if (!start || read_clock(CLOCK_MONOTONIC) - start < ring->preempt_after ||
-      !__sync_bool_compare_and_swap(&process->vfork_time, start, 0))
+  if (!take_lock_from_call(&process->vfork_time))
     return false;
   process->chunk->child_count++;
   return true;
@@ -36,7 +41,7 @@ static OUT_OF_LINE void wait_for_run_lock(struct process *process) {
     if (INVOKE(SYS_futex, &process->run_lock, FUTEX_WAIT_PRIVATE, LOCK_CONTENDED,
                &TIMESPEC(timeout)) != -ETIMEDOUT)
       continue;
-    if (take_lock_from_vfork(process))
+    if (take_lock_from_vfork(process) || take_lock_from_call(&process->query_time))
       break;
     STORE(process->is_handoff_requested, true);
     uint32_t acquire_count = LOAD(process->acquire_count);

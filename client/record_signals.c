@@ -8,7 +8,7 @@
 // blocking call. So a deferred signal interrupts that call, as if it had arrived a little later.
 // For the same reason it stays deferred at the calls and steps that may prepare a wait.
 //
-// Signals that kill the process are caught too, only to note the exit status.
+// Signals that kill the process are caught too, only to note the exit status; see record_files.c.
 // The shim needs the RESERVED_SIGNALS itself, so the kernel does not know that the script blocks or
 // ignores them.
 #include "record.h"
@@ -237,8 +237,10 @@ static void apply_action(struct process *process, int number) {
     kernel_flags |= SA_RESTART; // cancel_call decides
   process->handled_signals = action->handler > IGNORE_ACTION ? process->handled_signals | bit
                                                              : process->handled_signals & ~bit;
+  uint64_t uncaught_signals =
+      NONFATAL_SIGNALS | (process->catches_termination ? 0 : TERMINATION_SIGNALS);
   bool is_caught = action->handler > IGNORE_ACTION ||
-                   (action->handler == DEFAULT_ACTION && !(bit & NONFATAL_SIGNALS));
+                   (action->handler == DEFAULT_ACTION && !(bit & uncaught_signals));
   if (!is_caught)
     INVOKE(SYS_rt_sigaction, number, action, 0,
            8); // ignoring a signal discards it if it is pending
@@ -246,12 +248,29 @@ static void apply_action(struct process *process, int number) {
     install_handler(number, kernel_flags, number == SIGSYS ? 0 : ~0ul, NULL);
 }
 
+static OUT_OF_LINE void apply_termination_actions(struct process *process) {
+  STORE(process->chunk->has_default_actions, true);
+  for (int number = 1; number < SIGNAL_COUNT; number++)
+    if (SIGNAL_BIT(number) & TERMINATION_SIGNALS &&
+        process->actions[number].handler == DEFAULT_ACTION)
+      apply_action(process, number);
+  STORE(process->chunk->has_default_actions, !process->catches_termination);
+}
+
+void catch_termination_signals(struct process *process, bool are_caught) {
+  if (process->catches_termination == are_caught)
+    return;
+  process->catches_termination = are_caught;
+  apply_termination_actions(process);
+}
+
 // After an exec each action is the default or to ignore. The call that reads one installs the
 // handler for the former.
 void initialize_signals(struct record_thread *thread) {
+  STORE(thread->process->chunk->has_default_actions, true);
   for (int number = 1; number < SIGNAL_COUNT; number++) {
     struct action *action = &thread->process->actions[number];
-    if (SIGNAL_BIT(number) & (UNCATCHABLE_SIGNALS | NONFATAL_SIGNALS))
+    if (SIGNAL_BIT(number) & (UNCATCHABLE_SIGNALS | NONFATAL_SIGNALS | TERMINATION_SIGNALS))
       INVOKE(SYS_rt_sigaction, number, 0, action, 8);
     else
       install_handler(number, 0, ~0ul, action);

@@ -139,7 +139,8 @@ type ChunkHeader struct {
 	// InitPID is 0 in the agent's PID namespace. In one that the script created it is the agent's ID
 	// of the first process, whose end kills all others. It is stored before PID.
 	InitPID uint32
-	_       uint32
+	// HasDefaultActions is 1 while a signal other than SIGKILL can end the process without an ExitStatus. See client/record_files.c.
+	HasDefaultActions uint32
 }
 
 // RecordHeader starts each record. The fields are those of event.Event; the Index is

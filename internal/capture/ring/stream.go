@@ -37,7 +37,7 @@ type retiredChunk struct {
 // chunkState is a copy of the mutable fields of a ChunkHeader.
 type chunkState struct {
 	state, committed, firstRecordOffset uint32
-	isAfterOverflow                     bool
+	isAfterOverflow, hasDefaultActions  bool
 	first, counts                       Position
 	droppedCount                        uint64
 	exitStatus                          int32
@@ -133,6 +133,7 @@ func (p *Process) loadChunkState() {
 	live.first = Position{header.FirstEventIndex, header.FirstAccessCount}
 	live.counts = Position{atomic.LoadUint64(&header.EventCount), atomic.LoadUint64(&header.AccessCount)}
 	live.exitStatus = atomic.LoadInt32(&header.ExitStatus)
+	live.hasDefaultActions = atomic.LoadUint32(&header.HasDefaultActions) != 0
 	if p.PID == 0 {
 		p.PID = atomic.LoadUint32(&header.PID)
 	}

@@ -24,6 +24,8 @@ const (
 	FlagFork        // copies the address space
 	FlagStrict      // allowed in seccomp's strict mode
 	FlagPreparatory // may lie between a program's check for signals and its wait; see client/record_signals.c
+	FlagPath        // resolves a path
+	FlagDescriptor  // argument 0 is a descriptor
 )
 
 // Direction says when a buffer is captured.

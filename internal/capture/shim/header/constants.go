@@ -125,6 +125,8 @@ var constants = []constant{
 	{"FLAG_FORK", uint64(event.FlagFork)},
 	{"FLAG_STRICT", uint64(event.FlagStrict)},
 	{"FLAG_PREPARATORY", uint64(event.FlagPreparatory)},
+	{"FLAG_PATH", uint64(event.FlagPath)},
+	{"FLAG_DESCRIPTOR", uint64(event.FlagDescriptor)},
 	{"DIRECTION_IN", uint64(event.DirectionIn)},
 	{"DIRECTION_OUT", uint64(event.DirectionOut)},
 	{"DIRECTION_OUT_ALWAYS", uint64(event.DirectionOutAlways)},

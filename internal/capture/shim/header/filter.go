@@ -12,13 +12,14 @@ import (
 // seccomp: to return from a trap, defer signals, switch threads, claim chunks and annotate
 // events. None of them opens, changes or signals anything outside the process.
 var shimCalls = []uint32{
-	unix.SYS_RT_SIGRETURN, unix.SYS_RT_SIGPROCMASK, unix.SYS_RT_SIGPENDING, unix.SYS_SIGALTSTACK, unix.SYS_TIMER_CREATE, unix.SYS_TIMER_SETTIME, unix.SYS_TIMER_DELETE,
+	unix.SYS_RT_SIGRETURN, unix.SYS_RT_SIGPROCMASK, unix.SYS_RT_SIGPENDING, unix.SYS_RT_SIGACTION,
+	unix.SYS_SIGALTSTACK, unix.SYS_TIMER_CREATE, unix.SYS_TIMER_SETTIME, unix.SYS_TIMER_DELETE,
 	unix.SYS_FUTEX, unix.SYS_SCHED_YIELD, unix.SYS_GETPID, unix.SYS_GETTID, unix.SYS_CLOCK_GETTIME, unix.SYS_NANOSLEEP,
 	unix.SYS_FSTAT, unix.SYS_GETSOCKNAME, unix.SYS_GETPEERNAME,
 }
 
 // strictCalls are those of seccomp's strict mode, and what the shim needs to end a thread or process.
-var strictCalls = []uint32{unix.SYS_READ, unix.SYS_WRITE, unix.SYS_EXIT, unix.SYS_EXIT_GROUP, unix.SYS_SET_ROBUST_LIST, unix.SYS_RT_SIGACTION}
+var strictCalls = []uint32{unix.SYS_READ, unix.SYS_WRITE, unix.SYS_EXIT, unix.SYS_EXIT_GROUP, unix.SYS_SET_ROBUST_LIST}
 
 // Offsets in struct seccomp_data.
 const (

@@ -61,6 +61,8 @@ var limits = []constant{
 	{"RACE_TIME_SLICE", uint64(100 * time.Microsecond)}, // for each waiting thread, if the running one has data races
 	{"KEPT_DESCRIPTOR_LIMIT", 1024},                     // a higher number would enlarge the descriptor table that each fork copies
 
+	{"CACHED_DESCRIPTOR_COUNT", 1024},
+
 	{"TRAPS_BEFORE_PATCH", 8},
 	{"STUB_SIZE", stubSize},
 	{"MAX_STUB_COUNT", maxStubCount},
@@ -74,6 +76,7 @@ var limits = []constant{
 	{"PREEMPT_VALUE", 0x52505253}, // tells the shim's signal from the script's
 	{"RESERVED_SIGNALS", newSignalSet(unix.SIGSYS, preemptSignal, unix.SIGSEGV, unix.SIGBUS)}, // the last two end a copy from a bad pointer
 	{"FAULT_SIGNALS", newSignalSet(unix.SIGSEGV, unix.SIGBUS, unix.SIGFPE, unix.SIGILL, unix.SIGTRAP)},
+	{"TERMINATION_SIGNALS", newSignalSet(unix.SIGHUP, unix.SIGINT, unix.SIGTERM, unix.SIGALRM, unix.SIGUSR1, unix.SIGUSR2)}, // see client/record_files.c
 	{"UNCATCHABLE_SIGNALS", newSignalSet(unix.SIGKILL, unix.SIGSTOP)},
 	{"NONFATAL_SIGNALS", newSignalSet(unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)},
 

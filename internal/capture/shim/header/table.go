@@ -48,6 +48,12 @@ func addFlags(call event.Call, spec event.Spec) *event.Spec {
 			spec.Flags |= flag
 		}
 	}
+	if slices.ContainsFunc(spec.Buffers, func(buffer event.BufferSpec) bool { return buffer.Role == event.RolePath }) {
+		spec.Flags |= event.FlagPath
+	}
+	if spec.Arguments != "" && event.ArgumentType(spec.Arguments[0]) == event.ArgumentDescriptor && call < event.CallSignal {
+		spec.Flags |= event.FlagDescriptor
+	}
 	return &spec
 }
 

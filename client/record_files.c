@@ -1,0 +1,98 @@
+// Classifies descriptors, and prepares the calls that may wait for the server of a file system.
+//
+// The kernel ends such a wait only for a signal that kills the process. So the TERMINATION_SIGNALS
+// have their default action from such a call on, until one that waits for something else. Other
+// threads take the run lock from a file query that lasts for the ring's preempt_after.
+#include "record.h"
+
+// Makes no request to a server. Under a seccomp filter, which may forbid statx, files count as
+// local.
+static OUT_OF_LINE int classify_descriptor(int descriptor) {
+  struct stat status;
+  struct statx extended;
+  bool is_local = true;
+  if (!has_seccomp_filter && !INVOKE(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
+                                     STATX_TYPE | STATX_INO, &extended)) {
+    uint64_t major = extended.stx_dev_major, minor = extended.stx_dev_minor;
+    status.st_dev = (minor & 0xff) | major << 8 | (minor & ~0xff) << 12;
+    status.st_ino = extended.stx_ino;
+    status.st_mode = extended.stx_mode;
+    // tmpfs, overlayfs, Btrfs and ZFS have no block device either, but have the attributes of
+    // chattr.
+    is_local = major || extended.stx_attributes_mask & STATX_ATTR_IMMUTABLE;
+  } else if (INVOKE(SYS_fstat, descriptor, &status)) {
+    return 0;
+  }
+  int flags = DESCRIPTOR_KNOWN;
+  if (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode))
+    flags |= is_local ? DESCRIPTOR_LOCAL : DESCRIPTOR_REMOTE;
+  for (int index = 0; index < 2; index++)
+    if (ring->output_streams[index].inode == status.st_ino &&
+        ring->output_streams[index].device == status.st_dev)
+      return flags | DESCRIPTOR_STDOUT << index;
+  return flags;
+}
+
+int get_descriptor_flags(struct process *process, int descriptor) {
+  if (descriptor < 0)
+    return 0;
+  if (descriptor >= CACHED_DESCRIPTOR_COUNT)
+    return classify_descriptor(descriptor);
+  if (!(process->descriptor_flags[descriptor] & DESCRIPTOR_KNOWN))
+    process->descriptor_flags[descriptor] |= classify_descriptor(descriptor);
+  return process->descriptor_flags[descriptor];
+}
+
+// Forgets the descriptors that call closes or replaces. That precedes it, since another thread may
+// reuse a number at once, and follows it, since one may have used the number meanwhile.
+static void forget_descriptors(struct process *process, const struct call *call) {
+  bool is_duplication = call->number == SYS_dup2 || call->number == SYS_dup3;
+  uint32_t first = call->arguments[is_duplication],
+           last = call->number == SYS_close_range ? call->arguments[1] : first;
+  if (is_duplication || call->number == SYS_close || call->number == SYS_close_range)
+    for (; first <= last && first < CACHED_DESCRIPTOR_COUNT; first++)
+      process->descriptor_flags[first] = 0;
+}
+
+// Precedes the Entry of each call, and sets thread->descriptor_flags.
+void classify_call(struct record_thread *thread, const struct call *call) {
+  struct process *process = thread->process;
+  int call_flags = call->spec->flags, flags = 0;
+  if (call_flags & FLAG_PATH && !is_descriptor_status(call))
+    flags = DESCRIPTOR_REMOTE;
+  else if (call_flags & FLAG_DESCRIPTOR)
+    flags = get_descriptor_flags(process, call->arguments[0]);
+  if (call->number == SYS_sendfile || call->number == SYS_splice)
+    flags |= get_descriptor_flags(process, call->arguments[call->number == SYS_sendfile ? 1 : 2]) &
+             DESCRIPTOR_REMOTE;
+  thread->descriptor_flags = flags;
+  forget_descriptors(process, call);
+  if (flags & DESCRIPTOR_REMOTE) {
+    process->remote_call_count++;
+    catch_termination_signals(process, false);
+  } else if (!process->remote_call_count &&
+             call_flags & (flags & DESCRIPTOR_LOCAL ? FLAG_SEND : FLAG_ACCESS | FLAG_BLOCKING)) {
+    catch_termination_signals(process, true);
+  }
+}
+
+// Makes a classified call, and lets other threads run if it may block.
+long execute_classified_call(struct record_thread *thread, struct call *call) {
+  struct process *process = thread->process;
+  bool has_threads = process->thread_count > 1,
+       is_remote = thread->descriptor_flags & DESCRIPTOR_REMOTE;
+  bool lets_others_run = has_threads && call->spec->flags & FLAG_BLOCKING;
+  int64_t start = 0;
+  if (lets_others_run) {
+    release_run_lock(process);
+  } else if (has_threads && is_remote && !(call->spec->flags & FLAG_ACCESS)) {
+    save_floating_point(thread, process);
+    STORE(process->query_time, start = read_clock(CLOCK_MONOTONIC));
+  }
+  long result = execute_call(thread, call);
+  if (lets_others_run || (start && !__sync_bool_compare_and_swap(&process->query_time, start, 0)))
+    acquire_run_lock(thread);
+  process->remote_call_count -= is_remote;
+  forget_descriptors(process, call);
+  return result;
+}
