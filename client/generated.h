@@ -241,6 +241,7 @@
 #define SQLITE_HEADER "SQLite format 3"
 #define DOUBLE_MAPPED_FILE "doublemapper"
 #define WAL_INDEX_SUFFIX "-shm"
+#define WAL_SUFFIX "-wal"
 #define COMMON_FUNCTIONS "mmap\0__open64_nocancel\0__close_nocancel\0fstatat64\0write"
 #define COMMON_FUNCTION_COUNT 5
 
@@ -1334,6 +1335,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   call_handler execute_close; \
   call_handler execute_isolation; \
   call_handler execute_file_lock; \
+  call_handler execute_header_read; \
   call_handler execute_shared_mmap; \
   call_handler execute_memfd_create; \
   call_handler execute_lazy_free; \
@@ -1364,6 +1366,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 13: /* rt_sigaction */ if (HAS_FEATURE(0x0)) return execute_sigaction(thread, call); break; \
   case 14: /* rt_sigprocmask */ if (HAS_FEATURE(0x0)) return execute_sigprocmask(thread, call); break; \
   case 15: /* rt_sigreturn */ if (HAS_FEATURE(0x0)) return execute_sigreturn(thread, call); break; \
+  case 17: /* pread64 */ if (HAS_FEATURE(0x0) && (int)call->arguments[2] == 100 && (int)call->arguments[3] == 0) return execute_header_read(thread, call); break; \
   case 20: /* writev */ if (HAS_FEATURE(0x0)) return execute_write(thread, call); break; \
   case 28: /* madvise */ if (HAS_FEATURE(0x8) && (int)call->arguments[2] == 8) return execute_lazy_free(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[2] == 10) return forbid_checkpoints(thread, call); break; \
   case 33: /* dup2 */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \

@@ -62,6 +62,8 @@ static bool record_call(struct record_thread *thread) {
   thread->is_sending = false;
   if (mapping_count && is_synchronizing)
     record_changes(thread, &call, true);
+  else if (mapping_count && has_polled_view)
+    refresh_polled_views(thread, &call);
   if (mapping_count && spec->flags & FLAG_SEND && call.result > 0)
     record_file_write(thread, &call);
   if (call.number == CALL_UNSUPPORTED && call.arguments[0] == SYS_ptrace &&
@@ -121,6 +123,8 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
     for (; thread->pending_signal; is_parallel_function = false)
       deliver_signal(thread, true);
   } while (base->frame.state & FRAME_PENDING);
+  if (has_polled_view && !thread->preempt_timer)
+    start_preempt_timer(thread, ring->preempt_after);
   if (thread->process->thread_count > 1)
     begin_parallel(thread, is_parallel_function);
   leave_shim(base);

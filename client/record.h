@@ -19,8 +19,10 @@ enum {
   DESCRIPTOR_STDOUT = 2, // the script's standard output
   DESCRIPTOR_STDERR = 4,
   DESCRIPTOR_STREAM = DESCRIPTOR_STDOUT | DESCRIPTOR_STDERR,
-  DESCRIPTOR_LOCAL = 8,   // a file or directory that has no server
-  DESCRIPTOR_REMOTE = 16, // one that may have a server
+  DESCRIPTOR_LOCAL = 8,     // a file or directory that has no server
+  DESCRIPTOR_REMOTE = 16,   // one that may have a server
+  DESCRIPTOR_SQLITE = 32,   // SQLite has used it for a database
+  DESCRIPTOR_RECEIVED = 64, // through SCM_RIGHTS
 };
 
 // A vfork child shares memory with its parent, so nothing that differs between
@@ -81,7 +83,7 @@ struct record_thread {
   bool has_overrun;  // it has had a PREEMPT_SIGNAL since its last call
   bool is_parallel;  // it executes the script without the run lock
   bool is_strict;    // in seccomp's strict mode
-  int preempt_timer; // its ID plus 1 while a signal is deferred, and otherwise 0
+  int preempt_timer; // its ID plus 1 while a signal is deferred or a view is polled
   uint64_t
       interrupting_signals; // if deferred, they interrupt the current call and do not precede it
   volatile bool was_call_interrupted; // by the deferred signal, in the kernel
@@ -137,6 +139,7 @@ long execute_call(struct record_thread *thread, struct call *call);
 
 // record_files.c
 int get_descriptor_flags(struct process *process, int descriptor);
+void add_descriptor_flag(struct process *process, int descriptor, int flag);
 void classify_call(struct record_thread *thread, const struct call *call);
 long execute_classified_call(struct record_thread *thread, struct call *call);
 
@@ -158,6 +161,10 @@ void add_sites(struct thread *thread, const struct call *call, const struct stat
 
 // record_mappings.c
 extern int mapping_count;
+extern bool has_polled_view;
+void count_wal_open(const char *path);
+bool request_view_refresh(void);
+void refresh_polled_views(struct record_thread *thread, const struct call *call);
 bool is_in_shared_mapping(uint64_t address);
 bool watch_mapping(const struct call *call, const struct stat *status, size_t content_size,
                    bool is_settled);
@@ -165,7 +172,7 @@ void record_file_write(struct record_thread *thread, const struct call *call);
 void update_mappings(const struct call *call);
 void record_changes(struct record_thread *thread, const struct call *call, bool is_after_call);
 bool has_known_protocol(const struct call *call, const struct stat *status, const char *path);
-bool create_view(const struct call *call, const struct stat *status);
+bool create_view(const struct call *call, const struct stat *status, const char *path);
 
 // record_seccomp.c
 extern bool has_seccomp_filter;
@@ -201,6 +208,7 @@ void catch_termination_signals(struct process *process, bool are_caught);
 long invoke_exec(struct record_thread *thread, long number, const uint64_t *arguments);
 long set_signal_mask(struct record_thread *thread, uint64_t mask);
 void deliver_signal(struct record_thread *thread, bool is_after_call);
+bool start_preempt_timer(struct record_thread *thread, int64_t delay);
 bool skip_boundary(struct record_thread *thread, uint32_t number);
 long invoke_interrupted(struct record_thread *thread, long number, const uint64_t *arguments);
 void set_pending_signal(struct record_thread *thread, int number);

@@ -53,6 +53,8 @@ static OUT_OF_LINE void add_opened_file(struct thread *thread, const struct call
   if (thread->frame.accumulator == SYS_openat2)
     path = ""; // with RESOLVE_IN_ROOT an absolute one is relative too
   remember_file(call->result, path);
+  if (has_suffix(last_path, WAL_SUFFIX))
+    count_wal_open(last_path);
   if (last_status.st_mode)
     write_buffer(thread, ROLE_FILE_STATUS, &last_status, sizeof last_status);
   if (*path != '/' && *last_path)
@@ -65,8 +67,12 @@ static OUT_OF_LINE void add_received_files(struct thread *thread, const struct m
   for (size_t offset = 0; offset + sizeof(struct cmsghdr) <= message->msg_controllen;) {
     const struct cmsghdr *control = message->msg_control + offset;
     if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_RIGHTS)
-      for (size_t index = 0; CMSG_LEN(index * sizeof(int)) < control->cmsg_len; index++)
-        add_file_status(thread, ((int *)CMSG_DATA(control))[index], &status);
+      for (size_t index = 0; CMSG_LEN(index * sizeof(int)) < control->cmsg_len; index++) {
+        int descriptor = ((int *)CMSG_DATA(control))[index];
+        add_file_status(thread, descriptor, &status);
+        add_descriptor_flag(((struct record_thread *)thread)->process, descriptor,
+                            DESCRIPTOR_RECEIVED);
+      }
     offset += CMSG_ALIGN(control->cmsg_len | !control->cmsg_len);
   }
 }
@@ -128,7 +134,7 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
                     ? MIN(ROUND_UP(length, PAGE_SIZE), status.st_size - offset)
                     : 0;
   int actions = decide_mapping(((struct record_thread *)thread)->process, call, size);
-  if ((actions & ACTION_CREATE_VIEW && create_view(call, &status)) ||
+  if ((actions & ACTION_CREATE_VIEW && create_view(call, &status, last_path)) ||
       (actions & ACTION_WATCH &&
        watch_mapping(call, &status, size, actions & ACTION_WATCH_SETTLED)))
     write_buffer(thread, ROLE_FILE_CONTENT, NULL, 0);

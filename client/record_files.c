@@ -43,6 +43,11 @@ int get_descriptor_flags(struct process *process, int descriptor) {
   return process->descriptor_flags[descriptor];
 }
 
+void add_descriptor_flag(struct process *process, int descriptor, int flag) {
+  if ((unsigned)descriptor < CACHED_DESCRIPTOR_COUNT)
+    process->descriptor_flags[descriptor] |= flag;
+}
+
 // Forgets the descriptors that call closes or replaces. That precedes it, since another thread may
 // reuse a number at once, and follows it, since one may have used the number meanwhile.
 static void forget_descriptors(struct process *process, const struct call *call) {

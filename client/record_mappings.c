@@ -10,6 +10,9 @@
 // delay, the script gets a private view instead, which changes only at calls: its stores reach the
 // shared memory before a call, and those of others reach the view after it. These are the first
 // region of SQLite's WAL index and a packet ring; journal/mappings.md has the argument.
+//
+// A view is polled if its user may read it without a synchronizing call: a packet ring, and the WAL
+// index of a process with several connections, which share their file locks.
 #include "record.h"
 
 struct mapping {
@@ -19,8 +22,9 @@ struct mapping {
       shadow_size; // 0 if the mapping is not compared, and over MAX_WATCHED_SIZE if it is large
   uint64_t comparison_count, next_ticks; // the latter is when a settled mapping is compared again
   char *shadow;
-  char *source; // the shared memory, if address is a view of it
-  int socket;   // the descriptor of a packet ring plus 1, or 0
+  char *source;              // the shared memory, if address is a view of it
+  int socket;                // the descriptor of a packet ring plus 1, or 0
+  uint8_t *connection_count; // of a WAL index
   bool is_shared, is_writable;
   bool is_stale;   // what replay holds is unknown
   bool is_settled; // its file is old and not open for writing, and it has not changed
@@ -28,7 +32,27 @@ struct mapping {
 
 static struct mapping mappings[WATCHED_MAPPING_COUNT] SPARSE;
 int mapping_count;
-static bool has_sqlite_lock;
+static bool has_sqlite_lock, is_refresh_requested;
+bool has_polled_view;
+
+// Returns how often the log of a database was opened since its index was last unmapped, up to 2.
+// path is that of either file. A hash collision only makes a view polled.
+static uint8_t *find_connection_count(const char *path) {
+  static uint8_t counts[64];
+  uint32_t hash = 0;
+  for (const char *name = get_file_name(path); name[sizeof WAL_SUFFIX - 1]; name++)
+    hash = hash * 33 + *name;
+  return &counts[hash % sizeof counts];
+}
+
+void count_wal_open(const char *path) {
+  uint8_t *count = find_connection_count(path);
+  *count += *count < 2;
+}
+
+static bool is_polled(const struct mapping *mapping) {
+  return mapping->source && (mapping->socket || *mapping->connection_count > 1);
+}
 
 bool is_in_shared_mapping(uint64_t address) {
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++)
@@ -41,10 +65,12 @@ bool is_in_shared_mapping(uint64_t address) {
 // exact at any size and with any other writer, and inference sees them.
 OUT_OF_LINE long execute_shared_mmap(struct record_thread *thread, struct call *call) {
   char header[sizeof SQLITE_HEADER] = {0};
-  if (!has_seccomp_filter)
+  int flags = get_descriptor_flags(thread->process, call->arguments[4]);
+  if (!has_seccomp_filter && flags & (DESCRIPTOR_RECEIVED | DESCRIPTOR_SQLITE))
     INVOKE(SYS_pread64, call->arguments[4], header, sizeof header, 0);
-  if (*(uint64_t *)header == NSCD_HEADER ||
-      (has_sqlite_lock && !memcmp(header, SQLITE_HEADER, sizeof header)))
+  if ((flags & DESCRIPTOR_RECEIVED && *(uint64_t *)header == NSCD_HEADER) ||
+      (flags & DESCRIPTOR_SQLITE && has_sqlite_lock &&
+       !memcmp(header, SQLITE_HEADER, sizeof header)))
     return -ENODEV;
   return invoke_call(thread);
 }
@@ -61,8 +87,21 @@ OUT_OF_LINE long execute_memfd_create(struct record_thread *thread, struct call 
 }
 
 long execute_file_lock(struct record_thread *thread, struct call *call) {
-  has_sqlite_lock |= READ_FIELD(struct flock, call->arguments[2], l_start) == SQLITE_LOCK_OFFSET;
+  if (READ_FIELD(struct flock, call->arguments[2], l_start) == SQLITE_LOCK_OFFSET) {
+    has_sqlite_lock = true;
+    add_descriptor_flag(thread->process, call->arguments[0], DESCRIPTOR_SQLITE);
+  }
   return invoke_call(thread);
+}
+
+// A second connection takes no lock of its own. Each opens the database with O_NOFOLLOW and reads
+// its header.
+OUT_OF_LINE long execute_header_read(struct record_thread *thread, struct call *call) {
+  long result = invoke_call(thread);
+  if (result >= 0 && !has_seccomp_filter &&
+      INVOKE(SYS_fcntl, call->arguments[0], F_GETFL) & O_NOFOLLOW)
+    add_descriptor_flag(thread->process, call->arguments[0], DESCRIPTOR_SQLITE);
+  return result;
 }
 
 static bool is_small(const struct mapping *mapping) {
@@ -96,12 +135,14 @@ bool has_known_protocol(const struct call *call, const struct stat *status, cons
 }
 
 // Replaces the mapping that call has just made by a view. Its content follows as changes.
-OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status) {
+OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status, const char *path) {
   const uint64_t size = call->arguments[1], protection = call->arguments[2],
                  descriptor = call->arguments[4];
-  struct mapping model = {.shadow_size = size,
+  struct mapping model = {.shadow_size = MAX(size, MAX_WATCHED_SIZE),
                           .socket = S_ISSOCK(status->st_mode) ? descriptor + 1 : 0,
                           .is_shared = true};
+  model.inode = model.socket ? 0 : status->st_ino;
+  model.connection_count = model.socket ? NULL : find_connection_count(path);
   model.source = (char *)INVOKE(SYS_mmap, 0, size, protection, MAP_SHARED, descriptor, 0);
   if (!is_error((long)model.source) && add_mapping(model, call->result, call->result + size))
     return INVOKE(SYS_mmap, call->result, size, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED,
@@ -135,6 +176,11 @@ static void split_mapping(struct mapping *mapping, const struct call *call, uint
     INVOKE(SYS_munmap, old.shadow, old.shadow_size);
   if (old.source) { // the users of views unmap them whole
     INVOKE(SYS_munmap, old.source, old.size);
+    for (mapping = mappings; mapping < mappings + mapping_count; mapping++)
+      if (mapping->connection_count == old.connection_count)
+        return;
+    if (old.connection_count)
+      *old.connection_count = 0;
     return;
   }
   old.is_stale = true;
@@ -207,15 +253,77 @@ static bool record_page(struct record_thread *thread, struct mapping *mapping, s
   return true;
 }
 
-// As SQLite does, this writes the tables first, and the second copy of the header before the first.
+static void publish_word(const struct mapping *view, size_t index) {
+  uint32_t word = ((uint32_t *)view->address)[index], *shadow = (uint32_t *)view->shadow + index;
+  if (word != *shadow)
+    STORE(((uint32_t *)view->source)[index], *shadow = word);
+}
+
+// Returns whether a store has only cleared one or both of the hash slots in a word.
+static bool is_cleared(uint32_t old, uint32_t word) {
+  return word != old && (!word || word == (old & 0xffff) || word == (old & 0xffff0000));
+}
+
+// Keeps the order on which SQLite relies if it is killed: it clears hash slots before page numbers
+// and sets them after, and then writes the second copy of the header before the first. The status
+// of a packet precedes its content, and is written last.
 static void publish_stores(const struct mapping *view) {
-  uint32_t *words = (uint32_t *)view->address, *shadow = (uint32_t *)view->shadow;
-  for (size_t index = WAL_HEADER_SIZE / 4, count = view->size / 4; index < count; index++)
-    if (words[index] != shadow[index])
-      STORE(((uint32_t *)view->source)[index], shadow[index] = words[index]);
-  for (size_t index = WAL_HEADER_SIZE / 4; index--;)
-    if (words[index] != shadow[index])
-      STORE(((uint32_t *)view->source)[index], shadow[index] = words[index]);
+  const uint32_t *words = (uint32_t *)view->address, *shadow = (uint32_t *)view->shadow;
+  size_t count = view->size / 4, header_count = view->socket ? count : WAL_HEADER_SIZE / 4,
+         index = header_count;
+  while (index < count && words[index] == shadow[index])
+    index++;
+  for (size_t cleared = index < count && shadow[index] ? count : 0; cleared-- > index;)
+    if (is_cleared(shadow[cleared], words[cleared]))
+      publish_word(view, cleared);
+  for (; index < count; index++)
+    publish_word(view, index);
+  for (index = header_count; index--;)
+    publish_word(view, index);
+}
+
+// Gives the script the shared memory itself if other shared memory could tell it of a commit
+// between two calls.
+static void remove_unsafe_view(struct mapping *view) {
+  for (struct mapping *other = mappings; other < mappings + mapping_count; other++) {
+    if (other->source || !other->is_shared || other->is_settled || other->inode == view->inode ||
+        has_seccomp_filter)
+      continue;
+    publish_stores(view);
+    if (is_error(INVOKE(SYS_mremap, view->source, view->size, view->size,
+                        MREMAP_MAYMOVE | MREMAP_FIXED, view->address)))
+      return;
+    view->source = NULL;
+    view->is_writable = true;
+    return;
+  }
+}
+
+// Returns whether a polled view differs from its source in the WAL header or the first
+// max_packet_size bytes of a packet ring.
+static bool has_outdated_view(size_t max_packet_size) {
+  for (struct mapping *view = mappings; view < mappings + mapping_count; view++) {
+    uint64_t header[WAL_HEADER_SIZE / 8];
+    if (is_polled(view) &&
+        (view->socket ? memcmp(view->source, view->shadow, MIN(view->size, max_packet_size))
+                      : copy_checked(header, view->source, sizeof header) >= 0 &&
+                            memcmp(header, view->shadow, sizeof header)))
+      return true;
+  }
+  return false;
+}
+
+// Runs for each preempt_after of CPU time. Returns whether the thread should reach a call boundary.
+bool request_view_refresh(void) { return is_refresh_requested = has_outdated_view(SIZE_MAX); }
+
+// Follows a call that does not synchronize mappings, but through which the script may learn of a
+// commit.
+OUT_OF_LINE void refresh_polled_views(struct record_thread *thread, const struct call *call) {
+  if ((call->number >= CALL_SIGNAL && call->number != CALL_SEMAPHORE_VALUE) ||
+      !(is_refresh_requested || has_outdated_view(0)))
+    return;
+  record_changes(thread, call, false);
+  record_changes(thread, call, true);
 }
 
 // The comparison before a call takes in the script's own stores, which another process may undo
@@ -224,8 +332,13 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
                                 bool is_after_call) {
   bool has_child_ended = is_after_call && call->number == SYS_wait4 && call->result > 0;
   bool is_compared = is_after_call || call->spec->flags & (FLAG_BLOCKING | FLAG_FORK);
+  has_polled_view = false;
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
-    if (mapping->socket && !(call->spec->flags & (FLAG_DAEMON | FLAG_FORK)) &&
+    if (is_after_call && is_polled(mapping) && !mapping->socket)
+      remove_unsafe_view(mapping);
+    has_polled_view |= is_polled(mapping);
+    if (mapping->socket && !is_refresh_requested &&
+        !(call->spec->flags & (FLAG_DAEMON | FLAG_FORK)) &&
         (int)call->arguments[0] != mapping->socket - 1)
       continue;
     if (mapping->source && (!is_after_call || thread->process->last_thread_number))
@@ -245,6 +358,7 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
           ticks + (__builtin_ia32_rdtsc() - ticks) * mapping_count * SETTLED_TIME_DIVISOR;
     mapping->is_stale = false;
   }
+  is_refresh_requested &= !is_after_call;
 }
 
 // Follows a call that sent call->result bytes.

@@ -44,7 +44,7 @@ static bool start_timer(struct record_thread *thread, int *timer, clockid_t cloc
   return *timer && !INVOKE(SYS_timer_settime, *timer - 1, 0, &timeouts);
 }
 
-static bool start_preempt_timer(struct record_thread *thread, int64_t delay) {
+bool start_preempt_timer(struct record_thread *thread, int64_t delay) {
   return start_timer(thread, &thread->preempt_timer, CLOCK_THREAD_CPUTIME_ID, delay,
                      ring->preempt_after);
 }
@@ -202,6 +202,9 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
   if (number == PREEMPT_SIGNAL && info->si_code < 0 && info->si_int == PREEMPT_VALUE) {
     if (thread->pending_signal)
       cancel_call(thread, context->registers);
+    else if (info->si_code == SI_TIMER &&
+             !(thread->base.is_in_script && !thread->is_parallel && request_view_refresh()))
+      return;
     // A slow page fault counts as CPU time too, so the thread gets until the next request to reach
     // a step.
     if (!EXCHANGE(thread->has_overrun, true))
@@ -285,6 +288,9 @@ void initialize_signals(struct record_thread *thread) {
 OUT_OF_LINE void stop_recording(struct record_thread *thread) {
   attach_chunk(thread->process, &thread->process->private_chunk);
   thread->base.entry = bypass_shim;
+  has_polled_view = false;
+  if (thread->preempt_timer)
+    INVOKE(SYS_timer_delete, thread->preempt_timer - 1);
   INVOKE(SYS_prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF);
   for (int number = 1; number < SIGNAL_COUNT; number++)
     if (number != SIGSEGV) // which patched instructions raise

@@ -18,6 +18,8 @@ type handler struct {
 	feature   event.Features
 }
 
+const sqliteHeaderSize = 100
+
 // Of several handlers of a call the first that applies is run.
 var handlers = []handler{
 	{function: "execute_clock", calls: []event.Call{unix.SYS_CLOCK_GETTIME, unix.SYS_GETTIMEOFDAY, unix.SYS_TIME}},
@@ -29,6 +31,7 @@ var handlers = []handler{
 
 	{function: "execute_file_lock", calls: []event.Call{unix.SYS_FCNTL}, arguments: map[int]int{1: unix.F_SETLK}},
 	{function: "execute_file_lock", calls: []event.Call{unix.SYS_FCNTL}, arguments: map[int]int{1: unix.F_OFD_SETLK}},
+	{function: "execute_header_read", calls: []event.Call{unix.SYS_PREAD64}, arguments: map[int]int{2: sqliteHeaderSize, 3: 0}},
 	{function: "execute_shared_mmap", calls: []event.Call{unix.SYS_MMAP}, arguments: map[int]int{2: unix.PROT_READ, 3: unix.MAP_SHARED}},
 	{function: "execute_memfd_create", calls: []event.Call{unix.SYS_MEMFD_CREATE}},
 	{function: "execute_lazy_free", calls: []event.Call{unix.SYS_MADVISE}, arguments: map[int]int{2: unix.MADV_FREE}, feature: event.FeatureMappedChanges},

@@ -22,6 +22,7 @@ var texts = []struct{ name, value string }{
 	{"SQLITE_HEADER", "SQLite format 3"},
 	{"DOUBLE_MAPPED_FILE", "doublemapper"},
 	{"WAL_INDEX_SUFFIX", "-shm"},
+	{"WAL_SUFFIX", "-wal"},
 }
 
 // limits are the shim's limits and policies that do not depend on the configuration.
