@@ -238,6 +238,7 @@
 #define SHIM_FILE_NAME "reprise-shim"
 #define OWN_BUILD_PATH "path\treprise/cmd/reprise\n"
 #define INSTALLED_FILE_PREFIX "/usr/"
+#define LOCAL_FILE_PREFIX "/usr/local/"
 #define SQLITE_HEADER "SQLite format 3"
 #define DOUBLE_MAPPED_FILE "doublemapper"
 #define WAL_INDEX_SUFFIX "-shm"

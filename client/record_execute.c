@@ -74,7 +74,8 @@ static long read_executable_link(uint64_t buffer, int capacity) {
   return copy_checked((void *)buffer, executable_path, size) < 0 ? -EFAULT : size;
 }
 
-// To the kernel the executable is the shim. The script gets the program that the shim loaded.
+// Until its link is replaced, the kernel's executable is the shim. The script gets the program that
+// the shim loaded.
 long execute_with_path(struct record_thread *thread, struct call *call) {
   if (thread->base.frame.accumulator == SYS_openat2)
     return invoke_call(thread);
@@ -82,9 +83,11 @@ long execute_with_path(struct record_thread *thread, struct call *call) {
   uint64_t *arguments = call->arguments, path = arguments[index];
   bool is_exec = call->number == SYS_execve || call->number == SYS_execveat;
   bool is_link_status = call->number == SYS_newfstatat && arguments[3] & AT_SYMLINK_NOFOLLOW;
-  if (!is_link_status && *executable_path && is_self_executable(path)) {
+  if (!is_link_status && !is_link_replaced && *executable_path && is_self_executable(path)) {
     if (call->number == SYS_readlink || call->number == SYS_readlinkat)
       return read_executable_link(arguments[index + 1], arguments[index + 2]);
+    if (!has_seccomp_filter && !is_executable_path_current())
+      return -ENOENT; // rather than another program
     arguments[index] = (uint64_t)executable_path;
   }
   long result =

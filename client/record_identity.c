@@ -5,14 +5,15 @@
 // maps the shim again. /proc/self/map_files then leads to the shim, with the same capability.
 //
 // Other users get the capability in a user namespace, which a short-lived child creates in the
-// same memory. That takes longer, and each later exec needs a copy of the shim, so it waits for
-// the first call with FLAG_DAEMON.
+// same memory. That takes longer, and each later exec needs a copy of the shim, so for a
+// program that only a package manager replaces it waits for the first call with FLAG_DAEMON. The
+// link also makes the kernel deny writes to the file.
 #include "record.h"
 #include <sys/wait.h>
 
 static struct prctl_mm_map description;
-static bool is_link_replaced;
-bool is_link_final;
+static struct stat program_status;
+bool is_link_replaced, is_link_final;
 
 #define SEGMENTS ((const Elf64_Phdr *)(__ehdr_start + ((Elf64_Ehdr *)__ehdr_start)->e_phoff))
 #define TEXT_SIZE ROUND_UP(SEGMENTS[0].p_memsz, PAGE_SIZE)
@@ -102,15 +103,14 @@ static void start_link_child(UNUSED struct thread *child) {
 
 // The process has one thread. After one failure no process of the script tries again, since a host
 // that forbids user namespaces may log each attempt.
-OUT_OF_LINE void replace_link_in_child(void) {
+static void link_program_in_child(int program) {
   char stack[1024] __attribute__((aligned(16)));
   uint64_t mask;
-  is_link_final = true;
-  if (ring->is_link_refused || has_seccomp_filter || INVOKE(SYS_prctl, PR_GET_SECCOMP))
+  if (ring->is_link_refused || INVOKE(SYS_prctl, PR_GET_SECCOMP))
     return;
   description.brk = INVOKE(SYS_brk, 0);
   description.auxv_size = 0;
-  description.exe_fd = INVOKE(SYS_open, executable_path, O_RDONLY | O_CLOEXEC);
+  description.exe_fd = program;
   set_kernel_mask(~0ul, &mask);
   long child =
       invoke_clone(CLONE_VM | CLONE_VFORK | CLONE_NEWUSER,
@@ -118,6 +118,33 @@ OUT_OF_LINE void replace_link_in_child(void) {
   if (child > 0)
     INVOKE(SYS_wait4, child, 0, __WCLONE, 0);
   set_kernel_mask(mask, NULL);
-  if (!INVOKE(SYS_close, description.exe_fd) && !is_link_replaced)
+  if (!is_link_replaced)
     STORE(ring->is_link_refused, true);
+}
+
+// Returns whether executable_path still names the running program. The link is not replaced.
+bool is_executable_path_current(void) {
+  struct stat status;
+  return !INVOKE(SYS_newfstatat, AT_FDCWD, executable_path, &status, 0) &&
+         status.st_ino == program_status.st_ino && status.st_dev == program_status.st_dev;
+}
+
+OUT_OF_LINE void replace_link_in_child(void) {
+  is_link_final = true;
+  if (has_seccomp_filter || !is_executable_path_current())
+    return;
+  long program = INVOKE(SYS_open, executable_path, O_RDONLY | O_CLOEXEC);
+  if (program >= 0)
+    link_program_in_child(program);
+  INVOKE(SYS_close, program);
+}
+
+// Precedes the mapping of the program, whose path is executable_path.
+void protect_program(int program) {
+  if (is_link_replaced || INVOKE(SYS_fstat, program, &program_status) || is_link_final ||
+      (has_prefix(executable_path, INSTALLED_FILE_PREFIX) &&
+       !has_prefix(executable_path, LOCAL_FILE_PREFIX)))
+    return;
+  is_link_final = true;
+  link_program_in_child(program);
 }

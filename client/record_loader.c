@@ -110,6 +110,7 @@ void start_program(int descriptor, const char *path) {
   struct program program, interpreter;
   uint64_t segments_address = 0, unused;
   read_descriptor_path(descriptor, executable_path);
+  protect_program(descriptor);
   uint64_t bias = map_program(descriptor, executable_path, &program, &segments_address);
   uint64_t interpreter_bias = 0, entry = bias + program.header.e_entry;
   if (program.interpreter[0]) {

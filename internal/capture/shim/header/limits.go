@@ -19,6 +19,7 @@ var texts = []struct{ name, value string }{
 	{"SHIM_FILE_NAME", shim.FileName},
 	{"OWN_BUILD_PATH", "path\t" + shim.MainPackage + "\n"},
 	{"INSTALLED_FILE_PREFIX", "/usr/"},
+	{"LOCAL_FILE_PREFIX", "/usr/local/"},
 	{"SQLITE_HEADER", "SQLite format 3"},
 	{"DOUBLE_MAPPED_FILE", "doublemapper"},
 	{"WAL_INDEX_SUFFIX", "-shm"},
