@@ -231,7 +231,7 @@ func (p *Process) readExitedTail() *event.Event {
 			Detail: "the script was admitted, but its recording never started"}, 1))
 	case p.live.exitStatus != event.UnknownStatus:
 		return p.deliverEnd(int64(p.live.exitStatus))
-	case p.observedStatus == event.UnknownStatus && !p.isUnrecorded && !hasOverflowed && p.parsed.EventCount != 0:
+	case p.observedStatus == event.UnknownStatus && !p.isUnrecorded && !p.live.hasDefaultActions && !hasOverflowed && p.parsed.EventCount != 0:
 		return p.deliverEnd(int64(unix.SIGKILL)) // the shim records every other way to end
 	default:
 		return p.deliverEnd(p.observedStatus)
