@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -42,12 +43,21 @@ nothing that the others sent, received or were started with.`,
 	isJSON := addJSONFlag(command)
 	command.RunE = runWithCatalog(func(ctx context.Context, catalog *recording.Catalog, arguments []string) (err error) {
 		var record exportRecord
+		var wholeSecrets []inspect.Secret
+		var wholeError error
+		options.InspectWhole = func(opened *recording.Recording, err error) {
+			if wholeError = err; err == nil {
+				var whole *inspect.Engine
+				whole, wholeError = inspect.NewEngine(ctx, opened, display.Formatter{})
+				wholeSecrets = whole.Secrets
+			}
+		}
 		options.Inspect = func(opened *recording.Recording, err error) {
 			if err == nil {
 				record.CheckpointedProcesses, err = listCheckpointedNames(ctx, opened)
 			}
-			if err == nil {
-				record.Secrets, err = listSecretSources(ctx, opened)
+			if err = cmp.Or(err, wholeError); err == nil {
+				record.Secrets, err = listSecretSources(ctx, opened, wholeSecrets)
 			}
 			if err != nil {
 				printNotice(fmt.Sprintf("the file holds secrets that could not be listed: %v", err))
@@ -98,13 +108,18 @@ type secretSource struct {
 	FirstAccess string `json:"first_access"`
 }
 
-func listSecretSources(ctx context.Context, opened *recording.Recording) ([]secretSource, error) {
+// listSecretSources takes the secrets of the whole recording if opened is a part of it.
+func listSecretSources(ctx context.Context, opened *recording.Recording, wholeSecrets []inspect.Secret) ([]secretSource, error) {
 	engine, err := inspect.NewEngine(ctx, opened, display.Formatter{})
 	if err != nil {
 		return nil, err
 	}
+	located, err := engine.LocateSecrets(ctx, wholeSecrets)
+	if err != nil {
+		return nil, err
+	}
 	sources, isListed := []secretSource{}, map[secretSource]bool{}
-	for _, secret := range engine.Secrets {
+	for _, secret := range slices.Concat(engine.Secrets, located) {
 		source := secretSource{Script: engine.GetProcessName(engine.GetScriptIndex(secret.ProcessIndex)), Source: engine.Formatter.FormatText(secret.Source)}
 		if !isListed[source] {
 			isListed[source], source.FirstAccess = true, engine.FormatAccess(secret.ProcessIndex, max(secret.Access, 1))
@@ -139,7 +154,7 @@ func printSecretSources(sources []secretSource) {
 	if len(sources) > maxLineCount {
 		fmt.Fprintf(os.Stderr, "  and %d more, which --json lists\n", len(sources)-maxLineCount)
 	}
-	if scripts = slices.Compact(scripts); len(scripts) > 1 {
+	if scripts = slices.Compact(slices.Sorted(slices.Values(scripts))); len(scripts) > 1 {
 		printNotice(fmt.Sprintf("%s have secrets; -p NAME exports only the scripts that you name", display.FormatCount(len(scripts), "script", "scripts")))
 	}
 }

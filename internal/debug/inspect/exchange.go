@@ -8,8 +8,18 @@ import (
 	"reprise/internal/model/event"
 )
 
-// exchange is the end of the last payload in each direction of one description.
-type exchange struct{ sent, received []byte }
+// exchange is the end of the last payload in each direction of one description, and the end of each whole direction.
+type exchange struct {
+	sent, received, sentStream, receivedStream []byte
+	isSending                                  bool
+}
+
+// extendStream appends tail to the end of a stream, and returns what preceded it.
+func extendStream(stream *[]byte, tail []byte) (preceding []byte) {
+	size := copy(*stream, display.GetTail(*stream))
+	*stream = append((*stream)[:size], tail...)
+	return (*stream)[:size]
+}
 
 // exchangeKey separates the TLS plaintext and the SSH channels of a description from its ciphertext.
 type exchangeKey struct {
@@ -39,9 +49,9 @@ func (t *exchangeTable) getExchange(key exchangeKey) *exchange {
 	return t.last
 }
 
-// addRecord sets record.answered.
+// addRecord sets record.answered and record.preceding.
 func (t *exchangeTable) addRecord(record *Record) {
-	if record.Description == nil || record.Description.Kind == descriptor.KindFile {
+	if record.Description == nil {
 		return
 	}
 	key, payload := exchangeKey{record.Description.ID, record.Access == nil, record.sshChannel}, record.GetPlaintext()
@@ -61,8 +71,13 @@ func (t *exchangeTable) addRecord(record *Record) {
 	}
 	if last, tail := t.getExchange(key), display.GetTail(payload); record.isSend() {
 		record.answered, last.sent = last.received, append(last.sent[:0], tail...)
+		record.preceding, record.startsAnswer, last.isSending = extendStream(&last.sentStream, tail), !last.isSending, true
 	} else {
 		record.answered, last.received = last.sent, append(last.received[:0], tail...)
+		record.preceding, last.isSending = extendStream(&last.receivedStream, tail), false
+	}
+	if record.Description.Kind == descriptor.KindFile {
+		record.answered = nil
 	}
 }
 

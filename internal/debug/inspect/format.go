@@ -28,7 +28,7 @@ func (e *Engine) FormatRecord(record *Record) string {
 	case record.GetPlaintext() != nil:
 		payload := display.Mask
 		if e.Formatter.Reveal || !record.isSecret() {
-			payload = e.Formatter.FormatPayload(record.GetPlaintext())
+			payload = e.Formatter.FormatPart(record.preceding, record.GetPlaintext())
 		}
 		return fmt.Sprintf("%s(%s, %s)", record.Event.Call, display.Escape(record.GetTarget()), payload)
 	case record.Access != nil:
@@ -51,7 +51,7 @@ func FormatEnd(waitStatus int64) string {
 }
 
 func (e *Engine) formatAccessRecord(record *Record) string {
-	call := display.Call{Entry: record.Access.Entry, Exit: record.Access.Exit, IsSecret: record.isSecret()}
+	call := display.Call{Entry: record.Access.Entry, Exit: record.Access.Exit, IsSecret: record.isSecret(), Preceding: record.preceding}
 	if number := call.Entry.Call; !isOpenCall(number) && number != unix.SYS_CONNECT && number != unix.SYS_ACCEPT && number != unix.SYS_ACCEPT4 {
 		call.Target = record.GetTarget()
 	}

@@ -34,9 +34,13 @@ type Record struct {
 	// sshChannel is the number of the SSH channel whose data the record is, or 0.
 	sshChannel int
 	// answered is the end of the last payload in the opposite direction of the description.
-	answered  []byte
-	monotonic int64
-	reader    *recordReader
+	answered []byte
+	// preceding is the end of the earlier payloads in the same direction.
+	preceding []byte
+	// startsAnswer marks the first send after a receive.
+	startsAnswer bool
+	monotonic    int64
+	reader       *recordReader
 }
 
 // GetTime returns when the record could first affect others or was affected by them: the
@@ -51,7 +55,7 @@ func (r *Record) GetTime() time.Time {
 // CloneRecord returns a copy that stays valid after the visit.
 func (r *Record) CloneRecord() *Record {
 	cloned := *r
-	cloned.answered = slices.Clone(r.answered)
+	cloned.answered, cloned.preceding = slices.Clone(r.answered), slices.Clone(r.preceding)
 	if r.Event != nil {
 		cloned.Event = new(r.Event.Clone())
 	}

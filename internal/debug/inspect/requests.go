@@ -3,6 +3,7 @@ package inspect
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -24,7 +25,7 @@ type DecodedRequest struct {
 	clock *access.Clock
 	// Operations are those of Request, or the one that was guessed if it has none.
 	Operations []protocol.Operation
-	// followsPrompt marks an opaque request that answers a password prompt.
+	// followsPrompt marks a request that answers a password prompt.
 	followsPrompt bool
 	target        []byte // storage for FindOperation
 }
@@ -85,7 +86,7 @@ func (a *Analyzer) VisitRequests(ctx context.Context, processIndex int, visit fu
 func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit func(*DecodedRequest)) error {
 	decoded := &DecodedRequest{clock: access.NewClock(a.Log, a.Processes[processIndex].Script)}
 	var guessed [1]protocol.Operation
-	isAtPrompt := map[uint32]bool{} // by connection
+	promptEnds := map[uint32]int64{} // by connection
 	return a.Index.ReadRequests(ctx, processIndex, func(request *traffic.Request) {
 		decoded.Request, decoded.Operations = request, request.Operations
 		if request.Connection.Channel.IsFile && isCodePath(string(request.Operations[0].Key)) {
@@ -94,11 +95,26 @@ func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit
 		if request.IsOpaque && guessCommand(request.Request, &guessed[0]) || a.guessRefusedKey(request.Request, &guessed[0]) {
 			decoded.Operations = guessed[:]
 		}
-		if decoded.followsPrompt = request.IsOpaque && isAtPrompt[request.Connection.Number]; request.IsOpaque {
-			isAtPrompt[request.Connection.Number] = display.IsSecretPrompt(request.Reply.Bytes)
+		lastEnd := promptEnds[request.Connection.Number]
+		if end := findPromptEnd(&request.Reply); end != lastEnd {
+			promptEnds[request.Connection.Number] = end
 		}
+		decoded.followsPrompt = request.Send.First.Time < lastEnd
 		visit(decoded)
 	})
+}
+
+// findPromptEnd returns the time until which a send answers a password prompt in reply, or 0. A decoder may continue the reply past the prompt.
+func findPromptEnd(reply *protocol.Message) int64 {
+	if display.IsSecretPrompt(reply.Bytes) {
+		return math.MaxInt64
+	}
+	for _, chunk := range reply.Chunks {
+		if size := chunk.End - reply.Start; size > 0 && size < int64(len(reply.Bytes)) && display.IsSecretPrompt(reply.Bytes[:size]) {
+			return reply.Last.Time
+		}
+	}
+	return 0
 }
 
 // guessCommand is opaque.GuessOperation with every operand in the key but the value of a write, so
@@ -150,7 +166,9 @@ func (a *Analyzer) SummarizeRequest(decoded *DecodedRequest) string {
 		return display.Escape(protocol.FormatSummary(decoded.Request.Request, sent, received))
 	}
 	sent, received, hasReply := strings.Cut(decoded.Summarize(decoded.Request.Request), " -> ")
-	if !strings.Contains(sent, " ") { // such as COMMIT, which does not say what it writes
+	if decoded.followsPrompt && hasReply && !a.Formatter.Reveal && !strings.HasPrefix(sent, "(") { // a decoder's own label
+		sent = display.Mask
+	} else if !strings.Contains(sent, " ") { // such as COMMIT, which does not say what it writes
 		sent += describeWrites(decoded.Operations)
 	}
 	if !hasReply {

@@ -112,7 +112,7 @@ func (e *Engine) formatExcerpt(record *Record, content []byte, pattern *Pattern)
 	if !e.Formatter.Reveal && record.isSecret() {
 		return display.Mask
 	}
-	masked, limit := e.Formatter.MaskBytes(content), e.Formatter.PayloadLimit
+	masked, limit := e.Formatter.MaskPart(record.preceding, content), e.Formatter.PayloadLimit
 	if span := pattern.FindIndex(masked); span != nil && limit > 0 && span[1] > limit && span[0] > limit/3 {
 		return "..." + display.Quote(masked[span[0]-limit/3:], limit)
 	}

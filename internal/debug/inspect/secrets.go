@@ -6,6 +6,7 @@ import (
 	"encoding/gob"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -22,7 +23,7 @@ import (
 // stores publish the list beside the pack of a large recording, and otherwise it is cached.
 
 // secretRulesVersion must increase when the code finds other secrets in the same recording, unless a pattern has changed too.
-const secretRulesVersion = 1
+const secretRulesVersion = 2
 
 // Secret is a confidential value and its first occurrence in a process.
 type Secret struct {
@@ -98,6 +99,50 @@ func (e *Engine) findAllSecrets(ctx context.Context) ([]Secret, error) {
 	return slices.Concat(secretsByProcess...), err
 }
 
+// LocateSecrets returns where the processes handled those of candidates that they do not identify as secrets themselves.
+// The results have no Value.
+func (e *Engine) LocateSecrets(ctx context.Context, candidates []Secret) ([]Secret, error) {
+	values := map[string]bool{}
+	for _, secret := range candidates {
+		values[secret.Value] = true
+	}
+	for _, secret := range e.Secrets {
+		delete(values, secret.Value)
+	}
+	if len(values) == 0 {
+		return nil, nil
+	}
+	var foreign display.Formatter
+	foreign.AddSecrets(slices.Collect(maps.Keys(values)))
+	secretsByProcess, err := parallel.MapSlice(ctx, e.ListProcessIndexes(), func(ctx context.Context, processIndex int) (secrets []Secret, err error) {
+		isListed := map[string]bool{}
+		err = e.VisitRecords(ctx, processIndex, func(record *Record) (_ bool, err error) {
+			addSource := func(source string) {
+				if !isListed[source] {
+					isListed[source], secrets = true, append(secrets, Secret{ProcessIndex: processIndex, Access: record.AccessNumber, Source: source})
+				}
+			}
+			payload := record.GetPlaintext()
+			if record.Access != nil {
+				for role, content := range record.Access.Entry.Buffers.All() {
+					if name, _, _ := bytes.Cut(content, []byte("=")); role == event.RoleEnvironment && foreign.HasKnownSecret(content) {
+						addSource("environment variable " + string(name))
+					} else if role == event.RoleArgument && foreign.HasKnownSecret(content) {
+						addSource("command line")
+					}
+				}
+				payload, err = record.Access.ReadPayload(ctx)
+			}
+			if len(payload) > 0 && foreign.HasKnownSecret(slices.Concat(record.preceding, payload)) && !IsLibraryPath(record.GetTarget()) {
+				addSource(describeSource(record))
+			}
+			return true, err
+		})
+		return secrets, err
+	})
+	return slices.Concat(secretsByProcess...), err
+}
+
 // secretCollector lists the distinct secrets of one process.
 type secretCollector struct {
 	processIndex int
@@ -136,7 +181,7 @@ func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err er
 	}
 	values := display.ListPayloadSecrets(payload, isCode || record.GetStreamName() != "" || bytes.HasPrefix(payload, []byte("#!")))
 	if record.isSecret() {
-		values = append(values, listAnswerValues(payload)...)
+		values = append(values, listAnswerValues(payload, record.startsAnswer)...)
 	}
 	if len(values) > 0 {
 		c.addValues(record.AccessNumber, describeSource(record), values)
@@ -162,12 +207,12 @@ func (c *secretCollector) addExec(record *Record) {
 }
 
 // listAnswerValues returns the secret in the answer to a password prompt or to a query for a secret.
-// It is the last line, which in Redis's protocol follows the line with its length. A line of
-// several words is more likely a message, such as the banner that follows a login.
-func listAnswerValues(answer []byte) []string {
+// It is the last line, which in Redis's protocol follows the line with its length. Unless it directly follows
+// the prompt, a line of several words is more likely a message, such as the banner that follows a login.
+func listAnswerValues(answer []byte, followsPrompt bool) []string {
 	answer = bytes.TrimRight(answer, "\r\n\x00")
 	value := string(answer[bytes.LastIndexByte(answer, '\n')+1:])
-	if !display.IsPlausibleSecret(value) || strings.ContainsAny(value, " \t") || strings.HasSuffix(value, ":") {
+	if !display.IsPlausibleSecret(value) || !followsPrompt && (strings.ContainsAny(value, " \t") || strings.HasSuffix(value, ":")) {
 		return nil
 	}
 	return []string{value}

@@ -144,7 +144,7 @@ func (s *secretScan) listSecrets(ctx context.Context) ([]Secret, error) {
 	collector := secretCollector{secrets: slices.Clone(s.collector.secrets), isSeen: maps.Clone(s.collector.isSeen)}
 	exchanges := exchangeTable{byKey: map[exchangeKey]*exchange{}}
 	for key, last := range s.records.exchanges.byKey {
-		exchanges.byKey[key] = &exchange{sent: slices.Clone(last.sent), received: slices.Clone(last.received)}
+		exchanges.byKey[key] = &exchange{sent: slices.Clone(last.sent), received: slices.Clone(last.received), isSending: last.isSending}
 	}
 	for _, made := range s.records.pending {
 		record := Record{AccessNumber: made.GetNumber(), Access: made, Description: made.Description, reader: s.records}

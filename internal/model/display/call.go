@@ -24,6 +24,8 @@ type Call struct {
 	Target string
 	// IsSecret marks a payload that is a secret as a whole, such as the answer to a password prompt.
 	IsSecret bool
+	// Preceding is the end of the stream that the payload continues; see Formatter.MaskPart.
+	Preceding []byte
 }
 
 // FormatEvent formats any single event: an entry as a call without a result, an input as
@@ -234,8 +236,9 @@ func (f *Formatter) formatBuffer(call Call, buffer argumentBuffer) string {
 		if call.IsSecret && !f.Reveal {
 			return Mask
 		}
+		preceding := call.Preceding
 		for index, payload := range buffer.contents {
-			texts[index] = f.FormatPayload(payload)
+			texts[index], preceding = f.FormatPart(preceding, payload), GetTail(payload)
 		}
 		return strings.Join(texts, ", ")
 	default:

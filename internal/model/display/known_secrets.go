@@ -49,6 +49,11 @@ func (f *Formatter) AddSecrets(values []string) {
 	f.known, f.escaped = f.known.addValues(added), f.escaped.addValues(reduced)
 }
 
+// HasKnownSecret reports whether content holds a value that AddSecrets has received.
+func (f *Formatter) HasKnownSecret(content []byte) bool {
+	return len(f.known.findSpans(content))+len(f.escaped.findEscapedSpans(content)) > 0
+}
+
 // addValues returns a new set, or nil if that is empty. s may be nil.
 func (s *secretSet) addValues(values []string) *secretSet {
 	values = slices.DeleteFunc(append(values, s.listValues()...), func(value string) bool { return len(value) < minSecretLength })
@@ -86,6 +91,17 @@ func (s *secretSet) findSpans(content []byte) (spans [][2]int) {
 		}
 	}
 	return spans
+}
+
+// findCutValue returns the offset of the longest end of text with which a value starts, or len(text). s may be nil.
+func (s *secretSet) findCutValue(text string) int {
+	values := s.listValues()
+	for start := max(len(text)-tailSize, 0); start < len(text); start++ {
+		if index, _ := slices.BinarySearch(values, text[start:]); index < len(values) && strings.HasPrefix(values[index], text[start:]) {
+			return start
+		}
+	}
+	return len(text)
 }
 
 // findLongestPrefix returns the length of the longest value that text starts with, or 0.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"net/url"
+	"slices"
 	"strings"
 )
 
@@ -22,7 +23,7 @@ func ListPayloadSecrets(content []byte, isCode bool) (secrets []string) {
 			secrets = appendDecodedForms(append(secrets, value), value)
 		}
 	}
-	return secrets
+	return slices.Compact(secrets)
 }
 
 // isCall recognizes code that is sent as data, such as token = redis.call( in a Lua script.

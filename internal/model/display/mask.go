@@ -22,11 +22,33 @@ type Formatter struct {
 }
 
 // MaskBytes returns content with each secret replaced by Mask. It does not modify content.
-func (f *Formatter) MaskBytes(content []byte) []byte {
+func (f *Formatter) MaskBytes(content []byte) []byte { return f.maskSpans(content, nil) }
+
+// MaskPart is MaskBytes for a part of a stream that follows the bytes preceding. It also masks the pieces of known secrets at its two ends.
+func (f *Formatter) MaskPart(preceding, content []byte) []byte {
+	if f.Reveal || f.known == nil || len(content) == 0 {
+		return f.MaskBytes(content)
+	}
+	joined := slices.Concat(preceding, content)
+	spans := f.known.findSpans(joined[:min(len(joined), 2*len(preceding)+tailSize)])
+	if start := f.known.findCutValue(viewString(joined)); len(joined)-start >= minSecretLength {
+		spans = append(spans, [2]int{start, len(joined)})
+	}
+	var pieces [][2]int
+	for _, span := range spans {
+		if span[1] > len(preceding) {
+			pieces = append(pieces, [2]int{max(span[0]-len(preceding), 0), span[1] - len(preceding)})
+		}
+	}
+	return f.maskSpans(content, pieces)
+}
+
+// maskSpans is MaskBytes with further spans to mask.
+func (f *Formatter) maskSpans(content []byte, spans [][2]int) []byte {
 	if f.Reveal {
 		return content
 	}
-	spans := slices.Concat(f.known.findSpans(content), f.escaped.findEscapedSpans(content), matchSecretPatterns(content))
+	spans = slices.Concat(spans, f.known.findSpans(content), f.escaped.findEscapedSpans(content), matchSecretPatterns(content))
 	if len(spans) == 0 {
 		return content
 	}
@@ -49,11 +71,10 @@ func (f *Formatter) FormatText(text string) string { return Escape(f.maskText(te
 func (f *Formatter) FormatSummary(text string) string {
 	const ellipsis = "..."
 	if kept, isCut := strings.CutSuffix(text, ellipsis); isCut && !f.Reveal {
-		secrets := f.known.listValues()
-		for start := range len(kept) - minSecretLength + 1 {
-			if index, _ := slices.BinarySearch(secrets, kept[start:]); index < len(secrets) && strings.HasPrefix(secrets[index], kept[start:]) {
-				return f.FormatText(kept[:start]) + Mask + ellipsis
-			}
+		if start := f.known.findCutValue(kept); len(kept)-start >= minSecretLength {
+			return f.FormatText(kept[:start]) + Mask + ellipsis
+		} else if start < len(kept) { // it may match by chance
+			return strings.TrimSuffix(f.FormatText(kept), Escape(kept[start:])) + ellipsis
 		}
 	}
 	return f.FormatText(text)
@@ -84,12 +105,15 @@ func (f *Formatter) FormatLines(text string) string {
 }
 
 // FormatPayload masks payload, truncates it to PayloadLimit and quotes it.
-func (f *Formatter) FormatPayload(payload []byte) string {
+func (f *Formatter) FormatPayload(payload []byte) string { return f.FormatPart(nil, payload) }
+
+// FormatPart is FormatPayload with the argument preceding of MaskPart.
+func (f *Formatter) FormatPart(preceding, payload []byte) string {
 	// A secret that starts inside the limit is still recognized from this much context.
 	const contextSize = 4096
 	if f.PayloadLimit > 0 && len(payload) > f.PayloadLimit+contextSize {
-		masked := f.MaskBytes(payload[:f.PayloadLimit+contextSize])
+		masked := f.MaskPart(preceding, payload[:f.PayloadLimit+contextSize])
 		return Quote(masked[:min(len(masked), f.PayloadLimit)], 0) + "..."
 	}
-	return Quote(f.MaskBytes(payload), f.PayloadLimit)
+	return Quote(f.MaskPart(preceding, payload), f.PayloadLimit)
 }

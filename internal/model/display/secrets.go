@@ -44,6 +44,9 @@ func listSecretPatterns() []secretPattern {
 		{"://", `://[^\s/:@]*:([^\s/]+)@`},
 		// Assignments in JSON, YAML, query strings, headers and environments, and options.
 		{secretNameHints, secretName + `\\?["']?[ \t]*(?:=>|[:=])[ \t]*(?:\\"([^\r\n]*?)\\"|` + value + `)`},
+		// A line of a configuration file, whose value extends to its end. One without spaces may instead be a query string.
+		{secretNameHints, `(?m)^[ \t]*(?:- |export )?[\w.-]*` + secretName +
+			`(?:(?:[ \t]*[:=][ \t]+|[ \t]+=)([^\s"'=>][^\r\n]*?)|=([^\s"'=][^\r\n=\x00]*?=*))(?:[ \t]+#[^\r\n]*)?[ \t]*\r?$`},
 		{secretNameHints, `--[\w-]*` + secretName + `[ \t]+` + value},
 		// SQL and XML.
 		{"password|identified by", `\b(?:password|identified by)[ \t]+'([^']*)'`},
@@ -171,6 +174,7 @@ func matchSecretPatterns(content []byte) (spans [][2]int) {
 			}
 			spans = appendSecretSpans(spans, content, start, matches)
 		}
+		spans = appendInsertedSecrets(spans, content[:end], start)
 	}
 	return spans
 }
@@ -213,9 +217,10 @@ var getPromptPattern = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`(?i)(?:pass(?:word|phrase|code)|secret)[^\r\n]{0,80}: *\z`)
 })
 
+const tailSize = 128
+
 // GetTail returns the end of a message, which decides what the answer to it holds.
 func GetTail(message []byte) []byte {
-	const tailSize = 128
 	return message[max(len(message)-tailSize, 0):]
 }
 

@@ -24,7 +24,17 @@ type Options struct {
 	// Patterns, if there are any, select the scripts. The result is then another recording.
 	Patterns []string
 	// Inspect, if it is not nil, receives the exported recording, or the error of opening it, before anything is written.
-	Inspect func(*recording.Recording, error)
+	// InspectWhole first receives the recording from which Patterns select.
+	Inspect, InspectWhole func(*recording.Recording, error)
+}
+
+func inspectContent(ctx context.Context, content *recording.Content, inspect func(*recording.Recording, error)) {
+	if inspect != nil {
+		opened, err := content.OpenRecording(ctx)
+		if inspect(opened, err); err == nil {
+			_ = opened.Close()
+		}
+	}
 }
 
 // Result describes an export file.
@@ -42,6 +52,7 @@ func Write(ctx context.Context, catalog *recording.Catalog, name string, options
 	}
 	defer exported.Close()
 	if len(options.Patterns) > 0 {
+		inspectContent(ctx, exported, options.InspectWhole)
 		streams, err := catalog.CreateScratchFile()
 		if err != nil {
 			return result, err
@@ -52,12 +63,7 @@ func Write(ctx context.Context, catalog *recording.Catalog, name string, options
 		}
 		defer exported.Close()
 	}
-	if options.Inspect != nil {
-		opened, err := exported.OpenRecording(ctx)
-		if options.Inspect(opened, err); err == nil {
-			_ = opened.Close()
-		}
-	}
+	inspectContent(ctx, exported, options.Inspect)
 	result.Summary = exported.GetSummary()
 	result.FileSize, err = archive.Write(ctx, output, exported.ListContents(), exported)
 	return result, err

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+)
+
+func TestExportListsSecretThatOnlyAnOmittedScriptIdentifies(t *testing.T) {
+	t.Parallel()
+	cluster, path := testcluster.Start(t), filepath.Join(t.TempDir(), "switch")
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("sh", "-ec", `
+		DEVICE_PASSWORD=Zq7vK2pXw9 "$0" record --required --run run --name rotate -- sh -c 'echo "$DEVICE_PASSWORD" >"$0"' "$1"
+		"$0" record --required --run run --name push -- sh -c 'read value <"$0"' "$1"`, cluster.Binary, path))
+	record := testcluster.DecodeJSONLines[exportRecord](t, cluster.RequireSuccess("export", "run", "-p", "push", "--json", "-o", path+".reprise"))[0]
+	if !slices.ContainsFunc(record.Secrets, func(secret secretSource) bool { return secret.Source == "read from "+path }) {
+		t.Errorf("the secrets are %+v, expected one that was read from %s", record.Secrets, path)
+	}
+}
+
+func TestDumpMasksSecretThatIsSplitBetweenAccesses(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t)
+	cluster.RequireSuccess("record", "--required", "--run", "run", "--", "env", "DEVICE_PASSWORD=Zq7vK2pXw9RtLm4s", "/usr/bin/perl", "-e",
+		`pipe(my $reader, my $writer); syswrite($writer, "<$ENV{DEVICE_PASSWORD}>"); sysread($reader, my $part, $_) for 6, 5, 99`)
+	output := cluster.RequireSuccess("dump", "run")
+	if slices.ContainsFunc([]string{"Zq7vK", "2pXw9", "RtLm4s"}, func(part string) bool { return strings.Contains(output, part) }) || !strings.Contains(output, `"***>"`) {
+		t.Errorf("dump does not mask exactly the parts of the password:\n%s", output)
+	}
+}
+
+func TestHistoryMasksAnswerToPromptOfDevice(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	go func() {
+		if connection, err := listener.Accept(); err == nil {
+			defer connection.Close()
+			const prompt = "sudo -i\r\n[sudo] password for admin: "
+			lines := bufio.NewScanner(connection)
+			for _, reply := range []string{"\r\nUsername: ", "admin\r\nPassword: ", "\r\nsw1>", "terminal length 0\r\nsw1>", prompt, "\r\nsw1#", prompt, "\r\nsw1#", "show clock\r\n12:00\r\nsw1#"} {
+				_, _ = io.WriteString(connection, reply)
+				lines.Scan()
+			}
+		}
+	}()
+	cluster := testcluster.Start(t)
+	cluster.RequireSuccess("record", "--required", "--run", "run", "--", "/usr/bin/perl", "-MIO::Socket::INET", "-e",
+		`$device = IO::Socket::INET->new(shift); sysread($device, $reply, 999); syswrite($device, "$_\n"), sysread($device, $reply, 999) for @ARGV`,
+		listener.Addr().String(), "admin", "Zq7vK2pXw9", "terminal length 0", "sudo -i", "correct horse battery", "sudo -i", "x7z", "show clock")
+	output := cluster.RequireSuccess("history", "run", "--peer", listener.Addr().String())
+	if strings.Contains(output, "battery") || strings.Contains(output, "x7z") || !strings.Contains(output, "show clock") {
+		t.Errorf("history does not mask exactly the answers:\n%s", output)
+	}
+}

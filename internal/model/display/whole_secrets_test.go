@@ -1,0 +1,31 @@
+package display
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestSecretsAreMaskedAndLearnedWhole(t *testing.T) {
+	for _, test := range []struct{ text, secret, expected string }{
+		{"[sw1]\npassword = x7&Kp2mWx9\nuser = ops\n", "x7&Kp2mWx9", "[sw1]\npassword = ***\nuser = ops\n"},
+		{"  - db_password: correct horse battery # old\r\n", "correct horse battery", "  - db_password: *** # old\r\n"},
+		{"DB_PASSWORD=Tr0u,b4;dor\n", "Tr0u,b4;dor", "DB_PASSWORD=***\n"},
+		{"password=Kp2mWx9&user=ops", "Kp2mWx9", "password=***&user=ops"},
+		{"insert into users(name,password) values('ops','Kp2mWx9')", "Kp2mWx9", "insert into users(name,password) values('ops','***')"},
+		{`INSERT INTO u ("password", name) VALUES (md5('a,b)c1'), 'x'), ('Kp2mWx9', 'y'); SELECT 'z'`, "Kp2mWx9",
+			`INSERT INTO u ("password", name) VALUES (md5('***'), 'x'), ('***', 'y'); SELECT 'z'`},
+	} {
+		masked, learned := new(Formatter).MaskBytes([]byte(test.text)), ListPayloadSecrets([]byte(test.text), false)
+		if string(masked) != test.expected || !slices.Contains(learned, test.secret) {
+			t.Errorf("%q is masked as %q with the secrets %q, expected %q with %q", test.text, masked, learned, test.expected, test.secret)
+		}
+	}
+}
+
+func TestCutSummaryShowsNoStartOfSecret(t *testing.T) {
+	var formatter Formatter
+	formatter.AddSecrets([]string{"Zq7vK2pXw9"})
+	if actual := formatter.FormatSummary("ECHO Zq7..."); actual != "ECHO ..." {
+		t.Errorf("the summary is %q", actual)
+	}
+}
