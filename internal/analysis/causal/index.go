@@ -15,10 +15,8 @@
 package causal
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -31,6 +29,7 @@ import (
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/atomicfile"
 	"reprise/internal/model/access"
 	"reprise/internal/model/event"
 )
@@ -73,6 +72,8 @@ type Index struct {
 	hasOutgoing []bool
 	periods     []Period
 	readLabels  func() ([]label, error)
+	// replacement supplies the blocks that are lost or damaged after Open.
+	replacement replacement
 }
 
 const fileNamePrefix = "causal-"
@@ -101,6 +102,11 @@ func Open(ctx context.Context, log event.Log, options Options) (*Index, error) {
 			return nil, err
 		}
 	}
+	index.replacement.build = func() (*Index, error) {
+		rebuilt := &Index{resolver: traffic.NewResolver(access.NewSource(log), services), path: index.path}
+		options.OnStage = nil // the caller no longer shows progress
+		return rebuilt, rebuilt.buildFile(ctx, log, &options, services)
+	}
 	index.cycles, index.hasOutgoing = map[edgeID][]edgeID{}, make([]bool, len(processes))
 	for _, rejected := range index.metadata.Rejections {
 		index.cycles[rejected.Cycle[0]] = rejected.Cycle
@@ -113,13 +119,7 @@ func Open(ctx context.Context, log event.Log, options Options) (*Index, error) {
 	for number := range index.metadata.Periods {
 		index.periods = append(index.periods, Period{index, number, newPeriodTable(&index.metadata.Periods[number])})
 	}
-	index.readLabels = sync.OnceValues(func() (labels []label, err error) {
-		content, err := index.readBlock(index.metadata.Labels, nil)
-		if err != nil {
-			return nil, err
-		}
-		return labels, gob.NewDecoder(bytes.NewReader(content)).Decode(&labels)
-	})
+	index.readLabels = sync.OnceValues(index.loadLabels)
 	return index, nil
 }
 
@@ -138,7 +138,7 @@ func (i *Index) loadFile() bool {
 }
 
 // loadPublished reports whether a valid index is published. It ignores that one if the cache
-// has a damaged file, which is how readBlock makes the next command build the index.
+// has a damaged file, which is how buildReplacement makes the next command build the index.
 func (i *Index) loadPublished(ctx context.Context, options *Options) bool {
 	if _, err := os.Stat(i.path); err == nil || options.OpenPublished == nil {
 		return false
@@ -180,7 +180,7 @@ func (i *Index) verifySmallFile() bool {
 // buildFile builds under a temporary name, so that concurrent builds do not conflict.
 // The file is not synchronized: its checksums detect a crash.
 func (i *Index) buildFile(ctx context.Context, log event.Log, options *Options, services []traffic.Service) error {
-	file, err := os.CreateTemp(options.CacheDirectory, fileNamePrefix+"*.partial")
+	file, err := atomicfile.OpenInDirectory(options.CacheDirectory, func() (*os.File, error) { return os.CreateTemp(options.CacheDirectory, fileNamePrefix+"*.partial") })
 	if err != nil {
 		return fmt.Errorf("create the causal index: %w", err)
 	}
@@ -189,7 +189,7 @@ func (i *Index) buildFile(ctx context.Context, log event.Log, options *Options, 
 	if i.metadata, err = buildIndex(ctx, log, options, services, i.resolver, i.file); err == nil && i.path != "" {
 		removeSuperseded(options.CacheDirectory)
 		if err = i.file.writeFooter(i.metadata); err == nil {
-			err = os.Rename(file.Name(), i.path)
+			_ = os.Rename(file.Name(), i.path) // the open file outlasts a deletion of the cache
 		}
 	}
 	if err != nil {
@@ -209,17 +209,9 @@ func removeSuperseded(directory string) {
 	}
 }
 
-// readBlock replaces a damaged index with an empty file, so that the next Open rebuilds it.
-func (i *Index) readBlock(location blockLocation, buffer []byte) ([]byte, error) {
-	content, err := i.file.readBlock(location, buffer)
-	if errors.Is(err, errCorruptIndex) && i.path != "" && os.WriteFile(i.path, nil, 0o600) == nil {
-		err = fmt.Errorf("%w; it has been removed, so run the command again", err)
-	}
-	return content, err
-}
-
 // Close releases the index.
 func (i *Index) Close() error {
+	i.replacement.close()
 	if i.file.published != nil {
 		return nil
 	}

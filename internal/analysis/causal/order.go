@@ -177,15 +177,29 @@ func (w *orderWriter) placeBlocks() {
 	w.locations = append(w.locations, w.blocks...)
 }
 
-// writeBlocks assigns the slots of the placed blocks, and calls releaseShard after each shard.
+// writeBlocks assigns the slots of the placed blocks, and calls releaseShard after each shard. Their numbering counts as a last shard.
 func (w *orderWriter) writeBlocks(releaseShard func()) {
-	for shard, requests := range w.requests {
+	acquireShard := func(shard int) {
 		if shard == w.ownedShardCount {
 			<-w.window.previous.shards
 			w.ownedShardCount++
 		}
-		w.allocator.assignSlots(shard, requests, w.encoded)
+	}
+	var slotCounts [slotShardCount]uint32
+	for shard, requests := range w.requests {
+		acquireShard(shard)
+		slotCounts[shard] = w.allocator.assignSlots(shard, requests, w.encoded)
 		releaseShard()
+	}
+	acquireShard(slotShardCount)
+	numbers := w.allocator.numberSlots(&slotCounts)
+	releaseShard()
+	for shard, requests := range w.requests {
+		for index := range requests {
+			if offset := requests[index].offset; offset != noOffset {
+				binary.LittleEndian.PutUint32(w.encoded[offset:], numbers[shard][binary.LittleEndian.Uint32(w.encoded[offset:])])
+			}
+		}
 	}
 	w.packed = w.packed[:0]
 	for index, location := range w.blocks {

@@ -187,8 +187,7 @@ func (i *Index) readEdgeBlock(process uint32, blockIndex int, block *decodedEdge
 	if block.labels, err = i.readLabels(); err != nil {
 		return err
 	}
-	block.content, err = i.readBlock(i.metadata.Processes[process].EdgeBlocks[blockIndex].Location, block.content)
-	block.first, block.edges = edgeID{process, uint32(blockIndex * edgesPerBlock)}, decodeEdges(block.edges[:0], block.content)
+	block.first, err = edgeID{process, uint32(blockIndex * edgesPerBlock)}, i.decodeEdgeBlock(process, blockIndex, block)
 	if periods := i.metadata.Processes[process].BlockPeriods; err == nil && len(periods) > 0 {
 		return i.periods[periods[blockIndex]].convertEdges(process, block.edges)
 	}

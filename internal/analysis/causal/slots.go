@@ -3,7 +3,6 @@ package causal
 import (
 	"encoding/binary"
 	"math/bits"
-	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
 
@@ -33,8 +32,10 @@ type liveNode struct {
 }
 
 type slotAllocator struct {
-	slotCount atomic.Uint32
+	slotCount uint32
 	shards    [slotShardCount]slotShard
+	// numbers has the number in the order log of each slot of each shard.
+	numbers [slotShardCount][]uint32
 }
 
 // slotShard holds its live nodes in an open-addressed table with linear probing, which is at most half full.
@@ -43,6 +44,7 @@ type slotShard struct {
 	shift     uint
 	liveCount int
 	freeSlots []uint32
+	slotCount uint32
 	_         cpu.CacheLinePad
 }
 
@@ -84,8 +86,8 @@ func (s *slotShard) growTable() {
 	}
 }
 
-// assignSlots serves the requests to one shard.
-func (a *slotAllocator) assignSlots(shardIndex int, requests []slotRequest, encoded []byte) {
+// assignSlots serves the requests to one shard with slots of that shard, and returns how many it has.
+func (a *slotAllocator) assignSlots(shardIndex int, requests []slotRequest, encoded []byte) (slotCount uint32) {
 	shard := &a.shards[shardIndex]
 	for index := range requests {
 		if 2*shard.liveCount >= len(shard.table) {
@@ -98,6 +100,17 @@ func (a *slotAllocator) assignSlots(shardIndex int, requests []slotRequest, enco
 			binary.LittleEndian.PutUint32(encoded[requests[index].offset:], slot)
 		}
 	}
+	return shard.slotCount
+}
+
+// numberSlots returns the numbers of the first slotCounts slots of the shards. The windows call it in order, so every build gives the same log.
+func (a *slotAllocator) numberSlots(slotCounts *[slotShardCount]uint32) [slotShardCount][]uint32 {
+	for shard, slotCount := range slotCounts {
+		for ; len(a.numbers[shard]) < int(slotCount); a.slotCount++ {
+			a.numbers[shard] = append(a.numbers[shard], a.slotCount)
+		}
+	}
+	return a.numbers
 }
 
 func (a *slotAllocator) changeUses(shard *slotShard, request *slotRequest) (slot uint32) {
@@ -107,7 +120,7 @@ func (a *slotAllocator) changeUses(shard *slotShard, request *slotRequest) (slot
 		if last := len(shard.freeSlots) - 1; last >= 0 {
 			live.slot, shard.freeSlots = shard.freeSlots[last], shard.freeSlots[:last]
 		} else {
-			live.slot = a.slotCount.Add(1) - 1
+			live.slot, shard.slotCount = shard.slotCount, shard.slotCount+1
 		}
 		live.node = request.node
 		shard.liveCount++

@@ -216,7 +216,7 @@ func (b *builder) sweepGraph(ctx context.Context) error {
 	// A worker takes the windows in order and always finishes one, so the waits between them end.
 	handOffs := make([]handOff, len(cuts))
 	for index := range handOffs {
-		handOffs[index] = handOff{make(chan map[uint32]openEffects, 1), make(chan struct{}, slotShardCount)}
+		handOffs[index] = handOff{make(chan map[uint32]openEffects, 1), make(chan struct{}, slotShardCount+1)}
 	}
 	close(handOffs[0].open)
 	close(handOffs[0].shards)
@@ -233,7 +233,7 @@ func (b *builder) sweepGraph(ctx context.Context) error {
 		b.metadata.Order = append(b.metadata.Order, *location)
 	}
 	parallel.RunForEach(len(b.metadata.Processes), func(process int) { b.metadata.Processes[process].sortMovedGates() })
-	b.metadata.Progress, b.metadata.SlotCount = log.progress, int(log.allocator.slotCount.Load())
+	b.metadata.Progress, b.metadata.SlotCount = log.progress, int(log.allocator.slotCount)
 	return cmp.Or(err, ctx.Err())
 }
 

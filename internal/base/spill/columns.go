@@ -69,6 +69,7 @@ func packColumns(output *[maxPackedSize]byte, words []uint32, columnCount int) [
 			size += width
 		}
 	}
+	clear(output[size : size+packedSlack]) // equal records give equal bytes
 	return output[:size+packedSlack]
 }
 

@@ -72,7 +72,7 @@ func TestRecordsOfEveryWidthAndRange(t *testing.T) {
 }
 
 func TestErrorIsSticky(t *testing.T) {
-	store := spill.NewStore(filepath.Join(t.TempDir(), "missing"), 0)
+	store := spill.NewStore(filepath.Join("/dev/null", "missing"), 0)
 	var list spill.List[uint64]
 	for range 2 << 20 {
 		list.Append(store, rand.Uint64())

@@ -8,6 +8,8 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+
+	"reprise/internal/base/atomicfile"
 )
 
 const (
@@ -111,10 +113,10 @@ func (f *temporaryFile) writeBuffer(directory string) (err error) {
 		if f.writtenSize.Load() > 0 {
 			return os.ErrInvalid // an earlier call failed to create it
 		}
-		if f.file, err = os.CreateTemp(directory, "spill-"); err != nil {
+		if f.file, err = atomicfile.OpenInDirectory(directory, func() (*os.File, error) { return os.CreateTemp(directory, "spill-") }); err != nil {
 			return err
 		}
-		if err := os.Remove(f.file.Name()); err != nil {
+		if err := os.Remove(f.file.Name()); err != nil && !os.IsNotExist(err) {
 			return err
 		}
 	}
