@@ -22,6 +22,7 @@ import (
 	"reprise/internal/fleet/config"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
+	"reprise/internal/recording/cache"
 	"reprise/internal/recording/retention"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/quorum"
@@ -34,7 +35,7 @@ func newStoreCatalog(configuration *config.Config, storeName string, client *quo
 	return recording.NewCatalog(recording.Options{
 		Client: client, Retention: configuration.Store.Retention.Duration,
 		// The cache holds a pack and an index only until they are published.
-		CacheDirectory: filepath.Join(configuration.GetNodeDirectory(storeName), "repack"),
+		CacheDirectory: filepath.Join(configuration.GetNodeDirectory(storeName), "repack"), CachesNoBlobs: true,
 	})
 }
 
@@ -49,7 +50,9 @@ func newStoreMaintainer(configuration *config.Config, storeName string, client *
 			return runChildProcess(ctx, storeName, buildIndexFlag, id.String(), io.Discard)
 		},
 	}
-	return retention.NewMaintainer(newStoreCatalog(configuration, storeName, client), retention.Options{
+	catalog := newStoreCatalog(configuration, storeName, client)
+	cache.New(catalog.GetOptions().CacheDirectory, 0).RemoveEntries() // what a crash or an earlier release has left
+	return retention.NewMaintainer(catalog, retention.Options{
 		StoreName: storeName, Logger: logger, Deriver: deriver, Disk: indexDisk,
 		RunFollower: func(ctx context.Context, runName string) error {
 			return runChildProcess(ctx, storeName, followFlag, runName, os.Stderr)

@@ -43,6 +43,8 @@ type Options struct {
 	// CacheDirectory holds at most about CacheSize bytes, besides recordings that are open.
 	CacheDirectory string
 	CacheSize      int64
+	// CachesNoBlobs keeps manifests, code and chunks out of the cache. A store sets it, since no removal reaches its cache.
+	CachesNoBlobs bool
 	// ImportDirectory holds imported recordings. It may be empty.
 	ImportDirectory string
 	// Retention is how long package retention keeps a successful run. 0 means forever.
@@ -86,9 +88,11 @@ type Catalog struct {
 
 // NewCatalog returns a catalog. It does no I/O.
 func NewCatalog(options Options) *Catalog {
+	blobCache := cache.New(options.CacheDirectory, options.CacheSize)
+	blobCache.HoldsNoBlobs = options.CachesNoBlobs
 	return &Catalog{
 		options: options, client: options.Client, imports: importDirectory(options.ImportDirectory),
-		cache: cache.New(options.CacheDirectory, options.CacheSize),
+		cache: blobCache,
 		timeouts: timeouts{
 			flush: 10 * time.Second, settle: segment.HeartbeatInterval, silence: 4 * segment.HeartbeatInterval, lag: 10 * time.Second,
 			follower: 3 * time.Second,

@@ -2,6 +2,7 @@ package recording
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 	"reprise/internal/recording/archive"
+	"reprise/internal/storage/quorum"
 )
 
 // Content is a recording as it is stored: a manifest, and the streams and blobs that it names.
@@ -180,9 +182,22 @@ func (c *Catalog) verifyStore(ctx context.Context, manifest *sealedManifest, sto
 		return err
 	}
 	if manifest.countGaps(event.GapUnverified) == 0 {
-		if _, err := from.ReadBlob(ctx, manifest.id); err != nil {
+		if err := from.retryRead(ctx, func() error { return verifyManifest(ctx, from.client, manifest) }); err != nil {
 			return fmt.Errorf("manifest: %w", err)
 		}
 	}
 	return archive.Verify(ctx, manifest.listContents(), from)
+}
+
+// verifyManifest returns nil if client can read the manifest, or the deltas that have replaced it.
+func verifyManifest(ctx context.Context, client *quorum.Client, manifest *sealedManifest) error {
+	_, err := downloadBlob(ctx, client, manifest.id)
+	if !errors.Is(err, quorum.ErrNotFound) {
+		return err
+	}
+	run, err := client.GetRun(ctx, manifest.Runs[0])
+	if err == nil {
+		_, err = NewCatalog(Options{Client: client, CachesNoBlobs: true}).rebuildManifest(ctx, run, listDeltas(run), Hash(manifest.id))
+	}
+	return err
 }

@@ -264,6 +264,9 @@ func (c *Catalog) SaveDeltas(ctx context.Context, run *quorum.Run) error {
 		if err != nil || isCovered(target) && !isCovered(base) { // a pinned recording must outlast those of later starts
 			return err
 		}
+		if target.isCompact || base.isCompact { // their lists would repeat every command line
+			return nil
+		}
 		encoded, err := json.Marshal(computeDelta(target, base))
 		if err != nil || len(encoded) > min(len(target.encoded)/2, object.MaxDataSize) {
 			return err

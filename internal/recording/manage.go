@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
 	"strings"
 
 	"reprise/internal/base/atomicfile"
@@ -128,5 +130,10 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 			c.cache.RemoveRecording(event.Hash(summary.Recording))
 		}
 	}
+	// Nothing says to which run a cached chunk, payload or code file belongs, and the stores have those of all others.
+	defer c.cache.RemoveBlobs(func(content io.Reader) bool {
+		runNames := readManifestRuns(content)
+		return len(runNames) > 0 && !slices.ContainsFunc(found.runs, func(run *quorum.Run) bool { return slices.Contains(runNames, run.Name) })
+	})
 	return forEach(ctx, len(found.runs), func(ctx context.Context, index int) error { return c.removeStoredRun(ctx, found.runs[index]) })
 }

@@ -8,16 +8,21 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
 	"reprise/internal/model/event"
 	"reprise/internal/model/resource"
-	"reprise/internal/recording/archive"
 	"reprise/internal/recording/pack"
 )
 
-const manifestVersion = 1
+const (
+	manifestVersion = 1
+	// maxPlainManifestSize is the size beyond which a manifest omits the command line of a process that has its parent's.
+	// Earlier releases cannot seal a larger one, so all other recordings have the same ID in every release.
+	maxPlainManifestSize = 128 << 20
+)
 
 // Hash is an event.Hash that is hexadecimal in JSON.
 type Hash event.Hash
@@ -89,6 +94,8 @@ type ProcessEntry struct {
 	WaitStatus  int64      `json:"wait_status"`
 	Spans       []Span     `json:"spans"`
 	Gaps        []GapEntry `json:"gaps,omitempty"`
+	// HasParentArgv replaces Argv beyond maxPlainManifestSize. It is never set in a parsed manifest.
+	HasParentArgv bool `json:"parent_argv,omitempty"`
 }
 
 // Span names the stream, by its index in Manifest.Streams, that supplies a range of a process's events.
@@ -106,23 +113,44 @@ type sealedManifest struct {
 	*Manifest
 	id      event.Hash
 	encoded []byte
+	// isCompact says that encoded uses HasParentArgv.
+	isCompact bool
 }
 
 // sealManifest encodes manifest. The result is decoded from those bytes, so that it is the
 // same, invalid UTF-8 included, as in every later command.
 func sealManifest(manifest *Manifest) (*sealedManifest, error) {
-	encoded, err := json.Marshal(manifest)
+	encoded, err := encodeManifest(manifest)
 	if err != nil {
 		return nil, fmt.Errorf("encode manifest: %w", err)
 	}
 	return parseManifest(encoded)
 }
 
-// parseManifest decodes and validates untrusted bytes.
-func parseManifest(encoded []byte) (*sealedManifest, error) {
-	if len(encoded) > archive.MaxManifestSize {
-		return nil, fmt.Errorf("manifest of %d bytes exceeds the limit of %d", len(encoded), archive.MaxManifestSize)
+func encodeManifest(manifest *Manifest) ([]byte, error) {
+	argvSize := 0
+	for index := 0; index < len(manifest.Processes) && argvSize <= maxPlainManifestSize; index++ {
+		for _, argument := range manifest.Processes[index].Argv {
+			argvSize += len(argument) + len(`"",`)
+		}
 	}
+	if argvSize <= maxPlainManifestSize {
+		if encoded, err := json.Marshal(manifest); len(encoded) <= maxPlainManifestSize {
+			return encoded, err
+		}
+	}
+	compact := *manifest
+	compact.Processes = slices.Clone(manifest.Processes)
+	for index := range compact.Processes {
+		if process := &compact.Processes[index]; uint(process.Parent) < uint(index) && slices.Equal(process.Argv, manifest.Processes[process.Parent].Argv) {
+			process.Argv, process.HasParentArgv = nil, true
+		}
+	}
+	return json.Marshal(&compact)
+}
+
+// parseManifest decodes and validates untrusted bytes, whose size their source has limited.
+func parseManifest(encoded []byte) (*sealedManifest, error) {
 	// An object decodes to as much as 250 bytes, however short its text is. Real ones have
 	// more than 32 bytes of text, and a null only follows a key.
 	objectCount := bytes.Count(encoded, []byte("{")) + bytes.Count(encoded, []byte("null")) - bytes.Count(encoded, []byte(":null"))
@@ -140,7 +168,26 @@ func parseManifest(encoded []byte) (*sealedManifest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("invalid manifest: %w", err)
 	}
-	return &sealedManifest{Manifest: &manifest, id: sha256.Sum256(encoded), encoded: encoded}, nil
+	var isCompact bool
+	for index := range manifest.Processes {
+		process := &manifest.Processes[index]
+		if process.HasParentArgv && process.Parent != event.NoParent {
+			process.Argv, isCompact = manifest.Processes[process.Parent].Argv, true
+		}
+		process.HasParentArgv = false
+	}
+	return &sealedManifest{Manifest: &manifest, id: sha256.Sum256(encoded), encoded: encoded, isCompact: isCompact}, nil
+}
+
+// readManifestRuns reads only the start of content. It returns nil unless that is the start of a manifest.
+func readManifestRuns(content io.Reader) (runNames []string) {
+	var version int
+	prefix := make([]byte, len(`{"version":1,"runs":`))
+	_, _ = io.ReadFull(content, prefix) // a shorter prefix does not match
+	if _, err := fmt.Sscanf(string(prefix), `{"version":%d,"runs":`, &version); err != nil || json.NewDecoder(content).Decode(&runNames) != nil {
+		return nil
+	}
+	return runNames
 }
 
 func (m *Manifest) validate() error {

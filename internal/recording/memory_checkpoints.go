@@ -77,6 +77,12 @@ func (r *Recording) SaveCheckpoint(ctx context.Context, script *event.Script, ve
 	}
 	run := r.runs[max(0, slices.IndexFunc(r.runs, func(run *quorum.Run) bool { return run.Name == script.Run }))]
 	index := slices.IndexFunc(r.manifest.Streams, func(stream Stream) bool { return stream.Run == run.Name })
+	for _, process := range r.manifest.Processes { // another start's stream may expire earlier
+		if r.manifest.Scripts[process.Script].ID == script.ID && len(process.Spans) > 0 {
+			index = process.Spans[0].Stream
+			break
+		}
+	}
 	if index < 0 {
 		return fmt.Errorf("the recording has no stream of run %q", run.Name)
 	}

@@ -240,12 +240,21 @@ func (c *Catalog) SelectStarts(ctx context.Context, run *quorum.Run, starts, exp
 			}
 		}
 	}
-	isCovered := findCoveredRecordings(run, coverage)
+	isCovered, hasWindows, isScriptKept := findCoveredRecordings(run, coverage), len(ListWindows(run)) > 0, map[string]bool{}
+	for _, start := range kept {
+		for _, id := range start.ScriptIDs {
+			isScriptKept[id.String()] = true
+		}
+	}
 	selected := slices.DeleteFunc(objects, func(listed quorum.Object) bool {
 		id, isOfRecording := getRecordingID(listed)
 		switch {
 		case isAliasRecord(listed) || listed.Kind == object.KindExpiry || listed.Kind == object.KindPin:
 			return true
+		case isOfRecording && hasWindows && isPublishedObject(listed): // the windows have events of expired starts, so it is published again
+			return false
+		case listed.Kind == object.KindDerived && strings.HasPrefix(listed.Name, memoryPrefix):
+			return isScriptKept[strings.Split(listed.Name, "/")[1]]
 		case isOfRecording && isCovered[id] || isUnlabeledRecordingLink(listed) && !coverage.IsEmpty():
 			return true
 		case len(expired) == len(starts) || isOfRecording || listed.Kind == object.KindDerived:
@@ -259,6 +268,11 @@ func (c *Catalog) SelectStarts(ctx context.Context, run *quorum.Run, starts, exp
 		}
 	})
 	return c.excludeNeededLinks(ctx, run, selected, kept)
+}
+
+// isPublishedObject reports whether an object of a recording holds, announces or requests its pack or a derived file.
+func isPublishedObject(listed quorum.Object) bool {
+	return storerpc.NeedsData(listed.Key, []string{repackPrefix, packPrefix, derivedPrefix}) || listed.Kind == object.KindLink && strings.HasSuffix(listed.GetLabel(), packLabel)
 }
 
 // findCoveredRecordings returns the recordings that may have only covered streams of run. SelectGarbage later finds those that had others.

@@ -30,6 +30,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/base/atomicfile"
 	"reprise/internal/model/event"
 	"reprise/internal/recording/cache"
 	"reprise/internal/recording/pack"
@@ -144,7 +145,7 @@ func (r *Recording) replacePack(ctx context.Context, damaged *pack.Pack) (*pack.
 // damaged, if not nil, does not count as such a pack.
 func (r *Recording) buildPack(ctx context.Context, damaged *os.File) (*pack.Pack, error) {
 	path := r.getPackPath()
-	lock, err := cache.LockPath(path+".lock", os.O_RDONLY|os.O_CREATE, unix.LOCK_EX)
+	lock, err := atomicfile.OpenInDirectory(filepath.Dir(path), func() (*os.File, error) { return cache.LockPath(path+".lock", os.O_RDONLY|os.O_CREATE, unix.LOCK_EX) })
 	if err != nil {
 		return nil, err
 	}
@@ -158,21 +159,26 @@ func (r *Recording) buildPack(ctx context.Context, damaged *os.File) (*pack.Pack
 	if r.catalog.repackTotalSize.Add(summary.StoredBytes); summary.StoredBytes >= 8*r.catalog.largeRunSize {
 		r.catalog.notify("repacking %d accesses of recording %s; later commands reuse the result", summary.AccessCount, FormatID(r.ID))
 	}
-	// The name is fixed, so that a command that is killed leaves at most one partial file.
-	partial, err := os.OpenFile(path+".partial", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, privateFileMode)
+	// The name is random, since the lock excludes no command that starts after a deletion of the cache.
+	entries, _ := os.ReadDir(filepath.Dir(path))
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == ".partial" { // of a command that was killed
+			_ = os.Remove(filepath.Join(filepath.Dir(path), entry.Name()))
+		}
+	}
+	partial, err := atomicfile.OpenInDirectory(filepath.Dir(path), func() (*os.File, error) { return os.CreateTemp(filepath.Dir(path), pack.Version+"-*.partial") })
 	if err != nil {
 		return nil, err
 	}
 	defer os.Remove(partial.Name())
 	size, err := pack.Build(ctx, r.manifest.describePack(r.source), partial, r.catalog.repackCoreCount, &r.catalog.repackedSize)
-	if err = errors.Join(err, partial.Close()); err == nil {
-		err = os.Rename(partial.Name(), path)
-	}
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, partial.Close())
 	}
-	r.catalog.cache.CountAddedBytes(size)
-	return pack.OpenFile(path)
+	if os.Rename(partial.Name(), path) == nil { // otherwise the next command builds it again
+		r.catalog.cache.CountAddedBytes(size)
+	}
+	return pack.Load(partial)
 }
 
 // ListProcesses implements event.Log.

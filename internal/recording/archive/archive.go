@@ -46,8 +46,8 @@ const (
 
 // Limits of the parts that are held in memory.
 const (
-	// MaxManifestSize allows for about 500,000 processes.
-	MaxManifestSize = 128 << 20
+	// MaxManifestSize allows for about 4 million processes. The stores hold a manifest as a blob.
+	MaxManifestSize = MaxBlobSize
 	MaxBlobSize     = 1 << 30
 )
 
@@ -80,6 +80,9 @@ type EmptyFile struct{ *os.File }
 
 // Write writes the export file of a recording and returns its size. To an EmptyFile it writes many streams at once.
 func Write(ctx context.Context, output io.Writer, contents *Contents, from Source) (size int64, err error) {
+	if len(contents.Manifest) > MaxManifestSize {
+		return 0, fmt.Errorf("manifest of %d bytes exceeds the limit of %d", len(contents.Manifest), MaxManifestSize)
+	}
 	// A bufio.Writer reports its first error again from every later call.
 	writer := bufio.NewWriterSize(output, bufferSize)
 	header := fileHeader{Magic: [8]byte([]byte(fileMagic)), Version: fileVersion, ManifestSize: uint32(len(contents.Manifest)), ID: sha256.Sum256(contents.Manifest)}

@@ -16,6 +16,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -40,6 +41,9 @@ const (
 
 // Cache is one cache directory. It is safe for concurrent use.
 type Cache struct {
+	// HoldsNoBlobs makes ReadBlob always fetch. It must be set before the first use.
+	HoldsNoBlobs bool
+
 	directory      string
 	sizeLimit      int64
 	addedByteCount atomic.Int64
@@ -60,10 +64,11 @@ func (c *Cache) GetBlobPath(hash event.Hash) string {
 
 // ReadBlob returns the blob from the cache, or else from fetch.
 func (c *Cache) ReadBlob(hash event.Hash, fetch func() ([]byte, error)) ([]byte, error) {
-	path := c.GetBlobPath(hash)
-	if content, err := os.ReadFile(path); err == nil && sha256.Sum256(content) == hash {
-		markUsed(path)
-		return content, nil
+	if path := c.GetBlobPath(hash); !c.HoldsNoBlobs {
+		if content, err := os.ReadFile(path); err == nil && sha256.Sum256(content) == hash {
+			markUsed(path)
+			return content, nil
+		}
 	}
 	content, err := fetch()
 	if err != nil {
@@ -78,7 +83,9 @@ func (c *Cache) ReadBlob(hash event.Hash, fetch func() ([]byte, error)) ([]byte,
 
 // AddBlob saves content, which has the hash. A full or read-only cache only makes the next read slower.
 func (c *Cache) AddBlob(hash event.Hash, content []byte) {
-	_ = c.writeFile(c.GetBlobPath(hash), content)
+	if !c.HoldsNoBlobs {
+		_ = c.writeFile(c.GetBlobPath(hash), content)
+	}
 }
 
 // CountAddedBytes accounts for a file that the caller wrote to the directory of a recording.
@@ -86,10 +93,7 @@ func (c *Cache) CountAddedBytes(size int64) { c.addedByteCount.Add(size) }
 
 // CreateScratchFile returns a file that has no name, so that nothing remains after it is closed.
 func (c *Cache) CreateScratchFile() (*os.File, error) {
-	if err := os.MkdirAll(c.directory, privateDirectoryMode); err != nil {
-		return nil, err
-	}
-	file, err := os.CreateTemp(c.directory, "scratch-")
+	file, err := atomicfile.OpenInDirectory(c.directory, func() (*os.File, error) { return os.CreateTemp(c.directory, "scratch-") })
 	if err == nil {
 		_ = os.Remove(file.Name())
 	}
@@ -119,20 +123,9 @@ func (c *Cache) GetRecordingDirectory(id event.Hash) string {
 // LockRecording creates the directory of a recording and protects it from eviction
 // until the returned file is closed.
 func (c *Cache) LockRecording(id event.Hash) (*os.File, error) {
-	for path := c.GetRecordingDirectory(id); ; {
-		if err := os.MkdirAll(filepath.Dir(path), privateDirectoryMode); err != nil {
-			return nil, err
-		}
-		// MkdirAll would fail if one command created path just before it and another then evicted it.
-		if err := os.Mkdir(path, privateDirectoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
-			return nil, err
-		}
-		directory, err := LockPath(path, os.O_RDONLY, unix.LOCK_SH)
-		if !errors.Is(err, fs.ErrNotExist) {
-			markUsed(path)
-			return directory, err
-		}
-	}
+	path := c.GetRecordingDirectory(id)
+	defer markUsed(path)
+	return atomicfile.OpenInDirectory(path, func() (*os.File, error) { return LockPath(path, os.O_RDONLY, unix.LOCK_SH) })
 }
 
 // LockPath opens and flocks path. It fails with fs.ErrNotExist if the previous holder removed it.
@@ -219,4 +212,27 @@ func (c *Cache) EvictIfDue() {
 func (c *Cache) RemoveRecording(id event.Hash) {
 	removeEntry(c.GetBlobPath(id))
 	removeEntry(c.GetRecordingDirectory(id))
+}
+
+// RemoveBlobs removes each blob for whose content isKept does not hold, and the directory of the recording that it may define.
+func (c *Cache) RemoveBlobs(isKept func(content io.Reader) bool) {
+	children, _ := os.ReadDir(filepath.Join(c.directory, "blobs"))
+	for _, child := range children {
+		file, err := os.Open(filepath.Join(c.directory, "blobs", child.Name()))
+		if err != nil {
+			continue // another command has removed it
+		}
+		if !isKept(file) {
+			removeEntry(filepath.Join(c.directory, "recordings", child.Name()))
+			removeEntry(file.Name())
+		}
+		_ = file.Close() // it was only read
+	}
+}
+
+// RemoveEntries removes all blobs, and the directories of all recordings that are not open.
+func (c *Cache) RemoveEntries() {
+	for _, entry := range c.listEntries() {
+		removeEntry(entry.path)
+	}
 }

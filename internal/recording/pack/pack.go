@@ -77,9 +77,14 @@ func OpenFile(path string) (*Pack, error) {
 	if err != nil {
 		return nil, err
 	}
+	return Load(file)
+}
+
+// Load is OpenFile for an open file, of which it takes ownership.
+func Load(file *os.File) (*Pack, error) {
 	opened := &Pack{File: file}
 	if err := opened.readIndex(); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+		return nil, errors.Join(fmt.Errorf("%s: %w", file.Name(), err), file.Close())
 	}
 	return opened, nil
 }
