@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"path"
@@ -55,9 +56,12 @@ func (r *Record) IsCodeLoading() bool {
 		return false
 	case r.Description.IsSocket():
 		return r.isNameServiceSetup()
+	case r.Access.Entry.Call == unix.SYS_EXECVE || r.Access.Entry.Call == unix.SYS_EXECVEAT:
+		return false
+	case r.Access.Entry.Buffers.Find(event.RolePath) != nil && !isOpenCall(r.Access.Entry.Call) && r.Access.Entry.Call != unix.SYS_OPENAT2: // such as unlinkat or rename
+		return bytes.Contains(r.Access.Entry.Buffers.Find(event.RolePath), []byte("/__pycache__"))
 	case r.Description == nil:
-		isExec := r.Access.Entry.Call == unix.SYS_EXECVE && r.Access.GetErrno() == 0
-		return !isExec && isCodePath(string(r.Access.Entry.Buffers.Find(event.RolePath)))
+		return isCodePath(string(r.Access.Entry.Buffers.Find(event.RolePath)))
 	default:
 		return r.Description.Kind == descriptor.KindDirectory ||
 			r.Description.Stream == descriptor.NoStream && r.isCodeFile() && !r.isDataWrite()

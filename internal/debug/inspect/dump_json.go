@@ -85,8 +85,7 @@ func (e *Engine) dumpProcessJSON(ctx context.Context, processIndex int, options 
 // dumpErrorsJSON reads records, because inputs decide what is a timeout.
 func (e *Engine) dumpErrorsJSON(ctx context.Context, processIndex int, options *DumpOptions, write func(any) error) error {
 	return e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) {
-		if record.Access == nil && record.Gap == nil || !record.IsError() ||
-			options.isBeforeRange(record.AccessNumber, record.Gap) || options.isAfterRange(record.AccessNumber, record.Gap) {
+		if !record.IsError() || options.isBeforeRange(record.AccessNumber, record.Gap) || options.isAfterRange(record.AccessNumber, record.Gap) {
 			return true, nil
 		}
 		line, err := e.newRecordJSON(ctx, record.CloneRecord())
@@ -107,6 +106,10 @@ func (e *Engine) newRecordJSON(ctx context.Context, record *Record) (any, error)
 		return line, nil
 	}
 	recorded := record.Access
+	if recorded == nil { // the error of a non-blocking connect
+		return AccessJSON{Process: name, Access: record.AccessNumber, Time: record.GetTime().UTC(), Call: record.GetCall().String(), Result: new(int64(-1)),
+			Errno: new(record.GetErrorName()), Peer: record.GetTarget(), Payload: []byte{}, Thread: record.Event.Thread}, nil
+	}
 	payload, err := recorded.ReadPayload(ctx)
 	line := AccessJSON{Process: name, Access: record.AccessNumber, Time: recorded.GetEntryTime().UTC(), Call: recorded.Entry.Call.String(),
 		Peer: recorded.GetPeer().String(), Payload: payload, Path: string(recorded.Entry.Buffers.Find(event.RolePath)), Thread: recorded.Entry.Thread}
