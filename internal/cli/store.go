@@ -19,6 +19,9 @@ import (
 	"reprise/internal/storage/store"
 )
 
+// storeReserveFileCount files take 5 MiB.
+const storeReserveFileCount = 8
+
 func init() { registerCommand(newStoreCommand) }
 
 func newStoreCommand() *cobra.Command {
@@ -63,12 +66,13 @@ func runStore(command *cobra.Command, name string) error {
 		return err
 	}
 	options := store.Options{
-		Name:           name,
-		Directory:      configuration.GetNodeDirectory(name),
-		RevocationPath: pki.GetRevocationPath(configuration.GetAuthorityDirectory()),
-		MaxStoredBytes: uint64(configuration.Store.DiskQuota),
-		Groups:         quorum.ConvertGroups(configuration.Groups),
-		Retention:      configuration.Store.Retention.Duration,
+		Name:             name,
+		Directory:        configuration.GetNodeDirectory(name),
+		RevocationPath:   pki.GetRevocationPath(configuration.GetAuthorityDirectory()),
+		ReserveFileCount: storeReserveFileCount,
+		MaxStoredBytes:   uint64(configuration.Store.DiskQuota),
+		Groups:           quorum.ConvertGroups(configuration.Groups),
+		Retention:        configuration.Store.Retention.Duration,
 	}
 	if options.Identity, err = loadIdentity(configuration, name); err != nil {
 		return err

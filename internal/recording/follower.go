@@ -58,6 +58,9 @@ type Follower struct {
 	savedPackSize int64
 	files         []*followedFile
 
+	// probeDisk returns once the disk of the follower's files has completed or failed a write.
+	probeDisk func()
+
 	mutex sync.Mutex
 	// requests has the recordings that are to be published, by ID. The value is nil once that has been tried.
 	requests map[Hash]*Summary
@@ -72,6 +75,12 @@ func NewFollower(catalog *Catalog, runName string, files []FollowedFile, logger 
 	follower := &Follower{
 		catalog: catalog, runName: runName, name: rand.Text(), logger: logger, sealer: catalog.newSealer(1), growthTimes: map[string]time.Time{}, lengths: map[string]uint64{},
 		maxWindowSize: maxWindowSize, packFile: packFile, pack: pack.NewGrowing(packFile, catalog.repackCoreCount), requests: map[Hash]*Summary{},
+	}
+	follower.probeDisk = func() {
+		if probe, err := catalog.cache.CreateScratchFile(); err == nil {
+			_, _ = probe.Write([]byte{0}) // the work reports the errors of its own writes
+			_, _ = probe.Sync(), probe.Close()
+		}
 	}
 	for _, file := range files {
 		follower.files = append(follower.files, &followedFile{FollowedFile: file, follower: follower})
@@ -134,8 +143,12 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 }
 
 // pollRun keeps the latest verified listing in listings, and shows the readers that wait that the follower is alive.
+// It shows nothing while the disk hangs, since the work is then blocked too.
 func (f *Follower) pollRun(ctx context.Context, listings chan *quorum.Run) {
 	progressTimes := map[Hash]time.Time{}
+	var isProbing atomic.Bool
+	var probes sync.WaitGroup
+	defer probes.Wait()
 	for err := error(nil); err == nil; err = retry.SleepFor(ctx, followerPollInterval) {
 		run, err := f.catalog.client.GetRun(ctx, f.runName)
 		if err != nil || !run.IsVerified {
@@ -147,11 +160,20 @@ func (f *Follower) pollRun(ctx context.Context, listings chan *quorum.Run) {
 		default:
 		}
 		listings <- run
+		// The probe runs beside the work, so that its sync delays no request.
+		isProbeDue := false
 		for _, summary := range pending {
-			if id := summary.Recording; time.Since(progressTimes[id]) >= progressInterval {
-				progressTimes[id] = time.Now()
+			if id := summary.Recording; !isProbing.Load() && time.Since(progressTimes[id]) >= progressInterval {
+				progressTimes[id], isProbeDue = time.Now(), true
 				_ = f.catalog.client.PutRecord(ctx, f.runName, fmt.Sprintf("%s%s/%d", repackPrefix, id, time.Now().UnixNano()), nil) // without it a reader builds for itself
 			}
+		}
+		if isProbeDue {
+			isProbing.Store(true)
+			probes.Go(func() {
+				f.probeDisk()
+				isProbing.Store(false)
+			})
 		}
 	}
 }

@@ -150,7 +150,8 @@ func (m *Maintainer) forgetScans() {
 	}
 }
 
-// listAvailableStores returns the stores that are caught up and accept data. If all are full, they still have to expire runs.
+// listAvailableStores returns the stores that are caught up and accept data. If all are full, they still have to expire runs,
+// also if that keeps them from catching up.
 func (m *Maintainer) listAvailableStores(ctx context.Context) []string {
 	ctx, cancel := stall.WithTimeout(ctx, m.probeTimeout)
 	defer cancel()
@@ -161,13 +162,19 @@ func (m *Maintainer) listAvailableStores(ctx context.Context) []string {
 		probes.Go(func() { statuses[index], _ = m.client.GetStatus(ctx, name) })
 	}
 	probes.Wait()
-	var writable, caughtUp []string
+	var writable, caughtUp, full []string
 	for index, status := range statuses {
+		if status.Incarnation != 0 && !status.IsJoining && !status.IsWritable {
+			full = append(full, names[index])
+		}
 		if status.IsCaughtUp && !status.IsJoining {
 			if caughtUp = append(caughtUp, names[index]); status.IsWritable {
 				writable = append(writable, names[index])
 			}
 		}
+	}
+	if len(caughtUp) == 0 {
+		return full
 	}
 	if len(writable) == 0 {
 		return caughtUp

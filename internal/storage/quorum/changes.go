@@ -25,8 +25,9 @@ type feedResult struct {
 	cursor storerpc.ChangeCursor
 	runs   []string
 	// isReset says that the store could not resume the cursor, which is now at its end. It is zero for release 0.1.0.
-	isReset bool
-	err     error
+	isReset      bool
+	isCatchingUp bool
+	err          error
 }
 
 // ReadChangedRuns returns the runs that have gained something saved since cursors, which it advances, and most of those that have lost something.
@@ -43,6 +44,9 @@ func (c *Client) ReadChangedRuns(ctx context.Context, cursors ChangeCursors, gra
 			return nil, false, fmt.Errorf("read the changes of group %q: %w", group.name, err)
 		}
 		resumed := slices.DeleteFunc(slices.Clone(results), func(result feedResult) bool { return result.isReset })
+		if len(resumed) < GroupSize && slices.ContainsFunc(results, func(result feedResult) bool { return result.isCatchingUp }) {
+			resumed = nil // only all three together have everything that is saved
+		}
 		if len(resumed) == 2 && len(results) == GroupSize {
 			// What the third store has skipped is on one of the others, if it is saved.
 			again, err := c.readFeeds(ctx, []*member{resumed[0].member, resumed[1].member}, cursors, 0)
@@ -62,7 +66,8 @@ func (c *Client) ReadChangedRuns(ctx context.Context, cursors ChangeCursors, gra
 	return slices.Compact(runs), isComplete, nil
 }
 
-// readFeeds returns the results of at least two caught-up stores. It goes on waiting for the third while fewer than two have resumed their cursors.
+// readFeeds returns the results of at least two caught-up stores, or else of all three, since full stores cannot catch up until runs expire.
+// It goes on waiting for the third while fewer than two have resumed their cursors.
 func (c *Client) readFeeds(ctx context.Context, members []*member, cursors ChangeCursors, graceTime time.Duration) (results []feedResult, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -72,6 +77,7 @@ func (c *Client) readFeeds(ctx context.Context, members []*member, cursors Chang
 		go func() { outcomes <- c.readFeed(ctx, member, cursor) }()
 	}
 	var failures []error
+	var catchingUp []feedResult
 	var deadline <-chan time.Time
 	for range members {
 		select {
@@ -80,12 +86,17 @@ func (c *Client) readFeeds(ctx context.Context, members []*member, cursors Chang
 		case next := <-outcomes:
 			if next.err != nil {
 				failures = append(failures, next.member.wrapError(next.err))
+			} else if next.isCatchingUp {
+				catchingUp, failures = append(catchingUp, next), append(failures, next.member.wrapError(errors.New("it is not caught up")))
 			} else if results = append(results, next); len(results) == 2 && (results[0].isReset || results[1].isReset) {
 				deadline = time.After(disputeTimeout)
 			} else if len(results) == 2 {
 				deadline = time.After(graceTime)
 			}
 		}
+	}
+	if len(results) < 2 && len(results)+len(catchingUp) == GroupSize {
+		return append(results, catchingUp...), nil
 	}
 	if len(results) < 2 {
 		return nil, fmt.Errorf("%w: %w", ErrNoQuorum, joinErrors(failures))
@@ -100,9 +111,8 @@ func (c *Client) readFeed(ctx context.Context, member *member, cursor storerpc.C
 			return feedResult{member: member, isReset: true}
 		}
 		var runs []string
-		if err == nil && !response.IsCaughtUp {
-			err = errors.New("it is not caught up")
-		} else if err == nil {
+		if err == nil {
+			result.isCatchingUp = result.isCatchingUp || !response.IsCaughtUp
 			runs, err = storerpc.DecodeRunNames(response.Payload)
 		}
 		if result.err = err; err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -97,6 +98,11 @@ func (c *Client) ListRuns(ctx context.Context, recordPrefixes ...string) (runs [
 	return runs, isVerified && err == nil, err
 }
 
+// unsavedError names an object that cannot be saved as it was listed.
+type unsavedError struct{ key object.Key }
+
+func (unsavedError) Error() string { return "two full stores lack a part of it" }
+
 // Repair returns once every object of the snapshot is saved. Stores that lack
 // one fetch it from their peers. Sealing calls it before it saves a manifest.
 func (c *Client) Repair(ctx context.Context, run *Run) error {
@@ -107,8 +113,14 @@ func (c *Client) Repair(ctx context.Context, run *Run) error {
 			continue
 		}
 		repairs.Go(func() error {
+			var isFull [GroupSize]atomic.Bool
 			return c.writeToQuorum(ctx, listed.group, listed.Key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
-				return c.callMember(ctx, member, newAppendRequest(key, listed.Position))
+				response, err := c.callMember(ctx, member, newAppendRequest(key, listed.Position))
+				index := slices.Index(listed.group.members[:], member)
+				if isFull[index].Store(errors.Is(err, storerpc.CodeFull)); isFull[index].Load() && (isFull[(index+1)%GroupSize].Load() || isFull[(index+2)%GroupSize].Load()) {
+					return nil, sourceError{newQuorumError(key, []error{unsavedError{listed.Key}, member.wrapError(err)})}
+				}
+				return response, err
 			})
 		})
 	}

@@ -39,10 +39,21 @@ func (c *Client) PinWithPrefix(ctx context.Context, name, namePrefix string) (*R
 	if err := c.savePin(ctx, before, namePrefix); err != nil {
 		return nil, err
 	}
-	if err := c.repairData(ctx, before); err != nil {
-		return nil, err
+	// The pin also covers the tail that only the last store to fill has accepted, but cannot promise it.
+	for saved := before; ; {
+		err := c.repairData(ctx, saved)
+		if err == nil {
+			return before, c.checkNotExpired(ctx, saved)
+		}
+		unsaved, isUnsaved := errors.AsType[unsavedError](err)
+		if !isUnsaved {
+			return nil, err
+		}
+		saved = &Run{Name: name, objects: slices.DeleteFunc(saved.ListObjects(), func(listed Object) bool { return listed.Key == unsaved.key })}
+		for _, listed := range saved.objects {
+			saved.addObject(listed)
+		}
 	}
-	return before, c.checkNotExpired(ctx, before)
 }
 
 // ConfirmKept returns nil if no expiry can remove the snapshot before. A record that makes later expiries keep the

@@ -79,6 +79,12 @@ func checkEntry(key object.Key, entry object.Entry, end object.Position) error {
 // appendEntries writes an operation and calls onDurable, possibly before it
 // returns. Chunks before a final entry are only written: they confirm nothing.
 func (e *engine) appendEntries(operation appendOperation, onDurable func(size uint64, err error)) {
+	if onResult := onDurable; mayUseReserve(operation.key.Kind) {
+		onDurable = func(size uint64, err error) {
+			e.releaseReserve(err)
+			onResult(size, err)
+		}
+	}
 	file, err := e.lockFile(operation)
 	if err != nil {
 		onDurable(0, err)
@@ -282,9 +288,11 @@ func (e *engine) resetFile(file *objectFile) error {
 	return nil
 }
 
+func mayUseReserve(kind object.Kind) bool { return kind >= object.KindPin }
+
 // checkFreeSpace keeps a reserve for the journal and for the objects that free space or deny access.
 func (e *engine) checkFreeSpace(kind object.Kind) error {
-	if kind >= object.KindPin {
+	if mayUseReserve(kind) {
 		return nil
 	}
 	if quota := e.options.MaxStoredBytes; quota > 0 {
@@ -295,6 +303,10 @@ func (e *engine) checkFreeSpace(kind object.Kind) error {
 			return storerpc.CodeFull.Errorf("%d bytes are stored, and the quota is %d", storedBytes, quota)
 		}
 	}
+	return e.checkFreeBytes()
+}
+
+func (e *engine) checkFreeBytes() error {
 	if checkTime := e.spaceCheckTime.Load(); checkTime != nil && time.Since(*checkTime) < spaceCheckInterval {
 		return nil
 	}

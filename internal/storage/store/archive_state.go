@@ -86,6 +86,8 @@ func (e *engine) saveIndex() error {
 		}
 		if !disk.IsFull(err) {
 			e.fail(err)
+		} else if len(state.Erasures) > 0 {
+			e.releaseReserve(err)
 		}
 		return err
 	}

@@ -42,7 +42,7 @@ func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bo
 		// An agent that has the spool of another certificate asks whether a stream that the spool names is removed.
 		isRemovalCheck := caller.Role == pki.RoleAgent && request.Key.Kind == object.KindStream && !hasEntries && request.Position == object.Position{}
 		return isRemovalCheck || mayAppend(caller, request.Key, hasEntries)
-	case storerpc.MethodListChanges, storerpc.MethodApproveRemoval, storerpc.MethodListRevocations:
+	case storerpc.MethodListChanges, storerpc.MethodFindUnlinked, storerpc.MethodApproveRemoval, storerpc.MethodListRevocations:
 		return caller.Role == pki.RoleStore
 	default:
 		return mayRead(caller.Role)

@@ -89,6 +89,9 @@ func (e *engine) handleAppend(caller pki.Principal, request *storerpc.Request, e
 			err = nil // it is part of a larger one
 		}
 		e.requestIfBehind(operation.key, err)
+		if isRepair := len(entries) == 0 && request.Position.Size > 0; isRepair && errors.Is(err, storerpc.CodeBehind) {
+			err = cmp.Or(e.checkFreeSpace(operation.key.Kind), err) // the caller need not wait for a copy that cannot be made
+		}
 		var missing []object.Hash
 		var assignedCount uint64
 		if err == nil && operation.key.Kind == object.KindLink {
@@ -165,6 +168,8 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		return e.recoveryErr
 	case storerpc.MethodApproveRemoval:
 		return e.approveRemoval(request, response)
+	case storerpc.MethodFindUnlinked:
+		return e.findUnlinked(request, response)
 	case storerpc.MethodGetStreamAges:
 		return e.getStreamAges(request, response)
 	case storerpc.MethodFindRevocation:

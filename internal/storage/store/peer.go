@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -192,6 +193,9 @@ func (p *peer) readChanges() error {
 		if !own.Recognizes(response.View) { // its disk may be stale
 			p.identifyWakeup.notify()
 			return errPeerChanged
+		}
+		if !response.View.Recognizes(own) && !slices.Contains(response.View.Peers[:], 0) && p.isCaughtUp.Swap(false) {
+			p.backlog.resumeAt(p.backlog.getSafeCursor()) // the peer saves data with another process of this store's name
 		}
 		if !p.backlog.acceptPage(own, response, e.isLacking) {
 			return errPeerChanged

@@ -87,6 +87,8 @@ type Options struct {
 	RevocationPath string
 	// MinFreeBytes is the free space below which new data is refused. The default is 256 MiB.
 	MinFreeBytes uint64
+	// ReserveFileCount is the number of files that hold space for pins and removals (reserve.go). The default is none.
+	ReserveFileCount int
 	// MaxStoredBytes is the size of all objects from which new data is refused. The default is no limit.
 	MaxStoredBytes uint64
 	// ScrubInterval is the pause between scrubs of all objects. The default is 24 hours.
@@ -264,6 +266,9 @@ func (e *engine) runTasks(ctx context.Context) {
 			if e.checkFreeSpace(object.KindStream) != nil {
 				e.journal.checkpointWakeup.notify() // frees the journal's space
 			}
+			if e.checkFreeBytes() == nil {
+				e.fillReserve()
+			}
 			e.sweepUploads()
 			e.sweepBlobs()
 			return true
@@ -343,6 +348,9 @@ func (s *Store) CheckHealth() error {
 	e := s.engine.Load()
 	if err := context.Cause(e.ctx); err != nil {
 		return err
+	}
+	if identity := s.options.Identity; identity != nil && e.isRevoked(identity.Serial) {
+		return fmt.Errorf("the store's certificate %s is revoked", identity.Serial)
 	}
 	for index, peer := range e.peers {
 		if !peer.isCaughtUp.Load() {

@@ -17,6 +17,9 @@ const (
 	MethodSearchRuns
 )
 
+// MethodFindUnlinked returns those of the hashes in Payload that no link on the store names. Earlier releases answer it with CodeInvalid.
+const MethodFindUnlinked Method = 16
+
 // The values of Response.Generation for a request with a ChangeCursor. A store of release 0.1.0 sends 0.
 const (
 	CursorResumed = iota + 1

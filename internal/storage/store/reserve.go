@@ -1,0 +1,40 @@
+package store
+
+// Options.MinFreeBytes restrains only the store itself. If another program fills the file system, a removal
+// still has to write its tombstone before it frees anything. The store therefore keeps files that it deletes then.
+
+import (
+	"crypto/rand"
+	"fmt"
+
+	"reprise/internal/storage/disk"
+)
+
+const (
+	reserveDirectory = "reserve"
+	// reserveFileSize has room for the largest tombstone of a client, in its file and in the journal.
+	reserveFileSize = 640 << 10
+)
+
+// fillReserve creates the missing files of the reserve. The caller has found that the disk has room.
+func (e *engine) fillReserve() {
+	for index := range e.options.ReserveFileCount {
+		path := fmt.Sprintf("%s/%d", reserveDirectory, index)
+		if size, _ := e.disk.GetSize(path); size < reserveFileSize {
+			content := make([]byte, reserveFileSize)
+			rand.Read(content) // a file system may compress zeros
+			if _, err := e.disk.ListDirectory(reserveDirectory); err != nil || e.disk.WriteAt(path, content, 0) != nil {
+				return // the next sweep repeats it
+			}
+		}
+	}
+}
+
+// releaseReserve deletes one file of the reserve if err says that the disk is full, so that a retry can succeed.
+func (e *engine) releaseReserve(err error) {
+	for index := 0; disk.IsFull(err) && index < e.options.ReserveFileCount; index++ {
+		if e.disk.Remove(fmt.Sprintf("%s/%d", reserveDirectory, index)) == nil {
+			return
+		}
+	}
+}
