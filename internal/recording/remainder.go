@@ -20,7 +20,7 @@ import (
 	"reprise/internal/storage/quorum"
 )
 
-// scriptPrefix and a script's ID name a record that exists only as such a tombstone.
+// scriptPrefix and a script's ID name a record that exists only as such a tombstone. The prefix alone says that the run has one.
 const scriptPrefix = "script/"
 
 func getScriptRecordName(id event.ScriptID) string { return scriptPrefix + hex.EncodeToString(id[:]) }
@@ -30,6 +30,9 @@ func (c *Catalog) removeStoredRun(ctx context.Context, run *quorum.Run) error {
 	names, err := c.listUnfinishedScripts(ctx, run)
 	if _, isUndecodable := errors.AsType[undecodableError](err); err != nil && !isUndecodable {
 		return err
+	}
+	if len(names) > 0 {
+		names = append(names, scriptPrefix)
 	}
 	if err := c.client.RemoveRecords(ctx, run.Name, names); err != nil {
 		return err
@@ -49,11 +52,10 @@ func (c *Catalog) listUnfinishedScripts(ctx context.Context, run *quorum.Run) (n
 	if status := DescribeRun(run); status.IsSealed && status.GapCount == 0 {
 		return nil, nil
 	}
-	scanner := runScanner{client: c.client}
-	if err := scanner.scanRun(ctx, run); err != nil {
+	manifest, err := c.scanLiveRun(ctx, run)
+	if err != nil {
 		return nil, err
 	}
-	manifest := buildManifest(&scanSet{scans: scanner.listScans(), runs: []runState{{name: run.Name, isVerified: true}}, isLive: isAlwaysLive})
 	for _, process := range manifest.Processes {
 		if slices.ContainsFunc(process.Gaps, func(gap GapEntry) bool {
 			return gap.Kind == event.GapStillRunning || gap.Kind == event.GapDataLoss || gap.Kind == event.GapLostTail
@@ -64,34 +66,93 @@ func (c *Catalog) listUnfinishedScripts(ctx context.Context, run *quorum.Run) (n
 	return slices.Compact(names), nil
 }
 
-// SelectRemainders returns the objects of the starts of a sealed run all of whose scripts have been removed.
-func (c *Catalog) SelectRemainders(ctx context.Context, run *quorum.Run) ([]quorum.Object, error) {
-	// A remainder lacks its first events. If none had been saved, it is a whole script, which is worth a check only if it would never expire.
+// SelectRemainders returns the objects of the starts all of whose scripts have been removed, except those of combinations for which
+// keepsRuns holds. isPending says that such a start is still growing.
+func (c *Catalog) SelectRemainders(ctx context.Context, run *quorum.Run, keepsRuns func(*Summary) bool) (_ []quorum.Object, isPending bool, _ error) {
+	isRemoved, err := c.findRemovedScripts(ctx, run)
+	if err != nil || len(isRemoved) == 0 {
+		return nil, false, err
+	}
+	coverage, coverageErr := c.GetCoverage(ctx, run, keepsRuns)
+	ages, err := c.client.GetStreamAges(ctx, run)
+	if err = cmp.Or(coverageErr, err); err != nil {
+		return nil, false, err
+	}
+	isSealed := DescribeRun(run).IsSealed
+	isKept := func(start Start) bool {
+		if slices.ContainsFunc(start.ScriptIDs, func(id event.ScriptID) bool { return !isRemoved[getScriptRecordName(id)] }) ||
+			slices.ContainsFunc(start.StreamNames, coverage.Includes) || !isSealed && len(start.ScriptIDs) == 0 {
+			return true
+		}
+		isGrowing := !isSealed && slices.ContainsFunc(start.StreamNames, func(name string) bool { return ages.Saved[name] < silentStreamAge })
+		isPending = isPending || isGrowing
+		return isGrowing
+	}
+	// A scan from the checkpoint is cheap enough for every pass, but cannot justify a deletion.
+	starts, err := c.scanStartsWith(ctx, run, c.newSealer(1))
+	if err != nil || len(slices.DeleteFunc(starts, isKept)) == 0 {
+		return nil, isPending, err
+	}
+	if starts, err = c.ScanStarts(ctx, run); err != nil {
+		return nil, isPending, err
+	}
+	objects, err := c.SelectStarts(ctx, run, starts, slices.DeleteFunc(slices.Clone(starts), isKept), coverage)
+	return objects, isPending, err
+}
+
+// findRemovedScripts returns the record names of the run's scripts that have a tombstone. It returns none of a pinned or marked run.
+func (c *Catalog) findRemovedScripts(ctx context.Context, run *quorum.Run) (map[string]bool, error) {
+	selectRemoved := func(names []string) (map[string]bool, error) {
+		var records []object.Info
+		for _, name := range names {
+			records = append(records, object.Info{Key: object.Key{Run: run.Name, Kind: object.KindRecord, Name: name}})
+		}
+		removed, err := c.client.SelectRemoved(ctx, records)
+		isRemoved := map[string]bool{}
+		for _, record := range removed {
+			isRemoved[record.Name] = true
+		}
+		return isRemoved, err
+	}
 	status := DescribeRun(run)
-	if !status.IsSealed || status.IsPinned || status.IsMarked || !status.IsIncomplete && !status.HasFailed {
+	if len(run.Streams) == 0 || status.IsPinned || status.IsMarked {
 		return nil, nil
 	}
-	manifest, err := c.fetchManifest(ctx, event.Hash(status.Recording))
+	// Earlier releases saved no tombstone for the prefix, so a run that would never expire is always examined.
+	if !status.IsSealed || status.IsClean() {
+		if isRemoved, err := selectRemoved([]string{scriptPrefix}); err != nil || len(isRemoved) == 0 {
+			return nil, err
+		}
+	}
+	manifest, err := c.loadCurrentManifest(ctx, run, &status)
 	if err != nil {
 		return nil, err
 	}
-	var records []object.Info
+	var names []string
 	for _, script := range manifest.Scripts {
-		records = append(records, object.Info{Key: object.Key{Run: run.Name, Kind: object.KindRecord, Name: getScriptRecordName(script.ID)}})
+		names = append(names, getScriptRecordName(script.ID))
 	}
-	removed, err := c.client.SelectRemoved(ctx, records)
-	if err != nil || len(removed) == 0 {
-		return nil, err
+	return selectRemoved(names)
+}
+
+func (c *Catalog) loadCurrentManifest(ctx context.Context, run *quorum.Run, status *RunStatus) (*Manifest, error) {
+	if !status.IsSealed {
+		return c.scanLiveRun(ctx, run)
 	}
-	starts, err := c.ScanStarts(ctx, run)
+	sealed, err := c.fetchManifest(ctx, event.Hash(status.Recording))
 	if err != nil {
 		return nil, err
 	}
-	isKept := func(id event.ScriptID) bool {
-		return !slices.ContainsFunc(removed, func(record object.Info) bool { return record.Name == getScriptRecordName(id) })
+	return sealed.Manifest, nil
+}
+
+// scanLiveRun returns the manifest of a verified snapshot in which each process without an end is still running.
+func (c *Catalog) scanLiveRun(ctx context.Context, run *quorum.Run) (*Manifest, error) {
+	scanner := runScanner{client: c.client}
+	if err := scanner.scanRun(ctx, run); err != nil {
+		return nil, err
 	}
-	remainders := slices.DeleteFunc(slices.Clone(starts), func(start Start) bool { return slices.ContainsFunc(start.ScriptIDs, isKept) })
-	return c.SelectStarts(ctx, run, starts, remainders, quorum.Coverage{})
+	return buildManifest(&scanSet{scans: scanner.listScans(), runs: []runState{{name: run.Name, isVerified: true}}, isLive: isAlwaysLive}), nil
 }
 
 // getStreamTag returns what precedes the first "-" in the last part of the name of a window or a memory checkpoint.

@@ -46,9 +46,13 @@ type ScriptKey struct{ Host, Name, Command string }
 
 // ScanStarts divides a run into its starts. It reads the segments alone: summaries and checkpoints
 // are derived data that any reader may write, so they cannot justify a deletion.
-func (c *Catalog) ScanStarts(ctx context.Context, run *quorum.Run) (starts []Start, err error) {
+func (c *Catalog) ScanStarts(ctx context.Context, run *quorum.Run) ([]Start, error) {
 	sealer := c.newSealer(1)
 	sealer.scanners[0].scans = map[string]*streamScan{}
+	return c.scanStartsWith(ctx, run, sealer)
+}
+
+func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *sealer) (starts []Start, err error) {
 	if err := sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
 		return nil, err
 	}

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/capture/admission"
+	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/object"
 )
@@ -68,15 +72,30 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 		a.submitTask(func() { s.isPending, s.run.hasUnlistedScripts = false, true })
 		err = s.saveOrigin(*s.run.admissions.origin.Load())
 	}
-	if err == nil {
+	isAdmitted := err == nil
+	if isAdmitted {
 		err = respond(s.pathPrefix + ringSuffix)
 	}
 	if err != nil {
+		if isAdmitted || errors.Is(unix.Kill(int(client.pid), 0), unix.ESRCH) {
+			a.refuseAbandonedScript(s.Script)
+		}
 		a.submitTask(func() { a.removeScript(s) })
 		return err
 	}
 	a.metrics.admissions.Inc()
 	return nil
+}
+
+// refuseAbandonedScript ends the registration of a client that no longer waits. One that has been killed writes no refusal, and its script would seem lost.
+func (a *Agent) refuseAbandonedScript(description event.Script) {
+	refusal := segment.Refusal{Script: description, Reason: "record ended or timed out before the agent had admitted the script"}
+	encoded, err := segment.Encode(&segment.Metadata{Time: time.Now().UnixNano(), Refusals: []segment.Refusal{refusal}}, nil)
+	if a.logIfFailed("cannot encode a refusal", err); err == nil {
+		a.submitTask(func() {
+			a.saveRefusal(description.Run, refusalStreamPrefix+description.ID.String(), &upload{segments: [][]byte{encoded}})
+		})
+	}
 }
 
 // waitForRegistration waits until ctx ends while the stores answer, since a busy host should still

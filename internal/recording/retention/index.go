@@ -316,6 +316,10 @@ func (i *index) getCombinationState(name string, combination *recording.Summary)
 	return state
 }
 
+func (i *index) newKeepsRunsTest(name string) func(*recording.Summary) bool {
+	return func(combination *recording.Summary) bool { return i.getCombinationState(name, combination).KeepsRuns }
+}
+
 // hashInputs returns whether one of the named runs has no streams, and a hash that changes with their streams.
 func (i *index) hashInputs(names []string) (isAnyAbsent bool, hash uint64) {
 	digest := fnv.New64a()

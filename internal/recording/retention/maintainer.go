@@ -287,8 +287,9 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 	}
 	garbage, err := m.planGarbage(ctx, current, run)
 	var remainders []quorum.Object
+	var isPending bool
 	if err == nil && len(garbage) == 0 {
-		remainders, err = m.catalog.SelectRemainders(ctx, run)
+		remainders, isPending, err = m.catalog.SelectRemainders(ctx, run, current.newKeepsRunsTest(run.Name))
 	}
 	switch {
 	case err != nil || look.rank != 0 && len(garbage)+len(remainders) > 0:
@@ -300,7 +301,7 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 	case look.rank == 0:
 		err = m.catalog.SaveDeltas(ctx, run)
 	}
-	if isClean = err == nil && (len(run.Streams) > 0 || isAlias); isClean {
+	if isClean = err == nil && !isPending && (len(run.Streams) > 0 || isAlias); isClean {
 		notes.cleanState = state
 	}
 	return isClean, err

@@ -101,9 +101,7 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 	if err != nil {
 		return nil, err
 	}
-	coverage, err := m.catalog.GetCoverage(ctx, run, func(combination *recording.Summary) bool {
-		return current.getCombinationState(run.Name, combination).KeepsRuns
-	})
+	coverage, err := m.catalog.GetCoverage(ctx, run, current.newKeepsRunsTest(run.Name))
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +150,10 @@ func (m *Maintainer) CheckRemoval(ctx context.Context, name string, removals []o
 	for _, plan := range []func() ([]quorum.Object, error){
 		func() ([]quorum.Object, error) { return m.planExpiry(ctx, current, run) },
 		func() ([]quorum.Object, error) { return m.planGarbage(ctx, current, run) },
-		func() ([]quorum.Object, error) { return m.catalog.SelectRemainders(ctx, run) },
+		func() ([]quorum.Object, error) {
+			remainders, _, err := m.catalog.SelectRemainders(ctx, run, current.newKeepsRunsTest(run.Name))
+			return remainders, cmp.Or(err, current.getError())
+		},
 		func() ([]quorum.Object, error) {
 			remains, _, err := m.client.SelectRemains(ctx, run)
 			return remains, err

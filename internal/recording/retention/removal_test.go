@@ -159,3 +159,44 @@ func TestRestOfARemovedScriptIsRemovedWhenItEnds(t *testing.T) {
 	requireEqual(t, "objects", f.countObjects(), map[string]int{"reused": 4})
 	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "reused"), []string{"later"})
 }
+
+// saveRemainder removes a run while its script is running, and saves the events from firstIndex on.
+func (f *fixture) saveRemainder(run string, firstIndex int) {
+	f.t.Helper()
+	script := recordingtest.NewScript(eventtest.NewLog(), "script", 8, 0)
+	f.SaveStream(run, (&recordingtest.StreamBuilder{Name: "first"}).AddScript(script).AddEvents(script, 0, firstIndex, 10))
+	requireNoError(f.t, f.newCatalog().RemoveRun(f.ctx, run, false))
+	f.SaveStream(run, (&recordingtest.StreamBuilder{Name: "second"}).AddScript(script).AddEvents(script, firstIndex, len(script.Events), 10))
+}
+
+func TestRestOfARemovedScriptIsRemovedWhileItsNameIsInUse(t *testing.T) {
+	f := startFixture(t)
+	f.saveRemainder("reused", 10)
+	f.saveRemainder("without saved events", 0)
+	f.advanceClocks(time.Minute)
+	var expected []string
+	for index := range 4 { // the run changes in each pass, so it is never sealed
+		expected = append(expected, fmt.Sprint("later", index))
+		f.saveScript("reused", expected[index], 0, time.Duration(index)*time.Second)
+		f.WaitUntilReplicated()
+		for _, maintainer := range f.maintainers {
+			_, err := maintainer.runPass(f.ctx)
+			requireNoError(t, err)
+		}
+	}
+	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "reused"), expected)
+	f.runMaintenance()
+	f.requireRuns("reused")
+}
+
+func TestFailedCombinationKeepsTheRestOfARemovedScript(t *testing.T) {
+	f := startFixture(t)
+	f.saveRemainder("job-removed", 10)
+	f.saveScript("job-bad", "bad", 1, 0)
+	id := f.combineRuns("incident", "job-*").Recording
+	f.runMaintenance()
+	f.openRecording(f.newCatalog(), id.String())
+	requireNoError(t, f.newCatalog().RemoveRun(f.ctx, "incident", false))
+	f.runMaintenance()
+	f.requireRuns("job-bad")
+}
