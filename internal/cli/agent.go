@@ -70,7 +70,7 @@ func serveAgent(ctx context.Context, configuration *config.Config, host *node.No
 	if err := configuration.CheckSharedMemoryOwner(); err != nil {
 		return err
 	}
-	host.SetHealthCheck(opened.CheckHealth)
+	host.SetHealthCheck(opened.CheckReadiness)
 	opened.Run(ctx)
 	return nil
 }

@@ -113,6 +113,19 @@ func Flush(ctx context.Context, socketPath, run string) error {
 	return err
 }
 
+// AgentError is a failure that the agent has reported.
+type AgentError string
+
+// Error returns the agent's message.
+func (e AgentError) Error() string { return string(e) }
+
+// CheckAgent returns an AgentError if the agent answers that it would refuse a script.
+func CheckAgent(ctx context.Context, socketPath string) error {
+	// Flushing a run that does not exist has no effect.
+	_, err := sendRequest(ctx, socketPath, Request{Version: Version, FlushRun: "reprise-doctor-probe", NeedsHealth: true})
+	return err
+}
+
 func sendRequest(ctx context.Context, socketPath string, request Request) (ringPath string, err error) {
 	connection, err := new(net.Dialer).DialContext(ctx, "unix", socketPath)
 	if err != nil && ctx.Err() != nil {
@@ -137,7 +150,7 @@ func sendRequest(ctx context.Context, socketPath string, request Request) (ringP
 	case err != nil:
 		return "", fmt.Errorf("request to the agent at %s: %w", socketPath, err)
 	case response.Error != "":
-		return "", errors.New(response.Error)
+		return "", AgentError(response.Error)
 	}
 	return response.RingPath, nil
 }

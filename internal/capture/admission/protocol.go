@@ -28,6 +28,8 @@ type Request struct {
 	Script *event.Script `json:"script,omitempty"`
 	// FlushRun is a path.Match pattern, or the name, of the runs to flush.
 	FlushRun string `json:"flush_run,omitempty"`
+	// NeedsHealth makes a flush fail if the agent would refuse a script. Earlier releases ignore it.
+	NeedsHealth bool `json:"needs_health,omitempty"`
 }
 
 // Response reports success unless Error is set.

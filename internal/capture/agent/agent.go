@@ -188,7 +188,13 @@ func (a *Agent) takeOver() error {
 
 // CheckHealth returns the reason why a new script would be refused now, as far as it is known.
 func (a *Agent) CheckHealth() error {
-	return cmp.Or(a.clocks.checkQuorum(a.options.Stores.GetStoreNames()), a.uploader.spool.checkHighWaterMark())
+	names := a.options.Stores.GetStoreNames()
+	return cmp.Or(a.clocks.checkQuorum(names), a.clocks.checkViews(names), a.uploader.spool.checkHighWaterMark())
+}
+
+// CheckReadiness is CheckHealth that also requires room on the disk of the spool.
+func (a *Agent) CheckReadiness() error {
+	return cmp.Or(a.CheckHealth(), a.uploader.spool.checkFreeSpace())
 }
 
 // Run serves until ctx is done. Scripts that still run keep their rings, for the next agent.

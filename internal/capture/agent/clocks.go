@@ -42,6 +42,7 @@ type probeResult struct {
 	sample         event.ClockSample // has no Reference if the store did not answer
 	err            error             // why the store cannot confirm a write
 	segmentVersion int
+	status         quorum.Status
 }
 
 // probeStores probes each store until ctx ends, also those of the groups that the probes make known.
@@ -62,7 +63,7 @@ func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, nam
 		c.addResult(name, result)
 		c.hasQuorum.Store(c.checkQuorum(stores.GetStoreNames()) == nil)
 		c.quorumRoundTrip.Store(c.getQuorumRoundTrip(stores.GetStoreNames()))
-		if result.err == nil {
+		if result.err == nil && !slices.Contains(result.status.View.Peers[:], 0) {
 			delay = probeInterval
 		} else { // a starting cluster is noticed quickly, and a dead store costs little
 			delay = min(delay+delay/4+5*time.Millisecond, probeInterval)
@@ -97,7 +98,7 @@ func (c *clockProber) measureClock(ctx context.Context, stores *quorum.Client, n
 		if result.sample.Reference == "" || sample.ErrorBound < result.sample.ErrorBound {
 			result.sample = sample
 		}
-		if result.err, result.segmentVersion = nil, status.SegmentVersion; !status.IsWritable {
+		if result.err, result.segmentVersion, result.status = nil, status.SegmentVersion, status; !status.IsWritable {
 			result.err = fmt.Errorf("store %s does not accept writes", name)
 		}
 	}
@@ -155,6 +156,24 @@ func (c *clockProber) checkQuorum(storeNames []string) error {
 		}
 		if len(failures) > 1 {
 			return fmt.Errorf("%w: %w; %w", quorum.ErrNoQuorum, failures[0], failures[1])
+		}
+	}
+	return nil
+}
+
+// checkViews fails if no two stores of a group knew each other when they were last probed, so that their confirmations do not count.
+func (c *clockProber) checkViews(storeNames []string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for group := range slices.Chunk(storeNames, quorum.GroupSize) {
+		var writable []quorum.Status
+		for _, name := range group {
+			if status := c.results[name].status; status.IsWritable {
+				writable = append(writable, status)
+			}
+		}
+		if len(writable) >= 2 && quorum.CountSavingStores(writable) == 0 {
+			return fmt.Errorf("%w: stores %s and %s have not reached each other", quorum.ErrNoQuorum, writable[0].Name, writable[1].Name)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,6 +93,15 @@ func (a *Agent) serveRequest(ctx context.Context, connection *net.UnixConn, clie
 	}
 	if request.Script != nil {
 		return a.admitScript(ctx, request.Script, client, func(ringPath string) error { return admission.WriteResponse(connection, ringPath, nil) })
+	}
+	if request.NeedsHealth {
+		var capacityErr error
+		if !a.runTask(func() { capacityErr = a.checkCapacity() }) {
+			return errStopping
+		}
+		if err := cmp.Or(a.CheckHealth(), capacityErr); err != nil {
+			return err
+		}
 	}
 	go func() { // a flush lasts for as long as the client waits
 		_, _ = io.CopyN(io.Discard, connection, admission.MaxMessageSize)

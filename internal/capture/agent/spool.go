@@ -277,3 +277,16 @@ func (s *spool) checkHighWaterMark() error {
 	}
 	return nil
 }
+
+// checkFreeSpace fails if the file system is known to have no room for one spool file.
+func (s *spool) checkFreeSpace() error {
+	var status unix.Statfs_t
+	err := unix.Statfs(s.directory, &status)
+	switch freeSize := int64(status.Bavail) * status.Frsize; {
+	case err == nil && status.Flags&unix.ST_RDONLY != 0:
+		return fmt.Errorf("the file system of the spool %s is read-only", s.directory)
+	case err == nil && status.Blocks > 0 && freeSize < maxSpoolFileSize:
+		return fmt.Errorf("the file system of the spool %s has %d bytes free, expected at least %d", s.directory, freeSize, maxSpoolFileSize)
+	}
+	return nil
+}

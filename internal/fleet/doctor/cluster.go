@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/capture/admission"
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/pki"
@@ -63,13 +64,24 @@ func CheckIdentities(configuration *config.Config, now time.Time) (findings []Fi
 	return findings, validName
 }
 
-// CheckAgent checks that the host's agent answers.
+// CheckAgent checks that the host's agent answers and would admit a script.
 func CheckAgent(ctx context.Context, configuration *config.Config) Finding {
 	const check = "agent"
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	// Flushing a run that does not exist is a round trip without an effect.
-	err := admission.Flush(ctx, configuration.Agent.SocketPath, "reprise-doctor-probe")
+	probeAgent := func() (isRefusing bool, err error) {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		err = admission.CheckAgent(ctx, configuration.Agent.SocketPath)
+		_, isRefusing = errors.AsType[admission.AgentError](err)
+		return isRefusing, err
+	}
+	isRefusing, err := probeAgent()
+	// The agent's view of the stores is up to a second old.
+	for deadline := time.Now().Add(probeTimeout); isRefusing && time.Now().Before(deadline) && retry.SleepFor(ctx, retry.MaxDelay) == nil; {
+		isRefusing, err = probeAgent()
+	}
+	if isRefusing {
+		return NewFinding(check, StatusFailed, "refuses new scripts: %v; restart it if its certificate or the stores' addresses have changed", err)
+	}
 	if err == nil {
 		return NewFinding(check, StatusOK, "answers on %s", configuration.Agent.SocketPath)
 	}

@@ -58,18 +58,22 @@ func probeStores(ctx context.Context, group quorum.Group, client *quorum.Client)
 }
 
 func checkGroup(name string, probes []storeProbe) (findings []Finding) {
-	writableCount := 0
+	var writable []quorum.Status
 	for _, probe := range probes {
 		if findings = append(findings, checkStore(probe)); probe.err == nil && probe.status.IsWritable {
-			writableCount++
+			writable = append(writable, probe.status)
 		}
 	}
+	writableCount := max(quorum.CountSavingStores(writable), min(len(writable), 1))
 	status, consequence := StatusOK, ""
 	switch {
 	case writableCount == config.GroupSize-1:
 		status, consequence = StatusWarning, "; one more failure stops recording"
 	case writableCount < config.GroupSize-1:
 		status, consequence = StatusFailed, "; new scripts run unrecorded"
+	}
+	if writableCount < len(writable) {
+		consequence += "; stores that answer have not reached each other: check their addresses, and restart those with a stale file"
 	}
 	return append(findings, NewFinding("quorum", status, "%d of %d stores of group %s can save%s", writableCount, config.GroupSize, name, consequence))
 }

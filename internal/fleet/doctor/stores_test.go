@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -69,5 +70,20 @@ func TestFindingsNameTheNodeThatDiffers(t *testing.T) {
 		if len(actual) != min(len(expected), 1) || !strings.HasPrefix(strings.Join(actual, ""), expected) {
 			t.Errorf("findings are %q, expected %q", actual, expected)
 		}
+	}
+}
+
+func TestStoresThatHaveNotReachedEachOtherAreNoQuorum(t *testing.T) {
+	probes := make([]storeProbe, config.GroupSize)
+	for index := range probes {
+		probes[index].status.IsWritable, probes[index].status.View.Own = true, uint64(index+1)
+	}
+	// The first store has moved, and the others know its previous incarnation 9.
+	probes[0].status.View.Peers, probes[1].status.View.Peers, probes[2].status.View.Peers = [2]uint64{2, 3}, [2]uint64{9, 3}, [2]uint64{9, 2}
+	for _, expected := range []string{StatusWarning, StatusFailed} {
+		if findings := checkGroup("group", probes); findings[len(findings)-1].Status != expected {
+			t.Errorf("findings are %+v, expected the status %s for the quorum", findings, expected)
+		}
+		probes[1].err = errors.New("connection refused")
 	}
 }

@@ -133,12 +133,23 @@ func (c *Client) GetStatus(ctx context.Context, storeName string) (Status, error
 	}
 	response, err := c.callMember(ctx, member, &storerpc.Request{Method: storerpc.MethodGetStatus})
 	if err == nil {
+		status.View = response.View
 		err = json.Unmarshal(response.Payload, &status)
 	}
 	if err == nil && status.Validate() == nil {
 		c.groupSet.learnGroups(status.SavedGroups.Groups)
 	}
 	return status, member.wrapError(err)
+}
+
+// CountSavingStores returns how many of the statuses of one group are of a writable store that forms a quorum with another.
+func CountSavingStores(statuses []Status) (count int) {
+	for _, status := range statuses {
+		if status.IsWritable && slices.ContainsFunc(statuses, func(other Status) bool { return other.IsWritable && isQuorum(status.View, other.View) }) {
+			count++
+		}
+	}
+	return count
 }
 
 // CheckWritable returns ErrNoQuorum as soon as two stores of a group have failed to answer or refuse new data.
