@@ -46,7 +46,7 @@
 #define CALL_SEMAPHORE_POST 0x20c
 #define CALL_SEMAPHORE_VALUE 0x20d
 #define CALL_ZERO_MEMORY 0x20e
-#define ALL_FEATURES 0x7ff
+#define ALL_FEATURES 0xfff
 #define FEATURE_INSTRUCTIONS 0x1
 #define FEATURE_BUNDLED_LIBRARIES 0x2
 #define FEATURE_MAPPED_CHANGES 0x8
@@ -81,6 +81,8 @@
 #define VSYSCALL_COUNT 0x3
 #define ROLE_SITES 0x13
 #define ROLE_UNSCANNED 0x14
+#define ROLE_UNHOOKED 0x17
+#define FEATURE_HOOK_STUBS 0x800
 #define PSEUDO_CALL_BIT 0x20
 #define CALL_CHECKPOINT 0x216
 #define CHECKPOINT_FILE_COUNT 0x40
@@ -189,6 +191,8 @@
 #define RACE_TIME_SLICE 0x186a0
 #define KEPT_DESCRIPTOR_LIMIT 0x400
 #define CACHED_DESCRIPTOR_COUNT 0x400
+#define UNMOUNT_RETRY_COUNT 0x19
+#define UNMOUNT_RETRY_INTERVAL 0x989680
 #define TRAPS_BEFORE_PATCH 0x8
 #define STUB_SIZE 0x20
 #define MAX_STUB_COUNT 0x800
@@ -239,6 +243,7 @@
 #define OWN_BUILD_PATH "path\treprise/cmd/reprise\n"
 #define INSTALLED_FILE_PREFIX "/usr/"
 #define LOCAL_FILE_PREFIX "/usr/local/"
+#define SEMAPHORE_PATH_PREFIX "/dev/shm/sem."
 #define SQLITE_HEADER "SQLite format 3"
 #define DOUBLE_MAPPED_FILE "doublemapper"
 #define WAL_INDEX_SUFFIX "-shm"
@@ -1334,6 +1339,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   call_handler execute_with_path; \
   call_handler execute_write; \
   call_handler execute_close; \
+  call_handler execute_unmount; \
   call_handler execute_isolation; \
   call_handler execute_file_lock; \
   call_handler execute_header_read; \
@@ -1385,6 +1391,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 155: /* pivot_root */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
   case 157: /* prctl */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1096112214) return read_auxiliary_vector(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 36) return forbid_checkpoints(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 1) return enter_strict_mode(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 2) return install_filter(thread, call); break; \
   case 161: /* chroot */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
+  case 166: /* umount2 */ if (HAS_FEATURE(0x0)) return execute_unmount(thread, call); break; \
   case 201: /* time */ if (HAS_FEATURE(0x0)) return execute_clock(thread, call); break; \
   case 202: /* futex */ if (HAS_FEATURE(0x0)) return execute_futex(thread, call); break; \
   case 218: /* set_tid_address */ if (HAS_FEATURE(0x0)) return execute_thread_setting(thread, call); break; \

@@ -177,9 +177,10 @@ static const char *hook_getenv(const char *name) {
 
 // memcpy is an indirect function: its symbol is a resolver, which returns the implementation.
 DEFINE_HOOK(STEP, copy, , )
+static function *copy_stub;
 static function *hook_memcpy(void) {
   original_copy = (function *)original_memcpy(0, 0, 0, 0);
-  return hook_copy;
+  return copy_stub;
 }
 
 // Each hook takes the first library that defines its function. A null hook only looks that up.
@@ -187,32 +188,44 @@ static void hook_function(char *image, size_t size, function **original, const c
                           void *hook) {
   if (*original)
     return;
+  char *stub = NULL;
   for (Elf64_Sym *symbol = NULL; (symbol = find_symbol(image, size, name, symbol));) {
     if ((ELF64_ST_TYPE(symbol->st_info) == STT_GNU_IFUNC) != (hook == hook_memcpy))
       continue;
     unhooked_image = NULL;
-    if (!*original)
+    if (!*original) {
       *original = (function *)(image + symbol->st_value);
+      stub = hook ? create_hook_stub(hook) : NULL;
+      if (hook == hook_memcpy)
+        copy_stub = create_hook_stub(hook_copy);
+    }
     if (hook && *original == (function *)(image + symbol->st_value))
-      symbol->st_value = (char *)hook - image;
+      symbol->st_value = stub - image;
   }
 }
 #define INSTALL_HOOK(kind, name, symbol, condition, ...)                                           \
   if (condition)                                                                                   \
     hook_function(image, size, &original_##name, symbol, hook_##name);
 
-void hook_library(char *address, size_t length, uint64_t offset) {
+// Returns false if the symbols are in code that may not be written, as under PR_SET_MDWE.
+bool hook_library(char *address, size_t length, uint64_t offset) {
   char *image = unhooked_image = offset ? unhooked_image : address;
   size_t size = address + length - image;
   const Elf64_Phdr *first_segment =
       !image || memcmp(image, ELFMAG, SELFMAG) ? NULL : find_segment(image, PT_LOAD);
-  if (!first_segment ||
-      INVOKE(SYS_mprotect, image, first_segment->p_filesz, PROT_READ | PROT_WRITE))
-    return;
+  if (!first_segment)
+    return true;
+  int protection = PROT_READ | (first_segment->p_flags & PF_X ? PROT_EXEC : 0);
+  if (INVOKE(SYS_mprotect, image, first_segment->p_filesz, protection | PROT_WRITE)) {
+    unhooked_image = NULL;
+    return false;
+  }
   find_common_pages(image, size);
   mapped_size = offset ? size : 0;
+  begin_hook_stubs();
   HOOKED_FUNCTIONS(INSTALL_HOOK)
+  end_hook_stubs();
   mapped_size = 0;
-  INVOKE(SYS_mprotect, image, first_segment->p_filesz,
-         PROT_READ | (first_segment->p_flags & PF_X ? PROT_EXEC : 0));
+  INVOKE(SYS_mprotect, image, first_segment->p_filesz, protection);
+  return true;
 }

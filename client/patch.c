@@ -96,6 +96,30 @@ static bool set_protection(uint8_t *start, uint8_t *end, int protection) {
          !INVOKE(SYS_mprotect, start, end - start, protection);
 }
 
+static bool can_create_hook_stubs;
+
+void begin_hook_stubs(void) {
+  can_create_hook_stubs =
+      HAS_FEATURE(FEATURE_HOOK_STUBS) && stub_count < MAX_STUB_COUNT &&
+      !INVOKE(SYS_mprotect, stub_area, STUB_AREA_SIZE, PROT_READ | PROT_WRITE | PROT_EXEC);
+}
+
+// Returns an address of hook for the script. That of a stub is the same at replay, where the shim
+// is elsewhere.
+void *create_hook_stub(void *hook) {
+  if (!can_create_hook_stubs || stub_count == MAX_STUB_COUNT)
+    return hook;
+  uint64_t *stub = (uint64_t *)(stub_area + stub_count++ * STUB_SIZE);
+  stub[0] = 0x0225ff; // jmp *2(%rip)
+  stub[1] = (uint64_t)hook;
+  return stub;
+}
+
+void end_hook_stubs(void) {
+  if (can_create_hook_stubs)
+    INVOKE(SYS_mprotect, stub_area, STUB_AREA_SIZE, PROT_READ | PROT_EXEC);
+}
+
 void find_common_pages(char *image, size_t size) {
   const char *name = COMMON_FUNCTIONS;
   for (int index = 0; index < COMMON_FUNCTION_COUNT; index++, name += measure_string(name) + 1) {

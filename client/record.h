@@ -43,6 +43,7 @@ struct process {
 
   uint16_t deferred_counts[SIGNAL_COUNT]; // of the threads with each pending_signal
   uint32_t remote_call_count;             // in progress; see record_files.c
+  uint16_t writer_counts[64]; // of the writes in progress, by the low bits of their descriptor
 
   // A child inherits the remaining fields.
   uint64_t handled_signals;

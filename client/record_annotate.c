@@ -134,6 +134,8 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
                     ? MIN(ROUND_UP(length, PAGE_SIZE), status.st_size - offset)
                     : 0;
   int actions = decide_mapping(((struct record_thread *)thread)->process, call, size);
+  if (length == SEMAPHORE_SIZE && has_prefix(last_path, SEMAPHORE_PATH_PREFIX))
+    actions &= ~ACTION_WATCH;
   if ((actions & ACTION_CREATE_VIEW && create_view(call, &status, last_path)) ||
       (actions & ACTION_WATCH &&
        watch_mapping(call, &status, size, actions & ACTION_WATCH_SETTLED)))
@@ -143,8 +145,8 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
   if (actions & ACTION_ADD_SITES)
     add_sites(thread, call, &status);
   if ((!offset || HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && flags & MAP_DENYWRITE &&
-      is_hooked_library(last_path))
-    hook_library((char *)call->result, length, offset);
+      is_hooked_library(last_path) && !hook_library((char *)call->result, length, offset))
+    write_buffer(thread, ROLE_UNHOOKED, NULL, 0);
 }
 
 // The bytes that sendfile moved to a standard stream are read from their file, if it can be mapped.

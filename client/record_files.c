@@ -59,6 +59,24 @@ static void forget_descriptors(struct process *process, const struct call *call)
       process->descriptor_flags[first] = 0;
 }
 
+static uint16_t *get_writer_count(struct process *process, uint32_t descriptor) {
+  return &process->writer_counts[descriptor % (sizeof process->writer_counts / sizeof(uint16_t))];
+}
+
+// Replay takes the target of a write from the order of the events. So a write that another thread
+// has entered must reach the kernel before its descriptor is replaced. One that lasts for
+// output_timeout has blocked there.
+static OUT_OF_LINE void wait_for_writers(struct process *process, const struct call *call) {
+  int descriptor = call->arguments[call->number != SYS_close];
+  int64_t deadline = read_clock(CLOCK_MONOTONIC) + ring->output_timeout;
+  if (!((get_descriptor_flags(process, call->arguments[0]) |
+         get_descriptor_flags(process, descriptor)) &
+        DESCRIPTOR_STREAM))
+    return;
+  while (LOAD(*get_writer_count(process, descriptor)) && read_clock(CLOCK_MONOTONIC) < deadline)
+    INVOKE(SYS_nanosleep, &TIMESPEC(STALL_SLEEP));
+}
+
 // Precedes the Entry of each call, and sets thread->descriptor_flags.
 void classify_call(struct record_thread *thread, const struct call *call) {
   struct process *process = thread->process;
@@ -71,6 +89,9 @@ void classify_call(struct record_thread *thread, const struct call *call) {
     flags |= get_descriptor_flags(process, call->arguments[call->number == SYS_sendfile ? 1 : 2]) &
              DESCRIPTOR_REMOTE;
   thread->descriptor_flags = flags;
+  if (process->thread_count > 1 &&
+      (call->number == SYS_dup2 || call->number == SYS_dup3 || call->number == SYS_close))
+    wait_for_writers(process, call);
   forget_descriptors(process, call);
   if (flags & DESCRIPTOR_REMOTE) {
     process->remote_call_count++;
@@ -87,7 +108,10 @@ long execute_classified_call(struct record_thread *thread, struct call *call) {
   bool has_threads = process->thread_count > 1,
        is_remote = thread->descriptor_flags & DESCRIPTOR_REMOTE;
   bool lets_others_run = has_threads && call->spec->flags & FLAG_BLOCKING;
+  bool is_writer = has_threads && (call->spec->flags & FLAG_SEND || call->number == SYS_sendfile);
   int64_t start = 0;
+  if (is_writer)
+    ADD(*get_writer_count(process, call->arguments[0]), 1);
   if (lets_others_run) {
     release_run_lock(process);
   } else if (has_threads && is_remote && !(call->spec->flags & FLAG_ACCESS)) {
@@ -95,6 +119,8 @@ long execute_classified_call(struct record_thread *thread, struct call *call) {
     STORE(process->query_time, start = read_clock(CLOCK_MONOTONIC));
   }
   long result = execute_call(thread, call);
+  if (is_writer)
+    ADD(*get_writer_count(process, call->arguments[0]), -1);
   if (lets_others_run || (start && !__sync_bool_compare_and_swap(&process->query_time, start, 0)))
     acquire_run_lock(thread);
   process->remote_call_count -= is_remote;

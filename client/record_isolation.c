@@ -74,3 +74,13 @@ OUT_OF_LINE long execute_isolation(struct record_thread *thread, struct call *ca
   check_root();
   return result;
 }
+
+// The agent may be reading a program that has just run from the mount.
+OUT_OF_LINE long execute_unmount(struct record_thread *thread, UNUSED struct call *call) {
+  long result = invoke_call(thread);
+  for (int count = 0; result == -EBUSY && count < UNMOUNT_RETRY_COUNT; count++) {
+    INVOKE(SYS_nanosleep, &TIMESPEC(UNMOUNT_RETRY_INTERVAL));
+    result = invoke_call(thread);
+  }
+  return result;
+}

@@ -163,7 +163,7 @@ OUT_OF_LINE bool watch_mapping(const struct call *call, const struct stat *statu
                           .is_stale = status->st_ino && content_size > MAX_WATCHED_SIZE};
   if (content_size <= (model.is_shared ? SHARED_FILE_MAX_SIZE : MAX_WATCHED_SIZE))
     model.shadow_size = MAX(ROUND_UP(content_size, PAGE_SIZE), MAX_WATCHED_SIZE);
-  return HAS_FEATURE(FEATURE_MAPPED_CHANGES) && call->arguments[1] != SEMAPHORE_SIZE &&
+  return HAS_FEATURE(FEATURE_MAPPED_CHANGES) &&
          add_mapping(model, call->result, call->result + call->arguments[1]) && is_small(&model);
 }
 

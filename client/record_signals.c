@@ -167,7 +167,8 @@ static void preempt_script(struct record_thread *thread, struct signal_frame *co
   uint64_t flags = thread->alternate_stack.ss_size >= MIN_PREEMPT_STACK_SIZE ? SA_ONSTACK : 0;
   if (thread->pending_signal)
     flags = thread->process->actions[thread->pending_signal].flags;
-  if (thread->base.is_in_script && !is_shim_address(context->registers[REG_RIP]))
+  if (thread->base.is_in_script && !is_shim_address(context->registers[REG_RIP]) &&
+      context->registers[REG_RIP] - (uint64_t)stub_area >= STUB_AREA_SIZE)
     interrupt_script(context, find_alternate_top(thread, flags, context->registers[REG_RSP]),
                      CALL_PREEMPT, 0);
 }

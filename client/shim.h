@@ -200,13 +200,15 @@ visitor write_piece;
 extern char *stub_area;
 extern size_t stub_count;
 void find_common_pages(char *image, size_t size);
+void begin_hook_stubs(void), end_hook_stubs(void);
+void *create_hook_stub(void *hook);
 void count_trap(struct frame *frame);
 void return_to_site(struct frame *frame);
 _Noreturn void leave_shim(struct thread *thread);
 
 // hooks.c
 void *find_address(char *image, size_t size, const char *name);
-void hook_library(char *address, size_t length, uint64_t offset);
+bool hook_library(char *address, size_t length, uint64_t offset);
 
 // instruction.c
 extern const struct processor_table *processor; // what the script sees instead of the real one

@@ -128,7 +128,7 @@ func (p *process) mapMemory(call, e *event.Event) error {
 		p.withholdFeatures()
 	}
 	if features := p.memory.features; (offset == 0 || features.Has(event.FeatureBundledLibraries)) && flags&unix.MAP_DENYWRITE != 0 &&
-		features.IsHookedLibrary(string(e.Buffers.Find(event.RoleFilePath))) {
+		features.IsHookedLibrary(string(e.Buffers.Find(event.RoleFilePath))) && e.Buffers.Find(event.RoleUnhooked) == nil {
 		p.channel.Send(shm.CommandHook, nil, address, length, offset)
 	}
 	return nil

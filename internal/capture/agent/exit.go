@@ -40,7 +40,7 @@ func (w *exitWatcher) watchProcess(p *process, pid int, latestStart int64) error
 	if err != nil {
 		return fmt.Errorf("pidfd_open(%d): %w", pid, err)
 	}
-	if latestStart != 0 && readProcessStatus(pid).startTime > latestStart {
+	if latestStart != 0 && readProcessStatus(pid).startTime > latestStart && (p.source.Number == event.RootProcess || !hasClockOffset(pid)) {
 		p.markExited(event.UnknownStatus)
 		return unix.Close(pidfd)
 	}
@@ -49,6 +49,13 @@ func (w *exitWatcher) watchProcess(p *process, pid int, latestStart int64) error
 	}
 	w.processes[int32(pidfd)], p.pidfd, p.watchedPID = p, pidfd, pid
 	return nil
+}
+
+// hasClockOffset reports whether the process may be in another time namespace, whose CLOCK_MONOTONIC is not that of the agent.
+func hasClockOffset(pid int) bool {
+	ownOffsets, _ := os.ReadFile("/proc/self/timens_offsets") // absent without time namespaces
+	offsets, _ := os.ReadFile(fmt.Sprintf("/proc/%d/timens_offsets", pid))
+	return len(offsets) > 0 && !bytes.Equal(offsets, ownOffsets)
 }
 
 func (w *exitWatcher) forgetProcess(p *process) {

@@ -49,10 +49,11 @@ func findMappedFile(e *event.Event) (path []byte, version fileVersion, exists bo
 
 // fileCache hashes each version of a mapped file once. Its blobs keep their files open, so
 // a package upgrade cannot remove content that a segment refers to; the garbage collector
-// closes a file once neither the cache nor an unsaved segment has it. It is safe for concurrent use.
+// closes a file once neither the cache nor an unsaved segment has it. A file on a mount that may be
+// unmounted is open only while it is read. The cache is safe for concurrent use.
 type fileCache struct {
 	mutex   sync.Mutex
-	entries map[fileVersion]*fileCacheEntry
+	entries map[mappedFileKey]*fileCacheEntry
 }
 
 type fileCacheEntry struct {
@@ -78,14 +79,18 @@ func (c *fileCache) getBlob(path string, expected fileVersion, reader credential
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	key, createBlob := mappedFileKey{version: version}, func() (*blob, error) { return hashFile(file, version) }
+	if !isOnPermanentMount(file) {
+		key.path, createBlob = path, func() (*blob, error) { return hashAndCloseFile(file, version, reader) }
+	}
 	c.mutex.Lock()
-	entry := c.entries[version]
+	entry := c.entries[key]
 	if entry == nil {
 		if c.entries == nil || len(c.entries) >= maxCachedFileCount {
-			c.entries = map[fileVersion]*fileCacheEntry{}
+			c.entries = map[mappedFileKey]*fileCacheEntry{}
 		}
-		entry = &fileCacheEntry{getBlob: sync.OnceValues(func() (*blob, error) { return hashFile(file, version) })}
-		c.entries[version] = entry
+		entry = &fileCacheEntry{getBlob: sync.OnceValues(createBlob)}
+		c.entries[key] = entry
 	} else {
 		defer file.Close()
 	}
@@ -97,15 +102,15 @@ func (c *fileCache) getBlob(path string, expected fileVersion, reader credential
 func (c *fileCache) removeUnused(now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for version, entry := range c.entries {
+	for key, entry := range c.entries {
 		if now.Sub(entry.lastUsed) > fileCacheLifetime {
-			delete(c.entries, version)
+			delete(c.entries, key)
 		}
 	}
 }
 
 // checkVersion returns the current version of file. Its change time may differ from the
-// expected one, since a new link or mode leaves the content as it was.
+// expected one, since a new link or mode leaves the content as it was; see event.RoleChangedFile.
 func checkVersion(file *os.File, expected fileVersion) (fileVersion, error) {
 	var status unix.Stat_t
 	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
@@ -126,7 +131,27 @@ func hashFile(file *os.File, version fileVersion) (*blob, error) {
 	if _, err := checkVersion(file, version); err != nil {
 		return nil, err
 	}
-	return &blob{hash: event.Hash(digest.Sum(nil)), size: int(version.size), file: file}, nil
+	return &blob{hash: event.Hash(digest.Sum(nil)), size: int(version.size), file: file, changeTime: version.changed}, nil
+}
+
+func hashAndCloseFile(file *os.File, version fileVersion, reader credentials) (*blob, error) {
+	defer file.Close()
+	hashed, err := hashFile(file, version)
+	if err == nil {
+		hashed.file, hashed.reopenFile = nil, func() (*os.File, error) { return openAs(reader, file.Name()) }
+	}
+	return hashed, err
+}
+
+// isOnPermanentMount reports whether file is on the mount of / or /usr, which an open file keeps nobody from unmounting.
+func isOnPermanentMount(file *os.File) bool {
+	getMountID := func(descriptor int, path string) uint64 {
+		var status unix.Statx_t
+		_ = unix.Statx(descriptor, path, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &status) // a failure leaves 0
+		return status.Mnt_id
+	}
+	mountID := getMountID(int(file.Fd()), "")
+	return mountID != 0 && (mountID == getMountID(unix.AT_FDCWD, "/usr") || mountID == getMountID(unix.AT_FDCWD, "/"))
 }
 
 // openAs opens a regular file with the permissions of reader, since a script can write any

@@ -63,6 +63,10 @@ const (
 	RoleUnscanned
 	// RoleWatchedNamespace is empty, and says that an unshare or setns was made with FeaturePIDNamespaces.
 	RoleWatchedNamespace
+	// RoleChangedFile is empty, and says that a mapped file had another change time when the agent read it. Its content may be the same.
+	RoleChangedFile
+	// RoleUnhooked is empty, and says that the shim could not hook the library that mmap mapped.
+	RoleUnhooked
 
 	// RoleReference is a flag: the buffer holds the Hash of the blob with the bytes.
 	RoleReference Role = 0x80
@@ -79,6 +83,8 @@ const (
 	MaxSharedMappingSize = 16 << 10
 	// SemaphoreSize is the size of the shared mapping of sem_open. The shim records the operations on it instead.
 	SemaphoreSize = 32
+	// SemaphorePathPrefix starts the path of that mapping's file.
+	SemaphorePathPrefix = "/dev/shm/sem."
 	// BufferHeaderSize is the size of a buffer's role and length.
 	BufferHeaderSize = 5
 )

@@ -35,6 +35,8 @@ const (
 	FeatureUnmappedGDBM
 	// FeatureTLSHellos says that the shim identifies a TLS session without a descriptor by its hello; see GetHelloID.
 	FeatureTLSHellos
+	// FeatureHookStubs says that the symbol of a hooked function points to a stub, which has the same address at replay.
+	FeatureHookStubs
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

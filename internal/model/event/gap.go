@@ -1,6 +1,7 @@
 package event
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -149,7 +150,14 @@ func checkMapping(e *Event) string {
 	if lacksMappedContent(e) {
 		return fmt.Sprintf("the mapped file %q could not be saved", e.Buffers.Find(RoleFilePath))
 	}
-	if flags&unix.MAP_SHARED != 0 && protection&unix.PROT_WRITE != 0 && length != SemaphoreSize {
+	if e.Buffers.Find(RoleChangedFile) != nil {
+		return fmt.Sprintf("the mapped file %q may have been modified before it was saved", e.Buffers.Find(RoleFilePath))
+	}
+	if e.Buffers.Find(RoleUnhooked) != nil {
+		return fmt.Sprintf("any TLS plaintext, random bytes or semaphores of %q are not recorded", e.Buffers.Find(RoleFilePath))
+	}
+	isSemaphore := length == SemaphoreSize && bytes.HasPrefix(e.Buffers.Find(RoleFilePath), []byte(SemaphorePathPrefix))
+	if flags&unix.MAP_SHARED != 0 && protection&unix.PROT_WRITE != 0 && !isSemaphore {
 		return fmt.Sprintf("mmap of %d bytes of shared writable memory", length)
 	}
 	return ""

@@ -97,6 +97,8 @@ var constants = []constant{
 	{"VSYSCALL_COUNT", uint64(len(event.Vsyscalls))},
 	{"ROLE_SITES", uint64(event.RoleSites)},
 	{"ROLE_UNSCANNED", uint64(event.RoleUnscanned)},
+	{"ROLE_UNHOOKED", uint64(event.RoleUnhooked)},
+	{"FEATURE_HOOK_STUBS", uint64(event.FeatureHookStubs)},
 	{"PSEUDO_CALL_BIT", shm.PseudoCallBit},
 	{"CALL_CHECKPOINT", uint64(event.CallCheckpoint)},
 	{"CHECKPOINT_FILE_COUNT", checkpoint.FileCount},

@@ -27,6 +27,7 @@ var handlers = []handler{
 		unix.SYS_READLINK, unix.SYS_READLINKAT, unix.SYS_EXECVE, unix.SYS_EXECVEAT}},
 	{function: "execute_write", calls: []event.Call{unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDFILE}},
 	{function: "execute_close", calls: []event.Call{unix.SYS_CLOSE, unix.SYS_CLOSE_RANGE, unix.SYS_DUP2, unix.SYS_DUP3}},
+	{function: "execute_unmount", calls: []event.Call{unix.SYS_UMOUNT2}},
 	{function: "execute_isolation", calls: []event.Call{unix.SYS_UNSHARE, unix.SYS_SETNS, unix.SYS_CHROOT, unix.SYS_PIVOT_ROOT}},
 
 	{function: "execute_file_lock", calls: []event.Call{unix.SYS_FCNTL}, arguments: map[int]int{1: unix.F_SETLK}},

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/capture/shim"
+	"reprise/internal/model/event"
 )
 
 // The kernel never raises SIGSTKFLT, so the shim uses it to preempt a thread.
@@ -20,6 +21,7 @@ var texts = []struct{ name, value string }{
 	{"OWN_BUILD_PATH", "path\t" + shim.MainPackage + "\n"},
 	{"INSTALLED_FILE_PREFIX", "/usr/"},
 	{"LOCAL_FILE_PREFIX", "/usr/local/"},
+	{"SEMAPHORE_PATH_PREFIX", event.SemaphorePathPrefix},
 	{"SQLITE_HEADER", "SQLite format 3"},
 	{"DOUBLE_MAPPED_FILE", "doublemapper"},
 	{"WAL_INDEX_SUFFIX", "-shm"},
@@ -64,6 +66,8 @@ var limits = []constant{
 	{"KEPT_DESCRIPTOR_LIMIT", 1024},                     // a higher number would enlarge the descriptor table that each fork copies
 
 	{"CACHED_DESCRIPTOR_COUNT", 1024},
+	{"UNMOUNT_RETRY_COUNT", 25},
+	{"UNMOUNT_RETRY_INTERVAL", uint64(10 * time.Millisecond)},
 
 	{"TRAPS_BEFORE_PATCH", 8},
 	{"STUB_SIZE", stubSize},
