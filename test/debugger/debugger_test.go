@@ -48,6 +48,7 @@ func TestIncidents(t *testing.T) {
 		"Page":                                      testPage,
 		"PageKeepsOneReplayForEachTab":              testPageKeepsOneReplayForEachTab,
 		"PageSearchKeyboardAndReload":               testPageSearchKeyboardAndReload,
+		"PageShowsWhatItOmits":                      testPageShowsWhatItOmits,
 		"PageWithManyLongNames":                     testPageWithManyLongNames,
 		"LineBreakpoints":                           testLineBreakpoints,
 		"GoingBackRestoresTheCut":                   testGoingBackRestoresTheCut,

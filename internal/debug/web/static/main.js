@@ -21,11 +21,12 @@ let explained, searchedText = "";
 let pendingCount = 0, isWindowLoading = false, isWindowStale = false, isPlaying = false, isMoving = false;
 
 // Runs a task and shows its progress or error. aria-busy is false when no task is running.
-async function runTask(description, task) {
+async function runTask(description, task, isRefresh = false) {
   const status = getElement("status");
   pendingCount++;
   document.body.ariaBusy = "true";
-  if (description) Object.assign(status, { textContent: description, className: "" });
+  // A long error resizes the diagram, which reloads its lanes.
+  if (description && !(isRefresh && status.className)) Object.assign(status, { textContent: description, className: "" });
   try {
     await task();
   } catch (error) {
@@ -56,11 +57,13 @@ function refreshDiagram() {
         diagram.window = { ...await fetchJSON("window", parameters), start: parameters.start, end: parameters.end };
         diagram.drawFrame();
       }
-      writeView({ times: [viewport.start, viewport.end], lane: viewport.scrollTop / viewport.getLaneHeight(), search: searchedText, selected: diagram.selected, explained });
+      // Text that no match shows may be a secret.
+      const search = diagram.matches?.some((match) => match.text.toLowerCase().includes(searchedText.toLowerCase())) ? searchedText : "";
+      writeView({ times: [viewport.start, viewport.end], lane: viewport.scrollTop / viewport.getLaneHeight(), search, selected: diagram.selected, explained });
     } finally {
       isWindowLoading = false;
     }
-  });
+  }, true);
 }
 
 function showWholeRun() {

@@ -72,17 +72,22 @@ export function showAccess(detail, searched, actions) {
 }
 
 export function showMatches(matches, searched, scope, onSelect) {
+  const maxMatchCountPerProcess = 50;
   showPanel("search-panel", ...matches ? [
     createElement("h2", "", `${matches.length ? "First matches" : "Nothing matches"} in ${scope}`),
     ...matches.map((match) => createButton("card", () => onSelect(match), createElement("strong", "", match.location), createElement("div", "code", ...markMatches(match.text, searched)))),
+    matches.length >= maxMatchCountPerProcess &&
+      createElement("p", "muted", `There may be more: the page lists ${maxMatchCountPerProcess} matches of a process, and 200 in all. Use reprise grep for all.`),
   ] : []);
 }
 
 export function showReplayStop(stop) {
   const maxPositionCount = 12;
-  const positions = stop.positions.filter((position) => position.time !== undefined || stop.hasEnded).slice(0, maxPositionCount);
+  const live = stop.positions.filter((position) => position.time !== undefined || stop.hasEnded);
+  const positions = live.filter((position, index) => index < maxPositionCount || position.process === stop.current);
   showPanel("replay-panel",
     createElement("h2", "", stop.hasEnded ? "The replay has ended" : "Replay"),
     ...positions.map((position) => createElement("div", position.process === stop.current ? "" : "muted", position.description)),
+    live.length > positions.length && createElement("div", "muted", `and ${live.length - positions.length} more`),
     ...stop.stack.map((frame) => createElement("div", "code frame", frame)));
 }
