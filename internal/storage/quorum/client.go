@@ -82,12 +82,13 @@ type Config struct {
 
 // Client reads and writes all groups. It is safe for concurrent use.
 type Client struct {
-	groupSet    *groupSet
-	timeout     time.Duration
-	signer      storerpc.Signer // may be nil
-	ownerPrefix string          // of the names of streams and links
-	isQuorum    func(first, second storerpc.View) bool
-	onlyStore   *member // restricts reads and listings, if not nil
+	groupSet       *groupSet
+	timeout        time.Duration
+	disputeTimeout time.Duration   // of a listing
+	signer         storerpc.Signer // may be nil
+	ownerPrefix    string          // of the names of streams and links
+	isQuorum       func(first, second storerpc.View) bool
+	onlyStore      *member // restricts reads and listings, if not nil
 	// retainedBytes counts saved segments that writers keep for a lagging store.
 	retainedBytes *atomic.Int64
 }
@@ -98,7 +99,7 @@ func NewClient(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{groupSet: groups, timeout: config.Timeout, isQuorum: isQuorum, retainedBytes: new(atomic.Int64)}
+	client := &Client{groupSet: groups, timeout: config.Timeout, disputeTimeout: disputeTimeout, isQuorum: isQuorum, retainedBytes: new(atomic.Int64)}
 	client.signer = storerpc.SelectSigner(config.Signer, config.Identity)
 	if identity := config.Identity; identity != nil && identity.Role == pki.RoleAgent {
 		client.ownerPrefix = storerpc.GetOwnerPrefix(identity.Name)

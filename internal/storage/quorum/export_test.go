@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"time"
 
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
@@ -9,6 +10,9 @@ import (
 
 // SetQuorumRule replaces isQuorum, so that a test can show that a weaker rule loses data.
 func (c *Client) SetQuorumRule(rule func(first, second storerpc.View) bool) { c.isQuorum = rule }
+
+// SetDisputeTimeout replaces the time for which a listing waits for a disputed removal to be decided.
+func (c *Client) SetDisputeTimeout(timeout time.Duration) { c.disputeTimeout = timeout }
 
 // GetRetainedBytes returns the size of the saved segments that are kept for lagging stores.
 func (c *Client) GetRetainedBytes() int64 { return c.retainedBytes.Load() }

@@ -27,7 +27,7 @@ import (
 	"reprise/internal/storage/storerpc"
 )
 
-var groupScheduleCount = flag.Int("group-schedules", 4, "number of schedules in TestGroupSimulation")
+var groupScheduleCount = flag.Int("group-schedules", 12, "number of schedules in TestGroupSimulation")
 
 // secondGroupMode is the state of the second group until the faults end.
 type secondGroupMode int

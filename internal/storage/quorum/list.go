@@ -215,9 +215,9 @@ func (c *Client) collectListings(ctx context.Context, group *group, request list
 		addOutcome(<-outcomes)
 	}
 	completed, removalFailures := c.addRemovals(ctx, listings, nil)
-	for deadline := time.Now().Add(disputeTimeout); hasDispute(completed) && time.Now().Before(deadline) && ctx.Err() == nil; {
+	for deadline := time.Now().Add(c.disputeTimeout); hasDispute(completed) && time.Now().Before(deadline) && ctx.Err() == nil; {
 		select {
-		case <-time.After(disputePollInterval): // a store copies a valid tombstone from its peer
+		case <-time.After(c.disputeTimeout / disputePollCount): // a store copies a valid tombstone from its peer
 		case next := <-outcomes:
 			addOutcome(next)
 		}

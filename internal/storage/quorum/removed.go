@@ -14,8 +14,8 @@ const (
 	// maxRemovalCount is the number of objects in one tombstone or one MethodFindRemoved.
 	maxRemovalCount = 1 << 14
 	// disputeTimeout bounds the wait for a second store's tombstone or a third listing, whose store may be frozen.
-	disputeTimeout      = time.Second
-	disputePollInterval = 50 * time.Millisecond
+	disputeTimeout   = time.Second
+	disputePollCount = 20
 )
 
 // addRemovals aligns listings, and returns those whose removals it could fetch, and the errors of the others.

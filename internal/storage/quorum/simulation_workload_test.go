@@ -283,12 +283,15 @@ func (a actor) reuseRun() {
 
 // newChecker returns a client that reaches every store at once, except the excluded one.
 func (s *simulation) newChecker(excluded *simulatedStore) *quorum.Client {
-	return s.newClient(func(endpoint quorum.Endpoint) storerpc.Connection {
+	checker := s.newClient(func(endpoint quorum.Endpoint) storerpc.Connection {
 		if target := s.findStore(endpoint.Name); target != excluded {
 			return immediateConnection{target}
 		}
 		return immediateConnection{}
 	}, nil)
+	// The scheduler delivers nothing while its checker waits, so a long wait would be an outage of the whole network.
+	checker.SetDisputeTimeout(time.Millisecond)
+	return checker
 }
 
 // checkListings holds every verified listing that is possible now against the history.
