@@ -1352,6 +1352,8 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   call_handler enter_strict_mode; \
   call_handler install_filter; \
   call_handler execute_address_space_limit; \
+  call_handler execute_limit_variant; \
+  call_handler execute_memory_lock; \
   call_handler execute_sigaction; \
   call_handler execute_sigprocmask; \
   call_handler execute_sigreturn; \
@@ -1386,10 +1388,13 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 72: /* fcntl */ if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 6) return execute_file_lock(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 37) return execute_file_lock(thread, call); break; \
   case 89: /* readlink */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
   case 96: /* gettimeofday */ if (HAS_FEATURE(0x0)) return execute_clock(thread, call); break; \
+  case 97: /* getrlimit */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 9) return execute_limit_variant(thread, call); break; \
   case 130: /* rt_sigsuspend */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
   case 131: /* sigaltstack */ if (HAS_FEATURE(0x0)) return execute_sigaltstack(thread, call); break; \
+  case 151: /* mlockall */ if (HAS_FEATURE(0x0)) return execute_memory_lock(thread, call); break; \
   case 155: /* pivot_root */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
   case 157: /* prctl */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1096112214) return read_auxiliary_vector(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 36) return forbid_checkpoints(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 1) return enter_strict_mode(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 2) return install_filter(thread, call); break; \
+  case 160: /* setrlimit */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 9) return execute_limit_variant(thread, call); break; \
   case 161: /* chroot */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
   case 166: /* umount2 */ if (HAS_FEATURE(0x0)) return execute_unmount(thread, call); break; \
   case 201: /* time */ if (HAS_FEATURE(0x0)) return execute_clock(thread, call); break; \
@@ -1406,7 +1411,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 273: /* set_robust_list */ if (HAS_FEATURE(0x0)) return execute_thread_setting(thread, call); break; \
   case 281: /* epoll_pwait */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
   case 292: /* dup3 */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
-  case 302: /* prlimit64 */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 9) return execute_address_space_limit(thread, call); break; \
+  case 302: /* prlimit64 */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 9) return execute_address_space_limit(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 9) return execute_limit_variant(thread, call); break; \
   case 308: /* setns */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
   case 317: /* seccomp */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 0 && (int)call->arguments[2] == 0) return enter_strict_mode(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1) return install_filter(thread, call); break; \
   case 319: /* memfd_create */ if (HAS_FEATURE(0x0)) return execute_memfd_create(thread, call); break; \

@@ -80,10 +80,11 @@ struct record_thread {
   uint64_t mask_change;            // what the temporary mask of the interrupted call inverted
   volatile int pending_signal;     // deferred until the next call boundary
   volatile bool is_sending; // a fatal signal is deferred, so that the Exit says what was sent
-  volatile bool has_caught_signal, is_sigsys_postponed;
-  bool has_overrun;  // it has had a PREEMPT_SIGNAL since its last call
-  bool is_parallel;  // it executes the script without the run lock
-  bool is_strict;    // in seccomp's strict mode
+  volatile bool has_caught_signal, is_in_script_call;
+  uint64_t postponed_signals, exposed_signals; // see postpone_signal
+  bool has_overrun;                            // it has had a PREEMPT_SIGNAL since its last call
+  bool is_parallel;                            // it executes the script without the run lock
+  bool is_strict;                              // in seccomp's strict mode
   int preempt_timer; // its ID plus 1 while a signal is deferred or a view is polled
   uint64_t
       interrupting_signals; // if deferred, they interrupt the current call and do not precede it
@@ -93,6 +94,7 @@ struct record_thread {
   struct record_thread *next;
   volatile uint32_t is_in_use; // the kernel clears it when the thread no longer runs in this memory
   struct boundary skipped_boundaries[MAX_SKIPPED_BOUNDARY_COUNT];
+  siginfo_t postponed_infos[__builtin_popcountl(RESERVED_SIGNALS)];
   char *scratch;
   size_t scratch_size;
   struct process own_process; // used by the first thread of a process
@@ -212,6 +214,7 @@ long invoke_exec(struct record_thread *thread, long number, const uint64_t *argu
 long set_signal_mask(struct record_thread *thread, uint64_t mask);
 void deliver_signal(struct record_thread *thread, bool is_after_call);
 bool start_preempt_timer(struct record_thread *thread, int64_t delay);
+void expose_postponed_signals(struct record_thread *thread);
 bool skip_boundary(struct record_thread *thread, uint32_t number);
 long invoke_interrupted(struct record_thread *thread, long number, const uint64_t *arguments);
 void set_pending_signal(struct record_thread *thread, int number);

@@ -41,6 +41,8 @@ static void start_process(struct record_thread *thread) {
   if (has_new_namespace && !chunk->init_pid)
     chunk->init_pid = outer_id;
   STORE(chunk->pid, thread->start_arguments[2] = thread->id);
+  if (thread->id == 1)
+    catch_termination_signals(thread->process, false);
   write_event(thread, KIND_START, 0, START_ARGUMENT_COUNT, thread->start_arguments, 0);
   if (has_new_namespace && (thread->id != 1 || !outer_id || !HAS_FEATURE(FEATURE_PID_NAMESPACES)))
     write_event(thread, KIND_INPUT, CALL_UNSUPPORTED, 3, ARGUMENTS(SYS_clone, CLONE_NEWPID), 0);

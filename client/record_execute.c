@@ -35,10 +35,17 @@ int64_t read_clock(clockid_t clock) {
 // Makes a call that the script's signals interrupt and those that it would not notice do not.
 long invoke_for_script(struct record_thread *thread, long number, const uint64_t *arguments) {
   long result;
+  thread->is_in_script_call = true;
+  if (LOAD(thread->postponed_signals))
+    expose_postponed_signals(thread);
   do {
     thread->has_caught_signal = thread->was_call_interrupted = false;
     result = invoke_cancellable(number, arguments, &thread->pending_signal);
   } while (result == -EINTR && thread->has_caught_signal && !thread->pending_signal);
+  thread->is_in_script_call = false;
+  if (LOAD(thread->exposed_signals))
+    INVOKE(SYS_rt_sigprocmask, SIG_UNBLOCK, &(uint64_t){EXCHANGE(thread->exposed_signals, 0)}, 0,
+           8);
   return result == -ERRNO_RESTART ? invoke_interrupted(thread, number, arguments) : result;
 }
 
@@ -118,6 +125,28 @@ OUT_OF_LINE long execute_address_space_limit(UNUSED struct record_thread *thread
     if (previous[index] != RLIM_INFINITY && previous[index] & 1 && previous[index] > reserved_size)
       previous[index] -= reserved_size + 1;
   return result ?: copy_result(arguments[3], previous, sizeof previous);
+}
+
+// Makes a getrlimit or setrlimit of RLIMIT_AS, or such a prlimit64 with a process ID.
+OUT_OF_LINE long execute_limit_variant(struct record_thread *thread, struct call *call) {
+  struct call equivalent = {0};
+  if (call->number != SYS_prlimit64)
+    equivalent.arguments[call->number == SYS_setrlimit ? 2 : 3] = call->arguments[1];
+  else if ((uint32_t)call->arguments[0] == thread->process->chunk->pid)
+    equivalent = *call;
+  if (has_seccomp_filter || !(equivalent.arguments[2] | equivalent.arguments[3]))
+    return invoke_call(thread);
+  return execute_address_space_limit(thread, &equivalent);
+}
+
+// Locking the current mappings would allocate the whole ring, so their pages are locked as they are
+// used.
+OUT_OF_LINE long execute_memory_lock(struct record_thread *thread, struct call *call) {
+  int flags = call->arguments[0];
+  if (!(flags & MCL_CURRENT))
+    return invoke_call(thread);
+  long result = INVOKE(SYS_mlockall, flags | MCL_ONFAULT);
+  return result || !(flags & MCL_FUTURE) ? result : INVOKE(SYS_mlockall, flags & ~MCL_CURRENT);
 }
 
 // These pseudo-calls only report. The hooks pass their result.

@@ -71,6 +71,10 @@ OUT_OF_LINE long execute_semaphore(struct record_thread *thread, struct call *ca
   int clock = call->arguments[1];
   if (call->number == CALL_SEMAPHORE_VALUE)
     return (uint32_t)LOAD(*semaphore);
+  if (call->number == CALL_SEMAPHORE_POST && (uint32_t)LOAD(*semaphore) >= INT32_MAX)
+    return -EOVERFLOW;
+  if (clock > CLOCK_MONOTONIC)
+    return -EINVAL;
   if (call->number == CALL_SEMAPHORE_POST && ADD(*semaphore, 1) >= SEMAPHORE_WAITER)
     INVOKE(SYS_futex, semaphore, FUTEX_WAKE, 1);
   while (call->number == CALL_SEMAPHORE_WAIT) {
@@ -82,6 +86,8 @@ OUT_OF_LINE long execute_semaphore(struct record_thread *thread, struct call *ca
     }
     if (clock < 0)
       return -EAGAIN;
+    if ((long)READ_FIELD(struct timespec, deadline, tv_sec) < 0)
+      return -ETIMEDOUT;
     int operation = FUTEX_WAIT_BITSET | (clock == CLOCK_REALTIME ? FUTEX_CLOCK_REALTIME : 0);
     ADD(*semaphore, SEMAPHORE_WAITER);
     long result = invoke_for_script(

@@ -130,16 +130,46 @@ static void terminate_by_signal(struct record_thread *thread, int number,
   INVOKE(SYS_tkill, thread->id, number);
 }
 
-// Makes the signal pending in the kernel again, until the mask is next set. A trap would kill a
-// thread that blocks SIGSYS.
-static void postpone_signal(struct record_thread *thread, siginfo_t *info,
-                            struct signal_frame *context) {
-  if (info->si_signo == SIGSYS)
-    return STORE(thread->is_sigsys_postponed, true);
-  context->mask |= SIGNAL_BIT(info->si_signo);
+static void requeue_signal(struct record_thread *thread, const siginfo_t *info) {
   if (info->si_code == SI_TKILL || !(thread->mask & SIGNAL_BIT(info->si_signo)))
     return queue_signal(thread->id, info);
   INVOKE(SYS_rt_sigqueueinfo, thread->id, info->si_signo, info); // another thread may not block it
+}
+
+static siginfo_t *get_postponed_info(struct record_thread *thread, uint64_t bit) {
+  siginfo_t *info = thread->postponed_infos;
+  for (uint64_t lower = RESERVED_SIGNALS & (bit - 1); lower; lower &= lower - 1)
+    info++;
+  return info;
+}
+
+// Makes the signal pending again, until the mask is next set. A trap or a fault would kill a thread
+// that blocks one of the RESERVED_SIGNALS. So the shim keeps those, and exposes them to the kernel
+// only during a call of the script, which may wait for them.
+static void postpone_signal(struct record_thread *thread, siginfo_t *info,
+                            struct signal_frame *context) {
+  uint64_t bit = SIGNAL_BIT(info->si_signo);
+  if (bit & RESERVED_SIGNALS && !thread->is_in_script_call) {
+    *get_postponed_info(thread, bit) = *info;
+    thread->postponed_signals |= bit;
+    return;
+  }
+  thread->exposed_signals |= bit & RESERVED_SIGNALS;
+  context->mask |= bit;
+  requeue_signal(thread, info);
+}
+
+static void requeue_postponed_signals(struct record_thread *thread, uint64_t signals) {
+  signals &= __atomic_fetch_and(&thread->postponed_signals, ~signals, __ATOMIC_SEQ_CST);
+  for (; signals; signals &= signals - 1)
+    requeue_signal(thread, get_postponed_info(thread, signals & -signals));
+}
+
+OUT_OF_LINE void expose_postponed_signals(struct record_thread *thread) {
+  uint64_t signals = LOAD(thread->postponed_signals);
+  INVOKE(SYS_rt_sigprocmask, SIG_BLOCK, &signals, 0, sizeof signals);
+  __atomic_fetch_or(&thread->exposed_signals, signals, __ATOMIC_SEQ_CST);
+  requeue_postponed_signals(thread, signals);
 }
 
 void set_pending_signal(struct record_thread *thread, int number) {
@@ -262,7 +292,8 @@ static OUT_OF_LINE void apply_termination_actions(struct process *process) {
 }
 
 void catch_termination_signals(struct process *process, bool are_caught) {
-  if (process->catches_termination == are_caught)
+  // Process 1 ignores them, and a handler would interrupt its calls.
+  if (process->catches_termination == are_caught || (are_caught && process->chunk->pid == 1))
     return;
   process->catches_termination = are_caught;
   apply_termination_actions(process);
@@ -306,8 +337,7 @@ OUT_OF_LINE long set_signal_mask(struct record_thread *thread, uint64_t mask) {
   long result = invoke_cancellable(
       SYS_rt_sigprocmask, ARGUMENTS(SIG_SETMASK, &(uint64_t){mask & ~RESERVED_SIGNALS}, 0, 8),
       &thread->pending_signal);
-  if (EXCHANGE(thread->is_sigsys_postponed, false))
-    INVOKE(SYS_tkill, thread->id, SIGSYS);
+  requeue_postponed_signals(thread, ~mask);
   return result;
 }
 
@@ -352,6 +382,8 @@ OUT_OF_LINE long execute_sigaction(struct record_thread *thread, struct call *ca
       acquire_run_lock(thread);
       return -ERRNO_RESTART;
     }
+    if (action.handler == IGNORE_ACTION)
+      __atomic_fetch_and(&thread->postponed_signals, ~SIGNAL_BIT(number), __ATOMIC_SEQ_CST);
     apply_action(thread->process, number);
   }
   return copy_result(arguments[2], &previous, sizeof previous);

@@ -46,11 +46,11 @@ func (s *initialStack) getEnvironment() []*byte {
 // DeferredBSSSize is the part of the zero-initialized data that the build removes from what the kernel loads.
 const DeferredBSSSize = 32 << 20
 
-// prepareProcess returns the stack for the runtime, which may start one word earlier.
+// prepareProcess returns the stack for the runtime, which may start three words earlier.
 func prepareProcess(stack *initialStack, runtimeCallHandler, bssEnd uintptr) *initialStack {
 	if stack.getArgument(1) == "record" {
 		prepareRecord(stack, runtimeCallHandler)
-		stack = stack.prependVariable(&singleProcessor[0])
+		stack = stack.prependVariable(&singleProcessor[0]).prependVariable(&noMemoryLimit[0]).prependVariable(&noDebugSettings[0])
 	}
 	const pageSize = 4096
 	start := (bssEnd - DeferredBSSSize + pageSize - 1) &^ (pageSize - 1)
@@ -63,7 +63,10 @@ func prepareProcess(stack *initialStack, runtimeCallHandler, bssEnd uintptr) *in
 	return stack
 }
 
-const processorVariable = "GOMAXPROCS"
+const processorVariable, memoryLimitVariable, debugVariable = "GOMAXPROCS", "GOMEMLIMIT", "GODEBUG"
+
+// The caller's values are meant for the command. They could make the runtime of record abort, or write to standard error.
+var noMemoryLimit, noDebugSettings = []byte(memoryLimitVariable + "=off\x00"), []byte(debugVariable + "=\x00")
 
 // singleProcessor spares record the runtime's memory and threads for each core. The command does not get it.
 var singleProcessor = []byte(processorVariable + "=1\x00")

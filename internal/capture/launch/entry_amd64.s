@@ -31,7 +31,7 @@ TEXT ·startProcess(SB), NOSPLIT|NOFRAME, $0-0
 	MOVQ SP, AX
 	LEAQ ·handleRuntimeCall(SB), BX
 	LEAQ runtime·enoptrbss(SB), CX
-	SUBQ $48, SP // the arguments, the result, and room for the stack to start earlier
+	SUBQ $64, SP // the arguments, the result, and room for the stack to start earlier
 	MOVQ AX, 0(SP)
 	MOVQ BX, 8(SP)
 	MOVQ CX, 16(SP)

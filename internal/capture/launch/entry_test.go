@@ -125,3 +125,11 @@ func TestNodesThatRecordStartsGetItsEnvironment(t *testing.T) {
 		}
 	}
 }
+
+func TestGoVariablesApplyOnlyToTheCommand(t *testing.T) {
+	cluster := testcluster.Start(t)
+	result := testcluster.CaptureResult(t, cluster.NewProgramCommand("env", "GOMEMLIMIT=1G", "GODEBUG=inittrace=1", cluster.Binary, "record", "--required", "printenv", "GOMEMLIMIT", "GODEBUG"))
+	if result != (testcluster.Result{Stdout: "1G\ninittrace=1\n"}) {
+		t.Errorf("result is %+v, expected only the two values", result)
+	}
+}

@@ -65,11 +65,13 @@ func init() {
 		unix.SIGALRM, unix.SIGTERM, unix.SIGXCPU, unix.SIGVTALRM, unix.SIGPWR} {
 		exchangeAction(int(signal), &inherited.actions[signal], nil)
 	}
-	// The nodes of a local cluster that record starts must not get singleProcessor.
-	_ = os.Unsetenv(processorVariable)
-	for _, variable := range slices.Backward(inherited.environment) {
-		if value, isFound := strings.CutPrefix(admission.GetCString(variable), processorVariable+"="); isFound {
-			_ = os.Setenv(processorVariable, value)
+	// The nodes of a local cluster that record starts must not get the variables of prepareProcess.
+	for _, name := range []string{processorVariable, memoryLimitVariable, debugVariable} {
+		_ = os.Unsetenv(name)
+		for _, variable := range slices.Backward(inherited.environment) {
+			if value, isFound := strings.CutPrefix(admission.GetCString(variable), name+"="); isFound {
+				_ = os.Setenv(name, value)
+			}
 		}
 	}
 }

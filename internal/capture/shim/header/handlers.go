@@ -46,6 +46,9 @@ var handlers = []handler{
 	{function: "install_filter", calls: []event.Call{unix.SYS_PRCTL}, arguments: map[int]int{0: unix.PR_SET_SECCOMP, 1: unix.SECCOMP_MODE_FILTER}},
 	{function: "install_filter", calls: []event.Call{unix.SYS_SECCOMP}, arguments: map[int]int{0: unix.SECCOMP_SET_MODE_FILTER}},
 	{function: "execute_address_space_limit", calls: []event.Call{unix.SYS_PRLIMIT64}, arguments: map[int]int{0: 0, 1: unix.RLIMIT_AS}},
+	{function: "execute_limit_variant", calls: []event.Call{unix.SYS_PRLIMIT64}, arguments: map[int]int{1: unix.RLIMIT_AS}},
+	{function: "execute_limit_variant", calls: []event.Call{unix.SYS_GETRLIMIT, unix.SYS_SETRLIMIT}, arguments: map[int]int{0: unix.RLIMIT_AS}},
+	{function: "execute_memory_lock", calls: []event.Call{unix.SYS_MLOCKALL}},
 
 	{function: "execute_sigaction", calls: []event.Call{unix.SYS_RT_SIGACTION}},
 	{function: "execute_sigprocmask", calls: []event.Call{unix.SYS_RT_SIGPROCMASK}},

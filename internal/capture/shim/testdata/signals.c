@@ -317,3 +317,26 @@ CASE(spin_loop_without_timers) {
   setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 50000}, 0);
   while (!handled_count) {}
 }
+
+CASE(bad_pointer_with_pending_signal) {
+  pipe(ends);
+  change_mask(SIG_BLOCK, SIGSEGV);
+  kill(getpid(), SIGSEGV);
+  write_bad_pointer();
+}
+
+CASE(wait_for_blocked_sigsys) {
+  sigset_t set, none;
+  siginfo_t info;
+  alarm(30);
+  sigemptyset(&none);
+  set_handler(SIGSYS, count_signal, 0);
+  change_mask(SIG_BLOCK, SIGSYS);
+  kill(getpid(), SIGSYS);
+  sigpending(&set);
+  if (!sigismember(&set, SIGSYS)) exit(1);
+  printf("%d ", sigwaitinfo(&set, &info));
+  raise(SIGSYS);
+  sigsuspend(&none);
+  printf("%d %d\n", info.si_code, handled_count);
+}
