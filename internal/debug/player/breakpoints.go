@@ -234,6 +234,20 @@ func (p *Player) findNextTargets(breakpoint *Breakpoint) []target {
 
 func compareTargetTimes(first, second target) int { return first.time.Compare(second.time) }
 
+// limitToNextHits sets each nextHit from the breakpoints that have one condition, and returns those by process.
+func (p *Player) limitToNextHits() map[int]*Breakpoint {
+	breakpoints := map[int]*Breakpoint{}
+	for _, breakpoint := range p.breakpoints {
+		for _, hit := range breakpoint.hits[0] {
+			limit := &p.limits[hit.Process]
+			if len(breakpoint.hits) == 1 && (limit.nextHit == 0 || hit.Number < limit.nextHit) && !p.isPassed(hit.AccessID) && !p.isReported[hit.AccessID] {
+				limit.nextHit, breakpoints[hit.Process] = hit.Number, breakpoint
+			}
+		}
+	}
+	return breakpoints
+}
+
 // ContinueForward runs to the next breakpoint and returns it, or runs to the end and returns nil.
 func (p *Player) ContinueForward(ctx context.Context) (*Breakpoint, error) {
 	for {
@@ -248,7 +262,17 @@ func (p *Player) ContinueForward(ctx context.Context) (*Breakpoint, error) {
 		if best == nil {
 			return nil, p.RunToEnd(ctx)
 		}
-		err := p.movePlayer(func() error { return p.runToTargets(ctx, bestTargets, targetsAhead) })
+		err := p.movePlayer(func() error {
+			breakpoints := p.limitToNextHits()
+			err := p.runToTargets(ctx, bestTargets, targetsAhead)
+			earlier, isEarlier := errors.AsType[*earlierHitError](err)
+			if !isEarlier {
+				return err
+			}
+			hit := causal.AccessID{Process: earlier.processIndex, Number: p.limits[earlier.processIndex].nextHit}
+			best, p.isReported[hit], p.stop.current, p.stop.targets = breakpoints[hit.Process], true, hit.Process, []causal.AccessID{hit}
+			return nil
+		})
 		conflict, isConflict := errors.AsType[*pinConflictError](err)
 		if !isConflict {
 			return best, err

@@ -24,6 +24,8 @@ type processLimit struct {
 	requiredAccess uint64
 	// pin, unless 0, lets it run exactly up to the Entry of this access.
 	pin uint64
+	// nextHit, unless 0, is an access that a process without a pin must not enter, because a breakpoint matches it.
+	nextHit uint64
 }
 
 // processPosition describes the entries and exits that a process has been permitted to pass.
@@ -78,6 +80,7 @@ func (p *Player) controlEvent(processIndex int, next *event.Event) replay.Decisi
 	isPermitted := next.Kind == event.KindExit || next.Access < limit.pin
 	if limit.pin == 0 {
 		isPermitted = next.Index < limit.eventIndex || limit.enteredAccess < limit.requiredAccess || limit.clock.GetWallTime(next.Time).Before(p.timeLimit)
+		isPermitted = isPermitted && (limit.nextHit == 0 || next.Access < limit.nextHit)
 	}
 	if !isPermitted || p.addWork(limit, next) {
 		return replay.Hold

@@ -101,6 +101,11 @@ type pinConflictError struct{ passed causal.AccessID }
 
 func (e *pinConflictError) Error() string { return "the accesses are not concurrent" }
 
+// earlierHitError says that a gate holds a target until a process has passed its nextHit, before which it has stopped.
+type earlierHitError struct{ processIndex int }
+
+func (e *earlierHitError) Error() string { return "another breakpoint comes first" }
+
 // New returns a player at the start of the scripts to which the processes belong.
 // The caller closes it.
 func New(ctx context.Context, lanes *timeline.Timeline, processIndexes []int) (*Player, error) {
@@ -167,7 +172,7 @@ func (p *Player) clearLimits() {
 	p.timeLimit = time.Time{}
 	for _, processIndex := range p.selected {
 		limit := &p.limits[processIndex]
-		limit.eventIndex, limit.requiredAccess, limit.pin = 0, 0, 0
+		limit.eventIndex, limit.requiredAccess, limit.pin, limit.nextHit = 0, 0, 0, 0
 	}
 }
 
@@ -250,6 +255,9 @@ func (p *Player) releaseBlocker(unreached causal.AccessID) error {
 			limit := &p.limits[awaited.Process]
 			if limit.pin != 0 {
 				return &pinConflictError{causal.AccessID{Process: awaited.Process, Number: limit.pin}}
+			}
+			if limit.nextHit != 0 && p.isReached(causal.AccessID{Process: awaited.Process, Number: limit.nextHit}) {
+				return &earlierHitError{awaited.Process}
 			}
 			limit.requiredAccess = max(awaited.Number, limit.enteredAccess+1)
 			return nil

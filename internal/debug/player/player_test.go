@@ -2,6 +2,7 @@ package player_test
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -79,5 +80,31 @@ func TestMovesThatCannotBeMade(t *testing.T) {
 	}
 	if _, err := replayer.AddBreakpoint(t.Context(), "errno ECONNRESET"); err == nil || !strings.Contains(err.Error(), "no access") {
 		t.Errorf("a breakpoint without a hit has the error %v", err)
+	}
+}
+
+// The gate of the parent's flock holds its whole process until the child has passed both of its hits.
+func TestContinueStopsAtHitsThatABlockedThreadWaitsFor(t *testing.T) {
+	log, _ := shimtest.Record(t, "/usr/bin/python3", "-I", "-S", "-c", `import fcntl, os, sys, threading, time
+is_locked = os.pipe()
+if os.fork() == 0:
+    with open(sys.argv[1], "a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX); os.write(is_locked[1], b"x")
+        while not os.path.lexists(f"/proc/{os.getppid()}/fd/99"): time.sleep(0.01)
+        os.write(1, b"step 1"); os.write(1, b"step 2")
+    os._exit(0)
+os.read(is_locked[0], 1)
+waiter = threading.Thread(target=fcntl.flock, args=(open(sys.argv[1]), fcntl.LOCK_EX)); waiter.start()
+while f"-> FLOCK  ADVISORY  WRITE {os.getpid()} " not in open("/proc/locks").read(): time.sleep(0.01)
+os.write(1, b"step 0"); os.dup2(1, 99); os.wait()`, filepath.Join(t.TempDir(), "lock"))
+	replayer := inspecttest.RequireValue(player.New(t.Context(), timeline.New(inspecttest.NewAnalyzer(t, log)), []int{0}))
+	defer replayer.Close()
+	inspecttest.RequireValue(replayer.AddBreakpoint(t.Context(), `payload ^step\s\d`))
+	stopCount := 0
+	for inspecttest.RequireValue(replayer.ContinueForward(t.Context())) != nil {
+		stopCount++
+	}
+	if stopCount != 3 {
+		t.Errorf("continue stopped %d times, expected 3", stopCount)
 	}
 }
