@@ -2,6 +2,7 @@ package replay
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -145,6 +146,7 @@ func (p *process) haltAtGap(gap event.Gap) bool {
 		return false
 	}
 	p.state, p.gap = StateAtGap, gap
+	p.setOutputTime(math.MaxInt64)
 	return true
 }
 

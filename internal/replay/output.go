@@ -2,25 +2,34 @@ package replay
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"reprise/internal/analysis/infer"
 	"reprise/internal/model/descriptor"
 )
+
+// outputMerger orders the output of different scripts. A write that waits for another process of its script has already
+// opened the gates that follow it, so the later writes of other scripts wait too.
+type outputMerger struct {
+	mutex   sync.Mutex      // also guards each scriptOutput
+	waiting []*scriptOutput // those with pending chunks
+	err     error
+}
 
 // scriptOutput merges what the processes of one script write to its standard streams.
 // No gate orders those writes, so they are released by the times at which they began.
 type scriptOutput struct {
 	scriptIndex int
 	options     *Options
-	hasPending  atomic.Bool
+	clock       *infer.HostClock
+	// hasPending says that an advance of one of the processes may release a chunk.
+	hasPending atomic.Bool
 
-	mutex     sync.Mutex
+	*outputMerger
 	processes []*process
-	pending   []outputChunk // by time
-	err       error
+	pending   []pendingChunk // by time
 	// endTimes has the latest exit of the released writes to each stream.
 	endTimes     [descriptor.Stderr + 1]int64
 	overlapCount int
@@ -33,6 +42,11 @@ type outputChunk struct {
 	content []byte
 	process int
 	access  uint64
+}
+
+type pendingChunk struct {
+	outputChunk
+	commonTime int64
 }
 
 func (o *scriptOutput) addProcess(added *process, startTime int64) {
@@ -55,34 +69,70 @@ func (o *scriptOutput) addChunk(chunk outputChunk) error {
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	index, _ := slices.BinarySearchFunc(o.pending, chunk.time+1, func(other outputChunk, time int64) int { return cmp.Compare(other.time, time) })
-	o.pending = slices.Insert(o.pending, index, chunk)
-	o.hasPending.Store(true)
+	index, _ := slices.BinarySearchFunc(o.pending, chunk.time+1, func(other pendingChunk, time int64) int { return cmp.Compare(other.time, time) })
+	commonTime, _ := o.clock.ConvertTime(chunk.time)
+	o.setPending(slices.Insert(o.pending, index, pendingChunk{chunk, commonTime}))
 	return o.err
 }
 
-// flush writes the chunks that no process can still precede. It returns the first error of any write.
+// flush writes the chunks that nothing can still precede. It returns the first error of any write.
 func (o *scriptOutput) flush() error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	horizon := int64(math.MaxInt64)
-	for _, live := range o.processes {
-		horizon = min(horizon, live.outputTime.Load())
-	}
-	for ; len(o.pending) > 0 && o.pending[0].time <= horizon && o.err == nil; o.pending = o.pending[1:] {
-		chunk := &o.pending[0]
-		if chunk.endTime != 0 && chunk.time < o.endTimes[chunk.stream] {
-			o.overlapCount++
+	o.hasPending.Store(false)
+	for len(o.waiting) > 0 && o.err == nil {
+		earliest := o
+		if o.options.ForwardOutput == nil { // otherwise the receiver orders the scripts
+			earliest = slices.MinFunc(o.waiting, func(first, second *scriptOutput) int {
+				return cmp.Compare(first.pending[0].commonTime, second.pending[0].commonTime)
+			})
 		}
-		o.endTimes[chunk.stream] = max(o.endTimes[chunk.stream], chunk.endTime)
-		if forward := o.options.ForwardOutput; forward != nil {
-			forward(Output{o.scriptIndex, chunk.process, chunk.access, chunk.stream, chunk.content})
-		} else {
-			o.err = o.options.WriteOutput(o.scriptIndex, chunk.stream, chunk.content)
+		if !earliest.writeNext() {
+			break
 		}
 	}
-	o.hasPending.Store(len(o.pending) > 0)
 	return o.err
+}
+
+// writeNext writes the first pending chunk, unless a process of the script can still precede it.
+func (o *scriptOutput) writeNext() (isWritten bool) {
+	o.hasPending.Store(len(o.pending) > 0) // before the times are read, so that a process that advances later flushes
+	if len(o.pending) == 0 || slices.ContainsFunc(o.processes, func(live *process) bool { return live.outputTime.Load() < o.pending[0].time }) {
+		return false
+	}
+	chunk := &o.pending[0]
+	if chunk.endTime != 0 && chunk.time < o.endTimes[chunk.stream] {
+		o.overlapCount++
+	}
+	o.endTimes[chunk.stream] = max(o.endTimes[chunk.stream], chunk.endTime)
+	if forward := o.options.ForwardOutput; forward != nil {
+		forward(Output{o.scriptIndex, chunk.process, chunk.access, chunk.stream, chunk.content})
+	} else {
+		o.err = o.options.WriteOutput(o.scriptIndex, chunk.stream, chunk.content)
+	}
+	o.setPending(o.pending[1:])
+	return true
+}
+
+func (o *scriptOutput) setPending(pending []pendingChunk) {
+	if len(pending) == 0 {
+		o.waiting = slices.DeleteFunc(o.waiting, func(other *scriptOutput) bool { return other == o })
+	} else if len(o.pending) == 0 {
+		o.waiting = append(o.waiting, o)
+	}
+	o.pending = pending
+	o.hasPending.Store(len(pending) > 0)
+}
+
+// releaseScripts writes the chunks that only another script holds back, which a debugger may never resume.
+func (m *outputMerger) releaseScripts() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, script := range slices.Clone(m.waiting) {
+		for isWritten := true; isWritten && m.err == nil; {
+			isWritten = script.writeNext()
+		}
+	}
 }
 
 func (o *scriptOutput) flushAll() error {

@@ -27,6 +27,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -120,6 +121,7 @@ type Session struct {
 	startTime time.Time
 	scheduler scheduler
 	committer committer
+	merger    outputMerger
 	// reference is shared by a session with Options.Sources and by its replay of the unedited scripts.
 	reference *referenceReplay
 	// isGateListComplete is set once Options.StreamGates has delivered every gate.
@@ -189,7 +191,7 @@ func Start(options Options) (*Session, error) {
 }
 
 func (s *Session) createProcesses(pollers []*poller) error {
-	summaries := s.options.Log.ListProcesses()
+	summaries, clocks := s.options.Log.ListProcesses(), infer.NewHostClocks(s.options.Log)
 	var scripts []*process
 	for ordinal, index := range s.options.Selected {
 		summary := &summaries[index]
@@ -197,7 +199,7 @@ func (s *Session) createProcesses(pollers []*poller) error {
 		created.setPoller(pollers[ordinal%len(pollers)])
 		s.processes[index] = created
 		if summary.Parent == event.NoParent {
-			created.output = &scriptOutput{scriptIndex: index, options: &s.options}
+			created.output = &scriptOutput{scriptIndex: index, options: &s.options, clock: clocks[summary.Script.BootID], outputMerger: &s.merger}
 			created.table = descriptor.NewTable(index, summary.Script)
 			scripts = append(scripts, created)
 		} else {
@@ -227,7 +229,9 @@ func (s *Session) createProcesses(pollers []*poller) error {
 // Run replays until every process has ended or is held, or until the first divergence.
 // After StatusStopped it may be called again.
 func (s *Session) Run(ctx context.Context) (*Result, error) {
-	s.runPollers(ctx)
+	if s.runPollers(ctx); s.options.KeepsGates {
+		s.merger.releaseScripts()
+	}
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("replay interrupted: %w", err)
 	}

@@ -70,7 +70,7 @@ func (s *Session) TakeSnapshots(scriptIndexes []int) []*Snapshot {
 		if s.hasFailed.Load() || slices.ContainsFunc(processes, func(p *process) bool { return !p.isCopyable() }) {
 			continue
 		}
-		snapshot := &Snapshot{processes: make(map[int]savedProcess, len(processes)), output: &scriptOutput{}}
+		snapshot := &Snapshot{processes: make(map[int]savedProcess, len(processes)), output: &scriptOutput{outputMerger: &outputMerger{}}}
 		snapshot.output.copyState(processes[0].output)
 		for _, p := range processes {
 			if p.suspended == nil || p.suspended.referenceCount == 0 || !p.isAtSamePosition(p.suspended.process) {
@@ -149,7 +149,7 @@ func (s *Session) RestoreSnapshots(snapshots map[int]*Snapshot) error {
 	for scriptIndex, snapshot := range snapshots {
 		root := s.processes[scriptIndex]
 		if snapshot == nil {
-			snapshot, restarted = &Snapshot{output: &scriptOutput{}}, append(restarted, root)
+			snapshot, restarted = &Snapshot{output: &scriptOutput{outputMerger: &outputMerger{}}}, append(restarted, root)
 		}
 		root.output.copyState(snapshot.output)
 		copies = append(copies, root.restoreTree(snapshot)...)
@@ -222,6 +222,6 @@ func (s *Session) ListPassedGates(processIndex int) []plan.Gate {
 
 // copyState copies all but the list of live processes, which it clears.
 func (o *scriptOutput) copyState(source *scriptOutput) {
-	o.processes, o.pending, o.endTimes, o.overlapCount = nil, slices.Clone(source.pending), source.endTimes, source.overlapCount
-	o.hasPending.Store(len(o.pending) > 0)
+	o.processes, o.endTimes, o.overlapCount = nil, source.endTimes, source.overlapCount
+	o.setPending(slices.Clone(source.pending))
 }
