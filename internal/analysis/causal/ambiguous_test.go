@@ -89,3 +89,29 @@ func TestBroadcastReachesEveryReceiver(t *testing.T) {
 		s.requireEdges(t, expected...)
 	}
 }
+
+func TestConnectFollowsListen(t *testing.T) {
+	s := newScenario()
+	s.hasListenEdges = true
+	client, _ := connectScripts(s)
+	s.nameAccess("probe", client.ConnectSocket(5, "10.0.0.1:40001", "10.0.0.2:7000"))
+	s.requireEdges(t, connectEdge, "server:4 -> connect listen_connect recorded", "server:4 -> probe listen_connect likely")
+}
+
+func TestPollAfterOwnShutdownAnnouncesNoData(t *testing.T) {
+	s := newScenario()
+	client, server := connectScripts(s)
+	client.EnterAccess(unix.SYS_SHUTDOWN, nil, 3, unix.SHUT_RDWR).ExitAccess(0, nil).PollDescriptor(3, unix.POLLIN, unix.POLLIN).CloseDescriptor(3)
+	server.SendPayload(4, "replaced")
+	s.requireEdges(t, connectEdge)
+}
+
+// The client closed the connection inside its gap, and its table still has the descriptor.
+func TestCloseAfterGapIsNotMatched(t *testing.T) {
+	s := newScenario()
+	client, server := connectScripts(s)
+	client.AddGap(event.GapOverflow, 1)
+	server.ReceivePayload(4, "")
+	client.ExitProcess(0)
+	s.requireEdges(t, connectEdge)
+}

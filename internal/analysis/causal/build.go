@@ -60,6 +60,8 @@ type builder struct {
 	labels   *labelTable
 	// unrecordedServers is described at addUnrecordedServers. Each period passes it on to the next.
 	unrecordedServers map[traffic.Endpoint]bool
+	// isOutputFile is the result of listOutputFiles.
+	isOutputFile map[uint64]bool
 	// knownLabels has most of the labels that the scan has added.
 	knownLabels hashCache
 	addresses   addressTable
@@ -102,7 +104,7 @@ func buildWholeIndex(ctx context.Context, log event.Log, options *Options, resol
 		return nil, fmt.Errorf("the recording has %d processes, and the causal index holds at most %d", processCount, maxProcessCount)
 	}
 	b := newBuilder(log, options, resolver, file, infer.NewHostClocks(log))
-	b.source, b.knownLabels = access.NewSource(log), newHashCache(b.eventCount)
+	b.source, b.knownLabels, b.isOutputFile = access.NewSource(log), newHashCache(b.eventCount), listOutputFiles(b.processes)
 	defer func() { err = errors.Join(err, b.freeStores()) }()
 	if b.isLarge && options.OnLargeBuild != nil {
 		defer options.OnLargeBuild()()

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
+	"path"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -51,6 +53,7 @@ type connectionCandidates struct {
 
 func (b *builder) matchRecordedEdges(ctx context.Context) error {
 	b.matchLifecycles(&b.workers[0])
+	b.matchFileSignals(&b.workers[0])
 	sides := map[descriptor.ID]side{}
 	for processIndex := range b.scans {
 		for _, used := range b.scans[processIndex].endpoints {
@@ -63,6 +66,7 @@ func (b *builder) matchRecordedEdges(ctx context.Context) error {
 		b.period.connections = connections
 	}
 	b.addUnrecordedServers(sides, connections)
+	b.matchListeners(&b.workers[0], sides, connections)
 	// Several processes that accept from one socket can each see it ready for another's connection.
 	acceptors := map[descriptor.ID]uint32{}
 	isShared := map[descriptor.ID]bool{}
@@ -106,7 +110,11 @@ func (b *builder) pairLocalSides(sides map[descriptor.ID]side) []connection {
 			byInode[key] = append(byInode[key], first...)
 		}
 	}
+	var pipes []side
 	for _, users := range byInode {
+		pipes = append(pipes, b.splitAtDiscards(users)...)
+	}
+	for _, users := range pipes {
 		// An inherited pipe has no access mode, so its writers are those that wrote.
 		pipe := connection{name: users[0].description.Path, isPipe: true}
 		for _, user := range users {
@@ -129,6 +137,112 @@ func (b *builder) pairLocalSides(sides map[descriptor.ID]side) []connection {
 	return connections
 }
 
+// splitAtDiscards divides the users of a FIFO wherever all had closed it with bytes unread, which the kernel then drops.
+// It does not if later reads need those bytes: an unrecorded process had the FIFO open.
+func (b *builder) splitAtDiscards(users side) (parts []side) {
+	openTimes, balances, laterBalance := map[descriptor.ID]int64{}, map[*endpoint]int64{}, int64(0)
+	for _, user := range users {
+		if id := user.description.ID; id.Access != 0 {
+			openTimes[id] = min(cmp.Or(openTimes[id], math.MaxInt64), user.firstUseTime)
+		}
+	}
+	if len(openTimes) == 0 {
+		return []side{users}
+	}
+	for _, user := range users {
+		for made := range user.transfers.All(b.scanStore) {
+			if made.kind == transferSend {
+				balances[user] += int64(made.size)
+			} else {
+				balances[user] -= int64(made.size)
+			}
+		}
+		laterBalance += balances[user]
+	}
+	slices.SortStableFunc(users, func(first, second *endpoint) int {
+		return cmp.Compare(openTimes[first.description.ID], openTimes[second.description.ID])
+	})
+	var balance, closeTime int64
+	start := 0
+	for index, user := range users {
+		if openTimes[user.description.ID] > closeTime && balance > 0 && laterBalance >= 0 {
+			parts, start, balance = append(parts, users[start:index]), index, 0
+		}
+		balance, laterBalance, closeTime = balance+balances[user], laterBalance-balances[user], max(closeTime, cmp.Or(user.release.time, math.MaxInt64))
+	}
+	return append(parts, users[start:])
+}
+
+// matchListeners orders each connect after the listen of its server, even if nothing accepts the connection.
+func (b *builder) matchListeners(w *worker, sides map[descriptor.ID]side, connections []connection) {
+	byID, byAddress, acceptedBy := map[descriptor.ID]accessTime{}, map[traffic.Endpoint][]accessTime{}, map[*endpoint]descriptor.ID{}
+	for id, users := range sides {
+		if index := slices.IndexFunc(users, func(user *endpoint) bool { return user.listening.access != 0 }); index >= 0 {
+			user := users[index]
+			address := normalizeWildcard(traffic.NewEndpoint(b.processes[user.process].Script, user.description.Local, false))
+			byID[id], byAddress[address] = user.listening, append(byAddress[address], user.listening)
+		}
+	}
+	if len(byID) == 0 {
+		return
+	}
+	for _, paired := range connections {
+		if server := paired.server.getOpener(); server != nil && paired.candidateCount == 0 {
+			acceptedBy[paired.client.getOpener()] = server.listener
+		}
+	}
+	for _, users := range sides {
+		client := users.getOpener()
+		if client == nil || client.description.IsAccepted {
+			continue
+		}
+		listenerID, isAccepted := acceptedBy[client]
+		listening, confidence := byID[listenerID], infer.Recorded
+		if !isAccepted {
+			script := b.processes[client.process].Script
+			target := traffic.NewEndpoint(script, client.description.Remote, false)
+			listening, confidence = b.findLatest(slices.Concat(byAddress[target], byAddress[newWildcard(target, b.hosts.findHost(script, target))]), client.connecting), infer.Likely
+		}
+		if listening.access != 0 {
+			edge := infer.Edge{Label: b.labels.addChannel(nameSocketChannel(client.description.Remote)), Rule: infer.RuleListenConnect, Confidence: confidence}
+			b.addEdgeIfEarlier(w, listening, client.connecting, edge, !isAccepted || client.isConnectPending)
+		}
+	}
+}
+
+// findLatest returns the last of candidates that precedes target on the common clock, or the zero value.
+func (b *builder) findLatest(candidates []accessTime, target accessTime) (latest accessTime) {
+	leastDelay := int64(math.MaxInt64)
+	for _, candidate := range candidates {
+		if delay, _ := b.measureDelay(candidate, target); delay >= 0 && delay < leastDelay {
+			latest, leastDelay = candidate, delay
+		}
+	}
+	return latest
+}
+
+// mergeSocketAliases pairs the accepts that have a client's PID with connects of that client to another path of the
+// same socket, as through /var/run. Of several paths that no recorded server has, the file name decides.
+func mergeSocketAliases(groups map[connectionKey]*connectionCandidates) {
+	unpaired := map[connectionKey][]connectionKey{} // by host and PID
+	for key, group := range groups {
+		if key.clientPID != 0 && (len(group.clients) == 0 || len(group.servers) == 0) {
+			client := connectionKey{host: key.host, clientPID: key.clientPID}
+			unpaired[client] = append(unpaired[client], key)
+		}
+	}
+	for _, keys := range unpaired {
+		slices.SortFunc(keys, func(first, second connectionKey) int { return cmp.Compare(first.server.Path, second.server.Path) })
+		for _, bound := range keys {
+			for _, alias := range keys {
+				if len(groups[bound].servers) > 0 && len(groups[alias].servers) == 0 && (len(keys) == 2 || path.Base(bound.server.Path) == path.Base(alias.server.Path)) {
+					groups[bound].clients, groups[alias].clients = append(groups[bound].clients, groups[alias].clients...), nil
+				}
+			}
+		}
+	}
+}
+
 // pairSockets joins each connect to its accept.
 func (b *builder) pairSockets(sides map[descriptor.ID]side) []connection {
 	groups, links := map[connectionKey]*connectionCandidates{}, b.mergeSocketLinks()
@@ -147,6 +261,7 @@ func (b *builder) pairSockets(sides map[descriptor.ID]side) []connection {
 			add(links.resolveKey(b.getConnectionKey(opener)), opener.description.IsAccepted, candidate)
 		}
 	}
+	mergeSocketAliases(groups)
 	// Without credentials, or across PID namespaces, a Unix socket is known only by its path.
 	for _, key := range slices.Collect(maps.Keys(groups)) {
 		if group := groups[key]; key.clientPID != 0 && len(group.servers) == 0 {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"path"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/traffic"
@@ -27,6 +29,8 @@ type datagram struct {
 	// amount is what was added to a semaphore, or taken from it; see matchSemaphore.
 	amount              uint16
 	isSend, isSemaphore bool
+	// isByPath marks a Unix socket. Its key has the host and the file name, and its destinationHost the directory.
+	isByPath bool
 }
 
 func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added transfer, ready accessTime) error {
@@ -54,6 +58,9 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 			record.destinationHost = hashName(traffic.GetHostScope(s.script))
 		case host == "" && !description.MayBroadcast && !destination.IP.Addr().IsMulticast():
 			continue
+		case destination.Path != "":
+			record.key = infer.CombineHashes(xxhash.Sum64String(host), xxhash.Sum64String(path.Base(destination.Path)))
+			record.destinationHost, record.isByPath = hashName(path.Dir(destination.Path)), true
 		default:
 			record.key, record.destinationHost = hashPort(destination), hashName(host)
 			s.identifySource(&record, source)
@@ -66,6 +73,27 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 		ready = accessTime{}
 	}
 	return nil
+}
+
+// addQueueMessage takes a send to a POSIX or System V message queue, or a receive from one.
+func (s *scanner) addQueueMessage(made *access.Access) {
+	call, queue := made.Entry.Call, made.Entry.Arguments[0]
+	if made.Description != nil {
+		queue = xxhash.Sum64String(made.Description.Path)
+	}
+	record, carrier := datagram{source: 1, destinationHost: 1, isSend: call == unix.SYS_MQ_TIMEDSEND || call == unix.SYS_MSGSND}, made.Exit
+	if record.isSend {
+		record.label, carrier = s.labels.addChannel("message queue"), made.Entry
+	} else if carrier == nil {
+		return
+	}
+	record.key, record.accessTime = infer.CombineHashes(xxhash.Sum64String(traffic.GetHostScope(s.script)), queue), accessTime{carrier.Time, s.process, uint32(made.GetNumber())}
+	for _, content := range carrier.Buffers.All() {
+		if record.key = infer.CombineHashes(record.key, xxhash.Sum64(content)); call == unix.SYS_MQ_TIMEDRECEIVE { // the priority follows
+			break
+		}
+	}
+	s.datagrams.Append(s.worker.index, uint32(record.key), &record)
 }
 
 // hashName returns 0 only for the empty string.
@@ -120,16 +148,21 @@ func (b *builder) matchDatagrams(w *worker, partition int) {
 			b.matchSemaphore(w, group)
 			continue
 		}
-		var broadcasts []datagram
+		var broadcasts, unpaired []datagram
 		for toOneHost := range groupDatagrams(group, func(message *datagram) uint64 { return uint64(message.destinationHost) }) {
 			if toOneHost[0].destinationHost == 0 {
 				broadcasts = toOneHost
+			} else if toOneHost[0].isByPath && !slices.ContainsFunc(toOneHost, func(message datagram) bool { return message.isSend != toOneHost[0].isSend }) {
+				unpaired = append(unpaired, toOneHost...)
 			} else if broadcasts == nil {
 				b.matchSourcePorts(w, toOneHost)
 			} else {
 				b.matchBroadcasts(w, broadcasts, toOneHost)
 			}
 		}
+		// One directory may be a symbolic link to the other.
+		slices.SortStableFunc(unpaired, func(first, second datagram) int { return cmp.Compare(first.time, second.time) })
+		b.matchEqualDatagrams(w, unpaired, infer.Likely)
 	}
 }
 

@@ -24,7 +24,7 @@ func (p *period) loadEndpoints() {
 		for _, kept := range process.endpoints {
 			copied := new(*kept.endpoint)
 			copied.process = uint32(index)
-			for _, named := range []*accessTime{&copied.opening, &copied.release, &copied.failure, &copied.listenerReady} {
+			for _, named := range []*accessTime{&copied.opening, &copied.release, &copied.failure, &copied.listenerReady, &copied.listening, &copied.connecting} {
 				named.process = copied.process
 			}
 			// Most transfers are with hidden components. If such a socket is paired after all, the period fails.

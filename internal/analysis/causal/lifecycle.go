@@ -1,10 +1,13 @@
 package causal
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
 	"sort"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -45,6 +48,9 @@ type lifecycle struct {
 	kills, signals []processMessage
 	// waits are the accesses that learned of the end of a child.
 	waits []processMessage
+	// checks learned of the end of any process in another way. missingPID has been found absent from /proc since the last access, or is 0.
+	checks     []processMessage
+	missingPID int32
 	// descriptorPIDs has the argument of each pidfd_open, by access number.
 	descriptorPIDs map[uint64]uint64
 	// childPIDs has the result of each fork, by access number.
@@ -62,10 +68,36 @@ func (l *lifecycle) addKill(message processMessage, pid, signal uint64) {
 	}
 }
 
+// addCheck keeps the first of consecutive checks of one PID.
+func (l *lifecycle) addCheck(process uint32, made *access.Access, pid int32) {
+	if count := len(l.checks); pid > 0 && (count == 0 || l.checks[count-1].pid != pid) {
+		l.checks = append(l.checks, processMessage{accessTime: accessTime{made.Exit.Time, process, uint32(made.GetNumber())}, pid: pid})
+	}
+}
+
+// noteMissingPath takes the path of a call that failed with ENOENT.
+func (l *lifecycle) noteMissingPath(path []byte) {
+	if rest, isInProc := bytes.CutPrefix(path, []byte("/proc/")); isInProc {
+		number, name, _ := strings.Cut(string(rest), "/")
+		if pid, err := strconv.ParseInt(number, 10, 32); err == nil && slices.Contains([]string{"", "stat", "status", "cmdline", "comm"}, name) {
+			l.missingPID = int32(pid)
+		}
+	}
+}
+
 func (l *lifecycle) addAccess(process uint32, made *access.Access) {
 	entry, exit := made.Entry, made.Exit
 	message := processMessage{accessTime: accessTime{entry.Time, process, uint32(entry.Access)}}
+	if made.GetErrno() == unix.ENOENT {
+		l.noteMissingPath(entry.Buffers.Find(event.RolePath))
+	}
+	if l.missingPID != 0 && exit != nil {
+		l.addCheck(process, made, l.missingPID)
+		l.missingPID = 0
+	}
 	switch call := entry.Call; {
+	case made.GetErrno() == unix.ESRCH && (call == unix.SYS_KILL || call == unix.SYS_PIDFD_OPEN):
+		l.addCheck(process, made, int32(entry.Arguments[0]))
 	case made.GetErrno() != 0:
 	case call == unix.SYS_KILL || call == unix.SYS_TKILL || call == unix.SYS_RT_SIGQUEUEINFO:
 		l.addKill(message, entry.Arguments[0], entry.Arguments[1])
@@ -163,6 +195,11 @@ func (b *builder) matchLifecycles(w *worker) {
 	for index := range b.scans {
 		m.matchWaits(index)
 		m.matchSignals(index)
+		for _, check := range b.scans[index].lifecycle.checks {
+			if ended, isFound := m.findProcess(check); isFound {
+				m.addMatch(infer.RuleExitCheck, m.scans[ended].lastEntry, check.accessTime, 1)
+			}
+		}
 	}
 }
 
@@ -179,7 +216,7 @@ func (m *lifecycleMatcher) matchVfork(fork accessTime, child uint32) {
 // addPIDs indexes the next process. The first of a PID namespace also has an ID in its parent's.
 func (m *lifecycleMatcher) addPIDs(index int) {
 	process := &m.processes[index]
-	key := scopedPID{pidNamespace{bootID: process.Script.BootID}, int32(process.PID)}
+	key := scopedPID{pidNamespace{bootID: process.Script.GetKernelID()}, int32(process.PID)}
 	if process.Parent >= 0 {
 		key.namespace = m.namespaces[process.Parent]
 		if process.PID == 1 {

@@ -152,6 +152,11 @@ func (p *period) loadProcess(index int) {
 	}
 	scan.lifecycle = original.lifecycle
 	scan.lifecycle.kills, scan.lifecycle.signals, scan.lifecycle.waits = copyMessages(original.lifecycle.kills), copyMessages(original.lifecycle.signals), copyMessages(original.lifecycle.waits)
+	scan.lifecycle.checks = copyMessages(original.lifecycle.checks)
+	for _, signal := range process.fileSignals {
+		scan.fileSignals.Append(p.scanStore, signal)
+	}
+	scan.fileSignals.Flush(p.scanStore)
 	for _, placement := range original.placements {
 		scan.placements = append(scan.placements, placement.ConvertTimes(&clock, uint32(index)))
 	}
@@ -267,6 +272,7 @@ func (p *period) compactState() error {
 			count = len(process.effects)
 		}
 		process.effects, process.effectBase = slices.Clone(process.effects[count:]), process.effectBase+uint32(count)
+		process.fileSignals = slices.Clone(slices.DeleteFunc(process.fileSignals, func(signal fileSignal) bool { return signal.time < process.host.settledTime }))
 		process.lateExits = slices.DeleteFunc(process.lateExits, func(late lateExit) bool { return own.end.hasExited(late.access) })
 	})
 	return cmp.Or(p.compactEndpoints(), p.compactHistory(p.endTime-margin))

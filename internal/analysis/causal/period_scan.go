@@ -36,6 +36,7 @@ type followedProcess struct {
 	effectBase   uint32
 	lateExits    []lateExit
 	endpoints    []*keptEndpoint
+	fileSignals  []fileSignal
 	requestCount uint32
 	// previous is where the last period ended, and ownedRequestCount the number of requests that it has seen.
 	previous          boundary
@@ -77,7 +78,7 @@ func (p *PeriodBuilder) scanStep(ctx context.Context) (err error) {
 	b.source.AddProcesses()
 	b.resolver.AddProcesses()
 	if len(p.processes) < len(b.processes) {
-		b.hosts = newHostTable(b.processes)
+		b.hosts, b.isOutputFile = newHostTable(b.processes), listOutputFiles(b.processes)
 	}
 	for number := len(p.processes); number < len(b.processes); number++ {
 		host := p.schedule.hosts[b.processes[number].Script.BootID]
@@ -169,7 +170,7 @@ func (f *followedProcess) takeLists(b *builder) error {
 	for _, added := range scan.endpoints {
 		f.endpoints = append(f.endpoints, &keptEndpoint{endpoint: added})
 	}
-	scan.endpoints = nil
+	scan.endpoints, f.fileSignals = nil, appendList(f.fileSignals, b.scanStore, &scan.fileSignals)
 	for _, kept := range f.endpoints {
 		kept.history = appendList(kept.history, b.scanStore, &kept.transfers)
 	}

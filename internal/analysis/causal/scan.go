@@ -8,6 +8,8 @@ import (
 	"io"
 	"math"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/spill"
@@ -27,6 +29,7 @@ type processScan struct {
 	timeSamples   []timeSample
 	gaps          []infer.Interval
 	endpoints     []*endpoint
+	fileSignals   spill.List[fileSignal]
 	listeners     []traffic.Endpoint
 	socketLinks   socketLinks
 	lifecycle     lifecycle
@@ -147,6 +150,8 @@ func (s *scanner) scanEvents(ctx context.Context) error {
 		}
 		if current.Kind != event.KindInput {
 			err = s.addEvent(ctx, current, made)
+		} else if current.GetErrno() == unix.ENOENT {
+			s.lifecycle.noteMissingPath(current.Buffers.Find(event.RolePath))
 		}
 		if err == nil {
 			err = s.decoder.AddEvent(ctx, current, made, table)
@@ -189,7 +194,7 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 		if s.exitRank++; s.exitRank > 1 || current.Access != uint64(s.lastEntry.access) {
 			s.lateExits.Append(s.edgeStore, lateExit{newPosition(s.lastEntry.access, s.exitRank), uint32(current.Access)})
 		}
-		if !made.Description.IsSocket() {
+		if !made.Description.IsSocket() || s.lifecycle.missingPID != 0 {
 			s.lifecycle.addAccess(s.process, made)
 			if len(s.listeners) > 0 {
 				s.addSocketLink(made)
@@ -236,6 +241,7 @@ func (s *scanner) finishProcess(ctx context.Context) error {
 	s.undoSemaphoreChanges()
 	err := s.decoder.Close(ctx, s.reader.ListPending(), s.reader.GetTable())
 	s.addTimeSample(s.lastEntry.access)
+	s.fileSignals.Flush(s.scanStore)
 	s.effects.Flush(s.edgeStore)
 	s.lateExits.Flush(s.edgeStore)
 	return err

@@ -70,10 +70,15 @@ func (b *builder) loadStreamSide(users side, isSender bool) streamSide {
 		sortByEntry(events)
 	}
 	loaded, isShutDown, processes := streamSide{transfers: events[:0]}, false, []uint32(nil)
+	var gapTimes map[uint32]int64 // by process
 	for _, current := range events {
-		switch {
+		switch gapTime, hasGap := gapTimes[current.process]; {
+		case hasGap && current.time > gapTime: // the descriptor may have been closed in the gap, and reused
 		case current.kind == transferGap:
-			loaded.hasGap = true
+			if !loaded.hasGap {
+				loaded.hasGap, gapTimes = true, map[uint32]int64{}
+			}
+			gapTimes[current.process] = current.time
 		case current.kind == transferShutdown && !isShutDown:
 			loaded.closings, isShutDown = []accessTime{current.accessTime}, true
 		case current.kind == transferRelease && !isShutDown:
@@ -109,11 +114,19 @@ func (b *builder) matchStream(w *worker, senders, receivers side, template infer
 		if hasSeveralReaders {
 			ready.access = 0
 		}
+		if receive.kind == transferReceive && receive.size == 0 && ready.access != 0 { // a final poll
+			if len(sends) == 0 {
+				b.matchFinalPoll(w, sent.closings, ready, closing, receivers.isAbortedBefore(ready.time))
+			}
+			if receivers.isAbortedBefore(ready.time) {
+				continue
+			}
+		}
 		if receive.kind == transferEOF {
 			for _, origin := range sent.closings {
 				isAborted := receivers.isAbortedBefore(receive.time)
-				b.addClosingEdge(w, origin, receive.accessTime, closing, isAborted)
-				b.addClosingEdge(w, origin, ready, closing, isAborted)
+				b.addEdgeIfEarlier(w, origin, receive.accessTime, closing, isAborted)
+				b.addEdgeIfEarlier(w, origin, ready, closing, isAborted)
 			}
 			continue
 		}
@@ -146,9 +159,9 @@ func (s side) isAbortedBefore(instant int64) bool {
 	return slices.ContainsFunc(s, func(user *endpoint) bool { return user.abortTime != 0 && user.abortTime <= instant })
 }
 
-// addClosingEdge links a close to an access that saw the end of the stream. If isAborted, only the times suggest that the close came first.
-func (b *builder) addClosingEdge(w *worker, origin, target accessTime, edge infer.Edge, isAborted bool) {
-	if isAborted && !b.isSameHost(origin, target) {
+// addEdgeIfEarlier is addAccessEdge, except that between hosts only the clocks can show that origin came first if needsClocks.
+func (b *builder) addEdgeIfEarlier(w *worker, origin, target accessTime, edge infer.Edge, needsClocks bool) {
+	if needsClocks && !b.isSameHost(origin, target) {
 		delay, errorBound := b.measureDelay(origin, target)
 		if delay < 0 {
 			return
@@ -157,6 +170,14 @@ func (b *builder) addClosingEdge(w *worker, origin, target accessTime, edge infe
 		}
 	}
 	b.addAccessEdge(w, origin, target, edge)
+}
+
+// matchFinalPoll takes a poll that no send explains and no receive followed. It saw the peer's close, or else a failure of the connection.
+func (b *builder) matchFinalPoll(w *worker, closings []accessTime, poll accessTime, edge infer.Edge, isAborted bool) {
+	for _, origin := range closings {
+		delay, errorBound := b.measureDelay(origin, poll)
+		b.addEdgeIfEarlier(w, origin, poll, edge, isAborted || delay < -errorBound)
+	}
 }
 
 // listReleases returns the closes of a side, the latest last.

@@ -98,8 +98,10 @@ type scenario struct {
 	config infer.Config
 	// hasUnseenConflicts makes describeEdges include the edges that order a database's requests whatever their footprints.
 	hasUnseenConflicts bool
-	names              map[string]string // by PROCESS:NUMBER
-	portCount          int
+	// hasListenEdges makes it include those from a listen to a connect, which every recorded connection has.
+	hasListenEdges bool
+	names          map[string]string // by PROCESS:NUMBER
+	portCount      int
 }
 
 func newScenario() *scenario { return &scenario{Log: eventtest.NewLog(), names: map[string]string{}} }
@@ -174,7 +176,7 @@ func (s *scenario) describeEdges(t *testing.T) []string {
 	index := openIndex(t, s.Log, s.config)
 	requireVersionedIndex(t, index)
 	for _, edge := range listEdges(t, index) {
-		if edge.Rule == infer.RuleUnseenConflict && !s.hasUnseenConflicts {
+		if edge.Rule == infer.RuleUnseenConflict && !s.hasUnseenConflicts || edge.Rule == infer.RuleListenConnect && !s.hasListenEdges {
 			continue
 		}
 		line := fmt.Sprintf("%s -> %s %s %s", getName(edge.From), getName(edge.To), edge.Rule, edge.Confidence)

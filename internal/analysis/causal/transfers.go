@@ -44,6 +44,9 @@ type endpoint struct {
 	transfers   spill.List[transfer]
 	// opening is the connect or accept of this process that made the connection.
 	opening accessTime
+	// listening is the Entry of the first listen, and connecting the Exit of the connect. isConnectPending says that this preceded the handshake.
+	listening, connecting accessTime
+	isConnectPending      bool
 	// firstUseTime is that of the first event that used it. release closed it, and failure is the
 	// first access that an error or a signal told that the peer had closed.
 	firstUseTime     int64
@@ -98,6 +101,9 @@ func (s *scanner) getEndpoint(description *descriptor.Description) *endpoint {
 }
 
 func (s *scanner) releaseEndpoint(description *descriptor.Description, lastEntry *event.Event) {
+	if description.IsLocked && description.ID.Process != int32(s.process) {
+		s.addFileSignal(description, signalRelease, lastEntry.Time, lastEntry.Access)
+	}
 	released := s.getEndpoint(description)
 	if released == nil {
 		return
@@ -130,14 +136,24 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 		return nil
 	}
 	target, number := s.getEndpoint(made.Description), uint32(made.GetNumber())
+	if target == nil {
+		s.addFileSignals(made)
+	} else if id := made.Description.ID; id.Access == made.GetNumber() && id.Process == int32(s.process) && made.Description.Kind == descriptor.KindPipe {
+		target.firstUseTime = made.Entry.Time // an open of a FIFO keeps its bytes while it blocks
+	}
 	switch call := made.Entry.Call; {
 	case target != nil && (made.IsSend() || made.IsReceive()):
+		if made.Exit != nil && descriptor.IsFastOpen(made.Entry, made.Description) {
+			target.noteConnect(made)
+		}
 		return s.addPayload(ctx, target, made)
 	case target == nil && made.GetErrno() != 0:
 	case call == event.CallSemaphorePost || call == event.CallSemaphoreWait:
 		s.addPOSIXSemaphoreCall(made)
 	case call == unix.SYS_SEMOP || call == unix.SYS_SEMTIMEDOP:
 		s.addSystemVSemaphoreCall(made)
+	case call == unix.SYS_MQ_TIMEDSEND || call == unix.SYS_MQ_TIMEDRECEIVE || call == unix.SYS_MSGSND || call == unix.SYS_MSGRCV:
+		s.addQueueMessage(made)
 	case made.Exit == nil:
 	case call == event.CallSignal:
 		s.addTerminalSignal(made)
@@ -158,7 +174,9 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 	default:
 		s.transfers.descriptions = made.AppendReadable(s.transfers.descriptions[:0], s.reader.GetTable())
 		for _, description := range s.transfers.descriptions {
-			if polled := s.getEndpoint(description); isTerminal(description) {
+			if polled := s.getEndpoint(description); polled == nil && description.ID.Process == int32(s.process) {
+				s.lifecycle.addCheck(s.process, made, int32(s.lifecycle.descriptorPIDs[description.ID.Access]))
+			} else if isTerminal(description) {
 				s.addReadyTransfer(polled, accessTime{made.Exit.Time, s.process, number})
 			} else {
 				polled.noteReady(made)
@@ -212,6 +230,7 @@ func (s *scanner) addSocketCall(target *endpoint, made *access.Access) {
 		}
 	case errno != 0:
 	case call == unix.SYS_LISTEN || call == unix.SYS_BIND && description.IsDatagram():
+		target.listening = cmp.Or(target.listening, accessTime{made.Entry.Time, s.process, number})
 		s.addListener(description)
 	case call == unix.SYS_SHUTDOWN:
 		how := made.Entry.Arguments[1]
@@ -239,6 +258,7 @@ func (e *endpoint) noteConnect(made *access.Access) {
 	switch errno := made.GetErrno(); {
 	case errno == unix.EINPROGRESS || (errno == 0 || errno == unix.EINTR) && e.opening.access == 0:
 		e.opening = accessTime{made.Entry.Time, e.process, uint32(made.GetNumber())}
+		e.connecting, e.isConnectPending = accessTime{made.Exit.Time, e.process, e.opening.access}, errno != 0 || made.IsSend()
 		e.ready, e.failure, e.abortTime = accessTime{}, accessTime{}, 0 // an unconnected socket reports POLLHUP
 	case isConnectionError(errno):
 		e.opening = accessTime{}

@@ -55,12 +55,16 @@ const (
 	RuleUnseenConflict                                  // a write and another request to a server did not overlap, and its schema may link them
 )
 
-// RuleExecReturn matches two recorded ends: the exec or the end of a child, and the return of its vfork.
-const RuleExecReturn = RuleUnseenConflict + 1
+// Further rules that match two recorded ends.
+const (
+	RuleExecReturn    Rule = iota + RuleUnseenConflict + 1 // the exec or the end of a child, and the return of its vfork
+	RuleListenConnect                                      // a listen, and a connect that it let succeed
+	RuleExitCheck                                          // the end of a process, and a call other than a wait that noticed it
+)
 
 var ruleNames = []string{"", "send_receive", "send_ready", "connect_accept", "close_eof", "fork_start", "exit_wait", "kill_signal",
 	"write_read", "read_write", "write_write", "revision", "chain", "release_acquire", "message", "timing", "overlap", "content",
-	"two_hops", "configured", "request_reply", "cached_copy", "stale_read", "unseen_conflict", "exec_return"}
+	"two_hops", "configured", "request_reply", "cached_copy", "stale_read", "unseen_conflict", "exec_return", "listen_connect", "exit_check"}
 
 func (r Rule) String() string {
 	if int(r) < len(ruleNames) {

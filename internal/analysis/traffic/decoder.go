@@ -229,7 +229,7 @@ func (d *Decoder) Close(ctx context.Context, pending []*access.Access, table *de
 }
 
 func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *descriptor.Table) error {
-	if !made.Description.IsSocket() {
+	if d.addIndirectFileUse(made, table); !made.Description.IsSocket() {
 		d.addFileAccess(made, table)
 		return nil
 	}

@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"encoding/binary"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -33,6 +34,8 @@ type FileUse struct {
 	MayCreate bool
 	// ChangesNames is true if each operation adds, replaces or removes a directory entry.
 	ChangesNames bool
+	// IsOrderOnly is true for a request that orders scripts and says nothing about a file's content, such as a chmod.
+	IsOrderOnly bool
 }
 
 // fileState turns file accesses into requests. The key is the path, and content is not compared.
@@ -45,7 +48,20 @@ type fileState struct {
 	// rangeLocks has the locks on parts of files.
 	rangeLocks   map[lockOwner][]rangeLock
 	statusChecks []statusCheck
+	watchedPaths map[watchID]string
 	call         event.Call
+}
+
+// watchID identifies a watch of an inotify instance.
+type watchID struct {
+	watcher descriptor.ID
+	number  int32
+}
+
+// statusCalls change what stat and access report.
+var statusCalls = []event.Call{
+	unix.SYS_CHMOD, unix.SYS_FCHMOD, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_CHOWN, unix.SYS_LCHOWN, unix.SYS_FCHOWN, unix.SYS_FCHOWNAT,
+	unix.SYS_UTIME, unix.SYS_UTIMES, unix.SYS_FUTIMESAT, unix.SYS_UTIMENSAT,
 }
 
 func (f *fileState) addOperation(kind protocol.Kind, namespace, path string, state protocol.State) {
@@ -87,10 +103,50 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 	case isFile && (made.IsSend() || call == unix.SYS_SENDFILE || call == unix.SYS_FTRUNCATE || call == unix.SYS_FALLOCATE):
 		files.useInode(description)
 		files.addOperation(protocol.KindWrite, "", description.Path, protocol.StateExists)
+	case slices.Contains(statusCalls, call) && len(made.Entry.Buffers.Find(event.RolePath)) > 0:
+		files.addOperation(protocol.KindWrite, "", listPaths(made.Entry, table)[0], protocol.StateExists)
+	case slices.Contains(statusCalls, call) && isFile:
+		files.useInode(description)
+		files.addOperation(protocol.KindWrite, "", description.Path, protocol.StateExists)
+	case len(files.watchedPaths) > 0 && description != nil && description.Kind == descriptor.KindOther && made.IsReceive():
+		files.addNotifications(description.ID, made.Exit.Buffers.Find(event.RolePayload))
 	default:
 		files.addNameOperations(made.Entry, table)
 	}
+	files.use.IsOrderOnly = files.use.IsOrderOnly || slices.Contains(statusCalls, made.Entry.Call)
 	d.emitFileRequest(made.Entry.Call, made.GetNumber(), made.Entry.Time, made.Exit.Time)
+}
+
+// addIndirectFileUse takes the calls that use a file other than that of their first descriptor: the source of sendfile, and the path of a bind.
+func (d *Decoder) addIndirectFileUse(made *access.Access, table *descriptor.Table) {
+	files, call := &d.files, made.Entry.Call
+	if call != unix.SYS_SENDFILE && call != unix.SYS_BIND || made.Exit == nil || made.GetErrno() != 0 {
+		return
+	}
+	if source := table.Get(int(made.Entry.Arguments[1])); call == unix.SYS_SENDFILE && source != nil && source.Kind == descriptor.KindFile {
+		files.useInode(source)
+		files.addOperation(protocol.KindRead, "", source.Path, protocol.StateUnknown)
+	} else if bound := table.ResolveAddress(made.Entry.Buffers.Find(event.RolePeerAddress)).Path; strings.HasPrefix(bound, "/") {
+		files.use = FileUse{IsByName: true, ChangesNames: true}
+		files.addOperation(protocol.KindWrite, "", bound, protocol.StateExists)
+	}
+	files.use.IsOrderOnly = true
+	d.emitFileRequest(call, made.GetNumber(), made.Entry.Time, made.Exit.Time)
+}
+
+// addNotifications reads each path that the events of an inotify instance name.
+func (f *fileState) addNotifications(watcher descriptor.ID, events []byte) {
+	var header unix.InotifyEvent
+	for len(events) >= unix.SizeofInotifyEvent {
+		_, _ = binary.Decode(events, binary.LittleEndian, &header) // it has enough bytes
+		events = events[unix.SizeofInotifyEvent:]
+		name := events[:min(int(header.Len), len(events))]
+		events = events[len(name):]
+		if watched, isKnown := f.watchedPaths[watchID{watcher, header.Wd}]; isKnown {
+			f.request.IsBlocking, f.use.IsOrderOnly = true, true
+			f.addOperation(protocol.KindRead, "", filepath.Join(watched, unix.ByteSliceToString(name)), protocol.StateUnknown)
+		}
+	}
 }
 
 func (f *fileState) useInode(description *descriptor.Description) {
@@ -151,7 +207,7 @@ func (f *fileState) addNameOperations(entry *event.Event, table *descriptor.Tabl
 		f.addOperation(protocol.KindWrite, "", listPaths(entry, table)[1], protocol.StateExists)
 	case unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMDIR:
 		f.addOperation(protocol.KindDelete, "", listPaths(entry, table)[0], protocol.StateAbsent)
-	case unix.SYS_MKDIR, unix.SYS_MKDIRAT, unix.SYS_TRUNCATE:
+	case unix.SYS_MKDIR, unix.SYS_MKDIRAT, unix.SYS_MKNOD, unix.SYS_MKNODAT, unix.SYS_TRUNCATE:
 		f.addOperation(protocol.KindWrite, "", listPaths(entry, table)[0], protocol.StateExists)
 	default:
 	}

@@ -24,6 +24,14 @@ type statusCheck struct {
 func (f *fileState) addStatusCheck(input *event.Event, table *descriptor.Table) {
 	switch input.Call {
 	case unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_ACCESS, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2:
+	case unix.SYS_INOTIFY_ADD_WATCH:
+		if watcher := table.Get(int(input.Arguments[0])); watcher != nil && input.GetErrno() == 0 {
+			if f.watchedPaths == nil {
+				f.watchedPaths = map[watchID]string{}
+			}
+			f.watchedPaths[watchID{watcher.ID, int32(input.Result)}] = table.ResolvePath(unix.AT_FDCWD, string(input.Buffers.Find(event.RolePath)))
+		}
+		return
 	case unix.SYS_GETDENTS, unix.SYS_GETDENTS64:
 		if listed := table.Get(int(input.Arguments[0])); listed != nil && input.GetErrno() == 0 {
 			f.keepStatusCheck(statusCheck{listed.Path, protocol.StateExists, input.Call})

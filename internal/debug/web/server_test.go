@@ -87,8 +87,8 @@ func TestPerfettoTraceHasSlicesAndPairedFlows(t *testing.T) {
 	for _, traced := range trace.Events {
 		counts[traced.Phase]++
 	}
-	// Twelve accesses, and the edges connect-accept and send-receive.
-	if counts["X"] != 12 || counts["s"] != 2 || counts["f"] != 2 || counts["M"] != 2 {
+	// Twelve accesses, and the edges listen-connect, connect-accept and send-receive.
+	if counts["X"] != 12 || counts["s"] != 3 || counts["f"] != 3 || counts["M"] != 2 {
 		t.Errorf("events by phase are %v", counts)
 	}
 }

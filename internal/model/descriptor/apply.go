@@ -54,7 +54,7 @@ func (t *Table) ApplyInput(input *event.Event) {
 
 // ApplyExit updates the table for a completed access.
 func (t *Table) ApplyExit(entry, exit *event.Event) {
-	if entry.Call == unix.SYS_CONNECT {
+	if entry.Call == unix.SYS_CONNECT || IsFastOpen(entry, t.Get(int(entry.Arguments[0]))) {
 		t.applyConnect(entry, exit)
 	}
 	if exit.Result < 0 {
@@ -99,6 +99,8 @@ func (t *Table) ApplyExit(entry, exit *event.Event) {
 		t.create(entry, result, Description{Kind: KindEpoll}, arguments[0]&unix.EPOLL_CLOEXEC != 0)
 	case unix.SYS_EPOLL_CTL:
 		t.applyEpollControl(entry)
+	case unix.SYS_FLOCK:
+		t.update(number, func(d *Description) { d.IsLocked = arguments[1]&unix.LOCK_UN == 0 && d.ID.Process == t.processIndex })
 	case unix.SYS_CHDIR:
 		t.workingDirectory = t.ResolvePath(unix.AT_FDCWD, string(entry.Buffers.Find(event.RolePath)))
 	case unix.SYS_FCHDIR:
@@ -108,6 +110,12 @@ func (t *Table) ApplyExit(entry, exit *event.Event) {
 	default:
 		t.applyOther(entry, result)
 	}
+}
+
+// IsFastOpen reports whether an Entry is a send that also connects description, which may be nil.
+func IsFastOpen(entry *event.Event, description *Description) bool {
+	hasFlag := entry.Call == unix.SYS_SENDTO && entry.Arguments[3]&unix.MSG_FASTOPEN != 0 || entry.Call == unix.SYS_SENDMSG && entry.Arguments[2]&unix.MSG_FASTOPEN != 0
+	return hasFlag && description.IsSocket() && !description.IsDatagram()
 }
 
 // applyOther handles the calls that create a description of KindOther.
@@ -126,6 +134,8 @@ func (t *Table) applyOther(entry *event.Event, result int) {
 		}
 	case unix.SYS_MEMFD_CREATE:
 		t.create(entry, result, Description{}, arguments[1]&unix.MFD_CLOEXEC != 0)
+	case unix.SYS_MQ_OPEN:
+		t.create(entry, result, Description{Path: "/dev/mqueue/" + string(entry.Buffers.Find(event.RolePath))}, true)
 	case unix.SYS_PIDFD_OPEN:
 		t.create(entry, result, Description{}, true)
 	default:

@@ -71,6 +71,8 @@ type Description struct {
 	// OpenFlags are the flags of open. A pipe has O_RDONLY or O_WRONLY.
 	OpenFlags     int
 	Device, Inode uint64
+	// IsLocked says that the process that opened the description holds a flock on it, or did so at the fork.
+	IsLocked bool
 	// Terminal is the path of the slave, for both ends of a pseudoterminal that a recorded process opened.
 	// A master has it only once the process has asked for its number.
 	Terminal         string

@@ -1,0 +1,141 @@
+package causal
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+// This file orders two uses of files that are no requests. A write to a script's redirected output precedes the later reads of
+// that file, but no other write, since scripts share logs. And a flock lasts until the children that inherited it have closed it.
+
+type fileSignalKind uint8
+
+const (
+	signalWrite fileSignalKind = iota
+	signalRead
+	signalRelease
+	signalSharedLock
+	signalExclusiveLock
+)
+
+// fileSignal has the time of the Entry of a write or release, and otherwise that of the Exit.
+type fileSignal struct {
+	key uint64
+	accessTime
+	kind fileSignalKind
+}
+
+func (s *fileSignal) isSource() bool { return s.kind == signalWrite || s.kind == signalRelease }
+
+// maxSignalSourceCount bounds the edges into one access. It follows the processes that wrote or released last.
+const maxSignalSourceCount = 256
+
+func hashInode(script *event.Script, device, inode uint64) uint64 {
+	return infer.CombineHashes(xxhash.Sum64String(script.BootID)+device, inode)
+}
+
+// listOutputFiles returns the hashInode of each regular file that is a standard output or error.
+func listOutputFiles(processes []event.Process) map[uint64]bool {
+	isOutput := map[uint64]bool{}
+	for index := range processes {
+		if script := processes[index].Script; processes[index].Parent == event.NoParent {
+			for _, inherited := range script.Descriptors {
+				if (inherited.Descriptor == unix.Stdout || inherited.Descriptor == unix.Stderr) && inherited.Mode&unix.S_IFMT == unix.S_IFREG {
+					isOutput[hashInode(script, inherited.Device, inherited.Inode)] = true
+				}
+			}
+		}
+	}
+	return isOutput
+}
+
+func (s *scanner) addFileSignals(made *access.Access) {
+	description, call := made.Description, made.Entry.Call
+	if made.Exit == nil || made.GetErrno() != 0 {
+		return
+	}
+	switch operation := made.Entry.Arguments[1] &^ unix.LOCK_NB; {
+	case call == unix.SYS_FLOCK && operation == unix.LOCK_SH:
+		s.addFileSignal(description, signalSharedLock, made.Exit.Time, made.GetNumber())
+	case call == unix.SYS_FLOCK && operation == unix.LOCK_EX:
+		s.addFileSignal(description, signalExclusiveLock, made.Exit.Time, made.GetNumber())
+	case made.Exit.Result == 0:
+	case made.IsReceive():
+		s.addFileSignal(description, signalRead, made.Exit.Time, made.GetNumber())
+	case (made.IsSend() || call == unix.SYS_SENDFILE) && description.GetOutput() != descriptor.NoStream:
+		s.addFileSignal(description, signalWrite, made.Entry.Time, made.GetNumber())
+	}
+	if call == unix.SYS_SENDFILE {
+		s.addFileSignal(s.reader.GetTable().Get(int(made.Entry.Arguments[1])), signalRead, made.Exit.Time, made.GetNumber())
+	}
+}
+
+func (s *scanner) addFileSignal(description *descriptor.Description, kind fileSignalKind, instant int64, accessNumber uint64) {
+	if description == nil || description.Inode == 0 {
+		return
+	}
+	key := hashInode(s.script, description.Device, description.Inode)
+	if kind >= signalRelease {
+		key = infer.CombineHashes(key, stateLocks)
+	} else if !s.isOutputFile[key] {
+		return
+	}
+	s.fileSignals.Append(s.scanStore, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, kind})
+}
+
+// matchFileSignals loads only the signals of the files that have both ends of an edge.
+func (b *builder) matchFileSignals(w *worker) {
+	hasSource, hasTarget, byKey := map[uint64]bool{}, map[uint64]bool{}, map[uint64][]fileSignal{}
+	for process := range b.scans {
+		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
+			if signal.isSource() {
+				hasSource[signal.key] = true
+			} else {
+				hasTarget[signal.key] = true
+			}
+		}
+	}
+	for process := 0; process < len(b.scans) && len(hasTarget) > 0; process++ {
+		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
+			if key := signal.key; hasSource[key] && hasTarget[key] {
+				byKey[key] = append(byKey[key], fileSignal{key, accessTime{signal.time, uint32(process), signal.access}, signal.kind})
+			}
+		}
+	}
+	for _, signals := range byKey {
+		slices.SortStableFunc(signals, func(first, second fileSignal) int { return cmp.Compare(first.time, second.time) })
+		b.matchSignalsOfFile(w, signals)
+	}
+}
+
+func (b *builder) matchSignalsOfFile(w *worker, signals []fileSignal) {
+	edge := infer.Edge{Label: b.labels.addChannel("output"), Rule: infer.RuleWriteRead, Confidence: infer.Likely}
+	if signals[0].kind >= signalRelease {
+		edge.Label, edge.Rule, edge.Basis = b.labels.addChannel("flock"), infer.RuleReleaseAcquire, infer.BasisExclusion
+	}
+	var sources []int                  // the index of the last source of each process, in ascending order
+	followedCounts := map[uint32]int{} // by process, the signals that precede its last target
+	for index := range signals {
+		signal := &signals[index]
+		if signal.isSource() {
+			sources = slices.DeleteFunc(sources, func(source int) bool { return signals[source].process == signal.process })
+			sources = append(sources[max(len(sources)+1-maxSignalSourceCount, 0):], index)
+			continue
+		}
+		for _, source := range sources[sort.SearchInts(sources, followedCounts[signal.process]):] {
+			b.addAccessEdge(w, signals[source].accessTime, signal.accessTime, edge)
+		}
+		if followedCounts[signal.process] = index; signal.kind == signalExclusiveLock { // later holders follow this one
+			sources = nil
+		}
+	}
+}
