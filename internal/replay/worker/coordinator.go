@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -130,13 +131,16 @@ func (c *Coordinator) runAttempts(ctx context.Context) (*replay.Result, error) {
 		return nil, err
 	}
 	filter, isReported := newRepeatFilter(len(processes)), map[reportedError]bool{}
+	wasPartitioned := map[*remoteWorker]bool{}
 	for {
 		result, err := c.newAttempt(filter.startAttempt(c.options.Replay)).run(ctx)
 		failure, isWorkerError := errors.AsType[*workerError](err)
 		if !isWorkerError || ctx.Err() != nil || len(c.workers) == 1 {
 			return result, err
 		}
-		if reported, isReport := errors.AsType[reportedError](err); isReport && reported.isOfReplay() {
+		if partition := selectPartitioned(c.workers, failure, wasPartitioned); partition != nil {
+			failure, err = partition, partition
+		} else if reported, isReport := errors.AsType[reportedError](err); isReport && reported.isOfReplay() {
 			if isReported[reported] {
 				return nil, err
 			}
@@ -154,4 +158,20 @@ func runForEach(ctx context.Context, count int, run func(ctx context.Context, or
 		group.Go(func() error { return run(ctx, ordinal) })
 	}
 	return group.Wait()
+}
+
+// selectPartitioned returns the failure of the worker to go on without if one cannot reach another, and otherwise nil.
+// That is the other, unless the reporter was in such a pair before.
+func selectPartitioned(workers []*remoteWorker, failure *workerError, wasPartitioned map[*remoteWorker]bool) *workerError {
+	index := slices.IndexFunc(workers, func(other *remoteWorker) bool {
+		return strings.Contains(failure.cause.Error(), formatPeerFailure(other.address))
+	})
+	if index < 0 {
+		return nil
+	}
+	isRepeated := wasPartitioned[failure.worker]
+	if wasPartitioned[failure.worker], wasPartitioned[workers[index]] = true, true; isRepeated {
+		return failure
+	}
+	return &workerError{workers[index], fmt.Errorf("unreachable from %w", failure)}
 }

@@ -80,6 +80,11 @@ func (p *peer) sendMessage(client *transport.Client) (isSent bool) {
 	return true
 }
 
+// formatPeerFailure returns the start of the error of a worker that cannot reach the one at address. The coordinator recognizes it.
+func formatPeerFailure(address string) string {
+	return "cannot send counters to worker " + address + ": "
+}
+
 func (p *peer) endMessage(message *counterMessage, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -90,7 +95,7 @@ func (p *peer) endMessage(message *counterMessage, err error) {
 	case p.failureTime.IsZero():
 		p.failureTime = time.Now()
 	case time.Since(p.failureTime) > peerTimeout:
-		p.job.stop(fmt.Errorf("cannot send counters to worker %s: %w", p.address, err))
+		p.job.stop(fmt.Errorf("%s%w", formatPeerFailure(p.address), err))
 	}
 	for _, counter := range message.counters {
 		p.unsent[counter.process] = max(p.unsent[counter.process], counter.enteredCount)
