@@ -28,6 +28,8 @@ type eventSource struct {
 	block       event.Block     // nil before the first
 	first, last *eventChunk     // the list of those in use
 	cancel      context.CancelFunc
+
+	hasLargePayload bool // that of block
 }
 
 // peekEvent returns the next event, or nil if the prefetcher has not delivered it yet.
@@ -43,12 +45,15 @@ func (p *process) peekEvent() (*event.Event, error) {
 func (p *process) decodeBatch() error {
 	source := &p.events
 	for source.block == nil || source.block.CountRemaining() == 0 {
+		if source.hasLargePayload && !p.checks.isEmpty() {
+			return nil
+		}
 		select {
 		case next, isOpen := <-source.blocks:
 			if next.err != nil {
 				return next.err
 			}
-			if source.block = next.block; !isOpen {
+			if source.block, source.hasLargePayload = next.block, next.hasLargePayload; !isOpen {
 				source.block = &event.DecodedBlock{event.NewGapEvent(p.findTrailingGap(), 0)}
 			} else {
 				source.isTaken <- struct{}{}
@@ -87,6 +92,9 @@ func (s *eventSource) releaseVerified(checks *checkQueue) {
 	for s.first != nil && s.first.checkCount <= checks.poppedCount {
 		released := s.first
 		s.first = released.next
+		if s.hasLargePayload {
+			clear(released.events[:])
+		}
 		idleChunks.Put(released)
 	}
 }

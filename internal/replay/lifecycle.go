@@ -159,6 +159,8 @@ func (p *process) feedEnd(end *event.Event) (isFed bool, err error) {
 	if p.waitStatus == event.UnknownStatus {
 		p.waitStatus = end.Result
 	}
-	p.events.releaseEvents()
+	if p.events.releaseEvents(); p.summary.Parent == event.NoParent {
+		p.session.startScripts(1)
+	}
 	return true, p.output.removeProcess(p)
 }

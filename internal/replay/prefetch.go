@@ -18,6 +18,8 @@ const concurrentBlobReads = 8
 type prefetchedBlock struct {
 	block event.Block
 	err   error
+	// hasLargePayload makes the feeder wait until the block is verified, before it takes another.
+	hasLargePayload bool
 }
 
 // startPrefetcher reads the process's events from firstIndex on, and the code that they name, ahead of the poller.
@@ -55,45 +57,42 @@ func (p *process) readBlocks(ctx context.Context, firstIndex uint64, deliver fun
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
+		hasPayloads, isContinued := false, false
 		if err == nil {
-			block, err = p.session.resolveReferences(ctx, block)
+			hasPayloads, err = p.session.resolveReferences(ctx, block)
 		}
-		if err != nil || !deliver(prefetchedBlock{block: block}) {
+		if err == nil && hasPayloads {
+			isContinued, err = p.session.deliverParts(ctx, block, deliver)
+		} else if err == nil {
+			isContinued = deliver(prefetchedBlock{block: block})
+		}
+		if !isContinued {
 			return err
 		}
 	}
 }
 
-// resolveReferences loads the mapped files of a block into the sandbox, and the payloads that it stores by hash into the result.
-func (s *Session) resolveReferences(ctx context.Context, block event.Block) (event.Block, error) {
+// resolveReferences loads the mapped files of a block into the sandbox, and reports whether it stores payloads by hash.
+func (s *Session) resolveReferences(ctx context.Context, block event.Block) (hasPayloads bool, _ error) {
 	var group errgroup.Group
 	group.SetLimit(concurrentBlobReads)
-	payloads := map[event.Hash]*[]byte{}
 	for role, content := range block.ListBuffers {
 		if role&event.RoleReference == 0 {
 			continue
 		}
 		if len(content) != len(event.Hash{}) {
-			return nil, errors.Join(fmt.Errorf("an event has a reference of %d bytes", len(content)), group.Wait())
+			return false, errors.Join(fmt.Errorf("an event has a reference of %d bytes", len(content)), group.Wait())
 		}
 		if hash := event.Hash(content); !isPayloadReference(role) {
 			group.Go(func() error {
 				_, err := s.loadCode(ctx, hash)
 				return err
 			})
-		} else if payloads[hash] == nil {
-			payload := new([]byte)
-			payloads[hash] = payload
-			group.Go(func() (err error) {
-				*payload, err = s.options.Log.ReadBlob(ctx, hash)
-				return err
-			})
+		} else {
+			hasPayloads = true
 		}
 	}
-	if len(payloads) > 0 {
-		block = &inliningBlock{block, payloads}
-	}
-	return block, group.Wait()
+	return hasPayloads, group.Wait()
 }
 
 func isPayloadReference(role event.Role) bool {
@@ -104,31 +103,41 @@ func (s *Session) loadCode(ctx context.Context, hash event.Hash) (sandbox.Extent
 	return s.sandbox.Code.Add(hash, func() ([]byte, error) { return s.options.Log.ReadBlob(ctx, hash) })
 }
 
-// inliningBlock replaces each payload reference of its events by the payload.
-type inliningBlock struct {
-	event.Block
-	payloads map[event.Hash]*[]byte
-}
+// maxInlinedSize is the size of the payloads after which a part of a block ends.
+const maxInlinedSize = 16 << 20
 
-func (b *inliningBlock) DecodeEvents(events []event.Event) (int, error) {
-	count, err := b.Block.DecodeEvents(events)
-	for index := range events[:count] {
-		for role := range events[index].Buffers.All() {
-			if isPayloadReference(role) {
-				events[index].Buffers = b.inlinePayloads(events[index].Buffers)
-				break
+// deliverParts replaces each payload reference of a block by the payload. It delivers the block in
+// parts, because the size of a block counts only the references.
+func (s *Session) deliverParts(ctx context.Context, block event.Block, deliver func(prefetchedBlock) bool) (isContinued bool, err error) {
+	events := make([]event.Event, block.CountRemaining())
+	if _, err := block.DecodeEvents(events); err != nil {
+		return false, err
+	}
+	for len(events) > 0 {
+		var part event.DecodedBlock
+		for size := 0; len(events) > 0 && size < maxInlinedSize; events = events[1:] {
+			inlined := events[0]
+			if inlined.Buffers, err = s.inlinePayloads(ctx, inlined.Buffers); err != nil {
+				return false, err
 			}
+			part, size = append(part, inlined), size+len(inlined.Buffers)
+		}
+		if !deliver(prefetchedBlock{block: &part, hasLargePayload: true}) {
+			return false, nil
 		}
 	}
-	return count, err
+	return true, nil
 }
 
-func (b *inliningBlock) inlinePayloads(buffers event.Buffers) (inlined event.Buffers) {
+func (s *Session) inlinePayloads(ctx context.Context, buffers event.Buffers) (inlined event.Buffers, err error) {
 	for role, content := range buffers.All() {
 		if isPayloadReference(role) {
-			role, content = role&^event.RoleReference, *b.payloads[event.Hash(content)]
+			if content, err = s.options.Log.ReadBlob(ctx, event.Hash(content)); err != nil {
+				return nil, err
+			}
+			role &^= event.RoleReference
 		}
 		inlined = inlined.Append(role, content)
 	}
-	return inlined
+	return inlined, nil
 }

@@ -61,6 +61,13 @@ func countPollers(options *Options) (totalCount, initialCount int) {
 
 // runPollers returns when the session has stopped.
 func (s *Session) runPollers(ctx context.Context) {
+	s.runStartedScripts(ctx)
+	for ctx.Err() == nil && !s.hasFailed.Load() && s.startScripts(max(int(s.liveCount.Load())/2, initialScriptCount)) {
+		s.runStartedScripts(ctx)
+	}
+}
+
+func (s *Session) runStartedScripts(ctx context.Context) {
 	if s.isStopping.Store(false); s.hasFailed.Load() {
 		s.requestStop()
 	}

@@ -139,8 +139,9 @@ type Session struct {
 	isStopping atomic.Bool
 	hasFailed  atomic.Bool
 
-	mutex   sync.Mutex // guards failure and each poller's isIdle
-	failure error
+	mutex     sync.Mutex // guards failure, unstarted and each poller's isIdle
+	unstarted []*process
+	failure   error
 }
 
 // ExpandSelection returns the processes that must run so that those selected can: a
@@ -218,12 +219,32 @@ func (s *Session) createProcesses(pollers []*poller) error {
 	if err := s.applyOrigin(); err != nil {
 		return err
 	}
-	for _, script := range scripts {
-		if script.state == StateNotStarted {
-			script.activate(0)
-		}
+	s.unstarted = slices.DeleteFunc(scripts, func(script *process) bool { return script.state != StateNotStarted })
+	// These sessions also wait for something outside them, so they cannot tell that they need another script.
+	if s.options.Control != nil || s.options.IsPartial || s.options.Sources != nil {
+		s.startScripts(len(s.unstarted))
+		return nil
 	}
+	slices.SortStableFunc(s.unstarted, func(first, second *process) int {
+		return first.summary.Script.StartTime.Compare(second.summary.Script.StartTime)
+	})
+	s.startScripts(initialScriptCount)
 	return nil
+}
+
+// initialScriptCount scripts start at once. Another starts when one ends, and more do when none can advance.
+const initialScriptCount = 64
+
+// startScripts starts up to count scripts in their recorded order, and reports whether any was left.
+func (s *Session) startScripts(count int) bool {
+	s.mutex.Lock()
+	started := s.unstarted[:min(count, len(s.unstarted))]
+	s.unstarted = s.unstarted[len(started):]
+	s.mutex.Unlock()
+	for _, script := range started {
+		script.activate(0)
+	}
+	return len(started) > 0
 }
 
 // Run replays until every process has ended or is held, or until the first divergence.
