@@ -115,3 +115,27 @@ func TestCloseAfterGapIsNotMatched(t *testing.T) {
 	client.ExitProcess(0)
 	s.requireEdges(t, connectEdge)
 }
+
+func TestConnectInTheBacklogOfADeadServerIsNotPaired(t *testing.T) {
+	s := newScenario()
+	dead := s.AddScript("dead", "10.0.0.1").ListenSocket(3, "/run/agent.sock")
+	client := s.AddScript("client", "10.0.0.1").ConnectSocket(3, "", "/run/agent.sock").SendPayload(3, "lost")
+	dead.EndProcess(int64(unix.SIGKILL))
+	server := s.AddScript("server", "10.0.0.1").ListenSocket(3, "/run/agent.sock")
+	s.nameAccess("connect", client.ConnectSocket(4, "", "/run/agent.sock"))
+	s.nameAccess("accept", server.AcceptConnection(3, 4, "/run/agent.sock", ""))
+	s.nameAccess("send", client.SendPayload(4, "kept"))
+	s.nameAccess("read", server.ReceivePayload(4, "kept"))
+	s.requireEdges(t, "connect -> accept connect_accept likely", "send -> read send_receive likely", "dead:3 -> server:3 write_write likely")
+}
+
+func TestKilledWriterDoesNotShiftTheOffsets(t *testing.T) {
+	s := newScenario()
+	parent := s.AddScript("parent", "10.0.0.1").CreatePipe(3, 4)
+	s.nameAccess("start", parent.ForkChild().EnterAccess(unix.SYS_WRITE, eventtest.NewBuffers(event.RolePayload, "lost"), 4, 1, 4).EndProcess(int64(unix.SIGKILL)))
+	s.nameAccess("fork", parent)
+	s.nameAccess("write", parent.ForkChild().WritePayload(4, "kept"))
+	s.nameAccess("second-fork", parent)
+	s.nameAccess("read", parent.ReadPayload(3, "kept"))
+	s.requireEdges(t, forkEdge, "second-fork -> write fork_start recorded", "write -> read send_receive likely")
+}

@@ -1,13 +1,17 @@
 package causal_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
@@ -45,4 +49,59 @@ func TestBoundaryGatesAreLinearInTheNumberOfChildren(t *testing.T) {
 	}
 	c := newChecker(t, log, index)
 	c.checkGates(rand.New(rand.NewPCG(1, 1)), gatePlan, selected, true)
+}
+
+func measureHeap() int64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+// heapContext measures the heap at every hundredth check for cancellation.
+type heapContext struct {
+	context.Context
+	checkCount, lastSize atomic.Int64
+}
+
+func (c *heapContext) Err() error {
+	if c.checkCount.Add(1)%100 == 0 {
+		c.lastSize.Store(measureHeap())
+	}
+	return c.Context.Err()
+}
+
+func TestPlanOfASubsetNeedsNoTableForEachPass(t *testing.T) {
+	const maxGrowth = 60 << 20
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4)) // each running pass has its clocks
+	log, indexes := generateChildren(2, 10_000)
+	processes, index := log.ListProcesses(), openIndex(t, log, infer.Config{})
+	selected := slices.DeleteFunc(indexes, func(process int) bool { return processes[process].Script != processes[0].Script })
+	ctx, startSize := &heapContext{Context: t.Context()}, measureHeap()
+	if _, err := plan.BuildPlan(ctx, index, selected, true); err != nil || ctx.lastSize.Load() == 0 || ctx.lastSize.Load()-startSize > maxGrowth {
+		t.Errorf("the heap grew from %d to %d bytes with the error %v, expected at most %d more", startSize, ctx.lastSize.Load(), err, maxGrowth)
+	}
+}
+
+func TestUnusedInheritedConnectionsTakeLittleMemory(t *testing.T) {
+	const connectionCount, childCount, maxPairSize = 500, 2000, 32
+	s := newScenario()
+	parent, server := connectScripts(s)
+	for number := range connectionCount {
+		parent.ConnectSocket(10+number, fmt.Sprint("10.0.0.1:", 50000+number), storeAddress)
+	}
+	for range childCount {
+		parent.ForkChild().ExitProcess(0)
+	}
+	parent.CloseDescriptor(3)
+	server.ReceivePayload(4, "")
+	startSize := measureHeap()
+	index := openIndexWithOptions(t, s.Log, causal.Options{OnStage: func(name string) {
+		if growth := measureHeap() - startSize; name == "match" && growth > connectionCount*childCount*maxPairSize {
+			t.Errorf("the scan keeps %d bytes, expected at most %d for each child and connection", growth, maxPairSize)
+		}
+	}})
+	if count := len(index.CountEdgesTo(server.Index)); count != childCount+1 {
+		t.Errorf("the end of the stream follows %d processes, expected the parent and its %d children", count, childCount)
+	}
 }

@@ -78,14 +78,47 @@ func (b *builder) matchRecordedEdges(ctx context.Context) error {
 			acceptors[server.listener] = server.process
 		}
 	}
+	releases := b.listUnusedReleases(connections)
 	err := b.runParallel(ctx, len(connections), func(w *worker, index int) error {
-		b.matchConnection(w, &connections[index], isShared)
+		paired := connections[index]
+		paired.client, paired.server = paired.client.addReleases(releases), paired.server.addReleases(releases)
+		b.matchConnection(w, &paired, isShared)
 		return nil
 	})
 	return cmp.Or(err, b.runParallel(ctx, b.datagrams.GetPartitionCount(), func(w *worker, partition int) error {
 		b.matchDatagrams(w, partition)
 		return nil
 	}))
+}
+
+// listUnusedReleases returns those of the sides that have a peer.
+func (b *builder) listUnusedReleases(connections []connection) map[descriptor.ID][]accessTime {
+	releases := map[descriptor.ID][]accessTime{}
+	for _, paired := range connections {
+		if paired.isPaired() && !paired.isPipe {
+			releases[paired.client[0].description.ID], releases[paired.server[0].description.ID] = nil, nil
+		}
+	}
+	for process := range b.scans {
+		for _, release := range b.scans[process].unusedReleases {
+			for _, description := range release.descriptions {
+				if earlier, isPaired := releases[description.ID]; isPaired {
+					releases[description.ID] = append(earlier, accessTime{release.time, uint32(process), release.access})
+				}
+			}
+		}
+	}
+	return releases
+}
+
+// addReleases returns a copy of the side with an endpoint for each of its unused releases. Those have no transfers.
+func (s side) addReleases(releases map[descriptor.ID][]accessTime) side {
+	if s = slices.Clip(s); len(s) > 0 {
+		for _, release := range releases[s[0].description.ID] {
+			s = append(s, &endpoint{process: release.process, description: s[0].description, release: release, isUnused: true})
+		}
+	}
+	return s
 }
 
 // pairLocalSides returns the pipes, socket pairs, FIFOs and eventfds.
@@ -271,7 +304,7 @@ func (b *builder) pairSockets(sides map[descriptor.ID]side) []connection {
 	}
 	var connections []connection
 	for key, group := range groups {
-		connections = b.appendPairs(connections, key, group)
+		connections = b.appendPairs(connections, key, group, sides)
 	}
 	return connections
 }
@@ -295,7 +328,7 @@ func (b *builder) getConnectionKey(opener *endpoint) connectionKey {
 
 // appendPairs pairs the sides that share a key in order of time. That is exact if both
 // sides made equally many connections.
-func (b *builder) appendPairs(connections []connection, key connectionKey, group *connectionCandidates) []connection {
+func (b *builder) appendPairs(connections []connection, key connectionKey, group *connectionCandidates, sides map[descriptor.ID]side) []connection {
 	getTime := func(candidate side) int64 {
 		opening := candidate.getOpener().opening
 		common, _ := b.getClock(opening.process).ConvertTime(opening.time)
@@ -312,6 +345,10 @@ func (b *builder) appendPairs(connections []connection, key connectionKey, group
 		switch {
 		case len(clients) > len(servers) && key.server.Path == "" && getTime(clients[1]) < getTime(servers[0]):
 			clients = clients[1:] // it was refused, since its port was used again before the accept
+		case len(clients) > len(servers) && slices.ContainsFunc(sides[servers[0].getOpener().listener], func(listener *endpoint) bool {
+			return b.isImpossible(listener.listening, clients[0].getOpener().connecting)
+		}):
+			clients = clients[1:] // it was in the backlog of an earlier listener
 		case len(servers) > len(clients) && getTime(servers[0]) < getTime(clients[0]):
 			servers = servers[1:] // its client was not recorded
 		default:

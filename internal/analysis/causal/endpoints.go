@@ -105,6 +105,17 @@ func (p *period) collapseStream(senders, receivers side) {
 	}
 }
 
+// isFinishedPipe reports whether all users have closed an unnamed pipe, and a read of its end has shown that no other process can write to it.
+func (p *period) isFinishedPipe(paired *connection, users side) (hasEnded bool) {
+	for _, user := range users {
+		if !paired.isPipe || !user.description.IsPair || user.release.access == 0 || user.release.time >= p.getSettledTime(user) {
+			return false
+		}
+		hasEnded = hasEnded || slices.ContainsFunc(p.endpoints[user].history, func(made transfer) bool { return made.kind == transferEOF })
+	}
+	return hasEnded
+}
+
 // compactEndpoints also drops the sockets that are closed, unless a child may still have them.
 func (p *period) compactEndpoints() error {
 	const maxUnpairedCount = 1024 // of the transfers of an endpoint whose peer may yet appear
@@ -123,8 +134,9 @@ func (p *period) compactEndpoints() error {
 			continue
 		}
 		users := slices.Concat(paired.client, paired.server)
+		isFinished := p.isFinishedPipe(paired, users)
 		for _, user := range users {
-			isPaired[user], isDropped[p.endpoints[user]] = true, len(users) == 2 && isClosed(users[0]) && isClosed(users[1])
+			isPaired[user], isDropped[p.endpoints[user]] = true, isFinished || len(users) == 2 && isClosed(users[0]) && isClosed(users[1])
 		}
 		if !paired.isTerminal && !isEventCounter(users[0].description) {
 			p.collapseStream(paired.client, paired.server)

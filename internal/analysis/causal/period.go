@@ -141,7 +141,7 @@ func (p *period) loadProcess(index int) {
 	own.nearby = p.findNearbyEvents(process, &clock)
 	p.metadata.Processes[index].Span = process.span
 	scan.lastEntry, scan.listeners, scan.socketLinks, scan.fileScan = original.lastEntry, original.listeners, original.socketLinks, original.fileScan
-	scan.lastEntry.process = uint32(index)
+	scan.lastEntry.process, scan.unusedReleases = uint32(index), original.unusedReleases
 	scan.usages, scan.addressUsages = process.copyUsages()
 	copyMessages := func(messages []processMessage) []processMessage {
 		messages = slices.Clone(messages)

@@ -24,17 +24,18 @@ type processScan struct {
 	effects    spill.List[effectRecord]
 	effectBase uint32
 	// lateExits lists the accesses whose Exit does not directly follow their Entry.
-	lateExits     spill.List[lateExit]
-	lastEntry     accessTime
-	timeSamples   []timeSample
-	gaps          []infer.Interval
-	endpoints     []*endpoint
-	fileSignals   spill.List[fileSignal]
-	listeners     []traffic.Endpoint
-	socketLinks   socketLinks
-	lifecycle     lifecycle
-	usages        map[*traffic.Channel]*channelUsage
-	addressUsages map[uint64]*addressUsage
+	lateExits      spill.List[lateExit]
+	lastEntry      accessTime
+	timeSamples    []timeSample
+	gaps           []infer.Interval
+	endpoints      []*endpoint
+	unusedReleases []unusedRelease
+	fileSignals    spill.List[fileSignal]
+	listeners      []traffic.Endpoint
+	socketLinks    socketLinks
+	lifecycle      lifecycle
+	usages         map[*traffic.Channel]*channelUsage
+	addressUsages  map[uint64]*addressUsage
 	// placements are those of the reads in transactions of an unknown isolation level.
 	placements []infer.Placement
 	releases   []infer.Release

@@ -14,6 +14,8 @@ type streamEvent struct {
 	ready accessTime
 	size  uint32
 	kind  transferKind
+
+	isUnfinished bool
 }
 
 // streamSide is what the processes of one side did to one direction of a stream.
@@ -31,6 +33,9 @@ type streamSide struct {
 // loadEvents returns the selected transfers of one side by time.
 func (b *builder) loadEvents(users side, isSelected func(transferKind) bool) (events []streamEvent) {
 	for _, user := range users {
+		if user.isUnused && isSelected(transferRelease) {
+			events = append(events, streamEvent{accessTime: user.release, kind: transferRelease})
+		}
 		var ready accessTime
 		for made := range user.transfers.All(b.scanStore) {
 			current := accessTime{made.time, user.process, made.access}
@@ -39,7 +44,7 @@ func (b *builder) loadEvents(users side, isSelected func(transferKind) bool) (ev
 				continue
 			}
 			if isSelected(made.kind) {
-				events = append(events, streamEvent{current, ready, made.size, made.kind})
+				events = append(events, streamEvent{current, ready, made.size, made.kind, made.isUnfinished})
 			}
 			ready = accessTime{}
 		}
@@ -94,10 +99,21 @@ func (b *builder) loadStreamSide(users side, isSender bool) streamSide {
 	return loaded
 }
 
+// trimUnfinished takes the bytes that nobody received from the sends that did not return, as that of a process that was killed at a full pipe.
+func (s *streamSide) trimUnfinished(receivedSize uint64) {
+	for index := 0; index < len(s.transfers)-1 && s.size > receivedSize; index++ {
+		if send := &s.transfers[index]; send.isUnfinished {
+			surplus := min(uint64(send.size), s.size-receivedSize)
+			send.size, s.size = send.size-uint32(surplus), s.size-surplus
+		}
+	}
+}
+
 // matchStream adds the edges of one direction of a stream, by byte offset.
 // template has their label and their best confidence.
 func (b *builder) matchStream(w *worker, senders, receivers side, template infer.Edge) {
 	sent, received := b.loadStreamSide(senders, true), b.loadStreamSide(receivers, false)
+	sent.trimUnfinished(received.size)
 	closing, edge := template, template
 	closing.Rule = infer.RuleCloseEOF
 	switch {

@@ -35,6 +35,8 @@ type transfer struct {
 	// size is in bytes, in messages of a SOCK_SEQPACKET socket, or the value of an eventfd. For a terminal it is a textSuffix.
 	size uint32
 	kind transferKind
+	// isUnfinished marks a send without an Exit, whose size is only an upper bound.
+	isUnfinished bool
 }
 
 // endpoint is one process's use of a pipe, socket, eventfd or pseudoterminal.
@@ -59,8 +61,15 @@ type endpoint struct {
 	ready           accessTime
 	lastReceiveTime int64
 	isReadShutdown  bool
+	isUnused        bool // it stands for an unusedRelease
 	// abortTime is the first Entry of a call after which a receive may return 0 although the peer has not closed, or 0.
 	abortTime int64
+}
+
+// unusedRelease is the close of connections that a child inherited and never used. It replaces an endpoint for each. Its process is not set.
+type unusedRelease struct {
+	accessTime
+	descriptions []*descriptor.Description
 }
 
 // transferScanner is the part of a scanner that follows pipes and sockets.
@@ -103,6 +112,15 @@ func (s *scanner) getEndpoint(description *descriptor.Description) *endpoint {
 func (s *scanner) releaseEndpoint(description *descriptor.Description, lastEntry *event.Event) {
 	if description.IsLocked && description.ID.Process != int32(s.process) {
 		s.addFileSignal(description, signalRelease, lastEntry.Time, lastEntry.Access)
+	}
+	if isConnected := description.IsAccepted || !description.Remote.IsZero(); isConnected && description.ID.Process != int32(s.process) && s.transfers.open[description.ID] == nil {
+		release := accessTime{time: lastEntry.Time, access: uint32(lastEntry.Access)}
+		if count := len(s.unusedReleases); count == 0 || s.unusedReleases[count-1].accessTime != release {
+			s.unusedReleases = append(s.unusedReleases, unusedRelease{accessTime: release})
+		}
+		last := &s.unusedReleases[len(s.unusedReleases)-1]
+		last.descriptions = append(last.descriptions, description)
+		return
 	}
 	released := s.getEndpoint(description)
 	if released == nil {
@@ -280,7 +298,7 @@ func (e *endpoint) noteFailure(made *access.Access) {
 }
 
 func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access.Access) (err error) {
-	added, errno := transfer{time: made.Entry.Time, access: uint32(made.GetNumber()), kind: transferSend}, made.GetErrno()
+	added, errno := transfer{time: made.Entry.Time, access: uint32(made.GetNumber()), kind: transferSend, isUnfinished: made.Exit == nil}, made.GetErrno()
 	var ready accessTime
 	if !made.IsSend() {
 		switch flags := made.GetReceiveFlags(); {

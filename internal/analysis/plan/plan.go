@@ -231,24 +231,37 @@ func (l orderLog) newPlanPasses(selected []int, useInferred bool) (passes []*pla
 	return passes
 }
 
-// takeGates returns the gates by process that were found since the last call, or nil.
-func (p *planPass) takeGates() (gates [][]rankedGate) {
-	gates, p.gates = p.gates, nil
-	return gates
+// processGates are the gates that one pass has found for one process.
+type processGates struct {
+	process int
+	gates   []rankedGate
+}
+
+// takeGates returns the gates that were found since the last call. Most of many processes have none in a given pass.
+func (p *planPass) takeGates() (found []processGates) {
+	for process, gates := range p.gates {
+		if len(gates) > 0 {
+			found = append(found, processGates{process, gates})
+		}
+	}
+	p.gates = nil
+	return found
 }
 
 // mergeGates orders the gates of each process by their wait, and then by pass. It is a
 // counting sort, since the waits of a process are numbered densely.
-func mergeGates(byPass [][][]rankedGate, processCount int) [][]Gate {
-	merged := make([][]Gate, processCount)
+func mergeGates(byPass [][]processGates, processCount int) [][]Gate {
+	merged, byProcess := make([][]Gate, processCount), make([][][]rankedGate, processCount)
+	for _, pass := range byPass {
+		for _, found := range pass {
+			byProcess[found.process] = append(byProcess[found.process], found.gates)
+		}
+	}
 	parallel.RunForEach(processCount, func(process int) {
-		var lists [][]rankedGate
+		lists := byProcess[process]
 		firstWait, lastWait := uint32(math.MaxUint32), uint32(0)
-		for _, gates := range byPass {
-			if gates != nil && len(gates[process]) > 0 {
-				list := gates[process]
-				lists, firstWait, lastWait = append(lists, list), min(firstWait, list[0].waitCount), max(lastWait, list[len(list)-1].waitCount)
-			}
+		for _, list := range lists {
+			firstWait, lastWait = min(firstWait, list[0].waitCount), max(lastWait, list[len(list)-1].waitCount)
 		}
 		if lists == nil {
 			return
@@ -296,10 +309,10 @@ func (l orderLog) buildPlan(ctx context.Context, selected []int, useInferred boo
 		return nil, err
 	}
 	passes := l.newPlanPasses(selected, useInferred)
-	gates, failures := make([][][]rankedGate, len(passes)), make([]error, len(passes))
+	gates, failures := make([][]processGates, len(passes)), make([]error, len(passes))
 	parallel.RunForEach(len(passes), func(index int) {
 		failures[index] = l.runProjection(ctx, &passes[index].projection)
-		gates[index], passes[index] = passes[index].gates, nil
+		gates[index], passes[index] = passes[index].takeGates(), nil
 	})
 	if err := cmp.Or(failures...); err != nil {
 		return nil, err

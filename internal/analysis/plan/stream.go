@@ -143,7 +143,7 @@ type projectedPart struct {
 }
 
 func projectBlocks(passes []*planPass, blocks [][]byte) projectedPart {
-	gates, processCount := make([][][]rankedGate, len(passes)), len(passes[0].isSelected)
+	gates, processCount := make([][]processGates, len(passes)), len(passes[0].isSelected)
 	parallel.RunForEach(len(passes), func(index int) {
 		for _, block := range blocks {
 			passes[index].executeBlock(block)

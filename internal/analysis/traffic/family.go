@@ -79,38 +79,35 @@ func isShareable(description *descriptor.Description) bool {
 	return description.Path != "" && description.ID.Access != 0 && (description.Kind == descriptor.KindFile || description.Kind == descriptor.KindDirectory)
 }
 
-// loadShared reads each child for as long as it holds an inherited description, and then the
-// creators of the descriptions that a child used.
+// loadShared reads each child for as long as it holds an inherited description, and then all
+// holders of the descriptions that a child used.
 func (f *family) loadShared(ctx context.Context, resolver *Resolver) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isLoaded {
 		return nil
 	}
+	isUsed, err := f.findUsedDescriptions(ctx, resolver.source)
+	if err != nil {
+		return err
+	}
 	selected := map[int][]descriptor.ID{}
-	for _, member := range f.members[1:] {
-		table, err := resolver.source.NewStartTable(ctx, member)
+	for id := range isUsed {
+		selected[int(id.Process)] = append(selected[int(id.Process)], id)
+	}
+	for position := 1; position < len(f.members) && len(isUsed) > 0; position++ {
+		member := f.members[position]
+		inherited, err := listInherited(ctx, resolver.source, member)
 		if err != nil {
 			return err
 		}
-		for _, description := range table.All() {
-			if isShareable(description) {
-				selected[member] = append(selected[member], description.ID)
+		for _, id := range inherited {
+			if isUsed[id] {
+				selected[member] = append(selected[member], id)
 			}
 		}
 	}
 	usages := map[descriptor.ID][]*usage{}
-	if err := readUsages(ctx, resolver.source, selected, usages); err != nil {
-		return err
-	}
-	clear(selected)
-	for id, inheritors := range usages {
-		if slices.ContainsFunc(inheritors, func(used *usage) bool { return used.size > 0 || used.lockTime != 0 }) {
-			selected[int(id.Process)] = append(selected[int(id.Process)], id)
-		} else {
-			delete(usages, id)
-		}
-	}
 	if err := readUsages(ctx, resolver.source, selected, usages); err != nil {
 		return err
 	}
@@ -129,6 +126,52 @@ func (f *family) loadShared(ctx context.Context, resolver *Resolver) error {
 	}
 	f.isLoaded = scriptError == nil
 	return scriptError
+}
+
+// listInherited returns the shareable descriptions with which a child starts.
+func listInherited(ctx context.Context, source *access.Source, member int) (ids []descriptor.ID, _ error) {
+	table, err := source.NewStartTable(ctx, member)
+	if err != nil {
+		return nil, err
+	}
+	for _, description := range table.All() {
+		if isShareable(description) {
+			ids = append(ids, description.ID)
+		}
+	}
+	return ids, nil
+}
+
+// findUsedDescriptions returns those on which a child transferred bytes or called flock. It keeps nothing for the others.
+func (f *family) findUsedDescriptions(ctx context.Context, source *access.Source) (map[descriptor.ID]bool, error) {
+	var group errgroup.Group
+	var mutex sync.Mutex
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	isUsed := map[descriptor.ID]bool{}
+	for _, member := range f.members[1:] {
+		inherited, err := listInherited(ctx, source, member)
+		if err != nil {
+			return nil, errors.Join(err, group.Wait())
+		} else if len(inherited) == 0 {
+			continue
+		}
+		group.Go(func() error {
+			open := make(map[descriptor.ID]*usage, len(inherited))
+			for _, id := range inherited {
+				open[id] = &usage{process: member}
+			}
+			err := readProcessUsages(ctx, source, member, open)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for id, used := range open {
+				if used.size > 0 || used.lockTime != 0 {
+					isUsed[id] = true
+				}
+			}
+			return err
+		})
+	}
+	return isUsed, group.Wait()
 }
 
 func findLastHolder(users []*usage) lastHolder {

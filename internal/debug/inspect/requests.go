@@ -89,7 +89,7 @@ func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit
 	promptEnds := map[uint32]int64{} // by connection
 	return a.Index.ReadRequests(ctx, processIndex, func(request *traffic.Request) {
 		decoded.Request, decoded.Operations = request, request.Operations
-		if request.Connection.Channel.IsFile && isCodePath(string(request.Operations[0].Key)) {
+		if request.File.IsOrderOnly || request.Connection.Channel.IsFile && isCodePath(string(request.Operations[0].Key)) {
 			return
 		}
 		if request.IsOpaque && guessCommand(request.Request, &guessed[0]) || a.guessRefusedKey(request.Request, &guessed[0]) {

@@ -21,11 +21,13 @@ type Source struct {
 
 	mutex       sync.Mutex
 	startTables []*descriptor.Table // never modified once set
+	// lastTables has, by parent, the latest of those. Its children share one while its descriptors do not change.
+	lastTables map[int]*descriptor.Table
 }
 
 // NewSource returns a Source for log.
 func NewSource(log event.Log) *Source {
-	source := &Source{log: log}
+	source := &Source{log: log, lastTables: map[int]*descriptor.Table{}}
 	source.AddProcesses()
 	return source
 }
@@ -137,8 +139,11 @@ func (s *Source) getStartTable(processIndex int) *descriptor.Table {
 }
 
 func (s *Source) saveStartTable(childIndex int, parentTable *descriptor.Table) {
-	table := parentTable.Fork(childIndex, s.processes[childIndex].PID)
+	child := &s.processes[childIndex]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.startTables[childIndex] = table
+	if last := s.lastTables[child.Parent]; last == nil || !last.IsEquivalent(parentTable) {
+		s.lastTables[child.Parent] = parentTable.Fork(childIndex, child.PID)
+	}
+	s.startTables[childIndex] = s.lastTables[child.Parent]
 }

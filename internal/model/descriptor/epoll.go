@@ -28,6 +28,10 @@ func (l *interestList) clone() *interestList {
 	return &interestList{maps.Clone(l.byUserData), maps.Clone(l.userData)}
 }
 
+func (l *interestList) isEqual(other *interestList) bool {
+	return l == other || l != nil && other != nil && maps.Equal(l.byUserData, other.byUserData) && maps.Equal(l.userData, other.userData)
+}
+
 func (t *Table) applyEpollControl(entry *event.Event) {
 	const userDataOffset = 4 // in the packed struct epoll_event
 	epoll, number := t.getHandle(int(entry.Arguments[0])), int(entry.Arguments[2])

@@ -95,6 +95,16 @@ func (t *Table) Fork(childIndex int, childPID uint32) *Table {
 	return child
 }
 
+// IsEquivalent reports whether Fork returns equal tables for t and for other, a table of the same script.
+func (t *Table) IsEquivalent(other *Table) bool {
+	return t.workingDirectory == other.workingDirectory && t.controllingTerminal == other.controllingTerminal && slices.EqualFunc(t.slots, other.slots, func(first, second slot) bool {
+		if first.handle == nil || second.handle == nil {
+			return first == second
+		}
+		return first.isCloseOnExec == second.isCloseOnExec && first.handle.description == second.handle.description && first.handle.interests.isEqual(second.handle.interests)
+	})
+}
+
 // Clone returns an independent table of the same process, without OnRelease.
 func (t *Table) Clone() *Table {
 	clone := t.Fork(int(t.processIndex), t.pid)
