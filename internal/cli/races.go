@@ -38,11 +38,16 @@ func newRacesCommand() *cobra.Command {
 			if list.ProcessCount < len(run.selected) {
 				fmt.Fprintf(command.ErrOrStderr(), "Only the %d of %d processes near the failure were read; -p '*' reads all.\n", list.ProcessCount, len(run.selected))
 			}
+			for _, caveat := range list.Caveats {
+				fmt.Fprintln(command.ErrOrStderr(), caveat)
+			}
 			if list.ProtectedCount > 0 {
 				fmt.Fprintf(command.ErrOrStderr(), "A lock orders the conflicts on %s, which are therefore not listed.\n", display.FormatCount(list.ProtectedCount, "key", "keys"))
 			}
 			if list.RemainingCount > 0 {
 				fmt.Fprintf(command.ErrOrStderr(), "%s conflicts; see --limit.\n", display.FormatCount(list.RemainingCount, "more key has", "more keys have"))
+			} else if len(list.Races) == 0 && (len(list.Caveats) > 0 || list.ProcessCount < len(run.selected)) {
+				fmt.Fprintln(command.ErrOrStderr(), "The requests that were examined have no race.")
 			} else if len(list.Races) == 0 {
 				fmt.Fprintln(command.ErrOrStderr(), "No races were found in the decoded requests. 'reprise peers' and 'reprise ps' show what was not decoded or not recorded.\n"+threadsNotice)
 			}

@@ -57,7 +57,7 @@ func (e *Explainer) areSequential(first int, firstTime time.Time, second int, se
 		if processes[1] > processes[0] {
 			side = 1
 		}
-		start, end := e.GetTimeSpan(processes[side])
+		start, end := e.getLifetime(processes[side])
 		if spans[side][0] = start; end.After(spans[side][1]) { // a daemon outlives its parent
 			spans[side][1] = end
 		}
@@ -82,7 +82,7 @@ func (g *conflictGraph) isPipedInto(source, target *request) bool {
 	if source.id.Process == target.id.Process || parent == event.NoParent || parent != g.Processes[target.id.Process].Parent {
 		return false
 	}
-	_, end := g.GetTimeSpan(source.id.Process)
+	_, end := g.getLifetime(source.id.Process)
 	return end.Before(target.sendTime) && !slices.ContainsFunc(g.byScript[g.GetScriptIndex(parent)], func(other *request) bool {
 		return other.id.Process == source.id.Process && other.hasMutation()
 	})
@@ -129,10 +129,3 @@ func (e *Explainer) getActorName(subject, other *request) string {
 }
 
 func (e *Explainer) getScriptName(subject *request) string { return e.getActorName(subject, subject) }
-
-// haveOverlapped reports whether the script of an earlier request still ran when that of a later one started.
-func (e *Explainer) haveOverlapped(earlier, later *request) bool {
-	_, end := e.GetTimeSpan(e.GetScriptIndex(earlier.id.Process))
-	start, _ := e.GetTimeSpan(e.GetScriptIndex(later.id.Process))
-	return end.After(start) || earlier.sendTime.After(start)
-}

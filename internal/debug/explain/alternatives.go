@@ -40,10 +40,14 @@ func (e *Explainer) getProtocol(subject *request) string {
 	return ""
 }
 
+func (e *Explainer) isDatabaseRequest(subject *request) bool {
+	return slices.Contains([]string{"redis", "postgres", "mysql"}, e.getProtocol(subject))
+}
+
 // addSerialAlternatives adds what a read would have seen if the cycle that ends in write had not happened.
 func (g *conflictGraph) addSerialAlternatives(found *finding, read, write *operation) *finding {
 	if found.kind == LostUpdate {
-		before, _ := splitAt(g.listVersions(read), read.getStatePosition())
+		before, _ := g.splitAtState(g.listVersions(read), read)
 		writes := slices.DeleteFunc(slices.Clone(before), func(other *operation) bool { return !other.isWrite() || other.target != write.target })
 		if sum := g.sumIncrements(writes); sum != nil {
 			found.addAlternative(read, alternative{value: sum, restored: write})
@@ -300,9 +304,9 @@ func listFieldValues(subject *operation, value protocol.Value) map[string][]byte
 func (g *conflictGraph) findRecordedReply(subject *operation, other alternative) []byte {
 	var candidates []*operation
 	if other.restored != nil {
-		_, candidates = splitAt(g.listOverlapping(subject), other.restored.position-1)
+		_, candidates = g.splitAt(g.listOverlapping(subject), other.restored.position-1)
 	} else {
-		before, _ := splitAt(g.listOverlapping(subject), other.undone.position)
+		before, _ := g.splitAt(g.listOverlapping(subject), other.undone.position)
 		candidates = slices.Clone(before)
 		slices.Reverse(candidates)
 	}

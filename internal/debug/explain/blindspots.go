@@ -28,17 +28,31 @@ func (n *NextStep) FormatCommand(run string) string {
 	return strings.Join(words, " ")
 }
 
-// addBlindSpots names the scripts of an explanation and their gaps. Unless the cause is confirmed it also says what could not be seen.
+// addBlindSpots names the scripts of an explanation and their gaps. It also says what could not be seen or was not searched, if that can change the explanation.
 func (i *investigation) addBlindSpots(explanation *Explanation) {
 	i.addScripts(explanation)
-	if explanation.Cause != nil && explanation.Cause.Confidence == Confirmed {
+	isConfirmed := explanation.Cause != nil && explanation.Cause.Confidence == Confirmed
+	if isConfirmed && explanation.finding.isCycle {
 		return
+	} else if isConfirmed {
+		i.searchLimits &^= limitObservations | limitAncestors | limitExperiments
 	}
+	explanation.Caveats = append(explanation.Caveats, i.listLimitCaveats()...)
 	addCaveat := func(format string, arguments ...any) {
 		explanation.Caveats = append(explanation.Caveats, fmt.Sprintf(format, arguments...))
 	}
+	if i.readCount < len(i.Processes) {
+		addCaveat("Only %d of %d processes were read, those that edges or peers connect to the failure; history --key reads all.", i.readCount, len(i.Processes))
+	}
+	// A confirmed wait leaves open who caused it.
+	if isConfirmed && explanation.Cause.Kind != Timeout && explanation.Cause.Kind != LockWait {
+		return
+	}
 	if names := i.listUnrecordedPrograms(); len(names) > 0 {
 		addCaveat("These programs were not recorded, so their requests and any race among them are hidden: %s.", strings.Join(names, ", "))
+	}
+	if isConfirmed {
+		return
 	}
 	for _, component := range i.Index.ListComponents() {
 		statistics := component.Statistics
@@ -52,9 +66,6 @@ func (i *investigation) addBlindSpots(explanation *Explanation) {
 		addCaveat("%s created %s. Accesses to memory are not recorded, so a data race between its threads cannot be seen.",
 			i.GetProcessName(i.traces[index].id.Process), display.FormatCount(i.traces[index].threadCount, "thread", "threads"))
 	}
-	if i.readCount < len(i.Processes) {
-		addCaveat("Only %d of %d processes were read, those that edges or peers connect to the failure; history --key reads all.", i.readCount, len(i.Processes))
-	}
 	if i.trialProblem != "" {
 		addCaveat("An experiment could not run: %s.", i.trialProblem)
 	}
@@ -64,7 +75,7 @@ func (i *investigation) addBlindSpots(explanation *Explanation) {
 	name := i.Processes[i.failure.ID.Process].Name
 	if last := i.findLastRequest(); last != nil {
 		if read := findLast(last.operations, (*operation).isRead); read != nil && explanation.Cause == nil {
-			if before, _ := i.listNeighbors(read); !slices.ContainsFunc(before, (*operation).isWrite) {
+			if before, _ := i.listNeighbors(read); !slices.ContainsFunc(before, (*operation).isWrite) && i.findUnrelatedChange(read) == nil {
 				addCaveat("No recorded request wrote the state of %s that %s read last, so its writer is unknown.", i.formatKey(read), display.Escape(name))
 			}
 		}

@@ -203,7 +203,7 @@ func (g *conflictGraph) getSessionEnd(sent *request) time.Time {
 	if socket := g.findSocket(sent); socket != nil {
 		return socket.End
 	}
-	_, end := g.GetTimeSpan(sent.id.Process)
+	_, end := g.getLifetime(sent.id.Process)
 	return end
 }
 

@@ -70,6 +70,8 @@ type conflictRanker struct {
 	ranks   []uint8
 	// explanation is nil if the run passed.
 	explanation *Explanation
+	// examinedCount is the part of the shared budget of findRace that is used.
+	examinedCount int
 }
 
 func getRank(relevance string) uint8 { return uint8(slices.Index(relevanceOrder, relevance)) }

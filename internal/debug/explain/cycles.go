@@ -22,7 +22,8 @@ const maxSpanLength = 12
 func (g *conflictGraph) findOwnPrevious(last *operation, before []*operation) (own *operation, isForeign func(*operation) bool) {
 	findRelated := func(limit relation) *operation {
 		isRelated := func(other *operation) bool {
-			return (other.isWrite() || other.isRead() && !other.isImplicitRead()) && !other.isOnLock() && g.getRelation(other.request, last.request) <= limit
+			return (other.isWrite() || other.isRead() && !other.isImplicitRead()) && !other.isOnLock() && g.getRelation(other.request, last.request) <= limit &&
+				(!g.isAbandonedAttempt(other.request, last.request) || !last.isRejected())
 		}
 		// A check that a file exists, which mv makes, does not refresh its content.
 		return cmp.Or(findLast(before, func(other *operation) bool {
@@ -64,12 +65,12 @@ func (g *conflictGraph) findPooledRead(previous, last *operation, before []*oper
 }
 
 func (g *conflictGraph) findCycleOnOneFootprint(ctx context.Context, last *operation) *finding {
-	before, _ := splitAt(g.listVersions(last), last.getStatePosition())
+	before, _ := g.splitAtState(g.listVersions(last), last)
 	first, isForeign := g.findOwnPrevious(last, before)
 	if first == nil || last.Kind == protocol.KindPublish { // a message replaces nothing that its sender has received
 		return nil
 	}
-	_, between := splitAt(before, first.getStatePosition())
+	_, between := g.splitAtState(before, first)
 	// Two pages of a list overlap as sets, although the elements that they returned do not.
 	findMissing := func(other *operation) *operation {
 		if mayOverlap(other, first) || other.channelID != last.channelID {
@@ -95,7 +96,7 @@ func (g *conflictGraph) findCycleOnOneFootprint(ctx context.Context, last *opera
 		return g.newRereadCycle(first, other, last)
 	case first.isRead():
 		return g.newUpdateCycle(first, other, last)
-	case last.isRead() && !first.isCumulative() && (other.Kind != protocol.KindLock || !first.isRelease()) && !last.hasObserved(first) && !g.isRecordedBefore(ctx, first.request, other.request):
+	case last.isRead() && first.outcome == protocol.OutcomeAcknowledged && !first.isCumulative() && (other.Kind != protocol.KindLock || !first.isRelease()) && !last.hasObserved(first) && !g.isRecordedBefore(ctx, first.request, other.request):
 		return g.newOverwriteCycle(first, other, last)
 	default:
 		return nil
@@ -112,7 +113,7 @@ func (g *conflictGraph) findDiscardedAddition(reread, write *operation, before [
 	if lost == nil || !isForeign(lost) || lost.target != write.target || lost.Value.State != protocol.StateKnown {
 		return nil, nil
 	}
-	earlier, _ := splitAt(before, lost.position)
+	earlier, _ := g.splitAt(before, lost.position)
 	if base, _ = g.findOwnPrevious(write, earlier); base == nil || !base.isRead() || hasAllTokens(write.Value.Bytes, lost.Value.Bytes) || hasAllTokens(lost.Value.Bytes, write.Value.Bytes) {
 		return nil, nil
 	}
@@ -152,18 +153,18 @@ func (g *conflictGraph) newUpdateCycle(read, other, write *operation) *finding {
 		found = g.newCycle(CheckThenInsert, row, "%s checked %s and then inserted, but %s inserted %s in between.", name, g.formatTarget(read), otherName, g.formatKey(row))
 		found.addNote(other, "inserts first").addNote(write, "inserts too")
 	case write.isRejected() && other.Kind != protocol.KindDelete:
-		found = g.newCycle(WriteConflict, other, "%s changed %s after %s had read it, so %s's write was rejected.", otherName, g.formatKey(other), name, name)
+		found = g.newCycle(WriteConflict, other, "%s %s %s after %s had read it, so %s's write was rejected.", otherName, describeChange(other, read, "changed"), g.formatKey(other), name, name)
 		found.addNote(other, "changes it").addNote(write, "is rejected")
 	case write.Kind == protocol.KindWrite && !write.IsUncertain && (!read.IsWide() || write.isGuessed):
 		if other.outcome != protocol.OutcomeAcknowledged {
 			return nil
 		}
-		found = g.newCycle(LostUpdate, write, "%s overwrote %s's %s after a stale read.", name, otherName, g.formatKey(write))
+		found = g.newCycle(LostUpdate, write, "%s %s %s's %s after a stale read.", name, describeChange(other, write, "overwrote"), otherName, g.formatKey(write))
 		found.addNote(other, "lost write").addNote(write, "overwrites it")
 	case write.IsUncertain || write.Kind == protocol.KindCompareAndSet || write.Kind == protocol.KindLock: // the peer may have checked the condition again
 		return nil
 	default:
-		found = g.newCycle(CheckThenAct, other, "%s read %s, %s then changed it, and %s acted on the old state.", name, g.formatKey(other), otherName, name)
+		found = g.newCycle(CheckThenAct, other, "%s read %s, %s then %s it, and %s acted on the old state.", name, g.formatKey(other), otherName, describeChange(other, read, "changed"), name)
 		found.addNote(other, "changes it").addNote(write, "acts on the old state")
 	}
 	found.stale, found.lost, found.final = read, other, write
@@ -184,9 +185,9 @@ func (g *conflictGraph) newRereadCycle(first, other, last *operation) *finding {
 	if first.IsWide() && last.IsWide() {
 		kind = PhantomRead
 	}
-	found := g.newCycle(kind, other, "%s changed %s between two reads by %s.", otherName, g.formatKey(other), name)
+	found := g.newCycle(kind, other, "%s %s %s between two reads by %s.", otherName, describeChange(other, last, "changed"), g.formatKey(other), name)
 	if last.Value.State == protocol.StateAbsent && other.Kind == protocol.KindDelete {
-		found = g.newCycle(CheckThenAct, other, "%s found %s, but %s deleted it before %s used it.", name, g.formatKey(other), otherName, name)
+		found = g.newCycle(CheckThenAct, other, "%s found %s, but %s %s it before %s used it.", name, g.formatKey(other), otherName, describeChange(other, last, "deleted"), name)
 	}
 	later, _ := g.listActorRequests(last.request, maxSpanLength)
 	if index := slices.IndexFunc(later, func(own *request) bool {
@@ -195,7 +196,7 @@ func (g *conflictGraph) newRereadCycle(first, other, last *operation) *finding {
 		})
 	}); index >= 0 {
 		found.kind, found.notes[later[index]] = CheckThenAct, "acts on the old state"
-		found.description = fmt.Sprintf("%s read %s, %s then changed it, and %s acted on the old state with %s.", name, g.formatKey(other), otherName, name, later[index].formatSent())
+		found.description = fmt.Sprintf("%s read %s, %s then %s it, and %s acted on the old state with %s.", name, g.formatKey(other), otherName, describeChange(other, last, "changed"), name, later[index].formatSent())
 	}
 	found.addAlternative(last, alternative{undone: other, isExact: true})
 	return found.addNote(first, "first read").addNote(other, "changes it").addNote(last, "second read")
@@ -204,9 +205,9 @@ func (g *conflictGraph) newRereadCycle(first, other, last *operation) *finding {
 // newOverwriteCycle names: A writes, B writes, A reads.
 func (g *conflictGraph) newOverwriteCycle(own, other, read *operation) *finding {
 	name, otherName := g.getActorName(read.request, other.request), g.getActorName(other.request, read.request)
-	found := g.newCycle(OverwrittenWrite, own, "%s overwrote %s's %s before %s read it back.", otherName, name, g.formatKey(own), name)
+	found := g.newCycle(OverwrittenWrite, own, "%s %s %s's %s before %s read it back.", otherName, describeChange(other, read, "overwrote"), name, g.formatKey(own), name)
 	if other.Kind == protocol.KindDelete {
-		found.description = fmt.Sprintf("%s deleted %s's %s before %s used it again.", otherName, name, g.formatKey(own), name)
+		found.description = fmt.Sprintf("%s %s %s's %s before %s used it again.", otherName, describeChange(other, read, "deleted"), name, g.formatKey(own), name)
 	}
 	if read.channelID != own.channelID {
 		found.description += " The value reached " + name + " through two hidden components, as " + g.formatKey(read) + "."
@@ -337,4 +338,16 @@ func isCopiedInto(read, write *operation) bool {
 		written = getBody(write.sent)
 	}
 	return len(value) >= minValueSize && containsWord(string(written), string(value))
+}
+
+// findRacingChildren matches two concurrent children of a script that both replaced a value, which the script read after they had ended. It may return nil.
+func (g *conflictGraph) findRacingChildren(ctx context.Context, read, write *operation, before []*operation) *finding {
+	rival := findLast(before, func(other *operation) bool { return other.isWrite() && !g.isSameActor(other.request, write.request) })
+	if rival == nil || !write.isBlindWrite() || rival.target != write.target || !read.hasMissed(rival) || g.getRelation(rival.request, read.request) != sequentialProcesses ||
+		g.isSynchronized(ctx, rival.request, write.request) {
+		return nil
+	}
+	found := g.newFinding(OverwrittenWrite, write, "%s overwrote %s's %s, and nothing orders those two writes.", g.getActorName(write.request, rival.request),
+		g.getActorName(rival.request, write.request), g.formatKey(write))
+	return found.addAlternative(read, alternative{restored: rival, undone: write, isExact: true}).addNote(rival, "lost write").addNote(write, "overwrites it")
 }

@@ -88,6 +88,7 @@ func (i *investigation) addEarlierDelay(known []*finding) []*finding {
 	}
 	delay.description = fmt.Sprintf("%s ran out of time %s after the end of a longer wait.%s", i.GetProcessName(i.failure.ID.Process), i.describeDuration(waited.end, i.failure.Time), delay.description)
 	delay.fault, delay.isLast, delay.isNamed, delay.isUnattributed = &fault{id: i.failure.ID, time: i.failure.Time, text: delay.description}, true, true, true
+	delay.isDeadline = true
 	return append(known, delay)
 }
 

@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/model/display"
 )
@@ -36,7 +38,7 @@ func (g *conflictGraph) listCopies(subject *operation) (copies []*operation) {
 			continue
 		}
 		for channelID, writes := range g.writesByTarget[subject.target[offset:]] {
-			if before, _ := splitAt(writes, subject.position); channelID != subject.channelID {
+			if before, _ := g.splitAt(writes, subject.position); channelID != subject.channelID {
 				copies = append(copies, before...)
 			}
 		}
@@ -76,7 +78,7 @@ func (g *conflictGraph) listFindings(ctx context.Context, observed *operation) [
 // A write that replaces the value without having read it erases whatever came before.
 func (g *conflictGraph) listVisibleAnomalies(ctx context.Context, read *operation) (anomalies []*finding) {
 	const maxWriteCount = 200
-	before, _ := splitAt(g.listVersions(read), read.getStatePosition())
+	before, _ := g.splitAtState(g.listVersions(read), read)
 	writeCount := 0
 	for _, write := range slices.Backward(before) {
 		// Nothing ties a missing key to another actor's request whose footprint is unknown.
@@ -143,27 +145,49 @@ func (g *conflictGraph) haveCommonToken(claim, action *request) bool {
 
 // findObservedWrite matches a write-read dependency: B writes, and A reads that state.
 func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) *finding {
-	before, after := splitAt(g.listVersions(read), read.getStatePosition())
+	before, after := g.splitAtState(g.listVersions(read), read)
 	write := findLast(before, func(other *operation) bool { return other.isWrite() && !read.ignoresUpdate(other) })
-	if write == nil || g.isSameActor(write.request, read.request) || read.hasMissed(write) {
+	if write == nil || read.hasMissed(write) {
 		return nil
+	} else if g.isSameActor(write.request, read.request) {
+		return g.findRacingChildren(ctx, read, write, before)
 	}
 	reader, writer := g.getActorName(read.request, write.request), g.getActorName(write.request, read.request)
-	found := g.newFinding(ObservedWrite, write, "%s %s %s, and %s read that state.", writer, map[bool]string{false: "wrote", true: "deleted"}[write.Kind == protocol.KindDelete], g.formatKey(write), reader)
+	verb := map[bool]string{false: "wrote", true: "deleted"}[write.Kind == protocol.KindDelete]
+	found := g.newFinding(ObservedWrite, write, "%s %s %s, and %s read that state.", writer, verb, g.formatKey(write), reader)
+	if !write.isCertainWriteOf(read) {
+		found.description = fmt.Sprintf("%s sent %s to %s, which may have changed what %s then read.", writer, write.formatSent(), display.Escape(write.channel), reader)
+	}
 	found.addAlternative(read, alternative{undone: write, isExact: true}).addNote(write, "sets the value").addNote(read, "reads "+writer+"'s value").lost = write
-	switch next := findFirst(after, (*operation).isWrite); {
+	rival := findLast(before, func(other *operation) bool { return other.isWrite() && !g.isSameActor(other.request, write.request) })
+	hasRival := rival != nil && !g.isSameActor(rival.request, read.request) && g.haveOverlapped(rival.request, write.request) && !g.isSynchronized(ctx, rival.request, write.request)
+	// A fixed order of these two requests excludes a race only if no other write could have come between them.
+	next, conclusion := findFirst(after, (*operation).isWrite), ", so this is no race."
+	if hasRival || next != nil && !g.isSameActor(next.request, read.request) && g.haveOverlapped(read.request, next.request) && !g.isSynchronized(ctx, read.request, next.request) {
+		conclusion = "."
+	}
+	switch {
 	case !g.haveOverlapped(write.request, read.request):
 		found.isOrdered = true
-		found.description += fmt.Sprintf(" %s had ended before %s started, so this is no race.", writer, reader)
+		found.description += fmt.Sprintf(" %s had ended before %s started%s", writer, reader, conclusion)
 	case g.isRecordedBefore(ctx, write.request, read.request):
 		found.isOrdered = true
-		found.description += " The scripts' own messages order the two, so this is no race."
+		found.description += " The scripts' own messages order the two" + conclusion
 	case next != nil && g.isSameActor(next.request, write.request) && (!write.isCumulative() || write.Kind == protocol.KindDelete) && !g.isProtected(write.request, read.request):
 		found = g.newCycle(IntermediateRead, write, "%s read %s in the middle of %s's update.", reader, g.formatKey(write), writer)
 		found.addAlternative(read, alternative{restored: g.findFinalWrite(next), isExact: true}).addAlternative(read, alternative{undone: write})
 		found.addNote(write, "begins the update").addNote(read, "reads the intermediate state").addNote(next, "continues the update")
 	default:
-		found.description += " Nothing orders the two, so the read could have come first."
+		if message := g.findHandoff(write.request, read.request, infer.RuleMessage); message != nil {
+			found.isOrdered, found.notes[message] = true, "waits for the message"
+			found.description += fmt.Sprintf(" The message that %s received with %s orders the two%s", reader, message.formatSent(), conclusion)
+		} else if flag := g.findHandoff(write.request, read.request, infer.RuleWriteRead); flag != nil {
+			found.description += fmt.Sprintf(" Nothing orders the two, unless %s waited for the result of %s.", reader, flag.formatSent())
+		} else if writerProcess, readerProcess := getProcesses(write.request, read.request); writerProcess == readerProcess {
+			found.description += " Nothing orders the two, unless the threads synchronize in memory."
+		} else {
+			found.description += " Nothing orders the two, so the read could have come first."
+		}
 	}
 	if _, later := g.listActorRequests(write.request, maxSpanLength); found.kind == ObservedWrite && !slices.ContainsFunc(later, func(own *request) bool { return own.channelID == write.channelID && own.hasMutation() }) {
 		if index := slices.IndexFunc(later, func(own *request) bool {
@@ -176,10 +200,13 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 			found.notes[later[index]] = "fails"
 		}
 	}
-	if rival := findLast(before, func(other *operation) bool { return other.isWrite() && !g.isSameActor(other.request, write.request) }); rival != nil && found.kind == ObservedWrite &&
-		!g.isSameActor(rival.request, read.request) && g.haveOverlapped(rival.request, write.request) && !g.isRecordedBefore(ctx, rival.request, write.request) {
-		found.description += fmt.Sprintf(" %s had written it before %s did, and nothing orders those two writes.", g.getActorName(rival.request, write.request), writer)
-		if found.addNote(rival, "writes first"); write.Kind == protocol.KindDelete && rival.Kind != protocol.KindDelete {
+	if hasRival && found.kind == ObservedWrite {
+		written := "it before " + writer + " did"
+		if rival.target != write.target && (!write.IsWide() || write.IsUncertain) {
+			written = g.formatTarget(rival) + " before that"
+		}
+		found.description += fmt.Sprintf(" %s had written %s, and nothing orders those two writes.", g.getActorName(rival.request, write.request), written)
+		if found.addNote(rival, "writes first"); write.Kind == protocol.KindDelete && rival.Kind != protocol.KindDelete && mayOverlap(rival, write) {
 			found.kind = OverwrittenWrite
 		}
 	}
@@ -204,7 +231,7 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 	if !read.isRead() || read.IsWide() {
 		return nil
 	}
-	before, _ := splitAt(g.listOverlapping(read), read.position)
+	before, _ := g.splitAt(g.listOverlapping(read), read.position)
 	previous := findLast(before, func(other *operation) bool {
 		return other.isWrite() || other.isRead() && other.target == read.target && !other.isRejected() && !read.isGuessed && (!other.hasEqualValue(read) || other.MayBeStale)
 	})
@@ -220,29 +247,67 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 		previous = getMainOperation(read.missedWrite)
 	}
 	// An insert without column names has no key, but its text has the one that was not found.
-	isAfterSnapshot := previous != nil && read.IsSnapshotRead && previous.position > read.getStatePosition() && previous.isInsert() && !g.isSameActor(previous.request, read.request) &&
+	isAfterSnapshot := previous != nil && read.IsSnapshotRead && previous.position >= read.getStatePosition() && previous.isInsert() && !g.isSameActor(previous.request, read.request) &&
 		read.Value.State == protocol.StateAbsent && countTokens(previous.request, listTokens(read.Key)) > 0
 	if previous == nil || previous.outcome != protocol.OutcomeAcknowledged || !read.hasMissed(previous) && !isAfterSnapshot && !isStale || previous.isRead() && (read.isGuessed || read.isFile) {
 		return nil
 	}
 	reader := g.getActorName(read.request, previous.request)
 	var found *finding
-	switch {
-	case previous.isWrite() && (previous.channelID != read.channelID || read.MayBeStale || read.IsSnapshotRead || isStale):
+	isOutsideSnapshot := read.IsSnapshotRead && (previous.position >= read.getStatePosition() || previous.replyTime.After(g.requests[read.getStatePosition()].sendTime))
+	switch state, setter := g.findExpiry(read, read.position, read.getEndTime()); {
+	case previous.channelID != read.channelID && !isStale && !g.isCopyOf(read, previous):
+		// Devices of one kind have the same keys and share no state. Two databases with one key more often do.
+		kind := UnexpectedValue
+		if g.isDatabaseRequest(read.request) && (read.server.ID == "" || previous.server.ID == "") {
+			kind = StaleRead
+		}
+		found = g.newFinding(kind, read, "%s read %s, but %s had written it to %s. Either %s never got that change, or it is a replica or cache that lagged.",
+			reader, g.formatKey(read), g.getActorName(previous.request, read.request), display.Escape(previous.channel), display.Escape(read.channel))
+		found.addNote(previous, "writes to another peer").addNote(read, "lacks the change").doubt = "The recording does not show whether the two peers share state."
+	case previous.isWrite() && (previous.channelID != read.channelID || read.MayBeStale || isOutsideSnapshot || isStale):
 		found = g.newFinding(StaleRead, read, "%s read %s from a replica, cache or snapshot that lacked %s's write to %s.",
 			reader, g.formatKey(read), g.getActorName(previous.request, read.request), display.Escape(previous.channel))
 		found.addNote(previous, "acknowledged write").addNote(read, "stale read")
-	case read.Value.State == protocol.StateAbsent && slices.ContainsFunc(before, func(other *operation) bool { return other.Expires || other.Kind == protocol.KindExpire }):
+	case read.Value.State == protocol.StateAbsent && state != expiryImpossible:
 		found = g.newFinding(UnexpectedValue, read, "%s had a time to live, and had expired when %s read it.", g.formatKey(read), reader)
+		if state == expiryPossible {
+			found.description, found.doubt = strings.Replace(found.description, "and had expired", "and may have expired", 1), "The recording does not show when it was to expire."
+		}
+		g.addForeignTimeToLive(found, setter, previous)
 		found.addNote(previous, "last value").addNote(read, "finds nothing")
 	default:
 		if found = g.findHiddenWrite(previous, read); found != nil {
 			break
 		}
 		found = g.newFinding(ExternalWrite, read, "%s changed before %s read it, and no recorded request changed it.", g.formatKey(read), reader)
+		if change := g.findUnrelatedChange(read); change != nil && change.position > previous.position {
+			found.description = fmt.Sprintf("%s changed before %s read it. %s", g.formatKey(read), reader, g.describeMissingWriter(read))
+			found.notes[change] = "may change it"
+		}
 		found.addNote(previous, "last known value").addNote(read, "reads another value")
 	}
 	return found.addAlternative(read, alternative{restored: previous, isExact: true})
+}
+
+// isCopyOf reports whether the recording shows that the peer of read copies the state of the peer of write:
+// it says so, or one of its values changed to what had been written to that peer.
+func (g *conflictGraph) isCopyOf(read, write *operation) bool {
+	lastReads := map[string]*operation{}
+	for _, other := range g.requests {
+		if other.channelID != read.channelID {
+			continue
+		} else if other.server.IsReplica || other.server.ID != "" && other.server.ID == write.server.ID {
+			return true
+		}
+		for _, own := range other.operations {
+			if last := lastReads[own.target]; last != nil && own.hasMissed(last) && slices.ContainsFunc(g.writesByTarget[own.target][write.channelID], own.hasObserved) {
+				return true
+			}
+			lastReads[own.target] = own
+		}
+	}
+	return read.MayBeStale
 }
 
 // findLaterWrite matches a read-write dependency: A reads, and B then writes with nothing recorded between them.
@@ -250,7 +315,7 @@ func (g *conflictGraph) findLaterWrite(ctx context.Context, read *operation) *fi
 	_, after := g.listNeighbors(read)
 	write := findFirst(after, func(other *operation) bool { return other.isWrite() && !read.ignoresUpdate(other) })
 	if !read.isRead() || write == nil || g.isSameActor(write.request, read.request) || read.hasObserved(write) || read.isBlocking && write.getEndTime().Before(read.replyTime) ||
-		write.hasUnknownFootprint() && write.outcome != protocol.OutcomeAcknowledged || g.isRecordedBefore(ctx, read.request, write.request) {
+		write.hasUnknownFootprint() && write.outcome != protocol.OutcomeAcknowledged || g.isSynchronized(ctx, read.request, write.request) {
 		return nil
 	}
 	reader, writer := g.getActorName(read.request, write.request), g.getActorName(write.request, read.request)
@@ -335,7 +400,7 @@ func (g *conflictGraph) findMessageRace(ctx context.Context, receive *operation)
 	if second := findLast(before, isAddition); second != nil && receive.isRead() {
 		if first := findLast(before, func(other *operation) bool {
 			return isAddition(other) && !g.isSameActor(other.request, second.request) && !bytes.Equal(other.Value.Bytes, second.Value.Bytes)
-		}); first != nil && !g.isRecordedBefore(ctx, first.request, second.request) {
+		}); first != nil && !g.isSynchronized(ctx, first.request, second.request) {
 			found := g.newFinding(Reordering, receive, "%s added to %s before %s did, and nothing orders the two.",
 				g.getActorName(first.request, second.request), g.formatKey(receive), g.getActorName(second.request, first.request))
 			return found.addAlternative(receive, alternative{restored: second, undone: first, isSwap: true, isExact: true}).addNote(first, "arrives first").addNote(second, "arrives second")
@@ -364,7 +429,7 @@ func (g *conflictGraph) findReordering(ctx context.Context, pop *operation, oper
 	if push == nil {
 		return nil
 	}
-	before, after := splitAt(operations, push.position)
+	before, after := g.splitAt(operations, push.position)
 	isRival := func(other *operation) bool {
 		return other.Kind == protocol.KindPush && !g.isSameActor(other.request, push.request) && !bytes.Equal(other.Value.Bytes, pop.Value.Bytes)
 	}
@@ -374,7 +439,7 @@ func (g *conflictGraph) findReordering(ctx context.Context, pop *operation, oper
 		rival = findLast(before, isRival)
 		first, second = rival, push
 	}
-	if rival == nil || g.isRecordedBefore(ctx, first.request, second.request) {
+	if rival == nil || g.isSynchronized(ctx, first.request, second.request) {
 		return nil
 	}
 	found := g.newFinding(Reordering, pop, "%s pushed to %s before %s did, and nothing orders the two. %s received %s's element.", g.getActorName(first.request, second.request),

@@ -15,12 +15,15 @@ import (
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 )
 
 // Difference is a key whose requests were ordered or answered differently in two runs.
 type Difference struct {
 	// Key is raw. It has # for each identifier if the runs used different ones.
 	Key string `json:"key"`
+	// Channel is the raw name of the component, if a run has the key on several.
+	Channel string `json:"channel,omitempty"`
 	// IsCause marks the key of the explanation of a run's failure.
 	IsCause bool `json:"cause"`
 	// First and Second are each run's requests from shortly before the difference.
@@ -43,7 +46,16 @@ type diffSide struct {
 	explanation *Explanation // nil if the run passed
 	// notes holds those of the steps of the cause.
 	notes  map[causal.AccessID]string
-	groups map[string][]*request
+	groups map[groupKey][]*request
+	// hasKey and hasChannel hold the parts of the keys of groups.
+	hasKey, hasChannel map[string]bool
+}
+
+// groupKey names a key of one component.
+type groupKey struct{ key, channel string }
+
+func compareGroupKeys(a, b groupKey) int {
+	return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.channel, b.channel))
 }
 
 // CompareRuns compares the order and outcome of the requests on each key, and ignores
@@ -70,9 +82,13 @@ func CompareRuns(ctx context.Context, first, second *Explainer, scripts []string
 	}
 	firstSteps, secondSteps := sides[0].groupSteps(sides[1]), sides[1].groupSteps(sides[0])
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(firstSteps)), maps.Keys(secondSteps))
-	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
+	slices.SortFunc(keys, compareGroupKeys)
+	keys = slices.Compact(keys)
+	for index, key := range keys {
 		if difference := compareSteps(sides, firstSteps[key], secondSteps[key]); difference != nil {
-			difference.Key = key
+			if difference.Key = key.key; index > 0 && keys[index-1].key == key.key || index+1 < len(keys) && keys[index+1].key == key.key {
+				difference.Channel = slices.Concat(difference.First, difference.Second)[0].Channel
+			}
 			comparison.Differences = append(comparison.Differences, *difference)
 		}
 	}
@@ -145,10 +161,10 @@ func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 	if err != nil {
 		return err
 	}
-	s.groups = map[string][]*request{}
+	s.groups, s.hasKey, s.hasChannel = map[groupKey][]*request{}, map[string]bool{}, map[string]bool{}
 	for _, current := range graph.requests {
 		for _, key := range graph.listGroupKeys(current) {
-			s.groups[key] = append(s.groups[key], current)
+			s.groups[key], s.hasKey[key.key], s.hasChannel[key.channel] = append(s.groups[key], current), true, true
 		}
 	}
 	return nil
@@ -156,16 +172,18 @@ func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 
 // listGroupKeys returns the keys under which a request is compared. A read of a key that another component copies
 // belongs to the original, and a failed request without a key to its component.
-func (g *conflictGraph) listGroupKeys(subject *request) (keys []string) {
+func (g *conflictGraph) listGroupKeys(subject *request) (keys []groupKey) {
 	if !subject.isFile && !g.IsHidden[subject.channelID] {
 		return nil
 	} else if len(subject.operations) == 0 && subject.outcome != protocol.OutcomeAcknowledged {
-		return []string{subject.channel}
+		return []groupKey{{subject.channel, subject.channel}}
 	}
 	for _, own := range subject.operations {
-		key := own.target
-		if own.isRead() && len(g.writesByTarget[key][own.channelID]) == 0 {
-			key = cmp.Or(findLast(g.listCopies(own), own.hasObserved), own).target
+		key := groupKey{own.target, own.channel}
+		if own.isRead() && len(g.writesByTarget[own.target][own.channelID]) == 0 {
+			if source := findLast(g.listCopies(own), own.hasObserved); source != nil && source.target != own.target {
+				key = groupKey{source.target, source.channel}
+			}
 		}
 		if own.Extent != protocol.ExtentDescendants && !own.IsIndirect && !own.isBookkeeping() && !slices.Contains(keys, key) {
 			keys = append(keys, key)
@@ -174,18 +192,24 @@ func (g *conflictGraph) listGroupKeys(subject *request) (keys []string) {
 	return keys
 }
 
-// groupSteps returns the requests of each key. Keys that the other run lacks are grouped
-// under their name without identifiers.
-func (s *diffSide) groupSteps(other *diffSide) map[string][]*request {
+// groupSteps returns the requests of each key. Keys that the other run lacks are grouped under their name without
+// identifiers. The components of a key that the other run lacks are numbered in order of first use.
+func (s *diffSide) groupSteps(other *diffSide) map[groupKey][]*request {
 	identifier := regexp.MustCompile(`[[:alnum:]]*[0-9][[:alnum:]]*`)
-	keys := slices.SortedFunc(maps.Keys(s.groups), func(a, b string) int {
-		return cmp.Or(s.groups[a][0].sendTime.Compare(s.groups[b][0].sendTime), cmp.Compare(a, b))
+	keys := slices.SortedFunc(maps.Keys(s.groups), func(a, b groupKey) int {
+		return cmp.Or(s.groups[a][0].sendTime.Compare(s.groups[b][0].sendTime), compareGroupKeys(a, b))
 	})
-	requestsByKey := map[string][]*request{}
+	requestsByKey, channelsByKey := map[groupKey][]*request{}, map[string][]string{}
 	for _, key := range keys {
 		name := key
-		if other.groups[key] == nil {
-			name = identifier.ReplaceAllString(key, "#")
+		if !other.hasKey[key.key] {
+			name.key = identifier.ReplaceAllString(key.key, "#")
+		}
+		if !other.hasChannel[key.channel] {
+			if !slices.Contains(channelsByKey[name.key], key.channel) {
+				channelsByKey[name.key] = append(channelsByKey[name.key], key.channel)
+			}
+			name.channel = fmt.Sprint("#", slices.Index(channelsByKey[name.key], key.channel))
 		}
 		requestsByKey[name] = append(requestsByKey[name], s.groups[key]...)
 	}
@@ -194,33 +218,58 @@ func (s *diffSide) groupSteps(other *diffSide) map[string][]*request {
 
 // requestLabel is what is compared of a request.
 type requestLabel struct {
-	script     string
-	outcome    protocol.Outcome
-	isMutation bool
+	script  string
+	outcome protocol.Outcome
+	// isRefused is also true for a condition that failed and for HTTP 404, which are acknowledged reads.
+	isMutation, isRefused bool
+	// inversionCount is the result of countInversions.
+	inversionCount int
+}
+
+// countInversions counts the last mutations among earlier that were made by children or threads of the script of subject which started after its
+// own and ran at the same time. That describes their order without their numbers, which differ between runs.
+func (e *Explainer) countInversions(earlier []*request, subject *request) (count int) {
+	for _, other := range earlier[max(len(earlier)-maxSpanLength, 0):] {
+		process, otherProcess := getProcesses(subject, other)
+		if e.GetScriptIndex(process) == e.GetScriptIndex(otherProcess) && !e.isSameActor(subject, other) &&
+			cmp.Or(slices.Compare(e.listForkAccesses(otherProcess), e.listForkAccesses(process)), cmp.Compare(other.thread, subject.thread)) > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// listForkAccesses returns the accesses that created a process and its ancestors, outermost first.
+func (e *Explainer) listForkAccesses(processIndex int) []uint64 {
+	if process := &e.Processes[processIndex]; process.Parent != event.NoParent {
+		return append(e.listForkAccesses(process.Parent), process.ForkAccess)
+	}
+	return nil
 }
 
 // phase is one mutation, or the reads between two mutations, whose order does not matter.
 type phase struct {
-	// labels is sorted, and has no duplicates.
-	labels []requestLabel
+	labels map[requestLabel]bool
 	// start and end are indexes into the requests of the key.
 	start, end int
 }
 
 func (s *diffSide) splitPhases(requests []*request) []phase {
 	var phases []phase
+	var mutations []*request
 	for start, end := 0, 1; start < len(requests); start, end = end, end+1 {
 		for !requests[start].hasMutation() && end < len(requests) && !requests[end].hasMutation() {
 			end++
 		}
-		var labels []requestLabel
+		labels := map[requestLabel]bool{}
 		for _, request := range requests[start:end] {
-			labels = append(labels, requestLabel{s.Processes[s.GetScriptIndex(request.id.Process)].Name, request.outcome, request.hasMutation()})
+			labels[requestLabel{s.Processes[s.GetScriptIndex(request.id.Process)].Name, request.outcome, request.hasMutation(),
+				request.isRefused() || request.isNotFound(), s.countInversions(mutations, request)}] = true
 		}
-		slices.SortFunc(labels, func(a, b requestLabel) int {
-			return cmp.Or(cmp.Compare(a.script, b.script), cmp.Compare(a.outcome, b.outcome))
-		})
-		phases = append(phases, phase{slices.Compact(labels), start, end})
+		if requests[start].hasMutation() {
+			mutations = append(mutations, requests[start])
+		}
+		phases = append(phases, phase{labels, start, end})
 	}
 	return phases
 }
@@ -231,7 +280,7 @@ func compareSteps(sides [2]*diffSide, firstRequests, secondRequests []*request) 
 	requests := [2][]*request{firstRequests, secondRequests}
 	phases := [2][]phase{sides[0].splitPhases(firstRequests), sides[1].splitPhases(secondRequests)}
 	equalCount := 0
-	for equalCount < min(len(phases[0]), len(phases[1])) && slices.Equal(phases[0][equalCount].labels, phases[1][equalCount].labels) {
+	for equalCount < min(len(phases[0]), len(phases[1])) && maps.Equal(phases[0][equalCount].labels, phases[1][equalCount].labels) {
 		equalCount++
 	}
 	if equalCount == max(len(phases[0]), len(phases[1])) {
@@ -269,7 +318,11 @@ func (e *Explainer) WriteComparison(output io.Writer, comparison *Comparison, ru
 			break
 		}
 		suffix := map[bool]string{true: " (probable cause of the failure)"}[difference.IsCause]
-		fmt.Fprintf(output, "\nThe requests on %s differ%s:\n", e.Formatter.FormatText(difference.Key), suffix)
+		subject := e.Formatter.FormatText(difference.Key)
+		if difference.Channel != "" {
+			subject += " at " + display.Escape(difference.Channel)
+		}
+		fmt.Fprintf(output, "\nThe requests on %s differ%s:\n", subject, suffix)
 		for side, steps := range [][]*Step{difference.First, difference.Second} {
 			fmt.Fprintf(output, "  %s:%s\n", display.Escape(runNames[side]), map[bool]string{true: " none"}[len(steps) == 0])
 			table := display.NewTable(output)

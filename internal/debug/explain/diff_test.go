@@ -1,6 +1,8 @@
 package explain
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"reprise/internal/debug/inspecttest"
@@ -30,5 +32,41 @@ func TestDiffIgnoresIdentifiersValuesAndTheOrderOfReads(t *testing.T) {
 	}
 	if differences := inspecttest.RequireValue(CompareRuns(t.Context(), newRun("job:18", true, true), good, nil)).Differences; len(differences) != 1 || differences[0].Key != "job:#" {
 		t.Errorf("differences are %+v, expected one on job:#", differences)
+	}
+}
+
+func TestDiffComparesEachDeviceAndEachChild(t *testing.T) {
+	for name, addEvents := range map[string]func(a inspecttest.Client, isSecondRun bool){
+		"device of a write": func(a inspecttest.Client, isSecondRun bool) {
+			connectDevices(a, 5000)
+			sendHTTP(a, firstDevice, putNew, newReply)
+			sendHTTP(a, map[bool]int{false: firstDevice, true: secondDevice}[isSecondRun], putNew, newReply)
+		},
+		"status of a read": func(a inspecttest.Client, isSecondRun bool) {
+			connectDevices(a, 5000)
+			sendHTTP(a, firstDevice, getPort, map[bool]string{false: "404", true: newReply}[isSecondRun])
+		},
+		"order of children": func(a inspecttest.Client, isSecondRun bool) {
+			var children []inspecttest.Client
+			for index := range 2 {
+				child := a.ForkChild().CloseDescriptor(inspecttest.StoreDescriptor).ConnectSocket(inspecttest.StoreDescriptor, fmt.Sprint("10.0.0.1:", 5000+index), inspecttest.StoreAddress)
+				children = append(children, inspecttest.Client{Process: child})
+			}
+			if isSecondRun {
+				slices.Reverse(children)
+			}
+			children[0].WriteKey("port", "up")
+			children[1].WriteKey("port", "down")
+		},
+	} {
+		countDifferences := func(isSecondRun bool) int {
+			logs := [2]*eventtest.Log{eventtest.NewLog(), eventtest.NewLog()}
+			addEvents(inspecttest.AddClient(logs[0], "a"), false)
+			addEvents(inspecttest.AddClient(logs[1], "a"), isSecondRun)
+			return len(inspecttest.RequireValue(CompareRuns(t.Context(), newTestExplainer(t, logs[0]), newTestExplainer(t, logs[1]), nil)).Differences)
+		}
+		if equalCount, changedCount := countDifferences(false), countDifferences(true); equalCount != 0 || changedCount == 0 {
+			t.Errorf("%s: equal runs have %d differences, and different runs %d", name, equalCount, changedCount)
+		}
 	}
 }

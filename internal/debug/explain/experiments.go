@@ -42,7 +42,10 @@ func (i *investigation) runExperiments(ctx context.Context, findings []*finding)
 		return i.Processes[found.getTrialStart().Process].EventCount > maxQuickEventCount
 	})
 	if isLong {
-		findings = findings[:min(len(findings), maxSeriesLength)]
+		if len(findings) > maxSeriesLength {
+			findings = findings[:maxSeriesLength]
+			i.addSearchLimit(limitExperiments)
+		}
 		for _, found := range findings {
 			start := found.getTrialStart()
 			i.commonStarts[start.Process] = min(start.Number, cmp.Or(i.commonStarts[start.Process], start.Number))
@@ -96,6 +99,14 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 	isInformative := found.fault != nil || !found.isCycle || isFaithful(found.subject) || isAggregate(found.subject)
 	try := func(changes counterfactual.Changes, isExact bool) (isDone bool) {
 		outcome := i.runChange(ctx, found.getTrialStart(), changes)
+		if outcome.isErrorIgnored && isExact && found.fault != nil && !found.fault.isWait && !i.isMissedByLaterRead(found.fault.request) && !i.isFollowedByWork(found.fault.id.Process, found.fault.time) {
+			found.effect, found.isRefuted, found.isIgnored = effectNone, true, true
+			return true
+		}
+		// A made-up reply to a query may lack what the script needs, so the same failure does not refute the error. Nor does it link the two.
+		if outcome.effect == effectNone && found.fault != nil && found.kind == KindError && !found.isNamed && !isExact && len(outcome.writes) == 0 && len(i.failure.tracebackAccesses) > 0 {
+			found.isUnlinked = !i.usesReply(ctx, found.subject, changes)
+		}
 		if outcome.effect == effectAvoided && found.subject == nil || outcome.effect == effectLine {
 			outcome.effect = effectUnknown
 		}
@@ -150,6 +161,17 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 	}
 }
 
+// usesReply reports whether the failure changes if the HTTP reply of changes has a body that cannot be parsed.
+func (i *investigation) usesReply(ctx context.Context, subject *operation, changes counterfactual.Changes) bool {
+	if len(changes.Streams) == 0 || !getStatusPattern().Match(changes.Streams[0].New) {
+		return subject.isFile || subject.isOpaque
+	}
+	garbled := bytes.Clone(changes.Streams[0].New)
+	body := getBody(garbled)
+	copy(body, bytes.Repeat([]byte("?"), len(body)))
+	return i.runChange(ctx, subject.getStart(), newReplyChange(subject.request, subject.received, garbled)).effect != effectNone
+}
+
 // isMissedByLaterRead reports whether a success in place of an error would have changed a later reply, which a stand-in gives as recorded. failed may be nil.
 func (i *investigation) isMissedByLaterRead(failed *request) bool {
 	return failed != nil && !failed.isFile && slices.ContainsFunc(i.observations, func(later *request) bool {
@@ -185,7 +207,7 @@ func (i *investigation) findSerialResult(ctx context.Context, found *finding) (a
 	}
 	outcome := i.followChange(ctx, stale.getStart(), changes[0])
 	// After another write, or another cycle, the read would have seen more than this one's result.
-	before, _ := splitAt(i.listVersions(found.subject), found.subject.getStatePosition())
+	before, _ := i.splitAtState(i.listVersions(found.subject), found.subject)
 	isExact := !slices.ContainsFunc(before, func(other *operation) bool {
 		return other.isWrite() && other.request != final.request && (other.position > final.position && !other.isFile || i.findCycleOnOneFootprint(ctx, other) != nil)
 	})

@@ -12,7 +12,7 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/debug/inspect"
-	"reprise/internal/model/display"
+	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
 )
@@ -50,6 +50,8 @@ type trace struct {
 	unfinished []*inspect.Record
 	// activityCount counts the accesses that neither load code nor print.
 	activityCount int
+	// receiveTimes holds when data last arrived on each description.
+	receiveTimes map[descriptor.ID]time.Time
 	// threadCount counts the threads that the process created.
 	threadCount int
 }
@@ -99,7 +101,7 @@ func appendBounded[T any](elements []T, added T, limit int) []T {
 // readTrace reads a process up to an access.
 func (e *Explainer) readTrace(ctx context.Context, id causal.AccessID) (*trace, error) {
 	const maxErrorCount, maxLastDistance = 16, 24
-	found := &trace{id: id}
+	found := &trace{id: id, receiveTimes: map[descriptor.ID]time.Time{}}
 	var output, diagnostics inspect.OutputCollector
 	const maxCleanUpCount = 12
 	laterCount := 0 // of the transfers since the last diagnostic
@@ -116,6 +118,9 @@ func (e *Explainer) readTrace(ctx context.Context, id causal.AccessID) (*trace, 
 		}
 		if made != nil && record.IsUnfinished() {
 			found.unfinished = append(found.unfinished, record.CloneRecord())
+		}
+		if made != nil && made.Exit != nil && made.IsReceive() && made.Exit.Result > 0 && record.Description != nil && record.Description.Kind != descriptor.KindFile {
+			found.receiveTimes[record.Description.ID] = record.GetTime()
 		}
 		if record.IsError() {
 			thread := cmp.Or(record.Event, &event.Event{}).Thread
@@ -175,7 +180,7 @@ func (e *Explainer) readFailure(ctx context.Context, id causal.AccessID) (*Failu
 // findFailedChild returns the child whose failure a process passed on, as under `set -e`, or that
 // was killed together with it, as by timeout(1).
 func (e *Explainer) findFailedChild(parent *trace) (end causal.AccessID, isFound bool, err error) {
-	const maxWaitDistance, maxKillInterval = 32, time.Second
+	const maxWaitDistance, maxCleanUpDistance, maxKillInterval = 32, 128, time.Second
 	id := parent.id
 	_, parentEnd := e.GetTimeSpan(id.Process)
 	for index := len(e.Processes) - 1; index >= 0 && !e.isChosen(id) && isSignaled(&e.Processes[id.Process]); index-- {
@@ -185,21 +190,26 @@ func (e *Explainer) findFailedChild(parent *trace) (end causal.AccessID, isFound
 			}
 		}
 	}
-	waits, err := e.listRecentEdges(id, maxWaitDistance, func(edge *causal.Edge) bool {
+	waits, err := e.listRecentEdges(id, maxCleanUpDistance, func(edge *causal.Edge) bool {
 		return edge.Rule == infer.RuleExitWait && e.Processes[edge.From.Process].Parent == id.Process
 	})
-	if err != nil || len(waits) == 0 || e.Processes[waits[0].From.Process].WaitStatus <= 0 {
+	if err != nil || len(waits) == 0 || waits[0].To.Number+maxWaitDistance < id.Number {
 		return end, false, err
 	}
 	hasOwnError := slices.ContainsFunc(parent.errors, func(call failedCall) bool { return call.AccessNumber > waits[0].To.Number && call.errno != 0 })
 	child := waits[0].From.Process
+	// Clean-up may run after the child that failed. An exit code other than 1 identifies that child.
+	if status := e.Processes[id.Process].WaitStatus; unix.WaitStatus(status).ExitStatus() > 1 {
+		if index := slices.IndexFunc(waits, func(edge causal.Edge) bool { return e.Processes[edge.From.Process].WaitStatus == status }); index >= 0 {
+			child = waits[index].From.Process
+		}
+	}
+	if e.Processes[child].WaitStatus <= 0 {
+		return end, false, nil
+	}
 	return causal.AccessID{Process: child, Number: recording.GetLastAccess(&e.Processes[child])}, !hasOwnError, nil
 }
 
 func isSignaled(process *event.Process) bool {
 	return process.WaitStatus > 0 && unix.WaitStatus(process.WaitStatus).Signaled()
-}
-
-func (e *Explainer) describeDuration(start, end time.Time) string {
-	return display.FormatDuration(end.Sub(start))
 }

@@ -68,7 +68,8 @@ func (i *investigation) isFollowedByWork(processIndex int, instant time.Time) bo
 			return false
 		}
 		changeCount++
-		return !later.hasMutation() && !later.isBlocking || changeCount > maxReportCount
+		hasMessage := slices.ContainsFunc(later.operations, func(own *operation) bool { return own.Kind == protocol.KindPop })
+		return !later.hasMutation() && !later.isBlocking || hasMessage || changeCount > maxReportCount
 	})
 }
 
@@ -216,17 +217,6 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 		return call.AccessNumber == subject.access && quotesErrno(i.failure.full, call.errno)
 	})
 	return found
-}
-
-// addPartialChange makes an error a half-applied change if the script had made the same request to another peer.
-func (i *investigation) addPartialChange(found *finding, failed *operation) {
-	for _, earlier := range i.observations {
-		if earlier.channelID != failed.channelID && earlier.hasMutation() && !earlier.isFailed() && earlier.replyAccess != 0 && earlier.formatSent() == failed.formatSent() && i.isOwn(earlier.id.Process) {
-			found.kind, found.key, found.notes[earlier] = HalfApplied, failed.target, "acknowledged"
-			found.description += fmt.Sprintf(". The change is half applied: %s has it and %s does not.", display.Escape(earlier.channel), display.Escape(failed.channel))
-			return
-		}
-	}
 }
 
 func (i *investigation) newErrorStep(call failedCall) *Step {

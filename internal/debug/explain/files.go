@@ -35,11 +35,14 @@ type fileTransfer struct {
 
 // loadFileContents gives the requests on files their values, and joins the calls by which a process
 // reads a file once: stat, open and the reads. The requests are sorted by process and access.
-func (e *Explainer) loadFileContents(ctx context.Context, requests []*request) ([]*request, error) {
+func (e *Explainer) loadFileContents(ctx context.Context, requests []*request, limits *searchLimits) ([]*request, error) {
 	const maxProcessEventCount = 200_000
+	isSmall := e.isSmall()
 	transfers := map[int]map[uint64]*fileTransfer{} // by process and access
 	for _, current := range requests {
-		if process := current.id.Process; current.isFile && e.Processes[process].EventCount <= maxProcessEventCount {
+		if process := current.id.Process; current.isFile && !isSmall && e.Processes[process].EventCount > maxProcessEventCount {
+			limits.addSearchLimit(limitFileContents)
+		} else if current.isFile {
 			if transfers[process] == nil {
 				transfers[process] = map[uint64]*fileTransfer{}
 			}

@@ -18,8 +18,9 @@ import (
 	"reprise/internal/debug/inspect"
 )
 
-// maxSearchDistance bounds each walk along the operations on one footprint, which keeps the analysis of a busy key linear.
-const maxSearchDistance = 1000
+// maxDistantCount bounds the operations beyond maxSearchDistance that all walks along footprints may visit together.
+// That keeps the analysis of a busy key linear.
+const maxSearchDistance, maxDistantCount = 1000, 20_000_000
 
 // conflictGraph holds requests in an order in which they may have taken effect. Two operations of
 // different actors conflict if their footprints overlap and one is a mutation. That is a write-read,
@@ -41,6 +42,9 @@ type conflictGraph struct {
 	lockHolds      []*lockInterval
 	recorded       *plan.RecordedOrder
 	timelines      timelineCache
+	// distantCount is the part of maxDistantCount that is used, and searchLimits has the bounds that a search reached.
+	distantCount int
+	searchLimits
 }
 
 // namespaceID has no name for the operations that cover a whole component.
@@ -54,6 +58,14 @@ type footprintID struct {
 	channelID           uint64
 	target, constraints string
 	isGuessed           bool
+}
+
+func (o *operation) getFootprintID() footprintID {
+	id := footprintID{channelID: o.channelID, target: o.target, isGuessed: o.isGuessed}
+	for _, constraint := range o.Constraints {
+		id.constraints += constraint.String()
+	}
+	return id
 }
 
 // namespaceIndex holds the operations of one namespace. Keys are comparable only under equal KeyColumns.
@@ -70,17 +82,19 @@ func (e *Explainer) newConflictGraph(ctx context.Context, requests []*request) (
 	if err := graph.orderRequests(ctx, requests); err != nil {
 		return nil, err
 	}
+	graph.resolveLeaseRevocations()
 	type connectionID struct {
 		process int
 		number  uint32
 	}
-	snapshots := map[connectionID]int{}
+	snapshots := map[connectionID]*request{}
 	for position, current := range graph.requests {
 		connection, script := connectionID{current.id.Process, current.connection}, e.GetScriptIndex(current.id.Process)
-		if current.transaction.TakesSnapshot {
-			snapshots[connection] = position + 1
+		if current.position, current.snapshotPosition = position, position; current.transaction.TakesSnapshot {
+			snapshots[connection], current.snapshotPosition = current, graph.findSnapshotPosition(position)
 		}
-		current.position, current.snapshotPosition = position, cmp.Or(snapshots[connection], position+1)-1
+		snapshot := cmp.Or(snapshots[connection], current)
+		current.snapshotID, current.snapshotPosition = snapshot.id, snapshot.snapshotPosition
 		graph.byScript[script] = append(graph.byScript[script], current)
 		for _, own := range current.operations {
 			graph.indexOperation(own)
@@ -88,6 +102,22 @@ func (e *Explainer) newConflictGraph(ctx context.Context, requests []*request) (
 	}
 	graph.findLockIntervals()
 	return graph, nil
+}
+
+// findSnapshotPosition returns the position of the first request that the snapshot of the request at position lacks.
+// A server takes the snapshot when the statement starts, which may be long before it gets a lock and so takes effect.
+func (g *conflictGraph) findSnapshotPosition(position int) int {
+	statement := g.requests[position]
+	start := statement.sendTime
+	if !statement.isBlocking {
+		start = start.Add(timeTolerance)
+	}
+	for index := position - 1; index >= 0 && g.requests[index].getEndTime().After(start); index-- {
+		if other := g.requests[index]; other.channelID == statement.channelID && other.sendTime.After(start) && slices.ContainsFunc(other.operations, (*operation).isWrite) {
+			position = index
+		}
+	}
+	return position
 }
 
 // orderRequests sorts the requests so that every edge among them and the order within each process hold. The estimated times decide the rest.
@@ -188,10 +218,7 @@ func mayOverlap(first, second *operation) bool {
 
 // listOverlapping returns, in order of effect, the operations whose footprints may overlap that of subject.
 func (g *conflictGraph) listOverlapping(subject *operation) []*operation {
-	id := footprintID{channelID: subject.channelID, target: subject.target, isGuessed: subject.isGuessed}
-	for _, constraint := range subject.Constraints {
-		id.constraints += constraint.String()
-	}
+	id := subject.getFootprintID()
 	if found, isCached := g.overlapping[id]; isCached {
 		return found
 	}
@@ -235,17 +262,37 @@ func sortOperations(operations []*operation) {
 	})
 }
 
-// splitAt returns the nearest of the operations that took effect before and after a position.
-func splitAt(operations []*operation, position int) (before, after []*operation) {
+// splitAt returns the operations that took effect before and after a position.
+func (g *conflictGraph) splitAt(operations []*operation, position int) (before, after []*operation) {
+	return g.splitAround(operations, position, position+1)
+}
+
+// splitAtState returns the operations that took effect before and after the state that subject saw or changed.
+func (g *conflictGraph) splitAtState(operations []*operation, subject *operation) (before, after []*operation) {
+	if position := subject.getStatePosition(); position < subject.position {
+		return g.splitAround(operations, position, position)
+	}
+	return g.splitAt(operations, subject.position)
+}
+
+// splitAround returns the operations before startPosition and those from endPosition on. Once the graph has
+// used up maxDistantCount, it returns only maxSearchDistance of each, and records that limit.
+func (g *conflictGraph) splitAround(operations []*operation, startPosition, endPosition int) (before, after []*operation) {
 	comparePosition := func(own *operation, position int) int { return cmp.Compare(own.position, position) }
-	start, _ := slices.BinarySearchFunc(operations, position, comparePosition)
-	end, _ := slices.BinarySearchFunc(operations, position+1, comparePosition)
-	return operations[max(start-maxSearchDistance, 0):start], operations[end:min(end+maxSearchDistance, len(operations))]
+	start, _ := slices.BinarySearchFunc(operations, startPosition, comparePosition)
+	end, _ := slices.BinarySearchFunc(operations, endPosition, comparePosition)
+	first, last := max(start-maxSearchDistance, 0), min(end+maxSearchDistance, len(operations))
+	distantCount := first + len(operations) - last
+	if g.distantCount += distantCount; distantCount == 0 || g.distantCount <= maxDistantCount {
+		return operations[:start], operations[end:]
+	}
+	g.addSearchLimit(limitDistance)
+	return operations[first:start], operations[end:last]
 }
 
 // listNeighbors returns the overlapping operations of other requests before and after the state that subject saw or changed.
 func (g *conflictGraph) listNeighbors(subject *operation) (before, after []*operation) {
-	return splitAt(g.listOverlapping(subject), subject.getStatePosition())
+	return g.splitAtState(g.listOverlapping(subject), subject)
 }
 
 func findFirst(operations []*operation, isMatch func(*operation) bool) *operation {
@@ -295,6 +342,37 @@ func (g *conflictGraph) isRecordedBefore(ctx context.Context, before, after *req
 	}
 	isOrdered, err := g.recorded.IsOrdered(ctx, causal.AccessID{Process: before.id.Process, Number: before.replyAccess}, after.getAccessID())
 	return isOrdered && err == nil
+}
+
+// isSynchronized is isRecordedBefore, and also true if the messages passed through a queue or a channel of a hidden component.
+func (g *conflictGraph) isSynchronized(ctx context.Context, before, after *request) bool {
+	return g.isRecordedBefore(ctx, before, after) || g.findHandoff(before, after, infer.RuleMessage) != nil
+}
+
+// findHandoff follows the edges of a rule, other than guesses, from what the actor of before did after that request.
+// It returns the request by which they reached the actor of after before that one was sent, or nil.
+func (g *conflictGraph) findHandoff(before, after *request, rule infer.Rule) *request {
+	const maxActorCount = 16
+	precedes := func(first, second *request) bool {
+		return first.replyAccess != 0 && first.position < second.position && (g.getRelation(first, second) == sameConnection || g.isSameActor(first, second) && !first.replyTime.After(second.sendTime))
+	}
+	reached := []*request{before}
+	isReached := func(subject *request) bool {
+		return slices.ContainsFunc(reached, func(known *request) bool { return precedes(known, subject) })
+	}
+	for _, receiver := range g.requests[min(before.position, after.position):after.position] {
+		if !slices.ContainsFunc(g.predecessors[receiver], func(sender *request) bool {
+			edge := g.findEdge(sender, receiver)
+			return edge != nil && edge.Rule == rule && edge.Confidence != infer.Guess && (sender == before && rule == infer.RuleMessage || isReached(sender))
+		}) {
+			continue
+		} else if precedes(receiver, after) {
+			return receiver
+		} else if len(reached) < maxActorCount && !isReached(receiver) {
+			reached = append(reached, receiver)
+		}
+	}
+	return nil
 }
 
 // linkRequests labels the order of two requests of different actors.

@@ -65,7 +65,7 @@ func (a *peerActivity) listOpenConnections() (blockers []*blocker) {
 	slices.Sort(clients)
 	middle := a.waited.getMiddle()
 	served := a.listHandles(slices.DeleteFunc(slices.Compact(clients), func(index int) bool {
-		start, end := a.GetTimeSpan(index)
+		start, end := a.getLifetime(index)
 		return start.After(a.waited.end) || end.Before(a.waited.start.Add(-time.Minute)) || !a.isSamePeer(index, own.Process, own.Peer)
 	}), func(handle *inspect.Handle) bool {
 		return handle != own && handle.Peer == own.Peer && int(handle.Description.ID.Process) == handle.Process && !handle.Description.IsDatagram() &&
@@ -148,11 +148,12 @@ func (a *peerActivity) isComparableSession(handle *inspect.Handle) bool {
 }
 
 // listScannableProcesses returns every process of a small run. No index says who listens or opens a FIFO, so a large one has none.
-func (e *Explainer) listScannableProcesses() []int {
-	if !e.isSmall() {
+func (g *conflictGraph) listScannableProcesses() []int {
+	if !g.isSmall() {
+		g.addSearchLimit(limitTimelines)
 		return nil
 	}
-	return e.ListProcessIndexes()
+	return g.ListProcessIndexes()
 }
 
 // isListeningOn reports whether a socket is bound to an address that client used.

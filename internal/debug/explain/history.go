@@ -5,11 +5,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/traffic"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 )
@@ -53,19 +57,13 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 	} else {
 		clients = slices.DeleteFunc(clients, func(index int) bool { _, isFound := slices.BinarySearch(options.Processes, index); return !isFound })
 	}
-	isSelectedKey := inspect.NewKeyMatcher(options.Key)
-	// The order of effects differs a little from that of the sends, so twice the limit are ordered.
-	requests, err := e.loadLatestRequests(ctx, clients, 2*min(options.Limit, math.MaxInt32), func(request *inspect.DecodedRequest) bool {
-		return (len(options.Peers) == 0 || isSelectedChannel[request.Connection.Channel.ID]) &&
-			(options.Key == "" || request.FindOperation(isSelectedKey) != nil || request.ChangesRangeOf(options.Key))
+	requests, isIndirect, err := e.loadHistory(ctx, clients, options, func(decoded *inspect.DecodedRequest) bool {
+		return len(options.Peers) == 0 || isSelectedChannel[decoded.Connection.Channel.ID]
 	})
 	if err != nil {
 		return nil, err
 	}
-	if requests, err = e.loadFileContents(ctx, requests); err != nil {
-		return nil, err
-	}
-	graph, err := e.newConflictGraph(ctx, requests)
+	graph, err := e.buildGraphWithFiles(ctx, requests, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -77,11 +75,103 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 	for index, current := range listed {
 		entries[index] = HistoryEntry{Process: e.Processes[current.id.Process].Name, Access: current.access, Time: current.sendTime.UTC(),
 			Channel: current.channel, Outcome: current.outcome.String(), Request: current.summary, After: []inspect.Link{}, Note: notes[current]}
+		if isIndirect[current.id] {
+			entries[index].Note = cmp.Or(entries[index].Note, "may change it")
+		}
 		for _, edge := range graph.edgesTo[current.id] {
 			entries[index].After = append(entries[index].After, e.NewLink(&edge))
 		}
 	}
 	return entries, nil
+}
+
+// loadHistory returns the requests to the selected peers that name options.Key. A second pass adds those that may have changed
+// the same rows or keys under another name, such as an UPDATE with another predicate, and marks them in isIndirect.
+func (e *Explainer) loadHistory(ctx context.Context, clients []int, options HistoryOptions, isSelectedPeer requestSelector) (requests []*request, isIndirect map[traffic.RequestID]bool, err error) {
+	// The order of effects differs a little from that of the sends, so twice the limit are ordered.
+	limit, isSelectedKey := 2*min(options.Limit, math.MaxInt32), inspect.NewKeyMatcher(options.Key)
+	isNamed := func(decoded *inspect.DecodedRequest) bool {
+		return options.Key == "" || decoded.FindOperation(isSelectedKey) != nil || decoded.ChangesRangeOf(options.Key)
+	}
+	otherWrites := make([]map[keyScheme]bool, len(e.Processes))
+	requests, err = e.loadLatestRequests(ctx, clients, limit, func(decoded *inspect.DecodedRequest) bool {
+		if !isSelectedPeer(decoded) {
+			return false
+		} else if isNamed(decoded) {
+			return true
+		}
+		for index := range decoded.Operations {
+			if write := &decoded.Operations[index]; mayWriteUnnamedKey(write) {
+				if otherWrites[decoded.ID.Process] == nil {
+					otherWrites[decoded.ID.Process] = map[keyScheme]bool{}
+				}
+				otherWrites[decoded.ID.Process][getKeyScheme(decoded.Connection.Channel.ID, write)] = true
+			}
+		}
+		return false
+	})
+	footprints := groupAliasedFootprints(requests, isSelectedKey, otherWrites)
+	if err != nil || len(footprints) == 0 {
+		return requests, nil, err
+	}
+	var mutex sync.Mutex
+	isIndirect = map[traffic.RequestID]bool{}
+	requests, err = e.loadLatestRequests(ctx, clients, limit, func(decoded *inspect.DecodedRequest) bool {
+		if isNamed(decoded) {
+			return isSelectedPeer(decoded)
+		} else if !slices.ContainsFunc(decoded.Operations, func(write protocol.Operation) bool {
+			return mayWriteUnnamedKey(&write) && slices.ContainsFunc(footprints[getKeyScheme(decoded.Connection.Channel.ID, &write)], func(own *operation) bool {
+				return protocol.MayOverlap(&own.Operation, &write)
+			})
+		}) {
+			return false
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		isIndirect[decoded.ID] = true
+		return true
+	})
+	return requests, isIndirect, err
+}
+
+// keyScheme is a way to name the keys of a namespace. Within one that is not wide, different keys are different state.
+type keyScheme struct {
+	namespaceID
+	keyColumns string
+	isWide     bool
+}
+
+func getKeyScheme(channelID uint64, own *protocol.Operation) keyScheme {
+	return keyScheme{namespaceID{channelID, string(own.Namespace), own.Extent == protocol.ExtentComponent}, own.KeyColumns, own.IsWide()}
+}
+
+// mayWriteUnnamedKey reports whether an operation may change a key that its target does not spell.
+func mayWriteUnnamedKey(own *protocol.Operation) bool {
+	isData := own.Kind.IsMutation() && own.Kind != protocol.KindSubscribe && own.Kind != protocol.KindUnsubscribe
+	return isData && (own.IsWide() || own.KeyColumns != "") && !own.IsIndirect && (!own.IsUncertain || own.Extent != protocol.ExtentDescendants)
+}
+
+// groupAliasedFootprints returns, for each scheme of otherWrites, the selected footprints of requests that a write of that scheme may overlap.
+func groupAliasedFootprints(requests []*request, isSelectedKey func(string) bool, otherWrites []map[keyScheme]bool) map[keyScheme][]*operation {
+	schemes, footprints, isSeen := map[keyScheme]bool{}, map[keyScheme][]*operation{}, map[footprintID]bool{}
+	for _, own := range otherWrites {
+		maps.Copy(schemes, own)
+	}
+	for _, current := range requests {
+		for _, own := range current.operations {
+			if len(schemes) == 0 || own.IsWide() || !isSelectedKey(own.target) || isSeen[own.getFootprintID()] {
+				continue
+			}
+			isSeen[own.getFootprintID()] = true
+			selected := getKeyScheme(own.channelID, &own.Operation)
+			for scheme := range schemes {
+				if scheme != selected && scheme.channelID == selected.channelID && (scheme.isComponent || scheme.name == selected.name) {
+					footprints[scheme] = append(footprints[scheme], own)
+				}
+			}
+		}
+	}
+	return footprints
 }
 
 // findAnomaly returns the anomaly on one footprint that an operation completes, or nil. It leaves out

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -81,5 +82,17 @@ func TestAnswersToPromptsAndQueriesAreMasked(t *testing.T) {
 	explainer.Formatter.Reveal = true
 	if text := formatRun(); strings.Count(text, "hunter2") != 4 {
 		t.Errorf("expected the password twice in the dump and twice in the history:\n%s", text)
+	}
+}
+
+func TestLargeRequestIsIndexedByKey(t *testing.T) {
+	log, words := eventtest.NewLog(), []string{"MSET"}
+	for index := range 1000 {
+		words = append(words, fmt.Sprint("port/", index), "up")
+	}
+	inspecttest.AddClient(log, "a").SendCommand("+OK\r\n", words...)
+	requests := inspecttest.RequireValue(newTestExplainer(t, log).loadRequests(t.Context(), []int{0}, 0, func(*inspect.DecodedRequest) bool { return true }))
+	if count := len(requests[0].listKeyCandidates([]byte("port/7"))); count != 1 {
+		t.Errorf("the lookup of one key scans %d operations, expected 1", count)
 	}
 }

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -60,9 +61,17 @@ func (i *investigation) listInputFindings(ctx context.Context) (findings []*find
 		}
 		if attempts := i.describeAttempts(read.request); attempts != "" && (!read.isFile || read.id.Process == i.failure.ID.Process) {
 			found := i.newFinding(Timeout, read, "%s polled %s%s, and the reply never changed: %s.", i.getScriptName(read.request), display.Escape(read.channel), attempts, read.summary)
-			found.source = "No recorded request wrote it."
+			found.source = i.describeSource(read, "")
 			found.isNamed, found.isLast = getTimeoutPattern().MatchString(i.failure.full), index == 0
 			findings = append(findings, found.addNote(read, "last attempt"))
+			// The script may have remembered an earlier reply.
+			if different := i.findDifferentReply(read.request); different != nil {
+				found.description, found.isLast = strings.Replace(found.description, "never changed", "did not change in that time", 1), found.isLast && found.isNamed
+				earlier := cmp.Or(findLast(different.operations, func(own *operation) bool { return own.target == read.target }), getMainOperation(different))
+				other := i.newFinding(UnexpectedValue, earlier, "%s polled %s, and one reply differed from the later ones: %s.", i.getScriptName(different), display.Escape(read.channel), different.summary)
+				other.source = i.describeSource(earlier, "")
+				findings = append(findings, other.addAlternative(earlier, alternative{restored: read}).addNote(earlier, "differs"))
+			}
 		}
 		if field := i.findNullField(ctx, read); field != "" && index == 0 {
 			found := i.newFinding(UnexpectedValue, read, "The field %s is null in %s. %s", i.Formatter.FormatText(field), i.describeInput(read), i.describeSource(read, field))
@@ -79,6 +88,16 @@ func (i *investigation) listInputFindings(ctx context.Context) (findings []*find
 		}
 	}
 	return findings
+}
+
+// findDifferentReply returns the last earlier observation that equals last, and succeeded with another result, or nil.
+func (i *investigation) findDifferentReply(last *request) *request {
+	for _, other := range i.observations {
+		if other.position < last.position && other.isSameAttempt(last) && !other.isFile && other.replyAccess != 0 && !other.isFailed() && !other.hasSameResult(last) {
+			return other
+		}
+	}
+	return nil
 }
 
 var getNullPattern = compileLazily(`\b(null|nil|None|NoneType)\b`)
@@ -103,13 +122,15 @@ var getComputationErrorPattern = compileLazily(`(?m)^(Type|ZeroDivision|Index|Ke
 // explainByElimination blames the script's own code or input, if the replays have cleared every finding and no traffic that it shared was hidden. Otherwise it returns nil.
 func (i *investigation) explainByElimination(findings []*finding) *finding {
 	const maxRecentCount = 3
-	isOpen := func(found *finding) bool {
-		isCleared := found.isRefuted || found.fault == nil && found.final == nil && slices.ContainsFunc(findings, func(other *finding) bool {
+	isCleared := func(found *finding) bool {
+		return found.isRefuted || found.fault == nil && found.final == nil && slices.ContainsFunc(findings, func(other *finding) bool {
 			return other.isRefuted && !other.isDissolved && other.subject != nil && found.subject != nil && other.subject.request == found.subject.request && found.effect <= effectNone
 		})
+	}
+	isOpen := func(found *finding) bool {
 		// A value that was tested without result may still be the cause. So may one that could not be tested, if it was read late.
 		isRecent := found.subject != nil && slices.ContainsFunc(i.listInputs(maxSpanLength), func(read *operation) bool { return read.request == found.subject.request })
-		return !isCleared && !found.isOrdered && (found.getTier() <= tierPreceding || isRecent)
+		return !isCleared(found) && !found.isOrdered && (found.getTier() <= tierPreceding || isRecent)
 	}
 	isHidden := func(observed *request) bool {
 		return observed.isOpaque && len(observed.operations) == 0 && i.effects[observed] != effectNone && slices.ContainsFunc(i.requests, func(other *request) bool {
@@ -132,6 +153,7 @@ func (i *investigation) explainByElimination(findings []*finding) *finding {
 	message, _, _ := strings.Cut(i.failure.summary, "\n")
 	found := &finding{kind: ScriptError, notes: map[*request]string{},
 		description: fmt.Sprintf("%s may have failed because of its own code or input, with: %s.", i.GetProcessName(i.failure.ID.Process), strings.TrimRight(i.Formatter.FormatText(message), "."))}
+	found.areOthersRefuted = i.trialProblem == "" && !slices.ContainsFunc(findings, func(other *finding) bool { return !isCleared(other) })
 	isUntested := func(read *operation) bool { return i.effects[read.request] == effectUnknown }
 	if getComputationErrorPattern().MatchString(i.failure.summary) && i.trialProblem == "" && !slices.ContainsFunc(i.listInputs(maxRecentCount), isUntested) {
 		found.isSelfContained, found.description = true, strings.Replace(found.description, "may have failed", "failed", 1)
@@ -164,11 +186,11 @@ func (i *investigation) findForeignWrite(decisive *dependence) *finding {
 		return nil
 	}
 	reader, writer := i.getActorName(read.request, write.request), i.getActorName(write.request, read.request)
-	found := i.newFinding(ObservedWrite, write, "%s wrote %s before %s read it.", writer, i.formatKey(write), reader)
+	found := i.newFinding(ObservedWrite, write, "%s %s %s before %s read it.", writer, describeChange(write, read, "wrote"), i.formatKey(write), reader)
 	if first := findLast(before, func(own *operation) bool {
 		return own.position < write.position && i.isSameActor(own.request, read.request)
 	}); first != nil {
-		found = i.newCycle(CheckThenAct, write, "%s changed %s while %s was working with it.", writer, i.formatKey(write), reader).addNote(first, "starts from the old state")
+		found = i.newCycle(CheckThenAct, write, "%s %s %s while %s was working with it.", writer, describeChange(write, read, "changed"), i.formatKey(write), reader).addNote(first, "starts from the old state")
 		if action := findLast(before, func(own *operation) bool { return own.position > write.position && own.isWrite() }); action != nil {
 			found.addNote(action, "acts on the old state")
 		}
@@ -205,12 +227,34 @@ func (g *conflictGraph) describeSource(read *operation, field string) string {
 	write := findLast(before, (*operation).isWrite)
 	switch {
 	case write == nil:
-		return "No recorded request wrote it."
+		return g.describeMissingWriter(read)
 	case field != "" && !containsWord(string(write.sent), field):
 		return fmt.Sprintf("The last recorded write, %s, does not name that field.", g.FormatAccess(write.id.Process, write.access))
 	default:
 		return fmt.Sprintf("The last recorded write before it is %s: %s.", g.FormatAccess(write.id.Process, write.access), write.formatSent())
 	}
+}
+
+// findUnrelatedChange returns the last change of the peer of a read before it, or nil. It considers only HTTP and undecoded
+// peers, where one URL or command can change what another returns.
+func (g *conflictGraph) findUnrelatedChange(read *operation) *request {
+	if !read.isOpaque && g.getProtocol(read.request) != "http" {
+		return nil
+	}
+	for _, other := range slices.Backward(g.requests[:read.position]) {
+		if other.channelID == read.channelID && other.hasMutation() && !other.isFailed() {
+			return other
+		}
+	}
+	return nil
+}
+
+// describeMissingWriter returns a sentence on a read whose footprint no request of the graph wrote.
+func (g *conflictGraph) describeMissingWriter(read *operation) string {
+	if change := g.findUnrelatedChange(read); change != nil {
+		return fmt.Sprintf("No recorded request is known to have written it, but %s had changed that peer with %s.", g.getScriptName(change), change.formatSent())
+	}
+	return "No recorded request wrote it."
 }
 
 // mayComeFromRecordedWrite reports whether a recorded request can have produced the value of a read, in a way that the graph does not show.

@@ -12,6 +12,7 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/base/parallel"
+	"reprise/internal/debug/inspect"
 	"reprise/internal/replay/counterfactual"
 )
 
@@ -54,7 +55,11 @@ func (e *Explainer) startInvestigation(ctx context.Context, id causal.AccessID) 
 	if i.ancestors, err = e.listAncestors(i.failure); err != nil {
 		return nil, err
 	}
-	observations, err := e.loadObservations(ctx, i.failure, i.ancestors)
+	var limits searchLimits
+	if len(i.ancestors) >= maxAncestorCount {
+		limits.addSearchLimit(limitAncestors)
+	}
+	observations, err := e.loadObservations(ctx, i.failure, i.ancestors, &limits)
 	if err != nil {
 		return nil, err
 	}
@@ -74,6 +79,7 @@ func (e *Explainer) startInvestigation(ctx context.Context, id causal.AccessID) 
 		return nil, err
 	}
 	i.readCount = len(processIndexes)
+	i.addSearchLimit(limits)
 	for _, observed := range observations {
 		requests := i.byScript[e.GetScriptIndex(observed.id.Process)]
 		for _, candidate := range slices.Backward(requests) {
@@ -213,9 +219,11 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 	trialContext, cancel := context.WithDeadline(ctx, i.deadline)
 	defer cancel()
 	i.runExperiments(trialContext, findings[:min(len(findings), maxTestedCount)])
-	i.hasTimedOut = trialContext.Err() != nil
+	if i.hasTimedOut = trialContext.Err() != nil; len(findings) > maxTestedCount {
+		i.addSearchLimit(limitExperiments)
+	}
 	i.rankFindings(findings)
-	if len(findings) == 0 || findings[0].getTier() >= tierAvoided && findings[0].getTier() != tierLastError || findings[0].getTier() == tierLastError && findings[0].kind == KindError {
+	if len(findings) == 0 || i.followsErrorMessage(findings[0]) || findings[0].getTier() >= tierAvoided && findings[0].getTier() != tierLastError || findings[0].getTier() == tierLastError && findings[0].kind == KindError {
 		// A third of the time stays for the suspects in other runs.
 		probeContext, cancel := context.WithTimeout(trialContext, time.Until(i.deadline)*2/3)
 		defer cancel()
@@ -232,6 +240,14 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 		i.rankFindings(findings)
 	}
 	return findings, ctx.Err()
+}
+
+// followsErrorMessage reports whether a finding is an untested fault that the script handled, and met only after it had written to its standard error.
+// The script may then have failed already, and only been reporting that.
+func (i *investigation) followsErrorMessage(found *finding) bool {
+	start := found.getTrialStart()
+	return found.fault != nil && found.effect == effectUnknown && len(i.failure.tracebackAccesses) == 0 &&
+		slices.ContainsFunc(i.findTrace(start.Process).lines, func(line inspect.OutputLine) bool { return isOnStderr(line) && line.Access < start.Number })
 }
 
 // discountIrrelevantReplies lets an untested finding count as the last if no change of any later reply had an effect.

@@ -58,6 +58,9 @@ func (a *peerActivity) listLockHolders() (blockers []*blocker) {
 			isPlainRead && (!held.IsWide() || len(held.Constraints) > 0 || !getTableLockPattern().MatchString(held.summary)) {
 			continue
 		}
+		if !held.isOnLock() && a.hasLostKey(held, end) {
+			continue
+		}
 		found := newRequestBlocker(held.request, LockWait, strengthOverlapping, "takes the lock", "held %s", a.formatKey(held))
 		switch found.key = held.target; {
 		case interval.release != nil:
@@ -68,7 +71,7 @@ func (a *peerActivity) listLockHolders() (blockers []*blocker) {
 			if found.end = a.getSessionEnd(held.request); found.end.Before(end) {
 				continue
 			}
-			found.text += " for " + a.describeDuration(held.sendTime, found.end) + ", until its connection closed"
+			found.text += " for " + a.describeDuration(held.sendTime, found.end) + map[bool]string{false: ", until its connection closed"}[a.isOpenEnd(found.end)]
 		}
 		if findFirst(neededLocks, func(needed *operation) bool { return needed.target == held.target && !held.IsWide() }) != nil || held.IsWide() && hasCommonKey(held.request, a.sent) {
 			found.strength = strengthExact
@@ -255,7 +258,7 @@ func (a *peerActivity) listClaims() (blockers []*blocker) {
 		case isEqual && a.waited.attemptCount == 1 && claim.isOpaque && !getLockNamePattern().MatchString(a.sent.summary):
 			continue // a write conflict
 		case write != nil && (isRefusedAsOccupied || findSubscription(a.sent) != nil && write.Expires):
-			if isSuperseded = true; write.Kind == protocol.KindDelete || getReleasePattern().MatchString(claim.formatSent()) {
+			if isSuperseded = true; write.Kind == protocol.KindDelete || getReleasePattern().MatchString(claim.formatSent()) || a.hasLostKey(write, a.waited.getMiddle()) {
 				continue
 			}
 			found.key, found.text = write.target, "held it: it had taken "+a.formatKey(write)

@@ -80,7 +80,9 @@ func (g *conflictGraph) findCommonLock(first, second *request) (firstHold, secon
 // isProtected reports whether a lock kept two requests apart.
 func (g *conflictGraph) isProtected(earlier, later *request) bool {
 	first, second := g.findCommonLock(earlier, later)
-	return first != nil && first.getEndPosition() <= second.acquisition.position
+	// A lock does not protect a read from a snapshot that was taken before the lock was granted.
+	isStale := later.snapshotPosition <= earlier.position && later.hasSnapshotRead()
+	return first != nil && first.getEndPosition() <= second.acquisition.position && !isStale
 }
 
 // findBrokenLock returns the finding of two intervals of one lock that overlap, or nil.
@@ -93,12 +95,26 @@ func (g *conflictGraph) findBrokenLock(first, second *lockInterval) *finding {
 		return nil
 	}
 	holder, successor := g.getActorName(own.request, other.request), g.getActorName(other.request, own.request)
-	found := g.newCycle(ExpiredLock, own, "%s's lock %s expired, and %s took it before %s released it.", holder, g.formatKey(own), successor, holder)
+	lock, ending := fmt.Sprintf("%s's lock %s", holder, g.formatKey(own)), fmt.Sprintf("%s took it before %s released it.", successor, holder)
+	// What ended the hold precedes the next acquisition, which may be that of a third actor.
 	_, after := g.listNeighbors(own)
-	if removal := findFirst(after, (*operation).isRelease); removal != nil && removal.position < other.position {
-		found = g.newCycle(BrokenLock, own, "%s removed %s's lock %s, and %s took it before %s released it.",
-			g.getActorName(removal.request, own.request), holder, g.formatKey(own), successor, holder)
-		found.addNote(removal, "removes the lock")
+	next := cmp.Or(findFirst(after, func(later *operation) bool {
+		return later.isDecodedLock() && later.outcome == protocol.OutcomeAcknowledged
+	}), other)
+	isRemoval := func(later *operation) bool { return later.isRelease() && later.position < next.position }
+	removal, possibleRemoval := findFirst(after, func(later *operation) bool { return isRemoval(later) && later.isCertainWriteOf(own) }), findLast(after, isRemoval)
+	state, setter := g.findExpiry(own, next.position, next.getEndTime())
+	var found *finding
+	switch {
+	case removal != nil || possibleRemoval != nil && state == expiryImpossible:
+		note := map[bool]string{true: "removes the lock", false: "may remove the lock"}[removal != nil]
+		removal = cmp.Or(removal, possibleRemoval)
+		found = g.newCycle(BrokenLock, own, "%s %s %s, and %s", g.getActorName(removal.request, own.request), describeChange(removal, own, "removed"), lock, ending).addNote(removal, note)
+	case state == expiryImpossible:
+		found = g.newCycle(BrokenLock, own, "%s had not expired, but %s No recorded request is known to have removed it, so an unrecorded client or the service did.", lock, ending)
+	default:
+		found = g.newCycle(ExpiredLock, own, "%s %s, and %s", lock, map[expiry]string{expiryCertain: "expired", expiryPossible: "may have expired"}[state], ending)
+		g.addForeignTimeToLive(found, setter, own)
 	}
 	return found.addNote(own, "takes the lock").addNote(other, "takes it again")
 }

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"reflect"
 	"regexp"
@@ -42,7 +43,7 @@ func (o *operation) findWhole() *operation {
 	if len(o.Field) == 0 {
 		return nil
 	}
-	return findFirst(o.operations, func(whole *operation) bool {
+	return findFirst(o.listKeyCandidates(o.Key), func(whole *operation) bool {
 		return len(whole.Field) == 0 && whole.Value.State == protocol.StateKnown && whole.isRead() == o.isRead() && bytes.Equal(whole.Key, o.Key) && bytes.Equal(whole.Namespace, o.Namespace)
 	})
 }
@@ -59,6 +60,33 @@ func (o *operation) isWrite() bool {
 
 func (o *operation) hasUnknownFootprint() bool {
 	return o.IsUncertain && len(o.Key) == 0 && len(o.Constraints) == 0 && o.isWrite() && o.Kind != protocol.KindDelete
+}
+
+// isCertainWriteOf reports whether the recording establishes that the operation, a write which may overlap subject, changed that footprint.
+func (o *operation) isCertainWriteOf(subject *operation) bool {
+	switch {
+	case subject.isRead() && subject.Value.State == protocol.StateKnown && subject.hasObserved(o):
+		return true
+	case o.outcome != protocol.OutcomeAcknowledged:
+		return false
+	case subject.IsWide() && len(o.Namespace) > 0 && !o.isScript() && !getStatusPattern().Match(o.received): // a statement that matched no row is no write
+		return true
+	default:
+		return (!o.IsUncertain || !o.IsWide() && !o.isScript()) && (o.KeyColumns == subject.KeyColumns || o.IsWide() && len(o.Constraints) == 0)
+	}
+}
+
+var getScriptPattern = compileLazily(`(?i)^(eval|fcall)`)
+
+// isScript reports whether a request runs a server-side script, whose writes may be conditional.
+func (r *request) isScript() bool { return getScriptPattern().MatchString(r.summary) }
+
+// describeChange returns verb, which is in the past tense, if write certainly changed the footprint of subject, and otherwise a possibility.
+func describeChange(write, subject *operation, verb string) string {
+	if write.isCertainWriteOf(subject) {
+		return verb
+	}
+	return "may have " + cmp.Or(map[string]string{"wrote": "written", "overwrote": "overwritten"}[verb], verb)
 }
 
 // isBlindWrite reports whether the operation replaces the value whatever it is.
@@ -83,7 +111,7 @@ var (
 
 // isInsert reports whether the operation creates a row or a resource, or tried to.
 func (o *operation) isInsert() bool {
-	return o.Rejection == protocol.RejectionDuplicate || o.isWrite() && o.KeyColumns != "" && slices.ContainsFunc(o.operations, o.isRowCreation) || getInsertPattern().MatchString(o.summary)
+	return o.Rejection == protocol.RejectionDuplicate || o.isWrite() && o.KeyColumns != "" && slices.ContainsFunc(o.listKeyCandidates(o.Key), o.isRowCreation) || getInsertPattern().MatchString(o.summary)
 }
 
 // isRowCreation reports whether row writes the whole row of which the operation may write one column. An update writes only columns.

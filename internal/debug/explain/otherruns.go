@@ -79,7 +79,7 @@ func isBetterExplanation(wider, own *Explanation) bool {
 
 // explainInCombination returns nil unless a finding has a request of another run.
 func (i *investigation) explainInCombination(ctx context.Context, combined *inspect.Analyzer) (*Explanation, error) {
-	search, err := (&Explainer{combined, i.Tools, i.ExperimentTimeout, i.OnProgress}).startInvestigation(ctx, i.failure.ID)
+	search, err := (&Explainer{Analyzer: combined, Tools: i.Tools, ExperimentTimeout: i.ExperimentTimeout, OnProgress: i.OnProgress}).startInvestigation(ctx, i.failure.ID)
 	if err != nil {
 		return nil, err
 	}

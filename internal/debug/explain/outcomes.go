@@ -2,8 +2,7 @@ package explain
 
 import (
 	"bytes"
-	"fmt"
-	"maps"
+	"cmp"
 	"slices"
 	"strings"
 
@@ -17,6 +16,33 @@ func (g *conflictGraph) isRetryOf(retry, attempt *request) bool {
 		(retry.sent != nil && bytes.Equal(retry.sent, attempt.sent) || retry.formatSent() == attempt.formatSent() && bytes.Equal(getBody(retry.sent), getBody(attempt.sent)))
 }
 
+// isAbandonedAttempt reports whether attempt has an unknown outcome, and retry repeats it.
+func (g *conflictGraph) isAbandonedAttempt(attempt, retry *request) bool {
+	return attempt.outcome == protocol.OutcomeUnknown && g.isRetryOf(retry, attempt)
+}
+
+// hasRivalWrite reports whether another actor's write, which the actor of a rejected retry had not read, can have caused the rejection.
+func (g *conflictGraph) hasRivalWrite(attempt, retry *request) bool {
+	rejected := cmp.Or(findFirst(retry.operations, (*operation).isRejected), getMainOperation(retry))
+	before, _ := g.splitAt(g.listOverlapping(rejected), retry.position)
+	for _, other := range slices.Backward(before) {
+		switch {
+		case g.isSameActor(other.request, retry):
+			if other.position < attempt.position && !g.isRetryOf(retry, other.request) {
+				return false
+			}
+		case !other.isWrite():
+		case other.Kind == protocol.KindDelete && rejected.isInsert():
+			if other.target == rejected.target {
+				return false
+			}
+		case !rejected.IsWide() && other.target == rejected.target && !strings.HasPrefix(retry.summary, "POST ") || g.haveCommonValue(retry, other.request):
+			return true
+		}
+	}
+	return false
+}
+
 // findDuplicateRetry matches a change that is not idempotent, or that was refused, and whose other attempt had an unknown outcome.
 func (g *conflictGraph) findDuplicateRetry(change *operation) *finding {
 	if !change.isCumulative() && !change.isRejected() && !change.isInsert() {
@@ -26,7 +52,7 @@ func (g *conflictGraph) findDuplicateRetry(change *operation) *finding {
 	requests := slices.Concat(before, after)
 	attempt, retry := change.request, change.request
 	if index := slices.IndexFunc(requests, func(other *request) bool {
-		return other.outcome == protocol.OutcomeUnknown && g.isRetryOf(change.request, other)
+		return g.isAbandonedAttempt(other, change.request)
 	}); index >= 0 {
 		attempt = requests[index]
 	} else if index := slices.IndexFunc(requests, func(other *request) bool { return g.isRetryOf(other, change.request) }); index >= 0 && change.outcome == protocol.OutcomeUnknown {
@@ -34,14 +60,17 @@ func (g *conflictGraph) findDuplicateRetry(change *operation) *finding {
 	} else {
 		return nil
 	}
+	if retry.isRefused() && retry.outcome != protocol.OutcomeUnknown && (!retry.isConflict() || g.hasRivalWrite(attempt, retry)) {
+		return nil
+	}
 	return g.newRetryCycle(change, attempt, retry)
 }
 
 // newRetryCycle describes two attempts of change.
 func (g *conflictGraph) newRetryCycle(change *operation, attempt, retry *request) *finding {
-	format, note := "%s got no conclusive reply to %s from %s, and sent it again after %s. The request is not idempotent, so it may have been applied twice.", "retry, applied again"
-	if change.isRejected() {
-		format, note = "%s got no conclusive reply to %s from %s, and sent it again after %s. The first attempt had taken effect, so the retry was rejected.", "retry, rejected"
+	format, note := "%s got no conclusive reply to %s from %s, and sent it again after %s. The request is not idempotent, so it may have been applied twice.", "retry, may apply it again"
+	if retry.isRefused() && retry.outcome != protocol.OutcomeUnknown {
+		format, note = "%s got no conclusive reply to %s from %s, and sent it again after %s. The retry was rejected, and no other recorded request explains that, so the first attempt had probably taken effect.", "retry, rejected"
 	}
 	found := g.newCycle(DuplicateRetry, change, format, g.getScriptName(attempt), attempt.formatSent(), display.Escape(attempt.channel), display.FormatDuration(retry.sendTime.Sub(attempt.sendTime)))
 	found.notes[attempt], found.notes[retry] = "times out, outcome unknown", note
@@ -76,7 +105,6 @@ func (g *conflictGraph) findUnknownOutcome(change *operation, waited string) *fi
 	if !change.isWrite() || change.outcome != protocol.OutcomeUnknown || change.isAccepted() || change.Kind == protocol.KindPop || change.Kind == protocol.KindLock && change.isBlocking {
 		return nil
 	}
-	_, after := g.listNeighbors(change)
 	if !change.isCumulative() && slices.ContainsFunc(g.listOverlapping(change), func(other *operation) bool {
 		return other.outcome == protocol.OutcomeAcknowledged && g.isSameChange(other, change) && other.replyTime.After(change.sendTime)
 	}) {
@@ -90,84 +118,19 @@ func (g *conflictGraph) findUnknownOutcome(change *operation, waited string) *fi
 	if found.addNote(change, "outcome unknown"); waited != "" {
 		found.description += " " + waited
 	}
-	isApplied := map[string]bool{}
-	noteState(found, isApplied, change, after)
-	switch hasChange, isDecided := isApplied[change.channel]; {
-	case !isDecided:
-		found.description += " It may have taken effect: no later read shows whether it did."
-	case hasChange:
-		found.description += " A later read shows that it took effect anyway."
-	default:
-		found.description += " A later read did not see it."
+	outcome := g.findOutcome(found, change)
+	found.description += map[changeState]string{
+		changeUnknown: " It may have taken effect: no later read shows whether it did.",
+		changePresent: " A later read shows that it took effect anyway.",
+		changeAbsent:  " A later read did not see it.",
+	}[outcome]
+	if g.describePeerStates(found, g.listPeerStates(change), change.channel); found.kind != HalfApplied {
+		g.addEarlierTarget(found, change)
 	}
-	g.compareTargets(found, isApplied, change)
-	if earlier, later := g.listActorRequests(change.request, 1); found.kind != HalfApplied && len(earlier) > 0 && len(later) == 0 && earlier[0].channelID == change.channelID &&
-		earlier[0].hasMutation() && earlier[0].outcome == protocol.OutcomeAcknowledged && len(change.Value.Bytes) > 0 && getMainOperation(earlier[0]).target != change.target && bytes.Equal(getMainOperation(earlier[0]).Value.Bytes, change.Value.Bytes) {
-		found.kind, found.notes[earlier[0]] = HalfApplied, "acknowledged"
-		found.description += fmt.Sprintf(" The change is half applied: %s had made it to %s, and made no further request.", g.getScriptName(change.request), g.formatTarget(getMainOperation(earlier[0])))
-	}
-	if change.replyAccess != 0 && waited != "" && found.kind != HalfApplied && !isApplied[change.channel] {
+	if change.replyAccess != 0 && waited != "" && found.kind != HalfApplied && outcome != changePresent {
 		return nil // an error reply, which says more than that its outcome is unknown
 	}
 	return found
-}
-
-func (g *conflictGraph) isSameChange(first, second *operation) bool {
-	return first.target == second.target && first.Kind == second.Kind && bytes.Equal(first.Value.Bytes, second.Value.Bytes) &&
-		g.GetScriptIndex(first.id.Process) == g.GetScriptIndex(second.id.Process)
-}
-
-// noteState records whether the later operations at one component show a change.
-func noteState(found *finding, isApplied map[string]bool, change *operation, later []*operation) {
-	isOverwritten := false
-	for _, other := range later {
-		_, isDecided := isApplied[other.channel]
-		switch {
-		case other.outcome != protocol.OutcomeAcknowledged:
-		case !other.isRead():
-			isOverwritten = true
-		case !change.isCumulative() && other.hasObserved(change):
-			isApplied[other.channel], found.notes[other.request] = true, "has the change"
-			return
-		case !isDecided && !isOverwritten && other.hasMissed(change):
-			isApplied[other.channel], found.notes[other.request] = false, "lacks the change"
-		}
-	}
-}
-
-// compareTargets makes a finding a half-applied change if some of the targets of the change have it and others do not.
-// A target is a component to which the script sent a request, or that its command line names.
-func (g *conflictGraph) compareTargets(found *finding, isApplied map[string]bool, change *operation) {
-	script := g.GetScriptIndex(change.id.Process)
-	isTarget, laterByChannel := map[string]bool{}, map[string][]*operation{}
-	for _, other := range g.requests {
-		isOwn := g.GetScriptIndex(other.id.Process) == script
-		isTarget[other.channel] = isTarget[other.channel] || isOwn || slices.Contains(g.Processes[script].Argv, other.address)
-		for _, own := range other.operations {
-			switch {
-			case own.target != change.target || other.channelID == change.channelID:
-			case other.outcome == protocol.OutcomeAcknowledged && !other.isFailed() && g.isSameChange(own, change):
-				isApplied[other.channel], found.notes[other] = true, "acknowledged"
-			case other.position > change.position:
-				laterByChannel[other.channel] = append(laterByChannel[other.channel], own)
-			}
-		}
-	}
-	for channel, later := range laterByChannel {
-		if isTarget[channel] && !isApplied[channel] {
-			noteState(found, isApplied, change, later)
-		}
-	}
-	names := map[bool][]string{}
-	for _, channel := range slices.Sorted(maps.Keys(isApplied)) {
-		names[isApplied[channel]] = append(names[isApplied[channel]], display.Escape(channel))
-	}
-	if applied := strings.Join(names[true], ", "); applied != "" && len(names[false]) > 0 {
-		found.kind = HalfApplied
-		found.description += fmt.Sprintf(" The change is half applied: %s has it and %s does not.", applied, strings.Join(names[false], ", "))
-	} else if applied != "" && !isApplied[change.channel] {
-		found.description += " The change may be half applied: " + applied + " has it."
-	}
 }
 
 // findMisattributedReply matches a request that took the reply of an abandoned one on its connection for its own.

@@ -104,6 +104,11 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 	} else if p.effects[processIndex] = compared.getEffect(p.injected); control.HasExited != result.HasExited {
 		p.isComplete = false
 	}
+	if processIndex == p.failure.ID.Process {
+		message := getLastLine(control)
+		isErrorGone := len(message) > 0 && !compared.hasPrinted(message) || p.effects[p.failure.getOrigin().id.Process] == effectPassed
+		p.isErrorIgnored = isErrorGone && compared.failsWithoutNewOutput()
+	}
 	p.hasTakenNewPath = p.hasTakenNewPath || result.NewSendCount > control.NewSendCount
 	for _, number := range compared.listSkipped() {
 		p.skipped = append(p.skipped, causal.AccessID{Process: processIndex, Number: number})

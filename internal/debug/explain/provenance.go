@@ -204,7 +204,7 @@ func (i *investigation) explainFailedProgram() *finding {
 	var last *trace
 	for _, source := range i.traces {
 		if process := &i.Processes[source.id.Process]; source.id != i.failure.ID && process.WaitStatus > 0 && !isSignaled(process) && len(source.lines)+len(source.diagnostics) > 0 &&
-			len(process.Argv) > 0 && (last == nil || source.id.Process > last.id.Process) {
+			len(process.Argv) > 0 && (last == nil || source.id.Process > last.id.Process) && !i.isCleanUp(source.id.Process) {
 			last = source
 		}
 	}
@@ -218,7 +218,7 @@ func (i *investigation) explainFailedProgram() *finding {
 	}
 	_, end := i.GetTimeSpan(last.id.Process)
 	received, err := i.listRecentEdges(last.id, last.id.Number, func(edge *causal.Edge) bool {
-		return edge.Rule != infer.RuleForkStart && edge.Confidence != infer.Guess
+		return edge.Rule != infer.RuleForkStart && edge.Rule != infer.RuleExecReturn && edge.Confidence != infer.Guess
 	})
 	hasInput := err != nil || len(received) > 0 || slices.ContainsFunc(i.listInputs(maxSpanLength), func(read *operation) bool {
 		return read.id.Process == last.id.Process && (!read.isFile || i.hasOtherWriter(read)) || len(read.Value.Bytes) > 1 && containsWord(strings.Join(process.Argv, " "), strings.TrimSpace(string(read.Value.Bytes)))
@@ -227,4 +227,10 @@ func (i *investigation) explainFailedProgram() *finding {
 		i.GetProcessName(last.id.Process), inspect.FormatEnd(process.WaitStatus), strings.Join(said.Output, " "))}
 	found.isProgram, found.isLast = true, !hasInput && !i.isFollowedByWork(last.id.Process, end)
 	return found
+}
+
+// isCleanUp reports whether a process started after the end of the child whose failure the script passed on.
+func (i *investigation) isCleanUp(processIndex int) bool {
+	start, _ := i.getLifetime(processIndex)
+	return i.hasEndedBefore(i.failure.getOrigin().id.Process, start)
 }

@@ -46,6 +46,8 @@ type RaceList struct {
 	RemainingCount, ProtectedCount int
 	// ProcessCount is the number of processes whose incoming edges were read.
 	ProcessCount int
+	// Caveats say which searches stopped at a limit.
+	Caveats []string
 }
 
 // ListRaces returns at most limit races that end in the processes. If processIndexes is nil
@@ -63,6 +65,7 @@ func (e *Explainer) ListRaces(ctx context.Context, processIndexes []int, limit i
 	if err != nil {
 		return nil, err
 	}
+	var limits searchLimits
 	list := &RaceList{ProcessCount: len(processIndexes)}
 	if race := ranker.explanation.newCauseRace(ctx); race != nil && (slices.Contains(processIndexes, race.First.ID.Process) || slices.Contains(processIndexes, race.Second.ID.Process)) {
 		list.Races = append(list.Races, *race)
@@ -80,8 +83,9 @@ func (e *Explainer) ListRaces(ctx context.Context, processIndexes []int, limit i
 		for ; len(batch) > 0 && !isFull(); batch, ranked = batch[1:], ranked[1:] {
 			ranker.addRace(ctx, list, graph, batch[0], operations[[2]string{batch[0].channel, batch[0].key}])
 		}
+		limits.addSearchLimit(graph.searchLimits)
 	}
-	list.RemainingCount = len(ranked)
+	list.RemainingCount, list.Caveats = len(ranked), limits.listLimitCaveats()
 	return list, nil
 }
 
@@ -159,6 +163,21 @@ func (g *conflictGraph) groupByTarget() map[[2]string][]*operation {
 			}
 			groups[key] = append(groups[key], own)
 		}
+		// An edge to a scan or an aggregate has the key of the other request. That of a snapshot read ends where the snapshot was taken.
+		edges := g.edgesTo[current.id]
+		if current.hasSnapshotRead() {
+			edges = slices.Concat(edges, g.edgesTo[current.snapshotID])
+		}
+		for _, edge := range edges {
+			key := [2]string{current.channel, edge.Key}
+			if group := groups[key]; !current.isFile && len(group) > 0 && group[len(group)-1].request != current {
+				if wide := findFirst(current.operations, func(own *operation) bool {
+					return !own.isBookkeeping() && own.Extent != protocol.ExtentDescendants && mayOverlap(own, group[0])
+				}); wide != nil {
+					groups[key] = append(group, wide)
+				}
+			}
+		}
 		if key := [2]string{current.channel, ""}; len(current.operations) == 0 && current.isOpaque {
 			groups[key] = append(groups[key], &operation{Operation: protocol.Operation{Kind: protocol.KindWrite}, request: current})
 		}
@@ -188,36 +207,67 @@ func (r *conflictRanker) addRace(ctx context.Context, list *RaceList, graph *con
 
 // findRace returns the last anomaly among the operations or else the last unordered conflict, of those that are most relevant to the failure.
 func (r *conflictRanker) findRace(ctx context.Context, graph *conflictGraph, operations []*operation) (best *Race, isProtected bool) {
-	const maxExaminedCount = 256 // each may ask the index for a recorded order
+	// Each conflict may ask the index for a recorded order. A key has minExaminedCount, and the keys without a race share maxExaminedCount.
+	const minExaminedCount, maxExaminedCount = 256, 65536
 	bestRank, examinedCount := uint8(len(relevanceOrder)), 0
-	for _, second := range slices.Backward(operations) {
-		before, _ := graph.listNeighbors(second)
-		if second.target == "" {
-			before, _ = splitAt(operations, second.position)
-		}
-		first := findLast(before, func(other *operation) bool {
-			return (other.isWrite() || second.isWrite() && other.isRead()) && !graph.isSameActor(other.request, second.request)
-		})
-		race := (*Race)(nil)
-		if found := graph.findAnomaly(ctx, second); found != nil && found.isCycle {
-			race = graph.newAnomalyRace(ctx, found)
-		}
-		if race == nil {
-			if first == nil || !isRacePossible(first, second) || best != nil && (best.Anomaly != "" || min(r.ranks[first.id.Process], r.ranks[second.id.Process]) >= bestRank) {
-				continue
-			} else if graph.isProtected(first.request, second.request) {
-				isProtected = true
-				continue
-			} else if examinedCount++; examinedCount > maxExaminedCount || graph.isRecordedBefore(ctx, first.request, second.request) {
-				continue
-			}
-			race = graph.newRace(ctx, getCommonKey(first, second), first.request, second.request)
-		}
+	addRace := func(race *Race) {
 		if rank := min(r.ranks[race.First.ID.Process], r.ranks[race.Second.ID.Process]); rank < bestRank || rank == bestRank && best.Anomaly == "" && race.Anomaly != "" {
 			best, bestRank, race.Relevance = race, rank, relevanceOrder[rank]
 		}
 	}
+	for _, second := range slices.Backward(operations) {
+		if found := graph.findAnomaly(ctx, second); found != nil && found.isCycle {
+			if race := graph.newAnomalyRace(ctx, found); race != nil {
+				addRace(race)
+				continue
+			}
+		}
+		if best != nil && best.Anomaly != "" {
+			continue
+		}
+		for _, first := range graph.listConflicts(operations, second) {
+			if !isRacePossible(first, second) || min(r.ranks[first.id.Process], r.ranks[second.id.Process]) >= bestRank {
+				continue
+			} else if graph.isProtected(first.request, second.request) {
+				isProtected = true
+				continue
+			}
+			if examinedCount++; examinedCount > minExaminedCount {
+				if best != nil {
+					break
+				} else if r.examinedCount++; r.examinedCount > maxExaminedCount {
+					graph.addSearchLimit(limitConflicts)
+					break
+				}
+			}
+			if !graph.isRecordedBefore(ctx, first.request, second.request) {
+				addRace(graph.newRace(ctx, getCommonKey(first, second), first.request, second.request))
+			}
+		}
+	}
 	return best, isProtected
+}
+
+// listConflicts returns the last write of another actor before second and, if second is a write, the last read
+// of each other thread since then, latest first. operations are those that edges name like second.
+func (g *conflictGraph) listConflicts(operations []*operation, second *operation) (conflicts []*operation) {
+	const maxReaderCount = 32
+	before, _ := g.splitAt(g.listOverlapping(second), second.position)
+	if second.target == "" {
+		before, _ = g.splitAt(operations, second.position)
+	}
+	for _, other := range slices.Backward(before) {
+		isListed := func(known *operation) bool {
+			return known.id.Process == other.id.Process && known.thread == other.thread
+		}
+		isCandidate := other.isWrite() || second.isWrite() && other.isRead() && len(conflicts) < maxReaderCount && !slices.ContainsFunc(conflicts, isListed)
+		if isCandidate && !g.isSameActor(other.request, second.request) {
+			if conflicts = append(conflicts, other); other.isWrite() {
+				break
+			}
+		}
+	}
+	return conflicts
 }
 
 // isRacePossible leaves out locks, queues and atomic updates, whose order is meant to vary.

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -65,13 +66,13 @@ func (g *conflictGraph) explainRejection(ctx context.Context, rejected *operatio
 	} else if !rejected.isConflict() {
 		return g.findUnstatedConflict(ctx, rejected)
 	}
-	found := g.findDuplicateRetry(rejected)
+	found := cmp.Or(g.findDuplicateRetry(rejected), g.findLostLock(rejected))
 	if found == nil && !rejected.isOnLock() {
 		if found = g.findCycleOnOneFootprint(ctx, rejected); found != nil && rejected.IsWide() {
 			found = g.preferCommonValue(ctx, found, rejected)
 		}
 	}
-	if found == nil && (rejected.Rejection != protocol.RejectionDuplicate && rejected.Rejection != protocol.RejectionSerialization || rejected.KeyColumns == "") {
+	if found == nil && (rejected.Rejection != protocol.RejectionDuplicate && rejected.Rejection != protocol.RejectionSerialization || rejected.KeyColumns == "") && !g.isPlainCreation(rejected) {
 		found = g.findLockWait(rejected.request, "")
 	}
 	if found == nil {
@@ -86,6 +87,14 @@ func (g *conflictGraph) explainRejection(ctx context.Context, rejected *operatio
 		g.blameBrokenLock(found)
 	}
 	return found
+}
+
+// isPlainCreation reports whether a rejected creation of a key shows no sign of a lock: no such name, no retry loop, no expiry and no removal.
+func (g *conflictGraph) isPlainCreation(rejected *operation) bool {
+	operations := g.listOverlapping(rejected)
+	return !rejected.isFile && !rejected.isOnLock() && slices.ContainsFunc(operations, (*operation).isDecodedLock) &&
+		!getLockNamePattern().MatchString(rejected.summary) && !getOccupiedPattern().MatchString(rejected.summary) && g.newRequestWait(rejected.request, rejected.getEndTime()).attemptCount == 1 &&
+		!slices.ContainsFunc(operations, func(other *operation) bool { return other.Expires || other.isRelease() })
 }
 
 // findUnstatedConflict matches an error that gives no reason, if the script had read the refused value and another actor then sent the same one.
@@ -114,11 +123,16 @@ func (g *conflictGraph) preferCommonValue(ctx context.Context, cycle *finding, r
 // findRejectingWrite picks, among the earlier writes of other actors to the component, the one that shares
 // most values with the refused request, or else the last on its footprint.
 func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operation) *finding {
-	before, _ := splitAt(g.listOverlapping(rejected), rejected.position)
-	write, bestCount := findLast(before, (*operation).isWrite), 0
+	before, _ := g.splitAt(g.listOverlapping(rejected), rejected.position)
+	write, bestCount := findLast(before, func(other *operation) bool {
+		return other.isWrite() && !g.isAbandonedAttempt(other.request, rejected.request)
+	}), 0
 	// A decoded key says which write it was. A collection, a command line or a foreign key does not.
 	isVague := rejected.isGuessed || rejected.IsWide() && len(rejected.Constraints) == 0 || bytes.HasPrefix(rejected.received, []byte("HTTP/")) && rejected.isInsert()
-	if write != nil && (g.isSameActor(write.request, rejected.request) || isVague && rejected.isInsert()) {
+	isVague = isVague && (write == nil || !write.isDecodedLock() || write.target != rejected.target)
+	// A key that was deleted or had expired does not explain why it existed.
+	isGone := write != nil && rejected.Rejection == protocol.RejectionDuplicate && write.target == rejected.target && (write.Kind == protocol.KindDelete || g.hasLostKey(write, rejected.sendTime))
+	if write != nil && (g.isSameActor(write.request, rejected.request) || isVague && rejected.isInsert() || isGone) {
 		write = nil
 	}
 	values := g.listRareTokens(rejected.request)
@@ -126,7 +140,7 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 		values, isVague = append(values, slices.DeleteFunc(listTokens(rejected.received), isSQLKeyword)...), true
 	}
 	for _, earlier := range slices.Backward(g.requests[max(rejected.position-maxSearchDistance, 0):rejected.position]) {
-		if !isVague || earlier.channelID != rejected.channelID || earlier.isFailed() || !earlier.mayHaveWritten() || g.isSameActor(earlier, rejected.request) && !bytes.Equal(earlier.sent, rejected.sent) {
+		if !isVague || earlier.channelID != rejected.channelID || g.isAbandonedAttempt(earlier, rejected.request) || earlier.isFailed() || !earlier.mayHaveWritten() || g.isSameActor(earlier, rejected.request) && !bytes.Equal(earlier.sent, rejected.sent) {
 			continue
 		}
 		if count := countTokens(earlier, values); count > bestCount && (!earlier.isOpaque || earlier.formatCallName() == rejected.formatCallName() || earlier.hasMutation()) {
@@ -137,7 +151,7 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 		return nil
 	}
 	name, writer := g.getActorName(rejected.request, write.request), g.getActorName(write.request, rejected.request)
-	found := g.newFinding(WriteConflict, write, "%s changed %s first, so %s's request was rejected: %s.", writer, g.formatKey(write), name, rejected.summary)
+	found := g.newFinding(WriteConflict, write, "%s %s %s first, so %s's request was rejected: %s.", writer, describeChange(write, write, "changed"), g.formatKey(write), name, rejected.summary)
 	earlier, _ := g.listActorRequests(rejected.request, maxSpanLength)
 	checkIndex := slices.IndexFunc(earlier, func(own *request) bool {
 		return !own.hasMutation() && !own.isFailed() && own.position < write.position && (slices.ContainsFunc(own.operations, func(read *operation) bool { return mayOverlap(read, write) }) ||
@@ -157,10 +171,10 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 		if rejected.isInsert() && write.Kind != protocol.KindDelete {
 			found.kind = CheckThenInsert
 		}
-		found.description = fmt.Sprintf("%s checked with %s, but %s changed %s before %s acted. Its request was rejected: %s.",
-			name, earlier[checkIndex].formatSent(), writer, g.formatKey(write), name, rejected.summary)
+		found.description = fmt.Sprintf("%s checked with %s, but %s %s %s before %s acted. Its request was rejected: %s.",
+			name, earlier[checkIndex].formatSent(), writer, describeChange(write, write, "changed"), g.formatKey(write), name, rejected.summary)
 		found.notes[earlier[checkIndex]] = "stale read"
-	case !g.haveOverlapped(write.request, rejected.request) || g.isRecordedBefore(ctx, write.request, rejected.request):
+	case !g.haveOverlapped(write.request, rejected.request) || g.isSynchronized(ctx, write.request, rejected.request):
 		found.kind, found.description = KindError, found.description+" The write was certain to come first, so this is no race."
 	}
 	found.isGuess = bestCount > 0 && !found.isCycle

@@ -36,6 +36,7 @@ type request struct {
 	local            descriptor.Address
 	outcome          protocol.Outcome
 	transaction      protocol.Transaction
+	server           protocol.Server
 
 	isBlocking, isOpaque, isFile, isEncrypted, isNotification bool
 	// sent and received are raw. They are nil in a multiplexed protocol and above maxMessageSize.
@@ -51,10 +52,15 @@ type request struct {
 
 	// position is the index in the order of effects, and snapshotPosition that of the state which its snapshot reads saw.
 	position, snapshotPosition int
+	// snapshotID is the request that took that snapshot.
+	snapshotID traffic.RequestID
 	// missedWrite is an earlier write that inference found it not to have seen, or nil.
 	missedWrite *request
 	// locks are those that its script held. See listHeldLocks.
 	locks []*lockInterval
+	// operationsByKey and firstMutation index the operations of a large request, such as the commit of an import. The map is nil for others.
+	operationsByKey map[string][]*operation
+	firstMutation   *operation
 }
 
 // operation is what a request did to one footprint.
@@ -76,7 +82,36 @@ func (r *request) getAccessID() causal.AccessID {
 
 // hasMutation reports whether the request has an operation that changes state.
 func (r *request) hasMutation() bool {
+	if r.operationsByKey != nil {
+		return r.firstMutation != nil
+	}
 	return slices.ContainsFunc(r.operations, func(own *operation) bool { return own.Kind.IsMutation() })
+}
+
+func (r *request) hasSnapshotRead() bool {
+	return slices.ContainsFunc(r.operations, func(own *operation) bool { return own.IsSnapshotRead })
+}
+
+// indexOperations keeps the analysis of each operation from scanning all the others.
+func (r *request) indexOperations() {
+	const minIndexedCount = 64
+	if len(r.operations) < minIndexedCount {
+		return
+	}
+	r.operationsByKey = map[string][]*operation{}
+	for _, own := range r.operations {
+		if r.operationsByKey[string(own.Key)] = append(r.operationsByKey[string(own.Key)], own); own.Kind.IsMutation() {
+			r.firstMutation = cmp.Or(r.firstMutation, own)
+		}
+	}
+}
+
+// listKeyCandidates returns operations of the request that include all with key.
+func (r *request) listKeyCandidates(key []byte) []*operation {
+	if r.operationsByKey == nil {
+		return r.operations
+	}
+	return r.operationsByKey[string(key)]
 }
 
 // getEffectTime estimates when the component applied the request.
@@ -116,6 +151,9 @@ func (e *Explainer) keepRequest(decoded *inspect.DecodedRequest) *request {
 	if !kept.isFile {
 		kept.address, kept.local = connection.Endpoint.Address.String(), connection.Local
 	}
+	if decoded.Server != nil {
+		kept.server = *decoded.Server
+	}
 	if decoded.Reply.IsPresent() {
 		kept.replyAccess, kept.replyTime, kept.receivedSize = decoded.GetReplyAccess(), decoded.GetReplyTime(), decoded.Reply.End-decoded.Reply.Start
 		kept.firstReplyAccess = decoded.Reply.First.Access
@@ -130,6 +168,7 @@ func (e *Explainer) keepRequest(decoded *inspect.DecodedRequest) *request {
 		}
 		kept.operations = append(kept.operations, &operation{Operation: shortened.Clone(), request: kept, target: shortened.FormatTarget(), isGuessed: len(decoded.Request.Operations) == 0})
 	}
+	kept.indexOperations()
 	return kept
 }
 

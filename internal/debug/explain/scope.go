@@ -5,11 +5,13 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/traffic"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/recording"
 )
@@ -83,22 +85,30 @@ func (e *Explainer) listAncestors(failure *Failure) ([]*ancestor, error) {
 }
 
 func (e *Explainer) hasEndedBefore(processIndex int, limit time.Time) bool {
-	_, end := e.GetTimeSpan(processIndex)
+	_, end := e.getLifetime(processIndex)
 	return !end.After(limit)
 }
 
 // loadObservations returns the last requests of the ancestors, and earlier ones whose key or value the message names, latest first.
-func (e *Explainer) loadObservations(ctx context.Context, failure *Failure, ancestors []*ancestor) ([]*request, error) {
+func (e *Explainer) loadObservations(ctx context.Context, failure *Failure, ancestors []*ancestor, limits *searchLimits) ([]*request, error) {
 	const recentAccessCount = 4096
 	words, lastAccesses := listMessageWords(failure.summary), map[int]uint64{}
 	for _, current := range ancestors {
 		lastAccesses[current.id.Process] = min(current.id.Number, cmp.Or(failure.tracebackAccesses[current.id.Process], current.id.Number))
 	}
 	isNamed := func(own protocol.Operation) bool { return words[string(own.Key)] || words[string(own.Value.Bytes)] }
+	var hasSkipped atomic.Bool
 	requests, err := e.loadRequests(ctx, slices.Sorted(maps.Keys(lastAccesses)), recentAccessCount, func(decoded *inspect.DecodedRequest) bool {
 		last := lastAccesses[decoded.ID.Process]
-		return decoded.GetAccess() <= last && (decoded.GetAccess()+recentAccessCount >= last || slices.ContainsFunc(decoded.Operations, isNamed))
+		isSelected := decoded.GetAccess()+recentAccessCount >= last || slices.ContainsFunc(decoded.Operations, isNamed)
+		if !isSelected && !decoded.Connection.Channel.IsFile {
+			hasSkipped.Store(true)
+		}
+		return decoded.GetAccess() <= last && isSelected
 	})
+	if hasSkipped.Load() {
+		limits.addSearchLimit(limitObservations)
+	}
 	slices.Reverse(requests)
 	slices.SortStableFunc(requests, func(first, second *request) int { return second.sendTime.Compare(first.sendTime) })
 	keptCount, seen := 0, map[string]int{}
@@ -110,7 +120,11 @@ func (e *Explainer) loadObservations(ctx context.Context, failure *Failure, ance
 		if !observed.isFile || observed.operations[0].Value.State != protocol.StateAbsent { // a search along PATH
 			keptCount++
 		}
-		return keptCount > maxObservationCount && (keptCount > 16*maxObservationCount || !slices.ContainsFunc(observed.operations, func(own *operation) bool { return isNamed(own.Operation) }))
+		isDropped := keptCount > maxObservationCount && (keptCount > 16*maxObservationCount || !slices.ContainsFunc(observed.operations, func(own *operation) bool { return isNamed(own.Operation) }))
+		if isDropped {
+			limits.addSearchLimit(limitObservations)
+		}
+		return isDropped
 	}), err
 }
 
@@ -231,7 +245,12 @@ func (e *Explainer) loadGraph(ctx context.Context, scope graphScope) (*conflictG
 		isLong := !decoded.Reply.IsPresent() || decoded.Reply.Last.Time-decoded.Send.Last.Time > int64(minLongDuration) && !decoded.IsNotification
 		// The requests after a long one show how long such a request usually takes.
 		isKept := window < 0 || sendTime.Sub(scope.focus).Abs() < window || isLong || followerCounts[decoded.ID.Process] > 0
-		isKept = isKept || scope.isRelevant(decoded) && !rates[decoded.ID.Process].addRequest(decoded, scope.focus)
+		if rate := &rates[decoded.ID.Process]; scope.isRelevant(decoded) {
+			if isKept = isKept || !rate.addRequest(decoded, scope.focus); isKept {
+				rate.keptIDs = append(rate.keptIDs, decoded.ID)
+			}
+			rate.hasDropped = rate.hasDropped || !isKept
+		}
 		if followerCounts[decoded.ID.Process]--; isLong {
 			followerCounts[decoded.ID.Process] = followerCount
 		}
@@ -245,13 +264,34 @@ func (e *Explainer) loadGraph(ctx context.Context, scope graphScope) (*conflictG
 		}
 		return isKept
 	})
-	if err == nil {
-		requests, err = e.loadFileContents(ctx, trimRequests(requests, scope.focus))
-	}
 	if err != nil {
 		return nil, err
 	}
-	return e.newConflictGraph(ctx, requests)
+	var limits searchLimits
+	isRelevant := map[traffic.RequestID]bool{}
+	for _, rate := range rates {
+		for _, id := range rate.keptIDs {
+			isRelevant[id] = true
+		}
+		if rate.hasDropped {
+			limits.addSearchLimit(limitRequests)
+		}
+	}
+	requests = trimRequests(requests, scope.focus, isRelevant, &limits)
+	return e.buildGraphWithFiles(ctx, requests, limits)
+}
+
+// buildGraphWithFiles is newConflictGraph after loadFileContents. limits are those that the selection of the requests reached.
+func (e *Explainer) buildGraphWithFiles(ctx context.Context, requests []*request, limits searchLimits) (*conflictGraph, error) {
+	requests, err := e.loadFileContents(ctx, requests, &limits)
+	if err != nil {
+		return nil, err
+	}
+	graph, err := e.newConflictGraph(ctx, requests)
+	if err == nil {
+		graph.addSearchLimit(limits)
+	}
+	return graph, err
 }
 
 // keyedRate counts the requests of one process on the footprints in question.
@@ -259,6 +299,9 @@ type keyedRate struct {
 	firstTime   time.Time
 	count       int
 	countsByKey map[string]int
+	// keptIDs has the requests that were kept, and hasDropped is true if any was not.
+	keptIDs    []traffic.RequestID
+	hasDropped bool
 }
 
 // addRequest reports whether a request is on a frequent key, and so far before focus that trimRequests would drop it at the rate so far.
@@ -268,22 +311,40 @@ func (r *keyedRate) addRequest(decoded *inspect.DecodedRequest, focus time.Time)
 	if r.count++; r.count == 1 {
 		r.firstTime, r.countsByKey = sendTime, map[string]int{}
 	}
-	if key := decoded.Operations[0].Key; r.countsByKey[string(key)] < minKeyCount {
+	var key []byte
+	if len(decoded.Operations) > 0 { // an undecoded request may have none
+		key = decoded.Operations[0].Key
+	}
+	if r.countsByKey[string(key)] < minKeyCount {
 		r.countsByKey[string(key)]++
 		return false
 	}
 	return r.count > maxKeyedCount && float64(r.count)*float64(focus.Sub(sendTime)) > margin*maxKeyedCount*float64(sendTime.Sub(r.firstTime))
 }
 
-// trimRequests keeps maxKeyedCount requests of each process on either side of a time.
-func trimRequests(requests []*request, focus time.Time) (kept []*request) {
+// trimRequests keeps, of each process and on either side of focus, the nearest maxKeyedCount requests and as many further ones that are relevant or use a lock.
+func trimRequests(requests []*request, focus time.Time, isRelevant map[traffic.RequestID]bool, limits *searchLimits) (kept []*request) {
 	for len(requests) > 0 {
 		end := slices.IndexFunc(requests, func(other *request) bool { return other.id.Process != requests[0].id.Process })
 		if end < 0 {
 			end = len(requests)
 		}
 		middle, _ := slices.BinarySearchFunc(requests[:end], focus, func(other *request, focus time.Time) int { return other.sendTime.Compare(focus) })
-		kept, requests = append(kept, requests[max(middle-maxKeyedCount, 0):min(middle+maxKeyedCount, end)]...), requests[end:]
+		first, last, isLockKey := max(middle-maxKeyedCount, 0), min(middle+maxKeyedCount, end), map[string]bool{}
+		isExpendable := func(other *request) bool {
+			return !slices.ContainsFunc(other.operations, func(own *operation) bool {
+				if own.Kind == protocol.KindLock {
+					isLockKey[own.target] = true
+				}
+				return isLockKey[own.target]
+			}) && !isRelevant[other.id]
+		}
+		earlier, later := slices.DeleteFunc(requests[:first], isExpendable), slices.DeleteFunc(requests[last:end], isExpendable)
+		if max(len(earlier), len(later)) > maxKeyedCount {
+			limits.addSearchLimit(limitRequests)
+		}
+		kept = append(kept, slices.Concat(earlier[max(len(earlier)-maxKeyedCount, 0):], requests[first:last], later[:min(len(later), maxKeyedCount)])...)
+		requests = requests[end:]
 	}
 	return kept
 }

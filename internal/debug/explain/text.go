@@ -53,6 +53,8 @@ func (x *Explanation) FormatDescription() string {
 	switch {
 	case x.Cause != nil:
 		return strings.TrimRight(x.Cause.Description, ".?") + ". " + x.Cause.Evidence
+	case x.Failure.isChosen:
+		return "No error and no race was shown to lead to this access."
 	case x.Failure.isKilled:
 		return "Nothing in the recording explains the signal. Look for a crash, a supervisor's timeout or the OOM killer."
 	default:
@@ -66,7 +68,7 @@ func (c *Cause) formatSuspect() string {
 	if c.Confidence == Refuted {
 		prefix = "Ruled out"
 	}
-	return fmt.Sprintf("%s (%s): %s %s", prefix, c.Kind.FormatTitle(), c.Description, c.Evidence)
+	return fmt.Sprintf("%s (%s): %s %s", prefix, c.Kind.FormatTitle(), trimSentenceEnd(c.Description)+".", c.Evidence)
 }
 
 var getSentenceEndPattern = compileLazily(`\. (\S)`)

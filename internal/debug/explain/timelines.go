@@ -23,7 +23,11 @@ func (g *conflictGraph) enableTimelines(ctx context.Context, until time.Time) {
 	g.timelines = timelineCache{byProcess: map[int]*inspect.Timeline{}, read: func(processIndexes []int) []*inspect.Timeline {
 		// The index was built from these processes, so only a cancellation fails here, which the caller reports.
 		timelines, _ := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) (*inspect.Timeline, error) {
-			return g.ReadTimeline(ctx, processIndex, until)
+			timeline, err := g.ReadTimeline(ctx, processIndex, until)
+			if err == nil {
+				g.extendTimeline(timeline, processIndex)
+			}
+			return timeline, err
 		})
 		return timelines
 	}}
@@ -36,6 +40,8 @@ func (g *conflictGraph) loadTimelines(processIndexes []int) {
 	for _, index := range processIndexes {
 		if size := g.Processes[index].EventCount; cache.read != nil && cache.byProcess[index] == nil && (cache.eventCount+size <= maxScanEventCount || len(processIndexes) == 1) {
 			missing, cache.eventCount = append(missing, index), cache.eventCount+size
+		} else if cache.read != nil && cache.byProcess[index] == nil {
+			g.addSearchLimit(limitTimelines)
 		}
 	}
 	if len(missing) > 0 {
@@ -64,7 +70,7 @@ func (g *conflictGraph) listHandles(processIndexes []int, isSelected func(*inspe
 }
 
 func (e *Explainer) isRunningAt(processIndex int, instant time.Time) bool {
-	start, end := e.GetTimeSpan(processIndex)
+	start, end := e.getLifetime(processIndex)
 	return !start.After(instant) && !end.Before(instant)
 }
 

@@ -40,6 +40,8 @@ type trialOutcome struct {
 	isComplete bool
 	// hasTakenNewPath means that a process made a new request or failed anew, as it may on a reply that was rewritten badly.
 	hasTakenNewPath bool
+	// isErrorIgnored means that the reported error was gone, and the script failed with the same status and no new output.
+	isErrorIgnored bool
 	// skipped holds the recorded accesses that were not made, and writes those that were made with other bytes.
 	skipped []causal.AccessID
 	writes  []changedWrite
@@ -103,9 +105,7 @@ func (i *investigation) runTrial(ctx context.Context, trial counterfactual.Trial
 	i.mutex.Unlock()
 	result, err := ctx.Value(runnerKey{}).(TrialRunner).RunTrial(ctx, &trial)
 	i.mutex.Lock()
-	if ctx.Err() != nil {
-		i.trialProblem = "the time for experiments ran out"
-	} else if err != nil {
+	if err != nil {
 		i.trialProblem = i.Formatter.FormatText(err.Error())
 	}
 	return result
@@ -117,7 +117,7 @@ type runnerKey struct{}
 // runSeries calls runTrials for the indexes [0, count) in parallel. Each call has a runner of its own, and so should go forward through each process.
 func (i *investigation) runSeries(ctx context.Context, count int, runTrials func(ctx context.Context, index int)) {
 	const maxRunnerCount = 8
-	_ = parallel.RunWithLimit(ctx, count, min(maxRunnerCount, runtime.GOMAXPROCS(0)), func(ctx context.Context, index int) error { // runTrial notes an expired context
+	_ = parallel.RunWithLimit(ctx, count, min(maxRunnerCount, runtime.GOMAXPROCS(0)), func(ctx context.Context, index int) error {
 		runner := i.Tools.NewTrialRunner(i.Analyzer)
 		i.mutex.Lock()
 		runTrials(context.WithValue(ctx, runnerKey{}, runner), index)
@@ -125,6 +125,9 @@ func (i *investigation) runSeries(ctx context.Context, count int, runTrials func
 		_ = runner.Close() // its results are complete
 		return nil
 	})
+	if ctx.Err() != nil {
+		i.trialProblem = "the time for experiments ran out"
+	}
 }
 
 // listChangedWrites returns the writes that differ from those of the control.
@@ -166,6 +169,17 @@ func (c *comparison) hasPrinted(expected []byte) bool {
 		}
 	}
 	return len(expected) == 0 && c.result.HasExited
+}
+
+// failsWithoutNewOutput reports whether the trial failed with the exit code of the control, and printed only lines that the control printed too.
+func (c *comparison) failsWithoutNewOutput() bool {
+	known := slices.Concat(c.control.Stderr, c.control.Stdout)
+	for line := range bytes.Lines(c.result.Stderr) {
+		if !bytes.Contains(known, line) {
+			return false
+		}
+	}
+	return c.control.HasExited && c.result.HasExited && c.result.ExitCode == c.control.ExitCode && c.result.NewSendCount <= c.control.NewSendCount+1
 }
 
 // getEffect compares the ends of a process that failed. injected holds the bytes that the change introduced.

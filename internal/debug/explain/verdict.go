@@ -39,6 +39,8 @@ type evidence struct {
 	isHousekeeping bool
 	// isUnattributed means that the peer's error does not say that it refused a request because of another one.
 	isUnattributed bool
+	// doubt is a sentence on the part of the description that neither a replay nor the message can confirm. It may be empty.
+	doubt string
 	// isAtSamePeer means that only the peer links it to the symptom that it feeds.
 	isAtSamePeer bool
 	// isOutranked means that a later input, which could not be tested, has a conflict.
@@ -57,8 +59,15 @@ type evidence struct {
 	isDerived, isJoint bool
 	// isSelfContained means that a computation raised the exception, and every input near it was tested.
 	isSelfContained bool
+	// areOthersRefuted means that replays refuted every other finding.
+	areOthersRefuted bool
 	// isProbed means that its effect is that of an arbitrary mutation.
 	isProbed bool
+	// isIgnored means that a trial showed the exit status not to depend on the fault, whatever the message quotes.
+	// isUnlinked means that no reply in place of the error changed the failure.
+	isIgnored, isUnlinked bool
+	// isInterrupted means that the process ended during the wait of the fault, and isDeadline that a time limit ended it after that wait.
+	isInterrupted, isDeadline bool
 	// isDissolved means that the writer of a cycle did not use its stale read.
 	isRefuted, isDissolved bool
 }
@@ -90,7 +99,9 @@ func (f *finding) getTier() tier {
 		return tierQuotedError
 	case f.kind == ScriptError:
 		return tierRemaining
-	case f.isOutranked:
+	case f.isIgnored:
+		return tierRefuted
+	case f.isOutranked, f.isUnlinked && f.effect <= effectNone:
 		return tierPreceding
 	case f.isProgram && !f.isLast:
 		return tierRemaining
@@ -148,8 +159,26 @@ func (f *finding) getGenerality() int {
 	}
 }
 
+// markIgnoredFaults refutes each fault that a passing trial of an earlier finding at another peer had met too.
+func markIgnoredFaults(findings []*finding) {
+	for _, found := range findings {
+		met := found.fault
+		if met == nil || met.isWait || found.effect >= effectAvoided || met.socketAccess == 0 && (met.request == nil || met.request.isFile) {
+			continue
+		}
+		if slices.ContainsFunc(findings, func(other *finding) bool {
+			start := other.getTrialStart()
+			return other.effect == effectPassed && !other.isJoint && other.channel != found.channel && len(other.skipped)+len(other.writes) == 0 &&
+				start.Process == met.id.Process && start.Number < found.getTrialStart().Number
+		}) {
+			found.isIgnored, found.isRefuted = true, true
+		}
+	}
+}
+
 // rankFindings sorts by the tier of evidence and then by generality. The order of time decides the rest.
 func (i *investigation) rankFindings(findings []*finding) {
+	markIgnoredFaults(findings)
 	symptoms := slices.DeleteFunc(slices.Clone(findings), func(found *finding) bool { return !found.isSymptom() })
 	for _, found := range findings {
 		i.linkSymptom(found, symptoms)
@@ -166,6 +195,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 	replaced := "the reply that the other order would have given"
 	if found.fault != nil && (found.subject == nil || found.alternatives[0].isSuccess) {
 		replaced = "a success in place of this error"
+	} else if found.kind == UnexpectedValue || found.kind == ExternalWrite || found.isOrdered {
+		replaced = "the other value" // no other order exists
 	}
 	switch tier := found.getTier(); {
 	case found.isAtSamePeer:
@@ -181,6 +212,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Evidence = "Replayed with another reply there, the script no longer fails in this way."
 	case tier == tierRefuted && found.isDissolved:
 		cause.Confidence, cause.Evidence = Refuted, "Replayed with a fresh read, the script that made it does the same."
+	case found.isIgnored && found.effect == effectUnknown:
+		cause.Confidence, cause.Evidence = Refuted, fmt.Sprintf("%s exits with 0 in a replay in which this error occurs too.", name)
 	case tier == tierRefuted:
 		cause.Confidence, cause.Evidence = Refuted, fmt.Sprintf("Replayed with %s, %s fails in the same way.", replaced, name)
 	case found.isOutranked:
@@ -193,11 +226,13 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Evidence = fmt.Sprintf("Replayed with another value in that reply, %s exits with 0.", name)
 	case tier == tierQuotedError && found.kind == ScriptError:
 		cause.Evidence = "Such an error comes from the code, and no other order of the requests was found to avoid it."
-	case tier == tierQuotedError && i.failure.isKilled || tier == tierQuotedError && isSignaled(&i.Processes[found.fault.id.Process]):
-		cause.Confidence, cause.Evidence = Confirmed, "The process was ended while it waited for this."
+	case tier == tierQuotedError && found.isDeadline:
+		cause.Evidence = "That wait took more of the script's time than what followed it. No replay confirmed it."
+	case tier == tierQuotedError && found.isInterrupted:
+		cause.Confidence, cause.Evidence = Confirmed, map[bool]string{true: "The process was ended", false: "The process ended"}[i.failure.isKilled]+" while it waited for this."
 	case tier == tierQuotedError:
 		cause.Confidence, cause.Evidence = Confirmed, "The script's message reports this error."
-		if found.kind == LockWait && !found.isUnattributed {
+		if found.kind == LockWait && !found.isUnattributed && found.doubt == "" {
 			cause.Evidence += " The holder follows from the recorded requests."
 		}
 	case tier == tierRemaining && found.isProgram:
@@ -206,6 +241,9 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Evidence = "No other order of its requests, and no other value of its last inputs, avoided it in replays."
 	case tier == tierRemaining:
 		cause.Confidence, cause.Evidence = Unconfirmed, "No error was found before it, and the conflicts that were found did not matter in replays."
+		if !found.areOthersRefuted {
+			cause.Evidence = "Nothing else was shown to cause it, but replays did not rule out every error and conflict."
+		}
 	case tier == tierAvoided:
 		if found.isProbed {
 			replaced = "another value in that reply"
@@ -220,9 +258,9 @@ func (i *investigation) newCause(found *finding) *Cause {
 	case tier == tierNamed:
 		cause.Evidence = "The script's message names the key or the value. No replay confirmed it."
 	case tier == tierLast && i.hasTimedOut && found.subject != nil && !found.subject.isEncrypted:
-		cause.Confidence, cause.Evidence = Unconfirmed, "It is the last thing that the script learned before it failed. A longer --experiment-timeout may test it."
+		cause.Confidence, cause.Evidence = Unconfirmed, i.describeRecency(found)+" A longer --experiment-timeout may test it."
 	case tier <= tierIdleWait:
-		cause.Evidence = "It is the last thing that the script learned before it failed. No replay confirmed it."
+		cause.Evidence = i.describeRecency(found) + " No replay confirmed it."
 	case found.effect == effectNone:
 		cause.Confidence, cause.Evidence = Unconfirmed, "The other replies that were tried did not end the failure, but the result of the other order could not be computed."
 	default:
@@ -240,6 +278,32 @@ func (i *investigation) newCause(found *finding) *Cause {
 			false: " That shows that the error ends the script, but not that the other request caused the error.", true: " The holder is inferred from timing alone."}[found.kind == LockWait]
 	} else if cause.Confidence == Confirmed && found.isGuess {
 		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" The traffic was not fully decoded, so the requests were matched by their form."
+	} else if found.doubt != "" && (cause.Confidence == Confirmed || cause.Confidence == Consistent) {
+		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" "+found.doubt
+	}
+	if i.failure.isChosen {
+		cause.Evidence = strings.NewReplacer("before it failed", "before this access", "the failure", "this access").Replace(cause.Evidence)
 	}
 	return cause
+}
+
+// describeRecency returns a sentence on the replies that the script got after those of a finding.
+func (i *investigation) describeRecency(found *finding) string {
+	var end time.Time
+	if found.fault != nil {
+		end = found.fault.time
+	} else if len(found.notes) == 0 {
+		end = i.failure.Time
+	}
+	for part := range found.notes {
+		if i.isOwn(part.id.Process) && part.getEndTime().After(end) {
+			end = part.getEndTime()
+		}
+	}
+	if slices.ContainsFunc(i.observations, func(later *request) bool {
+		return i.isOwn(later.id.Process) && !later.isFile && later.replyTime.After(end) && (later.isOpaque || i.isSubstantial(later))
+	}) {
+		return "It is among the last things that the script learned before it failed."
+	}
+	return "It is the last thing that the script learned before it failed."
 }

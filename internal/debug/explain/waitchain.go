@@ -138,6 +138,11 @@ func (c *waitChain) followWait(waited *wait) {
 		c.found.kind, c.found.key = held.kind, cmp.Or(held.key, c.found.key)
 	}
 	c.found.isUnattributed = c.found.isUnattributed || isFirst && held.strength == strengthCircumstantial && held.kind != Timeout
+	// The message or a replay confirms only the wait. A blocker is certain if decoded footprints or descriptors show it.
+	if held.strength < strengthOverlapping && c.found.doubt == "" {
+		c.found.doubt = fmt.Sprintf("The role of %s is inferred from %s.", c.getBlockerName(held, waited),
+			map[strength]string{strengthCircumstantial: "timing alone, so it may be a bystander", strengthRelated: "what it did at the time"}[held.strength])
+	}
 	if held.kind == Deadlock {
 		return
 	}
@@ -240,7 +245,7 @@ func (c *waitChain) addActorEnd(held *blocker, waited *wait) {
 	if c.Processes[held.process].WaitStatus > 0 || c.Processes[held.process].WaitStatus == event.UnknownStatus {
 		script = held.process
 	}
-	if c.hasEndedBefore(script, waited.end) && c.hasEndedBefore(held.process, waited.end) && (held.end.IsZero() || held.kind == KindError) {
+	if hasRecordedEnd(&c.Processes[script]) && c.hasEndedBefore(script, waited.end) && c.hasEndedBefore(held.process, waited.end) && (held.end.IsZero() || held.kind == KindError) {
 		c.addSentence("%s was gone by then (%s)", c.GetProcessName(script), inspect.FormatEnd(c.Processes[script].WaitStatus))
 	}
 }

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -23,11 +24,20 @@ import (
 var (
 	// getCancellationPattern matches the reply to a request that its client gave up on.
 	getCancellationPattern = compileLazily(`(?i)cancel(l?ing|l?ed)|interrupted|max_statement_time|execution time exceeded`)
+	// getSessionEndPattern matches a summary whose last command needs no reply.
+	getSessionEndPattern = compileLazily(`(?i)(^|\\n)(exit|quit|logout)$`)
 	// getExpiryPattern matches the words by which a peer or a script says that a time limit has passed.
 	getExpiryPattern = compileLazily(`(?i)expire|time[d ]?[ -]?out|deadline|too (late|old|slow|long)|rolled back|reverted|\blease|\bidle|overr[au]n|no longer|gone away|not owned|no (pending|such session)|\b(401|408|410|419|440)\b`)
 )
 
 func (i *investigation) saysTimeout() bool { return getTimeoutPattern().MatchString(i.failure.full) }
+
+// wasEndedDuring reports whether a process ended in a wait, or by a signal right after one of its attempts.
+func (i *investigation) wasEndedDuring(waited *wait) bool {
+	_, end := i.GetTimeSpan(waited.process)
+	isKilled := i.failure.isKilled || isSignaled(&i.Processes[waited.process])
+	return waited.block != nil && waited.block.IsUnfinished && (isKilled || !i.saysTimeout()) || isKilled && end.Sub(waited.end) < maxPollInterval
+}
 
 // hasExpiredBlock reports whether a thread gave up waiting between two of its requests.
 func (i *investigation) hasExpiredBlock(first, second *request) bool {
@@ -39,7 +49,9 @@ func (i *investigation) hasExpiredBlock(first, second *request) bool {
 // explainMissingReply returns the finding for a request whose reply did not come or was not complete, or nil.
 func (i *investigation) explainMissingReply(ctx context.Context, subject *request, name string) *finding {
 	isPartial := subject.replyAccess != 0 && (subject.isOpaque && !subject.isFailed() || !subject.isOpaque && subject.outcome == protocol.OutcomeUnknown)
-	if subject.isFile || subject.isNotification || subject.replyAccess != 0 && !isPartial {
+	// A program such as nc ends each session by a timeout, and then exits with 0.
+	isRoutine := i.Processes[subject.id.Process].WaitStatus == 0 && !i.isInChain(subject.id.Process) && subject.isOpaque && !i.saysTimeout()
+	if subject.isFile || subject.isNotification || subject.replyAccess != 0 && !isPartial || isRoutine && getSessionEndPattern().MatchString(subject.formatSent()) {
 		return nil
 	}
 	waited := i.findReplyWait(subject, i.saysTimeout() || i.failure.isKilled)
@@ -63,7 +75,8 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 		waited.end = i.failure.Time // the end of the process has no time
 	}
 	found := i.explainTimeout(ctx, waited, fmt.Sprintf("%s timed out: it %s.", name, i.describeWait(waited)))
-	found.isNamed, found.isGuess = i.saysTimeout() || waited.block.IsUnfinished, isCiphertext
+	found.isNamed, found.isGuess, found.isInterrupted = i.saysTimeout() || waited.block.IsUnfinished, isCiphertext, i.wasEndedDuring(waited)
+	found.isUnlinked = isRoutine && found.kind == Timeout && !waited.awaited.FirstReceive.IsZero()
 	if record := waited.block.Record; record != nil && record.IsError() {
 		found.accessSteps = append(found.accessSteps, i.newNotedStep(record, record.GetErrorName()))
 	}
@@ -130,7 +143,7 @@ func (g *conflictGraph) addBusyRequests(found *finding, waiter *request, end tim
 func (f *finding) addDelay(delay *finding) {
 	f.description, f.accessSteps = f.description+delay.description, append(f.accessSteps, delay.accessSteps...)
 	maps.Copy(delay.notes, f.notes)
-	f.notes = delay.notes
+	f.notes, f.doubt = delay.notes, cmp.Or(f.doubt, delay.doubt)
 }
 
 // addWaitFaults adds, to the faults of requests, the last unsatisfied wait of each process that failed and the loop with which the script gave up.
@@ -224,13 +237,18 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 	isFollowed := i.isWaitFollowedByWork(waited) || slices.ContainsFunc(i.listInputs(1), func(read *operation) bool {
 		return read.isFile && read.id.Process == i.failure.ID.Process && read.sendTime.After(waited.end)
 	})
-	found.fault.isWait = !isVague
+	found.fault.isWait, found.isInterrupted = !isVague, i.wasEndedDuring(waited)
 	found.isLast, found.fault.isIdleWait = !isFollowed && (!isVague || found.isNamed || isEnded), isVague
 	return append(known, found)
 }
 
 // isWaitFollowedByWork ignores the replies that other threads and children were still waiting for when a wait ended.
 func (i *investigation) isWaitFollowedByWork(waited *wait) bool {
+	// A parent reads the rest of a child's output after it has killed the child, so a pipe or a terminal shows nothing.
+	if awaited := waited.awaited; awaited != nil && (waited.request == nil || waited.isIdle) && !awaited.IsOutput && !awaited.Description.IsPair && !awaited.Description.IsTerminalMaster && !i.saysTimeout() &&
+		i.findTrace(waited.process).receiveTimes[awaited.Description.ID].After(waited.end) {
+		return true
+	}
 	settled := waited.end
 	for _, other := range i.observations {
 		if (other.id.Process != waited.process || other.thread != waited.thread) && other.sendTime.Before(waited.end) && other.replyTime.After(settled) {

@@ -239,6 +239,10 @@ func (g *conflictGraph) findActiveWait(processIndex int, thread uint32, outer *w
 		return nil
 	}
 	waited := g.findThreadWait(processIndex, thread, outer)
+	// A library's I/O thread sends the requests of the main thread, and polls its descriptors between them.
+	if thread != 0 && waited != nil && g.isIdlePoll(waited) {
+		waited = g.findThreadWait(processIndex, 0, outer)
+	}
 	// In a runtime that moves its tasks between threads, the one that made a request is idle afterwards.
 	for _, block := range g.getTimeline(processIndex).Blocks {
 		if isIdle := waited == nil || waited.isIdle && !waited.request.isOpaque || waited.request == nil && waited.hasBlock(inspect.BlockWithoutCall); isIdle && block.Kind == inspect.BlockOnChild && block.Start.Before(outer.getMiddle()) && block.End.After(outer.getMiddle()) {
@@ -260,6 +264,20 @@ func (g *conflictGraph) findActiveWait(processIndex int, thread uint32, outer *w
 		return cmp.Or(g.findRetryLoop(processIndex, outer), waited)
 	}
 	return waited
+}
+
+// isIdlePoll reports whether a wait is for descriptors on which nothing was due: connections whose decoded
+// requests all had their replies, and pipes by which the process wakes itself.
+func (g *conflictGraph) isIdlePoll(waited *wait) bool {
+	switch sent, awaited := waited.request, waited.awaited; {
+	case !waited.hasBlock(inspect.BlockOnDescriptors) || awaited != nil && (awaited.IsOutput || awaited.IsConnecting):
+		return false
+	case sent != nil:
+		// The outcome of an HTTP request or a command is known before its output is complete.
+		return waited.isIdle && !sent.isOpaque && sent.outcome != protocol.OutcomeUnknown && findSubscription(sent) == nil && (g.isDatabaseRequest(sent) || g.getProtocol(sent) == "netconf")
+	default:
+		return awaited == nil || awaited.Description.IsPair && len(g.listOtherEnds(awaited.Handle, waited.getMiddle())) == 0
+	}
 }
 
 // findThreadWait prefers an outstanding request to a block, and any other block to a sleep, which may be part of a loop.
@@ -318,7 +336,7 @@ func (g *conflictGraph) findSourceProcess(waited *wait, instant time.Time) int {
 	}
 	// Of several, it is the first to end with the wait or after it. A background job lasts longer.
 	getDelay := func(index int) time.Duration {
-		_, end := g.GetTimeSpan(index)
+		_, end := g.getLifetime(index)
 		return end.Sub(waited.end).Abs()
 	}
 	return slices.MinFunc(sources, func(first, second int) int { return cmp.Compare(getDelay(first), getDelay(second)) })

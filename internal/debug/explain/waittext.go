@@ -16,7 +16,7 @@ import (
 // describeWait returns the predicate of a sentence, such as "waited 2s for a reply from 10.0.0.9:6379 to GET k".
 func (g *conflictGraph) describeWait(waited *wait) string {
 	const tlsHandshakeType, tlsMajorVersion = 22, 3
-	duration, sent := display.FormatDuration(waited.getDuration()), waited.request
+	duration, sent := g.describeDuration(waited.start, waited.end), waited.request
 	switch {
 	case sent != nil && waited.attemptCount > 1:
 		return fmt.Sprintf("tried %d times in %s: %s", waited.attemptCount, duration, sent.summary)
@@ -31,6 +31,8 @@ func (g *conflictGraph) describeWait(waited *wait) string {
 	case sent != nil && waited.isIdle && !sent.isOpaque && sent.outcome == protocol.OutcomeUnknown:
 		return fmt.Sprintf("waited %s for the rest of the reply from %s to %s, of which %s had arrived", g.describeDuration(sent.replyTime, waited.end), display.Escape(sent.channel),
 			sent.formatSent(), display.FormatByteCount(sent.receivedSize))
+	case sent != nil && g.isIdlePoll(waited) && len(waited.block.Awaited) > 1:
+		return "waited " + duration + " in its event loop, with no request outstanding"
 	case sent != nil && waited.isIdle:
 		return fmt.Sprintf("waited %s for more output from %s after %s%s", g.describeDuration(sent.replyTime, waited.end), display.Escape(sent.channel), sent.formatSent(), cmp.Or(g.describeLastOutput(sent.received), "; "+display.FormatByteCount(sent.receivedSize)+" had arrived"))
 	case sent != nil && waited.awaited != nil && sent.replyAccess == 0 && !sent.isEncrypted && !sent.isFile && g.describeLastOutput(waited.awaited.LastPayload) != "":

@@ -12,12 +12,15 @@
 package explain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
@@ -39,6 +42,9 @@ type Explainer struct {
 	ExperimentTimeout time.Duration
 	// OnProgress, if not nil, receives the name of each stage as it starts.
 	OnProgress func(stage string)
+
+	lifetimesOnce sync.Once
+	lifetimes     lifetimes
 }
 
 // New returns an explainer that replays nothing. See player.NewExplainer.
@@ -173,7 +179,12 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 		isRepeated := slices.ContainsFunc(append([]*Cause{explanation.Cause}, explanation.Suspects...), func(listed *Cause) bool {
 			return listed != nil && listed.Channel == found.channel && (listed.Key == found.key || listed.Kind == found.kind && found.isAcrossFootprints)
 		})
-		if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
+		// A change that may have taken effect matters to the reader, whatever ended the script.
+		if change := cmp.Or(found.fault, &fault{}).request; change != nil && change.outcome == protocol.OutcomeUnknown && change.mayHaveWritten() && !found.isRefuted && !isPart &&
+			len(explanation.Suspects) < maxSuspectCount {
+			explanation.Suspects = append(explanation.Suspects, &Cause{Kind: found.kind, Key: found.key, Channel: found.channel, Description: trimSentenceEnd(found.description) + ".",
+				Confidence: Unconfirmed, Evidence: "The script did not learn the outcome of that request."})
+		} else if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isIgnored || found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
 			suspect := i.newCause(found)
 			if suspect.Confidence == Confirmed {
 				suspect.Confidence = Consistent

@@ -2,6 +2,7 @@ package inspect
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"reprise/internal/analysis/causal"
@@ -16,6 +17,8 @@ type Analyzer struct {
 	IsHidden map[uint64]bool
 	// OpenOverlappingRuns, if not nil, opens the recording together with other runs. The caller closes the result.
 	OpenOverlappingRuns func(context.Context, Overlap) (*CombinedRuns, error)
+
+	getSharedCodePaths func() (map[string]bool, error)
 }
 
 // NewAnalyzer returns an analyzer. The caller closes index after the last use.
@@ -24,6 +27,7 @@ func NewAnalyzer(engine *Engine, index *causal.Index) *Analyzer {
 	for _, component := range index.ListComponents() {
 		analyzer.IsHidden[component.ChannelID] = true
 	}
+	analyzer.getSharedCodePaths = sync.OnceValues(analyzer.readSharedCodePaths)
 	return analyzer
 }
 

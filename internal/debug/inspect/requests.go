@@ -87,9 +87,13 @@ func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit
 	decoded := &DecodedRequest{clock: access.NewClock(a.Log, a.Processes[processIndex].Script)}
 	var guessed [1]protocol.Operation
 	promptEnds := map[uint32]int64{} // by connection
+	isCodeLoad, err := a.newCodeLoadFilter()
+	if err != nil {
+		return err
+	}
 	return a.Index.ReadRequests(ctx, processIndex, func(request *traffic.Request) {
 		decoded.Request, decoded.Operations = request, request.Operations
-		if request.File.IsOrderOnly || request.Connection.Channel.IsFile && isCodePath(string(request.Operations[0].Key)) {
+		if request.File.IsOrderOnly || isCodeLoad(request) {
 			return
 		}
 		if request.IsOpaque && guessCommand(request.Request, &guessed[0]) || a.guessRefusedKey(request.Request, &guessed[0]) {

@@ -3,7 +3,9 @@ package inspect
 import (
 	"context"
 	"fmt"
+	"path"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,10 +54,32 @@ func (m *Match) FormatText() string {
 
 // SearchPayloads returns the matches in order of time. It skips the loading of code.
 func (e *Engine) SearchPayloads(ctx context.Context, options SearchOptions) ([]Match, error) {
+	var mutex sync.Mutex
+	isWritten := map[string]bool{}
+	matches, err := e.searchRecords(ctx, options, func(record *Record) bool {
+		if name := record.getWrittenCodeName(); name != "" {
+			mutex.Lock()
+			defer mutex.Unlock()
+			isWritten[name] = true
+		}
+		return record.IsCodeLoading()
+	})
+	if err != nil || len(isWritten) == 0 {
+		return matches, err
+	}
+	// The reads of those files may precede their writes.
+	return e.searchRecords(ctx, options, func(record *Record) bool { return record.IsCodeLoading() && !isWritten[path.Base(record.GetTarget())] })
+}
+
+// searchRecords calls isSkipped concurrently for different processes.
+func (e *Engine) searchRecords(ctx context.Context, options SearchOptions, isSkipped func(*Record) bool) ([]Match, error) {
 	var matchCount atomic.Int64
 	matchesByProcess, err := parallel.MapSlice(ctx, options.Processes, func(ctx context.Context, processIndex int) (matches []Match, err error) {
 		err = e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) {
-			content, err := record.FindMatch(ctx, options.Pattern)
+			if isSkipped(record) {
+				return true, nil
+			}
+			content, err := record.matchContent(ctx, options.Pattern)
 			if content == nil {
 				return true, err
 			}
@@ -85,10 +109,16 @@ func (r *Record) GetCall() event.Call {
 
 // FindMatch returns the searchable content of the record if pattern matches it, or nil.
 func (r *Record) FindMatch(ctx context.Context, pattern *Pattern) (content []byte, err error) {
+	if r.IsCodeLoading() {
+		return nil, nil
+	}
+	return r.matchContent(ctx, pattern)
+}
+
+func (r *Record) matchContent(ctx context.Context, pattern *Pattern) (content []byte, err error) {
 	switch {
 	case r.Access == nil:
 		content = r.GetPlaintext()
-	case r.IsCodeLoading():
 	case r.Access.IsSend() || r.Access.IsReceive():
 		content, err = r.Access.ReadPayload(ctx)
 	case r.Access.Entry.Call == unix.SYS_CONNECT:

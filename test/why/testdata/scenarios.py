@@ -722,7 +722,7 @@ def wrong_setting():
     check(int(get_redis().get(get_key("mtu"))) >= 1500)
 
 
-@scenario("|error|script_error", confidence=".*")
+@scenario("|error", confidence="|unconfirmed")
 def handled_errors():
     if A:
         with contextlib.suppress(OSError):
@@ -1764,6 +1764,79 @@ def forgotten_commit():
 def missing_data_file():
     if A and not os.path.isfile(get_path("template")):
         sys.exit("verification failed")
+
+
+@scenario("unexpected_value", "1400", roles="a", quick=True)
+def ignored_notification():
+    if SETUP:
+        return get_redis().set(get_key("mtu"), 1400)
+    is_valid = get_redis().get(get_key("mtu")) == "9000"
+    if not is_valid:
+        print("verification failed", file=sys.stderr)
+    try:
+        socket.create_connection(os.environ["REFUSED_ADDRESS"].split(":"), 30).close()
+    except OSError as error:
+        print("the metrics were not sent:", error, file=sys.stderr)
+    sys.exit(0 if is_valid else 1)
+
+
+@scenario("error", "500", roles="a")
+def parsed_error_reply():
+    if A:
+        call_api("GET", "broken").json()["region"]
+
+
+@scenario("unexpected_value", "down", roles="a", quick=True)
+def poller_remembers_reply():
+    if A:
+        states = [send_command("show flapping link") for _ in range(8)]
+        if any(state != "up" for state in states):
+            sys.exit("verification failed")
+
+
+@scenario("unexpected_value", "mtu 1400", roles="a", quick=True)
+def console_session_ends_by_timeout():
+    if SETUP:
+        return send_command(f"set {NAME} mtu 1400")
+    check(subprocess.call(["bash", "-ec", f"""mtu=$(printf 'show {NAME}\\nexit\\n' | nc -w 5 127.0.0.1 "$DEVICE_PORT" | cut -d ' ' -f 2)
+        [ "$mtu" = 9000 ] || {{ echo "the MTU is $mtu" >&2; exit 1; }}"""]) == 0)
+
+
+@scenario("check_then_act|non_repeatable_read|phantom_read", "uplinks")
+def sql_row_changed_by_predicates():
+    if SETUP:
+        return run_sql("create table uplinks(id int primary key, name text, vlan int); insert into uplinks values (1, 'uplink', 10)")
+    step(0 if A else 1)
+    if B:
+        run_sql("UPDATE uplinks SET vlan = 40 WHERE name = 'uplink'")
+        return run_sql("DELETE FROM uplinks WHERE vlan > 30")
+    run_sql("select id, name, vlan from uplinks where id = 1")
+    step(2)
+    check(run_sql("select id, name, vlan from uplinks where id = 1"))
+
+
+@scenario("check_then_insert", "allocations")
+def sql_snapshot_precedes_lock():
+    if SETUP:
+        return run_sql("create table allocations(id int primary key, vlan int); insert into allocations values (1, 100)")
+    step(1 if A else 0)
+    run_sql("begin isolation level repeatable read")
+    run_sql("select pg_advisory_xact_lock(7007)")
+    vlan = run_sql("select max(vlan) from allocations")[0][0] + 1
+    end_step()
+    while B and not run_sql("select pid from pg_locks where objid = 7007 and not granted"):
+        time.sleep(0.05)
+    run_sql("insert into allocations(id, vlan) values (%s, %s)", 11 if A else 10, vlan)
+    run_sql("commit")
+    check(B or len(set(run_sql("select vlan from allocations where id >= 10"))) == 2)
+
+
+@scenario("lost_update", "state.sh")
+def state_file_with_source_extension():
+    if SETUP:
+        return write_file("state.sh", "NEXT_VLAN=100")
+    race_on(lambda: int(read_file("state.sh").split("=")[1]), lambda vlan: write_file("state.sh", f"NEXT_VLAN={vlan + 1}"))
+    check(read_file("state.sh").endswith("102"))
 
 
 def run_harmless_race():

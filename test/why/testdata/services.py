@@ -114,12 +114,17 @@ class Device(socketserver.StreamRequestHandler):
     def handle(self):
         for line in self.rfile:
             verb, *words = line.decode().split()
+            if verb == "exit":  # a console server keeps the connection open
+                continue
             with device_lock if words[0].startswith("timeout_busy") else threading.Lock():
                 self.wfile.write(self.execute_command(verb, words).encode() + b"\n")
 
     def execute_command(self, verb, words):
         if verb == "backup":
             time.sleep(3)
+        elif words[0] == "flapping":
+            versions["flapping"] = versions.get("flapping", 0) + 1
+            return "down" if versions["flapping"] == 2 else "up"
         elif verb == "show":
             return " ".join(f"{key[-1]} {value}" for key, value in settings.items() if list(key[:len(words)]) == words) or "none"
         elif verb == "reserve":

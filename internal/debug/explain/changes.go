@@ -1,0 +1,214 @@
+package explain
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/device"
+	"reprise/internal/model/display"
+)
+
+// These functions decide which peers have a change. Each statement rests on every later request to that peer.
+
+// changeState says whether a peer has the value of a change.
+type changeState uint8
+
+const (
+	changeUnknown changeState = iota
+	changePresent
+	changeAbsent
+)
+
+func (g *conflictGraph) isSameChange(first, second *operation) bool {
+	return first.target == second.target && first.Kind == second.Kind && bytes.Equal(first.Value.Bytes, second.Value.Bytes) &&
+		g.GetScriptIndex(first.id.Process) == g.GetScriptIndex(second.id.Process)
+}
+
+// isApplied reports whether the operation is an acknowledged write, and not one that only a later commit applies.
+func (o *operation) isApplied() bool {
+	return o.isWrite() && o.outcome == protocol.OutcomeAcknowledged && string(o.Namespace) != device.CandidateNamespace
+}
+
+// hasOtherValue reports whether two writes certainly leave different values.
+func (o *operation) hasOtherValue(other *operation) bool {
+	isDefinite := func(write *operation) bool {
+		return !write.isCumulative() && (write.Value.State == protocol.StateKnown || write.Value.State == protocol.StateAbsent)
+	}
+	return o.target == other.target && isDefinite(o) && isDefinite(other) && !o.hasEqualValue(other)
+}
+
+// findOutcome returns what later reads show of a write with an unknown outcome, and notes the deciding read. A read of its value
+// shows nothing if the value was there before, or if another write can have made it.
+func (g *conflictGraph) findOutcome(found *finding, change *operation) changeState {
+	before, after := g.listNeighbors(change)
+	previous := findLast(before, func(other *operation) bool {
+		return other.outcome == protocol.OutcomeAcknowledged && (other.isWrite() || other.hasObserved(change) || other.hasMissed(change))
+	})
+	hasOtherSource, isOverwritten := previous != nil && previous.hasObserved(change), false
+	var missing *operation
+	for _, other := range after {
+		switch {
+		case other.isWrite() && (other.outcome == protocol.OutcomeAcknowledged || !g.isSameChange(other, change)):
+			hasOtherSource, isOverwritten = !other.hasOtherValue(change), true
+		case other.outcome != protocol.OutcomeAcknowledged || !other.isRead():
+		case !change.isCumulative() && !hasOtherSource && other.hasObserved(change):
+			found.notes[other.request] = "has the change"
+			return changePresent
+		case other.hasMissed(change):
+			if hasOtherSource = false; missing == nil && !isOverwritten {
+				missing, found.notes[other.request] = other, "lacks the change"
+			}
+		}
+	}
+	return map[bool]changeState{true: changeAbsent}[missing != nil]
+}
+
+// peerState follows the footprint of a change at one peer.
+type peerState struct {
+	state changeState
+	// source is the request that established state, and acknowledged the script's own change at that peer. Each may be nil.
+	source, acknowledged *request
+}
+
+// getNeutralCommandPattern matches the undecoded commands that keep what a session has changed.
+var getNeutralCommandPattern = compileLazily(`(?i)^\W*(exit|quit|logout|end|commit|save|write|show|display|ping)\b`)
+
+// applyRequest updates the state of the footprint of change by the next request to the peer.
+func (g *conflictGraph) applyRequest(peer *peerState, change *operation, next *request) {
+	setState := func(state changeState) {
+		if state != peer.state {
+			peer.state, peer.source = state, next
+		}
+	}
+	if next.isOpaque && len(next.operations) == 0 && !next.isNotification && !next.isFailed() && !getNeutralCommandPattern().MatchString(next.summary) {
+		setState(changeUnknown)
+	}
+	local := *change
+	local.request = next
+	exact := findLast(next.operations, func(own *operation) bool { return own.target == change.target && own.isWrite() })
+	for _, own := range next.operations {
+		switch {
+		case exact != nil && own != exact || !mayOverlap(&local, own) || own.isBookkeeping() || own.IsUncertain && own.Extent == protocol.ExtentDescendants:
+		case own.isRead() && own.outcome == protocol.OutcomeAcknowledged && !own.MayBeStale:
+			if own.hasMissed(change) {
+				setState(changeAbsent)
+			} else if !change.isCumulative() && own.hasObserved(change) {
+				setState(changePresent)
+			}
+		case !own.isWrite():
+		case g.isSameChange(own, change) || own.hasEqualValue(change):
+			if own.isApplied() {
+				if setState(changePresent); g.isSameChange(own, change) {
+					peer.acknowledged = next
+				}
+			} else if peer.state == changeAbsent {
+				setState(changeUnknown)
+			}
+		case own.isApplied() && own.hasOtherValue(change):
+			setState(changeAbsent)
+		case own.Kind != change.Kind || !own.isInsert() && (!change.isCumulative() || change.IsUncertain): // one addition does not undo another
+			setState(changeUnknown)
+		}
+	}
+}
+
+// listPeerStates returns, by channel, the last known state of a change at each of its targets. A target is a component to which the script
+// sent a request, or that its command line names.
+func (g *conflictGraph) listPeerStates(change *operation) map[string]*peerState {
+	script := g.GetScriptIndex(change.id.Process)
+	peers := map[string]*peerState{}
+	for _, other := range g.requests {
+		if peers[other.channel] == nil && (g.GetScriptIndex(other.id.Process) == script || slices.Contains(g.Processes[script].Argv, other.address)) {
+			peers[other.channel] = &peerState{}
+		}
+	}
+	for _, other := range g.requests {
+		if peer := peers[other.channel]; peer != nil && (other.position >= change.position || peer.acknowledged != nil ||
+			slices.ContainsFunc(other.operations, func(own *operation) bool { return g.isSameChange(own, change) })) {
+			g.applyRequest(peer, change, other)
+		}
+	}
+	return peers
+}
+
+// describePeerStates makes a finding a half-applied change if some peers have the change and others do not. It also names the peers that lost it again.
+func (g *conflictGraph) describePeerStates(found *finding, peers map[string]*peerState, failedChannel string) {
+	names, reversals, notes := map[changeState][]string{}, "", map[*request]string{}
+	for _, channel := range slices.Sorted(maps.Keys(peers)) {
+		peer := peers[channel]
+		if names[peer.state] = append(names[peer.state], display.Escape(channel)); peer.source != nil && peer.state != changeUnknown {
+			notes[peer.source] = map[changeState]string{changePresent: "has the change", changeAbsent: "lacks the change"}[peer.state]
+		}
+		if peer.acknowledged == nil {
+			continue
+		}
+		if notes[peer.acknowledged] = "acknowledged"; peer.state != changePresent {
+			verb, note := "showed that it was gone", "lacks the change"
+			if peer.state == changeUnknown {
+				verb, note = "may have undone it", "may undo it"
+			} else if peer.source.hasMutation() {
+				verb, note = "replaced it", "replaces it"
+			}
+			notes[peer.source] = note
+			reversals += fmt.Sprintf(" %s had acknowledged the change, but %s's later %s %s.", display.Escape(channel), g.getScriptName(peer.source), peer.source.formatSent(), verb)
+		}
+	}
+	summary := ""
+	if applied := strings.Join(names[changePresent], ", "); applied != "" && len(names[changeAbsent]) > 0 {
+		found.kind, summary = HalfApplied, fmt.Sprintf(" The change is half applied: %s has it and %s does not.", applied, strings.Join(names[changeAbsent], ", "))
+	} else if applied != "" && peers[failedChannel].state != changePresent {
+		summary = " The change may be half applied: " + applied + " has it."
+	}
+	if summary+reversals != "" {
+		maps.Copy(notes, found.notes)
+		found.description, found.notes = trimSentenceEnd(found.description)+"."+summary+reversals, notes
+	}
+}
+
+// addPartialChange adds, to the finding for a rejected request, the state of the other peers to which the script had sent the same one.
+func (i *investigation) addPartialChange(found *finding, failed *operation) {
+	for _, earlier := range i.observations {
+		change := getMainOperation(earlier)
+		if earlier.channelID == failed.channelID || !change.isApplied() || earlier.formatSent() != failed.formatSent() || !i.isOwn(earlier.id.Process) || !i.isOwn(failed.id.Process) {
+			continue
+		}
+		peers, rejecting := i.listPeerStates(change), &peerState{state: changeAbsent}
+		for _, other := range i.requests {
+			if other.channelID == failed.channelID && (other.position >= failed.position || len(other.operations) > 0 && !other.hasMutation()) {
+				i.applyRequest(rejecting, change, other)
+			}
+		}
+		peers[failed.channel] = rejecting
+		if i.describePeerStates(found, peers, failed.channel); found.kind == HalfApplied {
+			found.key = failed.target
+		}
+		return
+	}
+}
+
+// addEarlierTarget says that the script had just written the value of a change to another footprint of the same peer, which still has it.
+func (g *conflictGraph) addEarlierTarget(found *finding, change *operation) {
+	earlier, later := g.listActorRequests(change.request, 1)
+	if len(earlier) == 0 || len(later) > 0 || earlier[0].channelID != change.channelID {
+		return
+	}
+	first := getMainOperation(earlier[0])
+	if !first.isApplied() || len(change.Value.Bytes) == 0 || first.target == change.target || !bytes.Equal(first.Value.Bytes, change.Value.Bytes) ||
+		g.listPeerStates(first)[first.channel].state != changePresent {
+		return
+	}
+	verb := "is"
+	switch g.listPeerStates(change)[change.channel].state {
+	case changePresent:
+		found.description += fmt.Sprintf(" %s had also made the change to %s, and made no further request, so other targets may lack it.", g.getScriptName(change.request), g.formatTarget(first))
+		return
+	case changeUnknown:
+		verb, found.doubt = "may be", "The recording does not show whether the last part of the change took effect."
+	}
+	found.kind, found.notes[first.request] = HalfApplied, "acknowledged"
+	found.description += fmt.Sprintf(" The change %s half applied: %s had made it to %s, and made no further request.", verb, g.getScriptName(change.request), g.formatTarget(first))
+}

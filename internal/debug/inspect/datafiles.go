@@ -1,0 +1,71 @@
+package inspect
+
+import (
+	"path"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+// A file that the run writes is data, even if isCodePath accepts its name. Only an interpreter's cache is not.
+
+func isBytecodePath(filePath string) bool { return strings.Contains(filePath, "__pycache__") }
+
+// readSharedCodePaths returns the files with the name of code that have an edge, and so were written.
+func (a *Analyzer) readSharedCodePaths() (map[string]bool, error) {
+	isShared := map[string]bool{}
+	_, err := a.Index.NewEdgeFilter(func(key string) bool {
+		if path.IsAbs(key) && isCodePath(key) && !isBytecodePath(key) {
+			isShared[strings.Clone(key)] = true
+		}
+		return false
+	}, nil)
+	return isShared, err
+}
+
+// newCodeLoadFilter returns a test for the requests of one process, in their order, that only load code.
+func (a *Analyzer) newCodeLoadFilter() (func(*traffic.Request) bool, error) {
+	isShared, err := a.getSharedCodePaths()
+	isWritten := map[string]bool{}
+	return func(request *traffic.Request) bool {
+		if !request.Connection.Channel.IsFile {
+			return false
+		}
+		filePath := string(request.Operations[0].Key)
+		if !isCodePath(filePath) {
+			return false
+		} else if request.Operations[0].Kind.IsMutation() && !isBytecodePath(filePath) {
+			isWritten[filePath] = true
+		}
+		return !isShared[filePath] && !isWritten[filePath]
+	}, err
+}
+
+// getWrittenCodeName returns the base name of the file that the record opens for writing or renames into place, if it has the name of code. Otherwise it returns "".
+func (r *Record) getWrittenCodeName() string {
+	if r.Access == nil {
+		return ""
+	}
+	filePath := ""
+	switch r.Access.Entry.Call {
+	case unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
+		for role, buffer := range r.Access.Entry.Buffers.All() {
+			if role == event.RolePath {
+				filePath = string(buffer)
+			}
+		}
+	case unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_CREAT:
+		if r.isDataWrite() && r.Description.Kind == descriptor.KindFile {
+			filePath = r.Description.Path
+		}
+	default:
+	}
+	if filePath == "" || !isCodePath(filePath) || isBytecodePath(filePath) {
+		return ""
+	}
+	return path.Base(filePath)
+}

@@ -1,0 +1,9 @@
+# `why` blamed a reply or a timeout only for coming last
+
+An independent test of the on-call commands found it. A poller was blamed on its last good reply, a session through `nc` on the unanswered `exit`, and a timeout was "the last thing that the script learned" although messages followed. A commit that timed out was not mentioned.
+
+**Cause.** Nothing checked the earlier replies of a loop, the exit status of the waiting program, or later receives.
+
+**Fix.** An earlier reply that differs is a suspect and is tested. A timeout in a program that exited with 0 is not linked to the failure unless the message says so. Later messages count as work. Changes with an unknown outcome are listed as "Also seen".
+
+**Tests.** `TestLaterMessagesFollowATimeout`, and the scenarios `poller_remembers_reply` and `console_session_ends_by_timeout`.

@@ -1,0 +1,38 @@
+package why
+
+import (
+	"strings"
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+)
+
+// TestCommandsListEveryRequest records a scenario, and checks that history, races and grep each print the expected parts.
+func TestCommandsListEveryRequest(t *testing.T) {
+	cluster := testcluster.Start(t)
+	environment := startServices(t, cluster)
+	for name, partsByCommand := range map[string]map[string][]string{
+		"sql_row_changed_by_predicates": {
+			"history --key *uplinks:id=1*": {"WHERE name = 'uplink'", "DELETE FROM uplinks"},
+		},
+		"sql_snapshot_precedes_lock": {"races --experiments=false": {"allocations:"}},
+		"state_file_with_source_extension": {
+			"races --experiments=false": {"state.sh"},
+			"history --key *state.sh":   {"stale read", "lost write"},
+			"grep NEXT_VLAN=100":        {"state.sh"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			recordScenario(t, cluster, environment, scenario{Name: name, Roles: "ab"})
+			for command, parts := range partsByCommand {
+				output := cluster.RequireSuccess(append(strings.Fields(command), name)...)
+				for _, part := range parts {
+					if !strings.Contains(output, part) {
+						t.Errorf("the output of %s lacks %q:\n%s", command, part, output)
+					}
+				}
+			}
+		})
+	}
+}
