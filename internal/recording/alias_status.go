@@ -47,7 +47,7 @@ func (c *Catalog) updateAlias(ctx context.Context, alias *RunStatus, members map
 	merged, hasAllRuns := Summary{Runs: alias.Runs, Version: summaryVersion, HasSucceeded: true}, true
 	for _, name := range alias.Runs {
 		if member := members[name]; member == nil {
-			hasAllRuns = false
+			hasAllRuns, alias.IsPinned = false, false
 		} else {
 			merged.addRun(&member.Summary)
 			alias.IsMarked, alias.IsPinned = alias.IsMarked || member.IsMarked, alias.IsPinned && member.IsPinned

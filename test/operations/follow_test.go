@@ -27,21 +27,20 @@ func TestRunningRunIsPublishedOnRequest(t *testing.T) {
 	if _, err := bufio.NewReader(output).ReadString('\n'); err != nil {
 		t.Fatal(err)
 	}
-	// The follower has a low priority, so on a busy machine it can take much longer than its 15 s to start.
-	cacheDirectory := cluster.LoadConfig().CacheDirectory
-	for deadline := time.Now().Add(3 * time.Minute); time.Now().Before(deadline); time.Sleep(2 * time.Second) {
+	cacheDirectory, attemptTime := cluster.LoadConfig().CacheDirectory, time.Now()
+	testcluster.WaitUntil(t, "a command builds neither the pack nor the index", func() bool {
+		if time.Since(attemptTime) < time.Second { // each command seals a recording
+			return false
+		}
 		if err := os.RemoveAll(cacheDirectory); err != nil {
 			t.Fatal(err)
 		}
 		edges, logs := cluster.RequireSuccess("edges", "running"), cluster.RequireSuccess("logs", "running")
-		if !strings.Contains(edges, "fork_start") || !strings.Contains(logs, "tried ***") {
+		if attemptTime = time.Now(); !strings.Contains(edges, "fork_start") || !strings.Contains(logs, "tried ***") {
 			t.Fatalf("the edges have no fork, or the password is not masked in:\n%s", logs)
 		}
 		packs, _ := filepath.Glob(filepath.Join(cacheDirectory, "recordings", "*", "pack*"))
 		indexes, _ := filepath.Glob(filepath.Join(cacheDirectory, "recordings", "*", "derived", "*.index"))
-		if len(slices.Concat(packs, indexes)) == 0 {
-			return
-		}
-	}
-	t.Fatal("every command has built the pack or the index")
+		return len(slices.Concat(packs, indexes)) == 0
+	})
 }

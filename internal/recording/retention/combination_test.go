@@ -77,6 +77,8 @@ func TestCombinationWithAnUnpinnedRunIsNotListedAsPinned(t *testing.T) {
 	f.combineRuns("incident", "run*")
 	requireNoError(t, errors.Join(f.newCatalog().PinRun(f.ctx, "incident"), f.newCatalog().UnpinRun(f.ctx, "run01")))
 	requireEqual(t, "IsPinned", f.getListedStatus("incident").IsPinned, false)
+	f.expireRuns()
+	requireEqual(t, "IsPinned after the expiry", f.getListedStatus("incident").IsPinned, false)
 }
 
 func TestLargeCombinationTakesLinearSpaceAndKeepsItsRuns(t *testing.T) {

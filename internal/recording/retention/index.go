@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"reprise/internal/model/resource"
 	"reprise/internal/recording"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/lsm"
@@ -224,7 +225,11 @@ func (m *Maintainer) updateSummary(ctx context.Context, next *entry, run *quorum
 	if !isCurrent() && (isSealed || startTime.Sub(next.SummaryTime) > m.retention/4) {
 		status, err := m.catalog.SummarizeRun(ctx, run)
 		if err != nil {
-			next.ErrorTime = cmp.Or(next.ErrorTime, startTime)
+			if next.ErrorTime = cmp.Or(next.ErrorTime, startTime); isSealed && status.IsFailed() {
+				// Without the manifest, it may have shared something with any run, at any time. The zero Input makes each pass try again.
+				status.Input, status.Runs, status.Failures, status.Resources = recording.Hash{}, nil, nil, []resource.Use{resource.Any}
+				next.Status, next.HasSummary = status, true
+			}
 			return err
 		}
 		next.HasTimes = next.HasTimes && status.StartTime.Equal(next.Status.StartTime) && !next.Status.IsRunning
@@ -239,11 +244,15 @@ func (m *Maintainer) updateSummary(ctx context.Context, next *entry, run *quorum
 	return nil
 }
 
+// needsTimes reports whether the age and the clock offset of a run matter yet.
+func (p policy) needsTimes(status *recording.RunStatus, now time.Time) bool {
+	return p.retention > 0 && status.StartTime.Before(now.Add(-p.retention)) || status.EndTime.After(now.Add(maxClockError)) || status.IsFailed()
+}
+
 func (m *Maintainer) updateTimes(ctx context.Context, next *entry, run *quorum.Run, startTime time.Time) error {
 	status := &next.Status
 	next.NeedsTimes = false
-	isDoubtful := m.retention > 0 && status.StartTime.Before(startTime.Add(-m.retention)) || status.EndTime.After(startTime.Add(maxClockError))
-	if !next.HasSummary || next.HasTimes && !next.HasPartialTimes || !isDoubtful && !status.IsFailed() {
+	if !next.HasSummary || next.HasTimes && !next.HasPartialTimes || !m.needsTimes(status, startTime) {
 		return nil
 	}
 	ages, err := m.client.GetStreamAges(ctx, run)
@@ -254,12 +263,19 @@ func (m *Maintainer) updateTimes(ctx context.Context, next *entry, run *quorum.R
 	}
 	next.HasTimes, next.HasPartialTimes, next.OldestTime = true, !ages.IsComplete, now.Add(-slices.Max(values))
 	if status.Input == next.Input {
-		// A copy that a store has fetched from a peer, as after the loss of its disk, is younger than the run.
-		if next.ClockOffset = now.Add(-slices.Min(slices.Collect(maps.Values(ages.Highest)))).Sub(status.EndTime); next.ClockOffset.Abs() <= maxClockError {
-			next.ClockOffset = 0
-		}
+		next.ClockOffset = computeClockOffset(ages, status.EndTime, now)
 	}
 	return nil
+}
+
+// computeClockOffset returns subject.clockOffset from ages that are not empty. It goes by the oldest
+// copy, since one that a store has fetched from a peer, as after the loss of its disk, is younger than the run.
+func computeClockOffset(ages quorum.StreamAges, endTime, now time.Time) time.Duration {
+	offset := now.Add(-slices.Min(slices.Collect(maps.Values(ages.Highest)))).Sub(endTime)
+	if offset.Abs() <= maxClockError {
+		return 0
+	}
+	return offset
 }
 
 // getMaxSavedAges returns the highest values that ages.Saved can have once all stores answer.

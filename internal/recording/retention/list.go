@@ -1,9 +1,11 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise/internal/base/parallel"
@@ -40,10 +42,19 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 	}
 	options := catalog.GetOptions()
 	rules := policy{options.Retention}
-	if slices.ContainsFunc(listed, func(status recording.RunStatus) bool { return status.IsClean() }) {
+	var neighbors map[string][]*failure
+	var savedTimes map[string]time.Time
+	if options.Retention > 0 && slices.ContainsFunc(listed, func(status recording.RunStatus) bool { return !status.IsKept() }) {
 		rules.completeSubjects(ctx, catalog, subjects)
+		neighbors, savedTimes = rules.findNeighbors(subjects), rules.fetchSavedTimes(ctx, options.Client, subjects)
+		if slices.ContainsFunc(subjects, func(run subject) bool { return run.clockOffset != 0 }) { // see newUncorrectedFailure
+			rules.completeSubjects(ctx, catalog, subjects)
+			for name, failures := range rules.findNeighbors(subjects) {
+				neighbors[name] = append(neighbors[name], failures...)
+			}
+		}
 	}
-	neighbors, statuses := rules.findNeighbors(subjects), make([]Status, len(listed))
+	statuses := make([]Status, len(listed))
 	return statuses, parallel.RunWithLimit(ctx, len(listed), runConcurrency, func(ctx context.Context, index int) error {
 		status := &statuses[index]
 		status.RunStatus = listed[index]
@@ -68,7 +79,7 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 		}
 		slices.Sort(status.KeptFor)
 		if status.KeptFor = slices.Compact(status.KeptFor); len(status.KeptFor) == 0 {
-			status.ExpiryTime = getExpiryTime(ctx, options, &status.RunStatus)
+			status.ExpiryTime = cmp.Or(savedTimes[status.Name], status.EndTime).Add(options.Retention)
 		}
 		return nil
 	})
@@ -90,15 +101,31 @@ func (p policy) completeSubjects(ctx context.Context, catalog *recording.Catalog
 	})
 }
 
-// getExpiryTime asks the stores only about a run whose host's clock seems to be wrong.
-func getExpiryTime(ctx context.Context, options recording.Options, status *recording.RunStatus) time.Time {
-	expiryTime := status.EndTime.Add(options.Retention)
-	if time.Since(expiryTime) <= maxClockError && time.Until(status.EndTime) <= maxClockError {
-		return expiryTime
-	}
-	ages, err := options.Client.GetStreamAges(ctx, &quorum.Run{Name: status.Name})
-	if err != nil || len(ages.Saved) == 0 {
-		return expiryTime
-	}
-	return time.Now().Add(options.Retention - slices.Min(slices.Collect(maps.Values(getMaxSavedAges(ages))))).UTC()
+// fetchSavedTimes sets the clockOffset of each run. It returns, by name, the times from which the stores count the retention
+// period, where those differ from the runs' EndTime. Only the stores can tell that the clock of a host was ahead.
+func (p policy) fetchSavedTimes(ctx context.Context, client *quorum.Client, runs []subject) map[string]time.Time {
+	const ageResolution = time.Second
+	var mutex sync.Mutex
+	savedTimes := map[string]time.Time{}
+	_ = parallel.RunWithLimit(ctx, len(runs), runConcurrency, func(ctx context.Context, index int) error {
+		run, snapshot := &runs[index], &quorum.Run{Name: runs[index].Name}
+		getDelay := func(ages quorum.StreamAges) time.Duration {
+			return time.Since(run.EndTime) - slices.Min(slices.Collect(maps.Values(getMaxSavedAges(ages))))
+		}
+		isEndTimeUsable := func(ages quorum.StreamAges, err error) bool {
+			return err != nil || len(ages.Saved) == 0 || getDelay(ages) >= -ageResolution && getDelay(ages) <= maxClockError
+		}
+		if isEndTimeUsable(client.GetStreamAgesWithin(ctx, snapshot, 0)) { // a frozen store must not delay each row
+			return nil
+		}
+		if ages, err := client.GetStreamAges(ctx, snapshot); !isEndTimeUsable(ages, err) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if savedTimes[run.Name] = run.EndTime.Add(getDelay(ages)); p.needsTimes(run.RunStatus, time.Now()) {
+				run.clockOffset = computeClockOffset(ages, run.EndTime, time.Now())
+			}
+		}
+		return nil
+	})
+	return savedTimes
 }

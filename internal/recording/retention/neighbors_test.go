@@ -28,6 +28,7 @@ func TestRunThatOverlappedAFailureIsKeptAndReleasedWithIt(t *testing.T) {
 	statuses, err := ListRuns(f.ctx, catalog, recording.Filter{RunPattern: "writer"})
 	requireNoError(t, err)
 	requireEqual(t, "what keeps the run, and its expiry time", []any{statuses[0].KeptFor, statuses[0].ExpiryTime}, []any{[]string{"failed"}, time.Time{}})
+	requireEqual(t, "what keeps the run of the slow host", f.getListedStatus("slow-clock").KeptFor, []string{"failed"})
 	f.expireRuns()
 	f.requireRuns("failed", "slow-clock", "writer")
 	requireNoError(t, catalog.RemoveRun(f.ctx, "failed", false))

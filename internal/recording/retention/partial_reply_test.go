@@ -2,8 +2,11 @@ package retention
 
 import (
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
+	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/storerpc"
@@ -38,4 +41,32 @@ func TestRemovalThatDependsOnASilentStoreIsUnknown(t *testing.T) {
 	if removed, err = f.client.SelectRemoved(f.ctx, streams); !errors.Is(err, quorum.ErrNoQuorum) {
 		t.Errorf("SelectRemoved returned %v and the error %v, expected %v", removed, err, quorum.ErrNoQuorum)
 	}
+}
+
+func TestListedExpiryTimeIgnoresAHostClockThatWasAhead(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("run", "job", 0, time.Since(recordingtest.EndTime)-time.Hour)
+	f.advanceClocks(11 * time.Hour) // so the host's clock was 10 hours ahead
+	requireEqual(t, "time until the expiry", time.Until(f.getListedStatus("run").ExpiryTime).Round(time.Hour), testRetention-11*time.Hour)
+}
+
+func TestFailedRunThatStaysUnreadableKeepsAllThatOverlappedIt(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("earlier", "job", 0, -3*time.Hour, "10.9.0.1:22")
+	f.advanceClocks(3 * time.Hour)
+	peers := []string{"10.9.0.1:22"} // it sorts last, so the summary lacks it
+	for index := range 100 {
+		peers = append(peers, fmt.Sprintf("10.1.0.%d:22", index))
+	}
+	f.saveScript("failed", "job", 1, 0, peers...)
+	f.saveScript("neighbor", "job", 0, 0, peers[0])
+	f.runMaintenance()
+	f.advanceClocks(2 * testRetention)
+	f.areBlobsUnreadable.Store(true)
+	requireError(t, f.runPasses(f.maintainers), "injected")
+	for _, maintainer := range f.maintainers {
+		maintainer.getTime = func() time.Time { return time.Now().Add(2 * time.Hour) }
+	}
+	requireError(t, f.runPasses(f.maintainers), "injected")
+	f.requireRuns("failed", "neighbor")
 }

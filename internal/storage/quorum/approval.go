@@ -77,9 +77,9 @@ func (c *Client) RemoveGarbage(ctx context.Context, run string, objects []Object
 	return nil
 }
 
-// askEveryGroup returns the payloads of at least two stores of each group, and whether all stores have answered. It waits only
-// briefly for the third, unless needsMajority is set and the first two payloads differ: without the third it then fails.
-func (c *Client) askEveryGroup(ctx context.Context, request storerpc.Request, needsMajority bool) (payloads [][]byte, isComplete bool, err error) {
+// askEveryGroup returns the payloads of at least two stores of each group, and whether all stores have answered. It waits for
+// graceTime for the third, unless needsMajority is set and the first two payloads differ: without the third it then fails.
+func (c *Client) askEveryGroup(ctx context.Context, request storerpc.Request, graceTime time.Duration, needsMajority bool) (payloads [][]byte, isComplete bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -107,7 +107,7 @@ func (c *Client) askEveryGroup(ctx context.Context, request storerpc.Request, ne
 				}
 				if payloads, answerCount = append(payloads, next.response.Payload), answerCount+1; answerCount == 2 {
 					if needsThird = needsMajority && !bytes.Equal(payloads[len(payloads)-2], next.response.Payload); !needsThird {
-						deadline = time.After(hedgeDelay)
+						deadline = time.After(graceTime)
 					}
 				}
 			case <-deadline:
@@ -133,7 +133,12 @@ type StreamAges struct {
 
 // GetStreamAges returns the ages of the streams of run, including those that the listing lacked.
 func (c *Client) GetStreamAges(ctx context.Context, run *Run) (StreamAges, error) {
-	payloads, isComplete, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodGetStreamAges, Run: run.Name}, false)
+	return c.GetStreamAgesWithin(ctx, run, hedgeDelay)
+}
+
+// GetStreamAgesWithin is GetStreamAges that waits for graceTime for the third store of each group.
+func (c *Client) GetStreamAgesWithin(ctx context.Context, run *Run, graceTime time.Duration) (StreamAges, error) {
+	payloads, isComplete, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodGetStreamAges, Run: run.Name}, graceTime, false)
 	if err != nil {
 		return StreamAges{}, fmt.Errorf("get the age of run %q: %w", run.Name, err)
 	}
@@ -166,7 +171,7 @@ func (c *Client) SelectRemoved(ctx context.Context, objects []object.Info) ([]ob
 		for _, info := range batch {
 			candidates = object.AppendRemoval(candidates, object.NewRemoval(info))
 		}
-		payloads, _, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{candidates}}, true)
+		payloads, _, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{candidates}}, hedgeDelay, true)
 		if err != nil {
 			return nil, err
 		}

@@ -37,7 +37,7 @@ import (
 	"reprise/internal/storage/storerpc"
 )
 
-var retentionScheduleCount = flag.Int("retention-schedules", int(storeFaultCount), "number of schedules in TestRetentionSimulation")
+var retentionScheduleCount = flag.Int("retention-schedules", 12, "number of schedules in TestRetentionSimulation")
 
 const (
 	simulatedRetention   = 30 * time.Second
