@@ -106,3 +106,20 @@ func TestRunsThatShareADirectoryThroughRelativePathsAreNeighbors(t *testing.T) {
 	f.expireRuns()
 	f.requireRuns("failed-console", "failed-glob", "failed-lister", "passed-console", "passed-creator", "passed-editor", "passed-find", "passed-sender")
 }
+
+func TestMarkKeepsTheNeighborsThatAreDueInTheSamePass(t *testing.T) {
+	f := startFixture(t)
+	var names []string
+	for index := range runConcurrency + 8 { // so that a pass reaches the last run after it has finished others
+		names = append(names, fmt.Sprintf("run%02d", index))
+		f.saveScript(names[index], "job", 0, 0, "10.0.0.9:6379")
+		requireNoError(t, f.client.Pin(f.ctx, names[index]))
+	}
+	f.expireRuns()
+	requireNoError(t, f.newCatalog().MarkFailed(f.ctx, names[len(names)-1]))
+	for _, name := range names {
+		requireNoError(t, f.client.Unpin(f.ctx, name))
+	}
+	f.runMaintenance()
+	f.requireRuns(names...)
+}

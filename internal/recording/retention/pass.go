@@ -85,8 +85,9 @@ func (p *pass) visitQueue(ctx context.Context) error {
 			return nil
 		}
 		after = names[len(names)-1]
-		err := p.client.ScanNamedRuns(ctx, names, recording.ListedPrefixes, func(runs []*quorum.Run, _ bool) { p.visitRuns(ctx, runs, marks) })
-		if err != nil {
+		var runs []*quorum.Run
+		err := p.client.ScanNamedRuns(ctx, names, recording.ListedPrefixes, func(listed []*quorum.Run, _ bool) { runs = append(runs, listed...) })
+		if p.visitRuns(ctx, runs, marks); err != nil {
 			return err
 		}
 	}
@@ -125,10 +126,20 @@ func (p *pass) continueScan(ctx context.Context) (isScanned bool, err error) {
 	}
 }
 
-// visitRuns looks at runs, which had marks in the queue when they were listed.
+// visitRuns looks at runs, which had marks in the queue when they were listed. It indexes all before it maintains any, since a new mark or failure of one keeps others.
 func (p *pass) visitRuns(ctx context.Context, runs []*quorum.Run, marks map[string]string) {
+	known, next, indexErrs := make([]*entry, len(runs)), make([]*entry, len(runs)), make([]error, len(runs))
 	_ = parallel.RunWithLimit(ctx, len(runs), runConcurrency, func(ctx context.Context, index int) error {
-		if run := runs[index]; run.IsVerified && p.visitRun(ctx, run) {
+		if run := runs[index]; run.IsVerified {
+			if known[index] = p.current.findEntry(run.Name); len(run.ListObjects()) > 0 {
+				next[index], indexErrs[index] = p.updateEntry(ctx, p.current, known[index], run, p.startTime)
+			}
+			p.current.replaceEntry(run.Name, known[index], next[index])
+		}
+		return nil
+	})
+	_ = parallel.RunWithLimit(ctx, len(runs), runConcurrency, func(ctx context.Context, index int) error {
+		if run := runs[index]; run.IsVerified && ctx.Err() == nil && p.visitRun(ctx, run, known[index], next[index], indexErrs[index]) {
 			p.current.removeFromQueue(run.Name, marks[run.Name])
 		} else if marks[run.Name] == "" {
 			p.current.addToQueue(run.Name)
@@ -142,9 +153,8 @@ func (p *pass) visitRuns(ctx context.Context, runs []*quorum.Run, marks map[stri
 	p.firstErr = cmp.Or(p.firstErr, saveErr)
 }
 
-// visitRun indexes and maintains a run, and reports whether it needs no other look before its due time.
-func (p *pass) visitRun(ctx context.Context, run *quorum.Run) (isSettled bool) {
-	known := p.current.findEntry(run.Name)
+// visitRun maintains a run whose entry has changed from known to next, and reports whether it needs no other look before its due time.
+func (p *pass) visitRun(ctx context.Context, run *quorum.Run, known, next *entry, indexErr error) (isSettled bool) {
 	p.mutex.Lock()
 	notes := p.notes[run.Name]
 	p.mutex.Unlock()
@@ -155,12 +165,9 @@ func (p *pass) visitRun(ctx context.Context, run *quorum.Run) (isSettled bool) {
 			delete(p.notes, run.Name)
 		}
 	}()
-	if len(run.ListObjects()) == 0 {
-		p.current.replaceEntry(run.Name, known, nil)
+	if next == nil {
 		return true
 	}
-	next, indexErr := p.updateEntry(ctx, p.current, known, run, p.startTime)
-	p.current.replaceEntry(run.Name, known, next)
 	look := runLook{run: run, known: cmp.Or(known, &entry{}), next: next, notes: &notes, rank: slices.Index(rankStores(p.storeNames, run.Name), p.storeName)}
 	publications, isFinished, err := p.maintainRun(ctx, p.current, look)
 	if isSettled = isFinished && cmp.Or(err, indexErr) == nil && len(publications) == 0; isSettled {
