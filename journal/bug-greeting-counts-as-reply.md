@@ -10,4 +10,6 @@
 
 **Cost.** A client that always waits for silence, such as `nc -w 1`, gets an unknown outcome for its last request even if the reply was complete. The traffic cannot tell the two apart.
 
+**Failed attempts.** The first version linked such a request only to answered ones, so two clients that both waited for silence had no edge (`TestClientsThatReadUntilTimeoutAreOrdered`). An independent check of the fix found that.
+
 **Test.** `TestGreetingIsNoReplyToTimedOutCommand` in `internal/analysis/causal`.

@@ -10,4 +10,6 @@
 
 **Cost.** The rest of such a line is masked even if it is not part of the secret.
 
+**Failed attempts.** The first version took `a&b=c` for a query string even before a line feed. An independent check of the fix found that.
+
 **Test.** `TestSecretsAreMaskedAndLearnedWhole` in `internal/model/display`.

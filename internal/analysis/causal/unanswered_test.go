@@ -65,3 +65,13 @@ func TestGreetingIsNoReplyToTimedOutCommand(t *testing.T) {
 		})
 	}
 }
+
+func TestClientsThatReadUntilTimeoutAreOrdered(t *testing.T) {
+	s := newScenario()
+	for index, name := range []string{"first", "second", "third"} {
+		current, start := s.addClient(name, "10.0.0.1", "10.0.0.200:7000"), 1000*index
+		current.addExchange(name, start, start+5, "a\n", "b\n")
+		current.EnterAccess(unix.SYS_READ, nil, storeSocket, 1, 100).SetTime(time.Duration(1300+start)*time.Millisecond).ExitAccess(-int(unix.EAGAIN), nil)
+	}
+	s.requireEdges(t, "first -> second overlap guess", "second -> third overlap guess")
+}

@@ -119,6 +119,7 @@ const (
 	flagContested     // another address, which may be the same server, received a write of the observed value
 	flagRepeated      // a write that an earlier period has dropped may have installed the observed value
 	flagZeroIsAbsent  // digestZero also stands for an absent key, as it does for a counter
+	flagHasReply      // an opaque request received something, even if its End is unknown
 )
 
 // NoEnd is the End of a request that has no reply: it may take effect at any later time.
@@ -262,6 +263,7 @@ func (o *Operation) MarkAfterSnapshot() {
 func (o *Operation) SetOpaque(request *protocol.Request) {
 	o.Key, o.Field, o.Observed, o.Installed, o.Revision = 0, 0, 0, 0, 0
 	o.Kind, o.flags = protocol.KindWrite, flagOpaque
+	o.setFlag(flagHasReply, request.Reply.IsPresent())
 	o.setCommand(request)
 }
 

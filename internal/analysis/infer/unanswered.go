@@ -123,7 +123,7 @@ func (o *Orderer) orderUnanswered() {
 	}
 }
 
-// orderUnansweredOpaque links each undecoded request without a reply to the answered ones that follow it, until timing edges imply that.
+// orderUnansweredOpaque links each undecoded request without a complete reply to the later ones that received anything, until other edges imply that.
 func (o *Orderer) orderUnansweredOpaque() {
 	// successor is the linked request that ended first.
 	type pendingRequest struct{ request, successor *Operation }
@@ -133,15 +133,17 @@ func (o *Orderer) orderUnansweredOpaque() {
 		pending = slices.DeleteFunc(pending, func(earlier pendingRequest) bool {
 			return earlier.successor != nil && isBefore(earlier.successor, operation) || operation.End == NoEnd && isSameActor(earlier.request, operation)
 		})
-		if operation.End == NoEnd {
-			pending = append(pending[max(len(pending)-maxWindowSize, 0):], pendingRequest{request: operation})
-			continue
-		}
-		for position := range pending {
+		for position := 0; operation.hasFlag(flagHasReply) && position < len(pending); position++ {
 			earlier := &pending[position]
 			if o.addEdge(earlier.request, operation, grade{RuleOverlap, Guess, BasisUnanswered, 0}); earlier.successor == nil || operation.End < earlier.successor.End {
 				earlier.successor = operation
 			}
+		}
+		if operation.End == NoEnd {
+			if operation.hasFlag(flagHasReply) { // its own edges imply those of the others
+				pending = pending[:0]
+			}
+			pending = append(pending[max(len(pending)-maxWindowSize, 0):], pendingRequest{request: operation})
 		}
 	}
 }

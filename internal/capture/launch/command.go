@@ -99,7 +99,7 @@ func (i interpreter) findScript(arguments []string) string {
 		case slices.Contains(strings.Fields(i.valueNames), argument):
 			index++
 		case strings.HasPrefix(argument, "--") || offset < 0:
-		case strings.IndexByte(i.codeLetters, argument[offset]) >= 0:
+		case strings.IndexByte(i.codeLetters, argument[offset]) >= 0 && len(argument) == len("-c"): // after a group such as -lc, the text is often a path
 			return ""
 		case strings.IndexByte(i.valueLetters, argument[offset]) >= 0 && offset == len(argument)-1:
 			index++

@@ -10,10 +10,10 @@ func TestNameSkipsOptionsOfInterpreter(t *testing.T) {
 		"rotate": {
 			"python3 -W ignore rotate.py", "python3 -uX dev -Wignore::ResourceWarning rotate.py", "python3 -m rotate", "perl -I lib -MData::Dumper rotate.pl",
 			"bash -euo pipefail rotate.sh", "sh -e +o noglob rotate.sh -c x", "bash --rcfile rc -- rotate.sh", "ruby -r json rotate.rb",
-			"node --require dotenv rotate.js", "tclsh8.6 -encoding utf-8 rotate.tcl", "expect -f rotate.exp", "./rotate.py -W ignore",
+			"node --require dotenv rotate.js", "tclsh8.6 -encoding utf-8 rotate.tcl", "expect -f rotate.exp", "./rotate.py -W ignore", "bash -lc /opt/rotate.sh",
 		},
-		"bash":       {"bash -ec date"},
-		"perl":       {"perl -le print"},
+		"bash":       {"bash -e -c date"},
+		"perl":       {"perl -l -e print"},
 		"python3.11": {"python3.11 -c pass", "python3.11"},
 	} {
 		for _, command := range commands {

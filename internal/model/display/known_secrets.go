@@ -37,6 +37,11 @@ func (f *Formatter) AddSecrets(values []string) {
 			continue
 		}
 		added = appendBase64Forms(append(added, value), value)
+		// MaskPart sees only tailSize bytes of a stream, so a long value is also known by overlapping pieces.
+		const pieceSize = tailSize / 2
+		for end := pieceSize; len(value) > tailSize && end < len(value)+pieceSize/2; end += pieceSize / 2 {
+			added = append(added, value[min(end, len(value))-pieceSize:min(end, len(value))])
+		}
 		if mayBeEscaped(value) {
 			quoted := strconv.Quote(value) // as in a decoder's summary, which may be cut inside it
 			added = append(added, quoted[1:len(quoted)-1], url.QueryEscape(value))

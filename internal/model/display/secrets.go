@@ -44,9 +44,10 @@ func listSecretPatterns() []secretPattern {
 		{"://", `://[^\s/:@]*:([^\s/]+)@`},
 		// Assignments in JSON, YAML, query strings, headers and environments, and options.
 		{secretNameHints, secretName + `\\?["']?[ \t]*(?:=>|[:=])[ \t]*(?:\\"([^\r\n]*?)\\"|` + value + `)`},
-		// A line of a configuration file, whose value extends to its end. One without spaces may instead be a query string.
+		// A line of a configuration file, whose value extends to its end. One without spaces or a line feed may instead be a query string.
 		{secretNameHints, `(?m)^[ \t]*(?:- |export )?[\w.-]*` + secretName +
 			`(?:(?:[ \t]*[:=][ \t]+|[ \t]+=)([^\s"'=>][^\r\n]*?)|=([^\s"'=][^\r\n=\x00]*?=*))(?:[ \t]+#[^\r\n]*)?[ \t]*\r?$`},
+		{secretNameHints, `(?m)^[ \t]*(?:export )?[\w.-]*` + secretName + `=([^\s"'][^\s\x00]*)\r?\n`},
 		{secretNameHints, `--[\w-]*` + secretName + `[ \t]+` + value},
 		// SQL and XML.
 		{"password|identified by", `\b(?:password|identified by)[ \t]+'([^']*)'`},
@@ -174,7 +175,10 @@ func matchSecretPatterns(content []byte) (spans [][2]int) {
 			}
 			spans = appendSecretSpans(spans, content, start, matches)
 		}
-		spans = appendInsertedSecrets(spans, content[:end], start)
+		// A backslash is an escape in MySQL's strings, but not in PostgreSQL's.
+		if spans = appendInsertedSecrets(spans, content[:end], start, false); bytes.Contains(content[start:end], []byte(`\'`)) {
+			spans = appendInsertedSecrets(spans, content[:end], start, true)
+		}
 	}
 	return spans
 }

@@ -10,7 +10,7 @@ import (
 var getColumnListPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`\(([^()]+)\)\s*(?i:values)\s*\(`) })
 
 // appendInsertedSecrets adds the strings that the INSERT statements in content[start:] store in columns with the name of a secret.
-func appendInsertedSecrets(spans [][2]int, content []byte, start int) [][2]int {
+func appendInsertedSecrets(spans [][2]int, content []byte, start int, hasEscapes bool) [][2]int {
 	for {
 		match := getColumnListPattern().FindSubmatchIndex(content[start:])
 		if match == nil {
@@ -29,7 +29,7 @@ func appendInsertedSecrets(spans [][2]int, content []byte, start int) [][2]int {
 			case character == ',' && depth == 1:
 				columnIndex++
 			case character == '\'':
-				end := findClosingQuote(content, start+1)
+				end := findClosingQuote(content, start+1, hasEscapes)
 				if end > start+1 && columnIndex < len(columns) && IsSecretName(string(bytes.Trim(columns[columnIndex], " \t\r\n\"`"))) {
 					spans = append(spans, [2]int{start + 1, end})
 				}
@@ -40,9 +40,9 @@ func appendInsertedSecrets(spans [][2]int, content []byte, start int) [][2]int {
 }
 
 // findClosingQuote returns the end of the SQL string whose text starts at offset.
-func findClosingQuote(content []byte, offset int) int {
+func findClosingQuote(content []byte, offset int, hasEscapes bool) int {
 	for ; offset < len(content); offset++ {
-		if content[offset] == '\\' || bytes.HasPrefix(content[offset:], []byte("''")) {
+		if hasEscapes && content[offset] == '\\' || bytes.HasPrefix(content[offset:], []byte("''")) {
 			offset++
 		} else if content[offset] == '\'' {
 			break

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 )
@@ -10,6 +11,8 @@ func TestSecretsAreMaskedAndLearnedWhole(t *testing.T) {
 		{"[sw1]\npassword = x7&Kp2mWx9\nuser = ops\n", "x7&Kp2mWx9", "[sw1]\npassword = ***\nuser = ops\n"},
 		{"  - db_password: correct horse battery # old\r\n", "correct horse battery", "  - db_password: *** # old\r\n"},
 		{"DB_PASSWORD=Tr0u,b4;dor\n", "Tr0u,b4;dor", "DB_PASSWORD=***\n"},
+		{"DB_PASSWORD=a1&b2=c3\n", "a1&b2=c3", "DB_PASSWORD=***\n"},
+		{`insert into u(name,password) values('CORP\','Kp2mWx9')`, "Kp2mWx9", `insert into u(name,password) values('CORP\','***')`},
 		{"password=Kp2mWx9&user=ops", "Kp2mWx9", "password=***&user=ops"},
 		{"insert into users(name,password) values('ops','Kp2mWx9')", "Kp2mWx9", "insert into users(name,password) values('ops','***')"},
 		{`INSERT INTO u ("password", name) VALUES (md5('a,b)c1'), 'x'), ('Kp2mWx9', 'y'); SELECT 'z'`, "Kp2mWx9",
@@ -27,5 +30,20 @@ func TestCutSummaryShowsNoStartOfSecret(t *testing.T) {
 	formatter.AddSecrets([]string{"Zq7vK2pXw9"})
 	if actual := formatter.FormatSummary("ECHO Zq7..."); actual != "ECHO ..." {
 		t.Errorf("the summary is %q", actual)
+	}
+}
+
+func TestLongSecretIsMaskedAtEverySplit(t *testing.T) {
+	var secret []byte
+	for index := range 75 {
+		secret = fmt.Appendf(secret, "k%03d", index)
+	}
+	var formatter Formatter
+	formatter.AddSecrets([]string{string(secret)})
+	for size := minSecretLength; size < len(secret); size++ {
+		first, second := formatter.MaskPart(nil, secret[:size]), formatter.MaskPart(GetTail(secret[:size]), secret[size:])
+		if string(first) != Mask || string(second) != Mask {
+			t.Fatalf("after a split at %d, the parts are %q and %q", size, first, second)
+		}
 	}
 }

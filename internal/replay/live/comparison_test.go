@@ -115,5 +115,7 @@ func TestKeyWithVeryLongLifetimeIsKept(t *testing.T) {
 	client := addClient(log, "client")
 	addTimedCommand(client, 1000, "SET k v EX 3153600000", "+OK")
 	addTimedCommand(client, 1001, "APPEND k w", ":2")
+	addTimedCommand(client, 1002, "SET lease a EX 600", "+OK")
+	addTimedCommand(client, 1003, "EVAL return(redis.call('SET','copy','b','PX',tostring(redis.call('PTTL','lease')))) 0", "+OK")
 	requireVerdict(t, log, string(startRedis(t)), true)
 }
