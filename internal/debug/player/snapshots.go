@@ -1,19 +1,15 @@
 package player
 
 import (
-	"io/fs"
-	"math"
 	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/base/cgroup"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
 )
@@ -68,27 +64,9 @@ type snapshotSchedule struct {
 func (p *Player) EnableSnapshots() {
 	var info unix.Sysinfo_t
 	_ = unix.Sysinfo(&info) // it cannot fail
-	if p.schedule.memoryBudget = min(info.Totalram*uint64(info.Unit), readMemoryLimit(os.DirFS("/"))) / memoryFraction; len(p.selected) <= maxPreloadedCount {
+	if p.schedule.memoryBudget = min(info.Totalram*uint64(info.Unit), cgroup.ReadMemoryLimit(os.DirFS("/"))) / memoryFraction; len(p.selected) <= maxPreloadedCount {
 		p.background.Go(func() { _ = p.LoadLanes(p.lifetime, p.selected) }) // a step reports any error
 	}
-}
-
-// readMemoryLimit returns the lowest limit of this process's control group and its ancestors, or math.MaxUint64.
-func readMemoryLimit(root fs.FS) uint64 {
-	limit := uint64(math.MaxUint64)
-	groups, _ := fs.ReadFile(root, "proc/self/cgroup") // without it there is no limit
-	for line := range strings.Lines(string(groups)) {
-		_, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
-		controller, group, _ := strings.Cut(rest, ":")
-		name, hasLimit := map[string]string{"": "memory.max", "memory": "memory.limit_in_bytes"}[controller]
-		for ; hasLimit; group, hasLimit = filepath.Dir(group), len(group) > 1 {
-			content, _ := fs.ReadFile(root, filepath.Join("sys/fs/cgroup", controller, group, name))
-			if value, err := strconv.ParseUint(strings.TrimSpace(string(content)), 10, 64); err == nil {
-				limit = min(limit, value)
-			}
-		}
-	}
-	return limit
 }
 
 // preloadSteps reads the lanes of the live processes, and the accesses around their positions.
