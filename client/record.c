@@ -8,7 +8,7 @@ void write_event(struct record_thread *thread, int kind, int call, int argument_
 }
 
 static bool is_preparatory(const struct call *call) {
-  return call->spec->flags & FLAG_PREPARATORY || is_descriptor_status(call);
+  return call->spec->flags & (FLAG_PREPARATORY | FLAG_SEND) || is_descriptor_status(call);
 }
 
 // Returns whether the call is made before the handler of a signal that is already deferred.

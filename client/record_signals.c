@@ -213,6 +213,8 @@ static bool defer_signal(struct record_thread *thread, siginfo_t *info,
   thread->pending_info = *info;
   set_pending_signal(thread, info->si_signo);
   cancel_call(thread, registers);
+  if (is_cancel_marker(registers[REG_RIP]) && registers[REG_RCX])
+    thread->interrupting_signals = 0; // the call itself may have raised the signal
   return is_cancel_marker(registers[REG_RIP]) || start_preempt_timer(thread, ring->time_slice);
 }
 

@@ -9,12 +9,14 @@ The shim now makes a blocking call first, and a timer interrupts it in place of 
 
 | Attempt | Result |
 |---|---|
-| Interrupt only the next call | Not enough. `time.sleep` first reads the clock, `os.read` allocates, and bash's `read` reads the signal mask. The signal now stays deferred at such calls and steps |
+| Interrupt only the next call | Not enough. `time.sleep` first reads the clock, `os.read` allocates, `input` writes its prompt, and bash's `read` reads the signal mask. The signal now stays deferred at such calls and steps |
 | Deliver at the first of those that repeats | bash's `read -t` reads the clock twice with the same stack pointer, and 9 of 20 workers hung. A repetition now counts after 0.5 ms of CPU time |
 | Deliver after any futex wait | Python waits as it hands over its interpreter lock, and 9 of 300 threaded workers hung. Now 0 of 300 do, against 3 of 300 natively |
 | Run the handler at the interrupted instruction | Not built. Replay cannot find that point in an interpreter, so each such signal would be a gap |
 
 The last of these is the fallback if the kernel refuses the timer (`RLIMIT_SIGPENDING`). A loop without calls had then never got its signal.
 A signal during the wait for the output lock had restarted the write; it now interrupts the write if that blocks.
+
+A wait that the signal would not end natively either still begins, although the signal came first: one with an `SA_RESTART` handler, or Perl's backticks. Only the last attempt above would change that.
 
 Tests: `TestSignalDuringComputationEndsTheNextWait`, and the case `spin_loop_without_timers` of `TestShimKeepsNativeSemantics`.

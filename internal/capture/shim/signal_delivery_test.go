@@ -73,7 +73,7 @@ func signalWorker(t *testing.T, command *exec.Cmd, number unix.Signal, delay tim
 func TestSignalDuringComputationEndsTheNextWait(t *testing.T) {
 	workers := map[string][]string{}
 	for name, wait := range map[string]string{"line": "sys.stdin.readline()", "all": "sys.stdin.buffer.read()", "read": "os.read(0, 1 << 20)",
-		"sleep": "time.sleep(3600)", "select": "select.select([0], [], [], 3600)", "recv": "near.recv(4096)", "queue": "queue.Queue().get(timeout=3600)"} {
+		"prompt": "input('> ')", "sleep": "time.sleep(3600)", "select": "select.select([0], [], [], 3600)", "recv": "near.recv(4096)", "queue": "queue.Queue().get(timeout=3600)"} {
 		workers["python_"+name] = []string{python, "-c", fmt.Sprintf(pythonWorker, "", wait)}
 	}
 	workers["python_threads"] = []string{python, "-c", fmt.Sprintf(pythonWorker, pythonIdleThread, "time.sleep(3600)")}
@@ -97,7 +97,7 @@ func TestSignalDuringComputationEndsTheNextWait(t *testing.T) {
 				delay := time.Duration(random.IntN(10 * iterationCount))
 				native := signalWorker(t, cluster.NewProgramCommand(argv[0], argv[1:]...), number, delay)
 				recorded := signalWorker(t, cluster.NewCommand(append([]string{"record", "--required", "--run", run}, argv...)...), number, delay)
-				if strings.Contains(native, "signal") && recorded != native {
+				if strings.Contains(native, "signal") && strings.ReplaceAll(recorded, "> ", "") != strings.ReplaceAll(native, "> ", "") {
 					t.Logf("trial %d: recorded output %q, native output %q", trial, recorded, native)
 					if lostCount++; lostCount > maxLostCount {
 						t.Fatalf("%d recorded workers missed their signal", lostCount)

@@ -2,6 +2,7 @@
 #include "cases.h"
 
 #include <execinfo.h>
+#include <fcntl.h>
 #include <fenv.h>
 #include <poll.h>
 #include <pthread.h>
@@ -339,4 +340,13 @@ CASE(wait_for_blocked_sigsys) {
   raise(SIGSYS);
   sigsuspend(&none);
   printf("%d %d\n", info.si_code, handled_count);
+}
+
+CASE(signal_raised_by_own_write) {
+  pipe(ends);
+  set_handler(SIGIO, count_signal, 0);
+  fcntl(ends[0], F_SETOWN, getpid());
+  fcntl(ends[0], F_SETFL, O_ASYNC);
+  write(ends[1], "", 1);
+  printf("%d\n", handled_count);
 }
