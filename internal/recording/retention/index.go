@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/model/resource"
@@ -25,6 +26,9 @@ type index struct {
 	tree    *lsm.Tree
 	disk    disk.Disk     // may be nil
 	reading chan struct{} // a semaphore for readChanges
+	// startedReadCount numbers the calls that have held it, and successfulRead, which it protects, is the last that succeeded.
+	startedReadCount atomic.Uint64
+	successfulRead   uint64
 
 	// Only the running pass uses these.
 	savedState []byte // nil until the index is on disk

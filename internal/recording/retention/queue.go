@@ -102,16 +102,24 @@ func (i *index) mergeTables(ctx context.Context) {
 
 // readChanges queues the runs that the stores report as changed.
 func (i *index) readChanges(ctx context.Context, client *quorum.Client, graceTime time.Duration) error {
+	earlierReadCount := i.startedReadCount.Load()
 	select {
 	case i.reading <- struct{}{}:
 		defer func() { <-i.reading }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	if graceTime == 0 && i.successfulRead > earlierReadCount { // the searches that have queued share one read
+		return nil
+	}
+	readNumber := i.startedReadCount.Add(1)
 	i.mutex.Lock()
 	cursors := maps.Clone(i.state.Cursors)
 	i.mutex.Unlock()
 	names, isComplete, err := client.ReadChangedRuns(ctx, cursors, graceTime)
+	if err == nil {
+		i.successfulRead = readNumber
+	}
 	i.addToQueue(names...)
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
