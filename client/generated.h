@@ -191,6 +191,8 @@
 #define RACE_TIME_SLICE 0x186a0
 #define KEPT_DESCRIPTOR_LIMIT 0x400
 #define CACHED_DESCRIPTOR_COUNT 0x400
+#define LOW_DESCRIPTOR_LIMIT 0x10
+#define MAX_SHIM_SIZE 0x40000
 #define UNMOUNT_RETRY_COUNT 0x19
 #define UNMOUNT_RETRY_INTERVAL 0x989680
 #define TRAPS_BEFORE_PATCH 0x8
@@ -1353,6 +1355,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   call_handler install_filter; \
   call_handler execute_address_space_limit; \
   call_handler execute_limit_variant; \
+  call_handler execute_file_limit; \
   call_handler execute_memory_lock; \
   call_handler execute_sigaction; \
   call_handler execute_sigprocmask; \
@@ -1394,7 +1397,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 151: /* mlockall */ if (HAS_FEATURE(0x0)) return execute_memory_lock(thread, call); break; \
   case 155: /* pivot_root */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
   case 157: /* prctl */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1096112214) return read_auxiliary_vector(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 36) return forbid_checkpoints(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 1) return enter_strict_mode(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 2) return install_filter(thread, call); break; \
-  case 160: /* setrlimit */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 9) return execute_limit_variant(thread, call); break; \
+  case 160: /* setrlimit */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 9) return execute_limit_variant(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1) return execute_file_limit(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 7) return execute_file_limit(thread, call); break; \
   case 161: /* chroot */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
   case 166: /* umount2 */ if (HAS_FEATURE(0x0)) return execute_unmount(thread, call); break; \
   case 201: /* time */ if (HAS_FEATURE(0x0)) return execute_clock(thread, call); break; \
@@ -1411,7 +1414,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 273: /* set_robust_list */ if (HAS_FEATURE(0x0)) return execute_thread_setting(thread, call); break; \
   case 281: /* epoll_pwait */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
   case 292: /* dup3 */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
-  case 302: /* prlimit64 */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 9) return execute_address_space_limit(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 9) return execute_limit_variant(thread, call); break; \
+  case 302: /* prlimit64 */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 9) return execute_address_space_limit(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 9) return execute_limit_variant(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 1) return execute_file_limit(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 7) return execute_file_limit(thread, call); break; \
   case 308: /* setns */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
   case 317: /* seccomp */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 0 && (int)call->arguments[2] == 0) return enter_strict_mode(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1) return install_filter(thread, call); break; \
   case 319: /* memfd_create */ if (HAS_FEATURE(0x0)) return execute_memfd_create(thread, call); break; \

@@ -15,6 +15,7 @@ static struct prctl_mm_map description;
 static struct stat program_status;
 bool is_link_replaced, is_link_final;
 
+#define CHILD_PID_NAMESPACE "/proc/self/ns/pid_for_children"
 #define SEGMENTS ((const Elf64_Phdr *)(__ehdr_start + ((Elf64_Ehdr *)__ehdr_start)->e_phoff))
 #define TEXT_SIZE ROUND_UP(SEGMENTS[0].p_memsz, PAGE_SIZE)
 // The only page of the second segment that the file backs. Nothing reads its dynamic section.
@@ -108,6 +109,11 @@ static void link_program_in_child(int program) {
   uint64_t mask;
   if (ring->is_link_refused || INVOKE(SYS_prctl, PR_GET_SECCOMP))
     return;
+  // The child would be process 1 of a new PID namespace, which its exit would end.
+  struct stat status;
+  if (!INVOKE(SYS_lstat, CHILD_PID_NAMESPACE, &status) &&
+      INVOKE(SYS_stat, CHILD_PID_NAMESPACE, &status))
+    return;
   description.brk = INVOKE(SYS_brk, 0);
   description.auxv_size = 0;
   description.exe_fd = program;
@@ -147,4 +153,16 @@ void protect_program(int program) {
     return;
   is_link_final = true;
   link_program_in_child(program);
+}
+
+// Sets RLIMIT_FSIZE or RLIMIT_NOFILE. Under a low limit an exec could not copy the shim, so that is
+// done first.
+OUT_OF_LINE long execute_file_limit(struct record_thread *thread, struct call *call) {
+  const uint64_t *arguments = call->arguments + (call->number == SYS_prlimit64);
+  if (arguments[1] && !has_seccomp_filter &&
+      READ_FIELD(struct rlimit, arguments[1], rlim_cur) <
+          ((int)arguments[0] == RLIMIT_FSIZE ? MAX_SHIM_SIZE : LOW_DESCRIPTOR_LIMIT) &&
+      !get_shim_path())
+    keep_descriptors(thread->process);
+  return invoke_call(thread);
 }

@@ -8,12 +8,31 @@ import (
 	"reprise/internal/capture/shim/shimtest"
 )
 
-func TestUpgradeDoesNotAffectRunningProgram(t *testing.T) {
+// getUnprivilegedLauncher returns a command that runs its arguments without root's capabilities.
+func getUnprivilegedLauncher(t *testing.T) []string {
+	t.Helper()
 	unprivileged := []string{"unshare", "--map-user=1000", "--map-group=1000"}
 	if err := exec.CommandContext(t.Context(), unprivileged[0], append(unprivileged[1:], "unshare", "--user", "true")...).Run(); err != nil {
 		t.Skipf("this host forbids user namespaces: %v", err)
 	}
-	for _, launcher := range [][]string{nil, unprivileged} {
+	return unprivileged
+}
+
+func TestReplacingTheExecutableLinkDoesNotAffectChildren(t *testing.T) {
+	options := shimtest.Options{Ring: ring.DefaultParameters, Launcher: getUnprivilegedLauncher(t)}
+	for _, script := range []string{`unshare --map-current-user --pid ./bash -c '/bin/echo child; true'`,
+		`./bash -c 'ulimit -f 10; /bin/echo child; true'`, `./bash -c 'ulimit -n 5; /bin/echo child; true'`} {
+		log, outcome := shimtest.RecordWith(t, options, "sh", "-c", `cd "$0"; cp /bin/bash .; `+script, t.TempDir())
+		for _, process := range log.ListProcesses() {
+			if outcome.Stdout != "child\n" || len(process.Gaps) > 0 {
+				t.Errorf("%s has the outcome %+v, and %s has the gaps %v", script, outcome, process.Name, process.Gaps)
+			}
+		}
+	}
+}
+
+func TestUpgradeDoesNotAffectRunningProgram(t *testing.T) {
+	for _, launcher := range [][]string{nil, getUnprivilegedLauncher(t)} {
 		for _, upgrade := range []string{"cp -f /bin/false tool", "cp /bin/false new; mv new tool", "rm tool"} {
 			log, outcome := shimtest.RecordWith(t, shimtest.Options{Ring: ring.DefaultParameters, Launcher: launcher}, "sh", "-c",
 				`cd "$0"; cp /bin/sh tool; exec ./tool -c "$1; exec /proc/self/exe -c 'echo old version'"`, t.TempDir(), upgrade)

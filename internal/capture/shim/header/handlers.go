@@ -48,6 +48,10 @@ var handlers = []handler{
 	{function: "execute_address_space_limit", calls: []event.Call{unix.SYS_PRLIMIT64}, arguments: map[int]int{0: 0, 1: unix.RLIMIT_AS}},
 	{function: "execute_limit_variant", calls: []event.Call{unix.SYS_PRLIMIT64}, arguments: map[int]int{1: unix.RLIMIT_AS}},
 	{function: "execute_limit_variant", calls: []event.Call{unix.SYS_GETRLIMIT, unix.SYS_SETRLIMIT}, arguments: map[int]int{0: unix.RLIMIT_AS}},
+	{function: "execute_file_limit", calls: []event.Call{unix.SYS_PRLIMIT64}, arguments: map[int]int{0: 0, 1: unix.RLIMIT_FSIZE}},
+	{function: "execute_file_limit", calls: []event.Call{unix.SYS_PRLIMIT64}, arguments: map[int]int{0: 0, 1: unix.RLIMIT_NOFILE}},
+	{function: "execute_file_limit", calls: []event.Call{unix.SYS_SETRLIMIT}, arguments: map[int]int{0: unix.RLIMIT_FSIZE}},
+	{function: "execute_file_limit", calls: []event.Call{unix.SYS_SETRLIMIT}, arguments: map[int]int{0: unix.RLIMIT_NOFILE}},
 	{function: "execute_memory_lock", calls: []event.Call{unix.SYS_MLOCKALL}},
 
 	{function: "execute_sigaction", calls: []event.Call{unix.SYS_RT_SIGACTION}},

@@ -66,6 +66,8 @@ var limits = []constant{
 	{"KEPT_DESCRIPTOR_LIMIT", 1024},                     // a higher number would enlarge the descriptor table that each fork copies
 
 	{"CACHED_DESCRIPTOR_COUNT", 1024},
+	{"LOW_DESCRIPTOR_LIMIT", 16},
+	{"MAX_SHIM_SIZE", 256 << 10},
 	{"UNMOUNT_RETRY_COUNT", 25},
 	{"UNMOUNT_RETRY_INTERVAL", uint64(10 * time.Millisecond)},
 
