@@ -36,7 +36,7 @@ static bool record_call(struct record_thread *thread) {
     replace_link_in_child();
   classify_call(thread, &call);
   thread->is_sending = spec->flags & FLAG_SEND;
-  thread->interrupting_signals = precedes_handler(&call) ? ~0ul : 0;
+  thread->interrupting_signals = precedes_handler(&call) ? ~(uint64_t)SAMPLING_SIGNALS : 0;
   if (is_access) {
     begin_record(thread, KIND_ENTRY, call.number, spec->argument_count, call.arguments, 0, true);
     visit_buffers(&thread->base, &call, DIRECTION_IN, write_piece);

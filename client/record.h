@@ -215,6 +215,7 @@ long set_signal_mask(struct record_thread *thread, uint64_t mask);
 void deliver_signal(struct record_thread *thread, bool is_after_call);
 bool start_preempt_timer(struct record_thread *thread, int64_t delay);
 void expose_postponed_signals(struct record_thread *thread);
+bool needs_early_preemption(const struct record_thread *thread);
 bool skip_boundary(struct record_thread *thread, uint32_t number);
 long invoke_interrupted(struct record_thread *thread, long number, const uint64_t *arguments);
 void set_pending_signal(struct record_thread *thread, int number);

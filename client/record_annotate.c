@@ -173,6 +173,8 @@ static OUT_OF_LINE void add_position(struct thread *thread) {
     position.registers[number] = registers[register_indexes[number]];
   if (copy_checked(position.code, (void *)position.address, sizeof position.code) >= 0)
     write_buffer(thread, ROLE_STRUCT, &position, sizeof position);
+  if (needs_early_preemption((struct record_thread *)thread))
+    write_buffer(thread, ROLE_EARLY_PREEMPTION, NULL, 0);
 }
 
 void annotate_call(struct record_thread *thread, const struct call *call) {

@@ -15,7 +15,6 @@ static struct prctl_mm_map description;
 static struct stat program_status;
 bool is_link_replaced, is_link_final;
 
-#define CHILD_PID_NAMESPACE "/proc/self/ns/pid_for_children"
 #define SEGMENTS ((const Elf64_Phdr *)(__ehdr_start + ((Elf64_Ehdr *)__ehdr_start)->e_phoff))
 #define TEXT_SIZE ROUND_UP(SEGMENTS[0].p_memsz, PAGE_SIZE)
 // The only page of the second segment that the file backs. Nothing reads its dynamic section.
@@ -109,10 +108,11 @@ static void link_program_in_child(int program) {
   uint64_t mask;
   if (ring->is_link_refused || INVOKE(SYS_prctl, PR_GET_SECCOMP))
     return;
-  // The child would be process 1 of a new PID namespace, which its exit would end.
-  struct stat status;
-  if (!INVOKE(SYS_lstat, CHILD_PID_NAMESPACE, &status) &&
-      INVOKE(SYS_stat, CHILD_PID_NAMESPACE, &status))
+  // The child could be process 1 of a new PID namespace, which its exit would end.
+  struct stat own_namespace = {0}, child_namespace = {0};
+  INVOKE(SYS_stat, "/proc/self/ns/pid", &own_namespace);
+  INVOKE(SYS_stat, "/proc/self/ns/pid_for_children", &child_namespace);
+  if (own_namespace.st_ino != child_namespace.st_ino)
     return;
   description.brk = INVOKE(SYS_brk, 0);
   description.auxv_size = 0;

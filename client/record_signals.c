@@ -44,7 +44,20 @@ static bool start_timer(struct record_thread *thread, int *timer, clockid_t cloc
   return *timer && !INVOKE(SYS_timer_settime, *timer - 1, 0, &timeouts);
 }
 
+// Returns whether the deferred signal must not wait for the next call: it would cut short a sleep
+// that the script means to complete, or with SA_RESTART it would not end a wait. Runtimes with
+// threads pass signals on.
+bool needs_early_preemption(const struct record_thread *thread) {
+  int number = thread->pending_signal;
+  return number && thread->process->thread_count == 1 && !(SIGNAL_BIT(number) & SAMPLING_SIGNALS) &&
+         (!(SIGNAL_BIT(number) & CANCELLATION_SIGNALS) ||
+          thread->process->actions[number].flags & SA_RESTART);
+}
+
 bool start_preempt_timer(struct record_thread *thread, int64_t delay) {
+  if (needs_early_preemption(thread))
+    return start_timer(thread, &thread->preempt_timer, CLOCK_THREAD_CPUTIME_ID, INTERRUPT_INTERVAL,
+                       EARLY_PREEMPT_INTERVAL);
   return start_timer(thread, &thread->preempt_timer, CLOCK_THREAD_CPUTIME_ID, delay,
                      ring->preempt_after);
 }

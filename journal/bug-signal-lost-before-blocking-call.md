@@ -17,6 +17,7 @@ The shim now makes a blocking call first, and a timer interrupts it in place of 
 The last of these is the fallback if the kernel refuses the timer (`RLIMIT_SIGPENDING`). A loop without calls had then never got its signal.
 A signal during the wait for the output lock had restarted the write; it now interrupts the write if that blocks.
 
-A wait that the signal would not end natively either still begins, although the signal came first: one with an `SA_RESTART` handler, or Perl's backticks. Only the last attempt above would change that.
+A wait that the signal would not end natively either still begins, although the signal came first: that of Perl's backticks, for example. Other signals than SIGINT, SIGTERM and SIGALRM
+[preempt the script early](bug-early-signal-ends-later-sleep.md).
 
 Tests: `TestSignalDuringComputationEndsTheNextWait`, and the case `spin_loop_without_timers` of `TestShimKeepsNativeSemantics`.

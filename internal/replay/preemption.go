@@ -21,7 +21,7 @@ const preemptionDelay = 20 * time.Millisecond
 // if that comes first. It reports whether it consumed e.
 func (p *process) feedPreemption(owner *thread, e *event.Event) (isFed bool, err error) {
 	stepCount, isAtStep := uint64(e.Result), e.Arguments[0] != 0
-	if p.needsResume && stepCount > 0 {
+	if p.needsResume && stepCount > 0 && owner.search == nil {
 		p.setStepLimit(stepCount)
 		p.resume()
 		owner.isCountingSteps = true
@@ -41,9 +41,10 @@ func (p *process) feedPreemption(owner *thread, e *event.Event) (isFed bool, err
 			p.endPreemption(owner)
 		}
 	}
-	if p.needsResume && !isAtStep {
-		p.runUntilPreempted(e, preemptionDelay, min(stepCount, 1)+1) // the last step begins again
-		owner.search = p.newPreemptionSearch(e)
+	if p.needsResume && !isAtStep && owner.search == nil {
+		if owner.search = p.newPreemptionSearch(e); owner.search == nil || !owner.search.isEarly {
+			p.runUntilPreempted(e, preemptionDelay, getNextStepNumber(e))
+		}
 	}
 	if owner.search != nil && (!p.checks.isEmpty() || !p.advanceSearch(owner, e)) {
 		return false, nil
@@ -51,6 +52,9 @@ func (p *process) feedPreemption(owner *thread, e *event.Event) (isFed bool, err
 	owner.search = nil
 	return true, nil
 }
+
+// getNextStepNumber returns the stepLimit that follows preemption, for a thread at its last step or call. That step begins again.
+func getNextStepNumber(preemption *event.Event) uint64 { return min(uint64(preemption.Result), 1) + 1 }
 
 // runUntilPreempted resumes the current thread for the CPU time timeout, or up to the start of its step number stepLimit.
 func (p *process) runUntilPreempted(preemption *event.Event, timeout time.Duration, stepLimit uint64) {

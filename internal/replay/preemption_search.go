@@ -20,6 +20,7 @@ type preemptionSearch struct {
 	breakpoint  sites.Breakpoint
 	opcodeIndex int    // the next of sites.FaultingOpcodes to try
 	stub        []byte // for which memory was requested
+	isEarly     bool   // the search starts at the last step or call; see event.RoleEarlyPreemption
 }
 
 // newPreemptionSearch returns nil if the recording lacks the position, or this replay runs other instructions.
@@ -35,7 +36,14 @@ func (p *process) newPreemptionSearch(preemption *event.Event) *preemptionSearch
 			registers[uint8(number)] = uint32(value)
 		}
 	}
-	return &preemptionSearch{breakpoint: sites.Breakpoint{Address: position.Address, Code: position.Code[:], Registers: registers, ScratchOffset: uint32(shm.BreakpointScratchOffset)}}
+	isEarly := preemption.Buffers.Find(event.RoleEarlyPreemption) != nil
+	if isEarly && preemption.Result > 0 {
+		for _, number := range []uint8{8, 10, 11} { // stopping at the step has changed these scratch registers
+			delete(registers, number)
+		}
+	}
+	return &preemptionSearch{isEarly: isEarly,
+		breakpoint: sites.Breakpoint{Address: position.Address, Code: position.Code[:], Registers: registers, ScratchOffset: uint32(shm.BreakpointScratchOffset)}}
 }
 
 // getPages returns the whole pages that hold size bytes at address.
@@ -47,7 +55,7 @@ func getPages(address uint64, size int) (start, length uint64) {
 // advanceSearch reports whether the search is over. No check may be queued.
 func (p *process) advanceSearch(owner *thread, preemption *event.Event) (isOver bool) {
 	search := owner.search
-	if owner.call.Call != event.CallPreempt || owner.call.Arguments[0] != 0 { // it has reached a call or a step
+	if !search.isEarly && (owner.call.Call != event.CallPreempt || owner.call.Arguments[0] != 0) { // it has reached a call or a step
 		return true
 	}
 	if search.stub != nil && p.record.GetErrno() == 0 {
@@ -63,6 +71,9 @@ func (p *process) advanceSearch(owner *thread, preemption *event.Event) (isOver 
 			p.attemptSystemCall(preemption, unix.SYS_MMAP, start, length, readWrite|unix.PROT_EXEC, anonymousFlags|unix.MAP_FIXED_NOREPLACE)
 			return false
 		}
+	}
+	if search.isEarly {
+		p.runUntilPreempted(preemption, time.Microsecond, getNextStepNumber(preemption))
 	}
 	return true
 }
@@ -82,8 +93,12 @@ func (p *process) runToBreakpoint(owner *thread, preemption *event.Event) {
 	writeCode(breakpoint.GetJump())
 	p.writeUint64(frame+shm.BreakpointOffset, breakpoint.Address)
 	p.writeUint64(frame+shm.BreakpointStubOffset, stubAddress)
-	p.finishCall(owner, 0, nil)
-	p.runUntilPreempted(preemption, searchTimeout, 1)
+	stepLimit := getNextStepNumber(preemption)
+	if !owner.search.isEarly {
+		p.finishCall(owner, 0, nil)
+		stepLimit = 1
+	}
+	p.runUntilPreempted(preemption, searchTimeout, stepLimit)
 	p.writeUint64(frame+shm.BreakpointOffset, 0)
 	writeCode(breakpoint.Code[:sites.JumpSize])
 	start, length := getPages(stubAddress, len(stub))

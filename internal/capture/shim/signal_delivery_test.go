@@ -110,3 +110,38 @@ func TestSignalDuringComputationEndsTheNextWait(t *testing.T) {
 		})
 	}
 }
+
+// A timer of CPU time sends each signal early in a computation that has no step and lasts for several ticks of the kernel.
+func TestSignalEarlyInComputationDoesNotAffectTheNextWait(t *testing.T) {
+	cluster := testcluster.Start(t)
+	program := compileProgram(t, cluster, t.TempDir(), "program", `
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
+#include <unistd.h>
+static volatile long progress, handled_progress;
+static void note_progress(int number) { handled_progress = progress + 1; }
+static void run_loop(long count) { for (long index = 0; index < count; index++) progress = index; }
+int main(void) {
+  clock_t start = clock();
+  run_loop(50000000);
+  long count = 50000000L * 90000 / (clock() - start);
+  for (int *number = (int[]){SIGCHLD, SIGHUP, SIGTERM, 0}; *number; number++) {
+    timer_t timer;
+    signal(*number, note_progress);
+    handled_progress = 0;
+    timer_create(CLOCK_THREAD_CPUTIME_ID, &(struct sigevent){.sigev_signo = *number}, &timer);
+    timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 1000000}, 0);
+    if (*number == SIGHUP) progress = !malloc(1);
+    run_loop(count);
+    int is_handled = handled_progress > 0;
+    printf("%d %d\n", is_handled, usleep(10000));
+    fprintf(stderr, "%ld\n", handled_progress);
+  }
+}`, "-O1")
+	recorded := cluster.RequireSuccess("record", "--required", "--run", "early", program)
+	if replayed := cluster.RequireSuccess("replay", "early"); recorded != strings.Repeat("1 0\n", 3) || replayed != recorded {
+		t.Errorf("recorded %q and replayed %q, expected each handler to run before a complete sleep", recorded, replayed)
+	}
+}

@@ -67,6 +67,8 @@ const (
 	RoleChangedFile
 	// RoleUnhooked is empty, and says that the shim could not hook the library that mmap mapped.
 	RoleUnhooked
+	// RoleEarlyPreemption is empty, and says that a CallPreempt between steps may be only microseconds after the last step or call.
+	RoleEarlyPreemption
 
 	// RoleReference is a flag: the buffer holds the Hash of the blob with the bytes.
 	RoleReference Role = 0x80

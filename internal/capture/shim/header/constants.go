@@ -97,6 +97,7 @@ var constants = []constant{
 	{"VSYSCALL_COUNT", uint64(len(event.Vsyscalls))},
 	{"ROLE_SITES", uint64(event.RoleSites)},
 	{"ROLE_UNSCANNED", uint64(event.RoleUnscanned)},
+	{"ROLE_EARLY_PREEMPTION", uint64(event.RoleEarlyPreemption)},
 	{"ROLE_UNHOOKED", uint64(event.RoleUnhooked)},
 	{"FEATURE_HOOK_STUBS", uint64(event.FeatureHookStubs)},
 	{"PSEUDO_CALL_BIT", shm.PseudoCallBit},

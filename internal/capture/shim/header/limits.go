@@ -78,6 +78,7 @@ var limits = []constant{
 
 	{"MAX_SKIPPED_BOUNDARY_COUNT", 32},                       // at which one deferred signal is not delivered
 	{"MAX_PREPARATION_TIME", uint64(500 * time.Microsecond)}, // CPU time between a check for signals and the wait
+	{"EARLY_PREEMPT_INTERVAL", uint64(2 * time.Millisecond)}, // of CPU time, which the kernel checks at each tick
 	{"INTERRUPT_INTERVAL", uint64(200 * time.Microsecond)},   // after which a deferred signal interrupts a call, or requests another step
 
 	{"PREEMPT_SIGNAL", uint64(preemptSignal)},
@@ -85,6 +86,8 @@ var limits = []constant{
 	{"RESERVED_SIGNALS", newSignalSet(unix.SIGSYS, preemptSignal, unix.SIGSEGV, unix.SIGBUS)}, // the last two end a copy from a bad pointer
 	{"FAULT_SIGNALS", newSignalSet(unix.SIGSEGV, unix.SIGBUS, unix.SIGFPE, unix.SIGILL, unix.SIGTRAP)},
 	{"TERMINATION_SIGNALS", newSignalSet(unix.SIGHUP, unix.SIGINT, unix.SIGTERM, unix.SIGALRM, unix.SIGUSR1, unix.SIGUSR2)}, // see client/record_files.c
+	{"CANCELLATION_SIGNALS", newSignalSet(unix.SIGINT, unix.SIGTERM, unix.SIGALRM)},                                         // their handlers are meant to end a wait
+	{"SAMPLING_SIGNALS", newSignalSet(unix.SIGPROF, unix.SIGVTALRM)},                                                        // natively they interrupt no wait
 	{"UNCATCHABLE_SIGNALS", newSignalSet(unix.SIGKILL, unix.SIGSTOP)},
 	{"NONFATAL_SIGNALS", newSignalSet(unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)},
 
