@@ -3,7 +3,7 @@ package recording
 // The name of a pin starts with a tag for the command that saved it, so that withdrawing one promise leaves the others:
 //
 //	run-                        pin RUN
-//	mark-RANDOM-                mark, until the mark is saved
+//	mark-RANDOM-                mark, until the mark is saved; that of a reader stays until any unpin
 //	combination-RUNS-ALIAS-     pin COMBINATION, with the hashes of its run names and of its own name, which is "" for an ID
 //
 // The pins of earlier releases have no tag.
@@ -123,7 +123,7 @@ func (c *Catalog) UnpinRun(ctx context.Context, name string) error {
 			return err
 		}
 		isOwn := func(pinName string) bool {
-			return isSameCombination(tag, pinName) || isUntaggedPin(pinName) && ownsUntaggedPins[runName]
+			return isSameCombination(tag, pinName) || strings.HasPrefix(pinName, markPinTag) || isUntaggedPin(pinName) && ownsUntaggedPins[runName]
 		}
 		if len(listPins(run, func(pinName string) bool { return !isOwn(pinName) })) > 0 {
 			pinnedCount.Add(1)

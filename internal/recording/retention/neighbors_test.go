@@ -3,6 +3,7 @@ package retention
 import (
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
+	"reprise/testbed/knownissue"
 )
 
 func TestRunThatOverlappedAFailureIsKeptAndReleasedWithIt(t *testing.T) {
@@ -122,4 +124,25 @@ func TestMarkKeepsTheNeighborsThatAreDueInTheSamePass(t *testing.T) {
 	}
 	f.runMaintenance()
 	f.requireRuns(names...)
+}
+
+// Without an original copy, the stores cannot tell an earlier run from one whose host had a slow clock.
+func TestThreeNewDisksKeepNoUnrelatedRun(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("unrelated", "job", 0, -10*time.Hour, "10.0.0.9:6379")
+	f.saveScript("passed", "job", 0, -10*time.Hour)
+	f.advanceClocks(10 * time.Hour)
+	f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
+	for index := range f.maintainers {
+		f.WaitUntilReplicated()
+		f.StopStore(index)
+		requireNoError(t, os.RemoveAll(f.GetDirectory(index)))
+		f.StartStore(index)
+	}
+	f.expireRuns()
+	var err error
+	if names := f.listRunNames(f.newCatalog(), recording.Filter{}); !slices.Equal(names, []string{"failed"}) {
+		err = fmt.Errorf("the runs are %v", names)
+	}
+	knownissue.ExpectFailure(t, "three-new-disks-keep-unrelated-runs", "the runs are [failed unrelated]", err)
 }

@@ -111,3 +111,14 @@ func TestNameOfAnAbsentRunRemovesNoRecordingWithThatIDPrefix(t *testing.T) {
 	requireNoError(t, catalog.RemoveRun(f.ctx, id, false))
 	f.requireRuns()
 }
+
+func TestUnpinOfACombinationWithdrawsThePinsOfAReadersMark(t *testing.T) {
+	f := startFixture(t)
+	f.saveRuns(2, 0)
+	f.combineRuns("incident", "run*")
+	requireNoError(t, recording.NewCatalog(recording.Options{Client: f.NewClient(pki.RoleReader), CacheDirectory: t.TempDir()}).MarkFailed(f.ctx, "incident"))
+	catalog := f.newCatalog()
+	requireNoError(t, errors.Join(catalog.UnpinRun(f.ctx, "incident"), catalog.RemoveRun(f.ctx, "incident", false), catalog.RemoveRun(f.ctx, "run00", false)))
+	f.expireRuns()
+	f.requireRuns("run01")
+}
