@@ -39,6 +39,7 @@ type engine struct {
 	compactionWakeup signal
 	archiveWakeup    signal
 	pacer            pacer
+	listingSlots     listingSlots
 	archive          archive
 	// pastIncarnations are those whose cursors can be resumed.
 	pastIncarnations []changeCursor
@@ -135,7 +136,7 @@ func newEngine(store *Store) *engine {
 	e.archive.index, e.archive.state.Bundles = lsm.New(e.getIndexOptions()), map[uint64]*bundleState{}
 	e.view.Store(&storerpc.View{Own: rand.Uint64() | 1})
 	e.revocations.Store(&map[string]bool{})
-	e.lineage.saveWakeup = newSignal()
+	e.lineage.saveWakeup, e.listingSlots = newSignal(), newListingSlots()
 	e.ctx, e.fail = context.WithCancelCause(context.Background())
 	e.journal = &journal{engine: e, checkpointWakeup: newSignal()}
 	for index := range e.peers {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/base/stall"
 	"reprise/internal/capture/segment"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/object"
@@ -216,7 +217,9 @@ func (e *engine) searchRuns(request *storerpc.Request, response *storerpc.Respon
 	if e.options.SearchRuns == nil {
 		return errors.New("this store has no index of the runs")
 	}
-	if response.Payload, err = e.options.SearchRuns(e.ctx, joinParts(request.Payload)); err == nil {
+	ctx, cancel := stall.WithTimeout(e.ctx, queueTimeout)
+	defer cancel()
+	if response.Payload, err = e.options.SearchRuns(ctx, joinParts(request.Payload)); err == nil {
 		e.metrics.searches.Inc()
 	}
 	return err

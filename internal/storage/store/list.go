@@ -90,6 +90,11 @@ func (e *engine) listObjects(request *storerpc.Request, response *storerpc.Respo
 			return storerpc.CodeInvalid.Errorf("%v", err)
 		}
 	}
+	release, err := e.acquireListingSlot(request)
+	if err != nil {
+		return err
+	}
+	defer release()
 	page := listPage{engine: e, prefixes: request.Prefixes, response: response, remainingSize: maxListPageSize}
 	for _, run := range runs {
 		switch after := request.Key; {
