@@ -79,6 +79,9 @@ func (t *earlyText) addDefaultDirectory(environment []*byte, isFallback bool) {
 		fleetPath, relativePath = "/run/reprise/agent.sock.refusals", "/run/agent.sock.refusals"
 	}
 	home, dataHome := getVariable(environment, config.HomeVariable), getVariable(environment, "XDG_DATA_HOME")
+	for len(home) > 1 && home[len(home)-1] == '/' {
+		home = home[:len(home)-1]
+	}
 	switch {
 	case home == config.FleetHome,
 		home == "" && callKernel(unix.SYS_ACCESS, uintptr(unsafe.Pointer(&fleetHome[0])), unix.F_OK, 0) == 0:

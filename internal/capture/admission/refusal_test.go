@@ -160,3 +160,11 @@ func TestAdmitGivesUpWhileEverySyncHangs(t *testing.T) {
 		}
 	}
 }
+
+func TestEarlyRefusalIgnoresAFinalSlashOfTheHome(t *testing.T) {
+	var directory earlyText
+	directory.addDefaultDirectory([]*byte{newCString("REPRISE_HOME=/etc/reprise/")}, false)
+	if actual, expected := GetCString(&directory.bytes[0]), "/var/lib/reprise/agent.refusals"; actual != expected {
+		t.Errorf("the directory is %q, expected %q", actual, expected)
+	}
+}

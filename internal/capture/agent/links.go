@@ -7,6 +7,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 	"weak"
 
 	"reprise/internal/capture/segment"
@@ -24,6 +25,8 @@ type linker struct {
 	// savingBlobs are the uploads whose blobs are being saved; blobsSaved then ends that.
 	savingBlobs []*upload
 	blobsSaved  chan linkResult
+	// heartbeats ticks while blobs are being saved, and is nil otherwise.
+	heartbeats <-chan time.Time
 }
 
 type linkResult struct {
@@ -82,12 +85,27 @@ func (s *stream) startSavingBlobs(ctx context.Context, candidates []*upload) {
 		return
 	}
 	s.savingBlobs = slices.Clone(candidates[:min(len(candidates), maxUploadCount)])
+	s.heartbeats = time.Tick(segment.HeartbeatInterval / 2)
 	result := linkResult{streamName: s.name, blobs: s.listUnlinked(s.savingBlobs)}
 	s.goroutines.Go(func() {
 		if result.lost = s.saveBlobs(ctx, s.run, result.streamName, result.blobs); ctx.Err() == nil {
 			s.blobsSaved <- result
 		}
 	})
+}
+
+// appendHeartbeat shows that the host is alive while a segment waits for its blobs. Otherwise a seal would take its scripts' tails for lost.
+func (s *stream) appendHeartbeat() {
+	index := slices.IndexFunc(s.queue, func(next *upload) bool { return !next.isAppended })
+	if index < 0 || s.savedLength < s.length || s.queue[index].file != nil && s.queue[index].file.origin != "" { // the scripts of a recovered file may have ended
+		return
+	}
+	heartbeat := &upload{metadata: segment.Metadata{Time: time.Now().UnixNano()}}
+	for _, waiting := range s.queue[index:] {
+		heartbeat.scripts = append(heartbeat.scripts, waiting.scripts...)
+	}
+	s.encodeUpload(s.run, heartbeat)
+	_ = s.appendUpload(heartbeat) // removeSaved handles a failed writer
 }
 
 // listUnlinked returns the latest copy of each blob that selectUnlinked returns for some of uploads.
@@ -103,7 +121,7 @@ func (s *stream) listUnlinked(uploads []*upload) []*blob {
 
 func (s *stream) finishBlobs(result linkResult) {
 	uploads := s.savingBlobs
-	if s.savingBlobs = nil; result.streamName != s.name {
+	if s.savingBlobs, s.heartbeats = nil, nil; result.streamName != s.name {
 		return
 	}
 	for _, b := range result.blobs {

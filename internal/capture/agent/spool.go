@@ -30,6 +30,8 @@ const (
 	diskBlockSize  = 4096
 	// highWaterPercent of the quota is the size above which new scripts are refused.
 	highWaterPercent = 75
+	// maxIOErrorCount is the number of attempts after which an I/O error counts as damage.
+	maxIOErrorCount = 30
 )
 
 // spool is the directory of immutable files that hold what the stores have not confirmed.
@@ -77,11 +79,15 @@ func (s *spool) recoverFiles() ([]*spoolFile, error) {
 		return nil, err
 	}
 	s.lastName.Store(time.Now().UnixNano())
+	ctx, cancel := context.WithTimeout(context.Background(), maxIOErrorCount*retry.MaxDelay) // for all files, since no script is admitted meanwhile
+	defer cancel()
 	var files []*spoolFile
 	for _, entry := range entries {
 		if strings.HasSuffix(entry.Name(), segmentsSuffix) {
 			file := &spoolFile{path: filepath.Join(s.directory, entry.Name())}
-			if err := retryRead(context.Background(), func() error { return s.recoverFile(file) }); err != nil {
+			if err := retryRead(ctx, func() error { return s.recoverFile(file) }); isResourceShortage(err) {
+				return nil, err
+			} else if err != nil {
 				s.setAside(file, err)
 			} else if file.segmentCount == 0 || file.origin == "" {
 				// It has only registrations, or no script of its run had been admitted. A registration
@@ -224,7 +230,6 @@ func (s *spool) readFile(ctx context.Context, file *spoolFile) (content *spoolCo
 
 // retryRead repeats read until ctx ends while it fails for a shortage of resources, and a few times after an I/O error, which may be permanent.
 func retryRead(ctx context.Context, read func() error) error {
-	const maxIOErrorCount = 30
 	for attemptCount := 1; ; attemptCount++ {
 		err := read()
 		if isTransient := isResourceShortage(err) || errors.Is(err, unix.EIO) && attemptCount < maxIOErrorCount; !isTransient || retry.SleepFor(ctx, retry.MaxDelay) != nil {

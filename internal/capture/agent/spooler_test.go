@@ -1,16 +1,23 @@
 package agent
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"log/slog"
 	"os"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/fleet/pki"
+	"reprise/internal/model/event"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store/storetest"
+	"reprise/internal/storage/storerpc"
 )
 
 func TestRefusalIsSpooledWithoutDelay(t *testing.T) {
@@ -49,4 +56,44 @@ func TestSpoolFileIsReadAgainAfterDescriptorShortage(t *testing.T) {
 	if content := files.readFile(t.Context(), file); content == nil || len(content.segments) != 1 {
 		t.Errorf("readFile returned %+v, expected one segment", content)
 	}
+}
+
+func TestUnreadableSpoolFilesShareOneRetryPeriod(t *testing.T) {
+	files := &spool{directory: t.TempDir(), logger: slog.New(slog.DiscardHandler), metrics: newMetrics(nil, 0)}
+	for index := range 8 { // a read at offset 0 fails with EIO
+		if err := os.Symlink("/proc/self/mem", fmt.Sprintf("%s/%d%s", files.directory, index, segmentsSuffix)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		if _, err := files.recoverFiles(); err != nil || time.Since(startTime) > 5*time.Second {
+			t.Errorf("recoverFiles returned %v after %v of virtual time, expected nil within 5 s", err, time.Since(startTime))
+		}
+	})
+}
+
+// linkBlocker never answers the append of a link.
+type linkBlocker struct{ storerpc.Connection }
+
+func (c linkBlocker) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
+	if request.Key.Kind != object.KindLink {
+		c.Connection.Send(request, onResponse)
+	}
+}
+
+func TestStreamSendsHeartbeatsDuringTheUploadOfCode(t *testing.T) {
+	cluster, metrics := storetest.Start(t), newMetrics(nil, 0)
+	dialer := storerpc.NewDialer(cluster.IssueIdentity("admin", pki.RoleAdmin), nil)
+	stores := cluster.NewConfiguredClient(quorum.Config{Groups: cluster.Groups, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection { return linkBlocker{dialer(endpoint)} }})
+	u := &uploader{ctx: t.Context(), stores: stores, logger: slog.Default(), metrics: metrics, encoderSlots: make(chan struct{}, 1),
+		spool: &spool{directory: t.TempDir(), quota: 1 << 20, logger: slog.Default(), metrics: metrics, blobs: map[event.Hash]*spooledBlob{}}}
+	u.chains.areStoresReady = func() bool { return false }
+	t.Cleanup(u.goroutines.Wait)
+	s := u.serveStream(&stream{run: "run", origin: new(atomic.Pointer[string])})
+	s.addUpload(&upload{scripts: []*event.Script{{}}, blobs: []*blob{{hash: sha256.Sum256(nil)}}})
+	cluster.WaitUntil("the stream grows", func() bool {
+		run, err := stores.GetRun(t.Context(), "run")
+		return err == nil && len(run.Streams) == 1 && run.Streams[0].Length >= 3
+	})
 }

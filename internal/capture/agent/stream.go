@@ -152,6 +152,8 @@ func (s *stream) serve(ctx context.Context) {
 		case <-s.writer.GetNotifications():
 		case result := <-s.blobsSaved:
 			s.finishBlobs(result)
+		case <-s.heartbeats:
+			s.appendHeartbeat()
 		case file := <-s.spoolResults:
 			s.finishSpooling(file)
 		case <-spoolTimer.C:

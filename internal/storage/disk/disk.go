@@ -55,6 +55,7 @@ func Lock(root string) (*Directory, error) {
 		lock, err := os.Open(path)
 		if errors.Is(err, fs.ErrNotExist) && path != root {
 			lock, err = os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o600)
+			_ = d.MarkLockFile() // a store repeats it before it relies on the mark
 		}
 		if err == nil {
 			if d.locks, err = append(d.locks, lock), unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
@@ -79,6 +80,20 @@ func (d *Directory) Unlock() {
 		_ = unix.Flock(int(lock.Fd()), unix.LOCK_UN)
 		_ = lock.Close()
 	}
+}
+
+// HasEmptyLockFile reports whether the lock file is that of an earlier release, which leaves it empty.
+func (d *Directory) HasEmptyLockFile() bool {
+	info, err := os.Stat(filepath.Join(d.root, firstReleaseLockName))
+	return err == nil && info.Mode().IsRegular() && info.Size() == 0
+}
+
+// MarkLockFile makes HasEmptyLockFile false, durably.
+func (d *Directory) MarkLockFile() error {
+	if !d.HasEmptyLockFile() {
+		return nil
+	}
+	return cmp.Or(d.WriteAt(firstReleaseLockName, []byte("\n"), 0), d.Sync(firstReleaseLockName))
 }
 
 // ExcludeFirstRelease keeps release 0.1.0 from starting in the directory, by making its lock file a directory.

@@ -170,6 +170,23 @@ func TestBackupThatIsExtractedInPlaceRevivesNothing(t *testing.T) {
 	requireRunNames(t, f.Cluster, f.client, "kept", "removed")
 }
 
+func TestBackupOfTheFirstReleaseThatIsExtractedInPlaceRevivesNothing(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	f.saveRun("removed")
+	backup := f.createBackups()[0]
+	for _, name := range []string{"epochs", "histories", "lineage"} {
+		requireSuccess(t, os.RemoveAll(filepath.Join(backup, name)))
+	}
+	requireSuccess(t, os.Truncate(filepath.Join(backup, "store.lock"), 0))
+	f.removeAndForget("removed")
+	f.saveRun("kept")
+	f.StopStore(0)
+	f.copyDirectory(backup, f.GetDirectory(0))
+	f.StartStore(0)
+	requireRunNames(t, f.Cluster, f.client, "kept")
+}
+
 func TestBackupIsEmptiedAfterEveryDiskWasReplaced(t *testing.T) {
 	t.Parallel()
 	f := newRestoreFixture(t, 1)

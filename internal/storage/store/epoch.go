@@ -96,25 +96,36 @@ func (e *engine) loadEpoch() error {
 	}
 }
 
-// revertToRestoredEpoch detects a backup that was extracted into the data directory, by an earlier epoch file than the last of recordedNames
-// that those lack. The disk then has objects of that epoch, so it deletes the later files. It returns the remaining names.
+// revertToRestoredEpoch detects a backup that was extracted into the data directory. The disk then has objects of
+// that backup's epoch, so it deletes the files of later ones. It returns the remaining names.
 func (e *engine) revertToRestoredEpoch(names, recordedNames []string) ([]string, error) {
+	count := e.countRestoredEpochs(names, recordedNames)
+	if count < len(names) {
+		e.logger.Warn("a backup was restored into the data directory; returning to its epoch")
+	}
+	for _, name := range names[count:] {
+		if err := errors.Join(e.disk.Remove(epochDirectory+"/"+name), e.syncPath(epochDirectory)); err != nil {
+			return nil, err
+		}
+	}
+	return names[:count], nil
+}
+
+// countRestoredEpochs returns how many of names reach up to the epoch of such a backup, or len(names) if there is none.
+// A backup has added an earlier file than the last of recordedNames. One of release 0.1.0 has no epoch, and has replaced the lock file.
+func (e *engine) countRestoredEpochs(names, recordedNames []string) int {
 	if len(recordedNames) == 0 {
-		return names, nil
+		return len(names)
 	}
 	for index := slices.Index(names, slices.Max(recordedNames)) - 1; index >= 0; index-- {
-		if slices.Contains(recordedNames, names[index]) {
-			continue
+		if !slices.Contains(recordedNames, names[index]) {
+			return index + 1
 		}
-		e.logger.Warn("a backup was restored into the data directory; returning to its epoch", "epoch_file", names[index])
-		for _, name := range names[index+1:] {
-			if err := errors.Join(e.disk.Remove(epochDirectory+"/"+name), e.syncPath(epochDirectory)); err != nil {
-				return nil, err
-			}
-		}
-		return names[:index+1], nil
 	}
-	return names, nil
+	if directory, isReal := e.disk.(*disk.Directory); isReal && directory.HasEmptyLockFile() {
+		return 0
+	}
+	return len(names)
 }
 
 // writeDurableFile creates a file in an existing subdirectory.

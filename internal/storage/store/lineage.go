@@ -24,10 +24,8 @@ import (
 const (
 	// lineageDirectory has one lineageFile, and more after a crash or a restore.
 	lineageDirectory = "lineage"
-	// maxLineageLength bounds a lineage. A disk that has missed about that many starts of stores is kept.
-	maxLineageLength = 1024
-	// comparedEntryCount is the number of a disk's latest entries that the peers must have. They may have dropped earlier ones.
-	comparedEntryCount = 64
+	// maxEntriesPerStore bounds a lineage. A disk that has missed that many starts of both peers is kept.
+	maxEntriesPerStore = 1024
 )
 
 // lineageFile is stored as JSON, followed by a CRC-32C.
@@ -51,14 +49,20 @@ type lineageState struct {
 	saveCount uint64
 }
 
-// mergeLineages returns the highest entry of each incarnation.
+// mergeLineages returns the highest entry of each incarnation, for the latest maxEntriesPerStore of each store.
 func mergeLineages(first, second []storerpc.LineageEntry) []storerpc.LineageEntry {
 	merged := slices.Concat(first, second)
 	slices.SortFunc(merged, func(a, b storerpc.LineageEntry) int {
 		return cmp.Or(cmp.Compare(b.StartTime, a.StartTime), cmp.Compare(a.Incarnation, b.Incarnation), cmp.Compare(b.Sequence, a.Sequence))
 	})
 	merged = slices.CompactFunc(merged, func(a, b storerpc.LineageEntry) bool { return a.Incarnation == b.Incarnation })
-	return merged[:min(len(merged), maxLineageLength)]
+	kept, counts := merged[:0], map[string]int{}
+	for _, entry := range merged {
+		if counts[entry.StoreName]++; counts[entry.StoreName] <= maxEntriesPerStore {
+			kept = append(kept, entry)
+		}
+	}
+	return kept
 }
 
 // loadLineage merges the intact files. It returns the EpochNames of the one with the highest epoch.
@@ -118,6 +122,9 @@ func (e *engine) writeLineageFile(file lineageFile) error {
 	if !slices.Equal(file.EpochNames, state.saved.EpochNames) { // a deleted epoch file must not reappear after a power loss
 		err = e.syncPath(epochDirectory)
 	}
+	if directory, isReal := e.disk.(*disk.Directory); isReal && err == nil {
+		err = directory.MarkLockFile()
+	}
 	if err == nil {
 		err = e.writeDurableFile(path, appendChecksum(content))
 	}
@@ -173,14 +180,18 @@ func (s *lineageState) addEntriesLocked(entries []storerpc.LineageEntry) {
 }
 
 // isIncludedByPeers reports whether the peers have had what this disk has had from other stores than ownName.
+// If they have dropped the entries of one store, which has started too often since, those of the other decide.
 func (s *lineageState) isIncludedByPeers(ownName string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	included := mergeLineages(s.peerLineages[0].Entries, s.peerLineages[1].Entries)
+	included, sequences := mergeLineages(s.peerLineages[0].Entries, s.peerLineages[1].Entries), map[uint64]uint64{}
+	for _, entry := range included {
+		sequences[entry.Incarnation] = entry.Sequence
+	}
+	isIncluded := func(entry storerpc.LineageEntry) bool {
+		sequence, isKnown := sequences[entry.Incarnation]
+		return isKnown && sequence >= entry.Sequence
+	}
 	required := slices.DeleteFunc(slices.Clone(s.entries), func(entry storerpc.LineageEntry) bool { return entry.StoreName == ownName })
-	return !slices.ContainsFunc(required[:min(len(required), comparedEntryCount)], func(entry storerpc.LineageEntry) bool {
-		return !slices.ContainsFunc(included, func(other storerpc.LineageEntry) bool {
-			return other.Incarnation == entry.Incarnation && other.Sequence >= entry.Sequence
-		})
-	})
+	return len(required) == 0 || slices.ContainsFunc(required, isIncluded) && slices.Equal(mergeLineages(included, required), included)
 }
