@@ -79,6 +79,12 @@ func TestEachCheckpointReplaysToTheEnd(t *testing.T) {
 			if firstCount == 0 || len(store) == firstCount {
 				t.Fatalf("%d checkpoints were saved, and then %d more", firstCount, len(store)-firstCount)
 			}
+			dense := memoryStore{}
+			saveCheckpoints(t, log, dense, 8)
+			saveCheckpoints(t, log, dense, 2)
+			if maps.Copy(store, dense); len(store) < 4 {
+				t.Fatalf("%d checkpoints were saved, expected at least 4", len(store))
+			}
 			previous := recorded
 			for ordinal, savedTime := range store.ListCheckpoints(nil, "") {
 				origin := findOrigin(t, log, store, savedTime)

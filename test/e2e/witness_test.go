@@ -1,6 +1,10 @@
 package e2e
 
 import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"reprise/testbed/driver"
@@ -104,6 +108,41 @@ func TestReplayKeepsTheOrderThatScriptsWitness(t *testing.T) {
 			for _, flag := range []string{"--run-ahead=false", "--run-ahead"} {
 				if output := f.requireSuccess(f.client.NewCommand("replay", name, flag)).Stdout; output != "[first] FIRST\n[second] SECOND\n" {
 					f.Errorf("with %s the output is %q, expected FIRST before SECOND", flag, output)
+				}
+			}
+		})
+	}
+}
+
+var relaySeedCount = flag.Int("relay-seeds", 3, "number of generated runs of TestGeneratedScriptsReplayInTheirOrder")
+
+func TestGeneratedScriptsReplayInTheirOrder(t *testing.T) {
+	t.Parallel()
+	const scriptCount, stepCount = 4, 40
+	f := newFixture(t)
+	for seed := range *relaySeedCount {
+		run := fmt.Sprint("relay", seed)
+		f.runSubtest(run, func(f fixture) {
+			scripts, directory := map[string]driver.Command{}, f.TempDir()
+			for index := range scriptCount {
+				arguments := strings.Fields(fmt.Sprint(seed, index, scriptCount, stepCount))
+				scripts[fmt.Sprint("p", index)] = driver.Command{Arguments: append([]string{python, "-I", f.getTestdataPath("relay.py")}, arguments...), Directory: directory}
+			}
+			results, owners := f.recordScripts(run, scripts), map[string]string{}
+			for name, result := range results {
+				for step := range strings.FieldsSeq(result.Stdout) {
+					owners[step] = name
+				}
+			}
+			for _, flags := range [][]string{nil, {"--run-ahead"}, {"-p", "p0", "-p", "p2"}} {
+				var expected strings.Builder
+				for step := range stepCount {
+					if owner := owners[fmt.Sprint(step)]; len(flags) < 2 || slices.Contains(flags, owner) {
+						fmt.Fprintf(&expected, "[%s] %d\n", owner, step)
+					}
+				}
+				if output := f.requireSuccess(f.client.NewCommand(append([]string{"replay", run}, flags...)...)).Stdout; output != expected.String() {
+					f.Errorf("with %q the output is %q, expected %q", flags, output, expected.String())
 				}
 			}
 		})

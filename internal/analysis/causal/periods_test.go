@@ -241,7 +241,7 @@ func (f *periodFollower) requireBatchResult(log event.Log) bool {
 func TestExtendedIndexEqualsBatchBuild(t *testing.T) {
 	t.Parallel()
 	comparedCount, restartCount := 0, 0
-	for seed := range uint64(*caseCount / 50) {
+	for seed := range uint64(*caseCount / 15) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			run, follower := generateLongRun(random, 1500, nil), periodFollower{t: t, options: drawPeriodOptions(random)}
@@ -270,7 +270,7 @@ func TestExtendedIndexEqualsBatchBuild(t *testing.T) {
 			restartCount += follower.restartCount
 		})
 	}
-	if t.Logf("%d recordings with periods were compared, and %d late tails restarted a build", comparedCount, restartCount); comparedCount < *caseCount/50 || restartCount == 0 {
+	if t.Logf("%d recordings with periods were compared, and %d late tails restarted a build", comparedCount, restartCount); comparedCount < *caseCount/15 || restartCount == 0 {
 		t.Error("expected a comparison for each case, and some late tail")
 	}
 }
@@ -284,7 +284,7 @@ func TestPeriodsKeepRecordedOrderAndEnforceEveryGate(t *testing.T) {
 	dividedCount := 0
 	// With these seeds a query depends on an Exit that follows later entries of other threads.
 	seeds := []uint64{126, 140, 166, 223, 253, 255, 298, 343, 359, 366, 387, 408, 475, 523, 546, 601, 621}
-	for seed := range uint64(*caseCount / 50) {
+	for seed := range uint64(*caseCount / 15) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
@@ -381,7 +381,7 @@ func TestPeriodsAreAsAccurateAsTheWholeRun(t *testing.T) {
 	for _, valueCount := range []int{4, 1 << 40} {
 		for _, commands := range [][]string{registerCommands, mixedCommands} {
 			log, ordered := workload{
-				processCount: 8, requestCount: 400, keyCount: 50, valueCount: valueCount, latency: 500 * time.Microsecond,
+				processCount: 8, requestCount: 1000, keyCount: 50, valueCount: valueCount, latency: 500 * time.Microsecond,
 				hostCount: 4, skew: time.Second, clockError: 50 * time.Microsecond, commands: commands,
 			}.simulate()
 			var truth []trueRequest
@@ -398,7 +398,7 @@ func TestPeriodsAreAsAccurateAsTheWholeRun(t *testing.T) {
 					t.Errorf("edge %+v does not hold its send, so a boundary lies between two requests of which one overtook the other", edge)
 				}
 			}
-			if actual, expected := divided.precision[infer.Proven].total, whole.precision[infer.Proven].total; valueCount < 10 && actual > expected+150 {
+			if actual, expected := divided.precision[infer.Proven].total, whole.precision[infer.Proven].total; valueCount < 10 && actual > expected+300 {
 				t.Errorf("%d edges are proven, and %d in the whole run: a value that an earlier period wrote is not unique", actual, expected)
 			}
 			divided.requireRecall(t, whole.readsAndWrites.all.getPercent()-0.5)
