@@ -8,7 +8,15 @@ void write_event(struct record_thread *thread, int kind, int call, int argument_
 }
 
 static bool is_preparatory(const struct call *call) {
-  return call->spec->flags & (FLAG_PREPARATORY | FLAG_SEND) || is_descriptor_status(call);
+  return call->spec->flags & FLAG_PREPARATORY || is_descriptor_status(call);
+}
+
+// Returns whether call is the first write of an unterminated line of output since the signal was
+// deferred.
+static OUT_OF_LINE bool is_first_prompt(struct record_thread *thread, const struct call *call) {
+  return call->number == SYS_write && (uint32_t)call->arguments[0] <= 2 && call->result > 0 &&
+         read_integer(call->arguments[1] + call->result - 1, 1) != '\n' &&
+         !EXCHANGE(thread->has_prompted, true);
 }
 
 // Returns whether the call is made before the handler of a signal that is already deferred.
@@ -73,6 +81,7 @@ static bool record_call(struct record_thread *thread) {
   if (call.number == CALL_PREEMPT || call.number == CALL_RESUME)
     return !(thread->base.frame.state & FRAME_INTERRUPTED); // at a step of hooks.c
   return call.result == -EAGAIN || call.result == -EINPROGRESS ||
+         (thread->pending_signal && is_first_prompt(thread, &call)) ||
          (is_preparatory(&call) && call.result != -ERRNO_RESTART && call.result != -EINTR);
 }
 

@@ -89,6 +89,7 @@ struct record_thread {
   uint64_t
       interrupting_signals; // if deferred, they interrupt the current call and do not precede it
   volatile bool was_call_interrupted; // by the deferred signal, in the kernel
+  bool has_prompted;                  // see is_first_prompt
   int skipped_count;                  // the valid elements of skipped_boundaries
 
   struct record_thread *next;

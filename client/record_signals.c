@@ -507,7 +507,7 @@ OUT_OF_LINE void deliver_signal(struct record_thread *thread, bool is_after_call
       apply_action(thread->process, number);
     }
   }
-  thread->mask_change = thread->preempt_timer = thread->skipped_count = 0;
+  thread->mask_change = thread->preempt_timer = thread->skipped_count = thread->has_prompted = 0;
   set_pending_signal(thread, 0);
   set_signal_mask(thread, mask);
 }

@@ -145,3 +145,11 @@ int main(void) {
 		t.Errorf("recorded %q and replayed %q, expected each handler to run before a complete sleep", recorded, replayed)
 	}
 }
+
+func TestAtMostOneLineIsWrittenAfterSignal(t *testing.T) {
+	output := testcluster.Start(t).RequireSuccess("record", "--required", "perl", "-MTime::HiRes=alarm", "-e", `$| = 1; $SIG{ALRM} = sub { exit 0 };
+my $sum = 0; alarm 0.002; $sum += $_ for 1 .. 1500000; print "vlan $_\n" for 1 .. 40`)
+	if strings.Count(output, "\n") > 1 {
+		t.Errorf("the script wrote %q after its alarm", output)
+	}
+}
