@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 )
@@ -74,7 +75,9 @@ func (i *investigation) addBlindSpots(explanation *Explanation) {
 	}
 	name := i.Processes[i.failure.ID.Process].Name
 	if last := i.findLastRequest(); last != nil {
-		if read := findLast(last.operations, (*operation).isRead); read != nil && explanation.Cause == nil {
+		if read := findLast(last.operations, func(own *operation) bool {
+			return own.isRead() && own.Extent != protocol.ExtentDescendants && !own.isOnLock()
+		}); read != nil && explanation.Cause == nil {
 			if before, _ := i.listNeighbors(read); !slices.ContainsFunc(before, (*operation).isWrite) && i.findUnrelatedChange(read) == nil {
 				addCaveat("No recorded request wrote the state of %s that %s read last, so its writer is unknown.", i.formatKey(read), display.Escape(name))
 			}

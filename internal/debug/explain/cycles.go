@@ -164,10 +164,11 @@ func (g *conflictGraph) newUpdateCycle(read, other, write *operation) *finding {
 	case write.IsUncertain || write.Kind == protocol.KindCompareAndSet || write.Kind == protocol.KindLock: // the peer may have checked the condition again
 		return nil
 	default:
-		found = g.newCycle(CheckThenAct, other, "%s read %s, %s then %s it, and %s acted on the old state.", name, g.formatKey(other), otherName, describeChange(other, read, "changed"), name)
+		found = g.newCycle(CheckThenAct, other, "%s read %s, %s then %s it, and %s acted on the old state.", name, g.formatReadKey(read, other), otherName, describeChange(other, read, "changed"), name)
 		found.addNote(other, "changes it").addNote(write, "acts on the old state")
 	}
 	found.stale, found.lost, found.final = read, other, write
+	found.requireCertainWrite(other, read)
 	before, _ := g.listNeighbors(other)
 	if otherRead, _ := g.findOwnPrevious(other, before); otherRead != nil && otherRead.isRead() {
 		found.addNote(otherRead, "")
@@ -187,7 +188,7 @@ func (g *conflictGraph) newRereadCycle(first, other, last *operation) *finding {
 	}
 	found := g.newCycle(kind, other, "%s %s %s between two reads by %s.", otherName, describeChange(other, last, "changed"), g.formatKey(other), name)
 	if last.Value.State == protocol.StateAbsent && other.Kind == protocol.KindDelete {
-		found = g.newCycle(CheckThenAct, other, "%s found %s, but %s %s it before %s used it.", name, g.formatKey(other), otherName, describeChange(other, last, "deleted"), name)
+		found = g.newCycle(CheckThenAct, other, "%s found %s, but %s %s it before %s used it.", name, g.formatReadKey(first, other), otherName, describeChange(other, last, "deleted"), name)
 	}
 	later, _ := g.listActorRequests(last.request, maxSpanLength)
 	if index := slices.IndexFunc(later, func(own *request) bool {
@@ -196,7 +197,7 @@ func (g *conflictGraph) newRereadCycle(first, other, last *operation) *finding {
 		})
 	}); index >= 0 {
 		found.kind, found.notes[later[index]] = CheckThenAct, "acts on the old state"
-		found.description = fmt.Sprintf("%s read %s, %s then %s it, and %s acted on the old state with %s.", name, g.formatKey(other), otherName, describeChange(other, last, "changed"), name, later[index].formatSent())
+		found.description = fmt.Sprintf("%s read %s, %s then %s it, and %s acted on the old state with %s.", name, g.formatReadKey(first, other), otherName, describeChange(other, last, "changed"), name, later[index].formatSent())
 	}
 	found.addAlternative(last, alternative{undone: other, isExact: true})
 	return found.addNote(first, "first read").addNote(other, "changes it").addNote(last, "second read")
@@ -209,7 +210,7 @@ func (g *conflictGraph) newOverwriteCycle(own, other, read *operation) *finding 
 	if other.Kind == protocol.KindDelete {
 		found.description = fmt.Sprintf("%s %s %s's %s before %s used it again.", otherName, describeChange(other, read, "deleted"), name, g.formatKey(own), name)
 	}
-	if read.channelID != own.channelID {
+	if found.requireCertainWrite(other, read); read.channelID != own.channelID {
 		found.description += " The value reached " + name + " through two hidden components, as " + g.formatKey(read) + "."
 	}
 	found.addAlternative(read, alternative{restored: own, undone: other, isExact: true})

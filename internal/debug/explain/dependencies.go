@@ -155,7 +155,7 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 	reader, writer := g.getActorName(read.request, write.request), g.getActorName(write.request, read.request)
 	verb := map[bool]string{false: "wrote", true: "deleted"}[write.Kind == protocol.KindDelete]
 	found := g.newFinding(ObservedWrite, write, "%s %s %s, and %s read that state.", writer, verb, g.formatKey(write), reader)
-	if !write.isCertainWriteOf(read) {
+	if found.requireCertainWrite(write, read); found.doubt != "" {
 		found.description = fmt.Sprintf("%s sent %s to %s, which may have changed what %s then read.", writer, write.formatSent(), display.Escape(write.channel), reader)
 	}
 	found.addAlternative(read, alternative{undone: write, isExact: true}).addNote(write, "sets the value").addNote(read, "reads "+writer+"'s value").lost = write
@@ -370,79 +370,4 @@ func (g *conflictGraph) describeAttempts(last *request) string {
 		return ""
 	}
 	return fmt.Sprintf(" %d times in %s", count, display.FormatDuration(last.getEndTime().Sub(first.sendTime)))
-}
-
-// findMessageRace matches the races of a queue or a channel, as its consumer sees them.
-func (g *conflictGraph) findMessageRace(ctx context.Context, receive *operation) *finding {
-	before, after := g.listNeighbors(receive)
-	isForeign := func(kind protocol.Kind) func(*operation) bool {
-		return func(other *operation) bool {
-			return other.Kind == kind && !g.isSameActor(other.request, receive.request)
-		}
-	}
-	name := g.getScriptName(receive.request)
-	if receive.Kind == protocol.KindSubscribe {
-		if publish := findLast(before, isForeign(protocol.KindPublish)); publish != nil && !slices.ContainsFunc(after, func(other *operation) bool {
-			return other.Kind == protocol.KindDeliver && other.id.Process == receive.id.Process
-		}) {
-			found := g.newFinding(MissedMessage, receive, "%s published to %s before %s subscribed, so the message never arrived.", g.getActorName(publish.request, receive.request), g.formatKey(receive), name)
-			return found.addNote(publish, "publishes").addNote(receive, "subscribes too late")
-		}
-	}
-	if receive.Kind == protocol.KindPop && receive.Value.State == protocol.StateKnown {
-		if found := g.findReordering(ctx, receive, slices.Concat(before, after)); found != nil {
-			return found
-		}
-	}
-	isAddition := func(own *operation) bool {
-		return (own.Kind == protocol.KindPush || own.Kind == protocol.KindAppend) && len(own.Value.Bytes) > 0 && bytes.Contains(receive.received, own.Value.Bytes)
-	}
-	if second := findLast(before, isAddition); second != nil && receive.isRead() {
-		if first := findLast(before, func(other *operation) bool {
-			return isAddition(other) && !g.isSameActor(other.request, second.request) && !bytes.Equal(other.Value.Bytes, second.Value.Bytes)
-		}); first != nil && !g.isSynchronized(ctx, first.request, second.request) {
-			found := g.newFinding(Reordering, receive, "%s added to %s before %s did, and nothing orders the two.",
-				g.getActorName(first.request, second.request), g.formatKey(receive), g.getActorName(second.request, first.request))
-			return found.addAlternative(receive, alternative{restored: second, undone: first, isSwap: true, isExact: true}).addNote(first, "arrives first").addNote(second, "arrives second")
-		}
-	}
-	taken := findLast(slices.Concat(before, after), func(other *operation) bool {
-		return isForeign(protocol.KindPop)(other) && other.replyAccess != 0 && (other.position < receive.position || receive.isBlocking && (receive.replyAccess == 0 || other.replyTime.Before(receive.replyTime)))
-	})
-	if taken != nil && (receive.Kind == protocol.KindPop || receive.isRead()) && g.haveOverlapped(taken.request, receive.request) {
-		found := g.newFinding(MissedMessage, receive, "%s took an element of %s before %s could.", g.getActorName(taken.request, receive.request), g.formatKey(receive), name)
-		if push := findLast(slices.Concat(before, after), func(other *operation) bool {
-			return other.Kind == protocol.KindPush && bytes.Equal(other.Value.Bytes, taken.Value.Bytes)
-		}); push != nil {
-			found.addNote(push, "adds the element")
-		}
-		return found.addAlternative(receive, alternative{restored: taken, isExact: !receive.isBlocking}).addNote(taken, "takes the element")
-	}
-	return nil
-}
-
-// findReordering matches a pop whose element raced with the next one of another sender.
-func (g *conflictGraph) findReordering(ctx context.Context, pop *operation, operations []*operation) *finding {
-	push := findLast(operations, func(other *operation) bool {
-		return other.Kind == protocol.KindPush && other.position < pop.position && bytes.Equal(other.Value.Bytes, pop.Value.Bytes)
-	})
-	if push == nil {
-		return nil
-	}
-	before, after := g.splitAt(operations, push.position)
-	isRival := func(other *operation) bool {
-		return other.Kind == protocol.KindPush && !g.isSameActor(other.request, push.request) && !bytes.Equal(other.Value.Bytes, pop.Value.Bytes)
-	}
-	first, second := push, findFirst(after, isRival)
-	rival := second
-	if rival == nil {
-		rival = findLast(before, isRival)
-		first, second = rival, push
-	}
-	if rival == nil || g.isSynchronized(ctx, first.request, second.request) {
-		return nil
-	}
-	found := g.newFinding(Reordering, pop, "%s pushed to %s before %s did, and nothing orders the two. %s received %s's element.", g.getActorName(first.request, second.request),
-		g.formatKey(pop), g.getActorName(second.request, first.request), g.getScriptName(pop.request), g.getActorName(push.request, rival.request))
-	return found.addAlternative(pop, alternative{restored: rival, isExact: true}).addNote(first, "arrives first").addNote(second, "arrives second")
 }

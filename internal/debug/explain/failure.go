@@ -37,6 +37,16 @@ type Failure struct {
 
 func (f *Failure) getOrigin() *trace { return f.chain[len(f.chain)-1] }
 
+// getMessageTime returns when the origin of the failure last wrote to its standard error, or else the time of the failure.
+func (f *Failure) getMessageTime() time.Time {
+	for _, line := range slices.Backward(f.getOrigin().lines) {
+		if isOnStderr(line) {
+			return line.Time
+		}
+	}
+	return f.Time
+}
+
 // trace holds what the records of a process show, up to an access, beyond its requests.
 type trace struct {
 	id causal.AccessID

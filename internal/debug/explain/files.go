@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
@@ -31,6 +32,8 @@ type fileTransfer struct {
 	isTruncation, isAppended bool
 	// isSequential marks a read or write at the descriptor's offset.
 	isSequential bool
+	// opening is the access that opened the descriptor.
+	opening causal.AccessID
 }
 
 // loadFileContents gives the requests on files their values, and joins the calls by which a process
@@ -65,6 +68,7 @@ func (e *Explainer) loadFileContents(ctx context.Context, requests []*request, l
 		return &fileTransfer{}
 	}
 	for _, current := range requests {
+		current.opening = getTransfer(current).opening
 		if rejection, isRejected := fileRejections[getTransfer(current).errno]; isRejected {
 			current.operations[0].Rejection = rejection
 		}
@@ -98,6 +102,27 @@ func addLinkReads(requests []*request) {
 	}
 }
 
+// markReadsOfReplacedFiles makes a read a snapshot read if a rename replaced its file after the open. Its descriptor still has the old content.
+func (g *conflictGraph) markReadsOfReplacedFiles() {
+	openPositions, renamePositions := map[causal.AccessID]int{}, map[footprintID][]int{}
+	for _, current := range g.requests {
+		if !current.isFile {
+			continue
+		}
+		own := current.operations[len(current.operations)-1]
+		if openPosition, isKnown := openPositions[current.opening]; current.opening == current.getAccessID() {
+			openPositions[current.opening] = current.position
+		} else if own.Kind == protocol.KindWrite && strings.HasPrefix(own.summary, "rename") {
+			renamePositions[own.getFootprintID()] = append(renamePositions[own.getFootprintID()], current.position)
+		} else if isKnown && own.isRead() {
+			renames := renamePositions[own.getFootprintID()]
+			if index, _ := slices.BinarySearch(renames, openPosition); index < len(renames) {
+				own.IsSnapshotRead, current.snapshotPosition = true, renames[index]
+			}
+		}
+	}
+}
+
 // isDatabaseFile reports whether the file of an operation, or the one whose journal it is, is written in pages. A trial cannot give it another consistent content.
 func (g *conflictGraph) isDatabaseFile(subject *operation) bool {
 	database := *subject
@@ -119,7 +144,7 @@ func (r *request) formatCallName() string {
 func (t *fileTransfer) readRecord(ctx context.Context, record *inspect.Record) error {
 	made, flags := record.Access, 0
 	if record.Description != nil {
-		flags = record.Description.OpenFlags
+		flags, t.opening = record.Description.OpenFlags, causal.AccessID{Process: int(record.Description.ID.Process), Number: record.Description.ID.Access}
 	}
 	t.call, t.errno = made.Entry.Call, made.GetErrno()
 	t.isTruncation = isOpenCall(t.call) && flags&(unix.O_TRUNC|unix.O_EXCL) != 0 || t.call == unix.SYS_FTRUNCATE && made.Entry.Arguments[1] == 0

@@ -116,6 +116,13 @@ func (f *finding) addAlternative(subject *operation, added alternative) *finding
 	return f
 }
 
+// requireCertainWrite keeps the finding from being confirmed unless write certainly changed the footprint of subject.
+func (f *finding) requireCertainWrite(write, subject *operation) {
+	if !write.isCertainWriteOf(subject) {
+		f.doubt = "The recording does not show for certain what the other request changed."
+	}
+}
+
 // listRequests returns the requests of the finding in order of effect.
 func (f *finding) listRequests() []*request {
 	return slices.SortedFunc(maps.Keys(f.notes), func(first, second *request) int { return first.position - second.position })
@@ -133,4 +140,12 @@ func (e *Explainer) formatKey(subject *operation) string {
 		return e.formatTarget(subject)
 	}
 	return e.formatTarget(subject) + " on " + display.Escape(subject.channel)
+}
+
+// formatReadKey returns the part of the footprint of read that write concerns.
+func (e *Explainer) formatReadKey(read, write *operation) string {
+	if !read.IsWide() && (write.IsWide() || write.KeyColumns != read.KeyColumns) {
+		return e.formatKey(read)
+	}
+	return e.formatKey(write)
 }

@@ -55,13 +55,13 @@ type namespaceID struct {
 }
 
 type footprintID struct {
-	channelID           uint64
-	target, constraints string
-	isGuessed           bool
+	channelID                   uint64
+	schema, target, constraints string
+	isGuessed                   bool
 }
 
 func (o *operation) getFootprintID() footprintID {
-	id := footprintID{channelID: o.channelID, target: o.target, isGuessed: o.isGuessed}
+	id := footprintID{channelID: o.channelID, schema: o.schema, target: o.target, isGuessed: o.isGuessed}
 	for _, constraint := range o.Constraints {
 		id.constraints += constraint.String()
 	}
@@ -83,6 +83,7 @@ func (e *Explainer) newConflictGraph(ctx context.Context, requests []*request) (
 		return nil, err
 	}
 	graph.resolveLeaseRevocations()
+	graph.resolveSchemas()
 	type connectionID struct {
 		process int
 		number  uint32
@@ -100,8 +101,31 @@ func (e *Explainer) newConflictGraph(ctx context.Context, requests []*request) (
 			graph.indexOperation(own)
 		}
 	}
+	graph.markReadsOfReplacedFiles()
 	graph.findLockIntervals()
 	return graph, nil
+}
+
+// resolveSchemas sets the schema of the operations on rows. KeyColumns starts with the first schema of the
+// search path, which is that of the table only if some statement names the table with it.
+func (g *conflictGraph) resolveSchemas() {
+	operationsByTable, isNamed := map[footprintID][]*operation{}, map[footprintID]bool{}
+	for _, current := range g.requests {
+		for _, own := range current.operations {
+			if schema := own.KeyColumns[:strings.IndexByte(own.KeyColumns, '.')+1]; schema != "" {
+				table := footprintID{channelID: own.channelID, schema: schema, target: getTableName(own)}
+				operationsByTable[table] = append(operationsByTable[table], own)
+				isNamed[table] = isNamed[table] || !current.isFailed() && containsWord(strings.ReplaceAll(current.getStatement(), `"`, ""), schema+table.target)
+			}
+		}
+	}
+	for table, operations := range operationsByTable {
+		for _, own := range operations {
+			if isNamed[table] {
+				own.schema = table.schema
+			}
+		}
+	}
 }
 
 // findSnapshotPosition returns the position of the first request that the snapshot of the request at position lacks.
@@ -213,7 +237,7 @@ func mayOverlap(first, second *operation) bool {
 		rest, hasPrefix := bytes.CutPrefix(longer, shorter)
 		return first.channelID == second.channelID && hasPrefix && (len(rest) == 0 || rest[0] == ' ')
 	}
-	return first.channelID == second.channelID && protocol.MayOverlap(&first.Operation, &second.Operation)
+	return first.channelID == second.channelID && (first.schema == second.schema || first.schema == "" || second.schema == "") && protocol.MayOverlap(&first.Operation, &second.Operation)
 }
 
 // listOverlapping returns, in order of effect, the operations whose footprints may overlap that of subject.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -75,6 +76,9 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 	for index, current := range listed {
 		entries[index] = HistoryEntry{Process: e.Processes[current.id.Process].Name, Access: current.access, Time: current.sendTime.UTC(),
 			Channel: current.channel, Outcome: current.outcome.String(), Request: current.summary, After: []inspect.Link{}, Note: notes[current]}
+		if current.transaction.IsAborted && strings.EqualFold(current.formatCallName(), "commit") { // PostgreSQL answers it with ROLLBACK
+			entries[index].Outcome = protocol.OutcomeFailed.String()
+		}
 		if isIndirect[current.id] {
 			entries[index].Note = cmp.Or(entries[index].Note, "may change it")
 		}

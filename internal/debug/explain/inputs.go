@@ -254,7 +254,7 @@ func (g *conflictGraph) describeMissingWriter(read *operation) string {
 	if change := g.findUnrelatedChange(read); change != nil {
 		return fmt.Sprintf("No recorded request is known to have written it, but %s had changed that peer with %s.", g.getScriptName(change), change.formatSent())
 	}
-	return "No recorded request wrote it."
+	return "No recorded request wrote it in this run."
 }
 
 // mayComeFromRecordedWrite reports whether a recorded request can have produced the value of a read, in a way that the graph does not show.

@@ -189,6 +189,11 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 	faults = slices.DeleteFunc(faults, func(found *finding) bool { return i.isSuperseded(found) || found.isSystemProbe() })
 	for _, found := range faults {
 		found.isLast = found.isLast && (found.fault.isWait || !i.readsSharedFileAfter(found.fault.time))
+		found.isUnlinked = found.isUnlinked || found.kind == KindError && !found.isNamed && i.startsChildAfter(found.fault.id.Process)
+		// A script that went on after an error did not die of it, and may not have failed because of it.
+		if found.isNamed && !found.isInterrupted && len(i.failure.tracebackAccesses) == 0 && i.isFollowedByWork(found.fault.id.Process, i.failure.getMessageTime()) {
+			found.isNamed, found.hasContinued = !i.failure.isKilled, true
+		}
 		if found.kind == KindError && found.fault.request != nil && len(found.notes) == 1 {
 			i.addChangeBeforeError(found, found.fault.request)
 			i.addMissingInput(found, found.fault.request)
@@ -240,6 +245,21 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 		i.rankFindings(findings)
 	}
 	return findings, ctx.Err()
+}
+
+// startsChildAfter reports whether the child of the failing process that is or contains processIndex exited with 0, and another child started after that.
+func (i *investigation) startsChildAfter(processIndex int) bool {
+	parent := i.failure.ID.Process
+	for processIndex > parent && i.Processes[processIndex].Parent != parent {
+		processIndex = i.Processes[processIndex].Parent
+	}
+	if processIndex <= parent || i.Processes[processIndex].WaitStatus != 0 {
+		return false
+	}
+	return slices.ContainsFunc(i.ListProcessIndexes(), func(later int) bool {
+		start, _ := i.getLifetime(later)
+		return i.Processes[later].Parent == parent && i.hasEndedBefore(processIndex, start)
+	})
 }
 
 // followsErrorMessage reports whether a finding is an untested fault that the script handled, and met only after it had written to its standard error.

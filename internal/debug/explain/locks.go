@@ -169,12 +169,16 @@ func (g *conflictGraph) findLockWait(refused *request, opening string) *finding 
 		return nil
 	}
 	format := "%s did not get a lock%s: %s."
-	if found.isUnattributed && !getLockNamePattern().MatchString(refused.summary) && !getLockErrorPattern().MatchString(refused.summary) {
+	if waited.attemptCount == 1 && g.isDatabaseRequest(refused) && getDuplicatePattern().MatchString(refused.formatReply()) {
+		found.kind, format = WriteConflict, "%s waited for a lock%s, and was then rejected: %s."
+	} else if found.isUnattributed && !getLockNamePattern().MatchString(refused.summary) && !getLockErrorPattern().MatchString(refused.summary) {
 		format = "%s was turned away%s: %s."
 	}
 	found.description = cmp.Or(opening, fmt.Sprintf(format, g.getScriptName(refused), attempts, strings.TrimRight(refused.summary, "."))) + found.description
 	return found
 }
+
+var getDuplicatePattern = compileLazily(`(?i)duplicate|already exists`)
 
 var getSkipLockedPattern = compileLazily(`(?i)skip\s+locked`)
 

@@ -45,6 +45,8 @@ type request struct {
 	firstReplyAccess uint64
 	receivedSize     int64
 	operations       []*operation
+	// opening is the access that opened the file, or zero.
+	opening causal.AccessID
 	// linkPath is traffic.FileUse.LinkPath.
 	linkPath string
 	// summary is masked and escaped, as in `GET vlan/12 -> "7"`.
@@ -71,6 +73,8 @@ type operation struct {
 	target string
 	// isGuessed marks an operation that was taken from the words of a request, not from a decoder.
 	isGuessed bool
+	// schema is that of a PostgreSQL table, followed by a dot, or empty if it is not certain.
+	schema string
 	// isLink marks the read of a symbolic link or a directory on the path of a file.
 	isLink bool
 }

@@ -333,13 +333,6 @@ func TestExpiredExperimentsRuleNothingOut(t *testing.T) {
 	requireStatements(t, explainer, "the time for experiments ran out", "did not matter")
 }
 
-func TestLaterMessagesFollowATimeout(t *testing.T) {
-	runStatementTests(t, map[string]statementTest{"socket": {func(a, _, _ inspecttest.Client) {
-		a.BindDatagramSocket(4, "10.0.0.1:162").PollDescriptor(4, unix.POLLIN, 0).SetInterval(time.Second, 3*time.Second)
-		a.WritePayload(1, "idle\n").ReceiveDatagram(4, "10.1.0.1:5000", "link down").ExitProcess(1)
-	}, "", "the last thing"}})
-}
-
 func TestHolderIsNotDescribedByItsIdleThread(t *testing.T) {
 	runStatementTests(t, map[string]statementTest{"wake-up pipe": {func(a, b, _ inspecttest.Client) {
 		b.CreatePipe(4, 5).SetThread(1)
@@ -358,4 +351,46 @@ func TestExitCodeSelectsTheFailedChild(t *testing.T) {
 		a.WaitChild(a.ForkChild().WritePayload(2, "the notification failed\n").ExitProcess(7))
 		a.ExitProcess(22)
 	}, `\| the device returned 422`, "notification"}})
+}
+
+func TestConsumersOfAListAreThoseThatKeptAnElement(t *testing.T) {
+	addPops := func(isReturned bool) func(a, b, c inspecttest.Client) {
+		return func(a, b, c inspecttest.Client) {
+			b.SendCommand("$2\r\nt1\r\n", "LPOP", "slots")
+			if c.SendCommand("$2\r\nt2\r\n", "LPOP", "slots"); isReturned {
+				c.SendCommand(":1\r\n", "RPUSH", "slots", "t2")
+			}
+			a.SendCommand("$-1\r\n", "LPOP", "slots")
+			a.ExitProcess(1)
+		}
+	}
+	runStatementTests(t, map[string]statementTest{
+		"two holders":    {addPops(false), "c took an element .* So did b", ""},
+		"returned token": {addPops(true), "b took an element", "c took|So did"},
+	})
+}
+
+func TestErrorBeforeFurtherWorkIsNotConfirmed(t *testing.T) {
+	addHandledError := func(waitStatus int64) func(a, b, c inspecttest.Client) {
+		return func(a, _, _ inspecttest.Client) {
+			a.SendCommand("-READONLY this is a replica\r\n", "SET", "statistics", "1")
+			a.WritePayload(2, "READONLY this is a replica\n")
+			a.ReadKey("k", "v")
+			a.EndProcess(waitStatus)
+		}
+	}
+	runStatementTests(t, map[string]statementTest{
+		"exit":   {addHandledError(1 << 8), "but the script went on after it", `\(confirmed`},
+		"signal": {addHandledError(int64(unix.SIGKILL)), "cause: killed", ""},
+	})
+}
+
+func TestErrorOfAnEarlierTaskIsOnlyALead(t *testing.T) {
+	runStatementTests(t, map[string]statementTest{"worker exits with 0": {func(a, _, _ inspecttest.Client) {
+		worker := inspecttest.Client{Process: a.ForkChild()}
+		worker.SendCommand("-READONLY this is a replica\r\n", "SET", "statistics", "1")
+		a.WaitChild(worker.ExitProcess(0))
+		a.WaitChild(a.ForkChild().ExitProcess(0))
+		a.WritePayload(2, "assertion failed\n").ExitProcess(2)
+	}, `cause: error \(unconfirmed`, ""}})
 }

@@ -64,10 +64,12 @@ type evidence struct {
 	// isProbed means that its effect is that of an arbitrary mutation.
 	isProbed bool
 	// isIgnored means that a trial showed the exit status not to depend on the fault, whatever the message quotes.
-	// isUnlinked means that no reply in place of the error changed the failure.
+	// isUnlinked means that the script seems to have handled the error, so that only a trial can link it to the failure.
 	isIgnored, isUnlinked bool
 	// isInterrupted means that the process ended during the wait of the fault, and isDeadline that a time limit ended it after that wait.
 	isInterrupted, isDeadline bool
+	// hasContinued means that the script did further work after the message that quotes the error.
+	hasContinued bool
 	// isDissolved means that the writer of a cycle did not use its stale read.
 	isRefuted, isDissolved bool
 }
@@ -230,6 +232,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Evidence = "That wait took more of the script's time than what followed it. No replay confirmed it."
 	case tier == tierQuotedError && found.isInterrupted:
 		cause.Confidence, cause.Evidence = Confirmed, map[bool]string{true: "The process was ended", false: "The process ended"}[i.failure.isKilled]+" while it waited for this."
+	case tier == tierQuotedError && found.hasContinued:
+		cause.Evidence = "The script's message reports this error, but the script went on after it. No replay confirmed it."
 	case tier == tierQuotedError:
 		cause.Confidence, cause.Evidence = Confirmed, "The script's message reports this error."
 		if found.kind == LockWait && !found.isUnattributed && found.doubt == "" {

@@ -246,7 +246,7 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 func (i *investigation) isWaitFollowedByWork(waited *wait) bool {
 	// A parent reads the rest of a child's output after it has killed the child, so a pipe or a terminal shows nothing.
 	if awaited := waited.awaited; awaited != nil && (waited.request == nil || waited.isIdle) && !awaited.IsOutput && !awaited.Description.IsPair && !awaited.Description.IsTerminalMaster && !i.saysTimeout() &&
-		i.findTrace(waited.process).receiveTimes[awaited.Description.ID].After(waited.end) {
+		i.hasReceivedAfter(awaited.Handle, waited.end) {
 		return true
 	}
 	settled := waited.end
@@ -256,6 +256,13 @@ func (i *investigation) isWaitFollowedByWork(waited *wait) bool {
 		}
 	}
 	return i.isFollowedByWork(waited.process, settled)
+}
+
+// hasReceivedAfter reports whether a process got data on a handle after instant, or accepted a connection from it.
+func (i *investigation) hasReceivedAfter(handle *inspect.Handle, instant time.Time) bool {
+	return i.findTrace(handle.Process).receiveTimes[handle.Description.ID].After(instant) || len(i.listHandles([]int{handle.Process}, func(accepted *inspect.Handle) bool {
+		return accepted.Description.IsAccepted && accepted.Start.After(instant) && i.isListeningOn(handle, handle.Process, accepted.Description.Local)
+	})) > 0
 }
 
 // findLastWait returns the last wait of a process that did not get what it was for, or nil if the script went on after it.

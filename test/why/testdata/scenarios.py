@@ -1794,12 +1794,15 @@ def poller_remembers_reply():
             sys.exit("verification failed")
 
 
-@scenario("unexpected_value", "mtu 1400", roles="a", quick=True)
+@scenario("|script_error|unexpected_value", roles="a", confidence="|unconfirmed|consistent")
 def console_session_ends_by_timeout():
     if SETUP:
         return send_command(f"set {NAME} mtu 1400")
-    check(subprocess.call(["bash", "-ec", f"""mtu=$(printf 'show {NAME}\\nexit\\n' | nc -w 5 127.0.0.1 "$DEVICE_PORT" | cut -d ' ' -f 2)
-        [ "$mtu" = 9000 ] || {{ echo "the MTU is $mtu" >&2; exit 1; }}"""]) == 0)
+    path = get_path("output")
+    os.execvp("bash", ["bash", "-ec", f""": > {path}
+        {{ echo 'show {NAME}'; until [ -s {path} ]; do sleep 0.2; done; echo exit; }} | nc -w 5 127.0.0.1 "$DEVICE_PORT" > {path}
+        read -r _ mtu < {path}
+        [ "$mtu" = 9000 ] || {{ echo "the MTU is $mtu" >&2; exit 1; }}"""])
 
 
 @scenario("check_then_act|non_repeatable_read|phantom_read", "uplinks")
@@ -1837,6 +1840,76 @@ def state_file_with_source_extension():
         return write_file("state.sh", "NEXT_VLAN=100")
     race_on(lambda: int(read_file("state.sh").split("=")[1]), lambda vlan: write_file("state.sh", f"NEXT_VLAN={vlan + 1}"))
     check(read_file("state.sh").endswith("102"))
+
+
+@scenario("unexpected_value", roles="ab", confidence="consistent|unconfirmed", quick=True)
+def sql_tables_of_two_schemas():
+    if SETUP:
+        for schema in (NAME + "_a", NAME + "_b"):
+            run_sql(f"create schema {schema}; create table {schema}.quota(id int primary key, used int); insert into {schema}.quota values (1, 1)")
+        return
+    query = f"select used from {NAME}_{ROLE}.quota where id = 1"
+    race_on(lambda: run_sql(query)[0][0], lambda used: run_sql(f"update {NAME}_{ROLE}.quota set used = %s where id = 1", used + 1))
+    check(run_sql(query)[0][0] == 3)
+
+
+@scenario("write_conflict", "was then rejected", "b held", quick=True)
+def sql_table_created_twice():
+    if SETUP:
+        return run_sql("select 1")
+    step(1 if A else 0)
+    run_sql("begin")
+    run_sql("create table if not exists samples(value int)")
+    end_step()
+    while not run_sql("select pid from pg_locks where not granted and pg_backend_pid() = any(pg_blocking_pids(pid))"):
+        time.sleep(0.05)
+    time.sleep(3)
+    run_sql("commit")
+
+
+@scenario("lost_update", "counter", "b's", quick=True)
+def read_of_replaced_file():
+    if SETUP:
+        return write_file("counter", "0")
+
+    def replace_file(file):
+        time.sleep(0.05)
+        write_file(ROLE, str(int(file.read()) + 1))
+        os.rename(get_path(ROLE), get_path("counter"))
+    race_on(lambda: open(get_path("counter")), replace_file)
+    check(read_file("counter") == "2")
+
+
+def receive_after_timeout(socket_type):
+    """The first wait for a message times out, and the message that then arrives fails the script."""
+    server, client = socket.socket(type=socket_type), socket.socket(type=socket_type)
+    server.bind(("127.0.0.1", 0))
+    is_stream = socket_type == socket.SOCK_STREAM
+    if is_stream:
+        server.listen()
+
+    def receive_message(timeout):
+        server.settimeout(timeout)
+        return (server.accept()[0] if is_stream else server).recv(100)
+    with contextlib.suppress(OSError):
+        receive_message(0.3)
+    get_redis().set(get_key("idle"), 1)
+    client.connect(server.getsockname())
+    client.send(b"down")
+    if receive_message(30) != b"up":
+        sys.exit("verification failed")
+
+
+@scenario("|script_error|unexpected_value", roles="a", confidence="|unconfirmed|consistent", quick=True)
+def datagram_follows_timeout():
+    if A:
+        receive_after_timeout(socket.SOCK_DGRAM)
+
+
+@scenario("|script_error|unexpected_value", roles="a", confidence="|unconfirmed|consistent", quick=True)
+def client_follows_timeout():
+    if A:
+        receive_after_timeout(socket.SOCK_STREAM)
 
 
 def run_harmless_race():
