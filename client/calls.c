@@ -53,7 +53,10 @@ void decode_call(const struct frame *frame, struct call *call) {
     const struct buffer_spec *buffer = &call->spec->buffers[index];
     if (buffer->shape == SHAPE_LENGTH_POINTER)
       call->capacity = read_integer(arguments[buffer->count_argument], sizeof(socklen_t));
-    else if (buffer->shape >= SHAPE_MESSAGE)
+    else if (buffer->shape ==
+             SHAPE_MESSAGE_ARRAY) // each has its own; bytes beyond it are restored unchanged
+      call->capacity = sizeof(struct sockaddr_storage);
+    else if (buffer->shape == SHAPE_MESSAGE)
       call->capacity = READ_FIELD(struct msghdr, arguments[buffer->argument], msg_namelen);
   }
 }

@@ -11,4 +11,4 @@ The same timer refreshes a packet ring that a program polls without waiting.
 The order in which stores are published was read again. `nBackfill` precedes the header at a reset, which is harmless: the writer holds the read locks, and if it is killed in between, the frames are only copied again.
 But page numbers were cleared before their hash slots, and a packet's status was written before its content. Both are now in the original order. Neither was seen to fail.
 
-Tests: `TestSecondSQLiteConnectionSeesEachCommit`, `TestRecordedAndUnrecordedSQLiteClientsShareDatabase`.
+Tests: `TestSecondSQLiteConnectionSeesEachCommit`, `TestRecordedAndUnrecordedSQLiteClientsShareDatabase`, and the case `polled_packet_ring` of `TestShimKeepsNativeSemantics`.
