@@ -22,13 +22,12 @@ import (
 // maxBlobSize bounds a mapped file.
 const maxBlobSize = 512 << 20
 
-// blob is content that segments name by hash. It is in one of content, file, reopenFile and spoolPath, unless isHashOnly is set.
+// blob is content that segments name by hash. It is in one of content, file and spoolPath, unless isHashOnly is set.
 type blob struct {
 	hash       event.Hash
 	size       int
 	content    []byte
 	file       *os.File
-	reopenFile func() (*os.File, error)
 	changeTime unix.Timespec // of a mapped file when it was hashed
 	spoolPath  string
 	isHashOnly bool
@@ -40,8 +39,6 @@ func (b *blob) open() (io.ReadCloser, error) {
 	switch {
 	case b.file != nil:
 		return io.NopCloser(io.NewSectionReader(b.file, 0, int64(b.size))), nil
-	case b.reopenFile != nil:
-		return b.reopenFile()
 	case b.spoolPath != "":
 		return os.Open(b.spoolPath)
 	default:

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -50,10 +51,11 @@ func findMappedFile(e *event.Event) (path []byte, version fileVersion, exists bo
 // fileCache hashes each version of a mapped file once. Its blobs keep their files open, so
 // a package upgrade cannot remove content that a segment refers to; the garbage collector
 // closes a file once neither the cache nor an unsaved segment has it. A file on a mount that may be
-// unmounted is open only while it is read. The cache is safe for concurrent use.
+// unmounted is copied to memory instead. The cache is safe for concurrent use.
 type fileCache struct {
-	mutex   sync.Mutex
-	entries map[mappedFileKey]*fileCacheEntry
+	mutex      sync.Mutex
+	entries    map[fileVersion]*fileCacheEntry
+	copiedSize atomic.Int64
 }
 
 type fileCacheEntry struct {
@@ -63,6 +65,7 @@ type fileCacheEntry struct {
 
 const (
 	maxCachedFileCount = 1024
+	maxCopiedSize      = 256 << 20 // of all copies; further files stay open
 	fileCacheLifetime  = 5 * time.Minute
 )
 
@@ -79,18 +82,14 @@ func (c *fileCache) getBlob(path string, expected fileVersion, reader credential
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	key, createBlob := mappedFileKey{version: version}, func() (*blob, error) { return hashFile(file, version) }
-	if !isOnPermanentMount(file) {
-		key.path, createBlob = path, func() (*blob, error) { return hashAndCloseFile(file, version, reader) }
-	}
 	c.mutex.Lock()
-	entry := c.entries[key]
+	entry := c.entries[version]
 	if entry == nil {
 		if c.entries == nil || len(c.entries) >= maxCachedFileCount {
-			c.entries = map[mappedFileKey]*fileCacheEntry{}
+			c.entries = map[fileVersion]*fileCacheEntry{}
 		}
-		entry = &fileCacheEntry{getBlob: sync.OnceValues(createBlob)}
-		c.entries[key] = entry
+		entry = &fileCacheEntry{getBlob: sync.OnceValues(func() (*blob, error) { return c.createBlob(file, version) })}
+		c.entries[version] = entry
 	} else {
 		defer file.Close()
 	}
@@ -102,9 +101,9 @@ func (c *fileCache) getBlob(path string, expected fileVersion, reader credential
 func (c *fileCache) removeUnused(now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for key, entry := range c.entries {
+	for version, entry := range c.entries {
 		if now.Sub(entry.lastUsed) > fileCacheLifetime {
-			delete(c.entries, key)
+			delete(c.entries, version)
 		}
 	}
 }
@@ -134,13 +133,37 @@ func hashFile(file *os.File, version fileVersion) (*blob, error) {
 	return &blob{hash: event.Hash(digest.Sum(nil)), size: int(version.size), file: file, changeTime: version.changed}, nil
 }
 
-func hashAndCloseFile(file *os.File, version fileVersion, reader credentials) (*blob, error) {
-	defer file.Close()
+// createBlob takes ownership of file.
+func (c *fileCache) createBlob(file *os.File, version fileVersion) (*blob, error) {
 	hashed, err := hashFile(file, version)
-	if err == nil {
-		hashed.file, hashed.reopenFile = nil, func() (*os.File, error) { return openAs(reader, file.Name()) }
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
-	return hashed, err
+	if isOnPermanentMount(file) {
+		return hashed, nil
+	}
+	releaseSize := func(size int64) { c.copiedSize.Add(-size) }
+	if c.copiedSize.Add(version.size) <= maxCopiedSize {
+		if copied, err := copyToMemory(file, version.size); err == nil {
+			runtime.AddCleanup(copied, releaseSize, version.size)
+			hashed.file = copied
+			return hashed, file.Close()
+		}
+	}
+	releaseSize(version.size)
+	return hashed, nil
+}
+
+func copyToMemory(file *os.File, size int64) (*os.File, error) {
+	descriptor, err := unix.MemfdCreate("mapped-file", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("memfd_create: %w", err)
+	}
+	copied := os.NewFile(uintptr(descriptor), file.Name())
+	if _, err := io.CopyN(copied, io.NewSectionReader(file, 0, size), size); err != nil {
+		return nil, errors.Join(err, copied.Close())
+	}
+	return copied, nil
 }
 
 // isOnPermanentMount reports whether file is on the mount of / or /usr, which an open file keeps nobody from unmounting.
