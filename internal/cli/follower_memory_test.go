@@ -1,0 +1,21 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"testing"
+)
+
+func TestFollowerLimitsItsHeap(t *testing.T) {
+	const documentedLimit = 4_000_000_000
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	home := t.TempDir()
+	t.Setenv("REPRISE_HOME", home)
+	if err := os.WriteFile(filepath.Join(home, "inference.toml"), []byte("invalid"), 0o600); err != nil { // it ends the follower at once
+		t.Fatal(err)
+	}
+	if err := followRun(t.Context(), nil, "run"); err == nil || debug.SetMemoryLimit(-1) > documentedLimit {
+		t.Errorf("the heap limit is %d and the error %v, expected at most %d and an invalid configuration", debug.SetMemoryLimit(-1), err, documentedLimit)
+	}
+}
