@@ -4,6 +4,7 @@ package archive
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -234,6 +235,10 @@ func (a *File) locateSections(header *fileHeader, fileSize int64, parseManifest 
 	start, err := skipSection("manifest", uint64(header.ManifestSize), MaxManifestSize)
 	if err != nil {
 		return err
+	}
+	digest := sha256.New() // a damaged size must not cause an allocation
+	if _, err := io.Copy(digest, io.NewSectionReader(a.content, start, int64(header.ManifestSize))); err != nil || event.Hash(digest.Sum(nil)) != header.ID {
+		return fmt.Errorf("manifest: %w", cmp.Or(err, cache.ErrHashMismatch))
 	}
 	encoded, err := pack.ReadVerified(a.content, start, int(header.ManifestSize), header.ID)
 	if err != nil {

@@ -21,6 +21,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -166,10 +167,21 @@ type cacheEntry struct {
 	lastUsed time.Time
 }
 
+// listChildren returns the entries of a subdirectory that are named by a hash, or are the temporary file of one. Any others are the user's.
+func (c *Cache) listChildren(kind string) []os.DirEntry {
+	children, _ := os.ReadDir(filepath.Join(c.directory, kind))
+	return slices.DeleteFunc(children, func(child os.DirEntry) bool {
+		name, isTemporary := strings.CutPrefix(child.Name(), ".")
+		if isTemporary {
+			name, _, _ = strings.Cut(name, ".")
+		}
+		return len(name) != 2*sha256.Size || strings.Trim(name, "0123456789abcdef") != ""
+	})
+}
+
 func (c *Cache) listEntries() (entries []cacheEntry) {
 	for _, kind := range []string{"blobs", "recordings"} {
-		children, _ := os.ReadDir(filepath.Join(c.directory, kind))
-		for _, child := range children {
+		for _, child := range c.listChildren(kind) {
 			entry := cacheEntry{path: filepath.Join(c.directory, kind, child.Name())}
 			// An entry that another command removes meanwhile counts as empty.
 			_ = filepath.WalkDir(entry.path, func(_ string, file fs.DirEntry, err error) error {
@@ -216,8 +228,7 @@ func (c *Cache) RemoveRecording(id event.Hash) {
 
 // RemoveBlobs removes each blob for whose content isKept does not hold, and the directory of the recording that it may define.
 func (c *Cache) RemoveBlobs(isKept func(content io.Reader) bool) {
-	children, _ := os.ReadDir(filepath.Join(c.directory, "blobs"))
-	for _, child := range children {
+	for _, child := range c.listChildren("blobs") {
 		file, err := os.Open(filepath.Join(c.directory, "blobs", child.Name()))
 		if err != nil {
 			continue // another command has removed it
