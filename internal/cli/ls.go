@@ -130,7 +130,7 @@ func writeRunTable(output io.Writer, statuses []retention.Status) error {
 
 func formatExpiry(status *retention.Status) string {
 	var note string
-	if status.HasRepeatedScript {
+	if status.HasRepetitions {
 		note = " (old repetitions earlier)"
 	}
 	switch {

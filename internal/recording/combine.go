@@ -35,8 +35,12 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 	if err := c.confirmCombinationKept(ctx, &summary, runs); err != nil {
 		return Summary{}, err
 	}
-	if !isAlias {
+	if !isAlias && len(runs) == 1 {
 		return summary, nil
+	} else if !isAlias {
+		return summary, forEach(ctx, len(runs), func(ctx context.Context, index int) error {
+			return c.client.PutRecord(ctx, runs[index].Name, getUnnamedRecordName(summary.Recording), nil)
+		})
 	}
 	encoded, err := json.Marshal(summary)
 	if err != nil {
@@ -106,18 +110,20 @@ func (c *Catalog) selectRuns(ctx context.Context, name string, filter Filter) (r
 }
 
 // removeCombination removes the name of a combination, and before that its recordings, which are what keeps its runs.
-// They stay if another name stands for the same runs. The pins and the mark of a run with the same name stay too.
+// A recording stays if another name has it too, or if it was sealed without a name or pinned by its ID. The pins and the mark of a run with the same name stay too.
 func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) error {
 	if !named.IsVerified {
 		return fmt.Errorf("list run %q: %w", named.Name, quorum.ErrNoQuorum)
 	}
 	aliases := listSummaries(named, aliasPrefix)
 	aliasRuns, err := c.listAliasRuns(ctx)
+	var otherAliases []Summary
 	for _, run := range aliasRuns {
-		if other, _ := FindAlias(run); run.Name != named.Name {
-			aliases = slices.DeleteFunc(aliases, other.hasSameRuns)
+		if run.Name != named.Name {
+			otherAliases = append(otherAliases, listSummaries(run, aliasPrefix)...)
 		}
 	}
+	otherAliases = slices.DeleteFunc(otherAliases, func(other Summary) bool { return !slices.ContainsFunc(aliases, other.hasSameRuns) })
 	var memberNames []string
 	for _, alias := range aliases {
 		memberNames = append(memberNames, alias.Runs...)
@@ -133,7 +139,9 @@ func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) erro
 		}
 		var ids []Hash
 		for _, summary := range DescribeRun(run).Combinations {
-			if slices.ContainsFunc(aliases, summary.hasSameRuns) {
+			isOfAlias := func(alias Summary) bool { return !summary.EndTime.Before(alias.EndTime) && summary.hasSameRuns(alias) }
+			isKeptByID := hasRecord(run, getUnnamedRecordName(summary.Recording)) || hasPinWithTag(run, getCombinationPinTag(summary.Recording.String()))
+			if slices.ContainsFunc(aliases, isOfAlias) && !slices.ContainsFunc(otherAliases, isOfAlias) && !isKeptByID {
 				ids = append(ids, summary.Recording)
 				c.cache.RemoveRecording(event.Hash(summary.Recording))
 			}
@@ -150,6 +158,8 @@ func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) erro
 	// It removes only what was listed, since a run may have been recorded under the name meanwhile.
 	return c.client.RemoveObjects(ctx, slices.DeleteFunc(named.ListObjects(), func(listed quorum.Object) bool { return len(named.Streams) > 0 && !isAliasRecord(listed) }))
 }
+
+func getUnnamedRecordName(id Hash) string { return summaryPrefix + id.String() + unnamedSuffix }
 
 // listAliasRuns returns verified snapshots of all names of combinations.
 func (c *Catalog) listAliasRuns(ctx context.Context) (aliasRuns []*quorum.Run, err error) {

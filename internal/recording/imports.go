@@ -68,18 +68,22 @@ func (d importDirectory) listSummaries() ([]Summary, error) {
 }
 
 // findArchive returns the imported recording that has the ID prefix or, of those that
-// include the named run, the one with the fewest runs and the most segments. It may return "".
-func (d importDirectory) findArchive(name string) (string, error) {
+// include the named run, the latest of those with the fewest runs. It may return "".
+func (d importDirectory) findArchive(name string, notify func(string, ...any)) (string, error) {
 	summaries, err := d.listSummaries()
 	if err != nil {
 		return "", err
 	}
 	slices.SortStableFunc(summaries, func(a, b Summary) int {
-		return cmp.Or(cmp.Compare(len(a.Runs), len(b.Runs)), cmp.Compare(b.SegmentCount, a.SegmentCount))
+		return cmp.Or(cmp.Compare(len(a.Runs), len(b.Runs)), b.EndTime.Compare(a.EndTime), cmp.Compare(b.SegmentCount, a.SegmentCount))
 	})
 	var ids []Hash
-	for _, summary := range summaries {
-		if slices.Contains(summary.Runs, name) {
+	hasRun := func(summary Summary) bool { return slices.Contains(summary.Runs, name) }
+	for index, summary := range summaries {
+		if hasRun(summary) {
+			if slices.ContainsFunc(summaries[index+1:], hasRun) {
+				notify("several imports have the run %q; using recording %s, and 'reprise ls' shows the IDs of the others", name, FormatID(summary.Recording))
+			}
 			return d.getPath(summary.Recording, archiveExtension), nil
 		}
 		if isIDPrefix(name) && strings.HasPrefix(summary.Recording.String(), strings.ToLower(name)) {

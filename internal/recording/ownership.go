@@ -123,6 +123,8 @@ type CombinationState struct {
 	MayBeRemoved bool
 	// KeepsRuns says that its summary is needed even then, to keep the remaining runs.
 	KeepsRuns bool
+	// HasAllRuns says that each of its runs still has its summary, which is needed if one of them fails later.
+	HasAllRuns bool
 }
 
 // SelectGarbage returns the objects of a verified snapshot that nothing can read any longer, or that a smaller one has replaced.
@@ -207,7 +209,7 @@ func (c *Catalog) listRemovedRecordings(ctx context.Context, run *quorum.Run, ge
 		if isRemoved || summary == nil && !hasManifest(run, id) {
 			removedIDs = append(removedIDs, id)
 		}
-		if state.KeepsRuns {
+		if state.KeepsRuns || state.HasAllRuns {
 			keptSummaryIDs = append(keptSummaryIDs, id)
 		}
 	}
@@ -246,11 +248,14 @@ func (c *Catalog) SelectStarts(ctx context.Context, run *quorum.Run, starts, exp
 			isScriptKept[id.String()] = true
 		}
 	}
+	status := DescribeRun(run)
 	selected := slices.DeleteFunc(objects, func(listed quorum.Object) bool {
 		id, isOfRecording := getRecordingID(listed)
 		switch {
 		case isAliasRecord(listed) || listed.Kind == object.KindExpiry || listed.Kind == object.KindPin:
 			return true
+		case len(kept) > 0 && strings.HasPrefix(listed.Name, summaryPrefix) && status.HasCombination(id) && !hasRecord(run, getUnnamedRecordName(id)):
+			return true // its name goes on to mean the remaining starts
 		case isOfRecording && hasWindows && isPublishedObject(listed): // the windows have events of expired starts, so it is published again
 			return false
 		case listed.Kind == object.KindDerived && strings.HasPrefix(listed.Name, memoryPrefix):

@@ -4,11 +4,12 @@ package recording
 //
 //	run-                        pin RUN
 //	mark-RANDOM-                mark, until the mark is saved; that of a reader stays until any unpin
-//	combination-RUNS-ALIAS-     pin COMBINATION, with the hashes of its run names and of its own name, which is "" for an ID
+//	combination-HASH-           pin COMBINATION, with the hash of its name or ID
 //
 // The pins of earlier releases have no tag.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -35,19 +36,15 @@ func (t *target) getPinTag() string {
 	if !t.isCombination() {
 		return runPinTag
 	}
-	return combinationPinTag + FormatID(hashRunNames(getRunNames(t.runs))) + "-" + getStreamTag(t.alias) + "-"
+	return getCombinationPinTag(cmp.Or(t.alias, t.getID().String()))
 }
 
-// isSameCombination reports whether the tags of two pins have the same alias or, unless both have one, the same runs.
-func isSameCombination(tag, pinName string) bool {
-	own, other, noAlias := strings.Split(tag, "-"), strings.Split(pinName, "-"), getStreamTag("")
-	if !strings.HasPrefix(pinName, combinationPinTag) || len(other) != len(own) {
-		return false
-	}
-	if own[2] == noAlias || other[2] == noAlias {
-		return own[1] == other[1]
-	}
-	return own[2] == other[2]
+func getCombinationPinTag(nameOrID string) string {
+	return combinationPinTag + getStreamTag(nameOrID) + "-"
+}
+
+func hasPinWithTag(run *quorum.Run, tag string) bool {
+	return len(listPins(run, func(pinName string) bool { return strings.HasPrefix(pinName, tag) })) > 0
 }
 
 // PinRun exempts the runs that name stands for from expiry. An imported recording never expires.
@@ -123,7 +120,7 @@ func (c *Catalog) UnpinRun(ctx context.Context, name string) error {
 			return err
 		}
 		isOwn := func(pinName string) bool {
-			return isSameCombination(tag, pinName) || strings.HasPrefix(pinName, markPinTag) || isUntaggedPin(pinName) && ownsUntaggedPins[runName]
+			return strings.HasPrefix(pinName, tag) || strings.HasPrefix(pinName, markPinTag) || isUntaggedPin(pinName) && ownsUntaggedPins[runName]
 		}
 		if len(listPins(run, func(pinName string) bool { return !isOwn(pinName) })) > 0 {
 			pinnedCount.Add(1)
@@ -142,9 +139,9 @@ func (c *Catalog) findUntaggedPinOwnership(ctx context.Context, found *target) (
 	aliasRuns, err := c.listAliasRuns(ctx)
 	lacksUntaggedPin := func(run *quorum.Run) bool { return len(listPins(run, isUntaggedPin)) == 0 }
 	runNames, isShared := getRunNames(found.runs), map[string]bool{}
-	wasPinned := !slices.ContainsFunc(found.runs, lacksUntaggedPin)
+	wasPinned := found.alias == "" && !slices.ContainsFunc(found.runs, func(run *quorum.Run) bool { return lacksUntaggedPin(run) || hasPinWithTag(run, found.getPinTag()) })
 	for _, run := range slices.DeleteFunc(aliasRuns, lacksUntaggedPin) {
-		if alias, _ := FindAlias(run); run.Name == found.alias || found.alias == "" && slices.Equal(alias.Runs, runNames) {
+		if alias, _ := FindAlias(run); run.Name == found.alias || alias.Recording == found.getID() {
 			wasPinned = true
 		} else {
 			for _, name := range alias.Runs {

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -21,6 +22,8 @@ const (
 	summaryPrefix = "seal1/"
 	// summaryPrefix, an ID and keptSuffix name an empty record in each run of a failed combination, which is saved after all its summaries.
 	keptSuffix = "/kept"
+	// unnamedSuffix, in the same position, says that the combination was sealed without a name, so that the removal of no name includes it.
+	unnamedSuffix = "/unnamed"
 	// aliasPrefix and a time name the Summary of a combination, in the run that has the combination's name.
 	aliasPrefix = "alias1/"
 	// deltaPrefix and an ID name the manifestDelta that replaces the manifest of a superseded recording.
@@ -86,6 +89,8 @@ type Summary struct {
 	UnrecordedCount int `json:"unrecorded_count,omitempty"`
 	// HasRepeatedScript says that one host started two scripts with the same name, as cron does.
 	HasRepeatedScript bool `json:"repeated,omitempty"`
+	// SimilarScriptSpan is the longest time between the starts of two scripts with the same ScriptKey.GetPattern.
+	SimilarScriptSpan time.Duration `json:"similar_span,omitempty"`
 	// Failures are, if HasRepeatedScript is set, the lifetimes of the latest scripts that failed or have no end.
 	Failures []Interval `json:"failures,omitempty"`
 	// Resources are the first of the ResourceCount files and bound addresses that the scripts used or inherited.
@@ -188,8 +193,11 @@ func (m *sealedManifest) computeFullSummary() Summary {
 			summary.HasLostHost = summary.HasLostHost || gap.Kind == event.GapLostTail && process.Parent == event.NoParent
 		}
 	}
-	isSeen := map[[2]string]bool{}
-	for _, script := range m.Scripts {
+	isSeen, firstTimes := map[[2]string]bool{}, map[ScriptKey]time.Time{}
+	for _, script := range m.Scripts { // in order of start time
+		pattern := newScriptKey(&script).GetPattern()
+		firstTimes[pattern] = cmp.Or(firstTimes[pattern], script.StartTime)
+		summary.SimilarScriptSpan = max(summary.SimilarScriptSpan, script.StartTime.Sub(firstTimes[pattern]))
 		isSeen[[2]string{script.Host, script.Name}] = true
 	}
 	if summary.HasRepeatedScript = len(isSeen) < len(m.Scripts); summary.HasRepeatedScript {

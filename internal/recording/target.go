@@ -62,10 +62,16 @@ func (c *Catalog) findTarget(ctx context.Context, name string) (*target, error) 
 // findConfirmedTarget is lookUpTarget for a command whose success is a statement about the stores.
 func (c *Catalog) findConfirmedTarget(ctx context.Context, name string) (*target, error) {
 	found, err := c.lookUpTarget(ctx, name)
-	if err == nil && found.storeErr != nil {
+	switch {
+	case err != nil || found.storeErr == nil:
+		return found, err
+	case c.client != nil:
 		return nil, fmt.Errorf("this host has a copy of %q, but the stores may have that run too: %w", name, found.storeErr)
+	case !found.hasIDPrefix(name):
+		return nil, fmt.Errorf("the stores may have a run %q too, so name this host's copy by its ID: %w", name, c.options.ClientError)
 	}
-	return found, err
+	c.notify("this user has no access to the stores, so %q means only the import", name)
+	return found, nil
 }
 
 // lookUpTarget resolves a run name, a recording ID or a unique prefix of one, or the path of
@@ -88,7 +94,7 @@ func (c *Catalog) lookUpTarget(ctx context.Context, name string) (*target, error
 	if !errors.Is(storeErr, ErrNotFound) || c.client == nil && c.options.HasCluster {
 		found.storeErr = storeErr
 	}
-	switch path, err := c.imports.findArchive(name); {
+	switch path, err := c.imports.findArchive(name, c.notify); {
 	case err != nil:
 		return nil, err
 	case path != "":
@@ -210,6 +216,11 @@ func (c *Catalog) findRecording(ctx context.Context, prefix string) (*target, er
 	runs, err := c.GetMemberRuns(ctx, prefix, manifest.Runs)
 	if err != nil {
 		return nil, err
+	}
+	for _, run := range runs { // the summary of a combination outlives its starts
+		if len(runs) > 1 && run.IsVerified && slices.ContainsFunc(manifest.Streams, func(stream Stream) bool { return stream.Run == run.Name && !hasStream(run, stream.Name) }) {
+			return nil, fmt.Errorf("%w is named %q any longer: a start of its run %q has expired or is lost", ErrNotFound, prefix, run.Name)
+		}
 	}
 	// The cache may outlive a run whose name has been used again.
 	if runs[0].IsVerified && !hasRecord(runs[0], summaryPrefix+id.String()) && manifest.countGaps(event.GapUnverified) == 0 {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode"
 
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
@@ -44,6 +45,16 @@ type Start struct {
 // ScriptKey is the same for two starts of one command.
 type ScriptKey struct{ Host, Name, Command string }
 
+func newScriptKey(script *event.Script) ScriptKey {
+	return ScriptKey{script.Host, script.Name, strings.Join(script.Argv, "\x00")}
+}
+
+// GetPattern returns the key without its host and its digits, which is the same for a script whose name has the date.
+func (k ScriptKey) GetPattern() ScriptKey {
+	removeDigits := func(text string) string { return strings.Join(strings.FieldsFunc(text, unicode.IsDigit), "") }
+	return ScriptKey{Name: removeDigits(k.Name), Command: removeDigits(k.Command)}
+}
+
 // ScanStarts divides a run into its starts. It reads the segments alone: summaries and checkpoints
 // are derived data that any reader may write, so they cannot justify a deletion.
 func (c *Catalog) ScanStarts(ctx context.Context, run *quorum.Run) ([]Start, error) {
@@ -70,7 +81,7 @@ func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *s
 		}
 		for _, script := range manifest.Scripts {
 			start.ScriptIDs = append(start.ScriptIDs, script.ID)
-			start.Scripts = append(start.Scripts, ScriptKey{script.Host, script.Name, strings.Join(script.Argv, "\x00")})
+			start.Scripts = append(start.Scripts, newScriptKey(&script))
 		}
 		starts = append(starts, start)
 	}

@@ -124,3 +124,22 @@ func TestNoStepOfAJobExpiresBeforeTheListedTime(t *testing.T) {
 	f.runMaintenance()
 	f.requireRuns()
 }
+
+func TestCombinationOutlastsTheExpiryOfARepetition(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("cron-push", "push", 0, 0)
+	f.advanceClocks(48 * time.Hour)
+	f.saveScript("cron-push", "push", 0, 48*time.Hour)
+	f.saveScript("cron-sync", "sync", 0, 48*time.Hour)
+	id := f.combineRuns("incident", "cron-*").Recording
+	f.advanceClocks(25 * time.Hour)
+	f.runMaintenance()
+	_, err := f.newCatalog().OpenRecording(f.ctx, id.String())
+	requireError(t, err, "no run or recording")
+	f.saveScript("cron-push", "push", 1, 73*time.Hour)
+	f.expireRuns()
+	f.requireRuns("cron-push", "cron-sync", "incident")
+	requireNoError(t, f.newCatalog().RemoveRun(f.ctx, "incident", false))
+	f.runMaintenance()
+	f.requireRuns("cron-push")
+}

@@ -328,8 +328,10 @@ func (i *index) getCombinationState(name string, combination *recording.Summary)
 	}
 	names := i.listMembers(combination)
 	state.MayBeRemoved = len(names) < len(combination.Runs)+combination.OmittedRunCount
+	state.HasAllRuns = !state.MayBeRemoved
 	for _, memberName := range names {
 		member := i.findMember(memberName)
+		state.HasAllRuns = state.HasAllRuns && hasCombination(member)
 		state.MayBeRemoved = state.MayBeRemoved || !hasCombination(member) || member.Status.StartTime.After(combination.EndTime)
 		state.KeepsRuns = state.KeepsRuns || hasCombination(member) && (member.Status.KeepsCombination(combination.Recording) || i.getSummaryTime(member).Before(own.CombinationTime))
 	}

@@ -20,6 +20,8 @@ type Status struct {
 	ExpiryTime time.Time
 	// KeptFor names the failed or running runs without which this one would expire, sorted.
 	KeptFor []string
+	// HasRepetitions says that some starts may expire before ExpiryTime.
+	HasRepetitions bool
 }
 
 // ListRuns is recording.Catalog.ListRuns with the time at which each run expires, by the catalog's retention period.
@@ -57,7 +59,7 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 	statuses := make([]Status, len(listed))
 	return statuses, parallel.RunWithLimit(ctx, len(listed), runConcurrency, func(ctx context.Context, index int) error {
 		status := &statuses[index]
-		status.RunStatus = listed[index]
+		status.RunStatus, status.HasRepetitions = listed[index], rules.hasRepetitions(&listed[index].Summary)
 		if options.Retention == 0 || status.IsAlias || status.IsImported || status.IsKept() {
 			return nil
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"reprise/internal/fleet/pki"
 	"reprise/internal/recording"
@@ -121,4 +122,37 @@ func TestUnpinOfACombinationWithdrawsThePinsOfAReadersMark(t *testing.T) {
 	requireNoError(t, errors.Join(catalog.UnpinRun(f.ctx, "incident"), catalog.RemoveRun(f.ctx, "incident", false), catalog.RemoveRun(f.ctx, "run00", false)))
 	f.expireRuns()
 	f.requireRuns("run01")
+}
+
+func TestCommandsOnOneCombinationLeaveAnotherOfTheSameRuns(t *testing.T) {
+	f := startFixture(t)
+	catalog := f.newCatalog()
+	f.saveScript("job-a", "first", 0, 0)
+	var ids []string
+	for index, name := range []string{"scratch", "", "scratch", "incident"} {
+		f.saveScript("job-b", strings.Repeat("x", index+1), 0, time.Duration(index)*time.Second)
+		ids = append(ids, f.combineRuns(name, "job-*").Recording.String())
+	}
+	requireNoError(t, errors.Join(catalog.PinRun(f.ctx, ids[2]), catalog.RemoveRun(f.ctx, "incident", false), catalog.RemoveRun(f.ctx, "scratch", false)))
+	for index, id := range ids {
+		_, err := f.newCatalog().SealRun(f.ctx, id)
+		requireEqual(t, "whether a recording exists", err == nil, index == 1 || index == 2)
+	}
+	f.combineRuns("incident", "job-*")
+	requireNoError(t, errors.Join(catalog.PinRun(f.ctx, "incident"), catalog.UnpinRun(f.ctx, ids[2])))
+	f.expireRuns()
+	f.requireRuns("incident", "job-a", "job-b")
+}
+
+func TestUnpinOfANewCombinationLeavesUntaggedPins(t *testing.T) {
+	f := startFixture(t)
+	catalog := f.newCatalog()
+	for _, name := range f.saveRuns(2, 0) {
+		requireNoError(t, f.client.Pin(f.ctx, name))
+	}
+	for _, name := range []string{"comparison", f.combineRuns("comparison", "run*").Recording.String()} {
+		requireNoError(t, errors.Join(catalog.PinRun(f.ctx, name), catalog.UnpinRun(f.ctx, name)))
+	}
+	f.expireRuns()
+	f.requireRuns("comparison", "run00", "run01")
 }

@@ -120,6 +120,9 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 	if err := current.getError(); err != nil { // a failure or a combination may have been missed
 		return nil, err
 	}
+	if len(expired) < len(starts) && !m.hasRepetitions(&known.Status.Summary) { // a listing shows one time for all
+		return nil, nil
+	}
 	if len(expired) > maxExpiredStartCount {
 		expired = expired[:maxExpiredStartCount]
 	}

@@ -69,6 +69,11 @@ func (p policy) selectExpired(starts []start, deadline time.Time, failures []*fa
 	}
 	isRecent := func(next start) bool { return !next.savedTime.Before(deadline) }
 	isRunExpired, isRepetition := len(kept) == 0 && !slices.ContainsFunc(starts, isRecent), p.findRepetitions(starts)
+	if len(kept) == 0 && p.isLongLived(starts) { // it would otherwise grow for as long as its name is in use
+		for index, isSimilar := range findRepeatedKeys(starts, recording.ScriptKey.GetPattern) {
+			isRepetition[index] = isRepetition[index] || isSimilar
+		}
+	}
 	for index, next := range starts {
 		isClose := func(other start) bool { return next.isWithin(&other, p.getStep()) }
 		if isRunExpired || isRepetition[index] && next.IsClean() && !next.isCovered && !isRecent(next) && !slices.ContainsFunc(kept, isClose) {
@@ -99,12 +104,20 @@ func (p policy) isLongLived(starts []start) bool {
 // line has to match, unless the name has been in use for longer than the retention period.
 func (p policy) findRepetitions(starts []start) []bool {
 	isLongLived := p.isLongLived(starts)
-	normalizeKey := func(key recording.ScriptKey) recording.ScriptKey {
+	return findRepeatedKeys(starts, func(key recording.ScriptKey) recording.ScriptKey {
 		if isLongLived {
 			key.Command = ""
 		}
 		return key
-	}
+	})
+}
+
+// hasRepetitions reports whether some start of a run may expire before the others.
+func (p policy) hasRepetitions(summary *recording.Summary) bool {
+	return summary.HasRepeatedScript || p.retention > 0 && summary.SimilarScriptSpan > p.retention
+}
+
+func findRepeatedKeys(starts []start, normalizeKey func(recording.ScriptKey) recording.ScriptKey) []bool {
 	lastIndexes, isRepeated := map[recording.ScriptKey]int{}, map[recording.ScriptKey]bool{}
 	for index, next := range starts {
 		for _, key := range next.Scripts {

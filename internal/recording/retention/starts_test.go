@@ -19,7 +19,7 @@ func TestOldSuccessfulStartsOfAReusedNameExpire(t *testing.T) {
 	for day := range 5 {
 		clockOffset := time.Duration(day) * 24 * time.Hour
 		f.saveScript("cron", "job", 0, clockOffset)
-		f.saveScript("passing-cron", "job", 0, clockOffset, fmt.Sprintf("10.2.0.%d:22", day))
+		f.saveScript("passing-cron", fmt.Sprint("job", day), 0, clockOffset)
 		if day == 1 {
 			f.advanceClocks(12 * time.Hour)
 			f.saveScript("cron", "job", 3, clockOffset+12*time.Hour)
@@ -31,7 +31,7 @@ func TestOldSuccessfulStartsOfAReusedNameExpire(t *testing.T) {
 	}
 	f.advanceClocks(time.Hour)
 	f.runMaintenance()
-	requireEqual(t, "peers", f.openRecording(f.newCatalog(), "passing-cron").GetSummary().Peers, []string{"10.2.0.2:22", "10.2.0.3:22", "10.2.0.4:22"})
+	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "passing-cron"), []string{"job2", "job3", "job4"})
 	opened := f.openRecording(f.newCatalog(), "cron")
 	summary := opened.GetSummary()
 	requireEqual(t, "script count, gap count and failure", []any{summary.ScriptCount, summary.GapCount, summary.HasFailed}, []any{4, 0, true})
