@@ -140,6 +140,11 @@ type Operation struct {
 	IsFailedUpsert bool
 }
 
+// NewStateRead is the operation of a request that names no key, but whose reply may depend on any. Only requests with operations are ordered.
+func NewStateRead() Operation {
+	return Operation{Kind: KindRead, Namespace: []byte("server"), Key: []byte("state"), IsIndirect: true}
+}
+
 // ReuseOperations returns an empty slice with the memory of operations that a Handler has received, unless that is large.
 func ReuseOperations(operations []Operation) []Operation {
 	const maxIdleCount = 256

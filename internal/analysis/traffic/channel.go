@@ -86,13 +86,10 @@ func NewResolver(source *access.Source, services []Service) *Resolver {
 	return &Resolver{source: source, sshSource: NewSSHSource(source), families: listFamilies(processes), services: services, hasSeveralHosts: hasSeveralHosts}
 }
 
-// ResolveEndpoint returns the channel that script reaches at endpoint.
+// ResolveEndpoint returns the channel that script reaches at endpoint. Streams and datagrams to one address reach one server, as in DNS.
 func (r *Resolver) ResolveEndpoint(script *event.Script, endpoint Endpoint) *Channel {
 	channel := Channel{Name: endpoint.Address.String()}
 	identity := GetLocalHost(script, endpoint) + " " + channel.Name
-	if endpoint.IsDatagram {
-		identity += " datagram"
-	}
 	if endpoint.Scope != "" && r.hasSeveralHosts {
 		channel.Name += "@" + script.Host
 	}

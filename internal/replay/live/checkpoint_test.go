@@ -73,6 +73,8 @@ var checkpointCases = []checkpointCase{
 		refusal: "changed large objects"},
 	{name: "a trigger that cannot be disabled", protocolName: sqltest.PostgreSQL, refusal: "enabled ALWAYS or REPLICA", setup: []string{
 		"CREATE TRIGGER hook BEFORE UPDATE ON ports FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger(); ALTER TABLE ports ENABLE ALWAYS TRIGGER hook"}},
+	{name: "an event trigger", protocolName: sqltest.PostgreSQL, cleanup: []string{"DROP EVENT TRIGGER audit"}, setup: []string{`CREATE FUNCTION hook() RETURNS event_trigger LANGUAGE plpgsql
+		AS $$ BEGIN RAISE 'fired'; END $$; CREATE EVENT TRIGGER audit ON ddl_command_end WHEN TAG IN ('CREATE TABLE AS') EXECUTE FUNCTION hook()`}},
 	{name: "a foreign partition", protocolName: sqltest.PostgreSQL, refusal: "foreign tables", setup: []string{`CREATE FOREIGN DATA WRAPPER wrapper; CREATE SERVER remote FOREIGN DATA WRAPPER wrapper;
 		CREATE TABLE extra (id int) PARTITION BY LIST (id); CREATE FOREIGN TABLE part PARTITION OF extra DEFAULT SERVER remote`}},
 	{name: "no superuser", protocolName: sqltest.PostgreSQL, setup: []string{"CREATE ROLE ordinary"}, checkpointSetup: "SET SESSION AUTHORIZATION ordinary", refusal: "not a superuser"},

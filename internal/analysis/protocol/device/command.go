@@ -91,6 +91,9 @@ func (i *interpreter) executeCommand(typed *command) result {
 			executed.operations[index].IsUncertain = executed.operations[index].Kind.IsMutation()
 		}
 	}
+	if len(executed.operations) == 0 && !executed.isUnknown && typed.isComplete && strings.TrimSpace(getNoisePattern().ReplaceAllString(typed.output, "")) != "" {
+		executed.operations = append(executed.operations, protocol.NewStateRead())
+	}
 	return executed
 }
 
@@ -99,14 +102,16 @@ var (
 	// getRefusalPattern matches the whole output of a command that the device did not start. One that runs a file also prints other lines.
 	getRefusalPattern = compileLazily(`(?i)\A[\s^]*(?:% ?(?:invalid (?:input|command)|incomplete|ambiguous|unrecognized|unknown command|authorization|permission|access denied)|` +
 		`syntax error|unknown command|command authorization failed|error: permission denied).*\s*(?:\[edit.*\]\s*)?\z`)
-	getErrorPattern = compileLazily(`(?im)^(?:% ?(?:error|invalid|bad|authorization|permission|access denied|failed|cannot|can't|unable|not |.*overlaps with|.*already|.*locked)|` +
+	// getNoticePattern matches a log message, a warning and the notice that follows the removal of a subinterface. None rejects a command.
+	getNoticePattern = compileLazily(`(?im)^%(?:\w+(?:-\w+)?-\d-\w+ ?:| ?warning| not all config may be removed).*`)
+	getErrorPattern  = compileLazily(`(?im)^(?:% ?(?:error|invalid|bad|authorization|permission|access denied|failed|cannot|can't|unable|not |.*overlaps with|.*already|.*locked)|` +
 		`command (?:rejected|authorization failed)|error:|invalid value|configuration mode .*locked)`)
 )
 
 // findRejection reads the start of an output, since the rest of a long one may quote any text.
 func findRejection(output string) protocol.Rejection {
 	const maxErrorOffset = 512
-	start := output[:min(len(output), maxErrorOffset)]
+	start := getNoticePattern().ReplaceAllString(output[:min(len(output), maxErrorOffset)], "")
 	if strings.TrimSpace(start) == "" || !getSyntaxErrorPattern().MatchString(start) && !getErrorPattern().MatchString(start) {
 		return protocol.RejectionNone
 	}

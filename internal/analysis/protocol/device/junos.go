@@ -151,7 +151,13 @@ func (d *junosDialect) showCandidate(output string, path, filter []string) resul
 	return shown
 }
 
-func (d *junosDialect) commitCandidate(typed *command, options []string) result {
+func (d *junosDialect) commitCandidate(typed *command, words []string) result {
+	var options []string
+	for index := 0; index < len(words); index++ {
+		if options = append(options, findKeyword(words[index], "check at and-quit confirmed comment")); options[len(options)-1] == "comment" {
+			index++
+		}
+	}
 	if slices.Contains(options, "check") {
 		return d.showCandidate("", nil, nil)
 	}

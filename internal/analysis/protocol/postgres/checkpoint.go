@@ -48,10 +48,11 @@ DECLARE query text := 'SELECT sum(hashtextextended(ROW(t.*)::text, 0)) FROM ONLY
 END $reprise$;`
 
 // createCheckpoint notes the other sessions, then copies each table to a temporary one, and stores the statements
-// that put the rows and the sequences back. After ALTER SEQUENCE, a rollback also undoes setval.
-const createCheckpoint = `SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET lock_timeout = '10s'; SET extra_float_digits = 3;` + createFunctions + `
+// that put the rows and the sequences back. After ALTER SEQUENCE, a rollback also undoes setval. The role "replica" disables event triggers.
+const createCheckpoint = `SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET lock_timeout = '10s'; SET extra_float_digits = 3; SET statement_timeout = 0;
+DO $reprise$ BEGIN IF current_setting('is_superuser') = 'off' THEN RAISE 'the user is not a superuser'; END IF; END $reprise$;
+SET LOCAL session_replication_role = replica;` + createFunctions + `
 DO $reprise$ DECLARE relation record; script text; position record; session_count bigint; sessions text[]; BEGIN
-	IF current_setting('is_superuser') = 'off' THEN RAISE 'the user is not a superuser'; END IF;
 	session_count := ` + totalSessionCount + `;
 	sessions := ` + otherSessions + `;
 	IF (SELECT sum(pg_table_size(c.oid)) FROM ` + userRelations + ` WHERE c.relkind = 'r') > 256 * 2 ^ 20 THEN RAISE 'the tables exceed 256 MiB'; END IF;

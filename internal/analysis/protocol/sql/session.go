@@ -88,6 +88,9 @@ func (s *Session) FinishRequest(hasError bool) {
 	}) {
 		request.Outcome = protocol.OutcomeFailed
 	}
+	if request.Outcome == protocol.OutcomeFailed && !s.hasStatement && len(request.Operations) == 0 { // such as a refused login
+		request.Operations = append(request.Operations, protocol.NewStateRead())
+	}
 }
 
 // Reset does what the end of the session does.
@@ -152,7 +155,7 @@ func (s *Session) Execute(e *Execution) {
 		s.applyUnknownStatement(e)
 	} else if len(e.Tables)+len(e.Calls) == 0 && (e.Kind == syntax.KindData || e.Kind == syntax.KindNoEffect && e.ShownSetting != "") {
 		// It may show a setting, a privilege or the catalog.
-		s.addOperation(protocol.Operation{Kind: protocol.KindRead, Namespace: []byte("server"), Key: []byte("state"), IsIndirect: true})
+		s.addOperation(protocol.NewStateRead())
 	}
 	s.applyTables(e)
 	for _, call := range e.Calls {
