@@ -68,7 +68,7 @@ func newClusterIssueCommand() *cobra.Command {
 home: install it as /etc/reprise, or point REPRISE_HOME at it. The roles are:
 
     store    the store NAME of the configuration
-    agent    a host that records; may append and never read
+    agent    a host that records; may append, and never read a recording
     reader   a user; may read, seal, mark and pin
     admin    a user who may also unpin, remove and revoke
     worker   a replay worker`,

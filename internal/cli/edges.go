@@ -40,7 +40,8 @@ func newEdgesCommand() *cobra.Command {
 
 A recorded edge means that FROM was entered before TO returned. An inferred edge names
 the accesses that sent two requests to a hidden component, and means that FROM took
-effect first. A rejected edge would have closed a cycle, and replay does not enforce it.`,
+effect first. A rejected edge would have closed a cycle or marks a stale read, and replay
+need not follow it.`,
 		Example: "  reprise edges nightly --inferred --key vlans\n  reprise edges nightly --rejected --json",
 		GroupID: groupInspect,
 		Args:    cobra.ExactArgs(1),

@@ -26,7 +26,8 @@ func newExportCommand() *cobra.Command {
 		Use:   "export RUN -o FILE",
 		Short: "Write a recording and its code to one self-contained file",
 		Long: `Export writes a file that 'reprise import' accepts, and that any command accepts as RUN
-without a cluster. Its bytes depend only on the recording, whichever store supplies them.
+without a cluster, except 'replay --workers'. Its bytes depend only on the recording,
+whichever store supplies them.
 
 Nothing in the file is masked: it holds every password and key that its scripts handled.
 Export lists those that it recognizes. With -p the file has only the selected scripts, and
