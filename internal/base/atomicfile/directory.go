@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 )
 
 // OpenInDirectory returns the result of open, which needs a private directory that may be deleted at any time, such as a cache.
@@ -19,4 +20,18 @@ func OpenInDirectory(directory string, open func() (*os.File, error)) (file *os.
 		}
 	}
 	return file, err
+}
+
+// MakeTraversableDirectory is os.MkdirAll with mode 0755 whatever the umask is.
+func MakeTraversableDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := MakeTraversableDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o755); err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o755)
 }

@@ -159,6 +159,11 @@ func (a *Agent) takeOver() error {
 		a.options.RingDirectory:  0o711, // a script can open its own ring, and list none
 		a.options.SpoolDirectory: 0o700,
 	}
+	for path, mode := range modes {
+		if err := checkDedicated(path, mode); err != nil {
+			return err
+		}
+	}
 	for index, path := range admission.ListRefusalDirectories(a.options.SpoolDirectory, a.options.SocketPath) {
 		a.refusalDirectories[index].path, modes[path] = path, admission.RefusalDirectoryMode
 	}

@@ -7,11 +7,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
+	"reprise/internal/base/atomicfile"
 	"reprise/internal/base/retry"
+	"reprise/internal/capture/sites"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,7 +22,7 @@ import (
 // lockDirectory creates a directory that belongs to the agent, sets its mode, and holds an
 // exclusive lock on it until unlockDirectory.
 func lockDirectory(path string, mode fs.FileMode) (*os.File, error) {
-	if err := makeTraversableDirectory(filepath.Dir(path)); err != nil {
+	if err := atomicfile.MakeTraversableDirectory(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
@@ -50,18 +53,25 @@ func syncAncestors(path string) error {
 	return nil
 }
 
-// makeTraversableDirectory is os.MkdirAll with mode 0755 whatever the umask is.
-func makeTraversableDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
+// ownFilePatterns match the files of the ring directory and the spool. Temporary ones start with a dot.
+var ownFilePatterns = []string{"*" + ringSuffix, "*" + registrationSuffix, sites.TablePattern, "*" + segmentsSuffix, "*" + blobSuffix, "*" + damagedSuffix, ".*", "lost+found"}
+
+// checkDedicated fails if changing the mode of the directory at path to mode could deny other programs access.
+func checkDedicated(path string, mode fs.FileMode) error {
+	if info, err := os.Stat(path); err != nil || info.Mode().Perm() == mode {
+		return nil //nolint:nilerr // lockDirectory creates it or reports the error
 	}
-	if err := makeTraversableDirectory(filepath.Dir(path)); err != nil {
-		return err
+	entries, _ := os.ReadDir(path) // likewise
+	isForeign := func(entry fs.DirEntry) bool {
+		return !slices.ContainsFunc(ownFilePatterns, func(pattern string) bool {
+			isMatch, _ := filepath.Match(pattern, entry.Name()) // the patterns are valid
+			return isMatch
+		})
 	}
-	if err := os.MkdirAll(path, 0o755); err != nil {
-		return err
+	if slices.Contains([]string{"/dev/shm", "/tmp", "/var/tmp"}, filepath.Clean(path)) || slices.ContainsFunc(entries, isForeign) {
+		return fmt.Errorf("other programs use %s, and the agent needs a directory of its own: configure %s", path, filepath.Join(path, "reprise"))
 	}
-	return os.Chmod(path, 0o755)
+	return nil
 }
 
 func claimDirectory(directory *os.File, mode fs.FileMode) error {

@@ -113,7 +113,7 @@ func loadOrCopyConfig(source *config.Config, directory string) (*config.Config, 
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(home, 0o755); err != nil {
+	if err := atomicfile.MakeTraversableDirectory(home); err != nil {
 		return nil, err
 	}
 	if err := atomicfile.WriteFile(filepath.Join(home, config.FileName), content, 0o644); err != nil {
@@ -123,7 +123,7 @@ func loadOrCopyConfig(source *config.Config, directory string) (*config.Config, 
 }
 
 func issueIdentity(authority *pki.Authority, name string, role pki.Role, path string) (*pki.Identity, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	if err := atomicfile.MakeTraversableDirectory(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	return authority.Issue(name, role, path)

@@ -82,6 +82,7 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 		{localText + "[recording]\npercentage = 101", ":4: recording.percentage: expected a number from 0 to 100"},
 		{localText + "[recording]\nenabled = 'no'", ":4: recording.enabled: expected true or false"},
 		{localText + "[recording]\ninclude = ['user=x']", `:4: recording.include: invalid selector "user=x"`},
+		{localText + "[recording]\nexclude = ['/opt/rotate.sh']", `:4: recording.exclude: invalid selector "/opt/rotate.sh"`},
 		{localText + "[replay]\nlive_allowlist = [\n'::1',\n'10.0.0.0/33']", ":6: replay.live_allowlist: expected HOST"},
 		{localText + fleetText, ":3: groups: a file with a [local] table"},
 		{strings.Replace(fleetText, ":2", ":1", 1), ":5: groups.stores.address: duplicate address"},

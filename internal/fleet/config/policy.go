@@ -68,6 +68,9 @@ func (s *Selector) UnmarshalText(text []byte) error {
 	if _, err := path.Match(s.glob, ""); err != nil || s.glob == "" {
 		return fmt.Errorf("invalid selector %q: the glob is empty or malformed", text)
 	}
+	if literal, _, _ := strings.Cut(s.glob, "["); s.field == "name" && strings.Contains(literal, "/") {
+		return fmt.Errorf("invalid selector %q: a script's name contains no '/'; use command=GLOB for a path", text)
+	}
 	return nil
 }
 

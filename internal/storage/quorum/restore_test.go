@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,9 +22,10 @@ import (
 // restoreFixture is a cluster whose first group can change its epoch, its disks and its release.
 type restoreFixture struct {
 	*storetest.Cluster
-	t           *testing.T
-	client      *quorum.Client
-	epochLength time.Duration
+	t            *testing.T
+	client       *quorum.Client
+	epochLength  time.Duration
+	archiveCount int
 	// isFirstRelease makes the first store and its peers see each other's status as that of release 0.1.0.
 	isFirstRelease atomic.Bool
 	// hasStaleGroups makes the third store start with only its own group.
@@ -42,6 +44,7 @@ func newRestoreFixture(t *testing.T, groupCount int) *restoreFixture {
 			}
 			return firstReleaseConnection{dialer(endpoint), f, index == 0}
 		}
+		options.ArchiveCount = f.archiveCount
 		if f.hasStaleGroups && index == 2 {
 			options.Groups = options.Groups[:1]
 		}
@@ -107,6 +110,20 @@ func (f *restoreFixture) removeAndForget(name string) {
 	f.WaitUntilReplicated()
 }
 
+// advanceEpoch backdates the present epoch, so that each store enters the next one at its next checkpoint or stop.
+func (f *restoreFixture) advanceEpoch() {
+	expected := f.GetStatus(0).Epoch + 1
+	f.stopGroup()
+	for index := range quorum.GroupSize {
+		paths, _ := filepath.Glob(filepath.Join(f.GetDirectory(index), "epochs", "*"))
+		requireSuccess(f.t, os.Chtimes(slices.Max(paths), time.Time{}, time.Now().Add(-time.Hour)))
+	}
+	f.restartGroup(time.Hour)
+	if f.restartGroup(time.Hour); f.GetStatus(0).Epoch != expected {
+		f.t.Fatalf("the epoch is %d, expected %d", f.GetStatus(0).Epoch, expected)
+	}
+}
+
 // copyDirectory keeps the files of destination that source lacks.
 func (f *restoreFixture) copyDirectory(source, destination string) {
 	if output, err := exec.CommandContext(f.t.Context(), "cp", "-a", source+"/.", destination).CombinedOutput(); err != nil {
@@ -134,19 +151,57 @@ func (f *restoreFixture) restoreBackups(backups []string) {
 
 func TestLaterBackupsOnTwoStoresDoNotEmptyTheThird(t *testing.T) {
 	t.Parallel()
+	checkSecondRestore(newRestoreFixture(t, 1), (*restoreFixture).restoreBackups)
+}
+
+func TestLaterBackupsThatAreExtractedInPlaceLoseNothing(t *testing.T) {
+	t.Parallel()
 	f := newRestoreFixture(t, 1)
+	f.archiveCount = 1
+	checkSecondRestore(f, (*restoreFixture).extractInPlace)
+}
+
+func TestRecentBackupThatIsExtractedInPlaceLeavesNoRemovedBytes(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	f.archiveCount = 1
+	f.restartGroup(time.Hour)
+	requireSuccess(t, f.client.PutRecord(t.Context(), "removed", "record", []byte("confidential")))
+	f.saveRun("kept")
+	backups := f.createBackups()
+	isErased := func() bool {
+		return exec.CommandContext(t.Context(), "grep", "-rq", "confidential", f.GetDirectory(0)).Run() != nil
+	}
+	requireSuccess(t, f.client.Remove(t.Context(), "removed"))
+	f.WaitUntilReplicated()
+	f.restartGroup(time.Hour)
+	f.WaitUntil("the run is erased", isErased)
+	f.extractInPlace(backups[:1])
+	f.StartStore(0)
+	f.WaitUntil("the run is erased again", isErased)
+	requireRunNames(t, f.Cluster, f.client, "kept")
+}
+
+func (f *restoreFixture) extractInPlace(backups []string) {
+	for index, backup := range backups {
+		f.StopStore(index)
+		f.copyDirectory(backup, f.GetDirectory(index))
+	}
+}
+
+func checkSecondRestore(f *restoreFixture, restore func(*restoreFixture, []string)) {
 	f.saveRun("first")
 	older := f.createBackups()
-	f.saveRun("removed")
-	f.removeAndForget("removed")
+	f.advanceEpoch()
+	f.advanceEpoch()
 	f.saveRun("second")
 	newer := f.createBackups()
 	f.restoreBackups(older)
 	f.restartGroup(time.Hour)
 	f.saveRun("third")
-	f.restoreBackups(newer[:2])
+	restore(f, newer[:2])
 	f.restartGroup(time.Hour)
-	requireRunNames(t, f.Cluster, f.client, "first", "second", "third")
+	requireRunNames(f.t, f.Cluster, f.client, "first", "second", "third")
 }
 
 func TestBackupThatIsExtractedInPlaceRevivesNothing(t *testing.T) {

@@ -177,7 +177,7 @@ func (e *engine) runCompaction() {
 // loadArchive opens the index, or rebuilds it if it is damaged. The open objects are loaded afterwards.
 func (e *engine) loadArchive(isDamaged bool) (err error) {
 	if isDamaged {
-		err = fmt.Errorf("%w, as the previous incarnation found", lsm.ErrDamaged)
+		err = fmt.Errorf("%w, as the previous incarnation found or a restore implies", lsm.ErrDamaged)
 	} else {
 		err = e.openIndex()
 	}

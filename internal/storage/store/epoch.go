@@ -63,13 +63,6 @@ func (e *engine) loadEpoch() error {
 	if err != nil && !disk.IsFull(err) { // a full disk may lack the directory
 		return err
 	}
-	recordedNames, err := e.loadLineage()
-	if err == nil {
-		names, err = e.revertToRestoredEpoch(names, recordedNames)
-	}
-	if err != nil {
-		return err
-	}
 	hasObjects := e.objectCount > 0
 	if err := e.loadHistories(len(names) == 0 && hasObjects); err != nil {
 		return err
@@ -94,38 +87,6 @@ func (e *engine) loadEpoch() error {
 		state.isAdmitted.Store(true)
 		return e.saveEpoch(0, nil)
 	}
-}
-
-// revertToRestoredEpoch detects a backup that was extracted into the data directory. The disk then has objects of
-// that backup's epoch, so it deletes the files of later ones. It returns the remaining names.
-func (e *engine) revertToRestoredEpoch(names, recordedNames []string) ([]string, error) {
-	count := e.countRestoredEpochs(names, recordedNames)
-	if count < len(names) {
-		e.logger.Warn("a backup was restored into the data directory; returning to its epoch")
-	}
-	for _, name := range names[count:] {
-		if err := errors.Join(e.disk.Remove(epochDirectory+"/"+name), e.syncPath(epochDirectory)); err != nil {
-			return nil, err
-		}
-	}
-	return names[:count], nil
-}
-
-// countRestoredEpochs returns how many of names reach up to the epoch of such a backup, or len(names) if there is none.
-// A backup has added an earlier file than the last of recordedNames. One of release 0.1.0 has no epoch, and has replaced the lock file.
-func (e *engine) countRestoredEpochs(names, recordedNames []string) int {
-	if len(recordedNames) == 0 {
-		return len(names)
-	}
-	for index := slices.Index(names, slices.Max(recordedNames)) - 1; index >= 0; index-- {
-		if !slices.Contains(recordedNames, names[index]) {
-			return index + 1
-		}
-	}
-	if directory, isReal := e.disk.(*disk.Directory); isReal && directory.HasEmptyLockFile() {
-		return 0
-	}
-	return len(names)
 }
 
 // writeDurableFile creates a file in an existing subdirectory.

@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +34,8 @@ type lineageFile struct {
 	Entries []storerpc.LineageEntry `json:"entries"`
 	// EpochNames are the files that epochDirectory had.
 	EpochNames []string `json:"epoch_names"`
+	// ReplacedNames are the files that lineageDirectory had, and that a crash may leave there.
+	ReplacedNames []string `json:"replaced_names"`
 }
 
 type lineageState struct {
@@ -65,10 +68,11 @@ func mergeLineages(first, second []storerpc.LineageEntry) []storerpc.LineageEntr
 	return kept
 }
 
-// loadLineage merges the intact files. It returns the EpochNames of the one with the highest epoch.
-func (e *engine) loadLineage() (epochNames []string, err error) {
+// loadLineage merges the intact files. It returns those that no other has replaced.
+func (e *engine) loadLineage() ([]lineageFile, error) {
 	names, err := e.disk.ListDirectory(lineageDirectory)
-	state := &e.lineage
+	state, files := &e.lineage, map[string]lineageFile{}
+	var replacedNames []string
 	for _, name := range names {
 		content, _ := disk.ReadFile(e.disk, lineageDirectory+"/"+name) // the checksum detects a failure
 		var file lineageFile
@@ -76,15 +80,16 @@ func (e *engine) loadLineage() (epochNames []string, err error) {
 			continue
 		}
 		state.entries = mergeLineages(state.entries, file.Entries)
-		if len(epochNames) == 0 || len(file.EpochNames) > 0 && slices.Max(file.EpochNames) > slices.Max(epochNames) {
-			epochNames = file.EpochNames
-		}
+		files[name], replacedNames = file, append(replacedNames, file.ReplacedNames...)
+	}
+	for _, name := range replacedNames {
+		delete(files, name)
 	}
 	state.own = storerpc.LineageEntry{StoreName: e.options.Name, Incarnation: e.view.Load().Own, StartTime: time.Now().UnixNano()}
 	if len(state.entries) > 0 { // the clock may be behind
 		state.own.StartTime = max(state.own.StartTime, state.entries[0].StartTime+1)
 	}
-	return epochNames, ignoreFull(err)
+	return slices.Collect(maps.Values(files)), ignoreFull(err)
 }
 
 // saveLineage makes the lineage durable, with this incarnation's latest change, unless nothing has changed or the disk is full.
@@ -98,7 +103,7 @@ func (e *engine) saveLineage() error {
 		return ignoreFull(err)
 	}
 	previousNames, err := e.disk.ListDirectory(lineageDirectory)
-	if err == nil {
+	if file.ReplacedNames = previousNames; err == nil {
 		err = e.writeLineageFile(file)
 	}
 	if err != nil {

@@ -190,7 +190,8 @@ func (s *Store) recoverEngine() {
 			s.logger.Error("cannot empty the data directory", "error", err)
 		}
 	}
-	if e.recoveryErr = errors.Join(e.recoverState(errors.Is(s.engine.Load().getIndexError(), lsm.ErrDamaged)), e.loadEpoch()); e.recoveryErr != nil {
+	isOverlaid, lineageErr := e.recoverLineage()
+	if e.recoveryErr = errors.Join(lineageErr, e.recoverState(isOverlaid || errors.Is(s.engine.Load().getIndexError(), lsm.ErrDamaged)), e.loadEpoch()); e.recoveryErr != nil {
 		e.fail(e.recoveryErr)
 	} else if err := e.saveLineage(); err != nil {
 		s.logger.Warn("cannot save the lineage; the next checkpoint retries", "error", err)

@@ -1,0 +1,59 @@
+package store
+
+// A backup that is extracted into a data directory overwrites some files and leaves the others. The disk then has removed objects of the
+// backup's epoch, may lack some that it had, and has an index that describes only one of the two.
+
+import (
+	"errors"
+	"slices"
+
+	"reprise/internal/storage/disk"
+	"reprise/internal/storage/storerpc"
+)
+
+// recoverLineage precedes the recovery of the objects. It reports whether a backup was extracted into the directory.
+// If so, the disk returns to the backup's epoch, its lineage keeps only what both had, and the caller has to rebuild the index.
+func (e *engine) recoverLineage() (isOverlaid bool, err error) {
+	files, err := e.loadLineage()
+	if err != nil || len(files) == 0 {
+		return false, err
+	}
+	names, err := e.disk.ListDirectory(epochDirectory)
+	count := len(names)
+	for _, file := range files {
+		count = min(count, e.countRestoredEpochs(names, file.EpochNames))
+	}
+	if err != nil || len(files) == 1 && count == len(names) {
+		return false, ignoreFull(err)
+	}
+	e.logger.Warn("a backup was restored into the data directory; returning to its epoch")
+	if len(files) == 1 { // the backup is of an earlier release
+		e.lineage.entries = nil
+	}
+	for _, file := range files {
+		e.lineage.entries = slices.DeleteFunc(e.lineage.entries, func(entry storerpc.LineageEntry) bool { return !slices.Contains(file.Entries, entry) })
+	}
+	for _, name := range names[count:] {
+		if err := errors.Join(e.disk.Remove(epochDirectory+"/"+name), e.syncPath(epochDirectory)); err != nil {
+			return true, err
+		}
+	}
+	return true, nil
+}
+
+// countRestoredEpochs returns how many of names reach up to the epoch of such a backup, or len(names) if there is none.
+// A backup has added an earlier file than the last of recordedNames. One of release 0.1.0 has no epoch, and has replaced the lock file.
+func (e *engine) countRestoredEpochs(names, recordedNames []string) int {
+	if len(recordedNames) == 0 {
+		return len(names)
+	}
+	for index := slices.Index(names, slices.Max(recordedNames)) - 1; index >= 0; index-- {
+		if !slices.Contains(recordedNames, names[index]) {
+			return index + 1
+		}
+	}
+	if directory, isReal := e.disk.(*disk.Directory); isReal && directory.HasEmptyLockFile() {
+		return 0
+	}
+	return len(names)
+}
