@@ -18,7 +18,7 @@ func sumObjectFileSizes(t *testing.T, directory string) (total int64) {
 		if err != nil || entry.Name() == "journal" || entry.Name() == "lineage" {
 			return fs.SkipDir
 		}
-		if info, err := entry.Info(); err == nil && !entry.IsDir() {
+		if info, err := entry.Info(); err == nil && !entry.IsDir() && entry.Name() != "store.lock" {
 			total += info.Size()
 		}
 		return nil
