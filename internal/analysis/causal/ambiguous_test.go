@@ -139,3 +139,11 @@ func TestKilledWriterDoesNotShiftTheOffsets(t *testing.T) {
 	s.nameAccess("read", parent.ReadPayload(3, "kept"))
 	s.requireEdges(t, forkEdge, "second-fork -> write fork_start recorded", "write -> read send_receive likely")
 }
+
+func TestCloseAfterGapPrecedesALaterEndOfStream(t *testing.T) {
+	s := newScenario()
+	client, server := connectScripts(s)
+	s.nameAccess("close", client.AddGap(event.GapOverflow, 1).CloseDescriptor(3))
+	s.nameAccess("eof", server.SetTime(time.Second).ReceivePayload(4, ""))
+	s.requireEdges(t, connectEdge, "close -> eof close_eof recorded")
+}

@@ -28,6 +28,8 @@ type streamSide struct {
 	// processCount is the number of processes that transferred bytes.
 	processCount int
 	hasGap       bool
+	// mayBeStale says that a process went on after a gap, in which it may have closed the descriptor and reused its number.
+	mayBeStale bool
 }
 
 // loadEvents returns the selected transfers of one side by time.
@@ -77,8 +79,10 @@ func (b *builder) loadStreamSide(users side, isSender bool) streamSide {
 	loaded, isShutDown, processes := streamSide{transfers: events[:0]}, false, []uint32(nil)
 	var gapTimes map[uint32]int64 // by process
 	for _, current := range events {
-		switch gapTime, hasGap := gapTimes[current.process]; {
-		case hasGap && current.time > gapTime: // the descriptor may have been closed in the gap, and reused
+		if gapTime, hasGap := gapTimes[current.process]; hasGap && current.time > gapTime {
+			loaded.mayBeStale = true
+		}
+		switch {
 		case current.kind == transferGap:
 			if !loaded.hasGap {
 				loaded.hasGap, gapTimes = true, map[uint32]int64{}
@@ -132,7 +136,7 @@ func (b *builder) matchStream(w *worker, senders, receivers side, template infer
 		}
 		if receive.kind == transferReceive && receive.size == 0 && ready.access != 0 { // a final poll
 			if len(sends) == 0 {
-				b.matchFinalPoll(w, sent.closings, ready, closing, receivers.isAbortedBefore(ready.time))
+				b.matchFinalPoll(w, sent.closings, ready, closing, receivers.isAbortedBefore(ready.time) || sent.mayBeStale)
 			}
 			if receivers.isAbortedBefore(ready.time) {
 				continue
@@ -140,7 +144,7 @@ func (b *builder) matchStream(w *worker, senders, receivers side, template infer
 		}
 		if receive.kind == transferEOF {
 			for _, origin := range sent.closings {
-				isAborted := receivers.isAbortedBefore(receive.time)
+				isAborted := receivers.isAbortedBefore(receive.time) || sent.mayBeStale || received.mayBeStale
 				b.addEdgeIfEarlier(w, origin, receive.accessTime, closing, isAborted)
 				b.addEdgeIfEarlier(w, origin, ready, closing, isAborted)
 			}
