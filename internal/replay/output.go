@@ -2,6 +2,7 @@ package replay
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,8 @@ type outputMerger struct {
 	mutex   sync.Mutex      // also guards each scriptOutput
 	waiting []*scriptOutput // those with pending chunks
 	err     error
+
+	arrivalCount uint64
 }
 
 // scriptOutput merges what the processes of one script write to its standard streams.
@@ -47,6 +50,8 @@ type outputChunk struct {
 type pendingChunk struct {
 	outputChunk
 	commonTime int64
+	// arrival numbers the chunks of all scripts. rank is the lowest arrival of this chunk and the later ones of its script.
+	arrival, rank uint64
 }
 
 func (o *scriptOutput) addProcess(added *process, startTime int64) {
@@ -71,7 +76,12 @@ func (o *scriptOutput) addChunk(chunk outputChunk) error {
 	defer o.mutex.Unlock()
 	index, _ := slices.BinarySearchFunc(o.pending, chunk.time+1, func(other pendingChunk, time int64) int { return cmp.Compare(other.time, time) })
 	commonTime, _ := o.clock.ConvertTime(chunk.time)
-	o.setPending(slices.Insert(o.pending, index, pendingChunk{chunk, commonTime}))
+	o.arrivalCount++
+	added := pendingChunk{chunk, commonTime, o.arrivalCount, o.arrivalCount}
+	if index < len(o.pending) {
+		added.rank = o.pending[index].rank
+	}
+	o.setPending(slices.Insert(o.pending, index, added))
 	return o.err
 }
 
@@ -83,15 +93,30 @@ func (o *scriptOutput) flush() error {
 	for len(o.waiting) > 0 && o.err == nil {
 		earliest := o
 		if o.options.ForwardOutput == nil { // otherwise the receiver orders the scripts
-			earliest = slices.MinFunc(o.waiting, func(first, second *scriptOutput) int {
-				return cmp.Compare(first.pending[0].commonTime, second.pending[0].commonTime)
-			})
+			earliest = o.selectEarliest()
 		}
 		if !earliest.writeNext() {
 			break
 		}
 	}
 	return o.err
+}
+
+// selectEarliest follows the order of arrival, which the gates decide. A chunk that has overtaken one of its own script
+// takes over the turn of that one, and only then do the clocks say which other chunks still precede it.
+func (m *outputMerger) selectEarliest() (earliest *scriptOutput) {
+	for limit := (&pendingChunk{arrival: math.MaxUint64, commonTime: math.MaxInt64}); ; limit = &earliest.pending[0] {
+		var found *scriptOutput
+		for _, script := range m.waiting {
+			if first := &script.pending[0]; first.arrival < limit.arrival && first.commonTime <= limit.commonTime && (found == nil || first.rank < found.pending[0].rank) {
+				found = script
+			}
+		}
+		if found == nil {
+			return earliest
+		}
+		earliest = found
+	}
 }
 
 // writeNext writes the first pending chunk, unless a process of the script can still precede it.

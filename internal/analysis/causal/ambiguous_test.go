@@ -1,6 +1,7 @@
 package causal_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"testing"
@@ -146,4 +147,24 @@ func TestCloseAfterGapPrecedesALaterEndOfStream(t *testing.T) {
 	s.nameAccess("close", client.AddGap(event.GapOverflow, 1).CloseDescriptor(3))
 	s.nameAccess("eof", server.SetTime(time.Second).ReceivePayload(4, ""))
 	s.requireEdges(t, connectEdge, "close -> eof close_eof recorded")
+}
+
+func TestUnicastOnABroadcastSocketReachesNoOtherHost(t *testing.T) {
+	s := newScenario()
+	sender := s.AddScript("sender", "10.0.0.1").BindDatagramSocket(3, "0.0.0.0:5000").AddInput(unix.SYS_SETSOCKOPT, 0, nil, 3, unix.SOL_SOCKET, unix.SO_BROADCAST)
+	s.nameAccess("send", sender.SendDatagram(3, "10.0.0.11:6000", "reload").SendDatagram(3, "10.0.0.2:6000", "reload"))
+	s.nameAccess("read", s.AddScript("receiver", "10.0.0.2").BindDatagramSocket(3, "0.0.0.0:6000").ReceiveDatagram(3, "10.0.0.1:5000", "reload"))
+	s.requireEdges(t, "send -> read send_receive recorded")
+}
+
+func TestFIFOThatAnUnrecordedProcessHoldsKeepsItsBytes(t *testing.T) {
+	s := newScenario()
+	status, _ := binary.Append(nil, binary.LittleEndian, &unix.Stat_t{Ino: 7, Mode: unix.S_IFIFO})
+	openFIFO := func(name string, flags int) *eventtest.Process {
+		return s.AddScript(name, "10.0.0.1").EnterAccess(unix.SYS_OPEN, eventtest.NewBuffers(event.RolePath, "/run/jobs"), 1, flags).ExitAccess(3, eventtest.NewBuffers(event.RoleFileStatus, status))
+	}
+	openFIFO("first", unix.O_WRONLY).WritePayload(3, "job-1").ExitProcess(0)
+	openFIFO("second", unix.O_RDONLY).ReadPayload(3, "job-1").ExitProcess(0)
+	openFIFO("third", unix.O_WRONLY).WritePayload(3, "job-2").ExitProcess(0)
+	s.requireEdges(t, "first:3 -> second:3 send_receive likely")
 }

@@ -85,6 +85,7 @@ func TestPlanOfASubsetNeedsNoTableForEachPass(t *testing.T) {
 
 func TestUnusedInheritedConnectionsTakeLittleMemory(t *testing.T) {
 	const connectionCount, childCount, maxPairSize = 500, 2000, 32
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4)) // each worker has buffers of a fixed size
 	s := newScenario()
 	parent, server := connectScripts(s)
 	for number := range connectionCount {

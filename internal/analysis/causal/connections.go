@@ -7,6 +7,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"sort"
 
 	"golang.org/x/sys/unix"
 
@@ -173,7 +174,7 @@ func (b *builder) pairLocalSides(sides map[descriptor.ID]side) []connection {
 // splitAtDiscards divides the users of a FIFO wherever all had closed it with bytes unread, which the kernel then drops.
 // It does not if later reads need those bytes: an unrecorded process had the FIFO open.
 func (b *builder) splitAtDiscards(users side) (parts []side) {
-	openTimes, balances, laterBalance := map[descriptor.ID]int64{}, map[*endpoint]int64{}, int64(0)
+	openTimes := map[descriptor.ID]int64{}
 	for _, user := range users {
 		if id := user.description.ID; id.Access != 0 {
 			openTimes[id] = min(cmp.Or(openTimes[id], math.MaxInt64), user.firstUseTime)
@@ -182,26 +183,35 @@ func (b *builder) splitAtDiscards(users side) (parts []side) {
 	if len(openTimes) == 0 {
 		return []side{users}
 	}
-	for _, user := range users {
-		for made := range user.transfers.All(b.scanStore) {
-			if made.kind == transferSend {
-				balances[user] += int64(made.size)
-			} else {
-				balances[user] -= int64(made.size)
-			}
+	events := b.loadEvents(users, func(kind transferKind) bool { return kind <= transferReceive })
+	slices.SortStableFunc(events, func(first, second streamEvent) int { return cmp.Compare(first.time, second.time) })
+	// unreadSizes has the bytes that are unread before each event, and leastSizes the least of those from there on.
+	unreadSizes := make([]int64, len(events)+1)
+	for index, made := range events {
+		if unreadSizes[index+1] = unreadSizes[index] + int64(made.size); made.kind == transferReceive {
+			unreadSizes[index+1] = unreadSizes[index] - int64(made.size)
 		}
-		laterBalance += balances[user]
+	}
+	leastSizes := slices.Clone(unreadSizes)
+	for index := range slices.Backward(events) {
+		leastSizes[index] = min(leastSizes[index], leastSizes[index+1])
 	}
 	slices.SortStableFunc(users, func(first, second *endpoint) int {
 		return cmp.Compare(openTimes[first.description.ID], openTimes[second.description.ID])
 	})
-	var balance, closeTime int64
-	start := 0
+	var discardedSize, closeTime int64
+	start, hasReader := 0, false
 	for index, user := range users {
-		if openTimes[user.description.ID] > closeTime && balance > 0 && laterBalance >= 0 {
-			parts, start, balance = append(parts, users[start:index]), index, 0
+		if openTime := openTimes[user.description.ID]; index > 0 && openTime > closeTime {
+			if !hasReader { // the writers could open it only because an unrecorded process had
+				return []side{users}
+			}
+			next := sort.Search(len(events), func(position int) bool { return events[position].time >= openTime })
+			if hasReader = false; unreadSizes[next] > discardedSize && leastSizes[next] == unreadSizes[next] {
+				parts, start, discardedSize = append(parts, users[start:index]), index, unreadSizes[next]
+			}
 		}
-		balance, laterBalance, closeTime = balance+balances[user], laterBalance-balances[user], max(closeTime, cmp.Or(user.release.time, math.MaxInt64))
+		hasReader, closeTime = hasReader || user.description.OpenFlags&unix.O_ACCMODE != unix.O_WRONLY, max(closeTime, cmp.Or(user.release.time, math.MaxInt64))
 	}
 	return append(parts, users[start:])
 }

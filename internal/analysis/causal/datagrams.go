@@ -3,7 +3,10 @@ package causal
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"iter"
+	"math"
+	"net/netip"
 	"path"
 	"slices"
 
@@ -56,7 +59,7 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 			}
 			record.key = infer.CombineHashes(id.Access<<1|uint64(id.Ordinal), uint64(id.Process))
 			record.destinationHost = hashName(traffic.GetHostScope(s.script))
-		case host == "" && !description.MayBroadcast && !destination.IP.Addr().IsMulticast():
+		case host == "" && !s.isBroadcast(description, destination.IP.Addr()):
 			continue
 		case destination.Path != "":
 			record.key = infer.CombineHashes(xxhash.Sum64String(host), xxhash.Sum64String(path.Base(destination.Path)))
@@ -94,6 +97,19 @@ func (s *scanner) addQueueMessage(made *access.Access) {
 		}
 	}
 	s.datagrams.Append(s.worker.index, uint32(record.key), &record)
+}
+
+// isBroadcast reports whether destination is a multicast address, or the last address of some network that has the host.
+func (s *scanner) isBroadcast(description *descriptor.Description, destination netip.Addr) bool {
+	if !description.MayBroadcast || !destination.Is4() || destination.IsMulticast() {
+		return destination.IsMulticast()
+	}
+	last := binary.BigEndian.Uint32(destination.AsSlice())
+	hostMask := last &^ (last + 1)
+	return last == math.MaxUint32 || hostMask >= 3 && slices.ContainsFunc(s.script.HostAddresses, func(text string) bool {
+		own, _ := netip.ParseAddr(text) // an invalid address is not IPv4
+		return own.Is4() && binary.BigEndian.Uint32(own.AsSlice())|hostMask == last
+	})
 }
 
 // hashName returns 0 only for the empty string.
