@@ -10,3 +10,5 @@
   are still not compared.
 - **Cost:** `--source` runs each script twice, and must be able to read the memory of its sandbox.
 - **Test:** `TestEditOfUnrecordedArgumentDiverges`, `TestEditedScriptMayEndByASentFaultSignal`.
+- **Failed attempt:** A second tester found that a looping process that was sent `SIGSEGV` halted at a gap. If the unedited process does not fault within the hang
+  timeout, the signal now counts as sent.

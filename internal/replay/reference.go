@@ -41,7 +41,8 @@ func (s *Session) startReference() error {
 	options := &s.options
 	unedited, err := Start(Options{
 		Log: options.Log, Selected: options.Selected, Plan: &plan.Plan{Gates: make([][]plan.Gate, len(s.processes))}, CoreCount: options.CoreCount,
-		Processor: options.Processor, AvoidsCPUIDFaults: options.AvoidsCPUIDFaults, RunsAhead: true, ForwardDivergence: func(*Divergence) error { return nil },
+		Processor: options.Processor, AvoidsCPUIDFaults: options.AvoidsCPUIDFaults, StallTimeout: options.StallTimeout,
+		RunsAhead: true, ForwardDivergence: func(*Divergence) error { return nil },
 	})
 	if err != nil {
 		return err

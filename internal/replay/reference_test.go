@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/replay"
@@ -19,7 +20,7 @@ func replayEdit(t *testing.T, script, oldText, newText string) *replayer {
 	log, _ := shimtest.Record(t, python, "-I", "-S", recordedPath)
 	sources, err := edit.ParseSources([]string{recordedPath + "=" + writeFile(t, recordedPath+".edited", strings.Replace(script, oldText, newText, 1))}, nil)
 	requireNoError(t, err)
-	return startReplay(t, log, replay.Options{Sources: sources})
+	return startReplay(t, log, replay.Options{Sources: sources, StallTimeout: 5 * time.Second})
 }
 
 func TestEditOfUnrecordedArgumentDiverges(t *testing.T) {
@@ -46,6 +47,12 @@ func TestEditOfUnrecordedArgumentDiverges(t *testing.T) {
 
 func TestEditedScriptMayEndByASentFaultSignal(t *testing.T) {
 	replayEdit(t, "os.kill(os.getpid(), signal.SIGSEGV)", "os.kill", "print('added'); os.kill").requireStatus(t, replay.StatusReproduced)
+	replayEdit(t, `ready = os.pipe()
+child_pid = os.fork()
+if child_pid == 0:
+    os.write(ready[1], b"x")
+    while True: pass
+os.read(ready[0], 1); select.select([], [], [], 0.1); os.kill(child_pid, signal.SIGSEGV); os.wait()`, "os.wait()", "os.wait() # comment").requireStatus(t, replay.StatusReproduced)
 }
 
 func TestSourceIsFoundThroughASymbolicLink(t *testing.T) {

@@ -68,6 +68,9 @@ func (p *process) checkLiveness(interval time.Duration) error {
 	}
 	p.stall.advance(interval, p.readUsage)
 	if timeout, isExceeded := p.checkStallTime(&p.stall); isExceeded {
+		if p.editor == nil && p.mayHaveCrashed() { // it does not fault, so the signal was sent
+			p.publishSetting(&p.batch[0], nil)
+		}
 		return p.newDivergence(p.findNextEvent(), nil, fmt.Sprintf("the process made no call for %v", timeout.Round(time.Second)))
 	}
 	return nil
