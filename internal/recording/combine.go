@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"reprise/internal/model/event"
@@ -160,6 +161,24 @@ func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) erro
 }
 
 func getUnnamedRecordName(id Hash) string { return summaryPrefix + id.String() + unnamedSuffix }
+
+// findNamedCombinations reports, for each combination of run, whether some name may stand for it.
+func (c *Catalog) findNamedCombinations(ctx context.Context, run *quorum.Run) (map[Hash]bool, error) {
+	isNamed, listAliasRuns := map[Hash]bool{}, sync.OnceValues(func() ([]*quorum.Run, error) { return c.listAliasRuns(ctx) })
+	for _, summary := range DescribeRun(run).Combinations {
+		if isNamed[summary.Recording] = !hasRecord(run, getUnnamedRecordName(summary.Recording)); isNamed[summary.Recording] {
+			continue
+		}
+		aliasRuns, err := listAliasRuns()
+		if err != nil {
+			return nil, err
+		}
+		isNamed[summary.Recording] = slices.ContainsFunc(aliasRuns, func(aliasRun *quorum.Run) bool {
+			return slices.ContainsFunc(listSummaries(aliasRun, aliasPrefix), summary.hasSameRuns)
+		})
+	}
+	return isNamed, nil
+}
 
 // listAliasRuns returns verified snapshots of all names of combinations.
 func (c *Catalog) listAliasRuns(ctx context.Context) (aliasRuns []*quorum.Run, err error) {

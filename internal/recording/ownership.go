@@ -248,13 +248,19 @@ func (c *Catalog) SelectStarts(ctx context.Context, run *quorum.Run, starts, exp
 			isScriptKept[id.String()] = true
 		}
 	}
-	status := DescribeRun(run)
+	var isNamed map[Hash]bool
+	if len(kept) > 0 {
+		var err error
+		if isNamed, err = c.findNamedCombinations(ctx, run); err != nil {
+			return nil, err
+		}
+	}
 	selected := slices.DeleteFunc(objects, func(listed quorum.Object) bool {
 		id, isOfRecording := getRecordingID(listed)
 		switch {
 		case isAliasRecord(listed) || listed.Kind == object.KindExpiry || listed.Kind == object.KindPin:
 			return true
-		case len(kept) > 0 && strings.HasPrefix(listed.Name, summaryPrefix) && status.HasCombination(id) && !hasRecord(run, getUnnamedRecordName(id)):
+		case strings.HasPrefix(listed.Name, summaryPrefix) && isNamed[id] && listed.Name != getUnnamedRecordName(id):
 			return true // its name goes on to mean the remaining starts
 		case isOfRecording && hasWindows && isPublishedObject(listed): // the windows have events of expired starts, so it is published again
 			return false

@@ -126,11 +126,17 @@ func TestNoStepOfAJobExpiresBeforeTheListedTime(t *testing.T) {
 }
 
 func TestCombinationOutlastsTheExpiryOfARepetition(t *testing.T) {
+	t.Run("named", func(t *testing.T) { checkCombinationAfterRepetition(t, "incident") })
+	t.Run("also sealed without a name", func(t *testing.T) { checkCombinationAfterRepetition(t, "") })
+}
+
+func checkCombinationAfterRepetition(t *testing.T, firstName string) {
 	f := startFixture(t)
 	f.saveScript("cron-push", "push", 0, 0)
 	f.advanceClocks(48 * time.Hour)
 	f.saveScript("cron-push", "push", 0, 48*time.Hour)
 	f.saveScript("cron-sync", "sync", 0, 48*time.Hour)
+	f.combineRuns(firstName, "cron-*")
 	id := f.combineRuns("incident", "cron-*").Recording
 	f.advanceClocks(25 * time.Hour)
 	f.runMaintenance()

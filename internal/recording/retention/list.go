@@ -111,11 +111,11 @@ func (p policy) fetchSavedTimes(ctx context.Context, client *quorum.Client, runs
 	savedTimes := map[string]time.Time{}
 	_ = parallel.RunWithLimit(ctx, len(runs), runConcurrency, func(ctx context.Context, index int) error {
 		run, snapshot := &runs[index], &quorum.Run{Name: runs[index].Name}
-		getDelay := func(ages quorum.StreamAges) time.Duration {
-			return time.Since(run.EndTime) - slices.Min(slices.Collect(maps.Values(getMaxSavedAges(ages))))
+		getDelay := func(ages map[string]time.Duration) time.Duration {
+			return time.Since(run.EndTime) - slices.Min(slices.Collect(maps.Values(ages)))
 		}
-		isEndTimeUsable := func(ages quorum.StreamAges, err error) bool {
-			return err != nil || len(ages.Saved) == 0 || getDelay(ages) >= -ageResolution && getDelay(ages) <= maxClockError
+		isEndTimeUsable := func(ages quorum.StreamAges, err error) bool { // whatever a missing store would answer
+			return err != nil || len(ages.Saved) == 0 || getDelay(getMaxSavedAges(ages)) >= -ageResolution && getDelay(ages.Saved) <= maxClockError
 		}
 		if isEndTimeUsable(client.GetStreamAgesWithin(ctx, snapshot, 0)) { // a frozen store must not delay each row
 			return nil
@@ -123,7 +123,7 @@ func (p policy) fetchSavedTimes(ctx context.Context, client *quorum.Client, runs
 		if ages, err := client.GetStreamAges(ctx, snapshot); !isEndTimeUsable(ages, err) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if savedTimes[run.Name] = run.EndTime.Add(getDelay(ages)); p.needsTimes(run.RunStatus, time.Now()) {
+			if savedTimes[run.Name] = run.EndTime.Add(getDelay(getMaxSavedAges(ages))); p.needsTimes(run.RunStatus, time.Now()) {
 				run.clockOffset = computeClockOffset(ages, run.EndTime, time.Now())
 			}
 		}

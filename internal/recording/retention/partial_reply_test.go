@@ -3,12 +3,17 @@ package retention
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"reprise/internal/fleet/pki"
+	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store/storetest"
 	"reprise/internal/storage/storerpc"
 )
 
@@ -69,4 +74,27 @@ func TestFailedRunThatStaysUnreadableKeepsAllThatOverlappedIt(t *testing.T) {
 	}
 	requireError(t, f.runPasses(f.maintainers), "injected")
 	f.requireRuns("failed", "neighbor")
+}
+
+func TestListedExpiryTimeDoesNotDependOnWhichStoresAnswerFirst(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("run", "job", 0, time.Since(recordingtest.EndTime)-10*time.Hour)
+	f.advanceClocks(10*time.Hour, 2)                 // the other two stores have new disks
+	var requestCounts [quorum.GroupSize]atomic.Int64 // the first request lacks a new disk, and later ones the old disk
+	identity := f.IssueIdentity("lister", pki.RoleReader)
+	client := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
+		return requestFilter{storerpc.NewDialer(identity, nil)(endpoint), func(request *storerpc.Request) bool {
+			if request.Method != storerpc.MethodGetStreamAges {
+				return false
+			}
+			index := slices.IndexFunc(f.Groups[0].Stores[:], func(other quorum.Endpoint) bool { return other.Name == endpoint.Name })
+			for index != 0 && requestCounts[0].Load() == 0 { // so that the first request cannot end before store 0 has counted it
+				time.Sleep(time.Millisecond)
+			}
+			return index == map[bool]int{true: 0, false: 2}[requestCounts[index].Add(1) == 1]
+		}}
+	}})
+	statuses, err := ListRuns(f.ctx, recording.NewCatalog(recording.Options{Client: client, CacheDirectory: t.TempDir(), Retention: testRetention}), recording.Filter{})
+	requireNoError(t, err)
+	requireEqual(t, "time until the expiry", time.Until(statuses[0].ExpiryTime).Round(time.Hour), testRetention)
 }
