@@ -146,7 +146,9 @@ func (g *conflictGraph) haveCommonToken(claim, action *request) bool {
 // findObservedWrite matches a write-read dependency: B writes, and A reads that state.
 func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) *finding {
 	before, after := g.splitAtState(g.listVersions(read), read)
-	write := findLast(before, func(other *operation) bool { return other.isWrite() && !read.ignoresUpdate(other) })
+	write := findLast(before, func(other *operation) bool {
+		return other.isWrite() && !read.ignoresUpdate(other) && (read.Value.State != protocol.StateAbsent || !g.mayWriteAnyKey(other))
+	})
 	if write == nil || read.hasMissed(write) {
 		return nil
 	} else if g.isSameActor(write.request, read.request) {
@@ -211,6 +213,11 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 		}
 	}
 	return found
+}
+
+// mayWriteAnyKey reports whether nothing, not even a table, limits the footprint of write.
+func (e *Explainer) mayWriteAnyKey(write *operation) bool {
+	return write.hasUnknownFootprint() && (len(write.Namespace) == 0 || !e.isDatabaseRequest(write.request))
 }
 
 // findFinalWrite returns the last of the consecutive writes of one actor to a file, or else write itself.

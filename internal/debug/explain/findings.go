@@ -75,6 +75,8 @@ type finding struct {
 	isOrdered bool
 	// isGuess marks a finding that rests on undecoded bytes, and isAmbiguous one whose other actor was chosen only by time.
 	isGuess, isAmbiguous bool
+	// hasDisjointKeys marks a finding that only an equal token supports, although the two requests name different keys.
+	hasDisjointKeys bool
 	// key and channel are raw.
 	key, channel string
 	description  string

@@ -91,8 +91,10 @@ func (i *investigation) explainInCombination(ctx context.Context, combined *insp
 		})
 		isIrrelevant := index >= 0 && i.hasOtherWriter(getMainOperation(i.observations[index]))
 		found.isLast = found.isLast && (index < 0 || !isFaithful(found.subject) || found.subject.received == nil)
-		return isIrrelevant || !slices.ContainsFunc(found.listRequests(), func(part *request) bool { return part.id.Process >= len(i.Processes) }) &&
-			!slices.ContainsFunc(found.accessSteps, func(step *Step) bool { return step.ID.Process >= len(i.Processes) })
+		// Among the requests of many runs, some token always matches, and some request always has unknown effects.
+		return isIrrelevant || found.hasDisjointKeys || found.lost != nil && search.mayWriteAnyKey(found.lost) ||
+			!slices.ContainsFunc(found.listRequests(), func(part *request) bool { return part.id.Process >= len(i.Processes) }) &&
+				!slices.ContainsFunc(found.accessSteps, func(step *Step) bool { return step.ID.Process >= len(i.Processes) })
 	})
 	if err != nil || len(findings) == 0 {
 		return nil, err

@@ -256,7 +256,7 @@ func (g *conflictGraph) listCopiedTokenFindings(ctx context.Context, observed *r
 	write := getMainOperation(copied.alternatives[len(copied.alternatives)-1].undone.request)
 	for _, cycle := range append([]*finding{g.findCycleOnOneFootprint(ctx, write)}, g.listCyclesAcrossFootprints(write)...) {
 		if cycle != nil {
-			cycle.subject, cycle.alternatives = copied.subject, copied.alternatives
+			cycle.subject, cycle.alternatives, cycle.hasDisjointKeys = copied.subject, copied.alternatives, copied.hasDisjointKeys
 			findings = append(findings, cycle.addNote(copied.subject, "sees the result"))
 		}
 	}
@@ -277,7 +277,7 @@ func (g *conflictGraph) findCopiedToken(observed *request) *finding {
 		})
 	})
 	for index, source := range slices.Backward(recent) {
-		tokenIndex := slices.IndexFunc(tokens, func(token string) bool { return countTokens(source, []string{token}) > 0 })
+		tokenIndex := slices.IndexFunc(tokens, func(token string) bool { return countTokens(source, []string{token}) > 0 && !isKeyword(source, token) })
 		if tokenIndex < 0 || !source.mayHaveWritten() {
 			continue
 		}
@@ -294,10 +294,16 @@ func (g *conflictGraph) findCopiedToken(observed *request) *finding {
 				break
 			}
 		}
-		found.subject = &read
+		found.subject, found.hasDisjointKeys = &read, len(observed.operations) > 0 && len(source.operations) > 0 && !mayOverlap(getMainOperation(observed), getMainOperation(source))
 		return found.addAlternative(&read, alternative{undone: &write}).addNote(&write, "sets the value").addNote(&read, "reads "+writer+"'s value")
 	}
 	return nil
+}
+
+// isKeyword reports whether token is a plain word of a write with a known value, and no part of that value. Any reply may have such a word.
+func isKeyword(source *request, token string) bool {
+	write := getMainOperation(source)
+	return write.isGuessed && len(write.Value.Bytes) > 0 && !containsWord(string(write.Value.Bytes), token) && !strings.ContainsAny(token, "0123456789")
 }
 
 // findReplacedToken returns what own has in the place of token, if it otherwise equals other.

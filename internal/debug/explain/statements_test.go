@@ -275,7 +275,13 @@ func TestPossibleWriteIsNotStatedAsAFact(t *testing.T) {
 		b.SendCommand(":0\r\n", "EVALSHA", "2f31ba2bb6d6a0f42cc159d2e2dad55440778de3", "1", "vlan")
 		a.ReadKey("vlan", "5000")
 		a.WritePayload(2, "5000 is out of range\n").ExitProcess(1)
-	}, "which may have changed what a then read", "b wrote"}})
+	}, "which may have changed what a then read", "b wrote"}, "unanswered request to another URL": {func(a, b, _ inspecttest.Client) {
+		connectDevices(a, 5000)
+		connectDevices(b, 5002)
+		sendHTTP(b, firstDevice, `POST /jobs/ {"size":5}`, "")
+		sendHTTP(a, firstDevice, getPort, "404")
+		a.WritePayload(2, "error 404\n").ExitProcess(1)
+	}, "cause: error", "another script's write"}})
 }
 
 func TestSearchesReachDistantRequestsOrSaySo(t *testing.T) {
@@ -393,4 +399,17 @@ func TestErrorOfAnEarlierTaskIsOnlyALead(t *testing.T) {
 		a.WaitChild(a.ForkChild().ExitProcess(0))
 		a.WritePayload(2, "assertion failed\n").ExitProcess(2)
 	}, `cause: error \(unconfirmed`, ""}})
+}
+
+func TestKeywordOfAnotherCommandIsNoCopiedValue(t *testing.T) {
+	addQuery := func(reply string) func(a, b, c inspecttest.Client) {
+		return func(a, b, _ inspecttest.Client) {
+			b.ConnectSocket(4, "10.0.0.1:5000", "10.1.0.1:23").SendPayload(4, "set port1 duplex half\n").ReceivePayload(4, "ok\n")
+			a.ConnectSocket(4, "10.0.0.1:5001", "10.1.0.1:23").SendPayload(4, "show port2\n").ReceivePayload(4, reply).ExitProcess(1)
+		}
+	}
+	runStatementTests(t, map[string]statementTest{
+		"keyword": {addQuery("duplex full\n"), "", "only b had sent"},
+		"value":   {addQuery("duplex half\n"), "only b had sent", ""},
+	})
 }

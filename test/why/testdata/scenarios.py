@@ -1794,7 +1794,7 @@ def poller_remembers_reply():
             sys.exit("verification failed")
 
 
-@scenario("|script_error|unexpected_value", roles="a", confidence="|unconfirmed|consistent")
+@scenario("|script_error|unexpected_value", roles="a", confidence="|unconfirmed|consistent", quick=True)
 def console_session_ends_by_timeout():
     if SETUP:
         return send_command(f"set {NAME} mtu 1400")
