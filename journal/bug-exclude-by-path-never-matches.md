@@ -4,6 +4,6 @@ Found by the second test of the operator's tools: the script was recorded with i
 
 **Cause.** A glob without a field selects by name, and a name never contains `/`.
 
-**Fix.** Such a selector is an error that points to `command=`. A file that has one must be corrected before the upgrade.
+**Fix.** In `exclude`, such a selector is compared with each argument of the command. The first attempt rejected it, and the test with faults showed that no upgraded node then started with an existing file.
 
-**Test.** A case among the invalid files in `fleet/config`.
+**Test.** `TestPathInExcludeMatchesTheCommand`.

@@ -82,7 +82,6 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 		{localText + "[recording]\npercentage = 101", ":4: recording.percentage: expected a number from 0 to 100"},
 		{localText + "[recording]\nenabled = 'no'", ":4: recording.enabled: expected true or false"},
 		{localText + "[recording]\ninclude = ['user=x']", `:4: recording.include: invalid selector "user=x"`},
-		{localText + "[recording]\nexclude = ['/opt/rotate.sh']", `:4: recording.exclude: invalid selector "/opt/rotate.sh"`},
 		{localText + "[replay]\nlive_allowlist = [\n'::1',\n'10.0.0.0/33']", ":6: replay.live_allowlist: expected HOST"},
 		{localText + fleetText, ":3: groups: a file with a [local] table"},
 		{strings.Replace(fleetText, ":2", ":1", 1), ":5: groups.stores.address: duplicate address"},
@@ -186,6 +185,18 @@ func TestManualDescribesEverySetting(t *testing.T) {
 			if key != "-" && !strings.Contains(string(manual), "`"+key+"`") && !strings.Contains(string(manual), "["+key+"]") {
 				t.Errorf("docs/configuration.md does not describe %s", key)
 			}
+		}
+	}
+}
+
+func TestPathInExcludeMatchesTheCommand(t *testing.T) {
+	policy := Policy{Enabled: true, Percentage: 100, Exclude: make([]Selector, 1)}
+	if err := policy.Exclude[0].UnmarshalText([]byte("/opt/rotate.sh")); err != nil {
+		t.Fatal(err)
+	}
+	for argument, expected := range map[string]bool{"/opt/rotate.sh": true, "./rotate.sh": true, "/srv/rotate.sh": false, "/opt/other.sh": false} {
+		if actual := policy.FindSkipReason(Script{Name: "job", Command: []string{"sh", argument}}) != ""; actual != expected {
+			t.Errorf("sh %s is skipped: %t, expected %t", argument, actual, expected)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (p *Policy) FindSkipReason(script Script) string {
 	if !p.Enabled {
 		return "recording.enabled is false"
 	}
-	if index := slices.IndexFunc(p.Exclude, matchesScript); index >= 0 {
+	if index := slices.IndexFunc(p.Exclude, func(selector Selector) bool { return matchesScript(selector) || selector.matchPath(script) }); index >= 0 {
 		return fmt.Sprintf("recording.exclude lists %q", p.Exclude[index])
 	}
 	if len(p.Include) > 0 && !slices.ContainsFunc(p.Include, matchesScript) {
@@ -68,9 +68,6 @@ func (s *Selector) UnmarshalText(text []byte) error {
 	if _, err := path.Match(s.glob, ""); err != nil || s.glob == "" {
 		return fmt.Errorf("invalid selector %q: the glob is empty or malformed", text)
 	}
-	if literal, _, _ := strings.Cut(s.glob, "["); s.field == "name" && strings.Contains(literal, "/") {
-		return fmt.Errorf("invalid selector %q: a script's name contains no '/'; use command=GLOB for a path", text)
-	}
 	return nil
 }
 
@@ -81,6 +78,15 @@ func (s Selector) matchScript(script Script) bool {
 	// path.Match stops * at a slash. A zero byte, which no argument contains, substitutes for it.
 	isMatch, _ := path.Match(strings.ReplaceAll(s.glob, "/", "\x00"), strings.ReplaceAll(value, "/", "\x00"))
 	return isMatch
+}
+
+// matchPath compares a selector of the name that contains a slash, which no name does, with each argument of the command.
+// For a relative argument a file name without wildcards is enough.
+func (s Selector) matchPath(script Script) bool {
+	literal, _, _ := strings.Cut(s.glob, "[")
+	return s.field == "name" && strings.Contains(literal, "/") && slices.ContainsFunc(script.Command, func(argument string) bool {
+		return s.matchScript(Script{Name: argument}) || !path.IsAbs(argument) && path.Base(argument) == path.Base(s.glob)
+	})
 }
 
 func (s Script) getField(field string) (value string, isKnown bool) {

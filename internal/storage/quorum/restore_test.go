@@ -161,6 +161,21 @@ func TestLaterBackupsThatAreExtractedInPlaceLoseNothing(t *testing.T) {
 	checkSecondRestore(f, (*restoreFixture).extractInPlace)
 }
 
+func TestBackupOfAnotherBranchThatIsExtractedInPlaceIsMerged(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	f.saveRun("removed")
+	older := f.createBackups()
+	f.saveRun("kept")
+	newer := f.createBackups()
+	f.restoreBackups(older)
+	f.restartGroup(time.Hour)
+	f.removeAndForget("removed")
+	f.extractInPlace(newer[:1])
+	f.StartStore(0)
+	requireRunNames(t, f.Cluster, f.client, "kept", "removed") // a merge brings back what was removed after the backup
+}
+
 func TestRecentBackupThatIsExtractedInPlaceLeavesNoRemovedBytes(t *testing.T) {
 	t.Parallel()
 	f := newRestoreFixture(t, 1)

@@ -32,6 +32,8 @@ const (
 // lineageFile is stored as JSON, followed by a CRC-32C.
 type lineageFile struct {
 	Entries []storerpc.LineageEntry `json:"entries"`
+	// PartialEntries are lineageState.partialEntries.
+	PartialEntries []storerpc.LineageEntry `json:"partial_entries,omitempty"`
 	// EpochNames are the files that epochDirectory had.
 	EpochNames []string `json:"epoch_names"`
 	// ReplacedNames are the files that lineageDirectory had, and that a crash may leave there.
@@ -45,6 +47,9 @@ type lineageState struct {
 	// entries has the latest incarnation first, and is replaced instead of modified.
 	entries      []storerpc.LineageEntry
 	peerLineages [2]storerpc.Lineage
+	// partialEntries are those of which a restore may have left only a part (overlay.go). The peers must have
+	// had them too before the disk is emptied, but the disk reports them only once it has caught up.
+	partialEntries []storerpc.LineageEntry
 
 	// Only recovery and the checkpoint loop use the remaining fields.
 	saved     lineageFile
@@ -80,6 +85,7 @@ func (e *engine) loadLineage() ([]lineageFile, error) {
 			continue
 		}
 		state.entries = mergeLineages(state.entries, file.Entries)
+		state.partialEntries = mergeLineages(state.partialEntries, file.PartialEntries)
 		files[name], replacedNames = file, append(replacedNames, file.ReplacedNames...)
 	}
 	for _, name := range replacedNames {
@@ -95,10 +101,15 @@ func (e *engine) loadLineage() ([]lineageFile, error) {
 // saveLineage makes the lineage durable, with this incarnation's latest change, unless nothing has changed or the disk is full.
 func (e *engine) saveLineage() error {
 	state := &e.lineage
+	if e.isCaughtUp() {
+		state.mutex.Lock()
+		state.entries, state.partialEntries = mergeLineages(state.entries, state.partialEntries), nil
+		state.mutex.Unlock()
+	}
 	current := e.getLineage()
 	state.own.Sequence = current.End.Sequence
 	epochNames, err := e.disk.ListDirectory(epochDirectory)
-	file := lineageFile{Entries: mergeLineages(current.Entries, []storerpc.LineageEntry{state.own}), EpochNames: epochNames}
+	file := lineageFile{Entries: mergeLineages(current.Entries, []storerpc.LineageEntry{state.own}), PartialEntries: state.partialEntries, EpochNames: epochNames}
 	if err != nil || slices.Equal(file.Entries, state.saved.Entries) && slices.Equal(file.EpochNames, state.saved.EpochNames) {
 		return ignoreFull(err)
 	}
@@ -197,6 +208,6 @@ func (s *lineageState) isIncludedByPeers(ownName string) bool {
 		sequence, isKnown := sequences[entry.Incarnation]
 		return isKnown && sequence >= entry.Sequence
 	}
-	required := slices.DeleteFunc(slices.Clone(s.entries), func(entry storerpc.LineageEntry) bool { return entry.StoreName == ownName })
+	required := slices.DeleteFunc(mergeLineages(s.entries, s.partialEntries), func(entry storerpc.LineageEntry) bool { return entry.StoreName == ownName })
 	return len(required) == 0 || slices.ContainsFunc(required, isIncluded) && slices.Equal(mergeLineages(included, required), included)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // recoverLineage precedes the recovery of the objects. It reports whether a backup was extracted into the directory.
-// If so, the disk returns to the backup's epoch, its lineage keeps only what both had, and the caller has to rebuild the index.
+// If so, the disk returns to the backup's epoch, it reports only the lineage of what both had, and the caller has to rebuild the index.
 func (e *engine) recoverLineage() (isOverlaid bool, err error) {
 	files, err := e.loadLineage()
 	if err != nil || len(files) == 0 {
@@ -27,6 +27,7 @@ func (e *engine) recoverLineage() (isOverlaid bool, err error) {
 		return false, ignoreFull(err)
 	}
 	e.logger.Warn("a backup was restored into the data directory; returning to its epoch")
+	e.lineage.partialEntries = mergeLineages(e.lineage.partialEntries, e.lineage.entries)
 	if len(files) == 1 { // the backup is of an earlier release
 		e.lineage.entries = nil
 	}
