@@ -12,7 +12,7 @@ import (
 
 func TestStoresCacheNoManifestOrCode(t *testing.T) {
 	cluster := testcluster.Start(t, "[store]\nretention = \"1s\"")
-	leftover := filepath.Join(cluster.LoadConfig().GetNodeDirectory("store1"), "repack", "blobs", "manifest-of-an-earlier-release")
+	leftover := filepath.Join(cluster.LoadConfig().GetNodeDirectory("store1"), "repack", "blobs", strings.Repeat("ab", 32)) // a manifest that an earlier release cached
 	if err := errors.Join(os.MkdirAll(filepath.Dir(leftover), 0o700), os.WriteFile(leftover, nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}
