@@ -6,3 +6,4 @@
 - **Fix:** Such a process is saved inside its pending call. A stored checkpoint that lacks a live process without a gap is passed over, which also covers those
   of earlier releases.
 - **Test:** `TestCheckpointOfRunningScriptHasItsBlockedProcess`.
+- **Failed attempt:** A process that was computing made the command fail, as a second tester found. It cannot be saved, so that time now gets no checkpoint.

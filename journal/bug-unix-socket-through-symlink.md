@@ -5,3 +5,4 @@
 - **Cause:** Paths were compared as text.
 - **Fix:** A connect is paired with an accept that has its PID, under any path. Datagrams that find no peer by path are matched by file name, as `likely`.
 - **Test:** `TestReplayKeepsTheOrderThatScriptsWitness`.
+- **Failed attempt:** The first fix missed a client that used both paths, as a second tester found.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +17,9 @@ import (
 
 // errNotSaveable says that a process is in a passing state that a checkpoint cannot describe.
 var errNotSaveable = errors.New("a process is inside an exec, a vfork or the delivery of a signal")
+
+// nextCallTimeout bounds the wait for the call that follows the last recorded one.
+const nextCallTimeout = 10 * time.Second
 
 // isSaveable reports whether each live thread of a stopped process has a pending call.
 func (p *process) isSaveable() bool {
@@ -37,8 +41,8 @@ func (s *Session) saveScript() (*checkpoint.Script, error) {
 		p := s.processes[index]
 		if p.isAtEndOfRecording() && p.needsResume { // it is blocked in an input, which is recorded only when it returns
 			p.resume()
-			if err := p.awaitChecks(); err != nil {
-				return nil, fmt.Errorf("run %s to the call after its last recorded one: %w", p.summary.Name, err)
+			if p.awaitChecksWithin(nextCallTimeout) != nil { // it computes instead, and cannot be saved
+				p.discardChannel()
 			}
 		}
 		switch {

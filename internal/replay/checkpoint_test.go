@@ -245,3 +245,17 @@ func TestCheckpointOfRunningScriptHasItsBlockedProcess(t *testing.T) {
 		startReplay(t, log, replay.Options{Origin: findOrigin(t, log, memoryStore{savedTime: saved.Encode()}, savedTime)}).requireStatus(t, replay.StatusReproduced)
 	}
 }
+
+func TestRunningScriptWithAComputingProcessGetsNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null"; pipe my $reader, my $writer;
+		my $child = fork or do { syswrite $writer, "x"; 1 while 1 };
+		sysread $reader, my $byte, 1;
+		select undef, undef, undef, 0.01 until do { open my $status, "<", "/proc/$child/stat"; (split " ", <$status>)[13] > 5 };
+		syswrite $null, "x" for 1 .. 30000; kill 9, $child; wait`)
+	store := memoryStore{}
+	saveCheckpoints(t, truncateLog(log, len(log.Events[0])-100, findEvent(t, log.Events[1], event.KindExit, unix.SYS_WRITE)+1), store, countAccesses(log)/3)
+	if len(store) > 0 {
+		t.Errorf("%d checkpoints were saved without the child", len(store))
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -118,9 +119,11 @@ func (p *process) writeThreadState(state []byte) {
 
 // awaitChecks runs the queued checks, each of which must consume a record. It returns the first
 // error, after it has consumed the records of the others.
-func (p *process) awaitChecks() (err error) {
+func (p *process) awaitChecks() error { return p.awaitChecksWithin(probeTimeout) }
+
+func (p *process) awaitChecksWithin(timeout time.Duration) (err error) {
 	for checks := &p.checks; !checks.isEmpty(); checks.poppedCount++ {
-		if awaitErr := p.channel.Await(p.poller.doorbell, &p.record, probeTimeout); awaitErr != nil {
+		if awaitErr := p.channel.Await(p.poller.doorbell, &p.record, timeout); awaitErr != nil {
 			return errors.Join(err, awaitErr)
 		}
 		if err == nil {

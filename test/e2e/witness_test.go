@@ -64,6 +64,8 @@ var witnessCases = map[string][2]string{
 time.sleep(0.2); os.write(1, b"FIRST\n"); client.send(b"x"); child.wait()`, `accept_client().recv(1)`},
 	"linked-stream": {`client = connect_path(socket.SOCK_STREAM); print_first(); client.send(b"x")`,
 		`server = bind_path(socket.SOCK_STREAM); server.listen(); server.accept()[0].recv(1)`},
+	"both-paths": {`first, second = connect_path(socket.SOCK_STREAM), socket.socket(socket.AF_UNIX); second.connect("run/agent.sock"); print_first(); first.send(b"x")`,
+		`server = bind_path(socket.SOCK_STREAM); server.listen(); [server.accept()[0], server.accept()[0]][0].recv(1)`},
 	"linked-datagram": {`client = connect_path(socket.SOCK_DGRAM); print_first(); client.send(b"x")`, `bind_path(socket.SOCK_DGRAM).recv(1)`},
 	"inherited-flock": {`lock = open("shared"); fcntl.flock(lock, fcntl.LOCK_EX); publish_number(1); os.fork() or print_first()`,
 		`read_number(); lock = open("shared"); fcntl.flock(lock, fcntl.LOCK_EX)`},

@@ -168,3 +168,16 @@ func TestFIFOThatAnUnrecordedProcessHoldsKeepsItsBytes(t *testing.T) {
 	openFIFO("third", unix.O_WRONLY).WritePayload(3, "job-2").ExitProcess(0)
 	s.requireEdges(t, "first:3 -> second:3 send_receive likely")
 }
+
+func TestKilledWriterKeepsTheBytesThatWereReadBeforeTheNextWrite(t *testing.T) {
+	s := newScenario()
+	parent := s.AddScript("parent", "10.0.0.1").CreatePipe(3, 4)
+	addKilledWriter := func(name string) {
+		s.nameAccess(name, parent.ForkChild().EnterAccess(unix.SYS_WRITE, eventtest.NewBuffers(event.RolePayload, "data"), 4, 1, 4).EndProcess(int64(unix.SIGKILL)))
+		s.nameAccess("fork-"+name, parent)
+	}
+	addKilledWriter("first")
+	s.nameAccess("read", parent.ReadPayload(3, "d"))
+	addKilledWriter("second")
+	s.requireEdges(t, "fork-first -> first fork_start recorded", "fork-second -> second fork_start recorded", "first -> read send_receive likely")
+}

@@ -269,7 +269,7 @@ func (b *builder) findLatest(candidates []accessTime, target accessTime) (latest
 func mergeSocketAliases(groups map[connectionKey]*connectionCandidates) {
 	unpaired := map[connectionKey][]connectionKey{} // by host and PID
 	for key, group := range groups {
-		if key.clientPID != 0 && (len(group.clients) == 0 || len(group.servers) == 0) {
+		if key.clientPID != 0 && (len(group.clients) < len(group.servers) || len(group.servers) == 0) {
 			client := connectionKey{host: key.host, clientPID: key.clientPID}
 			unpaired[client] = append(unpaired[client], key)
 		}
@@ -278,7 +278,7 @@ func mergeSocketAliases(groups map[connectionKey]*connectionCandidates) {
 		slices.SortFunc(keys, func(first, second connectionKey) int { return cmp.Compare(first.server.Path, second.server.Path) })
 		for _, bound := range keys {
 			for _, alias := range keys {
-				if len(groups[bound].servers) > 0 && len(groups[alias].servers) == 0 && (len(keys) == 2 || path.Base(bound.server.Path) == path.Base(alias.server.Path)) {
+				if len(groups[bound].servers) > len(groups[bound].clients) && len(groups[alias].servers) == 0 && (len(keys) == 2 || path.Base(bound.server.Path) == path.Base(alias.server.Path)) {
 					groups[bound].clients, groups[alias].clients = append(groups[bound].clients, groups[alias].clients...), nil
 				}
 			}

@@ -104,12 +104,24 @@ func (b *builder) loadStreamSide(users side, isSender bool) streamSide {
 }
 
 // trimUnfinished takes the bytes that nobody received from the sends that did not return, as that of a process that was killed at a full pipe.
-func (s *streamSide) trimUnfinished(receivedSize uint64) {
-	for index := 0; index < len(s.transfers)-1 && s.size > receivedSize; index++ {
-		if send := &s.transfers[index]; send.isUnfinished {
-			surplus := min(uint64(send.size), s.size-receivedSize)
-			send.size, s.size = send.size-uint32(surplus), s.size-surplus
+// Such a send keeps the bytes that were received before the next one began.
+func (b *builder) trimUnfinished(sent, received *streamSide) {
+	var sendOffset, earlierSize uint64
+	receives := received.transfers
+	for index := 0; index < len(sent.transfers)-1 && sent.size > received.size; index++ {
+		send := &sent.transfers[index]
+		if send.isUnfinished {
+			for ; len(receives) > 0; receives = receives[1:] {
+				if delay, _ := b.measureDelay(sent.transfers[index+1].accessTime, receives[0].accessTime); delay >= 0 {
+					break
+				}
+				earlierSize += uint64(receives[0].size)
+			}
+			keptSize := min(uint64(send.size), max(earlierSize, sendOffset)-sendOffset)
+			surplus := min(uint64(send.size)-keptSize, sent.size-received.size)
+			send.size, sent.size = send.size-uint32(surplus), sent.size-surplus
 		}
+		sendOffset += uint64(send.size)
 	}
 }
 
@@ -117,7 +129,7 @@ func (s *streamSide) trimUnfinished(receivedSize uint64) {
 // template has their label and their best confidence.
 func (b *builder) matchStream(w *worker, senders, receivers side, template infer.Edge) {
 	sent, received := b.loadStreamSide(senders, true), b.loadStreamSide(receivers, false)
-	sent.trimUnfinished(received.size)
+	b.trimUnfinished(&sent, &received)
 	closing, edge := template, template
 	closing.Rule = infer.RuleCloseEOF
 	switch {
