@@ -46,7 +46,8 @@ func runReproducer(t *testing.T, directory string) error {
 	}
 	defer output.Close()
 	script := filepath.Join(testcluster.GetRepositoryRoot(t), "test", "reproducers", directory, "run.sh")
-	command := exec.Command("timeout", "--kill-after=10", timeoutSeconds, "bash", script)
+	// In its own network namespace, no other test can take a port that the script has found free.
+	command := exec.Command("timeout", "--kill-after=10", timeoutSeconds, "unshare", "--net", "sh", "-c", `ip link set lo up && exec bash "$0"`, script)
 	command.Env = append(os.Environ(), "REPRISE="+testcluster.GetBinary(t), "PYTHONDONTWRITEBYTECODE=1")
 	command.Stdout, command.Stderr = output, output
 	if err = command.Run(); err == nil {
