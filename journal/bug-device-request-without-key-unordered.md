@@ -6,6 +6,6 @@
 
 **Cause.** They had no operation, and only requests with operations are ordered.
 
-**Fix.** Such a command reads `server:state` if it has any output.
+**Fix.** Such a command reads `server:state` if it has any output, or a filter.
 
 **Test.** `TestDeviceRequestWithoutKeyFollowsWrite` in `internal/analysis/causal`.

@@ -8,4 +8,6 @@
 
 **Fix.** It no longer does.
 
+**Failed attempts.** In the first version a recorded UDP listener hid an unrecorded TCP server on the same port, as an independent check found (`TestRecordedDatagramServerHidesNoStreamServer`).
+
 **Test.** `TestStreamsAndDatagramsReachOneServer` in `internal/analysis/causal`.

@@ -8,7 +8,7 @@
 
 **Fix.** The last request of a connection has an unknown outcome if the client then waited on that socket for 10 ms or more without a result, and never read the end of the stream. Later requests follow it by a guess.
 
-**Cost.** A client that always waits for silence, such as `nc -w 1`, gets an unknown outcome for its last request even if the reply was complete. The traffic cannot tell the two apart.
+**Cost.** A client that always waits for silence, such as `nc -w 1`, gets an unknown outcome for its last request even if the reply was complete. So does an event loop that sleeps after the only request of its only connection. The calls cannot tell these from a timeout.
 
 **Failed attempts.** The first version linked such a request only to answered ones, so two clients that both waited for silence had no edge (`TestClientsThatReadUntilTimeoutAreOrdered`). An independent check of the fix found that.
 

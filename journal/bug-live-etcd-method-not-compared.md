@@ -8,4 +8,6 @@
 
 **Fix.** Such a reply is compared whole, apart from its header and the revisions of an election. Errors are compared by their text.
 
+**Failed attempts.** The first version also compared snapshots and lists of leases, which differ between identical servers, as an independent check found.
+
 **Test.** `TestUnmodeledEtcdRepliesAndErrorsAreCompared` in `internal/replay/live`.

@@ -6,8 +6,10 @@
 
 **Cause.** Listing the paths assumed that each result is true, and so ran the loop to its limit of 50,000 steps.
 
-**Fix.** A path is given up after 16 unknown conditions inside loops. The same replay now ends after 5 s.
+**Fix.** A path is given up after 64 unknown conditions, since there are then too many paths anyway.
 
-**Cost.** A loop with 17 to 63 such conditions was decoded, and now may have written any key.
+**Cost.** None, but a bounded loop such as `for i = 1, 50` is as slow as before.
+
+**Failed attempts.** A limit of 16 also made that loop fast. An independent check showed that the live replay of a script with 20 slots then diverged, because its keys were unknown.
 
 **Test.** `TestLoopOverUnknownResultsEndsEarly` in `internal/analysis/protocol/redis/lua`.

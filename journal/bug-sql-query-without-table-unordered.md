@@ -6,6 +6,6 @@
 
 **Cause.** Such a statement had no operation, and only requests with operations are ordered.
 
-**Fix.** Every query without a table, and every `SHOW`, reads the key `server:state`. It is thus ordered against schema changes and unknown statements, and by `unseen_conflict` against other writes.
+**Fix.** Every query without a table, and every `SHOW`, `SET`, `EXPLAIN` and `PREPARE`, reads the key `server:state`. It is thus ordered against schema changes and unknown statements, and by `unseen_conflict` against other writes.
 
 **Test.** `TestQueryWithoutTableFollowsWrite` in `internal/analysis/causal`.

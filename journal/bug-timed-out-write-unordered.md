@@ -12,4 +12,6 @@
 
 **Cost.** A listing gets the guess even if the write never applied.
 
+**Failed attempts.** The first version left out reads of what seemed the initial value, and removals such as `ZPOPMIN`, as an independent check found (`TestTimedOutWriteMayExplainWhatSeemsInitial`).
+
 **Test.** `TestTimedOutWritePrecedesTheListingThatShowsIt` and `TestTimedOutEtcdDeletePrecedesOnlyTheReadThatShowsIt` in `internal/analysis/causal`.

@@ -81,17 +81,24 @@ func (b *builder) classifyChannels() map[*traffic.Channel]bool {
 			listeners[normalizeWildcard(listener)] = true
 		}
 	}
-	classes := map[*traffic.Channel]bool{}
+	type transport struct {
+		channel    *traffic.Channel
+		isDatagram bool
+	}
+	classes, isServed := map[*traffic.Channel]bool{}, map[transport]bool{}
 	users := map[*traffic.Channel][]int{}
 	for processIndex := range b.scans {
 		for channel, usage := range b.scans[processIndex].usages {
-			isRecorded := slices.ContainsFunc(usage.endpoints, func(target traffic.Endpoint) bool {
-				wildcard := newWildcard(target, b.hosts.findHost(b.processes[processIndex].Script, target))
-				return !b.unrecordedServers[target] && (listeners[target] || target.Address.IP.IsValid() && listeners[wildcard])
-			})
-			classes[channel] = classes[channel] || isRecorded
+			for _, target := range usage.endpoints {
+				used, wildcard := transport{channel, target.IsDatagram}, newWildcard(target, b.hosts.findHost(b.processes[processIndex].Script, target))
+				isServed[used] = isServed[used] || !b.unrecordedServers[target] && (listeners[target] || target.Address.IP.IsValid() && listeners[wildcard])
+			}
+			classes[channel] = classes[channel] || len(usage.endpoints) > 0
 			users[channel] = append(users[channel], processIndex)
 		}
+	}
+	for used, isRecorded := range isServed {
+		classes[used.channel] = classes[used.channel] && isRecorded
 	}
 	for channel, isRecorded := range classes {
 		if !isRecorded {

@@ -22,7 +22,7 @@ func TestNoticeOfDeviceIsNoRejection(t *testing.T) {
 }
 
 func TestDeviceRequestWithoutKeyFollowsWrite(t *testing.T) {
-	for command, output := range map[string]string{"ping 10.9.9.9": "Success rate is 100 percent", "show running-config interface Vlan10": "% Invalid input detected"} {
+	for command, output := range map[string]string{"ping 10.9.9.9": "Success rate is 100 percent", "show running-config interface Vlan10": "% Invalid input detected", "dir | include vlan": ""} {
 		s := newScenario()
 		s.addDeviceSession("p", 0, "sw1#", "configure terminal", "sw1(config)#", "no vlan 10", "sw1(config)#")
 		s.addDeviceSession("q", 100, "sw1#", command, output+"\r\nsw1#")

@@ -67,3 +67,13 @@ func TestHostsWithoutCommonReferenceFollowTheirWallClocks(t *testing.T) {
 	s.addClient("q", "10.0.0.2", address).addExchange("second", 5000, 5010, "c\n", "d\n")
 	requireChannelEdges(t, renamedClocks{s.Log, func(bootID string) string { return "store/" + bootID }}, infer.Guess, address)
 }
+
+func TestRecordedDatagramServerHidesNoStreamServer(t *testing.T) {
+	const address = "127.0.0.1:6379"
+	s := newScenario()
+	s.AddScript("receiver", "127.0.0.1").BindDatagramSocket(3, address)
+	s.AddScript("sender", "127.0.0.1").ConnectDatagramSocket(3, "127.0.0.1:30000", address).SendPayload(3, "a")
+	s.addClient("p", "127.0.0.1", address).addCommand("set", 0, 5, "SET k v", okReply)
+	s.addClient("q", "127.0.0.1", address).addCommand("get", 100, 105, "GET k", encodeBulk("v"))
+	s.findEdge(t, "set", "get")
+}

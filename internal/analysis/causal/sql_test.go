@@ -190,7 +190,7 @@ func TestKilledHolderReleasesItsLocksBeforeItsEndIsSeen(t *testing.T) {
 }
 
 func TestQueryWithoutTableFollowsWrite(t *testing.T) {
-	for _, query := range []string{"SELECT to_regclass('ports')", "SHOW max_connections"} {
+	for _, query := range []string{"SELECT to_regclass('ports')", "SHOW max_connections", "SET ROLE operator", "PREPARE a AS SELECT 1 FROM ports"} {
 		s := newScenario()
 		p, q := s.addSQLClient("p"), s.addSQLClient("q")
 		p.addStatement("write", 10, "CREATE TABLE ports (id int)", "")

@@ -75,3 +75,18 @@ func TestClientsThatReadUntilTimeoutAreOrdered(t *testing.T) {
 	}
 	s.requireEdges(t, "first -> second overlap guess", "second -> third overlap guess")
 }
+
+func TestTimedOutWriteMayExplainWhatSeemsInitial(t *testing.T) {
+	for _, test := range []struct{ write, request, reply string }{
+		{"DEL k", "GET k", absentReply}, {"DEL k", "SET k v NX", okReply}, {"INCR k", "INCR k", ":7\r\n"},
+		{"RENAME j k", "GET k", encodeBulk("a")}, {"ZADD k 1 a", "ZPOPMIN k", encodeCommands("a 1")},
+	} {
+		t.Run(test.write+" "+test.request, func(t *testing.T) {
+			s := newScenario()
+			p, q, _ := s.addClients()
+			p.addCommand("write", 10, 0, test.write, "")
+			q.addCommand("request", 20, 25, test.request, test.reply)
+			s.findEdge(t, "write", "request")
+		})
+	}
+}

@@ -1,6 +1,10 @@
 package infer
 
-import "slices"
+import (
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+)
 
 // A write without a reply joins the linearization only if a read of its footprint returned its value. Many reads show a write
 // without doing so: a listing, a count, a length or an undecoded reply. This file guesses that such a read followed the write.
@@ -77,32 +81,38 @@ func (o *Orderer) orderUnanswered() {
 	isUnanswered := func(index int32) bool {
 		return g.operations[index].End == NoEnd && g.entries[index].isExcluded && g.operations[index].changesValue()
 	}
-	firstRank := 0
-	for firstRank < len(g.operations) && !isUnanswered(g.getIndex(firstRank)) {
-		firstRank++
+	firstIndex := int32(0)
+	for int(firstIndex) < len(g.operations) && !isUnanswered(firstIndex) {
+		firstIndex++
 	}
-	if firstRank == len(g.operations) {
+	if int(firstIndex) == len(g.operations) {
 		return
 	}
-	sweep, isObserved := newUnansweredSweep(), map[*Operation]bool{}
-	for rank := firstRank; rank < len(g.operations); rank++ {
+	sweep, isObserved, hasInitialValue := newUnansweredSweep(), map[*Operation]bool{}, make([]bool, len(g.regions))
+	for rank := range g.operations {
 		index := g.getIndex(rank)
-		observer, source := &g.operations[index], g.entries[index].source
+		observer, source, isLinked := &g.operations[index], g.entries[index].source, false
 		link := func(write *Operation) bool {
 			if observer.estimateEffect() <= write.Start {
 				return false
 			}
-			isObserved[write] = true
+			isObserved[write], isLinked = true, true
 			o.addLabeledEdge(write, observer, write, grade{selectRule(write, observer), Guess, BasisUnanswered, 0})
 			return true
 		}
 		switch {
 		case isUnanswered(index):
 			sweep.addWrite(g, index)
-		case observer.End == NoEnd || observer.hasFlag(flagAfterSnapshot) || observer.IsMutation() && observer.Observed == digestUnknown && !observer.hasFlag(flagLength|flagOpaque):
+		case observer.End == NoEnd || observer.hasFlag(flagAfterSnapshot):
+		case observer.IsMutation() && observer.Kind != protocol.KindDelete && observer.Observed == digestUnknown && !observer.hasFlag(flagLength|flagUncertain): // its reply shows nothing
 		case !observer.Observed.isDefinite() || g.regions[g.entries[index].region].isQueue:
 			sweep.linkWrites(g, index, link, digestAny)
-		case source < 0 && source != sourceInitial:
+		case source == sourceInitial && hasInitialValue[g.entries[index].region]:
+		case source == sourceInitial: // unless it precedes every write, it may show one instead
+			if sweep.linkWrites(g, index, link, observer.Observed, digestUnknown); !isLinked && index == g.regions[g.entries[index].region].start {
+				hasInitialValue[g.entries[index].region] = true
+			}
+		case source < 0:
 			sweep.linkWrites(g, index, link, observer.Observed, digestUnknown)
 		}
 	}

@@ -20,7 +20,8 @@ func (d *Decoder) markTimeouts(made *access.Access, table *descriptor.Table) {
 	switch {
 	case made.IsReceive() && made.Description.IsSocket():
 		awaited = append(awaited, made.Description)
-	case made.IsEpollWait() && len(d.sockets) == 1 && d.lastDescription != nil: // an event loop keeps its idle connections registered too
+	case made.IsEpollWait() && len(d.sockets) == 1 && d.lastDescription != nil && d.lastConnection.RequestCount == 0:
+		// An event loop also keeps idle connections registered, so this counts only where the reply may be a greeting.
 		awaited = append(awaited, d.lastDescription)
 	}
 	for _, description := range awaited {

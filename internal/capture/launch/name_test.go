@@ -14,6 +14,8 @@ func TestNameSkipsOptionsOfInterpreter(t *testing.T) {
 		},
 		"bash":       {"bash -e -c date"},
 		"perl":       {"perl -l -e print"},
+		"date":       {"bash -ec date"},
+		"print":      {"perl -le print"},
 		"python3.11": {"python3.11 -c pass", "python3.11"},
 	} {
 		for _, command := range commands {

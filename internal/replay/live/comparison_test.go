@@ -69,12 +69,13 @@ func TestUnmodeledEtcdRepliesAndErrorsAreCompared(t *testing.T) {
 		method, request, response string
 		isReproduced              bool
 	}{
-		{"RoleList", "", encodeStream(1, encodeMessage(header), ":status", "200"), true},
-		{"RoleList", "", encodeStream(1, encodeMessage(header+"\x12\x09operators"), ":status", "200"), false},
-		{"RoleGet", "\x0a\x01a", encodeError("etcdserver: role name not found"), true},
-		{"RoleGet", "\x0a\x01a", encodeError("etcdserver: permission denied"), false},
+		{"Auth/RoleList", "", encodeStream(1, encodeMessage(header), ":status", "200"), true},
+		{"Auth/RoleList", "", encodeStream(1, encodeMessage(header+"\x12\x09operators"), ":status", "200"), false},
+		{"Maintenance/Hash", "", encodeStream(1, encodeMessage(header+"\x10\x07"), ":status", "200"), true},
+		{"Auth/RoleGet", "\x0a\x01a", encodeError("etcdserver: role name not found"), true},
+		{"Auth/RoleGet", "\x0a\x01a", encodeError("etcdserver: permission denied"), false},
 	} {
-		request := encodeStream(1, encodeMessage(test.request), ":method", "POST", ":path", "/etcdserverpb.Auth/"+test.method, "content-type", "application/grpc")
+		request := encodeStream(1, encodeMessage(test.request), ":method", "POST", ":path", "/etcdserverpb."+test.method, "content-type", "application/grpc")
 		requireVerdict(t, newExchangeLog("", http2.ClientPreface+request, test.response), scratch, test.isReproduced)
 	}
 }

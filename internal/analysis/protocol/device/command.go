@@ -91,7 +91,8 @@ func (i *interpreter) executeCommand(typed *command) result {
 			executed.operations[index].IsUncertain = executed.operations[index].Kind.IsMutation()
 		}
 	}
-	if len(executed.operations) == 0 && !executed.isUnknown && typed.isComplete && strings.TrimSpace(getNoisePattern().ReplaceAllString(typed.output, "")) != "" {
+	if len(executed.operations) == 0 && !executed.isUnknown && typed.isComplete &&
+		(slices.Contains(words, "|") || strings.TrimSpace(getNoisePattern().ReplaceAllString(typed.output, "")) != "") {
 		executed.operations = append(executed.operations, protocol.NewStateRead())
 	}
 	return executed

@@ -73,6 +73,10 @@ func (c *call) listOperations() []protocol.Operation { return c.interpretCall().
 
 // describeUnmodeledResponse returns a response without its header, and without the revisions of an election's leader.
 func (c *call) describeUnmodeledResponse() []byte {
+	// These describe the server itself. Leases are listed by their deadlines, which the adapter changes.
+	if path := c.exchange.Request.URL.Path; strings.HasPrefix(path, "/etcdserverpb.Maintenance/") || strings.HasPrefix(path, "/etcdserverpb.Cluster/") || strings.HasSuffix(path, "/LeaseLeases") {
+		return []byte(".")
+	}
 	if leader, isFound := findMessage(c.response, electionLeader); isFound && strings.HasPrefix(c.exchange.Request.URL.Path, "/v3electionpb.") {
 		return fmt.Appendf(nil, "%q %q.", leader.getBytes(commonKey), leader.getBytes(keyValueValue))
 	}

@@ -153,8 +153,8 @@ func (s *Session) Execute(e *Execution) {
 	}
 	if e.Kind == syntax.KindUnknown || e.CallsUnknownFunction {
 		s.applyUnknownStatement(e)
-	} else if len(e.Tables)+len(e.Calls) == 0 && (e.Kind == syntax.KindData || e.Kind == syntax.KindNoEffect && e.ShownSetting != "") {
-		// It may show a setting, a privilege or the catalog.
+	} else if len(e.Tables)+len(e.Calls) == 0 && (e.Kind == syntax.KindData || e.Kind == syntax.KindNoEffect || e.Kind == syntax.KindSet || e.Kind == syntax.KindPrepare) {
+		// It may depend on a setting, a privilege or the catalog.
 		s.addOperation(protocol.NewStateRead())
 	}
 	s.applyTables(e)

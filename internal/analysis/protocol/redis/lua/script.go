@@ -18,10 +18,8 @@ import (
 const (
 	maxSourceSize = 64 << 10
 	maxPathCount  = 64
-	// maxLoopDecisionCount bounds the unknown conditions in the loops of one path. The steps of all paths grow with its square.
-	maxLoopDecisionCount = 16
-	maxStepCount         = 50_000  // of all paths
-	maxTextSize          = 1 << 20 // of the concatenations of one path
+	maxStepCount  = 50_000  // of all paths
+	maxTextSize   = 1 << 20 // of the concatenations of one path
 )
 
 // Kind is the type of a Value.
@@ -144,7 +142,6 @@ type execution struct {
 	variables                          []variable // the innermost last
 	decisions                          []bool
 	decisionCount, stepCount, textSize int
-	loopDepth, loopDecisionCount       int
 	state                              state
 }
 
@@ -166,11 +163,11 @@ func (e *execution) takeStep() bool {
 
 // takeDecision returns the outcome on this path of a condition that is not known.
 func (e *execution) takeDecision() bool {
-	if e.loopDecisionCount += min(e.loopDepth, 1); e.loopDecisionCount > maxLoopDecisionCount {
-		e.stopExecution(stateUnsupported)
-	}
 	if e.decisionCount++; e.decisionCount > len(e.decisions) {
 		e.decisions = append(e.decisions, true)
+	}
+	if e.decisionCount >= maxPathCount { // each decision starts another path
+		e.stopExecution(stateUnsupported)
 	}
 	return e.decisions[e.decisionCount-1]
 }
@@ -222,11 +219,9 @@ func (e *execution) executeStatement(statement ast.Stmt) {
 	case *ast.BreakStmt:
 		e.stopExecution(stateBroken)
 	case *ast.NumberForStmt, *ast.GenericForStmt, *ast.WhileStmt:
-		e.loopDepth++
 		if e.executeLoop(statement); e.state == stateBroken {
 			e.state = stateRunning
 		}
-		e.loopDepth--
 	default:
 		e.stopExecution(stateUnsupported)
 	}
