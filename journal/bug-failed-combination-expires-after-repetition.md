@@ -8,6 +8,6 @@
 
 **Fix.** The summary of a named combination stays for as long as all its runs exist.
 
-**Cost.** If it then fails, it keeps all starts of its runs until `rm`.
+**Cost.** The first fix then kept all starts for ever, which an independent test found. Without its manifest, a combination now keeps the starts up to its first failure. A mark of a reused name has no time, so it still keeps all until `rm`.
 
 **Test.** `TestCombinationOutlastsTheExpiryOfARepetition` in `internal/recording/retention`.

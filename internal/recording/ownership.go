@@ -17,6 +17,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"reprise/internal/model/event"
 	"reprise/internal/storage/object"
@@ -55,6 +56,9 @@ func getManifestLinkNames(id Hash) []string {
 func hasManifest(run *quorum.Run, id Hash) bool {
 	return slices.ContainsFunc(getManifestLinkNames(id), run.HasLink)
 }
+
+// IsManifestRemoved reports whether run has only the summary of the recording.
+func (s *Summary) IsManifestRemoved(run *quorum.Run) bool { return !hasManifest(run, s.Recording) }
 
 // isUnlabeledRecordingLink reports whether version 0.1.0 saved a link for some recording.
 func isUnlabeledRecordingLink(listed quorum.Object) bool {
@@ -125,6 +129,8 @@ type CombinationState struct {
 	KeepsRuns bool
 	// HasAllRuns says that each of its runs still has its summary, which is needed if one of them fails later.
 	HasAllRuns bool
+	// KeptUntil, unless it is zero, is the time after which a start is not kept if the manifest is gone: that of the seal, or of a later first failure.
+	KeptUntil time.Time
 }
 
 // SelectGarbage returns the objects of a verified snapshot that nothing can read any longer, or that a smaller one has replaced.

@@ -143,9 +143,28 @@ func checkCombinationAfterRepetition(t *testing.T, firstName string) {
 	_, err := f.newCatalog().OpenRecording(f.ctx, id.String())
 	requireError(t, err, "no run or recording")
 	f.saveScript("cron-push", "push", 1, 73*time.Hour)
+	f.advanceClocks(24 * time.Hour)
+	f.saveScript("cron-push", "push", 0, 97*time.Hour)
+	f.saveScript("cron-sync", "sync", 0, 97*time.Hour)
 	f.expireRuns()
 	f.requireRuns("cron-push", "cron-sync", "incident")
+	requireEqual(t, "number of starts up to the failure", len(f.listScripts(f.newCatalog(), "incident")), 3)
 	requireNoError(t, f.newCatalog().RemoveRun(f.ctx, "incident", false))
 	f.runMaintenance()
 	f.requireRuns("cron-push")
+}
+
+func TestCombinationWithoutItsManifestKeepsTheStartsUpToTheFailure(t *testing.T) {
+	f := startFixture(t)
+	for index := range 5 {
+		clockOffset := time.Duration(index) * 48 * time.Hour
+		f.saveScript("cron-push", "push", map[int]int{2: 1}[index], clockOffset)
+		if f.saveScript("cron-sync", "sync", 0, clockOffset); index == 0 {
+			f.combineRuns("incident", "cron-*")
+		}
+		f.advanceClocks(48 * time.Hour)
+		f.runMaintenance()
+	}
+	f.expireRuns()
+	requireEqual(t, "number of scripts in the second and third starts", len(f.listScripts(f.newCatalog(), "incident")), 4)
 }

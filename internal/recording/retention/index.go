@@ -328,14 +328,31 @@ func (i *index) getCombinationState(name string, combination *recording.Summary)
 	}
 	names := i.listMembers(combination)
 	state.MayBeRemoved = len(names) < len(combination.Runs)+combination.OmittedRunCount
-	state.HasAllRuns = !state.MayBeRemoved
+	state.HasAllRuns, state.KeptUntil = !state.MayBeRemoved, combination.EndTime
 	for _, memberName := range names {
 		member := i.findMember(memberName)
 		state.HasAllRuns = state.HasAllRuns && hasCombination(member)
+		if hasCombination(member) && member.Status.MayHaveFailed() {
+			state.KeptUntil = extendToFirstFailure(state.KeptUntil, &member.Status)
+		}
 		state.MayBeRemoved = state.MayBeRemoved || !hasCombination(member) || member.Status.StartTime.After(combination.EndTime)
 		state.KeepsRuns = state.KeepsRuns || hasCombination(member) && (member.Status.KeepsCombination(combination.Recording) || i.getSummaryTime(member).Before(own.CombinationTime))
 	}
 	return state
+}
+
+// extendToFirstFailure returns the later of keptUntil and the end of the first failure of run. Zero means that it is unknown, as for a marked repetition.
+func extendToFirstFailure(keptUntil time.Time, run *recording.RunStatus) time.Time {
+	switch {
+	case keptUntil.IsZero() || run.EndTime.IsZero() || run.HasRepeatedScript && run.IsMarked:
+		return time.Time{}
+	case !run.HasRepeatedScript:
+		return getLater(keptUntil, run.EndTime)
+	case len(run.Failures) > 0:
+		return getLater(keptUntil, run.Failures[0].End)
+	default: // it has only a gap
+		return keptUntil
+	}
 }
 
 func (i *index) newKeepsRunsTest(name string) func(*recording.Summary) bool {

@@ -101,7 +101,7 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 	if err != nil {
 		return nil, err
 	}
-	coverage, err := m.catalog.GetCoverage(ctx, run, current.newKeepsRunsTest(run.Name))
+	coverage, err := m.getCoverage(ctx, current, run, starts)
 	if err != nil {
 		return nil, err
 	}
@@ -127,6 +127,31 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 		expired = expired[:maxExpiredStartCount]
 	}
 	return m.catalog.SelectStarts(ctx, run, all, expired, coverage)
+}
+
+// getCoverage returns what pins, marks and combinations keep of the starts of run. A combination without a manifest keeps them by their time.
+func (m *Maintainer) getCoverage(ctx context.Context, current *index, run *quorum.Run, starts []start) (quorum.Coverage, error) {
+	var keptUntil time.Time
+	coverage, err := m.catalog.GetCoverage(ctx, run, func(combination *recording.Summary) bool {
+		state := current.getCombinationState(run.Name, combination)
+		if state.KeepsRuns && !state.KeptUntil.IsZero() && combination.IsManifestRemoved(run) {
+			keptUntil = getLater(keptUntil, state.KeptUntil)
+			return false
+		}
+		return state.KeepsRuns
+	})
+	if keptUntil.IsZero() || len(starts) == 0 {
+		return coverage, err
+	}
+	first := slices.MinFunc(starts, func(a, b start) int { return a.StartTime.Compare(b.StartTime) }) // the name needs one start of each run
+	for _, next := range starts {
+		for _, name := range next.StreamNames {
+			if !next.StartTime.After(getLater(keptUntil, first.StartTime)) {
+				coverage.AddStream(name)
+			}
+		}
+	}
+	return coverage, err
 }
 
 // maxExpiredStartCount keeps the tombstone of one expiry within the size of an object.
