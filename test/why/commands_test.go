@@ -26,7 +26,7 @@ func TestCommandsListEveryRequest(t *testing.T) {
 			t.Parallel()
 			recordScenario(t, cluster, environment, scenario{Name: name, Roles: "ab"})
 			for command, parts := range partsByCommand {
-				output := cluster.RunCommand(append(strings.Fields(command), name)...).Stdout
+				output := testcluster.RequireOutput(t, cluster.NewCommand(append(strings.Fields(command), name)...))
 				for _, part := range parts {
 					if !strings.Contains(output, part) {
 						t.Errorf("the output of %s lacks %q:\n%s", command, part, output)

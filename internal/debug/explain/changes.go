@@ -72,10 +72,27 @@ type peerState struct {
 	state changeState
 	// source is the request that established state, and acknowledged the script's own change at that peer. Each may be nil.
 	source, acknowledged *request
+	// failurePosition is that of the request that failed, after which a script may roll its change back.
+	failurePosition int
 }
 
 // getNeutralCommandPattern matches the undecoded commands that keep what a session has changed.
 var getNeutralCommandPattern = compileLazily(`(?i)^\W*(exit|quit|logout|end|commit|save|write|show|display|ping)\b`)
+
+// mayUndoChanges reports whether a request may undo changes that it does not name: an undecoded command or an HTTP action. Before the failure, only a verb such as rollback may.
+func mayUndoChanges(next *request, followsFailure bool) bool {
+	if next.isNotification || next.isFailed() {
+		return false
+	} else if !next.isOpaque {
+		return followsFailure && strings.HasPrefix(next.summary, "POST ") && next.hasMutation()
+	}
+	for line := range strings.Lines(strings.ReplaceAll(next.formatSent(), `\n`, "\n")) {
+		if next.mayHaveWritten() && !getNeutralCommandPattern().MatchString(line) && (followsFailure && len(next.operations) == 0 || getWholeConfigurationPattern().MatchString(line)) {
+			return true
+		}
+	}
+	return false
+}
 
 // applyRequest updates the state of the footprint of change by the next request to the peer.
 func (g *conflictGraph) applyRequest(peer *peerState, change *operation, next *request) {
@@ -84,12 +101,12 @@ func (g *conflictGraph) applyRequest(peer *peerState, change *operation, next *r
 			peer.state, peer.source = state, next
 		}
 	}
-	if next.isOpaque && len(next.operations) == 0 && !next.isNotification && !next.isFailed() && !getNeutralCommandPattern().MatchString(next.summary) {
-		setState(changeUnknown)
-	}
 	local := *change
 	local.request = next
 	exact := findLast(next.operations, func(own *operation) bool { return own.target == change.target && own.isWrite() })
+	if exact == nil && mayUndoChanges(next, next.position > peer.failurePosition) {
+		setState(changeUnknown)
+	}
 	for _, own := range next.operations {
 		switch {
 		case exact != nil && own != exact || !mayOverlap(&local, own) || own.isBookkeeping() || own.IsUncertain && own.Extent == protocol.ExtentDescendants:
@@ -110,7 +127,7 @@ func (g *conflictGraph) applyRequest(peer *peerState, change *operation, next *r
 			}
 		case own.isApplied() && own.hasOtherValue(change):
 			setState(changeAbsent)
-		case own.Kind != change.Kind || !own.isInsert() && (!change.isCumulative() || change.IsUncertain): // one addition does not undo another
+		case own.Kind != change.Kind || (own.Delta < 0) != (change.Delta < 0) || !own.isInsert() && (!change.isCumulative() || change.IsUncertain): // one addition does not undo another
 			setState(changeUnknown)
 		}
 	}
@@ -118,12 +135,12 @@ func (g *conflictGraph) applyRequest(peer *peerState, change *operation, next *r
 
 // listPeerStates returns, by channel, the last known state of a change at each of its targets. A target is a component to which the script
 // sent a request, or that its command line names.
-func (g *conflictGraph) listPeerStates(change *operation) map[string]*peerState {
+func (g *conflictGraph) listPeerStates(change *operation, failed *request) map[string]*peerState {
 	script := g.GetScriptIndex(change.id.Process)
 	peers := map[string]*peerState{}
 	for _, other := range g.requests {
 		if peers[other.channel] == nil && (g.GetScriptIndex(other.id.Process) == script || slices.Contains(g.Processes[script].Argv, other.address)) {
-			peers[other.channel] = &peerState{}
+			peers[other.channel] = &peerState{failurePosition: failed.position}
 		}
 	}
 	for _, other := range g.requests {
@@ -176,7 +193,10 @@ func (i *investigation) addPartialChange(found *finding, failed *operation) {
 		if earlier.channelID == failed.channelID || !change.isApplied() || earlier.formatSent() != failed.formatSent() || !i.isOwn(earlier.id.Process) || !i.isOwn(failed.id.Process) {
 			continue
 		}
-		peers, rejecting := i.listPeerStates(change), &peerState{state: changeAbsent}
+		peers, rejecting := i.listPeerStates(change, failed.request), &peerState{state: changeAbsent, failurePosition: failed.position}
+		if getDuplicatePattern().MatchString(failed.formatReply()) || strings.HasPrefix(failed.formatReply(), " -> 409") || failed.Rejection == protocol.RejectionDuplicate {
+			rejecting.state = changeUnknown // the peer may have had it already
+		}
 		for _, other := range i.requests {
 			if other.channelID == failed.channelID && (other.position >= failed.position || len(other.operations) > 0 && !other.hasMutation()) {
 				i.applyRequest(rejecting, change, other)
@@ -198,11 +218,11 @@ func (g *conflictGraph) addEarlierTarget(found *finding, change *operation) {
 	}
 	first := getMainOperation(earlier[0])
 	if !first.isApplied() || len(change.Value.Bytes) == 0 || first.target == change.target || !bytes.Equal(first.Value.Bytes, change.Value.Bytes) ||
-		g.listPeerStates(first)[first.channel].state != changePresent {
+		g.listPeerStates(first, change.request)[first.channel].state != changePresent {
 		return
 	}
 	verb := "is"
-	switch g.listPeerStates(change)[change.channel].state {
+	switch g.listPeerStates(change, change.request)[change.channel].state {
 	case changePresent:
 		found.description += fmt.Sprintf(" %s had also made the change to %s, and made no further request, so other targets may lack it.", g.getScriptName(change.request), g.formatTarget(first))
 		return

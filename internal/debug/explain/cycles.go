@@ -104,7 +104,8 @@ func (g *conflictGraph) findCycleOnOneFootprint(ctx context.Context, last *opera
 }
 
 // findDiscardedAddition matches: A reads, B adds to the value, A reads again, and A writes an addition to what it had read first.
-// The second read, which a tool such as Ansible makes by itself, is then not the basis of the write. It returns the first read and B's write, or nil.
+// The second read, which a tool such as Ansible makes by itself, is then not the basis of the write.
+// A repetition of the first read is a poll, whose result the script uses. It returns the first read and B's write, or nil.
 func (g *conflictGraph) findDiscardedAddition(reread, write *operation, before []*operation, isForeign func(*operation) bool) (base, lost *operation) {
 	if !reread.isRead() || !write.isBlindWrite() || write.Value.State != protocol.StateKnown {
 		return nil, nil
@@ -114,7 +115,8 @@ func (g *conflictGraph) findDiscardedAddition(reread, write *operation, before [
 		return nil, nil
 	}
 	earlier, _ := g.splitAt(before, lost.position)
-	if base, _ = g.findOwnPrevious(write, earlier); base == nil || !base.isRead() || hasAllTokens(write.Value.Bytes, lost.Value.Bytes) || hasAllTokens(lost.Value.Bytes, write.Value.Bytes) {
+	if base, _ = g.findOwnPrevious(write, earlier); base == nil || !base.isRead() || base.isSameAttempt(reread.request) ||
+		hasAllTokens(write.Value.Bytes, lost.Value.Bytes) || hasAllTokens(lost.Value.Bytes, write.Value.Bytes) {
 		return nil, nil
 	}
 	isExtendedByBoth := func(value []byte) bool {

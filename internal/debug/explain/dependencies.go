@@ -149,7 +149,7 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 	write := findLast(before, func(other *operation) bool {
 		return other.isWrite() && !read.ignoresUpdate(other) && (read.Value.State != protocol.StateAbsent || !g.mayWriteAnyKey(other))
 	})
-	if write == nil || read.hasMissed(write) {
+	if write == nil || read.hasMissed(write) || write.Kind == protocol.KindPush && read.Value.State == protocol.StateAbsent {
 		return nil
 	} else if g.isSameActor(write.request, read.request) {
 		return g.findRacingChildren(ctx, read, write, before)

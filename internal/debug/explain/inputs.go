@@ -66,7 +66,8 @@ func (i *investigation) listInputFindings(ctx context.Context) (findings []*find
 			findings = append(findings, found.addNote(read, "last attempt"))
 			// The script may have remembered an earlier reply.
 			if different := i.findDifferentReply(read.request); different != nil {
-				found.description, found.isLast = strings.Replace(found.description, "never changed", "did not change in that time", 1), found.isLast && found.isNamed
+				found.description, found.isLast = strings.Replace(found.description, "never changed", "did not change in that time", 1),
+					found.isLast && (found.isNamed || !i.hadResultBefore(read.request, different))
 				earlier := cmp.Or(findLast(different.operations, func(own *operation) bool { return own.target == read.target }), getMainOperation(different))
 				other := i.newFinding(UnexpectedValue, earlier, "%s polled %s, and one reply differed from the later ones: %s.", i.getScriptName(different), display.Escape(read.channel), different.summary)
 				other.source = i.describeSource(earlier, "")
@@ -98,6 +99,12 @@ func (i *investigation) findDifferentReply(last *request) *request {
 		}
 	}
 	return nil
+}
+
+// hadResultBefore reports whether the result of last had also been returned before different, which then was no step of progress.
+func (g *conflictGraph) hadResultBefore(last, different *request) bool {
+	earlier, _ := g.listActorRequests(different, maxObservationCount)
+	return slices.ContainsFunc(earlier, func(other *request) bool { return other.isSameAttempt(last) && other.hasSameResult(last) })
 }
 
 var getNullPattern = compileLazily(`\b(null|nil|None|NoneType)\b`)

@@ -189,7 +189,8 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 	faults = slices.DeleteFunc(faults, func(found *finding) bool { return i.isSuperseded(found) || found.isSystemProbe() })
 	for _, found := range faults {
 		found.isLast = found.isLast && (found.fault.isWait || !i.readsSharedFileAfter(found.fault.time))
-		found.isUnlinked = found.isUnlinked || found.kind == KindError && !found.isNamed && i.startsChildAfter(found.fault.id.Process)
+		isQuery := found.fault.request != nil && getQueryPattern().MatchString(found.fault.request.summary) // a later child may consume its reply
+		found.isUnlinked = found.isUnlinked || found.kind == KindError && !found.isNamed && !isQuery && i.startsChildAfter(found.fault.id.Process)
 		// A script that went on after an error did not die of it, and may not have failed because of it.
 		if found.isNamed && !found.isInterrupted && len(i.failure.tracebackAccesses) == 0 && i.isFollowedByWork(found.fault.id.Process, i.failure.getMessageTime()) {
 			found.isNamed, found.hasContinued = !i.failure.isKilled, true

@@ -65,7 +65,7 @@ func (o *operation) hasUnknownFootprint() bool {
 // isCertainWriteOf reports whether the recording establishes that the operation, a write which may overlap subject, changed that footprint.
 func (o *operation) isCertainWriteOf(subject *operation) bool {
 	switch {
-	case subject.isRead() && subject.Value.State == protocol.StateKnown && subject.hasObserved(o):
+	case subject.isRead() && subject.Value.State == protocol.StateKnown && subject.hasObserved(o) && o.KeyColumns == subject.KeyColumns:
 		return true
 	case o.outcome != protocol.OutcomeAcknowledged:
 		return false

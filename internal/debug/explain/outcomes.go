@@ -124,7 +124,7 @@ func (g *conflictGraph) findUnknownOutcome(change *operation, waited string) *fi
 		changePresent: " A later read shows that it took effect anyway.",
 		changeAbsent:  " A later read did not see it.",
 	}[outcome]
-	if g.describePeerStates(found, g.listPeerStates(change), change.channel); found.kind != HalfApplied {
+	if g.describePeerStates(found, g.listPeerStates(change, change.request), change.channel); found.kind != HalfApplied {
 		g.addEarlierTarget(found, change)
 	}
 	if change.replyAccess != 0 && waited != "" && found.kind != HalfApplied && outcome != changePresent {

@@ -52,7 +52,7 @@ func TestLostUpdateSurvivesAnUnusedReread(t *testing.T) {
 		return func(a, b, c inspecttest.Client) {
 			a.ReadKey("k", initial)
 			b.WriteKey("k", first)
-			a.ReadKey("k", first)
+			a.SendCommand(inspecttest.EncodeCommand(first), "MGET", "k")
 			a.WriteKey("k", second)
 			c.ReadKey("k", second)
 			c.ExitProcess(1)

@@ -1794,8 +1794,16 @@ def poller_remembers_reply():
             sys.exit("verification failed")
 
 
-@scenario("|script_error|unexpected_value", roles="a", confidence="|unconfirmed|consistent", quick=True)
+@scenario("unexpected_value", "mtu 1400", roles="a", quick=True)
 def console_session_ends_by_timeout():
+    if SETUP:
+        return send_command(f"set {NAME} mtu 1400")
+    check(subprocess.call(["bash", "-ec", f"""mtu=$(printf 'show {NAME}\\nexit\\n' | nc -w 5 127.0.0.1 "$DEVICE_PORT" | cut -d ' ' -f 2)
+        [ "$mtu" = 9000 ] || {{ echo "the MTU is $mtu" >&2; exit 1; }}"""]) == 0)
+
+
+@scenario("unexpected_value", "output", roles="a")
+def console_exit_gets_no_reply():
     if SETUP:
         return send_command(f"set {NAME} mtu 1400")
     path = get_path("output")

@@ -1,0 +1,26 @@
+package explain
+
+import (
+	"fmt"
+	"testing"
+
+	"reprise/internal/debug/inspecttest"
+	"reprise/internal/model/event/eventtest"
+	"reprise/testbed/knownissue"
+)
+
+func TestIgnoredErrorOfAQueryIsOnlyALead(t *testing.T) {
+	log := eventtest.NewLog()
+	script := inspecttest.AddClient(log, "a")
+	worker := inspecttest.Client{Process: script.ForkChild()}
+	connectDevices(worker, 5000)
+	sendHTTP(worker, firstDevice, getPort, "500")
+	script.WaitChild(worker.ExitProcess(0))
+	script.WaitChild(script.ForkChild().ExitProcess(0))
+	script.WritePayload(2, "assertion failed\n").ExitProcess(2)
+	var err error
+	if cause := inspecttest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Cause; cause != nil && cause.Confidence != Unconfirmed {
+		err = fmt.Errorf("the ignored reply is a %s cause", cause.Confidence)
+	}
+	knownissue.ExpectFailure(t, "ignored-query-error-reported-as-cause", "is a consistent cause", err)
+}
