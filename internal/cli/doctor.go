@@ -79,6 +79,7 @@ func checkHome(ctx context.Context, arguments []string) []doctor.Finding {
 
 func describeScript(configuration *config.Config, arguments []string) config.Script {
 	script := config.Script{Run: os.Getenv("REPRISE_RUN"), Host: configuration.GetHostName(), Command: arguments}
+	script.WorkingDirectory, _ = os.Getwd() // it may have been deleted
 	if len(arguments) > 0 {
 		script.Name = launch.DeriveName(arguments)
 	}

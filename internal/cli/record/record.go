@@ -142,7 +142,7 @@ var errSkipped = errors.New("the recording policy skips it")
 
 func checkRecordingPolicy(configuration *config.Config, script *event.Script) error {
 	host := configuration.GetHostName() // an unknown name matches no selector
-	if reason := configuration.Recording.FindSkipReason(config.Script{Run: script.Run, Name: script.Name, Host: host, Command: script.Argv}); reason != "" {
+	if reason := configuration.Recording.FindSkipReason(config.Script{Run: script.Run, Name: script.Name, Host: host, Command: script.Argv, WorkingDirectory: script.WorkingDirectory}); reason != "" {
 		return fmt.Errorf("%w: %s", errSkipped, reason)
 	}
 	return nil

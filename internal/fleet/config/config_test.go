@@ -191,12 +191,12 @@ func TestManualDescribesEverySetting(t *testing.T) {
 
 func TestPathInExcludeMatchesTheCommand(t *testing.T) {
 	policy := Policy{Enabled: true, Percentage: 100, Exclude: make([]Selector, 1)}
-	if err := policy.Exclude[0].UnmarshalText([]byte("/opt/rotate.sh")); err != nil {
+	if err := policy.Exclude[0].UnmarshalText([]byte("/etc/passwd")); err != nil {
 		t.Fatal(err)
 	}
-	for argument, expected := range map[string]bool{"/opt/rotate.sh": true, "./rotate.sh": true, "/srv/rotate.sh": false, "/opt/other.sh": false} {
-		if actual := policy.FindSkipReason(Script{Name: "job", Command: []string{"sh", argument}}) != ""; actual != expected {
-			t.Errorf("sh %s is skipped: %t, expected %t", argument, actual, expected)
+	for argument, expected := range map[string]bool{"/etc/passwd": true, "./etc/passwd": true, "passwd": false, "usr/bin/passwd": false, "/etc/group": false} {
+		if actual := policy.FindSkipReason(Script{Name: "job", Command: []string{"cat", argument}, WorkingDirectory: "/"}) != ""; actual != expected {
+			t.Errorf("cat %s is skipped: %t, expected %t", argument, actual, expected)
 		}
 	}
 }

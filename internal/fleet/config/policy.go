@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"os"
+	"os/exec"
 	"path"
 	"slices"
 	"strings"
@@ -27,6 +29,8 @@ type Script struct {
 	Name    string
 	Host    string
 	Command []string
+	// WorkingDirectory is empty if it is unknown.
+	WorkingDirectory string
 }
 
 // FindSkipReason returns the reason to run script unrecorded, or "" if it is to be recorded.
@@ -81,11 +85,20 @@ func (s Selector) matchScript(script Script) bool {
 }
 
 // matchPath compares a selector of the name that contains a slash, which no name does, with each argument of the command.
-// For a relative argument a file name without wildcards is enough.
+// It also resolves a relative argument in the working directory, and a command without a slash in PATH.
 func (s Selector) matchPath(script Script) bool {
 	literal, _, _ := strings.Cut(s.glob, "[")
-	return s.field == "name" && strings.Contains(literal, "/") && slices.ContainsFunc(script.Command, func(argument string) bool {
-		return s.matchScript(Script{Name: argument}) || !path.IsAbs(argument) && path.Base(argument) == path.Base(s.glob)
+	if s.field != "name" || !strings.Contains(literal, "/") || len(script.Command) == 0 {
+		return false
+	}
+	program, _ := exec.LookPath(script.Command[0]) // empty if there is none
+	return s.matchScript(Script{Name: program}) || slices.ContainsFunc(script.Command, func(argument string) bool {
+		if resolved := path.Join(script.WorkingDirectory, argument); !path.IsAbs(argument) && s.matchScript(Script{Name: resolved}) {
+			if _, err := os.Stat(resolved); err == nil {
+				return true
+			}
+		}
+		return s.matchScript(Script{Name: argument})
 	})
 }
 
