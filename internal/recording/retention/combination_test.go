@@ -84,7 +84,7 @@ func TestCombinationWithAnUnpinnedRunIsNotListedAsPinned(t *testing.T) {
 func TestLargeCombinationTakesLinearSpaceAndKeepsItsRuns(t *testing.T) {
 	for _, released := range []string{"incident", "run30"} {
 		t.Run(released, func(t *testing.T) {
-			f := startFixture(t)
+			f := startWithoutArchive(t)
 			catalog, names := f.newCatalog(), f.saveRuns(32, 0)
 			f.combineRuns("incident", "run*")
 			nameCount := 0

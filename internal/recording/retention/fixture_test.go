@@ -106,7 +106,12 @@ func (c blobReadBlocker) Send(request *storerpc.Request, onResponse func(*storer
 
 func startFixture(t *testing.T) *fixture { return startGroups(t, 1) }
 
-func startGroups(t *testing.T, groupCount int) *fixture {
+// startWithoutArchive is startFixture for tests with many objects, since advanceClocks cannot age an archived one.
+func startWithoutArchive(t *testing.T) *fixture {
+	return startGroups(t, 1, func(options *store.Options) { options.ArchiveCount = 1 << 20 })
+}
+
+func startGroups(t *testing.T, groupCount int, optionChanges ...func(*store.Options)) *fixture {
 	t.Parallel()
 	storeCount := groupCount * quorum.GroupSize
 	f := &fixture{t: t, ctx: t.Context(), retentions: slices.Repeat([]time.Duration{testRetention}, storeCount), maintainers: make([]*Maintainer, storeCount)}
@@ -125,6 +130,9 @@ func startGroups(t *testing.T, groupCount int) *fixture {
 		f.maintainers[index].probeTimeout = storetest.Timeout
 		options.SearchRuns = f.maintainers[index].SearchRuns
 		options.CheckRemoval, options.MaxStoredBytes = f.maintainers[index].CheckRemoval, f.quota
+		for _, changeOptions := range optionChanges {
+			changeOptions(options)
+		}
 	}))
 	f.client = f.Client
 	return f

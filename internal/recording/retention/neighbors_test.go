@@ -60,7 +60,7 @@ func TestNeighborsAreBoundedAndPreferARarePeer(t *testing.T) {
 
 // All streams have about the same age, as after the replacement of all disks.
 func TestCopiedRunsDisplaceNoNeighbor(t *testing.T) {
-	f := startFixture(t)
+	f := startWithoutArchive(t)
 	f.saveScript("writer", "job", 0, -30*time.Second, "10.0.0.9:6379")
 	f.advanceClocks(30 * time.Second)
 	f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
@@ -110,7 +110,7 @@ func TestRunsThatShareADirectoryThroughRelativePathsAreNeighbors(t *testing.T) {
 }
 
 func TestMarkKeepsTheNeighborsThatAreDueInTheSamePass(t *testing.T) {
-	f := startFixture(t)
+	f := startWithoutArchive(t)
 	var names []string
 	for index := range runConcurrency + 8 { // so that a pass reaches the last run after it has finished others
 		names = append(names, fmt.Sprintf("run%02d", index))
