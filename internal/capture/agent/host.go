@@ -53,8 +53,11 @@ func syncAncestors(path string) error {
 	return nil
 }
 
-// ownFilePatterns match the files of the ring directory and the spool. Temporary ones start with a dot.
-var ownFilePatterns = []string{"*" + ringSuffix, "*" + registrationSuffix, sites.TablePattern, "*" + segmentsSuffix, "*" + blobSuffix, "*" + damagedSuffix, ".*", "lost+found"}
+// ownFilePatterns match the rings, the spool, and what the agent keeps beside its socket. Temporary files start with a dot.
+var ownFilePatterns = []string{
+	"*" + ringSuffix, "*" + registrationSuffix, sites.TablePattern, "*" + segmentsSuffix, "*" + blobSuffix, "*" + damagedSuffix,
+	"*.sock", "*.scan", "*.refusals", "agent", "agent.*", ".*", "lost+found",
+}
 
 // checkDedicated fails if changing the mode of the directory at path to mode could deny other programs access.
 func checkDedicated(path string, mode fs.FileMode) error {

@@ -20,6 +20,18 @@ import (
 	"reprise/internal/storage/storerpc"
 )
 
+func TestDirectoryOfTheSocketCanHoldTheRings(t *testing.T) {
+	directory := t.TempDir()
+	for _, name := range []string{"agent.sock", "agent.scan", "agent.sock.refusals"} {
+		if err := os.WriteFile(directory+"/"+name, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := checkDedicated(directory, 0o711); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestRefusalIsSpooledWithoutDelay(t *testing.T) {
 	if delay := (&stream{name: refusalStreamPrefix + "0123"}).getSpoolDelay(); delay != 0 {
 		t.Errorf("the spool delay of a refusal is %v, expected 0", delay)
