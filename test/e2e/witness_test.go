@@ -128,7 +128,7 @@ func TestGeneratedScriptsReplayInTheirOrder(t *testing.T) {
 			scripts, directory := map[string]driver.Command{}, f.TempDir()
 			for index := range scriptCount {
 				arguments := strings.Fields(fmt.Sprint(seed, index, scriptCount, stepCount))
-				scripts[fmt.Sprint("p", index)] = driver.Command{Arguments: append([]string{python, "-I", f.getTestdataPath("relay.py")}, arguments...), Directory: directory}
+				scripts[fmt.Sprint("p", index)] = driver.Command{Arguments: append([]string{python, "-I", f.getTestdataPath("generated_relay.py")}, arguments...), Directory: directory}
 			}
 			results, owners := f.recordScripts(run, scripts), map[string]string{}
 			for name, result := range results {
