@@ -249,6 +249,7 @@
 #define OWN_BUILD_PATH "path\treprise/cmd/reprise\n"
 #define INSTALLED_FILE_PREFIX "/usr/"
 #define LOCAL_FILE_PREFIX "/usr/local/"
+#define RETRYING_PROGRAM_PREFIX "python3"
 #define SEMAPHORE_PATH_PREFIX "/dev/shm/sem."
 #define SQLITE_HEADER "SQLite format 3"
 #define DOUBLE_MAPPED_FILE "doublemapper"

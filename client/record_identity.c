@@ -101,12 +101,23 @@ static void start_link_child(UNUSED struct thread *child) {
   INVOKE(SYS_exit, 0);
 }
 
+// Returns whether limit, of RLIMIT_FSIZE or RLIMIT_NOFILE, may keep an exec from copying the shim.
+static bool prevents_shim_copy(int resource, rlim_t limit) {
+  return limit < (resource == RLIMIT_FSIZE ? MAX_SHIM_SIZE : LOW_DESCRIPTOR_LIMIT);
+}
+
+static bool has_low_limit(int resource) {
+  struct rlimit limit;
+  return !INVOKE(SYS_getrlimit, resource, &limit) && prevents_shim_copy(resource, limit.rlim_cur);
+}
+
 // The process has one thread. After one failure no process of the script tries again, since a host
 // that forbids user namespaces may log each attempt.
 static void link_program_in_child(int program) {
   char stack[1024] __attribute__((aligned(16)));
   uint64_t mask;
-  if (ring->is_link_refused || INVOKE(SYS_prctl, PR_GET_SECCOMP))
+  if (ring->is_link_refused || INVOKE(SYS_prctl, PR_GET_SECCOMP) || has_low_limit(RLIMIT_FSIZE) ||
+      has_low_limit(RLIMIT_NOFILE))
     return;
   // The child could be process 1 of a new PID namespace, which its exit would end.
   struct stat own_namespace = {0}, child_namespace = {0};
@@ -160,8 +171,7 @@ void protect_program(int program) {
 OUT_OF_LINE long execute_file_limit(struct record_thread *thread, struct call *call) {
   const uint64_t *arguments = call->arguments + (call->number == SYS_prlimit64);
   if (arguments[1] && !has_seccomp_filter &&
-      READ_FIELD(struct rlimit, arguments[1], rlim_cur) <
-          ((int)arguments[0] == RLIMIT_FSIZE ? MAX_SHIM_SIZE : LOW_DESCRIPTOR_LIMIT) &&
+      prevents_shim_copy(arguments[0], READ_FIELD(struct rlimit, arguments[1], rlim_cur)) &&
       !get_shim_path())
     keep_descriptors(thread->process);
   return invoke_call(thread);

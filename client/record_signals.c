@@ -46,12 +46,13 @@ static bool start_timer(struct record_thread *thread, int *timer, clockid_t cloc
 
 // Returns whether the deferred signal must not wait for the next call: it would cut short a sleep
 // that the script means to complete, or with SA_RESTART it would not end a wait. Runtimes with
-// threads pass signals on.
+// threads pass signals on, and Python 3 resumes an interrupted wait after the handler (PEP 475).
 bool needs_early_preemption(const struct record_thread *thread) {
   int number = thread->pending_signal;
   return number && thread->process->thread_count == 1 && !(SIGNAL_BIT(number) & SAMPLING_SIGNALS) &&
-         (!(SIGNAL_BIT(number) & CANCELLATION_SIGNALS) ||
-          thread->process->actions[number].flags & SA_RESTART);
+         (thread->process->actions[number].flags & SA_RESTART ||
+          (!(SIGNAL_BIT(number) & CANCELLATION_SIGNALS) &&
+           !has_prefix(get_file_name(executable_path), RETRYING_PROGRAM_PREFIX)));
 }
 
 bool start_preempt_timer(struct record_thread *thread, int64_t delay) {

@@ -6,6 +6,7 @@ A deferred signal interrupted the next wait however long ago it had arrived, whi
 
 A single-threaded script is now preempted after two ticks of the kernel, unless the signal is SIGINT, SIGTERM or SIGALRM without `SA_RESTART`. If it reaches no step in that time, the recording gets a `concurrent_threads` gap.
 Replay searches for the registers from the last step on. It halts there if the handler of an interpreter reads what such a loop changes; before, that was exact for loops under 100 ms.
+Later fixes repaired that for [Perl](bug-early-preemption-halts-replay.md) and [Python](bug-python-early-preemption-halts-replay.md).
 A signal in the last two ticks before a sleep still ends it.
 
 Test: `TestSignalEarlyInComputationDoesNotAffectTheNextWait`.

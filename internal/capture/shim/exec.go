@@ -47,9 +47,9 @@ func ExecRecorded(image *os.File, ringPath, path string, argv []string) error {
 
 // getMappedChunkCount returns how many chunks of the ring the script's processes map. The shim
 // raises RLIMIT_AS by that size, which a hard limit prevents. The script then loses at most 1/64 of it.
-// The pages that a script allocates also count against its control group's memory limit, of which they take at most 1/16.
+// The pages that a script allocates also count against its control group's memory limit, of which they take at most half.
 func getMappedChunkCount() uint64 {
-	const limitDivisor, memoryDivisor = 64, 16
+	const limitDivisor, memoryDivisor = 64, 2
 	limit := unix.Rlimit{Max: unix.RLIM_INFINITY}
 	_ = unix.Getrlimit(unix.RLIMIT_AS, &limit) // cannot fail for this resource
 	return min(ring.ChunkCount, limit.Max/limitDivisor/ring.ChunkSize, cgroup.ReadMemoryLimit(os.DirFS("/"))/memoryDivisor/ring.ChunkSize)

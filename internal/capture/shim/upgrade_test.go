@@ -21,7 +21,8 @@ func getUnprivilegedLauncher(t *testing.T) []string {
 func TestReplacingTheExecutableLinkDoesNotAffectChildren(t *testing.T) {
 	options := shimtest.Options{Ring: ring.DefaultParameters, Launcher: getUnprivilegedLauncher(t)}
 	for _, script := range []string{`unshare --map-current-user --pid ./bash -c '/bin/echo child; true'`,
-		`./bash -c 'ulimit -f 10; /bin/echo child; true'`, `./bash -c 'ulimit -n 5; /bin/echo child; true'`} {
+		`./bash -c 'ulimit -f 10; /bin/echo child; true'`, `./bash -c 'ulimit -n 5; /bin/echo child; true'`,
+		`ulimit -f 100; ./bash -c '/bin/echo child; true'`, `ulimit -n 5; ./bash -c '/bin/echo child; true'`} {
 		log, outcome := shimtest.RecordWith(t, options, "sh", "-c", `cd "$0"; cp /bin/bash .; `+script, t.TempDir())
 		for _, process := range log.ListProcesses() {
 			if outcome.Stdout != "child\n" || len(process.Gaps) > 0 {

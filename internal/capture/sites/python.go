@@ -27,8 +27,17 @@ const (
 
 // findPythonSteps returns the sites that make the pythonStepFunctions of a free-threaded interpreter jump to counting stubs.
 func findPythonSteps(file *elf.File, content io.ReaderAt) []event.Site {
+	if file.Section(".PyRuntime") == nil {
+		return nil
+	}
+	counter := append(order.AppendUint32(append(buildStepCounter(), 0x65, 0xc6, 0x04, 0x25), uint32(shm.HasDataRacesOffset)), 1) // movb $1, %gs:HasDataRaces
+	return findExportedSteps(file, content, freeThreadingSymbol, pythonStepFunctions, counter)
+}
+
+// findExportedSteps returns the sites that make each of functionNames run counter first, or nil unless file defines requiredSymbol.
+func findExportedSteps(file *elf.File, content io.ReaderAt, requiredSymbol string, functionNames []string, counter []byte) []event.Site {
 	index := slices.IndexFunc(file.Progs, func(segment *elf.Prog) bool { return segment.Type == elf.PT_LOAD && segment.Flags&elf.PF_X != 0 })
-	if index < 0 || file.Section(".PyRuntime") == nil {
+	if index < 0 {
 		return nil
 	}
 	text, offsets := file.Progs[index], map[string]uint64{}
@@ -38,11 +47,11 @@ func findPythonSteps(file *elf.File, content io.ReaderAt) []event.Site {
 			offsets[symbol.Name] = symbol.Value - text.Vaddr + text.Off
 		}
 	}
-	if offsets[freeThreadingSymbol] == 0 {
+	if offsets[requiredSymbol] == 0 {
 		return nil
 	}
 	writer, isPatched := newStubWriter(file, text, content), map[uint64]bool{0: true}
-	for _, name := range pythonStepFunctions {
+	for _, name := range functionNames {
 		entryOffset := offsets[name]
 		if code := readBytes(content, entryOffset, nearJumpSize); code[0] == nearJumpOpcode { // the interpreter calls the target
 			entryOffset += nearJumpSize + uint64(int32(order.Uint32(code[1:])))
@@ -52,8 +61,7 @@ func findPythonSteps(file *elf.File, content io.ReaderAt) []event.Site {
 		if isPatched[entryOffset] || entryOffset-text.Off >= text.Filesz || movedSize == 0 || hasBranchInto(code, movedSize) || !writer.hasRoom(2*stubSize) {
 			continue
 		}
-		stub := append(order.AppendUint32(append(buildStepCounter(), 0x65, 0xc6, 0x04, 0x25), uint32(shm.HasDataRacesOffset)), 1) // movb $1, %gs:HasDataRaces
-		stub = append(append(stub, code[:movedSize]...), nearJumpOpcode)
+		stub := slices.Concat(counter, code[:movedSize], []byte{nearJumpOpcode})
 		writer.addPatch(writer.offset, appendTarget(stub, writer.offset, entryOffset+uint64(movedSize))...)
 		writer.addPatch(entryOffset, appendTarget([]byte{nearJumpOpcode}, entryOffset, writer.offset+stepEntryOffset)...)
 		writer.offset, isPatched[entryOffset] = writer.offset+2*stubSize, true
