@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -76,7 +77,7 @@ type peerState struct {
 	failurePosition int
 }
 
-// getNeutralCommandPattern matches the undecoded commands that keep what a session has changed.
+// getNeutralCommandPattern matches the undecoded commands and HTTP actions that keep what a session has changed.
 var getNeutralCommandPattern = compileLazily(`(?i)^\W*(exit|quit|logout|end|commit|save|write|show|display|ping)\b`)
 
 // mayUndoChanges reports whether a request may undo changes that it does not name: an undecoded command or an HTTP action. Before the failure, only a verb such as rollback may.
@@ -84,7 +85,9 @@ func mayUndoChanges(next *request, followsFailure bool) bool {
 	if next.isNotification || next.isFailed() {
 		return false
 	} else if !next.isOpaque {
-		return followsFailure && strings.HasPrefix(next.summary, "POST ") && next.hasMutation()
+		rest, isPost := strings.CutPrefix(next.summary, "POST ")
+		target, _, _ := strings.Cut(rest, " ")
+		return followsFailure && isPost && next.hasMutation() && !getNeutralCommandPattern().MatchString(path.Base(target))
 	}
 	for line := range strings.Lines(strings.ReplaceAll(next.formatSent(), `\n`, "\n")) {
 		if next.mayHaveWritten() && !getNeutralCommandPattern().MatchString(line) && (followsFailure && len(next.operations) == 0 || getWholeConfigurationPattern().MatchString(line)) {
@@ -166,7 +169,7 @@ func (g *conflictGraph) describePeerStates(found *finding, peers map[string]*pee
 		if notes[peer.acknowledged] = "acknowledged"; peer.state != changePresent {
 			verb, note := "showed that it was gone", "lacks the change"
 			if peer.state == changeUnknown {
-				verb, note = "may have undone it", "may undo it"
+				verb, note = "may have undone it. Otherwise the change may be half applied", "may undo it"
 			} else if peer.source.hasMutation() {
 				verb, note = "replaced it", "replaces it"
 			}

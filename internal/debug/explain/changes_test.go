@@ -28,7 +28,8 @@ func TestHalfAppliedChangeWithOtherKindsOfRollback(t *testing.T) {
 	runStatementTests(t, map[string]statementTest{
 		"command before the failure": {addCommands("no shutdown\n", "exit\n"), "is half applied", ""},
 		"rollback in a batch":        {addCommands("end\n", "show mtu\nrollback 1\n"), "may have undone it", "has it"},
-		"rollback by an action":      {addRequests("422", "POST /rollback"), "may have undone it", "has it"},
+		"rollback by an action":      {addRequests("422", "POST /rollback"), "may have undone it. Otherwise the change may be half applied", "has it"},
+		"logout after the failure":   {addRequests("422", "POST /api/logout"), "is half applied", "undone"},
 		"the resource exists":        {addRequests("409", "GET /health"), "may be half applied", "does not"},
 		"decrement": {func(a, _, _ inspecttest.Client) {
 			a.SendCommand(":5\r\n", "INCRBY", "used", "5")
