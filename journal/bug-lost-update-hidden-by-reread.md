@@ -6,5 +6,6 @@ An audit of the tests found it: `TestAnsibleForksRaceOnOneDevice/modules` failed
 
 **Fix.** `findDiscardedAddition` compares the values. If both writes extend what the first read returned, and each lacks the other's addition, the first read is the basis.
 A counter or a replaced value after such a reread is still not called a lost update, because the values do not show which read was used.
+Nor is a write after an identical second request, which cannot be told from a poll. `TestLostUpdateSurvivesAnIdenticalReread` is expected to fail.
 
 **Tests.** The subtest `modules-reread` forces that order with Ansible's `throttle`. `TestLostUpdateSurvivesAnUnusedReread` has the controls.
