@@ -52,7 +52,8 @@ bool needs_early_preemption(const struct record_thread *thread) {
   return number && thread->process->thread_count == 1 && !(SIGNAL_BIT(number) & SAMPLING_SIGNALS) &&
          (thread->process->actions[number].flags & SA_RESTART ||
           (!(SIGNAL_BIT(number) & CANCELLATION_SIGNALS) &&
-           !has_prefix(get_file_name(executable_path), RETRYING_PROGRAM_PREFIX)));
+           (!has_prefix(get_file_name(executable_path), RETRYING_PROGRAM_PREFIX) ||
+            has_prefix(get_file_name(executable_path), NON_RETRYING_PROGRAM_PREFIX))));
 }
 
 bool start_preempt_timer(struct record_thread *thread, int64_t delay) {

@@ -97,6 +97,20 @@ func TestServerAddsEachVersionOnce(t *testing.T) {
 	}
 }
 
+// Version 7 is the last whose scans omit the perlStepFunctions.
+func TestServerIgnoresTableWithoutPerlSteps(t *testing.T) {
+	t.Parallel()
+	directory := createDirectory(t)
+	server := startServer(t, directory)
+	requireNoError(t, server.table.addEntry(FileVersion{Inode: 1}, nil, true))
+	requireNoError(t, server.Close())
+	digestSuffix := server.TablePath[len(server.TablePath)-8:]
+	requireNoError(t, os.Rename(server.TablePath, filepath.Join(filepath.Dir(server.TablePath), "sites-7-"+digestSuffix)))
+	if counts := readSiteCounts(t, startServer(t, directory)); len(counts) > 0 {
+		t.Errorf("the entries are %v, expected none from the table of version 7", counts)
+	}
+}
+
 func TestFullTableIsReplaced(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, createDirectory(t))

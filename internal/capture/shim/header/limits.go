@@ -21,7 +21,8 @@ var texts = []struct{ name, value string }{
 	{"OWN_BUILD_PATH", "path\t" + shim.MainPackage + "\n"},
 	{"INSTALLED_FILE_PREFIX", "/usr/"},
 	{"LOCAL_FILE_PREFIX", "/usr/local/"},
-	{"RETRYING_PROGRAM_PREFIX", "python3"}, // of the file name of a program that retries its waits after EINTR
+	{"RETRYING_PROGRAM_PREFIX", "python"}, // of the file name of a program that retries its waits after EINTR
+	{"NON_RETRYING_PROGRAM_PREFIX", "python2"},
 	{"SEMAPHORE_PATH_PREFIX", event.SemaphorePathPrefix},
 	{"SQLITE_HEADER", "SQLite format 3"},
 	{"DOUBLE_MAPPED_FILE", "doublemapper"},
