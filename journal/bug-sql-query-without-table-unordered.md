@@ -9,3 +9,5 @@
 **Fix.** Every query without a table, and every `SHOW`, `SET`, `EXPLAIN` and `PREPARE`, reads the key `server:state`. It is thus ordered against schema changes and unknown statements, and by `unseen_conflict` against other writes.
 
 **Test.** `TestQueryWithoutTableFollowsWrite` in `internal/analysis/causal`.
+
+**Regression.** `why` counted the read of `server:state` as later work, so a `SELECT row_count()` made the cause of the scenario `StagingTableEmptiedByPeer` of `testbed/whycheck` `unconfirmed`. That read no longer counts. Test: `TestQueryWithoutTableDoesNotHideLastRead` in `internal/debug/explain`.

@@ -142,7 +142,14 @@ type Operation struct {
 
 // NewStateRead is the operation of a request that names no key, but whose reply may depend on any. Only requests with operations are ordered.
 func NewStateRead() Operation {
-	return Operation{Kind: KindRead, Namespace: []byte("server"), Key: []byte("state"), IsIndirect: true}
+	return Operation{Kind: KindRead, Namespace: []byte(stateNamespace), Key: []byte(stateKey), IsIndirect: true}
+}
+
+const stateNamespace, stateKey = "server", "state"
+
+// IsStateRead reports whether the operation is a result of NewStateRead.
+func (o *Operation) IsStateRead() bool {
+	return o.IsIndirect && string(o.Namespace) == stateNamespace && string(o.Key) == stateKey
 }
 
 // ReuseOperations returns an empty slice with the memory of operations that a Handler has received, unless that is large.

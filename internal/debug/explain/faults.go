@@ -45,7 +45,7 @@ type fault struct {
 func (f *fault) getChannelID() uint64 { return cmp.Or(f.request, &request{}).channelID }
 
 // isSubstantial reports whether a request did work whose result the script used. Clean-up does not:
-// the end of a transaction or a session, and the release of a lock.
+// the end of a transaction or a session, and the release of a lock. Nor does a request that names no key, such as SET or SELECT row_count().
 func (i *investigation) isSubstantial(subject *request) bool {
 	switch {
 	case subject.replyAccess == 0, subject.isOpaque && !i.IsHidden[subject.channelID], subject.transaction.IsAborted && !subject.isFailed():
@@ -55,7 +55,7 @@ func (i *investigation) isSubstantial(subject *request) bool {
 	}
 	return slices.ContainsFunc(subject.operations, func(own *operation) bool {
 		isRelease := own.isRelease() && slices.ContainsFunc(subject.locks, func(held *lockInterval) bool { return held.release == own })
-		return !isRelease && !own.isOnLock() && own.Kind != protocol.KindUnsubscribe
+		return !isRelease && !own.isOnLock() && own.Kind != protocol.KindUnsubscribe && !own.IsStateRead()
 	})
 }
 

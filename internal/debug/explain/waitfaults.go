@@ -76,7 +76,8 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 	}
 	found := i.explainTimeout(ctx, waited, fmt.Sprintf("%s timed out: it %s.", name, i.describeWait(waited)))
 	found.isNamed, found.isGuess, found.isInterrupted = i.saysTimeout() || waited.block.IsUnfinished, isCiphertext, i.wasEndedDuring(waited)
-	found.isUnlinked = isRoutine && found.kind == Timeout && !waited.awaited.FirstReceive.IsZero()
+	// A wait that another descriptor ended, as when the parent closes stdin, is not the program's own timeout.
+	found.isUnlinked = isRoutine && !waited.block.IsSatisfied && found.kind == Timeout && !waited.awaited.FirstReceive.IsZero()
 	if record := waited.block.Record; record != nil && record.IsError() {
 		found.accessSteps = append(found.accessSteps, i.newNotedStep(record, record.GetErrorName()))
 	}
