@@ -9,7 +9,7 @@ BUILD_PACKAGES := gcc libc6-dev
 DEMO_PACKAGES := python3
 LINT_PACKAGES := flake8 mypy shellcheck
 
-SHELL_SCRIPTS = .ci/run $(shell find $(wildcard examples packaging scripts test/formats) -name '*.sh')
+SHELL_SCRIPTS = .ci/run $(shell find $(wildcard examples packaging scripts test/formats test/reproducers) -name '*.sh')
 PYTHON_SCRIPTS = $(shell find examples testbed/ordercheck testbed/whycheck -name '*.py')
 
 VERSION := $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/base/version/version.go)
@@ -45,6 +45,7 @@ bench: build ## Measure recording and replay under a skewed load
 test: build lint ## Run the linters, then every test with the race detector
 	@scripts/install-packages.sh
 	REPRISE_TEST_BINARY="$(CURDIR)/bin/reprise" CGO_ENABLED=1 go test -race -count=1 -p=6 -timeout=30m $(TEST_FLAGS) ./...
+	REPRISE_TEST_BINARY="$(CURDIR)/bin/reprise" go test -count=1 -parallel=4 -timeout=30m $(TEST_FLAGS) ./test/reproducers -reproducers
 
 lint: lint-go lint-c lint-scripts ## Check the Go, C, Python and shell code
 
@@ -60,6 +61,7 @@ lint-scripts: shim
 	@scripts/install-packages.sh $(LINT_PACKAGES)
 	shellcheck --external-sources --source-path=SCRIPTDIR $(SHELL_SCRIPTS)
 	/usr/bin/python3 -m flake8 --max-line-length=120 $(PYTHON_SCRIPTS)
+	/usr/bin/python3 -m flake8 --max-line-length=200 test/reproducers
 	/usr/bin/python3 -m mypy --cache-dir=build/mypy --check-untyped-defs --ignore-missing-imports $(PYTHON_SCRIPTS)
 
 docs: shim ## Regenerate docs/commands.md
