@@ -267,3 +267,15 @@ The final code, alternated with 0.1.0 in three runs on an idle machine:
 | redis-py, % of native | 105.7, 96.9, 96.0 | 102.4, 99.4, 96.6 |
 
 On that machine the single processor's gain was not resolved. The intervals of the last three rows overlap widely, and twelve pinned alternations showed no difference for either call.
+
+## What the fixes of the shim cost
+
+`cost -rounds 7` ran three times each, alternately, at `bf99529` and after the fixes of signals, mappings and hung mounts, on an idle 32-core AMD EPYC virtual machine.
+
+| Measure | Before | After |
+|---|---|---|
+| Added to a socket call | 147, 150, 165 ns | 181, 331, 156 ns |
+| Fork-heavy bash, share of the native rate | 69.1, 67.1, 68.7% | 64.7, 65.8, 64.6% |
+| Added to the start of `/bin/true` | 7.7, 8.4, 6.7 ms | 7.0, 6.2, 6.9 ms |
+
+Only the cost of forks differs in every run. The 95% intervals of the socket call are hundreds of nanoseconds wide.
