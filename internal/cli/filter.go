@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"path"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"reprise/internal/base/glob"
 	"reprise/internal/recording"
 )
 
@@ -38,7 +38,7 @@ func (f *runFilterFlags) addFailedFlag(command *cobra.Command) {
 
 func checkGlobs(patterns ...string) error {
 	for _, pattern := range patterns {
-		if _, err := path.Match(pattern, ""); err != nil {
+		if _, err := glob.MatchPath(pattern, ""); err != nil {
 			return newUsageError("glob %q: %w", pattern, err)
 		}
 	}

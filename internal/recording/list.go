@@ -6,13 +6,12 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
-	"path"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"reprise/internal/base/glob"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
 )
@@ -271,11 +270,7 @@ func (m *Manifest) summarizeFully() Summary {
 // matchesGlob reports whether name is, or matches, pattern. The empty pattern matches
 // every name, and a wildcard also matches "/".
 func matchesGlob(pattern, name string) bool {
-	if pattern == "" || pattern == name {
-		return true
-	}
-	isMatch, _ := path.Match(strings.ReplaceAll(pattern, "/", "\x00"), strings.ReplaceAll(name, "/", "\x00"))
-	return isMatch
+	return pattern == "" || pattern == name || glob.MatchText(pattern, name)
 }
 
 func (f *Filter) matchesSummary(status *RunStatus) bool {

@@ -2,11 +2,11 @@ package recording
 
 import (
 	"fmt"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
 
+	"reprise/internal/base/glob"
 	"reprise/internal/model/event"
 )
 
@@ -14,7 +14,7 @@ import (
 const maxListedNameCount = 10
 
 // SelectProcesses returns, in increasing order, the indexes of the processes that match
-// any pattern and of their descendants. A pattern is a process name or a path.Match glob.
+// any pattern and of their descendants. A pattern is a process name or a glob.
 // No patterns select every process; a pattern that matches nothing is an error.
 func SelectProcesses(processes []event.Process, patterns []string) ([]int, error) {
 	isSelected := make([]bool, len(processes))
@@ -25,7 +25,7 @@ func SelectProcesses(processes []event.Process, patterns []string) ([]int, error
 		}
 		hasMatch := false
 		for index := range processes {
-			isMatch, err := path.Match(pattern, processes[index].Name)
+			isMatch, err := glob.MatchPath(pattern, processes[index].Name)
 			if err != nil {
 				return nil, fmt.Errorf("process pattern %q: %w", pattern, err)
 			}

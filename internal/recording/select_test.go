@@ -27,6 +27,7 @@ func TestSelectProcesses(t *testing.T) {
 		{[]string{"sync-b", "sync-a/1"}, []int{1, 2, 3}},
 		{[]string{"sync-*", "sync-a"}, []int{0, 1, 2, 3}},
 		{[]string{"x:[1]"}, []int{4}},
+		{[]string{"sync-[!a]"}, []int{3}},
 	} {
 		selected, err := SelectProcesses(processes, testCase.patterns)
 		requireNoError(t, err)

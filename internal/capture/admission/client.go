@@ -107,7 +107,7 @@ func abridgeScript(script event.Script) event.Script {
 
 // Flush returns once the host's agent has saved the refusals of the matching runs and all
 // that their scripts did before the call, the end of each ended process included. run is
-// a name or a path.Match pattern. ctx bounds the wait.
+// a name or a glob. ctx bounds the wait.
 func Flush(ctx context.Context, socketPath, run string) error {
 	_, err := sendRequest(ctx, socketPath, Request{Version: Version, FlushRun: run})
 	return err

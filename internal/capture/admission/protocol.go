@@ -26,7 +26,7 @@ type Request struct {
 	// Script asks for a ring. The agent sets its UID, PID, Host and BootID, and its
 	// HostAddresses if there are none.
 	Script *event.Script `json:"script,omitempty"`
-	// FlushRun is a path.Match pattern, or the name, of the runs to flush.
+	// FlushRun is a glob, or the name, of the runs to flush.
 	FlushRun string `json:"flush_run,omitempty"`
 	// NeedsHealth makes a flush fail if the agent would refuse a script. Earlier releases ignore it.
 	NeedsHealth bool `json:"needs_health,omitempty"`

@@ -2,9 +2,9 @@ package agent
 
 import (
 	"context"
-	"path"
 	"slices"
 
+	"reprise/internal/base/glob"
 	"reprise/internal/base/retry"
 )
 
@@ -53,7 +53,7 @@ func (a *Agent) serveFlushRequests() {
 func (a *Agent) tryFlush(request *flushRequest) (isDone bool) {
 	var runs []*run
 	for _, r := range a.runs {
-		if isMatch, _ := path.Match(request.pattern, r.name); isMatch || r.name == request.pattern {
+		if glob.MatchText(request.pattern, r.name) || r.name == request.pattern {
 			if !r.isDrainedAfter(request.pass) {
 				return false
 			}

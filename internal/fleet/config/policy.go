@@ -9,6 +9,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"reprise/internal/base/glob"
 )
 
 // Policy decides which scripts 'reprise record' records, so that a canary or a
@@ -61,15 +63,15 @@ type Selector struct {
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *Selector) UnmarshalText(text []byte) error {
-	field, glob, hasField := strings.Cut(string(text), "=")
+	field, pattern, hasField := strings.Cut(string(text), "=")
 	if !hasField {
-		field, glob = "name", field
+		field, pattern = "name", field
 	}
-	s.field, s.glob = strings.ToLower(strings.TrimSpace(field)), strings.TrimSpace(glob)
+	s.field, s.glob = strings.ToLower(strings.TrimSpace(field)), strings.TrimSpace(pattern)
 	if _, isKnown := (Script{}).getField(s.field); !isKnown {
 		return fmt.Errorf("invalid selector %q: expected the field name, run, host or command before '='", text)
 	}
-	if _, err := path.Match(s.glob, ""); err != nil || s.glob == "" {
+	if _, err := glob.MatchPath(s.glob, ""); err != nil || s.glob == "" {
 		return fmt.Errorf("invalid selector %q: the glob is empty or malformed", text)
 	}
 	return nil
@@ -79,9 +81,7 @@ func (s Selector) String() string { return s.field + "=" + s.glob }
 
 func (s Selector) matchScript(script Script) bool {
 	value, _ := script.getField(s.field)
-	// path.Match stops * at a slash. A zero byte, which no argument contains, substitutes for it.
-	isMatch, _ := path.Match(strings.ReplaceAll(s.glob, "/", "\x00"), strings.ReplaceAll(value, "/", "\x00"))
-	return isMatch
+	return glob.MatchText(s.glob, value)
 }
 
 // matchPath compares a selector of the name that contains a slash, which no name does, with each argument of the command.
