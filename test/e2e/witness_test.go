@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"testing"
 
 	"reprise/testbed/driver"
-	"reprise/testbed/knownissue"
 )
 
 // The scripts witness their own order, so a missing edge shows, which no check of the product's edges can see.
@@ -111,9 +109,6 @@ func TestReplayKeepsTheOrderThatScriptsWitness(t *testing.T) {
 			}
 			for _, flag := range []string{"--run-ahead=false", "--run-ahead"} {
 				if output := f.requireSuccess(f.client.NewCommand("replay", name, flag)).Stdout; output != "[first] FIRST\n[second] SECOND\n" {
-					if name == "inotify" {
-						knownissue.ExpectIntermittentFailure(f.T, "inotify-event-precedes-change", "[second] SECOND\n[first] FIRST\n", errors.New(output))
-					}
 					f.Errorf("with %s the output is %q, expected FIRST before SECOND", flag, output)
 				}
 			}

@@ -165,6 +165,9 @@ func (s *scanner) addOperation(request *traffic.Request, source *protocol.Operat
 	}
 	s.selectAddress(connection.addressID)
 	operation.SetContent(namespaceHash, request.Request, source)
+	if connection.Channel.IsFile {
+		operation.PlaceFileEffect(len(source.Namespace) > 0)
+	}
 	if s.hasWideRead && source.Kind == protocol.KindRead && !source.IsWide() {
 		operation.MarkListed()
 	}

@@ -23,7 +23,7 @@ func (o *Operation) getTimeAt(share int8) int64 { return o.Start + (o.End-o.Star
 // estimateEffect returns the most plausible time of the effect.
 func (o *Operation) estimateEffect() int64 {
 	switch {
-	case o.End == NoEnd:
+	case o.End == NoEnd || o.hasFlag(flagImmediate):
 		return o.Start
 	case o.hasFlag(flagWaits):
 		return o.End

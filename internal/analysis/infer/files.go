@@ -25,8 +25,19 @@ const (
 func (o *Operation) ConvertToShared(conflict FileConflict, key uint64) Operation {
 	converted := *o
 	converted.Key, converted.Field, converted.Revision = key, o.Key+o.Field-key, int64(conflict)
-	converted.flags &= flagBlocking | flagWaits
+	converted.flags &= flagBlocking | flagWaits | flagImmediate
 	return converted
+}
+
+// PlaceFileEffect sets the estimated effect of a call to a file system. Its caller can lose the core on either side of the
+// effect, so the duration says nothing. A change or a release is at its start and a read at its end, and so follows whatever it may have observed.
+func (o *Operation) PlaceFileEffect(isLock bool) {
+	switch {
+	case !isLock && !o.IsMutation():
+		o.flags |= flagWaits
+	case !o.hasFlag(flagBlocking) && (o.IsMutation() || o.Observed == digestAbsent):
+		o.flags |= flagImmediate
+	}
 }
 
 // MarkCreation says that an open may have created its file, whose inode number may then be that of a deleted one.

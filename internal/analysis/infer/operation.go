@@ -119,6 +119,7 @@ const (
 	flagContested     // another address, which may be the same server, received a write of the observed value
 	flagRepeated      // a write that an earlier period has dropped may have installed the observed value
 	flagZeroIsAbsent  // digestZero also stands for an absent key, as it does for a counter
+	flagImmediate     // the operation may be visible to others as soon as it has started
 	flagHasReply      // an opaque request received something, even if its End is unknown
 )
 

@@ -72,7 +72,7 @@ func (d *Decoder) addLockOperation(made *access.Access) {
 	case held == unix.LOCK_EX || isInherited && operation == unix.LOCK_UN:
 		files.addRelease(owner.path, unix.LOCK_EX)
 	default:
-		files.request.IsBlocking = true
+		files.request.IsBlocking = operation != unix.LOCK_UN
 		files.addOperation(protocol.KindRead, LockNamespace, owner.path, protocol.StateAbsent)
 	}
 	if delete(files.locks, owner); !isInherited && operation != unix.LOCK_UN {
