@@ -113,10 +113,14 @@ func bindJSONFlag(command *cobra.Command, isJSON *bool) {
 	command.Flags().BoolVar(isJSON, "json", false, "print JSON Lines")
 }
 
-// newInterruptContext returns a context that SIGINT and SIGTERM cancel. Commands
+// newInterruptContext returns a context that SIGINT, SIGTERM and SIGHUP cancel. Commands
 // that must clean up opt in; the others keep the default signal actions.
 func newInterruptContext(command *cobra.Command) (context.Context, context.CancelFunc) {
-	return signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+		signals = append(signals, syscall.SIGHUP)
+	}
+	return signal.NotifyContext(command.Context(), signals...)
 }
 
 // Execute runs the command line and returns the exit status.
