@@ -20,6 +20,14 @@ var writableKinds = map[pki.Role][]object.Kind{
 	pki.RoleWorker: {},
 }
 
+// publishedPrefixes begin the names of the packs, indexes and windows that stores publish. Commands show
+// those in place of the saved events, and cannot check them, so a reader must not write them.
+var publishedPrefixes = map[object.Kind][]string{object.KindRecord: {"pack", "derived"}, object.KindDerived: {"window"}}
+
+func isPublished(key object.Key) bool {
+	return slices.ContainsFunc(publishedPrefixes[key.Kind], func(prefix string) bool { return strings.HasPrefix(key.Name, prefix) })
+}
+
 func mayRead(role pki.Role) bool {
 	_, isKnown := writableKinds[role]
 	return isKnown && role != pki.RoleAgent
@@ -27,6 +35,9 @@ func mayRead(role pki.Role) bool {
 
 func mayAppend(caller pki.Principal, key object.Key, hasEntries bool) bool {
 	if caller.Role == pki.RoleAgent && key.Kind != object.KindBlob && !strings.HasPrefix(key.Name, storerpc.GetOwnerPrefix(caller.Name)) {
+		return false
+	}
+	if caller.Role == pki.RoleReader && hasEntries && isPublished(key) {
 		return false
 	}
 	// An append without entries only asks for a confirmation, as a repair does.
