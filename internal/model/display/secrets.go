@@ -28,6 +28,7 @@ type secretPattern struct {
 func listSecretPatterns() []secretPattern {
 	const bulk = `\$\d+\r\n`
 	const value = `(?:"((?:[^"\\\r\n]|\\.)*)"|'([^'\r\n]*)'|([^\s"'&,;}\x00]+))`
+	const literal = `[bru]{0,2}(?:(?:"""|")((?:[^"\\\r\n]|\\.)*)"|(?:'''|')([^'\r\n]*)')`
 	return append(listDevicePatterns(), []secretPattern{
 		// Redis: AUTH with and without a user, HELLO ... AUTH, and a secret key, field or setting.
 		{"auth\r", `\*2\r\n\$4\r\nAUTH\r\n` + bulk + `([^\r]*)`},
@@ -44,6 +45,18 @@ func listSecretPatterns() []secretPattern {
 		{"://", `://[^\s/:@]*:([^\s/]+)@`},
 		// Assignments in JSON, YAML, query strings, headers and environments, and options.
 		{secretNameHints, secretName + `\\?["']?[ \t]*(?:=>|[:=])[ \t]*(?:\\"([^\r\n]*?)\\"|` + value + `)`},
+		// String literals in code and in printed objects: after a subscript or a type, with a prefix, in a list, or as a default.
+		{secretNameHints + `|pass |pass=|pass'|pass"`, `(?:` + secretName + `|\bpass)\d?["']?[\]}]?(?:: *(?:str|string|bytes|Optional\[str\]|str \| None))?` +
+			`[ \t]*(?:=>|:=|[:=])[ \t]*\[?` + literal},
+		{secretNameHints, `(?:getenv|environ\.get|environ\.setdefault)\(["']\w*` + secretName + `["'], *` + literal},
+		{secretNameHints, `\$\{\w*` + secretName + `:?[-=]["']?([^\s"'$}]+)`},
+		// The first line of a block scalar of YAML.
+		{secretNameHints, secretName + `:[ \t]*[|>][+-]?\r?\n[ \t]+([^\s-][^\r\n]*)`},
+		// .netrc, .pgpass, ODBC connection strings, redis.conf and snmpd.conf.
+		{"password", `\b(?:machine[ \t]+\S+|default)\s+login[ \t]+\S+[ \t]+password[ \t]+(?:"([^"\r\n]*)"|(\S+))`},
+		{":5432:|:6432:|:*:", `(?m)^[\w.*/-]+:(?:\d+|\*):[\w*-]+:[\w*.@-]+:([^\r\n]+)`},
+		{";pwd=", `;pwd=([^\s;"']+)`},
+		{"requirepass|masterauth|community", `(?m)^[ \t]*(?:requirepass|masterauth|r[ow]community6?)[ \t]+(?:"([^"\r\n]*)"|(\S+))`},
 		// A line of a configuration file, whose value extends to its end. One without spaces or a line feed may instead be a query string.
 		{secretNameHints, `(?m)^[ \t]*(?:- |export )?[\w.-]*` + secretName +
 			`(?:(?:[ \t]*[:=][ \t]+|[ \t]+=)([^\s"'=>][^\r\n]*?)|=([^\s"'=][^\r\n=\x00]*?=*))(?:[ \t]+#[^\r\n]*)?[ \t]*\r?$`},

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -21,6 +22,22 @@ func TestSecretsAreMaskedAndLearnedWhole(t *testing.T) {
 		masked, learned := new(Formatter).MaskBytes([]byte(test.text)), ListPayloadSecrets([]byte(test.text), false)
 		if string(masked) != test.expected || !slices.Contains(learned, test.secret) {
 			t.Errorf("%q is masked as %q with the secrets %q, expected %q with %q", test.text, masked, learned, test.expected, test.secret)
+		}
+	}
+}
+
+func TestSecretsOfLiteralsAndCredentialFilesAreMaskedAndLearned(t *testing.T) {
+	const secret = "Zq7vK2pXw9"
+	for _, format := range []string{
+		"{b'password': b'%s'}", `login(password=r"%s")`, "password: str = '%s'\n", `{'password': ['%s']}`, "os.environ['DB_PASSWORD'] = '%s'\n",
+		"$cfg{password} = '%s';", `password := "%s"`, "my $pass = '%s';", "password = '''%s'''\n", "os.getenv('PASSWORD', '%s')", "login ${PASSWORD:-%s}\n",
+		"password: |\n  %s\nuser: ops\n", "machine sw1 login ops password %s\n", "db1:5432:config:ops:%s\n", "*:*:*:ops:%s\n", "Server=db1;Uid=ops;Pwd=%s;",
+		"requirepass %s\n", "rocommunity %s 10.0.0.0/8\n",
+	} {
+		text := fmt.Appendf(nil, format, secret)
+		masked, learned := new(Formatter).MaskBytes(text), ListPayloadSecrets(text, false)
+		if bytes.Contains(masked, []byte(secret)) || !slices.Contains(learned, secret) {
+			t.Errorf("%q is masked as %q with the secrets %q", text, masked, learned)
 		}
 	}
 }
