@@ -62,3 +62,24 @@ func TestHistoryMasksAnswerToPromptOfDevice(t *testing.T) {
 		t.Errorf("history does not mask exactly the answers:\n%s", output)
 	}
 }
+
+func TestSecretsOfMappedFilesAreListedAndMasked(t *testing.T) {
+	t.Parallel()
+	cluster, path := testcluster.Start(t), filepath.Join(t.TempDir(), "switch")
+	const printLastWord = `import mmap, os, sys; print(mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ).read().split()[-1])`
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("sh", "-ec", `
+		DEVICE_PASSWORD=Zq7vK2pXw9 "$0" record --required --run run --name rotate -- sh -c 'echo "$DEVICE_PASSWORD sw1" >"$0"' "$1"
+		"$0" record --required --run run --name push -- /usr/bin/python3 -c "$2" "$1"
+		echo "password = RtLm4sHb83" >"$1.conf"
+		"$0" record --required --run run --name audit -- /usr/bin/python3 -c "$2" "$1.conf"`, cluster.Binary, path, printLastWord))
+	const expected = "read from a mapped file or shared memory"
+	for _, script := range []string{"push", "audit"} {
+		record := testcluster.DecodeJSONLines[exportRecord](t, cluster.RequireSuccess("export", "run", "-p", script, "--json", "-o", path+".reprise"))[0]
+		if !slices.ContainsFunc(record.Secrets, func(secret secretSource) bool { return secret.Source == expected }) {
+			t.Errorf("the secrets of %s are %+v, expected one that was %s", script, record.Secrets, expected)
+		}
+	}
+	if output := cluster.RequireSuccess("logs", "run", "-p", "audit"); !strings.Contains(output, "b'***'") {
+		t.Errorf("logs does not mask the password of the mapped file:\n%s", output)
+	}
+}

@@ -28,6 +28,8 @@ type Engine struct {
 	Processes []event.Process
 	source    *access.Source
 	sshSource *traffic.SSHSource
+
+	mappedSecrets *mappedFileSearch[[]string]
 }
 
 // NewEngine returns an engine that formats recorded data as formatter does.
@@ -41,7 +43,8 @@ func NewEngine(ctx context.Context, log event.Log, formatter display.Formatter) 
 
 func newEngine(log event.Log) *Engine {
 	source := access.NewSource(log)
-	return &Engine{Log: log, Processes: log.ListProcesses(), source: source, sshSource: traffic.NewSSHSource(source)}
+	mappedSecrets := &mappedFileSearch[[]string]{log: log, search: func(content []byte) []string { return display.ListPayloadSecrets(content, false) }}
+	return &Engine{Log: log, Processes: log.ListProcesses(), source: source, sshSource: traffic.NewSSHSource(source), mappedSecrets: mappedSecrets}
 }
 
 // ListProcessIndexes returns the index of every process.

@@ -92,6 +92,7 @@ type recordReader struct {
 	classified         *descriptor.Description
 	isCodeFile         bool
 	socketsWithTimeout map[descriptor.ID]bool
+	mappedSecrets      *mappedFileSearch[[]string]
 }
 
 func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordReader, error) {
@@ -104,7 +105,7 @@ func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordRead
 
 func (e *Engine) newRecordReader(reader *access.Reader, processIndex int) *recordReader {
 	script := e.Processes[processIndex].Script
-	records := &recordReader{reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.Log, script)}
+	records := &recordReader{reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.Log, script), mappedSecrets: e.mappedSecrets}
 	records.ssh = e.sshSource.NewReader(processIndex, records.enqueueChannelData)
 	reader.GetTable().OnRelease = records.ssh.Release
 	return records

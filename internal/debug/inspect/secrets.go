@@ -23,7 +23,7 @@ import (
 // stores publish the list beside the pack of a large recording, and otherwise it is cached.
 
 // secretRulesVersion must increase when the code finds other secrets in the same recording, unless a pattern has changed too.
-const secretRulesVersion = 2
+const secretRulesVersion = 3
 
 // Secret is a confidential value and its first occurrence in a process.
 type Secret struct {
@@ -114,6 +114,7 @@ func (e *Engine) LocateSecrets(ctx context.Context, candidates []Secret) ([]Secr
 	}
 	var foreign display.Formatter
 	foreign.AddSecrets(slices.Collect(maps.Keys(values)))
+	mapped := mappedFileSearch[bool]{log: e.Log, search: foreign.HasKnownSecret}
 	secretsByProcess, err := parallel.MapSlice(ctx, e.ListProcessIndexes(), func(ctx context.Context, processIndex int) (secrets []Secret, err error) {
 		isListed := map[string]bool{}
 		err = e.VisitRecords(ctx, processIndex, func(record *Record) (_ bool, err error) {
@@ -122,6 +123,11 @@ func (e *Engine) LocateSecrets(ctx context.Context, candidates []Secret) ([]Secr
 					isListed[source], secrets = true, append(secrets, Secret{ProcessIndex: processIndex, Access: record.AccessNumber, Source: source})
 				}
 			}
+			if isMapped, err := mapped.searchRecord(ctx, record); err != nil {
+				return false, err
+			} else if isMapped {
+				addSource(describeSource(record))
+			}
 			payload := record.GetPlaintext()
 			if record.Access != nil {
 				for role, content := range record.Access.Entry.Buffers.All() {
@@ -129,6 +135,8 @@ func (e *Engine) LocateSecrets(ctx context.Context, candidates []Secret) ([]Secr
 						addSource("environment variable " + string(name))
 					} else if role == event.RoleArgument && foreign.HasKnownSecret(content) {
 						addSource("command line")
+					} else if role == event.RolePath && foreign.HasKnownSecret(content) {
+						addSource("file name")
 					}
 				}
 				payload, err = record.Access.ReadPayload(ctx)
@@ -169,6 +177,10 @@ func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err er
 	payload, isCode := record.GetPlaintext(), false
 	switch {
 	case record.Access == nil:
+		var values []string
+		if values, err = record.reader.mappedSecrets.searchRecord(ctx, record); len(values) > 0 {
+			c.addValues(record.AccessNumber, describeSource(record), values)
+		}
 	case record.Access.Entry.Call == unix.SYS_EXECVE || record.Access.Entry.Call == unix.SYS_EXECVEAT:
 		c.addExec(record)
 	case record.Access.IsSend() || record.Access.IsReceive():
@@ -219,8 +231,14 @@ func listAnswerValues(answer []byte, followsPrompt bool) []string {
 }
 
 func describeSource(record *Record) string {
-	if record.isSend() {
+	switch {
+	case record.getMappedPath() != "":
+		return "mapped from " + record.getMappedPath()
+	case record.isMappedChange():
+		return "read from a mapped file or shared memory"
+	case record.isSend():
 		return fmt.Sprint("sent to ", record.GetTarget())
+	default:
+		return fmt.Sprint("read from ", record.GetTarget())
 	}
-	return fmt.Sprint("read from ", record.GetTarget())
 }

@@ -118,3 +118,14 @@ func TestListSecretsNamesTheirSources(t *testing.T) {
 	inspecttest.RequireLines(t, lines, "SECRET-option command line", "SECRET-file read from /etc/push.yaml", "SECRET-code read from /opt/push/settings.py",
 		"SECRET-prompt sent to 10.0.0.9:23", "SECRET-query read from 10.0.0.9:23", "SECRET-device sent to 10.0.0.9:23")
 }
+
+func TestSecretOfMappedFileIsListed(t *testing.T) {
+	log := eventtest.NewLog()
+	hash := log.AddBlob([]byte("password: SECRET-file\n"))
+	log.AddScript("push", "10.0.0.1", "push").
+		AddInput(unix.SYS_MMAP, 4096, eventtest.NewBuffers(event.RoleFileContent|event.RoleReference, hash[:]).Append(event.RoleFilePath, []byte("/etc/push.yaml")))
+	secrets := inspecttest.RequireValue(inspect.NewEngine(t.Context(), log, display.Formatter{})).Secrets
+	if len(secrets) != 1 || secrets[0].Value != "SECRET-file" || secrets[0].Source != "mapped from /etc/push.yaml" {
+		t.Errorf("the secrets are %+v, expected that of /etc/push.yaml", secrets)
+	}
+}
