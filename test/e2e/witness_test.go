@@ -91,14 +91,17 @@ os.read(os.open("fifo", os.O_RDONLY), 1)`},
 
 func TestReplayKeepsTheOrderThatScriptsWitness(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	for name, sources := range witnessCases {
+	newFixture(t).requireWitnessedOrder(witnessPrelude, witnessCases)
+}
+
+func (f fixture) requireWitnessedOrder(prelude string, cases map[string][2]string) {
+	for name, sources := range cases {
 		f.runSubtest(name, func(f fixture) {
 			directory := f.TempDir()
 			f.requireSuccess(driver.Command{Arguments: []string{"/bin/sh", "-c", "touch shared && mkdir run && ln -s run link"}, Directory: directory})
 			var waitFunctions []func() driver.Result
 			for script, source := range map[string]string{"first": sources[0], "second": sources[1] + "\nos.write(1, b'SECOND\\n')"} {
-				command := f.client.NewRecordCommand(name, script, driver.Command{Arguments: []string{python, "-I", "-c", witnessPrelude + source}, Directory: directory})
+				command := f.client.NewRecordCommand(name, script, driver.Command{Arguments: []string{python, "-I", "-c", prelude + source}, Directory: directory})
 				command.Arguments = append([]string{"/bin/sh", "-c", `exec "$@" >"$0.out"`, script}, command.Arguments...)
 				waitFunctions = append(waitFunctions, f.startCommand(command))
 			}

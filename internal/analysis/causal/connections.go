@@ -62,6 +62,8 @@ func (b *builder) matchRecordedEdges(ctx context.Context) error {
 		}
 		b.scans[processIndex].endpoints = nil
 	}
+	b.mergeReceivedSides(sides)
+	b.matchFIFOOpens(&b.workers[0], sides)
 	connections := slices.Concat(b.pairLocalSides(sides), b.pairSockets(sides), b.pairTerminals(sides))
 	if b.period != nil {
 		b.period.connections = connections
@@ -86,10 +88,7 @@ func (b *builder) matchRecordedEdges(ctx context.Context) error {
 		b.matchConnection(w, &paired, isShared)
 		return nil
 	})
-	return cmp.Or(err, b.runParallel(ctx, b.datagrams.GetPartitionCount(), func(w *worker, partition int) error {
-		b.matchDatagrams(w, partition)
-		return nil
-	}))
+	return cmp.Or(err, b.matchAllDatagrams(ctx))
 }
 
 // listUnusedReleases returns those of the sides that have a peer.

@@ -25,15 +25,19 @@ type datagram struct {
 	key, source, label uint64
 	// sourceIP, sourceHost and destinationHost are hashes, or 0 if unknown. The destinationHost of a broadcast is 0.
 	sourceIP, sourceHost, destinationHost uint32
+	// prefixKey hashes the destination's port or path and the first byte.
+	prefixKey uint32
 	accessTime
 	// readyTime and readyAccess are those of the poll or peek that announced a receive.
 	readyTime   int64
 	readyAccess uint32
-	// amount is what was added to a semaphore, or taken from it; see matchSemaphore.
+	// amount is what was added to a semaphore, or taken from it; see matchSemaphore. For a datagram it is the size.
 	amount              uint16
 	isSend, isSemaphore bool
 	// isByPath marks a Unix socket. Its key has the host and the file name, and its destinationHost the directory.
 	isByPath bool
+	// mayBeTruncated marks a receive that is not known to have left space in its buffer.
+	mayBeTruncated bool
 }
 
 func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added transfer, ready accessTime) error {
@@ -70,6 +74,10 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 		}
 		if isSend {
 			record.label = s.labels.addChannel(nameSocketChannel(destination))
+		}
+		if size, call := len(message.Payload), made.Entry.Call; size > 0 {
+			record.prefixKey, record.amount = uint32(infer.CombineHashes(record.key, uint64(message.Payload[0]))), uint16(min(size, math.MaxUint16))
+			record.mayBeTruncated = !isSend && (call != unix.SYS_READ && call != unix.SYS_RECVFROM || uint64(size) >= made.Entry.Arguments[2])
 		}
 		record.key = infer.CombineHashes(record.key, xxhash.Sum64(message.Payload))
 		s.datagrams.Append(s.worker.index, uint32(record.key), &record)
@@ -152,7 +160,8 @@ func nameSocketChannel(server descriptor.Address) string {
 }
 
 // matchDatagrams links each received message to a send of the same content to the same port.
-func (b *builder) matchDatagrams(w *worker, partition int) {
+// onUnmatched receives the messages whose content was only sent or only received.
+func (b *builder) matchDatagrams(w *worker, partition int, onUnmatched func(*datagram)) {
 	messages := b.datagrams.CopyPartition(partition, make([]datagram, b.datagrams.GetCount(partition)))
 	b.datagrams.Discard(partition)
 	slices.SortFunc(messages, func(first, second datagram) int {
@@ -164,11 +173,17 @@ func (b *builder) matchDatagrams(w *worker, partition int) {
 			b.matchSemaphore(w, group)
 			continue
 		}
+		if hasOneDirection(group) {
+			for index := range group {
+				onUnmatched(&group[index])
+			}
+			continue
+		}
 		var broadcasts, unpaired []datagram
 		for toOneHost := range groupDatagrams(group, func(message *datagram) uint64 { return uint64(message.destinationHost) }) {
 			if toOneHost[0].destinationHost == 0 {
 				broadcasts = toOneHost
-			} else if toOneHost[0].isByPath && !slices.ContainsFunc(toOneHost, func(message datagram) bool { return message.isSend != toOneHost[0].isSend }) {
+			} else if toOneHost[0].isByPath && hasOneDirection(toOneHost) {
 				unpaired = append(unpaired, toOneHost...)
 			} else if broadcasts == nil {
 				b.matchSourcePorts(w, toOneHost)
@@ -180,6 +195,10 @@ func (b *builder) matchDatagrams(w *worker, partition int) {
 		slices.SortStableFunc(unpaired, func(first, second datagram) int { return cmp.Compare(first.time, second.time) })
 		b.matchEqualDatagrams(w, unpaired, infer.Likely)
 	}
+}
+
+func hasOneDirection(messages []datagram) bool {
+	return !slices.ContainsFunc(messages, func(message datagram) bool { return message.isSend != messages[0].isSend })
 }
 
 // groupDatagrams sorts messages stably by a key, and iterates over the runs of equal keys.
@@ -271,6 +290,9 @@ func (b *builder) matchEqualDatagrams(w *worker, messages []datagram, maxConfide
 			position++
 		}
 		if position >= 0 {
+			if sends[position].key != receive.key { // it was truncated
+				edge.Confidence = min(edge.Confidence, infer.Likely)
+			}
 			edge.Rule = infer.RuleSendReceive
 			b.addAccessEdge(w, sends[position].accessTime, receive.accessTime, edge)
 			edge.Rule = infer.RuleSendReady

@@ -116,7 +116,7 @@ func (p *period) isFinishedPipe(paired *connection, users side) (hasEnded bool) 
 	return hasEnded
 }
 
-// compactEndpoints also drops the sockets that are closed, unless a child may still have them.
+// compactEndpoints also drops the sockets that are closed, unless a child or the receiver of a rightsMessage may still have them.
 func (p *period) compactEndpoints() error {
 	const maxUnpairedCount = 1024 // of the transfers of an endpoint whose peer may yet appear
 	hasChild, isPaired, isDropped := make([]bool, len(p.processes)), map[*endpoint]bool{}, map[*keptEndpoint]bool{}
@@ -126,7 +126,7 @@ func (p *period) compactEndpoints() error {
 		}
 	}
 	isClosed := func(user *endpoint) bool {
-		return user.opening.access != 0 && user.release.access != 0 && user.release.time < p.getSettledTime(user) && !hasChild[user.process]
+		return user.opening.access != 0 && user.release.access != 0 && user.release.time < p.getSettledTime(user) && !hasChild[user.process] && !user.isPassed && user.rightsMessages == nil
 	}
 	for index := range p.connections {
 		paired := &p.connections[index]

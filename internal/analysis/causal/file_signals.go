@@ -14,8 +14,9 @@ import (
 	"reprise/internal/model/event"
 )
 
-// This file orders two uses of files that are no requests. A write to a script's redirected output precedes the later reads of
+// This file orders the uses of files that are no requests. A write to a script's redirected output precedes the later reads of
 // that file, but no other write, since scripts share logs. And a flock lasts until the children that inherited it have closed it.
+// A close precedes its inotify event. Inherited eventfds have no identity, so a read of one follows the writes to all of its host.
 
 type fileSignalKind uint8
 
@@ -25,6 +26,10 @@ const (
 	signalRelease
 	signalSharedLock
 	signalExclusiveLock
+	signalClose
+	signalCloseEvent
+	signalCounterWrite
+	signalCounterRead
 )
 
 // fileSignal has the time of the Entry of a write or release, and otherwise that of the Exit.
@@ -34,7 +39,9 @@ type fileSignal struct {
 	kind fileSignalKind
 }
 
-func (s *fileSignal) isSource() bool { return s.kind == signalWrite || s.kind == signalRelease }
+func (s *fileSignal) isSource() bool {
+	return s.kind == signalWrite || s.kind == signalRelease || s.kind == signalClose || s.kind == signalCounterWrite
+}
 
 // maxSignalSourceCount bounds the edges into one access. It follows the processes that wrote or released last.
 const maxSignalSourceCount = 256
@@ -92,21 +99,37 @@ func (s *scanner) addFileSignal(description *descriptor.Description, kind fileSi
 	s.fileSignals.Append(s.scanStore, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, kind})
 }
 
+func (s *scanner) addNamedSignal(name string, kind fileSignalKind, instant int64, accessNumber uint64) {
+	key := infer.CombineHashes(xxhash.Sum64String(s.script.BootID), xxhash.Sum64String(name))
+	s.fileSignals.Append(s.scanStore, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, kind})
+}
+
+// addInheritedCounterSignal takes a send or a receive.
+func (s *scanner) addInheritedCounterSignal(made *access.Access) {
+	switch {
+	case made.Description.ID.Access != 0 || !isEventCounter(made.Description) || made.Exit == nil || made.GetErrno() != 0:
+	case made.IsSend():
+		s.addNamedSignal(descriptor.EventCounterPath, signalCounterWrite, made.Entry.Time, made.GetNumber())
+	default:
+		s.addNamedSignal(descriptor.EventCounterPath, signalCounterRead, made.Exit.Time, made.GetNumber())
+	}
+}
+
 // matchFileSignals loads only the signals of the files that have both ends of an edge.
 func (b *builder) matchFileSignals(w *worker) {
 	hasSource, hasTarget, byKey := map[uint64]bool{}, map[uint64]bool{}, map[uint64][]fileSignal{}
 	for process := range b.scans {
 		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
-			if signal.isSource() {
-				hasSource[signal.key] = true
-			} else {
+			if !signal.isSource() {
 				hasTarget[signal.key] = true
+			} else if signal.kind != signalClose { // every written file has one
+				hasSource[signal.key] = true
 			}
 		}
 	}
 	for process := 0; process < len(b.scans) && len(hasTarget) > 0; process++ {
 		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
-			if key := signal.key; hasSource[key] && hasTarget[key] {
+			if key := signal.key; hasTarget[key] && (hasSource[key] || signal.kind == signalClose || signal.kind == signalCloseEvent) {
 				byKey[key] = append(byKey[key], fileSignal{key, accessTime{signal.time, uint32(process), signal.access}, signal.kind})
 			}
 		}
@@ -119,7 +142,12 @@ func (b *builder) matchFileSignals(w *worker) {
 
 func (b *builder) matchSignalsOfFile(w *worker, signals []fileSignal) {
 	edge := infer.Edge{Label: b.labels.addChannel("output"), Rule: infer.RuleWriteRead, Confidence: infer.Likely}
-	if signals[0].kind >= signalRelease {
+	switch kind := signals[0].kind; {
+	case kind >= signalCounterWrite:
+		edge.Label, edge.Rule, edge.Confidence = b.labels.addChannel("eventfd"), infer.RuleSendReceive, infer.Guess
+	case kind >= signalClose:
+		edge.Label, edge.Rule = b.labels.addChannel("inotify"), infer.RuleCloseNotify
+	case kind >= signalRelease:
 		edge.Label, edge.Rule, edge.Basis = b.labels.addChannel("flock"), infer.RuleReleaseAcquire, infer.BasisExclusion
 	}
 	var sources []int                  // the index of the last source of each process, in ascending order

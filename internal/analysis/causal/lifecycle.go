@@ -249,10 +249,16 @@ func (m *lifecycleMatcher) findProcess(message processMessage) (found uint32, is
 	return found, isFound
 }
 
+// isDescendant reports whether ancestor can wait for process, if only as a subreaper.
+func (m *lifecycleMatcher) isDescendant(process, ancestor int) bool {
+	parent := m.processes[process].Parent
+	return parent == ancestor || parent >= 0 && parent < process && m.isDescendant(parent, ancestor)
+}
+
 func (m *lifecycleMatcher) matchWaits(parent int) {
 	for _, wait := range m.scans[parent].lifecycle.waits {
 		child, isFound := m.findProcess(wait)
-		if !isFound || m.processes[child].Parent != parent || m.isImpossible(m.scans[child].lastEntry, wait.accessTime) {
+		if !isFound || !m.isDescendant(int(child), parent) || m.isImpossible(m.scans[child].lastEntry, wait.accessTime) {
 			continue
 		}
 		m.addMatch(infer.RuleExitWait, m.scans[child].lastEntry, wait.accessTime, 1)

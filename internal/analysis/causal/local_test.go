@@ -238,3 +238,24 @@ func TestRealLocalChannels(t *testing.T) {
 		})
 	}
 }
+
+func TestInheritedEventCounterIsMatchedByTime(t *testing.T) {
+	s, writer, reader := newScriptPair()
+	for _, process := range []*eventtest.Process{writer, reader} {
+		process.Script.Descriptors = []event.Inherited{{Descriptor: 3, Path: "anon_inode:[eventfd]"}}
+	}
+	s.nameAccess("write", writer.WritePayload(3, string(encodeFields(uint64(1)))))
+	s.nameAccess("read", reader.ReadPayload(3, string(encodeFields(uint64(1)))))
+	s.requireEdges(t, "write -> read send_receive guess")
+}
+
+func TestSubreaperFollowsItsGrandchild(t *testing.T) {
+	s := newScenario()
+	reaper := s.AddScript("reaper", "10.0.0.1")
+	child := reaper.ForkChild()
+	grandchild := child.ForkChild()
+	child.ExitProcess(0)
+	s.nameAccess("exit", grandchild.ExitProcess(0))
+	s.nameAccess("wait", reaper.WaitChild(grandchild))
+	s.findEdge(t, "exit", "wait")
+}

@@ -30,9 +30,12 @@ func (s *scanner) addSemaphorePost(key uint64, entry accessTime, amount int) {
 	s.datagrams.Append(s.worker.index, uint32(key>>32), &record)
 }
 
-// addPOSIXSemaphoreCall identifies a semaphore by its address, which only the descendants of one script share.
+// addPOSIXSemaphoreCall identifies a named semaphore by its inode, and another by its address, which only the descendants of one script share.
 func (s *scanner) addPOSIXSemaphoreCall(made *access.Access) {
 	key := infer.CombineHashes(xxhash.Sum64(s.script.ID[:]), made.Entry.Arguments[0])
+	if inode := s.reader.GetTable().GetSemaphoreInode(made.Entry.Arguments[0]); inode != 0 {
+		key = infer.CombineHashes(hashInode(s.script, 0, inode), stateLocks)
+	}
 	if made.Entry.Call == event.CallSemaphorePost {
 		s.addSemaphoreChange(key, made, 1)
 	} else if made.Exit != nil {

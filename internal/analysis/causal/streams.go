@@ -15,7 +15,8 @@ type streamEvent struct {
 	size  uint32
 	kind  transferKind
 
-	isUnfinished bool
+	microseconds                    uint32
+	isUnfinished, followsFullBuffer bool
 }
 
 // streamSide is what the processes of one side did to one direction of a stream.
@@ -46,7 +47,7 @@ func (b *builder) loadEvents(users side, isSelected func(transferKind) bool) (ev
 				continue
 			}
 			if isSelected(made.kind) {
-				events = append(events, streamEvent{current, ready, made.size, made.kind, made.isUnfinished})
+				events = append(events, streamEvent{current, ready, made.size, made.kind, made.microseconds, made.isUnfinished, made.followsFullBuffer})
 			}
 			ready = accessTime{}
 		}
@@ -130,6 +131,9 @@ func (b *builder) trimUnfinished(sent, received *streamSide) {
 func (b *builder) matchStream(w *worker, senders, receivers side, template infer.Edge) {
 	sent, received := b.loadStreamSide(senders, true), b.loadStreamSide(receivers, false)
 	b.trimUnfinished(&sent, &received)
+	if !isEventCounter(senders[0].description) {
+		b.matchBlockedSends(w, sent.transfers, received.transfers, template.Label)
+	}
 	closing, edge := template, template
 	closing.Rule = infer.RuleCloseEOF
 	switch {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -34,9 +35,13 @@ type transfer struct {
 	access uint32
 	// size is in bytes, in messages of a SOCK_SEQPACKET socket, or the value of an eventfd. For a terminal it is a textSuffix.
 	size uint32
-	kind transferKind
+	// microseconds is the duration of a send or receive, rounded down.
+	microseconds uint32
+	kind         transferKind
 	// isUnfinished marks a send without an Exit, whose size is only an upper bound.
 	isUnfinished bool
+	// followsFullBuffer marks a send after one that was short or failed with EAGAIN.
+	followsFullBuffer bool
 }
 
 // endpoint is one process's use of a pipe, socket, eventfd or pseudoterminal.
@@ -61,9 +66,14 @@ type endpoint struct {
 	ready           accessTime
 	lastReceiveTime int64
 	isReadShutdown  bool
+	isBufferFull    bool // at the last send
+	isPassed        bool // in a rightsMessage
 	isUnused        bool // it stands for an unusedRelease
 	// abortTime is the first Entry of a call after which a receive may return 0 although the peer has not closed, or 0.
 	abortTime int64
+	// openExitTime is that of this process's open of a FIFO, or 0.
+	openExitTime   int64
+	rightsMessages []rightsMessage
 }
 
 // unusedRelease is the close of connections that a child inherited and never used. It replaces an endpoint for each. Its process is not set.
@@ -87,7 +97,7 @@ func isEventCounter(description *descriptor.Description) bool {
 // getEndpoint returns nil for a description that has no peer.
 func (s *scanner) getEndpoint(description *descriptor.Description) *endpoint {
 	t := &s.transfers
-	if description == nil || description.Kind != descriptor.KindPipe && description.Kind != descriptor.KindSocket && !isTerminal(description) && !isEventCounter(description) {
+	if description == nil || description.Kind != descriptor.KindPipe && description.Kind != descriptor.KindSocket && !isTerminal(description) && !isEventCounter(description) && !description.IsReceived {
 		return nil
 	}
 	if t.last == nil || t.last.description.ID != description.ID {
@@ -112,6 +122,9 @@ func (s *scanner) getEndpoint(description *descriptor.Description) *endpoint {
 func (s *scanner) releaseEndpoint(description *descriptor.Description, lastEntry *event.Event) {
 	if description.IsLocked && description.ID.Process != int32(s.process) {
 		s.addFileSignal(description, signalRelease, lastEntry.Time, lastEntry.Access)
+	}
+	if description.Kind == descriptor.KindFile && description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY {
+		s.addNamedSignal(description.Path, signalClose, lastEntry.Time, lastEntry.Access)
 	}
 	if isConnected := description.IsAccepted || !description.Remote.IsZero(); isConnected && description.ID.Process != int32(s.process) && s.transfers.open[description.ID] == nil {
 		release := accessTime{time: lastEntry.Time, access: uint32(lastEntry.Access)}
@@ -158,12 +171,16 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 		s.addFileSignals(made)
 	} else if id := made.Description.ID; id.Access == made.GetNumber() && id.Process == int32(s.process) && made.Description.Kind == descriptor.KindPipe {
 		target.firstUseTime = made.Entry.Time // an open of a FIFO keeps its bytes while it blocks
+		if made.Exit != nil && made.Description.OpenFlags&unix.O_PATH == 0 {
+			target.openExitTime = made.Exit.Time
+		}
 	}
 	switch call := made.Entry.Call; {
 	case target != nil && (made.IsSend() || made.IsReceive()):
 		if made.Exit != nil && descriptor.IsFastOpen(made.Entry, made.Description) {
 			target.noteConnect(made)
 		}
+		s.addInheritedCounterSignal(made)
 		return s.addPayload(ctx, target, made)
 	case target == nil && made.GetErrno() != 0:
 	case call == event.CallSemaphorePost || call == event.CallSemaphoreWait:
@@ -179,7 +196,7 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 		created := s.getEndpoint(s.reader.GetTable().Get(int(made.Exit.Result)))
 		s.addStreamTransfer(created, transfer{time: made.Entry.Time, access: number, size: uint32(made.Entry.Arguments[0]), kind: transferSend})
 	case call == unix.SYS_SENDFILE && made.Exit.Result > 0:
-		s.addStreamTransfer(target, transfer{time: made.Entry.Time, access: number, size: uint32(made.Exit.Result), kind: transferSend})
+		s.addStreamTransfer(target, transfer{time: made.Entry.Time, access: number, size: uint32(made.Exit.Result), microseconds: measureDuration(made), kind: transferSend})
 	case call == unix.SYS_SPLICE && made.Exit.Result > 0:
 		if target != nil {
 			s.addReadyTransfer(target, target.takeReady(made.Exit.Time))
@@ -239,7 +256,7 @@ func (s *scanner) addSocketCall(target *endpoint, made *access.Access) {
 	case call == unix.SYS_CONNECT:
 		target.noteConnect(made)
 	case call == unix.SYS_ACCEPT || call == unix.SYS_ACCEPT4:
-		if listener := s.getEndpoint(s.reader.GetTable().Get(int(made.Entry.Arguments[0]))); listener != nil {
+		if listener := s.getEndpoint(s.reader.GetTable().Get(int(made.Entry.Arguments[0]))); listener != nil && !listener.description.IsReceived {
 			target.listener, target.listenerReady = listener.description.ID, listener.takeReady(made.Exit.Time)
 		}
 		if errno == 0 {
@@ -310,6 +327,12 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 		}
 		added.time, added.kind, ready = made.Exit.Time, transferReceive, target.takeReady(made.Exit.Time)
 	}
+	if made.IsSend() && made.Exit != nil {
+		added.followsFullBuffer = target.isBufferFull
+		target.isBufferFull = errno == unix.EAGAIN || errno == 0 && made.Exit.Result < getOfferedSize(made.Entry)
+	}
+	added.microseconds = measureDuration(made)
+	s.addRightsMessage(target, made)
 	if isConnectionError(errno) {
 		target.abortTime = cmp.Or(target.abortTime, made.Entry.Time)
 	}
@@ -336,6 +359,26 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 	return nil
 }
 
+// getOfferedSize returns a lower bound of the bytes that a send offered, and 0 for sendmmsg, whose result counts messages.
+func getOfferedSize(entry *event.Event) int64 {
+	switch entry.Call {
+	case unix.SYS_WRITE, unix.SYS_SENDTO:
+		return int64(entry.Arguments[2])
+	case unix.SYS_SENDMMSG:
+		return 0
+	default:
+		return int64(len(entry.Buffers.Find(event.RolePayload)))
+	}
+}
+
+// measureDuration returns transfer.microseconds.
+func measureDuration(made *access.Access) uint32 {
+	if made.Exit == nil {
+		return 0
+	}
+	return uint32(min(time.Duration(max(made.Exit.Time-made.Entry.Time, 0)).Microseconds(), math.MaxUint32))
+}
+
 // measureTransfer returns the transfer.size of a send or receive.
 func measureTransfer(ctx context.Context, made *access.Access) (uint32, error) {
 	description, isBatch := made.Description, made.Entry.Call == unix.SYS_SENDMMSG || made.Entry.Call == unix.SYS_RECVMMSG
@@ -352,7 +395,7 @@ func measureTransfer(ctx context.Context, made *access.Access) (uint32, error) {
 	switch {
 	case isTerminal(description):
 		return uint32(newTextSuffix(payload)), err
-	case isEventCounter(description) && len(payload) >= 8:
+	case (isEventCounter(description) || description.IsReceived && description.ReceivedKind == descriptor.KindOther) && len(payload) >= 8:
 		return uint32(min(binary.LittleEndian.Uint64(payload), math.MaxUint32)), err
 	default:
 		return uint32(len(payload)), err

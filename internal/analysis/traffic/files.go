@@ -36,6 +36,8 @@ type FileUse struct {
 	ChangesNames bool
 	// IsOrderOnly is true for a request that orders scripts and says nothing about a file's content, such as a chmod.
 	IsOrderOnly bool
+	// HasCloseEvent is true for a read of inotify events of which one is IN_CLOSE_WRITE.
+	HasCloseEvent bool
 }
 
 // fileState turns file accesses into requests. The key is the path, and content is not compared.
@@ -144,6 +146,7 @@ func (f *fileState) addNotifications(watcher descriptor.ID, events []byte) {
 		events = events[len(name):]
 		if watched, isKnown := f.watchedPaths[watchID{watcher, header.Wd}]; isKnown {
 			f.request.IsBlocking, f.use.IsOrderOnly = true, true
+			f.use.HasCloseEvent = f.use.HasCloseEvent || header.Mask&unix.IN_CLOSE_WRITE != 0
 			f.addOperation(protocol.KindRead, "", filepath.Join(watched, unix.ByteSliceToString(name)), protocol.StateUnknown)
 		}
 	}

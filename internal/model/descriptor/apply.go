@@ -47,6 +47,10 @@ func (t *Table) ApplyInput(input *event.Event) {
 		t.applyTerminalControl(input)
 	case input.Call == unix.SYS_SETSOCKOPT && request == unix.SOL_SOCKET && input.Arguments[2] == unix.SO_BROADCAST:
 		t.update(number, func(d *Description) { d.MayBroadcast = true })
+	case input.Call == unix.SYS_MMAP && input.Arguments[1] == event.SemaphoreSize:
+		t.mapSemaphore(uint64(input.Result), t.Get(int(input.Arguments[4])))
+	case input.Call == unix.SYS_MUNMAP:
+		delete(t.semaphoreInodes, input.Arguments[0])
 	case input.Call == unix.SYS_SETSID:
 		t.isSessionLeader, t.controllingTerminal = true, nil
 	}
@@ -143,6 +147,7 @@ func (t *Table) applyOther(entry *event.Event, result int) {
 }
 
 func (t *Table) closeOnExec() {
+	t.semaphoreInodes = nil
 	for number, current := range t.slots {
 		if current.isCloseOnExec {
 			t.closeDescriptor(number)
@@ -200,7 +205,7 @@ func (t *Table) applyAccept(entry, exit *event.Event) {
 	if accepted.Remote.IsZero() { // getpeername fails once the connection is reset
 		accepted.Remote = t.ResolveAddress(exit.Buffers.Find(event.RolePeerAddress))
 	}
-	if listener := t.Get(int(entry.Arguments[0])); listener != nil {
+	if listener := t.Get(int(entry.Arguments[0])); listener != nil && !listener.IsReceived {
 		accepted.Family, accepted.SocketType = listener.Family, listener.SocketType
 		if listener.Local.Path != "" {
 			accepted.Local = listener.Local

@@ -71,6 +71,9 @@ type Description struct {
 	// OpenFlags are the flags of open. A pipe has O_RDONLY or O_WRONLY.
 	OpenFlags     int
 	Device, Inode uint64
+	// IsReceived marks a pipe, socket or anonymous inode from SCM_RIGHTS, which ReceivedKind tells apart. Its Kind is KindOther, since nothing else is known of it.
+	IsReceived   bool
+	ReceivedKind Kind
 	// IsLocked says that the process that opened the description holds a flock on it, or did so at the fork.
 	IsLocked bool
 	// Terminal is the path of the slave, for both ends of a pseudoterminal that a recorded process opened.

@@ -67,15 +67,18 @@ func ListPassed(e *event.Event) (numbers []int) {
 }
 
 // receiveStreams installs the received descriptors that are the script's own standard
-// output or error, such as those that ssh passes to its ControlMaster.
+// output or error, such as those that ssh passes to its ControlMaster, and those that may have a peer.
 func (t *Table) receiveStreams(entry, exit *event.Event) {
 	numbers := ListPassed(exit)
+	isCloseOnExec := entry.Arguments[2]&unix.MSG_CMSG_CLOEXEC != 0
 	for role, status := range exit.Buffers.All() {
-		if role != event.RoleFileStatus || len(numbers) == 0 || len(status) < modeOffset {
+		if role != event.RoleFileStatus || len(numbers) == 0 || len(status) < modeOffset+4 {
 			continue
 		}
 		if output := t.findOutput(parseIdentity(status)); output != nil {
-			t.create(entry, numbers[0], *output, entry.Arguments[2]&unix.MSG_CMSG_CLOEXEC != 0)
+			t.create(entry, numbers[0], *output, isCloseOnExec)
+		} else if kind := getKindOfMode(binary.LittleEndian.Uint32(status[modeOffset:])); kind == KindPipe || kind == KindSocket || kind == KindOther {
+			t.create(entry, numbers[0], Description{ID: ID{Ordinal: int32(maxDescriptor + numbers[0])}, IsReceived: true, ReceivedKind: kind}, isCloseOnExec)
 		}
 		numbers = numbers[1:]
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -41,6 +42,7 @@ type Table struct {
 	slots            []slot
 	outputs          []*Description // the standard output and error that the script inherited
 
+	semaphoreInodes     map[uint64]uint64 // by address
 	controllingTerminal *Description
 	isSessionLeader     bool
 }
@@ -79,7 +81,7 @@ func NewTable(processIndex int, script *event.Script) *Table {
 // Fork returns the table of a child. Call it at the Entry of the fork.
 func (t *Table) Fork(childIndex int, childPID uint32) *Table {
 	child := &Table{processIndex: int32(childIndex), pid: childPID, workingDirectory: t.workingDirectory, slots: make([]slot, len(t.slots)), outputs: t.outputs}
-	child.controllingTerminal = t.controllingTerminal
+	child.controllingTerminal, child.semaphoreInodes = t.controllingTerminal, maps.Clone(t.semaphoreInodes)
 	clones := map[*handle]*handle{}
 	for number, parentSlot := range t.slots {
 		if parentSlot.handle == nil {
@@ -97,7 +99,7 @@ func (t *Table) Fork(childIndex int, childPID uint32) *Table {
 
 // IsEquivalent reports whether Fork returns equal tables for t and for other, a table of the same script.
 func (t *Table) IsEquivalent(other *Table) bool {
-	return t.workingDirectory == other.workingDirectory && t.controllingTerminal == other.controllingTerminal && slices.EqualFunc(t.slots, other.slots, func(first, second slot) bool {
+	return t.workingDirectory == other.workingDirectory && t.controllingTerminal == other.controllingTerminal && maps.Equal(t.semaphoreInodes, other.semaphoreInodes) && slices.EqualFunc(t.slots, other.slots, func(first, second slot) bool {
 		if first.handle == nil || second.handle == nil {
 			return first == second
 		}
@@ -150,6 +152,19 @@ func (t *Table) ResolveAddress(sockaddr []byte) Address {
 		address.Path = t.ResolvePath(unix.AT_FDCWD, address.Path)
 	}
 	return address
+}
+
+// GetSemaphoreInode returns the inode of the named semaphore that is mapped at address, or 0.
+func (t *Table) GetSemaphoreInode(address uint64) uint64 { return t.semaphoreInodes[address] }
+
+// mapSemaphore keeps the inode and not the path, since the creator maps a temporary name. file may be nil.
+func (t *Table) mapSemaphore(address uint64, file *Description) {
+	if file != nil && strings.HasPrefix(file.Path, event.SemaphorePathPrefix) {
+		if t.semaphoreInodes == nil {
+			t.semaphoreInodes = map[uint64]uint64{}
+		}
+		t.semaphoreInodes[address] = file.Inode
+	}
 }
 
 // CloseAll closes every descriptor, as the end of the process does.

@@ -1,0 +1,108 @@
+package causal
+
+import (
+	"cmp"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
+)
+
+// This file finds the description behind a descriptor that was received through SCM_RIGHTS.
+
+// rightsMessage is a sendmsg or recvmsg that passed descriptors. An unknown one has the process -1.
+type rightsMessage struct {
+	time   int64
+	ids    []descriptor.ID
+	isSend bool
+}
+
+// addRightsMessage ignores the messages after a gap, which may have held others.
+func (s *scanner) addRightsMessage(carrier *endpoint, made *access.Access) {
+	source := made.Exit
+	if made.IsSend() {
+		source = made.Entry
+	}
+	if call := made.Entry.Call; call != unix.SYS_SENDMSG && call != unix.SYS_RECVMSG || made.GetErrno() != 0 || len(s.gaps) > 0 {
+		return
+	}
+	message := rightsMessage{time: source.Time, isSend: made.IsSend()}
+	for _, number := range descriptor.ListPassed(source) {
+		id := descriptor.ID{Process: -1}
+		if passed := s.getEndpoint(s.reader.GetTable().Get(number)); passed != nil {
+			id, passed.isPassed = passed.description.ID, true
+		}
+		message.ids = append(message.ids, id)
+	}
+	if message.ids != nil {
+		carrier.rightsMessages = append(carrier.rightsMessages, message)
+	}
+}
+
+// listRightsMessages returns the sends or the receives of a side by time.
+func (s side) listRightsMessages(isSend bool) (messages []rightsMessage) {
+	for _, user := range s {
+		for _, message := range user.rightsMessages {
+			if message.isSend == isSend {
+				messages = append(messages, message)
+			}
+		}
+	}
+	slices.SortStableFunc(messages, func(first, second rightsMessage) int { return cmp.Compare(first.time, second.time) })
+	return messages
+}
+
+// pairRightsMessages maps the descriptions of the n-th receive to those of the n-th send.
+func pairRightsMessages(senders, receivers side, originals map[descriptor.ID]descriptor.ID) {
+	sends := senders.listRightsMessages(true)
+	for index, receive := range receivers.listRightsMessages(false) {
+		if index >= len(sends) || sends[index].time > receive.time || len(sends[index].ids) < len(receive.ids) {
+			return
+		}
+		for position, id := range receive.ids {
+			originals[id] = sends[index].ids[position]
+		}
+	}
+}
+
+// mergeReceivedSides makes the users of each received description users of the one that was sent.
+func (b *builder) mergeReceivedSides(sides map[descriptor.ID]side) {
+	var receivedIDs []descriptor.ID
+	for id, users := range sides {
+		if users[0].description.IsReceived && users.getOpener() == nil {
+			receivedIDs = append(receivedIDs, id)
+		}
+	}
+	if receivedIDs == nil {
+		return
+	}
+	originals, merged := map[descriptor.ID]descriptor.ID{}, map[descriptor.ID]descriptor.ID{}
+	for _, paired := range slices.Concat(b.pairLocalSides(sides), b.pairSockets(sides)) {
+		pairRightsMessages(paired.client, paired.server, originals)
+		pairRightsMessages(paired.server, paired.client, originals)
+	}
+	// A description that is passed on has been received earlier.
+	slices.SortFunc(receivedIDs, func(first, second descriptor.ID) int {
+		return cmp.Or(cmp.Compare(sides[first][0].firstUseTime, sides[second][0].firstUseTime), cmp.Compare(first.Process, second.Process), cmp.Compare(first.Ordinal, second.Ordinal))
+	})
+	for _, id := range receivedIDs {
+		originalID, isKnown := originals[id]
+		if earlier, isPassedOn := merged[originalID]; isPassedOn {
+			originalID = earlier
+		}
+		if original := sides[originalID]; isKnown && original != nil && hasEqualUnits(original[0].description, sides[id][0].description) {
+			for _, user := range sides[id] {
+				user.description = original[0].description
+			}
+			sides[originalID], merged[id] = append(original, sides[id]...), originalID
+			delete(sides, id)
+		}
+	}
+}
+
+// hasEqualUnits reports whether measureTransfer gives the same sizes for both descriptions.
+func hasEqualUnits(sent, received *descriptor.Description) bool {
+	return sent.Kind == received.ReceivedKind && (sent.Kind == descriptor.KindPipe || sent.SocketType == unix.SOCK_STREAM || isEventCounter(sent))
+}

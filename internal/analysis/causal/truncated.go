@@ -1,0 +1,52 @@
+package causal
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"reprise/internal/analysis/infer"
+)
+
+// matchAllDatagrams matches by content, and then the receives that may have been truncated by their first byte.
+func (b *builder) matchAllDatagrams(ctx context.Context) error {
+	minSizes := map[uint32]uint16{} // of those receives, by datagram.prefixKey
+	for partition := range b.datagrams.GetPartitionCount() {
+		for batch := range b.datagrams.AllBatches(partition, 0, 1) {
+			for index := range batch {
+				if message := &batch[index]; message.mayBeTruncated {
+					minSizes[message.prefixKey] = min(cmp.Or(minSizes[message.prefixKey], message.amount), message.amount)
+				}
+			}
+		}
+	}
+	byPartition := make([][]datagram, b.datagrams.GetPartitionCount())
+	err := b.runParallel(ctx, len(byPartition), func(w *worker, partition int) error {
+		b.matchDatagrams(w, partition, func(message *datagram) {
+			if minSize := minSizes[message.prefixKey]; message.mayBeTruncated || message.isSend && minSize != 0 && message.amount > minSize {
+				byPartition[partition] = append(byPartition[partition], *message)
+			}
+		})
+		return nil
+	})
+	unmatched := slices.Concat(byPartition...)
+	slices.SortStableFunc(unmatched, func(first, second datagram) int {
+		return cmp.Or(cmp.Compare(first.time, second.time), cmp.Compare(first.process, second.process), cmp.Compare(first.key, second.key))
+	})
+	for group := range groupDatagrams(unmatched, (*datagram).getTruncationKey) {
+		if group[0].isByPath {
+			b.matchEqualDatagrams(&b.workers[0], group, infer.Likely)
+		} else {
+			b.matchSourcePorts(&b.workers[0], group)
+		}
+	}
+	return err
+}
+
+// getTruncationKey leaves out the directory of a Unix socket, which may be a symbolic link.
+func (d *datagram) getTruncationKey() uint64 {
+	if d.isByPath {
+		return uint64(d.prefixKey)
+	}
+	return uint64(d.prefixKey) | uint64(d.destinationHost)<<32
+}

@@ -1,0 +1,49 @@
+package e2e
+
+import "testing"
+
+// channelPrelude adds to witnessPrelude. readlink makes no edge, so reach_step orders the recording and not the replay.
+const channelPrelude = `
+libc.sem_open.restype = ctypes.c_void_p
+def open_semaphore():
+    return ctypes.c_void_p(libc.sem_open(b"/witness-%d" % read_number(), os.O_CREAT, 0o600, 0))
+def pass_descriptor(number):
+    socket.send_fds(connect_path(socket.SOCK_STREAM), [b"x"], [number])
+def receive_descriptor():
+    server = bind_path(socket.SOCK_STREAM)
+    server.listen()
+    return socket.recv_fds(server.accept()[0], 1, 1)[1][0]
+def reach_step(name):
+    os.symlink("x", name)
+def wait_for_step(name):
+    wait_until(lambda: os.readlink(name))
+def create_fifo():
+    os.mkfifo("fifo")
+    publish_number(1)
+`
+
+var channelCases = map[string][2]string{
+	"named-semaphore": {`publish_number(os.getpid()); semaphore = open_semaphore(); reach_step("created"); wait_for_step("opened"); print_first(); libc.sem_post(semaphore)`,
+		`wait_for_step("created"); semaphore = open_semaphore(); reach_step("opened"); libc.sem_wait(semaphore); libc.sem_unlink(b"/witness-%d" % read_number())`},
+	"passed-write-end": {`pipe = receive_descriptor(); print_first(); os.write(pipe, b"x")`, `pipe = os.pipe(); pass_descriptor(pipe[1]); os.read(pipe[0], 1)`},
+	"passed-read-end":  {`pipe = os.pipe(); pass_descriptor(pipe[0]); print_first(); os.write(pipe[1], b"x")`, `os.read(os.dup(receive_descriptor()), 1)`},
+	"passed-end-closed": {`pipe = receive_descriptor(); print_first(); os.close(pipe)`,
+		`pipe = os.pipe(); pass_descriptor(pipe[1]); os.close(pipe[1]); os.read(pipe[0], 1)`},
+	"passed-connection": {`connection = receive_descriptor(); print_first(); os.write(connection, b"x")`,
+		`server = bind_port(); server.listen(); client = connect_client(); pass_descriptor(server.accept()[0].detach()); client.recv(1)`},
+	"passed-eventfd":   {`counter = receive_descriptor(); print_first(); os.eventfd_write(counter, 3)`, `counter = os.eventfd(0); pass_descriptor(counter); os.eventfd_read(counter)`},
+	"fifo-open-reader": {`create_fifo(); print_first(); os.open("fifo", os.O_WRONLY)`, `read_number(); os.open("fifo", os.O_RDONLY)`},
+	"fifo-open-writer": {`create_fifo(); print_first(); os.open("fifo", os.O_RDONLY)`, `read_number(); os.open("fifo", os.O_WRONLY)`},
+	"full-pipe": {`create_fifo(); fifo = open("fifo", "rb"); print_first(); fifo.read(70_000)`,
+		`read_number(); os.write(os.open("fifo", os.O_WRONLY), bytes(70_000))`},
+	"full-socket": {`server = bind_path(socket.SOCK_STREAM); server.listen(); connection = server.accept()[0]; print_first(); connection.makefile("rb").read(400_000)`,
+		`client = connect_path(socket.SOCK_STREAM); client.settimeout(120); client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 8192); client.sendall(bytes(400_000))`},
+	"truncated-datagram": {`client = connect_path(socket.SOCK_DGRAM); print_first(); client.send(b"ready")`, `bind_path(socket.SOCK_DGRAM).recv(2)`},
+	"inotify-close": {`file = open("run/flag", "w"); read_number(); print_first(); file.close()`,
+		`watcher = libc.inotify_init(); libc.inotify_add_watch(watcher, b"run", 0x8); publish_number(1); os.read(watcher, 4096)`},
+}
+
+func TestReplayKeepsTheOrderOfLocalChannels(t *testing.T) {
+	t.Parallel()
+	newFixture(t).requireWitnessedOrder(witnessPrelude+channelPrelude, channelCases)
+}
