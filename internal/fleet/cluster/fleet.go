@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -88,6 +89,9 @@ func IssueHome(configuration *config.Config, name string, role pki.Role, outputD
 	if path == configuration.GetIdentityPath(config.ClientName) && role != pki.RoleAdmin {
 		return nil, "", fmt.Errorf("a %s identity would replace the admin identity %s: choose another output directory", role, path)
 	}
+	if existing, err := pki.LoadIdentity(path); err == nil && existing.Name != name && output.Home != configuration.Home && !isInHome(output, path) {
+		return nil, "", fmt.Errorf("%s is the identity of %s, and other homes may use it: remove certificate_directory from %s, or delete that identity", path, existing.Name, output.GetFilePath())
+	}
 	identity, err := issueIdentity(authority, name, role, path)
 	return identity, path, err
 }
@@ -101,6 +105,11 @@ func LoadAuthority(configuration *config.Config) (*pki.Authority, error) {
 	return authority, err
 }
 
+func isInHome(configuration *config.Config, path string) bool {
+	relativePath, err := filepath.Rel(configuration.Home, path)
+	return err == nil && filepath.IsLocal(relativePath)
+}
+
 func loadOrCopyConfig(source *config.Config, directory string) (*config.Config, error) {
 	home, err := filepath.Abs(directory)
 	if err != nil {
@@ -112,6 +121,9 @@ func loadOrCopyConfig(source *config.Config, directory string) (*config.Config, 
 	content, err := os.ReadFile(source.GetFilePath())
 	if err != nil {
 		return nil, err
+	}
+	if copied, err := config.Decode(home, content); err == nil && !isInHome(copied, copied.CertificateDirectory) { // all homes would share it
+		content = regexp.MustCompile(`(?m)^\s*["']?certificate_directory["']?\s*=.*$`).ReplaceAll(content, nil)
 	}
 	if err := atomicfile.MakeTraversableDirectory(home); err != nil {
 		return nil, err
