@@ -11,7 +11,7 @@ Two simpler rules were rejected on paper. Comparing the disk's last write with t
 incarnation would revive removed runs from the backup of a disk that was lost just after a start.
 The first version kept 1,024 entries in all. The test of the fix showed that one store's crash loop then made an ordinary backup look forked, so the limit is now for each store (`TestLineageAfterManyStarts`).
 
-**Cost.** A new directory, which earlier releases ignore, and one small file with three syncs for each checkpoint that follows a change. A disk that an earlier release wrote last has no vector, and is still judged by its epoch.
+**Cost.** A new directory, which earlier releases ignore, and one small file with three syncs for each checkpoint that follows a change. A disk that an earlier release wrote last has no vector, which [needed another rule](bug-disk-without-lineage-is-emptied.md).
 The vector advances at checkpoints, so two backups of running stores can vouch for up to 30 s more than they hold.
 
 **Tests.** `TestLaterBackupsOnTwoStoresDoNotEmptyTheThird`. `TestBackupIsEmptiedAfterEveryDiskWasReplaced` checks the other direction.

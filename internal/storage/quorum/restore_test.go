@@ -1,6 +1,7 @@
 package quorum_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"os"
@@ -154,6 +155,68 @@ func TestLaterBackupsOnTwoStoresDoNotEmptyTheThird(t *testing.T) {
 	checkSecondRestore(newRestoreFixture(t, 1), (*restoreFixture).restoreBackups)
 }
 
+func TestLaterBackupsWithForgottenTombstonesDoNotEmptyTheThird(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	f.saveRun("first")
+	older := f.createBackups()
+	f.saveRun("removed")
+	f.removeAndForget("removed")
+	checkRestoreOfLaterBackups(f, older, (*restoreFixture).restoreBackups)
+}
+
+// removeLineage makes a directory look as if release bf99529 had written it.
+func (f *restoreFixture) removeLineage(directory string) {
+	requireSuccess(f.t, os.RemoveAll(filepath.Join(directory, "lineage")))
+}
+
+func TestLaterBackupsDoNotEmptyADiskWithoutLineage(t *testing.T) {
+	t.Parallel()
+	checkSecondRestore(newRestoreFixture(t, 1), func(f *restoreFixture, backups []string) {
+		f.stopGroup()
+		f.restoreBackups(backups)
+		for index := range quorum.GroupSize {
+			f.removeLineage(f.GetDirectory(index))
+		}
+	})
+}
+
+func TestBackupsFromBeforeADowngradeDoNotEmptyADiskWithoutLineage(t *testing.T) {
+	t.Parallel()
+	checkSecondRestore(newRestoreFixture(t, 1), func(f *restoreFixture, backups []string) {
+		f.stopGroup()
+		f.restoreBackups(backups)
+		f.removeLineage(f.GetDirectory(2))
+		f.backdateFiles(filepath.Join(f.GetDirectory(2), "histories"))
+	})
+}
+
+func (f *restoreFixture) backdateFiles(directory string) {
+	requireSuccess(f.t, filepath.WalkDir(directory, func(path string, _ os.DirEntry, err error) error {
+		return errors.Join(err, os.Chtimes(path, time.Time{}, time.Now().Add(-5*time.Hour)))
+	}))
+}
+
+func TestBackupWithoutLineageRevivesNothing(t *testing.T) {
+	t.Parallel()
+	for _, hasOriginalTimes := range []bool{false, true} {
+		f := newRestoreFixture(t, 1)
+		f.saveRun("removed")
+		backups := f.createBackups()[:1]
+		f.removeLineage(backups[0])
+		f.removeAndForget("removed")
+		f.saveRun("kept")
+		if f.stopGroup(); hasOriginalTimes { // the peers then need no lineage
+			f.backdateFiles(backups[0])
+			f.removeLineage(f.GetDirectory(1))
+			f.removeLineage(f.GetDirectory(2))
+		}
+		f.restoreBackups(backups)
+		f.restartGroup(time.Hour)
+		requireRunNames(t, f.Cluster, f.client, "kept")
+	}
+}
+
 func TestLaterBackupsThatAreExtractedInPlaceLoseNothing(t *testing.T) {
 	t.Parallel()
 	f := newRestoreFixture(t, 1)
@@ -178,6 +241,26 @@ func TestBackupOfAnotherBranchThatIsExtractedInPlaceIsMerged(t *testing.T) {
 
 func TestRecentBackupThatIsExtractedInPlaceLeavesNoRemovedBytes(t *testing.T) {
 	t.Parallel()
+	checkErasureAfterExtraction(t, func(*restoreFixture, string) {})
+}
+
+// A snapshot of a running store has the lineage file that the next checkpoint replaces.
+func TestSnapshotThatIsExtractedInPlaceLeavesNoRemovedBytes(t *testing.T) {
+	t.Parallel()
+	checkErasureAfterExtraction(t, func(f *restoreFixture, backup string) {
+		f.StopStore(0)
+		currentPaths, _ := filepath.Glob(filepath.Join(f.GetDirectory(0), "lineage", "*"))
+		backupPaths, _ := filepath.Glob(filepath.Join(backup, "lineage", "*"))
+		content, err := os.ReadFile(currentPaths[0])
+		var current struct {
+			ReplacedNames []string `json:"replaced_names"`
+		}
+		requireSuccess(t, errors.Join(err, json.NewDecoder(bytes.NewReader(content)).Decode(&current)))
+		requireSuccess(t, os.Rename(backupPaths[0], filepath.Join(backup, "lineage", current.ReplacedNames[0])))
+	})
+}
+
+func checkErasureAfterExtraction(t *testing.T, prepareBackup func(f *restoreFixture, backup string)) {
 	f := newRestoreFixture(t, 1)
 	f.archiveCount = 1
 	f.restartGroup(time.Hour)
@@ -191,6 +274,7 @@ func TestRecentBackupThatIsExtractedInPlaceLeavesNoRemovedBytes(t *testing.T) {
 	f.WaitUntilReplicated()
 	f.restartGroup(time.Hour)
 	f.WaitUntil("the run is erased", isErased)
+	prepareBackup(f, backups[0])
 	f.extractInPlace(backups[:1])
 	f.StartStore(0)
 	f.WaitUntil("the run is erased again", isErased)
@@ -209,6 +293,10 @@ func checkSecondRestore(f *restoreFixture, restore func(*restoreFixture, []strin
 	older := f.createBackups()
 	f.advanceEpoch()
 	f.advanceEpoch()
+	checkRestoreOfLaterBackups(f, older, restore)
+}
+
+func checkRestoreOfLaterBackups(f *restoreFixture, older []string, restore func(*restoreFixture, []string)) {
 	f.saveRun("second")
 	newer := f.createBackups()
 	f.restoreBackups(older)

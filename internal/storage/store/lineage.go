@@ -42,6 +42,7 @@ type lineageFile struct {
 
 type lineageState struct {
 	saveWakeup signal
+	age        diskAge // before the recovery
 
 	mutex sync.Mutex
 	// entries has the latest incarnation first, and is replaced instead of modified.
@@ -73,8 +74,8 @@ func mergeLineages(first, second []storerpc.LineageEntry) []storerpc.LineageEntr
 	return kept
 }
 
-// loadLineage merges the intact files. It returns those that no other has replaced.
-func (e *engine) loadLineage() ([]lineageFile, error) {
+// loadLineage merges the intact files. It returns those that no other has replaced, and whether there are others.
+func (e *engine) loadLineage() (current []lineageFile, hasReplacedFile bool, err error) {
 	names, err := e.disk.ListDirectory(lineageDirectory)
 	state, files := &e.lineage, map[string]lineageFile{}
 	var replacedNames []string
@@ -88,6 +89,7 @@ func (e *engine) loadLineage() ([]lineageFile, error) {
 		state.partialEntries = mergeLineages(state.partialEntries, file.PartialEntries)
 		files[name], replacedNames = file, append(replacedNames, file.ReplacedNames...)
 	}
+	intactCount := len(files)
 	for _, name := range replacedNames {
 		delete(files, name)
 	}
@@ -95,7 +97,7 @@ func (e *engine) loadLineage() ([]lineageFile, error) {
 	if len(state.entries) > 0 { // the clock may be behind
 		state.own.StartTime = max(state.own.StartTime, state.entries[0].StartTime+1)
 	}
-	return slices.Collect(maps.Values(files)), ignoreFull(err)
+	return slices.Collect(maps.Values(files)), len(files) < intactCount, ignoreFull(err)
 }
 
 // saveLineage makes the lineage durable, with this incarnation's latest change, unless nothing has changed or the disk is full.
@@ -126,7 +128,7 @@ func (e *engine) saveLineage() error {
 	for _, name := range previousNames {
 		err = cmp.Or(err, e.disk.Remove(lineageDirectory+"/"+name))
 	}
-	return err
+	return cmp.Or(err, e.syncPath(lineageDirectory)) // a replaced file that reappears costs a rebuild of the index
 }
 
 func (e *engine) writeLineageFile(file lineageFile) error {
@@ -209,5 +211,11 @@ func (s *lineageState) isIncludedByPeers(ownName string) bool {
 		return isKnown && sequence >= entry.Sequence
 	}
 	required := slices.DeleteFunc(mergeLineages(s.entries, s.partialEntries), func(entry storerpc.LineageEntry) bool { return entry.StoreName == ownName })
-	return len(required) == 0 || slices.ContainsFunc(required, isIncluded) && slices.Equal(mergeLineages(included, required), included)
+	if len(required) == 0 { // an earlier release has written the disk, which is a backup if a later disk of this store has served the peers
+		isSuperseded := slices.ContainsFunc(included, func(entry storerpc.LineageEntry) bool {
+			return entry.StoreName == ownName && !slices.ContainsFunc(s.entries, func(own storerpc.LineageEntry) bool { return own.Incarnation == entry.Incarnation })
+		})
+		return s.age == diskOld || s.age == diskAgeUnknown && isSuperseded
+	}
+	return slices.ContainsFunc(required, isIncluded) && slices.Equal(mergeLineages(included, required), included)
 }

@@ -11,10 +11,11 @@ import (
 	"reprise/internal/storage/storerpc"
 )
 
-// recoverLineage precedes the recovery of the objects. It reports whether a backup was extracted into the directory.
+// recoverLineage precedes the recovery of the objects. It reports whether a backup may have been extracted into the directory.
 // If so, the disk returns to the backup's epoch, it reports only the lineage of what both had, and the caller has to rebuild the index.
 func (e *engine) recoverLineage() (isOverlaid bool, err error) {
-	files, err := e.loadLineage()
+	e.lineage.age = e.readDiskAge()
+	files, hasReplacedFile, err := e.loadLineage()
 	if err != nil || len(files) == 0 {
 		return false, err
 	}
@@ -24,7 +25,7 @@ func (e *engine) recoverLineage() (isOverlaid bool, err error) {
 		count = min(count, e.countRestoredEpochs(names, file.EpochNames))
 	}
 	if err != nil || len(files) == 1 && count == len(names) {
-		return false, ignoreFull(err)
+		return hasReplacedFile, ignoreFull(err) // that file is from a crash, or from a snapshot of the previous checkpoint
 	}
 	e.logger.Warn("a backup was restored into the data directory; returning to its epoch")
 	e.lineage.partialEntries = mergeLineages(e.lineage.partialEntries, e.lineage.entries)
