@@ -125,14 +125,10 @@ func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) erro
 		}
 	}
 	otherAliases = slices.DeleteFunc(otherAliases, func(other Summary) bool { return !slices.ContainsFunc(aliases, other.hasSameRuns) })
-	var memberNames []string
-	for _, alias := range aliases {
-		memberNames = append(memberNames, alias.Runs...)
-	}
-	slices.Sort(memberNames)
-	if memberNames = slices.Compact(memberNames); err != nil {
+	if err != nil {
 		return err
 	}
+	memberNames := listMemberNames(aliases)
 	err = forEach(ctx, len(memberNames), func(ctx context.Context, index int) error {
 		run, err := c.getVerifiedRun(ctx, memberNames[index])
 		if err != nil {
@@ -158,6 +154,15 @@ func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) erro
 	}
 	// It removes only what was listed, since a run may have been recorded under the name meanwhile.
 	return c.client.RemoveObjects(ctx, slices.DeleteFunc(named.ListObjects(), func(listed quorum.Object) bool { return len(named.Streams) > 0 && !isAliasRecord(listed) }))
+}
+
+// listMemberNames returns the sorted names of the runs of aliases.
+func listMemberNames(aliases []Summary) (names []string) {
+	for _, alias := range aliases {
+		names = append(names, alias.Runs...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func getUnnamedRecordName(id Hash) string { return summaryPrefix + id.String() + unnamedSuffix }

@@ -66,15 +66,30 @@ func (c *Catalog) MarkFailed(ctx context.Context, name string) error {
 	return found.changeRuns(ctx, func(ctx context.Context, runName string) error { return c.markRun(ctx, found, runName) })
 }
 
+func listMarks(run *quorum.Run) []quorum.Object {
+	return slices.DeleteFunc(slices.Clone(run.Records), func(record quorum.Object) bool { return !strings.HasPrefix(record.Name, markRecord) })
+}
+
+// CountMarks returns how often run has been marked.
+func CountMarks(run *quorum.Run) int { return len(listMarks(run)) }
+
+// AddMarkCoverage adds to coverage the streams that the run's marks keep.
+func (c *Catalog) AddMarkCoverage(ctx context.Context, run *quorum.Run, coverage *quorum.Coverage) error {
+	for _, mark := range listMarks(run) {
+		data, err := c.client.GetRecord(ctx, run.Name, mark.Name)
+		if err != nil {
+			return err
+		}
+		coverage.AddEncoded(data)
+	}
+	return nil
+}
+
 // GetCoverage returns the streams that the run's pins and marks keep, and those of its combinations for which keepsRuns holds.
 func (c *Catalog) GetCoverage(ctx context.Context, run *quorum.Run, keepsRuns func(*Summary) bool) (quorum.Coverage, error) {
 	coverage, err := c.client.GetPinCoverage(ctx, run)
-	for _, record := range run.Records {
-		if strings.HasPrefix(record.Name, markRecord) && err == nil {
-			var data []byte
-			data, err = c.client.GetRecord(ctx, run.Name, record.Name)
-			coverage.AddEncoded(data)
-		}
+	if err == nil {
+		err = c.AddMarkCoverage(ctx, run, &coverage)
 	}
 	for _, combination := range DescribeRun(run).Combinations {
 		if !keepsRuns(&combination) || err != nil {

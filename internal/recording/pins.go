@@ -101,7 +101,7 @@ func (c *Catalog) markRun(ctx context.Context, found *target, name string) error
 
 // UnpinRun withdraws all pins of a run, or those that a combination has on its runs.
 func (c *Catalog) UnpinRun(ctx context.Context, name string) error {
-	found, err := c.findRemovable(ctx, name)
+	found, err := c.findPinned(ctx, name)
 	if err != nil {
 		return err
 	}
@@ -131,6 +131,20 @@ func (c *Catalog) UnpinRun(ctx context.Context, name string) error {
 		c.notify("other pins still keep %d of the runs of %q; 'reprise ls' shows them, and 'reprise unpin RUN' withdraws all pins of one", pinnedCount.Load(), name)
 	}
 	return err
+}
+
+// findPinned is findRemovable, except that the name of a combination stands for all runs that it has ever had, also if some are gone.
+func (c *Catalog) findPinned(ctx context.Context, name string) (*target, error) {
+	found, err := c.findRemovable(ctx, name)
+	if c.client == nil || name == "" || err == nil && found.alias == "" || err != nil && !errors.Is(err, ErrNotFound) {
+		return found, err
+	}
+	named, listErr := c.getVerifiedRun(ctx, name)
+	if listErr != nil || !hasRecord(named, aliasPrefix) {
+		return found, cmp.Or(err, listErr)
+	}
+	runs, err := c.getRuns(ctx, listMemberNames(listSummaries(named, aliasPrefix)))
+	return &target{runs: runs, alias: name}, err
 }
 
 // findUntaggedPinOwnership reports, by run name, whether the pins without a tag are those of the combination: an

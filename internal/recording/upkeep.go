@@ -3,9 +3,10 @@ package recording
 import (
 	"context"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
-	"unicode"
+	"sync"
 
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
@@ -49,10 +50,20 @@ func newScriptKey(script *event.Script) ScriptKey {
 	return ScriptKey{script.Host, script.Name, strings.Join(script.Argv, "\x00")}
 }
 
-// GetPattern returns the key without its host and its digits, which is the same for a script whose name has the date.
+// getDatePattern returns an expression that matches a calendar date with an optional time of day, or a Unix time, and the characters on both sides.
+// Any other number may identify a step or a device.
+var getDatePattern = sync.OnceValue(func() *regexp.Regexp {
+	const year, month, day = `20\d\d`, `(?:0[1-9]|1[0-2])`, `(?:0[1-9]|[12]\d|3[01])`
+	const date = `(?:` + year + `[-_./]?` + month + `[-_./]?` + day + `|` + day + `[-_./]` + day + `[-_./]` + year + `)`
+	const timeOfDay = `(?:[-_.T ]?[0-2]\d(?:[-_.:]?[0-5]\d){1,2})?`
+	return regexp.MustCompile(`(^|\D)(?:` + date + timeOfDay + `|(?:1[5-9]|2[01])\d{8}(?:\d{3}){0,3})(\D|$)`)
+})
+
+// GetPattern returns the key without the dates in its name and command line.
 func (k ScriptKey) GetPattern() ScriptKey {
-	removeDigits := func(text string) string { return strings.Join(strings.FieldsFunc(text, unicode.IsDigit), "") }
-	return ScriptKey{Name: removeDigits(k.Name), Command: removeDigits(k.Command)}
+	removeDates := func(text string) string { return getDatePattern().ReplaceAllString(text, "${1}${2}") }
+	removeAllDates := func(text string) string { return removeDates(removeDates(text)) } // adjacent matches overlap
+	return ScriptKey{Host: k.Host, Name: removeAllDates(k.Name), Command: removeAllDates(k.Command)}
 }
 
 // ScanStarts divides a run into its starts. It reads the segments alone: summaries and checkpoints

@@ -70,10 +70,9 @@ func (m *retentionModel) forgetListing() {
 	}
 }
 
-// recordScript numbers the scripts with letters, so that none is a repetition.
 func (m *retentionModel) recordScript(run string, step int) {
 	script := &modelScript{
-		run: run, name: fmt.Sprintf("step-%c%c%c", 'a'+step/676, 'a'+step/26%26, 'a'+step%26), pinHolders: map[string]bool{}, sealHolders: map[string]bool{},
+		run: run, name: fmt.Sprintf("step%03d", step), pinHolders: map[string]bool{}, sealHolders: map[string]bool{},
 		isPermanent: m.random.IntN(12) == 0, startTime: time.Now(), listedExpiry: time.Now().Add(modelRetention),
 	}
 	if output, _ := m.tryCommand("record", "--required", "--run", run, "--name", script.name, "--label", script.name+"=1", "--",

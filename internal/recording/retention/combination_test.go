@@ -168,3 +168,20 @@ func TestCombinationWithoutItsManifestKeepsTheStartsUpToTheFailure(t *testing.T)
 	f.expireRuns()
 	requireEqual(t, "number of scripts in the second and third starts", len(f.listScripts(f.newCatalog(), "incident")), 4)
 }
+
+func TestCombinationWithoutItsManifestKeepsTheStartsUpToTheMark(t *testing.T) {
+	f := startFixture(t)
+	for index := range 6 {
+		clockOffset := time.Duration(index) * 48 * time.Hour
+		f.saveScript("cron-push", "push", 0, clockOffset)
+		if f.saveScript("cron-sync", "sync", 0, clockOffset); index == 0 {
+			f.combineRuns("incident", "cron-*")
+		} else if index == 2 || index == 3 {
+			requireNoError(t, f.newCatalog().MarkFailed(f.ctx, "cron-push"))
+		}
+		f.advanceClocks(48 * time.Hour)
+		f.runMaintenance()
+	}
+	f.expireRuns()
+	requireEqual(t, "number of scripts in the second to fourth starts", len(f.listScripts(f.newCatalog(), "incident")), 6)
+}

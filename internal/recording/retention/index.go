@@ -124,6 +124,9 @@ type entry struct {
 	KeptCombinations []recording.Hash `json:",omitzero"`
 	IDs              []string         `json:",omitzero"` // the first digits of those of its recordings
 	IsAlias          bool             `json:",omitzero"`
+	// MarkedUntil is the end of the last marked start of a reused name that is in a combination. Zero means that it is unknown.
+	MarkedUntil time.Time `json:",omitzero"`
+	MarkCount   int       `json:",omitzero"`
 	// DueTime is when it next needs a look, or zero.
 	DueTime time.Time `json:",omitzero"`
 
@@ -149,7 +152,7 @@ func (e *entry) getFacts() string {
 	if !e.IsCurrent && e.HasStreams { // it changes in each pass
 		input = recording.Hash{}
 	}
-	return fmt.Sprint(input, e.Status.Input, e.SummaryTime.UnixNano(), e.SubjectTime.UnixNano(), e.HasStreams, e.isFailure(), e.Status.IsMarked, e.Status.MayHaveFailed(), e.listTopics())
+	return fmt.Sprint(input, e.Status.Input, e.SummaryTime.UnixNano(), e.SubjectTime.UnixNano(), e.HasStreams, e.isFailure(), e.Status.IsMarked, e.MarkedUntil.Unix(), e.Status.MayHaveFailed(), e.listTopics())
 }
 
 // listTopics returns what the watchers of a run watch. e may be nil.
@@ -217,6 +220,13 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 	next.Status.Name, next.Status.IsMarked, next.Status.IsPinned, next.Status.Combinations = run.Name, described.IsMarked, described.IsPinned, combinations
 	if err == nil {
 		err = m.updateTimes(ctx, next, run, startTime)
+	}
+	if markCount := recording.CountMarks(run); markCount != next.MarkCount {
+		next.MarkCount, next.MarkedUntil = markCount, time.Time{}
+	}
+	if err == nil && next.MarkedUntil.IsZero() && next.Status.IsMarked && next.Status.HasRepeatedScript && len(combinations) > 0 &&
+		(next.IsCurrent || next.SummaryTime.Equal(startTime)) {
+		next.MarkedUntil, err = m.findMarkedEnd(ctx, run)
 	}
 	if next.HasSummary && (known == nil || encodeSubject(known.getSubject()) != encodeSubject(next.getSubject())) {
 		next.SubjectTime = time.Now()
@@ -333,7 +343,7 @@ func (i *index) getCombinationState(name string, combination *recording.Summary)
 		member := i.findMember(memberName)
 		state.HasAllRuns = state.HasAllRuns && hasCombination(member)
 		if hasCombination(member) && member.Status.MayHaveFailed() {
-			state.KeptUntil = extendToFirstFailure(state.KeptUntil, &member.Status)
+			state.KeptUntil = extendToFirstFailure(state.KeptUntil, &member.Status, member.MarkedUntil)
 		}
 		state.MayBeRemoved = state.MayBeRemoved || !hasCombination(member) || member.Status.StartTime.After(combination.EndTime)
 		state.KeepsRuns = state.KeepsRuns || hasCombination(member) && (member.Status.KeepsCombination(combination.Recording) || i.getSummaryTime(member).Before(own.CombinationTime))
@@ -341,17 +351,17 @@ func (i *index) getCombinationState(name string, combination *recording.Summary)
 	return state
 }
 
-// extendToFirstFailure returns the later of keptUntil and the end of the first failure of run. Zero means that it is unknown, as for a marked repetition.
-func extendToFirstFailure(keptUntil time.Time, run *recording.RunStatus) time.Time {
+// extendToFirstFailure returns the latest of keptUntil, markedUntil and the end of the first failure of run. Zero means that it is unknown.
+func extendToFirstFailure(keptUntil time.Time, run *recording.RunStatus, markedUntil time.Time) time.Time {
 	switch {
-	case keptUntil.IsZero() || run.EndTime.IsZero() || run.HasRepeatedScript && run.IsMarked:
+	case keptUntil.IsZero() || run.EndTime.IsZero() || run.HasRepeatedScript && run.IsMarked && markedUntil.IsZero():
 		return time.Time{}
 	case !run.HasRepeatedScript:
 		return getLater(keptUntil, run.EndTime)
 	case len(run.Failures) > 0:
-		return getLater(keptUntil, run.Failures[0].End)
-	default: // it has only a gap
-		return keptUntil
+		return getLater(getLater(keptUntil, markedUntil), run.Failures[0].End)
+	default: // it has only a gap or a mark
+		return getLater(keptUntil, markedUntil)
 	}
 }
 

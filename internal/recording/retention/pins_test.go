@@ -156,3 +156,25 @@ func TestUnpinOfANewCombinationLeavesUntaggedPins(t *testing.T) {
 	f.expireRuns()
 	f.requireRuns("comparison", "run00", "run01")
 }
+
+func TestUnpinOfACombinationThatHasLostARun(t *testing.T) {
+	f := startFixture(t)
+	catalog, names := f.newCatalog(), f.saveRuns(3, 0)
+	f.combineRuns("incident", "run*")
+	requireNoError(t, errors.Join(catalog.PinRun(f.ctx, "incident"), catalog.PinRun(f.ctx, names[2]), catalog.RemoveRun(f.ctx, names[0], true)))
+	f.runMaintenance()
+	requireNoError(t, catalog.UnpinRun(f.ctx, "incident"))
+	f.expireRuns()
+	f.requireRuns(names[2])
+}
+
+func TestUnpinOfACombinationThatWasSealedAgainWithOtherRuns(t *testing.T) {
+	f := startFixture(t)
+	f.saveRuns(3, 0)
+	f.combineRuns("incident", "run*")
+	requireNoError(t, f.newCatalog().PinRun(f.ctx, "incident"))
+	f.combineRuns("incident", "run0[12]")
+	requireNoError(t, f.newCatalog().UnpinRun(f.ctx, "incident"))
+	f.expireRuns()
+	f.requireRuns()
+}

@@ -19,7 +19,7 @@ func TestOldSuccessfulStartsOfAReusedNameExpire(t *testing.T) {
 	for day := range 5 {
 		clockOffset := time.Duration(day) * 24 * time.Hour
 		f.saveScript("cron", "job", 0, clockOffset)
-		f.saveScript("passing-cron", fmt.Sprint("job", day), 0, clockOffset)
+		f.saveScript("passing-cron", fmt.Sprint("job-2027-01-1", day), 0, clockOffset)
 		if day == 1 {
 			f.advanceClocks(12 * time.Hour)
 			f.saveScript("cron", "job", 3, clockOffset+12*time.Hour)
@@ -31,7 +31,7 @@ func TestOldSuccessfulStartsOfAReusedNameExpire(t *testing.T) {
 	}
 	f.advanceClocks(time.Hour)
 	f.runMaintenance()
-	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "passing-cron"), []string{"job2", "job3", "job4"})
+	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "passing-cron"), []string{"job-2027-01-12", "job-2027-01-13", "job-2027-01-14"})
 	opened := f.openRecording(f.newCatalog(), "cron")
 	summary := opened.GetSummary()
 	requireEqual(t, "script count, gap count and failure", []any{summary.ScriptCount, summary.GapCount, summary.HasFailed}, []any{4, 0, true})
@@ -198,4 +198,31 @@ func TestPinKeepsLaterStepsOfAJobAndMarkOfTheFirstReleaseKeepsEverything(t *test
 	for _, run := range []string{"job", "old"} {
 		requireEqual(t, "script count of "+run, len(f.listScripts(f.newCatalog(), run)), 3)
 	}
+}
+
+func TestNumberedStepsOfALongJobStayUntilItFails(t *testing.T) {
+	f := startFixture(t)
+	var names []string
+	for day := range 7 {
+		names = append(names, fmt.Sprint("step", day))
+		f.saveScript("rollout", names[day], day/6, time.Duration(day)*24*time.Hour)
+		f.advanceClocks(24 * time.Hour)
+		f.runMaintenance()
+	}
+	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "rollout"), names)
+}
+
+func TestOnlyTheDateMayDifferBetweenRepetitions(t *testing.T) {
+	for names, expected := range map[[2]string]bool{
+		{"backup-2027-01-31", "backup-2027-02-01"}: true, {"b20270131T235900Z", "b20270201T000400Z"}: true,
+		{"b-2027-01-31_23:59", "b-2027-02-01_00:04"}: true, {"b.1799388000", "b.1799391600"}: true,
+		{"b-31.01.2027", "b-01.02.2027"}: true, {"b-202701312359", "b-202702010004"}: true,
+		{"step1", "step2"}: false, {"push-10.0.0.1", "push-10.0.0.2"}: false,
+		{"2027-01-31-step1", "2027-02-01-step2"}: false, {"change-2027-01-31-1", "change-2027-01-31-2"}: false,
+		{"serial-920270131", "serial-920270201"}: false,
+	} {
+		first, second := recording.ScriptKey{Name: names[0], Command: names[0]}, recording.ScriptKey{Name: names[1], Command: names[1]}
+		requireEqual(t, fmt.Sprint("equality of the patterns of ", names), first.GetPattern() == second.GetPattern(), expected)
+	}
+	requireEqual(t, "equality of the patterns on two hosts", recording.ScriptKey{Host: "a"}.GetPattern() == recording.ScriptKey{Host: "b"}.GetPattern(), false)
 }

@@ -46,6 +46,9 @@ func (c *Coverage) AddStream(name string) {
 // Includes reports whether the named stream is covered.
 func (c *Coverage) Includes(name string) bool { return c.isTotal || c.names[name] }
 
+// IsTotal reports whether all streams are covered, also future ones.
+func (c *Coverage) IsTotal() bool { return c.isTotal }
+
 // IsEmpty reports whether nothing has been added.
 func (c *Coverage) IsEmpty() bool { return !c.isTotal && len(c.names) == 0 }
 
