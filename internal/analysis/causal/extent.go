@@ -138,6 +138,7 @@ func (p *period) placeEdge(edge *infer.Edge) (flags edgeHeader, isOwned bool) {
 	case source == beforePeriod:
 		flags |= edgeUnorderedFlag
 	}
+	p.owner.history.proofs.tagEdge(edge, p.isLast)
 	from.rebaseNode(&edge.From)
 	to.rebaseNode(&edge.To)
 	return flags, true

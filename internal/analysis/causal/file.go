@@ -111,7 +111,8 @@ type metadata struct {
 	Progress   progressTable
 	SlotCount  int
 	// Periods replaces Progress and SlotCount in the index of a long run.
-	Periods []periodMetadata
+	Periods         []periodMetadata
+	WithdrawnProofs withdrawnProofs
 }
 
 // blockFile reads and appends checksummed blocks. It is safe for concurrent use.

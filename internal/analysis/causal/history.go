@@ -26,6 +26,7 @@ type history struct {
 	opaqueRequests, tokens [historyShardCount][]infer.Operation
 	datagrams              []datagram
 	dropped                [historyShardCount]infer.DroppedValues
+	proofs                 proofTracker
 	// conclusions are those of the last period, by address.
 	conclusions []conclusion
 }
@@ -83,6 +84,7 @@ func visitPartition(partition int, visit func(*infer.Operation), sources ...*spi
 func (h *history) addOperations(scan *builder, processes []*followedProcess) {
 	parallel.RunForEach(historyShardCount, func(shard int) {
 		visitPartition(shard, func(operation *infer.Operation) {
+			h.proofs.addOperation(scan, operation)
 			if key := h.keys[shard].addOperation(operation); key.hasDropped && operation.Start < processes[operation.Process].host.settledTime {
 				key.operations[len(key.operations)-1].ForgetObservation()
 			}

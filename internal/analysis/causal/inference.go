@@ -41,11 +41,8 @@ type inference struct {
 }
 
 const (
-	wholeKeyMask = math.MaxUint64
-	// surveySampleSize is the number of operations from which the behavior of the components is
-	// learned. A key outside the sample still withdraws its own grades.
-	surveySampleSize = 100_000
-	defaultPartSize  = 1 << 17
+	wholeKeyMask    = math.MaxUint64
+	defaultPartSize = 1 << 17
 )
 
 func (b *builder) inferEdges(ctx context.Context) error {
@@ -53,7 +50,7 @@ func (b *builder) inferEdges(ctx context.Context) error {
 		return err
 	}
 	state := &inference{builder: b, isRecorded: b.classifyChannels()}
-	state.context = &infer.Context{ProcessCount: len(b.processes), Gaps: b.mergeGaps(), GetFootprint: b.labels.getFootprint}
+	state.context = &infer.Context{ProcessCount: len(b.processes), Gaps: b.mergeGaps(), GetFootprint: b.labels.getFootprint, HashesProofs: b.period != nil}
 	state.context.GetPlacement = func(process uint32, index int64) infer.Placement { return b.scans[process].placements[index] }
 	for index := range b.scans {
 		state.context.Releases, b.scans[index].releases = append(state.context.Releases, b.scans[index].releases...), nil
@@ -129,12 +126,8 @@ func (i *inference) orderOperations(ctx context.Context) error {
 	if err := i.surveyAddresses(ctx, survey); err != nil {
 		return err
 	}
-	sampleSize := surveySampleSize
-	if i.period != nil { // a key that withdraws its grades in one period would keep them in the others
-		sampleSize = 0
-	}
 	err := i.runPass(ctx, &pass{
-		partitions: i.keys, keyMask: wholeKeyMask, isSurvey: true, sampleSize: sampleSize,
+		partitions: i.keys, keyMask: wholeKeyMask, isSurvey: true,
 		routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, true} }),
 		order:  func(orderer *infer.Orderer, group []infer.Operation) { orderer.ReviewKey(group, survey) },
 	})

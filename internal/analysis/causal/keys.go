@@ -80,10 +80,8 @@ type pass struct {
 	routes  []route
 	keyMask uint64
 	order   func(*infer.Orderer, []infer.Operation)
-	// isSurvey keeps the partitions for a later pass. If sampleSize is not 0, a survey
-	// takes only the smallest partitions, until it has that many operations.
-	isSurvey   bool
-	sampleSize int
+	// isSurvey keeps the partitions for a later pass.
+	isSurvey bool
 	// emitsTokens makes tokens of the reads outside those groups, whose values may have arrived through another component.
 	emitsTokens bool
 	// parts is indexed by partition, or is nil if the groups are no components.
@@ -113,13 +111,6 @@ func (i *inference) runPass(ctx context.Context, current *pass) error {
 		queue.sizes[partition] = partitions.writes.GetCount(partition) + partitions.reads.GetCount(partition)
 	}
 	queue.released.L, queue.pending = &queue.mutex, listLargestFirst(len(queue.sizes), func(partition int) int { return queue.sizes[partition] })
-	if current.sampleSize > 0 {
-		first := len(queue.pending)
-		for size := 0; first > 0 && size < current.sampleSize; size += queue.sizes[queue.pending[first]] {
-			first--
-		}
-		queue.pending = queue.pending[first:]
-	}
 	defer parallel.RunForEach(len(i.workers), func(index int) { i.workers[index].operations.Free() })
 	return i.runParallel(ctx, len(queue.pending), func(w *worker, _ int) error {
 		partition := queue.takePartition()

@@ -146,6 +146,7 @@ func (m *mergedIndex) buildMetadata(last *period) (root *metadata, err error) {
 		}
 		root.Periods = append(root.Periods, stored)
 	}
+	root.WithdrawnProofs = last.owner.history.proofs.listWithdrawn()
 	labels, _ := last.owner.scan.labels.listUsedLabels()
 	root.Labels, err = last.file.writeValue(labels)
 	return root, err

@@ -398,8 +398,9 @@ func TestPeriodsAreAsAccurateAsTheWholeRun(t *testing.T) {
 					t.Errorf("edge %+v does not hold its send, so a boundary lies between two requests of which one overtook the other", edge)
 				}
 			}
-			if actual, expected := divided.precision[infer.Proven].total, whole.precision[infer.Proven].total; valueCount < 10 && actual > expected+300 {
-				t.Errorf("%d edges are proven, and %d in the whole run: a value that an earlier period wrote is not unique", actual, expected)
+			requireUniqueProofs(t, index, ordered)
+			if actual, expected := divided.precision[infer.Proven].total, whole.precision[infer.Proven].total; valueCount < 10 && actual > expected {
+				t.Errorf("%d edges are proven, and %d in the whole run: a value that another period wrote is not unique", actual, expected)
 			}
 			divided.requireRecall(t, whole.readsAndWrites.all.getPercent()-0.5)
 		}

@@ -206,6 +206,7 @@ func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cyc
 		Evidence:   infer.Evidence{Detail: source.detail, Basis: source.header.getBasis(), IsNearGap: source.header&edgeNearGapFlag != 0},
 		GateAccess: uint64(source.toAccess), GatePhase: PhaseExit, IsRejected: cycle != nil,
 	}
+	i.metadata.WithdrawnProofs.regradeEdge(edge, source.label)
 	if source.header&edgeLateExitFlag != 0 {
 		edge.ToRequest.Number = 0
 	}

@@ -76,6 +76,9 @@ var unknownEffect = protocol.Operation{Kind: protocol.KindWrite, Extent: protoco
 
 // addRequest turns a request into operations, one effect each.
 func (s *scanner) addRequest(request *traffic.Request) {
+	if request.MayLackReply {
+		request.Outcome = protocol.OutcomeUnknown
+	}
 	takesSnapshot := request.Transaction.TakesSnapshot || request.Transaction.MayTakeSnapshot
 	hasEffect := len(request.Operations) > 0 || request.IsOpaque || request.HasUnknownEffects || takesSnapshot
 	endsTransaction := request.Transaction.IsCommitted || request.Transaction.IsAborted

@@ -127,8 +127,26 @@ type DroppedValues struct{ words []uint64 }
 const droppedWordCount = 1 << 16
 
 func locateValue(operation *Operation, value Digest) (index, mask uint64) {
-	hash := mixBits(CombineHashes(operation.Key, uint64(value)))
-	return hash % droppedWordCount, 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63) | 1<<(hash>>40&63)
+	return LocateHash(CombineHashes(operation.Key, uint64(value)), droppedWordCount)
+}
+
+// HashWrittenValue returns a hash of the key, the field and the content or element that a mutation adds, or 0 if there is none.
+// isUnknown means that it may have stored any.
+func (o *Operation) HashWrittenValue() (hash uint64, isUnknown bool) {
+	switch {
+	case !o.changesValue() || o.Kind == protocol.KindPop:
+		return 0, false
+	case !o.Installed.isContent():
+		return 0, !o.Installed.isDefinite() && o.Kind != protocol.KindCounter
+	default:
+		return mixBits(CombineHashes(o.Key+o.Field, uint64(o.Installed))), false
+	}
+}
+
+// LocateHash returns the word and the bits of a hash in a Bloom filter of wordCount words.
+func LocateHash(hash, wordCount uint64) (index, mask uint64) {
+	hash = mixBits(hash)
+	return hash % wordCount, 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63) | 1<<(hash>>40&63)
 }
 
 func (d *DroppedValues) addMutation(mutation *Operation) {

@@ -23,6 +23,8 @@ type Context struct {
 	GetPlacement func(process uint32, index int64) Placement
 	// Releases are sorted by Start.
 	Releases []Release
+	// HashesProofs makes the Detail of a proof by a unique value the HashWrittenValue of its write.
+	HashesProofs bool
 
 	// hasFindings is true once applyFindings has anything to do.
 	hasFindings bool

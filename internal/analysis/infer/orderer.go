@@ -161,6 +161,10 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	default:
 	}
 	switch graded.basis {
+	case BasisUniqueValue:
+		if o.context.HashesProofs && edge.Confidence == Proven {
+			edge.Detail, _ = from.HashWrittenValue()
+		}
 	case BasisToken:
 		edge.Label = to.Field
 	case BasisHiddenSchema: // no key is known to be shared

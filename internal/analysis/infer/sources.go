@@ -192,7 +192,7 @@ func (o *Orderer) selectSource(index int32) {
 		current.isUnique = false
 	}
 	found := current.candidates
-	isDoubtful := found.count == 1 && (o.isDoubtfulSource(&o.operations[found.write], operation) || o.hasCascadeRival(index))
+	isDoubtful := found.count == 1 && (o.isDoubtfulSource(&o.operations[found.write], operation) || o.hasCascadeRival(index) || o.hasLateRival(&o.operations[found.write], operation))
 	if unique := &o.operations[current.uniqueWrite]; current.isUnique && (o.isDoubtfulSource(unique, operation) || !operation.IsMutation() && o.hasEarlierTwin(unique, operation)) {
 		current.isUnique, isDoubtful = false, true
 	}
@@ -363,6 +363,11 @@ func (o *Orderer) hasUncertainRival(operation *Operation) bool {
 	}
 	rival := o.findUncertainWrite(operation, operation.Observed, false)
 	return rival >= 0 && operation.Start-o.operations[rival].Start < lateEffectHorizon
+}
+
+// hasLateRival reports whether an unanswered write of any age may have produced the value of a write that overlaps observer.
+func (o *Orderer) hasLateRival(write, observer *Operation) bool {
+	return len(o.history.uncertainWrites) > 0 && !isBefore(write, observer) && o.findUncertainWrite(observer, observer.Observed, true) >= 0
 }
 
 // explainObservation finds the source of a state that no certain write of the region can have left.

@@ -76,7 +76,9 @@ type Request struct {
 	Operations []Operation
 	// Queued holds the earlier requests that the component executes only at this one, and whose results
 	// are in its reply. They precede Send.Bytes in the request argument of Protocol.CompareReplies.
-	Queued      []byte
+	Queued []byte
+	// Watches has the keys whose change would abort the transaction that the request ends. It is empty unless all are known.
+	Watches     []Watch
 	Transaction Transaction
 	// Server is nil unless this request or an earlier one of the connection has shown the server's identity or role.
 	Server  *Server
@@ -104,6 +106,8 @@ type Request struct {
 	IsParsed bool
 	// EndsStream marks an opaque request or notification after whose Reply the client read the end of the stream.
 	EndsStream bool
+	// MayLackReply marks an acknowledged opaque request whose Reply may yet be a greeting, so that it bounds no effect.
+	MayLackReply bool
 	// IsVerbatim marks a reply whose end only heuristics find, such as the output before a prompt.
 	// A live replay expects exactly its bytes, as it does for an opaque request.
 	IsVerbatim bool
@@ -116,6 +120,12 @@ type Request struct {
 	Summarize func(*Request) string
 }
 
+// Watch is a key that a client has watched, with the times of the request that began that.
+type Watch struct {
+	Namespace, Key      []byte
+	SendTime, ReplyTime int64
+}
+
 // Handler receives each request when its reply is complete or its connection ends.
 type Handler func(*Request)
 
@@ -126,7 +136,11 @@ const MaxSummaryPartSize = 100
 // decoding it allocates, so call it only for requests that are displayed.
 func (r *Request) GetSummary() string {
 	var summary []byte
-	for _, character := range []byte(r.Summarize(r)) {
+	var text string
+	if _, err := new(PanicGuard).RunGuarded(func() error { text = r.Summarize(r); return nil }); err != nil {
+		text = "(" + err.Error() + ")"
+	}
+	for _, character := range []byte(text) {
 		if character >= ' ' && character <= '~' {
 			summary = append(summary, character)
 			continue

@@ -97,6 +97,8 @@ type Connection struct {
 
 	// lastTransferTime is the time of the last Tag on the socket.
 	lastTransferTime int64
+	// replyDeadline is the time until which an event loop would have waited for the first reply, or 0.
+	replyDeadline int64
 
 	decoder *decode.Connection
 	tls     *tlsState // set if the connection began with a TLS handshake
@@ -174,6 +176,8 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 	case made != nil && current.Kind == event.KindExit:
 		if current.Result <= 0 {
 			d.markTimeouts(made, table)
+		} else if made.IsEpollWait() {
+			d.noteReplyDeadline(made)
 		}
 		return d.addAccess(ctx, made, table)
 	case current.Kind == event.KindInput && (current.Call == event.CallTLSRead || current.Call == event.CallTLSWrite):

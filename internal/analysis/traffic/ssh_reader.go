@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/ssh"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
@@ -52,6 +53,7 @@ type SSHReader struct {
 // sshSocket is one connection. session is not used after err is set.
 type sshSocket struct {
 	session *ssh.Session
+	guard   protocol.PanicGuard
 	err     error
 	// A reply can reach one thread before the send of another has returned. deferred
 	// holds what is received while isSending, so that the request is decoded first.
@@ -124,7 +126,7 @@ func (r *SSHReader) noteEvent(current *event.Event, made *access.Access) {
 		r.keys.AddCipherKey(event.SplitCipherKey(current))
 		for _, socket := range r.active {
 			if socket.err == nil {
-				socket.err = socket.session.RetryKeys()
+				_, socket.err = socket.guard.RunGuarded(socket.session.RetryKeys)
 			}
 		}
 	}
@@ -138,7 +140,7 @@ func (s *sshSocket) addChunk(added chunk) {
 	}
 	for _, next := range append([]chunk{added}, s.deferred...) {
 		if s.err == nil {
-			s.err = s.session.AddChunk(next.content, next.tag, next.isSent)
+			_, s.err = s.guard.RunGuarded(func() error { return s.session.AddChunk(next.content, next.tag, next.isSent) })
 		}
 	}
 	s.deferred = nil
@@ -157,7 +159,11 @@ func (r *SSHReader) openSocket(ctx context.Context, description *descriptor.Desc
 
 func (r *SSHReader) adoptSocket(description *descriptor.Description, socket *sshSocket) {
 	if r.sockets[description.ID] = socket; socket != nil {
-		socket.session.Keys, socket.session.Emit = &r.keys, func(message *ssh.Message) { r.emit(description, message) }
+		socket.session.Keys, socket.session.Emit = &r.keys, func(message *ssh.Message) {
+			socket.guard.IsInHandler = true
+			r.emit(description, message)
+			socket.guard.IsInHandler = false
+		}
 		r.active = append(r.active, socket)
 	}
 }

@@ -1,7 +1,10 @@
 package traffic
 
 import (
+	"math"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/model/access"
@@ -10,6 +13,25 @@ import (
 
 // minTimeout separates a wait for more of a reply from a check whether more has already arrived.
 const minTimeout = int64(10 * time.Millisecond)
+
+// mayReceiveGreeting reports whether the only connection is at its first request. An event loop also
+// keeps idle connections registered, so only then does its wait count as one for a reply.
+func (d *Decoder) mayReceiveGreeting() bool {
+	return len(d.sockets) == 1 && d.lastDescription != nil && d.lastConnection.RequestCount == 0
+}
+
+// noteReplyDeadline takes an epoll wait that returned events.
+func (d *Decoder) noteReplyDeadline(wait *access.Access) {
+	const timeoutIndex = 3
+	if !d.mayReceiveGreeting() || !d.lastConnection.decoder.AwaitsReply() || wait.Entry.Call == unix.SYS_EPOLL_PWAIT2 {
+		return
+	}
+	if milliseconds := int32(wait.Entry.Arguments[timeoutIndex]); milliseconds < 0 {
+		d.lastConnection.replyDeadline = math.MaxInt64
+	} else {
+		d.lastConnection.replyDeadline = max(d.lastConnection.replyDeadline, wait.Entry.Time+int64(milliseconds)*int64(time.Millisecond))
+	}
+}
 
 // markTimeouts takes an access that returned no data or did not return, and marks the connections on which it waited.
 func (d *Decoder) markTimeouts(made *access.Access, table *descriptor.Table) {
@@ -20,8 +42,10 @@ func (d *Decoder) markTimeouts(made *access.Access, table *descriptor.Table) {
 	switch {
 	case made.IsReceive() && made.Description.IsSocket():
 		awaited = append(awaited, made.Description)
-	case made.IsEpollWait() && len(d.sockets) == 1 && d.lastDescription != nil && d.lastConnection.RequestCount == 0:
-		// An event loop also keeps idle connections registered, so this counts only where the reply may be a greeting.
+	case !made.IsEpollWait() || !d.mayReceiveGreeting():
+	case made.Exit != nil && made.Exit.Time+minTimeout < d.lastConnection.replyDeadline: // a sleep, since it would wait longer for a reply
+		d.lastConnection.decoder.MarkIdle()
+	default:
 		awaited = append(awaited, d.lastDescription)
 	}
 	for _, description := range awaited {

@@ -4,6 +4,7 @@
 package decode
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -40,6 +41,10 @@ type Connection struct {
 	sequence     uint64
 	firstSent    []byte // for matchEncryption
 
+	guard protocol.PanicGuard
+	// unemitted has the two streams as they were before the decoder consumed what it has not emitted.
+	unemitted [2]protocol.Stream
+
 	// resumer is the decoder that a gap interrupted, until decoding resumes. See resume.go.
 	resumer                          protocol.Resumer
 	isReceiving, hasOverlappingTurns bool
@@ -49,11 +54,45 @@ var errGap = errors.New("the recording has a gap")
 
 // NewConnection returns a Connection that passes each request to handler.
 func NewConnection(options Options, handler protocol.Handler) *Connection {
-	connection := &Connection{conversation: protocol.Conversation{Emit: handler, IsDatagram: options.IsDatagram, FindScript: options.FindScript}}
+	connection := &Connection{conversation: protocol.Conversation{IsDatagram: options.IsDatagram, FindScript: options.FindScript}}
+	connection.conversation.Emit = func(request *protocol.Request) {
+		connection.guard.IsInHandler = true
+		handler(request)
+		connection.guard.IsInHandler = false
+		connection.saveStreams()
+	}
 	if options.Protocol != nil {
 		connection.selectProtocol(options.Protocol)
 	}
 	return connection
+}
+
+func (c *Connection) saveStreams() {
+	c.unemitted[0], c.unemitted[1] = c.conversation.Sent, c.conversation.Received
+}
+
+// runDecoder returns the error or the panic of step. After a panic, the streams still have the request that caused it.
+func (c *Connection) runDecoder(step func() error) error {
+	c.saveStreams()
+	hasPanicked, err := c.guard.RunGuarded(step)
+	if hasPanicked {
+		c.conversation.Sent, c.conversation.Received = c.unemitted[0], c.unemitted[1]
+	}
+	return err
+}
+
+// decodeStreams detects the protocol if that is possible or isFinal is set, and then decodes.
+func (c *Connection) decodeStreams(isFinal bool) error {
+	return c.runDecoder(func() error {
+		if c.decoder == nil {
+			detected := detectProtocol(&c.conversation, isFinal)
+			if detected == nil {
+				return nil
+			}
+			c.selectProtocol(detected)
+		}
+		return c.decoder.Decode()
+	})
 }
 
 // AddSent decodes bytes that the client sent. It does not retain content.
@@ -76,6 +115,12 @@ func (c *Connection) MarkEndOfStream() { c.conversation.HasServerClosed = true }
 // MarkTimeout says that the client has waited for more from the server, and has not received it.
 func (c *Connection) MarkTimeout() { c.conversation.HasTimedOut = true }
 
+// MarkIdle says that the client has waited for any event, perhaps not for the server, and has not received one.
+func (c *Connection) MarkIdle() { c.conversation.HasIdled = true }
+
+// AwaitsReply reports whether the client has received nothing since its last send.
+func (c *Connection) AwaitsReply() bool { return !c.isReceiving }
+
 // Disconnect emits the releases of the locks that the connection holds when the access closing ends it. Call it before Close.
 // It emits nothing while a request is unanswered, since that leaves open which locks are held.
 func (c *Connection) Disconnect(closing protocol.Tag) {
@@ -87,7 +132,7 @@ func (c *Connection) Disconnect(closing protocol.Tag) {
 		Send: protocol.Message{Bytes: []byte{}, End: 1, First: closing, Last: closing}, IsDisconnect: true,
 		Summarize: func(*protocol.Request) string { return "(connection closed)" },
 	}
-	if decoder.Disconnect(&request); len(request.Operations) > 0 {
+	if c.runDecoder(func() error { decoder.Disconnect(&request); return nil }) == nil && len(request.Operations) > 0 {
 		c.conversation.Emit(&request)
 	}
 }
@@ -120,7 +165,7 @@ func (c *Connection) addChunk(stream *protocol.Stream, content []byte, tag proto
 	if len(content) == 0 {
 		return
 	}
-	c.conversation.HasTimedOut = false
+	c.conversation.HasTimedOut, c.conversation.HasIdled = false, false
 	wasReceiving := c.isReceiving
 	if c.isReceiving = stream == &c.conversation.Received; wasReceiving && !c.isReceiving {
 		c.startTurn()
@@ -133,14 +178,7 @@ func (c *Connection) addChunk(stream *protocol.Stream, content []byte, tag proto
 		}
 		return
 	}
-	if c.decoder == nil {
-		detected := detectProtocol(&c.conversation, false)
-		if detected == nil {
-			return
-		}
-		c.selectProtocol(detected)
-	}
-	err := c.decoder.Decode()
+	err := c.decodeStreams(false)
 	if err == nil && isOverLimit(stream) {
 		err = fmt.Errorf("open requests exceed %d bytes or %d chunks", protocol.MaxBufferedSize, protocol.MaxBufferedChunkCount)
 	}
@@ -157,12 +195,11 @@ func isOverLimit(stream *protocol.Stream) bool {
 // at the end of the connection.
 func (c *Connection) fallBack(cause error) {
 	if c.decoder == nil {
-		c.selectProtocol(detectProtocol(&c.conversation, true))
-		if err := c.decoder.Decode(); err != nil {
-			cause = err
-		}
+		cause = cmp.Or(c.decodeStreams(true), cause)
 	}
-	c.decoder.Finish()
+	if c.decoder != nil {
+		cause = cmp.Or(cause, c.runDecoder(func() error { c.decoder.Finish(); return nil }))
+	}
 	if cause != nil && c.statistics.FallbackReason == "" && c.statistics.Protocol != opaque.Name {
 		c.statistics.FallbackReason = cause.Error()
 		c.statistics.IsEncrypted = errors.Is(cause, protocol.ErrEncrypted)

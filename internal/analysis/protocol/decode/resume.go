@@ -43,7 +43,9 @@ func (c *Connection) endTurn() {
 		return
 	}
 	c.decoder, c.resumer = c.resumer.ResumeAfterGap(&c.conversation), nil
-	_ = c.decoder.Decode() // the trial had no error
+	if err := c.decodeStreams(false); err != nil {
+		c.fallBack(err)
+	}
 }
 
 func (c *Connection) isTurnDecodable() bool {
@@ -60,5 +62,5 @@ func (c *Connection) isTurnDecodable() bool {
 		trial.Sent.Append(sent, protocol.Tag{}, 1)
 	}
 	trial.Received.Append(received, protocol.Tag{}, 2)
-	return decoder.Decode() == nil && isUnderstood && requestCount > 0 && trial.Sent.GetSize()+trial.Received.GetSize() == 0
+	return c.runDecoder(decoder.Decode) == nil && isUnderstood && requestCount > 0 && trial.Sent.GetSize()+trial.Received.GetSize() == 0
 }

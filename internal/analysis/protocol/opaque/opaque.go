@@ -86,6 +86,7 @@ func (d *decoder) emitRequest() {
 	if request.Reply.IsPresent() && !isCutShort {
 		request.Outcome = protocol.OutcomeAcknowledged
 	}
+	request.MayLackReply = isLast && d.conversation.HasIdled && !request.EndsStream
 	request.Summarize = SummarizeRequest
 	d.conversation.EmitOpaque(request)
 }
