@@ -16,6 +16,8 @@ type Trials struct {
 	TakeSnapshot string
 	// DisableSerializationChecks, before the first query of a serializable transaction, leaves it a snapshot. It may be empty.
 	DisableSerializationChecks string
+	// RowCountFunction names, in lower case, a function whose result any statement of a trial replaces. It may be empty.
+	RowCountFunction string
 
 	// CountWaiters returns a row for each session that waits for a lock, and CountRows counts them. They go with WaitAtLock.
 	CountWaiters string

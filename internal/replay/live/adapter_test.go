@@ -71,11 +71,12 @@ func TestRedisMakesTheRecordedChoices(t *testing.T) {
 	addCommand(first, "SMISMEMBER pool g c k", "*3\r\n:0\r\n:0\r\n:0")
 	addCommand(first, "XDEL log 5-0", ":1")
 	addCommand(second, "WATCH b", "+OK")
+	addCommand(first, "SET b 1", "+OK")
 	addCommand(second, "MULTI", "+OK")
 	addCommand(second, "INCR b", "+QUEUED")
 	addCommand(second, "EXEC", "*-1")
 	addCommand(second, "GET b", encodeBulk("1"))
-	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 0, 1), 9)
+	requireReproduced(t, newOptions(t, log, string(startRedis(t)), 0, 1), 10)
 }
 
 func startEtcd(t *testing.T) string {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 	"testing"
+	"time"
 
 	"reprise/internal/analysis/protocol/sql/sqltest"
 )
@@ -77,6 +78,9 @@ var checkpointCases = []checkpointCase{
 		AS $$ BEGIN RAISE 'fired'; END $$; CREATE EVENT TRIGGER audit ON ddl_command_end WHEN TAG IN ('CREATE TABLE AS') EXECUTE FUNCTION hook()`}},
 	{name: "a foreign partition", protocolName: sqltest.PostgreSQL, refusal: "foreign tables", setup: []string{`CREATE FOREIGN DATA WRAPPER wrapper; CREATE SERVER remote FOREIGN DATA WRAPPER wrapper;
 		CREATE TABLE extra (id int) PARTITION BY LIST (id); CREATE FOREIGN TABLE part PARTITION OF extra DEFAULT SERVER remote`}},
+	{name: "a subscription", protocolName: sqltest.PostgreSQL, refusal: "background worker", setup: []string{
+		"CREATE SUBSCRIPTION feed CONNECTION 'host=/nonexistent' PUBLICATION feed WITH (connect = false)", "ALTER SUBSCRIPTION feed ENABLE"},
+		cleanup: []string{"ALTER SUBSCRIPTION feed DISABLE", "ALTER SUBSCRIPTION feed SET (slot_name = NONE)", "DROP SUBSCRIPTION feed"}},
 	{name: "no superuser", protocolName: sqltest.PostgreSQL, setup: []string{"CREATE ROLE ordinary"}, checkpointSetup: "SET SESSION AUTHORIZATION ordinary", refusal: "not a superuser"},
 	{name: "too much data", protocolName: sqltest.PostgreSQL, refusal: "exceed 256 MiB", setup: []string{ // a page for each row
 		"CREATE UNLOGGED TABLE extra WITH (fillfactor = 10) AS SELECT repeat('x', 500) FROM generate_series(1, 33000)"}},
@@ -115,8 +119,16 @@ var checkpointCases = []checkpointCase{
 // closedByServer is the refusal of a case whose restore gets no reply.
 const closedByServer = "closed by the server"
 
+// awaitOnlySession waits for the end of earlier sessions. MariaDB closes the socket of a killed one before it rolls back.
+func awaitOnlySession(server *sqltest.Server, client *sqltest.Client) {
+	for server.Protocol.Name == sqltest.MySQL && !strings.HasSuffix(client.RequireStatement("SELECT count(*) FROM information_schema.processlist WHERE command <> 'Daemon'").Summary, `["1"]`) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
 func runCheckpointCase(t *testing.T, server *sqltest.Server, current checkpointCase) {
 	statements, idle := server.Protocol.Trials, server.Connect(t)
+	awaitOnlySession(server, idle)
 	requireStatements := func(client *sqltest.Client, texts ...string) {
 		for _, text := range texts {
 			client.RequireStatement(text)

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/grpc"
 	"reprise/internal/analysis/protocol/http2"
@@ -65,6 +67,9 @@ func exchangeHTTP2(ctx context.Context, transport *http.Transport, sent []byte, 
 		return nil, err
 	}
 	request.RequestURI, request.URL.Scheme, request.URL.Host = "", "http", "scratch"
+	if !httpguts.ValidHostHeader(request.Host) { // gRPC clients may send a URL, which the transport refuses
+		request.Host = ""
+	}
 	response, err := transport.RoundTrip(request.WithContext(ctx))
 	if err != nil {
 		return nil, err

@@ -39,6 +39,11 @@ type effect struct {
 	writes     []protocol.Operation // on single keys, with what the request read of them
 	listing    *listing
 	statement  statementInfo
+	// watches are those of the transaction that the request ends. If it succeeded, it must precede abortingWrites.
+	watches        []watch
+	abortingWrites []*effect
+	// hasUnknownEffects marks a request that may have written anything.
+	hasUnknownEffects bool
 	// isSequenced marks an effect that a sequencer forwards, whatever its prerequisites.
 	isSequenced bool
 	// sendAccess must be entered before the effect, and replyAccess exits after it. replyAccess
@@ -102,6 +107,11 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 		added.hasReply, added.isOpaque = added.Reply != nil, false
 	}
 	added.statement = newStatementInfo(request.Request)
+	added.hasUnknownEffects = request.IsOpaque || request.HasUnknownEffects
+	for _, watched := range request.Watches {
+		key := protocol.Operation{Namespace: bytes.Clone(watched.Namespace), Key: bytes.Clone(watched.Key)}
+		added.watches = append(added.watches, watch{key, l.getTime(watched.SendTime), l.getTime(watched.ReplyTime)})
+	}
 	added.addKeyUses(request.Request)
 	added.addListings(request.Request)
 	added.isReadOnly = len(request.Operations) > 0 && !request.HasUnknownEffects && !request.IsBlocking &&

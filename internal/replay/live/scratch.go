@@ -51,11 +51,15 @@ type scratchConnection struct {
 	// replies are those that the decoder has framed since the last write, of requestCount.
 	replies      []scratchReply
 	requestCount int
+	// comparedOperations are those of the last reply that was compared.
+	comparedOperations []protocol.Operation
 }
 
 type scratchReply struct {
 	content []byte
 	summary string
+	// operations is nil in HTTP/2.
+	operations []protocol.Operation
 }
 
 // getResultText returns the part of the summary that describes the reply.
@@ -76,7 +80,11 @@ func (c *scratchConnection) openSocket(ctx context.Context) (err error) {
 	c.stopCancel, c.buffer = context.AfterFunc(ctx, func() { socket.Close() }), make([]byte, readBufferSize)
 	c.decoder = decode.NewConnection(decode.Options{Protocol: c.protocol, IsDatagram: c.isDatagram}, func(request *protocol.Request) {
 		if request.Send.IsPresent() && request.Reply.IsPresent() {
-			c.replies = append(c.replies, scratchReply{bytes.Clone(request.Reply.Bytes), request.GetSummary()})
+			reply := scratchReply{content: bytes.Clone(request.Reply.Bytes), summary: request.GetSummary()}
+			for index := range request.Operations {
+				reply.operations = append(reply.operations, request.Operations[index].Clone())
+			}
+			c.replies = append(c.replies, reply)
 		}
 	})
 	return nil
@@ -107,7 +115,7 @@ func (c *scratchConnection) openRemainder(timeout time.Duration) io.Reader {
 
 // forwardRequest sends a recorded request and waits until it has taken effect.
 func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect, replyTimeout time.Duration) error {
-	if current.closesConnection {
+	if c.comparedOperations = nil; current.closesConnection {
 		defer c.closeSocket()
 	}
 	// A pop that the client abandoned would wait in the scratch service and take another client's element.
@@ -156,6 +164,7 @@ func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect,
 }
 
 func (c *scratchConnection) compareReply(current *effect, actual scratchReply) error {
+	c.comparedOperations = actual.operations
 	if !c.protocol.CompareReplies(slices.Concat(current.Queued, current.Sent), current.Reply, actual.content) {
 		return describeMismatch(current, actual.summary, actual.content)
 	}

@@ -85,6 +85,7 @@ type StandIn struct {
 	processes  []*process // by index; nil if neither selected nor a client
 	clients    []*process // the processes that use a routed component
 	sequencers []*sequencer
+	mutations  *mutationIndex
 
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -151,11 +152,12 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	for _, id := range slices.Sorted(maps.Keys(routes)) {
 		further, effects = slices.Concat(further, orderCreations(routes[id].effects), orderReplacements(routes[id].effects)), append(effects, routes[id].effects...)
 	}
+	s.mutations = indexMutations(effects)
 	concurrent := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return current.connection.protocol.Trials != nil })
 	effects = slices.DeleteFunc(effects, func(current *effect) bool {
 		return !slices.Contains(keyValueProtocols, current.connection.protocol.Name)
 	})
-	further = slices.Concat(further, addExpirations(effects), orderListings(effects))
+	further = slices.Concat(further, addExpirations(effects), orderListings(effects), s.orderWatchers(effects))
 	if !options.UseInferred {
 		return s, nil
 	}
@@ -336,13 +338,20 @@ func (s *StandIn) satisfyPrerequisite(waiting *effect) {
 }
 
 func (s *StandIn) applyEffect(current *effect) error {
-	return s.completeEffect(current, current.connection.forwardRequest(s.lifetime, current, s.options.ReplyTimeout))
+	err := s.checkWatches(current)
+	if err == nil {
+		err = current.connection.forwardRequest(s.lifetime, current, s.options.ReplyTimeout)
+	}
+	if err == nil && !s.mutations.explainsSubscribers(current, current.connection.comparedOperations) {
+		err = &mismatchError{actual: "the message reached more subscribers than the recording has"}
+	}
+	return s.completeEffect(current, err)
 }
 
 // completeEffect takes the result of forwarding current.
 func (s *StandIn) completeEffect(current *effect, err error) error {
 	mismatch, isMismatch := errors.AsType[*mismatchError](err)
-	isStale := isMismatch && mismatch.hasReply && current.mayBeStale
+	isStale := isMismatch && mismatch.hasReply && current.mayBeStale && s.mutations.explainsLag(current, current.connection.comparedOperations)
 	if isMismatch && !isStale {
 		return &replay.Divergence{Process: current.id.Process, Access: cmp.Or(current.replyAccess, current.sendAccess),
 			ExpectedText: current.summary, Reason: mismatch.actual + " (from the scratch service)"}

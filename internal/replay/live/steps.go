@@ -1,9 +1,11 @@
 package live
 
 import (
+	"bytes"
 	"maps"
 	"net/netip"
 	"slices"
+	"time"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -91,6 +93,7 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 		addStep(&step{effect: current})
 	}
 	for _, ofConnection := range byConnection {
+		created.preserveSessionState(ofConnection)
 		for index := range ofConnection {
 			created.classifyStep(ofConnection, index)
 		}
@@ -99,6 +102,7 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 		current.statement.mayHaveRaced = current.statement.mayHaveRaced && slices.ContainsFunc(created.steps, func(other *step) bool {
 			return other.connection != current.connection && other.overlapsEffect(current.effect) && !other.statement.isFailed && rateConflict(current, other) < costNoConflict
 		})
+		current.statement.lacksRival = current.statement.mayBeVictim() && !created.hasRival(current)
 		for _, edge := range current.dependencies {
 			earlier := steps[edge.from]
 			if earlier == nil {
@@ -120,6 +124,51 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 	}
 	slices.SortStableFunc(created.steps, func(first, second *step) int { return first.SendTime.Compare(second.SendTime) })
 	return created
+}
+
+// preserveSessionState keeps the replay's own statements from changing what a later one of the connection asks for.
+func (q *sequencer) preserveSessionState(ofConnection []*step) {
+	for _, current := range ofConnection[1:] {
+		text := bytes.ToLower(slices.Concat(current.Sent, []byte(current.summary))) // only the summary has the text of a prepared statement
+		if name := q.statements.RowCountFunction; name != "" && bytes.Contains(text, []byte(name+"()")) {
+			for _, direct := range []*step{current.previous, current} {
+				direct.statement.isUndoable, direct.statement.isObserver = false, false
+			}
+		}
+		if id := current.statement.transaction.ID; id != 0 && (bytes.Contains(text, []byte("transaction_isolation")) || bytes.Contains(text, []byte("show transaction isolation"))) {
+			for earlier := current; earlier != nil && earlier.statement.transaction.ID == id && !earlier.statement.showsIsolation; earlier = earlier.previous {
+				earlier.statement.showsIsolation = true
+			}
+		}
+	}
+}
+
+// getTransactionStart returns the time of the first send of the step's transaction.
+func (s *step) getTransactionStart() time.Time {
+	first := s
+	for id := s.statement.transaction.ID; id != 0 && first.previous != nil && first.previous.statement.transaction.ID == id; {
+		first = first.previous
+	}
+	return first.SendTime
+}
+
+// hasRival reports whether another connection can have caused the abort of victim. The other side of a deadlock
+// waits at the same time. A serialization failure needs a transaction that writes while that of victim is open.
+func (q *sequencer) hasRival(victim *step) bool {
+	isDeadlock, start := victim.statement.rejection == protocol.RejectionDeadlock, victim.getTransactionStart()
+	if isDeadlock {
+		start = victim.SendTime
+	}
+	mayHaveWritten := map[*scratchConnection]bool{} // in its current transaction
+	for _, other := range q.steps {                 // those of each connection are in order
+		info := &other.statement
+		continuesTransaction := info.transaction.ID != 0 && other.previous != nil && other.previous.statement.transaction.ID == info.transaction.ID
+		mayHaveWritten[other.connection] = info.mayWait && !other.SendTime.After(victim.getLatestTime()) || !isDeadlock && continuesTransaction && mayHaveWritten[other.connection]
+		if other.connection != victim.connection && mayHaveWritten[other.connection] && (!other.hasReply || !other.getLatestTime().Before(start)) {
+			return true
+		}
+	}
+	return false
 }
 
 // splitSnapshot returns a step that takes the snapshot of a statement, which may get its locks much later.

@@ -25,7 +25,11 @@ type statementInfo struct {
 	mayWait      bool // for a lock
 	// mayHaveRaced marks an upsert with a duplicate key error, which a concurrent insert of its row can cause.
 	mayHaveRaced bool
-	rejection    protocol.Rejection
+	// lacksRival marks an abort that no recorded request of another connection can have caused.
+	lacksRival bool
+	// showsIsolation marks the snapshot of a transaction that asks for its isolation level.
+	showsIsolation bool
+	rejection      protocol.Rejection
 	// snapshotReads and writes are the footprints that it reads in a snapshot, and that it changes or commits.
 	snapshotReads, writes []protocol.Operation
 	// footprints has all of its operations, with a lock in the namespace of its rows.
@@ -84,7 +88,8 @@ func (i *statementInfo) hasFailedAtLock() bool {
 
 // mayBeVictim reports whether the server aborted the request's transaction because of what others did at that moment.
 func (i *statementInfo) mayBeVictim() bool {
-	return i.isFailed && (i.mayHaveRaced || i.rejection == protocol.RejectionDeadlock || i.rejection == protocol.RejectionSerialization && i.transaction.Isolation == protocol.IsolationSerializable)
+	return i.isFailed && !i.lacksRival &&
+		(i.mayHaveRaced || i.rejection == protocol.RejectionDeadlock || i.rejection == protocol.RejectionSerialization && i.transaction.Isolation == protocol.IsolationSerializable)
 }
 
 // trial executes one request so that it can be undone.
@@ -112,7 +117,8 @@ func (t *trial) getSteps() *protocol.TrialSteps {
 
 // prepareSnapshot keeps the scratch server from choosing other victims among serializable transactions than the recorded one did.
 func (t *trial) prepareSnapshot() error {
-	if transaction := t.statement.transaction; !transaction.TakesSnapshot || transaction.IsFirst || transaction.Isolation != protocol.IsolationSerializable || t.statements.DisableSerializationChecks == "" {
+	if transaction := t.statement.transaction; !transaction.TakesSnapshot || transaction.IsFirst || transaction.Isolation != protocol.IsolationSerializable ||
+		t.statement.showsIsolation || t.statements.DisableSerializationChecks == "" {
 		return nil
 	}
 	return t.runStatements([]string{t.statements.DisableSerializationChecks})

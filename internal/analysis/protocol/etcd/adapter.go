@@ -153,6 +153,9 @@ func (a *adapter) AdaptRequest(recorded *protocol.Recorded) (requests [][]byte, 
 	case methodWatch, methodCompact, methodStatus, methodMemberList, methodLeaseTimeToLive: // they change no key
 		return nil, 0
 	}
+	if parsed.response == nil && bytes.Contains(recorded.Reply, []byte("required revision has been compacted")) { // the scratch service keeps its history
+		return nil, 0
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, expiration := range recorded.Expirations {

@@ -6,18 +6,22 @@ import (
 	"reprise/internal/analysis/protocol"
 )
 
-const resetLockTimeout = "SET innodb_lock_wait_timeout = DEFAULT"
+// A trial leaves the session the lock timeout that its script has set.
+const (
+	saveLockTimeout  = "SET @reprise_lock_timeout = @@innodb_lock_wait_timeout"
+	resetLockTimeout = "SET innodb_lock_wait_timeout = @reprise_lock_timeout"
+)
 
 var trials = protocol.Trials{
 	Alone: protocol.TrialSteps{
-		Start: []string{"BEGIN"}, Undo: []string{"ROLLBACK", resetLockTimeout},
+		Start: []string{"BEGIN", saveLockTimeout}, Undo: []string{"ROLLBACK", resetLockTimeout},
 		Keep: []string{"COMMIT", resetLockTimeout}, KeepFailure: []string{"ROLLBACK", resetLockTimeout}, Abort: []string{"ROLLBACK", resetLockTimeout},
 	},
 	Nested: protocol.TrialSteps{
-		Start: []string{"SAVEPOINT reprise"}, Undo: []string{"ROLLBACK TO reprise", resetLockTimeout},
+		Start: []string{"SAVEPOINT reprise", saveLockTimeout}, Undo: []string{"ROLLBACK TO reprise", resetLockTimeout},
 		Keep: []string{resetLockTimeout}, KeepFailure: []string{resetLockTimeout}, Abort: []string{"ROLLBACK", resetLockTimeout},
 	},
-	CreateCheckpoint: createCheckpoint, FormatRestore: formatRestore, ParseStartup: parseStartup,
+	CreateCheckpoint: createCheckpoint, FormatRestore: formatRestore, ParseStartup: parseStartup, RowCountFunction: "row_count",
 	FailAtLock: "SET innodb_lock_wait_timeout = 0", Rollback: "ROLLBACK", EncodeStatement: encodeStatement, IsLockFailure: isLockFailure, IsError: isErrorReply,
 }
 

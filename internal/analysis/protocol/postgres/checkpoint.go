@@ -26,65 +26,76 @@ const otherSessions = `ARRAY(SELECT concat_ws(' ', pid, CASE state WHEN 'idle' T
 // totalSessionCount includes the sessions that have ended.
 const totalSessionCount = `(SELECT d.sessions FROM pg_stat_database d WHERE datname = current_database())`
 
-// createFunctions defines check_sessions, which fails unless the only activity since the checkpoint is that of
-// own_count sessions. It waits for up to 10 s until these have ended. compare_rows fails unless two tables are equal.
-const createFunctions = `CREATE FUNCTION pg_temp.reprise_check_sessions(own_count bigint) RETURNS void LANGUAGE plpgsql AS $reprise$
-DECLARE saved record; sessions text[]; further_count bigint; BEGIN
-	SELECT * INTO saved FROM reprise_checkpoint;
+// checkWorkers fails if the server may start a background worker that writes. No count of sessions includes one, so it could come and go unnoticed.
+const checkWorkers = `IF EXISTS (SELECT FROM pg_subscription s JOIN pg_database d ON d.oid = s.subdbid WHERE s.subenabled AND d.datname = current_database()) OR
+		current_setting('shared_preload_libraries') !~ '^([ ,"]|[$]libdir/|auth_delay|auto_explain|passwordcheck|pg_prewarm|pg_stat_statements|pgaudit|plpgsql)*$' THEN
+		RAISE 'a background worker of a subscription or of shared_preload_libraries may write to it';
+	END IF;`
+
+// checkSessions fails unless the only activity since the checkpoint is that of own_count sessions. It waits for up to 10 s until these have ended.
+const checkSessions = `DECLARE saved_sessions text[] := current_setting('reprise.sessions'); sessions text[]; further_count bigint; BEGIN
 	FOR attempt IN 1..2000 LOOP
 		PERFORM pg_stat_clear_snapshot();
 		sessions := ` + otherSessions + `;
-		further_count := ` + totalSessionCount + ` - saved.session_count - own_count;
-		EXIT WHEN further_count > 0 OR NOT sessions @> saved.sessions;
-		IF further_count = 0 AND sessions <@ saved.sessions THEN RETURN; END IF;
+		further_count := ` + totalSessionCount + ` - current_setting('reprise.session_count')::bigint - own_count;
+		IF further_count > 0 OR NOT sessions @> saved_sessions OR attempt = 2000 THEN RAISE 'another client has used it since the replay began'; END IF;
+		EXIT WHEN further_count = 0 AND sessions <@ saved_sessions;
 		PERFORM pg_sleep(0.005);
 	END LOOP;
-	RAISE 'another client has used it since the replay began';
-END $reprise$;
-CREATE FUNCTION pg_temp.reprise_compare_rows(original regclass, copy regclass) RETURNS void LANGUAGE plpgsql AS $reprise$
-DECLARE query text := 'SELECT sum(hashtextextended(ROW(t.*)::text, 0)) FROM ONLY %s t'; is_changed bool; BEGIN
-	EXECUTE format('SELECT (%s) IS DISTINCT FROM (%s)', format(query, original), format(query, copy)) INTO is_changed;
-	IF is_changed THEN RAISE 'the rows would differ from the copied ones'; END IF;
-END $reprise$;`
+END;`
 
-// createCheckpoint notes the other sessions, then copies each table to a temporary one, and stores the statements
-// that put the rows and the sequences back. After ALTER SEQUENCE, a rollback also undoes setval. The role "replica" disables event triggers.
+// These are arguments of the server's format(), whose first parameter is a table.
+const (
+	rowDigest = `(SELECT sum(hashtextextended(ROW(t.*)::text, 0)) FROM ONLY %1$s t)`
+	// copyRows also takes a cursor. Each row of that has the rows of 16 pages, in their stored order.
+	copyRows = `DECLARE %2$s SCROLL CURSOR WITH HOLD FOR SELECT array_agg(t.* ORDER BY t.ctid) FROM ONLY %1$s t GROUP BY (t.ctid::text::point)[0]::bigint / 16 ORDER BY min(t.ctid)`
+	// insertRows also takes that cursor, a statement that inserts an array of rows, and the rowDigest at the checkpoint.
+	insertRows = `DECLARE copied refcursor := %2$L; batch %1$s[]; BEGIN
+		MOVE ABSOLUTE 0 FROM copied;
+		LOOP FETCH copied INTO batch; EXIT WHEN NOT FOUND; EXECUTE %3$L USING batch; END LOOP;
+		IF ` + rowDigest + ` IS DISTINCT FROM %4$L THEN RAISE 'the rows would differ from the copied ones'; END IF;
+	END`
+)
+
+// createCheckpoint notes the other sessions, then copies each table, and stores the statements that put the rows and the sequences
+// back. It uses only cursors and settings, since the catalog shows temporary tables to the scripts. After ALTER SEQUENCE, a rollback also undoes setval.
 const createCheckpoint = `SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET lock_timeout = '10s'; SET extra_float_digits = 3; SET statement_timeout = 0;
-DO $reprise$ BEGIN IF current_setting('is_superuser') = 'off' THEN RAISE 'the user is not a superuser'; END IF; END $reprise$;
-SET LOCAL session_replication_role = replica;` + createFunctions + `
-DO $reprise$ DECLARE relation record; script text; position record; session_count bigint; sessions text[]; BEGIN
-	session_count := ` + totalSessionCount + `;
-	sessions := ` + otherSessions + `;
+DO $reprise$ DECLARE relation record; script text; position record; digest numeric; BEGIN
+	IF current_setting('is_superuser') = 'off' THEN RAISE 'the user is not a superuser'; END IF;
+	PERFORM set_config('reprise.session_count', ` + totalSessionCount + `::text, false);
+	PERFORM set_config('reprise.sessions', ` + otherSessions + `::text, false);
+	` + checkWorkers + `
 	IF (SELECT sum(pg_table_size(c.oid)) FROM ` + userRelations + ` WHERE c.relkind = 'r') > 256 * 2 ^ 20 THEN RAISE 'the tables exceed 256 MiB'; END IF;
 	IF EXISTS (SELECT FROM pg_foreign_table) THEN RAISE 'there are foreign tables'; END IF;
 	IF EXISTS (SELECT FROM pg_trigger WHERE tgenabled IN ('A', 'R') UNION ALL SELECT FROM pg_rewrite WHERE ev_enabled IN ('A', 'R')) THEN
 		RAISE 'a trigger or rule is enabled ALWAYS or REPLICA';
 	END IF;
 	SELECT coalesce('TRUNCATE ' || string_agg(c.oid::regclass::text, ', ') || ';', '') INTO script FROM ` + userRelations + ` WHERE c.relkind IN ('r', 'p');
-	FOR relation IN SELECT c.oid, c.oid::regclass AS name, string_agg(quote_ident(a.attname), ', ') AS columns FROM ` + userRelations + `
-			LEFT JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = '' WHERE c.relkind = 'r' GROUP BY c.oid LOOP
-		EXECUTE format('CREATE TEMPORARY TABLE reprise_%s AS SELECT * FROM ONLY %s', relation.oid, relation.name);
-		script := script || format('INSERT INTO %s %s OVERRIDING SYSTEM VALUE SELECT %s FROM pg_temp.reprise_%s;' ||
-			' SELECT pg_temp.reprise_compare_rows(%4$s::oid, ''pg_temp.reprise_%4$s'');', relation.name, '(' || relation.columns || ')', relation.columns, relation.oid);
+	FOR relation IN SELECT 'reprise_' || c.oid AS cursor_name, format('%I.%I', n.nspname, c.relname) AS name, string_agg(quote_ident(a.attname), ', ') AS columns FROM ` + userRelations + `
+			LEFT JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = '' WHERE c.relkind = 'r' GROUP BY c.oid, n.oid LOOP
+		EXECUTE format($text$` + copyRows + `$text$, relation.name, relation.cursor_name);
+		EXECUTE format($text$SELECT ` + rowDigest + `$text$, relation.name) INTO digest;
+		script := script || format('DO %L;', format($text$` + insertRows + `$text$, relation.name, relation.cursor_name,
+			format('INSERT INTO %s %s OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($1)', relation.name, '(' || relation.columns || ')', relation.columns), digest));
 	END LOOP;
 	FOR relation IN SELECT c.oid, c.oid::regclass AS name FROM ` + userRelations + ` WHERE c.relkind = 'S' LOOP
 		EXECUTE format('SELECT last_value, is_called FROM %s', relation.name) INTO position;
 		script := script || format('ALTER SEQUENCE %s RESTART; SELECT setval(%s::oid, %s, %L);', relation.name, relation.oid, position.last_value, position.is_called);
 	END LOOP;
-	CREATE TEMPORARY TABLE reprise_checkpoint (restore_script text, session_count bigint, sessions text[], schema_digest numeric, large_object_digest numeric);
-	INSERT INTO reprise_checkpoint VALUES (script, session_count, sessions, ` + schemaDigest + `, ` + largeObjectDigest + `);
+	PERFORM set_config('reprise.restore_script', script, false), set_config('reprise.schema_digest', ` + schemaDigest + `::text, false),
+		set_config('reprise.large_object_digest', ` + largeObjectDigest + `::text, false);
 END $reprise$`
 
 // formatRestore returns one transaction. The role "replica" disables triggers and foreign keys. The second check of
 // the sessions runs while all tables are locked, so a write of another client is either detected or follows the commit.
 func formatRestore(ownSessionCount int) string {
-	return fmt.Sprintf(`SET TRANSACTION ISOLATION LEVEL READ COMMITTED; DO $reprise$ BEGIN
-	PERFORM pg_temp.reprise_check_sessions(%[1]d);
-	IF (SELECT schema_digest FROM reprise_checkpoint) <> `+schemaDigest+` THEN RAISE 'the scripts have changed the schema'; END IF;
-	IF (SELECT large_object_digest FROM reprise_checkpoint) <> `+largeObjectDigest+` THEN RAISE 'the scripts have changed large objects'; END IF;
+	return fmt.Sprintf(`SET TRANSACTION ISOLATION LEVEL READ COMMITTED; DO $reprise$ DECLARE own_count bigint := %d; BEGIN
+	`+checkSessions+checkWorkers+`
+	IF current_setting('reprise.schema_digest')::numeric <> `+schemaDigest+` THEN RAISE 'the scripts have changed the schema'; END IF;
+	IF current_setting('reprise.large_object_digest')::numeric <> `+largeObjectDigest+` THEN RAISE 'the scripts have changed large objects'; END IF;
 	SET LOCAL session_replication_role = replica;
-	EXECUTE (SELECT restore_script FROM reprise_checkpoint);
-	PERFORM pg_temp.reprise_check_sessions(%[1]d);
+	EXECUTE current_setting('reprise.restore_script');
+	`+checkSessions+`
 END $reprise$`, ownSessionCount)
 }
 

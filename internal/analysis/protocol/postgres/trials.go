@@ -11,14 +11,20 @@ import (
 // abortAfterTrial gives an error the effect that it has without the trial's savepoint.
 const abortAfterTrial = "ROLLBACK TO reprise; RELEASE reprise; SELECT 1/0"
 
+// A trial leaves the transaction the lock timeout that its script has set.
+const (
+	saveLockTimeout  = "SELECT set_config('reprise.lock_timeout', current_setting('lock_timeout'), true)"
+	resetLockTimeout = "SELECT set_config('lock_timeout', current_setting('reprise.lock_timeout'), true)"
+)
+
 var trials = protocol.Trials{
 	Alone: protocol.TrialSteps{
 		Start: []string{"BEGIN"}, Undo: []string{"ROLLBACK"},
 		Keep: []string{"COMMIT"}, KeepFailure: []string{"ROLLBACK"}, Abort: []string{"ROLLBACK"},
 	},
 	Nested: protocol.TrialSteps{
-		Start: []string{"SAVEPOINT reprise"}, Undo: []string{"ROLLBACK TO reprise; RELEASE reprise"},
-		Keep: []string{"RESET lock_timeout; RELEASE reprise"}, KeepFailure: []string{abortAfterTrial}, Abort: []string{abortAfterTrial},
+		Start: []string{"SAVEPOINT reprise; " + saveLockTimeout}, Undo: []string{"ROLLBACK TO reprise; RELEASE reprise"},
+		Keep: []string{resetLockTimeout + "; RELEASE reprise"}, KeepFailure: []string{abortAfterTrial}, Abort: []string{abortAfterTrial},
 	},
 	FailAtLock: "SET LOCAL lock_timeout = 1", WaitAtLock: "SET LOCAL lock_timeout = 1000", Rollback: "ROLLBACK",
 	TakeSnapshot: "SELECT", DisableSerializationChecks: "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",

@@ -154,7 +154,7 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 	request.Outcome, request.IsQueued = getOutcome(command, &reply), d.transaction.isOpen && command.class != classTransaction
 	switch {
 	case command.class == classTransaction:
-		command.interpret(&d.session, arguments, reply)
+		d.interpretTransactionCommand(command, arguments, reply, request)
 		if reply.marker == markerNull {
 			request.Outcome = protocol.OutcomeFailed
 		}
@@ -171,6 +171,7 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 	}
 	request.Operations, request.Queued, request.Server, request.IsParsed = d.operations, d.queued, d.server, true
 	d.conversation.EmitPartlyDecoded(request, d.hasUnknownCommand)
+	request.Watches = nil
 	return nil
 }
 

@@ -19,6 +19,7 @@ type transaction struct {
 	// watched has a read of unknown value for each watched key, followed by the later reads of
 	// those keys. A successful EXEC proves that they were still current.
 	watched []protocol.Operation
+	watches []protocol.Watch
 	storage []byte // for the slices in watched
 	parser  argumentParser
 }
@@ -28,7 +29,7 @@ func (t *transaction) getSize() int { return len(t.commands) + len(t.storage) }
 // reset keeps the contents of the buffers, to which the operations of EXEC refer.
 func (t *transaction) reset() {
 	t.isOpen, t.isPartial, t.commands = false, false, t.commands[:0]
-	t.watched, t.storage = t.watched[:0], t.storage[:0]
+	t.watched, t.watches, t.storage = t.watched[:0], t.watches[:0], t.storage[:0]
 }
 
 func (t *transaction) queueCommand(command []byte) { t.commands = append(t.commands, command...) }
@@ -83,6 +84,19 @@ func (t *transaction) markCompareAndSet(operations []protocol.Operation) {
 			}
 			break
 		}
+	}
+}
+
+// interpretTransactionCommand also follows the watches, and gives them to the EXEC that has checked them.
+func (s *session) interpretTransactionCommand(command command, arguments [][]byte, reply value, request *protocol.Request) {
+	t := &s.transaction
+	watchedCount := len(t.watched)
+	if t.isOpen && !t.isPartial && watchedCount < maxWatchedCount && (reply.marker == markerNull || reply.isAggregate()) {
+		request.Watches = t.watches
+	}
+	command.interpret(s, arguments, reply)
+	for _, added := range t.watched[min(watchedCount, len(t.watched)):] {
+		t.watches = append(t.watches, protocol.Watch{Namespace: added.Namespace, Key: added.Key, SendTime: request.Send.First.Time, ReplyTime: request.Reply.Last.Time})
 	}
 }
 
