@@ -60,7 +60,7 @@ func probeStores(ctx context.Context, group quorum.Group, client *quorum.Client)
 func checkGroup(name string, probes []storeProbe) (findings []Finding) {
 	var writable []quorum.Status
 	for _, probe := range probes {
-		if findings = append(findings, checkStore(probe)); probe.err == nil && probe.status.IsWritable {
+		if findings = append(findings, checkStore(probe)); probe.err == nil && probe.status.IsWritable && probe.status.DiskError == "" {
 			writable = append(writable, probe.status)
 		}
 	}
@@ -85,6 +85,8 @@ func checkStore(probe storeProbe) Finding {
 		return NewFinding(check, StatusWarning, "%v", probe.err)
 	case status.IsJoining:
 		return NewFinding(check, StatusWarning, "%s accepts no data until all stores of its group run and reach the other groups: see its log", probe.Name)
+	case status.DiskError != "":
+		return NewFinding(check, StatusWarning, "%s cannot write: %s", probe.Name, status.DiskError)
 	case !status.IsWritable:
 		return NewFinding(check, StatusWarning, "%s does not accept writes: see its log", probe.Name)
 	case !status.IsCaughtUp:

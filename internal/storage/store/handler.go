@@ -228,6 +228,10 @@ func (e *engine) searchRuns(request *storerpc.Request, response *storerpc.Respon
 func (e *engine) getStatus() storerpc.Status {
 	isJoining, report, histories := e.checkJoined(0) != nil, e.getGroupReport(), e.getHistories()
 	isWritable := e.ctx.Err() == nil && !isJoining && e.checkFreeSpace(object.KindStream) == nil
+	var diskError string
+	if err := e.diskProbe.getError(); err != nil {
+		diskError = err.Error()
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	var now unix.Timespec
@@ -236,6 +240,6 @@ func (e *engine) getStatus() storerpc.Status {
 		Name: e.options.Name, Incarnation: e.view.Load().Own, IsCaughtUp: e.isCaughtUp(), IsWritable: isWritable,
 		ObjectCount: e.objectCount, DamagedCount: e.damagedCount, StoredBytes: e.storedBytes, MonotonicTime: now.Nano(),
 		Epoch: e.epoch.number.Load(), Histories: histories, WallTime: time.Now().UnixNano(), Retention: e.options.Retention, IsJoining: isJoining, GroupReport: report,
-		SegmentVersion: segment.ChainedVersion,
+		SegmentVersion: segment.ChainedVersion, DiskError: diskError,
 	}
 }

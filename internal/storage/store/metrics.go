@@ -44,7 +44,7 @@ func newMetrics(registerer prometheus.Registerer, getStatus func() storerpc.Stat
 	}
 	flagValues := map[bool]float64{true: 1}
 	addGauge("caught_up", "1 if the store has caught up from both peers.", func(s storerpc.Status) float64 { return flagValues[s.IsCaughtUp] })
-	addGauge("writable", "0 if the disk is full or has failed.", func(s storerpc.Status) float64 { return flagValues[s.IsWritable] })
+	addGauge("writable", "0 if the disk is full or has failed.", func(s storerpc.Status) float64 { return flagValues[s.IsWritable && s.DiskError == ""] })
 	addGauge("objects", "Stored objects.", func(s storerpc.Status) float64 { return float64(s.ObjectCount) })
 	addGauge("damaged_objects", "Objects that await repair.", func(s storerpc.Status) float64 { return float64(s.DamagedCount) })
 	addGauge("stored_bytes", "Size of all objects.", func(s storerpc.Status) float64 { return float64(s.StoredBytes) })

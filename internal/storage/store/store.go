@@ -133,6 +133,7 @@ type Store struct {
 	connections    [2]storerpc.Connection
 	revokedSerials atomic.Pointer[[]string]
 	engine         atomic.Pointer[engine]
+	diskProbe      diskProbe
 }
 
 // Open locks the data directory and recovers its contents. The caller must then call Run or Serve.
@@ -226,6 +227,9 @@ func (s *Store) handleMessage(caller pki.Principal, message []byte, reply func(p
 // store. After a disk error it recovers a new incarnation.
 func (s *Store) Run(ctx context.Context) {
 	defer s.closeResources()
+	var probing sync.WaitGroup
+	probing.Go(func() { s.runDiskProbe(ctx) })
+	defer probing.Wait()
 	for delay := minRecoveryDelay; ; delay = min(2*delay, maxRecoveryDelay) {
 		e, start := s.engine.Load(), time.Now()
 		e.runTasks(ctx)
@@ -358,5 +362,5 @@ func (s *Store) CheckHealth() error {
 			return fmt.Errorf("catching up from %s", s.options.Peers[index].Name)
 		}
 	}
-	return cmp.Or(e.checkJoined(0), e.checkFreeSpace(object.KindStream))
+	return cmp.Or(s.diskProbe.getError(), e.checkJoined(0), e.checkFreeSpace(object.KindStream))
 }

@@ -135,6 +135,8 @@ type Status struct {
 	SegmentVersion int `json:"segment_version"`
 	// IsJoining is set while the store refuses data because its group has not joined the others.
 	IsJoining bool `json:"joining"`
+	// DiskError says why the latest test write has failed. Writers ignore it, since their own writes may succeed.
+	DiskError string `json:"disk_error,omitempty"`
 	// View is that of the response, and is set by the client.
 	View View `json:"-"`
 	// Lineage is set only for a peer that requests it.
