@@ -111,7 +111,12 @@ func runStore(command *cobra.Command, name string) error {
 		running.SetHealthCheck(opened.CheckHealth)
 		var maintenance sync.WaitGroup
 		defer maintenance.Wait()
-		maintenance.Go(func() { maintainer.RunPasses(ctx) })
+		maintenance.Go(func() {
+			listPath := filepath.Join(configuration.CacheDirectory, "group-list-"+options.Identity.Serial)
+			membership.RestoreCachedList(ctx, opened, client, listPath)
+			maintenance.Go(func() { maintainer.RunPasses(ctx) })
+			membership.UpdateCachedList(ctx, opened, listPath, running.Logger)
+		})
 		maintenance.Go(func() { membership.RunPasses(ctx, opened, client, running.Logger) })
 		opened.Serve(ctx, listener)
 		return nil

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"reprise/internal/capture/admission"
@@ -21,18 +22,20 @@ func issueHome(t *testing.T, admin *testcluster.Cluster, role, name string) *tes
 	return home
 }
 
-func startForegroundNode(t *testing.T, home *testcluster.Cluster, arguments ...string) {
+func startForegroundNode(t *testing.T, home *testcluster.Cluster, arguments ...string) (stop func()) {
 	t.Helper()
 	command := home.NewCommand(arguments...)
 	var log strings.Builder
 	command.Stderr = &log
 	requireNoError(t, command.Start())
-	t.Cleanup(func() {
+	stop = sync.OnceFunc(func() {
 		requireNoError(t, command.Process.Signal(os.Interrupt))
 		if err := command.Wait(); err != nil || t.Failed() {
 			t.Errorf("%v ended with %v:\n%s", arguments, command.ProcessState, log.String())
 		}
 	})
+	t.Cleanup(stop)
+	return stop
 }
 
 // getFindings runs doctor and returns the statuses by check, joined by spaces.

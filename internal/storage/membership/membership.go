@@ -35,7 +35,8 @@ import (
 )
 
 const (
-	// pollInterval is how often the store's own state is checked, and the time between the passes of a joining group.
+	// pollInterval is how often the store's own state is checked, and the time between the passes of a joining group
+	// or after a failed pass. A group that returns with old disks thus learns the list before it expires anything.
 	pollInterval = 250 * time.Millisecond
 	// passInterval is the longest time between two passes.
 	passInterval = 10 * time.Second
@@ -45,16 +46,17 @@ const (
 func RunPasses(ctx context.Context, local *store.Store, client *quorum.Client, logger *slog.Logger) {
 	var passTime, warningTime time.Time
 	var version uint64
+	var err error
 	for retry.SleepFor(ctx, pollInterval) == nil {
 		status := local.GetStatus()
 		isChanged := status.SavedGroups.GetVersion() != version
-		if !status.IsCaughtUp || len(status.ListGroups()) < 2 || !isChanged && !status.IsJoining && time.Since(passTime) < passInterval {
+		if !status.IsCaughtUp || len(status.ListGroups()) < 2 || err == nil && !isChanged && !status.IsJoining && time.Since(passTime) < passInterval {
 			continue
 		}
 		if version = status.SavedGroups.GetVersion(); isChanged {
 			logger.Info("group list changed", "version", version, "groups", len(status.SavedGroups.Groups))
 		}
-		err := runPass(ctx, local, client)
+		err = runPass(ctx, local, client)
 		if passTime = time.Now(); err != nil && ctx.Err() == nil && time.Since(warningTime) > time.Minute {
 			logger.Warn("cannot exchange the group list and will retry", "error", err)
 			warningTime = passTime

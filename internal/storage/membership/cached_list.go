@@ -1,0 +1,51 @@
+package membership
+
+// If all three stores of a group are restored from backups that precede another group, none of their disks names that
+// group, and they would expire the runs that are pinned in it. Each store therefore keeps a copy of the list outside its data directory.
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"reprise/internal/base/atomicfile"
+	"reprise/internal/base/retry"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store"
+	"reprise/internal/storage/storerpc"
+)
+
+// RestoreCachedList returns once the store has saved the list in the file at path, if there is one, or ctx has ended.
+// An empty group has nothing to expire, and joins again instead.
+func RestoreCachedList(ctx context.Context, local *store.Store, client *quorum.Client, path string) {
+	content, _ := os.ReadFile(path) // a cache may be deleted at any time
+	cached, err := storerpc.DecodeGroupList(content)
+	for err == nil {
+		status := local.GetStatus()
+		if status.SavedGroups.Includes(cached) || status.IsCaughtUp && !local.HasRuns() {
+			return
+		}
+		if local.HasRuns() {
+			_ = client.SaveGroupList(ctx, cached, status.Name) // the next status shows the result for this group
+		}
+		err = retry.SleepFor(ctx, pollInterval)
+	}
+}
+
+// UpdateCachedList writes each new version of the store's list to path, until ctx ends.
+func UpdateCachedList(ctx context.Context, local *store.Store, path string, logger *slog.Logger) {
+	var version uint64
+	for isRunning := true; isRunning; {
+		isRunning = retry.SleepFor(ctx, pollInterval) == nil
+		list := local.GetStatus().SavedGroups
+		if list.GetVersion() <= version {
+			continue
+		}
+		version = list.GetVersion()
+		_ = os.MkdirAll(filepath.Dir(path), 0o700) // WriteFile reports a failure
+		if err := atomicfile.WriteFile(path, list.Encode(), 0o600); err != nil {
+			logger.Warn("cannot keep a copy of the group list in cache_directory", "error", err)
+		}
+	}
+}

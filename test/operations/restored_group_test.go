@@ -1,0 +1,61 @@
+package operations
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"reprise/internal/fleet/config"
+	"reprise/internal/fleet/testcluster"
+)
+
+func TestRestoredGroupStillKnowsALaterGroup(t *testing.T) {
+	t.Parallel()
+	admin, outputDirectory := testcluster.New(t), t.TempDir()
+	var names, stores []string
+	for index := range 2 * config.GroupSize {
+		names = append(names, fmt.Sprint("store", index+1))
+		stores = append(stores, fmt.Sprintf("%s=%s:%d", names[index], config.GetLocalAddress(admin.Home), 17400+index))
+	}
+	admin.RequireSuccess(append([]string{"cluster", "init"}, stores[:3]...)...)
+	admin.AppendConfig(testcluster.LongAdmissionTimeout)
+	homes, stopFunctions := map[string]*testcluster.Cluster{}, map[string]func(){}
+	for _, name := range names[:3] {
+		homes[name] = issueHome(t, admin, "store", name)
+		stopFunctions[name] = startForegroundNode(t, homes[name], "store", "--name", name)
+	}
+	host, reader := issueHome(t, admin, "agent", "edge-1"), issueHome(t, admin, "reader", "alice")
+	startForegroundNode(t, host, "agent")
+	testcluster.WaitUntil(t, "the host can record", func() bool { return host.RunCommand("doctor").ExitStatus == 0 })
+	host.RequireSuccess("record", "--required", "--run", "run", "--", "true")
+	testcluster.WaitUntil(t, "the run is saved", func() bool { return strings.Contains(reader.RunCommand("ls").Stdout, "succeeded") })
+	for _, name := range names[:3] {
+		directory := homes[name].LoadConfig().GetNodeDirectory(name)
+		stopFunctions[name]()
+		testcluster.RequireOutput(t, admin.NewProgramCommand("cp", "-a", directory, directory+".backup"))
+		stopFunctions[name] = startForegroundNode(t, homes[name], "store", "--name", name)
+	}
+
+	arguments := slices.Concat([]string{"cluster", "add-group", "-o", outputDirectory}, stores[3:])
+	admin.RunCommand(append(arguments, "--timeout", "1ms")...)
+	for _, name := range names[3:] {
+		homes[name] = testcluster.NewAt(t, filepath.Join(outputDirectory, name))
+		stopFunctions[name] = startForegroundNode(t, homes[name], "store", "--name", name)
+	}
+	admin.RequireSuccess(arguments...)
+	for _, name := range slices.Backward(names) {
+		stopFunctions[name]()
+	}
+	for _, name := range names[:3] {
+		directory := homes[name].LoadConfig().GetNodeDirectory(name)
+		requireNoError(t, os.RemoveAll(directory))
+		requireNoError(t, os.Rename(directory+".backup", directory))
+		stopFunctions[name] = startForegroundNode(t, homes[name], "store", "--name", name)
+	}
+	testcluster.WaitUntil(t, "a listing requires the added group", func() bool {
+		return strings.Contains(reader.RunCommand("ls").Stderr, `"group-store4" may hold data`)
+	})
+}
