@@ -115,6 +115,8 @@ func (s *Sandbox) startTemplate() error {
 		}
 		if err = command.Start(); err == nil {
 			s.command = command
+			// A hard limit of 0 defeats encodeCoreLimit. A dump then has only the registers.
+			_ = os.WriteFile(fmt.Sprintf("/proc/%d/coredump_filter", command.Process.Pid), []byte("0"), 0)
 			break
 		}
 	}
