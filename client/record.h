@@ -142,6 +142,7 @@ long invoke_call(struct record_thread *thread);
 long execute_call(struct record_thread *thread, struct call *call);
 
 // record_files.c
+int identify_descriptor(int descriptor, struct stat *status);
 int get_descriptor_flags(struct process *process, int descriptor);
 void add_descriptor_flag(struct process *process, int descriptor, int flag);
 void classify_call(struct record_thread *thread, const struct call *call);

@@ -27,13 +27,6 @@ static OUT_OF_LINE void add_connection(struct thread *thread, int descriptor) {
     write_buffer(thread, ROLE_CREDENTIALS, &credentials, size);
 }
 
-static bool add_file_status(struct thread *thread, int descriptor, struct stat *status) {
-  if (INVOKE(SYS_fstat, descriptor, status))
-    return false;
-  write_buffer(thread, ROLE_FILE_STATUS, status, sizeof *status);
-  return true;
-}
-
 // The file that was last opened or mapped. A mapping usually follows its open, and then needs no
 // lookup in /proc.
 static struct stat last_status;
@@ -63,13 +56,14 @@ static OUT_OF_LINE void add_opened_file(struct thread *thread, const struct call
 
 // Identifies the descriptors of SCM_RIGHTS, which may be the script's own standard streams.
 static OUT_OF_LINE void add_received_files(struct thread *thread, const struct msghdr *message) {
-  struct stat status;
   for (size_t offset = 0; offset + sizeof(struct cmsghdr) <= message->msg_controllen;) {
     const struct cmsghdr *control = message->msg_control + offset;
     if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_RIGHTS)
       for (size_t index = 0; CMSG_LEN(index * sizeof(int)) < control->cmsg_len; index++) {
         int descriptor = ((int *)CMSG_DATA(control))[index];
-        add_file_status(thread, descriptor, &status);
+        struct stat status = {0};
+        identify_descriptor(descriptor, &status);
+        write_buffer(thread, ROLE_FILE_STATUS, &status, sizeof status);
         add_descriptor_flag(((struct record_thread *)thread)->process, descriptor,
                             DESCRIPTOR_RECEIVED);
       }
@@ -120,10 +114,10 @@ static int decide_mapping(const struct process *process, const struct call *call
 static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call *call) {
   uint64_t length = call->arguments[1], flags = call->arguments[3], offset = call->arguments[5];
   struct stat status = last_status;
-  if (!auxiliary_start) // the loader maps the file that it has just passed to remember_file
-    write_buffer(thread, ROLE_FILE_STATUS, &status, sizeof status);
-  else if (!add_file_status(thread, call->arguments[4], &status))
+  // The loader maps the file that it has just passed to remember_file.
+  if (auxiliary_start && INVOKE(SYS_fstat, call->arguments[4], &status))
     return;
+  write_buffer(thread, ROLE_FILE_STATUS, &status, sizeof status);
   if (status.st_ino != last_status.st_ino || status.st_dev != last_status.st_dev ||
       status.st_ctim.tv_nsec != last_status.st_ctim.tv_nsec)
     read_descriptor_path(call->arguments[4], last_path);

@@ -367,7 +367,7 @@ OUT_OF_LINE void record_file_write(struct record_thread *thread, const struct ca
   bool has_offset = call->spec->argument_count > 3 && (long)call->arguments[3] >= 0;
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
     if ((is_small(mapping) && !mapping->is_settled) || !mapping->inode || has_seccomp_filter ||
-        (!status.st_ino && INVOKE(SYS_fstat, call->arguments[0], &status)) ||
+        (!status.st_ino && !identify_descriptor(call->arguments[0], &status)) ||
         status.st_ino != mapping->inode || status.st_dev != mapping->device)
       continue;
     mapping->is_settled = false;

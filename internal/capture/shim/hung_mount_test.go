@@ -69,3 +69,24 @@ for _ in range(20):
 		t.Errorf("expected 20 children that SIGTERM killed:\n%s", listing)
 	}
 }
+
+func TestReceivingDescriptorOfHungMountDoesNotBlock(t *testing.T) {
+	if _, err := os.Stat("/dev/fuse"); err != nil || os.Getuid() != 0 {
+		t.Skip("the mount needs root and /dev/fuse")
+	}
+	cluster := testcluster.Start(t)
+	output := testcluster.RequireOutput(t, cluster.NewProgramCommand("unshare", "--mount", python, "testdata/hung_mount.py", t.TempDir(),
+		cluster.Binary, "record", "--required", python, "-c", `
+import os, socket, time
+descriptor = os.open("mount/file", os.O_RDONLY)
+os.close(os.dup(descriptor))  # the kernel learns that the server has no FLUSH
+open("hang", "w").close()
+while not os.path.exists("hung"):
+    time.sleep(0.01)
+sender, receiver = socket.socketpair()
+socket.send_fds(sender, [b"x"], [descriptor])
+socket.recv_fds(receiver, 1, 1)`))
+	if output != "exit status 0\n" {
+		t.Errorf("the output is %q, expected exit status 0", output)
+	}
+}

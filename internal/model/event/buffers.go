@@ -39,7 +39,7 @@ const (
 	// RoleCredentials is the SO_PEERCRED (struct ucred) of the new socket of accept.
 	RoleCredentials
 	// RoleFileStatus is the struct stat of the descriptor that open returned or mmap mapped,
-	// and of each descriptor that recvmsg received.
+	// and the device, inode and mode of each descriptor that recvmsg received.
 	RoleFileStatus
 	// RoleFilePath is the absolute path of the descriptor that mmap mapped, or that open
 	// returned for a relative path, or openat2 for any.

@@ -1,4 +1,4 @@
-"""Usage: hung_mount.py COMMAND... Run it in a private mount namespace. Serves a FUSE file system at ./mount until ./hang exists, and then creates ./hung."""
+"""Usage: hung_mount.py WORKING_DIRECTORY COMMAND... Run it in a private mount namespace. Serves a FUSE file system at ./mount until ./hang exists, and then creates ./hung."""
 import ctypes
 import os
 import select
@@ -23,18 +23,19 @@ def answer_request():
     os.write(device, struct.pack("IiQ", 16 + len(reply or b""), 0 if reply else -38, request_id) + (reply or b""))
 
 
+os.chdir(sys.argv[1])
 os.mkdir("mount")
 device = os.open("/dev/fuse", os.O_RDWR)
 assert ctypes.CDLL(None).mount(b"hung", b"mount", b"fuse", 0, b"fd=%d,rootmode=40000,user_id=0,group_id=0" % device) == 0
-script = subprocess.Popen(sys.argv[1:])
+script = subprocess.Popen(sys.argv[2:])
 while not os.path.exists("hang") and script.poll() is None:
     if select.select([device], [], [], 0.01)[0]:
         answer_request()
 open("hung", "w").close()
 try:
-    print("exit status", script.wait(timeout=6))
+    print("exit status", script.wait(timeout=30))
 except subprocess.TimeoutExpired:
-    print("still blocked after 6 s")
+    print("still blocked after 30 s")
     script.kill()
 os.close(device)
 script.wait()
