@@ -213,6 +213,10 @@
 #define SAMPLING_SIGNALS 0x6000000
 #define UNCATCHABLE_SIGNALS 0x40100
 #define NONFATAL_SIGNALS 0x87b0000
+#define CANCEL_STATE_OFFSET 0x28
+#define CANCEL_STATE_MASK 0x39
+#define CANCEL_STATE_PENDING 0x8
+#define CANCEL_POLL_INTERVAL 0x5f5e100
 #define DEFAULT_ACTION 0x0
 #define IGNORE_ACTION 0x1
 #define SYSCALL_SIZE 0x2
@@ -1664,6 +1668,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   X(RANDOM, RAND_priv_bytes_0, "RAND_priv_bytes", (!original_RAND_bytes_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x0), a, (int)b) \
   X(RANDOM, RAND_bytes_0, "RAND_bytes", (!original_RAND_bytes_0 || !HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && HAS_FEATURE(0x0), a, (int)b) \
   X(LOOKUP, __errno_location, "__errno_location", true && HAS_FEATURE(0x0), ) \
+  X(LOOKUP, pthread_testcancel, "pthread_testcancel", true && HAS_FEATURE(0x0), ) \
   X(SEMAPHORE, sem_wait, "sem_wait", true && HAS_FEATURE(0x0), CALL_SEMAPHORE_WAIT, CLOCK_MONOTONIC, 0) \
   X(SEMAPHORE, sem_timedwait, "sem_timedwait", true && HAS_FEATURE(0x0), CALL_SEMAPHORE_WAIT, CLOCK_REALTIME, b) \
   X(SEMAPHORE, sem_trywait, "sem_trywait", true && HAS_FEATURE(0x0), CALL_SEMAPHORE_WAIT, -1, 0) \

@@ -126,12 +126,14 @@ static void report_key(long context, long key, long iv, function *size_key, func
 static bool is_shared_semaphore(long semaphore) { return ((int *)semaphore)[2]; }
 
 #define DEFINE_SEMAPHORE_HOOK(name, call, clock, deadline)                                         \
-  static int hook_##name(long a, long b, long c) {                                                 \
+  static long hook_##name(long a, long b, long c) {                                                \
     if (!is_shared_semaphore(a))                                                                   \
       return original_##name(a, b, c, 0);                                                          \
     long result = issue_pseudo_call(a, clock, deadline, 0, call);                                  \
     if (!result)                                                                                   \
       return 0;                                                                                    \
+    if (result == -ECANCELED) /* a tail call, since the shim has no unwind tables */               \
+      return original_pthread_testcancel(0, 0, 0, 0);                                              \
     *(int *)original___errno_location(0, 0, 0, 0) = -result;                                       \
     return -1;                                                                                     \
   }

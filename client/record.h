@@ -218,6 +218,7 @@ void deliver_signal(struct record_thread *thread, bool is_after_call);
 bool start_preempt_timer(struct record_thread *thread, int64_t delay);
 void expose_postponed_signals(struct record_thread *thread);
 bool needs_early_preemption(const struct record_thread *thread);
+bool should_restart_call(const struct record_thread *thread);
 bool skip_boundary(struct record_thread *thread, uint32_t number);
 long invoke_interrupted(struct record_thread *thread, long number, const uint64_t *arguments);
 void set_pending_signal(struct record_thread *thread, int number);

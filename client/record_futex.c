@@ -66,6 +66,35 @@ long execute_futex(struct record_thread *thread, struct call *call) {
 // high half.
 #define SEMAPHORE_WAITER (1ul << 32)
 
+// glibc's struct pthread has the cancellation state at a fixed distance from the robust list.
+static bool is_cancellation_pending(const struct record_thread *thread) {
+  return (read_integer(thread->robust_list + CANCEL_STATE_OFFSET, sizeof(int)) &
+          CANCEL_STATE_MASK) == CANCEL_STATE_PENDING;
+}
+
+// pthread_cancel may send no signal to this thread, so beside other threads the wait returns
+// -EAGAIN after CANCEL_POLL_INTERVAL.
+static long wait_for_post(struct record_thread *thread, uint64_t *semaphore, int clock,
+                          uint64_t deadline) {
+  int operation = FUTEX_WAIT_BITSET | (clock == CLOCK_REALTIME ? FUTEX_CLOCK_REALTIME : 0);
+  int64_t poll_time = read_clock(clock) + CANCEL_POLL_INTERVAL;
+  bool is_polling =
+      thread->process->thread_count > 1 && !thread->pending_signal &&
+      (!deadline || MIN(READ_FIELD(struct timespec, deadline, tv_sec), UINT32_MAX) * NANOSECONDS +
+                            READ_FIELD(struct timespec, deadline, tv_nsec) >
+                        (uint64_t)poll_time);
+  ADD(*semaphore, SEMAPHORE_WAITER);
+  long result = invoke_for_script(thread, SYS_futex,
+                                  ARGUMENTS(semaphore, operation, 0,
+                                            is_polling ? (uint64_t)&TIMESPEC(poll_time) : deadline,
+                                            0, FUTEX_BITSET_MATCH_ANY));
+  ADD(*semaphore, -SEMAPHORE_WAITER);
+  // The kernel ignores SA_RESTART for a wait with a timeout.
+  if (is_polling && !deadline && result == -EINTR && should_restart_call(thread))
+    return -ERRNO_RESTART;
+  return is_polling && result == -ETIMEDOUT ? -EAGAIN : result;
+}
+
 OUT_OF_LINE long execute_semaphore(struct record_thread *thread, struct call *call) {
   uint64_t *semaphore = (uint64_t *)call->arguments[0], deadline = call->arguments[2];
   int clock = call->arguments[1];
@@ -73,12 +102,15 @@ OUT_OF_LINE long execute_semaphore(struct record_thread *thread, struct call *ca
     return (uint32_t)LOAD(*semaphore);
   if (call->number == CALL_SEMAPHORE_POST && (uint32_t)LOAD(*semaphore) >= INT32_MAX)
     return -EOVERFLOW;
-  if (clock > CLOCK_MONOTONIC)
+  if (clock > CLOCK_MONOTONIC ||
+      (deadline && READ_FIELD(struct timespec, deadline, tv_nsec) >= NANOSECONDS))
     return -EINVAL;
   if (call->number == CALL_SEMAPHORE_POST && ADD(*semaphore, 1) >= SEMAPHORE_WAITER)
     INVOKE(SYS_futex, semaphore, FUTEX_WAKE, 1);
   while (call->number == CALL_SEMAPHORE_WAIT) {
     uint64_t state = LOAD(*semaphore);
+    if (clock >= 0 && is_cancellation_pending(thread))
+      return -ECANCELED;
     if ((uint32_t)state) {
       if (__sync_bool_compare_and_swap(semaphore, state, state - 1))
         break;
@@ -88,11 +120,7 @@ OUT_OF_LINE long execute_semaphore(struct record_thread *thread, struct call *ca
       return -EAGAIN;
     if ((long)READ_FIELD(struct timespec, deadline, tv_sec) < 0)
       return -ETIMEDOUT;
-    int operation = FUTEX_WAIT_BITSET | (clock == CLOCK_REALTIME ? FUTEX_CLOCK_REALTIME : 0);
-    ADD(*semaphore, SEMAPHORE_WAITER);
-    long result = invoke_for_script(
-        thread, SYS_futex, ARGUMENTS(semaphore, operation, 0, deadline, 0, FUTEX_BITSET_MATCH_ANY));
-    ADD(*semaphore, -SEMAPHORE_WAITER);
+    long result = wait_for_post(thread, semaphore, clock, deadline);
     if (result && result != -EAGAIN)
       return result;
   }

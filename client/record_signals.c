@@ -101,7 +101,7 @@ static uint64_t get_deferred_signals(const struct record_thread *thread, uint64_
   return (signals & thread->process->handled_signals & ~mask) | SIGNAL_BIT(thread->pending_signal);
 }
 
-static bool should_restart_call(const struct record_thread *thread) {
+bool should_restart_call(const struct record_thread *thread) {
   uint64_t signals = get_deferred_signals(thread, thread->mask);
   for (int number = 1; number < SIGNAL_COUNT; number++)
     if (signals & SIGNAL_BIT(number) && !(thread->process->actions[number].flags & SA_RESTART))

@@ -71,6 +71,7 @@ var copiedLibraries = [][]hookedFunction{{
 
 var libcFunctions = []hookedFunction{
 	{"LOOKUP", "__errno_location", "", 0},
+	{"LOOKUP", "pthread_testcancel", "", 0},
 	// The call, the clock (-1 not to wait) and the deadline.
 	{"SEMAPHORE", "sem_wait", "CALL_SEMAPHORE_WAIT, CLOCK_MONOTONIC, 0", 0},
 	{"SEMAPHORE", "sem_timedwait", "CALL_SEMAPHORE_WAIT, CLOCK_REALTIME, b", 0},

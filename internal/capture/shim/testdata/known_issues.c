@@ -14,14 +14,3 @@ CASE(delayed_signal_misses_check) {
   for (volatile long index = 0; index < 40000000; index++) {}
   puts(is_stop_requested ? "stops" : "would wait");
 }
-
-static void *wait_for_semaphore(void *semaphore) { sem_wait(semaphore); }
-
-CASE(shared_semaphore_wait_not_cancelled) {
-  static sem_t semaphore;
-  pthread_t thread;
-  sem_init(&semaphore, 1, 0);
-  pthread_create(&thread, 0, wait_for_semaphore, &semaphore);
-  pthread_cancel(thread);
-  printf("%d\n", pthread_timedjoin_np(thread, 0, &(struct timespec){time(0) + 3}));
-}
