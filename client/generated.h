@@ -82,6 +82,8 @@
 #define ROLE_SITES 0x13
 #define ROLE_UNSCANNED 0x14
 #define ROLE_EARLY_PREEMPTION 0x18
+#define ROLE_CHANGED_WORDS 0x19
+#define MAX_CHANGED_WORD_COUNT 0x80
 #define ROLE_UNHOOKED 0x17
 #define FEATURE_HOOK_STUBS 0x800
 #define PSEUDO_CALL_BIT 0x20
@@ -204,6 +206,12 @@
 #define MAX_PREPARATION_TIME 0x7a120
 #define EARLY_PREEMPT_INTERVAL 0x1e8480
 #define INTERRUPT_INTERVAL 0x30d40
+#define MAX_SAMPLE_COUNT 0x200
+#define SAMPLES_PER_REGISTER 0x4
+#define SAMPLES_PER_POINTER 0x2
+#define MIN_POINTER 0x10000
+#define MAX_POINTER 0x800000000000
+#define MIN_SAMPLE_AGE 0x7a120
 #define PREEMPT_SIGNAL 0x10
 #define PREEMPT_VALUE 0x52505253
 #define RESERVED_SIGNALS 0x40008440
@@ -503,6 +511,12 @@ struct preemption_position {
   uint8_t code[24];
 };
 _Static_assert(sizeof(struct preemption_position) == 176, "layout differs from Go");
+
+struct changed_word {
+  uint64_t address;
+  uint64_t value;
+};
+_Static_assert(sizeof(struct changed_word) == 16, "layout differs from Go");
 
 struct instruction_spec {
   uint8_t kind;

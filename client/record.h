@@ -156,6 +156,10 @@ long read_descriptor_path(int descriptor, char *path);
 void remember_file(int descriptor, const char *path);
 void annotate_call(struct record_thread *thread, const struct call *call);
 
+// record_position.c
+bool sample_memory(const struct record_thread *thread, const uint64_t *registers);
+void add_position(struct record_thread *thread);
+
 // record_checkpoint.c
 void serve_checkpoint_request(struct record_thread *thread);
 

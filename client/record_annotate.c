@@ -158,19 +158,6 @@ static OUT_OF_LINE void add_sent_range(struct record_thread *thread, const struc
     write_buffer(&thread->base, ROLE_FILE_STATUS, NULL, 0);
 }
 
-static OUT_OF_LINE void add_position(struct thread *thread) {
-  const uint64_t *registers = ((struct signal_frame *)thread->frame.stack_pointer)->registers;
-  struct preemption_position position = {.address = registers[REG_RIP],
-                                         .shim_start = (uint64_t)__ehdr_start,
-                                         .shim_end = (uint64_t)__etext};
-  for (size_t number = 0; number < sizeof register_indexes; number++)
-    position.registers[number] = registers[register_indexes[number]];
-  if (copy_checked(position.code, (void *)position.address, sizeof position.code) >= 0)
-    write_buffer(thread, ROLE_STRUCT, &position, sizeof position);
-  if (needs_early_preemption((struct record_thread *)thread))
-    write_buffer(thread, ROLE_EARLY_PREEMPTION, NULL, 0);
-}
-
 void annotate_call(struct record_thread *thread, const struct call *call) {
   int flags = call->spec->flags;
   // A send without a destination uses a socket that already has its address.
@@ -192,7 +179,7 @@ void annotate_call(struct record_thread *thread, const struct call *call) {
       HAS_FEATURE(FEATURE_PID_NAMESPACES))
     write_buffer(&thread->base, ROLE_WATCHED_NAMESPACE, NULL, 0);
   if (call->number == CALL_PREEMPT && !call->arguments[0])
-    add_position(&thread->base);
+    add_position(thread);
   if (call->number == SYS_recvmsg)
     add_received_files(&thread->base, (const struct msghdr *)call->arguments[1]);
   if (call->number == SYS_mmap && !(call->arguments[3] & MAP_ANONYMOUS))

@@ -44,16 +44,18 @@ static bool start_timer(struct record_thread *thread, int *timer, clockid_t cloc
   return *timer && !INVOKE(SYS_timer_settime, *timer - 1, 0, &timeouts);
 }
 
-// Returns whether the deferred signal must not wait for the next call: it would cut short a sleep
-// that the script means to complete, or with SA_RESTART it would not end a wait. Runtimes with
-// threads pass signals on, and Python 3 resumes an interrupted wait after the handler (PEP 475).
+// Returns whether the deferred signal must not wait for the next call: the script would miss it at
+// its check, or it would cut short a sleep that the script means to complete. Runtimes with threads
+// pass signals on, and Python 3 resumes an interrupted wait after the handler (PEP 475).
 bool needs_early_preemption(const struct record_thread *thread) {
   int number = thread->pending_signal;
-  return number && thread->process->thread_count == 1 && !(SIGNAL_BIT(number) & SAMPLING_SIGNALS) &&
-         (thread->process->actions[number].flags & SA_RESTART ||
-          (!(SIGNAL_BIT(number) & CANCELLATION_SIGNALS) &&
-           (!has_prefix(get_file_name(executable_path), RETRYING_PROGRAM_PREFIX) ||
-            has_prefix(get_file_name(executable_path), NON_RETRYING_PROGRAM_PREFIX))));
+  if (!number || SIGNAL_BIT(number) & SAMPLING_SIGNALS)
+    return false;
+  return SIGNAL_BIT(number) & CANCELLATION_SIGNALS ||
+         (thread->process->thread_count == 1 &&
+          (thread->process->actions[number].flags & SA_RESTART ||
+           !has_prefix(get_file_name(executable_path), RETRYING_PROGRAM_PREFIX) ||
+           has_prefix(get_file_name(executable_path), NON_RETRYING_PROGRAM_PREFIX)));
 }
 
 bool start_preempt_timer(struct record_thread *thread, int64_t delay) {
@@ -255,9 +257,10 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
       return;
     // A slow page fault counts as CPU time too, so the thread gets until the next request to reach
     // a step.
+    bool may_preempt = sample_memory(thread, context->registers);
     if (!EXCHANGE(thread->has_overrun, true))
       REQUEST_STEP_PREEMPTION(thread);
-    else
+    else if (may_preempt)
       preempt_script(thread, context);
   } else if ((is_forced && (is_blocked || handler <= IGNORE_ACTION)) ||
              (is_fault && !thread->base.is_in_script)) {

@@ -14,7 +14,7 @@ import (
 // searchTimeout bounds the CPU time in which a thread must reach the recorded registers.
 const searchTimeout = 3 * time.Second
 
-// preemptionSearch runs a thread on from an approximate preemption to the instruction and the registers that were
+// preemptionSearch runs a thread on from an approximate preemption to the instruction, registers and changed words that were
 // recorded. Those identify the iteration of nearly every loop. If they recur, the thread stops early, as it does without a search.
 type preemptionSearch struct {
 	breakpoint  sites.Breakpoint
@@ -43,7 +43,8 @@ func (p *process) newPreemptionSearch(preemption *event.Event) *preemptionSearch
 		}
 	}
 	return &preemptionSearch{isEarly: isEarly,
-		breakpoint: sites.Breakpoint{Address: position.Address, Code: position.Code[:], Registers: registers, ScratchOffset: uint32(shm.BreakpointScratchOffset)}}
+		breakpoint: sites.Breakpoint{Address: position.Address, Code: position.Code[:], Registers: registers,
+			Words: event.ParseChangedWords(preemption.Buffers.Find(event.RoleChangedWords)), ScratchOffset: uint32(shm.BreakpointScratchOffset)}}
 }
 
 // getPages returns the whole pages that hold size bytes at address.

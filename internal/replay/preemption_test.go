@@ -39,6 +39,8 @@ func TestPreemptionIsFoundByItsRegisters(t *testing.T) {
 	for name, loopBody := range map[string]string{
 		"relative operands": "mov count(%rip), %rax; inc %rax; mov %rax, count(%rip); cmpq $0, count(%rip); jz 1b",
 		"calls":             "call 2f; mov %rcx, count(%rip); jmp 1b" + padding + "; 2: inc %rcx; ret" + padding,
+		"indirect calls":    "lea 2f(%rip), %rax; mov %rax, 128(%rsp); call *128(%rsp); mov %rcx, count(%rip); jmp 1b" + padding + "; 2: inc %rcx; ret" + padding,
+		"counter in memory": "lea count(%rip), %rax; incq (%rax)",
 		"flags":             "stc; inc %r13; mov %r13, %rdx; adc $0, %rdx; mov %rdx, count(%rip)",
 	} {
 		for _, flag := range []string{"-pie", "-static"} {

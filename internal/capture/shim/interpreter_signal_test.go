@@ -32,16 +32,71 @@ for (1 .. 8) { fork or exec "true"; my @invalid = %s(++$row_count && $_ < 0 ? 1 
 		"perl": {"perl", "-e", `$| = 1; my ($row_count, $is_reaped) = (0, 0);
 $SIG{CHLD} = sub { wait; print "row $row_count\n"; $is_reaped = 1 };
 for (1 .. 5) { $is_reaped = 0; fork or exec "true"; $row_count++ until $is_reaped }`},
-		"perl-grep":   {"perl", "-e", fmt.Sprintf(perlListScript, "grep")},
-		"perl-map":    {"perl", "-e", fmt.Sprintf(perlListScript, "map")},
-		"python":      {python, "-c", pythonScript},
-		"python-copy": {filepath.Join(venvDirectory, "bin", "python"), "-c", pythonScript},
+		"perl-grep": {"perl", "-e", fmt.Sprintf(perlListScript, "grep")},
+		"perl-map":  {"perl", "-e", fmt.Sprintf(perlListScript, "map")},
+		"perl-substitution": {"perl", "-e", `$| = 1; my ($row_count, $text) = (0, "ab" x 600000);
+$SIG{CHLD} = sub { wait; print "row $row_count\n" };
+for (1 .. 8) { fork or exec "true"; (my $result = $text) =~ s/a/$row_count++ & 1/ge; stat "/" }`},
+		"python-restart": {python, "-c", strings.Replace(pythonScript, "for _", "signal.siginterrupt(signal.SIGCHLD, False)\nfor _", 1)},
+		"python":         {python, "-c", pythonScript},
+		"python-copy":    {filepath.Join(venvDirectory, "bin", "python"), "-c", pythonScript},
 	} {
 		t.Run(name, func(t *testing.T) {
 			recorded := testcluster.RequireOutput(t, cluster.NewCommand(append([]string{"record", "--required", "--run", name}, argv...)...))
 			replayed := testcluster.CaptureResult(t, cluster.NewCommand("replay", name))
 			if !strings.HasPrefix(recorded, "row ") || replayed.Stdout != recorded || replayed.ExitStatus != 0 {
 				t.Errorf("replayed %+v, recorded output %q", replayed, recorded)
+			}
+		})
+	}
+}
+
+// Each program computes for about 70 ms after its SIGALRM, and then checks the flag that the handler sets.
+func TestHandlerRunsBeforeCheckThatFollowsComputation(t *testing.T) {
+	cluster := testcluster.Start(t)
+	program := compileProgram(t, cluster, t.TempDir(), "program", `
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <time.h>
+#include <unistd.h>
+static volatile long progress, is_stop_requested;
+static void request_stop(int number) { is_stop_requested = 1; }
+static void run_loop(long count) { for (long index = 0; index < count; index++) progress = index; }
+int main(int argument_count, char **arguments) {
+  timer_t timer;
+  if (argument_count > 1) pthread_create(&(pthread_t){0}, 0, (void *(*)(void *))pause, 0);
+  clock_t start = clock();
+  run_loop(50000000);
+  long count = 50000000L * 70000 / (clock() - start);
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = request_stop}, 0);
+  timer_create(CLOCK_THREAD_CPUTIME_ID, 0, &timer);
+  timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 1000000}, 0);
+  run_loop(count);
+  printf("%ld\n", is_stop_requested);
+}`, "-O1", "-pthread")
+	for name, argv := range map[string][]string{
+		"compiled": {program},
+		"threads":  {program, "threads"},
+		"python": {python, "-c", `
+import signal, sys
+index = stop_index = -1
+def request_stop(*_):
+    global stop_index
+    stop_index = index + 1
+signal.signal(signal.SIGALRM, request_stop)
+signal.setitimer(signal.ITIMER_REAL, 0.001)
+for index in range(2500000): pass
+print(int(stop_index >= 0))
+print(stop_index, file=sys.stderr)`},
+		"perl": {"perl", "-MTime::HiRes=alarm", "-e", `my ($sum, $is_stop_requested) = (0, 0); $SIG{ALRM} = sub { $is_stop_requested = 1; warn $sum };
+alarm 0.001; $sum += $_ for 1 .. 3000000; print "$is_stop_requested\n"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			recorded := testcluster.CaptureResult(t, cluster.NewCommand(append([]string{"record", "--required", "--run", name}, argv...)...))
+			replayed := testcluster.CaptureResult(t, cluster.NewCommand("replay", name))
+			if recorded.Stdout != "1\n" || replayed.Stdout != recorded.Stdout || replayed.ExitStatus != 0 {
+				t.Errorf("recorded %+v and replayed %+v, expected the output 1", recorded, replayed)
 			}
 		})
 	}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"reprise/internal/model/event"
 )
 
 // The layout of the code of a Breakpoint.
@@ -28,6 +30,8 @@ type Breakpoint struct {
 	FaultingOpcode byte
 	// Registers has the expected low halves, by the number that encodes each register.
 	Registers map[uint8]uint32
+	// Words must have their values too.
+	Words []event.ChangedWord
 	// ScratchOffset locates 8 bytes from the gs register.
 	ScratchOffset uint32
 }
@@ -57,12 +61,19 @@ func (b *Breakpoint) BuildStub() ([]byte, error) {
 	setJump(0)
 	stub = order.AppendUint32(append(stub, 0x65, 0x48, 0x89, 0x0c, 0x25), b.ScratchOffset) // mov %rcx, %gs:ScratchOffset
 	var mismatchJumps []int
+	compareRegister := func(register uint8, expected uint32) {
+		stub = order.AppendUint32(append(stub, 0x40|register>>3, 0x8d, 0x8c, 0x20|register&7), -expected) // lea -expected(register), %ecx
+		stub = append(stub, 0xe3, JumpSize)                                                               // jrcxz over the jump
+		mismatchJumps, stub = append(mismatchJumps, len(stub)), append(stub, make([]byte, JumpSize)...)
+	}
 	for _, register := range []uint8{counterRegister, 0, 2, 3, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 5, 4} {
 		if expected, isCompared := b.Registers[register]; isCompared {
-			stub = order.AppendUint32(append(stub, 0x40|register>>3, 0x8d, 0x8c, 0x20|register&7), -expected) // lea -expected(register), %ecx
-			stub = append(stub, 0xe3, JumpSize)                                                               // jrcxz over the jump
-			mismatchJumps, stub = append(mismatchJumps, len(stub)), append(stub, make([]byte, JumpSize)...)
+			compareRegister(register, expected)
 		}
+	}
+	for _, word := range b.Words {
+		stub = append(order.AppendUint64(append(stub, 0x48, 0xb9), word.Address), 0x8b, 0x09) // movabs $Address, %rcx; mov (%rcx), %ecx
+		compareRegister(counterRegister, uint32(word.Value))
 	}
 	stub = appendTarget(append(append(stub, restoreCounter...), jumpOpcode), base, base+MatchOffset)
 	for _, offset := range mismatchJumps {
@@ -101,6 +112,12 @@ func appendMoved(stub []byte, base uint64, instruction []byte, prefixSize int, n
 		stub = order.AppendUint32(append(stub, 0xc7, 0x04, 0x24), uint32(next))           // movl, (%rsp)
 		stub = order.AppendUint32(append(stub, 0xc7, 0x44, 0x24, 0x04), uint32(next>>32)) // movl, 4(%rsp)
 		return appendTarget(append(stub, jumpOpcode), base, target), nil
+	case code[0] == 0xff && code[1]&0x38 == 0x10: // an indirect call becomes a push of its target, and a return
+		push := slices.Clone(instruction)
+		push[prefixSize+1] |= 0x30
+		stub, err := appendMoved(stub, base, push, prefixSize, next)
+		stub = order.AppendUint32(append(stub, 0xff, 0x34, 0x24, 0xc7, 0x44, 0x24, 0x08), uint32(next))      // push (%rsp); movl, 8(%rsp)
+		return append(order.AppendUint32(append(stub, 0xc7, 0x44, 0x24, 0x0c), uint32(next>>32)), 0xc3), err // movl, 12(%rsp); ret
 	case successor == nextIfReturning, code[0]&0xfc == 0xe0: // other calls, and loop
 		return nil, errImmovable
 	case code[0]&0xf0 == 0xa0 && prefixSize > 0 && instruction[0]&0xfe == 0xf2: // a repeated instruction is interrupted halfway

@@ -12,7 +12,8 @@ func TestBreakpointMovesOnlyWhatItCan(t *testing.T) {
 		"\xe8\x01\x02\x03\x00":         true,  // call
 		"\x48\x8b\x05\x01\x02\x03\x00": true,  // mov N(%rip)
 		"\x48\x8b\x05\x00\x00\x00\x90": false, // the same, out of the stub's reach
-		"\xff\xd0\x90\x90\x90":         false, // call *%rax
+		"\xff\xd0\x90\x90\x90":         true,  // call *%rax
+		"\xe2\xf0\x90\x90\x90":         false, // loop
 		"\xf3\xa4\x90\x90\x90":         false, // rep movsb
 		"\x0f\x05\x90\x90\x90":         false, // syscall
 		"\x90\x90":                     false,

@@ -8,8 +8,8 @@ import (
 )
 
 // A Perl loop may neither allocate nor copy, and the registers do not identify its iteration. These functions run for
-// each iteration, statement and element of grep or map. Perl runs the handler of a signal delivered there by the next statement.
-var perlStepFunctions = []string{"Perl_pp_unstack", "Perl_pp_nextstate", "Perl_pp_grepwhile", "Perl_pp_mapwhile"}
+// each iteration, statement, element of grep or map, and match of s///e. Perl runs the handler of a signal delivered there by the next statement.
+var perlStepFunctions = []string{"Perl_pp_unstack", "Perl_pp_nextstate", "Perl_pp_grepwhile", "Perl_pp_mapwhile", "Perl_pp_substcont"}
 
 // findPerlSteps returns the sites that make the perlStepFunctions jump to counting stubs, if file exports them.
 func findPerlSteps(file *elf.File, content io.ReaderAt) []event.Site {

@@ -21,7 +21,7 @@ import (
 
 const (
 	// tableVersion changes with the layout of a table and with the rules of Scan.
-	tableVersion = 8
+	tableVersion = 9
 	// TablePattern matches the names of table files.
 	TablePattern = "sites-*"
 

@@ -69,6 +69,8 @@ const (
 	RoleUnhooked
 	// RoleEarlyPreemption is empty, and says that a CallPreempt between steps may be only microseconds after the last step or call.
 	RoleEarlyPreemption
+	// RoleChangedWords lists each ChangedWord of a CallPreempt between steps.
+	RoleChangedWords
 
 	// RoleReference is a flag: the buffer holds the Hash of the blob with the bytes.
 	RoleReference Role = 0x80

@@ -95,3 +95,16 @@ type PreemptionPosition struct {
 	ShimStart, ShimEnd uint64
 	Code               [24]uint8 // at Address
 }
+
+// ChangedWord is a 32-bit word that a thread changed shortly before its preemption, with the value that it had then.
+type ChangedWord struct{ Address, Value uint64 }
+
+// MaxChangedWordCount bounds the words of one preemption, whose comparisons must fit one page of code.
+const MaxChangedWordCount = 128
+
+// ParseChangedWords decodes RoleChangedWords.
+func ParseChangedWords(content []byte) []ChangedWord {
+	words := make([]ChangedWord, min(len(content)/binary.Size(ChangedWord{}), MaxChangedWordCount))
+	_, _ = binary.Decode(content, binary.LittleEndian, words) // content is long enough
+	return words
+}

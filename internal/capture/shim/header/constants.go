@@ -98,6 +98,8 @@ var constants = []constant{
 	{"ROLE_SITES", uint64(event.RoleSites)},
 	{"ROLE_UNSCANNED", uint64(event.RoleUnscanned)},
 	{"ROLE_EARLY_PREEMPTION", uint64(event.RoleEarlyPreemption)},
+	{"ROLE_CHANGED_WORDS", uint64(event.RoleChangedWords)},
+	{"MAX_CHANGED_WORD_COUNT", event.MaxChangedWordCount},
 	{"ROLE_UNHOOKED", uint64(event.RoleUnhooked)},
 	{"FEATURE_HOOK_STUBS", uint64(event.FeatureHookStubs)},
 	{"PSEUDO_CALL_BIT", shm.PseudoCallBit},

@@ -57,6 +57,7 @@ func Generate() []byte {
 	writeStruct[processor.Table](output, "processor_table")
 	writeStruct[event.Site](output, "site")
 	writeStruct[event.PreemptionPosition](output, "preemption_position")
+	writeStruct[event.ChangedWord](output, "changed_word")
 	writeStruct[instructionSpec](output, "instruction_spec")
 	writeStruct[decisionNode](output, "decision_node")
 	writeStruct[sites.TableHeader](output, "table_header")

@@ -83,6 +83,14 @@ var limits = []constant{
 	{"EARLY_PREEMPT_INTERVAL", uint64(2 * time.Millisecond)}, // of CPU time, which the kernel checks at each tick
 	{"INTERRUPT_INTERVAL", uint64(200 * time.Microsecond)},   // after which a deferred signal interrupts a call, or requests another step
 
+	// Of 64 bytes each; see client/record_position.c.
+	{"MAX_SAMPLE_COUNT", 512},
+	{"SAMPLES_PER_REGISTER", 4},
+	{"SAMPLES_PER_POINTER", 2},
+	{"MIN_POINTER", 1 << 16},
+	{"MAX_POINTER", 1 << 47},
+	{"MIN_SAMPLE_AGE", uint64(500 * time.Microsecond)}, // in CPU time
+
 	{"PREEMPT_SIGNAL", uint64(preemptSignal)},
 	{"PREEMPT_VALUE", 0x52505253}, // tells the shim's signal from the script's
 	{"RESERVED_SIGNALS", newSignalSet(unix.SIGSYS, preemptSignal, unix.SIGSEGV, unix.SIGBUS)}, // the last two end a copy from a bad pointer

@@ -1,0 +1,85 @@
+// Describes where a thread was preempted between steps, so that replay can find that point.
+//
+// The registers of an interpreter recur in each iteration of a loop. So the memory that they lead
+// to is sampled at the first request for a preemption, and the words that have changed by the
+// second are part of the position.
+#include "record.h"
+
+static struct sample { uint64_t address, words[8]; } samples[MAX_SAMPLE_COUNT] SPARSE;
+static size_t sample_count;
+static int64_t sample_time;
+static const struct record_thread *sampled_thread;
+
+// read_clock would make its system call from the vDSO, where it counts as the script's.
+static int64_t read_cpu_time(void) {
+  struct timespec time = {0};
+  INVOKE(SYS_clock_gettime, CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * NANOSECONDS + time.tv_nsec;
+}
+
+// Adds count blocks from address on, if that may be a pointer.
+static void add_samples(uint64_t address, int count) {
+  if (address < MIN_POINTER || address >= MAX_POINTER || is_in_shared_mapping(address))
+    return;
+  for (address = ROUND_DOWN(address, sizeof samples->words);
+       count-- && sample_count < MAX_SAMPLE_COUNT; address += sizeof samples->words) {
+    struct sample *added = &samples[sample_count], *first = samples;
+    for (added->address = address; first->address != address;)
+      first++;
+    if (first == added && copy_checked(added->words, (void *)address, sizeof added->words) < 0)
+      return;
+    sample_count += first == added;
+  }
+}
+
+// Runs in the handler of a request for a preemption. Returns whether the thread has run for long
+// enough since its sample.
+bool sample_memory(const struct record_thread *thread, const uint64_t *registers) {
+  if (!thread->base.is_in_script || thread->is_parallel) {
+    __sync_bool_compare_and_swap(&sampled_thread, thread, NULL);
+    return true;
+  }
+  if (thread->has_overrun && sampled_thread == thread)
+    return !sample_time || read_cpu_time() - sample_time > MIN_SAMPLE_AGE;
+  set_kernel_mask(~(SIGNAL_BIT(SIGSEGV) | SIGNAL_BIT(SIGBUS)), NULL);
+  sampled_thread = thread;
+  sample_count = 0;
+  for (size_t number = 0; number < sizeof register_indexes; number++)
+    add_samples(registers[register_indexes[number]], SAMPLES_PER_REGISTER);
+  for (size_t index = 0; index < sample_count * 8; index++)
+    add_samples(samples[index / 8].words[index % 8], SAMPLES_PER_POINTER);
+  sample_time = read_cpu_time();
+  return false;
+}
+
+// Omits the frame of the preemption itself.
+static void add_changed_words(struct thread *thread) {
+  const struct signal_frame *frame = (struct signal_frame *)thread->frame.stack_pointer;
+  struct changed_word changed[MAX_CHANGED_WORD_COUNT];
+  size_t count = 0;
+  for (const struct sample *sample = samples; sample < samples + sample_count; sample++) {
+    uint32_t words[16];
+    bool is_readable = copy_checked(words, (void *)sample->address, sizeof words) >= 0;
+    for (int index = 0; is_readable && index < 16 && count < MAX_CHANGED_WORD_COUNT; index++)
+      if (words[index] != ((uint32_t *)sample->words)[index] &&
+          sample->address + index * sizeof *words - (uint64_t)frame >= frame->size)
+        changed[count++] =
+            (struct changed_word){sample->address + index * sizeof *words, words[index]};
+  }
+  write_buffer(thread, ROLE_CHANGED_WORDS, changed, count * sizeof *changed);
+}
+
+OUT_OF_LINE void add_position(struct record_thread *thread) {
+  const uint64_t *registers = ((struct signal_frame *)thread->base.frame.stack_pointer)->registers;
+  struct preemption_position position = {.address = registers[REG_RIP],
+                                         .shim_start = (uint64_t)__ehdr_start,
+                                         .shim_end = (uint64_t)__etext};
+  for (size_t number = 0; number < sizeof register_indexes; number++)
+    position.registers[number] = registers[register_indexes[number]];
+  if (copy_checked(position.code, (void *)position.address, sizeof position.code) >= 0)
+    write_buffer(&thread->base, ROLE_STRUCT, &position, sizeof position);
+  if (needs_early_preemption(thread))
+    write_buffer(&thread->base, ROLE_EARLY_PREEMPTION, NULL, 0);
+  if (thread->has_overrun && sampled_thread == thread)
+    add_changed_words(&thread->base);
+}

@@ -1,0 +1,15 @@
+# Replay halted after a signal in an interpreter's loop
+
+A reading of [the early preemption](bug-early-signal-ends-later-sleep.md) suggested it, and Python with `SA_RESTART`, Python 2 and Expect showed it: replay halted if a handler printed the counter of a loop. An interpreter's registers recur in each iteration.
+
+At the first request for a preemption the shim now copies 32 KiB of the memory that the registers lead to, breadth first. At the preemption it records up to 128 words of it that have changed. Replay's breakpoint compares those too, and can now move an indirect call.
+
+| Attempt | Result |
+|---|---|
+| Count `PyObject_Free` and `PyFloat_FromDouble` as steps | Exact for pyenv's 3.12, but not for integer loops in Debian's 3.11 or in 2.7, and no help for other interpreters |
+| Compare all changed words | The shim's own signal frame was among them, so the search failed |
+| Preempt at the second request, however soon | One of 75 runs with 30 signals had a preemption without changed words. The sample must now be 0.5 ms of CPU time old |
+
+A loop whose sampled words recur too, such as the inner of two nested loops, still stops early. The format has one more buffer role.
+
+Tests: `TestHandlerThatReadsInterpreterLoopCounterReplays`, `TestPreemptionIsFoundByItsRegisters`.
