@@ -105,6 +105,26 @@ func TestAddGroupInMidRun(t *testing.T) {
 	})
 }
 
+func TestAddGroupRefusesAShorterRetention(t *testing.T) {
+	t.Parallel()
+	admin := testcluster.New(t)
+	var stores []string
+	for index := range 2 * config.GroupSize {
+		stores = append(stores, fmt.Sprintf("store%d=%s:%d", index+1, config.GetLocalAddress(admin.Home), 17400+index))
+	}
+	admin.RequireSuccess(append([]string{"cluster", "init"}, stores[:3]...)...)
+	for _, name := range []string{"store1", "store2", "store3"} {
+		home := issueHome(t, admin, "store", name)
+		home.AppendConfig("[store]\nretention = \"30d\"\n")
+		startForegroundNode(t, home, "store", "--name", name)
+	}
+	testcluster.WaitUntil(t, "the stores answer", func() bool { return getFindings(t, admin)["quorum"] == doctor.StatusOK })
+	result := admin.RunCommand(append([]string{"cluster", "add-group", "-o", t.TempDir(), "--timeout", "10s"}, stores[3:]...)...)
+	if result.ExitStatus == 0 || !strings.Contains(result.Stderr, "would delete runs early") {
+		t.Errorf("result is %+v, expected a refusal", result)
+	}
+}
+
 // hasObjectOfAgent reports whether a store's home has an object whose header contains ownerPrefix.
 func hasObjectOfAgent(t *testing.T, home, ownerPrefix string) bool {
 	t.Helper()
