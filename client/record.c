@@ -43,6 +43,7 @@ static bool record_call(struct record_thread *thread) {
   if (spec->flags & FLAG_DAEMON && !is_link_final)
     replace_link_in_child();
   classify_call(thread, &call);
+  thread->has_dropped_record = false;
   thread->is_sending = spec->flags & FLAG_SEND;
   thread->interrupting_signals = precedes_handler(&call) ? ~(uint64_t)SAMPLING_SIGNALS : 0;
   if (is_access) {
@@ -68,6 +69,8 @@ static bool record_call(struct record_thread *thread) {
   annotate_call(thread, &call);
   end_record(thread);
   thread->is_sending = false;
+  if (thread->has_dropped_record)
+    note_dropped_call(thread->process, &call);
   if (mapping_count && is_synchronizing)
     record_changes(thread, &call, true);
   else if (mapping_count && has_polled_view)

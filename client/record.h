@@ -23,6 +23,10 @@ enum {
   DESCRIPTOR_REMOTE = 16,   // one that may have a server
   DESCRIPTOR_SQLITE = 32,   // SQLite has used it for a database
   DESCRIPTOR_RECEIVED = 64, // through SCM_RIGHTS
+  // By a call that the ring has dropped; see record_descriptors.c.
+  DESCRIPTOR_CHANGED = 128,
+  DESCRIPTOR_ACCEPTED = 256,
+  DESCRIPTOR_USED = 512,
 };
 
 // A vfork child shares memory with its parent, so nothing that differs between
@@ -50,7 +54,9 @@ struct process {
   struct action actions[SIGNAL_COUNT]; // as the script set them
   int kept_descriptor;                 // the first of them, or 0; see record_isolation.c
   bool catches_termination; // whether the shim handles the TERMINATION_SIGNALS that kill the script
-  uint8_t descriptor_flags[CACHED_DESCRIPTOR_COUNT];
+  bool has_changed_directory;
+  int changed_descriptor_limit; // exceeds each descriptor with DESCRIPTOR_CHANGED
+  uint16_t descriptor_flags[CACHED_DESCRIPTOR_COUNT];
 };
 
 // A call or step at which a signal stayed deferred; see skip_boundary.
@@ -82,6 +88,7 @@ struct record_thread {
   volatile bool is_sending; // a fatal signal is deferred, so that the Exit says what was sent
   volatile bool has_caught_signal, is_in_script_call;
   uint64_t postponed_signals, exposed_signals; // see postpone_signal
+  bool has_dropped_record;                     // of the call in progress
   bool has_overrun;                            // it has had a PREEMPT_SIGNAL since its last call
   bool is_parallel;                            // it executes the script without the run lock
   bool is_strict;                              // in seccomp's strict mode
@@ -147,6 +154,11 @@ int get_descriptor_flags(struct process *process, int descriptor);
 void add_descriptor_flag(struct process *process, int descriptor, int flag);
 void classify_call(struct record_thread *thread, const struct call *call);
 long execute_classified_call(struct record_thread *thread, struct call *call);
+
+// record_descriptors.c
+void mark_low_descriptors(struct process *process);
+void note_dropped_call(struct process *process, const struct call *call);
+void describe_changed_descriptors(struct record_thread *thread);
 
 // record_output.c
 long read_change_time(int descriptor);

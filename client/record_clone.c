@@ -94,6 +94,7 @@ static struct chunk_header *claim_child_chunk(struct record_thread *parent) {
 static void prepare_child(struct record_thread *parent, struct record_thread *child,
                           const uint64_t *arguments, struct chunk_header *chunk) {
   struct process *process = parent->process;
+  bool is_fork_dropped = parent->has_dropped_record;
   child->base.frame = parent->base.frame;
   child->base.frame.accumulator = child->base.frame.state = child->base.step_count = 0;
   if (arguments[1])
@@ -119,6 +120,8 @@ static void prepare_child(struct record_thread *parent, struct record_thread *ch
     }
     memcpy(child->start_arguments, parent->start_arguments, sizeof child->start_arguments);
     initialize_process(child, process, chunk);
+    if (is_fork_dropped)
+      mark_low_descriptors(process);
   }
   child->process = process;
   child->base.output = &process->output;

@@ -222,6 +222,8 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   thread->base.output = &process->output;
   thread->id = INVOKE(SYS_gettid, 0);
   initialize_process(thread, process, map_pages(get_chunk(chunk_index)));
+  if (process->chunk->dropped_count)
+    mark_low_descriptors(process);
   process->kept_descriptor = is_kept ? ring_descriptor : 0;
   set_kept_descriptor_flags(process, FD_CLOEXEC);
   activate_thread(&thread->base);

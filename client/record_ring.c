@@ -139,6 +139,12 @@ void begin_record(struct record_thread *thread, int kind, int call, int argument
   if (process->output.cursor == process->output.limit ||
       process->chunk->first_record_offset == NO_RECORD)
     prepare_chunk(thread);
+  if (kind == KIND_ENTRY && (process->changed_descriptor_limit || process->has_changed_directory) &&
+      process->output.cursor) {
+    describe_changed_descriptors(thread);
+    if (process->output.cursor) // or else this Entry is dropped too
+      prepare_chunk(thread);
+  }
   struct chunk_header *chunk = process->chunk;
   chunk->event_count++;
   if (kind == KIND_ENTRY)
@@ -152,8 +158,10 @@ void begin_record(struct record_thread *thread, int kind, int call, int argument
 
 void end_record(struct record_thread *thread) {
   struct process *process = thread->process;
-  if (process->output.cursor == process->output.limit && !extend_output(&thread->base))
+  if (process->output.cursor == process->output.limit && !extend_output(&thread->base)) {
+    thread->has_dropped_record = true;
     return STORE(process->chunk->dropped_count, process->chunk->dropped_count + 1);
+  }
   *process->output.cursor++ = 0;
   STORE(process->chunk->committed, process->output.cursor - get_data(process->chunk));
 }

@@ -79,7 +79,7 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	if e.Call == event.CallMappedChange {
 		return true, p.feedMappedChange(e)
 	}
-	if e.Call == event.CallCheckpoint {
+	if e.Call == event.CallCheckpoint || e.Call == event.CallDescriptorState {
 		return true, nil
 	}
 	if e.Call == event.CallParallel && event.ParallelScope(e.Arguments[0]) == event.ParallelAlways {

@@ -110,7 +110,7 @@ func (s *scanner) getEndpoint(description *descriptor.Description) *endpoint {
 			if !description.IsDatagram() {
 				s.endpoints = append(s.endpoints, t.last)
 			}
-			if len(s.gaps) > 0 && description.ID.Process != int32(s.process) {
+			if len(s.gaps) > 0 && description.ID.Process != int32(s.process) || description.HasLostTransfers {
 				t.last.transfers.Append(s.scanStore, transfer{kind: transferGap})
 			}
 		}

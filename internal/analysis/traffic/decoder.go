@@ -14,6 +14,7 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
+	"reprise/internal/analysis/protocol/http1"
 	"reprise/internal/analysis/protocol/mysql"
 	"reprise/internal/analysis/protocol/opaque"
 	"reprise/internal/analysis/protocol/ssh"
@@ -351,6 +352,10 @@ func (d *Decoder) getConnection(ctx context.Context, description *descriptor.Des
 func (d *Decoder) startConnection(ctx context.Context, connection *Connection, description *descriptor.Description, first chunk) error {
 	d.startDecoder(connection, connection.Channel.protocol)
 	if connection.Endpoint.IsDatagram {
+		return nil
+	}
+	if description.HasLostTransfers && http1.MatchRequestLine(first.content) != protocol.MatchYes { // other protocols have a state, such as the database
+		connection.decoder.MarkGap()
 		return nil
 	}
 	socket, err := d.sshReader.openSocket(ctx, description, first.content)

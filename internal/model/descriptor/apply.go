@@ -38,6 +38,8 @@ func (t *Table) ApplyInput(input *event.Event) {
 	switch request := uint32(input.Arguments[1]); {
 	case input.Call == event.CallImage:
 		t.closeOnExec()
+	case input.Call == event.CallDescriptorState:
+		t.applyState(input)
 	case input.GetErrno() != 0:
 	case input.Call == unix.SYS_FCNTL && request == unix.F_SETFD:
 		t.setCloseOnExec(number, input.Arguments[2]&unix.FD_CLOEXEC != 0)

@@ -74,6 +74,8 @@ type Description struct {
 	// IsReceived marks a pipe, socket or anonymous inode from SCM_RIGHTS, which ReceivedKind tells apart. Its Kind is KindOther, since nothing else is known of it.
 	IsReceived   bool
 	ReceivedKind Kind
+	// HasLostTransfers says that the description was created in a gap, and may have transferred bytes in it.
+	HasLostTransfers bool
 	// IsLocked says that the process that opened the description holds a flock on it, or did so at the fork.
 	IsLocked bool
 	// Terminal is the path of the slave, for both ends of a pseudoterminal that a recorded process opened.

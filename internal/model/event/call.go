@@ -72,6 +72,10 @@ const (
 	// CallCheckpoint is an input that has no effect. Its RoleFileContent refers to a checkpoint.Script with the
 	// state of the process shortly before, unless the agent was restarted in between.
 	CallCheckpoint
+	// CallDescriptorState is an input after a gap in which a descriptor may have changed. Arguments: the descriptor, or AT_FDCWD
+	// for the working directory; its flags as for open; its socket type; 1 if accept created it; 1 if it may have transferred
+	// bytes. RoleFileStatus is empty if it is closed. RoleFilePath, RoleLocalAddress and RoleRemoteAddress describe it.
+	CallDescriptorState
 
 	// CallCount bounds the call numbers.
 	CallCount

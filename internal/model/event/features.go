@@ -37,6 +37,8 @@ const (
 	FeatureTLSHellos
 	// FeatureHookStubs says that the symbol of a hooked function points to a stub, which has the same address at replay.
 	FeatureHookStubs
+	// FeatureDescriptorStates says that the shim records CallDescriptorState.
+	FeatureDescriptorStates
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

@@ -35,6 +35,7 @@ func defineLifecycle() {
 	defineInput(CallImage, "image", "aaalal")
 	defineInput(CallZeroMemory, "zero_memory", "al")
 	defineInput(CallCheckpoint, "checkpoint", "")
+	defineInput(CallDescriptorState, "descriptor_state", "diiii")
 	defineInput(CallUnrecordedExec, "unrecorded_exec", "i")
 	specs[CallUnsupported] = newSpec("unsupported", "iaa", FlagBlocking)
 }

@@ -68,6 +68,8 @@ var limits = []constant{
 	{"KEPT_DESCRIPTOR_LIMIT", 1024},                     // a higher number would enlarge the descriptor table that each fork copies
 
 	{"CACHED_DESCRIPTOR_COUNT", 1024},
+	{"LOW_DESCRIPTOR_COUNT", 64}, // that are described after a dropped fork, exec or close_range
+	{"MAX_DESCRIBED_DESCRIPTOR_COUNT", 16 << 10},
 	{"LOW_DESCRIPTOR_LIMIT", 16},
 	{"MAX_SHIM_SIZE", 256 << 10},
 	{"UNMOUNT_RETRY_COUNT", 25},

@@ -1,0 +1,99 @@
+// Describes the descriptors that dropped calls have opened, closed or connected, before the next
+// access that is recorded. Readers otherwise know a descriptor only from those calls.
+#include "record.h"
+
+static void mark_descriptor(struct process *process, int descriptor, int flags) {
+  if (descriptor < 0 || descriptor >= MAX_DESCRIBED_DESCRIPTOR_COUNT ||
+      !HAS_FEATURE(FEATURE_DESCRIPTOR_STATES))
+    return;
+  add_descriptor_flag(process, descriptor, DESCRIPTOR_CHANGED | flags);
+  process->changed_descriptor_limit = MAX(process->changed_descriptor_limit, descriptor + 1);
+}
+
+// Follows a dropped call that may have changed any descriptor.
+void mark_low_descriptors(struct process *process) {
+  for (int descriptor = 0; descriptor < LOW_DESCRIPTOR_COUNT; descriptor++)
+    mark_descriptor(process, descriptor, DESCRIPTOR_USED);
+  process->has_changed_directory = HAS_FEATURE(FEATURE_DESCRIPTOR_STATES);
+}
+
+OUT_OF_LINE void note_dropped_call(struct process *process, const struct call *call) {
+  const uint64_t number = call->number, flags = call->spec->flags, *arguments = call->arguments;
+  if ((number == SYS_close && call->result != -EBADF) || number == SYS_connect ||
+      number == SYS_bind)
+    mark_descriptor(process, arguments[0], 0);
+  if (is_error(call->result))
+    return;
+  if (flags & (FLAG_SEND | FLAG_RECEIVE) || number == SYS_sendfile)
+    add_descriptor_flag(process, arguments[0], DESCRIPTOR_USED);
+  if (flags & (FLAG_ADD_CONNECTION | FLAG_ADD_FILE_STATUS) || number == SYS_socket)
+    mark_descriptor(process, call->result, flags & FLAG_ADD_CONNECTION ? DESCRIPTOR_ACCEPTED : 0);
+  if (number == SYS_dup || number == SYS_dup2 || number == SYS_dup3 ||
+      (number == SYS_fcntl &&
+       ((int)arguments[1] == F_DUPFD || (int)arguments[1] == F_DUPFD_CLOEXEC)))
+    mark_descriptor(process, call->result, DESCRIPTOR_USED);
+  for (uint32_t closed = arguments[0];
+       number == SYS_close_range && closed <= MIN((uint32_t)arguments[1], LOW_DESCRIPTOR_COUNT);
+       closed++)
+    mark_descriptor(process, closed, 0);
+  if (number == SYS_chdir || number == SYS_fchdir)
+    process->has_changed_directory = HAS_FEATURE(FEATURE_DESCRIPTOR_STATES);
+}
+
+// getpeername fails while a connect is in progress, and SO_PEERNAME does not.
+static void add_socket_state(struct thread *thread, int descriptor) {
+  struct sockaddr_storage address;
+  socklen_t local_size = sizeof address, size = sizeof address;
+  if (!INVOKE(SYS_getsockname, descriptor, &address, &local_size))
+    write_buffer(thread, ROLE_LOCAL_ADDRESS, &address, local_size);
+  if (!INVOKE(SYS_getpeername, descriptor, &address, &size))
+    write_buffer(thread, ROLE_REMOTE_ADDRESS, &address, size);
+  else if (!has_seccomp_filter &&
+           !INVOKE(SYS_getsockopt, descriptor, SOL_SOCKET, SO_PEERNAME, &address, &local_size))
+    write_buffer(thread, ROLE_REMOTE_ADDRESS, &address, local_size);
+}
+
+static void write_descriptor_state(struct record_thread *thread, int descriptor, int flags) {
+  struct stat status = {0};
+  char path[MAX_PATH_SIZE];
+  int socket_type = SOCK_STREAM;
+  long open_flags = O_RDWR;
+  *path = 0;
+  if (descriptor == AT_FDCWD && !has_seccomp_filter)
+    INVOKE(SYS_getcwd, path, sizeof path);
+  if (descriptor != AT_FDCWD && identify_descriptor(descriptor, &status) && !has_seccomp_filter) {
+    open_flags = INVOKE(SYS_fcntl, descriptor, F_GETFL) |
+                 (INVOKE(SYS_fcntl, descriptor, F_GETFD) ? O_CLOEXEC : 0);
+    if (INVOKE(SYS_getsockopt, descriptor, SOL_SOCKET, SO_TYPE, &socket_type,
+               &(socklen_t){sizeof socket_type}))
+      read_descriptor_path(descriptor, path);
+  }
+  begin_record(thread, KIND_INPUT, CALL_DESCRIPTOR_STATE, 5,
+               ARGUMENTS(descriptor, open_flags, socket_type, !!(flags & DESCRIPTOR_ACCEPTED),
+                         !!(flags & DESCRIPTOR_USED)),
+               0, false);
+  write_buffer(&thread->base, ROLE_FILE_STATUS, &status, status.st_ino ? sizeof status : 0);
+  write_buffer(&thread->base, ROLE_FILE_PATH, path, measure_string(path));
+  if (S_ISSOCK(status.st_mode))
+    add_socket_state(&thread->base, descriptor);
+  end_record(thread);
+}
+
+// If the ring overflows again, the remaining descriptors stay marked.
+OUT_OF_LINE void describe_changed_descriptors(struct record_thread *thread) {
+  struct process *process = thread->process;
+  for (; process->changed_descriptor_limit; process->changed_descriptor_limit--) {
+    int descriptor = process->changed_descriptor_limit - 1;
+    uint16_t uncached_flags = DESCRIPTOR_CHANGED | DESCRIPTOR_USED,
+             *flags = descriptor < CACHED_DESCRIPTOR_COUNT ? &process->descriptor_flags[descriptor]
+                                                           : &uncached_flags;
+    if (*flags & DESCRIPTOR_CHANGED)
+      write_descriptor_state(thread, descriptor, *flags);
+    if (!process->output.cursor)
+      return;
+    *flags &= ~DESCRIPTOR_CHANGED;
+  }
+  if (process->has_changed_directory)
+    write_descriptor_state(thread, AT_FDCWD, 0);
+  process->has_changed_directory &= !process->output.cursor;
+}

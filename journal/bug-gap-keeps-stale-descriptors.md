@@ -1,0 +1,11 @@
+# Requests after an overflow went to the previous server
+
+An independent test of the core found that a script which reconnected during an `overflow` gap had its later requests attributed to its earlier peer. Readers know a descriptor only from the calls that created it.
+
+The shim now marks each descriptor that a dropped call opened, closed, duplicated or connected, and the first 64 after a dropped fork or exec. Before the next recorded access it writes a `descriptor_state` input for each, and for a changed working directory.
+Describing all descriptors was rejected: with a thousand sockets, the descriptions could fill a ring that has just recovered.
+
+A reconnection to the same peer whose first requests are lost counts as the old connection, as it did before. The format has a new input and a feature bit.
+Earlier recordings, and gaps that the shim does not know of, such as `data_loss`, have no descriptions.
+
+Test: `TestDescriptorsAreDescribedAfterOverflow`.
