@@ -6,8 +6,8 @@
 
 **Cause.** So that a script with the date in its name could expire, all digits and the host were ignored when starts were compared.
 
-**Fix.** Only calendar dates and Unix times are ignored, and the host must match.
+**Fix.** Only calendar dates and Unix times are ignored, and the host must match. The whole command line had been ignored after one retention period, which lost the first steps of a loop over devices in the same way. That now takes ten.
 
-**Cost.** A name whose scripts have a counter, or a new host at every start, is kept until it is no longer used. `ls` shows that time. One older test required `job0` to `job4` to expire one by one, which cannot be told from this bug; its scripts now have dates.
+**Cost.** A name whose script names have a counter, or a new host at every start, is kept until it is no longer used. `ls` shows that time. One whose arguments change otherwise than in a date takes up to ten times the space. One older test required `job0` to `job4` to expire one by one, which cannot be told from this bug; its scripts now have dates.
 
 **Test.** `TestNumberedStepsOfALongJobStayUntilItFails` and `TestOnlyTheDateMayDifferBetweenRepetitions`. `TestNothingIsDeletedAgainstAPromise` has its numbers again.

@@ -11,6 +11,7 @@
 package retention
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ import (
 const (
 	// stepDivisor gives one hour of the default 72.
 	stepDivisor = 72
+	// maxJobPeriodCount is the number of retention periods after which a script with changing arguments no longer counts as a loop within one job.
+	maxJobPeriodCount = 10
 	// maxOverlapMargin allows for the hosts' clocks, and for a script that ends just before another starts.
 	maxOverlapMargin = time.Minute
 )
@@ -69,7 +72,7 @@ func (p policy) selectExpired(starts []start, deadline time.Time, failures []*fa
 	}
 	isRecent := func(next start) bool { return !next.savedTime.Before(deadline) }
 	isRunExpired, isRepetition := len(kept) == 0 && !slices.ContainsFunc(starts, isRecent), p.findRepetitions(starts)
-	if len(kept) == 0 && p.isLongLived(starts) { // it would otherwise grow for as long as its name is in use
+	if len(kept) == 0 && isInUseFor(starts, p.retention) { // it would otherwise grow for as long as its name is in use
 		for index, isSimilar := range findRepeatedKeys(starts, recording.ScriptKey.GetPattern) {
 			isRepetition[index] = isRepetition[index] || isSimilar
 		}
@@ -83,10 +86,10 @@ func (p policy) selectExpired(starts []start, deadline time.Time, failures []*fa
 	return expired
 }
 
-// isLongLived reports whether a start began more than the retention period after another had ended. The clocks
+// isInUseFor reports whether a start began more than period after another had ended. The clocks
 // of the hosts and of the stores must agree on that: the former may be wrong, and a restored copy has a new age.
-func (p policy) isLongLived(starts []start) bool {
-	exceedsRetention := func(getEndTime func(*start) time.Time) bool {
+func isInUseFor(starts []start, period time.Duration) bool {
+	exceedsPeriod := func(getEndTime func(*start) time.Time) bool {
 		var firstEndTime, lastStartTime time.Time
 		for index := range starts {
 			next := &starts[index]
@@ -95,18 +98,20 @@ func (p policy) isLongLived(starts []start) bool {
 				firstEndTime = endTime
 			}
 		}
-		return lastStartTime.Sub(firstEndTime) > p.retention
+		return lastStartTime.Sub(firstEndTime) > period
 	}
-	return exceedsRetention(func(s *start) time.Time { return s.savedTime }) && exceedsRetention(func(s *start) time.Time { return s.EndTime })
+	return exceedsPeriod(func(s *start) time.Time { return s.savedTime }) && exceedsPeriod(func(s *start) time.Time { return s.EndTime })
 }
 
 // findRepetitions reports, for each start, whether its host ran each of its scripts in another start too. The command
-// line has to match, unless the name has been in use for longer than the retention period.
+// line has to match: exactly within the retention period, and except for its dates within maxJobPeriodCount of those.
 func (p policy) findRepetitions(starts []start) []bool {
-	isLongLived := p.isLongLived(starts)
+	isLongLived, outlastsAnyJob := isInUseFor(starts, p.retention), isInUseFor(starts, maxJobPeriodCount*min(p.retention, math.MaxInt64/maxJobPeriodCount))
 	return findRepeatedKeys(starts, func(key recording.ScriptKey) recording.ScriptKey {
-		if isLongLived {
+		if outlastsAnyJob {
 			key.Command = ""
+		} else if isLongLived {
+			key.Command = key.GetPattern().Command
 		}
 		return key
 	})

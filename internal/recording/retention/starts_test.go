@@ -68,9 +68,14 @@ func TestWhichStartsOfARunExpire(t *testing.T) {
 			expected: []string{"0", "6"},
 		},
 		"repetitions with a date argument": {
-			starts:   []start{newStart("job", "1", 0, true), newStart("job", "2", 24, false), newStart("job", "3", 96, true), newStart("job", "4", 200, true)},
+			starts:   []start{newStart("job", "20270101", 0, true), newStart("job", "20270102", 24, false), newStart("job", "20270105", 96, true), newStart("job", "20270109", 200, true)},
 			expected: []string{"0", "96"},
 		},
+		"repetitions with a counter": {
+			starts:   []start{newStart("job", "1", 0, true), newStart("job", "2", 24, false), newStart("job", "3", 96, true), newStart("job", "4", 800, true)},
+			expected: []string{"0", "96"},
+		},
+		"long loop over devices":             {starts: []start{newStart("push", "a", 0, true), newStart("push", "b", 96, true), newStart("push", "c", 200, true)}},
 		"repetitions before a running start": {starts: []start{newStart("a", "", 0, true), newStart("a", "", 8, true), running}, expected: []string{"0"}},
 		"steps before a running start":       {starts: []start{newStart("a", "", 0, true), newStart("b", "", 8, true), running}},
 		"steps before a recent start":        {starts: []start{newStart("a", "", 0, true), newStart("b", "", 101, true)}},
