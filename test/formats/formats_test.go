@@ -3,9 +3,11 @@
 package formats
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
@@ -57,15 +59,54 @@ func TestStoredFormatsOpen(t *testing.T) {
 			requireWholeRecording(t, cluster, directory)
 		})
 		t.Run(filepath.Base(directory)+"/stores", func(t *testing.T) {
-			cluster := testcluster.Start(t)
-			for _, name := range []string{"store1", "store2", "store3"} {
-				cluster.EraseNode(name)
-			}
-			testcluster.RequireOutput(t, cluster.NewProgramCommand("tar", "--extract", "--no-same-owner",
-				"--file", filepath.Join(directory, "stores.tar.gz"), "--directory", cluster.LoadConfig().DataDirectory))
-			cluster.StartNodes()
+			cluster := startWithStores(t, filepath.Join(directory, "stores.tar.gz"))
 			requireFields(t, cluster.RequireSuccess("seal", "fixture", "--json"), readFixture(t, directory, "seal.json"))
 			requireWholeRecording(t, cluster, directory)
+		})
+	}
+}
+
+func startWithStores(t *testing.T, archivePath string, tables ...string) *testcluster.Cluster {
+	cluster := testcluster.Start(t, tables...)
+	for _, name := range []string{"store1", "store2", "store3"} {
+		cluster.EraseNode(name)
+	}
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("tar", "--extract", "--no-same-owner",
+		"--file", archivePath, "--directory", cluster.LoadConfig().DataDirectory))
+	cluster.StartNodes()
+	return cluster
+}
+
+func TestPinsMarksAndCombinationsOutlastAnUpgrade(t *testing.T) {
+	type row struct {
+		Run, State, Recording string
+		Pinned                bool
+	}
+	for _, version := range []string{"version1", "version2"} {
+		t.Run(version, func(t *testing.T) {
+			t.Parallel()
+			directory := filepath.Join(testcluster.GetRepositoryRoot(t), "test/formats/testdata", version)
+			cluster := startWithStores(t, filepath.Join(directory, "kept.tar.gz"), "[store]\nretention = '3s'")
+			expected := testcluster.DecodeJSONLines[row](t, readFixture(t, directory, "kept.json"))
+			requireExpiry := func(names ...string) {
+				var actual []row
+				isExpired := func(listed row) bool { return slices.Contains(names, listed.Run) }
+				testcluster.WaitUntil(t, fmt.Sprint(names, " have expired"), func() bool {
+					actual = testcluster.DecodeJSONLines[row](t, cluster.RequireSuccess("ls", "--json"))
+					return !slices.ContainsFunc(actual, isExpired)
+				})
+				if expected = slices.DeleteFunc(expected, isExpired); !slices.Equal(actual, expected) {
+					t.Fatalf("the runs are %v, expected %v", actual, expected)
+				}
+			}
+			requireExpiry("unkept")
+			for _, kept := range expected {
+				cluster.RequireSuccess("verify", kept.Recording)
+				cluster.RequireSuccess("replay", kept.Run)
+			}
+			cluster.RequireSuccess("unpin", "held")
+			cluster.RequireSuccess("rm", "incident")
+			requireExpiry("held", "held-a", "held-b", "incident", "incident-good")
 		})
 	}
 }

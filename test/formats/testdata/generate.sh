@@ -12,6 +12,8 @@ cp "$binary" reprise
 flags=(-Os -s -nostdlib -fno-stack-protector "-Wl,-z,noseparate-code")
 cc "${flags[@]}" -static-pie -o interpreter "$source"
 cc "${flags[@]}" -pie "-Wl,--dynamic-linker=$work_directory/interpreter" -o program "$source"
+echo 'void _start(void) { __asm__("syscall" : : "a"(231), "D"(0)); }' | cc "${flags[@]}" -static-pie -o quiet-interpreter -x c -
+cc "${flags[@]}" -pie "-Wl,--dynamic-linker=$work_directory/quiet-interpreter" -o succeed "$source"
 sleep 11 # the agent stores files by hash only once they are no longer new
 
 # The namespaces keep this machine's name and addresses out of the recording.
@@ -24,6 +26,19 @@ hostname host-1
 ./reprise export fixture -o export.reprise
 ./reprise verify fixture
 ./reprise cluster down
-END
 tar --create --gzip --file stores.tar.gz --directory home/data store1 store2 store3
-cp stdout seal.json dump.json export.reprise stores.tar.gz "$output_directory"
+
+./reprise cluster up
+for run in pinned marked held-a held-b incident-good unkept; do
+  ./reprise record --required --run "$run" -- ./succeed </dev/null >/dev/null
+done
+./reprise record --required --run incident-bad -- ./program </dev/null >/dev/null 2>&1 || true
+./reprise seal held --runs 'held-*'
+./reprise seal incident --runs 'incident-*'
+./reprise pin pinned held
+./reprise mark --failed marked
+./reprise ls --json >kept.json
+./reprise cluster down
+tar --create --gzip --mtime 2024-01-01 --file kept.tar.gz --directory home/data store1 store2 store3
+END
+cp stdout seal.json dump.json export.reprise stores.tar.gz kept.json kept.tar.gz "$output_directory"
