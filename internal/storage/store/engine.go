@@ -52,6 +52,7 @@ type engine struct {
 	mutex              sync.Mutex                 // protects the remaining fields
 	files              *btree.BTreeG[*objectFile] // the open objects
 	filesByFingerprint map[object.Fingerprint]*objectFile
+	unidentifiedPaths  []string
 	addedCount         int // since the last checkpoint
 	// closedCount rises whenever something leaves memory or the archive. A lookup in the index, which holds no mutex, is repeated then.
 	closedCount   uint64

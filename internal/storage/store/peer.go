@@ -165,6 +165,7 @@ func (p *peer) runAntiEntropy() {
 			e.lineage.addCopiedLineage(p.index, safeCursor)
 			if e.notePeerCopied(p.index, p.backlog.incarnation); !p.isCaughtUp.Swap(true) {
 				e.logger.Info("caught up", "peer", name)
+				e.removeUnidentifiedFiles()
 			}
 		}
 		if err != nil && !errors.Is(err, errPeerChanged) && e.ctx.Err() == nil && time.Since(lastWarning) > time.Minute {

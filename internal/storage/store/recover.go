@@ -101,7 +101,7 @@ func (e *engine) publishWithoutCheckpoint(journalFiles map[string][]byte) error 
 }
 
 // loadFile adds one object. A file that cannot be identified is left in place:
-// catch-up restores the object, and only then overwrites it.
+// catch-up restores the object, and only then overwrites or deletes it.
 func (e *engine) loadFile(path string) error {
 	header := make([]byte, maxHeaderSize)
 	count, err := e.disk.ReadAt(path, header, 0)
@@ -114,7 +114,9 @@ func (e *engine) loadFile(path string) error {
 		fileSize, err = e.disk.GetSize(path)
 	}
 	if err == nil {
-		key, synced, err = decodeHeader(header[:count])
+		if key, synced, err = decodeHeader(header[:count]); err != nil {
+			e.noteUnidentifiedFile(path)
+		}
 	}
 	file := newObjectFile(key)
 	if err == nil && file.path != path {
