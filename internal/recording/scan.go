@@ -30,6 +30,8 @@ type streamScan struct {
 	Chain        segment.Chain
 
 	decoder segment.Decoder
+	// hasBacklog is segment.Metadata.HasBacklog of the last segment.
+	hasBacklog bool
 }
 
 // processScan is what one stream, or the union of several, says about one process.
@@ -83,7 +85,7 @@ func (s *streamScan) addSegment(stored quorum.Segment, end quorum.Position) erro
 		return s.Stream.WrapError(undecodableError{fmt.Errorf("segment %d: %w", end.Length-1, err)})
 	}
 	s.Stream.SegmentCount, s.Stream.ByteCount, s.Stream.Head = end.Length, end.Size, Hash(end.Head)
-	s.Stream.LastTime = header.Time
+	s.Stream.LastTime, s.hasBacklog = header.Time, header.HasBacklog
 	for _, script := range header.Scripts {
 		s.Scripts[script.ID], s.Stream.BootID = script, script.BootID
 	}

@@ -106,7 +106,7 @@ func (s *sealer) waitForEnds(ctx context.Context, runs []*quorum.Run) (*Manifest
 		}
 	}
 	hasGrown := func(stream *Stream) bool { return stream.SegmentCount > firstLengths[stream.StreamKey] }
-	for elapsed := time.Duration(0); ; {
+	for elapsed, backlogTime := time.Duration(0), time.Duration(0); ; {
 		if err := s.scanRuns(ctx, runs); err != nil {
 			return nil, err
 		}
@@ -116,8 +116,11 @@ func (s *sealer) waitForEnds(ctx context.Context, runs []*quorum.Run) (*Manifest
 			return ifAllLive, nil
 		}
 		manifest, timeouts := s.buildManifest(hasGrown), &s.catalog.timeouts
-		isSettled := elapsed >= timeouts.settle && manifest.countGaps(event.GapStillRunning) == openCount
-		if isSettled || elapsed >= timeouts.silence || !areVerified(runs) {
+		if elapsed < timeouts.flush && s.hasBacklog(hasGrown) { // the end of a script may be in it
+			backlogTime = elapsed
+		}
+		isSettled := elapsed-backlogTime >= timeouts.settle && manifest.countGaps(event.GapStillRunning) == openCount
+		if isSettled || elapsed-backlogTime >= timeouts.silence || !areVerified(runs) {
 			return manifest, nil
 		}
 		err := retry.SleepFor(ctx, pollInterval)
@@ -128,6 +131,18 @@ func (s *sealer) waitForEnds(ctx context.Context, runs []*quorum.Run) (*Manifest
 			return nil, err
 		}
 	}
+}
+
+// hasBacklog reports whether the agent of a live stream holds back events until it has uploaded their code.
+func (s *sealer) hasBacklog(isLive func(*Stream) bool) bool {
+	for _, scanner := range s.scanners {
+		for _, scan := range scanner.scans {
+			if scan.hasBacklog && isLive(&scan.Stream) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // scanRuns brings the scanners up to the snapshots, and copies what only one store has to a second.

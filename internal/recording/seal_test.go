@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -92,6 +93,26 @@ func TestSealWaitsForWhatHappensAfterItsSnapshot(t *testing.T) {
 	}
 	requireEqual(t, "gaps once the heartbeats have stopped", listGapKinds(f.openRecording(f.newCatalog(), "heartbeat")),
 		map[string][]event.GapKind{"script": {event.GapLostTail}})
+}
+
+func TestSealWaitsForEventsBehindAnUploadOfCode(t *testing.T) {
+	f := startFixture(t)
+	script := recordingtest.NewScript(eventtest.NewLog(), "script", 3, 0)
+	stream := (&recordingtest.StreamBuilder{Name: "first"}).AddScript(script)
+	f.SaveStream("run", stream)
+	catalog := f.newCatalog()
+	catalog.timeouts = timeouts{settle: time.Nanosecond, silence: time.Hour, flush: time.Hour}
+	snapshot, err := catalog.findTarget(f.ctx, "run")
+	requireNoError(t, err)
+	f.SaveStream("run", stream.AddSegment(segment.Metadata{HasBacklog: true}))
+	var found *sealedManifest
+	var sealing sync.WaitGroup
+	sealing.Go(func() { found, err = catalog.sealRuns(f.ctx, snapshot.runs) })
+	time.Sleep(25 * pollInterval) // lets a seal that does not wait finish
+	f.SaveStream("run", stream.AddEvents(script, 0, len(script.Events), len(script.Events)))
+	sealing.Wait()
+	requireNoError(t, err)
+	requireEqual(t, "gap count", found.countGaps(event.GapStillRunning), 0)
 }
 
 func TestSealFlushesTheLocalAgentFirst(t *testing.T) {

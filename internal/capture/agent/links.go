@@ -100,7 +100,7 @@ func (s *stream) appendHeartbeat() {
 	if index < 0 || s.savedLength < s.length || s.queue[index].file != nil && s.queue[index].file.origin != "" { // the scripts of a recovered file may have ended
 		return
 	}
-	heartbeat := &upload{metadata: segment.Metadata{Time: time.Now().UnixNano()}}
+	heartbeat := &upload{metadata: segment.Metadata{Time: time.Now().UnixNano(), HasBacklog: true}}
 	for _, waiting := range s.queue[index:] {
 		heartbeat.scripts = append(heartbeat.scripts, waiting.scripts...)
 	}

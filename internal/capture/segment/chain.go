@@ -85,7 +85,7 @@ type ChainEncoder struct {
 func (h *Header) isChainable(encodedSize int) bool {
 	const minRandomSize = 2 << 10
 	isRandom := encodedSize > minRandomSize && encodedSize > h.GetBodySize()*3/4
-	return !isRandom && len(h.Scripts)+len(h.Refusals)+len(h.LostChildren) == 0 &&
+	return !isRandom && !h.HasBacklog && len(h.Scripts)+len(h.Refusals)+len(h.LostChildren) == 0 &&
 		h.GetEventCount() <= maxChainedEventCount && h.columnSizes[columnBuffers]+h.GetEventCount()*clockBuffersSize <= historySize &&
 		len(h.Ranges)+len(h.ClockSamples) <= maxChainNameCount/2
 }

@@ -97,7 +97,7 @@ const (
 
 func appendHeader(header []byte, metadata *Metadata, ranges []*RangeEncoder, columnSizes [columnCount]int) ([]byte, error) {
 	var document []byte
-	if len(metadata.Scripts)+len(metadata.Refusals)+len(metadata.LostChildren)+len(metadata.ClockSamples) != 0 {
+	if len(metadata.Scripts)+len(metadata.Refusals)+len(metadata.LostChildren)+len(metadata.ClockSamples) != 0 || metadata.HasBacklog {
 		var err error
 		if document, err = json.Marshal(metadata); err != nil {
 			return nil, fmt.Errorf("encode segment metadata: %w", err)

@@ -55,6 +55,8 @@ type Metadata struct {
 	LostChildren []LostChildren `json:"lost_children,omitempty"`
 	// ClockSamples belong to the Script.BootID of the stream's registrations.
 	ClockSamples []event.ClockSample `json:"clock_samples,omitempty"`
+	// HasBacklog marks a heartbeat that has overtaken events, which wait for the upload of their code.
+	HasBacklog bool `json:"backlog,omitempty"`
 }
 
 // Refusal is a script that ran unrecorded.
