@@ -2,6 +2,7 @@ package recording
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -36,6 +37,11 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 	if err := c.confirmCombinationKept(ctx, &summary, runs); err != nil {
 		return Summary{}, err
 	}
+	if isAlias && len(runs) == 1 && isFailedCombination(&summary, runs) {
+		if err := c.keepOnlyMember(ctx, name, runs[0]); err != nil {
+			return Summary{}, err
+		}
+	}
 	if !isAlias && len(runs) == 1 {
 		return summary, nil
 	} else if !isAlias {
@@ -50,11 +56,29 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 	return summary, c.client.PutRecord(ctx, name, fmt.Sprintf("%s%020d", aliasPrefix, time.Now().UnixNano()), encoded)
 }
 
+func isFailedCombination(summary *Summary, runs []*quorum.Run) bool {
+	status := RunStatus{Summary: *summary, IsMarked: slices.ContainsFunc(runs, func(run *quorum.Run) bool { return hasRecord(run, markRecord) })}
+	return status.IsFailed()
+}
+
+func getCoveragePrefix(alias string) string { return coverageRecord + getStreamTag(alias) + "/" }
+
+// keepOnlyMember follows the seal of a failed combination of one run, whose summary is that of the run and so keeps no start.
+func (c *Catalog) keepOnlyMember(ctx context.Context, alias string, before *quorum.Run) error {
+	current, err := c.getVerifiedRun(ctx, before.Name) // the seal may have found more streams
+	if err == nil {
+		err = c.client.PutRecord(ctx, before.Name, getCoveragePrefix(alias)+rand.Text(), current.EncodeCoverage())
+	}
+	if err != nil {
+		return err
+	}
+	return c.client.ConfirmKept(ctx, before)
+}
+
 // confirmCombinationKept follows a seal of runs. The summary of a failed combination keeps them, unless an expiry has already decided.
 // A store's index may predate the mark or the failed run's summary, so a new record makes it read the other runs again.
 func (c *Catalog) confirmCombinationKept(ctx context.Context, summary *Summary, runs []*quorum.Run) error {
-	status := RunStatus{Summary: *summary, IsMarked: slices.ContainsFunc(runs, func(run *quorum.Run) bool { return hasRecord(run, markRecord) })}
-	if len(runs) == 1 || !status.IsFailed() {
+	if len(runs) == 1 || !isFailedCombination(summary, runs) {
 		return nil
 	}
 	return forEach(ctx, len(runs), func(ctx context.Context, index int) error {
@@ -147,7 +171,7 @@ func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) erro
 		if err != nil {
 			return err
 		}
-		return c.client.RemoveObjects(ctx, objects)
+		return c.client.RemoveObjects(ctx, append(objects, listRecords(run, getCoveragePrefix(named.Name))...))
 	})
 	if err != nil {
 		return err

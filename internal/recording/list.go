@@ -31,6 +31,8 @@ type RunStatus struct {
 	IsSealed bool
 	IsMarked bool
 	IsPinned bool
+	// MarkedEnds is the result of ListMarkedEnds, for a caller that has asked for it.
+	MarkedEnds []time.Time `json:",omitzero"`
 	// IsImported says that the recording is in the import directory, not in the stores.
 	IsImported bool
 	// IsAlias says that the name stands for a combination of the runs in Summary.Runs.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/model/event"
@@ -66,17 +67,40 @@ func (c *Catalog) MarkFailed(ctx context.Context, name string) error {
 	return found.changeRuns(ctx, func(ctx context.Context, runName string) error { return c.markRun(ctx, found, runName) })
 }
 
-func listMarks(run *quorum.Run) []quorum.Object {
-	return slices.DeleteFunc(slices.Clone(run.Records), func(record quorum.Object) bool { return !strings.HasPrefix(record.Name, markRecord) })
+func listRecords(run *quorum.Run, prefix string) []quorum.Object {
+	return slices.DeleteFunc(slices.Clone(run.Records), func(record quorum.Object) bool { return !strings.HasPrefix(record.Name, prefix) })
 }
 
 // CountMarks returns how often run has been marked.
-func CountMarks(run *quorum.Run) int { return len(listMarks(run)) }
+func CountMarks(run *quorum.Run) int { return len(listRecords(run, markRecord)) }
 
-// AddMarkCoverage adds to coverage the streams that the run's marks keep.
-func (c *Catalog) AddMarkCoverage(ctx context.Context, run *quorum.Run, coverage *quorum.Coverage) error {
-	for _, mark := range listMarks(run) {
-		data, err := c.client.GetRecord(ctx, run.Name, mark.Name)
+// ListMarkedEnds returns, sorted, when the streams that each mark of run covers have ended. It returns nil if a mark covers all streams or none.
+func (c *Catalog) ListMarkedEnds(ctx context.Context, run *quorum.Run) (endTimes []time.Time, err error) {
+	sealer := c.newSealer(1)
+	if err := sealer.scanners[0].scanRun(ctx, run); err != nil {
+		return nil, err
+	}
+	for _, mark := range listRecords(run, markRecord) {
+		var coverage quorum.Coverage
+		var lastTime int64
+		err := c.addRecordCoverage(ctx, []quorum.Object{mark}, &coverage)
+		for name, scan := range sealer.scanners[0].scans {
+			if coverage.Includes(name) {
+				lastTime = max(lastTime, scan.Stream.LastTime)
+			}
+		}
+		if err != nil || coverage.IsTotal() || lastTime == 0 {
+			return nil, err
+		}
+		endTimes = append(endTimes, time.Unix(0, lastTime).UTC())
+	}
+	slices.SortFunc(endTimes, time.Time.Compare)
+	return endTimes, nil
+}
+
+func (c *Catalog) addRecordCoverage(ctx context.Context, records []quorum.Object, coverage *quorum.Coverage) error {
+	for _, record := range records {
+		data, err := c.client.GetRecord(ctx, record.Run, record.Name)
 		if err != nil {
 			return err
 		}
@@ -89,7 +113,7 @@ func (c *Catalog) AddMarkCoverage(ctx context.Context, run *quorum.Run, coverage
 func (c *Catalog) GetCoverage(ctx context.Context, run *quorum.Run, keepsRuns func(*Summary) bool) (quorum.Coverage, error) {
 	coverage, err := c.client.GetPinCoverage(ctx, run)
 	if err == nil {
-		err = c.AddMarkCoverage(ctx, run, &coverage)
+		err = c.addRecordCoverage(ctx, append(listRecords(run, markRecord), listRecords(run, coverageRecord)...), &coverage)
 	}
 	for _, combination := range DescribeRun(run).Combinations {
 		if !keepsRuns(&combination) || err != nil {

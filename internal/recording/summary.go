@@ -30,6 +30,8 @@ const (
 	deltaPrefix = "delta1/"
 	// markRecord, "/" and a random name say that someone marked the run as failed. The data is its quorum.Coverage. Version 0.1.0 saved only the prefix.
 	markRecord = "mark/failed"
+	// coverageRecord, the tag of a name and a random name say that a failed combination has only this run. The data is its quorum.Coverage.
+	coverageRecord = "coverage1/"
 	// repackPrefix and an ID ask the stores to publish the pack of a recording.
 	repackPrefix = "repack/"
 	// packPrefix, an ID, "/" and the hash of an index blob announce a published pack.
@@ -37,14 +39,16 @@ const (
 )
 
 const (
-	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources.
-	summaryVersion = 2
+	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources. Version 3 has IsPeriodic.
+	summaryVersion = 3
 	// maxSummaryRunCount bounds Summary.Runs in all runs of a combination but the first.
 	maxSummaryRunCount = 16
 	// maxSummaryPeerCount keeps listings small. Beyond it a filter by peer reads the manifest.
 	maxSummaryPeerCount = 64
 	// maxFailureCount bounds Summary.Failures. Beyond it the stores read the manifest.
 	maxFailureCount = 16
+	// minRestartInterval is the time within which two scripts count as started together.
+	minRestartInterval = 3 * time.Second
 )
 
 // Interval is a period of wall-clock time.
@@ -89,9 +93,11 @@ type Summary struct {
 	UnrecordedCount int `json:"unrecorded_count,omitempty"`
 	// HasRepeatedScript says that one host started two scripts with the same name, as cron does.
 	HasRepeatedScript bool `json:"repeated,omitempty"`
+	// IsPeriodic says that each script was also started at another time. Otherwise the run may be one job.
+	IsPeriodic bool `json:"periodic,omitempty"`
 	// SimilarScriptSpan is the longest time between the starts of two scripts with the same ScriptKey.GetPattern.
 	SimilarScriptSpan time.Duration `json:"similar_span,omitempty"`
-	// Failures are, if HasRepeatedScript is set, the lifetimes of the latest scripts that failed or have no end.
+	// Failures are, if a script is repeated, perhaps with another date, the lifetimes of the latest scripts that failed or have no end.
 	Failures []Interval `json:"failures,omitempty"`
 	// Resources are the first of the ResourceCount files and bound addresses that the scripts used or inherited.
 	Resources     []resource.Use `json:"resources,omitempty"`
@@ -193,15 +199,18 @@ func (m *sealedManifest) computeFullSummary() Summary {
 			summary.HasLostHost = summary.HasLostHost || gap.Kind == event.GapLostTail && process.Parent == event.NoParent
 		}
 	}
-	isSeen, firstTimes := map[[2]string]bool{}, map[ScriptKey]time.Time{}
+	isSeen, firstTimes, isRestarted := map[[2]string]bool{}, map[ScriptKey]time.Time{}, map[ScriptKey]bool{}
 	for _, script := range m.Scripts { // in order of start time
 		pattern := newScriptKey(&script).GetPattern()
 		firstTimes[pattern] = cmp.Or(firstTimes[pattern], script.StartTime)
 		summary.SimilarScriptSpan = max(summary.SimilarScriptSpan, script.StartTime.Sub(firstTimes[pattern]))
+		if script.StartTime.Sub(firstTimes[pattern]) > minRestartInterval {
+			isRestarted[pattern] = true
+		}
 		isSeen[[2]string{script.Host, script.Name}] = true
 	}
-	if summary.HasRepeatedScript = len(isSeen) < len(m.Scripts); summary.HasRepeatedScript {
-		summary.Failures = m.listFailures(processes)
+	if summary.HasRepeatedScript = len(isSeen) < len(m.Scripts); summary.HasRepeatedScript || len(isRestarted) > 0 {
+		summary.Failures, summary.IsPeriodic = m.listFailures(processes), len(isRestarted) == len(firstTimes)
 	}
 	return summary
 }

@@ -185,3 +185,21 @@ func TestCombinationWithoutItsManifestKeepsTheStartsUpToTheMark(t *testing.T) {
 	f.expireRuns()
 	requireEqual(t, "number of scripts in the second to fourth starts", len(f.listScripts(f.newCatalog(), "incident")), 6)
 }
+
+func TestFailedCombinationOfOneRunKeepsItsStarts(t *testing.T) {
+	f := startFixture(t)
+	var id string
+	for index := range 5 {
+		if f.saveScript("cron", "job", map[int]int{2: 1}[index], time.Duration(index)*5*time.Hour); index == 2 {
+			id = f.combineRuns("incident", "cron*").Recording.String()
+		}
+		f.advanceClocks(5 * time.Hour)
+	}
+	f.expireRuns()
+	for _, name := range []string{"incident", id} {
+		requireEqual(t, "script count of "+name, len(f.listScripts(f.newCatalog(), name)), 3)
+	}
+	requireNoError(t, f.newCatalog().RemoveRun(f.ctx, "incident", false))
+	f.expireRuns()
+	requireEqual(t, "script count without the combination", len(f.listScripts(f.newCatalog(), "cron")), 1)
+}

@@ -124,9 +124,6 @@ type entry struct {
 	KeptCombinations []recording.Hash `json:",omitzero"`
 	IDs              []string         `json:",omitzero"` // the first digits of those of its recordings
 	IsAlias          bool             `json:",omitzero"`
-	// MarkedUntil is the end of the last marked start of a reused name that is in a combination. Zero means that it is unknown.
-	MarkedUntil time.Time `json:",omitzero"`
-	MarkCount   int       `json:",omitzero"`
 	// DueTime is when it next needs a look, or zero.
 	DueTime time.Time `json:",omitzero"`
 
@@ -152,7 +149,7 @@ func (e *entry) getFacts() string {
 	if !e.IsCurrent && e.HasStreams { // it changes in each pass
 		input = recording.Hash{}
 	}
-	return fmt.Sprint(input, e.Status.Input, e.SummaryTime.UnixNano(), e.SubjectTime.UnixNano(), e.HasStreams, e.isFailure(), e.Status.IsMarked, e.MarkedUntil.Unix(), e.Status.MayHaveFailed(), e.listTopics())
+	return fmt.Sprint(input, e.Status.Input, e.SummaryTime.UnixNano(), e.SubjectTime.UnixNano(), e.HasStreams, e.isFailure(), e.Status.IsMarked, e.Status.MarkedEnds, e.Status.MayHaveFailed(), e.listTopics())
 }
 
 // listTopics returns what the watchers of a run watch. e may be nil.
@@ -221,12 +218,14 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 	if err == nil {
 		err = m.updateTimes(ctx, next, run, startTime)
 	}
-	if markCount := recording.CountMarks(run); markCount != next.MarkCount {
-		next.MarkCount, next.MarkedUntil = markCount, time.Time{}
-	}
-	if err == nil && next.MarkedUntil.IsZero() && next.Status.IsMarked && next.Status.HasRepeatedScript && len(combinations) > 0 &&
-		(next.IsCurrent || next.SummaryTime.Equal(startTime)) {
-		next.MarkedUntil, err = m.findMarkedEnd(ctx, run)
+	if len(next.Status.MarkedEnds) != recording.CountMarks(run) { // a new summary has none
+		next.Status.MarkedEnds = nil
+		if err == nil && needsMarkedEnds(&next.Status) {
+			next.Status.MarkedEnds, err = m.catalog.ListMarkedEnds(ctx, run)
+		}
+		if err != nil && known != nil && len(known.Status.MarkedEnds) == recording.CountMarks(run) {
+			next.Status.MarkedEnds = known.Status.MarkedEnds
+		}
 	}
 	if next.HasSummary && (known == nil || encodeSubject(known.getSubject()) != encodeSubject(next.getSubject())) {
 		next.SubjectTime = time.Now()
@@ -343,7 +342,7 @@ func (i *index) getCombinationState(name string, combination *recording.Summary)
 		member := i.findMember(memberName)
 		state.HasAllRuns = state.HasAllRuns && hasCombination(member)
 		if hasCombination(member) && member.Status.MayHaveFailed() {
-			state.KeptUntil = extendToFirstFailure(state.KeptUntil, &member.Status, member.MarkedUntil)
+			state.KeptUntil = extendToFirstFailure(state.KeptUntil, &member.Status)
 		}
 		state.MayBeRemoved = state.MayBeRemoved || !hasCombination(member) || member.Status.StartTime.After(combination.EndTime)
 		state.KeepsRuns = state.KeepsRuns || hasCombination(member) && (member.Status.KeepsCombination(combination.Recording) || i.getSummaryTime(member).Before(own.CombinationTime))
@@ -351,8 +350,9 @@ func (i *index) getCombinationState(name string, combination *recording.Summary)
 	return state
 }
 
-// extendToFirstFailure returns the latest of keptUntil, markedUntil and the end of the first failure of run. Zero means that it is unknown.
-func extendToFirstFailure(keptUntil time.Time, run *recording.RunStatus, markedUntil time.Time) time.Time {
+// extendToFirstFailure returns the latest of keptUntil, the end of the marked starts and that of the first failure of run. Zero means that it is unknown.
+func extendToFirstFailure(keptUntil time.Time, run *recording.RunStatus) time.Time {
+	markedUntil := slices.MaxFunc(append([]time.Time{{}}, run.MarkedEnds...), time.Time.Compare)
 	switch {
 	case keptUntil.IsZero() || run.EndTime.IsZero() || run.HasRepeatedScript && run.IsMarked && markedUntil.IsZero():
 		return time.Time{}

@@ -99,6 +99,11 @@ func (p policy) completeSubjects(ctx context.Context, catalog *recording.Catalog
 		if run := subjects[index]; run.IsTruncated() && overlaps(run.listLifetimes(), lifetimes, p.getOverlapMargin()) {
 			_ = catalog.CompleteStatus(ctx, run.RunStatus) // one unreadable manifest must not hide the listing
 		}
+		if status := subjects[index].RunStatus; needsMarkedEnds(status) && status.MarkedEnds == nil {
+			if run, err := catalog.GetOptions().Client.GetRun(ctx, status.Name); err == nil {
+				status.MarkedEnds, _ = catalog.ListMarkedEnds(ctx, run) // likewise
+			}
+		}
 		return nil
 	})
 }

@@ -125,6 +125,11 @@ func (s subject) listLifetimes() []recording.Interval {
 	return addCorrected([]recording.Interval{{Start: s.StartTime, End: s.EndTime}}, s.clockOffset)
 }
 
+// needsMarkedEnds reports whether a run may grow without bound after its mark. Its lifetime would then favor later neighbors.
+func needsMarkedEnds(run *recording.RunStatus) bool {
+	return run.IsMarked && (run.HasRepeatedScript || run.SimilarScriptSpan > 0)
+}
+
 func listFailures(run subject) (failures []*failure) {
 	peerKeys, resources := map[string]bool{}, resource.NewSet(listUses(&run.Summary))
 	for _, peer := range run.Peers {
@@ -132,10 +137,14 @@ func listFailures(run subject) (failures []*failure) {
 			peerKeys[key] = true
 		}
 	}
-	for _, interval := range run.Failures {
+	intervals := slices.Clip(run.Failures)
+	for _, endTime := range run.MarkedEnds {
+		intervals = append(intervals, recording.Interval{Start: run.StartTime, End: endTime})
+	}
+	for _, interval := range intervals {
 		failures = append(failures, &failure{run, addCorrected([]recording.Interval{interval}, run.clockOffset), peerKeys, resources, false})
 	}
-	if len(failures) == 0 || run.IsMarked {
+	if len(failures) == 0 || run.IsMarked && len(run.MarkedEnds) == 0 || !run.IsPeriodic {
 		failures = append(failures, &failure{run, run.listLifetimes(), peerKeys, resources, false})
 	}
 	return failures

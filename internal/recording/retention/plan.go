@@ -60,25 +60,6 @@ func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run) ([]start, e
 	return starts, nil
 }
 
-// findMarkedEnd returns entry.MarkedUntil for run.
-func (m *Maintainer) findMarkedEnd(ctx context.Context, run *quorum.Run) (endTime time.Time, err error) {
-	var coverage quorum.Coverage
-	if err := m.catalog.AddMarkCoverage(ctx, run, &coverage); err != nil || coverage.IsTotal() {
-		return time.Time{}, err
-	}
-	starts, err := m.getStarts(ctx, run)
-	for _, next := range starts {
-		if !slices.ContainsFunc(next.StreamNames, coverage.Includes) {
-			continue
-		}
-		if next.IsRunning {
-			return time.Time{}, nil
-		}
-		endTime = getLater(endTime, next.EndTime)
-	}
-	return endTime, err
-}
-
 // findReasonsToKeep returns the failures whose neighbor a run is, and whether those or anything else keeps it, unless its name is reused.
 func (m *Maintainer) findReasonsToKeep(current *index, known *entry, status *recording.RunStatus) (keepers []*failure, isKept bool) {
 	keepsRun := func(combination recording.Summary) bool {

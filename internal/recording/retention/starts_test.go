@@ -231,3 +231,36 @@ func TestOnlyTheDateMayDifferBetweenRepetitions(t *testing.T) {
 	}
 	requireEqual(t, "equality of the patterns on two hosts", recording.ScriptKey{Host: "a"}.GetPattern() == recording.ScriptKey{Host: "b"}.GetPattern(), false)
 }
+
+func TestJobThatRunsOneScriptTwiceKeepsTheNeighborsOfAllItsSteps(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("change", "push", 0, 0, "10.0.0.8:22")
+	f.saveScript("change", "push", 0, 0, "10.0.0.9:22")
+	f.saveScript("neighbor", "reset", 0, 0, "10.0.0.9:22")
+	f.advanceClocks(10 * time.Minute)
+	f.saveScript("change", "check", 1, 10*time.Minute)
+	requireEqual(t, "what keeps the run", f.getListedStatus("neighbor").KeptFor, []string{"change"})
+	f.expireRuns()
+	f.requireRuns("change", "neighbor")
+}
+
+func TestLaterRunsDoNotDisplaceTheNeighborOfAReusedName(t *testing.T) {
+	f := startWithoutArchive(t)
+	for hour := range 2 {
+		clockOffset := time.Duration(hour) * 5 * time.Hour
+		f.saveScript("marked", "job", 0, clockOffset, "10.0.0.8:22")
+		f.saveScript("dated", fmt.Sprint("job-2027-01-1", hour), 1-hour, clockOffset, "10.0.0.9:22")
+		if hour == 0 {
+			f.saveScript("first", "job", 0, 0, "10.0.0.8:22")
+			f.saveScript("second", "job", 0, 0, "10.0.0.9:22")
+			requireNoError(t, f.newCatalog().MarkFailed(f.ctx, "marked"))
+			f.advanceClocks(5 * time.Hour)
+		}
+	}
+	for index := range maxNeighborCount {
+		f.saveScript(fmt.Sprint("later", index), "job", 0, 5*time.Hour, "10.0.0.8:22", "10.0.0.9:22")
+	}
+	requireEqual(t, "what keeps the runs", append(f.getListedStatus("first").KeptFor, f.getListedStatus("second").KeptFor...), []string{"marked", "dated"})
+	f.expireRuns()
+	f.requireRuns("dated", "first", "marked", "second")
+}
