@@ -55,7 +55,7 @@ func serveAgent(ctx context.Context, configuration *config.Config, host *node.No
 		return fmt.Errorf("agent.cpu_baseline and agent.cpu_identity: %w", err)
 	}
 	opened, err := agent.Open(agent.Options{
-		Stores: stores, Host: settings.Host, Processor: identity, SocketPath: settings.SocketPath,
+		Stores: stores, Home: configuration.Home, Host: settings.Host, Processor: identity, SocketPath: settings.SocketPath,
 		RingDirectory: settings.RingDirectory, SpoolDirectory: settings.SpoolDirectory,
 		SpoolQuota: int64(settings.SpoolQuota), RingQuota: int64(settings.RingQuota),
 		HostRingQuota: int64(settings.HostRingQuota), ScriptQuota: int64(settings.ScriptQuota),

@@ -32,3 +32,22 @@ func TestAdmittedScriptThatCannotWriteItsRefusalHasAGap(t *testing.T) {
 	testcluster.RequireOutput(t, home.NewProgramCommand("sh", "-c", "ulimit -f 0; exec reprise record --run run -- true"))
 	requireRefusedGap(t, home, "run")
 }
+
+func TestRefusalUnderAFileSizeLimitOfZeroNeedsNoAgent(t *testing.T) {
+	home := testcluster.Start(t)
+	home.StopNode("agent")
+	commands := map[string]string{"plain": "", "early": "ulimit -v 100000; "}
+	for run, limits := range commands {
+		testcluster.RequireOutput(t, home.NewProgramCommand("sh", "-c", limits+"ulimit -f 0; exec reprise record --run "+run+" -- true "+strings.Repeat("x", 5000)))
+	}
+	home.StartNodes()
+	for run := range commands {
+		requireRefusedGap(t, home, run)
+	}
+}
+
+func TestEarlyRefusalWithOtherPaths(t *testing.T) {
+	home := testcluster.Start(t, "[agent]\nspool_directory = 'spool'\nsocket_path = 'a.sock'")
+	testcluster.RequireOutput(t, home.NewProgramCommand("sh", "-c", "ulimit -v 100000; exec reprise record --run run -- true"))
+	requireRefusedGap(t, home, "run")
+}

@@ -14,6 +14,8 @@ import (
 type earlyText struct {
 	bytes [maxArgvSize]byte
 	size  int
+	// unusedSize is the part of bytes that addQuoted leaves free.
+	unusedSize int
 }
 
 func (t *earlyText) add(parts ...string) {
@@ -35,7 +37,7 @@ func (t *earlyText) addDecimal(value uint64) {
 
 // addQuoted adds a JSON string. It shortens the text to leave room for the end of the document, and reports whether it did not have to.
 func (t *earlyText) addQuoted(parts ...string) (isComplete bool) {
-	const reservedSize = 128
+	reservedSize := 128 + t.unusedSize
 	t.add(`"`)
 	for _, text := range parts {
 		for ; text != "" && t.size < len(t.bytes)-reservedSize; text = text[1:] {
@@ -95,11 +97,25 @@ func (t *earlyText) addDefaultDirectory(environment []*byte, isFallback bool) {
 	}
 }
 
+// ListDefaultRefusalDirectories is ListRefusalDirectories for RefuseWithoutRuntime in home.
+func ListDefaultRefusalDirectories(home string) (paths [2]string) {
+	for index := range paths {
+		var path earlyText
+		path.addDefaultDirectory([]*byte{newCString(config.HomeVariable + "=" + home)}, index == 1)
+		paths[index] = string(path.bytes[:path.size])
+	}
+	return paths
+}
+
 // RefuseWithoutRuntime is Client.Refuse for a `reprise record` whose resource limits keep the Go runtime from
 // starting. It cannot parse flags or the configuration, so it leaves the arguments of record for the agent to parse, and
 // only in a default directory that exists. It reports whether the refusal became durable within refusalMargin.
 func RefuseWithoutRuntime(arguments, environment []*byte, reason ...string) (isDurable bool) {
 	var content earlyText
+	fileSizeLimit := getFileSizeLimit() // SIGXFSZ would kill the caller
+	if fileSizeLimit < maxArgvSize {
+		content.unusedSize = maxArgvSize - max(maxLinkSize, int(fileSizeLimit))
+	}
 	var now unix.Timespec
 	callKernel(unix.SYS_CLOCK_GETTIME, unix.CLOCK_REALTIME, uintptr(unsafe.Pointer(&now)), 0)
 	content.add(`{"version":1,"time":`)
@@ -121,10 +137,6 @@ func RefuseWithoutRuntime(arguments, environment []*byte, reason ...string) (isD
 	checksum := computeChecksum(content.bytes[:content.size])
 	content.add("\n")
 	content.addDecimal(checksum)
-	var fileSizeLimit unix.Rlimit // SIGXFSZ would kill the caller
-	if callKernel(unix.SYS_GETRLIMIT, unix.RLIMIT_FSIZE, uintptr(unsafe.Pointer(&fileSizeLimit)), 0); fileSizeLimit.Cur < uint64(content.size) {
-		return false
-	}
 	var name [16]byte
 	callKernel(unix.SYS_GETRANDOM, uintptr(unsafe.Pointer(&name)), uintptr(len(name)), unix.GRND_INSECURE)
 	isDurable = writeEarlyRefusal(&content, name, environment, false) == 0
@@ -141,6 +153,9 @@ func writeEarlyRefusal(content *earlyText, name [16]byte, environment []*byte, i
 	}
 	path.add(refusalSuffix)
 	writer := fileWriter{path: &path.bytes[0], directory: &directory.bytes[0], content: content.bytes[:content.size]}
+	if getFileSizeLimit() < uint64(content.size) {
+		writer.linkTarget = &content.bytes[0]
+	}
 	pid, errno := writer.forkAndWrite()
 	if errno != 0 {
 		return writer.writeFile()

@@ -31,7 +31,18 @@ type fileWriter struct {
 	path, directory *byte
 	ancestors       []*byte // directory and those above it, outermost first
 	content         []byte
-	fileSystem      unix.Statfs_t
+	// linkTarget, unless it is nil, is content as a C string. It goes into a symbolic link, to which RLIMIT_FSIZE does not apply.
+	linkTarget *byte
+	fileSystem unix.Statfs_t
+}
+
+// maxLinkSize is the longest target of a symbolic link that all common file systems accept.
+const maxLinkSize = 1023
+
+func getFileSizeLimit() uint64 {
+	var limit unix.Rlimit
+	_, _ = unix.RawSyscallNoError(unix.SYS_GETRLIMIT, unix.RLIMIT_FSIZE, uintptr(unsafe.Pointer(&limit)), 0)
+	return limit.Cur
 }
 
 func newCString(text string) *byte { return &[]byte(text + "\x00")[0] }
@@ -60,6 +71,9 @@ func startDurableWrite(path string, content []byte) *pendingWrite {
 	writer := &fileWriter{path: newCString(path), directory: newCString(filepath.Dir(path)), content: content}
 	for directory := filepath.Dir(path); directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
 		writer.ancestors = slices.Insert(writer.ancestors, 0, newCString(directory))
+	}
+	if getFileSizeLimit() < uint64(len(content)) {
+		writer.linkTarget = newCString(string(content))
 	}
 	result := &pendingWrite{done: make(chan struct{})}
 	var pid int
@@ -128,23 +142,36 @@ func callKernel(number, first, second, third uintptr) int {
 	return int(result)
 }
 
+// createFile returns a descriptor of the new file, or of the directory of a link, or a negated errno.
+//
+//go:nosplit
+//go:norace
+func (w *fileWriter) createFile() int {
+	if w.linkTarget == nil {
+		return callKernel(unix.SYS_OPEN, uintptr(unsafe.Pointer(w.path)), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
+	}
+	if result := callKernel(unix.SYS_SYMLINK, uintptr(unsafe.Pointer(w.linkTarget)), uintptr(unsafe.Pointer(w.path)), 0); result < 0 {
+		return result
+	}
+	return callKernel(unix.SYS_OPEN, uintptr(unsafe.Pointer(w.directory)), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+}
+
 // writeFile returns the exit status of a writer. The stack does not move while it runs, so addresses stay valid.
 //
 //go:nosplit
 //go:norace
 func (w *fileWriter) writeFile() (status int) {
-	const createFlags = unix.O_WRONLY | unix.O_CREAT | unix.O_EXCL | unix.O_CLOEXEC
-	file := callKernel(unix.SYS_OPEN, uintptr(unsafe.Pointer(w.path)), createFlags, 0o600)
+	file := w.createFile()
 	if file == -int(unix.ENOENT) { // the agent has never run
 		for _, directory := range w.ancestors {
 			callKernel(unix.SYS_MKDIR, uintptr(unsafe.Pointer(directory)), 0o755, 0)
 		}
-		file = callKernel(unix.SYS_OPEN, uintptr(unsafe.Pointer(w.path)), createFlags, 0o600)
+		file = w.createFile()
 	}
 	if file < 0 {
 		return -file
 	}
-	for offset := 0; offset < len(w.content); {
+	for offset := 0; offset < len(w.content) && w.linkTarget == nil; {
 		size := callKernel(unix.SYS_WRITE, uintptr(file), uintptr(unsafe.Pointer(unsafe.SliceData(w.content)))+uintptr(offset), uintptr(len(w.content)-offset))
 		if size < 0 {
 			callKernel(unix.SYS_UNLINK, uintptr(unsafe.Pointer(w.path)), 0, 0)

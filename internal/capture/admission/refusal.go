@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/model/event"
 )
 
@@ -88,7 +90,14 @@ func ReadBootID() (string, error) {
 // saveRefusal returns nil once the refusal is on a disk or on the stores. ctx bounds the wait.
 func (c Client) saveRefusal(ctx context.Context, script event.Script, reason string) error {
 	script.BootID, _ = ReadBootID() // the agent, which may read the file after a reboot, has a default
-	content, err := (&Refusal{Version: Version, Time: time.Now().UnixNano(), Script: script, Reason: reason}).Encode()
+	refusal := Refusal{Version: Version, Time: time.Now().UnixNano(), Script: script, Reason: reason}
+	content, err := refusal.Encode()
+	if getFileSizeLimit() < uint64(len(content)) { // a link is short, and every user can read it
+		const maxReasonSize = 160
+		refusal.Script = event.Script{ID: script.ID, Run: script.Run, Name: script.Name, BootID: script.BootID, PID: script.PID, StartTime: script.StartTime}
+		refusal.Reason = reason[:min(len(reason), maxReasonSize)]
+		content, err = refusal.Encode()
+	}
 	if err != nil {
 		return err
 	}
@@ -116,6 +125,9 @@ func (c Client) saveRefusal(ctx context.Context, script event.Script, reason str
 // ReadRefusal reads a file that any user may have created. Script.UID is the file's owner.
 func ReadRefusal(path string) (*Refusal, error) {
 	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if errors.Is(err, unix.ELOOP) { // see fileWriter.linkTarget
+		file, err = os.OpenFile(path, unix.O_PATH|unix.O_NOFOLLOW, 0)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -124,10 +136,16 @@ func ReadRefusal(path string) (*Refusal, error) {
 	if err != nil {
 		return nil, err
 	}
+	var input io.Reader = file
 	if !info.Mode().IsRegular() {
-		return nil, errors.New("refusal is not a regular file")
+		target := make([]byte, unix.PathMax)
+		size, err := unix.Readlinkat(int(file.Fd()), "", target)
+		if err != nil {
+			return nil, errors.New("refusal is not a regular file")
+		}
+		input = bytes.NewReader(target[:size])
 	}
-	refusal, err := decodeRefusal(file)
+	refusal, err := decodeRefusal(input)
 	if err != nil {
 		return nil, err
 	}

@@ -55,9 +55,11 @@ type Options struct {
 	SocketPath     string
 	RingDirectory  string // on tmpfs
 	SpoolDirectory string
-	SpoolQuota     int64
-	RingQuota      int64 // for one script
-	HostRingQuota  int64 // for all scripts; 0 means one eighth of the host's memory
+	// Home locates the default refusal directories, which a record without the configuration uses. It may be empty.
+	Home          string
+	SpoolQuota    int64
+	RingQuota     int64 // for one script
+	HostRingQuota int64 // for all scripts; 0 means one eighth of the host's memory
 	// ScriptQuota bounds the uncompressed events of one script. 0 means no bound.
 	ScriptQuota      int64
 	AdmissionTimeout time.Duration
@@ -79,6 +81,7 @@ type Agent struct {
 	logger           *slog.Logger
 	metrics          *metrics
 	bootID           string
+	startTime        time.Time
 	locks            []*os.File
 	listener         *net.UnixListener
 	uploader         *uploader
@@ -90,10 +93,10 @@ type Agent struct {
 	checkpoints      checkpointTaker
 	goroutines       sync.WaitGroup
 
-	refusalDirectories   [2]refusalDirectory
-	refusalSubmitMutex   sync.Mutex   // makes an addition to pendingRefusals and the submission of its task atomic
-	pendingRefusals      sync.Map     // the file names of the refusals that are not yet saved
-	volatileRefusalCount atomic.Int64 // those of them that are not spooled either
+	refusalDirectories   [4]refusalDirectory // the configured ones, and then any other default ones
+	refusalSubmitMutex   sync.Mutex          // makes an addition to pendingRefusals and the submission of its task atomic
+	pendingRefusals      sync.Map            // the file names of the refusals that are not yet saved
+	volatileRefusalCount atomic.Int64        // those of them that are not spooled either
 
 	// durableBatches await the next pass, which needs no wakeup of the drain loop for each.
 	durableMutex   sync.Mutex
@@ -138,7 +141,7 @@ func Open(options Options) (*Agent, error) {
 	bootID = event.FormatBootID(bootID, options.Host)
 	const taskCapacity = 4096
 	a := &Agent{options: options, logger: options.Logger, metrics: newMetrics(options.Registerer, options.SpoolQuota), bootID: bootID,
-		tasks: make(chan func(), taskCapacity), stopped: make(chan struct{}),
+		tasks: make(chan func(), taskCapacity), stopped: make(chan struct{}), startTime: time.Now(),
 		runs: map[string]*run{}, exits: exits, contents: newContentCache(), mappedFiles: map[mappedFileKey]*mappedFile{}}
 	a.uploader = &uploader{stores: options.Stores, logger: a.logger, metrics: a.metrics, encoderSlots: make(chan struct{}, maxEncoderCount),
 		spool: &spool{directory: options.SpoolDirectory, quota: options.SpoolQuota, logger: a.logger, metrics: a.metrics, blobs: map[event.Hash]*spooledBlob{}}}
@@ -174,6 +177,7 @@ func (a *Agent) takeOver() error {
 		}
 		a.locks = append(a.locks, lock)
 	}
+	a.addDefaultRefusalDirectories()
 	files, err := a.uploader.spool.recoverFiles()
 	if err != nil {
 		return err
@@ -209,6 +213,9 @@ func (a *Agent) Run(ctx context.Context) {
 	a.goroutines.Go(func() { a.acceptConnections(ctx) })
 	for index := range a.refusalDirectories { // a disk that hangs must not delay the scans of the other directory
 		directory := &a.refusalDirectories[index]
+		if directory.path == "" {
+			continue
+		}
 		a.goroutines.Go(func() {
 			for a.collectRefusals(directory); retry.SleepFor(ctx, refusalInterval) == nil; {
 				a.collectRefusals(directory)

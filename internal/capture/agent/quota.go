@@ -1,7 +1,10 @@
 package agent
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"os"
 
 	"reprise/internal/capture/ring"
 )
@@ -83,9 +86,30 @@ func (a *Agent) checkCapacity() error {
 
 func (a *Agent) chargeScriptQuota(s *script, size int64) {
 	quota, previous := a.options.ScriptQuota, s.recordedSize
-	if s.recordedSize += size; quota != 0 && previous <= quota && s.recordedSize > quota {
+	const saveCount = 1024
+	if s.recordedSize += size; quota != 0 && previous/(quota/saveCount+1) != s.recordedSize/(quota/saveCount+1) {
+		a.logIfFailed("cannot save the recorded size of a script", s.saveRecordedSize())
+	}
+	if quota != 0 && previous <= quota && s.recordedSize > quota {
 		s.reader.StopRecording()
 		a.logger.Warn("a script exceeded its quota; its further events become an overflow gap",
 			"run", s.Script.Run, "script", s.Script.Name, "script_quota", quota)
 	}
+}
+
+// saveRecordedSize stores it for the next agent.
+func (s *script) saveRecordedSize() error {
+	file, err := os.OpenFile(s.pathPrefix+sizeSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(binary.LittleEndian.AppendUint64(nil, uint64(s.recordedSize)))
+	return errors.Join(err, file.Close())
+}
+
+// readRecordedSize returns what earlier agents have saved with saveRecordedSize, or 0.
+func (s *script) readRecordedSize() (size int64) {
+	content, _ := os.ReadFile(s.pathPrefix + sizeSuffix)
+	_, _ = binary.Decode(content, binary.LittleEndian, &size)
+	return size
 }

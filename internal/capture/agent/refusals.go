@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -16,9 +17,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/base/stall"
 	"reprise/internal/capture/admission"
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
 )
 
 const (
@@ -36,6 +39,23 @@ const (
 type refusalDirectory struct {
 	path      string
 	scanMutex sync.Mutex
+}
+
+// addDefaultRefusalDirectories follows the locking of the configured ones. The agent works without them, as in a read-only home.
+func (a *Agent) addDefaultRefusalDirectories() {
+	if a.options.Home == "" {
+		return
+	}
+	paths := admission.ListDefaultRefusalDirectories(a.options.Home)
+	for index, path := range paths {
+		if path == a.refusalDirectories[index].path {
+			continue
+		}
+		lock, err := lockDirectory(path, admission.RefusalDirectoryMode)
+		if a.logIfFailed("cannot use a default directory for the refusals of scripts that cannot read the configuration", err); err == nil {
+			a.locks, a.refusalDirectories[len(paths)+index].path = append(a.locks, lock), path
+		}
+	}
 }
 
 // collectRefusals hands the refusal files to their runs. Each is deleted only once it is
@@ -87,6 +107,9 @@ func isResourceShortage(err error) bool {
 func (a *Agent) removeRefusalFiles(name string) {
 	isRemoved := true
 	for index := range a.refusalDirectories {
+		if a.refusalDirectories[index].path == "" {
+			continue
+		}
 		if err := os.Remove(filepath.Join(a.refusalDirectories[index].path, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			a.logger.Warn("cannot remove a refusal file", "error", err)
 			isRemoved = false
@@ -105,7 +128,7 @@ func (a *Agent) addRefusal(name string, refusal *admission.Refusal) error {
 	if err := cmp.Or(validateScript(&script), err); err != nil {
 		return err
 	}
-	next := &upload{segments: [][]byte{encoded}}
+	next := &upload{segments: [][]byte{encoded}, isFromEarlierAgent: refusal.Time < a.startTime.UnixNano()}
 	next.onDurable = func() { a.volatileRefusalCount.Add(-1) }
 	next.onFinished = []func(bool){func(isSaved bool) {
 		if isSaved {
@@ -147,6 +170,18 @@ func (a *Agent) saveRefusal(runName, streamName string, refusal *upload) {
 	added := a.uploader.serveStream(&stream{run: runName, name: streamName, origin: origin, onReset: func() {}})
 	added.addUpload(refusal)
 	r.refusals = append(r.refusals, added)
+}
+
+// isRefusalRemoved asks all groups, since one that was added after the removal has no tombstone. Without an answer the refusal is saved again.
+func (s *stream) isRefusalRemoved(ctx context.Context) bool {
+	const timeout = 5 * time.Second
+	if len(s.stores.GetStoreNames()) <= quorum.GroupSize {
+		return false
+	}
+	ctx, cancel := stall.WithTimeout(ctx, timeout)
+	defer cancel()
+	isRemoved, _ := s.stores.IsStreamRemoved(ctx, s.run, s.name)
+	return isRemoved
 }
 
 func (r *run) closeSavedRefusals() {

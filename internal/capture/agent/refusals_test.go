@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -11,7 +13,10 @@ import (
 	"time"
 
 	"reprise/internal/capture/admission"
+	"reprise/internal/fleet/pki"
 	"reprise/internal/model/event"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store/storetest"
 )
 
 // writeOldRefusal returns an agent that is not running, and a valid file in its second directory that no client can still be writing.
@@ -78,4 +83,29 @@ func TestRefusalIsSubmittedBeforeAScanSkipsItsCopy(t *testing.T) {
 		}
 	}), nil))
 	a.collectRefusals(&a.refusalDirectories[0])
+}
+
+func TestRemovedRefusalDoesNotReturnInAnAddedGroup(t *testing.T) {
+	const runCount = 24 // so that the added group is selected for some
+	cluster := storetest.StartGroups(t, 2, nil)
+	admin, identity := cluster.NewClient(pki.RoleAdmin), cluster.IssueIdentity("host", pki.RoleAgent)
+	newClient := func(groups []quorum.Group) *quorum.Client {
+		return cluster.NewConfiguredClient(quorum.Config{Groups: groups, Identity: identity, Timeout: storetest.Timeout})
+	}
+	for index := range runCount {
+		runName, name := fmt.Sprint("run", index), refusalStreamPrefix+"0123"
+		for groupCount := 1; groupCount <= 2; groupCount++ {
+			a := &Agent{runs: map[string]*run{}, metrics: newMetrics(nil, 0)}
+			ctx, cancel := context.WithCancel(t.Context())
+			a.uploader = &uploader{ctx: ctx, stores: newClient(cluster.Groups[:groupCount]), logger: slog.Default(), metrics: a.metrics,
+				spool: &spool{directory: t.TempDir(), quota: 1 << 20, logger: slog.Default(), metrics: a.metrics}}
+			a.saveRefusal(runName, name, &upload{segments: [][]byte{{1}}, isFromEarlierAgent: true})
+			<-a.runs[runName].refusals[0].notifyWhenSaved()
+			cancel()
+			a.uploader.goroutines.Wait()
+			if err := admin.Remove(t.Context(), runName); (groupCount == 2) != errors.Is(err, quorum.ErrNotFound) {
+				t.Fatalf("the removal of %s after a refusal with %d groups returned %v", runName, groupCount, err)
+			}
+		}
+	}
 }

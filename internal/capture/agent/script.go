@@ -24,6 +24,7 @@ import (
 const (
 	ringSuffix         = ".ring"
 	registrationSuffix = ".json"
+	sizeSuffix         = ".size" // a third, only with a ScriptQuota
 )
 
 const registrationVersion = 1
@@ -161,7 +162,7 @@ func (s *script) remove() error {
 }
 
 func removeScriptFiles(pathPrefix string) error {
-	return errors.Join(os.RemoveAll(pathPrefix+registrationSuffix), os.RemoveAll(pathPrefix+ringSuffix))
+	return errors.Join(os.RemoveAll(pathPrefix+sizeSuffix), os.RemoveAll(pathPrefix+registrationSuffix), os.RemoveAll(pathPrefix+ringSuffix))
 }
 
 // resumeScripts takes over the rings in the ring directory.
@@ -179,6 +180,7 @@ func (a *Agent) resumeScripts() error {
 		switch {
 		case err == nil:
 			a.addScript(s)
+			a.chargeScriptQuota(s, s.readRecordedSize())
 			a.logger.Info("resumed a script", "run", s.Script.Run, "script", s.Script.Name)
 		case errors.Is(err, os.ErrNotExist): // it was never admitted, or all of it was saved
 			a.logIfFailed("cannot remove a ring", removeScriptFiles(pathPrefix))

@@ -187,6 +187,7 @@ func (s *stream) encodeIncoming(ctx context.Context) {
 		s.addMemory(encodedSize - next.memorySize)
 		next.memorySize = encodedSize
 		s.noteBlobs(next)
+		next.isAppended = next.isFromEarlierAgent && s.isRefusalRemoved(ctx)
 	} else {
 		next.isAppended = s.isObsolete(ctx, next.file)
 	}

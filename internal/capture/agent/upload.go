@@ -41,6 +41,7 @@ type upload struct {
 	scripts            []*event.Script // registered, if the stream has not done so, before the segments
 	blobs              []*blob         // all that the segments name, or until file is loaded, those in the spool
 	needsNewLinks      bool            // an expiry in progress may remove the stream's earlier links
+	isFromEarlierAgent bool            // a refusal that may already have been saved
 	memorySize         int
 	blobSize           int         // the part of memorySize that remains after encoding
 	accessTimes        accessTimes // empty in a recovered file
