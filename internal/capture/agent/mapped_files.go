@@ -61,6 +61,9 @@ type fileCache struct {
 type fileCacheEntry struct {
 	getBlob  func() (*blob, error)
 	lastUsed time.Time
+	isReader map[uint32]bool // by UID
+	// permanentFile, unless it is nil, keeps the entry for as long as it has a link, since a script may run it and then delete it.
+	permanentFile *os.File
 }
 
 const (
@@ -75,34 +78,53 @@ func (c *fileCache) getBlob(path string, expected fileVersion, reader credential
 		return nil, fmt.Errorf("its size of %d bytes exceeds the limit of %d", expected.size, maxBlobSize)
 	}
 	file, err := openAs(reader, path)
-	if err != nil {
-		return nil, err
+	var entry *fileCacheEntry
+	if err == nil {
+		entry, err = c.addFile(file, expected, reader.UID)
 	}
+	if err != nil {
+		if entry = c.findReplacedFile(path, expected, reader); entry == nil {
+			return nil, err
+		}
+	}
+	return entry.getBlob()
+}
+
+// addFile takes ownership of file, which the user readerUID may read.
+func (c *fileCache) addFile(file *os.File, expected fileVersion, readerUID uint32) (*fileCacheEntry, error) {
 	version, err := checkVersion(file, expected)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	isPermanent := isOnPermanentMount(file)
 	c.mutex.Lock()
 	entry := c.entries[version]
 	if entry == nil {
 		if c.entries == nil || len(c.entries) >= maxCachedFileCount {
 			c.entries = map[fileVersion]*fileCacheEntry{}
 		}
-		entry = &fileCacheEntry{getBlob: sync.OnceValues(func() (*blob, error) { return c.createBlob(file, version) })}
-		c.entries[version] = entry
+		entry = &fileCacheEntry{getBlob: sync.OnceValues(func() (*blob, error) { return c.createBlob(file, version) }), isReader: map[uint32]bool{}}
+		if c.entries[version] = entry; isPermanent {
+			entry.permanentFile = file
+		}
 	} else {
 		defer file.Close()
 	}
-	entry.lastUsed = time.Now()
+	entry.lastUsed, entry.isReader[readerUID] = time.Now(), true
 	c.mutex.Unlock()
-	return entry.getBlob()
+	return entry, nil
 }
 
 func (c *fileCache) removeUnused(now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for version, entry := range c.entries {
-		if now.Sub(entry.lastUsed) > fileCacheLifetime {
+		switch {
+		case now.Sub(entry.lastUsed) <= fileCacheLifetime:
+		case entry.permanentFile != nil:
+			entry.lastUsed = now
+			go c.releaseIfDeleted(entry, entry.permanentFile) // the disk may hang
+		default:
 			delete(c.entries, version)
 		}
 	}
@@ -127,7 +149,8 @@ func hashFile(file *os.File, version fileVersion) (*blob, error) {
 	if _, err := io.CopyN(digest, io.NewSectionReader(file, 0, version.size), version.size); err != nil {
 		return nil, err
 	}
-	if _, err := checkVersion(file, version); err != nil {
+	version, err := checkVersion(file, version)
+	if err != nil {
 		return nil, err
 	}
 	return &blob{hash: event.Hash(digest.Sum(nil)), size: int(version.size), file: file, changeTime: version.changed}, nil

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -22,5 +23,23 @@ func TestBlobOutlivesItsFileOnAnotherMount(t *testing.T) {
 	}
 	if err := found.verify(); err != nil {
 		t.Errorf("the blob of the deleted file is unreadable: %v", err)
+	}
+}
+
+func TestRenamedOrDeletedFileIsFound(t *testing.T) {
+	path, reader := filepath.Join(t.TempDir(), "tool"), credentials{UID: uint32(os.Geteuid())}
+	var cache fileCache
+	var status unix.Stat_t
+	if err := errors.Join(os.WriteFile(path, []byte("code"), 0o600), unix.Stat(path, &status)); err != nil {
+		t.Fatal(err)
+	}
+	for _, changeFile := range []func() error{func() error { return os.Rename(path, path+".old") }, func() error { return os.Remove(path + ".old") }} {
+		changeErr := changeFile()
+		if _, err := cache.getBlob(path, getFileVersion(&status), reader); err != nil || changeErr != nil {
+			t.Fatal(err, changeErr)
+		}
+	}
+	if _, err := cache.getBlob(path, getFileVersion(&status), credentials{UID: reader.UID + 1}); err == nil {
+		t.Error("getBlob gave the file to another user")
 	}
 }

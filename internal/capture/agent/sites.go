@@ -19,6 +19,7 @@ func (a *Agent) startSiteServer() (err error) {
 	socketPath := strings.TrimSuffix(a.options.SocketPath, ".sock") + ".scan"
 	if a.sites, err = sites.StartServer(a.options.RingDirectory, socketPath, a.options.Processor, a.logger); err == nil {
 		a.sites.SetMessageHandler(a.saveCheckpoint)
+		a.sites.SetFileHandler(a.files.addScannedFile)
 	}
 	return err
 }

@@ -43,12 +43,16 @@ type Server struct {
 	scans    singleflight.Group
 
 	serveMessage atomic.Pointer[func([]byte, []*os.File) error]
+	noteFile     atomic.Pointer[func(*os.File, uint32)]
 }
 
 // SetMessageHandler makes serve handle the requests of more than one byte, which are not for scans. The server closes their files.
 func (s *Server) SetMessageHandler(serve func(message []byte, files []*os.File) error) {
 	s.serveMessage.Store(&serve)
 }
+
+// SetFileHandler makes note see each file that a user sends for a scan, while its shim waits. The server closes the file.
+func (s *Server) SetFileHandler(note func(file *os.File, uid uint32)) { s.noteFile.Store(&note) }
 
 // StartServer serves a table in directory, which must be on tmpfs. identity is what scripts
 // are to see instead of the host's processor, or nil. The caller closes the server.
@@ -107,7 +111,7 @@ func (s *Server) acceptConnections() {
 			defer connection.Close()
 			_ = queue.running.Acquire(context.Background(), 1) // that context never ends
 			defer queue.running.Release(1)
-			if err := s.serveRequest(connection); err != nil {
+			if err := s.serveRequest(connection, uid); err != nil {
 				s.logger.Debug("cannot scan a file for instruction sites", "uid", uid, "error", err)
 			}
 		}()
@@ -128,7 +132,7 @@ func readPeerUID(connection *net.UnixConn) (uid uint32, err error) {
 	return uid, errors.Join(controlError, err)
 }
 
-func (s *Server) serveRequest(connection *net.UnixConn) error {
+func (s *Server) serveRequest(connection *net.UnixConn, uid uint32) error {
 	message, files, err := receiveRequest(connection)
 	for _, file := range files {
 		defer file.Close()
@@ -145,6 +149,9 @@ func (s *Server) serveRequest(connection *net.UnixConn) error {
 		return err
 	}
 	_, err, _ = s.scans.Do(fmt.Sprint(version), func() (any, error) { return nil, s.scanFile(file, version) })
+	if note := s.noteFile.Load(); note != nil {
+		(*note)(file, uid)
+	}
 	return err
 }
 

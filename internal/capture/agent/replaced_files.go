@@ -1,0 +1,80 @@
+package agent
+
+// A script that upgrades a program may run it, and rename or delete it before the agent has read its ring.
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxEagerFileSize is the size of the largest file that is hashed while a script waits.
+const maxEagerFileSize = 4 << 20
+
+// addScannedFile takes the file that a script of the user uid has sent for a scan, as the first on this host to map it. The caller closes sent.
+func (c *fileCache) addScannedFile(sent *os.File, uid uint32) {
+	const minCopiedAge = 5 * time.Second // the shim copies a younger file, which is often temporary
+	var status unix.Stat_t
+	if _, err := sent.ReadAt(make([]byte, 1), 0); err != nil || unix.Fstat(int(sent.Fd()), &status) != nil || status.Size > maxBlobSize {
+		return
+	}
+	isSmall := status.Size <= maxEagerFileSize
+	isEager := isSmall && time.Since(time.Unix(status.Ctim.Unix())) >= minCopiedAge
+	if !isEager && !isOnPermanentMount(sent) {
+		return
+	}
+	// A duplicate of the descriptor would prolong the script's locks.
+	file, err := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d", sent.Fd()), os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return
+	}
+	if entry, err := c.addFile(file, getFileVersion(&status), uid); err == nil && isEager {
+		_, _ = entry.getBlob() // the lookup reports a failure
+	}
+}
+
+// findReplacedFile returns the entry of a version that path no longer names, or nil. The cache may have it, or it may have another name in that directory.
+func (c *fileCache) findReplacedFile(path string, expected fileVersion, reader credentials) *fileCacheEntry {
+	const maxNameCount = 1 << 14
+	c.mutex.Lock()
+	entry := c.entries[expected]
+	for version, candidate := range c.entries {
+		if version.changed = expected.changed; entry == nil && version == expected {
+			entry = candidate
+		}
+	}
+	isReadable := entry != nil && (reader.UID == 0 || entry.isReader[reader.UID])
+	if c.mutex.Unlock(); isReadable {
+		return entry
+	}
+	directory, err := os.OpenFile(filepath.Dir(path), os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return nil
+	}
+	defer directory.Close()
+	names, _ := directory.Readdirnames(maxNameCount)
+	for _, name := range names {
+		var status unix.Stat_t
+		if unix.Fstatat(int(directory.Fd()), name, &status, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT) != nil || status.Ino != expected.inode {
+			continue
+		}
+		if file, err := openAs(reader, filepath.Join(filepath.Dir(path), name)); err == nil {
+			entry, _ = c.addFile(file, expected, reader.UID) // the caller has the error of path
+			return entry
+		}
+	}
+	return nil
+}
+
+// releaseIfDeleted lets entry expire if file, its permanentFile, has no link.
+func (c *fileCache) releaseIfDeleted(entry *fileCacheEntry, file *os.File) {
+	var status unix.Stat_t
+	if unix.Fstat(int(file.Fd()), &status) != nil || status.Nlink == 0 {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		entry.permanentFile = nil
+	}
+}
