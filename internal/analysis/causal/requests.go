@@ -80,7 +80,7 @@ func (s *scanner) addRequest(request *traffic.Request) {
 		request.Outcome = protocol.OutcomeUnknown
 	}
 	takesSnapshot := request.Transaction.TakesSnapshot || request.Transaction.MayTakeSnapshot
-	hasEffect := len(request.Operations) > 0 || request.IsOpaque || request.HasUnknownEffects || takesSnapshot
+	hasEffect := len(request.Operations)+len(request.PossibleOperations) > 0 || request.IsOpaque || request.HasUnknownEffects || takesSnapshot
 	endsTransaction := request.Transaction.IsCommitted || request.Transaction.IsAborted
 	if request.GetAccess() == 0 || !hasEffect && !endsTransaction && request.Server == nil {
 		return
@@ -117,6 +117,9 @@ func (s *scanner) addRequest(request *traffic.Request) {
 		if previous = s.addOperation(request, &request.Operations[index], previous); request.Connection.Channel.IsFile {
 			s.addSharedState(request, &request.Operations[index])
 		}
+	}
+	for index := range request.PossibleOperations {
+		previous = s.addOperation(request, &request.PossibleOperations[index], previous)
 	}
 	if request.HasUnknownEffects && !request.IsOpaque && !slices.ContainsFunc(request.Operations, func(source protocol.Operation) bool {
 		return source.Extent == protocol.ExtentComponent && source.Kind.IsMutation() && !source.IsIndirect

@@ -2,9 +2,12 @@ package causal_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"reprise/internal/analysis/infer"
+	"reprise/internal/model/event"
 	"reprise/testbed/knownissue"
 )
 
@@ -45,13 +48,66 @@ func TestValueFromATriggerIsNoProof(t *testing.T) {
 // An unrecorded client refills the cache at 17 ms, between the two writes.
 func TestListingFromASilentCacheIsNotLikely(t *testing.T) {
 	s := newScenario()
-	p, q := s.addClient("p", "10.0.0.1", "10.0.0.100:80"), s.addClient("q", "10.0.0.1", "10.0.0.100:80")
-	addRequest := func(sender client, name string, start int, line, body string) {
-		sender.addExchange(name, start, start+5, line+" HTTP/1.1\r\nHost: a\r\n\r\n", fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(body), body))
-	}
-	addRequest(q, "initial", 0, "GET /ports", "none")
-	addRequest(p, "earlier", 10, "PUT /ports/1", "")
-	addRequest(p, "write", 20, "PUT /ports/2", "")
-	addRequest(q, "read", 30, "GET /ports", "one")
+	p, q := s.addHTTPClients()
+	q.addHTTPRequest("initial", 0, "GET /ports", "", "", "0")
+	p.addHTTPRequest("earlier", 10, "PUT /ports/1", "", "", "")
+	p.addHTTPRequest("write", 20, "PUT /ports/2", "", "", "")
+	q.addHTTPRequest("read", 30, "GET /ports", "", "", "1")
 	s.expectReversedEdge(t, "silent-cache-reverses-edge")
+}
+
+// expectMissingEdge takes a recording in which "write" took effect before "read".
+func (s *scenario) expectMissingEdge(t *testing.T, issueName string) {
+	t.Helper()
+	var err error
+	if edges := s.describeEdges(t); !slices.ContainsFunc(edges, func(edge string) bool { return strings.HasPrefix(edge, "write -> read") }) {
+		err = fmt.Errorf("the true order is not among %q", edges)
+	}
+	knownissue.ExpectFailure(t, issueName, "the true order", err)
+}
+
+func TestCountOrdersAnOverlappingWrite(t *testing.T) {
+	s := newScenario()
+	p, q := s.addSQLClient("p"), s.addSQLClient("q")
+	q.addStatement("initial", 0, "SELECT count(*) FROM ports WHERE v = 5", "0")
+	p.duration = 40
+	p.addStatement("write", 10, "UPDATE ports SET v = 5 WHERE id = 1", "")
+	q.addStatement("read", 12, "SELECT count(*) FROM ports WHERE v = 5", "1")
+	s.expectMissingEdge(t, "count-contradicts-guess")
+}
+
+// A trigger of the table jobs adds a row to the table audit.
+func TestTriggerOrdersOverlappingStatements(t *testing.T) {
+	s := newScenario()
+	p, q := s.addSQLClient("p"), s.addSQLClient("q")
+	q.addStatement("initial", 0, "UPDATE audit SET v = 0 WHERE id = 1", "")
+	p.addStatement("write", 10, "UPDATE jobs SET v = 5 WHERE id = 1", "")
+	q.addStatement("read", 12, "SELECT count(*) FROM audit", "2")
+	s.expectMissingEdge(t, "trigger-leaves-overlap-unordered")
+}
+
+// The reader selects database 2 during the gap.
+func TestSessionChangeInAGapIsFollowed(t *testing.T) {
+	s := newScenario()
+	p, q, _ := s.addClients()
+	p.addCommand("", 0, 5, "SELECT 2", okReply)
+	q.addCommand("", 0, 5, "GET k", absentReply)
+	q.AddGap(event.GapOverflow, 2)
+	p.addCommand("write", 20, 25, "SET k v", okReply)
+	q.addCommand("read", 30, 35, "GET k", encodeBulk("v"))
+	s.expectMissingEdge(t, "gap-hides-session-change")
+}
+
+func TestTablesOfTwoSearchPathsDoNotConflict(t *testing.T) {
+	s := newScenario()
+	p, q := s.addSQLClient("p"), s.addSQLClient("q")
+	p.addStatement("", 0, "SET search_path = first", "")
+	q.addStatement("", 0, "SET search_path = second", "")
+	p.addStatement("write", 10, "UPDATE ports SET v = 5 WHERE id = 1", "")
+	q.addStatement("read", 20, "SELECT v FROM ports WHERE id = 1", "0")
+	var err error
+	if edges := s.describeEdges(t); len(edges) > 0 {
+		err = fmt.Errorf("unrelated tables conflict: %q", edges)
+	}
+	knownissue.ExpectFailure(t, "search-path-tables-conflict", "unrelated tables conflict", err)
 }

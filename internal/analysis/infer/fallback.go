@@ -66,10 +66,10 @@ func (c reachCache) addEdge(from actorName, fromStart int64, to actorName) bool 
 }
 
 // listTimedRequests returns the answered requests of the group by Start. One that locks rows may already have written them.
-func (g *group) listTimedRequests() (requests []timedRequest) {
+func (g *group) listTimedRequests(hasLag bool) (requests []timedRequest) {
 	for rank := range g.operations {
 		operation := &g.operations[g.getIndex(rank)]
-		if operation.End == NoEnd || operation.Effect == 0 || operation.hasFlag(flagOpaque|flagRelayed|flagMayBeStale) {
+		if operation.End == NoEnd || operation.Effect == 0 || operation.hasFlag(flagOpaque|flagRelayed) || hasLag && operation.hasFlag(flagMayBeStale) {
 			continue
 		}
 		if len(requests) == 0 || !isSameRequest(requests[len(requests)-1].first, operation) {
@@ -86,11 +86,12 @@ func (g *group) listTimedRequests() (requests []timedRequest) {
 	return requests
 }
 
-// emitUnseenConflicts emits about the transitive reduction of that order.
-func (o *Orderer) emitUnseenConflicts() {
+// emitUnseenConflicts emits about the transitive reduction of that order. If hasLag, the component is known to serve
+// stale reads, and the times do not say where those belong.
+func (o *Orderer) emitUnseenConflicts(hasLag bool) {
 	reached, sources := newReachCache(len(o.group.operations)), o.group.edgeSources
 	var writes, reads []timedRequest // those that may directly precede a later request
-	for _, current := range o.group.listTimedRequests() {
+	for _, current := range o.group.listTimedRequests(hasLag) {
 		to := current.first
 		for ; len(sources) > 0 && cmp.Or(cmp.Compare(sources[0].toStart, to.Start), cmp.Compare(sources[0].toRequest, to.getRequestKey())) <= 0; sources = sources[1:] {
 			if sources[0].toRequest == to.getRequestKey() {

@@ -134,7 +134,9 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	o.group.hasHiddenSchema = own.HasHiddenSchema()
 	order := o.orderRegions()
 	if o.emitWaits(order, releases); o.group.hasHiddenSchema {
-		o.emitUnseenConflicts()
+		o.emitUnseenConflicts(len(found.stale) > 0 || slices.ContainsFunc(o.context.Addresses, func(address *Address) bool {
+			return address.mayBeStale && address.ComponentID == own.ComponentID
+		}))
 		o.group.hasHiddenSchema, o.group.edgeSources = false, nil
 	}
 	hints.addEffects(operations, order)
@@ -147,6 +149,12 @@ func (o *Orderer) coverComponent(operations []Operation, review *PartReview) *Ad
 	own := o.findOwnAddress()
 	if own == nil {
 		return nil
+	}
+	switch own.Protocol {
+	case "postgres", "mysql":
+		o.forgetSharedKeys()
+	case "device", "netconf":
+		o.applySharedCandidate()
 	}
 	o.coverFields()
 	o.coverFootprints(own.HasDerivedState)
@@ -174,6 +182,7 @@ func (o *Orderer) findOwnAddress() *Address {
 
 // divideGroup makes operations the current group, and sorts it into regions.
 func (o *Orderer) divideGroup(operations []Operation) {
+	forgetUntypedAbsence(operations)
 	o.setGroup(operations)
 	g := &o.group
 	g.operations, g.entries, g.capacity = operations, g.entryBuffer.Resize(len(operations)), max(g.capacity, len(operations))

@@ -116,11 +116,18 @@ func (g *group) findSubscription(delivery *Operation) (latest *Operation) {
 // position of the first that did not precede the subscription. A later one may be the cause instead, so the delivery also follows the last.
 func (o *Orderer) selectPublish(delivery *Operation, publishes []int32, position int) int {
 	last := sort.Search(len(publishes), func(index int) bool { return o.operations[publishes[index]].Start > delivery.End }) - 1
-	subscription := o.group.findSubscription(delivery)
+	subscription, isFirstDelivery := o.group.findSubscription(delivery), position == 0
 	for subscription != nil && position < last && isBefore(&o.operations[publishes[position]], subscription) {
 		position++
 	}
-	if position < last {
+	if subscription != nil && position < last && isFirstDelivery { // the path through the other publishes may consist of guesses
+		if first := &o.operations[publishes[position]]; isBefore(subscription, first) {
+			o.addEdge(subscription, first, gradeByTime(RuleWriteWrite, subscription, first))
+		}
+	}
+	if position == last && subscription != nil && !isBefore(&o.operations[publishes[last]], subscription) {
+		limitPublishEnd(&o.operations[publishes[last]], delivery)
+	} else if position < last {
 		publish := &o.operations[publishes[last]]
 		o.addEdge(publish, delivery, gradeByTime(RuleTiming, publish, delivery))
 	}

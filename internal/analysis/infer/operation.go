@@ -121,6 +121,9 @@ const (
 	flagZeroIsAbsent  // digestZero also stands for an absent key, as it does for a counter
 	flagImmediate     // the operation may be visible to others as soon as it has started
 	flagHasReply      // an opaque request received something, even if its End is unknown
+	flagOnlyStrings   // protocol.Operation.ReadsOnlyStrings
+	flagInserts       // protocol.Operation.InsertsRow
+	flagSharedCommit  // protocol.Operation.IsSharedCommit
 )
 
 // NoEnd is the End of a request that has no reply: it may take effect at any later time.
@@ -224,6 +227,9 @@ func (o *Operation) SetContent(namespaceHash uint64, request *protocol.Request, 
 	o.setFlag(flagExpires, source.Expires)
 	// A serializable transaction can fail for what it read at its snapshot, and for writes of any other key.
 	o.setFlag(flagMayBeStale, source.MayBeStale || source.Rejection == protocol.RejectionSerialization && request.Transaction.Isolation == protocol.IsolationSerializable)
+	o.setFlag(flagOnlyStrings, source.ReadsOnlyStrings)
+	o.setFlag(flagInserts, source.InsertsRow)
+	o.setFlag(flagSharedCommit, source.IsSharedCommit)
 	o.setFlag(flagDecrement, source.Delta < 0)
 	o.setFlag(flagToken, len(source.Value.Bytes) >= minTokenSize)
 	if source.IsWide() {

@@ -34,7 +34,7 @@ type Conversation struct {
 
 // EmitOpaque emits a request whose meaning the decoder does not know.
 func (c *Conversation) EmitOpaque(request *Request) {
-	request.IsOpaque, request.Operations = true, nil
+	request.IsOpaque, request.Operations, request.PossibleOperations = true, nil, nil
 	c.UndecodedSize += int64(len(request.Send.Bytes) + len(request.Reply.Bytes))
 	c.Emit(request)
 }

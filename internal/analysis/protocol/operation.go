@@ -135,6 +135,12 @@ type Operation struct {
 	// have made by a trigger, a cascade or a generated column. If it has a Value, the key had that value
 	// after the request, and may have had it before.
 	IsIndirect bool
+	// ReadsOnlyStrings is true for a read that also reports a key of another type as absent, as MGET does.
+	ReadsOnlyStrings bool
+	// InsertsRow is true for a write that adds a row with its Key, and replaces none.
+	InsertsRow bool
+	// IsSharedCommit is true for a write whose Value another session may have replaced in a shared candidate.
+	IsSharedCommit bool
 	// IsFailedUpsert is true for the RejectionDuplicate of an INSERT with ON CONFLICT. It can come from a concurrent
 	// insert of the same row, which a unique index other than the arbiter detects, and then no serial order repeats it.
 	IsFailedUpsert bool

@@ -74,6 +74,9 @@ type Request struct {
 	// Operations are in the order in which the component applied them. The writes of a
 	// transaction belong to the request that commits it.
 	Operations []Operation
+	// PossibleOperations only order the request, and are not shown as what it did: a use of the server's
+	// settings, or the part of a failed statement that may have been applied.
+	PossibleOperations []Operation
 	// Queued holds the earlier requests that the component executes only at this one, and whose results
 	// are in its reply. They precede Send.Bytes in the request argument of Protocol.CompareReplies.
 	Queued []byte
@@ -95,6 +98,10 @@ type Request struct {
 	IsContinuation bool
 	// IsDisconnect marks the close of a connection that holds locks. It has no bytes and no reply, and its operations release them.
 	IsDisconnect bool
+	// FollowsSessionEnd marks a request that the server never read, because it had closed an idle session.
+	FollowsSessionEnd bool
+	// IsCancellation marks a request to cancel the statement of another connection, and MayBeCanceled the error of such a statement.
+	IsCancellation, MayBeCanceled bool
 	// IsUndoable marks a request that only reads or changes rows, so that a savepoint can undo it; see Trials.
 	IsUndoable bool
 	// AnswersChallenge marks an authentication step that no other server would accept.

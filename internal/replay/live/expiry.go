@@ -30,11 +30,13 @@ func (e *effect) addKeyUses(request *protocol.Request) {
 	for index := range request.Operations {
 		operation := &request.Operations[index]
 		use := keyUse{keyName: keyName{string(operation.Namespace), string(operation.Key)}, state: getFoundState(operation), isMutation: operation.Kind.IsMutation()}
+		// RENAME moves the time to live of the key that it deletes.
+		isRenamed := index > 0 && request.Operations[index-1].Kind == protocol.KindDelete && operation.Kind == protocol.KindWrite && operation.Value.State == protocol.StateExists
 		if operation.IsWide() && request.IsContinuation { // its elements are not compared
 			continue
 		} else if operation.IsWide() {
 			use.wide = new(operation.Clone())
-		} else if use.isMutation && (operation.Expires || request.HasUnknownEffects) {
+		} else if use.isMutation && (operation.Expires || request.HasUnknownEffects || isRenamed) {
 			e.ExpiringKeys = append(e.ExpiringKeys, protocol.Expiration{Namespace: use.namespace, Key: use.key})
 		}
 		if last := len(e.keyUses) - 1; last < 0 || e.keyUses[last].keyName != use.keyName || use.wide != nil || e.keyUses[last].wide != nil {

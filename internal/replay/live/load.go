@@ -52,6 +52,8 @@ type effect struct {
 	streamOffset                                  int64 // of its first byte
 	recordedDuration                              time.Duration
 	hasReply, isOpaque, isBlocking, isMultiplexed bool
+	// unansweredDuration is how long a request without a reply may have run before one that follows it was answered.
+	unansweredDuration time.Duration
 	// isReadOnly marks a request whose operations are all reads, and mayBeStale one of those that a cache or a replica may have answered.
 	isReadOnly, mayBeStale bool
 	// The last effect of a connection either closes it or, if it has a subscription, leaves that to Finish.
@@ -87,7 +89,7 @@ type connectionLoader struct {
 
 func (l *connectionLoader) addRequest(request *traffic.Request) {
 	isOpaque := request.IsOpaque || request.IsVerbatim
-	if request.IsNotification || request.AnswersChallenge || request.IsDisconnect {
+	if request.IsNotification || request.AnswersChallenge || request.IsDisconnect || request.FollowsSessionEnd {
 		if isOpaque && !request.Connection.Endpoint.IsDatagram {
 			l.unsolicited = append(l.unsolicited, request.Reply.Bytes...)
 		}

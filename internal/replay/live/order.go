@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sort"
+	"time"
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/traffic"
@@ -102,15 +103,28 @@ func (s *StandIn) loadEdges(ctx context.Context, concurrent []*effect, further [
 		if edge.isDropped && edge.strength >= strengthLockFailure {
 			s.unenforcedCount++
 		}
+		if edge.isDropped && edge.strength >= strengthLikely {
+			s.brokenEdge = cmp.Or(s.brokenEdge, edge)
+		}
 	}
 	s.reorderedCount = len(isReordered)
 	for _, kept := range inferred {
 		if !kept.isDropped {
 			kept.from.addSuccessor(kept.to)
 			kept.to.dependencies = append(kept.to.dependencies, kept)
+			kept.from.extendUnansweredDuration(kept.to)
 		}
 	}
 	return nil
+}
+
+// extendUnansweredDuration leaves out an opaque request, which may have no reply at all, and a blocking pop.
+func (e *effect) extendUnansweredDuration(successor *effect) {
+	const maxDuration = 10 * time.Minute
+	isStatement := e.connection.protocol.Trials != nil
+	if !e.hasReply && !e.isOpaque && !e.isReadOnly && (isStatement && (e.statement.mayWait || e.statement.transaction.IsCommitted) || !isStatement && !e.isBlocking) {
+		e.unansweredDuration = min(max(e.unansweredDuration, successor.getReplyTime().Sub(e.SendTime)), maxDuration)
+	}
 }
 
 // selectDependencies breaks all cycles, and keeps a preference whose cycle another choice has opened.

@@ -20,7 +20,7 @@ import (
 
 const (
 	dialTimeout = 10 * time.Second
-	// unansweredTimeout is how long a request that had no recorded reply gets to take effect.
+	// unansweredTimeout is how long a request that had no recorded reply gets to take effect, if nothing follows it.
 	unansweredTimeout = time.Second
 	readBufferSize    = 64 << 10 // holds any datagram
 )
@@ -138,7 +138,9 @@ func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect,
 		}
 	}
 	timeout := replyTimeout + current.recordedDuration
-	if !current.hasReply {
+	if current.unansweredDuration > 0 {
+		timeout += current.unansweredDuration
+	} else if !current.hasReply {
 		timeout = unansweredTimeout
 	}
 	var err error

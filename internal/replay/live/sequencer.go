@@ -219,6 +219,8 @@ func (q *sequencer) isReady(current *step) bool {
 func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
 	attempt, info := q.newTrial(current), &current.statement
 	switch {
+	case info.isCanceled: // the scratch service ignores the cancellation, which has the key of the recorded session
+		err = q.finishStep(trialResult{current, cmp.Or(attempt.injectAbort(), errInjected), true})
 	case info.isUndoable && current.hasReply && !isLastResort:
 		err = attempt.runTrial(q.statements.FailAtLock)
 		// A statement that waits does not see the rows that commits add in the meantime, so it must wait here too.

@@ -86,6 +86,8 @@ type StandIn struct {
 	clients    []*process // the processes that use a routed component
 	sequencers []*sequencer
 	mutations  *mutationIndex
+	// brokenEdge is the first proven or likely edge that no order of whole requests can follow.
+	brokenEdge *dependency
 
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -453,6 +455,10 @@ func (s *StandIn) Finish(result *replay.Result) (forwardedCount int, err error) 
 	forwardedCount = s.outcomeCounts[outcomeMatched]
 	if !isReproduced {
 		return forwardedCount, nil
+	}
+	if edge := s.brokenEdge; edge != nil && s.failure == nil {
+		s.failure = &replay.Divergence{Process: edge.to.id.Process, Access: edge.to.sendAccess, ExpectedText: edge.to.summary, Reason: fmt.Sprintf(
+			"the request did not wait for %s:%d, which a proven or likely edge puts first, because the two interleaved", s.summaries[edge.from.id.Process].Name, edge.from.sendAccess)}
 	}
 	if errors.As(s.failure, &result.Divergence) {
 		result.Status = replay.StatusDiverged

@@ -102,6 +102,9 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 		current.statement.mayHaveRaced = current.statement.mayHaveRaced && slices.ContainsFunc(created.steps, func(other *step) bool {
 			return other.connection != current.connection && other.overlapsEffect(current.effect) && !other.statement.isFailed && rateConflict(current, other) < costNoConflict
 		})
+		current.statement.isCanceled = current.statement.isCanceled && !current.statement.transaction.IsFirst && slices.ContainsFunc(created.steps, func(other *step) bool {
+			return other.statement.isCancellation && other.overlapsEffect(current.effect)
+		})
 		current.statement.lacksRival = current.statement.mayBeVictim() && !created.hasRival(current)
 		for _, edge := range current.dependencies {
 			earlier := steps[edge.from]

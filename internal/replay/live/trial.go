@@ -25,6 +25,8 @@ type statementInfo struct {
 	mayWait      bool // for a lock
 	// mayHaveRaced marks an upsert with a duplicate key error, which a concurrent insert of its row can cause.
 	mayHaveRaced bool
+	// isCanceled marks a statement that failed while a request with isCancellation was sent.
+	isCanceled, isCancellation bool
 	// lacksRival marks an abort that no recorded request of another connection can have caused.
 	lacksRival bool
 	// showsIsolation marks the snapshot of a transaction that asks for its isolation level.
@@ -38,6 +40,7 @@ type statementInfo struct {
 
 func newStatementInfo(request *protocol.Request) statementInfo {
 	info := statementInfo{transaction: request.Transaction, isUndoable: request.IsUndoable, isFailed: request.Outcome == protocol.OutcomeFailed, isObserver: request.IsUndoable}
+	info.isCanceled, info.isCancellation = request.MayBeCanceled && info.isFailed, request.IsCancellation
 	var hasAbsentRow, hasUnknownRow, hasUncertainRow bool
 	for index := range request.Operations {
 		operation := &request.Operations[index]

@@ -64,6 +64,9 @@ func (c *Candidate) ListCommitted() []protocol.Operation {
 	if changes = MoveOperations(changes, c.Namespace); !c.IsShared {
 		return changes
 	}
+	for index := range changes {
+		changes[index].IsSharedCommit = true
+	}
 	foreign := protocol.Operation{Kind: protocol.KindWrite, Namespace: []byte(c.Namespace), IsUncertain: true, IsIndirect: true}
 	return slices.Concat([]protocol.Operation{{Kind: protocol.KindRead, Namespace: []byte(CandidateNamespace)}}, changes, []protocol.Operation{foreign})
 }

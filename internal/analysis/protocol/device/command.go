@@ -99,7 +99,7 @@ func (i *interpreter) executeCommand(typed *command) result {
 }
 
 var (
-	getSyntaxErrorPattern = compileLazily(`(?im)^(?:% ?(?:invalid (?:input|command)|incomplete|ambiguous|unrecognized|unknown command)|syntax error|unknown command|missing argument)`)
+	getSyntaxErrorPattern = compileLazily(`(?im)^(?:% ?(?:invalid (?:input|command)|incomplete|ambiguous|unrecognized|unknown command)|syntax error|unknown command|missing argument)|\A\s*\^ *$`)
 	// getRefusalPattern matches the whole output of a command that the device did not start. One that runs a file also prints other lines.
 	getRefusalPattern = compileLazily(`(?i)\A[\s^]*(?:% ?(?:invalid (?:input|command)|incomplete|ambiguous|unrecognized|unknown command|authorization|permission|access denied)|` +
 		`syntax error|unknown command|command authorization failed|error: permission denied).*\s*(?:\[edit.*\]\s*)?\z`)
@@ -147,6 +147,18 @@ func emitResult(conversation *protocol.Conversation, request *protocol.Request, 
 		return protocol.FormatSummary(request, typed.line, output)
 	}
 	conversation.EmitPartlyDecoded(request, executed.isUnknown)
+}
+
+// mayBeShellCommand reports whether the words of an operational command make more sense to a Unix shell, as "sh deploy.sh" and "dir / && reboot" do.
+func mayBeShellCommand(words []string) bool {
+	const (
+		shownTopics = `running-config startup-config configuration interfaces ip ipv6 vlans version clock users inventory route arp mac bgp ospf lldp cdp logging
+			access-lists spanning-tree etherchannel ntp snmp system chassis environment processes vrf`
+		filters = "include exclude begin section count display match except find no-more last json xml grep egrep compare resolve trim head tail"
+	)
+	operands, filter := cutFilter(words[1:])
+	return words[0] == "sh" && (len(operands) == 0 || findKeyword(operands[0], shownTopics) == "") || len(filter) > 0 && len(filter[0]) > 1 && findKeyword(filter[0], filters) == "" ||
+		slices.Contains(words, "&&") || slices.Contains(words, "||") || slices.ContainsFunc(operands, func(word string) bool { return strings.ContainsAny(word, "<>&$`") })
 }
 
 // isAbbreviation reports whether a device could read word as keyword.

@@ -180,6 +180,9 @@ func (d *iosDialect) enterSection(typed *command, depth int, words []string) []p
 }
 
 func (d *iosDialect) executeOperational(typed *command, words []string) result {
+	if mayBeShellCommand(words) {
+		return result{isUnknown: true}
+	}
 	switch findKeyword(words[0], "show configure write copy terminal enable disable exit end logout quit ping traceroute dir") {
 	case "":
 		return result{isUnknown: true}

@@ -64,7 +64,7 @@ func (d *junosDialect) releaseLock() (releases []protocol.Operation) {
 func (d *junosDialect) executeOperational(typed *command, words []string) result {
 	operands, filter := cutFilter(words[1:])
 	switch verb := findKeyword(words[0], "show configure edit set exit quit ping traceroute"); {
-	case verb == "" || verb == "set" && !slices.Contains(operands, "cli"):
+	case verb == "" || mayBeShellCommand(words) || verb == "set" && !slices.Contains(operands, "cli"):
 		return result{isUnknown: true}
 	case verb == "configure" || verb == "edit":
 		return d.enterConfiguration(typed, findKeyword(strings.Join(operands, ""), "private exclusive"))
@@ -121,6 +121,9 @@ func (d *junosDialect) executeEdit(typed *command, base, words []string) result 
 		if !isAccepted {
 			return newResult(changes...)
 		}
+		if message := getNoisePattern().ReplaceAllString(typed.output, ""); strings.TrimSpace(message) != "" && !isWarning(message) {
+			changes[0].IsUncertain = true
+		}
 		if verb == "" || verb == "rollback" { // a device with the same prompt may apply it at once
 			return newResult(append(d.candidate.Stage(changes), newSideEffect())...)
 		}
@@ -152,6 +155,9 @@ func (d *junosDialect) showCandidate(output string, path, filter []string) resul
 }
 
 func (d *junosDialect) commitCandidate(typed *command, words []string) result {
+	if typed.rejection == protocol.RejectionNone && strings.Contains(typed.output, "\nerror:") && !strings.Contains(typed.output, "commit complete") { // it follows all warnings
+		typed.rejection = protocol.RejectionConstraint
+	}
 	var options []string
 	for index := 0; index < len(words); index++ {
 		if options = append(options, findKeyword(words[index], "check at and-quit confirmed comment")); options[len(options)-1] == "comment" {

@@ -113,6 +113,8 @@ type decoder struct {
 	// call is the first sent message once it is complete, and callSize its end in the stream.
 	call     *element
 	callSize int
+	// helloSize is the part of callSize that a hello takes.
+	helloSize int
 }
 
 var errXML = errors.New("a NETCONF message is not well-formed XML")
@@ -128,7 +130,7 @@ func (d *decoder) readCall() error {
 			return errXML
 		}
 		if d.call.name == "hello" {
-			d.call = nil
+			d.call, d.helloSize = nil, d.callSize
 		}
 	}
 	return nil
@@ -179,6 +181,7 @@ func (d *decoder) emitCall(reply *element, replySize int) {
 	}}
 	d.conversation.Sent.Consume(d.callSize, &request.Send)
 	d.conversation.Received.Consume(replySize, &request.Reply)
-	d.call, d.callSize = nil, 0
+	request.Send.First = request.Send.FindTag(d.callSize - len(bytes.TrimLeft(request.Send.Bytes[d.helloSize:], " \r\n")))
+	d.call, d.callSize, d.helloSize = nil, 0, 0
 	d.conversation.EmitPartlyDecoded(&request, !d.session.executeCall(&request, call, reply))
 }

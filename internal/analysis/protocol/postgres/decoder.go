@@ -195,7 +195,7 @@ func (d *decoder) emitStartup(replySize int) {
 		if current.readReply(""); !isReady(d.request.Reply.Bytes) {
 			current.results = []result{{tag: "password required"}}
 		}
-	} else if replySize > 0 {
+	} else if d.request.IsCancellation = code == codeCancel; replySize > 0 {
 		d.request.Outcome = protocol.OutcomeAcknowledged
 	}
 	if current.errorText != "" || current.fatalText != "" {
@@ -282,7 +282,7 @@ func (d *decoder) finishTransaction(current *exchange, lastType byte) {
 	case current.isFlushed:
 		d.isImplicit = d.isImplicit || d.request.Transaction.IsFirst
 		return
-	case lastType == 'X':
+	case lastType == 'X', d.request.FollowsSessionEnd:
 		d.session.Reset()
 	case current.isAnswered && isReady(reply):
 		d.session.EndTransaction(!hasError)

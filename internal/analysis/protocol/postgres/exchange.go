@@ -62,10 +62,13 @@ func (x *exchange) readReply(types string) (byte, []byte) {
 			var response pgproto3.ErrorResponse
 			_ = response.Decode(body) // the fields before a malformed one are still useful
 			text := fmt.Sprintf("error %s: %s", response.Code, response.Message)
-			if severity := cmp.Or(response.SeverityUnlocalized, response.Severity); severity == "FATAL" || severity == "PANIC" {
+			switch severity := cmp.Or(response.SeverityUnlocalized, response.Severity); {
+			case response.Code == "25P03" || response.Code == "57P05": // idle_in_transaction_session_timeout, idle_session_timeout
+				x.errorText, x.failure, x.request.Outcome, x.request.FollowsSessionEnd = text, &sql.Failure{IsUnexecuted: true}, protocol.OutcomeAcknowledged, true
+			case severity == "FATAL" || severity == "PANIC":
 				x.fatalText, x.reply = text, nil
-			} else {
-				x.errorText, x.failure = text, newFailure(&response)
+			default:
+				x.errorText, x.failure, x.request.MayBeCanceled = text, newFailure(&response), response.Code == "57014"
 			}
 		case messageType == 'S':
 			x.applyParameterStatus(body)

@@ -213,8 +213,12 @@ func findConnectionCommand(name []byte) command {
 		return command{interpretHello, 1, classPlain}
 	case "SCRIPT":
 		return command{interpretScriptCommand, 1, classPlain}
-	case "PING", "ECHO", "AUTH", "QUIT", "CLIENT", "COMMAND", "CONFIG", "TIME", "FUNCTION", "WAIT", "WAITAOF",
-		"ACL", "ASKING", "CLUSTER", "SENTINEL", "PUBSUB", "SAVE", "BGSAVE", "BGREWRITEAOF", "LASTSAVE", "SLOWLOG", "LATENCY":
+	case "CONFIG", "ACL", "FUNCTION", "CLUSTER", "SENTINEL":
+		return command{interpretAdministration, 1, classPlain}
+	case "AUTH":
+		return command{interpretAuthentication, 1, classPlain}
+	case "PING", "ECHO", "QUIT", "CLIENT", "COMMAND", "TIME", "WAIT", "WAITAOF",
+		"ASKING", "PUBSUB", "SAVE", "BGSAVE", "BGREWRITEAOF", "LASTSAVE", "SLOWLOG", "LATENCY":
 		return command{interpretNothing, 1, classPlain}
 	case "MONITOR", "SYNC", "PSYNC", "REPLCONF":
 		return command{class: classUnpaired}

@@ -170,8 +170,9 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 		d.transaction.rememberReads(d.operations)
 	}
 	request.Operations, request.Queued, request.Server, request.IsParsed = d.operations, d.queued, d.server, true
+	request.PossibleOperations = d.possibleOperations
 	d.conversation.EmitPartlyDecoded(request, d.hasUnknownCommand)
-	request.Watches = nil
+	request.Watches, request.PossibleOperations = nil, nil
 	return nil
 }
 

@@ -18,7 +18,8 @@ func interpretGet(s *session, arguments [][]byte, reply value) {
 func interpretMultipleGet(s *session, arguments [][]byte, reply value) {
 	for _, key := range arguments[1:] {
 		element := reply.takeChild()
-		s.addOperation(protocol.KindRead, key).Value = element.getKeyValue()
+		read := s.addOperation(protocol.KindRead, key)
+		read.Value, read.ReadsOnlyStrings = element.getKeyValue(), element.marker == markerNull
 	}
 }
 
@@ -133,8 +134,9 @@ func interpretGetDelete(s *session, arguments [][]byte, reply value) {
 
 func interpretGetWithExpiry(s *session, arguments [][]byte, reply value) {
 	interpretGet(s, arguments, reply)
-	if hasTimeArgument := len(arguments) > 3; hasTimeArgument && reply.marker != markerNull {
-		s.addOperation(protocol.KindExpire, arguments[1]).Expires = true
+	if len(arguments) > 2 && reply.marker != markerNull {
+		s.addOperation(protocol.KindExpire, arguments[1]).Expires = len(arguments) > 3 // PERSIST has no time
+		s.addLifetimeOperation(protocol.KindWrite, arguments[1])
 	}
 }
 

@@ -61,8 +61,8 @@ func (s *session) loadScript(hash string, source []byte) *lua.Script {
 	return s.scripts[hash]
 }
 
-func interpretScriptCommand(s *session, arguments [][]byte, _ value) {
-	if len(arguments) == 3 && bytes.EqualFold(arguments[1], []byte("LOAD")) {
+func interpretScriptCommand(s *session, arguments [][]byte, reply value) {
+	if interpretAdministration(s, arguments, reply); len(arguments) == 3 && bytes.EqualFold(arguments[1], []byte("LOAD")) {
 		s.loadScript(HashScript(arguments[2]), arguments[2])
 	}
 }
@@ -76,7 +76,11 @@ func (s *session) listScriptPaths(arguments [][]byte) (keys [][]byte, paths []lu
 	var script *lua.Script
 	switch name := strings.ToUpper(string(arguments[0])); {
 	case strings.HasPrefix(name, "EVALSHA"):
-		script = s.loadScript(strings.ToLower(string(arguments[1])), nil)
+		hash := strings.ToLower(string(arguments[1]))
+		if s.scripts[hash] == nil { // another client may have loaded it
+			s.addStateRead()
+		}
+		script = s.loadScript(hash, nil)
 	case strings.HasPrefix(name, "EVAL"):
 		script = s.loadScript(HashScript(arguments[1]), arguments[1])
 	}

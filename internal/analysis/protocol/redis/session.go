@@ -10,22 +10,24 @@ import (
 
 // session is the server-side state of a connection, and the operations of the current request.
 type session struct {
-	namespace         []byte // empty for database 0
-	selectCount       int    // the times that SELECT has changed namespace
-	isReplica         bool   // the client sent READONLY
-	transaction       transaction
-	subscription      subscription
-	operations        []protocol.Operation
-	queued            []byte // the commands that the request executed, if it is an EXEC
-	numbers           []byte // storage for computed values
-	hasUnknownCommand bool
-	server            *protocol.Server
-	scripts           map[string]*lua.Script // by hash
-	findScript        func(hash string) []byte
+	namespace          []byte // empty for database 0
+	selectCount        int    // the times that SELECT has changed namespace
+	isReplica          bool   // the client sent READONLY
+	transaction        transaction
+	subscription       subscription
+	operations         []protocol.Operation
+	possibleOperations []protocol.Operation
+	queued             []byte // the commands that the request executed, if it is an EXEC
+	numbers            []byte // storage for computed values
+	hasUnknownCommand  bool
+	server             *protocol.Server
+	scripts            map[string]*lua.Script // by hash
+	findScript         func(hash string) []byte
 }
 
 func (s *session) resetOperations() {
 	s.operations, s.queued, s.numbers, s.hasUnknownCommand = s.operations[:0], nil, s.numbers[:0], false
+	s.possibleOperations = s.possibleOperations[:0]
 }
 
 // interpretCommand adds the operations of a command that the server executed or refused.
@@ -34,7 +36,8 @@ func (s *session) interpretCommand(command command, arguments [][]byte, reply va
 	switch {
 	case isFailed && bytes.HasPrefix(reply.content, []byte("READONLY")):
 		s.updateServer("", true)
-	case isFailed && !isKeyError(reply.content):
+	case isFailed && !isKeyError(reply.content): // such as OOM, NOPERM or NOSCRIPT
+		s.addStateRead()
 	case command.interpret == nil || len(arguments) < command.minArgumentCount:
 		s.hasUnknownCommand = s.hasUnknownCommand || !isFailed
 	case isFailed:

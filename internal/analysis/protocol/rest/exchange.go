@@ -30,6 +30,8 @@ type Exchange struct {
 	Request                   *http.Request
 	Response                  *http.Response // nil if there is none
 	RequestBody, ResponseBody []byte
+	// HasTimedOut means that the client waited in vain for the rest of the response body.
+	HasTimedOut bool
 	// encodedRequest and encodedResponse are the complete bodies that could not be decoded.
 	encodedRequest, encodedResponse []byte
 }
@@ -92,6 +94,8 @@ func (e *Exchange) getResponseHeader() http.Header {
 func (e *Exchange) getOutcome() protocol.Outcome {
 	switch status := e.getStatus(); {
 	case status == 0, status == http.StatusAccepted, status >= http.StatusInternalServerError:
+		return protocol.OutcomeUnknown
+	case status < http.StatusMultipleChoices && e.HasTimedOut && !isSafeMethod(e.Request.Method): // a server may stream its progress
 		return protocol.OutcomeUnknown
 	case status < http.StatusMultipleChoices, status == http.StatusSeeOther, status == http.StatusNotModified:
 		return protocol.OutcomeAcknowledged

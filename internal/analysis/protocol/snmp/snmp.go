@@ -11,6 +11,8 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/gosnmp/gosnmp"
 
@@ -186,7 +188,20 @@ func (d *decoder) emitRequest(sent, received datagram) {
 	default: // such as inconsistentValue from a TestAndIncr or a RowStatus
 		request.Operations = listRejections(received.packet)
 	}
+	for index := range request.Operations {
+		request.Operations[index].Namespace = getNamespace(sent.packet.Community, request.Operations[index].Key)
+	}
 	d.conversation.Emit(&request)
+}
+
+// getNamespace returns the VLAN whose instance of the bridge MIB a community of the form NAME@VLAN selects. The default is VLAN 1.
+func getNamespace(community string, key []byte) []byte {
+	const bridgePrefix, vlanBitCount = "1.3.6.1.2.1.17.", 12
+	separator := strings.LastIndexByte(community, '@')
+	if vlan, err := strconv.ParseUint(community[separator+1:], 10, vlanBitCount); separator >= 0 && err == nil && vlan > 1 && bytes.HasPrefix(key, []byte(bridgePrefix)) {
+		return strconv.AppendUint([]byte("vlan"), vlan, 10)
+	}
+	return nil
 }
 
 // mayHaveApplied reports whether an error leaves a SET open. RFC 3416 says so only of undoFailed. But net-snmp

@@ -115,3 +115,15 @@ func (s *Session) AddFailure(failure *Failure) {
 		s.addOperation(protocol.Operation{Kind: protocol.KindRead, Namespace: []byte(namespace), Rejection: failure.Rejection})
 	}
 }
+
+// addPartialEffect covers what a failed statement may leave behind: the batches that a procedure has committed, the first
+// tables of a DROP, an invalid index, the first rows of a table without transactions, or a used ID.
+func (s *Session) addPartialEffect(e *Execution) {
+	mayCommit := !s.isOpen && (e.Kind == syntax.KindDefinition || e.Kind == syntax.KindUnknown && !s.Dialect.IsMySQL)
+	// Only InnoDB has the errors of row locks.
+	mayKeepRows := s.Dialect.IsMySQL && slices.ContainsFunc(e.Tables, func(table *syntax.Table) bool { return isModified(table) && len(table.Rows) != 1 }) &&
+		!slices.Contains([]protocol.Rejection{protocol.RejectionDeadlock, protocol.RejectionLocked, protocol.RejectionSerialization}, e.Failure.Rejection)
+	if mayCommit || mayKeepRows || slices.ContainsFunc(e.Calls, func(call syntax.Call) bool { return call.Name == "nextval" || call.Name == "setval" }) {
+		s.request.PossibleOperations = []protocol.Operation{{Kind: protocol.KindWrite, Extent: protocol.ExtentComponent, IsUncertain: true, IsIndirect: e.Kind != syntax.KindUnknown}}
+	}
+}

@@ -182,6 +182,7 @@ func (a *access) addInsertedRow(inserted insertedRow, isCertain bool) {
 		// The columns that are not listed get their defaults, so the whole row is written first.
 		rowWrite := a.newOperation(protocol.KindWrite, key, "")
 		rowWrite.Value, rowWrite.IsUncertain = protocol.NewExistence(true), !isCertain
+		rowWrite.InsertsRow = a.table.Conflict != syntax.ConflictReplace && key.isKeyColumn(a.findIdentityColumn(values)) && isCertain
 		if a.table.Conflict == syntax.ConflictIgnore && isUnique && index == 0 {
 			rowWrite.Kind, rowWrite.Previous = protocol.KindLock, protocol.NewExistence(false)
 		}

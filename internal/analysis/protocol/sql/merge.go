@@ -52,13 +52,17 @@ func mergeWrites(writes []protocol.Operation) []protocol.Operation {
 }
 
 // dropOutdatedSideEffects clears the Kind of each value that was seen in an unassigned column of a row
-// that the transaction may have updated again, since a trigger may have changed it once more.
+// that the transaction may have updated again, since a trigger may have changed it once more. So it does for the columns of a row that is replaced later.
 func dropOutdatedSideEffects(writes []protocol.Operation) {
-	isUpdatedLater := map[writeTarget]bool{}
+	isUpdatedLater, isReplacedLater := map[writeTarget]bool{}, map[writeTarget]bool{}
 	for index := len(writes) - 1; index >= 0; index-- {
 		switch write := &writes[index]; {
 		case len(write.Field) == 0 && write.IsUncertain:
 			isUpdatedLater[getRowTarget(write)] = true
+		case len(write.Field) == 0 && write.Kind == protocol.KindWrite && write.Value.State == protocol.StateExists:
+			isReplacedLater[getRowTarget(write)] = true
+		case len(write.Field) > 0 && isReplacedLater[getRowTarget(write)]:
+			write.Kind = 0
 		case len(write.Field) > 0 && write.IsIndirect && (isUpdatedLater[getRowTarget(write)] || isUpdatedLater[getRowTarget(&protocol.Operation{Namespace: write.Namespace})]):
 			write.Kind = 0
 		}

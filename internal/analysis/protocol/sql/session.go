@@ -163,6 +163,7 @@ func (s *Session) Execute(e *Execution) {
 	}
 	if e.Failure != nil {
 		s.AddFailure(e.Failure)
+		s.addPartialEffect(e)
 		return
 	}
 	s.applyCommand(e)

@@ -156,3 +156,24 @@ func BenchmarkStatement(b *testing.B) {
 		session.FinishRequest(false)
 	}
 }
+
+func TestReplaceDiscardsEarlierWritesOfItsRow(t *testing.T) {
+	session := newTestSession(true)
+	for _, line := range []string{"BEGIN", "UPDATE t SET v = 2 WHERE id = 1 => 1", "REPLACE INTO t (id) VALUES (1) => 2"} {
+		runRequest(session, line)
+	}
+	if committed := runRequest(session, "COMMIT"); strings.Contains(committed, `[v] "2"`) {
+		t.Errorf("the commit writes a value that REPLACE has reset:\n%s", committed)
+	}
+}
+
+func TestFailedMySQLStatementMayHavePartlyApplied(t *testing.T) {
+	for text, expected := range map[string]bool{"DROP TABLE t, missing": true, "INSERT INTO t VALUES (2), (1)": true, "INSERT INTO t VALUES (1)": false, "SELECT v FROM t": false} {
+		session, request := newTestSession(true), &protocol.Request{}
+		session.StartRequest(request)
+		session.Execute(&Execution{Instance: syntax.Parse(text, session.Dialect)[0], Failure: &Failure{}})
+		if mayHaveWritten := len(request.PossibleOperations) > 0; mayHaveWritten != expected {
+			t.Errorf("%s may have written: %t, expected %t", text, mayHaveWritten, expected)
+		}
+	}
+}

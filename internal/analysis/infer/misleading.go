@@ -1,0 +1,110 @@
+package infer
+
+import (
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/device"
+)
+
+// A decoder sees one connection. This file corrects the values that the requests of the others show to be misleading.
+
+// forgetUntypedAbsence keeps the absence that a read with flagOnlyStrings found only if its key is used as a string and as nothing else.
+func forgetUntypedAbsence(operations []Operation) {
+	type keyUse struct{ isString, isOther bool }
+	uses := map[uint64]keyUse{}
+	for index := range operations {
+		if operations[index].hasFlag(flagOnlyStrings) {
+			uses[operations[index].Key] = keyUse{}
+		}
+	}
+	for index := 0; len(uses) > 0 && index < len(operations); index++ {
+		operation := &operations[index]
+		if use, isRead := uses[operation.Key]; isRead {
+			isOther := operation.Field != 0 || operation.Kind == protocol.KindPush || operation.Kind == protocol.KindPop
+			isString := operation.Installed.isContent() || operation.Observed.isContent() || operation.Kind == protocol.KindAppend
+			uses[operation.Key] = keyUse{use.isString || isString, use.isOther || isOther}
+		}
+	}
+	for index := 0; len(uses) > 0 && index < len(operations); index++ {
+		if read := &operations[index]; read.hasFlag(flagOnlyStrings) && uses[read.Key] != (keyUse{isString: true}) {
+			read.ForgetObservation()
+		}
+	}
+}
+
+// forgetSharedKeys ignores the values of a key under which a row was inserted while another had it, as with one column of a composite key.
+func (o *Orderer) forgetSharedKeys() {
+	g := &o.group
+	var removals mutationList
+	existing := map[uint64]*Operation{} // by the Key of an inserted row, the latest operation that showed one
+	for rank := range g.operations {
+		switch operation := &g.operations[g.getIndex(rank)]; {
+		case operation.hasFlag(flagInserts):
+			existing[operation.Key] = nil
+		case operation.Kind == protocol.KindDelete, operation.Kind == protocol.KindWrite && operation.hasFlag(flagWide):
+			removals.addMutation(g.getIndex(rank), operation)
+		}
+	}
+	isShared, acceptAll := map[uint64]bool{}, func(*Operation) bool { return true }
+	for rank := 0; len(existing) > 0 && rank < len(g.operations); rank++ {
+		operation := &g.operations[g.getIndex(rank)]
+		earlier, isInserted := existing[operation.Key]
+		if state := operation.getState(); !isInserted || state != digestExists && !state.isContent() || operation.hasFlag(flagMayBeStale|flagAssumedLevel) {
+			continue
+		}
+		if earlier != nil && operation.hasFlag(flagInserts) && isBefore(earlier, operation) &&
+			!o.hasMutationBetween(&removals.direct, earlier, operation, acceptAll) && !o.hasMutationBetween(&removals.indirect, earlier, operation, acceptAll) {
+			isShared[operation.Key] = true
+		}
+		existing[operation.Key] = operation
+	}
+	for index := 0; len(isShared) > 0 && index < len(g.operations); index++ {
+		if isShared[g.operations[index].Key] {
+			g.operations[index].ForgetObservation()
+		}
+	}
+}
+
+// applySharedCandidate gives each write of a commit the value that its key last got in the candidate, from whichever session.
+func (o *Orderer) applySharedCandidate() {
+	g := &o.group
+	staged := map[string][]Operation{} // by key
+	for index := range int32(len(g.regions)) {
+		if footprint := o.getFootprint(index); !footprint.IsWide() && string(footprint.Namespace) == device.CandidateNamespace {
+			staged[string(footprint.Key)] = g.getOperations(&g.regions[index])
+		}
+	}
+	for index := int32(0); len(staged) > 0 && int(index) < len(g.regions); index++ {
+		commits, edits := g.getOperations(&g.regions[index]), staged[string(o.getFootprint(index).Key)]
+		for position := range commits {
+			if commit := &commits[position]; commit.hasFlag(flagSharedCommit) {
+				end, _ := slices.BinarySearchFunc(edits, commit.End, func(edit Operation, limit int64) int { return int(edit.Start - limit) })
+				commit.Installed = findCommittedValue(commit, edits[max(end-maxScanCount, 0):end])
+			}
+		}
+	}
+}
+
+// findCommittedValue takes the operations on the candidate that start before commit ends. The value is unknown if their order is.
+func findCommittedValue(commit *Operation, edits []Operation) Digest {
+	var last *Operation // of the edits that precede commit
+	var values []Digest
+	for index := range slices.Backward(edits) {
+		edit := &edits[index]
+		if !edit.IsMutation() || isBefore(commit, edit) || last != nil && isBefore(edit, last) {
+			continue
+		}
+		if values = append(values, edit.getState()); last == nil && isBefore(edit, commit) {
+			last = edit
+		}
+	}
+	switch values = slices.Compact(values); len(values) {
+	case 0:
+		return commit.Installed
+	case 1:
+		return values[0]
+	default:
+		return digestUnknown
+	}
+}
