@@ -177,6 +177,7 @@ func (p *process) askControl(e *event.Event) (isPermitted bool, state State) {
 		if decision := control(p.index, e); decision == Hold {
 			return false, StateHeld
 		} else if decision == Wait {
+			p.session.hasDelayed.Store(true)
 			return false, StateRunning
 		}
 	}

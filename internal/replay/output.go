@@ -2,7 +2,6 @@ package replay
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,6 +49,8 @@ type outputChunk struct {
 type pendingChunk struct {
 	outputChunk
 	commonTime int64
+	clockError uint32
+	host       uint16
 	// arrival numbers the chunks of all scripts. rank is the lowest arrival of this chunk and the later ones of its script.
 	arrival, rank uint64
 }
@@ -74,15 +75,22 @@ func (o *scriptOutput) addChunk(chunk outputChunk) error {
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	notice := WriteNotice{Script: uint32(o.scriptIndex), Process: uint32(chunk.process), Access: uint32(chunk.access), Time: chunk.time, Host: o.clock.Host}
+	notice.CommonTime, notice.ClockError = o.clock.ConvertTime(chunk.time)
+	if o.insertChunk(chunk, notice); o.options.ForwardNotice != nil {
+		o.options.ForwardNotice(notice)
+	}
+	return o.err
+}
+
+func (o *scriptOutput) insertChunk(chunk outputChunk, notice WriteNotice) {
 	index, _ := slices.BinarySearchFunc(o.pending, chunk.time+1, func(other pendingChunk, time int64) int { return cmp.Compare(other.time, time) })
-	commonTime, _ := o.clock.ConvertTime(chunk.time)
 	o.arrivalCount++
-	added := pendingChunk{chunk, commonTime, o.arrivalCount, o.arrivalCount}
+	added := pendingChunk{chunk, notice.CommonTime, notice.ClockError, notice.Host, o.arrivalCount, o.arrivalCount}
 	if index < len(o.pending) {
 		added.rank = o.pending[index].rank
 	}
 	o.setPending(slices.Insert(o.pending, index, added))
-	return o.err
 }
 
 // flush writes the chunks that nothing can still precede. It returns the first error of any write.
@@ -104,19 +112,35 @@ func (o *scriptOutput) flush() error {
 
 // selectEarliest follows the order of arrival, which the gates decide. A chunk that has overtaken one of its own script
 // takes over the turn of that one, and only then do the clocks say which other chunks still precede it.
-func (m *outputMerger) selectEarliest() (earliest *scriptOutput) {
-	for limit := (&pendingChunk{arrival: math.MaxUint64, commonTime: math.MaxInt64}); ; limit = &earliest.pending[0] {
-		var found *scriptOutput
-		for _, script := range m.waiting {
-			if first := &script.pending[0]; first.arrival < limit.arrival && first.commonTime <= limit.commonTime && (found == nil || first.rank < found.pending[0].rank) {
-				found = script
+func (m *outputMerger) selectEarliest() *scriptOutput {
+	earliest := slices.MinFunc(m.waiting, func(first, second *scriptOutput) int {
+		return cmp.Compare(first.pending[0].rank, second.pending[0].rank)
+	})
+	for _, errorFactor := range [...]int64{1, 0} { // within the clock error, each of two chunks may precede the other
+		for visited := []*scriptOutput(nil); !slices.Contains(visited, earliest); {
+			earlier := m.findEarlier(earliest, errorFactor)
+			if earlier == nil {
+				return earliest
 			}
+			visited, earliest = append(visited, earliest), earlier
 		}
-		if found == nil {
-			return earliest
-		}
-		earliest = found
 	}
+	return earliest
+}
+
+// findEarlier returns the script of the lowest rank that may have a chunk that precedes the first of later, or nil.
+func (m *outputMerger) findEarlier(later *scriptOutput, errorFactor int64) (found *scriptOutput) {
+	limit := &later.pending[0]
+	for _, script := range m.waiting {
+		first, endTime := &script.pending[0], limit.commonTime
+		if first.host != limit.host {
+			endTime += errorFactor * (int64(first.clockError) + int64(limit.clockError))
+		}
+		if script != later && first.rank < limit.arrival && first.commonTime <= endTime && (found == nil || first.rank < found.pending[0].rank) {
+			found = script
+		}
+	}
+	return found
 }
 
 // writeNext writes the first pending chunk, unless a process of the script can still precede it.

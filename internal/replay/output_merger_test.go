@@ -34,3 +34,23 @@ func TestHeldOutputKeepsTheOrderOfItsGates(t *testing.T) {
 		t.Errorf("the output is %q with the error %v, expected abcde", written, err)
 	}
 }
+
+// Scripts 0 and 2 each have a child whose earlier write arrives last.
+func TestOvertakenOutputOfTwoScriptsKeepsItsOrder(t *testing.T) {
+	var written []byte
+	queue := OutputQueue{WriteOutput: func(_ int, _ descriptor.Stream, content []byte) error {
+		written = append(written, content...)
+		return nil
+	}}
+	for _, write := range [][2]int64{{2, 50}, {0, 20}, {1, 30}, {2, 40}, {0, 10}} {
+		queue.AddNotice(WriteNotice{Script: uint32(write[0]), Time: write[1], CommonTime: write[1]})
+	}
+	for _, output := range []string{"2d", "2e", "1c", "0a", "0b"} {
+		if err := queue.AddOutput(int(output[0]-'0'), descriptor.Stdout, []byte(output[1:])); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if string(written) != "abcde" {
+		t.Errorf("the output is %q, expected abcde", written)
+	}
+}

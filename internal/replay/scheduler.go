@@ -62,7 +62,7 @@ func countPollers(options *Options) (totalCount, initialCount int) {
 // runPollers returns when the session has stopped.
 func (s *Session) runPollers(ctx context.Context) {
 	s.runStartedScripts(ctx)
-	for ctx.Err() == nil && !s.hasFailed.Load() && s.startScripts(max(int(s.liveCount.Load())/2, initialScriptCount)) {
+	for ctx.Err() == nil && !s.hasFailed.Load() && s.mayNeedScript() && s.StartMoreScripts() {
 		s.runStartedScripts(ctx)
 	}
 }

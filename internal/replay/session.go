@@ -72,6 +72,8 @@ type Options struct {
 	// IsPartial says that gates also name processes that run elsewhere, whose counters arrive
 	// through SetCounter. Run then returns StatusStopped unless a process diverges; see NewResult.
 	IsPartial bool
+	// StartsAllScripts starts every script at once, and not when it is needed. KeepsGates implies it.
+	StartsAllScripts bool
 	// CoreCount is the number of cores to plan for. The default is GOMAXPROCS.
 	CoreCount int
 	// Sources, if not nil, replaces recorded files by edited ones.
@@ -96,10 +98,12 @@ type Options struct {
 	// output and error, in the recorded order. scriptIndex is the script's first process.
 	WriteOutput func(scriptIndex int, stream descriptor.Stream, content []byte) error
 
-	// The last two are for scripts that run ahead of gates that are evaluated elsewhere. ForwardOutput replaces
+	// The next two are for scripts that run ahead of gates that are evaluated elsewhere. ForwardOutput replaces
 	// WriteOutput. With ForwardDivergence, a divergence stops only its own process.
 	ForwardOutput     func(Output)
 	ForwardDivergence func(*Divergence) error
+	// ForwardNotice receives each write before Observe receives its Exit, for an OutputQueue.
+	ForwardNotice func(WriteNotice)
 }
 
 // Output is what one access wrote to a standard stream of the script whose first process is Script.
@@ -138,6 +142,10 @@ type Session struct {
 	liveCount  atomic.Int32
 	isStopping atomic.Bool
 	hasFailed  atomic.Bool
+
+	// Since the last checkDelay, Options.Control has returned Wait, and the watchdog has seen a script run.
+	hasDelayed, hasRun atomic.Bool
+	delay              delayMeter
 
 	mutex     sync.Mutex // guards failure, unstarted and each poller's isIdle
 	unstarted []*process
@@ -220,8 +228,7 @@ func (s *Session) createProcesses(pollers []*poller) error {
 		return err
 	}
 	s.unstarted = slices.DeleteFunc(scripts, func(script *process) bool { return script.state != StateNotStarted })
-	// These sessions also wait for something outside them, so they cannot tell that they need another script.
-	if s.options.Control != nil || s.options.IsPartial || s.options.Sources != nil {
+	if s.options.StartsAllScripts || s.options.KeepsGates {
 		s.startScripts(len(s.unstarted))
 		return nil
 	}
@@ -230,21 +237,6 @@ func (s *Session) createProcesses(pollers []*poller) error {
 	})
 	s.startScripts(initialScriptCount)
 	return nil
-}
-
-// initialScriptCount scripts start at once. Another starts when one ends, and more do when none can advance.
-const initialScriptCount = 64
-
-// startScripts starts up to count scripts in their recorded order, and reports whether any was left.
-func (s *Session) startScripts(count int) bool {
-	s.mutex.Lock()
-	started := s.unstarted[:min(count, len(s.unstarted))]
-	s.unstarted = s.unstarted[len(started):]
-	s.mutex.Unlock()
-	for _, script := range started {
-		script.activate(0)
-	}
-	return len(started) > 0
 }
 
 // Run replays until every process has ended or is held, or until the first divergence.

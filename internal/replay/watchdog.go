@@ -13,6 +13,8 @@ const (
 	watchdogInterval = 20 * time.Millisecond
 	// usageInterval is how often the watchdog reads the CPU time of a process that makes no call.
 	usageInterval = 500 * time.Millisecond
+	// startTimeoutFactor multiplies Options.StallTimeout for a process that has not run yet, whose wait for a core cannot be measured.
+	startTimeoutFactor = 30
 	// addedCallTime is about how long an edited script waits for the answer to an added call on an idle machine.
 	addedCallTime = 50 * time.Microsecond
 )
@@ -21,6 +23,8 @@ const (
 // process waited for a core, so that a busy machine or a CPU quota causes no divergence.
 type stallTimer struct {
 	stallTime time.Duration
+	// startTime has passed before the first instruction of the process.
+	startTime time.Duration
 	// unsampledTime has passed since cpuTime was read, which hasSample says it was.
 	unsampledTime, cpuTime time.Duration
 	hasSample              bool
@@ -46,7 +50,13 @@ func (p *poller) runWatchdog(ctx context.Context, interval time.Duration) {
 	if ctx.Err() != nil {
 		p.session.requestStop()
 	}
+	if p == p.session.pollers[0] {
+		defer p.session.checkDelay()
+	}
 	for _, process := range p.processes {
+		if process.hasProgress || process.isAwaitingRecord() {
+			p.session.hasRun.Store(true)
+		}
 		if err := process.checkLiveness(interval); err != nil {
 			process.fail(err)
 		}
@@ -65,6 +75,12 @@ func (p *process) checkLiveness(interval time.Duration) error {
 			return err
 		}
 		return p.newDivergence(p.findNextEvent(), nil, "the process crashed or was killed")
+	}
+	if p.channel.GetProcessID() == 0 {
+		if p.stall.startTime += min(interval, usageInterval); p.stall.startTime > startTimeoutFactor*p.session.options.StallTimeout {
+			return fmt.Errorf("the sandbox has not started %s within %v", p.summary.Name, p.stall.startTime.Round(time.Second))
+		}
+		return nil
 	}
 	p.stall.advance(interval, p.readUsage)
 	if timeout, isExceeded := p.checkStallTime(&p.stall); isExceeded {

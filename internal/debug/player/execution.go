@@ -54,6 +54,7 @@ func (p *Player) restartSession(ctx context.Context) (err error) {
 		}
 		limit.clock, limit.script.processes = access.NewClock(p.Log, summary.Script), append(limit.script.processes, processIndex)
 	}
+	p.rankScripts()
 	streamGates := func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
 		return plan.StreamGates(ctx, p.Index, p.selected, true, deliver)
 	}
@@ -82,7 +83,8 @@ func (p *Player) controlEvent(processIndex int, next *event.Event) replay.Decisi
 		isPermitted = next.Index < limit.eventIndex || limit.enteredAccess < limit.requiredAccess || limit.clock.GetWallTime(next.Time).Before(p.timeLimit)
 		isPermitted = isPermitted && (limit.nextHit == 0 || next.Access < limit.nextHit)
 	}
-	if !isPermitted || p.addWork(limit, next) {
+	isStart := limit.nextIndex == 0 && processIndex == limit.script.processes[0]
+	if !isPermitted || isStart && !p.starts.permitStart(limit.script.startRank) || p.addWork(limit, next) {
 		return replay.Hold
 	}
 	if limit.nextIndex, limit.latestTime = next.Index+1, max(limit.latestTime, next.Time); next.Kind == event.KindEntry {
@@ -116,14 +118,18 @@ func (p *Player) runSession(ctx context.Context) error {
 }
 
 func (p *Player) runWithSnapshots(ctx context.Context) (*replay.Result, error) {
-	for {
+	for p.starts.permitBatch(0); ; {
 		startTime := time.Now()
 		result, err := p.session.Run(ctx)
 		p.schedule.runTime += time.Since(startTime)
-		if !p.schedule.isPaused.Swap(false) || err != nil || result.Divergence != nil {
+		switch isPaused := p.schedule.isPaused.Swap(false); {
+		case err != nil || result.Divergence != nil || !isPaused && p.starts.deferredRank == 0:
 			return result, err
+		case isPaused:
+			p.takeSnapshots()
+		default:
+			p.starts.permitBatch(p.starts.deferredRank)
 		}
-		p.takeSnapshots()
 	}
 }
 

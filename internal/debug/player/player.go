@@ -55,6 +55,7 @@ type Player struct {
 	statuses  map[int]replay.ProcessStatus
 	scripts   []*script
 	schedule  snapshotSchedule
+	starts    startLimit
 
 	stop    stop
 	history []stop

@@ -34,6 +34,7 @@ const (
 type script struct {
 	// processes are indexes. The first is the script's first process.
 	processes []int
+	startRank int
 	work      atomic.Int64
 	// pauseWork is the work at which the script is held for a snapshot.
 	pauseWork int64

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -39,6 +40,8 @@ type attempt struct {
 	observed       event.Event
 	divergence     *replay.Divergence // the first that was merged
 	isUntilReached bool
+	output         *replay.OutputQueue
+	startRound     int64
 }
 
 type assignedWorker struct {
@@ -60,8 +63,9 @@ func (c *Coordinator) newAttempt(local replay.Options) *attempt {
 		}
 	}
 	a.messageInterval, a.merger = messageInterval, reportMerger{streams: make([]mergedStream, len(shares)), handle: a.handleRecord}
-	if local.RunsAhead {
+	if a.output = (&replay.OutputQueue{WriteOutput: local.WriteOutput}); local.RunsAhead {
 		a.committer = newEpochCommitter(&a.options.Replay, processes)
+		a.output = &a.committer.output
 	}
 	c.accessCount.Store(0)
 	return a
@@ -73,6 +77,8 @@ func (a *attempt) run(ctx context.Context) (*replay.Result, error) {
 		a.stopWorkers(ctx)
 	} else if a.committer != nil {
 		err = a.committer.flushOutput()
+	} else {
+		err = a.output.FlushOutput()
 	}
 	if err != nil {
 		return nil, err
@@ -87,7 +93,7 @@ func (a *attempt) buildResult(processes []event.Process) (*replay.Result, error)
 			statuses[index] = a.committer.getStatus(statuses[index])
 		}
 	}
-	if a.isUntilReached && a.divergence == nil && a.committer == nil && !a.isQuiescent() {
+	if a.isUntilReached && a.divergence == nil && a.committer == nil && (!a.isQuiescent() || a.requestScripts()) {
 		return &replay.Result{Status: replay.StatusStopped, Processes: statuses}, nil // the other workers were stopped, and hold no process
 	}
 	return replay.NewResult(processes, statuses, a.divergence)
@@ -128,7 +134,7 @@ func (a *attempt) startWorker(ctx context.Context, ordinal int) error {
 	local := &a.options.Replay
 	spec := jobSpec{
 		Recording: a.options.RecordingID, Ordinal: ordinal, Selected: a.workers[ordinal].share, MessageInterval: a.messageInterval,
-		RunsAhead: local.RunsAhead, ReportsEvents: local.Observe != nil, ReportsOutput: local.WriteOutput != nil,
+		RunsAhead: local.RunsAhead, ReportsEvents: local.Observe != nil, ReportsOutput: local.WriteOutput != nil, ReportsNotices: true, SendsStartRounds: true,
 	}
 	for _, remote := range a.workers {
 		spec.Addresses = append(spec.Addresses, remote.address)
@@ -180,7 +186,7 @@ func (a *attempt) addReport(ordinal int, content []byte) (request pollRequest, e
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if err := a.merger.addContent(ordinal, content); err != nil || a.committer == nil {
-		return pollRequest{IsFull: a.merger.isFull(ordinal)}, err
+		return pollRequest{IsFull: a.merger.isFull(ordinal), StartRound: a.startRound}, err
 	}
 	err = a.commitReports()
 	return pollRequest{Paused: a.committer.listPaused(a.workers[ordinal].share)}, err
@@ -205,6 +211,8 @@ func (a *attempt) handleRecord(ordinal int, merged *record) error {
 	process, local := int(merged.subject), &a.options.Replay
 	switch isEvent := merged.kind < recordReceipt; {
 	case process >= len(a.ordinals) || a.ordinals[process] != ordinal || merged.kind == recordHeldOutput && local.WriteOutput == nil:
+	case merged.kind == recordWriteNotice:
+		return a.addNotice(process, merged.content)
 	case a.committer != nil:
 		return a.committer.addRecord(merged)
 	case isEvent && local.Observe != nil:
@@ -214,11 +222,24 @@ func (a *attempt) handleRecord(ordinal int, merged *record) error {
 		}
 		return local.Observe(process, &a.observed)
 	case merged.kind == recordStdout && local.WriteOutput != nil:
-		return local.WriteOutput(process, descriptor.Stdout, merged.content)
+		return a.output.AddOutput(process, descriptor.Stdout, merged.content)
 	case merged.kind == recordStderr && local.WriteOutput != nil:
-		return local.WriteOutput(process, descriptor.Stderr, merged.content)
+		return a.output.AddOutput(process, descriptor.Stderr, merged.content)
 	}
 	return fmt.Errorf("unexpected report record of kind %d for process %d", merged.kind, process)
+}
+
+func (a *attempt) addNotice(process int, content []byte) error {
+	var notice replay.WriteNotice
+	if _, err := binary.Decode(content, binary.LittleEndian, &notice); err != nil {
+		return fmt.Errorf("decode a write notice of process %d: %w", process, err)
+	}
+	if a.committer != nil {
+		a.committer.processes[process].notices = append(a.committer.processes[process].notices, notice)
+	} else {
+		a.output.AddNotice(notice)
+	}
+	return nil
 }
 
 func (a *attempt) handleSnapshot(ordinal int, content []byte) error {
@@ -237,10 +258,28 @@ func (a *attempt) handleSnapshot(ordinal int, content []byte) error {
 		return nil
 	}
 	a.divergence = cmp.Or(a.divergence, received.Divergence)
-	if a.isUntilReached = a.isUntilReached || received.IsUntilReached; a.isUntilReached || received.Divergence != nil || a.isQuiescent() {
+	if a.isUntilReached = a.isUntilReached || received.IsUntilReached; a.isUntilReached || received.Divergence != nil || a.isQuiescent() && !a.requestScripts() {
 		a.settle()
 	}
 	return nil
+}
+
+// requestScripts reports whether a script has not started. It then begins a start round, unless one is in progress.
+func (a *attempt) requestScripts() (hasUnstarted bool) {
+	processes := a.options.Recording.ListProcesses()
+	for _, remote := range a.workers {
+		if slices.ContainsFunc(remote.snapshot.Statuses, func(status replay.ProcessStatus) bool {
+			return status.State == replay.StateNotStarted && processes[status.Process].Parent == event.NoParent
+		}) {
+			if hasUnstarted = true; remote.snapshot.StartRound < a.startRound {
+				return true
+			}
+		}
+	}
+	if hasUnstarted {
+		a.startRound++
+	}
+	return hasUnstarted
 }
 
 // areWorkersIdle reports whether each has sent a snapshot. A worker without gates sends one only at its end.

@@ -117,7 +117,7 @@ func (c *Coordinator) probeWorker(ctx context.Context, ordinal int) error {
 		return err
 	}
 	if err := checkRevocation(ctx, *remote.principal.Load(), c.options.IsRevoked); err != nil {
-		return &workerError{remote, err}
+		return fmt.Errorf("worker %s: %w", remote.address, err)
 	}
 	return nil
 }

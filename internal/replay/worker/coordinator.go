@@ -108,7 +108,7 @@ func NewCoordinator(options Options) *Coordinator {
 // GetProgress returns the number of accesses that have been entered. It may be called during Run.
 func (c *Coordinator) GetProgress() (accessCount uint64) { return c.accessCount.Load() }
 
-// Run replays once. A worker that refuses the replay or does not answer at the start is an error that names it.
+// Run replays once. A worker that refuses the replay is an error that names it.
 func (c *Coordinator) Run(ctx context.Context) (*replay.Result, error) {
 	for _, remote := range c.workers {
 		defer remote.client.Close()
@@ -127,7 +127,7 @@ func (c *Coordinator) runAttempts(ctx context.Context) (*replay.Result, error) {
 	if len(c.options.Replay.Selected) == 0 {
 		return replay.NewResult(processes, nil, nil)
 	}
-	if err := c.measureCosts(ctx); err != nil {
+	if err := c.selectWorkers(ctx); err != nil {
 		return nil, err
 	}
 	filter, isReported := newRepeatFilter(len(processes)), map[reportedError]bool{}
@@ -139,15 +139,36 @@ func (c *Coordinator) runAttempts(ctx context.Context) (*replay.Result, error) {
 			return result, err
 		}
 		if partition := selectPartitioned(c.workers, failure, wasPartitioned); partition != nil {
-			failure, err = partition, partition
+			failure = partition
 		} else if reported, isReport := errors.AsType[reportedError](err); isReport && reported.isOfReplay() {
 			if isReported[reported] {
 				return nil, err
 			}
 			isReported[reported] = true
 		}
-		c.workers = slices.DeleteFunc(c.workers, func(other *remoteWorker) bool { return other == failure.worker })
-		c.options.Notify(fmt.Sprintf("%v; its scripts move to the other workers", err))
+		c.removeWorker(failure)
+	}
+}
+
+func (c *Coordinator) removeWorker(failure *workerError) {
+	c.workers = slices.DeleteFunc(c.workers, func(other *remoteWorker) bool { return other == failure.worker })
+	c.options.Notify(fmt.Sprintf("%v; its scripts move to the other workers", failure))
+}
+
+// selectWorkers repeats measureCosts without each worker that the coordinator or another worker cannot reach.
+func (c *Coordinator) selectWorkers(ctx context.Context) error {
+	for {
+		err := c.measureCosts(ctx)
+		failure, isWorkerError := errors.AsType[*workerError](err)
+		if !isWorkerError || ctx.Err() != nil || len(c.workers) == 1 {
+			return err
+		}
+		if partition := selectPartitioned(c.workers, failure, map[*remoteWorker]bool{}); partition != nil {
+			failure = partition
+		} else if reported, isReport := errors.AsType[reportedError](err); isReport && reported.isOfReplay() {
+			return err
+		}
+		c.removeWorker(failure)
 	}
 }
 
@@ -164,7 +185,7 @@ func runForEach(ctx context.Context, count int, run func(ctx context.Context, or
 // That is the other, unless the reporter was in such a pair before.
 func selectPartitioned(workers []*remoteWorker, failure *workerError, wasPartitioned map[*remoteWorker]bool) *workerError {
 	index := slices.IndexFunc(workers, func(other *remoteWorker) bool {
-		return strings.Contains(failure.cause.Error(), formatPeerFailure(other.address))
+		return strings.Contains(failure.cause.Error(), formatPeerFailure(other.address)) || strings.Contains(failure.cause.Error(), formatProbeFailure(other.address))
 	})
 	if index < 0 {
 		return nil

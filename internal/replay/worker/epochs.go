@@ -34,6 +34,7 @@ type epochCommitter struct {
 	summaries []event.Process
 	processes []committedProcess
 	ready     []int
+	output    replay.OutputQueue
 
 	queuedGateCount, backlogSize int
 	isPlanComplete               bool
@@ -58,6 +59,8 @@ type committedProcess struct {
 	script int
 	// outputs is, for the first process of a script, what its worker has merged and what has not been written.
 	outputs []replay.Output
+	// notices are those of the writes whose Exit is not committed.
+	notices []replay.WriteNotice
 
 	isWaiting bool
 	closed    plan.Gate // if isWaiting
@@ -66,6 +69,7 @@ type committedProcess struct {
 
 func newEpochCommitter(options *replay.Options, summaries []event.Process) *epochCommitter {
 	created := &epochCommitter{options: options, summaries: summaries, processes: make([]committedProcess, len(summaries))}
+	created.output.WriteOutput = options.WriteOutput
 	for index, summary := range summaries {
 		if created.processes[index].script = index; summary.Parent != event.NoParent {
 			created.processes[index].script = created.processes[summary.Parent].script
@@ -130,6 +134,9 @@ func (c *epochCommitter) commitAvailable() error {
 		previousCount := current.enteredCount
 		if err := c.commitProcess(process, current); err != nil {
 			return err
+		}
+		for ; len(current.notices) > 0 && current.hasExited(uint64(current.notices[0].Access)); current.notices = current.notices[1:] {
+			c.output.AddNotice(current.notices[0])
 		}
 		if err := c.releaseOutput(current.script, false); err != nil {
 			return err
@@ -232,12 +239,16 @@ func (c *epochCommitter) commitEvents(process int, current *committedProcess, fi
 	return nil
 }
 
+func (p *committedProcess) hasExited(access uint64) bool {
+	return uint64(p.enteredCount) >= access && !slices.Contains(p.openAccesses, uint32(access))
+}
+
 // releaseOutput writes the output of committed calls. Until isFinal, one that is not holds back the later output of its script.
 func (c *epochCommitter) releaseOutput(script int, isFinal bool) error {
 	for outputs := &c.processes[script].outputs; len(*outputs) > 0; (*outputs)[0], *outputs = (replay.Output{}), (*outputs)[1:] {
 		next := &(*outputs)[0]
-		if writer := &c.processes[next.Process]; uint64(writer.enteredCount) >= next.Access && !slices.Contains(writer.openAccesses, uint32(next.Access)) {
-			if err := c.options.WriteOutput(script, next.Stream, next.Content); err != nil {
+		if c.processes[next.Process].hasExited(next.Access) {
+			if err := c.output.AddOutput(script, next.Stream, next.Content); err != nil {
 				return err
 			}
 		} else if !isFinal {
@@ -255,7 +266,7 @@ func (c *epochCommitter) flushOutput() error {
 			return err
 		}
 	}
-	return nil
+	return c.output.FlushOutput()
 }
 
 // listPaused returns the processes of share that must not get further ahead. None that they wait for in the end is among them.

@@ -2,10 +2,12 @@ package worker
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/analysis/plan"
@@ -39,6 +41,7 @@ type job struct {
 	err    error
 
 	hasCounters, hasSnapshot signal
+	startRound               atomic.Int64 // of the last pollRequest
 	gateBatches              chan gateBatch
 
 	mutex         sync.Mutex
@@ -108,7 +111,13 @@ func (j *job) runJob(server *Server) (err error) {
 
 func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
 	options := replay.Options{Log: log, Selected: j.spec.Selected, Plan: &plan.Plan{Gates: make([][]plan.Gate, j.processCount)},
-		RunsAhead: j.spec.RunsAhead, IsPartial: true, CoreCount: coreCount}
+		RunsAhead: j.spec.RunsAhead, IsPartial: true, CoreCount: coreCount, StartsAllScripts: !j.spec.SendsStartRounds}
+	if j.spec.ReportsNotices {
+		options.ForwardNotice = func(notice replay.WriteNotice) {
+			content, _ := binary.Append(nil, binary.LittleEndian, notice) // it has a fixed size
+			j.report.addRecord(record{kind: recordWriteNotice, subject: notice.Process, content: content})
+		}
+	}
 	if j.spec.RunsAhead {
 		j.ranges.configure(&options, j.spec.ReportsOutput)
 		return options
@@ -147,12 +156,16 @@ func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
 func (j *job) runSession(session *replay.Session) (snapshot, error) {
 	var current snapshot
 	for j.running.Err() == nil {
+		if round := j.startRound.Load(); round > current.StartRound {
+			current.StartRound = round
+			session.StartMoreScripts()
+		}
 		result, err := session.Run(j.running)
 		if j.running.Err() != nil {
 			break
 		}
 		if err == nil {
-			current = snapshot{result.Processes, result.Divergence, j.spec.Until != nil && j.spec.Until.IsReached()}
+			current = snapshot{result.Processes, result.Divergence, j.spec.Until != nil && j.spec.Until.IsReached(), current.StartRound}
 			err = j.addSnapshot(current)
 		}
 		if err != nil {
@@ -227,6 +240,9 @@ func (j *job) receiveCounters(body []byte) error {
 func (j *job) awaitReport(request pollRequest) (reply pollReply, err error) {
 	if !request.IsFull && j.ranges.setPaused(request.Paused) {
 		j.wakeSession()
+	}
+	if !request.IsFull && j.startRound.Swap(request.StartRound) < request.StartRound {
+		j.hasCounters.notify()
 	}
 	if _, unreadSize := j.report.getSizes(); request.IsFull {
 		time.Sleep(pollInterval)

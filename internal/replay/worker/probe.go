@@ -36,12 +36,15 @@ func (s *Server) answerProbe(ctx context.Context, caller pki.Principal, body []b
 	reply := probeReply{CoreCount: s.CoreCount}
 	if request.PeerAddress != "" {
 		if reply.RoundTripTime, err = s.measureRoundTrip(ctx, request.PeerAddress); err != nil {
-			return nil, fmt.Errorf("cannot reach worker %s: %w", request.PeerAddress, err)
+			return nil, fmt.Errorf("%s%w", formatProbeFailure(request.PeerAddress), err)
 		}
 		reply.Speed = measureSpeed(s.CoreCount)
 	}
 	return encodeValue(&reply)
 }
+
+// formatProbeFailure is formatPeerFailure for a probe.
+func formatProbeFailure(address string) string { return "cannot reach worker " + address + ": " }
 
 // measureRoundTrip returns the median, which the first call with its handshake does not affect.
 func (s *Server) measureRoundTrip(ctx context.Context, address string) (time.Duration, error) {

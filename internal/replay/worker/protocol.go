@@ -92,6 +92,8 @@ type jobSpec struct {
 	MessageInterval time.Duration
 
 	RunsAhead, ReportsEvents, ReportsOutput bool
+	// A coordinator of an earlier release knows neither recordWriteNotice nor pollRequest.StartRound.
+	ReportsNotices, SendsStartRounds bool
 }
 
 // export asks for the counter of Process to be sent to the worker Peer once it reaches Access.
@@ -110,6 +112,8 @@ type pollRequest struct {
 	IsFull bool
 	// Paused lists the processes that must not get further ahead of their gates, unless IsFull.
 	Paused []int
+	// StartRound counts how often no process could advance on any worker. The worker then starts more scripts.
+	StartRound int64
 }
 
 type pollReply struct {
@@ -123,6 +127,8 @@ type snapshot struct {
 	Statuses       []replay.ProcessStatus
 	Divergence     *replay.Divergence
 	IsUntilReached bool
+	// StartRound is the last pollRequest.StartRound that has taken effect.
+	StartRound int64
 }
 
 // counterMessage is, little-endian: u32 sender, u64 reportSize, then u32 process and u32 count for each counter.

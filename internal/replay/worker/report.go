@@ -16,16 +16,17 @@ import (
 type recordKind uint8
 
 const (
-	recordEntry      recordKind = iota + 1 // process, access
-	recordExit                             // process, access
-	recordReceipt                          // peer, size of its stream
-	recordRange                            // process, an eventRange
-	recordLastRange                        // the same, with isLast
-	recordStdout                           // script; content
-	recordStderr                           // script; content
-	recordHeldOutput                       // process; content: see heldOutputHeaderSize
-	recordDivergence                       // process; content: a replay.Divergence
-	recordSnapshot                         // content: a snapshot
+	recordEntry       recordKind = iota + 1 // process, access
+	recordExit                              // process, access
+	recordReceipt                           // peer, size of its stream
+	recordRange                             // process, an eventRange
+	recordLastRange                         // the same, with isLast
+	recordStdout                            // script; content
+	recordStderr                            // script; content
+	recordHeldOutput                        // process; content: see heldOutputHeaderSize
+	recordDivergence                        // process; content: a replay.Divergence
+	recordSnapshot                          // content: a snapshot
+	recordWriteNotice                       // process; content: a replay.WriteNotice
 )
 
 const (
@@ -50,7 +51,7 @@ func parseRecord(data []byte) (parsed record, size int, err error) {
 	}
 	parsed = record{kind: recordKind(data[0]), subject: binary.LittleEndian.Uint32(data[1:]), value: binary.LittleEndian.Uint64(data[5:])}
 	switch {
-	case parsed.kind < recordEntry || parsed.kind > recordSnapshot || parsed.kind >= recordStdout && parsed.value > maxContentSize:
+	case parsed.kind < recordEntry || parsed.kind > recordWriteNotice || parsed.kind >= recordStdout && parsed.value > maxContentSize:
 		return record{}, 0, fmt.Errorf("invalid report record of kind %d with value %d", parsed.kind, parsed.value)
 	case parsed.kind < recordStdout:
 		return parsed, recordHeaderSize, nil
