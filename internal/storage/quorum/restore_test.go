@@ -419,3 +419,23 @@ func TestStoreOfTheFirstReleaseCatchesUpOnlyIfEveryFileHasAllGroups(t *testing.T
 	f.StartStore(2)
 	f.WaitUntilCaughtUp()
 }
+
+func TestBackupWithoutFileTimesDuringAnUpgradeRevivesNothing(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	f.saveRun("removed")
+	backup := f.createBackups()[0]
+	f.removeLineage(backup)
+	f.removeAndForget("removed")
+	f.saveRun("kept")
+	f.stopGroup()
+	for _, index := range []int{1, 2} {
+		f.removeLineage(f.GetDirectory(index))
+		f.StartStore(index)
+	}
+	f.EraseStore(0)
+	time.Sleep(50 * time.Millisecond) // file times lag by up to a tick
+	requireSuccess(t, os.CopyFS(f.GetDirectory(0), os.DirFS(backup)))
+	f.StartStore(0)
+	requireRunNames(t, f.Cluster, f.client, "kept")
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -17,26 +18,35 @@ const (
 	diskCurrent
 )
 
-// readDiskAge precedes the first write of an incarnation.
-func (e *engine) readDiskAge() diskAge {
-	hasFile := func(directory string, matchesAge func(time.Duration) bool) bool {
+// readFileTimes returns the earliest and the latest modification time in directories. After an error they are the zero time and the present.
+func (e *engine) readFileTimes(directories ...string) (earliest, latest time.Time) {
+	earliest = time.Now()
+	for _, directory := range directories {
 		names, err := e.disk.ListDirectory(directory)
-		return err != nil || slices.ContainsFunc(names, func(name string) bool {
-			modificationTime, err := e.disk.GetModificationTime(directory + "/" + name)
-			return err != nil || matchesAge(time.Since(modificationTime))
-		})
+		for _, name := range names {
+			modificationTime, timeErr := e.disk.GetModificationTime(directory + "/" + name)
+			err = cmp.Or(err, timeErr)
+			earliest = slices.MinFunc([]time.Time{earliest, modificationTime}, time.Time.Compare)
+			latest = slices.MaxFunc([]time.Time{latest, modificationTime}, time.Time.Compare)
+		}
+		if err != nil {
+			return time.Time{}, time.Now()
+		}
 	}
-	hasRecentWrite := func(directory string) bool {
-		return hasFile(directory, func(age time.Duration) bool { return age < e.options.EpochLength })
-	}
-	staleAge := staleDistance * e.options.EpochLength
-	hasRecentEpoch := hasFile(epochDirectory, func(age time.Duration) bool { return age < staleAge })
-	switch {
-	case hasRecentEpoch && hasFile(historyDirectory, func(age time.Duration) bool { return age >= staleAge }):
-		return diskCurrent
-	case hasRecentEpoch || slices.ContainsFunc(append(listDataDirectories(), indexDirectory), hasRecentWrite):
-		return diskAgeUnknown
+	return earliest, latest
+}
+
+// readDiskAge precedes the first write of an incarnation. It also returns the earliest modification time.
+func (e *engine) readDiskAge() (diskAge, time.Time) {
+	firstWriteTime, lastWriteTime := e.readFileTimes(append(listDataDirectories(), indexDirectory, historyDirectory, epochDirectory)...)
+	historyTime, _ := e.readFileTimes(historyDirectory)
+	_, epochTime := e.readFileTimes(epochDirectory)
+	switch staleAge := staleDistance * e.options.EpochLength; {
+	case time.Since(epochTime) < staleAge && time.Since(historyTime) >= staleAge:
+		return diskCurrent, firstWriteTime
+	case time.Since(epochTime) < staleAge || time.Since(lastWriteTime) < e.options.EpochLength:
+		return diskAgeUnknown, firstWriteTime
 	default:
-		return diskOld
+		return diskOld, firstWriteTime
 	}
 }

@@ -41,8 +41,9 @@ type lineageFile struct {
 }
 
 type lineageState struct {
-	saveWakeup signal
-	age        diskAge // before the recovery
+	saveWakeup     signal
+	age            diskAge // before the recovery
+	firstWriteTime time.Time
 
 	mutex sync.Mutex
 	// entries has the latest incarnation first, and is replaced instead of modified.
@@ -197,6 +198,11 @@ func (s *lineageState) addEntriesLocked(entries []storerpc.LineageEntry) {
 	}
 }
 
+// listRequired returns what this disk has had from other stores than ownName.
+func (s *lineageState) listRequired(ownName string) []storerpc.LineageEntry {
+	return slices.DeleteFunc(mergeLineages(s.entries, s.partialEntries), func(entry storerpc.LineageEntry) bool { return entry.StoreName == ownName })
+}
+
 // isIncludedByPeers reports whether the peers have had what this disk has had from other stores than ownName.
 // If they have dropped the entries of one store, which has started too often since, those of the other decide.
 func (s *lineageState) isIncludedByPeers(ownName string) bool {
@@ -210,12 +216,13 @@ func (s *lineageState) isIncludedByPeers(ownName string) bool {
 		sequence, isKnown := sequences[entry.Incarnation]
 		return isKnown && sequence >= entry.Sequence
 	}
-	required := slices.DeleteFunc(mergeLineages(s.entries, s.partialEntries), func(entry storerpc.LineageEntry) bool { return entry.StoreName == ownName })
+	required := s.listRequired(ownName)
 	if len(required) == 0 { // an earlier release has written the disk, which is a backup if a later disk of this store has served the peers
 		isSuperseded := slices.ContainsFunc(included, func(entry storerpc.LineageEntry) bool {
 			return entry.StoreName == ownName && !slices.ContainsFunc(s.entries, func(own storerpc.LineageEntry) bool { return own.Incarnation == entry.Incarnation })
 		})
-		return s.age == diskOld || s.age == diskAgeUnknown && isSuperseded
+		isCopied := len(included) > 0 && s.firstWriteTime.After(time.Unix(0, included[len(included)-1].StartTime)) // or if it is younger than their lineage
+		return s.age == diskOld || s.age == diskAgeUnknown && (isSuperseded || isCopied)
 	}
 	return slices.ContainsFunc(required, isIncluded) && slices.Equal(mergeLineages(included, required), included)
 }

@@ -14,8 +14,10 @@ import (
 // recoverLineage precedes the recovery of the objects. It reports whether a backup may have been extracted into the directory.
 // If so, the disk returns to the backup's epoch, it reports only the lineage of what both had, and the caller has to rebuild the index.
 func (e *engine) recoverLineage() (isOverlaid bool, err error) {
-	e.lineage.age = e.readDiskAge()
 	files, hasReplacedFile, err := e.loadLineage()
+	if len(e.lineage.listRequired(e.options.Name)) == 0 {
+		e.lineage.age, e.lineage.firstWriteTime = e.readDiskAge()
+	}
 	if err != nil || len(files) == 0 {
 		return false, err
 	}
