@@ -71,7 +71,7 @@ func (p policy) selectExpired(starts []start, deadline time.Time, failures []*fa
 		}
 	}
 	isRecent := func(next start) bool { return !next.savedTime.Before(deadline) }
-	isRunExpired, isRepetition := len(kept) == 0 && !slices.ContainsFunc(starts, isRecent), p.findRepetitions(starts)
+	isRunExpired, isRepetition := len(kept)+len(failures) == 0 && !slices.ContainsFunc(starts, isRecent), p.findRepetitions(starts)
 	if len(kept) == 0 && isInUseFor(starts, p.retention) { // it would otherwise grow for as long as its name is in use
 		for index, isSimilar := range findRepeatedKeys(starts, recording.ScriptKey.GetPattern) {
 			isRepetition[index] = isRepetition[index] || isSimilar

@@ -264,3 +264,16 @@ func TestLaterRunsDoNotDisplaceTheNeighborOfAReusedName(t *testing.T) {
 	f.expireRuns()
 	f.requireRuns("dated", "first", "marked", "second")
 }
+
+func TestJobStaysWithAFailureBetweenTwoStepsOfOneName(t *testing.T) {
+	newStart := func(command string, offset time.Duration) start {
+		endTime := recordingtest.EndTime.Add(offset)
+		return start{savedTime: endTime, Start: recording.Start{
+			Summary: recording.Summary{StartTime: endTime, EndTime: endTime, HasSucceeded: true, Peers: []string{"10.0.0.9:22"}},
+			Scripts: []recording.ScriptKey{{Name: "port", Command: command}},
+		}}
+	}
+	failures := listFailures(subject{RunStatus: &recording.RunStatus{Summary: newStart("probe", 10*time.Minute).Summary}})
+	expired := policy{testRetention}.selectExpired([]start{newStart("down", 0), newStart("up", 20*time.Minute)}, recordingtest.EndTime.Add(time.Hour), failures)
+	requireEqual(t, "number of expired starts", len(expired), 0)
+}
