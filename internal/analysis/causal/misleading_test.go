@@ -132,5 +132,13 @@ func TestFailedProcedureMayHaveCommitted(t *testing.T) {
 	p, q := s.addSQLClient("p"), s.addSQLClient("q")
 	p.addExchange("call", 0, 5, encodePostgresMessage("Q", "CALL migrate()\x00"), encodePostgresMessage("E", "SERROR\x00CP0001\x00\x00")+encodePostgresMessage("Z", "I"))
 	q.addStatement("read", 10, "SELECT v FROM ports WHERE id = 1", "2")
-	s.requireEdges(t, "call -> read write_read likely")
+	s.requireEdgesInclude(t, "call -> read write_read likely")
+}
+
+func TestLoginFollowsTheDefinitionOfItsUser(t *testing.T) {
+	s := newScenario()
+	s.addSQLClient("p").addStatement("create", 0, "CREATE ROLE db LOGIN", "")
+	s.addClient("q", "10.0.0.1", postgresAddress).addExchange("login", 10, 15, encodePostgresMessage("", "\x00\x03\x00\x00user\x00db\x00\x00"),
+		encodePostgresMessage("R", "\x00\x00\x00\x00")+encodePostgresMessage("Z", "I"))
+	s.requireEdgesInclude(t, "create -> login write_read likely")
 }

@@ -69,7 +69,7 @@ func (c reachCache) addEdge(from actorName, fromStart int64, to actorName) bool 
 func (g *group) listTimedRequests(hasLag bool) (requests []timedRequest) {
 	for rank := range g.operations {
 		operation := &g.operations[g.getIndex(rank)]
-		if operation.End == NoEnd || operation.Effect == 0 || operation.hasFlag(flagOpaque|flagRelayed) || hasLag && operation.hasFlag(flagMayBeStale) {
+		if operation.End == NoEnd || operation.Effect == 0 || operation.hasFlag(flagOpaque|flagRelayed|flagLogin) || hasLag && operation.hasFlag(flagMayBeStale) {
 			continue
 		}
 		if len(requests) == 0 || !isSameRequest(requests[len(requests)-1].first, operation) {

@@ -122,6 +122,7 @@ const (
 	flagImmediate     // the operation may be visible to others as soon as it has started
 	flagHasReply      // an opaque request received something, even if its End is unknown
 	flagOnlyStrings   // protocol.Operation.ReadsOnlyStrings
+	flagLogin         // protocol.Operation.IsLogin
 	flagInserts       // protocol.Operation.InsertsRow
 	flagSharedCommit  // protocol.Operation.IsSharedCommit
 )
@@ -228,6 +229,7 @@ func (o *Operation) SetContent(namespaceHash uint64, request *protocol.Request, 
 	// A serializable transaction can fail for what it read at its snapshot, and for writes of any other key.
 	o.setFlag(flagMayBeStale, source.MayBeStale || source.Rejection == protocol.RejectionSerialization && request.Transaction.Isolation == protocol.IsolationSerializable)
 	o.setFlag(flagOnlyStrings, source.ReadsOnlyStrings)
+	o.setFlag(flagLogin, source.IsLogin)
 	o.setFlag(flagInserts, source.InsertsRow)
 	o.setFlag(flagSharedCommit, source.IsSharedCommit)
 	o.setFlag(flagDecrement, source.Delta < 0)

@@ -137,6 +137,8 @@ type Operation struct {
 	IsIndirect bool
 	// ReadsOnlyStrings is true for a read that also reports a key of another type as absent, as MGET does.
 	ReadsOnlyStrings bool
+	// IsLogin is true for the read of an accepted login, which no view or trigger links to a table.
+	IsLogin bool
 	// InsertsRow is true for a write that adds a row with its Key, and replaces none.
 	InsertsRow bool
 	// IsSharedCommit is true for a write whose Value another session may have replaced in a shared candidate.

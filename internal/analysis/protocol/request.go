@@ -113,6 +113,8 @@ type Request struct {
 	IsParsed bool
 	// EndsStream marks an opaque request or notification after whose Reply the client read the end of the stream.
 	EndsStream bool
+	// HasPartialReply marks an HTTP/1 response whose body the client did not read to its end.
+	HasPartialReply bool
 	// MayLackReply marks an acknowledged opaque request whose Reply may yet be a greeting, so that it bounds no effect.
 	MayLackReply bool
 	// IsVerbatim marks a reply whose end only heuristics find, such as the output before a prompt.

@@ -182,7 +182,11 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 		}
 		return d.addAccess(ctx, made, table)
 	case current.Kind == event.KindInput && (current.Call == event.CallTLSRead || current.Call == event.CallTLSWrite):
-		d.addPlaintext(current, table)
+		resolved, err := d.resolver.source.ResolvePlaintext(ctx, current)
+		if err != nil {
+			return err
+		}
+		d.addPlaintext(resolved, table)
 	case current.Kind == event.KindInput:
 		d.files.addStatusCheck(current, table)
 	case current.Kind == event.KindGap && current.GetNextIndex() > current.Index:

@@ -15,12 +15,17 @@ import (
 // plaintext. Past it, the TLS library is assumed not to be interposed.
 const maxHandshakeChunkCount = 64
 
+// minPartSize separates the sends of one large write from a series of small writes.
+const minPartSize = 1 << 10
+
 // tlsState attributes the plaintext of a session to the accesses that carried its ciphertext.
 type tlsState struct {
 	session   uint64
 	helloID   int64
 	handshake []chunk // ciphertext that is discarded if plaintext follows
-	isOpaque  bool    // the handshake was passed to the decoder
+	// handshakeChunkCount counts consecutive large sends as one.
+	handshakeChunkCount, handshakeSize int
+	isOpaque                           bool // the handshake was passed to the decoder
 
 	lastSend, lastReceive protocol.Tag
 	// unclaimedSize is the ciphertext sent since the last plaintext or receive.
@@ -74,10 +79,13 @@ func (d *Decoder) addCiphertext(connection *Connection, added chunk) {
 	if connection.IsTLS {
 		return
 	}
-	added.content = bytes.Clone(added.content)
+	if last := len(state.handshake) - 1; last < 0 || !added.isSent || !state.handshake[last].isSent || len(added.content) < minPartSize { // the plaintext of a write follows all its sends
+		state.handshakeChunkCount++
+	}
+	added.content, state.handshakeSize = bytes.Clone(added.content), state.handshakeSize+len(added.content)
 	state.handshake = append(state.handshake, added)
 	isDeclined := len(state.handshake) == 2 && string(added.content) == "N" // by PostgreSQL
-	if state.isOpaque || isDeclined || len(state.handshake) > maxHandshakeChunkCount {
+	if state.isOpaque || isDeclined || state.handshakeChunkCount > maxHandshakeChunkCount || state.handshakeSize > protocol.MaxBufferedSize {
 		connection.flushHandshake()
 	}
 }

@@ -110,7 +110,7 @@ func (q *sequencer) searchOrder() error {
 func (q *sequencer) createCheckpoint() error {
 	databases := map[string]bool{}
 	for _, current := range q.steps {
-		if database, isStartup := q.statements.ParseStartup(current.Sent); isStartup {
+		if database, isStartup := q.statements.ParseStartup(current.Sent); isStartup && !current.statement.isFailed {
 			databases[database] = true
 		}
 	}

@@ -78,6 +78,10 @@ var checkpointCases = []checkpointCase{
 		AS $$ BEGIN RAISE 'fired'; END $$; CREATE EVENT TRIGGER audit ON ddl_command_end WHEN TAG IN ('CREATE TABLE AS') EXECUTE FUNCTION hook()`}},
 	{name: "a foreign partition", protocolName: sqltest.PostgreSQL, refusal: "foreign tables", setup: []string{`CREATE FOREIGN DATA WRAPPER wrapper; CREATE SERVER remote FOREIGN DATA WRAPPER wrapper;
 		CREATE TABLE extra (id int) PARTITION BY LIST (id); CREATE FOREIGN TABLE part PARTITION OF extra DEFAULT SERVER remote`}},
+	{name: "a new schema", protocolName: sqltest.PostgreSQL, script: []string{"CREATE SCHEMA tenant"}, refusal: "changed the schema"},
+	{name: "a new role", protocolName: sqltest.PostgreSQL, script: []string{"CREATE ROLE tenant"}, refusal: "changed the schema"},
+	{name: "a new privilege", protocolName: sqltest.PostgreSQL, script: []string{"GRANT SELECT ON ports TO PUBLIC"}, refusal: "changed the schema"},
+	{name: "a new database", protocolName: sqltest.MySQL, script: []string{"CREATE DATABASE tenant"}, refusal: "changed the schema"},
 	{name: "a subscription", protocolName: sqltest.PostgreSQL, refusal: "background worker", setup: []string{
 		"CREATE SUBSCRIPTION feed CONNECTION 'host=/nonexistent' PUBLICATION feed WITH (connect = false)", "ALTER SUBSCRIPTION feed ENABLE"},
 		cleanup: []string{"ALTER SUBSCRIPTION feed DISABLE", "ALTER SUBSCRIPTION feed SET (slot_name = NONE)", "DROP SUBSCRIPTION feed"}},

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/model/event/eventtest"
 )
 
@@ -119,4 +120,50 @@ func TestKeyWithVeryLongLifetimeIsKept(t *testing.T) {
 	addTimedCommand(client, 1002, "SET lease a EX 600", "+OK")
 	addTimedCommand(client, 1003, "EVAL return(redis.call('SET','copy','b','PX',tostring(redis.call('PTTL','lease')))) 0", "+OK")
 	requireVerdict(t, log, string(startRedis(t)), true)
+}
+
+func TestUnreadRestOfABodyIsNotCompared(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "port up") }))
+	defer server.Close()
+	for prefix, isReproduced := range map[string]bool{"port": true, "vlan": false} {
+		requireVerdict(t, newExchangeLog("", "GET /a HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 7\r\n\r\n"+prefix), server.Listener.Addr().String(), isReproduced)
+	}
+}
+
+func TestFollowerOfAStreamGetsItsEntry(t *testing.T) {
+	log := eventtest.NewLog()
+	follower, producer := addClient(log, "follower"), addClient(log, "producer")
+	addOverlappingCommand(producer, 0, 1, "XADD events * port up", encodeBulk("4-0"))
+	addOverlappingCommand(producer, 10, 11, "XADD events * port down", encodeBulk("5-0"))
+	addOverlappingCommand(follower, 5, 12, "XREAD BLOCK 100 STREAMS events $",
+		"*1\r\n*2\r\n"+encodeBulk("events")+"\r\n*1\r\n*2\r\n"+encodeBulk("5-0")+"\r\n"+strings.TrimSpace(encodeCommand("port down")))
+	requireVerdict(t, log, string(startRedis(t)), true)
+}
+
+func TestAllDataOfAReplyIsCompared(t *testing.T) {
+	encodePackets := func(payloads ...string) (packets string) {
+		for _, payload := range payloads {
+			packets += string(binary.LittleEndian.AppendUint32(nil, uint32(len(payload)))) + payload
+		}
+		return packets
+	}
+	const eof = "\xfe\x00\x00\x08\x00"
+	pending := "*1\r\n*4\r\n" + encodeBulk("1-1") + "\r\n" + encodeBulk("worker") + "\r\n"
+	for _, test := range []struct {
+		protocolName, request, reply string
+		isEqual                      bool
+	}{
+		{"postgres", "F", "V\x00\x00\x00\x09\x00\x00\x00\x01#Z\x00\x00\x00\x05T", false},
+		{"mysql", encodePackets("\x03query"), encodePackets("\x01", "column", eof, "\x01#", eof, "\xff\x26\x04"), false},
+		{"mysql", encodePackets("\x03query"), encodePackets("\x01", "column", eof, "\x01#", "\xff\x26\x04"), true},
+		{"redis", encodeCommand("XPENDING jobs workers"), "*4\r\n:#\r\n$-1\r\n$-1\r\n*-1\r\n", false},
+		{"redis", encodeCommand("XPENDING jobs workers - + 9"), pending + ":5\r\n:#\r\n", false},
+		{"redis", encodeCommand("XPENDING jobs workers - + 9"), pending + ":#\r\n:1\r\n", true},
+	} {
+		selected, err := decode.FindProtocol(test.protocolName)
+		requireNoError(t, err)
+		if isEqual := selected.CompareReplies([]byte(test.request), []byte(strings.Replace(test.reply, "#", "1", 1)), []byte(strings.Replace(test.reply, "#", "2", 1))); isEqual != test.isEqual {
+			t.Errorf("replies that differ at the # of %q are equal: %t, expected %t", test.reply, isEqual, test.isEqual)
+		}
+	}
 }

@@ -71,3 +71,27 @@ func TestLikelyEdgeThatCannotBeFollowedIsDivergence(t *testing.T) {
 		t.Errorf("error %v and divergence %+v, expected one that names the edge", err, result.Divergence)
 	}
 }
+
+func TestKilledHolderKeepsItsLockUntilItsDeath(t *testing.T) {
+	t.Parallel()
+	server, log := sqltest.StartServer(t, sqltest.PostgreSQL), eventtest.NewLog()
+	holder, contender := addClient(log, "holder"), addClient(log, "contender")
+	first, second := server.Connect(t), server.Connect(t)
+	addTimedExchange(holder, first.Handshake, 0, 1)
+	addTimedExchange(holder, first.RequireStatement("SELECT pg_advisory_lock(1)"), 2, 3)
+	addTimedExchange(contender, second.Handshake, 10, 11)
+	addTimedExchange(contender, second.RequireStatement("SELECT pg_try_advisory_lock(1)"), 12, 13)
+	first.Close()
+	addTimedExchange(contender, second.RequireStatement("SELECT pg_try_advisory_lock(1)"), 30, 31)
+	holder.SetTime(1000*time.Second + 40*time.Millisecond).EndProcess(9)
+	second.Close()
+	requireVerdict(t, log, server.Address, true)
+}
+
+func TestRefusedLoginIsReproduced(t *testing.T) {
+	t.Parallel()
+	server := sqltest.StartServer(t, sqltest.PostgreSQL)
+	startup, _ := (&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": "unknown"}}).Encode(nil)
+	refusal, _ := (&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: "28000"}).Encode([]byte("R\x00\x00\x00\x08\x00\x00\x00\x00"))
+	requireVerdict(t, newExchangeLog("", string(startup), string(refusal)), server.Address, true)
+}

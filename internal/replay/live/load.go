@@ -51,6 +51,7 @@ type effect struct {
 	sendAccess, replyAccess                       uint64
 	streamOffset                                  int64 // of its first byte
 	recordedDuration                              time.Duration
+	hasPartialReply                               bool
 	hasReply, isOpaque, isBlocking, isMultiplexed bool
 	// unansweredDuration is how long a request without a reply may have run before one that follows it was answered.
 	unansweredDuration time.Duration
@@ -58,6 +59,8 @@ type effect struct {
 	isReadOnly, mayBeStale bool
 	// The last effect of a connection either closes it or, if it has a subscription, leaves that to Finish.
 	closesConnection, leavesConnectionOpen bool
+	// isDisconnect marks the close of a session with a database that holds locks. It has no bytes.
+	isDisconnect bool
 	// endsStream marks an opaque request after whose Reply the script read the end of the stream.
 	endsStream bool
 
@@ -89,9 +92,12 @@ type connectionLoader struct {
 
 func (l *connectionLoader) addRequest(request *traffic.Request) {
 	isOpaque := request.IsOpaque || request.IsVerbatim
-	if request.IsNotification || request.AnswersChallenge || request.IsDisconnect || request.FollowsSessionEnd {
+	if request.IsNotification || request.AnswersChallenge || request.FollowsSessionEnd {
 		if isOpaque && !request.Connection.Endpoint.IsDatagram {
 			l.unsolicited = append(l.unsolicited, request.Reply.Bytes...)
+		}
+		if request.AnswersChallenge && request.Reply.IsPresent() && request.Outcome != protocol.OutcomeAcknowledged { // the scratch service checks no password
+			l.effects = nil
 		}
 		if last := len(l.effects) - 1; request.EndsStream && last >= 0 && l.effects[last].isOpaque { // the rest of a long reply
 			l.effects[last].Reply, l.effects[last].endsStream = append(l.effects[last].Reply, l.unsolicited...), true
@@ -108,6 +114,7 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 		added.Sent, added.Reply = request.FormatStandalone()
 		added.hasReply, added.isOpaque = added.Reply != nil, false
 	}
+	added.isDisconnect, added.hasPartialReply = request.IsDisconnect, request.HasPartialReply
 	added.statement = newStatementInfo(request.Request)
 	added.hasUnknownEffects = request.IsOpaque || request.HasUnknownEffects
 	for _, watched := range request.Watches {
@@ -163,6 +170,9 @@ func (l *connectionLoader) linkEffects(target *route, processes []*process, find
 	adapterName := strings.Replace(selected.Name, "etcd", "http", 1)
 	if selected.NewAdapter != nil && target.adapters[adapterName] == nil {
 		target.adapters[adapterName] = selected.NewAdapter(findScript)
+	}
+	if selected.Trials == nil || recorded.SharedID != (descriptor.ID{}) {
+		l.effects = slices.DeleteFunc(l.effects, func(current *effect) bool { return current.isDisconnect })
 	}
 	connectionID := len(target.effects)
 	target.effects = append(target.effects, l.effects...)

@@ -15,6 +15,7 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
+	"reprise/internal/analysis/protocol/http1"
 	"reprise/internal/analysis/protocol/opaque"
 )
 
@@ -118,6 +119,10 @@ func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect,
 	if c.comparedOperations = nil; current.closesConnection {
 		defer c.closeSocket()
 	}
+	if current.isDisconnect {
+		c.awaitClose(replyTimeout)
+		return errNotForwarded
+	}
 	// A pop that the client abandoned would wait in the scratch service and take another client's element.
 	if !current.hasReply && current.isBlocking && len(current.successors) == 0 {
 		return nil
@@ -167,7 +172,9 @@ func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect,
 
 func (c *scratchConnection) compareReply(current *effect, actual scratchReply) error {
 	c.comparedOperations = actual.operations
-	if !c.protocol.CompareReplies(slices.Concat(current.Queued, current.Sent), current.Reply, actual.content) {
+	isEqual := c.protocol.CompareReplies(slices.Concat(current.Queued, current.Sent), current.Reply, actual.content) ||
+		current.hasPartialReply && http1.ComparePartialReply(current.Sent, current.Reply, actual.content)
+	if !isEqual {
 		return describeMismatch(current, actual.summary, actual.content)
 	}
 	if c.adapter != nil {

@@ -267,7 +267,10 @@ func (q *sequencer) settleTrials() error {
 // askMonitor executes a statement in a session of the sequencer's own, which it opens like the first recorded one.
 func (q *sequencer) askMonitor(text string, timeout time.Duration) (*scratchReply, error) {
 	if q.monitor == nil {
-		index := slices.IndexFunc(q.steps, func(current *step) bool { _, isStartup := q.statements.ParseStartup(current.Sent); return isStartup })
+		index := slices.IndexFunc(q.steps, func(current *step) bool {
+			_, isStartup := q.statements.ParseStartup(current.Sent)
+			return isStartup && !current.statement.isFailed
+		})
 		if index < 0 {
 			return nil, errors.New("the recording does not have the start of any session with the database")
 		}

@@ -14,6 +14,7 @@ func TestScriptsDoNotObserveTrialsOrCheckpoints(t *testing.T) {
 			"lock timeout":       {"SET lock_timeout = 90000", "BEGIN", update, "SHOW lock_timeout", "COMMIT", update, "SHOW lock_timeout"},
 			"local lock timeout": {"BEGIN", "SET LOCAL lock_timeout = 90000", update, "SHOW lock_timeout", "COMMIT", "SHOW lock_timeout"},
 			"isolation level":    {"BEGIN ISOLATION LEVEL SERIALIZABLE", update, "SHOW transaction_isolation", "COMMIT"},
+			"savepoint":          {"BEGIN ISOLATION LEVEL SERIALIZABLE", "SAVEPOINT nested", update, "COMMIT"},
 			"catalog":            {"SELECT count(*) FROM pg_class", "SELECT count(*) FROM pg_proc", "SELECT count(*) FROM pg_namespace"},
 		},
 		sqltest.MySQL: {
@@ -47,4 +48,17 @@ func TestEtcdReadOfACompactedRevisionIsNotForwarded(t *testing.T) {
 	addGatewayCall(client, 100, "kv/put", `{"key":"YQ=="}`, formatResponse("", `{"header":{"revision":"91"}}`))
 	addGatewayCall(client, 101, "kv/range", `{"key":"YQ==","revision":91}`, "HTTP/1.1 400"+formatResponse("", body)[len("HTTP/1.1 200"):])
 	requireVerdict(t, log, startEtcd(t), true)
+}
+
+func TestQueryBehindATableLockIsTriedAgain(t *testing.T) {
+	t.Parallel()
+	server := sqltest.StartServer(t, sqltest.MySQL)
+	log := recordStatements(t, server, []timedStatement{{text: "LOCK TABLES ports WRITE", start: 1, end: 2}, {text: "UNLOCK TABLES", start: 20, end: 21},
+		{client: 1, text: "SELECT count(*) FROM ports", start: 5, end: 22}})
+	if divergence, _ := runSequencer(t, newOptions(t, log, server.Address, 0, 1), func(steps []*step) {
+		query := findStep(steps, "SELECT count")
+		query.predecessors, query.required = nil, nil
+	}); divergence != nil {
+		t.Errorf("divergence %+v, expected none", divergence)
+	}
 }

@@ -154,6 +154,7 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	for _, id := range slices.Sorted(maps.Keys(routes)) {
 		further, effects = slices.Concat(further, orderCreations(routes[id].effects), orderReplacements(routes[id].effects)), append(effects, routes[id].effects...)
 	}
+	s.delayDisconnects(effects)
 	s.mutations = indexMutations(effects)
 	concurrent := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return current.connection.protocol.Trials != nil })
 	effects = slices.DeleteFunc(effects, func(current *effect) bool {

@@ -138,9 +138,13 @@ func (q *sequencer) preserveSessionState(ofConnection []*step) {
 				direct.statement.isUndoable, direct.statement.isObserver = false, false
 			}
 		}
+		// The level cannot be set after a savepoint.
+		for earlier := current.previous; current.statement.transaction.TakesSnapshot && earlier != nil && earlier.statement.transaction.ID == current.statement.transaction.ID; earlier = earlier.previous {
+			current.statement.keepsIsolation = current.statement.keepsIsolation || bytes.Contains(bytes.ToLower(earlier.Sent), []byte("savepoint"))
+		}
 		if id := current.statement.transaction.ID; id != 0 && (bytes.Contains(text, []byte("transaction_isolation")) || bytes.Contains(text, []byte("show transaction isolation"))) {
-			for earlier := current; earlier != nil && earlier.statement.transaction.ID == id && !earlier.statement.showsIsolation; earlier = earlier.previous {
-				earlier.statement.showsIsolation = true
+			for earlier := current; earlier != nil && earlier.statement.transaction.ID == id && !earlier.statement.keepsIsolation; earlier = earlier.previous {
+				earlier.statement.keepsIsolation = true
 			}
 		}
 	}

@@ -29,8 +29,8 @@ type statementInfo struct {
 	isCanceled, isCancellation bool
 	// lacksRival marks an abort that no recorded request of another connection can have caused.
 	lacksRival bool
-	// showsIsolation marks the snapshot of a transaction that asks for its isolation level.
-	showsIsolation bool
+	// keepsIsolation marks the snapshot of a transaction whose isolation level must not be lowered.
+	keepsIsolation bool
 	rejection      protocol.Rejection
 	// snapshotReads and writes are the footprints that it reads in a snapshot, and that it changes or commits.
 	snapshotReads, writes []protocol.Operation
@@ -121,7 +121,7 @@ func (t *trial) getSteps() *protocol.TrialSteps {
 // prepareSnapshot keeps the scratch server from choosing other victims among serializable transactions than the recorded one did.
 func (t *trial) prepareSnapshot() error {
 	if transaction := t.statement.transaction; !transaction.TakesSnapshot || transaction.IsFirst || transaction.Isolation != protocol.IsolationSerializable ||
-		t.statement.showsIsolation || t.statements.DisableSerializationChecks == "" {
+		t.statement.keepsIsolation || t.statements.DisableSerializationChecks == "" {
 		return nil
 	}
 	return t.runStatements([]string{t.statements.DisableSerializationChecks})

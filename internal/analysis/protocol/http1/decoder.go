@@ -53,6 +53,19 @@ func ParseExchange(request, response []byte) (exchange rest.Exchange, isValid bo
 	return exchange, true
 }
 
+// ComparePartialReply reports whether actual has the status of a recorded response that is incomplete, and continues its body.
+func ComparePartialReply(request, recorded, actual []byte) bool {
+	var exchanges [2]rest.Exchange
+	var scanners [2]messageScanner
+	for index, response := range [][]byte{recorded, actual} {
+		exchange := &exchanges[index]
+		if new(messageScanner).scanRequest(request, &exchange.Request) != nil || exchange.Request == nil || scanners[index].scanResponse(response, exchange) != nil || exchange.Response == nil {
+			return false
+		}
+	}
+	return exchanges[0].Response.StatusCode == exchanges[1].Response.StatusCode && bytes.HasPrefix(scanners[1].body, scanners[0].body)
+}
+
 type decoder struct {
 	operations   []protocol.Operation // of the last request
 	conversation *protocol.Conversation
@@ -209,6 +222,7 @@ func (d *decoder) emitRequest() {
 	}
 	d.conversation.Received.Consume(d.responseScanner.offset, &request.Reply)
 	d.responseScanner.offset = 0
+	request.HasPartialReply = d.responseScanner.state != stateComplete && !d.conversation.HasServerClosed
 	rest.InterpretExchange(d.api, &d.exchange, &request)
 	if d.operations = request.Operations; request.IsOpaque {
 		d.conversation.EmitOpaque(&request)

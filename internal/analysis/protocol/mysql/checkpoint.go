@@ -8,11 +8,13 @@ const isUserSchema = `table_schema NOT IN ('mysql', 'information_schema', 'perfo
 
 const fail = `SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = `
 
-// schemaDigest changes if a table, a column or a trigger is created, dropped or altered.
+// schemaDigest changes if a database, a table, a column, an index or a trigger is created, dropped or altered.
 const schemaDigest = `(SELECT COALESCE(SUM(CRC32(definition)), 0) FROM (
 	SELECT CONCAT_WS(' ', table_schema, table_name, column_name, column_type, column_default, column_key, is_nullable, extra) AS definition FROM information_schema.columns WHERE ` + isUserSchema + `
 	UNION ALL SELECT CONCAT_WS(' ', table_schema, table_name, table_type, engine) FROM information_schema.tables WHERE ` + isUserSchema + ` AND table_type <> 'TEMPORARY'
-	UNION ALL SELECT CONCAT_WS(' ', trigger_schema, trigger_name, action_statement) FROM information_schema.triggers) AS definitions)`
+	UNION ALL SELECT CONCAT_WS(' ', trigger_schema, trigger_name, action_statement) FROM information_schema.triggers
+	UNION ALL SELECT CONCAT_WS(' ', table_schema, table_name, index_name, column_name) FROM information_schema.statistics WHERE ` + isUserSchema + `
+	UNION ALL SELECT schema_name FROM information_schema.schemata) AS definitions)`
 
 // otherSessions has a row for each other session, which changes whenever that session executes a statement.
 const otherSessions = `SELECT id, IF(command = 'Sleep', query_id, UUID_SHORT()) AS version FROM information_schema.processlist WHERE id <> CONNECTION_ID() AND command <> 'Daemon'`

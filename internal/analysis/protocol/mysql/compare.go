@@ -10,7 +10,7 @@ import (
 // recorded server sent a challenge, the other must not, since answers to a challenge cannot be repeated.
 func compareReplies(request, recorded, actual []byte) bool {
 	code, isCommand := findCommand(request)
-	recordedPackets, actualPackets := filterReply(recorded), filterReply(actual)
+	recordedPackets, actualPackets := filterReply(code, recorded), filterReply(code, actual)
 	isFailed := func(packets [][]byte) bool {
 		return len(packets) == 0 || bytes.HasPrefix(packets[len(packets)-1], []byte{markerError})
 	}
@@ -22,8 +22,6 @@ func compareReplies(request, recorded, actual []byte) bool {
 		return len(actualPackets) > 0 && bytes.HasPrefix(actualPackets[len(actualPackets)-1], []byte{markerOK})
 	case code == commandPrepare, code == commandStatistics:
 		return !isFailed(actualPackets)
-	case len(recordedPackets) == 1 && len(actualPackets) == 1:
-		return formatOK(recordedPackets[0]) == formatOK(actualPackets[0])
 	}
 	return slices.EqualFunc(recordedPackets, actualPackets, bytes.Equal)
 }
@@ -47,20 +45,27 @@ func formatOK(payload []byte) string {
 }
 
 // filterReply sorts the packets of each result, because the order of rows depends on where the server has stored them.
-func filterReply(reply []byte) (filtered [][]byte) {
+func filterReply(code byte, reply []byte) (filtered [][]byte) {
 	const errorCodeEnd = 3
-	for firstIndex := 0; ; {
+	const eofSize = 5
+	// resultIndex is the start of the current result. Unless the client has turned them off, one EOF packet ends its columns and another its rows.
+	for firstIndex, resultIndex, hasColumns := 0, 0, false; ; {
 		payload, size := cutPacket(reply)
 		switch reply = reply[size:]; {
 		case size == 0:
 			return filtered
 		case bytes.HasPrefix(payload, []byte{markerError, codeProgress >> 8, codeProgress >> 8}):
 		case bytes.HasPrefix(payload, []byte{markerError}): // the rows before an error are no result
-			return [][]byte{payload[:min(len(payload), errorCodeEnd)]}
+			return append(filtered[:resultIndex], payload[:min(len(payload), errorCodeEnd)])
 		case bytes.HasPrefix(payload, []byte{markerEOF}) && len(payload) < maxPayloadSize:
 			slices.SortFunc(filtered[firstIndex:], bytes.Compare)
 			filtered = append(filtered, payload[:1])
-			firstIndex = len(filtered)
+			if firstIndex, hasColumns = len(filtered), !hasColumns && len(payload) == eofSize; !hasColumns {
+				resultIndex = firstIndex
+			}
+		case bytes.HasPrefix(payload, []byte{markerOK}) && len(filtered) == resultIndex && code != commandFetch: // its status differs in a trial
+			filtered = append(filtered, append([]byte{markerOK}, formatOK(payload)...))
+			firstIndex, resultIndex = len(filtered), len(filtered)
 		default:
 			filtered = append(filtered, payload)
 		}

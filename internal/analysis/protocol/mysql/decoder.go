@@ -228,6 +228,9 @@ func (d *decoder) emitRequest() error {
 		current.applyCommand(payload)
 	} else {
 		current.applyAuthentication(strings.TrimSuffix("(connect to "+d.session.Database, " to ") + ")")
+		if current.getError() == nil {
+			d.session.AddLogin()
+		}
 	}
 	d.session.FinishRequest(current.getError() != nil)
 	if d.conversation.Emit(request); len(d.statements) > sql.MaxPreparedCount {

@@ -8,8 +8,8 @@ import (
 
 // A trial leaves the session the lock timeout that its script has set.
 const (
-	saveLockTimeout  = "SET @reprise_lock_timeout = @@innodb_lock_wait_timeout"
-	resetLockTimeout = "SET innodb_lock_wait_timeout = @reprise_lock_timeout"
+	saveLockTimeout  = "SET @reprise_lock_timeout = @@innodb_lock_wait_timeout, @reprise_table_timeout = @@lock_wait_timeout"
+	resetLockTimeout = "SET innodb_lock_wait_timeout = @reprise_lock_timeout, lock_wait_timeout = @reprise_table_timeout"
 )
 
 var trials = protocol.Trials{
@@ -22,7 +22,8 @@ var trials = protocol.Trials{
 		Keep: []string{resetLockTimeout}, KeepFailure: []string{resetLockTimeout}, Abort: []string{"ROLLBACK", resetLockTimeout},
 	},
 	CreateCheckpoint: createCheckpoint, FormatRestore: formatRestore, ParseStartup: parseStartup, RowCountFunction: "row_count",
-	FailAtLock: "SET innodb_lock_wait_timeout = 0", Rollback: "ROLLBACK", EncodeStatement: encodeStatement, IsLockFailure: isLockFailure, IsError: isErrorReply,
+	FailAtLock: "SET innodb_lock_wait_timeout = 0, lock_wait_timeout = 0", Rollback: "ROLLBACK",
+	EncodeStatement: encodeStatement, IsLockFailure: isLockFailure, IsError: isErrorReply,
 }
 
 // encodeStatement requires a connection without query attributes.
@@ -35,6 +36,6 @@ func isErrorReply(reply []byte) bool {
 }
 
 func isLockFailure(reply []byte) bool {
-	packets := filterReply(reply)
-	return len(packets) == 1 && string(packets[0]) == string(binary.LittleEndian.AppendUint16([]byte{markerError}, codeLockWaitTimeout))
+	packets := filterReply(commandQuery, reply)
+	return len(packets) > 0 && string(packets[len(packets)-1]) == string(binary.LittleEndian.AppendUint16([]byte{markerError}, codeLockWaitTimeout))
 }

@@ -15,7 +15,11 @@ const schemaDigest = `(SELECT sum(hashtextextended(version, 0)) FROM (
 	SELECT concat_ws(' ', c.oid, n.nspname, c.relname, CASE c.relkind WHEN 'm' THEN c.relfilenode END) FROM ` + userRelations + `
 	UNION ALL SELECT xmin::text FROM pg_attribute UNION ALL SELECT xmin::text FROM pg_attrdef UNION ALL SELECT xmin::text FROM pg_constraint
 	UNION ALL SELECT xmin::text FROM pg_trigger UNION ALL SELECT xmin::text FROM pg_rewrite UNION ALL SELECT xmin::text FROM pg_proc
-	UNION ALL SELECT xmin::text FROM pg_enum UNION ALL SELECT xmin::text FROM pg_policy UNION ALL SELECT xmin::text FROM pg_inherits) AS versions (version))`
+	UNION ALL SELECT xmin::text FROM pg_enum UNION ALL SELECT xmin::text FROM pg_policy UNION ALL SELECT xmin::text FROM pg_inherits
+	UNION ALL SELECT xmin::text FROM pg_namespace WHERE nspname !~ '^pg_' UNION ALL SELECT xmin::text FROM pg_type UNION ALL SELECT xmin::text FROM pg_extension
+	UNION ALL SELECT s::text FROM pg_sequence s UNION ALL SELECT concat(oid, relacl, relowner, relrowsecurity) FROM pg_class UNION ALL SELECT xmin::text FROM pg_default_acl
+	UNION ALL SELECT xmin::text FROM pg_authid UNION ALL SELECT xmin::text FROM pg_auth_members UNION ALL SELECT concat(oid, datname, datacl) FROM pg_database
+	UNION ALL SELECT xmin::text FROM pg_db_role_setting UNION ALL SELECT xmin::text FROM pg_description UNION ALL SELECT xmin::text FROM pg_publication) AS versions (version))`
 
 const largeObjectDigest = `(SELECT coalesce(sum(hashtextextended(xmin::text, 0)), 0) FROM (SELECT xmin FROM pg_largeobject_metadata UNION ALL SELECT xmin FROM pg_largeobject) AS versions)`
 

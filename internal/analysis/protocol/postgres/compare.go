@@ -12,7 +12,7 @@ import (
 // messages hold process IDs, object IDs and settings of the server. Where the recorded server
 // asked for a password, the other must not, since answers to a challenge cannot be repeated.
 func compareReplies(_, recorded, actual []byte) bool {
-	if bytes.HasPrefix(recorded, []byte("R")) {
+	if bytes.HasPrefix(recorded, []byte("R")) && !bytes.Contains(recorded, []byte("\x00VFATAL\x00")) {
 		return isReady(actual)
 	}
 	return slices.EqualFunc(filterReply(recorded), filterReply(actual), bytes.Equal)
@@ -33,7 +33,7 @@ func filterReply(reply []byte) (filtered [][]byte) {
 		case messageType == 'E' && response.Decode(body) == nil: // the rows before an error are no result
 			filtered = append(filtered[:firstRowIndex], []byte(response.Code))
 			firstRowIndex = len(filtered)
-		case strings.IndexByte("CdR", messageType) >= 0:
+		case strings.IndexByte("CdRV", messageType) >= 0:
 			slices.SortFunc(filtered[firstRowIndex:], bytes.Compare)
 			filtered = append(filtered, reply[:size])
 			firstRowIndex = len(filtered)

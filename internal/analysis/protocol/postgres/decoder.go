@@ -200,6 +200,8 @@ func (d *decoder) emitStartup(replySize int) {
 	}
 	if current.errorText != "" || current.fatalText != "" {
 		d.request.Outcome = protocol.OutcomeFailed
+	} else if d.isStarted {
+		d.session.AddLogin()
 	}
 	d.session.FinishRequest(false)
 	d.conversation.Emit(d.request)

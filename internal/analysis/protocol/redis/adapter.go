@@ -97,6 +97,8 @@ func (a adapter) rewriteCommand(command []byte, reply value, sendTime time.Time)
 			arguments[1+index] = reply.content
 			return formatCommand(name, arguments...)
 		}
+	case "XREAD":
+		return rewriteStreamRead(arguments, reply)
 	case "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT":
 		return rewriteExpire(name, arguments, reply, sendTime)
 	case "SET", "GETEX":
@@ -108,6 +110,29 @@ func (a adapter) rewriteCommand(command []byte, reply value, sendTime time.Time)
 		}
 	}
 	return command
+}
+
+// rewriteStreamRead replaces "$" by the ID before the first entry that was returned, since that entry is added before the read is forwarded.
+func rewriteStreamRead(arguments [][]byte, reply value) []byte {
+	keysAndIDs := arguments[1+slices.IndexFunc(arguments, func(option []byte) bool { return bytes.EqualFold(option, []byte("STREAMS")) }):]
+	keys, ids, entryCount := keysAndIDs[:len(keysAndIDs)/2], keysAndIDs[len(keysAndIDs)/2:], 0
+	isRewritten := false
+	visitStreams(reply, func(key []byte, entries value) {
+		entryCount = max(entryCount, entries.childCount)
+		index, first := slices.IndexFunc(keys, func(listed []byte) bool { return bytes.Equal(listed, key) }), entries.takeChild()
+		var milliseconds, sequence uint64
+		if _, err := fmt.Sscanf(string(first.takeChild().content), "%d-%d", &milliseconds, &sequence); err != nil || index < 0 || string(ids[index]) != "$" {
+			return
+		}
+		if sequence == 0 {
+			milliseconds--
+		}
+		ids[index], isRewritten = fmt.Appendf(nil, "%d-%d", milliseconds, sequence-1), true
+	})
+	if isRewritten { // the read returned before any further entry was added, and the last COUNT applies
+		arguments = slices.Insert(arguments, max(len(arguments)-len(keysAndIDs)-1, 0), []byte("COUNT"), fmt.Append(nil, entryCount))
+	}
+	return formatCommand("XREAD", arguments...)
 }
 
 // rewriteExpire makes a deadline relative. GT and LT would compare with a postponed deadline, so the recorded result decides them.

@@ -37,8 +37,10 @@ func compareResults(name string, arguments [][]byte, recorded, actual value) boo
 		return recorded.getInteger() >= 0 && actual.getInteger() >= 0
 	case "PUBLISH", "SPUBLISH": // a live replay closes the connections of subscribers only at its end
 		return recorded.getInteger() >= 0 && actual.getInteger() >= recorded.getInteger()
-	case "DUMP", "RANDOMKEY", "SRANDMEMBER", "HRANDFIELD", "ZRANDMEMBER", "XADD", "XPENDING":
+	case "DUMP", "RANDOMKEY", "SRANDMEMBER", "HRANDFIELD", "ZRANDMEMBER", "XADD":
 		return recorded.marker == actual.marker && recorded.childCount == actual.childCount && !recorded.isError()
+	case "XPENDING":
+		return comparePendingEntries(arguments, recorded, actual)
 	case "SPOP": // the adapter sends SREM with the recorded members
 		return actual.getInteger() > 0 && (recorded.marker == '$' || int64(recorded.childCount) == actual.getInteger())
 	case "KEYS", "SMEMBERS", "SINTER", "SUNION", "SDIFF", "HKEYS", "HVALS":
@@ -54,6 +56,22 @@ func compareResults(name string, arguments [][]byte, recorded, actual value) boo
 	default:
 		return false
 	}
+}
+
+// comparePendingEntries ignores the idle times of the extended form.
+func comparePendingEntries(arguments [][]byte, recorded, actual value) bool {
+	const summaryArgumentCount, idleTimeIndex = 2, 2
+	if len(arguments) <= summaryArgumentCount || !recorded.isAggregate() || !actual.isAggregate() {
+		return false
+	}
+	isEqual := recorded.childCount == actual.childCount
+	for isEqual && recorded.childCount > 0 {
+		recordedEntry, actualEntry := recorded.takeChild(), actual.takeChild()
+		for index := 0; isEqual && recordedEntry.childCount > 0; index++ {
+			isEqual = isSameValue(recordedEntry.takeChild(), actualEntry.takeChild()) || index == idleTimeIndex
+		}
+	}
+	return isEqual
 }
 
 // compareScans takes the arguments from the cursor on. What one step of an iteration returns depends

@@ -59,13 +59,18 @@ func interpretStreamRead(s *session, arguments [][]byte, reply value) {
 	}
 	keysAndIDs := options[1+slices.IndexFunc(options, func(option []byte) bool { return bytes.EqualFold(option, []byte("STREAMS")) }):]
 	s.addKeyOperations(kind, keysAndIDs[:len(keysAndIDs)/2])
+	visitStreams(reply, s.addDeliveries)
+}
+
+// visitStreams takes the reply to XREAD.
+func visitStreams(reply value, visit func(key []byte, entries value)) {
 	for reply.childCount > 0 {
 		if key := reply.takeChild(); key.isAggregate() { // RESP2 has pairs instead of a map
 			pair := key
 			key = pair.takeChild()
-			s.addDeliveries(key.content, pair.takeChild())
+			visit(key.content, pair.takeChild())
 		} else {
-			s.addDeliveries(key.content, reply.takeChild())
+			visit(key.content, reply.takeChild())
 		}
 	}
 }

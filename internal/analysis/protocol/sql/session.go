@@ -93,6 +93,12 @@ func (s *Session) FinishRequest(hasError bool) {
 	}
 }
 
+// AddLogin orders a login after the definition of its user and database.
+func (s *Session) AddLogin() {
+	s.request.PossibleOperations = []protocol.Operation{protocol.NewStateRead()}
+	s.request.PossibleOperations[0].IsLogin = true
+}
+
 // Reset does what the end of the session does.
 func (s *Session) Reset() {
 	s.EndTransaction(false)

@@ -1,0 +1,35 @@
+package live
+
+import (
+	"slices"
+	"time"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// delayDisconnects moves the end of each session that the death of its process closed. That has the time of the last access, in
+// which the process may have waited long. It held its locks until it was known to be dead, or until another session got one.
+func (s *StandIn) delayDisconnects(effects []*effect) {
+	convertTime := newTimeConverter(s.options.Log)
+	for _, closing := range effects {
+		if !closing.isDisconnect || closing.sendAccess < s.summaries[closing.id.Process].AccessCount {
+			continue
+		}
+		latest := convertTime(closing.id.Process, s.options.Index.GetSpan(closing.id.Process).LastTime)
+		for _, other := range effects {
+			if replyTime := other.getReplyTime(); other.hasReply && other.connection != closing.connection && replyTime.After(closing.SendTime) && replyTime.Before(latest) && takesReleasedLock(other, closing) {
+				latest = replyTime.Add(-time.Nanosecond)
+			}
+		}
+		if latest.After(closing.SendTime) {
+			closing.SendTime = latest
+		}
+	}
+}
+
+// takesReleasedLock counts a write outside a transaction, whose lock is not among its operations.
+func takesReleasedLock(taker, closing *effect) bool {
+	return slices.ContainsFunc(taker.statement.footprints, func(taken protocol.Operation) bool {
+		return taken.Kind.IsMutation() && taken.Kind != protocol.KindUnlock && !taken.IsIndirect && mayOverlap([]protocol.Operation{taken}, closing.statement.footprints)
+	})
+}
