@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -42,13 +43,18 @@ func (s *Session) applyOrigin() error {
 		}
 		p.skippedCount = p.enteredCount
 		p.counter.enteredCount.Store(p.enteredCount)
-		p.gates.current = p.dropSkippedGates(p.gates.current)
+	}
+	// A wait for a process that halts at a gap would keep the others from being replayed at all.
+	keepsWaits := !slices.ContainsFunc(s.options.Selected, func(index int) bool { return s.processes[index].mayHaltEarly() })
+	for _, index := range s.options.Selected {
+		p := s.processes[index]
+		p.gates.current = p.dropSkippedGates(p.gates.current, keepsWaits)
 	}
 	if streamGates := s.options.StreamGates; streamGates != nil {
 		s.options.StreamGates = func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
 			return streamGates(ctx, func(updates []plan.GateUpdate) error {
 				for index := range updates {
-					updates[index].Gates = s.processes[updates[index].Process].dropSkippedGates(updates[index].Gates)
+					updates[index].Gates = s.processes[updates[index].Process].dropSkippedGates(updates[index].Gates, keepsWaits)
 				}
 				return deliver(updates)
 			})
@@ -57,8 +63,17 @@ func (s *Session) applyOrigin() error {
 	return nil
 }
 
-// dropSkippedGates keeps those at the Exit of a call that was in progress at the checkpoint.
-func (p *process) dropSkippedGates(gates []plan.Gate) []plan.Gate {
+// mayHaltEarly reports whether a gap lies between the origin of the process and its last event.
+func (p *process) mayHaltEarly() bool {
+	_, isSkipped := p.session.options.Origin.skipped[p.index]
+	return !isSkipped && slices.ContainsFunc(p.summary.Gaps, func(gap event.Gap) bool {
+		return gap.EventIndex >= p.firstIndex && gap.EventIndex < p.summary.EventCount
+	})
+}
+
+// dropSkippedGates keeps those at the Exit of a call that was in progress at the checkpoint. If keepsWaits, the
+// last skipped gate on the replayed part of each other process gets the Access 0, and so holds the first event.
+func (p *process) dropSkippedGates(gates []plan.Gate, keepsWaits bool) []plan.Gate {
 	openAccesses := p.session.options.Origin.openAccesses[p.index]
 	isSkipped := func(gate plan.Gate) bool {
 		return uint64(gate.Access) <= p.skippedCount && (gate.Phase != causal.PhaseExit || !slices.Contains(openAccesses, uint64(gate.Access)))
@@ -66,7 +81,14 @@ func (p *process) dropSkippedGates(gates []plan.Gate) []plan.Gate {
 	if !slices.ContainsFunc(gates, isSkipped) {
 		return gates
 	}
-	return slices.Clone(slices.DeleteFunc(slices.Clone(gates), isSkipped)) // the second copy has only the size that remains
+	awaited := map[int32]plan.Gate{}
+	for _, gate := range gates {
+		if keepsWaits && isSkipped(gate) && uint64(gate.EnteredAccess) > max(p.session.processes[gate.Process].skippedCount, uint64(awaited[gate.Process].EnteredAccess)) {
+			gate.Access = 0
+			awaited[gate.Process] = gate
+		}
+	}
+	return slices.Concat(slices.Collect(maps.Values(awaited)), slices.DeleteFunc(slices.Clone(gates), isSkipped)) // the second copy has only the size that remains
 }
 
 // skipProcess opens every gate that waits for p. gap is nil if p had ended before the origin.

@@ -2,6 +2,7 @@ package replay_test
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -258,4 +259,32 @@ func TestRunningScriptWithAComputingProcessGetsNoCheckpoint(t *testing.T) {
 	if len(store) > 0 {
 		t.Errorf("%d checkpoints were saved without the child", len(store))
 	}
+}
+
+// The second script has no checkpoint, and precedes the part of the first that is skipped.
+func TestRestoredProcessWaitsForThePredecessorsOfItsSkippedPart(t *testing.T) {
+	t.Parallel()
+	recorded, _ := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null"; syswrite $null, "x" for 1 .. 3000`)
+	store := memoryStore{}
+	saveCheckpoints(t, recorded, store, countAccesses(recorded)/3)
+	origin := findOrigin(t, recorded, store, slices.Min(store.ListCheckpoints(nil, "")))
+	forEachMode(t, func(t *testing.T, options replay.Options) {
+		options.Log, options.Selected = repeatedLog{recorded, slices.Repeat(recorded.ListProcesses(), 2)}, []int{0, 1}
+		options.Origin, options.Plan = origin, &plan.Plan{Gates: [][]plan.Gate{{{Access: 5, Process: 1, EnteredAccess: 9}}, nil}}
+		options.Control = func(process int, e *event.Event) replay.Decision {
+			if process == 1 && e.Access == 9 {
+				return replay.Hold
+			}
+			return replay.Proceed
+		}
+		for _, expected := range []replay.State{replay.StateWaiting, replay.StateEnded} {
+			session, err := replay.Start(options)
+			requireNoError(t, err)
+			result, err := session.Run(t.Context())
+			requireNoError(t, errors.Join(err, session.Close()))
+			if options.Control = nil; result.Processes[0].State != expected {
+				t.Errorf("the restored process is %+v, expected the state %d", result.Processes[0], expected)
+			}
+		}
+	})
 }

@@ -159,7 +159,7 @@ func (p *process) checkGates(access uint32, phase causal.Phase, enteredCount uin
 			break
 		}
 		gate := &gates.current[0]
-		if gate.Access != access || gate.Phase != phase {
+		if gate.Access != 0 && (gate.Access != access || gate.Phase != phase) {
 			break
 		}
 		if p.session.counters[gate.Process].enteredCount.Load() < uint64(gate.EnteredAccess) {

@@ -38,7 +38,8 @@ var channelCases = map[string][2]string{
 		`read_number(); os.write(os.open("fifo", os.O_WRONLY), bytes(70_000))`},
 	"full-socket": {`server = bind_path(socket.SOCK_STREAM); server.listen(); connection = server.accept()[0]; print_first(); connection.makefile("rb").read(400_000)`,
 		`client = connect_path(socket.SOCK_STREAM); client.settimeout(120); client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 8192); client.sendall(bytes(400_000))`},
-	"truncated-datagram": {`client = connect_path(socket.SOCK_DGRAM); print_first(); client.send(b"ready")`, `bind_path(socket.SOCK_DGRAM).recv(2)`},
+	"truncated-datagram":   {`client = connect_path(socket.SOCK_DGRAM); print_first(); client.send(b"ready")`, `bind_path(socket.SOCK_DGRAM).recv(2)`},
+	"created-through-link": {`print_first(); open("link/flag", "w")`, `wait_until(lambda: os.stat("link/flag"))`},
 	"inotify-close": {`file = open("run/flag", "w"); read_number(); print_first(); file.close()`,
 		`watcher = libc.inotify_init(); libc.inotify_add_watch(watcher, b"run", 0x8); publish_number(1); os.read(watcher, 4096)`},
 }

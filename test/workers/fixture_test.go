@@ -75,15 +75,21 @@ func (f *fixture) recordLoad(t *testing.T) *fixture {
 
 func (f *fixture) startFleet(t *testing.T) *fleet {
 	started := &fleet{fixture: f, network: newNetwork(t), t: t}
-	local := f.LoadConfig()
-	configuration := fmt.Sprintf("version = %d\ncertificate_directory = %q\n[[groups]]\nname = %q\n", config.Version, local.CertificateDirectory, local.Groups[0].Name)
-	for _, store := range local.Groups[0].Stores {
-		configuration += fmt.Sprintf("[[groups.stores]]\nname = %q\naddress = %q\n", store.Name, started.startProxy(t, store.Name, store.Address))
-	}
+	configuration := started.startStoreProxies("127.0.0.1")
 	for index := range 3 {
 		started.startWorker(fmt.Sprintf("worker%d", index), configuration)
 	}
 	return started
+}
+
+// startStoreProxies returns a configuration that reaches the stores at the IP address hostAddress.
+func (f *fleet) startStoreProxies(hostAddress string) string {
+	local := f.LoadConfig()
+	configuration := fmt.Sprintf("version = %d\ncertificate_directory = %q\n[[groups]]\nname = %q\n", config.Version, local.CertificateDirectory, local.Groups[0].Name)
+	for _, store := range local.Groups[0].Stores {
+		configuration += fmt.Sprintf("[[groups.stores]]\nname = %q\naddress = %q\n", store.Name, f.startProxy(f.t, hostAddress, store.Name, store.Address))
+	}
+	return configuration
 }
 
 func (f *fleet) startWorker(name, configuration string) {
@@ -102,7 +108,7 @@ func (f *fleet) startWorker(name, configuration string) {
 	for lines := bufio.NewScanner(logs); lines.Scan(); {
 		var entry struct{ Address string }
 		if json.Unmarshal(lines.Bytes(), &entry) == nil && entry.Address != "" {
-			f.workers, f.addresses = append(f.workers, command.Process), append(f.addresses, f.startProxy(f.t, name, entry.Address))
+			f.workers, f.addresses = append(f.workers, command.Process), append(f.addresses, f.startProxy(f.t, "127.0.0.1", name, entry.Address))
 			go func() { _, _ = io.Copy(io.Discard, logs) }()
 			return
 		}

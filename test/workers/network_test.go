@@ -65,8 +65,8 @@ func (n *network) scheduleFault(injectFault func()) (hasHappened func() bool) {
 }
 
 // startProxy returns the address under which the node at address is reached through the network.
-func (n *network) startProxy(t *testing.T, name, address string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func (n *network) startProxy(t *testing.T, hostAddress, name, address string) string {
+	listener, err := net.Listen("tcp", hostAddress+":0")
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	go func() {

@@ -240,6 +240,9 @@ func (p *period) checkConclusions() error {
 		if !previous.isCompactable() { // its whole history was loaded, so a change has been judged
 			previous.findings |= infer.FindingChange
 		}
+		if p.addresses.addresses[index].channel.IsFile { // as after a first rename; the times decide in either case
+			previous.isCoupled = true
+		}
 		if current.findings&^previous.findings != 0 || current.isCoupled && !previous.isCoupled || current.componentID != previous.componentID {
 			return newWholeRunError("later requests to %s show more of it (%+v after %+v)", p.addresses.addresses[index].channel.Name, *current, previous)
 		}

@@ -162,6 +162,13 @@ func (s *scanner) checkFollowedRequest(request *traffic.Request) {
 	}
 }
 
+// checkFollowedPoll fails if a period has ended without the accept or the datagram that shows the source of the edge to ready.
+func (s *scanner) checkFollowedPoll(ready accessTime) {
+	if s.followed != nil && s.failure == nil && ready.access != 0 && s.followed.previous.hasExited(ready.access) {
+		s.failure = newWholeRunError("what access %d announced is taken after its period", ready.access)
+	}
+}
+
 // takeLists moves the records of a step out of the step's stores.
 func (f *followedProcess) takeLists(b *builder) error {
 	scan := f.scan

@@ -2,6 +2,7 @@ package causal
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"reprise/internal/analysis/infer"
@@ -228,13 +229,22 @@ func (s side) listReleases() (releases []accessTime) {
 }
 
 // addReleaseEdges links the closes of one side to an access that they may explain. They do only if
-// all of them precede it on one host: between hosts, the network can also reset a connection.
+// all of them precede it. Between hosts that is inferred, since the network can also reset a connection.
 func (b *builder) addReleaseEdges(w *worker, releases []accessTime, target accessTime, edge infer.Edge) {
-	if latest := releases[len(releases)-1]; latest.time <= target.time && b.isSameHost(latest, target) {
-		edge.Rule = infer.RuleCloseEOF
-		for _, release := range releases {
-			b.addAccessEdge(w, release, target, edge)
+	latest := releases[len(releases)-1]
+	if b.isImpossible(latest, target) {
+		return
+	}
+	if edge.Rule = infer.RuleCloseEOF; !b.isSameHost(latest, target) {
+		delay, errorBound := b.measureDelay(latest, target)
+		if edge.Confidence = min(edge.Confidence, infer.Likely); delay < 0 && (delay < -errorBound || errorBound == math.MaxInt64) {
+			return
+		} else if delay <= errorBound {
+			edge.Confidence = infer.Guess
 		}
+	}
+	for _, release := range releases {
+		b.addAccessEdge(w, release, target, edge)
 	}
 }
 

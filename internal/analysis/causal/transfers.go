@@ -51,7 +51,7 @@ type endpoint struct {
 	transfers   spill.List[transfer]
 	// opening is the connect or accept of this process that made the connection.
 	opening accessTime
-	// listening is the Entry of the first listen, and connecting the Exit of the connect. isConnectPending says that this preceded the handshake.
+	// listening is the Entry of the first listen, and connecting the Exit of the connect or of the poll that awaited it. isConnectPending says that this preceded the handshake.
 	listening, connecting accessTime
 	isConnectPending      bool
 	// firstUseTime is that of the first event that used it. release closed it, and failure is the
@@ -207,6 +207,7 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 	case target != nil:
 		s.addSocketCall(target, made)
 	default:
+		s.completeConnects(made)
 		s.transfers.descriptions = made.AppendReadable(s.transfers.descriptions[:0], s.reader.GetTable())
 		for _, description := range s.transfers.descriptions {
 			if polled := s.getEndpoint(description); polled == nil && description.ID.Process == int32(s.process) {
@@ -219,6 +220,16 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 		}
 	}
 	return nil
+}
+
+// completeConnects takes a poll. A socket becomes writable when its handshake has ended.
+func (s *scanner) completeConnects(made *access.Access) {
+	s.transfers.descriptions = made.AppendWritable(s.transfers.descriptions[:0], s.reader.GetTable())
+	for _, description := range s.transfers.descriptions {
+		if client := s.transfers.open[description.ID]; client != nil && client.isConnectPending && client.connecting.time <= made.Entry.Time {
+			client.connecting, client.isConnectPending = accessTime{made.Exit.Time, s.process, uint32(made.GetNumber())}, false
+		}
+	}
 }
 
 // noteReady attributes a poll to the next receive, unless another thread received meanwhile.
@@ -261,6 +272,7 @@ func (s *scanner) addSocketCall(target *endpoint, made *access.Access) {
 		}
 		if errno == 0 {
 			target.opening = accessTime{made.Exit.Time, s.process, number}
+			s.checkFollowedPoll(target.listenerReady)
 			s.addListener(description)
 		}
 	case errno != 0:
@@ -343,6 +355,7 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 	case errno != 0:
 		return nil
 	case description.IsDatagram():
+		s.checkFollowedPoll(ready)
 		return s.addDatagrams(ctx, made, added, ready)
 	case made.Exit != nil && made.Exit.Result == 0:
 		if added.kind == transferSend || target.isReadShutdown || made.IsEmptyReceive() {

@@ -116,7 +116,13 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 		files.addNameOperations(made.Entry, table)
 	}
 	files.use.IsOrderOnly = files.use.IsOrderOnly || slices.Contains(statusCalls, made.Entry.Call)
+	use := files.use
 	d.emitFileRequest(made.Entry.Call, made.GetNumber(), made.Entry.Time, made.Exit.Time)
+	if use.MayCreate && use.LinkPath != "" { // a stat, and an open that fails, know only the unresolved path
+		files.use = FileUse{IsOrderOnly: true}
+		files.addOperation(protocol.KindWrite, "", use.LinkPath, protocol.StateExists)
+		d.emitFileRequest(made.Entry.Call, made.GetNumber(), made.Entry.Time, made.Exit.Time)
+	}
 }
 
 // addIndirectFileUse takes the calls that use a file other than that of their first descriptor: the source of sendfile, and the path of a bind.

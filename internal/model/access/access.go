@@ -212,14 +212,26 @@ func (a *Access) resolveBuffer(ctx context.Context, role event.Role, content []b
 	return a.process.log.ReadBlob(ctx, event.Hash(content))
 }
 
+const returnedEventsOffset = 6 // in a struct pollfd
+
+// readableEvents and POLLOUT have the same values for epoll.
+const readableEvents = unix.POLLIN | unix.POLLHUP
+
 // AppendReadable appends the descriptions that a completed poll, select or epoll_wait
 // reported as readable. table is the reader's table at the Exit.
 func (a *Access) AppendReadable(descriptions []*descriptor.Description, table *descriptor.Table) []*descriptor.Description {
-	const returnedEventsOffset = 6 // in a struct pollfd
 	if a.Exit == nil || a.Exit.Result <= 0 {
 		return descriptions
 	}
-	return a.appendReadSet(descriptions, table, a.Exit, returnedEventsOffset)
+	return a.appendReadSet(descriptions, table, a.Exit, returnedEventsOffset, readableEvents)
+}
+
+// AppendWritable is AppendReadable for the descriptions that were reported as writable.
+func (a *Access) AppendWritable(descriptions []*descriptor.Description, table *descriptor.Table) []*descriptor.Description {
+	if a.Exit == nil || a.Exit.Result <= 0 {
+		return descriptions
+	}
+	return a.appendReadSet(descriptions, table, a.Exit, returnedEventsOffset, unix.POLLOUT)
 }
 
 // ListPolled returns the descriptions that a poll or select asked to become readable.
@@ -228,7 +240,7 @@ func (a *Access) ListPolled(table *descriptor.Table) []*descriptor.Description {
 	if a.IsEpollWait() {
 		return nil
 	}
-	return a.appendReadSet(nil, table, a.Entry, requestedEventsOffset)
+	return a.appendReadSet(nil, table, a.Entry, requestedEventsOffset, readableEvents)
 }
 
 // IsEpollWait reports whether the call is epoll_wait or one of its variants.
@@ -236,8 +248,8 @@ func (a *Access) IsEpollWait() bool {
 	return a.Entry.Call == unix.SYS_EPOLL_WAIT || a.Entry.Call == unix.SYS_EPOLL_PWAIT || a.Entry.Call == unix.SYS_EPOLL_PWAIT2
 }
 
-// appendReadSet reads the buffers of source, which is the Entry or the Exit.
-func (a *Access) appendReadSet(descriptions []*descriptor.Description, table *descriptor.Table, source *event.Event, eventsOffset int) []*descriptor.Description {
+// appendReadSet reads the buffers of source, which is the Entry or the Exit. With the mask POLLOUT it reads the write set.
+func (a *Access) appendReadSet(descriptions []*descriptor.Description, table *descriptor.Table, source *event.Event, eventsOffset int, mask uint16) []*descriptor.Description {
 	const pollEntrySize, epollEventSize = 8, 12
 	add := func(description *descriptor.Description) {
 		if description != nil {
@@ -247,21 +259,27 @@ func (a *Access) appendReadSet(descriptions []*descriptor.Description, table *de
 	switch a.Entry.Call {
 	case unix.SYS_POLL, unix.SYS_PPOLL:
 		for entries := source.Buffers.Find(event.RoleStruct); len(entries) >= pollEntrySize; entries = entries[pollEntrySize:] {
-			if binary.LittleEndian.Uint16(entries[eventsOffset:])&(unix.POLLIN|unix.POLLHUP) != 0 {
+			if binary.LittleEndian.Uint16(entries[eventsOffset:])&mask != 0 {
 				add(table.Get(int(int32(binary.LittleEndian.Uint32(entries)))))
 			}
 		}
 	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2:
 		for events := source.Buffers.Find(event.RoleStruct); len(events) >= epollEventSize; events = events[epollEventSize:] {
-			if binary.LittleEndian.Uint32(events)&(unix.EPOLLIN|unix.EPOLLHUP) != 0 {
+			if binary.LittleEndian.Uint32(events)&uint32(mask) != 0 {
 				add(table.GetRegistered(int(a.Entry.Arguments[0]), binary.LittleEndian.Uint64(events[4:])))
 			}
 		}
 	case unix.SYS_SELECT, unix.SYS_PSELECT6:
-		if a.Entry.Arguments[1] == 0 { // no read set
+		sets, argument := source.Buffers, 1
+		if mask == unix.POLLOUT {
+			if argument = 2; a.Entry.Arguments[1] != 0 {
+				_, _, sets, _ = sets.Cut()
+			}
+		}
+		if a.Entry.Arguments[argument] == 0 { // no such set
 			break
 		}
-		readSet := source.Buffers.Find(event.RoleStruct)
+		readSet := sets.Find(event.RoleStruct)
 		for number := range min(int(a.Entry.Arguments[0]), 8*len(readSet)) {
 			if readSet[number/8]&(1<<(number%8)) != 0 {
 				add(table.Get(number))

@@ -10,6 +10,8 @@ import sys
 import threading
 import time
 
+own_address = "127.0.0.1"
+
 
 def wait_until(get_result):
     while True:
@@ -23,13 +25,14 @@ def wait_until(get_result):
 
 def bind_port(name, socket_type):
     server = socket.socket(type=socket_type)
-    server.bind(("127.0.0.1", 0))
-    os.symlink(str(server.getsockname()[1]), name)  # readlink makes no edge
+    server.bind((own_address, 0))
+    os.symlink(f"{own_address}:{server.getsockname()[1]}", name)  # readlink makes no edge
     return server
 
 
 def read_address(name):
-    return "127.0.0.1", int(wait_until(lambda: os.readlink(name)))
+    address, port = wait_until(lambda: os.readlink(name)).split(":")
+    return address, int(port)
 
 
 def connect_with_retries(name):
@@ -89,15 +92,16 @@ PRINTERS = [
     lambda step: run_shell(f"/bin/echo {step} | cat"),
 ]
 
-seed, own_index, script_count, step_count = map(int, sys.argv[1:])
-generator, sender = random.Random(seed), 0
-for step in range(step_count):
-    receiver = (sender + generator.randrange(1, script_count)) % script_count
-    (send_signal, wait_for_signal), print_step = generator.choice(CHANNELS), generator.choice(PRINTERS)
-    if own_index == sender:
-        sum(range(1_000_000))  # a replay without a gate then prints the next step first
-        print_step(step)
-        send_signal(f"signal{step}")
-    elif own_index == receiver:
-        run_in_thread(wait_for_signal, f"signal{step}")
-    sender = receiver
+if __name__ == "__main__":
+    seed, own_index, script_count, step_count = map(int, sys.argv[1:])
+    generator, sender = random.Random(seed), 0
+    for step in range(step_count):
+        receiver = (sender + generator.randrange(1, script_count)) % script_count
+        (send_signal, wait_for_signal), print_step = generator.choice(CHANNELS), generator.choice(PRINTERS)
+        if own_index == sender:
+            sum(range(1_000_000))  # a replay without a gate then prints the next step first
+            print_step(step)
+            send_signal(f"signal{step}")
+        elif own_index == receiver:
+            run_in_thread(wait_for_signal, f"signal{step}")
+        sender = receiver
