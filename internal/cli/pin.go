@@ -16,7 +16,7 @@ func newPinCommand() *cobra.Command {
 	return applyToEachRun((*recording.Catalog).PinRun, &cobra.Command{
 		Use:     "pin RUN...",
 		Short:   "Keep runs that would otherwise expire",
-		Long:    "Pin exempts runs from expiry until 'reprise unpin'. Once it has succeeded, no expiry removes them.",
+		Long:    "Pin exempts runs from expiry until 'reprise unpin'. Once it has succeeded, no expiry removes\nanything that they have. Later repetitions under the same name can still expire.",
 		Example: "  reprise pin nightly",
 	})
 }

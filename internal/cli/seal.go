@@ -15,7 +15,7 @@ func init() { registerCommand(newSealCommand) }
 
 func newSealCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "seal RUN",
+		Use:   "seal [RUN]",
 		Short: "Write an immutable recording of a run, or of several runs combined",
 		Long: `Seal waits, for a bounded time, until the scripts that have ended are saved, and writes a
 recording of everything that the stores hold. Other commands seal by themselves when they
