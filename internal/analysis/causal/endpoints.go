@@ -1,6 +1,7 @@
 package causal
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -62,19 +63,19 @@ func (p *period) getSettledTime(user *endpoint) int64 {
 
 // collapseTransfers replaces the first sends or receives, as far as they are settled and have at most maxSize bytes, by their sum. It returns that.
 func (k *keptEndpoint) collapseTransfers(kind transferKind, settledTime int64, maxSize uint64) (size uint64) {
-	var lastTime int64
+	var firstTime, lastTime int64
 	remaining, isDone := k.history[:0], false
 	for _, made := range k.history {
 		if isDone = isDone || made.kind == transferGap || made.kind == kind && (made.time >= settledTime || size+uint64(made.size) > maxSize); isDone || made.kind != kind {
 			remaining = append(remaining, made)
 			continue
 		}
-		if size, lastTime = size+uint64(made.size), made.time; len(remaining) > 0 && remaining[len(remaining)-1].kind == transferReady && kind == transferReceive {
+		if size, firstTime, lastTime = size+uint64(made.size), cmp.Or(firstTime, made.time), made.time; len(remaining) > 0 && remaining[len(remaining)-1].kind == transferReady && kind == transferReceive {
 			remaining = remaining[:len(remaining)-1]
 		}
 	}
 	if kind == transferSend {
-		lastTime = 0 // so that it can precede any receive
+		lastTime = firstTime // so that it precedes the receives of its bytes, and follows the open of a FIFO
 	}
 	var sums []transfer
 	for rest := size; rest > 0; rest -= min(rest, math.MaxUint32) {

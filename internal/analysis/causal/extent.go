@@ -129,7 +129,7 @@ func (p *period) placeEdge(edge *infer.Edge) (flags edgeHeader, isOwned bool) {
 		if flags |= edgeAtReplyFlag; source == beforePeriod || gate != inPeriod {
 			flags |= edgeUnorderedFlag
 		}
-		if gate == beforePeriod && edge.Confidence > infer.Guess {
+		if gate == beforePeriod && (edge.Confidence > infer.Guess || edge.From.Process != edge.To.Process) {
 			p.hasLateEdge.Store(true)
 		}
 		if gate == beforePeriod {

@@ -1,6 +1,7 @@
 package causal_test
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 )
@@ -69,5 +71,44 @@ func TestLateRenameKeepsThePeriods(t *testing.T) {
 	edges := listEdges(t, openIndexWithOptions(t, s.Log, causal.Options{Periods: minutePeriods, OnWholeRun: func(reason error) { t.Error(reason) }}))
 	if len(edges) != 1 || edges[0].Rule != infer.RuleWriteRead {
 		t.Errorf("the edges are %+v, expected one from the rename to the open", edges)
+	}
+}
+
+// A request that is open for a few steps delays the end of its period. After a longer one, the run is not divided.
+func TestEdgeFromASlowRequestHasAGate(t *testing.T) {
+	for duration, isDivided := range map[time.Duration]bool{3 * time.Minute: true, 20 * time.Minute: false} {
+		s, writer, reader := newScriptPair()
+		s.AddClockSample("10.0.0.1", event.ClockSample{Monotonic: time.Hour.Nanoseconds()})
+		writer.ConnectSocket(3, "10.0.0.1:40000", "10.9.0.1:23").SendPayload(3, "set new-value\n")
+		reader.ConnectSocket(3, "10.0.0.1:40001", "10.9.0.1:23").SendPayload(3, "show\n").ReceivePayload(3, "new-value\n")
+		writer.SetTime(duration).CloseDescriptor(3).SetTime(30*time.Minute).PollDescriptor(0, unix.POLLIN, 0)
+		index := openIndexWithOptions(t, s.Log, causal.Options{Periods: minutePeriods})
+		gatePlan, err := plan.BuildPlan(t.Context(), index, []int{0, 1}, true)
+		if err != nil || len(gatePlan.Gates[1]) == 0 || (len(index.ListPeriods()) > 1) != isDivided {
+			t.Errorf("after %v the plan of %d periods is %+v with the error %v, expected a gate of the reader", duration, len(index.ListPeriods()), gatePlan, err)
+		}
+	}
+}
+
+func TestDiscardedFIFOBytesStayDiscardedInLaterPeriods(t *testing.T) {
+	s, writer, reader := newScriptPair()
+	s.AddClockSample("10.0.0.1", event.ClockSample{Monotonic: time.Hour.Nanoseconds()})
+	transferBytes := func(sent, received string) {
+		for mode, process := range []*eventtest.Process{unix.O_RDONLY: reader, unix.O_WRONLY: writer} {
+			process.EnterAccess(unix.SYS_OPENAT, eventtest.NewBuffers(event.RolePath, "/run/fifo"), unix.AT_FDCWD, 1, mode).
+				ExitAccess(3, eventtest.NewBuffers(event.RoleFileStatus, encodeFields(unix.Stat_t{Ino: 7, Mode: unix.S_IFIFO})))
+		}
+		writer.WritePayload(3, sent)
+		reader.ReadPayload(3, received)
+	}
+	transferBytes("abcdef", "a")
+	writer.CloseDescriptor(3)
+	reader.CloseDescriptor(3)
+	transferBytes("0123456789", "0123456789")
+	writer.SetTime(5*time.Minute).WritePayload(3, "y")
+	reader.ReadPayload(3, "y")
+	divided := openIndexWithOptions(t, s.Log, causal.Options{Periods: minutePeriods, OnWholeRun: func(reason error) { t.Error(reason) }})
+	if actual, expected := listRecordedEdges(t, divided), listRecordedEdges(t, openIndex(t, s.Log, infer.Config{})); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the recorded edges are %+v, expected %+v", actual, expected)
 	}
 }

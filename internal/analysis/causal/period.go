@@ -91,6 +91,24 @@ func (p *period) hasBlockedSend() bool {
 	return slices.ContainsFunc(p.owner.processes, func(process *followedProcess) bool { return process.hasBlockedSend(p.getBoundary(process.host)) })
 }
 
+// hasOpenRequest reports whether a request of the period may be decoded only later, when its edges could no longer be enforced.
+func (p *period) hasOpenRequest() bool {
+	isServed := map[uint64]bool{} // by hashPort
+	for _, process := range p.owner.processes {
+		for _, listener := range process.scan.listeners {
+			isServed[hashPort(listener.Address)] = true
+		}
+	}
+	return slices.ContainsFunc(p.owner.processes, func(process *followedProcess) bool {
+		endTime := p.getBoundary(process.host)
+		return process.scanner != nil && slices.ContainsFunc(process.endpoints, func(kept *keptEndpoint) bool {
+			sendTime := kept.unansweredTime
+			return kept.release.access == 0 && sendTime != 0 && sendTime < endTime && sendTime > endTime-maxRetryCount*int64(p.owner.limits.Step) &&
+				!isServed[hashPort(kept.description.Remote)]
+		})
+	})
+}
+
 // inferPeriod finds the edges, and sets obstacle.
 func (p *period) inferPeriod(ctx context.Context) error {
 	parallel.RunForEach(len(p.processes), p.loadProcess)
@@ -103,7 +121,7 @@ func (p *period) inferPeriod(ctx context.Context) error {
 	}
 	switch {
 	case p.hasLateEdge.Load():
-		return newWholeRunError("an edge that is no guess ends in an earlier period")
+		return newWholeRunError("an edge ends in an earlier period")
 	case p.hasBackwardEdge.Load():
 		p.obstacle = newWholeRunError("an edge leads backward across each of %d boundaries", maxRetryCount+1)
 	default:

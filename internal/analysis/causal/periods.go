@@ -282,7 +282,7 @@ func (p *PeriodBuilder) tryPeriod(ctx context.Context) (map[string]int64, error)
 	}
 	current := p.newPeriod(false, 0)
 	defer func() { _ = current.freeStores() }() // the stages report the errors of the stores
-	if current.hasBlockedSend() {
+	if current.hasBlockedSend() || int64(eventCount) < p.getMaxEventCount()/2 && current.hasOpenRequest() {
 		return nil, nil
 	}
 	if err := current.inferPeriod(ctx); err != nil {

@@ -71,6 +71,8 @@ type endpoint struct {
 	isUnused        bool // it stands for an unusedRelease
 	// abortTime is the first Entry of a call after which a receive may return 0 although the peer has not closed, or 0.
 	abortTime int64
+	// unansweredTime is that of a client's first send since its last receive, or 0.
+	unansweredTime int64
 	// openExitTime is that of this process's open of a FIFO, or 0.
 	openExitTime   int64
 	rightsMessages []rightsMessage
@@ -366,6 +368,11 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 		if added.size, err = measureTransfer(ctx, made); err != nil || added.size == 0 && !isTerminal(description) {
 			return err
 		}
+	}
+	if added.kind != transferSend {
+		target.unansweredTime = 0
+	} else if !made.Description.IsAccepted && !made.Description.Remote.IsZero() {
+		target.unansweredTime = cmp.Or(target.unansweredTime, added.time)
 	}
 	s.addReadyTransfer(target, ready)
 	target.transfers.Append(s.scanStore, added)
