@@ -328,8 +328,12 @@ func (q *sequencer) listAlternatives(parent alternative) (alternatives []alterna
 			if slices.Contains(first.mismatchVersions, q.actions[second.actionIndex].version) {
 				cost += costKnownMismatch
 			}
+			prefix, spans := q.actions[:second.actionIndex], q.listSequenceReversals(second)
+			for len(spans) > 0 && len(prefix) > 0 && compareReplyTimes(prefix[len(prefix)-1].step, spans[0].second) > 0 { // it went early only because the next ID had to wait
+				prefix = prefix[:len(prefix)-1]
+			}
 			addAlternative := func(cost int, reversals ...reversal) {
-				alternatives = append(alternatives, alternative{q.actions[:second.actionIndex], slices.Concat(parent.reversals, reversals), cost, len(q.byReplyTime)})
+				alternatives = append(alternatives, alternative{prefix, slices.Concat(parent.reversals, spans, reversals), cost, len(q.byReplyTime)})
 			}
 			if addAlternative(cost, reversal{first: first.step, second: second.step}); first.step == q.failedStep && q.maySpan(first.step, second) {
 				addAlternative(cost+costSpan, q.listSpanReversals(first.step, second)...)
@@ -346,6 +350,21 @@ func (q *sequencer) listAlternatives(parent alternative) (alternatives []alterna
 func (q *sequencer) maySpan(statement *step, other suspect) bool {
 	info := &statement.statement
 	return q.statements.WaitAtLock != "" && info.transaction.ID == 0 && info.isUndoable && !info.isObserver && !info.isFailed && info.hasSeveralRows() && other.statement.isPublishing() && other.cost < costNoConflict
+}
+
+// listSequenceReversals lets a statement that is put off still draw its ID before the next user of its sequence.
+func (q *sequencer) listSequenceReversals(deferred suspect) []reversal {
+	info := &deferred.statement
+	if !info.usesSequence || info.transaction.ID != 0 || !info.isUndoable || info.isFailed || q.statements.WaitAtLock == "" {
+		return nil
+	}
+	sequences := slices.DeleteFunc(slices.Clone(info.footprints), func(footprint protocol.Operation) bool { return !isSequence(&footprint) })
+	for _, later := range q.actions[deferred.actionIndex+1:] {
+		if later.statement.usesSequence && later.connection != deferred.connection && later.overlapsEffect(deferred.effect) && mayOverlap(sequences, later.statement.footprints) {
+			return []reversal{{deferred.step, later.step, true}}
+		}
+	}
+	return nil
 }
 
 // listSpanReversals also advances the writes that were answered between the two, where the locks of statement could block them.
@@ -369,7 +388,8 @@ func (q *sequencer) countReversedEdges() (reorderedCount, unenforcedCount int) {
 	for _, current := range q.steps {
 		isReordered := false
 		for _, edge := range current.dependencies {
-			if !current.isSnapshot && doneIndexes[edge.from] > current.doneIndex {
+			isSpanned := current.drawsIDAfter(current.spannedBy) && edge.from == current.spannedBy.effect
+			if !current.isSnapshot && !isSpanned && doneIndexes[edge.from] > current.doneIndex {
 				if isReordered = true; edge.strength >= strengthLockFailure {
 					unenforcedCount++
 				}

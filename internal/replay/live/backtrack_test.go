@@ -14,6 +14,7 @@ import (
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/protocol/sql/sqltest"
 	"reprise/internal/replay"
+	"reprise/testbed/knownissue"
 )
 
 // lateEvidence has two commits whose times suggest the wrong order. Only a later aggregate shows the right one.
@@ -225,4 +226,34 @@ func TestStatementSpansAnotherCommit(t *testing.T) {
 	if summary := server.Connect(t).RequireStatement("SELECT sum(id * vlan) FROM ports").Summary; !strings.HasSuffix(summary, `["7"]`) {
 		t.Errorf("the table gives %s, expected 7 from the committed VLANs 5 and 1", summary)
 	}
+}
+
+// The first insert drew its ID before the second, and committed after the query. The unrecorded statements give the replies of that.
+func TestInsertCommitsAfterTheNextID(t *testing.T) {
+	t.Parallel()
+	server := sqltest.StartServer(t, sqltest.PostgreSQL)
+	const resetJobs = "DROP TABLE IF EXISTS jobs; CREATE TABLE jobs (id serial, state int)"
+	administrator := server.Connect(t)
+	administrator.RequireStatement(resetJobs)
+	log := recordStatements(t, server, []timedStatement{
+		{client: 0, text: "INSERT INTO jobs (state) VALUES (7) RETURNING id", start: 1, end: 30}, {client: 0, text: "DELETE FROM jobs", isUnrecorded: true},
+		{client: 1, text: "INSERT INTO jobs (state) VALUES (8) RETURNING id", start: 5, end: 6}, {client: 1, text: "SELECT sum(state) FROM jobs", start: 7, end: 8}})
+	administrator.RequireStatement(resetJobs)
+	if divergence, _ := runSequencer(t, newOptions(t, log, server.Address, 0, 1), func([]*step) {}); divergence != nil {
+		t.Errorf("divergence %+v, expected none", divergence)
+	}
+}
+
+// The last update chose row 1 before the first update, and locked it after the second. The unrecorded statement gives it that reply.
+func TestStatementSpansAWriteOfItsOwnRow(t *testing.T) {
+	t.Parallel()
+	server := sqltest.StartServer(t, sqltest.PostgreSQL)
+	log := recordStatements(t, server, []timedStatement{
+		{client: 0, text: "UPDATE ports SET vlan = 0 WHERE id = 2", start: 5, end: 10}, {client: 0, text: "UPDATE ports SET vlan = vlan - 1 WHERE id = 1 RETURNING vlan", start: 12, end: 14},
+		{client: 0, text: "UPDATE ports SET vlan = 2 WHERE id = 2", isUnrecorded: true}, {client: 1, text: "UPDATE ports SET vlan = 5 WHERE vlan < 2", start: 4, end: 30}})
+	var err error
+	if divergence, _ := runSequencer(t, newOptions(t, log, server.Address, 0, 1), func([]*step) {}); divergence != nil {
+		err = divergence
+	}
+	knownissue.ExpectFailure(t, "live-contended-sql-diverges", "from the scratch service", err)
 }

@@ -121,6 +121,10 @@ func (q *sequencer) runAction(next action) (err error) {
 			return err
 		}
 	}
+	if early := next.spannedBy; next.drawsIDAfter(early) && !early.isDone && !early.isUncommitted {
+		next.spannedBy = nil // so that it waits for the whole statement
+		return nil
+	}
 	if next.isUncommitted {
 		if err = q.finishStep(trialResult{next.step, q.newTrial(next.step).runStatements(q.statements.Alone.Keep), true}); err == nil {
 			err = q.settleTrials()
@@ -170,7 +174,7 @@ func (q *sequencer) selectStep() (next *step, isLastResort bool) {
 	var first, ready, victim, unready, deferred *step
 	isLockAwaited := false // by a step with an earlier reply, which should get it first
 	for _, current := range q.admitted {
-		if current.previous != nil && !current.previous.isDone || slices.ContainsFunc(current.required, func(earlier *step) bool { return !earlier.isDone }) {
+		if current.previous != nil && !current.previous.isDone || slices.ContainsFunc(current.required, func(earlier *step) bool { return !earlier.isDone && !current.drawsIDAfter(earlier) }) {
 			continue
 		}
 		if slices.ContainsFunc(current.deferredTo, func(earlier *step) bool { return !earlier.isDone && !earlier.isWaiting }) {
@@ -212,7 +216,8 @@ func (q *sequencer) isReady(current *step) bool {
 		return false
 	}
 	return !slices.ContainsFunc(current.predecessors, func(earlier *step) bool {
-		return !earlier.isDone && !slices.Contains(earlier.deferredTo, current) && (earlier.triedVersion != q.version && !earlier.isWaiting || !q.isReady(earlier))
+		return !earlier.isDone && !current.drawsIDAfter(earlier) && !slices.Contains(earlier.deferredTo, current) &&
+			(earlier.triedVersion != q.version && !earlier.isWaiting || !q.isReady(earlier))
 	})
 }
 

@@ -57,6 +57,11 @@ func (s *step) isPremature() bool {
 	return slices.ContainsFunc(s.requiredToEnd, func(earlier *step) bool { return !earlier.isDone && !earlier.isWaiting })
 }
 
+// drawsIDAfter reports whether earlier is executed just before the step, which follows an edge between their IDs even if it commits later.
+func (s *step) drawsIDAfter(earlier *step) bool {
+	return earlier != nil && earlier == s.spannedBy && earlier.statement.usesSequence && s.statement.usesSequence
+}
+
 // createSequencers creates one for each scratch database. Several routes may lead to the same.
 func (s *StandIn) createSequencers(routes map[uint64]*route) {
 	byScratch := map[netip.AddrPort][]*effect{}

@@ -44,7 +44,7 @@ func newStatementInfo(request *protocol.Request) statementInfo {
 	var hasAbsentRow, hasUnknownRow, hasUncertainRow bool
 	for index := range request.Operations {
 		operation := &request.Operations[index]
-		info.usesSequence = info.usesSequence || bytes.HasPrefix(operation.Namespace, []byte(protocol.SequenceNamespace+":"))
+		info.usesSequence = info.usesSequence || isSequence(operation)
 		info.isObserver = info.isObserver && (operation.Kind == protocol.KindRead || operation.Kind == protocol.KindUnlock)
 		info.mayHaveRaced = info.mayHaveRaced || operation.IsFailedUpsert
 		info.rejection = max(info.rejection, operation.Rejection)
@@ -66,6 +66,10 @@ func newStatementInfo(request *protocol.Request) statementInfo {
 	info.isObserver = info.isObserver && !info.usesSequence && (!request.IsBlocking || request.Transaction.ID == 0 || info.rejection != protocol.RejectionNone || hasAbsentRow)
 	info.isPartial = hasUnknownRow && hasUncertainRow && request.IsUndoable && !info.usesSequence
 	return info
+}
+
+func isSequence(operation *protocol.Operation) bool {
+	return bytes.HasPrefix(operation.Namespace, []byte(protocol.SequenceNamespace+":"))
 }
 
 // holdsLocks reports whether the request takes locks that a later one releases.
