@@ -10,4 +10,4 @@
 
 **Cost.** The store's unit has a cache directory.
 
-**Test.** `TestRestoredGroupStillKnowsALaterGroup` in `test/operations`.
+**Test.** `TestRestoredGroupStillKnowsLaterGroupsAndRevocations` in `test/operations`.

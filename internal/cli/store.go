@@ -77,6 +77,7 @@ func runStore(command *cobra.Command, name string) error {
 	if options.Identity, err = loadIdentity(configuration, name); err != nil {
 		return err
 	}
+	options.RevocationCachePath = filepath.Join(configuration.CacheDirectory, "revocations-"+options.Identity.Serial)
 	for _, peer := range group.Stores {
 		if peer.Name != name {
 			options.Peers = append(options.Peers, quorum.Endpoint{Name: peer.Name, Address: peer.Address})

@@ -12,7 +12,7 @@ import (
 	"reprise/internal/fleet/testcluster"
 )
 
-func TestRestoredGroupStillKnowsALaterGroup(t *testing.T) {
+func TestRestoredGroupStillKnowsLaterGroupsAndRevocations(t *testing.T) {
 	t.Parallel()
 	admin, outputDirectory := testcluster.New(t), t.TempDir()
 	var names, stores []string
@@ -40,12 +40,16 @@ func TestRestoredGroupStillKnowsALaterGroup(t *testing.T) {
 	}
 
 	arguments := slices.Concat([]string{"cluster", "add-group", "-o", outputDirectory}, stores[3:])
-	admin.RunCommand(append(arguments, "--timeout", "1ms")...)
+	testcluster.WaitUntil(t, "the restarted stores answer, so that add-group writes the homes", func() bool {
+		return strings.Contains(admin.RunCommand(append(arguments, "--timeout", "1ms")...).Stdout, "The homes")
+	})
 	for _, name := range names[3:] {
 		homes[name] = testcluster.NewAt(t, filepath.Join(outputDirectory, name))
 		stopFunctions[name] = startForegroundNode(t, homes[name], "store", "--name", name)
 	}
 	admin.RequireSuccess(arguments...)
+	revoked := issueHome(t, admin, "reader", "bob")
+	admin.RequireSuccess("cluster", "revoke", "bob")
 	for _, name := range slices.Backward(names) {
 		stopFunctions[name]()
 	}
@@ -58,4 +62,7 @@ func TestRestoredGroupStillKnowsALaterGroup(t *testing.T) {
 	testcluster.WaitUntil(t, "a listing requires the added group", func() bool {
 		return strings.Contains(reader.RunCommand("ls").Stderr, `"group-store4" may hold data`)
 	})
+	if result := revoked.RunCommand("ls"); !strings.Contains(result.Stderr, "is revoked") {
+		t.Errorf("result for a revoked reader is %+v", result)
+	}
 }

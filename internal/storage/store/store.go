@@ -45,13 +45,19 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"reprise/internal/base/atomicfile"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/fleet/transport"
 	"reprise/internal/storage/disk"
@@ -85,6 +91,8 @@ type Options struct {
 	Retention time.Duration
 	// RevocationPath names a revocation file of package pki, which is read again every second.
 	RevocationPath string
+	// RevocationCachePath names such a file outside Directory, to which the store copies its revocations, so that a restore undoes none.
+	RevocationCachePath string
 	// MinFreeBytes is the free space below which new data is refused. The default is 256 MiB.
 	MinFreeBytes uint64
 	// ReserveFileCount is the number of files that hold space for pins and removals (reserve.go). The default is none.
@@ -325,6 +333,7 @@ func (e *engine) runTasks(ctx context.Context) {
 }
 
 func (s *Store) closeResources() {
+	s.updateRevocationCache()
 	for _, connection := range s.connections {
 		connection.Close()
 	}
@@ -339,9 +348,26 @@ func (s *Store) loadRevocations() (err error) {
 		serials, err = pki.LoadRevocations(s.options.RevocationPath)
 	}
 	if err == nil {
-		s.revokedSerials.Store(&serials)
+		s.revokedSerials.Store(new(append(serials, s.updateRevocationCache()...)))
 	}
 	return err
+}
+
+// updateRevocationCache returns the cached serials. The store works without the cache.
+func (s *Store) updateRevocationCache() []string {
+	path := s.options.RevocationCachePath
+	if path == "" {
+		return nil
+	}
+	cached, _ := pki.LoadRevocations(path)
+	if e := s.engine.Load(); e != nil {
+		merged := slices.AppendSeq(slices.Clone(cached), maps.Keys(*e.revocations.Load()))
+		slices.Sort(merged)
+		if merged = slices.Compact(merged); len(merged) > len(cached) && os.MkdirAll(filepath.Dir(path), 0o700) == nil {
+			_ = atomicfile.WriteFile(path, []byte(strings.Join(merged, "\n")), 0o600)
+		}
+	}
+	return cached
 }
 
 // GetStatus describes the current incarnation.
