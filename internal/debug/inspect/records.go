@@ -78,6 +78,7 @@ func (r *Record) GetPlaintext() []byte {
 
 // recordReader yields each access when it exits, so it never buffers behind a blocked thread.
 type recordReader struct {
+	source       *access.Source
 	reader       *access.Reader
 	processIndex int
 	script       *event.Script
@@ -105,7 +106,8 @@ func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordRead
 
 func (e *Engine) newRecordReader(reader *access.Reader, processIndex int) *recordReader {
 	script := e.Processes[processIndex].Script
-	records := &recordReader{reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.Log, script), mappedSecrets: e.mappedSecrets}
+	records := &recordReader{source: e.source, reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.Log, script)}
+	records.mappedSecrets = e.mappedSecrets
 	records.ssh = e.sshSource.NewReader(processIndex, records.enqueueChannelData)
 	reader.GetTable().OnRelease = records.ssh.Release
 	return records
@@ -129,6 +131,9 @@ func (r *recordReader) readRecord(ctx context.Context) (*Record, error) {
 	for r.queueOffset == len(r.queue) {
 		r.queue, r.queueOffset = r.queue[:0], 0
 		current, currentAccess, err := r.reader.ReadEvent()
+		if err == nil && (current.Call == event.CallTLSWrite || current.Call == event.CallTLSRead) {
+			current, err = r.source.ResolvePlaintext(ctx, current)
+		}
 		switch {
 		case err == nil:
 			r.applyEvent(current, currentAccess)

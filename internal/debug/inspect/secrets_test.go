@@ -129,3 +129,11 @@ func TestSecretOfMappedFileIsListed(t *testing.T) {
 		t.Errorf("the secrets are %+v, expected that of /etc/push.yaml", secrets)
 	}
 }
+
+func TestLargeTLSWriteIsShownAndSearchedForSecrets(t *testing.T) {
+	log := eventtest.NewLog()
+	hash := log.AddBlob([]byte("PUT /config\r\n\r\npassword: SECRET-upload\n"))
+	log.AddScript("push", "10.0.0.1", "push").
+		AddInput(event.CallTLSWrite, 0, eventtest.NewBuffers(event.RolePayload|event.RoleReference, hash[:])).WritePayload(1, "sent SECRET-upload\n")
+	requireMaskedEcho(t, log, 0, "PUT /config")
+}
