@@ -1762,28 +1762,37 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
 
 #define FILTER_PREFIX { \
   {0x20, 0, 0, 4}, \
-  {0x15, 0, 22, 3221225534}, \
+  {0x15, 0, 31, 3221225534}, \
   {0x20, 0, 0, 0}, \
-  {0x15, 19, 0, 15}, \
-  {0x15, 18, 0, 14}, \
-  {0x15, 17, 0, 127}, \
-  {0x15, 16, 0, 13}, \
-  {0x15, 15, 0, 131}, \
-  {0x15, 14, 0, 222}, \
-  {0x15, 13, 0, 223}, \
-  {0x15, 12, 0, 226}, \
-  {0x15, 11, 0, 202}, \
-  {0x15, 10, 0, 24}, \
-  {0x15, 9, 0, 39}, \
-  {0x15, 8, 0, 186}, \
-  {0x15, 7, 0, 228}, \
-  {0x15, 6, 0, 35}, \
-  {0x15, 5, 0, 5}, \
-  {0x15, 4, 0, 51}, \
-  {0x15, 3, 0, 52}, \
-  {0x15, 0, 3, 28}, \
+  {0x15, 28, 0, 15}, \
+  {0x15, 27, 0, 14}, \
+  {0x15, 26, 0, 127}, \
+  {0x15, 25, 0, 13}, \
+  {0x15, 24, 0, 131}, \
+  {0x15, 23, 0, 222}, \
+  {0x15, 22, 0, 223}, \
+  {0x15, 21, 0, 226}, \
+  {0x15, 20, 0, 202}, \
+  {0x15, 19, 0, 24}, \
+  {0x15, 18, 0, 39}, \
+  {0x15, 17, 0, 186}, \
+  {0x15, 16, 0, 228}, \
+  {0x15, 15, 0, 35}, \
+  {0x15, 14, 0, 5}, \
+  {0x15, 13, 0, 51}, \
+  {0x15, 12, 0, 52}, \
+  {0x15, 0, 2, 28}, \
   {0x20, 0, 0, 32}, \
-  {0x15, 0, 1, 23}, \
+  {0x15, 9, 10, 23}, \
+  {0x15, 0, 2, 157}, \
+  {0x20, 0, 0, 16}, \
+  {0x15, 6, 7, PR_SET_SYSCALL_USER_DISPATCH}, \
+  {0x15, 0, 2, 158}, \
+  {0x20, 0, 0, 16}, \
+  {0x15, 3, 4, ARCH_SET_GS}, \
+  {0x15, 0, 3, 158}, \
+  {0x20, 0, 0, 16}, \
+  {0x15, 0, 1, ARCH_GET_FS}, \
   {0x6, 0, 0, 2147418112}, \
   {0x0, 0, 0, 0}, \
 }
@@ -1809,4 +1818,8 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   {0x6, 0, 0, 2147418112}, \
   {0x6, 0, 0, 0}, \
 }
+
+#define OPTIONAL_CALL_MARKER 0x52505253
+#define FILTER_SUFFIX {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 56), BPF_JUMP(BPF_JMP | BPF_JEQ, OPTIONAL_CALL_MARKER, 0, 1), BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | ENOSYS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)}
+#define IS_OPTIONAL_CALL(number) (false || number == 157 || number == 89 || number == 2 || number == 4 || number == 262 || number == 332 || number == 21 || number == 439 || number == 193 || number == 55 || number == 72 || number == 17 || number == 102 || number == 107 || number == 110 || number == 79 || number == 8 || number == 28 || number == 10)
 #endif

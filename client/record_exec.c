@@ -115,7 +115,7 @@ static long open_program(const char *path, struct exec_plan *plan) {
     char *line = plan->lines[depth];
     long result = INVOKE(SYS_stat, path, &status);
     if (result)
-      return result;
+      return result == -ENOSYS ? report_gap(plan, result) : result;
     if (!S_ISREG(status.st_mode) || INVOKE(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS))
       break;
     long descriptor = INVOKE(SYS_open, path, O_RDONLY | O_NONBLOCK);

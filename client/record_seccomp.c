@@ -4,20 +4,37 @@
 
 bool has_seccomp_filter;
 
+// Makes each return of the first fatal action of filter jump to FILTER_SUFFIX, which follows its
+// count instructions.
+static void redirect_fatal_returns(struct sock_filter *filter, int count,
+                                   struct sock_filter *last_return) {
+  for (int index = 0; index < count; index++) {
+    struct sock_filter *instruction = &filter[index];
+    if (instruction->code != (BPF_RET | BPF_K) || (int)instruction->k >= (int)SECCOMP_RET_ERRNO ||
+        (last_return->k != SECCOMP_RET_ALLOW && last_return->k != instruction->k))
+      continue;
+    *last_return = *instruction;
+    *instruction = (struct sock_filter)BPF_STMT(BPF_JMP | BPF_JA, count - index - 1);
+  }
+}
+
 // FILTER_PREFIX precedes the script's filter.
 OUT_OF_LINE long install_filter(struct record_thread *thread, struct call *call) {
-  static const struct sock_filter prefix[] = FILTER_PREFIX;
+  static const struct sock_filter prefix[] = FILTER_PREFIX, suffix[] = FILTER_SUFFIX;
   struct sock_fprog program;
   if (copy_checked(&program, (void *)call->arguments[2], sizeof program) < 0)
     return invoke_call(thread); // libseccomp probes flags with a null pointer
   size_t size = program.len * sizeof *prefix;
   if (!program.len || program.len > BPF_MAXINSNS || !program.filter)
     return -EINVAL;
-  if (!reserve_scratch(thread, sizeof prefix + size))
+  if (!reserve_scratch(thread, sizeof prefix + size + sizeof suffix))
     return -ENOMEM;
   if (copy_checked(thread->scratch + sizeof prefix, program.filter, size) < 0)
     return -EFAULT;
-  program.len += sizeof prefix / sizeof *prefix;
+  void *end = memcpy(thread->scratch + sizeof prefix + size, suffix, sizeof suffix) + sizeof suffix;
+  redirect_fatal_returns((void *)thread->scratch + sizeof prefix, program.len,
+                         end - sizeof *suffix);
+  program.len += (sizeof prefix + sizeof suffix) / sizeof *prefix;
   program.filter = memcpy(thread->scratch, prefix, sizeof prefix);
   stub_count = MAX_STUB_COUNT; // patching needs mprotect
   has_seccomp_filter = true;

@@ -98,8 +98,11 @@ static inline long invoke6(long number, long a, long b, long c, long d, long e, 
 }
 #define PAD_ARGUMENTS(a, b, c, d, e, f, ...)                                                       \
   (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f)
+static inline long invoke_marked(long number, long a, long b, long c, long d, long e, long f) {
+  return invoke6(number, a, b, c, d, e, IS_OPTIONAL_CALL(number) ? OPTIONAL_CALL_MARKER : f);
+}
 // Makes a system call that is not recorded.
-#define INVOKE(number, ...) invoke6(number, PAD_ARGUMENTS(__VA_ARGS__, 0, 0, 0, 0, 0, 0))
+#define INVOKE(number, ...) invoke_marked(number, PAD_ARGUMENTS(__VA_ARGS__, 0, 0, 0, 0, 0, 0))
 #define ARGUMENTS(...) ((const uint64_t[6]){PAD_ARGUMENTS(__VA_ARGS__, 0, 0, 0, 0, 0, 0)})
 
 // Returns -ERRNO_RESTART without making the call if *is_cancelled is set before it starts. A signal

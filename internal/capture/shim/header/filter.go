@@ -18,6 +18,16 @@ var shimCalls = []uint32{
 	unix.SYS_FSTAT, unix.SYS_GETSOCKNAME, unix.SYS_GETPEERNAME,
 }
 
+// optionalCalls are calls without which the shim records less. Its own have optionalCallMarker as their sixth
+// argument, and fail with ENOSYS where the script's filter would kill the process.
+var optionalCalls = []uint32{
+	unix.SYS_PRCTL, unix.SYS_READLINK, unix.SYS_OPEN, unix.SYS_STAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_ACCESS, unix.SYS_FACCESSAT2,
+	unix.SYS_FGETXATTR, unix.SYS_GETSOCKOPT, unix.SYS_FCNTL, unix.SYS_PREAD64, unix.SYS_GETUID, unix.SYS_GETEUID, unix.SYS_GETPPID, unix.SYS_GETCWD,
+	unix.SYS_LSEEK, unix.SYS_MADVISE, unix.SYS_MPROTECT,
+}
+
+const optionalCallMarker = 0x52505253
+
 // strictCalls are those of seccomp's strict mode, and what the shim needs to end a thread or process.
 var strictCalls = []uint32{unix.SYS_READ, unix.SYS_WRITE, unix.SYS_EXIT, unix.SYS_EXIT_GROUP, unix.SYS_SET_ROBUST_LIST}
 
@@ -38,11 +48,19 @@ type filterRule struct {
 // writeFilters writes the BPF programs of the shim. FILTER_PREFIX precedes each seccomp filter of the
 // script and leaves all other calls to it. STRICT_FILTER is the filter that stands for strict mode.
 func writeFilters(output *bytes.Buffer) {
-	writeFilter(output, "FILTER_PREFIX", shimCalls, []filterRule{{unix.SYS_MADVISE, 2, strconv.Itoa(unix.MADV_POPULATE_WRITE)}},
+	writeFilter(output, "FILTER_PREFIX", shimCalls, []filterRule{{unix.SYS_MADVISE, 2, strconv.Itoa(unix.MADV_POPULATE_WRITE)},
+		{unix.SYS_PRCTL, 0, "PR_SET_SYSCALL_USER_DISPATCH"}, {unix.SYS_ARCH_PRCTL, 0, "ARCH_SET_GS"}, {unix.SYS_ARCH_PRCTL, 0, "ARCH_GET_FS"}},
 		unix.SockFilter{Code: unix.BPF_LD | unix.BPF_IMM}) // a filter starts with an accumulator of 0
 	writeFilter(output, "STRICT_FILTER(thread_id)", strictCalls,
 		[]filterRule{{unix.SYS_TKILL, 0, "thread_id"}, {unix.SYS_RT_SIGQUEUEINFO, 0, "thread_id"}, {unix.SYS_RT_TGSIGQUEUEINFO, 1, "thread_id"}},
 		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_KILL_THREAD})
+	// The shim replaces the last instruction by the script's fatal return.
+	fmt.Fprintf(output, "\n#define OPTIONAL_CALL_MARKER %#x\n#define FILTER_SUFFIX {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, %d), BPF_JUMP(BPF_JMP | BPF_JEQ, OPTIONAL_CALL_MARKER, 0, 1), "+
+		"BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | ENOSYS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)}\n#define IS_OPTIONAL_CALL(number) (false", optionalCallMarker, argumentsOffset+8*5)
+	for _, number := range optionalCalls {
+		fmt.Fprintf(output, " || number == %d", number)
+	}
+	output.WriteString(")\n")
 }
 
 // writeFilter writes a program that allows calls and rules, and otherwise reaches last.

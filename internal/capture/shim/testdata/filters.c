@@ -1,0 +1,53 @@
+// Seccomp filters that kill at calls which only the shim makes.
+#include "cases.h"
+#include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <pthread.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+
+static void forbid_call(int number) {
+  struct sock_filter filter[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, number, 0, 1),
+                                 BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
+  printf("%ld\n", syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &(struct sock_fprog){4, filter}));
+}
+
+static void forbid_shim_calls(void) {
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  for (int *number = (int[]){SYS_prctl, SYS_readlink, SYS_open, SYS_getsockopt, SYS_arch_prctl, 0}; *number; number++) forbid_call(*number);
+}
+
+CASE(filter_and_children) {
+  pthread_t thread;
+  int status;
+  forbid_shim_calls();
+  if (!fork()) exit(3);
+  wait(&status);
+  printf("%d\n", status);
+  pthread_create(&thread, 0, (void *(*)(void *))puts, "thread");
+  pthread_join(thread, 0);
+}
+
+CASE(filter_and_descriptors) {
+  struct sockaddr_storage address = {AF_UNIX};
+  socklen_t size = sizeof address;
+  int listener = socket(AF_UNIX, SOCK_STREAM, 0);
+  forbid_shim_calls();
+  bind(listener, (void *)&address, sizeof(sa_family_t));
+  listen(listener, 1);
+  getsockname(listener, (struct sockaddr *)&address, &size);
+  connect(socket(AF_UNIX, SOCK_STREAM, 0), (struct sockaddr *)&address, size);
+  printf("%d %d\n", accept(listener, 0, 0) >= 0, open(".", O_RDONLY) >= 0);
+}
+
+CASE(filter_and_exec) {
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  for (int *number = (int[]){SYS_prctl, SYS_statx, SYS_fgetxattr, 0}; *number; number++) forbid_call(*number);
+  execlp("echo", "echo", "executed", NULL);
+}
+
+CASE(filter_kills_at_call_of_script) {
+  forbid_shim_calls();
+  printf("%ld\n", readlink("/", (char[1]){0}, 1));
+}
