@@ -211,7 +211,11 @@ static void cancel_call(struct record_thread *thread, uint64_t *registers) {
 
 // Returns only if the thread is in the shim.
 static void preempt_script(struct record_thread *thread, struct signal_frame *context) {
-  uint64_t flags = thread->alternate_stack.ss_size >= MIN_PREEMPT_STACK_SIZE ? SA_ONSTACK : 0;
+  // Go, whose stacks are too small, handles SIGURG. Another program may have freed its alternate
+  // stack.
+  uint64_t flags = thread->alternate_stack.ss_size >= MIN_PREEMPT_STACK_SIZE
+                       ? thread->process->actions[SIGURG].flags
+                       : 0;
   if (thread->pending_signal)
     flags = thread->process->actions[thread->pending_signal].flags;
   if (thread->base.is_in_script && !is_shim_address(context->registers[REG_RIP]) &&

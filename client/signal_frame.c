@@ -13,6 +13,10 @@ static void load_frame(struct frame *frame, const struct signal_frame *saved) {
     ((uint64_t *)frame)[index] = saved->registers[frame_registers[index]];
 }
 
+// Whether the kernel uses xsave. A system call preserves the vector registers that fxsave omits, so
+// a handler must too.
+static bool has_extended_state;
+
 // Returns where a frame may end: at the top of an alternate stack, or if that is 0 on the
 // interrupted stack.
 static uint64_t get_frame_end(uint64_t alternate_top, uint64_t stack_pointer) {
@@ -22,8 +26,11 @@ static uint64_t get_frame_end(uint64_t alternate_top, uint64_t stack_pointer) {
 // As in the kernel, a call that will be restarted has not passed its syscall instruction. glibc's
 // cancellation checks that.
 static struct signal_frame *save_registers(struct frame *frame, uint64_t alternate_top) {
+  size_t extended_size =
+      HAS_FEATURE(FEATURE_EXTENDED_STATE) && !alternate_top ? EXTENDED_STATE_SIZE : 0;
   struct _libc_fpstate *floating_point =
-      (struct _libc_fpstate *)get_frame_end(alternate_top, frame->stack_pointer) - 1;
+      (struct _libc_fpstate *)(get_frame_end(alternate_top, frame->stack_pointer) - extended_size) -
+      1;
   struct signal_frame *saved = (struct signal_frame *)floating_point - 1;
   return_to_site(frame);
   if (frame->state & FRAME_PENDING)
@@ -32,6 +39,12 @@ static struct signal_frame *save_registers(struct frame *frame, uint64_t alterna
                                  .resume_address = frame->return_address};
   for (size_t index = 0; index < sizeof frame_registers; index++)
     saved->registers[frame_registers[index]] = ((uint64_t *)frame)[index];
+  memset(floating_point + 1, 0, extended_size);
+  if ((saved->size = has_extended_state ? extended_size : 0))
+    __asm__ volatile("xsave64 (%0)"
+                     :
+                     : "r"(floating_point), "a"(EXTENDED_STATE_MASK), "d"(0)
+                     : "memory");
   __asm__ volatile("fxsave64 %0; fninit; ldmxcsr %1"
                    : "=m"(*floating_point)
                    : "m"((uint32_t){DEFAULT_MXCSR}));
@@ -73,6 +86,11 @@ OUT_OF_LINE void pop_signal_frame(struct frame *frame) {
       .accumulator = saved->call, .stack_pointer = (uint64_t)saved, .state = saved->state};
   if (frame->state & FRAME_INTERRUPTED)
     return;
+  if (saved->size)
+    __asm__ volatile("xrstor64 (%0)"
+                     :
+                     : "r"(saved->floating_point), "a"(EXTENDED_STATE_MASK), "d"(0)
+                     : "memory");
   __asm__ volatile("fxrstor64 %0" : : "m"(*saved->floating_point));
   load_frame(frame, saved);
   if (frame->return_address != saved->resume_address)
@@ -121,7 +139,7 @@ static _Noreturn void leave_trap_handler(struct thread *thread,
                                          const struct signal_frame *context) {
   const struct _fpx_sw_bytes *layout = (void *)(context->floating_point + 1) - sizeof *layout;
   thread->is_in_script = false;
-  if (layout->magic1 == FP_XSTATE_MAGIC1)
+  if ((has_extended_state = layout->magic1 == FP_XSTATE_MAGIC1))
     __asm__ volatile("xrstor64 (%0)"
                      :
                      : "r"(context->floating_point), "a"(layout->xstate_bv),

@@ -39,6 +39,8 @@ const (
 	FeatureHookStubs
 	// FeatureDescriptorStates says that the shim records CallDescriptorState.
 	FeatureDescriptorStates
+	// FeatureExtendedState says that the frame of a handler has room for the AVX registers, unless it is on an alternate stack, which may be too small.
+	FeatureExtendedState
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

@@ -104,6 +104,7 @@ var constants = []constant{
 	{"FEATURE_HOOK_STUBS", uint64(event.FeatureHookStubs)},
 	{"FEATURE_DESCRIPTOR_STATES", uint64(event.FeatureDescriptorStates)},
 	{"CALL_DESCRIPTOR_STATE", uint64(event.CallDescriptorState)},
+	{"FEATURE_EXTENDED_STATE", uint64(event.FeatureExtendedState)},
 	{"PSEUDO_CALL_BIT", shm.PseudoCallBit},
 	{"CALL_CHECKPOINT", uint64(event.CallCheckpoint)},
 	{"CHECKPOINT_FILE_COUNT", checkpoint.FileCount},

@@ -114,6 +114,8 @@ var limits = []constant{
 	{"IGNORE_ACTION", 1},  // SIG_IGN
 	{"SYSCALL_SIZE", 2},
 	{"RED_ZONE_SIZE", 128},
+	{"EXTENDED_STATE_MASK", 0xe4},       // AVX and AVX-512
+	{"EXTENDED_STATE_SIZE", 2688 - 512}, // of those in an xsave area, after that of fxsave
 	{"DEFAULT_MXCSR", 0x1f80},
 
 	// Kernel constants that the headers of older C libraries lack.

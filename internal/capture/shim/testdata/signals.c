@@ -350,3 +350,28 @@ CASE(signal_raised_by_own_write) {
   write(ends[1], "", 1);
   printf("%d\n", handled_count);
 }
+
+static void *end_spin_of_main_thread(void *unused) {
+  while (!is_spinning) usleep(1000);
+  is_spinning = 0;
+  return 0;
+}
+
+// No handler uses the alternate stack, so the program may use its memory.
+CASE(preemption_with_reused_alternate_stack) {
+  sigaltstack(&(stack_t){stack_memory, 0, STACK_SIZE}, 0);
+  memset(stack_memory, FILL_BYTE, STACK_SIZE);
+  pthread_create(&(pthread_t){0}, 0, end_spin_of_main_thread, 0);
+  for (is_spinning = 1; is_spinning;) {}
+  printf("%d\n", !memcmp(stack_memory, stack_memory + 1, STACK_SIZE - 1));
+}
+
+static void clear_vector_registers(int number) { asm volatile("vzeroall"); }
+
+CASE(vector_registers_survive_handler) {
+  long expected[4] = {1, 2, 3, 4}, actual[4], number = SYS_kill, process_id = getpid();
+  if (!__builtin_cpu_supports("avx")) return;
+  set_handler(SIGUSR1, clear_vector_registers, 0);
+  asm volatile("vmovdqu %2, %%ymm5; syscall; vmovdqu %%ymm5, %1" : "+a"(number), "=m"(actual) : "m"(expected), "D"(process_id), "S"(SIGUSR1) : "rcx", "r11", "xmm5");
+  printf("%d\n", !memcmp(expected, actual, sizeof actual));
+}
