@@ -35,7 +35,8 @@ void decode_call(const struct frame *frame, struct call *call) {
     call->number = CALL_THREAD_CREATE;
   if (is_known)
     call->spec = find_spec(call->number, arguments);
-  if (!is_known || !is_supported(call->spec)) {
+  if (!is_known || !is_supported(call->spec) ||
+      (call->number == SYS_tee && HAS_FEATURE(FEATURE_COPY_CALLS))) {
     *call = (struct call){&call_specs[CALL_UNSUPPORTED],
                           CALL_UNSUPPORTED,
                           {call->number, arguments[0], arguments[1]},

@@ -46,7 +46,7 @@
 #define CALL_SEMAPHORE_POST 0x20c
 #define CALL_SEMAPHORE_VALUE 0x20d
 #define CALL_ZERO_MEMORY 0x20e
-#define ALL_FEATURES 0x3fff
+#define ALL_FEATURES 0x7fff
 #define FEATURE_INSTRUCTIONS 0x1
 #define FEATURE_BUNDLED_LIBRARIES 0x2
 #define FEATURE_MAPPED_CHANGES 0x8
@@ -89,6 +89,7 @@
 #define FEATURE_DESCRIPTOR_STATES 0x1000
 #define CALL_DESCRIPTOR_STATE 0x217
 #define FEATURE_EXTENDED_STATE 0x2000
+#define FEATURE_COPY_CALLS 0x4000
 #define PSEUDO_CALL_BIT 0x20
 #define CALL_CHECKPOINT 0x216
 #define CHECKPOINT_FILE_COUNT 0x40
@@ -204,6 +205,7 @@
 #define MAX_SHIM_SIZE 0x40000
 #define UNMOUNT_RETRY_COUNT 0x19
 #define UNMOUNT_RETRY_INTERVAL 0x989680
+#define COPY_BUFFER_SIZE 0x8000
 #define TRAPS_BEFORE_PATCH 0x8
 #define STUB_SIZE 0x20
 #define MAX_STUB_COUNT 0x800
@@ -1699,6 +1701,9 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   X(SEMAPHORE, sem_post, "sem_post", true && HAS_FEATURE(0x0), CALL_SEMAPHORE_POST, 0, 0) \
   X(CUSTOM, sem_getvalue, "sem_getvalue", true && HAS_FEATURE(0x0), ) \
   X(CUSTOM, getenv, "getenv", true && HAS_FEATURE(0x0), ) \
+  X(CUSTOM, copy_file_range, "copy_file_range", true && HAS_FEATURE(0x4000), ) \
+  X(CUSTOM, splice, "splice", true && HAS_FEATURE(0x4000), ) \
+  X(CUSTOM, vmsplice, "vmsplice", true && HAS_FEATURE(0x4000), ) \
   X(PARALLEL, deflate, "deflate", true && HAS_FEATURE(0x20), a ? ((uint32_t *)a)[2] : 0, 0) \
   X(ARGUMENT, gdbm_open, "gdbm_open", true && HAS_FEATURE(0x200), a, b, c | 0x80, d, e) \
   X(ARGUMENT, gdbm_fd_open, "gdbm_fd_open", true && HAS_FEATURE(0x200), a, b, c, d | 0x80, e) \

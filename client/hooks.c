@@ -177,6 +177,75 @@ static const char *hook_getenv(const char *name) {
   return (char *)original_getenv((long)name, 0, 0, 0) ?: DEFAULT_VARIABLES(MATCH_VARIABLE) NULL;
 }
 
+static long set_errno(long result) {
+  if (result < 0)
+    *(int *)original___errno_location(0, 0, 0, 0) = -result;
+  return result < 0 ? -1 : result;
+}
+
+// Copies up to size bytes with recorded reads and writes, and stops after a short read. Returns
+// their count or an error.
+static long copy_bytes(int source, long *source_offset, int target, long *target_offset,
+                       size_t size) {
+  char buffer[COPY_BUFFER_SIZE];
+  long total = 0, result = 0;
+  for (long count = sizeof buffer; count == sizeof buffer && (size_t)total < size;) {
+    result = count = issue_pseudo_call(source, (long)buffer, MIN(size - total, sizeof buffer),
+                                       source_offset ? *source_offset + total : 0,
+                                       source_offset ? SYS_pread64 : SYS_read);
+    long done = 0;
+    while (done < count &&
+           (result = issue_pseudo_call(target, (long)buffer + done, count - done,
+                                       target_offset ? *target_offset + total + done : 0,
+                                       target_offset ? SYS_pwrite64 : SYS_write)) &&
+           (result > 0 || result == -EINTR))
+      done += MAX(result, 0);
+    if (done < count && !source_offset)
+      issue_pseudo_call(source, done - count, SEEK_CUR, 0, SYS_lseek);
+    total += count = done;
+  }
+  if (source_offset)
+    *source_offset += total;
+  if (target_offset)
+    *target_offset += total;
+  return total ?: result;
+}
+
+// The system calls of these three are disabled, since no event would have their bytes.
+static long hook_copy_file_range(int source, long *source_offset, int target, long *target_offset,
+                                 size_t size, unsigned flags) {
+  struct stat from, to;
+  if (issue_pseudo_call(source, (long)&from, 0, 0, SYS_fstat) ||
+      issue_pseudo_call(target, (long)&to, 0, 0, SYS_fstat))
+    return set_errno(-EBADF);
+  if (flags || !S_ISREG(from.st_mode) || !S_ISREG(to.st_mode))
+    return set_errno(-EINVAL);
+  if (issue_pseudo_call(target, F_GETFL, 0, 0, SYS_fcntl) & O_APPEND)
+    return set_errno(-EBADF);
+  return set_errno(copy_bytes(source, source_offset, target, target_offset,
+                              MIN(size, (size_t)from.st_size ?: COPY_BUFFER_SIZE)));
+}
+
+static long hook_splice(int source, long *source_offset, int target, long *target_offset,
+                        size_t size, unsigned flags) {
+  // Bytes that are read from a pipe cannot be put back if the target is full.
+  if ((target != 1 && target != 2) || flags & SPLICE_F_NONBLOCK ||
+      issue_pseudo_call(target, F_GETFL, 0, 0, SYS_fcntl) & (O_NONBLOCK | O_APPEND))
+    return ((typeof(hook_splice) *)(void *)original_splice)(source, source_offset, target,
+                                                            target_offset, size, flags);
+  return set_errno(
+      copy_bytes(source, source_offset, target, target_offset, MIN(size, COPY_BUFFER_SIZE)));
+}
+
+static long hook_vmsplice(int pipe, long vector, long count, unsigned flags) {
+  if (flags & SPLICE_F_NONBLOCK)
+    return original_vmsplice(pipe, vector, count, flags);
+  if (issue_pseudo_call(pipe, F_GETPIPE_SZ, 0, 0, SYS_fcntl) < 0)
+    return set_errno(-EBADF);
+  bool is_writable = issue_pseudo_call(pipe, F_GETFL, 0, 0, SYS_fcntl) & O_ACCMODE;
+  return set_errno(issue_pseudo_call(pipe, vector, count, 0, is_writable ? SYS_writev : SYS_readv));
+}
+
 // memcpy is an indirect function: its symbol is a resolver, which returns the implementation.
 DEFINE_HOOK(STEP, copy, , )
 static function *copy_stub;

@@ -41,6 +41,8 @@ const (
 	FeatureDescriptorStates
 	// FeatureExtendedState says that the frame of a handler has room for the AVX registers, unless it is on an alternate stack, which may be too small.
 	FeatureExtendedState
+	// FeatureCopyCalls says that libc's copy_file_range, vmsplice and splice to a standard stream read and write, and that tee is a gap instead of an error.
+	FeatureCopyCalls
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

@@ -105,6 +105,7 @@ var constants = []constant{
 	{"FEATURE_DESCRIPTOR_STATES", uint64(event.FeatureDescriptorStates)},
 	{"CALL_DESCRIPTOR_STATE", uint64(event.CallDescriptorState)},
 	{"FEATURE_EXTENDED_STATE", uint64(event.FeatureExtendedState)},
+	{"FEATURE_COPY_CALLS", uint64(event.FeatureCopyCalls)},
 	{"PSEUDO_CALL_BIT", shm.PseudoCallBit},
 	{"CALL_CHECKPOINT", uint64(event.CallCheckpoint)},
 	{"CHECKPOINT_FILE_COUNT", checkpoint.FileCount},

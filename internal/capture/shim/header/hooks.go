@@ -80,6 +80,9 @@ var libcFunctions = []hookedFunction{
 	{"SEMAPHORE", "sem_post", "CALL_SEMAPHORE_POST, 0, 0", 0},
 	{"CUSTOM", "sem_getvalue", "", 0},
 	{"CUSTOM", "getenv", "", 0},
+	{"CUSTOM", "copy_file_range", "", event.FeatureCopyCalls},
+	{"CUSTOM", "splice", "", event.FeatureCopyCalls},
+	{"CUSTOM", "vmsplice", "", event.FeatureCopyCalls},
 	{"PARALLEL", "deflate", "a ? ((uint32_t *)a)[2] : 0, 0", event.FeatureParallelCalls}, // avail_in of zlib's z_stream
 	// The arguments, with GDBM_NOMMAP. GDBM maps its whole file again each time that it grows.
 	{"ARGUMENT", "gdbm_open", "a, b, c | 0x80, d, e", event.FeatureUnmappedGDBM},

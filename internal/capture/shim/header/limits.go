@@ -75,6 +75,8 @@ var limits = []constant{
 	{"UNMOUNT_RETRY_COUNT", 25},
 	{"UNMOUNT_RETRY_INTERVAL", uint64(10 * time.Millisecond)},
 
+	{"COPY_BUFFER_SIZE", 32 << 10}, // on the script's stack
+
 	{"TRAPS_BEFORE_PATCH", 8},
 	{"STUB_SIZE", stubSize},
 	{"MAX_STUB_COUNT", maxStubCount},
