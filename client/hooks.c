@@ -187,15 +187,17 @@ static long set_errno(long result) {
 // their count or an error.
 static long copy_bytes(int source, long *source_offset, int target, long *target_offset,
                        size_t size) {
-  char buffer[COPY_BUFFER_SIZE];
+  long buffer = (long)((typeof(mmap) *)(void *)original_mmap)(NULL, COPY_BUFFER_SIZE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (buffer == -1)
+    return -ENOMEM;
   long total = 0, result = 0;
-  for (long count = sizeof buffer; count == sizeof buffer && (size_t)total < size;) {
-    result = count = issue_pseudo_call(source, (long)buffer, MIN(size - total, sizeof buffer),
+  for (long count = COPY_BUFFER_SIZE; count == COPY_BUFFER_SIZE && (size_t)total < size;) {
+    result = count = issue_pseudo_call(source, buffer, MIN(size - total, COPY_BUFFER_SIZE),
                                        source_offset ? *source_offset + total : 0,
                                        source_offset ? SYS_pread64 : SYS_read);
     long done = 0;
     while (done < count &&
-           (result = issue_pseudo_call(target, (long)buffer + done, count - done,
+           (result = issue_pseudo_call(target, buffer + done, count - done,
                                        target_offset ? *target_offset + total + done : 0,
                                        target_offset ? SYS_pwrite64 : SYS_write)) &&
            (result > 0 || result == -EINTR))
@@ -204,6 +206,7 @@ static long copy_bytes(int source, long *source_offset, int target, long *target
       issue_pseudo_call(source, done - count, SEEK_CUR, 0, SYS_lseek);
     total += count = done;
   }
+  issue_pseudo_call(buffer, COPY_BUFFER_SIZE, 0, 0, SYS_munmap);
   if (source_offset)
     *source_offset += total;
   if (target_offset)

@@ -4,6 +4,6 @@ It was a documented limit. The shim refused them so that callers would fall back
 
 Hooks of glibc's `copy_file_range`, `vmsplice`, and `splice` to descriptor 1 or 2 now read and write. `tee` goes to the kernel and is a gap. This has a feature bit.
 
-Passing all of them to the kernel was rejected: `cat` into a log file would halt replay, and inference would lose what `cp` wrote. `cp` now copies in blocks of 32 KiB.
+Passing all of them to the kernel was rejected: `cat` into a log file would halt replay, and inference would lose what `cp` wrote.
 
 Tests: the cases of `copies.c` in `TestShimKeepsNativeSemantics`, and `TestUncapturedEffectsAreGaps`.

@@ -23,7 +23,7 @@ var shimCalls = []uint32{
 var optionalCalls = []uint32{
 	unix.SYS_PRCTL, unix.SYS_READLINK, unix.SYS_OPEN, unix.SYS_STAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_ACCESS, unix.SYS_FACCESSAT2,
 	unix.SYS_FGETXATTR, unix.SYS_GETSOCKOPT, unix.SYS_FCNTL, unix.SYS_PREAD64, unix.SYS_GETUID, unix.SYS_GETEUID, unix.SYS_GETPPID, unix.SYS_GETCWD,
-	unix.SYS_LSEEK, unix.SYS_MADVISE, unix.SYS_MPROTECT,
+	unix.SYS_LSEEK, unix.SYS_ARCH_PRCTL, unix.SYS_MADVISE, unix.SYS_MPROTECT,
 }
 
 const optionalCallMarker = 0x52505253
@@ -49,7 +49,7 @@ type filterRule struct {
 // script and leaves all other calls to it. STRICT_FILTER is the filter that stands for strict mode.
 func writeFilters(output *bytes.Buffer) {
 	writeFilter(output, "FILTER_PREFIX", shimCalls, []filterRule{{unix.SYS_MADVISE, 2, strconv.Itoa(unix.MADV_POPULATE_WRITE)},
-		{unix.SYS_PRCTL, 0, "PR_SET_SYSCALL_USER_DISPATCH"}, {unix.SYS_ARCH_PRCTL, 0, "ARCH_SET_GS"}, {unix.SYS_ARCH_PRCTL, 0, "ARCH_GET_FS"}},
+		{unix.SYS_PRCTL, 0, "PR_SET_SYSCALL_USER_DISPATCH"}, {unix.SYS_ARCH_PRCTL, 0, "ARCH_SET_GS"}},
 		unix.SockFilter{Code: unix.BPF_LD | unix.BPF_IMM}) // a filter starts with an accumulator of 0
 	writeFilter(output, "STRICT_FILTER(thread_id)", strictCalls,
 		[]filterRule{{unix.SYS_TKILL, 0, "thread_id"}, {unix.SYS_RT_SIGQUEUEINFO, 0, "thread_id"}, {unix.SYS_RT_TGSIGQUEUEINFO, 1, "thread_id"}},

@@ -80,6 +80,7 @@ var libcFunctions = []hookedFunction{
 	{"SEMAPHORE", "sem_post", "CALL_SEMAPHORE_POST, 0, 0", 0},
 	{"CUSTOM", "sem_getvalue", "", 0},
 	{"CUSTOM", "getenv", "", 0},
+	{"LOOKUP", "mmap", "", event.FeatureCopyCalls},
 	{"CUSTOM", "copy_file_range", "", event.FeatureCopyCalls},
 	{"CUSTOM", "splice", "", event.FeatureCopyCalls},
 	{"CUSTOM", "vmsplice", "", event.FeatureCopyCalls},

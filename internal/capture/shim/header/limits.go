@@ -75,7 +75,7 @@ var limits = []constant{
 	{"UNMOUNT_RETRY_COUNT", 25},
 	{"UNMOUNT_RETRY_INTERVAL", uint64(10 * time.Millisecond)},
 
-	{"COPY_BUFFER_SIZE", 32 << 10}, // on the script's stack
+	{"COPY_BUFFER_SIZE", 128 << 10},
 
 	{"TRAPS_BEFORE_PATCH", 8},
 	{"STUB_SIZE", stubSize},
