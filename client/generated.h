@@ -205,7 +205,7 @@
 #define MAX_SHIM_SIZE 0x40000
 #define UNMOUNT_RETRY_COUNT 0x19
 #define UNMOUNT_RETRY_INTERVAL 0x989680
-#define COPY_BUFFER_SIZE 0x8000
+#define COPY_BUFFER_SIZE 0x20000
 #define TRAPS_BEFORE_PATCH 0x8
 #define STUB_SIZE 0x20
 #define MAX_STUB_COUNT 0x800
@@ -1701,6 +1701,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   X(SEMAPHORE, sem_post, "sem_post", true && HAS_FEATURE(0x0), CALL_SEMAPHORE_POST, 0, 0) \
   X(CUSTOM, sem_getvalue, "sem_getvalue", true && HAS_FEATURE(0x0), ) \
   X(CUSTOM, getenv, "getenv", true && HAS_FEATURE(0x0), ) \
+  X(LOOKUP, mmap, "mmap", true && HAS_FEATURE(0x4000), ) \
   X(CUSTOM, copy_file_range, "copy_file_range", true && HAS_FEATURE(0x4000), ) \
   X(CUSTOM, splice, "splice", true && HAS_FEATURE(0x4000), ) \
   X(CUSTOM, vmsplice, "vmsplice", true && HAS_FEATURE(0x4000), ) \
@@ -1770,37 +1771,34 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
 
 #define FILTER_PREFIX { \
   {0x20, 0, 0, 4}, \
-  {0x15, 0, 31, 3221225534}, \
+  {0x15, 0, 28, 3221225534}, \
   {0x20, 0, 0, 0}, \
-  {0x15, 28, 0, 15}, \
-  {0x15, 27, 0, 14}, \
-  {0x15, 26, 0, 127}, \
-  {0x15, 25, 0, 13}, \
-  {0x15, 24, 0, 131}, \
-  {0x15, 23, 0, 222}, \
-  {0x15, 22, 0, 223}, \
-  {0x15, 21, 0, 226}, \
-  {0x15, 20, 0, 202}, \
-  {0x15, 19, 0, 24}, \
-  {0x15, 18, 0, 39}, \
-  {0x15, 17, 0, 186}, \
-  {0x15, 16, 0, 228}, \
-  {0x15, 15, 0, 35}, \
-  {0x15, 14, 0, 5}, \
-  {0x15, 13, 0, 51}, \
-  {0x15, 12, 0, 52}, \
+  {0x15, 25, 0, 15}, \
+  {0x15, 24, 0, 14}, \
+  {0x15, 23, 0, 127}, \
+  {0x15, 22, 0, 13}, \
+  {0x15, 21, 0, 131}, \
+  {0x15, 20, 0, 222}, \
+  {0x15, 19, 0, 223}, \
+  {0x15, 18, 0, 226}, \
+  {0x15, 17, 0, 202}, \
+  {0x15, 16, 0, 24}, \
+  {0x15, 15, 0, 39}, \
+  {0x15, 14, 0, 186}, \
+  {0x15, 13, 0, 228}, \
+  {0x15, 12, 0, 35}, \
+  {0x15, 11, 0, 5}, \
+  {0x15, 10, 0, 51}, \
+  {0x15, 9, 0, 52}, \
   {0x15, 0, 2, 28}, \
   {0x20, 0, 0, 32}, \
-  {0x15, 9, 10, 23}, \
+  {0x15, 6, 7, 23}, \
   {0x15, 0, 2, 157}, \
   {0x20, 0, 0, 16}, \
-  {0x15, 6, 7, PR_SET_SYSCALL_USER_DISPATCH}, \
-  {0x15, 0, 2, 158}, \
-  {0x20, 0, 0, 16}, \
-  {0x15, 3, 4, ARCH_SET_GS}, \
+  {0x15, 3, 4, PR_SET_SYSCALL_USER_DISPATCH}, \
   {0x15, 0, 3, 158}, \
   {0x20, 0, 0, 16}, \
-  {0x15, 0, 1, ARCH_GET_FS}, \
+  {0x15, 0, 1, ARCH_SET_GS}, \
   {0x6, 0, 0, 2147418112}, \
   {0x0, 0, 0, 0}, \
 }
@@ -1829,5 +1827,5 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
 
 #define OPTIONAL_CALL_MARKER 0x52505253
 #define FILTER_SUFFIX {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 56), BPF_JUMP(BPF_JMP | BPF_JEQ, OPTIONAL_CALL_MARKER, 0, 1), BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | ENOSYS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)}
-#define IS_OPTIONAL_CALL(number) (false || number == 157 || number == 89 || number == 2 || number == 4 || number == 262 || number == 332 || number == 21 || number == 439 || number == 193 || number == 55 || number == 72 || number == 17 || number == 102 || number == 107 || number == 110 || number == 79 || number == 8 || number == 28 || number == 10)
+#define IS_OPTIONAL_CALL(number) (false || number == 157 || number == 89 || number == 2 || number == 4 || number == 262 || number == 332 || number == 21 || number == 439 || number == 193 || number == 55 || number == 72 || number == 17 || number == 102 || number == 107 || number == 110 || number == 79 || number == 8 || number == 158 || number == 28 || number == 10)
 #endif

@@ -187,7 +187,8 @@ static long set_errno(long result) {
 // their count or an error.
 static long copy_bytes(int source, long *source_offset, int target, long *target_offset,
                        size_t size) {
-  long buffer = (long)((typeof(mmap) *)(void *)original_mmap)(NULL, COPY_BUFFER_SIZE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  long buffer = (long)((typeof(mmap) *)(void *)original_mmap)(
+      NULL, COPY_BUFFER_SIZE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (buffer == -1)
     return -ENOMEM;
   long total = 0, result = 0;

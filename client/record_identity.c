@@ -51,7 +51,8 @@ long open_shim(void) {
 static void replace_link(void) {
   long shim = INVOKE(SYS_open, SELF_EXECUTABLE, O_RDONLY);
   long calls[][7] = {{SYS_munmap, (long)__ehdr_start, TEXT_SIZE},
-                     {SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, (long)&description, sizeof description, 0, OPTIONAL_CALL_MARKER},
+                     {SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, (long)&description, sizeof description,
+                      0, OPTIONAL_CALL_MARKER},
                      {SYS_mmap, (long)__ehdr_start, TEXT_SIZE, PROT_READ | PROT_EXEC,
                       MAP_PRIVATE | MAP_FIXED, shim}};
   if (shim >= 0 && !is_error(INVOKE(SYS_mmap, SPARE_PAGE, PAGE_SIZE, PROT_READ | PROT_WRITE,
