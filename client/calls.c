@@ -124,6 +124,8 @@ static OUT_OF_LINE void visit_message(struct thread *thread, visitor *visit,
            control = READ_FIELD(struct msghdr, message, msg_control);
   visit_message_payload(thread, visit, ROLE_PAYLOAD, message, 0, payload_size);
   if (is_received) {
+    if (!control) // the kernel has done the same
+      copy_result(message + offsetof(struct msghdr, msg_controllen), &(size_t){0}, sizeof(size_t));
     visit_returned(thread, visit, ROLE_PEER_ADDRESS, name,
                    message + offsetof(struct msghdr, msg_namelen), call->capacity);
     visit_returned(thread, visit, ROLE_CONTROL, control,

@@ -156,6 +156,7 @@ void classify_call(struct record_thread *thread, const struct call *call);
 long execute_classified_call(struct record_thread *thread, struct call *call);
 
 // record_descriptors.c
+void mark_descriptor(struct process *process, int descriptor, int flags);
 void mark_low_descriptors(struct process *process);
 void note_dropped_call(struct process *process, const struct call *call);
 void describe_changed_descriptors(struct record_thread *thread);

@@ -182,6 +182,8 @@ void annotate_call(struct record_thread *thread, const struct call *call) {
     add_position(thread);
   if (call->number == SYS_recvmsg)
     add_received_files(&thread->base, (const struct msghdr *)call->arguments[1]);
+  for (int index = 0; call->number == SYS_recvmmsg && index < call->result; index++)
+    add_received_files(&thread->base, &((const struct mmsghdr *)call->arguments[1])[index].msg_hdr);
   if (call->number == SYS_mmap && !(call->arguments[3] & MAP_ANONYMOUS))
     add_mapped_file(&thread->base, call);
   else if (call->number == SYS_mmap && call->arguments[3] & MAP_SHARED)

@@ -83,6 +83,9 @@ OUT_OF_LINE void serve_checkpoint_request(struct record_thread *thread) {
   if (child > 0)
     INVOKE(SYS_wait4, child, 0, __WCLONE, 0);
   set_kernel_mask(mask, NULL);
+  for (int descriptor = CHECKPOINT_FILE_COUNT; descriptor < CACHED_DESCRIPTOR_COUNT; descriptor++)
+    if (get_descriptor_flags(process, descriptor) & DESCRIPTOR_STREAM)
+      mark_descriptor(process, descriptor, 0);
   int64_t stall = read_clock(CLOCK_MONOTONIC) - description.time;
   process->window_stall += stall;
   ADD(ring->stall_time, stall);

@@ -2,7 +2,7 @@
 // access that is recorded. Readers otherwise know a descriptor only from those calls.
 #include "record.h"
 
-static void mark_descriptor(struct process *process, int descriptor, int flags) {
+void mark_descriptor(struct process *process, int descriptor, int flags) {
   if (descriptor < 0 || descriptor >= MAX_DESCRIBED_DESCRIPTOR_COUNT ||
       !HAS_FEATURE(FEATURE_DESCRIPTOR_STATES))
     return;

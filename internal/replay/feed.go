@@ -79,7 +79,11 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	if e.Call == event.CallMappedChange {
 		return true, p.feedMappedChange(e)
 	}
-	if e.Call == event.CallCheckpoint || e.Call == event.CallDescriptorState {
+	if e.Call == event.CallDescriptorState {
+		p.checks.push(check{thread: owner, event: e, kind: checkRecorded})
+		return true, nil
+	}
+	if e.Call == event.CallCheckpoint {
 		return true, nil
 	}
 	if e.Call == event.CallParallel && event.ParallelScope(e.Arguments[0]) == event.ParallelAlways {
@@ -132,6 +136,7 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	case event.KindExit:
 		return p.feedExit(owner, e)
 	default:
+		p.passUnrecordedWrite(e)
 		return p.feedInput(owner, e)
 	}
 }

@@ -287,7 +287,7 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 }
 
 func hasUnrecordedPayload(made *access.Access) bool {
-	return (made.Entry.Call == unix.SYS_SENDFILE || made.Entry.Call == unix.SYS_SPLICE) && made.Exit != nil && made.Exit.Result > 0
+	return (made.Entry.Call == unix.SYS_SENDFILE || made.Entry.Call == unix.SYS_SPLICE || made.IsDiscard() && !made.IsPeek()) && made.Exit != nil && made.Exit.Result > 0
 }
 
 func isEndOfStream(made *access.Access) bool {

@@ -61,10 +61,7 @@ func init() {
 	if !inherited.isSaved {
 		return
 	}
-	for _, signal := range []unix.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGABRT, unix.SIGUSR1, unix.SIGUSR2,
-		unix.SIGALRM, unix.SIGTERM, unix.SIGXCPU, unix.SIGVTALRM, unix.SIGPWR} {
-		exchangeAction(int(signal), &inherited.actions[signal], nil)
-	}
+	restoreSignalActions()
 	// The nodes of a local cluster that record starts must not get the variables of prepareProcess.
 	for _, name := range []string{processorVariable, memoryLimitVariable, debugVariable} {
 		_ = os.Unsetenv(name)
@@ -167,5 +164,6 @@ func Exec(path string, argv []string, addedVariables ...string) error {
 	if min(inherited.limits[addressSpaceIndex].Cur, inherited.limits[dataIndex].Cur) != unix.RLIM_INFINITY {
 		defer debug.SetGCPercent(debug.SetGCPercent(-1)) // waits for a running collection, which could map memory
 	}
+	requeueBlockedSignals()
 	return inherited.exec(pathPointer, &argvPointers[0], &environmentPointers[0])
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"reprise/internal/fleet/testcluster"
 )
@@ -39,5 +40,27 @@ func TestSignalDuringAdmissionHasItsInheritedAction(t *testing.T) {
 		if err := command.Wait(); !strings.HasPrefix(fmt.Sprint(err), expected) {
 			t.Errorf("after %v record ended with %v, expected %s", signal, err, expected)
 		}
+	}
+}
+
+func TestBlockedOrRealTimeSignalDuringAdmissionActsAsNatively(t *testing.T) {
+	const realTimeSignal = 40
+	cluster := testcluster.Start(t)
+	for signal, expected := range map[syscall.Signal]string{realTimeSignal: "signal: signal 40", syscall.SIGTERM: "exit status 15"} {
+		resumeAgent := cluster.PauseNode("agent")
+		command := cluster.NewProgramCommand("env", "--default-signal", "--block-signal=TERM", cluster.Binary, "record", "--required",
+			"/usr/bin/python3", "-c", "import signal; exit(signal.sigwait({15}))")
+		if err := command.Start(); err != nil {
+			t.Fatal(err)
+		}
+		testcluster.WaitUntil(t, "record connects to the agent", func() bool { return hasNewSocket(command.Process.Pid) })
+		_ = command.Process.Signal(signal) // the status shows a failure
+		resumeAgent()
+		// A starved runtime may not pass the signal on before the exec.
+		timer := time.AfterFunc(20*time.Second, func() { _ = command.Process.Signal(syscall.SIGTERM) })
+		if err := command.Wait(); fmt.Sprint(err) != expected {
+			t.Errorf("after %v record ended with %v, expected %s", signal, err, expected)
+		}
+		timer.Stop()
 	}
 }

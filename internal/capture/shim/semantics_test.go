@@ -13,7 +13,7 @@ import (
 // and ends in the same way natively, recorded and replayed.
 func TestShimKeepsNativeSemantics(t *testing.T) {
 	cluster := testcluster.Start(t)
-	for _, source := range []string{"signals", "threads", "memory", "waits", "limits", "namespaces", "semaphores", "filters", "copies"} {
+	for _, source := range []string{"signals", "threads", "memory", "waits", "limits", "namespaces", "semaphores", "filters", "copies", "messages"} {
 		program := filepath.Join(t.TempDir(), source)
 		testcluster.RequireOutput(t, cluster.NewProgramCommand("cc", "-w", "-fexceptions", "-pthread", "-rdynamic", "-Wl,-z,now", "-o", program, "testdata/"+source+".c", "-lm"))
 		for name := range strings.FieldsSeq(testcluster.RequireOutput(t, cluster.NewProgramCommand(program))) {

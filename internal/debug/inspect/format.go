@@ -55,6 +55,10 @@ func (e *Engine) formatAccessRecord(record *Record) string {
 	if number := call.Entry.Call; !isOpenCall(number) && number != unix.SYS_CONNECT && number != unix.SYS_ACCEPT && number != unix.SYS_ACCEPT4 {
 		call.Target = record.GetTarget()
 	}
+	if call.Exit != nil && record.Access.IsDiscard() {
+		call.Exit = new(*call.Exit)
+		call.Exit.Buffers = nil
+	}
 	text := e.Formatter.FormatCall(call)
 	if call.Exit != nil {
 		if duration := time.Duration(call.Exit.Time - call.Entry.Time); duration >= time.Millisecond {

@@ -89,6 +89,11 @@ func (a *Access) GetReceiveFlags() uint64 {
 // IsPeek reports whether the call is a receive that leaves its payload in the socket.
 func (a *Access) IsPeek() bool { return a.GetReceiveFlags()&unix.MSG_PEEK != 0 }
 
+// IsDiscard reports whether the call is a TCP receive that drops its bytes. Its recorded payload is the old content of its buffer.
+func (a *Access) IsDiscard() bool {
+	return a.GetReceiveFlags()&unix.MSG_TRUNC != 0 && a.Description.IsSocket() && a.Description.SocketType == unix.SOCK_STREAM && a.Description.Family != unix.AF_UNIX
+}
+
 // GetPeer returns the remote address of an access to a socket, or the zero Address.
 func (a *Access) GetPeer() descriptor.Address {
 	if !a.Description.IsSocket() {
@@ -133,7 +138,7 @@ func (a *Access) ReadPayload(ctx context.Context) ([]byte, error) {
 func (a *Access) AppendMessages(ctx context.Context, messages []Message) ([]Message, error) {
 	source, first := a.Entry, len(messages)
 	switch {
-	case a.Exit != nil && a.Exit.Result < 0:
+	case a.Exit != nil && a.Exit.Result < 0, a.IsDiscard():
 		return messages, nil
 	case a.IsReceive() && a.Exit != nil:
 		source = a.Exit

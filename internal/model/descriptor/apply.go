@@ -73,7 +73,7 @@ func (t *Table) ApplyExit(entry, exit *event.Event) {
 		if description := t.Get(number); description.IsDatagram() && description.Local.IsZero() {
 			t.updateLocalAddress(number, exit)
 		}
-	case unix.SYS_RECVMSG:
+	case unix.SYS_RECVMSG, unix.SYS_RECVMMSG:
 		t.receiveStreams(entry, exit)
 	case unix.SYS_BIND, unix.SYS_LISTEN:
 		t.updateLocalAddress(number, exit)

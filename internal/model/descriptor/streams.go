@@ -54,13 +54,18 @@ func (t *Table) IsStreamInherited(stream Stream) bool {
 	})
 }
 
-// ListPassed returns the descriptors in the SCM_RIGHTS messages of the Entry of a sendmsg or the Exit of a recvmsg.
+// ListPassed returns the descriptors in the SCM_RIGHTS messages of the Entry of a sendmsg or the Exit of a recvmsg or recvmmsg.
 func ListPassed(e *event.Event) (numbers []int) {
-	messages, _ := unix.ParseSocketControlMessage(e.Buffers.Find(event.RoleControl)) // malformed data passes nothing
-	for index := range messages {
-		if message := &messages[index]; len(message.Data)%4 == 0 {
-			rights, _ := unix.ParseUnixRights(message) // it fails for the other types
-			numbers = append(numbers, rights...)
+	for role, control := range e.Buffers.All() {
+		if role != event.RoleControl {
+			continue
+		}
+		messages, _ := unix.ParseSocketControlMessage(control) // malformed data passes nothing
+		for index := range messages {
+			if message := &messages[index]; len(message.Data)%4 == 0 {
+				rights, _ := unix.ParseUnixRights(message) // it fails for the other types
+				numbers = append(numbers, rights...)
+			}
 		}
 	}
 	return numbers
@@ -71,6 +76,9 @@ func ListPassed(e *event.Event) (numbers []int) {
 func (t *Table) receiveStreams(entry, exit *event.Event) {
 	numbers := ListPassed(exit)
 	isCloseOnExec := entry.Arguments[2]&unix.MSG_CMSG_CLOEXEC != 0
+	if entry.Call == unix.SYS_RECVMMSG {
+		isCloseOnExec = entry.Arguments[3]&unix.MSG_CMSG_CLOEXEC != 0
+	}
 	for role, status := range exit.Buffers.All() {
 		if role != event.RoleFileStatus || len(numbers) == 0 || len(status) < modeOffset+4 {
 			continue
