@@ -28,6 +28,7 @@ is_worker = sys.argv[1] == "worker" and os.fork() == 0
 signal.signal(signal.SIGCHLD, lambda *_: observations.append("SIGCHLD"))
 signal.signal(signal.SIGUSR1, lambda *_: state.update(b"signal"))
 output, null, jobs, results, wake = os.dup(1), os.open(os.devnull, os.O_WRONLY), queue.Queue(), queue.Queue(), os.pipe()
+if sys.argv[1] == "high": output = os.dup2(output, 100)
 def compute():
     while True: results.put(sum(index / 7 for index in range(jobs.get())))
 def forward():
@@ -193,4 +194,18 @@ func TestForkThatWouldExceedTheDelayIsNotRequested(t *testing.T) {
 	if result := d.cluster.RunCommand("export", "poller", "-o", os.DevNull); result.ExitStatus != 0 || strings.Contains(result.Stderr, memoryNotice) {
 		t.Errorf("export: %+v, expected no notice of a checkpoint", result)
 	}
+}
+
+func TestOutputThroughHighDescriptorFollowsCheckpoint(t *testing.T) {
+	t.Parallel()
+	d := startDaemon(t, "high", `max_checkpoint_delay = "1s"`)
+	d.causeOverflow()
+	testcluster.WaitUntil(t, "the process has a checkpoint", func() bool {
+		d.sendRequests("work", 1)
+		time.Sleep(100 * time.Millisecond)
+		return d.hasMetric("reprise_agent_checkpoints_total 1")
+	})
+	d.sendRequests("work", 12)
+	d.stop()
+	d.requireReplay("poller", "now", 0, 12, len(d.answers))
 }
