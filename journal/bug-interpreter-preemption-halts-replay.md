@@ -10,6 +10,9 @@ At the first request for a preemption the shim now copies 32 KiB of the memory t
 | Compare all changed words | The shim's own signal frame was among them, so the search failed |
 | Preempt at the second request, however soon | One of 75 runs with 30 signals had a preemption without changed words. The sample must now be 0.5 ms of CPU time old |
 
+An independent test then found that one signal in 300 was replayed too early. Sampling more memory did not help. The search had timed out, because a frequent branch led into the bytes of the breakpoint's jump and trapped.
+Every second round of the search now traps at the instruction itself instead. A search can still time out if both are frequent.
+
 A loop whose sampled words recur too, such as the inner of two nested loops, still stops early. The format has one more buffer role.
 
 Tests: `TestHandlerThatReadsInterpreterLoopCounterReplays`, `TestPreemptionIsFoundByItsRegisters`.

@@ -11,13 +11,15 @@ import (
 	"reprise/internal/replay/shm"
 )
 
-// searchTimeout bounds the CPU time in which a thread must reach the recorded registers.
-const searchTimeout = 3 * time.Second
+// searchTimeouts bound the CPU time of each round of a search. A jump at the recorded instruction traps at each branch to the next one, which may be
+// far more frequent. So every second round traps at the instruction itself. A thread that has reached its position stops at once in later rounds.
+var searchTimeouts = []time.Duration{300 * time.Millisecond, 100 * time.Millisecond, 3 * time.Second, 3 * time.Second}
 
 // preemptionSearch runs a thread on from an approximate preemption to the instruction, registers and changed words that were
 // recorded. Those identify the iteration of nearly every loop. If they recur, the thread stops early, as it does without a search.
 type preemptionSearch struct {
 	breakpoint  sites.Breakpoint
+	roundIndex  int
 	opcodeIndex int    // the next of sites.FaultingOpcodes to try
 	stub        []byte // for which memory was requested
 	isEarly     bool   // the search starts at the last step or call; see event.RoleEarlyPreemption
@@ -61,7 +63,8 @@ func (p *process) advanceSearch(owner *thread, preemption *event.Event) (isOver 
 	}
 	if search.stub != nil && p.record.GetErrno() == 0 {
 		p.runToBreakpoint(owner, preemption)
-		return true
+		search.roundIndex, search.opcodeIndex, search.stub, search.isEarly = search.roundIndex+1, search.opcodeIndex-1, nil, false
+		return search.roundIndex == len(searchTimeouts)
 	}
 	for search.opcodeIndex < len(sites.FaultingOpcodes) {
 		search.breakpoint.FaultingOpcode = sites.FaultingOpcodes[search.opcodeIndex]
@@ -91,7 +94,11 @@ func (p *process) runToBreakpoint(owner *thread, preemption *event.Event) {
 		}
 	}
 	p.channel.Send(shm.CommandWrite, stub, stubAddress)
-	writeCode(breakpoint.GetJump())
+	if owner.search.roundIndex%2 == 0 {
+		writeCode(breakpoint.GetJump())
+	} else {
+		writeCode([]byte{breakpoint.FaultingOpcode})
+	}
 	p.writeUint64(frame+shm.BreakpointOffset, breakpoint.Address)
 	p.writeUint64(frame+shm.BreakpointStubOffset, stubAddress)
 	stepLimit := getNextStepNumber(preemption)
@@ -99,7 +106,7 @@ func (p *process) runToBreakpoint(owner *thread, preemption *event.Event) {
 		p.finishCall(owner, 0, nil)
 		stepLimit = 1
 	}
-	p.runUntilPreempted(preemption, searchTimeout, stepLimit)
+	p.runUntilPreempted(preemption, searchTimeouts[owner.search.roundIndex], stepLimit)
 	p.writeUint64(frame+shm.BreakpointOffset, 0)
 	writeCode(breakpoint.Code[:sites.JumpSize])
 	start, length := getPages(stubAddress, len(stub))

@@ -37,6 +37,15 @@ for (1 .. 5) { $is_reaped = 0; fork or exec "true"; $row_count++ until $is_reape
 		"perl-substitution": {"perl", "-e", `$| = 1; my ($row_count, $text) = (0, "ab" x 600000);
 $SIG{CHLD} = sub { wait; print "row $row_count\n" };
 for (1 .. 8) { fork or exec "true"; (my $result = $text) =~ s/a/$row_count++ & 1/ge; stat "/" }`},
+		"python-search": {python, "-c", `
+import os, signal
+names, inventory, name = [str(index) for index in range(1500)], [str(-1 - index) for index in range(1500)], None
+signal.signal(signal.SIGALRM, lambda *_: os.write(1, f"row {name}\n".encode()))
+for _ in range(100):
+    signal.setitimer(signal.ITIMER_REAL, 0.008)
+    for name in names:
+        name in inventory
+signal.setitimer(signal.ITIMER_REAL, 0)`},
 		"python-restart": {python, "-c", strings.Replace(pythonScript, "for _", "signal.siginterrupt(signal.SIGCHLD, False)\nfor _", 1)},
 		"python":         {python, "-c", pythonScript},
 		"python-copy":    {filepath.Join(venvDirectory, "bin", "python"), "-c", pythonScript},
