@@ -6,7 +6,7 @@
 
 **Cause.** The command copied that one file to three stores, and two stores of any group can expire a run.
 
-**Fix.** `add-group` fails if two stores report a longer retention than the file. A group that is added by hand with three such files is not checked; `doctor` then fails.
+**Fix.** A group does not join, and `add-group` fails, if two other stores report a longer retention. The first attempt checked only in the command, and missed a group that is added by hand.
 
 **Cost.** None.
 

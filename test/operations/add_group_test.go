@@ -123,6 +123,29 @@ func TestAddGroupRefusesAShorterRetention(t *testing.T) {
 	if result.ExitStatus == 0 || !strings.Contains(result.Stderr, "would delete runs early") {
 		t.Errorf("result is %+v, expected a refusal", result)
 	}
+
+	var tables strings.Builder
+	for index, group := range [][]string{stores[:3], stores[3:]} {
+		fmt.Fprintf(&tables, "[[groups]]\nname = \"group%d\"\n", index+1)
+		for _, store := range group {
+			name, address, _ := strings.Cut(store, "=")
+			fmt.Fprintf(&tables, "[[groups.stores]]\nname = %q\naddress = %q\n", name, address)
+		}
+	}
+	admin.AppendConfig(tables.String())
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	requireNoError(t, err)
+	defer log.Close()
+	for _, name := range []string{"store4", "store5", "store6"} {
+		command := issueHome(t, admin, "store", name).NewCommand("store", "--name", name)
+		command.Stderr = log
+		requireNoError(t, command.Start())
+		t.Cleanup(func() { _, _ = command.Process.Kill(), command.Wait() })
+	}
+	testcluster.WaitUntil(t, "a group that was added by hand refuses to join", func() bool {
+		content, _ := os.ReadFile(log.Name())
+		return strings.Contains(string(content), "would delete runs early")
+	})
 }
 
 // hasObjectOfAgent reports whether a store's home has an object whose header contains ownerPrefix.

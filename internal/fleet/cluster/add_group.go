@@ -4,27 +4,22 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/base/retry"
-	"reprise/internal/base/stall"
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/membership"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/storerpc"
 )
 
-const (
-	joinPollInterval = 250 * time.Millisecond
-	statusTimeout    = 5 * time.Second
-)
+const joinPollInterval = 250 * time.Millisecond
 
 // NewGroup is a group that is to join a fleet. Its stores do the joining (package membership), so
 // each of the methods may be interrupted, repeated, or run by two processes at once.
@@ -59,8 +54,8 @@ func PrepareGroup(ctx context.Context, admin *config.Config, stores []config.Mem
 	if err := added.checkDefinition(added.known); err != nil {
 		return nil, err
 	}
-	if err := added.checkRetention(ctx, client); err != nil {
-		return nil, err
+	if err := membership.CheckRetention(ctx, client, added.getDefinition(), admin.Store.Retention.Duration); err != nil {
+		return nil, fmt.Errorf("%s: %w", admin.GetFilePath(), err)
 	}
 	if !slices.ContainsFunc(added.known, added.getDefinition().IsSameGroup) {
 		added.known = append(added.known, added.getDefinition())
@@ -82,29 +77,6 @@ func (g *NewGroup) checkDefinition(groups []quorum.Group) error {
 		}
 	}
 	return nil
-}
-
-// checkRetention fails if two stores keep runs for longer than the file that the new stores get. Those would expire the runs of all groups.
-func (g *NewGroup) checkRetention(ctx context.Context, client *quorum.Client) error {
-	const unlimited = time.Duration(math.MaxInt64)
-	ctx, cancel := stall.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	names := slices.DeleteFunc(client.GetStoreNames(), g.getDefinition().HasStore)
-	statuses := make([]quorum.Status, len(names))
-	var requests sync.WaitGroup
-	for index, name := range names {
-		requests.Go(func() { statuses[index], _ = client.GetStatus(ctx, name) }) // one store of each group may be down
-	}
-	requests.Wait()
-	retention := g.admin.Store.Retention.Duration
-	longer := slices.DeleteFunc(statuses, func(status quorum.Status) bool {
-		return status.IsFirstRelease() || cmp.Or(status.Retention, unlimited) <= cmp.Or(retention, unlimited)
-	})
-	if len(longer) < 2 {
-		return nil
-	}
-	return fmt.Errorf("%s has store.retention %v and store %s has %v, so the new stores would delete runs early: correct that file",
-		g.admin.GetFilePath(), retention, longer[0].Name, longer[0].Retention)
 }
 
 // appendGroups returns the file of home with those of groups that it lacks. It writes nothing.

@@ -22,6 +22,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -46,7 +47,7 @@ const (
 func RunPasses(ctx context.Context, local *store.Store, client *quorum.Client, logger *slog.Logger) {
 	var passTime, warningTime time.Time
 	var version uint64
-	var err error
+	var err, warning error
 	for retry.SleepFor(ctx, pollInterval) == nil {
 		status := local.GetStatus()
 		isChanged := status.SavedGroups.GetVersion() != version
@@ -57,9 +58,10 @@ func RunPasses(ctx context.Context, local *store.Store, client *quorum.Client, l
 			logger.Info("group list changed", "version", version, "groups", len(status.SavedGroups.Groups))
 		}
 		err = runPass(ctx, local, client)
-		if passTime = time.Now(); err != nil && ctx.Err() == nil && time.Since(warningTime) > time.Minute {
+		isNewCause := errors.Is(err, errShortRetention) && !errors.Is(warning, errShortRetention)
+		if passTime = time.Now(); err != nil && ctx.Err() == nil && (isNewCause || time.Since(warningTime) > time.Minute) {
 			logger.Warn("cannot exchange the group list and will retry", "error", err)
-			warningTime = passTime
+			warningTime, warning = passTime, err
 		}
 	}
 }
@@ -78,8 +80,8 @@ func runPass(ctx context.Context, local *store.Store, client *quorum.Client) err
 	own := updateOwnAddress(list.FindGroup(configured), configured, status.Name)
 	revocationErr := copyRevocations(ctx, local, client)
 	if !own.IsActive && !local.HasRuns() {
-		if revocationErr != nil {
-			return revocationErr
+		if err := cmp.Or(revocationErr, CheckRetention(ctx, client, configured, status.Retention)); err != nil {
+			return err
 		}
 		list.RefusesOldClients, isReplicated = true, false
 		if err := client.SaveGroupList(ctx, list, status.Name); err != nil {
