@@ -193,6 +193,10 @@ func (p *process) feedEntry(owner *thread, e *event.Event) bool {
 	if child != nil && !p.checks.isEmpty() {
 		return false
 	}
+	if child != nil && p.output.deferFork() {
+		p.state = StateHeld
+		return false
+	}
 	owner.fedEntry, p.fedCount = *e, e.Access
 	p.queueComparison(owner, e)
 	if child != nil {

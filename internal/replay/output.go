@@ -13,9 +13,10 @@ import (
 // outputMerger orders the output of different scripts. A write that waits for another process of its script has already
 // opened the gates that follow it, so the later writes of other scripts wait too.
 type outputMerger struct {
-	mutex   sync.Mutex      // also guards each scriptOutput
-	waiting []*scriptOutput // those with pending chunks
-	err     error
+	mutex     sync.Mutex      // also guards each scriptOutput
+	waiting   []*scriptOutput // those with pending chunks
+	deferring []*scriptOutput // those with a deferred fork
+	err       error
 
 	arrivalCount uint64
 }
@@ -30,8 +31,9 @@ type scriptOutput struct {
 	hasPending atomic.Bool
 
 	*outputMerger
-	processes []*process
-	pending   []pendingChunk // by time
+	processes       []*process
+	maxProcessCount int            // see deferFork
+	pending         []pendingChunk // by time
 	// endTimes has the latest exit of the released writes to each stream.
 	endTimes     [descriptor.Stderr + 1]int64
 	overlapCount int

@@ -62,7 +62,14 @@ func countPollers(options *Options) (totalCount, initialCount int) {
 // runPollers returns when the session has stopped.
 func (s *Session) runPollers(ctx context.Context) {
 	s.runStartedScripts(ctx)
-	for ctx.Err() == nil && !s.hasFailed.Load() && s.mayNeedScript() && s.StartMoreScripts() {
+	for ctx.Err() == nil && !s.hasFailed.Load() {
+		if !s.permitForks() {
+			if !s.mayNeedScript() {
+				return
+			}
+			s.DiscardProcesses(ListBlockedByGaps(s.options.Log.ListProcesses(), s.ListStatuses()))
+			s.StartMoreScripts()
+		}
 		s.runStartedScripts(ctx)
 	}
 }

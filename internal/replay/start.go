@@ -3,11 +3,15 @@ package replay
 import (
 	"slices"
 	"time"
+
+	"reprise/internal/model/event"
 )
 
 const (
 	// initialScriptCount scripts start at once. Another starts when one ends, and more do when none can advance.
 	initialScriptCount = 64
+	// initialProcessCount processes of one script can be alive at once, and more when none can advance.
+	initialProcessCount = 64
 	// delayCheckInterval is how long only Options.Control must have delayed the replay before more scripts start.
 	delayCheckInterval = 100 * time.Millisecond
 )
@@ -51,7 +55,66 @@ func (s *Session) checkDelay() {
 	if isDelayed, hasRun := s.hasDelayed.Swap(false) || s.committer.isDelayed.Load(), s.hasRun.Swap(false); isDelayed && !hasRun {
 		previousCount := s.delay.accessCount
 		if s.delay.accessCount = s.GetProgress(); s.delay.accessCount == previousCount {
+			s.permitForks()
 			s.StartMoreScripts()
+		}
+	}
+}
+
+// deferFork reports whether the script has too many processes for another. A replay skips the sleeps between the forks of a parent that never waits.
+func (o *scriptOutput) deferFork() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	isFull := len(o.processes) >= max(o.maxProcessCount, initialProcessCount)
+	if isFull && !slices.Contains(o.deferring, o) {
+		o.deferring = append(o.deferring, o)
+	}
+	return isFull
+}
+
+// permitForks raises the limits that hold a fork, and reports whether any fork has been deferred.
+func (s *Session) permitForks() (hasDeferred bool) {
+	s.merger.mutex.Lock()
+	defer s.merger.mutex.Unlock()
+	for _, script := range s.merger.deferring {
+		if count := len(script.processes); count >= max(script.maxProcessCount, initialProcessCount) {
+			script.maxProcessCount = count + count/2
+		}
+	}
+	hasDeferred, s.merger.deferring = len(s.merger.deferring) > 0, nil
+	return hasDeferred
+}
+
+// ListBlockedByGaps returns the processes that wait, directly or not, for one that has halted at a gap.
+func ListBlockedByGaps(summaries []event.Process, statuses []ProcessStatus) (blocked []int) {
+	dependents := map[int][]int{}
+	for _, status := range statuses {
+		switch awaited := summaries[status.Process].Parent; status.State {
+		case StateAtGap:
+			blocked = append(blocked, status.Process)
+		case StateWaiting:
+			awaited = int(status.Gate.Process)
+			fallthrough
+		case StateNotStarted:
+			dependents[awaited] = append(dependents[awaited], status.Process)
+		default:
+		}
+	}
+	haltedCount := len(blocked)
+	for index := 0; index < len(blocked); index++ {
+		blocked = append(blocked, dependents[blocked[index]]...)
+	}
+	return blocked[haltedCount:]
+}
+
+// DiscardProcesses frees the memory of the selected processes among a result of ListBlockedByGaps. They keep their statuses.
+func (s *Session) DiscardProcesses(indexes []int) {
+	for _, index := range indexes {
+		if index >= 0 && index < len(s.processes) && s.processes[index] != nil {
+			if p := s.processes[index]; p.isStoppedAtGate() && p.channel != nil {
+				p.discardChannel()
+				s.liveCount.Add(-1)
+			}
 		}
 	}
 }

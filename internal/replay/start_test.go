@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -41,5 +42,46 @@ func TestControlledScriptsStartWhenTheyAreNeeded(t *testing.T) {
 			}
 			(&replayer{Session: session}).requireStatus(t, replay.StatusReproduced)
 		})
+	}
+}
+
+// No child can end before the parent has forked all, so the limit has to rise.
+func TestForksWaitWhileEarlierChildrenCanAdvance(t *testing.T) {
+	const childCount, firstDeferredFork = 80, 64
+	log, _ := shimtest.Record(t, "perl", "-e", `for (1 .. shift) { fork or do { my $i; $i++ while $i < 500_000; kill 0, $$; exit }; wait }`, fmt.Sprint(childCount))
+	options := replay.Options{Plan: &plan.Plan{Gates: make([][]plan.Gate, 1+childCount)}}
+	for index, child := range log.ListProcesses()[1:] {
+		options.Plan.Gates[1+index] = []plan.Gate{{Access: uint32(child.AccessCount), EnteredAccess: uint32(log.ListProcesses()[0].AccessCount)}}
+	}
+	var forkCount, computedCount atomic.Int32
+	options.Observe = func(_ int, e *event.Event) error {
+		if e.Kind == event.KindEntry && e.Call == unix.SYS_KILL {
+			computedCount.Add(1)
+		} else if e.Kind == event.KindEntry && e.Call == unix.SYS_CLONE && forkCount.Add(1) == firstDeferredFork && computedCount.Load() < firstDeferredFork-1 {
+			return fmt.Errorf("fork %d was made when only %d children had reached their gates", firstDeferredFork, computedCount.Load())
+		}
+		return nil
+	}
+	startReplay(t, log, options).requireStatus(t, replay.StatusReproduced)
+}
+
+// Every other script waits for the first, which halts at a gap.
+func TestScriptsThatAGapBlocksAreDiscarded(t *testing.T) {
+	const scriptCount, maxLoadedCount = 200, 70
+	recorded, _ := shimtest.Record(t, "/bin/true")
+	log, lastAccess := repeatedLog{recorded, slices.Repeat(recorded.ListProcesses(), scriptCount)}, uint32(countAccesses(recorded))
+	log.processes[0].Gaps = []event.Gap{{Kind: event.GapOverflow, EventIndex: log.processes[0].EventCount}}
+	gates := slices.Repeat([][]plan.Gate{{{Access: lastAccess, EnteredAccess: lastAccess + 1}}}, scriptCount)
+	gates[0] = nil
+	session, err := replay.Start(replay.Options{Log: log, Selected: replay.ExpandSelection(log.processes, []int{0}), Plan: &plan.Plan{Gates: gates}})
+	requireNoError(t, err)
+	defer session.Close()
+	for _, status := range (&replayer{Session: session}).requireStatus(t, replay.StatusGap).Processes[1:] {
+		if status.State != replay.StateWaiting || status.EnteredCount != uint64(lastAccess-1) {
+			t.Fatalf("the status is %+v, expected a wait at access %d", status, lastAccess)
+		}
+	}
+	if loadedCount := session.CountChannels(); loadedCount > maxLoadedCount {
+		t.Errorf("%d processes are loaded, expected at most %d", loadedCount, maxLoadedCount)
 	}
 }

@@ -40,6 +40,7 @@ type attempt struct {
 	observed       event.Event
 	divergence     *replay.Divergence // the first that was merged
 	isUntilReached bool
+	blocked        []int // as pollRequest.Blocked
 	output         *replay.OutputQueue
 	startRound     int64
 }
@@ -186,7 +187,7 @@ func (a *attempt) addReport(ordinal int, content []byte) (request pollRequest, e
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if err := a.merger.addContent(ordinal, content); err != nil || a.committer == nil {
-		return pollRequest{IsFull: a.merger.isFull(ordinal), StartRound: a.startRound}, err
+		return pollRequest{IsFull: a.merger.isFull(ordinal), StartRound: a.startRound, Blocked: a.blocked}, err
 	}
 	err = a.commitReports()
 	return pollRequest{Paused: a.committer.listPaused(a.workers[ordinal].share)}, err
@@ -277,7 +278,7 @@ func (a *attempt) requestScripts() (hasUnstarted bool) {
 		}
 	}
 	if hasUnstarted {
-		a.startRound++
+		a.startRound, a.blocked = a.startRound+1, replay.ListBlockedByGaps(processes, a.listStatuses())
 	}
 	return hasUnstarted
 }

@@ -41,7 +41,7 @@ type job struct {
 	err    error
 
 	hasCounters, hasSnapshot signal
-	startRound               atomic.Int64 // of the last pollRequest
+	lastPoll                 atomic.Pointer[pollRequest] // without IsFull
 	gateBatches              chan gateBatch
 
 	mutex         sync.Mutex
@@ -66,6 +66,7 @@ func newJob(ctx context.Context, id jobID, spec jobSpec, owner pki.Principal, id
 		gateBatches: make(chan gateBatch, queuedBatchCount), hasCounters: make(signal, 1), hasSnapshot: make(signal, 1), earlyCounters: map[uint32]uint32{},
 	}
 	created.ranges.report, created.ranges.until = created.report, spec.Until
+	created.lastPoll.Store(&pollRequest{})
 	created.timeline.startTime = time.Now()
 	created.running, created.stop = context.WithCancelCause(ctx)
 	for _, address := range spec.Addresses {
@@ -156,8 +157,9 @@ func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
 func (j *job) runSession(session *replay.Session) (snapshot, error) {
 	var current snapshot
 	for j.running.Err() == nil {
-		if round := j.startRound.Load(); round > current.StartRound {
-			current.StartRound = round
+		if request := j.lastPoll.Load(); request.StartRound > current.StartRound {
+			current.StartRound = request.StartRound
+			session.DiscardProcesses(request.Blocked)
 			session.StartMoreScripts()
 		}
 		result, err := session.Run(j.running)
@@ -241,7 +243,7 @@ func (j *job) awaitReport(request pollRequest) (reply pollReply, err error) {
 	if !request.IsFull && j.ranges.setPaused(request.Paused) {
 		j.wakeSession()
 	}
-	if !request.IsFull && j.startRound.Swap(request.StartRound) < request.StartRound {
+	if !request.IsFull && j.lastPoll.Swap(&request).StartRound < request.StartRound {
 		j.hasCounters.notify()
 	}
 	if _, unreadSize := j.report.getSizes(); request.IsFull {

@@ -114,6 +114,8 @@ type pollRequest struct {
 	Paused []int
 	// StartRound counts how often no process could advance on any worker. The worker then starts more scripts.
 	StartRound int64
+	// Blocked is the result of replay.ListBlockedByGaps at the start of that round.
+	Blocked []int
 }
 
 type pollReply struct {

@@ -1,0 +1,11 @@
+package replay
+
+// CountChannels returns the number of processes that exist in the sandbox.
+func (s *Session) CountChannels() (count int) {
+	for _, index := range s.options.Selected {
+		if s.processes[index].channel != nil {
+			count++
+		}
+	}
+	return count
+}
