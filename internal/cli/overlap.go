@@ -58,7 +58,7 @@ func openOverlappingRuns(ctx context.Context, own *recording.Recording, formatte
 	return combined, nil
 }
 
-// listOverlappingRuns returns the runs that fit within the size limit, those that share a peer first, and the others that share one.
+// listOverlappingRuns returns the runs that fit within the size limit, those that share a peer first, and the first of the others.
 func listOverlappingRuns(ctx context.Context, catalog *recording.Catalog, own *recording.Recording, overlap inspect.Overlap) (names, skipped []string, err error) {
 	const maxRunCount, eventsPerAccess = 32, 3
 	var filters []recording.Filter
@@ -79,7 +79,7 @@ func listOverlappingRuns(ctx context.Context, catalog *recording.Catalog, own *r
 			case run.IsAlias || slices.Contains(own.Runs, run.Name) || slices.Contains(names, run.Name) || len(run.Runs) > 1:
 			case len(names) < maxRunCount && (accessCount+run.AccessCount)*eventsPerAccess <= overlap.MaxEventCount:
 				names, accessCount = append(names, run.Name), accessCount+run.AccessCount
-			case len(filter.Peers) > 0 && len(skipped) < maxRunCount:
+			case len(skipped) < maxRunCount && !slices.Contains(skipped, run.Name):
 				skipped = append(skipped, run.Name)
 			}
 		}

@@ -96,12 +96,17 @@ func splitRequests(requests []*request, subject *request) (before, after []*requ
 
 // listActorRequests returns up to count requests of the same actor on each side of one, nearest first.
 func (g *conflictGraph) listActorRequests(subject *request, count int) (before, after []*request) {
+	return g.selectActorRequests(subject, count, func(other *request) bool { return len(other.operations) > 0 })
+}
+
+// selectActorRequests is listActorRequests for the requests that isSelected accepts.
+func (g *conflictGraph) selectActorRequests(subject *request, count int, isSelected func(*request) bool) (before, after []*request) {
 	earlier, later := splitRequests(g.byScript[g.GetScriptIndex(subject.id.Process)], subject)
 	collect := func(requests iter.Seq2[int, *request]) (found []*request) {
 		for _, other := range requests {
 			if len(found) == count {
 				break
-			} else if len(other.operations) > 0 && g.isSameActor(other, subject) {
+			} else if isSelected(other) && g.isSameActor(other, subject) {
 				found = append(found, other)
 			}
 		}

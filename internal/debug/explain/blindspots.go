@@ -79,7 +79,7 @@ func (i *investigation) addBlindSpots(explanation *Explanation) {
 			return own.isRead() && own.Extent != protocol.ExtentDescendants && !own.isOnLock()
 		}); read != nil && explanation.Cause == nil {
 			if before, _ := i.listNeighbors(read); !slices.ContainsFunc(before, (*operation).isWrite) && i.findUnrelatedChange(read) == nil {
-				addCaveat("No recorded request wrote the state of %s that %s read last, so its writer is unknown.", i.formatKey(read), display.Escape(name))
+				addCaveat(i.qualifyNegativeStatements("No recorded request wrote the state of %s that %s read last, so its writer is unknown."), i.formatKey(read), display.Escape(name))
 			}
 		}
 		if !last.isFile {

@@ -47,6 +47,10 @@ type blocker struct {
 	isOutstanding bool
 	// isCapacity means that the hold is one of several interchangeable ones, so that it closes no cycle.
 	isCapacity bool
+	// isPossibility means that text states a hold which only timing or wording suggests.
+	isPossibility bool
+	// doubt, if not empty, is a sentence on why a hold that certainly existed may not have delayed the wait.
+	doubt string
 }
 
 func newRequestBlocker(held *request, kind Kind, evidence strength, note, format string, arguments ...any) *blocker {

@@ -78,7 +78,7 @@ type peerState struct {
 }
 
 // getNeutralCommandPattern matches the undecoded commands and HTTP actions that keep what a session has changed.
-var getNeutralCommandPattern = compileLazily(`(?i)^\W*(exit|quit|logout|end|commit|save|write|show|display|ping)\b`)
+var getNeutralCommandPattern = compileLazily(`(?i)^\W*(exit|quit|logout|end|commit|save|write|show|display|ping|terminal)\b`)
 
 // mayUndoChanges reports whether a request may undo changes that it does not name: an undecoded command or an HTTP action. Before the failure, only a verb such as rollback may.
 func mayUndoChanges(next *request, followsFailure bool) bool {

@@ -63,10 +63,7 @@ func TestPollsAndEmptyReadsAreNoAnomalies(t *testing.T) {
 			a.WritePayload(2, "jobs is empty\n").ExitProcess(1)
 		}, "", "read that state"},
 		"error reply that a later child consumes": {func(a, _, _ inspecttest.Client) {
-			query := inspecttest.Client{Process: a.ForkChild()}
-			connectDevices(query, 5000)
-			sendHTTP(query, firstDevice, getPort, "500")
-			a.WaitChild(query.ExitProcess(0))
+			addFailedQuery(a, true)
 			a.WaitChild(a.ForkChild().ExitProcess(1)).ExitProcess(1)
 		}, `cause: error \(consistent.* -> 500`, ""},
 	})

@@ -287,10 +287,12 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 		if found = g.findHiddenWrite(previous, read); found != nil {
 			break
 		}
-		found = g.newFinding(ExternalWrite, read, "%s changed before %s read it, and no recorded request changed it.", g.formatKey(read), reader)
+		found = g.newFinding(ExternalWrite, read, "%s changed before %s read it, and no recorded request is known to have changed it.", g.formatKey(read), reader)
 		if change := g.findUnrelatedChange(read); change != nil && change.position > previous.position {
 			found.description = fmt.Sprintf("%s changed before %s read it. %s", g.formatKey(read), reader, g.describeMissingWriter(read))
 			found.notes[change] = "may change it"
+		} else if !read.isFile && !g.hasIndependentKeys(read.request) {
+			found.description += " The peer may also have changed it by itself."
 		}
 		found.addNote(previous, "last known value").addNote(read, "reads another value")
 	}
@@ -319,15 +321,16 @@ func (g *conflictGraph) isCopyOf(read, write *operation) bool {
 
 // findLaterWrite matches a read-write dependency: A reads, and B then writes with nothing recorded between them.
 func (g *conflictGraph) findLaterWrite(ctx context.Context, read *operation) *finding {
-	_, after := g.listNeighbors(read)
+	before, after := g.listNeighbors(read)
 	write := findFirst(after, func(other *operation) bool { return other.isWrite() && !read.ignoresUpdate(other) })
 	if !read.isRead() || write == nil || g.isSameActor(write.request, read.request) || read.hasObserved(write) || read.isBlocking && write.getEndTime().Before(read.replyTime) ||
 		write.hasUnknownFootprint() && write.outcome != protocol.OutcomeAcknowledged || g.isSynchronized(ctx, read.request, write.request) {
 		return nil
 	}
 	reader, writer := g.getActorName(read.request, write.request), g.getActorName(write.request, read.request)
-	found := g.newFinding(EarlyRead, read, "%s read %s%s before %s wrote it, and nothing makes it wait for that write.",
-		reader, g.formatKey(read), g.describeAttempts(read.request), writer)
+	isRepeated := slices.ContainsFunc(before, func(other *operation) bool { return g.isRetryOf(read.request, other.request) })
+	found := g.newFinding(EarlyRead, read, "%s read %s%s before %s wrote it, and %s.", reader, g.formatKey(read), g.describeAttempts(read.request), writer,
+		map[bool]string{false: "nothing makes it wait for that write", true: "did not read it again"}[isRepeated])
 	found.addNote(read, "early read").addNote(write, "late write").lost = write
 	if next := findFirst(after, func(other *operation) bool {
 		return g.isSameActor(other.request, read.request) && !other.isImplicitRead()
@@ -363,12 +366,13 @@ func (e *Explainer) markAsActedOn(found *finding, read, write *operation) {
 
 // describeAttempts returns a text such as " 12 times in 3s" if a request ends a loop of equal ones, or "".
 func (g *conflictGraph) describeAttempts(last *request) string {
-	earlier, _ := g.listActorRequests(last, maxObservationCount)
-	first, count := last, 1
-	for _, previous := range earlier {
-		if previous.channelID != last.channelID || previous.formatSent() != last.formatSent() {
+	earlier, _ := splitRequests(g.byScript[g.GetScriptIndex(last.id.Process)], last)
+	first, count, isComplete := last, 1, len(earlier) <= maxSearchDistance
+	for _, previous := range slices.Backward(earlier[max(len(earlier)-maxSearchDistance, 0):]) {
+		if previous.channelID != last.channelID || len(previous.operations) == 0 || previous.formatSent() != last.formatSent() || !g.isSameActor(previous, last) {
 			continue
 		} else if previous.summary != last.summary || first.sendTime.Sub(previous.sendTime) > maxPollInterval {
+			isComplete = true
 			break
 		}
 		first, count = previous, count+1
@@ -376,5 +380,5 @@ func (g *conflictGraph) describeAttempts(last *request) string {
 	if count < 3 {
 		return ""
 	}
-	return fmt.Sprintf(" %d times in %s", count, display.FormatDuration(last.getEndTime().Sub(first.sendTime)))
+	return fmt.Sprintf(" %s%d times in %s", map[bool]string{false: "at least "}[isComplete], count, display.FormatDuration(last.getEndTime().Sub(first.sendTime)))
 }

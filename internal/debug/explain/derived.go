@@ -103,7 +103,7 @@ func (i *investigation) findDisturbance(ctx context.Context, shown *request, own
 	}
 	for _, refused := range own {
 		if refused.isFailed() && refused.hasMutation() && refused.formatSent() != shown.formatSent() && !slices.ContainsFunc(own, func(retry *request) bool { return i.isRetryOf(retry, refused) && !retry.isFailed() }) &&
-			(!isError || countTokens(shown, listNames(refused)) > 0) {
+			(!isError && !getMainOperation(shown).showsChangeOf(refused) || isError && countTokens(shown, listNames(refused)) > 0) {
 			found := i.explainFailedReply(ctx, refused, i.getScriptName(refused))
 			found.description = fmt.Sprintf("%s. %s went on without that change.", strings.TrimRight(found.description, "."), i.getScriptName(refused))
 			return found

@@ -309,7 +309,9 @@ func (e *Explainer) WriteComparison(output io.Writer, comparison *Comparison, ru
 	for _, status := range comparison.Statuses {
 		fmt.Fprintln(output, status)
 	}
-	if len(comparison.Differences) == 0 {
+	if len(comparison.Differences) == 0 && len(comparison.Caveats) > 0 {
+		fmt.Fprintln(output, "The requests that were compared have the same order and outcomes.")
+	} else if len(comparison.Differences) == 0 {
 		fmt.Fprintln(output, "The requests on every key have the same order and outcomes.")
 	}
 	for index, difference := range comparison.Differences {

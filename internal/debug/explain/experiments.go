@@ -122,6 +122,9 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 			found.effect, found.skipped, found.bestChanges = outcome.effect, outcome.skipped, &changes
 		}
 		found.writes = append(found.writes, outcome.writes...)
+		if isExact && outcome.effect == effectNone && found.fault == nil && i.hasUnsimulatedEffect(found.subject.request, &outcome) {
+			isExact, found.isUnsimulated = false, true
+		}
 		found.isRefuted = found.effect <= effectMessage && (found.isRefuted || isExact && outcome.effect == effectNone)
 		found.isDerived = found.effect == effectPassed
 		return found.effect == effectPassed

@@ -45,18 +45,34 @@ type fault struct {
 func (f *fault) getChannelID() uint64 { return cmp.Or(f.request, &request{}).channelID }
 
 // isSubstantial reports whether a request did work whose result the script used. Clean-up does not:
-// the end of a transaction or a session, and the release of a lock. Nor does a request that names no key, such as SET or SELECT row_count().
+// the end of a transaction or a session, and the release of a lock. Nor does a request that names no key, unless isStateQuery accepts it.
 func (i *investigation) isSubstantial(subject *request) bool {
 	switch {
 	case subject.replyAccess == 0, subject.isOpaque && !i.IsHidden[subject.channelID], subject.transaction.IsAborted && !subject.isFailed():
 		return false
-	case subject.isFailed() || subject.isOpaque:
+	case subject.isFailed() || subject.isOpaque || i.isStateQuery(subject):
 		return true
 	}
 	return slices.ContainsFunc(subject.operations, func(own *operation) bool {
 		isRelease := own.isRelease() && slices.ContainsFunc(subject.locks, func(held *lockInterval) bool { return held.release == own })
 		return !isRelease && !own.isOnLock() && own.Kind != protocol.KindUnsubscribe && !own.IsStateRead()
 	})
+}
+
+var (
+	getStateQueryPattern = compileLazily(`(?i)^\W*(show|select|explain|info|role|config get|cluster (info|nodes))\b`)
+	// getSessionQueryPattern matches a query for a constant, or for a result of the previous statement of its session.
+	getSessionQueryPattern = compileLazily(`(?i)^\W*(show\s+(warnings|errors)|select\s+(\d+\W*$|@@version_comment|(row_count|found_rows|last_insert_id|lastval)\())`)
+)
+
+// isStateQuery reports whether a request that names no key returned a setting or the status of its peer, as SHOW does.
+func (e *Explainer) isStateQuery(subject *request) bool {
+	if subject.isOpaque || slices.ContainsFunc(subject.operations, func(own *operation) bool { return !own.IsStateRead() }) {
+		return false
+	} else if !e.isDatabaseRequest(subject) {
+		return len(subject.operations) > 0 && getReadVerbPattern().MatchString(subject.summary)
+	}
+	return getStateQueryPattern().MatchString(subject.summary) && !getSessionQueryPattern().MatchString(subject.formatSent())
 }
 
 // isFollowedByWork reports whether the script went on after a time: it read something, or made more changes than the report of a failure takes.
@@ -150,6 +166,10 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 			return findings[0]
 		}
 		return i.explainFailedReply(ctx, subject, name)
+	} else if process := subject.id.Process; isMissing && process != i.failure.ID.Process && i.Processes[process].WaitStatus > 0 && !i.hasOtherWriter(getMainOperation(subject)) && i.describeAttempts(subject) == "" {
+		found := i.explainFailedReply(ctx, subject, name) // a child such as curl -sf failed silently
+		found.isUnlinked = true
+		return found
 	}
 	return nil
 }
@@ -197,7 +217,7 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 		found = i.findLockWait(subject, "")
 	}
 	if loop := i.newRequestWait(subject, subject.getEndTime()); found == nil && loop.attemptCount > 2 && loop.getDuration() > inspect.MaxLoopWork && !subject.isFile &&
-		(rejected.Rejection == protocol.RejectionLocked || rejected.Rejection == protocol.RejectionDuplicate || getOccupiedPattern().MatchString(subject.formatReply())) {
+		(rejected.Rejection == protocol.RejectionLocked || rejected.Rejection == protocol.RejectionDuplicate && (rejected.KeyColumns == "" || subject.resemblesLock()) || getOccupiedPattern().MatchString(subject.formatReply())) {
 		found, _ = i.explainWait(loop, fmt.Sprintf("%s gave up: it %s. No recorded script held it, so the holder was not recorded or ran earlier.", name, i.describeWait(loop)))
 	}
 	if found == nil {

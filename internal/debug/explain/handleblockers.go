@@ -83,7 +83,8 @@ func (a *peerActivity) listOpenConnections() (blockers []*blocker) {
 	}
 	occupants := slices.DeleteFunc(listServedAt(middle), func(handle *inspect.Handle) bool { return !isRefused && handle.FirstReceive.After(own.Start) })
 	if len(occupants) == 0 || !isRefused && slices.ContainsFunc(served, func(handle *inspect.Handle) bool {
-		return !handle.FirstReceive.IsZero() && len(listServedAt(handle.FirstReceive)) > len(occupants)
+		isLatest := !slices.ContainsFunc(occupants, func(occupant *inspect.Handle) bool { return handle.Start.Sub(occupant.Start) < timeTolerance })
+		return !handle.FirstReceive.IsZero() && (len(listServedAt(handle.FirstReceive)) > len(occupants) || isLatest && handle.FirstReceive.Before(own.Start))
 	}) {
 		return nil
 	}
@@ -92,7 +93,11 @@ func (a *peerActivity) listOpenConnections() (blockers []*blocker) {
 	isActive := slices.ContainsFunc(a.others, func(other *request) bool {
 		return other.isSentOn(occupants[0]) && other.sendTime.After(a.waited.start) && other.replyAccess != 0 && !getReleasePattern().MatchString(other.summary)
 	})
-	if isRefused && getStatusPattern().Match(a.sent.received) && !getConnectionLimitPattern().MatchString(a.reply) ||
+	// A session that ends passes its slot to some waiter.
+	isOutlasted := !isRefused && slices.ContainsFunc(occupants, func(ended *inspect.Handle) bool {
+		return a.waited.end.Sub(ended.End) > 2*inspect.MaxLoopWork && !slices.ContainsFunc(served, func(next *inspect.Handle) bool { return next.FirstReceive.After(ended.End) })
+	})
+	if isOutlasted || isRefused && getStatusPattern().Match(a.sent.received) && !getConnectionLimitPattern().MatchString(a.reply) ||
 		!isRefused && !isDropped && a.waited.request != nil && !a.sent.isSessionSetup() && !a.isUsuallyFast(a.sent) && (!a.sent.isOpaque || isActive || len(occupants) > 1) ||
 		!isRefused && isDropped && (!own.FirstReceive.IsZero() || slices.ContainsFunc(occupants, func(handle *inspect.Handle) bool { return !handle.Disconnect.IsZero() })) {
 		evidence = strengthOpen
@@ -112,7 +117,7 @@ func (a *peerActivity) listOpenConnections() (blockers []*blocker) {
 		count := display.FormatCount(len(handles), "connection", "connections")
 		found := a.newHandleBlocker(handles[0], LockWait, evidence, "occupies the service", "held %s to %s for %s", count, display.Escape(a.sent.channel), a.describeDuration(handles[0].Start, handles[0].End))
 		if found.isCapacity = true; evidence > strengthOpen && len(blockers) == 0 {
-			found.text += fmt.Sprintf(", and the service admitted no more than %d", len(occupants))
+			found.text += fmt.Sprintf(", and the service %s no more than %d", map[bool]string{true: "admitted", false: "may admit"}[isRefused], len(occupants))
 		}
 		blockers = append(blockers, found)
 	}
@@ -147,13 +152,22 @@ func (a *peerActivity) isComparableSession(handle *inspect.Handle) bool {
 	})
 }
 
-// listScannableProcesses returns every process of a small run. No index says who listens or opens a FIFO, so a large one has none.
+// listScannableProcesses returns every process of a small run, and the shortest ones of a large run. No index says who listens or opens a FIFO.
 func (g *conflictGraph) listScannableProcesses() []int {
-	if !g.isSmall() {
-		g.addSearchLimit(limitTimelines)
-		return nil
+	const maxEventCount = maxScanEventCount / 10
+	processIndexes := g.ListProcessIndexes()
+	if g.isSmall() {
+		return processIndexes
 	}
-	return g.ListProcessIndexes()
+	g.addSearchLimit(limitTimelines)
+	slices.SortStableFunc(processIndexes, func(first, second int) int {
+		return cmp.Compare(g.Processes[first].EventCount, g.Processes[second].EventCount)
+	})
+	var eventCount uint64
+	return slices.DeleteFunc(processIndexes, func(index int) bool {
+		eventCount += g.Processes[index].EventCount
+		return eventCount > maxEventCount
+	})
 }
 
 // isListeningOn reports whether a socket is bound to an address that client used.

@@ -22,12 +22,12 @@ func (i *investigation) listInputs(count int) (reads []*operation) {
 		read := findLast(observed.operations, func(own *operation) bool {
 			return own.isRead() && !own.isBookkeeping() && !own.isLink && own.Extent != protocol.ExtentDescendants
 		})
-		if observed.isOpaque && !observed.hasMutation() {
+		if observed.isOpaque && !observed.hasMutation() || i.isStateQuery(observed) {
 			read = getMainOperation(observed)
 		}
 		if read == nil || !i.isSubstantial(observed) || observed.isFailed() || read.isImplicitRead() || read.isOnLock() || observed.isFile && (read.Value.State != protocol.StateKnown && (read.Value.State != protocol.StateUnknown || !i.hasOtherWriter(read)) || strings.HasPrefix(read.target, "/etc/") && (len(reads) > 0 || observed.id.Process != i.failure.ID.Process)) ||
 			slices.ContainsFunc(reads, func(later *operation) bool {
-				return later.channelID == read.channelID && (later.target == read.target || len(observed.operations) == 0 && bytes.Equal(later.received, observed.received))
+				return later.channelID == read.channelID && (later.target == read.target && (!read.IsStateRead() || later.isSameAttempt(observed)) || len(observed.operations) == 0 && bytes.Equal(later.received, observed.received))
 			}) {
 			continue
 		}
@@ -160,7 +160,7 @@ func (i *investigation) explainByElimination(findings []*finding) *finding {
 	message, _, _ := strings.Cut(i.failure.summary, "\n")
 	found := &finding{kind: ScriptError, notes: map[*request]string{},
 		description: fmt.Sprintf("%s may have failed because of its own code or input, with: %s.", i.GetProcessName(i.failure.ID.Process), strings.TrimRight(i.Formatter.FormatText(message), "."))}
-	found.areOthersRefuted = i.trialProblem == "" && !slices.ContainsFunc(findings, func(other *finding) bool { return !isCleared(other) })
+	found.areOthersRefuted = i.trialProblem == "" && i.searchLimits == 0 && !slices.ContainsFunc(findings, func(other *finding) bool { return !isCleared(other) })
 	isUntested := func(read *operation) bool { return i.effects[read.request] == effectUnknown }
 	if getComputationErrorPattern().MatchString(i.failure.summary) && i.trialProblem == "" && !slices.ContainsFunc(i.listInputs(maxRecentCount), isUntested) {
 		found.isSelfContained, found.description = true, strings.Replace(found.description, "may have failed", "failed", 1)
@@ -249,7 +249,7 @@ func (g *conflictGraph) findUnrelatedChange(read *operation) *request {
 		return nil
 	}
 	for _, other := range slices.Backward(g.requests[:read.position]) {
-		if other.channelID == read.channelID && other.hasMutation() && !other.isFailed() {
+		if other.channelID == read.channelID && (other.hasMutation() || other.isOpaque && getWholeConfigurationPattern().MatchString(other.summary)) && !other.isFailed() {
 			return other
 		}
 	}
@@ -258,7 +258,10 @@ func (g *conflictGraph) findUnrelatedChange(read *operation) *request {
 
 // describeMissingWriter returns a sentence on a read whose footprint no request of the graph wrote.
 func (g *conflictGraph) describeMissingWriter(read *operation) string {
-	if change := g.findUnrelatedChange(read); change != nil {
+	before, _ := g.listNeighbors(read)
+	if refused := findLast(before, func(other *operation) bool { return other.isFailed() && read.showsChangeOf(other.request) }); refused != nil {
+		return fmt.Sprintf("It has the value of %s's earlier %s.", g.getScriptName(refused.request), trimSentenceEnd(refused.summary))
+	} else if change := g.findUnrelatedChange(read); change != nil {
 		return fmt.Sprintf("No recorded request is known to have written it, but %s had changed that peer with %s.", g.getScriptName(change), change.formatSent())
 	}
 	return "No recorded request wrote it in this run."

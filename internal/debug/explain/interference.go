@@ -128,7 +128,10 @@ func (g *conflictGraph) findHiddenWrite(previous, read *operation) *finding {
 	if g.isSameActor(previous.request, read.request) && previous.isWrite() {
 		found = g.newCycle(OverwrittenWrite, read, "%s's write of %s was gone when it read it back. In between, %s.", reader, g.formatKey(read), requests)
 	}
-	found.isGuess, found.isAmbiguous = true, between.affinity == affinityPeer || !between.isOneActor
+	mayChangeValue := slices.ContainsFunc(between.requests, func(other *request) bool {
+		return !getNeutralCommandPattern().MatchString(other.summary) || getWholeConfigurationPattern().MatchString(other.summary) || strings.Contains(other.formatSent(), `\n`)
+	})
+	found.isGuess, found.isAmbiguous = true, between.affinity == affinityPeer || !between.isOneActor || between.affinity == affinityUnknown && !mayChangeValue
 	return found.addNote(previous, "last known value").addInterference(between, "may change it").addNote(read, "reads another value")
 }
 

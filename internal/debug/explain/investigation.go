@@ -89,8 +89,36 @@ func (e *Explainer) startInvestigation(ctx context.Context, id causal.AccessID) 
 			}
 		}
 	}
+	if limits&(limitObservations|limitAncestors) != 0 {
+		i.observations = append(i.observations, i.listEarlierSharedReads()...)
+	}
 	slices.SortStableFunc(i.observations, func(first, second *request) int { return second.sendTime.Compare(first.sendTime) })
 	return i, nil
+}
+
+// listEarlierSharedReads returns the last few reads of the failing script that are not observations, and whose footprints another script wrote.
+// Of the requests that differ only in their numbers, as those of a loop do, one counts.
+func (i *investigation) listEarlierSharedReads() (reads []*request) {
+	const maxReadCount = 4
+	if i.Processes[i.failure.ID.Process].EventCount > maxQuickEventCount { // a trial from there would take the time of all others
+		return nil
+	}
+	isSeen := map[string]bool{}
+	for _, observed := range i.observations {
+		isSeen[removeDigits(observed.formatSent())] = true
+	}
+	for _, own := range slices.Backward(i.byScript[i.GetScriptIndex(i.failure.ID.Process)]) {
+		if len(reads) == maxReadCount || own.hasMutation() || own.isFailed() || own.replyAccess == 0 || own.replyTime.After(i.failure.getMessageTime()) ||
+			i.Processes[own.id.Process].EventCount > maxQuickEventCount || isSeen[removeDigits(own.formatSent())] {
+			continue
+		}
+		if slices.ContainsFunc(i.listOverlapping(getMainOperation(own)), func(other *operation) bool {
+			return other.isWrite() && !other.hasUnknownFootprint() && !i.isOwn(other.id.Process)
+		}) {
+			reads, isSeen[removeDigits(own.formatSent())] = append(reads, own), true
+		}
+	}
+	return reads
 }
 
 // readTraces returns the traces of the ancestors that belong to the failing script.
@@ -189,8 +217,7 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 	faults = slices.DeleteFunc(faults, func(found *finding) bool { return i.isSuperseded(found) || found.isSystemProbe() })
 	for _, found := range faults {
 		found.isLast = found.isLast && (found.fault.isWait || !i.readsSharedFileAfter(found.fault.time))
-		isQuery := found.fault.request != nil && getQueryPattern().MatchString(found.fault.request.summary) // a later child may consume its reply
-		found.isUnlinked = found.isUnlinked || found.kind == KindError && !found.isNamed && !isQuery && i.startsChildAfter(found.fault.id.Process)
+		i.discountHandledFault(found)
 		// A script that went on after an error did not die of it, and may not have failed because of it.
 		if found.isNamed && !found.isInterrupted && len(i.failure.tracebackAccesses) == 0 && i.isFollowedByWork(found.fault.id.Process, i.failure.getMessageTime()) {
 			found.isNamed, found.hasContinued = !i.failure.isKilled, true
@@ -225,10 +252,16 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 	trialContext, cancel := context.WithDeadline(ctx, i.deadline)
 	defer cancel()
 	i.runExperiments(trialContext, findings[:min(len(findings), maxTestedCount)])
-	if i.hasTimedOut = trialContext.Err() != nil; len(findings) > maxTestedCount {
+	if len(findings) > maxTestedCount {
 		i.addSearchLimit(limitExperiments)
 	}
-	i.rankFindings(findings)
+	i.hasTimedOut = trialContext.Err() != nil
+	if i.rankFindings(findings); !i.isCombined && (len(findings) == 0 || findings[0].getTier() > tierQuotedError) {
+		updates := i.findUpdatesBehindRereads(trialContext)
+		i.runExperiments(trialContext, updates)
+		findings = append(updates, findings...)
+		i.rankFindings(findings)
+	}
 	if len(findings) == 0 || i.followsErrorMessage(findings[0]) || findings[0].getTier() >= tierAvoided && findings[0].getTier() != tierLastError || findings[0].getTier() == tierLastError && findings[0].kind == KindError {
 		// A third of the time stays for the suspects in other runs.
 		probeContext, cancel := context.WithTimeout(trialContext, time.Until(i.deadline)*2/3)

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"reprise/internal/debug/inspecttest"
@@ -12,10 +13,7 @@ import (
 func TestIgnoredErrorOfAQueryIsOnlyALead(t *testing.T) {
 	log := eventtest.NewLog()
 	script := inspecttest.AddClient(log, "a")
-	worker := inspecttest.Client{Process: script.ForkChild()}
-	connectDevices(worker, 5000)
-	sendHTTP(worker, firstDevice, getPort, "500")
-	script.WaitChild(worker.ExitProcess(0))
+	addFailedQuery(script, true)
 	script.WaitChild(script.ForkChild().ExitProcess(0))
 	script.WritePayload(2, "assertion failed\n").ExitProcess(2)
 	var err error
@@ -39,4 +37,16 @@ func TestLostUpdateSurvivesAnIdenticalReread(t *testing.T) {
 		err = fmt.Errorf("the cause is %+v, expected a lost update", cause)
 	}
 	knownissue.ExpectFailure(t, "lost-update-hidden-by-identical-reread", "expected a lost update", err)
+}
+
+func TestConcurrentSlowRequestIsNoBlocker(t *testing.T) {
+	log := eventtest.NewLog()
+	a, b := addScript(log, "a"), addScript(log, "b")
+	b.setSecond(1).connectPeer(socket, deviceAddress).runCommand(1.1, 4, "ping 192.0.2.1", "done")
+	a.timeOutOnDevice("traceroute 192.0.2.2")
+	var err error
+	if cause := inspecttest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Cause; strings.Contains(cause.Description, "b kept the service busy") {
+		err = fmt.Errorf("a bystander is named: %s", cause.Description)
+	}
+	knownissue.ExpectFailure(t, "why-names-possible-bystander", "a bystander is named", err)
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
@@ -35,6 +37,8 @@ func (e *Explainer) getLifetimes() *lifetimes {
 			start, end := e.GetTimeSpan(index)
 			if hasGap(&e.Processes[index], event.GapStillRunning) {
 				end = known.openEnd
+			} else if isSignaled(&e.Processes[index]) {
+				end = e.limitEndByWait(index, end)
 			}
 			if known.starts, known.ends = append(known.starts, start), append(known.ends, end); !hasRecordedEnd(&e.Processes[index]) {
 				end = known.openEnd
@@ -45,6 +49,33 @@ func (e *Explainer) getLifetimes() *lifetimes {
 		}
 	})
 	return &e.lifetimes
+}
+
+// limitEndByWait returns end, or an earlier time by which the parent had reaped the process. The end of a
+// killed process has the time at which the agent noticed it, when its parent may have started the next child.
+func (e *Explainer) limitEndByWait(processIndex int, end time.Time) time.Time {
+	const maxAccessDistance = 4096
+	process := &e.Processes[processIndex]
+	if process.Parent == event.NoParent {
+		return end
+	}
+	waits, _ := e.listRecentEdges(causal.AccessID{Process: process.Parent, Number: process.ForkAccess + maxAccessDistance}, maxAccessDistance, func(edge *causal.Edge) bool {
+		return edge.Rule == infer.RuleExitWait && edge.From.Process == processIndex
+	}) // the commands report an unreadable index when they read its edges
+	if len(waits) == 0 {
+		return end
+	}
+	_, limit := e.GetTimeSpan(process.Parent)
+	for index := processIndex + 1; index < len(e.Processes); index++ {
+		if sibling := &e.Processes[index]; sibling.Parent == process.Parent && sibling.ForkAccess > waits[0].To.Number {
+			limit, _ = e.GetTimeSpan(index)
+			break
+		}
+	}
+	if start, _ := e.GetTimeSpan(processIndex); limit.After(start) && !limit.After(end) {
+		return limit.Add(-time.Nanosecond)
+	}
+	return end
 }
 
 // getLifetime is GetTimeSpan, in which a process that was still running lasts until the end of the recording.

@@ -20,7 +20,7 @@ var limitCaveats = [...]string{
 	"Some scripts made so many requests on the keys in question that only those nearest to the failure or the end were examined; history --key --limit 0 lists all.",
 	"The file contents of processes with over 200,000 events were not read, so anomalies on their files may be missed.",
 	"Some keys have more conflicts than were examined, so a race on them may be missed; edges lists all.",
-	"Only the last 256 requests before the failure, and those that its message names, were considered as its cause.",
+	"Only the last 256 requests before the failure, those that its message names and at most a few other shared reads were considered as its cause.",
 	"Only the nearest of the processes that led to the failure were searched for errors and inputs.",
 	"The open files and sockets of some processes were not read, so a lock holder, a listener or the other end of a FIFO may be missed.",
 	"Not every suspect was tested by replay.",
@@ -35,4 +35,14 @@ func (l *searchLimits) listLimitCaveats() (caveats []string) {
 		}
 	}
 	return caveats
+}
+
+var getNegativeStatementPattern = compileLazily(`\b([Nn]o (?:other )?)recorded (request|script|process)\b`)
+
+// qualifyNegativeStatements restricts each "no recorded request" in text to the examined ones, if the graph may lack a request that contradicts it.
+func (i *investigation) qualifyNegativeStatements(text string) string {
+	if i.readCount == len(i.Processes) && i.searchLimits&(limitDistance|limitRequests) == 0 {
+		return text
+	}
+	return getNegativeStatementPattern().ReplaceAllString(text, "${1}examined $2")
 }

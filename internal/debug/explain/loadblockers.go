@@ -2,6 +2,7 @@ package explain
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"reprise/internal/analysis/protocol"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/debug/inspect"
 )
 
 // These blockers changed how a peer treats everyone: they kept it busy, used up its quota or restarted it.
@@ -32,15 +34,19 @@ func (a *peerActivity) listOutstandingRequests() (blockers []*blocker) {
 	earlier := slices.DeleteFunc(slices.Clone(a.outstanding), func(other *request) bool { return other.sendTime.After(a.sent.sendTime) || !a.isTimed() && !isFull })
 	// A pool of workers is full only since the last of the requests came.
 	isSaturated := len(earlier) > 0 && len(a.answered) == 0 && !isOvertaken(earlier[len(earlier)-1]) && !a.isConcurrentPeer()
+	hasSpareCapacity := (isSaturated || isFull) && len(earlier) > 0 && a.hasServedBeside(earlier)
+	// A status such as 503 is also that of a backend which is down.
+	reason := getUnavailableStatusPattern().ReplaceAllString(a.reply, "")
+	isFull = isFull && (!hasSpareCapacity || reason == a.reply || getCapacityPattern().MatchString(reason) || getOccupiedPattern().MatchString(reason))
 	for _, other := range earlier {
 		duration := "had no reply"
 		if other.replyAccess != 0 {
 			duration = "took " + a.describeDuration(other.sendTime, other.replyTime)
 		}
 		found := newRequestBlocker(other, Timeout, strengthOpen, "keeps the service busy", "kept the service busy: its request %s came first and %s", other.formatSent(), duration)
-		found.end, found.isOutstanding = other.replyTime, true
+		found.end, found.isOutstanding, found.isPossibility = other.replyTime, true, true
 		isRowConflict := a.isConcurrentPeer() && !a.sent.isPlainRead() && !other.isPlainRead() && a.sharesRows(other)
-		isLocking := isRowConflict || other.isBlocking || getClaimPattern().MatchString(other.formatSent()) || getTableLockPattern().MatchString(other.summary) || getTableLockPattern().MatchString(a.sent.summary)
+		isLocking := isRowConflict || other.isBlocking || getClaimPattern().MatchString(a.getActionText(other)) || getTableLockPattern().MatchString(other.summary) || getTableLockPattern().MatchString(a.sent.summary)
 		switch {
 		case !isDraining && !isFull && a.isVictim(other):
 			continue
@@ -48,19 +54,47 @@ func (a *peerActivity) listOutstandingRequests() (blockers []*blocker) {
 		case isFull:
 			found.kind, found.strength = LockWait, strengthCircumstantial
 		case isRowConflict, a.sharesOperand(other) && (!other.isPlainRead() || !a.sent.isPlainRead() || isLocking) && (isLocking || len(a.answered) > 0):
-			found.strength, found.notes[other] = strengthRelated, "comes first"
+			found.strength, found.isPossibility, found.notes[other] = strengthRelated, false, "comes first"
 			found.text = fmt.Sprintf("was ahead of it on the same resource: its request %s came first and %s", other.formatSent(), duration)
 			if isLocking {
 				found.kind = LockWait
 			}
-		case isSaturated:
+		case isSaturated && !hasSpareCapacity:
 			found.strength = strengthCircumstantial
 		default:
-			found.text = fmt.Sprintf("had sent %s, which %s", other.formatSent(), duration)
+			found.isPossibility, found.text = false, fmt.Sprintf("had sent %s, which %s", other.formatSent(), duration)
 		}
 		blockers = append(blockers, found)
 	}
 	return blockers
+}
+
+var getUnavailableStatusPattern = compileLazily(`\b50[23]\b`)
+
+// hasServedBeside reports whether the peer at any time served a request while as many of the shapes of busy were outstanding as busy has elements.
+func (a *peerActivity) hasServedBeside(busy []*request) bool {
+	shapes := map[string]bool{}
+	for _, other := range busy {
+		shapes[other.getShape()] = true
+	}
+	var slow []*request
+	for _, other := range a.others {
+		if other.getEndTime().Sub(other.sendTime) > inspect.MaxLoopWork && shapes[other.getShape()] {
+			slow = appendBounded(slow, other, maxObservationCount)
+		}
+	}
+	return slices.ContainsFunc(a.requests, func(served *request) bool {
+		if served.channelID != busy[0].channelID || served.replyAccess == 0 || served.isNotification || served == a.sent {
+			return false
+		}
+		count := 0
+		for _, other := range slow {
+			if served.sendTime.Sub(other.sendTime) > timeTolerance && other.replyTime.Sub(served.replyTime) > inspect.MaxLoopWork {
+				count++
+			}
+		}
+		return count >= len(busy) && served.isServed()
+	})
 }
 
 // isBareConflict reports whether the reply is a 409 whose body the client did not read.
@@ -81,12 +115,16 @@ func (r *request) getShape() string {
 		verb, _, _ := strings.Cut(r.summary, " ")
 		return verb
 	}
+	return removeDigits(r.formatSent())
+}
+
+func removeDigits(text string) string {
 	return strings.Map(func(character rune) rune {
 		if unicode.IsDigit(character) {
 			return -1
 		}
 		return character
-	}, r.formatSent())
+	}, text)
 }
 
 // isUsuallyFast reports whether the peer answered a request of the same shape quickly at another time.
@@ -117,13 +155,17 @@ var getDisruptionPattern = compileLazily(`(?i)\b(reload|reboot|restart|shutdown|
 // listDisruptions returns the other actor whose restart or shutdown was the last request that the peer took before it fell silent.
 func (a *peerActivity) listDisruptions() []*blocker {
 	for _, last := range slices.Backward(a.others) {
-		isDisruption := getDisruptionPattern().MatchString(last.formatSent()) && !last.isFailed() && !a.isSameActor(last, a.sent)
+		isDisruption := getDisruptionPattern().MatchString(a.getActionText(last)) && !last.isFailed() && !a.isSameActor(last, a.sent)
 		switch {
 		case last.sendTime.After(a.waited.end) || !a.isTimed() && !getTerminationPattern().MatchString(a.reply):
 		case isDisruption && a.reply != "":
 			return []*blocker{newRequestBlocker(last, KindError, strengthCircumstantial, "interrupts the service", "had just sent %s", last.formatSent())}
 		case isDisruption:
-			return []*blocker{newRequestBlocker(last, Timeout, strengthCircumstantial, "interrupts the service", "had sent %s, and the service served nobody from then on", last.formatSent())}
+			hasRecovered := slices.ContainsFunc(a.requests[last.position+1:], func(later *request) bool {
+				return later.channelID == last.channelID && later.replyAccess != 0 && later.isServed()
+			})
+			return []*blocker{newRequestBlocker(last, Timeout, strengthCircumstantial, "interrupts the service", "had sent %s, and the service served nobody from then %s",
+				last.formatSent(), map[bool]string{false: "on", true: "until the end of the wait"}[hasRecovered])}
 		case last.replyAccess != 0 && last.replyTime.Before(a.waited.end) && last.isServed():
 			return nil
 		}
@@ -158,16 +200,19 @@ func (a *peerActivity) listHeavyClients() (blockers []*blocker) {
 		return nil
 	}
 	byScript, totalCount := map[int][]*request{}, 0
-	for _, other := range a.others {
-		if age := a.sent.sendTime.Sub(other.sendTime); age > 0 && age < window && !other.isFailed() {
+	for _, other := range a.requests {
+		if age := a.sent.sendTime.Sub(other.sendTime); other.channelID == a.sent.channelID && !other.isNotification && age > 0 && age < window && !other.isFailed() {
 			byScript[a.GetScriptIndex(other.id.Process)] = append(byScript[a.GetScriptIndex(other.id.Process)], other)
 			totalCount++
 		}
 	}
-	for _, script := range slices.Sorted(maps.Keys(byScript)) {
-		if made := byScript[script]; len(made) >= minRequestCount && len(made)*(len(byScript)+1) > totalCount {
-			blockers = append(blockers, newRequestBlocker(made[len(made)-1], LockWait, strengthCircumstantial, "uses up the rate limit",
-				"used up the rate limit: it had made %d of the %d other requests, in the %s before", len(made), totalCount, a.describeDuration(made[0].sendTime, a.sent.sendTime)))
+	for _, script := range slices.SortedFunc(maps.Keys(byScript), func(first, second int) int {
+		return cmp.Or(len(byScript[second])-len(byScript[first]), first-second)
+	}) {
+		if made := byScript[script]; len(made) >= minRequestCount && len(made)*(len(byScript)+1) > totalCount && slices.Contains(a.others, made[len(made)-1]) {
+			found := newRequestBlocker(made[len(made)-1], LockWait, strengthCircumstantial, "uses up the rate limit",
+				"used up the rate limit: it had made %d of the %d accepted requests, in the %s before", len(made), totalCount, a.describeDuration(made[0].sendTime, a.sent.sendTime))
+			found.isPossibility, blockers = true, append(blockers, found)
 		}
 	}
 	return blockers

@@ -75,6 +75,9 @@ func (a *peerActivity) listLockHolders() (blockers []*blocker) {
 		}
 		if findFirst(neededLocks, func(needed *operation) bool { return needed.target == held.target && !held.IsWide() }) != nil || held.IsWide() && hasCommonKey(held.request, a.sent) {
 			found.strength = strengthExact
+		} else if len(held.Constraints) > 0 && len(needed.Constraints) > 0 && !hasCommonKey(held.request, a.sent) {
+			found.text += ", which may cover a row that the request needed"
+			found.doubt = "The two statements select rows by different conditions, so the recording does not show that they use the same row."
 		}
 		blockers = append(blockers, found)
 	}
@@ -133,7 +136,7 @@ func (a *peerActivity) gradeStatement(statement *request) *blocker {
 	if own, other := getDatabaseName(a.sent), getDatabaseName(statement); own != other && own != "" && other != "" {
 		return nil
 	}
-	text := a.sent.getStatement()
+	text, otherText := removeStringLiterals(a.sent.getStatement()), removeStringLiterals(statement.formatSent())
 	isExclusive := getTableLockPattern().MatchString(text) || getTableLockPattern().MatchString(statement.summary)
 	isReader := !isExclusive && a.sent.isPlainRead() && !getOccupiedPattern().MatchString(a.reply)
 	if !isExclusive && (isReader && !a.sent.hasMutation() || statement.isPlainRead() && statement.transaction.Isolation != protocol.IsolationSerializable) || statement.isFailed() {
@@ -160,29 +163,45 @@ func (a *peerActivity) gradeStatement(statement *request) *blocker {
 			found.strength, found.key, found.text = strengthRelated, own.target, "held a lock on that table: it "+found.text
 			return found
 		case isSameTable || isExclusive:
-		case hasCommonKey(statement, a.sent) && (isReferenced(table, text) || slices.ContainsFunc(a.sent.operations, func(needed *operation) bool { return isReferenced(getTableName(needed), statement.formatSent()) })):
+		case hasCommonKey(statement, a.sent) && (isReferenced(table, text) || slices.ContainsFunc(a.sent.operations, func(needed *operation) bool { return isReferenced(getTableName(needed), otherText) })):
 			found.strength, found.key = strengthRelated, own.target
-		case hasCommonKey(statement, a.sent):
+		case hasCommonKey(statement, a.sent) && !a.waitsForUnrelatedRow(statement):
 			found.strength, found.key = max(found.strength, strengthCircumstantial), own.target
 		}
 	}
 	switch {
 	case isSameTable && a.sharesRows(statement) && !isExclusive:
-		found.strength, found.text = strengthRelated, "held a lock on those rows: it "+found.text
+		found.strength, found.isPossibility, found.text = strengthRelated, !hasCommonKey(statement, a.sent), "held a lock on those rows: it "+found.text
 	case isSameTable && !isExclusive && !a.sent.isInsertStatement() && len(a.sent.operations) > 0:
 		return nil
-	case !isSameTable && !statement.isPlainRead() && slices.ContainsFunc(a.sent.operations, func(needed *operation) bool { return containsWord(statement.formatSent(), getTableName(needed)) }):
-		found.strength, found.text = strengthRelated, "held locks on the rows that it had read: it "+found.text
+	case !isSameTable && !statement.isPlainRead() && slices.ContainsFunc(a.sent.operations, func(needed *operation) bool { return containsWord(otherText, getTableName(needed)) }):
+		found.strength, found.isPossibility, found.text = strengthRelated, true, "held locks on the rows that it had read: it "+found.text
 	case found.strength > strengthOpen:
+		found.isPossibility = true
 		found.text = fmt.Sprintf("held a lock that a foreign key or a trigger can need: it %s, and the two statements share a value", found.text)
 	case len(statement.operations) == 0 && !isExclusive && !getWritePattern().MatchString(statement.summary):
 		return nil // such as BEGIN
 	case isExclusive && a.sharesOperand(statement) && len(statement.operations) == 0:
 		found.strength = strengthRelated
+	case !isSameTable && a.waitsForUnrelatedRow(statement):
 	case len(statement.operations) > 0 && (getOccupiedPattern().MatchString(a.reply) || getWholeDatabasePattern().MatchString(text)), isSameTable && a.sharesOperand(statement) && a.sent.isInsertStatement():
 		found.strength, found.text = strengthCircumstantial, "can have held the lock: it "+found.text
 	}
 	return found
+}
+
+var getLockedRelationPattern = compileLazily(`while (?:updating|locking|deleting) tuple \S+ in relation "([^"]+)"`)
+
+// waitsForUnrelatedRow reports whether the server's error says that the waiter waited for a row which it selects by a key, and statement lacks that key.
+func (a *peerActivity) waitsForUnrelatedRow(statement *request) bool {
+	relation := getLockedRelationPattern().FindSubmatch(a.sent.received)
+	if relation == nil || slices.ContainsFunc(statement.operations, func(own *operation) bool { return own.IsUncertain && !own.IsIndirect && getTableName(own) == "" }) {
+		return false
+	}
+	row := findFirst(a.sent.operations, func(own *operation) bool { return getTableName(own) == string(relation[1]) && !own.IsWide() })
+	return row != nil && !slices.ContainsFunc(row.Constraints, func(constraint protocol.Constraint) bool {
+		return slices.ContainsFunc(constraint.Values, func(value []byte) bool { return containsWord(statement.getStatement(), string(value)) })
+	})
 }
 
 // sharesRows reports whether a statement may use a row that the waiter does, in whichever columns.
@@ -234,7 +253,7 @@ var getPlaceholderPattern = compileLazily(`\$\d+`)
 // listClaims returns the acknowledged requests that took something without a decoded lock, and that their actors had not undone.
 // Such a request is the one that the waiter is refused, or wrote the key that it polls or watches, or has a verb such as "lock" or "pause".
 func (a *peerActivity) listClaims() (blockers []*blocker) {
-	isRefusedAsOccupied := a.reply != "" && (getOccupiedPattern().MatchString(a.reply) || a.waited.attemptCount > 1 ||
+	isRefusedAsOccupied := a.reply != "" && (getOccupiedPattern().MatchString(a.reply) || a.waited.attemptCount > 1 && a.sent.mayBeRefusedAsTaken() ||
 		(a.sent.isOpaque || a.sent.isFile || getStatusPattern().Match(a.sent.received)) && getClaimPattern().MatchString(a.sent.formatSent()))
 	touchesWaiter := func(other *request) *operation {
 		return findFirst(other.operations, func(own *operation) bool {
@@ -249,7 +268,7 @@ func (a *peerActivity) listClaims() (blockers []*blocker) {
 			continue
 		}
 		write, isEqual := touchesWaiter(claim), hasSameVerbAndOperand(claim, a.sent)
-		isClaim := !claim.isFile && getClaimPattern().MatchString(claim.formatSent()) && !getReleasePattern().MatchString(claim.formatSent()) && findFirst(claim.operations, (*operation).isDecodedLock) == nil &&
+		isClaim := !claim.isFile && getClaimPattern().MatchString(a.getActionText(claim)) && !getReleasePattern().MatchString(claim.formatSent()) && findFirst(claim.operations, (*operation).isDecodedLock) == nil &&
 			(claim.isOpaque || !claim.isPlainRead() || len(claim.operations) == 0)
 		found := newRequestBlocker(claim, LockWait, strengthRelated, "takes the lock", "held it: it had sent %s", claim.formatSent())
 		switch {
@@ -271,14 +290,22 @@ func (a *peerActivity) listClaims() (blockers []*blocker) {
 			continue
 		case slices.ContainsFunc(a.others[index+1:], func(later *request) bool { return a.disprovesClaim(later, claim) }):
 			continue
-		case !a.sharesOperand(claim) && !getGlobalClaimPattern().MatchString(claim.formatSent()) && (a.isTimed() || !claim.isOpaque && len(claim.operations) > 0 && getStatusPattern().Match(claim.received)):
+		case !isRefusedAsOccupied && !a.sharesOperand(claim) && slices.ContainsFunc(a.requests[claim.position:], func(later *request) bool {
+			return later.channelID == claim.channelID && !later.isNotification && later != a.sent && a.disprovesClaim(later, claim)
+		}):
+			continue // the waiter's own connection was served after it
+		case !a.sharesOperand(claim) && !getGlobalClaimPattern().MatchString(a.getActionText(claim)) && (a.isTimed() || !claim.isOpaque && len(claim.operations) > 0 && getStatusPattern().Match(claim.received)):
 			continue
 		case !a.sharesOperand(claim):
 			if found.strength = strengthCircumstantial; a.isTimed() {
 				found.text = "blocked the service: it had sent " + claim.formatSent()
 			}
 		}
-		if release := a.findRelease(index, write); release != nil {
+		// Only a write of the waiter's key, or a request like its own, took what it needed, and only if that is a lock.
+		if found.isPossibility = !isSuperseded; isSuperseded && !claim.resemblesLock() {
+			found.isPossibility, found.strength = true, strengthCircumstantial
+		}
+		if release := a.findRelease(a.others[index+1:], claim, write); release != nil {
 			found.setRelease(release, "releases it").text += ", and released it after " + a.describeDuration(claim.sendTime, release.sendTime)
 		} else if a.isConcurrentPeer() {
 			found.end = a.getSessionEnd(claim)
@@ -292,6 +319,20 @@ func (a *peerActivity) listClaims() (blockers []*blocker) {
 	return blockers
 }
 
+var getTakenPattern = compileLazily(`(?i)already|duplicate|\bexists\b|conflict|taken|\b(409|412|423)\b`)
+
+// mayBeRefusedAsTaken reports whether the refusal of a request can mean that another client has what it asked for. A script retries other errors too.
+func (r *request) mayBeRefusedAsTaken() bool {
+	reply := r.formatReply() + " " + string(getBody(r.received))
+	return r.isFile || !r.isFailed() || getTakenPattern().MatchString(reply) || getOccupiedPattern().MatchString(reply) || r.resemblesLock()
+}
+
+// resemblesLock reports whether a request is on a file, creates a key conditionally or for a limited time, or has a word such as "lock".
+func (r *request) resemblesLock() bool {
+	return r.isFile || getClaimPattern().MatchString(r.formatSent()) || getLockNamePattern().MatchString(r.formatSent()) ||
+		slices.ContainsFunc(r.operations, func(own *operation) bool { return own.isDecodedLock() && !own.isOnLock() || own.Expires })
+}
+
 func (o *operation) isDecodedLock() bool { return o.Kind == protocol.KindLock && !o.IsUncertain }
 
 // disprovesClaim reports whether a request like the waiter's got through for a third actor after a claim.
@@ -300,12 +341,11 @@ func (a *peerActivity) disprovesClaim(later, claim *request) bool {
 		!a.isSameActor(later, claim) && later.formatCallName() == a.sent.formatCallName() && later.hasMutation() == a.sent.hasMutation()
 }
 
-// findRelease returns the request by which the actor of others[index] undid it, or nil. write may be nil.
-func (a *peerActivity) findRelease(index int, write *operation) *request {
-	claim := a.others[index]
-	for _, later := range a.others[index+1:] {
+// findRelease returns the first of laterRequests that undid claim, or nil. write may be nil.
+func (g *conflictGraph) findRelease(laterRequests []*request, claim *request, write *operation) *request {
+	for _, later := range laterRequests {
 		isRemoval := write != nil && slices.ContainsFunc(later.operations, func(own *operation) bool { return own.isRelease() && own.target == write.target })
-		if !later.isRefused() && (isRemoval || !claim.isFile && a.isSameActor(later, claim) && (getReleasePattern().MatchString(later.formatSent()) || claim.transaction.ID != 0 && !claim.transaction.IsCommitted && later.transaction.IsCommitted && !strings.Contains(strings.ToUpper(claim.summary), "TABLES"))) {
+		if later.channelID == claim.channelID && !later.isRefused() && (isRemoval || !claim.isFile && g.isSameActor(later, claim) && (getReleasePattern().MatchString(later.formatSent()) || claim.transaction.ID != 0 && !claim.transaction.IsCommitted && later.transaction.IsCommitted && !strings.Contains(strings.ToUpper(claim.summary), "TABLES"))) {
 			return later
 		}
 	}

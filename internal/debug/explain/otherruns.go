@@ -36,7 +36,7 @@ func (i *investigation) explainWithOtherRuns(ctx context.Context, own *Explanati
 		return own, ctx.Err()
 	}
 	if len(combined.SkippedRuns) > 0 {
-		own.Caveats = append(own.Caveats, "These runs used the same peers at the time, and were too large to search: "+display.Escape(strings.Join(combined.SkippedRuns, ", "))+
+		own.Caveats = append(own.Caveats, "These runs used the same peers or host at the time, and were too many or too large to search: "+display.Escape(strings.Join(combined.SkippedRuns, ", "))+
 			". seal --runs combines them with this one.")
 	}
 	if combined.Analyzer == nil {

@@ -3,6 +3,7 @@ package explain
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -48,7 +49,10 @@ func (g *conflictGraph) findDuplicateRetry(change *operation) *finding {
 	if !change.isCumulative() && !change.isRejected() && !change.isInsert() {
 		return nil
 	}
-	before, after := g.listActorRequests(change.request, maxSpanLength)
+	// A script may poll and log for any length of time before it retries.
+	before, after := g.selectActorRequests(change.request, maxSpanLength, func(other *request) bool {
+		return other.channelID == change.channelID && len(other.operations) > 0 && (other.hasMutation() || other.outcome != protocol.OutcomeAcknowledged || other.isRefused())
+	})
 	requests := slices.Concat(before, after)
 	attempt, retry := change.request, change.request
 	if index := slices.IndexFunc(requests, func(other *request) bool {
@@ -124,6 +128,10 @@ func (g *conflictGraph) findUnknownOutcome(change *operation, waited string) *fi
 		changePresent: " A later read shows that it took effect anyway.",
 		changeAbsent:  " A later read did not see it.",
 	}[outcome]
+	if last := findLast(g.listOverlapping(change), (*operation).isWrite); last != nil && g.isSameActor(last.request, change.request) && last.isApplied() &&
+		last.hasOtherValue(change) && last.sendTime.After(change.sendTime) && outcome != changeAbsent {
+		found.description += fmt.Sprintf(" The peer later acknowledged %s's %s.", g.getScriptName(last.request), last.formatSent())
+	}
 	if g.describePeerStates(found, g.listPeerStates(change, change.request), change.channel); found.kind != HalfApplied {
 		g.addEarlierTarget(found, change)
 	}

@@ -37,9 +37,9 @@ func (g *conflictGraph) listProducers(waited *wait) []*blocker {
 		isForeign := last != nil && !g.isSameActor(last.request, sent)
 		// A key that an actor created, and whose removal another polls for, is a lock.
 		if isForeign && !sent.waitsForMessage() && last.Kind != protocol.KindDelete && needed.Value.State != protocol.StateAbsent &&
-			(late != nil && late.Kind == protocol.KindDelete || late == nil && needed.Value.State != protocol.StateKnown) {
+			(late != nil && late.Kind == protocol.KindDelete || late == nil && (needed.Value.State == protocol.StateExists || needed.Value.State == protocol.StateUnknown && last.resemblesLock())) {
 			found := newRequestBlocker(last.request, LockWait, strengthRelated, "creates it", "held it: it had written %s, and did not remove it in time", g.formatKey(last))
-			if late != nil {
+			if found.isPossibility = !last.resemblesLock(); late != nil {
 				found.setRelease(late.request, "removes it")
 			}
 			return []*blocker{found}
@@ -54,7 +54,11 @@ func (g *conflictGraph) listProducers(waited *wait) []*blocker {
 		} else if isForeign && needed.Kind == protocol.KindSubscribe && last.sendTime.Before(sent.sendTime) {
 			return []*blocker{newRequestBlocker(last.request, MissedMessage, strengthRelated, "comes too early", "had written %s %s before the subscription began, with %s", g.formatKey(last), g.describeDuration(last.sendTime, sent.sendTime), last.formatSent())}
 		} else if isForeign && findFirst(operations, func(other *operation) bool { return isProduction(other) && !g.isSameActor(other.request, last.request) }) == nil { // several writers may have raced
-			return []*blocker{newRequestBlocker(last.request, Timeout, strengthRelated, "last write", "had last written %s, with %s, and did not write it again", g.formatKey(last), last.formatSent())}
+			ending := "write it again"
+			if findLast(operations, func(other *operation) bool { return other.isWrite() && g.isSameActor(other.request, last.request) }).request != last.request {
+				ending = "change it in time"
+			}
+			return []*blocker{newRequestBlocker(last.request, Timeout, strengthRelated, "last write", "had last written %s, with %s, and did not %s", g.formatKey(last), last.formatSent(), ending)}
 		}
 	}
 	return workers
@@ -95,7 +99,7 @@ func (g *conflictGraph) listWorkers(waited *wait) []*blocker {
 	}
 	taken := findPop(push)
 	if taken != nil && taken.replyTime.Before(waited.end) {
-		found := newRequestBlocker(taken.request, Timeout, strengthRelated, "takes the job", "had taken the element of %s, and wrote no result in this recording", push.formatSent())
+		found := newRequestBlocker(taken.request, Timeout, strengthRelated, "takes the job", "had taken the element of %s, and did not write the awaited result in this recording", push.formatSent())
 		found.notes[push.request] = "adds the job"
 		return []*blocker{found}
 	}

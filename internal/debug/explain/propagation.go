@@ -89,8 +89,19 @@ func (p *propagation) compareEnds(first, second int) int {
 func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial, maxTrialCount int) {
 	processIndex := getLastProcess(&trial)
 	var compared *comparison
+	var newRequests []newRequest
+	observed := trial
+	observed.Respond = func(peerAddress string, sent []byte) []byte {
+		if len(newRequests) < maxObservationCount {
+			newRequests = append(newRequests, newRequest{peerAddress, bytes.Clone(sent)})
+		}
+		if trial.Respond == nil {
+			return p.answerRequest(peerAddress, sent)
+		}
+		return trial.Respond(peerAddress, sent)
+	}
 	if p.trialCount++; p.trialCount <= maxTrialCount {
-		compared = p.runWithControl(ctx, trial)
+		compared = p.runWithControl(ctx, observed)
 	}
 	if compared == nil {
 		p.isComplete = false
@@ -109,7 +120,9 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 		isErrorGone := len(message) > 0 && !compared.hasPrinted(message) || p.effects[p.failure.getOrigin().id.Process] == effectPassed
 		p.isErrorIgnored = isErrorGone && compared.failsWithoutNewOutput()
 	}
-	p.hasTakenNewPath = p.hasTakenNewPath || result.NewSendCount > control.NewSendCount
+	if result.NewSendCount > control.NewSendCount {
+		p.hasTakenNewPath, p.newRequests = true, append(p.newRequests, newRequests...)
+	}
 	for _, number := range compared.listSkipped() {
 		p.skipped = append(p.skipped, causal.AccessID{Process: processIndex, Number: number})
 	}
@@ -247,7 +260,8 @@ func (p *propagation) passFile(sender int, write counterfactual.Write) {
 	start, _ := p.GetTimeSpan(sender)
 	for _, observed := range slices.Backward(p.observations) {
 		read := findFirst(observed.operations, func(own *operation) bool {
-			return own.isFile && own.isRead() && own.target == write.Path && own.Value.State != protocol.StateExists
+			// A status check also shows whether the file is empty.
+			return own.isFile && own.isRead() && own.target == write.Path && (own.Value.State != protocol.StateExists || len(write.Old) == 0 && observed.id.Process != sender)
 		})
 		if read == nil || observed.sendTime.Before(start) || observed.id.Process == sender && (len(write.Accesses) == 0 || observed.access < write.Accesses[0]) {
 			continue

@@ -78,9 +78,10 @@ func (i *investigation) flowsInto(found, symptom *finding) bool {
 		value := string(found.lost.Value.Bytes)
 		isCopied = isCopied || len(value) >= minValueSize && containsWord(string(found.subject.received), value) && containsWord(shown.text, value)
 	}
-	// In the other order the script would not have sent a command to the device whose answer is the symptom.
-	isCommandSkipped := symptom.fault == nil && found.effect == effectNone && shown.request.isOpaque && slices.ContainsFunc(i.observations, func(command *request) bool {
-		return command.channelID == shown.request.channelID && command.hasMutation() && slices.Contains(found.skipped, command.getAccessID())
+	// In the other order the script would not have made a change that the reply of the symptom can show.
+	isCommandSkipped := symptom.fault == nil && found.effect == effectNone && slices.ContainsFunc(i.observations, func(command *request) bool {
+		return command.channelID == shown.request.channelID && command.hasMutation() && slices.Contains(found.skipped, command.getAccessID()) &&
+			(shown.request.isOpaque || found.isUnsimulated && command.position < shown.request.position && hasReadWriteOf(shown.request, command))
 	})
 	// A tool's own file, such as known_hosts, changes what the tool sends without being part of the request.
 	isToolFile := found.subject.isFile && found.subject.id.Process == shown.id.Process && shown.id.Process != i.failure.ID.Process
@@ -132,7 +133,8 @@ func (g *conflictGraph) listLostChanges(failed *request, read *operation) (lost 
 		isSeen := slices.ContainsFunc(attempt.operations, func(own *operation) bool {
 			return mayOverlap(own, read) || (own.isGuessed || attempt.isFailed() && len(own.Namespace) == 0) && countTokens(attempt, tokens) > 0
 		})
-		if (attempt == failed || isAborted) && isSeen && !getQueryPattern().MatchString(attempt.summary) && attempt.formatSent() != read.formatSent() && !slices.ContainsFunc(later, func(other *request) bool {
+		if (attempt == failed || isAborted) && isSeen && !read.showsChangeOf(attempt) &&
+			!getQueryPattern().MatchString(attempt.summary) && attempt.formatSent() != read.formatSent() && !slices.ContainsFunc(later, func(other *request) bool {
 			main := getMainOperation(other)
 			return other.position < read.position && !other.isRefused() && (g.isRetryOf(other, attempt) || main.isWrite() && main.target == getMainOperation(attempt).target)
 		}) {
@@ -140,6 +142,11 @@ func (g *conflictGraph) listLostChanges(failed *request, read *operation) (lost 
 		}
 	}
 	return lost
+}
+
+// showsChangeOf reports whether the read returned a value of attempt. A peer may apply a change and still answer with an error or a warning.
+func (o *operation) showsChangeOf(attempt *request) bool {
+	return slices.ContainsFunc(attempt.operations, func(own *operation) bool { return own.Kind.IsMutation() && mayOverlap(o, own) && o.hasObserved(own) })
 }
 
 // findIgnoredError matches a read of a state that the script had tried to change, in a request that the peer refused. It may return nil.

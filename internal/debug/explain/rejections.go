@@ -125,7 +125,9 @@ func (g *conflictGraph) preferCommonValue(ctx context.Context, cycle *finding, r
 func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operation) *finding {
 	before, _ := g.splitAt(g.listOverlapping(rejected), rejected.position)
 	write, bestCount := findLast(before, func(other *operation) bool {
-		return other.isWrite() && !g.isAbandonedAttempt(other.request, rejected.request)
+		// An update of a row by its key shows that the key was in use before.
+		isUpdate := other.KeyColumns != "" && other.KeyColumns == rejected.KeyColumns && strings.EqualFold(other.formatCallName(), "update") && len(other.Field) > 0
+		return other.isWrite() && !g.isAbandonedAttempt(other.request, rejected.request) && (!isUpdate || rejected.Rejection != protocol.RejectionDuplicate || containsWord(string(rejected.received), string(other.Field)))
 	}), 0
 	// A decoded key says which write it was. A collection, a command line or a foreign key does not.
 	isVague := rejected.isGuessed || rejected.IsWide() && len(rejected.Constraints) == 0 || bytes.HasPrefix(rejected.received, []byte("HTTP/")) && rejected.isInsert()
@@ -143,7 +145,7 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 		if !isVague || earlier.channelID != rejected.channelID || g.isAbandonedAttempt(earlier, rejected.request) || earlier.isFailed() || !earlier.mayHaveWritten() || g.isSameActor(earlier, rejected.request) && !bytes.Equal(earlier.sent, rejected.sent) {
 			continue
 		}
-		if count := countTokens(earlier, values); count > bestCount && (!earlier.isOpaque || earlier.formatCallName() == rejected.formatCallName() || earlier.hasMutation()) {
+		if count := countValues(earlier, values); count > bestCount && (!earlier.isOpaque || earlier.formatCallName() == rejected.formatCallName() || earlier.hasMutation()) {
 			write, bestCount = getMainOperation(earlier), count
 		}
 	}
@@ -151,7 +153,12 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 		return nil
 	}
 	name, writer := g.getActorName(rejected.request, write.request), g.getActorName(write.request, rejected.request)
-	found := g.newFinding(WriteConflict, write, "%s %s %s first, so %s's request was rejected: %s.", writer, describeChange(write, write, "changed"), g.formatKey(write), name, rejected.summary)
+	// A value that two requests share need not be the one that the peer refused, unless they share all or the error quotes it.
+	isEstablished := !isVague || bestCount > 0 && bestCount == len(values) || slices.ContainsFunc(values, func(value string) bool {
+		return containsWord(string(getBody(rejected.received)), value) && countValues(write.request, []string{value}) > 0
+	})
+	found := g.newFinding(WriteConflict, write, "%s %s %s first, %s %s's request was rejected: %s.", writer, describeChange(write, write, "changed"), g.formatKey(write),
+		map[bool]string{true: "so", false: "which may be why"}[isEstablished], name, rejected.summary)
 	earlier, _ := g.listActorRequests(rejected.request, maxSpanLength)
 	checkIndex := slices.IndexFunc(earlier, func(own *request) bool {
 		return !own.hasMutation() && !own.isFailed() && own.position < write.position && (slices.ContainsFunc(own.operations, func(read *operation) bool { return mayOverlap(read, write) }) ||
@@ -161,8 +168,14 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 	})
 	// A request that another actor got through, and that is then refused again and again or names a lock, is one.
 	attempts := g.describeAttempts(rejected.request)
-	isLock := (hasSameVerbAndOperand(write.request, rejected.request) || rejected.isFile) && (attempts != "" || getLockNamePattern().MatchString(rejected.formatSent()))
+	isLock := (hasSameVerbAndOperand(write.request, rejected.request) || rejected.isFile) && (attempts != "" && rejected.mayBeRefusedAsTaken() || getLockNamePattern().MatchString(rejected.formatSent()))
+	if !isEstablished && !isLock && checkIndex < 0 {
+		found.doubt = "The error does not say what the request conflicted with."
+	}
 	switch {
+	case isLock && g.findRelease(g.requests[min(write.position+1, rejected.position):rejected.position], write.request, write) != nil,
+		getOccupiedPattern().MatchString(rejected.formatReply()) && write.isOpaque && getReleasePattern().MatchString(write.formatCallName()):
+		return nil
 	case isLock:
 		found.kind, found.description = LockWait, fmt.Sprintf("%s did not get a lock%s: %s. %s held it: it had taken %s, and had not released it.", name, attempts, rejected.summary, writer, g.formatKey(write))
 		return found.addNote(write, "takes the lock").addNote(rejected, "waits for it")
@@ -241,6 +254,14 @@ func countTokens(subject *request, tokens []string) (count int) {
 		}
 	}
 	return count
+}
+
+// countValues is countTokens without the tokens that are keywords of subject.
+func countValues(subject *request, tokens []string) int {
+	if subject.isOpaque {
+		tokens = slices.DeleteFunc(slices.Clone(tokens), func(token string) bool { return isKeyword(subject, token) })
+	}
+	return countTokens(subject, tokens)
 }
 
 func (g *conflictGraph) haveCommonValue(first, second *request) bool {

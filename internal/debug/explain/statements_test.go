@@ -318,7 +318,7 @@ func TestSearchesReachDistantRequestsOrSaySo(t *testing.T) {
 			sendHTTP(a, firstDevice, `PUT /port/set_mtu {"mtu":9000}`, "200 {}")
 			sendHTTP(a, firstDevice, "GET /port/get_mtu", newReply)
 			a.ExitProcess(1)
-		}, "a had changed that peer with PUT /port/set_mtu", "no recorded request changed it"},
+		}, "a had changed that peer with PUT /port/set_mtu", "no recorded request (is known to have )?changed it"},
 	})
 }
 

@@ -43,14 +43,13 @@ func (i *investigation) addSteps(ctx context.Context, explanation *Explanation) 
 		explanation.Steps = append(explanation.Steps, step)
 	}
 	var err error
-	if found.subject != nil {
-		index := slices.IndexFunc(i.ancestors, func(source *ancestor) bool { return source.id.Process == found.subject.id.Process })
+	if found.subject == nil {
+		err = i.addRecentSteps(ctx, explanation)
+	} else if index := slices.IndexFunc(i.ancestors, func(source *ancestor) bool { return source.id.Process == found.subject.id.Process }); index >= 0 {
 		// How a value passes between the processes of one script says little.
 		err = i.addPathSteps(ctx, explanation, slices.DeleteFunc(slices.Clone(i.ancestors[index].path), func(edge causal.Edge) bool {
 			return i.GetScriptIndex(edge.From.Process) == i.GetScriptIndex(edge.To.Process)
 		}))
-	} else {
-		err = i.addRecentSteps(ctx, explanation)
 	}
 	steps := found.accessSteps
 	if fed := found.feeds; fed != nil {

@@ -45,6 +45,8 @@ type trialOutcome struct {
 	// skipped holds the recorded accesses that were not made, and writes those that were made with other bytes.
 	skipped []causal.AccessID
 	writes  []changedWrite
+	// newRequests holds the first requests that only Trial.Respond could answer.
+	newRequests []newRequest
 }
 
 // changedWrite has no Accesses if it is an argument of a program.

@@ -68,8 +68,10 @@ type evidence struct {
 	isIgnored, isUnlinked bool
 	// isInterrupted means that the process ended during the wait of the fault, and isDeadline that a time limit ended it after that wait.
 	isInterrupted, isDeadline bool
-	// hasContinued means that the script did further work after the message that quotes the error.
+	// hasContinued means that the script did further work after the error, or after the message that quotes it.
 	hasContinued bool
+	// isUnsimulated means that its trial failed as recorded, but changed requests on which a later reply may depend.
+	isUnsimulated bool
 	// isDissolved means that the writer of a cycle did not use its stale read.
 	isRefuted, isDissolved bool
 }
@@ -195,10 +197,10 @@ func (i *investigation) newCause(found *finding) *Cause {
 	cause := &Cause{Kind: found.kind, Key: found.key, Channel: found.channel, Description: strings.TrimSpace(found.description + " " + found.source), Confidence: Consistent}
 	name := i.GetProcessName(i.failure.ID.Process)
 	replaced := "the reply that the other order would have given"
-	if found.fault != nil && (found.subject == nil || found.alternatives[0].isSuccess) {
+	if found.fault != nil && (found.subject == nil || len(found.alternatives) == 0 || found.alternatives[0].isSuccess) {
 		replaced = "a success in place of this error"
-	} else if found.kind == UnexpectedValue || found.kind == ExternalWrite || found.isOrdered {
-		replaced = "the other value" // no other order exists
+	} else if slices.Contains([]Kind{UnexpectedValue, ExternalWrite, Timeout, UnknownOutcome, HalfApplied, DuplicateRetry, KindError}, found.kind) || found.isOrdered {
+		replaced = "another value in that reply" // no other order exists
 	}
 	switch tier := found.getTier(); {
 	case found.isAtSamePeer:
@@ -242,9 +244,9 @@ func (i *investigation) newCause(found *finding) *Cause {
 	case tier == tierRemaining && found.isProgram:
 		cause.Confidence, cause.Evidence = Unconfirmed, "Nothing shows why that program failed."
 	case tier == tierRemaining && found.isSelfContained:
-		cause.Evidence = "No other order of its requests, and no other value of its last inputs, avoided it in replays."
+		cause.Evidence = "Replays with other orders of its requests and other values of its last inputs did not avoid it."
 	case tier == tierRemaining:
-		cause.Confidence, cause.Evidence = Unconfirmed, "No error was found before it, and the conflicts that were found did not matter in replays."
+		cause.Confidence, cause.Evidence = Unconfirmed, "The errors and conflicts that were found before it did not matter in replays."
 		if !found.areOthersRefuted {
 			cause.Evidence = "Nothing else was shown to cause it, but replays did not rule out every error and conflict."
 		}
@@ -263,8 +265,12 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Evidence = "The script's message names the key or the value. No replay confirmed it."
 	case tier == tierLast && i.hasTimedOut && found.subject != nil && !found.subject.isEncrypted:
 		cause.Confidence, cause.Evidence = Unconfirmed, i.describeRecency(found)+" A longer --experiment-timeout may test it."
+	case tier == tierLastError && found.hasContinued:
+		cause.Evidence = "It is the last error that the script met, but the script went on and may have ignored it. No replay confirmed it."
 	case tier <= tierIdleWait:
 		cause.Evidence = i.describeRecency(found) + " No replay confirmed it."
+	case found.isUnsimulated:
+		cause.Confidence, cause.Evidence = Unconfirmed, fmt.Sprintf("Replayed with %s, %s sends other requests, and no replay can show how its peers would then have answered.", replaced, name)
 	case found.effect == effectNone:
 		cause.Confidence, cause.Evidence = Unconfirmed, "The other replies that were tried did not end the failure, but the result of the other order could not be computed."
 	default:
@@ -285,7 +291,7 @@ func (i *investigation) newCause(found *finding) *Cause {
 	} else if found.doubt != "" && (cause.Confidence == Confirmed || cause.Confidence == Consistent) {
 		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" "+found.doubt
 	}
-	if i.failure.isChosen {
+	if cause.Description = i.qualifyNegativeStatements(cause.Description); i.failure.isChosen {
 		cause.Evidence = strings.NewReplacer("before it failed", "before this access", "the failure", "this access").Replace(cause.Evidence)
 	}
 	return cause
@@ -305,7 +311,7 @@ func (i *investigation) describeRecency(found *finding) string {
 		}
 	}
 	if slices.ContainsFunc(i.observations, func(later *request) bool {
-		return i.isOwn(later.id.Process) && !later.isFile && later.replyTime.After(end) && (later.isOpaque || i.isSubstantial(later))
+		return i.isOwn(later.id.Process) && later.replyTime.After(end) && (later.isFile && len(later.received) > 0 || !later.isFile && (later.isOpaque || i.isSubstantial(later) || getQueryPattern().MatchString(later.summary)))
 	}) {
 		return "It is among the last things that the script learned before it failed."
 	}

@@ -126,7 +126,7 @@ func (c *waitChain) followWait(waited *wait) {
 		return other.strength < held.strength || other.isOutstanding != held.isOutstanding
 	})
 	c.addWaitStep(waited, map[bool]string{true: "times out", false: "waits for it"}[isFirst && held.kind == Timeout])
-	c.addSentence("%s %s", c.getBlockerName(held, waited), held.text)
+	c.addSentence("%s%s %s", map[bool]string{true: "Possibly "}[held.isPossibility], c.getBlockerName(held, waited), held.text)
 	c.addBlocker(held)
 	if held.isOutstanding && len(rivals) > 0 && held.kind == Timeout && rivals[0].isOutstanding {
 		c.addSentence("%s also outstanding, first %s's %s", display.FormatCount(len(rivals), "other request was", "other requests were"), c.getBlockerName(rivals[0], waited), rivals[0].request.formatSent())
@@ -139,7 +139,7 @@ func (c *waitChain) followWait(waited *wait) {
 	}
 	c.found.isUnattributed = c.found.isUnattributed || isFirst && held.strength == strengthCircumstantial && held.kind != Timeout
 	// The message or a replay confirms only the wait. A blocker is certain if decoded footprints or descriptors show it.
-	if held.strength < strengthOverlapping && c.found.doubt == "" {
+	if c.found.doubt = cmp.Or(c.found.doubt, held.doubt); held.strength < strengthOverlapping && c.found.doubt == "" {
 		c.found.doubt = fmt.Sprintf("The role of %s is inferred from %s.", c.getBlockerName(held, waited),
 			map[strength]string{strengthCircumstantial: "timing alone, so it may be a bystander", strengthRelated: "what it did at the time"}[held.strength])
 	}
@@ -166,7 +166,9 @@ func (c *waitChain) followWait(waited *wait) {
 
 func (c *waitChain) addBlocker(held *blocker) {
 	c.found.accessSteps = append(c.found.accessSteps, held.steps...)
-	maps.Copy(c.found.notes, held.notes)
+	if maps.Copy(c.found.notes, held.notes); held.isPossibility {
+		c.found.notes[held.request] = "possibly " + held.notes[held.request]
+	}
 }
 
 // addCandidates lists further blockers, one for each actor.
@@ -179,7 +181,7 @@ func (c *waitChain) addCandidates(opening string, blockers []*blocker, waited *w
 			continue
 		}
 		if names = append(names, name); len(names) <= maxListedCount {
-			texts = append(texts, name+" "+other.text)
+			texts = append(texts, name+map[bool]string{false: " ", true: " possibly "}[other.isPossibility]+other.text)
 			if other.strength > strengthOpen {
 				c.addBlocker(other)
 			}

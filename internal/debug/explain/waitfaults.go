@@ -49,8 +49,11 @@ func (i *investigation) hasExpiredBlock(first, second *request) bool {
 // explainMissingReply returns the finding for a request whose reply did not come or was not complete, or nil.
 func (i *investigation) explainMissingReply(ctx context.Context, subject *request, name string) *finding {
 	isPartial := subject.replyAccess != 0 && (subject.isOpaque && !subject.isFailed() || !subject.isOpaque && subject.outcome == protocol.OutcomeUnknown)
+	// A terminal echoes a command, and only the script knows whether the rest of its reply is complete.
+	isEcho := bytes.Equal(bytes.TrimSpace(subject.received), bytes.TrimSpace(subject.sent))
+	endsWithLine := subject.isOpaque && !isEcho && bytes.HasSuffix(subject.received, []byte("\n"))
 	// A program such as nc ends each session by a timeout, and then exits with 0.
-	isRoutine := i.Processes[subject.id.Process].WaitStatus == 0 && !i.isInChain(subject.id.Process) && subject.isOpaque && !i.saysTimeout()
+	isRoutine := i.Processes[subject.id.Process].WaitStatus == 0 && !i.isInChain(subject.id.Process) && subject.isOpaque && (!i.saysTimeout() || endsWithLine)
 	if subject.isFile || subject.isNotification || subject.replyAccess != 0 && !isPartial || isRoutine && getSessionEndPattern().MatchString(subject.formatSent()) {
 		return nil
 	}
@@ -58,8 +61,6 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 	if socket := i.findSocket(subject); !isPartial && socket != nil && !socket.Disconnect.IsZero() && (waited == nil || !socket.Disconnect.After(waited.end.Add(timeTolerance))) {
 		return i.explainDisconnect(subject, socket, name)
 	}
-	// A terminal echoes a command, and only the script knows whether the rest of its reply is complete.
-	isEcho := bytes.Equal(bytes.TrimSpace(subject.received), bytes.TrimSpace(subject.sent))
 	// Ciphertext does not show whether a reply was due, so only the script's own word makes it a timeout.
 	isCiphertext := subject.isOpaque && !utf8.Valid(subject.sent) && (waited == nil || !waited.awaited.Description.IsDatagram())
 	if waited == nil || isPartial && (waited.block.IsSatisfied && waited.block.Thread == subject.thread || !isEcho && i.isFollowedByWork(subject.id.Process, waited.end)) || isCiphertext && !i.saysTimeout() && !i.failure.isKilled {
@@ -77,7 +78,13 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 	found := i.explainTimeout(ctx, waited, fmt.Sprintf("%s timed out: it %s.", name, i.describeWait(waited)))
 	found.isNamed, found.isGuess, found.isInterrupted = i.saysTimeout() || waited.block.IsUnfinished, isCiphertext, i.wasEndedDuring(waited)
 	// A wait that another descriptor ended, as when the parent closes stdin, is not the program's own timeout.
-	found.isUnlinked = isRoutine && !waited.block.IsSatisfied && found.kind == Timeout && !waited.awaited.FirstReceive.IsZero()
+	// It is also how a pipeline ends, and the script misses no reply whose output it discards.
+	isInPipeline := slices.ContainsFunc(waited.block.Awaited, func(awaited inspect.Awaited) bool { return awaited.Description.IsPair })
+	found.isUnlinked = isRoutine && found.kind == Timeout && (!waited.block.IsSatisfied && !waited.awaited.FirstReceive.IsZero() ||
+		(!waited.block.IsSatisfied || isInPipeline) && i.hasNoResult(subject))
+	if endsWithLine && !found.isNamed && !i.failure.isKilled {
+		found.doubt = "That reply may have been complete, if the script reads until the peer falls silent."
+	}
 	if record := waited.block.Record; record != nil && record.IsError() {
 		found.accessSteps = append(found.accessSteps, i.newNotedStep(record, record.GetErrorName()))
 	}

@@ -90,7 +90,7 @@ var waitCases = map[string]struct {
 	"peer that is busy with an earlier request": {func(a, b, _ script) {
 		b.setSecond(1).connectPeer(socket, deviceAddress).runCommand(1.1, 4, "show tech", "done")
 		a.timeOutOnDevice("show clock")
-	}, "timeout: a timed out: it waited D for a reply from P to show clock. b kept the service busy: its request show tech came first and took D."},
+	}, "timeout: a timed out: it waited D for a reply from P to show clock. Possibly b kept the service busy: its request show tech came first and took D."},
 	"slow request of a bystander that another overtook": {func(a, b, c script) {
 		b.setSecond(1).connectPeer(socket, deviceAddress).runCommand(1.1, 4, "show tech", "done")
 		c.setSecond(1.4).connectPeer(socket, deviceAddress).runCommand(1.5, 1.5, "show users", "none").CloseDescriptor(socket)
@@ -106,7 +106,7 @@ var waitCases = map[string]struct {
 		a.expirePoll(inspecttest.StoreDescriptor, 3).ExitProcess(1)
 		b.setSecond(4).ReceivePayload(inspecttest.StoreDescriptor, "+OK\r\n")
 		c.ReceivePayload(inspecttest.StoreDescriptor, "+OK\r\n")
-	}, "timeout: a timed out: it waited D for a reply from P to GET k. b kept the service busy: its request DEBUG SLEEP 3 came first and took D."},
+	}, "timeout: a timed out: it waited D for a reply from P to GET k. Possibly b kept the service busy: its request DEBUG SLEEP 3 came first and took D."},
 	"peer that answers nobody": {func(a, b, _ script) {
 		b.setSecond(1).connectPeer(socket, deviceAddress).runCommand(1.1, 1.1, "show users", "none").runCommand(1.5, 4, "show users", "none")
 		a.setSecond(1.2).connectPeer(socket, deviceAddress).runCommand(1.3, 1.3, "show version", "9").setSecond(2).SendPayload(socket, "show clock\n")
@@ -116,7 +116,7 @@ var waitCases = map[string]struct {
 	"idle session on the only line": {func(a, b, _ script) {
 		b.setSecond(1).connectPeer(socket, deviceAddress).runCommand(1.1, 1.1, "show users", "none").sleepUntil(4).ExitProcess(0)
 		a.timeOutOnDevice("show clock")
-	}, "lock_wait: a timed out: it waited D for a reply from P to show clock. b held 1 connection to P for D, and the service admitted no more than 1. Meanwhile b slept for D."},
+	}, "lock_wait: a timed out: it waited D for a reply from P to show clock. b held 1 connection to P for D, and the service may admit no more than 1. Meanwhile b slept for D."},
 	"session that is served during the wait": {func(a, b, _ script) {
 		b.setSecond(1).connectPeer(socket, deviceAddress).runCommand(1.1, 1.1, "show users", "none").runCommand(2.2, 2.2, "show users", "none").sleepUntil(4).ExitProcess(0)
 		a.timeOutOnDevice("show clock")
@@ -179,7 +179,7 @@ var waitCases = map[string]struct {
 		b.setSecond(1).asRedisClient().SendCommand("+OK\r\n", "CLIENT", "PAUSE", "5000")
 		a.setSecond(2).asRedisClient().SendPayload(inspecttest.StoreDescriptor, inspecttest.EncodeCommand("GET", "k"))
 		a.expirePoll(inspecttest.StoreDescriptor, 3).ExitProcess(1)
-	}, "lock_wait: a timed out: it waited D for a reply from P to GET k. b blocked the service: it had sent CLIENT PAUSE 5000, and did not release it in this recording."},
+	}, "lock_wait: a timed out: it waited D for a reply from P to GET k. Possibly b blocked the service: it had sent CLIENT PAUSE 5000, and did not release it in this recording."},
 	"producer that waits for a lock": {func(a, b, c script) {
 		c.setSecond(1).takeFileLock(3, "/run/first").sleepUntil(4).ExitProcess(0)
 		b.setSecond(1.5).awaitFileLock(4, "/run/first", 4.1, 0).asRedisClient().SendCommand(":1\r\n", "RPUSH", "k", "v")

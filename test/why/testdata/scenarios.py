@@ -1920,6 +1920,42 @@ def client_follows_timeout():
         receive_after_timeout(socket.SOCK_STREAM)
 
 
+@scenario("lost_update", "quota", "b's", quick=True, confidence="confirmed")
+def counter_with_unused_reread():
+    key = get_key("quota")
+    if SETUP:
+        return get_redis().set(key, 100)
+
+    def write_quota(value):
+        print("current quota:", get_redis().get(key))
+        get_redis().set(key, value - (30 if A else 25))
+    race_on(lambda: int(get_redis().get(key)), write_quota)
+    check(get_redis().get(key) == "45")
+
+
+@scenario("|script_error|unexpected_value", confidence="|unconfirmed|consistent", quick=True)
+def counter_with_used_reread():
+    key = get_key("quota")
+    if SETUP:
+        return get_redis().set(key, 100)
+    race_on(lambda: get_redis().get(key), lambda _: get_redis().set(key, int(get_redis().get(key)) - 25))
+    check(get_redis().get(key) == "45")
+
+
+@scenario("overwritten_write", "mode", quick=True)
+def overwritten_value_causes_delete():
+    mode, route = get_key("mode"), get_key("route")
+    if SETUP:
+        return get_redis().set(route, "10.0.0.1")
+    step(0 if A else 1)
+    get_redis().set(mode, "serve" if A else "drain")
+    if A:
+        step(2)
+        if get_redis().get(mode) == "drain":
+            get_redis().delete(route)
+        check(get_redis().get(route))
+
+
 def run_harmless_race():
     """Both scripts count their runs without a lock, in the steps before 0."""
     for number in ((-4, -1) if A else (-3, -2)) if "b" in SCENARIOS[NAME][1]["roles"] else range(-4, 0):

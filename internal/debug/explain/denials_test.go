@@ -1,0 +1,97 @@
+package explain
+
+import (
+	"fmt"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/debug/inspect"
+	"reprise/internal/debug/inspecttest"
+	"reprise/internal/model/event/eventtest"
+	"reprise/internal/replay/counterfactual"
+)
+
+func TestTrialThatChangesLaterRepliesRefutesNothing(t *testing.T) {
+	const unsimulated = "no replay can show how its peers would then have answered"
+	for name, test := range map[string]struct {
+		changeResult        func(trial *counterfactual.Trial, result *counterfactual.Result, putAccess uint64)
+		expected, forbidden string
+	}{
+		"the same requests": {func(*counterfactual.Trial, *counterfactual.Result, uint64) {}, "Ruled out", unsimulated},
+		"an altered request": {func(_ *counterfactual.Trial, result *counterfactual.Result, putAccess uint64) {
+			result.Writes = []counterfactual.Write{{Accesses: []uint64{putAccess}, Old: []byte("1500"), New: []byte("9000")}}
+		}, unsimulated, "Ruled out"},
+		"an omitted request": {func(_ *counterfactual.Trial, result *counterfactual.Result, putAccess uint64) {
+			result.Skipped = []uint64{putAccess}
+		}, unsimulated, "Ruled out"},
+		"an added request": {func(trial *counterfactual.Trial, result *counterfactual.Result, _ uint64) {
+			trial.Respond("10.1.0.1:80", []byte("POST /enable HTTP/1.1\r\n\r\n"))
+			result.NewSendCount = 1
+		}, unsimulated, "Ruled out"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := eventtest.NewLog()
+			a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
+			a.WriteKey("mtu", "9000")
+			b.WriteKey("mtu", "1500")
+			a.ReadKey("mtu", "1500")
+			connectDevices(a, 5000)
+			putAccess := a.GetLastAccess() + 1
+			sendHTTP(a, firstDevice, putOld, oldReply)
+			sendHTTP(a, firstDevice, "GET /health", `200 {"state":"degraded"}`)
+			a.WritePayload(2, "audit failed\n").ExitProcess(1)
+			explainer := newTestExplainer(t, log)
+			explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) TrialRunner {
+				return trialFunction(func(trial *counterfactual.Trial) counterfactual.Result {
+					result := counterfactual.Result{HasExited: true, ExitCode: 1, Stderr: []byte("audit failed"), AppliedCount: 1}
+					if len(trial.Streams) > 0 && trial.Streams[0].Access < putAccess {
+						test.changeResult(trial, &result, putAccess)
+					}
+					return result
+				})
+			}
+			requireStatements(t, explainer, test.expected, test.forbidden)
+		})
+	}
+}
+
+func TestRaceBeforeTheLastRequestsIsFound(t *testing.T) {
+	runStatementTests(t, map[string]statementTest{"loop of writes": {func(a, b, _ inspecttest.Client) {
+		a.WriteKey("mode", "serve")
+		b.WriteKey("mode", "drain")
+		a.ReadKey("mode", "drain")
+		for index := range 2 * maxObservationCount {
+			a.WriteKey(fmt.Sprint("port/", index), "up")
+		}
+		a.ExitProcess(1)
+	}, "b overwrote a's mode", ""}})
+}
+
+// newLargeExplainer makes the last process of log too long to read.
+func newLargeExplainer(t *testing.T, log *eventtest.Log) *Explainer {
+	t.Helper()
+	explainer := newTestExplainer(t, log)
+	explainer.Processes[len(explainer.Processes)-1].EventCount = 2 * maxScanEventCount
+	return explainer
+}
+
+func TestLargeRunDeniesNoUnreadWrite(t *testing.T) {
+	log := eventtest.NewLog()
+	a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
+	b.WriteKey("job", "running")
+	for range 3 {
+		a.ReadKey("job", "running")
+	}
+	a.ExitProcess(1)
+	requireStatements(t, newLargeExplainer(t, log), "No examined request wrote it", "No recorded request")
+}
+
+func TestLargeRunFindsAShortLateListener(t *testing.T) {
+	log := eventtest.NewLog()
+	a, b := addScript(log, "a"), addScript(log, "b")
+	addScript(log, "long").ExitProcess(0)
+	a.setSecond(1).connectPeer(socket, "10.0.0.1:8080").SetErrno(unix.ECONNREFUSED).ExitProcess(1)
+	b.setSecond(2).ListenSocket(3, "10.0.0.1:8080").ExitProcess(0)
+	requireStatements(t, newLargeExplainer(t, log), "b came too late", "")
+}

@@ -1,0 +1,69 @@
+package explain
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/descriptor"
+)
+
+// These functions find the faults that the script got over, or never learned of.
+
+// discountHandledFault leaves it to a trial to link such a fault to the failure.
+func (i *investigation) discountHandledFault(found *finding) {
+	failed, processIndex := found.fault.request, found.fault.id.Process
+	isQuery := failed != nil && getQueryPattern().MatchString(failed.summary)
+	if found.kind == KindError && !found.isNamed {
+		switch {
+		case isQuery && i.hasNoResult(failed), !isQuery && i.startsChildAfter(processIndex):
+			found.isUnlinked = true
+		default: // a later child may consume the reply, and a later request may report the failure
+			found.hasContinued = i.startsChildAfter(processIndex) || slices.ContainsFunc(i.observations, func(later *request) bool {
+				return i.isOwn(later.id.Process) && !later.isFile && later.sendTime.After(found.fault.time) && later.hasMutation() && !later.isRefused() && i.isSubstantial(later)
+			})
+		}
+	}
+	// The attempts before a success can still use up a time limit.
+	isDeadline := i.failure.isKilled || found.kind == LockWait && getExpiryPattern().MatchString(i.failure.summary)
+	if failed != nil && (found.kind == Timeout || found.kind == LockWait) && (failed.replyAccess == 0 || failed.isRefused()) && !isDeadline && i.hasSuccessfulRetry(failed) {
+		found.isUnlinked, found.isNamed, found.isLast = true, false, false
+		found.description += " A later attempt succeeded."
+	}
+	// The word "timeout" in the message is about the last wait.
+	if found.kind == Timeout && found.isNamed && !found.isLast && !found.isInterrupted && slices.ContainsFunc(i.listInputs(1), func(poll *operation) bool {
+		return poll.sendTime.After(found.fault.time) && i.describeAttempts(poll.request) != ""
+	}) {
+		found.isNamed = false
+	}
+}
+
+// hasSuccessfulRetry reports whether the peer accepted the last repetition of failed.
+func (i *investigation) hasSuccessfulRetry(failed *request) bool {
+	index := slices.IndexFunc(i.observations, func(retry *request) bool { return i.isRetryOf(retry, failed) })
+	return index >= 0 && !failed.isFile && i.observations[index].replyAccess != 0 && !i.observations[index].isRefused()
+}
+
+// hasNoResult reports whether the child that made sent exited with 0, and had no means to pass on its reply: no child,
+// no inherited pipe or terminal to write to, no Unix or accepted connection, and no file that it wrote.
+func (i *investigation) hasNoResult(sent *request) bool {
+	processIndex := sent.id.Process
+	if i.Processes[processIndex].WaitStatus != 0 || i.isInChain(processIndex) ||
+		slices.ContainsFunc(i.ListProcessIndexes(), func(child int) bool { return i.Processes[child].Parent == processIndex }) ||
+		slices.ContainsFunc(i.listProcessRequests(processIndex, i.failure.Time), func(own *request) bool { return own.isFile && own.hasMutation() }) {
+		return false
+	}
+	return !slices.ContainsFunc(i.getTimeline(processIndex).Handles, func(handle *inspect.Handle) bool {
+		switch description := handle.Description; {
+		case description.Stream != descriptor.NoStream || handle.End.Before(sent.sendTime):
+			return false
+		case description.IsPair:
+			return int(description.ID.Process) != processIndex && (description.IsSocket() || description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY)
+		case description.IsSocket():
+			return description.IsAccepted || description.Family == unix.AF_UNIX && !handle.FirstReceive.IsZero()
+		default:
+			return description.Terminal != "" || description.Kind == descriptor.KindFile && description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY
+		}
+	})
+}

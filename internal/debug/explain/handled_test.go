@@ -1,0 +1,159 @@
+package explain
+
+import (
+	"fmt"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/debug/inspecttest"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+)
+
+// addFailedQuery adds a child of parent that gets status 500 and exits with 0. If isCaptured, parent reads its output from a pipe.
+func addFailedQuery(parent inspecttest.Client, isCaptured bool) {
+	const readEnd, writeEnd = 8, 9
+	if isCaptured {
+		parent.CreatePipe(readEnd, writeEnd)
+	}
+	query := inspecttest.Client{Process: parent.ForkChild()}
+	connectDevices(query, 5000)
+	if sendHTTP(query, firstDevice, getPort, "500"); isCaptured {
+		query.WritePayload(writeEnd, "500")
+		parent.CloseDescriptor(writeEnd).ReadPayload(readEnd, "500").CloseDescriptor(readEnd)
+	}
+	parent.WaitChild(query.ExitProcess(0))
+}
+
+func TestErrorThatTheScriptCannotHaveSeenIsOnlyALead(t *testing.T) {
+	addScript := func(isCaptured bool) func(a, b, c inspecttest.Client) {
+		return func(a, _, _ inspecttest.Client) {
+			addFailedQuery(a, isCaptured)
+			a.WaitChild(a.ForkChild().ExitProcess(0)).WritePayload(2, "assertion failed\n").ExitProcess(2)
+		}
+	}
+	runStatementTests(t, map[string]statementTest{
+		"discarded output": {addScript(false), `cause: error \(unconfirmed`, ""},
+		"captured output":  {addScript(true), "may have ignored it", "last thing"},
+	})
+}
+
+func TestEndOfAPipelineIsNoTimeout(t *testing.T) {
+	addPipeline := func(isCaptured bool) func(a, b, c script) {
+		return func(a, _, _ script) {
+			const input = 6
+			encodePoll := func(inputEvents byte) event.Buffers {
+				return eventtest.NewBuffers(event.RoleStruct, []byte{input, 0, 0, 0, unix.POLLIN, 0, inputEvents, 0, socket, 0, 0, 0, unix.POLLIN, 0, 0, 0})
+			}
+			if a.setSecond(1).CreatePipe(input, 7); isCaptured {
+				a.CreatePipe(8, 9)
+			}
+			child := script{a.ForkChild().CloseDescriptor(7)}.connectPeer(socket, deviceAddress)
+			child.ReceivePayload(socket, "ready\n").SendPayload(socket, "backup.started 1\n").EnterAccess(unix.SYS_POLL, encodePoll(0), 1, 2, -1)
+			a.setSecond(3).CloseDescriptor(7)
+			child.ExitAccess(1, encodePoll(unix.POLLHUP))
+			a.WaitChild(child.ExitProcess(0)).WritePayload(2, "the check failed\n").ExitProcess(1)
+		}
+	}
+	runTimedTests(t, map[string]timedTest{
+		"discarded output": {addPipeline(false), `\(unconfirmed`, ""},
+		"captured output":  {addPipeline(true), `cause: timeout \(consistent`, ""},
+	})
+}
+
+func TestQueryOfASettingIsLaterWork(t *testing.T) {
+	addQuery := func(query string) func(a, b, c script) {
+		return func(a, _, _ script) {
+			ready := encodePostgresMessage("Z", "I")
+			a.setSecond(1).connectPeer(socket, "10.1.0.1:5432").
+				exchangeBytes(1.1, 1.1, encodePostgresMessage("", "\x00\x03\x00\x00user\x00fleet\x00\x00"), encodePostgresMessage("R", "\x00\x00\x00\x00")+ready).
+				exchangeBytes(1.2, 1.2, encodePostgresMessage("Q", "CREATE SCHEMA public\x00"), encodePostgresMessage("E", "SERROR\x00C42P06\x00Mschema exists\x00\x00")+ready).
+				exchangeBytes(1.3, 1.3, encodePostgresMessage("Q", query+"\x00"), encodePostgresMessage("C", "SHOW\x00")+ready).ExitProcess(1)
+		}
+	}
+	runTimedTests(t, map[string]timedTest{
+		"SHOW":     {addQuery("SHOW wal_level"), `\(unconfirmed`, ""},
+		"constant": {addQuery("SELECT 1"), `cause: error \(consistent`, "the last thing that"},
+		"CONFIG GET": {func(a, _, _ script) {
+			client := a.asRedisClient()
+			client.SendCommand("-READONLY this is a replica\r\n", "SET", "statistics", "1")
+			client.SendCommand(inspecttest.EncodeCommand("appendonly", "no"), "CONFIG", "GET", "appendonly")
+			a.ExitProcess(1)
+		}, `\(unconfirmed`, ""},
+	})
+}
+
+func TestStatementsOnRetriesAndPolls(t *testing.T) {
+	addPolls := func(a script, count int, interval float64) {
+		client := a.setSecond(3.5).asRedisClient()
+		for index := range count {
+			a.sleepUntil(4 + float64(index)*interval)
+			client.ReadKey("job", "running")
+		}
+		a.WritePayload(2, "timed out\n").ExitProcess(1)
+	}
+	runTimedTests(t, map[string]timedTest{
+		"timeout before a successful retry": {func(a, _, _ script) {
+			a.setSecond(1).connectPeer(6, deviceAddress).SendPayload(6, "show settings\n")
+			a.expirePoll(6, 2).CloseDescriptor(6)
+			a.connectPeer(socket, deviceAddress).runCommand(3, 3, "show settings", "retries 3").WritePayload(2, "the setting timeout is missing\n").ExitProcess(1)
+		}, `\(unconfirmed.* A later attempt succeeded`, ""},
+		"lock that a retry got": {func(a, b, _ script) {
+			holder, waiter := b.asRedisClient(), a.asRedisClient()
+			holder.SendCommand("+OK\r\n", "SET", "lock", "b", "NX")
+			waiter.SendCommand("$-1\r\n", "SET", "lock", "a", "NX")
+			holder.SendCommand(":1\r\n", "DEL", "lock")
+			waiter.SendCommand("+OK\r\n", "SET", "lock", "a", "NX")
+			a.ExitProcess(1)
+		}, `\(unconfirmed.* A later attempt succeeded`, ""},
+		"handled timeout before a poll": {func(a, _, _ script) {
+			a.setSecond(1).connectPeer(socket, deviceAddress).SendPayload(socket, "show banner\n")
+			addPolls(a.expirePoll(socket, 2), 4, 0.5)
+		}, "a polled", ""},
+		"long poll": {func(a, _, _ script) { addPolls(a, 400, 0.01) }, "polled \\S+ 400 times", ""},
+		"poll before a late write": {func(a, b, _ script) {
+			addPolls(a, 2, 5)
+			b.setSecond(12).asRedisClient().WriteKey("job", "done")
+		}, "cause: early read .* did not read it again", "nothing makes it wait"},
+		"writer that repeats its value": {func(a, b, _ script) {
+			writer := b.setSecond(1).asRedisClient()
+			writer.WriteKey("job", "running")
+			addPolls(a, 4, 0.5)
+			writer.WriteKey("job", "running")
+		}, "did not change it in time", "did not write it again"},
+		"retry after many reads": {func(a, _, _ script) {
+			a.setSecond(1).connectPeer(socket, inspecttest.StoreAddress).SendPayload(socket, inspecttest.EncodeCommand("INCR", "used"))
+			a.expirePoll(socket, 2).CloseDescriptor(socket)
+			client := a.asRedisClient()
+			for index := range 2 * maxSpanLength {
+				client.ReadKey(fmt.Sprint("port/", index), "")
+			}
+			client.SendCommand(":2\r\n", "INCR", "used")
+			client.ReadKey("used", "2")
+			a.ExitProcess(1)
+		}, "duplicate retry", ""},
+		"change that is applied with a warning": {func(a, _, _ script) {
+			a.setSecond(1).connectPeer(socket, deviceAddress).runCommand(2, 2, "set mtu ge1 9000", "% Warning: the link will flap").runCommand(3, 3, "show mtu ge1", "9000").ExitProcess(1)
+		}, "", "without that change"},
+		"rollback by the script": {func(a, _, _ script) {
+			a.setSecond(1).connectPeer(socket, deviceAddress).runCommand(2, 2, "set mtu ge1 9000", "ok").runCommand(3, 3, "rollback", "ok").runCommand(4, 4, "show mtu ge1", "1500").ExitProcess(1)
+		}, "a had changed that peer with rollback", ""},
+		"command that changes no setting": {func(a, b, _ script) {
+			a.setSecond(1).connectPeer(socket, deviceAddress).runCommand(2, 2, "set mtu ge1 9000", "ok").runCommand(4, 4, "show mtu ge1", "1500").ExitProcess(1)
+			b.setSecond(2.5).connectPeer(socket, deviceAddress).runCommand(3, 3, "terminal length 0", "ok")
+		}, `\(unconfirmed`, ""},
+	})
+}
+
+func TestKilledChildPrecedesTheNextOne(t *testing.T) {
+	log := eventtest.NewLog()
+	parent := addScript(log, "a").setSecond(1)
+	killed := script{parent.ForkChild()}
+	killed.asRedisClient().WriteKey("port7", "down")
+	killed.setSecond(3).EndProcess(int64(unix.SIGKILL)) // when the agent noticed it
+	reader := script{parent.setSecond(2).WaitChild(killed.Process).ForkChild()}
+	reader.asRedisClient().ReadKey("port7", "down")
+	parent.WaitChild(reader.WritePayload(2, "port7 is down\n").ExitProcess(1)).ExitProcess(1)
+	requireStatements(t, newTestExplainer(t, log), "", "another script's write")
+}

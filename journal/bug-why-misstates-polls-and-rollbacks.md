@@ -1,0 +1,15 @@
+# `why` made false statements about polls, rollbacks and killed children
+
+A review of the sentences of `why` found them, with new failures of retry loops, pollers and undecoded devices.
+
+| False statement | Cause | Fix |
+|---|---|---|
+| "polled 257 times" for 400 polls | The count stopped at a bound | The bound is 1,000 requests, and the count then says "at least" |
+| "nothing makes it wait" for a poller | No condition | "did not read it again" |
+| "did not write it again" for a worker that repeated its value | Equal writes were ignored | "did not change it in time" |
+| "went on without that change", although the device showed it | A `% Warning` counted as a refusal | A later read of the value contradicts it |
+| "no recorded request changed it" after the script's own `rollback` | The command had no footprint | It is named |
+| `terminal length 0` overwrote a value | Every command of unknown effect counted | Such a cause is `unconfirmed` |
+| An earlier attempt, which `timeout` had killed, was another waiting request | Its end had the time at which the agent noticed it, 4 ms after the next child had started | A reaped child ends before its next sibling starts |
+
+**Tests.** `TestStatementsOnRetriesAndPolls`, `TestKilledChildPrecedesTheNextOne`.

@@ -1,0 +1,26 @@
+# `why` named a bystander as a holder or a rival
+
+The journal of the waits listed it as a limit. A review of the sentences of `why` then reproduced each row below on real processes. Three were `confirmed`.
+
+| The bystander had | Now required |
+|---|---|
+| Sent `SET mode pause`, `show dhcp lease`, `show reload reason` or a description with "reserved" | The word is part of a command, not of data or a query |
+| Paused Redis for 100 ms, long before | The waiter's own connection was not served in between |
+| A slow request beside a slow one or a 503 | The peer never served a request beside the same slow ones |
+| An idle session | The wait did not outlast it, and no later connection was served |
+| Made 4 requests before a 429 | The waiter's own requests count too |
+| Set the key of a request that was retried after "value out of range" or a 503 | The reply or the request speaks of a lock or a conflict |
+| Locked and unlocked a device | No release followed |
+| A transaction on another table | The row that PostgreSQL's error names can be one that it locked. String literals name no table |
+| Locked a row under another condition | It is stated as a possibility, and is not `confirmed` |
+| Sent a command with the same keyword, or updated the row of a duplicate key | A shared value, and a write that can have created the key |
+| Added a member to a set whose size was polled | The poll asks whether a key exists |
+
+A hold that only timing or wording suggests now starts with "Possibly". Four expected texts of `TestWhyFollowsWaits` changed accordingly.
+
+**Not fixed.** Two requests that are slow together on a concurrent peer, with no other traffic, leave the same recording as on a serial peer. `TestConcurrentSlowRequestIsNoBlocker` is expected to fail.
+A claim with none of the listed words is still missed.
+
+**Cost.** Four right `lock_wait` causes of `testbed/whycheck` went from `confirmed` to `consistent`.
+
+**Tests.** `bystanders_test.go` in `internal/debug/explain`.
