@@ -157,6 +157,7 @@ long execute_classified_call(struct record_thread *thread, struct call *call);
 
 // record_descriptors.c
 void mark_descriptor(struct process *process, int descriptor, int flags);
+const int *get_created_pair(const struct call *call);
 void mark_low_descriptors(struct process *process);
 void note_dropped_call(struct process *process, const struct call *call);
 void describe_changed_descriptors(struct record_thread *thread);

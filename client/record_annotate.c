@@ -158,6 +158,14 @@ static OUT_OF_LINE void add_sent_range(struct record_thread *thread, const struc
     write_buffer(&thread->base, ROLE_FILE_STATUS, NULL, 0);
 }
 
+static OUT_OF_LINE void add_pair_inodes(struct thread *thread, const int *pair) {
+  struct stat first = {0}, second = {0};
+  INVOKE(SYS_fstat, pair[0], &first);
+  INVOKE(SYS_fstat, pair[1], &second);
+  write_buffer(thread, ROLE_PAIR_INODES, (uint64_t[]){first.st_ino, second.st_ino},
+               2 * sizeof(uint64_t));
+}
+
 void annotate_call(struct record_thread *thread, const struct call *call) {
   int flags = call->spec->flags;
   // A send without a destination uses a socket that already has its address.
@@ -171,6 +179,8 @@ void annotate_call(struct record_thread *thread, const struct call *call) {
   thread->output_interval[0] = 0;
   if (is_error(call->result))
     return;
+  if (get_created_pair(call))
+    add_pair_inodes(&thread->base, get_created_pair(call));
   if (flags & FLAG_ADD_CONNECTION)
     add_connection(&thread->base, call->result);
   if (flags & FLAG_ADD_FILE_STATUS)

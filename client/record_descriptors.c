@@ -10,6 +10,12 @@ void mark_descriptor(struct process *process, int descriptor, int flags) {
   process->changed_descriptor_limit = MAX(process->changed_descriptor_limit, descriptor + 1);
 }
 
+// Returns the two descriptors that a successful call has created, or NULL.
+const int *get_created_pair(const struct call *call) {
+  bool is_pipe = call->number == SYS_pipe || call->number == SYS_pipe2;
+  return is_pipe || call->number == SYS_socketpair ? (int *)call->arguments[is_pipe ? 0 : 3] : NULL;
+}
+
 // Follows a dropped call that may have changed any descriptor.
 void mark_low_descriptors(struct process *process) {
   for (int descriptor = 0; descriptor < LOW_DESCRIPTOR_COUNT; descriptor++)
@@ -36,6 +42,8 @@ OUT_OF_LINE void note_dropped_call(struct process *process, const struct call *c
        number == SYS_close_range && closed <= MIN((uint32_t)arguments[1], LOW_DESCRIPTOR_COUNT);
        closed++)
     mark_descriptor(process, closed, 0);
+  for (int index = 0; index < 2 && get_created_pair(call); index++)
+    mark_descriptor(process, get_created_pair(call)[index], 0);
   if (number == SYS_chdir || number == SYS_fchdir)
     process->has_changed_directory = HAS_FEATURE(FEATURE_DESCRIPTOR_STATES);
 }

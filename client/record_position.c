@@ -19,7 +19,9 @@ static int64_t read_cpu_time(void) {
 
 // Adds count blocks from address on, if that may be a pointer.
 static void add_samples(uint64_t address, int count) {
-  if (address < MIN_POINTER || address >= MAX_POINTER || is_in_shared_mapping(address))
+  if (address < MIN_POINTER || address >= MAX_POINTER || is_in_shared_mapping(address) ||
+      (address >= (uint64_t)__ehdr_start && address < (uint64_t)_end) ||
+      address - (uint64_t)ring < RING_MAPPING_SIZE)
     return;
   for (address = ROUND_DOWN(address, sizeof samples->words);
        count-- && sample_count < MAX_SAMPLE_COUNT; address += sizeof samples->words) {

@@ -257,6 +257,8 @@ __attribute__((used)) void handle_call(struct thread *base) {
 // Faults and the worker's preemption timer become calls, as they were when recorded.
 void handle_signal(int number, UNUSED siginfo_t *info, struct signal_frame *context) {
   bool is_in_script = get_thread()->is_in_script;
+  if (number == SIGALRM)
+    number = SIGPROF;
   if (number != SIGPROF && !is_in_script)
     INVOKE(SYS_exit_group, 126);
   uint64_t *registers = context->registers;
@@ -270,6 +272,10 @@ void handle_signal(int number, UNUSED siginfo_t *info, struct signal_frame *cont
   } else if (thread->breakpoint && number == SIGSEGV && offset < JUMP_SIZE) {
     registers[REG_RIP] = thread->breakpoint_stub + offset * JUMP_SIZE;
     return;
+  } else if (thread->breakpoint && number == SIGSEGV && stub_offset < PAGE_SIZE &&
+             has_prefix((char *)registers[REG_RIP], "\x8b\x09\x40\x8d")) {
+    registers[REG_RIP] += WORD_COMPARISON_SIZE; // the word existed only while recording
+    return;
   } else if (thread->breakpoint && number == SIGPROF && stub_offset < PAGE_SIZE) {
     return;
   }
@@ -279,7 +285,8 @@ void handle_signal(int number, UNUSED siginfo_t *info, struct signal_frame *cont
 }
 
 __attribute__((used)) void start_shim(UNUSED uint64_t *initial_stack) {
-  static const uint8_t signals[] = {SIGSYS, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGPROF};
+  static const uint8_t signals[] = {SIGSYS, SIGSEGV, SIGBUS,  SIGFPE,
+                                    SIGILL, SIGTRAP, SIGPROF, SIGALRM};
   if (is_error(INVOKE(SYS_mmap, ARENA_ADDRESS, ARENA_SIZE, PROT_READ | PROT_WRITE,
                       MAP_SHARED | MAP_FIXED_NOREPLACE, ARENA_DESCRIPTOR, 0)))
     INVOKE(SYS_exit_group, 126);

@@ -152,8 +152,8 @@ void handle_signal(int number, siginfo_t *info,
 bool extend_output(struct thread *thread);        // returns false to discard the rest of the record
 
 // entry.S
-extern char __ehdr_start[], __etext[], initial_stack_top[], checked_failure[], invoke_list[],
-    invoke_list_end[];
+extern char __ehdr_start[], __etext[], _end[], initial_stack_top[], checked_failure[],
+    invoke_list[], invoke_list_end[];
 void enter_shim(void), bypass_shim(void), return_from_signal(void);
 _Noreturn void handle_frame(void);
 #define RESUME_SCRIPT()                                                                            \

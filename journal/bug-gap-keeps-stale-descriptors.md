@@ -8,4 +8,6 @@ Describing all descriptors was rejected: with a thousand sockets, the descriptio
 A reconnection to the same peer whose first requests are lost counts as the old connection, as it did before. The format has a new input and a feature bit.
 Earlier recordings, and gaps that the shim does not know of, such as `data_loss`, have no descriptions.
 
-Test: `TestDescriptorsAreDescribedAfterOverflow`.
+An independent test of this fix found that a pipe counted as closed if a dropped exec or `dup2` only kept it. The Exit of `pipe` and `socketpair` now has their inodes, which costs two `fstat` calls.
+
+Tests: `TestDescriptorsAreDescribedAfterOverflow`, `TestStateKeepsPipeWithSameInode`.

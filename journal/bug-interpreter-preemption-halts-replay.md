@@ -13,6 +13,11 @@ At the first request for a preemption the shim now copies 32 KiB of the memory t
 An independent test then found that one signal in 300 was replayed too early. Sampling more memory did not help. The search had timed out, because a frequent branch led into the bytes of the breakpoint's jump and trapped.
 Every second round of the search now traps at the instruction itself instead. A search can still time out if both are frequent.
 
+Another independent test found regressions with two causes:
+
+- The sample reached the shim's own memory, where the breakpoint then faulted. That memory is now left out, and a word that cannot be loaded is ignored.
+- Without a search, as in `rep stosb` or with `--source`, the thread ran for one tick or 20 ms, and passed its check of the handler's flag. It now runs for 0.5 ms.
+
 A loop whose sampled words recur too, such as the inner of two nested loops, still stops early. The format has one more buffer role.
 
-Tests: `TestHandlerThatReadsInterpreterLoopCounterReplays`, `TestPreemptionIsFoundByItsRegisters`.
+Tests: `TestHandlerThatReadsInterpreterLoopCounterReplays`, `TestPreemptionIsFoundByItsRegisters`, `TestStopFlagIsSetBeforeItsCheckAtReplay`.

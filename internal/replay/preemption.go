@@ -17,6 +17,9 @@ import (
 // fails, replay is still exact unless other threads touched what it was computing, and otherwise halts.
 const preemptionDelay = 20 * time.Millisecond
 
+// earlyPreemptionDelay is less than the thread ran before an event.RoleEarlyPreemption. It is real time, since timers of CPU time expire only at a tick.
+const earlyPreemptionDelay = 500 * time.Microsecond
+
 // feedPreemption runs the owner to the point at which it was preempted, or to its next call
 // if that comes first. It reports whether it consumed e.
 func (p *process) feedPreemption(owner *thread, e *event.Event) (isFed bool, err error) {
@@ -42,8 +45,10 @@ func (p *process) feedPreemption(owner *thread, e *event.Event) (isFed bool, err
 		}
 	}
 	if p.needsResume && !isAtStep && owner.search == nil {
-		if owner.search = p.newPreemptionSearch(e); owner.search == nil || !owner.search.isEarly {
+		if owner.search = p.newPreemptionSearch(e); e.Buffers.Find(event.RoleEarlyPreemption) == nil {
 			p.runUntilPreempted(e, preemptionDelay, getNextStepNumber(e))
+		} else if owner.search == nil {
+			p.runUntilPreempted(e, earlyPreemptionDelay, getNextStepNumber(e))
 		}
 	}
 	if owner.search != nil && (!p.checks.isEmpty() || !p.advanceSearch(owner, e)) {
@@ -58,12 +63,16 @@ func getNextStepNumber(preemption *event.Event) uint64 { return min(uint64(preem
 
 // runUntilPreempted resumes the current thread for the CPU time timeout, or up to the start of its step number stepLimit.
 func (p *process) runUntilPreempted(preemption *event.Event, timeout time.Duration, stepLimit uint64) {
+	timerKind := uint64(unix.ITIMER_PROF)
+	if timeout == earlyPreemptionDelay {
+		timerKind = unix.ITIMER_REAL
+	}
 	p.setAlternateTop(preemption)
-	p.setPreemptionTimer(preemption, timeout)
+	p.setPreemptionTimer(preemption, timerKind, timeout)
 	p.setStepLimit(stepLimit)
 	p.resume()
 	p.setStepLimit(noStepLimit)
-	p.setPreemptionTimer(preemption, 0)
+	p.setPreemptionTimer(preemption, timerKind, 0)
 }
 
 // noStepLimit is the sign bit of the counter of steps.
@@ -75,10 +84,10 @@ func (p *process) setStepLimit(stepCount uint64) {
 }
 
 // setPreemptionTimer stops the timer if timeout is 0. It repeats, because the shim ignores a signal at which the script cannot stop.
-func (p *process) setPreemptionTimer(e *event.Event, timeout time.Duration) {
+func (p *process) setPreemptionTimer(e *event.Event, timerKind uint64, timeout time.Duration) {
 	timer := unix.Itimerval{Interval: unix.NsecToTimeval(int64(min(timeout, time.Millisecond))), Value: unix.NsecToTimeval(int64(timeout))}
 	encoded, _ := binary.Append(nil, binary.LittleEndian, &timer) // the type has a fixed size
-	p.sendSystemCall(e, 0, unix.SYS_SETITIMER, unix.ITIMER_PROF, p.channel.SendArgument(encoded))
+	p.sendSystemCall(e, 0, unix.SYS_SETITIMER, timerKind, p.channel.SendArgument(encoded))
 }
 
 // endPreemption lets the thread continue, unless it reached a call before it was preempted.

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -44,9 +45,14 @@ func (p *process) newPreemptionSearch(preemption *event.Event) *preemptionSearch
 			delete(registers, number)
 		}
 	}
+	// The frames of the search's own signals overwrite the unused stack.
+	words := slices.DeleteFunc(event.ParseChangedWords(preemption.Buffers.Find(event.RoleChangedWords)), func(word event.ChangedWord) bool {
+		const stackRegister, redZoneSize, unusedSize = 4, 128, 64 << 10
+		return position.Registers[stackRegister]-redZoneSize-1-word.Address < unusedSize
+	})
 	return &preemptionSearch{isEarly: isEarly,
 		breakpoint: sites.Breakpoint{Address: position.Address, Code: position.Code[:], Registers: registers,
-			Words: event.ParseChangedWords(preemption.Buffers.Find(event.RoleChangedWords)), ScratchOffset: uint32(shm.BreakpointScratchOffset)}}
+			Words: words, ScratchOffset: uint32(shm.BreakpointScratchOffset)}}
 }
 
 // getPages returns the whole pages that hold size bytes at address.
@@ -77,7 +83,7 @@ func (p *process) advanceSearch(owner *thread, preemption *event.Event) (isOver 
 		}
 	}
 	if search.isEarly {
-		p.runUntilPreempted(preemption, time.Microsecond, getNextStepNumber(preemption))
+		p.runUntilPreempted(preemption, earlyPreemptionDelay, getNextStepNumber(preemption))
 	}
 	return true
 }

@@ -1,7 +1,9 @@
 package shim_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -107,6 +109,54 @@ alarm 0.001; $sum += $_ for 1 .. 3000000; print "$is_stop_requested\n"`},
 			if recorded.Stdout != "1\n" || replayed.Stdout != recorded.Stdout || replayed.ExitStatus != 0 {
 				t.Errorf("recorded %+v and replayed %+v, expected the output 1", recorded, replayed)
 			}
+		})
+	}
+}
+
+func TestStopFlagIsSetBeforeItsCheckAtReplay(t *testing.T) {
+	cluster, directory := testcluster.Start(t), t.TempDir()
+	program := compileProgram(t, cluster, directory, "program", `
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/time.h>
+static volatile int has_expired;
+static char buffer[1 << 22], *volatile pointer = buffer;
+static void set_flag(int number) { has_expired = 1; }
+int main(int argument_count, char **arguments) {
+  setvbuf(stdout, 0, _IOLBF, 0);
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = set_flag}, 0);
+  setitimer(ITIMER_REAL, &(struct itimerval){{0, 13000}, {0, 13000}}, 0);
+  for (int batch = 0; batch < 150; batch++) {
+    for (int index = 0; argument_count == 1 && index < 700000; index++) rand();
+    for (int index = 0; argument_count > 1 && index < 200; index++) memset(pointer, index, sizeof buffer);
+    printf("%d\n", __atomic_exchange_n(&has_expired, 0, __ATOMIC_SEQ_CST));
+  }
+}`, "-O2")
+	const script = `
+import os, signal
+signal.signal(signal.SIGALRM, lambda *_: numbers.append(1))
+for _ in range(10):
+    numbers = []
+    signal.setitimer(signal.ITIMER_REAL, 0.03)
+    while not numbers:
+        os.close(os.open("/dev/null", os.O_WRONLY))
+        for index in range(400000): pass
+    os.close(os.open("/dev/zero", os.O_WRONLY))
+`
+	scriptPath, editedPath := filepath.Join(directory, "job.py"), filepath.Join(directory, "edited.py")
+	if err := errors.Join(os.WriteFile(scriptPath, []byte(script), 0o600), os.WriteFile(editedPath, []byte(script+"print()\n"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for name, test := range map[string]struct{ argv, flags []string }{
+		"rand":   {argv: []string{program}},
+		"memset": {argv: []string{program, "memset"}},
+		"edited": {[]string{python, scriptPath}, []string{"--source", scriptPath + "=" + editedPath}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testcluster.RequireOutput(t, cluster.NewCommand(append([]string{"record", "--required", "--run", name}, test.argv...)...))
+			testcluster.RequireOutput(t, cluster.NewCommand(append([]string{"replay", name}, test.flags...)...))
 		})
 	}
 }

@@ -15,6 +15,8 @@ const (
 	JumpSize = 5
 	// MatchOffset is that of the instruction that faults when the condition holds.
 	MatchOffset = JumpSize * JumpSize
+	// WordComparisonSize is that of the code that loads and compares one of Words. The shim skips it if the load faults.
+	WordComparisonSize = 2 + 8 + 2 + JumpSize
 )
 
 // FaultingOpcodes are privileged instructions of one byte that the shim does not use for sites.

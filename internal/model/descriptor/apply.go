@@ -170,6 +170,9 @@ func (t *Table) createPair(entry, exit *event.Event, description Description, is
 	description.IsPair = true
 	for ordinal, accessMode := range []int{unix.O_RDONLY, unix.O_WRONLY} {
 		description.ID.Ordinal = int32(ordinal)
+		if inodes := exit.Buffers.Find(event.RolePairInodes); len(inodes) == 16 {
+			description.pairInode = binary.LittleEndian.Uint64(inodes[8*ordinal:])
+		}
 		if description.Kind == KindPipe {
 			description.OpenFlags = accessMode
 		}

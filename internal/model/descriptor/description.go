@@ -66,6 +66,8 @@ type Description struct {
 	outputOfStdin Stream
 	// IsPair marks the ends of pipe and socketpair, whose IDs differ only in Ordinal.
 	IsPair bool
+	// pairInode identifies such an end after a gap. Its Inode is 0.
+	pairInode uint64
 	// Path is the absolute path of a file, or the /proc/self/fd target of an inherited descriptor.
 	Path string
 	// OpenFlags are the flags of open. A pipe has O_RDONLY or O_WRONLY.

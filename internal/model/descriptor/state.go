@@ -24,8 +24,8 @@ func (t *Table) applyState(input *event.Event) {
 	}
 	described := t.parseState(input, status)
 	current := t.getHandle(number)
-	for index := 0; index < len(t.slots) && described.IsSocket() && !current.isSameObject(described); index++ {
-		if other := t.slots[index].handle; other != nil && other.description.Local.IP.IsValid() && other.description.Local == described.Local {
+	for index := 0; index < len(t.slots) && !current.isSameObject(described); index++ {
+		if other := t.slots[index].handle; other != nil && (other.description.IsPair || other.description.Local.IP.IsValid() && other.description.Local == described.Local) {
 			current = other // it was duplicated
 		}
 	}
@@ -56,10 +56,22 @@ func (t *Table) parseState(input *event.Event, status []byte) *Description {
 // isSameObject reports whether described is the file or connection of h, which may be nil. A client's new
 // connection to the same peer counts as the old one if its first requests are lost, so that decoding resumes.
 func (h *handle) isSameObject(described *Description) bool {
-	if h == nil || h.description.Kind != described.Kind {
+	if h == nil {
 		return false
 	}
 	known := h.description
+	switch {
+	case known.IsReceived:
+		return known.ReceivedKind == described.Kind && described.Remote.IsZero()
+	case described.Kind == KindOther: // anonymous inodes cannot be told apart
+		return known.Kind == KindEpoll || known.Kind == KindOther
+	case known.Kind != described.Kind:
+		return false
+	case known.IsPair:
+		return known.pairInode == described.Inode && (known.IsSocket() || known.OpenFlags == described.OpenFlags&unix.O_ACCMODE)
+	case known.IsSocket() && known.Inode == 0 && described.Remote.IsZero(): // a listener, or the accepted side of a Unix socket
+		return described.HasLostTransfers && !described.IsAccepted && known.Remote.IsZero() && known.Local == described.Local
+	}
 	if known.Inode == described.Inode && known.Device == described.Device {
 		return known.Remote == described.Remote && known.Local == described.Local &&
 			(known.ID.Access == 0 || known.OpenFlags&unix.O_ACCMODE == described.OpenFlags&unix.O_ACCMODE)

@@ -71,6 +71,8 @@ const (
 	RoleEarlyPreemption
 	// RoleChangedWords lists each ChangedWord of a CallPreempt between steps.
 	RoleChangedWords
+	// RolePairInodes is the inode of each descriptor of pipe and socketpair, as 8 bytes.
+	RolePairInodes
 
 	// RoleReference is a flag: the buffer holds the Hash of the blob with the bytes.
 	RoleReference Role = 0x80
