@@ -46,6 +46,8 @@ void decode_call(const struct frame *frame, struct call *call) {
   }
   for (int index = 0; index < 6; index++)
     call->arguments[index] = arguments[index];
+  if (frame->accumulator == PSEUDO_CALL(SYS_vmsplice))
+    call->spec = &call_specs[call->number = SYS_writev];
   if (call->number == SYS_openat2 && HAS_FEATURE(FEATURE_ADDED_CALLS)) {
     call->spec = &call_specs[call->number = SYS_openat];
     call->arguments[2] = read_integer(arguments[2], sizeof(int)); // the flags of struct open_how

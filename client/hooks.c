@@ -6,6 +6,7 @@
 // library's symbol table is rewritten to point here. The hooks run as part of the
 // script, on its stack, and issue pseudo-calls.
 #include "shim.h"
+#include <poll.h>
 
 static const Elf64_Phdr *find_segment(const char *image, uint32_t type) {
   const Elf64_Ehdr *header = (void *)image;
@@ -200,9 +201,8 @@ static long copy_bytes(int source, long *source_offset, int target, long *target
     while (done < count &&
            (result = issue_pseudo_call(target, buffer + done, count - done,
                                        target_offset ? *target_offset + total + done : 0,
-                                       target_offset ? SYS_pwrite64 : SYS_write)) &&
-           (result > 0 || result == -EINTR))
-      done += MAX(result, 0);
+                                       target_offset ? SYS_pwrite64 : SYS_write)) > 0)
+      done += result;
     if (done < count && !source_offset)
       issue_pseudo_call(source, done - count, SEEK_CUR, 0, SYS_lseek);
     total += count = done;
@@ -237,17 +237,24 @@ static long hook_splice(int source, long *source_offset, int target, long *targe
       issue_pseudo_call(target, F_GETFL, 0, 0, SYS_fcntl) & (O_NONBLOCK | O_APPEND))
     return ((typeof(hook_splice) *)(void *)original_splice)(source, source_offset, target,
                                                             target_offset, size, flags);
+  if (issue_pseudo_call(source, 0, SEEK_CUR, 0, SYS_lseek) < 0 &&
+      issue_pseudo_call(target, 0, SEEK_CUR, 0, SYS_lseek) < 0) {
+    long result = issue_pseudo_call((long)&(struct pollfd){target, POLLOUT, 0}, 1, -1, 0, SYS_poll);
+    if (result < 0)
+      return set_errno(result);
+    size = MIN(size, PAGE_SIZE);
+  }
   return set_errno(
-      copy_bytes(source, source_offset, target, target_offset, MIN(size, COPY_BUFFER_SIZE)));
+      copy_bytes(source, source_offset, target, target_offset, MIN(size, COPY_BUFFER_SIZE / 2)));
 }
 
+// decode_call records the pseudo-call as a writev.
 static long hook_vmsplice(int pipe, long vector, long count, unsigned flags) {
+  if (issue_pseudo_call(pipe, F_GETFL, 0, 0, SYS_fcntl) & O_ACCMODE)
+    return set_errno(issue_pseudo_call(pipe, vector, count, flags, SYS_vmsplice));
   if (flags & SPLICE_F_NONBLOCK)
     return original_vmsplice(pipe, vector, count, flags);
-  if (issue_pseudo_call(pipe, F_GETPIPE_SZ, 0, 0, SYS_fcntl) < 0)
-    return set_errno(-EBADF);
-  bool is_writable = issue_pseudo_call(pipe, F_GETFL, 0, 0, SYS_fcntl) & O_ACCMODE;
-  return set_errno(issue_pseudo_call(pipe, vector, count, 0, is_writable ? SYS_writev : SYS_readv));
+  return set_errno(issue_pseudo_call(pipe, vector, count, 0, SYS_readv));
 }
 
 // memcpy is an indirect function: its symbol is a resolver, which returns the implementation.

@@ -211,11 +211,13 @@ static void cancel_call(struct record_thread *thread, uint64_t *registers) {
 
 // Returns only if the thread is in the shim.
 static void preempt_script(struct record_thread *thread, struct signal_frame *context) {
-  // Go, whose stacks are too small, handles SIGURG. Another program may have freed its alternate
-  // stack.
-  uint64_t flags = thread->alternate_stack.ss_size >= MIN_PREEMPT_STACK_SIZE
-                       ? thread->process->actions[SIGURG].flags
-                       : 0;
+  // The thread's stack may be too small. But if no handler can switch to the alternate one at any
+  // time, the program may have freed it.
+  uint64_t flags = 0;
+  for (int number = 1;
+       number <= SIGSYS && thread->alternate_stack.ss_size >= MIN_PREEMPT_STACK_SIZE; number++)
+    if (!(SIGNAL_BIT(number) & FAULT_SIGNALS))
+      flags |= thread->process->actions[number].flags;
   if (thread->pending_signal)
     flags = thread->process->actions[thread->pending_signal].flags;
   if (thread->base.is_in_script && !is_shim_address(context->registers[REG_RIP]) &&

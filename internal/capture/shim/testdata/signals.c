@@ -375,3 +375,19 @@ CASE(vector_registers_survive_handler) {
   asm volatile("vmovdqu %2, %%ymm5; syscall; vmovdqu %%ymm5, %1" : "+a"(number), "=m"(actual) : "m"(expected), "D"(process_id), "S"(SIGUSR1) : "rcx", "r11", "xmm5");
   printf("%d\n", !memcmp(expected, actual, sizeof actual));
 }
+
+static void spin_without_calls(void) { for (is_spinning = 1; is_spinning;) {} }
+
+CASE(preemption_on_small_stack) {
+  enum { USED_SIZE = 512 };
+  static ucontext_t caller, coroutine;
+  sigaltstack(&(stack_t){malloc(STACK_SIZE), 0, STACK_SIZE}, 0);
+  set_handler(SIGTERM, end_spin, SA_ONSTACK);
+  pthread_create(&(pthread_t){0}, 0, end_spin_of_main_thread, 0);
+  getcontext(&coroutine);
+  coroutine.uc_stack = (stack_t){stack_memory + STACK_SIZE - USED_SIZE, 0, USED_SIZE};
+  coroutine.uc_link = &caller;
+  makecontext(&coroutine, spin_without_calls, 0);
+  swapcontext(&caller, &coroutine);
+  printf("%d\n", !memcmp(stack_memory, stack_memory + 1, STACK_SIZE - USED_SIZE - 1));
+}

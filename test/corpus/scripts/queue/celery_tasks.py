@@ -27,4 +27,8 @@ else:
     command = [sys.executable, __file__, "worker"]
     with subprocess.Popen(command, stderr=subprocess.DEVNULL, start_new_session=True) as worker:
         print([result.get(timeout=100) for result in [add_stamp.delay(index) for index in range(4)]])
-        os.killpg(worker.pid, signal.SIGKILL)  # Celery's own shutdown sometimes hangs
+        worker.terminate()
+        try:
+            worker.wait(timeout=10)
+        except subprocess.TimeoutExpired:  # Celery's shutdown sometimes hangs natively too
+            os.killpg(worker.pid, signal.SIGKILL)
