@@ -33,5 +33,7 @@ func TestScriptThatReplacesItsProgramReplays(t *testing.T) {
 	if result := home.RunCommand("replay", "outage"); result.ExitStatus != 0 {
 		err = errors.New(result.Stderr)
 	}
-	t.Run("without an agent", func(t *testing.T) { knownissue.ExpectFailure(t, "deleted-program-is-not-saved", "could not be saved", err) })
+	t.Run("without an agent", func(t *testing.T) {
+		knownissue.ExpectFailure(t, "deleted-program-is-not-saved", "could not be saved", err)
+	})
 }
