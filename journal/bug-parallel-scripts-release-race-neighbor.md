@@ -6,8 +6,8 @@
 
 **Cause.** Two scripts of one name made the run count as a reused name, of which only the failed script keeps neighbors.
 
-**Fix.** The whole lifetime keeps neighbors too, unless each script was also started at another time. Summary version 3 says which.
+**Fix.** The span of the scripts that were not started again keeps neighbors too. Summary version 3 has it. The first fix used the whole lifetime, which shrinks as repetitions expire, so `ls` showed runs as kept that were not.
 
-**Cost.** A failed name with an older summary, or with changing arguments, may keep one more set of neighbors.
+**Cost.** A failed name may keep one more set of neighbors. For one with an older summary, `ls` and the stores read the manifest.
 
 **Test.** `TestJobThatRunsOneScriptTwiceKeepsTheNeighborsOfAllItsSteps`.

@@ -6,8 +6,8 @@
 
 **Cause.** Only a summary with several runs counts as a combination.
 
-**Fix.** The seal saves a record with the streams that it keeps, and `rm` of the name removes that.
+**Fix.** The seal saves a record with the streams that it keeps once the run has failed, and `rm` of the name removes that.
 
-**Cost.** A new kind of record, which earlier releases ignore. Such a combination that fails only after its seal keeps no more than the failure does.
+**Cost.** A new kind of record, which earlier releases ignore.
 
 **Test.** `TestFailedCombinationOfOneRunKeepsItsStarts`.

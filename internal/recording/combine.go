@@ -37,7 +37,7 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 	if err := c.confirmCombinationKept(ctx, &summary, runs); err != nil {
 		return Summary{}, err
 	}
-	if isAlias && len(runs) == 1 && isFailedCombination(&summary, runs) {
+	if isAlias && len(runs) == 1 {
 		if err := c.keepOnlyMember(ctx, name, runs[0]); err != nil {
 			return Summary{}, err
 		}
@@ -56,14 +56,9 @@ func (c *Catalog) CombineRuns(ctx context.Context, name string, filter Filter) (
 	return summary, c.client.PutRecord(ctx, name, fmt.Sprintf("%s%020d", aliasPrefix, time.Now().UnixNano()), encoded)
 }
 
-func isFailedCombination(summary *Summary, runs []*quorum.Run) bool {
-	status := RunStatus{Summary: *summary, IsMarked: slices.ContainsFunc(runs, func(run *quorum.Run) bool { return hasRecord(run, markRecord) })}
-	return status.IsFailed()
-}
-
 func getCoveragePrefix(alias string) string { return coverageRecord + getStreamTag(alias) + "/" }
 
-// keepOnlyMember follows the seal of a failed combination of one run, whose summary is that of the run and so keeps no start.
+// keepOnlyMember follows the seal of a combination of one run, whose summary is that of the run and so keeps no start.
 func (c *Catalog) keepOnlyMember(ctx context.Context, alias string, before *quorum.Run) error {
 	current, err := c.getVerifiedRun(ctx, before.Name) // the seal may have found more streams
 	if err == nil {
@@ -78,7 +73,8 @@ func (c *Catalog) keepOnlyMember(ctx context.Context, alias string, before *quor
 // confirmCombinationKept follows a seal of runs. The summary of a failed combination keeps them, unless an expiry has already decided.
 // A store's index may predate the mark or the failed run's summary, so a new record makes it read the other runs again.
 func (c *Catalog) confirmCombinationKept(ctx context.Context, summary *Summary, runs []*quorum.Run) error {
-	if len(runs) == 1 || !isFailedCombination(summary, runs) {
+	status := RunStatus{Summary: *summary, IsMarked: slices.ContainsFunc(runs, func(run *quorum.Run) bool { return hasRecord(run, markRecord) })}
+	if len(runs) == 1 || !status.IsFailed() {
 		return nil
 	}
 	return forEach(ctx, len(runs), func(ctx context.Context, index int) error {

@@ -241,7 +241,7 @@ func (c *Catalog) SaveDeltas(ctx context.Context, run *quorum.Run) error {
 		return nil
 	}
 	deltas := listDeltas(run)
-	coverage, err := c.GetCoverage(ctx, run, func(*Summary) bool { return false })
+	coverage, err := c.GetCoverage(ctx, run, func(combination *Summary) bool { return len(combination.Runs) == 1 })
 	if err != nil {
 		return err
 	}

@@ -113,7 +113,16 @@ func (c *Catalog) addRecordCoverage(ctx context.Context, records []quorum.Object
 func (c *Catalog) GetCoverage(ctx context.Context, run *quorum.Run, keepsRuns func(*Summary) bool) (quorum.Coverage, error) {
 	coverage, err := c.client.GetPinCoverage(ctx, run)
 	if err == nil {
-		err = c.addRecordCoverage(ctx, append(listRecords(run, markRecord), listRecords(run, coverageRecord)...), &coverage)
+		err = c.addRecordCoverage(ctx, listRecords(run, markRecord), &coverage)
+	}
+	if records := listRecords(run, coverageRecord); err == nil && len(records) > 0 && keepsRuns(&Summary{Runs: []string{run.Name}}) {
+		var sealed quorum.Coverage
+		err = c.addRecordCoverage(ctx, records, &sealed)
+		for _, stream := range run.Streams { // others may have expired before the failure
+			if sealed.Includes(stream.Name) {
+				coverage.AddStream(stream.Name)
+			}
+		}
 	}
 	for _, combination := range DescribeRun(run).Combinations {
 		if !keepsRuns(&combination) || err != nil {

@@ -30,7 +30,7 @@ const (
 	deltaPrefix = "delta1/"
 	// markRecord, "/" and a random name say that someone marked the run as failed. The data is its quorum.Coverage. Version 0.1.0 saved only the prefix.
 	markRecord = "mark/failed"
-	// coverageRecord, the tag of a name and a random name say that a failed combination has only this run. The data is its quorum.Coverage.
+	// coverageRecord, the tag of a name and a random name say that a combination has only this run. The data is its quorum.Coverage.
 	coverageRecord = "coverage1/"
 	// repackPrefix and an ID ask the stores to publish the pack of a recording.
 	repackPrefix = "repack/"
@@ -39,7 +39,7 @@ const (
 )
 
 const (
-	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources. Version 3 has IsPeriodic.
+	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources. Version 3 has Steps.
 	summaryVersion = 3
 	// maxSummaryRunCount bounds Summary.Runs in all runs of a combination but the first.
 	maxSummaryRunCount = 16
@@ -93,8 +93,8 @@ type Summary struct {
 	UnrecordedCount int `json:"unrecorded_count,omitempty"`
 	// HasRepeatedScript says that one host started two scripts with the same name, as cron does.
 	HasRepeatedScript bool `json:"repeated,omitempty"`
-	// IsPeriodic says that each script was also started at another time. Otherwise the run may be one job.
-	IsPeriodic bool `json:"periodic,omitempty"`
+	// Steps spans, if there are Failures, the scripts that were not started again later. They stay with any failure.
+	Steps Interval `json:"steps,omitzero"`
 	// SimilarScriptSpan is the longest time between the starts of two scripts with the same ScriptKey.GetPattern.
 	SimilarScriptSpan time.Duration `json:"similar_span,omitempty"`
 	// Failures are, if a script is repeated, perhaps with another date, the lifetimes of the latest scripts that failed or have no end.
@@ -138,7 +138,8 @@ func (m *sealedManifest) computeMemberSummary() Summary {
 
 // IsTruncated reports whether the manifest may have more peers, resources or failures than the summary.
 func (s *Summary) IsTruncated() bool {
-	return len(s.Peers) < s.PeerCount || len(s.Resources) < s.ResourceCount || len(s.Failures) == maxFailureCount
+	return len(s.Peers) < s.PeerCount || len(s.Resources) < s.ResourceCount || len(s.Failures) == maxFailureCount ||
+		len(s.Failures) > 0 && s.Version < summaryVersion
 }
 
 // computeSummary returns the summary that is saved, whose size is bounded.
@@ -210,7 +211,11 @@ func (m *sealedManifest) computeFullSummary() Summary {
 		isSeen[[2]string{script.Host, script.Name}] = true
 	}
 	if summary.HasRepeatedScript = len(isSeen) < len(m.Scripts); summary.HasRepeatedScript || len(isRestarted) > 0 {
-		summary.Failures, summary.IsPeriodic = m.listFailures(processes), len(isRestarted) == len(firstTimes)
+		summary.Failures = m.listLifetimes(processes, func(root *event.Process) bool { return root.WaitStatus != 0 })
+		steps := m.listLifetimes(processes, func(root *event.Process) bool { return !isRestarted[newScriptKey(root.Script).GetPattern()] })
+		if len(summary.Failures) > 0 && len(steps) > 0 {
+			summary.Steps = Interval{steps[0].Start, slices.MaxFunc(steps, func(a, b Interval) int { return a.End.Compare(b.End) }).End}
+		}
 	}
 	return summary
 }
@@ -220,19 +225,19 @@ func isHarmless(kind event.GapKind) bool {
 	return kind == event.GapOverflow || kind == event.GapUnsupportedCall || kind == event.GapConcurrentThreads
 }
 
-// listFailures returns Summary.Failures. A script ends with the last segment of its streams, at the latest.
-func (m *Manifest) listFailures(processes []event.Process) (failures []Interval) {
+// listLifetimes returns those of the selected scripts, in order. A script ends with the last segment of its streams, at the latest.
+func (m *Manifest) listLifetimes(processes []event.Process, isSelected func(root *event.Process) bool) (lifetimes []Interval) {
 	for index, process := range processes {
-		if process.Parent != event.NoParent || process.WaitStatus == 0 || len(m.Processes[index].Spans) == 0 {
+		if process.Parent != event.NoParent || !isSelected(&processes[index]) || len(m.Processes[index].Spans) == 0 {
 			continue
 		}
 		lastTime := process.Script.StartTime.UnixNano()
 		for _, span := range m.Processes[index].Spans {
 			lastTime = max(lastTime, m.Streams[span.Stream].LastTime)
 		}
-		failures = append(failures, Interval{process.Script.StartTime.UTC(), time.Unix(0, lastTime).UTC()})
+		lifetimes = append(lifetimes, Interval{process.Script.StartTime.UTC(), time.Unix(0, lastTime).UTC()})
 	}
-	return failures
+	return lifetimes
 }
 
 func hashInput(streams []Stream) Hash {

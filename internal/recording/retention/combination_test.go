@@ -187,17 +187,35 @@ func TestCombinationWithoutItsManifestKeepsTheStartsUpToTheMark(t *testing.T) {
 }
 
 func TestFailedCombinationOfOneRunKeepsItsStarts(t *testing.T) {
+	t.Run("sealed before the failure", func(t *testing.T) { checkCombinationOfOneRun(t, 1) })
+	t.Run("sealed after the failure", func(t *testing.T) { checkCombinationOfOneRun(t, 2) })
+}
+
+func TestExpiredCombinationOfOneRunStopsNoExpiry(t *testing.T) {
+	f := startFixture(t)
+	for index := range 5 {
+		if f.saveScript("cron", "job", map[int]int{3: 1}[index], time.Duration(index)*48*time.Hour); index == 0 {
+			f.combineRuns("incident", "cron*")
+		}
+		f.advanceClocks(48 * time.Hour)
+		f.runMaintenance()
+	}
+	f.expireRuns()
+	requireEqual(t, "script count", len(f.listScripts(f.newCatalog(), "cron")), 1)
+}
+
+func checkCombinationOfOneRun(t *testing.T, sealIndex int) {
 	f := startFixture(t)
 	var id string
 	for index := range 5 {
-		if f.saveScript("cron", "job", map[int]int{2: 1}[index], time.Duration(index)*5*time.Hour); index == 2 {
+		if f.saveScript("cron", "job", map[int]int{2: 1}[index], time.Duration(index)*5*time.Hour); index == sealIndex {
 			id = f.combineRuns("incident", "cron*").Recording.String()
 		}
 		f.advanceClocks(5 * time.Hour)
 	}
 	f.expireRuns()
-	for _, name := range []string{"incident", id} {
-		requireEqual(t, "script count of "+name, len(f.listScripts(f.newCatalog(), name)), 3)
+	for name, expected := range map[string]int{"incident": 3, id: sealIndex + 1} {
+		requireEqual(t, "script count of "+name, len(f.listScripts(f.newCatalog(), name)), expected)
 	}
 	requireNoError(t, f.newCatalog().RemoveRun(f.ctx, "incident", false))
 	f.expireRuns()

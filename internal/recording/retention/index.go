@@ -332,6 +332,9 @@ func (i *index) getCombinationState(name string, combination *recording.Summary)
 		return known != nil && known.HasStreams && known.Status.HasCombination(combination.Recording)
 	}
 	own := i.findMember(name)
+	if len(combination.Runs) == 1 {
+		return recording.CombinationState{KeepsRuns: own == nil || own.Status.MayHaveFailed()}
+	}
 	if !hasCombination(own) || !own.CombinationTime.Before(i.getCompleteTime()) {
 		return recording.CombinationState{KeepsRuns: true}
 	}

@@ -138,13 +138,16 @@ func listFailures(run subject) (failures []*failure) {
 		}
 	}
 	intervals := slices.Clip(run.Failures)
+	if !run.Steps.End.IsZero() {
+		intervals = append(intervals, run.Steps)
+	}
 	for _, endTime := range run.MarkedEnds {
 		intervals = append(intervals, recording.Interval{Start: run.StartTime, End: endTime})
 	}
 	for _, interval := range intervals {
 		failures = append(failures, &failure{run, addCorrected([]recording.Interval{interval}, run.clockOffset), peerKeys, resources, false})
 	}
-	if len(failures) == 0 || run.IsMarked && len(run.MarkedEnds) == 0 || !run.IsPeriodic {
+	if len(failures) == 0 || run.IsMarked && len(run.MarkedEnds) == 0 {
 		failures = append(failures, &failure{run, run.listLifetimes(), peerKeys, resources, false})
 	}
 	return failures

@@ -277,3 +277,14 @@ func TestJobStaysWithAFailureBetweenTwoStepsOfOneName(t *testing.T) {
 	expired := policy{testRetention}.selectExpired([]start{newStart("down", 0), newStart("up", 20*time.Minute)}, recordingtest.EndTime.Add(time.Hour), failures)
 	requireEqual(t, "number of expired starts", len(expired), 0)
 }
+
+func TestNeighborOfAPassingRepetitionIsNotListedAsKept(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("cron", "check", 1, 0)
+	f.saveScript("cron", "job", 0, 0, "10.0.0.9:22")
+	f.advanceClocks(5 * time.Hour)
+	for _, run := range []string{"cron", "neighbor"} {
+		f.saveScript(run, "job", 0, 5*time.Hour, "10.0.0.9:22")
+	}
+	requireEqual(t, "number of runs that keep it", len(f.getListedStatus("neighbor").KeptFor), 0)
+}
