@@ -17,6 +17,16 @@ def reach_step(name):
     os.symlink("x", name)
 def wait_for_step(name):
     wait_until(lambda: os.readlink(name))
+def kill_holder(acquire_resource):
+    if not (pid := os.fork()):
+        resource = acquire_resource()
+        reach_step("held")
+        time.sleep(600)
+    wait_for_step("held")
+    print_first()
+    os.kill(pid, 9)
+def lock_file(lock_function):
+    lock_function(os.open("shared", os.O_RDWR), fcntl.LOCK_EX)
 def create_fifo():
     os.mkfifo("fifo")
     publish_number(1)
@@ -40,6 +50,14 @@ var channelCases = map[string][2]string{
 		`client = connect_path(socket.SOCK_STREAM); client.settimeout(120); client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 8192); client.sendall(bytes(400_000))`},
 	"truncated-datagram":   {`client = connect_path(socket.SOCK_DGRAM); print_first(); client.send(b"ready")`, `bind_path(socket.SOCK_DGRAM).recv(2)`},
 	"created-through-link": {`print_first(); open("link/flag", "w")`, `wait_until(lambda: os.stat("link/flag"))`},
+	"killed-flock-holder":  {`kill_holder(lambda: lock_file(fcntl.flock))`, `wait_for_step("held"); lock_file(fcntl.flock)`},
+	"killed-lockf-holder":  {`kill_holder(lambda: lock_file(fcntl.lockf))`, `wait_for_step("held"); lock_file(fcntl.lockf)`},
+	"killed-peer":          {`kill_holder(accept_client)`, `connect_client().recv(1)`},
+	"killed-group": {`pid = read_number(); wait_until(lambda: ") S" in open(f"/proc/{pid}/stat").read()); print_first(); os.killpg(pid, 15)`,
+		`os.fork() or (os.setsid(), publish_number(os.getpid()), time.sleep(600)); os.wait()`},
+	"sigpipe": {`create_fifo(); fifo = open("fifo"); print_first(); fifo.close()`, `read_number(); subprocess.run(["yes"], stdout=os.open("fifo", os.O_WRONLY))`},
+	"refused-connect": {`server = bind_port(); server.listen(); print_first(); server.close(); reach_step("closed")`,
+		`wait_for_step("closed"); socket.socket().connect_ex(("127.0.0.1", read_number()))`},
 	"inotify-close": {`file = open("run/flag", "w"); read_number(); print_first(); file.close()`,
 		`watcher = libc.inotify_init(); libc.inotify_add_watch(watcher, b"run", 0x8); publish_number(1); os.read(watcher, 4096)`},
 }

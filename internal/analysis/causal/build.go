@@ -60,6 +60,8 @@ type builder struct {
 	labels   *labelTable
 	// unrecordedServers is described at addUnrecordedServers. Each period passes it on to the next.
 	unrecordedServers map[traffic.Endpoint]bool
+	// deaths is indexed by process.
+	deaths map[uint32]*death
 	// isOutputFile is the result of listOutputFiles.
 	isOutputFile map[uint64]bool
 	// knownLabels has most of the labels that the scan has added.
@@ -271,6 +273,7 @@ func (b *builder) addAccessEdge(w *worker, from, to accessTime, edge infer.Edge)
 			}
 		}
 		edge.From, edge.To = infer.Node{Process: from.process, Access: from.access}, infer.Node{Process: to.process, Access: to.access}
+		b.addKillEdge(w, from, to, edge.Rule)
 		b.addEdge(w, &edge)
 	}
 }

@@ -152,7 +152,7 @@ func (b *builder) pairLocalSides(sides map[descriptor.ID]side) []connection {
 		pipe := connection{name: users[0].description.Path, isPipe: true}
 		for _, user := range users {
 			isWriter := user.description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY || user.description.Stream >= descriptor.Stdout
-			isReader := false
+			isReader := !isWriter && user.description.ID.Access != 0
 			for made := range user.transfers.All(b.scanStore) {
 				if isWriter, isReader = isWriter || made.kind == transferSend, isReader || made.kind == transferReceive || made.kind == transferEOF; isReader {
 					break
@@ -215,14 +215,18 @@ func (b *builder) splitAtDiscards(users side) (parts []side) {
 	return append(parts, users[start:])
 }
 
-// matchListeners orders each connect after the listen of its server, even if nothing accepts the connection.
+// matchListeners orders each connect after the listen of its server, even if nothing accepts the connection, and a refused one after its close.
 func (b *builder) matchListeners(w *worker, sides map[descriptor.ID]side, connections []connection) {
 	byID, byAddress, acceptedBy := map[descriptor.ID]accessTime{}, map[traffic.Endpoint][]accessTime{}, map[*endpoint]descriptor.ID{}
+	releases := map[accessTime][]accessTime{} // by the listen
 	for id, users := range sides {
 		if index := slices.IndexFunc(users, func(user *endpoint) bool { return user.listening.access != 0 }); index >= 0 {
 			user := users[index]
 			address := normalizeWildcard(traffic.NewEndpoint(b.processes[user.process].Script, user.description.Local, false))
 			byID[id], byAddress[address] = user.listening, append(byAddress[address], user.listening)
+			if users.isReleasedBefore(math.MaxInt64) {
+				releases[user.listening] = users.listReleases()
+			}
 		}
 	}
 	if len(byID) == 0 {
@@ -234,8 +238,8 @@ func (b *builder) matchListeners(w *worker, sides map[descriptor.ID]side, connec
 		}
 	}
 	for _, users := range sides {
-		client := users.getOpener()
-		if client == nil || client.description.IsAccepted {
+		client := cmp.Or(users.getOpener(), users[0])
+		if client.connecting.access == 0 || client.description.IsAccepted {
 			continue
 		}
 		listenerID, isAccepted := acceptedBy[client]
@@ -247,7 +251,13 @@ func (b *builder) matchListeners(w *worker, sides map[descriptor.ID]side, connec
 		}
 		if listening.access != 0 {
 			edge := infer.Edge{Label: b.labels.addChannel(nameSocketChannel(client.description.Remote)), Rule: infer.RuleListenConnect, Confidence: confidence}
-			b.addEdgeIfEarlier(w, listening, client.connecting, edge, !isAccepted || client.isConnectPending)
+			if client.opening.access != 0 {
+				b.addEdgeIfEarlier(w, listening, client.connecting, edge, !isAccepted || client.isConnectPending)
+			}
+			mayBeRefused := client.connecting.access != client.opening.access // a poll does not show the outcome
+			if !isAccepted && mayBeRefused && releases[listening] != nil && client.lastReceiveTime == 0 && client.unansweredTime == 0 {
+				b.addReleaseEdges(w, releases[listening][len(releases[listening])-1:], client.connecting, edge)
+			}
 		}
 	}
 }

@@ -26,6 +26,7 @@ const (
 	signalRelease
 	signalSharedLock
 	signalExclusiveLock
+	signalAbandon // it stands for a signalRelease by the fatal kill
 	signalClose
 	signalCloseEvent
 	signalCounterWrite
@@ -40,7 +41,7 @@ type fileSignal struct {
 }
 
 func (s *fileSignal) isSource() bool {
-	return s.kind == signalWrite || s.kind == signalRelease || s.kind == signalClose || s.kind == signalCounterWrite
+	return s.kind == signalWrite || s.kind == signalAbandon || s.kind == signalRelease || s.kind == signalClose || s.kind == signalCounterWrite
 }
 
 // maxSignalSourceCount bounds the edges into one access. It follows the processes that wrote or released last.
@@ -75,6 +76,9 @@ func (s *scanner) addFileSignals(made *access.Access) {
 		s.addFileSignal(description, signalSharedLock, made.Exit.Time, made.GetNumber())
 	case call == unix.SYS_FLOCK && operation == unix.LOCK_EX:
 		s.addFileSignal(description, signalExclusiveLock, made.Exit.Time, made.GetNumber())
+	case call == unix.SYS_FCNTL && isLockAcquisition(made.Entry):
+		s.hasRecordLocks = true
+		s.addFileSignal(description, signalSharedLock, made.Exit.Time, made.GetNumber()) // it may cover only a range
 	case made.Exit.Result == 0:
 	case made.IsReceive():
 		s.addFileSignal(description, signalRead, made.Exit.Time, made.GetNumber())
@@ -97,6 +101,21 @@ func (s *scanner) addFileSignal(description *descriptor.Description, kind fileSi
 		return
 	}
 	s.fileSignals.Append(s.scanStore, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, kind})
+}
+
+// isLockAcquisition takes the Entry of an fcntl.
+func isLockAcquisition(entry *event.Event) bool {
+	lock := entry.Buffers.Find(event.RoleStruct)
+	return slices.Contains([]uint64{unix.F_SETLK, unix.F_SETLKW, unix.F_OFD_SETLK, unix.F_OFD_SETLKW}, entry.Arguments[1]) && len(lock) > 0 && lock[0] != unix.F_UNLCK
+}
+
+// addAbandonedLocks notes the locks of a process that ends without an exit.
+func (s *scanner) addAbandonedLocks() {
+	for _, description := range s.reader.GetTable().All() {
+		if s.reader.GetLastEntry().Call != unix.SYS_EXIT_GROUP && (description.IsLocked || s.hasRecordLocks) {
+			s.addFileSignal(description, signalAbandon, s.span.LastTime, uint64(s.lastEntry.access))
+		}
+	}
 }
 
 func (s *scanner) addNamedSignal(name string, kind fileSignalKind, instant int64, accessNumber uint64) {
@@ -130,7 +149,11 @@ func (b *builder) matchFileSignals(w *worker) {
 	for process := 0; process < len(b.scans) && len(hasTarget) > 0; process++ {
 		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
 			if key := signal.key; hasTarget[key] && (hasSource[key] || signal.kind == signalClose || signal.kind == signalCloseEvent) {
-				byKey[key] = append(byKey[key], fileSignal{key, accessTime{signal.time, uint32(process), signal.access}, signal.kind})
+				if ended := b.deaths[uint32(process)]; signal.kind != signalAbandon {
+					byKey[key] = append(byKey[key], fileSignal{key, accessTime{signal.time, uint32(process), signal.access}, signal.kind})
+				} else if ended != nil && ended.kill.access != 0 {
+					byKey[key] = append(byKey[key], fileSignal{key, ended.kill, signalRelease})
+				}
 			}
 		}
 	}

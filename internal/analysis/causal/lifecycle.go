@@ -192,6 +192,7 @@ func (b *builder) matchLifecycles(w *worker) {
 			}
 		}
 	}
+	m.findDeaths()
 	for index := range b.scans {
 		m.matchWaits(index)
 		m.matchSignals(index)
@@ -267,6 +268,11 @@ func (m *lifecycleMatcher) matchWaits(parent int) {
 		fatal := slices.DeleteFunc(slices.Clone(m.kills[child]), func(kill processMessage) bool {
 			return !status.Signaled() || syscall.Signal(kill.signal) != status.Signal() || kill.time > wait.time
 		})
+		if ended := m.deaths[child]; ended != nil {
+			if ended.wait = cmp.Or(ended.wait, wait.accessTime); len(fatal) == 0 {
+				m.addAccessEdge(m.worker, ended.kill, wait.accessTime, infer.Edge{Label: m.label, Rule: infer.RuleKillSignal, Confidence: infer.Likely})
+			}
+		}
 		for _, kill := range fatal {
 			m.addMatch(infer.RuleKillSignal, kill.accessTime, wait.accessTime, len(fatal))
 		}

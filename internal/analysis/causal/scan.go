@@ -77,8 +77,9 @@ type scanner struct {
 	reader  *access.Reader
 	decoder *traffic.Decoder
 
-	span     Span
-	exitRank uint32
+	span           Span
+	exitRank       uint32
+	hasRecordLocks bool
 	// isInGap is true until the first timed event after a gap.
 	isInGap bool
 	requestScanner
@@ -240,6 +241,7 @@ func (s *scanner) finishProcess(ctx context.Context) error {
 		}
 	}
 	s.undoSemaphoreChanges()
+	s.addAbandonedLocks()
 	err := s.decoder.Close(ctx, s.reader.ListPending(), s.reader.GetTable())
 	s.addTimeSample(s.lastEntry.access)
 	s.fileSignals.Flush(s.scanStore)

@@ -254,6 +254,9 @@ func (b *builder) matchFailures(w *worker, peers, users side, edge infer.Edge) {
 	for _, user := range users {
 		if user.failure.access != 0 {
 			b.addReleaseEdges(w, releases, user.failure, edge)
+			if ended := b.deaths[user.process]; ended != nil && user.failure.access == b.scans[user.process].lastEntry.access && !b.isImpossible(releases[len(releases)-1], user.failure) {
+				b.addReleaseEdges(w, releases, ended.wait, edge) // SIGPIPE
+			}
 		}
 	}
 }

@@ -310,7 +310,7 @@ func (e *endpoint) noteConnect(made *access.Access) {
 		e.connecting, e.isConnectPending = accessTime{made.Exit.Time, e.process, e.opening.access}, errno != 0 || made.IsSend()
 		e.ready, e.failure, e.abortTime = accessTime{}, accessTime{}, 0 // an unconnected socket reports POLLHUP
 	case isConnectionError(errno):
-		e.opening = accessTime{}
+		e.opening, e.connecting = accessTime{}, accessTime{made.Exit.Time, e.process, uint32(made.GetNumber())}
 	}
 }
 

@@ -1,0 +1,79 @@
+package causal
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"syscall"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/model/event"
+)
+
+// The edges from the end of a process start at its last Entry. If a signal ended it, that precedes the cause, which needs edges of its own.
+
+// maxDeliveryTime is how many nanoseconds a kill of a group may precede the last Entry of its victim.
+const maxDeliveryTime = 100e6
+
+// death describes a process that a signal has ended. Either access may be zero.
+type death struct{ kill, wait accessTime }
+
+// groupKillKey stands for a process group, which is not recorded, by the script of its leader.
+type groupKillKey struct {
+	script event.ScriptID
+	signal syscall.Signal
+}
+
+// listGroupKills returns the kills of process groups by time.
+func (m *lifecycleMatcher) listGroupKills() map[groupKillKey][]accessTime {
+	kills := map[groupKillKey][]accessTime{}
+	for index := range m.scans {
+		for _, kill := range m.scans[index].lifecycle.kills {
+			leader, isFound := kill.process, kill.pid == 0
+			if kill.pid = -kill.pid; kill.pid > 1 {
+				leader, isFound = m.findProcess(kill)
+			}
+			if key := (groupKillKey{m.processes[leader].Key.Script, syscall.Signal(kill.signal)}); isFound {
+				kills[key] = append(kills[key], kill.accessTime)
+			}
+		}
+	}
+	for _, ofGroup := range kills {
+		slices.SortStableFunc(ofGroup, func(first, second accessTime) int { return cmp.Compare(first.time, second.time) })
+	}
+	return kills
+}
+
+// findDeaths takes for each process the first kill with the fatal signal after its last Entry, and prefers one of its PID to one of its group.
+func (m *lifecycleMatcher) findDeaths() {
+	groupKills := m.listGroupKills()
+	m.deaths = map[uint32]*death{}
+	for index := range m.processes {
+		status := syscall.WaitStatus(m.processes[index].WaitStatus)
+		if !status.Signaled() {
+			continue
+		}
+		found, kills := &death{}, groupKills[groupKillKey{m.processes[index].Key.Script, status.Signal()}]
+		lastTime := m.scans[index].lastEntry.time
+		for _, kill := range m.kills[uint32(index)] {
+			if syscall.Signal(kill.signal) == status.Signal() && (found.kill.time < lastTime || lastTime <= kill.time && kill.time < found.kill.time) {
+				found.kill = kill.accessTime
+			}
+		}
+		if next := sort.Search(len(kills), func(position int) bool { return kills[position].time >= lastTime-maxDeliveryTime }); next < len(kills) {
+			found.kill = cmp.Or(found.kill, kills[next])
+		}
+		m.deaths[uint32(index)] = found
+	}
+}
+
+// addKillEdge takes an edge that may stand for the end of a process, and orders its target after the fatal kill too.
+func (b *builder) addKillEdge(w *worker, from, to accessTime, rule infer.Rule) {
+	switch rule {
+	case infer.RuleCloseEOF, infer.RuleExitCheck, infer.RuleReleaseAcquire, infer.RuleCloseNotify:
+		if ended := b.deaths[from.process]; ended != nil && from.access == b.scans[from.process].lastEntry.access {
+			b.addEdgeIfEarlier(w, ended.kill, to, infer.Edge{Label: b.labels.addChannel("process"), Rule: infer.RuleKillSignal, Confidence: infer.Likely}, true)
+		}
+	default:
+	}
+}

@@ -1,0 +1,36 @@
+package causal_test
+
+import (
+	"errors"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+	"reprise/testbed/knownissue"
+)
+
+func TestSynchronizationWithoutEdges(t *testing.T) {
+	for name, synchronize := range map[string]func(first, second *eventtest.Process){
+		"process-listing-unordered": func(first, second *eventtest.Process) {
+			first.ExitProcess(0)
+			second.OpenFile(3, "/proc", unix.O_RDONLY|unix.O_DIRECTORY).AddInput(unix.SYS_GETDENTS64, 0, nil, 3).CloseDescriptor(3)
+		},
+		"stat-through-other-link-unordered": func(first, second *eventtest.Process) {
+			status := unix.Stat_t{Ino: 7, Mode: unix.S_IFREG}
+			openInode(first, "/run/flag", "/run/flag", unix.O_CREAT|unix.O_WRONLY, status)
+			second.AddInput(unix.SYS_STAT, 0, eventtest.NewBuffers(event.RolePath, "/var/run/flag").Append(event.RoleStruct, encodeFields(status))).PollDescriptor(0, unix.POLLIN, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, first, second := newScriptPair()
+			var err error
+			if synchronize(first, second); len(listEdges(t, openIndex(t, s.Log, infer.Config{}))) == 0 {
+				err = errors.New("no edge")
+			}
+			knownissue.ExpectFailure(t, name, "no edge", err)
+		})
+	}
+}
