@@ -224,6 +224,14 @@ static long hook_copy_file_range(int source, long *source_offset, int target, lo
     return set_errno(-EBADF);
   if (flags || !S_ISREG(from.st_mode) || !S_ISREG(to.st_mode))
     return set_errno(-EINVAL);
+  long start =
+      source_offset ? *source_offset : issue_pseudo_call(source, 0, SEEK_CUR, 0, SYS_lseek);
+  if (from.st_ino == to.st_ino && from.st_dev == to.st_dev) {
+    long distance = start - (target_offset ? *target_offset
+                                           : issue_pseudo_call(target, 0, SEEK_CUR, 0, SYS_lseek));
+    if ((size_t)MAX(distance, -distance) < MIN(size, (size_t)MAX(from.st_size - start, 0)))
+      return set_errno(-EINVAL);
+  }
   if (issue_pseudo_call(target, F_GETFL, 0, 0, SYS_fcntl) & O_APPEND)
     return set_errno(-EBADF);
   return set_errno(copy_bytes(source, source_offset, target, target_offset,

@@ -4,37 +4,43 @@
 
 bool has_seccomp_filter;
 
-// Makes each return of the first fatal action of filter jump to FILTER_SUFFIX, which follows its
-// count instructions.
-static void redirect_fatal_returns(struct sock_filter *filter, int count,
-                                   struct sock_filter *last_return) {
+static const struct sock_filter suffix[] = FILTER_SUFFIX;
+enum { SUFFIX_LENGTH = sizeof suffix / sizeof *suffix, MAX_SUFFIX_COUNT = 4 };
+
+// Makes the fatal returns of filter jump to a copy of FILTER_SUFFIX for each action. Returns the
+// new count of instructions.
+static int redirect_fatal_returns(struct sock_filter *filter, int count) {
+  int end = count;
   for (int index = 0; index < count; index++) {
-    struct sock_filter *instruction = &filter[index];
-    if (instruction->code != (BPF_RET | BPF_K) || (int)instruction->k >= (int)SECCOMP_RET_ERRNO ||
-        (last_return->k != SECCOMP_RET_ALLOW && last_return->k != instruction->k))
+    int target = count;
+    while (target < end && filter[target + SUFFIX_LENGTH - 1].k != filter[index].k)
+      target += SUFFIX_LENGTH;
+    if (filter[index].code != (BPF_RET | BPF_K) || (int)filter[index].k >= (int)SECCOMP_RET_ERRNO ||
+        target == count + MAX_SUFFIX_COUNT * SUFFIX_LENGTH)
       continue;
-    *last_return = *instruction;
-    *instruction = (struct sock_filter)BPF_STMT(BPF_JMP | BPF_JA, count - index - 1);
+    end = MAX(end, target + SUFFIX_LENGTH);
+    memcpy(&filter[target], suffix, sizeof suffix);
+    filter[target + SUFFIX_LENGTH - 1] = filter[index];
+    filter[index] = (struct sock_filter)BPF_STMT(BPF_JMP | BPF_JA, target - index - 1);
   }
+  return end;
 }
 
 // FILTER_PREFIX precedes the script's filter.
 OUT_OF_LINE long install_filter(struct record_thread *thread, struct call *call) {
-  static const struct sock_filter prefix[] = FILTER_PREFIX, suffix[] = FILTER_SUFFIX;
+  static const struct sock_filter prefix[] = FILTER_PREFIX;
   struct sock_fprog program;
   if (copy_checked(&program, (void *)call->arguments[2], sizeof program) < 0)
     return invoke_call(thread); // libseccomp probes flags with a null pointer
   size_t size = program.len * sizeof *prefix;
   if (!program.len || program.len > BPF_MAXINSNS || !program.filter)
     return -EINVAL;
-  if (!reserve_scratch(thread, sizeof prefix + size + sizeof suffix))
+  if (!reserve_scratch(thread, sizeof prefix + size + MAX_SUFFIX_COUNT * sizeof suffix))
     return -ENOMEM;
   if (copy_checked(thread->scratch + sizeof prefix, program.filter, size) < 0)
     return -EFAULT;
-  void *end = memcpy(thread->scratch + sizeof prefix + size, suffix, sizeof suffix) + sizeof suffix;
-  redirect_fatal_returns((void *)thread->scratch + sizeof prefix, program.len,
-                         end - sizeof *suffix);
-  program.len += (sizeof prefix + sizeof suffix) / sizeof *prefix;
+  program.len = redirect_fatal_returns((void *)thread->scratch + sizeof prefix, program.len) +
+                sizeof prefix / sizeof *prefix;
   program.filter = memcpy(thread->scratch, prefix, sizeof prefix);
   stub_count = MAX_STUB_COUNT; // patching needs mprotect
   has_seccomp_filter = true;

@@ -1,5 +1,5 @@
 // Command postlink copies the reprise binary with changes that the linker cannot make, which let
-// `reprise record` start sooner, and under low resource limits. The copy must not be stripped. Debug the linker's output instead.
+// `reprise record` start sooner, and under low resource limits. The copy has no section table. Debug the linker's output instead.
 package main
 
 import (
@@ -47,6 +47,7 @@ func convertFile(inputPath, outputPath string) (err error) {
 	if err := errors.Join(e.deferBSS(), e.deferSegments(), e.orderInitializers()); err != nil {
 		return fmt.Errorf("%s: %w", inputPath, err)
 	}
+	e.removeSectionTable()
 	if previous, err := os.ReadFile(outputPath); err == nil && bytes.Equal(previous, e.content) {
 		return nil
 	}
@@ -69,4 +70,11 @@ func (e *executable) setSegmentSizes(index int, fileSize, memorySize uint64) {
 	header := e.content[tableOffset+uint64(index)*uint64(unsafe.Sizeof(elf.Prog64{})):]
 	binary.LittleEndian.PutUint64(header[unsafe.Offsetof(elf.Prog64{}.Filesz):], fileSize)
 	binary.LittleEndian.PutUint64(header[unsafe.Offsetof(elf.Prog64{}.Memsz):], memorySize)
+}
+
+// removeSectionTable makes strip refuse the file. It would move or drop the sections that no segment covers any longer.
+func (e *executable) removeSectionTable() {
+	var header elf.Header64
+	clear(e.content[unsafe.Offsetof(header.Shoff):][:unsafe.Sizeof(header.Shoff)])
+	clear(e.content[unsafe.Offsetof(header.Shnum):unsafe.Sizeof(header)])
 }

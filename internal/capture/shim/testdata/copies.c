@@ -15,6 +15,8 @@ CASE(copy_between_files) {
   pread(target, copy, sizeof copy, 0);
   printf("%ld %ld %ld %ld %d %d\n", count, source_offset, target_offset, lseek(target, 0, SEEK_CUR), memcmp(copy + 3, content + 7, count), memcmp(copy + 70003, content + 70003, 29997));
   printf("%d\n", copy_file_range(source, 0, 1, 0, 1, 0) < 0 ? errno : 0);
+  printf("%d\n", copy_file_range(source, &(off_t){0}, source, &(off_t){9}, 10, 0) < 0 ? errno : 0);
+  printf("%ld\n", copy_file_range(source, &(off_t){0}, source, &(off_t){10}, 10, 0));
   printf("%d\n", copy_file_range(99, 0, target, 0, 1, 0) < 0 ? errno : 0);
 }
 

@@ -8,9 +8,10 @@
 #include <sys/socket.h>
 
 static void forbid_call(int number) {
-  struct sock_filter filter[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, number, 0, 1),
+  struct sock_filter filter[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_reboot, 0, 1), BPF_STMT(BPF_RET, SECCOMP_RET_KILL_THREAD),
+                                 BPF_JUMP(BPF_JMP | BPF_JEQ, number, 0, 1),
                                  BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
-  printf("%ld\n", syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &(struct sock_fprog){4, filter}));
+  printf("%ld\n", syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &(struct sock_fprog){6, filter}));
 }
 
 static void forbid_shim_calls(void) {

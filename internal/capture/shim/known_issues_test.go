@@ -1,0 +1,39 @@
+package shim_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"reprise/internal/capture/ring"
+	"reprise/internal/capture/shim/shimtest"
+	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
+)
+
+func TestKnownDifferencesFromNativeSemantics(t *testing.T) {
+	cluster, program := testcluster.Start(t), filepath.Join(t.TempDir(), "program")
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("cc", "-w", "-pthread", "-o", program, "testdata/known_issues.c"))
+	for name := range strings.FieldsSeq(testcluster.RequireOutput(t, cluster.NewProgramCommand(program))) {
+		t.Run(name, func(t *testing.T) {
+			var err error
+			native := testcluster.RequireOutput(t, cluster.NewProgramCommand(program, name))
+			recorded := testcluster.RequireOutput(t, cluster.NewCommand("record", "--required", "--run", name, program, name))
+			if replayed := cluster.RunCommand("replay", name); recorded != native || replayed.ExitStatus != 3 && replayed.Stdout != native {
+				err = fmt.Errorf("recorded %q and replayed %+v, native output %q", recorded, replayed, native)
+			}
+			knownissue.ExpectIntermittentFailure(t, strings.ReplaceAll(name, "_", "-"), "native output", err)
+		})
+	}
+}
+
+// The kernel also denies writes only to the file of that link.
+func TestInstalledProgramOfOtherUserHasItsExecutableLink(t *testing.T) {
+	var err error
+	_, outcome := shimtest.RecordWith(t, shimtest.Options{Ring: ring.DefaultParameters, Launcher: getUnprivilegedLauncher(t)}, "/usr/bin/perl", "-e", `system "readlink", "/proc/$$/exe"`)
+	if outcome.Stdout != "/usr/bin/perl\n" {
+		err = fmt.Errorf("the link is %q, expected /usr/bin/perl", outcome.Stdout)
+	}
+	knownissue.ExpectFailure(t, "installed-program-lacks-executable-link", "reprise-shim", err)
+}
