@@ -8,4 +8,6 @@
 
 **Fix.** All keys are examined, as they already were in periods.
 
+**Cost.** An undivided index of 12 million generated events takes 14.8 s of CPU time instead of 11.4 s (means of two runs on four busy cores, together with the other fixes of that day).
+
 **Test.** `TestRareStaleReadOfALargeRunLowersOtherKeys` in `internal/analysis/causal`.

@@ -111,3 +111,26 @@ func TestTablesOfTwoSearchPathsDoNotConflict(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "search-path-tables-conflict", "unrelated tables conflict", err)
 }
+
+// The device stores its settings in Redis.
+func TestShortValueOrdersTwoComponents(t *testing.T) {
+	s := newScenario()
+	p, _, _ := s.addClients()
+	p.addCommand("initial", 0, 5, "GET link", encodeBulk("off"))
+	s.addClient("feeder", "10.0.0.1", "10.0.0.200:23").addExchange("write", 10, 15, "set link up\n", "ok\n")
+	p.addCommand("read", 20, 25, "GET link", encodeBulk("up"))
+	s.expectMissingEdge(t, "short-value-hides-second-hop")
+}
+
+func TestCachedListingNamesTheWriteThatItLacks(t *testing.T) {
+	s := newScenario()
+	p, q := s.addHTTPClients()
+	q.addHTTPRequest("initial", 0, "GET /ports", "", "", "[]")
+	p.addHTTPRequest("write", 10, "PUT /ports/1", `{"id":1}`, "", "")
+	q.addHTTPRequest("read", 20, "GET /ports", "", "Age: 1\r\n", "[]")
+	var err error
+	if edges := s.describeEdges(t); !slices.Contains(edges, "read -> write stale_read guess rejected") {
+		err = fmt.Errorf("the stale read is not among %q", edges)
+	}
+	knownissue.ExpectFailure(t, "stale-listing-lacks-edge", "the stale read", err)
+}

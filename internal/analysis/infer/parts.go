@@ -25,6 +25,8 @@ const (
 	marginSampleCount = 4
 	// minPartCount is the number of parts below which one search is affordable.
 	minPartCount = 8
+	// minFedPartCount is that of a component that another feeds. Its windows lose the order of queue elements that outlast them.
+	minFedPartCount = 32
 	// maxPartCount bounds the write buffers of the partitions. Past it the parts grow.
 	maxPartCount = 512
 	// operationsPerCopy is the least number of operations in a shard for each wide one.
@@ -83,8 +85,8 @@ type Division struct {
 	hasSeveralHosts bool
 }
 
-// DivideComponent returns parts of about partSize operations, or one part if the component is small, is fed
-// by another, or needs windows and has a host whose clock was not measured.
+// DivideComponent returns parts of about partSize operations, or one part if the component is small, or needs windows and has
+// a host whose clock was not measured. One that another feeds needs windows, since each request to the feeder is a wide operation.
 func (c *Context) DivideComponent(componentID uint64, sample *ComponentSample, partSize int) Division {
 	division := Division{[]Part{{}}, c, sample.minHost != sample.maxHost}
 	isFed, hasDerivedState, hasManyBatches := false, false, false
@@ -95,8 +97,8 @@ func (c *Context) DivideComponent(componentID uint64, sample *ComponentSample, p
 	}
 	isMeasured := !division.hasSeveralHosts || sample.maxClockError != UnknownError
 	switch partCount := min(sample.operationCount/partSize, maxPartCount); {
-	case partCount < minPartCount || isFed:
-	case !hasDerivedState && sample.wideCount*partCount*operationsPerCopy <= sample.operationCount && (!hasManyBatches || !isMeasured):
+	case partCount < minPartCount, isFed && partCount < minFedPartCount:
+	case !hasDerivedState && !isFed && sample.wideCount*partCount*operationsPerCopy <= sample.operationCount && (!hasManyBatches || !isMeasured):
 		division.Parts = append(division.Parts, slices.Repeat([]Part{{isLaterShard: true}}, partCount-1)...)
 	case !division.hasSeveralHosts:
 		division.Parts = listWindows(sample.operations, partCount, 0)
