@@ -59,6 +59,8 @@ func findCommand(name []byte) command {
 		return command{interpretExpire, 3, classPlain}
 	case "RENAME", "RENAMENX":
 		return command{interpretRename, 3, classPlain}
+	case "COPY":
+		return command{interpretCopy, 3, classPlain}
 	case "KEYS":
 		return command{interpretKeys, 2, classPlain}
 	case "SCAN":

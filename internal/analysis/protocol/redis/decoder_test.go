@@ -14,6 +14,7 @@ func TestOperationsOfConversations(t *testing.T) {
 		{"BLPOP a b c 0", "*2;+b;+x", `read a absent;pop b "x"`},
 		{"HSET a f 1;RENAME b c;GET d", "-WRONGTYPE;-ERR no such key;-NOAUTH", "read a;read b;read c"},
 		{"MULTI;INCR a;SET b 1;EXEC", "+OK;+QUEUED;+QUEUED;*2;-WRONGTYPE;+OK", `read a;write b "1"`},
+		{"COPY a b;COPY a b;COPY a b REPLACE DB 2", ":1;:0;:1", "read a;write b exists expires;read a;read b;read a;write db2:b exists expires"},
 		{"XGROUP CREATE a g $;XGROUP HELP", "+OK;*0", "write a uncertain"},
 		{"UNSUBSCRIBE a;PUNSUBSCRIBE", "*3;+unsubscribe;+a;:0;*3;+punsubscribe;_;:0", "unsubscribe channel:a;unsubscribe channel:*"},
 		{"MULTI;SUBSCRIBE a b", "+OK;+QUEUED", `after the command "SUBSCRIBE", replies no longer pair with commands`},
@@ -34,6 +35,18 @@ func TestOperationsOfConversations(t *testing.T) {
 		if strings.Join(actual, ";") != test.expected {
 			t.Errorf("%s gives %q, expected %s", test.commands, actual, test.expected)
 		}
+	}
+}
+
+func TestTransactionWithUnknownCommandHasUnknownEffects(t *testing.T) {
+	c := newClient(t)
+	c.conversation.Sent.Append(encodeLines("MULTI;SET a 1;MOVE a 2;EXEC"), protocol.Tag{}, 0)
+	c.conversation.Received.Append(encodeLines("+OK;+QUEUED;+QUEUED;*2;+OK;:1"), protocol.Tag{}, 0)
+	if err := c.decoder.Decode(); err != nil || len(c.requests) != 4 {
+		t.Fatalf("requests %+v, error %v", c.requests, err)
+	}
+	if queued, executed := c.requests[2], c.requests[3]; queued.HasUnknownEffects || !executed.HasUnknownEffects || len(executed.Operations) != 1 {
+		t.Errorf("MOVE is %+v, and EXEC is %+v", queued, executed)
 	}
 }
 

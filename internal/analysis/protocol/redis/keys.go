@@ -258,6 +258,21 @@ func interpretRename(s *session, arguments [][]byte, reply value) {
 	s.addOperation(protocol.KindWrite, arguments[2]).Value = protocol.NewExistence(true)
 }
 
+// interpretCopy sets Expires on the destination, which receives any time to live of the source.
+func interpretCopy(s *session, arguments [][]byte, reply value) {
+	s.addOperation(protocol.KindRead, arguments[1])
+	destination := s.addOperation(protocol.KindRead, arguments[2])
+	if reply.getInteger() != 0 {
+		destination.Kind, destination.Value, destination.Expires, destination.MayBeStale = protocol.KindWrite, protocol.NewExistence(true), true, false
+	}
+	for index := 3; index+1 < len(arguments); index++ {
+		if bytes.EqualFold(arguments[index], []byte("DB")) {
+			database, isValid := parseInteger(arguments[index+1])
+			destination.Namespace, s.hasUnknownCommand = getNamespace(database), s.hasUnknownCommand || !isValid
+		}
+	}
+}
+
 func interpretDatabaseRead(s *session, _ [][]byte, _ value) {
 	s.addWideOperation(protocol.KindRead, protocol.ExtentKey, nil)
 }
