@@ -56,6 +56,8 @@ type fileCache struct {
 	mutex      sync.Mutex
 	entries    map[fileVersion]*fileCacheEntry
 	copiedSize atomic.Int64
+	checkTime  time.Time // of the latest removeDeleted
+	isChecking atomic.Bool
 }
 
 type fileCacheEntry struct {
@@ -64,6 +66,7 @@ type fileCacheEntry struct {
 	isReader map[uint32]bool // by UID
 	// permanentFile, unless it is nil, keeps the entry for as long as it has a link, since a script may run it and then delete it.
 	permanentFile *os.File
+	isDeleted     bool // as of the latest removeDeleted
 }
 
 const (
@@ -119,14 +122,16 @@ func (c *fileCache) removeUnused(now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for version, entry := range c.entries {
-		switch {
-		case now.Sub(entry.lastUsed) <= fileCacheLifetime:
-		case entry.permanentFile != nil:
-			entry.lastUsed = now
-			go c.releaseIfDeleted(entry, entry.permanentFile) // the disk may hang
-		default:
+		if now.Sub(entry.lastUsed) > fileCacheLifetime && entry.permanentFile == nil {
 			delete(c.entries, version)
 		}
+	}
+	if now.Sub(c.checkTime) >= deletionCheckInterval && c.isChecking.CompareAndSwap(false, true) {
+		c.checkTime = now
+		go func() { // the disk may hang
+			defer c.isChecking.Store(false)
+			c.removeDeleted()
+		}()
 	}
 }
 

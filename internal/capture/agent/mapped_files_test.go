@@ -43,3 +43,18 @@ func TestRenamedOrDeletedFileIsFound(t *testing.T) {
 		t.Error("getBlob gave the file to another user")
 	}
 }
+
+func TestDeletedFileIsReleasedWithinSeconds(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "tool"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	cache := fileCache{entries: map[fileVersion]*fileCacheEntry{{}: {permanentFile: file}}}
+	for index, expectedCount := range []int{1, 1, 0} {
+		if cache.removeDeleted(); len(cache.entries) != expectedCount {
+			t.Fatalf("check %d leaves %d entries, expected %d", index, len(cache.entries), expectedCount)
+		}
+		_ = os.Remove(file.Name())
+	}
+}

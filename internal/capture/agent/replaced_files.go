@@ -4,8 +4,12 @@ package agent
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -69,12 +73,23 @@ func (c *fileCache) findReplacedFile(path string, expected fileVersion, reader c
 	return nil
 }
 
-// releaseIfDeleted lets entry expire if file, its permanentFile, has no link.
-func (c *fileCache) releaseIfDeleted(entry *fileCacheEntry, file *os.File) {
-	var status unix.Stat_t
-	if unix.Fstat(int(file.Fd()), &status) != nil || status.Nlink == 0 {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		entry.permanentFile = nil
+// deletionCheckInterval is also the least time that the agent has to read the mapping of a deleted file from a ring.
+const deletionCheckInterval = 3 * time.Second
+
+// removeDeleted frees the space of the files that had no link at the previous call.
+func (c *fileCache) removeDeleted() {
+	c.mutex.Lock()
+	entryCount := len(c.entries)
+	maps.DeleteFunc(c.entries, func(_ fileVersion, entry *fileCacheEntry) bool { return entry.isDeleted })
+	entries := slices.Collect(maps.Values(c.entries))
+	c.mutex.Unlock()
+	if len(entries) < entryCount {
+		runtime.GC() // closes those that no unsaved segment has
+	}
+	for _, entry := range entries {
+		if entry.permanentFile != nil {
+			info, err := entry.permanentFile.Stat()
+			entry.isDeleted = err != nil || info.Sys().(*syscall.Stat_t).Nlink == 0
+		}
 	}
 }
