@@ -27,6 +27,9 @@ func TestAgentLeavesASharedDirectoryAlone(t *testing.T) {
 		t.Error("the agent started in a directory of another program")
 	}
 	requireMode(t, shared, 0o755)
+	for _, name := range []string{"store1", "store2", "store3"} { // the cleanup misses a store that is still starting
+		testcluster.WaitUntil(t, name+" has started", func() bool { return home.GetNode(name).PID != 0 })
+	}
 }
 
 func TestIssuedHomeIsTraversableUnderAnyUmask(t *testing.T) {
