@@ -98,7 +98,7 @@ func (i *index) loadFailures(name string, minTime time.Time) []*indexedFailure {
 	if known == nil || !known.isFailure() {
 		return nil
 	}
-	failures := listFailures(known.getSubject())
+	failures := i.listFailures(known.getSubject())
 	for _, f := range failures {
 		failures = append(failures, newUncorrectedFailure(f))
 	}

@@ -130,7 +130,7 @@ func needsMarkedEnds(run *recording.RunStatus) bool {
 	return run.IsMarked && (run.HasRepeatedScript || run.SimilarScriptSpan > 0)
 }
 
-func listFailures(run subject) (failures []*failure) {
+func (p policy) listFailures(run subject) (failures []*failure) {
 	peerKeys, resources := map[string]bool{}, resource.NewSet(listUses(&run.Summary))
 	for _, peer := range run.Peers {
 		if key := getPeerKey(peer); key != "" {
@@ -138,8 +138,12 @@ func listFailures(run subject) (failures []*failure) {
 		}
 	}
 	intervals := slices.Clip(run.Failures)
-	if !run.Steps.End.IsZero() {
-		intervals = append(intervals, run.Steps)
+	if !run.Steps.End.IsZero() && len(run.Failures) > 0 { // a script with changing arguments has steps without end
+		first := run.Failures[0]
+		endTime := slices.MinFunc([]time.Time{run.Steps.End, first.End.Add(p.retention)}, time.Time.Compare)
+		if startTime := getLater(run.Steps.Start, first.Start.Add(-p.retention)); !startTime.After(endTime) {
+			intervals = append(intervals, recording.Interval{Start: startTime, End: endTime})
+		}
 	}
 	for _, endTime := range run.MarkedEnds {
 		intervals = append(intervals, recording.Interval{Start: run.StartTime, End: endTime})
@@ -147,7 +151,7 @@ func listFailures(run subject) (failures []*failure) {
 	for _, interval := range intervals {
 		failures = append(failures, &failure{run, addCorrected([]recording.Interval{interval}, run.clockOffset), peerKeys, resources, false})
 	}
-	if len(failures) == 0 || run.IsMarked && len(run.MarkedEnds) == 0 {
+	if len(failures) == 0 || !run.HasRepeatedScript || run.IsMarked && len(run.MarkedEnds) == 0 {
 		failures = append(failures, &failure{run, run.listLifetimes(), peerKeys, resources, false})
 	}
 	return failures
@@ -165,7 +169,7 @@ func (p policy) findNeighbors(runs []subject) map[string][]*failure {
 		if !run.IsFailed() && !run.IsRunning || len(run.Peers)+len(run.Resources) == 0 {
 			continue
 		}
-		for _, added := range listFailures(run) {
+		for _, added := range p.listFailures(run) {
 			for _, interval := range added.intervals {
 				windows = append(windows, window{Interval: interval, failure: added, latestEnd: interval.End})
 			}

@@ -84,7 +84,7 @@ func TestWhichStartsOfARunExpire(t *testing.T) {
 		"loop whose last step has a new age": {starts: []start{newStart("push", "1", 0, true), restored}},
 		"neighbor of a failure": {
 			starts:   []start{newStart("job", "", 0, true), newStart("job", "", 3, true), newStart("job", "", 6, true)},
-			failures: listFailures(subject{RunStatus: &recording.RunStatus{Summary: neighbor.Summary}}),
+			failures: policy{testRetention}.listFailures(subject{RunStatus: &recording.RunStatus{Summary: neighbor.Summary}}),
 			expected: []string{"0", "6"},
 		},
 	} {
@@ -262,7 +262,7 @@ func TestLaterRunsDoNotDisplaceTheNeighborOfAReusedName(t *testing.T) {
 	}
 	requireEqual(t, "what keeps the runs", append(f.getListedStatus("first").KeptFor, f.getListedStatus("second").KeptFor...), []string{"marked", "dated"})
 	f.expireRuns()
-	f.requireRuns("dated", "first", "marked", "second")
+	requireEqual(t, "remaining neighbors", f.listRunNames(f.newCatalog(), recording.Filter{RunPattern: "[fs]*"}), []string{"first", "second"})
 }
 
 func TestJobStaysWithAFailureBetweenTwoStepsOfOneName(t *testing.T) {
@@ -273,7 +273,7 @@ func TestJobStaysWithAFailureBetweenTwoStepsOfOneName(t *testing.T) {
 			Scripts: []recording.ScriptKey{{Name: "port", Command: command}},
 		}}
 	}
-	failures := listFailures(subject{RunStatus: &recording.RunStatus{Summary: newStart("probe", 10*time.Minute).Summary}})
+	failures := policy{testRetention}.listFailures(subject{RunStatus: &recording.RunStatus{Summary: newStart("probe", 10*time.Minute).Summary}})
 	expired := policy{testRetention}.selectExpired([]start{newStart("down", 0), newStart("up", 20*time.Minute)}, recordingtest.EndTime.Add(time.Hour), failures)
 	requireEqual(t, "number of expired starts", len(expired), 0)
 }
@@ -287,4 +287,27 @@ func TestNeighborOfAPassingRepetitionIsNotListedAsKept(t *testing.T) {
 		f.saveScript(run, "job", 0, 5*time.Hour, "10.0.0.9:22")
 	}
 	requireEqual(t, "number of runs that keep it", len(f.getListedStatus("neighbor").KeptFor), 0)
+}
+
+func TestDatedStepsKeepTheirNeighbors(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("backfill", "load-2027-01-04", 0, 0, "10.0.0.9:22")
+	f.saveScript("neighbor", "reset", 0, 0, "10.0.0.9:22")
+	f.advanceClocks(10 * time.Minute)
+	f.saveScript("backfill", "load-2027-01-05", 1, 10*time.Minute)
+	f.expireRuns()
+	f.requireRuns("backfill", "neighbor")
+}
+
+func TestStepsLongAfterAFailureKeepNoNeighbor(t *testing.T) {
+	f := startFixture(t)
+	for exitCode := range 2 {
+		f.saveScript("cron", "sync", exitCode, 0, "10.0.0.9:22")
+	}
+	f.advanceClocks(2 * testRetention)
+	for _, run := range []string{"cron", "unrelated"} {
+		f.saveScript(run, "other", 0, 2*testRetention, "10.0.0.9:22")
+	}
+	f.expireRuns()
+	f.requireRuns("cron")
 }
