@@ -43,7 +43,7 @@ func NewEngine(ctx context.Context, log event.Log, formatter display.Formatter) 
 
 func newEngine(log event.Log) *Engine {
 	source := access.NewSource(log)
-	mappedSecrets := &mappedFileSearch[[]string]{log: log, search: func(content []byte) []string { return display.ListPayloadSecrets(content, false) }}
+	mappedSecrets := &mappedFileSearch[[]string]{log: log, search: listMappedSecrets}
 	return &Engine{Log: log, Processes: log.ListProcesses(), source: source, sshSource: traffic.NewSSHSource(source), mappedSecrets: mappedSecrets}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 )
 
@@ -16,6 +17,12 @@ type mappedFileSearch[Result any] struct {
 	log     event.Log
 	search  func(content []byte) Result
 	results sync.Map // from event.Hash to func() (Result, error)
+}
+
+// listMappedSecrets reads only the start of content, since a script may map a large log to read one line of it.
+func listMappedSecrets(content []byte) []string {
+	const maxSearchedSize = 256 << 10
+	return display.ListPayloadSecrets(content[:min(len(content), maxSearchedSize)], false)
 }
 
 // searchRecord returns the zero Result unless record maps a data file, or has the content of a mapping that can change.

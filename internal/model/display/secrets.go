@@ -46,14 +46,14 @@ func listSecretPatterns() []secretPattern {
 		// Assignments in JSON, YAML, query strings, headers and environments, and options.
 		{secretNameHints, secretName + `\\?["']?[ \t]*(?:=>|[:=])[ \t]*(?:\\"([^\r\n]*?)\\"|` + value + `)`},
 		// String literals in code and in printed objects: after a subscript or a type, with a prefix, in a list, or as a default.
-		{secretNameHints + `|pass |pass=|pass'|pass"`, `(?:` + secretName + `|\bpass)\d?["']?[\]}]?(?:: *(?:str|string|bytes|Optional\[str\]|str \| None))?` +
+		{secretNameHints + "|$pass", `(?:` + secretName + `|\$pass)\d?["']?[\]}]?(?:: *(?:str|string|bytes|Optional\[str\]|str \| None))?` +
 			`[ \t]*(?:=>|:=|[:=])[ \t]*\[?` + literal},
-		{secretNameHints, `(?:getenv|environ\.get|environ\.setdefault)\(["']\w*` + secretName + `["'], *` + literal},
+		{"getenv(|environ.", `(?:getenv|environ\.get|environ\.setdefault)\(["']\w*` + secretName + `["'], *` + literal},
 		{secretNameHints, `\$\{\w*` + secretName + `:?[-=]["']?([^\s"'$}]+)`},
 		// The first line of a block scalar of YAML.
 		{secretNameHints, secretName + `:[ \t]*[|>][+-]?\r?\n[ \t]+([^\s-][^\r\n]*)`},
 		// .netrc, .pgpass, ODBC connection strings, redis.conf and snmpd.conf.
-		{"password", `\b(?:machine[ \t]+\S+|default)\s+login[ \t]+\S+[ \t]+password[ \t]+(?:"([^"\r\n]*)"|(\S+))`},
+		{"login |login\t", `\b(?:machine[ \t]+\S+|default)\s+login[ \t]+\S+[ \t]+password[ \t]+(?:"([^"\r\n]*)"|(\S+))`},
 		{":5432:|:6432:|:*:", `(?m)^[\w.*/-]+:(?:\d+|\*):[\w*-]+:[\w*.@-]+:([^\r\n]+)`},
 		{";pwd=", `;pwd=([^\s;"']+)`},
 		{"requirepass|masterauth|community", `(?m)^[ \t]*(?:requirepass|masterauth|r[ow]community6?)[ \t]+(?:"([^"\r\n]*)"|(\S+))`},
@@ -219,7 +219,7 @@ func IsSecretName(name string) bool {
 }
 
 var statusWords = []string{"failed", "failure", "error", "denied", "refused", "rejected", "invalid", "incorrect", "expired",
-	"required", "missing", "succeeded", "successful", "ok", "none", "null"}
+	"required", "missing", "succeeded", "passed", "successful", "ok", "none", "null"}
 
 // isKeyFileLine recognizes a full base64 line of a PEM or OpenSSH key, since output is
 // shown line by line, apart from the header of the key. Mixed case excludes hex digests.

@@ -42,6 +42,13 @@ func TestSecretsOfLiteralsAndCredentialFilesAreMaskedAndLearned(t *testing.T) {
 	}
 }
 
+func TestLabelsOfResultsAreNotSecrets(t *testing.T) {
+	if learned := ListPayloadSecrets([]byte(`PASS = "PASSED"; labels = {"pass": "reachable"}; $pass = "passed"`), true); slices.Contains(learned, "PASSED") ||
+		slices.Contains(learned, "reachable") || slices.Contains(learned, "passed") {
+		t.Errorf("the secrets are %q", learned)
+	}
+}
+
 func TestCutSummaryShowsNoStartOfSecret(t *testing.T) {
 	var formatter Formatter
 	formatter.AddSecrets([]string{"Zq7vK2pXw9"})
