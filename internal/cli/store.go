@@ -77,7 +77,8 @@ func runStore(command *cobra.Command, name string) error {
 	if options.Identity, err = loadIdentity(configuration, name); err != nil {
 		return err
 	}
-	options.RevocationCachePath = filepath.Join(configuration.CacheDirectory, "revocations-"+options.Identity.Serial)
+	cacheSuffix := name + "-" + options.Identity.GetAuthorityID()
+	options.RevocationCachePath = filepath.Join(configuration.CacheDirectory, "revocations-"+cacheSuffix)
 	for _, peer := range group.Stores {
 		if peer.Name != name {
 			options.Peers = append(options.Peers, quorum.Endpoint{Name: peer.Name, Address: peer.Address})
@@ -110,11 +111,12 @@ func runStore(command *cobra.Command, name string) error {
 			return fmt.Errorf("store %s: %w", name, err)
 		}
 		running.SetHealthCheck(opened.CheckHealth)
+		listPath := filepath.Join(configuration.CacheDirectory, "group-list-"+cacheSuffix)
+		cachedList := membership.LoadCachedList(opened, listPath)
 		var maintenance sync.WaitGroup
 		defer maintenance.Wait()
 		maintenance.Go(func() {
-			listPath := filepath.Join(configuration.CacheDirectory, "group-list-"+options.Identity.Serial)
-			membership.RestoreCachedList(ctx, opened, client, listPath)
+			membership.RestoreCachedList(ctx, opened, client, cachedList)
 			maintenance.Go(func() { maintainer.RunPasses(ctx) })
 			membership.UpdateCachedList(ctx, opened, listPath, running.Logger)
 		})

@@ -28,7 +28,7 @@ func TestRestoredGroupStillKnowsLaterGroupsAndRevocations(t *testing.T) {
 		stopFunctions[name] = startForegroundNode(t, homes[name], "store", "--name", name)
 	}
 	host, reader := issueHome(t, admin, "agent", "edge-1"), issueHome(t, admin, "reader", "alice")
-	startForegroundNode(t, host, "agent")
+	stopAgent := startForegroundNode(t, host, "agent")
 	testcluster.WaitUntil(t, "the host can record", func() bool { return host.RunCommand("doctor").ExitStatus == 0 })
 	host.RequireSuccess("record", "--required", "--run", "run", "--", "true")
 	testcluster.WaitUntil(t, "the run is saved", func() bool { return strings.Contains(reader.RunCommand("ls").Stdout, "succeeded") })
@@ -57,6 +57,7 @@ func TestRestoredGroupStillKnowsLaterGroupsAndRevocations(t *testing.T) {
 		directory := homes[name].LoadConfig().GetNodeDirectory(name)
 		requireNoError(t, os.RemoveAll(directory))
 		requireNoError(t, os.Rename(directory+".backup", directory))
+		requireNoError(t, os.Rename(issueHome(t, admin, "store", name).LoadConfig().GetIdentityPath(name), homes[name].LoadConfig().GetIdentityPath(name)))
 		stopFunctions[name] = startForegroundNode(t, homes[name], "store", "--name", name)
 	}
 	testcluster.WaitUntil(t, "a listing requires the added group", func() bool {
@@ -64,5 +65,21 @@ func TestRestoredGroupStillKnowsLaterGroupsAndRevocations(t *testing.T) {
 	})
 	if result := revoked.RunCommand("ls"); !strings.Contains(result.Stderr, "is revoked") {
 		t.Errorf("result for a revoked reader is %+v", result)
+	}
+
+	// A fleet that is set up again on empty disks does not get the added group back at a restart.
+	for _, isErased := range []bool{true, false} {
+		for _, name := range names[:3] {
+			if stopFunctions[name](); isErased {
+				requireNoError(t, os.RemoveAll(homes[name].LoadConfig().GetNodeDirectory(name)))
+			}
+		}
+		for _, name := range names[:3] {
+			stopFunctions[name] = startForegroundNode(t, homes[name], "store", "--name", name)
+		}
+		stopAgent()
+		stopAgent = startForegroundNode(t, host, "agent")
+		testcluster.WaitUntil(t, "a script is recorded", func() bool { return host.RunCommand("record", "--required", "--run", "new", "--", "true").ExitStatus == 0 })
+		testcluster.WaitUntil(t, "the new run is listed", func() bool { return strings.Contains(reader.RunCommand("ls").Stdout, "\nnew ") })
 	}
 }

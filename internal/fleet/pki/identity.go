@@ -10,6 +10,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -59,6 +60,11 @@ type Identity struct {
 	certificate        tls.Certificate
 	authority          *x509.CertPool
 	authorityStartTime time.Time
+}
+
+// GetAuthorityID returns a text that is the same for all certificates of one authority.
+func (i *Identity) GetAuthorityID() string {
+	return hex.EncodeToString(i.certificate.Leaf.AuthorityKeyId)
 }
 
 // LoadIdentity reads an identity file.

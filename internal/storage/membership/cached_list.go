@@ -16,20 +16,25 @@ import (
 	"reprise/internal/storage/storerpc"
 )
 
-// RestoreCachedList returns once the store has saved the list in the file at path, if there is one, or ctx has ended.
-// An empty group has nothing to expire, and joins again instead.
-func RestoreCachedList(ctx context.Context, local *store.Store, client *quorum.Client, path string) {
+// LoadCachedList returns the list in the file at path, if there is one. It must precede the store's first request.
+// An empty store discards the file, since its fleet may have been set up again with other groups.
+func LoadCachedList(local *store.Store, path string) storerpc.GroupList {
+	if !local.HasRuns() {
+		_ = os.Remove(path) // it need not exist
+		return storerpc.GroupList{}
+	}
 	content, _ := os.ReadFile(path) // a cache may be deleted at any time
-	cached, err := storerpc.DecodeGroupList(content)
-	for err == nil {
-		status := local.GetStatus()
-		if status.SavedGroups.Includes(cached) || status.IsCaughtUp && !local.HasRuns() {
-			return
-		}
-		if local.HasRuns() {
-			_ = client.SaveGroupList(ctx, cached, status.Name) // the next status shows the result for this group
-		}
-		err = retry.SleepFor(ctx, pollInterval)
+	if cached, err := storerpc.DecodeGroupList(content); err == nil {
+		return cached
+	}
+	return storerpc.GroupList{}
+}
+
+// RestoreCachedList returns once the store has saved cached, or ctx has ended.
+func RestoreCachedList(ctx context.Context, local *store.Store, client *quorum.Client, cached storerpc.GroupList) {
+	for status := local.GetStatus(); ctx.Err() == nil && !status.SavedGroups.Includes(cached); status = local.GetStatus() {
+		_ = client.SaveGroupList(ctx, cached, status.Name) // the next status shows the result for this group
+		_ = retry.SleepFor(ctx, pollInterval)
 	}
 }
 

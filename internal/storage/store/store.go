@@ -276,6 +276,11 @@ func (e *engine) runTasks(ctx context.Context) {
 			if err := e.loadRevocations(); err != nil {
 				e.logger.Error("keeping the previous revocations", "error", err)
 			}
+			if e.isCaughtUp() {
+				for _, serial := range e.updateRevocationCache() {
+					_ = e.SaveRevocation(serial) // the next sweep repeats it
+				}
+			}
 			if e.checkFreeSpace(object.KindStream) != nil {
 				e.journal.checkpointWakeup.notify() // frees the journal's space
 			}
