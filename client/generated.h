@@ -216,7 +216,10 @@
 #define MAX_PREPARATION_TIME 0x7a120
 #define EARLY_PREEMPT_INTERVAL 0x1e8480
 #define INTERRUPT_INTERVAL 0x30d40
-#define MAX_SAMPLE_COUNT 0x200
+#define MAX_SAMPLE_COUNT 0x400
+#define STACK_SAMPLE_COUNT 0x80
+#define UNUSED_STACK_SIZE 0x400
+#define VARIABLE_SAMPLE_COUNT 0x20
 #define SAMPLES_PER_REGISTER 0x4
 #define SAMPLES_PER_POINTER 0x2
 #define MIN_POINTER 0x10000
@@ -1705,8 +1708,6 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   X(CUSTOM, getenv, "getenv", true && HAS_FEATURE(0x0), ) \
   X(LOOKUP, mmap, "mmap", true && HAS_FEATURE(0x4000), ) \
   X(CUSTOM, copy_file_range, "copy_file_range", true && HAS_FEATURE(0x4000), ) \
-  X(CUSTOM, splice, "splice", true && HAS_FEATURE(0x4000), ) \
-  X(CUSTOM, vmsplice, "vmsplice", true && HAS_FEATURE(0x4000), ) \
   X(PARALLEL, deflate, "deflate", true && HAS_FEATURE(0x20), a ? ((uint32_t *)a)[2] : 0, 0) \
   X(ARGUMENT, gdbm_open, "gdbm_open", true && HAS_FEATURE(0x200), a, b, c | 0x80, d, e) \
   X(ARGUMENT, gdbm_fd_open, "gdbm_fd_open", true && HAS_FEATURE(0x200), a, b, c, d | 0x80, e) \

@@ -6,7 +6,6 @@
 // library's symbol table is rewritten to point here. The hooks run as part of the
 // script, on its stack, and issue pseudo-calls.
 #include "shim.h"
-#include <poll.h>
 
 static const Elf64_Phdr *find_segment(const char *image, uint32_t type) {
   const Elf64_Ehdr *header = (void *)image;
@@ -215,7 +214,7 @@ static long copy_bytes(int source, long *source_offset, int target, long *target
   return total ?: result;
 }
 
-// The system calls of these three are disabled, since no event would have their bytes.
+// The system call is disabled, since no event would have its bytes.
 static long hook_copy_file_range(int source, long *source_offset, int target, long *target_offset,
                                  size_t size, unsigned flags) {
   struct stat from, to;
@@ -236,33 +235,6 @@ static long hook_copy_file_range(int source, long *source_offset, int target, lo
     return set_errno(-EBADF);
   return set_errno(copy_bytes(source, source_offset, target, target_offset,
                               MIN(size, (size_t)from.st_size ?: COPY_BUFFER_SIZE)));
-}
-
-static long hook_splice(int source, long *source_offset, int target, long *target_offset,
-                        size_t size, unsigned flags) {
-  // Bytes that are read from a pipe cannot be put back if the target is full.
-  if ((target != 1 && target != 2) || flags & SPLICE_F_NONBLOCK ||
-      issue_pseudo_call(target, F_GETFL, 0, 0, SYS_fcntl) & (O_NONBLOCK | O_APPEND))
-    return ((typeof(hook_splice) *)(void *)original_splice)(source, source_offset, target,
-                                                            target_offset, size, flags);
-  if (issue_pseudo_call(source, 0, SEEK_CUR, 0, SYS_lseek) < 0 &&
-      issue_pseudo_call(target, 0, SEEK_CUR, 0, SYS_lseek) < 0) {
-    long result = issue_pseudo_call((long)&(struct pollfd){target, POLLOUT, 0}, 1, -1, 0, SYS_poll);
-    if (result < 0)
-      return set_errno(result);
-    size = MIN(size, PAGE_SIZE);
-  }
-  return set_errno(
-      copy_bytes(source, source_offset, target, target_offset, MIN(size, COPY_BUFFER_SIZE / 2)));
-}
-
-// decode_call records the pseudo-call as a writev.
-static long hook_vmsplice(int pipe, long vector, long count, unsigned flags) {
-  if (issue_pseudo_call(pipe, F_GETFL, 0, 0, SYS_fcntl) & O_ACCMODE)
-    return set_errno(issue_pseudo_call(pipe, vector, count, flags, SYS_vmsplice));
-  if (flags & SPLICE_F_NONBLOCK)
-    return original_vmsplice(pipe, vector, count, flags);
-  return set_errno(issue_pseudo_call(pipe, vector, count, 0, SYS_readv));
 }
 
 // memcpy is an indirect function: its symbol is a resolver, which returns the implementation.

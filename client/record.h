@@ -171,6 +171,7 @@ void remember_file(int descriptor, const char *path);
 void annotate_call(struct record_thread *thread, const struct call *call);
 
 // record_position.c
+extern uint64_t program_variables; // the start of its uninitialized data
 bool sample_memory(const struct record_thread *thread, const uint64_t *registers);
 void add_position(struct record_thread *thread);
 

@@ -90,6 +90,12 @@ static void write_descriptor_state(struct record_thread *thread, int descriptor,
 // If the ring overflows again, the remaining descriptors stay marked.
 OUT_OF_LINE void describe_changed_descriptors(struct record_thread *thread) {
   struct process *process = thread->process;
+  // A description that has moved to a lower descriptor must not seem closed in between.
+  for (int descriptor = 0; descriptor < LOW_DESCRIPTOR_COUNT && process->output.cursor;
+       descriptor++)
+    if (process->descriptor_flags[descriptor] & DESCRIPTOR_CHANGED &&
+        identify_descriptor(descriptor, &(struct stat){0}))
+      write_descriptor_state(thread, descriptor, process->descriptor_flags[descriptor]);
   for (; process->changed_descriptor_limit; process->changed_descriptor_limit--) {
     int descriptor = process->changed_descriptor_limit - 1;
     uint16_t uncached_flags = DESCRIPTOR_CHANGED | DESCRIPTOR_USED,

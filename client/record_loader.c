@@ -73,6 +73,8 @@ static uint64_t map_program(int descriptor, const char *path, struct program *pr
     if (segment->p_type != PT_LOAD)
       continue;
     map_segment(descriptor, segment, bias);
+    if (path == executable_path)
+      program_variables = bias + segment->p_vaddr + segment->p_filesz;
     if (program->header.e_phoff - segment->p_offset < segment->p_filesz)
       *segments_address = bias + segment->p_vaddr + program->header.e_phoff - segment->p_offset;
   }

@@ -31,7 +31,7 @@ long execute_write(struct record_thread *thread, struct call *call) {
       &ring->output_streams[!(thread->descriptor_flags & DESCRIPTOR_STDOUT)];
   if (!(thread->descriptor_flags & DESCRIPTOR_STREAM) ||
       (is_only_writer && call->number != SYS_sendfile))
-    return invoke_call(thread);
+    return invoke_for_script(thread, call->number, call->arguments);
   if (!__sync_bool_compare_and_swap(&stream->lock, OUTPUT_FREE, OUTPUT_HELD))
     while (EXCHANGE(stream->lock, OUTPUT_CONTENDED) != OUTPUT_FREE) {
       long result = invoke_for_script(
@@ -47,8 +47,9 @@ long execute_write(struct record_thread *thread, struct call *call) {
         break;
     }
   thread->output_interval[0] = read_clock(CLOCK_MONOTONIC);
-  long result = call->number == SYS_sendfile ? execute_sendfile(thread, call->arguments)
-                                             : invoke_call(thread);
+  long result = call->number == SYS_sendfile
+                    ? execute_sendfile(thread, call->arguments)
+                    : invoke_for_script(thread, call->number, call->arguments);
   thread->output_interval[1] = read_clock(CLOCK_MONOTONIC);
   if (EXCHANGE(stream->lock, OUTPUT_FREE) == OUTPUT_CONTENDED)
     INVOKE(SYS_futex, &stream->lock, FUTEX_WAKE, 1);

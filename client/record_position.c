@@ -6,7 +6,9 @@
 #include "record.h"
 
 static struct sample { uint64_t address, words[8]; } samples[MAX_SAMPLE_COUNT] SPARSE;
+static uint16_t sample_numbers[2 * MAX_SAMPLE_COUNT] SPARSE; // a hash table of indexes plus 1
 static size_t sample_count;
+uint64_t program_variables;
 static int64_t sample_time;
 static const struct record_thread *sampled_thread;
 
@@ -17,20 +19,27 @@ static int64_t read_cpu_time(void) {
   return time.tv_sec * NANOSECONDS + time.tv_nsec;
 }
 
-// Adds count blocks from address on, if that may be a pointer.
+// Returns whether address may be that of memory which replay repeats.
+static bool is_repeatable(uint64_t address) {
+  return address >= MIN_POINTER && address < MAX_POINTER && !is_in_shared_mapping(address) &&
+         (address < (uint64_t)__ehdr_start || address >= (uint64_t)_end) &&
+         address - (uint64_t)ring >= RING_MAPPING_SIZE;
+}
+
 static void add_samples(uint64_t address, int count) {
-  if (address < MIN_POINTER || address >= MAX_POINTER || is_in_shared_mapping(address) ||
-      (address >= (uint64_t)__ehdr_start && address < (uint64_t)_end) ||
-      address - (uint64_t)ring < RING_MAPPING_SIZE)
-    return;
   for (address = ROUND_DOWN(address, sizeof samples->words);
        count-- && sample_count < MAX_SAMPLE_COUNT; address += sizeof samples->words) {
-    struct sample *added = &samples[sample_count], *first = samples;
-    for (added->address = address; first->address != address;)
-      first++;
-    if (first == added && copy_checked(added->words, (void *)address, sizeof added->words) < 0)
+    size_t slot = address * 0x9e3779b97f4a7c15 >> 40;
+    while (sample_numbers[slot %= 2 * MAX_SAMPLE_COUNT] &&
+           samples[sample_numbers[slot] - 1].address != address)
+      slot++;
+    if (sample_numbers[slot])
+      continue;
+    if (!is_repeatable(address) ||
+        copy_checked(samples[sample_count].words, (void *)address, sizeof samples->words) < 0)
       return;
-    sample_count += first == added;
+    samples[sample_count].address = address;
+    sample_numbers[slot] = ++sample_count;
   }
 }
 
@@ -46,8 +55,12 @@ bool sample_memory(const struct record_thread *thread, const uint64_t *registers
   set_kernel_mask(~(SIGNAL_BIT(SIGSEGV) | SIGNAL_BIT(SIGBUS)), NULL);
   sampled_thread = thread;
   sample_count = 0;
+  memset(sample_numbers, 0, sizeof sample_numbers);
   for (size_t number = 0; number < sizeof register_indexes; number++)
     add_samples(registers[register_indexes[number]], SAMPLES_PER_REGISTER);
+  add_samples(program_variables, VARIABLE_SAMPLE_COUNT);
+  add_samples(registers[REG_RSP] - UNUSED_STACK_SIZE,
+              STACK_SAMPLE_COUNT); // which hold the registers of outer loops
   for (size_t index = 0; index < sample_count * 8; index++)
     add_samples(samples[index / 8].words[index % 8], SAMPLES_PER_POINTER);
   sample_time = read_cpu_time();

@@ -1,12 +1,16 @@
-# copy_file_range, vmsplice, tee and splice failed only when recorded
+# copy_file_range, vmsplice and tee failed only when recorded
 
-It was a documented limit. The shim refused them so that callers would fall back to calls whose bytes it can record. A script that called `os.copy_file_range` or `os.splice` failed.
+It was a documented limit. The shim refused them so that callers would fall back to calls whose bytes it can record. A script that called `os.copy_file_range` failed.
 
-Hooks of glibc's `copy_file_range`, and of `splice` to descriptor 1 or 2, now read and write. `vmsplice` is recorded as a `writev`. `tee` goes to the kernel and is a gap. This has a feature bit.
+A hook of glibc's `copy_file_range` now reads and writes. Passing it to the kernel was rejected: `cat` into a log file would halt replay, and inference would lose what `cp` wrote.
+`tee` and `vmsplice` go to the kernel and are gaps, so a program that used to fall back from them no longer replays. This has a feature bit.
 
-Passing all of them to the kernel was rejected: `cat` into a log file would halt replay, and inference would lose what `cp` wrote.
+Independent tests broke these attempts:
 
-An independent test of the first version found two hangs. `splice` retried after `EINTR`, and `vmsplice` was a real `writev`, which waits where the kernel returns a short count.
-It also found that overlapping ranges of one file were copied instead of refused.
+| Attempt | Result |
+|---|---|
+| Copy overlapping ranges of one file | It corrupted the file. They are now refused, as in the kernel |
+| `vmsplice` as a `writev` | It waited where the kernel returns a short count. Undone |
+| `splice` to descriptor 1 or 2 as a read and a write | It ignored a signal, or else lost the bytes that it had read. It also truncated datagrams and could not be cancelled. Undone: that call still fails with `EINVAL` |
 
-Tests: the cases of `copies.c` in `TestShimKeepsNativeSemantics`, and `TestUncapturedEffectsAreGaps`.
+Tests: the case `copy_between_files` of `TestShimKeepsNativeSemantics`, and `TestUncapturedEffectsAreGaps`.

@@ -2,7 +2,7 @@
 
 A reading of [the early preemption](bug-early-signal-ends-later-sleep.md) suggested it, and Python with `SA_RESTART`, Python 2 and Expect showed it: replay halted if a handler printed the counter of a loop. An interpreter's registers recur in each iteration.
 
-At the first request for a preemption the shim now copies 32 KiB of the memory that the registers lead to, breadth first. At the preemption it records up to 128 words of it that have changed. Replay's breakpoint compares those too, and can now move an indirect call.
+At the first request for a preemption the shim now copies 64 KiB of the memory that the registers, the stack and the program's variables lead to, breadth first. At the preemption it records up to 128 words of it that have changed. Replay's breakpoint compares those too, and can now move an indirect call.
 
 | Attempt | Result |
 |---|---|
@@ -13,10 +13,12 @@ At the first request for a preemption the shim now copies 32 KiB of the memory t
 An independent test then found that one signal in 300 was replayed too early. Sampling more memory did not help. The search had timed out, because a frequent branch led into the bytes of the breakpoint's jump and trapped.
 Every second round of the search now traps at the instruction itself instead. A search can still time out if both are frequent.
 
-Another independent test found regressions with two causes:
+Another independent test found regressions with three causes:
 
 - The sample reached the shim's own memory, where the breakpoint then faulted. That memory is now left out, and a word that cannot be loaded is ignored.
 - Without a search, as in `rep stosb` or with `--source`, the thread ran for one tick or 20 ms, and passed its check of the handler's flag. It now runs for 0.5 ms.
+  An edited script that then reports its progress halts at the gap.
+- Inside `strtod` the counter of the calling loop was beyond the sample. That now includes 8 KiB of the stack and 2 KiB of variables.
 
 A loop whose sampled words recur too, such as the inner of two nested loops, still stops early. The format has one more buffer role.
 

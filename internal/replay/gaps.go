@@ -75,7 +75,10 @@ func (p *process) findLikelyCause(expected *event.Event) *event.Gap {
 		return &event.Gap{Kind: event.GapUnsupportedCall, FirstAccess: 1, Detail: detail}
 	}
 	switch {
-	case p.editor != nil: // the edit is the more likely cause
+	case p.editor != nil: // the edit is the more likely cause, unless a preemption and its signal directly precede the call
+		if gap := p.findPassedGap(expected); gap != nil && expected != nil && gap.Kind == event.GapConcurrentThreads && len(p.threads) == 1 && expected.Access == gap.FirstAccess+1 {
+			return gap
+		}
 		return nil
 	case p.emulation != nil && len(p.emulation.MissingFeatures) > 0:
 		return newGap(p.emulation.DescribeMissingFeatures())

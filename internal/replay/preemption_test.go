@@ -53,10 +53,15 @@ func TestPreemptionIsFoundByItsRegisters(t *testing.T) {
 	}
 }
 
-// The registers are the same in each iteration.
+// The registers are the same in each iteration, and earlier releases recorded no changed words.
 func TestDifferenceAfterApproximatedPreemptionIsGap(t *testing.T) {
 	t.Parallel()
 	log, _ := recordCounter(t, "incq count(%rip)")
+	for index := range log.Events[0] {
+		if e := &log.Events[0][index]; e.Call == event.CallPreempt && e.Arguments[0] == 0 {
+			e.Buffers = event.Buffers(nil).Append(event.RoleStruct, e.Buffers.Find(event.RoleStruct))
+		}
+	}
 	forEachMode(t, func(t *testing.T, options replay.Options) {
 		if gap := startReplay(t, log, options).requireStatus(t, replay.StatusGap).Divergence.Gap; gap.Kind != event.GapConcurrentThreads {
 			t.Errorf("the gap is %+v, expected concurrent_threads", gap)

@@ -184,7 +184,7 @@ for _ in range(2000): os.write(null, b"x" * 100)
 os.write(1, b"allowed\n")
 os.getppid()
 os.write(1, b"not filtered\n")`}},
-	{"output moved in the kernel", `^\S+\n$`, []string{python, "-c", `
+	{"output moved in the kernel", `^Invalid argument\n\S+\n$`, []string{python, "-c", `
 import os, sys
 source = open("/proc/sys/kernel/random/uuid")
 try: os.splice(source.fileno(), 1, 99)

@@ -130,8 +130,10 @@ int main(int argument_count, char **arguments) {
   setitimer(ITIMER_REAL, &(struct itimerval){{0, 13000}, {0, 13000}}, 0);
   for (int batch = 0; batch < 150; batch++) {
     for (int index = 0; argument_count == 1 && index < 700000; index++) rand();
-    for (int index = 0; argument_count > 1 && index < 200; index++) memset(pointer, index, sizeof buffer);
-    printf("%d\n", __atomic_exchange_n(&has_expired, 0, __ATOMIC_SEQ_CST));
+    for (int index = 0; argument_count == 2 && index < 200; index++) memset(pointer, index, sizeof buffer);
+    int row = 0;
+    for (; argument_count == 3 && row < 100000 && !has_expired; row++) strtod("1234.5678", 0);
+    printf("%d %d\n", row, __atomic_exchange_n(&has_expired, 0, __ATOMIC_SEQ_CST));
   }
 }`, "-O2")
 	const script = `
@@ -152,6 +154,7 @@ for _ in range(10):
 	for name, test := range map[string]struct{ argv, flags []string }{
 		"rand":   {argv: []string{program}},
 		"memset": {argv: []string{program, "memset"}},
+		"strtod": {argv: []string{program, "", "strtod"}},
 		"edited": {[]string{python, scriptPath}, []string{"--source", scriptPath + "=" + editedPath}},
 	} {
 		t.Run(name, func(t *testing.T) {

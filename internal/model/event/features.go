@@ -41,7 +41,7 @@ const (
 	FeatureDescriptorStates
 	// FeatureExtendedState says that the frame of a handler has room for the AVX registers, unless it is on an alternate stack, which may be too small.
 	FeatureExtendedState
-	// FeatureCopyCalls says that libc's copy_file_range, vmsplice and splice to a standard stream read and write, and that tee is a gap instead of an error.
+	// FeatureCopyCalls says that libc's copy_file_range reads and writes, and that tee and vmsplice are gaps instead of errors.
 	FeatureCopyCalls
 
 	// AllFeatures are those of this release.

@@ -45,8 +45,8 @@ func defineTransfers() {
 	const targetArgument = 2
 	setSelector(unix.SYS_SPLICE, targetArgument, ^uint32(0))
 	disableVariants(unix.SYS_SPLICE, []uint32{1, 2}, "dpdpli", unix.EINVAL)
-	defineDisabled(unix.SYS_TEE, "tee", unix.ENOSYS) // only without FeatureCopyCalls
-	defineDisabled(unix.SYS_VMSPLICE, "vmsplice", unix.ENOSYS)
+	defineDisabled(unix.SYS_TEE, "tee", unix.ENOSYS)           // only without FeatureCopyCalls
+	defineDisabled(unix.SYS_VMSPLICE, "vmsplice", unix.ENOSYS) // likewise
 	defineDisabled(unix.SYS_COPY_FILE_RANGE, "copy_file_range", unix.ENOSYS)
 	defineDisabled(unix.SYS_IO_URING_SETUP, "io_uring_setup", unix.ENOSYS)
 	defineDisabled(unix.SYS_IO_SETUP, "io_setup", unix.ENOSYS)

@@ -88,7 +88,10 @@ var limits = []constant{
 	{"INTERRUPT_INTERVAL", uint64(200 * time.Microsecond)},   // after which a deferred signal interrupts a call, or requests another step
 
 	// Of 64 bytes each; see client/record_position.c.
-	{"MAX_SAMPLE_COUNT", 512},
+	{"MAX_SAMPLE_COUNT", 1024},
+	{"STACK_SAMPLE_COUNT", 128},
+	{"UNUSED_STACK_SIZE", 1024}, // the part of those, in bytes, that is below the stack pointer
+	{"VARIABLE_SAMPLE_COUNT", 32},
 	{"SAMPLES_PER_REGISTER", 4},
 	{"SAMPLES_PER_POINTER", 2},
 	{"MIN_POINTER", 1 << 16},

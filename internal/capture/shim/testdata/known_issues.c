@@ -27,3 +27,10 @@ CASE(alternate_stack_loses_vector_registers) {
   asm volatile("vmovdqu %2, %%ymm5; syscall; vmovdqu %%ymm5, %1" : "+a"(number), "=m"(actual) : "m"(expected), "D"(process_id), "S"(SIGUSR1) : "rcx", "r11", "xmm5");
   printf("%d\n", !memcmp(expected, actual, sizeof actual));
 }
+
+CASE(splice_to_output_is_refused) {
+  int ends[2];
+  pipe(ends);
+  write(ends[1], "x", 1);
+  printf("%ld\n", syscall(SYS_splice, ends[0], NULL, 1, NULL, 1L, 0L));
+}
