@@ -79,7 +79,9 @@ func TestRestoredGroupStillKnowsLaterGroupsAndRevocations(t *testing.T) {
 		}
 		stopAgent()
 		stopAgent = startForegroundNode(t, host, "agent")
-		testcluster.WaitUntil(t, "a script is recorded", func() bool { return host.RunCommand("record", "--required", "--run", "new", "--", "true").ExitStatus == 0 })
+		testcluster.WaitUntil(t, "a script is recorded", func() bool {
+			return host.RunCommand("record", "--required", "--run", "new", "--", "true").ExitStatus == 0
+		})
 		testcluster.WaitUntil(t, "the new run is listed", func() bool { return strings.Contains(reader.RunCommand("ls").Stdout, "\nnew ") })
 	}
 }
