@@ -6,7 +6,7 @@
 
 **Cause.** A mark stood for the whole lifetime of the name, whose end moves with each start. So did the failure of a script with the date in its name.
 
-**Fix.** Each mark ends with the streams that it covers, and dated scripts have their own failure times.
+**Fix.** Each mark ends with the starts that it covers (their streams were too few after a restart of the agent), and dated scripts have their own failure times.
 
 **Cost.** `ls` scans the segment headers of marked reused names since their last checkpoint.
 

@@ -74,18 +74,22 @@ func listRecords(run *quorum.Run, prefix string) []quorum.Object {
 // CountMarks returns how often run has been marked.
 func CountMarks(run *quorum.Run) int { return len(listRecords(run, markRecord)) }
 
-// ListMarkedEnds returns, sorted, when the streams that each mark of run covers have ended. It returns nil if a mark covers all streams or none.
+// ListMarkedEnds returns, sorted, when the starts that each mark of run covers have ended. It returns nil if a mark covers all streams or none.
 func (c *Catalog) ListMarkedEnds(ctx context.Context, run *quorum.Run) (endTimes []time.Time, err error) {
 	sealer := c.newSealer(1)
 	if err := sealer.scanners[0].scanRun(ctx, run); err != nil {
 		return nil, err
 	}
+	starts := groupByScript(sealer.scanners[0].listScans())
 	for _, mark := range listRecords(run, markRecord) {
 		var coverage quorum.Coverage
 		var lastTime int64
 		err := c.addRecordCoverage(ctx, []quorum.Object{mark}, &coverage)
-		for name, scan := range sealer.scanners[0].scans {
-			if coverage.Includes(name) {
+		for _, scans := range starts {
+			if !slices.ContainsFunc(scans, func(scan *streamScan) bool { return coverage.Includes(scan.Stream.Name) }) {
+				continue
+			}
+			for _, scan := range scans {
 				lastTime = max(lastTime, scan.Stream.LastTime)
 			}
 		}

@@ -93,7 +93,7 @@ type Summary struct {
 	UnrecordedCount int `json:"unrecorded_count,omitempty"`
 	// HasRepeatedScript says that one host started two scripts with the same name, as cron does.
 	HasRepeatedScript bool `json:"repeated,omitempty"`
-	// Steps spans, if there are Failures, the scripts that were not started again later. They stay with any failure.
+	// Steps spans, if a script is repeated, the scripts that were not started again later. They stay with any failure.
 	Steps Interval `json:"steps,omitzero"`
 	// SimilarScriptSpan is the longest time between the starts of two scripts with the same ScriptKey.GetPattern.
 	SimilarScriptSpan time.Duration `json:"similar_span,omitempty"`
@@ -213,7 +213,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 	if summary.HasRepeatedScript = len(isSeen) < len(m.Scripts); summary.HasRepeatedScript || len(isRestarted) > 0 {
 		summary.Failures = m.listLifetimes(processes, func(root *event.Process) bool { return root.WaitStatus != 0 })
 		steps := m.listLifetimes(processes, func(root *event.Process) bool { return !isRestarted[newScriptKey(root.Script).GetPattern()] })
-		if len(summary.Failures) > 0 && len(steps) > 0 {
+		if len(steps) > 0 {
 			summary.Steps = Interval{steps[0].Start, slices.MaxFunc(steps, func(a, b Interval) int { return a.End.Compare(b.End) }).End}
 		}
 	}

@@ -138,15 +138,15 @@ func (p policy) listFailures(run subject) (failures []*failure) {
 		}
 	}
 	intervals := slices.Clip(run.Failures)
-	if !run.Steps.End.IsZero() && len(run.Failures) > 0 { // a script with changing arguments has steps without end
-		first := run.Failures[0]
+	for _, endTime := range run.MarkedEnds {
+		intervals = append(intervals, recording.Interval{Start: run.StartTime, End: endTime})
+	}
+	if !run.Steps.End.IsZero() && len(intervals) > 0 { // a script with changing arguments has steps without end
+		first := intervals[0]
 		endTime := slices.MinFunc([]time.Time{run.Steps.End, first.End.Add(p.retention)}, time.Time.Compare)
 		if startTime := getLater(run.Steps.Start, first.Start.Add(-p.retention)); !startTime.After(endTime) {
 			intervals = append(intervals, recording.Interval{Start: startTime, End: endTime})
 		}
-	}
-	for _, endTime := range run.MarkedEnds {
-		intervals = append(intervals, recording.Interval{Start: run.StartTime, End: endTime})
 	}
 	for _, interval := range intervals {
 		failures = append(failures, &failure{run, addCorrected([]recording.Interval{interval}, run.clockOffset), peerKeys, resources, false})
