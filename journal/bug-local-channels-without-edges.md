@@ -15,5 +15,7 @@
 | `IN_CLOSE_WRITE` | A close was no operation | `close_notify` |
 
 - **Cost:** A transfer takes 24 bytes as before. Bulk transfers between recorded processes have up to one more edge for each send.
+- **Failed attempts:** An independent test of the new edges found three false ones: semaphores of two mounts with one inode number, descriptors after a message whose own a plain read
+  had discarded, and a complete `recvmsg` taken for truncated. A creation now starts a new semaphore, offsets pair the messages, and `MSG_TRUNC` decides. It also found that a wait in `select` was missed.
 - **Not fixed:** `semctl` has neither a number nor a time in the recording. [The limits](../docs/inference.md#limits) list the rest.
 - **Test:** `TestReplayKeepsTheOrderOfLocalChannels`, `TestInheritedEventCounterIsMatchedByTime`, `TestSubreaperFollowsItsGrandchild`.

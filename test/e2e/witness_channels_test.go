@@ -58,6 +58,9 @@ var channelCases = map[string][2]string{
 	"sigpipe": {`create_fifo(); fifo = open("fifo"); print_first(); fifo.close()`, `read_number(); subprocess.run(["yes"], stdout=os.open("fifo", os.O_WRONLY))`},
 	"refused-connect": {`server = bind_port(); server.listen(); print_first(); server.close(); reach_step("closed")`,
 		`wait_for_step("closed"); socket.socket().connect_ex(("127.0.0.1", read_number()))`},
+	"discarded-rights": {`server = bind_path(socket.SOCK_STREAM); server.listen(); carrier = server.accept()[0]; carrier.recv(1)
+pipe = socket.recv_fds(carrier, 1, 1)[1][0]; print_first(); os.write(pipe, b"x")`,
+		`carrier, pipes = connect_path(socket.SOCK_STREAM), [os.pipe(), os.pipe()]; [socket.send_fds(carrier, [b"x"], [pipe[1]]) for pipe in pipes]; os.read(pipes[1][0], 1)`},
 	"inotify-close": {`file = open("run/flag", "w"); read_number(); print_first(); file.close()`,
 		`watcher = libc.inotify_init(); libc.inotify_add_watch(watcher, b"run", 0x8); publish_number(1); os.read(watcher, 4096)`},
 }

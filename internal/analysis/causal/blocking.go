@@ -84,7 +84,7 @@ func (b *builder) matchBlockedSends(w *worker, sends, receives []streamEvent, la
 	for index := range sends {
 		send := &sends[index]
 		// A poll that waited for space returns only after the receive.
-		for ; !send.followsFullBuffer && len(receives) > 0 && isBefore(receives[0].accessTime, send.accessTime); receives = receives[1:] {
+		for ; !send.followsFullBuffer && !send.followsSlowPoll && len(receives) > 0 && isBefore(receives[0].accessTime, send.accessTime); receives = receives[1:] {
 			receivedSize += uint64(receives[0].size)
 		}
 		for ; oldestIndex < index && oldestOffset+uint64(sends[oldestIndex].size) <= receivedSize; oldestIndex++ {
@@ -92,7 +92,7 @@ func (b *builder) matchBlockedSends(w *worker, sends, receives []streamEvent, la
 		}
 		sentSize += uint64(send.size)
 		if !send.followsFullBuffer && sentSize <= receivedSize+defaultBufferSize &&
-			(send.getDuration() < int64(minBlockedTime) || sentSize <= receivedSize+minBufferSize && index-oldestIndex < minBufferSendCount) {
+			(send.getDuration() < int64(minBlockedTime) && !send.followsSlowPoll || sentSize <= receivedSize+minBufferSize && index-oldestIndex < minBufferSendCount) {
 			continue
 		}
 		exit := accessTime{send.time + send.getDuration(), send.process, send.access}

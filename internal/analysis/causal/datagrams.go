@@ -32,11 +32,11 @@ type datagram struct {
 	readyTime   int64
 	readyAccess uint32
 	// amount is what was added to a semaphore, or taken from it; see matchSemaphore. For a datagram it is the size.
-	amount              uint16
-	isSend, isSemaphore bool
+	amount                          uint16
+	isSend, isSemaphore, isCreation bool
 	// isByPath marks a Unix socket. Its key has the host and the file name, and its destinationHost the directory.
 	isByPath bool
-	// mayBeTruncated marks a receive that is not known to have left space in its buffer.
+	// mayBeTruncated marks a receive that filled its buffer.
 	mayBeTruncated bool
 }
 
@@ -75,9 +75,9 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 		if isSend {
 			record.label = s.labels.addChannel(nameSocketChannel(destination))
 		}
-		if size, call := len(message.Payload), made.Entry.Call; size > 0 {
+		if size := len(message.Payload); size > 0 {
 			record.prefixKey, record.amount = uint32(infer.CombineHashes(record.key, uint64(message.Payload[0]))), uint16(min(size, math.MaxUint16))
-			record.mayBeTruncated = !isSend && (call != unix.SYS_READ && call != unix.SYS_RECVFROM || uint64(size) >= made.Entry.Arguments[2])
+			record.mayBeTruncated = !isSend && mayBeTruncated(made, size)
 		}
 		record.key = infer.CombineHashes(record.key, xxhash.Sum64(message.Payload))
 		s.datagrams.Append(s.worker.index, uint32(record.key), &record)

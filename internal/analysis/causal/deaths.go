@@ -7,7 +7,6 @@ import (
 	"syscall"
 
 	"reprise/internal/analysis/infer"
-	"reprise/internal/model/event"
 )
 
 // The edges from the end of a process start at its last Entry. If a signal ended it, that precedes the cause, which needs edges of its own.
@@ -18,9 +17,9 @@ const maxDeliveryTime = 100e6
 // death describes a process that a signal has ended. Either access may be zero.
 type death struct{ kill, wait accessTime }
 
-// groupKillKey stands for a process group, which is not recorded, by the script of its leader.
+// groupKillKey stands for a process group, which is not recorded, by its leader, whose descendants are taken to be in it.
 type groupKillKey struct {
-	script event.ScriptID
+	leader int
 	signal syscall.Signal
 }
 
@@ -33,7 +32,7 @@ func (m *lifecycleMatcher) listGroupKills() map[groupKillKey][]accessTime {
 			if kill.pid = -kill.pid; kill.pid > 1 {
 				leader, isFound = m.findProcess(kill)
 			}
-			if key := (groupKillKey{m.processes[leader].Key.Script, syscall.Signal(kill.signal)}); isFound {
+			if key := (groupKillKey{int(leader), syscall.Signal(kill.signal)}); isFound {
 				kills[key] = append(kills[key], kill.accessTime)
 			}
 		}
@@ -53,15 +52,18 @@ func (m *lifecycleMatcher) findDeaths() {
 		if !status.Signaled() {
 			continue
 		}
-		found, kills := &death{}, groupKills[groupKillKey{m.processes[index].Key.Script, status.Signal()}]
+		found := &death{}
 		lastTime := m.scans[index].lastEntry.time
 		for _, kill := range m.kills[uint32(index)] {
 			if syscall.Signal(kill.signal) == status.Signal() && (found.kill.time < lastTime || lastTime <= kill.time && kill.time < found.kill.time) {
 				found.kill = kill.accessTime
 			}
 		}
-		if next := sort.Search(len(kills), func(position int) bool { return kills[position].time >= lastTime-maxDeliveryTime }); next < len(kills) {
-			found.kill = cmp.Or(found.kill, kills[next])
+		for leader := index; leader >= 0 && len(groupKills) > 0; leader = min(m.processes[leader].Parent, leader-1) {
+			kills := groupKills[groupKillKey{leader, status.Signal()}]
+			if next := sort.Search(len(kills), func(position int) bool { return kills[position].time >= lastTime-maxDeliveryTime }); next < len(kills) {
+				found.kill = cmp.Or(found.kill, kills[next])
+			}
 		}
 		m.deaths[uint32(index)] = found
 	}

@@ -112,3 +112,53 @@ func TestDiscardedFIFOBytesStayDiscardedInLaterPeriods(t *testing.T) {
 		t.Errorf("the recorded edges are %+v, expected %+v", actual, expected)
 	}
 }
+
+func countEdges(t *testing.T, s *scenario, rule infer.Rule) int {
+	return len(slices.DeleteFunc(listEdges(t, openIndex(t, s.Log, infer.Config{})), func(edge causal.Edge) bool { return edge.Rule != rule }))
+}
+
+func TestOnlyATruncatedMessageMatchesALongerOne(t *testing.T) {
+	for expectedCount, flags := range []int32{0, unix.MSG_TRUNC} {
+		s, sender, receiver := newScriptPair()
+		sender.ConnectDatagramSocket(3, "10.0.0.1:40000", listenAddress).SendPayload(3, "<14>applied")
+		receiver.BindDatagramSocket(3, listenAddress).EnterAccess(unix.SYS_RECVMSG, nil, 3).
+			ExitAccess(4, eventtest.NewBuffers(event.RolePayload, "<14>").Append(event.RoleLength, encodeFields(flags)))
+		if count := countEdges(t, s, infer.RuleSendReceive); count != expectedCount {
+			t.Errorf("with the flags %#x there are %d edges, expected %d", flags, count, expectedCount)
+		}
+	}
+}
+
+func TestGroupKillDoesNotEndAnotherGroup(t *testing.T) {
+	s, killer, parent := newScriptPair()
+	victim, bystander := parent.ForkChild().CloseDescriptor(0), parent.ForkChild().CloseDescriptor(0)
+	killer.EnterAccess(unix.SYS_KILL, nil, -int(victim.PID), int(unix.SIGTERM)).ExitAccess(0, nil)
+	parent.WaitChild(victim.EndProcess(int64(unix.SIGTERM))).WaitChild(bystander.EndProcess(int64(unix.SIGTERM)))
+	if count := countEdges(t, s, infer.RuleKillSignal); count != 1 {
+		t.Errorf("the kill has %d edges, expected 1", count)
+	}
+}
+
+func TestCreatedSemaphoreHasNoEarlierPosts(t *testing.T) {
+	const address = 1 << 20
+	s, first, second := newScriptPair()
+	for index, process := range []*eventtest.Process{first, second} {
+		openInode(process, "/dev/shm/sem."+process.Name, "", unix.O_CREAT|unix.O_EXCL|unix.O_RDWR, unix.Stat_t{Ino: 2}).AddInput(unix.SYS_MMAP, address, nil, 0, event.SemaphoreSize, 0, 0, 3)
+		process.EnterAccess([]event.Call{event.CallSemaphorePost, event.CallSemaphoreWait}[index], nil, address).ExitAccess(0, nil)
+	}
+	if count := countEdges(t, s, infer.RuleReleaseAcquire); count != 0 {
+		t.Errorf("two semaphores with one inode number have %d edges, expected none", count)
+	}
+}
+
+func TestSendAfterAPollFollowsTheReceive(t *testing.T) {
+	s := newScenario()
+	writer := s.AddScript("writer", "10.0.0.1").CreatePipe(3, 4)
+	reader, content := writer.ForkChild(), string(make([]byte, 60_000))
+	writer.WritePayload(4, content).PollDescriptor(4, unix.POLLOUT, unix.POLLOUT).SetInterval(time.Minute, 3*time.Minute)
+	reader.ReadPayload(3, content).SetInterval(2*time.Minute, 2*time.Minute)
+	writer.WritePayload(4, "y").SetInterval(4*time.Minute, 4*time.Minute)
+	if count := countEdges(t, s, infer.RuleBufferSpace); count != 1 {
+		t.Errorf("the last write has %d edges, expected 1", count)
+	}
+}

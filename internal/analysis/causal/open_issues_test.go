@@ -18,6 +18,12 @@ func TestSynchronizationWithoutEdges(t *testing.T) {
 			first.ExitProcess(0)
 			second.OpenFile(3, "/proc", unix.O_RDONLY|unix.O_DIRECTORY).AddInput(unix.SYS_GETDENTS64, 0, nil, 3).CloseDescriptor(3)
 		},
+		"full-datagram-socket-unordered": func(first, second *eventtest.Process) {
+			first.BindDatagramSocket(3, "@log")
+			second.ConnectDatagramSocket(3, "@client", "@log").SendPayload(3, "next").SetErrno(unix.EAGAIN)
+			first.ReceivePayload(3, "queued")
+			second.SendPayload(3, "next")
+		},
 		"stat-through-other-link-unordered": func(first, second *eventtest.Process) {
 			status := unix.Stat_t{Ino: 7, Mode: unix.S_IFREG}
 			openInode(first, "/run/flag", "/run/flag", unix.O_CREAT|unix.O_WRONLY, status)

@@ -3,6 +3,7 @@ package causal
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"golang.org/x/sys/unix"
 
@@ -14,21 +15,29 @@ import (
 
 // rightsMessage is a sendmsg or recvmsg that passed descriptors. An unknown one has the process -1.
 type rightsMessage struct {
-	time   int64
-	ids    []descriptor.ID
-	isSend bool
+	time int64
+	// start and end are offsets, as endpoint.sentCount.
+	start, end int64
+	ids        []descriptor.ID
+	isSend     bool
 }
 
 // addRightsMessage ignores the messages after a gap, which may have held others.
 func (s *scanner) addRightsMessage(carrier *endpoint, made *access.Access) {
-	source := made.Exit
+	source, offset := made.Exit, &carrier.receivedCount
 	if made.IsSend() {
-		source = made.Entry
+		source, offset = made.Entry, &carrier.sentCount
+	}
+	start := *offset
+	if socketType := made.Description.SocketType; made.Exit != nil && made.Exit.Result >= 0 {
+		if *offset += made.Exit.Result; socketType == unix.SOCK_DGRAM || socketType == unix.SOCK_SEQPACKET {
+			*offset = start + 1
+		}
 	}
 	if call := made.Entry.Call; call != unix.SYS_SENDMSG && call != unix.SYS_RECVMSG || made.GetErrno() != 0 || len(s.gaps) > 0 {
 		return
 	}
-	message := rightsMessage{time: source.Time, isSend: made.IsSend()}
+	message := rightsMessage{time: source.Time, start: start, end: *offset, isSend: made.IsSend()}
 	for _, number := range descriptor.ListPassed(source) {
 		id := descriptor.ID{Process: -1}
 		if passed := s.getEndpoint(s.reader.GetTable().Get(number)); passed != nil {
@@ -54,10 +63,20 @@ func (s side) listRightsMessages(isSend bool) (messages []rightsMessage) {
 	return messages
 }
 
-// pairRightsMessages maps the descriptions of the n-th receive to those of the n-th send.
+// hasOneUser reports whether one process has all of a count, which is then an offset of the stream.
+func (s side) hasOneUser(getCount func(*endpoint) int64) bool {
+	return len(slices.DeleteFunc(slices.Clone(s), func(user *endpoint) bool { return getCount(user) == 0 })) == 1
+}
+
+// pairRightsMessages maps the descriptions of each receive to those of its send. A plain read discards
+// descriptors, so the offsets decide. Between several processes only the order can.
 func pairRightsMessages(senders, receivers side, originals map[descriptor.ID]descriptor.ID) {
 	sends := senders.listRightsMessages(true)
+	hasOffsets := sends != nil && senders.hasOneUser(func(user *endpoint) int64 { return user.sentCount }) && receivers.hasOneUser(func(user *endpoint) int64 { return user.receivedCount })
 	for index, receive := range receivers.listRightsMessages(false) {
+		if hasOffsets {
+			index = max(index, sort.Search(len(sends), func(position int) bool { return sends[position].start >= receive.end })-1)
+		}
 		if index >= len(sends) || sends[index].time > receive.time || len(sends[index].ids) < len(receive.ids) {
 			return
 		}

@@ -5,12 +5,15 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 )
 
@@ -30,11 +33,25 @@ func (s *scanner) addSemaphorePost(key uint64, entry accessTime, amount int) {
 	s.datagrams.Append(s.worker.index, uint32(key>>32), &record)
 }
 
+// hashSemaphoreFile ignores the path, since the creator maps a temporary name.
+func (s *scanner) hashSemaphoreFile(file *descriptor.Description) uint64 {
+	return infer.CombineHashes(hashInode(s.script, file.Device, file.Inode), stateLocks)
+}
+
+// addSemaphoreCreation takes any access. A new mount reuses the numbers of devices and inodes.
+func (s *scanner) addSemaphoreCreation(made *access.Access) {
+	if file := made.Description; file != nil && file.OpenFlags&unix.O_EXCL != 0 && file.ID == (descriptor.ID{Access: made.GetNumber(), Process: int32(s.process)}) &&
+		strings.HasPrefix(file.Path, event.SemaphorePathPrefix) {
+		record := datagram{key: s.hashSemaphoreFile(file), accessTime: accessTime{made.Entry.Time, s.process, uint32(made.GetNumber())}, isSemaphore: true, isCreation: true}
+		s.datagrams.Append(s.worker.index, uint32(record.key>>32), &record)
+	}
+}
+
 // addPOSIXSemaphoreCall identifies a named semaphore by its inode, and another by its address, which only the descendants of one script share.
 func (s *scanner) addPOSIXSemaphoreCall(made *access.Access) {
 	key := infer.CombineHashes(xxhash.Sum64(s.script.ID[:]), made.Entry.Arguments[0])
-	if inode := s.reader.GetTable().GetSemaphoreInode(made.Entry.Arguments[0]); inode != 0 {
-		key = infer.CombineHashes(hashInode(s.script, 0, inode), stateLocks)
+	if file := s.reader.GetTable().GetSemaphoreFile(made.Entry.Arguments[0]); file != nil {
+		key = s.hashSemaphoreFile(file)
 	}
 	if made.Entry.Call == event.CallSemaphorePost {
 		s.addSemaphoreChange(key, made, 1)
@@ -79,6 +96,8 @@ func (b *builder) matchSemaphore(w *worker, changes []datagram) {
 	decrements, hasReachedZero := map[uint32]accessTime{}, false // by process
 	for _, change := range changes {
 		switch {
+		case change.isCreation:
+			posts = nil
 		case change.isSend && change.amount > 0:
 			posts = append(posts, change)
 		case change.isSend:

@@ -16,8 +16,8 @@ type streamEvent struct {
 	size  uint32
 	kind  transferKind
 
-	microseconds                    uint32
-	isUnfinished, followsFullBuffer bool
+	microseconds                                     uint32
+	isUnfinished, followsFullBuffer, followsSlowPoll bool
 }
 
 // streamSide is what the processes of one side did to one direction of a stream.
@@ -48,7 +48,7 @@ func (b *builder) loadEvents(users side, isSelected func(transferKind) bool) (ev
 				continue
 			}
 			if isSelected(made.kind) {
-				events = append(events, streamEvent{current, ready, made.size, made.kind, made.microseconds, made.isUnfinished, made.followsFullBuffer})
+				events = append(events, streamEvent{current, ready, made.size, made.kind, made.microseconds, made.isUnfinished, made.followsFullBuffer, made.followsSlowPoll})
 			}
 			ready = accessTime{}
 		}

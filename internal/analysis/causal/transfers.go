@@ -42,6 +42,8 @@ type transfer struct {
 	isUnfinished bool
 	// followsFullBuffer marks a send after one that was short or failed with EAGAIN.
 	followsFullBuffer bool
+	// followsSlowPoll marks one after a poll that took minBlockedTime to report the stream writable.
+	followsSlowPoll bool
 }
 
 // endpoint is one process's use of a pipe, socket, eventfd or pseudoterminal.
@@ -73,6 +75,9 @@ type endpoint struct {
 	abortTime int64
 	// unansweredTime is that of a client's first send since its last receive, or 0.
 	unansweredTime int64
+	// sentCount and receivedCount are in bytes, or in messages unless the socket is a stream.
+	sentCount, receivedCount int64
+	hasSlowPoll              bool // since the last send
 	// openExitTime is that of this process's open of a FIFO, or 0.
 	openExitTime   int64
 	rightsMessages []rightsMessage
@@ -171,6 +176,7 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 	target, number := s.getEndpoint(made.Description), uint32(made.GetNumber())
 	if target == nil {
 		s.addFileSignals(made)
+		s.addSemaphoreCreation(made)
 	} else if id := made.Description.ID; id.Access == made.GetNumber() && id.Process == int32(s.process) && made.Description.Kind == descriptor.KindPipe {
 		target.firstUseTime = made.Entry.Time // an open of a FIFO keeps its bytes while it blocks
 		if made.Exit != nil && made.Description.OpenFlags&unix.O_PATH == 0 {
@@ -224,12 +230,14 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 	return nil
 }
 
-// completeConnects takes a poll. A socket becomes writable when its handshake has ended.
+// completeConnects takes a poll. A socket becomes writable when its handshake has ended, and later when its buffer has space.
 func (s *scanner) completeConnects(made *access.Access) {
 	s.transfers.descriptions = made.AppendWritable(s.transfers.descriptions[:0], s.reader.GetTable())
 	for _, description := range s.transfers.descriptions {
 		if client := s.transfers.open[description.ID]; client != nil && client.isConnectPending && client.connecting.time <= made.Entry.Time {
 			client.connecting, client.isConnectPending = accessTime{made.Exit.Time, s.process, uint32(made.GetNumber())}, false
+		} else if client != nil && made.Exit.Time-made.Entry.Time >= int64(minBlockedTime) {
+			client.hasSlowPoll = true
 		}
 	}
 }
@@ -342,7 +350,7 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 		added.time, added.kind, ready = made.Exit.Time, transferReceive, target.takeReady(made.Exit.Time)
 	}
 	if made.IsSend() && made.Exit != nil {
-		added.followsFullBuffer = target.isBufferFull
+		added.followsFullBuffer, added.followsSlowPoll, target.hasSlowPoll = target.isBufferFull, target.hasSlowPoll, false
 		target.isBufferFull = errno == unix.EAGAIN || errno == 0 && made.Exit.Result < getOfferedSize(made.Entry)
 	}
 	added.microseconds = measureDuration(made)

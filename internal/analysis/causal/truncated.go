@@ -5,8 +5,25 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/analysis/infer"
+	"reprise/internal/model/access"
+	"reprise/internal/model/event"
 )
+
+// mayBeTruncated takes the receive of a datagram of size bytes.
+func mayBeTruncated(made *access.Access, size int) (isTruncated bool) {
+	if call := made.Entry.Call; call != unix.SYS_RECVMSG {
+		return (call == unix.SYS_READ || call == unix.SYS_RECVFROM) && uint64(size) >= made.Entry.Arguments[2]
+	}
+	for role, content := range made.Exit.Buffers.All() {
+		if role == event.RoleLength && len(content) == 4 { // the last is msg_flags
+			isTruncated = content[0]&unix.MSG_TRUNC != 0
+		}
+	}
+	return isTruncated
+}
 
 // matchAllDatagrams matches by content, and then the receives that may have been truncated by their first byte.
 func (b *builder) matchAllDatagrams(ctx context.Context) error {

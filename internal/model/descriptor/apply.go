@@ -52,7 +52,7 @@ func (t *Table) ApplyInput(input *event.Event) {
 	case input.Call == unix.SYS_MMAP && input.Arguments[1] == event.SemaphoreSize:
 		t.mapSemaphore(uint64(input.Result), t.Get(int(input.Arguments[4])))
 	case input.Call == unix.SYS_MUNMAP:
-		delete(t.semaphoreInodes, input.Arguments[0])
+		delete(t.semaphoreFiles, input.Arguments[0])
 	case input.Call == unix.SYS_SETSID:
 		t.isSessionLeader, t.controllingTerminal = true, nil
 	}
@@ -149,7 +149,7 @@ func (t *Table) applyOther(entry *event.Event, result int) {
 }
 
 func (t *Table) closeOnExec() {
-	t.semaphoreInodes = nil
+	t.semaphoreFiles = nil
 	for number, current := range t.slots {
 		if current.isCloseOnExec {
 			t.closeDescriptor(number)

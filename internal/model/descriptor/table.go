@@ -42,7 +42,7 @@ type Table struct {
 	slots            []slot
 	outputs          []*Description // the standard output and error that the script inherited
 
-	semaphoreInodes     map[uint64]uint64 // by address
+	semaphoreFiles      map[uint64]*Description // by address
 	controllingTerminal *Description
 	isSessionLeader     bool
 }
@@ -81,7 +81,7 @@ func NewTable(processIndex int, script *event.Script) *Table {
 // Fork returns the table of a child. Call it at the Entry of the fork.
 func (t *Table) Fork(childIndex int, childPID uint32) *Table {
 	child := &Table{processIndex: int32(childIndex), pid: childPID, workingDirectory: t.workingDirectory, slots: make([]slot, len(t.slots)), outputs: t.outputs}
-	child.controllingTerminal, child.semaphoreInodes = t.controllingTerminal, maps.Clone(t.semaphoreInodes)
+	child.controllingTerminal, child.semaphoreFiles = t.controllingTerminal, maps.Clone(t.semaphoreFiles)
 	clones := map[*handle]*handle{}
 	for number, parentSlot := range t.slots {
 		if parentSlot.handle == nil {
@@ -99,7 +99,7 @@ func (t *Table) Fork(childIndex int, childPID uint32) *Table {
 
 // IsEquivalent reports whether Fork returns equal tables for t and for other, a table of the same script.
 func (t *Table) IsEquivalent(other *Table) bool {
-	return t.workingDirectory == other.workingDirectory && t.controllingTerminal == other.controllingTerminal && maps.Equal(t.semaphoreInodes, other.semaphoreInodes) && slices.EqualFunc(t.slots, other.slots, func(first, second slot) bool {
+	return t.workingDirectory == other.workingDirectory && t.controllingTerminal == other.controllingTerminal && maps.Equal(t.semaphoreFiles, other.semaphoreFiles) && slices.EqualFunc(t.slots, other.slots, func(first, second slot) bool {
 		if first.handle == nil || second.handle == nil {
 			return first == second
 		}
@@ -154,16 +154,16 @@ func (t *Table) ResolveAddress(sockaddr []byte) Address {
 	return address
 }
 
-// GetSemaphoreInode returns the inode of the named semaphore that is mapped at address, or 0.
-func (t *Table) GetSemaphoreInode(address uint64) uint64 { return t.semaphoreInodes[address] }
+// GetSemaphoreFile returns the file of the named semaphore that is mapped at address, or nil.
+func (t *Table) GetSemaphoreFile(address uint64) *Description { return t.semaphoreFiles[address] }
 
-// mapSemaphore keeps the inode and not the path, since the creator maps a temporary name. file may be nil.
+// mapSemaphore ignores other files, and nil.
 func (t *Table) mapSemaphore(address uint64, file *Description) {
 	if file != nil && strings.HasPrefix(file.Path, event.SemaphorePathPrefix) {
-		if t.semaphoreInodes == nil {
-			t.semaphoreInodes = map[uint64]uint64{}
+		if t.semaphoreFiles == nil {
+			t.semaphoreFiles = map[uint64]*Description{}
 		}
-		t.semaphoreInodes[address] = file.Inode
+		t.semaphoreFiles[address] = file
 	}
 }
 
