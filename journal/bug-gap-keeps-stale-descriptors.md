@@ -9,5 +9,6 @@ A reconnection to the same peer whose first requests are lost counts as the old 
 Earlier recordings, and gaps that the shim does not know of, such as `data_loss`, have no descriptions.
 
 An independent test of this fix found that a pipe counted as closed if a dropped exec or `dup2` only kept it. The Exit of `pipe` and `socketpair` now has their inodes, which costs two `fstat` calls.
+On a shared machine, with the other fixes of the shim, a Python `pipe` and two `close` took 8.9 µs instead of 7.3, and a `write` 0.52 µs instead of 0.42 (best of 15).
 
 Tests: `TestDescriptorsAreDescribedAfterOverflow`, `TestStateKeepsPipeWithSameInode`.

@@ -20,6 +20,6 @@ Another independent test found regressions with three causes:
   An edited script that then reports its progress halts at the gap.
 - Inside `strtod` the counter of the calling loop was beyond the sample. That now includes 8 KiB of the stack and 2 KiB of variables.
 
-A loop whose sampled words recur too, such as the inner of two nested loops, still stops early. The format has one more buffer role.
+A loop whose sampled words recur too, such as the inner of two nested loops, still stops early. An independent test saw that for about one signal in 1,300 in nested Python loops. The format has one more buffer role.
 
 Tests: `TestHandlerThatReadsInterpreterLoopCounterReplays`, `TestPreemptionIsFoundByItsRegisters`, `TestStopFlagIsSetBeforeItsCheckAtReplay`.
