@@ -7,6 +7,9 @@ A review of the sentences of `why` found them, with new failures of retry loops,
 | "polled 257 times" for 400 polls | The count stopped at a bound | The bound is 1,000 requests, and the count then says "at least" |
 | "nothing makes it wait" for a poller | No condition | "did not read it again" |
 | "did not write it again" for a worker that repeated its value | Equal writes were ignored | "did not change it in time" |
+| A late `SET job failed` was a `confirmed` early read of a poller that awaited `done` | The message confirmed only the wait | Only a replay confirms it |
+| A loop that `timeout` had killed "waited for its child sleep" | The interrupted pause outranked the loop | The loop is the cause |
+| A `confirmed` duplicate retry, although the list had the element once | The trial that undid the insert added an element | It only removes one, and such a list excludes the finding |
 | "went on without that change", although the device showed it | A `% Warning` counted as a refusal | A later read of the value contradicts it |
 | "no recorded request changed it" after the script's own `rollback` | The command had no footprint | It is named |
 | `terminal length 0` overwrote a value | Every command of unknown effect counted | Such a cause is `unconfirmed` |

@@ -1,6 +1,6 @@
 # `why` named a bystander as a holder or a rival
 
-The journal of the waits listed it as a limit. A review of the sentences of `why` then reproduced each row below on real processes. Three were `confirmed`.
+The journal of the waits listed it as a limit. A review of the sentences of `why` then reproduced each row below on real processes. Five were `confirmed`.
 
 | The bystander had | Now required |
 |---|---|
@@ -10,7 +10,9 @@ The journal of the waits listed it as a limit. A review of the sentences of `why
 | An idle session | The wait did not outlast it, and no later connection was served |
 | Made 4 requests before a 429 | The waiter's own requests count too |
 | Set the key of a request that was retried after "value out of range" or a 503 | The reply or the request speaks of a lock or a conflict |
-| Locked and unlocked a device | No release followed |
+| Created a VLAN whose creation was retried, or written a status that a clean-up deleted | The write has a sign of a lock: its name, a time to live, or a release by its writer |
+| Locked a device, and the lock was released or cleared | No release followed. Deleting a setting is none, and `exit` only may be one |
+| Held a Redis lock that had expired less than 1 s before, or whose key had another value | Only leases get that margin. Another value makes the hold a possibility |
 | A transaction on another table | The row that PostgreSQL's error names can be one that it locked. String literals name no table |
 | Locked a row under another condition | It is stated as a possibility, and is not `confirmed` |
 | Sent a command with the same keyword, or updated the row of a duplicate key | A shared value, and a write that can have created the key |

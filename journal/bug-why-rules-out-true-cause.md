@@ -5,6 +5,7 @@ The journal listed these as limits. A review of the sentences of `why` reproduce
 | Wrong answer | Cause | Fix |
 |---|---|---|
 | An overwritten value was "Ruled out", although it made the script push a wrong value, delete a key or omit a write | A stand-in answered the later check as recorded | Such a trial refutes nothing. If it omits the write that the check read, the race is the cause |
+| A lost update that `etcdctl` had read was "Ruled out" (`EtcdShellLostUpdate` of `testbed/whycheck`) | The trial of that child and its control both stopped before they printed the value | An unfinished trial refutes nothing |
 | A race 700 requests before the failure was an error in the script | Only the last 256 requests counted | In a short script, four earlier reads of shared keys count too |
 | A duplicate `POST` after 20 polls was only an unknown outcome | The polls used up the span of 12 requests | Only changes of that peer count |
 | "No recorded request wrote it" after a partial search | The sentence had no condition | It says "no examined request" |

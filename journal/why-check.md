@@ -169,3 +169,16 @@ With 60 cases, the 95% interval of 90% reaches from about 80% to 95%, and that o
 | `NeighborRegisteredBetweenCheckAndInsert`, `WorkOrderClaimedByTwoDispatchers` | The other script, without the check that had gone stale |
 
 `testbed/whycheck/waits_*.py` holds 139 more failures, which the author of the wait-for graph wrote in batches to find its gaps. 72% of them were right on the first try; see [waits.md](waits.md).
+
+## All scenarios, scored again
+
+565 scenarios were recorded once at `c29e9c5`. The others could not be planted, mostly for lack of PHP and of Perl's database drivers. Both builds explained the same recordings with `--experiment-timeout 40s`.
+The table compares only the kind of the cause with the model-labelled one. None of these scenarios was unseen.
+
+| Build | An expected kind | Another kind | Unconfirmed or no cause |
+|---|---|---|---|
+| `c29e9c5` | 467 | 88 | 10 |
+| After the fixes of [bystanders](bug-why-names-bystander.md), [refutations](bug-why-rules-out-true-cause.md) and [polls](bug-why-misstates-polls-and-rollbacks.md) | 470 | 88 | 7 |
+
+No answer lost its expected kind, and five went from `confirmed` to `consistent`. The texts that changed and those with an unexpected kind were read; the others were not checked sentence by sentence.
+`EtcdShellLostUpdate` still names only the symptom, and `ImageAndDigestReadMidRelease` a harmless race as `unconfirmed`.

@@ -258,7 +258,10 @@ func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]b
 	}
 	if subject.KeyColumns != write.KeyColumns || subject.IsWide() { // a row may enter or leave the result of a condition
 		values := listFieldValues(write, write.Value)
-		replies = append(replies, format.AddValue(subject.received, values), format.RemoveValue(subject.received, slices.Collect(maps.Values(values))...))
+		if other.restored != nil || !write.isInsert() {
+			replies = append(replies, format.AddValue(subject.received, values))
+		}
+		replies = append(replies, format.RemoveValue(subject.received, slices.Collect(maps.Values(values))...))
 	}
 	if subject.isBlocking && other.restored != nil && other.restored.Kind == protocol.KindPop {
 		replies = append(replies, other.restored.received)

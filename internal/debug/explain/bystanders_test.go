@@ -143,10 +143,30 @@ func TestRefusalNeedsEvidenceOfAnotherScript(t *testing.T) {
 		}
 	}
 	runTimedTests(t, map[string]timedTest{
-		"retried lock":          {addRefusals(3, "lock config", "% configuration is locked", "lock config"), "cause: lock wait .* b held it", "Possibly"},
-		"retried invalid value": {addRefusals(3, "set mtu ge1 99999", "% value out of range", "set mtu ge1 1400"), "cause: error", "lock|held"},
-		"released lock":         {addRefusals(1, "lock config", "% configuration is locked", "lock config", "unlock config"), "cause: error", "b held|b changed"},
-		"shared keyword":        {addRefusals(1, "set access ge1 vlan 30", "% vlan does not exist", "set access ge2 vlan 10"), "cause: error", "b changed"},
+		"retried lock":             {addRefusals(3, "lock config", "% configuration is locked", "lock config"), "cause: lock wait .* b held it", "Possibly"},
+		"retried invalid value":    {addRefusals(3, "set mtu ge1 99999", "% value out of range", "set mtu ge1 1400"), "cause: error", "lock|held"},
+		"released lock":            {addRefusals(1, "lock config", "% configuration is locked", "lock config", "unlock config"), "cause: error", "b held|b changed"},
+		"holder deletes a setting": {addRefusals(1, "lock config", "% configuration is locked", "lock config", "delete vlan 7"), "cause: lock wait .* b held it", "Possibly"},
+		"holder leaves a mode":     {addRefusals(1, "lock config", "% configuration is locked", "lock config", "exit"), "cause: lock wait .* Possibly b held it", "not released"},
+		"retried creation":         {addRefusals(3, "create vlan 30", "% vlan already exists", "create vlan 30"), "cause: write conflict", "held"},
+		"busy device":              {addRefusals(3, "set mtu ge1 9000", "% system busy", "set mtu ge2 1400"), "", "b held"},
+		"cleared lock": {func(a, b, c script) {
+			c.setSecond(1.4).connectPeer(socket, deviceAddress).runCommand(1.5, 1.5, "clear lock config", "ok")
+			addRefusals(1, "lock config", "% configuration is locked", "lock config")(a, b, c)
+		}, "", "held"},
+		"expired lock": {func(a, b, _ script) {
+			b.setSecond(1).asRedisClient().SendCommand("+OK\r\n", "SET", "lock", "b", "NX", "PX", "200")
+			a.setSecond(1.8).asRedisClient().SendCommand("$-1\r\n", "SET", "lock", "a", "NX")
+			a.ExitProcess(1)
+		}, "", "b held"},
+		"lock with another owner": {func(a, b, _ script) {
+			b.asRedisClient().SendCommand("+OK\r\n", "SET", "lock", "b", "NX")
+			client := a.asRedisClient()
+			client.ReadKey("lock", "operator")
+			client.SendCommand("$-1\r\n", "SET", "lock", "a", "NX")
+			a.ExitProcess(1)
+		}, "Possibly b held", ""},
+		"shared keyword": {addRefusals(1, "set access ge1 vlan 30", "% vlan does not exist", "set access ge2 vlan 10"), "cause: error", "b changed"},
 		"one shared value": {func(a, b, _ script) {
 			first, second := inspecttest.Client{Process: b.Process}, inspecttest.Client{Process: a.Process}
 			connectDevices(first, 5000)

@@ -56,6 +56,23 @@ func TestTrialThatChangesLaterRepliesRefutesNothing(t *testing.T) {
 	}
 }
 
+func TestUnfinishedTrialOfAChildRefutesNothing(t *testing.T) {
+	log := eventtest.NewLog()
+	a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
+	a.WriteKey("owner", "from-a")
+	b.WriteKey("owner", "from-b")
+	reader := script{a.CloseDescriptor(inspecttest.StoreDescriptor).ForkChild()}.asRedisClient()
+	reader.ReadKey("owner", "from-b")
+	a.WaitChild(reader.ExitProcess(0)).WritePayload(2, "audit failed\n").ExitProcess(1)
+	explainer := newTestExplainer(t, log)
+	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) TrialRunner {
+		return trialFunction(func(*counterfactual.Trial) counterfactual.Result {
+			return counterfactual.Result{StopReason: "it called tgkill", AppliedCount: 1}
+		})
+	}
+	requireStatements(t, explainer, `cause: overwritten write \(consistent`, "Ruled out")
+}
+
 func TestRaceBeforeTheLastRequestsIsFound(t *testing.T) {
 	runStatementTests(t, map[string]statementTest{"loop of writes": {func(a, b, _ inspecttest.Client) {
 		a.WriteKey("mode", "serve")

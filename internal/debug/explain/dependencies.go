@@ -258,6 +258,8 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 		read.Value.State == protocol.StateAbsent && countTokens(previous.request, listTokens(read.Key)) > 0
 	if previous == nil || previous.outcome != protocol.OutcomeAcknowledged || !read.hasMissed(previous) && !isAfterSnapshot && !isStale || previous.isRead() && (read.isGuessed || read.isFile) {
 		return nil
+	} else if read.isFile && strings.HasPrefix(previous.summary, "symlink") { // its target may not exist
+		return nil
 	}
 	reader := g.getActorName(read.request, previous.request)
 	var found *finding

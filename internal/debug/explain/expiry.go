@@ -112,7 +112,10 @@ func (g *conflictGraph) hasLostKey(write *operation, instant time.Time) bool {
 		}
 	}
 	// A server such as etcd ends a lease only at its next periodic check.
-	const maxExpiryDelay = time.Second
+	maxExpiryDelay := time.Second
+	if g.getProtocol(write.request) == "redis" {
+		maxExpiryDelay = 2*timeTolerance + write.getEndTime().Sub(write.sendTime)
+	}
 	state, _ := g.findExpiry(write, position, instant.Add(-maxExpiryDelay))
 	return state == expiryCertain
 }

@@ -218,7 +218,7 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 	}
 	if loop := i.newRequestWait(subject, subject.getEndTime()); found == nil && loop.attemptCount > 2 && loop.getDuration() > inspect.MaxLoopWork && !subject.isFile &&
 		(rejected.Rejection == protocol.RejectionLocked || rejected.Rejection == protocol.RejectionDuplicate && (rejected.KeyColumns == "" || subject.resemblesLock()) || getOccupiedPattern().MatchString(subject.formatReply())) {
-		found, _ = i.explainWait(loop, fmt.Sprintf("%s gave up: it %s. No recorded script held it, so the holder was not recorded or ran earlier.", name, i.describeWait(loop)))
+		found, _ = i.explainWait(loop, fmt.Sprintf("%s gave up: it %s. No recorded script is known to have held it, so a holder may have been unrecorded or have run earlier.", name, i.describeWait(loop)))
 	}
 	if found == nil {
 		found = i.findUnknownOutcome(rejected, "The reply was "+subject.summary+".")

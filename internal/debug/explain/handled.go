@@ -27,9 +27,15 @@ func (i *investigation) discountHandledFault(found *finding) {
 	}
 	// The attempts before a success can still use up a time limit.
 	isDeadline := i.failure.isKilled || found.kind == LockWait && getExpiryPattern().MatchString(i.failure.summary)
-	if failed != nil && (found.kind == Timeout || found.kind == LockWait) && (failed.replyAccess == 0 || failed.isRefused()) && !isDeadline && i.hasSuccessfulRetry(failed) {
-		found.isUnlinked, found.isNamed, found.isLast = true, false, false
-		found.description += " A later attempt succeeded."
+	if failed != nil && (found.kind == Timeout || found.kind == LockWait) && (failed.replyAccess == 0 || failed.isRefused()) && !isDeadline {
+		if retry := i.findSuccessfulRetry(failed); retry != nil {
+			found.description += " A later attempt succeeded."
+			if found.isNamed && getTimeoutReportPattern().MatchString(i.failure.summary) && i.failure.getMessageTime().After(retry.replyTime) {
+				found.doubt = "The message may also be about another time limit."
+			} else {
+				found.isUnlinked, found.isNamed, found.isLast = true, false, false
+			}
+		}
 	}
 	// The word "timeout" in the message is about the last wait.
 	if found.kind == Timeout && found.isNamed && !found.isLast && !found.isInterrupted && slices.ContainsFunc(i.listInputs(1), func(poll *operation) bool {
@@ -39,10 +45,24 @@ func (i *investigation) discountHandledFault(found *finding) {
 	}
 }
 
-// hasSuccessfulRetry reports whether the peer accepted the last repetition of failed.
-func (i *investigation) hasSuccessfulRetry(failed *request) bool {
+// getTimeoutReportPattern matches a message that reports a timeout, and does not merely have that word.
+var getTimeoutReportPattern = compileLazily(`(?im)timed out|^\S*timeout\w*\b`)
+
+// findSuccessfulRetry returns the last repetition of failed if the peer accepted it, or nil. After a
+// new change, such as a rollback, an equal request like COMMIT is no repetition.
+func (i *investigation) findSuccessfulRetry(failed *request) *request {
 	index := slices.IndexFunc(i.observations, func(retry *request) bool { return i.isRetryOf(retry, failed) })
-	return index >= 0 && !failed.isFile && i.observations[index].replyAccess != 0 && !i.observations[index].isRefused()
+	if index < 0 || failed.isFile || i.observations[index].replyAccess == 0 || i.observations[index].isRefused() {
+		return nil
+	}
+	retry := i.observations[index]
+	earlier, later := i.selectActorRequests(failed, maxObservationCount, func(other *request) bool { return !other.isFile && other.mayHaveWritten() })
+	if slices.ContainsFunc(later, func(change *request) bool {
+		return change.sendTime.Before(retry.sendTime) && !i.isRetryOf(change, failed) && !slices.ContainsFunc(earlier, func(first *request) bool { return i.isRetryOf(change, first) })
+	}) {
+		return nil
+	}
+	return retry
 }
 
 // hasNoResult reports whether the child that made sent exited with 0, and had no means to pass on its reply: no child,
@@ -63,7 +83,7 @@ func (i *investigation) hasNoResult(sent *request) bool {
 		case description.IsSocket():
 			return description.IsAccepted || description.Family == unix.AF_UNIX && !handle.FirstReceive.IsZero()
 		default:
-			return description.Terminal != "" || description.Kind == descriptor.KindFile && description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY
+			return description.Terminal != "" || (description.Kind == descriptor.KindFile || description.Kind == descriptor.KindPipe) && description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY
 		}
 	})
 }

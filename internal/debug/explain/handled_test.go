@@ -99,6 +99,16 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			a.expirePoll(6, 2).CloseDescriptor(6)
 			a.connectPeer(socket, deviceAddress).runCommand(3, 3, "show settings", "retries 3").WritePayload(2, "the setting timeout is missing\n").ExitProcess(1)
 		}, `\(unconfirmed.* A later attempt succeeded`, ""},
+		"equal request after a rollback": {func(a, _, _ script) {
+			a.setSecond(1).connectPeer(6, deviceAddress).SendPayload(6, "commit\n")
+			a.expirePoll(6, 2).CloseDescriptor(6)
+			a.connectPeer(socket, deviceAddress).runCommand(3, 3, "rollback", "ok").runCommand(4, 4, "commit", "ok").WritePayload(2, "commit timeout\n").ExitProcess(1)
+		}, `cause: timeout \(confirmed`, "later attempt"},
+		"timeout that is reported after a repetition": {func(a, _, _ script) {
+			a.setSecond(1).connectPeer(6, deviceAddress).SendPayload(6, "show health\n")
+			a.expirePoll(6, 2).CloseDescriptor(6)
+			a.connectPeer(socket, deviceAddress).runCommand(3, 3, "show health", "ok").WritePayload(2, "the check timed out\n").ExitProcess(1)
+		}, `cause: timeout \(consistent`, ""},
 		"lock that a retry got": {func(a, b, _ script) {
 			holder, waiter := b.asRedisClient(), a.asRedisClient()
 			holder.SendCommand("+OK\r\n", "SET", "lock", "b", "NX")
@@ -116,6 +126,35 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			addPolls(a, 2, 5)
 			b.setSecond(12).asRedisClient().WriteKey("job", "done")
 		}, "cause: early read .* did not read it again", "nothing makes it wait"},
+		"late write of another value": {func(a, b, _ script) {
+			addPolls(a, 4, 0.5)
+			b.setSecond(12).asRedisClient().WriteKey("job", "failed")
+		}, "no replay showed that the later write would have ended it", `\(confirmed`},
+		"clean-up after a poll": {func(a, b, c script) {
+			b.setSecond(1).asRedisClient().WriteKey("job", "running")
+			addPolls(a, 4, 0.5)
+			c.setSecond(12).asRedisClient().SendCommand(":1\r\n", "DEL", "job")
+		}, "", "held it"},
+		"poll that is killed in its pause": {func(a, _, _ script) {
+			client := a.setSecond(1).asRedisClient()
+			for _, second := range []float64{2, 2.5, 3} {
+				a.sleepUntil(second)
+				client.ReadKey("job", "running")
+			}
+			sleeper := script{a.ForkChild()}
+			a.EnterAccess(unix.SYS_WAIT4, nil, int(sleeper.PID))
+			sleeper.EnterAccess(unix.SYS_NANOSLEEP, nil)
+			sleeper.setSecond(3.3).EndProcess(int64(unix.SIGTERM))
+			a.EndProcess(int64(unix.SIGTERM))
+		}, "a polled", ""},
+		"retry that a list shows once": {func(a, _, _ script) {
+			client := inspecttest.Client{Process: a.Process}
+			connectDevices(client, 5000)
+			sendHTTP(client, firstDevice, `POST /orders {"item":"sfp"}`, "503")
+			sendHTTP(client, firstDevice, `POST /orders {"item":"sfp"}`, `201 {"id":1}`)
+			sendHTTP(client, firstDevice, "GET /orders", `200 [{"item":"sfp"}]`)
+			a.ExitProcess(1)
+		}, "", "applied twice"},
 		"writer that repeats its value": {func(a, b, _ script) {
 			writer := b.setSecond(1).asRedisClient()
 			writer.WriteKey("job", "running")

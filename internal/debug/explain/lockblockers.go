@@ -79,9 +79,25 @@ func (a *peerActivity) listLockHolders() (blockers []*blocker) {
 			found.text += ", which may cover a row that the request needed"
 			found.doubt = "The two statements select rows by different conditions, so the recording does not show that they use the same row."
 		}
+		if read := a.findReadOfOtherOwner(held); read != nil {
+			found.isPossibility, found.notes[read.request] = true, "shows another value"
+			found.doubt = "A read of the lock returned another value, so an unrecorded client may have taken it over."
+		}
 		blockers = append(blockers, found)
 	}
 	return blockers
+}
+
+// findReadOfOtherOwner returns a read that found another value in the key of acquisition before any recorded request had changed it, or nil.
+func (g *conflictGraph) findReadOfOtherOwner(acquisition *operation) *operation {
+	_, after := g.listNeighbors(acquisition)
+	next := findFirst(after, func(other *operation) bool {
+		return other.isWrite() || other.Value.State == protocol.StateKnown && !other.MayBeStale && !other.isRejected() && other.hasMissed(acquisition)
+	})
+	if next == nil || next.isWrite() {
+		return nil
+	}
+	return next
 }
 
 // listOpenTransactions returns the transactions that were open during the wait. They hold locks that no statement spells out.
@@ -268,7 +284,8 @@ func (a *peerActivity) listClaims() (blockers []*blocker) {
 			continue
 		}
 		write, isEqual := touchesWaiter(claim), hasSameVerbAndOperand(claim, a.sent)
-		isClaim := !claim.isFile && getClaimPattern().MatchString(a.getActionText(claim)) && !getReleasePattern().MatchString(claim.formatSent()) && findFirst(claim.operations, (*operation).isDecodedLock) == nil &&
+		isClaim := !claim.isFile && getClaimPattern().MatchString(a.getActionText(claim)) && !getReleasePattern().MatchString(claim.formatSent()) &&
+			!getForcedReleasePattern().MatchString(claim.formatSent()) && findFirst(claim.operations, (*operation).isDecodedLock) == nil &&
 			(claim.isOpaque || !claim.isPlainRead() || len(claim.operations) == 0)
 		found := newRequestBlocker(claim, LockWait, strengthRelated, "takes the lock", "held it: it had sent %s", claim.formatSent())
 		switch {
@@ -302,10 +319,16 @@ func (a *peerActivity) listClaims() (blockers []*blocker) {
 			}
 		}
 		// Only a write of the waiter's key, or a request like its own, took what it needed, and only if that is a lock.
+		release := a.findRelease(a.others[index+1:], claim, write)
 		if found.isPossibility = !isSuperseded; isSuperseded && !claim.resemblesLock() {
+			isOtherSetting := write == nil && claim.isOpaque && claim.hasMutation()
+			if release == nil && (isOtherSetting || !getOccupiedPattern().MatchString(a.reply)) {
+				isSuperseded = !isOtherSetting
+				continue // a plain change
+			}
 			found.isPossibility, found.strength = true, strengthCircumstantial
 		}
-		if release := a.findRelease(a.others[index+1:], claim, write); release != nil {
+		if release != nil {
 			found.setRelease(release, "releases it").text += ", and released it after " + a.describeDuration(claim.sendTime, release.sendTime)
 		} else if a.isConcurrentPeer() {
 			found.end = a.getSessionEnd(claim)
@@ -341,11 +364,25 @@ func (a *peerActivity) disprovesClaim(later, claim *request) bool {
 		!a.isSameActor(later, claim) && later.formatCallName() == a.sent.formatCallName() && later.hasMutation() == a.sent.hasMutation()
 }
 
+var (
+	getDeletePattern = compileLazily(`(?i)^\W*(del|delete)\b`)
+	// getForcedReleasePattern matches the commands by which any session can remove a lock.
+	getForcedReleasePattern = compileLazily(`(?i)^\W*(clear|break|no)\b.*\block`)
+	// getPossibleReleasePattern matches the commands that release a lock on some devices, and on others only leave a mode or discard edits.
+	getPossibleReleasePattern = compileLazily(`(?i)^\W*(exit|quit|end|abort|rollback)\b`)
+)
+
 // findRelease returns the first of laterRequests that undid claim, or nil. write may be nil.
 func (g *conflictGraph) findRelease(laterRequests []*request, claim *request, write *operation) *request {
 	for _, later := range laterRequests {
+		if later.channelID != claim.channelID || later.isRefused() {
+			continue
+		}
 		isRemoval := write != nil && slices.ContainsFunc(later.operations, func(own *operation) bool { return own.isRelease() && own.target == write.target })
-		if later.channelID == claim.channelID && !later.isRefused() && (isRemoval || !claim.isFile && g.isSameActor(later, claim) && (getReleasePattern().MatchString(later.formatSent()) || claim.transaction.ID != 0 && !claim.transaction.IsCommitted && later.transaction.IsCommitted && !strings.Contains(strings.ToUpper(claim.summary), "TABLES"))) {
+		deletesOtherData := getDeletePattern().MatchString(later.summary) && !later.resemblesLock() &&
+			!slices.ContainsFunc(listOperands(claim), func(operand string) bool { return strings.Contains(later.formatSent(), operand) })
+		isForced := getForcedReleasePattern().MatchString(later.formatSent()) && countTokens(later, listOperands(claim)) == len(listOperands(claim))
+		if isRemoval || isForced || !claim.isFile && g.isSameActor(later, claim) && (getReleasePattern().MatchString(later.formatSent()) && !deletesOtherData || claim.transaction.ID != 0 && !claim.transaction.IsCommitted && later.transaction.IsCommitted && !strings.Contains(strings.ToUpper(claim.summary), "TABLES")) {
 			return later
 		}
 	}

@@ -67,7 +67,22 @@ func (g *conflictGraph) findDuplicateRetry(change *operation) *finding {
 	if retry.isRefused() && retry.outcome != protocol.OutcomeUnknown && (!retry.isConflict() || g.hasRivalWrite(attempt, retry)) {
 		return nil
 	}
+	if insert := getMainOperation(retry); !retry.isRefused() {
+		_, later := g.listNeighbors(insert)
+		if next := findFirst(later, func(other *operation) bool {
+			return other.Kind == protocol.KindDelete || other.listsElementOnce(insert)
+		}); next != nil && next.isRead() && attempt.replyAccess != 0 {
+			return nil
+		}
+	}
 	return g.newRetryCycle(change, attempt, retry)
+}
+
+// listsElementOnce reports whether the read returned a JSON array that has the element of insert, and has one of its tokens only once.
+func (o *operation) listsElementOnce(insert *operation) bool {
+	list, element := getBody(o.received), getBody(insert.sent)
+	return insert.isInsert() && bytes.HasPrefix(list, []byte("[")) && hasAllTokens(list, element) &&
+		slices.ContainsFunc(listTokens(element), func(token string) bool { return bytes.Count(list, []byte(token)) == 1 })
 }
 
 // newRetryCycle describes two attempts of change.
@@ -77,7 +92,7 @@ func (g *conflictGraph) newRetryCycle(change *operation, attempt, retry *request
 		format, note = "%s got no conclusive reply to %s from %s, and sent it again after %s. The retry was rejected, and no other recorded request explains that, so the first attempt had probably taken effect.", "retry, rejected"
 	}
 	found := g.newCycle(DuplicateRetry, change, format, g.getScriptName(attempt), attempt.formatSent(), display.Escape(attempt.channel), display.FormatDuration(retry.sendTime.Sub(attempt.sendTime)))
-	found.notes[attempt], found.notes[retry] = "times out, outcome unknown", note
+	found.notes[attempt], found.notes[retry] = map[bool]string{true: "times out, "}[attempt.replyAccess == 0]+"outcome unknown", note
 	g.addBusyRequests(found, attempt, retry.sendTime)
 	return found
 }

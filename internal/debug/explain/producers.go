@@ -37,7 +37,8 @@ func (g *conflictGraph) listProducers(waited *wait) []*blocker {
 		isForeign := last != nil && !g.isSameActor(last.request, sent)
 		// A key that an actor created, and whose removal another polls for, is a lock.
 		if isForeign && !sent.waitsForMessage() && last.Kind != protocol.KindDelete && needed.Value.State != protocol.StateAbsent &&
-			(late != nil && late.Kind == protocol.KindDelete || late == nil && (needed.Value.State == protocol.StateExists || needed.Value.State == protocol.StateUnknown && last.resemblesLock())) {
+			(late != nil && late.Kind == protocol.KindDelete && (needed.Value.State != protocol.StateKnown || last.resemblesLock() || g.isSameActor(late.request, last.request)) ||
+				late == nil && (needed.Value.State == protocol.StateExists || needed.Value.State == protocol.StateUnknown && last.resemblesLock())) {
 			found := newRequestBlocker(last.request, LockWait, strengthRelated, "creates it", "held it: it had written %s, and did not remove it in time", g.formatKey(last))
 			if found.isPossibility = !last.resemblesLock(); late != nil {
 				found.setRelease(late.request, "removes it")

@@ -114,6 +114,8 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 		p.compareArguments(processIndex, control.Arguments, result.Arguments)
 	} else if p.effects[processIndex] = compared.getEffect(p.injected); control.HasExited != result.HasExited {
 		p.isComplete = false
+	} else if !control.HasExited && p.isOwn(processIndex) && len(trial.Descendants) == 0 {
+		p.isComplete = false // it may have stopped before it passed the change on
 	}
 	if processIndex == p.failure.ID.Process {
 		message := getLastLine(control)

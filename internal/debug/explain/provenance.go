@@ -232,7 +232,10 @@ func (i *investigation) explainFailedProgram() *finding {
 	})
 	found := &finding{kind: KindError, notes: map[*request]string{}, description: fmt.Sprintf("%s (%s) %s: %s", i.Formatter.FormatText(path.Base(process.Argv[0])),
 		i.GetProcessName(last.id.Process), inspect.FormatEnd(process.WaitStatus), strings.Join(said.Output, " "))}
-	found.isProgram, found.isLast = true, !hasInput && !i.isFollowedByWork(last.id.Process, end)
+	isRetried := slices.ContainsFunc(i.ListProcessIndexes()[last.id.Process:], func(later int) bool {
+		return i.isOwn(later) && i.Processes[later].WaitStatus == 0 && slices.Equal(i.Processes[later].Argv, process.Argv) && !i.isInChain(last.id.Process)
+	})
+	found.isProgram, found.isLast = true, !hasInput && !isRetried && !i.isFollowedByWork(last.id.Process, end)
 	return found
 }
 

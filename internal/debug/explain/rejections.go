@@ -168,14 +168,20 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 	})
 	// A request that another actor got through, and that is then refused again and again or names a lock, is one.
 	attempts := g.describeAttempts(rejected.request)
-	isLock := (hasSameVerbAndOperand(write.request, rejected.request) || rejected.isFile) && (attempts != "" && rejected.mayBeRefusedAsTaken() || getLockNamePattern().MatchString(rejected.formatSent()))
+	isLock := (hasSameVerbAndOperand(write.request, rejected.request) || rejected.isFile) && (attempts != "" && (rejected.resemblesLock() || !write.hasMutation() && getOccupiedPattern().MatchString(rejected.formatReply())) || getLockNamePattern().MatchString(rejected.formatSent()))
 	if !isEstablished && !isLock && checkIndex < 0 {
 		found.doubt = "The error does not say what the request conflicted with."
 	}
+	between := g.requests[min(write.position+1, rejected.position):rejected.position]
+	isPossibleRelease := func(other *request) bool { return getPossibleReleasePattern().MatchString(other.summary) }
 	switch {
-	case isLock && g.findRelease(g.requests[min(write.position+1, rejected.position):rejected.position], write.request, write) != nil,
+	case isLock && g.findRelease(slices.DeleteFunc(slices.Clone(between), isPossibleRelease), write.request, write) != nil,
 		getOccupiedPattern().MatchString(rejected.formatReply()) && write.isOpaque && getReleasePattern().MatchString(write.formatCallName()):
 		return nil
+	case isLock && g.findRelease(between, write.request, write) != nil:
+		found.kind, found.description = LockWait, fmt.Sprintf("%s did not get a lock%s: %s. Possibly %s held it: it had taken %s.", name, attempts, rejected.summary, writer, g.formatKey(write))
+		found.doubt = "A later command of that script may have released the lock."
+		return found.addNote(write, "takes the lock").addNote(rejected, "waits for it")
 	case isLock:
 		found.kind, found.description = LockWait, fmt.Sprintf("%s did not get a lock%s: %s. %s held it: it had taken %s, and had not released it.", name, attempts, rejected.summary, writer, g.formatKey(write))
 		return found.addNote(write, "takes the lock").addNote(rejected, "waits for it")

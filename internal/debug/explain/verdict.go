@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/replay/counterfactual"
 )
 
@@ -232,6 +233,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Evidence = "Such an error comes from the code, and no other order of the requests was found to avoid it."
 	case tier == tierQuotedError && found.isDeadline:
 		cause.Evidence = "That wait took more of the script's time than what followed it. No replay confirmed it."
+	case tier == tierQuotedError && found.kind == EarlyRead && found.fault.isWait && found.subject != nil && found.subject.Value.State == protocol.StateKnown:
+		cause.Evidence = "The failure shows the wait, but no replay showed that the later write would have ended it."
 	case tier == tierQuotedError && found.isInterrupted:
 		cause.Confidence, cause.Evidence = Confirmed, map[bool]string{true: "The process was ended", false: "The process ended"}[i.failure.isKilled]+" while it waited for this."
 	case tier == tierQuotedError && found.hasContinued:
@@ -261,6 +264,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Evidence = fmt.Sprintf("Replayed with another value in that reply, %s gets past the failure.", name)
 	case tier == tierDependent:
 		cause.Evidence = "The script's message changes with that reply."
+	case tier == tierNamed && found.kind == Timeout:
+		cause.Evidence = "The script's message reports a timeout. No replay confirmed it."
 	case tier == tierNamed:
 		cause.Evidence = "The script's message names the key or the value. No replay confirmed it."
 	case tier == tierLast && i.hasTimedOut && found.subject != nil && !found.subject.isEncrypted:

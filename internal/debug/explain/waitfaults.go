@@ -233,6 +233,9 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 	if isEnded && !hasBlocker && waited.request == nil && i.Processes[waited.process].WaitStatus > 0 && !isSignaled(&i.Processes[waited.process]) {
 		return known // an idle thread of a process that exited by itself
 	}
+	if waited.hasBlock(inspect.BlockOnChild) && i.isPauseOfPoll(waited) {
+		return known
+	}
 	isPause := slices.ContainsFunc(known, func(other *finding) bool {
 		return other.isLast && waited.start.Sub(other.fault.time).Abs() < inspect.MaxLoopWork
 	})
@@ -248,6 +251,14 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 	found.fault.isWait, found.isInterrupted = !isVague, i.wasEndedDuring(waited)
 	found.isLast, found.fault.isIdleWait = !isFollowed && (!isVague || found.isNamed || isEnded), isVague
 	return append(known, found)
+}
+
+// isPauseOfPoll reports whether a wait was for a child that slept after an attempt of a polling loop.
+func (i *investigation) isPauseOfPoll(waited *wait) bool {
+	inner := i.findActiveWait(i.findSourceProcess(waited, waited.getMiddle()), 0, waited)
+	return inner != nil && inner.hasBlock(inspect.BlockInSleep) && slices.ContainsFunc(i.listInputs(1), func(poll *operation) bool {
+		return waited.end.Sub(poll.sendTime) < maxPollInterval && i.describeAttempts(poll.request) != ""
+	})
 }
 
 // isWaitFollowedByWork ignores the replies that other threads and children were still waiting for when a wait ended.

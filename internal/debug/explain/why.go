@@ -177,6 +177,8 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 		}
 	}
 	isSupported := explanation.Cause != nil && explanation.Cause.Confidence != Unconfirmed
+	// A reply that is only consistent with the failure leaves open whether a race led to it.
+	isSymptom := isSupported && explanation.Cause.Confidence == Consistent && explanation.finding.getUnexplainedRequest() != nil
 	for _, found := range findings {
 		isPart := explanation.finding != nil && (found == explanation.finding.feeds || found.subject != nil && explanation.finding.notes[found.subject.request] != "")
 		// One anomaly is tested at each read that can show it, and is ruled out only if it matters at none.
@@ -191,7 +193,7 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 			len(explanation.Suspects) < maxSuspectCount {
 			explanation.Suspects = append(explanation.Suspects, &Cause{Kind: found.kind, Key: found.key, Channel: found.channel, Description: trimSentenceEnd(found.description) + ".",
 				Confidence: Unconfirmed, Evidence: "The script did not learn the outcome of that request."})
-		} else if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isIgnored || found.isUnsimulated && !found.isRefuted || found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
+		} else if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isIgnored || found.isUnsimulated && !found.isRefuted || found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported || isSymptom && !found.isHousekeeping) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
 			suspect := i.newCause(found)
 			if suspect.Confidence == Confirmed {
 				suspect.Confidence = Consistent
