@@ -70,10 +70,13 @@ func (o *Orderer) listEarlier(current *region, later *Operation) []Operation {
 }
 
 // findWriteBetween returns the latest write of the region between the placements of a read, or nil.
+// Unless the snapshot is the assumed placement, the write may overlap it.
 func (o *Orderer) findWriteBetween(read *placedRead) *Operation {
 	earlier := o.listEarlier(read.region, &read.atStatement)
 	for position := range slices.Backward(earlier) {
-		if write := &earlier[position]; write.changesValue() && isBefore(&read.atSnapshot, write) && isBefore(write, &read.atStatement) {
+		write := &earlier[position]
+		if write.changesValue() && isBefore(write, &read.atStatement) &&
+			(isBefore(&read.atSnapshot, write) || !read.isSnapshotAssumed && !isBefore(write, &read.atSnapshot)) {
 			return write
 		}
 	}
@@ -144,7 +147,8 @@ func (o *Orderer) withdrawAssumption(read *placedRead) {
 		if write != nil && observed.isDefinite() && write.Installed == observed {
 			o.addEdge(write, &read.atStatement, grade{RuleWriteRead, Guess, BasisStaleRead, 0})
 		}
-	case write != nil && !matchDigests(write.getState(), observed), !observed.isDefinite() && (write != nil || o.hasCoverBetween(read.region, &read.atSnapshot, &read.atStatement)):
+	case write != nil && (!write.getState().isDefinite() || !matchDigests(write.getState(), observed)),
+		!observed.isDefinite() && (write != nil || o.hasCoverBetween(read.region, &read.atSnapshot, &read.atStatement)):
 		read.assumed.markStale()
 	}
 }

@@ -246,6 +246,9 @@ func (s *Session) applyTables(e *Execution) {
 	}
 	if e.Kind == syntax.KindDefinition && e.Failure == nil && len(e.Tables) == 0 {
 		s.addUncommitted(protocol.Operation{Kind: protocol.KindWrite, Extent: protocol.ExtentComponent, IsUncertain: true})
+	} else if e.Kind == syntax.KindDefinition && len(e.Tables) == 0 && s.isOpen { // it may have waited for another change of the catalog
+		s.addOperation(protocol.NewStateRead())
+		s.request.IsBlocking = true
 	}
 }
 
