@@ -1,13 +1,13 @@
-# A write that overlapped a snapshot gave a false stale read or a wrong `likely` edge
+# An assumed isolation level gave false stale reads and wrong `likely` edges
 
-**Found by** an independent test of the connectors.
+**Found by** an independent test of the connectors, and then by the order check with scripts that set no level.
 
-**Symptom.** With `REPEATABLE READ` as the default of a PostgreSQL server, a later query of the transaction was reported as stale, or as a `likely` reader of a write that it did not see.
+**Symptom.** With another default level than the usual one, a query was reported as stale, or as a `likely` reader of a write that it did not see.
 
-**Cause.** The assumed isolation level was questioned only for a write that started after the snapshot ended, and only if its value was known to differ.
+**Cause.** The assumption was questioned only for a write of the same row that started after the snapshot ended, and only if its value was known to differ.
 
-**Fix.** A write that overlaps the snapshot counts too. If no value shows the level, the edge from a write of an unknown value is a `guess`.
+**Fix.** A write that overlaps the snapshot can show the level too. If no value shows it, any write between the two placements makes the edges by time into the read guesses, and so is an edge from a write that overlaps an assumed snapshot. A first attempt handled only the overlap, and left 3 of 4 wrong edges.
 
-**Cost.** Such edges are also guesses on a server with the usual default, unless a value or a statement shows the level.
+**Cost.** Right edges are lowered too: 20 short recordings of PostgreSQL with the usual default have 6,684 `likely` edges instead of 6,732.
 
-**Test.** `TestWriteThatOverlapsTheSnapshotShowsTheLevel` and `TestWriteThatOverlapsTheSnapshotIsNotLikelyObserved` in `internal/analysis/causal`.
+**Test.** `sql_overlap_test.go` in `internal/analysis/causal`, and `placement_test.go` in `internal/analysis/infer`.

@@ -125,6 +125,7 @@ const (
 	flagLogin         // protocol.Operation.IsLogin
 	flagInserts       // protocol.Operation.InsertsRow
 	flagSharedCommit  // protocol.Operation.IsSharedCommit
+	flagMayBeLater    // the read is placed at a snapshot, but may have taken effect at its statement
 )
 
 // NoEnd is the End of a request that has no reply: it may take effect at any later time.

@@ -144,11 +144,21 @@ func (o *Orderer) withdrawAssumption(read *placedRead) {
 	write, observed := o.findWriteBetween(read), read.assumed.Observed
 	switch {
 	case read.isSnapshotAssumed:
+		read.assumed.setFlag(flagMayBeLater, true)
 		if write != nil && observed.isDefinite() && write.Installed == observed {
 			o.addEdge(write, &read.atStatement, grade{RuleWriteRead, Guess, BasisStaleRead, 0})
 		}
-	case write != nil && (!write.getState().isDefinite() || !matchDigests(write.getState(), observed)),
-		!observed.isDefinite() && (write != nil || o.hasCoverBetween(read.region, &read.atSnapshot, &read.atStatement)):
+	case write != nil || o.hasCrossingBetween(read):
 		read.assumed.markStale()
 	}
+}
+
+// hasCrossingBetween reports whether a mutation of another region, which emitCrossings orders with the read, may lie between its placements.
+func (o *Orderer) hasCrossingBetween(read *placedRead) bool {
+	return slices.ContainsFunc(read.region.writtenSides, func(sideIndex int32) bool {
+		mutations := &o.group.sides[sideIndex^1].mutations
+		return slices.ContainsFunc([]*intervalList{&mutations.direct, &mutations.indirect}, func(list *intervalList) bool {
+			return o.hasMutationBetween(list, &read.atSnapshot, &read.atStatement, func(*Operation) bool { return true })
+		})
+	})
 }
