@@ -111,14 +111,14 @@ func runStore(command *cobra.Command, name string) error {
 			return fmt.Errorf("store %s: %w", name, err)
 		}
 		running.SetHealthCheck(opened.CheckHealth)
-		listPath := filepath.Join(configuration.CacheDirectory, "group-list-"+cacheSuffix)
-		cachedList := membership.LoadCachedList(opened, listPath)
+		listPathPrefix := filepath.Join(configuration.CacheDirectory, "group-list-"+cacheSuffix)
+		cachedList := membership.LoadCachedList(opened, listPathPrefix)
 		var maintenance sync.WaitGroup
 		defer maintenance.Wait()
 		maintenance.Go(func() {
 			membership.RestoreCachedList(ctx, opened, client, cachedList)
 			maintenance.Go(func() { maintainer.RunPasses(ctx) })
-			membership.UpdateCachedList(ctx, opened, listPath, running.Logger)
+			membership.UpdateCachedList(ctx, opened, listPathPrefix, running.Logger)
 		})
 		maintenance.Go(func() { membership.RunPasses(ctx, opened, client, running.Logger) })
 		opened.Serve(ctx, listener)

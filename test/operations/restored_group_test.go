@@ -2,6 +2,7 @@ package operations
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -55,6 +56,13 @@ func TestRestoredGroupStillKnowsLaterGroupsAndRevocations(t *testing.T) {
 	}
 	for _, name := range names[:3] {
 		directory := homes[name].LoadConfig().GetNodeDirectory(name)
+		requireNoError(t, os.RemoveAll(directory))
+		stopEmptyStore := startForegroundNode(t, homes[name], "store", "--name", name) // as its unit does on a new disk
+		testcluster.WaitUntil(t, "the empty store answers", func() bool {
+			connection, err := net.Dial("tcp", strings.TrimPrefix(stores[slices.Index(names, name)], name+"="))
+			return err == nil && connection.Close() == nil
+		})
+		stopEmptyStore()
 		requireNoError(t, os.RemoveAll(directory))
 		requireNoError(t, os.Rename(directory+".backup", directory))
 		requireNoError(t, os.Rename(issueHome(t, admin, "store", name).LoadConfig().GetIdentityPath(name), homes[name].LoadConfig().GetIdentityPath(name)))

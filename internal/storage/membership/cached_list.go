@@ -5,6 +5,7 @@ package membership
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -16,18 +17,20 @@ import (
 	"reprise/internal/storage/storerpc"
 )
 
-// LoadCachedList returns the list in the file at path, if there is one. It must precede the store's first request.
-// An empty store discards the file, since its fleet may have been set up again with other groups.
-func LoadCachedList(local *store.Store, path string) storerpc.GroupList {
-	if !local.HasRuns() {
-		_ = os.Remove(path) // it need not exist
-		return storerpc.GroupList{}
+// getCachePath has one file for each history of the data, so that a fleet that is set up again on empty disks has none.
+func getCachePath(pathPrefix string, history uint64) string {
+	return fmt.Sprintf("%s-%016x", pathPrefix, history)
+}
+
+// LoadCachedList returns the cached list of the data with which the store has started. It is empty if there is none.
+func LoadCachedList(local *store.Store, pathPrefix string) (list storerpc.GroupList) {
+	for _, history := range local.GetStatus().Histories {
+		content, _ := os.ReadFile(getCachePath(pathPrefix, history)) // a cache may be deleted at any time
+		if cached, err := storerpc.DecodeGroupList(content); err == nil {
+			list = list.Merge(cached)
+		}
 	}
-	content, _ := os.ReadFile(path) // a cache may be deleted at any time
-	if cached, err := storerpc.DecodeGroupList(content); err == nil {
-		return cached
-	}
-	return storerpc.GroupList{}
+	return list
 }
 
 // RestoreCachedList returns once the store has saved cached, or ctx has ended.
@@ -38,19 +41,21 @@ func RestoreCachedList(ctx context.Context, local *store.Store, client *quorum.C
 	}
 }
 
-// UpdateCachedList writes each new version of the store's list to path, until ctx ends.
-func UpdateCachedList(ctx context.Context, local *store.Store, path string, logger *slog.Logger) {
-	var version uint64
+// UpdateCachedList writes each new version of the store's list, until ctx ends.
+func UpdateCachedList(ctx context.Context, local *store.Store, pathPrefix string, logger *slog.Logger) {
+	versions := map[uint64]uint64{} // by history
 	for isRunning := true; isRunning; {
 		isRunning = retry.SleepFor(ctx, pollInterval) == nil
-		list := local.GetStatus().SavedGroups
-		if list.GetVersion() <= version {
-			continue
-		}
-		version = list.GetVersion()
-		_ = os.MkdirAll(filepath.Dir(path), 0o700) // WriteFile reports a failure
-		if err := atomicfile.WriteFile(path, list.Encode(), 0o600); err != nil {
-			logger.Warn("cannot keep a copy of the group list in cache_directory", "error", err)
+		status := local.GetStatus()
+		for _, history := range status.Histories {
+			if status.SavedGroups.GetVersion() <= versions[history] {
+				continue
+			}
+			versions[history] = status.SavedGroups.GetVersion()
+			_ = os.MkdirAll(filepath.Dir(pathPrefix), 0o700) // WriteFile reports a failure
+			if err := atomicfile.WriteFile(getCachePath(pathPrefix, history), status.SavedGroups.Encode(), 0o600); err != nil {
+				logger.Warn("cannot keep a copy of the group list in cache_directory", "error", err)
+			}
 		}
 	}
 }
