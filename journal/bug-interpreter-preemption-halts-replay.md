@@ -8,7 +8,8 @@ At the first request for a preemption the shim now copies 64 KiB of the memory t
 |---|---|
 | Count `PyObject_Free` and `PyFloat_FromDouble` as steps | Exact for pyenv's 3.12, but not for integer loops in Debian's 3.11 or in 2.7, and no help for other interpreters |
 | Compare all changed words | The shim's own signal frame was among them, so the search failed |
-| Preempt at the second request, however soon | One of 75 runs with 30 signals had a preemption without changed words. The sample must now be 0.5 ms of CPU time old |
+| Preempt at the second request, however soon | One of 75 runs with 30 signals had a preemption without changed words. |
+| Require a sample that is 0.5 ms of CPU time old | In an independent test, 5 of 64 recordings of nested Python loops missed the outer index. With 2 ms, 0 of 180 did |
 
 An independent test then found that one signal in 300 was replayed too early. Sampling more memory did not help. The search had timed out, because a frequent branch led into the bytes of the breakpoint's jump and trapped.
 Every second round of the search now traps at the instruction itself instead. A search can still time out if both are frequent.
@@ -20,6 +21,6 @@ Another independent test found regressions with three causes:
   An edited script that then reports its progress halts at the gap.
 - Inside `strtod` the counter of the calling loop was beyond the sample. That now includes 8 KiB of the stack and 2 KiB of variables.
 
-A loop whose sampled words recur too, such as the inner of two nested loops, still stops early. An independent test saw that for about one signal in 1,300 in nested Python loops. The format has one more buffer role.
+A loop whose sampled words recur too, such as the inner of two nested loops, still stops early. That includes an inner loop of over 2 ms that is repeated without a call or step. The format has one more buffer role.
 
 Tests: `TestHandlerThatReadsInterpreterLoopCounterReplays`, `TestPreemptionIsFoundByItsRegisters`, `TestStopFlagIsSetBeforeItsCheckAtReplay`.
