@@ -118,28 +118,39 @@ func (m *outputMerger) selectEarliest() *scriptOutput {
 	earliest := slices.MinFunc(m.waiting, func(first, second *scriptOutput) int {
 		return cmp.Compare(first.pending[0].rank, second.pending[0].rank)
 	})
-	for _, errorFactor := range [...]int64{1, 0} { // within the clock error, each of two chunks may precede the other
-		for visited := []*scriptOutput(nil); !slices.Contains(visited, earliest); {
-			earlier := m.findEarlier(earliest, errorFactor)
+	var visited []*scriptOutput
+	for errorShift := range maxErrorShift { // within the clock error, each of two chunks may precede the other
+		for visited = visited[:0]; !slices.Contains(visited, earliest); {
+			earlier := m.findEarlier(earliest, errorShift)
 			if earlier == nil {
 				return earliest
 			}
 			visited, earliest = append(visited, earliest), earlier
 		}
 	}
-	return earliest
+	return slices.MinFunc(visited[slices.Index(visited, earliest):], func(first, second *scriptOutput) int {
+		return cmp.Compare(first.pending[0].arrival, second.pending[0].arrival)
+	})
 }
 
+// maxErrorShift bounds how often selectEarliest halves the clock error, and maxExaminedCount the chunks of a script that findEarlier examines.
+const maxErrorShift, maxExaminedCount = 6, 64
+
 // findEarlier returns the script of the lowest rank that may have a chunk that precedes the first of later, or nil.
-func (m *outputMerger) findEarlier(later *scriptOutput, errorFactor int64) (found *scriptOutput) {
+func (m *outputMerger) findEarlier(later *scriptOutput, errorShift int) (found *scriptOutput) {
 	limit := &later.pending[0]
 	for _, script := range m.waiting {
 		first, endTime := &script.pending[0], limit.commonTime
-		if first.host != limit.host {
-			endTime += errorFactor * (int64(first.clockError) + int64(limit.clockError))
+		if script == later || first.rank > limit.arrival || found != nil && first.rank > found.pending[0].rank {
+			continue
 		}
-		if script != later && first.rank < limit.arrival && first.commonTime <= endTime && (found == nil || first.rank < found.pending[0].rank) {
-			found = script
+		if first.host != limit.host {
+			endTime += (int64(first.clockError) + int64(limit.clockError)) >> errorShift
+		}
+		for index := 0; index < len(script.pending) && script.pending[index].commonTime <= endTime && found != script; index++ {
+			if script.pending[index].arrival < limit.arrival || index == maxExaminedCount {
+				found = script
+			}
 		}
 	}
 	return found

@@ -6,6 +6,7 @@ import (
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/model/descriptor"
+	"reprise/testbed/knownissue"
 )
 
 func TestHeldOutputKeepsTheOrderOfItsGates(t *testing.T) {
@@ -53,4 +54,26 @@ func TestOvertakenOutputOfTwoScriptsKeepsItsOrder(t *testing.T) {
 	if string(written) != "abcde" {
 		t.Errorf("the output is %q, expected abcde", written)
 	}
+}
+
+// checkCauseIsFirst has a write of host 1 cause one of host 0, whose clock is behind. Another process there has written at unrelatedTime.
+func checkCauseIsFirst(unrelatedTime int64) error {
+	var queue OutputQueue
+	for _, write := range [][2]int64{{0, unrelatedTime}, {1, 10}, {0, 5}} {
+		queue.AddNotice(WriteNotice{Script: uint32(write[0]), Host: uint16(write[0]), Time: write[1], CommonTime: write[1], ClockError: 20})
+	}
+	if queue.merger.selectEarliest().scriptIndex != 1 {
+		return errors.New("the effect precedes its cause")
+	}
+	return nil
+}
+
+func TestDistantOvertakenWriteKeepsTheOrderOfArrival(t *testing.T) {
+	if err := checkCauseIsFirst(500); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOvertakenWriteWithinTheClockError(t *testing.T) {
+	knownissue.ExpectFailure(t, "output-reordered-within-clock-error", "precedes its cause", checkCauseIsFirst(12))
 }

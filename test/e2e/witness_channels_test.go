@@ -61,6 +61,8 @@ var channelCases = map[string][2]string{
 	"discarded-rights": {`server = bind_path(socket.SOCK_STREAM); server.listen(); carrier = server.accept()[0]; carrier.recv(1)
 pipe = socket.recv_fds(carrier, 1, 1)[1][0]; print_first(); os.write(pipe, b"x")`,
 		`carrier, pipes = connect_path(socket.SOCK_STREAM), [os.pipe(), os.pipe()]; [socket.send_fds(carrier, [b"x"], [pipe[1]]) for pipe in pipes]; os.read(pipes[1][0], 1)`},
+	"passed-carrier": {`pipe = socket.recv_fds(socket.socket(fileno=receive_descriptor()), 1, 1)[1][0]; print_first(); os.write(pipe, b"x")`,
+		`pair, pipe = socket.socketpair(), os.pipe(); pass_descriptor(pair[1].fileno()); socket.send_fds(pair[0], [b"x"], [pipe[1]]); os.read(pipe[0], 1)`},
 	"inotify-close": {`file = open("run/flag", "w"); read_number(); print_first(); file.close()`,
 		`watcher = libc.inotify_init(); libc.inotify_add_watch(watcher, b"run", 0x8); publish_number(1); os.read(watcher, 4096)`},
 }

@@ -27,6 +27,7 @@ type datagram struct {
 	sourceIP, sourceHost, destinationHost uint32
 	// prefixKey hashes the destination's port or path and the first byte.
 	prefixKey uint32
+	prefix    [8]byte
 	accessTime
 	// readyTime and readyAccess are those of the poll or peek that announced a receive.
 	readyTime   int64
@@ -77,6 +78,7 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 		}
 		if size := len(message.Payload); size > 0 {
 			record.prefixKey, record.amount = uint32(infer.CombineHashes(record.key, uint64(message.Payload[0]))), uint16(min(size, math.MaxUint16))
+			copy(record.prefix[:], message.Payload)
 			record.mayBeTruncated = !isSend && mayBeTruncated(made, size)
 		}
 		record.key = infer.CombineHashes(record.key, xxhash.Sum64(message.Payload))

@@ -6,7 +6,10 @@ import (
 	"sort"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/analysis/infer"
+	"reprise/internal/model/event"
 )
 
 // The edges from the end of a process start at its last Entry. If a signal ended it, that precedes the cause, which needs edges of its own.
@@ -23,12 +26,35 @@ type groupKillKey struct {
 	signal syscall.Signal
 }
 
+// noteGroup takes a setpgid or setsid of the process with the given PID.
+func (l *lifecycle) noteGroup(input *event.Event, pid int32) {
+	switch {
+	case input.GetErrno() != 0:
+	case input.Call == unix.SYS_SETSID:
+		l.groupID = pid
+	case cmp.Or(int32(input.Arguments[0]), pid) == pid:
+		l.groupID = cmp.Or(int32(input.Arguments[1]), pid)
+	}
+}
+
+// findGroupLeader returns the script's first process unless the process or an ancestor has changed its group.
+func (m *lifecycleMatcher) findGroupLeader(process int) int {
+	scan, parent := &m.scans[process], m.processes[process].Parent
+	if scan.lifecycle.groupID == 0 && parent >= 0 && parent < process {
+		return m.findGroupLeader(parent)
+	}
+	if leader, isFound := m.findProcess(processMessage{accessTime: accessTime{time: scan.lastEntry.time, process: uint32(process)}, pid: scan.lifecycle.groupID}); isFound {
+		return int(leader)
+	}
+	return process
+}
+
 // listGroupKills returns the kills of process groups by time.
 func (m *lifecycleMatcher) listGroupKills() map[groupKillKey][]accessTime {
 	kills := map[groupKillKey][]accessTime{}
 	for index := range m.scans {
 		for _, kill := range m.scans[index].lifecycle.kills {
-			leader, isFound := kill.process, kill.pid == 0
+			leader, isFound := uint32(m.findGroupLeader(index)), kill.pid == 0
 			if kill.pid = -kill.pid; kill.pid > 1 {
 				leader, isFound = m.findProcess(kill)
 			}
@@ -59,7 +85,10 @@ func (m *lifecycleMatcher) findDeaths() {
 				found.kill = kill.accessTime
 			}
 		}
-		for leader := index; leader >= 0 && len(groupKills) > 0; leader = min(m.processes[leader].Parent, leader-1) {
+		for leader, hasGroup := index, false; leader >= 0 && !hasGroup && len(groupKills) > 0; leader = min(m.processes[leader].Parent, leader-1) {
+			if m.scans[leader].lifecycle.groupID != 0 {
+				leader, hasGroup = m.findGroupLeader(leader), true
+			}
 			kills := groupKills[groupKillKey{leader, status.Signal()}]
 			if next := sort.Search(len(kills), func(position int) bool { return kills[position].time >= lastTime-maxDeliveryTime }); next < len(kills) {
 				found.kill = cmp.Or(found.kill, kills[next])

@@ -76,8 +76,11 @@ func (s *scanner) addFileSignals(made *access.Access) {
 		s.addFileSignal(description, signalSharedLock, made.Exit.Time, made.GetNumber())
 	case call == unix.SYS_FLOCK && operation == unix.LOCK_EX:
 		s.addFileSignal(description, signalExclusiveLock, made.Exit.Time, made.GetNumber())
-	case call == unix.SYS_FCNTL && isLockAcquisition(made.Entry):
-		s.hasRecordLocks = true
+	case call == unix.SYS_FCNTL && description != nil && isLockAcquisition(made.Entry):
+		if s.hasRecordLock == nil {
+			s.hasRecordLock = map[uint64]bool{}
+		}
+		s.hasRecordLock[description.Inode] = true
 		s.addFileSignal(description, signalSharedLock, made.Exit.Time, made.GetNumber()) // it may cover only a range
 	case made.Exit.Result == 0:
 	case made.IsReceive():
@@ -112,7 +115,7 @@ func isLockAcquisition(entry *event.Event) bool {
 // addAbandonedLocks notes the locks of a process that ends without an exit.
 func (s *scanner) addAbandonedLocks() {
 	for _, description := range s.reader.GetTable().All() {
-		if s.reader.GetLastEntry().Call != unix.SYS_EXIT_GROUP && (description.IsLocked || s.hasRecordLocks) {
+		if s.reader.GetLastEntry().Call != unix.SYS_EXIT_GROUP && (description.IsLocked || s.hasRecordLock[description.Inode]) {
 			s.addFileSignal(description, signalAbandon, s.span.LastTime, uint64(s.lastEntry.access))
 		}
 	}

@@ -162,3 +162,37 @@ func TestSendAfterAPollFollowsTheReceive(t *testing.T) {
 		t.Errorf("the last write has %d edges, expected 1", count)
 	}
 }
+
+func TestGroupKillEndsASiblingThatJoinedTheGroup(t *testing.T) {
+	s, killer, parent := newScriptPair()
+	leader := parent.ForkChild().CloseDescriptor(0)
+	member := parent.ForkChild().AddInput(unix.SYS_SETPGID, 0, nil, 0, int(leader.PID)).CloseDescriptor(0)
+	killer.EnterAccess(unix.SYS_KILL, nil, -int(leader.PID), int(unix.SIGTERM)).ExitAccess(0, nil)
+	parent.WaitChild(member.EndProcess(int64(unix.SIGTERM)))
+	if count := countEdges(t, s, infer.RuleKillSignal); count != 1 {
+		t.Errorf("the kill has %d edges, expected 1", count)
+	}
+}
+
+func TestTruncatedDatagramSkipsALostOne(t *testing.T) {
+	s, sender, receiver := newScriptPair()
+	s.nameAccess("send", sender.ConnectDatagramSocket(3, "10.0.0.1:40000", listenAddress).SendPayload(3, "<14>lost").SendPayload(3, "<11>delivered"))
+	s.nameAccess("receive", receiver.BindDatagramSocket(3, listenAddress).EnterAccess(unix.SYS_READ, nil, 3, 1, 4).ExitAccess(4, eventtest.NewBuffers(event.RolePayload, "<11>")))
+	s.findEdge(t, "send", "receive")
+}
+
+func TestKillReleasesOnlyFilesThatWereLocked(t *testing.T) {
+	s, victim, locker := newScriptPair()
+	lockInode := func(process *eventtest.Process, path string, inode uint64) {
+		openInode(process, path, path, unix.O_RDWR, unix.Stat_t{Ino: inode}).
+			EnterAccess(unix.SYS_FCNTL, eventtest.NewBuffers(event.RoleStruct, encodeFields(int64(unix.F_WRLCK), [2]int64{})), 3, unix.F_SETLK).ExitAccess(0, nil)
+	}
+	lockInode(victim, "/srv/own", 7)
+	openInode(victim, "/srv/other", "/srv/other", unix.O_RDONLY, unix.Stat_t{Ino: 8})
+	s.AddScript("killer", "10.0.0.1").SendSignal(victim, unix.SIGKILL)
+	victim.EndProcess(int64(unix.SIGKILL))
+	lockInode(locker, "/srv/other", 8)
+	if count := countEdges(t, s, infer.RuleReleaseAcquire); count != 0 {
+		t.Errorf("the lock has %d edges, expected none", count)
+	}
+}

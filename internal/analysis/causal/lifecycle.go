@@ -51,6 +51,8 @@ type lifecycle struct {
 	// checks learned of the end of any process in another way. missingPID has been found absent from /proc since the last access, or is 0.
 	checks     []processMessage
 	missingPID int32
+	// groupID is the process group that the process last put itself in, or 0.
+	groupID int32
 	// descriptorPIDs has the argument of each pidfd_open, by access number.
 	descriptorPIDs map[uint64]uint64
 	// childPIDs has the result of each fork, by access number.

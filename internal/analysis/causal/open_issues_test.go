@@ -24,6 +24,16 @@ func TestSynchronizationWithoutEdges(t *testing.T) {
 			first.ReceivePayload(3, "queued")
 			second.SendPayload(3, "next")
 		},
+		"job-control-without-edges": func(first, second *eventtest.Process) {
+			second.SendSignal(second, unix.SIGSTOP)
+			first.SendSignal(second, unix.SIGCONT)
+			second.CloseDescriptor(0)
+		},
+		"inotify-alias-unordered": func(first, second *eventtest.Process) {
+			second.EnterAccess(unix.SYS_INOTIFY_INIT, nil).ExitAccess(3, nil).AddInput(unix.SYS_INOTIFY_ADD_WATCH, 1, eventtest.NewBuffers(event.RolePath, "/var/run"), 3)
+			first.OpenFile(3, "/run/flag", unix.O_WRONLY).CloseDescriptor(3)
+			second.ReadPayload(3, string(encodeFields(unix.InotifyEvent{Wd: 1, Mask: unix.IN_CLOSE_WRITE, Len: 4}))+"flag")
+		},
 		"stat-through-other-link-unordered": func(first, second *eventtest.Process) {
 			status := unix.Stat_t{Ino: 7, Mode: unix.S_IFREG}
 			openInode(first, "/run/flag", "/run/flag", unix.O_CREAT|unix.O_WRONLY, status)

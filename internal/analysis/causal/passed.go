@@ -86,8 +86,8 @@ func pairRightsMessages(senders, receivers side, originals map[descriptor.ID]des
 	}
 }
 
-// mergeReceivedSides makes the users of each received description users of the one that was sent.
-func (b *builder) mergeReceivedSides(sides map[descriptor.ID]side) {
+// mergeReceivedSides makes the users of each received description users of the one that was sent, and adds that pair to merged.
+func (b *builder) mergeReceivedSides(sides map[descriptor.ID]side, merged map[descriptor.ID]descriptor.ID) {
 	var receivedIDs []descriptor.ID
 	for id, users := range sides {
 		if users[0].description.IsReceived && users.getOpener() == nil {
@@ -97,7 +97,7 @@ func (b *builder) mergeReceivedSides(sides map[descriptor.ID]side) {
 	if receivedIDs == nil {
 		return
 	}
-	originals, merged := map[descriptor.ID]descriptor.ID{}, map[descriptor.ID]descriptor.ID{}
+	originals, mergedCount := map[descriptor.ID]descriptor.ID{}, len(merged)
 	for _, paired := range slices.Concat(b.pairLocalSides(sides), b.pairSockets(sides)) {
 		pairRightsMessages(paired.client, paired.server, originals)
 		pairRightsMessages(paired.server, paired.client, originals)
@@ -118,6 +118,9 @@ func (b *builder) mergeReceivedSides(sides map[descriptor.ID]side) {
 			sides[originalID], merged[id] = append(original, sides[id]...), originalID
 			delete(sides, id)
 		}
+	}
+	if len(merged) > mergedCount { // one of them may have carried others
+		b.mergeReceivedSides(sides, merged)
 	}
 }
 

@@ -77,9 +77,9 @@ type scanner struct {
 	reader  *access.Reader
 	decoder *traffic.Decoder
 
-	span           Span
-	exitRank       uint32
-	hasRecordLocks bool
+	span          Span
+	exitRank      uint32
+	hasRecordLock map[uint64]bool // by inode
 	// isInGap is true until the first timed event after a gap.
 	isInGap bool
 	requestScanner
@@ -154,6 +154,8 @@ func (s *scanner) scanEvents(ctx context.Context) error {
 			err = s.addEvent(ctx, current, made)
 		} else if current.GetErrno() == unix.ENOENT {
 			s.lifecycle.noteMissingPath(current.Buffers.Find(event.RolePath))
+		} else if current.Call == unix.SYS_SETPGID || current.Call == unix.SYS_SETSID {
+			s.lifecycle.noteGroup(current, int32(s.processes[s.process].PID))
 		}
 		if err == nil {
 			err = s.decoder.AddEvent(ctx, current, made, table)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/infer"
@@ -25,7 +26,7 @@ func mayBeTruncated(made *access.Access, size int) (isTruncated bool) {
 	return isTruncated
 }
 
-// matchAllDatagrams matches by content, and then the receives that may have been truncated by their first byte.
+// matchAllDatagrams matches by content, and then the receives that may have been truncated by their first bytes.
 func (b *builder) matchAllDatagrams(ctx context.Context) error {
 	minSizes := map[uint32]uint16{} // of those receives, by datagram.prefixKey
 	for partition := range b.datagrams.GetPartitionCount() {
@@ -47,6 +48,10 @@ func (b *builder) matchAllDatagrams(ctx context.Context) error {
 		return nil
 	})
 	unmatched := slices.Concat(byPartition...)
+	for index := range unmatched {
+		message := &unmatched[index]
+		message.prefixKey ^= uint32(xxhash.Sum64(message.prefix[:min(int(minSizes[message.prefixKey]), len(message.prefix))]))
+	}
 	slices.SortStableFunc(unmatched, func(first, second datagram) int {
 		return cmp.Or(cmp.Compare(first.time, second.time), cmp.Compare(first.process, second.process), cmp.Compare(first.key, second.key))
 	})
