@@ -15,4 +15,7 @@ A review of the sentences of `why` found them, with new failures of retry loops,
 | `terminal length 0` overwrote a value | Every command of unknown effect counted | Such a cause is `unconfirmed` |
 | An earlier attempt, which `timeout` had killed, was another waiting request | Its end had the time at which the agent noticed it, 4 ms after the next child had started | A reaped child ends before its next sibling starts |
 
-**Tests.** `TestStatementsOnRetriesAndPolls`, `TestKilledChildPrecedesTheNextOne`.
+An independent test of these fixes found two regressions: one page of a list hid a duplicate retry, and a timeout of `nc` after a whole line was `unconfirmed`. A list with a query string no longer counts, and that timeout is routine only in a poll.
+It also found that a loop with pauses of over 2 s was no poll, that a mutation of another size shifted the later binary replies, and that shell code was named as a field. The last fix was checked only with that test's script.
+
+**Tests.** `TestStatementsOnRetriesAndPolls`, `TestKilledChildPrecedesTheNextOne`, `TestMutationKeepsSizeOfBinaryReply`.

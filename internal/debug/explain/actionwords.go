@@ -10,8 +10,9 @@ import (
 var (
 	getStringLiteralPattern = compileLazily(`'[^']*(?:'|$)`)
 	// getFreeTextPattern matches the rest of a command line from the keyword of a text that the peer only stores.
-	getFreeTextPattern = compileLazily(`(?i)\b(description|remark|comment|banner)\b.*?(\\n|$)`)
-	getReadVerbPattern = compileLazily(`(?i)^\W*(show|display|get|head)\s`)
+	getFreeTextPattern       = compileLazily(`(?i)\b(description|remark|comment|banner)\b.*?(\\n|$)`)
+	getFreeTextMemberPattern = compileLazily(`(?i)"(description|remark|comment|banner)":\s*"[^"]*"?`)
+	getReadVerbPattern       = compileLazily(`(?i)^\W*(show|display|get|head)\s`)
 )
 
 // removeStringLiterals returns an SQL statement with an empty string in the place of each string literal.
@@ -20,7 +21,7 @@ func removeStringLiterals(statement string) string {
 }
 
 // getActionText returns the part of a request that can name an action of its peer. It omits the keys and values
-// of a database, free text, and the operands of a read.
+// of a database, free text, and the operands of a command that reads.
 func (e *Explainer) getActionText(sent *request) string {
 	text := sent.formatSent()
 	switch e.getProtocol(sent) {
@@ -32,6 +33,8 @@ func (e *Explainer) getActionText(sent *request) string {
 		if !slices.ContainsFunc(sent.operations, func(own *operation) bool { return len(own.Key) > 0 && !own.IsUncertain }) {
 			return text
 		}
+	case "http":
+		return getFreeTextMemberPattern().ReplaceAllString(text, " ")
 	default:
 		if !getReadVerbPattern().MatchString(text) || strings.Contains(text, `\n`) {
 			return getFreeTextPattern().ReplaceAllString(text, " ")

@@ -66,6 +66,11 @@ func TestWordInDataIsNoClaim(t *testing.T) {
 			a.setSecond(1.5).asRedisClient().ReadKey("other", "")
 			a.timeOutOnStore()
 		}, "cause: timeout", "blocked the service"},
+		"restart over HTTP": {func(a, b, _ script) {
+			b.setSecond(1).connectPeer(socket, "10.1.0.1:80").getURL(1.1, 1.1, "/cgi-bin/reboot", 200).ExitProcess(0)
+			a.setSecond(2).connectPeer(socket, "10.1.0.1:80").SendPayload(socket, "GET /config HTTP/1.1\r\nHost: api\r\n\r\n")
+			a.expirePoll(socket, 3).ExitProcess(1)
+		}, "b had sent GET /cgi-bin/reboot", ""},
 		"service that recovers": {func(a, b, c script) {
 			addCommand("reload")(a, b, c)
 			c.setSecond(5).connectPeer(socket, deviceAddress).runCommand(5.1, 5.1, "show clock", "noon")
@@ -166,7 +171,10 @@ func TestRefusalNeedsEvidenceOfAnotherScript(t *testing.T) {
 			client.SendCommand("$-1\r\n", "SET", "lock", "a", "NX")
 			a.ExitProcess(1)
 		}, "Possibly b held", ""},
-		"shared keyword": {addRefusals(1, "set access ge1 vlan 30", "% vlan does not exist", "set access ge2 vlan 10"), "cause: error", "b changed"},
+		"release of another lock":       {addRefusals(3, "lock running", "% locked", "lock running", "lock candidate", "unlock candidate"), "b held it", ""},
+		"setting with the word release": {addRefusals(3, "lock", "% locked", "lock", "no login lockout", "set firmware release-4.2"), "b held it", ""},
+		"configuration session":         {addRefusals(3, "configure terminal", "% admin is editing", "configure terminal"), "Possibly b held it", ""},
+		"shared keyword":                {addRefusals(1, "set access ge1 vlan 30", "% vlan does not exist", "set access ge2 vlan 10"), "cause: error", "b changed"},
 		"one shared value": {func(a, b, _ script) {
 			first, second := inspecttest.Client{Process: b.Process}, inspecttest.Client{Process: a.Process}
 			connectDevices(first, 5000)

@@ -112,3 +112,18 @@ func TestLargeRunFindsAShortLateListener(t *testing.T) {
 	b.setSecond(2).ListenSocket(3, "10.0.0.1:8080").ExitProcess(0)
 	requireStatements(t, newLargeExplainer(t, log), "b came too late", "")
 }
+
+func TestMutationKeepsSizeOfBinaryReply(t *testing.T) {
+	log := eventtest.NewLog()
+	addScript(log, "a").setSecond(1).connectPeer(socket, deviceAddress).exchangeBytes(2, 2, "\x00\x02\x00\x07\x00\x00\x1f\x40", "\x00\x00\x00\x07\x00\x00\x1f\x40").ExitProcess(1)
+	explainer := newTestExplainer(t, log)
+	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) TrialRunner {
+		return trialFunction(func(trial *counterfactual.Trial) counterfactual.Result {
+			if len(trial.Streams) > 0 && len(trial.Streams[0].New) != len(trial.Streams[0].Old) {
+				return counterfactual.Result{HasExited: true, AppliedCount: 1}
+			}
+			return counterfactual.Result{HasExited: true, ExitCode: 1, AppliedCount: 1}
+		})
+	}
+	requireStatements(t, explainer, "", "The failure depends on")
+}

@@ -370,14 +370,16 @@ func (e *Explainer) markAsActedOn(found *finding, read, write *operation) {
 func (g *conflictGraph) describeAttempts(last *request) string {
 	earlier, _ := splitRequests(g.byScript[g.GetScriptIndex(last.id.Process)], last)
 	first, count, isComplete := last, 1, len(earlier) <= maxSearchDistance
+	isConsecutive := true // a pause of any length belongs to a loop that does no other work
 	for _, previous := range slices.Backward(earlier[max(len(earlier)-maxSearchDistance, 0):]) {
 		if previous.channelID != last.channelID || len(previous.operations) == 0 || previous.formatSent() != last.formatSent() || !g.isSameActor(previous, last) {
+			isConsecutive = isConsecutive && (previous.isFile || len(previous.operations) == 0)
 			continue
-		} else if previous.summary != last.summary || first.sendTime.Sub(previous.sendTime) > maxPollInterval {
+		} else if previous.summary != last.summary || first.sendTime.Sub(previous.sendTime) > maxPollInterval && (!isConsecutive || last.isFile) {
 			isComplete = true
 			break
 		}
-		first, count = previous, count+1
+		first, count, isConsecutive = previous, count+1, true
 	}
 	if count < 3 {
 		return ""

@@ -121,6 +121,19 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			a.setSecond(1).connectPeer(socket, deviceAddress).SendPayload(socket, "show banner\n")
 			addPolls(a.expirePoll(socket, 2), 4, 0.5)
 		}, "a polled", ""},
+		"slow poll": {func(a, _, _ script) { addPolls(a, 4, 5) }, "polled \\S+ 4 times", ""},
+		"output of a child stops after a line": {func(a, _, _ script) {
+			child := script{a.setSecond(1).CreatePipe(8, 9).ForkChild()}.connectPeer(socket, deviceAddress).runCommand(2, 2, "copy tftp flash", "Copying").expirePoll(socket, 3)
+			a.WaitChild(child.ExitProcess(0)).WritePayload(2, "timed out\n").ExitProcess(1)
+		}, `cause: timeout \(confirmed`, ""},
+		"retry that one page shows once": {func(a, _, _ script) {
+			client := inspecttest.Client{Process: a.Process}
+			connectDevices(client, 5000)
+			sendHTTP(client, firstDevice, `POST /orders {"item":"sfp"}`, "504")
+			sendHTTP(client, firstDevice, `POST /orders {"item":"sfp"}`, `201 {"id":2}`)
+			sendHTTP(client, firstDevice, "GET /orders?limit=1", `200 [{"item":"sfp"}]`)
+			a.ExitProcess(1)
+		}, "applied twice", ""},
 		"long poll": {func(a, _, _ script) { addPolls(a, 400, 0.01) }, "polled \\S+ 400 times", ""},
 		"poll before a late write": {func(a, b, _ script) {
 			addPolls(a, 2, 5)

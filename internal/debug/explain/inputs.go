@@ -219,7 +219,7 @@ func (i *investigation) explainInput(decisive *dependence, findings []*finding) 
 		return found
 	}
 	value := i.describeInput(read)
-	if field := i.Formatter.FormatText(decisive.Field); field != "" {
+	if field := i.Formatter.FormatText(decisive.Field); field != "" && (len(listTokens([]byte(field))) == 1 || bytes.Contains(read.received, []byte(decisive.Field))) {
 		value = "the field " + field + " of " + value
 	}
 	found := i.newFinding(UnexpectedValue, read, "The failure depends on %s.", value)

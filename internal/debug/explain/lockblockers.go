@@ -287,6 +287,9 @@ func (a *peerActivity) listClaims() (blockers []*blocker) {
 		isClaim := !claim.isFile && getClaimPattern().MatchString(a.getActionText(claim)) && !getReleasePattern().MatchString(claim.formatSent()) &&
 			!getForcedReleasePattern().MatchString(claim.formatSent()) && findFirst(claim.operations, (*operation).isDecodedLock) == nil &&
 			(claim.isOpaque || !claim.isPlainRead() || len(claim.operations) == 0)
+		// A command that sets nothing, and that the peer accepts once and then refuses again and again, opens something exclusive.
+		isSessionCommand := a.reply != "" && a.waited.attemptCount > 1 && len(claim.operations) == 0 && claim.formatSent() == a.sent.formatSent() &&
+			!a.isSameActor(claim, a.sent) && !claim.isSessionSetup() && !getNeutralCommandPattern().MatchString(claim.summary) && !getDuplicatePattern().MatchString(a.reply)
 		found := newRequestBlocker(claim, LockWait, strengthRelated, "takes the lock", "held it: it had sent %s", claim.formatSent())
 		switch {
 		case isSuperseded:
@@ -301,7 +304,7 @@ func (a *peerActivity) listClaims() (blockers []*blocker) {
 			if write.Expires {
 				found.text = "held " + a.formatKey(write) + " under a lease"
 			}
-		case isEqual && isRefusedAsOccupied:
+		case isEqual && isRefusedAsOccupied, isSessionCommand:
 			isSuperseded = true
 		case !isClaim || a.sent.waitsForMessage() || !isRefusedAsOccupied && !a.isTimed():
 			continue
@@ -322,7 +325,7 @@ func (a *peerActivity) listClaims() (blockers []*blocker) {
 		release := a.findRelease(a.others[index+1:], claim, write)
 		if found.isPossibility = !isSuperseded; isSuperseded && !claim.resemblesLock() {
 			isOtherSetting := write == nil && claim.isOpaque && claim.hasMutation()
-			if release == nil && (isOtherSetting || !getOccupiedPattern().MatchString(a.reply)) {
+			if release == nil && !isSessionCommand && (isOtherSetting || !getOccupiedPattern().MatchString(a.reply)) {
 				isSuperseded = !isOtherSetting
 				continue // a plain change
 			}
@@ -367,7 +370,7 @@ func (a *peerActivity) disprovesClaim(later, claim *request) bool {
 var (
 	getDeletePattern = compileLazily(`(?i)^\W*(del|delete)\b`)
 	// getForcedReleasePattern matches the commands by which any session can remove a lock.
-	getForcedReleasePattern = compileLazily(`(?i)^\W*(clear|break|no)\b.*\block`)
+	getForcedReleasePattern = compileLazily(`(?i)^\W*(clear|break|no)\s+(\S+\s+)?locks?(\s|$)`)
 	// getPossibleReleasePattern matches the commands that release a lock on some devices, and on others only leave a mode or discard edits.
 	getPossibleReleasePattern = compileLazily(`(?i)^\W*(exit|quit|end|abort|rollback)\b`)
 )
@@ -379,14 +382,28 @@ func (g *conflictGraph) findRelease(laterRequests []*request, claim *request, wr
 			continue
 		}
 		isRemoval := write != nil && slices.ContainsFunc(later.operations, func(own *operation) bool { return own.isRelease() && own.target == write.target })
-		deletesOtherData := getDeletePattern().MatchString(later.summary) && !later.resemblesLock() &&
-			!slices.ContainsFunc(listOperands(claim), func(operand string) bool { return strings.Contains(later.formatSent(), operand) })
 		isForced := getForcedReleasePattern().MatchString(later.formatSent()) && countTokens(later, listOperands(claim)) == len(listOperands(claim))
-		if isRemoval || isForced || !claim.isFile && g.isSameActor(later, claim) && (getReleasePattern().MatchString(later.formatSent()) && !deletesOtherData || claim.transaction.ID != 0 && !claim.transaction.IsCommitted && later.transaction.IsCommitted && !strings.Contains(strings.ToUpper(claim.summary), "TABLES")) {
+		if isRemoval || isForced || !claim.isFile && g.isSameActor(later, claim) && (getReleasePattern().MatchString(later.formatSent()) && !g.concernsOtherObject(later, claim) || claim.transaction.ID != 0 && !claim.transaction.IsCommitted && later.transaction.IsCommitted && !strings.Contains(strings.ToUpper(claim.summary), "TABLES")) {
 			return later
 		}
 	}
 	return nil
+}
+
+// concernsOtherObject reports whether later, which has a word such as "release", changes a setting or releases another lock than claim.
+func (g *conflictGraph) concernsOtherObject(later, claim *request) bool {
+	hasOperandOf := func(subject, source *request) bool {
+		return slices.ContainsFunc(listOperands(source), func(operand string) bool { return strings.Contains(subject.formatSent(), operand) })
+	}
+	if hasOperandOf(later, claim) {
+		return false
+	} else if (getDeletePattern().MatchString(later.summary) || strings.EqualFold(later.formatCallName(), "set")) && !later.resemblesLock() {
+		return true
+	}
+	otherClaims, _ := g.selectActorRequests(later, 1, func(other *request) bool {
+		return other.channelID == claim.channelID && other.formatSent() != claim.formatSent() && other.resemblesLock() && hasOperandOf(later, other) && !getReleasePattern().MatchString(other.formatSent())
+	})
+	return len(otherClaims) > 0
 }
 
 // listBackendLocks returns the locks, in a database, of the table and the row that the URL of an unanswered request names.

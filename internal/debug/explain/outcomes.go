@@ -78,10 +78,10 @@ func (g *conflictGraph) findDuplicateRetry(change *operation) *finding {
 	return g.newRetryCycle(change, attempt, retry)
 }
 
-// listsElementOnce reports whether the read returned a JSON array that has the element of insert, and has one of its tokens only once.
+// listsElementOnce reports whether the read, which selects no page by a query string, returned a JSON array that has the element of insert, and has one of its tokens only once.
 func (o *operation) listsElementOnce(insert *operation) bool {
 	list, element := getBody(o.received), getBody(insert.sent)
-	return insert.isInsert() && bytes.HasPrefix(list, []byte("[")) && hasAllTokens(list, element) &&
+	return insert.isInsert() && !strings.Contains(o.formatSent(), "?") && bytes.HasPrefix(list, []byte("[")) && hasAllTokens(list, element) &&
 		slices.ContainsFunc(listTokens(element), func(token string) bool { return bytes.Count(list, []byte(token)) == 1 })
 }
 

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -130,6 +131,8 @@ func (i *investigation) searchDependence(ctx context.Context, read *operation) *
 			changes = counterfactual.Changes{Files: []counterfactual.FileChange{{Path: read.operations[0].target, Content: mutation.Reply}}}
 		} else if len(mutation.Reply) == 0 || read.received == nil {
 			continue
+		} else if read.isOpaque && bytes.IndexByte(read.received, 0) >= 0 && len(mutation.Reply) != len(read.received) {
+			continue // a binary reply of another size would shift the later ones
 		}
 		outcome := i.runChange(ctx, read.getStart(), changes)
 		best.anyWrites = append(best.anyWrites, outcome.writes...)

@@ -53,7 +53,7 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 	isEcho := bytes.Equal(bytes.TrimSpace(subject.received), bytes.TrimSpace(subject.sent))
 	endsWithLine := subject.isOpaque && !isEcho && bytes.HasSuffix(subject.received, []byte("\n"))
 	// A program such as nc ends each session by a timeout, and then exits with 0.
-	isRoutine := i.Processes[subject.id.Process].WaitStatus == 0 && !i.isInChain(subject.id.Process) && subject.isOpaque && (!i.saysTimeout() || endsWithLine)
+	isRoutine := i.Processes[subject.id.Process].WaitStatus == 0 && !i.isInChain(subject.id.Process) && subject.isOpaque && (!i.saysTimeout() || endsWithLine && i.isPartOfPoll(subject))
 	if subject.isFile || subject.isNotification || subject.replyAccess != 0 && !isPartial || isRoutine && getSessionEndPattern().MatchString(subject.formatSent()) {
 		return nil
 	}
@@ -253,11 +253,18 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 	return append(known, found)
 }
 
+// isPartOfPoll reports whether the last input of the script ended a loop of requests like subject.
+func (i *investigation) isPartOfPoll(subject *request) bool {
+	return slices.ContainsFunc(i.listInputs(1), func(poll *operation) bool {
+		return poll.isSameAttempt(subject) && i.describeAttempts(poll.request) != ""
+	})
+}
+
 // isPauseOfPoll reports whether a wait was for a child that slept after an attempt of a polling loop.
 func (i *investigation) isPauseOfPoll(waited *wait) bool {
 	inner := i.findActiveWait(i.findSourceProcess(waited, waited.getMiddle()), 0, waited)
 	return inner != nil && inner.hasBlock(inspect.BlockInSleep) && slices.ContainsFunc(i.listInputs(1), func(poll *operation) bool {
-		return waited.end.Sub(poll.sendTime) < maxPollInterval && i.describeAttempts(poll.request) != ""
+		return waited.start.Sub(poll.sendTime) < maxPollInterval && i.describeAttempts(poll.request) != ""
 	})
 }
 
