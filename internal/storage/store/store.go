@@ -322,6 +322,7 @@ func (e *engine) runTasks(ctx context.Context) {
 		case <-e.journal.checkpointWakeup:
 		case <-checkpoints.C:
 		}
+		isLast := ctx.Err() != nil // an earlier checkpoint leaves what arrives meanwhile in the journal
 		if err := cmp.Or(e.writeCheckpointAndEpoch(), e.saveLineage()); err != nil {
 			e.logger.Error("checkpoint failed; keeping the journal", "error", err)
 			select {
@@ -330,7 +331,7 @@ func (e *engine) runTasks(ctx context.Context) {
 			case <-time.After(checkpointRetryDelay):
 			}
 		}
-		if checkpoints.Reset(interval); ctx.Err() != nil {
+		if checkpoints.Reset(interval); isLast {
 			e.fail(errStopped)
 		}
 	}
