@@ -28,3 +28,14 @@ func TestMarkKeepsTheNeighborsOfWhatFollowsInItsJob(t *testing.T) {
 	f.expireRuns()
 	f.requireRuns("job", "start-neighbor", "step-neighbor")
 }
+
+func TestDatedStartsLongAfterAFailureKeepNoNeighbor(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("cron", "sync-2027-01-01", 1, 0, "10.0.0.9:22")
+	f.advanceClocks(2 * testRetention)
+	for _, run := range []string{"cron", "unrelated"} {
+		f.saveScript(run, "sync-2027-01-07", 0, 2*testRetention, "10.0.0.9:22")
+	}
+	f.expireRuns()
+	f.requireRuns("cron")
+}

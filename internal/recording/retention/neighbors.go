@@ -152,7 +152,12 @@ func (p policy) listFailures(run subject) (failures []*failure) {
 		failures = append(failures, &failure{run, addCorrected([]recording.Interval{interval}, run.clockOffset), peerKeys, resources, false})
 	}
 	if len(failures) == 0 || !run.HasRepeatedScript || run.IsMarked && len(run.MarkedEnds) == 0 {
-		failures = append(failures, &failure{run, run.listLifetimes(), peerKeys, resources, false})
+		lifetime := recording.Interval{Start: run.StartTime, End: run.EndTime}
+		if len(run.Failures) > 0 && !run.IsMarked && run.Steps.End.IsZero() { // dated starts go on without end
+			last := slices.MaxFunc(run.Failures, func(a, b recording.Interval) int { return a.End.Compare(b.End) })
+			lifetime.End = slices.MinFunc([]time.Time{run.EndTime, last.End.Add(p.retention)}, time.Time.Compare)
+		}
+		failures = append(failures, &failure{run, addCorrected([]recording.Interval{lifetime}, run.clockOffset), peerKeys, resources, false})
 	}
 	return failures
 }
