@@ -22,7 +22,7 @@ func (s *StandIn) delayDisconnects(effects []*effect) {
 			}
 		}
 		if latest.After(closing.SendTime) {
-			closing.SendTime = latest
+			closing.SendTime, closing.isDelayed = latest, true
 		}
 	}
 }
@@ -32,4 +32,16 @@ func takesReleasedLock(taker, closing *effect) bool {
 	return slices.ContainsFunc(taker.statement.footprints, func(taken protocol.Operation) bool {
 		return taken.Kind.IsMutation() && taken.Kind != protocol.KindUnlock && !taken.IsIndirect && mayOverlap([]protocol.Operation{taken}, closing.statement.footprints)
 	})
+}
+
+// closeKilledSessions closes the sessions that may have ended before the reply of waiter, which has met a lock that its operations do not name.
+func (q *sequencer) closeKilledSessions(waiter *step) error {
+	for _, closing := range q.steps {
+		if last := closing.previous; closing.isDelayed && !closing.isDone && last != nil && last.isDone && last.SendTime.Before(waiter.getReplyTime()) {
+			if err := q.forwardStep(closing, true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -130,7 +130,7 @@ type watch struct {
 func (x *mutationIndex) explainsAbort(transaction *effect) bool {
 	return slices.ContainsFunc(transaction.watches, func(watched watch) bool {
 		return x.hasMutation(watched.key, transaction.getLatestTime(), func(candidate mutation) bool {
-			return !candidate.hasReply || candidate.operation.Expires || !candidate.getLatestTime().Before(watched.sendTime)
+			return !candidate.hasReply || candidate.operation.Expires || len(candidate.ExpiringKeys) > 0 || !candidate.getLatestTime().Before(watched.sendTime)
 		})
 	})
 }

@@ -34,8 +34,7 @@ func TestInterruptedStatementHasItsRecordedEffect(t *testing.T) {
 				update.Reply, _ = (&pgproto3.ReadyForQuery{TxStatus: 'I'}).Encode(update.Reply)
 			}
 			if addTimedExchange(writer, update, 2, 10); test.name == "canceled" {
-				const cancelRequest, start = "\x00\x00\x00\x10\x04\xd2\x16\x2e\x00\x00\x00\x01\x00\x00\x00\x01", 1000*time.Second + 5*time.Millisecond
-				addClient(log, "canceler").SendPayload(socketDescriptor, cancelRequest).SetInterval(start, start+1)
+				addCancellation(log)
 			}
 			session.RequireStatement(strings.Replace(resetPorts, "(1, 1)", "(1, "+test.finalValue+")", 1))
 			addTimedExchange(reader, session.RequireStatement("SELECT vlan FROM ports WHERE id = 1"), 2000, 2001)

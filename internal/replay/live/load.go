@@ -60,7 +60,8 @@ type effect struct {
 	// The last effect of a connection either closes it or, if it has a subscription, leaves that to Finish.
 	closesConnection, leavesConnectionOpen bool
 	// isDisconnect marks the close of a session with a database that holds locks. It has no bytes.
-	isDisconnect bool
+	// isDelayed marks one whose SendTime is only an upper bound.
+	isDisconnect, isDelayed bool
 	// endsStream marks an opaque request after whose Reply the script read the end of the stream.
 	endsStream bool
 

@@ -224,7 +224,9 @@ func (q *sequencer) isReady(current *step) bool {
 func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
 	attempt, info := q.newTrial(current), &current.statement
 	switch {
-	case info.isCanceled: // the scratch service ignores the cancellation, which has the key of the recorded session
+	case info.isCanceled && info.mayLeaveEffect:
+		err = q.finishStep(trialResult{current, &mismatchError{actual: "the statement is not executed, since the part of it that preceded its cancellation is unknown"}, true})
+	case info.isCanceled && (!info.hasDrawnID || isLastResort): // the scratch service ignores the cancellation, which has the key of the recorded session
 		err = q.finishStep(trialResult{current, cmp.Or(attempt.injectAbort(), errInjected), true})
 	case info.isUndoable && current.hasReply && !isLastResort:
 		err = attempt.runTrial(q.statements.FailAtLock)
@@ -232,7 +234,7 @@ func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
 		if errors.Is(err, errWouldWait) && (info.isObserver || current.isEager || current.isAdvanced) && q.statements.WaitAtLock != "" {
 			return q.startWaiting(current, false, func() error { return attempt.runTrial(q.statements.WaitAtLock) })
 		}
-		if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch && info.usesSequence && info.mayBeVictim() && !attempt.isPremature { // another trial would use up another ID
+		if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch && info.usesSequence && (info.mayBeVictim() || info.isCanceled) && !attempt.isPremature { // another trial would use up another ID
 			err = cmp.Or(attempt.injectAbort(), errInjected)
 		}
 		if err = q.finishStep(trialResult{current, err, false}); !current.isDone || !info.isFailed {
@@ -242,6 +244,9 @@ func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
 	case info.mayBeVictim(), current.wouldWait && info.rejection == protocol.RejectionSerialization && info.hasSeveralRows():
 		err = q.finishStep(trialResult{current, cmp.Or(attempt.injectAbort(), errInjected), true})
 	case current.wouldWait: // only a session that has just been closed can still release the lock
+		if err := q.closeKilledSessions(current); err != nil {
+			return err
+		}
 		time.Sleep(slowDelay)
 		err = q.finishStep(trialResult{current, attempt.runTrial(q.statements.FailAtLock), true})
 	case info.mayWait && !isLastResort:

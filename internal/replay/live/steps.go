@@ -110,6 +110,7 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 		current.statement.isCanceled = current.statement.isCanceled && !current.statement.transaction.IsFirst && slices.ContainsFunc(created.steps, func(other *step) bool {
 			return other.statement.isCancellation && other.overlapsEffect(current.effect)
 		})
+		current.statement.hasDrawnID = current.statement.isCanceled && current.statement.usesSequence && current.statement.isUndoable && created.hasRival(current)
 		current.statement.lacksRival = current.statement.mayBeVictim() && !created.hasRival(current)
 		for _, edge := range current.dependencies {
 			earlier := steps[edge.from]
@@ -174,8 +175,9 @@ func (q *sequencer) hasRival(victim *step) bool {
 	mayHaveWritten := map[*scratchConnection]bool{} // in its current transaction
 	for _, other := range q.steps {                 // those of each connection are in order
 		info := &other.statement
+		mayConflict := info.mayWait || isDeadlock && len(info.footprints) > 0 // a plain query waits for a table lock
 		continuesTransaction := info.transaction.ID != 0 && other.previous != nil && other.previous.statement.transaction.ID == info.transaction.ID
-		mayHaveWritten[other.connection] = info.mayWait && !other.SendTime.After(victim.getLatestTime()) || !isDeadlock && continuesTransaction && mayHaveWritten[other.connection]
+		mayHaveWritten[other.connection] = mayConflict && !other.SendTime.After(victim.getLatestTime()) || !isDeadlock && continuesTransaction && mayHaveWritten[other.connection]
 		if other.connection != victim.connection && mayHaveWritten[other.connection] && (!other.hasReply || !other.getLatestTime().Before(start)) {
 			return true
 		}

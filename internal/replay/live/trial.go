@@ -27,6 +27,8 @@ type statementInfo struct {
 	mayHaveRaced bool
 	// isCanceled marks a statement that failed while a request with isCancellation was sent.
 	isCanceled, isCancellation bool
+	// hasDrawnID marks a canceled insert that may have waited for a lock, and mayLeaveEffect a canceled statement that no rollback undoes wholly.
+	hasDrawnID, mayLeaveEffect bool
 	// lacksRival marks an abort that no recorded request of another connection can have caused.
 	lacksRival bool
 	// keepsIsolation marks the snapshot of a transaction whose isolation level must not be lowered.
@@ -41,6 +43,11 @@ type statementInfo struct {
 func newStatementInfo(request *protocol.Request) statementInfo {
 	info := statementInfo{transaction: request.Transaction, isUndoable: request.IsUndoable, isFailed: request.Outcome == protocol.OutcomeFailed, isObserver: request.IsUndoable}
 	info.isCanceled, info.isCancellation = request.MayBeCanceled && info.isFailed, request.IsCancellation
+	if info.isCanceled && len(request.PossibleOperations) > 0 {
+		text := bytes.ToLower(slices.Concat(request.Send.Bytes, []byte(request.GetSummary())))
+		info.mayLeaveEffect = !request.PossibleOperations[0].IsIndirect ||
+			slices.ContainsFunc([]string{"concurrently", "nextval", "setval"}, func(word string) bool { return bytes.Contains(text, []byte(word)) })
+	}
 	var hasAbsentRow, hasUnknownRow, hasUncertainRow bool
 	for index := range request.Operations {
 		operation := &request.Operations[index]
