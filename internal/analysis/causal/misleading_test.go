@@ -142,3 +142,11 @@ func TestLoginFollowsTheDefinitionOfItsUser(t *testing.T) {
 		encodePostgresMessage("R", "\x00\x00\x00\x00")+encodePostgresMessage("Z", "I"))
 	s.requireEdgesInclude(t, "create -> login write_read likely")
 }
+
+func TestNilFromMGETSuggestsAnOverlappingDelete(t *testing.T) {
+	s := newScenario()
+	p, q, _ := s.addClients()
+	q.addCommand("read", 0, 1000, "MGET k", "*1\r\n"+absentReply)
+	p.addCommand("delete", 990, 995, "DEL k", ":1\r\n")
+	s.requireEdges(t, "delete -> read write_read guess")
+}

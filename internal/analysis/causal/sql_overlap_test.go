@@ -1,6 +1,9 @@
 package causal_test
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // The default of the server is REPEATABLE READ, and "update" commits just after the snapshot.
 func TestWriteThatOverlapsTheSnapshotShowsTheLevel(t *testing.T) {
@@ -35,4 +38,20 @@ func TestFailedGrantFollowsTheCommitThatRefusedIt(t *testing.T) {
 		encodePostgresMessage("E", "SERROR\x00CXX000\x00Mtuple concurrently updated\x00\x00")+encodePostgresMessage("Z", "E"))
 	first.addStatement("commit", 40, "COMMIT", "")
 	s.requireEdges(t, "commit -> failure write_read guess", "startup -> commit read_write likely")
+}
+
+func TestFailedBlockWithoutCommitWritesNothing(t *testing.T) {
+	const blockFields = "CP0001\x00WPL/pgSQL function inline_code_block line 1 at RAISE"
+	for _, test := range []struct {
+		text, fields string
+		mayCommit    bool
+	}{{"DO $$ BEGIN RAISE 'no'; END $$", blockFields, false}, {"CALL missing()", "C42883", false}, {"DO $$ BEGIN Commit; RAISE 'no'; END $$", blockFields, true}} {
+		s := newScenario()
+		p, q := s.addSQLClient("p"), s.addSQLClient("q")
+		p.addExchange("block", 0, 5, encodePostgresMessage("Q", test.text+"\x00"), encodePostgresMessage("E", "SERROR\x00"+test.fields+"\x00\x00")+encodePostgresMessage("Z", "I"))
+		q.addStatement("read", 10, "SELECT v FROM ports WHERE id = 1", "2")
+		if edges := s.describeEdges(t); slices.Contains(edges, "block -> read write_read likely") != test.mayCommit {
+			t.Errorf("%s gives the edges %q", test.text, edges)
+		}
+	}
 }

@@ -10,9 +10,10 @@ import (
 // A decoder sees one connection. This file corrects the values that the requests of the others show to be misleading.
 
 // forgetUntypedAbsence keeps the absence that a read with flagOnlyStrings found only if its key is used as a string and as nothing else.
+// If the type is unknown, the absence still makes a guess of the order with an overlapping delete.
 func forgetUntypedAbsence(operations []Operation) {
 	type keyUse struct{ isString, isOther bool }
-	uses := map[uint64]keyUse{}
+	uses, deletes := map[uint64]keyUse{}, map[uint64]*Operation{}
 	for index := range operations {
 		if operations[index].hasFlag(flagOnlyStrings) {
 			uses[operations[index].Key] = keyUse{}
@@ -24,11 +25,18 @@ func forgetUntypedAbsence(operations []Operation) {
 			isOther := operation.Field != 0 || operation.Kind == protocol.KindPush || operation.Kind == protocol.KindPop
 			isString := operation.Installed.isContent() || operation.Observed.isContent() || operation.Kind == protocol.KindAppend
 			uses[operation.Key] = keyUse{use.isString || isString, use.isOther || isOther}
+			if operation.Kind == protocol.KindDelete {
+				deletes[operation.Key] = operation
+			}
 		}
 	}
 	for index := 0; len(uses) > 0 && index < len(operations); index++ {
 		if read := &operations[index]; read.hasFlag(flagOnlyStrings) && uses[read.Key] != (keyUse{isString: true}) {
-			read.ForgetObservation()
+			if removal := deletes[read.Key]; removal != nil && !uses[read.Key].isOther && !isBefore(removal, read) && !isBefore(read, removal) {
+				read.setFlag(flagWeakObservation, true)
+			} else {
+				read.ForgetObservation()
+			}
 		}
 	}
 }

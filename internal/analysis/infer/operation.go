@@ -106,26 +106,26 @@ const (
 	flagDecrement                       // a counter with a negative delta
 	flagToken                           // the value is long enough to be followed to another component
 	flagOpaque
-	flagAssumed       // the mutation has no reply, and is only the most plausible source of a value
-	flagWide          // the footprint may cover several keys
-	flagDescendants   // the footprint does not overlap itself
-	flagRelayed       // the request went to a feeder, and only seems to use this key
-	flagListed        // the request returned the key as a result of a wide read
-	flagIndirect      // the request may have caused the mutation through a trigger or a cascade
-	flagRejected      // the read stands for a refused write
-	flagWriteConflict // the write was refused because of one that took effect after the time Revision
-	flagAssumedLevel  // the isolation level is unknown, and Revision is the index of the read's other Placement
-	flagAfterSnapshot // the statement of a snapshot read, which precedes later writes but follows none
-	flagContested     // another address, which may be the same server, received a write of the observed value
-	flagRepeated      // a write that an earlier period has dropped may have installed the observed value
-	flagZeroIsAbsent  // digestZero also stands for an absent key, as it does for a counter
-	flagImmediate     // the operation may be visible to others as soon as it has started
-	flagHasReply      // an opaque request received something, even if its End is unknown
-	flagOnlyStrings   // protocol.Operation.ReadsOnlyStrings
-	flagLogin         // protocol.Operation.IsLogin
-	flagInserts       // protocol.Operation.InsertsRow
-	flagSharedCommit  // protocol.Operation.IsSharedCommit
-	flagMayBeLater    // the read is placed at a snapshot, but may have taken effect at its statement
+	flagAssumed         // the mutation has no reply, and is only the most plausible source of a value
+	flagWide            // the footprint may cover several keys
+	flagDescendants     // the footprint does not overlap itself
+	flagRelayed         // the request went to a feeder, and only seems to use this key
+	flagListed          // the request returned the key as a result of a wide read
+	flagIndirect        // the request may have caused the mutation through a trigger or a cascade
+	flagRejected        // the read stands for a refused write
+	flagWriteConflict   // the write was refused because of one that took effect after the time Revision
+	flagAssumedLevel    // the isolation level is unknown, and Revision is the index of the read's other Placement
+	flagAfterSnapshot   // the statement of a snapshot read, which precedes later writes but follows none
+	flagContested       // another address, which may be the same server, received a write of the observed value
+	flagRepeated        // a write that an earlier period has dropped may have installed the observed value
+	flagZeroIsAbsent    // digestZero also stands for an absent key, as it does for a counter
+	flagImmediate       // the operation may be visible to others as soon as it has started
+	flagHasReply        // an opaque request received something, even if its End is unknown
+	flagOnlyStrings     // protocol.Operation.ReadsOnlyStrings
+	flagLogin           // protocol.Operation.IsLogin
+	flagInserts         // protocol.Operation.InsertsRow
+	flagSharedCommit    // protocol.Operation.IsSharedCommit
+	flagWeakObservation // the observed value does not show that an overlapping write came first
 )
 
 // NoEnd is the End of a request that has no reply: it may take effect at any later time.

@@ -144,7 +144,7 @@ func (o *Orderer) withdrawAssumption(read *placedRead) {
 	write, observed := o.findWriteBetween(read), read.assumed.Observed
 	switch {
 	case read.isSnapshotAssumed:
-		read.assumed.setFlag(flagMayBeLater, true)
+		read.assumed.setFlag(flagWeakObservation, true)
 		if write != nil && observed.isDefinite() && write.Installed == observed {
 			o.addEdge(write, &read.atStatement, grade{RuleWriteRead, Guess, BasisStaleRead, 0})
 		}

@@ -82,9 +82,10 @@ func TestPlainQueryIsARivalInADeadlock(t *testing.T) {
 	server := sqltest.StartServer(t, sqltest.PostgreSQL)
 	server.Connect(t).RequireStatement("CREATE TABLE links (id int)")
 	log := recordStatements(t, server, []timedStatement{
-		{client: 0, text: "SET deadlock_timeout = '1min'; BEGIN", start: 1, end: 2}, {client: 1, text: "SET deadlock_timeout = 1; BEGIN", start: 1, end: 2},
+		{client: 0, text: "SET deadlock_timeout = '1min'", isUnrecorded: true}, {client: 1, text: "SET deadlock_timeout = 1", isUnrecorded: true},
+		{client: 0, text: "BEGIN", start: 1, end: 2}, {client: 1, text: "BEGIN", start: 1, end: 2},
 		{client: 0, text: "SELECT count(*) FROM links", start: 3, end: 4}, {client: 1, text: "ALTER TABLE ports ADD mtu int", start: 5, end: 6},
-		{client: 0, text: "SELECT count(*) FROM ports", start: 7, end: 30, waits: true}, {client: 1, text: "ALTER TABLE links ADD mtu int", start: 10, end: 20},
+		{client: 0, text: "SELECT count(*) FROM ports", start: 15, end: 30, waits: true}, {client: 1, text: "ALTER TABLE links ADD mtu int", start: 7, end: 20},
 		{client: 1, text: "ROLLBACK", start: 21, end: 22}, {client: 0, text: "COMMIT", start: 31, end: 32}})
 	requireVerdict(t, log, server.Address, true)
 }

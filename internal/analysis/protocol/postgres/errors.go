@@ -12,6 +12,8 @@ import (
 // newFailure interprets an error. The detail may be in any language, so only its punctuation is used.
 func newFailure(response *pgproto3.ErrorResponse) *sql.Failure {
 	failure := &sql.Failure{Table: response.TableName}
+	failure.IsUnresolved = response.Where == "" && strings.HasPrefix(response.Code, "42")
+	failure.IsInBlock = strings.Contains(response.Where[strings.LastIndexByte(response.Where, '\n')+1:], "inline_code_block") // the outermost frame
 	switch response.Code {
 	case "23505": // unique_violation: Key (a, b)=(1, x) already exists.
 		failure.Rejection, failure.Columns = protocol.RejectionDuplicate, []string{}

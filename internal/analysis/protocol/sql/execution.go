@@ -30,6 +30,8 @@ type Failure struct {
 	InvolvesTransaction bool
 	// IsUnexecuted means that the server refused the statement without looking at any data.
 	IsUnexecuted bool
+	// IsUnresolved means that the analysis of the statement failed, and IsInBlock that an anonymous block raised the error.
+	IsUnresolved, IsInBlock bool
 }
 
 // Execution is one run of a statement, with what the reply shows of its result.

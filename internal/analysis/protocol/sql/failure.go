@@ -3,6 +3,7 @@ package sql
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/sql/syntax"
@@ -119,11 +120,19 @@ func (s *Session) AddFailure(failure *Failure) {
 // addPartialEffect covers what a failed statement may leave behind: the batches that a procedure has committed, the first
 // tables of a DROP, an invalid index, the first rows of a table without transactions, or a used ID.
 func (s *Session) addPartialEffect(e *Execution) {
-	mayCommit := !s.isOpen && (e.Kind == syntax.KindDefinition || e.Kind == syntax.KindUnknown && !s.Dialect.IsMySQL)
+	mayCommit := !s.isOpen && (e.Kind == syntax.KindDefinition || e.Kind == syntax.KindUnknown && !s.Dialect.IsMySQL && e.mayHaveCommitted())
 	// Only InnoDB has the errors of row locks.
 	mayKeepRows := s.Dialect.IsMySQL && slices.ContainsFunc(e.Tables, func(table *syntax.Table) bool { return isModified(table) && len(table.Rows) != 1 }) &&
 		!slices.Contains([]protocol.Rejection{protocol.RejectionDeadlock, protocol.RejectionLocked, protocol.RejectionSerialization}, e.Failure.Rejection)
 	if mayCommit || mayKeepRows || slices.ContainsFunc(e.Calls, func(call syntax.Call) bool { return call.Name == "nextval" || call.Name == "setval" }) {
 		s.request.PossibleOperations = []protocol.Operation{{Kind: protocol.KindWrite, Extent: protocol.ExtentComponent, IsUncertain: true, IsIndirect: e.Kind != syntax.KindUnknown}}
 	}
+}
+
+// mayHaveCommitted reports whether a failed statement may have reached a COMMIT. The body of a block is among its literals.
+func (e *Execution) mayHaveCommitted() bool {
+	return !e.Failure.IsUnresolved && (!e.Failure.IsInBlock || len(e.Literals) == 0 || slices.ContainsFunc(e.Literals, func(literal syntax.Literal) bool {
+		body := strings.ToLower(literal.Text)
+		return literal.IsOpaque || strings.Contains(body, "commit") || strings.Contains(body, "call")
+	}))
 }
