@@ -96,6 +96,10 @@ func TestPeerWithSpareCapacityHasNoBlocker(t *testing.T) {
 			c.setSecond(1.4).connectPeer(socket, apiAddress).getURL(1.5, 1.5, "/health", 200)
 			a.setSecond(2).connectPeer(socket, apiAddress).getURL(2.1, 2.1, "/port", 503).ExitProcess(1)
 		}, "cause: error", "kept the service busy"},
+		"limit on one kind of request": {func(a, b, _ script) {
+			b.setSecond(1).connectPeer(socket, apiAddress).getURL(1.1, 4, "/export/1", 200)
+			a.setSecond(1.4).connectPeer(socket, apiAddress).getURL(1.5, 1.5, "/health", 200).getURL(2.1, 2.1, "/export/2", 503).ExitProcess(1)
+		}, "Possibly b kept the service busy", ""},
 		"rate limit of the script's own requests": {func(a, b, _ script) {
 			b.setSecond(1).connectPeer(socket, apiAddress).getURL(1.1, 1.1, "/x", 200).getURL(1.2, 1.2, "/y", 200).getURL(1.3, 1.3, "/z", 200).ExitProcess(0)
 			a.setSecond(1.9).connectPeer(socket, apiAddress)

@@ -75,6 +75,8 @@ type peerState struct {
 	source, acknowledged *request
 	// failurePosition is that of the request that failed, after which a script may roll its change back.
 	failurePosition int
+	// mayHaveExpired means that the time to live of the acknowledged change may have ended within the recording.
+	mayHaveExpired bool
 }
 
 // getNeutralCommandPattern matches the undecoded commands and HTTP actions that keep what a session has changed.
@@ -107,7 +109,10 @@ func (g *conflictGraph) applyRequest(peer *peerState, change *operation, next *r
 	local := *change
 	local.request = next
 	exact := findLast(next.operations, func(own *operation) bool { return own.target == change.target && own.isWrite() })
-	if exact == nil && mayUndoChanges(next, next.position > peer.failurePosition) {
+	replacesParent := (strings.HasPrefix(next.summary, "DELETE ") || strings.HasPrefix(next.summary, "PUT ")) && slices.ContainsFunc(next.operations, func(own *operation) bool {
+		return own.isWrite() && !own.IsWide() && strings.HasPrefix(change.target, strings.TrimSuffix(own.target, "/")+"/")
+	})
+	if exact == nil && (replacesParent || mayUndoChanges(next, next.position > peer.failurePosition)) {
 		setState(changeUnknown)
 	}
 	for _, own := range next.operations {
@@ -152,6 +157,16 @@ func (g *conflictGraph) listPeerStates(change *operation, failed *request) map[s
 			g.applyRequest(peer, change, other)
 		}
 	}
+	for _, peer := range peers {
+		if peer.state != changePresent || peer.acknowledged == nil {
+			continue
+		}
+		local := *change
+		local.request = peer.acknowledged
+		if state, _ := g.findExpiry(&local, len(g.requests), g.getLifetimes().openEnd); state != expiryImpossible {
+			peer.state, peer.mayHaveExpired = changeUnknown, true
+		}
+	}
 	return peers
 }
 
@@ -166,7 +181,9 @@ func (g *conflictGraph) describePeerStates(found *finding, peers map[string]*pee
 		if peer.acknowledged == nil {
 			continue
 		}
-		if notes[peer.acknowledged] = "acknowledged"; peer.state != changePresent {
+		if notes[peer.acknowledged] = "acknowledged"; peer.mayHaveExpired {
+			reversals += fmt.Sprintf(" %s had acknowledged the change, but its time to live may have ended since.", display.Escape(channel))
+		} else if peer.state != changePresent {
 			verb, note := "showed that it was gone", "lacks the change"
 			if peer.state == changeUnknown {
 				verb, note = "may have undone it. Otherwise the change may be half applied", "may undo it"

@@ -201,6 +201,11 @@ func (g *conflictGraph) newRereadCycle(first, other, last *operation) *finding {
 		found.kind, found.notes[later[index]] = CheckThenAct, "acts on the old state"
 		found.description = fmt.Sprintf("%s read %s, %s then %s it, and %s acted on the old state with %s.", name, g.formatReadKey(first, other), otherName, describeChange(other, last, "changed"), name, later[index].formatSent())
 	}
+	// SQLite repeats its reads of a file without waiting for anything.
+	if found.kind == kind && !first.isFile && first.isSameAttempt(last.request) && g.describeAttempts(first.request) != "" {
+		found.kind, found.isCycle, found.isAwaited = ObservedWrite, false, true
+		found.description = fmt.Sprintf("%s %s %s while %s polled it, and %s read that state.", otherName, describeChange(other, last, "changed"), g.formatKey(other), name, name)
+	}
 	found.addAlternative(last, alternative{undone: other, isExact: true})
 	return found.addNote(first, "first read").addNote(other, "changes it").addNote(last, "second read")
 }

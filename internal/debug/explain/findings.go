@@ -73,6 +73,8 @@ type finding struct {
 	isCycle, isAcrossFootprints bool
 	// isOrdered marks a dependency whose direction was fixed, so that it is no race.
 	isOrdered bool
+	// isAwaited marks the write that ended a series of equal replies to a poll.
+	isAwaited bool
 	// isGuess marks a finding that rests on undecoded bytes, and isAmbiguous one whose other actor was chosen only by time.
 	isGuess, isAmbiguous bool
 	// hasDisjointKeys marks a finding that only an equal token supports, although the two requests name different keys.

@@ -84,6 +84,15 @@ func TestQueryOfASettingIsLaterWork(t *testing.T) {
 	})
 }
 
+// addExpiringChange returns a script that sets a key for timeToLiveSeconds at one store, and is rejected by another 3 s later.
+func addExpiringChange(timeToLiveSeconds string) func(a, b, c script) {
+	return func(a, _, _ script) {
+		words := []string{"SET", "maintenance", "on", "EX", timeToLiveSeconds}
+		a.setSecond(1).asRedisClient().SendCommand("+OK\r\n", words...)
+		a.connectPeer(socket, "10.0.0.8:6379").exchangeBytes(4, 4, inspecttest.EncodeCommand(words...), "-OOM command not allowed\r\n").ExitProcess(1)
+	}
+}
+
 func TestStatementsOnRetriesAndPolls(t *testing.T) {
 	addPolls := func(a script, count int, interval float64) {
 		client := a.setSecond(3.5).asRedisClient()
@@ -134,7 +143,26 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			sendHTTP(client, firstDevice, "GET /orders?limit=1", `200 [{"item":"sfp"}]`)
 			a.ExitProcess(1)
 		}, "applied twice", ""},
-		"long poll": {func(a, _, _ script) { addPolls(a, 400, 0.01) }, "polled \\S+ 400 times", ""},
+		"poll that reads its result": {func(a, b, _ script) {
+			poller, worker := a.asRedisClient(), b.asRedisClient()
+			for range 3 {
+				poller.ReadKey("job", "running")
+			}
+			worker.WriteKey("job", "failed")
+			poller.ReadKey("job", "failed")
+			a.ExitProcess(1)
+		}, `another script's write \(consistent.* while a polled it`, "non-repeatable"},
+		"rollback by deleting the parent": {func(a, _, _ script) {
+			client := inspecttest.Client{Process: a.Process}
+			connectDevices(client, 5000)
+			sendHTTP(client, firstDevice, `PUT /vlans/30/name "voice"`, "200")
+			sendHTTP(client, secondDevice, `PUT /vlans/30/name "voice"`, "422")
+			sendHTTP(client, firstDevice, "DELETE /vlans/30", "200")
+			a.ExitProcess(1)
+		}, "may have undone it", "has it"},
+		"change that expired":         {addExpiringChange("1"), "its time to live may have ended", "has it"},
+		"change that has not expired": {addExpiringChange("3600"), "is half applied", ""},
+		"long poll":                   {func(a, _, _ script) { addPolls(a, 400, 0.01) }, "polled \\S+ 400 times", ""},
 		"poll before a late write": {func(a, b, _ script) {
 			addPolls(a, 2, 5)
 			b.setSecond(12).asRedisClient().WriteKey("job", "done")

@@ -192,7 +192,7 @@ func (g *conflictGraph) findAnomaly(ctx context.Context, last *operation) *findi
 	}
 	found := cmp.Or(g.findLostLock(last), g.findDuplicateRetry(last), g.findUnknownOutcome(last, ""))
 	if found == nil && !last.isOnLock() {
-		if found = g.findCycleOnOneFootprint(ctx, last); found == nil || found.kind == NonRepeatableRead || found.kind == PhantomRead {
+		if found = g.findCycleOnOneFootprint(ctx, last); found == nil || found.kind == NonRepeatableRead || found.kind == PhantomRead || found.isAwaited {
 			return nil
 		}
 		g.blameBrokenLock(found)

@@ -93,7 +93,8 @@ func (a *peerActivity) hasServedBeside(busy []*request) bool {
 				count++
 			}
 		}
-		return count >= len(busy) && served.isServed()
+		// The requests that are like the waiter's may have a limit of their own.
+		return count >= len(busy) && served.isServed() && (!shapes[a.sent.getShape()] || shapes[served.getShape()])
 	})
 }
 

@@ -132,11 +132,11 @@ func (f *finding) getTier() tier {
 		return tierAvoided
 	case f.effect >= effectLine:
 		return tierDependent
-	case f.isNamed && (isUntested || f.isCycle):
+	case f.isNamed && (isUntested || f.isCycle || f.isAwaited):
 		return tierNamed
-	case f.isLast && isUntested && f.kind != ObservedWrite, f.kind == UnknownOutcome, f.kind == HalfApplied:
+	case f.isLast && isUntested && (f.kind != ObservedWrite || f.isAwaited), f.kind == UnknownOutcome, f.kind == HalfApplied:
 		return tierLast
-	case f.isCycle && (!f.isAcrossFootprints || f.isLast):
+	case f.isCycle && (!f.isAcrossFootprints || f.isLast), f.isAwaited:
 		return tierPreceding
 	default:
 		return tierSuspect
