@@ -112,13 +112,12 @@ func runStore(command *cobra.Command, name string) error {
 		}
 		running.SetHealthCheck(opened.CheckHealth)
 		listPathPrefix := filepath.Join(configuration.CacheDirectory, "group-list-"+cacheSuffix)
-		cachedList := membership.LoadCachedList(opened, listPathPrefix)
 		var maintenance sync.WaitGroup
 		defer maintenance.Wait()
 		maintenance.Go(func() {
-			membership.RestoreCachedList(ctx, opened, client, cachedList)
+			membership.RestoreCachedList(ctx, opened, client, listPathPrefix)
 			maintenance.Go(func() { maintainer.RunPasses(ctx) })
-			membership.UpdateCachedList(ctx, opened, listPathPrefix, running.Logger)
+			membership.UpdateCachedList(ctx, opened, client, listPathPrefix, running.Logger)
 		})
 		maintenance.Go(func() { membership.RunPasses(ctx, opened, client, running.Logger) })
 		opened.Serve(ctx, listener)

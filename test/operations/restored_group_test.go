@@ -64,16 +64,28 @@ func TestRestoredGroupStillKnowsLaterGroupsAndRevocations(t *testing.T) {
 		})
 		stopEmptyStore()
 		requireNoError(t, os.RemoveAll(directory))
-		requireNoError(t, os.Rename(directory+".backup", directory))
+		testcluster.RequireOutput(t, admin.NewProgramCommand("cp", "-a", directory+".backup", directory))
 		requireNoError(t, os.Rename(issueHome(t, admin, "store", name).LoadConfig().GetIdentityPath(name), homes[name].LoadConfig().GetIdentityPath(name)))
 		stopFunctions[name] = startForegroundNode(t, homes[name], "store", "--name", name)
 	}
-	testcluster.WaitUntil(t, "a listing requires the added group", func() bool {
-		return strings.Contains(reader.RunCommand("ls").Stderr, `"group-store4" may hold data`)
-	})
+	isAddedGroupRequired := func() bool { return strings.Contains(reader.RunCommand("ls").Stderr, `"group-store4" may hold data`) }
+	testcluster.WaitUntil(t, "a listing requires the added group", isAddedGroupRequired)
 	if result := revoked.RunCommand("ls"); !strings.Contains(result.Stderr, "is revoked") {
 		t.Errorf("result for a revoked reader is %+v", result)
 	}
+
+	// Only store1 has the backup, and only its peers have the cached list.
+	for _, name := range names[:3] {
+		stopFunctions[name]()
+		requireNoError(t, os.RemoveAll(homes[name].LoadConfig().GetNodeDirectory(name)))
+	}
+	restored := homes["store1"].LoadConfig()
+	requireNoError(t, os.RemoveAll(restored.CacheDirectory))
+	requireNoError(t, os.Rename(restored.GetNodeDirectory("store1")+".backup", restored.GetNodeDirectory("store1")))
+	for _, name := range names[:3] {
+		stopFunctions[name] = startForegroundNode(t, homes[name], "store", "--name", name)
+	}
+	testcluster.WaitUntil(t, "a listing requires the added group again", isAddedGroupRequired)
 
 	// A fleet that is set up again on empty disks does not get the added group back at a restart.
 	for _, isErased := range []bool{true, false} {

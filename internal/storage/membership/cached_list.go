@@ -22,8 +22,8 @@ func getCachePath(pathPrefix string, history uint64) string {
 	return fmt.Sprintf("%s-%016x", pathPrefix, history)
 }
 
-// LoadCachedList returns the cached list of the data with which the store has started. It is empty if there is none.
-func LoadCachedList(local *store.Store, pathPrefix string) (list storerpc.GroupList) {
+// loadCachedList returns the cached list of the store's data. It is empty if there is none.
+func loadCachedList(local *store.Store, pathPrefix string) (list storerpc.GroupList) {
 	for _, history := range local.GetStatus().Histories {
 		content, _ := os.ReadFile(getCachePath(pathPrefix, history)) // a cache may be deleted at any time
 		if cached, err := storerpc.DecodeGroupList(content); err == nil {
@@ -33,22 +33,27 @@ func LoadCachedList(local *store.Store, pathPrefix string) (list storerpc.GroupL
 	return list
 }
 
-// RestoreCachedList returns once the store has saved cached, or ctx has ended.
-func RestoreCachedList(ctx context.Context, local *store.Store, client *quorum.Client, cached storerpc.GroupList) {
+// RestoreCachedList returns once the store has saved the cached list, or ctx has ended.
+func RestoreCachedList(ctx context.Context, local *store.Store, client *quorum.Client, pathPrefix string) {
+	cached := loadCachedList(local, pathPrefix)
 	for status := local.GetStatus(); ctx.Err() == nil && !status.SavedGroups.Includes(cached); status = local.GetStatus() {
 		_ = client.SaveGroupList(ctx, cached, status.Name) // the next status shows the result for this group
 		_ = retry.SleepFor(ctx, pollInterval)
 	}
 }
 
-// UpdateCachedList writes each new version of the store's list, until ctx ends.
-func UpdateCachedList(ctx context.Context, local *store.Store, pathPrefix string, logger *slog.Logger) {
+// UpdateCachedList writes each new version of the store's list, until ctx ends. It first restores the list of a history that the store takes over from a peer.
+func UpdateCachedList(ctx context.Context, local *store.Store, client *quorum.Client, pathPrefix string, logger *slog.Logger) {
 	versions := map[uint64]uint64{} // by history
 	for isRunning := true; isRunning; {
 		isRunning = retry.SleepFor(ctx, pollInterval) == nil
 		status := local.GetStatus()
 		for _, history := range status.Histories {
-			if status.SavedGroups.GetVersion() <= versions[history] {
+			if version, isKnown := versions[history]; !isKnown {
+				RestoreCachedList(ctx, local, client, pathPrefix)
+				versions[history] = 0
+				continue
+			} else if status.SavedGroups.GetVersion() <= version {
 				continue
 			}
 			versions[history] = status.SavedGroups.GetVersion()
