@@ -85,9 +85,11 @@ func (m *lifecycleMatcher) findDeaths() {
 				found.kill = kill.accessTime
 			}
 		}
-		for leader, hasGroup := index, false; leader >= 0 && !hasGroup && len(groupKills) > 0; leader = min(m.processes[leader].Parent, leader-1) {
-			if m.scans[leader].lifecycle.groupID != 0 {
-				leader, hasGroup = m.findGroupLeader(leader), true
+		// The groups of its ancestors count too, since PR_SET_PDEATHSIG passes their deaths on.
+		for ancestor := index; ancestor >= 0 && len(groupKills) > 0; ancestor = min(m.processes[ancestor].Parent, ancestor-1) {
+			leader := ancestor
+			if m.scans[ancestor].lifecycle.groupID != 0 {
+				leader = m.findGroupLeader(ancestor)
 			}
 			kills := groupKills[groupKillKey{leader, status.Signal()}]
 			if next := sort.Search(len(kills), func(position int) bool { return kills[position].time >= lastTime-maxDeliveryTime }); next < len(kills) {

@@ -196,3 +196,14 @@ func TestKillReleasesOnlyFilesThatWereLocked(t *testing.T) {
 		t.Errorf("the lock has %d edges, expected none", count)
 	}
 }
+
+func TestGroupKillPrecedesTheParentDeathSignal(t *testing.T) {
+	s, killer, reaper := newScriptPair()
+	leader := reaper.ForkChild()
+	child := leader.ForkChild().AddInput(unix.SYS_SETSID, 0, nil).CloseDescriptor(0)
+	killer.EnterAccess(unix.SYS_KILL, nil, -int(leader.PID), int(unix.SIGTERM)).ExitAccess(0, nil)
+	reaper.WaitChild(child.EndProcess(int64(unix.SIGTERM)))
+	if count := countEdges(t, s, infer.RuleKillSignal); count != 1 {
+		t.Errorf("the kill has %d edges, expected 1", count)
+	}
+}
