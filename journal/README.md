@@ -97,15 +97,20 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 Each file says who found a bug, how it showed, its cause, its fix and its test.
 
 - [Abandoned listings and searches kept an overloaded store from recovering](bug-abandoned-requests-overload-store.md)
+- [An accepted SQL login had no edges](bug-accepted-sql-login-unordered.md)
 - [An added echo diverged before a redirected one](bug-added-echo-diverges.md)
+- [The stores of a new group deleted the runs of the others early](bug-added-group-expires-other-groups-runs.md)
 - [The agent changed the mode of a shared directory](bug-agent-changes-mode-of-shared-directory.md)
 - [The agent was ready on a full disk](bug-agent-health-ignores-full-disk.md)
 - [The agent kept a volume from being unmounted](bug-agent-keeps-mount-busy.md)
+- [An answered request had an unknown outcome if an event loop then slept](bug-asyncio-reply-shown-as-unknown.md)
 - [Concurrent TLS requests were given to the wrong peers](bug-asyncio-tls-wrong-connection.md)
+- [A blocked SIGTERM killed a command during its admission](bug-blocked-signal-kills-during-admission.md)
 - [A BLPOP that did not block followed an overlapping push](bug-blocking-pop-reversed-likely.md)
 - [Broadcast and multicast datagrams had no edges](bug-broadcast-without-edges.md)
 - [The cache deleted a user's files](bug-cache-deletes-foreign-files.md)
 - [Deleting the cache failed a running command](bug-cache-deletion-fails-command.md)
+- [A cacheable response had no `unseen_conflict` edges](bug-cacheable-read-unordered.md)
 - [A checkpoint of a running script lacked its blocked processes](bug-checkpoint-drops-blocked-process.md)
 - [A cloned spool revived a removed run](bug-cloned-spool-revives-run.md)
 - [A slow upload of code made a live host look lost](bug-code-upload-shows-lost-tail.md)
@@ -117,22 +122,33 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [A connect was replayed before the listen](bug-connect-before-listen.md)
 - [`continue` ran past matching accesses](bug-continue-skips-breakpoints.md)
 - [A run that continued on three empty stores lacked its code](bug-continued-run-lacks-code.md)
+- [Workers, the debugger and three flags started every script at once](bug-controlled-replays-start-at-once.md)
+- [copy_file_range, vmsplice and tee failed only when recorded](bug-copy-calls-fail-when-recorded.md)
+- [A file that was created through a symbolic link had no edge to its stat](bug-creation-through-link-unordered.md)
 - [A repeated connect on one socket was refused as a cycle](bug-cycle-after-connect-retry.md)
 - [A TCP timeout and a reconnect were refused as a cycle](bug-cycle-after-connection-reset.md)
 - [A poll after the socket's own shutdown closed a cycle](bug-cycle-after-shutdown-and-poll.md)
 - [A device's datagram was matched with a recorded script](bug-cycle-from-unrecorded-datagram.md)
 - [A damaged export header caused an allocation of 1 GiB](bug-damaged-export-header-exceeds-memory-bound.md)
+- [A file with a damaged header outlived `rm`](bug-damaged-header-outlives-removal.md)
 - [A state file with the name of code was invisible](bug-data-file-treated-as-code.md)
+- [A panic in a decoder would end every command on the run](bug-decoder-panic-ends-commands.md)
+- [A script missed a signal at its check](bug-delayed-signal-misses-check.md)
 - [A deleted or expired counter looked like a stale read](bug-deleted-counter-reversed-likely.md)
 - [`why` said that a deleted key had expired](bug-deleted-key-reported-as-expired.md)
 - [A deleted program on another mount was lost, and blocked the spool](bug-deleted-program-on-other-mount.md)
+- [Replay forked at once the children of a parent that never waits](bug-detached-children-start-at-once.md)
 - [A device's initial value was attributed to an overlapping command](bug-device-content-edge-reversed.md)
 - [A device's notice counted as a rejection](bug-device-notice-counts-as-rejection.md)
 - [A ping on a device had no edges](bug-device-request-without-key-unordered.md)
+- [In a long run, a slow or timed-out request was not ordered before the read that saw it](bug-device-timeout-unordered-in-periods.md)
 - [`diff` ignored the order of two children](bug-diff-ignores-order-of-children.md)
 - [`diff` merged the requests of two devices](bug-diff-merges-devices.md)
+- [dump showed old bytes for a receive with MSG_TRUNC](bug-discarded-bytes-shown-as-payload.md)
+- [A second restore emptied a disk of an earlier release](bug-disk-without-lineage-is-emptied.md)
 - [A DNS server was two components, one for each transport](bug-dns-tcp-and-udp-unordered.md)
 - [`doctor` passed while the agent refused every script](bug-doctor-ignores-agent-health.md)
+- [`doctor` and `/health` reported stores with failed disks as ready](bug-doctor-misses-failed-store-disks.md)
 - [`doctor` reported a quorum that could not save](bug-doctor-misses-lost-quorum.md)
 - [Going back to 0.1.0 after adding a group deleted pinned runs](bug-downgrade-after-add-group-deletes-pins.md)
 - [Going back to 0.1.0 never finished from epoch 3 on](bug-downgrade-never-catches-up.md)
@@ -145,18 +161,30 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [A path in `exclude` matched nothing](bug-exclude-by-path-never-matches.md)
 - [An interpreter's option defeated `recording.exclude`](bug-exclude-bypassed-by-interpreter-option.md)
 - [The expiry of one start deleted the index and checkpoints of others](bug-expiry-deletes-index-of-pinned-run.md)
+- [Secrets in mapped files were neither listed nor masked](bug-export-omits-secret-in-mapped-file.md)
 - [`export -p` did not list a secret that another script identified](bug-export-subset-omits-secret.md)
+- [A failed `DO` block weakened later edges and hid a lost update](bug-failed-block-hides-lost-update.md)
 - [A combination stopped keeping its runs once a repetition had expired](bug-failed-combination-expires-after-repetition.md)
+- [A MariaDB statement that failed halfway had no edges](bug-failed-mariadb-write-unordered.md)
+- [A procedure that committed and then failed had no edges](bug-failed-procedure-commit-unordered.md)
 - [A TCP Fast Open connection had no edges](bug-fast-open-has-no-edges.md)
+- [A component that another fed was ordered in one search of any size](bug-fed-component-stays-whole.md)
+- [In a long run, a FIFO's read was matched with a discarded write](bug-fifo-discard-in-periods.md)
 - [A FIFO's offsets were wrong after the kernel discarded bytes](bug-fifo-offsets-after-discard.md)
 - [A script whose shim never started was recorded as complete](bug-file-size-limit-drops-events-without-gap.md)
 - [A flock that a child inherited counted as released by the parent](bug-flock-held-by-child.md)
 - [A follower exceeded 4 GB in a run with many children](bug-follower-exceeds-4-gb-with-children.md)
+- [`--from` let a restored script run before its predecessors](bug-from-drops-skipped-gates.md)
 - [Full stores expired nothing after a restart](bug-full-stores-never-expire-after-restart.md)
+- [Requests after an overflow went to the previous server](bug-gap-keeps-stale-descriptors.md)
+- [A gap in an early script made replay load every later script](bug-gap-starts-all-scripts.md)
 - [`GOMEMLIMIT` and `GODEBUG` affected `record`](bug-go-variables-affect-record.md)
 - [A greeting counted as the reply to a command that timed out](bug-greeting-counts-as-reply.md)
 - [`grep` missed files that `rm -r` deleted](bug-grep-omits-directory-relative-paths.md)
 - [`why` said that a device had a change which was rolled back](bug-half-applied-after-rollback.md)
+- [A signal handler changed the AVX registers](bug-handler-clobbers-vector-registers.md)
+- [A closed terminal left a partial export behind](bug-hangup-leaves-partial-export.md)
+- [Output through a descriptor above 63 was missing after a checkpoint](bug-high-output-descriptor-after-checkpoint.md)
 - [`history` took quadratic time in the size of a transaction](bug-history-large-transaction-hangs.md)
 - [`history` omitted the writes to a row under another predicate](bug-history-omits-writes-to-row.md)
 - [`REPRISE_HOME=/etc/reprise/` hid early refusals](bug-home-with-final-slash-hides-refusal.md)
@@ -168,52 +196,104 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [Inferred gates deadlocked with the wait of a vfork](bug-inferred-gate-stalls-posix-spawn.md)
 - [The index kept state for each child and inherited socket](bug-inherited-descriptors-times-children.md)
 - [Children ran unrecorded under an inherited `ulimit -f`](bug-inherited-ulimit-unrecords-children.md)
+- [Replay delivered an inotify event before its change](bug-inotify-event-precedes-change.md)
 - [A password in an INSERT was shown](bug-inserted-password-shown.md)
+- [Replay halted after a signal in an interpreter's loop](bug-interpreter-preemption-halts-replay.md)
 - [An interrupted `record` made a healthy host appear lost](bug-interrupted-record-shown-as-lost.md)
 - [A signal that the script's own call raised was delivered late](bug-ioctl-signal-interrupts-next-wait.md)
 - [Happens-before was wrong for threads across periods](bug-is-ordered-across-periods.md)
+- [`cluster issue` overwrote the identity of another host](bug-issue-overwrites-shared-identity.md)
 - [Homes issued under `umask 077` were unusable](bug-issued-home-unreadable-under-umask.md)
 - [`commit comment check` counted as a check](bug-junos-commit-comment-hides-write.md)
+- [Some Junos errors were decoded as writes](bug-junos-error-shown-as-write.md)
+- [Some writes of the kernel were neither recorded nor a gap](bug-kernel-writes-without-gap.md)
 - [`why` blamed another run for a keyword in a reply](bug-keyword-taken-for-copied-value.md)
+- [What noticed a process's death could precede its cause](bug-killed-holder-unordered.md)
 - [A writer that was killed at a full pipe shifted the offsets](bug-killed-writer-shifts-pipe-offsets.md)
 - [A script with 2,500 arguments was saved but could not be opened](bug-large-manifest-unreadable.md)
 - [Replay held a copy of a large payload for every write](bug-large-payloads-inlined-at-once.md)
+- [A large TLS write shifted the replies of its connection](bug-large-tls-write-shifts-replies.md)
+- [In a long run, a poll lost its edge if the accept came much later](bug-late-accept-loses-poll-edge.md)
+- [A first rename made a long run lose its periods](bug-late-rename-undivides-index.md)
+- [A write that took effect over 10 s after its timeout reversed a `likely` edge](bug-late-unanswered-write-ignored.md)
+- [A value that a later period wrote again still proved an edge](bug-later-period-repeats-proven-value.md)
 - [A command failed when the stores deleted the index that it was reading](bug-later-seals-end-running-command.md)
 - [Replacing the executable link ended a new PID namespace](bug-link-child-ends-pid-namespace.md)
 - [An acknowledged LREM, LTRIM or LSET had no edges](bug-list-trim-unordered.md)
 - [`ls` computed EXPIRES from other inputs than the stores](bug-listed-expiry-time.md)
+- [A job expired although `ls` showed it as kept](bug-listed-race-neighbor-expires-whole.md)
 - [A check for a free port hid the server on that port](bug-listener-disables-inference.md)
+- [A live replay went against a `likely` edge and was `reproduced`](bug-live-broken-edge-reproduced.md)
+- [A canceled `INSERT` drew no ID in a live replay](bug-live-canceled-insert-shifts-ids.md)
+- [A live replay skipped a canceled procedure and reported `reproduced`](bug-live-canceled-procedure-loses-commits.md)
 - [A live replay's checkpoint fired PostgreSQL's event triggers](bug-live-checkpoint-fires-event-trigger.md)
+- [Scripts saw the tables of the checkpoint](bug-live-checkpoint-tables-visible.md)
+- [A live replay committed a canceled statement](bug-live-commits-aborted-statement.md)
+- [A deadlock against a plain query diverged in a live replay](bug-live-deadlock-with-reader-diverges.md)
+- [Three kinds of reply were not compared](bug-live-different-reply-reproduced.md)
 - [The use of an expired etcd lease could not be reproduced](bug-live-etcd-expired-lease-diverges.md)
+- [A read of a compacted revision diverged on an identical etcd](bug-live-etcd-identical-server-diverges.md)
 - [A contended etcd lock diverged at another revision](bug-live-etcd-lock-diverges.md)
 - [Replies to unmodeled etcd methods were not compared](bug-live-etcd-method-not-compared.md)
+- [A live replay reproduced what nothing recorded explained](bug-live-exemptions-unchecked.md)
 - [HTTP/2 bodies in an unknown coding were not compared](bug-live-http2-brotli-reproduced.md)
+- [An insert that committed after the next ID diverged in a live replay](bug-live-insert-commits-after-next-id.md)
+- [A killed script released its locks too early in a live replay](bug-live-killed-holder-releases-early.md)
+- [A killed session kept blocking an insert behind a unique index in a live replay](bug-live-killed-insert-blocks-duplicate.md)
+- [A killed session kept blocking a query behind `ALTER TABLE` in a live replay](bug-live-killed-migration-blocks-reader.md)
 - [A live replay deleted a key with a lifetime of 100 years](bug-live-long-ttl-key-deleted.md)
 - [A longer undecoded reply counted as reproduced](bug-live-longer-reply-reproduced.md)
 - [A sliding window exhausted the memory of a live replay](bug-live-memory-sorted-set.md)
+- [A refused PostgreSQL login always diverged](bug-live-refused-login-diverges.md)
+- [A renamed key never expired in a live replay](bug-live-renamed-key-never-expires.md)
+- [A restore could discard the writes of a PostgreSQL background worker](bug-live-restore-discards-worker-writes.md)
+- [A database was restored after `CREATE SCHEMA`](bug-live-restore-ignores-schema-change.md)
 - [SCAN over keys with a lifetime exhausted the memory of a live replay](bug-live-scan-expiring-keys-hangs.md)
+- [A slow write without a reply got only a second](bug-live-slow-unanswered-write-diverges.md)
+- [The statements of a trial changed the session of the script](bug-live-sql-session-state-diverges.md)
+- [`XREAD` with `$` diverged](bug-live-stream-follower-diverges.md)
+- [A query behind `LOCK TABLES` stalled a live replay](bug-live-table-lock-wait-fails.md)
+- [A serializable transaction with an early savepoint diverged](bug-live-trial-changes-session.md)
+- [An HTTP body that the script did not finish reading diverged](bug-live-unread-http-body-diverges.md)
+- [A failed `EXEC` diverged if `RENAME` had given the watched key its time to live](bug-live-watched-key-expiry-diverges.md)
+- [Eight kinds of synchronization had no edge](bug-local-channels-without-edges.md)
 - [`why` missed a lost update after an unused second read](bug-lost-update-hidden-by-reread.md)
 - [`why` said that a dropped write took effect](bug-lost-write-reported-as-applied.md)
 - [A Lua loop cost the index 5 ms for each call](bug-lua-loop-index-hangs.md)
 - [A run that `ls` showed as kept with a newly marked one still expired](bug-mark-indexed-after-expiry.md)
 - [`mark` withdrew a concurrent pin](bug-mark-withdraws-pin.md)
+- [Later runs displaced the neighbor of a marked name](bug-marked-cron-loses-race-neighbor.md)
+- [A mark stopped the expiry of names that had been combined](bug-marked-cron-stops-combined-expiry.md)
 - [A memory limit made the ring overflow with a healthy agent](bug-memory-limit-overflows-ring.md)
 - [A delivery was linked to a publish that preceded the subscription](bug-message-from-wrong-publisher.md)
+- [A delayed `MGET` was guessed to precede the `DEL` whose result it saw](bug-mget-after-delete-reversed.md)
+- [`MGET` of a list or hash was a read of an absent key](bug-mget-of-other-type-is-absent.md)
 - [The old process of a moved store stayed caught up](bug-moved-store-stays-caught-up.md)
+- [A glob with `[!k]` selected the opposite](bug-negated-glob-selects-opposite.md)
+- [The first NETCONF call had the time of the hello](bug-netconf-call-has-time-of-hello.md)
 - [A NETCONF dry run was decoded as a write](bug-netconf-test-only-shown-as-write.md)
 - [The netmiko test failed now and then](bug-netmiko-test-flake.md)
+- [Numbered steps of a long job expired before it failed](bug-numbered-steps-expire.md)
 - [Output of two scripts appeared against a recorded edge](bug-output-against-recorded-edge.md)
 - [Output was wrong when one thread redirected it while another printed](bug-output-during-dup2.md)
+- [Output through a descriptor from recvmmsg was missing](bug-output-received-with-recvmmsg.md)
+- [On two hosts, lines of concurrent writers were printed against their edges](bug-output-reordered-within-clock-error.md)
 - [A close inside a gap closed a cycle](bug-overflow-makes-run-unreplayable.md)
+- [A `GRANT` that failed in a transaction had no edge from the commit that refused it](bug-overlapping-grants.md)
 - [The page hid errors and omissions, and put a searched secret into its address](bug-page-hides-omissions.md)
+- [A job with two scripts of one name lost the other side of its race](bug-parallel-scripts-release-race-neighbor.md)
 - [A reply from two of three stores was cached as a fact](bug-partial-replies.md)
 - [A password with a delimiter was masked only up to it](bug-partly-masked-password.md)
+- [A connect with a timeout lost its edge from a listen on another host](bug-pending-connect-loses-listen.md)
 - [A pending SIGSEGV killed the script, and a pending SIGSYS was invisible](bug-pending-reserved-signals.md)
 - [The gates between periods grew with the square of the number of children](bug-period-boundary-gates-quadratic.md)
+- [Replay halted after a signal in Perl's s///ge](bug-perl-substitution-halts-replay.md)
 - [`pin` failed for the run that filled the stores](bug-pin-fails-on-full-stores.md)
 - [`pin` and `mark` succeeded without reaching a store](bug-pin-falls-back-to-import.md)
+- [A preemption overwrote a reused alternate stack](bug-preemption-overwrites-alternate-stack.md)
 - [A timeout of process 1 restarted at each ignored signal](bug-process-1-timeout-restarts.md)
 - [`history` showed the answer to a device's password prompt](bug-prompt-answer-shown.md)
+- [A refused connect, and the EPIPE from an idle reader, had no edge](bug-ps-and-refusal-without-edges.md)
 - [Lengths proved the wrong order of two pushes](bug-push-length-reversed-proven.md)
 - [Replay halted after a signal in a Python loop](bug-python-early-preemption-halts-replay.md)
 - [`why` reported a race that a queue excludes](bug-queue-ordered-read-reported-as-race.md)
@@ -222,16 +302,30 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [A run that changed a directory through relative paths expired](bug-race-on-directory-not-kept.md)
 - [A read of another script's redirected output had no edge](bug-read-of-redirected-output.md)
 - [`why` missed a lost update through a replaced file](bug-read-of-replaced-file.md)
+- [A reader could publish the pack that other engineers' commands read](bug-reader-publishes-pack.md)
 - [A reboot removed the order through files and local servers](bug-reboot-drops-order.md)
+- [Receiving a descriptor of a hung mount blocked the process](bug-received-descriptor-blocks-on-hung-mount.md)
 - [`recvmmsg` lost the sender of a later message](bug-recvmmsg-name-truncated.md)
+- [`CONFIG SET`, `ACL SETUSER`, `SCRIPT LOAD` and `GETEX PERSIST` had no edges](bug-redis-administration-unordered.md)
+- [The history of a key omitted the Redis `COPY` that wrote it](bug-redis-copy-missing-from-history.md)
+- [Two kinds of refusal left no gap](bug-refusal-is-not-written.md)
+- [A saved refusal revived its run in an added group](bug-refusal-revives-run-in-added-group.md)
 - [A refused SQL login had no edges](bug-refused-sql-login-unordered.md)
 - [A run that was removed while its spool was being resent came back](bug-removed-run-returns-from-spool.md)
 - [The rest of a removed script stayed while its run name was in use](bug-removed-script-stays-while-name-is-in-use.md)
+- [A program that its script replaced was not saved](bug-renamed-program-is-not-saved.md)
+- [Rows that share an ID looked like a stale replica](bug-repeated-id-shown-as-stale-read.md)
+- [A repeated message lost its order with the subscription](bug-repeated-message-loses-subscription.md)
+- [A commit listed a value that `REPLACE` had reset](bug-replace-keeps-earlier-columns.md)
 - [A row that a cascade removed reversed two writes](bug-replace-reversed-likely.md)
 - [The recording held a program that had not run](bug-replaced-program-same-mtime.md)
+- [A crashing replay could give recorded secrets to the host's core collector](bug-replay-core-dump-has-secrets.md)
+- [Requests on a connection from a gap were ignored](bug-requests-after-gap-are-ignored.md)
 - [`setrlimit`, `mlockall` and shared semaphores differed from the kernel and glibc](bug-resource-limit-variants.md)
 - [A recent backup extracted in place left removed bytes in the bundles](bug-restore-in-place-keeps-removed-payload.md)
 - [A backup extracted into the data directory revived removed runs](bug-restore-in-place-revives-runs.md)
+- [Restoring all stores undid a revocation](bug-restore-undoes-revocation.md)
+- [A restored group forgot a later group, and expired the runs that were pinned there](bug-restored-group-forgets-added-group.md)
 - [`retention = "3M"` meant three minutes](bug-retention-in-months.md)
 - [The ring could exceed a script's memory limit](bug-ring-exceeds-memory-limit.md)
 - [`rm 4711` of an absent run removed another run](bug-rm-by-id-prefix.md)
@@ -243,22 +337,32 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [`cp -f` overwrote a running program](bug-running-program-overwritten.md)
 - [The first step of a long job expired while the job ran](bug-running-run-loses-earlier-step.md)
 - [`why` said that a running script had ended](bug-running-script-reported-as-ended.md)
+- [A rare stale read of a large run left wrong `likely` edges](bug-sampled-survey-misses-replica.md)
 - [A script that started right after `rm` was saved without its code](bug-script-after-rm-lacks-code.md)
+- [A restart of the agent reset the quota of a script](bug-script-quota-restarts.md)
+- [An ended script was shown as running on another host](bug-seal-overtakes-upload-of-code.md)
 - [A search that stopped at a limit read as "nothing found"](bug-searches-truncate-silently.md)
+- [A script's seccomp filter killed it at the shim's calls](bug-seccomp-filter-kills-at-shim-call.md)
 - [A second restore emptied the store with the only copy of newer runs](bug-second-restore-empties-current-store.md)
 - [Backups extracted in place on two stores made the third empty itself](bug-second-restore-in-place-loses-runs.md)
+- [Passwords in common literals and credential files were shown](bug-secret-literals-shown.md)
 - [`/proc/self/exe` ran the new version after an upgrade](bug-self-exe-after-upgrade.md)
 - [Replay started every script at once](bug-sequential-scripts-start-at-once.md)
 - [Hosts with one boot ID were assumed to share a clock](bug-shared-boot-id-reverses-edges.md)
+- [A commit was taken to install its own value from a shared candidate](bug-shared-candidate-commits-other-value.md)
 - [Shared memory of 32 bytes was taken for a semaphore](bug-shared-memory-of-32-bytes.md)
+- [pthread_cancel did not end a wait for a shared semaphore](bug-shared-semaphore-wait-not-cancelled.md)
 - [A signal during a computation did not end the next wait](bug-signal-lost-before-blocking-call.md)
 - [SIGTERM did not end a wait for a hung mount](bug-sigterm-on-hung-mount.md)
 - [A child that SIGTERM killed as it started was recorded as killed by SIGKILL](bug-sigterm-recorded-as-sigkill.md)
 - [The retention simulation failed with seed 1200431](bug-simulation-checker-stalls-network.md)
+- [A failed combination of one run kept nothing](bug-single-run-combination-loses-starts.md)
 - [`why` took an independent device for a replica](bug-skipped-device-reported-as-replica.md)
 - [`why` said that a sleeping lock holder waited for a pipe](bug-sleeping-holder-reported-as-pipe-wait.md)
 - [A lock hid a race between two snapshots](bug-snapshot-before-lock-race-denied.md)
 - [The snapshot budget ignored a control group's limit](bug-snapshot-budget-ignores-control-group.md)
+- [A recent snapshot left the payloads of a removed run](bug-snapshot-in-place-keeps-payload.md)
+- [The communities `NAME@VLAN` shared their keys](bug-snmp-vlan-contexts-share-keys.md)
 - [`--source` was ignored for a script behind a symbolic link](bug-source-edit-ignored.md)
 - [Edits of unrecorded arguments, and the fix of a crash, were reproduced](bug-source-edit-reported-as-reproduced.md)
 - [A secret that was split between accesses was shown](bug-split-secret-shown.md)
@@ -266,18 +370,25 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [An SQL query without a table had no edges](bug-sql-query-without-table-unordered.md)
 - [A script could not map an SQLite file](bug-sqlite-file-mmap-enodev.md)
 - [A second SQLite connection read outdated rows](bug-sqlite-wal-stale-read.md)
+- [`ssh HOST sh deploy.sh` was decoded as `show`](bug-ssh-sh-decoded-as-show.md)
 - [The agent discarded refusals by the policy of its start](bug-stale-policy-discards-refusal.md)
+- [A process that got no core to start was reported as diverged](bug-starved-start-diverges.md)
 - [A `stat` on a hung mount stopped every thread](bug-stat-thread-blocks-process.md)
+- [A stop during a checkpoint reset the age of recent data](bug-stop-during-checkpoint-resets-ages.md)
 - [A rolling restart of the stores removed the order between two hosts](bug-store-restarts-drop-timing-edges.md)
+- [strip broke the installed binary](bug-strip-breaks-binary.md)
 - [The plan of a subset grew with the square of the number of children](bug-subset-plan-quadratic.md)
 - [A live child in a time namespace was recorded as killed](bug-time-namespace-child-ended.md)
+- [An HTTP write whose response body timed out was acknowledged](bug-timed-out-body-acknowledged.md)
 - [A write that timed out had no edge to the read that showed it](bug-timed-out-write-unordered.md)
 - [A transient error set an intact spool file aside](bug-transient-spool-read-error-loses-events.md)
+- [Output was reversed when two scripts had concurrent writers](bug-two-held-scripts-reorder-output.md)
 - [Children ran unrecorded after `ulimit -f`](bug-ulimit-unrecords-children.md)
 - [Seven ways to wait for another script made no edge](bug-undocumented-missing-edges.md)
 - [`why` said that a statement did not get a lock which it got](bug-unique-violation-reported-as-lock-wait.md)
 - [A connect to a dead server shifted the later connections of a Unix socket](bug-unix-reconnect-paired-wrongly.md)
 - [Unix sockets behind a symbolic link had no edges](bug-unix-socket-through-symlink.md)
+- [A combination could not be unpinned after one run was removed](bug-unpin-fails-after-member-is-removed.md)
 - [`unpin` of one combination released the runs of another](bug-unpin-releases-other-combination.md)
 - [A failed run with an unreadable manifest released its neighbors](bug-unreadable-failure-releases-neighbors.md)
 - [`--until` stopped inside an exec or a vfork](bug-until-stops-inside-exec.md)
@@ -287,8 +398,16 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [A long computation before many untimed calls was a divergence](bug-watchdog-false-divergence.md)
 - [`why` blamed a reply or a timeout only for coming last](bug-why-blames-last-reply.md)
 - [`why` said that an innocent script removed an etcd lock](bug-why-blames-other-script-for-expired-lease.md)
+- [`why` blamed faults that the script had never seen, or had got over](bug-why-blames-pipeline-pause.md)
 - [`why` blamed an error after which the script had gone on](bug-why-confirms-handled-error.md)
+- [`why` blamed a handled error when the script had failed on a setting](bug-why-ignores-setting-read.md)
+- [`why` made false statements about polls, rollbacks and killed children](bug-why-misstates-polls-and-rollbacks.md)
+- [`why` named a bystander as a holder or a rival](bug-why-names-bystander.md)
 - [`why` named only the last consumer of a list, even one that had returned its token](bug-why-names-one-token-holder.md)
+- [`why` ruled out or denied a real race](bug-why-rules-out-true-cause.md)
 - [The first conditions on the statements of `why` were too wide or too narrow](bug-why-statement-conditions.md)
 - [A worker that its peers could not reach ended the replay](bug-worker-cut-off-from-peers.md)
+- [One worker that was down ended the replay](bug-worker-down-at-start.md)
+- [Workers printed a line before the line that had caused it](bug-workers-print-against-edge.md)
+- [An assumed isolation level gave false stale reads and wrong `likely` edges](bug-write-overlaps-assumed-snapshot.md)
 - [A script went on writing after its alarm](bug-writes-continue-after-signal.md)
