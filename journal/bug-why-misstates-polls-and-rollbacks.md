@@ -17,6 +17,7 @@ A review of the sentences of `why` found them, with new failures of retry loops,
 
 An independent test of these fixes found two regressions: one page of a list hid a duplicate retry, and a timeout of `nc` after a whole line was `unconfirmed`. A list with a query string no longer counts, and that timeout is routine only in a poll.
 It also found that a loop with pauses of over 2 s was no poll, that a mutation of another size shifted the later binary replies, and that shell code was named as a field. The last fix was checked only with that test's script.
+Accepting long pauses then made passed health checks a timeout. They no longer count if their replies are discarded, and a sleep of over twice the interval is no pause.
 The same test found the result of a polled job reported as a non-repeatable read, and a peer that still "has" a key after its time to live. The first is now `observed_write`, and the state of a peer now takes expiry into account, and also the deletion of a parent URL, which that test found too.
 
 **Tests.** `TestStatementsOnRetriesAndPolls`, `TestKilledChildPrecedesTheNextOne`, `TestMutationKeepsSizeOfBinaryReply`.

@@ -177,8 +177,12 @@ func TestRefusalNeedsEvidenceOfAnotherScript(t *testing.T) {
 		}, "Possibly b held", ""},
 		"release of another lock":       {addRefusals(3, "lock running", "% locked", "lock running", "lock candidate", "unlock candidate"), "b held it", ""},
 		"setting with the word release": {addRefusals(3, "lock", "% locked", "lock", "no login lockout", "set firmware release-4.2"), "b held it", ""},
-		"configuration session":         {addRefusals(3, "configure terminal", "% admin is editing", "configure terminal"), "Possibly b held it", ""},
-		"shared keyword":                {addRefusals(1, "set access ge1 vlan 30", "% vlan does not exist", "set access ge2 vlan 10"), "cause: error", "b changed"},
+		"configuration session": {func(a, b, c script) {
+			addRefusals(3, "configure terminal", "% admin is editing", "configure terminal")(a, b, c)
+			b.sleepUntil(5)
+		}, "Possibly b held it", ""},
+		"command of a closed session": {addRefusals(3, "backup", "% server unreachable", "backup"), "cause: error", "held"},
+		"shared keyword":              {addRefusals(1, "set access ge1 vlan 30", "% vlan does not exist", "set access ge2 vlan 10"), "cause: error", "b changed"},
 		"one shared value": {func(a, b, _ script) {
 			first, second := inspecttest.Client{Process: b.Process}, inspecttest.Client{Process: a.Process}
 			connectDevices(first, 5000)

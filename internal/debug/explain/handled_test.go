@@ -160,6 +160,18 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			sendHTTP(client, firstDevice, "DELETE /vlans/30", "200")
 			a.ExitProcess(1)
 		}, "may have undone it", "has it"},
+		"slow checks that pass": {func(a, _, _ script) {
+			for _, second := range []float64{1, 4, 7} {
+				check := script{a.setSecond(second).ForkChild()}.connectPeer(socket, "10.1.0.1:80").getURL(second+0.1, second+0.1, "/health", 200)
+				a.WaitChild(check.ExitProcess(0))
+			}
+			a.ExitProcess(1)
+		}, "", `\(consistent`},
+		"complete reply before another wait": {func(a, _, _ script) {
+			child := script{a.setSecond(1).CreatePipe(8, 9).ForkChild()}.connectPeer(socket, deviceAddress).runCommand(2, 2, "show status", "OK").expirePoll(socket, 3)
+			a.WaitChild(child.ExitProcess(0))
+			a.WaitChild(a.ForkChild().ExitProcess(0)).WritePayload(2, "timed out\n").ExitProcess(1)
+		}, "That reply may have been complete", `\(confirmed`},
 		"change that expired":         {addExpiringChange("1"), "its time to live may have ended", "has it"},
 		"change that has not expired": {addExpiringChange("3600"), "is half applied", ""},
 		"long poll":                   {func(a, _, _ script) { addPolls(a, 400, 0.01) }, "polled \\S+ 400 times", ""},

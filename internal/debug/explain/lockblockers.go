@@ -287,9 +287,10 @@ func (a *peerActivity) listClaims() (blockers []*blocker) {
 		isClaim := !claim.isFile && getClaimPattern().MatchString(a.getActionText(claim)) && !getReleasePattern().MatchString(claim.formatSent()) &&
 			!getForcedReleasePattern().MatchString(claim.formatSent()) && findFirst(claim.operations, (*operation).isDecodedLock) == nil &&
 			(claim.isOpaque || !claim.isPlainRead() || len(claim.operations) == 0)
-		// A command that sets nothing, and that the peer accepts once and then refuses again and again, opens something exclusive.
+		// A command that sets nothing, and that the peer accepts once and then refuses for as long as that session lasts, opens something exclusive.
 		isSessionCommand := a.reply != "" && a.waited.attemptCount > 1 && len(claim.operations) == 0 && claim.formatSent() == a.sent.formatSent() &&
-			!a.isSameActor(claim, a.sent) && !claim.isSessionSetup() && !getNeutralCommandPattern().MatchString(claim.summary) && !getDuplicatePattern().MatchString(a.reply)
+			!a.isSameActor(claim, a.sent) && !claim.isSessionSetup() && !getNeutralCommandPattern().MatchString(claim.summary) && !getDuplicatePattern().MatchString(a.reply) &&
+			a.getSessionEnd(claim).After(a.waited.getMiddle())
 		found := newRequestBlocker(claim, LockWait, strengthRelated, "takes the lock", "held it: it had sent %s", claim.formatSent())
 		switch {
 		case isSuperseded:

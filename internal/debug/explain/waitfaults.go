@@ -82,7 +82,7 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 	isInPipeline := slices.ContainsFunc(waited.block.Awaited, func(awaited inspect.Awaited) bool { return awaited.Description.IsPair })
 	found.isUnlinked = isRoutine && found.kind == Timeout && (!waited.block.IsSatisfied && !waited.awaited.FirstReceive.IsZero() ||
 		(!waited.block.IsSatisfied || isInPipeline) && i.hasNoResult(subject))
-	if endsWithLine && !found.isNamed && !i.failure.isKilled {
+	if endsWithLine && (!found.isNamed && !i.failure.isKilled || i.startsChildAfter(subject.id.Process)) {
 		found.doubt = "That reply may have been complete, if the script reads until the peer falls silent."
 	}
 	if record := waited.block.Record; record != nil && record.IsError() {
@@ -264,7 +264,8 @@ func (i *investigation) isPartOfPoll(subject *request) bool {
 func (i *investigation) isPauseOfPoll(waited *wait) bool {
 	inner := i.findActiveWait(i.findSourceProcess(waited, waited.getMiddle()), 0, waited)
 	return inner != nil && inner.hasBlock(inspect.BlockInSleep) && slices.ContainsFunc(i.listInputs(1), func(poll *operation) bool {
-		return waited.start.Sub(poll.sendTime) < maxPollInterval && i.describeAttempts(poll.request) != ""
+		previous, _ := i.selectActorRequests(poll.request, 1, poll.isSameAttempt)
+		return len(previous) > 0 && waited.end.Sub(poll.sendTime) < max(maxPollInterval, 2*poll.sendTime.Sub(previous[0].sendTime)) && i.describeAttempts(poll.request) != ""
 	})
 }
 
