@@ -6,6 +6,6 @@
 
 **Cause.** Every failed block or call counted as a write of any row.
 
-**Fix.** A block whose body names neither `COMMIT` nor `CALL`, and a call that the server could not resolve, write nothing. Any other failed call still weakens later edges.
+**Fix.** A block whose body names neither `COMMIT` nor `CALL`, and a call that the server could not resolve, write nothing.
 
 **Test.** `TestFailedBlockWithoutCommitWritesNothing` in `internal/analysis/causal`.

@@ -55,3 +55,14 @@ func TestFailedBlockWithoutCommitWritesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedCallKeepsTheEvidenceOfAnInitialValue(t *testing.T) {
+	s := newScenario()
+	p, q := s.addSQLClient("p"), s.addSQLClient("q")
+	p.addExchange("call", 0, 5, encodePostgresMessage("Q", "CALL migrate()\x00"), encodePostgresMessage("E", "SERROR\x00CP0001\x00\x00")+encodePostgresMessage("Z", "I"))
+	p.duration = 1000
+	p.addStatement("write", 10, "UPDATE ports SET v = 20 WHERE id = 1", "")
+	q.addStatement("read", 1000, "SELECT v FROM ports WHERE id = 1", "10")
+	q.addStatement("overwrite", 1020, "UPDATE ports SET v = 11 WHERE id = 1", "")
+	s.requireEdgesInclude(t, "read -> write read_write likely")
+}

@@ -102,6 +102,8 @@ type Request struct {
 	FollowsSessionEnd bool
 	// IsCancellation marks a request to cancel the statement of another connection, and MayBeCanceled the error of such a statement.
 	IsCancellation, MayBeCanceled bool
+	// MayHaveCommitted marks a failed procedure that may have committed a part of its work.
+	MayHaveCommitted bool
 	// IsUndoable marks a request that only reads or changes rows, so that a savepoint can undo it; see Trials.
 	IsUndoable bool
 	// AnswersChallenge marks an authentication step that no other server would accept.

@@ -1,6 +1,7 @@
 package live
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 // delayDisconnects moves the end of each session that the death of its process closed. That has the time of the last access, in
 // which the process may have waited long. It held its locks until it was known to be dead, or until another session got one.
+// Within that bound it moves only past the last request that may have observed one, since any later request may have waited for it.
 func (s *StandIn) delayDisconnects(effects []*effect) {
 	convertTime := newTimeConverter(s.options.Log)
 	for _, closing := range effects {
@@ -21,10 +23,19 @@ func (s *StandIn) delayDisconnects(effects []*effect) {
 				latest = replyTime.Add(-time.Nanosecond)
 			}
 		}
-		if latest.After(closing.SendTime) {
-			closing.SendTime, closing.isDelayed = latest, true
+		for _, other := range effects {
+			if end := other.getReplyTime().Add(time.Nanosecond); other.hasReply && other.connection != closing.connection &&
+				end.After(closing.SendTime) && other.SendTime.Before(latest) && latest.After(closing.SendTime) && other.mayObserveLock() {
+				closing.SendTime, closing.isDelayed = slices.MinFunc([]time.Time{end, latest}, time.Time.Compare), true
+			}
 		}
 	}
+}
+
+// mayObserveLock reports whether the reply may depend on another session's lock, as with NOWAIT, SKIP LOCKED, pg_locks or a lock function.
+func (e *effect) mayObserveLock() bool {
+	return e.statement.isFailed || e.hasUnknownEffects || bytes.Contains(bytes.ToLower(slices.Concat(e.Sent, []byte(e.summary))), []byte("lock")) ||
+		!e.statement.usesSequence && len(e.summary) >= protocol.MaxSummaryPartSize // the summary has only the start of a prepared statement
 }
 
 // takesReleasedLock counts a write outside a transaction, whose lock is not among its operations.

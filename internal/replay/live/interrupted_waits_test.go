@@ -56,11 +56,12 @@ func TestKilledHolderReleasesItsLockForAWaiter(t *testing.T) {
 	t.Parallel()
 	server := sqltest.StartServer(t, sqltest.PostgreSQL)
 	for holding, waiting := range map[string]string{
-		"ALTER TABLE devices ADD site int":             "SELECT count(*) FROM devices",
-		"INSERT INTO devices (id, rack) VALUES (1, 7)": "INSERT INTO devices (id, rack) VALUES (2, 7)",
+		"ALTER TABLE devices ADD site int":                   "SELECT count(*) FROM devices",
+		"INSERT INTO devices (id, rack) VALUES (1, 7)":       "INSERT INTO devices (id, rack) VALUES (2, 7)",
+		"INSERT INTO devices (rack) VALUES (7) RETURNING id": "INSERT INTO devices (rack) VALUES (7) RETURNING id",
 	} {
 		t.Run(waiting, func(t *testing.T) {
-			const resetDevices = "DROP TABLE IF EXISTS devices; CREATE TABLE devices (id int PRIMARY KEY, rack int UNIQUE)"
+			const resetDevices = "DROP TABLE IF EXISTS devices; CREATE TABLE devices (id serial PRIMARY KEY, rack int UNIQUE)"
 			log, first, second := eventtest.NewLog(), server.Connect(t), server.Connect(t)
 			holder, waiter := addClient(log, "holder"), addClient(log, "waiter")
 			second.RequireStatement(resetDevices)

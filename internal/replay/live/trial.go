@@ -45,7 +45,7 @@ func newStatementInfo(request *protocol.Request) statementInfo {
 	info.isCanceled, info.isCancellation = request.MayBeCanceled && info.isFailed, request.IsCancellation
 	if info.isCanceled && len(request.PossibleOperations) > 0 {
 		text := bytes.ToLower(slices.Concat(request.Send.Bytes, []byte(request.GetSummary())))
-		info.mayLeaveEffect = !request.PossibleOperations[0].IsIndirect ||
+		info.mayLeaveEffect = request.MayHaveCommitted ||
 			slices.ContainsFunc([]string{"concurrently", "nextval", "setval"}, func(word string) bool { return bytes.Contains(text, []byte(word)) })
 	}
 	var hasAbsentRow, hasUnknownRow, hasUncertainRow bool
