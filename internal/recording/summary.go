@@ -39,13 +39,13 @@ const (
 )
 
 const (
-	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources. Version 3 has Steps.
+	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources. Version 3 has Steps, DatedSteps and NearbyStarts.
 	summaryVersion = 3
 	// maxSummaryRunCount bounds Summary.Runs in all runs of a combination but the first.
 	maxSummaryRunCount = 16
 	// maxSummaryPeerCount keeps listings small. Beyond it a filter by peer reads the manifest.
 	maxSummaryPeerCount = 64
-	// maxFailureCount bounds Summary.Failures. Beyond it the stores read the manifest.
+	// maxFailureCount bounds Summary.Failures and Summary.NearbyStarts. Beyond it the stores read the manifest.
 	maxFailureCount = 16
 	// minRestartInterval is the time within which two scripts count as started together.
 	minRestartInterval = 3 * time.Second
@@ -95,6 +95,10 @@ type Summary struct {
 	HasRepeatedScript bool `json:"repeated,omitempty"`
 	// Steps spans, if a script is repeated, the scripts that were not started again later. They stay with any failure.
 	Steps Interval `json:"steps,omitzero"`
+	// DatedSteps is, if HasRepeatedScript, Steps with the scripts whose command line was repeated only with another date.
+	DatedSteps Interval `json:"dated_steps,omitzero"`
+	// NearbyStarts are the lifetimes of the starts within MaxNearbyStartDistance of a start with one of Failures, sorted by Start.
+	NearbyStarts []Interval `json:"nearby_starts,omitempty"`
 	// SimilarScriptSpan is the longest time between the starts of two scripts with the same ScriptKey.GetPattern.
 	SimilarScriptSpan time.Duration `json:"similar_span,omitempty"`
 	// Failures are, if a script is repeated, perhaps with another date, the lifetimes of the latest scripts that failed or have no end.
@@ -139,7 +143,7 @@ func (m *sealedManifest) computeMemberSummary() Summary {
 // IsTruncated reports whether the manifest may have more peers, resources or failures than the summary.
 func (s *Summary) IsTruncated() bool {
 	return len(s.Peers) < s.PeerCount || len(s.Resources) < s.ResourceCount || len(s.Failures) == maxFailureCount ||
-		len(s.Failures) > 0 && s.Version < summaryVersion
+		len(s.NearbyStarts) == maxFailureCount || len(s.Failures) > 0 && s.Version < summaryVersion
 }
 
 // computeSummary returns the summary that is saved, whose size is bounded.
@@ -148,6 +152,7 @@ func (m *sealedManifest) computeSummary() Summary {
 	summary.Peers = summary.Peers[:min(len(summary.Peers), maxSummaryPeerCount)]
 	summary.Resources = summary.Resources[:min(len(summary.Resources), maxSummaryPeerCount)]
 	summary.Failures = summary.Failures[max(len(summary.Failures)-maxFailureCount, 0):]
+	summary.NearbyStarts = summary.NearbyStarts[max(len(summary.NearbyStarts)-maxFailureCount, 0):]
 	return summary
 }
 
@@ -200,24 +205,58 @@ func (m *sealedManifest) computeFullSummary() Summary {
 			summary.HasLostHost = summary.HasLostHost || gap.Kind == event.GapLostTail && process.Parent == event.NoParent
 		}
 	}
-	isSeen, firstTimes, isRestarted := map[[2]string]bool{}, map[ScriptKey]time.Time{}, map[ScriptKey]bool{}
-	for _, script := range m.Scripts { // in order of start time
-		pattern := newScriptKey(&script).GetPattern()
-		firstTimes[pattern] = cmp.Or(firstTimes[pattern], script.StartTime)
-		summary.SimilarScriptSpan = max(summary.SimilarScriptSpan, script.StartTime.Sub(firstTimes[pattern]))
-		if script.StartTime.Sub(firstTimes[pattern]) > minRestartInterval {
-			isRestarted[pattern] = true
-		}
+	isSeen := map[[2]string]bool{}
+	for _, script := range m.Scripts {
 		isSeen[[2]string{script.Host, script.Name}] = true
 	}
-	if summary.HasRepeatedScript = len(isSeen) < len(m.Scripts); summary.HasRepeatedScript || len(isRestarted) > 0 {
+	for _, span := range m.computeRestartSpans(ScriptKey.GetPattern) {
+		summary.SimilarScriptSpan = max(summary.SimilarScriptSpan, span)
+	}
+	if summary.HasRepeatedScript = len(isSeen) < len(m.Scripts); summary.HasRepeatedScript || summary.SimilarScriptSpan > minRestartInterval {
 		summary.Failures = m.listLifetimes(processes, func(root *event.Process) bool { return root.WaitStatus != 0 })
-		steps := m.listLifetimes(processes, func(root *event.Process) bool { return !isRestarted[newScriptKey(root.Script).GetPattern()] })
-		if len(steps) > 0 {
-			summary.Steps = Interval{steps[0].Start, slices.MaxFunc(steps, func(a, b Interval) int { return a.End.Compare(b.End) }).End}
-		}
+		summary.NearbyStarts = m.listNearbyStarts(processes, summary.Failures)
+		summary.Steps = m.computeSteps(processes, func(key ScriptKey) ScriptKey {
+			pattern := key.GetPattern()
+			if summary.HasRepeatedScript { // dated names stay with a failure. Without a repeated script, the run's lifetime covers them.
+				pattern.Name = key.Name
+			}
+			return pattern
+		})
+	}
+	if summary.HasRepeatedScript {
+		summary.DatedSteps = m.computeSteps(processes, func(key ScriptKey) ScriptKey { return key })
 	}
 	return summary
+}
+
+// computeRestartSpans returns, for each result of normalizeKey, the time between the starts of its first and last script.
+func (m *Manifest) computeRestartSpans(normalizeKey func(ScriptKey) ScriptKey) map[ScriptKey]time.Duration {
+	firstTimes, spans := map[ScriptKey]time.Time{}, map[ScriptKey]time.Duration{}
+	for _, script := range m.Scripts { // in order of start time
+		key := normalizeKey(newScriptKey(&script))
+		firstTimes[key] = cmp.Or(firstTimes[key], script.StartTime)
+		spans[key] = max(spans[key], script.StartTime.Sub(firstTimes[key]))
+	}
+	return spans
+}
+
+// computeSteps returns the span of the scripts whose result of normalizeKey was not started again.
+func (m *Manifest) computeSteps(processes []event.Process, normalizeKey func(ScriptKey) ScriptKey) Interval {
+	spans := m.computeRestartSpans(normalizeKey)
+	return computeSpan(m.listLifetimes(processes, func(root *event.Process) bool {
+		return spans[normalizeKey(newScriptKey(root.Script))] <= minRestartInterval
+	}))
+}
+
+// computeSpan returns the smallest interval that contains intervals, or the zero value if there are none.
+func computeSpan(intervals []Interval) Interval {
+	if len(intervals) == 0 {
+		return Interval{}
+	}
+	return Interval{
+		slices.MinFunc(intervals, func(a, b Interval) int { return a.Start.Compare(b.Start) }).Start,
+		slices.MaxFunc(intervals, func(a, b Interval) int { return a.End.Compare(b.End) }).End,
+	}
 }
 
 // isHarmless reports whether the recorder makes gaps of a kind on a healthy fleet, and still saves the script's exit status.
@@ -225,19 +264,25 @@ func isHarmless(kind event.GapKind) bool {
 	return kind == event.GapOverflow || kind == event.GapUnsupportedCall || kind == event.GapConcurrentThreads
 }
 
-// listLifetimes returns those of the selected scripts, in order. A script ends with the last segment of its streams, at the latest.
+// listLifetimes returns those of the selected scripts, in order.
 func (m *Manifest) listLifetimes(processes []event.Process, isSelected func(root *event.Process) bool) (lifetimes []Interval) {
 	for index, process := range processes {
 		if process.Parent != event.NoParent || !isSelected(&processes[index]) || len(m.Processes[index].Spans) == 0 {
 			continue
 		}
-		lastTime := process.Script.StartTime.UnixNano()
-		for _, span := range m.Processes[index].Spans {
-			lastTime = max(lastTime, m.Streams[span.Stream].LastTime)
-		}
-		lifetimes = append(lifetimes, Interval{process.Script.StartTime.UTC(), time.Unix(0, lastTime).UTC()})
+		lifetimes = append(lifetimes, m.getLifetime(processes, index))
 	}
 	return lifetimes
+}
+
+// getLifetime returns that of the script whose root is processes[index]. It ends with the last segment of its streams, at the latest.
+func (m *Manifest) getLifetime(processes []event.Process, index int) Interval {
+	startTime := processes[index].Script.StartTime
+	lastTime := startTime.UnixNano()
+	for _, span := range m.Processes[index].Spans {
+		lastTime = max(lastTime, m.Streams[span.Stream].LastTime)
+	}
+	return Interval{startTime.UTC(), time.Unix(0, lastTime).UTC()}
 }
 
 func hashInput(streams []Stream) Hash {

@@ -44,6 +44,8 @@ type failure struct {
 	resources resource.Set
 	// ignoresClockOffsets says that it compares the times that the hosts have recorded.
 	ignoresClockOffsets bool
+	// ranksByStart says that the failed script precedes intervals, so that distances count from their Start.
+	ranksByStart bool
 }
 
 // listLifetimesOf returns the intervals in which the failure takes run to have been active.
@@ -57,7 +59,7 @@ func (f *failure) listLifetimesOf(run subject) []recording.Interval {
 // newUncorrectedFailure returns a copy of f that ignores clock offsets. Data that reached the stores late, or was copied to new disks, looks like that
 // of a host with a slow clock. The copy has neighbors of its own, so that such runs displace none of those that a listing shows.
 func newUncorrectedFailure(f *failure) *failure {
-	return &failure{subject{RunStatus: f.RunStatus}, f.intervals[:1], f.peerKeys, f.resources, true}
+	return &failure{subject{RunStatus: f.RunStatus}, f.intervals[:1], f.peerKeys, f.resources, true, f.ranksByStart}
 }
 
 // getPeerKey returns what two runs must have in common to share a peer, or "" if it does not count. A device
@@ -141,23 +143,22 @@ func (p policy) listFailures(run subject) (failures []*failure) {
 	for _, endTime := range run.MarkedEnds {
 		intervals = append(intervals, recording.Interval{Start: run.StartTime, End: endTime})
 	}
-	if !run.Steps.End.IsZero() && len(intervals) > 0 { // a script with changing arguments has steps without end
-		first := intervals[0]
-		endTime := slices.MinFunc([]time.Time{run.Steps.End, first.End.Add(p.retention)}, time.Time.Compare)
-		if startTime := getLater(run.Steps.Start, first.Start.Add(-p.retention)); !startTime.After(endTime) {
-			intervals = append(intervals, recording.Interval{Start: startTime, End: endTime})
-		}
+	addFailure := func(interval recording.Interval, ranksByStart bool) {
+		failures = append(failures, &failure{run, addCorrected([]recording.Interval{interval}, run.clockOffset), peerKeys, resources, false, ranksByStart})
 	}
 	for _, interval := range intervals {
-		failures = append(failures, &failure{run, addCorrected([]recording.Interval{interval}, run.clockOffset), peerKeys, resources, false})
+		addFailure(interval, false)
+	}
+	for _, window := range p.listStepWindows(&run.Summary, intervals) {
+		addFailure(window.Interval, window.followsFailure)
 	}
 	if len(failures) == 0 || !run.HasRepeatedScript || run.IsMarked && len(run.MarkedEnds) == 0 {
 		lifetime := recording.Interval{Start: run.StartTime, End: run.EndTime}
 		if len(run.Failures) > 0 && !run.IsMarked && run.Steps.End.IsZero() { // dated starts go on without end
 			last := slices.MaxFunc(run.Failures, func(a, b recording.Interval) int { return a.End.Compare(b.End) })
-			lifetime.End = slices.MinFunc([]time.Time{run.EndTime, last.End.Add(p.retention)}, time.Time.Compare)
+			lifetime.End = getEarlier(run.EndTime, last.End.Add(p.retention))
 		}
-		failures = append(failures, &failure{run, addCorrected([]recording.Interval{lifetime}, run.clockOffset), peerKeys, resources, false})
+		addFailure(lifetime, false)
 	}
 	return failures
 }
@@ -232,7 +233,11 @@ func (f *failure) getDistance(run subject) time.Duration {
 	distance := time.Duration(math.MaxInt64)
 	for _, lifetime := range f.listLifetimesOf(run) {
 		for _, interval := range f.intervals {
-			distance = min(distance, lifetime.End.Sub(interval.End).Abs())
+			failureTime := interval.End
+			if f.ranksByStart {
+				failureTime = interval.Start
+			}
+			distance = min(distance, lifetime.End.Sub(failureTime).Abs())
 		}
 	}
 	return distance

@@ -32,7 +32,9 @@ const (
 type policy struct{ retention time.Duration }
 
 // getStep returns how far from a failure the other starts of its run are kept, and how often old starts are removed.
-func (p policy) getStep() time.Duration { return min(p.retention/stepDivisor, time.Hour) }
+func (p policy) getStep() time.Duration {
+	return min(p.retention/stepDivisor, recording.MaxNearbyStartDistance)
+}
 
 func (p policy) getOverlapMargin() time.Duration { return min(p.getStep(), maxOverlapMargin) }
 

@@ -1,0 +1,71 @@
+package retention
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"reprise/internal/recording"
+)
+
+func TestStepsOfALaterFailureKeepTheirNeighbors(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("job", "apply", 1, 0)
+	f.advanceClocks(2 * testRetention)
+	f.saveScript("job", "prepare", 0, 2*testRetention, "10.0.0.9:22")
+	f.saveScript("neighbor", "reset", 0, 2*testRetention, "10.0.0.9:22")
+	f.advanceClocks(5 * time.Hour)
+	f.saveScript("job", "apply", 1, 2*testRetention+5*time.Hour)
+	f.expireRuns()
+	f.requireRuns("job", "neighbor")
+}
+
+func TestRerunKeepsTheNeighborsOfTheFailedAttempt(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		steps, repeatedSteps []string
+		stepInterval         time.Duration
+	}{
+		"all steps":  {[]string{"prepare", "apply", "report"}, []string{"prepare", "apply", "report"}, 10 * time.Minute},
+		"dated step": {[]string{"load-2027-01-04", "load-2027-01-05", "load-2027-01-06"}, []string{"load-2027-01-05"}, 5 * time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			var clockOffset time.Duration
+			for index, step := range testCase.steps { // the second step fails
+				f.saveScript("job", step, index%2, clockOffset, "10.0.0.9:22")
+				f.saveScript(fmt.Sprint("neighbor", index), "reset", 0, clockOffset, "10.0.0.9:22")
+				f.advanceClocks(testCase.stepInterval)
+				clockOffset += testCase.stepInterval
+			}
+			f.advanceClocks(5 * time.Hour)
+			for _, step := range testCase.repeatedSteps {
+				f.saveScript("job", step, 0, clockOffset+5*time.Hour, "10.0.0.9:22")
+			}
+			f.saveScript("unrelated", "reset", 0, clockOffset+5*time.Hour, "10.0.0.9:22")
+			requireEqual(t, "what keeps neighbor0", f.getListedStatus("neighbor0").KeptFor, []string{"job"})
+			for range 2 { // the second pass uses the summary without the expired starts
+				f.expireRuns()
+				f.requireRuns("job", "neighbor0", "neighbor1", "neighbor2")
+			}
+		})
+	}
+}
+
+func TestNeighborsOfARerunDisplaceNoneOfTheFailedAttempt(t *testing.T) {
+	f := startWithoutArchive(t)
+	steps := []string{"prepare", "apply", "report"}
+	for index, step := range steps { // the second step fails
+		clockOffset := time.Duration(index) * 10 * time.Minute
+		f.saveScript("job", step, index%2, clockOffset, "10.0.0.9:22")
+		f.saveScript(fmt.Sprint("neighbor", index), "reset", 0, clockOffset, "10.0.0.9:22")
+		f.advanceClocks(10 * time.Minute)
+	}
+	for _, step := range steps {
+		f.saveScript("job", step, 0, 30*time.Minute, "10.0.0.9:22")
+	}
+	for index := range maxNeighborCount {
+		f.saveScript(fmt.Sprint("later", index), "reset", 0, 30*time.Minute, "10.0.0.9:22")
+	}
+	f.expireRuns()
+	requireEqual(t, "remaining neighbors", f.listRunNames(f.newCatalog(), recording.Filter{RunPattern: "neighbor*"}), []string{"neighbor0", "neighbor1", "neighbor2"})
+}
