@@ -149,7 +149,7 @@ func (p policy) listFailures(run subject) (failures []*failure) {
 	for _, interval := range intervals {
 		addFailure(interval, false)
 	}
-	for _, window := range p.listStepWindows(&run.Summary, intervals) {
+	for _, window := range p.listStepWindows(run.RunStatus, intervals) {
 		addFailure(window.Interval, window.followsFailure)
 	}
 	if len(failures) == 0 || !run.HasRepeatedScript || run.IsMarked && len(run.MarkedEnds) == 0 {

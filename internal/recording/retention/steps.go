@@ -20,10 +20,16 @@ func getEarlier(a, b time.Time) time.Time {
 }
 
 // listStepWindows returns the windows of run around failures, the intervals of its failed scripts and marks.
-func (p policy) listStepWindows(run *recording.Summary, failures []recording.Interval) []stepWindow {
+func (p policy) listStepWindows(run *recording.RunStatus, failures []recording.Interval) []stepWindow {
 	failures = slices.SortedStableFunc(slices.Values(failures), func(a, b recording.Interval) int { return a.End.Compare(b.End) })
 	timeline := recording.NewStartTimeline(run.NearbyStarts)
-	windows := splitSpans(failures, func(failed recording.Interval) recording.Interval { return timeline.GetNearbySpan(failed, p.getStep()) })
+	windows := splitSpans(failures, func(failed recording.Interval) recording.Interval {
+		span := timeline.GetNearbySpan(failed, p.getStep())
+		if slices.ContainsFunc(run.MarkedEnds, failed.End.Equal) { // a summary is independent of marks, so NearbyStarts lacks theirs
+			span.End = getLater(span.End, getEarlier(run.EndTime, failed.End.Add(p.getStep())))
+		}
+		return span
+	})
 	steps := run.Steps
 	if !run.DatedSteps.End.IsZero() && run.SimilarScriptSpan <= p.retention { // see findRepetitions
 		steps = run.DatedSteps

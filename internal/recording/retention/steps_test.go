@@ -69,3 +69,18 @@ func TestNeighborsOfARerunDisplaceNoneOfTheFailedAttempt(t *testing.T) {
 	f.expireRuns()
 	requireEqual(t, "remaining neighbors", f.listRunNames(f.newCatalog(), recording.Filter{RunPattern: "neighbor*"}), []string{"neighbor0", "neighbor1", "neighbor2"})
 }
+
+func TestRerunKeepsTheNeighborOfAStepAfterAMark(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("job", "apply", 0, 0)
+	requireNoError(t, f.newCatalog().MarkFailed(f.ctx, "job"))
+	f.advanceClocks(10 * time.Minute)
+	f.saveScript("job", "rollback", 0, 10*time.Minute, "10.0.0.9:22")
+	f.saveScript("neighbor", "reset", 0, 10*time.Minute, "10.0.0.9:22")
+	f.advanceClocks(5 * time.Hour)
+	for _, run := range []string{"job", "unrelated"} {
+		f.saveScript(run, "rollback", 0, 5*time.Hour+10*time.Minute, "10.0.0.9:22")
+	}
+	f.expireRuns()
+	f.requireRuns("job", "neighbor")
+}
