@@ -34,8 +34,15 @@ func (s *StandIn) delayDisconnects(effects []*effect) {
 
 // mayObserveLock reports whether the reply may depend on another session's lock, as with NOWAIT, SKIP LOCKED, pg_locks or a lock function.
 func (e *effect) mayObserveLock() bool {
-	return e.statement.isFailed || e.hasUnknownEffects || bytes.Contains(bytes.ToLower(slices.Concat(e.Sent, []byte(e.summary))), []byte("lock")) ||
-		!e.statement.usesSequence && len(e.summary) >= protocol.MaxSummaryPartSize // the summary has only the start of a prepared statement
+	info, text := &e.statement, bytes.ToLower(slices.Concat(e.Sent, []byte(e.summary)))
+	switch {
+	case e.hasUnknownEffects, info.isFailed && info.rejection != protocol.RejectionDuplicate && info.rejection != protocol.RejectionConstraint:
+		return true
+	case info.isUndoable && info.usesSequence: // it calls no lock function, and a trial that met the lock would use up an ID
+		return bytes.Contains(text, []byte("skip")) && bytes.Contains(text, []byte("locked"))
+	default: // the summary has only the start of a prepared statement
+		return bytes.Contains(text, []byte("lock")) || !info.usesSequence && len(e.summary) >= protocol.MaxSummaryPartSize
+	}
 }
 
 // takesReleasedLock counts a write outside a transaction, whose lock is not among its operations.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/sql/sqltest"
 	"reprise/internal/model/event/eventtest"
 )
@@ -101,4 +102,20 @@ func TestExpiryOfARenamedKeyExplainsAFailedExec(t *testing.T) {
 	addTimedCommand(client, 1011, "DEL lease", "+QUEUED")
 	addTimedCommand(client, 1012, "EXEC", "*-1")
 	requireVerdict(t, log, string(startRedis(t)), true)
+}
+
+func TestOnlyObserversOfLocksDelayAKilledSession(t *testing.T) {
+	for text, test := range map[string]struct {
+		statement statementInfo
+		expected  bool
+	}{
+		"INSERT INTO ip_blocks (vlan) VALUES (7)":                   {statementInfo{isUndoable: true, usesSequence: true}, false},
+		"INSERT INTO ports (vlan) VALUES (7)":                       {statementInfo{isUndoable: true, usesSequence: true, isFailed: true, rejection: protocol.RejectionDuplicate}, false},
+		"INSERT INTO ports (vlan) VALUES (8)":                       {statementInfo{isUndoable: true, usesSequence: true, isFailed: true, rejection: protocol.RejectionLocked}, true},
+		"INSERT INTO done SELECT * FROM jobs FOR SHARE SKIP LOCKED": {statementInfo{isUndoable: true, usesSequence: true}, true},
+	} {
+		if actual := (&effect{summary: text, statement: test.statement}).mayObserveLock(); actual != test.expected {
+			t.Errorf("mayObserveLock of %s is %t, expected %t", text, actual, test.expected)
+		}
+	}
 }
