@@ -21,7 +21,7 @@ The journal of the waits listed it as a limit. A review of the sentences of `why
 A hold that only timing or wording suggests now starts with "Possibly". Four expected texts of `TestWhyFollowsWaits` changed accordingly.
 
 **Regressions.** An independent test of the fix found that it lost a reboot over HTTP, the holder of a configuration session whose refusal had no known word, and a holder that had released another lock or set `release-4.2`.
-HTTP requests keep their words again, a command that another script got through is a possible hold while its session is open (without that condition, a retried `backup` was a lock), and a release must concern the claim.
+HTTP requests keep their words again, a command that another script got through is a possible hold while its session is open or if it enters a configuration mode (without that condition, a retried `backup` was a lock), and a release must concern the claim.
 A served health check also hid the request behind a 503. If the refused request is like the slow ones, only another such request now shows spare capacity.
 
 **Not fixed.** Two requests that are slow together on a concurrent peer, with no other traffic, leave the same recording as on a serial peer. `TestConcurrentSlowRequestIsNoBlocker` is expected to fail.

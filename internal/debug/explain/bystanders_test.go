@@ -181,8 +181,9 @@ func TestRefusalNeedsEvidenceOfAnotherScript(t *testing.T) {
 			addRefusals(3, "configure terminal", "% admin is editing", "configure terminal")(a, b, c)
 			b.sleepUntil(5)
 		}, "Possibly b held it", ""},
-		"command of a closed session": {addRefusals(3, "backup", "% server unreachable", "backup"), "cause: error", "held"},
-		"shared keyword":              {addRefusals(1, "set access ge1 vlan 30", "% vlan does not exist", "set access ge2 vlan 10"), "cause: error", "b changed"},
+		"abandoned configuration session": {addRefusals(3, "configure terminal", "% admin is editing", "configure terminal"), "Possibly b held it", ""},
+		"command of a closed session":     {addRefusals(3, "backup", "% server unreachable", "backup"), "cause: error", "held"},
+		"shared keyword":                  {addRefusals(1, "set access ge1 vlan 30", "% vlan does not exist", "set access ge2 vlan 10"), "cause: error", "b changed"},
 		"one shared value": {func(a, b, _ script) {
 			first, second := inspecttest.Client{Process: b.Process}, inspecttest.Client{Process: a.Process}
 			connectDevices(first, 5000)

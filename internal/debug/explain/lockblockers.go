@@ -290,7 +290,7 @@ func (a *peerActivity) listClaims() (blockers []*blocker) {
 		// A command that sets nothing, and that the peer accepts once and then refuses for as long as that session lasts, opens something exclusive.
 		isSessionCommand := a.reply != "" && a.waited.attemptCount > 1 && len(claim.operations) == 0 && claim.formatSent() == a.sent.formatSent() &&
 			!a.isSameActor(claim, a.sent) && !claim.isSessionSetup() && !getNeutralCommandPattern().MatchString(claim.summary) && !getDuplicatePattern().MatchString(a.reply) &&
-			a.getSessionEnd(claim).After(a.waited.getMiddle())
+			(a.getSessionEnd(claim).After(a.waited.getMiddle()) || getConfigurationModePattern().MatchString(claim.summary))
 		found := newRequestBlocker(claim, LockWait, strengthRelated, "takes the lock", "held it: it had sent %s", claim.formatSent())
 		switch {
 		case isSuperseded:
@@ -370,6 +370,8 @@ func (a *peerActivity) disprovesClaim(later, claim *request) bool {
 
 var (
 	getDeletePattern = compileLazily(`(?i)^\W*(del|delete)\b`)
+	// getConfigurationModePattern matches the commands that enter a mode which can outlast its connection.
+	getConfigurationModePattern = compileLazily(`(?i)^\W*(conf|config|configure|edit|system-view)\b`)
 	// getForcedReleasePattern matches the commands by which any session can remove a lock.
 	getForcedReleasePattern = compileLazily(`(?i)^\W*(clear|break|no)\s+(\S+\s+)?locks?(\s|$)`)
 	// getPossibleReleasePattern matches the commands that release a lock on some devices, and on others only leave a mode or discard edits.
