@@ -164,6 +164,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [Secrets in mapped files were neither listed nor masked](bug-export-omits-secret-in-mapped-file.md)
 - [`export -p` did not list a secret that another script identified](bug-export-subset-omits-secret.md)
 - [A failed `DO` block weakened later edges and hid a lost update](bug-failed-block-hides-lost-update.md)
+- [A failed `CALL` weakened later edges and hid a lost update](bug-failed-call-hides-lost-update.md)
 - [A combination stopped keeping its runs once a repetition had expired](bug-failed-combination-expires-after-repetition.md)
 - [A MariaDB statement that failed halfway had no edges](bug-failed-mariadb-write-unordered.md)
 - [A procedure that committed and then failed had no edges](bug-failed-procedure-commit-unordered.md)
@@ -239,6 +240,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [HTTP/2 bodies in an unknown coding were not compared](bug-live-http2-brotli-reproduced.md)
 - [An insert that committed after the next ID diverged in a live replay](bug-live-insert-commits-after-next-id.md)
 - [A killed script released its locks too early in a live replay](bug-live-killed-holder-releases-early.md)
+- [An insert that had waited for a killed session got another ID in a live replay](bug-live-killed-holder-shifts-ids.md)
+- [A duplicate key or a table name delayed the close of a killed session](bug-live-killed-holder-with-two-waiters.md)
 - [A killed session kept blocking an insert behind a unique index in a live replay](bug-live-killed-insert-blocks-duplicate.md)
 - [A killed session kept blocking a query behind `ALTER TABLE` in a live replay](bug-live-killed-migration-blocks-reader.md)
 - [A live replay deleted a key with a lifetime of 100 years](bug-live-long-ttl-key-deleted.md)
@@ -321,6 +324,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [The recording held a program that had not run](bug-replaced-program-same-mtime.md)
 - [A crashing replay could give recorded secrets to the host's core collector](bug-replay-core-dump-has-secrets.md)
 - [Requests on a connection from a gap were ignored](bug-requests-after-gap-are-ignored.md)
+- [Running a failed job again released the other side of its race](bug-rerun-releases-race-neighbor.md)
 - [`setrlimit`, `mlockall` and shared semaphores differed from the kernel and glibc](bug-resource-limit-variants.md)
 - [A recent backup extracted in place left removed bytes in the bundles](bug-restore-in-place-keeps-removed-payload.md)
 - [A backup extracted into the data directory revived removed runs](bug-restore-in-place-revives-runs.md)
@@ -343,6 +347,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [An ended script was shown as running on another host](bug-seal-overtakes-upload-of-code.md)
 - [A search that stopped at a limit read as "nothing found"](bug-searches-truncate-silently.md)
 - [A script's seccomp filter killed it at the shim's calls](bug-seccomp-filter-kills-at-shim-call.md)
+- [The steps of a name's later failures kept no neighbors](bug-second-failure-loses-step-neighbor.md)
 - [A second restore emptied the store with the only copy of newer runs](bug-second-restore-empties-current-store.md)
 - [Backups extracted in place on two stores made the third empty itself](bug-second-restore-in-place-loses-runs.md)
 - [Passwords in common literals and credential files were shown](bug-secret-literals-shown.md)
