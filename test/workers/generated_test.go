@@ -22,6 +22,7 @@ import (
 
 const (
 	fleetScriptCount, fleetStepCount = 6, 40
+	fleetPeriodMargin                = 800 * time.Millisecond
 	// namespaceVariable is set for the copy of the test that runs on the first emulated host.
 	namespaceVariable = "REPRISE_TEST_IN_NAMESPACE"
 	firstHostAddress  = "10.77.0.1"
@@ -95,6 +96,7 @@ func (f *fleet) recordGeneratedRun(t *testing.T, host secondHost, run string, se
 		})
 	}
 	scripts.Wait()
+	time.Sleep(2 * fleetPeriodMargin)                                         // the end of a run is not divided, and on a fast machine would hold all steps
 	f.RequireSuccess("record", "--required", "--run", run, "--", "/bin/true") // its clock sample gives the run a duration
 	return owners
 }
@@ -108,7 +110,7 @@ func (f *fleet) installPeriodIndex(t *testing.T, run string) {
 	defer opened.Close()
 	var wholeRunReason error
 	options := causal.Options{CacheDirectory: directory, Runs: opened.Runs, OnWholeRun: func(reason error) { wholeRunReason = reason },
-		Periods: causal.PeriodOptions{Step: 100 * time.Millisecond, Margin: 800 * time.Millisecond, MinEventCount: 1, MinRunEventCount: 1}}
+		Periods: causal.PeriodOptions{Step: 100 * time.Millisecond, Margin: fleetPeriodMargin, MinEventCount: 1, MinRunEventCount: 1}}
 	index, err := causal.Open(t.Context(), opened, options)
 	requireNoError(t, err)
 	defer index.Close()

@@ -1,0 +1,13 @@
+# The test of a generated fleet failed on a fast machine
+
+**Found by** repeated runs of that test.
+
+**Symptom.** Its setup failed in 5 of 11 runs on idle cores, because the index had fewer than three periods.
+
+**Cause.** The last `Margin` of a run is not divided, and the scripts finished in little more than that.
+
+**Fix.** The run now lasts for two margins after its last step, so that all steps lie in periods. The scripts, seeds and assertions are unchanged.
+
+**Cost.** 3 s of test time.
+
+**Test.** `TestGeneratedFleetReplaysInItsOrder` in `test/workers`.
