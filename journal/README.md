@@ -173,6 +173,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [In a long run, a FIFO's read was matched with a discarded write](bug-fifo-discard-in-periods.md)
 - [A FIFO's offsets were wrong after the kernel discarded bytes](bug-fifo-offsets-after-discard.md)
 - [A script whose shim never started was recorded as complete](bug-file-size-limit-drops-events-without-gap.md)
+- [The test of a generated fleet failed on a fast machine](bug-fleet-test-has-too-few-periods.md)
 - [A flock that a child inherited counted as released by the parent](bug-flock-held-by-child.md)
 - [A follower exceeded 4 GB in a run with many children](bug-follower-exceeds-4-gb-with-children.md)
 - [`--from` let a restored script run before its predecessors](bug-from-drops-skipped-gates.md)
