@@ -132,7 +132,7 @@ func TestFailedProcedureMayHaveCommitted(t *testing.T) {
 	p, q := s.addSQLClient("p"), s.addSQLClient("q")
 	p.addExchange("call", 0, 5, encodePostgresMessage("Q", "CALL migrate()\x00"), encodePostgresMessage("E", "SERROR\x00CP0001\x00\x00")+encodePostgresMessage("Z", "I"))
 	q.addStatement("read", 10, "SELECT v FROM ports WHERE id = 1", "2")
-	s.requireEdgesInclude(t, "call -> read write_read likely")
+	s.requireEdges(t, "call -> read write_read likely", "startup -> call read_write likely")
 }
 
 func TestLoginFollowsTheDefinitionOfItsUser(t *testing.T) {
