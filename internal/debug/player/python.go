@@ -182,7 +182,7 @@ func (c *pythonCall) handleMessage(ctx context.Context, fields []string) (err er
 	case "source":
 		c.reply, err = c.player.readSourceFile(ctx, fields[0])
 	case "module":
-		if c.console.ReadLine != nil && regexp.MustCompile(`^(/\.?[\w+-][\w.+-]*)*/lib/python3\.\d+(/\w+)+\.py$`).MatchString(fields[0]) {
+		if c.console.ReadLine != nil && regexp.MustCompile(`^(/\.?[\w+-][\w.+-]*)*/lib/python3\.\d+t?(/\w+)+\.py$`).MatchString(fields[0]) {
 			c.reply, _ = os.ReadFile(fields[0]) // the importer tries another path if there is no text
 		}
 	case "input":

@@ -74,7 +74,7 @@ class StandardLibraryImporter:
     """Imports the modules that pdb needs, and that the script never loaded, from the debugger's machine."""
 
     def find_spec(self, name, _path=None, _target=None):
-        version = "python%d.%d" % sys.version_info[:2]
+        version = "python%d.%d%s" % (sys.version_info[0], sys.version_info[1], "t" if "t" in sys.abiflags else "")
         for prefix in (sys.base_prefix, "/usr"):
             for suffix in (".py", "/__init__.py"):
                 path = "%s/lib/%s/%s%s" % (prefix, version, name.replace(".", "/"), suffix)
@@ -95,11 +95,35 @@ def read_recorded_lines(path, _module_globals=None):
     return request_text("source", path).decode("utf-8", "replace").splitlines(True)
 
 
+class PlaceholderModule(type(sys)):
+    """Replaces a module that cannot be loaded. Each of its attributes is a function that returns an empty tuple."""
+
+    def __getattr__(self, name):
+        if name.startswith("__"):
+            raise AttributeError(name)
+        return lambda *_arguments: ()
+
+
+def import_pdb():
+    try:
+        return __import__("pdb")
+    except ImportError:
+        loaded_names = set(sys.modules)
+    # These need extension modules in some builds. pdb uses them only to step, attach, parse its command line and color output.
+    names = {"_opcode", "_pyrepl", "_pyrepl.utils", "argparse", "asyncio", "selectors", "socket", "tempfile"}
+    sys.modules.update((name, PlaceholderModule(name)) for name in names - loaded_names)
+    pdb = __import__("pdb")
+    # An import at the prompt must fail instead of returning a placeholder, or a module that was built from one.
+    for name in (names | {"dis", "opcode"}) - loaded_names:
+        sys.modules.pop(name, None)
+    return pdb
+
+
 def run_pdb(_frames, frame, _argument):
     sys.meta_path.append(StandardLibraryImporter())
     try:
         import linecache
-        import pdb
+        pdb = import_pdb()
     except ImportError as error:
         raise RuntimeError("pdb needs the standard library of Python %d.%d on this machine, and can load no extension "
                            "module that the script did not load: %s"

@@ -1,0 +1,31 @@
+package debugger_test
+
+import (
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+)
+
+// newerLibraryScript installs a pdb that imports asyncio, as that of Python 3.14 does, in the directory of a free-threaded build.
+// asyncio needs the extension module _contextvars.
+const newerLibraryScript = `
+import os, sys
+library = os.path.dirname(os.__file__)
+source = open(library + "/pdb.py").read()
+sys.base_prefix, sys.abiflags = sys.argv[1], "t"
+directory = "%s/lib/python%d.%dt" % (sys.argv[1], *sys.version_info[:2])
+os.makedirs(directory)
+for name in set(os.listdir(library)) - {"pdb.py"}:
+    os.symlink(library + "/" + name, directory + "/" + name)
+with open(directory + "/pdb.py", "w") as module:
+    module.write("import asyncio\nORIGIN = 'newer library'\n" + source)
+vlan = 4711
+os.chdir("/")`
+
+func TestPdbStartsWithoutExtensionModules(t *testing.T) {
+	cluster := testcluster.Start(t, "")
+	cluster.RequireSuccess("record", "--required", "--run", "job", "/usr/bin/python3", "-c", newerLibraryScript, t.TempDir())
+	outputs := runPrompt(t, cluster, "job", "break call chdir", "continue", "pdb", "p vlan, sys.modules['pdb'].ORIGIN", "import asyncio", "quit")
+	requireContains(t, outputs[3], "(4711, 'newer library')")
+	requireContains(t, outputs[4], "ModuleNotFoundError")
+}
