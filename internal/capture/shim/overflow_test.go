@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -64,6 +65,17 @@ for _ in sys.stdin:
 for name in "kept", "moved", "renewed", "added", "used":
     set_key(globals()[name], name.encode())`
 
+// announcingScript computes, and then sets a key between two lines of output.
+const announcingScript = `
+import socket, sys
+port, key, iteration_count = sys.argv[1:]
+sum(range(int(iteration_count)))
+print("before", key, flush=True)
+connection = socket.create_connection(("127.0.0.1", port))
+connection.sendall(b"*3\r\n$3\r\nSET\r\n$5\r\n%s\r\n$1\r\n2\r\n" % key.encode())
+connection.recv(100)
+print("after", key)`
+
 func TestDescriptorsAreDescribedAfterOverflow(t *testing.T) {
 	cluster := testcluster.Start(t, "[agent]\nring_quota = \"2MiB\"")
 	oldPort, newPort := startAcknowledgingServer(t), startAcknowledgingServer(t)
@@ -84,8 +96,14 @@ func TestDescriptorsAreDescribedAfterOverflow(t *testing.T) {
 		_, _ = fmt.Fprintln(stdin)
 		return strings.Count(cluster.RunCommand("dump", "job").Stdout, `, "logged", `) >= 2
 	})
+	cluster.RequireSuccess("record", "--required", "--run", "job", "--name", "first", python, "-c", announcingScript, newPort, "moved", "30000000")
 	if _ = stdin.Close(); command.Wait() != nil {
 		t.Fatal("the script failed")
+	}
+	cluster.RequireSuccess("record", "--required", "--run", "job", "--name", "second", python, "-c", announcingScript, newPort, "added", "0")
+	// Only the requests on the connections from the gap order these two scripts.
+	if output := cluster.RequireSuccess("replay", "job", "-p", "first", "-p", "second"); !regexp.MustCompile(`(?s)before moved.*after added`).MatchString(output) {
+		t.Errorf("the replay printed %q, expected \"before moved\" ahead of \"after added\"; edges:\n%s", output, cluster.RequireSuccess("edges", "job"))
 	}
 	dump := cluster.RequireSuccess("dump", "job")
 	for payload, expected := range map[string]string{`\nkept\r`: oldPort, `\nrenewed\r`: oldPort, `\nmoved\r`: newPort, `\nadded\r`: newPort, `\nused\r`: newPort, `, "logged", `: "new.log"} {
