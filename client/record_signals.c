@@ -451,7 +451,7 @@ OUT_OF_LINE long execute_sigaltstack(struct record_thread *thread, struct call *
   const uint64_t *arguments = call->arguments;
   stack_t stack, previous = thread->alternate_stack;
   bool is_on_stack = !find_alternate_top(thread, SA_ONSTACK, thread->base.frame.stack_pointer);
-  previous.ss_flags = is_on_stack ? SS_ONSTACK : 0;
+  previous.ss_flags = previous.ss_flags & AUTODISARM_FLAG ?: is_on_stack * SS_ONSTACK;
   if (!previous.ss_size)
     previous.ss_flags = SS_DISABLE;
   if (arguments[0]) {
@@ -459,17 +459,21 @@ OUT_OF_LINE long execute_sigaltstack(struct record_thread *thread, struct call *
       return -EFAULT;
     if (previous.ss_flags == SS_ONSTACK)
       return -EPERM;
-    if ((uint32_t)stack.ss_flags > SS_DISABLE)
-      return -EINVAL; // for SS_AUTODISARM too, as before Linux 4.7
-    if (stack.ss_flags != SS_DISABLE && stack.ss_size < MIN_ALTERNATE_STACK_SIZE)
+    uint32_t mode = stack.ss_flags & ~(HAS_FEATURE(FEATURE_EXTENDED_STATE) ? AUTODISARM_FLAG : 0);
+    if (mode > SS_DISABLE)
+      return -EINVAL;
+    if (mode != SS_DISABLE && stack.ss_size < MIN_ALTERNATE_STACK_SIZE)
       return -ENOMEM;
-    thread->alternate_stack = stack.ss_flags == SS_DISABLE ? (stack_t){0} : stack;
+    thread->alternate_stack = mode == SS_DISABLE ? (stack_t){0} : stack;
   }
   return copy_result(arguments[1], &previous, sizeof previous);
 }
 
 long execute_sigreturn(struct record_thread *thread, UNUSED struct call *call) {
-  set_signal_mask(thread, ((struct signal_frame *)thread->base.frame.stack_pointer)->mask);
+  const struct signal_frame *saved = (struct signal_frame *)thread->base.frame.stack_pointer;
+  if (saved->stack.ss_flags & AUTODISARM_FLAG)
+    thread->alternate_stack = saved->stack;
+  set_signal_mask(thread, saved->mask);
   return 0;
 }
 
@@ -502,15 +506,23 @@ OUT_OF_LINE void deliver_signal(struct record_thread *thread, bool is_after_call
                  &thread->pending_info); // it is fatal, or the handler was removed meanwhile
   } else {
     uint64_t alternate_top = find_alternate_top(thread, action.flags, stack_pointer);
+    struct handler_setup setup = {0};
     begin_record(
         thread, KIND_ENTRY, CALL_SIGNAL, 6,
         ARGUMENTS(number, action.handler, is_after_call, action.restorer, alternate_top, mask), 0,
         true);
     write_buffer(&thread->base, ROLE_STRUCT, &thread->pending_info, sizeof thread->pending_info);
+    if (HAS_FEATURE(FEATURE_EXTENDED_STATE) && thread->alternate_stack.ss_size) {
+      setup = (struct handler_setup){thread->alternate_stack,
+                                     measure_extended_state(thread->alternate_stack.ss_size)};
+      write_buffer(&thread->base, ROLE_HANDLER_SETUP, &setup, sizeof setup);
+    }
     end_record(thread);
     write_event(thread, KIND_EXIT, CALL_SIGNAL, 0, NULL, 0);
     push_signal_frame(&thread->base.frame, action.handler, action.restorer, alternate_top,
-                      &thread->pending_info, mask);
+                      &thread->pending_info, mask, &setup);
+    if (thread->alternate_stack.ss_flags & AUTODISARM_FLAG)
+      thread->alternate_stack = (stack_t){0};
     mask = (mask ^ thread->mask_change) | action.mask |
            (action.flags & SA_NODEFER ? 0 : SIGNAL_BIT(number));
     if (action.flags & SA_RESETHAND) {

@@ -204,6 +204,7 @@ static long clone_process(struct replay_thread *thread, uint64_t flags, uint64_t
 static void run_commands(struct replay_thread *thread) {
   struct command command;
   siginfo_t info;
+  struct handler_setup setup;
   const uint64_t *arguments = command.arguments;
   do {
     read_bytes(thread, &command, sizeof command);
@@ -220,8 +221,9 @@ static void run_commands(struct replay_thread *thread) {
       break;
     case COMMAND_SIGNAL:
       read_payload(thread, &info, sizeof info);
+      read_payload(thread, memset(&setup, 0, sizeof setup), sizeof setup);
       push_signal_frame(&thread->base.frame, arguments[0], arguments[1], arguments[2], &info,
-                        arguments[3]);
+                        arguments[3], &setup);
       break;
     case COMMAND_SWITCH:
       switch_thread(&thread->base.frame, (struct context *)arguments[0],

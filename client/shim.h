@@ -77,6 +77,12 @@ struct signal_frame {
   siginfo_t info;
 };
 
+// What the frame of a handler depends on, besides its signal. Earlier recordings have zeros.
+struct handler_setup {
+  stack_t alternate_stack;
+  uint64_t extended_size; // of the vector registers, if the frame is at the top of that stack
+};
+
 // Receives one contiguous piece of a call's buffer. role is 0 if the piece continues
 // the previous buffer; otherwise buffer_size is the sum of the new buffer's pieces.
 typedef void visitor(struct thread *thread, int role, size_t buffer_size, uint64_t address,
@@ -222,10 +228,12 @@ bool handle_instruction(struct signal_frame *context);
 void finish_instruction(struct signal_frame *context);
 
 // signal_frame.c
+size_t measure_extended_state(size_t stack_size);
 struct signal_frame *suspend_script(const struct signal_frame *context, uint64_t alternate_top,
                                     int call);
 void push_signal_frame(struct frame *frame, uint64_t handler, uint64_t restorer,
-                       uint64_t alternate_top, const siginfo_t *info, uint64_t mask);
+                       uint64_t alternate_top, const siginfo_t *info, uint64_t mask,
+                       const struct handler_setup *setup);
 void pop_signal_frame(struct frame *frame);
 _Noreturn void interrupt_script(const struct signal_frame *context, uint64_t alternate_top,
                                 int call, int signal_number);

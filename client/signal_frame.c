@@ -13,9 +13,21 @@ static void load_frame(struct frame *frame, const struct signal_frame *saved) {
     ((uint64_t *)frame)[index] = saved->registers[frame_registers[index]];
 }
 
-// Whether the kernel uses xsave. A system call preserves the vector registers that fxsave omits, so
-// a handler must too.
-static bool has_extended_state;
+// The components that the kernel saves with xsave, or 0. A system call preserves the vector
+// registers that fxsave omits, so a handler must too.
+static uint64_t state_components;
+
+// An alternate stack may be sized for the kernel's frame, so it gets only the registers of this
+// processor. If stack_size is too small for those, the kernel would not run the handler at all.
+size_t measure_extended_state(size_t stack_size) {
+  size_t size = state_components & EXTENDED_STATE_MASK & ~AVX_STATE_MASK ? EXTENDED_STATE_SIZE
+                                                                         : AVX_STATE_SIZE;
+  return stack_size >= size + BASIC_FRAME_SIZE ? size : 0;
+}
+
+static uint32_t get_state_mask(size_t extended_size) {
+  return extended_size == EXTENDED_STATE_SIZE ? EXTENDED_STATE_MASK : AVX_STATE_MASK;
+}
 
 // Returns where a frame may end: at the top of an alternate stack, or if that is 0 on the
 // interrupted stack.
@@ -25,9 +37,10 @@ static uint64_t get_frame_end(uint64_t alternate_top, uint64_t stack_pointer) {
 
 // As in the kernel, a call that will be restarted has not passed its syscall instruction. glibc's
 // cancellation checks that.
-static struct signal_frame *save_registers(struct frame *frame, uint64_t alternate_top) {
-  size_t extended_size =
-      HAS_FEATURE(FEATURE_EXTENDED_STATE) && !alternate_top ? EXTENDED_STATE_SIZE : 0;
+static struct signal_frame *save_registers(struct frame *frame, uint64_t alternate_top,
+                                           size_t extended_size) {
+  if (HAS_FEATURE(FEATURE_EXTENDED_STATE) && !alternate_top)
+    extended_size = EXTENDED_STATE_SIZE;
   struct _libc_fpstate *floating_point =
       (struct _libc_fpstate *)(get_frame_end(alternate_top, frame->stack_pointer) - extended_size) -
       1;
@@ -40,10 +53,10 @@ static struct signal_frame *save_registers(struct frame *frame, uint64_t alterna
   for (size_t index = 0; index < sizeof frame_registers; index++)
     saved->registers[frame_registers[index]] = ((uint64_t *)frame)[index];
   memset(floating_point + 1, 0, extended_size);
-  if ((saved->size = has_extended_state ? extended_size : 0))
+  if ((saved->size = state_components ? extended_size : 0))
     __asm__ volatile("xsave64 (%0)"
                      :
-                     : "r"(floating_point), "a"(EXTENDED_STATE_MASK), "d"(0)
+                     : "r"(floating_point), "a"(get_state_mask(extended_size)), "d"(0)
                      : "memory");
   __asm__ volatile("fxsave64 %0; fninit; ldmxcsr %1"
                    : "=m"(*floating_point)
@@ -63,15 +76,18 @@ static struct signal_frame *move_frame(const struct signal_frame *context, size_
 }
 
 void push_signal_frame(struct frame *frame, uint64_t handler, uint64_t restorer,
-                       uint64_t alternate_top, const siginfo_t *info, uint64_t mask) {
+                       uint64_t alternate_top, const siginfo_t *info, uint64_t mask,
+                       const struct handler_setup *setup) {
   struct signal_frame *saved = frame->state & FRAME_INTERRUPTED
                                    ? (void *)frame->stack_pointer
-                                   : save_registers(frame, alternate_top);
+                                   : save_registers(frame, alternate_top, setup->extended_size);
   if (frame->state & FRAME_INTERRUPTED && saved->alternate_top != alternate_top)
     saved = move_frame(saved, saved->size, alternate_top);
   saved->state = frame->state;
   saved->call = frame->accumulator;
   saved->mask = mask;
+  if (HAS_FEATURE(FEATURE_EXTENDED_STATE))
+    saved->stack = setup->alternate_stack;
   saved->info = *info;
   frame->stack_pointer = (uint64_t)saved - sizeof restorer;
   *(uint64_t *)frame->stack_pointer = restorer;
@@ -89,7 +105,7 @@ OUT_OF_LINE void pop_signal_frame(struct frame *frame) {
   if (saved->size)
     __asm__ volatile("xrstor64 (%0)"
                      :
-                     : "r"(saved->floating_point), "a"(EXTENDED_STATE_MASK), "d"(0)
+                     : "r"(saved->floating_point), "a"(get_state_mask(saved->size)), "d"(0)
                      : "memory");
   __asm__ volatile("fxrstor64 %0" : : "m"(*saved->floating_point));
   load_frame(frame, saved);
@@ -139,7 +155,7 @@ static _Noreturn void leave_trap_handler(struct thread *thread,
                                          const struct signal_frame *context) {
   const struct _fpx_sw_bytes *layout = (void *)(context->floating_point + 1) - sizeof *layout;
   thread->is_in_script = false;
-  if ((has_extended_state = layout->magic1 == FP_XSTATE_MAGIC1))
+  if ((state_components = layout->magic1 == FP_XSTATE_MAGIC1 ? layout->xstate_bv : 0))
     __asm__ volatile("xrstor64 (%0)"
                      :
                      : "r"(context->floating_point), "a"(layout->xstate_bv),

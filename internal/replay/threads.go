@@ -2,6 +2,7 @@ package replay
 
 import (
 	"encoding/binary"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -68,7 +69,8 @@ func (p *process) releaseFutexes(owner *thread, exit *event.Event) {
 func (p *process) enterHandler(owner *thread, entry *event.Event) {
 	const handler, restorer, alternateTop, savedMask = 1, 3, 4, 5
 	p.switchTo(owner)
-	p.channel.Send(shm.CommandSignal, entry.Buffers.Find(event.RoleStruct), entry.Arguments[handler], entry.Arguments[restorer],
+	payload := slices.Concat(entry.Buffers.Find(event.RoleStruct), entry.Buffers.Find(event.RoleHandlerSetup))
+	p.channel.Send(shm.CommandSignal, payload, entry.Arguments[handler], entry.Arguments[restorer],
 		p.getAlternateTop(entry.Arguments[alternateTop]), entry.Arguments[savedMask])
 	p.needsResume = true
 }

@@ -73,6 +73,8 @@ const (
 	RoleChangedWords
 	// RolePairInodes is the inode of each descriptor of pipe and socketpair, as 8 bytes.
 	RolePairInodes
+	// RoleHandlerSetup is the shim's struct handler_setup, in the Entry of a CallSignal whose thread has an alternate stack.
+	RoleHandlerSetup
 
 	// RoleReference is a flag: the buffer holds the Hash of the blob with the bytes.
 	RoleReference Role = 0x80

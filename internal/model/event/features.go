@@ -39,7 +39,7 @@ const (
 	FeatureHookStubs
 	// FeatureDescriptorStates says that the shim records CallDescriptorState.
 	FeatureDescriptorStates
-	// FeatureExtendedState says that the frame of a handler has room for the AVX registers, unless it is on an alternate stack, which may be too small.
+	// FeatureExtendedState says that the frame of a handler has room for the AVX registers. On an alternate stack, RoleHandlerSetup says how much.
 	FeatureExtendedState
 	// FeatureCopyCalls says that libc's copy_file_range reads and writes, and that tee and vmsplice are gaps instead of errors.
 	FeatureCopyCalls

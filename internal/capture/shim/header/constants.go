@@ -101,6 +101,7 @@ var constants = []constant{
 	{"ROLE_CHANGED_WORDS", uint64(event.RoleChangedWords)},
 	{"MAX_CHANGED_WORD_COUNT", event.MaxChangedWordCount},
 	{"ROLE_PAIR_INODES", uint64(event.RolePairInodes)},
+	{"ROLE_HANDLER_SETUP", uint64(event.RoleHandlerSetup)},
 	{"ROLE_UNHOOKED", uint64(event.RoleUnhooked)},
 	{"FEATURE_HOOK_STUBS", uint64(event.FeatureHookStubs)},
 	{"FEATURE_DESCRIPTOR_STATES", uint64(event.FeatureDescriptorStates)},

@@ -121,11 +121,15 @@ var limits = []constant{
 	{"RED_ZONE_SIZE", 128},
 	{"EXTENDED_STATE_MASK", 0xe4},       // AVX and AVX-512
 	{"EXTENDED_STATE_SIZE", 2688 - 512}, // of those in an xsave area, after that of fxsave
+	{"AVX_STATE_MASK", 0x04},
+	{"AVX_STATE_SIZE", 832 - 512},
+	{"BASIC_FRAME_SIZE", 1024}, // of a handler, with its alignment and without those registers
 	{"DEFAULT_MXCSR", 0x1f80},
 
 	// Kernel constants that the headers of older C libraries lack.
 	{"ADVICE_POPULATE_WRITE", unix.MADV_POPULATE_WRITE},
 	{"RESTORER_FLAG", 0x04000000}, // SA_RESTORER
+	{"AUTODISARM_FLAG", 1 << 31},  // SS_AUTODISARM
 	{"SYSTEM_ARCHITECTURE", unix.AUDIT_ARCH_X86_64},
 	{"EXECUTABLE_MEMFD", unix.MFD_EXEC},
 	{"TRACE_ME", unix.PTRACE_TRACEME},

@@ -17,17 +17,6 @@ CASE(foreign_memory_write_has_no_gap) {
   printf("%d\n", value);
 }
 
-static void clear_vector_registers(int number) { asm volatile("vzeroall"); }
-
-CASE(alternate_stack_loses_vector_registers) {
-  long expected[4] = {1, 2, 3, 4}, actual[4], number = SYS_kill, process_id = getpid();
-  if (!__builtin_cpu_supports("avx")) return;
-  sigaltstack(&(stack_t){malloc(1 << 16), 0, 1 << 16}, 0);
-  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = clear_vector_registers, .sa_flags = SA_ONSTACK}, 0);
-  asm volatile("vmovdqu %2, %%ymm5; syscall; vmovdqu %%ymm5, %1" : "+a"(number), "=m"(actual) : "m"(expected), "D"(process_id), "S"(SIGUSR1) : "rcx", "r11", "xmm5");
-  printf("%d\n", !memcmp(expected, actual, sizeof actual));
-}
-
 CASE(splice_to_output_is_refused) {
   int ends[2];
   pipe(ends);

@@ -391,3 +391,34 @@ CASE(preemption_on_small_stack) {
   swapcontext(&caller, &coroutine);
   printf("%d\n", !memcmp(stack_memory, stack_memory + 1, STACK_SIZE - USED_SIZE - 1));
 }
+
+CASE(vector_registers_survive_handler_on_alternate_stack) {
+  long expected[4] = {1, 2, 3, 4}, actual[4], number = SYS_kill, process_id = getpid();
+  if (!__builtin_cpu_supports("avx")) return;
+  sigaltstack(&(stack_t){malloc(1 << 16), 0, 1 << 16}, 0);
+  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = clear_vector_registers, .sa_flags = SA_ONSTACK}, 0);
+  asm volatile("vmovdqu %2, %%ymm5; syscall; vmovdqu %%ymm5, %1" : "+a"(number), "=m"(actual) : "m"(expected), "D"(process_id), "S"(SIGUSR1) : "rcx", "r11", "xmm5");
+  printf("%d\n", !memcmp(expected, actual, sizeof actual));
+}
+
+static void print_alternate_stack(int number, siginfo_t *info, void *context) {
+  stack_t saved = ((ucontext_t *)context)->uc_stack, current;
+  sigaltstack(0, &current);
+  printf("%d %x %zu, %x %zu\n", saved.ss_sp == stack_memory, saved.ss_flags, saved.ss_size, current.ss_flags, current.ss_size);
+  if (number == SIGILL) ((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP] += 2;
+}
+
+CASE(context_has_alternate_stack) {
+  const int flags[] = {0, 1 << 31}; // SS_AUTODISARM
+  struct sigaction action = {.sa_sigaction = print_alternate_stack, .sa_flags = SA_SIGINFO | SA_ONSTACK};
+  sigaction(SIGUSR1, &action, 0);
+  sigaction(SIGILL, &action, 0);
+  for (int index = 0; index < 2; index++) {
+    stack_t stack = {stack_memory, flags[index], STACK_SIZE};
+    printf("%d\n", sigaltstack(&stack, 0));
+    raise(SIGUSR1);
+    asm volatile("ud2");
+    sigaltstack(0, &stack);
+    printf("%x %zu\n", stack.ss_flags, stack.ss_size);
+  }
+}
