@@ -31,8 +31,8 @@ type RunStatus struct {
 	IsSealed bool
 	IsMarked bool
 	IsPinned bool
-	// MarkedEnds is the result of ListMarkedEnds, for a caller that has asked for it.
-	MarkedEnds []time.Time `json:",omitzero"`
+	// MarkTimes is the result of GetMarkTimes, for a caller that has asked for it.
+	MarkTimes
 	// IsImported says that the recording is in the import directory, not in the stores.
 	IsImported bool
 	// IsAlias says that the name stands for a combination of the runs in Summary.Runs.

@@ -74,32 +74,58 @@ func listRecords(run *quorum.Run, prefix string) []quorum.Object {
 // CountMarks returns how often run has been marked.
 func CountMarks(run *quorum.Run) int { return len(listRecords(run, markRecord)) }
 
-// ListMarkedEnds returns, sorted, when the starts that each mark of run covers have ended. It returns nil if a mark covers all streams or none.
-func (c *Catalog) ListMarkedEnds(ctx context.Context, run *quorum.Run) (endTimes []time.Time, err error) {
+// MarkTimes describes the marks of a run. It is zero if a mark covers all streams or none.
+type MarkTimes struct {
+	// MarkedEnds are, sorted, the times at which the starts that each mark covers have ended.
+	MarkedEnds []time.Time `json:",omitzero"`
+	// StartsNearMarks is Summary.NearbyStarts for MarkedEnds.
+	StartsNearMarks []Interval `json:",omitzero"`
+}
+
+// GetMarkTimes scans the segment headers of run since its last checkpoint.
+func (c *Catalog) GetMarkTimes(ctx context.Context, run *quorum.Run) (times MarkTimes, err error) {
 	sealer := c.newSealer(1)
 	if err := sealer.scanners[0].scanRun(ctx, run); err != nil {
-		return nil, err
+		return times, err
 	}
 	starts := groupByScript(sealer.scanners[0].listScans())
+	var lifetimes, ends []Interval
+	for _, scans := range starts {
+		lifetimes = append(lifetimes, computeScannedLifetime(scans))
+	}
 	for _, mark := range listRecords(run, markRecord) {
 		var coverage quorum.Coverage
-		var lastTime int64
+		var covered []Interval
 		err := c.addRecordCoverage(ctx, []quorum.Object{mark}, &coverage)
-		for _, scans := range starts {
-			if !slices.ContainsFunc(scans, func(scan *streamScan) bool { return coverage.Includes(scan.Stream.Name) }) {
-				continue
-			}
-			for _, scan := range scans {
-				lastTime = max(lastTime, scan.Stream.LastTime)
+		for index, scans := range starts {
+			if slices.ContainsFunc(scans, func(scan *streamScan) bool { return coverage.Includes(scan.Stream.Name) }) {
+				covered = append(covered, lifetimes[index])
 			}
 		}
-		if err != nil || coverage.IsTotal() || lastTime == 0 {
-			return nil, err
+		endTime := computeSpan(covered).End
+		if err != nil || coverage.IsTotal() || endTime.Unix() <= 0 {
+			return MarkTimes{}, err
 		}
-		endTimes = append(endTimes, time.Unix(0, lastTime).UTC())
+		times.MarkedEnds, ends = append(times.MarkedEnds, endTime), append(ends, Interval{endTime, endTime})
 	}
-	slices.SortFunc(endTimes, time.Time.Compare)
-	return endTimes, nil
+	slices.SortFunc(times.MarkedEnds, time.Time.Compare)
+	sortByStart(lifetimes)
+	times.StartsNearMarks = listNearbyStarts(lifetimes, ends)
+	return times, nil
+}
+
+func computeScannedLifetime(scans []*streamScan) Interval {
+	var intervals []Interval
+	for _, scan := range scans {
+		endTime := time.Unix(0, scan.Stream.LastTime).UTC()
+		if scan.Stream.LastTime != 0 {
+			intervals = append(intervals, Interval{endTime, endTime})
+		}
+		for _, script := range scan.Scripts {
+			intervals = append(intervals, Interval{script.StartTime.UTC(), endTime})
+		}
+	}
+	return computeSpan(intervals)
 }
 
 func (c *Catalog) addRecordCoverage(ctx context.Context, records []quorum.Object, coverage *quorum.Coverage) error {

@@ -39,7 +39,7 @@ const (
 )
 
 const (
-	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources. Version 3 has Steps, DatedSteps and NearbyStarts.
+	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources. Version 3 has Steps, DatedSteps, NearbyStarts and UseSpan.
 	summaryVersion = 3
 	// maxSummaryRunCount bounds Summary.Runs in all runs of a combination but the first.
 	maxSummaryRunCount = 16
@@ -93,12 +93,14 @@ type Summary struct {
 	UnrecordedCount int `json:"unrecorded_count,omitempty"`
 	// HasRepeatedScript says that one host started two scripts with the same name, as cron does.
 	HasRepeatedScript bool `json:"repeated,omitempty"`
-	// Steps spans, if a script is repeated, the scripts that were not started again later. They stay with any failure.
+	// Steps spans, if a script is repeated, the starts that are no repetition of others. They stay with any failure.
 	Steps Interval `json:"steps,omitzero"`
-	// DatedSteps is, if HasRepeatedScript, Steps with the scripts whose command line was repeated only with another date.
+	// DatedSteps is, if HasRepeatedScript, Steps with the starts whose command line was repeated only with another date.
 	DatedSteps Interval `json:"dated_steps,omitzero"`
 	// NearbyStarts are the lifetimes of the starts within MaxNearbyStartDistance of a start with one of Failures, sorted by Start.
 	NearbyStarts []Interval `json:"nearby_starts,omitempty"`
+	// UseSpan is, if a script is repeated, the time from the earliest end of a start to the latest beginning of one.
+	UseSpan time.Duration `json:"use_span,omitempty"`
 	// SimilarScriptSpan is the longest time between the starts of two scripts with the same ScriptKey.GetPattern.
 	SimilarScriptSpan time.Duration `json:"similar_span,omitempty"`
 	// Failures are, if a script is repeated, perhaps with another date, the lifetimes of the latest scripts that failed or have no end.
@@ -209,43 +211,22 @@ func (m *sealedManifest) computeFullSummary() Summary {
 	for _, script := range m.Scripts {
 		isSeen[[2]string{script.Host, script.Name}] = true
 	}
-	for _, span := range m.computeRestartSpans(ScriptKey.GetPattern) {
-		summary.SimilarScriptSpan = max(summary.SimilarScriptSpan, span)
-	}
+	summary.SimilarScriptSpan = m.computeSimilarScriptSpan()
 	if summary.HasRepeatedScript = len(isSeen) < len(m.Scripts); summary.HasRepeatedScript || summary.SimilarScriptSpan > minRestartInterval {
 		summary.Failures = m.listLifetimes(processes, func(root *event.Process) bool { return root.WaitStatus != 0 })
-		summary.NearbyStarts = m.listNearbyStarts(processes, summary.Failures)
-		summary.Steps = m.computeSteps(processes, func(key ScriptKey) ScriptKey {
-			pattern := key.GetPattern()
-			if summary.HasRepeatedScript { // dated names stay with a failure. Without a repeated script, the run's lifetime covers them.
-				pattern.Name = key.Name
-			}
-			return pattern
-		})
-	}
-	if summary.HasRepeatedScript {
-		summary.DatedSteps = m.computeSteps(processes, func(key ScriptKey) ScriptKey { return key })
+		m.addKeptStarts(&summary)
 	}
 	return summary
 }
 
-// computeRestartSpans returns, for each result of normalizeKey, the time between the starts of its first and last script.
-func (m *Manifest) computeRestartSpans(normalizeKey func(ScriptKey) ScriptKey) map[ScriptKey]time.Duration {
-	firstTimes, spans := map[ScriptKey]time.Time{}, map[ScriptKey]time.Duration{}
+func (m *Manifest) computeSimilarScriptSpan() (span time.Duration) {
+	firstTimes := map[ScriptKey]time.Time{}
 	for _, script := range m.Scripts { // in order of start time
-		key := normalizeKey(newScriptKey(&script))
+		key := newScriptKey(&script).GetPattern()
 		firstTimes[key] = cmp.Or(firstTimes[key], script.StartTime)
-		spans[key] = max(spans[key], script.StartTime.Sub(firstTimes[key]))
+		span = max(span, script.StartTime.Sub(firstTimes[key]))
 	}
-	return spans
-}
-
-// computeSteps returns the span of the scripts whose result of normalizeKey was not started again.
-func (m *Manifest) computeSteps(processes []event.Process, normalizeKey func(ScriptKey) ScriptKey) Interval {
-	spans := m.computeRestartSpans(normalizeKey)
-	return computeSpan(m.listLifetimes(processes, func(root *event.Process) bool {
-		return spans[normalizeKey(newScriptKey(root.Script))] <= minRestartInterval
-	}))
+	return span
 }
 
 // computeSpan returns the smallest interval that contains intervals, or the zero value if there are none.

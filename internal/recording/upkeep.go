@@ -66,6 +66,12 @@ func (k ScriptKey) GetPattern() ScriptKey {
 	return ScriptKey{Host: k.Host, Name: removeAllDates(k.Name), Command: removeAllDates(k.Command)}
 }
 
+// GetCommandPattern returns the key without the dates in its command line.
+func (k ScriptKey) GetCommandPattern() ScriptKey {
+	k.Command = k.GetPattern().Command
+	return k
+}
+
 // ScanStarts divides a run into its starts. It reads the segments alone: summaries and checkpoints
 // are derived data that any reader may write, so they cannot justify a deletion.
 func (c *Catalog) ScanStarts(ctx context.Context, run *quorum.Run) ([]Start, error) {
@@ -101,30 +107,46 @@ func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *s
 
 // groupByScript returns the connected components of scans, where a script connects those that mention it.
 func groupByScript(scans []*streamScan) [][]*streamScan {
-	parents, firstIndexes := make([]int, len(scans)), map[event.ScriptID]int{}
+	ids := make([][]event.ScriptID, len(scans))
+	for index, scan := range scans {
+		ids[index] = slices.Concat(slices.Collect(maps.Keys(scan.Scripts)), slices.Collect(maps.Keys(scan.Refusals)), slices.Collect(maps.Keys(scan.LostChildren)))
+		for key := range scan.Processes {
+			ids[index] = append(ids[index], key.Script)
+		}
+	}
+	var groups [][]*streamScan
+	for _, indexes := range findComponents(ids) {
+		var group []*streamScan
+		for _, index := range indexes {
+			group = append(group, scans[index])
+		}
+		groups = append(groups, group)
+	}
+	return groups
+}
+
+// findComponents returns the indexes of the streams of each start, given the scripts that each stream mentions.
+func findComponents[Script comparable](scriptsByStream [][]Script) [][]int {
+	parents, firstIndexes := make([]int, len(scriptsByStream)), map[Script]int{}
 	findRoot := func(index int) int {
 		for ; parents[index] != index; index = parents[index] {
 			parents[index] = parents[parents[index]]
 		}
 		return index
 	}
-	for index, scan := range scans {
+	for index, scripts := range scriptsByStream {
 		parents[index] = index
-		ids := slices.Concat(slices.Collect(maps.Keys(scan.Scripts)), slices.Collect(maps.Keys(scan.Refusals)), slices.Collect(maps.Keys(scan.LostChildren)))
-		for key := range scan.Processes {
-			ids = append(ids, key.Script)
-		}
-		for _, id := range ids {
-			if firstIndex, isKnown := firstIndexes[id]; isKnown {
+		for _, script := range scripts {
+			if firstIndex, isKnown := firstIndexes[script]; isKnown {
 				parents[findRoot(index)] = findRoot(firstIndex)
 			} else {
-				firstIndexes[id] = index
+				firstIndexes[script] = index
 			}
 		}
 	}
-	components := make([][]*streamScan, len(scans))
-	for index, scan := range scans {
-		components[findRoot(index)] = append(components[findRoot(index)], scan)
+	components := make([][]int, len(parents))
+	for index := range parents {
+		components[findRoot(index)] = append(components[findRoot(index)], index)
 	}
-	return slices.DeleteFunc(components, func(component []*streamScan) bool { return component == nil })
+	return slices.DeleteFunc(components, func(component []int) bool { return component == nil })
 }

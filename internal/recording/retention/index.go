@@ -149,7 +149,7 @@ func (e *entry) getFacts() string {
 	if !e.IsCurrent && e.HasStreams { // it changes in each pass
 		input = recording.Hash{}
 	}
-	return fmt.Sprint(input, e.Status.Input, e.SummaryTime.UnixNano(), e.SubjectTime.UnixNano(), e.HasStreams, e.isFailure(), e.Status.IsMarked, e.Status.MarkedEnds, e.Status.MayHaveFailed(), e.listTopics())
+	return fmt.Sprint(input, e.Status.Input, e.SummaryTime.UnixNano(), e.SubjectTime.UnixNano(), e.HasStreams, e.isFailure(), e.Status.IsMarked, e.Status.MarkTimes, e.Status.MayHaveFailed(), e.listTopics())
 }
 
 // listTopics returns what the watchers of a run watch. e may be nil.
@@ -219,12 +219,12 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 		err = m.updateTimes(ctx, next, run, startTime)
 	}
 	if len(next.Status.MarkedEnds) != recording.CountMarks(run) { // a new summary has none
-		next.Status.MarkedEnds = nil
+		next.Status.MarkTimes = recording.MarkTimes{}
 		if err == nil && needsMarkedEnds(&next.Status) {
-			next.Status.MarkedEnds, err = m.catalog.ListMarkedEnds(ctx, run)
+			next.Status.MarkTimes, err = m.catalog.GetMarkTimes(ctx, run)
 		}
 		if err != nil && known != nil && len(known.Status.MarkedEnds) == recording.CountMarks(run) {
-			next.Status.MarkedEnds = known.Status.MarkedEnds
+			next.Status.MarkTimes = known.Status.MarkTimes
 		}
 	}
 	if next.HasSummary && (known == nil || encodeSubject(known.getSubject()) != encodeSubject(next.getSubject())) {

@@ -101,7 +101,7 @@ func (p policy) completeSubjects(ctx context.Context, catalog *recording.Catalog
 		}
 		if status := subjects[index].RunStatus; needsMarkedEnds(status) && status.MarkedEnds == nil {
 			if run, err := catalog.GetOptions().Client.GetRun(ctx, status.Name); err == nil {
-				status.MarkedEnds, _ = catalog.ListMarkedEnds(ctx, run) // likewise
+				status.MarkTimes, _ = catalog.GetMarkTimes(ctx, run) // likewise
 			}
 		}
 		return nil

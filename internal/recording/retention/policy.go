@@ -113,7 +113,7 @@ func (p policy) findRepetitions(starts []start) []bool {
 		if outlastsAnyJob {
 			key.Command = ""
 		} else if isLongLived {
-			key.Command = key.GetPattern().Command
+			key = key.GetCommandPattern()
 		}
 		return key
 	})
@@ -125,17 +125,9 @@ func (p policy) hasRepetitions(summary *recording.Summary) bool {
 }
 
 func findRepeatedKeys(starts []start, normalizeKey func(recording.ScriptKey) recording.ScriptKey) []bool {
-	lastIndexes, isRepeated := map[recording.ScriptKey]int{}, map[recording.ScriptKey]bool{}
-	for index, next := range starts {
-		for _, key := range next.Scripts {
-			key = normalizeKey(key)
-			lastIndex, isKnown := lastIndexes[key]
-			lastIndexes[key], isRepeated[key] = index, isRepeated[key] || isKnown && lastIndex != index
-		}
+	scriptsByStart := make([][]recording.ScriptKey, len(starts))
+	for index := range starts {
+		scriptsByStart[index] = starts[index].Scripts
 	}
-	isRepetition := make([]bool, len(starts))
-	for index, next := range starts {
-		isRepetition[index] = !slices.ContainsFunc(next.Scripts, func(key recording.ScriptKey) bool { return !isRepeated[normalizeKey(key)] })
-	}
-	return isRepetition
+	return recording.FindRepetitions(scriptsByStart, normalizeKey)
 }

@@ -3,6 +3,7 @@ package retention
 import (
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,6 +45,18 @@ func TestOldSuccessfulStartsOfAReusedNameExpire(t *testing.T) {
 	f.requireCode("cron")
 }
 
+func TestStartsWithACounterInTheirNameExpireWithTheLast(t *testing.T) {
+	f := startFixture(t)
+	for day := range 5 {
+		f.saveScript("passing-cron", fmt.Sprint("job", day), 0, time.Duration(day)*24*time.Hour)
+		f.advanceClocks(24 * time.Hour)
+	}
+	f.runMaintenance()
+	requireEqual(t, "scripts", f.listScripts(f.newCatalog(), "passing-cron"), []string{"job0", "job1", "job2", "job3", "job4"})
+	f.expireRuns()
+	requireEqual(t, "objects", f.countObjects(), map[string]int{})
+}
+
 func TestWhichStartsOfARunExpire(t *testing.T) {
 	newStart := func(name, command string, hour int, hasSucceeded bool) start {
 		endTime := recordingtest.EndTime.Add(time.Duration(hour) * time.Hour)
@@ -74,6 +87,14 @@ func TestWhichStartsOfARunExpire(t *testing.T) {
 		"repetitions with a counter": {
 			starts:   []start{newStart("job", "1", 0, true), newStart("job", "2", 24, false), newStart("job", "3", 96, true), newStart("job", "4", 800, true)},
 			expected: []string{"0", "96"},
+		},
+		"counter argument within ten retention periods": {
+			starts: []start{newStart("job", "1", 0, true), newStart("job", "2", 24, false), newStart("job", "3", 96, true), newStart("job", "4", 200, true)},
+		},
+		"counter in the name before a recent start": {starts: []start{newStart("job1", "", 0, true), newStart("job2", "", 96, true), newStart("job3", "", 800, true)}},
+		"counter in the name of a job that has expired": {
+			starts:   []start{newStart("job1", "", 0, true), newStart("job2", "", 24, true), newStart("job3", "", 96, true)},
+			expected: []string{"0", "24", "96"},
 		},
 		"long loop over devices":             {starts: []start{newStart("push", "a", 0, true), newStart("push", "b", 96, true), newStart("push", "c", 200, true)}},
 		"repetitions before a running start": {starts: []start{newStart("a", "", 0, true), newStart("a", "", 8, true), running}, expected: []string{"0"}},
@@ -245,24 +266,39 @@ func TestJobThatRunsOneScriptTwiceKeepsTheNeighborsOfAllItsSteps(t *testing.T) {
 }
 
 func TestLaterRunsDoNotDisplaceTheNeighborOfAReusedName(t *testing.T) {
-	f := startWithoutArchive(t)
-	for hour := range 2 {
-		clockOffset := time.Duration(hour) * 5 * time.Hour
-		f.saveScript("marked", "job", 0, clockOffset, "10.0.0.8:22")
-		f.saveScript("dated", fmt.Sprint("job-2027-01-1", hour), 1-hour, clockOffset, "10.0.0.9:22")
-		if hour == 0 {
-			f.saveScript("first", "job", 0, 0, "10.0.0.8:22")
-			f.saveScript("second", "job", 0, 0, "10.0.0.9:22")
-			requireNoError(t, f.newCatalog().MarkFailed(f.ctx, "marked"))
-			f.advanceClocks(5 * time.Hour)
-		}
+	for name, testCase := range map[string]struct {
+		interval       time.Duration
+		laterPeers     []string
+		keepsLaterRuns bool
+	}{
+		"beside a repetition":       {5 * time.Hour, []string{"10.0.0.8:22"}, false},
+		"beside a dated step":       {5 * time.Hour, []string{"10.0.0.8:22", "10.0.0.9:22"}, true},
+		"beyond a retention period": {testRetention + 5*time.Hour, []string{"10.0.0.8:22", "10.0.0.9:22"}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startWithoutArchive(t)
+			for index := range 2 {
+				clockOffset := time.Duration(index) * testCase.interval
+				f.saveScript("marked", "job", 0, clockOffset, "10.0.0.8:22")
+				f.saveScript("dated", fmt.Sprint("job-2027-01-1", index), 1-index, clockOffset, "10.0.0.9:22")
+				if index == 0 {
+					f.saveScript("first", "job", 0, 0, "10.0.0.8:22")
+					f.saveScript("second", "job", 0, 0, "10.0.0.9:22")
+					requireNoError(t, f.newCatalog().MarkFailed(f.ctx, "marked"))
+					f.advanceClocks(testCase.interval)
+				}
+			}
+			expected := []string{"dated", "first", "marked", "second"}
+			for index := range maxNeighborCount {
+				if f.saveScript(fmt.Sprint("later", index), "job", 0, testCase.interval, testCase.laterPeers...); testCase.keepsLaterRuns {
+					expected = append(expected, fmt.Sprint("later", index))
+				}
+			}
+			requireEqual(t, "what keeps the runs", append(f.getListedStatus("first").KeptFor, f.getListedStatus("second").KeptFor...), []string{"marked", "dated"})
+			f.expireRuns()
+			f.requireRuns(slices.Sorted(slices.Values(expected))...)
+		})
 	}
-	for index := range maxNeighborCount {
-		f.saveScript(fmt.Sprint("later", index), "job", 0, 5*time.Hour, "10.0.0.8:22", "10.0.0.9:22")
-	}
-	requireEqual(t, "what keeps the runs", append(f.getListedStatus("first").KeptFor, f.getListedStatus("second").KeptFor...), []string{"marked", "dated"})
-	f.expireRuns()
-	requireEqual(t, "remaining neighbors", f.listRunNames(f.newCatalog(), recording.Filter{RunPattern: "[fs]*"}), []string{"first", "second"})
 }
 
 func TestJobStaysWithAFailureBetweenTwoStepsOfOneName(t *testing.T) {

@@ -1,6 +1,9 @@
 package retention
 
 // This file computes the intervals in which the successful scripts that stay with a failure keep neighbors.
+//
+// The invariant: every start that selectExpired retains for a failure or mark of its run is, within one
+// retention period of that failure, inside an interval of listFailures.
 
 import (
 	"slices"
@@ -22,16 +25,17 @@ func getEarlier(a, b time.Time) time.Time {
 // listStepWindows returns the windows of run around failures, the intervals of its failed scripts and marks.
 func (p policy) listStepWindows(run *recording.RunStatus, failures []recording.Interval) []stepWindow {
 	failures = slices.SortedStableFunc(slices.Values(failures), func(a, b recording.Interval) int { return a.End.Compare(b.End) })
-	timeline := recording.NewStartTimeline(run.NearbyStarts)
+	timeline, markTimeline := recording.NewStartTimeline(run.NearbyStarts), recording.NewStartTimeline(run.StartsNearMarks)
 	windows := splitSpans(failures, func(failed recording.Interval) recording.Interval {
 		span := timeline.GetNearbySpan(failed, p.getStep())
 		if slices.ContainsFunc(run.MarkedEnds, failed.End.Equal) { // a summary is independent of marks, so NearbyStarts lacks theirs
 			span.End = getLater(span.End, getEarlier(run.EndTime, failed.End.Add(p.getStep())))
+			span.End = getLater(span.End, markTimeline.GetNearbySpan(recording.Interval{Start: failed.End, End: failed.End}, p.getStep()).End)
 		}
 		return span
 	})
 	steps := run.Steps
-	if !run.DatedSteps.End.IsZero() && run.SimilarScriptSpan <= p.retention { // see findRepetitions
+	if !run.DatedSteps.End.IsZero() && min(run.SimilarScriptSpan, run.UseSpan) <= p.retention { // see findRepetitions
 		steps = run.DatedSteps
 	}
 	if !steps.End.IsZero() { // a script with changing arguments has steps without end
