@@ -72,19 +72,12 @@ const (
 // matchBlockedSends links each send that may have waited for space to the last receive that was entered before the send returned.
 func (b *builder) matchBlockedSends(w *worker, sends, receives []streamEvent, label uint64) {
 	edge := infer.Edge{Label: label, Rule: infer.RuleBufferSpace, Confidence: infer.Likely}
-	isBefore := func(first, second accessTime) bool {
-		if b.isSameHost(first, second) {
-			return first.time <= second.time
-		}
-		delay, _ := b.measureDelay(first, second)
-		return delay >= 0
-	}
 	var sentSize, receivedSize, oldestOffset uint64
 	oldestIndex := 0 // of the unread sends
 	for index := range sends {
 		send := &sends[index]
 		// A poll that waited for space returns only after the receive.
-		for ; !send.followsFullBuffer && !send.followsSlowPoll && len(receives) > 0 && isBefore(receives[0].accessTime, send.accessTime); receives = receives[1:] {
+		for ; !send.followsFullBuffer && !send.followsSlowPoll && len(receives) > 0 && b.isEarlier(receives[0].accessTime, send.accessTime); receives = receives[1:] {
 			receivedSize += uint64(receives[0].size)
 		}
 		for ; oldestIndex < index && oldestOffset+uint64(sends[oldestIndex].size) <= receivedSize; oldestIndex++ {
@@ -99,7 +92,7 @@ func (b *builder) matchBlockedSends(w *worker, sends, receives []streamEvent, la
 		getEntry := func(position int) accessTime {
 			return accessTime{receives[position].time - receives[position].getDuration(), receives[position].process, receives[position].access}
 		}
-		if count := sort.Search(len(receives), func(position int) bool { return !isBefore(getEntry(position), exit) }); count > 0 && !send.isUnfinished {
+		if count := sort.Search(len(receives), func(position int) bool { return !b.isEarlier(getEntry(position), exit) }); count > 0 && !send.isUnfinished {
 			b.addEdgeIfEarlier(w, getEntry(count-1), exit, edge, true)
 		}
 	}

@@ -307,3 +307,12 @@ func (b *builder) isSameHost(first, second accessTime) bool {
 func (b *builder) getClock(process uint32) *infer.HostClock {
 	return b.clocks[b.processes[process].Script.BootID]
 }
+
+// isEarlier reports whether first is not after second, between hosts by the estimated clock offset.
+func (b *builder) isEarlier(first, second accessTime) bool {
+	if b.isSameHost(first, second) {
+		return first.time <= second.time
+	}
+	delay, _ := b.measureDelay(first, second)
+	return delay >= 0
+}

@@ -27,11 +27,13 @@ type datagram struct {
 	sourceIP, sourceHost, destinationHost uint32
 	// prefixKey hashes the destination's port or path and the first byte.
 	prefixKey uint32
-	prefix    [8]byte
+	prefix    prefixDigests
 	accessTime
 	// readyTime and readyAccess are those of the poll or peek that announced a receive.
 	readyTime   int64
 	readyAccess uint32
+	// bindTime is that of the socket of a receive, or 0 if the process has not bound it.
+	bindTime int64
 	// amount is what was added to a semaphore, or taken from it; see matchSemaphore. For a datagram it is the size.
 	amount                          uint16
 	isSend, isSemaphore, isCreation bool
@@ -75,10 +77,12 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 		}
 		if isSend {
 			record.label = s.labels.addChannel(nameSocketChannel(destination))
+		} else {
+			record.bindTime = s.getEndpoint(description).listening.time
 		}
 		if size := len(message.Payload); size > 0 {
 			record.prefixKey, record.amount = uint32(infer.CombineHashes(record.key, uint64(message.Payload[0]))), uint16(min(size, math.MaxUint16))
-			copy(record.prefix[:], message.Payload)
+			record.prefix = hashPrefixes(message.Payload)
 			record.mayBeTruncated = !isSend && mayBeTruncated(made, size)
 		}
 		record.key = infer.CombineHashes(record.key, xxhash.Sum64(message.Payload))
@@ -266,7 +270,8 @@ func (b *builder) matchSourceAddresses(w *worker, messages []datagram) {
 }
 
 // matchEqualDatagrams links the n-th receive to the n-th send, which it follows even if
-// some were lost. Only a single send is a recorded edge.
+// some were lost. A send before the bind counts as lost. A truncated receive is also guessed to follow
+// the last send that it can have taken. Only a single send is a recorded edge.
 func (b *builder) matchEqualDatagrams(w *worker, messages []datagram, maxConfidence infer.Confidence) {
 	sends := selectDatagrams(messages, true)
 	if len(sends) == 0 {
@@ -283,6 +288,15 @@ func (b *builder) matchEqualDatagrams(w *worker, messages []datagram, maxConfide
 	if receiveCount := len(messages) - len(sends); receiveCount > len(sends) && sends[0].sourceHost != 0 && slices.ContainsFunc(messages, func(message datagram) bool { return message.source == 0 }) {
 		edge.Confidence, edge.Basis, edge.Detail = infer.Guess, infer.BasisAmbiguous, uint64(receiveCount)
 	}
+	addMatch := func(send, receive *datagram, edge infer.Edge, needsClocks bool) {
+		edge.Rule = infer.RuleSendReceive
+		b.addEdgeIfEarlier(w, send.accessTime, receive.accessTime, edge, needsClocks)
+		if receive.readyAccess != 0 {
+			edge.Rule = infer.RuleSendReady
+			b.addEdgeIfEarlier(w, send.accessTime, accessTime{receive.readyTime, receive.process, receive.readyAccess}, edge, needsClocks)
+		}
+	}
+	surplusCount, latestPosition := 2*len(sends)-len(messages), -1 // surplusCount sends have no receive
 	for _, receive := range messages {
 		if receive.isSend {
 			continue
@@ -291,14 +305,23 @@ func (b *builder) matchEqualDatagrams(w *worker, messages []datagram, maxConfide
 		if position+1 < len(sends) && !b.isImpossible(sends[position+1].accessTime, receive.accessTime) {
 			position++
 		}
+		for surplusCount > 0 && latestPosition+1 < len(sends) && b.isEarlier(sends[latestPosition+1].accessTime, receive.accessTime) {
+			latestPosition++
+		}
+		for surplusCount > 0 && 0 <= position && position < latestPosition && receive.bindTime != 0 && b.isEarlier(sends[position].accessTime, accessTime{time: receive.bindTime, process: receive.process}) {
+			position, surplusCount = position+1, surplusCount-1
+		}
 		if position >= 0 {
 			if sends[position].key != receive.key { // it was truncated
 				edge.Confidence = min(edge.Confidence, infer.Likely)
 			}
-			edge.Rule = infer.RuleSendReceive
-			b.addAccessEdge(w, sends[position].accessTime, receive.accessTime, edge)
-			edge.Rule = infer.RuleSendReady
-			b.addAccessEdge(w, sends[position].accessTime, accessTime{receive.readyTime, receive.process, receive.readyAccess}, edge)
+			addMatch(&sends[position], &receive, edge, false)
+		}
+		// Each later receive needs a send of its own.
+		if latest := min(latestPosition, position+surplusCount); latest > position && position >= 0 && sends[latest].key != sends[position].key {
+			guess := edge
+			guess.Confidence = infer.Guess
+			addMatch(&sends[latest], &receive, guess, true)
 		}
 	}
 }

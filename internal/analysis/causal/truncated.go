@@ -13,6 +13,30 @@ import (
 	"reprise/internal/model/event"
 )
 
+// prefixSizes are the lengths at which a datagram can be compared with a truncated one.
+var prefixSizes = [...]int{1, 2, 3, 4, 5, 6, 7, 8, 10, 12, 16, 20, 24, 32, 48, 64, 100, 128, 256, 512, 1024, 1500, 2048, 4096}
+
+// prefixDigests has a hash for each of prefixSizes that a payload reaches.
+type prefixDigests [len(prefixSizes)]uint16
+
+func hashPrefixes(payload []byte) (digests prefixDigests) {
+	start, hash := 0, uint64(0)
+	for index, end := range prefixSizes {
+		if end > len(payload) {
+			break
+		}
+		start, hash = end, infer.CombineHashes(hash, xxhash.Sum64(payload[start:end]))
+		digests[index] = uint16(hash)
+	}
+	return digests
+}
+
+// getDigest returns that of the longest prefix of at most size bytes.
+func (p *prefixDigests) getDigest(size int) uint16 {
+	count, _ := slices.BinarySearch(prefixSizes[:], size+1)
+	return p[max(count-1, 0)]
+}
+
 // mayBeTruncated takes the receive of a datagram of size bytes.
 func mayBeTruncated(made *access.Access, size int) (isTruncated bool) {
 	if call := made.Entry.Call; call != unix.SYS_RECVMSG {
@@ -50,7 +74,7 @@ func (b *builder) matchAllDatagrams(ctx context.Context) error {
 	unmatched := slices.Concat(byPartition...)
 	for index := range unmatched {
 		message := &unmatched[index]
-		message.prefixKey ^= uint32(xxhash.Sum64(message.prefix[:min(int(minSizes[message.prefixKey]), len(message.prefix))]))
+		message.prefixKey ^= uint32(message.prefix.getDigest(int(minSizes[message.prefixKey])))
 	}
 	slices.SortStableFunc(unmatched, func(first, second datagram) int {
 		return cmp.Or(cmp.Compare(first.time, second.time), cmp.Compare(first.process, second.process), cmp.Compare(first.key, second.key))
