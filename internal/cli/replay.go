@@ -208,6 +208,7 @@ func (f *replayFlags) runWithReports(ctx context.Context, command *cobra.Command
 	} else if !f.isJSON {
 		console := report.NewConsole(command.OutOrStdout(), command.ErrOrStderr(), processes, options.Selected, &f.formatter)
 		defer func() { err = errors.Join(err, console.Flush()) }()
+		options.TerminatesLines = console.IsTagged()
 		options.WriteOutput = func(scriptIndex int, stream descriptor.Stream, content []byte) error {
 			return progress.Suspend(func() error { return console.WriteOutput(scriptIndex, stream, content) })
 		}

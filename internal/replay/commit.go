@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
@@ -260,6 +262,8 @@ func (p *process) applyOutcome(e *event.Event, result *outcome) error {
 		if err := p.output.addChunk(result.chunk); err != nil {
 			return err
 		}
+	} else if e.Call == unix.SYS_EXIT_GROUP { // before the gates that wait for the exit open
+		p.output.terminateLines()
 	}
 	if observe := p.session.options.Observe; observe != nil {
 		return observe(p.index, e)

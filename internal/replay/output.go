@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sync"
@@ -37,6 +38,8 @@ type scriptOutput struct {
 	// endTimes has the latest exit of the released writes to each stream.
 	endTimes     [descriptor.Stderr + 1]int64
 	overlapCount int
+	// terminators has, for each stream whose latest write ends within a line, the chunk that completes it.
+	terminators [descriptor.Stderr + 1]outputChunk
 }
 
 type outputChunk struct {
@@ -64,7 +67,19 @@ func (o *scriptOutput) addProcess(added *process, startTime int64) {
 	o.processes = append(o.processes, added)
 }
 
+// terminateLines is called by a process that ends, and has an effect if it is the last of its script.
+func (o *scriptOutput) terminateLines() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, terminator := range o.terminators {
+		if terminator.content != nil && len(o.processes) == 1 && o.options.TerminatesLines && o.options.ForwardOutput == nil {
+			o.queueChunk(terminator)
+		}
+	}
+}
+
 func (o *scriptOutput) removeProcess(removed *process) error {
+	o.terminateLines()
 	o.mutex.Lock()
 	o.processes = slices.DeleteFunc(o.processes, func(other *process) bool { return other == removed })
 	o.mutex.Unlock()
@@ -77,12 +92,24 @@ func (o *scriptOutput) addChunk(chunk outputChunk) error {
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	o.queueChunk(chunk)
+	return o.err
+}
+
+var lineFeed = []byte("\n")
+
+func (o *scriptOutput) queueChunk(chunk outputChunk) {
+	if terminator := &o.terminators[chunk.stream]; len(chunk.content) > 0 && chunk.time >= terminator.time {
+		*terminator = outputChunk{time: chunk.time, stream: chunk.stream, process: chunk.process, access: chunk.access}
+		if !bytes.HasSuffix(chunk.content, lineFeed) {
+			terminator.content = lineFeed
+		}
+	}
 	notice := WriteNotice{Script: uint32(o.scriptIndex), Process: uint32(chunk.process), Access: uint32(chunk.access), Time: chunk.time, Host: o.clock.Host}
 	notice.CommonTime, notice.ClockError = o.clock.ConvertTime(chunk.time)
 	if o.insertChunk(chunk, notice); o.options.ForwardNotice != nil {
 		o.options.ForwardNotice(notice)
 	}
-	return o.err
 }
 
 func (o *scriptOutput) insertChunk(chunk outputChunk, notice WriteNotice) {

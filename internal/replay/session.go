@@ -97,6 +97,8 @@ type Options struct {
 	// WriteOutput receives what a script and its descendants wrote to its standard
 	// output and error, in the recorded order. scriptIndex is the script's first process.
 	WriteOutput func(scriptIndex int, stream descriptor.Stream, content []byte) error
+	// TerminatesLines passes a line feed to WriteOutput if a script ends within a line.
+	TerminatesLines bool
 
 	// The next two are for scripts that run ahead of gates that are evaluated elsewhere. ForwardOutput replaces
 	// WriteOutput. With ForwardDivergence, a divergence stops only its own process.

@@ -2,11 +2,14 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -96,6 +99,9 @@ func NewConsole(stdout, stderr io.Writer, processes []event.Process, selected []
 	return console
 }
 
+// IsTagged reports whether the console merges the lines of several scripts.
+func (c *Console) IsTagged() bool { return c.isTagged }
+
 func isTerminal(output io.Writer) bool {
 	file, isFile := output.(*os.File)
 	return isFile && term.IsTerminal(int(file.Fd()))
@@ -148,8 +154,10 @@ func (c *Console) writeLines(key streamKey, content []byte) error {
 
 // Flush writes the lines that have no terminator.
 func (c *Console) Flush() (err error) {
-	for key, line := range c.partialLines {
-		err = errors.Join(err, c.writeLines(key, line))
+	for _, key := range slices.SortedFunc(maps.Keys(c.partialLines), func(first, second streamKey) int {
+		return cmp.Or(cmp.Compare(first.scriptIndex, second.scriptIndex), cmp.Compare(first.stream, second.stream))
+	}) {
+		err = errors.Join(err, c.writeLines(key, c.partialLines[key]))
 	}
 	return err
 }

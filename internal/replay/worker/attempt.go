@@ -136,6 +136,7 @@ func (a *attempt) startWorker(ctx context.Context, ordinal int) error {
 	spec := jobSpec{
 		Recording: a.options.RecordingID, Ordinal: ordinal, Selected: a.workers[ordinal].share, MessageInterval: a.messageInterval,
 		RunsAhead: local.RunsAhead, ReportsEvents: local.Observe != nil, ReportsOutput: local.WriteOutput != nil, ReportsNotices: true, SendsStartRounds: true,
+		TerminatesLines: local.TerminatesLines,
 	}
 	for _, remote := range a.workers {
 		spec.Addresses = append(spec.Addresses, remote.address)

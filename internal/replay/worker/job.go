@@ -140,7 +140,7 @@ func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
 			return nil
 		}
 	}
-	if j.spec.ReportsOutput {
+	if options.TerminatesLines = j.spec.TerminatesLines; j.spec.ReportsOutput {
 		options.WriteOutput = func(script int, stream descriptor.Stream, content []byte) error {
 			kind := recordStdout
 			if stream == descriptor.Stderr {

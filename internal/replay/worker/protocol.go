@@ -91,7 +91,7 @@ type jobSpec struct {
 	// MessageInterval is the least time between two counter messages to one peer.
 	MessageInterval time.Duration
 
-	RunsAhead, ReportsEvents, ReportsOutput bool
+	RunsAhead, ReportsEvents, ReportsOutput, TerminatesLines bool
 	// A coordinator of an earlier release knows neither recordWriteNotice nor pollRequest.StartRound.
 	ReportsNotices, SendsStartRounds bool
 }
