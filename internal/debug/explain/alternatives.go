@@ -25,6 +25,8 @@ type alternative struct {
 	isSuccess bool
 	// isSwap means that the values of restored and undone change places.
 	isSwap bool
+	// repetitions are later requests of the same process that would have had the same reply.
+	repetitions []*request
 	// isExact means that it is the result of the other order, and not merely a value that occurred. Only then does an unchanged failure refute the finding.
 	isExact bool
 }
@@ -143,7 +145,11 @@ func (g *conflictGraph) listChanges(subject *operation, other alternative) (chan
 	}
 	for _, rewritten := range g.listReplies(subject, other) {
 		if len(rewritten) > 0 && !bytes.Equal(rewritten, subject.received) && !subject.isEncrypted && (subject.received != nil || subject.replyAccess == 0) {
-			changes = append(changes, newReplyChange(subject.request, subject.received, rewritten))
+			change := newReplyChange(subject.request, subject.received, rewritten)
+			for _, repetition := range other.repetitions {
+				change.Streams = append(change.Streams, newReplyChange(repetition, repetition.received, rewritten).Streams...)
+			}
+			changes = append(changes, change)
 		}
 	}
 	// Any framing allows a value of the same size.

@@ -206,8 +206,25 @@ func (g *conflictGraph) newRereadCycle(first, other, last *operation) *finding {
 		found.kind, found.isCycle, found.isAwaited = ObservedWrite, false, true
 		found.description = fmt.Sprintf("%s %s %s while %s polled it, and %s read that state.", otherName, describeChange(other, last, "changed"), g.formatKey(other), name, name)
 	}
-	found.addAlternative(last, alternative{undone: other, isExact: true})
+	found.addAlternative(last, g.newRereadAlternative(last, other))
 	return found.addNote(first, "first read").addNote(other, "changes it").addNote(last, "second read")
+}
+
+// newRereadAlternative returns the order in which write follows read and every repetition of it. A trial changes only those of one process.
+func (g *conflictGraph) newRereadAlternative(read, write *operation) alternative {
+	other := alternative{undone: write, isExact: true}
+	_, after := g.listNeighbors(read)
+	for _, later := range after {
+		if later.isWrite() || read.isFile {
+			break
+		} else if !g.isRetryOf(later.request, read.request) || slices.Contains(other.repetitions, later.request) {
+			continue
+		} else if other.isExact = later.id.Process == read.id.Process && len(other.repetitions) < maxObservationCount; !other.isExact {
+			break
+		}
+		other.repetitions = append(other.repetitions, later.request)
+	}
+	return other
 }
 
 // newOverwriteCycle names: A writes, B writes, A reads.

@@ -6,15 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/model/display"
 )
-
-// maxPollInterval is the longest pause between two attempts of one loop.
-const maxPollInterval = 2 * time.Second
 
 // listVersions is listOverlapping. For a read of a key that no script writes, it adds the writes of
 // the key that another component copies there, as when a device agent saves its setting NAME as device:NAME.
@@ -364,25 +360,4 @@ func (e *Explainer) markAsActedOn(found *finding, read, write *operation) {
 	reader := e.getActorName(read.request, write.request)
 	found.kind, found.notes[read.request], found.notes[write.request] = CheckThenAct, "stale read", "changes it"
 	found.description = fmt.Sprintf("%s read %s, %s then changed it, and %s went on with the old value.", reader, e.formatKey(read), e.getActorName(write.request, read.request), reader)
-}
-
-// describeAttempts returns a text such as " 12 times in 3s" if a request ends a loop of equal ones, or "".
-func (g *conflictGraph) describeAttempts(last *request) string {
-	earlier, _ := splitRequests(g.byScript[g.GetScriptIndex(last.id.Process)], last)
-	first, count, isComplete := last, 1, len(earlier) <= maxSearchDistance
-	isConsecutive := true // a pause of any length belongs to a loop that does no other work
-	for _, previous := range slices.Backward(earlier[max(len(earlier)-maxSearchDistance, 0):]) {
-		if previous.channelID != last.channelID || len(previous.operations) == 0 || previous.formatSent() != last.formatSent() || !g.isSameActor(previous, last) {
-			isConsecutive = isConsecutive && (previous.isFile || len(previous.operations) == 0)
-			continue
-		} else if previous.summary != last.summary || first.sendTime.Sub(previous.sendTime) > maxPollInterval && (!isConsecutive || last.isFile) {
-			isComplete = true
-			break
-		}
-		first, count, isConsecutive = previous, count+1, true
-	}
-	if count < 3 {
-		return ""
-	}
-	return fmt.Sprintf(" %s%d times in %s", map[bool]string{false: "at least "}[isComplete], count, display.FormatDuration(last.getEndTime().Sub(first.sendTime)))
 }

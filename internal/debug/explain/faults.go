@@ -353,7 +353,7 @@ func (i *investigation) explainSignal() (*finding, error) {
 		return nil, nil
 	}
 	// A process that crashes was not waiting for anything.
-	found.fault.isIdleWait = len(origin.unfinished) > 0
+	found.fault.isIdleWait = len(origin.unfinished) > 0 || i.listInterruptedAttempts() != nil
 	signals, err := i.listRecentEdges(origin.id, maxRecentEdgeCount, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleKillSignal })
 	if len(signals) > 0 {
 		found.description += fmt.Sprintf(" %s sent it a signal.", i.FormatAccess(signals[0].From.Process, signals[0].From.Number))

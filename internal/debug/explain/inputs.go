@@ -63,8 +63,8 @@ func (i *investigation) listInputFindings(ctx context.Context) (findings []*find
 			found := i.newFinding(Timeout, read, "%s polled %s%s, and the reply never changed: %s.", i.getScriptName(read.request), display.Escape(read.channel), attempts, read.summary)
 			found.source = i.describeSource(read, "")
 			found.isNamed, found.isLast = getTimeoutPattern().MatchString(i.failure.full), index == 0
-			// Checks that pass, at long intervals and with their replies discarded, are no wait.
-			found.isLast = found.isLast && (i.newRequestWait(read.request, read.getEndTime()).attemptCount > 1 || !i.hasNoResult(read.request))
+			// Checks that pass, at long intervals and with their replies discarded, are no wait, unless a signal ended their loop.
+			found.isLast = found.isLast && (i.newRequestWait(read.request, read.getEndTime()).attemptCount > 1 || !i.hasNoResult(read.request) || i.listInterruptedAttempts() != nil)
 			findings = append(findings, found.addNote(read, "last attempt"))
 			// The script may have remembered an earlier reply.
 			if different := i.findDifferentReply(read.request); different != nil {

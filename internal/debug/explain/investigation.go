@@ -92,6 +92,7 @@ func (e *Explainer) startInvestigation(ctx context.Context, id causal.AccessID) 
 	if limits&(limitObservations|limitAncestors) != 0 {
 		i.observations = append(i.observations, i.listEarlierSharedReads()...)
 	}
+	i.observations = append(i.observations, i.listBatchLoopStarts()...)
 	slices.SortStableFunc(i.observations, func(first, second *request) int { return second.sendTime.Compare(first.sendTime) })
 	return i, nil
 }
@@ -214,7 +215,9 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 	} else if signal != nil {
 		faults = append(faults, signal)
 	}
-	faults = slices.DeleteFunc(faults, func(found *finding) bool { return i.isSuperseded(found) || found.isSystemProbe() })
+	faults = slices.DeleteFunc(faults, func(found *finding) bool {
+		return i.isSuperseded(found) || found.isSystemProbe() || i.isInterruptedAttempt(found)
+	})
 	for _, found := range faults {
 		found.isLast = found.isLast && (found.fault.isWait || !i.readsSharedFileAfter(found.fault.time))
 		i.discountHandledFault(found)

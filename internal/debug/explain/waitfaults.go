@@ -260,13 +260,16 @@ func (i *investigation) isPartOfPoll(subject *request) bool {
 	})
 }
 
-// isPauseOfPoll reports whether a wait was for a child that slept after an attempt of a polling loop.
+// isPauseOfPoll reports whether a wait was for a child that was polling, or slept after an attempt.
 func (i *investigation) isPauseOfPoll(waited *wait) bool {
-	inner := i.findActiveWait(i.findSourceProcess(waited, waited.getMiddle()), 0, waited)
-	return inner != nil && inner.hasBlock(inspect.BlockInSleep) && slices.ContainsFunc(i.listInputs(1), func(poll *operation) bool {
-		previous, _ := i.selectActorRequests(poll.request, 1, poll.isSameAttempt)
-		return len(previous) > 0 && waited.end.Sub(poll.sendTime) < max(maxPollInterval, 2*poll.sendTime.Sub(previous[0].sendTime)) && i.describeAttempts(poll.request) != ""
-	})
+	attempts, middle := i.listPollAttemptsUntil(waited.end), waited.getMiddle()
+	if attempts == nil {
+		return false
+	}
+	child := i.findSourceProcess(waited, middle)
+	inner := i.findActiveWait(child, 0, waited)
+	return inner != nil && inner.hasBlock(inspect.BlockInSleep) ||
+		child >= 0 && i.isInSubtree(attempts[0].id.Process, child) && attempts[0].sendTime.After(middle) && attempts[len(attempts)-1].sendTime.Before(middle) && !attempts[0].isFile
 }
 
 // isWaitFollowedByWork ignores the replies that other threads and children were still waiting for when a wait ended.

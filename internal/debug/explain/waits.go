@@ -85,14 +85,17 @@ func (g *conflictGraph) listProcessRequests(processIndex int, until time.Time) (
 func (g *conflictGraph) newRequestWait(last *request, end time.Time) *wait {
 	waited := &wait{process: last.id.Process, thread: last.thread, start: last.sendTime, end: end, request: last, attemptCount: 1}
 	earlier, _ := splitRequests(g.byScript[g.GetScriptIndex(last.id.Process)], last)
-	isRefused := last.isRefused()
+	isRefused, attempts := last.isRefused(), []*request{last}
 	for _, previous := range slices.Backward(earlier[max(len(earlier)-4*maxSearchDistance, 0):]) {
 		if !previous.isSameAttempt(last) || !g.isSameActor(previous, last) {
 			continue
 		} else if last.replyAccess == 0 || previous.isRefused() != isRefused || !isRefused && !previous.hasSameResult(last) || waited.start.Sub(previous.sendTime) > maxPollInterval {
 			break
 		}
-		waited.start, waited.attemptCount = previous.sendTime, waited.attemptCount+1
+		waited.start, attempts = previous.sendTime, append(attempts, previous)
+	}
+	if waited.attemptCount = len(attempts); g.isBatchLoop(attempts) {
+		waited.start, waited.attemptCount = last.sendTime, 1
 	}
 	return waited
 }
@@ -199,9 +202,9 @@ func rankDescriptor(awaited *inspect.Awaited, last *request, instant time.Time) 
 // findReplyWait returns the wait of a process for the reply to a request, or nil if it did not wait.
 // The blocks of other threads count only if isAnyThread or the sender sleeps in a loop, since a library's reader thread also polls when idle.
 func (g *conflictGraph) findReplyWait(sent *request, isAnyThread bool) *wait {
-	const minPollCount = 5
+	const minSleepCount = 5
 	isAnyThread = isAnyThread || slices.ContainsFunc(g.getTimeline(sent.id.Process).Blocks, func(block *inspect.Block) bool {
-		return block.Kind == inspect.BlockInSleep && block.Thread == sent.thread && block.CallCount >= minPollCount && block.Start.Sub(sent.sendTime).Abs() < inspect.MaxLoopWork && block.End.Sub(sent.getEndTime()) > inspect.MaxLoopWork
+		return block.Kind == inspect.BlockInSleep && block.Thread == sent.thread && block.CallCount >= minSleepCount && block.Start.Sub(sent.sendTime).Abs() < inspect.MaxLoopWork && block.End.Sub(sent.getEndTime()) > inspect.MaxLoopWork
 	})
 	limit := time.Time{}
 	for _, later := range g.byScript[g.GetScriptIndex(sent.id.Process)] {

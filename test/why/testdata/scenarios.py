@@ -1956,6 +1956,22 @@ def overwritten_value_causes_delete():
         check(get_redis().get(route))
 
 
+@scenario("non_repeatable_read", "version", quick=True, confidence="confirmed")
+def version_changes_during_rollout():
+    version, copied = get_key("version"), set()
+    if not A:
+        if B:
+            step(1)
+        return get_redis().set(version, 2 if B else 1)
+    for index in range(10):
+        if index in (0, 4):
+            step(index // 2)
+        value = get_redis().get(version)
+        get_redis().set(get_key(f"device:{index}"), value)
+        copied.add(value)
+    check(len(copied) == 1)
+
+
 def run_harmless_race():
     """Both scripts count their runs without a lock, in the steps before 0."""
     for number in ((-4, -1) if A else (-3, -2)) if "b" in SCENARIOS[NAME][1]["roles"] else range(-4, 0):
