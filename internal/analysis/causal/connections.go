@@ -53,7 +53,9 @@ type connectionCandidates struct {
 }
 
 func (b *builder) matchRecordedEdges(ctx context.Context) error {
-	b.matchLifecycles(&b.workers[0])
+	if err := b.matchLifecycles(ctx, &b.workers[0]); err != nil {
+		return err
+	}
 	b.matchFileSignals(&b.workers[0])
 	sides := map[descriptor.ID]side{}
 	for processIndex := range b.scans {

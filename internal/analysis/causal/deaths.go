@@ -26,14 +26,40 @@ type groupKillKey struct {
 	signal syscall.Signal
 }
 
+// groupChange is a setpgid for a child. time is that of the preceding access.
+type groupChange struct {
+	time         int64
+	pid, groupID int32
+}
+
 // noteGroup takes a setpgid or setsid of the process with the given PID.
-func (l *lifecycle) noteGroup(input *event.Event, pid int32) {
+func (l *lifecycle) noteGroup(input *event.Event, pid int32, lastTime int64) {
 	switch {
 	case input.GetErrno() != 0:
 	case input.Call == unix.SYS_SETSID:
 		l.groupID = pid
 	case cmp.Or(int32(input.Arguments[0]), pid) == pid:
 		l.groupID = cmp.Or(int32(input.Arguments[1]), pid)
+	default:
+		l.childGroups = append(l.childGroups, groupChange{lastTime, int32(input.Arguments[0]), cmp.Or(int32(input.Arguments[1]), int32(input.Arguments[0]))})
+	}
+}
+
+// assignGroups sets the groupID of each child that only its parent has put in a group.
+func (m *lifecycleMatcher) assignGroups() {
+	for parent := range m.scans {
+		for _, change := range slices.Backward(m.scans[parent].lifecycle.childGroups) {
+			// The first access of the child can lie on either side of the call, and its PID can be reused.
+			measureDistance := func(child uint32) int64 {
+				distance := m.metadata.Processes[child].Span.FirstTime - change.time
+				return max(distance, -distance)
+			}
+			children := slices.DeleteFunc(slices.Clone(m.byPID[scopedPID{m.namespaces[parent], change.pid}]), func(child uint32) bool { return m.processes[child].Parent != parent })
+			if len(children) > 0 {
+				child := slices.MinFunc(children, func(first, second uint32) int { return cmp.Compare(measureDistance(first), measureDistance(second)) })
+				m.scans[child].lifecycle.groupID = cmp.Or(m.scans[child].lifecycle.groupID, change.groupID)
+			}
+		}
 	}
 }
 
@@ -49,15 +75,20 @@ func (m *lifecycleMatcher) findGroupLeader(process int) int {
 	return process
 }
 
+// findTargetGroup returns the leader of the group that a kill names.
+func (m *lifecycleMatcher) findTargetGroup(kill processMessage) (leader uint32, isFound bool) {
+	if kill.pid = -kill.pid; kill.pid > 1 {
+		return m.findProcess(kill)
+	}
+	return uint32(m.findGroupLeader(int(kill.process))), kill.pid == 0
+}
+
 // listGroupKills returns the kills of process groups by time.
 func (m *lifecycleMatcher) listGroupKills() map[groupKillKey][]accessTime {
 	kills := map[groupKillKey][]accessTime{}
 	for index := range m.scans {
 		for _, kill := range m.scans[index].lifecycle.kills {
-			leader, isFound := uint32(m.findGroupLeader(index)), kill.pid == 0
-			if kill.pid = -kill.pid; kill.pid > 1 {
-				leader, isFound = m.findProcess(kill)
-			}
+			leader, isFound := m.findTargetGroup(kill)
 			if key := (groupKillKey{int(leader), syscall.Signal(kill.signal)}); isFound {
 				kills[key] = append(kills[key], kill.accessTime)
 			}

@@ -2,6 +2,7 @@ package causal
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -30,5 +31,11 @@ func TestHeaderKeepsEveryRuleAndBasis(t *testing.T) {
 				t.Errorf("rule %d and basis %d give the header %#x", rule, basis, h)
 			}
 		}
+	}
+}
+
+func TestEachRuleFitsTheEdgeHeader(t *testing.T) {
+	if name := infer.Rule(1 << confidenceShift).String(); name != fmt.Sprint("rule_", 1<<confidenceShift) {
+		t.Errorf("the rule %s needs a larger confidenceShift", name)
 	}
 }

@@ -3,6 +3,7 @@ package causal
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -48,9 +49,18 @@ type lifecycle struct {
 	kills, signals []processMessage
 	// waits are the accesses that learned of the end of a child.
 	waits []processMessage
-	// checks learned of the end of any process in another way. missingPID has been found absent from /proc since the last access, or is 0.
+	// checks learned of the end of any process in another way, or of a group if their pid is negative.
+	// missingPID has been found absent from /proc since the last access, or is 0.
 	checks     []processMessage
 	missingPID int32
+	// listings follow a listing of /proc. hasListed says that there has been one since the last access.
+	listings  []processMessage
+	hasListed bool
+	// stateWaits learned that their signal had stopped or continued a child.
+	stateWaits []processMessage
+	hasEnded   bool
+	// childGroups has the calls of setpgid for a child.
+	childGroups []groupChange
 	// groupID is the process group that the process last put itself in, or 0.
 	groupID int32
 	// descriptorPIDs has the argument of each pidfd_open, by access number.
@@ -72,7 +82,7 @@ func (l *lifecycle) addKill(message processMessage, pid, signal uint64) {
 
 // addCheck keeps the first of consecutive checks of one PID.
 func (l *lifecycle) addCheck(process uint32, made *access.Access, pid int32) {
-	if count := len(l.checks); pid > 0 && (count == 0 || l.checks[count-1].pid != pid) {
+	if count := len(l.checks); (pid > 0 || pid < -1) && (count == 0 || l.checks[count-1].pid != pid) {
 		l.checks = append(l.checks, processMessage{accessTime: accessTime{made.Exit.Time, process, uint32(made.GetNumber())}, pid: pid})
 	}
 }
@@ -96,6 +106,9 @@ func (l *lifecycle) addAccess(process uint32, made *access.Access) {
 	if l.missingPID != 0 && exit != nil {
 		l.addCheck(process, made, l.missingPID)
 		l.missingPID = 0
+	}
+	if l.hasListed && exit != nil {
+		l.listings, l.hasListed = append(l.listings, processMessage{accessTime: accessTime{exit.Time, process, message.access}}), false
 	}
 	switch call := entry.Call; {
 	case made.GetErrno() == unix.ESRCH && (call == unix.SYS_KILL || call == unix.SYS_PIDFD_OPEN):
@@ -124,12 +137,16 @@ func (l *lifecycle) addAccess(process uint32, made *access.Access) {
 		}
 		l.descriptorPIDs[entry.Access] = entry.Arguments[0]
 	case call == unix.SYS_WAIT4 && exit.Result > 0:
+		message.time, message.pid = exit.Time, int32(exit.Result)
 		if status := exit.Buffers.Find(event.RoleStruct); entry.Arguments[1] != 0 && len(status) >= 4 {
 			if decoded := syscall.WaitStatus(binary.LittleEndian.Uint32(status)); !decoded.Exited() && !decoded.Signaled() {
+				if message.signal = int32(unix.SIGCONT); decoded.Stopped() {
+					message.signal = int32(decoded.StopSignal())
+				}
+				l.stateWaits = append(l.stateWaits, message)
 				return
 			}
 		}
-		message.time, message.pid = exit.Time, int32(exit.Result)
 		l.waits = append(l.waits, message)
 	case call == unix.SYS_WAITID || call == unix.SYS_RT_SIGTIMEDWAIT:
 		l.addSignalInfo(message, exit.Buffers.Find(event.RoleStruct), signalPIDOffset, exit.Time)
@@ -144,6 +161,7 @@ func (l *lifecycle) addAccess(process uint32, made *access.Access) {
 
 func (l *lifecycle) addSignalInfo(message processMessage, content []byte, pidOffset int, exitTime int64) {
 	const childExited, childDumped = 1, 3 // CLD_EXITED, CLD_DUMPED; CLD_KILLED lies between
+	const childStopped, childContinued = 5, 6
 	info, isValid := parseSignalInfo(content, pidOffset)
 	message.time, message.signal, message.pid = exitTime, info.signal, info.pid
 	switch {
@@ -152,6 +170,11 @@ func (l *lifecycle) addSignalInfo(message processMessage, content []byte, pidOff
 		l.signals = append(l.signals, message)
 	case info.signal == int32(unix.SIGCHLD) && info.code >= childExited && info.code <= childDumped:
 		l.waits = append(l.waits, message)
+	case info.signal == int32(unix.SIGCHLD) && (info.code == childStopped || info.code == childContinued):
+		if message.signal = int32(unix.SIGCONT); info.code == childStopped {
+			message.signal = int32(unix.SIGSTOP)
+		}
+		l.stateWaits = append(l.stateWaits, message)
 	}
 }
 
@@ -175,10 +198,12 @@ type lifecycleMatcher struct {
 	namespaces []pidNamespace // by process
 	// kills holds, by target process, the kills that name its PID.
 	kills map[uint32][]processMessage
+	// groupMembers is indexed by the leader. listTargets fills it.
+	groupMembers map[uint32][]uint32
 }
 
-func (b *builder) matchLifecycles(w *worker) {
-	m := lifecycleMatcher{b, w, b.labels.addChannel("process"), map[scopedPID][]uint32{}, nil, map[uint32][]processMessage{}}
+func (b *builder) matchLifecycles(ctx context.Context, w *worker) error {
+	m := lifecycleMatcher{b, w, b.labels.addChannel("process"), map[scopedPID][]uint32{}, nil, map[uint32][]processMessage{}, nil}
 	for index, process := range b.processes {
 		m.addPIDs(index)
 		if process.Parent >= 0 && b.scans[index].lastEntry.access > 0 && process.ForkAccess <= uint64(b.scans[process.Parent].lastEntry.access) {
@@ -194,6 +219,7 @@ func (b *builder) matchLifecycles(w *worker) {
 			}
 		}
 	}
+	m.assignGroups()
 	m.findDeaths()
 	for index := range b.scans {
 		m.matchWaits(index)
@@ -201,9 +227,13 @@ func (b *builder) matchLifecycles(w *worker) {
 		for _, check := range b.scans[index].lifecycle.checks {
 			if ended, isFound := m.findProcess(check); isFound {
 				m.addMatch(infer.RuleExitCheck, m.scans[ended].lastEntry, check.accessTime, 1)
+			} else {
+				m.matchGroupCheck(check)
 			}
 		}
 	}
+	m.matchListings()
+	return m.matchJobControl(ctx)
 }
 
 // matchVfork adds the wait of a parent for the child that runs in its memory, which a replay repeats.

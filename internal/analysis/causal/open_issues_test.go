@@ -14,20 +14,11 @@ import (
 
 func TestSynchronizationWithoutEdges(t *testing.T) {
 	for name, synchronize := range map[string]func(first, second *eventtest.Process){
-		"process-listing-unordered": func(first, second *eventtest.Process) {
-			first.ExitProcess(0)
-			second.OpenFile(3, "/proc", unix.O_RDONLY|unix.O_DIRECTORY).AddInput(unix.SYS_GETDENTS64, 0, nil, 3).CloseDescriptor(3)
-		},
 		"full-datagram-socket-unordered": func(first, second *eventtest.Process) {
 			first.BindDatagramSocket(3, "@log")
 			second.ConnectDatagramSocket(3, "@client", "@log").SendPayload(3, "next").SetErrno(unix.EAGAIN)
 			first.ReceivePayload(3, "queued")
 			second.SendPayload(3, "next")
-		},
-		"job-control-without-edges": func(first, second *eventtest.Process) {
-			second.SendSignal(second, unix.SIGSTOP)
-			first.SendSignal(second, unix.SIGCONT)
-			second.CloseDescriptor(0)
 		},
 		"inotify-alias-unordered": func(first, second *eventtest.Process) {
 			second.EnterAccess(unix.SYS_INOTIFY_INIT, nil).ExitAccess(3, nil).AddInput(unix.SYS_INOTIFY_ADD_WATCH, 1, eventtest.NewBuffers(event.RolePath, "/var/run"), 3)

@@ -170,7 +170,7 @@ func (p *period) loadProcess(index int) {
 	}
 	scan.lifecycle = original.lifecycle
 	scan.lifecycle.kills, scan.lifecycle.signals, scan.lifecycle.waits = copyMessages(original.lifecycle.kills), copyMessages(original.lifecycle.signals), copyMessages(original.lifecycle.waits)
-	scan.lifecycle.checks = copyMessages(original.lifecycle.checks)
+	scan.lifecycle.checks, scan.lifecycle.listings, scan.lifecycle.stateWaits = copyMessages(original.lifecycle.checks), copyMessages(original.lifecycle.listings), copyMessages(original.lifecycle.stateWaits)
 	for _, signal := range process.fileSignals {
 		scan.fileSignals.Append(p.scanStore, signal)
 	}

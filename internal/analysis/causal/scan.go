@@ -16,6 +16,7 @@ import (
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
+	"reprise/internal/model/growing"
 )
 
 // processScan is what the scan keeps of one process, apart from its partitioned records.
@@ -155,7 +156,11 @@ func (s *scanner) scanEvents(ctx context.Context) error {
 		} else if current.GetErrno() == unix.ENOENT {
 			s.lifecycle.noteMissingPath(current.Buffers.Find(event.RolePath))
 		} else if current.Call == unix.SYS_SETPGID || current.Call == unix.SYS_SETSID {
-			s.lifecycle.noteGroup(current, int32(s.processes[s.process].PID))
+			s.lifecycle.noteGroup(current, int32(s.processes[s.process].PID), s.span.LastTime)
+		} else if current.Call == unix.SYS_GETDENTS64 || current.Call == unix.SYS_GETDENTS {
+			if listed := table.Get(int(current.Arguments[0])); listed != nil && listed.Path == "/proc" {
+				s.lifecycle.hasListed = true
+			}
 		}
 		if err == nil {
 			err = s.decoder.AddEvent(ctx, current, made, table)
@@ -198,7 +203,7 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 		if s.exitRank++; s.exitRank > 1 || current.Access != uint64(s.lastEntry.access) {
 			s.lateExits.Append(s.edgeStore, lateExit{newPosition(s.lastEntry.access, s.exitRank), uint32(current.Access)})
 		}
-		if !made.Description.IsSocket() || s.lifecycle.missingPID != 0 {
+		if !made.Description.IsSocket() || s.lifecycle.missingPID != 0 || s.lifecycle.hasListed {
 			s.lifecycle.addAccess(s.process, made)
 			if len(s.listeners) > 0 {
 				s.addSocketLink(made)
@@ -242,6 +247,7 @@ func (s *scanner) finishProcess(ctx context.Context) error {
 			return err
 		}
 	}
+	s.lifecycle.hasEnded = !growing.IsRunning(&s.processes[s.process])
 	s.undoSemaphoreChanges()
 	s.addAbandonedLocks()
 	err := s.decoder.Close(ctx, s.reader.ListPending(), s.reader.GetTable())

@@ -57,18 +57,20 @@ const (
 
 // Further rules that match two recorded ends.
 const (
-	RuleExecReturn    Rule = iota + RuleUnseenConflict + 1 // the exec or the end of a child, and the return of its vfork
-	RuleListenConnect                                      // a listen, and a connect that it let succeed
-	RuleExitCheck                                          // the end of a process, and a call other than a wait that noticed it
-	RuleFIFOOpen                                           // the opens of the two ends of a FIFO
-	RuleBufferSpace                                        // a receive, and a send that may have waited for it
-	RuleCloseNotify                                        // the close of a file, and its inotify event
+	RuleExecReturn     Rule = iota + RuleUnseenConflict + 1 // the exec or the end of a child, and the return of its vfork
+	RuleListenConnect                                       // a listen, and a connect that it let succeed
+	RuleExitCheck                                           // the end of a process, and a call other than a wait that noticed it
+	RuleFIFOOpen                                            // the opens of the two ends of a FIFO
+	RuleBufferSpace                                         // a receive, and a send that may have waited for it
+	RuleCloseNotify                                         // the close of a file, and its inotify event
+	RuleContinueResume                                      // a SIGCONT, and the next return of the process that was stopped
+	RuleStartListing                                        // the start of a process, and a listing of /proc
 )
 
 var ruleNames = []string{"", "send_receive", "send_ready", "connect_accept", "close_eof", "fork_start", "exit_wait", "kill_signal",
 	"write_read", "read_write", "write_write", "revision", "chain", "release_acquire", "message", "timing", "overlap", "content",
 	"two_hops", "configured", "request_reply", "cached_copy", "stale_read", "unseen_conflict", "exec_return", "listen_connect", "exit_check",
-	"fifo_open", "buffer_space", "close_notify"}
+	"fifo_open", "buffer_space", "close_notify", "continue_resume", "start_listing"}
 
 func (r Rule) String() string {
 	if int(r) < len(ruleNames) {
