@@ -35,9 +35,7 @@ void decode_call(const struct frame *frame, struct call *call) {
     call->number = CALL_THREAD_CREATE;
   if (is_known)
     call->spec = find_spec(call->number, arguments);
-  if (!is_known || !is_supported(call->spec) ||
-      ((call->number == SYS_tee || call->number == SYS_vmsplice) &&
-       HAS_FEATURE(FEATURE_COPY_CALLS))) {
+  if (!is_known || !is_supported(call->spec)) {
     *call = (struct call){&call_specs[CALL_UNSUPPORTED],
                           CALL_UNSUPPORTED,
                           {call->number, arguments[0], arguments[1]},
@@ -47,6 +45,8 @@ void decode_call(const struct frame *frame, struct call *call) {
   }
   for (int index = 0; index < 6; index++)
     call->arguments[index] = arguments[index];
+  if ((call->number == SYS_tee || call->number == SYS_vmsplice) && !HAS_FEATURE(FEATURE_COPY_CALLS))
+    call->spec = &call_specs[SYS_copy_file_range]; // which is disabled
   if (call->number == SYS_openat2 && HAS_FEATURE(FEATURE_ADDED_CALLS)) {
     call->spec = &call_specs[call->number = SYS_openat];
     call->arguments[2] = read_integer(arguments[2], sizeof(int)); // the flags of struct open_how

@@ -209,6 +209,7 @@
 #define UNMOUNT_RETRY_COUNT 0x19
 #define UNMOUNT_RETRY_INTERVAL 0x989680
 #define COPY_BUFFER_SIZE 0x20000
+#define TRANSFER_QUOTA_DIVISOR 0x80
 #define TRAPS_BEFORE_PATCH 0x8
 #define STUB_SIZE 0x20
 #define MAX_STUB_COUNT 0x800
@@ -1105,12 +1106,10 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [272] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* unshare */ \
   [273] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* set_robust_list */ \
   [274] = {0x800, 3, 0, 2, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 8},{2, 1, 5, 2, 0, 0, 8},}}, /* get_robust_list */ \
-  [275] = {0x40003, 6, 0, 2, 2, 2, 788, 0xffffffff, {{2, 1, 5, 1, 0, 0, 8},{2, 1, 5, 3, 0, 0, 8},}}, /* splice */ \
-  [788] = {0x40021, 6, 22, 0, 0, 0, 0, 0x1, {}}, /* splice */ \
-  [789] = {0x40021, 6, 22, 0, 0, 0, 0, 0x2, {}}, /* splice */ \
-  [276] = {0x20, 0, 38, 0, 0, 0, 0, 0x0, {}}, /* tee */ \
+  [275] = {0x40003, 6, 0, 2, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 8},{2, 1, 5, 3, 0, 0, 8},}}, /* splice */ \
+  [276] = {0x40003, 4, 0, 0, 0, 0, 0, 0x0, {}}, /* tee */ \
   [277] = {0x40003, 4, 0, 0, 0, 0, 0, 0x0, {}}, /* sync_file_range */ \
-  [278] = {0x20, 0, 38, 0, 0, 0, 0, 0x0, {}}, /* vmsplice */ \
+  [278] = {0x4000b, 4, 0, 1, 0, 0, 0, 0x0, {{1, 10, 1, 1, 2, 0, 0},}}, /* vmsplice */ \
   [279] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* move_pages */ \
   [280] = {0x60003, 4, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 1, 0, 0, 0},}}, /* utimensat */ \
   [281] = {0x41003, 4, 0, 1, 0, 0, 0, 0x0, {{2, 3, 5, 1, 2, 0, 12},}}, /* epoll_pwait */ \
@@ -1135,8 +1134,8 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [300] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* fanotify_init */ \
   [301] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* fanotify_mark */ \
   [302] = {0x0, 4, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 3, 0, 0, 16},}}, /* prlimit64 */ \
-  [303] = {0x60000, 5, 0, 4, 4, 1, 790, 0x1, {{1, 4, 3, 1, 0, 0, 0},{4, 1, 5, 2, 0, 0, 8},{2, 6, 5, 2, 2, 8, 0},{4, 1, 5, 3, 0, 0, 4},}}, /* name_to_handle_at */ \
-  [790] = {0x60000, 5, 0, 4, 0, 0, 0, 0x1, {{1, 4, 3, 1, 0, 0, 0},{4, 1, 5, 2, 0, 0, 8},{2, 6, 5, 2, 2, 8, 0},{4, 1, 5, 3, 0, 0, 8},}}, /* name_to_handle_at */ \
+  [303] = {0x60000, 5, 0, 4, 4, 1, 788, 0x1, {{1, 4, 3, 1, 0, 0, 0},{4, 1, 5, 2, 0, 0, 8},{2, 6, 5, 2, 2, 8, 0},{4, 1, 5, 3, 0, 0, 4},}}, /* name_to_handle_at */ \
+  [788] = {0x60000, 5, 0, 4, 0, 0, 0, 0x1, {{1, 4, 3, 1, 0, 0, 0},{4, 1, 5, 2, 0, 0, 8},{2, 6, 5, 2, 2, 8, 0},{4, 1, 5, 3, 0, 0, 8},}}, /* name_to_handle_at */ \
   [304] = {0x40003, 3, 0, 0, 0, 0, 0, 0x0, {}}, /* open_by_handle_at */ \
   [305] = {0x0, 2, 0, 1, 0, 0, 0, 0x0, {{2, 1, 5, 1, 0, 0, 208},}}, /* clock_adjtime */ \
   [306] = {0x40003, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* syncfs */ \
@@ -1150,11 +1149,11 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [314] = {0x0, 3, 0, 1, 0, 0, 0, 0x0, {{4, 1, 5, 1, 0, 0, 4},}}, /* sched_setattr */ \
   [315] = {0x0, 4, 0, 1, 0, 0, 0, 0x0, {{2, 2, 5, 1, 2, 0, 1},}}, /* sched_getattr */ \
   [316] = {0x60003, 5, 0, 2, 0, 0, 0, 0x0, {{1, 4, 3, 1, 0, 0, 0},{1, 4, 3, 3, 0, 0, 0},}}, /* renameat2 */ \
-  [317] = {0x200, 0, 0, 0, 0, 4, 791, 0xffffffff, {}}, /* seccomp */ \
-  [791] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* seccomp */ \
-  [792] = {0x0, 2, 0, 0, 0, 0, 0, 0x1, {}}, /* seccomp */ \
-  [793] = {0x0, 2, 0, 0, 0, 0, 0, 0x2, {}}, /* seccomp */ \
-  [794] = {0x0, 3, 0, 1, 0, 0, 0, 0x3, {{2, 1, 5, 2, 0, 0, 6},}}, /* seccomp */ \
+  [317] = {0x200, 0, 0, 0, 0, 4, 789, 0xffffffff, {}}, /* seccomp */ \
+  [789] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* seccomp */ \
+  [790] = {0x0, 2, 0, 0, 0, 0, 0, 0x1, {}}, /* seccomp */ \
+  [791] = {0x0, 2, 0, 0, 0, 0, 0, 0x2, {}}, /* seccomp */ \
+  [792] = {0x0, 3, 0, 1, 0, 0, 0, 0x3, {{2, 1, 5, 2, 0, 0, 6},}}, /* seccomp */ \
   [318] = {0x0, 3, 0, 1, 0, 0, 0, 0x0, {{2, 3, 5, 0, 1, 0, 1},}}, /* getrandom */ \
   [319] = {0x20001, 2, 0, 1, 0, 0, 0, 0x0, {{1, 4, 3, 0, 0, 0, 0},}}, /* memfd_create */ \
   [320] = {0x200, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* kexec_file_load */ \
@@ -1365,13 +1364,13 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [525] = {0x0, 1, 0, 0, 0, 0, 0, 0x0, {}}, /* sem_getvalue */ \
   [526] = {0x0, 2, 0, 0, 0, 0, 0, 0x0, {}}, /* zero_memory */ \
   [527] = {0x2, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* resume */ \
-  [528] = {0x0, 4, 0, 1, 0, 6, 795, 0xffffffff, {{2, 1, 5, 3, 0, 0, 16},}}, /* instruction */ \
-  [795] = {0x0, 4, 0, 1, 0, 0, 0, 0x1, {{2, 1, 5, 3, 0, 0, 16},}}, /* rdtsc */ \
-  [796] = {0x0, 4, 0, 1, 0, 0, 0, 0x2, {{2, 1, 5, 3, 0, 0, 16},}}, /* rdtscp */ \
-  [797] = {0x0, 4, 0, 1, 0, 0, 0, 0x3, {{2, 1, 5, 3, 0, 0, 16},}}, /* rdrand */ \
-  [798] = {0x0, 4, 0, 1, 0, 0, 0, 0x4, {{2, 1, 5, 3, 0, 0, 16},}}, /* rdseed */ \
-  [799] = {0x0, 4, 0, 1, 0, 0, 0, 0x5, {{2, 1, 5, 3, 0, 0, 16},}}, /* rdpid */ \
-  [800] = {0x0, 4, 0, 1, 0, 0, 0, 0x6, {{2, 1, 5, 3, 0, 0, 16},}}, /* cpuid */ \
+  [528] = {0x0, 4, 0, 1, 0, 6, 793, 0xffffffff, {{2, 1, 5, 3, 0, 0, 16},}}, /* instruction */ \
+  [793] = {0x0, 4, 0, 1, 0, 0, 0, 0x1, {{2, 1, 5, 3, 0, 0, 16},}}, /* rdtsc */ \
+  [794] = {0x0, 4, 0, 1, 0, 0, 0, 0x2, {{2, 1, 5, 3, 0, 0, 16},}}, /* rdtscp */ \
+  [795] = {0x0, 4, 0, 1, 0, 0, 0, 0x3, {{2, 1, 5, 3, 0, 0, 16},}}, /* rdrand */ \
+  [796] = {0x0, 4, 0, 1, 0, 0, 0, 0x4, {{2, 1, 5, 3, 0, 0, 16},}}, /* rdseed */ \
+  [797] = {0x0, 4, 0, 1, 0, 0, 0, 0x5, {{2, 1, 5, 3, 0, 0, 16},}}, /* rdpid */ \
+  [798] = {0x0, 4, 0, 1, 0, 0, 0, 0x6, {{2, 1, 5, 3, 0, 0, 16},}}, /* cpuid */ \
   [529] = {0x0, 4, 0, 2, 0, 0, 0, 0x0, {{2, 2, 5, 0, 1, 0, 1},{2, 2, 5, 2, 3, 0, 1},}}, /* cipher_key */ \
   [530] = {0x0, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* ssh_read */ \
   [531] = {0x0, 0, 0, 0, 0, 0, 0, 0x0, {}}, /* ssh_write */ \
@@ -1385,6 +1384,8 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   call_handler execute_clock; \
   call_handler execute_with_path; \
   call_handler execute_write; \
+  call_handler execute_sendfile; \
+  call_handler execute_splice; \
   call_handler execute_close; \
   call_handler execute_unmount; \
   call_handler execute_isolation; \
@@ -1427,7 +1428,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 20: /* writev */ if (HAS_FEATURE(0x0)) return execute_write(thread, call); break; \
   case 28: /* madvise */ if (HAS_FEATURE(0x8) && (int)call->arguments[2] == 8) return execute_lazy_free(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[2] == 10) return forbid_checkpoints(thread, call); break; \
   case 33: /* dup2 */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
-  case 40: /* sendfile */ if (HAS_FEATURE(0x0)) return execute_write(thread, call); break; \
+  case 40: /* sendfile */ if (HAS_FEATURE(0x0)) return execute_sendfile(thread, call); break; \
   case 56: /* clone */ if (HAS_FEATURE(0x0)) return execute_clone(thread, call); break; \
   case 57: /* fork */ if (HAS_FEATURE(0x0)) return execute_clone(thread, call); break; \
   case 58: /* vfork */ if (HAS_FEATURE(0x0)) return execute_clone(thread, call); break; \
@@ -1457,6 +1458,9 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 271: /* ppoll */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
   case 272: /* unshare */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
   case 273: /* set_robust_list */ if (HAS_FEATURE(0x0)) return execute_thread_setting(thread, call); break; \
+  case 275: /* splice */ if (HAS_FEATURE(0x0)) return execute_splice(thread, call); break; \
+  case 276: /* tee */ if (HAS_FEATURE(0x0)) return execute_splice(thread, call); break; \
+  case 278: /* vmsplice */ if (HAS_FEATURE(0x0)) return execute_write(thread, call); break; \
   case 281: /* epoll_pwait */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
   case 292: /* dup3 */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
   case 302: /* prlimit64 */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 9) return execute_address_space_limit(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 9) return execute_limit_variant(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 1) return execute_file_limit(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 7) return execute_file_limit(thread, call); break; \

@@ -27,6 +27,8 @@ enum {
   DESCRIPTOR_CHANGED = 128,
   DESCRIPTOR_ACCEPTED = 256,
   DESCRIPTOR_USED = 512,
+
+  DESCRIPTOR_SOCKET = 1024,
 };
 
 // A vfork child shares memory with its parent, so nothing that differs between
@@ -36,6 +38,8 @@ struct process {
   struct chunk_header *chunk;
   struct chunk_header private_chunk; // the chunk of a process that is not recorded
   int64_t event_stall, window_stall, window_start;
+  int64_t transfer_second;
+  size_t transfer_quota;          // the bytes of sendfile that may still be recorded in that second
   uint64_t base_ticks, base_time; // the last reading of the clock for an event
 
   uint32_t run_lock; // a futex; see record_run_lock.c
@@ -64,6 +68,13 @@ struct boundary {
   uint32_t hash, cpu_time;
 };
 
+// The source of a sendfile, splice or tee; see record_transfers.c.
+struct transfer {
+  enum { TRANSFER_NONE, TRANSFER_FILE, TRANSFER_PIPE } kind;
+  bool is_uncertain;
+  long end, change_time; // of a file: the offset after the call, and the time before it
+};
+
 struct record_thread {
   struct thread base;
   struct process *process;
@@ -77,18 +88,19 @@ struct record_thread {
   siginfo_t pending_info;
 
   // A child clears the fields from access to next.
-  uint64_t access;                 // the number of the access in progress
-  int descriptor_flags;            // of argument 0 of the call in progress; a path counts as remote
-  uint32_t child_number;           // of the process that the access in progress created
-  int64_t output_interval[2];      // of the write in progress, if it is to a standard stream
-  long sent_end, sent_change_time; // of its source, if it is a sendfile
-  uint64_t robust_list;            // the address of its head
-  uint64_t mask_change;            // what the temporary mask of the interrupted call inverted
-  volatile int pending_signal;     // deferred until the next call boundary
-  volatile bool is_sending; // a fatal signal is deferred, so that the Exit says what was sent
+  uint64_t access;             // the number of the access in progress
+  int descriptor_flags;        // of argument 0 of the call in progress; a path counts as remote
+  uint32_t child_number;       // of the process that the access in progress created
+  int64_t output_interval[2];  // of the write in progress, if it is to a standard stream
+  struct transfer transfer;    // the call in progress, if its bytes are recorded
+  uint64_t robust_list;        // the address of its head
+  uint64_t mask_change;        // what the temporary mask of the interrupted call inverted
+  volatile int pending_signal; // deferred until the next call boundary
+  volatile bool is_sending;    // a fatal signal is deferred, so that the Exit says what was sent
   volatile bool has_caught_signal, is_in_script_call;
   uint64_t postponed_signals, exposed_signals; // see postpone_signal
   bool has_dropped_record;                     // of the call in progress
+  bool has_released_run_lock;                  // for that call
   bool has_overrun;                            // it has had a PREEMPT_SIGNAL since its last call
   bool is_parallel;                            // it executes the script without the run lock
   bool is_strict;                              // in seccomp's strict mode
@@ -163,7 +175,12 @@ void note_dropped_call(struct process *process, const struct call *call);
 void describe_changed_descriptors(struct record_thread *thread);
 
 // record_output.c
-long read_change_time(int descriptor);
+long write_output(struct record_thread *thread, struct call *call, call_handler *execute);
+
+// record_transfers.c
+int get_target(const struct call *call); // the descriptor that a send or a transfer writes
+void check_vmsplice(struct record_thread *thread, const struct call *call);
+void add_transfer(struct record_thread *thread, const struct call *call);
 
 // record_annotate.c
 long read_descriptor_path(int descriptor, char *path);

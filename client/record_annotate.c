@@ -143,21 +143,6 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
     write_buffer(thread, ROLE_UNHOOKED, NULL, 0);
 }
 
-// The bytes that sendfile moved to a standard stream are read from their file, if it can be mapped.
-static OUT_OF_LINE void add_sent_range(struct record_thread *thread, const struct call *call) {
-  uint64_t end = call->arguments[2] ? *(long *)call->arguments[2] : thread->sent_end;
-  uint64_t offset = ROUND_DOWN(end - call->result, PAGE_SIZE);
-  uint64_t address =
-      INVOKE(SYS_mmap, 0, end - offset, PROT_READ, MAP_PRIVATE, call->arguments[1], offset);
-  if (is_error(address))
-    return;
-  write_buffer(&thread->base, ROLE_PAYLOAD_REST, (char *)address + (end - call->result - offset),
-               call->result);
-  INVOKE(SYS_munmap, address, end - offset);
-  if (read_change_time(call->arguments[1]) != thread->sent_change_time)
-    write_buffer(&thread->base, ROLE_FILE_STATUS, NULL, 0);
-}
-
 static OUT_OF_LINE void add_pair_inodes(struct thread *thread, const int *pair) {
   struct stat first = {0}, second = {0};
   INVOKE(SYS_fstat, pair[0], &first);
@@ -174,8 +159,8 @@ void annotate_call(struct record_thread *thread, const struct call *call) {
   if (thread->output_interval[0])
     write_buffer(&thread->base, ROLE_OUTPUT_INTERVAL, thread->output_interval,
                  sizeof thread->output_interval);
-  if (thread->output_interval[0] && call->number == SYS_sendfile && call->result > 0)
-    add_sent_range(thread, call);
+  if (thread->transfer.kind)
+    add_transfer(thread, call);
   thread->output_interval[0] = 0;
   if (is_error(call->result))
     return;

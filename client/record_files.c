@@ -27,8 +27,9 @@ static OUT_OF_LINE int classify_descriptor(int descriptor) {
   int locality = identify_descriptor(descriptor, &status);
   if (!locality)
     return 0;
-  int flags =
-      DESCRIPTOR_KNOWN | (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode) ? locality : 0);
+  int flags = DESCRIPTOR_KNOWN |
+              (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode) ? locality : 0) |
+              (S_ISSOCK(status.st_mode) ? DESCRIPTOR_SOCKET : 0);
   for (int index = 0; index < 2; index++)
     if (ring->output_streams[index].inode == status.st_ino &&
         ring->output_streams[index].device == status.st_dev)
@@ -87,9 +88,9 @@ void classify_call(struct record_thread *thread, const struct call *call) {
   if (call_flags & FLAG_PATH && !is_descriptor_status(call))
     flags = DESCRIPTOR_REMOTE;
   else if (call_flags & FLAG_DESCRIPTOR)
-    flags = get_descriptor_flags(process, call->arguments[0]);
+    flags = get_descriptor_flags(process, get_target(call));
   if (call->number == SYS_sendfile || call->number == SYS_splice)
-    flags |= get_descriptor_flags(process, call->arguments[call->number == SYS_sendfile ? 1 : 2]) &
+    flags |= get_descriptor_flags(process, call->arguments[call->number == SYS_sendfile]) &
              DESCRIPTOR_REMOTE;
   thread->descriptor_flags = flags;
   if (process->thread_count > 1 &&
@@ -111,10 +112,12 @@ long execute_classified_call(struct record_thread *thread, struct call *call) {
   bool has_threads = process->thread_count > 1,
        is_remote = thread->descriptor_flags & DESCRIPTOR_REMOTE;
   bool lets_others_run = has_threads && call->spec->flags & FLAG_BLOCKING;
-  bool is_writer = has_threads && (call->spec->flags & FLAG_SEND || call->number == SYS_sendfile);
+  bool is_writer = has_threads && (call->spec->flags & FLAG_SEND || call->number == SYS_sendfile ||
+                                   call->number == SYS_splice || call->number == SYS_tee);
   int64_t start = 0;
+  thread->has_released_run_lock = lets_others_run;
   if (is_writer)
-    ADD(*get_writer_count(process, call->arguments[0]), 1);
+    ADD(*get_writer_count(process, get_target(call)), 1);
   if (lets_others_run) {
     release_run_lock(process);
   } else if (has_threads && is_remote && !(call->spec->flags & FLAG_ACCESS)) {
@@ -123,7 +126,7 @@ long execute_classified_call(struct record_thread *thread, struct call *call) {
   }
   long result = execute_call(thread, call);
   if (is_writer)
-    ADD(*get_writer_count(process, call->arguments[0]), -1);
+    ADD(*get_writer_count(process, get_target(call)), -1);
   if (lets_others_run || (start && !__sync_bool_compare_and_swap(&process->query_time, start, 0)))
     acquire_run_lock(thread);
   process->remote_call_count -= is_remote;

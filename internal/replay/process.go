@@ -78,6 +78,7 @@ type process struct {
 	waitStatus   int64
 	streamWrites []streamWrite
 	outputLimits OutputLimits
+	files        fileHistory
 }
 
 // thread is one thread of the current program.

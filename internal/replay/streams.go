@@ -24,7 +24,7 @@ type OutputLimits struct {
 	HasPassedStream bool
 	// HasUnfinishedWrite is true if SIGKILL or another thread ended the process inside a write to a stream, whose result is unknown.
 	HasUnfinishedWrite bool
-	// HasChangedSource is true if a file changed while sendfile sent it to a stream and the shim read the same range.
+	// HasChangedSource is true if the source of a kernel transfer or a vmsplice may have changed before the stream's reader took it.
 	HasChangedSource bool
 	// HasRewrittenFile is true if a stream is a regular file, and the process did something to it other than write at its position.
 	HasRewrittenFile bool
@@ -53,15 +53,8 @@ type streamWrite struct {
 
 // findOutputGap reports an access that wrote to a standard stream and whose bytes are not all recorded.
 func (p *process) findOutputGap(entry, exit *event.Event) (event.Gap, bool) {
-	target := entry.Arguments[0]
-	switch {
-	case entry.Call == unix.SYS_SPLICE:
-		target = entry.Arguments[2]
-	case entry.Call == unix.SYS_SENDFILE && exit.Buffers.Find(event.RolePayloadRest) == nil, entry.Call == unix.SYS_SENDMMSG:
-	default:
-		return event.Gap{}, false
-	}
-	if exit.Result <= 0 || p.table.Get(int(target)).GetOutput() == descriptor.NoStream {
+	lacksPayload := entry.Call == unix.SYS_SENDMMSG || entry.Call.IsKernelTransfer() && exit.Buffers.Find(event.RolePayloadRest) == nil
+	if !lacksPayload || exit.Result <= 0 || p.table.Get(entry.GetTargetDescriptor()).GetOutput() == descriptor.NoStream {
 		return event.Gap{}, false
 	}
 	detail := fmt.Sprintf("%v wrote output that is not recorded", entry.Call)
@@ -69,13 +62,13 @@ func (p *process) findOutputGap(entry, exit *event.Event) (event.Gap, bool) {
 }
 
 func (p *process) beginOutput(entry *event.Event, isReplaced bool) {
-	if entry.Call.GetSpec().Flags&event.FlagSend == 0 && entry.Call != unix.SYS_SENDFILE {
+	if entry.Call.GetSpec().Flags&event.FlagSend == 0 && !entry.Call.IsKernelTransfer() {
 		return
 	}
 	if entry.Call == unix.SYS_SENDMSG && slices.ContainsFunc(descriptor.ListPassed(entry), func(number int) bool { return p.table.Get(number).GetOutput() != descriptor.NoStream }) {
 		p.outputLimits.HasPassedStream = true
 	}
-	if stream := p.table.Get(int(entry.Arguments[0])).GetOutput(); stream != descriptor.NoStream && !isReplaced {
+	if stream := p.table.Get(entry.GetTargetDescriptor()).GetOutput(); stream != descriptor.NoStream && !isReplaced {
 		p.streamWrites = append(p.streamWrites, streamWrite{entry.Access, entry.Time, stream})
 	}
 }
@@ -91,8 +84,8 @@ func (p *process) endOutput(entry, exit *event.Event) *outcome {
 	if exit.Result <= 0 {
 		return nil
 	}
-	for role := range exit.Buffers.All() { // the shim marks a changed source with an empty status
-		p.outputLimits.HasChangedSource = p.outputLimits.HasChangedSource || role == event.RoleFileStatus
+	if exit.HasChangedSource() || entry.Call == unix.SYS_VMSPLICE { // the pipe refers to memory that any store may change
+		p.outputLimits.HasChangedSource = true
 	}
 	content := slices.Concat(entry.Buffers.Find(event.RolePayload), exit.Buffers.Find(event.RolePayloadRest))
 	chunk := outputChunk{entry.Time, exit.Time, stream, content[:min(int64(len(content)), exit.Result)], p.index, exit.Access}

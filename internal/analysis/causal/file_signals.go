@@ -85,11 +85,13 @@ func (s *scanner) addFileSignals(made *access.Access) {
 	case made.Exit.Result == 0:
 	case made.IsReceive():
 		s.addFileSignal(description, signalRead, made.Exit.Time, made.GetNumber())
-	case (made.IsSend() || call == unix.SYS_SENDFILE) && description.GetOutput() != descriptor.NoStream:
+	case made.IsSend() && description.GetOutput() != descriptor.NoStream:
 		s.addFileSignal(description, signalWrite, made.Entry.Time, made.GetNumber())
+	case made.GetOutput() != descriptor.NoStream:
+		s.addFileSignal(s.reader.GetTable().Get(made.Entry.GetTargetDescriptor()), signalWrite, made.Entry.Time, made.GetNumber())
 	}
-	if call == unix.SYS_SENDFILE {
-		s.addFileSignal(s.reader.GetTable().Get(int(made.Entry.Arguments[1])), signalRead, made.Exit.Time, made.GetNumber())
+	if call.IsKernelTransfer() {
+		s.addFileSignal(s.reader.GetTable().Get(made.Entry.GetSourceDescriptor()), signalRead, made.Exit.Time, made.GetNumber())
 	}
 }
 

@@ -205,12 +205,12 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 		s.addStreamTransfer(created, transfer{time: made.Entry.Time, access: number, size: uint32(made.Entry.Arguments[0]), kind: transferSend})
 	case call == unix.SYS_SENDFILE && made.Exit.Result > 0:
 		s.addStreamTransfer(target, transfer{time: made.Entry.Time, access: number, size: uint32(made.Exit.Result), microseconds: measureDuration(made), kind: transferSend})
-	case call == unix.SYS_SPLICE && made.Exit.Result > 0:
-		if target != nil {
+	case call.IsKernelTransfer() && made.Exit.Result > 0:
+		if target != nil && call == unix.SYS_SPLICE {
 			s.addReadyTransfer(target, target.takeReady(made.Exit.Time))
 			s.addStreamTransfer(target, transfer{time: made.Exit.Time, access: number, size: uint32(made.Exit.Result), kind: transferReceive})
 		}
-		output := s.getEndpoint(s.reader.GetTable().Get(int(made.Entry.Arguments[2])))
+		output := s.getEndpoint(s.reader.GetTable().Get(made.Entry.GetTargetDescriptor()))
 		s.addStreamTransfer(output, transfer{time: made.Entry.Time, access: number, size: uint32(made.Exit.Result), kind: transferSend})
 	case target != nil:
 		s.addSocketCall(target, made)

@@ -238,6 +238,11 @@ func (d *Decoder) Close(ctx context.Context, pending []*access.Access, table *de
 }
 
 func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *descriptor.Table) error {
+	if made.Entry.Call == unix.SYS_SPLICE && hasUnrecordedPayload(made) {
+		if target := table.Get(made.Entry.GetTargetDescriptor()); target.IsSocket() {
+			d.markConnection(target, (*decode.Connection).MarkGap)
+		}
+	}
 	if d.addIndirectFileUse(made, table); !made.Description.IsSocket() {
 		d.addFileAccess(made, table)
 		return nil
@@ -287,7 +292,7 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 }
 
 func hasUnrecordedPayload(made *access.Access) bool {
-	return (made.Entry.Call == unix.SYS_SENDFILE || made.Entry.Call == unix.SYS_SPLICE || made.IsDiscard() && !made.IsPeek()) && made.Exit != nil && made.Exit.Result > 0
+	return (made.Entry.Call == unix.SYS_SENDFILE && !made.IsSend() || made.Entry.Call == unix.SYS_SPLICE || made.IsDiscard() && !made.IsPeek()) && made.Exit != nil && made.Exit.Result > 0
 }
 
 func isEndOfStream(made *access.Access) bool {

@@ -125,13 +125,16 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 	}
 }
 
-// addIndirectFileUse takes the calls that use a file other than that of their first descriptor: the source of sendfile, and the path of a bind.
+// addIndirectFileUse takes the calls that use a file other than that of their first descriptor: the source of sendfile, both ends of splice, and the path of a bind.
 func (d *Decoder) addIndirectFileUse(made *access.Access, table *descriptor.Table) {
 	files, call := &d.files, made.Entry.Call
-	if call != unix.SYS_SENDFILE && call != unix.SYS_BIND || made.Exit == nil || made.GetErrno() != 0 {
+	if !call.IsKernelTransfer() && call != unix.SYS_BIND || made.Exit == nil || made.GetErrno() != 0 {
 		return
 	}
-	if source := table.Get(int(made.Entry.Arguments[1])); call == unix.SYS_SENDFILE && source != nil && source.Kind == descriptor.KindFile {
+	if target := table.Get(made.Entry.GetTargetDescriptor()); call == unix.SYS_SPLICE && target != nil && target.Kind == descriptor.KindFile && target.Stream == descriptor.NoStream {
+		files.useInode(target)
+		files.addOperation(protocol.KindWrite, "", target.Path, protocol.StateExists)
+	} else if source := table.Get(made.Entry.GetSourceDescriptor()); call != unix.SYS_BIND && source != nil && source.Kind == descriptor.KindFile {
 		files.useInode(source)
 		files.addOperation(protocol.KindRead, "", source.Path, protocol.StateUnknown)
 	} else if bound := table.ResolveAddress(made.Entry.Buffers.Find(event.RolePeerAddress)).Path; strings.HasPrefix(bound, "/") {

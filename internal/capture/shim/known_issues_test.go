@@ -37,15 +37,3 @@ func TestInstalledProgramOfOtherUserHasItsExecutableLink(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "installed-program-lacks-executable-link", "reprise-shim", err)
 }
-
-func TestFileChangedAfterSendfileReplaysAsItsReaderSawIt(t *testing.T) {
-	const script = `import os; file = os.memfd_create("x"); os.write(file, b"old"); os.sendfile(1, file, 0, 3); os.pwrite(file, b"new", 0)`
-	const lateReader = `import subprocess, sys; child = subprocess.Popen(sys.argv[1:], stdout=-1); child.wait(); sys.stdout.buffer.write(child.stdout.read())`
-	var err error
-	cluster := testcluster.Start(t)
-	recorded := testcluster.RequireOutput(t, cluster.NewProgramCommand(python, "-c", lateReader, cluster.Binary, "record", "--required", "--run", "job", python, "-c", script))
-	if replayed := cluster.RequireSuccess("replay", "job"); replayed != recorded {
-		err = fmt.Errorf("replayed %q, recorded output %q", replayed, recorded)
-	}
-	knownissue.ExpectIntermittentFailure(t, "file-changed-after-sendfile", "recorded output", err)
-}

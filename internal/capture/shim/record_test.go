@@ -147,8 +147,7 @@ func TestOverflowIsCountedExactly(t *testing.T) {
 func TestUncapturedEffectsAreGaps(t *testing.T) {
 	for detail, script := range map[string]string{
 		"shared writable memory": `import mmap; mmap.mmap(-1, 4096)`,
-		"tee(":                   `import ctypes, os; source, sink = os.pipe(); os.write(sink, b"x"); assert ctypes.CDLL(None).tee(source, os.pipe()[1], 1, 0) == 1`,
-		"vmsplice(":              `import ctypes, os; assert ctypes.CDLL(None).vmsplice(os.pipe()[1], (ctypes.c_long * 2)(id(0), 1), 1, 0) == 1`,
+		"vmsplice(":              `import ctypes, os; source, sink = os.pipe(); os.write(sink, b"x"); byte = ctypes.c_char(); assert ctypes.CDLL(None).vmsplice(source, (ctypes.c_long * 2)(ctypes.addressof(byte), 1), 1, 0) == 1`,
 		"is not supported":       `import ctypes; ctypes.CDLL(None).mincore(0, 0, 0)`,
 	} {
 		log, _ := shimtest.Record(t, python, "-c", script)

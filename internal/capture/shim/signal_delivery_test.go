@@ -103,7 +103,8 @@ func TestSignalDuringComputationEndsTheNextWait(t *testing.T) {
 						t.Fatalf("%d recorded workers missed their signal", lostCount)
 					}
 				}
-				if replayed := testcluster.CaptureResult(t, cluster.NewCommand("replay", run)); replayed.Stdout != recorded || replayed.ExitStatus != 0 {
+				expected := strings.TrimSuffix(recorded, "\n") + "\n" // replay ends the prompt of a worker that was killed
+				if replayed := testcluster.CaptureResult(t, cluster.NewCommand("replay", run)); replayed.Stdout != expected || replayed.ExitStatus != 0 {
 					t.Errorf("trial %d: replayed %+v, recorded output %q", trial, replayed, recorded)
 				}
 			}

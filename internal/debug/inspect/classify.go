@@ -136,10 +136,10 @@ func (r *Record) IsError() bool {
 
 // GetStreamName returns "stdout" or "stderr" if the record wrote to that stream of its script.
 func (r *Record) GetStreamName() string {
-	if r.Access == nil || r.Description.GetOutput() == descriptor.NoStream || !r.Access.IsSend() && r.Access.Entry.Call != unix.SYS_SENDFILE {
+	if r.Access == nil || r.Access.GetOutput() == descriptor.NoStream {
 		return ""
 	}
-	return streamNames[r.Description.GetOutput()]
+	return streamNames[r.Access.GetOutput()]
 }
 
 // GetTarget returns the raw peer address or path of what the record operated on.

@@ -183,7 +183,7 @@ func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err er
 		}
 	case record.Access.Entry.Call == unix.SYS_EXECVE || record.Access.Entry.Call == unix.SYS_EXECVEAT:
 		c.addExec(record)
-	case record.Access.IsSend() || record.Access.IsReceive():
+	case record.Access.IsSend() || record.Access.IsReceive() || record.Access.Entry.Call.IsKernelTransfer():
 		if isCode = record.IsCodeLoading(); !isCode || !IsLibraryPath(record.GetTarget()) && isSourcePath(record.GetTarget()) {
 			payload, err = record.Access.ReadPayload(ctx)
 		}

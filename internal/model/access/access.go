@@ -26,9 +26,11 @@ type Access struct {
 	// that the call created. For accept it is the new socket. It may be nil.
 	Description *descriptor.Description
 
-	process *processState
+	// transferOutput is the standard stream to which a kernel transfer writes.
+	transferOutput descriptor.Stream
 	// isEntryOwned means that Entry is a copy, which outlives the batch of a transient reader.
 	isEntryOwned bool
+	process      *processState
 }
 
 // processState is what all accesses of a process share.
@@ -63,8 +65,22 @@ func (a *Access) GetErrno() syscall.Errno {
 	return a.Exit.GetErrno()
 }
 
-// IsSend reports whether the call writes a payload to Description.
-func (a *Access) IsSend() bool { return a.Entry.Call.GetSpec().Flags&event.FlagSend != 0 }
+// IsSend reports whether the call writes a payload to Description. A sendfile to a socket does if its Exit has the bytes.
+func (a *Access) IsSend() bool {
+	if a.Entry.Call == unix.SYS_SENDFILE {
+		return a.Exit != nil && a.Description.IsSocket() && !a.Exit.HasChangedSource() &&
+			(a.Exit.Buffers.Find(event.RolePayloadRest) != nil || a.Exit.Buffers.Find(event.RolePayloadRest|event.RoleReference) != nil)
+	}
+	return a.Entry.Call.GetSpec().Flags&event.FlagSend != 0
+}
+
+// GetOutput returns the standard stream of the script to which the call writes, or descriptor.NoStream.
+func (a *Access) GetOutput() descriptor.Stream {
+	if a.IsSend() {
+		return a.Description.GetOutput()
+	}
+	return a.transferOutput
+}
 
 // IsReceive reports whether the call reads a payload from Description.
 func (a *Access) IsReceive() bool { return a.Entry.Call.GetSpec().Flags&event.FlagReceive != 0 }
@@ -142,8 +158,8 @@ func (a *Access) AppendMessages(ctx context.Context, messages []Message) ([]Mess
 		return messages, nil
 	case a.IsReceive() && a.Exit != nil:
 		source = a.Exit
-	case a.Entry.Call == unix.SYS_SENDFILE && a.Exit != nil:
-		var sent Message // recorded only for a standard stream
+	case a.Entry.Call.IsKernelTransfer() && a.Exit != nil:
+		var sent Message // see event.RolePayloadRest
 		if err := a.completeSentPayload(ctx, &sent); err != nil || sent.Payload == nil {
 			return messages, err
 		}

@@ -110,6 +110,9 @@ func (r *Reader) applyEntry(entry *event.Event) *Access {
 	if hasDescriptorArgument(entry.Call) {
 		entered.Description = r.table.Get(int(entry.Arguments[0]))
 	}
+	if entry.Call.IsKernelTransfer() {
+		entered.transferOutput = r.table.Get(entry.GetTargetDescriptor()).GetOutput()
+	}
 	r.lastEntry = entry
 	r.table.ApplyEntry(entry)
 	r.pending = append(r.pending, entered)

@@ -15,7 +15,7 @@ const (
 	// one payload per message. An Entry holds at most MaxEntryPayload bytes of it.
 	RolePayload Role = iota + 1
 	// RolePayloadRest is what the call of an Exit sent beyond the payload of its Entry: the bytes
-	// after MaxEntryPayload, or all that sendfile moved from a file to the script's standard output or error.
+	// after MaxEntryPayload, or all that a kernel transfer moved to the script's standard output or error, or a small sendfile to a socket.
 	RolePayloadRest
 	// RolePath is a file name without its terminator. rename and link have two.
 	RolePath

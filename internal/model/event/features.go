@@ -41,7 +41,7 @@ const (
 	FeatureDescriptorStates
 	// FeatureExtendedState says that the frame of a handler has room for the AVX registers. On an alternate stack, RoleHandlerSetup says how much.
 	FeatureExtendedState
-	// FeatureCopyCalls says that libc's copy_file_range reads and writes, and that tee and vmsplice are gaps instead of errors.
+	// FeatureCopyCalls says that libc's copy_file_range reads and writes, and that tee and vmsplice are accesses instead of errors.
 	FeatureCopyCalls
 
 	// AllFeatures are those of this release.

@@ -36,17 +36,12 @@ func defineTransfers() {
 	defineAccess(unix.SYS_SENDMSG, "sendmsg", "dpi", FlagSend|FlagAddLocalAddress, describeArray(DirectionIn, ShapeMessage, RolePayload, 1, 0, 0))
 	defineAccess(unix.SYS_SENDMMSG, "sendmmsg", "dpii", FlagSend|FlagAddLocalAddress, describeArray(DirectionIn|DirectionOut, ShapeMessageArray, RolePayload, 1, 2, 0))
 
-	// These move bytes that the process never sees, so only their counts are recorded, except for
-	// what sendfile writes to a standard stream.
+	// These move bytes that the process never sees, so replay needs only their counts, unless they are output; see RolePayloadRest.
 	defineAccess(unix.SYS_SENDFILE, "sendfile", "ddpl", 0, describeOutput(2, sizeLong))
 	defineAccess(unix.SYS_SPLICE, "splice", "dpdpli", 0, describeOutput(1, sizeLong), describeOutput(3, sizeLong))
-	// Output must be recorded. splice fails like this for a terminal or a log file, so programs
-	// that use it on a standard stream, as cat does, fall back to write.
-	const targetArgument = 2
-	setSelector(unix.SYS_SPLICE, targetArgument, ^uint32(0))
-	disableVariants(unix.SYS_SPLICE, []uint32{1, 2}, "dpdpli", unix.EINVAL)
-	defineDisabled(unix.SYS_TEE, "tee", unix.ENOSYS)           // only without FeatureCopyCalls
-	defineDisabled(unix.SYS_VMSPLICE, "vmsplice", unix.ENOSYS) // likewise
+	// Without FeatureCopyCalls these two are inputs that fail with ENOSYS.
+	defineAccess(unix.SYS_TEE, "tee", "ddli", 0)
+	defineAccess(unix.SYS_VMSPLICE, "vmsplice", "dpii", FlagSend, sentVector)
 	defineDisabled(unix.SYS_COPY_FILE_RANGE, "copy_file_range", unix.ENOSYS)
 	defineDisabled(unix.SYS_IO_URING_SETUP, "io_uring_setup", unix.ENOSYS)
 	defineDisabled(unix.SYS_IO_SETUP, "io_setup", unix.ENOSYS)

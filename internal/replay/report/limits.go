@@ -26,7 +26,7 @@ func describeOutputLimits(limits replay.OutputLimits) (descriptions []string) {
 		descriptions = append(descriptions, "ended inside a write to stdout or stderr; whatever that wrote is absent")
 	}
 	if limits.HasChangedSource {
-		descriptions = append(descriptions, "sent a file to stdout or stderr with sendfile while the file changed; the stream may have received other bytes")
+		descriptions = append(descriptions, "wrote to stdout or stderr with sendfile or a splice call, whose source may have changed; the stream may have received other bytes")
 	}
 	if limits.HasRewrittenFile {
 		descriptions = append(descriptions, "reopened, truncated or moved within the file that is stdout or stderr; the output has every write in order, which that file may not")

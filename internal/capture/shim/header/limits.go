@@ -76,6 +76,7 @@ var limits = []constant{
 	{"UNMOUNT_RETRY_INTERVAL", uint64(10 * time.Millisecond)},
 
 	{"COPY_BUFFER_SIZE", 128 << 10},
+	{"TRANSFER_QUOTA_DIVISOR", 128}, // what a process sends to sockets with sendfile takes at most 1/128 of the ring per second
 
 	{"TRAPS_BEFORE_PATCH", 8},
 	{"STUB_SIZE", stubSize},

@@ -1,0 +1,67 @@
+package shim_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+)
+
+// A pipe refers to the pages of the file, so a reader that waits for the script's end sees exactly the changes in place.
+func TestFileChangedAfterSendfileIsReported(t *testing.T) {
+	const script = `import mmap, os, sys; path = sys.argv[1]; file = %s; os.write(file, b"old"); os.sendfile(1, file, 0, 3); %s`
+	const lateReader = `import subprocess, sys; child = subprocess.Popen(sys.argv[1:], stdout=-1); child.wait(); sys.stdout.buffer.write(child.stdout.read())`
+	const creation = `os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC)`
+	cluster := testcluster.Start(t)
+	for index, steps := range [][2]string{
+		{`os.memfd_create("x")`, `os.pwrite(file, b"new", 0)`},
+		{`os.memfd_create("x")`, `os.write(file, b"new")`},
+		{creation, `os.lseek(file, 0, 0); os.write(file, b"new")`},
+		{creation, `os.lseek(file, 0, 0)`},
+		{creation, `os.system("printf new 1<>" + path)`},
+		{creation, `mmap.mmap(file, 3)[:] = b"new"`},
+		{creation, `open(path, "a").write("new")`},
+		{creation, `open(path, "w").write("new")`},
+	} {
+		run := fmt.Sprint("job", index)
+		recorded := testcluster.RequireOutput(t, cluster.NewProgramCommand(python, "-c", lateReader,
+			cluster.Binary, "record", "--required", "--run", run, python, "-c", fmt.Sprintf(script, steps[0], steps[1]), t.TempDir()+"/source"))
+		replayed := cluster.RunCommand("replay", run)
+		if replayed.ExitStatus != 0 || (strings.TrimSpace(replayed.Stdout) != recorded) != strings.Contains(replayed.Stderr, "may have received other bytes") {
+			t.Errorf("after %s the reader got %q, and the replay is %+v", steps[1], recorded, replayed)
+		}
+	}
+}
+
+func TestLogsHaveSplicedOutput(t *testing.T) {
+	cluster := testcluster.Start(t)
+	cluster.RequireSuccess("record", "--required", "--run", "job", "sh", "-c", `expr 4700 + 11 | "$0" -c "$1" | "$0" -c "$1"`, python, "import os; os.splice(0, 1, 99)")
+	if logs := cluster.RequireSuccess("logs", "job"); strings.Count(logs, "4711\n") != 1 {
+		t.Errorf("the logs are %q, expected one line 4711", logs)
+	}
+}
+
+func TestRequestBodyOfSendfileIsDecoded(t *testing.T) {
+	const script = `
+import os, socket, sys
+for size in 5, 300 << 20:
+    body = open(os.memfd_create("body"), "rb+", 0)
+    body.write(b"vlan7")
+    body.truncate(size)
+    connection = socket.create_connection(sys.argv[1].split(":"))
+    connection.sendall(b"PUT /config%d HTTP/1.1\r\nHost: device\r\nContent-Length: %d\r\n\r\n" % (size, size))
+    connection.sendfile(body)
+    assert connection.recv(999)`
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(io.Discard, request.Body) }))
+	defer server.Close()
+	cluster := testcluster.Start(t)
+	cluster.RequireSuccess("record", "--required", "--run", "job", python, "-c", script, server.Listener.Addr().String())
+	cluster.RequireSuccess("replay", "job") // the second body is larger than the ring
+	if history := cluster.RequireSuccess("history", "job", "--key", "/config5"); !strings.Contains(history, "vlan7") {
+		t.Errorf("the history is %q, expected the body vlan7", history)
+	}
+}
