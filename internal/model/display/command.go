@@ -9,13 +9,33 @@ import (
 // minKeyLength tells a credential in a variable such as STRIPE_KEY from the name of a database key.
 const minKeyLength = 16
 
-// passwordOptions lists, for each program, the short options that take a password.
-var passwordOptions = map[string][]string{
-	"sshpass": {"-p"}, "mysql": {"-p"}, "ipmitool": {"-P"}, "redis-cli": {"-a"}, "curl": {"-u", "--user"},
-	"etcdctl": {"--user"}, "snmpget": snmpOptions, "snmpset": snmpOptions, "snmpwalk": snmpOptions, "snmpbulkwalk": snmpOptions,
+// listPasswordOptions returns the options of a program that take a password, although their names do not say so.
+func listPasswordOptions(program string) []string {
+	switch program {
+	case "sshpass", "mysql":
+		return []string{"-p"}
+	case "mysqladmin", "mysqlcheck", "mysqldump", "mysqlimport", "mysqlshow", "mariadb", "mariadb-admin", "mariadb-check", "mariadb-dump", "mariadb-import", "mariadb-show":
+		return []string{attachedPasswordOption}
+	case "ipmitool":
+		return []string{"-P"}
+	case "redis-cli", "valkey-cli":
+		return []string{"-a"}
+	case "curl":
+		return []string{"-u", "--user", "-U", "--proxy-user"}
+	case "etcdctl":
+		return []string{"--user"}
+	case "snmpget", "snmpgetnext", "snmpset", "snmpwalk", "snmpbulkget", "snmpbulkwalk", "snmptable", "snmptrap", "snmpinform",
+		"snmpdelta", "snmpdf", "snmpnetstat", "snmpping", "snmpps", "snmpstatus", "snmptest", "snmpusm", "snmpvacm":
+		return []string{"-c", "-A", "-X"}
+	}
+	return nil
 }
 
-var snmpOptions = []string{"-c", "-A", "-X"}
+// attachedPasswordOption stands for a -p that prompts unless the password is part of the same argument.
+const attachedPasswordOption = "-pPASSWORD"
+
+// curlFlags are the short options of curl that take no value, and so may precede another in one argument.
+const curlFlags = "#012346BGIJLNORSZafgijklnpqsv"
 
 // ListVariableSecrets returns the value of NAME=VALUE if the name denotes a secret, and
 // otherwise the secrets within the value, such as the password of a URL.
@@ -34,6 +54,9 @@ func ListVariableSecrets(variable string) (secrets []string) {
 func ListArgvSecrets(argv []string) (secrets []string) {
 	for index, offset := range findArgvSecrets(argv) {
 		secrets = append(secrets, argv[index][offset:])
+		if _, password, _ := strings.Cut(argv[index][offset:], ":"); IsPlausibleSecret(password) { // of USER:PASSWORD
+			secrets = append(secrets, password)
+		}
 	}
 	return secrets
 }
@@ -58,18 +81,21 @@ func findArgvSecrets(argv []string) map[int]int {
 	offsets := map[int]int{}
 	var options []string
 	for index, argument := range argv {
-		if programOptions, isKnown := passwordOptions[path.Base(argument)]; isKnown {
+		if programOptions := listPasswordOptions(path.Base(argument)); programOptions != nil {
 			options = programOptions
+		}
+		if flags, isOption := strings.CutPrefix(argument, "-"); isOption && slices.Contains(options, "-u") {
+			argument = "-" + strings.TrimLeft(flags, curlFlags)
 		}
 		name, value, hasValue := strings.Cut(argument, "=")
 		isSecretOption := IsSecretName(name) || slices.Contains(options, name)
 		switch {
 		case isSecretOption && hasValue:
-			offsets[index] = len(argument) - len(value)
+			offsets[index] = len(argv[index]) - len(value)
 		case isSecretOption && strings.HasPrefix(name, "-") && index+1 < len(argv):
 			offsets[index+1] = 0
-		case len(argument) > 2 && slices.Contains(options, argument[:2]):
-			offsets[index] = 2
+		case len(argument) > 2 && (slices.Contains(options, argument[:2]) || argument[:2] == "-p" && slices.Contains(options, attachedPasswordOption)):
+			offsets[index] = len(argv[index]) - len(argument[2:])
 		}
 	}
 	return offsets

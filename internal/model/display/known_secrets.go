@@ -42,6 +42,11 @@ func (f *Formatter) AddSecrets(values []string) {
 		for end := pieceSize; len(value) > tailSize && end < len(value)+pieceSize/2; end += pieceSize / 2 {
 			added = append(added, value[min(end, len(value))-pieceSize:min(end, len(value))])
 		}
+		for line := range strings.Lines(value) { // output is masked line by line
+			if line = strings.TrimSpace(line); len(line) >= minEmbeddedLength && !strings.HasPrefix(line, "-----") {
+				added = append(added, line)
+			}
+		}
 		if mayBeEscaped(value) {
 			quoted := strconv.Quote(value) // as in a decoder's summary, which may be cut inside it
 			added = append(added, quoted[1:len(quoted)-1], url.QueryEscape(value))

@@ -52,8 +52,13 @@ func isBareSecretName(value string) bool {
 	return span != nil && span[0] == 0
 }
 
+// isToken tells a generated credential from a word or a variable.
+func isToken(value string) bool {
+	return strings.ContainsAny(value, "0123456789") && !strings.ContainsAny(value, " ${(")
+}
+
 // appendDecodedForms adds what a server would see of value: the password of HTTP's basic
-// authentication, and a value without the escapes of a URL.
+// authentication, the token after another scheme, the values of cookies, and a value without the escapes of a URL.
 func appendDecodedForms(secrets []string, value string) []string {
 	if scheme, encoded, _ := strings.Cut(value, " "); strings.EqualFold(scheme, "basic") {
 		credentials, _ := base64.StdEncoding.DecodeString(encoded) // a truncated header still has a part of the password
@@ -61,6 +66,17 @@ func appendDecodedForms(secrets []string, value string) []string {
 			secrets = append(secrets, password)
 		}
 		return append(secrets, encoded)
+	} else if strings.EqualFold(scheme, "token") && len(encoded) >= minEmbeddedLength && isToken(encoded) {
+		secrets = append(secrets, encoded)
+	}
+	for part := range strings.FieldsFuncSeq(value, func(character rune) bool { return character == ' ' || character == ';' }) {
+		name, token, isAssignment := strings.Cut(strings.TrimRight(part, "="), "=")
+		if !isAssignment {
+			token = part
+		}
+		if part != value && len(token) >= minKeyLength && isToken(token) && !strings.EqualFold(name, "domain") && !strings.EqualFold(name, "path") {
+			secrets = append(secrets, token)
+		}
 	}
 	if unescaped, err := url.QueryUnescape(value); err == nil && unescaped != value {
 		return append(secrets, unescaped)

@@ -11,7 +11,7 @@ import (
 )
 
 // secretName matches the end of an identifier whose value is confidential.
-const secretName = `(?:pass(?:word|wd|phrase)|pgpass|sshpass|[_-]pass|[_-]pwd|[_-]auth|secret|token|(?:api|access|private|secret|auth)[_-]?key|community|credentials?)`
+const secretName = `(?:pass(?:word|wd|phrase)|pgpass|sshpass|[_-]pass|[_-]pwd|[_-]auth|secret|token|(?:api|access|private|secret|auth)[_-]?key|(?:tacacs|radius)[_-]key|community|credentials?)`
 
 // secretNameHints are the hints of a pattern that has secretName.
 const secretNameHints = "password|passwd|passphrase|pgpass|sshpass|_pass|-pass|_pwd|-pwd|_auth|-auth|secret|token|" +
