@@ -34,7 +34,8 @@ func newGrepCommand() *cobra.Command {
 		Use:   "grep PATTERN [RUN...]",
 		Short: "Search payloads across runs",
 		Long: `Search payloads, TLS plaintext, output, paths, commands and connect addresses for a regular expression.
-A match lies within one access. Without RUN, the runs that the flags select are searched, newest first.
+A match lies within one access, and ^ and $ match at each line. Without RUN, the runs that the flags select
+are searched, newest first, and those that share a name are shown by their IDs.
 The exit status is 1 if nothing matches.
 
 ` + timeFormsHelp,
@@ -82,13 +83,15 @@ func (f *grepFlags) searchRuns(ctx context.Context, catalog *recording.Catalog, 
 	if err != nil {
 		return err
 	}
+	var statuses []recording.RunStatus
+	nameCounts := map[string]int{}
 	if len(runs) == 0 {
-		statuses, err := catalog.ListRuns(ctx, filter)
-		if err != nil {
+		if statuses, err = catalog.ListRuns(ctx, filter); err != nil {
 			return err
 		}
 		for _, status := range statuses {
 			runs = append(runs, status.Name)
+			nameCounts[status.Name]++
 		}
 	} else if !f.runs.isEmpty() || filter.OnlyFailed {
 		return newUsageError("give either RUN or the flags that select runs")
@@ -99,8 +102,17 @@ func (f *grepFlags) searchRuns(ctx context.Context, catalog *recording.Catalog, 
 	}
 	var errs []error
 	hasMatch := false
-	for _, run := range runs {
-		matches, err := f.searchRun(ctx, catalog, run, options)
+	for index, run := range runs {
+		var opened *recording.Recording
+		var matches []inspect.Match
+		if nameCounts[run] <= 1 {
+			opened, err = catalog.OpenRecording(ctx, run)
+		} else if opened, err = catalog.OpenListedRun(ctx, &statuses[index]); err == nil {
+			run = recording.FormatID(opened.ID)
+		}
+		if err == nil {
+			matches, err = f.searchRun(ctx, opened, options)
+		}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
@@ -117,11 +129,8 @@ func (f *grepFlags) searchRuns(ctx context.Context, catalog *recording.Catalog, 
 	return &exitError{status: exitNoMatch, cause: fmt.Errorf("no match in %s", display.FormatCount(len(runs), "run", "runs"))}
 }
 
-func (f *grepFlags) searchRun(ctx context.Context, catalog *recording.Catalog, run string, options inspect.SearchOptions) (_ []inspect.Match, err error) {
-	opened, err := catalog.OpenRecording(ctx, run)
-	if err != nil {
-		return nil, err
-	}
+// searchRun closes opened.
+func (f *grepFlags) searchRun(ctx context.Context, opened *recording.Recording, options inspect.SearchOptions) (_ []inspect.Match, err error) {
 	defer func() { err = errors.Join(err, opened.Close()) }()
 	// A run without a script that -p names has no match.
 	for _, processPattern := range f.processPatterns {

@@ -136,14 +136,6 @@ func (r *resolved) close() {
 }
 
 // resolveName returns the recording that name stands for, and seals a run that has newer data.
-func (c *Catalog) resolveName(ctx context.Context, name string) (*resolved, error) {
-	found, err := c.findTarget(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	return c.resolveTarget(ctx, found)
-}
-
 func (c *Catalog) resolveTarget(ctx context.Context, found *target) (*resolved, error) {
 	if found.archivePath != "" {
 		opened, err := openArchive(found.archivePath)

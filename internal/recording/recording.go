@@ -67,7 +67,31 @@ var _ event.Log = (*Recording)(nil)
 // OpenRecording opens a run name, a recording ID or a unique prefix of one, or the path of
 // an export file. A run that has newer data is sealed first.
 func (c *Catalog) OpenRecording(ctx context.Context, name string) (*Recording, error) {
-	found, err := c.resolveName(ctx, name)
+	named, err := c.findTarget(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return c.openTarget(ctx, named)
+}
+
+// OpenListedRun is OpenRecording for a result of ListRuns, whose name may mean another import or a combination.
+func (c *Catalog) OpenListedRun(ctx context.Context, status *RunStatus) (*Recording, error) {
+	if status.IsImported {
+		return c.OpenRecording(ctx, status.Recording.String())
+	} else if status.IsAlias {
+		return c.OpenRecording(ctx, status.Name)
+	}
+	run, err := c.getFlushedRun(ctx, status.Name)
+	if err != nil {
+		return nil, err
+	} else if len(run.Streams) == 0 {
+		return nil, fmt.Errorf("%w is named %q any more", ErrNotFound, status.Name)
+	}
+	return c.openTarget(ctx, &target{runs: []*quorum.Run{run}})
+}
+
+func (c *Catalog) openTarget(ctx context.Context, named *target) (*Recording, error) {
+	found, err := c.resolveTarget(ctx, named)
 	if err != nil {
 		return nil, err
 	}

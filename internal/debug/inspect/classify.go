@@ -48,6 +48,20 @@ func isOpenCall(call event.Call) bool {
 	return call == unix.SYS_OPEN || call == unix.SYS_OPENAT
 }
 
+func isOpenForWriting(entry *event.Event) bool {
+	return entry.Call == unix.SYS_OPEN && entry.Arguments[1]&unix.O_ACCMODE != unix.O_RDONLY ||
+		entry.Call == unix.SYS_OPENAT && entry.Arguments[2]&unix.O_ACCMODE != unix.O_RDONLY
+}
+
+// isRefused reports whether an access failed with EAGAIN because a lock was held or a limit was reached.
+func (r *Record) isRefused() bool {
+	switch r.Access.Entry.Call {
+	case unix.SYS_FLOCK, unix.SYS_FCNTL, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP, unix.SYS_CONNECT, unix.SYS_CLONE, unix.SYS_FORK, unix.SYS_VFORK:
+		return r.Access.GetErrno() == unix.EAGAIN
+	}
+	return false
+}
+
 // IsCodeLoading reports whether the record is a step of starting an interpreter or
 // loading a module, which says nothing about what the script did.
 func (r *Record) IsCodeLoading() bool {
@@ -56,9 +70,10 @@ func (r *Record) IsCodeLoading() bool {
 		return false
 	case r.Description.IsSocket():
 		return r.isNameServiceSetup()
-	case r.Access.Entry.Call == unix.SYS_EXECVE || r.Access.Entry.Call == unix.SYS_EXECVEAT:
+	case r.Access.Entry.Call == unix.SYS_EXECVE || r.Access.Entry.Call == unix.SYS_EXECVEAT || r.isRefused():
 		return false
-	case r.Access.Entry.Buffers.Find(event.RolePath) != nil && !isOpenCall(r.Access.Entry.Call) && r.Access.Entry.Call != unix.SYS_OPENAT2: // such as unlinkat or rename
+	case r.Access.Entry.Buffers.Find(event.RolePath) != nil && !isOpenCall(r.Access.Entry.Call) && r.Access.Entry.Call != unix.SYS_OPENAT2, // such as unlinkat or rename
+		r.Description == nil && isOpenForWriting(r.Access.Entry):
 		return bytes.Contains(r.Access.Entry.Buffers.Find(event.RolePath), []byte("/__pycache__"))
 	case r.Description == nil:
 		return isCodePath(string(r.Access.Entry.Buffers.Find(event.RolePath)))
@@ -116,7 +131,7 @@ func (r *Record) IsError() bool {
 	}
 	switch r.Access.GetErrno() {
 	case 0, unix.EAGAIN:
-		return r.isTimeout()
+		return r.isTimeout() || r.isRefused()
 	case unix.EINPROGRESS, unix.ECHILD, event.ErrnoRestart:
 		return false
 	case unix.ENXIO: // a shell tests for a controlling terminal

@@ -8,6 +8,7 @@ import (
 
 	"reprise/internal/base/parallel"
 	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 )
 
 // StreamGap is the OutputLine.Stream of a line that marks a gap.
@@ -32,7 +33,33 @@ func (e *Engine) ListOutput(ctx context.Context, processIndexes []int) ([]Output
 		return LoadCachedForProcess(ctx, e, "output", processIndex, e.readOutput)
 	})
 	lines := slices.Concat(linesByProcess...)
-	return SortByTime(lines, func(line *OutputLine) time.Time { return line.Time }), err
+	return e.joinLines(SortByTime(lines, func(line *OutputLine) time.Time { return line.Time })), err
+}
+
+// joinLines continues each unterminated line with the next write of any process to the same stream of its script. It reuses the memory of parts.
+func (e *Engine) joinLines(parts []OutputLine) []OutputLine {
+	type streamKey struct {
+		script *event.Script
+		stream string
+	}
+	lines, unterminated := parts[:0], map[streamKey]int{}
+	for _, part := range parts {
+		key := streamKey{e.Processes[part.ProcessIndex].Script, part.Stream}
+		index, isContinuation := unterminated[key]
+		if isContinuation {
+			lines[index].Payload = append(lines[index].Payload, part.Payload...)
+		} else {
+			part.Payload = slices.Clip(part.Payload)
+			index, lines = len(lines), append(lines, part)
+		}
+		if delete(unterminated, key); part.Stream == StreamGap {
+			delete(unterminated, streamKey{key.script, "stdout"})
+			delete(unterminated, streamKey{key.script, "stderr"})
+		} else if !bytes.HasSuffix(part.Payload, []byte("\n")) {
+			unterminated[key] = index
+		}
+	}
+	return lines
 }
 
 // FormatOutputLine returns the text of a line, without its terminator.
@@ -40,9 +67,13 @@ func (e *Engine) FormatOutputLine(line *OutputLine) string {
 	return e.Formatter.FormatText(string(bytes.ReplaceAll(bytes.TrimRight(line.Payload, "\r\n"), []byte("\t"), []byte("    "))))
 }
 
+// readOutput returns the lines and the parts of lines that each write has.
 func (e *Engine) readOutput(ctx context.Context, processIndex int) ([]OutputLine, error) {
 	collector := OutputCollector{processName: e.Processes[processIndex].Name}
-	err := e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) { return true, collector.AddRecord(ctx, record) })
+	err := e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) {
+		clear(collector.unterminated)
+		return true, collector.AddRecord(ctx, record)
+	})
 	return collector.Lines, err
 }
 

@@ -17,13 +17,13 @@ type Pattern struct {
 	ignoresCase bool
 }
 
-// CompilePattern takes the syntax of package regexp.
+// CompilePattern takes the syntax of package regexp. The anchors ^ and $ match at each line.
 func CompilePattern(text string) (*Pattern, error) {
-	compiled, err := regexp.Compile(text)
+	parsed, err := syntax.Parse(text, syntax.Perl)
 	if err != nil {
 		return nil, err
 	}
-	parsed, err := syntax.Parse(text, syntax.Perl)
+	compiled, err := regexp.Compile("(?m)" + text)
 	if err != nil {
 		return nil, err
 	}

@@ -206,7 +206,7 @@ func (p *Player) findRecordHits(ctx context.Context, processIndex int, isMatch f
 
 func (p *Player) findKeyHits(ctx context.Context, processIndex int, parsed condition) (hits []target, err error) {
 	err = p.VisitRequests(ctx, processIndex, func(request *inspect.DecodedRequest) {
-		if slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool {
+		if request.ChangesRangeOf(parsed.operand) || slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool {
 			return (parsed.kind == "key" || operation.Kind.IsMutation()) && inspect.MatchKey(parsed.operand, operation.FormatTarget())
 		}) {
 			hits = append(hits, target{causal.AccessID{Process: processIndex, Number: request.GetAccess()}, request.GetSendTime()})

@@ -1,0 +1,75 @@
+package debugger_test
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+)
+
+func TestLogsJoinsTheLinesOfAScript(t *testing.T) {
+	cluster := testcluster.Start(t, "")
+	cluster.RequireSuccess("record", "--required", "--run", "job", "sh", "-c", "printf 'sw1: '; /bin/echo down; printf 'sw2: '; echo up")
+	requireContains(t, cluster.RequireSuccess("logs", "job"), "stdout sw1: down\n", "stdout sw2: up\n")
+}
+
+func TestGrepAnchorsMatchAtEachLine(t *testing.T) {
+	cluster := testcluster.Start(t, "")
+	cluster.RequireSuccess("record", "--required", "--run", "job", "printf", `connecting\nERROR vlan 12\n`)
+	requireContains(t, cluster.RequireSuccess("grep", "^ERROR vlan 12$", "job"), "write <stdout>")
+}
+
+func TestGrepSearchesEachRunOfASharedName(t *testing.T) {
+	cluster := testcluster.Start(t, "")
+	for _, name := range []string{"first", "second"} {
+		cluster.RequireSuccess("record", "--required", "--run", "exported", "--name", name, "/bin/echo", "CHG-"+name)
+		path := filepath.Join(t.TempDir(), "run.reprise")
+		cluster.RequireSuccess("export", "exported", "-p", name, "-o", path)
+		cluster.RequireSuccess("import", path)
+	}
+	cluster.RequireSuccess("seal", "incident", "--runs", "exported")
+	cluster.RequireSuccess("record", "--required", "--run", "incident", "/bin/echo", "CHG-later")
+	output := cluster.RequireSuccess("grep", "CHG-.*\n")
+	// The stored run, its combination and one import have each of the first two.
+	for text, expectedCount := range map[string]int{"CHG-first": 3, "CHG-second": 3, "CHG-later": 1} {
+		if count := strings.Count(output, text); count != expectedCount {
+			t.Errorf("%s has %d matches, expected %d:\n%s", text, count, expectedCount, output)
+		}
+	}
+}
+
+func TestWatchStopsAtADeletionOfAllKeys(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	go func() {
+		if connection, err := listener.Accept(); err == nil {
+			defer connection.Close()
+			_, _ = connection.Read(make([]byte, 100))
+			_, _ = connection.Write([]byte("+OK\r\n"))
+		}
+	}()
+	const script = `
+import socket, sys
+connection = socket.create_connection(sys.argv[1].split(":"))
+connection.sendall(b"*1\r\n$7\r\nFLUSHDB\r\n")
+assert connection.recv(100)`
+	cluster := testcluster.Start(t, "")
+	cluster.RequireSuccess("record", "--required", "--run", "job", "/usr/bin/python3", "-c", script, listener.Addr().String())
+	requireContains(t, runPrompt(t, cluster, "job", "watch vlan", "continue")[1], "FLUSHDB")
+}
+
+func TestErrorsIncludeRefusedLocksAndFailedWritesOfCode(t *testing.T) {
+	cluster := testcluster.Start(t, "")
+	path := filepath.Join(t.TempDir(), "job.sh")
+	if err := os.WriteFile(path, []byte(`exec 9<"$0"; flock 9; flock --nonblock "$0" true; echo >"$0.missing/generated.sh"; true`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	cluster.RequireSuccess("record", "--required", "--run", "job", "sh", path)
+	requireContains(t, cluster.RequireSuccess("dump", "job", "--errors"), "flock(", "EAGAIN", "generated.sh")
+}
