@@ -146,6 +146,8 @@
 #define NO_PROGRAM 0xffffffff
 #define RING_HEADER_SIZE 0x1000
 #define CHUNK_SIZE 0x8000
+#define REFERENCE_LOG_LENGTH 0x60
+#define FILE_COPY_STRIDE 0x10000000
 #define CHUNK_HEADER_SIZE 0x80
 #define CHUNK_CAPACITY 0x7f80
 #define CHUNK_OPEN 0x1
@@ -346,8 +348,13 @@ struct ring_header {
   uint32_t checkpoint_process;
   uint32_t has_subreaper;
   uint64_t checkpoint_token;
+  uint32_t may_copy_files;
+  uint32_t file_copy_count;
+  uint32_t reference_log[96];
+  uint32_t reference_count;
+  uint32_t saved_reference_count;
 };
-_Static_assert(sizeof(struct ring_header) == 3384, "layout differs from Go");
+_Static_assert(sizeof(struct ring_header) == 3784, "layout differs from Go");
 
 struct chunk_header {
   uint32_t state;
@@ -1387,6 +1394,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   call_handler execute_sendfile; \
   call_handler execute_splice; \
   call_handler execute_close; \
+  call_handler execute_removal; \
   call_handler execute_unmount; \
   call_handler execute_isolation; \
   call_handler execute_file_lock; \
@@ -1435,6 +1443,8 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 59: /* execve */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
   case 60: /* exit */ if (HAS_FEATURE(0x0)) return execute_exit(thread, call); break; \
   case 72: /* fcntl */ if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 6) return execute_file_lock(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 37) return execute_file_lock(thread, call); break; \
+  case 82: /* rename */ if (HAS_FEATURE(0x0)) return execute_removal(thread, call); break; \
+  case 87: /* unlink */ if (HAS_FEATURE(0x0)) return execute_removal(thread, call); break; \
   case 89: /* readlink */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
   case 96: /* gettimeofday */ if (HAS_FEATURE(0x0)) return execute_clock(thread, call); break; \
   case 97: /* getrlimit */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 9) return execute_limit_variant(thread, call); break; \
@@ -1453,6 +1463,8 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 231: /* exit_group */ if (HAS_FEATURE(0x0)) return execute_exit(thread, call); break; \
   case 257: /* openat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
   case 262: /* newfstatat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
+  case 263: /* unlinkat */ if (HAS_FEATURE(0x0)) return execute_removal(thread, call); break; \
+  case 264: /* renameat */ if (HAS_FEATURE(0x0)) return execute_removal(thread, call); break; \
   case 267: /* readlinkat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
   case 270: /* pselect6 */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
   case 271: /* ppoll */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
@@ -1465,6 +1477,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 292: /* dup3 */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
   case 302: /* prlimit64 */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 9) return execute_address_space_limit(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 9) return execute_limit_variant(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 1) return execute_file_limit(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 7) return execute_file_limit(thread, call); break; \
   case 308: /* setns */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
+  case 316: /* renameat2 */ if (HAS_FEATURE(0x0)) return execute_removal(thread, call); break; \
   case 317: /* seccomp */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 0 && (int)call->arguments[2] == 0) return enter_strict_mode(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1) return install_filter(thread, call); break; \
   case 319: /* memfd_create */ if (HAS_FEATURE(0x0)) return execute_memfd_create(thread, call); break; \
   case 322: /* execveat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \

@@ -200,6 +200,9 @@ long ask_agent(const int *descriptors, size_t count, void *request, size_t size,
 void map_site_table(int kept_descriptor);
 void add_sites(struct thread *thread, const struct call *call, const struct stat *status);
 
+// record_removal.c
+void add_reference(const struct stat *status);
+
 // record_mappings.c
 extern int mapping_count;
 extern bool has_polled_view;
@@ -227,6 +230,7 @@ const char *get_shim_path(void);
 long open_shim(void);
 void initialize_identity(int program, uint64_t *stack, const char *parameters);
 void replace_auxiliary_vector(void);
+bool has_new_pid_namespace(void);
 void replace_link_in_child(void);
 
 // record_isolation.c

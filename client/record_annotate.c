@@ -141,6 +141,8 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
   if ((!offset || HAS_FEATURE(FEATURE_BUNDLED_LIBRARIES)) && flags & MAP_DENYWRITE &&
       is_hooked_library(last_path) && !hook_library((char *)call->result, length, offset))
     write_buffer(thread, ROLE_UNHOOKED, NULL, 0);
+  if (!(actions & ACTION_INLINE_CONTENT))
+    add_reference(&status);
 }
 
 static OUT_OF_LINE void add_pair_inodes(struct thread *thread, const int *pair) {

@@ -215,9 +215,10 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   char descriptor_path[is_relative ? MAX_PATH_SIZE : 1];
   struct exec_plan plan;
   plan.count = plan.gap_errno = 0;
-  if (has_seccomp_filter)
-    STORE(ring->scan_timeout,
-          0); // the next shim does not know that the filter may kill it at a request
+  if (has_seccomp_filter) { // the next shim does not know that the filter may kill it at these
+    STORE(ring->scan_timeout, 0);
+    STORE(ring->may_copy_files, false);
+  }
   if (is_relative && measure_checked(arguments[0], 1) == 0 && arguments[3] & AT_EMPTY_PATH &&
       read_descriptor_path(call->arguments[0], descriptor_path) > 0)
     path = descriptor_path; // fexecve

@@ -112,6 +112,14 @@ static bool has_low_limit(int resource) {
   return !INVOKE(SYS_getrlimit, resource, &limit) && prevents_shim_copy(resource, limit.rlim_cur);
 }
 
+// A child could then be process 1 of that namespace, which its exit would end.
+bool has_new_pid_namespace(void) {
+  struct stat own_namespace = {0}, child_namespace = {0};
+  INVOKE(SYS_stat, "/proc/self/ns/pid", &own_namespace);
+  INVOKE(SYS_stat, "/proc/thread-self/ns/pid_for_children", &child_namespace);
+  return own_namespace.st_ino != child_namespace.st_ino;
+}
+
 // The process has one thread. After one failure no process of the script tries again, since a host
 // that forbids user namespaces may log each attempt.
 static void link_program_in_child(int program) {
@@ -120,11 +128,7 @@ static void link_program_in_child(int program) {
   if (ring->is_link_refused || INVOKE(SYS_prctl, PR_GET_SECCOMP) || has_low_limit(RLIMIT_FSIZE) ||
       has_low_limit(RLIMIT_NOFILE))
     return;
-  // The child could be process 1 of a new PID namespace, which its exit would end.
-  struct stat own_namespace = {0}, child_namespace = {0};
-  INVOKE(SYS_stat, "/proc/self/ns/pid", &own_namespace);
-  INVOKE(SYS_stat, "/proc/self/ns/pid_for_children", &child_namespace);
-  if (own_namespace.st_ino != child_namespace.st_ino)
+  if (has_new_pid_namespace())
     return;
   description.brk = INVOKE(SYS_brk, 0);
   description.auxv_size = 0;

@@ -8,6 +8,6 @@
 
 **Fix.** The agent keeps the file that the shim sends for its first scan, and keeps files of `/` and `/usr` open until they are deleted. It uses one only for a user who has opened it. Failing that, it looks for the inode in the same directory. The first version held deleted temporary programs for ten minutes, so deletions are now checked every 3 s. Copying every small program into the ring was rejected, since each start would write megabytes.
 
-**Cost.** Up to 1,024 open files, and the hash of a file of at most 4 MiB during its first scan. A program that is deleted at once remains a gap while the agent is down, or if it has the scan but not the file: after a restart, or after five minutes on another mount.
+**Cost.** Up to 1,024 open files, and the hash of a file of at most 4 MiB during its first scan. [A later fix](bug-deleted-program-is-not-saved.md) covers an agent that is down.
 
 **Test.** `TestScriptThatReplacesItsProgramReplays` and `TestRenamedOrDeletedFileIsFound`.

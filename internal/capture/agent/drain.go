@@ -60,6 +60,7 @@ func (a *Agent) drainScript(s *script) (hasBacklog bool) {
 		}
 		hasBacklog = a.drainProcess(p) || hasBacklog
 	}
+	a.advanceReferences(s)
 	if len(sources) == 0 && !s.hasUnsavedCounters {
 		a.removeScript(s)
 	}

@@ -75,14 +75,18 @@ func (a *Agent) tryFlush(request *flushRequest) (isDone bool) {
 
 func (r *run) isDrainedAfter(pass uint64) bool {
 	for s := range r.scripts {
-		if s.visitedPass <= pass {
+		if !s.isDrainedAfter(pass) {
 			return false
-		}
-		for _, p := range s.processes {
-			if p.drainedPass <= pass {
-				return false
-			}
 		}
 	}
 	return true
+}
+
+func (s *script) isDrainedAfter(pass uint64) bool {
+	for _, p := range s.processes {
+		if p.drainedPass <= pass {
+			return false
+		}
+	}
+	return s.visitedPass > pass
 }

@@ -58,6 +58,8 @@ type fileCache struct {
 	copiedSize atomic.Int64
 	checkTime  time.Time // of the latest removeDeleted
 	isChecking atomic.Bool
+	// ringCopyMutex keeps a copy in a ring file from being freed while it is read.
+	ringCopyMutex sync.RWMutex
 }
 
 type fileCacheEntry struct {
@@ -170,25 +172,36 @@ func (c *fileCache) createBlob(file *os.File, version fileVersion) (*blob, error
 	if isOnPermanentMount(file) {
 		return hashed, nil
 	}
-	releaseSize := func(size int64) { c.copiedSize.Add(-size) }
-	if c.copiedSize.Add(version.size) <= maxCopiedSize {
-		if copied, err := copyToMemory(file, version.size); err == nil {
-			runtime.AddCleanup(copied, releaseSize, version.size)
-			hashed.file = copied
-			return hashed, file.Close()
-		}
+	if copied, err := c.copyWithinLimit(io.NewSectionReader(file, 0, version.size), version.size); err == nil {
+		hashed.file = copied
+		return hashed, file.Close()
 	}
-	releaseSize(version.size)
 	return hashed, nil
 }
 
-func copyToMemory(file *os.File, size int64) (*os.File, error) {
+// copyWithinLimit is copyToMemory, unless that would exceed maxCopiedSize.
+func (c *fileCache) copyWithinLimit(content io.Reader, size int64) (*os.File, error) {
+	releaseSize := func(size int64) { c.copiedSize.Add(-size) }
+	if c.copiedSize.Add(size) > maxCopiedSize {
+		releaseSize(size)
+		return nil, fmt.Errorf("a copy of %d bytes would exceed the limit of %d for all copies", size, maxCopiedSize)
+	}
+	copied, err := copyToMemory(content, size)
+	if err != nil {
+		releaseSize(size)
+		return nil, err
+	}
+	runtime.AddCleanup(copied, releaseSize, size)
+	return copied, nil
+}
+
+func copyToMemory(content io.Reader, size int64) (*os.File, error) {
 	descriptor, err := unix.MemfdCreate("mapped-file", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("memfd_create: %w", err)
 	}
-	copied := os.NewFile(uintptr(descriptor), file.Name())
-	if _, err := io.CopyN(copied, io.NewSectionReader(file, 0, size), size); err != nil {
+	copied := os.NewFile(uintptr(descriptor), "a copy of a mapped file")
+	if _, err := io.CopyN(copied, content, size); err != nil {
 		return nil, errors.Join(err, copied.Close())
 	}
 	return copied, nil

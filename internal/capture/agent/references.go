@@ -144,6 +144,11 @@ func (a *Agent) lookUpMappedFile(file *mappedFile, key mappedFileKey, reader cre
 		found, err = a.files.getBlob(key.path, key.version, reader)
 		return err
 	})
+	if err != nil || found.changeTime != key.version.changed {
+		if copied := a.findCopiedFile(key.version, reader); copied != nil {
+			found, err = copied, nil
+		}
+	}
 	timer.Stop()
 	finishLookup(found, err)
 }

@@ -58,6 +58,7 @@ type batch struct {
 	processes     []*process      // those that have an encoder
 	positions     []ring.Position // of the processes, at the flush
 	lostChildren  []*script
+	references    []batchedReferences
 	blobs         []*blob
 	size          int   // of the ranges
 	eventSize     int64 // the part of size that is in Agent.openBatchSize
@@ -249,6 +250,9 @@ func (a *Agent) releaseDurableBatches() {
 	a.durableMutex.Unlock()
 	for _, durable := range batches {
 		releaseBatch(durable)
+		for _, references := range durable.references {
+			a.releaseReferences(references)
+		}
 	}
 }
 

@@ -60,6 +60,7 @@ type script struct {
 	trimTime           time.Time
 	chunkLimit         int
 	recordedSize       int64
+	references         referenceState
 }
 
 // process is the agent's state for a process of a script.

@@ -98,7 +98,7 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 	}
 	*mapping.GetHeader() = Header{
 		Magic: Magic, Version: Version, RootDevice: root.Dev, RootInode: root.Ino, ChunkLimit: uint32(min(parameters.ChunkLimit, ChunkCount)),
-		MaxStall: int64(parameters.MaxStall), MaxStallPerSecond: int64(parameters.MaxStallPerSecond),
+		MayCopyFiles: 1, MaxStall: int64(parameters.MaxStall), MaxStallPerSecond: int64(parameters.MaxStallPerSecond),
 		TimeSlice: int64(parameters.TimeSlice), PreemptAfter: int64(parameters.PreemptAfter), OutputTimeout: int64(parameters.OutputTimeout),
 		Features: uint64(parameters.Features), ScanTimeout: int64(parameters.ScanTimeout), TickScale: getTickScale(), ProcessCount: event.RootProcess, Claimed: [ChunkCount / 64]uint64{1},
 	}
@@ -114,9 +114,14 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 	return mapping, nil
 }
 
+// OpenFile opens an existing ring file.
+func OpenFile(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+}
+
 // Map maps an existing ring file. It does not check the contents.
 func Map(path string) (Mapping, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	file, err := OpenFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -90,6 +90,12 @@ type Header struct {
 	// HasSubreaper is set by the shim once a process has called PR_SET_CHILD_SUBREAPER.
 	HasSubreaper    uint32
 	CheckpointToken uint64
+	// MayCopyFiles is 1 if the agent reads the copies of file_copies.go. The shim sets it to 0 to make no more.
+	MayCopyFiles, FileCopyCount uint32
+	// ReferenceLog has a hash of the identity of the file of reference N at index N % ReferenceLogLength, or 0 once it is copied.
+	ReferenceLog [ReferenceLogLength]uint32
+	// ReferenceCount is the last N. The agent sets SavedReferenceCount to the last whose file is durable.
+	ReferenceCount, SavedReferenceCount uint32
 }
 
 // OutputStream is a file whose writes the shim orders. See client/record_output.c.

@@ -162,6 +162,8 @@ var constants = []constant{
 	{"NO_PROGRAM", shim.NoProgram},
 	{"RING_HEADER_SIZE", uint64(ring.HeaderSize)},
 	{"CHUNK_SIZE", uint64(ring.ChunkSize)},
+	{"REFERENCE_LOG_LENGTH", uint64(ring.ReferenceLogLength)},
+	{"FILE_COPY_STRIDE", uint64(ring.FileCopyStride)},
 	{"CHUNK_HEADER_SIZE", uint64(ring.ChunkHeaderSize)},
 	{"CHUNK_CAPACITY", uint64(ring.ChunkCapacity)},
 	{"CHUNK_OPEN", uint64(ring.ChunkOpen)},

@@ -29,6 +29,7 @@ var handlers = []handler{
 	{function: "execute_sendfile", calls: []event.Call{unix.SYS_SENDFILE}},
 	{function: "execute_splice", calls: []event.Call{unix.SYS_SPLICE, unix.SYS_TEE}},
 	{function: "execute_close", calls: []event.Call{unix.SYS_CLOSE, unix.SYS_CLOSE_RANGE, unix.SYS_DUP2, unix.SYS_DUP3}},
+	{function: "execute_removal", calls: []event.Call{unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}},
 	{function: "execute_unmount", calls: []event.Call{unix.SYS_UMOUNT2}},
 	{function: "execute_isolation", calls: []event.Call{unix.SYS_UNSHARE, unix.SYS_SETNS, unix.SYS_CHROOT, unix.SYS_PIVOT_ROOT}},
 

@@ -1,0 +1,78 @@
+// Copies a mapped file that the script deletes or renames before the agent has saved it.
+// internal/capture/ring/file_copies.go describes the log of references and the copies.
+#include "record.h"
+#include <sys/wait.h>
+
+static uint32_t get_reference_tag(const struct stat *status) {
+  return (uint32_t)(status->st_ino ^ status->st_mtim.tv_nsec) ?: 1;
+}
+
+// Returns the entry of a file whose mapping is not durable yet, or NULL.
+static uint32_t *find_unsaved_reference(const struct stat *status) {
+  uint32_t saved_count = LOAD(ring->saved_reference_count), count = LOAD(ring->reference_count);
+  for (uint32_t age = 0; age < MIN(count - saved_count, REFERENCE_LOG_LENGTH); age++) {
+    uint32_t *entry = &ring->reference_log[(count - age) % REFERENCE_LOG_LENGTH];
+    if (LOAD(*entry) == get_reference_tag(status))
+      return entry;
+  }
+  return NULL;
+}
+
+void add_reference(const struct stat *status) {
+  if (!find_unsaved_reference(status))
+    STORE(ring->reference_log[ADD(ring->reference_count, 1) % REFERENCE_LOG_LENGTH],
+          get_reference_tag(status));
+}
+
+struct copier {
+  struct thread base;
+  uint64_t directory, path;
+};
+
+static void start_copier(struct thread *base) {
+  const struct copier *copier = (struct copier *)base;
+  struct stat status, ring_status;
+  long target = INVOKE(SYS_open, ring->path, O_WRONLY);
+  long source = INVOKE(SYS_openat, copier->directory, copier->path, O_NOFOLLOW | O_NONBLOCK);
+  if (INVOKE(SYS_fstat, source, &status) || INVOKE(SYS_fstat, target, &ring_status) ||
+      ring_status.st_blocks * S_BLKSIZE + status.st_size > LOAD(ring->chunk_limit) / 2 * CHUNK_SIZE)
+    INVOKE(SYS_exit, 0);
+  uint64_t offset = ADD(ring->file_copy_count, 1) * (uint64_t)FILE_COPY_STRIDE;
+  INVOKE(SYS_lseek, target, offset + sizeof status, SEEK_SET);
+  if (INVOKE(SYS_sendfile, target, source, 0, status.st_size) == status.st_size &&
+      !INVOKE(SYS_fstat, source, &status))
+    INVOKE(SYS_pwrite64, target, &status, sizeof status, offset);
+  INVOKE(SYS_exit, 0);
+}
+
+// A child makes the copy, because closing the file would release the POSIX locks of this process.
+static void copy_unsaved_file(uint64_t directory, uint64_t path) {
+  char stack[1024] __attribute__((aligned(16)));
+  struct stat status;
+  if (LOAD(ring->saved_reference_count) == LOAD(ring->reference_count) ||
+      INVOKE(SYS_newfstatat, directory, path, &status, AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT) ||
+      !S_ISREG(status.st_mode))
+    return;
+  uint32_t *entry = find_unsaved_reference(&status);
+  if (!entry || has_new_pid_namespace())
+    return;
+  struct copier copier = {{.stack_top = stack + sizeof stack}, directory, path};
+  uint64_t mask;
+  set_kernel_mask(~0ul, &mask);
+  long child = invoke_clone(CLONE_VM | CLONE_VFORK, &copier.base, 0, 0, 0, start_copier);
+  if (child > 0)
+    INVOKE(SYS_wait4, child, 0, __WCLONE, 0);
+  set_kernel_mask(mask, NULL);
+  __sync_bool_compare_and_swap(entry, get_reference_tag(&status), 0);
+}
+
+// Makes an unlink, unlinkat, rename, renameat or renameat2.
+OUT_OF_LINE long execute_removal(struct record_thread *thread, struct call *call) {
+  bool is_relative = call->number != SYS_unlink && call->number != SYS_rename;
+  int path_count = call->number == SYS_unlink || call->number == SYS_unlinkat ? 1 : 2;
+  for (int index = 0; index < path_count && ring->may_copy_files && !has_seccomp_filter; index++) {
+    const uint64_t *path = &call->arguments[call->spec->buffers[index].argument];
+    copy_unsaved_file(is_relative ? path[-1] : (uint64_t)AT_FDCWD, *path);
+  }
+  return invoke_call(thread);
+}
