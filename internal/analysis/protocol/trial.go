@@ -1,5 +1,11 @@
 package protocol
 
+import (
+	"regexp"
+	"strconv"
+	"time"
+)
+
 // SequenceNamespace + ":" + the namespace of a table holds the last ID that the table has generated.
 const SequenceNamespace = "sequence"
 
@@ -31,6 +37,18 @@ type Trials struct {
 	// ParseStartup reports whether a request opens a session, and which database a checkpoint of that session covers.
 	ParseStartup func(request []byte) (database string, isStartup bool)
 
+	// FormatSequenceQuery returns a query for ParseSequences, which covers the sequences that an insert into the table with that namespace may use.
+	FormatSequenceQuery func(table string) string
+	// FormatSequenceUpdate returns a statement that sets the next value of a sequence. Unless CanResetSequences, it
+	// applies only to the next insert of the same session.
+	FormatSequenceUpdate func(id, nextValue int64) string
+	CanResetSequences    bool
+
+	// FormatStatementTimeout and ReplaceCanceledStatement are set if requests can have MayBeCanceled. The latter returns a request that
+	// executes the statements that reply has completed and then raises the same error, or nil if there are none.
+	FormatStatementTimeout   func(timeout time.Duration) string
+	ReplaceCanceledStatement func(request, reply []byte) []byte
+
 	EncodeStatement func(text string) []byte
 	// IsLockFailure reports whether a reply is the error that FailAtLock causes.
 	IsLockFailure func(reply []byte) bool
@@ -42,4 +60,21 @@ type TrialSteps struct {
 	Start, Undo []string
 	// Keep follows a reply that matches, and KeepFailure one that is an error. Abort does what a deadlock does.
 	Keep, KeepFailure, Abort []string
+}
+
+// Sequence is the position of a generator of IDs.
+type Sequence struct {
+	ID, NextValue int64
+	// IsOwned means that a column of the table uses it. NextValue is 0 unless IsReadable.
+	IsOwned, IsReadable, IsWritable bool
+}
+
+// ParseSequences takes a reply whose values have the fields of Sequence, as "<7 31 1 1 0>", in ascending order of ID.
+func ParseSequences(reply []byte) (sequences []Sequence) {
+	for _, fields := range regexp.MustCompile(`<(\d+) (-?\d+) (\d) (\d) (\d)>`).FindAllStringSubmatch(string(reply), -1) {
+		id, _ := strconv.ParseInt(fields[1], 10, 64)
+		nextValue, _ := strconv.ParseInt(fields[2], 10, 64)
+		sequences = append(sequences, Sequence{id, nextValue, fields[3] == "1", fields[4] == "1", fields[5] == "1"})
+	}
+	return sequences
 }

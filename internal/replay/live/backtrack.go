@@ -51,10 +51,12 @@ type action struct {
 	version int
 	// waitingTrialCount trials were in progress then. Any other had timed out and released its locks.
 	waitingTrialCount int
+	// reservers have reserved IDs since the previous action.
+	reservers []*step
 }
 
 // reversal says that first is forwarded before second. If spansSecond, first is a statement outside
-// a transaction that is only executed before second, and committed in its own turn.
+// a transaction that is only executed before second, and committed in its own turn. Without a second, first reserves no IDs.
 type reversal struct {
 	first, second *step
 	spansSecond   bool
@@ -81,6 +83,7 @@ func (q *sequencer) searchOrder() error {
 		divergence, isDivergence := errors.AsType[*replay.Divergence](err)
 		if err == nil {
 			q.standIn.finishSequencer(q.countReversedEdges())
+			return q.checkIDs()
 		}
 		if !isDivergence {
 			return err
@@ -89,7 +92,7 @@ func (q *sequencer) searchOrder() error {
 			furthest, leastRemainingCount, failedCount = divergence, len(q.byReplyTime), 0
 			current.cost -= 3 * costFurtherPair
 		}
-		queue = slices.DeleteFunc(append(queue[1:], q.listAlternatives(current)...), func(queued alternative) bool {
+		queue = slices.DeleteFunc(slices.Concat(queue[1:], q.listAlternatives(current), q.listIDAlternatives(current)), func(queued alternative) bool {
 			return queued.remainingCount > leastRemainingCount+staleAlternativeDistance
 		})
 		slices.SortStableFunc(queue, func(first, second alternative) int { return cmp.Compare(first.cost, second.cost) })
@@ -381,15 +384,14 @@ func (q *sequencer) listSpanReversals(statement *step, spanned suspect) (reversa
 // countReversedEdges returns the number of requests that were complete before one that an inferred
 // edge puts first, and the number of those edges that are more than guesses.
 func (q *sequencer) countReversedEdges() (reorderedCount, unenforcedCount int) {
-	doneIndexes := map[*effect]int{}
+	steps := map[*effect]*step{}
 	for _, current := range q.steps {
-		doneIndexes[current.effect] = current.doneIndex
+		steps[current.effect] = current
 	}
 	for _, current := range q.steps {
 		isReordered := false
 		for _, edge := range current.dependencies {
-			isSpanned := current.drawsIDAfter(current.spannedBy) && edge.from == current.spannedBy.effect
-			if !current.isSnapshot && !isSpanned && doneIndexes[edge.from] > current.doneIndex {
+			if earlier := steps[edge.from]; earlier != nil && !current.isSnapshot && !current.drawsIDAfter(earlier) && earlier.doneIndex > current.doneIndex {
 				if isReordered = true; edge.strength >= strengthLockFailure {
 					unenforcedCount++
 				}

@@ -8,16 +8,19 @@ import (
 	"reprise/internal/analysis/protocol"
 )
 
-// delayDisconnects moves the end of each session that the death of its process closed. That has the time of the last access, in
+// delayDisconnects moves the end of each session that an idle timeout or the death of its process closed. That has the time of the last access, in
 // which the process may have waited long. It held its locks until it was known to be dead, or until another session got one.
 // Within that bound it moves only past the last request that may have observed one, since any later request may have waited for it.
 func (s *StandIn) delayDisconnects(effects []*effect) {
 	convertTime := newTimeConverter(s.options.Log)
 	for _, closing := range effects {
-		if !closing.isDisconnect || closing.sendAccess < s.summaries[closing.id.Process].AccessCount {
+		if !closing.isDisconnect || !closing.followsSessionEnd && closing.sendAccess < s.summaries[closing.id.Process].AccessCount {
 			continue
 		}
 		latest := convertTime(closing.id.Process, s.options.Index.GetSpan(closing.id.Process).LastTime)
+		if closing.followsSessionEnd { // the request only learned of the end
+			latest, closing.SendTime = closing.SendTime, closing.idleStartTime
+		}
 		for _, other := range effects {
 			if replyTime := other.getReplyTime(); other.hasReply && other.connection != closing.connection && replyTime.After(closing.SendTime) && replyTime.Before(latest) && takesReleasedLock(other, closing) {
 				latest = replyTime.Add(-time.Nanosecond)
@@ -38,27 +41,33 @@ func (e *effect) mayObserveLock() bool {
 	switch {
 	case e.hasUnknownEffects, info.isFailed && info.rejection != protocol.RejectionDuplicate && info.rejection != protocol.RejectionConstraint:
 		return true
-	case info.isUndoable && info.usesSequence: // it calls no lock function, and a trial that met the lock would use up an ID
-		return bytes.Contains(text, []byte("skip")) && bytes.Contains(text, []byte("locked"))
+	case info.isUndoable && info.usesSequence: // it calls no lock function
+		return hasSkipLocked(text)
 	default: // the summary has only the start of a prepared statement
-		return bytes.Contains(text, []byte("lock")) || !info.usesSequence && len(e.summary) >= protocol.MaxSummaryPartSize
+		return bytes.Contains(text, []byte("lock")) || bytes.Contains(text, []byte("fetch")) || !info.usesSequence && len(e.summary) >= protocol.MaxSummaryPartSize
 	}
 }
 
-// takesReleasedLock counts a write outside a transaction, whose lock is not among its operations.
+// takesReleasedLock counts a write outside a transaction, whose lock is not among its operations. A possible overlap
+// is enough only for a request that has no trial, and would wait.
 func takesReleasedLock(taker, closing *effect) bool {
+	needsSameKey := taker.statement.isUndoable || hasSkipLocked(bytes.ToLower(taker.Sent))
 	return slices.ContainsFunc(taker.statement.footprints, func(taken protocol.Operation) bool {
-		return taken.Kind.IsMutation() && taken.Kind != protocol.KindUnlock && !taken.IsIndirect && mayOverlap([]protocol.Operation{taken}, closing.statement.footprints)
+		return taken.Kind.IsMutation() && taken.Kind != protocol.KindUnlock && !taken.IsIndirect && slices.ContainsFunc(closing.statement.footprints, func(released protocol.Operation) bool {
+			return protocol.MayOverlap(&taken, &released) && (!needsSameKey || !taken.IsWide() && bytes.Equal(taken.Key, released.Key))
+		})
 	})
 }
 
-// closeKilledSessions closes the sessions that may have ended before the reply of waiter, which has met a lock that its operations do not name.
-func (q *sequencer) closeKilledSessions(waiter *step) error {
+func hasSkipLocked(text []byte) bool {
+	return bytes.Contains(text, []byte("skip")) && bytes.Contains(text, []byte("locked"))
+}
+
+// findKilledSession returns the first open session that may have ended before the reply of waiter, whose trial has failed.
+func (q *sequencer) findKilledSession(waiter *step) *step {
 	for _, closing := range q.steps {
 		if last := closing.previous; closing.isDelayed && !closing.isDone && last != nil && last.isDone && last.SendTime.Before(waiter.getReplyTime()) {
-			if err := q.forwardStep(closing, true); err != nil {
-				return err
-			}
+			return closing
 		}
 	}
 	return nil

@@ -62,6 +62,9 @@ type effect struct {
 	// isDisconnect marks the close of a session with a database that holds locks. It has no bytes.
 	// isDelayed marks one whose SendTime is only an upper bound.
 	isDisconnect, isDelayed bool
+	// followsSessionEnd marks a disconnect that stands for a request to a session that the server had closed, which was idle since idleStartTime.
+	followsSessionEnd bool
+	idleStartTime     time.Time
 	// endsStream marks an opaque request after whose Reply the script read the end of the stream.
 	endsStream bool
 
@@ -93,6 +96,10 @@ type connectionLoader struct {
 
 func (l *connectionLoader) addRequest(request *traffic.Request) {
 	isOpaque := request.IsOpaque || request.IsVerbatim
+	if last := len(l.effects) - 1; request.FollowsSessionEnd && len(request.Operations) > 0 && last >= 0 {
+		l.effects = append(l.effects, &effect{Recorded: protocol.Recorded{SendTime: l.getTime(request.Send.Last.Time)}, id: request.ID, summary: request.GetSummary(),
+			sendAccess: request.GetAccess(), statement: newStatementInfo(request.Request), isDisconnect: true, followsSessionEnd: true, idleStartTime: l.effects[last].getReplyTime()})
+	}
 	if request.IsNotification || request.AnswersChallenge || request.FollowsSessionEnd {
 		if isOpaque && !request.Connection.Endpoint.IsDatagram {
 			l.unsolicited = append(l.unsolicited, request.Reply.Bytes...)

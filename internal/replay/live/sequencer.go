@@ -44,6 +44,9 @@ type sequencer struct {
 	results    chan trialResult // of the steps that have isWaiting
 	// sessionCount is the number of sessions that the earlier passes opened.
 	sessionCount int
+	// shownIDs has the generatedID of each step.
+	shownIDs             map[generatedID]bool
+	hasDelayedDisconnect bool
 	pass
 }
 
@@ -59,6 +62,8 @@ type pass struct {
 	doneCount                       int
 	actions                         []action
 	failedStep                      *step
+	reservers                       []*step                       // since the last action
+	uncertainSequences              map[string]*uncertainSequence // by table
 }
 
 func compareReplyTimes(first, second *step) int {
@@ -67,7 +72,7 @@ func compareReplyTimes(first, second *step) int {
 
 // runPass requires that the scratch database is in its initial state.
 func (q *sequencer) runPass(planned alternative) error {
-	q.pass = pass{bySendTime: q.steps, version: 1}
+	q.pass = pass{bySendTime: q.steps, version: 1, uncertainSequences: map[string]*uncertainSequence{}}
 	for _, current := range q.steps {
 		if current.passState = (passState{}); current.hasReply {
 			q.byReplyTime = append(q.byReplyTime, current)
@@ -75,7 +80,9 @@ func (q *sequencer) runPass(planned alternative) error {
 	}
 	slices.SortStableFunc(q.byReplyTime, compareReplyTimes)
 	for _, pair := range planned.reversals {
-		if pair.spansSecond {
+		if pair.second == nil {
+			pair.first.skipsReservation = true
+		} else if pair.spansSecond {
 			pair.second.spannedBy = pair.first
 		} else {
 			pair.first.isAdvanced, pair.second.deferredTo = true, append(pair.second.deferredTo, pair.first)
@@ -106,6 +113,11 @@ func (q *sequencer) repeatActions(actions []action) error {
 		if repeated.isDone {
 			continue
 		}
+		for _, insert := range repeated.reservers {
+			if err := q.reserveIDs(insert); err != nil {
+				return err
+			}
+		}
 		if err := q.runAction(repeated); err != nil || !repeated.isDone && !repeated.isWaiting {
 			return err
 		}
@@ -117,7 +129,7 @@ func (q *sequencer) repeatActions(actions []action) error {
 func (q *sequencer) runAction(next action) (err error) {
 	next.version, next.waitingTrialCount = q.version, q.waitingTrialCount
 	if early := next.spannedBy; early != nil && !early.isDone && !early.isWaiting && !early.isUncommitted && early.previous != nil && early.previous.isDone {
-		if err := q.newTrial(early).executeUncommitted(); err != nil {
+		if err := q.useReservations(early, q.newTrial(early).executeUncommitted); err != nil {
 			return err
 		}
 	}
@@ -125,19 +137,23 @@ func (q *sequencer) runAction(next action) (err error) {
 		next.spannedBy = nil // so that it waits for the whole statement
 		return nil
 	}
+	if err := q.prepareSequences(next.step); err != nil {
+		return err
+	}
 	if next.isUncommitted {
 		if err = q.finishStep(trialResult{next.step, q.newTrial(next.step).runStatements(q.statements.Alone.Keep), true}); err == nil {
 			err = q.settleTrials()
 		}
 		next.hasWaited = true
 	} else if next.isPlain && q.waitingCount == 0 {
-		err = q.finishStep(trialResult{next.step, q.newTrial(next.step).forwardOnce(), true})
+		err = q.finishStep(trialResult{next.step, q.useReservations(next.step, q.newTrial(next.step).forwardOnce), true})
 	} else {
 		next.hasWaited = false
 		err = q.forwardStep(next.step, next.isLastResort)
 	}
 	if next.isDone || next.isWaiting {
-		next.isPlain = !next.hasWaited && !next.statement.isFailed
+		next.isPlain = !next.hasWaited && !next.statement.isFailed && !next.statement.isCanceled
+		next.reservers, q.reservers = q.reservers, nil
 		q.actions = append(q.actions, next)
 	}
 	return err
@@ -223,18 +239,25 @@ func (q *sequencer) isReady(current *step) bool {
 
 func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
 	attempt, info := q.newTrial(current), &current.statement
+	if isLastResort && !info.mayBeVictim() {
+		if closing := q.findKilledSession(current); closing != nil {
+			return q.runAction(action{step: closing})
+		}
+	}
 	switch {
 	case info.isCanceled && info.mayLeaveEffect:
 		err = q.finishStep(trialResult{current, &mismatchError{actual: "the statement is not executed, since the part of it that preceded its cancellation is unknown"}, true})
-	case info.isCanceled && (!info.hasDrawnID || isLastResort): // the scratch service ignores the cancellation, which has the key of the recorded session
-		err = q.finishStep(trialResult{current, cmp.Or(attempt.injectAbort(), errInjected), true})
+	case info.isCanceled: // the scratch service ignores the cancellation, which has the key of the recorded session
+		err = q.finishStep(trialResult{current, attempt.injectCancellation(), true})
 	case info.isUndoable && current.hasReply && !isLastResort:
-		err = attempt.runTrial(q.statements.FailAtLock)
+		err = q.runFirstTrial(attempt)
 		// A statement that waits does not see the rows that commits add in the meantime, so it must wait here too.
 		if errors.Is(err, errWouldWait) && (info.isObserver || current.isEager || current.isAdvanced) && q.statements.WaitAtLock != "" {
-			return q.startWaiting(current, false, func() error { return attempt.runTrial(q.statements.WaitAtLock) })
+			return q.useReservations(current, func() error {
+				return q.startWaiting(current, false, func() error { return attempt.runTrial(q.statements.WaitAtLock) })
+			})
 		}
-		if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch && info.usesSequence && (info.mayBeVictim() || info.isCanceled) && !attempt.isPremature { // another trial would use up another ID
+		if _, isMismatch := errors.AsType[*mismatchError](err); isMismatch && info.usesSequence && info.mayBeVictim() && !attempt.isPremature { // another trial would use up another ID
 			err = cmp.Or(attempt.injectAbort(), errInjected)
 		}
 		if err = q.finishStep(trialResult{current, err, false}); !current.isDone || !info.isFailed {
@@ -244,15 +267,12 @@ func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
 	case info.mayBeVictim(), current.wouldWait && info.rejection == protocol.RejectionSerialization && info.hasSeveralRows():
 		err = q.finishStep(trialResult{current, cmp.Or(attempt.injectAbort(), errInjected), true})
 	case current.wouldWait: // only a session that has just been closed can still release the lock
-		if err := q.closeKilledSessions(current); err != nil {
-			return err
-		}
 		time.Sleep(slowDelay)
-		err = q.finishStep(trialResult{current, attempt.runTrial(q.statements.FailAtLock), true})
+		err = q.finishStep(trialResult{current, q.runFirstTrial(attempt), true})
 	case info.mayWait && !isLastResort:
 		return q.startWaiting(current, true, attempt.forwardOnce)
 	default:
-		err = q.finishStep(trialResult{current, attempt.forwardOnce(), true})
+		err = q.finishStep(trialResult{current, q.useReservations(current, attempt.forwardOnce), true})
 	}
 	if err != nil {
 		return err
@@ -370,6 +390,7 @@ func (q *sequencer) finishStep(result trialResult) error {
 		q.failedStep = result.step
 		return err
 	}
+	q.confirmIDs(result.step)
 	if q.doneCount++; !result.statement.isObserver || result.statement.isFailed {
 		q.version++
 	}

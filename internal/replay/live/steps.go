@@ -25,7 +25,8 @@ type step struct {
 	transactionStart, laterQueries []*effect
 	uncheckedReads                 []protocol.Operation
 	// lockedRows has the rows that the transaction locks later, if the server requires that they have not changed since the snapshot.
-	lockedRows map[string]bool
+	lockedRows  map[string]bool
+	generatedID generatedID
 	// isEager means that it is tried whatever the guesses.
 	isEager bool
 	// isSnapshot marks a step that only takes the snapshot for the next one. Its effect is a copy.
@@ -49,6 +50,9 @@ type passState struct {
 	// spannedBy is executed just before the step, and then has isUncommitted.
 	spannedBy     *step
 	isUncommitted bool
+	// reservations are the IDs that an undone trial has drawn. hasKnownIDCount means that it stopped where the recorded statement did.
+	reservations                      []reservation
+	hasKnownIDCount, skipsReservation bool
 }
 
 // isPremature reports whether the step would go against a proven or likely edge by ending now. Two steps that
@@ -57,9 +61,10 @@ func (s *step) isPremature() bool {
 	return slices.ContainsFunc(s.requiredToEnd, func(earlier *step) bool { return !earlier.isDone && !earlier.isWaiting })
 }
 
-// drawsIDAfter reports whether earlier is executed just before the step, which follows an edge between their IDs even if it commits later.
+// drawsIDAfter reports whether earlier has reserved its ID or is executed just before the step, which follows an edge between their IDs even if it commits later.
 func (s *step) drawsIDAfter(earlier *step) bool {
-	return earlier != nil && earlier == s.spannedBy && earlier.statement.usesSequence && s.statement.usesSequence
+	return earlier != nil && earlier.statement.usesSequence && s.statement.usesSequence &&
+		(earlier == s.spannedBy || earlier.reservations != nil && earlier.generatedID.table == s.generatedID.table && compareReplyTimes(earlier, s) > 0 && (earlier.wouldWait || earlier.isDone))
 }
 
 // createSequencers creates one for each scratch database. Several routes may lead to the same.
@@ -80,7 +85,7 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 	if len(effects) == 0 || slices.ContainsFunc(effects, func(current *effect) bool { return current.connection.protocol.Trials == nil }) {
 		return nil
 	}
-	created := &sequencer{standIn: standIn, statements: effects[0].connection.protocol.Trials, results: make(chan trialResult)}
+	created := &sequencer{standIn: standIn, statements: effects[0].connection.protocol.Trials, results: make(chan trialResult), shownIDs: map[generatedID]bool{}}
 	steps, byConnection := map[*effect]*step{}, map[*scratchConnection][]*step{}
 	addStep := func(added *step) {
 		earlier := byConnection[added.connection]
@@ -95,7 +100,9 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 			current.isBlocking && current.hasReply && created.statements.TakeSnapshot != "" {
 			addStep(splitSnapshot(current))
 		}
-		addStep(&step{effect: current})
+		id := current.statement.getGeneratedID()
+		created.shownIDs[id], created.hasDelayedDisconnect = true, created.hasDelayedDisconnect || current.isDelayed
+		addStep(&step{effect: current, generatedID: id})
 	}
 	for _, ofConnection := range byConnection {
 		created.preserveSessionState(ofConnection)
@@ -107,10 +114,9 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 		current.statement.mayHaveRaced = current.statement.mayHaveRaced && slices.ContainsFunc(created.steps, func(other *step) bool {
 			return other.connection != current.connection && other.overlapsEffect(current.effect) && !other.statement.isFailed && rateConflict(current, other) < costNoConflict
 		})
-		current.statement.isCanceled = current.statement.isCanceled && !current.statement.transaction.IsFirst && slices.ContainsFunc(created.steps, func(other *step) bool {
+		current.statement.isCanceled = current.statement.isInterrupted && slices.ContainsFunc(created.steps, func(other *step) bool {
 			return other.statement.isCancellation && other.overlapsEffect(current.effect)
 		})
-		current.statement.hasDrawnID = current.statement.isCanceled && current.statement.usesSequence && current.statement.isUndoable && created.hasRival(current)
 		current.statement.lacksRival = current.statement.mayBeVictim() && !created.hasRival(current)
 		for _, edge := range current.dependencies {
 			earlier := steps[edge.from]

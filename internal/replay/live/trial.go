@@ -25,10 +25,10 @@ type statementInfo struct {
 	mayWait      bool // for a lock
 	// mayHaveRaced marks an upsert with a duplicate key error, which a concurrent insert of its row can cause.
 	mayHaveRaced bool
-	// isCanceled marks a statement that failed while a request with isCancellation was sent.
-	isCanceled, isCancellation bool
-	// hasDrawnID marks a canceled insert that may have waited for a lock, and mayLeaveEffect a canceled statement that no rollback undoes wholly.
-	hasDrawnID, mayLeaveEffect bool
+	// isInterrupted marks a statement that was canceled or timed out, and isCanceled one that overlaps a request with isCancellation.
+	isInterrupted, isCanceled, isCancellation bool
+	// mayLeaveEffect marks an interrupted statement that no rollback undoes wholly.
+	mayLeaveEffect bool
 	// lacksRival marks an abort that no recorded request of another connection can have caused.
 	lacksRival bool
 	// keepsIsolation marks the snapshot of a transaction whose isolation level must not be lowered.
@@ -42,8 +42,8 @@ type statementInfo struct {
 
 func newStatementInfo(request *protocol.Request) statementInfo {
 	info := statementInfo{transaction: request.Transaction, isUndoable: request.IsUndoable, isFailed: request.Outcome == protocol.OutcomeFailed, isObserver: request.IsUndoable}
-	info.isCanceled, info.isCancellation = request.MayBeCanceled && info.isFailed, request.IsCancellation
-	if info.isCanceled && len(request.PossibleOperations) > 0 {
+	info.isInterrupted, info.isCancellation = request.MayBeCanceled && request.Outcome != protocol.OutcomeUnknown, request.IsCancellation
+	if info.isInterrupted && len(request.PossibleOperations) > 0 {
 		text := bytes.ToLower(slices.Concat(request.Send.Bytes, []byte(request.GetSummary())))
 		info.mayLeaveEffect = request.MayHaveCommitted ||
 			slices.ContainsFunc([]string{"concurrently", "nextval", "setval"}, func(word string) bool { return bytes.Contains(text, []byte(word)) })
@@ -155,6 +155,15 @@ func (t *trial) injectAbort() error {
 		return t.runStatements([]string{t.statements.Rollback})
 	}
 	return t.runStatements(slices.Concat(t.getSteps().Start, t.getSteps().Abort))
+}
+
+// injectCancellation executes only the statements of the request that were complete when it was canceled.
+func (t *trial) injectCancellation() error {
+	replaced := effect{Recorded: t.Recorded, summary: t.summary, recordedDuration: t.recordedDuration}
+	if replaced.Sent = t.statements.ReplaceCanceledStatement(t.Sent, t.Reply); replaced.Sent == nil || t.statement.isUndoable {
+		return cmp.Or(t.injectAbort(), errInjected)
+	}
+	return cmp.Or(t.forwardCopy(&replaced), errInjected)
 }
 
 // runTrial keeps the request's effect if the result is nil, and undoes it if the result is a *mismatchError.

@@ -2,6 +2,8 @@ package mysql
 
 import (
 	"encoding/binary"
+	"fmt"
+	"strings"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -23,7 +25,19 @@ var trials = protocol.Trials{
 	},
 	CreateCheckpoint: createCheckpoint, FormatRestore: formatRestore, ParseStartup: parseStartup, RowCountFunction: "row_count",
 	FailAtLock: "SET innodb_lock_wait_timeout = 0, lock_wait_timeout = 0", Rollback: "ROLLBACK",
+	FormatSequenceQuery: formatSequenceQuery, FormatSequenceUpdate: formatSequenceUpdate,
 	EncodeStatement: encodeStatement, IsLockFailure: isLockFailure, IsError: isErrorReply,
+}
+
+// formatSequenceQuery returns a statement that MySQL refuses, which caches the column auto_increment.
+func formatSequenceQuery(table string) string {
+	schema, name, _ := strings.Cut(table, ".")
+	return fmt.Sprintf(`SET STATEMENT lock_wait_timeout = 0 FOR SELECT CONCAT('<0 ', auto_increment, ' 1 1 1>') FROM information_schema.tables
+	WHERE table_schema = _utf8 x'%x' AND table_name = _utf8 x'%x'`, schema, name)
+}
+
+func formatSequenceUpdate(_, nextValue int64) string {
+	return fmt.Sprint("SET insert_id = ", nextValue)
 }
 
 // encodeStatement requires a connection without query attributes.

@@ -44,6 +44,17 @@ func Parse(text string, dialect Dialect) (instances []Instance) {
 	return instances
 }
 
+// CutStatements returns the part of text that has its first count statements.
+func CutStatements(text string, dialect Dialect, count int) string {
+	source := lexer{text: text, Dialect: dialect}
+	for count > 0 && source.text != "" {
+		if shape, _ := source.cutShape(nil); len(shape) > 0 {
+			count--
+		}
+	}
+	return text[:len(text)-len(source.text)]
+}
+
 // cutShape encodes the tokens up to a semicolon: each as its kind and, unless it is a literal, its size and text.
 func (l *lexer) cutShape(shape []byte) ([]byte, []Literal) {
 	var literals []Literal

@@ -1,0 +1,331 @@
+package live
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// No rollback returns a generated ID, and PostgreSQL's reply need not show it. An insert draws its ID when it arrives, but
+// the sequencer may execute it much later, and several times. So the sequencer reads the sequences around such an insert:
+//
+//   - An insert reserves its IDs in a trial that is undone, before a later insert into its table draws any.
+//   - A later execution of it uses the reserved IDs again. Any other undone trial resets the sequences.
+//   - If the recording does not show how many IDs an insert drew, a later reply must confirm the IDs of the table.
+
+// errUnconfirmedID is the result of an insert whose row may have another ID than in the recording.
+var errUnconfirmedID = &mismatchError{actual: "the row may get another ID, since an interrupted insert drew an unknown number of IDs and no later reply shows one"}
+
+// minInterruptedTimeout is the least time in which an interrupted statement may reach the point at which it stopped.
+const minInterruptedTimeout = time.Second
+
+// generatedID is a value of the sequence of table, which is the namespace of its rows.
+type generatedID struct {
+	table string
+	value int64
+}
+
+// reservation says that an insert advanced a sequence from NextValue to endValue.
+type reservation struct {
+	protocol.Sequence
+	endValue int64
+}
+
+// uncertainSequence describes a table whose sequence may be at another position than in the recording.
+type uncertainSequence struct {
+	// firstValue is the least ID that may differ, and insert the first step that has drawn one without showing it.
+	firstValue int64
+	insert     *step
+}
+
+// getGeneratedID returns no table unless the request inserts into one that may generate IDs. The value is 0 unless the reply shows the first.
+func (i *statementInfo) getGeneratedID() (id generatedID) {
+	for index := range i.footprints {
+		if footprint := &i.footprints[index]; isSequence(footprint) {
+			if previous, err := strconv.ParseInt(string(footprint.Previous.Bytes), 10, 64); err == nil {
+				id.value = previous + 1
+			}
+			id.table = string(footprint.Namespace[len(protocol.SequenceNamespace)+1:])
+			break
+		}
+	}
+	return id
+}
+
+// readSequences returns none if the monitor's session cannot read them, as during a change of the schema.
+func (q *sequencer) readSequences(table string) []protocol.Sequence {
+	reply, err := q.askMonitor(q.statements.FormatSequenceQuery(table), q.standIn.options.ReplyTimeout)
+	if err != nil {
+		q.closeMonitor()
+		return nil
+	}
+	return protocol.ParseSequences(reply.content)
+}
+
+// setSequence makes value the next ID of insert.
+func (q *sequencer) setSequence(insert *step, sequence protocol.Sequence, value int64) (err error) {
+	if text := q.statements.FormatSequenceUpdate(sequence.ID, value); q.statements.CanResetSequences {
+		_, err = q.askMonitor(text, q.standIn.options.ReplyTimeout)
+	} else {
+		err = q.newTrial(insert).runStatements([]string{text})
+	}
+	return err
+}
+
+// listDrawnIDs compares the sequences with an earlier result of readSequences.
+func (q *sequencer) listDrawnIDs(table string, earlier []protocol.Sequence) (drawn []reservation) {
+	for _, current := range q.readSequences(table) {
+		if previous, isFound := findSequence(earlier, current.ID); isFound && (previous.NextValue != current.NextValue || current.IsOwned && !current.IsReadable) {
+			drawn = append(drawn, reservation{previous, current.NextValue})
+		}
+	}
+	return drawn
+}
+
+func findSequence(sequences []protocol.Sequence, id int64) (protocol.Sequence, bool) {
+	index, isFound := slices.BinarySearchFunc(sequences, id, func(sequence protocol.Sequence, id int64) int { return int(sequence.ID - id) })
+	if !isFound {
+		return protocol.Sequence{}, false
+	}
+	return sequences[index], true
+}
+
+func listOwnedSequences(sequences []protocol.Sequence) []protocol.Sequence {
+	return slices.DeleteFunc(slices.Clone(sequences), func(sequence protocol.Sequence) bool { return !sequence.IsOwned })
+}
+
+// mayDrawNext reports whether the recorded IDs allow that insert drew the next value of a sequence of its table.
+func (q *sequencer) mayDrawNext(insert *step, sequences []protocol.Sequence) bool {
+	return slices.ContainsFunc(sequences, func(sequence protocol.Sequence) bool {
+		next := generatedID{insert.generatedID.table, sequence.NextValue}
+		return sequence.IsOwned && sequence.IsWritable && (next == insert.generatedID || insert.generatedID.value == 0 && !q.shownIDs[next])
+	})
+}
+
+// reserveEarlierIDs precedes the execution of insert. An earlier one has drawn its ID first if it was slow, or if the ID of insert leaves a gap.
+func (q *sequencer) reserveEarlierIDs(insert *step) error {
+	table := insert.generatedID.table
+	if table == "" || insert.reservations != nil || insert.isUncommitted {
+		return nil
+	}
+	candidates := slices.DeleteFunc(slices.Clone(q.admitted), func(other *step) bool {
+		return other == insert || other.generatedID.table != table || !other.mayReserveIDs() || slices.Contains(other.deferredTo, insert) && insert.generatedID.value == 0
+	})
+	slices.SortStableFunc(candidates, func(first, second *step) int { return first.SendTime.Compare(second.SendTime) })
+	for len(candidates) > 0 {
+		sequences := q.readSequences(table)
+		isNext := q.mayDrawNext(insert, sequences)
+		index := slices.IndexFunc(candidates, func(other *step) bool {
+			return q.mayDrawNext(other, sequences) && (!isNext || other.SendTime.Before(insert.SendTime) && other.recordedDuration >= slowDelay)
+		})
+		if index < 0 {
+			break
+		}
+		if err := q.reserveIDs(candidates[index]); err != nil {
+			return err
+		}
+		candidates = slices.Delete(candidates, index, index+1)
+	}
+	return nil
+}
+
+func (s *step) mayReserveIDs() bool {
+	info := &s.statement
+	// A canceled statement is not executed otherwise, and its triggers and functions may have drawn IDs.
+	callsFunction := slices.ContainsFunc(info.footprints, func(read protocol.Operation) bool { return read.Extent == protocol.ExtentComponent })
+	mayDraw := info.isUndoable && info.usesSequence || info.isCanceled && (info.isUndoable && s.isBlocking || callsFunction)
+	return mayDraw && !s.skipsReservation && s.hasReply && s.previous != nil && s.previous.isDone &&
+		!s.isDone && !s.isWaiting && !s.isUncommitted && s.reservations == nil
+}
+
+// reserveIDs executes insert up to its first lock, and undoes it.
+func (q *sequencer) reserveIDs(insert *step) error {
+	isBatch := insert.statement.isCanceled && !insert.statement.isUndoable && q.statements.ReplaceCanceledStatement(insert.Sent, insert.Reply) != nil
+	if !insert.mayReserveIDs() || isBatch { // a batch may have a COMMIT
+		return nil
+	}
+	attempt, earlier := q.newTrial(insert), q.readSequences(insert.generatedID.table)
+	if len(earlier) == 0 {
+		return nil
+	}
+	if attempt.isPremature = true; insert.statement.isInterrupted {
+		statements := *q.statements
+		statements.FailAtLock += "; " + q.statements.FormatStatementTimeout(max(insert.recordedDuration, minInterruptedTimeout))
+		attempt.statements = &statements
+	}
+	err := attempt.runTrial(attempt.statements.FailAtLock)
+	if _, isMismatch := errors.AsType[*mismatchError](err); !isMismatch {
+		return err
+	}
+	drawn := q.listDrawnIDs(insert.generatedID.table, earlier)
+	// errPremature means that the reply matches, so the statement has timed out.
+	insert.hasKnownIDCount = errors.Is(err, errWouldWait) || errors.Is(err, errPremature) &&
+		!slices.ContainsFunc(drawn, func(reserved reservation) bool { return reserved.IsOwned && reserved.endValue > reserved.NextValue+1 })
+	q.addReservations(insert, drawn)
+	return nil
+}
+
+func (q *sequencer) addReservations(insert *step, drawn []reservation) {
+	if insert.reservations = drawn; drawn != nil {
+		q.reservers = append(q.reservers, insert)
+	}
+}
+
+// runFirstTrial runs a trial that fails at a lock. If that is undone, it keeps the IDs as reservations or resets the sequences.
+func (q *sequencer) runFirstTrial(attempt *trial) error {
+	runTrial := func() error { return attempt.runTrial(q.statements.FailAtLock) }
+	table := attempt.generatedID.table
+	if table == "" || attempt.reservations != nil || len(q.admitted) == 1 && !q.hasDelayedDisconnect {
+		return q.useReservations(attempt.step, runTrial)
+	}
+	earlier := q.readSequences(table)
+	err := runTrial()
+	if _, isMismatch := errors.AsType[*mismatchError](err); !isMismatch {
+		return err
+	}
+	drawn := q.listDrawnIDs(table, earlier)
+	// A statement that is in progress may have drawn one of them.
+	canReset := q.statements.CanResetSequences && q.waitingCount == q.waitingTrialCount && !slices.ContainsFunc(drawn, func(used reservation) bool { return !used.IsWritable })
+	if !canReset || attempt.statement.mayBeVictim() && !attempt.isPremature ||
+		errors.Is(err, errWouldWait) && !attempt.skipsReservation && q.mayDrawNext(attempt.step, earlier) {
+		q.addReservations(attempt.step, drawn)
+		return err
+	}
+	for _, used := range drawn {
+		if err := q.setSequence(attempt.step, used.Sequence, used.NextValue); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// useReservations calls execute while the sequences return the IDs that insert has reserved.
+func (q *sequencer) useReservations(insert *step, execute func() error) error {
+	if insert.reservations == nil {
+		return execute()
+	}
+	table := insert.generatedID.table
+	earlier := q.readSequences(table)
+	var used []reservation
+	for _, reserved := range insert.reservations {
+		if _, isFound := findSequence(earlier, reserved.ID); !isFound || !reserved.IsWritable || q.statements.CanResetSequences && q.waitingCount > q.waitingTrialCount {
+			q.markUncertain(table, reserved.Sequence)
+		} else if err := q.setSequence(insert, reserved.Sequence, reserved.NextValue); err != nil {
+			return err
+		} else if q.statements.CanResetSequences {
+			used = append(used, reserved)
+		}
+	}
+	result := execute()
+	later := q.readSequences(table)
+	for _, reserved := range used {
+		before, _ := findSequence(earlier, reserved.ID)
+		after, _ := findSequence(later, reserved.ID)
+		if after.NextValue > reserved.endValue && before.NextValue > reserved.endValue { // the rows after a lock got the IDs of another insert
+			q.markUncertain(table, reserved.Sequence)
+		}
+		if err := q.setSequence(insert, reserved.Sequence, max(before.NextValue, after.NextValue)); err != nil {
+			return err
+		}
+	}
+	return result
+}
+
+func (q *sequencer) markUncertain(table string, sequence protocol.Sequence) {
+	if sequence.IsOwned && q.uncertainSequences[table] == nil {
+		q.uncertainSequences[table] = &uncertainSequence{firstValue: sequence.NextValue}
+	}
+}
+
+// drawInterruptedIDs precedes a statement that a cancellation or a timeout ended.
+func (q *sequencer) drawInterruptedIDs(insert *step) error {
+	info, table := &insert.statement, insert.generatedID.table
+	if !info.isInterrupted || info.mayLeaveEffect || table == "" && !info.isCanceled {
+		return nil
+	}
+	owned := listOwnedSequences(q.readSequences(table))
+	// A statement that timed out is executed again, with the reserved IDs.
+	if !info.isCanceled && (len(owned) != 1 || !owned[0].IsWritable || !info.isUndoable || q.waitingCount > q.waitingTrialCount) {
+		return nil
+	}
+	err := q.reserveIDs(insert)
+	if !insert.hasKnownIDCount {
+		for _, reserved := range insert.reservations {
+			q.markUncertain(table, reserved.Sequence)
+		}
+		for _, sequence := range owned {
+			q.markUncertain(table, sequence)
+		}
+	}
+	return err
+}
+
+// prepareSequences precedes each attempt to forward current.
+func (q *sequencer) prepareSequences(current *step) error {
+	for _, prepare := range []func(*step) error{q.imposeRecordedID, q.reserveEarlierIDs, q.drawInterruptedIDs} {
+		if err := prepare(current); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listIDAlternatives returns a pass without each of the latest reservations that were guesses, if the failed step uses their table.
+func (q *sequencer) listIDAlternatives(parent alternative) (alternatives []alternative) {
+	const maxAlternativeCount = 4
+	for index, earlier := range slices.Backward(q.actions) {
+		for _, insert := range earlier.reservers {
+			table := insert.generatedID.table
+			if insert.generatedID.value != 0 || len(alternatives) == maxAlternativeCount || table != "" && table != q.failedStep.generatedID.table &&
+				!mayOverlap(q.failedStep.statement.footprints, []protocol.Operation{{Namespace: []byte(table)}}) {
+				continue
+			}
+			alternatives = append(alternatives, alternative{q.actions[:index], append(slices.Clip(parent.reversals), reversal{first: insert}),
+				parent.cost + costNoConflict + len(alternatives), len(q.byReplyTime)})
+		}
+	}
+	return alternatives
+}
+
+// imposeRecordedID sets an uncertain sequence to the ID that the reply of insert shows.
+func (q *sequencer) imposeRecordedID(insert *step) error {
+	id := insert.generatedID
+	if uncertain := q.uncertainSequences[id.table]; uncertain == nil || uncertain.insert != nil || id.value < max(uncertain.firstValue, 1) || insert.reservations != nil || insert.isUncommitted {
+		return nil
+	}
+	if owned := listOwnedSequences(q.readSequences(id.table)); len(owned) == 1 && owned[0].IsWritable {
+		return q.setSequence(insert, owned[0], id.value)
+	}
+	return nil
+}
+
+// confirmIDs takes a step whose reply has matched.
+func (q *sequencer) confirmIDs(current *step) {
+	for table, uncertain := range q.uncertainSequences {
+		isInsert := current.generatedID.table == table && !current.statement.isFailed && !current.statement.isInterrupted
+		if isInsert && current.generatedID.value != 0 || uncertain.insert != nil && slices.ContainsFunc(current.statement.footprints, func(row protocol.Operation) bool {
+			column, text, _ := bytes.Cut(row.Key, []byte("="))
+			value, err := strconv.ParseInt(string(text), 10, 64)
+			return string(row.Namespace) == table && (bytes.HasSuffix(column, []byte("id")) || string(column) == "pk") && err == nil && value >= uncertain.firstValue &&
+				row.Value.State >= protocol.StateExists
+		}) {
+			delete(q.uncertainSequences, table)
+		} else if isInsert && uncertain.insert == nil {
+			uncertain.insert = current
+		}
+	}
+}
+
+// checkIDs ends a pass that got every reply.
+func (q *sequencer) checkIDs() error {
+	for _, current := range q.steps {
+		if uncertain := q.uncertainSequences[current.generatedID.table]; uncertain != nil && uncertain.insert == current {
+			return q.standIn.completeEffect(current.effect, errUnconfirmedID)
+		}
+	}
+	return nil
+}
