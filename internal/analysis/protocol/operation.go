@@ -137,6 +137,8 @@ type Operation struct {
 	IsIndirect bool
 	// ReadsOnlyStrings is true for a read that also reports a key of another type as absent, as MGET does.
 	ReadsOnlyStrings bool
+	// AbortsWatchers is true for a read that the component may treat as a change of its key, as Redis does with INCRBY 0 and PFCOUNT.
+	AbortsWatchers bool
 	// IsLogin is true for the read of an accepted login, which no view or trigger links to a table.
 	IsLogin bool
 	// InsertsRow is true for a write that adds a row with its Key, and replaces none.

@@ -1,6 +1,7 @@
 package live
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -40,7 +41,7 @@ func indexMutations(effects []*effect) *mutationIndex {
 		}
 		for operationIndex := range current.statement.footprints {
 			switch operation := &current.statement.footprints[operationIndex]; {
-			case !operation.Kind.IsMutation():
+			case !operation.Kind.IsMutation() && !operation.AbortsWatchers:
 			case operation.IsWide():
 				index.wide = append(index.wide, mutation{current, operation})
 			default:
@@ -87,7 +88,7 @@ func (x *mutationIndex) explainsLag(reader *effect, actual []protocol.Operation)
 		}
 	}
 	isWritten := func(read protocol.Operation) bool {
-		return x.hasMutation(read, reader.getLatestTime(), func(mutation) bool { return true })
+		return x.hasMutation(read, reader.getLatestTime(), func(write mutation) bool { return write.operation.Kind.IsMutation() })
 	}
 	actualValues := map[cell]protocol.Value{}
 	for index := range actual {
@@ -124,6 +125,8 @@ func (x *mutationIndex) explainsSubscribers(publisher *effect, actual []protocol
 type watch struct {
 	key                 protocol.Operation
 	sendTime, replyTime time.Time
+	// wasPresent means that the connection found the key while it watched it.
+	wasPresent bool
 }
 
 // explainsAbort reports whether a watched key of a failed transaction may have changed or expired while it was watched.
@@ -135,10 +138,22 @@ func (x *mutationIndex) explainsAbort(transaction *effect) bool {
 	})
 }
 
+// hasInitialExpiry reports whether a watched key has a time to live from before the recording. In the scratch service
+// it then still has one, or it has expired since the connection read it.
+func (s *StandIn) hasInitialExpiry(transaction *effect) bool {
+	return slices.ContainsFunc(transaction.watches, func(watched watch) bool {
+		hasReply := func(reply string) bool {
+			query := protocol.Recorded{Sent: fmt.Appendf(nil, "*2\r\n$4\r\nPTTL\r\n$%d\r\n%s\r\n", len(watched.key.Key), watched.key.Key), Reply: []byte(reply)}
+			return transaction.connection.forwardRequest(s.lifetime, &effect{Recorded: query, hasReply: true}, s.options.ReplyTimeout) == nil
+		}
+		return hasReply(":1\r\n") || watched.wasPresent && hasReply(":-2\r\n") // any two times to live are equivalent
+	})
+}
+
 // abortsWatchers reports whether the mutation has certainly changed its key. Adding a member that a set has does not.
 func (m mutation) abortsWatchers() bool {
 	switch operation := m.operation; {
-	case !m.hasReply || operation.IsUncertain:
+	case !m.hasReply || operation.IsUncertain || !operation.Kind.IsMutation():
 		return false
 	case operation.Kind == protocol.KindDelete:
 		return operation.Previous.State >= protocol.StateExists
@@ -175,7 +190,7 @@ func (s *StandIn) checkWatches(transaction *effect) error {
 	if len(transaction.watches) == 0 {
 		return nil
 	}
-	if transaction.statement.isFailed && !s.mutations.explainsAbort(transaction) {
+	if transaction.statement.isFailed && !s.mutations.explainsAbort(transaction) && !s.hasInitialExpiry(transaction) {
 		return &mismatchError{actual: "the transaction would succeed, since no recorded request changes a watched key"}
 	}
 	s.mutex.Lock()

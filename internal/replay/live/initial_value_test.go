@@ -10,7 +10,6 @@ import (
 
 	"reprise/internal/analysis/protocol/sql/sqltest"
 	"reprise/internal/model/event/eventtest"
-	"reprise/testbed/knownissue"
 )
 
 // The read saw the write, but the recording does not exclude that 30 was the initial value.
@@ -32,9 +31,5 @@ func TestReadOfTheFirstWriteIsReproduced(t *testing.T) {
 		_, _ = fmt.Fprintf(response, `{"vlan":%d}`, vlan.Load())
 	}))
 	defer scratch.Close()
-	result, _, err := simulateReplay(t, newOptions(t, log, scratch.Listener.Addr().String(), 0))
-	if err == nil && result.Divergence != nil {
-		err = result.Divergence
-	}
-	knownissue.ExpectFailure(t, "live-first-write-guess-diverges", `"vlan":10`, err)
+	requireVerdict(t, log, scratch.Listener.Addr().String(), true)
 }

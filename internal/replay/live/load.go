@@ -127,7 +127,7 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 	added.hasUnknownEffects = request.IsOpaque || request.HasUnknownEffects
 	for _, watched := range request.Watches {
 		key := protocol.Operation{Namespace: bytes.Clone(watched.Namespace), Key: bytes.Clone(watched.Key)}
-		added.watches = append(added.watches, watch{key, l.getTime(watched.SendTime), l.getTime(watched.ReplyTime)})
+		added.watches = append(added.watches, watch{key, l.getTime(watched.SendTime), l.getTime(watched.ReplyTime), l.hasFoundKey(&key, l.getTime(watched.SendTime))})
 	}
 	added.addKeyUses(request.Request)
 	added.addListings(request.Request)
@@ -144,6 +144,19 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 	l.hasSubscription = l.hasSubscription || slices.ContainsFunc(request.Operations, func(operation protocol.Operation) bool {
 		return operation.Kind == protocol.KindSubscribe
 	})
+}
+
+// hasFoundKey reports whether a request of the connection has shown since start that key exists.
+func (l *connectionLoader) hasFoundKey(key *protocol.Operation, start time.Time) bool {
+	for _, earlier := range slices.Backward(l.effects) {
+		if earlier.SendTime.Before(start) {
+			break
+		}
+		if slices.ContainsFunc(earlier.keyUses, func(use keyUse) bool { return use.keyName == getKeyName(key) && use.state == protocol.StateExists }) {
+			return true
+		}
+	}
+	return false
 }
 
 // mergeSharedLoaders joins the parts of each connection that several processes used, so that they share its session.

@@ -17,6 +17,7 @@ import (
 // registerAccess is what one request found in a register, and what it left there if isWrite.
 type registerAccess struct {
 	*effect
+	field       []byte
 	found, left protocol.Value
 	isWrite     bool
 	// zeroMayBeAbsent marks a counter, which reports 0 for an absent key.
@@ -47,7 +48,7 @@ func (a *registerAccess) applyTo(current protocol.Value) (next protocol.Value, i
 }
 
 func newRegisterAccess(owner *effect, operation *protocol.Operation) registerAccess {
-	access := registerAccess{effect: owner, found: operation.Previous, isWrite: operation.Kind.IsMutation(), zeroMayBeAbsent: operation.Kind == protocol.KindCounter}
+	access := registerAccess{effect: owner, field: operation.Field, found: operation.Previous, isWrite: operation.Kind.IsMutation(), zeroMayBeAbsent: operation.Kind == protocol.KindCounter}
 	access.mayRepeatValue = access.isWrite && len(operation.Field) > 0 && owner.isHTTP()
 	switch kind := operation.Kind; {
 	case kind == protocol.KindRead:

@@ -1,7 +1,9 @@
 package live
 
 import (
+	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"sort"
 	"time"
@@ -41,7 +43,7 @@ func repairOrder(effects []*effect, dependencies []*dependency) (added []*depend
 		ranks := rankEffects(effects, dependencies)
 		isChanged = false
 		for index, accesses := range registers {
-			slices.SortStableFunc(accesses, func(first, second registerAccess) int { return cmp.Compare(ranks[first.effect], ranks[second.effect]) })
+			sortByRank(accesses, ranks)
 			if round == maxRepairRoundCount || !isSolvable[index] {
 				continue
 			}
@@ -59,10 +61,86 @@ func repairOrder(effects []*effect, dependencies []*dependency) (added []*depend
 			}
 		}
 	}
+	preferRecordedSources(effects, registers, dependencies)
 	for _, accesses := range registers {
 		added = append(added, listConflicts(accesses)...)
 	}
 	return added
+}
+
+func sortByRank(accesses []registerAccess, ranks map[*effect]int) {
+	slices.SortStableFunc(accesses, func(first, second registerAccess) int { return cmp.Compare(ranks[first.effect], ranks[second.effect]) })
+}
+
+// countMismatches returns the number of accesses that find another value in the order of ranks.
+func countMismatches(registers [][]registerAccess, ranks map[*effect]int) (count int) {
+	for _, accesses := range registers {
+		sortByRank(accesses, ranks)
+		var value protocol.Value
+		for _, access := range accesses {
+			next, isPossible := access.applyTo(value)
+			if value = next; !isPossible {
+				value, _ = access.applyTo(protocol.Value{})
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// listUndecodedReads returns the overlapping writes of other fields whose reply has the value of source, but is not the whole document.
+func listUndecodedReads(byTime []*effect, source *registerAccess) (reads []registerAccess) {
+	member := fmt.Appendf(nil, "%q:%s", source.field, source.left.Bytes)
+	for _, other := range listNeighbors(byTime, source.effect) {
+		if len(other.writes) > 0 && len(source.writes) > 0 && bytes.Equal(other.writes[0].Key, source.writes[0].Key) && other.overlapsEffect(source.effect) &&
+			!slices.ContainsFunc(other.statement.footprints, func(decoded protocol.Operation) bool { return bytes.Equal(decoded.Field, source.field) }) &&
+			bytes.Contains(bytes.ReplaceAll(other.Reply, []byte(`": `), []byte(`":`)), member) {
+			reads = append(reads, registerAccess{effect: other, found: source.left})
+		}
+	}
+	return reads
+}
+
+// preferRecordedSources moves the first write of a field before the overlapping requests that returned its value, unless
+// another register contradicts that. Such an order does not depend on the initial value. It leaves registers in the resulting order.
+func preferRecordedSources(effects []*effect, registers [][]registerAccess, dependencies []*dependency) {
+	attemptCount, byTime := 0, sortByTime(effects)
+	for _, accesses := range registers {
+		if attemptCount == maxRepairRoundCount || !slices.ContainsFunc(accesses, func(access registerAccess) bool { return access.mayRepeatValue }) {
+			continue
+		}
+		first := slices.IndexFunc(accesses, func(access registerAccess) bool { return access.isWrite && access.left.State == protocol.StateKnown })
+		if first < 0 {
+			continue
+		}
+		var repairs []*dependency
+		for _, read := range slices.Concat(accesses[:first], listUndecodedReads(byTime, &accesses[first])) {
+			if read.found.State != protocol.StateKnown {
+				continue
+			}
+			if _, isPossible := read.applyTo(accesses[first].left); !isPossible || !read.overlapsEffect(accesses[first].effect) || read.effect == accesses[first].effect {
+				repairs = nil // it has shown the initial value
+				break
+			}
+			repairs = append(repairs, &dependency{from: accesses[first].effect, to: read.effect, strength: strengthDeduction})
+		}
+		if len(repairs) == 0 {
+			continue
+		}
+		attemptCount++
+		previousRanks := rankEffects(effects, dependencies)
+		kept := slices.DeleteFunc(slices.Clone(dependencies), func(current *dependency) bool { return current.isDropped })
+		dependencies = slices.Concat(kept, repairs)
+		if breakCycles(dependencies); countMismatches(registers, previousRanks) < countMismatches(registers, rankEffects(effects, dependencies)) {
+			for _, current := range kept {
+				current.isDropped = false
+			}
+			dependencies = kept
+			for _, reverted := range registers {
+				sortByRank(reverted, previousRanks)
+			}
+		}
+	}
 }
 
 // listClockDependencies puts each request before those that were sent after its reply, through a chain of one node for each reply.

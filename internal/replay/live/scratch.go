@@ -201,7 +201,10 @@ func (c *scratchConnection) exchangeBytes(current *effect, sent []byte, timeout 
 	if _, err := c.socket.Write(sent); err != nil {
 		return err
 	}
-	for c.decoder.AddSent(sent, protocol.Tag{}); !c.hasReply(current); {
+	if len(sent) > 0 {
+		c.decoder.AddSent(sent, protocol.Tag{})
+	}
+	for !c.hasReply(current) {
 		size, err := c.socket.Read(c.buffer)
 		if c.decoder.AddReceived(c.buffer[:size], protocol.Tag{}); current.isOpaque {
 			c.received = append(c.received, c.buffer[:size]...)

@@ -44,6 +44,8 @@ type sequencer struct {
 	results    chan trialResult // of the steps that have isWaiting
 	// sessionCount is the number of sessions that the earlier passes opened.
 	sessionCount int
+	// catalogWaits apply to every pass; see addCatalogWait.
+	catalogWaits []reversal
 	// shownIDs has the generatedID of each step.
 	shownIDs             map[generatedID]bool
 	hasDelayedDisconnect bool
@@ -79,7 +81,7 @@ func (q *sequencer) runPass(planned alternative) error {
 		}
 	}
 	slices.SortStableFunc(q.byReplyTime, compareReplyTimes)
-	for _, pair := range planned.reversals {
+	for _, pair := range slices.Concat(q.catalogWaits, planned.reversals) {
 		if pair.second == nil {
 			pair.first.skipsReservation = true
 		} else if pair.spansSecond {
@@ -141,7 +143,7 @@ func (q *sequencer) runAction(next action) (err error) {
 		return err
 	}
 	if next.isUncommitted {
-		if err = q.finishStep(trialResult{next.step, q.newTrial(next.step).runStatements(q.statements.Alone.Keep), true}); err == nil {
+		if err = q.finishStep(trialResult{next.step, q.newTrial(next.step).keepRequest(), true}); err == nil {
 			err = q.settleTrials()
 		}
 		next.hasWaited = true
@@ -269,7 +271,7 @@ func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
 	case current.wouldWait: // only a session that has just been closed can still release the lock
 		time.Sleep(slowDelay)
 		err = q.finishStep(trialResult{current, q.runFirstTrial(attempt), true})
-	case info.mayWait && !isLastResort:
+	case (info.mayWait || current.catalogHolder != nil) && !isLastResort:
 		return q.startWaiting(current, true, attempt.forwardOnce)
 	default:
 		err = q.finishStep(trialResult{current, q.useReservations(current, attempt.forwardOnce), true})
@@ -282,9 +284,14 @@ func (q *sequencer) forwardStep(current *step, isLastResort bool) (err error) {
 
 // settleTrials returns when each waiting trial has either ended or reached a lock.
 func (q *sequencer) settleTrials() error {
-	for q.waitingTrialCount > 0 {
+	return q.awaitLockWaiters(func() (int, bool) { return q.waitingTrialCount, q.waitingTrialCount > 0 })
+}
+
+// awaitLockWaiters returns when count sessions wait for a lock, or isNeeded is false.
+func (q *sequencer) awaitLockWaiters(getTarget func() (count int, isNeeded bool)) error {
+	for count, isNeeded := getTarget(); isNeeded; count, isNeeded = getTarget() {
 		waiters, err := q.askMonitor(q.statements.CountWaiters, q.standIn.options.ReplyTimeout)
-		if err != nil || q.statements.CountRows(waiters.content) >= q.waitingTrialCount {
+		if err != nil || q.statements.CountRows(waiters.content) >= count {
 			return err
 		}
 		if err := q.collectResult(time.After(pollInterval)); err != nil {
@@ -342,6 +349,9 @@ func (q *sequencer) startWaiting(current *step, isFinal bool, forward func() err
 	if !isFinal {
 		q.waitingTrialCount++
 		return q.settleTrials()
+	}
+	if current.catalogHolder != nil {
+		return q.awaitLockWaiters(func() (int, bool) { return q.waitingCount, current.isWaiting })
 	}
 	for timeout, count := time.After(slowDelay), q.waitingCount; err == nil && current.isWaiting && q.waitingCount == count; count-- {
 		err = q.collectResult(timeout)

@@ -342,7 +342,9 @@ func (s *StandIn) satisfyPrerequisite(waiting *effect) {
 
 func (s *StandIn) applyEffect(current *effect) error {
 	err := s.checkWatches(current)
-	if err == nil {
+	if err == nil && current.canPollForEffect() {
+		err = s.forwardAndPoll(current)
+	} else if err == nil {
 		err = current.connection.forwardRequest(s.lifetime, current, s.options.ReplyTimeout)
 	}
 	if err == nil && !s.mutations.explainsSubscribers(current, current.connection.comparedOperations) {

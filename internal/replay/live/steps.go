@@ -27,6 +27,8 @@ type step struct {
 	// lockedRows has the rows that the transaction locks later, if the server requires that they have not changed since the snapshot.
 	lockedRows  map[string]bool
 	generatedID generatedID
+	// catalogHolder is the commit for which the request must wait in order to fail.
+	catalogHolder *step
 	// isEager means that it is tried whatever the guesses.
 	isEager bool
 	// isSnapshot marks a step that only takes the snapshot for the next one. Its effect is a copy.
@@ -118,9 +120,16 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 			return other.statement.isCancellation && other.overlapsEffect(current.effect)
 		})
 		current.statement.lacksRival = current.statement.mayBeVictim() && !created.hasRival(current)
+		created.addCatalogWait(current)
 		for _, edge := range current.dependencies {
 			earlier := steps[edge.from]
 			if earlier == nil {
+				continue
+			}
+			if current.catalogHolder != nil && earlier.overlapsEffect(current.effect) {
+				if edge.strength >= strengthLikely {
+					current.requiredToEnd = append(current.requiredToEnd, earlier)
+				}
 				continue
 			}
 			// A statement that has waited for a lock began before the request that released it.
@@ -139,6 +148,29 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 	}
 	slices.SortStableFunc(created.steps, func(first, second *step) int { return first.SendTime.Compare(second.SendTime) })
 	return created
+}
+
+// addCatalogWait starts a definition before the commit of another, if its error shows that it waited for that. Afterward it would succeed.
+func (q *sequencer) addCatalogWait(waiter *step) {
+	if q.statements.IsCatalogConflict == nil || waiter.statement.isUndoable || !q.statements.IsCatalogConflict(waiter.Reply) {
+		return
+	}
+	for _, commit := range q.steps {
+		info := &commit.statement
+		isDefinition := slices.ContainsFunc(info.footprints, func(write protocol.Operation) bool {
+			return write.Kind.IsMutation() && write.Kind != protocol.KindUnlock && write.IsWide() && !write.IsIndirect && len(write.Field)+len(write.Constraints) == 0
+		})
+		if isDefinition && info.isPublishing() && !info.isUndoable && !info.isFailed && commit.previous != nil && commit.connection != waiter.connection && commit.overlapsEffect(waiter.effect) &&
+			(waiter.catalogHolder == nil || commit.SendTime.After(waiter.catalogHolder.SendTime)) {
+			waiter.catalogHolder = commit
+		}
+	}
+	if holder := waiter.catalogHolder; holder != nil {
+		waiter.predecessors, q.catalogWaits = append(waiter.predecessors, holder.previous), append(q.catalogWaits, reversal{first: waiter, second: holder})
+		if holder.statement.transaction.ID == 0 {
+			q.catalogWaits = append(q.catalogWaits, reversal{holder, waiter, true})
+		}
+	}
 }
 
 // preserveSessionState keeps the replay's own statements from changing what a later one of the connection asks for.

@@ -200,13 +200,24 @@ func (t *trial) runTrial(lockStatement string) error {
 		return t.runStatements(steps.KeepFailure)
 	case err == nil:
 		if err = t.checkSnapshot(); err == nil {
-			return t.runStatements(steps.Keep)
+			return t.keepRequest()
 		}
 	}
 	if undoErr := t.undoRequest(steps); undoErr != nil {
 		return undoErr
 	}
 	return err
+}
+
+// keepRequest returns a *mismatchError if the commit fails, as at a deferred constraint, which also undoes the request.
+func (t *trial) keepRequest() error {
+	if err := t.runStatements(t.getSteps().Keep); err != nil {
+		return err
+	}
+	if reply := &t.connection.replies[0]; t.statement.transaction.ID == 0 && t.statements.IsError(reply.content) {
+		return &mismatchError{actual: reply.summary}
+	}
+	return nil
 }
 
 // executeUncommitted sets isUncommitted if the reply matches, and otherwise undoes the request.

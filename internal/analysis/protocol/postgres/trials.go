@@ -36,7 +36,7 @@ var trials = protocol.Trials{
 	CreateCheckpoint: createCheckpoint, FormatRestore: formatRestore, ParseStartup: parseDatabaseName,
 	FormatSequenceQuery: formatSequenceQuery, FormatSequenceUpdate: formatSequenceUpdate, CanResetSequences: true,
 	FormatStatementTimeout: formatStatementTimeout, ReplaceCanceledStatement: replaceCanceledStatement,
-	EncodeStatement: encodeStatement, IsLockFailure: isLockFailure, IsError: isErrorReply,
+	EncodeStatement: encodeStatement, IsLockFailure: isLockFailure, IsError: isErrorReply, IsCatalogConflict: isCatalogConflict,
 }
 
 // formatSequenceQuery skips a sequence that another session has locked. A cached sequence cannot be reset, since each session has its own range.
@@ -108,5 +108,10 @@ func countRows(reply []byte) (rowCount int) {
 }
 
 func isErrorReply(reply []byte) bool { return bytes.Contains(reply, []byte("\x00VERROR\x00")) }
+
+// isCatalogConflict relies on a message that the server does not translate.
+func isCatalogConflict(reply []byte) bool {
+	return bytes.Contains(reply, []byte("\x00Mtuple concurrently ")) || bytes.Contains(reply, []byte("\x00C23505\x00")) && bytes.Contains(reply, []byte("\x00spg_catalog\x00"))
+}
 
 func isLockFailure(reply []byte) bool { return bytes.Contains(reply, []byte("\x00C55P03\x00")) }

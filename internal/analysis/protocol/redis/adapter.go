@@ -52,15 +52,22 @@ func (a adapter) AdaptRequest(recorded *protocol.Recorded) (requests [][]byte, c
 	case len(recorded.Expirations) > 0:
 		requests = append(requests, formatScriptCall(expireScript, recorded.Expirations, time.Time{}))
 	}
+	var commands, resets [][]byte
+	addCommand := func(command []byte, reply value) {
+		requests, resets = append(requests, formatIdleTimeUpdates(command, reply, backdatedIdleTime)...), append(resets, formatIdleTimeUpdates(command, reply, "0")...)
+		commands = append(commands, a.rewriteCommand(command, reply, recorded.SendTime))
+	}
 	if name == "EXEC" {
-		requests = append(requests, formatCommand("MULTI"))
+		commands = append(commands, formatCommand("MULTI"))
 		for queued := recorded.Queued; len(queued) > 0; {
 			_, _, rest := parseCommand(queued)
-			requests, queued = append(requests, a.rewriteCommand(queued[:len(queued)-len(rest)], reply.takeChild(), recorded.SendTime)), rest
+			addCommand(queued[:len(queued)-len(rest)], reply.takeChild())
+			queued = rest
 		}
 	}
-	comparedIndex = len(requests)
-	if requests = append(requests, a.rewriteCommand(recorded.Sent, reply, recorded.SendTime)); len(recorded.ExpiringKeys) > 0 {
+	addCommand(recorded.Sent, reply)
+	comparedIndex = len(requests) + len(commands) - 1
+	if requests = slices.Concat(requests, commands, resets); len(recorded.ExpiringKeys) > 0 {
 		requests = append(requests, formatScriptCall(postponeScript, recorded.ExpiringKeys, recorded.SendTime))
 	}
 	return requests, comparedIndex
@@ -71,6 +78,10 @@ func (a adapter) rewriteCommand(command []byte, reply value, sendTime time.Time)
 	name, arguments, _ := parseCommand(command)
 	if len(arguments) == 0 {
 		return command
+	}
+	if index := findMinimumIdleTime(name, arguments, reply); index >= 0 {
+		arguments[index] = []byte(backdatedMinimum)
+		return formatCommand(name, arguments...)
 	}
 	switch name {
 	case "EVALSHA", "EVALSHA_RO":

@@ -138,7 +138,9 @@ func findUnmodeledCommand(name []byte) command {
 		"ZCARD", "ZCOUNT", "ZLEXCOUNT", "ZRANK", "ZREVRANK",
 		"ZRANGEBYLEX", "ZREVRANGEBYLEX", "ZSCAN", "ZRANDMEMBER", "XLEN", "XPENDING", "GEODIST", "GEOHASH", "GEOPOS", "GEOSEARCH":
 		return command{interpretKeyRead, 2, classPlain}
-	case "SINTER", "SUNION", "SDIFF", "PFCOUNT", "TOUCH":
+	case "PFCOUNT":
+		return command{interpretCardinalityRead, 2, classPlain}
+	case "SINTER", "SUNION", "SDIFF", "TOUCH":
 		return command{interpretKeyReads, 2, classPlain}
 	case "SINTERCARD", "ZINTER", "ZINTERCARD", "ZUNION", "ZDIFF":
 		return command{interpretCountedReads, 3, classPlain}

@@ -31,13 +31,18 @@ func compareResults(name string, arguments [][]byte, recorded, actual value) boo
 		return true
 	}
 	switch name {
-	case "HELLO", "CLIENT", "COMMAND", "CONFIG", "INFO", "TIME", "ROLE", "ACL", "CLUSTER", "PUBSUB", "LASTSAVE", "SLOWLOG", "LATENCY", "WAIT", "WAITAOF":
+	case "CONFIG", "ACL":
+		isChange := len(arguments) > 0 && slices.Contains([]string{"SET", "SETUSER", "DELUSER"}, string(bytes.ToUpper(arguments[0])))
+		return !isChange || recorded.isError() && actual.isError()
+	case "XADD": // the ID of "5-*" depends only on the stream
+		return recorded.marker == '$' && actual.marker == '$' && !slices.ContainsFunc(arguments, func(id []byte) bool { return bytes.HasSuffix(id, []byte("-*")) })
+	case "HELLO", "CLIENT", "COMMAND", "INFO", "TIME", "ROLE", "CLUSTER", "PUBSUB", "LASTSAVE", "SLOWLOG", "LATENCY", "WAIT", "WAITAOF":
 		return true // they describe the server
 	case "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME": // -1 and -2 mean no expiry and no key
 		return recorded.getInteger() >= 0 && actual.getInteger() >= 0
 	case "PUBLISH", "SPUBLISH": // a live replay closes the connections of subscribers only at its end
 		return recorded.getInteger() >= 0 && actual.getInteger() >= recorded.getInteger()
-	case "DUMP", "RANDOMKEY", "SRANDMEMBER", "HRANDFIELD", "ZRANDMEMBER", "XADD":
+	case "DUMP", "RANDOMKEY", "SRANDMEMBER", "HRANDFIELD", "ZRANDMEMBER":
 		return recorded.marker == actual.marker && recorded.childCount == actual.childCount && !recorded.isError()
 	case "XPENDING":
 		return comparePendingEntries(arguments, recorded, actual)

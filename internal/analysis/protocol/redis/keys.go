@@ -154,6 +154,7 @@ func applyIdentity(operation *protocol.Operation, result protocol.Value, hadExis
 	if convertToRead(operation, result); !hadExisted {
 		operation.Kind, operation.IsUncertain = protocol.KindWrite, true
 	}
+	operation.AbortsWatchers = hadExisted
 }
 
 // applyCounter completes a KindCounter. Numbers past 18 digits make it a write of the result.

@@ -28,13 +28,17 @@ func (s *session) addStreamEntry(kind protocol.Kind, key, id []byte) {
 }
 
 // interpretStreamAdd takes only generated IDs for revisions: explicit ones may start again after the stream is deleted.
+// The publish of an explicit one is uncertain, so that the others keep their revisions, and its deliveries are matched by value.
 func interpretStreamAdd(s *session, arguments [][]byte, reply value) {
 	timeText, _, _ := bytes.Cut(reply.content, []byte("-"))
-	if interpretKeyMutation(s, arguments, reply); !slices.ContainsFunc(arguments[2:], func(argument []byte) bool {
+	interpretKeyMutation(s, arguments, reply)
+	count := len(s.operations)
+	if s.addStreamEntry(protocol.KindPublish, arguments[1], reply.content); len(s.operations) > count && slices.ContainsFunc(arguments[2:], func(argument []byte) bool {
 		explicit, _, _ := bytes.Cut(argument, []byte("-"))
 		return bytes.Equal(explicit, timeText)
 	}) {
-		s.addStreamEntry(protocol.KindPublish, arguments[1], reply.content)
+		s.operations[count].Revision, s.operations[count].IsUncertain = 0, true
+		s.operations, s.possibleOperations = s.operations[:count], append(s.possibleOperations, s.operations[count])
 	}
 }
 

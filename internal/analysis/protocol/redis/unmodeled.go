@@ -30,6 +30,12 @@ func interpretKeyReads(s *session, arguments [][]byte, _ value) {
 	s.addKeyOperations(protocol.KindRead, arguments[1:])
 }
 
+// interpretCardinalityRead is for PFCOUNT, which caches its result in a single key.
+func interpretCardinalityRead(s *session, arguments [][]byte, reply value) {
+	interpretKeyReads(s, arguments, reply)
+	s.operations[len(s.operations)-1].AbortsWatchers = len(arguments) == 2
+}
+
 func interpretCountedReads(s *session, arguments [][]byte, _ value) {
 	s.addKeyOperations(protocol.KindRead, s.selectCountedKeys(arguments[1:]))
 }

@@ -1,0 +1,109 @@
+package live
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"reprise/internal/analysis/protocol/sql/sqltest"
+	"reprise/internal/model/event/eventtest"
+)
+
+func TestFailedExecWithoutAChangedValue(t *testing.T) {
+	scratch := startRedis(t)
+	for _, test := range []struct {
+		initial, command, reply string
+		isReproduced            bool
+	}{
+		{"SET watched 5", "INCRBY watched 0", ":5", true},
+		{"PFADD watched a", "PFCOUNT watched", ":1", true},
+		{"SET watched 5 EX 3600", "GET watched", encodeBulk("5"), true},
+		{"SET watched 5", "GET watched", encodeBulk("5"), false},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			scratch.runCommand(t, "FLUSHALL")
+			scratch.runCommand(t, test.initial)
+			log := eventtest.NewLog()
+			watcher, other := addClient(log, "watcher"), addClient(log, "other")
+			addTimedCommand(watcher, 1010, "WATCH watched", "+OK")
+			addTimedCommand(other, 1011, test.command, test.reply)
+			addTimedCommand(watcher, 1012, "MULTI", "+OK")
+			addTimedCommand(watcher, 1013, "DEL watched", "+QUEUED")
+			addTimedCommand(watcher, 1014, "EXEC", "*-1")
+			requireVerdict(t, log, string(scratch), test.isReproduced)
+		})
+	}
+}
+
+func encodeEntries(id string) string {
+	return "*1\r\n*2\r\n" + encodeBulk(id) + "\r\n*2\r\n$1\r\nf\r\n$1\r\nv"
+}
+
+func encodeStreamReply(key, id string) string {
+	return "*1\r\n*2\r\n" + encodeBulk(key) + "\r\n" + encodeEntries(id)
+}
+
+func TestBlockedReadFollowsAnExplicitStreamID(t *testing.T) {
+	log := eventtest.NewLog()
+	consumer, producer := addClient(log, "consumer"), addClient(log, "producer")
+	addOverlappingCommand(consumer, 0, 1001, "XREAD BLOCK 0 STREAMS events $", encodeStreamReply("events", "5-0"))
+	addOverlappingCommand(producer, 1000, 1002, "XADD events 5-0 f v", encodeBulk("5-0"))
+	requireVerdict(t, log, string(startRedis(t)), true)
+}
+
+func TestClaimGetsTheEntriesThatWereIdle(t *testing.T) {
+	log := eventtest.NewLog()
+	worker := addClient(log, "worker")
+	for index, exchange := range [][2]string{
+		{"XADD jobs 1-0 f v", encodeBulk("1-0")}, {"XADD jobs 2-0 f v", encodeBulk("2-0")}, {"XGROUP CREATE jobs group 0", "+OK"},
+		{"XREADGROUP GROUP group first COUNT 1 STREAMS jobs >", encodeStreamReply("jobs", "1-0")},
+		{"XREADGROUP GROUP group first COUNT 1 STREAMS jobs >", encodeStreamReply("jobs", "2-0")},
+		{"XCLAIM jobs group second 150000 1-0 2-0", encodeEntries("1-0")},
+		{"XPENDING jobs group IDLE 150000 - + 9", "*1\r\n*4\r\n$3\r\n2-0\r\n$5\r\nfirst\r\n:200000\r\n:1"},
+		{"XCLAIM jobs group second 900000 1-0 2-0", "*0"},
+		{"XAUTOCLAIM jobs group third 350000 0", "*3\r\n$3\r\n0-0\r\n" + encodeEntries("2-0") + "\r\n*0"},
+	} {
+		addTimedCommand(worker, 1000+100*index, exchange[0], exchange[1])
+	}
+	requireVerdict(t, log, string(startRedis(t)), true)
+}
+
+func TestRedisChangeWithAnotherResultIsDivergence(t *testing.T) {
+	scratch := startRedis(t)
+	for command, reply := range map[string]string{"CONFIG SET unknown 1": "+OK", "ACL DELUSER operator": ":1", "XADD events 5-* f v": encodeBulk("5-3")} {
+		t.Run(command, func(t *testing.T) {
+			requireVerdict(t, newExchangeLog("", encodeCommand(command), reply+"\r\n"), string(scratch), false)
+		})
+	}
+}
+
+func TestFailedCommitOfATrialIsDivergence(t *testing.T) {
+	t.Parallel()
+	server := sqltest.StartServer(t, sqltest.PostgreSQL)
+	log := recordStatements(t, server, []timedStatement{{text: "UPDATE ports SET vlan = 2 WHERE id = 1", start: 1, end: 2}})
+	server.Connect(t).RequireStatement("ALTER TABLE ports ADD UNIQUE (vlan) DEFERRABLE INITIALLY DEFERRED")
+	requireVerdict(t, log, server.Address, false)
+}
+
+// The server never answers the write, and applies it after its second read. Without polling, the replay would wait for ReplyTimeout.
+func TestUnansweredWriteIsAwaitedUntilAReadShowsIt(t *testing.T) {
+	log := eventtest.NewLog()
+	addClient(log, "writer").SendPayload(socketDescriptor, "PUT /mtu HTTP/1.1\r\nHost: a\r\nContent-Length: 4\r\n\r\n9000").SetInterval(1000*time.Second, 1000*time.Second+1)
+	addTimedExchange(addClient(log, "reader"), sqltest.Exchange{Sent: []byte("GET /mtu HTTP/1.1\r\nHost: a\r\n\r\n"), Reply: []byte(formatResponse("", "9000"))}, 5000, 5001)
+	var readCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if _, _ = io.Copy(io.Discard, request.Body); request.Method == http.MethodPut {
+			<-request.Context().Done()
+		} else if readCount.Add(1) > 2 {
+			fmt.Fprint(response, "9000")
+		}
+	}))
+	defer server.Close()
+	options := newOptions(t, log, server.Listener.Addr().String(), 0)
+	options.ReplyTimeout = time.Minute
+	requireReproduced(t, options, 2)
+}
