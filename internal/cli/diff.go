@@ -25,11 +25,13 @@ The key that explains a failure comes first; otherwise the first that differs.`,
 	limit := command.Flags().Uint16P("limit", "n", 1, "show at most `N` keys (0: all)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, first *inspect.Analyzer) error {
-			return flags.analyzeRun(command, arguments[1], func(_ *inspectedRun, second *inspect.Analyzer) error {
+			return flags.analyzeRun(command, arguments[1], func(secondRun *inspectedRun, second *inspect.Analyzer) error {
 				var scripts []string
 				if len(flags.processPatterns) > 0 {
-					for _, processIndex := range run.selected {
-						scripts = append(scripts, run.Processes[run.GetScriptIndex(processIndex)].Name)
+					for _, side := range []*inspectedRun{run, secondRun} {
+						for _, processIndex := range side.selected {
+							scripts = append(scripts, side.Processes[side.GetScriptIndex(processIndex)].Name)
+						}
 					}
 				}
 				explainer := newExplainer(first)

@@ -1,6 +1,7 @@
 package why
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -34,5 +35,16 @@ func TestCommandsListEveryRequest(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestDiffSelectsScriptsInBothRuns(t *testing.T) {
+	cluster := testcluster.Start(t)
+	path := filepath.Join(t.TempDir(), "vlan")
+	for _, names := range [][2]string{{"first", "push-a"}, {"second", "push-a"}, {"second", "push-b"}} {
+		cluster.RequireSuccess("record", "--required", "--run", names[0], "--name", names[1], "--", "/bin/sh", "-c", `echo 12 >"$0"`, path)
+	}
+	if output := cluster.RequireSuccess("diff", "first", "second", "-p", "push-*", "--limit=0"); !strings.Contains(output, path+" differ") {
+		t.Errorf("diff omits the write of push-b:\n%s", output)
 	}
 }

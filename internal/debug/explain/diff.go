@@ -45,8 +45,13 @@ type diffSide struct {
 	*Explainer
 	explanation *Explanation // nil if the run passed
 	// notes holds those of the steps of the cause.
-	notes  map[causal.AccessID]string
-	groups map[groupKey][]*request
+	notes map[causal.AccessID]string
+	// groups holds the first operation of each request on a key, or its last mutation there.
+	groups map[groupKey][]*operation
+	// keylessCount counts the undecoded requests that are in no group.
+	keylessCount int
+	// hasGap means that requests of the compared processes may be missing.
+	hasGap bool
 	// hasKey and hasChannel hold the parts of the keys of groups.
 	hasKey, hasChannel map[string]bool
 }
@@ -79,6 +84,15 @@ func CompareRuns(ctx context.Context, first, second *Explainer, scripts []string
 	}
 	if err := forEachSide(ctx, sides, func(side *diffSide, ctx context.Context) error { return side.loadGroups(ctx, scripts) }); err != nil {
 		return nil, err
+	}
+	for index, ordinal := range []string{"first", "second"} {
+		if sides[index].hasGap {
+			comparison.Caveats = append(comparison.Caveats, "The "+ordinal+" run has gaps or unrecorded programs, which may hide requests; see ps.")
+		}
+	}
+	if sides[0].keylessCount+sides[1].keylessCount > 0 {
+		comparison.Caveats = append(comparison.Caveats, fmt.Sprintf("Undecoded requests that name no key were not compared: %d in the first run and %d in the second; see history --peer.",
+			sides[0].keylessCount, sides[1].keylessCount))
 	}
 	firstSteps, secondSteps := sides[0].groupSteps(sides[1]), sides[1].groupSteps(sides[0])
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(firstSteps)), maps.Keys(secondSteps))
@@ -148,9 +162,10 @@ func compareStatuses(first, second *inspect.Engine) []string {
 
 func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 	var processIndexes []int
-	for index := range s.Processes {
+	for index, process := range s.Processes {
 		if len(scripts) == 0 || slices.Contains(scripts, s.Processes[s.GetScriptIndex(index)].Name) {
 			processIndexes = append(processIndexes, index)
+			s.hasGap = s.hasGap || !process.Recorded || slices.ContainsFunc(process.Gaps, func(gap event.Gap) bool { return gap.Kind != event.GapConcurrentThreads })
 		}
 	}
 	requests, err := s.loadRequests(ctx, processIndexes, 0, func(*inspect.DecodedRequest) bool { return true })
@@ -161,23 +176,28 @@ func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 	if err != nil {
 		return err
 	}
-	s.groups, s.hasKey, s.hasChannel = map[groupKey][]*request{}, map[string]bool{}, map[string]bool{}
+	s.groups, s.hasKey, s.hasChannel = map[groupKey][]*operation{}, map[string]bool{}, map[string]bool{}
 	for _, current := range graph.requests {
-		for _, key := range graph.listGroupKeys(current) {
-			s.groups[key], s.hasKey[key.key], s.hasChannel[key.channel] = append(s.groups[key], current), true, true
+		operations := graph.groupOperations(current)
+		for key, own := range operations {
+			s.groups[key], s.hasKey[key.key], s.hasChannel[key.channel] = append(s.groups[key], own), true, true
+		}
+		if len(operations) == 0 && current.isOpaque && !current.isNotification && s.IsHidden[current.channelID] {
+			s.keylessCount++
 		}
 	}
 	return nil
 }
 
-// listGroupKeys returns the keys under which a request is compared. A read of a key that another component copies
+// groupOperations returns the keys under which a request is compared, each with its operation. A read of a key that another component copies
 // belongs to the original, and a failed request without a key to its component.
-func (g *conflictGraph) listGroupKeys(subject *request) (keys []groupKey) {
+func (g *conflictGraph) groupOperations(subject *request) map[groupKey]*operation {
 	if !subject.isFile && !g.IsHidden[subject.channelID] {
 		return nil
 	} else if len(subject.operations) == 0 && subject.outcome != protocol.OutcomeAcknowledged {
-		return []groupKey{{subject.channel, subject.channel}}
+		return map[groupKey]*operation{{subject.channel, subject.channel}: getMainOperation(subject)}
 	}
+	operations := map[groupKey]*operation{}
 	for _, own := range subject.operations {
 		key := groupKey{own.target, own.channel}
 		if own.isRead() && len(g.writesByTarget[own.target][own.channelID]) == 0 {
@@ -185,21 +205,21 @@ func (g *conflictGraph) listGroupKeys(subject *request) (keys []groupKey) {
 				key = groupKey{source.target, source.channel}
 			}
 		}
-		if own.Extent != protocol.ExtentDescendants && !own.IsIndirect && !own.isBookkeeping() && !slices.Contains(keys, key) {
-			keys = append(keys, key)
+		if own.Extent != protocol.ExtentDescendants && !own.IsIndirect && !own.isBookkeeping() && (operations[key] == nil || own.Kind.IsMutation()) {
+			operations[key] = own
 		}
 	}
-	return keys
+	return operations
 }
 
 // groupSteps returns the requests of each key. Keys that the other run lacks are grouped under their name without
 // identifiers. The components of a key that the other run lacks are numbered in order of first use.
-func (s *diffSide) groupSteps(other *diffSide) map[groupKey][]*request {
+func (s *diffSide) groupSteps(other *diffSide) map[groupKey][]*operation {
 	identifier := regexp.MustCompile(`[[:alnum:]]*[0-9][[:alnum:]]*`)
 	keys := slices.SortedFunc(maps.Keys(s.groups), func(a, b groupKey) int {
 		return cmp.Or(s.groups[a][0].sendTime.Compare(s.groups[b][0].sendTime), compareGroupKeys(a, b))
 	})
-	requestsByKey, channelsByKey := map[groupKey][]*request{}, map[string][]string{}
+	requestsByKey, channelsByKey := map[groupKey][]*operation{}, map[string][]string{}
 	for _, key := range keys {
 		name := key
 		if !other.hasKey[key.key] {
@@ -222,6 +242,11 @@ type requestLabel struct {
 	outcome protocol.Outcome
 	// isRefused is also true for a condition that failed and for HTTP 404, which are acknowledged reads.
 	isMutation, isRefused bool
+	// kind is that of a mutation, and verb its first word if it was not decoded.
+	kind protocol.Kind
+	verb string
+	// isAbsent marks a read that did not find its key at a peer.
+	isAbsent bool
 	// inversionCount is the result of countInversions.
 	inversionCount int
 }
@@ -254,7 +279,7 @@ type phase struct {
 	start, end int
 }
 
-func (s *diffSide) splitPhases(requests []*request) []phase {
+func (s *diffSide) splitPhases(requests []*operation) []phase {
 	var phases []phase
 	var mutations []*request
 	for start, end := 0, 1; start < len(requests); start, end = end, end+1 {
@@ -262,12 +287,18 @@ func (s *diffSide) splitPhases(requests []*request) []phase {
 			end++
 		}
 		labels := map[requestLabel]bool{}
-		for _, request := range requests[start:end] {
-			labels[requestLabel{s.Processes[s.GetScriptIndex(request.id.Process)].Name, request.outcome, request.hasMutation(),
-				request.isRefused() || request.isNotFound(), s.countInversions(mutations, request)}] = true
+		for _, own := range requests[start:end] {
+			label := requestLabel{script: s.Processes[s.GetScriptIndex(own.id.Process)].Name, outcome: own.outcome, isMutation: own.hasMutation(), isRefused: own.isRefused() || own.isNotFound(),
+				isAbsent: !own.isFile && own.isRead() && own.Value.State == protocol.StateAbsent, inversionCount: s.countInversions(mutations, own.request)}
+			if own.Kind.IsMutation() {
+				if label.kind = own.Kind; own.isGuessed {
+					label.verb = own.formatCallName()
+				}
+			}
+			labels[label] = true
 		}
 		if requests[start].hasMutation() {
-			mutations = append(mutations, requests[start])
+			mutations = append(mutations, requests[start].request)
 		}
 		phases = append(phases, phase{labels, start, end})
 	}
@@ -275,9 +306,9 @@ func (s *diffSide) splitPhases(requests []*request) []phase {
 }
 
 // compareSteps returns the requests around the first phase that differs, or nil.
-func compareSteps(sides [2]*diffSide, firstRequests, secondRequests []*request) *Difference {
+func compareSteps(sides [2]*diffSide, firstRequests, secondRequests []*operation) *Difference {
 	const contextCount, maxStepCount = 2, 8
-	requests := [2][]*request{firstRequests, secondRequests}
+	requests := [2][]*operation{firstRequests, secondRequests}
 	phases := [2][]phase{sides[0].splitPhases(firstRequests), sides[1].splitPhases(secondRequests)}
 	equalCount := 0
 	for equalCount < min(len(phases[0]), len(phases[1])) && maps.Equal(phases[0][equalCount].labels, phases[1][equalCount].labels) {
@@ -292,11 +323,11 @@ func compareSteps(sides [2]*diffSide, firstRequests, secondRequests []*request) 
 		if equalCount < len(phases[index]) {
 			start = phases[index][equalCount].start
 		}
-		for position, request := range requests[index] {
-			note := side.notes[request.getAccessID()]
+		for position, own := range requests[index] {
+			note := side.notes[own.getAccessID()]
 			difference.IsCause = difference.IsCause || note != ""
 			if position >= start-contextCount && len(steps[index]) < maxStepCount {
-				steps[index] = append(steps[index], side.newRequestStep(request, note))
+				steps[index] = append(steps[index], side.newRequestStep(own.request, note))
 			}
 		}
 	}

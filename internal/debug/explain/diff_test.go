@@ -3,9 +3,11 @@ package explain
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"reprise/internal/debug/inspecttest"
+	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 )
 
@@ -46,6 +48,19 @@ func TestDiffComparesEachDeviceAndEachChild(t *testing.T) {
 			connectDevices(a, 5000)
 			sendHTTP(a, firstDevice, getPort, map[bool]string{false: "404", true: newReply}[isSecondRun])
 		},
+		"kind of a write": func(a inspecttest.Client, isSecondRun bool) {
+			if isSecondRun {
+				a.SendCommand(":1\r\n", "DEL", "vlan")
+			} else {
+				a.WriteKey("vlan", "12")
+			}
+		},
+		"verb of an undecoded write": func(a inspecttest.Client, isSecondRun bool) {
+			script{a.Process}.connectPeer(socket, deviceAddress).runCommand(1, 1, map[bool]string{false: "enable ge1", true: "disable ge1"}[isSecondRun], "ok")
+		},
+		"existence of a key": func(a inspecttest.Client, isSecondRun bool) {
+			a.ReadKey("vlan", map[bool]string{true: "12"}[isSecondRun])
+		},
 		"order of children": func(a inspecttest.Client, isSecondRun bool) {
 			var children []inspecttest.Client
 			for index := range 2 {
@@ -67,6 +82,32 @@ func TestDiffComparesEachDeviceAndEachChild(t *testing.T) {
 		}
 		if equalCount, changedCount := countDifferences(false), countDifferences(true); equalCount != 0 || changedCount == 0 {
 			t.Errorf("%s: equal runs have %d differences, and different runs %d", name, equalCount, changedCount)
+		}
+	}
+}
+
+func TestDiffSaysWhatItDidNotCompare(t *testing.T) {
+	for name, test := range map[string]struct {
+		addEvents  func(a script)
+		eventCount uint64
+		expected   string
+	}{
+		"nothing": {func(a script) { a.ExitProcess(1) }, 0, "on every key"},
+		"gap":     {func(a script) { a.AddGap(event.GapLostTail, event.UnknownCount) }, 0, "The second run has gaps"},
+		"undecoded request": {func(a script) {
+			a.connectPeer(socket, deviceAddress).runCommand(1, 1, "commit", "ok").ExitProcess(1)
+		}, 0, "1 in the first run"},
+		"scripts of a large run": {func(a script) { a.ExitProcess(1) }, maxScanEventCount + 1, "Only the scripts that explain"},
+	} {
+		log := eventtest.NewLog()
+		test.addEvents(addScript(log, "a"))
+		addScript(log, "b").ExitProcess(0)
+		explainer := newTestExplainer(t, log)
+		explainer.Processes[1].EventCount += test.eventCount
+		var output strings.Builder
+		err := explainer.WriteComparison(&output, inspecttest.RequireValue(CompareRuns(t.Context(), explainer, explainer, nil)), [2]string{}, 0)
+		if text := output.String(); err != nil || !strings.Contains(text, test.expected) || name != "nothing" && strings.Contains(text, "every key") {
+			t.Errorf("%s: error is %v, expected %q in:\n%s", name, err, test.expected, text)
 		}
 	}
 }
