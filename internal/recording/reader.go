@@ -76,9 +76,9 @@ func (c *eventCursor) isAtEnd() bool {
 	return c.index >= c.recording.processes[c.processIndex].EventCount && !c.skipImpliedGaps()
 }
 
-// seekEvent moves forward to the event with the index.
+// seekEvent moves forward to the event with the index, or to the gap that has it.
 func (c *eventCursor) seekEvent(index uint64) {
-	for c.index = index; len(c.gaps) > 0 && c.gaps[0].EventIndex < index; {
+	for c.index = index; len(c.gaps) > 0 && c.gaps[0].EventIndex+max(c.gaps[0].EventCount, 1) <= index; {
 		c.gaps = c.gaps[1:]
 	}
 }

@@ -1,18 +1,14 @@
 package replay
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/analysis/causal"
-	"reprise/internal/analysis/plan"
 	"reprise/internal/capture/checkpoint"
 	"reprise/internal/capture/shim"
 	"reprise/internal/model/descriptor"
@@ -20,7 +16,7 @@ import (
 	"reprise/internal/replay/shm"
 )
 
-// applyOrigin restores or skips the processes that Options.Origin names, and drops the gates that they have passed.
+// applyOrigin restores or skips the processes that Options.Origin names, and replaces the gates that they have passed.
 func (s *Session) applyOrigin() error {
 	origin := s.options.Origin
 	if origin == nil {
@@ -44,51 +40,8 @@ func (s *Session) applyOrigin() error {
 		p.skippedCount = p.enteredCount
 		p.counter.enteredCount.Store(p.enteredCount)
 	}
-	// A wait for a process that halts at a gap would keep the others from being replayed at all.
-	keepsWaits := !slices.ContainsFunc(s.options.Selected, func(index int) bool { return s.processes[index].mayHaltEarly() })
-	for _, index := range s.options.Selected {
-		p := s.processes[index]
-		p.gates.current = p.dropSkippedGates(p.gates.current, keepsWaits)
-	}
-	if streamGates := s.options.StreamGates; streamGates != nil {
-		s.options.StreamGates = func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
-			return streamGates(ctx, func(updates []plan.GateUpdate) error {
-				for index := range updates {
-					updates[index].Gates = s.processes[updates[index].Process].dropSkippedGates(updates[index].Gates, keepsWaits)
-				}
-				return deliver(updates)
-			})
-		}
-	}
+	s.bridgeSkippedGates()
 	return nil
-}
-
-// mayHaltEarly reports whether a gap lies between the origin of the process and its last event.
-func (p *process) mayHaltEarly() bool {
-	_, isSkipped := p.session.options.Origin.skipped[p.index]
-	return !isSkipped && slices.ContainsFunc(p.summary.Gaps, func(gap event.Gap) bool {
-		return gap.EventIndex >= p.firstIndex && gap.EventIndex < p.summary.EventCount
-	})
-}
-
-// dropSkippedGates keeps those at the Exit of a call that was in progress at the checkpoint. If keepsWaits, the
-// last skipped gate on the replayed part of each other process gets the Access 0, and so holds the first event.
-func (p *process) dropSkippedGates(gates []plan.Gate, keepsWaits bool) []plan.Gate {
-	openAccesses := p.session.options.Origin.openAccesses[p.index]
-	isSkipped := func(gate plan.Gate) bool {
-		return uint64(gate.Access) <= p.skippedCount && (gate.Phase != causal.PhaseExit || !slices.Contains(openAccesses, uint64(gate.Access)))
-	}
-	if !slices.ContainsFunc(gates, isSkipped) {
-		return gates
-	}
-	awaited := map[int32]plan.Gate{}
-	for _, gate := range gates {
-		if keepsWaits && isSkipped(gate) && uint64(gate.EnteredAccess) > max(p.session.processes[gate.Process].skippedCount, uint64(awaited[gate.Process].EnteredAccess)) {
-			gate.Access = 0
-			awaited[gate.Process] = gate
-		}
-	}
-	return slices.Concat(slices.Collect(maps.Values(awaited)), slices.DeleteFunc(slices.Clone(gates), isSkipped)) // the second copy has only the size that remains
 }
 
 // skipProcess opens every gate that waits for p. gap is nil if p had ended before the origin.

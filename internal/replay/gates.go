@@ -73,6 +73,7 @@ type gateList struct {
 	coveredCount uint64      // as plan.GateUpdate.CoveredCount, for current
 	closed       plan.Gate   // where the process last waited
 	history      []plan.Gate // with Options.KeepsGates, the passed gates and then current
+	isHalted     bool        // by a gap; see openIndirectGates
 
 	mutex      sync.Mutex
 	updates    []plan.GateUpdate
@@ -162,7 +163,7 @@ func (p *process) checkGates(access uint32, phase causal.Phase, enteredCount uin
 		if gate.Access != 0 && (gate.Access != access || gate.Phase != phase) {
 			break
 		}
-		if p.session.counters[gate.Process].enteredCount.Load() < uint64(gate.EnteredAccess) {
+		if p.session.counters[gate.Process].enteredCount.Load() < uint64(gate.EnteredAccess) && (!gate.IsIndirect || !p.session.processes[gate.Process].gates.isHalted) {
 			gates.closed = *gate
 			return false, StateWaiting
 		}

@@ -52,6 +52,8 @@ type originFinder struct {
 	members []int
 	// isInRange reports whether a recorded time is at or before the requested one.
 	isInRange func(recordedTime int64) bool
+	// savedTime and hasEnded are those of the checkpoint from a replay.
+	savedTime int64
 	hasEnded  map[uint32]bool // by event.ProcessKey.Number
 }
 
@@ -105,7 +107,7 @@ func (f *originFinder) loadSavedCheckpoint(ctx context.Context, store Checkpoint
 			continue
 		}
 		if restored, isCovered := f.matchProcesses(saved); isCovered && !f.lacksProcess(saved, restored) {
-			f.Times[f.members[0]], f.hasEnded = savedTime, map[uint32]bool{}
+			f.Times[f.members[0]], f.savedTime, f.hasEnded = savedTime, savedTime, map[uint32]bool{}
 			for _, number := range saved.EndedNumbers {
 				f.hasEnded[number] = true
 			}
@@ -235,6 +237,8 @@ func (f *originFinder) skipIfPassed(ctx context.Context, index int) error {
 	if summary.Parent != event.NoParent {
 		_, isPassed = f.skipped[summary.Parent]
 		isPassed = isPassed || f.checkpoints[summary.Parent] != nil && f.checkpoints[summary.Parent].EnteredCount >= summary.ForkAccess
+		// The real parent of a lost descendant is not known.
+		isPassed = isPassed || summary.Key.Number == 0 && f.Times[f.members[0]] != 0
 	}
 	if f.checkpoints[index] != nil || !isPassed {
 		return nil
@@ -243,10 +247,20 @@ func (f *originFinder) skipIfPassed(ctx context.Context, index int) error {
 		return nil
 	}
 	endTime, err := readEndTime(ctx, f.log, index)
-	if summary.WaitStatus == event.UnknownStatus || endTime == 0 || endTime > f.Times[f.members[0]] {
+	if summary.WaitStatus == event.UnknownStatus || endTime == 0 || endTime > f.findStartTime(index) {
 		f.skipped[index] = &event.Gap{Kind: event.GapOverflow, FirstAccess: 1, AccessCount: event.UnknownCount, Detail: "a gap precedes the start of the replay, and this process has no checkpoint after it"}
 	}
 	return err
+}
+
+// findStartTime returns the time from which the nearest ancestor with a checkpoint is replayed.
+func (f *originFinder) findStartTime(index int) int64 {
+	for ; index != event.NoParent; index = f.processes[index].Parent {
+		if saved := f.checkpoints[index]; saved != nil {
+			return max(saved.Time, f.savedTime)
+		}
+	}
+	return f.savedTime
 }
 
 // findOpenAccesses reads the first Entry or Exit of each thread after the checkpoint of a process, if it has one.

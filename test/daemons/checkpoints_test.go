@@ -67,8 +67,12 @@ type daemon struct {
 }
 
 func startDaemon(t *testing.T, mode, agentSettings string) *daemon {
+	return startScript(t, daemonScript, mode, agentSettings)
+}
+
+func startScript(t *testing.T, script, mode, agentSettings string) *daemon {
 	started := testcluster.Start(t, "[agent]\nring_quota = \"32MiB\"\n"+agentSettings)
-	command := started.NewCommand("record", "--required", "--run", "poller", "--name", "poller", "--", "/usr/bin/python3", "-I", "-S", "-c", daemonScript, mode)
+	command := started.NewCommand("record", "--required", "--run", "poller", "--name", "poller", "--", "/usr/bin/python3", "-I", "-S", "-c", script, mode)
 	command.Stderr = os.Stderr
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()

@@ -21,6 +21,7 @@ type directPass struct {
 	awaitedCounts []uint32
 	coveredCounts []uint32
 	gates         [][]Gate
+	enteredCount  uint32 // the operand of a pending causal.OpcodeEntered, or 0
 }
 
 type entryID struct{ process, access uint32 }
@@ -80,12 +81,16 @@ func (p *directPass) executeInstruction(header, operand, slotIndex uint32) {
 		if p.useInferred {
 			p.joinSlot(operand, slotIndex)
 		}
+	case causal.OpcodeEntered:
+		p.enteredCount = operand
 	case causal.OpcodeWait:
+		laterEntryCount := countLaterEntries(operand, p.enteredCount)
+		p.enteredCount = 0
 		if !p.isSelected[process] || isInferred && !p.useInferred {
 			return
 		}
 		p.coveredCounts[process] = max(p.coveredCounts[process]+1, operand) - 1
-		gate := Gate{Access: operand, Phase: causal.Phase(header / causal.OpcodeExitFlag & 1), IsInferred: isInferred}
+		gate := Gate{Access: operand, Phase: causal.Phase(header / causal.OpcodeExitFlag & 1), IsInferred: isInferred, LaterEntryCount: laterEntryCount}
 		p.addGate(process, gate, slot.entryID)
 		if gate.IsInferred = true; slot.isJoined {
 			for _, awaited := range p.joined[slotIndex] {
@@ -127,5 +132,6 @@ func (p *directPass) addGate(process uint32, gate Gate, awaited entryID) {
 		}
 		*count = awaited.access
 	}
-	p.gates[process] = append(p.gates[process], Gate{gate.Access, awaited.access, int32(awaited.process), gate.Phase, gate.IsInferred})
+	gate.EnteredAccess, gate.Process = awaited.access, int32(awaited.process)
+	p.gates[process] = append(p.gates[process], gate)
 }

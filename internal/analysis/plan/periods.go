@@ -159,7 +159,8 @@ func addBoundaryGates(own []Gate, process *causal.PeriodProcess, earlier []causa
 	}
 	for _, awaited := range earlier {
 		if awaited.Index != process.Index {
-			gates = append(gates, Gate{Access: process.FirstAccess, Phase: process.FirstPhase, Process: int32(awaited.Index), EnteredAccess: awaited.EndCount, IsInferred: true})
+			gates = append(gates, Gate{Access: process.FirstAccess, Phase: process.FirstPhase, Process: int32(awaited.Index), EnteredAccess: awaited.EndCount, IsInferred: true,
+				LaterEntryCount: countLaterEntries(process.FirstAccess-process.StartCount, 0)})
 		}
 	}
 	return append(gates, own...)

@@ -44,6 +44,7 @@ type checkpointState struct {
 	attemptCount       int
 	token              uint64 // of the attempt in progress, or 0
 	blob               *blob  // that waits for its event
+	isResumed          bool   // resumeCheckpoint has run
 }
 
 // checkpointTaker is the state that the processes of a host share.
@@ -63,10 +64,21 @@ func (a *Agent) applyCheckpointEvent(p *process, e *event.Event) {
 		a.chargeScriptQuota(p.script, int64(state.blob.size))
 		a.metrics.checkpoints.Inc()
 		*state = checkpointState{savedTime: time.Now()}
+		p.script.reader.SetCheckpointDue(p.source.Number, false)
+	} else if e.Kind == event.KindEnd {
+		p.script.reader.SetCheckpointDue(p.source.Number, false)
 	} else if e.Kind == event.KindGap && a.options.MaxCheckpointDelay > 0 {
 		if gap, _ := event.FindGap(e, 0); gap.Kind == event.GapOverflow {
 			*state = checkpointState{savedTime: state.savedTime, dueTime: time.Now().Add(max(checkpointCalmTime, minCheckpointInterval-time.Since(state.savedTime)))}
+			p.script.reader.SetCheckpointDue(p.source.Number, true)
 		}
+	}
+}
+
+// resumeCheckpoint schedules the checkpoint that an earlier agent has not taken.
+func (a *Agent) resumeCheckpoint(p *process) {
+	if p.checkpoint.isResumed = true; a.options.MaxCheckpointDelay > 0 && p.checkpoint.dueTime.IsZero() && p.script.reader.IsCheckpointDue(p.source.Number) {
+		p.checkpoint.dueTime = time.Now().Add(checkpointCalmTime)
 	}
 }
 
@@ -74,6 +86,9 @@ func (a *Agent) applyCheckpointEvent(p *process, e *event.Event) {
 // that an idle process has not taken gives way to that of another.
 func (a *Agent) requestCheckpoint(p *process) {
 	state, reader := &p.checkpoint, p.script.reader
+	if !state.isResumed {
+		a.resumeCheckpoint(p)
+	}
 	if state.dueTime.IsZero() || p.watchedPID == 0 {
 		return
 	}

@@ -1,0 +1,76 @@
+package daemons_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"reprise/internal/fleet/testcluster"
+)
+
+// The first process only waits. With "lost" its child forks inside the gap, and with "ended" a grandchild ends inside one.
+const wrappedDaemonScript = `
+import os, sys
+if os.fork(): os.wait(); os._exit(0)
+null = os.open(os.devnull, os.O_WRONLY)
+while (command := sys.stdin.readline().strip()) != "quit":
+    if command == "flood":
+        is_child = sys.argv[1] == "ended" and os.fork() == 0
+        if sys.argv[1] == "ended" and not is_child: os.wait()
+        for size in [65536] * 640 + [1] * 10000: os.write(null, bytes(size))
+        if is_child: os._exit(0)
+        if sys.argv[1] == "lost": os.system("true")
+    os.write(1, b"done\n")
+`
+
+func (d *daemon) stopAfterCheckpoint() {
+	testcluster.WaitUntil(d.t, "the daemon has a checkpoint", func() bool {
+		d.sendRequests("work", 1)
+		time.Sleep(100 * time.Millisecond)
+		return d.hasMetric("reprise_agent_checkpoints_total 1")
+	})
+	d.sendRequests("work", 3)
+	d.stop()
+}
+
+func TestDescendantInsideAGapDoesNotPreventAReplay(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []string{"lost", "ended"} {
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			d := startScript(t, wrappedDaemonScript, mode, `max_checkpoint_delay = "1s"`)
+			d.causeOverflow()
+			d.stopAfterCheckpoint()
+			d.requireReplay("poller", "now", 0, 3, len(d.answers))
+		})
+	}
+}
+
+func TestCheckpointsBeforeAGapAreSaved(t *testing.T) {
+	t.Parallel()
+	d := startScript(t, wrappedDaemonScript, "plain", `max_checkpoint_delay = "1us"`)
+	d.sendRequests("work", 3000)
+	d.causeOverflow()
+	d.sendRequests("work", 100)
+	d.stop()
+	if result := d.cluster.RunCommand("checkpoint", "poller", "--interval", "50"); !strings.Contains(result.Stdout, "2 processes") {
+		t.Errorf("checkpoint: %+v, expected one before the gap", result)
+	}
+}
+
+func TestNextAgentTakesTheCheckpointAfterAGap(t *testing.T) {
+	t.Parallel()
+	d := startScript(t, wrappedDaemonScript, "plain", `max_checkpoint_delay = "1s"`)
+	d.causeOverflow()
+	testcluster.WaitUntil(t, "the gap is saved", func() bool {
+		d.sendRequests("work", 1)
+		return strings.Contains(d.cluster.RunCommand("ps", "poller").Stdout, "overflow")
+	})
+	if d.hasMetric("reprise_agent_checkpoints_total 1") {
+		t.Skip("the machine stalled until the first agent had taken the checkpoint")
+	}
+	d.cluster.StopNode("agent")
+	d.cluster.StartNodes()
+	d.stopAfterCheckpoint()
+	d.requireReplay("poller", "now", 0, 3, len(d.answers))
+}
