@@ -13,13 +13,20 @@ import (
 const (
 	// UnknownError is the error bound of a host whose clock was not measured against the others.
 	UnknownError = math.MaxUint32
-	// driftDivisor gives the assumed bound on the relative drift of two clocks: 200 µs per second.
-	driftDivisor = 5000
+	// maxSlewRate is the kernel's limit on the change of a clock's rate.
+	maxSlewRate = 0.1
 )
 
 // clockPoint says that the common clock read monotonic + offset, within errorBound.
 type clockPoint struct {
 	monotonic, offset, errorBound int64
+	// slewRate is the drift to an adjacent sample, if that exceeds the assumed bound.
+	slewRate float64
+}
+
+func (p *clockPoint) exceedsDrift(earlier *clockPoint) bool {
+	sample := event.ClockSample{Monotonic: p.monotonic, Offset: p.offset, ErrorBound: p.errorBound}
+	return sample.ExceedsDrift(&event.ClockSample{Monotonic: earlier.monotonic, Offset: earlier.offset, ErrorBound: earlier.errorBound})
 }
 
 // HostClock converts one host's CLOCK_MONOTONIC to the common clock of a recording.
@@ -59,13 +66,19 @@ func (c *HostClock) convertBefore(next int, monotonic int64) (int64, uint32) {
 	if left != right {
 		offset += int64(float64(right.offset-left.offset) * float64(monotonic-left.monotonic) / float64(right.monotonic-left.monotonic))
 	}
-	errorBound := min(left.boundError(monotonic, offset), right.boundError(monotonic, offset), UnknownError)
-	return monotonic + offset, uint32(errorBound)
+	leftBound, rightBound := left.boundError(monotonic, offset), right.boundError(monotonic, offset)
+	errorBound := min(leftBound, rightBound)
+	if left == right { // twice the rate, since the slew may have begun between the samples that showed it
+		errorBound += int64(min(2*left.slewRate, maxSlewRate) * float64(getDistance(monotonic, left.monotonic)))
+	} else if right.exceedsDrift(left) { // the offset changed at an unknown time between the points
+		errorBound = max(leftBound, rightBound)
+	}
+	return monotonic + offset, uint32(min(errorBound, UnknownError))
 }
 
 // boundError bounds the error of using offset at another instant.
 func (p *clockPoint) boundError(monotonic, offset int64) int64 {
-	return p.errorBound + getDistance(monotonic, p.monotonic)/driftDivisor + getDistance(offset, p.offset)
+	return p.errorBound + getDistance(monotonic, p.monotonic)/event.DriftDivisor + getDistance(offset, p.offset)
 }
 
 func getDistance(first, second int64) int64 { return max(first-second, second-first) }
@@ -117,12 +130,17 @@ func newHostClocks(log event.Log, sampleCount int) map[string]*HostClock {
 // commonReference is the Host of the reference that defines the common clock; see NewHostClocks.
 const commonReference = 0
 
-// selectReference prefers, among the references of equally many hosts, one that was not lost during the run.
+// selectReference prefers, among the references of equally many hosts, one that was not slewed, and then one that was not lost during the run.
 func selectReference(samples map[string][]event.ClockSample, sampleCount int) string {
-	hostCounts, sampleCounts := map[string]int{}, map[string]int{}
+	hostCounts, sampleCounts, slewedCounts := map[string]int{}, map[string]int{}, map[string]int{}
 	for _, hostSamples := range samples {
-		measured := map[string]bool{"": true}
-		for _, sample := range hostSamples[max(len(hostSamples)-sampleCount, 0):] {
+		measured, slewed, recent := map[string]bool{"": true}, map[string]bool{"": true}, hostSamples[max(len(hostSamples)-sampleCount, 0):]
+		rates := listSlewRates(recent)
+		for index, sample := range recent {
+			if rates[index] > 0 && !slewed[sample.Reference] {
+				slewed[sample.Reference] = true
+				slewedCounts[sample.Reference]++
+			}
 			if sampleCounts[sample.Reference]++; !measured[sample.Reference] {
 				measured[sample.Reference] = true
 				hostCounts[sample.Reference]++
@@ -131,22 +149,38 @@ func selectReference(samples map[string][]event.ClockSample, sampleCount int) st
 	}
 	selected := ""
 	for _, reference := range slices.Sorted(maps.Keys(hostCounts)) {
-		if cmp.Or(hostCounts[reference]-hostCounts[selected], sampleCounts[reference]-sampleCounts[selected]) > 0 {
+		if cmp.Or(hostCounts[reference]-hostCounts[selected], slewedCounts[selected]-slewedCounts[reference], sampleCounts[reference]-sampleCounts[selected]) > 0 {
 			selected = reference
 		}
 	}
 	return selected
 }
 
+// listSlewRates returns the clockPoint.slewRate of each sample.
+func listSlewRates(samples []event.ClockSample) []float64 {
+	rates, lastIndexes := make([]float64, len(samples)), map[string]int{}
+	for index := range samples {
+		sample := &samples[index]
+		if lastIndex, exists := lastIndexes[sample.Reference]; exists && sample.ExceedsDrift(&samples[lastIndex]) {
+			last := &samples[lastIndex]
+			rates[index] = float64(getDistance(sample.Offset, last.Offset)) / float64(max(sample.Monotonic-last.Monotonic, 1))
+			rates[lastIndex] = max(rates[lastIndex], rates[index])
+		}
+		lastIndexes[sample.Reference] = index
+	}
+	return rates
+}
+
 // relateHost converts the samples of known references to points of the common clock.
 func relateHost(samples []event.ClockSample, references map[string]*HostClock) []clockPoint {
 	var points []clockPoint
-	for _, sample := range samples {
+	rates := listSlewRates(samples)
+	for index, sample := range samples {
 		reference := references[sample.Reference]
 		if reference == nil || sample.Reference == "" {
 			continue
 		}
-		point := clockPoint{sample.Monotonic, sample.Offset, sample.ErrorBound}
+		point := clockPoint{sample.Monotonic, sample.Offset, sample.ErrorBound, rates[index]}
 		if reference.Host != commonReference {
 			common, errorBound := reference.ConvertTime(sample.Monotonic + sample.Offset)
 			point.offset, point.errorBound = common-sample.Monotonic, sample.ErrorBound+int64(errorBound)
@@ -161,8 +195,8 @@ func relateReferences(samples []event.ClockSample, host *HostClock, references m
 	if len(host.points) == 0 {
 		return false
 	}
-	added := map[string]*HostClock{}
-	for _, sample := range samples {
+	added, rates := map[string]*HostClock{}, listSlewRates(samples)
+	for index, sample := range samples {
 		if references[sample.Reference] != nil || sample.Reference == "" {
 			continue
 		}
@@ -171,19 +205,19 @@ func relateReferences(samples []event.ClockSample, host *HostClock, references m
 		}
 		common, errorBound := host.ConvertTime(sample.Monotonic)
 		reading, reference := sample.Monotonic+sample.Offset, added[sample.Reference]
-		reference.points = appendPoint(reference.points, clockPoint{reading, common - reading, sample.ErrorBound + int64(errorBound)})
+		reference.points = appendPoint(reference.points, clockPoint{reading, common - reading, sample.ErrorBound + int64(errorBound), rates[index]})
 	}
 	maps.Copy(references, added)
 	return len(added) > 0
 }
 
-// appendPoint keeps only the points that tighten the bound and keep the conversion monotonic.
+// appendPoint keeps only the points that tighten the bound or contradict the last one, and keep the conversion monotonic.
 func appendPoint(points []clockPoint, point clockPoint) []clockPoint {
 	for len(points) > 0 {
 		last := &points[len(points)-1]
 		elapsed := point.monotonic - last.monotonic
 		isMonotonic := elapsed > 0 && elapsed > last.offset-point.offset
-		if isMonotonic && getDistance(point.errorBound, last.errorBound) <= elapsed/driftDivisor {
+		if isMonotonic && (getDistance(point.errorBound, last.errorBound) <= elapsed/event.DriftDivisor || point.exceedsDrift(last)) {
 			break
 		}
 		if last.errorBound < point.errorBound {

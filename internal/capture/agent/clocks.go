@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/capture/ring"
@@ -19,6 +21,8 @@ import (
 
 const (
 	probeInterval = time.Second
+	// slewProbeInterval replaces probeInterval while a clock is slewed.
+	slewProbeInterval = 100 * time.Millisecond
 	// probeCount is the number of round trips of which the shortest gives a sample.
 	probeCount = 3
 )
@@ -36,6 +40,7 @@ type clockProber struct {
 	// segmentVersions has the latest answer of each store that has given one, and canSealChains says that none is too old.
 	segmentVersions map[string]int
 	canSealChains   atomic.Bool
+	lastSlewTime    time.Time // when a sample last exceeded the assumed drift
 }
 
 type probeResult struct {
@@ -43,6 +48,10 @@ type probeResult struct {
 	err            error             // why the store cannot confirm a write
 	segmentVersion int
 	status         quorum.Status
+	// contradicted is the previous sample, if sample exceeds the assumed drift from it.
+	contradicted *event.ClockSample
+	// suspendedTime is at least the time for which the host had been suspended before sample.
+	suspendedTime int64
 }
 
 // probeStores probes each store until ctx ends, also those of the groups that the probes make known.
@@ -60,10 +69,12 @@ func (c *clockProber) probeStores(ctx context.Context, stores *quorum.Client) {
 func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, name string) {
 	for delay := time.Duration(0); retry.SleepFor(ctx, delay) == nil; {
 		result := c.measureClock(ctx, stores, name)
-		c.addResult(name, result)
+		isSlewed := c.addResult(name, result)
 		c.hasQuorum.Store(c.checkQuorum(stores.GetStoreNames()) == nil)
 		c.quorumRoundTrip.Store(c.getQuorumRoundTrip(stores.GetStoreNames()))
-		if result.err == nil && !slices.Contains(result.status.View.Peers[:], 0) {
+		if isSlewed {
+			delay = slewProbeInterval
+		} else if result.err == nil && !slices.Contains(result.status.View.Peers[:], 0) {
 			delay = probeInterval
 		} else { // a starting cluster is noticed quickly, and a dead store costs little
 			delay = min(delay+delay/4+5*time.Millisecond, probeInterval)
@@ -71,12 +82,44 @@ func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, nam
 	}
 }
 
-func (c *clockProber) addResult(name string, result probeResult) {
+func (c *clockProber) addResult(name string, result probeResult) (isSlewed bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if previous := c.results[name].sample; previous.Reference == result.sample.Reference && result.sample.ExceedsDrift(&previous) {
+		result.contradicted, c.lastSlewTime = &previous, time.Now()
+	}
 	if c.results[name] = result; result.sample.Reference != "" {
 		c.segmentVersions[name] = result.segmentVersion
 		c.canSealChains.Store(slices.Min(slices.Collect(maps.Values(c.segmentVersions))) >= segment.ChainedVersion)
+	}
+	return result.contradicted != nil
+}
+
+func (c *clockProber) wasSlewedSince(start time.Time) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.lastSlewTime.After(start)
+}
+
+// readBootTime returns CLOCK_BOOTTIME, which unlike CLOCK_MONOTONIC runs while the host is suspended.
+func readBootTime() int64 {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // it fails only for an invalid clock or address
+	return now.Nano()
+}
+
+// correctForSuspension replaces each sample that precedes a suspension by an estimate, since a run may end before the next probe.
+func (c *clockProber) correctForSuspension(bootTime int64) {
+	now := readClocks()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for name, result := range c.results {
+		if duration := bootTime - now.Monotonic - result.suspendedTime; result.sample.Reference != "" && duration > int64(slewProbeInterval) {
+			// The kernel may measure a suspension in whole seconds.
+			now.Reference, now.Offset, now.ErrorBound = result.sample.Reference, result.sample.Offset+duration, result.sample.ErrorBound+min(duration/2, int64(time.Second))
+			result.sample, result.suspendedTime = now, result.suspendedTime+duration
+			c.results[name], c.lastSlewTime = result, time.Now()
+		}
 	}
 }
 
@@ -96,7 +139,7 @@ func (c *clockProber) measureClock(ctx context.Context, stores *quorum.Client, n
 		sample.ErrorBound = (sample.Monotonic - before + 1) / 2
 		sample.Offset = status.MonotonicTime - (before + sample.ErrorBound)
 		if result.sample.Reference == "" || sample.ErrorBound < result.sample.ErrorBound {
-			result.sample = sample
+			result.sample, result.suspendedTime = sample, readBootTime()-sample.Monotonic
 		}
 		if result.err, result.segmentVersion, result.status = nil, status.SegmentVersion, status; !status.IsWritable {
 			result.err = fmt.Errorf("store %s does not accept writes", name)
@@ -115,6 +158,10 @@ func (c *clockProber) getSamples() (samples []event.ClockSample) {
 	defer c.mutex.Unlock()
 	for _, result := range c.results {
 		if result.sample.Reference != "" {
+			// Two samples show the rate to a run that ends before the next. An older one could precede a period that is already indexed.
+			if previous := result.contradicted; previous != nil && ring.GetMonotonicTime()-previous.Monotonic < int64(probeInterval) {
+				samples = append(samples, *previous)
+			}
 			samples = append(samples, result.sample)
 		}
 	}

@@ -214,7 +214,8 @@ func (a *Agent) flushRun(r *run) {
 	clear(r.blobs)
 	a.openBatchSize -= flushed.eventSize
 	next := &upload{blobs: flushed.blobs, needsNewLinks: flushed.needsNewLinks, memorySize: flushed.size + flushed.blobSize, blobSize: flushed.blobSize, accessTimes: flushed.accessTimes}
-	if r.hasUnlistedScripts || now.Sub(r.lastSampleTime) >= clockSampleInterval {
+	a.clocks.correctForSuspension(readBootTime())
+	if r.hasUnlistedScripts || now.Sub(r.lastSampleTime) >= clockSampleInterval || a.clocks.wasSlewedSince(r.lastSampleTime) {
 		next.metadata.ClockSamples, r.lastSampleTime = a.clocks.getSamples(), now
 	}
 	if r.hasUnlistedScripts { // a heartbeat covers only the scripts that its stream has registered

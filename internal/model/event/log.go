@@ -77,6 +77,15 @@ type ClockSample struct {
 	ErrorBound int64 `json:"error_bound,omitempty"`
 }
 
+// DriftDivisor gives the assumed bound on the relative drift of two clocks that nothing slews: 200 µs per second.
+const DriftDivisor = 5000
+
+// ExceedsDrift reports whether two samples of one reference prove that a clock was slewed or stopped between them.
+func (s *ClockSample) ExceedsDrift(earlier *ClockSample) bool {
+	elapsed := max(s.Monotonic-earlier.Monotonic, 0)
+	return max(s.Offset-earlier.Offset, earlier.Offset-s.Offset) > s.ErrorBound+earlier.ErrorBound+elapsed/DriftDivisor
+}
+
 // NoParent is the Process.Parent of a script's first process.
 const NoParent = -1
 

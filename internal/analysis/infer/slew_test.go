@@ -1,0 +1,50 @@
+package infer_test
+
+import (
+	"testing"
+	"time"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
+)
+
+func TestBoundsCoverASlewedOrStoppedClock(t *testing.T) {
+	const second, millisecond = int64(time.Second), int64(time.Millisecond)
+	faults := map[string]func(now int64) int64{
+		"fast":    func(now int64) int64 { return now + now/100 },
+		"slow":    func(now int64) int64 { return now - max(now-5*second, 0)/12 },
+		"stopped": func(now int64) int64 { return now - min(max(now-4500*millisecond, 0), second) },
+	}
+	for name, fault := range faults {
+		for _, faulty := range []string{"10.0.0.1", "10.0.0.2", "store1", "store2"} {
+			readClock := func(owner string, now int64) int64 {
+				if owner == faulty {
+					return fault(now)
+				}
+				return now
+			}
+			log := sampledLog{eventtest.NewLog(), map[string][]event.ClockSample{}}
+			for hostIndex, host := range []string{"10.0.0.1", "10.0.0.2"} {
+				log.AddScript(host, host)
+				for round := range int64(6) {
+					for storeIndex, store := range []string{"store1", "store2", "store3"} {
+						now := 2*round*second + int64(100*hostIndex+30*storeIndex)*millisecond
+						log.samples[host] = append(log.samples[host], event.ClockSample{Monotonic: readClock(host, now), Reference: store,
+							Offset: readClock(store, now) - readClock(host, now), ErrorBound: 100_000 + (round+int64(storeIndex))%3*50_000})
+					}
+				}
+			}
+			clocks := infer.NewHostClocks(log)
+			for now := int64(0); now < 12*second; now += 7 * millisecond {
+				first, firstBound := clocks["10.0.0.1"].ConvertTime(readClock("10.0.0.1", now))
+				other, otherBound := clocks["10.0.0.2"].ConvertTime(readClock("10.0.0.2", now))
+				// The clocks of the other stores keep the bound small if that of one store is faulty.
+				if bound := int64(firstBound) + int64(otherBound); max(first-other, other-first) > bound || faulty[0] == 's' && bound > 3*millisecond {
+					t.Errorf("%s is %s: at %d the hosts read %d and %d with the bound %d", faulty, name, now, first, other, bound)
+					break
+				}
+			}
+		}
+	}
+}
