@@ -283,7 +283,6 @@
 #define SHIM_FILE_NAME "reprise-shim"
 #define OWN_BUILD_PATH "path\treprise/cmd/reprise\n"
 #define INSTALLED_FILE_PREFIX "/usr/"
-#define LOCAL_FILE_PREFIX "/usr/local/"
 #define RETRYING_PROGRAM_PREFIX "python"
 #define NON_RETRYING_PROGRAM_PREFIX "python2"
 #define SEMAPHORE_PATH_PREFIX "/dev/shm/sem."
@@ -1852,5 +1851,5 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
 
 #define OPTIONAL_CALL_MARKER 0x52505253
 #define FILTER_SUFFIX {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 56), BPF_JUMP(BPF_JMP | BPF_JEQ, OPTIONAL_CALL_MARKER, 0, 1), BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | ENOSYS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)}
-#define IS_OPTIONAL_CALL(number) (false || number == 157 || number == 89 || number == 2 || number == 4 || number == 262 || number == 332 || number == 21 || number == 439 || number == 193 || number == 55 || number == 72 || number == 17 || number == 102 || number == 107 || number == 110 || number == 79 || number == 8 || number == 158 || number == 28 || number == 10)
+#define IS_OPTIONAL_CALL(number) (false || number == 157 || number == 89 || number == 2 || number == 4 || number == 262 || number == 332 || number == 21 || number == 439 || number == 193 || number == 55 || number == 72 || number == 17 || number == 102 || number == 107 || number == 110 || number == 79 || number == 8 || number == 158 || number == 28 || number == 10 || number == 97 || number == 319)
 #endif

@@ -40,8 +40,6 @@ static bool record_call(struct record_thread *thread) {
   bool is_synchronizing = spec->flags & (FLAG_MEMORY | FLAG_ACCESS | FLAG_BLOCKING);
   if (mapping_count && is_synchronizing)
     record_changes(thread, &call, false);
-  if (spec->flags & FLAG_DAEMON && !is_link_final)
-    replace_link_in_child();
   classify_call(thread, &call);
   thread->has_dropped_record = false;
   thread->is_sending = spec->flags & FLAG_SEND;

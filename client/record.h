@@ -223,7 +223,7 @@ extern bool has_seccomp_filter;
 void kill_strict_thread(struct record_thread *thread);
 
 // record_identity.c
-extern bool is_link_replaced, is_link_final;
+extern bool is_link_replaced;
 bool is_executable_path_current(void);
 void protect_program(int program);
 const char *get_shim_path(void);

@@ -137,8 +137,6 @@ OUT_OF_LINE long execute_clone(struct record_thread *thread, struct call *call) 
   uint64_t flags = (arguments[0] & ~(CLONE_CHILD_SETTID | CLONE_CHILD_CLEARTID)) |
                    (arguments[0] & CLONE_VM ? CLONE_CHILD_CLEARTID : 0);
   uint64_t parent_id = arguments[2];
-  if ((flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM && !is_link_final)
-    replace_link_in_child();
   long result = invoke_for_script(thread, SYS_rt_sigprocmask,
                                   ARGUMENTS(SIG_SETMASK, &(uint64_t){~0ul}, 0, 8));
   if (result)

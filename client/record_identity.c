@@ -5,15 +5,14 @@
 // maps the shim again. /proc/self/map_files then leads to the shim, with the same capability.
 //
 // Other users get the capability in a user namespace, which a short-lived child creates in the
-// same memory. That takes longer, and each later exec needs a copy of the shim, so for a
-// program that only a package manager replaces it waits for the first call with FLAG_DAEMON. The
-// link also makes the kernel deny writes to the file.
+// same memory. That takes longer, and each later exec needs a copy of the shim. It cannot wait,
+// since only the link makes the kernel deny writes to the running file.
 #include "record.h"
 #include <sys/wait.h>
 
 static struct prctl_mm_map description;
 static struct stat program_status;
-bool is_link_replaced, is_link_final;
+bool is_link_replaced;
 
 #define SEGMENTS ((const Elf64_Phdr *)(__ehdr_start + ((Elf64_Ehdr *)__ehdr_start)->e_phoff))
 #define TEXT_SIZE ROUND_UP(SEGMENTS[0].p_memsz, PAGE_SIZE)
@@ -68,7 +67,7 @@ static void replace_link(void) {
 // The program's arguments and environment are the strings from argv[0] to the shim's parameters.
 void initialize_identity(int program, uint64_t *stack, const char *parameters) {
   uint64_t start = (uint64_t)__ehdr_start, program_break = INVOKE(SYS_brk, 0);
-  if ((is_link_final = !stack[0]))
+  if (!stack[0])
     return;
   uint64_t arguments_end = stack[stack[0]] + measure_string((char *)stack[stack[0]]) + 1;
   description = (struct prctl_mm_map){.start_code = start,
@@ -85,7 +84,6 @@ void initialize_identity(int program, uint64_t *stack, const char *parameters) {
                                       .exe_fd = program};
   if (!INVOKE(SYS_geteuid, 0))
     replace_link();
-  is_link_final = is_link_replaced;
 }
 
 // Makes /proc/PID/auxv and /proc/PID/environ those of the program, which needs no capability. A
@@ -151,24 +149,10 @@ bool is_executable_path_current(void) {
          status.st_ino == program_status.st_ino && status.st_dev == program_status.st_dev;
 }
 
-OUT_OF_LINE void replace_link_in_child(void) {
-  is_link_final = true;
-  if (has_seccomp_filter || !is_executable_path_current())
-    return;
-  long program = INVOKE(SYS_open, executable_path, O_RDONLY | O_CLOEXEC);
-  if (program >= 0)
-    link_program_in_child(program);
-  INVOKE(SYS_close, program);
-}
-
 // Precedes the mapping of the program, whose path is executable_path.
 void protect_program(int program) {
-  if (is_link_replaced || INVOKE(SYS_fstat, program, &program_status) || is_link_final ||
-      (has_prefix(executable_path, INSTALLED_FILE_PREFIX) &&
-       !has_prefix(executable_path, LOCAL_FILE_PREFIX)))
-    return;
-  is_link_final = true;
-  link_program_in_child(program);
+  if (!is_link_replaced && !INVOKE(SYS_fstat, program, &program_status) && description.arg_start)
+    link_program_in_child(program);
 }
 
 // Sets RLIMIT_FSIZE or RLIMIT_NOFILE. Under a low limit an exec could not copy the shim, so that is

@@ -29,11 +29,13 @@ func TestKnownDifferencesFromNativeSemantics(t *testing.T) {
 }
 
 // The kernel also denies writes only to the file of that link.
-func TestInstalledProgramOfOtherUserHasItsExecutableLink(t *testing.T) {
+func TestProgramWithoutUserNamespacesHasItsExecutableLink(t *testing.T) {
 	var err error
-	_, outcome := shimtest.RecordWith(t, shimtest.Options{Ring: ring.DefaultParameters, Launcher: getUnprivilegedLauncher(t)}, "/usr/bin/perl", "-e", `system "readlink", "/proc/$$/exe"`)
+	// The limit applies only inside the first namespace, and the launcher uses it up.
+	launcher := append([]string{"unshare", "--map-root-user", "sh", "-c", `echo 1 >/proc/sys/user/max_user_namespaces; exec "$@"`, "sh"}, getUnprivilegedLauncher(t)...)
+	_, outcome := shimtest.RecordWith(t, shimtest.Options{Ring: ring.DefaultParameters, Launcher: launcher}, "/usr/bin/perl", "-e", `system "readlink", "/proc/$$/exe"`)
 	if outcome.Stdout != "/usr/bin/perl\n" {
 		err = fmt.Errorf("the link is %q, expected /usr/bin/perl", outcome.Stdout)
 	}
-	knownissue.ExpectFailure(t, "installed-program-lacks-executable-link", "reprise-shim", err)
+	knownissue.ExpectIntermittentFailure(t, "executable-link-needs-user-namespace", "reprise-shim", err)
 }

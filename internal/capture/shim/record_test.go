@@ -81,6 +81,9 @@ func TestExecThatLosesTheShimIsGap(t *testing.T) {
 		"no such file":        `rm "$(grep -m 1 -o '/.*ring$' /proc/$$/maps)"; exec /bin/echo done`,
 		"too many open files": `ulimit -n 4; exec /bin/echo done`,
 	} {
+		if os.Getuid() != 0 { // the shim then opens its descriptors before the process lowers its own limit
+			script = strings.Replace(script, "ulimit -n 4", "prlimit --pid $$ --nofile=4", 1)
+		}
 		log, outcome := shimtest.Record(t, "bash", "-c", script)
 		if gaps := log.ListProcesses()[0].Gaps; outcome.Stdout != "done\n" || len(gaps) != 1 || !strings.Contains(gaps[0].Detail, detail) {
 			t.Errorf("%s has outcome %+v and gaps %+v, expected one with %q", script, outcome, gaps, detail)

@@ -43,3 +43,13 @@ func TestUpgradeDoesNotAffectRunningProgram(t *testing.T) {
 		}
 	}
 }
+
+func TestUpgradeDoesNotAffectInstalledProgramOfOtherUser(t *testing.T) {
+	const installation = `cp /bin/sh "$0/tool" && mount --bind "$0" /usr/sbin && exec "$@"`
+	launcher := append([]string{"unshare", "--map-root-user", "--mount", "sh", "-c", installation, t.TempDir()}, getUnprivilegedLauncher(t)...)
+	_, outcome := shimtest.RecordWith(t, shimtest.Options{Ring: ring.DefaultParameters, Launcher: launcher},
+		"env", "/usr/sbin/tool", "-c", `readlink /proc/$$/exe; cp -f /bin/false /usr/sbin/tool; echo old version`)
+	if expected := "/usr/sbin/tool\nold version\n"; outcome.Stdout != expected {
+		t.Errorf("the outcome is %+v, expected the output %q", outcome, expected)
+	}
+}

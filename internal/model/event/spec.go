@@ -19,7 +19,7 @@ const (
 	FlagAdded                             // FlagUnsupported without FeatureAddedCalls
 
 	// Only the shim's table has these.
-	FlagDaemon      // typical of a program that keeps running; see client/record_identity.c
+	FlagDaemon      // typical of a program that waits for input; see client/record_mappings.c
 	FlagMemory      // changes the address space
 	FlagFork        // copies the address space
 	FlagStrict      // allowed in seccomp's strict mode

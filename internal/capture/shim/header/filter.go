@@ -23,7 +23,7 @@ var shimCalls = []uint32{
 var optionalCalls = []uint32{
 	unix.SYS_PRCTL, unix.SYS_READLINK, unix.SYS_OPEN, unix.SYS_STAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_ACCESS, unix.SYS_FACCESSAT2,
 	unix.SYS_FGETXATTR, unix.SYS_GETSOCKOPT, unix.SYS_FCNTL, unix.SYS_PREAD64, unix.SYS_GETUID, unix.SYS_GETEUID, unix.SYS_GETPPID, unix.SYS_GETCWD,
-	unix.SYS_LSEEK, unix.SYS_ARCH_PRCTL, unix.SYS_MADVISE, unix.SYS_MPROTECT,
+	unix.SYS_LSEEK, unix.SYS_ARCH_PRCTL, unix.SYS_MADVISE, unix.SYS_MPROTECT, unix.SYS_GETRLIMIT, unix.SYS_MEMFD_CREATE,
 }
 
 const optionalCallMarker = 0x52505253

@@ -20,7 +20,6 @@ var texts = []struct{ name, value string }{
 	{"SHIM_FILE_NAME", shim.FileName},
 	{"OWN_BUILD_PATH", "path\t" + shim.MainPackage + "\n"},
 	{"INSTALLED_FILE_PREFIX", "/usr/"},
-	{"LOCAL_FILE_PREFIX", "/usr/local/"},
 	{"RETRYING_PROGRAM_PREFIX", "python"}, // of the file name of a program that retries its waits after EINTR
 	{"NON_RETRYING_PROGRAM_PREFIX", "python2"},
 	{"SEMAPHORE_PATH_PREFIX", event.SemaphorePathPrefix},
