@@ -91,21 +91,41 @@ func findInterpreter(name string) (options interpreter, isKnown bool) {
 
 // findScript returns the first of arguments that is neither an option nor its value, or "".
 func (i interpreter) findScript(arguments []string) string {
+	isCode := false
 	for index := 0; index < len(arguments); index++ {
 		argument := arguments[index]
 		switch offset := strings.IndexAny(argument, i.codeLetters+i.valueLetters+i.attachedLetters); {
 		case !strings.HasPrefix(argument, "-") && !strings.HasPrefix(argument, "+"):
+			if isCode {
+				return findCommandWord(argument)
+			}
 			return argument
 		case slices.Contains(strings.Fields(i.valueNames), argument):
 			index++
 		case strings.HasPrefix(argument, "--") || offset < 0:
 		case strings.IndexByte(i.codeLetters, argument[offset]) >= 0 && len(argument) == len("-c"): // after a group such as -lc, the text is often a path
 			return ""
+		case strings.IndexByte(i.codeLetters, argument[offset]) >= 0:
+			isCode = true
 		case strings.IndexByte(i.valueLetters, argument[offset]) >= 0 && offset == len(argument)-1:
 			index++
 		}
 	}
 	return ""
+}
+
+// findCommandWord returns the last script that code names, or else its last command with a path, its first command, or "". Its other words may be secrets.
+func findCommandWord(code string) (command string) {
+	if scripts := regexp.MustCompile(`(?:^|[\s/])([\w.-]+\.(?:sh|bash|py|pl|rb|js|tcl|exp))\b`).FindAllStringSubmatch(code, -1); len(scripts) > 0 {
+		return scripts[len(scripts)-1][1]
+	}
+	unquoted := regexp.MustCompile(`\\.|"[^"]*"|'[^']*'`).ReplaceAllString(code, "?")
+	for _, match := range regexp.MustCompile(`(?:^|[;|\n]|&&)\s*(?:\w+=\S*\s+|exec\s+)*([^\s;&|]+)`).FindAllStringSubmatch(unquoted, -1) {
+		if word := match[1]; !strings.ContainsAny(word, "=?(") && (command == "" || strings.Contains(word, "/")) {
+			command = word
+		}
+	}
+	return command
 }
 
 // DeriveName returns the default name of a script: its file name without the extension,

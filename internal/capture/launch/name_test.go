@@ -25,3 +25,14 @@ func TestNameSkipsOptionsOfInterpreter(t *testing.T) {
 		}
 	}
 }
+
+func TestNameOfInlineCodeHasNoArgumentOrVariable(t *testing.T) {
+	for code, expected := range map[string]string{
+		"PGPASSWORD=Zq7/vK2 psql -c select": "psql", `PASSWORD='a b c' exec login`: "login", "curl https://ops:Zq7vK2@sw1": "curl",
+		"cd /opt && ./rotate --all": "rotate", "sudo /opt/rotate.sh -pZq7vK2": "rotate", "TOKEN=Zq7vK2": "bash",
+	} {
+		if actual := DeriveName([]string{"bash", "-ec", code}); actual != expected {
+			t.Errorf("the name of %q is %q, expected %q", code, actual, expected)
+		}
+	}
+}

@@ -192,7 +192,7 @@ func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err er
 		return err
 	}
 	values := display.ListPayloadSecrets(payload, isCode || record.GetStreamName() != "" || bytes.HasPrefix(payload, []byte("#!")))
-	if record.isSecret() {
+	if values = append(values, display.ListReplySecrets(record.answered, payload)...); record.isSecret() {
 		values = append(values, listAnswerValues(payload, record.startsAnswer)...)
 	}
 	if len(values) > 0 {

@@ -26,6 +26,23 @@ func ListPayloadSecrets(content []byte, isCode bool) (secrets []string) {
 	return slices.Compact(secrets)
 }
 
+// ListReplySecrets returns the values of the keys with secret names in the reply to Redis's MGET or HMGET. sent may be only the end of the request.
+func ListReplySecrets(sent, reply []byte) (secrets []string) {
+	if !bytes.HasPrefix(reply, []byte("*")) || !bytes.Contains(bytes.ToUpper(sent), []byte("MGET\r\n")) {
+		return nil
+	}
+	listElements := func(message []byte) []string {
+		return slices.DeleteFunc(strings.Split(string(message), "\r\n"), func(line string) bool { return line != "$" && strings.TrimRight(line, "0123456789") == "$" })
+	}
+	keys, values := listElements(sent), listElements(reply)[1:]
+	for index := 1; index <= min(len(keys), len(values)); index++ {
+		if value := values[len(values)-index]; IsSecretName(keys[len(keys)-index]) && IsPlausibleSecret(value) {
+			secrets = append(secrets, value)
+		}
+	}
+	return secrets
+}
+
 // isCall recognizes code that is sent as data, such as token = redis.call( in a Lua script.
 func isCall(value string) bool {
 	name, _, hasArguments := strings.Cut(value, "(")

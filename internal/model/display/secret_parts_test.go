@@ -38,3 +38,15 @@ func TestPasswordOptionsOfRelatedPrograms(t *testing.T) {
 		}
 	}
 }
+
+func TestSecretsOfSetexAndMget(t *testing.T) {
+	const key, value = "$9\r\nsw1/token\r\n", "$10\r\nZq7vK2pXw9\r\n"
+	for command, secrets := range map[string][]string{
+		"SETEX": ListPayloadSecrets([]byte("*4\r\n$5\r\nSETEX\r\n"+key+"$4\r\n3600\r\n"+value), false),
+		"MGET":  ListReplySecrets([]byte("*4\r\n$4\r\nMGET\r\n"+key+"$1\r\na\r\n$1\r\nb\r\n"), []byte("*3\r\n"+value+"$-1\r\n$6\r\nuplink\r\n")),
+	} {
+		if len(secrets) != 1 || secrets[0] != "Zq7vK2pXw9" {
+			t.Errorf("the secrets of %s are %q", command, secrets)
+		}
+	}
+}

@@ -34,6 +34,7 @@ func listSecretPatterns() []secretPattern {
 		{"auth\r", `\*2\r\n\$4\r\nAUTH\r\n` + bulk + `([^\r]*)`},
 		{"auth\r|auth2\r", `\$4\r\nAUTH2?\r\n` + bulk + `[^\r]*\r\n` + bulk + `([^\r]*)`},
 		{secretNameHints + "|requirepass|masterauth", `(?:` + secretName + `|requirepass|masterauth)\r\n` + bulk + `([^\r]*)`},
+		{secretNameHints, `SETEX\r\n` + bulk + `[^\r]*` + secretName + `\r\n` + bulk + `\d+\r\n` + bulk + `([^\r]*)`},
 		// Line protocols, and decoded commands.
 		{"auth |auth\t|pass |pass\t|login |login\t", `(?m)^(?:AUTH|PASS|LOGIN)[ \t]+([^\r\n]+)`},
 		{secretNameHints + "|auth |pass ", `(?m)^(?:HELLO \d AUTH \S+|CONFIG SET (?:requirepass|masterauth)|` +
