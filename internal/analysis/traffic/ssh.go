@@ -68,7 +68,7 @@ func (d *Decoder) closeSSH(connection *Connection) {
 	}
 }
 
-// emitSSHFailure emits a failed request without bytes or operations. What a failed command did is in the request of its channel.
+// emitSSHFailure emits a failed request without bytes, which any write may have caused. What a failed command did is in the request of its channel.
 func (d *Decoder) emitSSHFailure(connection *Connection, failure *ssh.Failure) {
 	if int(failure.RequestTag.Process) != d.processIndex { // an ancestor has reported it
 		return
@@ -76,7 +76,7 @@ func (d *Decoder) emitSSHFailure(connection *Connection, failure *ssh.Failure) {
 	d.emitRequest(connection, &protocol.Request{
 		Send:    protocol.Message{End: 1, First: failure.RequestTag, Last: failure.RequestTag},
 		Reply:   protocol.Message{End: 1, First: failure.ReplyTag, Last: failure.ReplyTag},
-		Outcome: protocol.OutcomeFailed,
+		Outcome: protocol.OutcomeFailed, PossibleOperations: []protocol.Operation{protocol.NewStateRead()},
 		Summarize: func(request *protocol.Request) string {
 			return protocol.FormatSummary(request, failure.Request, failure.Reply)
 		},

@@ -86,7 +86,7 @@ func (i *interpreter) executeCommand(typed *command) result {
 			// Any setting may be the cause, as in "overlaps with Vlan10".
 			executed.operations = append(executed.operations, protocol.Operation{Kind: protocol.KindRead, Rejection: typed.rejection})
 		}
-	case typed.next.kind == promptConfirmation:
+	case typed.next.kind == promptConfirmation || typed.rejection != protocol.RejectionNone:
 		for index := range executed.operations {
 			executed.operations[index].IsUncertain = executed.operations[index].Kind.IsMutation()
 		}

@@ -29,6 +29,9 @@ func (d execDecoder) Finish() {
 	if sent.GetSize() == 0 {
 		return
 	}
+	if chunks := sent.GetChunks(); received.GetSize() > 0 && chunks[len(chunks)-1].Sequence > received.GetChunks()[0].Sequence {
+		return // a dialog, which the opaque decoder splits into turns
+	}
 	whole := command{line: string(bytes.TrimSpace(sent.GetBytes()[:sent.GetChunkSize()])), output: renderText(received.GetBytes()), isComplete: d.conversation.HasServerClosed}
 	combined := result{isUnknown: true}
 	if sent.GetChunkSize() == sent.GetSize() { // no device command reads standard input

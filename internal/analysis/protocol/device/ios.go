@@ -131,6 +131,8 @@ func (d *iosDialect) executeSetting(typed *command, words []string) []protocol.O
 			depth--
 		}
 		return d.enterSection(typed, depth, localWords)
+	case depth > 1 && mode == current.mode && local == nil && words[0] == current.keyword: // a sibling, such as the next class of a policy
+		return d.enterSection(typed, depth-1, localWords)
 	case global != nil && global.kind == statementSection && (isPredicted || mode != d.sections[0].mode) &&
 		(depth == 0 || mode != current.mode || strings.HasPrefix(current.path, globalWords[0]+" ")):
 		return d.enterSection(typed, 0, globalWords)
@@ -170,7 +172,7 @@ func isWarning(output string) bool {
 
 func (d *iosDialect) enterSection(typed *command, depth int, words []string) []protocol.Operation {
 	opened := d.sections[depth].openSection(words)
-	if opened.mode = typed.next.mode; opened.mode == "" {
+	if opened.mode, opened.keyword = typed.next.mode, words[0]; opened.mode == "" {
 		opened.mode = d.sections[depth].mode + "-" + words[0]
 	}
 	if typed.rejection == protocol.RejectionNone && depth < maxSectionDepth {

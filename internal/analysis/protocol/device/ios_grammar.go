@@ -106,6 +106,8 @@ func parseInterface(words []string) string {
 // section is a level of the configuration.
 type section struct {
 	mode string
+	// keyword is the first word of the line that entered the section.
+	keyword string
 	// path is empty for the top level. If isWide is set, it is only a prefix of the paths that the section stands for.
 	path   string
 	isWide bool

@@ -152,6 +152,9 @@ func (d *decoder) Decode() error {
 			d.emitCall(reply, size)
 		default:
 			request := protocol.Request{IsNotification: true, Outcome: protocol.OutcomeAcknowledged, Summarize: func(request *protocol.Request) string { return protocol.FormatSummary(request, "", reply.name) }}
+			if reply.name == "notification" {
+				request.PossibleOperations = []protocol.Operation{protocol.NewStateRead()}
+			}
 			d.conversation.Received.Consume(size, &request.Reply)
 			d.conversation.Emit(&request)
 		}

@@ -56,6 +56,9 @@ func (s *session) executeCall(request *protocol.Request, call, reply *element) (
 		failure, request.Outcome = findFailure(reply), protocol.OutcomeAcknowledged
 	}
 	method := call.findChild("")
+	if failure != nil || reply != nil && method.findChild("check").name != "" { // the reply may depend on any setting
+		request.PossibleOperations = []protocol.Operation{protocol.NewStateRead()}
+	}
 	if strings.HasPrefix(method.name, "get") {
 		if reply != nil && failure == nil {
 			request.Operations = s.listReads(method, reply)
@@ -72,7 +75,7 @@ func (s *session) executeCall(request *protocol.Request, call, reply *element) (
 		return true
 	}
 	request.Operations, isUnderstood = s.listMutations(method, failure == nil)
-	if failure == nil || !isUnderstood {
+	if failure == nil || !isUnderstood && !strings.HasPrefix(method.name, "commit") {
 		return isUnderstood
 	}
 	attempted, rejection := request.Operations, getRejection(failure)
@@ -83,7 +86,7 @@ func (s *session) executeCall(request *protocol.Request, call, reply *element) (
 		for index := range attempted {
 			attempted[index].IsUncertain, attempted[index].IsIndirect, attempted[index].Value = true, true, protocol.Value{}
 		}
-		request.Operations, request.Outcome = append(request.Operations, s.applyEdit(getDatastore(method, "target", ""), attempted)...), protocol.OutcomeAcknowledged
+		request.PossibleOperations = append(request.PossibleOperations, s.applyEdit(getDatastore(method, "target", ""), attempted)...)
 	}
 	return true
 }

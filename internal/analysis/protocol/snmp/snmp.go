@@ -191,6 +191,9 @@ func (d *decoder) emitRequest(sent, received datagram) {
 	for index := range request.Operations {
 		request.Operations[index].Namespace = getNamespace(sent.packet.Community, request.Operations[index].Key)
 	}
+	if len(request.Operations) == 0 && request.Outcome != protocol.OutcomeUnknown { // an error or the end of the view may depend on any object
+		request.PossibleOperations = []protocol.Operation{protocol.NewStateRead()}
+	}
 	d.conversation.Emit(&request)
 }
 

@@ -71,6 +71,9 @@ func decodeRequests(t *testing.T, log *shimtest.Log, port string) (lines, reason
 			if !strings.HasSuffix(request.Connection.Channel.Name, ":"+port) {
 				return
 			}
+			if request.Outcome.String() == "failed" && len(request.Operations)+len(request.PossibleOperations) == 0 && strings.HasPrefix(request.GetSummary(), "login") {
+				t.Errorf("the request %s has no operation that orders it", request.GetSummary())
+			}
 			if bytes.Contains(request.Send.Bytes, []byte("login-password")) {
 				t.Errorf("the request %s has the password of the login", request.GetSummary())
 			}

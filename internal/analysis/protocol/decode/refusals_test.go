@@ -1,0 +1,64 @@
+package decode
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/gosnmp/gosnmp"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/device"
+	"reprise/internal/analysis/protocol/netconf"
+)
+
+// newDialog returns transfers that alternate, starting with a send.
+func newDialog(selected *protocol.Protocol, messages ...string) capture {
+	input := capture{options: Options{Protocol: selected}}
+	for index, message := range messages {
+		input.transfers = append(input.transfers, transfer{index%2 == 0, []byte(message)})
+	}
+	return input
+}
+
+// requireDecoded also sees the possible operations of each request.
+func requireDecoded(t *testing.T, input capture, expected ...string) {
+	t.Helper()
+	var actual string
+	connection := NewConnection(input.options, func(request *protocol.Request) {
+		actual += formatRequest(request)
+		for _, operation := range request.PossibleOperations {
+			actual += fmt.Sprintf("    possibly %s\n", &operation)
+		}
+	})
+	for index, next := range input.transfers {
+		addTransfer(connection, next, index+1)
+	}
+	connection.Close()
+	for _, text := range expected {
+		if !strings.Contains(actual, text) {
+			t.Errorf("expected %q in:\n%s", text, actual)
+		}
+	}
+}
+
+func TestRefusedRequestsToDevicesFailAndAreOrdered(t *testing.T) {
+	const refusal, stateRead = "<rpc-reply><rpc-error><error-tag>access-denied</error-tag></rpc-error></rpc-reply>]]>]]>", "possibly read server:state"
+	const edit = "<rpc><edit-config><target><candidate/></target><config><port><mtu>9000</mtu><speed>10</speed></port></config></edit-config></rpc>]]>]]>"
+	requireDecoded(t, newDialog(&netconf.Protocol, "<rpc><get-interface-information/></rpc>]]>]]>", refusal), "failed: get-interface", stateRead)
+	requireDecoded(t, newDialog(&netconf.Protocol, edit, refusal), "failed: edit-config", "possibly write candidate:port/mtu uncertain", "possibly write candidate:port/speed uncertain")
+	requireDecoded(t, newDialog(&netconf.Protocol, edit, "<rpc-reply><ok/></rpc-reply>]]>]]>", "<rpc><commit><confirmed/></commit></rpc>]]>]]>", refusal),
+		"failed: commit", "read running:port/mtu rejected")
+	requireDecoded(t, capture{Options{IsDatagram: true}, []transfer{
+		newSNMPTransfer(t, gosnmp.SetRequest, gosnmp.NoError, ".1.3.1", 7), newSNMPTransfer(t, gosnmp.GetResponse, gosnmp.NoCreation, ".1.3.1", 7),
+	}}, "failed: SetRequest", stateRead)
+}
+
+func TestDialogOnAnExecChannelHasTurns(t *testing.T) {
+	requireDecoded(t, newDialog(&device.ExecProtocol, "sh\ncat vlan\n", "v10\n", "cat vlan\n", "v20\n"), "1-1 2-2 acknowledged opaque", "3-3 4-4 acknowledged opaque")
+}
+
+func TestSiblingSubsectionHasItsOwnKeys(t *testing.T) {
+	requireDecoded(t, newDialog(&device.Protocol, "", "r1(config)#", "policy-map WAN\n", "policy-map WAN\r\nr1(config-pmap)#", "class VOICE\n", "class VOICE\r\nr1(config-pmap-c)#",
+		"class BULK\n", "class BULK\r\nr1(config-pmap-c)#", "bandwidth 900\n", "bandwidth 900\r\nr1(config-pmap-c)#"), `policy-map WAN class BULK bandwidth "900"`)
+}
