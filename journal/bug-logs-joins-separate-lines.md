@@ -6,7 +6,7 @@
 
 **Cause.** Lines were assembled for each process, although the processes of a script share its streams.
 
-**Fix.** The writes are merged by time first, and then joined for each stream of a script.
+**Fix.** The writes are merged by time first, and a descendant may then continue a line. A first attempt joined the writes of all processes of a script, which mixed the lines of parallel children.
 
 **Cost.** Such a line is tagged with the access that began it.
 

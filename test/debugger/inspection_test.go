@@ -14,6 +14,9 @@ func TestLogsJoinsTheLinesOfAScript(t *testing.T) {
 	cluster := testcluster.Start(t, "")
 	cluster.RequireSuccess("record", "--required", "--run", "job", "sh", "-c", "printf 'sw1: '; /bin/echo down; printf 'sw2: '; echo up")
 	requireContains(t, cluster.RequireSuccess("logs", "job"), "stdout sw1: down\n", "stdout sw2: up\n")
+	cluster.RequireSuccess("record", "--required", "--run", "parallel", "sh", "-c",
+		`cd "$0"; mkfifo a b; { printf 'sw1: '; : >a; : <b; /bin/echo down; : >a; } & (: <a; printf 'sw2: '; : >b; : <a; echo up); wait`, t.TempDir())
+	requireContains(t, cluster.RequireSuccess("logs", "parallel"), "stdout sw1: down\n", "stdout sw2: up\n")
 }
 
 func TestGrepAnchorsMatchAtEachLine(t *testing.T) {

@@ -36,27 +36,33 @@ func (e *Engine) ListOutput(ctx context.Context, processIndexes []int) ([]Output
 	return e.joinLines(SortByTime(lines, func(line *OutputLine) time.Time { return line.Time })), err
 }
 
-// joinLines continues each unterminated line with the next write of any process to the same stream of its script. It reuses the memory of parts.
+// joinLines continues each unterminated line with the next write of its process or of a descendant.
+// Parallel children keep their own lines. It reuses the memory of parts.
 func (e *Engine) joinLines(parts []OutputLine) []OutputLine {
-	type streamKey struct {
-		script *event.Script
-		stream string
+	type writerKey struct {
+		process int
+		stream  string
 	}
-	lines, unterminated := parts[:0], map[streamKey]int{}
+	lines, unterminated := parts[:0], map[writerKey]int{}
 	for _, part := range parts {
-		key := streamKey{e.Processes[part.ProcessIndex].Script, part.Stream}
-		index, isContinuation := unterminated[key]
+		writer := writerKey{part.ProcessIndex, part.Stream}
+		owner := writer
+		index, isContinuation := unterminated[owner]
+		for !isContinuation && e.Processes[owner.process].Parent != event.NoParent {
+			owner.process = e.Processes[owner.process].Parent
+			index, isContinuation = unterminated[owner]
+		}
 		if isContinuation {
 			lines[index].Payload = append(lines[index].Payload, part.Payload...)
 		} else {
 			part.Payload = slices.Clip(part.Payload)
-			index, lines = len(lines), append(lines, part)
+			owner, index, lines = writer, len(lines), append(lines, part)
 		}
-		if delete(unterminated, key); part.Stream == StreamGap {
-			delete(unterminated, streamKey{key.script, "stdout"})
-			delete(unterminated, streamKey{key.script, "stderr"})
+		if delete(unterminated, owner); part.Stream == StreamGap {
+			delete(unterminated, writerKey{writer.process, "stdout"})
+			delete(unterminated, writerKey{writer.process, "stderr"})
 		} else if !bytes.HasSuffix(part.Payload, []byte("\n")) {
-			unterminated[key] = index
+			unterminated[owner] = index
 		}
 	}
 	return lines
