@@ -26,6 +26,8 @@ The key that explains a failure comes first; otherwise the first that differs.`,
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, first *inspect.Analyzer) error {
 			return flags.analyzeRun(command, arguments[1], func(secondRun *inspectedRun, second *inspect.Analyzer) error {
+				warnOfMissingAccesses(arguments[0], run.Processes, run.selected)
+				warnOfMissingAccesses(arguments[1], secondRun.Processes, secondRun.selected)
 				var scripts []string
 				if len(flags.processPatterns) > 0 {
 					for _, side := range []*inspectedRun{run, secondRun} {

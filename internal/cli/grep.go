@@ -111,7 +111,7 @@ func (f *grepFlags) searchRuns(ctx context.Context, catalog *recording.Catalog, 
 			run = recording.FormatID(opened.ID)
 		}
 		if err == nil {
-			matches, err = f.searchRun(ctx, opened, options)
+			matches, err = f.searchRun(ctx, run, opened, options)
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -130,7 +130,7 @@ func (f *grepFlags) searchRuns(ctx context.Context, catalog *recording.Catalog, 
 }
 
 // searchRun closes opened.
-func (f *grepFlags) searchRun(ctx context.Context, opened *recording.Recording, options inspect.SearchOptions) (_ []inspect.Match, err error) {
+func (f *grepFlags) searchRun(ctx context.Context, run string, opened *recording.Recording, options inspect.SearchOptions) (_ []inspect.Match, err error) {
 	defer func() { err = errors.Join(err, opened.Close()) }()
 	// A run without a script that -p names has no match.
 	for _, processPattern := range f.processPatterns {
@@ -145,6 +145,7 @@ func (f *grepFlags) searchRun(ctx context.Context, opened *recording.Recording, 
 		return nil, nil
 	}
 	f.hasSelectedProcess = true
+	warnOfMissingAccesses(run, opened.ListProcesses(), options.Processes)
 	engine, err := inspect.NewEngine(ctx, opened, f.formatter)
 	if err != nil {
 		return nil, err

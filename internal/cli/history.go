@@ -37,6 +37,7 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 			return newUsageError("expected a nonempty --key or --peer, and a --limit of at least 0")
 		}
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) (err error) {
+			warnOfMissingAccesses(arguments[0], run.Processes, run.selected)
 			if options.Processes = run.selected; *peer == "" {
 				run.announceScan()
 			} else if options.Peers, err = expandPeer(command.Context(), analyzer, *peer); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 	"reprise/internal/recording"
 )
 
@@ -97,6 +98,18 @@ func (r *inspectedRun) announceScan() {
 	}
 	if accessCount >= minAccessCount {
 		printNotice(fmt.Sprintf("reading all %d million accesses; -p selects fewer scripts", accessCount/1e6))
+	}
+}
+
+// warnOfMissingAccesses is for a command whose output does not mark gaps.
+func warnOfMissingAccesses(run string, processes []event.Process, selected []int) {
+	for _, processIndex := range selected {
+		for _, gap := range processes[processIndex].Gaps {
+			if gap.Kind != event.GapConcurrentThreads && gap.Kind != event.GapUnsupportedCall {
+				printNotice(fmt.Sprintf("the result may be incomplete: %s of %s has a gap (%s); 'reprise ps' shows all gaps", processes[processIndex].Name, run, gap.Kind))
+				return
+			}
+		}
 	}
 }
 

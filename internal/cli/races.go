@@ -26,6 +26,7 @@ func newRacesCommand() *cobra.Command {
 	limit := command.Flags().Uint16P("limit", "n", defaultLimit, "list at most `N` keys (0: all)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
+			warnOfMissingAccesses(arguments[0], run.Processes, run.selected)
 			var selected []int
 			if len(flags.processPatterns) > 0 {
 				selected = run.selected

@@ -76,3 +76,22 @@ func TestErrorsIncludeRefusedLocksAndFailedWritesOfCode(t *testing.T) {
 	cluster.RequireSuccess("record", "--required", "--run", "job", "sh", path)
 	requireContains(t, cluster.RequireSuccess("dump", "job", "--errors"), "flock(", "EAGAIN", "generated.sh")
 }
+
+func TestSearchesWarnOfAGap(t *testing.T) {
+	cluster := testcluster.Start(t, "")
+	cluster.RequireSuccess("record", "--required", "--run", "whole", "true")
+	command := cluster.NewCommand("record", "--required", "--run", "running", "sh", "-c", "echo started; read line; true")
+	stdin, _ := command.StdinPipe()
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = stdin.Close(), command.Wait() }()
+	testcluster.WaitUntil(t, "the script has started", func() bool { return strings.Contains(cluster.RunCommand("logs", "running").Stdout, "started") })
+	for _, arguments := range [][]string{{"history", "--key", "vlan"}, {"grep", "vlan"}, {"races"}, {"diff", "whole"}} {
+		for _, run := range []string{"whole", "running"} {
+			if result := cluster.RunCommand(append(arguments, run)...); strings.Contains(result.Stderr, "has a gap (still_running)") != (run == "running") {
+				t.Errorf("%v %s printed %+v", arguments, run, result)
+			}
+		}
+	}
+}
