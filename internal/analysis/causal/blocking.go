@@ -70,7 +70,7 @@ const (
 )
 
 // matchBlockedSends links each send that may have waited for space to the last receive that was entered before the send returned.
-func (b *builder) matchBlockedSends(w *worker, sends, receives []streamEvent, label uint64) {
+func (b *builder) matchBlockedSends(w *worker, sends, receives []streamEvent, label uint64, minSendCount int) {
 	edge := infer.Edge{Label: label, Rule: infer.RuleBufferSpace, Confidence: infer.Likely}
 	var sentSize, receivedSize, oldestOffset uint64
 	oldestIndex := 0 // of the unread sends
@@ -85,7 +85,7 @@ func (b *builder) matchBlockedSends(w *worker, sends, receives []streamEvent, la
 		}
 		sentSize += uint64(send.size)
 		if !send.followsFullBuffer && sentSize <= receivedSize+defaultBufferSize &&
-			(send.getDuration() < int64(minBlockedTime) && !send.followsSlowPoll || sentSize <= receivedSize+minBufferSize && index-oldestIndex < minBufferSendCount) {
+			(send.getDuration() < int64(minBlockedTime) && !send.followsSlowPoll || sentSize <= receivedSize+minBufferSize && index-oldestIndex < minSendCount) {
 			continue
 		}
 		exit := accessTime{send.time + send.getDuration(), send.process, send.access}
@@ -99,3 +99,37 @@ func (b *builder) matchBlockedSends(w *worker, sends, receives []streamEvent, la
 }
 
 func (e *streamEvent) getDuration() int64 { return int64(e.microseconds) * int64(time.Microsecond) }
+
+// matchFullQueues applies matchBlockedSends to Unix datagram sockets and message queues, which one unread message can fill.
+func (b *builder) matchFullQueues(w *worker) {
+	mayBeFull, hasReceive := map[uint32]bool{}, map[uint32]bool{}
+	for message := range b.allDatagrams() {
+		switch {
+		case message.queueKey == 0:
+		case !message.isSend:
+			hasReceive[message.queueKey] = true
+		case message.followsFullBuffer || message.followsSlowPoll || time.Duration(message.microseconds)*time.Microsecond >= minBlockedTime:
+			mayBeFull[message.queueKey] = true
+		}
+	}
+	sends, receives, labels := map[uint32][]streamEvent{}, map[uint32][]streamEvent{}, map[uint32]uint64{}
+	for message := range b.allDatagrams() {
+		if key := message.queueKey; mayBeFull[key] && hasReceive[key] {
+			made := streamEvent{accessTime: message.accessTime, size: 1, microseconds: message.microseconds, followsFullBuffer: message.followsFullBuffer, followsSlowPoll: message.followsSlowPoll,
+				isUnfinished: message.isUnfinished}
+			if message.isSend {
+				sends[key], labels[key] = append(sends[key], made), max(labels[key], message.label)
+			} else {
+				receives[key] = append(receives[key], made)
+			}
+		}
+	}
+	for key := range sends {
+		for _, events := range [][]streamEvent{sends[key], receives[key]} {
+			slices.SortFunc(events, func(first, second streamEvent) int {
+				return cmp.Or(cmp.Compare(first.time, second.time), cmp.Compare(first.process, second.process), cmp.Compare(first.access, second.access))
+			})
+		}
+		b.matchBlockedSends(w, sends[key], receives[key], labels[key], 1)
+	}
+}

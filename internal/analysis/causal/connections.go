@@ -71,6 +71,7 @@ func (b *builder) matchRecordedEdges(ctx context.Context) error {
 		b.period.connections = connections
 	}
 	b.addUnrecordedServers(sides, connections)
+	b.matchProxiedConnections(&b.workers[0], sides, connections)
 	b.matchListeners(&b.workers[0], sides, connections)
 	// Several processes that accept from one socket can each see it ready for another's connection.
 	acceptors := map[descriptor.ID]uint32{}

@@ -35,12 +35,29 @@ type datagram struct {
 	// bindTime is that of the socket of a receive, or 0 if the process has not bound it.
 	bindTime int64
 	// amount is what was added to a semaphore, or taken from it; see matchSemaphore. For a datagram it is the size.
-	amount                          uint16
-	isSend, isSemaphore, isCreation bool
+	amount                                       uint16
+	isSend, isSemaphore, isCreation, isValueRead bool
 	// isByPath marks a Unix socket. Its key has the host and the file name, and its destinationHost the directory.
 	isByPath bool
 	// mayBeTruncated marks a receive that filled its buffer.
 	mayBeTruncated bool
+	// queueKey hashes the destination if a send can wait there, and is otherwise 0. The other fields are those of a transfer.
+	queueKey, microseconds                           uint32
+	followsFullBuffer, followsSlowPoll, isUnfinished bool
+}
+
+func (b *builder) allDatagrams() iter.Seq[*datagram] {
+	return func(yield func(*datagram) bool) {
+		for partition := range b.datagrams.GetPartitionCount() {
+			for batch := range b.datagrams.AllBatches(partition, 0, 1) {
+				for index := range batch {
+					if !yield(&batch[index]) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added transfer, ready accessTime) error {
@@ -80,6 +97,10 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 		} else {
 			record.bindTime = s.getEndpoint(description).listening.time
 		}
+		if description.IsPair || record.isByPath {
+			record.queueKey, record.microseconds = max(uint32(record.key), 1), added.microseconds
+			record.followsFullBuffer, record.followsSlowPoll, record.isUnfinished = added.followsFullBuffer, added.followsSlowPoll, added.isUnfinished
+		}
 		if size := len(message.Payload); size > 0 {
 			record.prefixKey, record.amount = uint32(infer.CombineHashes(record.key, uint64(message.Payload[0]))), uint16(min(size, math.MaxUint16))
 			record.prefix = hashPrefixes(message.Payload)
@@ -105,6 +126,7 @@ func (s *scanner) addQueueMessage(made *access.Access) {
 		return
 	}
 	record.key, record.accessTime = infer.CombineHashes(xxhash.Sum64String(traffic.GetHostScope(s.script)), queue), accessTime{carrier.Time, s.process, uint32(made.GetNumber())}
+	record.queueKey, record.microseconds = max(uint32(record.key), 1), measureDuration(made)
 	for _, content := range carrier.Buffers.All() {
 		if record.key = infer.CombineHashes(record.key, xxhash.Sum64(content)); call == unix.SYS_MQ_TIMEDRECEIVE { // the priority follows
 			break

@@ -2,6 +2,7 @@ package causal
 
 import (
 	"cmp"
+	"path"
 	"slices"
 	"sort"
 
@@ -16,7 +17,8 @@ import (
 
 // This file orders the uses of files that are no requests. A write to a script's redirected output precedes the later reads of
 // that file, but no other write, since scripts share logs. And a flock lasts until the children that inherited it have closed it.
-// A close precedes its inotify event. Inherited eventfds have no identity, so a read of one follows the writes to all of its host.
+// A close precedes its inotify event, and the change of a name the check that shows it. Both may name the directory through a symbolic link.
+// Inherited eventfds have no identity, so a read of one follows the writes to all of its host.
 
 type fileSignalKind uint8
 
@@ -31,17 +33,26 @@ const (
 	signalCloseEvent
 	signalCounterWrite
 	signalCounterRead
+	signalNameChange
+	signalNameCheck
+	signalNetworkChange
+	signalNetworkRead
+	signalOldName // a rename has this and the next kind, with the keys of a signalClose
+	signalNewName
 )
 
 // fileSignal has the time of the Entry of a write or release, and otherwise that of the Exit.
 type fileSignal struct {
 	key uint64
 	accessTime
-	kind fileSignalKind
+	// pathHash is that of the whole path, if the key has only the file name.
+	pathHash uint32
+	kind     fileSignalKind
 }
 
 func (s *fileSignal) isSource() bool {
-	return s.kind == signalWrite || s.kind == signalAbandon || s.kind == signalRelease || s.kind == signalClose || s.kind == signalCounterWrite
+	return s.kind == signalWrite || s.kind == signalAbandon || s.kind == signalRelease || s.kind == signalClose || s.kind == signalCounterWrite || s.kind == signalNameChange ||
+		s.kind == signalNetworkChange
 }
 
 // maxSignalSourceCount bounds the edges into one access. It follows the processes that wrote or released last.
@@ -105,7 +116,7 @@ func (s *scanner) addFileSignal(description *descriptor.Description, kind fileSi
 	} else if !s.isOutputFile[key] {
 		return
 	}
-	s.fileSignals.Append(s.scanStore, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, kind})
+	s.fileSignals.Append(s.scanStore, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, 0, kind})
 }
 
 // isLockAcquisition takes the Entry of an fcntl.
@@ -124,8 +135,11 @@ func (s *scanner) addAbandonedLocks() {
 }
 
 func (s *scanner) addNamedSignal(name string, kind fileSignalKind, instant int64, accessNumber uint64) {
-	key := infer.CombineHashes(xxhash.Sum64String(s.script.BootID), xxhash.Sum64String(name))
-	s.fileSignals.Append(s.scanStore, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, kind})
+	key := infer.CombineHashes(xxhash.Sum64String(s.script.BootID), xxhash.Sum64String(path.Base(name)))
+	if kind == signalNameChange || kind == signalNameCheck {
+		key = infer.CombineHashes(key, stateName)
+	}
+	s.fileSignals.Append(s.scanStore, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, hashName(name), kind})
 }
 
 // addInheritedCounterSignal takes a send or a receive.
@@ -144,27 +158,39 @@ func (b *builder) matchFileSignals(w *worker) {
 	hasSource, hasTarget, byKey := map[uint64]bool{}, map[uint64]bool{}, map[uint64][]fileSignal{}
 	for process := range b.scans {
 		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
-			if !signal.isSource() {
+			switch {
+			case signal.kind >= signalOldName:
+			case !signal.isSource():
 				hasTarget[signal.key] = true
-			} else if signal.kind != signalClose { // every written file has one
+			case !signal.isFrequent(): // every written file has those
 				hasSource[signal.key] = true
 			}
 		}
 	}
+	newKeys := b.listRenamedKeys(hasTarget)
 	for process := 0; process < len(b.scans) && len(hasTarget) > 0; process++ {
 		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
-			if key := signal.key; hasTarget[key] && (hasSource[key] || signal.kind == signalClose || signal.kind == signalCloseEvent) {
+			if key, isRenamed := newKeys[[2]uint64{signal.key, uint64(signal.pathHash)}]; isRenamed && signal.kind == signalClose {
+				byKey[key[0]] = append(byKey[key[0]], fileSignal{key[0], accessTime{signal.time, uint32(process), signal.access}, uint32(key[1]), signalClose})
+			}
+			if key := signal.key; hasTarget[key] && (hasSource[key] || signal.isFrequent()) {
 				if ended := b.deaths[uint32(process)]; signal.kind != signalAbandon {
-					byKey[key] = append(byKey[key], fileSignal{key, accessTime{signal.time, uint32(process), signal.access}, signal.kind})
+					byKey[key] = append(byKey[key], fileSignal{key, accessTime{signal.time, uint32(process), signal.access}, signal.pathHash, signal.kind})
 				} else if ended != nil && ended.kill.access != 0 {
-					byKey[key] = append(byKey[key], fileSignal{key, ended.kill, signalRelease})
+					byKey[key] = append(byKey[key], fileSignal{key, ended.kill, 0, signalRelease})
 				}
 			}
 		}
 	}
 	for _, signals := range byKey {
 		slices.SortStableFunc(signals, func(first, second fileSignal) int { return cmp.Compare(first.time, second.time) })
-		b.matchSignalsOfFile(w, signals)
+		if signals[0].isByFileName() {
+			b.matchSignalsOfName(w, signals)
+		} else if signals[0].kind >= signalNetworkChange {
+			b.matchNetworkSignals(w, signals)
+		} else {
+			b.matchSignalsOfFile(w, signals)
+		}
 	}
 }
 

@@ -45,9 +45,7 @@ func (s *scanner) addSharedState(request *traffic.Request, source *protocol.Oper
 		}
 		s.sharedFiles.addOperation(s.worker, &shared)
 	}
-	if use.HasCloseEvent {
-		s.addNamedSignal(string(source.Key), signalCloseEvent, request.Reply.Last.Time, request.GetAccess())
-	}
+	s.addNameSignals(request, source)
 	if use.Inode != 0 {
 		state := stateContent
 		if isLock {

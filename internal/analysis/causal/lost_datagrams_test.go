@@ -3,9 +3,11 @@ package causal_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/infer"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 )
@@ -39,5 +41,20 @@ func TestDatagramFollowsItsSendAfterASimilarLostOne(t *testing.T) {
 		s.nameAccess("receive", receiver.EnterAccess(unix.SYS_READ, nil, 3, 1, test.bufferSize).
 			ExitAccess(len(received), eventtest.NewBuffers(event.RolePayload, received)))
 		s.requireEdges(t, test.expected...)
+	}
+}
+
+func TestSendToAFullDatagramSocketFollowsTheReceive(t *testing.T) {
+	for address, expectedCount := range map[string]int{"@log": 1, listenAddress: 0} {
+		s, receiver, sender := newScriptPair()
+		receiver.BindDatagramSocket(3, address)
+		sender.ConnectDatagramSocket(3, strings.NewReplacer("@", "@client", ":", ":1").Replace(address), address).SendPayload(3, "queued").SendPayload(3, "next").SetErrno(unix.EAGAIN)
+		receiver.ReceivePayload(3, "queued")
+		sender.SendPayload(3, "next")
+		receiver.ReceivePayload(3, "next")
+		sender.SendPayload(3, "slow").SetInterval(time.Minute, time.Hour) // the queue is empty
+		if count := countEdges(t, s, infer.RuleBufferSpace); count != expectedCount {
+			t.Errorf("%s has %d edges, expected %d", address, count, expectedCount)
+		}
 	}
 }

@@ -60,6 +60,25 @@ func (s *scanner) addPOSIXSemaphoreCall(made *access.Access) {
 	}
 }
 
+func (s *scanner) hashSystemVSemaphore(made *access.Access, number uint16) uint64 {
+	return infer.CombineHashes(xxhash.Sum64String(traffic.GetHostScope(s.script)), made.Entry.Arguments[0]<<16|uint64(number))
+}
+
+// addSemaphoreControl takes a semctl that succeeded.
+func (s *scanner) addSemaphoreControl(made *access.Access) {
+	const getValueCommand, setValueCommand = 12, 16
+	record := datagram{key: s.hashSystemVSemaphore(made, uint16(made.Entry.Arguments[1])), accessTime: accessTime{made.Entry.Time, s.process, uint32(made.GetNumber())}, isSemaphore: true}
+	switch uint8(made.Entry.Arguments[2]) {
+	case setValueCommand:
+		record.isCreation, record.isSend = true, true
+	case getValueCommand:
+		record.time, record.isValueRead = made.Exit.Time, true
+	default:
+		return
+	}
+	s.datagrams.Append(s.worker.index, uint32(record.key>>32), &record)
+}
+
 func (s *scanner) addSystemVSemaphoreCall(made *access.Access) {
 	const operationSize, undoFlag = 6, 0x1000 // struct sembuf, SEM_UNDO
 	for operation := range slices.Chunk(made.Entry.Buffers.Find(event.RoleStruct), operationSize) {
@@ -67,7 +86,7 @@ func (s *scanner) addSystemVSemaphoreCall(made *access.Access) {
 			break
 		}
 		number, change := binary.LittleEndian.Uint16(operation), int(int16(binary.LittleEndian.Uint16(operation[2:])))
-		key := infer.CombineHashes(xxhash.Sum64String(traffic.GetHostScope(s.script)), made.Entry.Arguments[0]<<16|uint64(number))
+		key := s.hashSystemVSemaphore(made, number)
 		s.addSemaphoreChange(key, made, change)
 		if binary.LittleEndian.Uint16(operation[4:])&undoFlag != 0 && made.Exit != nil {
 			if s.semaphoreAdjustments == nil {
@@ -94,10 +113,24 @@ func (b *builder) matchSemaphore(w *worker, changes []datagram) {
 	edge := infer.Edge{Label: b.labels.addChannel("semaphore"), Rule: infer.RuleReleaseAcquire, Confidence: infer.Likely, Basis: infer.BasisAmbiguous}
 	var posts []datagram
 	decrements, hasReachedZero := map[uint32]accessTime{}, false // by process
+	var lastChange, assignment accessTime
+	followsAssignment := map[uint32]bool{} // by process
 	for _, change := range changes {
+		if change.isSend {
+			lastChange = change.accessTime
+		} else if assignment.access != 0 && !followsAssignment[change.process] {
+			followsAssignment[change.process] = true
+			b.addAccessEdge(w, assignment, change.accessTime, infer.Edge{Label: edge.Label, Rule: infer.RuleWriteRead, Confidence: infer.Likely})
+		}
 		switch {
+		case change.isValueRead:
+			if lastChange != assignment {
+				b.addAccessEdge(w, lastChange, change.accessTime, infer.Edge{Label: edge.Label, Rule: infer.RuleWriteRead, Confidence: infer.Likely})
+			}
 		case change.isCreation:
-			posts = nil
+			if posts = nil; change.isSend { // SETVAL
+				assignment, followsAssignment = change.accessTime, map[uint32]bool{}
+			}
 		case change.isSend && change.amount > 0:
 			posts = append(posts, change)
 		case change.isSend:

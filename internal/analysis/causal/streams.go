@@ -133,7 +133,7 @@ func (b *builder) matchStream(w *worker, senders, receivers side, template infer
 	sent, received := b.loadStreamSide(senders, true), b.loadStreamSide(receivers, false)
 	b.trimUnfinished(&sent, &received)
 	if !isEventCounter(senders[0].description) {
-		b.matchBlockedSends(w, sent.transfers, received.transfers, template.Label)
+		b.matchBlockedSends(w, sent.transfers, received.transfers, template.Label, minBufferSendCount)
 	}
 	closing, edge := template, template
 	closing.Rule = infer.RuleCloseEOF

@@ -78,6 +78,8 @@ type endpoint struct {
 	// sentCount and receivedCount are in bytes, or in messages unless the socket is a stream.
 	sentCount, receivedCount int64
 	hasSlowPoll              bool // since the last send
+	// requestHash is that of the first bytes from the client, or 0.
+	requestHash uint32
 	// openExitTime is that of this process's open of a FIFO, or 0.
 	openExitTime   int64
 	rightsMessages []rightsMessage
@@ -198,6 +200,8 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 	case call == unix.SYS_MQ_TIMEDSEND || call == unix.SYS_MQ_TIMEDRECEIVE || call == unix.SYS_MSGSND || call == unix.SYS_MSGRCV:
 		s.addQueueMessage(made)
 	case made.Exit == nil:
+	case call == unix.SYS_SEMCTL:
+		s.addSemaphoreControl(made)
 	case call == event.CallSignal:
 		s.addTerminalSignal(made)
 	case (call == unix.SYS_EVENTFD || call == unix.SYS_EVENTFD2) && made.Entry.Arguments[0] != 0:
@@ -376,6 +380,7 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 		if added.size, err = measureTransfer(ctx, made); err != nil || added.size == 0 && !isTerminal(description) {
 			return err
 		}
+		target.noteFirstRequest(made)
 	}
 	if added.kind != transferSend {
 		target.unansweredTime = 0

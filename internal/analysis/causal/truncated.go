@@ -53,15 +53,12 @@ func mayBeTruncated(made *access.Access, size int) (isTruncated bool) {
 // matchAllDatagrams matches by content, and then the receives that may have been truncated by their first bytes.
 func (b *builder) matchAllDatagrams(ctx context.Context) error {
 	minSizes := map[uint32]uint16{} // of those receives, by datagram.prefixKey
-	for partition := range b.datagrams.GetPartitionCount() {
-		for batch := range b.datagrams.AllBatches(partition, 0, 1) {
-			for index := range batch {
-				if message := &batch[index]; message.mayBeTruncated {
-					minSizes[message.prefixKey] = min(cmp.Or(minSizes[message.prefixKey], message.amount), message.amount)
-				}
-			}
+	for message := range b.allDatagrams() {
+		if message.mayBeTruncated {
+			minSizes[message.prefixKey] = min(cmp.Or(minSizes[message.prefixKey], message.amount), message.amount)
 		}
 	}
+	b.matchFullQueues(&b.workers[0])
 	byPartition := make([][]datagram, b.datagrams.GetPartitionCount())
 	err := b.runParallel(ctx, len(byPartition), func(w *worker, partition int) error {
 		b.matchDatagrams(w, partition, func(message *datagram) {

@@ -38,6 +38,8 @@ type FileUse struct {
 	IsOrderOnly bool
 	// HasCloseEvent is true for a read of inotify events of which one is IN_CLOSE_WRITE.
 	HasCloseEvent bool
+	// ShowsChange is true for a read of inotify events, and for a check whose result differs from the last one of its process.
+	ShowsChange bool
 }
 
 // fileState turns file accesses into requests. The key is the path, and content is not compared.
@@ -48,10 +50,13 @@ type fileState struct {
 	// locks has LOCK_SH or LOCK_EX for each lock that this process alone can release.
 	locks map[lockOwner]int
 	// rangeLocks has the locks on parts of files.
-	rangeLocks   map[lockOwner][]rangeLock
-	statusChecks []statusCheck
-	watchedPaths map[watchID]string
-	call         event.Call
+	rangeLocks map[lockOwner][]rangeLock
+	// statusChecks has those since the last access, each with the checkCount at its last call. checkedStates has the last results by path.
+	statusChecks  map[statusCheck]checkCall
+	checkCount    int
+	checkedStates map[string]protocol.State
+	watchedPaths  map[watchID]string
+	call          event.Call
 }
 
 // watchID identifies a watch of an inotify instance.
@@ -154,7 +159,7 @@ func (f *fileState) addNotifications(watcher descriptor.ID, events []byte) {
 		name := events[:min(int(header.Len), len(events))]
 		events = events[len(name):]
 		if watched, isKnown := f.watchedPaths[watchID{watcher, header.Wd}]; isKnown {
-			f.request.IsBlocking, f.use.IsOrderOnly = true, true
+			f.request.IsBlocking, f.use.IsOrderOnly, f.use.ShowsChange = true, true, true
 			f.use.HasCloseEvent = f.use.HasCloseEvent || header.Mask&unix.IN_CLOSE_WRITE != 0
 			f.addOperation(protocol.KindRead, "", filepath.Join(watched, unix.ByteSliceToString(name)), protocol.StateUnknown)
 		}

@@ -50,3 +50,6 @@ func (d *Decoder) VisitOpenConnections(visit func(*Connection, decode.Statistics
 
 // GetRequestCount returns the number of the last request.
 func (d *Decoder) GetRequestCount() uint32 { return d.request.ID.Number }
+
+// HasSeveralHosts reports whether the scripts of the recording ran on more than one host.
+func (r *Resolver) HasSeveralHosts() bool { return r.hasSeveralHosts }

@@ -1,0 +1,85 @@
+package causal
+
+import (
+	"cmp"
+	"slices"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/traffic"
+)
+
+// Only an open that succeeds records its resolved path. If a check or an inotify event shows a change that no recorded
+// call made under its own path, it is guessed to follow the last change of the same file name in another directory.
+
+func (s *fileSignal) isByFileName() bool {
+	return s.kind == signalClose || s.kind == signalCloseEvent || s.kind == signalNameChange || s.kind == signalNameCheck
+}
+
+// isFrequent reports whether far more keys have a source than a target.
+func (s *fileSignal) isFrequent() bool {
+	return s.isByFileName() || (s.kind == signalNetworkChange || s.kind == signalNetworkRead) && s.pathHash != 0
+}
+
+// addNameSignals takes an operation of a request to the file system.
+func (s *scanner) addNameSignals(request *traffic.Request, source *protocol.Operation) {
+	addSignal := func(name []byte, kind fileSignalKind, instant int64) {
+		s.addNamedSignal(string(name), kind, instant, request.GetAccess())
+	}
+	if s.resolver.HasSeveralHosts() {
+		s.addNetworkSignals(request, source)
+	}
+	switch use := &request.File; {
+	case use.ShowsChange:
+		if addSignal(source.Key, signalNameCheck, request.Reply.Last.Time); use.HasCloseEvent {
+			addSignal(source.Key, signalCloseEvent, request.Reply.Last.Time)
+		}
+	case use.MayCreate || use.ChangesNames:
+		addSignal(source.Key, signalNameChange, request.Send.Last.Time)
+		if old := &request.Operations[0]; old != source { // a rename
+			addSignal(old.Key, signalOldName, request.Send.Last.Time)
+			addSignal(source.Key, signalNewName, request.Send.Last.Time)
+		}
+	}
+}
+
+// listRenamedKeys maps the key and pathHash of each renamed file to those of its new path, if that key has a target.
+func (b *builder) listRenamedKeys(hasTarget map[uint64]bool) map[[2]uint64][2]uint64 {
+	newKeys := map[[2]uint64][2]uint64{}
+	for process := 0; process < len(b.scans) && len(hasTarget) > 0; process++ {
+		var oldKey [2]uint64
+		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
+			if key := [2]uint64{signal.key, uint64(signal.pathHash)}; signal.kind == signalOldName {
+				oldKey = key
+			} else if signal.kind == signalNewName && hasTarget[signal.key] && key != oldKey {
+				newKeys[oldKey] = key
+			}
+		}
+	}
+	return newKeys
+}
+
+// matchSignalsOfName takes the signals of one file name by time, and reorders them.
+func (b *builder) matchSignalsOfName(w *worker, signals []fileSignal) {
+	isClose := signals[0].kind <= signalCloseEvent
+	channel, rule := traffic.FileChannelName, infer.RuleWriteRead
+	if isClose {
+		channel, rule = "inotify", infer.RuleCloseNotify
+	}
+	hasSource, followedSources := map[uint32]bool{}, map[uint32]accessTime{}
+	var lastSource accessTime
+	for index := range signals {
+		if signal := &signals[index]; signal.isSource() {
+			hasSource[signal.pathHash], lastSource = true, signal.accessTime
+		} else if !hasSource[signal.pathHash] && followedSources[signal.process] != lastSource {
+			followedSources[signal.process] = lastSource
+			b.addAccessEdge(w, lastSource, signal.accessTime, infer.Edge{Label: b.labels.addChannel(channel), Rule: rule, Confidence: infer.Guess})
+		}
+	}
+	if isClose {
+		slices.SortStableFunc(signals, func(first, second fileSignal) int { return cmp.Compare(first.pathHash, second.pathHash) })
+		for ofPath := range splitRuns(signals, func(signal *fileSignal) uint32 { return signal.pathHash }) {
+			b.matchSignalsOfFile(w, ofPath)
+		}
+	}
+}
