@@ -167,7 +167,8 @@ func (c *Catalog) removeCombination(ctx context.Context, named *quorum.Run) erro
 		if err != nil {
 			return err
 		}
-		return c.client.RemoveObjects(ctx, append(objects, listRecords(run, getCoveragePrefix(named.Name))...))
+		pins := listPins(run, func(pinName string) bool { return strings.HasPrefix(pinName, getCombinationPinTag(named.Name)) })
+		return c.client.RemoveObjects(ctx, slices.Concat(objects, listRecords(run, getCoveragePrefix(named.Name)), pins))
 	})
 	if err != nil {
 		return err

@@ -233,6 +233,15 @@ func compareRecordings(a, b Summary) int {
 	return cmp.Or(cmp.Compare(a.SegmentCount, b.SegmentCount), compareHashes(a.Recording, b.Recording))
 }
 
+// listCoverages returns what each pin, mark and combination of only this run keeps by itself, since any other may be withdrawn.
+func (c *Catalog) listCoverages(ctx context.Context, run *quorum.Run) ([]quorum.Coverage, error) {
+	holders := slices.Concat(listPins(run, func(string) bool { return true }), listRecords(run, markRecord), listRecords(run, coverageRecord))
+	coverages := make([]quorum.Coverage, len(holders))
+	return coverages, forEach(ctx, len(holders), func(ctx context.Context, index int) error {
+		return c.client.AddCoverage(ctx, holders[index:index+1], &coverages[index])
+	})
+}
+
 // SaveDeltas saves a delta for each superseded manifest of run whose delta is less than half its size.
 // SelectGarbage then selects the manifest.
 func (c *Catalog) SaveDeltas(ctx context.Context, run *quorum.Run) error {
@@ -241,12 +250,15 @@ func (c *Catalog) SaveDeltas(ctx context.Context, run *quorum.Run) error {
 		return nil
 	}
 	deltas := listDeltas(run)
-	coverage, err := c.GetCoverage(ctx, run, func(combination *Summary) bool { return len(combination.Runs) == 1 })
+	coverages, err := c.listCoverages(ctx, run)
 	if err != nil {
 		return err
 	}
-	isCovered := func(manifest *sealedManifest) bool {
-		return !slices.ContainsFunc(manifest.Streams, func(stream Stream) bool { return !coverage.Includes(stream.Name) })
+	mayOutlast := func(target, base *sealedManifest) bool {
+		return slices.ContainsFunc(coverages, func(coverage quorum.Coverage) bool {
+			isUncovered := func(stream Stream) bool { return !coverage.Includes(stream.Name) }
+			return !slices.ContainsFunc(target.Streams, isUncovered) && slices.ContainsFunc(base.Streams, isUncovered)
+		})
 	}
 	return forEach(ctx, supersededCount, func(ctx context.Context, index int) error {
 		id, baseID := history[index].Recording, history[index+1].Recording
@@ -261,7 +273,7 @@ func (c *Catalog) SaveDeltas(ctx context.Context, run *quorum.Run) error {
 		if errors.Is(err, quorum.ErrNotFound) {
 			base, err = c.rebuildManifest(ctx, run, deltas, baseID)
 		}
-		if err != nil || isCovered(target) && !isCovered(base) { // a pinned recording must outlast those of later starts
+		if err != nil || mayOutlast(target, base) { // a pinned recording must outlast those of later starts
 			return err
 		}
 		if target.isCompact || base.isCompact { // their lists would repeat every command line

@@ -96,7 +96,7 @@ func (c *Catalog) GetMarkTimes(ctx context.Context, run *quorum.Run) (times Mark
 	for _, mark := range listRecords(run, markRecord) {
 		var coverage quorum.Coverage
 		var covered []Interval
-		err := c.addRecordCoverage(ctx, []quorum.Object{mark}, &coverage)
+		err := c.client.AddCoverage(ctx, []quorum.Object{mark}, &coverage)
 		for index, scans := range starts {
 			if slices.ContainsFunc(scans, func(scan *streamScan) bool { return coverage.Includes(scan.Stream.Name) }) {
 				covered = append(covered, lifetimes[index])
@@ -128,26 +128,15 @@ func computeScannedLifetime(scans []*streamScan) Interval {
 	return computeSpan(intervals)
 }
 
-func (c *Catalog) addRecordCoverage(ctx context.Context, records []quorum.Object, coverage *quorum.Coverage) error {
-	for _, record := range records {
-		data, err := c.client.GetRecord(ctx, record.Run, record.Name)
-		if err != nil {
-			return err
-		}
-		coverage.AddEncoded(data)
-	}
-	return nil
-}
-
 // GetCoverage returns the streams that the run's pins and marks keep, and those of its combinations for which keepsRuns holds.
 func (c *Catalog) GetCoverage(ctx context.Context, run *quorum.Run, keepsRuns func(*Summary) bool) (quorum.Coverage, error) {
 	coverage, err := c.client.GetPinCoverage(ctx, run)
 	if err == nil {
-		err = c.addRecordCoverage(ctx, listRecords(run, markRecord), &coverage)
+		err = c.client.AddCoverage(ctx, listRecords(run, markRecord), &coverage)
 	}
 	if records := listRecords(run, coverageRecord); err == nil && len(records) > 0 && keepsRuns(&Summary{Runs: []string{run.Name}}) {
 		var sealed quorum.Coverage
-		err = c.addRecordCoverage(ctx, records, &sealed)
+		err = c.client.AddCoverage(ctx, records, &sealed)
 		for _, stream := range run.Streams { // others may have expired before the failure
 			if sealed.Includes(stream.Name) {
 				coverage.AddStream(stream.Name)

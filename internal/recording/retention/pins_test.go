@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -177,4 +178,52 @@ func TestUnpinOfACombinationThatWasSealedAgainWithOtherRuns(t *testing.T) {
 	requireNoError(t, f.newCatalog().UnpinRun(f.ctx, "incident"))
 	f.expireRuns()
 	f.requireRuns()
+}
+
+func TestWithdrawingALaterPinLeavesAnEarlierPinnedRecording(t *testing.T) {
+	for name, keepRun := range map[string]func(*recording.Catalog, context.Context, string) error{
+		"pin": (*recording.Catalog).PinRun, "mark": (*recording.Catalog).MarkFailed,
+	} {
+		t.Run(name, func(t *testing.T) {
+			const keptCount = 6
+			f := startWithoutArchive(t)
+			var keptID string
+			for index := range keptCount + 10 {
+				f.saveScript("cron", "job", 0, time.Duration(index)*time.Second+time.Duration(min(index/keptCount, 1))*24*time.Hour)
+				summary, err := f.newCatalog().SealRun(f.ctx, "cron")
+				if requireNoError(t, err); index == keptCount-1 {
+					keptID = summary.Recording.String()
+					requireNoError(t, keepRun(f.newCatalog(), f.ctx, keptID))
+				}
+			}
+			laterName := "cron"
+			if name == "pin" { // unpinning the run would withdraw both
+				laterName = "incident"
+				f.saveScript("cron-check", "check", 0, 24*time.Hour)
+				f.combineRuns(laterName, "cron*")
+			}
+			requireNoError(t, f.newCatalog().PinRun(f.ctx, laterName))
+			f.runMaintenance() // replaces manifests by deltas
+			f.saveScript("cron", "report", 0, 48*time.Hour)
+			requireNoError(t, f.newCatalog().UnpinRun(f.ctx, laterName))
+			f.expireRuns()
+			run, err := f.client.GetRun(f.ctx, "cron")
+			requireNoError(t, err)
+			hash, _ := object.ParseHash(keptID)
+			requireEqual(t, "whether the manifest is linked", run.HasLink(quorum.GetLinkName(keptID+"/manifest/", []quorum.Hash{hash})), true)
+			requireEqual(t, "script counts", []int{len(f.listScripts(f.newCatalog(), "cron")), len(f.listScripts(f.newCatalog(), keptID))}, []int{keptCount + 1, keptCount})
+		})
+	}
+}
+
+func TestForcedRemovalOfACombinationWithdrawsOnlyItsPins(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("job1", "job", 0, 0)
+	f.saveScript("job2", "job", 0, 0)
+	f.combineRuns("incident", "job*")
+	requireNoError(t, f.newCatalog().PinRun(f.ctx, "incident"))
+	requireNoError(t, f.newCatalog().PinRun(f.ctx, "job2"))
+	requireNoError(t, f.newCatalog().RemoveRun(f.ctx, "incident", true))
+	f.expireRuns()
+	f.requireRuns("job2")
 }

@@ -54,14 +54,23 @@ func (c *Coverage) IsEmpty() bool { return !c.isTotal && len(c.names) == 0 }
 
 // GetPinCoverage returns what the pins of the snapshot run cover.
 func (c *Client) GetPinCoverage(ctx context.Context, run *Run) (coverage Coverage, err error) {
-	for _, pin := range run.selectObjects(object.KindPin) {
-		data, err := c.readData(ctx, pin.Key)
+	err = c.AddCoverage(ctx, run.selectObjects(object.KindPin), &coverage)
+	return coverage, err
+}
+
+// AddCoverage adds the data of holders, which are pins or records, to coverage.
+func (c *Client) AddCoverage(ctx context.Context, holders []Object, coverage *Coverage) error {
+	for _, holder := range holders {
+		if holder.Kind == object.KindRecord { // a canceled expiry may have copied it
+			holder.Generation = 0
+		}
+		data, err := c.readData(ctx, holder.Key)
 		if err != nil {
-			return Coverage{}, err
+			return err
 		}
 		coverage.AddEncoded(data)
 	}
-	return coverage, nil
+	return nil
 }
 
 // permitsExpiry reports whether pins with this coverage let selected go from run: it has to be streams that came later, and leave a covered one.
