@@ -223,14 +223,15 @@ func Decode(sockaddr []byte) (use Use, isUse bool) {
 type Set struct {
 	byName map[uint32][]Use
 	// The hashes are those of a Use's parent.
-	isListed, hasWrittenChild map[uint16]bool
+	isListed, hasWrittenChild, isWritten, hasChild map[uint16]bool
 }
 
 // NewSet returns the set of uses.
 func NewSet(uses []Use) Set {
-	set := Set{map[uint32][]Use{}, map[uint16]bool{}, map[uint16]bool{}}
+	set := Set{map[uint32][]Use{}, map[uint16]bool{}, map[uint16]bool{}, map[uint16]bool{}, map[uint16]bool{}}
 	for _, use := range uses {
 		set.byName[use.GetName()] = append(set.byName[use.GetName()], use)
+		set.isWritten[use.getWrittenName()], set.hasChild[use.getNamedParent()] = true, true
 		if use.isListing() {
 			set.isListed[uint16(use.GetName())] = true
 		} else if use&flagWrite != 0 {
@@ -248,4 +249,27 @@ func (s Set) Conflicts(use Use) bool {
 			return (use|other)&flagWrite != 0 && use&other&flagsRedirection != flagsRedirection &&
 				(use.getParent() == other.getParent() || use.getParent() == 0 || other.getParent() == 0)
 		})
+}
+
+// getWrittenName returns the hash that the children of a changed file would have as their parent, or 0.
+func (u Use) getWrittenName() uint16 {
+	if u&flagsRedirection != flagWrite {
+		return 0
+	}
+	return uint16(u.GetName())
+}
+
+// getNamedParent is getParent, but 0 for a use that ResolveRelativePaths has added.
+func (u Use) getNamedParent() uint16 {
+	if u.GetName()&1 == 0 {
+		return 0
+	}
+	return u.getParent()
+}
+
+// ConflictsThroughParent reports whether, of use and one in the set, one may have renamed, created or removed the directory of the other.
+// It is true more often than Conflicts, as for each 'mkdir -p'.
+func (s Set) ConflictsThroughParent(use Use) bool {
+	name, parent := use.getWrittenName(), use.getNamedParent()
+	return name != 0 && s.hasChild[name] || parent != 0 && s.isWritten[parent]
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"path"
 	"slices"
 	"sort"
 	"strings"
@@ -25,6 +26,8 @@ const (
 	// maxClockError is the difference between a host's clock and the stores' beyond which the host's is doubted.
 	maxClockError = time.Minute
 	dnsPort       = 53
+	// parentKey is shared by the runs that conflict with a failure only through a parent directory. They rank last.
+	parentKey = "parent"
 )
 
 // systemSockets are the prefixes of sockets that libc and logging use, whatever a script does.
@@ -69,8 +72,12 @@ func getPeerKey(peer string) string {
 	switch {
 	case err != nil && slices.ContainsFunc(systemSockets, func(prefix string) bool { return strings.HasPrefix(peer, prefix) }), address.Port() == dnsPort:
 		return ""
-	case err != nil:
+	case strings.HasPrefix(peer, "@"):
 		return peer
+	case err != nil: // a socket's directory can have several paths
+		return "/" + path.Base(peer)
+	case address.Addr() == netip.IPv6Loopback(), address.Addr().Unmap().IsUnspecified():
+		return fmt.Sprint("127.0.0.1:", address.Port())
 	case address.Addr().Unmap().IsLoopback():
 		return netip.AddrPortFrom(address.Addr().Unmap(), address.Port()).String()
 	default:
@@ -96,10 +103,14 @@ func (f *failure) listSharedKeys(summary *recording.Summary) (keys []string) {
 			keys = append(keys, key)
 		}
 	}
-	for _, use := range listUses(summary) {
+	uses := listUses(summary)
+	for _, use := range uses {
 		if f.resources.Conflicts(use) {
 			keys = append(keys, fmt.Sprint(use.GetName()))
 		}
+	}
+	if len(keys) == 0 && slices.ContainsFunc(uses, f.resources.ConflictsThroughParent) {
+		return []string{parentKey}
 	}
 	return keys
 }
@@ -260,6 +271,7 @@ func (f *failure) selectClosest(runs []subject) []subject {
 			userCounts[key]++
 		}
 	}
+	userCounts[parentKey] = math.MaxInt
 	for index, run := range runs {
 		ranks[index] = rank{run, math.MaxInt, f.getDistance(run)}
 		for _, key := range f.listSharedKeys(&run.Summary) {

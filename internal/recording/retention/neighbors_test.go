@@ -109,6 +109,45 @@ func TestRunsThatShareADirectoryThroughRelativePathsAreNeighbors(t *testing.T) {
 	f.requireRuns("failed-console", "failed-glob", "failed-lister", "passed-console", "passed-creator", "passed-editor", "passed-find", "passed-sender")
 }
 
+func TestRunsThatNameOnePeerDifferentlyAreNeighbors(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("failed", "job", 1, 0, "/run/redis.sock", "127.0.0.1:5432")
+	for name, peer := range map[string]string{
+		"passed-link": "/var/run/redis.sock", "passed-ipv6": "[::1]:5432", "unrelated-socket": "/run/other.sock", "unrelated-port": "[::1]:5433", "unrelated-address": "127.0.0.2:5432",
+	} {
+		f.saveScript(name, "job", 0, 0, peer)
+	}
+	f.expireRuns()
+	f.requireRuns("failed", "passed-ipv6", "passed-link")
+}
+
+func TestRunThatChangedAParentDirectoryIsANeighborAndDisplacesNone(t *testing.T) {
+	f := startWithoutArchive(t)
+	saveRun := func(name string, exitCode int, addCalls func(*eventtest.Process) *eventtest.Process) {
+		f.SaveStream(name, recordingtest.NewStream("first", addCalls(eventtest.NewLog().AddScript(name, "10.0.0.1")).ExitProcess(exitCode)))
+	}
+	saveRun("failed", 1, func(script *eventtest.Process) *eventtest.Process {
+		return script.OpenFile(3, "/site/current/vlans", 0)
+	})
+	saveRun("writer", 0, func(script *eventtest.Process) *eventtest.Process {
+		return script.OpenFile(3, "/site/current/vlans", unix.O_WRONLY)
+	})
+	expected := []string{"failed", "writer"}
+	for index := range maxNeighborCount + 1 {
+		name, directory := fmt.Sprintf("remover%02d", index), "/site/current"
+		if index == 0 {
+			directory = "/site/other"
+		} else if index < maxNeighborCount {
+			expected = append(expected, name)
+		}
+		saveRun(name, 0, func(script *eventtest.Process) *eventtest.Process {
+			return script.EnterAccess(unix.SYS_UNLINKAT, eventtest.NewBuffers(event.RolePath, directory)).ExitAccess(0, nil)
+		})
+	}
+	f.expireRuns()
+	f.requireRuns(slices.Sorted(slices.Values(expected))...)
+}
+
 func TestMarkKeepsTheNeighborsThatAreDueInTheSamePass(t *testing.T) {
 	f := startWithoutArchive(t)
 	var names []string

@@ -1,0 +1,11 @@
+# A run that named a failure's peer differently expired
+
+**Found by** an independent test of the operator's tools.
+
+**Symptom.** Clients of `/run/redis.sock` and `/var/run/redis.sock`, or of `[::1]` and `127.0.0.1`, were no neighbors.
+
+**Cause.** Peers were compared as text.
+
+**Fix.** A Unix socket is compared by its file name, and the addresses of `localhost` are one.
+
+**Test.** `TestRunsThatNameOnePeerDifferentlyAreNeighbors`.
