@@ -200,3 +200,12 @@ func TestPathInExcludeMatchesTheCommand(t *testing.T) {
 		}
 	}
 }
+
+func TestFileNameInExcludeMatchesTheScript(t *testing.T) {
+	policy := requireConfig(t, t.TempDir(), localText+"[recording]\nexclude = ['rotate.sh', '*.exp']").Recording
+	for command, expected := range map[string]bool{"./rotate.sh": true, "expect /opt/rotate.exp": true, "./rotate.py": false, "./rotate.py login.exp rotate.sh": false} {
+		if actual := policy.FindSkipReason(Script{Name: "rotate", Command: strings.Fields(command)}) != ""; actual != expected {
+			t.Errorf("%s is skipped: %t, expected %t", command, actual, expected)
+		}
+	}
+}

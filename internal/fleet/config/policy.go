@@ -41,7 +41,10 @@ func (p *Policy) FindSkipReason(script Script) string {
 	if !p.Enabled {
 		return "recording.enabled is false"
 	}
-	if index := slices.IndexFunc(p.Exclude, func(selector Selector) bool { return matchesScript(selector) || selector.matchPath(script) }); index >= 0 {
+	excludesScript := func(selector Selector) bool {
+		return matchesScript(selector) || selector.matchPath(script) || selector.matchFileName(script)
+	}
+	if index := slices.IndexFunc(p.Exclude, excludesScript); index >= 0 {
 		return fmt.Sprintf("recording.exclude lists %q", p.Exclude[index])
 	}
 	if len(p.Include) > 0 && !slices.ContainsFunc(p.Include, matchesScript) {
@@ -82,6 +85,12 @@ func (s Selector) String() string { return s.field + "=" + s.glob }
 func (s Selector) matchScript(script Script) bool {
 	value, _ := script.getField(s.field)
 	return glob.MatchText(s.glob, value)
+}
+
+// matchFileName compares a selector of the name with the script's file name, of which its default name lacks the extension.
+func (s Selector) matchFileName(script Script) bool {
+	index := slices.IndexFunc(script.Command, func(argument string) bool { return path.Base(argument) == script.Name+path.Ext(argument) })
+	return s.field == "name" && index >= 0 && s.matchScript(Script{Name: path.Base(script.Command[index])})
 }
 
 // matchPath compares a selector of the name that contains a slash, which no name does, with each argument of the command.
