@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,7 @@ import (
 	"reprise/internal/fleet/cluster"
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/quorum"
 )
 
 func newClusterInitCommand() *cobra.Command {
@@ -122,16 +124,34 @@ func newClusterRevokeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			for _, serial := range serials {
-				if err := client.Revoke(command.Context(), serial); err != nil {
-					return fmt.Errorf("the stores may still accept serial %s, so repeat the command: %w", serial, err)
+			saveRevocation := func(revocation, description string) error {
+				if err := client.Revoke(command.Context(), revocation); err != nil {
+					return fmt.Errorf("the stores may still accept %s, so repeat the command: %w", description, err)
 				}
-				if err := client.DistributeRevocation(command.Context(), serial); err != nil {
-					fmt.Fprintf(command.ErrOrStderr(), "These stores accept serial %s until they reach a peer: %v\n", serial, err)
+				if err := client.DistributeRevocation(command.Context(), revocation); err != nil {
+					fmt.Fprintf(command.ErrOrStderr(), "These stores accept %s until they reach a peer: %v\n", description, err)
+				}
+				return nil
+			}
+			for _, serial := range serials {
+				if err := saveRevocation(serial, "serial "+serial); err != nil {
+					return err
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Revoked serial %s.\n", serial)
 			}
-			return nil
+			if slices.Contains(serials, pki.NormalizeSerial(arguments[0])) {
+				return nil
+			}
+			revocation, err := authority.RevokeName(arguments[0])
+			if err != nil {
+				return err
+			}
+			// ErrDenied means that the caller has just revoked its own certificate.
+			if err = saveRevocation(revocation, "certificates of that name that the authority does not list"); errors.Is(err, quorum.ErrDenied) {
+				fmt.Fprintln(command.ErrOrStderr(), "If the authority was restored from a backup, repeat the command with the certificate of another administrator.")
+				return nil
+			}
+			return err
 		},
 	}
 }

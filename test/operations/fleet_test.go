@@ -48,7 +48,8 @@ func getFindings(t *testing.T, home *testcluster.Cluster) map[string]string {
 	return statuses
 }
 
-func TestFleetOfSeparateHomes(t *testing.T) {
+// startFleetStores starts three stores in homes of their own, and returns the administrator's home.
+func startFleetStores(t *testing.T) *testcluster.Cluster {
 	admin := testcluster.New(t)
 	storeNames := []string{"alpha", "beta", "gamma"}
 	arguments := []string{"cluster", "init"}
@@ -60,6 +61,11 @@ func TestFleetOfSeparateHomes(t *testing.T) {
 	for _, name := range storeNames {
 		startForegroundNode(t, issueHome(t, admin, "store", name), "store", "--name", name)
 	}
+	return admin
+}
+
+func TestFleetOfSeparateHomes(t *testing.T) {
+	admin := startFleetStores(t)
 	host, reader := issueHome(t, admin, "agent", "edge-1"), issueHome(t, admin, "reader", "alice")
 	startForegroundNode(t, host, "agent")
 	testcluster.WaitUntil(t, "doctor reports the agent and the quorum", func() bool {

@@ -22,13 +22,15 @@ import (
 const (
 	authorityFileName = "authority.pem" // certificate and private key
 	issuedFileName    = "issued"        // one line per certificate: serial, role, name
-	revokedFileName   = "revoked"       // one serial per line
+	revokedFileName   = "revoked"       // one revocation per line
 )
 
 const (
 	validityYears  = 10
 	clockTolerance = 24 * time.Hour
 	maxNameSize    = 64
+	// minSerialLength is a length that all but one in 500,000 random serials reach.
+	minSerialLength = 36
 )
 
 // Authority signs certificates and keeps its state in one directory.
@@ -47,7 +49,7 @@ func CreateAuthority(directory string) (*Authority, error) {
 		MaxPathLenZero:        true,
 		KeyUsage:              x509.KeyUsageCertSign,
 	}
-	encoded, err := createCertificate(template, nil)
+	encoded, err := createCertificate(template, nil, time.Now())
 	if err == nil {
 		err = os.MkdirAll(directory, 0o700)
 	}
@@ -87,7 +89,11 @@ func (a *Authority) Issue(name string, role Role, path string) (*Identity, error
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{getServerName(role)}
 	}
-	encoded, err := createCertificate(template, &a.certificate)
+	issueTime, err := a.getIssueTime(name)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := createCertificate(template, &a.certificate, issueTime)
 	if err != nil {
 		return nil, fmt.Errorf("issue certificate %q: %w", name, err)
 	}
@@ -112,10 +118,14 @@ func (a *Authority) Revoke(nameOrSerial string) ([]string, error) {
 		return nil, err
 	}
 	var serials []string
+	serial := NormalizeSerial(nameOrSerial)
 	for line := range strings.Lines(string(issued)) {
-		if fields := strings.Fields(line); len(fields) == 3 && (fields[0] == nameOrSerial || fields[2] == nameOrSerial) {
+		if fields := strings.Fields(line); len(fields) == 3 && (fields[0] == serial || fields[2] == nameOrSerial) {
 			serials = append(serials, fields[0])
 		}
+	}
+	if len(serials) == 0 && len(serial) >= minSerialLength && strings.Trim(serial, "0123456789abcdef") == "" {
+		serials = []string{serial} // it may have been issued after a backup of the authority
 	}
 	if len(serials) == 0 {
 		return nil, fmt.Errorf("no issued certificate has the name or serial %q", nameOrSerial)
@@ -132,18 +142,27 @@ func LoadRevocations(path string) ([]string, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("load revocations: %w", err)
 	}
-	return strings.Fields(strings.ToLower(strings.TrimPrefix(string(contents), "\ufeff"))), nil
+	revocations := strings.Fields(strings.TrimPrefix(string(contents), "\ufeff"))
+	for index, text := range revocations {
+		revocations[index] = NormalizeSerial(text)
+	}
+	return revocations, nil
+}
+
+// NormalizeSerial converts a serial as openssl prints it to a Principal.Serial.
+func NormalizeSerial(text string) string {
+	return strings.TrimLeft(strings.ReplaceAll(strings.TrimPrefix(strings.ToLower(text), "serial="), ":", ""), "0")
 }
 
 // createCertificate returns, as PEM, a certificate for a new key, the issuer's
 // certificate and the key. With a nil issuer the certificate is self-signed.
-func createCertificate(template *x509.Certificate, issuer *tls.Certificate) ([]byte, error) {
+func createCertificate(template *x509.Certificate, issuer *tls.Certificate, issueTime time.Time) ([]byte, error) {
 	publicKey, privateKey, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {
 		return nil, err
 	}
-	template.NotBefore = time.Now().Add(-clockTolerance)
-	template.NotAfter = time.Now().AddDate(validityYears, 0, 0)
+	template.NotBefore = issueTime.Add(-clockTolerance)
+	template.NotAfter = issueTime.AddDate(validityYears, 0, 0)
 	parent, signer, issuerPEM := template, crypto.PrivateKey(privateKey), []byte(nil)
 	if issuer != nil {
 		parent, signer, issuerPEM = issuer.Leaf, issuer.PrivateKey, encodePEM("CERTIFICATE", issuer.Leaf.Raw)

@@ -43,11 +43,14 @@ type Principal struct {
 	Name   string
 	Role   Role
 	Serial string // hexadecimal
+	// Issuance is the earliest revocation by name that applies to the certificate.
+	Issuance string
 }
 
 // GetPrincipal describes the holder of certificate. The role is empty if it has none.
 func GetPrincipal(certificate *x509.Certificate) Principal {
 	principal := Principal{Name: certificate.Subject.CommonName, Serial: certificate.SerialNumber.Text(16)}
+	principal.Issuance = formatIssuance(principal.Name, certificate.NotBefore.Add(clockTolerance))
 	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
 		principal.Role = Role(units[0])
 	}

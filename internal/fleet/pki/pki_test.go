@@ -30,7 +30,7 @@ func TestIssueLoadAndRevoke(t *testing.T) {
 			t.Fatal(err)
 		}
 		loaded, err := LoadIdentity(path)
-		if expected := (Principal{Name: name, Role: RoleAgent, Serial: issued.Serial}); err != nil || loaded.Principal != expected {
+		if expected := (Principal{Name: name, Role: RoleAgent, Serial: issued.Serial, Issuance: issued.Issuance}); err != nil || loaded.Principal != expected {
 			t.Fatalf("loaded %+v, %v; expected %+v", loaded, err, expected)
 		}
 		serials = append(serials, issued.Serial)
@@ -111,4 +111,14 @@ func TestClockBeforeTheIssueDateStillVerifiesEverythingElse(t *testing.T) {
 			t.Error("handshake with expired certificates succeeded")
 		}
 	})
+}
+
+func TestRevocationFileTakesSerialsAsOpenSSLPrintsThem(t *testing.T) {
+	path := GetRevocationPath(t.TempDir())
+	if err := os.WriteFile(path, []byte("0A10\nserial=0B20\n0c:30\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if serials, err := LoadRevocations(path); err != nil || !slices.Equal(serials, []string{"a10", "b20", "c30"}) {
+		t.Errorf("LoadRevocations returned %q, %v", serials, err)
+	}
 }

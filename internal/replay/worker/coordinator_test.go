@@ -92,7 +92,7 @@ func startFleet(t *testing.T, logs scriptLogs) *testFleet {
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, index.Close()) })
 	fleet.Options = Options{Recording: logs, Index: index, Identity: fleet.issueIdentity(t, "reader", pki.RoleReader), UsesAllWorkers: true,
-		IsRevoked: func(context.Context, string) (bool, error) { return false, nil }, Notify: func(string) {}}
+		IsRevoked: func(context.Context, pki.Principal) (bool, error) { return false, nil }, Notify: func(string) {}}
 	gate := plan.Gate{Access: 1, Phase: causal.PhaseExit, Process: 1, EnteredAccess: uint32(logs.ListProcesses()[1].AccessCount)}
 	fleet.Replay = replay.Options{Selected: []int{0, 1},
 		StreamGates: func(_ context.Context, deliver func([]plan.GateUpdate) error) error {

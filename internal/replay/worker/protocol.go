@@ -179,13 +179,13 @@ func newWorkerClient(address string, identity *pki.Identity) *transport.Client {
 	return transport.NewClient(address, protocolName, identity.NewClientConfig(pki.RoleWorker, ""))
 }
 
-// RevocationCheck reports whether the certificate with the serial has been revoked.
-type RevocationCheck func(ctx context.Context, serial string) (bool, error)
+// RevocationCheck reports whether the certificate of holder has been revoked.
+type RevocationCheck func(ctx context.Context, holder pki.Principal) (bool, error)
 
 func checkRevocation(ctx context.Context, holder pki.Principal, isRevoked RevocationCheck) error {
 	ctx, cancel := stall.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
-	hasRevocation, err := isRevoked(ctx, holder.Serial)
+	hasRevocation, err := isRevoked(ctx, holder)
 	if err != nil {
 		return fmt.Errorf("ask the stores whether certificate %s is revoked: %w", holder.Serial, cmp.Or(stall.GetError(ctx), err))
 	}

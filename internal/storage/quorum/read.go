@@ -69,15 +69,6 @@ func (c *Client) GetRecord(ctx context.Context, run, name string) ([]byte, error
 	return c.readData(ctx, object.Key{Run: run, Kind: object.KindRecord, Name: name})
 }
 
-// IsRevoked reports whether Revoke has succeeded for the serial.
-func (c *Client) IsRevoked(ctx context.Context, serial string) (bool, error) {
-	_, err := c.readData(ctx, object.Key{Kind: object.KindRevocation, Name: serial})
-	if errors.Is(err, ErrNotFound) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
 // ReadDerived fills buffer from offset in a derived object, as io.ReaderAt does.
 // The bytes are checked against their chunks' checksums.
 func (c *Client) ReadDerived(ctx context.Context, run, name string, buffer []byte, offset int64) (int, error) {

@@ -22,7 +22,7 @@ const (
 	secondAnswerTimeout = time.Second
 )
 
-// Revoke saves, on a quorum of each group, that the certificate with the given serial is refused.
+// Revoke saves, on a quorum of each group, a revocation of package pki, such as a serial.
 func (c *Client) Revoke(ctx context.Context, serial string) error {
 	return c.visitGroups(ctx, func(group *group) error {
 		return c.putEntry(ctx, group, object.Key{Kind: object.KindRevocation, Name: serial}, nil)
@@ -54,6 +54,35 @@ func (c *Client) DistributeRevocation(ctx context.Context, serial string) error 
 	return joinErrors(failures)
 }
 
+func newRevocationQuery(holder pki.Principal) *storerpc.Request {
+	return &storerpc.Request{Method: storerpc.MethodFindRevocation, Key: object.Key{Kind: object.KindRevocation, Name: holder.Serial}, Payload: [][]byte{[]byte(holder.Issuance)}}
+}
+
+// IsRevoked reports whether Revoke has succeeded for a revocation that applies to holder. It is false once two caught-up stores of a group know of none.
+func (c *Client) IsRevoked(ctx context.Context, holder pki.Principal) (bool, error) {
+	request := newRevocationQuery(holder)
+	if _, err := c.readData(ctx, request.Key); !errors.Is(err, ErrNotFound) {
+		return err == nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan error, GroupSize)
+	for _, member := range c.getGroups()[0].members {
+		go func() {
+			_, err := c.callMember(ctx, member, new(*request))
+			results <- member.wrapError(err)
+		}()
+	}
+	for absentCount, failureCount := 0, 0; absentCount < GroupSize-1; {
+		if err := <-results; errors.Is(err, ErrNotFound) {
+			absentCount++
+		} else if failureCount++; err == nil || failureCount > 1 {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // storeChecker asks the other two stores of a group whether a store's certificate is revoked.
 type storeChecker struct {
 	dialer     storerpc.Dialer // does not check, since two checks would wait for each other
@@ -69,10 +98,11 @@ type storeChecker struct {
 // newCheckingDialer returns a Dialer for one store of a group, whose connections send nothing if its certificate is revoked.
 func newCheckingDialer(identity *pki.Identity, group *group, storeIndex int) storerpc.Dialer {
 	checker := &storeChecker{dialer: storerpc.NewDialer(identity, nil), group: group, storeIndex: storeIndex}
-	return storerpc.NewDialer(identity, func(ctx context.Context, store pki.Principal) bool { return checker.isRevoked(ctx, store.Serial) })
+	return storerpc.NewDialer(identity, checker.isRevoked)
 }
 
-func (s *storeChecker) isRevoked(ctx context.Context, serial string) bool {
+func (s *storeChecker) isRevoked(ctx context.Context, store pki.Principal) bool {
+	serial := store.Serial
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
@@ -81,7 +111,7 @@ func (s *storeChecker) isRevoked(ctx context.Context, serial string) bool {
 	case serial == s.acceptedSerial && time.Since(s.acceptedTime) < revocationCheckInterval:
 		return false
 	}
-	count := s.countRevocations(ctx, serial)
+	count := s.countRevocations(ctx, store)
 	if count == GroupSize-1 {
 		s.revokedSerials = append(s.revokedSerials, serial)
 	} else if count == 0 && ctx.Err() == nil {
@@ -90,14 +120,14 @@ func (s *storeChecker) isRevoked(ctx context.Context, serial string) bool {
 	return count > 0
 }
 
-// countRevocations returns how many peers report the serial as revoked, or 0 if a
+// countRevocations returns how many peers report store as revoked, or 0 if a
 // caught-up one denies it: one compromised store must not exclude the other two.
-func (s *storeChecker) countRevocations(ctx context.Context, serial string) (count int) {
+func (s *storeChecker) countRevocations(ctx context.Context, store pki.Principal) (count int) {
 	ctx, cancel := stall.WithTimeout(ctx, firstAnswerTimeout)
 	defer cancel()
 	secondAnswerTimer := stall.NewTimer(secondAnswerTimeout, cancel)
 	defer secondAnswerTimer.Stop()
-	request := &storerpc.Request{Method: storerpc.MethodFindRevocation, Key: object.Key{Kind: object.KindRevocation, Name: serial}}
+	request := newRevocationQuery(store)
 	peers := slices.Delete(slices.Clone(s.group.definition.Load().Stores), s.storeIndex, s.storeIndex+1)
 	results := make(chan error, len(peers))
 	for _, peer := range peers {

@@ -40,3 +40,23 @@ func TestRevokedStoreGetsNoData(t *testing.T) {
 		t.Errorf("the revoked store has %d objects, expected only the revocation", count)
 	}
 }
+
+func TestRevocationOfANameAppliesToServers(t *testing.T) {
+	f := newFaultFixture(t)
+	revoked := f.IssueIdentity("worker", pki.RoleWorker)
+	for _, name := range []string{"worker", "store1"} {
+		revocation, err := f.Authority.RevokeName(name)
+		requireSuccess(t, err)
+		requireSuccess(t, f.client.Revoke(t.Context(), revocation))
+		requireSuccess(t, f.client.DistributeRevocation(t.Context(), revocation))
+	}
+	reader := f.NewClient(pki.RoleReader)
+	if _, err := reader.GetStatus(t.Context(), "store1"); err == nil || !strings.Contains(err.Error(), "is revoked") {
+		t.Errorf("error is %v, expected a revoked certificate", err)
+	}
+	for _, identity := range []*pki.Identity{revoked, f.IssueIdentity("worker", pki.RoleWorker)} {
+		if isRevoked, err := reader.IsRevoked(t.Context(), identity.Principal); err != nil || isRevoked != (identity == revoked) {
+			t.Errorf("IsRevoked(%+v) returned %t, %v", identity.Principal, isRevoked, err)
+		}
+	}
+}

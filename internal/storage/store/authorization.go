@@ -64,6 +64,7 @@ func newDenial(caller pki.Principal) error {
 	return storerpc.CodeDenied.Errorf("role %q of %q does not allow this operation", caller.Role, caller.Name)
 }
 
-func (e *engine) isRevoked(serial string) bool {
-	return (*e.revocations.Load())[serial] || slices.Contains(*e.revokedSerials.Load(), serial)
+func (e *engine) isRevoked(holder pki.Principal) bool {
+	saved, loaded := *e.savedRevocations.Load(), *e.loadedRevocations.Load()
+	return saved.Includes(holder.Serial) || saved.Includes(holder.Issuance) || loaded.Includes(holder.Serial) || loaded.Includes(holder.Issuance)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/lsm"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
@@ -33,6 +34,8 @@ type engine struct {
 	// view and revocations are read by every request, and replaced with mutex held.
 	view        atomic.Pointer[storerpc.View]
 	revocations atomic.Pointer[map[string]bool]
+	// savedRevocations is revocations in parsed form.
+	savedRevocations atomic.Pointer[pki.Revocations]
 
 	flushQueue       chan *bufferedFile
 	scrubWakeup      signal
@@ -137,6 +140,7 @@ func newEngine(store *Store) *engine {
 	e.archive.index, e.archive.state.Bundles = lsm.New(e.getIndexOptions()), map[uint64]*bundleState{}
 	e.view.Store(&storerpc.View{Own: rand.Uint64() | 1})
 	e.revocations.Store(&map[string]bool{})
+	e.savedRevocations.Store(&pki.Revocations{})
 	e.lineage.saveWakeup, e.listingSlots = newSignal(), newListingSlots()
 	e.ctx, e.fail = context.WithCancelCause(context.Background())
 	e.journal = &journal{engine: e, checkpointWakeup: newSignal()}
@@ -228,6 +232,7 @@ func (e *engine) publishObjectLocked(file *objectFile, position object.Position)
 		revocations := maps.Clone(*e.revocations.Load())
 		revocations[file.key.Name] = true
 		e.revocations.Store(&revocations)
+		e.savedRevocations.Store(new(maps.Clone(*e.savedRevocations.Load()).AddRevocations(file.key.Name)))
 	case object.KindTombstone:
 		if e.unappliedTombstones[file] = struct{}{}; position.Size < uint64(e.options.LargeTombstoneSize) {
 			e.smallTombstones[file] = time.Now()

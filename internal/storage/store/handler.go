@@ -35,7 +35,7 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 	defer e.tasks.running.Done()
 	entries := joinParts(request.Payload)
 	switch {
-	case e.isRevoked(caller.Serial):
+	case e.isRevoked(caller):
 		finish(&storerpc.Response{}, storerpc.CodeDenied.Errorf("certificate %s of %q is revoked", caller.Serial, caller.Name))
 	case !isAuthorized(caller, request, len(entries) > 0):
 		finish(&storerpc.Response{}, newDenial(caller))
@@ -174,7 +174,7 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 	case storerpc.MethodGetStreamAges:
 		return e.getStreamAges(request, response)
 	case storerpc.MethodFindRevocation:
-		if e.isRevoked(request.Key.Name) {
+		if e.isRevoked(pki.Principal{Serial: request.Key.Name, Issuance: string(slices.Concat(request.Payload...))}) {
 			return nil
 		}
 		return newAbsenceError(request.Key, response)

@@ -133,15 +133,15 @@ type Options struct {
 
 // Store serves one incarnation after another from one disk.
 type Store struct {
-	options        Options
-	disk           Disk
-	startTime      time.Time
-	logger         *slog.Logger
-	metrics        *metrics
-	connections    [2]storerpc.Connection
-	revokedSerials atomic.Pointer[[]string]
-	engine         atomic.Pointer[engine]
-	diskProbe      diskProbe
+	options           Options
+	disk              Disk
+	startTime         time.Time
+	logger            *slog.Logger
+	metrics           *metrics
+	connections       [2]storerpc.Connection
+	loadedRevocations atomic.Pointer[pki.Revocations]
+	engine            atomic.Pointer[engine]
+	diskProbe         diskProbe
 }
 
 // Open locks the data directory and recovers its contents. The caller must then call Run or Serve.
@@ -166,7 +166,7 @@ func Open(options Options) (*Store, error) {
 	options.Signer = storerpc.SelectSigner(options.Signer, options.Identity)
 	if options.Dialer == nil {
 		options.Dialer = storerpc.NewDialer(options.Identity, func(_ context.Context, peer pki.Principal) bool {
-			return s.engine.Load().isRevoked(peer.Serial)
+			return s.engine.Load().isRevoked(peer)
 		})
 	}
 	s.options = options
@@ -354,7 +354,7 @@ func (s *Store) loadRevocations() (err error) {
 		serials, err = pki.LoadRevocations(s.options.RevocationPath)
 	}
 	if err == nil {
-		s.revokedSerials.Store(new(append(serials, s.updateRevocationCache()...)))
+		s.loadedRevocations.Store(new(pki.Revocations{}.AddRevocations(append(serials, s.updateRevocationCache()...)...)))
 	}
 	return err
 }
@@ -386,7 +386,7 @@ func (s *Store) CheckHealth() error {
 	if err := context.Cause(e.ctx); err != nil {
 		return err
 	}
-	if identity := s.options.Identity; identity != nil && e.isRevoked(identity.Serial) {
+	if identity := s.options.Identity; identity != nil && e.isRevoked(identity.Principal) {
 		return fmt.Errorf("the store's certificate %s is revoked", identity.Serial)
 	}
 	for index, peer := range e.peers {

@@ -41,7 +41,7 @@ const (
 	MethodListChanges
 	// MethodGetStatus returns a JSON Status as the Payload.
 	MethodGetStatus
-	// MethodFindRevocation succeeds if the certificate with the serial Key.Name is revoked.
+	// MethodFindRevocation succeeds if the certificate with the serial Key.Name, and the pki.Principal.Issuance in Payload, is revoked.
 	MethodFindRevocation
 	// MethodFindRemoved returns those of the removals in Payload that the store's tombstones cover.
 	MethodFindRemoved
