@@ -231,7 +231,6 @@ long open_shim(void);
 void initialize_identity(int program, uint64_t *stack, const char *parameters);
 void replace_auxiliary_vector(void);
 bool has_new_pid_namespace(void);
-void replace_link_in_child(void);
 
 // record_isolation.c
 extern bool has_foreign_root;

@@ -46,6 +46,9 @@ type mappedFile struct {
 // is, while the file that e maps is being looked up.
 func (a *Agent) addReferences(p *process, e *event.Event) (isReady bool) {
 	a.applyCheckpointEvent(p, e)
+	if e.Kind == event.KindEnd {
+		p.markOverwrittenCode(e)
+	}
 	if isCodeRead := p.code.applyEvent(e); isCodeRead || len(e.Buffers) > maxEventSize {
 		a.referenceBuffers(p.script.run, e)
 	}
@@ -111,6 +114,7 @@ func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
 	}
 	if file.blob != nil { // without it, event.FindGap reports the mapping as a gap
 		p.script.run.addBlob(file.blob)
+		p.addMappedCode(e, mappedCode{file.blob.file, version})
 		e.Buffers = slices.Clip(e.Buffers).Append(event.RoleFileContent|event.RoleReference, file.blob.hash[:])
 		if file.blob.changeTime != version.changed {
 			e.Buffers = e.Buffers.Append(event.RoleChangedFile, nil)

@@ -71,6 +71,7 @@ type process struct {
 	encoder    *segment.RangeEncoder // nil unless the run's open batch has a range of this process
 	code       codeTracker
 	checkpoint checkpointState
+	mappedCode []mappedCode
 	// heldEvent was read and waits for the hash of the file that it maps.
 	heldEvent *event.Event
 	// drainedPass is the latest pass that left none of the process's events in the ring.

@@ -64,6 +64,7 @@ const (
 	// RoleWatchedNamespace is empty, and says that an unshare or setns was made with FeaturePIDNamespaces.
 	RoleWatchedNamespace
 	// RoleChangedFile is empty, and says that a mapped file had another change time when the agent read it. Its content may be the same.
+	// In an End it is the path of a library that was modified after the process had mapped it.
 	RoleChangedFile
 	// RoleUnhooked is empty, and says that the shim could not hook the library that mmap mapped.
 	RoleUnhooked

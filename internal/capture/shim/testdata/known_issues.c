@@ -1,22 +1,8 @@
 // Each case prints something else when it is recorded or replayed, on a host that has the feature.
 #include "cases.h"
-#include <sys/prctl.h>
 #include <sys/socket.h>
-#include <sys/uio.h>
 
 CASE(asynchronous_io_is_refused) { printf("%ld\n", syscall(SYS_io_setup, 1, &(long){0})); }
-
-CASE(foreign_memory_write_has_no_gap) {
-  static volatile int value;
-  prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
-  if (!fork()) {
-    char command[200];
-    sprintf(command, "printf x | dd of=/proc/%d/mem bs=1 seek=%lu conv=notrunc status=none", getppid(), &value);
-    exit(system(command));
-  }
-  wait(0);
-  printf("%d\n", value);
-}
 
 CASE(socket_splice_to_output_is_refused) {
   int ends[2];
