@@ -78,7 +78,7 @@ func (i *inference) describeAddresses() {
 	}
 	for _, current := range i.addresses.addresses {
 		described := &infer.Address{
-			ChannelID: current.channel.ID, ComponentID: current.channel.ID, LocalHost: current.usage.localHost, Server: current.usage.server,
+			ChannelID: current.channel.ID, ComponentID: cmp.Or(current.channel.DeviceID, current.channel.ID), LocalHost: current.usage.localHost, Server: current.usage.server,
 			IsDeclared: current.usage.isDeclared, IsSocketPath: current.usage.isSocketPath, HasWrites: current.usage.hasWrites, HasDerivedState: isDerived[current.channel],
 			HasManyBatches: current.usage.batchedCount*operationsPerBatch > current.usage.operationCount,
 		}

@@ -252,6 +252,10 @@ func (l *keyLoader) countOperations(w *worker) (operationCount int) {
 	if len(l.keys) == 0 && !hasTokens {
 		return 0
 	}
+	hasCommands := false // only an undecoded command sends a short value as a token
+	for partition := 0; hasTokens && !hasCommands && partition < l.opaqueRequests.GetPartitionCount(); partition++ {
+		hasCommands = l.opaqueRequests.GetCount(partition) > 0
+	}
 	l.runThreads(func(thread int) {
 		counts := make([]int, len(l.bucketStarts))
 		var recentTokens hashCache
@@ -262,7 +266,11 @@ func (l *keyLoader) countOperations(w *worker) (operationCount int) {
 			if key != nil {
 				counts[key.findBucket(operation.Start)]++
 			} else if hasTokens {
-				if token, isToken := operation.GetObservedToken(operation.GetLabel(l.context.Addresses[operation.Address].ChannelID)); isToken && recentTokens.addHash(infer.CombineHashes(token.Key+token.Field, uint64(token.Process)<<8)) {
+				token, isToken := operation.GetObservedToken(operation.GetLabel(l.context.Addresses[operation.Address].ChannelID))
+				if (isToken || hasCommands && operation.HasShortValue()) && recentTokens.addHash(infer.CombineHashes(token.Key+token.Field, uint64(token.Process)<<8)) {
+					if !isToken {
+						token = l.context.GetSettingToken(operation)
+					}
 					tokenMutex.Lock()
 					defer tokenMutex.Unlock()
 					w.orderer.EmitToken(token)

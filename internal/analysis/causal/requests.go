@@ -129,6 +129,12 @@ func (s *scanner) addRequest(request *traffic.Request) {
 	if !hasEffect {
 		previous = s.addEffect(request, previous)
 	}
+	if request.MayCloseConnections {
+		s.tokens.addOperation(s.worker, new(operation.GetClosingToken(connection.Channel.ID, true)))
+	}
+	if request.IsEventStream && len(request.Operations) > 0 {
+		s.addStreamEvents(request)
+	}
 	if request.IsBlocking || request.Transaction.ID != 0 || connection.lockTime != 0 {
 		s.followLocks(request, endsTransaction)
 	}
@@ -141,6 +147,35 @@ func (s *scanner) addRequest(request *traffic.Request) {
 			From: operation.Node, To: infer.Node{Process: uint32(reply.Process), Access: uint32(reply.Access)},
 			Label: s.labels.addChannel(connection.Channel.Name), Rule: infer.RuleRequestReply, Confidence: infer.Likely,
 		})
+	}
+}
+
+// newReceiveOperation returns an operation without content that takes effect at the Exit of a receive.
+func (s *scanner) newReceiveOperation(receive protocol.Tag) infer.Operation {
+	operation := infer.Operation{Node: infer.Node{Process: s.process, Access: uint32(receive.Access)}, Address: s.operation.Address, Host: s.clock.Host, Thread: uint16(receive.Thread), Kind: protocol.KindRead}
+	operation.End, operation.ClockError = s.clock.ConvertTime(receive.Time)
+	operation.Start = operation.End
+	return operation
+}
+
+// addServerClose implements traffic.Handler.OnServerClose.
+func (s *scanner) addServerClose(connection *traffic.Connection, receive protocol.Tag, openTime int64) {
+	s.selectConnection(connection)
+	s.selectAddress(s.connection.addressID)
+	operation := s.newReceiveOperation(receive)
+	operation.Start, _ = s.clock.ConvertTime(openTime)
+	s.tokens.addOperation(s.worker, new(operation.GetClosingToken(connection.Channel.ID, false)))
+}
+
+// addStreamEvents adds a read of the request's last footprint for each later receive of an event stream.
+func (s *scanner) addStreamEvents(request *traffic.Request) {
+	for index, chunk := range request.Reply.Chunks {
+		if index > 0 && uint32(chunk.Process) == s.process {
+			s.checkFollowedPoll(accessTime{access: uint32(chunk.Access)})
+			read := s.newReceiveOperation(chunk.Tag)
+			read.Key, read.Field, read.Request = s.operation.Key, s.operation.Field, request.ID.Number
+			s.keys.addOperation(s.worker, &read)
+		}
 	}
 }
 
@@ -171,6 +206,9 @@ func (s *scanner) addOperation(request *traffic.Request, source *protocol.Operat
 	}
 	s.selectAddress(connection.addressID)
 	operation.SetContent(namespaceHash, request.Request, source)
+	if request.IsUndoable && !request.IsBlocking && !connection.hasWritten && source.IsWide() {
+		operation.SetQueryResult(request.Request)
+	}
 	if connection.Channel.IsFile {
 		operation.PlaceFileEffect(len(source.Namespace) > 0)
 	}

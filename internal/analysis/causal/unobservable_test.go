@@ -66,16 +66,6 @@ func (s *scenario) expectMissingEdge(t *testing.T, issueName string) {
 	knownissue.ExpectFailure(t, issueName, "the true order", err)
 }
 
-func TestCountOrdersAnOverlappingWrite(t *testing.T) {
-	s := newScenario()
-	p, q := s.addSQLClient("p"), s.addSQLClient("q")
-	q.addStatement("initial", 0, "SELECT count(*) FROM ports WHERE v = 5", "0")
-	p.duration = 40
-	p.addStatement("write", 10, "UPDATE ports SET v = 5 WHERE id = 1", "")
-	q.addStatement("read", 12, "SELECT count(*) FROM ports WHERE v = 5", "1")
-	s.expectMissingEdge(t, "count-contradicts-guess")
-}
-
 // A trigger of the table jobs adds a row to the table audit.
 func TestTriggerOrdersOverlappingStatements(t *testing.T) {
 	s := newScenario()
@@ -110,27 +100,4 @@ func TestTablesOfTwoSearchPathsDoNotConflict(t *testing.T) {
 		err = fmt.Errorf("unrelated tables conflict: %q", edges)
 	}
 	knownissue.ExpectFailure(t, "search-path-tables-conflict", "unrelated tables conflict", err)
-}
-
-// The device stores its settings in Redis.
-func TestShortValueOrdersTwoComponents(t *testing.T) {
-	s := newScenario()
-	p, _, _ := s.addClients()
-	p.addCommand("initial", 0, 5, "GET link", encodeBulk("off"))
-	s.addClient("feeder", "10.0.0.1", "10.0.0.200:23").addExchange("write", 10, 15, "set link up\n", "ok\n")
-	p.addCommand("read", 20, 25, "GET link", encodeBulk("up"))
-	s.expectMissingEdge(t, "short-value-hides-second-hop")
-}
-
-func TestCachedListingNamesTheWriteThatItLacks(t *testing.T) {
-	s := newScenario()
-	p, q := s.addHTTPClients()
-	q.addHTTPRequest("initial", 0, "GET /ports", "", "", "[]")
-	p.addHTTPRequest("write", 10, "PUT /ports/1", `{"id":1}`, "", "")
-	q.addHTTPRequest("read", 20, "GET /ports", "", "Age: 1\r\n", "[]")
-	var err error
-	if edges := s.describeEdges(t); !slices.Contains(edges, "read -> write stale_read guess rejected") {
-		err = fmt.Errorf("the stale read is not among %q", edges)
-	}
-	knownissue.ExpectFailure(t, "stale-listing-lacks-edge", "the stale read", err)
 }

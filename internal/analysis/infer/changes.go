@@ -79,8 +79,18 @@ type review struct {
 }
 
 // reviewChanges also sets region.acceptsIndirect.
-func (o *Orderer) reviewChanges() (found review) {
+func (o *Orderer) reviewChanges() review {
+	found, hasLag := o.classifyChanges(true)
+	if len(found.stale) > 0 && !hasLag {
+		found, _ = o.classifyChanges(false)
+	}
+	return found
+}
+
+// classifyChanges takes an overwritten value for a stale one if assumesLag. hasLag means that only a cache or a replica explains some value.
+func (o *Orderer) classifyChanges(assumesLag bool) (found review, hasLag bool) {
 	g := &o.group
+	var writes mutationList
 	g.listMutations()
 	found.staleRequests, found.deviatingRequests = map[requestName]bool{}, map[requestName]bool{}
 	var indexes []int32
@@ -107,6 +117,7 @@ func (o *Orderer) reviewChanges() (found review) {
 				continue
 			}
 			if !earlier.IsMutation() && earlier.Observed == staleValue && uses.isWritten[observer.Observed] { // the copy has caught up
+				hasLag = true
 				continue
 			}
 			address := o.context.getAddress(observer)
@@ -118,7 +129,8 @@ func (o *Orderer) reviewChanges() (found review) {
 			if uses.first == nil {
 				uses = findValueUses(g.getOperations(current))
 			}
-			if uses.isOverwritten(earlier, observer) && !address.isFed {
+			if uses.isOverwritten(earlier, observer) && !address.isFed && assumesLag {
+				hasLag = hasLag || !o.mayBeReverted(earlier, observer, &writes)
 				if staleValue, found.staleRequests[getRequestName(observer)] = observer.Observed, true; !slices.Contains(found.stale, address) {
 					found.stale = append(found.stale, address)
 				}
@@ -140,7 +152,7 @@ func (o *Orderer) reviewChanges() (found review) {
 			found.derived = append(found.derived, regionIndex)
 		}
 	}
-	return found
+	return found, hasLag
 }
 
 // valueUses describes the states of a region.

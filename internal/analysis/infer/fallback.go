@@ -65,14 +65,14 @@ func (c reachCache) addEdge(from actorName, fromStart int64, to actorName) bool 
 	return true
 }
 
-// listTimedRequests returns the answered requests of the group by Start. One that locks rows may already have written them.
+// listTimedRequests returns the requests of the group by Start. One that locks rows may already have written them.
 func (g *group) listTimedRequests(hasLag bool) (requests []timedRequest) {
 	for rank := range g.operations {
 		operation := &g.operations[g.getIndex(rank)]
-		if operation.End == NoEnd || operation.Effect == 0 || operation.hasFlag(flagOpaque|flagRelayed|flagLogin) || hasLag && operation.hasFlag(flagMayBeStale) {
+		if operation.Effect == 0 && operation.Kind != protocol.KindRead || operation.hasFlag(flagOpaque|flagRelayed|flagLogin) || hasLag && operation.hasFlag(flagMayBeStale) {
 			continue
 		}
-		if len(requests) == 0 || !isSameRequest(requests[len(requests)-1].first, operation) {
+		if len(requests) == 0 || !isSameRequest(requests[len(requests)-1].first, operation) || operation.Effect == 0 || requests[len(requests)-1].first.End == NoEnd != (operation.End == NoEnd) {
 			requests = append(requests, timedRequest{first: operation, last: operation})
 		}
 		current := &requests[len(requests)-1]
@@ -113,11 +113,19 @@ func (o *Orderer) emitUnseenConflicts(hasLag bool) {
 				}
 			}
 		}
-		if linkRequests(writes); !current.mayWrite {
-			reads = append(reads, current)
+		if linkRequests(writes); to.Effect == 0 {
+			o.linkOverlappingWrites(writes, to)
 			continue
 		}
-		linkRequests(reads)
+		if !current.mayWrite {
+			if to.End != NoEnd {
+				reads = append(reads, current)
+			}
+			continue
+		}
+		if linkRequests(reads); to.End == NoEnd { // it precedes nothing by time
+			continue
+		}
 		if latestWrite != nil && latestWrite.End+o.slack < to.Start { // it precedes every later request
 			isImplied := func(earlier timedRequest) bool { return isBefore(earlier.last, latestWrite) }
 			writes, reads = slices.DeleteFunc(writes, isImplied), slices.DeleteFunc(reads, isImplied)
@@ -125,6 +133,15 @@ func (o *Orderer) emitUnseenConflicts(hasLag bool) {
 		// Only the requests of hosts whose clocks were not measured stay this long.
 		if writes = append(writes, current); len(writes) > maxWindowSize {
 			writes, reads = writes[1:], reads[max(len(reads)-maxWindowSize, 0):]
+		}
+	}
+}
+
+// linkOverlappingWrites takes an event of a stream, which can arrive before the reply to the write that caused it.
+func (o *Orderer) linkOverlappingWrites(writes []timedRequest, event *Operation) {
+	for _, write := range writes {
+		if !isBefore(write.last, event) && isEarlier(write.first, write.first.Start, event, event.End) && !isSameActor(write.first, event) {
+			o.addEdge(write.first, event, grade{RuleOverlap, Guess, BasisEstimate, getDistance(write.first.estimateEffect(), event.End)})
 		}
 	}
 }

@@ -69,6 +69,14 @@ func (s *Survey) ListFedComponents() map[uint64][]uint64 {
 	return fed
 }
 
+// hashSettingName returns the hashCommandKey of the field, or else of the last part of the key.
+func hashSettingName(footprint *protocol.Operation) uint64 {
+	if len(footprint.Field) > 0 {
+		return hashCommandKey(footprint.Field)
+	}
+	return hashCommandKey(footprint.Key[bytes.LastIndexAny(footprint.Key, ":/=")+1:])
+}
+
 // relayCommands turns a feeder's command into an operation on the key that it names, as `set mtu 9000` names
 // device:mtu. That needs one key with that name, and a read of it that returned a value of such a command.
 func (o *Orderer) relayCommands(operations []Operation) {
@@ -84,12 +92,8 @@ func (o *Orderer) relayCommands(operations []Operation) {
 	for index := range operations {
 		if operation := &operations[index]; !operation.hasFlag(flagWide) {
 			if names[operation.Key+operation.Field] == 0 {
-				footprint := o.context.GetFootprint(o.context.getLabel(operation))
-				name := footprint.Field
-				if len(name) == 0 {
-					name = footprint.Key[bytes.LastIndexAny(footprint.Key, ":/=")+1:]
-				}
-				names[operation.Key+operation.Field], targets[hashCommandKey(name)] = hashCommandKey(name), append(targets[hashCommandKey(name)], *operation)
+				name := hashSettingName(o.context.GetFootprint(o.context.getLabel(operation)))
+				names[operation.Key+operation.Field], targets[name] = name, append(targets[name], *operation)
 			}
 			isObserved[observation{names[operation.Key+operation.Field], operation.Observed}] = true
 		}

@@ -130,6 +130,7 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	}
 	if own.Protocol == "http" {
 		o.listResponses(&found)
+		o.emitStaleListings()
 	}
 	o.group.hasHiddenSchema = own.HasHiddenSchema()
 	order := o.orderRegions()
@@ -158,6 +159,9 @@ func (o *Orderer) coverComponent(operations []Operation, review *PartReview) *Ad
 	}
 	o.coverFields()
 	o.coverFootprints(own.HasDerivedState)
+	if (own.Protocol == "http" || own.isDevice()) && o.kinds&(1<<protocol.KindDelete) != 0 {
+		o.weakenDefaultValues()
+	}
 	votes := o.countLevelVotes()
 	if review != nil {
 		review.addLevelVotes(own, votes)
@@ -263,6 +267,7 @@ func (o *Orderer) orderRegions() []int32 {
 		return nil
 	}
 	o.estimateByRevision()
+	o.estimateByResults()
 	order := o.findLinearization()
 	if len(g.regions) == 1 {
 		o.emitLinearization(order)

@@ -18,6 +18,7 @@ package infer
 import (
 	"math"
 	"math/bits"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -126,6 +127,7 @@ const (
 	flagInserts         // protocol.Operation.InsertsRow
 	flagSharedCommit    // protocol.Operation.IsSharedCommit
 	flagWeakObservation // the observed value does not show that an overlapping write came first
+	flagUncacheable     // protocol.Operation.IsUncacheable
 )
 
 // NoEnd is the End of a request that has no reply: it may take effect at any later time.
@@ -136,7 +138,7 @@ type Operation struct {
 	// Key hashes the footprint without its field. Field hashes the field, or is 0 for the whole key.
 	Key, Field uint64
 	// Observed is the state that the operation found, and Installed the one that a mutation left.
-	// For the kinds that carry an element or message, both hold that.
+	// For the kinds that carry an element or message, both hold that. For a wide SQL read, see SetQueryResult.
 	Observed, Installed Digest
 	// Start and End bound the effect, on the common clock.
 	Start, End int64
@@ -152,7 +154,7 @@ type Operation struct {
 	Kind         protocol.Kind
 	// shareOffset moves the estimated effect from defaultShare.
 	shareOffset int8
-	// appendedSize is the size of what a KindAppend added, modulo 2¹⁶.
+	// appendedSize is the size of what a KindAppend added, modulo 2¹⁶. For a read it holds protocol.Operation.Age in seconds.
 	appendedSize uint16
 }
 
@@ -230,6 +232,9 @@ func (o *Operation) SetContent(namespaceHash uint64, request *protocol.Request, 
 	// A serializable transaction can fail for what it read at its snapshot, and for writes of any other key.
 	o.setFlag(flagMayBeStale, source.MayBeStale || source.Rejection == protocol.RejectionSerialization && request.Transaction.Isolation == protocol.IsolationSerializable)
 	o.setFlag(flagOnlyStrings, source.ReadsOnlyStrings)
+	if o.setFlag(flagUncacheable, source.IsUncacheable); source.Kind == protocol.KindRead {
+		o.appendedSize = uint16(min(source.Age/time.Second, math.MaxUint16))
+	}
 	o.setFlag(flagLogin, source.IsLogin)
 	o.setFlag(flagInserts, source.InsertsRow)
 	o.setFlag(flagSharedCommit, source.IsSharedCommit)

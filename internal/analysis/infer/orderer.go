@@ -168,7 +168,7 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 		if o.context.HashesProofs && edge.Confidence == Proven {
 			edge.Detail, _ = from.HashWrittenValue()
 		}
-	case BasisToken:
+	case BasisToken, BasisClosing:
 		edge.Label = to.Field
 	case BasisHiddenSchema: // no key is known to be shared
 		edge.Label = o.context.getAddress(to).ChannelID

@@ -110,6 +110,7 @@ const (
 	BasisHiddenSchema        // nothing: the requests do not overlap, and the server may link their keys
 	BasisUnanswered          // nothing: the write has no reply, and the other request may have observed it
 	BasisWallClock           // nothing: the hosts measured no common clock
+	BasisClosing             // nothing: the request may have made the server close the connection
 )
 
 // Evidence is the compact form of the reason for an edge.
@@ -173,6 +174,8 @@ func (e Evidence) String() string {
 		text = "the request was not answered, and may have taken effect before the other"
 	case BasisWallClock:
 		text = "only the wall clocks of the two hosts suggest this order"
+	case BasisClosing:
+		text = "the request may have made the server close the connection"
 	case BasisUnknownSource:
 		text = "source unknown: no recorded write explains the observed value"
 	}

@@ -272,7 +272,7 @@ func (s *Survey) Apply(isCoupled func(componentID uint64) bool) {
 	}
 	s.context.contested, s.context.hasFindings = s.contested, len(s.contested) > 0
 	for _, address := range s.context.Addresses {
-		mayBeReplica := !address.HasWrites && hasWrites[address.ComponentID] && address.Protocol != ""
+		mayBeReplica := !address.HasWrites && hasWrites[address.ComponentID] && address.Protocol != "" && !address.isDevice()
 		address.mayBeStale = address.Server.IsReplica || mayBeReplica || s.stale[address] && !isCoupled(address.ComponentID)
 		address.hasUnknownWriter = s.hasUnknownWriter[address.ComponentID] && !isCoupled(address.ComponentID)
 		address.HasStaleReads, address.model = address.mayBeStale, s.selectModel(address.ComponentID)

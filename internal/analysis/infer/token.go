@@ -55,6 +55,9 @@ func (o *Operation) EmitTokens(label uint64, request *protocol.Request, emit fun
 	for index, token := range appendTokens(tokens, reply) {
 		emit(o.convertToToken(label, token, index < sentCount))
 	}
+	if o.IsMutation() && o.Installed.isContent() && !slices.Contains(tokens, o.Installed) {
+		emit(o.convertToToken(label, digestSetting(uint64(o.Revision), o.Installed), true))
+	}
 }
 
 // convertToToken returns a write or read whose Key is the token and whose Field is label.
@@ -66,6 +69,42 @@ func (o *Operation) convertToToken(label uint64, token Digest, isSent bool) Oper
 	}
 	return converted
 }
+
+// closingSalt separates the tokens of GetClosingToken from those of content.
+const closingSalt = 1
+
+// GetClosingToken returns the operation for OrderToken of a request with MayCloseConnections if isRequest, and
+// otherwise of the receive that found a connection closed. The Start of the latter is a time at which it was open.
+func (o *Operation) GetClosingToken(channelID uint64, isRequest bool) Operation {
+	token := o.convertToToken(channelID, Digest(channelID+closingSalt), isRequest)
+	token.Observed, token.Installed, token.flags = digestUnknown, digestUnknown, 0
+	return token
+}
+
+// orderClosings links each closed connection to the last request that can have closed it.
+func (o *Orderer) orderClosings(requests []int32) {
+	for index := range o.operations {
+		receive := &o.operations[index]
+		end := sort.Search(len(requests), func(position int) bool { return o.operations[requests[position]].Start > receive.End })
+		if !receive.IsMutation() && end > 0 && !isBefore(&o.operations[requests[end-1]], receive) {
+			o.addEdge(&o.operations[requests[end-1]], receive, grade{RuleTiming, Guess, BasisClosing, 0})
+		}
+	}
+}
+
+// digestSetting returns the token of a value that is too short to be one by itself. name is a result of hashCommandKey.
+func digestSetting(name uint64, value Digest) Digest {
+	return Digest(CombineHashes(name, uint64(value)))
+}
+
+// GetSettingToken is GetObservedToken for a short value.
+func (c *Context) GetSettingToken(read *Operation) Operation {
+	label := c.getLabel(read)
+	return read.convertToToken(label, digestSetting(hashSettingName(c.GetFootprint(label)), read.Observed), false)
+}
+
+// HasShortValue reports whether the operation observed content that is no token.
+func (o *Operation) HasShortValue() bool { return o.Observed.isContent() && !o.hasFlag(flagToken) }
 
 // GetObservedToken returns the operation for OrderToken of a read that no write explains.
 func (o *Operation) GetObservedToken(label uint64) (Operation, bool) {
@@ -91,6 +130,10 @@ func (o *Orderer) OrderToken(operations []Operation, hints *Hints) {
 				opaqueSenders[operation.Address] = append(opaqueSenders[operation.Address], index)
 			}
 		}
+	}
+	if operations[0].Key == operations[0].Field+closingSalt {
+		o.orderClosings(senders)
+		return
 	}
 	// A token that was received before anyone sent it is part of that component's vocabulary.
 	isNative := map[uint32]bool{}

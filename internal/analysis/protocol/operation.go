@@ -118,8 +118,10 @@ type Operation struct {
 	Length        int64 // see Kind; 0 if unknown
 	// TimeToLive is the time after which a key or lease that has Expires ends, from this operation on. 0 means unknown.
 	TimeToLive time.Duration
-	Kind       Kind
-	Extent     Extent
+	// Age is how long before the reply a cache says that it got the result of a read. 0 means unknown.
+	Age    time.Duration
+	Kind   Kind
+	Extent Extent
 	// Rejection is set for a KindRead that stands for a refused write.
 	Rejection Rejection
 	// Expires is true if the component may later delete the key by itself.
@@ -139,6 +141,8 @@ type Operation struct {
 	ReadsOnlyStrings bool
 	// AbortsWatchers is true for a read that the component may treat as a change of its key, as Redis does with INCRBY 0 and PFCOUNT.
 	AbortsWatchers bool
+	// IsUncacheable is true for a read whose reply forbids caches to reuse it.
+	IsUncacheable bool
 	// IsLogin is true for the read of an accepted login, which no view or trigger links to a table.
 	IsLogin bool
 	// InsertsRow is true for a write that adds a row with its Key, and replaces none.

@@ -117,6 +117,10 @@ type Request struct {
 	EndsStream bool
 	// HasPartialReply marks an HTTP/1 response whose body the client did not read to its end.
 	HasPartialReply bool
+	// IsEventStream marks a Reply to which the component adds whenever its state changes.
+	IsEventStream bool
+	// MayCloseConnections marks a request that can end the connections of other clients.
+	MayCloseConnections bool
 	// MayLackReply marks an acknowledged opaque request whose Reply may yet be a greeting, so that it bounds no effect.
 	MayLackReply bool
 	// IsVerbatim marks a reply whose end only heuristics find, such as the output before a prompt.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"sync"
 
 	"reprise/internal/analysis/protocol"
@@ -32,6 +33,8 @@ type Service struct {
 type Channel struct {
 	// ID is a hash of the channel's identity, equal in every reading of a recording.
 	ID uint64
+	// DeviceID is the ID of port 22 of the same address if the channel is the port of NETCONF, and otherwise 0.
+	DeviceID uint64
 	// Name is the unescaped address or the configured name. In a recording of several
 	// hosts, a name that is local to one ends in @HOST.
 	Name   string
@@ -100,7 +103,16 @@ func (r *Resolver) ResolveEndpoint(script *event.Script, endpoint Endpoint) *Cha
 			channel.Name, identity = service.Name, "service "+service.Name
 		}
 	}
+	const sshPort, netconfPort = ":22", ":830"
+	if host, isNETCONF := strings.CutSuffix(identity, netconfPort); isNETCONF {
+		channel.DeviceID = hashIdentity(host + sshPort)
+	}
 	return r.internChannel(identity, channel)
+}
+
+func hashIdentity(identity string) uint64 {
+	hash := sha256.Sum256([]byte(identity))
+	return binary.LittleEndian.Uint64(hash[:])
 }
 
 // ResolveFileSystem returns the channel of the files of the script's host.
@@ -115,8 +127,7 @@ func (r *Resolver) ResolveFileSystem(script *event.Script) *Channel {
 func (r *Resolver) internChannel(identity string, channel Channel) *Channel {
 	interned, isKnown := r.channels.Load(identity)
 	if !isKnown {
-		hash := sha256.Sum256([]byte(identity))
-		channel.ID = binary.LittleEndian.Uint64(hash[:])
+		channel.ID = hashIdentity(identity)
 		interned, _ = r.channels.LoadOrStore(identity, &channel)
 	}
 	result, _ := interned.(*Channel)

@@ -92,12 +92,16 @@ type Connection struct {
 	// IsSecondary is true if processes share the socket, and another one reports it and its Statistics.
 	// It is also true for an SSH channel, which has Statistics of its own.
 	IsSecondary bool
+	// HasUnrecordedSend is true if a request has unrecordedPayload in place of its bytes.
+	HasUnrecordedSend bool
 	// RequestCount and Statistics are final when Handler.OnClose is called.
 	RequestCount int64
 	Statistics   decode.Statistics
 
-	// lastTransferTime is the time of the last Tag on the socket.
-	lastTransferTime int64
+	// firstTransferTime and lastTransferTime are the times of the first and the last Tag on the socket.
+	firstTransferTime, lastTransferTime int64
+	// lastReceiveTime and previousReceiveTime are those of the last two receives. The last may be the error that announces a close.
+	lastReceiveTime, previousReceiveTime int64
 	// replyDeadline is the time until which an event loop would have waited for the first reply, or 0.
 	replyDeadline int64
 
@@ -106,10 +110,12 @@ type Connection struct {
 	ssh     *sshState
 }
 
-// Handler receives the output of a Decoder. OnClose may be nil.
+// Handler receives the output of a Decoder. OnClose and OnServerClose may be nil.
 type Handler struct {
 	OnRequest func(*Request)
 	OnClose   func(*Connection)
+	// OnServerClose gets the receive at which the client of a database learns that the server has ended the connection, and a time at which it had not.
+	OnServerClose func(connection *Connection, receive protocol.Tag, openTime int64)
 }
 
 // socket holds the connections of one description: one, or one per peer of a datagram socket.
@@ -247,7 +253,8 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 		d.addFileAccess(made, table)
 		return nil
 	}
-	isSend := made.IsSend()
+	isUnrecordedSend := made.Entry.Call == unix.SYS_SENDFILE && hasUnrecordedPayload(made)
+	isSend := made.IsSend() || isUnrecordedSend
 	if hasUnrecordedPayload(made) {
 		d.markConnection(made.Description, (*decode.Connection).MarkGap)
 	}
@@ -260,7 +267,11 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	if isEndOfStream(made) {
 		d.markConnection(made.Description, (*decode.Connection).MarkEndOfStream)
 	}
+	d.reportServerClose(made)
 	var err error
+	if isUnrecordedSend {
+		return d.addUnrecordedSend(ctx, made, table)
+	}
 	if d.messages, err = made.AppendMessages(ctx, d.messages[:0]); err != nil {
 		return err
 	}
@@ -271,7 +282,7 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 		}
 		connection, err := d.getConnection(ctx, made.Description, message, isSend, table)
 		if connection != nil {
-			connection.lastTransferTime = tag.Time
+			connection.noteTransfer(tag.Time, isSend)
 		}
 		switch {
 		case err != nil:

@@ -183,6 +183,9 @@ func (l *connectionLoader) linkEffects(target *route, processes []*process, find
 	if recorded.Statistics.IsEncrypted && !recorded.IsTLS {
 		return newRefusal("some traffic with %q is encrypted, so it cannot be sent to another server", target.component.Name)
 	}
+	if recorded.HasUnrecordedSend {
+		return newRefusal("the recording lacks the bytes that sendfile sent to %q", target.component.Name)
+	}
 	selected, err := decode.FindProtocol(recorded.Statistics.Protocol)
 	if err != nil {
 		return err

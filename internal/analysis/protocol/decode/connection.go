@@ -112,6 +112,9 @@ func (c *Connection) AddReceived(content []byte, tag protocol.Tag) {
 // MarkEndOfStream says that the client has received everything that the server sent.
 func (c *Connection) MarkEndOfStream() { c.conversation.HasServerClosed = true }
 
+// GetProtocolName returns "" until the protocol is known.
+func (c *Connection) GetProtocolName() string { return c.statistics.Protocol }
+
 // MarkTimeout says that the client has waited for more from the server, and has not received it.
 func (c *Connection) MarkTimeout() { c.conversation.HasTimedOut = true }
 

@@ -183,8 +183,7 @@ func (d *decoder) emitLines() {
 func (d *decoder) finishExchange() {
 	// A body without a length is only a prefix if a timeout, an error or the client ended the exchange.
 	d.exchange.ResponseBody = nil
-	d.exchange.HasTimedOut = d.conversation.HasTimedOut && !d.conversation.HasServerClosed && d.streamingSend == nil &&
-		d.responseScanner.state != stateComplete && d.responseScanner.state != stateBodyUntilClose
+	d.exchange.HasTimedOut = d.conversation.HasTimedOut && !d.conversation.HasServerClosed && d.streamingSend == nil && d.responseScanner.state != stateComplete
 	if d.exchange.Response != nil && (d.responseScanner.state != stateBodyUntilClose || d.conversation.HasServerClosed) {
 		d.exchange.ResponseBody = d.responseScanner.decodeBody(d.exchange.Response.Header)
 	}

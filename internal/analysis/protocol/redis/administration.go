@@ -1,6 +1,7 @@
 package redis
 
 import (
+	"bytes"
 	"slices"
 
 	"reprise/internal/analysis/protocol"
@@ -21,6 +22,19 @@ func interpretAdministration(s *session, arguments [][]byte, _ value) {
 		write := &s.possibleOperations[len(s.possibleOperations)-1]
 		write.Kind, write.IsUncertain = protocol.KindWrite, true
 	}
+}
+
+func interpretClient(s *session, arguments [][]byte, _ value) {
+	if mayCloseConnections(arguments) {
+		s.addStateRead() // only a request with an operation can be the source of an edge
+	}
+}
+
+func mayCloseConnections(arguments [][]byte) bool {
+	hasWord := func(index int, word string) bool {
+		return index < len(arguments) && bytes.EqualFold(arguments[index], []byte(word))
+	}
+	return hasWord(0, "SHUTDOWN") || hasWord(0, "CLIENT") && hasWord(1, "KILL") || hasWord(0, "ACL") && hasWord(1, "DELUSER")
 }
 
 func interpretAuthentication(s *session, _ [][]byte, _ value) { s.addStateRead() }

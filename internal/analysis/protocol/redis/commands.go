@@ -221,7 +221,9 @@ func findConnectionCommand(name []byte) command {
 		return command{interpretAdministration, 1, classPlain}
 	case "AUTH":
 		return command{interpretAuthentication, 1, classPlain}
-	case "PING", "ECHO", "QUIT", "CLIENT", "COMMAND", "TIME", "WAIT", "WAITAOF",
+	case "CLIENT":
+		return command{interpretClient, 1, classPlain}
+	case "PING", "ECHO", "QUIT", "COMMAND", "TIME", "WAIT", "WAITAOF",
 		"ASKING", "PUBSUB", "SAVE", "BGSAVE", "BGREWRITEAOF", "LASTSAVE", "SLOWLOG", "LATENCY":
 		return command{interpretNothing, 1, classPlain}
 	case "MONITOR", "SYNC", "PSYNC", "REPLCONF":

@@ -170,7 +170,7 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 		d.transaction.rememberReads(d.operations)
 	}
 	request.Operations, request.Queued, request.Server, request.IsParsed = d.operations, d.queued, d.server, true
-	request.PossibleOperations = d.possibleOperations
+	request.PossibleOperations, request.MayCloseConnections = d.possibleOperations, len(d.operations) == 0 && mayCloseConnections(arguments)
 	d.conversation.EmitPartlyDecoded(request, d.hasUnknownCommand)
 	request.Watches, request.PossibleOperations = nil, nil
 	return nil

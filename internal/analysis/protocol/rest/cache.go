@@ -4,8 +4,11 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+
+	"reprise/internal/analysis/protocol"
 )
 
 // cacheStatusHeaders say whether a cache answered: that of RFC 9211, and the customary ones of nginx, Varnish, Squid and CDNs.
@@ -31,6 +34,20 @@ func (e *Exchange) mayBeStale() bool {
 		return slices.ContainsFunc(statuses, func(status string) bool { return !wasForwarded(status) })
 	}
 	return header.Get("Age") != "" || isReusable(header)
+}
+
+// describeCaching sets Age and IsUncacheable in the reads of the exchange.
+func (e *Exchange) describeCaching(reads []protocol.Operation) {
+	header := e.getResponseHeader()
+	var seconds uint64
+	if age := header.Get("Age"); age != "" {
+		seconds, _ = strconv.ParseUint(age, 10, 32)
+	}
+	control := strings.ToLower(strings.Join(header.Values("Cache-Control"), ","))
+	isUncacheable := strings.Contains(control, "no-store") || strings.Contains(control, "no-cache")
+	for index := range reads {
+		reads[index].Age, reads[index].IsUncacheable = time.Duration(seconds)*time.Second, isUncacheable
+	}
 }
 
 // wasForwarded reports whether a cache status, in lower case, says that the origin answered this very request.

@@ -97,6 +97,8 @@ func (e *Exchange) getOutcome() protocol.Outcome {
 		return protocol.OutcomeUnknown
 	case status < http.StatusMultipleChoices && e.HasTimedOut && !isSafeMethod(e.Request.Method): // a server may stream its progress
 		return protocol.OutcomeUnknown
+	case (status == http.StatusFound || status == http.StatusSeeOther) && !isSafeMethod(e.Request.Method) && e.redirectsToLogin():
+		return protocol.OutcomeUnknown // a change of a password or a logout also ends there
 	case status < http.StatusMultipleChoices, status == http.StatusSeeOther, status == http.StatusNotModified:
 		return protocol.OutcomeAcknowledged
 	case status == http.StatusFound && !isSafeMethod(e.Request.Method): // forms use it in the sense of 303
@@ -104,6 +106,25 @@ func (e *Exchange) getOutcome() protocol.Outcome {
 	default:
 		return protocol.OutcomeFailed
 	}
+}
+
+// loginWords occur in the host name or the path of a login page.
+var loginWords = []string{"login", "logon", "signin", "sign_in", "sign-in", "sso", "saml", "auth", "oauth", "oauth2", "authorize"}
+
+// redirectsToLogin reports whether Location names a login page, and the request does not.
+func (e *Exchange) redirectsToLogin() bool {
+	namesLogin := func(target string) bool {
+		target, _, _ = strings.Cut(strings.ToLower(target), "?")
+		words := strings.FieldsFunc(target, func(character rune) bool { return character == '/' || character == '.' })
+		return slices.ContainsFunc(words, func(word string) bool { return slices.Contains(loginWords, word) })
+	}
+	return namesLogin(e.Response.Header.Get("Location")) && !namesLogin(e.Request.Host+e.Request.URL.Path)
+}
+
+func (e *Exchange) isEventStream() bool {
+	mediaType := e.getResponseHeader().Get("Content-Type")
+	return strings.HasPrefix(mediaType, "text/event-stream") || strings.Contains(mediaType, "ndjson") ||
+		strings.Contains(e.Request.URL.RawQuery, "watch=") && e.Request.URL.Query().Has("watch")
 }
 
 func (e *Exchange) summarizeRequest(request *protocol.Request) string {

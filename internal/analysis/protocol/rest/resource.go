@@ -52,6 +52,8 @@ func (resourceAPI) InterpretExchange(exchange *Exchange, request *protocol.Reque
 	case isSafeMethod(method):
 		i.isStale = exchange.mayBeStale()
 		i.interpretRead()
+		exchange.describeCaching(request.Operations)
+		request.IsEventStream = exchange.isEventStream()
 	case !slices.Contains([]string{http.MethodPut, http.MethodPatch, http.MethodPost, http.MethodDelete}, method):
 		request.IsOpaque = true
 	case request.Outcome == protocol.OutcomeFailed:

@@ -12,6 +12,7 @@
 package sql
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -214,6 +215,9 @@ func (s *Session) applyUnknownStatement(e *Execution) {
 	}
 	// A procedure may commit before it fails, and in MySQL its earlier statements are not undone.
 	if s.addOperation(read); e.Failure == nil || s.Dialect.IsMySQL {
+		const maxSearchedSize = 1 << 10
+		text := bytes.ToLower(s.request.Send.Bytes[:min(len(s.request.Send.Bytes), maxSearchedSize)])
+		s.request.MayCloseConnections = bytes.Contains(text, []byte("pg_terminate_backend")) || s.Dialect.IsMySQL && bytes.Contains(text, []byte("kill "))
 		s.request.HasUnknownEffects = true
 		s.addUnknownWrite()
 	}

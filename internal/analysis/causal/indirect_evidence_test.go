@@ -1,0 +1,141 @@
+package causal_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestCountOrdersAnOverlappingWrite(t *testing.T) {
+	s := newScenario()
+	p, q := s.addSQLClient("p"), s.addSQLClient("q")
+	q.addStatement("initial", 0, "SELECT count(*) FROM ports WHERE v = 5", "0")
+	p.duration = 40
+	p.addStatement("write", 10, "UPDATE ports SET v = 5 WHERE id = 1", "")
+	q.addStatement("read", 12, "SELECT count(*) FROM ports WHERE v = 5", "1")
+	s.findEdge(t, "write", "read")
+}
+
+// The device stores its settings in Redis.
+func TestShortValueOrdersTwoComponents(t *testing.T) {
+	s := newScenario()
+	p, _, _ := s.addClients()
+	p.addCommand("initial", 0, 5, "GET link", encodeBulk("off"))
+	s.addClient("feeder", "10.0.0.1", "10.0.0.200:23").addExchange("write", 10, 15, "set link up\n", "ok\n")
+	p.addCommand("read", 20, 25, "GET link", encodeBulk("up"))
+	p.addCommand("unrelated", 30, 35, "GET fan", encodeBulk("up"))
+	s.requireEdges(t, "write -> read two_hops guess")
+}
+
+func TestCachedListingNamesTheWriteThatItLacks(t *testing.T) {
+	s := newScenario()
+	p, q := s.addHTTPClients()
+	q.addHTTPRequest("initial", 0, "GET /ports", "", "", "[]")
+	p.addHTTPRequest("write", 10, "PUT /ports/1", `{"id":1}`, "", "")
+	q.addHTTPRequest("read", 20, "GET /ports", "", "Age: 1\r\n", "[]")
+	if edges := s.describeEdges(t); !slices.Contains(edges, "read -> write stale_read guess rejected") {
+		t.Errorf("the stale read is not among %q", edges)
+	}
+}
+
+func TestWriteOlderThanTheAgeIsNotMissed(t *testing.T) {
+	s := newScenario()
+	p, q := s.addHTTPClients()
+	q.addHTTPRequest("initial", 0, "GET /ports", "", "", "[]")
+	p.addHTTPRequest("write", 10, "PUT /ports/1", `{"id":1}`, "", "")
+	q.addHTTPRequest("read", 5000, "GET /ports", "", "Age: 2\r\n", "[]")
+	s.requireNoStaleRead(t)
+}
+
+func TestRestoredValueIsNoStaleRead(t *testing.T) {
+	const header = "Cache-Control: no-store\r\n"
+	for _, restore := range []string{"DELETE /ports/7", "PUT /system/config"} {
+		t.Run(restore, func(t *testing.T) {
+			s := newScenario()
+			p, q := s.addHTTPClients()
+			q.addHTTPRequest("initial", 0, "GET /ports/7", "", header, `{"mtu":1500}`)
+			p.addHTTPRequest("change", 10, "PUT /ports/7", `{"mtu":9000}`, "", "")
+			p.addHTTPRequest("restore", 20, restore, "", "", "")
+			q.addHTTPRequest("read", 30, "GET /ports/7", "", header, `{"mtu":1500}`)
+			s.requireNoStaleRead(t)
+			s.findEdge(t, "restore", "read")
+		})
+	}
+}
+
+func TestValueRestoredThroughAViewIsNoStaleRead(t *testing.T) {
+	s := newScenario()
+	p, q := s.addSQLClient("p"), s.addSQLClient("q")
+	q.addStatement("initial", 0, "SELECT v FROM ports WHERE id = 1", "0")
+	p.addStatement("change", 10, "UPDATE ports SET v = 5 WHERE id = 1", "")
+	p.addStatement("restore", 20, "UPDATE uplinks SET v = 0 WHERE id = 1", "")
+	q.addStatement("read", 30, "SELECT v FROM ports WHERE id = 1", "0")
+	s.requireNoStaleRead(t)
+	s.findEdge(t, "restore", "read")
+}
+
+func TestDefaultValueDoesNotProveAnOverlappingWrite(t *testing.T) {
+	s := newScenario()
+	p, q := s.addHTTPClients()
+	q.addHTTPRequest("initial", 0, "GET /speed", "", "", "100")
+	p.addHTTPRequest("reset", 10, "DELETE /speed", "", "", "")
+	p.addHTTPRequest("write", 20, "PUT /speed", `"auto"`, "", "")
+	q.addHTTPRequest("read", 21, "GET /speed", "", "", `"auto"`)
+	s.requireNoConfidentEdge(t, "write", "read")
+}
+
+func TestRequestWithUnknownOutcomeFollowsEarlierWrites(t *testing.T) {
+	for name, reply := range map[string]string{"error": "HTTP/1.1 503 Unavailable\r\nContent-Length: 0\r\n\r\n", "timeout": ""} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario()
+			p, q := s.addHTTPClients()
+			p.addHTTPRequest("drain", 0, "PUT /ports/7", `{"state":"down"}`, "", "")
+			q.addExchange("change", 10, 15, "DELETE /ports/7 HTTP/1.1\r\nHost: a\r\n\r\n", reply)
+			s.findEdge(t, "drain", "change")
+		})
+	}
+}
+
+func TestStreamEventFollowsItsWrite(t *testing.T) {
+	for name, receiveTime := range map[string]time.Duration{"during": 1012 * time.Millisecond, "after": 1020 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario()
+			p, q := s.addHTTPClients()
+			q.addExchange("subscribe", 0, 5, "GET /events HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n")
+			p.addHTTPRequest("write", 10, "PUT /ports/7", `{"state":"down"}`, "", "")
+			s.nameAccess("event", q.SetTime(receiveTime).ReceivePayload(storeSocket, "data: down\n\n"))
+			s.findEdge(t, "write", "event")
+		})
+	}
+}
+
+func TestKilledConnectionEndsAfterTheKill(t *testing.T) {
+	s := newScenario()
+	p, q, r := s.addClients()
+	q.addCommand("pop", 0, 0, "BLPOP jobs 0", "")
+	p.addCommand("kill", 10, 15, "CLIENT KILL TYPE normal", ":1\r\n")
+	s.nameAccess("closed", q.SetTime(1012*time.Millisecond).ReceivePayload(storeSocket, ""))
+	r.addCommand("quit", 20, 25, "QUIT", okReply)
+	r.ReceivePayload(storeSocket, "")
+	s.requireEdges(t, "kill -> closed timing guess")
+}
+
+func TestCommandLineAndNETCONFReachOneDevice(t *testing.T) {
+	s := newScenario()
+	p, q := s.addClient("p", "10.0.0.1", "10.0.0.200:22"), s.addClient("q", "10.0.0.1", "10.0.0.200:830")
+	p.addExchange("command", 0, 5, "set mtu 9000\n", "ok\n")
+	q.addExchange("edit", 10, 15, "<hello/>]]>]]><rpc><edit-config><target><running/></target><config><system><mtu>1500</mtu></system></config></edit-config></rpc>]]>]]>",
+		"<hello/>]]>]]><rpc-reply><ok/></rpc-reply>]]>]]>")
+	s.findEdge(t, "command", "edit")
+}
+
+func TestRequestBySendfileIsOrdered(t *testing.T) {
+	s := newScenario()
+	p, q, _ := s.addClients()
+	s.nameAccess("write", p.EnterAccess(unix.SYS_SENDFILE, nil, storeSocket, 4, 0, 9).ExitAccess(9, nil))
+	p.ReceivePayload(storeSocket, okReply)
+	q.addCommand("read", 10, 15, "GET k", encodeBulk("v"))
+	s.findEdge(t, "write", "read")
+}

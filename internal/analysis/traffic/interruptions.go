@@ -1,0 +1,50 @@
+package traffic
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
+)
+
+// unrecordedPayload stands for the bytes of a sendfile that the recording lacks.
+const unrecordedPayload = "(content of a file)"
+
+// addUnrecordedSend makes such a send part of an opaque request, so that it is ordered.
+func (d *Decoder) addUnrecordedSend(ctx context.Context, made *access.Access, table *descriptor.Table) error {
+	message := access.Message{Payload: []byte(unrecordedPayload)}
+	connection, err := d.getConnection(ctx, made.Description, message, true, table)
+	if err == nil && connection != nil && connection.ssh == nil && connection.tls == nil {
+		tag := newTag(made)
+		connection.HasUnrecordedSend = true
+		connection.noteTransfer(tag.Time, true)
+		connection.decoder.AddSent(message.Payload, tag)
+	}
+	return err
+}
+
+func (c *Connection) noteTransfer(time int64, isSend bool) {
+	c.firstTransferTime = cmp.Or(c.firstTransferTime, time)
+	if c.lastTransferTime = time; !isSend {
+		c.previousReceiveTime, c.lastReceiveTime = c.lastReceiveTime, time
+	}
+}
+
+// closingProtocols have requests with MayCloseConnections.
+var closingProtocols = []string{"redis", "postgres", "mysql"}
+
+// reportServerClose calls Handler.OnServerClose if made has read the end of the stream or a reset.
+func (d *Decoder) reportServerClose(made *access.Access) {
+	if d.handler.OnServerClose == nil || made.Exit == nil || !isEndOfStream(made) && made.Exit.Result != -int64(unix.ECONNRESET) {
+		return
+	}
+	if owner := d.sockets[made.Description.ID]; owner != nil {
+		if connection := owner.connections[made.Description.Remote]; connection != nil && slices.Contains(closingProtocols, connection.decoder.GetProtocolName()) {
+			d.handler.OnServerClose(connection, newTag(made), max(connection.previousReceiveTime, connection.firstTransferTime))
+		}
+	}
+}
