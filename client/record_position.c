@@ -7,7 +7,7 @@
 
 static struct sample { uint64_t address, words[8]; } samples[MAX_SAMPLE_COUNT] SPARSE;
 static uint16_t sample_numbers[2 * MAX_SAMPLE_COUNT] SPARSE; // a hash table of indexes plus 1
-static size_t sample_count;
+static size_t sample_count, declined_count;
 uint64_t program_variables;
 static int64_t sample_time;
 static const struct record_thread *sampled_thread;
@@ -21,6 +21,9 @@ static int64_t read_cpu_time(void) {
 
 // Returns whether address may be that of memory which replay repeats.
 static bool is_repeatable(uint64_t address) {
+  for (const struct record_thread *thread = allocated_threads; thread; thread = thread->next)
+    if (address - ((uint64_t)thread - STACK_SIZE) < STACK_SIZE + sizeof *thread)
+      return false; // the frame of an earlier preemption points there
   return address >= MIN_POINTER && address < MAX_POINTER && !is_in_shared_mapping(address) &&
          (address < (uint64_t)__ehdr_start || address >= (uint64_t)_end) &&
          address - (uint64_t)ring >= RING_MAPPING_SIZE;
@@ -43,18 +46,30 @@ static void add_samples(uint64_t address, int count) {
   }
 }
 
+// Replay overwrites the instruction with a jump. If that may cover the end of a basic block, each
+// branch to the next block traps, and the search is a hundred times slower.
+static bool may_end_basic_block(uint64_t address) {
+  for (uint64_t code = read_integer(address, JUMP_SIZE - 1); code; code >>= 8)
+    if ((uint8_t)code == 0xc3 || (uint8_t)code == 0xeb || (code & 0x38ff) == 0x20ff) // ret, jmp
+      return true;
+  return false;
+}
+
 // Runs in the handler of a request for a preemption. Returns whether the thread has run for long
 // enough since its sample.
 bool sample_memory(const struct record_thread *thread, const uint64_t *registers) {
   if (!thread->base.is_in_script || thread->is_parallel) {
-    __sync_bool_compare_and_swap(&sampled_thread, thread, NULL);
+    if (!thread->has_overrun) // or else the thread may be recording the preemption that needs it
+      __sync_bool_compare_and_swap(&sampled_thread, thread, NULL);
     return true;
   }
-  if (thread->has_overrun && sampled_thread == thread)
-    return !sample_time || read_cpu_time() - sample_time > MIN_SAMPLE_AGE;
   set_kernel_mask(~(SIGNAL_BIT(SIGSEGV) | SIGNAL_BIT(SIGBUS)), NULL);
+  if (thread->has_overrun && sampled_thread == thread)
+    return (!sample_time || read_cpu_time() - sample_time > MIN_SAMPLE_AGE) &&
+           (thread->pending_signal || !may_end_basic_block(registers[REG_RIP]) ||
+            ++declined_count > MAX_DECLINED_PREEMPTION_COUNT);
   sampled_thread = thread;
-  sample_count = 0;
+  sample_count = declined_count = 0;
   memset(sample_numbers, 0, sizeof sample_numbers);
   for (size_t number = 0; number < sizeof register_indexes; number++)
     add_samples(registers[register_indexes[number]], SAMPLES_PER_REGISTER);

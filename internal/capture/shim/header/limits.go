@@ -94,6 +94,7 @@ var limits = []constant{
 	{"VARIABLE_SAMPLE_COUNT", 32},
 	{"SAMPLES_PER_REGISTER", 4},
 	{"SAMPLES_PER_POINTER", 2},
+	{"MAX_DECLINED_PREEMPTION_COUNT", 4},
 	{"MIN_POINTER", 1 << 16},
 	{"MAX_POINTER", 1 << 47},
 	{"MIN_SAMPLE_AGE", uint64(2 * time.Millisecond)}, // in CPU time
