@@ -9,3 +9,6 @@ func (s *Session) CountChannels() (count int) {
 	}
 	return count
 }
+
+// FindHostID returns the PID of a replayed process, or 0.
+func (s *Session) FindHostID(processIndex int) int { return s.processes[processIndex].findHostID() }
