@@ -218,6 +218,9 @@ func (o *Orderer) selectSource(index int32) {
 // traffic lacks. A statement that outlasts a query may be waiting for a lock, while a trigger, a cascade or a view has
 // stored its value. A sequence may count down, or give each session a range. A lock may be held by a statement that changed no row.
 func (o *Orderer) isDoubtfulSource(write, observer *Operation) bool {
+	if write.hasFlag(flagSharedCommit) && !write.hasFlag(flagWide) {
+		return !isBefore(write, observer)
+	}
 	if !write.hasFlag(flagBlocking|flagIndirect) || isBefore(write, observer) || !o.context.getAddress(write).HasDerivedState {
 		return false
 	}

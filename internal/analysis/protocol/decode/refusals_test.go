@@ -62,3 +62,10 @@ func TestSiblingSubsectionHasItsOwnKeys(t *testing.T) {
 	requireDecoded(t, newDialog(&device.Protocol, "", "r1(config)#", "policy-map WAN\n", "policy-map WAN\r\nr1(config-pmap)#", "class VOICE\n", "class VOICE\r\nr1(config-pmap-c)#",
 		"class BULK\n", "class BULK\r\nr1(config-pmap-c)#", "bandwidth 900\n", "bandwidth 900\r\nr1(config-pmap-c)#"), `policy-map WAN class BULK bandwidth "900"`)
 }
+
+func TestModifiedCandidateHasNoLockHolder(t *testing.T) {
+	for sessionID, expected := range map[string]string{"0": "read lock:candidate rejected=locked", "7": "read lock:candidate exists rejected=locked"} {
+		requireDecoded(t, newDialog(&netconf.Protocol, "<rpc><lock><target><candidate/></target></lock></rpc>]]>]]>",
+			"<rpc-reply><rpc-error><error-tag>lock-denied</error-tag><error-info><session-id>"+sessionID+"</session-id></error-info></rpc-error></rpc-reply>]]>]]>"), expected)
+	}
+}

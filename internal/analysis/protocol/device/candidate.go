@@ -67,7 +67,7 @@ func (c *Candidate) ListCommitted() []protocol.Operation {
 	for index := range changes {
 		changes[index].IsSharedCommit = true
 	}
-	foreign := protocol.Operation{Kind: protocol.KindWrite, Namespace: []byte(c.Namespace), IsUncertain: true, IsIndirect: true}
+	foreign := protocol.Operation{Kind: protocol.KindWrite, Namespace: []byte(c.Namespace), IsUncertain: true, IsIndirect: true, IsSharedCommit: true}
 	return slices.Concat([]protocol.Operation{{Kind: protocol.KindRead, Namespace: []byte(CandidateNamespace)}}, changes, []protocol.Operation{foreign})
 }
 

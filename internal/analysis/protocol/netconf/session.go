@@ -80,6 +80,12 @@ func (s *session) executeCall(request *protocol.Request, call, reply *element) (
 	}
 	attempted, rejection := request.Operations, getRejection(failure)
 	request.Operations, request.Outcome = device.Reject(attempted, rejection), protocol.OutcomeFailed
+	// A candidate with uncommitted changes cannot be locked, although no session holds its lock (RFC 6241, section 7.5).
+	holder := failure.findChild("error-info").findChild("session-id").text
+	if len(attempted) == 1 && attempted[0].Kind == protocol.KindLock && (holder == "0" || strings.Contains(failure.findChild("error-message").text, "modified")) {
+		request.Operations[0].Value = protocol.Value{}
+		request.Operations = append(request.Operations, protocol.Operation{Kind: protocol.KindRead, Namespace: attempted[0].Key, Rejection: protocol.RejectionConstraint})
+	}
 	// By default an edit stops at its first error, and keeps the changes before that.
 	attempted = slices.DeleteFunc(attempted, func(change protocol.Operation) bool { return change.IsIndirect })
 	if method.name == "edit-config" && rejection != protocol.RejectionLocked && len(attempted) > 1 && method.findChild("error-option").text != "rollback-on-error" {
