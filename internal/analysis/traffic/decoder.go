@@ -120,7 +120,8 @@ type Handler struct {
 
 // socket holds the connections of one description: one, or one per peer of a datagram socket.
 type socket struct {
-	connections map[descriptor.Address]*Connection
+	connections  map[descriptor.Address]*Connection
+	fileTransfer *fileTransfer
 }
 
 // Decoder decodes the traffic of one process.
@@ -354,7 +355,10 @@ func (d *Decoder) getConnection(ctx context.Context, description *descriptor.Des
 	switch {
 	case isKnown:
 	case isDatagram && !isSend:
-		owner.connections[peer] = nil
+		if transfer := owner.fileTransfer; transfer != nil && transfer.server == peer.IP.Addr() {
+			connection = transfer.connection
+		}
+		owner.connections[peer] = connection
 	default:
 		connection = d.newConnection(description, peer)
 		owner.connections[peer] = connection
@@ -364,6 +368,8 @@ func (d *Decoder) getConnection(ctx context.Context, description *descriptor.Des
 	}
 	if !isDatagram {
 		d.lastDescription, d.lastConnection = description, connection
+	} else if isSend && isTFTPRequest(message.Payload) {
+		owner.fileTransfer = &fileTransfer{peer.IP.Addr(), connection}
 	}
 	return connection, nil
 }
@@ -423,7 +429,7 @@ func (d *Decoder) listConnections() []*Connection {
 func sortConnections(connections []*Connection) []*Connection {
 	connections = slices.DeleteFunc(connections, func(connection *Connection) bool { return connection == nil })
 	slices.SortFunc(connections, func(first, second *Connection) int { return cmp.Compare(first.Number, second.Number) })
-	return connections
+	return slices.Compact(connections) // a fileTransfer has two addresses
 }
 
 func (d *Decoder) closeConnections(connections []*Connection) {

@@ -9,6 +9,8 @@ import (
 	"fmt"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/device"
+	"reprise/internal/analysis/protocol/netconf"
 	"reprise/internal/analysis/protocol/opaque"
 )
 
@@ -125,9 +127,13 @@ func (c *Connection) MarkIdle() { c.conversation.HasIdled = true }
 func (c *Connection) AwaitsReply() bool { return !c.isReceiving }
 
 // Disconnect emits the releases of the locks that the connection holds when the access closing ends it. Call it before Close.
-// It emits nothing while a request is unanswered, since that leaves open which locks are held.
+// It emits nothing while an SQL statement is unanswered, since that leaves open which locks are held.
 func (c *Connection) Disconnect(closing protocol.Tag) {
 	decoder, hasLocks := c.decoder.(protocol.Disconnecter)
+	if hasLocks && (c.statistics.Protocol == netconf.Protocol.Name || c.statistics.Protocol == device.Name) {
+		c.fallBack(nil) // a device's decoder counts an unanswered lock as held
+		c.decoder.Finish()
+	}
 	if !hasLocks || c.resumer != nil || c.conversation.Sent.GetSize()+c.conversation.Received.GetSize() > 0 {
 		return
 	}
@@ -168,6 +174,7 @@ func (c *Connection) addChunk(stream *protocol.Stream, content []byte, tag proto
 	if len(content) == 0 {
 		return
 	}
+	c.conversation.HadTimedOut = c.conversation.HasTimedOut
 	c.conversation.HasTimedOut, c.conversation.HasIdled = false, false
 	wasReceiving := c.isReceiving
 	if c.isReceiving = stream == &c.conversation.Received; wasReceiving && !c.isReceiving {

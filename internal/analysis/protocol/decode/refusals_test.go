@@ -10,6 +10,7 @@ import (
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/device"
 	"reprise/internal/analysis/protocol/netconf"
+	"reprise/internal/analysis/protocol/opaque"
 )
 
 // newDialog returns transfers that alternate, starting with a send.
@@ -67,5 +68,33 @@ func TestModifiedCandidateHasNoLockHolder(t *testing.T) {
 	for sessionID, expected := range map[string]string{"0": "read lock:candidate rejected=locked", "7": "read lock:candidate exists rejected=locked"} {
 		requireDecoded(t, newDialog(&netconf.Protocol, "<rpc><lock><target><candidate/></target></lock></rpc>]]>]]>",
 			"<rpc-reply><rpc-error><error-tag>lock-denied</error-tag><error-info><session-id>"+sessionID+"</session-id></error-info></rpc-error></rpc-reply>]]>]]>"), expected)
+	}
+}
+
+func TestEchoBeforeATimeoutIsNoReply(t *testing.T) {
+	for reply, expected := range map[string]string{"upgrade\r\n": "1-1 2-2 unknown", "upgrade\r\ndone\r\n": "1-1 2-2 acknowledged"} {
+		var actual string
+		connection := NewConnection(Options{Protocol: &opaque.Protocol}, func(request *protocol.Request) { actual += formatRequest(request) })
+		addTransfer(connection, transfer{true, []byte("upgrade\n")}, 1)
+		addTransfer(connection, transfer{false, []byte(reply)}, 2)
+		connection.MarkTimeout()
+		addTransfer(connection, transfer{true, []byte("quit\n")}, 3)
+		if connection.Close(); !strings.HasPrefix(actual, expected) {
+			t.Errorf("expected %q at the start of:\n%s", expected, actual)
+		}
+	}
+}
+
+func TestCloseReleasesADeviceLockAfterAnUnansweredRequest(t *testing.T) {
+	var actual string
+	input := newDialog(&netconf.Protocol, "<rpc><lock><target><running/></target></lock></rpc>]]>]]>", "<rpc-reply><ok/></rpc-reply>]]>]]>", "<rpc><get/></rpc>]]>]]>")
+	connection := NewConnection(input.options, func(request *protocol.Request) { actual += formatRequest(request) })
+	for index, next := range input.transfers {
+		addTransfer(connection, next, index+1)
+	}
+	connection.Disconnect(protocol.Tag{Access: 4})
+	const expected = "get -> (no reply)\n4-4 0-0 unknown: (connection closed)\n    unlock lock:running\n"
+	if connection.Close(); !strings.HasSuffix(actual, expected) {
+		t.Errorf("expected %q at the end of:\n%s", expected, actual)
 	}
 }

@@ -83,7 +83,8 @@ func (d *decoder) emitRequest() {
 	request.EndsStream = isLast && d.conversation.HasServerClosed
 	// What arrived before a timeout may be a greeting, an echo or a part of the reply.
 	isCutShort := isLast && d.conversation.HasTimedOut && !request.EndsStream
-	if request.Reply.IsPresent() && !isCutShort {
+	isEcho := !isLast && d.conversation.HadTimedOut && bytes.HasPrefix(bytes.TrimSpace(request.Send.Bytes), bytes.TrimSpace(request.Reply.Bytes))
+	if request.Reply.IsPresent() && !isCutShort && !isEcho {
 		request.Outcome = protocol.OutcomeAcknowledged
 	}
 	request.MayLackReply = isLast && d.conversation.HasIdled && !request.EndsStream
