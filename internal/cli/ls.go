@@ -62,7 +62,9 @@ type runRecord struct {
 	// Expires is null for a run that is kept.
 	Expires *time.Time `json:"expires"`
 	// KeptFor names the failed or running runs without which this one would expire.
-	KeptFor         []string `json:"kept_for"`
+	KeptFor []string `json:"kept_for"`
+	// NotKeptFor names the failed runs that this one overlapped, but that keep their limit of other runs.
+	NotKeptFor      []string `json:"not_kept_for,omitempty"`
 	State           string   `json:"state"`
 	Pinned          bool     `json:"pinned"`
 	Imported        bool     `json:"imported"`
@@ -83,7 +85,7 @@ func writeRunRecords(output io.Writer, statuses []retention.Status) error {
 			Run: status.Name, StartTime: status.StartTime, Failed: status.IsFailed(), GapCount: status.GapCount, State: getRunState(status),
 			Pinned: status.IsPinned, Imported: status.IsImported, Runs: status.Runs,
 			Hosts: append([]string{}, status.Hosts...), Labels: append([]string{}, status.Labels...),
-			KeptFor: append([]string{}, status.KeptFor...), UnrecordedCount: status.UnrecordedCount,
+			KeptFor: append([]string{}, status.KeptFor...), NotKeptFor: status.NotKeptFor, UnrecordedCount: status.UnrecordedCount,
 			ProcessCount: status.ProcessCount, AccessCount: status.AccessCount, StoredBytes: status.StoredBytes,
 		}
 		if status.IsSealed {
@@ -148,6 +150,8 @@ func formatExpiry(status *retention.Status) string {
 		return "never (old repetitions do)"
 	case status.ExpiryTime.IsZero():
 		return "never"
+	case len(status.NotKeptFor) > 0:
+		return display.FormatTime(status.ExpiryTime) + note + " (overlapped " + formatNames(status.NotKeptFor) + ")"
 	default:
 		return display.FormatTime(status.ExpiryTime) + note
 	}

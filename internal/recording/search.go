@@ -30,6 +30,8 @@ type SearchResult struct {
 	Unindexed []string
 	// KeptFor has, for each other run that matches, the failed or running runs that keep it as a neighbor.
 	KeptFor map[string][]string
+	// NotKeptFor has the failed runs that prefer other neighbors instead.
+	NotKeptFor map[string][]string `json:",omitempty"`
 }
 
 // searchRuns returns the zero result if no store has an index, as during an upgrade.

@@ -20,6 +20,8 @@ type Status struct {
 	ExpiryTime time.Time
 	// KeptFor names the failed or running runs without which this one would expire, sorted.
 	KeptFor []string
+	// NotKeptFor names, if the run expires, the failed runs that would keep it but for maxNeighborCount, sorted.
+	NotKeptFor []string
 	// HasRepetitions says that some starts may expire before ExpiryTime.
 	HasRepetitions bool
 }
@@ -45,10 +47,19 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 	options := catalog.GetOptions()
 	rules := policy{options.Retention}
 	var neighbors map[string][]*failure
+	overlapped := map[string][]string{}
 	var savedTimes map[string]time.Time
 	if options.Retention > 0 && slices.ContainsFunc(listed, func(status recording.RunStatus) bool { return !status.IsKept() }) {
 		rules.completeSubjects(ctx, catalog, subjects)
-		neighbors, savedTimes = rules.findNeighbors(subjects), rules.fetchSavedTimes(ctx, options.Client, subjects)
+		candidates := rules.findCandidates(subjects)
+		for other, runs := range candidates {
+			for _, run := range runs {
+				if other.IsFailed() {
+					overlapped[run.Name] = append(overlapped[run.Name], other.Name)
+				}
+			}
+		}
+		neighbors, savedTimes = selectAllNeighbors(candidates), rules.fetchSavedTimes(ctx, options.Client, subjects)
 		if slices.ContainsFunc(subjects, func(run subject) bool { return run.clockOffset != 0 }) { // see newUncorrectedFailure
 			rules.completeSubjects(ctx, catalog, subjects)
 			for name, failures := range rules.findNeighbors(subjects) {
@@ -82,6 +93,8 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 		slices.Sort(status.KeptFor)
 		if status.KeptFor = slices.Compact(status.KeptFor); len(status.KeptFor) == 0 {
 			status.ExpiryTime = cmp.Or(savedTimes[status.Name], status.EndTime).Add(options.Retention)
+			indexed := slices.DeleteFunc(slices.Clone(search.NotKeptFor[status.Name]), func(name string) bool { return !isIndexed(name) })
+			status.NotKeptFor = slices.Compact(slices.Sorted(slices.Values(append(indexed, overlapped[status.Name]...))))
 		}
 		return nil
 	})

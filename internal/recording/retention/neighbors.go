@@ -176,6 +176,11 @@ func (p policy) listFailures(run subject) (failures []*failure) {
 
 // findNeighbors returns, by the name of each neighbor among runs, the failures that keep it.
 func (p policy) findNeighbors(runs []subject) map[string][]*failure {
+	return selectAllNeighbors(p.findCandidates(runs))
+}
+
+// findCandidates returns, for each failure among runs, those that overlapped it and share a key with it.
+func (p policy) findCandidates(runs []subject) map[*failure][]subject {
 	type window struct {
 		recording.Interval
 		failure   *failure
@@ -214,6 +219,10 @@ func (p policy) findNeighbors(runs []subject) map[string][]*failure {
 			}
 		}
 	}
+	return candidates
+}
+
+func selectAllNeighbors(candidates map[*failure][]subject) map[string][]*failure {
 	neighbors := map[string][]*failure{}
 	for other, runs := range candidates {
 		for _, run := range other.selectNeighbors(runs) {

@@ -144,6 +144,12 @@ func TestRunThatChangedAParentDirectoryIsANeighborAndDisplacesNone(t *testing.T)
 			return script.EnterAccess(unix.SYS_UNLINKAT, eventtest.NewBuffers(event.RolePath, directory)).ExitAccess(0, nil)
 		})
 	}
+	for range 2 { // the second listing uses the index
+		for name, expected := range map[string][]string{"remover00": nil, "remover01": nil, "remover64": {"failed"}} {
+			requireEqual(t, "what does not keep "+name, f.getListedStatus(name).NotKeptFor, expected)
+		}
+		f.runMaintenance()
+	}
 	f.expireRuns()
 	f.requireRuns(slices.Sorted(slices.Values(expected))...)
 }

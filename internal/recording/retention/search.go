@@ -66,7 +66,7 @@ func (i *index) searchRuns(search *recording.Search, limit int) (result recordin
 		return recording.SearchResult{}, i.getError()
 	}
 	if search.NeedsKeepers {
-		result.KeptFor = i.listKeepers(matches)
+		result.KeptFor, result.NotKeptFor = i.listKeepers(matches)
 		result.Names = append(result.Names, i.listFailuresBeside(result.Unindexed)...)
 	}
 	result.IsIndexed, result.Names = true, slices.Compact(slices.Sorted(slices.Values(slices.Concat(result.Names, result.Unindexed, matches))))
@@ -138,8 +138,8 @@ func findMatches(source scanner, search *recording.Search, limit int) (matches [
 	return slices.Sorted(maps.Keys(selected)), selected != nil, err
 }
 
-// listKeepers returns recording.SearchResult.KeptFor.
-func (i *index) listKeepers(names []string) map[string][]string {
+// listKeepers returns recording.SearchResult.KeptFor and NotKeptFor.
+func (i *index) listKeepers(names []string) (keptFor, notKeptFor map[string][]string) {
 	var runs []subject
 	var hull recording.Interval
 	var subjectTime time.Time
@@ -153,20 +153,22 @@ func (i *index) listKeepers(names []string) map[string][]string {
 			}
 		}
 	}
-	keptFor := map[string][]string{}
+	keptFor, notKeptFor = map[string][]string{}, map[string][]string{}
 	if len(runs) == 0 {
-		return keptFor
+		return keptFor, notKeptFor
 	}
 	for _, name := range i.listOverlappingFailures(hull) {
 		for _, f := range i.loadFailures(name, subjectTime) {
 			for _, run := range runs {
 				if i.isNeighbor(f, run) {
 					keptFor[run.Name] = append(keptFor[run.Name], name)
+				} else if f.IsFailed() && i.isCandidate(f.failure, run) && len(f.listSharedKeys(&run.Summary)) > 0 {
+					notKeptFor[run.Name] = append(notKeptFor[run.Name], name)
 				}
 			}
 		}
 	}
-	return keptFor
+	return keptFor, notKeptFor
 }
 
 func getLater(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
