@@ -1,9 +1,12 @@
 package operations
 
 import (
+	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
 	"reprise/internal/fleet/config"
@@ -61,4 +64,38 @@ func TestAgentIsNotReadyOnAFullDisk(t *testing.T) {
 		return err == nil
 	})
 	waitUntilNotReady(t, settings.MetricsAddress, "bytes free")
+}
+
+func TestAgentIsNotReadyWithoutItsRingDirectory(t *testing.T) {
+	home := testcluster.Start(t)
+	requireNoError(t, os.RemoveAll(home.LoadConfig().Agent.RingDirectory))
+	waitUntilNotReady(t, home.GetNode(config.AgentName).MetricsAddress, "ring directory")
+	if result := home.RunCommand("doctor"); result.ExitStatus != 4 {
+		t.Errorf("doctor gave %+v, expected exit status 4", result)
+	}
+}
+
+func TestIdleConnectionsLeaveAStoreItsDescriptors(t *testing.T) {
+	const descriptorLimit = 256
+	home := testcluster.Start(t)
+	home.StopNode("store1")
+	home.StopNode("store2")
+	var log strings.Builder
+	store := home.NewProgramCommand("sh", "-c", fmt.Sprintf("ulimit -n %d && exec reprise store --name store1", descriptorLimit))
+	store.Stderr = &log
+	requireNoError(t, store.Start())
+	stopStore := sync.OnceFunc(func() { _, _ = store.Process.Kill(), store.Wait() })
+	defer stopStore()
+	canRecord := func() bool { return home.RunCommand("record", "--required", "--", "true").ExitStatus == 0 }
+	testcluster.WaitUntil(t, "a script is recorded", canRecord)
+	for range 2 * descriptorLimit {
+		connection, err := net.Dial("tcp", home.LoadConfig().Groups[0].Stores[0].Address)
+		requireNoError(t, err)
+		defer connection.Close()
+	}
+	testcluster.WaitUntil(t, "another script is recorded", canRecord)
+	home.RequireSuccess("ls")
+	if stopStore(); strings.Contains(log.String(), "too many open files") {
+		t.Errorf("the store had no descriptors:\n%.2000s", log.String())
+	}
 }

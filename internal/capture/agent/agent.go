@@ -28,6 +28,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/base/retry"
 	"reprise/internal/capture/admission"
 	"reprise/internal/capture/ring"
@@ -198,12 +200,26 @@ func (a *Agent) takeOver() error {
 // CheckHealth returns the reason why a new script would be refused now, as far as it is known.
 func (a *Agent) CheckHealth() error {
 	names := a.options.Stores.GetStoreNames()
-	return cmp.Or(a.clocks.checkQuorum(names), a.clocks.checkViews(names), a.uploader.spool.checkHighWaterMark())
+	return cmp.Or(a.clocks.checkQuorum(names), a.clocks.checkViews(names), a.uploader.spool.checkHighWaterMark(), a.checkRingDirectory())
 }
 
-// CheckReadiness is CheckHealth that also requires room on the disk of the spool.
+// checkRingDirectory fails if no ring can be created, as after a cleaner of /dev/shm has deleted the directory.
+func (a *Agent) checkRingDirectory() error {
+	const minFreeSize = 2*ring.HeaderSize + ring.ChunkSize // with the registration
+	var status unix.Statfs_t
+	if err := unix.Statfs(a.options.RingDirectory, &status); err != nil {
+		return fmt.Errorf("the ring directory %s is unusable, so restart the agent: %w", a.options.RingDirectory, err)
+	}
+	if freeSize := int64(status.Bavail) * status.Frsize; status.Blocks > 0 && freeSize < minFreeSize {
+		return fmt.Errorf("the file system of the ring directory %s has %d bytes free, expected at least %d", a.options.RingDirectory, freeSize, minFreeSize)
+	}
+	return nil
+}
+
+// CheckReadiness is CheckHealth that also requires the socket, and room on the disk of the spool.
 func (a *Agent) CheckReadiness() error {
-	return cmp.Or(a.CheckHealth(), a.uploader.spool.checkFreeSpace())
+	_, socketErr := os.Stat(a.options.SocketPath)
+	return cmp.Or(a.CheckHealth(), socketErr, a.uploader.spool.checkFreeSpace())
 }
 
 // Run serves until ctx is done. Scripts that still run keep their rings, for the next agent.

@@ -56,6 +56,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	config.NextProtos = []string{s.Protocol}
 	memory := serverMemory{small: semaphore.NewWeighted(maxPoolBytes), large: semaphore.NewWeighted(maxPoolBytes)}
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	handshakes := newHandshakeQueue()
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	for {
@@ -68,20 +69,23 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 			time.Sleep(retry.MaxDelay)
 			continue
 		}
+		socket := newSocket(raw)
+		endHandshake := handshakes.addHandshake(func() { _ = socket.Close() })
 		connections.Go(func() {
-			err := s.serveConnection(ctx, tls.Server(newSocket(raw), config), memory)
+			err := s.serveConnection(ctx, tls.Server(socket, config), memory, endHandshake)
 			s.Logger.Debug("connection closed", "address", raw.RemoteAddr(), "error", err)
 		})
 	}
 }
 
-func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, memory serverMemory) error {
+func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, memory serverMemory, endHandshake func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.NetConn().Close() })
 	handshakeTimer := stall.NewTimer(handshakeTimeout, cancel)
 	handshakeTimer.Reset()
 	err := connection.Handshake()
+	endHandshake()
 	if handshakeTimer.Stop(); err != nil {
 		return err
 	}

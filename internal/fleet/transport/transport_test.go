@@ -150,7 +150,7 @@ func newPipeClient(t *testing.T) *tls.Conn {
 	config.NextProtos = []string{testProtocol}
 	clientEnd, serverEnd := net.Pipe()
 	go func() {
-		_ = server.serveConnection(t.Context(), tls.Server(newSocket(serverEnd), config), serverMemory{})
+		_ = server.serveConnection(t.Context(), tls.Server(newSocket(serverEnd), config), serverMemory{}, func() {})
 	}()
 	return tls.Client(clientEnd, NewClient("", testProtocol, identity.NewClientConfig(pki.RoleWorker, "")).config)
 }
