@@ -21,6 +21,7 @@ import (
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
+	"reprise/testbed/knownissue"
 )
 
 func requireError(t testing.TB, err error, expectedText string) {
@@ -113,6 +114,24 @@ func TestSealWaitsForEventsBehindAnUploadOfCode(t *testing.T) {
 	sealing.Wait()
 	requireNoError(t, err)
 	requireEqual(t, "gap count", found.countGaps(event.GapStillRunning), 0)
+}
+
+// The stores have the same segments as for a script that is running.
+func TestSealOnAnotherHostWaitsForALateEnd(t *testing.T) {
+	f := startFixture(t)
+	script := recordingtest.NewScript(eventtest.NewLog(), "script", 3, 0)
+	stream := (&recordingtest.StreamBuilder{Name: "first"}).AddScript(script)
+	f.SaveStream("run", stream)
+	catalog := f.newCatalog()
+	catalog.timeouts = timeouts{settle: time.Nanosecond, silence: time.Hour, flush: time.Hour}
+	snapshot, err := catalog.findTarget(f.ctx, "run")
+	requireNoError(t, err)
+	f.SaveStream("run", stream.AddEvents(script, 0, len(script.Events)-1, len(script.Events))) // the end is still in transit
+	found, err := catalog.sealRuns(f.ctx, snapshot.runs)
+	if requireNoError(t, err); found.countGaps(event.GapStillRunning) > 0 {
+		err = errors.New("the script is still_running")
+	}
+	knownissue.ExpectFailure(t, "late-end-shows-still-running", "still_running", err)
 }
 
 func TestSealFlushesTheLocalAgentFirst(t *testing.T) {

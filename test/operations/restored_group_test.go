@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
 )
 
 func TestRestoredGroupStillKnowsLaterGroupsAndRevocations(t *testing.T) {
@@ -104,4 +106,12 @@ func TestRestoredGroupStillKnowsLaterGroupsAndRevocations(t *testing.T) {
 		})
 		testcluster.WaitUntil(t, "the new run is listed", func() bool { return strings.Contains(reader.RunCommand("ls").Stdout, "\nnew ") })
 	}
+	// The same disks and files result if the group has lost all its disks while the added one is down.
+	t.Run("lost group", func(t *testing.T) {
+		var err error
+		if !isAddedGroupRequired() {
+			err = errors.New("the listing omits the added group")
+		}
+		knownissue.ExpectFailure(t, "empty-group-forgets-later-group", "omits the added group", err)
+	})
 }
