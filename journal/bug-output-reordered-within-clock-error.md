@@ -2,5 +2,6 @@
 
 - **Found by:** An independent test of the edges, with 16 processes that print and pass tokens.
 - **Cause:** The merger combines each script's order of time with the order of arrival. Where those conflict it used the clocks, whose error exceeded a hop.
-- **Fix:** Partial. An overtaken write now counts only if its own time is within the clock error. In three runs of its reproducer, 41 to 72 lines were misplaced before, and 0 to 16 now. The rest needs the edges themselves, which the merger does not have.
-- **Test:** `TestDistantOvertakenWriteKeepsTheOrderOfArrival`. `TestOvertakenWriteWithinTheClockError` is expected to fail.
+- **First attempt:** Counting an overtaken write only within the clock error left 0 to 16 misplaced lines, of 41 to 72.
+- **Fix:** Where the clocks allow both orders, the merger asks the causal index. Those queries may take 10 s and half of the replay's time; beyond that the clocks decide.
+- **Test:** `TestDistantOvertakenWriteKeepsTheOrderOfArrival` and `TestOvertakenWriteWithinTheClockError` in `replay`.

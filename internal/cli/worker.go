@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"runtime"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -72,6 +74,12 @@ func serveWorker(ctx context.Context, configuration *config.Config, running *nod
 	})
 	server := worker.Server{
 		Identity: identity, Logger: running.Logger, CoreCount: tuneRuntimeForReplay(), IsRevoked: stores.IsRevoked,
+		DiskTimeout: 30 * time.Second,
+		ProbeDisk: func() {
+			if file, err := os.CreateTemp(configuration.CacheDirectory, "probe-*.tmp"); err == nil { // OpenLog reports an error of the disk
+				_, _ = os.Remove(file.Name()), file.Close()
+			}
+		},
 		OpenLog: func(ctx context.Context, id event.Hash) (event.Log, func() error, error) {
 			opened, err := catalog.OpenRecording(ctx, id.String())
 			if err != nil {

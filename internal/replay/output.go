@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/model/descriptor"
 )
@@ -20,6 +21,7 @@ type outputMerger struct {
 	err       error
 
 	arrivalCount uint64
+	isOrdered    func(before, after causal.AccessID) bool // Options.IsOrdered
 }
 
 // scriptOutput merges what the processes of one script write to its standard streams.
@@ -148,23 +150,41 @@ func (m *outputMerger) selectEarliest() *scriptOutput {
 	var visited []*scriptOutput
 	for errorShift := range maxErrorShift { // within the clock error, each of two chunks may precede the other
 		for visited = visited[:0]; !slices.Contains(visited, earliest); {
-			earlier := m.findEarlier(earliest, errorShift)
-			if earlier == nil {
+			earlier := m.findEarlier(earliest, errorShift, false)
+			if earlier == nil && errorShift == 0 {
 				return earliest
+			} else if earlier == nil {
+				return m.followCauses(earliest)
 			}
 			visited, earliest = append(visited, earliest), earlier
 		}
 	}
-	return slices.MinFunc(visited[slices.Index(visited, earliest):], func(first, second *scriptOutput) int {
+	return m.followCauses(slices.MinFunc(visited[slices.Index(visited, earliest):], func(first, second *scriptOutput) int {
 		return cmp.Compare(first.pending[0].arrival, second.pending[0].arrival)
-	})
+	}))
+}
+
+// followCauses goes back from a guess to a script whose first chunk has no pending predecessor in the causal index.
+func (m *outputMerger) followCauses(earliest *scriptOutput) *scriptOutput {
+	for step := 0; step < len(m.waiting) && m.isOrdered != nil; step++ { // a wrong inferred edge can close a cycle
+		earlier := m.findEarlier(earliest, 0, true)
+		if earlier == nil {
+			break
+		}
+		earliest = earlier
+	}
+	return earliest
+}
+
+func (c *outputChunk) getAccessID() causal.AccessID {
+	return causal.AccessID{Process: c.process, Number: c.access}
 }
 
 // maxErrorShift bounds how often selectEarliest halves the clock error, and maxExaminedCount the chunks of a script that findEarlier examines.
 const maxErrorShift, maxExaminedCount = 6, 64
 
 // findEarlier returns the script of the lowest rank that may have a chunk that precedes the first of later, or nil.
-func (m *outputMerger) findEarlier(later *scriptOutput, errorShift int) (found *scriptOutput) {
+func (m *outputMerger) findEarlier(later *scriptOutput, errorShift int, usesIndex bool) (found *scriptOutput) {
 	limit := &later.pending[0]
 	for _, script := range m.waiting {
 		first, endTime := &script.pending[0], limit.commonTime
@@ -175,7 +195,8 @@ func (m *outputMerger) findEarlier(later *scriptOutput, errorShift int) (found *
 			endTime += (int64(first.clockError) + int64(limit.clockError)) >> errorShift
 		}
 		for index := 0; index < len(script.pending) && script.pending[index].commonTime <= endTime && found != script; index++ {
-			if script.pending[index].arrival < limit.arrival || index == maxExaminedCount {
+			chunk := &script.pending[index]
+			if chunk.arrival < limit.arrival && (!usesIndex || min(chunk.access, limit.access) > 0 && m.isOrdered(chunk.getAccessID(), limit.getAccessID())) || index == maxExaminedCount && !usesIndex {
 				found = script
 			}
 		}

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"testing"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/model/descriptor"
-	"reprise/testbed/knownissue"
 )
 
 func TestHeldOutputKeepsTheOrderOfItsGates(t *testing.T) {
@@ -57,10 +57,11 @@ func TestOvertakenOutputOfTwoScriptsKeepsItsOrder(t *testing.T) {
 }
 
 // checkCauseIsFirst has a write of host 1 cause one of host 0, whose clock is behind. Another process there has written at unrelatedTime.
-func checkCauseIsFirst(unrelatedTime int64) error {
+func checkCauseIsFirst(unrelatedTime int64, isOrdered func(before, after causal.AccessID) bool) error {
 	var queue OutputQueue
+	queue.SetOrder(&Options{IsOrdered: isOrdered})
 	for _, write := range [][2]int64{{0, unrelatedTime}, {1, 10}, {0, 5}} {
-		queue.AddNotice(WriteNotice{Script: uint32(write[0]), Host: uint16(write[0]), Time: write[1], CommonTime: write[1], ClockError: 20})
+		queue.AddNotice(WriteNotice{Script: uint32(write[0]), Access: uint32(write[1]), Host: uint16(write[0]), Time: write[1], CommonTime: write[1], ClockError: 20})
 	}
 	if queue.merger.selectEarliest().scriptIndex != 1 {
 		return errors.New("the effect precedes its cause")
@@ -69,11 +70,16 @@ func checkCauseIsFirst(unrelatedTime int64) error {
 }
 
 func TestDistantOvertakenWriteKeepsTheOrderOfArrival(t *testing.T) {
-	if err := checkCauseIsFirst(500); err != nil {
+	if err := checkCauseIsFirst(500, nil); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestOvertakenWriteWithinTheClockError(t *testing.T) {
-	knownissue.ExpectFailure(t, "output-reordered-within-clock-error", "precedes its cause", checkCauseIsFirst(12))
+	if err := checkCauseIsFirst(12, func(before, after causal.AccessID) bool { return before.Number == 10 && after.Number == 5 }); err != nil {
+		t.Error(err)
+	}
+	if checkCauseIsFirst(12, func(before, after causal.AccessID) bool { return before.Number == 12 && after.Number == 10 }) == nil {
+		t.Error("host 1 is first, although the later write of host 0 has caused its write")
+	}
 }

@@ -25,6 +25,9 @@ type queuedScript struct {
 	released []Output
 }
 
+// SetOrder passes on Options.IsOrdered.
+func (q *OutputQueue) SetOrder(options *Options) { q.merger.isOrdered = options.IsOrdered }
+
 func (q *OutputQueue) getScript(scriptIndex int) *queuedScript {
 	if q.scripts == nil {
 		q.scripts = map[int]*queuedScript{}
@@ -37,7 +40,7 @@ func (q *OutputQueue) getScript(scriptIndex int) *queuedScript {
 
 // AddNotice takes the writes in an order that honors the gates.
 func (q *OutputQueue) AddNotice(notice WriteNotice) {
-	q.getScript(int(notice.Script)).insertChunk(outputChunk{time: notice.Time}, notice)
+	q.getScript(int(notice.Script)).insertChunk(outputChunk{time: notice.Time, process: int(notice.Process), access: uint64(notice.Access)}, notice)
 }
 
 // AddOutput takes the output of each script in its order, and writes what nothing can still precede. A notice may be missing.

@@ -27,6 +27,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/model/descriptor"
@@ -61,6 +62,8 @@ type Options struct {
 	Plan     *plan.Plan
 	// StreamGates, if not nil, supplies the gates during the replay, like causal.Index.StreamGates.
 	StreamGates func(ctx context.Context, deliver func([]plan.GateUpdate) error) error
+	// IsOrdered, if not nil, decides between two writes that the clocks cannot order. It may block, and is not called concurrently.
+	IsOrdered func(before, after causal.AccessID) bool
 	// Origin, if not nil, starts processes from checkpoints. It excludes Sources and snapshots.
 	Origin *Origin
 	// KeepsGates keeps the gates that processes have passed, which a Snapshot needs.
@@ -183,6 +186,7 @@ func Start(options Options) (*Session, error) {
 	}
 	session := &Session{options: options, sandbox: started, startTime: time.Now(), processes: make([]*process, len(options.Log.ListProcesses()))}
 	session.lifetime, session.cancel = context.WithCancel(context.Background())
+	session.merger.isOrdered = options.IsOrdered
 	session.counters = make([]counter, len(session.processes))
 	session.committer.session, session.committer.waiters = session, make([][]*process, len(session.processes))
 	pollerCount, initialCount := countPollers(&options)

@@ -19,6 +19,8 @@ type RecordedOrder struct {
 	periods map[int]*RecordedOrder
 	mutex   sync.Mutex
 	passes  map[int]*recordedPass // by group of columns
+	// useInferred is true only within an EnforcedOrder.
+	useInferred bool
 }
 
 // recordedPass has followed one group of processes through the blocks [firstBlock, endBlock).
@@ -110,7 +112,7 @@ func (o *RecordedOrder) selectPass(group, firstBlock int) *recordedPass {
 	}
 	pass := &recordedPass{firstBlock: firstBlock, endBlock: firstBlock, readCount: previous.readCount, steps: map[[2]int][]knowledge{}}
 	processCount := len(o.log.HasOutgoing)
-	pass.isSelected = slices.Repeat([]bool{true}, processCount)
+	pass.isSelected, pass.useInferred = slices.Repeat([]bool{true}, processCount), o.useInferred
 	for process := group * columnCount; process < min((group+1)*columnCount, processCount); process++ {
 		pass.columns = append(pass.columns, process)
 	}

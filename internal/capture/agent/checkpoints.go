@@ -45,6 +45,25 @@ type checkpointState struct {
 	token              uint64 // of the attempt in progress, or 0
 	blob               *blob  // that waits for its event
 	isResumed          bool   // resumeCheckpoint has run
+	isDisplaced        bool   // its last request was withdrawn
+	// activeTime is when the process was seen to reach eventCount, and idleTime the length of its last pause of over checkpointSpacing.
+	activeTime time.Time
+	idleTime   time.Duration
+	eventCount uint64
+}
+
+func (s *checkpointState) noteActivity(now time.Time, eventCount uint64) {
+	if eventCount != s.eventCount {
+		if idleTime := now.Sub(s.activeTime); s.eventCount != 0 && idleTime > checkpointSpacing {
+			s.idleTime = idleTime
+		}
+		s.activeTime, s.eventCount = now, eventCount
+	}
+}
+
+// isCallExpected reports whether a process that polls at a fixed interval is about to wake.
+func (s *checkpointState) isCallExpected(now time.Time) bool {
+	return s.idleTime != 0 && (now.Sub(s.activeTime)-s.idleTime).Abs() < checkpointSpacing
 }
 
 // checkpointTaker is the state that the processes of a host share.
@@ -93,17 +112,20 @@ func (a *Agent) requestCheckpoint(p *process) {
 		return
 	}
 	now, requested := time.Now(), reader.GetCheckpointRequest()
-	if now.Before(state.dueTime) || requested == p.source.Number || now.Sub(a.checkpoints.requestTime) < checkpointSpacing && (state.blob == nil || requested != 0) {
+	if state.noteActivity(now, p.source.GetPosition().EventCount); requested == p.source.Number || !a.mayRequestCheckpoint(p, requested, now) {
 		return
 	}
 	if withdrawn := reader.WithdrawCheckpointRequest(); withdrawn != 0 {
 		for _, other := range p.script.processes {
-			if other.source.Number == withdrawn && other.checkpoint.blob == nil {
+			if other.source.Number != withdrawn {
+				continue
+			}
+			if other.checkpoint.isDisplaced = true; other.checkpoint.blob == nil {
 				other.checkpoint.attemptCount--
 			}
 		}
 	}
-	state.token = 0
+	state.token, state.isDisplaced = 0, false
 	if state.blob == nil {
 		if err := a.checkCheckpointAttempt(p); err != nil {
 			a.logger.Warn("a process gets no checkpoint after its gap, so what follows cannot be replayed", "run", p.script.Script.Run, "script", p.script.Script.Name, "pid", p.watchedPID, "reason", err)
@@ -116,6 +138,24 @@ func (a *Agent) requestCheckpoint(p *process) {
 	}
 	state.dueTime, a.checkpoints.requestTime = now.Add(checkpointCalmTime<<state.attemptCount), now
 	reader.RequestCheckpoint(p.source.Number, state.token)
+}
+
+// mayRequestCheckpoint prefers a process that is about to make a call. requested is the one that has the ring's request, or 0.
+func (a *Agent) mayRequestCheckpoint(p *process, requested uint32, now time.Time) bool {
+	state := &p.checkpoint
+	isExpected := state.isCallExpected(now)
+	if now.Before(state.dueTime) && (!isExpected || !state.isDisplaced) {
+		return false
+	}
+	for _, other := range p.script.processes {
+		if other.source.Number == requested && other.checkpoint.isCallExpected(now) {
+			return false
+		}
+	}
+	if requested != 0 && isExpected || requested == 0 && state.blob != nil {
+		return true
+	}
+	return now.Sub(a.checkpoints.requestTime) >= checkpointSpacing
 }
 
 // checkCheckpointAttempt returns the reason why a fork could harm the process, or is of no use.

@@ -150,6 +150,9 @@ func (i *Interpreter) printHistory(ctx context.Context, key string) error {
 		i.printLine("No request of a replayed process matches. KEY is a glob.")
 		return nil
 	}
+	if len(entries) == maxEntryCount {
+		i.printLine("These are the last %d requests. 'reprise history --limit 0' lists all.", maxEntryCount)
+	}
 	return explain.WriteHistoryTable(i.output, entries)
 }
 

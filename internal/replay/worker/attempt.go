@@ -68,6 +68,7 @@ func (c *Coordinator) newAttempt(local replay.Options) *attempt {
 		a.committer = newEpochCommitter(&a.options.Replay, processes)
 		a.output = &a.committer.output
 	}
+	a.output.SetOrder(&local)
 	c.accessCount.Store(0)
 	return a
 }

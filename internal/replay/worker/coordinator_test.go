@@ -83,7 +83,7 @@ func (f *testFleet) issueIdentity(t *testing.T, name string, role pki.Role) *pki
 }
 
 // startFleet makes script 0 wait at its first access until script 1 has entered its last.
-func startFleet(t *testing.T, logs scriptLogs) *testFleet {
+func startFleet(t *testing.T, logs scriptLogs, configure ...func(*Server)) *testFleet {
 	fleet := &testFleet{}
 	var err error
 	fleet.authority, err = pki.CreateAuthority(t.TempDir())
@@ -119,6 +119,9 @@ func startFleet(t *testing.T, logs scriptLogs) *testFleet {
 			OpenLog: func(context.Context, event.Hash) (event.Log, func() error, error) {
 				return logs, func() error { return nil }, nil
 			}}
+		if index := len(fleet.Addresses); index < len(configure) {
+			configure[index](server)
+		}
 		var serving sync.WaitGroup
 		ctx, cancel := context.WithCancel(t.Context())
 		serving.Go(func() { server.Serve(ctx, listener) })

@@ -37,8 +37,9 @@ type job struct {
 	running context.Context
 	stop    context.CancelCauseFunc
 	// isDone is closed when the report is complete and err is set.
-	isDone chan struct{}
-	err    error
+	isDone     chan struct{}
+	err        error
+	isDiskHung atomic.Bool
 
 	hasCounters, hasSnapshot signal
 	lastPoll                 atomic.Pointer[pollRequest] // without IsFull

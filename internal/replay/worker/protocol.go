@@ -208,8 +208,12 @@ const (
 	errStopping   reportedError = "the worker is stopping"
 )
 
-func (e reportedError) Error() string    { return string(e) }
-func (e reportedError) isOfReplay() bool { return e != errUnknownJob && e != errStopping }
+func (e reportedError) Error() string { return string(e) }
+func (e reportedError) isOfReplay() bool {
+	return e != errUnknownJob && e != errStopping && e != errDiskHung
+}
+
+const errDiskHung reportedError = "the disk of its cache does not answer"
 
 // parseReply returns the body of a reply, or the error that it or the transport reports.
 func parseReply(reply []byte, err error) ([]byte, error) {

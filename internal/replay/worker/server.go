@@ -26,6 +26,9 @@ type Server struct {
 	// OpenLog opens a recording, and returns the function that closes it.
 	OpenLog   func(ctx context.Context, recording event.Hash) (event.Log, func() error, error)
 	IsRevoked RevocationCheck
+	// ProbeDisk, if not nil, uses the disk of the cache. A replay fails if that takes DiskTimeout.
+	ProbeDisk   func()
+	DiskTimeout time.Duration
 
 	tasks          sync.WaitGroup
 	mutex          sync.Mutex
@@ -155,6 +158,9 @@ func (s *Server) startJob(ctx context.Context, caller pki.Principal, id jobID, b
 	s.jobs[id] = started
 	started.lease = stall.NewTimer(leaseTimeout, func() { s.removeJob(started) })
 	started.lease.Reset()
+	if s.ProbeDisk != nil {
+		go s.watchDisk(started)
+	}
 	s.tasks.Go(func() {
 		defer context.AfterFunc(ctx, started.report.abort)()
 		s.Logger.Info("replay started", "caller", caller.Name, "recording", spec.Recording.String(), "process_count", len(spec.Selected))
@@ -174,10 +180,24 @@ func (s *Server) startJob(ctx context.Context, caller pki.Principal, id jobID, b
 	return nil
 }
 
+// watchDisk returns once the job has ended and the disk has answered.
+func (s *Server) watchDisk(watched *job) {
+	const probeInterval = 2 * time.Second
+	timer := stall.NewTimer(s.DiskTimeout, func() { watched.isDiskHung.Store(true) })
+	for ; watched.running.Err() == nil; time.Sleep(probeInterval) {
+		timer.Reset()
+		s.ProbeDisk()
+		timer.Stop()
+	}
+}
+
 func (s *Server) pollJob(polled *job, body []byte) ([]byte, error) {
 	var request pollRequest
 	if err := decodeValue(body, &request); err != nil {
 		return nil, err
+	}
+	if polled.isDiskHung.Load() {
+		return nil, errDiskHung
 	}
 	polled.lease.Reset()
 	reply, err := polled.awaitReport(request)
