@@ -14,7 +14,7 @@ import (
 
 // searchTimeouts bound the CPU time of each round of a search. A jump at the recorded instruction traps at each branch to the next one, which may be
 // far more frequent. So every second round traps at the instruction itself. A thread that has reached its position stops at once in later rounds.
-var searchTimeouts = []time.Duration{300 * time.Millisecond, 100 * time.Millisecond, 3 * time.Second, 3 * time.Second}
+var searchTimeouts = []time.Duration{300 * time.Millisecond, 100 * time.Millisecond, 3 * time.Second, 6 * time.Second}
 
 // preemptionSearch runs a thread on from an approximate preemption to the instruction, registers and changed words that were
 // recorded. Those identify the iteration of nearly every loop. If they recur, the thread stops early, as it does without a search.
@@ -23,14 +23,16 @@ type preemptionSearch struct {
 	roundIndex  int
 	opcodeIndex int    // the next of sites.FaultingOpcodes to try
 	stub        []byte // for which memory was requested
-	isEarly     bool   // the search starts at the last step or call; see event.RoleEarlyPreemption
+	// probeEnd, unless it is 0, is the CPU time of the process by which an edited script must have passed the breakpoint once.
+	probeEnd time.Duration
+	isEarly  bool // the search starts at the last step or call; see event.RoleEarlyPreemption
 }
 
 // newPreemptionSearch returns nil if the recording lacks the position, or this replay runs other instructions.
 func (p *process) newPreemptionSearch(preemption *event.Event) *preemptionSearch {
 	var position event.PreemptionPosition
 	if _, err := binary.Decode(preemption.Buffers.Find(event.RoleStruct), binary.LittleEndian, &position); err != nil ||
-		p.editor != nil || p.emulation != nil && len(p.emulation.MissingFeatures) > 0 {
+		p.editor != nil && !p.countsPasses(preemption) || p.emulation != nil && len(p.emulation.MissingFeatures) > 0 {
 		return nil
 	}
 	registers := map[uint8]uint32{}
@@ -61,16 +63,24 @@ func getPages(address uint64, size int) (start, length uint64) {
 	return start, roundUpToPage(address+uint64(size)) - start
 }
 
+// isBetweenSteps reports whether the thread has stopped at neither a call nor a step.
+func (t *thread) isBetweenSteps() bool {
+	return t.call.Call == event.CallPreempt && t.call.Arguments[0] == 0
+}
+
 // advanceSearch reports whether the search is over. No check may be queued.
 func (p *process) advanceSearch(owner *thread, preemption *event.Event) (isOver bool) {
 	search := owner.search
-	if !search.isEarly && (owner.call.Call != event.CallPreempt || owner.call.Arguments[0] != 0) { // it has reached a call or a step
+	if search.roundIndex == len(searchTimeouts) || !search.isEarly && !owner.isBetweenSteps() {
+		return true
+	}
+	if search.stub == nil && search.probeEnd != 0 && search.roundIndex > 0 && !p.advanceProbe(search) {
 		return true
 	}
 	if search.stub != nil && p.record.GetErrno() == 0 {
 		p.runToBreakpoint(owner, preemption)
 		search.roundIndex, search.opcodeIndex, search.stub, search.isEarly = search.roundIndex+1, search.opcodeIndex-1, nil, false
-		return search.roundIndex == len(searchTimeouts)
+		return false
 	}
 	for search.opcodeIndex < len(sites.FaultingOpcodes) {
 		search.breakpoint.FaultingOpcode = sites.FaultingOpcodes[search.opcodeIndex]
@@ -112,7 +122,11 @@ func (p *process) runToBreakpoint(owner *thread, preemption *event.Event) {
 		p.finishCall(owner, 0, nil)
 		stepLimit = 1
 	}
-	p.runUntilPreempted(preemption, searchTimeouts[owner.search.roundIndex], stepLimit)
+	timeout := searchTimeouts[owner.search.roundIndex]
+	if owner.search.probeEnd != 0 {
+		timeout = earlyPreemptionDelay
+	}
+	p.runUntilPreempted(preemption, timeout, stepLimit)
 	p.writeUint64(frame+shm.BreakpointOffset, 0)
 	writeCode(breakpoint.Code[:sites.JumpSize])
 	start, length := getPages(stubAddress, len(stub))
