@@ -6,8 +6,8 @@
 
 **Cause.** Code after bundled options was treated as a path.
 
-**Fix.** Only the script or the command that the code names is used.
+**Fix.** The code is masked before the name is derived. A first attempt kept only the command word, and so renamed scripts that a policy excludes.
 
-**Cost.** Some such scripts have a shorter name, which a policy must match.
+**Cost.** Only names that held a secret change.
 
-**Test.** `TestNameOfInlineCodeHasNoArgumentOrVariable`.
+**Test.** `TestNameOfInlineCodeHasNoSecret`.

@@ -17,6 +17,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"reprise/internal/model/display"
 )
 
 // ResolveCommand finds the file and arguments to execute as execvp(3) does: it searches
@@ -97,7 +99,7 @@ func (i interpreter) findScript(arguments []string) string {
 		switch offset := strings.IndexAny(argument, i.codeLetters+i.valueLetters+i.attachedLetters); {
 		case !strings.HasPrefix(argument, "-") && !strings.HasPrefix(argument, "+"):
 			if isCode {
-				return findCommandWord(argument)
+				return maskCode(argument)
 			}
 			return argument
 		case slices.Contains(strings.Fields(i.valueNames), argument):
@@ -114,18 +116,11 @@ func (i interpreter) findScript(arguments []string) string {
 	return ""
 }
 
-// findCommandWord returns the last script that code names, or else its last command with a path, its first command, or "". Its other words may be secrets.
-func findCommandWord(code string) (command string) {
-	if scripts := regexp.MustCompile(`(?:^|[\s/])([\w.-]+\.(?:sh|bash|py|pl|rb|js|tcl|exp))\b`).FindAllStringSubmatch(code, -1); len(scripts) > 0 {
-		return scripts[len(scripts)-1][1]
-	}
-	unquoted := regexp.MustCompile(`\\.|"[^"]*"|'[^']*'`).ReplaceAllString(code, "?")
-	for _, match := range regexp.MustCompile(`(?:^|[;|\n]|&&)\s*(?:\w+=\S*\s+|exec\s+)*([^\s;&|]+)`).FindAllStringSubmatch(unquoted, -1) {
-		if word := match[1]; !strings.ContainsAny(word, "=?(") && (command == "" || strings.Contains(word, "/")) {
-			command = word
-		}
-	}
-	return command
+// maskCode keeps the secrets of inline code out of a name, which no command masks.
+func maskCode(code string) string {
+	var formatter display.Formatter
+	words := regexp.MustCompile(`(?:"[^"]*"|'[^']*'|\S)+`).FindAllString(code, -1)
+	return strings.Join(formatter.MaskArgv(words), " ")
 }
 
 // DeriveName returns the default name of a script: its file name without the extension,
