@@ -49,7 +49,7 @@ function createStepCard(step, index, steps, onSelect) {
 export function showExplanation(explanation, onSelect) {
   showPanel("banner", explanation?.title && createElement("strong", "", explanation.title), explanation?.description);
   if (!explanation) {
-    showPanel("explanation-panel", createElement("h2", "", "No script failed"),
+    showPanel("explanation-panel", createElement("h2", "", "No script is known to have failed"),
       createElement("p", "muted", "Drag to pan, and use the wheel to zoom. Click an access to see its payload, or to ask what led to it."));
     return;
   }
