@@ -82,18 +82,15 @@ func takeDatagram(stream *protocol.Stream) (taken datagram) {
 	return taken
 }
 
-// addRequest reports whether sent is a new request, and not a retransmission.
-func (d *decoder) addRequest(sent datagram) bool {
-	for index := range d.openRequests {
-		if open := &d.openRequests[index]; bytes.Equal(open.message.Bytes, sent.message.Bytes) {
-			open.isRetransmitted = true
-			return false
-		}
+// addRequest leaves an earlier transmission of sent unanswered, so that it may take effect at any time or never.
+func (d *decoder) addRequest(sent datagram) {
+	index := slices.IndexFunc(d.openRequests, func(open datagram) bool { return bytes.Equal(open.message.Bytes, sent.message.Bytes) })
+	if sent.isRetransmitted = index >= 0; sent.isRetransmitted {
+		d.emitOpenRequest(index, datagram{})
 	}
 	if d.openRequests = append(d.openRequests, sent); len(d.openRequests) > maxOpenRequestCount {
 		d.emitOpenRequest(0, datagram{})
 	}
-	return true
 }
 
 // findOpenRequest returns the index of the request that response answers, or -1. Of several that
@@ -127,8 +124,10 @@ func (d *decoder) Decode() error {
 	}
 	for d.conversation.Sent.GetSize() > 0 {
 		sent := takeDatagram(&d.conversation.Sent)
-		if sent.packet == nil || !expectsResponse(sent.packet) || !d.addRequest(sent) {
+		if sent.packet == nil || !expectsResponse(sent.packet) {
 			d.emitRequest(sent, datagram{})
+		} else {
+			d.addRequest(sent)
 		}
 	}
 	for d.conversation.Received.GetSize() > 0 {
@@ -190,6 +189,8 @@ func (d *decoder) emitRequest(sent, received datagram) {
 	}
 	for index := range request.Operations {
 		request.Operations[index].Namespace = getNamespace(sent.packet.Community, request.Operations[index].Key)
+		// The response may be that to an earlier transmission.
+		request.Operations[index].MayBeStale = sent.isRetransmitted && request.Operations[index].Kind == protocol.KindRead
 	}
 	if len(request.Operations) == 0 && request.Outcome != protocol.OutcomeUnknown { // an error or the end of the view may depend on any object
 		request.PossibleOperations = []protocol.Operation{protocol.NewStateRead()}
