@@ -20,22 +20,35 @@ const sliceCount = 40
 type Timer struct {
 	sliceDuration time.Duration
 	onTimeout     func()
+	getProgress   Progress // may be nil
 
 	mutex          sync.Mutex
 	timer          *time.Timer // nil before the first Reset
 	remainingCount int         // of slices; 0 while the timer is stopped
+	lastSize       uint64      // the previous result of getProgress
+}
+
+// Progress returns the bytes that a connection has transferred, or 0 if it is not in the middle of a transfer.
+type Progress func() uint64
+
+// minProgressSize is the transfer within one slice that starts a timeout again.
+const minProgressSize = 4 << 10
+
+// NewTransferTimer is NewTimer for a timeout that does not pass while a slow link is transferring data.
+func NewTransferTimer(timeout time.Duration, getProgress Progress, onTimeout func()) *Timer {
+	return &Timer{sliceDuration: timeout / sliceCount, onTimeout: onTimeout, getProgress: getProgress}
 }
 
 // NewTimer returns a stopped timer.
 func NewTimer(timeout time.Duration, onTimeout func()) *Timer {
-	return &Timer{sliceDuration: timeout / sliceCount, onTimeout: onTimeout}
+	return NewTransferTimer(timeout, nil, onTimeout)
 }
 
 // Reset starts the whole timeout again.
 func (t *Timer) Reset() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.remainingCount = sliceCount; t.timer == nil {
+	if t.remainingCount, t.lastSize = sliceCount, 0; t.timer == nil {
 		t.timer = time.AfterFunc(t.sliceDuration, t.endSlice)
 	} else {
 		t.timer.Reset(t.sliceDuration)
@@ -52,7 +65,15 @@ func (t *Timer) Stop() {
 }
 
 func (t *Timer) endSlice() {
+	var size uint64
+	if t.getProgress != nil {
+		size = t.getProgress()
+	}
 	t.mutex.Lock()
+	if t.remainingCount > 0 && t.lastSize > 0 && size >= t.lastSize+minProgressSize {
+		t.remainingCount = sliceCount + 1
+	}
+	t.lastSize = size
 	isLast := t.remainingCount == 1
 	if t.remainingCount = max(t.remainingCount-1, 0); t.remainingCount > 0 {
 		t.timer.Reset(t.sliceDuration)
@@ -72,8 +93,13 @@ func (e TimeoutError) Unwrap() error { return context.DeadlineExceeded }
 // WithTimeout is context.WithTimeout with a Timer. The context has no deadline, and only
 // GetError distinguishes the timeout from a cancellation.
 func WithTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return WithTransferTimeout(parent, timeout, nil)
+}
+
+// WithTransferTimeout is WithTimeout with a NewTransferTimer.
+func WithTransferTimeout(parent context.Context, timeout time.Duration, getProgress Progress) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
-	timer := NewTimer(timeout, func() { cancel(TimeoutError(timeout)) })
+	timer := NewTransferTimer(timeout, getProgress, func() { cancel(TimeoutError(timeout)) })
 	timer.Reset()
 	return ctx, func() {
 		timer.Stop()

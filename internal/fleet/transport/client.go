@@ -9,6 +9,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/base/stall"
@@ -42,6 +43,9 @@ type Client struct {
 
 	address string
 	config  *tls.Config
+
+	socket         atomic.Pointer[socket] // of the latest connection
+	isReadingReply atomic.Bool
 
 	mutex        sync.Mutex
 	session      *session // nil when not connected
@@ -117,7 +121,7 @@ func (c *Client) enqueueRequest(request frame, onReply func([]byte, error)) erro
 		c.session = &session{
 			cancel:     cancel,
 			wakeup:     make(chan struct{}, 1),
-			stallTimer: stall.NewTimer(stallTimeout, func() { cancel(errStalled) }),
+			stallTimer: stall.NewTransferTimer(stallTimeout, c.GetProgress, func() { cancel(errStalled) }),
 			pending:    map[uint64]func([]byte, error){},
 		}
 		go c.runSession(ctx, c.session, time.Until(c.nextDialTime))
@@ -198,7 +202,8 @@ func (c *Client) dialServer(ctx context.Context) (*tls.Conn, error) {
 	}
 	// Closing the TLS layer would wait to send an alert to a frozen server.
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	connection := tls.Client(newSocket(raw), c.config)
+	c.socket.Store(newSocket(raw))
+	connection := tls.Client(c.socket.Load(), c.config)
 	if err := connection.Handshake(); err != nil {
 		return nil, fmt.Errorf("TLS handshake with %s: %w", c.address, err)
 	}
@@ -238,7 +243,9 @@ func (c *Client) readReplies(current *session, connection net.Conn) error {
 			return err
 		}
 		reply := make([]byte, size)
-		if _, err := io.ReadFull(connection, reply); err != nil {
+		c.isReadingReply.Store(true)
+		_, err = io.ReadFull(connection, reply)
+		if c.isReadingReply.Store(false); err != nil {
 			return err
 		}
 		c.mutex.Lock()

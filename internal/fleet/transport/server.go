@@ -95,15 +95,16 @@ func (s *Server) serveConnection(ctx context.Context, connection *tls.Conn, memo
 	}
 	caller := pki.GetPrincipal(state.PeerCertificates[0])
 
+	raw := connection.NetConn().(*socket)
 	replies := &replyQueue{
 		calls: semaphore.NewWeighted(maxConnectionCalls * smallCallsPerCall), memory: semaphore.NewWeighted(maxConnectionBytes),
 		wakeup: make(chan struct{}, 1),
 	}
 	go func() {
 		defer cancel()
-		replies.writeReplies(ctx, connection, stall.NewTimer(stallTimeout, cancel))
+		replies.writeReplies(ctx, connection, stall.NewTransferTimer(stallTimeout, raw.getDeliveredSize, cancel))
 	}()
-	for readTimer := stall.NewTimer(stallTimeout, cancel); ; {
+	for readTimer := stall.NewTransferTimer(stallTimeout, raw.getReceivedSize, cancel); ; {
 		callID, size, err := readFrameHeader(connection)
 		if err != nil {
 			return err

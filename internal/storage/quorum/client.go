@@ -27,7 +27,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise/internal/base/stall"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
@@ -175,7 +174,7 @@ func (c *Client) callMember(ctx context.Context, member *member, request *storer
 }
 
 func (c *Client) callConnection(ctx context.Context, connection storerpc.Connection, request *storerpc.Request) (*storerpc.Response, error) {
-	ctx, cancel := stall.WithTimeout(ctx, c.timeout)
+	ctx, cancel := storerpc.WithTimeout(ctx, connection, c.timeout)
 	defer cancel()
 	response, err := storerpc.Call(ctx, connection, request)
 	if response == nil && ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) {

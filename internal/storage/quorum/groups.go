@@ -69,6 +69,8 @@ func (c *memberConnection) Send(request *storerpc.Request, onResponse func(*stor
 	(*c.current.Load()).Send(request.WithGroupCount(len(*c.groups.writable.Load())), onResponse)
 }
 
+func (c *memberConnection) GetProgress() uint64 { return storerpc.GetProgress(*c.current.Load()) }
+
 func (c *memberConnection) Close() { (*c.current.Load()).Close() }
 
 func (c *memberConnection) setEndpoint(endpoint Endpoint) {

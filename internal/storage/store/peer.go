@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/base/retry"
-	"reprise/internal/base/stall"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -78,7 +77,7 @@ func (p *peer) getCursor() changeCursor {
 }
 
 func (p *peer) callPeer(request *storerpc.Request) (*storerpc.Response, error) {
-	ctx, cancel := stall.WithTimeout(p.engine.ctx, peerTimeout)
+	ctx, cancel := storerpc.WithTimeout(p.engine.ctx, p.engine.connections[p.index], peerTimeout)
 	defer cancel()
 	return storerpc.Call(ctx, p.engine.connections[p.index], request)
 }

@@ -3,6 +3,7 @@ package storerpc
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"reprise/internal/base/stall"
 	"reprise/internal/fleet/pki"
@@ -47,6 +48,19 @@ func (c tlsConnection) Send(request *Request, onResponse func(*Response, error))
 		}
 		onResponse(DecodeResponse(reply))
 	})
+}
+
+// GetProgress is the stall.Progress of a connection, which only one with a socket has.
+func GetProgress(connection Connection) uint64 {
+	if measured, hasProgress := connection.(interface{ GetProgress() uint64 }); hasProgress {
+		return measured.GetProgress()
+	}
+	return 0
+}
+
+// WithTimeout returns the context for a call on connection.
+func WithTimeout(ctx context.Context, connection Connection, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return stall.WithTransferTimeout(ctx, timeout, func() uint64 { return GetProgress(connection) })
 }
 
 // Call sends a request and waits. If the response's code is an error, Call returns both.
