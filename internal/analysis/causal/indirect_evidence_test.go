@@ -139,3 +139,50 @@ func TestRequestBySendfileIsOrdered(t *testing.T) {
 	q.addCommand("read", 10, 15, "GET k", encodeBulk("v"))
 	s.findEdge(t, "write", "read")
 }
+
+func TestUnansweredWriteIsNotDelayedToExplainAValue(t *testing.T) {
+	t.Run("patch", func(t *testing.T) {
+		s := newScenario()
+		p, q := s.addHTTPClients()
+		p.addExchange("first", 0, 0, "PUT /ports/7 HTTP/1.1\r\nHost: a\r\nContent-Length: 11\r\n\r\n{\"vlan\":10}", "")
+		q.addHTTPRequest("second", 10, "PUT /ports/7", `{"vlan":20}`, "", "")
+		q.addHTTPRequest("recheck", 20, "GET /ports/7", "", "", `{"vlan":20}`)
+		q.addHTTPRequest("revert", 30, "PATCH /ports/7", `{"vlan":10}`, "", "")
+		q.addHTTPRequest("verify", 40, "GET /ports/7", "", "", `{"vlan":10}`)
+		s.requireNoConfidentEdge(t, "second", "first")
+	})
+	t.Run("expiry", func(t *testing.T) {
+		s := newScenario()
+		p, q, r := s.addClients()
+		p.addCommand("first", 0, 5, "SET lock first NX PX 60000", okReply)
+		p.addCommand("release", 10, 10, "DEL lock", "")
+		q.addCommand("second", 20, 25, "SET lock second NX PX 300", okReply)
+		r.addCommand("third", 400, 405, "SET lock third NX PX 60000", okReply)
+		s.requireNoConfidentEdge(t, "second", "release")
+		s.findEdge(t, "release", "second")
+	})
+}
+
+func TestDefaultOfAnUpsertIsNoStaleRead(t *testing.T) {
+	s := newScenario()
+	p, q := s.addSQLClient("p"), s.addSQLClient("q")
+	q.addStatement("initial", 0, "SELECT v FROM ports WHERE id = 1", "0")
+	p.addStatement("change", 10, "UPDATE ports SET v = 5 WHERE id = 1", "")
+	p.addStatement("delete", 20, "DELETE FROM ports WHERE id = 1", "")
+	p.addStatement("upsert", 30, "INSERT INTO ports (id, mtu) VALUES (1, 9) ON CONFLICT (id) DO UPDATE SET mtu = 9", "")
+	q.addStatement("read", 40, "SELECT v FROM ports WHERE id = 1", "0")
+	s.requireNoStaleRead(t)
+}
+
+// An unrecorded client restores the setting.
+func TestOneRevertedValueLeavesOtherReadsOrdered(t *testing.T) {
+	s := newScenario()
+	p, q := s.addSQLClient("p"), s.addSQLClient("q")
+	q.addStatement("initial", 0, "SELECT v FROM settings WHERE id = 1", "0")
+	p.addStatement("change", 10, "UPDATE settings SET v = 5 WHERE id = 1", "")
+	q.addStatement("reverted", 20, "SELECT v FROM settings WHERE id = 1", "0")
+	q.addStatement("direct", 30, "INSERT INTO ports (id) VALUES (7)", "")
+	p.addStatement("view", 40, "INSERT INTO uplinks (id) VALUES (8)", "")
+	q.addStatement("count", 50, "SELECT count(*) FROM ports", "2")
+	s.findEdge(t, "view", "count")
+}

@@ -9,11 +9,8 @@ import (
 	"reprise/internal/analysis/infer"
 )
 
-// A TestAndIncr holds n + 1 after a SET of n, so a GET that returns n precedes that SET. Each
-// request is a process of its own, as with snmpget and snmpset, so no decoder sees the pattern.
-func TestSpinLockOfAnotherMIBIsNoProof(t *testing.T) {
+func (s *scenario) newSNMPRequester(t *testing.T) func(name string, startMilliseconds, endMilliseconds int, kind gosnmp.PDUType, value int) {
 	const socket = 3
-	s := newScenario()
 	encodePacket := func(kind gosnmp.PDUType, value int) string {
 		packet := gosnmp.SnmpPacket{Version: gosnmp.Version2c, Community: "c", PDUType: kind, RequestID: 1,
 			Variables: []gosnmp.SnmpPDU{{Name: ".1.3.6.1.4.1.32473.1.0", Type: gosnmp.Integer, Value: value}}}
@@ -23,12 +20,29 @@ func TestSpinLockOfAnotherMIBIsNoProof(t *testing.T) {
 		}
 		return string(content)
 	}
-	addRequest := func(name string, startMilliseconds, endMilliseconds int, kind gosnmp.PDUType, value int) {
+	return func(name string, startMilliseconds, endMilliseconds int, kind gosnmp.PDUType, value int) {
 		process := s.AddScript(name, "10.0.0.1").ConnectDatagramSocket(socket, "10.0.0.1:40000", "10.0.0.100:161")
 		start, end := time.Second+time.Duration(startMilliseconds)*time.Millisecond, time.Second+time.Duration(endMilliseconds)*time.Millisecond
 		s.nameAccess(name, process.SendPayload(socket, encodePacket(kind, value)).SetInterval(start, start+1))
 		process.ReceivePayload(socket, encodePacket(gosnmp.GetResponse, value)).SetInterval(start+2, end)
 	}
+}
+
+func TestActionObjectIsNoStaleRead(t *testing.T) {
+	s := newScenario()
+	addRequest := s.newSNMPRequester(t)
+	addRequest("before", 0, 5, gosnmp.GetRequest, 0)
+	addRequest("action", 10, 15, gosnmp.SetRequest, 1)
+	addRequest("after", 20, 25, gosnmp.GetRequest, 0)
+	s.requireNoStaleRead(t)
+	s.findEdge(t, "action", "after")
+}
+
+// A TestAndIncr holds n + 1 after a SET of n, so a GET that returns n precedes that SET. Each
+// request is a process of its own, as with snmpget and snmpset, so no decoder sees the pattern.
+func TestSpinLockOfAnotherMIBIsNoProof(t *testing.T) {
+	s := newScenario()
+	addRequest := s.newSNMPRequester(t)
 	addRequest("first-get", 0, 5, gosnmp.GetRequest, 70)
 	addRequest("first-set", 10, 30, gosnmp.SetRequest, 70)
 	addRequest("first-rival", 15, 20, gosnmp.GetRequest, 70)

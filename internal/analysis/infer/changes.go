@@ -70,6 +70,9 @@ type review struct {
 	stale []*Address
 	// staleRequests are the requests that returned one. deviatingRequests returned any other value than the latest write had left.
 	staleRequests, deviatingRequests map[requestName]bool
+	staleKeys                        map[uint64]bool
+	// hasCaughtUp means that a stale value was replaced without a write, and lacksReversion that no recorded write can have restored one.
+	hasCaughtUp, lacksReversion bool
 	// foreignCount counts the contents that nothing recorded wrote, and that no view or trigger is likely to have derived.
 	foreignCount int
 	// derived are the regions whose value changed although nothing that covers them was written.
@@ -80,19 +83,20 @@ type review struct {
 
 // reviewChanges also sets region.acceptsIndirect.
 func (o *Orderer) reviewChanges() review {
-	found, hasLag := o.classifyChanges(true)
-	if len(found.stale) > 0 && !hasLag {
-		found, _ = o.classifyChanges(false)
+	found := o.classifyChanges(true)
+	if len(found.stale) > 0 && !found.hasCaughtUp && !found.lacksReversion {
+		found = o.classifyChanges(false)
 	}
 	return found
 }
 
-// classifyChanges takes an overwritten value for a stale one if assumesLag. hasLag means that only a cache or a replica explains some value.
-func (o *Orderer) classifyChanges(assumesLag bool) (found review, hasLag bool) {
+// classifyChanges takes an overwritten value for a stale one if assumesLag.
+func (o *Orderer) classifyChanges(assumesLag bool) (found review) {
 	g := &o.group
 	var writes mutationList
 	g.listMutations()
 	found.staleRequests, found.deviatingRequests = map[requestName]bool{}, map[requestName]bool{}
+	found.staleKeys = map[uint64]bool{}
 	var indexes []int32
 	for regionIndex := range int32(len(g.regions)) {
 		current := &g.regions[regionIndex]
@@ -117,7 +121,11 @@ func (o *Orderer) classifyChanges(assumesLag bool) (found review, hasLag bool) {
 				continue
 			}
 			if !earlier.IsMutation() && earlier.Observed == staleValue && uses.isWritten[observer.Observed] { // the copy has caught up
-				hasLag = true
+				found.hasCaughtUp = true
+				continue
+			}
+			if o.mayBeInsertedDefault(current, earlier, observer) {
+				current.acceptsIndirect, isChanged = true, true
 				continue
 			}
 			address := o.context.getAddress(observer)
@@ -130,7 +138,7 @@ func (o *Orderer) classifyChanges(assumesLag bool) (found review, hasLag bool) {
 				uses = findValueUses(g.getOperations(current))
 			}
 			if uses.isOverwritten(earlier, observer) && !address.isFed && assumesLag {
-				hasLag = hasLag || !o.mayBeReverted(earlier, observer, &writes)
+				found.lacksReversion, found.staleKeys[observer.Key] = found.lacksReversion || !o.mayBeReverted(earlier, observer, &writes), true
 				if staleValue, found.staleRequests[getRequestName(observer)] = observer.Observed, true; !slices.Contains(found.stale, address) {
 					found.stale = append(found.stale, address)
 				}
@@ -152,7 +160,7 @@ func (o *Orderer) classifyChanges(assumesLag bool) (found review, hasLag bool) {
 			found.derived = append(found.derived, regionIndex)
 		}
 	}
-	return found, hasLag
+	return found
 }
 
 // valueUses describes the states of a region.

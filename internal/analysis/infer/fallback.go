@@ -66,10 +66,11 @@ func (c reachCache) addEdge(from actorName, fromStart int64, to actorName) bool 
 }
 
 // listTimedRequests returns the requests of the group by Start. One that locks rows may already have written them.
-func (g *group) listTimedRequests(hasLag bool) (requests []timedRequest) {
+func (g *group) listTimedRequests(staleRequests map[requestName]bool, hasLag bool) (requests []timedRequest) {
 	for rank := range g.operations {
 		operation := &g.operations[g.getIndex(rank)]
-		if operation.Effect == 0 && operation.Kind != protocol.KindRead || operation.hasFlag(flagOpaque|flagRelayed|flagLogin) || hasLag && operation.hasFlag(flagMayBeStale) {
+		if operation.Effect == 0 && operation.Kind != protocol.KindRead || operation.hasFlag(flagOpaque|flagRelayed|flagLogin) ||
+			operation.hasFlag(flagMayBeStale) && (hasLag || staleRequests[getRequestName(operation)]) {
 			continue
 		}
 		if len(requests) == 0 || !isSameRequest(requests[len(requests)-1].first, operation) || operation.Effect == 0 || requests[len(requests)-1].first.End == NoEnd != (operation.End == NoEnd) {
@@ -87,11 +88,11 @@ func (g *group) listTimedRequests(hasLag bool) (requests []timedRequest) {
 }
 
 // emitUnseenConflicts emits about the transitive reduction of that order. If hasLag, the component is known to serve
-// stale reads, and the times do not say where those belong.
-func (o *Orderer) emitUnseenConflicts(hasLag bool) {
+// stale reads, and the times do not say where those belong. Otherwise it leaves out only staleRequests.
+func (o *Orderer) emitUnseenConflicts(staleRequests map[requestName]bool, hasLag bool) {
 	reached, sources := newReachCache(len(o.group.operations)), o.group.edgeSources
 	var writes, reads []timedRequest // those that may directly precede a later request
-	for _, current := range o.group.listTimedRequests(hasLag) {
+	for _, current := range o.group.listTimedRequests(staleRequests, hasLag) {
 		to := current.first
 		for ; len(sources) > 0 && cmp.Or(cmp.Compare(sources[0].toStart, to.Start), cmp.Compare(sources[0].toRequest, to.getRequestKey())) <= 0; sources = sources[1:] {
 			if sources[0].toRequest == to.getRequestKey() {

@@ -135,7 +135,7 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	o.group.hasHiddenSchema = own.HasHiddenSchema()
 	order := o.orderRegions()
 	if o.emitWaits(order, releases); o.group.hasHiddenSchema {
-		o.emitUnseenConflicts(len(found.stale) > 0 || slices.ContainsFunc(o.context.Addresses, func(address *Address) bool {
+		o.emitUnseenConflicts(found.staleRequests, found.hasLag() || slices.ContainsFunc(o.context.Addresses, func(address *Address) bool {
 			return address.mayBeStale && address.ComponentID == own.ComponentID
 		}))
 		o.group.hasHiddenSchema, o.group.edgeSources = false, nil

@@ -76,6 +76,9 @@ func (o *Orderer) mayBeReverted(earlier, observer *Operation, writes *mutationLi
 	if !address.HasHiddenSchema() || !address.HasWrites || observer.hasFlag(flagMayBeStale) || address.Protocol == "http" && !observer.hasFlag(flagUncacheable) {
 		return false
 	}
+	if address.Protocol == "snmp" { // the SET of an action leaves the value as it was
+		return true
+	}
 	for rank, isEmpty := 0, len(writes.direct.indexes) == 0; isEmpty && rank < len(g.operations); rank++ {
 		if write := &g.operations[g.getIndex(rank)]; write.changesValue() && write.Kind != protocol.KindLock && write.Kind != protocol.KindUnlock && !write.hasFlag(flagIndirect) {
 			writes.addMutation(g.getIndex(rank), write)
@@ -83,3 +86,15 @@ func (o *Orderer) mayBeReverted(earlier, observer *Operation, writes *mutationLi
 	}
 	return o.hasMutationBetween(&writes.direct, earlier, observer, func(write *Operation) bool { return write.Key != observer.Key && !isSameRequest(write, earlier) })
 }
+
+// mayBeInsertedDefault reports whether an upsert that does not name the column of observer may have inserted its row after earlier.
+func (o *Orderer) mayBeInsertedDefault(current *region, earlier, observer *Operation) bool {
+	return observer.Field != 0 && slices.ContainsFunc(current.writtenSides, func(sideIndex int32) bool {
+		return o.hasMutationBetween(&o.group.sides[sideIndex^1].mutations.indirect, earlier, observer, func(upsert *Operation) bool {
+			return upsert.Installed == digestExists && upsert.Field == 0 && !o.group.isStatedBy(current, upsert)
+		})
+	})
+}
+
+// hasLag reports whether the stale values are more than one unrecorded write can explain.
+func (r *review) hasLag() bool { return len(r.staleKeys) > 1 || r.hasCaughtUp }

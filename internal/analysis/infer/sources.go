@@ -421,7 +421,8 @@ func (o *Orderer) attributeToUncertainWrite(index int32, canBeInitial bool) bool
 	if source < 0 && (!canBeInitial || h.isInitialObserved) {
 		source = o.findUncertainWrite(operation, digestUnknown, true)
 	}
-	if source < 0 {
+	hasRival := h.entries[index].hasRival || operation.mayBeAbsent(operation.Observed) && operation.End >= h.firstExpiry
+	if source < 0 || hasRival && o.hasWriteSince(source, index) {
 		return false
 	}
 	if write := &o.operations[source]; h.entries[source].isExcluded {
@@ -431,15 +432,21 @@ func (o *Orderer) attributeToUncertainWrite(index int32, canBeInitial bool) bool
 		}
 		write.End, write.flags = max(operation.End+o.slack, write.Start), write.flags|flagWaits|flagUncertain
 	}
-	h.entries[index].source = source
+	h.entries[index].source, h.entries[index].isPresumed = source, h.entries[index].hasRival
 	return true
+}
+
+// hasWriteSince reports whether a certain write was sent after an unanswered one, and precedes an operation.
+func (o *Orderer) hasWriteSince(unanswered, index int32) bool {
+	overwrite := o.getOverwrite(index)
+	return overwrite != nil && overwrite.Start > o.operations[unanswered].Start
 }
 
 // isOverwritten reports whether a certain write lies between a write and an operation.
 func (o *Orderer) isOverwritten(write, index int32) bool {
 	end, _ := slices.BinarySearch(o.history.writes, index)
 	return slices.ContainsFunc(o.history.writes[max(end-maxScanCount, 0):end], func(other int32) bool {
-		return isBefore(&o.operations[write], &o.operations[other]) && isBefore(&o.operations[other], &o.operations[index])
+		return (isBefore(&o.operations[write], &o.operations[other]) || o.history.entries[other].source == write) && isBefore(&o.operations[other], &o.operations[index])
 	})
 }
 
