@@ -1,12 +1,14 @@
 package infer_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
+	"reprise/testbed/knownissue"
 )
 
 func TestBoundsCoverASlewedOrStoppedClock(t *testing.T) {
@@ -47,4 +49,21 @@ func TestBoundsCoverASlewedOrStoppedClock(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The second host is paused for 5 s after its only sample, and its script ends before the next.
+func TestBoundCoversAPauseAfterTheLastSample(t *testing.T) {
+	log := sampledLog{eventtest.NewLog(), map[string][]event.ClockSample{}}
+	for _, host := range []string{"10.0.0.1", "10.0.0.2"} {
+		log.AddScript(host, host)
+		log.samples[host] = []event.ClockSample{{Reference: "store1", ErrorBound: 100_000}}
+	}
+	clocks := infer.NewHostClocks(log)
+	earlier, earlierBound := clocks["10.0.0.1"].ConvertTime(int64(3 * time.Second))
+	later, laterBound := clocks["10.0.0.2"].ConvertTime(int64(100 * time.Millisecond))
+	var err error
+	if later+int64(laterBound) < earlier-int64(earlierBound) {
+		err = errors.New("the later event is certainly first")
+	}
+	knownissue.ExpectFailure(t, "paused-machine-reverses-last-edges", "certainly first", err)
 }
