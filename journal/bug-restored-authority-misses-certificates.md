@@ -6,7 +6,7 @@
 
 **Cause.** A revocation was a serial, and only the authority lists those.
 
-**Fix.** The command also saves the hash of the name with the time. Stores, clients and workers refuse each certificate of that name that was issued until then, and the authority dates a new one later. A serial that it does not list can be revoked too.
+**Fix.** The command also saves the hash of the name with the time. Stores, clients and workers refuse each certificate of that name that was issued until then, and the authority dates a new one later. The first fix also took any unlisted serial, and so reported a mistyped one as revoked.
 
 **Cost.** A new form of revocation, which stores of earlier releases copy but ignore. Workers ask the stores once more for each check.
 

@@ -3,7 +3,6 @@ package operations
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"reprise/internal/fleet/config"
@@ -31,7 +30,11 @@ func TestRestoredAuthorityRevokesLaterCertificates(t *testing.T) {
 	if result := renewed.RunCommand("ls"); result.ExitStatus != 4 {
 		t.Errorf("the renewed certificate of alice is accepted: %+v", result)
 	}
-	admin.RequireSuccess("cluster", "revoke", "0"+strings.ToUpper(identity.Serial)) // as openssl prints it
+	if result := admin.RunCommand("cluster", "revoke", identity.Serial[1:]); result.ExitStatus != 4 {
+		t.Errorf("a mistyped serial is revoked: %+v", result)
+	}
+	issueHome(t, admin, "reader", "bob") // the authority has forgotten the name
+	admin.RequireSuccess("cluster", "revoke", "bob")
 	if result := other.RunCommand("ls"); result.ExitStatus != 4 {
 		t.Errorf("serial %s is accepted: %+v", identity.Serial, result)
 	}

@@ -29,8 +29,6 @@ const (
 	validityYears  = 10
 	clockTolerance = 24 * time.Hour
 	maxNameSize    = 64
-	// minSerialLength is a length that all but one in 500,000 random serials reach.
-	minSerialLength = 36
 )
 
 // Authority signs certificates and keeps its state in one directory.
@@ -123,9 +121,6 @@ func (a *Authority) Revoke(nameOrSerial string) ([]string, error) {
 		if fields := strings.Fields(line); len(fields) == 3 && (fields[0] == serial || fields[2] == nameOrSerial) {
 			serials = append(serials, fields[0])
 		}
-	}
-	if len(serials) == 0 && len(serial) >= minSerialLength && strings.Trim(serial, "0123456789abcdef") == "" {
-		serials = []string{serial} // it may have been issued after a backup of the authority
 	}
 	if len(serials) == 0 {
 		return nil, fmt.Errorf("no issued certificate has the name or serial %q", nameOrSerial)
