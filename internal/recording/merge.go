@@ -48,15 +48,19 @@ func sortUnique[T any](values []T, getKey func(T) uint64) []T {
 
 // eventMerger covers the event indexes of one process, each once, with spans and gaps.
 type eventMerger struct {
-	process   *ProcessEntry
-	position  position
-	gapEvents []segment.Gap // those that the position has not passed
+	process    *ProcessEntry
+	position   position
+	lossDetail string
+	gapEvents  []segment.Gap // those that the position has not passed
 }
 
 // mergeEvents sets the spans, gaps and counts of process. A process without an end gets
 // tailGap, unless an agent has recorded why the tail is missing.
 func mergeEvents(process *ProcessEntry, scan *processScan, tailGap event.Gap) {
-	merger := eventMerger{process: process, gapEvents: scan.GapEvents}
+	merger := eventMerger{process: process, gapEvents: scan.GapEvents, lossDetail: "no store has these events"}
+	if tailGap.Kind == event.GapUnverified {
+		merger.lossDetail = "no store that answered has these events"
+	}
 	for _, candidate := range scan.Extents {
 		if candidate.Next.Index > merger.position.Index {
 			merger.addGapsUntil(candidate.First)
@@ -116,7 +120,7 @@ func (m *eventMerger) addGapsUntil(target position) {
 }
 
 func (m *eventMerger) addDataLoss(end position) {
-	m.addGap(event.Gap{Kind: event.GapDataLoss, Detail: "no store has these events"}, end)
+	m.addGap(event.Gap{Kind: event.GapDataLoss, Detail: m.lossDetail}, end)
 }
 
 // addGap covers the indexes before end with gap, whose extent it sets.

@@ -116,6 +116,22 @@ func (a *Agent) resendSpoolFile(file *spoolFile) {
 	r.recovered.addUpload(&upload{file: file, blobs: a.uploader.spool.listBlobs(file)})
 }
 
+// holdBackEvents makes the events of r follow its recovered spool files.
+func (a *Agent) holdBackEvents(r *run) {
+	if r.recovered == nil || r.events.isHeldBack.Swap(true) {
+		return
+	}
+	saved := r.recovered.notifyWhenSaved()
+	a.uploader.goroutines.Go(func() {
+		select {
+		case <-saved:
+			r.events.isHeldBack.Store(false)
+			r.events.wake()
+		case <-a.uploader.ctx.Done():
+		}
+	})
+}
+
 func (r *run) removeScript(s *script) {
 	if delete(r.scripts, s); len(r.scripts) == 0 {
 		r.batch.needsNewLinks = true

@@ -193,6 +193,7 @@ func (a *Agent) resumeScripts() error {
 	byAdmission := func(a, b *script) int { return cmp.Compare(a.AdmissionTime, b.AdmissionTime) }
 	for _, s := range slices.SortedFunc(slices.Values(a.scripts), byAdmission) {
 		s.run.events.origin.Store(&s.origin)
+		a.holdBackEvents(s.run)
 		s.run.wasReset.Store(true) // its stream of admissions is empty, so no rejection of that would show a removal
 	}
 	return nil

@@ -37,9 +37,11 @@ type stream struct {
 	// origin, which the streams of a run share, is the spoolContent.Origin of their next file.
 	origin       *atomic.Pointer[string]
 	isAdmissions bool // set before the first upload
-	stop         context.CancelFunc
-	memorySize   atomic.Int64 // of the uploads that are not spooled
-	wakeup       chan struct{}
+	// isHeldBack is set while an earlier agent's spool is being resent. Events that overtook it would make a seal take the spooled ones for lost.
+	isHeldBack atomic.Bool
+	stop       context.CancelFunc
+	memorySize atomic.Int64 // of the uploads that are not spooled
+	wakeup     chan struct{}
 
 	mutex                  sync.Mutex
 	incoming               []*upload
@@ -217,6 +219,15 @@ func (s *stream) appendUploads(ctx context.Context) {
 		}
 		if next.isAppended {
 			continue
+		}
+		if s.isHeldBack.Load() {
+			if s.heartbeats == nil {
+				s.heartbeats = time.Tick(segment.HeartbeatInterval / 2)
+			}
+			return
+		}
+		if s.savingBlobs == nil {
+			s.heartbeats = nil
 		}
 		if s.writer.GetUnsavedBytes() >= maxUnsavedSize {
 			return
