@@ -66,12 +66,23 @@ var _ event.Log = (*Recording)(nil)
 
 // OpenRecording opens a run name, a recording ID or a unique prefix of one, or the path of
 // an export file. A run that has newer data is sealed first.
-func (c *Catalog) OpenRecording(ctx context.Context, name string) (*Recording, error) {
-	named, err := c.findTarget(ctx, name)
-	if err != nil {
-		return nil, err
+func (c *Catalog) OpenRecording(ctx context.Context, name string) (opened *Recording, err error) {
+	err = RetryAfterExpiry(func() error {
+		named, err := c.findTarget(ctx, name)
+		if err == nil {
+			opened, err = c.openTarget(ctx, named)
+		}
+		return err
+	})
+	return opened, err
+}
+
+// RetryAfterExpiry calls read, which resolves a name, a second time if an object was missing, since a repetition may have expired meanwhile.
+func RetryAfterExpiry(read func() error) error {
+	if err := read(); !errors.Is(err, quorum.ErrNotFound) {
+		return err
 	}
-	return c.openTarget(ctx, named)
+	return read()
 }
 
 // OpenListedRun is OpenRecording for a result of ListRuns, whose name may mean another import or a combination.

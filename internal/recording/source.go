@@ -41,7 +41,11 @@ type quorumSource struct {
 }
 
 func (s quorumSource) ReadStream(ctx context.Context, streamIndex int, visit archive.SegmentVisitor) error {
-	return s.catalog.client.ReadStream(ctx, s.manifest.Streams[streamIndex].getRange(quorum.Position{}), visit)
+	err := s.catalog.client.ReadStream(ctx, s.manifest.Streams[streamIndex].getRange(quorum.Position{}), visit)
+	if errors.Is(err, quorum.ErrNotFound) {
+		return fmt.Errorf("%w; if a repetition of the run has just expired, repeat the command", err)
+	}
+	return err
 }
 
 func (s quorumSource) ReadBlob(ctx context.Context, hash event.Hash) ([]byte, error) {

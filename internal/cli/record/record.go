@@ -80,7 +80,7 @@ func (f *Flags) AddTo(flags *pflag.FlagSet) {
 	flags.SetInterspersed(false)
 	flags.StringVar(&f.run, "run", "", "the `RUN` to join (default: $REPRISE_RUN, or a new unique name)")
 	flags.StringVar(&f.name, "name", "", "the script's `NAME` within the run (default: its file name without the extension)")
-	flags.StringArrayVar(&f.labels, "label", nil, "attach `KEY=VALUE` to the run (repeatable)")
+	flags.StringArrayVar(&f.labels, "label", nil, "attach `KEY=VALUE` to the run (repeatable; the last value of a key applies)")
 	flags.BoolVar(&f.isRequired, "required", false, "exit with 125 instead of running a command that will not be recorded")
 }
 

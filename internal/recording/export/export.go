@@ -81,9 +81,11 @@ func WriteFile(ctx context.Context, catalog *recording.Catalog, name string, opt
 		result, err = Write(ctx, catalog, name, options, file)
 		return result, errors.Join(err, file.Close())
 	}
-	err = atomicfile.WriteWith(path, privateFileMode, func(file *os.File) error {
-		result, err = Write(ctx, catalog, name, options, archive.EmptyFile{File: file})
-		return err
+	err = recording.RetryAfterExpiry(func() error {
+		return atomicfile.WriteWith(path, privateFileMode, func(file *os.File) error {
+			result, err = Write(ctx, catalog, name, options, archive.EmptyFile{File: file})
+			return err
+		})
 	})
 	return result, err
 }
