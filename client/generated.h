@@ -46,7 +46,7 @@
 #define CALL_SEMAPHORE_POST 0x20c
 #define CALL_SEMAPHORE_VALUE 0x20d
 #define CALL_ZERO_MEMORY 0x20e
-#define ALL_FEATURES 0x7fff
+#define ALL_FEATURES 0xffff
 #define FEATURE_INSTRUCTIONS 0x1
 #define FEATURE_BUNDLED_LIBRARIES 0x2
 #define FEATURE_MAPPED_CHANGES 0x8
@@ -92,6 +92,7 @@
 #define CALL_DESCRIPTOR_STATE 0x217
 #define FEATURE_EXTENDED_STATE 0x2000
 #define FEATURE_COPY_CALLS 0x4000
+#define FEATURE_SERIAL_BLAS 0x8000
 #define PSEUDO_CALL_BIT 0x20
 #define CALL_CHECKPOINT 0x216
 #define CHECKPOINT_FILE_COUNT 0x40
@@ -232,6 +233,7 @@
 #define MIN_SAMPLE_AGE 0x1e8480
 #define PREEMPT_SIGNAL 0x10
 #define PREEMPT_VALUE 0x52505253
+#define REQUESTED_PREEMPT_VALUE 0x152505253
 #define RESERVED_SIGNALS 0x40008440
 #define FAULT_SIGNALS 0x4d8
 #define TERMINATION_SIGNALS 0x6a03
@@ -1855,5 +1857,5 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
 
 #define OPTIONAL_CALL_MARKER 0x52505253
 #define FILTER_SUFFIX {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 56), BPF_JUMP(BPF_JMP | BPF_JEQ, OPTIONAL_CALL_MARKER, 0, 1), BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | ENOSYS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)}
-#define IS_OPTIONAL_CALL(number) (false || number == 157 || number == 89 || number == 2 || number == 4 || number == 262 || number == 332 || number == 21 || number == 439 || number == 193 || number == 55 || number == 72 || number == 17 || number == 102 || number == 107 || number == 110 || number == 79 || number == 8 || number == 158 || number == 28 || number == 10 || number == 97 || number == 319)
+#define IS_OPTIONAL_CALL(number) (false || number == 157 || number == 89 || number == 2 || number == 4 || number == 262 || number == 332 || number == 21 || number == 439 || number == 193 || number == 55 || number == 72 || number == 17 || number == 102 || number == 107 || number == 110 || number == 79 || number == 8 || number == 158 || number == 28 || number == 10 || number == 97 || number == 319 || number == 200 || number == 129 || number == 297)
 #endif

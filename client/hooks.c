@@ -174,6 +174,13 @@ static int hook_sem_getvalue(long semaphore, int *value) {
 // Gives defaults to variables that libraries read. The script's environment does not change.
 #define MATCH_VARIABLE(variable, value) is_equal(name, variable) ? value:
 static const char *hook_getenv(const char *name) {
+  // OpenBLAS's threads spin for each other, so it gets one even if the script asks for more. It
+  // reads these two variables in this order, and other callers get the real value.
+  static bool is_called_by_openblas;
+  is_called_by_openblas |=
+      is_equal(name, "OPENBLAS_THREAD_TIMEOUT") && HAS_FEATURE(FEATURE_SERIAL_BLAS);
+  if (is_equal(name, "OPENBLAS_NUM_THREADS") && EXCHANGE(is_called_by_openblas, false))
+    return "1";
   return (char *)original_getenv((long)name, 0, 0, 0) ?: DEFAULT_VARIABLES(MATCH_VARIABLE) NULL;
 }
 

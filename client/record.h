@@ -50,6 +50,7 @@ struct process {
   int64_t query_time; // when it began a file query, or 0
 
   uint16_t deferred_counts[SIGNAL_COUNT]; // of the threads with each pending_signal
+  int signal_timers[SIGNAL_COUNT];        // IDs plus 1; see queue_signal
   uint32_t remote_call_count;             // in progress; see record_files.c
   uint16_t writer_counts[64]; // of the writes in progress, by the low bits of their descriptor
 
@@ -261,7 +262,7 @@ bool should_restart_call(const struct record_thread *thread);
 bool skip_boundary(struct record_thread *thread, uint32_t number);
 long invoke_interrupted(struct record_thread *thread, long number, const uint64_t *arguments);
 void set_pending_signal(struct record_thread *thread, int number);
-void request_preemption(int thread_id);
+void request_preemption(struct record_thread *thread);
 void stop_recording(struct record_thread *thread);
 
 // record_run_lock.c

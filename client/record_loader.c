@@ -216,7 +216,8 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   if (!is_kept)
     INVOKE(SYS_close, ring_descriptor);
   check_root();
-  features = ring->features & ALL_FEATURES;
+  features =
+      ring->features & ALL_FEATURES & ~(ring->are_threads_parallel ? FEATURE_SERIAL_BLAS : 0);
 
   struct record_thread *thread = &first_thread;
   struct process *process = thread->process = &thread->own_process;

@@ -54,7 +54,7 @@ static OUT_OF_LINE void wait_for_run_lock(struct process *process) {
     if (has_data_races || cpu_time - observed_cpu_time >= ring->time_slice)
       REQUEST_STEP_PREEMPTION(running);
     if (cpu_time - observed_cpu_time >= ring->preempt_after)
-      request_preemption(running->id);
+      request_preemption(running);
   }
   ADD(process->waiter_count, -1);
 }

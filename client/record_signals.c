@@ -17,21 +17,35 @@ static bool is_cancel_marker(uint64_t address) {
   return is_shim_address(address) && has_prefix((char *)address, CANCEL_MARKER);
 }
 
-static void queue_signal(int thread_id, const siginfo_t *info) {
-  INVOKE(SYS_rt_tgsigqueueinfo, INVOKE(SYS_getpid, 0), thread_id, info->si_signo, info);
+// If a seccomp filter forbids the call, a timer sends the signal, without its sender. Deleting that
+// timer would discard the signal, so it stays until the next one of the number.
+static void queue_signal(struct record_thread *thread, const siginfo_t *info) {
+  long result =
+      INVOKE(SYS_rt_tgsigqueueinfo, INVOKE(SYS_getpid, 0), thread->id, info->si_signo, info);
+  struct sigevent event = {.sigev_value = info->si_value,
+                           .sigev_signo = info->si_signo,
+                           .sigev_notify = SIGEV_THREAD_ID,
+                           ._sigev_un._tid = thread->id};
+  int timer;
+  if (!result || result == -ESRCH || result == -EAGAIN ||
+      INVOKE(SYS_timer_create, CLOCK_MONOTONIC, &event, &timer))
+    return;
+  INVOKE(SYS_timer_delete, EXCHANGE(thread->process->signal_timers[info->si_signo], timer + 1) - 1);
+  INVOKE(SYS_timer_settime, timer, 0, &(struct itimerspec){.it_value.tv_nsec = 1});
+  INVOKE(SYS_nanosleep, &TIMESPEC(STALL_SLEEP)); // which ends after that timer
 }
 
-void request_preemption(int thread_id) {
-  queue_signal(
-      thread_id,
-      &(siginfo_t){.si_signo = PREEMPT_SIGNAL, .si_code = SI_QUEUE, .si_int = PREEMPT_VALUE});
+void request_preemption(struct record_thread *thread) {
+  queue_signal(thread, &(siginfo_t){.si_signo = PREEMPT_SIGNAL,
+                                    .si_code = SI_QUEUE,
+                                    .si_ptr = (void *)REQUESTED_PREEMPT_VALUE});
 }
 
 // Makes *timer send PREEMPT_SIGNAL to thread, and creates it if it is 0. It is the ID plus 1.
 // Returns false if the kernel has no timer, as when RLIMIT_SIGPENDING is exhausted.
 static bool start_timer(struct record_thread *thread, int *timer, clockid_t clock, int64_t delay,
                         int64_t interval) {
-  struct sigevent event = {.sigev_value.sival_int = PREEMPT_VALUE,
+  struct sigevent event = {.sigev_value.sival_ptr = (void *)PREEMPT_VALUE,
                            .sigev_signo = PREEMPT_SIGNAL,
                            .sigev_notify = SIGEV_THREAD_ID,
                            ._sigev_un._tid = thread->id};
@@ -144,13 +158,15 @@ static void terminate_by_signal(struct record_thread *thread, int number,
   STORE(thread->process->chunk->exit_status, number);
   INVOKE(SYS_rt_sigaction, number, &(struct action){.handler = DEFAULT_ACTION}, 0, 8);
   context->mask &= ~SIGNAL_BIT(number);
-  INVOKE(SYS_tkill, thread->id, number);
+  if (INVOKE(SYS_tkill, thread->id, number))
+    queue_signal(thread, &(siginfo_t){.si_signo = number});
 }
 
 static void requeue_signal(struct record_thread *thread, const siginfo_t *info) {
-  if (info->si_code == SI_TKILL || !(thread->mask & SIGNAL_BIT(info->si_signo)))
-    return queue_signal(thread->id, info);
-  INVOKE(SYS_rt_sigqueueinfo, thread->id, info->si_signo, info); // another thread may not block it
+  // If this thread blocks the signal, another one may not.
+  if (info->si_code == SI_TKILL || !(thread->mask & SIGNAL_BIT(info->si_signo)) ||
+      INVOKE(SYS_rt_sigqueueinfo, thread->id, info->si_signo, info))
+    queue_signal(thread, info);
 }
 
 static siginfo_t *get_postponed_info(struct record_thread *thread, uint64_t bit) {
@@ -258,7 +274,7 @@ void handle_signal(int number, siginfo_t *info, struct signal_frame *context) {
   if (number == PREEMPT_SIGNAL && info->si_code < 0 && info->si_int == PREEMPT_VALUE) {
     if (thread->pending_signal)
       cancel_call(thread, context->registers);
-    else if (info->si_code == SI_TIMER &&
+    else if (info->si_ptr != (void *)REQUESTED_PREEMPT_VALUE &&
              !(thread->base.is_in_script && !thread->is_parallel && request_view_refresh()))
       return;
     // A slow page fault counts as CPU time too, so the thread gets until the next request to reach
@@ -502,7 +518,7 @@ OUT_OF_LINE void deliver_signal(struct record_thread *thread, bool is_after_call
   if (thread->preempt_timer)
     INVOKE(SYS_timer_delete, thread->preempt_timer - 1);
   if (action.handler <= IGNORE_ACTION) {
-    queue_signal(thread->id,
+    queue_signal(thread,
                  &thread->pending_info); // it is fatal, or the handler was removed meanwhile
   } else {
     uint64_t alternate_top = find_alternate_top(thread, action.flags, stack_pointer);

@@ -83,6 +83,8 @@ func (s *initialStack) prependVariable(variable *byte) *initialStack {
 // prepareRecord lets `reprise record` start under any resource limits and later restore the state that it inherited.
 func prepareRecord(stack *initialStack, runtimeCallHandler uintptr) {
 	inherited.save(stack.getEnvironment())
+	mask := discardedSignals
+	exchangeMask(unix.SIG_BLOCK, &mask, nil)
 	if lowLimit := inherited.raiseLimits(); lowLimit != "" {
 		execWithoutRuntime(stack, lowLimit)
 	}

@@ -10,6 +10,10 @@ import (
 // blockedSignals receives the signals that the caller has blocked and the Go runtime has unblocked.
 var blockedSignals chan os.Signal
 
+// discardedSignals are the fatal signals that the Go runtime's handler would discard, including the real-time ones from 34 on. They are blocked until restoreSignalActions.
+const discardedSignals uint64 = 1<<(unix.SIGUSR1-1) | 1<<(unix.SIGUSR2-1) | 1<<(unix.SIGALRM-1) | 1<<(unix.SIGXCPU-1) | 1<<(unix.SIGVTALRM-1) |
+	1<<(unix.SIGPWR-1) | 1<<(unix.SIGIO-1) | (1<<64 - 1<<33)
+
 // restoreSignalActions gives the signals that the runtime does not need their inherited actions.
 func restoreSignalActions() {
 	const firstRealTimeSignal = 34 // the runtime uses the two before it
@@ -28,6 +32,7 @@ func restoreSignalActions() {
 			exchangeAction(int(number), &inherited.actions[number], nil)
 		}
 	}
+	exchangeMask(unix.SIG_UNBLOCK, new(discardedSignals&^inherited.mask), nil)
 }
 
 // requeueBlockedSignals makes those signals pending for the calling thread, which is about to execute the command.

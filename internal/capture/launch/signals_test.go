@@ -64,3 +64,15 @@ func TestBlockedOrRealTimeSignalDuringAdmissionActsAsNatively(t *testing.T) {
 		timer.Stop()
 	}
 }
+
+// The timer survives the exec, and expires before, while or after the Go runtime starts.
+func TestSignalWhileRuntimeStartsIsNotLost(t *testing.T) {
+	const launcher = `import os, signal, sys; signal.setitimer(signal.ITIMER_REAL, float(sys.argv[1])); os.execv(sys.argv[2], sys.argv[2:])`
+	cluster := testcluster.Start(t)
+	for delay := 200 * time.Microsecond; delay < 8*time.Millisecond; delay += delay / 16 {
+		err := cluster.NewProgramCommand("python3", "-Sc", launcher, fmt.Sprint(delay.Seconds()), cluster.Binary, "record", "sleep", "10").Run()
+		if fmt.Sprint(err) != "signal: alarm clock" {
+			t.Fatalf("with a SIGALRM after %v record ended with %v, expected that signal", delay, err)
+		}
+	}
+}

@@ -194,3 +194,14 @@ func TestEventTimesNeverDecrease(t *testing.T) {
 		previous = max(previous, e.Time)
 	}
 }
+
+func TestOpenBLASGetsOneThread(t *testing.T) {
+	_, outcome := shimtest.Record(t, "env", "OPENBLAS_NUM_THREADS=4", python, "-c", `
+import ctypes
+getenv = ctypes.CDLL(None).getenv
+getenv.restype = ctypes.c_char_p
+print(*[getenv(b"OPENBLAS_" + name) for name in (b"NUM_THREADS", b"THREAD_TIMEOUT", b"DEFAULT_NUM_THREADS", b"NUM_THREADS", b"NUM_THREADS")])`)
+	if expected := "b'4' None None b'1' b'4'\n"; outcome.Stdout != expected { // the three in the middle are the calls of openblas_read_env
+		t.Errorf("outcome is %+v, expected output %q", outcome, expected)
+	}
+}

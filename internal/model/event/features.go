@@ -43,6 +43,8 @@ const (
 	FeatureExtendedState
 	// FeatureCopyCalls says that libc's copy_file_range reads and writes, and that tee and vmsplice are accesses instead of errors.
 	FeatureCopyCalls
+	// FeatureSerialBLAS says that OpenBLAS gets one thread, also if OPENBLAS_NUM_THREADS is set.
+	FeatureSerialBLAS
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

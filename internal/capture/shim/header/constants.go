@@ -108,6 +108,7 @@ var constants = []constant{
 	{"CALL_DESCRIPTOR_STATE", uint64(event.CallDescriptorState)},
 	{"FEATURE_EXTENDED_STATE", uint64(event.FeatureExtendedState)},
 	{"FEATURE_COPY_CALLS", uint64(event.FeatureCopyCalls)},
+	{"FEATURE_SERIAL_BLAS", uint64(event.FeatureSerialBLAS)},
 	{"PSEUDO_CALL_BIT", shm.PseudoCallBit},
 	{"CALL_CHECKPOINT", uint64(event.CallCheckpoint)},
 	{"CHECKPOINT_FILE_COUNT", checkpoint.FileCount},

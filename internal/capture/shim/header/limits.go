@@ -100,7 +100,8 @@ var limits = []constant{
 	{"MIN_SAMPLE_AGE", uint64(2 * time.Millisecond)}, // in CPU time
 
 	{"PREEMPT_SIGNAL", uint64(preemptSignal)},
-	{"PREEMPT_VALUE", 0x52505253}, // tells the shim's signal from the script's
+	{"PREEMPT_VALUE", 0x52505253},                                                             // tells the shim's signal from the script's
+	{"REQUESTED_PREEMPT_VALUE", 1<<32 | 0x52505253},                                           // and a waiting thread's from a timer's
 	{"RESERVED_SIGNALS", newSignalSet(unix.SIGSYS, preemptSignal, unix.SIGSEGV, unix.SIGBUS)}, // the last two end a copy from a bad pointer
 	{"FAULT_SIGNALS", newSignalSet(unix.SIGSEGV, unix.SIGBUS, unix.SIGFPE, unix.SIGILL, unix.SIGTRAP)},
 	{"TERMINATION_SIGNALS", newSignalSet(unix.SIGHUP, unix.SIGINT, unix.SIGTERM, unix.SIGALRM, unix.SIGUSR1, unix.SIGUSR2)}, // see client/record_files.c

@@ -52,3 +52,34 @@ CASE(filter_kills_at_call_of_script) {
   forbid_shim_calls();
   printf("%ld\n", readlink("/", (char[1]){0}, 1));
 }
+
+static void forbid_signal_calls(void) {
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  for (int *number = (int[]){SYS_tkill, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, 0}; *number; number++) forbid_call(*number);
+}
+
+CASE(filter_and_abort) {
+  forbid_signal_calls();
+  abort();
+}
+
+CASE(filter_and_broken_pipe) {
+  int ends[2];
+  signal(SIGPIPE, SIG_DFL);
+  forbid_signal_calls();
+  pipe(ends);
+  close(ends[0]);
+  printf("%ld\n", write(ends[1], "x", 1));
+}
+
+static volatile int is_spinning;
+static void *end_spin(void *unused) {
+  while (!is_spinning) usleep(1000);
+  is_spinning = 0;
+}
+
+CASE(filter_and_preemption) {
+  forbid_signal_calls();
+  pthread_create(&(pthread_t){0}, 0, end_spin, 0);
+  for (is_spinning = 1; is_spinning;) {}
+}
