@@ -209,7 +209,8 @@ func (q *sequencer) listSuspects() (suspects []suspect, snapshot *step) {
 			suspects[0].actionIndex = index
 		case earlier.step == snapshot:
 			suspects = append(suspects, suspect{earlier.step, index, 0})
-		case info.isObserver && !info.isFailed, len(info.footprints) == 0, len(suspects) > maxSourceCount:
+		// A statement that has waited keeps the lock of a row that no longer matches.
+		case info.isObserver && !info.isFailed && (!isBlocked || !earlier.hasWaited || hasEnded[earlier.connection]), len(info.footprints) == 0, len(suspects) > maxSourceCount:
 		case len(suspects) > maxSuspectCount:
 			if !isBlocked && mayHaveSupplied(earlier.step, failed, isConfirmed) {
 				suspects = append(suspects, suspect{earlier.step, index, cost})

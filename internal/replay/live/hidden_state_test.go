@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/analysis/protocol/sql/sqltest"
 	"reprise/internal/model/event/eventtest"
+	"reprise/testbed/knownissue"
 )
 
 func TestFailedExecWithoutAChangedValue(t *testing.T) {
@@ -106,4 +107,31 @@ func TestUnansweredWriteIsAwaitedUntilAReadShowsIt(t *testing.T) {
 	options := newOptions(t, log, server.Listener.Addr().String(), 0)
 	options.ReplyTimeout = time.Minute
 	requireReproduced(t, options, 2)
+}
+
+// The update that matches no row did not wait. If it does, PostgreSQL keeps the lock of the row that it has checked again.
+func TestUpdateWithoutRowsNeedNotHaveWaited(t *testing.T) {
+	t.Parallel()
+	server := sqltest.StartServer(t, sqltest.PostgreSQL)
+	requireVerdict(t, recordStatements(t, server, []timedStatement{
+		{client: 0, text: "BEGIN", start: 1, end: 2}, {client: 1, text: "BEGIN", start: 1, end: 2},
+		{client: 0, text: "UPDATE ports SET vlan = 7 WHERE id = 1 AND vlan = 1", start: 3, end: 4}, {client: 0, text: "COMMIT", start: 6, end: 8},
+		{client: 1, text: "UPDATE ports SET vlan = 8 WHERE id = 1 AND vlan = 1", start: 5, end: 9},
+		{client: 0, text: "UPDATE ports SET vlan = 9 WHERE id = 1 AND vlan = 7", start: 10, end: 11}, {client: 1, text: "COMMIT", start: 20, end: 21}}), server.Address, true)
+}
+
+// A blocked read returns only the stream that woke it, although the transaction has added to both.
+func TestBlockedReadReturnsOneOfTwoStreams(t *testing.T) {
+	log := eventtest.NewLog()
+	consumer, producer := addClient(log, "consumer"), addClient(log, "producer")
+	addOverlappingCommand(consumer, 0, 1006, "XREAD BLOCK 0 STREAMS first second 0 0", encodeStreamReply("first", "5-0"))
+	addOverlappingCommand(producer, 1000, 1001, "MULTI", "+OK")
+	addOverlappingCommand(producer, 1002, 1003, "XADD first * f v", "+QUEUED")
+	addOverlappingCommand(producer, 1003, 1004, "XADD second * f v", "+QUEUED")
+	addOverlappingCommand(producer, 1005, 1007, "EXEC", "*2\r\n$3\r\n5-0\r\n$3\r\n5-0")
+	result, _, err := simulateReplay(t, newOptions(t, log, string(startRedis(t)), 0))
+	if err == nil && result.Divergence != nil {
+		err = result.Divergence
+	}
+	knownissue.ExpectFailure(t, "live-blocked-read-gets-both-streams", "second", err)
 }

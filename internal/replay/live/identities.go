@@ -138,7 +138,8 @@ func (s *step) mayReserveIDs() bool {
 	// A canceled statement is not executed otherwise, and its triggers and functions may have drawn IDs.
 	callsFunction := slices.ContainsFunc(info.footprints, func(read protocol.Operation) bool { return read.Extent == protocol.ExtentComponent })
 	mayDraw := info.isUndoable && info.usesSequence || info.isCanceled && (info.isUndoable && s.isBlocking || callsFunction)
-	return mayDraw && !s.skipsReservation && s.hasReply && s.previous != nil && s.previous.isDone &&
+	// No rollback releases an advisory lock.
+	return mayDraw && (info.isUndoable || !bytes.Contains(bytes.ToLower(slices.Concat(s.Sent, []byte(s.summary))), []byte("lock"))) && !s.skipsReservation && s.hasReply && s.previous != nil && s.previous.isDone &&
 		!s.isDone && !s.isWaiting && !s.isUncommitted && s.reservations == nil
 }
 
@@ -153,8 +154,11 @@ func (q *sequencer) reserveIDs(insert *step) error {
 		return nil
 	}
 	if attempt.isPremature = true; insert.statement.isInterrupted {
-		statements := *q.statements
-		statements.FailAtLock += "; " + q.statements.FormatStatementTimeout(max(insert.recordedDuration, minInterruptedTimeout))
+		statements, timeout := *q.statements, minInterruptedTimeout
+		if insert.statement.usesSequence {
+			timeout = max(timeout, insert.recordedDuration)
+		}
+		statements.FailAtLock += "; " + q.statements.FormatStatementTimeout(timeout)
 		attempt.statements = &statements
 	}
 	err := attempt.runTrial(attempt.statements.FailAtLock)

@@ -166,3 +166,14 @@ func TestEndedSessionKeepsItsLocksForTheirObservers(t *testing.T) {
 		})
 	}
 }
+
+func TestCanceledWaitTakesNoAdvisoryLock(t *testing.T) {
+	t.Parallel()
+	server, log := sqltest.StartServer(t, sqltest.PostgreSQL), eventtest.NewLog()
+	client := addSession(t, server, log, "client")
+	client.RequireStatement(resetRacks + "; CREATE FUNCTION get_key() RETURNS int RETURN 7")
+	addTimedExchange(client.process, newFailedExchange(server, "SELECT pg_advisory_lock(get_key())", "57014", 'I'), 2, 10)
+	addCancellation(log)
+	client.addStatement(11, 12, "SELECT pg_advisory_unlock(7)")
+	requireVerdict(t, log, server.Address, true)
+}
