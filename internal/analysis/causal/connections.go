@@ -64,6 +64,7 @@ func (b *builder) matchRecordedEdges(ctx context.Context) error {
 		}
 		b.scans[processIndex].endpoints = nil
 	}
+	b.loadClosedClients(sides)
 	b.mergeReceivedSides(sides, map[descriptor.ID]descriptor.ID{})
 	b.matchFIFOOpens(&b.workers[0], sides)
 	connections := slices.Concat(b.pairLocalSides(sides), b.pairSockets(sides), b.pairTerminals(sides))

@@ -1,6 +1,7 @@
 package causal
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -286,16 +287,21 @@ func (p *period) compactHistory(settledTime int64) error {
 			if key.operations = slices.DeleteFunc(key.operations, isServed); len(key.operations) == 0 {
 				return false, 0
 			}
-			return p.compactKey(&compactor, key)
+			staysActive, repeatedCount := p.compactKey(&compactor, key)
+			if slices.ContainsFunc(key.operations, func(operation infer.Operation) bool { return !p.addresses.addresses[operation.Address].channel.IsFile }) {
+				return staysActive, repeatedCount
+			}
+			key.operations = trimFileHistory(key.operations, isSettled)
+			return false, 0
 		})
 		count += h.sharedFiles[shard].compactShard(isSettled, func(key *keyHistory) (bool, int) {
-			if key.operations = compactor.CompactShared(key.operations); isChanged[key.operations[0].Key] {
+			if key.operations = trimFileHistory(compactor.CompactShared(key.operations), isSettled); isChanged[key.operations[0].Key] {
 				return true, len(key.operations)
 			}
 			return false, 0
 		})
 		h.lookups[shard].compactShard(isSettled, func(key *keyHistory) (bool, int) {
-			key.operations = compactor.CompactShared(key.operations)
+			key.operations = trimFileHistory(compactor.CompactShared(key.operations), isSettled)
 			return false, 0
 		})
 		if len(isChanged) > 0 {
@@ -325,4 +331,37 @@ func (p *period) compactKey(compactor *infer.Compactor, key *keyHistory) (staysA
 		return false, len(operations)
 	}
 	return false, 0
+}
+
+// trimFileHistory keeps, for each host, the latest settled operations on one path or inode and the mutation before them. Every process
+// reads the same libraries. The times decide the order of files, and a boundary implies each edge from an earlier operation.
+func trimFileHistory(operations []infer.Operation, isSettled func(infer.Operation) bool) []infer.Operation {
+	const keptCount = 32
+	if len(operations) <= 2*keptCount {
+		return operations
+	}
+	indexes, isDropped := make([]int, len(operations)), make([]bool, len(operations))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(firstIndex, secondIndex int) int {
+		first, second := &operations[firstIndex], &operations[secondIndex]
+		return cmp.Or(cmp.Compare(first.End, second.End), cmp.Compare(first.Process, second.Process), cmp.Compare(first.Effect, second.Effect), cmp.Compare(firstIndex, secondIndex))
+	})
+	settledCounts, isComplete := map[uint32]int{}, map[uint32]bool{} // by address
+	for _, index := range slices.Backward(indexes) {
+		if operation := &operations[index]; isSettled(*operation) {
+			address := uint32(operation.Address)
+			settledCounts[address]++
+			isDropped[index] = settledCounts[address] > keptCount && (isComplete[address] || !operation.IsMutation())
+			isComplete[address] = isComplete[address] || settledCounts[address] > keptCount && operation.IsMutation()
+		}
+	}
+	kept := operations[:0]
+	for index := range operations {
+		if !isDropped[index] {
+			kept = append(kept, operations[index])
+		}
+	}
+	return kept
 }

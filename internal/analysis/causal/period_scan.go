@@ -101,7 +101,26 @@ func (p *PeriodBuilder) scanStep(ctx context.Context) (err error) {
 	}
 	p.schedule.hasEvents = p.schedule.hasEvents || p.countAllMarks() > markCount
 	p.history.addOperations(b, p.processes)
+	p.mergeFileScans()
 	return nil
+}
+
+// mergeFileScans moves the paths of the processes that have ended to the first such process of their host, since most of them repeat.
+func (p *PeriodBuilder) mergeFileScans() {
+	byHost := map[string]*fileScan{}
+	for number, process := range p.processes {
+		if process.scanner != nil || process.scan.lookupPaths == nil {
+			continue
+		}
+		host := p.scan.processes[number].Script.Host
+		if first := byHost[host]; first == nil {
+			byHost[host] = &process.scan.fileScan
+		} else {
+			maps.Copy(first.lookupPaths, process.scan.lookupPaths)
+			maps.Copy(first.changedNames, process.scan.changedNames)
+			process.scan.fileScan = fileScan{}
+		}
+	}
 }
 
 func (p *PeriodBuilder) countAllMarks() (count int) {

@@ -31,6 +31,7 @@ type processScan struct {
 	gaps           []infer.Interval
 	endpoints      []*endpoint
 	unusedReleases []unusedRelease
+	closedClients  *closedClients
 	fileSignals    spill.List[fileSignal]
 	listeners      []traffic.Endpoint
 	socketLinks    socketLinks
@@ -252,6 +253,11 @@ func (s *scanner) finishProcess(ctx context.Context) error {
 	s.addAbandonedLocks()
 	err := s.decoder.Close(ctx, s.reader.ListPending(), s.reader.GetTable())
 	s.addTimeSample(s.lastEntry.access)
+	if closed := s.closedClients; closed != nil {
+		closed.records.Flush(s.scanStore)
+		closed.transfers.Flush(s.scanStore)
+		closed.templateIndexes = nil
+	}
 	s.fileSignals.Flush(s.scanStore)
 	s.effects.Flush(s.edgeStore)
 	s.lateExits.Flush(s.edgeStore)

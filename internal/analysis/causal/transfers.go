@@ -155,6 +155,7 @@ func (s *scanner) releaseEndpoint(description *descriptor.Description, lastEntry
 		}
 		released.release = accessTime{lastEntry.Time, s.process, uint32(lastEntry.Access)}
 		released.transfers.Append(s.scanStore, transfer{time: lastEntry.Time, access: released.release.access, kind: transferRelease})
+		s.spillClient(released)
 		released.transfers.Flush(s.scanStore)
 	}
 	delete(s.transfers.open, description.ID)
