@@ -1740,7 +1740,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   X(ARGUMENT, gdbm_fd_open, "gdbm_fd_open", true && HAS_FEATURE(0x200), a, b, c, d | 0x80, e) \
   X(CUSTOM, memcpy, "memcpy", true && HAS_FEATURE(0x0), ) \
   X(STEP, malloc, "malloc", true && HAS_FEATURE(0x0), ) \
-  X(STEP, pthread_mutex_lock, "pthread_mutex_lock", true && HAS_FEATURE(0x0), ) \
+  X(STEP, pthread_mutex_lock, "pthread_mutex_lock", true && HAS_FEATURE(0x0), CALL_MUTEX_OBSERVER()) \
   X(STEP, pthread_mutex_unlock, "pthread_mutex_unlock", true && HAS_FEATURE(0x0), )
 
 #define HOOKED_LIBRARIES(X) X("libc.so.", 0x0) X("libpthread", 0x0) X("libssl.so.", 0x0) X("libcrypto.so.", 0x0) X("libssl-", 0x2) X("libcrypto-", 0x2) X("libz.so.", 0x20) X("libgdbm.so.", 0x200)

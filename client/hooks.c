@@ -145,8 +145,18 @@ static __attribute__((noipa, cold)) long preempt_step(long a, long b, long c, fu
   issue_pseudo_call(true, 0, 0, 0, CALL_PREEMPT);
   return hook(a, b, c, 0);
 }
+
+// Leaves the script's stack and registers as they are at replay, which has no observer.
+#define CALL_MUTEX_OBSERVER()                                                                      \
+  __asm__ volatile("cmpq $0, %0; je 1f; mov %%rsp, %%gs:%c1; mov %%gs:%c2, %%rsp; call *%0; mov "  \
+                   "%%gs:%c1, %%rsp; 1:"                                                           \
+                   :                                                                               \
+                   : "m"(mutex_observer), "i"(THREAD_BREAKPOINT_SCRATCH), "i"(THREAD_STACK_TOP))
+void (*mutex_observer)(void);
+
 #define DEFINE_STEP_HOOK(name, ...)                                                                \
   static long hook_##name(long a, long b, long c, long d) {                                        \
+    __VA_ARGS__;                                                                                   \
     bool is_requested;                                                                             \
     __asm__ volatile("incq %%gs:%c1" : "=@ccs"(is_requested) : "i"(THREAD_STEP_COUNT));            \
     return is_requested ? preempt_step(a, b, c, hook_##name) : original_##name(a, b, c, d);        \

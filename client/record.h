@@ -102,6 +102,7 @@ struct record_thread {
   uint64_t postponed_signals, exposed_signals; // see postpone_signal
   bool has_dropped_record;                     // of the call in progress
   bool has_released_run_lock;                  // for that call
+  bool is_at_barrier;                          // see observe_mutex
   bool has_overrun;                            // it has had a PREEMPT_SIGNAL since its last call
   bool is_parallel;                            // it executes the script without the run lock
   bool is_strict;                              // in seccomp's strict mode

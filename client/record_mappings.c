@@ -22,9 +22,11 @@ struct mapping {
       shadow_size; // 0 if the mapping is not compared, and over MAX_WATCHED_SIZE if it is large
   uint64_t comparison_count, next_ticks; // the latter is when a settled mapping is compared again
   char *shadow;
-  char *source;              // the shared memory, if address is a view of it
-  int socket;                // the descriptor of a packet ring plus 1, or 0
-  uint8_t *connection_count; // of a WAL index
+  char *source;                 // the shared memory, if address is a view of it
+  int socket;                   // the descriptor of a packet ring plus 1, or 0
+  uint8_t *connection_count;    // of a WAL index
+  const struct thread *creator; // of a WAL index, until its next call
+  bool has_barriers;            // see observe_mutex
   bool is_shared, is_writable;
   bool is_stale;   // what replay holds is unknown
   bool is_settled; // its file is old and not open for writing, and it has not changed
@@ -32,7 +34,7 @@ struct mapping {
 
 static struct mapping mappings[WATCHED_MAPPING_COUNT] SPARSE;
 int mapping_count;
-static bool has_sqlite_lock, is_refresh_requested;
+static bool has_sqlite_lock, is_refresh_requested, needs_barriers;
 bool has_polled_view;
 
 // Returns how often the log of a database was opened since its index was last unmapped, up to 2.
@@ -134,6 +136,8 @@ bool has_known_protocol(const struct call *call, const struct stat *status, cons
                                  has_suffix(path, WAL_INDEX_SUFFIX));
 }
 
+static __attribute__((no_caller_saved_registers)) void observe_mutex(void);
+
 // Replaces the mapping that call has just made by a view. Its content follows as changes.
 OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status, const char *path) {
   const uint64_t size = call->arguments[1], protection = call->arguments[2],
@@ -143,6 +147,10 @@ OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status,
                           .is_shared = true};
   model.inode = model.socket ? 0 : status->st_ino;
   model.connection_count = model.socket ? NULL : find_connection_count(path);
+  if (!model.socket) {
+    model.creator = get_thread();
+    mutex_observer = observe_mutex;
+  }
   model.source = (char *)INVOKE(SYS_mmap, 0, size, protection, MAP_SHARED, descriptor, 0);
   if (!is_error((long)model.source) && add_mapping(model, call->result, call->result + size))
     return INVOKE(SYS_mmap, call->result, size, protection, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED,
@@ -283,12 +291,16 @@ static void publish_stores(const struct mapping *view) {
 }
 
 // Gives the script the shared memory itself if other shared memory could tell it of a commit
-// between two calls.
+// between two calls, unless the view can be refreshed at SQLite's barriers.
 static void remove_unsafe_view(struct mapping *view) {
   for (struct mapping *other = mappings; other < mappings + mapping_count; other++) {
     if (other->source || !other->is_shared || other->is_settled || other->inode == view->inode ||
         has_seccomp_filter)
       continue;
+    if (view->creator || view->has_barriers) {
+      needs_barriers = true;
+      return;
+    }
     publish_stores(view);
     if (is_error(INVOKE(SYS_mremap, view->source, view->size, view->size,
                         MREMAP_MAYMOVE | MREMAP_FIXED, view->address)))
@@ -313,6 +325,19 @@ static bool has_outdated_view(size_t max_packet_size) {
   return false;
 }
 
+// SQLite locks a mutex as its memory barrier before it trusts the header, unless it was built or
+// configured without mutexes. Only its own code runs between the mapping and the next call, which
+// shows that. A barrier at which the view is outdated becomes a call boundary, once.
+static void observe_mutex(void) {
+  struct record_thread *thread = (struct record_thread *)get_thread();
+  if (thread->is_parallel || (thread->is_at_barrier && EXCHANGE(thread->is_at_barrier, false)))
+    return;
+  for (struct mapping *view = mappings; view < mappings + mapping_count; view++)
+    view->has_barriers |= view->creator == &thread->base;
+  if (needs_barriers && (thread->is_at_barrier = has_outdated_view(0)))
+    REQUEST_STEP_PREEMPTION(thread);
+}
+
 // Runs for each preempt_after of CPU time. Returns whether the thread should reach a call boundary.
 bool request_view_refresh(void) { return is_refresh_requested = has_outdated_view(SIZE_MAX); }
 
@@ -333,7 +358,10 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
   bool has_child_ended = is_after_call && call->number == SYS_wait4 && call->result > 0;
   bool is_compared = is_after_call || call->spec->flags & (FLAG_BLOCKING | FLAG_FORK);
   has_polled_view = false;
+  needs_barriers &= !is_after_call;
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
+    if (!is_after_call && mapping->creator == &thread->base)
+      mapping->creator = NULL;
     if (is_after_call && is_polled(mapping) && !mapping->socket)
       remove_unsafe_view(mapping);
     has_polled_view |= is_polled(mapping);

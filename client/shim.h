@@ -216,6 +216,7 @@ void return_to_site(struct frame *frame);
 _Noreturn void leave_shim(struct thread *thread);
 
 // hooks.c
+extern void (*mutex_observer)(void); // precedes pthread_mutex_lock, and preserves all registers
 void *find_address(char *image, size_t size, const char *name);
 bool hook_library(char *address, size_t length, uint64_t offset);
 

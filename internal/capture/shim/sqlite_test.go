@@ -23,7 +23,7 @@ func newWALCommand(cluster *testcluster.Cluster, run string, arguments ...string
 
 func TestSecondSQLiteConnectionSeesEachCommit(t *testing.T) {
 	cluster := testcluster.Start(t)
-	for channel, isReplayExact := range map[string]bool{"file": true, "none": true, "memory": false} {
+	for channel, isReplayExact := range map[string]bool{"file": true, "none": true, "memory": false, "memory_without_mutexes": false} {
 		t.Run(channel, func(t *testing.T) {
 			directory := t.TempDir()
 			testcluster.RequireOutput(t, newWALCommand(cluster, "", directory, "create"))
@@ -35,6 +35,14 @@ func TestSecondSQLiteConnectionSeesEachCommit(t *testing.T) {
 				t.Error("the replay has another output")
 			}
 		})
+	}
+}
+
+func TestSQLiteConnectionsBesideSharedMemoryReplay(t *testing.T) {
+	cluster, directory := testcluster.Start(t), t.TempDir()
+	testcluster.RequireOutput(t, newWALCommand(cluster, "", directory, "create"))
+	if recorded := testcluster.RequireOutput(t, newWALCommand(cluster, "job", directory, "read_beside_writer")); cluster.RequireSuccess("replay", "job") != recorded {
+		t.Error("the replay has another output")
 	}
 }
 

@@ -89,7 +89,7 @@ var libcFunctions = []hookedFunction{
 
 	{"CUSTOM", "memcpy", "", 0},
 	{"STEP", "malloc", "", 0},
-	{"STEP", "pthread_mutex_lock", "", 0},
+	{"STEP", "pthread_mutex_lock", "CALL_MUTEX_OBSERVER()", 0},
 	{"STEP", "pthread_mutex_unlock", "", 0},
 }
 

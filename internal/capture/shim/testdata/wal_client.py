@@ -1,5 +1,9 @@
 """Usage: wal_client.py DIRECTORY ROLE [ARGUMENT]. The two balances of the database always add up to 0."""
-import mmap, os, random, select, signal, sqlite3, struct, sys, time
+import ctypes, mmap, os, random, select, signal, struct, sys, time
+
+if sys.argv[-1] == "memory_without_mutexes":
+    assert ctypes.CDLL("libsqlite3.so.0").sqlite3_config(1) == 0  # SQLITE_CONFIG_SINGLETHREAD
+import sqlite3
 
 
 def open_connection():
@@ -59,7 +63,7 @@ def read_once(first, second):
 def await_commit(channel):
     """Learns of a child's commit through channel, while an open cursor holds the read lock of both connections."""
     signal.alarm(30)
-    flag = mmap.mmap(-1, 1) if channel == "memory" else bytearray(1)
+    flag = mmap.mmap(-1, 1) if channel.startswith("memory") else bytearray(1)
     source, sink = os.pipe()
     if not os.fork():
         os.read(source, 1)
@@ -72,11 +76,27 @@ def await_commit(channel):
     cursor = first.execute("SELECT * FROM jobs")
     read_balance(second)
     os.write(sink, b"x")
-    is_committed = {"file": lambda: os.stat("committed").st_size, "none": lambda: read_balance(second), "memory": lambda: flag[0]}[channel]
+    is_committed = {"file": lambda: os.stat("committed").st_size, "none": lambda: read_balance(second), "memory": lambda: flag[0]}[channel.split("_")[0]]
     while not is_committed():
         sum(range(10000))
     print(read_balance(second))
     cursor.close()
+
+
+def read_beside_writer():
+    """Has shared memory, and prints each balance that it sees while a child commits."""
+    signal.alarm(120)
+    unused_memory, (source, sink) = mmap.mmap(-1, 1), os.pipe()
+    if not os.fork():
+        os.read(source, 1)
+        connection = open_connection()
+        for _ in range(300):
+            commit_transfer(connection)
+        os._exit(0)
+    connections = open_connection(), open_connection()
+    os.write(sink, b"%d" % sum(map(read_balance, connections)))
+    while not os.waitpid(-1, os.WNOHANG)[0]:
+        print([read_balance(connection) for connection in connections])
 
 
 def map_files():
@@ -89,5 +109,5 @@ def map_files():
 
 
 os.chdir(sys.argv[1])
-{"create": create_database, "await_commit": await_commit, "map_files": map_files,
+{"create": create_database, "await_commit": await_commit, "map_files": map_files, "read_beside_writer": read_beside_writer,
  "write": lambda seed: repeat_until_eof(seed, write_once), "read": lambda seed: repeat_until_eof(seed, read_once)}[sys.argv[2]](*sys.argv[3:])
