@@ -28,6 +28,7 @@ The key that explains a failure comes first; otherwise the first that differs.`,
 			return flags.analyzeRun(command, arguments[1], func(secondRun *inspectedRun, second *inspect.Analyzer) error {
 				warnOfMissingAccesses(arguments[0], run.Processes, run.selected)
 				warnOfMissingAccesses(arguments[1], secondRun.Processes, secondRun.selected)
+				run.Formatter.ShareSecrets(&secondRun.Formatter)
 				var scripts []string
 				if len(flags.processPatterns) > 0 {
 					for _, side := range []*inspectedRun{run, secondRun} {

@@ -44,7 +44,9 @@ func TestGrepSearchesEachRunOfASharedName(t *testing.T) {
 	}
 }
 
-func TestWatchStopsAtADeletionOfAllKeys(t *testing.T) {
+// recordRequest records a script that sends request, a Python literal, to a server that answers with Redis's OK.
+func recordRequest(t *testing.T, cluster *testcluster.Cluster, run, request string, arguments ...string) {
+	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -60,10 +62,24 @@ func TestWatchStopsAtADeletionOfAllKeys(t *testing.T) {
 	const script = `
 import socket, sys
 connection = socket.create_connection(sys.argv[1].split(":"))
-connection.sendall(b"*1\r\n$7\r\nFLUSHDB\r\n")
+connection.sendall(eval(sys.argv[2]))
 assert connection.recv(100)`
+	cluster.RequireSuccess(append([]string{"record", "--required", "--run", run, "/usr/bin/python3", "-c", script, listener.Addr().String(), request}, arguments...)...)
+}
+
+func TestDiffMasksTheSecretsOfBothRuns(t *testing.T) {
+	const request = `b"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$12\r\nZq7vK2pXw9-%d\r\n"`
 	cluster := testcluster.Start(t, "")
-	cluster.RequireSuccess("record", "--required", "--run", "job", "/usr/bin/python3", "-c", script, listener.Addr().String())
+	recordRequest(t, cluster, "first", request+" % 1", "--password=Zq7vK2pXw9")
+	recordRequest(t, cluster, "second", request+" % 2")
+	if output := cluster.RequireSuccess("diff", "first", "second"); strings.Contains(output, "Zq7vK2pXw9") || !strings.Contains(output, "***-2") {
+		t.Errorf("expected the masked value of the second run in:\n%s", output)
+	}
+}
+
+func TestWatchStopsAtADeletionOfAllKeys(t *testing.T) {
+	cluster := testcluster.Start(t, "")
+	recordRequest(t, cluster, "job", `b"*1\r\n$7\r\nFLUSHDB\r\n"`)
 	requireContains(t, runPrompt(t, cluster, "job", "watch vlan", "continue")[1], "FLUSHDB")
 }
 

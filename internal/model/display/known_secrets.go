@@ -59,6 +59,12 @@ func (f *Formatter) AddSecrets(values []string) {
 	f.known, f.escaped = f.known.addValues(added), f.escaped.addValues(reduced)
 }
 
+// ShareSecrets makes each of two formatters also mask the values that the other knows.
+func (f *Formatter) ShareSecrets(other *Formatter) {
+	f.known, f.escaped = f.known.addValues(slices.Clone(other.known.listValues())), f.escaped.addValues(slices.Clone(other.escaped.listValues()))
+	other.known, other.escaped = f.known, f.escaped
+}
+
 // HasKnownSecret reports whether content holds a value that AddSecrets has received.
 func (f *Formatter) HasKnownSecret(content []byte) bool {
 	return len(f.known.findSpans(content))+len(f.escaped.findEscapedSpans(content)) > 0

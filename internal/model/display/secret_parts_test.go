@@ -50,3 +50,9 @@ func TestSecretsOfSetexAndMget(t *testing.T) {
 		}
 	}
 }
+
+func TestNumberedVariableHoldsASecret(t *testing.T) {
+	if secrets := ListVariableSecrets("PASSWORD2=Zq7vK2pXw9"); len(secrets) != 1 {
+		t.Errorf("the secrets are %q", secrets)
+	}
+}
