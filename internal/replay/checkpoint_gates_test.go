@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/capture/shim/shimtest"
@@ -74,4 +76,21 @@ func TestGapOpensOnlyTheIndirectGatesThatWaitForIt(t *testing.T) {
 		}
 		requireStates(t, options, replay.StateWaiting, replay.StateAtGap, replay.StateHeld)
 	})
+}
+
+// The parent seemed to have lost its tail while its host was silent.
+func TestCheckpointWithoutAProcessThatWentOnIsNotUsed(t *testing.T) {
+	t.Parallel()
+	log, _ := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null"; if (fork) { wait; syswrite STDOUT, "last"; exit } syswrite $null, "x" for 1 .. 3000`)
+	loseTail := func(parentEventCount int) runningLog {
+		truncated := truncateLog(log, parentEventCount, len(log.Events[1]))
+		truncated.processes[0].Gaps[0].Kind, truncated.processes[1].Gaps = event.GapLostTail, nil
+		return truncated
+	}
+	store := memoryStore{}
+	saveCheckpoints(t, loseTail(findEvent(t, log.Events[0], event.KindEntry, unix.SYS_WAIT4)+1), store, countAccesses(log)/3)
+	later := loseTail(findEvent(t, log.Events[0], event.KindExit, unix.SYS_WRITE) + 1)
+	if findOrigin(t, later, store, slices.Max(store.ListCheckpoints(nil, ""))).IsSkipped(0, log.Events[0][findEvent(t, log.Events[0], event.KindExit, unix.SYS_WRITE)].Access) {
+		t.Error("the origin skips the last write of the parent")
+	}
 }

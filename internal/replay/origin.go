@@ -106,7 +106,7 @@ func (f *originFinder) loadSavedCheckpoint(ctx context.Context, store Checkpoint
 			f.Warnings = append(f.Warnings, fmt.Errorf("a checkpoint of %s is not used: %w", root.Name, err))
 			continue
 		}
-		if restored, isCovered := f.matchProcesses(saved); isCovered && !f.lacksProcess(saved, restored) {
+		if restored, isCovered := f.matchProcesses(saved); isCovered && !f.lacksProcess(ctx, saved, savedTime, restored) {
 			f.Times[f.members[0]], f.savedTime, f.hasEnded = savedTime, savedTime, map[uint32]bool{}
 			for _, number := range saved.EndedNumbers {
 				f.hasEnded[number] = true
@@ -119,21 +119,31 @@ func (f *originFinder) loadSavedCheckpoint(ctx context.Context, store Checkpoint
 	}
 }
 
-// lacksProcess reports whether a checkpoint omits a process that was alive and has lost no event. It was then
+// lacksProcess reports whether a checkpoint omits a process that was alive and had lost no event. It was then
 // taken from an earlier recording of the run, which had no event of that process, or by an earlier release.
-func (f *originFinder) lacksProcess(saved *checkpoint.Script, restored map[int]*checkpoint.Process) bool {
+func (f *originFinder) lacksProcess(ctx context.Context, saved *checkpoint.Script, savedTime int64, restored map[int]*checkpoint.Process) bool {
 	hasEnded := map[uint32]bool{}
 	for _, number := range saved.EndedNumbers {
 		hasEnded[number] = true
 	}
 	return slices.ContainsFunc(f.members, func(index int) bool {
 		summary := &f.processes[index]
-		if restored[index] != nil || hasEnded[summary.Key.Number] || !summary.Recorded || len(summary.Gaps) > 0 && summary.Gaps[0].Kind != event.GapStillRunning {
+		if restored[index] != nil || hasEnded[summary.Key.Number] || !summary.Recorded || f.hasGapBefore(ctx, index, savedTime) {
 			return false
 		}
 		parent := restored[summary.Parent]
 		return summary.Parent == event.NoParent || hasEnded[f.processes[summary.Parent].Key.Number] || parent != nil && parent.EnteredCount >= summary.ForkAccess
 	})
+}
+
+// hasGapBefore reports whether a process has a gap, and no event between instant and that gap.
+func (f *originFinder) hasGapBefore(ctx context.Context, index int, instant int64) bool {
+	gaps := f.processes[index].Gaps
+	if len(gaps) == 0 || gaps[0].Kind == event.GapStillRunning {
+		return false
+	}
+	lastTime, err := readEndTime(ctx, f.log, index, gaps[0].EventIndex)
+	return err == nil && lastTime < instant
 }
 
 func decodeCheckpoint(encoded []byte, err error) (*checkpoint.Script, error) {
@@ -246,9 +256,12 @@ func (f *originFinder) skipIfPassed(ctx context.Context, index int) error {
 	if f.skipped[index] = nil; f.hasEnded[summary.Key.Number] || !summary.Recorded { // a replay never runs an unrecorded program
 		return nil
 	}
-	endTime, err := readEndTime(ctx, f.log, index)
+	endTime, err := readEndTime(ctx, f.log, index, summary.EventCount)
 	if summary.WaitStatus == event.UnknownStatus || endTime == 0 || endTime > f.findStartTime(index) {
 		f.skipped[index] = &event.Gap{Kind: event.GapOverflow, FirstAccess: 1, AccessCount: event.UnknownCount, Detail: "a gap precedes the start of the replay, and this process has no checkpoint after it"}
+		if len(summary.Gaps) == 1 && summary.Gaps[0].Kind != event.GapOverflow && f.hasGapBefore(ctx, index, f.savedTime) {
+			f.skipped[index] = &summary.Gaps[0]
+		}
 	}
 	return err
 }
@@ -284,13 +297,14 @@ func (f *originFinder) findOpenAccesses(ctx context.Context, index int) error {
 	})
 }
 
-// readEndTime returns the time of the last event that has one, if that is near the end, and otherwise 0.
-func readEndTime(ctx context.Context, log event.Log, index int) (endTime int64, err error) {
+// readEndTime returns the time of the last event before eventCount that has one, if that is near, and otherwise 0.
+func readEndTime(ctx context.Context, log event.Log, index int, eventCount uint64) (endTime int64, err error) {
 	const maxDistance = 4096
-	eventCount := log.ListProcesses()[index].EventCount
 	err = scanEvents(ctx, log, index, eventCount-min(eventCount, maxDistance), func(e *event.Event) bool {
-		endTime = max(endTime, e.Time)
-		return true
+		if e.Index < eventCount {
+			endTime = max(endTime, e.Time)
+		}
+		return e.Index < eventCount
 	})
 	return endTime, err
 }

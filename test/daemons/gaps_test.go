@@ -1,11 +1,15 @@
 package daemons_test
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"reprise/internal/fleet/cluster"
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
 )
 
 // The first process only waits. With "lost" its child forks inside the gap, and with "ended" a grandchild ends inside one.
@@ -73,4 +77,20 @@ func TestNextAgentTakesTheCheckpointAfterAGap(t *testing.T) {
 	d.cluster.StartNodes()
 	d.stopAfterCheckpoint()
 	d.requireReplay("poller", "now", 0, 3, len(d.answers))
+}
+
+func TestLargeDaemonGetsACheckpointByDefault(t *testing.T) {
+	t.Parallel()
+	d := startScript(t, `table = b"x" * (16 << 20)`+wrappedDaemonScript, "plain", "")
+	d.causeOverflow()
+	var err error
+	testcluster.WaitUntil(t, "the agent has taken or refused the checkpoint", func() bool {
+		d.sendRequests("work", 1)
+		if content, _ := os.ReadFile(cluster.GetLogPath(d.cluster.Home, "agent")); strings.Contains(string(content), "agent.max_checkpoint_delay is") {
+			err = errors.New("the fork would take too long")
+		}
+		return err != nil || d.hasMetric("reprise_agent_checkpoints_total 1")
+	})
+	d.stop()
+	knownissue.ExpectFailure(t, "large-daemon-lacks-checkpoint", "too long", err)
 }

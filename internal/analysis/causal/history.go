@@ -351,7 +351,7 @@ func trimFileHistory(operations []infer.Operation, isSettled func(infer.Operatio
 	settledCounts, isComplete := map[uint32]int{}, map[uint32]bool{} // by address
 	for _, index := range slices.Backward(indexes) {
 		if operation := &operations[index]; isSettled(*operation) {
-			address := uint32(operation.Address)
+			address := operation.Address
 			settledCounts[address]++
 			isDropped[index] = settledCounts[address] > keptCount && (isComplete[address] || !operation.IsMutation())
 			isComplete[address] = isComplete[address] || settledCounts[address] > keptCount && operation.IsMutation()
