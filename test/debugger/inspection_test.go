@@ -68,10 +68,10 @@ assert connection.recv(100)`
 }
 
 func TestDiffMasksTheSecretsOfBothRuns(t *testing.T) {
-	const request = `b"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$12\r\nZq7vK2pXw9-%d\r\n"`
+	const request = `b"*3\r\n%s\r\n$1\r\nk\r\n$12\r\nZq7vK2pXw9-%d\r\n"`
 	cluster := testcluster.Start(t, "")
-	recordRequest(t, cluster, "first", request+" % 1", "--password=Zq7vK2pXw9")
-	recordRequest(t, cluster, "second", request+" % 2")
+	recordRequest(t, cluster, "first", request+` % (b"$3\r\nSET", 1)`, "--password=Zq7vK2pXw9")
+	recordRequest(t, cluster, "second", request+` % (b"$6\r\nAPPEND", 2)`)
 	if output := cluster.RequireSuccess("diff", "first", "second"); strings.Contains(output, "Zq7vK2pXw9") || !strings.Contains(output, "***-2") {
 		t.Errorf("expected the masked value of the second run in:\n%s", output)
 	}
