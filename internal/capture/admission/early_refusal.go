@@ -139,12 +139,27 @@ func RefuseWithoutRuntime(arguments, environment []*byte, reason ...string) (isD
 	content.addDecimal(checksum)
 	var name [16]byte
 	callKernel(unix.SYS_GETRANDOM, uintptr(unsafe.Pointer(&name)), uintptr(len(name)), unix.GRND_INSECURE)
-	isDurable = writeEarlyRefusal(&content, name, environment, false) == 0
-	return writeEarlyRefusal(&content, name, environment, true) == 0 || isDurable
+	status := writeEarlyRefusal(&content, name, environment, false, false)
+	fallbackStatus := writeEarlyRefusal(&content, name, environment, true, true)
+	// Without a child process nothing bounds the wait for the disk. A running agent saves the copy that is in memory instead.
+	if status == noProcessStatus && (fallbackStatus != volatileStatus || !hasAgentSocket(environment)) {
+		status = writeEarlyRefusal(&content, name, environment, false, true)
+	}
+	return status == 0 || fallbackStatus == 0
 }
 
-// writeEarlyRefusal returns the exit status of the writer, or ETIMEDOUT.
-func writeEarlyRefusal(content *earlyText, name [16]byte, environment []*byte, isFallback bool) (status int) {
+func hasAgentSocket(environment []*byte) bool {
+	var path earlyText
+	path.addDefaultDirectory(environment, true)
+	path.bytes[path.size-len(".refusals")] = 0
+	var status unix.Stat_t
+	return callKernel(unix.SYS_STAT, uintptr(unsafe.Pointer(&path.bytes[0])), uintptr(unsafe.Pointer(&status)), 0) == 0
+}
+
+const noProcessStatus = -1
+
+// writeEarlyRefusal returns the exit status of the writer, or ETIMEDOUT. If it cannot start one, it writes the file itself if mayBlock is true, and otherwise returns noProcessStatus.
+func writeEarlyRefusal(content *earlyText, name [16]byte, environment []*byte, isFallback, mayBlock bool) (status int) {
 	var directory, path earlyText
 	directory.addDefaultDirectory(environment, isFallback)
 	path.add(GetCString(&directory.bytes[0]), "/")
@@ -157,8 +172,10 @@ func writeEarlyRefusal(content *earlyText, name [16]byte, environment []*byte, i
 		writer.linkTarget = &content.bytes[0]
 	}
 	pid, errno := writer.forkAndWrite()
-	if errno != 0 {
+	if errno != 0 && mayBlock {
 		return writer.writeFile()
+	} else if errno != 0 {
+		return noProcessStatus
 	}
 	const pollCount = 100
 	for range pollCount {

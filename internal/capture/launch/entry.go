@@ -88,9 +88,36 @@ func prepareRecord(stack *initialStack, runtimeCallHandler uintptr) {
 	if lowLimit := inherited.raiseLimits(); lowLimit != "" {
 		execWithoutRuntime(stack, lowLimit)
 	}
+	if !canStartRuntimeThreads() {
+		execWithoutRuntime(stack, "the process limit (ulimit -u or pids.max)")
+	}
 	if inherited.limits[addressSpaceIndex].Max < reservedAddressSpace && !simulateReservations(runtimeCallHandler) {
 		execWithoutRuntime(stack, runtimeLimits[addressSpaceIndex].name)
 	}
+}
+
+// startProbeThread returns the ID of a thread that waits for hasProbeEnded, or a negated errno.
+func startProbeThread() (result int)
+
+//nolint:unused // startProbeThread uses it
+const threadFlags = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_SYSVSEM | unix.CLONE_THREAD
+
+var hasProbeEnded uint32
+
+// canStartRuntimeThreads tries to create the threads without which the Go runtime aborts. No limit shows that, since other processes count too.
+// It need not wait for their end, because the runtime retries.
+func canStartRuntimeThreads() bool {
+	const runtimeThreadCount, futexWake = 5, 1
+	mask, previousMask, startedCount := ^uint64(1<<(unix.SIGSEGV-1)), uint64(0), 0
+	hasProbeEnded = 0
+	exchangeMask(unix.SIG_BLOCK, &mask, &previousMask)
+	for startedCount < runtimeThreadCount && startProbeThread() > 0 {
+		startedCount++
+	}
+	exchangeMask(unix.SIG_SETMASK, &previousMask, nil)
+	hasProbeEnded = 1
+	unix.RawSyscallNoError(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&hasProbeEnded)), futexWake, runtimeThreadCount)
+	return startedCount == runtimeThreadCount
 }
 
 // reservedAddressSpace exceeds what the runtime maps with its reservations.

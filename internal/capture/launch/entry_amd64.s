@@ -4,7 +4,10 @@
 #define SYS_mmap 9
 #define SYS_rt_sigprocmask 14
 #define SYS_rt_sigreturn 15
+#define SYS_clone 56
+#define SYS_exit 60
 #define SYS_arch_prctl 158
+#define SYS_futex 202
 #define ARCH_SET_FS 0x1002
 
 // Registers in the ucontext_t that BX points to.
@@ -74,3 +77,30 @@ finish:
 	MOVL $SYS_rt_sigreturn, AX
 	SYSCALL
 	UNDEF
+
+// The new thread uses no stack. The jump maps both ends of this code before that thread runs it; see segments.go.
+TEXT ·startProbeThread(SB), NOSPLIT|NOFRAME, $0-8
+	JMP start
+
+wait:
+	LEAQ ·hasProbeEnded(SB), DI
+	XORL DX, DX // SI is FUTEX_WAIT, and R10 no timeout
+	MOVL $SYS_futex, AX
+	SYSCALL
+	XORL DI, DI
+	MOVL $SYS_exit, AX
+	SYSCALL
+
+clone:
+	SYSCALL
+	TESTQ AX, AX
+	JEQ   wait
+	MOVQ  AX, result+0(FP)
+	RET
+
+start:
+	MOVL $const_threadFlags, DI
+	XORL SI, SI
+	XORL R10, R10
+	MOVL $SYS_clone, AX
+	JMP  clone
