@@ -202,6 +202,11 @@ static void visit_buffer(struct thread *thread, visitor *visit, const struct cal
     visit_range(thread, visit, buffer->role, address, layout->header_size);
     long length =
         (int)read_integer(address + layout->count_offset, sizeof(int)) >> layout->count_shift;
+    if (layout == &ethtool_layouts[STRING_SET_COMMAND]) { // the header has the first element
+      uint32_t mask = length;
+      for (length = -1; mask; mask &= mask - 1)
+        length++;
+    }
     return visit_range(thread, visit, buffer->role, address + layout->header_size,
                        length < 0 ? 0
                                   : MIN((size_t)length * layout->element_size, MAX_STRUCT_SIZE));

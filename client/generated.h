@@ -260,6 +260,7 @@
 #define AUTODISARM_FLAG 0x80000000
 #define SYSTEM_ARCHITECTURE 0xc000003e
 #define EXECUTABLE_MEMFD 0x10
+#define STRING_SET_COMMAND 0x37
 #define TRACE_ME 0x0
 #define DISPATCH_SIGNAL_CODE 0x2
 #define FRAME_ARGUMENTS 0
@@ -1783,7 +1784,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [39] = {8, 0, 0, 0}, \
   [43] = {8, 0, 0, 0}, \
   [44] = {4, 0, 0, 0}, \
-  [55] = {20, 0, 0, 0}, \
+  [55] = {20, 8, 0, 4}, \
   [58] = {8, 4, 0, 16}, \
   [59] = {4, 0, 0, 0}, \
   [60] = {36, 0, 0, 0}, \

@@ -50,3 +50,11 @@ func TestDeferredSignalGetsTheHandlerOfItsArrival(t *testing.T) {
 		t.Errorf("recorded %q and replayed %q, expected that the handler runs", recorded, replayed)
 	}
 }
+
+func TestDeviceControlsReplayAllThatTheyWrite(t *testing.T) {
+	cluster := testcluster.Start(t)
+	recorded := cluster.RequireSuccess("record", "--required", "--run", "job", "unshare", "--map-root-user", "--net", python, "testdata/device_controls.py")
+	if replayed := cluster.RequireSuccess("replay", "job"); replayed != recorded {
+		t.Errorf("replayed output:\n%s\nrecorded output:\n%s", replayed, recorded)
+	}
+}

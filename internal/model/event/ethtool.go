@@ -19,7 +19,7 @@ var EthtoolLayouts = func() (layouts [1 << 7]EthtoolLayout) {
 		sizeValue: {unix.ETHTOOL_GLINK, unix.ETHTOOL_GMSGLVL, unix.ETHTOOL_GFLAGS, unix.ETHTOOL_GPFLAGS,
 			unix.ETHTOOL_GRXCSUM, unix.ETHTOOL_GTXCSUM, unix.ETHTOOL_GSG, unix.ETHTOOL_GTSO, unix.ETHTOOL_GUFO, unix.ETHTOOL_GGSO, unix.ETHTOOL_GGRO},
 		16:  {unix.ETHTOOL_GPAUSEPARAM, unix.ETHTOOL_GFECPARAM},
-		20:  {unix.ETHTOOL_GWOL, unix.ETHTOOL_GSSET_INFO}, // callers ask for the length of one string set
+		20:  {unix.ETHTOOL_GWOL},
 		36:  {unix.ETHTOOL_GRINGPARAM, unix.ETHTOOL_GCHANNELS},
 		40:  {unix.ETHTOOL_GEEE},
 		44:  {unix.ETHTOOL_GSET, unix.ETHTOOL_GET_TS_INFO, unix.ETHTOOL_GMODULEINFO},
@@ -36,6 +36,8 @@ var EthtoolLayouts = func() (layouts [1 << 7]EthtoolLayout) {
 	layouts[unix.ETHTOOL_GPERMADDR] = EthtoolLayout{HeaderSize: 8, CountOffset: 4, ElementSize: 1}
 	layouts[unix.ETHTOOL_GFEATURES] = EthtoolLayout{HeaderSize: 8, CountOffset: 4, ElementSize: 4 * sizeInt}
 	layouts[unix.ETHTOOL_GMODULEEEPROM] = EthtoolLayout{HeaderSize: 16, CountOffset: 12, ElementSize: 1}
+	// The integer is a mask, with one element for each bit. The header includes the first.
+	layouts[unix.ETHTOOL_GSSET_INFO] = EthtoolLayout{HeaderSize: 20, CountOffset: 8, ElementSize: sizeInt}
 	// Three masks follow. Their length in words is the last of the four bytes, and is negative when the caller only asks for it.
 	layouts[unix.ETHTOOL_GLINKSETTINGS] = EthtoolLayout{HeaderSize: 48, CountOffset: 12, CountShift: 24, ElementSize: 3 * sizeInt}
 	return layouts
