@@ -10,6 +10,8 @@
 #include "record.h"
 #include <sys/wait.h>
 
+enum { LINK_UNTRIED, LINK_REFUSED, LINK_ALLOWED }; // the ring's is_link_refused
+
 static struct prctl_mm_map description;
 static struct stat program_status;
 bool is_link_replaced;
@@ -118,13 +120,14 @@ bool has_new_pid_namespace(void) {
   return own_namespace.st_ino != child_namespace.st_ino;
 }
 
-// The process has one thread. After one failure no process of the script tries again, since a host
-// that forbids user namespaces may log each attempt.
+// The process has one thread. If the script's first attempt fails, no process tries again, since a
+// host that forbids user namespaces may log each one. A later failure has a cause in its own
+// process.
 static void link_program_in_child(int program) {
   char stack[1024] __attribute__((aligned(16)));
   uint64_t mask;
-  if (ring->is_link_refused || INVOKE(SYS_prctl, PR_GET_SECCOMP) || has_low_limit(RLIMIT_FSIZE) ||
-      has_low_limit(RLIMIT_NOFILE))
+  if (ring->is_link_refused == LINK_REFUSED || INVOKE(SYS_prctl, PR_GET_SECCOMP) ||
+      has_low_limit(RLIMIT_FSIZE) || has_low_limit(RLIMIT_NOFILE))
     return;
   if (has_new_pid_namespace())
     return;
@@ -138,8 +141,8 @@ static void link_program_in_child(int program) {
   if (child > 0)
     INVOKE(SYS_wait4, child, 0, __WCLONE, 0);
   set_kernel_mask(mask, NULL);
-  if (!is_link_replaced)
-    STORE(ring->is_link_refused, true);
+  __sync_bool_compare_and_swap(&ring->is_link_refused, LINK_UNTRIED,
+                               is_link_replaced ? LINK_ALLOWED : LINK_REFUSED);
 }
 
 // Returns whether executable_path still names the running program. The link is not replaced.

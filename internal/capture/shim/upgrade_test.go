@@ -53,3 +53,12 @@ func TestUpgradeDoesNotAffectInstalledProgramOfOtherUser(t *testing.T) {
 		t.Errorf("the outcome is %+v, expected the output %q", outcome, expected)
 	}
 }
+
+// A process whose user is not mapped cannot create a user namespace.
+func TestProgramWithoutExecutableLinkDoesNotAffectLaterOnes(t *testing.T) {
+	_, outcome := shimtest.RecordWith(t, shimtest.Options{Ring: ring.DefaultParameters, Launcher: getUnprivilegedLauncher(t)},
+		"sh", "-c", `unshare --user true; /usr/bin/perl -e 'system "readlink", "/proc/$$/exe"'`)
+	if outcome.Stdout != "/usr/bin/perl\n" {
+		t.Errorf("the outcome is %+v, expected the link /usr/bin/perl", outcome)
+	}
+}
