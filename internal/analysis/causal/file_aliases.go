@@ -11,9 +11,10 @@ import (
 
 // Only an open that succeeds records its resolved path. If a check or an inotify event shows a change that no recorded
 // call made under its own path, it is guessed to follow the last change of the same file name in another directory.
+// An exec, which is no request, follows the last change of its own path.
 
 func (s *fileSignal) isByFileName() bool {
-	return s.kind == signalClose || s.kind == signalCloseEvent || s.kind == signalNameChange || s.kind == signalNameCheck
+	return s.kind == signalClose || s.kind == signalCloseEvent || s.kind >= signalNameChange && s.kind <= signalExec
 }
 
 // isFrequent reports whether far more keys have a source than a target.
@@ -66,12 +67,14 @@ func (b *builder) matchSignalsOfName(w *worker, signals []fileSignal) {
 	if isClose {
 		channel, rule = "inotify", infer.RuleCloseNotify
 	}
-	hasSource, followedSources := map[uint32]bool{}, map[uint32]accessTime{}
+	lastSources, followedSources := map[uint32]accessTime{}, map[uint32]accessTime{}
 	var lastSource accessTime
 	for index := range signals {
 		if signal := &signals[index]; signal.isSource() {
-			hasSource[signal.pathHash], lastSource = true, signal.accessTime
-		} else if !hasSource[signal.pathHash] && followedSources[signal.process] != lastSource {
+			lastSources[signal.pathHash], lastSource = signal.accessTime, signal.accessTime
+		} else if ownSource, hasSource := lastSources[signal.pathHash]; signal.kind == signalExec {
+			b.addAccessEdge(w, ownSource, signal.accessTime, infer.Edge{Label: b.labels.addChannel(channel), Rule: rule, Confidence: infer.Likely})
+		} else if !hasSource && followedSources[signal.process] != lastSource {
 			followedSources[signal.process] = lastSource
 			b.addAccessEdge(w, lastSource, signal.accessTime, infer.Edge{Label: b.labels.addChannel(channel), Rule: rule, Confidence: infer.Guess})
 		}

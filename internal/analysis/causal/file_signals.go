@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -33,8 +35,11 @@ const (
 	signalCloseEvent
 	signalCounterWrite
 	signalCounterRead
+	signalAddressChange
+	signalAddressBind
 	signalNameChange
 	signalNameCheck
+	signalExec
 	signalNetworkChange
 	signalNetworkRead
 	signalOldName // a rename has this and the next kind, with the keys of a signalClose
@@ -45,14 +50,14 @@ const (
 type fileSignal struct {
 	key uint64
 	accessTime
-	// pathHash is that of the whole path, if the key has only the file name.
+	// pathHash is that of the whole path, if the key has only the file name. For an address it is a protocol.State.
 	pathHash uint32
 	kind     fileSignalKind
 }
 
 func (s *fileSignal) isSource() bool {
 	return s.kind == signalWrite || s.kind == signalAbandon || s.kind == signalRelease || s.kind == signalClose || s.kind == signalCounterWrite || s.kind == signalNameChange ||
-		s.kind == signalNetworkChange
+		s.kind == signalNetworkChange || s.kind == signalAddressChange
 }
 
 // maxSignalSourceCount bounds the edges into one access. It follows the processes that wrote or released last.
@@ -93,6 +98,8 @@ func (s *scanner) addFileSignals(made *access.Access) {
 		}
 		s.hasRecordLock[description.Inode] = true
 		s.addFileSignal(description, signalSharedLock, made.Exit.Time, made.GetNumber()) // it may cover only a range
+	case call == unix.SYS_EXECVE:
+		s.addNamedSignal(s.reader.GetTable().ResolvePath(unix.AT_FDCWD, string(made.Entry.Buffers.Find(event.RolePath))), signalExec, made.Exit.Time, made.GetNumber())
 	case made.Exit.Result == 0:
 	case made.IsReceive():
 		s.addFileSignal(description, signalRead, made.Exit.Time, made.GetNumber())
@@ -136,10 +143,32 @@ func (s *scanner) addAbandonedLocks() {
 
 func (s *scanner) addNamedSignal(name string, kind fileSignalKind, instant int64, accessNumber uint64) {
 	key := infer.CombineHashes(xxhash.Sum64String(s.script.BootID), xxhash.Sum64String(path.Base(name)))
-	if kind == signalNameChange || kind == signalNameCheck {
+	if kind >= signalNameChange && kind <= signalExec {
 		key = infer.CombineHashes(key, stateName)
 	}
 	s.fileSignals.Append(s.scanStore, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, hashName(name), kind})
+}
+
+// addAddressSignal takes the state of the address that a change makes, or that a bind finds. Scripts bind one as a lock.
+func (s *scanner) addAddressSignal(addressKey uint64, state protocol.State, kind fileSignalKind, instant int64, accessNumber uint64) {
+	s.fileSignals.Append(s.scanStore, fileSignal{addressKey + uint64(state), accessTime{time: instant, access: uint32(accessNumber)}, uint32(state), kind})
+}
+
+func (s *scanner) addBindSignals(bound *endpoint, made *access.Access) {
+	port := hashPort(s.reader.GetTable().ResolveAddress(made.Entry.Buffers.Find(event.RolePeerAddress)))
+	key := infer.CombineHashes(xxhash.Sum64String(traffic.GetHostScope(s.script))+uint64(made.Description.SocketType), port)
+	switch errno := made.GetErrno(); {
+	case port == 0:
+	case errno == unix.EADDRINUSE:
+		s.refusedAddressKey = key
+		s.addAddressSignal(key, protocol.StateExists, signalAddressBind, made.Exit.Time, made.GetNumber())
+	case errno == 0:
+		bound.addressKey = key
+		s.addAddressSignal(key, protocol.StateExists, signalAddressChange, made.Entry.Time, made.GetNumber())
+		if key == s.refusedAddressKey { // otherwise the sockets may share the address
+			s.addAddressSignal(key, protocol.StateAbsent, signalAddressBind, made.Exit.Time, made.GetNumber())
+		}
+	}
 }
 
 // addInheritedCounterSignal takes a send or a receive.
@@ -197,6 +226,10 @@ func (b *builder) matchFileSignals(w *worker) {
 func (b *builder) matchSignalsOfFile(w *worker, signals []fileSignal) {
 	edge := infer.Edge{Label: b.labels.addChannel("output"), Rule: infer.RuleWriteRead, Confidence: infer.Likely}
 	switch kind := signals[0].kind; {
+	case kind >= signalAddressChange:
+		if edge.Label = b.labels.addChannel("address"); signals[0].pathHash == uint32(protocol.StateAbsent) {
+			edge.Rule, edge.Basis = infer.RuleReleaseAcquire, infer.BasisExclusion
+		}
 	case kind >= signalCounterWrite:
 		edge.Label, edge.Rule, edge.Confidence = b.labels.addChannel("eventfd"), infer.RuleSendReceive, infer.Guess
 	case kind >= signalClose:
@@ -208,6 +241,9 @@ func (b *builder) matchSignalsOfFile(w *worker, signals []fileSignal) {
 	followedCounts := map[uint32]int{} // by process, the signals that precede its last target
 	for index := range signals {
 		signal := &signals[index]
+		if signal.kind == signalAddressChange { // it follows the earlier holders
+			sources = nil
+		}
 		if signal.isSource() {
 			sources = slices.DeleteFunc(sources, func(source int) bool { return signals[source].process == signal.process })
 			sources = append(sources[max(len(sources)+1-maxSignalSourceCount, 0):], index)

@@ -82,6 +82,8 @@ type scanner struct {
 	span          Span
 	exitRank      uint32
 	hasRecordLock map[uint64]bool // by inode
+	// refusedAddressKey is that of the last bind that failed with EADDRINUSE.
+	refusedAddressKey uint64
 	// isInGap is true until the first timed event after a gap.
 	isInGap bool
 	requestScanner

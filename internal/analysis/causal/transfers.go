@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/spill"
 	"reprise/internal/model/access"
@@ -78,6 +79,8 @@ type endpoint struct {
 	// sentCount and receivedCount are in bytes, or in messages unless the socket is a stream.
 	sentCount, receivedCount int64
 	hasSlowPoll              bool // since the last send
+	// addressKey is that of this process's bind, or 0.
+	addressKey uint64
 	// requestHash is that of the first bytes from the client, or 0.
 	requestHash uint32
 	// openExitTime is that of this process's open of a FIFO, or 0.
@@ -147,6 +150,9 @@ func (s *scanner) releaseEndpoint(description *descriptor.Description, lastEntry
 	released := s.getEndpoint(description)
 	if released == nil {
 		return
+	}
+	if released.addressKey != 0 {
+		s.addAddressSignal(released.addressKey, protocol.StateAbsent, signalAddressChange, lastEntry.Time, lastEntry.Access)
 	}
 	if !description.IsDatagram() {
 		if released.ready.access != 0 {
@@ -278,6 +284,9 @@ func (s *scanner) addStreamTransfer(target *endpoint, added transfer) {
 
 func (s *scanner) addSocketCall(target *endpoint, made *access.Access) {
 	description, number, errno := made.Description, uint32(made.GetNumber()), made.GetErrno()
+	if made.Entry.Call == unix.SYS_BIND {
+		s.addBindSignals(target, made)
+	}
 	switch call := made.Entry.Call; {
 	case call == unix.SYS_CONNECT:
 		target.noteConnect(made)

@@ -176,7 +176,7 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 	}
 	d.thread = current.Thread
 	if current.Kind == event.KindEntry && len(d.files.statusChecks) > 0 {
-		d.emitStatusChecks(current)
+		d.emitStatusChecks(current, made)
 	}
 	d.lastTime = max(d.lastTime, current.Time)
 	d.sshReader.noteEvent(current, made)

@@ -55,6 +55,7 @@ type fileState struct {
 	statusChecks  map[statusCheck]checkCall
 	checkCount    int
 	checkedStates map[string]protocol.State
+	sizes         map[descriptor.ID]int64 // of the open files, as last seen
 	watchedPaths  map[watchID]string
 	call          event.Call
 }
@@ -192,6 +193,10 @@ func (f *fileState) addOpenOperation(made *access.Access, table *descriptor.Tabl
 	if made.GetErrno() == 0 && requested != made.Description.Path {
 		f.use.LinkPath = requested
 	}
+	encodedStatus := made.Exit.Buffers.Find(event.RoleFileStatus)
+	if made.GetErrno() == 0 && len(encodedStatus) >= statusSizeOffset+8 {
+		f.setSize(made.Description, int64(binary.LittleEndian.Uint64(encodedStatus[statusSizeOffset:])))
+	}
 	switch errno := made.GetErrno(); {
 	case errno == unix.ENOENT:
 		f.addOperation(protocol.KindRead, "", requested, protocol.StateAbsent)
@@ -200,7 +205,7 @@ func (f *fileState) addOpenOperation(made *access.Access, table *descriptor.Tabl
 	case errno != 0:
 	case made.Description.OpenFlags&(unix.O_CREAT|unix.O_TRUNC) != 0:
 		var status unix.Stat_t
-		_, _ = binary.Decode(made.Exit.Buffers.Find(event.RoleFileStatus), binary.LittleEndian, &status) // without a status, the file may be new
+		_, _ = binary.Decode(encodedStatus, binary.LittleEndian, &status) // without a status, the file may be new
 		f.use.Device, f.use.Inode = made.Description.Device, made.Description.Inode
 		f.use.MayCreate = made.Description.OpenFlags&unix.O_CREAT != 0 && status.Size == 0 && status.Nlink <= 1
 		f.addOperation(protocol.KindWrite, "", made.Description.Path, protocol.StateExists)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 )
@@ -19,21 +20,29 @@ const maxCheckedPathCount = 1024
 // statusCheck is a call of the stat or access family, which shows whether a path exists, or a listing of
 // a directory. It is an input, with neither a number nor a time, so it becomes a read of the access that follows it.
 type statusCheck struct {
-	path      string
-	state     protocol.State
-	isListing bool
+	path        string
+	state       protocol.State
+	isListing   bool
+	isOrderOnly bool
 }
 
-// checkCall is the last call that made a statusCheck. device and inode are those of a regular file, or 0.
+// checkCall is the last call that made a statusCheck. device, inode and size are those of a regular file, or 0.
 type checkCall struct {
 	call          event.Call
 	ordinal       int
 	device, inode uint64
+	size          int64
 }
 
 func (f *fileState) addStatusCheck(input *event.Event, table *descriptor.Table) {
 	switch input.Call {
 	case unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_ACCESS, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2:
+	case unix.SYS_READLINK, unix.SYS_READLINKAT, unix.SYS_FSTAT:
+	case unix.SYS_LSEEK:
+		if input.Arguments[2] == unix.SEEK_END && input.GetErrno() == 0 {
+			f.checkSize(table.Get(int(input.Arguments[0])), input.Result-int64(input.Arguments[1]), input.Call)
+		}
+		return
 	case unix.SYS_INOTIFY_ADD_WATCH:
 		if watcher := table.Get(int(input.Arguments[0])); watcher != nil && input.GetErrno() == 0 {
 			if f.watchedPaths == nil {
@@ -44,29 +53,55 @@ func (f *fileState) addStatusCheck(input *event.Event, table *descriptor.Table) 
 		return
 	case unix.SYS_GETDENTS, unix.SYS_GETDENTS64:
 		if listed := table.Get(int(input.Arguments[0])); listed != nil && input.GetErrno() == 0 {
-			f.keepStatusCheck(statusCheck{listed.Path, protocol.StateExists, true}, checkCall{call: input.Call})
+			f.keepStatusCheck(statusCheck{path: listed.Path, state: protocol.StateExists, isListing: true}, checkCall{call: input.Call})
 		}
 		return
 	default:
 		return
 	}
 	errno := input.GetErrno()
-	if errno != 0 && errno != unix.ENOENT || len(input.Buffers.Find(event.RolePath)) == 0 { // an empty path names a descriptor
+	switch parsed := parseCheckCall(input); {
+	case errno != 0 && errno != unix.ENOENT:
+	case len(input.Buffers.Find(event.RolePath)) > 0:
+		f.keepStatusCheck(statusCheck{path: listPaths(input, table)[0], state: protocol.NewExistence(errno == 0).State,
+			isOrderOnly: input.Call == unix.SYS_READLINK || input.Call == unix.SYS_READLINKAT}, parsed)
+	case parsed.inode != 0: // an empty path names a descriptor
+		f.checkSize(table.Get(int(input.Arguments[0])), parsed.size, input.Call)
+	}
+}
+
+// checkSize keeps the check of a descriptor if it shows another size than the open or the last check did, as `tail -f` awaits.
+func (f *fileState) checkSize(description *descriptor.Description, size int64, call event.Call) {
+	if description == nil || description.Kind != descriptor.KindFile || description.Stream > descriptor.Stdin {
 		return
 	}
-	f.keepStatusCheck(statusCheck{listPaths(input, table)[0], protocol.NewExistence(errno == 0).State, false}, parseCheckCall(input))
+	if previous, isKnown := f.sizes[description.ID]; isKnown && size != previous {
+		f.keepStatusCheck(statusCheck{path: description.Path, state: protocol.StateUnknown, isOrderOnly: true}, checkCall{call: call, device: description.Device, inode: description.Inode})
+	}
+	f.setSize(description, size)
 }
+
+func (f *fileState) setSize(description *descriptor.Description, size int64) {
+	if f.sizes == nil {
+		f.sizes = map[descriptor.ID]int64{}
+	}
+	f.sizes[description.ID] = size
+}
+
+const statusSizeOffset = 48 // in struct stat
 
 func parseCheckCall(input *event.Event) checkCall {
 	const inodeOffset, modeOffset = 8, 24 // in struct stat, which starts with the device
-	const extendedModeOffset, extendedInodeOffset, extendedDeviceOffset, minStatusSize = 28, 32, 136, 144
+	const extendedModeOffset, extendedInodeOffset, extendedSizeOffset, extendedDeviceOffset, minStatusSize = 28, 32, 40, 136, 144
 	parsed, status, order := checkCall{call: input.Call}, input.Buffers.Find(event.RoleStruct), binary.LittleEndian
 	switch {
 	case input.GetErrno() != 0 || len(status) < minStatusSize:
 	case input.Call != unix.SYS_STATX && order.Uint16(status[modeOffset:])&unix.S_IFMT == unix.S_IFREG:
 		parsed.device, parsed.inode = order.Uint64(status), order.Uint64(status[inodeOffset:])
+		parsed.size = int64(order.Uint64(status[statusSizeOffset:]))
 	case input.Call == unix.SYS_STATX && order.Uint16(status[extendedModeOffset:])&unix.S_IFMT == unix.S_IFREG:
 		parsed.device, parsed.inode = unix.Mkdev(order.Uint32(status[extendedDeviceOffset:]), order.Uint32(status[extendedDeviceOffset+4:])), order.Uint64(status[extendedInodeOffset:])
+		parsed.size = int64(order.Uint64(status[extendedSizeOffset:]))
 	}
 	return parsed
 }
@@ -80,20 +115,29 @@ func (f *fileState) keepStatusCheck(check statusCheck, last checkCall) {
 }
 
 // emitStatusChecks emits the checks that were made between the last timed event and entry.
-func (d *Decoder) emitStatusChecks(entry *event.Event) {
+func (d *Decoder) emitStatusChecks(entry *event.Event, made *access.Access) {
 	files := &d.files
 	for _, check := range slices.SortedFunc(maps.Keys(files.statusChecks), func(first, second statusCheck) int {
 		return cmp.Compare(files.statusChecks[first].ordinal, files.statusChecks[second].ordinal)
 	}) {
 		last := files.statusChecks[check]
-		previous, isKnown := files.checkedStates[check.path]
-		if !isKnown && len(files.checkedStates) == maxCheckedPathCount {
-			clear(files.checkedStates)
+		isByName := check.state != protocol.StateUnknown
+		if !isByName && made != nil && made.Description != nil && made.Description.Path == check.path && (made.IsReceive() || made.IsSend()) {
+			continue // that access gets the edge
 		}
-		files.checkedStates[check.path] = check.state
-		files.use = FileUse{Device: last.device, Inode: last.inode, IsByName: true, IsListing: check.isListing, ShowsChange: isKnown && previous != check.state}
+		files.use = FileUse{Device: last.device, Inode: last.inode, IsByName: isByName, IsListing: check.isListing, IsOrderOnly: check.isOrderOnly, ShowsChange: isByName && files.updateState(check)}
 		files.addOperation(protocol.KindRead, "", check.path, check.state)
 		d.emitFileRequest(last.call, entry.Access, d.lastTime+1, entry.Time-1)
 	}
 	clear(files.statusChecks)
+}
+
+// updateState reports whether check differs from the last one of its path.
+func (f *fileState) updateState(check statusCheck) bool {
+	previous, isKnown := f.checkedStates[check.path]
+	if !isKnown && len(f.checkedStates) == maxCheckedPathCount {
+		clear(f.checkedStates)
+	}
+	f.checkedStates[check.path] = check.state
+	return isKnown && previous != check.state
 }
