@@ -81,7 +81,11 @@ func (c *Catalog) markRun(ctx context.Context, found *target, name string) error
 	if err != nil {
 		return err
 	}
-	if err := c.client.PutRecord(ctx, name, markRecord+"/"+rand.Text(), before.EncodeCoverage()); err != nil {
+	mark := object.Key{Run: name, Kind: object.KindRecord, Name: markRecord + "/" + rand.Text()}
+	if err := c.client.PutRecord(ctx, name, mark.Name, before.EncodeCoverage()); err != nil {
+		return err
+	}
+	if err := c.client.CopyCoverage(ctx, before, mark); err != nil {
 		return err
 	}
 	after, err := c.getVerifiedRun(ctx, name)

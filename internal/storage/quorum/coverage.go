@@ -2,9 +2,11 @@ package quorum
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
 )
 
 // Coverage is the streams of a run that its pins, or other reasons to keep it, apply to: those that it had at the time.
@@ -69,6 +71,20 @@ func (c *Client) AddCoverage(ctx context.Context, holders []Object, coverage *Co
 			return err
 		}
 		coverage.AddEncoded(data)
+	}
+	return nil
+}
+
+// CopyCoverage saves the pin or mark with the given key in each other group that has a stream of run and is not full.
+// The loss of the key's own group then releases no stream that has survived it.
+func (c *Client) CopyCoverage(ctx context.Context, run *Run, key object.Key) error {
+	for _, group := range listGroupsOf(run.Streams) {
+		if group == c.selectGroup(key) {
+			continue
+		}
+		if err := c.putEntry(ctx, group, key, run.EncodeCoverage()); err != nil && !errors.Is(err, storerpc.CodeFull) {
+			return err
+		}
 	}
 	return nil
 }

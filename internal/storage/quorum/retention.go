@@ -95,7 +95,11 @@ func (c *Client) checkNotExpired(ctx context.Context, before *Run) error {
 // savePin returns once a listing that follows the pin shows no intent to expire.
 func (c *Client) savePin(ctx context.Context, before *Run, namePrefix string) error {
 	name := before.Name
-	if _, err := c.putIntent(ctx, name, object.KindPin, namePrefix, before.EncodeCoverage()); err != nil {
+	pin, err := c.putIntent(ctx, name, object.KindPin, namePrefix, before.EncodeCoverage())
+	if err == nil {
+		err = c.CopyCoverage(ctx, before, pin.Key)
+	}
+	if err != nil {
 		return err
 	}
 	waiting, cancel := stall.WithTimeout(context.Background(), 2*c.timeout)
