@@ -99,3 +99,20 @@ func TestIdleConnectionsLeaveAStoreItsDescriptors(t *testing.T) {
 		t.Errorf("the store had no descriptors:\n%.2000s", log.String())
 	}
 }
+
+// The store is idle, so no failed read or write shows it the loss.
+func TestRunningStoreRefillsItsEmptiedDirectory(t *testing.T) {
+	t.Parallel()
+	home := testcluster.Start(t)
+	home.StopNode("store1") // saves its first epoch
+	home.StartNodes()
+	directory, resume := home.LoadConfig().GetNodeDirectory("store1"), home.PauseNode("store1")
+	testcluster.RequireOutput(t, home.NewProgramCommand("find", directory, "-mindepth", "1", "-delete"))
+	resume()
+	testcluster.WaitUntil(t, "the store has an epoch again", func() bool {
+		names, _ := os.ReadDir(directory + "/epochs")
+		return len(names) > 0
+	})
+	home.RequireSuccess("record", "--required", "--run", "run", "--", "true")
+	testcluster.WaitUntil(t, "all stores have the run", func() bool { return home.RunCommand("verify", "run").ExitStatus == 0 })
+}

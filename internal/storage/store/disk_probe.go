@@ -5,6 +5,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -34,8 +35,21 @@ func (s *Store) runDiskProbe(ctx context.Context) {
 		if s.diskProbe.startTime.Store(new(time.Now())); s.engine.Load().checkFreeBytes() == nil {
 			err = cmp.Or(directory.WriteAt(diskProbePath, []byte("\n"), 0), directory.Sync(diskProbePath), directory.Truncate(diskProbePath, 0))
 		}
+		if err == nil {
+			s.engine.Load().failIfEmptied()
+		}
 		s.diskProbe.lastError.Store(&err)
 		s.diskProbe.startTime.Store(nil)
+	}
+}
+
+// failIfEmptied ends an incarnation whose files someone has deleted, so that the next one copies them from the peers.
+func (e *engine) failIfEmptied() {
+	if !e.epoch.hasFile.Load() {
+		return
+	}
+	if names, err := e.disk.ListDirectory(epochDirectory); err == nil && len(names) == 0 {
+		e.fail(errors.New("the data directory was emptied while the store was running"))
 	}
 }
 

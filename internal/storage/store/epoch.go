@@ -41,6 +41,8 @@ var errStaleDisk = errors.New("the data directory is older than the removals tha
 type epochState struct {
 	// isAdmitted says that the disk is not known or likely to be stale. Without it the store serves only its status.
 	isAdmitted atomic.Bool
+	// hasFile says that this incarnation has read or written an epoch file.
+	hasFile atomic.Bool
 	// number is 0 on a disk that was empty, until it adopts a peer's.
 	number atomic.Uint64
 
@@ -70,6 +72,7 @@ func (e *engine) loadEpoch() error {
 	state := &e.epoch
 	switch {
 	case len(names) > 0:
+		state.hasFile.Store(true)
 		if state.savedNumber, err = strconv.ParseUint(names[len(names)-1], 10, 64); err == nil {
 			state.startTime, err = e.disk.GetModificationTime(getEpochPath(state.savedNumber))
 		}
@@ -105,6 +108,7 @@ func (e *engine) saveEpoch(number uint64, tombstoneNames []string) error {
 		return err
 	}
 	e.epoch.savedNumber, e.epoch.startTime = number, time.Now()
+	e.epoch.hasFile.Store(true)
 	return nil
 }
 
