@@ -6,6 +6,6 @@
 
 **Cause.** The stream had expired after the command had listed it.
 
-**Fix.** Opening a recording and exporting to a file start over once. An export to a pipe cannot, and its error now says to repeat it.
+**Fix.** Opening, sealing and listing a run, and exporting it to a file, start over once. An export to a pipe cannot, and its error now says to repeat it.
 
-**Test.** `TestExportOfAKeptRunOutlastsTheExpiryOfARepetition`.
+**Test.** `TestExportOfAKeptRunOutlastsTheExpiryOfARepetition` and `TestRunIsListedIfAStartExpiresDuringTheListing`.

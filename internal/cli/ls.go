@@ -138,7 +138,7 @@ func formatExpiry(status *retention.Status) string {
 	switch {
 	case status.IsImported:
 		return "never (imported)"
-	case status.IsPinned && status.HasRepeatedScript && !status.IsAlias:
+	case status.IsPinned && status.HasRepeatedScript:
 		return "never (pinned; later repetitions do)"
 	case status.IsPinned:
 		return "never (pinned)"

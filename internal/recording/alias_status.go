@@ -63,6 +63,7 @@ func (c *Catalog) updateAlias(ctx context.Context, alias *RunStatus, members map
 	})
 	if alias.IsSealed = index >= 0; alias.IsSealed {
 		alias.Summary = sealed[index]
+		alias.HasRepeatedScript = merged.HasRepeatedScript // scripts of different runs are no repetitions
 		return
 	}
 	for _, name := range alias.Runs {
@@ -89,5 +90,6 @@ func (s *Summary) addRun(run *Summary) {
 	s.GapCount, s.UnrecordedCount = s.GapCount+run.GapCount, s.UnrecordedCount+run.UnrecordedCount
 	s.HasFailed, s.HasSucceeded, s.IsRunning = s.HasFailed || run.HasFailed, s.HasSucceeded && run.HasSucceeded, s.IsRunning || run.IsRunning
 	s.HasLostHost, s.IsIncomplete = s.HasLostHost || run.HasLostHost, s.IsIncomplete || run.IsIncomplete
+	s.HasRepeatedScript = s.HasRepeatedScript || run.HasRepeatedScript
 	s.Hosts, s.Labels, s.Peers = append(s.Hosts, run.Hosts...), append(s.Labels, run.Labels...), append(s.Peers, run.Peers...)
 }

@@ -168,7 +168,15 @@ func (c *Catalog) resolveTarget(ctx context.Context, found *target) (*resolved, 
 // SealRun returns the summary of the recording that name stands for, after writing a new
 // recording if name is a run with newer data. A recording that the stores cannot save is
 // an error, unless its unverified gap says so: that one is in this host's cache only.
-func (c *Catalog) SealRun(ctx context.Context, name string) (Summary, error) {
+func (c *Catalog) SealRun(ctx context.Context, name string) (summary Summary, err error) {
+	err = RetryAfterExpiry(func() error {
+		summary, err = c.trySealRun(ctx, name)
+		return err
+	})
+	return summary, err
+}
+
+func (c *Catalog) trySealRun(ctx context.Context, name string) (Summary, error) {
 	named, err := c.findConfirmedTarget(ctx, name)
 	if err != nil {
 		return Summary{}, err

@@ -3,6 +3,7 @@ package recording
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -152,7 +153,7 @@ func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filte
 		}
 		_ = forEach(ctx, len(runs), func(ctx context.Context, index int) (err error) {
 			// One unreadable run must not hide the others.
-			if batch[index], err = c.getRunStatus(ctx, runs[index], &hasSaveFailed); err != nil && ctx.Err() == nil {
+			if batch[index], err = c.getCurrentStatus(ctx, runs[index], &hasSaveFailed); err != nil && ctx.Err() == nil {
 				c.notify("run %q is not listed: %v", runs[index].Name, err)
 			}
 			return nil
@@ -165,6 +166,17 @@ func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filte
 		return nil, err
 	}
 	return statuses, nil
+}
+
+// getCurrentStatus is getRunStatus, but lists run again if one of its objects has expired meanwhile.
+func (c *Catalog) getCurrentStatus(ctx context.Context, run *quorum.Run, hasSaveFailed *atomic.Bool) (RunStatus, error) {
+	status, err := c.getRunStatus(ctx, run, hasSaveFailed)
+	if errors.Is(err, quorum.ErrNotFound) {
+		if run, err = c.client.GetRun(ctx, run.Name); err == nil {
+			return c.getRunStatus(ctx, run, hasSaveFailed)
+		}
+	}
+	return status, err
 }
 
 // getRunStatus returns the zero RunStatus for a run without streams.

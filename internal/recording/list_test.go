@@ -3,6 +3,7 @@ package recording
 import (
 	"encoding/json"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -114,4 +115,18 @@ func TestListingCompletesASummaryOfVersion0(t *testing.T) {
 	statuses, err := f.newCatalog().ListRuns(f.ctx, Filter{})
 	requireNoError(t, err)
 	requireEqual(t, "summary", statuses[0].Summary, current)
+}
+
+func TestRunIsListedIfAStartExpiresDuringTheListing(t *testing.T) {
+	f, log := startFixture(t), eventtest.NewLog()
+	for _, name := range []string{"first", "second"} {
+		f.SaveStream("cron", recordingtest.NewStream(name, recordingtest.NewScript(log, name, 1, 0)))
+	}
+	run, err := f.client.GetRun(f.ctx, "cron")
+	requireNoError(t, err)
+	requireNoError(t, f.client.RemoveObjects(f.ctx, run.Streams[:1]))
+	f.WaitUntilReplicated()
+	status, err := f.newCatalog().getCurrentStatus(f.ctx, run, new(atomic.Bool))
+	requireNoError(t, err)
+	requireEqual(t, "script count", status.ScriptCount, 1)
 }

@@ -73,7 +73,7 @@ func (r *Recording) ReadCheckpoint(ctx context.Context, script *event.Script, ve
 // SaveCheckpoint adds a checkpoint to the script's run.
 func (r *Recording) SaveCheckpoint(ctx context.Context, script *event.Script, version string, time int64, content []byte) error {
 	if r.runs == nil {
-		return errors.New("an export file cannot hold checkpoints; import it first")
+		return errors.New("an export file or import cannot hold checkpoints; only a run in the stores can")
 	}
 	run := r.runs[max(0, slices.IndexFunc(r.runs, func(run *quorum.Run) bool { return run.Name == script.Run }))]
 	index := slices.IndexFunc(r.manifest.Streams, func(stream Stream) bool { return stream.Run == run.Name })

@@ -5,8 +5,10 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
@@ -47,8 +49,21 @@ type Start struct {
 type ScriptKey struct{ Host, Name, Command string }
 
 func newScriptKey(script *event.Script) ScriptKey {
-	return ScriptKey{script.Host, script.Name, strings.Join(script.Argv, "\x00")}
+	// A number that is far from the script's time, such as that of a circuit, gets a prefix with which GetPattern takes it for no Unix time.
+	protectNumbers := func(text string) string {
+		return getLongNumberPattern().ReplaceAllStringFunc(text, func(digits string) string {
+			if seconds, _ := strconv.ParseInt(digits[:10], 10, 64); time.Unix(seconds, 0).Sub(script.StartTime).Abs() > maxTimeArgumentDistance && len(digits)%3 == 1 {
+				return "0" + digits
+			}
+			return digits
+		})
+	}
+	return ScriptKey{script.Host, protectNumbers(script.Name), protectNumbers(strings.Join(script.Argv, "\x00"))}
 }
+
+const maxTimeArgumentDistance = 32 * 24 * time.Hour
+
+var getLongNumberPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`\d{10,}`) })
 
 // getDatePattern returns an expression that matches a calendar date with an optional time of day, or a Unix time, and the characters on both sides.
 // Any other number may identify a step or a device.

@@ -227,3 +227,13 @@ func TestForcedRemovalOfACombinationWithdrawsOnlyItsPins(t *testing.T) {
 	f.expireRuns()
 	f.requireRuns("job2")
 }
+
+func TestCombinationHasRepetitionsOnlyIfOneOfItsRunsHas(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("job1", "job", 0, 0)
+	f.saveScript("job2", "job", 0, 0)
+	f.combineRuns("incident", "job*")
+	requireEqual(t, "HasRepeatedScript", f.getListedStatus("incident").HasRepeatedScript, false)
+	f.saveScript("job2", "job", 0, time.Hour)
+	requireEqual(t, "HasRepeatedScript", f.getListedStatus("incident").HasRepeatedScript, true)
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"reprise/internal/recording"
+	"reprise/internal/recording/recordingtest"
 )
 
 func TestStepsOfALaterFailureKeepTheirNeighbors(t *testing.T) {
@@ -83,4 +84,16 @@ func TestRerunKeepsTheNeighborOfAStepAfterAMark(t *testing.T) {
 	}
 	f.expireRuns()
 	f.requireRuns("job", "neighbor")
+}
+
+func TestOnlyANumberNearTheScriptsTimeIsADate(t *testing.T) {
+	f := startFixture(t)
+	for index := range int64(3) {
+		clockOffset := time.Duration(index) * 48 * time.Hour
+		f.saveScript("rollout", fmt.Sprint("circuit-", 1600000000+index), 0, clockOffset)
+		f.saveScript("cron", fmt.Sprint("backup-", recordingtest.EndTime.Add(clockOffset).Unix()), 0, clockOffset)
+		f.advanceClocks(48 * time.Hour)
+	}
+	f.runMaintenance()
+	requireEqual(t, "script counts", []int{len(f.listScripts(f.newCatalog(), "rollout")), len(f.listScripts(f.newCatalog(), "cron"))}, []int{3, 1})
 }
