@@ -6,8 +6,8 @@
 
 **Cause.** A response was [paired with the first transmission](protocol-decoders.md), although any may have caused it.
 
-**Fix.** The last transmission gets the response. The earlier ones may take effect at any time, and the values that it read may be stale, which covers a late response to one of them.
+**Fix.** The last transmission of a read gets the response, and is ordered only by time. A first attempt did so for a `SET` too, and called the values stale. If the response was only late, that reversed two writes and blamed a cache.
 
-**Cost.** None was measured.
+**Cost.** The values of such a read prove no order.
 
 **Test.** `TestSNMPResponses`.

@@ -26,8 +26,8 @@ type Conversation struct {
 	HasServerClosed bool
 	// HasTimedOut is true if the client has waited in vain for more since the last chunk.
 	HasTimedOut bool
-	// HadTimedOut is what HasTimedOut was before the last chunk.
-	HadTimedOut bool
+	// TimeoutOffsets are the recent offsets of Received at which the client waited in vain and then sent.
+	TimeoutOffsets []int64
 	// HasIdled is true if its event loop has waited since then, which need not have been for this connection.
 	HasIdled bool
 	// UndecodedSize counts the consumed bytes of requests that were emitted with IsOpaque.

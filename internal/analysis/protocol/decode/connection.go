@@ -174,7 +174,10 @@ func (c *Connection) addChunk(stream *protocol.Stream, content []byte, tag proto
 	if len(content) == 0 {
 		return
 	}
-	c.conversation.HadTimedOut = c.conversation.HasTimedOut
+	if offsets, received := c.conversation.TimeoutOffsets, &c.conversation.Received; c.conversation.HasTimedOut && stream != received {
+		const maxCount = 16 // detection holds back fewer turns
+		c.conversation.TimeoutOffsets = append(offsets[max(len(offsets)-maxCount, 0):], received.GetOffset()+int64(received.GetSize()))
+	}
 	c.conversation.HasTimedOut, c.conversation.HasIdled = false, false
 	wasReceiving := c.isReceiving
 	if c.isReceiving = stream == &c.conversation.Received; wasReceiving && !c.isReceiving {

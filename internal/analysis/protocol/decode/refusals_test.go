@@ -61,7 +61,9 @@ func TestDialogOnAnExecChannelHasTurns(t *testing.T) {
 
 func TestSiblingSubsectionHasItsOwnKeys(t *testing.T) {
 	requireDecoded(t, newDialog(&device.Protocol, "", "r1(config)#", "policy-map WAN\n", "policy-map WAN\r\nr1(config-pmap)#", "class VOICE\n", "class VOICE\r\nr1(config-pmap-c)#",
-		"class BULK\n", "class BULK\r\nr1(config-pmap-c)#", "bandwidth 900\n", "bandwidth 900\r\nr1(config-pmap-c)#"), `policy-map WAN class BULK bandwidth "900"`)
+		"class BULK\n", "class BULK\r\nr1(config-pmap-c)#", "bandwidth 900\n", "bandwidth 900\r\nr1(config-pmap-c)#",
+		"police 8000\n", "police 8000\r\nr1(config-pmap-c-police)#", "class WEB\n", "class WEB\r\nr1(config-pmap-c)#", "bandwidth 5\n", "bandwidth 5\r\nr1(config-pmap-c)#"),
+		`policy-map WAN class BULK bandwidth "900"`, `policy-map WAN class WEB bandwidth "5"`)
 }
 
 func TestModifiedCandidateHasNoLockHolder(t *testing.T) {
@@ -82,6 +84,19 @@ func TestEchoBeforeATimeoutIsNoReply(t *testing.T) {
 		if connection.Close(); !strings.HasPrefix(actual, expected) {
 			t.Errorf("expected %q at the start of:\n%s", expected, actual)
 		}
+	}
+}
+
+func TestEchoIsNoReplyWhileTheProtocolIsUndetected(t *testing.T) {
+	var actual string
+	connection := NewConnection(Options{}, func(request *protocol.Request) { actual += formatRequest(request) })
+	for index, next := range newDialog(nil, "", "<core1>", "upgrade\n", "upgrade\n", "quit\n", "quit\n").transfers {
+		if addTransfer(connection, next, index); index == 3 {
+			connection.MarkTimeout()
+		}
+	}
+	if connection.Close(); !strings.Contains(actual, "2-2 3-3 unknown") {
+		t.Errorf("expected an unknown outcome of the upgrade in:\n%s", actual)
 	}
 }
 

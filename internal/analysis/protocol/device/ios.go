@@ -125,14 +125,15 @@ func (d *iosDialect) executeSetting(typed *command, words []string) []protocol.O
 	local, localWords := matchStatement(getSectionStatements(), words)
 	isPredicted := mode == "" || typed.rejection != protocol.RejectionNone
 	isNested := depth > 0 && (local != nil && local.kind == statementSection || strings.HasPrefix(mode, current.mode+"-") && !strings.HasPrefix(current.path, globalWords[0]+" "))
+	level := d.findMode(mode)
 	switch {
 	case isNested:
 		if local != nil && local.kind == statementSection && current.isMerged { // another address family
 			depth--
 		}
 		return d.enterSection(typed, depth, localWords)
-	case depth > 1 && mode == current.mode && local == nil && words[0] == current.keyword: // a sibling, such as the next class of a policy
-		return d.enterSection(typed, depth-1, localWords)
+	case level > 1 && local == nil && words[0] == d.sections[level].keyword: // a sibling, such as the next class of a policy
+		return d.enterSection(typed, level-1, localWords)
 	case global != nil && global.kind == statementSection && (isPredicted || mode != d.sections[0].mode) &&
 		(depth == 0 || mode != current.mode || strings.HasPrefix(current.path, globalWords[0]+" ")):
 		return d.enterSection(typed, 0, globalWords)

@@ -6,6 +6,7 @@ package opaque
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -83,7 +84,7 @@ func (d *decoder) emitRequest() {
 	request.EndsStream = isLast && d.conversation.HasServerClosed
 	// What arrived before a timeout may be a greeting, an echo or a part of the reply.
 	isCutShort := isLast && d.conversation.HasTimedOut && !request.EndsStream
-	isEcho := !isLast && d.conversation.HadTimedOut && bytes.HasPrefix(bytes.TrimSpace(request.Send.Bytes), bytes.TrimSpace(request.Reply.Bytes))
+	isEcho := slices.Contains(d.conversation.TimeoutOffsets, request.Reply.End) && bytes.HasPrefix(bytes.TrimSpace(request.Send.Bytes), bytes.TrimSpace(request.Reply.Bytes))
 	if request.Reply.IsPresent() && !isCutShort && !isEcho {
 		request.Outcome = protocol.OutcomeAcknowledged
 	}

@@ -82,10 +82,14 @@ func takeDatagram(stream *protocol.Stream) (taken datagram) {
 	return taken
 }
 
-// addRequest leaves an earlier transmission of sent unanswered, so that it may take effect at any time or never.
+// addRequest leaves all transmissions but one unanswered: the first of a SET, which precedes its effect, or the last of a read.
 func (d *decoder) addRequest(sent datagram) {
 	index := slices.IndexFunc(d.openRequests, func(open datagram) bool { return bytes.Equal(open.message.Bytes, sent.message.Bytes) })
-	if sent.isRetransmitted = index >= 0; sent.isRetransmitted {
+	if sent.isRetransmitted = index >= 0; sent.isRetransmitted && sent.packet.PDUType == gosnmp.SetRequest {
+		d.openRequests[index].isRetransmitted = true
+		d.emitRequest(sent, datagram{})
+		return
+	} else if sent.isRetransmitted {
 		d.emitOpenRequest(index, datagram{})
 	}
 	if d.openRequests = append(d.openRequests, sent); len(d.openRequests) > maxOpenRequestCount {
@@ -189,8 +193,9 @@ func (d *decoder) emitRequest(sent, received datagram) {
 	}
 	for index := range request.Operations {
 		request.Operations[index].Namespace = getNamespace(sent.packet.Community, request.Operations[index].Key)
-		// The response may be that to an earlier transmission.
-		request.Operations[index].MayBeStale = sent.isRetransmitted && request.Operations[index].Kind == protocol.KindRead
+		if sent.isRetransmitted && request.Operations[index].Kind == protocol.KindRead { // an earlier transmission may have read the value
+			request.Operations[index].Value = protocol.Value{}
+		}
 	}
 	if len(request.Operations) == 0 && request.Outcome != protocol.OutcomeUnknown { // an error or the end of the view may depend on any object
 		request.PossibleOperations = []protocol.Operation{protocol.NewStateRead()}
