@@ -39,7 +39,7 @@ func TestSNMPResponses(t *testing.T) {
 		"GET after a lost SET":            {[]transfer{set, get, newResponse(gosnmp.NoError, 6)}, "2-2 3-3 acknowledged: GetRequest"},
 		"GET that sees an unanswered SET": {[]transfer{set, get, newResponse(gosnmp.NoError, 7)}, "1-1 0-0 unknown: SetRequest"},
 		"retransmission":                  {[]transfer{set, set, newResponse(gosnmp.NoError, 7)}, "1-1 3-3 acknowledged: SetRequest"},
-		"retransmitted GET":               {[]transfer{get, get, newResponse(gosnmp.NoError, 7)}, "2-2 3-3 acknowledged: GetRequest 1.3.1 -> GetResponse 1.3.1=\"7\"\n    read 1.3.1\n"},
+		"retransmitted GET":               {[]transfer{get, get, newResponse(gosnmp.NoError, 7)}, "2-2 3-3 acknowledged: GetRequest 1.3.1 -> GetResponse 1.3.1=\"7\"\n    read 1.3.1 may_be_stale\n"},
 		"commitFailed":                    {[]transfer{set, newResponse(gosnmp.CommitFailed, 7)}, "unknown: SetRequest"},
 		"genErr":                          {[]transfer{set, newResponse(gosnmp.GenErr, 7)}, "unknown: SetRequest"},
 		"unknown type":                    {[]transfer{get, {false, bytes.Replace(newResponse(gosnmp.NoError, 7).content, []byte{2, 1, 7}, []byte{0x4f, 1, 7}, 1)}}, "read 1.3.1 exists"},

@@ -194,7 +194,7 @@ func (d *decoder) emitRequest(sent, received datagram) {
 	for index := range request.Operations {
 		request.Operations[index].Namespace = getNamespace(sent.packet.Community, request.Operations[index].Key)
 		if sent.isRetransmitted && request.Operations[index].Kind == protocol.KindRead { // an earlier transmission may have read the value
-			request.Operations[index].Value = protocol.Value{}
+			request.Operations[index].Value, request.Operations[index].MayBeStale = protocol.Value{}, true
 		}
 	}
 	if len(request.Operations) == 0 && request.Outcome != protocol.OutcomeUnknown { // an error or the end of the view may depend on any object
