@@ -3,6 +3,6 @@
 - **Found by:** leads of an independent test of replay.
 - **How it showed:** a script replayed before the one that it had awaited with `fstat`, `readlink`, `F_GETLK`, an `execve` of a new program, or a `bind` that served as a lock.
 - **Cause:** none of these counted as a read.
-- **Fix:** the first four follow the last change of their file or lock; `fstat` and `lseek` do so only if the size has changed. A refused `bind` follows the holder's, and its successful retry follows the last close. All edges are inferred.
-- **Limits and cost:** `FIONREAD`, and a poll of a datagram that is never received, still have no edge.
+- **Fix:** the first four follow the last change of their file or lock; `fstat` and `lseek` do so only if the size has changed. A refused `bind` follows the holder's, and its successful retry follows the last close. Those edges are inferred. A `FIONREAD` that reports bytes counts as a poll.
+- **Limits and cost:** a poll of a datagram that is never received still has no edge.
 - **Test:** `polling_test.go` in `analysis/causal`.

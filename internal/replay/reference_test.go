@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/replay"
 	"reprise/internal/replay/edit"
+	"reprise/testbed/knownissue"
 )
 
 // replayEdit records a Python script, and replays it with oldText replaced.
@@ -32,6 +34,7 @@ func TestEditOfUnrecordedArgumentDiverges(t *testing.T) {
 		"file times":  {`os.utime(__file__, (100, 200))`, "200", "300"},
 		"ioctl":       {`socket.socket().setblocking(False)`, "False", "True"},
 		"in a thread": {`threading.Thread(target=socket.socket().setsockopt, args=(socket.IPPROTO_IP, socket.IP_TTL, 17)).start()`, "17", "18"},
+		"file offset": {`os.sendfile(os.pipe()[1], os.open(os.__file__, os.O_RDONLY), 10, 4)`, "10", "20"},
 		"crash":       {`ctypes.string_at(0); os.mkdir("/")`, "ctypes.string_at(0)", "pass"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -76,4 +79,13 @@ func TestSourceThatIsNeverReadIsUnused(t *testing.T) {
 	if startReplay(t, log, replay.Options{Sources: sources}).requireStatus(t, replay.StatusReproduced); len(sources.ListUnused()) != 1 {
 		t.Error("a source of which only the status was read counts as used")
 	}
+}
+
+func TestEditOfAStoreToAMappedFileDiverges(t *testing.T) {
+	const script = `import mmap; file = os.open(__file__ + ".data", os.O_CREAT | os.O_RDWR); os.write(file, b"x"); mmap.mmap(file, 1)[0] = 65`
+	result, err := replayEdit(t, script, "= 65", "= 66").Run(t.Context())
+	if requireNoError(t, err); result.Status == replay.StatusReproduced {
+		err = errors.New("the edit is reproduced")
+	}
+	knownissue.ExpectFailure(t, "source-edit-of-mapped-file", "is reproduced", err)
 }

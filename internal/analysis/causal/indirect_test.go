@@ -44,7 +44,7 @@ func TestNameThatAnotherHostCreatedIsOrdered(t *testing.T) {
 const getValueCommand, setValueCommand, setAllCommand = 12, 16, 17
 
 func controlSemaphore(process *eventtest.Process, command int) *eventtest.Process {
-	return process.EnterAccess(unix.SYS_SEMCTL, nil, 42, 0, command).ExitAccess(0, nil)
+	return process.AddInput(unix.SYS_SEMCTL, 0, nil, 42, 0, command)
 }
 
 func takeSemaphore(process *eventtest.Process) *eventtest.Process {
@@ -55,7 +55,7 @@ func TestSemaphoreValueIsOrdered(t *testing.T) {
 	s, first, second := newScriptPair()
 	s.nameAccess("set", controlSemaphore(first, setValueCommand))
 	s.nameAccess("take", takeSemaphore(second))
-	s.nameAccess("get", controlSemaphore(first, getValueCommand))
+	s.nameAccess("get", controlSemaphore(first, getValueCommand).PollDescriptor(0, unix.POLLIN, 0))
 	s.requireEdges(t, "set -> take write_read likely", "take -> get write_read likely")
 }
 

@@ -41,7 +41,7 @@ func TestLockQueryFollowsTheRelease(t *testing.T) {
 	s, holder, waiter := newScriptPair()
 	holder.OpenFile(3, "/lock", unix.O_RDWR).EnterAccess(unix.SYS_FCNTL, eventtest.NewBuffers(event.RoleStruct, encodeFields([4]int64{unix.F_WRLCK})), 3, unix.F_SETLK, 1).ExitAccess(0, nil)
 	s.nameAccess("close", holder.CloseDescriptor(3))
-	s.nameAccess("query", waiter.OpenFile(3, "/lock", unix.O_RDWR).EnterAccess(unix.SYS_FCNTL, nil, 3, unix.F_GETLK, 1).ExitAccess(0, nil))
+	s.nameAccess("query", waiter.OpenFile(3, "/lock", unix.O_RDWR).AddInput(unix.SYS_FCNTL, 0, nil, 3, unix.F_GETLK, 1).PollDescriptor(0, unix.POLLIN, 0))
 	s.findEdge(t, "close", "query")
 }
 
@@ -53,4 +53,17 @@ func TestBoundAddressIsALock(t *testing.T) {
 	s.nameAccess("retry", waiter.CloseDescriptor(3).BindDatagramSocket(3, "@lock"))
 	waiter.ExitProcess(0)
 	s.requireEdges(t, "bind -> refused write_read likely", "close -> retry release_acquire likely")
+}
+
+func TestUnreadSizeFollowsItsSend(t *testing.T) {
+	s := newScenario()
+	client, server := connectScripts(s)
+	readSize := func(size int32) *eventtest.Process {
+		return server.AddInput(unix.SYS_IOCTL, 0, eventtest.NewBuffers(event.RoleStruct, encodeFields(size)), 4, unix.TIOCINQ, 1).PollDescriptor(0, unix.POLLIN, 0)
+	}
+	readSize(0)
+	s.nameAccess("send", client.SendPayload(3, "x"))
+	s.nameAccess("size", readSize(1))
+	server.ReceivePayload(4, "x")
+	s.findEdge(t, "send", "size")
 }

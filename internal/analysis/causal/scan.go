@@ -88,7 +88,8 @@ type scanner struct {
 	isInGap bool
 	requestScanner
 
-	transfers transferScanner
+	transfers     transferScanner
+	pendingInputs pendingInputs
 	// semaphoreAdjustments has, by datagram.key, what the end of the process adds to a System V semaphore.
 	semaphoreAdjustments map[uint64]int
 	// followed is nil unless the scan proceeds in steps. failure is then its first error outside addEvent.
@@ -160,6 +161,8 @@ func (s *scanner) scanEvents(ctx context.Context) error {
 			s.lifecycle.noteMissingPath(current.Buffers.Find(event.RolePath))
 		} else if current.Call == unix.SYS_SETPGID || current.Call == unix.SYS_SETSID {
 			s.lifecycle.noteGroup(current, int32(s.processes[s.process].PID), s.span.LastTime)
+		} else if (current.Call == unix.SYS_SEMCTL || current.Call == unix.SYS_IOCTL) && current.GetErrno() == 0 {
+			s.addControlInput(current)
 		} else if current.Call == unix.SYS_GETDENTS64 || current.Call == unix.SYS_GETDENTS {
 			if listed := table.Get(int(current.Arguments[0])); listed != nil && listed.Path == "/proc" {
 				s.lifecycle.hasListed = true
@@ -212,6 +215,7 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 				s.addSocketLink(made)
 			}
 		}
+		s.addPendingInputs(made)
 		return s.addTransfers(ctx, made)
 	}
 	return nil

@@ -60,23 +60,8 @@ func (s *scanner) addPOSIXSemaphoreCall(made *access.Access) {
 	}
 }
 
-func (s *scanner) hashSystemVSemaphore(made *access.Access, number uint16) uint64 {
-	return infer.CombineHashes(xxhash.Sum64String(traffic.GetHostScope(s.script)), made.Entry.Arguments[0]<<16|uint64(number))
-}
-
-// addSemaphoreControl takes a semctl that succeeded.
-func (s *scanner) addSemaphoreControl(made *access.Access) {
-	const getValueCommand, setValueCommand = 12, 16
-	record := datagram{key: s.hashSystemVSemaphore(made, uint16(made.Entry.Arguments[1])), accessTime: accessTime{made.Entry.Time, s.process, uint32(made.GetNumber())}, isSemaphore: true}
-	switch uint8(made.Entry.Arguments[2]) {
-	case setValueCommand:
-		record.isCreation, record.isSend = true, true
-	case getValueCommand:
-		record.time, record.isValueRead = made.Exit.Time, true
-	default:
-		return
-	}
-	s.datagrams.Append(s.worker.index, uint32(record.key>>32), &record)
+func (s *scanner) hashSystemVSemaphore(setID uint64, number uint16) uint64 {
+	return infer.CombineHashes(xxhash.Sum64String(traffic.GetHostScope(s.script)), setID<<16|uint64(number))
 }
 
 func (s *scanner) addSystemVSemaphoreCall(made *access.Access) {
@@ -86,7 +71,7 @@ func (s *scanner) addSystemVSemaphoreCall(made *access.Access) {
 			break
 		}
 		number, change := binary.LittleEndian.Uint16(operation), int(int16(binary.LittleEndian.Uint16(operation[2:])))
-		key := s.hashSystemVSemaphore(made, number)
+		key := s.hashSystemVSemaphore(made.Entry.Arguments[0], number)
 		s.addSemaphoreChange(key, made, change)
 		if binary.LittleEndian.Uint16(operation[4:])&undoFlag != 0 && made.Exit != nil {
 			if s.semaphoreAdjustments == nil {

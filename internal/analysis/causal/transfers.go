@@ -207,8 +207,6 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 	case call == unix.SYS_MQ_TIMEDSEND || call == unix.SYS_MQ_TIMEDRECEIVE || call == unix.SYS_MSGSND || call == unix.SYS_MSGRCV:
 		s.addQueueMessage(made)
 	case made.Exit == nil:
-	case call == unix.SYS_SEMCTL:
-		s.addSemaphoreControl(made)
 	case call == event.CallSignal:
 		s.addTerminalSignal(made)
 	case (call == unix.SYS_EVENTFD || call == unix.SYS_EVENTFD2) && made.Entry.Arguments[0] != 0:

@@ -48,11 +48,6 @@ func parseLockCall(made *access.Access) (owner lockOwner, operation int, part by
 
 func (d *Decoder) addLockOperation(made *access.Access) {
 	files := &d.files
-	if command := made.Entry.Arguments[1]; made.Entry.Call == unix.SYS_FCNTL && (command == unix.F_GETLK || command == unix.F_OFD_GETLK) {
-		files.use.IsOrderOnly, files.request.IsBlocking = true, true
-		files.addOperation(protocol.KindRead, LockNamespace, made.Description.Path, protocol.StateUnknown)
-		return
-	}
 	owner, operation, part := parseLockCall(made)
 	if part != (byteRange{}) {
 		files.addRangeLock(owner, rangeLock{part, operation}, made.GetErrno())

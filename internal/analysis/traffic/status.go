@@ -20,6 +20,7 @@ const maxCheckedPathCount = 1024
 // statusCheck is a call of the stat or access family, which shows whether a path exists, or a listing of
 // a directory. It is an input, with neither a number nor a time, so it becomes a read of the access that follows it.
 type statusCheck struct {
+	namespace   string
 	path        string
 	state       protocol.State
 	isListing   bool
@@ -38,6 +39,11 @@ func (f *fileState) addStatusCheck(input *event.Event, table *descriptor.Table) 
 	switch input.Call {
 	case unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_ACCESS, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2:
 	case unix.SYS_READLINK, unix.SYS_READLINKAT, unix.SYS_FSTAT:
+	case unix.SYS_FCNTL:
+		if locked, command := table.Get(int(input.Arguments[0])), input.Arguments[1]; locked != nil && (command == unix.F_GETLK || command == unix.F_OFD_GETLK) {
+			f.keepStatusCheck(statusCheck{namespace: LockNamespace, path: locked.Path, isOrderOnly: true}, checkCall{call: input.Call, device: locked.Device, inode: locked.Inode})
+		}
+		return
 	case unix.SYS_LSEEK:
 		if input.Arguments[2] == unix.SEEK_END && input.GetErrno() == 0 {
 			f.checkSize(table.Get(int(input.Arguments[0])), input.Result-int64(input.Arguments[1]), input.Call)
@@ -122,11 +128,12 @@ func (d *Decoder) emitStatusChecks(entry *event.Event, made *access.Access) {
 	}) {
 		last := files.statusChecks[check]
 		isByName := check.state != protocol.StateUnknown
-		if !isByName && made != nil && made.Description != nil && made.Description.Path == check.path && (made.IsReceive() || made.IsSend()) {
+		if !isByName && check.namespace == "" && made != nil && made.Description != nil && made.Description.Path == check.path && (made.IsReceive() || made.IsSend()) {
 			continue // that access gets the edge
 		}
 		files.use = FileUse{Device: last.device, Inode: last.inode, IsByName: isByName, IsListing: check.isListing, IsOrderOnly: check.isOrderOnly, ShowsChange: isByName && files.updateState(check)}
-		files.addOperation(protocol.KindRead, "", check.path, check.state)
+		files.request.IsBlocking = check.namespace != "" // so that it follows a release during the interval
+		files.addOperation(protocol.KindRead, check.namespace, check.path, check.state)
 		d.emitFileRequest(last.call, entry.Access, d.lastTime+1, entry.Time-1)
 	}
 	clear(files.statusChecks)

@@ -58,7 +58,7 @@ func joinSettings(readers ...SettingReader) SettingReader {
 
 // FindSettingReader returns nil if a recorded Entry or input has no setting.
 func FindSettingReader(call *event.Event) SettingReader {
-	const timeSize, timerSize, limitSize, maskSize = 16, 32, 16, 8
+	const timeSize, timerSize, limitSize, maskSize, offsetSize = 16, 32, 16, 8, 8
 	switch arguments := &call.Arguments; call.Call {
 	case unix.SYS_OPEN, unix.SYS_MQ_OPEN:
 		return selectMode(arguments, 1)
@@ -88,6 +88,10 @@ func FindSettingReader(call *event.Event) SettingReader {
 		return selectFields(1, 0, timeSize)
 	case unix.SYS_SETTIMEOFDAY:
 		return selectFields(0, 0, timeSize)
+	case unix.SYS_SENDFILE:
+		return selectFields(2, 0, offsetSize)
+	case unix.SYS_SPLICE:
+		return joinSettings(selectFields(1, 0, offsetSize), selectFields(3, 0, offsetSize))
 	case unix.SYS_SETRLIMIT:
 		return selectFields(1, 0, limitSize)
 	case unix.SYS_PRLIMIT64:
