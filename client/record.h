@@ -31,6 +31,11 @@ enum {
   DESCRIPTOR_SOCKET = 1024,
 };
 
+struct woken_futex {
+  uint64_t address;
+  int64_t wake_time, handoff_time;
+};
+
 // A vfork child shares memory with its parent, so nothing that differs between
 // processes is a global variable.
 struct process {
@@ -45,6 +50,7 @@ struct process {
   uint32_t run_lock; // a futex; see record_run_lock.c
   uint32_t acquire_count, waiter_count, is_handoff_requested;
   struct record_thread *running_thread;
+  struct woken_futex woken_futexes[TRACKED_FUTEX_COUNT];
   uint32_t thread_count, last_thread_number;
   int64_t vfork_time; // when the holder of the run lock began to wait for its child, or 0
   int64_t query_time; // when it began a file query, or 0
@@ -271,6 +277,7 @@ void stop_recording(struct record_thread *thread);
 void acquire_run_lock(struct record_thread *thread);
 void release_run_lock(struct process *process);
 void yield_run_lock(struct record_thread *thread);
+void yield_to_woken_thread(struct record_thread *thread, uint64_t address, long woken_count);
 void begin_parallel(struct record_thread *thread, bool is_function);
 void end_parallel(struct record_thread *thread);
 

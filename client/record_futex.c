@@ -59,7 +59,11 @@ long execute_futex(struct record_thread *thread, struct call *call) {
   if (call->spec->flags & FLAG_FUTEX_WRITE &&
       (call->arguments[1] & FUTEX_CMD_MASK) != FUTEX_WAKE_OP)
     return execute_inheritance_futex(thread, call->arguments);
-  return invoke_call(thread);
+  long result = invoke_call(thread);
+  if ((int)call->arguments[1] == FUTEX_WAKE_PRIVATE && thread->process->thread_count > 1 &&
+      !ring->are_threads_parallel)
+    yield_to_woken_thread(thread, call->arguments[0], result);
+  return result;
 }
 
 // The first word of glibc's sem_t has the value in the low half and the number of waiters in the

@@ -246,6 +246,11 @@ static bool record_page(struct record_thread *thread, struct mapping *mapping, s
   size_t first = 0, end = PAGE_SIZE / 8;
   if (!read_page(mapping, offset, page))
     return false;
+  // A barrier lies between SQLite's reads of the two copies of the header, and it takes the write
+  // lock if they differ. So the second copy gets another process's commit only at the next one.
+  if (thread->is_at_barrier && mapping->source && !mapping->socket && !offset &&
+      memcmp(page, shadow, WAL_HEADER_COPY_SIZE))
+    memcpy((char *)page + WAL_HEADER_COPY_SIZE, shadow, WAL_HEADER_COPY_SIZE);
   while (!mapping->is_stale && first < end && page[first] == shadow[first])
     first++;
   if (first == end)

@@ -83,6 +83,32 @@ OUT_OF_LINE void yield_run_lock(struct record_thread *thread) {
   acquire_run_lock(thread);
 }
 
+// Follows a wake of a private futex, which woke woken_count threads. Natively they start at once.
+// Here they would start at the waker's next blocking call, at which it may always hold the script's
+// lock again. So each futex hands the run lock over once in each time_slice.
+OUT_OF_LINE void yield_to_woken_thread(struct record_thread *thread, uint64_t address,
+                                       long woken_count) {
+  struct process *process = thread->process;
+  struct woken_futex *futex = process->woken_futexes;
+  int64_t now = read_clock(CLOCK_MONOTONIC);
+  for (struct woken_futex *other = futex;
+       other < process->woken_futexes + TRACKED_FUTEX_COUNT && futex->address != address; other++)
+    if (other->address == address || other->wake_time < futex->wake_time)
+      futex = other;
+  *futex =
+      (struct woken_futex){address, now, futex->address == address ? futex->handoff_time : now};
+  if (now - futex->handoff_time < ring->time_slice ||
+      !(woken_count > 0 || LOAD(process->waiter_count)))
+    return;
+  uint32_t acquire_count = process->acquire_count;
+  futex->address = 0;
+  release_run_lock(process);
+  while (LOAD(process->acquire_count) == acquire_count &&
+         read_clock(CLOCK_MONOTONIC) - now < ring->time_slice)
+    INVOKE(SYS_sched_yield, 0);
+  acquire_run_lock(thread);
+}
+
 // Lets other threads run while this one executes the script, if that is safe or was asked for.
 void begin_parallel(struct record_thread *thread, bool is_function) {
   if (!is_function && !ring->are_threads_parallel)

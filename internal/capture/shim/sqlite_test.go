@@ -10,7 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/fleet/testcluster"
+	"reprise/internal/model/event"
 )
 
 func newWALCommand(cluster *testcluster.Cluster, run string, arguments ...string) *exec.Cmd {
@@ -43,6 +47,24 @@ func TestSQLiteConnectionsBesideSharedMemoryReplay(t *testing.T) {
 	testcluster.RequireOutput(t, newWALCommand(cluster, "", directory, "create"))
 	if recorded := testcluster.RequireOutput(t, newWALCommand(cluster, "job", directory, "read_beside_writer")); cluster.RequireSuccess("replay", "job") != recorded {
 		t.Error("the replay has another output")
+	}
+}
+
+// SQLite takes the write lock to read a header whose two copies differ. Natively that needs a commit within nanoseconds.
+func TestSQLiteReaderRarelyTakesTheWriteLock(t *testing.T) {
+	const writeLockOffset, maxLockCount = 120, 20
+	directory := t.TempDir()
+	testcluster.RequireOutput(t, newWALCommand(testcluster.New(t), "", directory, "create"))
+	log, _ := shimtest.Record(t, python, "testdata/wal_client.py", directory, "read_beside_writer", "10000")
+	lockCount := 0
+	for index, e := range log.Events[0] {
+		if lock := e.Buffers.Find(event.RoleStruct); e.Kind == event.KindEntry && e.Call == unix.SYS_FCNTL && len(lock) > 8 && lock[0] == unix.F_WRLCK && lock[8] == writeLockOffset &&
+			log.Events[0][index+1].Result == 0 {
+			lockCount++
+		}
+	}
+	if lockCount > maxLockCount {
+		t.Errorf("the reader took the write lock %d times, expected at most %d", lockCount, maxLockCount)
 	}
 }
 

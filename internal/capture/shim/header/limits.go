@@ -60,6 +60,7 @@ var limits = []constant{
 	{"SETTLED_TIME_DIVISOR", 20},       // comparing the mappings of old files that have not changed takes at most 1/20 of the time
 	{"SQLITE_LOCK_OFFSET", 0x40000000}, // PENDING_BYTE, which SQLite locks before it reads a database
 	{"WAL_REGION_SIZE", 32 << 10},
+	{"WAL_HEADER_COPY_SIZE", 48},
 	{"WAL_HEADER_SIZE", 136},                            // two copies of the index header, and the checkpoint information
 	{"NSCD_HEADER", 120<<32 | 2},                        // the version and the header size of a database
 	{"MIN_PARALLEL_SIZE", 64 << 10},                     // of an input that takes longer to process than a thread takes to wake
@@ -76,6 +77,8 @@ var limits = []constant{
 
 	{"COPY_BUFFER_SIZE", 128 << 10},
 	{"TRANSFER_QUOTA_DIVISOR", 128}, // what a process sends to sockets with sendfile takes at most 1/128 of the ring per second
+
+	{"TRACKED_FUTEX_COUNT", 16}, // see yield_to_woken_thread
 
 	{"TRAPS_BEFORE_PATCH", 8},
 	{"STUB_SIZE", stubSize},

@@ -133,3 +133,23 @@ CASE(segment_alignment) {
   volatile uintptr_t address = (uintptr_t)&aligned_byte;
   printf("%#lx\n", address % ALIGNMENT);
 }
+
+static pthread_mutex_t contended_mutex = PTHREAD_MUTEX_INITIALIZER;
+static void *make_calls_under_mutex(void *unused) {
+  for (;;) {
+    for (volatile int index = 0; index < 100000; index++) {}
+    pthread_mutex_lock(&contended_mutex);
+    usleep(1);
+    pthread_mutex_unlock(&contended_mutex);
+  }
+}
+
+CASE(waiter_of_mutex_does_not_starve) {
+  alarm(60);
+  pthread_create(&(pthread_t){0}, 0, make_calls_under_mutex, 0);
+  for (int round = 0; round < 20; round++) {
+    usleep(1000);
+    pthread_mutex_lock(&contended_mutex);
+    pthread_mutex_unlock(&contended_mutex);
+  }
+}

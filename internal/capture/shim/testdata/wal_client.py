@@ -83,14 +83,14 @@ def await_commit(channel):
     cursor.close()
 
 
-def read_beside_writer():
+def read_beside_writer(commit_count=300):
     """Has shared memory, and prints each balance that it sees while a child commits."""
     signal.alarm(120)
     unused_memory, (source, sink) = mmap.mmap(-1, 1), os.pipe()
     if not os.fork():
         os.read(source, 1)
         connection = open_connection()
-        for _ in range(300):
+        for _ in range(int(commit_count)):
             commit_transfer(connection)
         os._exit(0)
     connections = open_connection(), open_connection()
