@@ -6,7 +6,7 @@
 
 **Cause.** Only a generated ID was a message. A replay skips the time for which entries were idle.
 
-**Fix.** An explicit ID is a message without a revision, which is matched by value. The entries that a claim returned are backdated while it runs.
+**Fix.** An explicit ID is a message without a revision, which is matched by value. The entries that a claim returned are backdated while it runs, and `XPENDING` is filtered by them.
 
 **Cost.** None measured.
 

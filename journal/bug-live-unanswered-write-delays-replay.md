@@ -8,6 +8,8 @@
 
 **Fix.** If only reads and retries follow it, the reads are polled once a second, and the wait ends when they match. A write that another write follows, and one in HTTP/2, still gets the whole time, since that request cannot be repeated.
 
+**Failed attempts.** At first any matching read ended the wait, so a slow write could overwrite a later one. An independent check found that. Some read must now differ before the write is sent.
+
 **Cost.** The scratch service receives those reads more than once.
 
 **Test.** `TestUnansweredWriteIsAwaitedUntilAReadShowsIt` in `internal/replay/live`.

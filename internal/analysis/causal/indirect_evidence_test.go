@@ -186,3 +186,61 @@ func TestOneRevertedValueLeavesOtherReadsOrdered(t *testing.T) {
 	q.addStatement("count", 50, "SELECT count(*) FROM ports", "2")
 	s.findEdge(t, "view", "count")
 }
+
+func TestValueThatAnotherSessionCommittedProvesNoLaterCommit(t *testing.T) {
+	const read, edit = "<get-config><source><running/></source></get-config>", "<edit-config><target><candidate/></target><config><port><mtu>9000</mtu></port></config></edit-config>"
+	s := newScenario()
+	editor, other, audit := s.addNetconfClient("editor"), s.addNetconfClient("other"), s.addNetconfClient("audit")
+	audit.addCall("", 1, 5, read, "<data><port><mtu>1500</mtu></port></data>")
+	editor.addCall("", 10, 15, edit, "<ok/>")
+	other.addCall("", 20, 25, "<commit/>", "<ok/>")
+	other.addCall("", 30, 35, edit, "<ok/>")
+	other.addCall("delayed", 40, 90, "<commit/>", "<ok/>")
+	audit.addCall("read", 50, 55, read, "<data><port><mtu>9000</mtu></port></data>")
+	s.requireNoConfidentEdge(t, "delayed", "read")
+}
+
+func TestUnrelatedWritesHideNoStaleRead(t *testing.T) {
+	for unrelated, paths := range map[string][]string{"/ports/9": {"/ports/1"}, "/audit/1": {"/ports/1", "/ports/2"}} {
+		t.Run(unrelated, func(t *testing.T) {
+			const header = "Cache-Control: no-cache\r\n"
+			s := newScenario()
+			p, q := s.addHTTPClients()
+			for index, path := range paths {
+				q.addHTTPRequest("initial", 40*index, "GET "+path, "", header, `{"mtu":1500}`)
+				p.addHTTPRequest("change", 40*index+10, "PUT "+path, `{"mtu":9000}`, "", "")
+				p.addHTTPRequest("unrelated", 40*index+20, "PUT "+unrelated, `{"mtu":1}`, "", "")
+				q.addHTTPRequest("read", 40*index+30, "GET "+path, "", header, `{"mtu":1500}`)
+			}
+			s.requireEdgesInclude(t, "read -> change stale_read guess rejected")
+		})
+	}
+}
+
+func TestFailedReadFollowsATimedOutWrite(t *testing.T) {
+	s := newScenario()
+	p, q := s.addHTTPClients()
+	p.addExchange("write", 0, 0, "PUT /ports/7 HTTP/1.1\r\nHost: a\r\n\r\n", "")
+	q.addExchange("read", 10, 15, "GET /ports/7 HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 503 Unavailable\r\nContent-Length: 0\r\n\r\n")
+	s.findEdge(t, "write", "read")
+}
+
+func TestErrorOfATerminatedSessionFollowsItsCause(t *testing.T) {
+	s := newScenario()
+	p, q := s.addSQLClient("p"), s.addSQLClient("q")
+	p.addStatement("terminate", 10, "SELECT pg_terminate_backend(7)", "t")
+	q.addExchange("query", 0, 12, encodePostgresMessage("Q", "SELECT pg_sleep(60)\x00"), encodePostgresMessage("E", "SFATAL\x00C57P01\x00\x00"))
+	s.nameAccess("error", q.Process)
+	s.findEdge(t, "terminate", "error")
+}
+
+// The commit has released the row when the DELETE arrives, whose cascade then waits for another.
+func TestDeadlockedDeleteShowsNoLockHolder(t *testing.T) {
+	s := newScenario()
+	p, q := s.addSQLClient("p"), s.addSQLClient("q")
+	p.addStatement("", 0, "BEGIN", "")
+	p.addStatement("", 10, "UPDATE devices SET v = 1 WHERE id = 0", "")
+	p.addStatement("commit", 20, "COMMIT", "")
+	q.addExchange("delete", 22, 90, encodePostgresMessage("Q", "DELETE FROM devices WHERE id = 0\x00"), encodePostgresMessage("E", "SERROR\x00C40P01\x00\x00")+encodePostgresMessage("Z", "I"))
+	s.requireNoConfidentEdge(t, "delete", "commit")
+}

@@ -84,7 +84,7 @@ type review struct {
 // reviewChanges also sets region.acceptsIndirect.
 func (o *Orderer) reviewChanges() review {
 	found := o.classifyChanges(true)
-	if len(found.stale) > 0 && !found.hasCaughtUp && !found.lacksReversion {
+	if len(found.stale) > 0 && !found.hasLag() && !found.lacksReversion {
 		found = o.classifyChanges(false)
 	}
 	return found
@@ -117,7 +117,8 @@ func (o *Orderer) classifyChanges(assumesLag bool) (found review) {
 			if current.hasMutation && o.isCacheable(observer) {
 				found.deviatingRequests[getRequestName(observer)] = true
 			}
-			if observer.hasFlag(flagListed) && !current.hasMutation || o.hasCoverBetween(current, earlier, observer) {
+			if observer.hasFlag(flagListed) && !current.hasMutation || observer.hasFlag(flagContested) && o.context.getAddress(observer).isDevice() ||
+				o.hasCoverBetween(current, earlier, observer) {
 				continue
 			}
 			if !earlier.IsMutation() && earlier.Observed == staleValue && uses.isWritten[observer.Observed] { // the copy has caught up

@@ -2,6 +2,7 @@ package infer
 
 import (
 	"slices"
+	"sort"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/device"
@@ -92,6 +93,9 @@ func (o *Orderer) applySharedCandidate() {
 	}
 	for index := int32(0); len(staged) > 0 && int(index) < len(g.regions); index++ {
 		commits, edits := g.getOperations(&g.regions[index]), staged[string(o.getFootprint(index).Key)]
+		if string(o.getFootprint(index).Namespace) != device.CandidateNamespace {
+			contestStagedValues(commits, edits, allCommits)
+		}
 		for position := range commits {
 			if commit := &commits[position]; commit.hasFlag(flagSharedCommit) {
 				end, _ := slices.BinarySearchFunc(edits, commit.End, func(edit Operation, limit int64) int { return int(edit.Start - limit) })
@@ -99,6 +103,33 @@ func (o *Orderer) applySharedCandidate() {
 				isRival := commit.hasFlag(flagWide) // the flag selects allCommits
 				commit.setFlag(flagSharedCommit, isRival || mayBeCommitted(commit, edits[max(end-maxScanCount, 0):end], allCommits))
 			}
+		}
+	}
+}
+
+// contestStagedValues takes the operations of a setting and its edits in the candidate. It marks each read of
+// a value that another session may have committed, because the author of the edit had not.
+func contestStagedValues(operations, edits []Operation, allCommits []*Operation) {
+	rivals := map[Digest]*Operation{} // by value, the first such commit
+	for index := range edits {
+		edit := &edits[index]
+		if !edit.IsMutation() || !edit.Installed.isContent() || rivals[edit.Installed] != nil {
+			continue
+		}
+		start := sort.Search(len(operations), func(position int) bool { return operations[position].Start > edit.Start })
+		later := operations[start:min(start+maxScanCount, len(operations))]
+		own := slices.IndexFunc(later, func(commit Operation) bool { return commit.IsMutation() && isSameConnection(&commit, edit) })
+		next := sort.Search(len(allCommits), func(position int) bool { return allCommits[position].Start > edit.Start })
+		for _, commit := range allCommits[max(next-maxNeighborCount, 0):min(next+maxNeighborCount, len(allCommits))] {
+			if !isSameConnection(commit, edit) && !isBefore(commit, edit) && (own < 0 || later[own].End == NoEnd || isBefore(commit, &later[own])) {
+				rivals[edit.Installed] = commit
+				break
+			}
+		}
+	}
+	for index := range operations {
+		if read := &operations[index]; rivals[read.Observed] != nil {
+			read.setFlag(flagContested, !isBefore(read, rivals[read.Observed]))
 		}
 	}
 }

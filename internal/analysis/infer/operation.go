@@ -117,7 +117,7 @@ const (
 	flagWriteConflict   // the write was refused because of one that took effect after the time Revision
 	flagAssumedLevel    // the isolation level is unknown, and Revision is the index of the read's other Placement
 	flagAfterSnapshot   // the statement of a snapshot read, which precedes later writes but follows none
-	flagContested       // another address, which may be the same server, received a write of the observed value
+	flagContested       // another address, which may be the same server, or another session's commit may have installed the observed value
 	flagRepeated        // a write that an earlier period has dropped may have installed the observed value
 	flagZeroIsAbsent    // digestZero also stands for an absent key, as it does for a counter
 	flagImmediate       // the operation may be visible to others as soon as it has started

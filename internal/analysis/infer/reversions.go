@@ -80,11 +80,18 @@ func (o *Orderer) mayBeReverted(earlier, observer *Operation, writes *mutationLi
 		return true
 	}
 	for rank, isEmpty := 0, len(writes.direct.indexes) == 0; isEmpty && rank < len(g.operations); rank++ {
-		if write := &g.operations[g.getIndex(rank)]; write.changesValue() && write.Kind != protocol.KindLock && write.Kind != protocol.KindUnlock && !write.hasFlag(flagIndirect) {
+		if write := &g.operations[g.getIndex(rank)]; write.changesValue() && write.Kind != protocol.KindLock && write.Kind != protocol.KindUnlock && !write.hasFlag(flagIndirect|flagDescendants) &&
+			(write.Field == 0 || !write.hasFlag(flagUncertain) || address.Protocol != "http") { // a PUT may write a member of its parent
 			writes.addMutation(g.getIndex(rank), write)
 		}
 	}
-	return o.hasMutationBetween(&writes.direct, earlier, observer, func(write *Operation) bool { return write.Key != observer.Key && !isSameRequest(write, earlier) })
+	findFamily := func(operation *Operation) family {
+		return getFamily(o.context.GetFootprint(o.context.getLabel(operation)))
+	}
+	return o.hasMutationBetween(&writes.direct, earlier, observer, func(write *Operation) bool {
+		isSibling := !write.hasFlag(flagWide) && !address.isDevice() && findFamily(write) == findFamily(observer)
+		return write.Key != observer.Key && !isSameRequest(write, earlier) && !isSibling
+	})
 }
 
 // mayBeInsertedDefault reports whether an upsert that does not name the column of observer may have inserted its row after earlier.

@@ -103,7 +103,7 @@ func (o *Orderer) orderUnanswered() {
 		switch {
 		case isUnanswered(index):
 			sweep.addWrite(g, index)
-		case observer.End == NoEnd || observer.hasFlag(flagAfterSnapshot):
+		case observer.End == NoEnd && !o.isCacheable(observer) || observer.hasFlag(flagAfterSnapshot):
 		case observer.IsMutation() && observer.Kind != protocol.KindDelete && observer.Observed == digestUnknown && !observer.hasFlag(flagLength|flagUncertain): // its reply shows nothing
 		case !observer.Observed.isDefinite() || g.regions[g.entries[index].region].isQueue:
 			sweep.linkWrites(g, index, link, digestAny)

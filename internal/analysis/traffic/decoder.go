@@ -268,7 +268,6 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	if isEndOfStream(made) {
 		d.markConnection(made.Description, (*decode.Connection).MarkEndOfStream)
 	}
-	d.reportServerClose(made)
 	var err error
 	if isUnrecordedSend {
 		return d.addUnrecordedSend(ctx, made, table)
@@ -276,6 +275,7 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	if d.messages, err = made.AppendMessages(ctx, d.messages[:0]); err != nil {
 		return err
 	}
+	d.reportServerClose(made)
 	tag := newTag(made)
 	for _, message := range d.messages {
 		if len(message.Payload) == 0 {

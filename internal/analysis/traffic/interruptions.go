@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -37,9 +38,11 @@ func (c *Connection) noteTransfer(time int64, isSend bool) {
 // closingProtocols have requests with MayCloseConnections.
 var closingProtocols = []string{"redis", "postgres", "mysql"}
 
-// reportServerClose calls Handler.OnServerClose if made has read the end of the stream or a reset.
+// reportServerClose calls Handler.OnServerClose if made has read the end of the stream, a reset, or the error with which PostgreSQL ends a terminated session.
 func (d *Decoder) reportServerClose(made *access.Access) {
-	if d.handler.OnServerClose == nil || made.Exit == nil || !isEndOfStream(made) && made.Exit.Result != -int64(unix.ECONNRESET) {
+	const maxErrorSize = 512
+	isTerminated := len(d.messages) == 1 && len(d.messages[0].Payload) < maxErrorSize && bytes.Contains(d.messages[0].Payload, []byte("\x00C57P01\x00"))
+	if d.handler.OnServerClose == nil || made.Exit == nil || !isTerminated && !isEndOfStream(made) && made.Exit.Result != -int64(unix.ECONNRESET) {
 		return
 	}
 	if owner := d.sockets[made.Description.ID]; owner != nil {

@@ -56,7 +56,7 @@ type action struct {
 }
 
 // reversal says that first is forwarded before second. If spansSecond, first is a statement outside
-// a transaction that is only executed before second, and committed in its own turn. Without a second, first reserves no IDs.
+// a transaction that is only executed before second, and committed in its own turn. Without a second, the guess whether first has reserved IDs is inverted.
 type reversal struct {
 	first, second *step
 	spansSecond   bool

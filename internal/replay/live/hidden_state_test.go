@@ -67,6 +67,7 @@ func TestClaimGetsTheEntriesThatWereIdle(t *testing.T) {
 		{"XPENDING jobs group IDLE 150000 - + 9", "*1\r\n*4\r\n$3\r\n2-0\r\n$5\r\nfirst\r\n:200000\r\n:1"},
 		{"XCLAIM jobs group second 900000 1-0 2-0", "*0"},
 		{"XAUTOCLAIM jobs group third 350000 0", "*3\r\n$3\r\n0-0\r\n" + encodeEntries("2-0") + "\r\n*0"},
+		{"XDEL jobs 1-0", ":1"}, {"XPENDING jobs group IDLE 5 - + 9 second", "*1\r\n*4\r\n$3\r\n1-0\r\n$6\r\nsecond\r\n:500000\r\n:2"},
 	} {
 		addTimedCommand(worker, 1000+100*index, exchange[0], exchange[1])
 	}
@@ -90,7 +91,7 @@ func TestFailedCommitOfATrialIsDivergence(t *testing.T) {
 	requireVerdict(t, log, server.Address, false)
 }
 
-// The server never answers the write, and applies it after its second read. Without polling, the replay would wait for ReplyTimeout.
+// The server never answers the write, and applies it after its third read. Without polling, the replay would wait for ReplyTimeout.
 func TestUnansweredWriteIsAwaitedUntilAReadShowsIt(t *testing.T) {
 	log := eventtest.NewLog()
 	addClient(log, "writer").SendPayload(socketDescriptor, "PUT /mtu HTTP/1.1\r\nHost: a\r\nContent-Length: 4\r\n\r\n9000").SetInterval(1000*time.Second, 1000*time.Second+1)
@@ -99,7 +100,7 @@ func TestUnansweredWriteIsAwaitedUntilAReadShowsIt(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if _, _ = io.Copy(io.Discard, request.Body); request.Method == http.MethodPut {
 			<-request.Context().Done()
-		} else if readCount.Add(1) > 2 {
+		} else if readCount.Add(1) > 3 {
 			fmt.Fprint(response, "9000")
 		}
 	}))
@@ -134,4 +135,24 @@ func TestBlockedReadReturnsOneOfTwoStreams(t *testing.T) {
 		err = result.Divergence
 	}
 	knownissue.ExpectFailure(t, "live-blocked-read-gets-both-streams", "second", err)
+}
+
+// The read has the same reply before and after the write, so it cannot end the wait.
+func TestUnansweredWriteIsAwaitedIfNoReadShowsIt(t *testing.T) {
+	t.Parallel()
+	log := eventtest.NewLog()
+	addClient(log, "writer").SendPayload(socketDescriptor, "PUT /ports/1 HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\n7").SetInterval(1000*time.Second, 1000*time.Second+1)
+	addTimedExchange(addClient(log, "reader"), sqltest.Exchange{Sent: []byte("GET /ports HTTP/1.1\r\nHost: a\r\n\r\n"), Reply: []byte(formatResponse("", "ok"))}, 5000, 5001)
+	var isApplied atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			time.Sleep(3 * unansweredTimeout)
+			isApplied.Store(true)
+		}
+		fmt.Fprint(response, "ok")
+	}))
+	defer server.Close()
+	if requireVerdict(t, log, server.Listener.Addr().String(), true); !isApplied.Load() {
+		t.Error("the replay ended before the write was applied")
+	}
 }

@@ -2,6 +2,7 @@ package live
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -20,8 +21,12 @@ import (
 // errUnconfirmedID is the result of an insert whose row may have another ID than in the recording.
 var errUnconfirmedID = &mismatchError{actual: "the row may get another ID, since an interrupted insert drew an unknown number of IDs and no later reply shows one"}
 
-// minInterruptedTimeout is the least time in which an interrupted statement may reach the point at which it stopped.
-const minInterruptedTimeout = time.Second
+const (
+	// A canceled statement runs for its recorded time, at least for minCanceledTimeout, and at most for maxIndirectTimeout unless it is an insert.
+	minCanceledTimeout, maxIndirectTimeout = 200 * time.Millisecond, 3 * time.Second
+	// minRepeatableInterval is the least time for each ID at which a timeout is taken to stop an insert at the same row.
+	minRepeatableInterval = 100 * time.Millisecond
+)
 
 // generatedID is a value of the sequence of table, which is the namespace of its rows.
 type generatedID struct {
@@ -139,7 +144,8 @@ func (s *step) mayReserveIDs() bool {
 	callsFunction := slices.ContainsFunc(info.footprints, func(read protocol.Operation) bool { return read.Extent == protocol.ExtentComponent })
 	mayDraw := info.isUndoable && info.usesSequence || info.isCanceled && (info.isUndoable && s.isBlocking || callsFunction)
 	// No rollback releases an advisory lock.
-	return mayDraw && (info.isUndoable || !bytes.Contains(bytes.ToLower(slices.Concat(s.Sent, []byte(s.summary))), []byte("lock"))) && !s.skipsReservation && s.hasReply && s.previous != nil && s.previous.isDone &&
+	return mayDraw && (info.isUndoable || !bytes.Contains(bytes.ToLower(slices.Concat(s.Sent, []byte(s.summary))), []byte("lock"))) && (info.isCanceled || !s.invertsReservation) &&
+		s.hasReply && s.previous != nil && s.previous.isDone &&
 		!s.isDone && !s.isWaiting && !s.isUncommitted && s.reservations == nil
 }
 
@@ -153,11 +159,12 @@ func (q *sequencer) reserveIDs(insert *step) error {
 	if len(earlier) == 0 {
 		return nil
 	}
-	if attempt.isPremature = true; insert.statement.isInterrupted {
-		statements, timeout := *q.statements, minInterruptedTimeout
-		if insert.statement.usesSequence {
-			timeout = max(timeout, insert.recordedDuration)
-		}
+	timeout := max(insert.recordedDuration, minCanceledTimeout)
+	if !insert.statement.usesSequence {
+		timeout = min(timeout, maxIndirectTimeout)
+	}
+	if attempt.isPremature = true; insert.statement.isCanceled {
+		statements := *q.statements
 		statements.FailAtLock += "; " + q.statements.FormatStatementTimeout(timeout)
 		attempt.statements = &statements
 	}
@@ -166,10 +173,34 @@ func (q *sequencer) reserveIDs(insert *step) error {
 		return err
 	}
 	drawn := q.listDrawnIDs(insert.generatedID.table, earlier)
-	// errPremature means that the reply matches, so the statement has timed out.
-	insert.hasKnownIDCount = errors.Is(err, errWouldWait) || errors.Is(err, errPremature) &&
-		!slices.ContainsFunc(drawn, func(reserved reservation) bool { return reserved.IsOwned && reserved.endValue > reserved.NextValue+1 })
 	q.addReservations(insert, drawn)
+	hasTimedOut := errors.Is(err, errPremature) // the reply matches
+	insert.hasKnownIDCount = errors.Is(err, errWouldWait) || hasTimedOut && isRepeatableCount(drawn, timeout)
+	// A canceled statement that runs to its end has gone further than when it was recorded.
+	if isComplete := !hasTimedOut && !errors.Is(err, errWouldWait); insert.statement.isCanceled && isComplete != insert.invertsReservation && q.canResetSequences(drawn) {
+		return q.resetSequences(insert, drawn)
+	}
+	return nil
+}
+
+// isRepeatableCount reports whether the IDs were drawn so slowly that the same timeout gives the same number.
+func isRepeatableCount(drawn []reservation, timeout time.Duration) bool {
+	return !slices.ContainsFunc(drawn, func(used reservation) bool {
+		return used.IsOwned && used.endValue-used.NextValue > 1+int64(timeout/minRepeatableInterval)
+	})
+}
+
+// canResetSequences is false while a statement is in progress, which may have drawn one of the IDs.
+func (q *sequencer) canResetSequences(drawn []reservation) bool {
+	return q.statements.CanResetSequences && q.waitingCount == q.waitingTrialCount && !slices.ContainsFunc(drawn, func(used reservation) bool { return !used.IsWritable })
+}
+
+func (q *sequencer) resetSequences(insert *step, drawn []reservation) error {
+	for _, used := range drawn {
+		if err := q.setSequence(insert, used.Sequence, used.NextValue); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -183,28 +214,25 @@ func (q *sequencer) addReservations(insert *step, drawn []reservation) {
 func (q *sequencer) runFirstTrial(attempt *trial) error {
 	runTrial := func() error { return attempt.runTrial(q.statements.FailAtLock) }
 	table := attempt.generatedID.table
-	if table == "" || attempt.reservations != nil || len(q.admitted) == 1 && !q.hasDelayedDisconnect {
+	if table == "" || attempt.reservations != nil || len(q.admitted) == 1 && !q.hasDelayedDisconnect && !attempt.statement.isInterrupted {
 		return q.useReservations(attempt.step, runTrial)
 	}
 	earlier := q.readSequences(table)
 	err := runTrial()
+	if owned := listOwnedSequences(earlier); err == nil && attempt.statement.isInterrupted && !attempt.hasMetLock && len(owned) > 0 &&
+		!isRepeatableCount(q.listDrawnIDs(table, earlier), attempt.recordedDuration) {
+		q.markUncertain(table, owned[0])
+	}
 	if _, isMismatch := errors.AsType[*mismatchError](err); !isMismatch {
 		return err
 	}
 	drawn := q.listDrawnIDs(table, earlier)
-	// A statement that is in progress may have drawn one of them.
-	canReset := q.statements.CanResetSequences && q.waitingCount == q.waitingTrialCount && !slices.ContainsFunc(drawn, func(used reservation) bool { return !used.IsWritable })
-	if !canReset || attempt.statement.mayBeVictim() && !attempt.isPremature ||
-		errors.Is(err, errWouldWait) && !attempt.skipsReservation && q.mayDrawNext(attempt.step, earlier) {
+	if !q.canResetSequences(drawn) || attempt.statement.mayBeVictim() && !attempt.isPremature ||
+		errors.Is(err, errWouldWait) && !attempt.invertsReservation && q.mayDrawNext(attempt.step, earlier) {
 		q.addReservations(attempt.step, drawn)
 		return err
 	}
-	for _, used := range drawn {
-		if err := q.setSequence(attempt.step, used.Sequence, used.NextValue); err != nil {
-			return err
-		}
-	}
-	return err
+	return cmp.Or(q.resetSequences(attempt.step, drawn), err)
 }
 
 // useReservations calls execute while the sequences return the IDs that insert has reserved.
@@ -245,17 +273,13 @@ func (q *sequencer) markUncertain(table string, sequence protocol.Sequence) {
 	}
 }
 
-// drawInterruptedIDs precedes a statement that a cancellation or a timeout ended.
-func (q *sequencer) drawInterruptedIDs(insert *step) error {
+// drawCanceledIDs precedes a statement that a cancellation ended.
+func (q *sequencer) drawCanceledIDs(insert *step) error {
 	info, table := &insert.statement, insert.generatedID.table
-	if !info.isInterrupted || info.mayLeaveEffect || table == "" && !info.isCanceled {
+	if !info.isCanceled || info.mayLeaveEffect {
 		return nil
 	}
 	owned := listOwnedSequences(q.readSequences(table))
-	// A statement that timed out is executed again, with the reserved IDs.
-	if !info.isCanceled && (len(owned) != 1 || !owned[0].IsWritable || !info.isUndoable || q.waitingCount > q.waitingTrialCount) {
-		return nil
-	}
 	err := q.reserveIDs(insert)
 	if !insert.hasKnownIDCount {
 		for _, reserved := range insert.reservations {
@@ -270,7 +294,7 @@ func (q *sequencer) drawInterruptedIDs(insert *step) error {
 
 // prepareSequences precedes each attempt to forward current.
 func (q *sequencer) prepareSequences(current *step) error {
-	for _, prepare := range []func(*step) error{q.imposeRecordedID, q.reserveEarlierIDs, q.drawInterruptedIDs} {
+	for _, prepare := range []func(*step) error{q.imposeRecordedID, q.reserveEarlierIDs, q.drawCanceledIDs} {
 		if err := prepare(current); err != nil {
 			return err
 		}

@@ -44,6 +44,7 @@ func TestIDsAfterACanceledStatement(t *testing.T) {
 	server := sqltest.StartServer(t, sqltest.PostgreSQL)
 	administrator := server.Connect(t)
 	administrator.RequireStatement("CREATE FUNCTION add_device() RETURNS void LANGUAGE plpgsql AS $$BEGIN " + slowInsert + "; END$$")
+	administrator.RequireStatement("CREATE FUNCTION add_rack() RETURNS void LANGUAGE plpgsql AS $$BEGIN " + quickInsert + "; END$$")
 	for _, test := range []struct {
 		name, canceled, nextID string
 		later                  []string
@@ -51,6 +52,7 @@ func TestIDsAfterACanceledStatement(t *testing.T) {
 	}{
 		{"slow row", slowInsert, "2", []string{next}, true},
 		{"function", "SELECT add_device()", "2", []string{next}, true},
+		{"function at a table lock", "SELECT add_rack()", "1", []string{next}, true},
 		{"unrecorded row lock", quickInsert, "2", []string{next, query}, true},
 		{"unrecorded table lock", quickInsert, "1", []string{next, query}, true},
 		{"bulk and a shown ID", bulkInsert, "40", []string{next + " RETURNING id"}, true},
@@ -176,4 +178,17 @@ func TestCanceledWaitTakesNoAdvisoryLock(t *testing.T) {
 	addCancellation(log)
 	client.addStatement(11, 12, "SELECT pg_advisory_unlock(7)")
 	requireVerdict(t, log, server.Address, true)
+}
+
+func TestOvertakenInsertOfSeveralRowsDrawsLast(t *testing.T) {
+	t.Parallel()
+	server, log := sqltest.StartServer(t, sqltest.MySQL), eventtest.NewLog()
+	slow, quick := addSession(t, server, log, "slow"), addSession(t, server, log, "quick")
+	quick.RequireStatement(resetRacks)
+	quick.addStatement(10, 11, "INSERT INTO devices (rack) VALUES (1), (2)")
+	slow.addStatement(0, 100, "INSERT INTO devices (rack) VALUES (3), (4)")
+	quick.RequireStatement(resetRacks)
+	if divergence, counts := runSequencer(t, newOptions(t, log, server.Address, 0, 1), func([]*step) {}); divergence != nil {
+		t.Errorf("divergence %+v after %d restarts, expected none", divergence, counts.RestartCount)
+	}
 }

@@ -83,7 +83,7 @@ func (q *sequencer) runPass(planned alternative) error {
 	slices.SortStableFunc(q.byReplyTime, compareReplyTimes)
 	for _, pair := range slices.Concat(q.catalogWaits, planned.reversals) {
 		if pair.second == nil {
-			pair.first.skipsReservation = true
+			pair.first.invertsReservation = true
 		} else if pair.spansSecond {
 			pair.second.spannedBy = pair.first
 		} else {
@@ -333,7 +333,7 @@ func (q *sequencer) closeMonitor() {
 }
 
 func (q *sequencer) newTrial(current *step) *trial {
-	return &trial{current, q.standIn.lifetime, q.standIn.options.ReplyTimeout, q.statements, current.isPremature()}
+	return &trial{current, q.standIn.lifetime, q.standIn.options.ReplyTimeout, q.statements, current.isPremature(), false}
 }
 
 // startWaiting runs forward while other steps go on, unless it ends at once.

@@ -53,8 +53,8 @@ type passState struct {
 	spannedBy     *step
 	isUncommitted bool
 	// reservations are the IDs that an undone trial has drawn. hasKnownIDCount means that it stopped where the recorded statement did.
-	reservations                      []reservation
-	hasKnownIDCount, skipsReservation bool
+	reservations                        []reservation
+	hasKnownIDCount, invertsReservation bool
 }
 
 // isPremature reports whether the step would go against a proven or likely edge by ending now. Two steps that
@@ -103,6 +103,9 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 			addStep(splitSnapshot(current))
 		}
 		id := current.statement.getGeneratedID()
+		if id.table != "" && id.value == 0 && created.statements.ParseInsertID != nil {
+			id.value = created.statements.ParseInsertID(current.Reply)
+		}
 		created.shownIDs[id], created.hasDelayedDisconnect = true, created.hasDelayedDisconnect || current.isDelayed
 		addStep(&step{effect: current, generatedID: id})
 	}
@@ -155,17 +158,24 @@ func (q *sequencer) addCatalogWait(waiter *step) {
 	if q.statements.IsCatalogConflict == nil || waiter.statement.isUndoable || !q.statements.IsCatalogConflict(waiter.Reply) {
 		return
 	}
+	var candidates []*step
 	for _, commit := range q.steps {
 		info := &commit.statement
 		isDefinition := slices.ContainsFunc(info.footprints, func(write protocol.Operation) bool {
 			return write.Kind.IsMutation() && write.Kind != protocol.KindUnlock && write.IsWide() && !write.IsIndirect && len(write.Field)+len(write.Constraints) == 0
 		})
-		if isDefinition && info.isPublishing() && !info.isUndoable && !info.isFailed && commit.previous != nil && commit.connection != waiter.connection && commit.overlapsEffect(waiter.effect) &&
-			(waiter.catalogHolder == nil || commit.SendTime.After(waiter.catalogHolder.SendTime)) {
-			waiter.catalogHolder = commit
+		if isDefinition && info.isPublishing() && !info.isUndoable && !info.isFailed && commit.previous != nil && commit.connection != waiter.connection && commit.overlapsEffect(waiter.effect) {
+			candidates = append(candidates, commit)
 		}
 	}
-	if holder := waiter.catalogHolder; holder != nil {
+	if len(candidates) > 0 {
+		holder := slices.MaxFunc(candidates, func(first, second *step) int { return first.SendTime.Compare(second.SendTime) })
+		waiter.catalogHolder = holder
+		for _, other := range candidates {
+			if holder.statement.transaction.ID != 0 && other.statement.transaction.ID == 0 && other.getReplyTime().After(holder.SendTime) { // it has waited too
+				q.catalogWaits = append(q.catalogWaits, reversal{first: holder, second: other})
+			}
+		}
 		waiter.predecessors, q.catalogWaits = append(waiter.predecessors, holder.previous), append(q.catalogWaits, reversal{first: waiter, second: holder})
 		if holder.statement.transaction.ID == 0 {
 			q.catalogWaits = append(q.catalogWaits, reversal{holder, waiter, true})

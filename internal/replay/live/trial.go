@@ -114,6 +114,7 @@ type trial struct {
 	statements   *protocol.Trials
 	// isPremature means that the request may begin to wait for a lock, but not end.
 	isPremature bool
+	hasMetLock  bool
 }
 
 // errWouldWait is the result of a trial that met the lock of another transaction.
@@ -187,7 +188,7 @@ func (t *trial) runTrial(lockStatement string) error {
 		return t.describeFailure(err)
 	}
 	wouldWait := isMismatch && t.statements.IsLockFailure(t.connection.replies[0].content)
-	if wouldWait {
+	if t.hasMetLock = wouldWait; wouldWait {
 		err = errWouldWait
 	}
 	// The other statements of a deadlock come later, and a timeout takes long, so for these it is enough that the request would wait.

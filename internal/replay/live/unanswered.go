@@ -14,6 +14,9 @@ import (
 // canPollForEffect reports whether the effect is an unanswered HTTP/1 write that only reads and its own retries follow.
 func (e *effect) canPollForEffect() bool {
 	return e.unansweredDuration > 0 && e.connection.protocol.Name == "http" && !e.isMultiplexed && e.closesConnection && len(e.Sent) <= readBufferSize &&
+		slices.ContainsFunc(e.successors, func(reader *effect) bool {
+			return reader.isReadOnly && mayOverlap(reader.statement.footprints, e.statement.footprints)
+		}) &&
 		!slices.ContainsFunc(e.successors, func(successor *effect) bool {
 			return !successor.isReadOnly && (!e.isPut() || !bytes.Equal(e.Sent, successor.Sent))
 		})
@@ -22,13 +25,16 @@ func (e *effect) canPollForEffect() bool {
 func (s *StandIn) forwardAndPoll(write *effect) error {
 	connection := write.connection
 	defer connection.closeSocket()
-	if err := connection.forwardRequest(s.lifetime, &effect{Recorded: write.Recorded}, s.options.ReplyTimeout); err != nil {
-		return err
-	}
 	isMismatch := func(reader *effect) bool {
 		polling := scratchConnection{route: reader.connection.route, protocol: reader.connection.protocol, adapter: reader.connection.adapter}
 		copied := effect{Recorded: reader.Recorded, hasReply: true, hasPartialReply: reader.hasPartialReply, isMultiplexed: reader.isMultiplexed, closesConnection: true}
 		return reader.isReadOnly && reader.hasReply && polling.forwardRequest(s.lifetime, &copied, unansweredTimeout) != nil
+	}
+	if !slices.ContainsFunc(write.successors, isMismatch) { // no read shows when the write has been applied
+		return connection.forwardRequest(s.lifetime, write, s.options.ReplyTimeout)
+	}
+	if err := connection.forwardRequest(s.lifetime, &effect{Recorded: write.Recorded}, s.options.ReplyTimeout); err != nil {
+		return err
 	}
 	deadline := time.Now().Add(s.options.ReplyTimeout + write.unansweredDuration)
 	for !connection.hasReply(write) && time.Now().Before(deadline) && slices.ContainsFunc(write.successors, isMismatch) {

@@ -12,6 +12,7 @@ func TestOutcomeOfRedirectedOrUnfinishedWrite(t *testing.T) {
 		redirection + "/login?next=/ports/7\r\n\r\n":     protocol.OutcomeUnknown,
 		redirection + "https://sso.example.com/\r\n\r\n": protocol.OutcomeUnknown,
 		redirection + "/authors/7?from=login\r\n\r\n":    protocol.OutcomeAcknowledged,
+		redirection + "/services/auth/jobs/7\r\n\r\n":    protocol.OutcomeAcknowledged,
 		"HTTP/1.0 200 OK\r\n\r\ninstalling\n":            protocol.OutcomeUnknown,
 	} {
 		var outcomes []protocol.Outcome

@@ -25,7 +25,7 @@ var trials = protocol.Trials{
 	},
 	CreateCheckpoint: createCheckpoint, FormatRestore: formatRestore, ParseStartup: parseStartup, RowCountFunction: "row_count",
 	FailAtLock: "SET innodb_lock_wait_timeout = 0, lock_wait_timeout = 0", Rollback: "ROLLBACK",
-	FormatSequenceQuery: formatSequenceQuery, FormatSequenceUpdate: formatSequenceUpdate,
+	FormatSequenceQuery: formatSequenceQuery, FormatSequenceUpdate: formatSequenceUpdate, ParseInsertID: parseInsertID,
 	EncodeStatement: encodeStatement, IsLockFailure: isLockFailure, IsError: isErrorReply,
 }
 
@@ -38,6 +38,17 @@ func formatSequenceQuery(table string) string {
 
 func formatSequenceUpdate(_, nextValue int64) string {
 	return fmt.Sprint("SET insert_id = ", nextValue)
+}
+
+func parseInsertID(reply []byte) int64 {
+	if len(reply) <= headerSize || reply[headerSize] != markerOK {
+		return 0
+	}
+	fields := reader{content: reply[headerSize+1:]}
+	if fields.takeLength() == 0 { // the row count
+		return 0
+	}
+	return int64(fields.takeLength())
 }
 
 // encodeStatement requires a connection without query attributes.

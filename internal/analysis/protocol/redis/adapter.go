@@ -79,7 +79,9 @@ func (a adapter) rewriteCommand(command []byte, reply value, sendTime time.Time)
 	if len(arguments) == 0 {
 		return command
 	}
-	if index := findMinimumIdleTime(name, arguments, reply); index >= 0 {
+	if index := findMinimumIdleTime(name, arguments, reply); index >= 0 && name == "XPENDING" {
+		return rewritePendingRead(arguments, reply)
+	} else if index >= 0 {
 		arguments[index] = []byte(backdatedMinimum)
 		return formatCommand(name, arguments...)
 	}

@@ -17,6 +17,12 @@ const (
 			redis.call('XCLAIM', ARGV[2], ARGV[3], pending[2], 0, ARGV[i], 'IDLE', ARGV[1], 'JUSTID')
 		end
 	end`
+	// pendingScript takes the IDs that XPENDING returned, each between spaces, and its arguments without IDLE. These may name deleted entries.
+	pendingScript = `local selected = {}
+	for _, entry in ipairs(redis.call('XPENDING', ARGV[2], ARGV[3], ARGV[4], ARGV[5], 2147483647, unpack(ARGV, 7))) do
+		if string.find(ARGV[1], ' ' .. entry[1] .. ' ', 1, true) then table.insert(selected, entry) end
+	end
+	return selected`
 )
 
 // findMinimumIdleTime returns the index of that argument, or -1 unless the command has a positive one and has returned a list.
@@ -34,7 +40,7 @@ func findMinimumIdleTime(name string, arguments [][]byte, reply value) int {
 // formatIdleTimeUpdates returns the requests that give idleTime to the entries which command has returned.
 func formatIdleTimeUpdates(command []byte, reply value, idleTime string) [][]byte {
 	name, arguments, _ := parseCommand(command)
-	if findMinimumIdleTime(name, arguments, reply) < 0 {
+	if findMinimumIdleTime(name, arguments, reply) < 0 || name == "XPENDING" {
 		return nil
 	}
 	if name == "XAUTOCLAIM" {
@@ -50,4 +56,14 @@ func formatIdleTimeUpdates(command []byte, reply value, idleTime string) [][]byt
 		call = append(call, entry.content)
 	}
 	return [][]byte{formatCommand("EVAL", call...)}
+}
+
+// rewritePendingRead takes the arguments of XPENDING with IDLE.
+func rewritePendingRead(arguments [][]byte, reply value) []byte {
+	ids := []byte(" ")
+	for reply.childCount > 0 {
+		entry := reply.takeChild()
+		ids = append(append(ids, entry.takeChild().content...), ' ')
+	}
+	return formatCommand("EVAL", slices.Concat([][]byte{[]byte(pendingScript), []byte("0"), ids}, arguments[:2], arguments[4:])...)
 }

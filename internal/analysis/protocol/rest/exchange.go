@@ -17,6 +17,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
+	"path"
 	"slices"
 	"strings"
 
@@ -108,17 +110,20 @@ func (e *Exchange) getOutcome() protocol.Outcome {
 	}
 }
 
-// loginWords occur in the host name or the path of a login page.
+// loginWords occur in the host name or the last path segment of a login page.
 var loginWords = []string{"login", "logon", "signin", "sign_in", "sign-in", "sso", "saml", "auth", "oauth", "oauth2", "authorize"}
 
 // redirectsToLogin reports whether Location names a login page, and the request does not.
 func (e *Exchange) redirectsToLogin() bool {
 	namesLogin := func(target string) bool {
 		target, _, _ = strings.Cut(strings.ToLower(target), "?")
-		words := strings.FieldsFunc(target, func(character rune) bool { return character == '/' || character == '.' })
+		words := strings.Split(path.Base(target), ".")
+		if parsed, err := url.Parse(target); err == nil {
+			words = append(words, strings.Split(parsed.Hostname(), ".")...)
+		}
 		return slices.ContainsFunc(words, func(word string) bool { return slices.Contains(loginWords, word) })
 	}
-	return namesLogin(e.Response.Header.Get("Location")) && !namesLogin(e.Request.Host+e.Request.URL.Path)
+	return namesLogin(e.Response.Header.Get("Location")) && !namesLogin("//"+e.Request.Host+e.Request.URL.Path)
 }
 
 func (e *Exchange) isEventStream() bool {

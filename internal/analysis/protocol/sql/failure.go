@@ -95,7 +95,8 @@ func (a *access) addLockFailure(covering []footprint) {
 	}
 	for _, rows := range covering {
 		read := a.newLock(protocol.KindRead, rows)
-		if read.Rejection = a.execution.Failure.Rejection; len(covering) == 1 && len(a.execution.Tables) == 1 && rows.key != nil {
+		if read.Rejection = a.execution.Failure.Rejection; len(covering) == 1 && len(a.execution.Tables) == 1 && rows.key != nil &&
+			a.table.Action != syntax.ActionDelete { // a cascade may wait for another row
 			read.Value = protocol.NewExistence(true)
 		}
 		a.addOperation(read)
