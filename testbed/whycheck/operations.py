@@ -76,3 +76,13 @@ def connect_sqlite(timeout: float = 5) -> sqlite3.Connection:
 
 def get_port(variable: str) -> int:
     return int(os.environ[variable])
+
+
+def list_urls() -> list[str]:
+    return os.environ["APIS"].split()
+
+
+def select_device(number: int) -> None:
+    """Direct the later requests of this process to the device with the index `number`."""
+    os.environ["API"] = list_urls()[number]
+    os.environ["DEVICE_PORT"] = os.environ["DEVICE_PORTS"].split()[number]

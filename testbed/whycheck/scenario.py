@@ -57,6 +57,7 @@ class Scenario:
     server = ""  # A bash script that executes an unrecorded server on SERVER_PORT, after `setup`.
     documents: dict[str, Any] = {}  # The initial state of the HTTP service and of the device.
     delays: dict[str, list[float]] = {}  # Seconds between effect and reply, for successive requests with a prefix.
+    device_count = 1  # With several, APIS and DEVICE_PORTS list them, and state["number"] is the index of each.
     is_serial = False  # Whether the HTTP service and the device handle one request at a time.
 
     def get_shell_prelude(self) -> str:

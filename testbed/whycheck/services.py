@@ -68,9 +68,11 @@ def start_databases(stack: contextlib.ExitStack) -> dict[str, str]:
 class Backend:
     """The state behind the HTTP service and the device of one scenario."""
 
-    def __init__(self, scenario: Scenario) -> None:
+    def __init__(self, scenario: Scenario, number: int) -> None:
         self.scenario = scenario
         self.state = copy.deepcopy(scenario.documents)
+        if scenario.device_count > 1:
+            self.state["number"] = number
         self.delays = copy.deepcopy(scenario.delays)
         self.lock: Any = threading.Lock() if scenario.is_serial else contextlib.nullcontext()
 
@@ -155,9 +157,9 @@ class Server(socketserver.ThreadingTCPServer):
             super().finish_request(request, client_address)
 
 
-def start_backend(stack: contextlib.ExitStack, scenario: Scenario) -> dict[str, str]:
-    """Start the servers of one scenario, and return their environment variables."""
-    backend = Backend(scenario)
+def start_device(stack: contextlib.ExitStack, scenario: Scenario, number: int) -> tuple[str, str]:
+    """Start an HTTP service and a command line with one state, and return the URL and the port."""
+    backend = Backend(scenario, number)
     ports = []
     for handler in (HTTPHandler, DeviceHandler):
         server = stack.enter_context(Server(("127.0.0.1", 0), handler))
@@ -165,5 +167,11 @@ def start_backend(stack: contextlib.ExitStack, scenario: Scenario) -> dict[str, 
         threading.Thread(target=server.serve_forever, daemon=True).start()
         stack.callback(server.shutdown)
         ports.append(server.server_address[1])
-    return {"API": f"http://127.0.0.1:{ports[0]}", "DEVICE_PORT": str(ports[1]), "REDIS_PORT": start_redis(stack),
-            "CLOSED_PORT": reserve_port(stack), "SERVER_PORT": reserve_port(stack)}
+    return f"http://127.0.0.1:{ports[0]}", str(ports[1])
+
+
+def start_backend(stack: contextlib.ExitStack, scenario: Scenario) -> dict[str, str]:
+    """Start the servers of one scenario, and return their environment variables."""
+    urls, ports = zip(*(start_device(stack, scenario, number) for number in range(scenario.device_count)))
+    return {"API": urls[0], "DEVICE_PORT": ports[0], "APIS": " ".join(urls), "DEVICE_PORTS": " ".join(ports),
+            "REDIS_PORT": start_redis(stack), "CLOSED_PORT": reserve_port(stack), "SERVER_PORT": reserve_port(stack)}

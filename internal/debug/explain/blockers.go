@@ -226,7 +226,9 @@ func (a *peerActivity) describeActivity() string {
 	switch {
 	case len(a.answered) > 0:
 		return text + " The service answered " + display.FormatCount(len(a.answered), "other request", "other requests") + " meanwhile."
-	case len(a.outstanding) > 0 && !a.isConcurrentPeer() && len(a.listOutstandingRequests()) == 0:
+	case len(a.outstanding) > 0 && !a.isConcurrentPeer() && len(a.listOutstandingRequests()) == 0 && !slices.ContainsFunc(a.others, func(other *request) bool {
+		return other.replyTime.Sub(a.waited.start) > timeTolerance && a.waited.end.Sub(other.replyTime) > timeTolerance && !other.isSessionSetup()
+	}):
 		text += fmt.Sprintf(" The service answered nobody meanwhile: %s also waiting, first %s's %s.", display.FormatCount(len(a.outstanding), "other request was", "other requests were"),
 			a.getActorName(a.outstanding[0], a.sent), a.outstanding[0].formatSent())
 		for _, last := range slices.Backward(a.others) {

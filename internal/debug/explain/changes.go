@@ -2,6 +2,7 @@ package explain
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"path"
@@ -77,10 +78,17 @@ type peerState struct {
 	failurePosition int
 	// mayHaveExpired means that the time to live of the acknowledged change may have ended within the recording.
 	mayHaveExpired bool
+	// mayBeStaged means that the script commits its changes, and did not commit this one.
+	mayBeStaged bool
+	// isVerified means that a read returned the value of the change.
+	isVerified bool
 }
 
 // getNeutralCommandPattern matches the undecoded commands and HTTP actions that keep what a session has changed.
 var getNeutralCommandPattern = compileLazily(`(?i)^\W*(exit|quit|logout|end|commit|save|write|show|display|ping|terminal)\b`)
+
+// getErasurePattern matches the undecoded commands that may remove more settings than their operands name.
+var getErasurePattern = compileLazily(`(?i)^\W*(del|delete|remove|unset|write erase)\b`)
 
 // mayUndoChanges reports whether a request may undo changes that it does not name: an undecoded command or an HTTP action. Before the failure, only a verb such as rollback may.
 func mayUndoChanges(next *request, followsFailure bool) bool {
@@ -92,7 +100,7 @@ func mayUndoChanges(next *request, followsFailure bool) bool {
 		return followsFailure && isPost && next.hasMutation() && !getNeutralCommandPattern().MatchString(path.Base(target))
 	}
 	for line := range strings.Lines(strings.ReplaceAll(next.formatSent(), `\n`, "\n")) {
-		if next.mayHaveWritten() && !getNeutralCommandPattern().MatchString(line) && (followsFailure && len(next.operations) == 0 || getWholeConfigurationPattern().MatchString(line)) {
+		if followsFailure && getErasurePattern().MatchString(line) || next.mayHaveWritten() && !getNeutralCommandPattern().MatchString(line) && (followsFailure && len(next.operations) == 0 || getWholeConfigurationPattern().MatchString(line)) {
 			return true
 		}
 	}
@@ -117,12 +125,13 @@ func (g *conflictGraph) applyRequest(peer *peerState, change *operation, next *r
 	}
 	for _, own := range next.operations {
 		switch {
-		case exact != nil && own != exact || !mayOverlap(&local, own) || own.isBookkeeping() || own.IsUncertain && own.Extent == protocol.ExtentDescendants:
+		case exact != nil && own != exact || !mayOverlap(&local, own) || own.isBookkeeping() && (own.target != change.target || own.IsIndirect) || own.IsUncertain && own.Extent == protocol.ExtentDescendants:
 		case own.isRead() && own.outcome == protocol.OutcomeAcknowledged && !own.MayBeStale:
 			if own.hasMissed(change) {
 				setState(changeAbsent)
 			} else if !change.isCumulative() && own.hasObserved(change) {
 				setState(changePresent)
+				peer.isVerified = true
 			}
 		case !own.isWrite():
 		case g.isSameChange(own, change) || own.hasEqualValue(change):
@@ -165,9 +174,26 @@ func (g *conflictGraph) listPeerStates(change *operation, failed *request) map[s
 		local.request = peer.acknowledged
 		if state, _ := g.findExpiry(&local, len(g.requests), g.getLifetimes().openEnd); state != expiryImpossible {
 			peer.state, peer.mayHaveExpired = changeUnknown, true
+		} else if g.lacksCommit(&local) {
+			peer.state, peer.mayBeStaged = changeUnknown, true
 		}
 	}
 	return peers
+}
+
+var getCommitPattern = compileLazily(`(?i)(^|\\n)commit\b`)
+
+// lacksCommit reports whether the script or the peer of an undecoded change uses a commit command, and neither one nor a read of the value followed the change.
+func (g *conflictGraph) lacksCommit(change *operation) bool {
+	usesCommit := false
+	for _, other := range g.requests {
+		isCommit, isSamePeer := other.isOpaque && getCommitPattern().MatchString(other.formatSent()), other.channelID == change.channelID
+		if isSamePeer && other.position >= change.position && !other.isFailed() && (isCommit || getMainOperation(other).isRead() && getMainOperation(other).showsChangeOf(change.request)) {
+			return false
+		}
+		usesCommit = usesCommit || isCommit && (isSamePeer || g.GetScriptIndex(other.id.Process) == g.GetScriptIndex(change.id.Process))
+	}
+	return change.isOpaque && usesCommit
 }
 
 // describePeerStates makes a finding a half-applied change if some peers have the change and others do not. It also names the peers that lost it again.
@@ -181,8 +207,13 @@ func (g *conflictGraph) describePeerStates(found *finding, peers map[string]*pee
 		if peer.acknowledged == nil {
 			continue
 		}
+		if peer.state == changePresent && peer.acknowledged.isOpaque && !peer.isVerified {
+			found.doubt = cmp.Or(found.doubt, "The traffic was not decoded, and no read shows that each acknowledged command took effect.")
+		}
 		if notes[peer.acknowledged] = "acknowledged"; peer.mayHaveExpired {
 			reversals += fmt.Sprintf(" %s had acknowledged the change, but its time to live may have ended since.", display.Escape(channel))
+		} else if peer.mayBeStaged {
+			reversals += fmt.Sprintf(" %s had acknowledged the change, but no commit followed.", display.Escape(channel))
 		} else if peer.state != changePresent {
 			verb, note := "showed that it was gone", "lacks the change"
 			if peer.state == changeUnknown {
@@ -210,15 +241,18 @@ func (g *conflictGraph) describePeerStates(found *finding, peers map[string]*pee
 func (i *investigation) addPartialChange(found *finding, failed *operation) {
 	for _, earlier := range i.observations {
 		change := getMainOperation(earlier)
-		if earlier.channelID == failed.channelID || !change.isApplied() || earlier.formatSent() != failed.formatSent() || !i.isOwn(earlier.id.Process) || !i.isOwn(failed.id.Process) {
+		if earlier.channelID == failed.channelID || !change.isApplied() || earlier.formatSent() != failed.formatSent() || isAbridged(failed.formatSent()) && getStatusPattern().Match(failed.received) && !earlier.hasSameText(failed.request) ||
+			!i.isOwn(earlier.id.Process) || !i.isOwn(failed.id.Process) {
 			continue
 		}
 		peers, rejecting := i.listPeerStates(change, failed.request), &peerState{state: changeAbsent, failurePosition: failed.position}
-		if getDuplicatePattern().MatchString(failed.formatReply()) || strings.HasPrefix(failed.formatReply(), " -> 409") || failed.Rejection == protocol.RejectionDuplicate {
+		if getDuplicatePattern().MatchString(failed.formatReply()) || strings.HasPrefix(failed.formatReply(), " -> 409") || failed.Rejection == protocol.RejectionDuplicate ||
+			failed.isRemoval() && getAbsencePattern().MatchString(failed.formatReply()) {
 			rejecting.state = changeUnknown // the peer may have had it already
 		}
 		for _, other := range i.requests {
-			if other.channelID == failed.channelID && (other.position >= failed.position || len(other.operations) > 0 && !other.hasMutation()) {
+			if other.channelID == failed.channelID && (other.position >= failed.position || len(other.operations) > 0 && !other.hasMutation() || rejecting.state != changeAbsent ||
+				slices.ContainsFunc(other.operations, func(own *operation) bool { return own.hasEqualValue(change) && !own.isCumulative() && !own.isInsert() })) {
 				i.applyRequest(rejecting, change, other)
 			}
 		}
@@ -244,11 +278,11 @@ func (g *conflictGraph) addEarlierTarget(found *finding, change *operation) {
 	verb := "is"
 	switch g.listPeerStates(change, change.request)[change.channel].state {
 	case changePresent:
-		found.description += fmt.Sprintf(" %s had also made the change to %s, and made no further request, so other targets may lack it.", g.getScriptName(change.request), g.formatTarget(first))
+		found.description += fmt.Sprintf(" %s had also made the change to %s, and sent no further change, so other targets may lack it.", g.getScriptName(change.request), g.formatTarget(first))
 		return
 	case changeUnknown:
 		verb, found.doubt = "may be", "The recording does not show whether the last part of the change took effect."
 	}
 	found.kind, found.notes[first.request] = HalfApplied, "acknowledged"
-	found.description += fmt.Sprintf(" The change %s half applied: %s had made it to %s, and made no further request.", verb, g.getScriptName(change.request), g.formatTarget(first))
+	found.description += fmt.Sprintf(" The change %s half applied: %s had made it to %s, and sent no further change.", verb, g.getScriptName(change.request), g.formatTarget(first))
 }

@@ -15,20 +15,31 @@ import (
 
 // These functions explain connections that a peer refused or dropped.
 
-// addRefusedAttempts makes a refused connect a timeout if it ended a loop of them.
-func (i *investigation) addRefusedAttempts(found *finding, last failedCall) {
-	const minAttemptCount = 3
-	start, count := last.GetTime(), 0
+// countRefusedAttempts returns the start and the length of the loop of refused connects that ends with last. It begins after the last reply from that address.
+func (i *investigation) countRefusedAttempts(last failedCall) (start time.Time, count int) {
+	var replyTime time.Time
+	for _, own := range i.byScript[i.GetScriptIndex(last.Process)] {
+		if own.address == last.GetTarget() && own.replyTime.After(replyTime) && own.replyTime.Before(last.GetTime()) {
+			replyTime = own.replyTime
+		}
+	}
+	start = last.GetTime()
 	for _, source := range i.traces {
 		for _, call := range source.errors {
-			if call.errno == last.errno && call.GetTarget() == last.GetTarget() && !call.GetTime().After(last.GetTime()) {
+			if call.errno == last.errno && call.GetTarget() == last.GetTarget() && !call.GetTime().After(last.GetTime()) && call.GetTime().After(replyTime) {
 				if count++; call.GetTime().Before(start) {
 					start = call.GetTime()
 				}
 			}
 		}
 	}
-	if count < minAttemptCount || last.GetTime().Sub(start) < inspect.MaxLoopWork {
+	return start, count
+}
+
+// addRefusedAttempts makes a refused connect a timeout if it ended a loop of them.
+func (i *investigation) addRefusedAttempts(found *finding, last failedCall) {
+	start, count := i.countRefusedAttempts(last)
+	if count < minPollCount || last.GetTime().Sub(start) < inspect.MaxLoopWork {
 		return
 	}
 	found.description = fmt.Sprintf("%s gave up: it tried to connect to %s at least %d times in %s, and each attempt was refused. %s", i.GetProcessName(i.failure.ID.Process),
@@ -93,6 +104,7 @@ func (i *investigation) addListener(found *finding, call failedCall) {
 		address = descriptor.ParseAddress(call.Access.Entry.Buffers.Find(event.RolePeerAddress))
 	}
 	waited := &wait{process: call.Process, thread: call.thread, start: call.GetTime(), end: call.GetTime()}
+	_, waited.connectCount = i.countRefusedAttempts(call)
 	server := i.findListener(waited, address)
 	if server == nil || call.errno == unix.EADDRINUSE && server.kind != Timeout {
 		return

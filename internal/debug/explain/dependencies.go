@@ -187,7 +187,9 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 			found.description += " Nothing orders the two, so the read could have come first."
 		}
 	}
-	if _, later := g.listActorRequests(write.request, maxSpanLength); found.kind == ObservedWrite && !slices.ContainsFunc(later, func(own *request) bool { return own.channelID == write.channelID && own.hasMutation() }) {
+	if _, later := g.listActorRequests(write.request, maxSpanLength); found.kind == ObservedWrite && !slices.ContainsFunc(g.requests[write.position+1:], func(own *request) bool {
+		return own.channelID == write.channelID && own.hasMutation() && g.isSameActor(own, write.request)
+	}) {
 		if index := slices.IndexFunc(later, func(own *request) bool {
 			return !own.isFile && own.position < read.position && (own.isFailed() || own.replyAccess == 0 && own.hasMutation()) &&
 				!slices.ContainsFunc(later, func(retry *request) bool {
@@ -290,6 +292,9 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 			found.description = fmt.Sprintf("%s changed before %s read it. %s", g.formatKey(read), reader, g.describeMissingWriter(read))
 			found.notes[change] = "may change it"
 		} else if !read.isFile && !g.hasIndependentKeys(read.request) {
+			if previous.isWrite() {
+				found.description = fmt.Sprintf("%s did not return the written value when %s read it, and no recorded request is known to have changed it.", g.formatKey(read), reader)
+			}
 			found.description += " The peer may also have changed it by itself."
 		}
 		found.addNote(previous, "last known value").addNote(read, "reads another value")

@@ -69,6 +69,9 @@ func (i *investigation) runExperiments(ctx context.Context, findings []*finding)
 	for _, found := range findings {
 		found.isRefuted = found.isRefuted || found.effect == effectUnknown && slices.ContainsFunc(findings, func(other *finding) bool { return other.isRefuted && other.description == found.description })
 	}
+	if !slices.ContainsFunc(findings, func(found *finding) bool { return found.effect == effectPassed }) {
+		i.testFaultsJointly(ctx, findings)
+	}
 	// A failure can need two races, each of which would cause it alone.
 	var joint counterfactual.Changes
 	cycles := slices.DeleteFunc(findings, func(found *finding) bool {
@@ -100,7 +103,7 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 	try := func(changes counterfactual.Changes, isExact bool) (isDone bool) {
 		outcome := i.runChange(ctx, found.getTrialStart(), changes)
 		if outcome.isErrorIgnored && isExact && found.fault != nil && !found.fault.isWait && !i.isMissedByLaterRead(found.fault.request) && !i.isFollowedByWork(found.fault.id.Process, found.fault.time) {
-			found.effect, found.isRefuted, found.isIgnored = effectNone, true, true
+			found.effect, found.isRefuted, found.isIgnored, found.bestChanges = effectNone, true, true, &changes
 			return true
 		}
 		// A made-up reply to a query may lack what the script needs, so the same failure does not refute the error. Nor does it link the two.
@@ -122,7 +125,7 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 			found.effect, found.skipped, found.bestChanges = outcome.effect, outcome.skipped, &changes
 		}
 		found.writes = append(found.writes, outcome.writes...)
-		if isExact && outcome.effect == effectNone && found.fault == nil && i.hasUnsimulatedEffect(found.subject.request, &outcome) {
+		if isExact && outcome.effect == effectNone && (found.fault == nil && i.hasUnsimulatedEffect(found.subject.request, &outcome) || found.fault != nil && outcome.hasNewRequestAfter(found.fault.request)) {
 			isExact, found.isUnsimulated = false, true
 		}
 		found.isRefuted = found.effect <= effectMessage && (found.isRefuted || isExact && outcome.effect == effectNone)

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
-	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
@@ -120,6 +119,7 @@ func (i *investigation) listFaults(ctx context.Context) []*finding {
 	slices.SortStableFunc(findings, func(first, second *finding) int { return second.fault.time.Compare(first.fault.time) })
 	var distinct []*finding
 	for _, found := range findings {
+		i.reviseUsualWait(found)
 		isRepeated := slices.ContainsFunc(distinct, func(later *finding) bool { return later.fault.text == found.fault.text && later.kind == found.kind })
 		found.isLast = found.isLast && !slices.ContainsFunc(distinct, func(later *finding) bool { return !later.fault.isIdleWait })
 		if !isRepeated && (len(distinct) < maxFaultCount || found.isNamed) {
@@ -200,8 +200,11 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 	}
 	var found *finding
 	if reply := subject.formatReply(); subject.isFailed() && (getTimeoutPattern().MatchString(reply) || getCancellationPattern().MatchString(reply)) {
-		found = i.explainTimeout(ctx, i.newRequestWait(subject, subject.replyTime), fmt.Sprintf("%s timed out after %s at %s: %s.", name, i.describeDuration(subject.sendTime, subject.replyTime),
-			display.Escape(subject.channel), subject.summary))
+		opening := fmt.Sprintf("%s timed out after %s at %s: %s.", name, i.describeDuration(subject.sendTime, subject.replyTime), display.Escape(subject.channel), subject.summary)
+		if subject.replyTime.Sub(subject.sendTime) < timeTolerance { // the time limit was not that of this request
+			opening = fmt.Sprintf("%s answered %s with an error: %s.", display.Escape(subject.channel), name, subject.summary)
+		}
+		found = i.explainTimeout(ctx, i.newRequestWait(subject, subject.replyTime), opening)
 	}
 	// A request that is refused for a lock, or again and again, is a wait whatever its footprint conflicts with.
 	if found == nil && (strings.HasPrefix(subject.formatReply(), " -> 423") || i.newRequestWait(subject, subject.replyTime).attemptCount > 2) {
@@ -354,9 +357,9 @@ func (i *investigation) explainSignal() (*finding, error) {
 	}
 	// A process that crashes was not waiting for anything.
 	found.fault.isIdleWait = len(origin.unfinished) > 0 || i.listInterruptedAttempts() != nil
-	signals, err := i.listRecentEdges(origin.id, maxRecentEdgeCount, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleKillSignal })
-	if len(signals) > 0 {
-		found.description += fmt.Sprintf(" %s sent it a signal.", i.FormatAccess(signals[0].From.Process, signals[0].From.Number))
+	sender, err := i.findSignalSender(origin.id.Process)
+	if sender != nil {
+		found.description += fmt.Sprintf(" %s sent it a signal.", i.FormatAccess(sender.Process, sender.Number))
 	}
 	return found, err
 }

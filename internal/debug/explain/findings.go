@@ -94,6 +94,8 @@ type finding struct {
 	alternatives []alternative
 	// stale, lost and final are the read of a cycle, the write that it missed, and the write that was based on it.
 	stale, lost, final *operation
+	// unblockedWait is the wait of the script or its child if no blocker was named for it, or else nil.
+	unblockedWait *wait
 	evidence
 }
 

@@ -189,8 +189,8 @@ func (g *conflictGraph) findListener(waited *wait, address descriptor.Address) (
 	for _, handle := range g.listListeners(waited.process, address) {
 		switch listenTime := handle.Setup.GetTime(); {
 		case listenTime.After(waited.end):
-			return g.newHandleBlocker(handle, EarlyRead, strengthExact, "listens too late", "came too late: %s connected %s before %s listened there, and nothing makes it wait for that",
-				g.GetProcessName(waited.process), g.describeDuration(waited.end, listenTime), g.GetProcessName(handle.Process))
+			return g.newHandleBlocker(handle, EarlyRead, strengthExact, "listens too late", "came too late: %s connected %s before %s listened there%s",
+				g.GetProcessName(waited.process), g.describeDuration(waited.end, listenTime), g.GetProcessName(handle.Process), map[bool]string{false: ", and nothing makes it wait for that"}[waited.connectCount > 1])
 		case handle.End.After(waited.getMiddle()):
 			return g.newHandleBlocker(handle, Timeout, strengthExact, "listens there", "listened on that address%s", g.describeServedClient(handle, waited))
 		default:

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/descriptor"
 )
@@ -48,11 +49,30 @@ func (i *investigation) discountHandledFault(found *finding) {
 // getTimeoutReportPattern matches a message that reports a timeout, and does not merely have that word.
 var getTimeoutReportPattern = compileLazily(`(?im)timed out|^\S*timeout\w*\b`)
 
+var getRetryLimitPattern = compileLazily(`(?i)gave up|giving up|deadline (exceeded|passed)`)
+
+// reportsTimeout is saysTimeout without the messages that only have such a word, as in the name of a setting.
+func (i *investigation) reportsTimeout() bool {
+	return getTimeoutReportPattern().MatchString(i.failure.full) || getRetryLimitPattern().MatchString(i.failure.full)
+}
+
+// discountUnrelatedTimeouts unlinks a handled timeout from a message that only has such a word, if a trial with a reply printed that message too.
+func (i *investigation) discountUnrelatedTimeouts(findings []*finding) {
+	for _, found := range findings {
+		if found.kind == Timeout && found.fault != nil && found.effect == effectNone && !found.isLast && !found.isInterrupted && !i.reportsTimeout() {
+			found.isNamed = false
+		}
+	}
+}
+
 // findSuccessfulRetry returns the last repetition of failed if the peer accepted it, or nil. After a
 // new change, such as a rollback, an equal request like COMMIT is no repetition.
 func (i *investigation) findSuccessfulRetry(failed *request) *request {
-	index := slices.IndexFunc(i.observations, func(retry *request) bool { return i.isRetryOf(retry, failed) })
-	if index < 0 || failed.isFile || i.observations[index].replyAccess == 0 || i.observations[index].isRefused() {
+	index := slices.IndexFunc(i.observations, func(retry *request) bool {
+		return i.isRetryOf(retry, failed) && (!failed.isFile || retry.operations[0].Kind != protocol.KindUnlock && retry.operations[0].target == failed.operations[0].target)
+	})
+	// A database locks one range of its file for several purposes.
+	if index < 0 || failed.isFile && (len(failed.operations[0].Field) > 0 || !i.observations[index].hasMutation()) || i.observations[index].replyAccess == 0 || i.observations[index].isRefused() {
 		return nil
 	}
 	retry := i.observations[index]

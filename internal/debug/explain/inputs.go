@@ -57,10 +57,16 @@ func (i *investigation) listInputFindings(ctx context.Context) (findings []*find
 	const maxReadCount = 8
 	for index, read := range i.listInputs(maxReadCount) {
 		if i.hasOtherWriter(read) {
+			if found := i.findChangingPoll(read); found != nil && index == 0 && i.describeAttempts(read.request) == "" && i.listInterruptedAttempts() != nil {
+				findings = append(findings, found)
+			}
 			continue
 		}
 		if attempts := i.describeAttempts(read.request); attempts != "" && (!read.isFile || read.id.Process == i.failure.ID.Process) {
 			found := i.newFinding(Timeout, read, "%s polled %s%s, and the reply never changed: %s.", i.getScriptName(read.request), display.Escape(read.channel), attempts, read.summary)
+			if repetitions, _ := i.listRepetitions(read.request); slices.ContainsFunc(repetitions, func(other *request) bool { return !other.hasSameContent(read.request) }) {
+				found.description = strings.Replace(found.description, "the reply never changed", "the last reply was", 1)
+			}
 			found.source = i.describeSource(read, "")
 			found.isNamed, found.isLast = getTimeoutPattern().MatchString(i.failure.full), index == 0
 			// Checks that pass, at long intervals and with their replies discarded, are no wait, unless a signal ended their loop.
@@ -75,6 +81,8 @@ func (i *investigation) listInputFindings(ctx context.Context) (findings []*find
 				other.source = i.describeSource(earlier, "")
 				findings = append(findings, other.addAlternative(earlier, alternative{restored: read}).addNote(earlier, "differs"))
 			}
+		} else if found := i.findChangingPoll(read); found != nil && index == 0 {
+			findings = append(findings, found)
 		}
 		if field := i.findNullField(ctx, read); field != "" && index == 0 {
 			found := i.newFinding(UnexpectedValue, read, "The field %s is null in %s. %s", i.Formatter.FormatText(field), i.describeInput(read), i.describeSource(read, field))
@@ -260,11 +268,17 @@ func (g *conflictGraph) findUnrelatedChange(read *operation) *request {
 
 // describeMissingWriter returns a sentence on a read whose footprint no request of the graph wrote.
 func (g *conflictGraph) describeMissingWriter(read *operation) string {
-	before, _ := g.listNeighbors(read)
+	before, after := g.listNeighbors(read)
 	if refused := findLast(before, func(other *operation) bool { return other.isFailed() && read.showsChangeOf(other.request) }); refused != nil {
 		return fmt.Sprintf("It has the value of %s's earlier %s.", g.getScriptName(refused.request), trimSentenceEnd(refused.summary))
 	} else if change := g.findUnrelatedChange(read); change != nil {
 		return fmt.Sprintf("No recorded request is known to have written it, but %s had changed that peer with %s.", g.getScriptName(change), change.formatSent())
+	} else if slices.ContainsFunc(g.requests[:read.position], func(other *request) bool {
+		return other.channelID == read.channelID && other.isOpaque && !other.isNotification && other.mayHaveWritten() && !other.isFailed() && !other.hasSameText(read.request)
+	}) {
+		return "No recorded request is known to have written it."
+	} else if slices.ContainsFunc(after, (*operation).isWrite) {
+		return "No recorded request had written it before that read."
 	}
 	return "No recorded request wrote it in this run."
 }

@@ -215,9 +215,7 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 	} else if signal != nil {
 		faults = append(faults, signal)
 	}
-	faults = slices.DeleteFunc(faults, func(found *finding) bool {
-		return i.isSuperseded(found) || found.isSystemProbe() || i.isInterruptedAttempt(found)
-	})
+	faults = slices.DeleteFunc(faults, func(found *finding) bool { return i.isSuperseded(found) || found.isSystemProbe() })
 	for _, found := range faults {
 		found.isLast = found.isLast && (found.fault.isWait || !i.readsSharedFileAfter(found.fault.time))
 		i.discountHandledFault(found)
@@ -258,6 +256,7 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 	if len(findings) > maxTestedCount {
 		i.addSearchLimit(limitExperiments)
 	}
+	i.discountUnrelatedTimeouts(findings)
 	i.hasTimedOut = trialContext.Err() != nil
 	if i.rankFindings(findings); !i.isCombined && (len(findings) == 0 || findings[0].getTier() > tierQuotedError) {
 		updates := i.findUpdatesBehindRereads(trialContext)

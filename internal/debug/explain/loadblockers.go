@@ -48,7 +48,7 @@ func (a *peerActivity) listOutstandingRequests() (blockers []*blocker) {
 		isRowConflict := a.isConcurrentPeer() && !a.sent.isPlainRead() && !other.isPlainRead() && a.sharesRows(other)
 		isLocking := isRowConflict || other.isBlocking || getClaimPattern().MatchString(a.getActionText(other)) || getTableLockPattern().MatchString(other.summary) || getTableLockPattern().MatchString(a.sent.summary)
 		switch {
-		case !isDraining && !isFull && a.isVictim(other):
+		case !isDraining && !isFull && a.isVictim(other), !a.isTimed() && a.hasAcceptedChangeAfter(other):
 			continue
 		case isFull && (other.isFailed() || a.sent.isBareConflict() && !other.hasMutation()):
 		case isFull:
@@ -95,6 +95,17 @@ func (a *peerActivity) hasServedBeside(busy []*request) bool {
 		}
 		// The requests that are like the waiter's may have a limit of their own.
 		return count >= len(busy) && served.isServed() && (!shapes[a.sent.getShape()] || shapes[served.getShape()])
+	})
+}
+
+// hasAcceptedChangeAfter reports whether abandoned never got a reply, and the peer accepted a change between the end of its session and the wait.
+func (a *peerActivity) hasAcceptedChangeAfter(abandoned *request) bool {
+	if abandoned.replyAccess != 0 {
+		return false
+	}
+	end := a.getSessionEnd(abandoned)
+	return slices.ContainsFunc(a.others, func(later *request) bool {
+		return later.sendTime.After(end) && later.replyAccess != 0 && later.replyTime.Before(a.waited.start) && later.hasMutation() && !later.isRefused()
 	})
 }
 

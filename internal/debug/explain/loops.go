@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 )
 
 // A series of equal requests with equal replies is a poll, unless each iteration works on another key or peer.
@@ -17,16 +18,25 @@ const maxPollInterval = 2 * time.Second
 // minPollCount is the number of attempts from which a series is a loop.
 const minPollCount = 3
 
-// listRepetitions returns last and the requests before it that have its summary, latest first. isComplete is false if the search stopped at its limit.
+// listRepetitions is listAttempts for the attempts that have the summary of last.
 func (g *conflictGraph) listRepetitions(last *request) (attempts []*request, isComplete bool) {
+	attempts, isComplete = g.listAttempts(last)
+	if index := slices.IndexFunc(attempts, func(other *request) bool { return other.summary != last.summary }); index >= 0 {
+		return attempts[:index], true
+	}
+	return attempts, isComplete
+}
+
+// listAttempts returns last and the equal requests of its loop, latest first. isComplete is false if the search stopped at its limit.
+func (g *conflictGraph) listAttempts(last *request) (attempts []*request, isComplete bool) {
 	earlier, _ := splitRequests(g.byScript[g.GetScriptIndex(last.id.Process)], last)
 	attempts = []*request{last}
 	isConsecutive := true // a pause of any length belongs to a loop that does no other work
 	for _, previous := range slices.Backward(earlier[max(len(earlier)-maxSearchDistance, 0):]) {
-		if previous.channelID != last.channelID || len(previous.operations) == 0 || previous.formatSent() != last.formatSent() || !g.isSameActor(previous, last) {
+		if previous.channelID != last.channelID || len(previous.operations) == 0 || !previous.hasSameText(last) || !g.isSameActor(previous, last) {
 			isConsecutive = isConsecutive && (previous.isFile || len(previous.operations) == 0)
 			continue
-		} else if previous.summary != last.summary || attempts[len(attempts)-1].sendTime.Sub(previous.sendTime) > maxPollInterval && (!isConsecutive || last.isFile) {
+		} else if attempts[len(attempts)-1].sendTime.Sub(previous.sendTime) > maxPollInterval && (!isConsecutive || last.isFile) {
 			return attempts, true
 		}
 		attempts, isConsecutive = append(attempts, previous), true
@@ -72,11 +82,15 @@ func getWorkItemID(subject *request) footprintID {
 
 // describeAttempts returns a text such as " 12 times in 3s" if a request ends a poll, or "".
 func (g *conflictGraph) describeAttempts(last *request) string {
-	attempts, isComplete := g.listRepetitions(last)
+	return g.describePoll(g.listRepetitions(last))
+}
+
+// describePoll is describeAttempts for a result of listAttempts.
+func (g *conflictGraph) describePoll(attempts []*request, isComplete bool) string {
 	if len(attempts) < minPollCount || g.isBatchLoop(attempts) {
 		return ""
 	}
-	return fmt.Sprintf(" %s%d times in %s", map[bool]string{false: "at least "}[isComplete], len(attempts), display.FormatDuration(last.getEndTime().Sub(attempts[len(attempts)-1].sendTime)))
+	return fmt.Sprintf(" %s%d times in %s", map[bool]string{false: "at least "}[isComplete], len(attempts), display.FormatDuration(attempts[0].getEndTime().Sub(attempts[len(attempts)-1].sendTime)))
 }
 
 // listBatchLoopStarts returns, for each batch loop among the observations, the first read that returned its last value, unless that is an observation too.
@@ -97,7 +111,11 @@ func (i *investigation) listBatchLoopStarts() (reads []*request) {
 // listPollAttemptsUntil returns the attempts, latest first, of the poll that is the script's last input, if no further one was overdue at end. Otherwise it returns nil.
 func (i *investigation) listPollAttemptsUntil(end time.Time) []*request {
 	for _, poll := range i.listInputs(1) {
-		if attempts, _ := i.listRepetitions(poll.request); i.describeAttempts(poll.request) != "" && end.Sub(poll.sendTime) < max(maxPollInterval, 2*poll.sendTime.Sub(attempts[1].sendTime)) {
+		attempts, isComplete := i.listRepetitions(poll.request)
+		if len(attempts) < minPollCount && !poll.isFile && !poll.hasMutation() {
+			attempts, isComplete = i.listAttempts(poll.request)
+		}
+		if i.describePoll(attempts, isComplete) != "" && end.Sub(poll.sendTime) < max(maxPollInterval, 2*poll.sendTime.Sub(attempts[1].sendTime)) {
 			return attempts
 		}
 	}
@@ -106,18 +124,21 @@ func (i *investigation) listPollAttemptsUntil(end time.Time) []*request {
 
 // listInterruptedAttempts is listPollAttemptsUntil for the signal by which a timer or a supervisor ended the script.
 func (i *investigation) listInterruptedAttempts() []*request {
-	if !i.wasTerminated(i.failure.getOrigin().id.Process) {
+	attempts := i.listPollAttemptsUntil(i.failure.Time)
+	if attempts == nil || !i.wasTerminated(i.failure.getOrigin().id.Process) && i.findTerminatedAncestor(attempts[0].id.Process) == event.NoParent {
 		return nil
 	}
-	return i.listPollAttemptsUntil(i.failure.Time)
+	return attempts
 }
 
-// isInterruptedAttempt reports whether a fault is the attempt of a poll that had only just been sent when a signal ended the script.
-func (i *investigation) isInterruptedAttempt(found *finding) bool {
-	sent := found.fault.request
-	if sent == nil || !found.isInterrupted || found.kind != Timeout {
-		return false
+// findChangingPoll matches a last input that ended a poll whose replies differed, as by their progress, if a time limit ended the script. It may return nil.
+func (i *investigation) findChangingPoll(read *operation) *finding {
+	attempts := i.describePoll(i.listAttempts(read.request))
+	if attempts == "" || read.isFile || read.hasMutation() || !i.reportsTimeout() && i.listInterruptedAttempts() == nil {
+		return nil
 	}
-	attempts := i.listInterruptedAttempts()
-	return attempts != nil && sent.isSameAttempt(attempts[0]) && sent != attempts[0] && i.failure.Time.Sub(sent.sendTime) < sent.sendTime.Sub(attempts[len(attempts)-1].sendTime)/8
+	found := i.newFinding(Timeout, read, "%s polled %s%s, and the last reply was: %s.", i.getScriptName(read.request), display.Escape(read.channel), attempts, read.summary)
+	found.source, found.isNamed, found.isLast = i.describeSource(read, ""), i.saysTimeout(), true
+	found.isInterrupted = i.listInterruptedAttempts() != nil
+	return found.addNote(read, "last attempt")
 }

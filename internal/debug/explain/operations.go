@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/model/display"
 )
 
 // compileLazily defers the compilation to the first use, since every command pays for the initialization of this package.
@@ -221,4 +222,31 @@ func getBody(message []byte) []byte {
 func (r *request) formatSent() string {
 	sent, _, _ := strings.Cut(r.summary, " -> ")
 	return sent
+}
+
+// isAbridged reports whether a part of a summary was shortened or masked, so that different messages may have it.
+func isAbridged(text string) bool {
+	return strings.Contains(text, "...") || strings.Contains(text, display.Mask)
+}
+
+// hasSameText reports whether two requests are equal, also in what their summaries omit. It ignores identifiers such as a sequence number.
+func (r *request) hasSameText(other *request) bool {
+	if text := r.formatSent(); text != other.formatSent() || !isAbridged(text) {
+		return text == other.formatSent()
+	}
+	line, _, _ := bytes.Cut(r.sent, []byte("\r\n"))
+	if bytes.Contains(line, []byte(" HTTP/1.")) {
+		return bytes.HasPrefix(other.sent, line) && bytes.Equal(getBody(r.sent), getBody(other.sent))
+	} else if r.sent != nil && bytes.Equal(r.sent, other.sent) || r.isOpaque {
+		return bytes.Equal(r.sent, other.sent)
+	}
+	own, others := getMainOperation(r), getMainOperation(other)
+	return r.isFailed() || other.isFailed() || own.getFootprintID() == others.getFootprintID()
+}
+
+// hasSameContent is hasSameResult, and also compares what the summaries of the replies omit.
+func (r *request) hasSameContent(other *request) bool {
+	return r.hasSameResult(other) && (!isAbridged(r.formatReply()) || r.received != nil && bytes.Equal(getBody(r.received), getBody(other.received)) ||
+		slices.ContainsFunc(r.operations, func(own *operation) bool { return own.Value.State == protocol.StateKnown }) &&
+			slices.EqualFunc(r.operations, other.operations, func(first, second *operation) bool { return bytes.Equal(first.Value.Bytes, second.Value.Bytes) }))
 }

@@ -14,7 +14,7 @@ import (
 // isRetryOf reports whether a request repeats an earlier one of the same actor.
 func (g *conflictGraph) isRetryOf(retry, attempt *request) bool {
 	return retry != attempt && retry.channelID == attempt.channelID && g.isSameActor(retry, attempt) && retry.sendTime.After(attempt.sendTime) &&
-		(retry.sent != nil && bytes.Equal(retry.sent, attempt.sent) || retry.formatSent() == attempt.formatSent() && bytes.Equal(getBody(retry.sent), getBody(attempt.sent)))
+		(retry.sent != nil && bytes.Equal(retry.sent, attempt.sent) || retry.hasSameText(attempt) && bytes.Equal(getBody(retry.sent), getBody(attempt.sent)))
 }
 
 // isAbandonedAttempt reports whether attempt has an unknown outcome, and retry repeats it.
@@ -64,7 +64,7 @@ func (g *conflictGraph) findDuplicateRetry(change *operation) *finding {
 	} else {
 		return nil
 	}
-	if retry.isRefused() && retry.outcome != protocol.OutcomeUnknown && (!retry.isConflict() || g.hasRivalWrite(attempt, retry)) {
+	if retry.isRefused() && retry.outcome != protocol.OutcomeUnknown && (!retry.isConflict() || !g.mayBeRefusedAsRepetition(retry) || g.hasRivalWrite(attempt, retry)) {
 		return nil
 	}
 	if insert := getMainOperation(retry); !retry.isRefused() {

@@ -79,6 +79,9 @@ func (g *conflictGraph) describeMissingProducer(waited *wait) string {
 	if g.hasOtherWriter(getMainOperation(waited.request)) {
 		return ""
 	}
+	if slices.ContainsFunc(g.listOverlapping(getMainOperation(waited.request)), func(own *operation) bool { return own.isWrite() && own.Kind != protocol.KindPop }) {
+		return " No other recorded script wrote to it."
+	}
 	if push := g.findOwnPush(waited); push != nil && findFirst(g.listOverlapping(push), func(other *operation) bool { return other.Kind == protocol.KindPop }) == nil {
 		return " No recorded script wrote to it, and none consumed the element of " + push.formatSent() + "."
 	}
@@ -99,7 +102,9 @@ func (g *conflictGraph) listWorkers(waited *wait) []*blocker {
 		})
 	}
 	taken := findPop(push)
-	if taken != nil && taken.replyTime.Before(waited.end) {
+	if taken != nil && g.isSameActor(taken.request, waited.request) {
+		return nil
+	} else if taken != nil && taken.replyTime.Before(waited.end) {
 		found := newRequestBlocker(taken.request, Timeout, strengthRelated, "takes the job", "had taken the element of %s, and did not write the awaited result in this recording", push.formatSent())
 		found.notes[push.request] = "adds the job"
 		return []*blocker{found}

@@ -29,8 +29,8 @@ type propagation struct {
 	trialCount int
 }
 
-// followChange runs a process with changes, and then each process to which something different is passed.
-func (i *investigation) followChange(ctx context.Context, start causal.AccessID, changes counterfactual.Changes) trialOutcome {
+// followChange runs a process with changes, and then each process to which something different is passed. The errors of successes are replaced too.
+func (i *investigation) followChange(ctx context.Context, start causal.AccessID, changes counterfactual.Changes, successes ...successChange) trialOutcome {
 	const maxTrialCount = 48
 	p := &propagation{investigation: i, trialOutcome: trialOutcome{isComplete: true}, isPending: map[int]bool{start.Process: true}, effects: map[int]effect{},
 		trials: map[int]*counterfactual.Trial{start.Process: {Process: start.Process, StartAccess: start.Number, Changes: changes}}}
@@ -44,6 +44,11 @@ func (i *investigation) followChange(ctx context.Context, start causal.AccessID,
 	}
 	for _, change := range changes.Files {
 		p.injected = append(append(p.injected, ' '), change.Content...)
+	}
+	for _, success := range successes {
+		p.changeTrial(success.start, func(trial *counterfactual.Trial) {
+			trial.Streams, trial.SucceededAccesses = slices.Concat(trial.Streams, success.Streams), slices.Concat(trial.SucceededAccesses, success.SucceededAccesses)
+		})
 	}
 	for len(p.isPending) > 0 && p.effects[i.failure.ID.Process] != effectPassed && p.trialCount < maxTrialCount {
 		processIndex := slices.MinFunc(slices.Collect(maps.Keys(p.isPending)), p.compareEnds)

@@ -62,7 +62,6 @@ func (i *investigation) linkSymptom(found *finding, symptoms []*finding) {
 
 // flowsInto reports whether the value that a finding explains went into the request of a symptom, or into a change of the state that this request saw.
 func (i *investigation) flowsInto(found, symptom *finding) bool {
-	const minValueSize = 3
 	shown := symptom.getSymptomAccess()
 	// Two actors that derive a name from one stale read collide when they use it.
 	isCollision := symptom.kind == WriteConflict && found.isCycle && found.lost != nil && slices.ContainsFunc(symptom.listRequests(), func(part *request) bool { return i.isSameActor(part, found.lost.request) })
@@ -70,6 +69,28 @@ func (i *investigation) flowsInto(found, symptom *finding) bool {
 		found.kind == EarlyRead && (found.lost == nil || !found.lost.sendTime.Before(shown.time)) || found.kind == UnexpectedValue && found.isProbed {
 		return false
 	}
+	// In the other order the script would not have made a change that the reply of the symptom can show.
+	isCommandSkipped := symptom.fault == nil && found.effect == effectNone && slices.ContainsFunc(i.observations, func(command *request) bool {
+		return command.channelID == shown.request.channelID && command.hasMutation() && slices.Contains(found.skipped, command.getAccessID()) &&
+			(shown.request.isOpaque || found.isUnsimulated && command.position < shown.request.position && hasReadWriteOf(shown.request, command))
+	})
+	return i.isSentIn(found, shown) || isCommandSkipped || !i.isToolFileOf(found, shown) && slices.ContainsFunc(found.writes, func(write changedWrite) bool {
+		changed := i.findRequest(write)
+		return changed != nil && shown.request != nil && changed.channelID == shown.request.channelID && changed.position < shown.request.position && changed.mayHaveWritten() &&
+			(changed.isOpaque && changed.hasMutation() || slices.ContainsFunc(i.listRareTokens(shown.request), func(token string) bool {
+				return containsWord(string(write.New), token) != containsWord(string(write.Old), token)
+			}))
+	})
+}
+
+// isToolFileOf reports whether the subject of the finding is a tool's own file, such as known_hosts. That changes what the tool sends without being part of shown.
+func (i *investigation) isToolFileOf(found *finding, shown *fault) bool {
+	return found.subject.isFile && found.subject.id.Process == shown.id.Process && shown.id.Process != i.failure.ID.Process
+}
+
+// isSentIn reports whether the value that the finding explains is part of shown, or a trial with another value changed shown.
+func (i *investigation) isSentIn(found *finding, shown *fault) bool {
+	const minValueSize = 3
 	isCopied := slices.ContainsFunc(found.subject.operations, func(read *operation) bool {
 		value := string(bytes.TrimSpace(read.Value.Bytes))
 		return (read == found.subject || found.isCycle) && len(value) >= minValueSize && containsWord(shown.text, value)
@@ -78,23 +99,9 @@ func (i *investigation) flowsInto(found, symptom *finding) bool {
 		value := string(found.lost.Value.Bytes)
 		isCopied = isCopied || len(value) >= minValueSize && containsWord(string(found.subject.received), value) && containsWord(shown.text, value)
 	}
-	// In the other order the script would not have made a change that the reply of the symptom can show.
-	isCommandSkipped := symptom.fault == nil && found.effect == effectNone && slices.ContainsFunc(i.observations, func(command *request) bool {
-		return command.channelID == shown.request.channelID && command.hasMutation() && slices.Contains(found.skipped, command.getAccessID()) &&
-			(shown.request.isOpaque || found.isUnsimulated && command.position < shown.request.position && hasReadWriteOf(shown.request, command))
-	})
-	// A tool's own file, such as known_hosts, changes what the tool sends without being part of the request.
-	isToolFile := found.subject.isFile && found.subject.id.Process == shown.id.Process && shown.id.Process != i.failure.ID.Process
-	return !found.isRefuted && isCopied || isCommandSkipped || !isToolFile && slices.ContainsFunc(found.writes, func(write changedWrite) bool {
-		if write.process == shown.id.Process && (slices.Contains(write.Accesses, shown.id.Number) || write.Accesses == nil) ||
-			shown.request != nil && shown.request.isFile && write.Path == shown.request.operations[0].target {
-			return true
-		}
-		changed := i.findRequest(write)
-		return changed != nil && shown.request != nil && changed.channelID == shown.request.channelID && changed.position < shown.request.position && changed.mayHaveWritten() &&
-			(changed.isOpaque && changed.hasMutation() || slices.ContainsFunc(i.listRareTokens(shown.request), func(token string) bool {
-				return containsWord(string(write.New), token) != containsWord(string(write.Old), token)
-			}))
+	return !found.isRefuted && isCopied || !i.isToolFileOf(found, shown) && slices.ContainsFunc(found.writes, func(write changedWrite) bool {
+		return write.process == shown.id.Process && (slices.Contains(write.Accesses, shown.id.Number) || write.Accesses == nil) ||
+			shown.request != nil && shown.request.isFile && write.Path == shown.request.operations[0].target
 	})
 }
 
@@ -200,7 +207,8 @@ func (i *investigation) addMissingInput(found *finding, failed *request) {
 	earlier, _ := i.listActorRequests(failed, maxSpanLength)
 	if index := slices.IndexFunc(earlier, func(own *request) bool { return !own.isFile }); index >= 0 && !earlier[index].hasMutation() && !earlier[index].isFailed() && earlier[index].channelID != failed.channelID {
 		if read := getMainOperation(earlier[index]); read.Value.State == protocol.StateAbsent && !i.hasOtherWriter(read) && !bytes.HasPrefix(read.received, []byte("HTTP/")) && failed.sendTime.Sub(read.replyTime) < maxPollInterval/10 {
-			found.description = fmt.Sprintf("%s. Just before, it had found no %s, which no recorded request wrote.", strings.TrimRight(found.description, "."), i.formatKey(read))
+			found.description = fmt.Sprintf("%s. Just before, it had found no %s%s.", strings.TrimRight(found.description, "."), i.formatKey(read),
+				map[bool]string{false: ", which no recorded request wrote"}[slices.ContainsFunc(i.listOverlapping(read), (*operation).isWrite)])
 			found.addNote(read, "finds nothing")
 		}
 	}

@@ -38,7 +38,7 @@ func (g *conflictGraph) findMessageRace(ctx context.Context, receive *operation)
 	if second := findLast(before, isAddition); second != nil && receive.isRead() {
 		if first := findLast(before, func(other *operation) bool {
 			return isAddition(other) && !g.isSameActor(other.request, second.request) && !bytes.Equal(other.Value.Bytes, second.Value.Bytes)
-		}); first != nil && !g.isSynchronized(ctx, first.request, second.request) {
+		}); first != nil && g.haveOverlapped(first.request, second.request) && !g.isSynchronized(ctx, first.request, second.request) {
 			found := g.newFinding(Reordering, receive, "%s added to %s before %s did, and nothing orders the two.",
 				g.getActorName(first.request, second.request), g.formatKey(receive), g.getActorName(second.request, first.request))
 			return found.addAlternative(receive, alternative{restored: second, undone: first, isSwap: true, isExact: true}).addNote(first, "arrives first").addNote(second, "arrives second")
@@ -79,7 +79,7 @@ func (g *conflictGraph) findReordering(ctx context.Context, pop *operation, oper
 		rival = findLast(before, isRival)
 		first, second = rival, push
 	}
-	if rival == nil || g.isSynchronized(ctx, first.request, second.request) {
+	if rival == nil || !g.haveOverlapped(first.request, second.request) || g.isSynchronized(ctx, first.request, second.request) {
 		return nil
 	}
 	found := g.newFinding(Reordering, pop, "%s pushed to %s before %s did, and nothing orders the two. %s received %s's element.", g.getActorName(first.request, second.request),

@@ -23,9 +23,46 @@ var (
 	getTextErrorPattern = compileLazily(`(?im)^\s*(%+ ?\w|-?err(or)?\b|fail(ed|ure)?\b|denied\b|busy\b|conflict\b|locked\b|nak\b|[45]\d\d[ -][[:alpha:]])`)
 )
 
+var (
+	getAbsencePattern      = compileLazily(`(?i)not exist|not found|no such|not configured|\b404\b`)
+	getRemovalVerbPattern  = compileLazily(`(?i)^\W*(del|delete|remove|unset|drop|no)\b`)
+	getCreationVerbPattern = compileLazily(`(?i)^\W*(add|create|insert|set|put|patch)\b`)
+)
+
+func (r *request) isRemoval() bool { return getRemovalVerbPattern().MatchString(r.summary) }
+
+// mayBeRefusedAsRepetition reports whether an equal request that had taken effect can explain the refusal of the request.
+// A creation makes nothing missing, and a statement that has committed holds no lock.
+func (e *Explainer) mayBeRefusedAsRepetition(retry *request) bool {
+	reply := retry.formatReply()
+	if getDuplicatePattern().MatchString(reply) {
+		return true
+	}
+	isCreation := getCreationVerbPattern().MatchString(retry.summary) || strings.HasPrefix(retry.summary, "POST ") && !retry.isNotFound()
+	return !(isCreation && getAbsencePattern().MatchString(reply)) && !(e.isDatabaseRequest(retry) && retry.isFailed() && getOccupiedPattern().MatchString(reply))
+}
+
 // isFailed reports whether the peer answered with an error.
 func (r *request) isFailed() bool {
-	return r.outcome == protocol.OutcomeFailed || r.outcome == protocol.OutcomeUnknown && r.replyAccess != 0 && !r.isOpaque && !r.isAccepted() || r.isOpaque && getTextErrorPattern().Match(r.received)
+	return r.outcome == protocol.OutcomeFailed || r.outcome == protocol.OutcomeUnknown && r.replyAccess != 0 && !r.isOpaque && !r.isAccepted() || r.isOpaque && r.hasTextError()
+}
+
+var (
+	// getExplicitErrorPattern matches the lines of getTextErrorPattern that are no counter or table row.
+	getExplicitErrorPattern = compileLazily(`(?im)^\s*(%+ ?[[:alpha:]]+([^-[:alpha:]]|$)|(-err|error|failed):\s*[[:alpha:]])`)
+	getRefusalPattern       = compileLazily(`(?i)^\s*(invalid|unknown command|unrecognized|incomplete|syntax error|cannot|unable to|permission denied|rejected)\b`)
+)
+
+// hasTextError reports whether an undecoded reply is an error. The output of a query may have lines such as "512 packets".
+func (r *request) hasTextError() bool {
+	match := getTextErrorPattern().FindIndex(r.received)
+	if match == nil {
+		return r.hasMutation() && getRefusalPattern().Match(r.received)
+	} else if len(r.operations) == 0 || r.hasMutation() {
+		return true
+	}
+	preceding := bytes.TrimSpace(r.received[:match[0]])
+	return len(preceding) == 0 || bytes.HasSuffix(preceding, bytes.TrimSpace(r.sent)) || getExplicitErrorPattern().Match(r.received)
 }
 
 // isAccepted reports whether the reply has an HTTP status such as 202, which leaves the outcome unknown but is no error.
@@ -311,7 +348,11 @@ func (g *conflictGraph) findCopiedToken(observed *request) *finding {
 		read, write := *getMainOperation(observed), *getMainOperation(source)
 		write.Value, read.isGuessed = protocol.NewValue([]byte(tokens[tokenIndex])), true
 		reader, writer := g.getActorName(observed, source), g.getActorName(source, observed)
-		found := g.newFinding(ObservedWrite, &write, "The reply to %s's request %s contains a value that only %s had sent, in %s.", reader, observed.formatSent(), writer, g.formatKey(&write))
+		hasOtherSource := slices.ContainsFunc(recent, func(other *request) bool {
+			return !g.isSameActor(other, source) && countTokens(other, tokens[tokenIndex:tokenIndex+1]) > 0
+		})
+		found := g.newFinding(ObservedWrite, &write, "The reply to %s's request %s contains a value that %s%s had sent, in %s.", reader, observed.formatSent(),
+			map[bool]string{false: "only "}[hasOtherSource], writer, g.formatKey(&write))
 		for _, own := range slices.Backward(recent[:index]) {
 			if replaced := findReplacedToken(own, source, tokens[tokenIndex]); replaced != "" && g.isSameActor(own, observed) {
 				found = g.newCycle(OverwrittenWrite, &write, "%s overwrote %s's setting before %s read it back: %s.", writer, reader, reader, g.formatKey(&write))

@@ -61,3 +61,8 @@ func hasReadWriteOf(reader, writer *request) bool {
 		return write.isWrite() && !write.isBookkeeping() && slices.ContainsFunc(reader.operations, func(read *operation) bool { return read.isRead() && mayOverlap(read, write) })
 	})
 }
+
+// hasNewRequestAfter reports whether the trial sent the peer of failed a request that the recording lacks, such as a check of the change. Its reply was made up. failed may be nil.
+func (o *trialOutcome) hasNewRequestAfter(failed *request) bool {
+	return failed != nil && slices.ContainsFunc(o.newRequests, func(added newRequest) bool { return added.address == failed.address })
+}

@@ -120,6 +120,8 @@ func (f *finding) getTier() tier {
 		return tierQuotedError
 	case f.fault != nil && f.isLast && (isUntested || f.effect == effectAvoided):
 		return tierLastError
+	case f.fault != nil && f.kind == HalfApplied && (f.effect != effectNone || f.isUnsimulated):
+		return tierLast
 	case f.fault != nil:
 		return tierPreceding
 	case f.kind == UnexpectedValue && len(f.notes) == 1 && f.effect >= effectLine:
@@ -132,7 +134,7 @@ func (f *finding) getTier() tier {
 		return tierAvoided
 	case f.effect >= effectLine:
 		return tierDependent
-	case f.isNamed && (isUntested || f.isCycle || f.isAwaited):
+	case f.isNamed && (isUntested || f.isCycle || f.isAwaited), f.isInterrupted:
 		return tierNamed
 	case f.isLast && isUntested && (f.kind != ObservedWrite || f.isAwaited), f.kind == UnknownOutcome, f.kind == HalfApplied:
 		return tierLast
@@ -209,6 +211,9 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Evidence = "That reply came from the same peer afterwards. No replay can show how the peer would have answered otherwise."
 	case found.feeds != nil && found.fault != nil:
 		cause.Evidence = "That aborted the transaction, so the peer also refused the statement at which the script failed."
+	case found.feeds != nil && found.feeds.fault != nil && !i.isSentIn(found, found.feeds.fault):
+		cause.Description += " A later request failed. " + found.feeds.description
+		cause.Evidence = "That request followed others to the same peer, which differ in a replay with another reply."
 	case found.feeds != nil && found.feeds.fault != nil:
 		cause.Description += " The value went into a request that failed. " + found.feeds.description
 		cause.Evidence = "The request that failed was made from that value."
@@ -264,6 +269,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Evidence = fmt.Sprintf("Replayed with another value in that reply, %s gets past the failure.", name)
 	case tier == tierDependent:
 		cause.Evidence = "The script's message changes with that reply."
+	case tier == tierNamed && found.isInterrupted:
+		cause.Evidence = "A signal ended the process while it polled. No replay confirmed it."
 	case tier == tierNamed && found.kind == Timeout:
 		cause.Evidence = "The script's message reports a timeout. No replay confirmed it."
 	case tier == tierNamed:

@@ -116,7 +116,7 @@ func (c *waitChain) followWait(waited *wait) {
 	if len(blockers) == 0 || blockers[0].strength == strengthOpen {
 		c.addWaitStep(waited, map[bool]string{true: "times out", false: "waits"}[isFirst])
 		if isFirst || c.waits[0].hasBlock(inspect.BlockOnChild) && len(c.waits) == 2 {
-			c.found.description += peerText
+			c.found.description, c.found.unblockedWait = c.found.description+peerText, waited
 			c.addCandidates(unprovenOpening, blockers, waited)
 		}
 		return
@@ -238,6 +238,8 @@ func (c *waitChain) followActor(next *wait, name string) {
 	}
 	if !next.hasBlock(inspect.BlockInSleep) {
 		c.followWait(next)
+	} else if len(c.waits) == 1 && c.waits[0].hasBlock(inspect.BlockOnChild) {
+		c.found.unblockedWait = next
 	}
 }
 

@@ -130,7 +130,7 @@ func (i *investigation) explainTimeout(ctx context.Context, waited *wait, openin
 		} else {
 			change.description += found.description[len(opening):]
 		}
-		change.accessSteps = found.accessSteps
+		change.accessSteps, change.unblockedWait, change.doubt = found.accessSteps, found.unblockedWait, cmp.Or(change.doubt, found.doubt)
 		maps.Copy(found.notes, change.notes)
 		change.notes, found = found.notes, change
 	}
@@ -311,12 +311,7 @@ func (i *investigation) findLastWait(source *trace) *wait {
 				continue
 			}
 			waited := i.newBlockWait(processIndex, block, time.Time{})
-			isTakenLater := block.Kind == inspect.BlockOnFileLock && slices.ContainsFunc(timeline.LockCalls, func(call *inspect.Record) bool {
-				taken, _ := call.ParseFileLock()
-				needed, _ := block.Record.ParseFileLock()
-				return call.AccessNumber > block.Record.AccessNumber && taken == needed
-			})
-			if isTakenLater || i.isWaitFollowedByWork(waited) && !i.saysTimeout() && block.Kind != inspect.BlockOnFileLock || block.Kind == inspect.BlockWithoutCall && !isSignaled(&i.Processes[processIndex]) && len(threads) == 1 {
+			if block.Kind == inspect.BlockOnFileLock && i.isLockTakenLater(waited) || i.isWaitFollowedByWork(waited) && !i.saysTimeout() && block.Kind != inspect.BlockOnFileLock || block.Kind == inspect.BlockWithoutCall && !isSignaled(&i.Processes[processIndex]) && len(threads) == 1 {
 				break
 			}
 			// A single attempt at a lock may be clean-up after the wait that failed, as when SQLite closes a database.
@@ -331,6 +326,19 @@ func (i *investigation) findLastWait(source *trace) *wait {
 		}
 	}
 	return nil
+}
+
+// isLockTakenLater reports whether the actor that did not get a file lock took it afterwards.
+func (i *investigation) isLockTakenLater(waited *wait) bool {
+	needed, _ := waited.block.Record.ParseFileLock()
+	return slices.ContainsFunc(i.traces, func(source *trace) bool {
+		return slices.ContainsFunc(i.getTimeline(source.id.Process).LockCalls, func(call *inspect.Record) bool {
+			if taken, _ := call.ParseFileLock(); taken != needed || call.Process == waited.process {
+				return taken == needed && call.AccessNumber > waited.block.Record.AccessNumber
+			}
+			return call.GetTime().After(waited.end) && i.areSequential(waited.process, waited.end, call.Process, call.GetTime())
+		})
+	})
 }
 
 // isFilePolling reports whether equal calls on a file were a wait. A program also repeats them while it works on the

@@ -34,6 +34,8 @@ type wait struct {
 	awaited *inspect.Awaited
 	// isIdle means that request had its whole reply, so that the actor waited for more output or for a notification.
 	isIdle bool
+	// connectCount counts the attempts of a refused connect.
+	connectCount int
 	// focus is the middle of the wait that led to this one, or zero.
 	focus time.Time
 }
@@ -106,7 +108,7 @@ func (r *request) isSameAttempt(other *request) bool {
 		return false
 	}
 	hasSameTarget := len(r.operations) > 0 && len(other.operations) > 0 && r.operations[0].target == other.operations[0].target
-	return r.formatSent() == other.formatSent() && (hasSameTarget || !r.isFile) ||
+	return r.hasSameText(other) && (hasSameTarget || !r.isFile) ||
 		hasSameTarget && !r.isFile && !r.operations[0].IsWide() && r.operations[0].Rejection != protocol.RejectionNone && r.operations[0].Rejection == other.operations[0].Rejection
 }
 

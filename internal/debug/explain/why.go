@@ -172,8 +172,8 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 		explanation.finding, explanation.Cause, findings = findings[0], i.newCause(findings[0]), findings[1:]
 	}
 	for _, found := range findings {
-		if cause := explanation.finding; cause != nil && found.kind == UnknownOutcome && found.getTier() == cause.getTier() && found.subject == cause.subject && cause.kind != UnknownOutcome {
-			explanation.Cause.Description += " " + found.description // how the write came to be late
+		if cause := explanation.finding; cause != nil && found.kind == UnknownOutcome && found.getTier() == cause.getTier() && found.subject == cause.subject && cause.kind != UnknownOutcome && cause.notes[cmp.Or(cause.subject, &operation{}).request] != "lacks the change" {
+			explanation.Cause.Description = trimSentenceEnd(explanation.Cause.Description) + ". " + found.description // how the write came to be late
 		}
 	}
 	isSupported := explanation.Cause != nil && explanation.Cause.Confidence != Unconfirmed
@@ -188,12 +188,15 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 		isRepeated := slices.ContainsFunc(append([]*Cause{explanation.Cause}, explanation.Suspects...), func(listed *Cause) bool {
 			return listed != nil && listed.Channel == found.channel && (listed.Key == found.key || listed.Kind == found.kind && found.isAcrossFootprints)
 		})
+		isHalfAppliedListed := slices.ContainsFunc(append([]*Cause{explanation.Cause}, explanation.Suspects...), func(listed *Cause) bool {
+			return listed != nil && listed.Kind == HalfApplied && listed.Key == found.key
+		})
 		// A change that may have taken effect matters to the reader, whatever ended the script.
 		if change := cmp.Or(found.fault, &fault{}).request; change != nil && change.outcome == protocol.OutcomeUnknown && change.mayHaveWritten() && !found.isRefuted && !isPart &&
 			len(explanation.Suspects) < maxSuspectCount {
 			explanation.Suspects = append(explanation.Suspects, &Cause{Kind: found.kind, Key: found.key, Channel: found.channel, Description: trimSentenceEnd(found.description) + ".",
 				Confidence: Unconfirmed, Evidence: "The script did not learn the outcome of that request."})
-		} else if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isIgnored || found.isUnsimulated && !found.isRefuted || found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported || isSymptom && !found.isHousekeeping) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
+		} else if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isIgnored || found.kind == HalfApplied && !found.isRefuted && !isHalfAppliedListed || found.isUnsimulated && !found.isRefuted || found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported || isSymptom && !found.isHousekeeping) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
 			suspect := i.newCause(found)
 			if suspect.Confidence == Confirmed {
 				suspect.Confidence = Consistent

@@ -1972,6 +1972,29 @@ def version_changes_during_rollout():
     check(len(copied) == 1)
 
 
+@scenario("error", "WRONGTYPE", roles="a", quick=True)
+def two_changes_are_rejected():
+    import redis
+    failure_count = 0
+    for name in ("near", "far"):
+        try:
+            (get_redis().set if SETUP else get_redis().rpush)(get_key(name), "ge1")
+        except redis.ResponseError:
+            failure_count += 1
+    check(failure_count == 0)
+
+
+@scenario("unexpected_value", "hold", roles="a", quick=True)
+def message_names_a_timeout_setting():
+    import redis
+    if SETUP:
+        return get_redis().set(get_key("hold"), 180)
+    with contextlib.suppress(redis.TimeoutError):
+        connect_redis(socket_timeout=0.2).blpop(get_key("hints"))
+    if get_redis().get(get_key("hold")) != "90":
+        sys.exit("the hold timeout is wrong")
+
+
 def run_harmless_race():
     """Both scripts count their runs without a lock, in the steps before 0."""
     for number in ((-4, -1) if A else (-3, -2)) if "b" in SCENARIOS[NAME][1]["roles"] else range(-4, 0):
