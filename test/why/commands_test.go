@@ -1,6 +1,8 @@
 package why
 
 import (
+	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -46,5 +48,28 @@ func TestDiffSelectsScriptsInBothRuns(t *testing.T) {
 	}
 	if output := cluster.RequireSuccess("diff", "first", "second", "-p", "push-*", "--limit=0"); !strings.Contains(output, path+" differ") {
 		t.Errorf("diff omits the write of push-b:\n%s", output)
+	}
+}
+
+func TestWhyNamesSkippedRunsOfTheSameHost(t *testing.T) {
+	const otherRunCount = 33 // one more than why reads
+	cluster := testcluster.Start(t)
+	failing := cluster.NewCommand("record", "--required", "--run", "failing", "--", "/bin/sh", "-c", `echo started; read -r line; cat "$0"`, filepath.Join(t.TempDir(), "missing"))
+	input, _ := failing.StdinPipe() // it fails only after Start
+	output, _ := failing.StdoutPipe()
+	if err := failing.Start(); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := output.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	for index := range otherRunCount {
+		cluster.RequireSuccess("record", "--required", "--run", fmt.Sprint("other-", index), "--", "/bin/true")
+	}
+	if err := errors.Join(input.Close(), failing.Wait()); failing.ProcessState.ExitCode() != 1 {
+		t.Fatalf("the error is %v, expected exit status 1", err)
+	}
+	if text := cluster.RequireSuccess("why", "failing", "--experiments=false"); !strings.Contains(text, "too many or too large to search: other-") {
+		t.Errorf("why names no skipped run:\n%s", text)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 	"strconv"
@@ -144,7 +145,8 @@ func (g *conflictGraph) listChanges(subject *operation, other alternative) (chan
 		return g.listFileChanges(subject, other)
 	}
 	for _, rewritten := range g.listReplies(subject, other) {
-		if len(rewritten) > 0 && !bytes.Equal(rewritten, subject.received) && !subject.isEncrypted && (subject.received != nil || subject.replyAccess == 0) {
+		if len(rewritten) > 0 && !bytes.Equal(rewritten, subject.received) && (other.isSuccess || len(rewritten) == len(subject.received) || !g.hasUnknownFraming(subject.request)) &&
+			!subject.isEncrypted && (subject.received != nil || subject.replyAccess == 0) {
 			change := newReplyChange(subject.request, subject.received, rewritten)
 			for _, repetition := range other.repetitions {
 				change.Streams = append(change.Streams, newReplyChange(repetition, repetition.received, rewritten).Streams...)
@@ -157,6 +159,11 @@ func (g *conflictGraph) listChanges(subject *operation, other alternative) (chan
 		changes = append(changes, newReplyChange(subject.request, subject.Value.Bytes, value.Bytes))
 	}
 	return changes
+}
+
+// hasUnknownFraming reports whether a reply is binary and has no format, so that one of another size would be invalid.
+func (g *conflictGraph) hasUnknownFraming(subject *request) bool {
+	return !reply.HasFormat(g.getProtocol(subject)) && bytes.IndexByte(subject.received, 0) >= 0 && !bytes.Contains(subject.received, []byte("\r\x00"))
 }
 
 func newReplyChange(subject *request, old, replacement []byte) counterfactual.Changes {
@@ -233,7 +240,7 @@ func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]b
 		write = other.undone
 	}
 	// The value that the reply has: that of the operation, of its field, or of the write that it saw.
-	old, field := subject.Value, string(write.Field)
+	old := subject.Value
 	if keyed := findFirst(subject.operations, func(own *operation) bool { return own.target == write.target && !own.isGuessed }); keyed != nil {
 		old = keyed.Value
 	} else if other.undone != nil && old.State != protocol.StateAbsent {
@@ -248,10 +255,10 @@ func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]b
 	case write.Kind == protocol.KindCounter && other.value == nil:
 		if number, err := strconv.ParseInt(string(old.Bytes), 10, 64); err == nil && write.Delta != 0 {
 			number += map[bool]int64{true: write.Delta, false: -write.Delta}[other.restored != nil]
-			replies = append(replies, format.ReplaceValue(subject.received, field, old.Bytes, strconv.AppendInt(nil, number, 10)))
+			replies = append(replies, replaceValue(format, subject, write, old.Bytes, strconv.AppendInt(nil, number, 10)))
 		}
 	case value.State == protocol.StateKnown && old.State == protocol.StateKnown && (!subject.IsWide() || !write.isInsert()):
-		replies = append(replies, format.ReplaceValue(subject.received, field, old.Bytes, value.Bytes))
+		replies = append(replies, replaceValue(format, subject, write, old.Bytes, value.Bytes))
 	case other.restored != nil && value.State != protocol.StateAbsent:
 		replies = append(replies, format.AddValue(subject.received, listFieldValues(write, value)))
 	case other.restored == nil && write.Kind == protocol.KindDelete:
@@ -273,6 +280,46 @@ func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]b
 		replies = append(replies, other.restored.received)
 	}
 	return replies
+}
+
+// replaceValue returns the reply to read with replacement for the value old of the footprint of write. It returns nil if that value occurs several times and nothing identifies one.
+func replaceValue(format reply.Format, read, write *operation, old, replacement []byte) (edited []byte) {
+	candidates := format.ListReplacements(read.received, string(write.Field), old, replacement)
+	equalReads := slices.DeleteFunc(slices.Clone(read.operations), func(own *operation) bool {
+		return !own.isRead() || !bytes.Equal(own.Value.Bytes, old) || own.KeyColumns != "" && !bytes.Equal(own.Field, write.Field)
+	})
+	if len(candidates) == 1 {
+		return candidates[0].Encode()
+	} else if index := slices.IndexFunc(equalReads, func(own *operation) bool { return own.target == write.target }); index >= 0 && len(equalReads) == len(candidates) && (len(write.Field) == 0 || write.KeyColumns != "") {
+		return candidates[index].Encode()
+	}
+	// Otherwise it is the value that most closely follows every word of its name that the reply has.
+	names := slices.DeleteFunc(listTokens(slices.Concat(write.Key, []byte(" "), write.Field)), func(name string) bool { return findLastWord(getBody(read.received), name) < 0 })
+	bestDistance := math.MaxInt
+	for _, candidate := range candidates {
+		distance := 0
+		for _, name := range names {
+			if offset := findLastWord(candidate.Context, name); offset >= 0 {
+				distance += len(candidate.Context) - offset
+			} else {
+				distance += len(read.received)
+			}
+		}
+		if len(names) > 0 && distance < bestDistance {
+			edited, bestDistance = candidate.Encode(), distance
+		}
+	}
+	return edited
+}
+
+// findLastWord returns the offset of the last occurrence of word that containsWord accepts, or -1.
+func findLastWord(text []byte, word string) int {
+	for offset := len(text); ; {
+		offset = bytes.LastIndex(text[:offset], []byte(word))
+		if end := offset + len(word); offset < 0 || (offset == 0 || !isWordByte(text[offset-1])) && (end == len(text) || !isWordByte(text[end])) {
+			return offset
+		}
+	}
 }
 
 var getAggregatePattern = compileLazily(`(?i)\b(count|sum|min|max|avg)\s*\(|^(LLEN|SCARD|ZCARD|HLEN|DBSIZE)\b`)
@@ -391,8 +438,23 @@ func (g *conflictGraph) isKnown(subject *operation, other alternative) bool {
 	if len(subject.Field) == 0 && len(write.Field) > 0 && g.countWritesOfActor(subject, write) > 1 {
 		return false // the other order moves all of those writes, and a reply is rewritten for one
 	}
+	if slices.ContainsFunc(subject.operations, func(sibling *operation) bool {
+		return other.undone != nil && sibling.target != subject.target && sibling.target != other.undone.target && !sibling.isBookkeeping() && g.hasObservedChangeOf(sibling, other.undone.request)
+	}) {
+		return false // the reply is rewritten for one of the values that the other order would change
+	}
 	if subject.isGuessed && !slices.ContainsFunc(g.listOverlapping(subject), func(other *operation) bool { return other.isWrite() && subject.hasObserved(other) }) {
 		return false // nothing shows where the reply has the value
 	}
 	return isFaithful(subject) && subject.KeyColumns == write.KeyColumns && (g.getAlternativeValue(other).State != protocol.StateUnknown || write.Kind == protocol.KindCounter || write.isInsert())
+}
+
+// hasObservedChangeOf reports whether read returned a value that the actor of writer had written in place of another.
+func (g *conflictGraph) hasObservedChangeOf(read *operation, writer *request) bool {
+	if !read.isRead() || read.Value.State != protocol.StateKnown {
+		return false
+	}
+	before, _ := g.listNeighbors(read)
+	write := findLast(before, (*operation).isWrite)
+	return write != nil && g.isSameActor(write.request, writer) && read.hasObserved(write) && !bytes.Equal(g.findPreviousValue(write).Bytes, write.Value.Bytes)
 }

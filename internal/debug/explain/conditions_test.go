@@ -165,6 +165,11 @@ func TestSentencesHaveTheirEvidence(t *testing.T) {
 			a.setSecond(5).runSession(1, "compare -> % database is in use").ExitProcess(1)
 			b.WaitStatus = 0
 		}, "cause: error", "b kept"},
+		"equal command without a reply": {func(a, b, _ script) {
+			b.timeOutOnDevice("enable ge1")
+			a.setSecond(5).runSession(1, "enable ge1 -> % no optic").ExitProcess(1)
+			b.WaitStatus = 0
+		}, "cause: error", "it was accepted"},
 		"immediate error about a timeout": {func(a, _, _ script) {
 			a.runSession(1, "commit -> % session ended by idle timeout").ExitProcess(1)
 		}, "answered a with an error", "a timed out"},

@@ -87,7 +87,8 @@ func (i *investigation) findDisturbance(ctx context.Context, shown *request, own
 	peer := display.Escape(shown.channel)
 	for _, other := range foreign {
 		name, otherName := i.getActorName(shown, other), i.getActorName(other, shown)
-		if isError && other.formatSent() == shown.formatSent() && other.hasMutation() {
+		if isError && other.hasSameText(shown) && other.hasMutation() && other.replyAccess != 0 && !other.isRefused() &&
+			(!other.resemblesLock() || i.findRelease(i.requests[other.position+1:shown.position], other, getMainOperation(other)) == nil) {
 			found := i.newFinding(WriteConflict, getMainOperation(other), "%s had already sent the same command to %s, and it was accepted.", otherName, peer)
 			return found.addNote(getMainOperation(other), "comes first")
 		}

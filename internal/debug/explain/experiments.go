@@ -72,28 +72,7 @@ func (i *investigation) runExperiments(ctx context.Context, findings []*finding)
 	if !slices.ContainsFunc(findings, func(found *finding) bool { return found.effect == effectPassed }) {
 		i.testFaultsJointly(ctx, findings)
 	}
-	// A failure can need two races, each of which would cause it alone.
-	var joint counterfactual.Changes
-	cycles := slices.DeleteFunc(findings, func(found *finding) bool {
-		return found.fault != nil || !found.isCycle || found.bestChanges == nil || found.isDissolved
-	})
-	for index, found := range cycles {
-		if found.effect >= effectAvoided || found.subject.id.Process != cycles[0].subject.id.Process {
-			return
-		} else if index == 0 || found.subject.request != cycles[index-1].subject.request {
-			joint.Streams, joint.Files = append(joint.Streams, found.bestChanges.Streams...), append(joint.Files, found.bestChanges.Files...)
-		}
-	}
-	if len(joint.Streams)+len(joint.Files) < 2 {
-		return
-	}
-	i.runSeries(ctx, 1, func(ctx context.Context, _ int) {
-		if i.followChange(ctx, cycles[0].getTrialStart(), joint).effect == effectPassed {
-			for _, found := range cycles {
-				found.effect, found.isRefuted, found.isJoint = effectPassed, false, true
-			}
-		}
-	})
+	i.testRacesJointly(ctx, findings)
 }
 
 // testFinding tries the alternatives of a finding until one ends the failure.

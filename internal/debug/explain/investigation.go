@@ -264,13 +264,15 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 		findings = append(updates, findings...)
 		i.rankFindings(findings)
 	}
-	if len(findings) == 0 || i.followsErrorMessage(findings[0]) || findings[0].getTier() >= tierAvoided && findings[0].getTier() != tierLastError || findings[0].getTier() == tierLastError && findings[0].kind == KindError {
+	if len(findings) == 0 || i.followsErrorMessage(findings[0]) || i.isLinkedByWordOnly(findings[0]) ||
+		findings[0].getTier() >= tierAvoided && findings[0].getTier() != tierLastError || findings[0].getTier() == tierLastError && findings[0].kind == KindError {
 		// A third of the time stays for the suspects in other runs.
 		probeContext, cancel := context.WithTimeout(trialContext, time.Until(i.deadline)*2/3)
 		defer cancel()
 		if added := i.probeInputs(probeContext, findings); !i.isCombined {
 			findings = append(findings, added...)
 		}
+		i.discountUnrelatedTimeouts(findings)
 		i.rankFindings(findings)
 	}
 	if !i.isCombined && (len(findings) == 0 || findings[0].getTier() >= tierNamed) {

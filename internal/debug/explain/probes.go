@@ -1,7 +1,6 @@
 package explain
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -131,7 +130,7 @@ func (i *investigation) searchDependence(ctx context.Context, read *operation) *
 			changes = counterfactual.Changes{Files: []counterfactual.FileChange{{Path: read.operations[0].target, Content: mutation.Reply}}}
 		} else if len(mutation.Reply) == 0 || read.received == nil {
 			continue
-		} else if read.isOpaque && bytes.IndexByte(read.received, 0) >= 0 && len(mutation.Reply) != len(read.received) {
+		} else if i.hasUnknownFraming(read.request) && len(mutation.Reply) != len(read.received) {
 			continue // a binary reply of another size would shift the later ones
 		}
 		outcome := i.runChange(ctx, read.getStart(), changes)

@@ -6,11 +6,13 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/debug/inspect"
 	"reprise/internal/recording"
 	"reprise/internal/replay/counterfactual"
 )
@@ -27,10 +29,12 @@ type propagation struct {
 	// effects holds that of the last trial of each process that failed.
 	effects    map[int]effect
 	trialCount int
+	// hasStaleFile means that a process saw the recorded state of a file, although the change that made it was omitted.
+	hasStaleFile bool
 }
 
-// followChange runs a process with changes, and then each process to which something different is passed. The errors of successes are replaced too.
-func (i *investigation) followChange(ctx context.Context, start causal.AccessID, changes counterfactual.Changes, successes ...successChange) trialOutcome {
+// followChange runs a process with changes, and then each process to which something different is passed. It makes the changes of others too.
+func (i *investigation) followChange(ctx context.Context, start causal.AccessID, changes counterfactual.Changes, others ...inputChange) trialOutcome {
 	const maxTrialCount = 48
 	p := &propagation{investigation: i, trialOutcome: trialOutcome{isComplete: true}, isPending: map[int]bool{start.Process: true}, effects: map[int]effect{},
 		trials: map[int]*counterfactual.Trial{start.Process: {Process: start.Process, StartAccess: start.Number, Changes: changes}}}
@@ -45,9 +49,10 @@ func (i *investigation) followChange(ctx context.Context, start causal.AccessID,
 	for _, change := range changes.Files {
 		p.injected = append(append(p.injected, ' '), change.Content...)
 	}
-	for _, success := range successes {
-		p.changeTrial(success.start, func(trial *counterfactual.Trial) {
-			trial.Streams, trial.SucceededAccesses = slices.Concat(trial.Streams, success.Streams), slices.Concat(trial.SucceededAccesses, success.SucceededAccesses)
+	for _, other := range others {
+		p.changeTrial(other.start, func(trial *counterfactual.Trial) {
+			trial.Streams, trial.Files = slices.Concat(trial.Streams, other.Streams), slices.Concat(trial.Files, other.Files)
+			trial.SucceededAccesses = slices.Concat(trial.SucceededAccesses, other.SucceededAccesses)
 		})
 	}
 	for len(p.isPending) > 0 && p.effects[i.failure.ID.Process] != effectPassed && p.trialCount < maxTrialCount {
@@ -56,7 +61,7 @@ func (i *investigation) followChange(ctx context.Context, start causal.AccessID,
 		p.runProcess(ctx, *p.trials[processIndex], maxTrialCount)
 	}
 	// A failed child may pass without its parent doing so. The failure is then gone all the same, or was not that child's.
-	p.isComplete, p.effect = p.isComplete && len(p.isPending) == 0, effectNone
+	p.isComplete, p.effect = p.isComplete && len(p.isPending) == 0 && !p.hasStaleFile, effectNone
 	for _, link := range i.failure.chain {
 		if found, hasRun := p.effects[link.id.Process]; hasRun && found != effectNone && (found != effectPassed || link.id == i.failure.ID) {
 			p.effect = found
@@ -117,6 +122,7 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 	p.isComplete = p.isComplete && len(control.Skipped) == 0 && control.NewSendCount == 0
 	if control.Arguments != nil {
 		p.compareArguments(processIndex, control.Arguments, result.Arguments)
+		p.isComplete = p.isComplete && (slices.Equal(control.Environment, result.Environment) || p.isResultUnused(processIndex))
 	} else if p.effects[processIndex] = compared.getEffect(p.injected); control.HasExited != result.HasExited {
 		p.isComplete = false
 	} else if !control.HasExited && p.isOwn(processIndex) && len(trial.Descendants) == 0 {
@@ -132,6 +138,11 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 	}
 	for _, number := range compared.listSkipped() {
 		p.skipped = append(p.skipped, causal.AccessID{Process: processIndex, Number: number})
+	}
+	for _, made := range p.byScript[p.GetScriptIndex(processIndex)] {
+		if made.id.Process == processIndex && compared.hasSkippedCall(made.access) && p.isFileChangeObserved(made) {
+			p.hasStaleFile = true
+		}
 	}
 	for _, write := range compared.listChangedWrites() {
 		p.writes = append(p.writes, changedWrite{write, processIndex})
@@ -157,7 +168,7 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 func (p *propagation) skipChild(processIndex int) {
 	for _, made := range p.byScript[p.GetScriptIndex(processIndex)] {
 		if p.isInSubtree(made.id.Process, processIndex) {
-			p.skipped = append(p.skipped, made.getAccessID())
+			p.skipped, p.hasStaleFile = append(p.skipped, made.getAccessID()), p.hasStaleFile || p.isFileChangeObserved(made)
 		}
 	}
 }
@@ -172,8 +183,32 @@ func (p *propagation) compareArguments(processIndex int, expected, actual []stri
 			p.writes = append(p.writes, changedWrite{counterfactual.Write{Old: []byte(expected[index]), New: []byte(actual[index])}, processIndex})
 		}
 	}
-	p.isComplete = p.isComplete && p.Processes[processIndex].WaitStatus == 0 && len(p.listEdgesFrom(processIndex, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleSendReceive })) == 0 &&
+	p.isComplete = p.isComplete && p.isResultUnused(processIndex)
+}
+
+// isResultUnused reports whether a program only slept, printed or stored its input, and nothing that led to the failure read the result.
+// Any other may be a test, whose exit status depends on that input.
+func (p *propagation) isResultUnused(processIndex int) bool {
+	hasOwnEffect := len(p.findTrace(processIndex).lines) > 0 ||
+		slices.ContainsFunc(p.getTimeline(processIndex).Blocks, func(block *inspect.Block) bool { return block.Kind == inspect.BlockInSleep })
+	for _, made := range p.byScript[p.GetScriptIndex(processIndex)] {
+		if p.isInSubtree(made.id.Process, processIndex) && made.mayHaveWritten() {
+			if hasOwnEffect = true; p.isFileChangeObserved(made) {
+				return false
+			}
+		}
+	}
+	return hasOwnEffect && p.Processes[processIndex].WaitStatus == 0 && len(p.listEdgesFrom(processIndex, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleSendReceive })) == 0 &&
 		len(p.listReadsBack(processIndex, nil)) == 0
+}
+
+// isFileChangeObserved reports whether made changed a file whose state, or the listing of whose directory, a process on the way to the failure then read.
+func (p *propagation) isFileChangeObserved(made *request) bool {
+	return made.isFile && made.hasMutation() && slices.ContainsFunc(p.observations, func(later *request) bool {
+		return later.isFile && later.position > made.position && !later.hasMutation() && later.opening != made.getAccessID() && slices.ContainsFunc(made.operations, func(change *operation) bool {
+			return !change.isOnLock() && mayOverlap(change, later.operations[0])
+		})
+	})
 }
 
 // listEdgesFrom returns the recorded edges from a process to the others of its script and to the ancestors of the failure, in order of access.
@@ -226,6 +261,10 @@ func (p *propagation) passWrite(sender int, write counterfactual.Write) {
 	})
 	if len(edges) == 0 {
 		p.isComplete = p.passThroughService(sender, write) && p.isComplete && len(write.Old) > 0
+		// A process reads the recorded bytes from its own pipe, as for a here-string. Those by which an event loop wakes itself are all equal.
+		if content := slices.Concat(write.Old, write.New); write.IsPipe && len(slices.Compact(content)) > 1 {
+			p.isComplete = false
+		}
 		return
 	}
 	p.changeStream(edges[0].To, write.Old, write.New)
@@ -268,7 +307,8 @@ func (p *propagation) passFile(sender int, write counterfactual.Write) {
 	for _, observed := range slices.Backward(p.observations) {
 		read := findFirst(observed.operations, func(own *operation) bool {
 			// A status check also shows whether the file is empty.
-			return own.isFile && own.isRead() && own.target == write.Path && (own.Value.State != protocol.StateExists || len(write.Old) == 0 && observed.id.Process != sender)
+			return own.isFile && own.isRead() && (own.target == write.Path || isMovedCopy(own, write)) &&
+				(own.Value.State != protocol.StateExists || (len(write.Old) == 0 || len(write.New) == 0) && observed.id.Process != sender)
 		})
 		if read == nil || observed.sendTime.Before(start) || observed.id.Process == sender && (len(write.Accesses) == 0 || observed.access < write.Accesses[0]) {
 			continue
@@ -278,9 +318,14 @@ func (p *propagation) passFile(sender int, write counterfactual.Write) {
 			return
 		}
 		p.changeTrial(observed.getStart(), func(trial *counterfactual.Trial) {
-			trial.Files = []counterfactual.FileChange{{Path: write.Path, Content: bytes.Replace(read.Value.Bytes, write.Old, write.New, 1)}}
+			trial.Files = []counterfactual.FileChange{{Path: read.target, Content: bytes.Replace(read.Value.Bytes, write.Old, write.New, 1)}}
 		})
 	}
+}
+
+// isMovedCopy reports whether read returned the bytes of write from a file of the same name, as after its directory was renamed.
+func isMovedCopy(read *operation, write counterfactual.Write) bool {
+	return path.Base(read.target) == path.Base(write.Path) && len(write.Old) > 0 && bytes.Equal(read.Value.Bytes, write.Old)
 }
 
 // listReadsBack returns pairs of a write to a service and a later read of it by the failure, which a stand-in answers

@@ -145,6 +145,11 @@ func (c *comparison) listSkipped() []uint64 {
 	return slices.DeleteFunc(slices.Clone(c.result.Skipped), func(number uint64) bool { return slices.Contains(c.control.Skipped, number) })
 }
 
+func (c *comparison) hasSkippedCall(number uint64) bool {
+	_, isSkipped := slices.BinarySearch(c.result.SkippedCalls, number)
+	return isSkipped && !slices.Contains(c.control.SkippedCalls, number)
+}
+
 func getLastLine(result *counterfactual.Result) []byte {
 	output := bytes.TrimSpace(result.Stderr)
 	if len(output) == 0 {

@@ -139,7 +139,15 @@ func (k *Kernel) GetResult() *Result {
 			result.Skipped = append(result.Skipped, number)
 		}
 	}
+	for key, calls := range k.tail.processCalls {
+		for _, call := range calls[min(k.usedCounts[key], len(calls)):] {
+			if call.entry != call.exit && len(call.entry.Buffers.Find(event.RolePath)) > 0 {
+				result.SkippedCalls = append(result.SkippedCalls, call.entry.Access)
+			}
+		}
+	}
 	slices.Sort(result.Skipped)
+	slices.Sort(result.SkippedCalls)
 	return &result
 }
 
@@ -175,6 +183,8 @@ func (k *Kernel) dispatchCall(call *event.Event) Answer {
 		for role, content := range call.Buffers.All() {
 			if role == event.RoleArgument {
 				k.result.Arguments = append(k.result.Arguments, string(content))
+			} else if role == event.RoleEnvironment {
+				k.result.Environment = append(k.result.Environment, string(content))
 			}
 		}
 		return k.StopTrial("it executed a program")

@@ -266,7 +266,7 @@ func (f *openFile) listWrites() []Write {
 	if f.isConversation() || f.IsTerminalMaster || f.GetOutput() != descriptor.NoStream {
 		return f.changedRequests
 	}
-	write := Write{New: f.written}
+	write := Write{New: f.written, IsPipe: f.IsPair}
 	if f.Kind == descriptor.KindFile {
 		write.Path = f.Path
 	}

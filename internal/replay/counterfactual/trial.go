@@ -55,6 +55,8 @@ type Write struct {
 	Old, New []byte
 	// Path is that of a regular file, and otherwise empty.
 	Path string
+	// IsPipe marks a pipe or a socket pair.
+	IsPipe bool
 }
 
 // Result is what the process did in a trial.
@@ -76,6 +78,8 @@ type Result struct {
 	NewSendCount int
 	// Forks holds the recorded accesses at which it started a child. Such a child did not run, and ended as recorded.
 	Forks []uint64
-	// Arguments holds those of its execve, if the trial ended there.
-	Arguments []string
+	// SkippedCalls holds, in increasing order, the recorded accesses by a path that it did not make.
+	SkippedCalls []uint64
+	// Arguments and Environment hold those of its execve, if the trial ended there.
+	Arguments, Environment []string
 }

@@ -1995,6 +1995,28 @@ def message_names_a_timeout_setting():
         sys.exit("the hold timeout is wrong")
 
 
+def add_shell_check(name, source, keys=("east",)):
+    """Registers a scenario in which b overwrites the keys, and a then runs source. `get KEY` prints a value."""
+    def run():
+        if not SETUP:
+            step(0 if A else 1)
+            get_redis().mset({get_key(key): 1500 if A else 9000 for key in keys})
+        if A:
+            step(2)
+            os.execvp("bash", ["bash", "-c", f'get() {{ redis-cli -u "redis://$REDIS" get {NAME}:$1; }}; {source} || exit 1', get_path("file")])
+    run.__name__ = name
+    scenario("overwritten_write", "east", quick=True)(run)
+
+
+add_shell_check("value_passes_through_environment", """export MTU=$(get east); sh -c '[ $MTU = 1500 ]'""")
+add_shell_check("value_passes_through_here_string", "mtu=$(get east); grep -q 1500 <<<$mtu")
+add_shell_check("value_passes_through_file_size", 'get east | grep -v 1500 >"$0"; [ ! -s "$0" ]')
+add_shell_check("value_passes_through_marker", '([ $(get east) = 1500 ] || : >"$0"); [ ! -e "$0" ]')
+add_shell_check("value_passes_through_exit_status", "! /usr/bin/test $(get east) != 1500")
+add_shell_check("check_needs_two_keys", "[ $(get east)-$(get northeast) = 1500-1500 ]", keys=("east", "northeast"))
+add_shell_check("check_needs_two_reads", "[ $(get east)-$(get east) = 1500-1500 ]")
+
+
 def run_harmless_race():
     """Both scripts count their runs without a lock, in the steps before 0."""
     for number in ((-4, -1) if A else (-3, -2)) if "b" in SCENARIOS[NAME][1]["roles"] else range(-4, 0):

@@ -10,8 +10,11 @@ import (
 	"encoding/json"
 	"maps"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"unicode"
 )
 
 // table holds the values of a reply. A reply that says "absent" has no rows, and a nil cell is a null.
@@ -85,35 +88,69 @@ func (f Format) editRows(reply []byte, edit func(*table) [][][]byte) []byte {
 	return nil
 }
 
-// ReplaceValue returns the reply with replacement for the value old of a field, or of the whole key if field is empty.
+// Replacement is a change of one occurrence of a value.
+type Replacement struct {
+	// Context is the text that precedes it. For a cell, that is the previous element of a list or the other cells of a row.
+	Context []byte
+	// Encode returns the changed reply.
+	Encode func() []byte
+}
+
+// ReplaceValue returns the reply with the first result of ListReplacements.
 func (f Format) ReplaceValue(reply []byte, field string, old, replacement []byte) []byte {
-	return f.editRows(reply, func(parsed *table) [][][]byte {
-		for _, replace := range []func(cell []byte, column string) []byte{
-			func(cell []byte, column string) []byte {
-				if bytes.Equal(cell, old) && (column == field || !slices.Contains(parsed.columns, field)) {
-					return replacement
+	if candidates := f.ListReplacements(reply, field, old, replacement); len(candidates) > 0 {
+		return candidates[0].Encode()
+	}
+	return nil
+}
+
+// ListReplacements returns the ways to put replacement for the value old of a field, or of the whole key if field is empty.
+// They are the equal cells or, if there are none, the JSON values, or else the words, or else the substrings.
+func (f Format) ListReplacements(reply []byte, field string, old, replacement []byte) []Replacement {
+	parsed := f.parseTable(reply)
+	if parsed == nil {
+		return nil
+	}
+	var cells, members, words, substrings []Replacement
+	for rowIndex, row := range parsed.rows {
+		for index, cell := range row {
+			newReplacement := func(context []byte, parts ...[]byte) Replacement {
+				return Replacement{context, func() []byte {
+					return f.editRows(reply, func(edited *table) [][][]byte {
+						edited.rows[rowIndex][index] = append([]byte{}, slices.Concat(parts...)...)
+						return edited.rows
+					})
+				}}
+			}
+			if bytes.Equal(cell, old) && (parsed.getColumn(index) == field || !slices.Contains(parsed.columns, field)) {
+				context := bytes.Join(row, []byte(" "))
+				if len(row) == 1 {
+					context = parsed.rows[max(rowIndex-1, 0)][0]
 				}
-				return nil
-			},
-			func(cell []byte, _ string) []byte { return replaceJSON(cell, field, old, replacement) },
-			func(cell []byte, _ string) []byte {
-				if index := bytes.LastIndex(cell, old); index >= 0 && len(old) > 0 {
-					return slices.Concat(cell[:index], replacement, cell[index+len(old):])
-				}
-				return nil
-			},
-		} {
-			for _, row := range parsed.rows {
-				for index, cell := range row {
-					if replaced := replace(cell, parsed.getColumn(index)); replaced != nil {
-						row[index] = replaced
-						return parsed.rows
-					}
+				cells = append(cells, newReplacement(context, replacement))
+			} else if edited := replaceJSON(cell, field, old, replacement); edited != nil {
+				members = append(members, newReplacement(bytes.Join(row, []byte(" ")), edited))
+			}
+			for end := 0; len(old) > 0 && bytes.Contains(cell[end:], old); {
+				start := end + bytes.Index(cell[end:], old)
+				end = start + len(old)
+				found := newReplacement(cell[:start], cell[:start], replacement, cell[end:])
+				if substrings = append(substrings, found); !isAlphanumericAt(cell, start-1) && !isAlphanumericAt(cell, end) {
+					words = append(words, found)
 				}
 			}
 		}
-		return parsed.rows
-	})
+	}
+	for _, candidates := range [][]Replacement{cells, members, words} {
+		if len(candidates) > 0 {
+			return candidates
+		}
+	}
+	return substrings
+}
+
+func isAlphanumericAt(text []byte, offset int) bool {
+	return offset >= 0 && offset < len(text) && (unicode.IsLetter(rune(text[offset])) || unicode.IsDigit(rune(text[offset])))
 }
 
 // SwapValues returns the reply with each of two values in the place of the other.
@@ -151,9 +188,14 @@ func formatJSON(parsed any) []byte {
 	return text
 }
 
-// copySpacing puts a space after each separator of a compact JSON text if original has them, since a script may match it with grep.
+var getIndentPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`[{\[]\r?\n([ \t]+)["{]`) })
+
+// copySpacing puts a space after each separator of a compact JSON text if original has them, or indents it like original, since a script may match it with grep.
 func copySpacing(original, text []byte) []byte {
 	var spaced bytes.Buffer
+	if match := getIndentPattern().FindSubmatch(original); match != nil && !bytes.Contains(original, text) && !bytes.Contains(text, []byte("\n")) && json.Indent(&spaced, text, "", string(match[1])) == nil {
+		return spaced.Bytes()
+	}
 	if !bytes.Contains(original, []byte(`": `)) || bytes.Contains(text, []byte(`": `)) || !bytes.Contains(text, []byte(`":`)) || json.Indent(&spaced, text, "", "") != nil {
 		return text
 	}

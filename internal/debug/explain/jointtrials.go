@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -10,10 +11,10 @@ import (
 	"reprise/internal/replay/counterfactual"
 )
 
-// If two devices reject a change, the script still fails when one of them accepts it. That trial refutes neither error.
+// If two devices reject a change, the script still fails when one of them accepts it. That trial refutes neither error. The same holds for two races.
 
-// successChange replaces one error by a success.
-type successChange struct {
+// inputChange changes inputs of one process from the access start on.
+type inputChange struct {
 	start causal.AccessID
 	counterfactual.Changes
 }
@@ -34,12 +35,12 @@ func (i *investigation) listSimilarRequestErrors(failed *request) (others []*req
 }
 
 // listSimilarFaults returns the changes that remove the errors like that of found at other peers or keys. isComplete is false if one cannot be replaced.
-func (i *investigation) listSimilarFaults(found *finding) (successes []successChange, isComplete bool) {
+func (i *investigation) listSimilarFaults(found *finding) (successes []inputChange, isComplete bool) {
 	if failed := found.fault.request; failed != nil && !failed.isFile {
 		others := i.listSimilarRequestErrors(failed)
 		for _, other := range others {
 			if changes := i.listChanges(getMainOperation(other), alternative{isSuccess: true}); len(changes) > 0 {
-				successes = append(successes, successChange{other.getStart(), changes[0]})
+				successes = append(successes, inputChange{other.getStart(), changes[0]})
 			}
 		}
 		return successes, len(successes) == len(others)
@@ -49,7 +50,7 @@ func (i *investigation) listSimilarFaults(found *finding) (successes []successCh
 		for _, call := range slices.Backward(source.errors) {
 			if found.fault.socketAccess != 0 && call.Description.IsSocket() && (call.Access == nil || call.GetCall() == unix.SYS_CONNECT) && !isSeen[call.GetTarget()] {
 				start := causal.AccessID{Process: call.Process, Number: call.Description.ID.Access}
-				successes, isSeen[call.GetTarget()] = append(successes, successChange{start, counterfactual.Changes{SucceededAccesses: []uint64{start.Number}}}), true
+				successes, isSeen[call.GetTarget()] = append(successes, inputChange{start, counterfactual.Changes{SucceededAccesses: []uint64{start.Number}}}), true
 			}
 		}
 	}
@@ -65,7 +66,7 @@ func (i *investigation) testFaultsJointly(ctx context.Context, findings []*findi
 		successes, isComplete := i.listSimilarFaults(found)
 		joint := effectUnknown
 		if isComplete {
-			if len(successes) == 0 || i.followChange(ctx, successes[0].start, successes[0].Changes, successes[1:]...).effect == effectPassed {
+			if len(successes) == 0 || i.passesWith(ctx, successes) {
 				return
 			}
 			outcome := i.followChange(ctx, found.getTrialStart(), *found.bestChanges, successes...)
@@ -74,5 +75,46 @@ func (i *investigation) testFaultsJointly(ctx context.Context, findings []*findi
 			}
 		}
 		found.effect, found.isRefuted, found.isIgnored, found.isJoint = joint, false, false, joint == effectPassed
+	})
+}
+
+func (i *investigation) passesWith(ctx context.Context, changes []inputChange) bool {
+	return i.followChange(ctx, changes[0].start, changes[0].Changes, changes[1:]...).effect == effectPassed
+}
+
+// testRacesJointly changes the replies of all races at once, if none ended the failure alone. It credits those without which the script does not pass.
+func (i *investigation) testRacesJointly(ctx context.Context, findings []*finding) {
+	var changes []inputChange
+	races := slices.DeleteFunc(slices.Clone(findings), func(found *finding) bool {
+		return found.fault != nil || !found.isCycle && found.kind != ObservedWrite || found.bestChanges == nil || found.isDissolved
+	})
+	slices.SortStableFunc(races, func(first, second *finding) int {
+		return cmp.Or(first.subject.sendTime.Compare(second.subject.sendTime), first.getGenerality()-second.getGenerality())
+	})
+	for _, found := range races {
+		if found.effect >= effectAvoided {
+			return
+		} else if !slices.ContainsFunc(changes, func(known inputChange) bool { return known.start == found.getTrialStart() }) {
+			changes = append(changes, inputChange{found.getTrialStart(), *found.bestChanges})
+		}
+	}
+	if len(changes) < 2 {
+		return
+	}
+	i.runSeries(ctx, 1, func(ctx context.Context, _ int) {
+		// An earlier, harmless race may take the script off its recorded path.
+		for !i.passesWith(ctx, changes) {
+			if changes = changes[1:]; len(changes) < 2 {
+				return
+			}
+		}
+		for index, change := range changes {
+			isNeeded := len(changes) == 2 || !i.passesWith(ctx, slices.Delete(slices.Clone(changes), index, index+1))
+			for _, found := range races {
+				if isNeeded && found.getTrialStart() == change.start {
+					found.effect, found.isRefuted, found.isJoint = effectPassed, false, true
+				}
+			}
+		}
 	})
 }
