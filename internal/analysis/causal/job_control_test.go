@@ -85,3 +85,13 @@ func TestGroupThatTheParentAssignedIsKilledAndChecked(t *testing.T) {
 		t.Errorf("expected edges from the two members only: %q", s.describeEdges(t))
 	}
 }
+
+func TestListingsOfTwoNamespacesAreIndependent(t *testing.T) {
+	s, worker, shell := newScriptPair()
+	worker.ExitProcess(0)
+	inner := listDirectory(shell, "/proc").ForkChildWithPID(1, 900)
+	s.nameAccess("exit", listDirectory(inner, "/proc").ForkChildWithPID(2, 0).ExitProcess(0))
+	s.nameAccess("absent", listDirectory(inner, "/proc"))
+	listDirectory(shell.WaitChild(inner.ExitProcess(0)).SetResult(900), "/proc")
+	s.findEdge(t, "exit", "absent")
+}

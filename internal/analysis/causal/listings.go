@@ -18,7 +18,7 @@ type processChange struct {
 	isEnd   bool
 }
 
-// shownChanges says that from time on, a process follows the first count changes.
+// shownChanges says that from time on, a process follows the first count changes of its PID namespace.
 type shownChanges struct {
 	time  int64
 	count int
@@ -76,7 +76,7 @@ func (m *lifecycleMatcher) matchListings() {
 	for _, listing := range listings {
 		changes := byNamespace[m.namespaces[listing.process]]
 		count := sort.Search(len(changes), func(index int) bool { return changes[index].time > listing.time })
-		matcher.matchListing(listing.accessTime, changes[matcher.countShownChanges(listing.accessTime):count])
+		matcher.matchListing(listing.accessTime, changes[min(matcher.countShownChanges(listing.accessTime), count):count])
 		matcher.addShownChanges(listing.process, shownChanges{listing.time, count})
 	}
 }
@@ -88,7 +88,7 @@ func (m *listingMatcher) countShownChanges(current accessTime) int {
 			return shown.count
 		}
 	}
-	if parent := m.processes[current.process].Parent; parent >= 0 && parent < int(current.process) {
+	if parent := m.processes[current.process].Parent; parent >= 0 && parent < int(current.process) && m.namespaces[parent] == m.namespaces[current.process] {
 		return m.countShownChanges(accessTime{time: m.metadata.Processes[current.process].Span.FirstTime, process: uint32(parent)})
 	}
 	return 0
@@ -97,7 +97,7 @@ func (m *listingMatcher) countShownChanges(current accessTime) int {
 // addShownChanges also passes shown on to the ancestors that wait for the process.
 func (m *listingMatcher) addShownChanges(process uint32, shown shownChanges) {
 	m.shown[process] = append(m.shown[process], shown)
-	if waitTime, isAwaited := m.waitTimes[process]; isAwaited {
+	if waitTime, isAwaited := m.waitTimes[process]; isAwaited && m.namespaces[m.processes[process].Parent] == m.namespaces[process] {
 		m.addShownChanges(uint32(m.processes[process].Parent), shownChanges{waitTime, shown.count})
 	}
 }
