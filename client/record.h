@@ -77,9 +77,8 @@ struct boundary {
 
 // The source of a sendfile, splice or tee; see record_transfers.c.
 struct transfer {
-  enum { TRANSFER_NONE, TRANSFER_FILE, TRANSFER_PEEKED } kind;
+  enum { TRANSFER_NONE, TRANSFER_FILE, TRANSFER_PIPE } kind;
   bool is_uncertain;
-  long peeked_size;      // of a socket
   long end, change_time; // of a file: the offset after the call, and the time before it
 };
 

@@ -1,7 +1,6 @@
 // Records the bytes that sendfile, splice and tee move inside the kernel.
 //
-// The call itself is the kernel's. A file is read after it, and a pipe or socket is copied before
-// it.
+// The call itself is the kernel's. A file is read after it, and a pipe is copied before it.
 #include "record.h"
 #include <poll.h>
 #include <sys/ioctl.h>
@@ -50,7 +49,7 @@ OUT_OF_LINE long execute_sendfile(struct record_thread *thread, struct call *cal
              : invoke_call(thread);
 }
 
-static int measure_unread(int descriptor) {
+static int measure_pipe(int descriptor) {
   int size = 0;
   INVOKE(SYS_ioctl, descriptor, FIONREAD, &size);
   return size;
@@ -92,7 +91,7 @@ static bool is_nonblocking(int descriptor) {
 
 // Leaves thread->transfer empty if the source has no bytes yet, or cannot be copied.
 static long send_pipe(struct record_thread *thread, struct call *call) {
-  int source = get_source(call), initial_size = measure_unread(source);
+  int source = get_source(call), initial_size = measure_pipe(source);
   uint64_t arguments[6], *size = &arguments[call->number == SYS_tee ? 2 : 4];
   memcpy(arguments, call->arguments, sizeof arguments);
   long result = *size = peek_pipe(thread, source, *size);
@@ -100,8 +99,8 @@ static long send_pipe(struct record_thread *thread, struct call *call) {
     return !result || result == -EAGAIN || result == -EBADF ? result : -EINVAL;
   result = invoke_for_script(thread, call->number, arguments);
   // If the pipe has lost more bytes, another process has read some of those that were copied.
-  thread->transfer = (struct transfer){.kind = TRANSFER_PEEKED,
-                                       .is_uncertain = measure_unread(source) +
+  thread->transfer = (struct transfer){.kind = TRANSFER_PIPE,
+                                       .is_uncertain = measure_pipe(source) +
                                                            (call->number == SYS_tee ? 0 : result) <
                                                        MAX(initial_size, (long)*size)};
   return result;
@@ -125,41 +124,6 @@ static long splice_pipe_to_output(struct record_thread *thread, struct call *cal
   }
 }
 
-static long send_peeked_bytes(struct record_thread *thread, struct call *call) {
-  const uint64_t *arguments = call->arguments;
-  return invoke_for_script(thread, SYS_splice,
-                           ARGUMENTS(arguments[0], arguments[1], arguments[2], arguments[3],
-                                     thread->transfer.peeked_size, arguments[5]));
-}
-
-static int get_socket_option(int descriptor, int option) {
-  int value = 0;
-  INVOKE(SYS_getsockopt, descriptor, SOL_SOCKET, option, &value, &(socklen_t){sizeof value});
-  return value;
-}
-
-// The peek waits as the splice would. TCP ignores SPLICE_F_NONBLOCK.
-static long splice_socket_to_output(struct record_thread *thread, struct call *call) {
-  int source = get_source(call), flags = MSG_PEEK;
-  long size = MIN((long)MIN(call->arguments[4], INT32_MAX),
-                  INVOKE(SYS_fcntl, get_target(call), F_GETPIPE_SZ));
-  if (size <= 0 || call->number == SYS_tee)
-    return invoke_call(thread); // which moves nothing
-  if (!reserve_scratch(thread, size))
-    return -ENOMEM;
-  if ((call->arguments[5] & SPLICE_F_NONBLOCK || is_nonblocking(get_target(call))) &&
-      get_socket_option(source, SO_DOMAIN) == AF_UNIX)
-    flags |= MSG_DONTWAIT;
-  size = invoke_for_script(thread, SYS_recvfrom, ARGUMENTS(source, thread->scratch, size, flags));
-  if (size <= 0)
-    return size;
-  long initial_size = MAX(size, measure_unread(source));
-  thread->transfer = (struct transfer){.kind = TRANSFER_PEEKED, .peeked_size = size};
-  long result = write_output(thread, call, send_peeked_bytes);
-  thread->transfer.is_uncertain = measure_unread(source) + result < initial_size;
-  return result;
-}
-
 static bool is_mappable(int descriptor) {
   long address = INVOKE(SYS_mmap, 0, PAGE_SIZE, PROT_READ, MAP_PRIVATE, descriptor, 0);
   return !is_error(address) && !INVOKE(SYS_munmap, address, PAGE_SIZE);
@@ -177,12 +141,12 @@ OUT_OF_LINE long execute_splice(struct record_thread *thread, struct call *call)
       !identify_descriptor(get_source(call), &source))
     return invoke_call(thread); // which fails
   if (!is_output)
-    return !source.st_ino || thread->descriptor_flags & DESCRIPTOR_SOCKET ? -EINVAL
-                                                                          : invoke_call(thread);
+    return !source.st_ino || S_ISSOCK(source.st_mode) ||
+                   thread->descriptor_flags & DESCRIPTOR_SOCKET
+               ? -EINVAL
+               : invoke_call(thread);
   if (S_ISFIFO(source.st_mode))
     return splice_pipe_to_output(thread, call);
-  if (S_ISSOCK(source.st_mode) && get_socket_option(get_source(call), SO_TYPE) == SOCK_STREAM)
-    return splice_socket_to_output(thread, call);
   if (call->number == SYS_splice && S_ISREG(source.st_mode) && is_mappable(get_source(call)))
     return write_output(thread, call, send_file);
   return is_standard ? -EINVAL : invoke_call(thread);
@@ -212,7 +176,7 @@ OUT_OF_LINE void add_transfer(struct record_thread *thread, const struct call *c
   if (call->result <= 0 || !(thread->descriptor_flags & DESCRIPTOR_STREAM ||
                              reserve_transfer_quota(thread->process, call->result)))
     return;
-  if (transfer.kind == TRANSFER_PEEKED) {
+  if (transfer.kind == TRANSFER_PIPE) {
     write_buffer(&thread->base, ROLE_PAYLOAD_REST, thread->scratch, call->result);
   } else {
     uint64_t start = transfer.end - call->result, offset = ROUND_DOWN(start, PAGE_SIZE),

@@ -1,10 +1,8 @@
 // Calls that copy bytes inside the kernel, without a fallback.
 #include "cases.h"
 #include <fcntl.h>
-#include <netinet/in.h>
 #include <pthread.h>
 #include <sys/mman.h>
-#include <sys/socket.h>
 #include <sys/time.h>
 
 CASE(copy_between_files) {
@@ -81,21 +79,4 @@ CASE(splice_to_output_waits) {
   pthread_create(&(pthread_t){0}, 0, fill_source_slowly, 0);
   while ((result = splice(source_ends[0], 0, 1, 0, 99, 0)) > 0) {}
   print_result(result);
-}
-
-CASE(splice_socket_to_output) {
-  struct sockaddr_in address = {AF_INET, 0, htonl(INADDR_LOOPBACK)};
-  int listener = socket(AF_INET, SOCK_STREAM, 0), ends[4] = {socket(AF_INET, SOCK_STREAM, 0)};
-  bind(listener, (void *)&address, sizeof address);
-  listen(listener, 1);
-  getsockname(listener, (struct sockaddr *)&address, &(socklen_t){sizeof address});
-  connect(ends[0], (struct sockaddr *)&address, sizeof address);
-  ends[1] = accept(listener, 0, 0);
-  socketpair(AF_UNIX, SOCK_STREAM, 0, ends + 2);
-  print_result(splice(ends[2], 0, 1, 0, 1, SPLICE_F_NONBLOCK));
-  for (int *pair = ends; pair < ends + 4; pair += 2) {
-    write(pair[1], "abcdef", 6);
-    close(pair[1]);
-    for (int round = 0; round < 3; round++) print_result(splice(pair[0], 0, 1, 0, 4, 0));
-  }
 }
