@@ -285,7 +285,6 @@
 #define THREAD_BREAKPOINT 200
 #define THREAD_BREAKPOINT_STUB 208
 #define THREAD_BREAKPOINT_SCRATCH 216
-#define THREAD_BREAKPOINT_PASS_COUNT 224
 #define PARAMETER_PREFIX "REPRISE_SHIM="
 #define SHIM_FILE_NAME "reprise-shim"
 #define OWN_BUILD_PATH "path\treprise/cmd/reprise\n"
@@ -444,9 +443,8 @@ struct thread {
   uint64_t breakpoint;
   uint64_t breakpoint_stub;
   uint64_t breakpoint_scratch;
-  uint64_t breakpoint_pass_count;
 };
-_Static_assert(sizeof(struct thread) == 232, "layout differs from Go");
+_Static_assert(sizeof(struct thread) == 224, "layout differs from Go");
 
 struct context {
   uint8_t floating_point[512];

@@ -171,6 +171,8 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   // access ignores the capabilities that a process keeps after a change of user, and loses at the
   // exec.
   int kept = thread->process->kept_descriptor;
+  if (kept && INVOKE(SYS_fcntl, kept, F_SETFD, FD_CLOEXEC))
+    kept = 0; // a seccomp filter keeps them from surviving the exec
   long ring_descriptor = kept ? INVOKE(SYS_faccessat2, kept, "", W_OK, AT_EMPTY_PATH) ?: kept :
       INVOKE(SYS_access, ring->path, W_OK) ?: INVOKE(SYS_open, ring->path, O_RDWR);
   if (ring_descriptor < 0)

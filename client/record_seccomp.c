@@ -42,6 +42,8 @@ OUT_OF_LINE long install_filter(struct record_thread *thread, struct call *call)
   program.len = redirect_fatal_returns((void *)thread->scratch + sizeof prefix, program.len) +
                 sizeof prefix / sizeof *prefix;
   program.filter = memcpy(thread->scratch, prefix, sizeof prefix);
+  if (!has_seccomp_filter && !get_shim_path()) // the filter may keep an exec from copying the shim
+    keep_descriptors(thread->process);
   stub_count = MAX_STUB_COUNT; // patching needs mprotect
   has_seccomp_filter = true;
   return INVOKE(call->number, call->arguments[0], call->arguments[1], &program);

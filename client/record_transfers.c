@@ -138,7 +138,7 @@ OUT_OF_LINE long execute_splice(struct record_thread *thread, struct call *call)
   if (!is_output && !is_standard)
     return invoke_call(thread);
   if (HAS_FEATURE(FEATURE_COPY_CALLS) && !has_seccomp_filter &&
-      !identify_descriptor(get_source(call), &source))
+      !INVOKE(SYS_prctl, PR_GET_SECCOMP) && !identify_descriptor(get_source(call), &source))
     return invoke_call(thread); // which fails
   if (!is_output)
     return !source.st_ino || S_ISSOCK(source.st_mode) ||

@@ -1,10 +1,9 @@
-# Partly open: an edited script got its signal in another iteration
+# Open: an edited script gets its signal in another iteration
 
-An independent test of early preemption found that `replay --source` halted if a script reported how far its loop had got at a signal. An edit moves the script's objects, so the recorded registers never recur, and the handler ran after 0.5 ms instead.
+An independent test of early preemption found that `replay --source` halts at a gap if a script reports how far its loop had got at a signal. An edit moves the script's objects, so the recorded registers never recur, and the handler runs after 0.5 ms instead.
 
-The replay of the unedited script now counts how often it passes the recorded instruction, and the edited one stops after as many passes. If it does not pass that instruction in its first millisecond, it stops there, as before.
+In a failed attempt, the replay of the unedited script counted how often it passed the recorded instruction, and the edited one stopped after as many passes. The reproducer then replayed in 13 of 20 runs.
+But how often an instruction runs can depend on the edit, probably through the allocator's pools. A script that checks its flag only after each batch ran past that check in 7 of 16 runs, against none before, so the attempt was undone.
+A fix needs a count that is independent of the heap, such as one of bytecodes.
 
-That is exact unless the instruction is on a path that depends on the heap, which we suspect for the allocator's full pools. A script with ten such signals in an allocating loop replayed in 13 of 20 runs, and in 3 of 16 with an earlier build and other paths.
-The others halt at the gap. Finding an instruction that is independent of the heap would need knowledge of each interpreter.
-
-Test: `TestEditedScriptGetsItsSignalInTheRecordedIteration`. The reproducer `source-edit-stops-batch-early` still fails now and then.
+Test: the reproducer `source-edit-stops-batch-early`, which is expected to fail.

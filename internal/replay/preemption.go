@@ -45,11 +45,7 @@ func (p *process) feedPreemption(owner *thread, e *event.Event) (isFed bool, err
 		}
 	}
 	if p.needsResume && !isAtStep && owner.search == nil {
-		search, isReady := p.preparePassCount(e, p.newPreemptionSearch(e))
-		if !isReady {
-			return false, nil
-		}
-		if owner.search = search; e.Buffers.Find(event.RoleEarlyPreemption) == nil {
+		if owner.search = p.newPreemptionSearch(e); e.Buffers.Find(event.RoleEarlyPreemption) == nil {
 			p.runUntilPreempted(e, preemptionDelay, getNextStepNumber(e))
 		} else if owner.search == nil {
 			p.runUntilPreempted(e, earlyPreemptionDelay, getNextStepNumber(e))
@@ -58,7 +54,6 @@ func (p *process) feedPreemption(owner *thread, e *event.Event) (isFed bool, err
 	if owner.search != nil && (!p.checks.isEmpty() || !p.advanceSearch(owner, e)) {
 		return false, nil
 	}
-	p.publishPassCount(owner, e)
 	owner.search = nil
 	return true, nil
 }

@@ -23,16 +23,14 @@ type preemptionSearch struct {
 	roundIndex  int
 	opcodeIndex int    // the next of sites.FaultingOpcodes to try
 	stub        []byte // for which memory was requested
-	// probeEnd, unless it is 0, is the CPU time of the process by which an edited script must have passed the breakpoint once.
-	probeEnd time.Duration
-	isEarly  bool // the search starts at the last step or call; see event.RoleEarlyPreemption
+	isEarly     bool   // the search starts at the last step or call; see event.RoleEarlyPreemption
 }
 
 // newPreemptionSearch returns nil if the recording lacks the position, or this replay runs other instructions.
 func (p *process) newPreemptionSearch(preemption *event.Event) *preemptionSearch {
 	var position event.PreemptionPosition
 	if _, err := binary.Decode(preemption.Buffers.Find(event.RoleStruct), binary.LittleEndian, &position); err != nil ||
-		p.editor != nil && !p.countsPasses(preemption) || p.emulation != nil && len(p.emulation.MissingFeatures) > 0 {
+		p.editor != nil || p.emulation != nil && len(p.emulation.MissingFeatures) > 0 {
 		return nil
 	}
 	registers := map[uint8]uint32{}
@@ -63,24 +61,16 @@ func getPages(address uint64, size int) (start, length uint64) {
 	return start, roundUpToPage(address+uint64(size)) - start
 }
 
-// isBetweenSteps reports whether the thread has stopped at neither a call nor a step.
-func (t *thread) isBetweenSteps() bool {
-	return t.call.Call == event.CallPreempt && t.call.Arguments[0] == 0
-}
-
 // advanceSearch reports whether the search is over. No check may be queued.
 func (p *process) advanceSearch(owner *thread, preemption *event.Event) (isOver bool) {
 	search := owner.search
-	if search.roundIndex == len(searchTimeouts) || !search.isEarly && !owner.isBetweenSteps() {
-		return true
-	}
-	if search.stub == nil && search.probeEnd != 0 && search.roundIndex > 0 && !p.advanceProbe(search) {
+	if !search.isEarly && (owner.call.Call != event.CallPreempt || owner.call.Arguments[0] != 0) { // it has reached a call or a step
 		return true
 	}
 	if search.stub != nil && p.record.GetErrno() == 0 {
 		p.runToBreakpoint(owner, preemption)
 		search.roundIndex, search.opcodeIndex, search.stub, search.isEarly = search.roundIndex+1, search.opcodeIndex-1, nil, false
-		return false
+		return search.roundIndex == len(searchTimeouts)
 	}
 	for search.opcodeIndex < len(sites.FaultingOpcodes) {
 		search.breakpoint.FaultingOpcode = sites.FaultingOpcodes[search.opcodeIndex]
@@ -122,11 +112,7 @@ func (p *process) runToBreakpoint(owner *thread, preemption *event.Event) {
 		p.finishCall(owner, 0, nil)
 		stepLimit = 1
 	}
-	timeout := searchTimeouts[owner.search.roundIndex]
-	if owner.search.probeEnd != 0 {
-		timeout = earlyPreemptionDelay
-	}
-	p.runUntilPreempted(preemption, timeout, stepLimit)
+	p.runUntilPreempted(preemption, searchTimeouts[owner.search.roundIndex], stepLimit)
 	p.writeUint64(frame+shm.BreakpointOffset, 0)
 	writeCode(breakpoint.Code[:sites.JumpSize])
 	start, length := getPages(stubAddress, len(stub))

@@ -1,8 +1,6 @@
 package shim_test
 
 import (
-	"errors"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +9,6 @@ import (
 
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/shim/shimtest"
-	"reprise/internal/fleet/testcluster"
 	"reprise/internal/model/event"
 )
 
@@ -46,30 +43,5 @@ is_stopped = True`)
 				}
 			}
 		}
-	}
-}
-
-func TestEditedScriptGetsItsSignalInTheRecordedIteration(t *testing.T) {
-	const source = `import os, signal
-def set_flag(*_):
-    global has_expired
-    has_expired = True
-has_expired, log = False, os.open("/dev/null", os.O_WRONLY)
-signal.signal(signal.SIGALRM, set_flag)
-def search(digits):  # allocates nothing in its inner loop, whose instructions therefore do not depend on the heap
-    for high in range(1 << 40):
-        for low in digits:
-            if has_expired: return high, low
-digits = list(range(200)) * 50000
-signal.setitimer(signal.ITIMER_REAL, 0.02)
-os.write(log, b"%d %d" % search(digits))
-`
-	cluster, directory := testcluster.Start(t), t.TempDir()
-	if err := errors.Join(os.WriteFile(directory+"/job.py", []byte(source), 0o600), os.WriteFile(directory+"/edited.py", []byte(source+"print('done')"), 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	cluster.RequireSuccess("record", "--required", "--run", "job", python, directory+"/job.py")
-	if replayed := cluster.RequireSuccess("replay", "job", "--source", directory+"/job.py="+directory+"/edited.py"); replayed != "done\n" {
-		t.Errorf("replayed %q, expected the added line", replayed)
 	}
 }

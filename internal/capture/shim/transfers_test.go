@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/fleet/testcluster"
 )
 
@@ -63,5 +66,24 @@ for size in 5, 300 << 20:
 	cluster.RequireSuccess("replay", "job") // the second body is larger than the ring
 	if history := cluster.RequireSuccess("history", "job", "--key", "/config5"); !strings.Contains(history, "vlan7") {
 		t.Errorf("the history is %q, expected the body vlan7", history)
+	}
+}
+
+// filterWrapper executes argv[2:] under a seccomp filter that kills at the call number argv[1].
+const filterWrapper = `
+import ctypes, os, struct, sys
+libc = ctypes.CDLL(None)
+program = ctypes.create_string_buffer(struct.pack("HBBI" * 4, 0x20, 0, 0, 0, 0x15, 0, 1, int(sys.argv[1]), 6, 0, 0, 0x80000000, 6, 0, 0, 0x7fff0000))
+assert not libc.prctl(38, 1, 0, 0, 0) and not libc.prctl(22, 2, struct.pack("HP", 4, ctypes.addressof(program)), 0, 0)
+os.execv(sys.argv[2], sys.argv[2:])`
+
+func TestInheritedFilterDoesNotKillAtSplice(t *testing.T) {
+	const script = `import os
+source, sink = os.pipe()
+os.write(sink, b"line")
+try: os.splice(source, 1, 99)
+except OSError: os.write(1, os.read(source, 99))`
+	if _, outcome := shimtest.Record(t, python, "-c", filterWrapper, fmt.Sprint(unix.SYS_TEE), python, "-c", script); outcome.Stdout != "line" {
+		t.Errorf("the outcome is %+v, expected the output line", outcome)
 	}
 }

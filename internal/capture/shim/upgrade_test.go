@@ -62,3 +62,14 @@ func TestProgramWithoutExecutableLinkDoesNotAffectLaterOnes(t *testing.T) {
 		t.Errorf("the outcome is %+v, expected the link /usr/bin/perl", outcome)
 	}
 }
+
+func TestExecIsRecordedUnderFilterThatForbidsCopyingTheShim(t *testing.T) {
+	const memfdCreateNumber, fcntlNumber = "319", "72"
+	for _, number := range []string{memfdCreateNumber, fcntlNumber} {
+		log, outcome := shimtest.RecordWith(t, shimtest.Options{Ring: ring.DefaultParameters, Launcher: getUnprivilegedLauncher(t)},
+			"env", python, "-c", filterWrapper, number, "/bin/echo", "child")
+		if gaps := log.ListProcesses()[0].Gaps; outcome.Stdout != "child\n" || len(gaps) > 0 {
+			t.Errorf("the outcome is %+v with the gaps %v, if call %s is forbidden", outcome, gaps, number)
+		}
+	}
+}

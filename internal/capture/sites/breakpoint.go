@@ -36,9 +36,6 @@ type Breakpoint struct {
 	Words []event.ChangedWord
 	// ScratchOffset locates 8 bytes from the gs register.
 	ScratchOffset uint32
-	// PassCountOffset, unless it is 0, locates a counter of the passes that do not stop. If PassCount is not nil, the counter must have that value too.
-	PassCountOffset uint32
-	PassCount       *uint32
 }
 
 // GetJump returns the bytes to write at Address.
@@ -80,17 +77,9 @@ func (b *Breakpoint) BuildStub() ([]byte, error) {
 		stub = append(order.AppendUint64(append(stub, 0x48, 0xb9), word.Address), 0x8b, 0x09) // movabs $Address, %rcx; mov (%rcx), %ecx
 		compareRegister(counterRegister, uint32(word.Value))
 	}
-	loadPassCount := order.AppendUint32([]byte{0x65, 0x8b, 0x0c, 0x25}, b.PassCountOffset) // mov %gs:PassCountOffset, %ecx
-	if b.PassCount != nil {
-		stub = append(stub, loadPassCount...)
-		compareRegister(counterRegister, *b.PassCount)
-	}
 	stub = appendTarget(append(append(stub, restoreCounter...), jumpOpcode), base, base+MatchOffset)
 	for _, offset := range mismatchJumps {
 		setJump(offset)
-	}
-	if b.PassCountOffset != 0 {
-		stub = order.AppendUint32(append(append(stub, loadPassCount...), 0x8d, 0x49, 0x01, 0x65, 0x89, 0x0c, 0x25), b.PassCountOffset) // lea 1(%rcx), %ecx; mov %ecx, %gs:PassCountOffset
 	}
 	stub = append(stub, restoreCounter...)
 

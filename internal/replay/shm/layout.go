@@ -152,8 +152,6 @@ type Thread struct {
 	InstructionTop uint64
 	// Breakpoint is the address of a sites.Breakpoint during replay, or 0. The next two are its stub and its scratch memory.
 	Breakpoint, BreakpointStub, BreakpointScratch uint64
-	// BreakpointPassCount is how often the thread has passed it without stopping.
-	BreakpointPassCount uint64
 }
 
 // Offsets in a Thread, and so from its Frame.
@@ -166,7 +164,6 @@ const (
 	BreakpointOffset        = uint64(unsafe.Offsetof(Thread{}.Breakpoint))
 	BreakpointStubOffset    = uint64(unsafe.Offsetof(Thread{}.BreakpointStub))
 	BreakpointScratchOffset = uint64(unsafe.Offsetof(Thread{}.BreakpointScratch))
-	PassCountOffset         = uint64(unsafe.Offsetof(Thread{}.BreakpointPassCount))
 )
 
 // Context is a thread that is not running.
