@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"path"
 	"slices"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
@@ -41,9 +42,10 @@ type datagram struct {
 	isByPath bool
 	// mayBeTruncated marks a receive that filled its buffer.
 	mayBeTruncated bool
-	// queueKey hashes the destination if a send can wait there, and is otherwise 0. The other fields are those of a transfer.
+	// queueKey hashes the destination of a message. The next fields are those of a transfer, if a send can wait there.
 	queueKey, microseconds                           uint32
 	followsFullBuffer, followsSlowPoll, isUnfinished bool
+	isFinalPoll                                      bool
 }
 
 func (b *builder) allDatagrams() iter.Seq[*datagram] {
@@ -65,8 +67,18 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 	if s.transfers.messages, err = made.AppendMessages(ctx, s.transfers.messages[:0]); err != nil {
 		return err
 	}
+	s.addMessages(made, s.transfers.messages, added, ready)
+	return nil
+}
+
+// addFinalPoll takes a datagram socket that is closed after a poll has reported it readable.
+func (s *scanner) addFinalPoll(polled *endpoint) {
+	s.addMessages(&access.Access{Description: polled.description}, []access.Message{{}}, transfer{time: polled.ready.time, access: polled.ready.access, kind: transferReady}, accessTime{})
+}
+
+func (s *scanner) addMessages(made *access.Access, messages []access.Message, added transfer, ready accessTime) {
 	description, isSend := made.Description, added.kind == transferSend
-	for _, message := range s.transfers.messages {
+	for _, message := range messages {
 		peer := description.Remote
 		if len(message.Address) > 0 {
 			peer = s.reader.GetTable().ResolveAddress(message.Address)
@@ -97,7 +109,7 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 		} else {
 			record.bindTime = s.getEndpoint(description).listening.time
 		}
-		if description.IsPair || record.isByPath {
+		if record.queueKey = max(uint32(record.key)^record.destinationHost, 1); description.IsPair || record.isByPath {
 			record.queueKey, record.microseconds = max(uint32(record.key), 1), added.microseconds
 			record.followsFullBuffer, record.followsSlowPoll, record.isUnfinished = added.followsFullBuffer, added.followsSlowPoll, added.isUnfinished
 		}
@@ -107,10 +119,12 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 			record.mayBeTruncated = !isSend && mayBeTruncated(made, size)
 		}
 		record.key = infer.CombineHashes(record.key, xxhash.Sum64(message.Payload))
+		if record.isFinalPoll = added.kind == transferReady; record.isFinalPoll {
+			record.key++ // so that it matches no empty datagram
+		}
 		s.datagrams.Append(s.worker.index, uint32(record.key), &record)
 		ready = accessTime{}
 	}
-	return nil
 }
 
 // addQueueMessage takes a send to a POSIX or System V message queue, or a receive from one.
@@ -344,6 +358,32 @@ func (b *builder) matchEqualDatagrams(w *worker, messages []datagram, maxConfide
 			guess := edge
 			guess.Confidence = infer.Guess
 			addMatch(&sends[latest], &receive, guess, true)
+		}
+	}
+}
+
+// matchFinalPolls links each poll without a receive to the last send to its address.
+func (b *builder) matchFinalPolls(w *worker) {
+	polls, sends := map[uint32][]accessTime{}, map[uint32][]datagram{}
+	for message := range b.allDatagrams() {
+		if message.isFinalPoll {
+			polls[message.queueKey] = append(polls[message.queueKey], message.accessTime)
+		}
+	}
+	for message := range b.allDatagrams() {
+		if message.isSend && polls[message.queueKey] != nil {
+			sends[message.queueKey] = append(sends[message.queueKey], *message)
+		}
+	}
+	for key, candidates := range sends {
+		slices.SortFunc(candidates, func(first, second datagram) int {
+			delay, _ := b.measureDelay(first.accessTime, second.accessTime)
+			return cmp.Or(cmp.Compare(0, delay), cmp.Compare(first.process, second.process), cmp.Compare(first.access, second.access))
+		})
+		for _, poll := range polls[key] {
+			if count := sort.Search(len(candidates), func(index int) bool { return !b.isEarlier(candidates[index].accessTime, poll) }); count > 0 {
+				b.addAccessEdge(w, candidates[count-1].accessTime, poll, infer.Edge{Label: candidates[count-1].label, Rule: infer.RuleSendReady, Confidence: infer.Guess})
+			}
 		}
 	}
 }

@@ -84,11 +84,6 @@ func TestSynchronizationWithoutEdges(t *testing.T) {
 			first.ConnectDatagramSocket(6, "10.0.0.1:40000", listenAddress).SendPayload(6, "plan")
 			second.ReceivePayload(5, "plan")
 		},
-		"unread-datagram-unordered": func(first, second *eventtest.Process) {
-			second.BindDatagramSocket(3, listenAddress)
-			first.ConnectDatagramSocket(3, "10.0.0.1:40000", listenAddress).SendPayload(3, "wake")
-			second.PollDescriptor(3, unix.POLLIN, unix.POLLIN)
-		},
 		"inherited-terminal-unordered": func(first, second *eventtest.Process) {
 			first.OpenFile(3, "/dev/ptmx", unix.O_RDWR).WritePayload(3, "yes\n")
 			second.ReadPayload(0, "yes\n")

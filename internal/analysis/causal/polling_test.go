@@ -67,3 +67,12 @@ func TestUnreadSizeFollowsItsSend(t *testing.T) {
 	server.ReceivePayload(4, "x")
 	s.findEdge(t, "send", "size")
 }
+
+func TestPollOfAnUnreadDatagramFollowsItsSend(t *testing.T) {
+	s, sender, sleeper := newScriptPair()
+	sleeper.BindDatagramSocket(3, listenAddress)
+	s.nameAccess("send", sender.ConnectDatagramSocket(3, "10.0.0.1:40000", listenAddress).SendPayload(3, "wake"))
+	sender.SendDatagram(3, "10.0.0.1:9001", "other")
+	s.nameAccess("poll", sleeper.PollDescriptor(3, unix.POLLIN, unix.POLLIN))
+	s.requireEdges(t, "send -> poll send_ready guess")
+}

@@ -163,6 +163,8 @@ func (s *scanner) releaseEndpoint(description *descriptor.Description, lastEntry
 		released.transfers.Append(s.scanStore, transfer{time: lastEntry.Time, access: released.release.access, kind: transferRelease})
 		s.spillClient(released)
 		released.transfers.Flush(s.scanStore)
+	} else if released.ready.access != 0 {
+		s.addFinalPoll(released)
 	}
 	delete(s.transfers.open, description.ID)
 	s.transfers.last = nil

@@ -59,6 +59,7 @@ func (b *builder) matchAllDatagrams(ctx context.Context) error {
 		}
 	}
 	b.matchFullQueues(&b.workers[0])
+	b.matchFinalPolls(&b.workers[0])
 	byPartition := make([][]datagram, b.datagrams.GetPartitionCount())
 	err := b.runParallel(ctx, len(byPartition), func(w *worker, partition int) error {
 		b.matchDatagrams(w, partition, func(message *datagram) {

@@ -17,6 +17,8 @@ import (
 // maxCheckedPathCount bounds fileState.checkedStates.
 const maxCheckedPathCount = 1024
 
+const maxReusedCheckCount = 64
+
 // statusCheck is a call of the stat or access family, which shows whether a path exists, or a listing of
 // a directory. It is an input, with neither a number nor a time, so it becomes a read of the access that follows it.
 type statusCheck struct {
@@ -136,7 +138,9 @@ func (d *Decoder) emitStatusChecks(entry *event.Event, made *access.Access) {
 		files.addOperation(protocol.KindRead, check.namespace, check.path, check.state)
 		d.emitFileRequest(last.call, entry.Access, d.lastTime+1, entry.Time-1)
 	}
-	clear(files.statusChecks)
+	if clear(files.statusChecks); files.checkCount > maxReusedCheckCount { // each later pass would take the time of its largest size
+		files.statusChecks, files.checkCount = map[statusCheck]checkCall{}, 0
+	}
 }
 
 // updateState reports whether check differs from the last one of its path.
