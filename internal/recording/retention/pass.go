@@ -173,15 +173,24 @@ func (p *pass) visitRun(ctx context.Context, run *quorum.Run, known, next *entry
 	if isSettled = isFinished && cmp.Or(err, indexErr) == nil && len(publications) == 0; isSettled {
 		isSettled = p.scheduleRun(run, next)
 	}
+	if err = cmp.Or(err, indexErr); errors.Is(err, quorum.ErrNotFound) && p.hasChanged(ctx, run) {
+		err = nil // the run stays in the queue
+	}
 	// A run that stays unreadable delays expiry for only one step, or it would fill the disks.
 	isBehind := next.HasStreams && !next.IsCurrent && p.startTime.Sub(next.SummaryTime) > p.retention/2
 	p.resultMutex.Lock()
 	defer p.resultMutex.Unlock()
-	p.isIncomplete, p.firstErr = p.isIncomplete || isBehind && p.startTime.Sub(next.ErrorTime) <= p.getStep(), cmp.Or(p.firstErr, err, indexErr)
+	p.isIncomplete, p.firstErr = p.isIncomplete || isBehind && p.startTime.Sub(next.ErrorTime) <= p.getStep(), cmp.Or(p.firstErr, err)
 	if look.rank == 0 {
 		p.publications = append(p.publications, publications...)
 	}
 	return isSettled
+}
+
+// hasChanged reports whether run has other objects by now, as after a removal by this pass or another store.
+func (p *pass) hasChanged(ctx context.Context, run *quorum.Run) bool {
+	current, err := p.client.GetRun(ctx, run.Name)
+	return err == nil && (!current.IsVerified || hashObjects(current) != hashObjects(run))
 }
 
 // scheduleRun arranges for the next look at a run with which nothing is left to do now. It returns false if that has to be in the next pass.
