@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
 )
 
 // limitedLauncher executes argv[2:] with room for argv[1] more tasks. The limit counts those of the real user, and does not apply with capabilities.
@@ -32,22 +33,36 @@ func TestCommandRunsNearTheProcessLimit(t *testing.T) {
 	}
 }
 
-func TestHungDiskDoesNotDelayCommandAtTheProcessLimit(t *testing.T) {
+// recordOnHungDisk returns the output of the command and the number of refusals in memory. socketName is the file that exists in the run directory.
+func recordOnHungDisk(t *testing.T, socketName string, timeoutSeconds int) testcluster.Result {
+	t.Helper()
 	if _, err := os.Stat("/dev/fuse"); err != nil || os.Getuid() != 0 {
 		t.Skip("the mount needs root and /dev/fuse")
 	}
 	const host = `
 import ctypes, os, subprocess, sys
 os.chdir(sys.argv[1])
-subprocess.run("mkdir data run && mount -t tmpfs none run && mkdir run/agent.sock.refusals && touch run/agent.sock", shell=True, check=True)
+subprocess.run("mkdir data run && mount -t tmpfs none run && mkdir run/agent.sock.refusals && touch run/" + sys.argv[2], shell=True, check=True)
 options = b"fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other" % os.open("/dev/fuse", os.O_RDWR)
 assert ctypes.CDLL(None).mount(b"hung", b"data", b"fuse", 0, options) == 0
-subprocess.run(sys.argv[2:], env=os.environ | {"REPRISE_HOME": sys.argv[1]}, timeout=30)
+subprocess.run(sys.argv[4:], env=os.environ | {"REPRISE_HOME": sys.argv[1]}, timeout=int(sys.argv[3]))
 print(len(os.listdir("run/agent.sock.refusals")))`
 	cluster := testcluster.New(t)
-	command := cluster.NewProgramCommand("unshare", "--mount", "/usr/bin/python3", "-c", host, t.TempDir(),
+	command := cluster.NewProgramCommand("unshare", "--mount", "/usr/bin/python3", "-c", host, t.TempDir(), socketName, fmt.Sprint(timeoutSeconds),
 		"/usr/bin/python3", "-c", limitedLauncher, "0", "prlimit", "--nproc=1", cluster.Binary, "record", "echo", "started")
-	if output := testcluster.RequireOutput(t, command); output != "started\n1\n" {
-		t.Errorf("the output is %q, expected that of the command and one refusal", output)
+	return testcluster.CaptureResult(t, command)
+}
+
+func TestHungDiskDoesNotDelayCommandAtTheProcessLimit(t *testing.T) {
+	if result := recordOnHungDisk(t, "agent.sock", 30); result.ExitStatus != 0 || result.Stdout != "started\n1\n" {
+		t.Errorf("the result is %+v, expected the output of the command and one refusal", result)
 	}
+}
+
+func TestHungDiskWithoutAgentDoesNotDelayCommandAtTheProcessLimit(t *testing.T) {
+	var err error
+	if result := recordOnHungDisk(t, "other.sock", 4); result.Stdout != "started\n1\n" {
+		err = fmt.Errorf("the result is %+v", result)
+	}
+	knownissue.ExpectFailure(t, "hung-disk-delays-start-at-process-limit", "TimeoutExpired", err)
 }
