@@ -6,7 +6,7 @@
 
 **Cause.** The anchors meant the ends of an access.
 
-**Fix.** They match at each line.
+**Fix.** They match at each line. A first attempt missed CRLF, and found an empty line after the last line feed.
 
 **Cost.** A pattern that needs the ends of an access must use `\A` and `\z`.
 

@@ -21,7 +21,9 @@ func TestLogsJoinsTheLinesOfAScript(t *testing.T) {
 
 func TestGrepAnchorsMatchAtEachLine(t *testing.T) {
 	cluster := testcluster.Start(t, "")
-	cluster.RequireSuccess("record", "--required", "--run", "job", "printf", `connecting\nERROR vlan 12\n`)
+	cluster.RequireSuccess("record", "--required", "--run", "job", "printf", `connecting\nERROR vlan 12\nGi0/1 is down\r\n`)
+	requireContains(t, cluster.RequireSuccess("grep", "down$", "job"), "write <stdout>")
+	requireContains(t, cluster.RunCommand("grep", "^$", "job").Stderr, "no match")
 	requireContains(t, cluster.RequireSuccess("grep", "^ERROR vlan 12$", "job"), "write <stdout>")
 }
 

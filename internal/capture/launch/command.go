@@ -120,7 +120,9 @@ func (i interpreter) findScript(arguments []string) string {
 func maskCode(code string) string {
 	var formatter display.Formatter
 	words := regexp.MustCompile(`(?:"[^"]*"|'[^']*'|\S)+`).FindAllString(code, -1)
-	return strings.Join(formatter.MaskArgv(words), " ")
+	code = strings.Join(formatter.MaskArgv(words), " ")
+	nestedWords := strings.Fields(strings.NewReplacer(`"`, " ", "'", " ").Replace(code))
+	return strings.Join(formatter.MaskArgv(nestedWords), " ")
 }
 
 // DeriveName returns the default name of a script: its file name without the extension,

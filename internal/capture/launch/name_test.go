@@ -29,7 +29,8 @@ func TestNameSkipsOptionsOfInterpreter(t *testing.T) {
 func TestNameOfInlineCodeHasNoSecret(t *testing.T) {
 	for code, expected := range map[string]string{
 		"PGPASSWORD=Zq7/vK2 psql": "PGPASSWORD_psql", `PASSWORD='a b c' login`: "PASSWORD_login", "curl https://ops:Zq7vK2@sw1": "ops_sw1",
-		"mysql -pZq7vK2 config": "mysql_-p_config", "timeout 60 /opt/rotate --all": "rotate_--all", "TOKEN=Zq7vK2 /opt/rotate.sh": "rotate",
+		"su -c 'sshpass -p Zq7vK2 ssh'; date": "su_-c_sshpass_-p_ssh_date",
+		"mysql -pZq7vK2 config":               "mysql_-p_config", "timeout 60 /opt/rotate --all": "rotate_--all", "TOKEN=Zq7vK2 /opt/rotate.sh": "rotate",
 	} {
 		if actual := DeriveName([]string{"bash", "-ec", code}); actual != expected {
 			t.Errorf("the name of %q is %q, expected %q", code, actual, expected)

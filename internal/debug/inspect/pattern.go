@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"regexp"
 	"regexp/syntax"
+	"slices"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -61,6 +63,17 @@ const caseBit = 0x20
 // Match reports whether content contains a match.
 func (p *Pattern) Match(content []byte) bool {
 	return p.containsLiteral(content) && p.Regexp.Match(content)
+}
+
+// MatchLines is Match, except that $ also matches before CRLF, and that no empty line follows the last line feed.
+func (p *Pattern) MatchLines(content []byte) bool {
+	if !strings.ContainsAny(p.String(), "^$") || !p.containsLiteral(content) {
+		return p.Match(content)
+	}
+	return slices.ContainsFunc([][]byte{content, bytes.ReplaceAll(content, []byte("\r\n"), []byte("\n"))}, func(text []byte) bool {
+		span := p.FindIndex(text)
+		return span != nil && (span[0] < len(text) || !bytes.HasSuffix(text, []byte("\n")))
+	})
 }
 
 func (p *Pattern) containsLiteral(content []byte) bool {

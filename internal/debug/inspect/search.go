@@ -131,7 +131,7 @@ func (r *Record) matchContent(ctx context.Context, pattern *Pattern) (content []
 		}
 		content = content[:max(len(content)-1, 0)]
 	}
-	if len(content) == 0 || !pattern.Match(content) {
+	if len(content) == 0 || !pattern.MatchLines(content) {
 		return nil, err
 	}
 	return content, err

@@ -41,7 +41,9 @@ const curlFlags = "#012346BGIJLNORSZafgijklnpqsv"
 // otherwise the secrets within the value, such as the password of a URL.
 func ListVariableSecrets(variable string) (secrets []string) {
 	name, value, _ := strings.Cut(variable, "=")
-	if IsSecretName(strings.TrimRight(name, "_0123456789")) || strings.HasSuffix(name, "_KEY") && len(value) >= minKeyLength && !strings.HasPrefix(value, "/") {
+	stem := strings.TrimRight(name, "_0123456789")
+	isNumbered := IsSecretName(stem) && !strings.HasSuffix(strings.ToUpper(stem), "_PASS") && IsPlausibleSecret(value)
+	if IsSecretName(name) || isNumbered || strings.HasSuffix(name, "_KEY") && len(value) >= minKeyLength && !strings.HasPrefix(value, "/") {
 		return []string{value}
 	}
 	for _, span := range matchSecretPatterns([]byte(value)) {

@@ -52,7 +52,7 @@ func TestSecretsOfSetexAndMget(t *testing.T) {
 }
 
 func TestNumberedVariableHoldsASecret(t *testing.T) {
-	if secrets := ListVariableSecrets("PASSWORD2=Zq7vK2pXw9"); len(secrets) != 1 {
+	if secrets := ListVariableSecrets("PASSWORD2=Zq7vK2pXw9"); len(secrets) != 1 || ListVariableSecrets("FIRST_PASS_1=failed") != nil {
 		t.Errorf("the secrets are %q", secrets)
 	}
 }
