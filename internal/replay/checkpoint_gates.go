@@ -65,19 +65,10 @@ func (b *gateBridge) takeSkippedGates(gates []plan.Gate) (replayed []plan.Gate) 
 	openAccesses := b.session.options.Origin.openAccesses[b.index]
 	for _, gate := range gates {
 		if uint64(gate.Access) <= b.skippedCount && (gate.Phase != causal.PhaseExit || !slices.Contains(openAccesses, uint64(gate.Access))) {
-			b.unresolved = append(b.unresolved, skippedGate{Gate: gate})
+			b.unresolved = append(b.unresolved, skippedGate{gate, gate.Access + gate.LaterEntryCount + uint32(gate.Phase)})
 		} else {
 			replayed = append(replayed, gate)
 		}
-	}
-	firstAccess := uint32(math.MaxUint32)
-	for index, gate := range slices.Backward(b.unresolved) {
-		if gate.Phase == causal.PhaseEntry {
-			firstAccess = gate.Access
-		} else if gate.LaterEntryCount < plan.MaxLaterEntryCount {
-			firstAccess = gate.Access + uint32(gate.LaterEntryCount) + 1
-		}
-		b.unresolved[index].firstAccess = firstAccess
 	}
 	return replayed
 }
@@ -110,9 +101,6 @@ func (b *gateBridge) resolveGates(accessNumber uint32) {
 	for len(b.unresolved) > 0 && b.unresolved[0].firstAccess <= accessNumber {
 		next := b.unresolved[0]
 		b.unresolved = b.unresolved[1:]
-		for index := len(b.resolved) - 1; index >= 0 && b.resolved[index].firstAccess > next.firstAccess; index-- {
-			b.resolved[index].firstAccess = next.firstAccess // it had plan.MaxLaterEntryCount
-		}
 		for _, gate := range b.listIndirectGates(next.Gate) {
 			b.resolved = append(b.resolved, skippedGate{gate, next.firstAccess})
 		}

@@ -44,10 +44,10 @@ func TestOrderPassesThroughASkippedPart(t *testing.T) {
 			}
 			return replay.Proceed
 		}
-		// With a later entry, another thread has entered access 6 before access 5 returned.
-		for laterEntryCount, expected := range map[uint8]replay.State{0: replay.StateWaiting, 1: replay.StateEnded, plan.MaxLaterEntryCount: replay.StateEnded} {
+		// With 301 later entries, another thread has entered access 306 before access 5 returned.
+		for laterEntryCount, expected := range map[uint32]replay.State{0: replay.StateWaiting, 300: replay.StateWaiting, 301: replay.StateEnded} {
 			options.Plan = &plan.Plan{Gates: [][]plan.Gate{
-				{{Access: 5, Phase: causal.PhaseExit, LaterEntryCount: laterEntryCount, Process: 1, EnteredAccess: 9}}, nil, {{Access: 3, EnteredAccess: 6}},
+				{{Access: 5, Phase: causal.PhaseExit, LaterEntryCount: laterEntryCount, Process: 1, EnteredAccess: 9}}, nil, {{Access: 3, EnteredAccess: 306}},
 			}}
 			requireStates(t, options, replay.StateWaiting, replay.StateHeld, expected)
 		}

@@ -11,10 +11,10 @@ import (
 
 // Only an open that succeeds records its resolved path. If a check or an inotify event shows a change that no recorded
 // call made under its own path, it is guessed to follow the last change of the same file name in another directory.
-// An exec, which is no request, follows the last change of its own path.
+// An exec, and a check that is no request, follow the last change of its own path.
 
 func (s *fileSignal) isByFileName() bool {
-	return s.kind == signalClose || s.kind == signalCloseEvent || s.kind >= signalNameChange && s.kind <= signalExec
+	return s.kind == signalClose || s.kind == signalCloseEvent || s.kind >= signalNameChange && s.kind <= signalLookup
 }
 
 // isFrequent reports whether far more keys have a source than a target.
@@ -68,12 +68,16 @@ func (b *builder) matchSignalsOfName(w *worker, signals []fileSignal) {
 		channel, rule = "inotify", infer.RuleCloseNotify
 	}
 	lastSources, followedSources := map[uint32]accessTime{}, map[uint32]accessTime{}
+	followedOwnSources := map[[2]uint32]accessTime{} // by process and pathHash
 	var lastSource accessTime
 	for index := range signals {
 		if signal := &signals[index]; signal.isSource() {
 			lastSources[signal.pathHash], lastSource = signal.accessTime, signal.accessTime
-		} else if ownSource, hasSource := lastSources[signal.pathHash]; signal.kind == signalExec {
-			b.addAccessEdge(w, ownSource, signal.accessTime, infer.Edge{Label: b.labels.addChannel(channel), Rule: rule, Confidence: infer.Likely})
+		} else if ownSource, hasSource := lastSources[signal.pathHash]; signal.kind == signalLookup {
+			if pair := [2]uint32{signal.process, signal.pathHash}; followedOwnSources[pair] != ownSource {
+				followedOwnSources[pair] = ownSource
+				b.addAccessEdge(w, ownSource, signal.accessTime, infer.Edge{Label: b.labels.addChannel(channel), Rule: rule, Confidence: infer.Likely})
+			}
 		} else if !hasSource && followedSources[signal.process] != lastSource {
 			followedSources[signal.process] = lastSource
 			b.addAccessEdge(w, lastSource, signal.accessTime, infer.Edge{Label: b.labels.addChannel(channel), Rule: rule, Confidence: infer.Guess})

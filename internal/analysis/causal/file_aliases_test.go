@@ -77,3 +77,16 @@ func TestFlockAndRecordLockKeepTheirOwnHandOffs(t *testing.T) {
 	s.findEdge(t, "flock-unlock", "next-flock")
 	s.findEdge(t, "record-unlock", "next-record-lock")
 }
+
+// The search is quadratic in the number of overlapping requests.
+func TestOnlyTheLastChecksAreRequests(t *testing.T) {
+	s, first, second := newScriptPair()
+	s.nameAccess("create", changePath(first, unix.SYS_MKDIR, "/tree/999"))
+	for index := range 1000 {
+		checkPath(second, fmt.Sprint("/tree/", index), 0)
+	}
+	s.nameAccess("check", second.PollDescriptor(0, unix.POLLIN, 0))
+	if number := s.findEdge(t, "create", "check").ToRequest.Number; number != 16 {
+		t.Errorf("the last check is request %d, expected 16", number)
+	}
+}

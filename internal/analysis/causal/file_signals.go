@@ -39,7 +39,7 @@ const (
 	signalAddressBind
 	signalNameChange
 	signalNameCheck
-	signalExec
+	signalLookup
 	signalNetworkChange
 	signalNetworkRead
 	signalOldName // a rename has this and the next kind, with the keys of a signalClose
@@ -99,7 +99,7 @@ func (s *scanner) addFileSignals(made *access.Access) {
 		s.hasRecordLock[description.Inode] = true
 		s.addFileSignal(description, signalSharedLock, made.Exit.Time, made.GetNumber()) // it may cover only a range
 	case call == unix.SYS_EXECVE:
-		s.addNamedSignal(s.reader.GetTable().ResolvePath(unix.AT_FDCWD, string(made.Entry.Buffers.Find(event.RolePath))), signalExec, made.Exit.Time, made.GetNumber())
+		s.addNamedSignal(s.reader.GetTable().ResolvePath(unix.AT_FDCWD, string(made.Entry.Buffers.Find(event.RolePath))), signalLookup, made.Exit.Time, made.GetNumber())
 	case made.Exit.Result == 0:
 	case made.IsReceive():
 		s.addFileSignal(description, signalRead, made.Exit.Time, made.GetNumber())
@@ -143,7 +143,7 @@ func (s *scanner) addAbandonedLocks() {
 
 func (s *scanner) addNamedSignal(name string, kind fileSignalKind, instant int64, accessNumber uint64) {
 	key := infer.CombineHashes(xxhash.Sum64String(s.script.BootID), xxhash.Sum64String(path.Base(name)))
-	if kind >= signalNameChange && kind <= signalExec {
+	if kind >= signalNameChange && kind <= signalLookup {
 		key = infer.CombineHashes(key, stateName)
 	}
 	s.fileSignals.Append(s.scanStore, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, hashName(name), kind})
@@ -184,11 +184,19 @@ func (s *scanner) addInheritedCounterSignal(made *access.Access) {
 
 // matchFileSignals loads only the signals of the files that have both ends of an edge.
 func (b *builder) matchFileSignals(w *worker) {
+	isChanged := map[uint64]bool{}
+	for process := range b.scans {
+		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
+			if signal.kind == signalNameChange {
+				isChanged[signal.key] = true
+			}
+		}
+	}
 	hasSource, hasTarget, byKey := map[uint64]bool{}, map[uint64]bool{}, map[uint64][]fileSignal{}
 	for process := range b.scans {
 		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
 			switch {
-			case signal.kind >= signalOldName:
+			case signal.kind >= signalOldName || signal.kind == signalLookup && !isChanged[signal.key]:
 			case !signal.isSource():
 				hasTarget[signal.key] = true
 			case !signal.isFrequent(): // every written file has those

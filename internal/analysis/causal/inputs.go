@@ -52,3 +52,7 @@ func (s *scanner) addPendingInputs(made *access.Access) {
 	}
 	s.pendingInputs = pendingInputs{}
 }
+
+func (s *scanner) addExcessCheck(path string, entry *event.Event) {
+	s.addNamedSignal(path, signalLookup, entry.Time, entry.Access)
+}

@@ -138,7 +138,7 @@ func (b *builder) newScanner(processIndex int, scan *processScan, reader *access
 		builder: b, processScan: scan, process: uint32(processIndex), script: b.processes[processIndex].Script,
 		clock: infer.ClockCursor{HostClock: clock}, reader: reader,
 	}
-	s.decoder = traffic.NewDecoder(processIndex, s.script, b.resolver, traffic.Handler{OnRequest: s.addRequest, OnClose: s.addConnection, OnServerClose: s.addServerClose})
+	s.decoder = traffic.NewDecoder(processIndex, s.script, b.resolver, traffic.Handler{OnRequest: s.addRequest, OnClose: s.addConnection, OnExcessCheck: s.addExcessCheck, OnServerClose: s.addServerClose})
 	reader.GetTable().OnRelease = func(description *descriptor.Description) {
 		s.decoder.Release(description, reader.GetLastEntry())
 		s.releaseEndpoint(description, reader.GetLastEntry())

@@ -27,18 +27,15 @@ type Gate struct {
 	Phase         causal.Phase
 	// IsInferred is true if every path that the gate stands for has an inferred edge.
 	IsInferred bool
-	// LaterEntryCount is the number of entries between that of Access and its Exit, up to MaxLaterEntryCount.
-	LaterEntryCount uint8
 	// IsIndirect marks a gate that a replay from a checkpoint has derived from those of skipped events.
 	IsIndirect bool
+	// LaterEntryCount is the number of entries between that of Access and its Exit.
+	LaterEntryCount uint32
 }
 
-// MaxLaterEntryCount stands for any higher count too.
-const MaxLaterEntryCount = math.MaxUint8
-
 // countLaterEntries takes the operand of causal.OpcodeEntered, or 0. An access of an earlier period is negative.
-func countLaterEntries(accessNumber, enteredCount uint32) uint8 {
-	return uint8(min(max(int64(enteredCount)-int64(int32(accessNumber)), 0), MaxLaterEntryCount))
+func countLaterEntries(accessNumber, enteredCount uint32) uint32 {
+	return uint32(max(int64(enteredCount)-int64(int32(accessNumber)), 0))
 }
 
 // Plan holds the gates of one replay. Together with the event order of each process they

@@ -114,6 +114,8 @@ type Connection struct {
 type Handler struct {
 	OnRequest func(*Request)
 	OnClose   func(*Connection)
+	// OnExcessCheck, which may be nil, takes the path of a check before entry that becomes no request.
+	OnExcessCheck func(path string, entry *event.Event)
 	// OnServerClose gets the receive at which the client of a database learns that the server has ended the connection, and a time at which it had not.
 	OnServerClose func(connection *Connection, receive protocol.Tag, openTime int64)
 }

@@ -17,6 +17,9 @@ import (
 // maxCheckedPathCount bounds fileState.checkedStates.
 const maxCheckedPathCount = 1024
 
+// maxStatusCheckCount is the number of checks between two accesses that become requests. They overlap, so ordering them takes quadratic time.
+const maxStatusCheckCount = 16
+
 const maxReusedCheckCount = 64
 
 // statusCheck is a call of the stat or access family, which shows whether a path exists, or a listing of
@@ -125,9 +128,19 @@ func (f *fileState) keepStatusCheck(check statusCheck, last checkCall) {
 // emitStatusChecks emits the checks that were made between the last timed event and entry.
 func (d *Decoder) emitStatusChecks(entry *event.Event, made *access.Access) {
 	files := &d.files
-	for _, check := range slices.SortedFunc(maps.Keys(files.statusChecks), func(first, second statusCheck) int {
+	checks := slices.SortedFunc(maps.Keys(files.statusChecks), func(first, second statusCheck) int {
 		return cmp.Compare(files.statusChecks[first].ordinal, files.statusChecks[second].ordinal)
-	}) {
+	})
+	// Listings are the last to be left out.
+	listingCount := len(slices.DeleteFunc(slices.Clone(checks), func(check statusCheck) bool { return !check.isListing }))
+	excessCounts := map[bool]int{false: len(checks) - maxStatusCheckCount, true: listingCount - maxStatusCheckCount}
+	for _, check := range checks {
+		if excessCounts[check.isListing]--; excessCounts[check.isListing] >= 0 {
+			if d.handler.OnExcessCheck != nil {
+				d.handler.OnExcessCheck(check.path, entry)
+			}
+			continue
+		}
 		last := files.statusChecks[check]
 		isByName := check.state != protocol.StateUnknown
 		if !isByName && check.namespace == "" && made != nil && made.Description != nil && made.Description.Path == check.path && (made.IsReceive() || made.IsSend()) {
