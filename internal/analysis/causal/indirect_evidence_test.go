@@ -2,6 +2,7 @@ package causal_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -193,7 +194,9 @@ func TestValueThatAnotherSessionCommittedProvesNoLaterCommit(t *testing.T) {
 	editor, other, audit := s.addNetconfClient("editor"), s.addNetconfClient("other"), s.addNetconfClient("audit")
 	audit.addCall("", 1, 5, read, "<data><port><mtu>1500</mtu></port></data>")
 	editor.addCall("", 10, 15, edit, "<ok/>")
+	other.addCall("", 16, 18, strings.ReplaceAll(edit, "port", "uplink"), "<ok/>")
 	other.addCall("", 20, 25, "<commit/>", "<ok/>")
+	other.addCall("", 26, 28, "<lock><target><candidate/></target></lock>", "<ok/>")
 	other.addCall("", 30, 35, edit, "<ok/>")
 	other.addCall("delayed", 40, 90, "<commit/>", "<ok/>")
 	audit.addCall("read", 50, 55, read, "<data><port><mtu>9000</mtu></port></data>")
@@ -243,4 +246,21 @@ func TestDeadlockedDeleteShowsNoLockHolder(t *testing.T) {
 	p.addStatement("commit", 20, "COMMIT", "")
 	q.addExchange("delete", 22, 90, encodePostgresMessage("Q", "DELETE FROM devices WHERE id = 0\x00"), encodePostgresMessage("E", "SERROR\x00C40P01\x00\x00")+encodePostgresMessage("Z", "I"))
 	s.requireNoConfidentEdge(t, "delete", "commit")
+}
+
+func TestCommitOfADiscardedEditReplacesNoValue(t *testing.T) {
+	const read, values = "<get-config><source><running/></source></get-config>", "<data><port><mtu>1500</mtu></port></data>"
+	for name, call := range map[string]string{"shared": "<validate/>", "locked": "<lock><target><candidate/></target></lock>"} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario()
+			editor, other, audit := s.addNetconfClient("editor"), s.addNetconfClient("other"), s.addNetconfClient("audit")
+			audit.addCall("", 1, 5, read, values)
+			editor.addCall("", 10, 15, "<edit-config><target><candidate/></target><config><port><mtu>9000</mtu></port></config></edit-config>", "<ok/>")
+			other.addCall("", 20, 25, "<discard-changes/>", "<ok/>")
+			editor.addCall("", 26, 28, call, "<ok/>")
+			editor.addCall("commit", 30, 60, "<commit/>", "<ok/>")
+			audit.addCall("read", 50, 55, read, values)
+			s.requireNoConfidentEdge(t, "read", "commit")
+		})
+	}
 }

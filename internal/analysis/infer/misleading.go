@@ -80,7 +80,8 @@ func (o *Orderer) forgetSharedKeys() {
 func (o *Orderer) applySharedCandidate() {
 	g := &o.group
 	staged := map[string][]Operation{} // by key
-	var allCommits []*Operation        // one operation of each
+	var discardIndexes []int32
+	var allCommits []*Operation // one operation of each
 	for rank := range g.operations {
 		if operation := &g.operations[g.getIndex(rank)]; operation.hasFlag(flagSharedCommit) && operation.isSpeculative() && operation.hasFlag(flagWide) {
 			allCommits = append(allCommits, operation)
@@ -89,7 +90,18 @@ func (o *Orderer) applySharedCandidate() {
 	for index := range int32(len(g.regions)) {
 		if footprint := o.getFootprint(index); !footprint.IsWide() && string(footprint.Namespace) == device.CandidateNamespace {
 			staged[string(footprint.Key)] = g.getOperations(&g.regions[index])
+		} else if len(footprint.Key) == 0 && string(footprint.Namespace) == device.CandidateNamespace {
+			for position := g.regions[index].start; position < g.regions[index].end; position++ {
+				if g.operations[position].IsMutation() {
+					discardIndexes = append(discardIndexes, position)
+				}
+			}
 		}
+	}
+	slices.SortStableFunc(discardIndexes, func(first, second int32) int { return compareStarts(&g.operations[first], &g.operations[second]) })
+	var discards mutationList
+	for _, index := range discardIndexes {
+		discards.addMutation(index, &g.operations[index])
 	}
 	for index := int32(0); len(staged) > 0 && int(index) < len(g.regions); index++ {
 		commits, edits := g.getOperations(&g.regions[index]), staged[string(o.getFootprint(index).Key)]
@@ -100,11 +112,23 @@ func (o *Orderer) applySharedCandidate() {
 			if commit := &commits[position]; commit.hasFlag(flagSharedCommit) {
 				end, _ := slices.BinarySearchFunc(edits, commit.End, func(edit Operation, limit int64) int { return int(edit.Start - limit) })
 				commit.Installed = findCommittedValue(commit, edits[max(end-maxScanCount, 0):end])
+				commit.setFlag(flagUncertain, o.mayBeDiscarded(commit, edits[max(end-maxScanCount, 0):end], &discards))
 				isRival := commit.hasFlag(flagWide) // the flag selects allCommits
 				commit.setFlag(flagSharedCommit, isRival || mayBeCommitted(commit, edits[max(end-maxScanCount, 0):end], allCommits))
 			}
 		}
 	}
+}
+
+// mayBeDiscarded reports whether another session may have discarded the candidate between the last of edits and commit.
+func (o *Orderer) mayBeDiscarded(commit *Operation, edits []Operation, discards *mutationList) bool {
+	isForeign := func(discard *Operation) bool { return !isSameConnection(discard, commit) }
+	for index := range slices.Backward(edits) {
+		if edit := &edits[index]; edit.IsMutation() && isBefore(edit, commit) {
+			return o.hasMutationBetween(&discards.direct, edit, commit, isForeign) || o.hasMutationBetween(&discards.indirect, edit, commit, isForeign)
+		}
+	}
+	return false
 }
 
 // contestStagedValues takes the operations of a setting and its edits in the candidate. It marks each read of

@@ -71,6 +71,13 @@ func (c *Candidate) ListCommitted() []protocol.Operation {
 	return slices.Concat([]protocol.Operation{{Kind: protocol.KindRead, Namespace: []byte(CandidateNamespace)}}, changes, []protocol.Operation{foreign})
 }
 
+// MarkUncertain says that another session may have committed or discarded the changes.
+func (c *Candidate) MarkUncertain() {
+	for index := range c.staged {
+		c.staged[index].IsUncertain = true
+	}
+}
+
 // Clear forgets the changes, as after a commit.
 func (c *Candidate) Clear() { c.staged = nil }
 

@@ -102,6 +102,9 @@ func (s *session) listMutations(method *element, isAccepted bool) (operations []
 	target := getDatastore(method, "target", device.CandidateNamespace)
 	switch strings.TrimSuffix(method.name, "-configuration") { // Junos has lock-configuration and others
 	case "lock":
+		if isAccepted && target == device.CandidateNamespace { // most servers refuse to lock a changed candidate
+			s.candidate.MarkUncertain()
+		}
 		if isAccepted && !slices.Contains(s.locks, target) {
 			s.locks = append(s.locks, target)
 		}
