@@ -1,6 +1,7 @@
 package live
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"reprise/internal/analysis/protocol/sql/sqltest"
 	"reprise/internal/model/event/eventtest"
+	"reprise/testbed/knownissue"
 )
 
 // recordedSession adds the statements that it executes to a log.
@@ -191,4 +193,22 @@ func TestOvertakenInsertOfSeveralRowsDrawsLast(t *testing.T) {
 	if divergence, counts := runSequencer(t, newOptions(t, log, server.Address, 0, 1), func([]*step) {}); divergence != nil {
 		t.Errorf("divergence %+v after %d restarts, expected none", divergence, counts.RestartCount)
 	}
+}
+
+// The function drew an ID and waited for the row of an unrecorded session. A wait for a table lock draws none, and gives the same recording.
+func TestCanceledFunctionKeepsItsID(t *testing.T) {
+	t.Parallel()
+	server, log := sqltest.StartServer(t, sqltest.PostgreSQL), eventtest.NewLog()
+	client := addSession(t, server, log, "client")
+	client.RequireStatement(resetRacks + "; CREATE FUNCTION add_rack() RETURNS void LANGUAGE sql AS 'INSERT INTO devices (rack) VALUES (7)'; SELECT nextval('devices_id_seq')")
+	addTimedExchange(client.process, newFailedExchange(server, "SELECT add_rack()", "57014", 'I'), 2, 3000)
+	addCancellation(log)
+	client.addStatement(4000, 4001, "INSERT INTO devices (rack) VALUES (0)")
+	client.RequireStatement(resetRacks)
+	requireVerdict(t, log, server.Address, true)
+	var err error
+	if !strings.HasSuffix(client.RequireStatement("SELECT id FROM devices").Summary, `["2"]`) {
+		err = errors.New("the row has another ID than 2")
+	}
+	knownissue.ExpectFailure(t, "live-canceled-function-shifts-ids", "another ID", err)
 }
