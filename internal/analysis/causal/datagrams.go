@@ -309,14 +309,19 @@ func (b *builder) matchSourceAddresses(w *worker, messages []datagram) {
 // some were lost. A send before the bind counts as lost. A truncated receive is also guessed to follow
 // the last send that it can have taken. Only a single send is a recorded edge.
 func (b *builder) matchEqualDatagrams(w *worker, messages []datagram, maxConfidence infer.Confidence) {
-	sends := selectDatagrams(messages, true)
+	var sends []*datagram
+	for index := range messages {
+		if messages[index].isSend {
+			sends = append(sends, &messages[index])
+		}
+	}
 	if len(sends) == 0 {
 		return
 	}
 	edge, position := infer.Edge{Label: sends[0].label, Confidence: maxConfidence}, -1
 	if len(sends) > 1 {
 		edge.Confidence, edge.Basis, edge.Detail = min(maxConfidence, infer.Likely), infer.BasisAmbiguous, uint64(len(sends))
-		if slices.ContainsFunc(sends, func(send datagram) bool { return send.process != sends[0].process }) {
+		if slices.ContainsFunc(sends, func(send *datagram) bool { return send.process != sends[0].process }) {
 			edge.Confidence = infer.Guess
 		}
 	}
@@ -351,13 +356,13 @@ func (b *builder) matchEqualDatagrams(w *worker, messages []datagram, maxConfide
 			if sends[position].key != receive.key { // it was truncated
 				edge.Confidence = min(edge.Confidence, infer.Likely)
 			}
-			addMatch(&sends[position], &receive, edge, false)
+			addMatch(sends[position], &receive, edge, false)
 		}
 		// Each later receive needs a send of its own.
 		if latest := min(latestPosition, position+surplusCount); latest > position && position >= 0 && sends[latest].key != sends[position].key {
 			guess := edge
 			guess.Confidence = infer.Guess
-			addMatch(&sends[latest], &receive, guess, true)
+			addMatch(sends[latest], &receive, guess, true)
 		}
 	}
 }

@@ -108,3 +108,10 @@ func TestReplyOnASharedDatagramSocketFollowsItsRequest(t *testing.T) {
 	s.nameAccess("read", child.ReceivePayload(3, "pong"))
 	s.expectMissingEdge(t, "shared-socket-loses-reply")
 }
+
+func TestSharedMemoryFilesOfTwoHostsAreSeparate(t *testing.T) {
+	s, status := newScenario(), unix.Stat_t{Dev: unix.Mkdev(0, 50), Ino: 7, Size: 1}
+	openInode(s.AddScript("writer", "10.0.0.1"), "/dev/shm/state", "/dev/shm/state", unix.O_WRONLY, status).WritePayload(3, "x")
+	openInode(s.AddScript("reader", "10.0.0.2"), "/dev/shm/state", "/dev/shm/state", unix.O_RDONLY, status).ReadPayload(3, "x")
+	s.requireEdges(t)
+}

@@ -1,6 +1,7 @@
 package causal
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -16,6 +17,9 @@ import (
 // no block device. They are guessed to share a name if a check shows a change that only the other host has made.
 
 func (s *scanner) addNetworkSignals(request *traffic.Request, source *protocol.Operation) {
+	if bytes.HasPrefix(source.Key, []byte("/dev/")) || bytes.HasPrefix(source.Key, []byte("/run/")) { // each host has its own
+		return
+	}
 	use := &request.File
 	addSignal := func(inode uint64, isChange bool) {
 		signal := fileSignal{key: infer.CombineHashes(xxhash.Sum64(source.Key)+uint64(len(source.Namespace)), inode), kind: signalNetworkRead}
