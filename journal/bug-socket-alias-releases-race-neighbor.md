@@ -6,6 +6,6 @@
 
 **Cause.** Peers were compared as text.
 
-**Fix.** A Unix socket is compared by its file name, and the addresses of `localhost` are one.
+**Fix.** A Unix socket is compared by its file name, and the addresses of `localhost` are one. At first, other sockets of that file name could displace the true neighbor, as an independent test showed. Such a match now ranks last.
 
-**Test.** `TestRunsThatNameOnePeerDifferentlyAreNeighbors`.
+**Test.** `TestRunsThatNameOnePeerDifferentlyAreNeighbors` and `TestOtherSocketsOfOneFileNameDisplaceNoNeighbor`.

@@ -26,8 +26,8 @@ const (
 	// maxClockError is the difference between a host's clock and the stores' beyond which the host's is doubted.
 	maxClockError = time.Minute
 	dnsPort       = 53
-	// parentKey is shared by the runs that conflict with a failure only through a parent directory. They rank last.
-	parentKey = "parent"
+	// weakKey is shared by the runs that conflict with a failure only through a parent directory or a socket's file name. They rank last.
+	weakKey = "weak"
 )
 
 // systemSockets are the prefixes of sockets that libc and logging use, whatever a script does.
@@ -72,10 +72,8 @@ func getPeerKey(peer string) string {
 	switch {
 	case err != nil && slices.ContainsFunc(systemSockets, func(prefix string) bool { return strings.HasPrefix(peer, prefix) }), address.Port() == dnsPort:
 		return ""
-	case strings.HasPrefix(peer, "@"):
+	case err != nil:
 		return peer
-	case err != nil: // a socket's directory can have several paths
-		return "/" + path.Base(peer)
 	case address.Addr() == netip.IPv6Loopback(), address.Addr().Unmap().IsUnspecified():
 		return fmt.Sprint("127.0.0.1:", address.Port())
 	case address.Addr().Unmap().IsLoopback():
@@ -83,6 +81,14 @@ func getPeerKey(peer string) string {
 	default:
 		return address.Addr().Unmap().String()
 	}
+}
+
+// getSocketNameKey returns a key that all paths of one Unix socket have in common, or "" for another peer.
+func getSocketNameKey(peer string) string {
+	if _, err := netip.ParseAddrPort(peer); err == nil || strings.HasPrefix(peer, "@") || getPeerKey(peer) == "" {
+		return ""
+	}
+	return "*/" + path.Base(peer)
 }
 
 // listUses returns the resources of a run, with the bound addresses that its peers stand for.
@@ -109,8 +115,9 @@ func (f *failure) listSharedKeys(summary *recording.Summary) (keys []string) {
 			keys = append(keys, fmt.Sprint(use.GetName()))
 		}
 	}
-	if len(keys) == 0 && slices.ContainsFunc(uses, f.resources.ConflictsThroughParent) {
-		return []string{parentKey}
+	hasSameSocketName := func(peer string) bool { return f.peerKeys[getSocketNameKey(peer)] }
+	if len(keys) == 0 && (slices.ContainsFunc(uses, f.resources.ConflictsThroughParent) || slices.ContainsFunc(summary.Peers, hasSameSocketName)) {
+		return []string{weakKey}
 	}
 	return keys
 }
@@ -146,10 +153,9 @@ func needsMarkedEnds(run *recording.RunStatus) bool {
 func (p policy) listFailures(run subject) (failures []*failure) {
 	peerKeys, resources := map[string]bool{}, resource.NewSet(listUses(&run.Summary))
 	for _, peer := range run.Peers {
-		if key := getPeerKey(peer); key != "" {
-			peerKeys[key] = true
-		}
+		peerKeys[getPeerKey(peer)], peerKeys[getSocketNameKey(peer)] = true, true
 	}
+	delete(peerKeys, "")
 	intervals := slices.Clip(run.Failures)
 	for _, endTime := range run.MarkedEnds {
 		intervals = append(intervals, recording.Interval{Start: run.StartTime, End: endTime})
@@ -280,7 +286,7 @@ func (f *failure) selectClosest(runs []subject) []subject {
 			userCounts[key]++
 		}
 	}
-	userCounts[parentKey] = math.MaxInt
+	userCounts[weakKey] = math.MaxInt
 	for index, run := range runs {
 		ranks[index] = rank{run, math.MaxInt, f.getDistance(run)}
 		for _, key := range f.listSharedKeys(&run.Summary) {

@@ -191,3 +191,14 @@ func TestThreeNewDisksKeepNoUnrelatedRun(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "three-new-disks-keep-unrelated-runs", "the runs are [failed unrelated]", err)
 }
+
+func TestOtherSocketsOfOneFileNameDisplaceNoNeighbor(t *testing.T) {
+	f := startWithoutArchive(t)
+	f.saveScript("failed", "job", 1, 0, "/run/router/bird.ctl")
+	f.saveScript("writer", "job", 0, -30*time.Second, "/run/router/bird.ctl")
+	for index := range maxNeighborCount {
+		f.saveScript(fmt.Sprint("other", index), "job", 0, 0, fmt.Sprintf("/run/router%d/bird.ctl", index))
+	}
+	f.expireRuns()
+	requireEqual(t, "remaining neighbor", f.listRunNames(f.newCatalog(), recording.Filter{RunPattern: "writer"}), []string{"writer"})
+}
