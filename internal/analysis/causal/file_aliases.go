@@ -90,3 +90,19 @@ func (b *builder) matchSignalsOfName(w *worker, signals []fileSignal) {
 		}
 	}
 }
+
+// listNameChangeTimes returns those of each signalNameChange by key, in ascending order.
+func (b *builder) listNameChangeTimes() map[uint64][]int64 {
+	byKey := map[uint64][]int64{}
+	for process := range b.scans {
+		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
+			if signal.kind == signalNameChange {
+				byKey[signal.key] = append(byKey[signal.key], signal.time)
+			}
+		}
+	}
+	for _, times := range byKey {
+		slices.Sort(times)
+	}
+	return byKey
+}

@@ -184,19 +184,12 @@ func (s *scanner) addInheritedCounterSignal(made *access.Access) {
 
 // matchFileSignals loads only the signals of the files that have both ends of an edge.
 func (b *builder) matchFileSignals(w *worker) {
-	isChanged := map[uint64]bool{}
-	for process := range b.scans {
-		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
-			if signal.kind == signalNameChange {
-				isChanged[signal.key] = true
-			}
-		}
-	}
+	changeTimes := b.listNameChangeTimes()
 	hasSource, hasTarget, byKey := map[uint64]bool{}, map[uint64]bool{}, map[uint64][]fileSignal{}
 	for process := range b.scans {
 		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
 			switch {
-			case signal.kind >= signalOldName || signal.kind == signalLookup && !isChanged[signal.key]:
+			case signal.kind >= signalOldName || signal.kind == signalLookup && changeTimes[signal.key] == nil:
 			case !signal.isSource():
 				hasTarget[signal.key] = true
 			case !signal.isFrequent(): // every written file has those
@@ -206,7 +199,15 @@ func (b *builder) matchFileSignals(w *worker) {
 	}
 	newKeys := b.listRenamedKeys(hasTarget)
 	for process := 0; process < len(b.scans) && len(hasTarget) > 0; process++ {
+		followedCounts := map[[2]uint64]int{} // of changeTimes, by key and pathHash
 		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
+			if name := [2]uint64{signal.key, uint64(signal.pathHash)}; signal.kind == signalLookup {
+				count, _ := slices.BinarySearch(changeTimes[signal.key], signal.time+1)
+				if count == followedCounts[name] {
+					continue
+				}
+				followedCounts[name] = count
+			}
 			if key, isRenamed := newKeys[[2]uint64{signal.key, uint64(signal.pathHash)}]; isRenamed && signal.kind == signalClose {
 				byKey[key[0]] = append(byKey[key[0]], fileSignal{key[0], accessTime{signal.time, uint32(process), signal.access}, uint32(key[1]), signalClose})
 			}
