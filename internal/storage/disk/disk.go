@@ -214,17 +214,6 @@ func (d *Directory) GetModificationTime(path string) (time.Time, error) {
 	return info.ModTime(), nil
 }
 
-// GetCreationTime returns when the file at path was created, and whether it was then given an earlier
-// modification time, as by the extraction of a backup. The time is zero if the file system does not have it.
-func (d *Directory) GetCreationTime(path string) (creationTime time.Time, isCopy bool) {
-	var status unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, filepath.Join(d.root, path), 0, unix.STATX_BTIME|unix.STATX_MTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
-		return time.Time{}, false
-	}
-	creationTime = time.Unix(status.Btime.Sec, int64(status.Btime.Nsec))
-	return creationTime, creationTime.After(time.Unix(status.Mtime.Sec, int64(status.Mtime.Nsec)))
-}
-
 // ListDirectory implements Disk.
 func (d *Directory) ListDirectory(path string) ([]string, error) {
 	path = filepath.Join(d.root, path)

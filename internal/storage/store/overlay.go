@@ -26,9 +26,6 @@ func (e *engine) recoverLineage() (isOverlaid bool, err error) {
 	for _, file := range files {
 		count = min(count, e.countRestoredEpochs(names, file.EpochNames))
 	}
-	if len(files) == 1 && !hasReplacedFile && count == len(names) && e.hasCopiedObjectFile() {
-		count = 0
-	}
 	if err != nil || len(files) == 1 && count == len(names) {
 		return hasReplacedFile, ignoreFull(err) // that file is from a crash, or from a snapshot of the previous checkpoint
 	}
@@ -63,22 +60,4 @@ func (e *engine) countRestoredEpochs(names, recordedNames []string) int {
 		return 0
 	}
 	return len(names)
-}
-
-// hasCopiedObjectFile reports whether an object file was copied into the directory after this disk had written its lineage there.
-// A backup of release 0.1.0 leaves no other trace if it overwrites nothing.
-func (e *engine) hasCopiedObjectFile() bool {
-	directory, isReal := e.disk.(*disk.Directory)
-	names, _ := e.disk.ListDirectory(lineageDirectory) // the recovery reports such errors
-	if !isReal || len(names) == 0 {
-		return false
-	}
-	lineageTime, isCopy := directory.GetCreationTime(lineageDirectory + "/" + names[0])
-	return !isCopy && !lineageTime.IsZero() && slices.ContainsFunc(listDataDirectories(), func(path string) bool {
-		names, _ := e.disk.ListDirectory(path)
-		return slices.ContainsFunc(names, func(name string) bool {
-			creationTime, isCopy := directory.GetCreationTime(path + "/" + name)
-			return isCopy && creationTime.After(lineageTime)
-		})
-	})
 }
