@@ -217,7 +217,8 @@ class WorkerDrainsOwnQueue(NetworkScenario):
 class RowPollOutlastsSlowWorker(NetworkScenario):
     """worker completes one task after another, and reaches the last after main has given up."""
     kinds, error = "timeout early_read", "TimeoutError"
-    postgres = "CREATE TABLE tasks(id int PRIMARY KEY, done bool); INSERT INTO tasks SELECT generate_series(1, 6), false"
+    postgres = """CREATE TABLE tasks(id int PRIMARY KEY, done bool);
+INSERT INTO tasks SELECT generate_series(1, 6), false"""
 
     def run_worker(self) -> None:
         database = connect_postgres()

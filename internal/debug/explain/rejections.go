@@ -39,7 +39,8 @@ func (e *Explainer) mayBeRefusedAsRepetition(retry *request) bool {
 		return true
 	}
 	isCreation := getCreationVerbPattern().MatchString(retry.summary) || strings.HasPrefix(retry.summary, "POST ") && !retry.isNotFound()
-	return !(isCreation && getAbsencePattern().MatchString(reply)) && !(e.isDatabaseRequest(retry) && retry.isFailed() && getOccupiedPattern().MatchString(reply))
+	isLocked := e.isDatabaseRequest(retry) && retry.isFailed() && getOccupiedPattern().MatchString(reply)
+	return !isLocked && (!isCreation || !getAbsencePattern().MatchString(reply))
 }
 
 // isFailed reports whether the peer answered with an error.

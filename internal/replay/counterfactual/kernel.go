@@ -181,9 +181,10 @@ func (k *Kernel) dispatchCall(call *event.Event) Answer {
 		return Answer{IsBlocked: true}
 	case number == unix.SYS_EXECVE:
 		for role, content := range call.Buffers.All() {
-			if role == event.RoleArgument {
+			switch role {
+			case event.RoleArgument:
 				k.result.Arguments = append(k.result.Arguments, string(content))
-			} else if role == event.RoleEnvironment {
+			case event.RoleEnvironment:
 				k.result.Environment = append(k.result.Environment, string(content))
 			}
 		}
