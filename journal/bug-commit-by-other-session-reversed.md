@@ -6,8 +6,8 @@
 
 **Cause.** The first commit was the only write of that value.
 
-**Fix.** It is no certain source for an overlapping read if another commit may lie between the edit and its end.
+**Fix.** The commit of a shared candidate is no certain source for a read that overlaps it.
 
-**Cost.** None was measured.
+**Cost.** Such an edge is a guess, also if no other session committed.
 
 **Test.** `TestDelayedCommitIsNoSourceIfAnotherSessionCommitted`.

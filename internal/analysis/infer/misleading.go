@@ -76,7 +76,6 @@ func (o *Orderer) forgetSharedKeys() {
 }
 
 // applySharedCandidate gives each write of a commit the value that its key last got in the candidate, from whichever session.
-// Such a write keeps flagSharedCommit only if another commit may have installed that value first.
 func (o *Orderer) applySharedCandidate() {
 	g := &o.group
 	staged := map[string][]Operation{} // by key
@@ -113,8 +112,6 @@ func (o *Orderer) applySharedCandidate() {
 				end, _ := slices.BinarySearchFunc(edits, commit.End, func(edit Operation, limit int64) int { return int(edit.Start - limit) })
 				commit.Installed = findCommittedValue(commit, edits[max(end-maxScanCount, 0):end])
 				commit.setFlag(flagUncertain, o.mayBeDiscarded(commit, edits[max(end-maxScanCount, 0):end], &discards))
-				isRival := commit.hasFlag(flagWide) // the flag selects allCommits
-				commit.setFlag(flagSharedCommit, isRival || mayBeCommitted(commit, edits[max(end-maxScanCount, 0):end], allCommits))
 			}
 		}
 	}
@@ -156,17 +153,6 @@ func contestStagedValues(operations, edits []Operation, allCommits []*Operation)
 			read.setFlag(flagContested, !isBefore(read, rivals[read.Observed]))
 		}
 	}
-}
-
-// mayBeCommitted reports whether another session may have committed the last of edits before commit did, which is then not the source of its value.
-func mayBeCommitted(commit *Operation, edits []Operation, allCommits []*Operation) bool {
-	for len(edits) > 0 && !edits[len(edits)-1].IsMutation() {
-		edits = edits[:len(edits)-1]
-	}
-	end, _ := slices.BinarySearchFunc(allCommits, commit.End, func(other *Operation, limit int64) int { return int(other.Start - limit) })
-	return len(edits) > 0 && slices.ContainsFunc(allCommits[max(end-maxScanCount, 0):end], func(other *Operation) bool {
-		return !isSameRequest(other, commit) && !isBefore(commit, other) && !isBefore(other, &edits[len(edits)-1])
-	})
 }
 
 // findCommittedValue takes the operations on the candidate that start before commit ends. The value is unknown if their order is.

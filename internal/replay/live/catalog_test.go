@@ -19,7 +19,9 @@ func TestGrantFailsAfterItsWait(t *testing.T) {
 			CREATE EVENT TRIGGER conflict ON ddl_command_start WHEN TAG IN ('GRANT') EXECUTE FUNCTION raise_error()`},
 		{client: 1, text: "BEGIN", start: 5, end: 6}, {client: 1, text: "GRANT INSERT ON ports TO PUBLIC", start: 7, end: 22}, {client: 1, text: "ROLLBACK", start: 23, end: 24},
 		{isUnrecorded: true, text: "DROP FUNCTION raise_error CASCADE; REVOKE ALL ON ports FROM PUBLIC"}})
-	requireVerdict(t, log, server.Address, true)
+	if divergence, _ := runSequencer(t, newOptions(t, log, server.Address, 0, 1), func([]*step) {}); divergence != nil {
+		t.Error(divergence)
+	}
 }
 
 func TestConcurrentCreationFailsAfterItsWait(t *testing.T) {

@@ -80,6 +80,11 @@ func formatRequest(request *protocol.Request) string {
 	for _, operation := range request.Operations {
 		fmt.Fprintf(&text, "    %s\n", &operation)
 	}
+	for _, operation := range request.PossibleOperations {
+		if request.Outcome == protocol.OutcomeFailed && string(operation.Namespace) == "running" { // of an edit that may have applied in part
+			fmt.Fprintf(&text, "    %s\n", &operation)
+		}
+	}
 	return text.String()
 }
 
