@@ -14,7 +14,6 @@ They are therefore no sample of ordinary failures. An independent test of NETCON
 | "Each attempt was refused", although one had been served | The count starts after the last reply |
 | "Nothing makes it wait" for a loop of connects | There was one attempt |
 | A deadlock of a script that had emptied its own queue | The worker is another actor |
-| A handled timeout as the cause of "the hold timeout is wrong" | The message reports a timeout, or no trial contradicts the link |
 | A file lock that a retry got as the cause | No later attempt succeeded |
 | An error reply, for output with the line "512 packets input" | The line comes first, or is marked as an error |
 | "Nothing orders" the pushes of scripts that ran in turn | The scripts overlapped |
@@ -24,4 +23,7 @@ They are therefore no sample of ordinary failures. An independent test of NETCON
 
 **Cost.** Seven right answers of `testbed/whycheck` went from `confirmed` to `consistent`.
 
-**Tests.** `conditions_test.go` in `internal/debug/explain`, and the scenario `message_names_a_timeout_setting`.
+**Tests.** `conditions_test.go` in `internal/debug/explain`.
+
+**Regressions.** An independent test found that several conditions lost right answers. Those on commits, erasures and refusals were narrowed.
+One that unlinked a handled timeout from a message such as "the hold timeout is wrong" was undone, so that wrong answer remains.

@@ -88,7 +88,7 @@ type peerState struct {
 var getNeutralCommandPattern = compileLazily(`(?i)^\W*(exit|quit|logout|end|commit|save|write|show|display|ping|terminal)\b`)
 
 // getErasurePattern matches the undecoded commands that may remove more settings than their operands name.
-var getErasurePattern = compileLazily(`(?i)^\W*(del|delete|remove|unset|write erase)\b`)
+var getErasurePattern = compileLazily(`(?i)^\W*write erase\b`)
 
 // mayUndoChanges reports whether a request may undo changes that it does not name: an undecoded command or an HTTP action. Before the failure, only a verb such as rollback may.
 func mayUndoChanges(next *request, followsFailure bool) bool {
@@ -183,7 +183,7 @@ func (g *conflictGraph) listPeerStates(change *operation, failed *request) map[s
 
 var getCommitPattern = compileLazily(`(?i)(^|\\n)commit\b`)
 
-// lacksCommit reports whether the script or the peer of an undecoded change uses a commit command, and neither one nor a read of the value followed the change.
+// lacksCommit reports whether the peer of an undecoded change uses a commit command, and neither one nor a read of the value followed the change.
 func (g *conflictGraph) lacksCommit(change *operation) bool {
 	usesCommit := false
 	for _, other := range g.requests {
@@ -191,7 +191,7 @@ func (g *conflictGraph) lacksCommit(change *operation) bool {
 		if isSamePeer && other.position >= change.position && !other.isFailed() && (isCommit || getMainOperation(other).isRead() && getMainOperation(other).showsChangeOf(change.request)) {
 			return false
 		}
-		usesCommit = usesCommit || isCommit && (isSamePeer || g.GetScriptIndex(other.id.Process) == g.GetScriptIndex(change.id.Process))
+		usesCommit = usesCommit || isCommit && isSamePeer
 	}
 	return change.isOpaque && usesCommit
 }
@@ -241,8 +241,7 @@ func (g *conflictGraph) describePeerStates(found *finding, peers map[string]*pee
 func (i *investigation) addPartialChange(found *finding, failed *operation) {
 	for _, earlier := range i.observations {
 		change := getMainOperation(earlier)
-		if earlier.channelID == failed.channelID || !change.isApplied() || earlier.formatSent() != failed.formatSent() || isAbridged(failed.formatSent()) && getStatusPattern().Match(failed.received) && !earlier.hasSameText(failed.request) ||
-			!i.isOwn(earlier.id.Process) || !i.isOwn(failed.id.Process) {
+		if earlier.channelID == failed.channelID || !change.isApplied() || earlier.formatSent() != failed.formatSent() || !i.isOwn(earlier.id.Process) || !i.isOwn(failed.id.Process) {
 			continue
 		}
 		peers, rejecting := i.listPeerStates(change, failed.request), &peerState{state: changeAbsent, failurePosition: failed.position}

@@ -45,6 +45,8 @@ type conflictGraph struct {
 	// distantCount is the part of maxDistantCount that is used, and searchLimits has the bounds that a search reached.
 	distantCount int
 	searchLimits
+	// hasReportedTimeout means that the message of the failure reports one, so that every loop may be a wait.
+	hasReportedTimeout bool
 }
 
 // namespaceID has no name for the operations that cover a whole component.

@@ -56,22 +56,6 @@ func (i *investigation) reportsTimeout() bool {
 	return getTimeoutReportPattern().MatchString(i.failure.full) || getRetryLimitPattern().MatchString(i.failure.full)
 }
 
-// isLinkedByWordOnly reports whether a finding is a timeout after which the script went on, and the message has such a word but reports none.
-func (i *investigation) isLinkedByWordOnly(found *finding) bool {
-	return found.kind == Timeout && found.fault != nil && found.isNamed && found.effect <= effectNone && !found.isLast && !found.isInterrupted && !i.reportsTimeout()
-}
-
-// discountUnrelatedTimeouts unlinks such a timeout if a trial with a reply printed that message too, or one with another later value passed.
-func (i *investigation) discountUnrelatedTimeouts(findings []*finding) {
-	for _, found := range findings {
-		if i.isLinkedByWordOnly(found) && (found.effect == effectNone || slices.ContainsFunc(findings, func(later *finding) bool {
-			return later.effect == effectPassed && later.subject != nil && later.subject.sendTime.After(found.fault.time) && !i.isMissedByLaterRead(found.fault.request)
-		})) {
-			found.isNamed = false
-		}
-	}
-}
-
 // findSuccessfulRetry returns the last repetition of failed if the peer accepted it, or nil. After a
 // new change, such as a rollback, an equal request like COMMIT is no repetition.
 func (i *investigation) findSuccessfulRetry(failed *request) *request {

@@ -48,8 +48,7 @@ func (g *conflictGraph) findInterference(earlier, later, observer *request) *int
 		}
 		level, isSamePeer := affinityNone, other.channelID == observer.channelID && !other.isFile
 		switch {
-		// Devices of one kind have the same names, and share no state.
-		case countTokens(other, tokens) > 0 && (isSamePeer || !other.isOpaque || !observer.isOpaque) && (isSamePeer || !other.isFile || other.operations[0].Value.State == protocol.StateKnown):
+		case countTokens(other, tokens) > 0 && (isSamePeer || !other.isFile || other.operations[0].Value.State == protocol.StateKnown):
 			level = affinityValue
 		case !isSamePeer:
 		case observer.isFailed() && slices.ContainsFunc(ownRequests, func(own *request) bool {

@@ -36,7 +36,7 @@ func (e *Explainer) findSignalSender(processIndex int) (*causal.AccessID, error)
 	return &signals[0].From, err
 }
 
-// getUsualDuration returns the median duration of the script's earlier waits for requests of the same shape, or in the same sleeping command. It is 0 if there were fewer than two.
+// getUsualDuration returns the median duration of the script's earlier waits for requests of the same shape. It is 0 if there were fewer than two.
 func (g *conflictGraph) getUsualDuration(waited *wait) time.Duration {
 	var durations []time.Duration
 	script := g.GetScriptIndex(waited.process)
@@ -45,12 +45,6 @@ func (g *conflictGraph) getUsualDuration(waited *wait) time.Duration {
 		for _, other := range earlier {
 			if other.replyAccess != 0 && other.getShape() == sent.getShape() && other.isServed() {
 				durations = append(durations, other.replyTime.Sub(other.sendTime))
-			}
-		}
-	} else if waited.hasBlock(inspect.BlockInSleep) {
-		for index, other := range g.Processes[:waited.process] {
-			if start, end := g.getLifetime(index); g.GetScriptIndex(index) == script && other.WaitStatus == 0 && slices.Equal(other.Argv, g.Processes[waited.process].Argv) {
-				durations = append(durations, end.Sub(start))
 			}
 		}
 	}

@@ -78,7 +78,7 @@ func (e *Explainer) startInvestigation(ctx context.Context, id causal.AccessID) 
 	if i.conflictGraph, err = e.loadGraph(ctx, scope); err != nil {
 		return nil, err
 	}
-	i.readCount = len(processIndexes)
+	i.readCount, i.hasReportedTimeout = len(processIndexes), i.reportsTimeout()
 	i.addSearchLimit(limits)
 	for _, observed := range observations {
 		requests := i.byScript[e.GetScriptIndex(observed.id.Process)]
@@ -256,7 +256,6 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 	if len(findings) > maxTestedCount {
 		i.addSearchLimit(limitExperiments)
 	}
-	i.discountUnrelatedTimeouts(findings)
 	i.hasTimedOut = trialContext.Err() != nil
 	if i.rankFindings(findings); !i.isCombined && (len(findings) == 0 || findings[0].getTier() > tierQuotedError) {
 		updates := i.findUpdatesBehindRereads(trialContext)
@@ -264,15 +263,13 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 		findings = append(updates, findings...)
 		i.rankFindings(findings)
 	}
-	if len(findings) == 0 || i.followsErrorMessage(findings[0]) || i.isLinkedByWordOnly(findings[0]) ||
-		findings[0].getTier() >= tierAvoided && findings[0].getTier() != tierLastError || findings[0].getTier() == tierLastError && findings[0].kind == KindError {
+	if len(findings) == 0 || i.followsErrorMessage(findings[0]) || findings[0].getTier() >= tierAvoided && findings[0].getTier() != tierLastError || findings[0].getTier() == tierLastError && findings[0].kind == KindError {
 		// A third of the time stays for the suspects in other runs.
 		probeContext, cancel := context.WithTimeout(trialContext, time.Until(i.deadline)*2/3)
 		defer cancel()
 		if added := i.probeInputs(probeContext, findings); !i.isCombined {
 			findings = append(findings, added...)
 		}
-		i.discountUnrelatedTimeouts(findings)
 		i.rankFindings(findings)
 	}
 	if !i.isCombined && (len(findings) == 0 || findings[0].getTier() >= tierNamed) {

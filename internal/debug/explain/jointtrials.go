@@ -70,7 +70,7 @@ func (i *investigation) testFaultsJointly(ctx context.Context, findings []*findi
 				return
 			}
 			outcome := i.followChange(ctx, found.getTrialStart(), *found.bestChanges, successes...)
-			if joint = outcome.effect; joint == effectNone || found.isIgnored && outcome.isErrorIgnored {
+			if joint = outcome.effect; joint == effectNone || found.isIgnored && joint != effectPassed {
 				return
 			}
 		}

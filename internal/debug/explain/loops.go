@@ -47,7 +47,7 @@ func (g *conflictGraph) listAttempts(last *request) (attempts []*request, isComp
 // isBatchLoop reports whether attempts, which are latest first, succeeded, and their actor used between every two of them a key or peer that it used between no others.
 func (g *conflictGraph) isBatchLoop(attempts []*request) bool {
 	last := attempts[0]
-	if len(attempts) < minPollCount || last.isRefused() {
+	if len(attempts) < minPollCount || last.isRefused() || g.hasReportedTimeout {
 		return false
 	}
 	const severalIntervals = -1

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 
 	"reprise/internal/analysis/causal"
@@ -307,7 +306,7 @@ func (p *propagation) passFile(sender int, write counterfactual.Write) {
 	for _, observed := range slices.Backward(p.observations) {
 		read := findFirst(observed.operations, func(own *operation) bool {
 			// A status check also shows whether the file is empty.
-			return own.isFile && own.isRead() && (own.target == write.Path || isMovedCopy(own, write)) &&
+			return own.isFile && own.isRead() && own.target == write.Path &&
 				(own.Value.State != protocol.StateExists || (len(write.Old) == 0 || len(write.New) == 0) && observed.id.Process != sender)
 		})
 		if read == nil || observed.sendTime.Before(start) || observed.id.Process == sender && (len(write.Accesses) == 0 || observed.access < write.Accesses[0]) {
@@ -321,11 +320,6 @@ func (p *propagation) passFile(sender int, write counterfactual.Write) {
 			trial.Files = []counterfactual.FileChange{{Path: read.target, Content: bytes.Replace(read.Value.Bytes, write.Old, write.New, 1)}}
 		})
 	}
-}
-
-// isMovedCopy reports whether read returned the bytes of write from a file of the same name, as after its directory was renamed.
-func isMovedCopy(read *operation, write counterfactual.Write) bool {
-	return path.Base(read.target) == path.Base(write.Path) && len(write.Old) > 0 && bytes.Equal(read.Value.Bytes, write.Old)
 }
 
 // listReadsBack returns pairs of a write to a service and a later read of it by the failure, which a stand-in answers

@@ -50,8 +50,8 @@ func (r *request) isFailed() bool {
 
 var (
 	// getExplicitErrorPattern matches the lines of getTextErrorPattern that are no counter or table row.
-	getExplicitErrorPattern = compileLazily(`(?im)^\s*(%+ ?[[:alpha:]]+([^-[:alpha:]]|$)|(-err|error|failed):\s*[[:alpha:]])`)
-	getRefusalPattern       = compileLazily(`(?i)^\s*(invalid|unknown command|unrecognized|incomplete|syntax error|cannot|unable to|permission denied|rejected)\b`)
+	getExplicitErrorPattern = compileLazily(`(?im)^\s*(%+ ?[[:alpha:]]+([^-[:alpha:]]|$)|failed to |(-err|error|failed)( \d+)?:\s*[[:alpha:]])`)
+	getRefusalPattern       = compileLazily(`(?i)^\s*(invalid|unknown command|unrecognized|incomplete|syntax error|cannot|unable to|permission denied|rejected)\b[^\n]*\s*$`)
 )
 
 // hasTextError reports whether an undecoded reply is an error. The output of a query may have lines such as "512 packets".

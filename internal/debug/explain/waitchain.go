@@ -238,8 +238,6 @@ func (c *waitChain) followActor(next *wait, name string) {
 	}
 	if !next.hasBlock(inspect.BlockInSleep) {
 		c.followWait(next)
-	} else if len(c.waits) == 1 && c.waits[0].hasBlock(inspect.BlockOnChild) {
-		c.found.unblockedWait = next
 	}
 }
 

@@ -260,7 +260,7 @@ func (i *investigation) isPartOfPoll(subject *request) bool {
 	})
 }
 
-// isPauseOfPoll reports whether a wait was for a child that was polling, or slept after an attempt.
+// isPauseOfPoll reports whether a wait was for a child that slept after an attempt of a poll.
 func (i *investigation) isPauseOfPoll(waited *wait) bool {
 	attempts, middle := i.listPollAttemptsUntil(waited.end), waited.getMiddle()
 	if attempts == nil {
@@ -268,8 +268,7 @@ func (i *investigation) isPauseOfPoll(waited *wait) bool {
 	}
 	child := i.findSourceProcess(waited, middle)
 	inner := i.findActiveWait(child, 0, waited)
-	return inner != nil && inner.hasBlock(inspect.BlockInSleep) ||
-		child >= 0 && i.isInSubtree(attempts[0].id.Process, child) && attempts[0].sendTime.After(middle) && attempts[len(attempts)-1].sendTime.Before(middle) && !attempts[0].isFile
+	return inner != nil && inner.hasBlock(inspect.BlockInSleep)
 }
 
 // isWaitFollowedByWork ignores the replies that other threads and children were still waiting for when a wait ended.

@@ -1984,17 +1984,6 @@ def two_changes_are_rejected():
     check(failure_count == 0)
 
 
-@scenario("unexpected_value", "hold", roles="a", quick=True)
-def message_names_a_timeout_setting():
-    import redis
-    if SETUP:
-        return get_redis().set(get_key("hold"), 180)
-    with contextlib.suppress(redis.TimeoutError):
-        connect_redis(socket_timeout=0.2).blpop(get_key("hints"))
-    if get_redis().get(get_key("hold")) != "90":
-        sys.exit("the hold timeout is wrong")
-
-
 def add_shell_check(name, source, keys=("east",)):
     """Registers a scenario in which b overwrites the keys, and a then runs source. `get KEY` prints a value."""
     def run():
