@@ -113,3 +113,7 @@ func TestCloseReleasesADeviceLockAfterAnUnansweredRequest(t *testing.T) {
 		t.Errorf("expected %q at the end of:\n%s", expected, actual)
 	}
 }
+
+func TestUnansweredShowCommandIsOrdered(t *testing.T) {
+	requireDecoded(t, newDialog(&device.Protocol, "", "r1#", "show interfaces Gi0/1\n"), "(no reply)\n    read server:state")
+}

@@ -77,6 +77,7 @@ func (i *interpreter) executeCommand(typed *command) result {
 	}
 	typed.rejection = findRejection(typed.output)
 	executed := i.dialect.executeWords(typed, words)
+	wasRead := len(executed.operations) > 0
 	switch {
 	case !typed.isComplete:
 		executed.operations = slices.DeleteFunc(executed.operations, func(operation protocol.Operation) bool { return !operation.Kind.IsMutation() })
@@ -91,11 +92,15 @@ func (i *interpreter) executeCommand(typed *command) result {
 			executed.operations[index].IsUncertain = executed.operations[index].Kind.IsMutation()
 		}
 	}
-	if len(executed.operations) == 0 && !executed.isUnknown && typed.isComplete &&
-		(slices.Contains(words, "|") || strings.TrimSpace(getNoisePattern().ReplaceAllString(typed.output, "")) != "") {
+	if len(executed.operations) == 0 && !executed.isUnknown &&
+		(!typed.isComplete && wasRead || typed.isComplete && hasOutput(typed, words)) {
 		executed.operations = append(executed.operations, protocol.NewStateRead())
 	}
 	return executed
+}
+
+func hasOutput(typed *command, words []string) bool {
+	return slices.Contains(words, "|") || strings.TrimSpace(getNoisePattern().ReplaceAllString(typed.output, "")) != ""
 }
 
 var (
