@@ -438,23 +438,14 @@ func (g *conflictGraph) isKnown(subject *operation, other alternative) bool {
 	if len(subject.Field) == 0 && len(write.Field) > 0 && g.countWritesOfActor(subject, write) > 1 {
 		return false // the other order moves all of those writes, and a reply is rewritten for one
 	}
-	if slices.ContainsFunc(subject.operations, func(sibling *operation) bool {
-		return other.undone != nil && sibling.target != subject.target && sibling.target != other.undone.target && !sibling.isBookkeeping() && g.hasObservedChangeOf(sibling, other.undone.request)
-	}) {
-		return false // the reply is rewritten for one of the values that the other order would change
+	if undone := other.undone; undone != nil && !subject.isFile {
+		body := bytes.TrimSpace(getBody(undone.sent))
+		if subject.isOpaque && len(undone.Value.Bytes) > 0 && bytes.Count(subject.received, undone.Value.Bytes) > 1 || bytes.Contains(body, []byte("\n")) && bytes.Contains(subject.received, body) {
+			return false // the position of the value, or the indentation of the other one, is a guess
+		}
 	}
 	if subject.isGuessed && !slices.ContainsFunc(g.listOverlapping(subject), func(other *operation) bool { return other.isWrite() && subject.hasObserved(other) }) {
 		return false // nothing shows where the reply has the value
 	}
 	return isFaithful(subject) && subject.KeyColumns == write.KeyColumns && (g.getAlternativeValue(other).State != protocol.StateUnknown || write.Kind == protocol.KindCounter || write.isInsert())
-}
-
-// hasObservedChangeOf reports whether read returned a value that the actor of writer had written in place of another.
-func (g *conflictGraph) hasObservedChangeOf(read *operation, writer *request) bool {
-	if !read.isRead() || read.Value.State != protocol.StateKnown {
-		return false
-	}
-	before, _ := g.listNeighbors(read)
-	write := findLast(before, (*operation).isWrite)
-	return write != nil && g.isSameActor(write.request, writer) && read.hasObserved(write) && !bytes.Equal(g.findPreviousValue(write).Bytes, write.Value.Bytes)
 }

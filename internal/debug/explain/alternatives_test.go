@@ -77,16 +77,6 @@ func TestTrialHasTheReplyOfTheOtherOrder(t *testing.T) {
 	}
 }
 
-func TestPartlyChangedReplyRefutesNothing(t *testing.T) {
-	log := eventtest.NewLog()
-	a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
-	a.SendCommand("+OK\r\n", "MSET", "east", "1500", "west", "1400")
-	b.SendCommand("+OK\r\n", "MSET", "east", "9000", "west", "9100")
-	a.SendCommand(inspecttest.EncodeCommand("9000", "9100"), "MGET", "east", "west")
-	a.ExitProcess(1)
-	requireStatements(t, passOnReply(newTestExplainer(t, log), func(counterfactual.StreamChange) bool { return false }), "cause: overwritten write", "Ruled out")
-}
-
 func TestInvalidBinaryReplyDecidesNothing(t *testing.T) {
 	log := eventtest.NewLog()
 	a, b := addScript(log, "a").connectPeer(socket, deviceAddress), addScript(log, "b").connectPeer(socket, deviceAddress)

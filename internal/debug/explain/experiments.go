@@ -89,6 +89,7 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 		if outcome.effect == effectNone && found.fault != nil && found.kind == KindError && !found.isNamed && !isExact && len(outcome.writes) == 0 && len(i.failure.tracebackAccesses) > 0 {
 			found.isUnlinked = !i.usesReply(ctx, found.subject, changes)
 		}
+		found.isUnlinked = found.isUnlinked || found.fault == nil && outcome.hasUnfollowedInput
 		if outcome.effect == effectAvoided && found.subject == nil || outcome.effect == effectLine {
 			outcome.effect = effectUnknown
 		}

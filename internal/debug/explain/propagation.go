@@ -28,8 +28,6 @@ type propagation struct {
 	// effects holds that of the last trial of each process that failed.
 	effects    map[int]effect
 	trialCount int
-	// hasStaleFile means that a process saw the recorded state of a file, although the change that made it was omitted.
-	hasStaleFile bool
 }
 
 // followChange runs a process with changes, and then each process to which something different is passed. It makes the changes of others too.
@@ -60,7 +58,8 @@ func (i *investigation) followChange(ctx context.Context, start causal.AccessID,
 		p.runProcess(ctx, *p.trials[processIndex], maxTrialCount)
 	}
 	// A failed child may pass without its parent doing so. The failure is then gone all the same, or was not that child's.
-	p.isComplete, p.effect = p.isComplete && len(p.isPending) == 0 && !p.hasStaleFile, effectNone
+	p.hasUnfollowedInput = p.hasUnfollowedInput && p.isComplete
+	p.isComplete, p.effect = p.isComplete && len(p.isPending) == 0 && !p.hasUnfollowedInput, effectNone
 	for _, link := range i.failure.chain {
 		if found, hasRun := p.effects[link.id.Process]; hasRun && found != effectNone && (found != effectPassed || link.id == i.failure.ID) {
 			p.effect = found
@@ -121,7 +120,7 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 	p.isComplete = p.isComplete && len(control.Skipped) == 0 && control.NewSendCount == 0
 	if control.Arguments != nil {
 		p.compareArguments(processIndex, control.Arguments, result.Arguments)
-		p.isComplete = p.isComplete && (slices.Equal(control.Environment, result.Environment) || p.isResultUnused(processIndex))
+		p.hasUnfollowedInput = p.hasUnfollowedInput || !slices.Equal(control.Environment, result.Environment) && !p.isResultUnused(processIndex)
 	} else if p.effects[processIndex] = compared.getEffect(p.injected); control.HasExited != result.HasExited {
 		p.isComplete = false
 	} else if !control.HasExited && p.isOwn(processIndex) && len(trial.Descendants) == 0 {
@@ -140,7 +139,7 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 	}
 	for _, made := range p.byScript[p.GetScriptIndex(processIndex)] {
 		if made.id.Process == processIndex && compared.hasSkippedCall(made.access) && p.isFileChangeObserved(made) {
-			p.hasStaleFile = true
+			p.hasUnfollowedInput = true
 		}
 	}
 	for _, write := range compared.listChangedWrites() {
@@ -167,7 +166,7 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 func (p *propagation) skipChild(processIndex int) {
 	for _, made := range p.byScript[p.GetScriptIndex(processIndex)] {
 		if p.isInSubtree(made.id.Process, processIndex) {
-			p.skipped, p.hasStaleFile = append(p.skipped, made.getAccessID()), p.hasStaleFile || p.isFileChangeObserved(made)
+			p.skipped, p.hasUnfollowedInput = append(p.skipped, made.getAccessID()), p.hasUnfollowedInput || p.isFileChangeObserved(made)
 		}
 	}
 }
@@ -262,7 +261,7 @@ func (p *propagation) passWrite(sender int, write counterfactual.Write) {
 		p.isComplete = p.passThroughService(sender, write) && p.isComplete && len(write.Old) > 0
 		// A process reads the recorded bytes from its own pipe, as for a here-string. Those by which an event loop wakes itself are all equal.
 		if content := slices.Concat(write.Old, write.New); write.IsPipe && len(slices.Compact(content)) > 1 {
-			p.isComplete = false
+			p.hasUnfollowedInput = true
 		}
 		return
 	}

@@ -38,6 +38,8 @@ type trialOutcome struct {
 	effect effect
 	// isComplete means that every consequence was followed, so that what is not listed stayed as recorded.
 	isComplete bool
+	// hasUnfollowedInput means that an environment, a pipe or the state of a file kept its recorded content, although the change reached it.
+	hasUnfollowedInput bool
 	// hasTakenNewPath means that a process made a new request or failed anew, as it may on a reply that was rewritten badly.
 	hasTakenNewPath bool
 	// isErrorIgnored means that the reported error was gone, and the script failed with the same status and no new output.

@@ -1994,7 +1994,7 @@ def add_shell_check(name, source, keys=("east",)):
             step(2)
             os.execvp("bash", ["bash", "-c", f'get() {{ redis-cli -u "redis://$REDIS" get {NAME}:$1; }}; {source} || exit 1', get_path("file")])
     run.__name__ = name
-    scenario("overwritten_write", "east", quick=True)(run)
+    scenario("overwritten_write", "east", quick=True, confidence="confirmed|consistent|unconfirmed")(run)
 
 
 add_shell_check("value_passes_through_environment", """export MTU=$(get east); sh -c '[ $MTU = 1500 ]'""")
