@@ -1,9 +1,7 @@
-# `why` ruled out a race if the script read JSON line by line
+# Open: `why` rules out a race if the script reads JSON line by line
 
 An independent test of shell scripts found it. `awk` parsed an indented document.
 
-**Cause.** The trial put the changed document on one line.
+**Cause.** The trial puts the changed document on one line.
 
-**Fix.** It keeps the indentation. The members of a rewritten object are still sorted by name.
-
-**Test.** `TestTrialHasTheReplyOfTheOtherOrder`.
+**Attempt.** Keeping the indentation ruled out a race whose failing script had stored compact JSON and compared the text. It was undone.

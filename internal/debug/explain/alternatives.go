@@ -438,11 +438,8 @@ func (g *conflictGraph) isKnown(subject *operation, other alternative) bool {
 	if len(subject.Field) == 0 && len(write.Field) > 0 && g.countWritesOfActor(subject, write) > 1 {
 		return false // the other order moves all of those writes, and a reply is rewritten for one
 	}
-	if undone := other.undone; undone != nil && !subject.isFile {
-		body := bytes.TrimSpace(getBody(undone.sent))
-		if subject.isOpaque && len(undone.Value.Bytes) > 0 && bytes.Count(subject.received, undone.Value.Bytes) > 1 || bytes.Contains(body, []byte("\n")) && bytes.Contains(subject.received, body) {
-			return false // the position of the value, or the indentation of the other one, is a guess
-		}
+	if undone := other.undone; undone != nil && subject.isOpaque && len(undone.Value.Bytes) > 0 && bytes.Count(subject.received, undone.Value.Bytes) > 1 {
+		return false // the position of the value is a guess
 	}
 	if subject.isGuessed && !slices.ContainsFunc(g.listOverlapping(subject), func(other *operation) bool { return other.isWrite() && subject.hasObserved(other) }) {
 		return false // nothing shows where the reply has the value

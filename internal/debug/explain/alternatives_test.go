@@ -52,13 +52,6 @@ func TestTrialHasTheReplyOfTheOtherOrder(t *testing.T) {
 			},
 			"eth0 9000\neth1 1500\neth2 9000\n",
 		},
-		"indented document": {
-			func(client inspecttest.Client, value string) {
-				sendHTTP(client, firstDevice, `PUT /port {"mtu":`+value+"}", "204")
-			},
-			func(client inspecttest.Client) { sendHTTP(client, firstDevice, getPort, "200 {\n  \"mtu\": 9000\n}") },
-			"{\n  \"mtu\": 1500\n}",
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			log := eventtest.NewLog()

@@ -66,10 +66,9 @@ func TestShortenedSummariesAreNotCompared(t *testing.T) {
 		}
 	}
 	runStatementTests(t, map[string]statementTest{
-		"equal":                   {addRequests("GET /"+padding, `200 {"`+padding+`":1}`), "4 times.* never changed", ""},
-		"different requests":      {addRequests("GET /"+padding+"#", "200 {}"), "", "polled"},
-		"different long replies":  {addRequests("GET /job", `200 {"`+padding+`":#}`), "4 times.* the last reply was", "never changed"},
-		"different short replies": {addRequests("GET /job", `200 {"percent":#}`), "4 times.* the last reply was", "never changed"},
+		"equal":                  {addRequests("GET /"+padding, `200 {"`+padding+`":1}`), "4 times.* never changed", ""},
+		"different requests":     {addRequests("GET /"+padding+"#", "200 {}"), "", "polled"},
+		"different long replies": {addRequests("GET /job", `200 {"`+padding+`":#}`), "4 times.* the last reply was", "never changed"},
 	})
 }
 

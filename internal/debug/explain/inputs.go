@@ -57,9 +57,6 @@ func (i *investigation) listInputFindings(ctx context.Context) (findings []*find
 	const maxReadCount = 8
 	for index, read := range i.listInputs(maxReadCount) {
 		if i.hasOtherWriter(read) {
-			if found := i.findChangingPoll(read); found != nil && index == 0 && i.describeAttempts(read.request) == "" && i.listInterruptedAttempts() != nil {
-				findings = append(findings, found)
-			}
 			continue
 		}
 		if attempts := i.describeAttempts(read.request); attempts != "" && (!read.isFile || read.id.Process == i.failure.ID.Process) {
@@ -81,8 +78,6 @@ func (i *investigation) listInputFindings(ctx context.Context) (findings []*find
 				other.source = i.describeSource(earlier, "")
 				findings = append(findings, other.addAlternative(earlier, alternative{restored: read}).addNote(earlier, "differs"))
 			}
-		} else if found := i.findChangingPoll(read); found != nil && index == 0 {
-			findings = append(findings, found)
 		}
 		if field := i.findNullField(ctx, read); field != "" && index == 0 {
 			found := i.newFinding(UnexpectedValue, read, "The field %s is null in %s. %s", i.Formatter.FormatText(field), i.describeInput(read), i.describeSource(read, field))

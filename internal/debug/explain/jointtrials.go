@@ -5,8 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/analysis/causal"
 	"reprise/internal/replay/counterfactual"
 )
@@ -45,16 +43,7 @@ func (i *investigation) listSimilarFaults(found *finding) (successes []inputChan
 		}
 		return successes, len(successes) == len(others)
 	}
-	isSeen := map[string]bool{found.fault.text: true}
-	for _, source := range i.traces {
-		for _, call := range slices.Backward(source.errors) {
-			if found.fault.socketAccess != 0 && call.Description.IsSocket() && (call.Access == nil || call.GetCall() == unix.SYS_CONNECT) && !isSeen[call.GetTarget()] {
-				start := causal.AccessID{Process: call.Process, Number: call.Description.ID.Access}
-				successes, isSeen[call.GetTarget()] = append(successes, inputChange{start, counterfactual.Changes{SucceededAccesses: []uint64{start.Number}}}), true
-			}
-		}
-	}
-	return successes, true
+	return nil, true
 }
 
 // testFaultsJointly repeats the trial of each refuted fault without the errors like it. The fault stays

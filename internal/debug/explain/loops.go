@@ -112,9 +112,6 @@ func (i *investigation) listBatchLoopStarts() (reads []*request) {
 func (i *investigation) listPollAttemptsUntil(end time.Time) []*request {
 	for _, poll := range i.listInputs(1) {
 		attempts, isComplete := i.listRepetitions(poll.request)
-		if len(attempts) < minPollCount && !poll.isFile && !poll.hasMutation() {
-			attempts, isComplete = i.listAttempts(poll.request)
-		}
 		if i.describePoll(attempts, isComplete) != "" && end.Sub(poll.sendTime) < max(maxPollInterval, 2*poll.sendTime.Sub(attempts[1].sendTime)) {
 			return attempts
 		}
@@ -129,16 +126,4 @@ func (i *investigation) listInterruptedAttempts() []*request {
 		return nil
 	}
 	return attempts
-}
-
-// findChangingPoll matches a last input that ended a poll whose replies differed, as by their progress, if a time limit ended the script. It may return nil.
-func (i *investigation) findChangingPoll(read *operation) *finding {
-	attempts := i.describePoll(i.listAttempts(read.request))
-	if attempts == "" || read.isFile || read.hasMutation() || !i.reportsTimeout() && i.listInterruptedAttempts() == nil {
-		return nil
-	}
-	found := i.newFinding(Timeout, read, "%s polled %s%s, and the last reply was: %s.", i.getScriptName(read.request), display.Escape(read.channel), attempts, read.summary)
-	found.source, found.isNamed, found.isLast = i.describeSource(read, ""), i.saysTimeout(), true
-	found.isInterrupted = i.listInterruptedAttempts() != nil
-	return found.addNote(read, "last attempt")
 }

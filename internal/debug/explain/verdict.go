@@ -134,7 +134,7 @@ func (f *finding) getTier() tier {
 		return tierAvoided
 	case f.effect >= effectLine:
 		return tierDependent
-	case f.isNamed && (isUntested || f.isCycle || f.isAwaited), f.isInterrupted:
+	case f.isNamed && (isUntested || f.isCycle || f.isAwaited):
 		return tierNamed
 	case f.isLast && isUntested && (f.kind != ObservedWrite || f.isAwaited), f.kind == UnknownOutcome, f.kind == HalfApplied:
 		return tierLast
@@ -269,8 +269,6 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Evidence = fmt.Sprintf("Replayed with another value in that reply, %s gets past the failure.", name)
 	case tier == tierDependent:
 		cause.Evidence = "The script's message changes with that reply."
-	case tier == tierNamed && found.isInterrupted:
-		cause.Evidence = "A signal ended the process while it polled. No replay confirmed it."
 	case tier == tierNamed && found.kind == Timeout:
 		cause.Evidence = "The script's message reports a timeout. No replay confirmed it."
 	case tier == tierNamed:

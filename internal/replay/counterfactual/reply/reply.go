@@ -10,10 +10,8 @@ import (
 	"encoding/json"
 	"maps"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"unicode"
 )
 
@@ -188,14 +186,9 @@ func formatJSON(parsed any) []byte {
 	return text
 }
 
-var getIndentPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`[{\[]\r?\n([ \t]+)["{]`) })
-
-// copySpacing puts a space after each separator of a compact JSON text if original has them, or indents it like original, since a script may match it with grep.
+// copySpacing puts a space after each separator of a compact JSON text if original has them, since a script may match it with grep.
 func copySpacing(original, text []byte) []byte {
 	var spaced bytes.Buffer
-	if match := getIndentPattern().FindSubmatch(original); match != nil && !bytes.Contains(original, text) && !bytes.Contains(text, []byte("\n")) && json.Indent(&spaced, text, "", string(match[1])) == nil {
-		return spaced.Bytes()
-	}
 	if !bytes.Contains(original, []byte(`": `)) || bytes.Contains(text, []byte(`": `)) || !bytes.Contains(text, []byte(`":`)) || json.Indent(&spaced, text, "", "") != nil {
 		return text
 	}
