@@ -393,7 +393,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [Replay halted after a signal in a Python loop](bug-python-early-preemption-halts-replay.md)
 - [`why` reported a race that a queue excludes](bug-queue-ordered-read-reported-as-race.md)
 - [`why` confirmed a lost update between the tables of two schemas](bug-race-between-two-schemas.md)
-- [`why` ruled out a race if the script read JSON line by line](bug-race-in-indented-json-ruled-out.md)
+- [Open: `why` rules out a race if the script reads JSON line by line](bug-race-in-indented-json-ruled-out.md)
 - [New disks let the other side of a race expire](bug-race-neighbor-expires-after-disk-replacement.md)
 - [A run that changed a directory through relative paths expired](bug-race-on-directory-not-kept.md)
 - [A run that renamed a failure's directory expired](bug-race-on-parent-directory-not-kept.md)
@@ -530,6 +530,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [An HTTP write whose response body timed out was acknowledged](bug-timed-out-body-acknowledged.md)
 - [A write that timed out in a body without a length was acknowledged](bug-timed-out-http-10-write-acknowledged.md)
 - [An unanswered write was delayed to explain a later value](bug-timed-out-put-moved-after-later-write.md)
+- [A `show` command that timed out was replayed before its cause](bug-timed-out-request-precedes-its-cause.md)
 - [A write that timed out had no edge to the read that showed it](bug-timed-out-write-unordered.md)
 - [A transient error set an intact spool file aside](bug-transient-spool-read-error-loses-events.md)
 - [Open: overlapping requests that conflict only through a trigger have no edge](bug-trigger-leaves-overlap-unordered.md)
