@@ -258,12 +258,6 @@ __attribute__((used)) void handle_call(struct thread *base) {
 
 // Faults and the worker's preemption timer become calls, as they were when recorded.
 void handle_signal(int number, UNUSED siginfo_t *info, struct signal_frame *context) {
-  if (number == SIGCHLD) { // only the template has children
-    for (int status = 0; INVOKE(SYS_wait4, -1, &status, 1 /* WNOHANG */, 0) > 0;)
-      if (status == SIGKILL)
-        STORE(((struct replay_thread *)get_thread())->control->has_killed_child, 1);
-    return;
-  }
   bool is_in_script = get_thread()->is_in_script;
   if (number == SIGALRM)
     number = SIGPROF;
@@ -293,8 +287,8 @@ void handle_signal(int number, UNUSED siginfo_t *info, struct signal_frame *cont
 }
 
 __attribute__((used)) void start_shim(UNUSED uint64_t *initial_stack) {
-  static const uint8_t signals[] = {SIGSYS,  SIGSEGV, SIGBUS,  SIGFPE, SIGILL,
-                                    SIGTRAP, SIGPROF, SIGALRM, SIGCHLD};
+  static const uint8_t signals[] = {SIGSYS, SIGSEGV, SIGBUS,  SIGFPE,
+                                    SIGILL, SIGTRAP, SIGPROF, SIGALRM};
   if (is_error(INVOKE(SYS_mmap, ARENA_ADDRESS, ARENA_SIZE, PROT_READ | PROT_WRITE,
                       MAP_SHARED | MAP_FIXED_NOREPLACE, ARENA_DESCRIPTOR, 0)))
     INVOKE(SYS_exit_group, 126);

@@ -259,7 +259,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [`why` blamed another run for a keyword in a reply](bug-keyword-taken-for-copied-value.md)
 - [A killed connection ended before `CLIENT KILL` in a replay](bug-killed-connection-unordered.md)
 - [What noticed a process's death could precede its cause](bug-killed-holder-unordered.md)
-- [A process that the machine killed was reported as a divergence](bug-killed-worker-process-diverges.md)
+- [Open: a process that the machine kills is reported as a divergence](bug-killed-worker-process-diverges.md)
 - [A writer that was killed at a full pipe shifted the offsets](bug-killed-writer-shifts-pipe-offsets.md)
 - [Open: by default, a daemon of over 7 MiB gets no checkpoint after an overflow](bug-large-daemon-lacks-checkpoint.md)
 - [A script with 2,500 arguments was saved but could not be opened](bug-large-manifest-unreadable.md)

@@ -71,15 +71,10 @@ func (p *process) checkLiveness(interval time.Duration) error {
 	}
 	if p.channel.HasEnded() {
 		p.poller.round++
-		if hasProgress, err := p.verifyAvailable(); hasProgress || err != nil {
+		if hasProgress, err := p.verifyAvailable(); hasProgress || err != nil || p.acceptFatalFault() {
 			return err
 		}
-		if p.session.sandbox.HasKilledProcess() {
-			return fmt.Errorf("the machine has killed the replay of %s, probably for lack of memory", p.summary.Name)
-		} else if p.acceptFatalFault() {
-			return nil
-		}
-		return p.newDivergence(p.findNextEvent(), nil, "the process crashed")
+		return p.newDivergence(p.findNextEvent(), nil, "the process crashed or was killed")
 	}
 	if p.channel.GetProcessID() == 0 {
 		if p.stall.startTime += min(interval, usageInterval); p.stall.startTime > startTimeoutFactor*p.session.options.StallTimeout {
