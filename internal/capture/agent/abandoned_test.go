@@ -19,6 +19,8 @@ func TestClientThatEndsDuringItsAdmissionIsRefused(t *testing.T) {
 	resume := h.PauseNode("agent")
 	connection, err := net.Dial("unix", h.settings.SocketPath)
 	h.requireNoError(err)
+	// The close alone may come too late: a child of a parallel test has a copy of the socket until its execve.
+	h.requireNoError(connection.(*net.UnixConn).CloseRead())
 	request := admission.Request{Version: 1, Script: &event.Script{ID: event.ScriptID{1}, Run: "run", Name: "script"}}
 	h.requireNoError(errors.Join(json.NewEncoder(connection).Encode(request), connection.Close()))
 	resume()
