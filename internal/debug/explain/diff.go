@@ -9,6 +9,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
@@ -48,6 +49,8 @@ type diffSide struct {
 	notes map[causal.AccessID]string
 	// groups holds the first operation of each request on a key, or its last mutation there.
 	groups map[groupKey][]*operation
+	// changes holds the result of describeChanges for each mutation in groups.
+	changes map[*operation]string
 	// keylessCount counts the undecoded requests that are in no group.
 	keylessCount int
 	// hasGap means that requests of the compared processes may be missing.
@@ -177,9 +180,13 @@ func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 		return err
 	}
 	s.groups, s.hasKey, s.hasChannel = map[groupKey][]*operation{}, map[string]bool{}, map[string]bool{}
+	s.changes = map[*operation]string{}
 	for _, current := range graph.requests {
-		operations := graph.groupOperations(current)
+		operations, changesByTarget := graph.groupOperations(current), describeChanges(current)
 		for key, own := range operations {
+			if own.Kind.IsMutation() {
+				s.changes[own] = changesByTarget[own.target]
+			}
 			s.groups[key], s.hasKey[key.key], s.hasChannel[key.channel] = append(s.groups[key], own), true, true
 		}
 		if len(operations) == 0 && current.isOpaque && !current.isNotification && s.IsHidden[current.channelID] {
@@ -212,6 +219,19 @@ func (g *conflictGraph) groupOperations(subject *request) map[groupKey]*operatio
 	return operations
 }
 
+// describeChanges returns, for each target, the kind of each mutation of subject and the direction of a counter, in order and without adjacent repetitions.
+func describeChanges(subject *request) map[string]string {
+	changesByTarget := map[string]string{}
+	for _, own := range subject.operations {
+		if own.Kind.IsMutation() && !own.IsIndirect && !own.isBookkeeping() {
+			if change := fmt.Sprintf("(%d %d)", own.Kind, cmp.Compare(own.Delta, 0)); !strings.HasSuffix(changesByTarget[own.target], change) {
+				changesByTarget[own.target] += change
+			}
+		}
+	}
+	return changesByTarget
+}
+
 // groupSteps returns the requests of each key. Keys that the other run lacks are grouped under their name without
 // identifiers. The components of a key that the other run lacks are numbered in order of first use.
 func (s *diffSide) groupSteps(other *diffSide) map[groupKey][]*operation {
@@ -242,9 +262,8 @@ type requestLabel struct {
 	outcome protocol.Outcome
 	// isRefused is also true for a condition that failed and for HTTP 404, which are acknowledged reads.
 	isMutation, isRefused bool
-	// kind is that of a mutation, and verb its first word if it was not decoded.
-	kind protocol.Kind
-	verb string
+	// changes is the result of describeChanges for a mutation, and verb its first word if it was not decoded.
+	changes, verb string
 	// isAbsent marks a read that did not find its key at a peer.
 	isAbsent bool
 	// inversionCount is the result of countInversions.
@@ -291,7 +310,7 @@ func (s *diffSide) splitPhases(requests []*operation) []phase {
 			label := requestLabel{script: s.Processes[s.GetScriptIndex(own.id.Process)].Name, outcome: own.outcome, isMutation: own.hasMutation(), isRefused: own.isRefused() || own.isNotFound(),
 				isAbsent: !own.isFile && own.isRead() && own.Value.State == protocol.StateAbsent, inversionCount: s.countInversions(mutations, own.request)}
 			if own.Kind.IsMutation() {
-				if label.kind = own.Kind; own.isGuessed {
+				if label.changes = s.changes[own]; own.isGuessed {
 					label.verb = own.formatCallName()
 				}
 			}

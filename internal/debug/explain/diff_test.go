@@ -37,6 +37,19 @@ func TestDiffIgnoresIdentifiersValuesAndTheOrderOfReads(t *testing.T) {
 	}
 }
 
+func TestDiffIgnoresTheSizeOfAChange(t *testing.T) {
+	newRun := func(delta string, elements ...string) *Explainer {
+		log := eventtest.NewLog()
+		a := inspecttest.AddClient(log, "a")
+		a.SendCommand(":9\r\n", "INCRBY", "slots", delta)
+		a.SendCommand(":9\r\n", append([]string{"RPUSH", "list"}, elements...)...)
+		return newTestExplainer(t, log)
+	}
+	if differences := inspecttest.RequireValue(CompareRuns(t.Context(), newRun("1", "a"), newRun("2", "b", "c"), nil)).Differences; len(differences) != 0 {
+		t.Errorf("equivalent runs differ: %+v", differences)
+	}
+}
+
 func TestDiffComparesEachDeviceAndEachChild(t *testing.T) {
 	for name, addEvents := range map[string]func(a inspecttest.Client, isSecondRun bool){
 		"device of a write": func(a inspecttest.Client, isSecondRun bool) {
@@ -54,6 +67,17 @@ func TestDiffComparesEachDeviceAndEachChild(t *testing.T) {
 			} else {
 				a.WriteKey("vlan", "12")
 			}
+		},
+		"direction of a counter": func(a inspecttest.Client, isSecondRun bool) {
+			a.SendCommand(":5\r\n", map[bool]string{false: "INCR", true: "DECR"}[isSecondRun], "slots")
+		},
+		"earlier change of a transaction": func(a inspecttest.Client, isSecondRun bool) {
+			a.SendCommand("+OK\r\n", "MULTI")
+			if isSecondRun {
+				a.SendCommand("+QUEUED\r\n", "DEL", "list")
+			}
+			a.SendCommand("+QUEUED\r\n", "RPUSH", "list", "a")
+			a.SendCommand(map[bool]string{false: "*1\r\n:1\r\n", true: "*2\r\n:1\r\n:1\r\n"}[isSecondRun], "EXEC")
 		},
 		"verb of an undecoded write": func(a inspecttest.Client, isSecondRun bool) {
 			script{a.Process}.connectPeer(socket, deviceAddress).runCommand(1, 1, map[bool]string{false: "enable ge1", true: "disable ge1"}[isSecondRun], "ok")
