@@ -8,6 +8,8 @@
 
 **Fix.** It compares the kinds of all the request's mutations of the key, in order, and the sign of a counter's change. Amounts and the number of adjacent equal changes are values, which `diff` ignores.
 
+**Failed attempt.** Comparing mutations alone missed a `DEL` that found nothing, which is decoded as a read. Reads that find nothing count too.
+
 **Cost.** None was measured.
 
 **Test.** `TestDiffComparesEachDeviceAndEachChild`, `TestDiffIgnoresTheSizeOfAChange`.

@@ -219,11 +219,17 @@ func (g *conflictGraph) groupOperations(subject *request) map[groupKey]*operatio
 	return operations
 }
 
-// describeChanges returns, for each target, the kind of each mutation of subject and the direction of a counter, in order and without adjacent repetitions.
+// isAbsentRead reports whether the operation did not find its key at a peer. That includes a deletion of an absent key.
+func (o *operation) isAbsentRead() bool {
+	return !o.isFile && o.isRead() && o.Value.State == protocol.StateAbsent
+}
+
+// describeChanges returns, for each target, the kind of each mutation or absent read of subject and the direction of a counter,
+// in order and without adjacent repetitions.
 func describeChanges(subject *request) map[string]string {
 	changesByTarget := map[string]string{}
 	for _, own := range subject.operations {
-		if own.Kind.IsMutation() && !own.IsIndirect && !own.isBookkeeping() {
+		if (own.Kind.IsMutation() || own.isAbsentRead()) && !own.IsIndirect && !own.isBookkeeping() {
 			if change := fmt.Sprintf("(%d %d)", own.Kind, cmp.Compare(own.Delta, 0)); !strings.HasSuffix(changesByTarget[own.target], change) {
 				changesByTarget[own.target] += change
 			}
@@ -264,8 +270,7 @@ type requestLabel struct {
 	isMutation, isRefused bool
 	// changes is the result of describeChanges for a mutation, and verb its first word if it was not decoded.
 	changes, verb string
-	// isAbsent marks a read that did not find its key at a peer.
-	isAbsent bool
+	isAbsent      bool
 	// inversionCount is the result of countInversions.
 	inversionCount int
 }
@@ -308,7 +313,7 @@ func (s *diffSide) splitPhases(requests []*operation) []phase {
 		labels := map[requestLabel]bool{}
 		for _, own := range requests[start:end] {
 			label := requestLabel{script: s.Processes[s.GetScriptIndex(own.id.Process)].Name, outcome: own.outcome, isMutation: own.hasMutation(), isRefused: own.isRefused() || own.isNotFound(),
-				isAbsent: !own.isFile && own.isRead() && own.Value.State == protocol.StateAbsent, inversionCount: s.countInversions(mutations, own.request)}
+				isAbsent: own.isAbsentRead(), inversionCount: s.countInversions(mutations, own.request)}
 			if own.Kind.IsMutation() {
 				if label.changes = s.changes[own]; own.isGuessed {
 					label.verb = own.formatCallName()

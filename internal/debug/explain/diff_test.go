@@ -79,6 +79,14 @@ func TestDiffComparesEachDeviceAndEachChild(t *testing.T) {
 			a.SendCommand("+QUEUED\r\n", "RPUSH", "list", "a")
 			a.SendCommand(map[bool]string{false: "*1\r\n:1\r\n", true: "*2\r\n:1\r\n:1\r\n"}[isSecondRun], "EXEC")
 		},
+		"deletion of an absent key in a transaction": func(a inspecttest.Client, isSecondRun bool) {
+			a.SendCommand("+OK\r\n", "MULTI")
+			if isSecondRun {
+				a.SendCommand("+QUEUED\r\n", "DEL", "list")
+			}
+			a.SendCommand("+QUEUED\r\n", "RPUSH", "list", "a")
+			a.SendCommand(map[bool]string{false: "*1\r\n:1\r\n", true: "*2\r\n:0\r\n:1\r\n"}[isSecondRun], "EXEC")
+		},
 		"verb of an undecoded write": func(a inspecttest.Client, isSecondRun bool) {
 			script{a.Process}.connectPeer(socket, deviceAddress).runCommand(1, 1, map[bool]string{false: "enable ge1", true: "disable ge1"}[isSecondRun], "ok")
 		},
