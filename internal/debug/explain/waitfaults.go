@@ -54,7 +54,7 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 	endsWithLine := subject.isOpaque && !isEcho && bytes.HasSuffix(subject.received, []byte("\n"))
 	// A program such as nc ends each session by a timeout, and then exits with 0.
 	isRoutine := i.Processes[subject.id.Process].WaitStatus == 0 && !i.isInChain(subject.id.Process) && subject.isOpaque && (!i.saysTimeout() || endsWithLine && i.isPartOfPoll(subject))
-	if subject.isFile || subject.isNotification || subject.replyAccess != 0 && !isPartial || isRoutine && getSessionEndPattern().MatchString(subject.formatSent()) {
+	if subject.isFile || subject.isNotification || subject.isSessionEnd() || subject.replyAccess != 0 && !isPartial || isRoutine && getSessionEndPattern().MatchString(subject.formatSent()) {
 		return nil
 	}
 	waited := i.findReplyWait(subject, i.saysTimeout() || i.failure.isKilled)
@@ -63,7 +63,7 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 	}
 	// Ciphertext does not show whether a reply was due, so only the script's own word makes it a timeout.
 	isCiphertext := subject.isOpaque && !utf8.Valid(subject.sent) && (waited == nil || !waited.awaited.Description.IsDatagram())
-	if waited == nil || isPartial && (waited.block.IsSatisfied && waited.block.Thread == subject.thread || !isEcho && i.isFollowedByWork(subject.id.Process, waited.end)) || isCiphertext && !i.saysTimeout() && !i.failure.isKilled {
+	if waited == nil || waited.isCompletedOutput() || isPartial && (waited.block.IsSatisfied && waited.block.Thread == subject.thread || !isEcho && i.isFollowedByWork(subject.id.Process, waited.end)) || isCiphertext && !i.saysTimeout() && !i.failure.isKilled {
 		return nil
 	}
 	// An event loop also watches the connections that have had their replies.

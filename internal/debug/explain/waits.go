@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -58,6 +59,22 @@ func (w *wait) hasBlock(kinds ...inspect.BlockKind) bool {
 
 func (w *wait) isOnSemaphore() bool {
 	return w.hasBlock(inspect.BlockInCall) && slices.Contains([]event.Call{event.CallSemaphoreWait, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP}, w.block.Record.GetCall())
+}
+
+// isCompletedOutput reports whether the block of a wait was a send or a poll for buffer space that succeeded, however slowly.
+// A send that a signal or SO_SNDTIMEO ends also has a positive result, which is less than its size.
+func (w *wait) isCompletedOutput() bool {
+	if !w.block.IsSatisfied || len(w.block.Awaited) != 1 || !w.block.Awaited[0].IsOutput {
+		return false
+	}
+	made := w.block.Record.Access
+	hasSizeArgument := made.Entry.Call == unix.SYS_WRITE || made.Entry.Call == unix.SYS_SENDTO
+	return !hasSizeArgument || uint64(made.Exit.Result) >= made.Entry.Arguments[2]
+}
+
+// isSessionEnd reports whether the request is PostgreSQL's Terminate or MySQL's COM_QUIT, which have no reply.
+func (r *request) isSessionEnd() bool {
+	return strings.HasPrefix(r.summary, "(terminate)") || strings.HasPrefix(r.summary, "(quit)")
 }
 
 func (w *wait) isSame(other *wait) bool {

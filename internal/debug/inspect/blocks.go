@@ -167,7 +167,7 @@ func (b *timelineBuilder) addAccess(thread *threadState, record *Record) {
 	}
 	thread.lastTime = end
 	kind, isSatisfied := classifyCall(record)
-	isLong, loop := made.Exit != nil && end-start >= minBlockDuration, thread.loop
+	isLong, loop := made.Exit != nil && end-start >= minBlockDuration && !record.isReadinessTest(), thread.loop
 	if kind == BlockInSleep {
 		b.addSleep(thread, record, start, isSatisfied)
 		return

@@ -29,6 +29,14 @@ func (r *Record) isTimeout() bool {
 	}
 }
 
+// isReadinessTest reports whether a completed access cannot have blocked, so that only a busy host made it slow.
+func (r *Record) isReadinessTest() bool {
+	if made := r.Access; made.GetErrno() == unix.EAGAIN && r.Description != nil && (made.IsSend() || made.IsReceive()) {
+		return !r.Description.IsSocket() || !r.reader.mayHaveTimeout(r.Description)
+	}
+	return display.IsPollCall(r.Access.Entry.Call) && r.Access.Exit.Result == 0 && hasZeroTimeout(r.Access.Entry)
+}
+
 // hasZeroTimeout takes the Entry of a call of the poll family.
 func hasZeroTimeout(entry *event.Event) bool {
 	switch entry.Call {
