@@ -276,10 +276,14 @@ void handle_signal(int number, UNUSED siginfo_t *info, struct signal_frame *cont
     return;
   } else if (thread->breakpoint && number == SIGSEGV && stub_offset < PAGE_SIZE &&
              has_prefix((char *)registers[REG_RIP], "\x8b\x09\x40\x8d")) {
-    registers[REG_RIP] += WORD_COMPARISON_SIZE; // the word existed only while recording
+    // The word existed only while recording, so a short jump replaces its comparison.
+    *(uint16_t *)registers[REG_RIP] = 0xeb | (WORD_COMPARISON_SIZE - 2) << 8;
     return;
-  } else if (thread->breakpoint && number == SIGPROF && stub_offset < PAGE_SIZE) {
-    return;
+  } else if (thread->breakpoint && number == SIGPROF) {
+    // A tight loop is nearly always in the stub or in this handler, so its next pass must match.
+    *(uint32_t *)(thread->breakpoint_stub + 1) = MATCH_OFFSET - JUMP_SIZE;
+    if (stub_offset < PAGE_SIZE)
+      return;
   }
   if (number != SIGPROF || (is_in_script && !is_shim_address(registers[REG_RIP])))
     interrupt_script(context, get_thread()->alternate_top,

@@ -1,5 +1,18 @@
 package replay
 
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// SetSearchTimeout gives each round of a preemptionSearch the same timeout until the end of t, which must not be parallel.
+func SetSearchTimeout(t *testing.T, timeout time.Duration) {
+	previous := searchTimeouts
+	searchTimeouts = slices.Repeat([]time.Duration{timeout}, len(previous))
+	t.Cleanup(func() { searchTimeouts = previous })
+}
+
 // CountChannels returns the number of processes that exist in the sandbox.
 func (s *Session) CountChannels() (count int) {
 	for _, index := range s.options.Selected {

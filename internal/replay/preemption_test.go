@@ -1,8 +1,10 @@
 package replay_test
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
+	"time"
 
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/model/event"
@@ -50,6 +52,43 @@ func TestPreemptionIsFoundByItsRegisters(t *testing.T) {
 				requireReproduced(t, log, outcome)
 			})
 		}
+	}
+}
+
+// replaceChangedWords applies replaceWords to the changed words of each preemption between steps.
+func replaceChangedWords(t *testing.T, log *shimtest.Log, replaceWords func([]event.ChangedWord) []event.ChangedWord) {
+	t.Helper()
+	for index := range log.Events[0] {
+		if e := &log.Events[0][index]; e.Call == event.CallPreempt && e.Arguments[0] == 0 {
+			words, err := binary.Append(nil, binary.LittleEndian, replaceWords(event.ParseChangedWords(e.Buffers.Find(event.RoleChangedWords))))
+			requireNoError(t, err)
+			e.Buffers = event.Buffers(nil).Append(event.RoleStruct, e.Buffers.Find(event.RoleStruct)).Append(event.RoleChangedWords, words)
+		}
+	}
+}
+
+// A fault at each pass would exceed the timeouts of the search.
+func TestPreemptionIsFoundDespiteUnmappedWord(t *testing.T) {
+	t.Parallel()
+	log, outcome := recordCounter(t, "lea count(%rip), %rax; incq (%rax)")
+	replaceChangedWords(t, log, func(words []event.ChangedWord) []event.ChangedWord {
+		return slices.Insert(words, 0, event.ChangedWord{Address: 0x1000})
+	})
+	requireReproduced(t, log, outcome)
+}
+
+// The timer of the search nearly always expires in the breakpoint's stub or in the shim, where the thread cannot stop.
+func TestFailedPreemptionSearchOfTightLoopEnds(t *testing.T) {
+	replay.SetSearchTimeout(t, 10*time.Millisecond)
+	log, _ := recordCounter(t, "incq count(%rip)")
+	replaceChangedWords(t, log, func(words []event.ChangedWord) []event.ChangedWord {
+		for _, word := range words { // no pass can match both values
+			words = append(words, event.ChangedWord{Address: word.Address, Value: word.Value + 1})
+		}
+		return words
+	})
+	if divergence := startReplay(t, log, replay.Options{StallTimeout: time.Second}).requireStatus(t, replay.StatusGap).Divergence; divergence.Actual == nil {
+		t.Errorf("the replay halted because %s, expected the write of another count", divergence.Reason)
 	}
 }
 

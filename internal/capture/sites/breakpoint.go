@@ -15,7 +15,7 @@ const (
 	JumpSize = 5
 	// MatchOffset is that of the instruction that faults when the condition holds.
 	MatchOffset = JumpSize * JumpSize
-	// WordComparisonSize is that of the code that loads and compares one of Words. The shim skips it if the load faults.
+	// WordComparisonSize is that of the code that loads and compares one of Words. The shim removes it if the load faults.
 	WordComparisonSize = 2 + 8 + 2 + JumpSize
 )
 
@@ -68,14 +68,18 @@ func (b *Breakpoint) BuildStub() ([]byte, error) {
 		stub = append(stub, 0xe3, JumpSize)                                                               // jrcxz over the jump
 		mismatchJumps, stub = append(mismatchJumps, len(stub)), append(stub, make([]byte, JumpSize)...)
 	}
-	for _, register := range []uint8{counterRegister, 0, 2, 3, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 5, 4} {
-		if expected, isCompared := b.Registers[register]; isCompared {
-			compareRegister(register, expected)
+	// Registers and words alternate, so that a pass ends early whichever of them holds the loop's counter.
+	registers := []uint8{counterRegister, 0, 2, 3, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 5, 4}
+	for index := range max(len(registers), len(b.Words)) {
+		if index < len(registers) {
+			if expected, isCompared := b.Registers[registers[index]]; isCompared {
+				compareRegister(registers[index], expected)
+			}
 		}
-	}
-	for _, word := range b.Words {
-		stub = append(order.AppendUint64(append(stub, 0x48, 0xb9), word.Address), 0x8b, 0x09) // movabs $Address, %rcx; mov (%rcx), %ecx
-		compareRegister(counterRegister, uint32(word.Value))
+		if index < len(b.Words) {
+			stub = append(order.AppendUint64(append(stub, 0x48, 0xb9), b.Words[index].Address), 0x8b, 0x09) // movabs $Address, %rcx; mov (%rcx), %ecx
+			compareRegister(counterRegister, uint32(b.Words[index].Value))
+		}
 	}
 	stub = appendTarget(append(append(stub, restoreCounter...), jumpOpcode), base, base+MatchOffset)
 	for _, offset := range mismatchJumps {

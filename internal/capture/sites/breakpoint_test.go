@@ -3,6 +3,8 @@ package sites
 import (
 	"bytes"
 	"testing"
+
+	"reprise/internal/model/event"
 )
 
 func TestBreakpointMovesOnlyWhatItCan(t *testing.T) {
@@ -22,6 +24,23 @@ func TestBreakpointMovesOnlyWhatItCan(t *testing.T) {
 		if _, err := breakpoint.BuildStub(); (err == nil) != isMovable {
 			t.Errorf("the error for %x is %v, expected one: %v", code, err, !isMovable)
 		}
+	}
+}
+
+// A loop with its counter in memory has the same registers in each pass, and comparing them all makes its search time out.
+func TestBreakpointComparesFirstWordBeforeMostRegisters(t *testing.T) {
+	t.Parallel()
+	const registerValue, wordAddress = 0x1234_5678, 0x7fab_cdef_0120
+	breakpoint := Breakpoint{Address: 1 << 32, Code: []byte("\x90\x90\x90\x90\x90"), FaultingOpcode: FaultingOpcodes[0],
+		Registers: map[uint8]uint32{}, Words: []event.ChangedWord{{Address: wordAddress}}}
+	for number := range uint8(16) {
+		breakpoint.Registers[number] = registerValue
+	}
+	stub, err := breakpoint.BuildStub()
+	before, after, _ := bytes.Cut(stub, order.AppendUint64(nil, wordAddress))
+	operand := order.AppendUint32(nil, 1<<32-registerValue)
+	if beforeCount, afterCount := bytes.Count(before, operand), bytes.Count(after, operand); err != nil || beforeCount != 1 || afterCount != 15 {
+		t.Errorf("%d registers are compared before the word and %d after it, with the error %v; expected 1 and 15", beforeCount, afterCount, err)
 	}
 }
 
