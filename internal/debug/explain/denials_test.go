@@ -127,3 +127,26 @@ func TestMutationKeepsSizeOfBinaryReply(t *testing.T) {
 	}
 	requireStatements(t, explainer, "", "The failure depends on")
 }
+
+func TestLockRequestDoesNotModifyTheCandidate(t *testing.T) {
+	const lock, unlock = "<lock><target><candidate/></target></lock>", "<unlock><target><candidate/></target></unlock>"
+	connect := func(client script) script {
+		const hello = `<hello xmlns="urn:ietf:params:xml:ns:netconf:base:1.0"/>]]>]]>`
+		client.connectPeer(socket, "10.1.0.1:830").ReceivePayload(socket, hello).SendPayload(socket, hello)
+		return client
+	}
+	sendCall := func(client script, second float64, call, reply string) {
+		if client.setSecond(second).SendPayload(socket, "<rpc>"+call+"</rpc>]]>]]>"); reply != "" {
+			client.ReceivePayload(socket, "<rpc-reply>"+reply+"</rpc-reply>]]>]]>")
+		}
+	}
+	runTimedTests(t, map[string]timedTest{"unanswered lock request": {func(a, b, c script) {
+		sendCall(connect(b), 1, lock, "<ok/>")
+		sendCall(connect(c), 2, lock, "")
+		c.expirePoll(socket, 3).CloseDescriptor(socket).ExitProcess(0)
+		sendCall(b, 4, unlock, "<ok/>")
+		sendCall(b, 5, "<edit-config><target><candidate/></target><config><mtu>9000</mtu></config></edit-config>", "<ok/>")
+		sendCall(connect(a), 6, lock, "<rpc-error><error-tag>lock-denied</error-tag><error-message>configuration database modified</error-message></rpc-error>")
+		a.ExitProcess(1)
+	}, "b changed candidate:", "changed the lock"}})
+}

@@ -65,10 +65,11 @@ func (i *investigation) listInputFindings(ctx context.Context) (findings []*find
 				found.description = strings.Replace(found.description, "the reply never changed", "the last reply was", 1)
 			}
 			found.source = i.describeSource(read, "")
+			i.addFailedAttempts(found, read.request)
 			found.isNamed, found.isLast = getTimeoutPattern().MatchString(i.failure.full), index == 0
 			// Checks that pass, at long intervals and with their replies discarded, are no wait, unless a signal ended their loop.
 			found.isLast = found.isLast && (i.newRequestWait(read.request, read.getEndTime()).attemptCount > 1 || !i.hasNoResult(read.request) || i.listInterruptedAttempts() != nil)
-			findings = append(findings, found.addNote(read, "last attempt"))
+			findings = append(findings, found.addNote(read, map[bool]string{false: "last attempt", true: "last successful attempt"}[len(found.notes) > 0]))
 			// The script may have remembered an earlier reply.
 			if different := i.findDifferentReply(read.request); different != nil {
 				found.description, found.isLast = strings.Replace(found.description, "never changed", "did not change in that time", 1),
@@ -94,6 +95,26 @@ func (i *investigation) listInputFindings(ctx context.Context) (findings []*find
 		}
 	}
 	return findings
+}
+
+// addFailedAttempts corrects the finding for a poll whose last successful attempt is last, if other attempts got an error or no reply.
+func (i *investigation) addFailedAttempts(found *finding, last *request) {
+	var laterFailures []*request
+	for _, other := range slices.Backward(i.byScript[i.GetScriptIndex(last.id.Process)]) {
+		if other.isFile || !other.isFailed() && other.replyAccess != 0 || other.sendTime.After(i.failure.Time) || !other.isSameAttempt(last) || !i.isSameActor(other, last) {
+			continue
+		}
+		found.description = strings.Replace(found.description, "never changed", "did not change in that time", 1)
+		if other.sendTime.After(last.sendTime) {
+			laterFailures = append(laterFailures, other)
+		}
+	}
+	if len(laterFailures) > 0 {
+		final := laterFailures[0]
+		found.source += fmt.Sprintf(" After that reply, %s failed. The last was %s%s.", display.FormatCount(len(laterFailures), "attempt", "attempts"),
+			trimSentenceEnd(final.summary), map[bool]string{true: ", which got no reply"}[final.replyAccess == 0])
+		found.notes[final] = "last attempt"
+	}
 }
 
 // findDifferentReply returns the last earlier observation that equals last, and succeeded with another result, or nil.

@@ -21,7 +21,7 @@ const minPollCount = 3
 // listRepetitions is listAttempts for the attempts that have the summary of last.
 func (g *conflictGraph) listRepetitions(last *request) (attempts []*request, isComplete bool) {
 	attempts, isComplete = g.listAttempts(last)
-	if index := slices.IndexFunc(attempts, func(other *request) bool { return other.summary != last.summary }); index >= 0 {
+	if index := slices.IndexFunc(attempts, func(other *request) bool { return other.summary != last.summary || other.readsOtherPartOfFile(last) }); index >= 0 {
 		return attempts[:index], true
 	}
 	return attempts, isComplete

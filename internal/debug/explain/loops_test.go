@@ -2,11 +2,13 @@ package explain
 
 import (
 	"fmt"
+	"regexp"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/debug/inspecttest"
+	"reprise/internal/model/event/eventtest"
 )
 
 func TestSignalThatEndsAPollIsATimeout(t *testing.T) {
@@ -63,5 +65,43 @@ func TestLoopOverDevicesIsNoPoll(t *testing.T) {
 		"late change":  {addLoop(9, getDeviceKey), "b changed version .* between two reads by a", "timeout|polled|gave up"},
 		"no change":    {addLoop(-1, getDeviceKey), "", "timeout|polled|gave up"},
 		"heartbeat":    {addLoop(-1, func(int) string { return "heartbeat" }), "a polled " + inspecttest.StoreAddress + " 10 times", ""},
+	})
+}
+
+func TestPollReportsItsFailedAttempts(t *testing.T) {
+	const running, expired = `200 {"state":"running"}`, `401 {"error":"session expired"}`
+	for expected, replies := range map[string][]string{
+		`3 times.* never changed: .* in this run\.$`:                                                      {running, running, running},
+		`3 times.* did not change in that time: .* in this run\.$`:                                        {expired, running, running, running},
+		`did not change in that time.* After that reply, 2 attempts failed. The last was GET /job -> 401`: {running, running, running, expired, expired},
+	} {
+		log := eventtest.NewLog()
+		a := inspecttest.AddClient(log, "a")
+		connectDevices(a, 5000)
+		for _, reply := range replies {
+			sendHTTP(a, firstDevice, "GET /job", reply)
+		}
+		a.WritePayload(2, "timed out waiting for job\n").ExitProcess(1)
+		explainer := newTestExplainer(t, log)
+		search := inspecttest.RequireValue(explainer.startInvestigation(t.Context(), explainer.ListFailures()[0]))
+		if description := search.newCause(search.listInputFindings(t.Context())[0]).Description; !regexp.MustCompile(expected).MatchString(description) {
+			t.Errorf("%q does not match %q", description, expected)
+		}
+	}
+}
+
+func TestReadLoopIsNoPoll(t *testing.T) {
+	addReads := func(contents ...string) func(a, b, c script) {
+		return func(a, _, _ script) {
+			a.OpenFile(3, "/work/hosts", unix.O_RDONLY)
+			for index, content := range contents {
+				a.sleepUntil(float64(1+index)).ReadPayload(3, content)
+			}
+			a.WritePayload(2, "failed\n").ExitProcess(1)
+		}
+	}
+	runTimedTests(t, map[string]timedTest{
+		"lines":           {addReads("sw1\n", "sw2\n", "sw3\n", ""), "", "polled"},
+		"end of the file": {addReads("started\n", "", "", ""), "polled files 3 times", ""},
 	})
 }

@@ -183,6 +183,10 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 		if !isVague || earlier.channelID != rejected.channelID || g.isAbandonedAttempt(earlier, rejected.request) || earlier.isFailed() || !earlier.mayHaveWritten() || g.isSameActor(earlier, rejected.request) && !bytes.Equal(earlier.sent, rejected.sent) {
 			continue
 		}
+		// The request for a lock names what it protects, and changes none of that.
+		if rejected.Rejection == protocol.RejectionConstraint && len(earlier.operations) > 0 && !slices.ContainsFunc(earlier.operations, func(own *operation) bool { return !own.isOnLock() }) {
+			continue
+		}
 		if count := countValues(earlier, values); count > bestCount && (!earlier.isOpaque || earlier.formatCallName() == rejected.formatCallName() || earlier.hasMutation()) {
 			write, bestCount = getMainOperation(earlier), count
 		}
@@ -196,7 +200,7 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 		return containsWord(string(getBody(rejected.received)), value) && countValues(write.request, []string{value}) > 0
 	})
 	found := g.newFinding(WriteConflict, write, "%s %s %s first, %s %s's request was rejected: %s.", writer, describeChange(write, write, "changed"), g.formatKey(write),
-		map[bool]string{true: "so", false: "which may be why"}[isEstablished], name, rejected.summary)
+		map[bool]string{true: "so", false: "which may be why"}[isEstablished && write.isCertainWriteOf(write)], name, rejected.summary)
 	earlier, _ := g.listActorRequests(rejected.request, maxSpanLength)
 	checkIndex := slices.IndexFunc(earlier, func(own *request) bool {
 		return !own.hasMutation() && !own.isFailed() && own.position < write.position && (slices.ContainsFunc(own.operations, func(read *operation) bool { return mayOverlap(read, write) }) ||

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"bytes"
 	"cmp"
 	"path"
 	"slices"
@@ -131,7 +132,13 @@ func (r *request) isSameAttempt(other *request) bool {
 
 // hasSameResult reports whether two reads saw the same, although their replies may differ in a revision or a date.
 func (r *request) hasSameResult(other *request) bool {
-	return r.summary == other.summary || len(r.operations) > 0 && !r.hasMutation() && slices.EqualFunc(r.operations, other.operations, (*operation).hasEqualValue)
+	return !r.readsOtherPartOfFile(other) &&
+		(r.summary == other.summary || len(r.operations) > 0 && !r.hasMutation() && slices.EqualFunc(r.operations, other.operations, (*operation).hasEqualValue))
+}
+
+// readsOtherPartOfFile reports whether two reads through one open file description returned different bytes, as those of a loop over its lines do.
+func (r *request) readsOtherPartOfFile(other *request) bool {
+	return r.isFile && r.opening.Number != 0 && r.opening == other.opening && !bytes.Equal(r.received, other.received)
 }
 
 // formatReply returns the part of the summary that formatSent leaves out.
