@@ -27,6 +27,10 @@ def kill_holder(acquire_resource):
     os.kill(pid, 9)
 def lock_file(lock_function):
     lock_function(os.open("shared", os.O_RDWR), fcntl.LOCK_EX)
+def pass_socket_pair(socket_type):
+    pair = socket.socketpair(socket.AF_UNIX, socket_type)
+    pass_descriptor(pair[1].fileno())
+    return pair[0]
 def create_fifo():
     os.mkfifo("fifo")
     publish_number(1)
@@ -63,6 +67,27 @@ pipe = socket.recv_fds(carrier, 1, 1)[1][0]; print_first(); os.write(pipe, b"x")
 		`carrier, pipes = connect_path(socket.SOCK_STREAM), [os.pipe(), os.pipe()]; [socket.send_fds(carrier, [b"x"], [pipe[1]]) for pipe in pipes]; os.read(pipes[1][0], 1)`},
 	"passed-carrier": {`pipe = socket.recv_fds(socket.socket(fileno=receive_descriptor()), 1, 1)[1][0]; print_first(); os.write(pipe, b"x")`,
 		`pair, pipe = socket.socketpair(), os.pipe(); pass_descriptor(pair[1].fileno()); socket.send_fds(pair[0], [b"x"], [pipe[1]]); os.read(pipe[0], 1)`},
+	"passed-file": {`file = os.open("shared", os.O_RDWR); pass_descriptor(file); print_first(); os.write(file, b"x")`,
+		`file = receive_descriptor(); wait_until(lambda: os.pread(file, 1, 0))`},
+	"passed-lock": {`file = receive_descriptor(); print_first(); os.close(file)`,
+		`file = open("shared"); fcntl.flock(file, fcntl.LOCK_EX); pass_descriptor(file.fileno()); file.close(); lock_file(fcntl.flock)`},
+	"passed-udp-receiver": {`server = socket.socket(type=socket.SOCK_DGRAM); server.bind(("127.0.0.1", 0)); pass_descriptor(server.fileno())
+print_first(); socket.socket(type=socket.SOCK_DGRAM).sendto(b"x", server.getsockname())`, `os.read(receive_descriptor(), 1)`},
+	"passed-udp-sender": {`client = socket.socket(fileno=receive_descriptor()); port = read_number(); print_first(); client.sendto(b"x", ("127.0.0.1", port))`,
+		`server, client = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM); server.bind(("127.0.0.1", 0))
+publish_number(server.getsockname()[1]); pass_descriptor(client.fileno()); server.recv(1)`},
+	"passed-datagram-pair": {`end = receive_descriptor(); print_first(); os.write(end, b"x")`, `pass_socket_pair(socket.SOCK_DGRAM).recv(1)`},
+	"passed-packet-pair":   {`end = pass_socket_pair(socket.SOCK_SEQPACKET); print_first(); end.send(b"ready")`, `os.read(receive_descriptor(), 9)`},
+	"datagram-carrier": {`pair, pipe = socket.socketpair(type=socket.SOCK_DGRAM), os.pipe()
+if not os.fork(): end = socket.recv_fds(pair[1], 1, 1)[1][0]; print_first(); os.write(end, b"x"); os._exit(0)
+socket.send_fds(pair[0], [b"x"], [pipe[1]]); os.read(pipe[0], 1); publish_number(1); os.wait()`, `read_number()`},
+	"passed-slave": {`master, slave = os.openpty(); pass_descriptor(slave); os.close(slave); print_first(); os.write(master, b"yes\n")
+subprocess.run("cat", stdin=master, capture_output=True)`, `os.read(receive_descriptor(), 9)`},
+	"passed-master": {`master = receive_descriptor(); print_first(); os.write(master, b"yes\n")`, `master, slave = os.openpty(); pass_descriptor(master); os.read(slave, 9)`},
+	"semaphore-set-all": {`number = libc.semget(0, 2, 0o600); publish_number(number + 1); print_first(); libc.semctl(number, 0, 17, (ctypes.c_ushort * 2)(0, 1))`,
+		`number = read_number() - 1; libc.semop(number, (ctypes.c_short * 3)(1, -1, 0), 1); libc.semctl(number, 0, 0)`},
+	"size-poll-among-many": {`print_first(); os.write(os.open("shared", os.O_WRONLY), b"x")`,
+		`wait_until(lambda: os.path.getsize("shared") + sum(os.path.exists(str(index)) for index in range(20)))`},
 	"inotify-close": {`file = open("run/flag", "w"); read_number(); print_first(); file.close()`,
 		`watcher = libc.inotify_init(); libc.inotify_add_watch(watcher, b"run", 0x8); publish_number(1); os.read(watcher, 4096)`},
 }

@@ -37,6 +37,8 @@ type connection struct {
 	client, server     side
 	name               string
 	isPipe, isTerminal bool
+	// isGuess means that the sides may belong to different connections.
+	isGuess bool
 	// candidateCount is nonzero if the sides were paired by time among that many.
 	candidateCount int
 }
@@ -57,6 +59,8 @@ func (b *builder) matchRecordedEdges(ctx context.Context) error {
 		return err
 	}
 	b.matchFileSignals(&b.workers[0])
+	b.matchStatusChecks(&b.workers[0])
+	b.matchSharedSockets(&b.workers[0])
 	sides := map[descriptor.ID]side{}
 	for processIndex := range b.scans {
 		for _, used := range b.scans[processIndex].endpoints {
@@ -65,12 +69,14 @@ func (b *builder) matchRecordedEdges(ctx context.Context) error {
 		b.scans[processIndex].endpoints = nil
 	}
 	b.loadClosedClients(sides)
-	b.mergeReceivedSides(sides, map[descriptor.ID]descriptor.ID{})
+	originals := map[descriptor.ID]descriptor.ID{}
+	b.mergeReceivedSides(sides, map[descriptor.ID]descriptor.ID{}, originals)
 	b.matchFIFOOpens(&b.workers[0], sides)
 	connections := slices.Concat(b.pairLocalSides(sides), b.pairSockets(sides), b.pairTerminals(sides))
 	if b.period != nil {
 		b.period.connections = connections
 	}
+	b.matchReceivedMessageSockets(&b.workers[0], sides, connections, originals)
 	b.addUnrecordedServers(sides, connections)
 	b.matchProxiedConnections(&b.workers[0], sides, connections)
 	b.matchListeners(&b.workers[0], sides, connections)
@@ -388,7 +394,9 @@ func (b *builder) matchConnection(w *worker, paired *connection, isSharedListene
 		return
 	}
 	edge := infer.Edge{Label: b.labels.addChannel(paired.name), Confidence: infer.Recorded}
-	if paired.candidateCount > 0 {
+	if paired.isGuess {
+		edge.Confidence = infer.Guess
+	} else if paired.candidateCount > 0 {
 		edge.Confidence, edge.Basis, edge.Detail = infer.Likely, infer.BasisAmbiguous, uint64(paired.candidateCount)
 	}
 	if client, server := paired.client.getOpener(), paired.server.getOpener(); client != nil && server != nil {

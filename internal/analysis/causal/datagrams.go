@@ -83,34 +83,19 @@ func (s *scanner) addMessages(made *access.Access, messages []access.Message, ad
 		if len(message.Address) > 0 {
 			peer = s.reader.GetTable().ResolveAddress(message.Address)
 		}
-		source, destination, host := peer, description.Local, traffic.GetHostScope(s.script)
-		if isSend {
-			source, destination, host = description.Local, peer, s.hosts.findHost(s.script, traffic.NewEndpoint(s.script, peer, true))
+		if added.kind != transferReady {
+			s.addSharedDatagram(description, peer, added)
 		}
-		record := datagram{source: hashPort(source), accessTime: accessTime{added.time, s.process, added.access}, readyTime: ready.time, readyAccess: ready.access, isSend: isSend}
-		switch id := description.ID; {
-		case description.IsPair:
-			if isSend {
-				id.Ordinal ^= 1
-			}
-			record.key = infer.CombineHashes(id.Access<<1|uint64(id.Ordinal), uint64(id.Process))
-			record.destinationHost = hashName(traffic.GetHostScope(s.script))
-		case host == "" && !s.isBroadcast(description, destination.IP.Addr()):
+		record, hasDestination := s.newDatagram(description, peer, isSend)
+		if !hasDestination {
 			continue
-		case destination.Path != "":
-			record.key = infer.CombineHashes(xxhash.Sum64String(host), xxhash.Sum64String(path.Base(destination.Path)))
-			record.destinationHost, record.isByPath = hashName(path.Dir(destination.Path)), true
-		default:
-			record.key, record.destinationHost = hashPort(destination), hashName(host)
-			s.identifySource(&record, source)
 		}
-		if isSend {
-			record.label = s.labels.addChannel(nameSocketChannel(destination))
-		} else {
+		record.accessTime, record.readyTime, record.readyAccess = accessTime{added.time, s.process, added.access}, ready.time, ready.access
+		if !isSend {
 			record.bindTime = s.getEndpoint(description).listening.time
 		}
-		if record.queueKey = max(uint32(record.key)^record.destinationHost, 1); description.IsPair || record.isByPath {
-			record.queueKey, record.microseconds = max(uint32(record.key), 1), added.microseconds
+		if description.IsPair || record.isByPath {
+			record.microseconds = added.microseconds
 			record.followsFullBuffer, record.followsSlowPoll, record.isUnfinished = added.followsFullBuffer, added.followsSlowPoll, added.isUnfinished
 		}
 		if size := len(message.Payload); size > 0 {
@@ -125,6 +110,38 @@ func (s *scanner) addMessages(made *access.Access, messages []access.Message, ad
 		s.datagrams.Append(s.worker.index, uint32(record.key), &record)
 		ready = accessTime{}
 	}
+}
+
+// newDatagram returns a record with the addresses of a message to or from peer. hasDestination is false if no recorded host can receive it.
+func (s *scanner) newDatagram(description *descriptor.Description, peer descriptor.Address, isSend bool) (record datagram, hasDestination bool) {
+	source, destination, host := peer, description.Local, traffic.GetHostScope(s.script)
+	if isSend {
+		source, destination, host = description.Local, peer, s.hosts.findHost(s.script, traffic.NewEndpoint(s.script, peer, true))
+	}
+	record = datagram{source: hashPort(source), isSend: isSend}
+	switch id := description.ID; {
+	case description.IsPair:
+		if isSend {
+			id.Ordinal ^= 1
+		}
+		record.key = infer.CombineHashes(id.Access<<1|uint64(id.Ordinal), uint64(id.Process))
+		record.destinationHost = hashName(traffic.GetHostScope(s.script))
+	case host == "" && !s.isBroadcast(description, destination.IP.Addr()):
+		return datagram{}, false
+	case destination.Path != "":
+		record.key = infer.CombineHashes(xxhash.Sum64String(host), xxhash.Sum64String(path.Base(destination.Path)))
+		record.destinationHost, record.isByPath = hashName(path.Dir(destination.Path)), true
+	default:
+		record.key, record.destinationHost = hashPort(destination), hashName(host)
+		s.identifySource(&record, source)
+	}
+	if isSend {
+		record.label = s.labels.addChannel(nameSocketChannel(destination))
+	}
+	if record.queueKey = max(uint32(record.key)^record.destinationHost, 1); description.IsPair || record.isByPath {
+		record.queueKey = max(uint32(record.key), 1)
+	}
+	return record, true
 }
 
 // addQueueMessage takes a send to a POSIX or System V message queue, or a receive from one.
@@ -212,7 +229,7 @@ func (b *builder) matchDatagrams(w *worker, partition int, onUnmatched func(*dat
 	})
 	for group := range splitRuns(messages, func(message *datagram) uint64 { return message.key }) {
 		if group[0].isSemaphore {
-			b.matchSemaphore(w, group)
+			b.matchSemaphoreSet(w, group)
 			continue
 		}
 		if hasOneDirection(group) {

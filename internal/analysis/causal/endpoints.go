@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 )
 
@@ -147,8 +148,10 @@ func (p *period) compactEndpoints() error {
 	transferCount := 0
 	for user, kept := range p.endpoints {
 		if !isPaired[user] {
-			isDropped[kept] = isClosed(user) && p.findOnlyUser(side{user}, transferReceive) != nil // so its peer is not recorded
-			if len(kept.history) > maxUnpairedCount && !isTerminal(user.description) {
+			isDropped[kept] = isClosed(user) && p.findOnlyUser(side{user}, transferReceive) != nil                                                         // so its peer is not recorded
+			if len(kept.history) > maxUnpairedCount && (isInheritedTerminal(kept.description) || kept.description.ReceivedKind == descriptor.KindDevice) { // it has no offsets, and a boundary implies its edges
+				kept.history = slices.DeleteFunc(kept.history, func(made transfer) bool { return made.time < p.getSettledTime(user) })
+			} else if len(kept.history) > maxUnpairedCount && !isTerminal(user.description) {
 				kept.collapseTransfers(transferSend, p.getSettledTime(user), math.MaxUint64)
 				kept.collapseTransfers(transferReceive, p.getSettledTime(user), math.MaxUint64)
 				kept.isCollapsed = true

@@ -27,6 +27,7 @@ func (s *scanner) addNameSignals(request *traffic.Request, source *protocol.Oper
 	addSignal := func(name []byte, kind fileSignalKind, instant int64) {
 		s.addNamedSignal(string(name), kind, instant, request.GetAccess())
 	}
+	s.addStatusSignals(request, source)
 	if s.resolver.HasSeveralHosts() {
 		s.addNetworkSignals(request, source)
 	}

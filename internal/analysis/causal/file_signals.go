@@ -44,6 +44,10 @@ const (
 	signalNetworkRead
 	signalOldName // a rename has this and the next kind, with the keys of a signalClose
 	signalNewName
+	signalStatusChange // this and the next kind are described in file_status.go
+	signalStatusCheck
+	signalSharedSend // this and the next kind are described in shared_sockets.go
+	signalSharedReceive
 )
 
 // fileSignal has the time of the Entry of a write or release, and otherwise that of the Exit.
@@ -57,7 +61,7 @@ type fileSignal struct {
 
 func (s *fileSignal) isSource() bool {
 	return s.kind == signalWrite || s.kind == signalAbandon || s.kind == signalRelease || s.kind == signalClose || s.kind == signalCounterWrite || s.kind == signalNameChange ||
-		s.kind == signalNetworkChange || s.kind == signalAddressChange
+		s.kind == signalNetworkChange || s.kind == signalAddressChange || s.kind == signalSharedSend
 }
 
 // maxSignalSourceCount bounds the edges into one access. It follows the processes that wrote or released last.
@@ -246,6 +250,11 @@ func (b *builder) matchSignalsOfFile(w *worker, signals []fileSignal) {
 	case kind >= signalRelease:
 		edge.Label, edge.Rule, edge.Basis = b.labels.addChannel("flock"), infer.RuleReleaseAcquire, infer.BasisExclusion
 	}
+	b.linkSignals(w, signals, edge)
+}
+
+// linkSignals takes signals by time, and links each target to the last source of each process that is new to it.
+func (b *builder) linkSignals(w *worker, signals []fileSignal, edge infer.Edge) {
 	var sources []int                  // the index of the last source of each process, in ascending order
 	followedCounts := map[uint32]int{} // by process, the signals that precede its last target
 	for index := range signals {

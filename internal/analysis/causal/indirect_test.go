@@ -1,7 +1,7 @@
 package causal_test
 
 import (
-	"strings"
+	"fmt"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -59,54 +59,110 @@ func TestSemaphoreValueIsOrdered(t *testing.T) {
 	s.requireEdges(t, "set -> take write_read likely", "take -> get write_read likely")
 }
 
-// passDescriptor gives the receiver descriptor 5 of the sender.
-func passDescriptor(sender, receiver *eventtest.Process) {
-	rights := eventtest.NewBuffers(event.RolePayload, "x").Append(event.RoleControl, unix.UnixRights(5))
-	receiver.ListenSocket(3, "@broker")
-	sender.ConnectSocket(3, "@client", "@broker").EnterAccess(unix.SYS_SENDMSG, rights, 3).ExitAccess(1, nil)
-	receiver.AcceptConnection(3, 4, "@broker", "@client").EnterAccess(unix.SYS_RECVMSG, nil, 4).ExitAccess(1, rights)
+func TestAssignmentOfASemaphoreSetIsOrdered(t *testing.T) {
+	s, first, second := newScriptPair()
+	takeSemaphore(second)
+	s.nameAccess("set", controlSemaphore(first.PollDescriptor(0, unix.POLLIN, 0), setAllCommand))
+	s.nameAccess("take", takeSemaphore(second))
+	s.nameAccess("get", s.AddScript("third", "10.0.0.1").AddInput(unix.SYS_SEMCTL, 0, nil, 42, 3, getValueCommand).PollDescriptor(0, unix.POLLIN, 0))
+	s.AddScript("other-set", "10.0.0.1").AddInput(unix.SYS_SEMCTL, 0, nil, 43, 0, getValueCommand).PollDescriptor(0, unix.POLLIN, 0)
+	s.requireEdges(t, "set -> take write_read likely", "set -> get write_read likely")
 }
 
-// In each case the last access of first causes that of second.
-func TestSynchronizationWithoutEdges(t *testing.T) {
-	for name, synchronize := range map[string]func(first, second *eventtest.Process){
-		"semaphore-set-all-unordered": func(first, second *eventtest.Process) {
-			controlSemaphore(first, setAllCommand)
-			takeSemaphore(second)
-		},
-		"passed-descriptor-unordered/file": func(first, second *eventtest.Process) {
-			passDescriptor(first.OpenFile(5, "/srv/plan", unix.O_RDWR), second)
-			first.WritePayload(5, "plan")
-			second.ReadPayload(5, "plan")
-		},
-		"passed-descriptor-unordered/datagram": func(first, second *eventtest.Process) {
-			passDescriptor(first.BindDatagramSocket(5, listenAddress), second)
-			first.ConnectDatagramSocket(6, "10.0.0.1:40000", listenAddress).SendPayload(6, "plan")
-			second.ReceivePayload(5, "plan")
-		},
-		"inherited-terminal-unordered": func(first, second *eventtest.Process) {
-			first.OpenFile(3, "/dev/ptmx", unix.O_RDWR).WritePayload(3, "yes\n")
-			second.ReadPayload(0, "yes\n")
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s, first, second := newScriptPair()
-			synchronize(first, second)
-			issueName, _, _ := strings.Cut(name, "/")
-			s.nameAccess("write", first)
-			s.nameAccess("read", second)
-			s.expectMissingEdge(t, issueName)
-		})
+// passDescriptor gives the receiver descriptor 5 of the sender. It returns expected with the edges of that message.
+func (s *scenario) passDescriptor(sender, receiver *eventtest.Process, status unix.Stat_t, expected ...string) []string {
+	rights := eventtest.NewBuffers(event.RolePayload, "x").Append(event.RoleControl, unix.UnixRights(5))
+	receiver.ListenSocket(3, "@broker")
+	s.nameAccess("connect", sender.ConnectSocket(8, "@client", "@broker"))
+	s.nameAccess("pass", sender.EnterAccess(unix.SYS_SENDMSG, rights, 8).ExitAccess(1, nil))
+	s.nameAccess("accept", receiver.AcceptConnection(3, 4, "@broker", "@client"))
+	s.nameAccess("take", receiver.EnterAccess(unix.SYS_RECVMSG, nil, 4).ExitAccess(1, rights.Append(event.RoleFileStatus, encodeFields(status))))
+	return append(expected, connectEdge, "pass -> take send_receive recorded")
+}
+
+func TestPassedFileIsOrderedByItsInode(t *testing.T) {
+	s, first, second := newScriptPair()
+	status := unix.Stat_t{Ino: 7, Mode: unix.S_IFREG}
+	s.passDescriptor(openInode(first, "/srv/plan", "/srv/plan", unix.O_RDWR, status).DuplicateDescriptor(3, 5), second, status)
+	s.nameAccess("write", first.WritePayload(5, "plan"))
+	s.nameAccess("read", second.ReadPayload(5, "plan"))
+	s.findEdge(t, "write", "read")
+}
+
+func TestPassedDatagramSocketIsOrdered(t *testing.T) {
+	s, first, second := newScriptPair()
+	const clientAddress = "10.0.0.1:40000"
+	expected := s.passDescriptor(first.BindDatagramSocket(5, listenAddress), second, unix.Stat_t{Mode: unix.S_IFSOCK},
+		"request -> serve send_receive guess", "reply -> receive send_receive recorded")
+	s.nameAccess("request", first.ConnectDatagramSocket(6, clientAddress, listenAddress).SendPayload(6, "plan"))
+	first.SendDatagram(6, "10.0.0.1:9", "to another port")
+	s.nameAccess("serve", second.ReceivePayload(5, "plan"))
+	s.nameAccess("reply", second.SendDatagram(5, clientAddress, "done"))
+	s.nameAccess("receive", first.ReceivePayload(6, "done"))
+	s.requireEdges(t, expected...)
+}
+
+func inheritTerminal(process *eventtest.Process, path string) *eventtest.Process {
+	process.Script.Descriptors = []event.Inherited{{Descriptor: unix.Stdin, Mode: unix.S_IFCHR, Path: path}}
+	return process
+}
+
+func TestInheritedTerminalIsOrdered(t *testing.T) {
+	s := newScenario()
+	earlier := inheritTerminal(s.AddScript("earlier", "10.0.0.1"), "/dev/pts/7") // of another instance of devpts
+	master := openDevice(s.AddScript("master", "10.0.0.1"), masterDescriptor, "/dev/ptmx")
+	master.AddInput(unix.SYS_IOCTL, 0, eventtest.NewBuffers(event.RoleStruct, encodeFields(uint32(7))), masterDescriptor, unix.TIOCGPTN)
+	slave, other := inheritTerminal(s.AddScript("slave", "10.0.0.1"), "/dev/pts/7"), inheritTerminal(s.AddScript("other", "10.0.0.1"), "/dev/pts/8")
+	s.nameAccess("write", master.WritePayload(masterDescriptor, "yes\n"))
+	earlier.ReadPayload(unix.Stdin, "yes\n")
+	other.ReadPayload(unix.Stdin, "yes\n")
+	s.nameAccess("read", slave.ReadPayload(unix.Stdin, "yes\n"))
+	s.requireEdges(t, "write -> read send_receive recorded")
+}
+
+func TestInheritedMasterIsGuessedToBelongToTheSlavesOfItsHost(t *testing.T) {
+	s, master, slave := newScriptPair()
+	s.nameAccess("write", inheritTerminal(master, "/dev/ptmx").WritePayload(unix.Stdin, "yes\n"))
+	s.nameAccess("read", inheritTerminal(slave, "/dev/pts/7").ReadPayload(unix.Stdin, "yes\n"))
+	inheritTerminal(s.AddScript("remote", "10.0.0.2"), "/dev/pts/7").ReadPayload(unix.Stdin, "yes\n")
+	s.requireEdges(t, "write -> read send_receive guess")
+}
+
+func TestReplyOnASharedSocketFollowsItsRequest(t *testing.T) {
+	for _, isDatagram := range []bool{true, false} {
+		s := newScenario()
+		parent, connectSocket := s.AddScript("parent", "10.0.0.1"), (*eventtest.Process).ConnectSocket
+		if isDatagram {
+			connectSocket = (*eventtest.Process).ConnectDatagramSocket
+		}
+		child := connectSocket(connectSocket(parent, 3, "10.0.0.1:40000", "10.0.0.200:7"), 4, "10.0.0.1:40001", "10.0.0.200:7").ForkChild()
+		s.nameAccess("fork", parent)
+		s.nameAccess("start", child.CloseDescriptor(0))
+		s.nameAccess("write", parent.SendPayload(3, "\x16\x03 hello"))
+		parent.SendPayload(4, "on another socket")
+		s.nameAccess("read", child.ReceivePayload(3, "\x16\x03 reply"))
+		s.requireEdges(t, forkEdge, "write -> read request_reply guess")
 	}
 }
 
-func TestReplyOnASharedDatagramSocketFollowsItsRequest(t *testing.T) {
-	s := newScenario()
-	parent := s.AddScript("parent", "10.0.0.1").ConnectDatagramSocket(3, "10.0.0.1:40000", "10.0.0.200:7")
-	child := parent.ForkChild()
-	s.nameAccess("write", parent.SendPayload(3, "ping"))
-	s.nameAccess("read", child.ReceivePayload(3, "pong"))
-	s.expectMissingEdge(t, "shared-socket-loses-reply")
+func TestFirstOfManyChecksFollowsAChangeOfItsFile(t *testing.T) {
+	status := unix.Stat_t{Ino: 7, Mode: unix.S_IFREG, Size: 1}
+	for _, changeFile := range []func(*eventtest.Process) *eventtest.Process{
+		func(p *eventtest.Process) *eventtest.Process {
+			return openInode(p, "/srv/plan", "/srv/plan", unix.O_WRONLY, status).WritePayload(3, "x")
+		},
+		func(p *eventtest.Process) *eventtest.Process { return changePath(p, unix.SYS_CHMOD, "/srv/plan") },
+	} {
+		s, first, second := newScriptPair()
+		s.nameAccess("change", changeFile(first))
+		second.AddInput(unix.SYS_STAT, 0, eventtest.NewBuffers(event.RolePath, "/srv/plan").Append(event.RoleStruct, encodeFields(status)))
+		for index := range 20 {
+			checkPath(second, fmt.Sprint("/done/", index), 0)
+		}
+		s.nameAccess("check", second.PollDescriptor(0, unix.POLLIN, 0))
+		changeFile(first)
+		s.requireEdges(t, "change -> check write_read likely")
+	}
 }
 
 func TestSharedMemoryFilesOfTwoHostsAreSeparate(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 )
 
@@ -14,13 +15,13 @@ import (
 
 // pendingInputs are those since the last Exit.
 type pendingInputs struct {
-	semaphoreKeys []uint64
+	semaphoreKeys []semaphoreKey
 	readable      []*endpoint
 }
 
 // addControlInput takes a semctl or an ioctl that succeeded.
 func (s *scanner) addControlInput(input *event.Event) {
-	const getValueCommand, setValueCommand = 12, 16
+	const getValueCommand, setValueCommand, setAllCommand = 12, 16, 17
 	pending := &s.pendingInputs
 	if input.Call == unix.SYS_IOCTL {
 		if size := input.Buffers.Find(event.RoleStruct); uint32(input.Arguments[1]) == unix.TIOCINQ && len(size) >= 4 && binary.LittleEndian.Uint32(size) != 0 {
@@ -31,9 +32,11 @@ func (s *scanner) addControlInput(input *event.Event) {
 		return
 	}
 	switch key, command := s.hashSystemVSemaphore(input.Arguments[0], uint16(input.Arguments[1])), uint8(input.Arguments[2]); {
-	case command == setValueCommand:
-		record := datagram{key: key, accessTime: accessTime{s.span.LastTime, s.process, s.lastEntry.access}, isSemaphore: true, isCreation: true, isSend: true}
-		s.datagrams.Append(s.worker.index, uint32(key>>32), &record)
+	case command == setValueCommand || command == setAllCommand:
+		if command == setAllCommand {
+			key.number = allSemaphores
+		}
+		s.addSemaphoreRecord(key, datagram{accessTime: accessTime{s.span.LastTime, s.process, s.lastEntry.access}, isCreation: true, isSend: true})
 	case command == getValueCommand && !slices.Contains(pending.semaphoreKeys, key):
 		pending.semaphoreKeys = append(pending.semaphoreKeys, key)
 	}
@@ -42,8 +45,7 @@ func (s *scanner) addControlInput(input *event.Event) {
 // addPendingInputs takes an access that has exited.
 func (s *scanner) addPendingInputs(made *access.Access) {
 	for _, key := range s.pendingInputs.semaphoreKeys {
-		record := datagram{key: key, accessTime: accessTime{made.Exit.Time, s.process, uint32(made.GetNumber())}, isSemaphore: true, isValueRead: true}
-		s.datagrams.Append(s.worker.index, uint32(key>>32), &record)
+		s.addSemaphoreRecord(key, datagram{accessTime: accessTime{made.Exit.Time, s.process, uint32(made.GetNumber())}, isValueRead: true})
 	}
 	for _, polled := range s.pendingInputs.readable {
 		if made.Description != polled.description || !made.IsReceive() { // which has an edge itself
@@ -53,6 +55,11 @@ func (s *scanner) addPendingInputs(made *access.Access) {
 	s.pendingInputs = pendingInputs{}
 }
 
-func (s *scanner) addExcessCheck(path string, entry *event.Event) {
+func (s *scanner) addExcessCheck(path string, device, inode uint64, entry *event.Event) {
 	s.addNamedSignal(path, signalLookup, entry.Time, entry.Access)
+	s.addStatusSignal(s.hashStatusOfPath([]byte(path)), signalStatusCheck, entry.Time, entry.Access)
+	if inode != 0 {
+		s.addStatusSignal(s.hashStatusOfInode(device, inode), signalStatusCheck, entry.Time, entry.Access)
+		s.addFileSignal(&descriptor.Description{Device: device, Inode: inode}, signalRead, entry.Time, entry.Access)
+	}
 }

@@ -20,7 +20,12 @@ type rightsMessage struct {
 	start, end int64
 	ids        []descriptor.ID
 	isSend     bool
+	// queues has an element for each datagram socket among ids.
+	queues map[descriptor.ID]socketQueues
 }
+
+// socketQueues has the datagram.queueKey of a socket and that of its peer, or 0.
+type socketQueues struct{ own, peer uint32 }
 
 // addRightsMessage ignores the messages after a gap, which may have held others.
 func (s *scanner) addRightsMessage(carrier *endpoint, made *access.Access) {
@@ -42,12 +47,30 @@ func (s *scanner) addRightsMessage(carrier *endpoint, made *access.Access) {
 		id := descriptor.ID{Process: -1}
 		if passed := s.getEndpoint(s.reader.GetTable().Get(number)); passed != nil {
 			id, passed.isPassed = passed.description.ID, true
+			s.addSocketQueues(&message, passed.description)
 		}
 		message.ids = append(message.ids, id)
 	}
 	if message.ids != nil {
 		carrier.rightsMessages = append(carrier.rightsMessages, message)
 	}
+}
+
+func (s *scanner) addSocketQueues(message *rightsMessage, passed *descriptor.Description) {
+	if !passed.IsDatagram() {
+		return
+	}
+	var queues socketQueues
+	if received, _ := s.newDatagram(passed, descriptor.Address{}, false); passed.IsPair || !passed.Local.IsZero() {
+		queues.own = received.queueKey
+	}
+	if sent, _ := s.newDatagram(passed, passed.Remote, true); passed.IsPair || !passed.Remote.IsZero() {
+		queues.peer = sent.queueKey
+	}
+	if message.queues == nil {
+		message.queues = map[descriptor.ID]socketQueues{}
+	}
+	message.queues[passed.ID] = queues
 }
 
 // listRightsMessages returns the sends or the receives of a side by time.
@@ -87,7 +110,8 @@ func pairRightsMessages(senders, receivers side, originals map[descriptor.ID]des
 }
 
 // mergeReceivedSides makes the users of each received description users of the one that was sent, and adds that pair to merged.
-func (b *builder) mergeReceivedSides(sides map[descriptor.ID]side, merged map[descriptor.ID]descriptor.ID) {
+// It adds every pair that it finds to originals.
+func (b *builder) mergeReceivedSides(sides map[descriptor.ID]side, merged, originals map[descriptor.ID]descriptor.ID) {
 	var receivedIDs []descriptor.ID
 	for id, users := range sides {
 		if users[0].description.IsReceived && users.getOpener() == nil {
@@ -97,7 +121,7 @@ func (b *builder) mergeReceivedSides(sides map[descriptor.ID]side, merged map[de
 	if receivedIDs == nil {
 		return
 	}
-	originals, mergedCount := map[descriptor.ID]descriptor.ID{}, len(merged)
+	mergedCount := len(merged)
 	for _, paired := range slices.Concat(b.pairLocalSides(sides), b.pairSockets(sides)) {
 		pairRightsMessages(paired.client, paired.server, originals)
 		pairRightsMessages(paired.server, paired.client, originals)
@@ -120,11 +144,11 @@ func (b *builder) mergeReceivedSides(sides map[descriptor.ID]side, merged map[de
 		}
 	}
 	if len(merged) > mergedCount { // one of them may have carried others
-		b.mergeReceivedSides(sides, merged)
+		b.mergeReceivedSides(sides, merged, originals)
 	}
 }
 
 // hasEqualUnits reports whether measureTransfer gives the same sizes for both descriptions.
 func hasEqualUnits(sent, received *descriptor.Description) bool {
-	return sent.Kind == received.ReceivedKind && (sent.Kind == descriptor.KindPipe || sent.SocketType == unix.SOCK_STREAM || isEventCounter(sent))
+	return sent.Kind == received.ReceivedKind && (sent.Kind == descriptor.KindPipe || sent.SocketType == unix.SOCK_STREAM || isEventCounter(sent) || isTerminal(sent))
 }

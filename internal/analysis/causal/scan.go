@@ -90,8 +90,10 @@ type scanner struct {
 
 	transfers     transferScanner
 	pendingInputs pendingInputs
-	// semaphoreAdjustments has, by datagram.key, what the end of the process adds to a System V semaphore.
-	semaphoreAdjustments map[uint64]int
+	// semaphoreAdjustments has what the end of the process adds to each System V semaphore.
+	semaphoreAdjustments map[semaphoreKey]int
+	// lastForkAccess is the number of the last access that created a child, or 0.
+	lastForkAccess uint64
 	// followed is nil unless the scan proceeds in steps. failure is then its first error outside addEvent.
 	followed *followedProcess
 	failure  error
@@ -181,6 +183,7 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 	if current.Time != 0 {
 		if s.span.LastTime = current.Time; s.span.FirstTime == 0 {
 			s.span.FirstTime = current.Time
+			s.addInheritedTerminals()
 		}
 		if s.isInGap {
 			s.gaps[len(s.gaps)-1].End, _ = s.clock.ConvertTime(current.Time)
@@ -199,6 +202,9 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 			return fmt.Errorf("access number %d follows %d: expected ascending numbers up to %d", current.Access, s.lastEntry.access, s.maxAccessNumber)
 		}
 		s.lastEntry, s.exitRank = accessTime{current.Time, s.process, uint32(current.Access)}, 0
+		if call := current.Call; call == unix.SYS_FORK || call == unix.SYS_VFORK || call == unix.SYS_CLONE && current.Arguments[0]&unix.CLONE_THREAD == 0 {
+			s.lastForkAccess = current.Access
+		}
 		if s.lastEntry.access&(s.sampleInterval-1) == 0 {
 			s.addTimeSample(s.lastEntry.access - 1)
 		}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -17,20 +18,29 @@ import (
 	"reprise/internal/model/event"
 )
 
+// semaphoreKey has the key and the source of a semaphore's records. A POSIX semaphore is number 0 of its own set.
+type semaphoreKey struct{ set, number uint64 }
+
+// allSemaphores is the semaphoreKey.number of a SETALL.
+const allSemaphores = math.MaxUint64
+
 // addSemaphoreChange notes a successful call that adds change to the semaphore with the given key, or waits for zero if change is 0.
-func (s *scanner) addSemaphoreChange(key uint64, made *access.Access, change int) {
+func (s *scanner) addSemaphoreChange(key semaphoreKey, made *access.Access, change int) {
 	if change != 0 {
 		s.addSemaphorePost(key, accessTime{made.Entry.Time, s.process, uint32(made.GetNumber())}, max(change, 0))
 	}
 	if change <= 0 && made.Exit != nil {
-		record := datagram{key: key, accessTime: accessTime{made.Exit.Time, s.process, uint32(made.GetNumber())}, amount: uint16(-change), isSemaphore: true}
-		s.datagrams.Append(s.worker.index, uint32(key>>32), &record)
+		s.addSemaphoreRecord(key, datagram{accessTime: accessTime{made.Exit.Time, s.process, uint32(made.GetNumber())}, amount: uint16(-change)})
 	}
 }
 
-func (s *scanner) addSemaphorePost(key uint64, entry accessTime, amount int) {
-	record := datagram{key: key, accessTime: entry, amount: uint16(min(amount, math.MaxUint16)), isSend: true, isSemaphore: true}
-	s.datagrams.Append(s.worker.index, uint32(key>>32), &record)
+func (s *scanner) addSemaphorePost(key semaphoreKey, entry accessTime, amount int) {
+	s.addSemaphoreRecord(key, datagram{accessTime: entry, amount: uint16(min(amount, math.MaxUint16)), isSend: true})
+}
+
+func (s *scanner) addSemaphoreRecord(key semaphoreKey, record datagram) {
+	record.key, record.source, record.isSemaphore = key.set, key.number, true
+	s.datagrams.Append(s.worker.index, uint32(key.set>>32), &record)
 }
 
 // hashSemaphoreFile ignores the path, since the creator maps a temporary name.
@@ -42,16 +52,15 @@ func (s *scanner) hashSemaphoreFile(file *descriptor.Description) uint64 {
 func (s *scanner) addSemaphoreCreation(made *access.Access) {
 	if file := made.Description; file != nil && file.OpenFlags&unix.O_EXCL != 0 && file.ID == (descriptor.ID{Access: made.GetNumber(), Process: int32(s.process)}) &&
 		strings.HasPrefix(file.Path, event.SemaphorePathPrefix) {
-		record := datagram{key: s.hashSemaphoreFile(file), accessTime: accessTime{made.Entry.Time, s.process, uint32(made.GetNumber())}, isSemaphore: true, isCreation: true}
-		s.datagrams.Append(s.worker.index, uint32(record.key>>32), &record)
+		s.addSemaphoreRecord(semaphoreKey{set: s.hashSemaphoreFile(file)}, datagram{accessTime: accessTime{made.Entry.Time, s.process, uint32(made.GetNumber())}, isCreation: true})
 	}
 }
 
 // addPOSIXSemaphoreCall identifies a named semaphore by its inode, and another by its address, which only the descendants of one script share.
 func (s *scanner) addPOSIXSemaphoreCall(made *access.Access) {
-	key := infer.CombineHashes(xxhash.Sum64(s.script.ID[:]), made.Entry.Arguments[0])
+	key := semaphoreKey{set: infer.CombineHashes(xxhash.Sum64(s.script.ID[:]), made.Entry.Arguments[0])}
 	if file := s.reader.GetTable().GetSemaphoreFile(made.Entry.Arguments[0]); file != nil {
-		key = s.hashSemaphoreFile(file)
+		key.set = s.hashSemaphoreFile(file)
 	}
 	if made.Entry.Call == event.CallSemaphorePost {
 		s.addSemaphoreChange(key, made, 1)
@@ -60,8 +69,8 @@ func (s *scanner) addPOSIXSemaphoreCall(made *access.Access) {
 	}
 }
 
-func (s *scanner) hashSystemVSemaphore(setID uint64, number uint16) uint64 {
-	return infer.CombineHashes(xxhash.Sum64String(traffic.GetHostScope(s.script)), setID<<16|uint64(number))
+func (s *scanner) hashSystemVSemaphore(setID uint64, number uint16) semaphoreKey {
+	return semaphoreKey{infer.CombineHashes(xxhash.Sum64String(traffic.GetHostScope(s.script)), setID<<16), uint64(number)}
 }
 
 func (s *scanner) addSystemVSemaphoreCall(made *access.Access) {
@@ -75,7 +84,7 @@ func (s *scanner) addSystemVSemaphoreCall(made *access.Access) {
 		s.addSemaphoreChange(key, made, change)
 		if binary.LittleEndian.Uint16(operation[4:])&undoFlag != 0 && made.Exit != nil {
 			if s.semaphoreAdjustments == nil {
-				s.semaphoreAdjustments = map[uint64]int{}
+				s.semaphoreAdjustments = map[semaphoreKey]int{}
 			}
 			s.semaphoreAdjustments[key] -= change
 		}
@@ -89,6 +98,33 @@ func (s *scanner) undoSemaphoreChanges() {
 			s.addSemaphorePost(key, s.lastEntry, max(adjustment, 0))
 		}
 	}
+}
+
+// matchSemaphoreSet takes the changes of one set by time. The last SETALL before a change counts as a SETVAL of its semaphore.
+func (b *builder) matchSemaphoreSet(w *worker, changes []datagram) {
+	var assignments []datagram
+	for _, change := range changes {
+		if change.source == allSemaphores {
+			assignments = append(assignments, change)
+		}
+	}
+	for ofSemaphore := range groupDatagrams(changes, func(change *datagram) uint64 { return change.source }) {
+		if assignments != nil {
+			ofSemaphore = insertAssignments(ofSemaphore, assignments)
+		}
+		b.matchSemaphore(w, ofSemaphore)
+	}
+}
+
+// insertAssignments returns changes with the last of assignments before each. An assignment has the time of the event before it.
+func insertAssignments(changes, assignments []datagram) (merged []datagram) {
+	for _, change := range changes {
+		if count := sort.Search(len(assignments), func(index int) bool { return assignments[index].time >= change.time }); count > 0 {
+			merged, assignments = append(merged, assignments[count-1]), assignments[count:]
+		}
+		merged = append(merged, change)
+	}
+	return merged
 }
 
 // matchSemaphore takes the changes of one semaphore by time. A send adds its amount, and a receive follows the
@@ -113,7 +149,7 @@ func (b *builder) matchSemaphore(w *worker, changes []datagram) {
 				b.addAccessEdge(w, lastChange, change.accessTime, infer.Edge{Label: edge.Label, Rule: infer.RuleWriteRead, Confidence: infer.Likely})
 			}
 		case change.isCreation:
-			if posts = nil; change.isSend { // SETVAL
+			if posts = nil; change.isSend { // SETVAL or SETALL
 				assignment, followsAssignment = change.accessTime, map[uint32]bool{}
 			}
 		case change.isSend && change.amount > 0:

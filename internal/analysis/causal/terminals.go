@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -19,8 +20,31 @@ import (
 // both ends are on one host, so a receive can be made to follow every send that was entered before it
 // returned. That includes its true sources and closes no cycle. The end of the text narrows it to one send.
 
+// isTerminal is also true of any device from SCM_RIGHTS, since only its sender knows what it is.
 func isTerminal(description *descriptor.Description) bool {
-	return description.IsTerminalMaster || description.Terminal != ""
+	return description.IsTerminalMaster || description.Terminal != "" || isInheritedTerminal(description) || description.ReceivedKind == descriptor.KindDevice
+}
+
+// isInheritedTerminal reports whether description is an end of a pseudoterminal that a script had at its start, or a copy of one.
+func isInheritedTerminal(description *descriptor.Description) bool {
+	return description.Kind == descriptor.KindDevice && !description.IsTerminalMaster && (description.Terminal == "" || hasMasterPath(description)) &&
+		(strings.HasPrefix(description.Path, "/dev/pts/") || hasMasterPath(description))
+}
+
+func hasMasterPath(description *descriptor.Description) bool {
+	return description.Path == "/dev/ptmx" || description.Path == "/dev/pts/ptmx"
+}
+
+// addInheritedTerminals takes the first timed event of a process. A terminal that a script inherits counts as opened then.
+func (s *scanner) addInheritedTerminals() {
+	if s.processes[s.process].Parent != event.NoParent {
+		return
+	}
+	for _, description := range s.reader.GetTable().All() {
+		if isInheritedTerminal(description) {
+			s.getEndpoint(description)
+		}
+	}
 }
 
 // textSuffix holds the last four bytes of a payload that are neither spaces nor control characters,
@@ -60,18 +84,21 @@ func (s *scanner) addTerminalSignal(made *access.Access) {
 }
 
 // pairTerminals returns a connection from each master to the users of its slave. The kernel
-// reuses the number of a terminal once both ends are closed.
+// reuses the number of a terminal once both ends are closed. A master that no recorded call opened has no
+// known number, and is guessed to belong to the slaves of its host that have no other.
 func (b *builder) pairTerminals(sides map[descriptor.ID]side) (connections []connection) {
 	type terminalName struct{ host, path string }
 	getName := func(user *endpoint) terminalName {
-		return terminalName{traffic.GetHostScope(b.processes[user.process].Script), user.description.Terminal}
+		return terminalName{traffic.GetHostScope(b.processes[user.process].Script), cmp.Or(user.description.Terminal, user.description.Path)}
 	}
-	masters := map[terminalName][]connection{}
-	var slaves []side
+	masters, unpairedSlaves := map[terminalName][]connection{}, map[string]side{}
+	var slaves, unnumberedMasters []side
 	for _, users := range sides {
-		if description := users[0].description; description.IsTerminalMaster && description.Terminal != "" {
+		if description := users[0].description; isTerminal(description) && hasMasterPath(description) && description.ID.Access == 0 {
+			unnumberedMasters = append(unnumberedMasters, users)
+		} else if description.IsTerminalMaster && description.Terminal != "" {
 			masters[getName(users[0])] = append(masters[getName(users[0])], connection{client: users, name: description.Terminal, isTerminal: true})
-		} else if description.Terminal != "" {
+		} else if isTerminal(description) && !hasMasterPath(description) && !description.IsReceived {
 			slaves = append(slaves, users)
 		}
 	}
@@ -88,6 +115,13 @@ func (b *builder) pairTerminals(sides map[descriptor.ID]side) (connections []con
 		// TIOCGPTPEER is no access, and the first use of its result may come at any time.
 		if next > 0 && (opener.description.ID.Ordinal < 0 || !candidates[next-1].client.isReleasedBefore(opener.firstUseTime)) {
 			candidates[next-1].server = append(candidates[next-1].server, users...)
+		} else if unnumberedMasters != nil {
+			unpairedSlaves[getName(opener).host] = append(unpairedSlaves[getName(opener).host], users...)
+		}
+	}
+	for _, users := range unnumberedMasters {
+		if b.loadEvents(users, func(kind transferKind) bool { return kind <= transferReceive }) != nil {
+			connections = append(connections, connection{client: users, server: unpairedSlaves[getName(users[0]).host], name: "terminal", isTerminal: true, isGuess: true})
 		}
 	}
 	for _, candidates := range masters {
@@ -120,13 +154,13 @@ func (s *terminalStream) selectSources(received textSuffix) (sendCount int, isEx
 
 func (b *builder) matchTerminalStream(w *worker, senders, receivers side, template infer.Edge) {
 	stream := terminalStream{sends: b.loadEvents(senders, func(kind transferKind) bool { return kind == transferSend }), linkedCounts: map[uint32]int{}}
-	releases, isEchoed := senders.listReleases(), receivers[0].description.IsTerminalMaster
+	releases, isEchoed := senders.listReleases(), hasMasterPath(receivers[0].description)
 	for _, target := range b.loadEvents(receivers, func(kind transferKind) bool { return kind != transferRelease && kind != transferGap }) {
 		for stream.enteredCount < len(stream.sends) && stream.sends[stream.enteredCount].time <= target.time {
 			stream.enteredCount++
 		}
 		edge, first, end, isExact := template, stream.receivedCount, stream.enteredCount, false
-		edge.Confidence, edge.Basis, edge.Detail = infer.Likely, infer.BasisAmbiguous, uint64(max(end-first, 1))
+		edge.Confidence, edge.Basis, edge.Detail = min(template.Confidence, infer.Likely), infer.BasisAmbiguous, uint64(max(end-first, 1))
 		switch target.kind {
 		case transferSend:
 			if isEchoed {
@@ -144,7 +178,7 @@ func (b *builder) matchTerminalStream(w *worker, senders, receivers side, templa
 			stream.receivedCount, stream.linkedCounts[target.process] = end, end
 		}
 		for index := first; index < end; index++ {
-			if isExact && index == end-1 {
+			if isExact && index == end-1 && template.Confidence != infer.Guess {
 				edge.Confidence, edge.Basis, edge.Detail = infer.Recorded, infer.BasisNone, 0
 			}
 			if index == end-1 || stream.sends[index+1].process != stream.sends[index].process {

@@ -109,7 +109,8 @@ func isEventCounter(description *descriptor.Description) bool {
 // getEndpoint returns nil for a description that has no peer.
 func (s *scanner) getEndpoint(description *descriptor.Description) *endpoint {
 	t := &s.transfers
-	if description == nil || description.Kind != descriptor.KindPipe && description.Kind != descriptor.KindSocket && !isTerminal(description) && !isEventCounter(description) && !description.IsReceived {
+	if description == nil || description.Kind != descriptor.KindPipe && description.Kind != descriptor.KindSocket && !isTerminal(description) && !isEventCounter(description) &&
+		(!description.IsReceived || description.Kind == descriptor.KindFile) {
 		return nil
 	}
 	if t.last == nil || t.last.description.ID != description.ID {
@@ -119,7 +120,7 @@ func (s *scanner) getEndpoint(description *descriptor.Description) *endpoint {
 			}
 			t.last = &endpoint{process: s.process, firstUseTime: s.span.LastTime}
 			t.open[description.ID] = t.last
-			if !description.IsDatagram() {
+			if !description.IsDatagram() || description.IsPair { // which may carry descriptors
 				s.endpoints = append(s.endpoints, t.last)
 			}
 			if len(s.gaps) > 0 && description.ID.Process != int32(s.process) || description.HasLostTransfers {
@@ -132,7 +133,7 @@ func (s *scanner) getEndpoint(description *descriptor.Description) *endpoint {
 }
 
 func (s *scanner) releaseEndpoint(description *descriptor.Description, lastEntry *event.Event) {
-	if description.IsLocked && description.ID.Process != int32(s.process) {
+	if description.IsLocked && description.ID.Process != int32(s.process) || description.IsReceived { // its sender may have locked it
 		s.addFileSignal(description, signalRelease, lastEntry.Time, lastEntry.Access)
 	}
 	if description.Kind == descriptor.KindFile && description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY {
@@ -185,7 +186,7 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 		return nil
 	}
 	target, number := s.getEndpoint(made.Description), uint32(made.GetNumber())
-	if target == nil {
+	if target == nil || made.Entry.Call.IsKernelTransfer() {
 		s.addFileSignals(made)
 		s.addSemaphoreCreation(made)
 	} else if id := made.Description.ID; id.Access == made.GetNumber() && id.Process == int32(s.process) && made.Description.Kind == descriptor.KindPipe {
@@ -378,7 +379,7 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 		return nil
 	case errno != 0:
 		return nil
-	case description.IsDatagram():
+	case description.IsDatagram() || description.IsReceived && made.IsSend() && len(made.Entry.Buffers.Find(event.RolePeerAddress)) > 0:
 		s.checkFollowedPoll(ready)
 		return s.addDatagrams(ctx, made, added, ready)
 	case made.Exit != nil && made.Exit.Result == 0:
@@ -391,6 +392,9 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 			return err
 		}
 		target.noteFirstRequest(made)
+		if s.decoder.IsDecodedSeparately(description.ID) {
+			s.addSharedSignal(description, descriptor.Address{}, added)
+		}
 	}
 	if added.kind != transferSend {
 		target.unansweredTime = 0

@@ -114,8 +114,8 @@ type Connection struct {
 type Handler struct {
 	OnRequest func(*Request)
 	OnClose   func(*Connection)
-	// OnExcessCheck, which may be nil, takes the path of a check before entry that becomes no request.
-	OnExcessCheck func(path string, entry *event.Event)
+	// OnExcessCheck, which may be nil, takes a check before entry that becomes no request. device and inode are those of a regular file, or 0.
+	OnExcessCheck func(path string, device, inode uint64, entry *event.Event)
 	// OnServerClose gets the receive at which the client of a database learns that the server has ended the connection, and a time at which it had not.
 	OnServerClose func(connection *Connection, receive protocol.Tag, openTime int64)
 }

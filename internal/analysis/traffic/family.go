@@ -35,6 +35,8 @@ type family struct {
 	isLoaded bool
 	// connections are those that several members transferred bytes on.
 	connections map[descriptor.ID]*sharedConnection
+	// isUndecoded has the other connections that a child has transferred bytes on.
+	isUndecoded map[descriptor.ID]bool
 	// lastHolders has an entry for each description that a member inherited and called flock on.
 	lastHolders map[descriptor.ID]lastHolder
 }
@@ -111,7 +113,7 @@ func (f *family) loadShared(ctx context.Context, resolver *Resolver) error {
 	if err := readUsages(ctx, resolver.source, selected, usages); err != nil {
 		return err
 	}
-	f.connections, f.lastHolders = map[descriptor.ID]*sharedConnection{}, map[descriptor.ID]lastHolder{}
+	f.connections, f.isUndecoded, f.lastHolders = map[descriptor.ID]*sharedConnection{}, map[descriptor.ID]bool{}, map[descriptor.ID]lastHolder{}
 	script := resolver.source.ListProcesses()[f.members[0]].Script
 	var scriptError error
 	findScript := resolver.newScriptFinder(ctx, &scriptError)
@@ -122,6 +124,8 @@ func (f *family) loadShared(ctx context.Context, resolver *Resolver) error {
 			f.lastHolders[id] = findLastHolder(users)
 		} else if shared := decodeShared(users, resolver.ResolveEndpoint(script, NewEndpoint(script, description.Remote, false)), findScript); shared != nil {
 			f.connections[id] = shared
+		} else {
+			f.isUndecoded[id] = true
 		}
 	}
 	f.isLoaded = scriptError == nil

@@ -101,6 +101,11 @@ func (d *Decoder) emitShared(description *descriptor.Description, accessNumber u
 	return true
 }
 
+// IsDecodedSeparately reports whether a child has transferred bytes on a client's stream socket, and each process is decoded alone.
+func (d *Decoder) IsDecodedSeparately(id descriptor.ID) bool {
+	return d.family != nil && d.family.isUndecoded[id]
+}
+
 func (d *Decoder) closeShared(id descriptor.ID) {
 	if cursor := d.sharedCursors[id]; cursor != nil {
 		if delete(d.sharedCursors, id); d.handler.OnClose != nil {

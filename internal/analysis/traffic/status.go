@@ -135,13 +135,13 @@ func (d *Decoder) emitStatusChecks(entry *event.Event, made *access.Access) {
 	listingCount := len(slices.DeleteFunc(slices.Clone(checks), func(check statusCheck) bool { return !check.isListing }))
 	excessCounts := map[bool]int{false: len(checks) - maxStatusCheckCount, true: listingCount - maxStatusCheckCount}
 	for _, check := range checks {
+		last := files.statusChecks[check]
 		if excessCounts[check.isListing]--; excessCounts[check.isListing] >= 0 {
 			if d.handler.OnExcessCheck != nil {
-				d.handler.OnExcessCheck(check.path, entry)
+				d.handler.OnExcessCheck(check.path, last.device, last.inode, entry)
 			}
 			continue
 		}
-		last := files.statusChecks[check]
 		isByName := check.state != protocol.StateUnknown
 		if !isByName && check.namespace == "" && made != nil && made.Description != nil && made.Description.Path == check.path && (made.IsReceive() || made.IsSend()) {
 			continue // that access gets the edge

@@ -73,7 +73,8 @@ type Description struct {
 	// OpenFlags are the flags of open. A pipe has O_RDONLY or O_WRONLY.
 	OpenFlags     int
 	Device, Inode uint64
-	// IsReceived marks a pipe, socket or anonymous inode from SCM_RIGHTS, which ReceivedKind tells apart. Its Kind is KindOther, since nothing else is known of it.
+	// IsReceived marks a description from SCM_RIGHTS. A pipe, socket or anonymous inode has KindOther, since nothing but
+	// its ReceivedKind is known. The Path of a regular file is "file:[DEVICE:INODE]".
 	IsReceived   bool
 	ReceivedKind Kind
 	// HasLostTransfers says that the description was created in a gap, and may have transferred bytes in it.

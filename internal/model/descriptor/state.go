@@ -61,7 +61,7 @@ func (h *handle) isSameObject(described *Description) bool {
 	}
 	known := h.description
 	switch {
-	case known.IsReceived:
+	case known.IsReceived && known.Kind == KindOther:
 		return known.ReceivedKind == described.Kind && described.Remote.IsZero()
 	case described.Kind == KindOther: // anonymous inodes cannot be told apart
 		return known.Kind == KindEpoll || known.Kind == KindOther

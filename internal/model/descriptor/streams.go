@@ -2,6 +2,7 @@ package descriptor
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -85,9 +86,24 @@ func (t *Table) receiveStreams(entry, exit *event.Event) {
 		}
 		if output := t.findOutput(parseIdentity(status)); output != nil {
 			t.create(entry, numbers[0], *output, isCloseOnExec)
-		} else if kind := getKindOfMode(binary.LittleEndian.Uint32(status[modeOffset:])); kind == KindPipe || kind == KindSocket || kind == KindOther {
-			t.create(entry, numbers[0], Description{ID: ID{Ordinal: int32(maxDescriptor + numbers[0])}, IsReceived: true, ReceivedKind: kind}, isCloseOnExec)
+		} else if received, mayHavePeer := describeReceived(status); mayHavePeer {
+			received.ID.Ordinal = int32(maxDescriptor + numbers[0])
+			t.create(entry, numbers[0], received, isCloseOnExec)
 		}
 		numbers = numbers[1:]
 	}
+}
+
+// describeReceived takes the struct stat of a descriptor from SCM_RIGHTS, of which only the device, the inode and the mode are recorded.
+func describeReceived(status []byte) (received Description, mayHavePeer bool) {
+	received = Description{IsReceived: true, ReceivedKind: getKindOfMode(binary.LittleEndian.Uint32(status[modeOffset:]))}
+	switch received.ReceivedKind {
+	case KindFile:
+		received.Device, received.Inode = parseIdentity(status)
+		received.Kind, received.OpenFlags, received.Path = KindFile, unix.O_RDWR, fmt.Sprintf("file:[%d:%d]", received.Device, received.Inode)
+	case KindDevice:
+		received.Kind, received.OpenFlags = KindDevice, unix.O_RDWR
+	default:
+	}
+	return received, received.ReceivedKind != KindDirectory
 }

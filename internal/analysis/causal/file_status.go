@@ -1,0 +1,88 @@
+package causal
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/cespare/xxhash/v2"
+
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/model/descriptor"
+)
+
+// A check that is no request follows the last write to its inode, and the last change of its status by path, such as a chmod.
+
+func (s *scanner) hashStatusOfInode(device, inode uint64) uint64 {
+	return infer.CombineHashes(hashInode(s.script, device, inode), stateContent)
+}
+
+func (s *scanner) hashStatusOfPath(path []byte) uint64 {
+	return infer.CombineHashes(xxhash.Sum64String(s.script.BootID)+stateContent, xxhash.Sum64(path))
+}
+
+func (s *scanner) addStatusSignal(key uint64, kind fileSignalKind, instant int64, accessNumber uint64) {
+	s.fileSignals.Append(s.scanStore, fileSignal{key: key, accessTime: accessTime{time: instant, access: uint32(accessNumber)}, kind: kind})
+}
+
+// addStatusSignals takes an operation of a request to the file system.
+func (s *scanner) addStatusSignals(request *traffic.Request, source *protocol.Operation) {
+	switch use := &request.File; {
+	case len(source.Namespace) > 0 || use.ChangesNames:
+	case source.Kind == protocol.KindWrite && use.Inode != 0:
+		s.addStatusSignal(s.hashStatusOfInode(use.Device, use.Inode), signalStatusChange, request.Send.Last.Time, request.GetAccess())
+	case source.Kind == protocol.KindWrite:
+		s.addStatusSignal(s.hashStatusOfPath(source.Key), signalStatusChange, request.Send.Last.Time, request.GetAccess())
+	case use.IsByName && use.Inode != 0: // a stat, which may show the size of a script's output
+		s.addFileSignal(&descriptor.Description{Device: use.Device, Inode: use.Inode}, signalRead, request.Reply.Last.Time, request.GetAccess())
+	}
+}
+
+// allSignals iterates over the signals of the kinds from firstKind to lastKind, by process, and sets their process.
+func (b *builder) allSignals(firstKind, lastKind fileSignalKind) iter.Seq[fileSignal] {
+	return func(yield func(fileSignal) bool) {
+		for process := range b.scans {
+			for stored := range b.scans[process].fileSignals.All(b.scanStore) {
+				signal := fileSignal{stored.key, accessTime{stored.time, uint32(process), stored.access}, stored.pathHash, stored.kind}
+				if firstKind <= signal.kind && signal.kind <= lastKind && !yield(signal) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// matchStatusChecks loads only the changes of the files that have such a check.
+func (b *builder) matchStatusChecks(w *worker) {
+	isChecked, changes := map[uint64]bool{}, map[uint64][]accessTime{}
+	for check := range b.allSignals(signalStatusCheck, signalStatusCheck) {
+		isChecked[check.key] = true
+	}
+	if len(isChecked) == 0 {
+		return
+	}
+	for change := range b.allSignals(signalStatusChange, signalStatusChange) {
+		if isChecked[change.key] {
+			changes[change.key] = append(changes[change.key], change.accessTime)
+		}
+	}
+	for _, ofFile := range changes {
+		slices.SortStableFunc(ofFile, func(first, second accessTime) int { return cmp.Compare(first.time, second.time) })
+	}
+	var process uint32
+	followedAccesses := map[uint32]uint32{} // by the process of the change, the last that a check of process follows
+	for check := range b.allSignals(signalStatusCheck, signalStatusCheck) {
+		if check.process != process {
+			process, followedAccesses = check.process, map[uint32]uint32{}
+		}
+		ofFile := changes[check.key]
+		count := sort.Search(len(ofFile), func(index int) bool { return ofFile[index].time > check.time })
+		if count > 0 && ofFile[count-1].access > followedAccesses[ofFile[count-1].process] {
+			followedAccesses[ofFile[count-1].process] = ofFile[count-1].access
+			b.addAccessEdge(w, ofFile[count-1], check.accessTime, infer.Edge{Label: b.labels.addChannel(traffic.FileChannelName), Rule: infer.RuleWriteRead, Confidence: infer.Likely})
+		}
+	}
+}
