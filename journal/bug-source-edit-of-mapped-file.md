@@ -1,6 +1,11 @@
-# Open: an edited store to a mapped file is reported as reproduced
+# An edited store to a mapped file was reported as reproduced
 
 - **Found by:** a lead of an independent test of replay.
-- **Cause:** the store is no call, so nothing compares it.
-- **Failed attempt:** the edited and the unedited script hashed their writable file mappings at `munmap` and at exit. But replay writes each recorded change of a mapping into it, and cannot tell the script's own stores from another process's. That restored the recorded byte before the hash.
-- **Test:** `TestEditOfAStoreToAMappedFileDiverges` in `replay` is expected to fail.
+- **Symptom:** `--source` gave status 0 although the edit stored other bytes in a mapped file or in shared memory.
+- **Cause:** the store is no call, so nothing compared it. Replay also wrote each recorded change of a mapping into it, which undid the edit.
+- **Failed attempt:** the edited and the unedited script hashed their writable file mappings at `munmap` and at exit. The recorded byte had been restored before the hash.
+- **Fix:** the replay of the unedited script tells the two kinds of change apart: a recorded byte that it already holds is the script's own store. The edited script gets only the other bytes.
+  Both keep a linear digest of their shared mappings, from which the bytes that replay writes are subtracted, and the digests are compared at each required access and at the end of the program.
+- **Limits:** a mapping of over 1 MiB, or of a process with threads, is compared only at the end, so a store that the script undoes again is missed there.
+- **Cost:** with `--source`, each access of a process with a writable shared mapping reads up to 1 MiB for each mapping. An added anonymous shared mapping is now a divergence.
+- **Test:** `TestEditOfAStoreToAMappedFileDiverges` in `internal/replay`.

@@ -67,7 +67,7 @@ func isMemoryCall(call *event.Event) bool {
 	case unix.SYS_MUNMAP, unix.SYS_MREMAP, unix.SYS_MPROTECT, unix.SYS_MADVISE, unix.SYS_BRK:
 		return true
 	default:
-		return call.Call == unix.SYS_MMAP && call.Arguments[3]&unix.MAP_ANONYMOUS != 0
+		return call.Call == unix.SYS_MMAP && call.Arguments[3]&(unix.MAP_ANONYMOUS|unix.MAP_SHARED) == unix.MAP_ANONYMOUS
 	}
 }
 

@@ -77,7 +77,7 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 		p.passGap(event.Gap{Kind: event.GapConcurrentThreads, EventIndex: e.Index, FirstAccess: p.fedCount + 1, Detail: "threads ran beside the child of a vfork"})
 	}
 	if e.Call == event.CallMappedChange {
-		return true, p.feedMappedChange(e)
+		return p.feedMappedChange(e)
 	}
 	if e.Call == event.CallDescriptorState {
 		p.checks.push(check{thread: owner, event: e, kind: checkRecorded})

@@ -26,6 +26,12 @@ func (p *process) trackMapping(call, e *event.Event) {
 	mapped := region{start: uint64(e.Result), end: uint64(e.Result) + roundUpToPage(call.Arguments[1]), protection: call.Arguments[2],
 		isShared: flags&unix.MAP_SHARED != 0, isFile: flags&unix.MAP_ANONYMOUS == 0, content: e.Buffers.Find(event.RoleFileContent)}
 	p.forgetRange(mapped.start, mapped.end)
+	if stores := &p.memory.stores; mapped.isShared && call.Arguments[1] != event.SemaphoreSize {
+		stores.mappingCount++
+		mapped.mappingNumber, mapped.origin = stores.mappingCount, mapped.start
+		mapped.isLarge, mapped.wasWritable = call.Arguments[1] > maxSmallMappingSize, mapped.protection&unix.PROT_WRITE != 0
+		stores.hasWritableMapping = stores.hasWritableMapping || mapped.wasWritable
+	}
 	if mapped.isShared || mapped.content != nil {
 		p.memory.regions = p.memory.regions.replace(mapped.start, mapped.end, mapped)
 	}
@@ -151,15 +157,20 @@ func (p *process) raiseBusError(fault *event.Event, address uint64) {
 }
 
 // feedMappedChange repeats a change that the script's own stores may not have made.
-func (p *process) feedMappedChange(e *event.Event) error {
+func (p *process) feedMappedChange(e *event.Event) (isFed bool, err error) {
 	if p.channel == nil {
-		return p.describeDamage(e, "no program has started")
+		return false, p.describeDamage(e, "no program has started")
 	}
 	if isAfterCall := e.Arguments[1] != 0; p.needsResume && !isAfterCall {
 		p.resume()
 	}
+	if p.session.reference != nil {
+		if isHandled, isFed, err := p.feedForeignBytes(e); isHandled {
+			return isFed, err
+		}
+	}
 	if !p.memory.isLayoutChanged {
 		p.writeMapped(e, e.Arguments[0], e.Buffers.Find(event.RoleStruct))
 	}
-	return nil
+	return true, nil
 }

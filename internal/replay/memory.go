@@ -40,6 +40,7 @@ type addressSpace struct {
 	patched          regions // mappings with sites
 	generated        regions // executable memory without a file
 	smallShared      smallSharedMappings
+	stores           mappedStores
 	hasDiscardedCode bool // some of generated was unmapped
 	isRestored       bool // from a checkpoint, which may have mappings that the recording shim has since removed
 	hasForkAdvice    bool // a fork may not copy every mapping
@@ -56,6 +57,11 @@ type mappedObject struct {
 func (p *process) applyMemoryCall(call, e *event.Event) error {
 	address, length, result := call.Arguments[0], call.Arguments[1], uint64(e.Result)
 	end := roundUpToPage(address + length)
+	if p.tracksStores() {
+		if err := p.retainStores(call); err != nil {
+			return err
+		}
+	}
 	p.watchGeneratedCode(call, e)
 	p.memory.smallShared.applyCall(call, e)
 	switch e.Call {
@@ -67,6 +73,7 @@ func (p *process) applyMemoryCall(call, e *event.Event) error {
 	case unix.SYS_MPROTECT:
 		p.sendSystemCall(e, 0, unix.SYS_MPROTECT, address, length, call.Arguments[2]&^unix.PROT_GROWSDOWN)
 		p.memory.regions = p.memory.regions.protect(address, end, call.Arguments[2])
+		p.memory.stores.hasWritableMapping = p.memory.stores.hasWritableMapping || slices.ContainsFunc(p.memory.regions, region.isCompared)
 	case unix.SYS_MREMAP:
 		p.remapMemory(call, e)
 	case unix.SYS_MADVISE:

@@ -65,6 +65,7 @@ type process struct {
 	timestamp           uint64        // the last result of rdtsc for an edited script
 	editor              *edit.Process // nil unless sources are edited
 	alignment           alignment     // of the editor
+	barrierEvent        *event.Event  // the mapped change for which feedForeignBytes has sent a barrier
 
 	// The verifier.
 	checks       checkQueue

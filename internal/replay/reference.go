@@ -33,7 +33,17 @@ type referenceReplay struct {
 type eventID struct {
 	process int
 	index   uint64
+	kind    valueKind
 }
+
+// valueKind says which value the reference publishes for an event.
+type valueKind uint8
+
+const (
+	valueSetting       valueKind = iota
+	valueStoreDigest             // see compareStores
+	valuePreviousBytes           // see feedForeignBytes
+)
 
 // startReference needs no gates, since what a process computes depends only on its own log.
 func (s *Session) startReference() error {
@@ -67,24 +77,35 @@ func (r *referenceReplay) updateState(update func()) {
 
 // publishSetting is for a process of the reference.
 func (p *process) publishSetting(e *event.Event, setting []byte) {
+	p.publishValue(e, valueSetting, setting)
+}
+
+func (p *process) publishValue(e *event.Event, kind valueKind, value []byte) {
 	r := p.session.reference
-	r.updateState(func() { r.settings[eventID{p.index, e.Index}] = setting })
+	r.updateState(func() { r.settings[eventID{p.index, e.Index, kind}] = value })
 }
 
 // findSetting is for an edited process. If the reference ends before e, it halts the process at a gap.
 func (p *process) findSetting(e *event.Event) (setting []byte, isKnown bool) {
+	return p.findValue(e, valueSetting)
+}
+
+func (p *process) findValue(e *event.Event, kind valueKind) (value []byte, isKnown bool) {
 	r := p.session.reference
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if setting, isKnown = r.settings[eventID{p.index, e.Index}]; !isKnown && r.hasEnded {
+	if value, isKnown = r.settings[eventID{p.index, e.Index, kind}]; !isKnown && r.hasEnded {
 		p.haltAtGap(event.Gap{Kind: event.GapUnsupportedCall, EventIndex: e.Index, FirstAccess: p.fedCount + 1,
 			Detail: "the unedited script does not replay this far, so the edited one cannot be compared with it"})
 	}
-	return setting, isKnown
+	return value, isKnown
 }
 
 // compareSetting reports whether the owner's call, which is the Entry or input e, may be fed.
 func (p *process) compareSetting(owner *thread, e *event.Event) (isCompared bool, err error) {
+	if isCompared, err := p.compareStores(e); !isCompared {
+		return false, err
+	}
 	read := edit.FindSettingReader(e)
 	if read == nil || !p.checks.isEmpty() {
 		return read == nil, nil
@@ -109,19 +130,28 @@ func (p *process) compareSetting(owner *thread, e *event.Event) (isCompared bool
 	return err == nil, err
 }
 
-// readSetting needs the process to be waiting for a command.
-func (p *process) readSetting(owner *thread, read edit.SettingReader) (setting []byte, err error) {
+// readScriptMemory leaves the bytes of content that are unreadable as they are. It needs the process to be waiting for a command.
+func (p *process) readScriptMemory(address uint64, content []byte) error {
 	const maxAttemptCount = 100 // the list of processes can lack one while others end
+	if len(content) == 0 {
+		return nil
+	}
 	for attempt := 0; attempt < maxAttemptCount && p.findHostID() == 0; attempt++ {
 		runtime.Gosched()
 	}
+	_, err := unix.ProcessVMReadv(p.hostID, []unix.Iovec{{Base: &content[0], Len: uint64(len(content))}}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(content)}}, 0)
+	if err != nil && !errors.Is(err, unix.EFAULT) {
+		return fmt.Errorf("--source needs to read the memory of %s: %w", p.summary.Name, err)
+	}
+	return nil
+}
+
+// readSetting needs the process to be waiting for a command.
+func (p *process) readSetting(owner *thread, read edit.SettingReader) (setting []byte, err error) {
 	caller := edit.Caller{ReadMemory: func(address, size uint64) []byte {
-		content := make([]byte, size+1)
-		_, readErr := unix.ProcessVMReadv(p.hostID, []unix.Iovec{{Base: &content[0], Len: size}}, []unix.RemoteIovec{{Base: uintptr(address), Len: int(size)}}, 0)
-		if readErr != nil && !errors.Is(readErr, unix.EFAULT) {
-			err = fmt.Errorf("--source needs to read the memory of %s: %w", p.summary.Name, readErr)
-		}
-		return content[:size]
+		content := make([]byte, size)
+		err = cmp.Or(err, p.readScriptMemory(address, content))
+		return content
 	}}
 	frameAddress := p.channel.GetFrameAddress()
 	if owner != p.thread {

@@ -1,7 +1,6 @@
 package replay_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/replay"
 	"reprise/internal/replay/edit"
-	"reprise/testbed/knownissue"
 )
 
 // replayEdit records a Python script, and replays it with oldText replaced.
@@ -82,10 +80,37 @@ func TestSourceThatIsNeverReadIsUnused(t *testing.T) {
 }
 
 func TestEditOfAStoreToAMappedFileDiverges(t *testing.T) {
-	const script = `import mmap; file = os.open(__file__ + ".data", os.O_CREAT | os.O_RDWR); os.write(file, b"x"); mmap.mmap(file, 1)[0] = 65`
-	result, err := replayEdit(t, script, "= 65", "= 66").Run(t.Context())
-	if requireNoError(t, err); result.Status == replay.StatusReproduced {
-		err = errors.New("the edit is reproduced")
+	const preamble = `import mmap
+def map_file(size):
+    file = os.open(__file__ + ".data", os.O_CREAT | os.O_RDWR); os.ftruncate(file, size)
+    return mmap.mmap(file, size)
+def run_child(action):
+    if os.fork() == 0: action(); os._exit(0)
+    os.wait()
+`
+	for name, texts := range map[string][3]string{
+		"unmapped at once":     {`map_file(1)[0] = 65`, "= 65", "= 66"},
+		"mapped until the end": {`memory = map_file(100); memory[0] = 65; os._exit(0)`, "memory[0]", "memory[4]"},
+		"added store":          {`memory = map_file(100); pass; select.select([], [], [], 0.001)`, "pass", "memory[7] = 1"},
+		"removed store":        {`memory = map_file(100); memory[7] += 1; print(memory[7], flush=True)`, "memory[7] += 1", "pass"},
+		"undone after a call":  {`memory = map_file(100); memory[0] = 65; os.chdir("/"); memory[0] = 0`, "= 65", "= 66"},
+		"large":                {`memory = map_file(3 << 20); memory[2 << 20] = 65; memory.close()`, "= 65", "= 66"},
+		"resized":              {`memory = map_file(8192); memory[5000] = 65; memory.resize(100); memory.resize(1 << 16)`, "= 65", "= 66"},
+		"anonymous":            {`memory = mmap.mmap(-1, 100); run_child(lambda: memory.write(b"A")); print(memory[0])`, `b"A"`, `b"B"`},
+		"in a thread":          {`memory = map_file(100); threading.Thread(target=memory.write, args=(b"A",)).start()`, `b"A"`, `b"B"`},
+		"beside a child":       {`memory = map_file(100); memory[1] += 1; run_child(lambda: memory.write(b"AA")); memory[2] = memory[0] + 1`, "+ 1", "+ 2"},
+		"killed":               {`memory = map_file(3 << 20); memory[0] = 65; os.kill(os.getpid(), 9)`, "= 65", "= 66"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := replayEdit(t, preamble+texts[0], texts[1], texts[2]).requireStatus(t, replay.StatusDiverged)
+			if !strings.Contains(result.Divergence.Reason, "stored other bytes") {
+				t.Errorf("the reason is %q, expected the store", result.Divergence.Reason)
+			}
+			for _, release := range []string{"del objects\n", "\n"} { // an edit that keeps the objects moves the mapping
+				edited := strings.ReplaceAll(texts[0], "; ", "; print('added', flush=True); ")
+				replayEdit(t, preamble+"objects = bytes(1 << 22); del objects\n"+texts[0], "del objects\n"+texts[0], release+edited).requireStatus(t, replay.StatusReproduced)
+			}
+		})
 	}
-	knownissue.ExpectFailure(t, "source-edit-of-mapped-file", "is reproduced", err)
 }

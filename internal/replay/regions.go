@@ -1,6 +1,10 @@
 package replay
 
-import "slices"
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
 
 // region is a range of addresses that replay cannot leave to the sandbox's kernel, because the
 // sandbox has private anonymous memory, or unlocked memory, where the recorded process had not.
@@ -11,7 +15,13 @@ type region struct {
 	isFile     bool
 	// content is what a private mapping reverts to, from start on, if the recording holds it inline.
 	content []byte
+	// mappingNumber counts the shared mappings of a program from 1, and origin is the address of that mapping's first byte.
+	mappingNumber, origin uint64
+	isLarge, wasWritable  bool
 }
+
+// isCompared reports whether an edit's stores to the region are; see mapped_stores.go.
+func (r region) isCompared() bool { return r.mappingNumber != 0 && r.wasWritable }
 
 // regions are disjoint and sorted. Forked processes share them, so no method modifies its receiver.
 type regions []region
@@ -48,6 +58,7 @@ func (list regions) protect(start, end, protection uint64) regions {
 	parts := list.clip(start, end)
 	for index := range parts {
 		parts[index].protection = protection
+		parts[index].wasWritable = parts[index].wasWritable || protection&unix.PROT_WRITE != 0
 	}
 	return list.replace(start, end, parts...)
 }
@@ -58,6 +69,7 @@ func (list regions) move(source, sourceSize, target, targetSize uint64, keepsSou
 	for index := range parts {
 		parts[index].start += target - source
 		parts[index].end += target - source
+		parts[index].origin += target - source
 	}
 	if len(parts) > 0 {
 		parts[len(parts)-1].end = target + targetSize
