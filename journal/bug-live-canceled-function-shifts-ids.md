@@ -1,12 +1,21 @@
-# Open: a canceled function shifts IDs in a live replay
+# A canceled function shifted IDs in a live replay that was `reproduced`
 
 **Found by** an independent check of a fix.
 
-**No fix is possible.** A script cancels `SELECT add_rack()`, inserts a row, and never reads its ID. Two histories give this recording:
+**Symptom.** A script cancels `SELECT add_rack()`, inserts a row, and never reads its ID. The scratch row got ID 1 where the real one had 2, with status 0.
+
+**Cause.** Two histories give this recording, so no replay can know the ID:
 
 1. The function waited for the table lock of an unrecorded session, and the row has ID 1.
 2. It waited for a row of that session after it had drawn an ID, and the row has ID 2.
 
-The replay assumes the first. Assuming the second was [tried and undone](bug-live-interrupted-insert-shifts-ids.md).
+The replay assumed the first. Assuming the second was [tried and undone](bug-live-interrupted-insert-shifts-ids.md).
+A sequence was marked as uncertain only if the canceled statement itself named its table.
 
-**Test.** `TestCanceledFunctionKeepsItsID` in `internal/replay/live` is expected to fail.
+**Fix.** The query of the sequences also returns their tables, so one that a canceled function or trigger draws from is uncertain too. A later reply that shows an ID settles it.
+If a later statement, function or trigger draws from it and no reply does, the replay ends with a divergence that says so.
+
+**Cost.** The first history is now a divergence too, unless a reply shows an ID. While a sequence is uncertain, each write takes one more query.
+A sequence that no column uses is not followed.
+
+**Test.** `TestIDsAfterACanceledStatement` in `internal/replay/live`. Its case "function at a table lock" had expected `reproduced` for the very recording of this bug, and now reads the ID.

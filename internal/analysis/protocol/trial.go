@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/hex"
 	"regexp"
 	"strconv"
 	"time"
@@ -72,14 +73,17 @@ type Sequence struct {
 	ID, NextValue int64
 	// IsOwned means that a column of the table uses it. NextValue is 0 unless IsReadable.
 	IsOwned, IsReadable, IsWritable bool
+	// Table is the namespace of some table whose column uses it, if the server tells that.
+	Table string
 }
 
-// ParseSequences takes a reply whose values have the fields of Sequence, as "<7 31 1 1 0>", in ascending order of ID.
+// ParseSequences takes a reply whose values have the fields of Sequence, as "<7 31 1 1 0>" or with a hexadecimal Table after those, in ascending order of ID.
 func ParseSequences(reply []byte) (sequences []Sequence) {
-	for _, fields := range regexp.MustCompile(`<(\d+) (-?\d+) (\d) (\d) (\d)>`).FindAllStringSubmatch(string(reply), -1) {
+	for _, fields := range regexp.MustCompile(`<(\d+) (-?\d+) (\d) (\d) (\d) ?([0-9a-f]*)>`).FindAllStringSubmatch(string(reply), -1) {
 		id, _ := strconv.ParseInt(fields[1], 10, 64)
 		nextValue, _ := strconv.ParseInt(fields[2], 10, 64)
-		sequences = append(sequences, Sequence{id, nextValue, fields[3] == "1", fields[4] == "1", fields[5] == "1"})
+		table, _ := hex.DecodeString(fields[6])
+		sequences = append(sequences, Sequence{id, nextValue, fields[3] == "1", fields[4] == "1", fields[5] == "1", string(table)})
 	}
 	return sequences
 }

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"reprise/internal/analysis/protocol"
@@ -19,7 +21,7 @@ import (
 //   - If the recording does not show how many IDs an insert drew, a later reply must confirm the IDs of the table.
 
 // errUnconfirmedID is the result of an insert whose row may have another ID than in the recording.
-var errUnconfirmedID = &mismatchError{actual: "the row may get another ID, since an interrupted insert drew an unknown number of IDs and no later reply shows one"}
+var errUnconfirmedID = &mismatchError{actual: "the row may get another ID, since an interrupted statement drew an unknown number of IDs and no later reply shows one"}
 
 const (
 	// A canceled statement runs for its recorded time, at least for minCanceledTimeout, and at most for maxIndirectTimeout unless it is an insert.
@@ -45,6 +47,8 @@ type uncertainSequence struct {
 	// firstValue is the least ID that may differ, and insert the first step that has drawn one without showing it.
 	firstValue int64
 	insert     *step
+	// position is the sequence as confirmIndirectIDs last read it.
+	position protocol.Sequence
 }
 
 // getGeneratedID returns no table unless the request inserts into one that may generate IDs. The value is 0 unless the reply shows the first.
@@ -268,8 +272,12 @@ func (q *sequencer) useReservations(insert *step, execute func() error) error {
 }
 
 func (q *sequencer) markUncertain(table string, sequence protocol.Sequence) {
-	if sequence.IsOwned && q.uncertainSequences[table] == nil {
-		q.uncertainSequences[table] = &uncertainSequence{firstValue: sequence.NextValue}
+	if !sequence.IsOwned { // a function or a trigger has drawn from it
+		table = sequence.Table
+	}
+	if table != "" && q.uncertainSequences[table] == nil {
+		position, _ := findSequence(q.readSequences(table), sequence.ID)
+		q.uncertainSequences[table] = &uncertainSequence{firstValue: sequence.NextValue, position: position}
 	}
 }
 
@@ -344,15 +352,36 @@ func (q *sequencer) confirmIDs(current *step) {
 			delete(q.uncertainSequences, table)
 		} else if isInsert && uncertain.insert == nil {
 			uncertain.insert = current
+		} else if uncertain.insert == nil && uncertain.position.Table != "" && !current.statement.isObserver {
+			q.confirmIndirectIDs(current, table, uncertain)
 		}
+	}
+}
+
+// confirmIndirectIDs takes a step that is no insert into table, but may have drawn an ID of it in a function or a trigger.
+func (q *sequencer) confirmIndirectIDs(current *step, table string, uncertain *uncertainSequence) {
+	previous := uncertain.position
+	position, isFound := findSequence(q.readSequences(table), previous.ID)
+	if !isFound {
+		return
+	}
+	if uncertain.position = position; position.NextValue <= previous.NextValue || current.statement.isFailed || current.statement.isInterrupted {
+		return
+	}
+	if _, result, _ := strings.Cut(current.summary, " -> "); strings.Contains(result, fmt.Sprintf(`"%d"`, previous.NextValue)) {
+		delete(q.uncertainSequences, table)
+	} else {
+		uncertain.insert = current
 	}
 }
 
 // checkIDs ends a pass that got every reply.
 func (q *sequencer) checkIDs() error {
 	for _, current := range q.steps {
-		if uncertain := q.uncertainSequences[current.generatedID.table]; uncertain != nil && uncertain.insert == current {
-			return q.standIn.completeEffect(current.effect, errUnconfirmedID)
+		for _, uncertain := range q.uncertainSequences {
+			if uncertain.insert == current {
+				return q.standIn.completeEffect(current.effect, errUnconfirmedID)
+			}
 		}
 	}
 	return nil

@@ -1,7 +1,6 @@
 package live
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"reprise/internal/analysis/protocol/sql/sqltest"
 	"reprise/internal/model/event/eventtest"
-	"reprise/testbed/knownissue"
 )
 
 // recordedSession adds the statements that it executes to a log.
@@ -47,6 +45,8 @@ func TestIDsAfterACanceledStatement(t *testing.T) {
 	administrator := server.Connect(t)
 	administrator.RequireStatement("CREATE FUNCTION add_device() RETURNS void LANGUAGE plpgsql AS $$BEGIN " + slowInsert + "; END$$")
 	administrator.RequireStatement("CREATE FUNCTION add_rack() RETURNS void LANGUAGE plpgsql AS $$BEGIN " + quickInsert + "; END$$")
+	administrator.RequireStatement("CREATE FUNCTION add_first_rack() RETURNS int LANGUAGE plpgsql AS $$BEGIN " + next + "; RETURN lastval(); END$$")
+	administrator.RequireStatement("CREATE FUNCTION add_explicit_rack() RETURNS void LANGUAGE plpgsql AS $$BEGIN INSERT INTO devices VALUES (2, 0); END$$; CREATE TABLE racks (number int)")
 	for _, test := range []struct {
 		name, canceled, nextID string
 		later                  []string
@@ -54,7 +54,16 @@ func TestIDsAfterACanceledStatement(t *testing.T) {
 	}{
 		{"slow row", slowInsert, "2", []string{next}, true},
 		{"function", "SELECT add_device()", "2", []string{next}, true},
-		{"function at a table lock", "SELECT add_rack()", "1", []string{next}, true},
+		// A function that waited for a table lock has drawn no ID, and one that waited for a row has. Only a later reply tells which.
+		{"function at a table lock", "SELECT add_rack()", "1", []string{next, query}, true},
+		{"function at a row lock", "SELECT add_rack()", "2", []string{next, query}, true},
+		{"function and a shown ID", "SELECT add_rack()", "2", []string{next + " RETURNING id"}, true},
+		{"function and no shown ID", "SELECT add_rack()", "2", []string{next}, false},
+		{"second function and no shown ID", "SELECT add_rack()", "2", []string{"SELECT add_rack()"}, false},
+		{"second function and a query", "SELECT add_rack()", "2", []string{"SELECT add_first_rack() > 0", query}, true},
+		{"second function returns ID 1", "SELECT add_rack()", "1", []string{"SELECT add_first_rack()"}, true},
+		{"second function returns ID 2", "SELECT add_rack()", "2", []string{"SELECT add_first_rack()"}, true},
+		{"function and no generated ID", "SELECT add_rack()", "2", []string{"INSERT INTO racks VALUES (1)", "SELECT add_explicit_rack()"}, true},
 		{"unrecorded row lock", quickInsert, "2", []string{next, query}, true},
 		{"unrecorded table lock", quickInsert, "1", []string{next, query}, true},
 		{"bulk and a shown ID", bulkInsert, "40", []string{next + " RETURNING id"}, true},
@@ -193,22 +202,4 @@ func TestOvertakenInsertOfSeveralRowsDrawsLast(t *testing.T) {
 	if divergence, counts := runSequencer(t, newOptions(t, log, server.Address, 0, 1), func([]*step) {}); divergence != nil {
 		t.Errorf("divergence %+v after %d restarts, expected none", divergence, counts.RestartCount)
 	}
-}
-
-// The function drew an ID and waited for the row of an unrecorded session. A wait for a table lock draws none, and gives the same recording.
-func TestCanceledFunctionKeepsItsID(t *testing.T) {
-	t.Parallel()
-	server, log := sqltest.StartServer(t, sqltest.PostgreSQL), eventtest.NewLog()
-	client := addSession(t, server, log, "client")
-	client.RequireStatement(resetRacks + "; CREATE FUNCTION add_rack() RETURNS void LANGUAGE sql AS 'INSERT INTO devices (rack) VALUES (7)'; SELECT nextval('devices_id_seq')")
-	addTimedExchange(client.process, newFailedExchange(server, "SELECT add_rack()", "57014", 'I'), 2, 3000)
-	addCancellation(log)
-	client.addStatement(4000, 4001, "INSERT INTO devices (rack) VALUES (0)")
-	client.RequireStatement(resetRacks)
-	requireVerdict(t, log, server.Address, true)
-	var err error
-	if !strings.HasSuffix(client.RequireStatement("SELECT id FROM devices").Summary, `["2"]`) {
-		err = errors.New("the row has another ID than 2")
-	}
-	knownissue.ExpectFailure(t, "live-canceled-function-shifts-ids", "another ID", err)
 }
