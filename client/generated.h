@@ -406,8 +406,9 @@ struct control {
   uint32_t padding_80[12];
   uint32_t is_waiting;
   uint32_t owner;
+  uint32_t has_killed_child;
 };
-_Static_assert(sizeof(struct control) == 136, "layout differs from Go");
+_Static_assert(sizeof(struct control) == 140, "layout differs from Go");
 
 struct command {
   uint16_t kind;

@@ -258,6 +258,12 @@ __attribute__((used)) void handle_call(struct thread *base) {
 
 // Faults and the worker's preemption timer become calls, as they were when recorded.
 void handle_signal(int number, UNUSED siginfo_t *info, struct signal_frame *context) {
+  if (number == SIGCHLD) { // only the template has children
+    for (int status = 0; INVOKE(SYS_wait4, -1, &status, 1 /* WNOHANG */, 0) > 0;)
+      if (status == SIGKILL)
+        STORE(((struct replay_thread *)get_thread())->control->has_killed_child, 1);
+    return;
+  }
   bool is_in_script = get_thread()->is_in_script;
   if (number == SIGALRM)
     number = SIGPROF;
@@ -298,6 +304,7 @@ __attribute__((used)) void start_shim(UNUSED uint64_t *initial_stack) {
     INVOKE(SYS_exit_group, 126);
   for (size_t index = 0; index < sizeof signals; index++)
     install_handler(signals[index], SA_RESTART, 0, NULL);
+  install_handler(SIGCHLD, SA_RESTART, ~0ul, NULL); // nested handlers would overflow the stack
   processor = (const struct processor_table *)PROCESSOR_ADDRESS;
   is_timestamp_emulated = true;
   struct thread *thread = &prepare_thread(ARENA_ADDRESS + ARENA_HEADER_SIZE)->base;

@@ -11,7 +11,6 @@ import (
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
-	"reprise/testbed/knownissue"
 )
 
 func TestProcessThatTheMachineKillsIsNoDivergence(t *testing.T) {
@@ -33,11 +32,7 @@ func TestProcessThatTheMachineKillsIsNoDivergence(t *testing.T) {
 		requireNoError(t, errors.Join(err, unix.Kill(pid, unix.SIGKILL)))
 	}
 	decision = replay.Proceed
-	var checkError error
-	if result, err := session.Run(t.Context()); err == nil && result.Status == replay.StatusDiverged {
-		checkError = errors.New("the kill is reported as a divergence")
-	} else if err == nil || !strings.Contains(err.Error(), "the machine has killed") {
-		t.Fatalf("the result is %+v with the error %v, expected an error that names the kill", result, err)
+	if result, err := session.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "the machine has killed") {
+		t.Errorf("the result is %+v with the error %v, expected an error that names the kill", result, err)
 	}
-	knownissue.ExpectFailure(t, "killed-worker-process-diverges", "reported as a divergence", checkError)
 }

@@ -71,10 +71,15 @@ func (p *process) checkLiveness(interval time.Duration) error {
 	}
 	if p.channel.HasEnded() {
 		p.poller.round++
-		if hasProgress, err := p.verifyAvailable(); hasProgress || err != nil || p.acceptFatalFault() {
+		if hasProgress, err := p.verifyAvailable(); hasProgress || err != nil {
 			return err
 		}
-		return p.newDivergence(p.findNextEvent(), nil, "the process crashed or was killed")
+		if p.session.sandbox.HasKilledProcess() {
+			return fmt.Errorf("the machine has killed the replay of %s, probably for lack of memory", p.summary.Name)
+		} else if p.acceptFatalFault() {
+			return nil
+		}
+		return p.newDivergence(p.findNextEvent(), nil, "the process crashed")
 	}
 	if p.channel.GetProcessID() == 0 {
 		if p.stall.startTime += min(interval, usageInterval); p.stall.startTime > startTimeoutFactor*p.session.options.StallTimeout {

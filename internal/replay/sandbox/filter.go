@@ -40,6 +40,7 @@ var allowedCalls = []allowedCall{
 	{number: unix.SYS_RT_SIGPROCMASK},
 	{number: unix.SYS_SET_ROBUST_LIST},
 	{number: unix.SYS_GETTID},
+	{number: unix.SYS_WAIT4},
 	{number: unix.SYS_RESTART_SYSCALL},
 	{number: unix.SYS_EXIT_GROUP},
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
+	"reprise/internal/replay/shm"
 )
 
 func TestFindingEveryHostIDListsTheProcessesOnce(t *testing.T) {
@@ -48,5 +49,42 @@ func TestFindingEveryHostIDListsTheProcessesOnce(t *testing.T) {
 	}
 	if started.FindHostID(0) != 0 || started.hostIDs[markerID] == 0 {
 		t.Error("the processes were listed again")
+	}
+}
+
+// The template reaps its children in a signal handler, which must not nest on its small stack.
+func TestTemplateSurvivesSimultaneousExits(t *testing.T) {
+	const roundCount, processCount = 3, 400
+	started, err := Start()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer started.Close()
+	doorbell := started.Arena.GetDoorbell(0)
+	for range roundCount {
+		channels := make([]*shm.Channel, processCount)
+		for index := range channels {
+			if channels[index], err = started.Arena.Allocate(doorbell); err == nil {
+				err = started.StartProcess(channels[index])
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, channel := range channels {
+			channel.SendSystemCall(unix.SYS_EXIT_GROUP)
+			channel.Flush()
+		}
+		for range 20_000 { // the exits alone overflow the stack in only some runs
+			_ = unix.Kill(started.command.Process.Pid, unix.SIGCHLD) // HasKilledProcess notices a dead template
+		}
+		for deadline := time.Now().Add(time.Minute); len(started.listChildren()) != 0; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("the template has not reaped %v", started.listChildren())
+			}
+		}
+		if started.HasKilledProcess() {
+			t.Fatalf("the sandbox reports a kill; the template has ended: %v", started.template.HasEnded())
+		}
 	}
 }

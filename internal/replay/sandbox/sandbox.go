@@ -125,9 +125,8 @@ func (s *Sandbox) startTemplate() error {
 
 func (s *Sandbox) confineTemplate() error {
 	const (
-		userSpaceEnd  = 0x7fff_ffff_f000
-		ignoreHandler = 1
-		maskSize      = 8
+		userSpaceEnd = 0x7fff_ffff_f000
+		maskSize     = 8
 	)
 	template, argument := s.template, s.template.GetArgumentAddress()
 	steps := []struct {
@@ -143,7 +142,6 @@ func (s *Sandbox) confineTemplate() error {
 			unix.PROT_READ | unix.PROT_WRITE, unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_FIXED_NOREPLACE}},
 		{nil, []uint64{unix.SYS_CLOSE_RANGE, 0, CodeDescriptor - 1}},
 		{nil, []uint64{unix.SYS_CLOSE_RANGE, CodeDescriptor + 1, 1<<32 - 1}},
-		{[]byte{ignoreHandler, 31: 0}, []uint64{unix.SYS_RT_SIGACTION, uint64(unix.SIGCHLD), argument, 0, maskSize}},
 		{make([]byte, maskSize), []uint64{unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, argument, 0, maskSize}},
 		{encodeCoreLimit(), []uint64{unix.SYS_SETRLIMIT, unix.RLIMIT_CORE, argument}},
 		{nil, []uint64{unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1}},

@@ -65,6 +65,9 @@ func (c *Channel) HasEnded() bool {
 	return atomic.LoadUint32(&c.control.Owner)&futexOwnerDied != 0
 }
 
+// HasKilledChild returns Control.HasKilledChild.
+func (c *Channel) HasKilledChild() bool { return atomic.LoadUint32(&c.control.HasKilledChild) != 0 }
+
 // IsShimWaiting reports whether the shim sleeps.
 func (c *Channel) IsShimWaiting() bool { return atomic.LoadUint32(&c.control.IsWaiting) != 0 }
 

@@ -65,6 +65,8 @@ type Control struct {
 	IsWaiting uint32
 	// Owner is a robust futex, in which the kernel sets FUTEX_OWNER_DIED when the process ends.
 	Owner uint32
+	// HasKilledChild is set by the template once SIGKILL has ended a process of the sandbox.
+	HasKilledChild uint32
 }
 
 // The values of an armed doorbell, which say when a shim rings it.
