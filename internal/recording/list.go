@@ -186,7 +186,7 @@ func (c *Catalog) getRunStatus(ctx context.Context, run *quorum.Run, hasSaveFail
 	}
 	status := DescribeRun(run)
 	if !status.IsSealed {
-		if err := c.summarizeUnsealed(ctx, run, &status, hasSaveFailed); err != nil {
+		if _, err := c.summarizeUnsealed(ctx, run, &status, hasSaveFailed); err != nil {
 			return RunStatus{}, err
 		}
 	} else if status.needsMigration() && c.completeSummary(ctx, &status.Summary) != nil {
@@ -202,22 +202,59 @@ func (s *Summary) needsMigration() bool {
 
 // SummarizeRun describes a run that has streams, with all its peers and failures. It saves nothing.
 func (c *Catalog) SummarizeRun(ctx context.Context, run *quorum.Run) (status RunStatus, err error) {
-	var isReadOnly atomic.Bool
-	isReadOnly.Store(true)
 	if status = DescribeRun(run); !status.IsSealed {
-		err = c.summarizeUnsealed(ctx, run, &status, &isReadOnly)
-	} else if status.needsMigration() || status.IsTruncated() {
-		err = c.completeSummary(ctx, &status.Summary)
+		err = c.summarizeSegments(ctx, run, &status)
+	} else if status.IsTruncated() || status.MayLackResources() {
+		err = c.CompleteStatus(ctx, &status)
 	}
 	return status, err
 }
 
+// summarizeSegments sets the Summary of status without a manifest, and saves nothing.
+func (c *Catalog) summarizeSegments(ctx context.Context, run *quorum.Run, status *RunStatus) error {
+	var isReadOnly atomic.Bool
+	isReadOnly.Store(true)
+	manifest, err := c.summarizeUnsealed(ctx, run, status, &isReadOnly)
+	if err != nil {
+		return err
+	}
+	return c.addLegacyResources(ctx, manifest, &status.Summary)
+}
+
 // CompleteStatus gives a listed run all its peers, resources and failures, of which a saved summary has only the first.
 func (c *Catalog) CompleteStatus(ctx context.Context, status *RunStatus) error {
-	if !status.IsSealed {
+	if !status.IsSealed && !status.HasLegacyStreams {
 		return nil
 	}
-	return c.completeSummary(ctx, &status.Summary)
+	if status.IsSealed {
+		// The summary outlives a manifest that a delta has replaced, if the later starts expire.
+		switch manifest, err := c.fetchManifest(ctx, event.Hash(status.Recording)); {
+		case err == nil:
+			status.Summary = manifest.computeFullSummary()
+			return c.addLegacyResources(ctx, manifest.Manifest, &status.Summary)
+		case !errors.Is(err, quorum.ErrNotFound) || status.needsMigration():
+			return err
+		case !status.IsTruncated() && !status.HasLegacyStreams:
+			return nil
+		}
+	}
+	run, err := c.client.GetRun(ctx, status.Name)
+	if err != nil {
+		return err
+	}
+	var current RunStatus
+	switch err := c.summarizeSegments(ctx, run, &current); {
+	case err != nil:
+		return err
+	case !status.IsSealed:
+		status.Resources, status.ResourceCount, status.HasLegacyStreams = current.Resources, current.ResourceCount, false
+	case current.Input != status.Input || !run.IsVerified:
+		return fmt.Errorf("manifest of recording %s: %w", FormatID(status.Recording), quorum.ErrNotFound)
+	default:
+		current.Recording = status.Recording
+		status.Summary = current.Summary
+	}
+	return nil
 }
 
 // completeSummary computes a saved summary again from its manifest, with all peers and failures.
@@ -243,10 +280,10 @@ func DescribeRun(run *quorum.Run) RunStatus {
 
 // summarizeUnsealed scans a run without waiting, and seals it if all its processes have ended.
 // After one failure to save it writes nothing, or full stores would cost a timeout per run.
-func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status *RunStatus, hasSaveFailed *atomic.Bool) error {
+func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status *RunStatus, hasSaveFailed *atomic.Bool) (*Manifest, error) {
 	sealer := c.newSealer(1)
 	if err := sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
-		return err
+		return nil, err
 	}
 	manifest := sealer.buildManifest(isAlwaysLive)
 	switch {
@@ -258,7 +295,7 @@ func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status
 	default:
 		if sealed, err := sealer.saveManifest(ctx, manifest); err == nil {
 			status.Summary, status.IsSealed = sealed.computeSummary(), true
-			return nil
+			return manifest, nil
 		}
 		hasSaveFailed.Store(true)
 	}
@@ -268,7 +305,7 @@ func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status
 		}
 	}
 	status.Summary = manifest.summarizeFully()
-	return nil
+	return manifest, nil
 }
 
 // newLivenessTest goes by the stores' clocks, since that of a stream's host may be wrong.

@@ -89,7 +89,7 @@ func (c *Catalog) SelectRemainders(ctx context.Context, run *quorum.Run, keepsRu
 		return isGrowing
 	}
 	// A scan from the checkpoint is cheap enough for every pass, but cannot justify a deletion.
-	starts, err := c.scanStartsWith(ctx, run, c.newSealer(1))
+	starts, err := c.scanStartsWith(ctx, run, c.newSealer(1), false)
 	if err != nil || len(slices.DeleteFunc(starts, isKept)) == 0 {
 		return nil, isPending, err
 	}

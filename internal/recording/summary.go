@@ -40,7 +40,8 @@ const (
 
 const (
 	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources. Version 3 has Steps, DatedSteps, NearbyStarts and UseSpan.
-	summaryVersion = 3
+	// Version 4 has HasLegacyStreams.
+	summaryVersion = 4
 	// maxSummaryRunCount bounds Summary.Runs in all runs of a combination but the first.
 	maxSummaryRunCount = 16
 	// maxSummaryPeerCount keeps listings small. Beyond it a filter by peer reads the manifest.
@@ -108,6 +109,8 @@ type Summary struct {
 	// Resources are the first of the ResourceCount files and bound addresses that the scripts used or inherited.
 	Resources     []resource.Use `json:"resources,omitempty"`
 	ResourceCount int            `json:"resource_count,omitempty"`
+	// HasLegacyStreams says that Resources and ResourceCount lack what scripts under an agent of release 0.1.0 used.
+	HasLegacyStreams bool `json:"legacy_streams,omitempty"`
 	// OmittedRunCount is the number of runs that Runs lacks. If it is not 0, RunsHash identifies the whole list.
 	OmittedRunCount int  `json:"omitted_run_count,omitempty"`
 	RunsHash        Hash `json:"runs_hash,omitzero"`
@@ -188,7 +191,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 	}
 	slices.Sort(summary.Resources)
 	summary.Resources = slices.Compact(summary.Resources)
-	summary.ResourceCount = len(summary.Resources)
+	summary.ResourceCount, summary.HasLegacyStreams = len(summary.Resources), len(m.listLegacyStreams()) > 0
 	delete(hosts, "")
 	summary.Hosts, summary.Labels = slices.Sorted(maps.Keys(hosts)), slices.Sorted(maps.Keys(labels))
 	for _, process := range processes {

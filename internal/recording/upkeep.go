@@ -92,10 +92,10 @@ func (k ScriptKey) GetCommandPattern() ScriptKey {
 func (c *Catalog) ScanStarts(ctx context.Context, run *quorum.Run) ([]Start, error) {
 	sealer := c.newSealer(1)
 	sealer.scanners[0].scans = map[string]*streamScan{}
-	return c.scanStartsWith(ctx, run, sealer)
+	return c.scanStartsWith(ctx, run, sealer, true)
 }
 
-func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *sealer) (starts []Start, err error) {
+func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *sealer, needsResources bool) (starts []Start, err error) {
 	if err := sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
 		return nil, err
 	}
@@ -104,9 +104,15 @@ func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *s
 		return nil, err
 	}
 	state := runState{name: run.Name, isVerified: run.IsVerified, loss: sealer.losses[0]}
-	for _, scans := range groupByScript(sealer.scanners[0].listScans()) {
+	groups := groupByScript(sealer.scanners[0].listScans())
+	for _, scans := range groups {
 		manifest := buildManifest(&scanSet{scans: scans, runs: []runState{state}, isLive: newLivenessTest(ages.Saved)})
 		start := Start{Summary: manifest.summarizeFully(), Blobs: manifest.Blobs}
+		if needsResources && len(groups) > 1 { // a single start has the fate of its run
+			if err := c.addLegacyResources(ctx, manifest, &start.Summary); err != nil {
+				return nil, err
+			}
+		}
 		start.HasSucceeded = start.HasSucceeded || start.ProcessCount == 0 // it has only heartbeats
 		for _, stream := range manifest.Streams {
 			start.StreamNames = append(start.StreamNames, stream.Name)

@@ -166,6 +166,7 @@ func (f *fixture) saveScript(run, name string, exitCode int, clockOffset time.Du
 	script := eventtest.NewLog().AddScript(name, "10.0.0.1")
 	_, _ = rand.Read(script.Script.ID[:])
 	script.Key.Script, script.Script.StartTime = script.Script.ID, script.Script.StartTime.Add(clockOffset)
+	script.Script.Processor = "processor" // an agent of release 0.1.0 set none
 	for _, peer := range peers {
 		script.ConnectSocket(3, "10.0.0.1:40000", peer)
 	}

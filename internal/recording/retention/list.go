@@ -102,14 +102,20 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 
 // completeSubjects reads the manifests that the stores read to find neighbors: those of failed runs, and of the runs that overlap one.
 func (p policy) completeSubjects(ctx context.Context, catalog *recording.Catalog, subjects []subject) {
-	var lifetimes []recording.Interval
+	var lifetimes, expirableLifetimes []recording.Interval
 	for _, run := range subjects {
 		if run.IsFailed() || run.IsRunning {
 			lifetimes = append(lifetimes, run.listLifetimes()...)
 		}
+		if !run.staysAnyway() {
+			expirableLifetimes = append(expirableLifetimes, run.listLifetimes()...)
+		}
+	}
+	isIncomplete := func(run subject) bool {
+		return run.IsTruncated() || run.MayLackResources() && overlaps(run.listLifetimes(), expirableLifetimes, p.getOverlapMargin())
 	}
 	_ = parallel.RunWithLimit(ctx, len(subjects), runConcurrency, func(ctx context.Context, index int) error {
-		if run := subjects[index]; run.IsTruncated() && overlaps(run.listLifetimes(), lifetimes, p.getOverlapMargin()) {
+		if run := subjects[index]; isIncomplete(run) && overlaps(run.listLifetimes(), lifetimes, p.getOverlapMargin()) {
 			_ = catalog.CompleteStatus(ctx, run.RunStatus) // one unreadable manifest must not hide the listing
 		}
 		if status := subjects[index].RunStatus; needsMarkedEnds(status) && status.MarkedEnds == nil {
