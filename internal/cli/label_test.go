@@ -1,23 +1,21 @@
 package cli
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
-	"reprise/testbed/knownissue"
 )
 
 func TestEachValueOfARepeatedLabelSelectsTheRun(t *testing.T) {
 	cluster := testcluster.Start(t)
-	cluster.RequireSuccess("record", "--required", "--run", "push", "--label", "device=sw1", "--label", "device=sw2", "true")
-	if output := cluster.RequireSuccess("ls", "--label", "device=sw2"); !strings.Contains(output, "push") {
-		t.Fatalf("the last label selects %q, expected the run", output)
+	cluster.RequireSuccess("record", "--required", "--run", "push", "--label", "device=sw1", "--label", "device=a=b", "--label", "device=sw2", "--label", "device=sw1", "true")
+	for _, label := range []string{"device", "device=sw1", "device=a=b", "device=sw2"} {
+		if output := cluster.RequireSuccess("ls", "--label", label); !strings.Contains(output, "push") {
+			t.Errorf("the label %q selects %q, expected the run", label, output)
+		}
 	}
-	var err error
-	if !strings.Contains(cluster.RunCommand("ls", "--label", "device=sw1").Stdout, "push") {
-		err = errors.New("the first label is lost")
+	if output, expected := cluster.RequireSuccess("ls", "--json"), `"labels":["device=a=b","device=sw1","device=sw2"]`; !strings.Contains(output, expected) {
+		t.Errorf("the listing is %s, expected %s", output, expected)
 	}
-	knownissue.ExpectFailure(t, "repeated-label-key-is-dropped", "the first label is lost", err)
 }

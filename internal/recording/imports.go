@@ -25,6 +25,7 @@ const (
 	archiveExtension = ".reprise"
 	summaryExtension = ".json"   // written last: it makes the recording visible
 	markExtension    = ".failed" // exists if someone marked the recording as failed
+	pinExtension     = ".pinned" // exists if someone pinned it
 )
 
 // importDirectory holds imported recordings. They stay on this host, so an untrusted file
@@ -115,8 +116,32 @@ func (c *Catalog) AddImport(summary *Summary, write func(*os.File) error) error 
 	return atomicfile.WriteFile(c.imports.getPath(summary.Recording, summaryExtension), encoded, privateFileMode)
 }
 
+func (d importDirectory) isPinned(id Hash) bool {
+	_, err := os.Stat(d.getPath(id, pinExtension))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// checkRemovable returns an error unless RemoveRun may remove the import found, which the user has called name.
+func (d importDirectory) checkRemovable(found *target, name string, force bool) error {
+	summaries, err := d.listSummaries()
+	if err != nil {
+		return err
+	}
+	id := found.getID()
+	index := slices.IndexFunc(summaries, func(summary Summary) bool { return summary.Recording == id })
+	switch isCombination := index >= 0 && len(summaries[index].Runs) > 1; {
+	case isCombination && !found.hasIDPrefix(name): // such as the name of a run that has expired from the stores
+		return fmt.Errorf("run %q is only in the imported recording %s, which has other runs too; name that by its ID to remove all of them", name, FormatID(id))
+	case d.isPinned(id) && !force:
+		return fmt.Errorf("imported recording %s is pinned; unpin it, or pass --force", FormatID(id))
+	case isCombination && !force:
+		return fmt.Errorf("recording %q combines %d runs; --force removes all of them", name, len(summaries[index].Runs))
+	}
+	return nil
+}
+
 func removeImport(archivePath string) error {
-	for _, extension := range []string{summaryExtension, markExtension, archiveExtension} {
+	for _, extension := range []string{summaryExtension, markExtension, pinExtension, archiveExtension} {
 		if err := os.Remove(getSibling(archivePath, extension)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

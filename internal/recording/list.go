@@ -113,7 +113,8 @@ func (c *Catalog) listImports() (statuses []RunStatus, err error) {
 	summaries, err := c.imports.listSummaries()
 	for _, summary := range summaries {
 		_, markErr := os.Stat(c.imports.getPath(summary.Recording, markExtension))
-		statuses = append(statuses, RunStatus{Name: summary.Runs[0], Summary: summary, IsSealed: true, IsImported: true, IsMarked: markErr == nil})
+		statuses = append(statuses, RunStatus{Name: summary.Runs[0], Summary: summary, IsSealed: true, IsImported: true, IsMarked: markErr == nil,
+			IsPinned: c.imports.isPinned(summary.Recording)})
 	}
 	return statuses, err
 }

@@ -183,6 +183,9 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 		return fmt.Errorf("remove combination %q: %w", name, quorum.ErrRunChanged)
 	}
 	if found.isImported {
+		if err := c.imports.checkRemovable(found, name, force); err != nil {
+			return err
+		}
 		c.cache.RemoveRecording(event.Hash(found.getID()))
 		return removeImport(found.archivePath)
 	}

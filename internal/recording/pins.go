@@ -14,10 +14,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
 
+	"reprise/internal/base/atomicfile"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
@@ -47,11 +50,14 @@ func hasPinWithTag(run *quorum.Run, tag string) bool {
 	return len(listPins(run, func(pinName string) bool { return strings.HasPrefix(pinName, tag) })) > 0
 }
 
-// PinRun exempts the runs that name stands for from expiry. An imported recording never expires.
+// PinRun exempts the runs that name stands for from expiry. An imported recording never expires, but RemoveRun then needs force.
 func (c *Catalog) PinRun(ctx context.Context, name string) error {
 	found, err := c.findChangeable(ctx, name)
 	if err != nil {
 		return err
+	}
+	if found.isImported {
+		return atomicfile.WriteFile(getSibling(found.archivePath, pinExtension), nil, privateFileMode)
 	}
 	tag := found.getPinTag()
 	return found.changeRuns(ctx, func(ctx context.Context, runName string) error {
@@ -108,6 +114,12 @@ func (c *Catalog) UnpinRun(ctx context.Context, name string) error {
 	found, err := c.findPinned(ctx, name)
 	if err != nil {
 		return err
+	}
+	if found.isImported {
+		if err := os.Remove(getSibling(found.archivePath, pinExtension)); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
 	}
 	if !found.isCombination() {
 		return found.changeRuns(ctx, c.client.Unpin)

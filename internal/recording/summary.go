@@ -186,7 +186,10 @@ func (m *sealedManifest) computeFullSummary() Summary {
 		}
 		hosts[script.Host] = true
 		for key, value := range script.Labels {
-			labels[key+"="+value] = true
+			if !strings.Contains(key, "=") { // otherwise it is a whole label, whose key a later label has too
+				key += "=" + value
+			}
+			labels[key] = true
 		}
 	}
 	slices.Sort(summary.Resources)

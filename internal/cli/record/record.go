@@ -80,7 +80,7 @@ func (f *Flags) AddTo(flags *pflag.FlagSet) {
 	flags.SetInterspersed(false)
 	flags.StringVar(&f.run, "run", "", "the `RUN` to join (default: $REPRISE_RUN, or a new unique name)")
 	flags.StringVar(&f.name, "name", "", "the script's `NAME` within the run (default: its file name without the extension)")
-	flags.StringArrayVar(&f.labels, "label", nil, "attach `KEY=VALUE` to the run (repeatable; the last value of a key applies)")
+	flags.StringArrayVar(&f.labels, "label", nil, "attach `KEY=VALUE` to the run (repeatable, also with the same key)")
 	flags.BoolVar(&f.isRequired, "required", false, "exit with 125 instead of running a command that will not be recorded")
 }
 
@@ -132,6 +132,9 @@ func (f *Flags) describeScript(script *event.Script, argv []string, defaultRun s
 		}
 		if script.Labels == nil {
 			script.Labels = map[string]string{}
+		}
+		if earlier, isSet := script.Labels[key]; isSet && earlier != value { // no other key of the map has a "="
+			script.Labels[key+"="+earlier] = ""
 		}
 		script.Labels[key] = value
 	}

@@ -151,9 +151,12 @@ func TestImportNeedsNoStores(t *testing.T) {
 	requireEqual(t, "export of the import", exported.Bytes(), content)
 	statuses, err := catalog.ListRuns(t.Context(), recording.Filter{})
 	requireNoError(t, err)
-	requireEqual(t, "listing", statuses, []recording.RunStatus{{Name: "test", Summary: summary, IsSealed: true, IsMarked: true, IsImported: true}})
+	requireEqual(t, "listing", statuses, []recording.RunStatus{{Name: "test", Summary: summary, IsSealed: true, IsMarked: true, IsPinned: true, IsImported: true}})
 
-	requireNoError(t, catalog.RemoveRun(t.Context(), "test", false))
+	if err := catalog.RemoveRun(t.Context(), "test", false); err == nil {
+		t.Fatal("a pinned import was removed without force")
+	}
+	requireNoError(t, catalog.RemoveRun(t.Context(), "test", true))
 	files, _ := os.ReadDir(catalog.GetOptions().ImportDirectory)
 	requireEqual(t, "file count after removal", len(files), 0)
 }
