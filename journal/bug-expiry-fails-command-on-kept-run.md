@@ -6,6 +6,8 @@
 
 **Cause.** The stream had expired after the command had listed it.
 
-**Fix.** Opening, sealing and listing a run, and exporting it to a file, start over once. An export to a pipe cannot, and its error now says to repeat it.
+**Fix.** Opening, sealing and listing a run, and exporting it to a file, start over once. An export to a pipe cannot once it has written a byte, so for a run with repeated scripts it completes the file in the cache first.
 
-**Test.** `TestExportOfAKeptRunOutlastsTheExpiryOfARepetition` and `TestRunIsListedIfAStartExpiresDuringTheListing`.
+**Cost.** That export needs room for the file, and its first byte comes later. With a full cache it writes directly, and its error says to repeat it.
+
+**Test.** `TestExportOfAKeptRunOutlastsTheExpiryOfARepetition`, `TestExportToAPipeOutlastsTheExpiryOfARepetition` and `TestRunIsListedIfAStartExpiresDuringTheListing`.

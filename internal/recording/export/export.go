@@ -3,15 +3,18 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/recording"
 	"reprise/internal/recording/archive"
+	"reprise/internal/storage/quorum"
 )
 
 // privateFileMode is for files that hold secrets.
@@ -45,7 +48,42 @@ type Result struct {
 }
 
 // Write writes the recording that name stands for to output as one self-contained file.
+// If a repetition of the run can expire meanwhile, the file is first completed in the cache, so that the export can start over.
 func Write(ctx context.Context, catalog *recording.Catalog, name string, options Options, output io.Writer) (result Result, err error) {
+	var outputErr error // after the first byte of output, no error causes a second attempt
+	err = recording.RetryAfterExpiry(func() error {
+		result, err = writeOnce(ctx, catalog, name, options, func(exported *recording.Content) (size int64, err error) {
+			if summary := exported.GetSummary(); len(options.Patterns) == 0 && (summary.HasRepeatedScript || summary.SimilarScriptSpan > 0) {
+				file, err := writeScratchFile(ctx, catalog, exported)
+				if errors.Is(err, quorum.ErrNotFound) {
+					return 0, err
+				} else if err == nil {
+					defer file.Close()
+					size, outputErr = io.Copy(output, io.NewSectionReader(file, 0, math.MaxInt64))
+					return size, nil
+				} // the cache may be full
+			}
+			size, outputErr = archive.Write(ctx, output, exported.ListContents(), exported)
+			return size, nil
+		})
+		return err
+	})
+	return result, cmp.Or(err, outputErr)
+}
+
+func writeScratchFile(ctx context.Context, catalog *recording.Catalog, exported *recording.Content) (*os.File, error) {
+	file, err := catalog.CreateScratchFile()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := archive.Write(ctx, archive.EmptyFile{File: file}, exported.ListContents(), exported); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// writeOnce passes the selected and inspected content to writeContent, which returns the size of the file.
+func writeOnce(ctx context.Context, catalog *recording.Catalog, name string, options Options, writeContent func(*recording.Content) (int64, error)) (result Result, err error) {
 	exported, err := catalog.OpenContent(ctx, name, options.StoreName)
 	if err != nil {
 		return result, err
@@ -65,7 +103,7 @@ func Write(ctx context.Context, catalog *recording.Catalog, name string, options
 	}
 	inspectContent(ctx, exported, options.Inspect)
 	result.Summary = exported.GetSummary()
-	result.FileSize, err = archive.Write(ctx, output, exported.ListContents(), exported)
+	result.FileSize, err = writeContent(exported)
 	return result, err
 }
 
@@ -83,7 +121,9 @@ func WriteFile(ctx context.Context, catalog *recording.Catalog, name string, opt
 	}
 	err = recording.RetryAfterExpiry(func() error {
 		return atomicfile.WriteWith(path, privateFileMode, func(file *os.File) error {
-			result, err = Write(ctx, catalog, name, options, archive.EmptyFile{File: file})
+			result, err = writeOnce(ctx, catalog, name, options, func(exported *recording.Content) (int64, error) {
+				return archive.Write(ctx, archive.EmptyFile{File: file}, exported.ListContents(), exported)
+			})
 			return err
 		})
 	})
