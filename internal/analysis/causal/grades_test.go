@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"reprise/internal/analysis/infer"
 	"time"
 )
 
@@ -94,14 +96,14 @@ func TestExpiryExplainsAbsentCounter(t *testing.T) {
 func TestBlockingPopMayHaveTakenAnInitialElement(t *testing.T) {
 	for _, test := range []struct {
 		popStart, length int
-		confidence       string
-	}{{25, 3, "guess"}, {25, 1, "guess"}, {-100, 3, "guess"}, {-100, 1, "likely"}} {
+		basis            infer.Basis
+	}{{25, 3, infer.BasisRepeatedValue}, {25, 1, infer.BasisRepeatedValue}, {-100, 3, infer.BasisRepeatedValue}, {-100, 1, infer.BasisBlockedPop}} {
 		s := newScenario()
 		p, q, _ := s.addClients()
 		p.addCommand("pop", test.popStart, 30, "BLPOP tokens 0", encodeCommands("tokens token"))
 		q.addCommand("push", 20, 40, "RPUSH tokens token", fmt.Sprintf(":%d\r\n", test.length))
-		if edge := s.findEdge(t, "push", "pop"); edge.Confidence.String() != test.confidence {
-			t.Errorf("%+v: the edge is %s", test, edge.Confidence)
+		if edge := s.findEdge(t, "push", "pop"); edge.Confidence != infer.Guess || edge.Evidence.Basis != test.basis {
+			t.Errorf("%+v: the edge is %s: %s", test, edge.Confidence, edge.Evidence)
 		}
 	}
 }

@@ -53,8 +53,10 @@ func (o *Orderer) matchMessages() {
 			graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
 		case operation.Kind == protocol.KindPop && !isBeforeOnHost(producer, operation) && !isBeforeOnHost(emptyQueues[operation.Host], operation):
 			// The queue may have held an equal element from the start.
-			if graded.confidence = Likely; !o.hasWaitedFor(operation, candidates[position]) && !isBefore(producer, operation) && !isAnyBefore(emptyQueues, operation) {
-				graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
+			if graded.confidence = Likely; !isBefore(producer, operation) && !isAnyBefore(emptyQueues, operation) {
+				if graded = (grade{RuleMessage, Guess, BasisRepeatedValue, 0}); o.hasWaitedFor(operation, candidates[position]) {
+					graded.basis = BasisBlockedPop
+				}
 			}
 		case hasUnknownProducer && !isBefore(producer, operation) && o.mayHaveEarlierProducer(operation):
 			graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
@@ -73,7 +75,7 @@ func (o *Orderer) matchMessages() {
 }
 
 // hasWaitedFor reports whether a blocking pop was outstanding for most of its time before a push that found the queue empty.
-// With an element in the queue, it would have returned at once.
+// That is no proof, since the pop may have emptied the queue at once, and got its reply late.
 func (o *Orderer) hasWaitedFor(pop *Operation, pushIndex int32) bool {
 	for pushIndex > 0 && isSameRequest(&o.operations[pushIndex-1], &o.operations[pushIndex]) && o.operations[pushIndex-1].Kind == protocol.KindPush {
 		pushIndex--

@@ -50,6 +50,10 @@ func (o *Orderer) orderByRevision() bool {
 				}
 				o.addEdgeTo(source, int32(index), graded)
 			}
+			// orderUnanswered guesses that a read follows the unanswered writes that it may show.
+			for !isLength && next < len(mutations) && o.mayShowRecovered(operation, mutations[next].index) && o.operations[mutations[next].index].Start < operation.estimateEffect() {
+				next++
+			}
 			if next < len(mutations) && operation.Kind == protocol.KindRead {
 				nextMutations[index] = int32(next)
 			}
@@ -61,7 +65,7 @@ func (o *Orderer) orderByRevision() bool {
 			continue
 		}
 		read, graded := &o.operations[index], grade{RuleReadWrite, Likely, basis, mutations[next].time}
-		if read.hasFlag(flagMayBeStale) || growth == Guess && !isBefore(read, &o.operations[mutations[next].index]) {
+		if mutation := mutations[next].index; read.hasFlag(flagMayBeStale) || (growth == Guess || o.mayShowRecovered(read, mutation)) && !isBefore(read, &o.operations[mutation]) {
 			graded.confidence = Guess
 		} else if read.hasFlag(flagStoreRevision) {
 			graded.rule, graded.confidence = RuleRevision, Proven
@@ -69,6 +73,11 @@ func (o *Orderer) orderByRevision() bool {
 		o.addEdgeFrom(int32(index), mutations[next].index, graded)
 	}
 	return true
+}
+
+// mayShowRecovered reports whether a read of a lower revision may follow a write of recoverRevisions, whose revision is only an upper bound.
+func (o *Orderer) mayShowRecovered(read *Operation, write int32) bool {
+	return o.operations[write].End == NoEnd && matchDigests(read.Observed, o.operations[write].Installed)
 }
 
 // gradeGrowth returns the confidence that nothing removed elements between pushes, which are sorted by length. A queue usually has

@@ -111,6 +111,7 @@ const (
 	BasisUnanswered          // nothing: the write has no reply, and the other request may have observed it
 	BasisWallClock           // nothing: the hosts measured no common clock
 	BasisClosing             // nothing: the request may have made the server close the connection
+	BasisBlockedPop          // nothing: a blocking pop seems to have waited for a push into an empty queue
 )
 
 // Evidence is the compact form of the reason for an edge.
@@ -176,6 +177,8 @@ func (e Evidence) String() string {
 		text = "only the wall clocks of the two hosts suggest this order"
 	case BasisClosing:
 		text = "the request may have made the server close the connection"
+	case BasisBlockedPop:
+		text = "the pop seems to have waited for this push, unless the queue began with an equal element"
 	case BasisUnknownSource:
 		text = "source unknown: no recorded write explains the observed value"
 	}

@@ -192,7 +192,7 @@ func (o *Orderer) selectSource(index int32) {
 		current.isUnique = false
 	}
 	found := current.candidates
-	isDoubtful := found.count == 1 && (o.isDoubtfulSource(&o.operations[found.write], operation) || o.hasCascadeRival(index) || o.hasLateRival(&o.operations[found.write], operation))
+	isDoubtful := found.count == 1 && (o.isDoubtfulSource(&o.operations[found.write], operation) || o.hasCascadeRival(index) || o.hasLateRival(index))
 	if unique := &o.operations[current.uniqueWrite]; current.isUnique && (o.isDoubtfulSource(unique, operation) || !operation.IsMutation() && o.hasEarlierTwin(unique, operation)) {
 		current.isUnique, isDoubtful = false, true
 	}
@@ -209,7 +209,8 @@ func (o *Orderer) selectSource(index int32) {
 			current.source, current.isPresumed = writes[0].index, true
 		}
 	} else if current.source == sourceInitial {
-		current.isPresumed = o.hasCascadeRival(index)
+		// An overlapping write may have come first, if expiry or an unanswered write then restored the state.
+		current.isPresumed = o.hasCascadeRival(index) || mayHaveExpired || o.hasUnansweredMatch(operation, func(int32) bool { return true })
 	}
 	o.addObserver(index)
 }
@@ -368,9 +369,27 @@ func (o *Orderer) hasUncertainRival(operation *Operation) bool {
 	return rival >= 0 && operation.Start-o.operations[rival].Start < lateEffectHorizon
 }
 
-// hasLateRival reports whether an unanswered write of any age may have produced the value of a write that overlaps observer.
-func (o *Orderer) hasLateRival(write, observer *Operation) bool {
-	return len(o.history.uncertainWrites) > 0 && !isBefore(write, observer) && o.findUncertainWrite(observer, observer.Observed, true) >= 0
+// hasUnansweredMatch reports whether a selected unanswered write, even of an unknown value, may have left the state that observer found.
+func (o *Orderer) hasUnansweredMatch(observer *Operation, isSelected func(write int32) bool) bool {
+	uncertain := o.history.uncertainWrites
+	end := sort.Search(len(uncertain), func(position int) bool { return o.operations[uncertain[position]].Start > observer.End+o.slack })
+	return slices.ContainsFunc(uncertain[max(end-maxScanCount, 0):end], func(index int32) bool {
+		write := &o.operations[index]
+		return write != observer && write.changesValue() && matchDigests(write.Installed, observer.Observed) && !isBefore(observer, write) && isSelected(index)
+	})
+}
+
+// hasLateRival reports whether an unanswered write may have produced the value of an operation's only candidate. If
+// that overlaps the operation, the write may be of any age.
+func (o *Orderer) hasLateRival(index int32) bool {
+	observer, current := &o.operations[index], &o.history.entries[index]
+	if len(o.history.uncertainWrites) == 0 || current.isUnique {
+		return false
+	}
+	isOverlapping := !isBefore(&o.operations[current.candidates.write], observer)
+	return o.hasUnansweredMatch(observer, func(write int32) bool {
+		return o.history.entries[write].isExcluded && (isOverlapping || observer.Start-o.operations[write].Start < lateEffectHorizon)
+	})
 }
 
 // explainObservation finds the source of a state that no certain write of the region can have left.
@@ -425,14 +444,16 @@ func (o *Orderer) attributeToUncertainWrite(index int32, canBeInitial bool) bool
 	if source < 0 || hasRival && o.hasWriteSince(source, index) {
 		return false
 	}
+	mayBeInitial := h.entries[index].candidates.canBeInitial && (!h.isInitialObserved || matchDigests(h.initial, operation.Observed))
+	isPresumed := hasRival || mayBeInitial || o.hasUnansweredMatch(operation, func(other int32) bool { return other != source && h.entries[other].isExcluded })
 	if write := &o.operations[source]; h.entries[source].isExcluded {
-		write.setFlag(flagAssumed, len(h.values.listWrites(operation.Observed)) != 1)
+		write.setFlag(flagAssumed, isPresumed || len(h.values.listWrites(operation.Observed)) != 1)
 		if h.entries[source].isExcluded, write.Observed = false, digestUnknown; !write.Installed.isContent() {
 			write.Installed = operation.Observed
 		}
 		write.End, write.flags = max(operation.End+o.slack, write.Start), write.flags|flagWaits|flagUncertain
 	}
-	h.entries[index].source, h.entries[index].isPresumed = source, h.entries[index].hasRival
+	h.entries[index].source, h.entries[index].isPresumed = source, isPresumed
 	return true
 }
 

@@ -375,7 +375,7 @@ func (g *conflictGraph) isSynchronized(ctx context.Context, before, after *reque
 	return g.isRecordedBefore(ctx, before, after) || g.findHandoff(before, after, infer.RuleMessage) != nil
 }
 
-// findHandoff follows the edges of a rule, other than guesses, from what the actor of before did after that request.
+// findHandoff follows the edges of a rule, other than guesses that no blocked pop supports, from what the actor of before did after that request.
 // It returns the request by which they reached the actor of after before that one was sent, or nil.
 func (g *conflictGraph) findHandoff(before, after *request, rule infer.Rule) *request {
 	const maxActorCount = 16
@@ -389,7 +389,8 @@ func (g *conflictGraph) findHandoff(before, after *request, rule infer.Rule) *re
 	for _, receiver := range g.requests[min(before.position, after.position):after.position] {
 		if !slices.ContainsFunc(g.predecessors[receiver], func(sender *request) bool {
 			edge := g.findEdge(sender, receiver)
-			return edge != nil && edge.Rule == rule && edge.Confidence != infer.Guess && (sender == before && rule == infer.RuleMessage || isReached(sender))
+			return edge != nil && edge.Rule == rule && (edge.Confidence != infer.Guess || edge.Evidence.Basis == infer.BasisBlockedPop) &&
+				(sender == before && rule == infer.RuleMessage || isReached(sender))
 		}) {
 			continue
 		} else if precedes(receiver, after) {

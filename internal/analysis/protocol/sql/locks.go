@@ -15,12 +15,16 @@ type heldLock struct {
 	acquisition protocol.Operation
 	name        string // of formatLockName, for a transaction's lock
 	count       int    // of a session's acquisitions, of which others notice only the first
+	// mayBeReleased marks a lock of InnoDB that a rollback to a savepoint may have released.
+	mayBeReleased bool
 }
 
 func (l *heldLock) newRelease() protocol.Operation {
 	release := l.acquisition
 	if release.Kind == protocol.KindLock {
-		release.Kind = protocol.KindUnlock
+		release.Kind, release.IsUncertain = protocol.KindUnlock, release.IsUncertain || l.mayBeReleased
+	} else if l.mayBeReleased {
+		release.Value = protocol.Value{}
 	}
 	return release
 }
@@ -84,6 +88,23 @@ func (s *Session) releaseTransactionLocks(keptCount int) {
 		}
 	}
 	s.locks, s.reportedLockCount = s.locks[:keptCount], min(s.reportedLockCount, keptCount)
+}
+
+// markLocksUncertain takes all but the first keptCount locks at a rollback to a savepoint. InnoDB keeps them,
+// unless they are those of inserted rows, or the savepoint precedes its first statement in the transaction.
+func (s *Session) markLocksUncertain(keptCount int) {
+	for index := len(s.locks) - 1; index >= keptCount; index-- {
+		held := &s.locks[index]
+		if held.mayBeReleased {
+			continue
+		}
+		delete(s.isLocked, held.name) // a later statement may have to wait for it again
+		if held.mayBeReleased = true; index < s.reportedLockCount {
+			s.addOperation(held.newRelease())
+		} else if held.acquisition.Kind == protocol.KindLock {
+			held.acquisition.IsUncertain = true
+		}
+	}
 }
 
 func (s *Session) addSessionLock(acquisition protocol.Operation) {

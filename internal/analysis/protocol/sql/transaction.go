@@ -106,7 +106,9 @@ func (s *Session) AbortSubtransaction() {
 	for _, table := range s.written {
 		table.isMixed = true
 	}
-	if !s.Dialect.IsMySQL { // InnoDB keeps the locks, and MySQL's settings are not transactional
+	if s.Dialect.IsMySQL { // its settings are not transactional
+		s.markLocksUncertain(last.lockCount)
+	} else {
 		s.settings = last.settings
 		s.releaseTransactionLocks(min(last.lockCount, len(s.locks)))
 	}

@@ -1,0 +1,107 @@
+package causal_test
+
+import (
+	"strings"
+	"testing"
+
+	"reprise/internal/analysis/infer"
+)
+
+// In each of these recordings "first" took effect before "second", although a value suggests the opposite.
+
+func (s *scenario) requireNoConfidentReversal(t *testing.T) {
+	t.Helper()
+	hasEdge := false
+	for _, edge := range s.describeEdges(t) {
+		isReversed := strings.HasPrefix(edge, "second -> first ")
+		if hasEdge = hasEdge || isReversed || strings.HasPrefix(edge, "first -> second "); isReversed && !strings.HasSuffix(edge, infer.Guess.String()) {
+			t.Errorf("the edge %q is reversed", edge)
+		}
+	}
+	if !hasEdge {
+		t.Error("the two requests have no edge")
+	}
+}
+
+func TestRivalSourceLeavesOnlyAGuess(t *testing.T) {
+	for name, addCommands := range map[string]func(p, q, r client){
+		"expiry restores the initial state": func(p, q, _ client) {
+			p.addCommand("first", 10, 15, "SET k v NX PX 100", okReply)
+			q.addCommand("second", 0, 200, "GET k", absentReply)
+		},
+		"unanswered delete restores the initial state": func(p, q, r client) {
+			p.addCommand("first", 10, 15, "SET k v", okReply)
+			r.addCommand("", 20, 0, "DEL k", "")
+			q.addCommand("second", 0, 200, "GET k", absentReply)
+		},
+		"unanswered write of the initial value": func(p, q, _ client) {
+			p.addCommand("second", 0, 0, "SET k 1", "")
+			q.addCommand("first", 10, 15, "GET k", encodeBulk("1"))
+		},
+		"unanswered delete of an expired key": func(p, q, _ client) {
+			p.addCommand("", 0, 5, "SET k v PX 1", okReply)
+			p.addCommand("second", 10, 0, "DEL k", "")
+			q.addCommand("first", 20, 25, "GET k", absentReply)
+		},
+		"unanswered increment": func(p, q, r client) {
+			q.addCommand("", 0, 5, "GET k", absentReply)
+			p.addCommand("", 10, 0, "INCR k", "")
+			r.addCommand("second", 20, 40, "SET k 6", okReply)
+			q.addCommand("first", 25, 30, "EXISTS k", ":1\r\n")
+		},
+		"unanswered increment beside an unanswered write": func(p, q, r client) {
+			q.addCommand("", 0, 5, "GET k", absentReply)
+			p.addCommand("", 10, 0, "INCR k", "")
+			r.addCommand("second", 20, 0, "SET k 1", "")
+			q.addCommand("first", 25, 30, "GET k", encodeBulk("1"))
+		},
+		"job is put back before a blocking pop returns": func(p, q, _ client) {
+			p.addCommand("first", 0, 500, "BLPOP queue 1", encodeCommands("queue job1"))
+			q.addCommand("second", 490, 495, "RPUSH queue job1", ":1\r\n")
+		},
+		"recovered revision is too high": func(p, q, r client) {
+			r.addEtcdCall("", 0, 5, "kv/put", `{"key":"aw==","value":"dg=="}`, `{"header":{"revision":"5"}}`)
+			p.addEtcdCall("first", 10, 0, "kv/put", `{"key":"aw==","value":"dw=="}`, "")
+			q.addEtcdCall("second", 20, 25, "kv/range", `{"key":"aw==","keys_only":true}`, `{"header":{"revision":"6"},"kvs":[{"key":"aw==","mod_revision":"6"}],"count":"1"}`)
+			r.addEtcdCall("", 30, 35, "kv/range", `{"key":"aw=="}`, `{"header":{"revision":"7"},"kvs":[{"key":"aw==","value":"dw==","mod_revision":"6"}],"count":"1"}`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario()
+			addCommands(s.addClients())
+			s.requireNoConfidentReversal(t)
+		})
+	}
+}
+
+func TestWaiterDoesNotPrecedeAHolderThatDisconnects(t *testing.T) {
+	s := newScenario()
+	holder, waiter := s.addSQLClient("holder"), s.addSQLClient("waiter")
+	holder.addStatement("", 0, "BEGIN", "")
+	holder.duration, waiter.duration = 20, 100
+	holder.addStatement("first", 10, "UPDATE ports SET v = 10 WHERE id = 1", "")
+	holder.CloseDescriptor(storeSocket)
+	waiter.addStatement("second", 20, "UPDATE ports SET v = 20 WHERE id = 1", "")
+	s.requireNoConfidentReversal(t)
+}
+
+func TestRollbackToASavepointMayReleaseALockOfMySQL(t *testing.T) {
+	s := newScenario()
+	p, q, _ := s.addClients()
+	for _, current := range []client{p, q} {
+		current.ReceivePayload(storeSocket, encodeMySQLPacket(0, "\x0a8.0\x00"+strings.Repeat("\x00", 13)+"\x01\x82"+strings.Repeat("\x00", 16)))
+		current.addExchange("", -20, -10, encodeMySQLPacket(1, "\x01\x82"+strings.Repeat("\x00", 30)+"fleet\x00\x00"), encodeMySQLPacket(2, "\x00\x00\x00\x02\x00\x00\x00"))
+	}
+	const information = "\x28Rows matched: 1  Changed: 1  Warnings: 0"
+	const inTransaction, inAutocommit = "\x00\x01\x00\x03\x00\x00\x00" + information, "\x00\x01\x00\x02\x00\x00\x00" + information
+	for index, text := range []string{"BEGIN", "SAVEPOINT s", "UPDATE ports SET v = 3 WHERE id = 1", "ROLLBACK TO SAVEPOINT s"} {
+		p.addExchange("", 10*index, 10*index+5, encodeMySQLPacket(0, "\x03"+text), encodeMySQLPacket(1, inTransaction))
+	}
+	p.addExchange("second", 50, 70, encodeMySQLPacket(0, "\x03COMMIT"), encodeMySQLPacket(1, inAutocommit))
+	q.addExchange("first", 55, 60, encodeMySQLPacket(0, "\x03UPDATE ports SET v = 4 WHERE id = 1"), encodeMySQLPacket(1, inAutocommit))
+	s.requireNoConfidentReversal(t)
+}
+
+func encodeMySQLPacket(sequenceNumber byte, payload string) string {
+	return string([]byte{byte(len(payload)), 0, 0, sequenceNumber}) + payload
+}
