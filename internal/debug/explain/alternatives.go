@@ -144,7 +144,14 @@ func (g *conflictGraph) listChanges(subject *operation, other alternative) (chan
 	if subject.isFile {
 		return g.listFileChanges(subject, other)
 	}
-	for _, rewritten := range g.listReplies(subject, other) {
+	replies := g.listReplies(subject, other)
+	// A peer may return the bytes that it was given, or indent every document.
+	for _, rewritten := range replies {
+		if len(rewritten) > 0 && !other.isSuccess {
+			replies = append(replies, reply.FindFormat(g.getProtocol(subject.request)).CopyIndentation(subject.received, rewritten))
+		}
+	}
+	for _, rewritten := range replies {
 		if len(rewritten) > 0 && !bytes.Equal(rewritten, subject.received) && (other.isSuccess || len(rewritten) == len(subject.received) || !g.hasUnknownFraming(subject.request)) &&
 			!subject.isEncrypted && (subject.received != nil || subject.replyAccess == 0) {
 			change := newReplyChange(subject.request, subject.received, rewritten)

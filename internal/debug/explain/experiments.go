@@ -79,7 +79,7 @@ func (i *investigation) runExperiments(ctx context.Context, findings []*finding)
 func (i *investigation) testFinding(ctx context.Context, found *finding) {
 	// That nothing changes says little if the reply is a list, in which the change may be in the wrong place.
 	isInformative := found.fault != nil || !found.isCycle || isFaithful(found.subject) || isAggregate(found.subject)
-	try := func(changes counterfactual.Changes, isExact bool) (isDone bool) {
+	try := func(other alternative, changes counterfactual.Changes, isExact bool) (isDone bool) {
 		outcome := i.runChange(ctx, found.getTrialStart(), changes)
 		if outcome.isErrorIgnored && isExact && found.fault != nil && !found.fault.isWait && !i.isMissedByLaterRead(found.fault.request) && !i.isFollowedByWork(found.fault.id.Process, found.fault.time) {
 			found.effect, found.isRefuted, found.isIgnored, found.bestChanges = effectNone, true, true, &changes
@@ -89,7 +89,9 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 		if outcome.effect == effectNone && found.fault != nil && found.kind == KindError && !found.isNamed && !isExact && len(outcome.writes) == 0 && len(i.failure.tracebackAccesses) > 0 {
 			found.isUnlinked = !i.usesReply(ctx, found.subject, changes)
 		}
-		found.isUnlinked = found.isUnlinked || found.fault == nil && outcome.hasUnfollowedInput
+		if found.fault == nil && outcome.hasUnfollowedInput {
+			found.isUnlinked, found.isUnfollowed = true, true
+		}
 		if outcome.effect == effectAvoided && found.subject == nil || outcome.effect == effectLine {
 			outcome.effect = effectUnknown
 		}
@@ -102,7 +104,7 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 			outcome.effect = effectUnknown
 		}
 		if outcome.effect > found.effect {
-			found.effect, found.skipped, found.bestChanges = outcome.effect, outcome.skipped, &changes
+			found.effect, found.skipped, found.bestChanges, found.bestAlternative = outcome.effect, outcome.skipped, &changes, other
 		}
 		found.writes = append(found.writes, outcome.writes...)
 		if isExact && outcome.effect == effectNone && (found.fault == nil && i.hasUnsimulatedEffect(found.subject.request, &outcome) || found.fault != nil && outcome.hasNewRequestAfter(found.fault.request)) {
@@ -113,7 +115,7 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 		return found.effect == effectPassed
 	}
 	if found.subject == nil {
-		try(counterfactual.Changes{SucceededAccesses: []uint64{found.fault.socketAccess}}, true)
+		try(alternative{isSuccess: true}, counterfactual.Changes{SucceededAccesses: []uint64{found.fault.socketAccess}}, true)
 		return
 	}
 	alternatives := found.alternatives
@@ -126,7 +128,7 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 		if found.isDissolved, found.isRefuted = isDissolved, isDissolved; isDissolved {
 			// The sum or the union of the writes can still show that an update was lost.
 			for _, other := range alternatives {
-				if changes := i.listChanges(found.subject, other); other.value != nil && len(changes) > 0 && try(changes[0], false) {
+				if changes := i.listChanges(found.subject, other); other.value != nil && len(changes) > 0 && try(other, changes[0], false) {
 					found.isDissolved = false
 					return
 				}
@@ -140,7 +142,7 @@ func (i *investigation) testFinding(ctx context.Context, found *finding) {
 	for _, other := range alternatives {
 		for index, changes := range i.listChanges(found.subject, other) {
 			isRepeated := slices.ContainsFunc(tried, func(earlier counterfactual.Changes) bool { return fmt.Sprint(earlier) == fmt.Sprint(changes) })
-			if tried = append(tried, changes); !isRepeated && try(changes, other.isExact && index == 0 && i.isKnown(found.subject, other)) {
+			if tried = append(tried, changes); !isRepeated && try(other, changes, other.isExact && index == 0 && i.isKnown(found.subject, other)) {
 				return
 			}
 		}

@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"cmp"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -43,6 +44,10 @@ func (i *investigation) discountHandledFault(found *finding) {
 		return poll.sendTime.After(found.fault.time) && i.describeAttempts(poll.request) != ""
 	}) {
 		found.isNamed = false
+	}
+	isUnmentionedWait := failed == nil && found.fault.isWait || failed != nil && !failed.isRefused() && !containsWord(i.failure.summary, failed.formatCallName())
+	if isUnmentionedWait && found.isNamed && !found.isLast && !found.isInterrupted && i.saysTimeout() && !i.reportsTimeout() {
+		found.doubt = cmp.Or(found.doubt, "The script went on after that wait, and its message may be about something else.")
 	}
 }
 

@@ -113,6 +113,12 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			a.expirePoll(6, 2).CloseDescriptor(6)
 			a.connectPeer(socket, deviceAddress).runCommand(3, 3, "rollback", "ok").runCommand(4, 4, "commit", "ok").WritePayload(2, "commit timeout\n").ExitProcess(1)
 		}, `cause: timeout \(confirmed`, "later attempt"},
+		"timeout before a message that merely has that word": {func(a, _, _ script) {
+			a.setSecond(1).connectPeer(socket, deviceAddress).SendPayload(socket, "show health\n")
+			a.expirePoll(socket, 2).CloseDescriptor(socket)
+			a.setSecond(3).asRedisClient().ReadKey("settings", "retries=3")
+			a.WritePayload(2, "the setting timeout is missing\n").ExitProcess(1)
+		}, "", `\(confirmed`},
 		"timeout that is reported after a repetition": {func(a, _, _ script) {
 			a.setSecond(1).connectPeer(6, deviceAddress).SendPayload(6, "show health\n")
 			a.expirePoll(6, 2).CloseDescriptor(6)

@@ -1,9 +1,13 @@
 package explain
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/replay/counterfactual"
@@ -42,8 +46,31 @@ func (i *investigation) listSimilarFaults(found *finding) (successes []inputChan
 			}
 		}
 		return successes, len(successes) == len(others)
+	} else if found.fault.socketAccess != 0 {
+		return i.listOtherConnectFaults(found.fault), true
 	}
 	return nil, true
+}
+
+// listOtherConnectFaults returns the changes that let the script connect to each other network peer that it tried and never reached.
+func (i *investigation) listOtherConnectFaults(failed *fault) (successes []inputChange) {
+	lastAttempts := map[string]failedCall{}
+	for _, source := range i.traces {
+		for _, call := range source.errors {
+			isConnect := call.Gap == nil && call.errno != 0 && call.Description.IsSocket() && call.Description.Family != unix.AF_UNIX && (call.Access == nil || call.Access.Entry.Call == unix.SYS_CONNECT)
+			if last, isKnown := lastAttempts[call.GetTarget()]; isConnect && call.GetTarget() != failed.text && (!isKnown || call.GetTime().After(last.GetTime())) {
+				lastAttempts[call.GetTarget()] = call
+			}
+		}
+	}
+	for _, target := range slices.Sorted(maps.Keys(lastAttempts)) {
+		call := lastAttempts[target]
+		if !slices.ContainsFunc(i.byScript[i.GetScriptIndex(call.Process)], func(later *request) bool { return later.address == target && later.sendTime.After(call.GetTime()) }) {
+			creation := call.Description.ID.Access
+			successes = append(successes, inputChange{causal.AccessID{Process: call.Process, Number: creation}, counterfactual.Changes{SucceededAccesses: []uint64{creation}}})
+		}
+	}
+	return successes
 }
 
 // testFaultsJointly repeats the trial of each refuted fault without the errors like it. The fault stays
@@ -71,36 +98,83 @@ func (i *investigation) passesWith(ctx context.Context, changes []inputChange) b
 	return i.followChange(ctx, changes[0].start, changes[0].Changes, changes[1:]...).effect == effectPassed
 }
 
+// getChangedTarget returns the footprint whose value the best trial of a race changed. One reply may have several.
+func (f *finding) getChangedTarget() string {
+	return cmp.Or(f.bestAlternative.restored, f.bestAlternative.undone, f.subject).target
+}
+
+// combineChanges returns the best changes of races, with one change for each reply. It omits, and returns in omitted, the races that do not fit into a changed reply.
+func (i *investigation) combineChanges(races []*finding) (changes []inputChange, omitted []*finding) {
+	indexes := map[*request]int{}
+	for _, found := range races {
+		if index, isKnown := indexes[found.subject.request]; !isKnown || found.subject.isFile {
+			indexes[found.subject.request], changes = len(changes), append(changes, inputChange{found.getTrialStart(), *found.bestChanges})
+		} else if edited := i.editReplyAgain(found, changes[index].Streams[0]); edited != nil {
+			changes[index].Streams = slices.Concat(newReplyChange(found.subject.request, found.subject.received, edited).Streams, changes[index].Streams[1:])
+		} else {
+			omitted = append(omitted, found)
+		}
+	}
+	return changes, omitted
+}
+
+// editReplyAgain returns the reply of earlier with the best alternative of found too, or nil.
+func (i *investigation) editReplyAgain(found *finding, earlier counterfactual.StreamChange) []byte {
+	if !bytes.Equal(earlier.Old, found.subject.received) {
+		return nil
+	}
+	// The recorded order has no reply with both changes, so the copy of the request equals none.
+	subject, edited := *found.subject, *found.subject.request
+	subject.request, edited.sent, edited.received = &edited, []byte{0}, earlier.New
+	if changes := i.listChanges(&subject, found.bestAlternative); len(changes) > 0 {
+		return changes[0].Streams[0].New
+	}
+	return nil
+}
+
 // testRacesJointly changes the replies of all races at once, if none ended the failure alone. It credits those without which the script does not pass.
 func (i *investigation) testRacesJointly(ctx context.Context, findings []*finding) {
-	var changes []inputChange
 	races := slices.DeleteFunc(slices.Clone(findings), func(found *finding) bool {
 		return found.fault != nil || !found.isCycle && found.kind != ObservedWrite || found.bestChanges == nil || found.isDissolved
 	})
 	slices.SortStableFunc(races, func(first, second *finding) int {
 		return cmp.Or(first.subject.sendTime.Compare(second.subject.sendTime), first.getGenerality()-second.getGenerality())
 	})
+	isSameChange := func(first, second *finding) bool {
+		return first.getTrialStart() == second.getTrialStart() && first.getChangedTarget() == second.getChangedTarget()
+	}
+	var tested []*finding
 	for _, found := range races {
 		if found.effect >= effectAvoided {
 			return
-		} else if !slices.ContainsFunc(changes, func(known inputChange) bool { return known.start == found.getTrialStart() }) {
-			changes = append(changes, inputChange{found.getTrialStart(), *found.bestChanges})
+		} else if !slices.ContainsFunc(tested, func(known *finding) bool { return isSameChange(known, found) }) {
+			tested = append(tested, found)
 		}
 	}
-	if len(changes) < 2 {
+	_, omitted := i.combineChanges(tested)
+	for _, found := range races {
+		if slices.ContainsFunc(omitted, func(other *finding) bool { return other.getTrialStart() == found.getTrialStart() }) {
+			found.isRefuted = false // each value of that reply may fail the script by itself
+		}
+	}
+	if tested = slices.DeleteFunc(tested, func(found *finding) bool { return slices.Contains(omitted, found) }); len(tested) < 2 {
 		return
 	}
 	i.runSeries(ctx, 1, func(ctx context.Context, _ int) {
+		passesWithout := func(avoided []*finding) bool {
+			changes, _ := i.combineChanges(avoided)
+			return i.passesWith(ctx, changes)
+		}
 		// An earlier, harmless race may take the script off its recorded path.
-		for !i.passesWith(ctx, changes) {
-			if changes = changes[1:]; len(changes) < 2 {
+		for !passesWithout(tested) {
+			if tested = tested[1:]; len(tested) < 2 {
 				return
 			}
 		}
-		for index, change := range changes {
-			isNeeded := len(changes) == 2 || !i.passesWith(ctx, slices.Delete(slices.Clone(changes), index, index+1))
+		for index, current := range tested {
+			isNeeded := len(tested) == 2 || !passesWithout(slices.Delete(slices.Clone(tested), index, index+1))
 			for _, found := range races {
-				if isNeeded && found.getTrialStart() == change.start {
+				if isNeeded && isSameChange(found, current) {
 					found.effect, found.isRefuted, found.isJoint = effectPassed, false, true
 				}
 			}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"time"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
@@ -141,6 +143,9 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 		if made.id.Process == processIndex && compared.hasSkippedCall(made.access) && p.isFileChangeObserved(made) {
 			p.hasUnfollowedInput = true
 		}
+	}
+	if slices.ContainsFunc(result.UnknownPaths, func(name string) bool { return !slices.Contains(control.UnknownPaths, name) }) {
+		p.hasUnfollowedInput = true
 	}
 	for _, write := range compared.listChangedWrites() {
 		p.writes = append(p.writes, changedWrite{write, processIndex})
@@ -302,23 +307,59 @@ func (p *propagation) changeStream(id causal.AccessID, old, replacement []byte) 
 // passFile changes the next read of a file by another process of the failure.
 func (p *propagation) passFile(sender int, write counterfactual.Write) {
 	start, _ := p.GetTimeSpan(sender)
+	inode, reuse := p.findWrittenInode(sender, write.Path)
+	isSizeVisible := len(write.Old) == 0 || len(write.New) == 0
+	if isSizeVisible && p.isRenamedAfter(write.Path, start) {
+		p.hasUnfollowedInput = true // a status check of the new path has no inode
+	}
 	for _, observed := range slices.Backward(p.observations) {
+		isSameFile := inode[1] != 0 && observed.inode == inode // after a rename or a link
 		read := findFirst(observed.operations, func(own *operation) bool {
 			// A status check also shows whether the file is empty.
-			return own.isFile && own.isRead() && own.target == write.Path &&
-				(own.Value.State != protocol.StateExists || (len(write.Old) == 0 || len(write.New) == 0) && observed.id.Process != sender)
+			return own.isFile && own.isRead() && (own.target == write.Path || isSameFile && !own.isLink && !own.isOnLock()) &&
+				(own.Value.State != protocol.StateExists || isSizeVisible && observed.id.Process != sender)
 		})
 		if read == nil || observed.sendTime.Before(start) || observed.id.Process == sender && (len(write.Accesses) == 0 || observed.access < write.Accesses[0]) {
 			continue
 		}
-		if observed.id.Process == sender || !bytes.Contains(read.Value.Bytes, write.Old) {
+		if read.target != write.Path && reuse != nil && reuse.position < observed.position {
+			p.hasUnfollowedInput = p.hasUnfollowedInput || bytes.Contains(read.Value.Bytes, write.Old)
+			continue
+		} else if observed.id.Process == sender || !bytes.Contains(read.Value.Bytes, write.Old) {
 			p.isComplete = false
 			return
 		}
 		p.changeTrial(observed.getStart(), func(trial *counterfactual.Trial) {
-			trial.Files = []counterfactual.FileChange{{Path: read.target, Content: bytes.Replace(read.Value.Bytes, write.Old, write.New, 1)}}
+			changed := counterfactual.FileChange{Path: read.target, Content: bytes.Replace(read.Value.Bytes, write.Old, write.New, 1)}
+			if index := slices.IndexFunc(trial.Files, func(known counterfactual.FileChange) bool { return known.Path == changed.Path }); index >= 0 {
+				trial.Files = slices.Replace(slices.Clone(trial.Files), index, index+1, changed)
+			} else {
+				trial.Files = append(slices.Clip(trial.Files), changed)
+			}
 		})
 	}
+}
+
+// findWrittenInode returns the file that sender last wrote at name, or zero. reuse is the next write to
+// that inode by another path, after which it may be a new file. It may be nil.
+func (p *propagation) findWrittenInode(sender int, name string) (inode [2]uint64, reuse *request) {
+	for _, made := range p.byScript[p.GetScriptIndex(sender)] {
+		switch {
+		case made.inode[1] == 0 || !made.hasMutation() || made.operations[0].isOnLock():
+		case made.id.Process == sender && made.operations[0].target == name:
+			inode, reuse = made.inode, nil
+		case made.inode == inode && made.operations[0].target != name:
+			reuse = cmp.Or(reuse, made)
+		}
+	}
+	return inode, reuse
+}
+
+// isRenamedAfter reports whether a rename on the way to the failure moved the file name, or a directory above it, after instant.
+func (p *propagation) isRenamedAfter(name string, instant time.Time) bool {
+	return slices.ContainsFunc(p.byScript[p.GetScriptIndex(p.failure.ID.Process)], func(made *request) bool {
+		return made.isFile && made.sendTime.After(instant) && strings.HasPrefix(made.summary, "rename") && strings.HasPrefix(name+"/", made.operations[0].target+"/")
+	})
 }
 
 // listReadsBack returns pairs of a write to a service and a later read of it by the failure, which a stand-in answers

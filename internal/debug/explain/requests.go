@@ -47,6 +47,8 @@ type request struct {
 	operations       []*operation
 	// opening is the access that opened the file, or zero.
 	opening causal.AccessID
+	// inode holds traffic.FileUse.Device and Inode.
+	inode [2]uint64
 	// linkPath is traffic.FileUse.LinkPath.
 	linkPath string
 	// summary is masked and escaped, as in `GET vlan/12 -> "7"`.
@@ -151,7 +153,8 @@ func (e *Explainer) keepRequest(decoded *inspect.DecodedRequest) *request {
 		thread: decoded.Send.First.Thread, connection: connection.Number, clientProcess: connection.ClientProcess, channelID: connection.Channel.ID, channel: connection.Channel.Name,
 		outcome: decoded.Outcome, transaction: decoded.Transaction, isBlocking: decoded.IsBlocking, isOpaque: decoded.IsOpaque,
 		isFile: connection.Channel.IsFile, isEncrypted: connection.IsTLS || connection.IsSSH, isNotification: decoded.IsNotification,
-		sent: cloneMessage(decoded.Send.Bytes), received: cloneMessage(decoded.Reply.Bytes), summary: e.SummarizeRequest(decoded), linkPath: decoded.File.LinkPath}
+		sent: cloneMessage(decoded.Send.Bytes), received: cloneMessage(decoded.Reply.Bytes), summary: e.SummarizeRequest(decoded), linkPath: decoded.File.LinkPath,
+		inode: [2]uint64{decoded.File.Device, decoded.File.Inode}}
 	if !kept.isFile {
 		kept.address, kept.local = connection.Endpoint.Address.String(), connection.Local
 	}

@@ -54,8 +54,10 @@ type evidence struct {
 	// effect is the strongest of the trials, and bestChanges what caused it.
 	effect      effect
 	bestChanges *counterfactual.Changes
-	skipped     []causal.AccessID
-	writes      []changedWrite
+	// bestAlternative gave bestChanges.
+	bestAlternative alternative
+	skipped         []causal.AccessID
+	writes          []changedWrite
 	// isDerived means that the trial which passed had the result of another order, and isJoint that it changed other replies too.
 	isDerived, isJoint bool
 	// isSelfContained means that a computation raised the exception, and every input near it was tested.
@@ -73,6 +75,8 @@ type evidence struct {
 	hasContinued bool
 	// isUnsimulated means that its trial failed as recorded, but changed requests on which a later reply may depend.
 	isUnsimulated bool
+	// isUnfollowed means that its trial could not carry the change to the failure.
+	isUnfollowed bool
 	// isDissolved means that the writer of a cycle did not use its stale read.
 	isRefuted, isDissolved bool
 }
@@ -143,6 +147,11 @@ func (f *finding) getTier() tier {
 	default:
 		return tierSuspect
 	}
+}
+
+// isUndecided reports whether a trial of the finding ran, and could not simulate a consequence of its change.
+func (f *finding) isUndecided() bool {
+	return !f.isRefuted && (f.isUnsimulated || f.isUnfollowed && f.isCycle && f.effect == effectUnknown && !f.isHousekeeping)
 }
 
 // getGenerality is lower for a finding that explains more. Wrong writes explain the reads that see

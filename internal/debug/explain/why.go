@@ -166,7 +166,7 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 	}
 	explanation := &Explanation{Failure: i.failure, Steps: []*Step{}, Suspects: []*Cause{}, OtherFailures: []*Failure{}, Caveats: []string{}, NextSteps: []NextStep{}, graph: i.conflictGraph}
 	if len(findings) > 0 && findings[0].getTier() <= tierPreceding {
-		if findings[0].kind == UnexpectedValue && slices.ContainsFunc(findings[1:], func(other *finding) bool { return other.isUnsimulated && !other.isRefuted }) {
+		if findings[0].kind == UnexpectedValue && slices.ContainsFunc(findings[1:], (*finding).isUndecided) {
 			findings[0].doubt = cmp.Or(findings[0].doubt, "An earlier conflict, which no replay could rule out, may have led to that reply.")
 		}
 		explanation.finding, explanation.Cause, findings = findings[0], i.newCause(findings[0]), findings[1:]
@@ -181,6 +181,7 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 	isSymptom := isSupported && explanation.Cause.Confidence == Consistent && explanation.finding.getUnexplainedRequest() != nil
 	for _, found := range findings {
 		isPart := explanation.finding != nil && (found == explanation.finding.feeds || found.subject != nil && explanation.finding.notes[found.subject.request] != "")
+		isPart = isPart && (!found.isJoint || found.description == explanation.finding.description || found.subject != nil && found.subject == explanation.finding.subject)
 		// One anomaly is tested at each read that can show it, and is ruled out only if it matters at none.
 		isPart = isPart || found.isRefuted && slices.ContainsFunc(append(findings[:len(findings):len(findings)], explanation.finding), func(other *finding) bool {
 			return other != nil && !other.isRefuted && other.description == found.description
@@ -196,7 +197,7 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 			len(explanation.Suspects) < maxSuspectCount {
 			explanation.Suspects = append(explanation.Suspects, &Cause{Kind: found.kind, Key: found.key, Channel: found.channel, Description: trimSentenceEnd(found.description) + ".",
 				Confidence: Unconfirmed, Evidence: "The script did not learn the outcome of that request."})
-		} else if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isIgnored || found.kind == HalfApplied && !found.isRefuted && !isHalfAppliedListed || found.isUnsimulated && !found.isRefuted || found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported || isSymptom && !found.isHousekeeping) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
+		} else if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isIgnored || found.isJoint || found.kind == HalfApplied && !found.isRefuted && !isHalfAppliedListed || found.isUndecided() || found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported || isSymptom && !found.isHousekeeping) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
 			suspect := i.newCause(found)
 			if suspect.Confidence == Confirmed {
 				suspect.Confidence = Consistent

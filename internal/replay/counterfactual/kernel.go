@@ -296,6 +296,9 @@ func (k *Kernel) serveUnrecordedCall(call *event.Event) Answer {
 	case isOpen && flags&unix.O_ACCMODE != unix.O_RDONLY:
 		return Answer{Result: k.addDescriptor(k.newUnrecordedFile(descriptor.KindFile, path), 0)}
 	case isOpen || path != "" && call.GetSpec().Flags&event.FlagAccess == 0:
+		if !slices.Contains(k.result.UnknownPaths, path) {
+			k.result.UnknownPaths = append(k.result.UnknownPaths, path)
+		}
 		return newFailure(unix.ENOENT)
 	case call.Call == unix.SYS_GETRANDOM || call.Call == event.CallRandomBytes:
 		const maxSize = 256

@@ -80,6 +80,8 @@ type Result struct {
 	Forks []uint64
 	// SkippedCalls holds, in increasing order, the recorded accesses by a path that it did not make.
 	SkippedCalls []uint64
+	// UnknownPaths holds the paths that it looked up although the recording did not. It was told that they do not exist.
+	UnknownPaths []string
 	// Arguments and Environment hold those of its execve, if the trial ended there.
 	Arguments, Environment []string
 }

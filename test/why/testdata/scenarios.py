@@ -2002,8 +2002,47 @@ add_shell_check("value_passes_through_here_string", "mtu=$(get east); grep -q 15
 add_shell_check("value_passes_through_file_size", 'get east | grep -v 1500 >"$0"; [ ! -s "$0" ]')
 add_shell_check("value_passes_through_marker", '([ $(get east) = 1500 ] || : >"$0"); [ ! -e "$0" ]')
 add_shell_check("value_passes_through_exit_status", "! /usr/bin/test $(get east) != 1500")
+add_shell_check("value_passes_through_renamed_file", 'get east >"$0.new"; mv "$0.new" "$0"; grep -q 1500 "$0"')
+add_shell_check("value_passes_through_two_files", 'get east | tee "$0.a" >"$0.b"; [ $(cat "$0.a" "$0.b" | grep -c 1500) = 2 ]')
+add_shell_check("value_passes_through_file_name", ': >"$0.1500"; mtu=$(get east); : <"$0.$mtu"')
 add_shell_check("check_needs_two_keys", "[ $(get east)-$(get northeast) = 1500-1500 ]", keys=("east", "northeast"))
 add_shell_check("check_needs_two_reads", "[ $(get east)-$(get east) = 1500-1500 ]")
+
+
+@scenario("error", "ECONNREFUSED", roles="a", quick=True)
+def two_connections_are_refused():
+    if SETUP:
+        return
+    reservations = [socket.socket(), socket.socket()]
+    failure_count = 0
+    for reservation in reservations:
+        reservation.bind(("127.0.0.1", 0))
+    for reservation in reservations:
+        try:
+            socket.create_connection(reservation.getsockname()).close()
+        except OSError:
+            failure_count += 1
+    check(failure_count == 0)
+
+
+@scenario("overwritten_write", "indented", quick=True, confidence="confirmed")
+def indented_document_is_read_by_line():
+    if not SETUP:
+        step(0 if A else 1)
+        call_api("PUT", "indented", json={"id": 7, "mtu": 1500 if A else 9000})
+    if A:
+        step(2)
+        check(["\"mtu\":", "1500"] in [line.split() for line in call_api("GET", "indented").text.splitlines()])
+
+
+@scenario("overwritten_write", "port", quick=True)
+def check_needs_two_values_of_one_reply():
+    if not SETUP:
+        step(0 if A else 1)
+        get_redis().hset(get_key("port"), mapping={"mtu": 1500, "vlan": 10} if A else {"mtu": 9000, "vlan": 20})
+    if A:
+        step(2)
+        check(get_redis().hmget(get_key("port"), "mtu", "vlan") == ["1500", "10"])
 
 
 def run_harmless_race():

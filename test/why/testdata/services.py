@@ -52,7 +52,7 @@ class API(BaseHTTPRequestHandler):
         pass
 
     def send_json(self, status, value, path=None):
-        body = json.dumps(value).encode()
+        body = json.dumps(value, indent=2 if "indented" in self.path else None).encode()
         self.send_response(status)
         if path:
             self.send_header("ETag", f'"{versions[path]}"')

@@ -144,7 +144,7 @@ func (m *mutator) mutateCell(field string, cell []byte, encode func([]byte) []by
 	case nil, json.Number:
 		m.mutateText(field, string(cell), func(text string) []byte { return encode([]byte(text)) })
 	default:
-		m.mutateJSON(field, parsed, func(changed any) []byte { return encode(copySpacing(cell, formatJSON(changed))) })
+		m.mutateJSON(field, parsed, func(changed any) []byte { return encode(copyIndentation(cell, copySpacing(cell, formatJSON(changed)))) })
 	}
 }
 

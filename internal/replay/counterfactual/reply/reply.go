@@ -195,6 +195,33 @@ func copySpacing(original, text []byte) []byte {
 	return []byte(strings.NewReplacer(",\n", ", ", "\n", "").Replace(spaced.String()))
 }
 
+// copyIndentation lays out a JSON text in lines as original is, since a script may read it line by line. It returns text if either is no such document.
+func copyIndentation(original, text []byte) []byte {
+	_, rest, hasLines := bytes.Cut(bytes.TrimSpace(original), []byte("\n"))
+	indentation := rest[:len(rest)-len(bytes.TrimLeft(rest, " \t"))]
+	var indented bytes.Buffer
+	if !hasLines || !json.Valid(original) || json.Indent(&indented, bytes.TrimSpace(text), "", string(indentation)) != nil {
+		return text
+	}
+	return append(indented.Bytes(), original[len(bytes.TrimRight(original, "\r\n")):]...)
+}
+
+// CopyIndentation returns edited with the layout of the indented JSON documents in the same cells of original, or nil if that changes nothing.
+func (f Format) CopyIndentation(original, edited []byte) []byte {
+	source := f.parseTable(original)
+	if source == nil {
+		return nil
+	}
+	return f.editRows(edited, func(parsed *table) [][][]byte {
+		for rowIndex, row := range parsed.rows[:min(len(parsed.rows), len(source.rows))] {
+			for index := range min(len(row), len(source.rows[rowIndex])) {
+				row[index] = copyIndentation(source.rows[rowIndex][index], row[index])
+			}
+		}
+		return parsed.rows
+	})
+}
+
 // replaceJSON replaces a member of an object. A whole object keeps the members that replacement
 // lacks and that old lacks too, since a server adds members such as an identifier.
 func replaceJSON(cell []byte, field string, old, replacement []byte) []byte {
