@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
@@ -207,13 +205,12 @@ func (c *committer) commitProcess(p *process) {
 	}
 	queue, enteredCount := &p.commits, p.counter.enteredCount.Load()
 	verifiedCount, outputTime := queue.verifiedCount.Load(), int64(0)
-	hasCallbacks := c.session.options.Control != nil || c.session.options.Observe != nil
 	for queue.state = StateNotStarted; queue.committedCount < verifiedCount; queue.committedCount++ {
 		next := queue.getEvent(queue.committedCount)
 		outputTime = max(outputTime, next.outputTime)
 		isPermitted, state := p.checkGates(next.access, next.phase, enteredCount)
-		if isPermitted && hasCallbacks {
-			c.described = next.describeEvent()
+		c.described.Kind, c.described.Access, c.described.Call = event.KindEntry+event.Kind(next.phase), uint64(next.access), next.call
+		if isPermitted {
 			isPermitted, state = p.askControl(&c.described)
 		}
 		if !isPermitted {
@@ -262,8 +259,9 @@ func (p *process) applyOutcome(e *event.Event, result *outcome) error {
 		if err := p.output.addChunk(result.chunk); err != nil {
 			return err
 		}
-	} else if e.Call == unix.SYS_EXIT_GROUP { // before the gates that wait for the exit open
-		p.output.terminateLines()
+	}
+	if p.isLastOutputEvent(e) { // before the gates that wait for the end open
+		p.output.terminateLines(p)
 	}
 	if observe := p.session.options.Observe; observe != nil {
 		return observe(p.index, e)

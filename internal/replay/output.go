@@ -7,9 +7,12 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
 )
 
 // outputMerger orders the output of different scripts. A write that waits for another process of its script has already
@@ -66,22 +69,40 @@ func (o *scriptOutput) addProcess(added *process, startTime int64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	added.outputTime.Store(startTime)
+	added.hasFinishedOutput = false // a snapshot may have restored it
 	o.processes = append(o.processes, added)
 }
 
-// terminateLines is called by a process that ends, and has an effect if it is the last of its script.
-func (o *scriptOutput) terminateLines() {
+// terminateLines takes a process that writes and forks no more, and has an effect if it is the last of its script to do so.
+func (o *scriptOutput) terminateLines(finished *process) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	finished.hasFinishedOutput = true
+	if !o.options.TerminatesLines || slices.ContainsFunc(o.processes, func(live *process) bool { return !live.hasFinishedOutput }) {
+		return
+	}
 	for _, terminator := range o.terminators {
-		if terminator.content != nil && len(o.processes) == 1 && o.options.TerminatesLines && o.options.ForwardOutput == nil {
+		if o.options.ForwardOutput != nil {
+			terminator.access = 0 // the receiver waits for the end of the script
+		}
+		if terminator.content != nil {
 			o.queueChunk(terminator)
 		}
 	}
 }
 
+// isLastOutputEvent reports whether the process writes and forks no more after an Entry or Exit. A signal may have ended it.
+func (p *process) isLastOutputEvent(e *event.Event) bool {
+	if e.Call == unix.SYS_EXIT_GROUP || e.Access != p.summary.AccessCount {
+		return e.Call == unix.SYS_EXIT_GROUP
+	}
+	mayWrite := e.Call.GetSpec().Flags&event.FlagSend != 0 || e.Call.IsKernelTransfer()
+	return (e.Kind == event.KindExit || !mayWrite && p.children[e.Access] == nil) &&
+		!slices.ContainsFunc(p.summary.Gaps, func(gap event.Gap) bool { return gap.AccessCount != 0 })
+}
+
 func (o *scriptOutput) removeProcess(removed *process) error {
-	o.terminateLines()
+	o.terminateLines(removed)
 	o.mutex.Lock()
 	o.processes = slices.DeleteFunc(o.processes, func(other *process) bool { return other == removed })
 	o.mutex.Unlock()

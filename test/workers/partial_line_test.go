@@ -1,6 +1,7 @@
 package workers
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -24,6 +25,25 @@ func TestPartialLineAppearsWhenItsScriptEnds(t *testing.T) {
 	for _, arguments := range [][]string{{"replay", "job"}, f.addWorkerFlags("replay", "job")} {
 		if output := f.RequireSuccess(arguments...); strings.TrimSpace(output) != "[writer] first\n[reader] second" {
 			t.Errorf("%v printed %q, expected first before second", arguments, output)
+		}
+	}
+}
+
+// A lock orders the scripts. The children of a pipeline are still in the sandbox when the exit of their shell takes effect.
+func TestPartialLineOfAPipelinePrecedesLaterScripts(t *testing.T) {
+	const scriptCount = 24
+	f := startFixture(t).startFleet(t)
+	lockPath := filepath.Join(t.TempDir(), "lock")
+	pipelines := []string{`/usr/bin/printf "$0" | cat`, `sh -c 'printf "$0"; kill -KILL $$' "$0" 2>&- & wait`, `echo "$0"`}
+	var expected strings.Builder
+	for index := range scriptCount {
+		name, pipeline := fmt.Sprint("script", index), pipelines[index%len(pipelines)]
+		f.RequireSuccess("record", "--required", "--run", "chain", "--name", name, "flock", lockPath, "sh", "-c", pipeline, fmt.Sprint(index))
+		fmt.Fprintf(&expected, "[%s] %d\n", name, index)
+	}
+	for _, flags := range [][]string{nil, {"--run-ahead"}, f.addWorkerFlags(), f.addWorkerFlags("--run-ahead")} {
+		if result := f.RunCommand(append([]string{"replay", "chain"}, flags...)...); result.ExitStatus != 0 || result.Stdout != expected.String() {
+			t.Errorf("the flags %q gave the status %d and the output %q, expected ascending numbers", flags, result.ExitStatus, result.Stdout)
 		}
 	}
 }

@@ -238,7 +238,7 @@ func (a *attempt) addNotice(process int, content []byte) error {
 		return fmt.Errorf("decode a write notice of process %d: %w", process, err)
 	}
 	if a.committer != nil {
-		a.committer.processes[process].notices = append(a.committer.processes[process].notices, notice)
+		a.committer.addNotice(process, notice)
 	} else {
 		a.output.AddNotice(notice)
 	}

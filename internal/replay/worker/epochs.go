@@ -61,6 +61,10 @@ type committedProcess struct {
 	outputs []replay.Output
 	// notices are those of the writes whose Exit is not committed.
 	notices []replay.WriteNotice
+	// For the first process of a script, endNotices are those of the line feeds that complete its output, which have the
+	// access 0. They wait for unfinishedCount processes to enter their last accesses.
+	endNotices      []replay.WriteNotice
+	unfinishedCount int
 
 	isWaiting bool
 	closed    plan.Gate // if isWaiting
@@ -78,7 +82,21 @@ func newEpochCommitter(options *replay.Options, summaries []event.Process) *epoc
 			created.queuedGateCount++
 		}
 	}
+	for _, index := range options.Selected {
+		if summaries[index].AccessCount > 0 {
+			created.processes[created.processes[index].script].unfinishedCount++
+		}
+	}
 	return created
+}
+
+func (c *epochCommitter) addNotice(process int, notice replay.WriteNotice) {
+	if target := &c.processes[process]; notice.Access != 0 {
+		target.notices = append(target.notices, notice)
+	} else {
+		script := &c.processes[target.script]
+		script.endNotices = append(script.endNotices, notice)
+	}
 }
 
 func (c *epochCommitter) isHalted() bool { return c.divergence != nil || c.isUntilReached }
@@ -137,6 +155,13 @@ func (c *epochCommitter) commitAvailable() error {
 		}
 		for ; len(current.notices) > 0 && current.hasExited(uint64(current.notices[0].Access)); current.notices = current.notices[1:] {
 			c.output.AddNotice(current.notices[0])
+		}
+		script := &c.processes[current.script]
+		if lastAccess := c.summaries[process].AccessCount; uint64(previousCount) < lastAccess && uint64(current.enteredCount) >= lastAccess {
+			script.unfinishedCount--
+		}
+		for ; len(script.endNotices) > 0 && script.unfinishedCount == 0; script.endNotices = script.endNotices[1:] {
+			c.output.AddNotice(script.endNotices[0])
 		}
 		if err := c.releaseOutput(current.script, false); err != nil {
 			return err
@@ -247,7 +272,7 @@ func (p *committedProcess) hasExited(access uint64) bool {
 func (c *epochCommitter) releaseOutput(script int, isFinal bool) error {
 	for outputs := &c.processes[script].outputs; len(*outputs) > 0; (*outputs)[0], *outputs = (replay.Output{}), (*outputs)[1:] {
 		next := &(*outputs)[0]
-		if c.processes[next.Process].hasExited(next.Access) {
+		if c.processes[next.Process].hasExited(next.Access) && (next.Access != 0 || c.processes[script].unfinishedCount == 0) {
 			if err := c.output.AddOutput(script, next.Stream, next.Content); err != nil {
 				return err
 			}

@@ -120,7 +120,7 @@ func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
 			j.report.addRecord(record{kind: recordWriteNotice, subject: notice.Process, content: content})
 		}
 	}
-	if j.spec.RunsAhead {
+	if options.TerminatesLines = j.spec.TerminatesLines; j.spec.RunsAhead {
 		j.ranges.configure(&options, j.spec.ReportsOutput)
 		return options
 	}
@@ -141,7 +141,7 @@ func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
 			return nil
 		}
 	}
-	if options.TerminatesLines = j.spec.TerminatesLines; j.spec.ReportsOutput {
+	if j.spec.ReportsOutput {
 		options.WriteOutput = func(script int, stream descriptor.Stream, content []byte) error {
 			kind := recordStdout
 			if stream == descriptor.Stderr {
