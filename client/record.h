@@ -11,6 +11,7 @@
 #define SELF_EXECUTABLE "/proc/self/exe"
 #define MAPPED_FILES "/proc/self/map_files/"
 #define KEPT_DESCRIPTOR_BIT (1u << 31) // in the parameter that has the ring's descriptor
+#define RING_PATH_BIT (1u << 30)       // the rest of that parameter is the size of the ring's path
 
 enum { KEPT_RING, KEPT_SHIM, KEPT_TABLE, KEPT_COUNT }; // offsets from kept_descriptor
 

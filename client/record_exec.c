@@ -4,11 +4,11 @@
 //
 //   REPRISE_SHIM=<ring descriptor><program descriptor><chunk index><mapped chunk count><path>
 //
-// with eight hexadecimal digits per number. It does not depend on the script's
-// environment, so clearing that changes nothing. A program that the shim cannot enter
-// is executed natively, after a CALL_UNRECORDED_EXEC event. So is one for which the shim lacks
-// a descriptor, the ring or its own executable, but that is a gap. A new user must not get the
-// ring, which holds the script's secrets.
+// with eight hexadecimal digits per number. With RING_PATH_BIT the ring's path precedes <path>.
+// This does not depend on the script's environment, so clearing that changes nothing. A program
+// that the shim cannot enter is executed natively, after a CALL_UNRECORDED_EXEC event. So is one
+// for which the shim lacks a descriptor, the ring or its own executable, but that is a gap. A new
+// user must not get the ring, which holds the script's secrets.
 #include "record.h"
 
 #define NOT_RECORDABLE (-ENOEXEC)
@@ -164,7 +164,8 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   size_t skipped_count = plan->count && argument_count;
   size_t path_size = measure_string(path) + 1;
   size_t slot_count = plan->count + argument_count + variable_count + 3;
-  char parameters[sizeof PARAMETER_PREFIX + 4 * 8 + path_size];
+  size_t ring_path_size = measure_checked((uint64_t)ring->path, sizeof ring->path - 1);
+  char parameters[sizeof PARAMETER_PREFIX + 4 * 8 + ring_path_size + path_size];
   const char *stack_slots[slot_count <= MAX_STACK_SLOT_COUNT ? slot_count : 1];
   if (slot_count > MAX_STACK_SLOT_COUNT && !reserve_scratch(thread, slot_count * sizeof(char *)))
     return report_gap(plan, -ENOMEM);
@@ -177,11 +178,21 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
       INVOKE(SYS_access, ring->path, W_OK) ?: INVOKE(SYS_open, ring->path, O_RDWR);
   if (ring_descriptor < 0)
     return report_gap(plan, ring_descriptor);
+  const char *shim_path = kept ? NULL : get_shim_path();
+  long shim = kept ? kept + KEPT_SHIM : shim_path ? AT_FDCWD : open_shim();
+  if (shim == -EMFILE) { // the exec closes the shim's descriptor, and the ring gets it back
+    INVOKE(SYS_close, ring_descriptor);
+    ring_descriptor = RING_PATH_BIT | ring_path_size;
+    shim = open_shim();
+  } else {
+    ring_path_size = 0;
+  }
   char *cursor = append_string(parameters, PARAMETER_PREFIX);
   cursor = append_number(cursor, ring_descriptor | (kept ? KEPT_DESCRIPTOR_BIT : 0), 16, 8);
   cursor = append_number(cursor, program, 16, 8);
   cursor = append_number(cursor, get_chunk_index(thread->process->chunk), 16, 8);
-  append_string(append_number(cursor, mapped_chunk_count, 16, 8), path);
+  cursor = append_number(cursor, mapped_chunk_count, 16, 8);
+  append_string(memcpy(cursor, ring->path, ring_path_size) + ring_path_size, path);
 
   const char **new_argv =
       slot_count <= MAX_STACK_SLOT_COUNT ? stack_slots : (const char **)thread->scratch;
@@ -195,13 +206,12 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   slot[variable_count] = parameters;
   slot[variable_count + 1] = NULL;
   set_kept_descriptor_flags(thread->process, 0);
-  const char *shim_path = kept ? NULL : get_shim_path();
-  long shim = kept ? kept + KEPT_SHIM : shim_path ? AT_FDCWD : open_shim();
   long result = invoke_exec(thread, SYS_execveat,
                             ARGUMENTS(shim, shim_path ?: "", new_argv, slot, AT_EMPTY_PATH));
   set_kept_descriptor_flags(thread->process, FD_CLOEXEC);
   if (!kept) {
-    INVOKE(SYS_close, ring_descriptor);
+    if (!(ring_descriptor & RING_PATH_BIT))
+      INVOKE(SYS_close, ring_descriptor);
     INVOKE(SYS_close, shim);
   }
   if (result == -ERRNO_RESTART)

@@ -197,6 +197,12 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   parameter_variable = *slot;
   if (program != NO_PROGRAM) // while few pages of the shim are mapped
     initialize_identity(program, stack, *slot);
+  if (ring_descriptor & RING_PATH_BIT) {
+    char ring_path[sizeof ring->path] = "";
+    size_t size = ring_descriptor % sizeof ring_path;
+    ring_descriptor = INVOKE(SYS_open, memcpy(ring_path, parameters, size), O_RDWR);
+    parameters += size;
+  }
   struct rlimit limit;
   if (program == NO_PROGRAM && !INVOKE(SYS_getrlimit, RLIMIT_AS, &limit))
     execute_address_space_limit(NULL, &(struct call){.arguments[2] = (uint64_t)&limit});

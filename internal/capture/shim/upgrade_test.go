@@ -32,6 +32,28 @@ func TestReplacingTheExecutableLinkDoesNotAffectChildren(t *testing.T) {
 	}
 }
 
+// Such a user needs a descriptor for a copy of the shim, besides those of the program and the ring.
+func TestExecOfOtherUserIsRecordedWithTwoFreeDescriptors(t *testing.T) {
+	const script = `
+import os, resource, sys
+os.closerange(3, 1 << 16)
+resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+descriptors = []
+try:
+    while True: descriptors.append(os.dup2(0, os.dup(0)))
+except OSError: pass
+for descriptor in descriptors[-int(sys.argv[1]):]: os.close(descriptor)
+os.execv("/bin/sh", ["sh", "-c", "exec /bin/ls /proc/self/fd"])`
+	for freeCount, isRecorded := range map[string]bool{"1": false, "2": true, "3": true} {
+		launcher := getUnprivilegedLauncher(t)
+		native, err := exec.CommandContext(t.Context(), python, "-c", script, freeCount).Output()
+		log, outcome := shimtest.RecordWith(t, shimtest.Options{Ring: ring.DefaultParameters, Launcher: launcher}, python, "-c", script, freeCount)
+		if gaps := log.ListProcesses()[0].Gaps; err != nil || outcome.Stdout != string(native) || isRecorded != (len(gaps) == 0) {
+			t.Errorf("with %s free descriptors the outcome is %+v with the gaps %v, expected the output %q (error %v)", freeCount, outcome, gaps, native, err)
+		}
+	}
+}
+
 func TestUpgradeDoesNotAffectRunningProgram(t *testing.T) {
 	for _, launcher := range [][]string{nil, getUnprivilegedLauncher(t)} {
 		for _, upgrade := range []string{"cp -f /bin/false tool", "cp /bin/false new; mv new tool", "rm tool"} {
