@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -276,6 +277,18 @@ func TestFrozenAgentKeepsRingsWithinHostQuota(t *testing.T) {
 	if !slices.ContainsFunc(h.readRun("run").metadata, func(element segment.Metadata) bool { return slices.Equal(element.LostChildren, expected) }) {
 		t.Error("the lost child is not saved")
 	}
+}
+
+// A ring keeps the pages of its free chunks until it is trimmed, which a frozen agent never does.
+func TestPagesOfFreeChunksCountAgainstHostQuota(t *testing.T) {
+	const quotaChunkCount, allocatedCount = 4 << 20 / ring.ChunkSize, 64 + 26
+	h := startHarness(t, `host_ring_quota = "4MiB"`)
+	idle, other := h.admitScript("run"), h.admitScript("run")
+	atomic.StoreUint64(&idle.mapping.GetHeader().Allocated[0], 1<<64-1)
+	atomic.StoreUint64(&idle.mapping.GetHeader().Allocated[1], 1<<(allocatedCount-64)-1)
+	testcluster.WaitUntil(t, "the other ring's limit leaves room for those pages", func() bool {
+		return atomic.LoadUint32(&other.mapping.GetHeader().ChunkLimit)+allocatedCount <= quotaChunkCount
+	})
 }
 
 func TestScriptQuotaEndsInTrailingGap(t *testing.T) {

@@ -40,12 +40,14 @@ func (a *Agent) distributeRingQuota() {
 	scriptCount, half := max(len(a.scripts), 1), int(a.options.HostRingQuota/ring.ChunkSize/2)
 	share, unassigned := half/scriptCount, half
 	a.usedChunkCount = 0
-	for _, s := range a.scripts {
+	assignedCounts := make([]int, len(a.scripts))
+	for index, s := range a.scripts {
 		a.usedChunkCount += s.reader.GetUsedChunkCount()
-		unassigned -= max(0, s.reader.GetUsedChunkCount()-share)
+		assignedCounts[index] = max(share, s.reader.CountResidentChunks())
+		unassigned -= assignedCounts[index] - share
 	}
-	for _, s := range a.scripts {
-		limit := max(share, s.reader.GetUsedChunkCount()) + unassigned/scriptCount
+	for index, s := range a.scripts {
+		limit := assignedCounts[index] + unassigned/scriptCount
 		limit = min(max(limit, minChunkLimit), int(a.options.RingQuota/ring.ChunkSize))
 		if s.processes != nil && limit != s.chunkLimit {
 			s.chunkLimit = limit

@@ -139,6 +139,18 @@ func (r *Reader) removeProcess(process *Process) {
 // GetUsedChunkCount returns how many chunks hold events that are not yet released, or are open.
 func (r *Reader) GetUsedChunkCount() int { return r.usedCount }
 
+// CountResidentChunks returns how many chunks have pages. A free one keeps them until Trim.
+func (r *Reader) CountResidentChunks() int {
+	count := 0
+	r.mapping.catchFault(func() {
+		allocated := &r.mapping.GetHeader().Allocated
+		for word := range allocated {
+			count += bits.OnesCount64(atomic.LoadUint64(&allocated[word]))
+		}
+	})
+	return max(count, r.usedCount)
+}
+
 // GetCounters returns zeros if the control page is gone.
 func (r *Reader) GetCounters() (counters Counters) {
 	r.mapping.catchFault(func() {
