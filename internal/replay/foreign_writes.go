@@ -91,7 +91,7 @@ func (s *foreignWriteSearch) addMemoryOwner(ctx context.Context, processIndex in
 		time, hasEnded = max(time, e.Time), isPastEnd(e) || hasEnded
 		switch {
 		case e.Kind == event.KindEnd && e.Buffers.Find(event.RoleChangedFile) != nil:
-			s.detail = fmt.Sprintf("the mapped file %q was modified in place", e.Buffers.Find(event.RoleChangedFile))
+			s.detail = fmt.Sprintf("the modification time of the mapped file %q changed, so it may have been modified in place", e.Buffers.Find(event.RoleChangedFile))
 		case hasEnded:
 		case isExecExit(e):
 			s.startTime, mappings = time, nil

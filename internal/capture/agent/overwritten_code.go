@@ -16,6 +16,7 @@ const maxMappedCodeCount = 256
 type mappedCode struct {
 	file    *os.File
 	version fileVersion
+	path    string // the name of file may be that of a descriptor
 }
 
 // readState never waits for a server. isOriginal is false if file is a copy in memory.
@@ -40,7 +41,7 @@ func (p *process) addMappedCode(mapping *event.Event, code mappedCode) {
 func (p *process) markOverwrittenCode(end *event.Event) {
 	for _, code := range p.mappedCode {
 		if _, isModified := code.readState(); isModified {
-			end.Buffers = slices.Clip(end.Buffers).Append(event.RoleChangedFile, []byte(code.file.Name()))
+			end.Buffers = slices.Clip(end.Buffers).Append(event.RoleChangedFile, []byte(code.path))
 		}
 	}
 	p.mappedCode = nil

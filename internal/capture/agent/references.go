@@ -114,7 +114,7 @@ func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
 	}
 	if file.blob != nil { // without it, event.FindGap reports the mapping as a gap
 		p.script.run.addBlob(file.blob)
-		p.addMappedCode(e, mappedCode{file.blob.file, version})
+		p.addMappedCode(e, mappedCode{file.blob.file, version, key.path})
 		e.Buffers = slices.Clip(e.Buffers).Append(event.RoleFileContent|event.RoleReference, file.blob.hash[:])
 		if file.blob.changeTime != version.changed {
 			e.Buffers = e.Buffers.Append(event.RoleChangedFile, nil)

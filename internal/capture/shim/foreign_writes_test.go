@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
 )
 
 // libraryUser prints a constant of the library argv[1] before and after it executes the statement argv[2].
@@ -53,9 +54,30 @@ func TestLibraryThatUnrecordedProcessOverwritesIsGap(t *testing.T) {
 		t.Skipf("the agent keeps no file of the mount %s open", mount)
 	}
 	recordLibraryUser(t, cluster, "job", library, "", func() { testcluster.RequireOutput(t, cluster.NewProgramCommand("cp", library+".new", library)) })
-	if replayed := cluster.RunCommand("replay", "job"); replayed.ExitStatus != 3 || !strings.Contains(replayed.Stderr, "modified in place") {
+	if replayed := cluster.RunCommand("replay", "job"); replayed.ExitStatus != 3 || !strings.Contains(replayed.Stderr, "modified in place") || !strings.Contains(replayed.Stderr, library) {
 		t.Errorf("the replay is %+v, expected a halt at a gap that names the library", replayed)
 	}
+}
+
+// The real cause of the difference is an unrecorded write to the memory of the process.
+func TestTouchedLibraryDoesNotExplainDivergence(t *testing.T) {
+	cluster := testcluster.Start(t)
+	library := buildLibraries(t, cluster)
+	writer := cluster.NewProgramCommand("sh", "-ec", `until [ -s "$0.address" ]; do sleep 0.01; done; read pid address <"$0.address"; touch "$0"
+printf '\2' | dd of=/proc/$pid/mem bs=1 seek=$address conv=notrunc status=none || kill $pid`, library)
+	if err := writer.Start(); err != nil {
+		t.Fatal(err)
+	}
+	recordLibraryUser(t, cluster, "job", library, `open(library + ".address", "w").write(f"{os.getpid()} {ctypes.addressof(value)}\n")
+while value.value == 1: __import__("time").sleep(0.01)`, func() {})
+	if err := writer.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	var err error
+	if replayed := cluster.RunCommand("replay", "job"); replayed.ExitStatus != 1 {
+		err = fmt.Errorf("the replay is %+v, expected a divergence", replayed)
+	}
+	knownissue.ExpectIntermittentFailure(t, "touched-library-explains-divergence", "may have been modified in place", err) // only on the mount of /
 }
 
 // recordLibraryUser runs onSaved and then statement, once the stores have the original library.

@@ -12,6 +12,7 @@ import (
 
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
 )
 
 // A pipe refers to the pages of the file, so a reader that waits for the script's end sees exactly the changes in place.
@@ -38,6 +39,27 @@ func TestFileChangedAfterSendfileIsReported(t *testing.T) {
 			t.Errorf("after %s the reader got %q, and the replay is %+v", steps[1], recorded, replayed)
 		}
 	}
+}
+
+func TestFileChangedAfterSendfileByUnrecordedProcessIsReported(t *testing.T) {
+	const lateReader = `
+import os, subprocess, sys
+file = os.memfd_create("source")
+os.write(file, b"old")
+child = subprocess.Popen(sys.argv[1:], stdin=file, stdout=subprocess.PIPE)
+child.wait()
+os.pwrite(file, b"new", 0)
+sys.stdout.buffer.write(child.stdout.read())`
+	cluster := testcluster.Start(t)
+	recorded := testcluster.RequireOutput(t, cluster.NewProgramCommand(python, "-c", lateReader,
+		cluster.Binary, "record", "--required", "--run", "job", python, "-c", "import os; os.sendfile(1, 0, 0, 3)"))
+	var err error
+	if replayed := cluster.RunCommand("replay", "job"); replayed.ExitStatus != 0 {
+		t.Fatalf("the replay is %+v", replayed)
+	} else if strings.TrimSpace(replayed.Stdout) != recorded && !strings.Contains(replayed.Stderr, "may have received other bytes") {
+		err = fmt.Errorf("the reader got %q, and the replay printed %q without a notice", recorded, replayed.Stdout)
+	}
+	knownissue.ExpectIntermittentFailure(t, "file-changed-after-sendfile", "without a notice", err) // a kernel may copy the bytes
 }
 
 func TestLogsHaveSplicedOutput(t *testing.T) {
