@@ -1,4 +1,4 @@
-# Open: a blocked `XREAD` of two streams diverges in a live replay
+# A blocked `XREAD` of two streams diverged in a live replay
 
 **Found by** an independent check of a fix.
 
@@ -8,4 +8,8 @@
 
 **Rejected.** Leaving the other stream out of the request would also hide entries that the scratch server should not have.
 
-**Test.** `TestBlockedReadReturnsOneOfTwoStreams` in `internal/replay/live` is expected to fail.
+**Fix.** The reply must have the recorded stream with exactly its entries. Each entry of another stream must be one whose ID the waking request returned.
+
+**Cost.** None measured. A script that adds to both streams and does not return the IDs still diverges.
+
+**Test.** `TestBlockedReadReturnsOneOfTwoStreams` in `internal/replay/live`.

@@ -1,6 +1,7 @@
 package live
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strconv"
@@ -97,6 +98,91 @@ func (x *mutationIndex) explainsLag(reader *effect, actual []protocol.Operation)
 	return slices.ContainsFunc(reader.statement.footprints, isWritten) && !slices.ContainsFunc(reader.statement.footprints, func(read protocol.Operation) bool {
 		_, isConsistent := (&registerAccess{found: read.Value}).applyTo(actualValues[getCell(&read)])
 		return !isConsistent && !isWritten(read)
+	})
+}
+
+// markRevertedReads sets mayBeStale for each read of a value that a recorded write had replaced. Inference takes a single one for
+// the effect of a write to another key, as through a view. If the scratch service shows no such effect, a replica has answered.
+func (s *StandIn) markRevertedReads(effects []*effect) {
+	type cellValue struct {
+		cell
+		value string
+	}
+	firstTimes := map[cellValue]time.Time{}
+	for _, current := range sortByTime(effects) {
+		if current.connection.protocol.Trials == nil && current.connection.protocol.Name != "http" {
+			continue
+		}
+		for index := range current.statement.footprints {
+			operation := &current.statement.footprints[index]
+			if !current.hasReply || operation.IsWide() || operation.Value.State != protocol.StateKnown {
+				continue
+			}
+			value := cellValue{getCell(operation), string(operation.Value.Bytes)}
+			if firstTime, isSeen := firstTimes[value]; !isSeen {
+				firstTimes[value] = current.SendTime
+			} else if current.isReadOnly && !current.mayBeStale && !operation.IsSnapshotRead {
+				current.mayBeStale = s.isReplaced(current, operation, firstTime)
+			}
+		}
+	}
+}
+
+// isReplaced reports whether a write of another value was sent after firstTime and answered before reader was sent, and no write of the key can have restored read.Value.
+func (s *StandIn) isReplaced(reader *effect, read *protocol.Operation, firstTime time.Time) bool {
+	const maxExaminedCount = 64
+	isOtherValue := func(write mutation) bool {
+		_, isPossible := (&registerAccess{found: read.Value}).applyTo(newRegisterAccess(write.effect, write.operation).left)
+		return !isPossible
+	}
+	getEndTime := func(write, later *effect) time.Time {
+		if s.hasSameClock(write, later) {
+			return write.getReplyTime()
+		}
+		return write.getLatestTime()
+	}
+	writes := s.mutations.byKey[getKeyName(read)]
+	end, _ := slices.BinarySearchFunc(writes, reader.SendTime, func(write mutation, limit time.Time) int { return write.SendTime.Compare(limit) })
+	for _, last := range slices.Backward(writes[max(0, end-maxExaminedCount):end]) {
+		if !protocol.MayOverlap(last.operation, read) {
+			continue
+		}
+		if !isOtherValue(last) || !last.SendTime.After(firstTime) {
+			return false
+		}
+		if last.hasReply && last.statement.isPublishing() && getEndTime(last.effect, reader).Before(reader.SendTime) {
+			return !s.mutations.hasMutation(*read, reader.getLatestTime(), func(other mutation) bool {
+				return other.effect != last.effect && protocol.MayOverlap(other.operation, read) && !isOtherValue(other) &&
+					(!other.hasReply || !getEndTime(other.effect, last.effect).Before(last.SendTime))
+			})
+		}
+	}
+	return false
+}
+
+// explainsFurtherStreams reports whether the reply to a blocked XREAD differs only in entries of further streams, which the
+// transaction that woke it has added. The server answers with the first stream that it has changed, and the forwarded read does not block.
+func (x *mutationIndex) explainsFurtherStreams(reader *effect) bool {
+	const headerSize = len("*1\r\n")
+	deliveries := slices.DeleteFunc(slices.Clone(reader.statement.footprints), func(operation protocol.Operation) bool { return operation.Kind != protocol.KindDeliver })
+	if reader.connection.protocol.Name != "redis" || !reader.isBlocking || len(deliveries) == 0 || !bytes.HasPrefix(reader.Reply[1:], []byte("1\r\n")) ||
+		slices.ContainsFunc(reader.statement.footprints, func(operation protocol.Operation) bool { return operation.Kind == protocol.KindWrite }) ||
+		!slices.ContainsFunc(reader.connection.replies, func(actual scratchReply) bool { return bytes.Contains(actual.content, reader.Reply[headerSize:]) }) {
+		return false
+	}
+	hasAdded := func(writer *effect, entry protocol.Operation) bool {
+		return bytes.Contains(writer.Reply, fmt.Appendf(nil, "\r\n%s\r\n", entry.Value.Bytes)) &&
+			slices.ContainsFunc(writer.statement.footprints, func(write protocol.Operation) bool {
+				return write.Kind.IsMutation() && bytes.Equal(write.Key, entry.Key)
+			})
+	}
+	further := slices.DeleteFunc(slices.Clone(reader.connection.comparedOperations), func(actual protocol.Operation) bool {
+		return actual.Kind != protocol.KindDeliver || bytes.Equal(actual.Key, deliveries[0].Key)
+	})
+	stream := protocol.Operation{Namespace: reader.statement.footprints[0].Namespace, Key: deliveries[0].Key}
+	return len(further) > 0 && x.hasMutation(stream, reader.getLatestTime(), func(write mutation) bool {
+		return write.getLatestTime().After(reader.SendTime) && hasAdded(write.effect, deliveries[0]) &&
+			!slices.ContainsFunc(further, func(entry protocol.Operation) bool { return !hasAdded(write.effect, entry) })
 	})
 }
 

@@ -109,3 +109,18 @@ func TestAbortIsImposedOnlyBesideARecordedTransaction(t *testing.T) {
 		{client: 0, text: "COMMIT", isUnrecorded: true}, {client: 1, text: "COMMIT", start: 9, end: 10}})
 	requireVerdict(t, log, server.Address, false)
 }
+
+// Behind a balancer, a replica answers one read with the value before the update. Inference attributes that to the insert.
+func TestSingleStaleReadAfterAnUnrelatedWrite(t *testing.T) {
+	t.Parallel()
+	const query = "SELECT vlan FROM ports WHERE id = 1"
+	server := sqltest.StartServer(t, sqltest.PostgreSQL)
+	server.Connect(t).RequireStatement("CREATE TABLE audit (note int)")
+	for replicaValue, isReproduced := range map[string]bool{"1": true, "99": false} {
+		log := recordStatements(t, server, []timedStatement{
+			{client: 1, text: query, start: 1, end: 2},
+			{client: 0, text: "UPDATE ports SET vlan = 7 WHERE id = 1", start: 100, end: 101}, {client: 0, text: "INSERT INTO audit (note) VALUES (1)", start: 200, end: 201},
+			{client: 1, text: "UPDATE ports SET vlan = " + replicaValue + " WHERE id = 1", isUnrecorded: true}, {client: 1, text: query, start: 300, end: 301}})
+		requireVerdict(t, log, server.Address, isReproduced)
+	}
+}

@@ -123,18 +123,70 @@ func TestUpdateWithoutRowsNeedNotHaveWaited(t *testing.T) {
 
 // A blocked read returns only the stream that woke it, although the transaction has added to both.
 func TestBlockedReadReturnsOneOfTwoStreams(t *testing.T) {
+	scratch := startRedis(t)
+	for _, test := range []struct {
+		id, initial  string
+		isReproduced bool
+	}{{"*", "PING", true}, {"5-0", "PING", true}, {"*", "XADD second 1-0 f v", false}, {"*", "XADD first 1-0 f v", false}, {"*", "XADD third 5-0 f v", false}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			scratch.runCommand(t, "FLUSHALL")
+			scratch.runCommand(t, test.initial)
+			log := eventtest.NewLog()
+			consumer, producer := addClient(log, "consumer"), addClient(log, "producer")
+			addOverlappingCommand(consumer, 0, 1006, "XREAD BLOCK 0 STREAMS first second third 0 0 0", encodeStreamReply("first", "5-0"))
+			addOverlappingCommand(producer, 1000, 1001, "MULTI", "+OK")
+			addOverlappingCommand(producer, 1002, 1003, "XADD first "+test.id+" f v", "+QUEUED")
+			addOverlappingCommand(producer, 1003, 1004, "XADD second "+test.id+" f v", "+QUEUED")
+			addOverlappingCommand(producer, 1005, 1007, "EXEC", "*2\r\n$3\r\n5-0\r\n$3\r\n5-0")
+			requireVerdict(t, log, string(scratch), test.isReproduced)
+		})
+	}
+}
+
+// The entry was idle for long enough when it was recorded, and the replay skips that time.
+func TestScriptClaimsAnIdleEntry(t *testing.T) {
 	log := eventtest.NewLog()
-	consumer, producer := addClient(log, "consumer"), addClient(log, "producer")
-	addOverlappingCommand(consumer, 0, 1006, "XREAD BLOCK 0 STREAMS first second 0 0", encodeStreamReply("first", "5-0"))
-	addOverlappingCommand(producer, 1000, 1001, "MULTI", "+OK")
-	addOverlappingCommand(producer, 1002, 1003, "XADD first * f v", "+QUEUED")
-	addOverlappingCommand(producer, 1003, 1004, "XADD second * f v", "+QUEUED")
-	addOverlappingCommand(producer, 1005, 1007, "EXEC", "*2\r\n$3\r\n5-0\r\n$3\r\n5-0")
+	worker := addClient(log, "worker")
+	for index, exchange := range [][2]string{
+		{"XADD jobs 1-0 f v", encodeBulk("1-0")}, {"XGROUP CREATE jobs group 0", "+OK"},
+		{"XREADGROUP GROUP group first STREAMS jobs >", encodeStreamReply("jobs", "1-0")},
+		{"EVAL return#redis.call('XAUTOCLAIM',KEYS[1],'group','second',900000,0)[2] 1 jobs", ":1"},
+	} {
+		addTimedCommand(worker, 1000+1000*index, exchange[0], exchange[1])
+	}
 	result, _, err := simulateReplay(t, newOptions(t, log, string(startRedis(t)), 0))
-	if err == nil && result.Divergence != nil {
+	if requireNoError(t, err); result.Divergence != nil {
 		err = result.Divergence
 	}
-	knownissue.ExpectFailure(t, "live-blocked-read-gets-both-streams", "second", err)
+	knownissue.ExpectFailure(t, "live-script-claims-no-idle-entry", "-> 0 (from the scratch service)", err)
+}
+
+// The connection ends without a reply to the second request, and the client continues on a new one.
+func TestUnansweredWriteIsForwardedUnlessItHadNoEffect(t *testing.T) {
+	scratch := startRedis(t)
+	for _, test := range []struct{ first, firstReply, unanswered, next, nextReply, query, expected string }{
+		{"INCR n", ":1", "INCR n", "INCR n", ":2", "GET n", "2"},
+		{"INCR n", ":1", "INCR n", "INCR n", ":3", "GET n", "3"},
+		{"HINCRBY h n 1", ":1", "HINCRBY h n 1", "HINCRBY h n 1", ":2", "HGET h n", "2"},
+		{"SET n 1", "+OK", "SET n 2", "GET n", encodeBulk("1"), "GET n", "1"},
+		{"SET n 1", "+OK", "SET n 2", "GET n", encodeBulk("2"), "GET n", "2"},
+		{"SET n 1", "+OK", "SET n 2", "GET other", "$-1", "GET n", "2"},
+		{"SET n 1", "+OK", "MSET n 1 other 2", "GET n", encodeBulk("1"), "GET other", "2"},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			scratch.runCommand(t, "FLUSHALL")
+			log := eventtest.NewLog()
+			client := addClient(log, "client")
+			addTimedCommand(client, 1000, test.first, test.firstReply)
+			client.SendPayload(socketDescriptor, encodeCommand(test.unanswered)).SetInterval(1001*time.Second, 1001*time.Second+1)
+			client.ReceivePayload(socketDescriptor, "").CloseDescriptor(socketDescriptor).ConnectSocket(socketDescriptor, "192.0.2.1:40001", recordedPeer)
+			addTimedCommand(client, 1002, test.next, test.nextReply)
+			requireVerdict(t, log, string(scratch), true)
+			if actual := scratch.runCommand(t, test.query); actual != test.expected {
+				t.Errorf("%s returns %q, expected %q", test.query, actual, test.expected)
+			}
+		})
+	}
 }
 
 // The read has the same reply before and after the write, so it cannot end the wait.

@@ -44,6 +44,8 @@ type effect struct {
 	abortingWrites []*effect
 	// hasUnknownEffects marks a request that may have written anything.
 	hasUnknownEffects bool
+	// isUnapplied marks an unanswered write that the recorded values show to have had no effect.
+	isUnapplied bool
 	// isSequenced marks an effect that a sequencer forwards, whatever its prerequisites.
 	isSequenced bool
 	// sendAccess must be entered before the effect, and replyAccess exits after it. replyAccess

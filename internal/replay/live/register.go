@@ -17,6 +17,7 @@ import (
 // registerAccess is what one request found in a register, and what it left there if isWrite.
 type registerAccess struct {
 	*effect
+	name        keyName
 	field       []byte
 	found, left protocol.Value
 	isWrite     bool
@@ -48,7 +49,7 @@ func (a *registerAccess) applyTo(current protocol.Value) (next protocol.Value, i
 }
 
 func newRegisterAccess(owner *effect, operation *protocol.Operation) registerAccess {
-	access := registerAccess{effect: owner, field: operation.Field, found: operation.Previous, isWrite: operation.Kind.IsMutation(), zeroMayBeAbsent: operation.Kind == protocol.KindCounter}
+	access := registerAccess{effect: owner, name: getKeyName(operation), field: operation.Field, found: operation.Previous, isWrite: operation.Kind.IsMutation(), zeroMayBeAbsent: operation.Kind == protocol.KindCounter}
 	access.mayRepeatValue = access.isWrite && len(operation.Field) > 0 && owner.isHTTP()
 	switch kind := operation.Kind; {
 	case kind == protocol.KindRead:

@@ -123,6 +123,9 @@ func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect,
 		c.awaitClose(replyTimeout)
 		return errNotForwarded
 	}
+	if current.isUnapplied {
+		return errNotForwarded
+	}
 	// A pop that the client abandoned would wait in the scratch service and take another client's element.
 	if !current.hasReply && current.isBlocking && len(current.successors) == 0 {
 		return nil

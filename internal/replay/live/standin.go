@@ -155,7 +155,9 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 		further, effects = slices.Concat(further, orderCreations(routes[id].effects), orderReplacements(routes[id].effects)), append(effects, routes[id].effects...)
 	}
 	s.delayDisconnects(effects)
+	markUnappliedWrites(effects)
 	s.mutations = indexMutations(effects)
+	s.markRevertedReads(effects)
 	concurrent := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return current.connection.protocol.Trials != nil })
 	effects = slices.DeleteFunc(effects, func(current *effect) bool {
 		return !slices.Contains(keyValueProtocols, current.connection.protocol.Name)
@@ -346,6 +348,9 @@ func (s *StandIn) applyEffect(current *effect) error {
 		err = s.forwardAndPoll(current)
 	} else if err == nil {
 		err = current.connection.forwardRequest(s.lifetime, current, s.options.ReplyTimeout)
+	}
+	if mismatch, isMismatch := errors.AsType[*mismatchError](err); isMismatch && mismatch.hasReply && s.mutations.explainsFurtherStreams(current) {
+		err = nil
 	}
 	if err == nil && !s.mutations.explainsSubscribers(current, current.connection.comparedOperations) {
 		err = &mismatchError{actual: "the message reached more subscribers than the recording has"}

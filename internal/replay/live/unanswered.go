@@ -6,7 +6,73 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"reprise/internal/analysis/protocol"
 )
+
+// markUnappliedWrites finds the unanswered Redis writes that the server never executed, as after it had closed an idle connection.
+// Each key of such a write has a known value before it, its process finds one after it, and the answered requests explain all values.
+func markUnappliedWrites(effects []*effect) {
+	var answered, candidates []*effect
+	for _, current := range effects {
+		switch {
+		case current.connection.protocol.Name != "redis":
+		case current.hasReply:
+			answered = append(answered, current)
+		case !current.isReadOnly && !current.isBlocking && !current.hasUnknownEffects && len(current.statement.footprints) > 0:
+			candidates = append(candidates, current)
+		}
+	}
+	if len(candidates) == 0 {
+		return
+	}
+	type registerName struct {
+		keyName
+		field string
+	}
+	isWritten, explained := map[keyName]bool{}, map[registerName][]registerAccess{}
+	for _, write := range candidates {
+		for index := range write.statement.footprints {
+			isWritten[getKeyName(&write.statement.footprints[index])] = true
+		}
+	}
+	for _, accesses := range listRegisters(answered) {
+		name := registerName{accesses[0].name, string(accesses[0].field)}
+		slices.SortStableFunc(accesses, func(first, second registerAccess) int { return first.getReplyTime().Compare(second.getReplyTime()) })
+		if isWritten[name.keyName] && searchRegister(accesses, protocol.Value{}, nil) != nil {
+			explained[name] = accesses
+		}
+	}
+	for _, write := range candidates {
+		if !slices.ContainsFunc(write.statement.footprints, func(operation protocol.Operation) bool {
+			return operation.IsWide() || !showsNoEffect(explained[registerName{getKeyName(&operation), string(operation.Field)}], write)
+		}) {
+			write.isUnapplied, write.statement.footprints, write.writes = true, nil, nil
+		}
+	}
+}
+
+// showsNoEffect reports whether the value of a register is known from before write until its process finds it again.
+func showsNoEffect(accesses []registerAccess, write *effect) bool {
+	isDetermined := func(value protocol.Value) bool {
+		return value.State == protocol.StateKnown || value.State == protocol.StateAbsent
+	}
+	isKnown := false
+	for _, access := range accesses {
+		isEarlier := access.getReplyTime().Before(write.SendTime)
+		switch {
+		case !isEarlier && !isKnown:
+			return false
+		case !isEarlier && access.id.Process == write.id.Process && access.SendTime.After(write.SendTime):
+			return isDetermined(access.found)
+		case access.isWrite:
+			isKnown = isDetermined(access.left) && (isEarlier || isDetermined(access.found))
+		default:
+			isKnown = isKnown || isDetermined(access.found)
+		}
+	}
+	return false
+}
 
 // An identical server may never answer a write that the recorded one did not answer. Instead of waiting for
 // its whole unansweredDuration, the replay then continues once the reads that follow it get their recorded replies.

@@ -1,0 +1,13 @@
+# A live replay diverged at a single stale read after an unrelated write
+
+**Found by** an independent check of [a fix](bug-rollback-at-other-url-taken-for-cache.md), as its regression.
+
+**Symptom.** A replica behind a balancer returned an overwritten value once. On an identical server, `--live` diverged there if a write of another table lay between.
+
+**Cause.** Inference attributes such a value to the other write, as it must for a view or a rollback, and the live replay excused only the reads that inference calls stale.
+
+**Fix.** The live replay itself finds the HTTP and SQL reads of a value that a completed write had replaced, and that no write of that key can have restored. Such a read may differ, and is counted in the last lines.
+
+**Cost.** A scratch server that lacks the view or the rollback gives that count instead of a divergence, as in the released versions.
+
+**Test.** `TestSingleStaleReadAfterAnUnrelatedWrite` in `internal/replay/live`.
