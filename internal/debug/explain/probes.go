@@ -60,6 +60,7 @@ func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (a
 		if found.effect < effectLine {
 			continue
 		}
+		markToleratedErrors(findings, found)
 		isCredited := false
 		for _, open := range findings {
 			isPoll := open.kind == Timeout && open.notes[found.read.request] != ""
@@ -81,6 +82,19 @@ func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (a
 		}
 	}
 	return added
+}
+
+// markToleratedErrors unlinks each error of a query that the script did not report and went on after, if it exits with 0 in the trial of decisive despite that error.
+// The error is not refuted, since the decisive input may be a fallback.
+func markToleratedErrors(findings []*finding, decisive *dependence) {
+	for _, found := range findings {
+		if decisive.effect != effectPassed || found.kind != KindError || !found.hasContinued || found.isNamed || found.effect > effectNone {
+			continue
+		}
+		if failed := found.fault.request; failed != nil && getQueryPattern().MatchString(failed.summary) && !slices.Contains(decisive.skipped, failed.getAccessID()) {
+			found.isUnlinked, found.isTolerated = true, true
+		}
+	}
 }
 
 // findMissingFile returns the last thing that the script looked at if it is a data file that did not exist, or else nil.

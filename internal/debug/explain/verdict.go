@@ -75,6 +75,8 @@ type evidence struct {
 	hasContinued bool
 	// isUnsimulated means that its trial failed as recorded, but changed requests on which a later reply may depend.
 	isUnsimulated bool
+	// isTolerated means that the script passed despite the fault in a trial of another input.
+	isTolerated bool
 	// isUnfollowed means that its trial could not carry the change to the failure.
 	isUnfollowed bool
 	// isDissolved means that the writer of a cycle did not use its stale read.
@@ -288,6 +290,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Evidence = "It is the last error that the script met, but the script went on and may have ignored it. No replay confirmed it."
 	case tier <= tierIdleWait:
 		cause.Evidence = i.describeRecency(found) + " No replay confirmed it."
+	case found.isTolerated:
+		cause.Confidence, cause.Evidence = Unconfirmed, fmt.Sprintf("%s went on after it, and exits with 0 despite it in a replay with another input.", name)
 	case found.isUnsimulated:
 		cause.Confidence, cause.Evidence = Unconfirmed, fmt.Sprintf("Replayed with %s, %s sends other requests, and no replay can show how its peers would then have answered.", replaced, name)
 	case found.effect == effectNone:

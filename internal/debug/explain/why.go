@@ -197,7 +197,7 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 			len(explanation.Suspects) < maxSuspectCount {
 			explanation.Suspects = append(explanation.Suspects, &Cause{Kind: found.kind, Key: found.key, Channel: found.channel, Description: trimSentenceEnd(found.description) + ".",
 				Confidence: Unconfirmed, Evidence: "The script did not learn the outcome of that request."})
-		} else if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isIgnored || found.isJoint || found.kind == HalfApplied && !found.isRefuted && !isHalfAppliedListed || found.isUndecided() || found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported || isSymptom && !found.isHousekeeping) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
+		} else if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isIgnored || found.isTolerated || found.isJoint || found.kind == HalfApplied && !found.isRefuted && !isHalfAppliedListed || found.isUndecided() || found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported || isSymptom && !found.isHousekeeping) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
 			suspect := i.newCause(found)
 			if suspect.Confidence == Confirmed {
 				suspect.Confidence = Consistent

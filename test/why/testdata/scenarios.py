@@ -2045,6 +2045,14 @@ def check_needs_two_values_of_one_reply():
         check(get_redis().hmget(get_key("port"), "mtu", "vlan") == ["1500", "10"])
 
 
+@scenario("unexpected_value", "settings", roles="a", quick=True)
+def captured_error_is_ignored():
+    if SETUP:
+        return write_file("settings", "mtu 9000\n")
+    source = 'body=$(curl -s --noproxy "*" "http://127.0.0.1:$API_PORT/broken"); sleep 0; grep -q 9001 "$0" || exit 1'
+    os.execvp("bash", ["bash", "-c", source, get_path("settings")])
+
+
 def run_harmless_race():
     """Both scripts count their runs without a lock, in the steps before 0."""
     for number in ((-4, -1) if A else (-3, -2)) if "b" in SCENARIOS[NAME][1]["roles"] else range(-4, 0):
