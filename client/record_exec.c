@@ -19,6 +19,7 @@ struct exec_plan {
   const char *arguments[2 * MAX_INTERPRETER_DEPTH +
                         3]; // what "#!" lines put in place of argv[0], last first
   int count, gap_errno;
+  bool may_probe; // false if a seccomp filter may kill the process at an execve
 };
 
 static long report_gap(struct exec_plan *plan, long error) {
@@ -108,6 +109,13 @@ static bool parse_interpreter_line(char *line, const char **interpreter, const c
   return **interpreter;
 }
 
+// A policy such as Landlock's may deny the exec of a file that access allows. Since Linux 6.8 the
+// kernel checks that before it fails at the invalid argv.
+static bool is_exec_denied(const char *path) {
+  long result = INVOKE(SYS_execve, path, 1, 0);
+  return result == -EACCES || result == -EPERM;
+}
+
 // Returns a descriptor of the program that path leads to, NOT_RECORDABLE, or the error of execve.
 static long open_program(const char *path, struct exec_plan *plan) {
   for (int depth = 0; depth <= MAX_INTERPRETER_DEPTH; depth++) {
@@ -116,7 +124,8 @@ static long open_program(const char *path, struct exec_plan *plan) {
     long result = INVOKE(SYS_stat, path, &status);
     if (result)
       return result == -ENOSYS ? report_gap(plan, result) : result;
-    if (!S_ISREG(status.st_mode) || INVOKE(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS))
+    if (!S_ISREG(status.st_mode) || INVOKE(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS) ||
+        (plan->may_probe && is_exec_denied(path)))
       break;
     long descriptor = INVOKE(SYS_open, path, O_RDONLY | O_NONBLOCK);
     if (descriptor < 0)
@@ -206,8 +215,9 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   slot[variable_count] = parameters;
   slot[variable_count + 1] = NULL;
   set_kept_descriptor_flags(thread->process, 0);
-  long result = invoke_exec(thread, SYS_execveat,
-                            ARGUMENTS(shim, shim_path ?: "", new_argv, slot, AT_EMPTY_PATH));
+  long result = invoke_exec(
+      thread, SYS_execveat,
+      ARGUMENTS(shim, shim_path ?: "", new_argv, slot, AT_EMPTY_PATH, OPTIONAL_CALL_MARKER));
   set_kept_descriptor_flags(thread->process, FD_CLOEXEC);
   if (!kept) {
     if (!(ring_descriptor & RING_PATH_BIT))
@@ -227,6 +237,7 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   char descriptor_path[is_relative ? MAX_PATH_SIZE : 1];
   struct exec_plan plan;
   plan.count = plan.gap_errno = 0;
+  plan.may_probe = !is_relative || !INVOKE(SYS_prctl, PR_GET_SECCOMP);
   if (has_seccomp_filter) { // the next shim does not know that the filter may kill it at these
     STORE(ring->scan_timeout, 0);
     STORE(ring->may_copy_files, false);

@@ -95,3 +95,12 @@ func TestExecIsRecordedUnderFilterThatForbidsCopyingTheShim(t *testing.T) {
 		}
 	}
 }
+
+// The shim enters the next program with execveat.
+func TestExecveSucceedsUnderFilterThatKillsAtExecveat(t *testing.T) {
+	const execveatNumber = "322"
+	log, outcome := shimtest.Record(t, python, "-c", filterWrapper, execveatNumber, "/bin/echo", "child")
+	if gaps := log.ListProcesses()[0].Gaps; outcome.Stdout != "child\n" || outcome.WaitStatus != 0 || len(gaps) != 1 {
+		t.Errorf("the outcome is %+v with the gaps %v, expected the output child and one gap", outcome, gaps)
+	}
+}
