@@ -2,9 +2,11 @@ package shim_test
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/shim/shimtest"
@@ -38,4 +40,29 @@ func TestProgramWithoutUserNamespacesHasItsExecutableLink(t *testing.T) {
 		err = fmt.Errorf("the link is %q, expected /usr/bin/perl", outcome.Stdout)
 	}
 	knownissue.ExpectIntermittentFailure(t, "executable-link-needs-user-namespace", "reprise-shim", err)
+}
+
+// Natively the main thread wakes up after its sleep of 1 ms, on any processor.
+func TestSpinningThreadDoesNotDelayOthers(t *testing.T) {
+	const source = `
+#include <pthread.h>
+#include <stdio.h>
+#include <time.h>
+#include <unistd.h>
+volatile int has_started;
+void *spin(void *unused) { for (has_started = 1;;); }
+int main(void) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, spin, NULL);
+  while (!has_started) usleep(1000);
+  printf("%ldus", (long)clock());
+}`
+	program := filepath.Join(t.TempDir(), "program")
+	testcluster.RequireOutput(t, exec.CommandContext(t.Context(), "sh", "-c", `printf %s "$1" | cc -xc -pthread -o "$0" -`, program, source))
+	_, outcome := shimtest.Record(t, program)
+	cpuTime, err := time.ParseDuration(outcome.Stdout)
+	if err == nil && cpuTime >= ring.DefaultParameters.PreemptAfter {
+		err = fmt.Errorf("the main thread waited while the other spun for %v", cpuTime)
+	}
+	knownissue.ExpectIntermittentFailure(t, "spinning-thread-delays-others", "the other spun", err)
 }
