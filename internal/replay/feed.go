@@ -69,6 +69,10 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	if int(e.Thread) >= len(p.threads) {
 		return false, p.describeDamage(e, fmt.Sprintf("thread %d was never created", e.Thread))
 	}
+	if p.isLoading && p.fedCount > 0 && p.isPausedAtExec.Load() {
+		p.state = StateHeld
+		return false, nil
+	}
 	if p.isForking { // the child copies the process as it is at the Entry
 		return false, nil
 	}

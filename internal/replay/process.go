@@ -27,6 +27,8 @@ type process struct {
 	counter      *counter
 	hasLeftImage atomic.Bool  // it has ended or executed a program, which releases a vfork parent
 	outputTime   atomic.Int64 // no later output of this process is older
+	// isPausedAtExec holds a script that is still in Session.unstarted; see startAwaitedScripts.
+	isPausedAtExec atomic.Bool
 	// hasFinishedOutput is guarded by the mutex of output; see terminateLines.
 	hasFinishedOutput bool
 

@@ -67,8 +67,11 @@ func (s *Session) runPollers(ctx context.Context) {
 			if !s.mayNeedScript() {
 				return
 			}
-			s.DiscardProcesses(ListBlockedByGaps(s.options.Log.ListProcesses(), s.ListStatuses()))
-			s.StartMoreScripts()
+			statuses := s.ListStatuses()
+			s.DiscardProcesses(ListBlockedByGaps(s.options.Log.ListProcesses(), statuses))
+			if !s.startAwaitedScripts(statuses) {
+				s.StartMoreScripts()
+			}
 		}
 		s.runStartedScripts(ctx)
 	}

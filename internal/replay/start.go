@@ -12,6 +12,10 @@ const (
 	initialScriptCount = 64
 	// initialProcessCount processes of one script can be alive at once, and more when none can advance.
 	initialProcessCount = 64
+	// maxPausedBatchSize scripts pause together, since a gate for the start of one is usually followed by those for the next.
+	maxPausedBatchSize = 64
+	// maxResumedCount paused scripts resume at once. Each may in turn wait for others, so more would load most of them.
+	maxResumedCount = 4
 	// delayCheckInterval is how long only Options.Control must have delayed the replay before more scripts start.
 	delayCheckInterval = 100 * time.Millisecond
 )
@@ -23,9 +27,54 @@ func (s *Session) startScripts(count int) bool {
 	s.unstarted = s.unstarted[len(started):]
 	s.mutex.Unlock()
 	for _, script := range started {
-		script.activate(0)
+		script.startScript()
 	}
 	return len(started) > 0
+}
+
+// startScript takes the first process of a script that has been removed from Session.unstarted.
+func (p *process) startScript() {
+	if p.isPausedAtExec.Swap(false) {
+		p.doorbell.Load().Ring()
+	} else {
+		p.activate(0)
+	}
+}
+
+// startAwaitedScripts serves the gates of a stopped session that wait for the start of a script, as those of a listing of /proc do, and
+// reports whether it has changed anything. Such a script enters its exec and pauses there without a program, until a gate needs more of it.
+func (s *Session) startAwaitedScripts(statuses []ProcessStatus) (hasChanged bool) {
+	// Both are by the first process of a script. waiterCounts has the gates that need more than its start.
+	isStartAwaited, waiterCounts := map[*process]bool{}, map[*process]int{}
+	for _, status := range statuses {
+		if status.State != StateWaiting || s.processes[status.Gate.Process] == nil {
+			continue
+		}
+		if root := s.processes[s.processes[status.Gate.Process].output.scriptIndex]; root.index == int(status.Gate.Process) && status.Gate.EnteredAccess == 1 {
+			isStartAwaited[root] = true
+		} else {
+			waiterCounts[root]++
+		}
+	}
+	pausedCount := 0
+	for _, script := range s.unstarted {
+		if !script.isPausedAtExec.Load() && (isStartAwaited[script] || pausedCount > 0 && pausedCount < maxPausedBatchSize) {
+			script.isPausedAtExec.Store(true)
+			script.activate(0)
+			pausedCount++
+		}
+	}
+	if pausedCount > 0 {
+		return true
+	}
+	resumed := slices.DeleteFunc(slices.Clone(s.unstarted), func(script *process) bool { return !script.isPausedAtExec.Load() || waiterCounts[script] == 0 })
+	slices.SortStableFunc(resumed, func(first, second *process) int { return waiterCounts[second] - waiterCounts[first] })
+	resumed = resumed[:min(len(resumed), maxResumedCount)]
+	s.unstarted = slices.DeleteFunc(s.unstarted, func(script *process) bool { return slices.Contains(resumed, script) })
+	for _, script := range resumed {
+		script.startScript()
+	}
+	return len(resumed) > 0
 }
 
 // StartMoreScripts reports whether any was left. The caller of a partial session with gates needs it when no process can advance anywhere.
@@ -36,7 +85,9 @@ func (s *Session) StartMoreScripts() bool {
 // mayNeedScript reports whether only a script that has not started can let the stopped session advance.
 func (s *Session) mayNeedScript() bool {
 	return (!s.options.IsPartial || s.options.StreamGates == nil) && len(s.unstarted) > 0 &&
-		!slices.ContainsFunc(s.ListStatuses(), func(status ProcessStatus) bool { return status.State == StateHeld })
+		!slices.ContainsFunc(s.ListStatuses(), func(status ProcessStatus) bool {
+			return status.State == StateHeld && !s.processes[status.Process].isPausedAtExec.Load()
+		})
 }
 
 // delayMeter is the state of checkDelay, which only the first poller calls.

@@ -3,6 +3,7 @@ package replay_test
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -84,4 +85,44 @@ func TestScriptsThatAGapBlocksAreDiscarded(t *testing.T) {
 	if loadedCount := session.CountChannels(); loadedCount > maxLoadedCount {
 		t.Errorf("%d processes are loaded, expected at most %d", loadedCount, maxLoadedCount)
 	}
+}
+
+// As after a listing of /proc, each script waits for the starts of all others, and for the end of one that started much later or earlier.
+func TestAwaitedStartsLoadNoPrograms(t *testing.T) {
+	const scriptCount, maxLoadedCount = 300, 100
+	recorded, _ := shimtest.Record(t, "/bin/true")
+	log, lastAccess := repeatedLog{recorded, slices.Repeat(recorded.ListProcesses(), scriptCount)}, uint32(countAccesses(recorded))
+	getRank := func(index int) int { return index/20*20 + 19 - index%20 } // in the order of the ends
+	gates := make([][]plan.Gate, scriptCount)
+	for index := range gates {
+		for other := range int32(scriptCount) {
+			if rank := getRank(int(other)); rank > getRank(index) {
+				gates[index] = append(gates[index], plan.Gate{Access: lastAccess, Process: other, EnteredAccess: 1})
+			} else if rank == getRank(index)-1 {
+				gates[index] = append(gates[index], plan.Gate{Access: lastAccess, Process: other, EnteredAccess: lastAccess})
+			}
+		}
+	}
+	forEachMode(t, func(t *testing.T, options replay.Options) {
+		var mutex sync.Mutex
+		var loadedCount, peakCount int
+		options.Log, options.Plan, options.Selected = log, &plan.Plan{Gates: gates}, replay.ExpandSelection(log.processes, []int{0})
+		options.Observe = func(_ int, e *event.Event) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if e.Kind == event.KindExit && e.Access == 1 {
+				loadedCount++
+			} else if e.Kind == event.KindEntry && e.Access == uint64(lastAccess) {
+				loadedCount--
+			}
+			peakCount = max(peakCount, loadedCount)
+			return nil
+		}
+		session, err := replay.Start(options)
+		requireNoError(t, err)
+		defer session.Close()
+		if (&replayer{Session: session}).requireStatus(t, replay.StatusReproduced); peakCount > maxLoadedCount {
+			t.Errorf("%d programs were loaded at once, expected at most %d", peakCount, maxLoadedCount)
+		}
+	})
 }
