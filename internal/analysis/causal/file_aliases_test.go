@@ -90,3 +90,25 @@ func TestOnlyTheLastChecksAreRequests(t *testing.T) {
 		t.Errorf("the last check is request %d, expected 16", number)
 	}
 }
+
+func TestFailedCallFollowsItsCause(t *testing.T) {
+	for _, test := range []struct {
+		change, failure         event.Call
+		changedPath, failedPath string
+		errno                   unix.Errno
+	}{
+		{unix.SYS_MKDIR, unix.SYS_RMDIR, "/d/entry", "/d", unix.ENOTEMPTY},
+		{unix.SYS_UNLINK, unix.SYS_CHMOD, "/d/f", "/d/f", unix.ENOENT},
+		{unix.SYS_UNLINK, unix.SYS_LINK, "/d/f", "/d/f", unix.ENOENT},
+		{unix.SYS_RMDIR, unix.SYS_MKDIR, "/d", "/d/entry", unix.ENOENT},
+		{unix.SYS_RMDIR, unix.SYS_CHDIR, "/d", "/d", unix.ENOENT},
+		{unix.SYS_CHMOD, unix.SYS_OPEN, "/d/f", "/d/f", unix.EACCES},
+		{unix.SYS_SETXATTR, unix.SYS_SETXATTR, "/d/f", "/d/f", unix.EEXIST},
+	} {
+		s, first, second := newScriptPair()
+		s.nameAccess("change", changePath(first, test.change, test.changedPath))
+		changePath(second, test.failure, "/unrelated").SetErrno(test.errno)
+		s.nameAccess("failure", changePath(second, test.failure, test.failedPath).SetErrno(test.errno))
+		s.requireEdges(t, "change -> failure write_read likely")
+	}
+}

@@ -142,7 +142,7 @@ func (s *scanner) addRequest(request *traffic.Request) {
 		connection.lastEffect = previous
 	}
 	// On a shared connection, another process may receive the reply.
-	if reply := &request.Reply.Last; uint32(reply.Process) != s.process && request.Outcome != protocol.OutcomeUnknown && !request.IsNotification {
+	if reply := &request.Reply.Last; uint32(reply.Process) != s.process && !request.MayTakeEffectLater() && !request.IsNotification {
 		s.addEdge(s.worker, &infer.Edge{
 			From: operation.Node, To: infer.Node{Process: uint32(reply.Process), Access: uint32(reply.Access)},
 			Label: s.labels.addChannel(connection.Channel.Name), Rule: infer.RuleRequestReply, Confidence: infer.Likely,
@@ -298,7 +298,7 @@ func (s *scanner) setInterval(request *traffic.Request) {
 	operation.Node = infer.Node{Process: s.process, Access: uint32(request.GetAccess()), Request: request.ID.Number}
 	operation.Host, operation.Thread, operation.Connection, operation.End = s.clock.Host, uint16(sent.Thread), 0, infer.NoEnd
 	operation.Start, operation.ClockError = s.clock.ConvertTime(sent.Time)
-	if request.Outcome != protocol.OutcomeUnknown || request.IsNotification {
+	if !request.MayTakeEffectLater() || request.IsNotification {
 		end, clockError := s.clock.ConvertTime(request.Reply.Last.Time)
 		operation.End, operation.ClockError = max(end, operation.Start), max(clockError, operation.ClockError)
 	}
@@ -313,7 +313,7 @@ func (s *scanner) addEffect(request *traffic.Request, previous uint32) uint32 {
 		return 0
 	}
 	record := effectRecord{sendAccess: s.operation.Access, previous: previous}
-	if request.Outcome != protocol.OutcomeUnknown {
+	if !request.MayTakeEffectLater() {
 		record.replyAccess = uint32(request.GetReplyAccess())
 	}
 	s.effects.Append(s.edgeStore, record)

@@ -85,23 +85,36 @@ func TestWaiterDoesNotPrecedeAHolderThatDisconnects(t *testing.T) {
 	s.requireNoConfidentReversal(t)
 }
 
-func TestRollbackToASavepointMayReleaseALockOfMySQL(t *testing.T) {
-	s := newScenario()
-	p, q, _ := s.addClients()
+// The OK packets of MySQL for one changed row.
+const (
+	changeInTransaction = "\x00\x01\x00\x03\x00\x00\x00\x28Rows matched: 1  Changed: 1  Warnings: 0"
+	changeInAutocommit  = "\x00\x01\x00\x02\x00\x00\x00\x28Rows matched: 1  Changed: 1  Warnings: 0"
+)
+
+func encodeMySQLPacket(sequenceNumber byte, payload string) string {
+	return string([]byte{byte(len(payload)), 0, 0, sequenceNumber}) + payload
+}
+
+func (s *scenario) addMySQLClients() (p, q client) {
+	p, q, _ = s.addClients()
 	for _, current := range []client{p, q} {
 		current.ReceivePayload(storeSocket, encodeMySQLPacket(0, "\x0a8.0\x00"+strings.Repeat("\x00", 13)+"\x01\x82"+strings.Repeat("\x00", 16)))
 		current.addExchange("", -20, -10, encodeMySQLPacket(1, "\x01\x82"+strings.Repeat("\x00", 30)+"fleet\x00\x00"), encodeMySQLPacket(2, "\x00\x00\x00\x02\x00\x00\x00"))
 	}
-	const information = "\x28Rows matched: 1  Changed: 1  Warnings: 0"
-	const inTransaction, inAutocommit = "\x00\x01\x00\x03\x00\x00\x00" + information, "\x00\x01\x00\x02\x00\x00\x00" + information
-	for index, text := range []string{"BEGIN", "SAVEPOINT s", "UPDATE ports SET v = 3 WHERE id = 1", "ROLLBACK TO SAVEPOINT s"} {
-		p.addExchange("", 10*index, 10*index+5, encodeMySQLPacket(0, "\x03"+text), encodeMySQLPacket(1, inTransaction))
-	}
-	p.addExchange("second", 50, 70, encodeMySQLPacket(0, "\x03COMMIT"), encodeMySQLPacket(1, inAutocommit))
-	q.addExchange("first", 55, 60, encodeMySQLPacket(0, "\x03UPDATE ports SET v = 4 WHERE id = 1"), encodeMySQLPacket(1, inAutocommit))
-	s.requireNoConfidentReversal(t)
+	return p, q
 }
 
-func encodeMySQLPacket(sequenceNumber byte, payload string) string {
-	return string([]byte{byte(len(payload)), 0, 0, sequenceNumber}) + payload
+func (c client) addMySQLStatement(name string, start, end int, text, reply string) {
+	c.addExchange(name, start, end, encodeMySQLPacket(0, "\x03"+text), encodeMySQLPacket(1, reply))
+}
+
+func TestRollbackToASavepointMayReleaseALockOfMySQL(t *testing.T) {
+	s := newScenario()
+	p, q := s.addMySQLClients()
+	for index, text := range []string{"BEGIN", "SAVEPOINT s", "UPDATE ports SET v = 3 WHERE id = 1", "ROLLBACK TO SAVEPOINT s"} {
+		p.addMySQLStatement("", 10*index, 10*index+5, text, changeInTransaction)
+	}
+	p.addMySQLStatement("second", 50, 70, "COMMIT", changeInAutocommit)
+	q.addMySQLStatement("first", 55, 60, "UPDATE ports SET v = 4 WHERE id = 1", changeInAutocommit)
+	s.requireNoConfidentReversal(t)
 }

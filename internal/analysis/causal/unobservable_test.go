@@ -56,6 +56,31 @@ func TestListingFromASilentCacheIsNotLikely(t *testing.T) {
 	s.expectReversedEdge(t, "silent-cache-reverses-edge")
 }
 
+// The counter starts at 1, and a time to live from before the run ends at 1000 ms.
+func TestCounterWithAnEarlierTimeToLiveIsNoProof(t *testing.T) {
+	s := newScenario()
+	p, q, _ := s.addClients()
+	p.addCommand("write", 0, 1500, "INCR k", ":1\r\n")
+	q.addCommand("read", 10, 15, "INCR k", ":2\r\n")
+	s.expectReversedEdge(t, "earlier-expiry-reverses-edge")
+}
+
+// The table is one of MyISAM, so the first UPDATE has applied at once and holds no lock.
+func TestCommitOfMyISAMTableIsNotLikely(t *testing.T) {
+	s := newScenario()
+	p, q := s.addMySQLClients()
+	p.addMySQLStatement("", 0, 5, "BEGIN", changeInTransaction)
+	p.addMySQLStatement("", 10, 15, "UPDATE ports SET v = 3 WHERE id = 1", changeInTransaction)
+	p.addMySQLStatement("write", 50, 70, "COMMIT", changeInAutocommit)
+	q.addMySQLStatement("read", 55, 60, "UPDATE ports SET v = 4 WHERE id = 1", changeInAutocommit)
+	edges := s.describeEdges(t)
+	var err error
+	if slices.Contains(edges, "write -> read release_acquire likely") {
+		err = fmt.Errorf("the reversed edge is among %q", edges)
+	}
+	knownissue.ExpectFailure(t, "myisam-commit-reverses-edge", "the reversed edge", err)
+}
+
 // expectMissingEdge takes a recording in which "write" took effect before "read".
 func (s *scenario) expectMissingEdge(t *testing.T, issueName string) {
 	t.Helper()

@@ -247,7 +247,7 @@ func (o *Operation) SetContent(namespaceHash uint64, request *protocol.Request, 
 		if o.Observed = digestUnknown; !o.hasFlag(flagStoreRevision) {
 			o.Revision = 0
 		}
-	} else if source.IsUncertain && source.Kind == protocol.KindLock {
+	} else if (source.IsUncertain || request.IsSettled && request.Outcome == protocol.OutcomeUnknown) && source.Kind == protocol.KindLock {
 		o.Observed = digestUnknown
 	}
 }

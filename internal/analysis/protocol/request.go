@@ -123,6 +123,8 @@ type Request struct {
 	MayCloseConnections bool
 	// MayLackReply marks an acknowledged opaque request whose Reply may yet be a greeting, so that it bounds no effect.
 	MayLackReply bool
+	// IsSettled says that the peer had finished with the request at its reply, even if the Outcome is unknown, as after the error of a script.
+	IsSettled bool
 	// IsVerbatim marks a reply whose end only heuristics find, such as the output before a prompt.
 	// A live replay expects exactly its bytes, as it does for an opaque request.
 	IsVerbatim bool
@@ -184,3 +186,6 @@ func shortenText(text string) string {
 	}
 	return text
 }
+
+// MayTakeEffectLater reports whether no reply bounds the time of the request's effect.
+func (r *Request) MayTakeEffectLater() bool { return r.Outcome == OutcomeUnknown && !r.IsSettled }

@@ -69,7 +69,7 @@ func (r *Request) GetReplyAccess() uint64 {
 // IsOrdered reports whether the peer applies the request after the earlier ones of its connection, and
 // before the later ones. A reply that leaves the outcome open, such as HTTP's 202, can precede the effect.
 func (r *Request) IsOrdered() bool {
-	isDeferred := r.Outcome == protocol.OutcomeUnknown && r.Reply.IsPresent()
+	isDeferred := r.MayTakeEffectLater() && r.Reply.IsPresent()
 	return !r.IsNotification && !r.Connection.Endpoint.IsDatagram && r.Send.Bytes != nil && !isDeferred
 }
 

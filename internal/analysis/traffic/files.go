@@ -20,6 +20,9 @@ var removalCalls = []event.Call{unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMD
 // linkCalls fail with EEXIST if their second path exists, which scripts use as a lock.
 var linkCalls = []event.Call{unix.SYS_LINK, unix.SYS_LINKAT, unix.SYS_SYMLINK, unix.SYS_SYMLINKAT, unix.SYS_RENAMEAT2}
 
+// pathErrors are those that a change of a file or directory can cause.
+var pathErrors = []unix.Errno{unix.ENOENT, unix.EEXIST, unix.EACCES, unix.EPERM, unix.ENOTDIR, unix.EISDIR, unix.ENOTEMPTY, unix.ELOOP, unix.ETXTBSY, unix.ENOEXEC, unix.ENODATA}
+
 // FileUse is what a request to a file system shows besides the paths of its operations.
 type FileUse struct {
 	// Device and Inode are those of the file whose content or locks the request used, or 0.
@@ -66,10 +69,11 @@ type watchID struct {
 	number  int32
 }
 
-// statusCalls change what stat and access report.
+// statusCalls change what stat, access and getxattr report.
 var statusCalls = []event.Call{
 	unix.SYS_CHMOD, unix.SYS_FCHMOD, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_CHOWN, unix.SYS_LCHOWN, unix.SYS_FCHOWN, unix.SYS_FCHOWNAT,
 	unix.SYS_UTIME, unix.SYS_UTIMES, unix.SYS_FUTIMESAT, unix.SYS_UTIMENSAT,
+	unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR,
 }
 
 func (f *fileState) addOperation(kind protocol.Kind, namespace, path string, state protocol.State) {
@@ -104,7 +108,8 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[1], protocol.StateExists)
 	case made.GetErrno() == unix.ENOENT && slices.Contains(removalCalls, call):
 		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateAbsent)
-	case made.GetErrno() != 0:
+	case made.GetErrno() != 0 || call == unix.SYS_CHDIR:
+		files.addLookupOperations(made, table)
 	case isFile && made.IsReceive():
 		files.useInode(description)
 		files.addOperation(protocol.KindRead, "", description.Path, protocol.StateUnknown)
@@ -131,9 +136,32 @@ func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
 	}
 }
 
-// addIndirectFileUse takes the calls that use a file other than that of their first descriptor: the source of sendfile, both ends of splice, and the path of a bind.
+// addLookupOperations takes a chdir or a failed call, whose result depends on the state of its paths.
+func (f *fileState) addLookupOperations(made *access.Access, table *descriptor.Table) {
+	call, errno := made.Entry.Call, made.GetErrno()
+	if errno != 0 && !slices.Contains(pathErrors, errno) || call == unix.SYS_EXECVE && errno == unix.ENOENT || len(made.Entry.Buffers.Find(event.RolePath)) == 0 { // a search of PATH is no poll
+		return
+	}
+	paths := listPaths(made.Entry, table)[:2]
+	if call == unix.SYS_SYMLINK || call == unix.SYS_SYMLINKAT { // the first is the content
+		paths = paths[1:]
+	} else if !slices.Contains(linkCalls, call) && !slices.Contains(removalCalls, call) {
+		paths = paths[:1]
+	}
+	f.use.IsOrderOnly, f.use.IsListing = true, errno == unix.ENOTEMPTY
+	for _, path := range paths {
+		f.addOperation(protocol.KindRead, "", path, protocol.StateUnknown)
+	}
+}
+
+// addIndirectFileUse takes the calls that use a file other than that of their first descriptor: the source of sendfile or link, both ends of splice, and the path of a bind.
 func (d *Decoder) addIndirectFileUse(made *access.Access, table *descriptor.Table) {
 	files, call := &d.files, made.Entry.Call
+	if (call == unix.SYS_LINK || call == unix.SYS_LINKAT) && made.Exit != nil && (made.GetErrno() == 0 || made.GetErrno() == unix.EEXIST) {
+		files.use = FileUse{IsByName: true, IsOrderOnly: true}
+		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateUnknown)
+		d.emitFileRequest(call, made.GetNumber(), made.Entry.Time, made.Exit.Time)
+	}
 	if !call.IsKernelTransfer() && call != unix.SYS_BIND || made.Exit == nil || made.GetErrno() != 0 {
 		return
 	}
@@ -203,6 +231,7 @@ func (f *fileState) addOpenOperation(made *access.Access, table *descriptor.Tabl
 	case errno == unix.EEXIST:
 		f.addOperation(protocol.KindRead, "", requested, protocol.StateExists)
 	case errno != 0:
+		f.addLookupOperations(made, table)
 	case made.Description.OpenFlags&(unix.O_CREAT|unix.O_TRUNC) != 0:
 		var status unix.Stat_t
 		_, _ = binary.Decode(encodedStatus, binary.LittleEndian, &status) // without a status, the file may be new

@@ -49,6 +49,11 @@ func (f *fileState) addStatusCheck(input *event.Event, table *descriptor.Table) 
 			f.keepStatusCheck(statusCheck{namespace: LockNamespace, path: locked.Path, isOrderOnly: true}, checkCall{call: input.Call, device: locked.Device, inode: locked.Inode})
 		}
 		return
+	case unix.SYS_GETXATTR, unix.SYS_LGETXATTR:
+		if errno := input.GetErrno(); errno == 0 || errno == unix.ENODATA || errno == unix.ENOENT {
+			f.keepStatusCheck(statusCheck{path: listPaths(input, table)[0], state: protocol.NewExistence(errno != unix.ENOENT).State, isOrderOnly: true}, checkCall{call: input.Call})
+		}
+		return
 	case unix.SYS_LSEEK:
 		if input.Arguments[2] == unix.SEEK_END && input.GetErrno() == 0 {
 			f.checkSize(table.Get(int(input.Arguments[0])), input.Result-int64(input.Arguments[1]), input.Call)
@@ -72,6 +77,8 @@ func (f *fileState) addStatusCheck(input *event.Event, table *descriptor.Table) 
 	}
 	errno := input.GetErrno()
 	switch parsed := parseCheckCall(input); {
+	case errno == unix.EACCES && len(input.Buffers.Find(event.RolePath)) > 0: // as access reports before a chmod
+		f.keepStatusCheck(statusCheck{path: listPaths(input, table)[0], state: protocol.StateExists, isOrderOnly: true}, parsed)
 	case errno != 0 && errno != unix.ENOENT:
 	case len(input.Buffers.Find(event.RolePath)) > 0:
 		f.keepStatusCheck(statusCheck{path: listPaths(input, table)[0], state: protocol.NewExistence(errno == 0).State,

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,8 +13,9 @@ import (
 
 // Namespaces beside the default one, which holds the keys.
 const (
-	leaseNamespace = "lease"
-	lockNamespace  = "lock"
+	leaseNamespace  = "lease"
+	lockNamespace   = "lock"
+	serverNamespace = "server"
 )
 
 // maxTransactionDepth bounds the nesting of transactions. Deeper ones are opaque.
@@ -22,9 +24,11 @@ const maxTransactionDepth = 16
 // interpreter collects the operations of one call. A nil response message means that there is none.
 type interpreter struct {
 	operations []protocol.Operation
-	revision   int64 // of the response header; every write of the call has it
-	depth      int
-	isOpaque   bool
+	// possibleOperations are those of protocol.Request.
+	possibleOperations []protocol.Operation
+	revision           int64 // of the response header; every write of the call has it
+	depth              int
+	isOpaque           bool
 }
 
 // interpretCall takes several responses only for the lines of a watch.
@@ -40,7 +44,8 @@ func interpretCall(method string, sent message, responses []message, errorText s
 		call.interpretMethod(method, sent, nil)
 	}
 	request.Operations, request.IsOpaque, request.IsBlocking = call.operations, call.isOpaque, method == methodLock
-	if request.Outcome == protocol.OutcomeFailed {
+	if request.PossibleOperations = call.possibleOperations; request.Outcome == protocol.OutcomeFailed {
+		request.PossibleOperations = convertToReads(slices.Concat(call.operations, call.possibleOperations))
 		if request.Operations, request.IsOpaque = nil, false; len(call.operations) > 0 {
 			method += " " + call.operations[0].FormatTarget()
 		}
@@ -48,6 +53,19 @@ func interpretCall(method string, sent message, responses []message, errorText s
 	request.Summarize = func(request *protocol.Request) string {
 		return summarizeCall(method, call.revision, errorText, request)
 	}
+}
+
+// convertToReads returns reads of the footprints of a refused call, whose state may have caused that.
+func convertToReads(operations []protocol.Operation) []protocol.Operation {
+	for index, refused := range operations {
+		operations[index] = protocol.Operation{Kind: protocol.KindRead, Namespace: refused.Namespace, Key: refused.Key, KeyEnd: refused.KeyEnd, Extent: refused.Extent, MayBeStale: refused.MayBeStale}
+	}
+	return operations
+}
+
+// addCompactionOperation takes a compaction, or a read of the revision up to which the history is gone.
+func (c *interpreter) addCompactionOperation(kind protocol.Kind) {
+	c.possibleOperations = append(c.possibleOperations, protocol.Operation{Kind: kind, Namespace: []byte(serverNamespace), Key: []byte("compaction")})
 }
 
 func summarizeCall(method string, revision int64, errorText string, request *protocol.Request) string {
@@ -111,7 +129,9 @@ func (c *interpreter) interpretMethod(method string, sent, response message) {
 		if method == methodLeaseKeepAlive && response != nil {
 			c.setTimeToLive(response)
 		}
-	case methodAuthenticate, methodStatus, methodMemberList, methodCompact:
+	case methodCompact:
+		c.addCompactionOperation(protocol.KindWrite)
+	case methodAuthenticate, methodStatus, methodMemberList:
 	default:
 		c.isOpaque = true
 	}
@@ -146,6 +166,7 @@ func (c *interpreter) interpretRange(sent, response message) {
 	read.StoreRevision, read.MayBeStale = c.revision, sent.getInteger(rangeSerializable) != 0
 	if sent.getInteger(rangeRevision) > 0 {
 		read.MayBeStale, read.StoreRevision = true, 0
+		c.addCompactionOperation(protocol.KindRead)
 	}
 	if response == nil {
 		c.addOperation(read)
@@ -190,6 +211,8 @@ func (c *interpreter) interpretPut(sent, response message) {
 		if leaseID != 0 {
 			c.addLeaseOperation(protocol.KindRead, leaseID, true)
 		}
+	} else if leaseID != 0 {
+		c.possibleOperations = append(c.possibleOperations, protocol.Operation{Kind: protocol.KindRead, Namespace: []byte(leaseNamespace), Key: fmt.Appendf(nil, "%x", leaseID)})
 	}
 	c.addOperation(write)
 }

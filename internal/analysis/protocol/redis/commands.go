@@ -209,6 +209,8 @@ func findConnectionCommand(name []byte) command {
 		return command{interpretUnsubscribe, 1, classSubscription}
 	case "PUNSUBSCRIBE":
 		return command{interpretPatternUnsubscribe, 1, classSubscription}
+	case "PUBSUB":
+		return command{interpretSubscriberQuery, 1, classPlain}
 	case "INFO":
 		return command{interpretInfo, 1, classPlain}
 	case "ROLE":
@@ -224,7 +226,7 @@ func findConnectionCommand(name []byte) command {
 	case "CLIENT":
 		return command{interpretClient, 1, classPlain}
 	case "PING", "ECHO", "QUIT", "COMMAND", "TIME", "WAIT", "WAITAOF",
-		"ASKING", "PUBSUB", "SAVE", "BGSAVE", "BGREWRITEAOF", "LASTSAVE", "SLOWLOG", "LATENCY":
+		"ASKING", "SAVE", "BGSAVE", "BGREWRITEAOF", "LASTSAVE", "SLOWLOG", "LATENCY":
 		return command{interpretNothing, 1, classPlain}
 	case "MONITOR", "SYNC", "PSYNC", "REPLCONF":
 		return command{class: classUnpaired}

@@ -152,6 +152,7 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 	request.IsBlocking = command.class == classBlocking && !d.transaction.isOpen
 	request.IsContinuation = len(arguments) > 1 && bytes.EqualFold(arguments[0], []byte("SCAN")) && string(arguments[1]) != "0"
 	request.Outcome, request.IsQueued = getOutcome(command, &reply), d.transaction.isOpen && command.class != classTransaction
+	request.IsSettled = reply.marker != markerMissing
 	switch {
 	case command.class == classTransaction:
 		d.interpretTransactionCommand(command, arguments, reply, request)

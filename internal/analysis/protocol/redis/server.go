@@ -19,6 +19,7 @@ func (s *session) updateServer(id string, isReplica bool) {
 func (s *session) setRole(role []byte) {
 	if isReplica := string(role) == "slave" || string(role) == "replica"; isReplica || string(role) == "master" {
 		s.updateServer("", isReplica)
+		s.addStateRead()
 	}
 }
 

@@ -2,6 +2,7 @@ package redis
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 
 	"reprise/internal/analysis/protocol"
@@ -36,13 +37,17 @@ func (s *session) interpretCommand(command command, arguments [][]byte, reply va
 	switch {
 	case isFailed && bytes.HasPrefix(reply.content, []byte("READONLY")):
 		s.updateServer("", true)
+		s.addStateRead()
 	case isFailed && !isKeyError(reply.content): // such as OOM, NOPERM or NOSCRIPT
 		s.addStateRead()
 	case command.interpret == nil || len(arguments) < command.minArgumentCount:
-		s.hasUnknownCommand = s.hasUnknownCommand || !isFailed
+		if s.hasUnknownCommand = s.hasUnknownCommand || !isFailed; isFailed { // any key may have refused it
+			s.possibleOperations = append(s.possibleOperations, protocol.Operation{Kind: protocol.KindRead, Extent: protocol.ExtentComponent})
+		}
 	case isFailed:
-		start := len(s.operations)
+		start, namespace, selectCount := len(s.operations), s.namespace, s.selectCount
 		command.interpret(s, arguments, value{})
+		s.namespace, s.selectCount = namespace, selectCount // the argument of SELECT may be no integer either
 		for index := start; index < len(s.operations); index++ {
 			s.operations[index].Field = nil
 			convertToRead(&s.operations[index], protocol.Value{})
@@ -54,7 +59,13 @@ func (s *session) interpretCommand(command command, arguments [][]byte, reply va
 
 // isKeyError reports whether an error depends on the state of a key, which the command therefore read.
 func isKeyError(message []byte) bool {
-	return bytes.HasPrefix(message, []byte("WRONGTYPE")) || bytes.HasPrefix(message, []byte("ERR no such key"))
+	return slices.ContainsFunc(keyErrorPrefixes, func(prefix string) bool { return bytes.HasPrefix(message, []byte(prefix)) })
+}
+
+var keyErrorPrefixes = []string{
+	"WRONGTYPE", "BUSYGROUP", "NOGROUP", "BUSYKEY", "INVALIDOBJ", "UNBLOCKED the ", "ERR no such key", "ERR value is not a", "ERR hash value is not",
+	"ERR increment", "ERR index out of range", "ERR resulting score", "ERR string exceeds", "ERR One or more scores", "ERR could not decode",
+	"ERR The ID specified", "ERR The XGROUP subcommand requires", "ERR The stream has exhausted",
 }
 
 // emptyName stands for the empty key or field, since an empty target covers all of them.

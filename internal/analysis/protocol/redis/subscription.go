@@ -146,3 +146,8 @@ func interpretPublish(s *session, arguments [][]byte, reply value) {
 	operation := s.addChannelOperation(protocol.KindPublish, arguments[1])
 	operation.Value, operation.Length = protocol.NewValue(arguments[2]), max(reply.getInteger(), 0)
 }
+
+// interpretSubscriberQuery takes PUBSUB, with which a publisher can wait for its subscribers.
+func interpretSubscriberQuery(s *session, _ [][]byte, _ value) {
+	s.possibleOperations = append(s.possibleOperations, protocol.Operation{Kind: protocol.KindRead, Namespace: channelNamespace})
+}

@@ -1,0 +1,13 @@
+# Open: a time to live from before the run reverses an edge
+
+**Found by** an independent test of scripts.
+
+One `INCR` runs from 0 to 1,500 ms and returns 1. Another runs from 10 to 15 ms and returns 2. Two histories give this recording:
+
+1. The key is absent, and the first reply is slow.
+2. The key starts at 1, expires at 1,000 ms, and the first request is slow.
+
+**Failed attempt.** Each value of a Redis key that was observed before the key had certainly been found absent counted as possibly initial. That removed this edge, but made proofs depend on clocks.
+With skewed clocks, 63 of 139 proofs became guesses in `TestAccuracyWithSkewedClocks`, and so did every chain of overlapping increments of a new counter. It was undone.
+
+**Test.** `TestCounterWithAnEarlierTimeToLiveIsNoProof` in `internal/analysis/causal` is expected to fail.

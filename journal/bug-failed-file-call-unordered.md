@@ -1,0 +1,7 @@
+# A file call that another script made fail had no edge
+
+- **Found by:** an independent test of scripts.
+- **How it showed:** `rmdir` with `ENOTEMPTY`, `chmod`, `link` or `chdir` with `ENOENT`, and `open` with `EACCES` could replay before their cause.
+- **Cause:** only a few pairs of call and error counted as reads.
+- **Fix:** every error that depends on the state of a path is a read of it, and `ENOTEMPTY` is a listing. So are `chdir` and `getxattr`, and `setxattr` is a write. These requests only order scripts; `races` and `history` leave them out.
+- **Test:** `TestFailedCallFollowsItsCause` in `analysis/causal`.
