@@ -198,8 +198,11 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 		s.addGap(current)
 	case made == nil:
 	case current.Kind == event.KindEntry:
-		if current.Access > s.maxAccessNumber || current.Access <= uint64(s.lastEntry.access) || uint64(s.effectBase)+uint64(s.effects.GetCount()) > s.maxAccessNumber {
-			return fmt.Errorf("access number %d follows %d: expected ascending numbers up to %d", current.Access, s.lastEntry.access, s.maxAccessNumber)
+		if count := max(current.Access, uint64(s.effectBase)+uint64(s.effects.GetCount())); count > s.maxAccessNumber {
+			return fmt.Errorf("a count of %d accesses or requests exceeds the limit of %d for one process; restart such a script more often", count, s.maxAccessNumber)
+		}
+		if current.Access <= uint64(s.lastEntry.access) {
+			return fmt.Errorf("access number %d follows %d: expected ascending numbers", current.Access, s.lastEntry.access)
 		}
 		s.lastEntry, s.exitRank = accessTime{current.Time, s.process, uint32(current.Access)}, 0
 		if call := current.Call; call == unix.SYS_FORK || call == unix.SYS_VFORK || call == unix.SYS_CLONE && current.Arguments[0]&unix.CLONE_THREAD == 0 {
