@@ -173,6 +173,10 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 			return c.removeCombination(ctx, run)
 		case force && len(run.Streams) == 0 && run.HasInterruptedExpiry():
 			return c.client.Remove(ctx, name)
+		case force && len(run.Streams) == 0:
+			if isLost, _ := c.HasLostStreams(ctx, run); isLost { // after an error the name is looked up as usual
+				return c.client.Remove(ctx, name)
+			}
 		}
 	}
 	found, err := c.findRemovable(ctx, name)

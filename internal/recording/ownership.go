@@ -160,7 +160,8 @@ func (c *Catalog) SelectGarbage(ctx context.Context, run *quorum.Run, getState f
 	checkpoints := listCheckpoints(run)
 	stray, strayErr := c.selectStrayLinks(ctx, run)
 	superseded, err := c.selectSuperseded(ctx, run)
-	return slices.Concat(garbage, checkpoints[:max(len(checkpoints)-1, 0)], stray, superseded, selectStrayDerived(run)), cmp.Or(strayErr, err)
+	derived, derivedErr := c.excludeLostCheckpoints(ctx, run, selectStrayDerived(run))
+	return slices.Concat(garbage, checkpoints[:max(len(checkpoints)-1, 0)], stray, superseded, derived), cmp.Or(strayErr, err, derivedErr)
 }
 
 // isAliasNeeded reports whether run has the name of a combination that is pinned or still has all its runs.
@@ -171,20 +172,28 @@ func (c *Catalog) isAliasNeeded(ctx context.Context, run *quorum.Run) (bool, err
 	}
 	_, err := c.GetMemberRuns(ctx, run.Name, alias.Runs)
 	if errors.Is(err, ErrNotFound) {
-		return false, nil
+		return c.areMembersLost(ctx, &alias)
 	}
 	return true, err
 }
 
 // selectOrphans returns the garbage of a run without streams. An agent saves a script's registration before
-// anything else, so only a writer that raced with a removal leaves such objects.
+// anything else, so only a writer that raced with a removal leaves such objects, or the loss of a group (lost_streams.go).
 func (c *Catalog) selectOrphans(ctx context.Context, run *quorum.Run, isAliasNeeded bool) ([]quorum.Object, error) {
 	// One store's tombstone hides a stream from a listing, so the stores have to confirm that there is none.
 	if ages, err := c.client.GetStreamAges(ctx, run); err != nil || len(ages.Saved) > 0 || run.HasExpiryIntent() {
 		return nil, err
 	}
+	kept, err := c.selectOfLostStreams(ctx, run)
+	if err != nil {
+		return nil, err
+	}
+	isKept := map[object.Key]bool{}
+	for _, listed := range kept {
+		isKept[listed.Key] = true
+	}
 	return slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool {
-		return isAliasNeeded && (isAliasRecord(listed) || listed.Kind == object.KindPin || strings.HasPrefix(listed.Name, markRecord))
+		return isKept[listed.Key] || isAliasNeeded && (isAliasRecord(listed) || listed.Kind == object.KindPin || strings.HasPrefix(listed.Name, markRecord))
 	}), nil
 }
 

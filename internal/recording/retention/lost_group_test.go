@@ -1,9 +1,16 @@
 package retention
 
 import (
+	"crypto/sha256"
+	"errors"
 	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"reprise/internal/recording"
 	"reprise/internal/storage/quorum"
@@ -36,4 +43,124 @@ func TestPinsAndMarksOutlastTheLossOfAnotherGroup(t *testing.T) {
 			}
 		}
 	}))
+}
+
+// replaceSecondGroup restarts its stores with copies of the directories in backups, or empty if that is nil.
+func (f *fixture) replaceSecondGroup(backups []string) {
+	f.t.Helper()
+	for index := range quorum.GroupSize {
+		f.EraseStore(quorum.GroupSize + index)
+	}
+	for index := range quorum.GroupSize {
+		if directory := f.GetDirectory(quorum.GroupSize + index); backups != nil {
+			requireNoError(f.t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backups[index]))))
+		}
+		f.StartStore(quorum.GroupSize + index)
+	}
+	f.WaitUntilCaughtUp()
+}
+
+func (f *fixture) backUpSecondGroup() (backups []string) {
+	f.t.Helper()
+	f.WaitUntilReplicated()
+	for index := range quorum.GroupSize {
+		f.StopStore(quorum.GroupSize + index)
+		backups = append(backups, filepath.Join(f.t.TempDir(), "backup"))
+		requireNoError(f.t, os.CopyFS(backups[index], os.DirFS(f.GetDirectory(quorum.GroupSize+index))))
+	}
+	return backups
+}
+
+// saveRunsInTwoGroups saves enough runs for each placement of a run and its stream, and combines each with the next.
+func (f *fixture) saveRunsInTwoGroups(isSealed bool) {
+	f.t.Helper()
+	for index := range 32 {
+		f.SaveRun(fmt.Sprintf("run%d-%d", index/2, index%2), 1)
+	}
+	for index := 0; isSealed && index < 16; index++ {
+		f.combineRuns(fmt.Sprint("incident", index), fmt.Sprintf("run%d-*", index))
+		requireNoError(f.t, f.newCatalog().PinRun(f.ctx, fmt.Sprintf("run%d-0", index)))
+	}
+}
+
+func TestRestoreAfterAnEmptyRebuildFindsAllOfEachRun(t *testing.T) {
+	for _, isSealed := range []bool{false, true} {
+		t.Run(fmt.Sprint("sealed ", isSealed), func(t *testing.T) {
+			f := startGroups(t, 2)
+			f.saveRunsInTwoGroups(isSealed)
+			listNames := func() map[string]bool {
+				names := map[string]bool{}
+				requireNoError(t, f.client.ScanRuns(f.ctx, nil, func(runs []*quorum.Run, _ bool) {
+					for _, run := range runs {
+						for _, listed := range run.ListObjects() {
+							names[run.Name+" "+listed.Name] = true
+						}
+					}
+				}))
+				return names
+			}
+			expected, backups := listNames(), f.backUpSecondGroup()
+			f.replaceSecondGroup(nil)
+			_ = f.runPasses(f.maintainers) // some manifests are lost
+			f.replaceSecondGroup(backups)
+			actual := listNames()
+			maps.DeleteFunc(expected, func(name string, _ bool) bool { return actual[name] })
+			requireEqual(t, "deleted objects", slices.Sorted(maps.Keys(expected)), nil)
+		})
+	}
+}
+
+func TestRemainsOfALostRunLeaveTheQueueAndCanBeRemoved(t *testing.T) {
+	f := startGroups(t, 2)
+	f.saveRunsInTwoGroups(false)
+	f.runMaintenance()
+	f.replaceSecondGroup(nil)
+	f.runMaintenance()
+	for _, maintainer := range f.maintainers {
+		maintainer.getTime = func() time.Time { return time.Now().Add(2 * lossDelay) }
+	}
+	f.runMaintenance()
+	queued, _ := f.maintainers[0].index.Load().listQueue("", 100)
+	requireEqual(t, "queued runs", queued, nil)
+	counts := f.countObjects()
+	if listedCount := len(f.listRunNames(f.newCatalog(), recording.Filter{})); listedCount >= len(counts) {
+		t.Fatalf("%d of the %d runs with objects are listed, expected some without streams", listedCount, len(counts))
+	}
+	for name := range counts {
+		requireNoError(t, f.newCatalog().RemoveRun(f.ctx, name, true))
+	}
+	requireEqual(t, "objects", f.countObjects(), map[string]int{})
+}
+
+func TestWriterThatRacesARemovalInTwoGroupsLeavesNothing(t *testing.T) {
+	f := startGroups(t, 2)
+	for index := range 8 {
+		name := fmt.Sprint("run", index)
+		f.SaveRun(name, 1)
+		var removalErr error
+		writer := f.startWriter(func() { removalErr = f.client.Remove(f.ctx, name) })
+		_, err := recording.NewCatalog(recording.Options{Client: writer, CacheDirectory: t.TempDir()}).SealRun(f.ctx, name)
+		requireNoError(t, errors.Join(err, removalErr))
+		late := []byte(name)
+		requireNoError(t, f.client.SaveBlobs(f.ctx, name, "first/", []quorum.Blob{{Hash: sha256.Sum256(late), Open: quorum.NewBytesContent(late)}}))
+	}
+	f.runMaintenance()
+	requireEqual(t, "objects", f.countObjects(), map[string]int{})
+}
+
+func TestCombinationInTwoGroupsGoesWithItsRuns(t *testing.T) {
+	f := startGroups(t, 2)
+	for index := range 4 {
+		for _, suffix := range []string{"a", "b"} {
+			f.saveScript(fmt.Sprint("run", index, suffix), "job", 0, 0)
+		}
+		f.combineRuns(fmt.Sprint("incident", index), fmt.Sprint("run", index, "*"))
+	}
+	for _, name := range []string{"run0a", "run1a", "run1b"} {
+		requireNoError(t, f.newCatalog().RemoveRun(f.ctx, name, false))
+	}
+	f.runMaintenance()
+	f.requireRuns("incident2", "incident3", "run0b", "run2a", "run2b", "run3a", "run3b")
+	f.expireRuns()
+	requireEqual(t, "objects", f.countObjects(), map[string]int{})
 }

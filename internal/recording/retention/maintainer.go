@@ -31,6 +31,8 @@ const (
 	takeoverDelay = 30 * time.Second
 	// refusalWarningDelay is how long proposals must be refused before that is logged. Stores that agree still differ for a pass or two.
 	refusalWarningDelay = time.Minute
+	// lossDelay is how long each pass looks for the tombstones of a run's absent streams, before only the slow scan does.
+	lossDelay = time.Minute
 )
 
 // Maintainer does the work on runs that nobody asks for: it seals those that have stopped
@@ -67,6 +69,7 @@ type runNotes struct {
 	// cleanState is the garbageState at which the run had no garbage.
 	cleanState  string
 	refusalTime time.Time // of the first refusal in a row
+	orphanTime  time.Time // of the first look at which it had no streams and no garbage
 }
 
 // Options configure a Maintainer.
@@ -301,7 +304,13 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 	case look.rank == 0:
 		err = m.catalog.SaveDeltas(ctx, run)
 	}
-	if isClean = err == nil && !isPending && (len(run.Streams) > 0 || isAlias); isClean {
+	var isLost bool
+	if err == nil && len(run.Streams) == 0 && !isAlias {
+		if notes.orphanTime = cmp.Or(notes.orphanTime, m.getTime()); m.getTime().Sub(notes.orphanTime) > lossDelay {
+			isLost, err = m.catalog.HasLostStreams(ctx, run)
+		}
+	}
+	if isClean = err == nil && !isPending && (len(run.Streams) > 0 || isAlias || isLost); isClean {
 		notes.cleanState = state
 	}
 	return isClean, err

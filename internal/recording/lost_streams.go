@@ -1,0 +1,157 @@
+package recording
+
+// The streams of a run can be in another group than its links, pins and summaries. If that group is rebuilt from empty
+// disks they are absent without a tombstone, and a backup may bring them back. What belongs to such a stream is no garbage.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"reprise/internal/model/event"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
+)
+
+func (c *Catalog) hasSeveralGroups() bool { return len(c.client.GetGroups()) > 1 }
+
+// listLostStreams returns those of names, which are absent streams of the run runName, that have no tombstone.
+func (c *Catalog) listLostStreams(ctx context.Context, runName string, names []string) ([]string, error) {
+	var streams []object.Info
+	for _, name := range names {
+		streams = append(streams, object.Info{Key: object.Key{Run: runName, Kind: object.KindStream, Name: name}})
+	}
+	removed, err := c.client.SelectRemoved(ctx, streams)
+	isRemoved := map[string]bool{}
+	for _, stream := range removed {
+		isRemoved[stream.Name] = true
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isRemoved[name] }), err
+}
+
+// isLostFrom reports whether the recording id has streams of the run runName, which now has none, and none of them was removed.
+// The error matches quorum.ErrNotFound if no store has the manifest.
+func (c *Catalog) isLostFrom(ctx context.Context, id Hash, runName string) (bool, error) {
+	manifest, err := c.fetchManifest(ctx, event.Hash(id))
+	if err != nil {
+		return false, err
+	}
+	var names []string
+	for _, stream := range manifest.Streams {
+		if stream.Run == runName {
+			names = append(names, stream.Name)
+		}
+	}
+	lost, err := c.listLostStreams(ctx, runName, names)
+	return len(names) > 0 && len(lost) == len(names), err
+}
+
+func isStreamLink(listed quorum.Object) bool {
+	_, isOfRecording := getRecordingID(listed)
+	return listed.Kind == object.KindLink && listed.GetLabel() != "" && !isOfRecording
+}
+
+// getCheckpointTag returns the getStreamTag of a memory checkpoint's stream, or "" for another object.
+func getCheckpointTag(listed quorum.Object) string {
+	if listed.Kind != object.KindDerived || !strings.HasPrefix(listed.Name, memoryPrefix) {
+		return ""
+	}
+	tag, _, _ := strings.Cut(path.Base(listed.Name), "-")
+	return tag
+}
+
+// selectOfLostStreams returns the objects of a run without streams that are needed if its lost streams return.
+func (c *Catalog) selectOfLostStreams(ctx context.Context, run *quorum.Run) ([]quorum.Object, error) {
+	if !c.hasSeveralGroups() {
+		return nil, nil
+	}
+	for _, summary := range listSummaries(run, summaryPrefix) {
+		if isLost, err := c.isLostFrom(ctx, summary.Recording, run.Name); isLost || err != nil && !errors.Is(err, quorum.ErrNotFound) {
+			return run.ListObjects(), err
+		}
+	}
+	// The run was not sealed, or the objects are those of a writer that raced with its removal.
+	var labels []string
+	for _, listed := range run.ListObjects() {
+		if isStreamLink(listed) {
+			labels = append(labels, listed.GetLabel())
+		}
+	}
+	lost, err := c.listLostStreams(ctx, run.Name, labels)
+	if err != nil || len(lost) == 0 {
+		return nil, err
+	}
+	isLost, isLostTag := map[string]bool{}, map[string]bool{}
+	for _, name := range lost {
+		isLost[name], isLostTag[getStreamTag(name)] = true, true
+	}
+	return slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool {
+		return !isLostTag[getCheckpointTag(listed)] && (!isStreamLink(listed) || !isLost[listed.GetLabel()])
+	}), nil
+}
+
+// HasLostStreams reports whether SelectGarbage keeps objects of a run without streams because those may return.
+func (c *Catalog) HasLostStreams(ctx context.Context, run *quorum.Run) (bool, error) {
+	kept, err := c.selectOfLostStreams(ctx, run)
+	return len(kept) > 0 && err == nil, err
+}
+
+// areMembersLost reports whether each run of the combination alias that has no streams has lost them without a removal.
+func (c *Catalog) areMembersLost(ctx context.Context, alias *Summary) (bool, error) {
+	if !c.hasSeveralGroups() {
+		return false, nil
+	}
+	runs, err := c.getRuns(ctx, alias.Runs)
+	if err != nil {
+		return false, err
+	}
+	for _, run := range runs {
+		if len(run.Streams) > 0 {
+			continue
+		}
+		isLost, err := c.isLostFrom(ctx, alias.Recording, run.Name)
+		if errors.Is(err, quorum.ErrNotFound) {
+			var isRemoved bool
+			isRemoved, err = c.isSummaryRemoved(ctx, alias.Recording, run.Name)
+			isLost = !isRemoved
+		}
+		if err != nil || !isLost {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// isSummaryRemoved reports whether the run runName has a tombstone for a summary of the recording id, of any version.
+func (c *Catalog) isSummaryRemoved(ctx context.Context, id Hash, runName string) (bool, error) {
+	var records []object.Info
+	for version := range summaryVersion + 1 {
+		name := strings.TrimSuffix(fmt.Sprintf("%s%s/%d", summaryPrefix, id, version), "/0")
+		records = append(records, object.Info{Key: object.Key{Run: runName, Kind: object.KindRecord, Name: name}})
+	}
+	removed, err := c.client.SelectRemoved(ctx, records)
+	return len(removed) > 0, err
+}
+
+// excludeLostCheckpoints returns stray, the result of selectStrayDerived, without the memory checkpoints of lost streams.
+func (c *Catalog) excludeLostCheckpoints(ctx context.Context, run *quorum.Run, stray []quorum.Object) ([]quorum.Object, error) {
+	if len(stray) == 0 || !c.hasSeveralGroups() {
+		return stray, nil
+	}
+	var labels []string
+	for _, listed := range run.ListObjects() {
+		if isStreamLink(listed) && !hasStream(run, listed.GetLabel()) {
+			labels = append(labels, listed.GetLabel())
+		}
+	}
+	lost, err := c.listLostStreams(ctx, run.Name, labels)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(stray, func(listed quorum.Object) bool {
+		return slices.ContainsFunc(lost, func(name string) bool { return getStreamTag(name) == getCheckpointTag(listed) })
+	}), nil
+}
