@@ -27,6 +27,7 @@ type restoreFixture struct {
 	client       *quorum.Client
 	epochLength  time.Duration
 	archiveCount int
+	archiveDelay time.Duration
 	// isFirstRelease makes the first store and its peers see each other's status as that of release 0.1.0.
 	isFirstRelease atomic.Bool
 	// hasStaleGroups makes the third store start with only its own group.
@@ -45,7 +46,7 @@ func newRestoreFixture(t *testing.T, groupCount int) *restoreFixture {
 			}
 			return firstReleaseConnection{dialer(endpoint), f, index == 0}
 		}
-		options.ArchiveCount = f.archiveCount
+		options.ArchiveCount, options.ArchiveDelay = f.archiveCount, f.archiveDelay
 		if f.hasStaleGroups && index == 2 {
 			options.Groups = options.Groups[:1]
 		}

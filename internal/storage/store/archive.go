@@ -53,6 +53,8 @@ type archive struct {
 	// Only recovery and the checkpoint loop use the remaining fields.
 	savedState    []byte // nil until the index exists on the disk
 	currentBundle uint64 // to which objects are added, or 0
+	// deferralTime is that of the first checkpoint in a row that had too few objects to archive, or zero.
+	deferralTime time.Time
 }
 
 // archivedObject is the value of an object in the index.

@@ -91,7 +91,12 @@ func (e *engine) selectCandidates(files []*objectFile) (candidates []archiveCand
 func (e *engine) archiveObjects() error {
 	files := e.listOpenFiles()
 	candidates, isDue := e.selectCandidates(files)
-	if !isDue {
+	if !isDue && len(candidates) > 0 {
+		if e.archive.deferralTime = cmp.Or(e.archive.deferralTime, time.Now()); time.Since(e.archive.deferralTime) < e.options.ArchiveDelay {
+			return e.commitIndex()
+		}
+	}
+	if e.archive.deferralTime = (time.Time{}); !isDue && len(candidates) == 0 {
 		return e.commitIndex()
 	}
 	// Release 0.1.0 cannot see archived links, so three such stores would delete the blobs that are still files.

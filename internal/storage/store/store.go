@@ -111,6 +111,9 @@ type Options struct {
 	LargeTombstoneSize int
 	// ArchiveCount is the number of small objects from which a checkpoint archives them. The default is 256.
 	ArchiveCount int
+	// ArchiveDelay is the time after which fewer are archived too. The default is 10 minutes. A file-by-file copy of the
+	// directory can miss an object that moves meanwhile, so objects should move while they are recent.
+	ArchiveDelay time.Duration
 	// CheckpointInterval is the longest time between two checkpoints. The default is 30 s.
 	CheckpointInterval time.Duration
 	// ExpiryLease is how long after its intent an expiry may still remove a run. The default is 5 s.
@@ -160,6 +163,7 @@ func Open(options Options) (*Store, error) {
 	options.TombstoneMergeCount = max(cmp.Or(options.TombstoneMergeCount, 256), 2)
 	options.LargeTombstoneSize = cmp.Or(options.LargeTombstoneSize, 64<<10)
 	options.ArchiveCount = cmp.Or(options.ArchiveCount, 256)
+	options.ArchiveDelay = cmp.Or(options.ArchiveDelay, 10*time.Minute)
 	options.CheckpointInterval = cmp.Or(options.CheckpointInterval, 30*time.Second)
 	options.ExpiryLease = cmp.Or(options.ExpiryLease, 5*time.Second)
 	options.EpochLength = cmp.Or(options.EpochLength, 7*24*time.Hour)
