@@ -10,6 +10,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"path/filepath"
 
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/recording"
@@ -118,6 +119,14 @@ func WriteFile(ctx context.Context, catalog *recording.Catalog, name string, opt
 		}
 		result, err = Write(ctx, catalog, name, options, file)
 		return result, errors.Join(err, file.Close())
+	} else if link, linkErr := os.Lstat(path); linkErr == nil && link.Mode()&os.ModeSymlink != 0 {
+		// It would also replace a link. An error of Stat includes the kernel's refusal to follow another user's link in /tmp.
+		if err == nil {
+			path, err = filepath.EvalSymlinks(path)
+		}
+		if err != nil {
+			return result, fmt.Errorf("cannot follow the symbolic link: %w", err)
+		}
 	}
 	err = recording.RetryAfterExpiry(func() error {
 		return atomicfile.WriteWith(path, privateFileMode, func(file *os.File) error {

@@ -257,6 +257,26 @@ func TestExportToAFileEqualsExportToAStream(t *testing.T) {
 	}
 }
 
+func TestExportKeepsASymbolicLink(t *testing.T) {
+	f, directory := startFixture(t), t.TempDir()
+	f.SaveStream("run", recordingtest.NewStream("host", recordingtest.NewScript(eventtest.NewLog(), "script", 0, 0)))
+	link, target := filepath.Join(directory, "link"), filepath.Join(directory, "target")
+	requireNoError(t, os.Symlink("target", link))
+	if _, err := export.WriteFile(t.Context(), f.newCatalog(), "run", export.Options{}, link); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the error for a dangling link is %v", err)
+	}
+	requireNoError(t, os.WriteFile(target, nil, 0o644))
+	result, err := export.WriteFile(t.Context(), f.newCatalog(), "run", export.Options{}, link)
+	requireNoError(t, err)
+	_, err = os.Readlink(link)
+	requireNoError(t, err)
+	status, err := os.Stat(target)
+	requireNoError(t, err)
+	if status.Size() != result.FileSize || status.Mode() != 0o600 {
+		t.Errorf("the target has %d bytes and mode %v, expected %d private bytes", status.Size(), status.Mode(), result.FileSize)
+	}
+}
+
 func TestSubsetOfAChainedStreamHasOnlyItsScript(t *testing.T) {
 	f, log := startFixture(t), eventtest.NewLog()
 	omitted, kept := recordingtest.NewScript(log, "omitted", 20, 0), recordingtest.NewScript(log, "kept", 20, 0)
