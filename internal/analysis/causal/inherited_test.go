@@ -125,3 +125,13 @@ func TestRealShellScripts(t *testing.T) {
 	cluster.RequireSuccess("replay", testRun, "--trace", tracePath)
 	checkTrace(t, testcluster.DecodeJSONLines[edgeLine](t, cluster.RequireSuccess("edges", testRun, "--json")), readTrace(t, tracePath))
 }
+
+func TestSharedConnectionKeepsEachImplicitRead(t *testing.T) {
+	s := newScenario()
+	shell, other, _ := s.addClients()
+	other.addCommand("write", 0, 5, "SET source v", okReply)
+	shell.addCommand("rename", 10, 15, "RENAMENX source target", ":0\r\n")
+	shell.addCommand("", 20, 0, "RENAMENX second target", "")
+	shell.ForkChild().ReadPayload(storeSocket, ":0\r\n")
+	s.findEdge(t, "write", "rename")
+}

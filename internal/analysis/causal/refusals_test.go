@@ -47,3 +47,17 @@ func TestCountOfSubscribersFollowsTheSubscription(t *testing.T) {
 	q.addCommand("count", 10, 15, "PUBSUB NUMSUB jobs", "*2\r\n"+encodeBulk("jobs")+":1\r\n")
 	s.requireEdges(t, "subscribe -> count write_read likely")
 }
+
+func TestImplicitReadOfRedisFollowsItsWrite(t *testing.T) {
+	for _, test := range []struct{ write, writeReply, read, readReply string }{
+		{"SET source new", okReply, "RENAMENX source target", ":0\r\n"},
+		{"EXPIRE source 9000", ":1\r\n", "COPY source target", ":1\r\n"},
+		{"SREM members a", ":1\r\n", "SPOP members 9", encodeCommands("b")},
+	} {
+		s := newScenario()
+		p, q, _ := s.addClients()
+		p.addCommand("write", 0, 5, test.write, test.writeReply)
+		q.addCommand("read", 10, 15, test.read, test.readReply)
+		s.requireEdges(t, "write -> read write_read likely")
+	}
+}

@@ -66,8 +66,11 @@ func cloneRequest(request *protocol.Request) *protocol.Request {
 	for _, message := range []*protocol.Message{&clone.Send, &clone.Reply} {
 		message.Bytes, message.Chunks = bytes.Clone(message.Bytes), slices.Clone(message.Chunks)
 	}
-	for index := range clone.Operations {
-		clone.Operations[index] = clone.Operations[index].Clone()
+	clone.PossibleOperations = slices.Clone(request.PossibleOperations)
+	for _, operations := range [][]protocol.Operation{clone.Operations, clone.PossibleOperations} {
+		for index := range operations {
+			operations[index] = operations[index].Clone()
+		}
 	}
 	return &clone
 }

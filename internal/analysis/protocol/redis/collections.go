@@ -104,6 +104,10 @@ func interpretSetPop(s *session, arguments [][]byte, reply value) {
 			applyDeletion(operation, operation.Value)
 		}
 	}
+	if len(arguments) > 2 { // fewer members than the count show that the set had no others
+		s.addOperation(protocol.KindRead, arguments[1])
+		s.hideLastOperation()
+	}
 }
 
 func interpretPush(s *session, arguments [][]byte, reply value) {

@@ -252,6 +252,8 @@ func interpretPersist(s *session, arguments [][]byte, reply value) {
 
 func interpretRename(s *session, arguments [][]byte, reply value) {
 	if reply.getInteger() == 0 || string(arguments[1]) == string(arguments[2]) { // RENAMENX found the destination
+		s.addOperation(protocol.KindRead, arguments[1]) // without a source the reply is an error
+		s.hideLastOperation()
 		s.addOperation(protocol.KindRead, arguments[2]).Value = protocol.NewExistence(true)
 		return
 	}
@@ -261,6 +263,8 @@ func interpretRename(s *session, arguments [][]byte, reply value) {
 
 // interpretCopy sets Expires on the destination, which receives any time to live of the source.
 func interpretCopy(s *session, arguments [][]byte, reply value) {
+	s.addLifetimeOperation(protocol.KindRead, arguments[1])
+	s.hideLastOperation()
 	s.addOperation(protocol.KindRead, arguments[1])
 	destination := s.addOperation(protocol.KindRead, arguments[2])
 	if reply.getInteger() != 0 {

@@ -87,6 +87,12 @@ func (s *session) addOperation(kind protocol.Kind, key []byte) *protocol.Operati
 	return operation
 }
 
+// hideLastOperation makes the last operation one of protocol.Request.PossibleOperations.
+func (s *session) hideLastOperation() {
+	last := len(s.operations) - 1
+	s.operations, s.possibleOperations = s.operations[:last], append(s.possibleOperations, s.operations[last])
+}
+
 // addWideOperation adds an operation on the keys that start with prefix, or on the whole component.
 func (s *session) addWideOperation(kind protocol.Kind, extent protocol.Extent, prefix []byte) *protocol.Operation {
 	operation := s.addOperation(kind, nil)
