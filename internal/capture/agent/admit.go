@@ -107,7 +107,7 @@ func (a *Agent) waitForRegistration(ctx context.Context, saved <-chan struct{}) 
 		case <-saved:
 			return nil
 		case <-checks:
-			if err := a.clocks.checkQuorum(a.options.Stores.GetStoreNames()); err != nil && !isClosed(saved) {
+			if err := a.clocks.checkQuorum(a.options.Stores.ListStoresForNewData()); err != nil && !isClosed(saved) {
 				return err
 			}
 		case <-ctx.Done():

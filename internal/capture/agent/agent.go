@@ -199,7 +199,7 @@ func (a *Agent) takeOver() error {
 
 // CheckHealth returns the reason why a new script would be refused now, as far as it is known.
 func (a *Agent) CheckHealth() error {
-	names := a.options.Stores.GetStoreNames()
+	names := a.options.Stores.ListStoresForNewData()
 	return cmp.Or(a.clocks.checkQuorum(names), a.clocks.checkViews(names), a.uploader.spool.checkHighWaterMark(), a.checkRingDirectory())
 }
 

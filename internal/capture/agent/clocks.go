@@ -70,7 +70,7 @@ func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, nam
 	for delay := time.Duration(0); retry.SleepFor(ctx, delay) == nil; {
 		result := c.measureClock(ctx, stores, name)
 		isSlewed := c.addResult(name, result)
-		c.hasQuorum.Store(c.checkQuorum(stores.GetStoreNames()) == nil)
+		c.hasQuorum.Store(c.checkQuorum(stores.ListStoresForNewData()) == nil)
 		c.quorumRoundTrip.Store(c.getQuorumRoundTrip(stores.GetStoreNames()))
 		if isSlewed {
 			delay = slewProbeInterval

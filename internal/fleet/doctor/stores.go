@@ -29,12 +29,20 @@ type storeProbe struct {
 // retention settings that differ. It also checks the groups that only the stores know.
 func CheckStores(ctx context.Context, configuration *config.Config, client *quorum.Client) (findings []Finding) {
 	var answers []storeProbe
+	var probesByGroup [][]storeProbe
 	for probedCount := 0; probedCount < len(client.GetGroups()); { // the answers add groups
 		group := client.GetGroups()[probedCount]
 		probedCount++
 		probes := probeStores(ctx, group, client)
-		findings = append(findings, checkGroup(group.Name, probes)...)
+		probesByGroup = append(probesByGroup, slices.Clone(probes))
 		answers = append(answers, slices.DeleteFunc(probes, func(probe storeProbe) bool { return probe.err != nil || probe.status.IsFirstRelease() })...)
+	}
+	for index, probes := range probesByGroup {
+		isAvoided := slices.Contains(client.GetStoreNames(), probes[0].Name) && !slices.Contains(client.ListStoresForNewData(), probes[0].Name)
+		findings = append(findings, checkGroup(client.GetGroups()[index].Name, probes)...)
+		if last := &findings[len(findings)-1]; isAvoided {
+			*last = NewFinding("quorum", StatusWarning, "group %s is full: new scripts are saved in the others, and the events of those that use it wait for space", client.GetGroups()[index].Name)
+		}
 	}
 	if len(answers) == 0 { // stores of release 0.1.0 report none of the following
 		return findings

@@ -64,7 +64,7 @@ func (c *Client) SaveBlobs(ctx context.Context, run, owner string, blobs []Blob)
 	}
 	for batch := range slices.Chunk(slices.SortedFunc(maps.Keys(contents), compareHashes), maxLinkHashCount) {
 		key, link := c.encodeLink(run, owner, batch)
-		err := c.putObject(ctx, c.selectGroup(key), key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
+		err := c.putInGroupWithRoom(ctx, key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
 			return c.writeLink(ctx, member, *newAppendRequest(key, Position{}, link), contents)
 		})
 		if err != nil {
@@ -199,7 +199,7 @@ func (c *Client) writeLink(ctx context.Context, member *member, link storerpc.Re
 // that has several writers must determine its content.
 func (c *Client) PutDerived(ctx context.Context, run, name string, content Content) error {
 	key := object.Key{Run: run, Kind: object.KindDerived, Name: name}
-	return c.putObject(ctx, c.selectGroup(key), key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
+	return c.putInGroupWithRoom(ctx, key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
 		return c.uploadContent(ctx, member, key, content)
 	})
 }

@@ -136,6 +136,9 @@ func (c *Client) GetStatus(ctx context.Context, storeName string) (Status, error
 		status.View = response.View
 		err = json.Unmarshal(response.Payload, &status)
 	}
+	if ctx.Err() == nil {
+		member.isFull.Store(err == nil && !status.IsWritable && !status.IsJoining)
+	}
 	if err == nil && status.Validate() == nil {
 		c.groupSet.learnGroups(status.SavedGroups.Groups)
 	}
@@ -153,9 +156,10 @@ func CountSavingStores(statuses []Status) (count int) {
 }
 
 // CheckWritable returns ErrNoQuorum as soon as two stores of a group have failed to answer or refuse new data.
+// It omits a group that new data already avoids.
 func (c *Client) CheckWritable(ctx context.Context) error {
 	probes, ctx := errgroup.WithContext(ctx)
-	for _, group := range *c.groupSet.writable.Load() {
+	for _, group := range c.listGroupsWithRoom() {
 		var failureCount atomic.Int32
 		for _, member := range group.members {
 			probes.Go(func() error {

@@ -56,6 +56,8 @@ type member struct {
 	uploadConnection *memberConnection
 	// dialUnchecked also reaches a store whose certificate is revoked.
 	dialUnchecked func() storerpc.Connection
+	// isFull says that the store answered the latest GetStatus, and had no room.
+	isFull atomic.Bool
 }
 
 // memberConnection follows a store to a new address, and adds the client's group count to each request.
@@ -244,12 +246,16 @@ func rotateGroups(groups []*group, first *group) []*group {
 // selectGroup returns the group in which key is written now, by rendezvous hashing. An earlier
 // writer, or one that knows other groups, may have selected another, so no lookup may rely on it.
 func (c *Client) selectGroup(key object.Key) *group {
+	return selectGroupAmong(*c.groupSet.writable.Load(), key)
+}
+
+func selectGroupAmong(groups []*group, key object.Key) *group {
 	if key.Kind != object.KindStream {
 		key.Name = ""
 	}
 	var selected *group
 	var highestScore uint64
-	for _, group := range *c.groupSet.writable.Load() {
+	for _, group := range groups {
 		digest := sha256.Sum256([]byte(group.name + "\x00" + key.Run + "\x00" + key.Name))
 		if score := binary.BigEndian.Uint64(digest[:]); score >= highestScore {
 			selected, highestScore = group, score

@@ -68,7 +68,7 @@ func (c *Client) newStreamWriter(group *group, key object.Key, start Position) *
 func (c *Client) OpenUniqueStream(run, name string) (*StreamWriter, error) {
 	writer, err := c.OpenStream(run, name, Position{})
 	if err == nil {
-		writer.window.isRemovalFinal = true
+		writer.group, writer.window.isRemovalFinal = selectGroupAmong(c.listGroupsWithRoom(), writer.window.key), true
 	}
 	return writer, err
 }

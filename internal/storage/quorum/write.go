@@ -27,7 +27,10 @@ func isRefusal(err error) bool {
 // A name that has several writers must therefore determine its data.
 func (c *Client) PutRecord(ctx context.Context, run, name string, data []byte) error {
 	key := object.Key{Run: run, Kind: object.KindRecord, Name: name}
-	return c.putEntry(ctx, c.selectGroup(key), key, data)
+	if err := (object.Entry{Data: data}).Validate(); err != nil {
+		return fmt.Errorf("save %s: %w", key, err)
+	}
+	return c.putInGroupWithRoom(ctx, key, c.newEntryWriter(data, object.Key{}))
 }
 
 // putEntry saves an object that consists of one entry.
