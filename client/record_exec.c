@@ -19,7 +19,8 @@ struct exec_plan {
   const char *arguments[2 * MAX_INTERPRETER_DEPTH +
                         3]; // what "#!" lines put in place of argv[0], last first
   int count, gap_errno;
-  bool may_probe; // false if a seccomp filter may kill the process at an execve
+  bool may_probe;  // false if a seccomp filter may kill the process at an execve
+  bool is_trapped; // a filter has raised SIGSYS at the probe, which stands for the script's call
 };
 
 static long report_gap(struct exec_plan *plan, long error) {
@@ -111,9 +112,10 @@ static bool parse_interpreter_line(char *line, const char **interpreter, const c
 
 // A policy such as Landlock's may deny the exec of a file that access allows. Since Linux 6.8 the
 // kernel checks that before it fails at the invalid argv.
-static bool is_exec_denied(const char *path) {
+static bool is_exec_denied(const char *path, struct exec_plan *plan) {
   long result = INVOKE(SYS_execve, path, 1, 0);
-  return result == -EACCES || result == -EPERM;
+  plan->is_trapped = result == SYS_execve;
+  return plan->is_trapped || result == -EACCES || result == -EPERM || result == -ENOSYS;
 }
 
 // Returns a descriptor of the program that path leads to, NOT_RECORDABLE, or the error of execve.
@@ -125,7 +127,7 @@ static long open_program(const char *path, struct exec_plan *plan) {
     if (result)
       return result == -ENOSYS ? report_gap(plan, result) : result;
     if (!S_ISREG(status.st_mode) || INVOKE(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS) ||
-        (plan->may_probe && is_exec_denied(path)))
+        (plan->may_probe && is_exec_denied(path, plan)))
       break;
     long descriptor = INVOKE(SYS_open, path, O_RDONLY | O_NONBLOCK);
     if (descriptor < 0)
@@ -236,7 +238,7 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   const char *path = (const char *)arguments[0];
   char descriptor_path[is_relative ? MAX_PATH_SIZE : 1];
   struct exec_plan plan;
-  plan.count = plan.gap_errno = 0;
+  plan.count = plan.gap_errno = plan.is_trapped = 0;
   plan.may_probe = !is_relative || !INVOKE(SYS_prctl, PR_GET_SECCOMP);
   if (has_seccomp_filter) { // the next shim does not know that the filter may kill it at these
     STORE(ring->scan_timeout, 0);
@@ -262,8 +264,8 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
       result = report_gap(&plan, result); // the file was deleted, or never had a name
     }
   }
-  if (result != NOT_RECORDABLE)
-    return result;
+  if (result != NOT_RECORDABLE || plan.is_trapped)
+    return plan.is_trapped ? SYS_execve : result;
   write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1, ARGUMENTS(plan.gap_errno), 0);
   return invoke_exec(thread, call->number, call->arguments);
 }

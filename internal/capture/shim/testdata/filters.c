@@ -101,3 +101,18 @@ CASE(landlock_denies_exec) {
   fexecve(program, (char *[]){"echo", "executed", NULL}, environ);
   printf("%s\n", strerror(errno));
 }
+
+static int trap_count;
+static void count_trap(int number) { if (++trap_count == 10) _exit(1); }
+
+static void execute_under_filter(unsigned action) {
+  struct sock_filter filter[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_execve, 0, 1), BPF_STMT(BPF_RET, action), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
+  signal(SIGSYS, count_trap);
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &(struct sock_fprog){4, filter});
+  long result = syscall(SYS_execve, "/bin/echo", (char *[]){"echo", "executed", NULL}, environ);
+  printf("%ld %d\n", result < 0 ? -errno : result, trap_count);
+}
+
+CASE(filter_traps_exec) { execute_under_filter(SECCOMP_RET_TRAP); }
+CASE(filter_fails_exec) { execute_under_filter(SECCOMP_RET_ERRNO | ENOSYS); }
