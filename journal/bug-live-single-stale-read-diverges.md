@@ -6,8 +6,10 @@
 
 **Cause.** Inference attributes such a value to the other write, as it must for a view or a rollback, and the live replay excused only the reads that inference calls stale.
 
-**Fix.** The live replay itself finds the HTTP and SQL reads of a value that a completed write had replaced, and that no write of that key can have restored. Such a read may differ, and is counted in the last lines.
+**Fix.** The live replay itself finds the HTTP and SQL reads of a value that a completed write had replaced, and that no write of that key can have restored. If only one read did so, on another connection than the write, it may get exactly the newer value, and is counted in the last lines.
 
-**Cost.** A scratch server that lacks the view or the rollback gives that count instead of a divergence, as in the released versions.
+**Failed attempt.** At first such a read could get any value. An independent check showed that a scratch server with another trigger was then `reproduced`.
 
-**Test.** `TestSingleStaleReadAfterAnUnrelatedWrite` in `internal/replay/live`.
+**Cost.** A scratch server that lacks the view or the rollback gives that count instead of a divergence, as in the released versions, if just one read depends on it.
+
+**Test.** `TestSingleStaleReadAfterAnUnrelatedWrite` and `TestSingleStaleResponseAfterAnUnrelatedWrite` in `internal/replay/live`.

@@ -1,6 +1,8 @@
 package replay
 
 import (
+	"encoding/binary"
+
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/access"
@@ -27,6 +29,7 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		return true, false, err
 	}
 	p.rememberTimestamp(e)
+	alignDeadline(owner, e)
 	actual := &owner.call
 	actualTolerance, recordedTolerance := p.classifyCall(actual), p.classifyCall(e)
 	if isFutexWait(actual) && !isFutexWait(e) {
@@ -53,12 +56,56 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		p.skipEvent(owner, e)
 		return true, true, nil
 	case actualTolerance == edit.Optional && (recordedTolerance == edit.Required || !isMemoryCall(e)):
+		if recordedTolerance == edit.Optional && edit.IsQuery(actual) {
+			p.rememberNextQuery(actual)
+		}
 		return true, false, p.emulateCall(owner)
 	case recordedTolerance == edit.Optional:
 		p.skipEvent(owner, e)
 		return true, true, nil
 	}
 	return false, false, nil
+}
+
+// rememberNextQuery gives a query that the edited script makes early, because it has changed or left out some output, its recorded answer.
+func (p *process) rememberNextQuery(query *event.Event) {
+	const maxExaminedCount = 64
+	if len(p.batch) < maxExaminedCount {
+		p.decodeWholeBlock()
+	}
+	for index := range p.batch[:min(len(p.batch), maxExaminedCount)] {
+		switch e := &p.batch[index]; {
+		case e.Thread != query.Thread:
+			return
+		case e.Kind == event.KindExit || e.Call == event.CallMappedChange:
+		case e.Kind == event.KindInput && isEqualCall(e, query, true):
+			p.editor.Remember(e)
+			return
+		case e.Kind != event.KindEntry && e.Kind != event.KindInput || p.classifyCall(e) == edit.Required:
+			return
+		}
+	}
+}
+
+// parseTimespec returns the nanoseconds of the RoleStruct in buffers, or 0.
+func parseTimespec(buffers event.Buffers) int64 {
+	var value unix.Timespec
+	_, _ = binary.Decode(buffers.Find(event.RoleStruct), binary.LittleEndian, &value)
+	return value.Nano()
+}
+
+func isMonotonicRead(call *event.Event) bool {
+	return call.Call == unix.SYS_CLOCK_GETTIME && call.Arguments[0] == unix.CLOCK_MONOTONIC
+}
+
+// alignDeadline gives the owner's sleep the deadline of the recorded one e, if both are equally far from the last read of the clock.
+// Output reads that clock too, so an edit changes which recorded answer the last read gets.
+func alignDeadline(owner *thread, e *event.Event) {
+	actual := &owner.call
+	if e.Call == unix.SYS_CLOCK_NANOSLEEP && actual.Call == e.Call && e.Arguments[0] == unix.CLOCK_MONOTONIC && e.Arguments[1]&unix.TIMER_ABSTIME != 0 &&
+		parseTimespec(actual.Buffers)-owner.answeredTime == parseTimespec(e.Buffers)-owner.recordedTime {
+		copy(actual.Buffers.Find(event.RoleStruct), e.Buffers.Find(event.RoleStruct))
+	}
 }
 
 // isMemoryCall reports whether a call only manages private memory, of which an edited script needs other amounts.
@@ -84,6 +131,10 @@ func (p *process) classifyCall(call *event.Event) edit.Tolerance {
 
 // feedMatch keeps the recorded address of a file mapping for as long as that address is known to be free.
 func (p *process) feedMatch(owner *thread, e *event.Event) (isHandled, isFed bool, err error) {
+	if isMonotonicRead(e) {
+		owner.recordedTime = parseTimespec(e.Buffers)
+		owner.answeredTime = owner.recordedTime
+	}
 	if e.Kind == event.KindInput {
 		p.editor.Remember(e)
 		p.editor.RememberLink(e, p.table)
@@ -100,6 +151,9 @@ func (p *process) feedMatch(owner *thread, e *event.Event) (isHandled, isFed boo
 func (p *process) skipEvent(owner *thread, e *event.Event) {
 	if e.Call == unix.SYS_MUNMAP || e.Call == unix.SYS_MREMAP {
 		p.memory.isLayoutChanged = true
+	}
+	if isMonotonicRead(e) {
+		owner.recordedTime = parseTimespec(e.Buffers)
 	}
 	if e.Kind == event.KindEntry {
 		owner.isSkipping, p.fedCount = true, e.Access
@@ -150,6 +204,9 @@ func (p *process) emulateCall(owner *thread) error {
 	}
 	now := edit.Instant{Monotonic: p.recordedTime, Wall: access.NewClock(p.session.options.Log, p.summary.Script).GetWallTime(p.recordedTime)}
 	answer := p.editor.Emulate(&owner.call, p.table, now)
+	if isMonotonicRead(&owner.call) {
+		owner.answeredTime = parseTimespec(answer.Buffers)
+	}
 	p.finishCall(owner, answer.Result, answer.Buffers)
 	if len(answer.Output) == 0 {
 		return nil

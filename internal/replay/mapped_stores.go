@@ -187,13 +187,21 @@ func (p *process) feedForeignBytes(e *event.Event) (isHandled, isFed bool, err e
 		published = append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, part.mappingNumber), address-part.origin), content...)
 		p.publishValue(e, valuePreviousBytes, published)
 	}
-	previousDigest := computeDigest(part, address, content)
+	// A store through another mapping of the file counts as foreign. If the edited script has since stored to that byte, it stays.
+	isAliased := part.inode != [2]uint64{} && slices.ContainsFunc(p.memory.regions, func(other region) bool {
+		return other.inode == part.inode && other.mappingNumber != part.mappingNumber && other.isCompared()
+	})
+	replaced, written := make([]byte, len(content)), make([]byte, len(content))
 	for index, previous := range published[headerSize:] {
-		if previous != recorded[index] {
-			content[index] = recorded[index]
+		switch {
+		case previous == recorded[index]:
+		case isAliased && content[index] != previous:
+			replaced[index], written[index] = previous, recorded[index]
+		default:
+			replaced[index], written[index], content[index] = content[index], recorded[index], recorded[index]
 		}
 	}
-	p.memory.stores.addDigest(part, previousDigest-computeDigest(part, address, content))
+	p.memory.stores.addDigest(part, computeDigest(part, address, replaced)-computeDigest(part, address, written))
 	p.writeMapped(e, address, content)
 	p.sendBarrier(e)
 	return true, true, nil

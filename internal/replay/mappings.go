@@ -28,7 +28,7 @@ func (p *process) trackMapping(call, e *event.Event) {
 	p.forgetRange(mapped.start, mapped.end)
 	if stores := &p.memory.stores; mapped.isShared && call.Arguments[1] != event.SemaphoreSize {
 		stores.mappingCount++
-		mapped.mappingNumber, mapped.origin = stores.mappingCount, mapped.start
+		mapped.mappingNumber, mapped.origin, mapped.inode = stores.mappingCount, mapped.start, getInode(e)
 		mapped.isLarge, mapped.wasWritable = call.Arguments[1] > maxSmallMappingSize, mapped.protection&unix.PROT_WRITE != 0
 		stores.hasWritableMapping = stores.hasWritableMapping || mapped.wasWritable
 	}

@@ -99,6 +99,8 @@ type thread struct {
 	isSkipping              bool              // an edited script did not make the access in progress
 	isCountingSteps         bool              // towards the preemption that is being fed
 	search                  *preemptionSearch // for that preemption
+	// The last read of CLOCK_MONOTONIC in the recording, and the answer to that of an edited script.
+	recordedTime, answeredTime int64
 }
 
 func newProcess(session *Session, index int, summary *event.Process) *process {

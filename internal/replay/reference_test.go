@@ -114,3 +114,26 @@ def run_child(action):
 		})
 	}
 }
+
+func TestRemovedOutputBetweenStoresToOneFile(t *testing.T) {
+	const script = `import mmap; file = os.open(__file__ + ".data", os.O_CREAT | os.O_RDWR); os.ftruncate(file, 100)
+first, second = mmap.mmap(file, 100), mmap.mmap(file, 100)
+first[0] = 65; print("between", flush=True); second[0] = 66; os.chdir("/")`
+	replayEdit(t, script, `print("between", flush=True)`, "pass").requireStatus(t, replay.StatusReproduced)
+	replayEdit(t, script, `print("between", flush=True); second[0] = 66`, "second[0] = 67").requireStatus(t, replay.StatusDiverged)
+}
+
+// The deadline of the sleep and the path come from the clock reads that follow the output.
+func TestEditedOutputKeepsTheFollowingClockReads(t *testing.T) {
+	const output = `print("old", flush=True)`
+	const script = "import time\n" + output + "; time.sleep(0.001)\n" + output + "; os.access(str(time.time_ns()), 0)"
+	for name, edited := range map[string]string{
+		"changed": `print("new", flush=True)`, "removed": "pass", "added before": "print(time.time(), time.monotonic(), flush=True); " + output, "added after": output + "; " + output,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			replayEdit(t, script, script, strings.ReplaceAll(script, output, edited)).requireStatus(t, replay.StatusReproduced)
+		})
+	}
+	replayEdit(t, script, "0.001", "0.001001").requireStatus(t, replay.StatusDiverged)
+}

@@ -17,6 +17,7 @@ type region struct {
 	content []byte
 	// mappingNumber counts the shared mappings of a program from 1, and origin is the address of that mapping's first byte.
 	mappingNumber, origin uint64
+	inode                 [2]uint64 // with the device, or zeros
 	isLarge, wasWritable  bool
 }
 

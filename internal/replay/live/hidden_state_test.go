@@ -171,6 +171,8 @@ func TestUnansweredWriteIsForwardedUnlessItHadNoEffect(t *testing.T) {
 		{"SET n 1", "+OK", "SET n 2", "GET n", encodeBulk("1"), "GET n", "1"},
 		{"SET n 1", "+OK", "SET n 2", "GET n", encodeBulk("2"), "GET n", "2"},
 		{"SET n 1", "+OK", "SET n 2", "GET other", "$-1", "GET n", "2"},
+		{"SET n 1", "+OK", "SET n 1 EX 3600", "GET n", encodeBulk("1"), "PERSIST n", "1"},
+		{"SET n 1", "+OK", "DEL n", "GET n", encodeBulk("1"), "GET n", "1"},
 		{"SET n 1", "+OK", "MSET n 1 other 2", "GET n", encodeBulk("1"), "GET other", "2"},
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
@@ -206,5 +208,31 @@ func TestUnansweredWriteIsAwaitedIfNoReadShowsIt(t *testing.T) {
 	defer server.Close()
 	if requireVerdict(t, log, server.Listener.Addr().String(), true); !isApplied.Load() {
 		t.Error("the replay ended before the write was applied")
+	}
+}
+
+func TestUnansweredWritesOfOneCounter(t *testing.T) {
+	scratch := startRedis(t)
+	for _, otherCommand := range []string{"DECR n", "INCR n"} { // both were applied, or neither was
+		scratch.runCommand(t, "FLUSHALL")
+		log := eventtest.NewLog()
+		clients := []*eventtest.Process{addClient(log, "first"), addClient(log, "second")}
+		addTimedCommand(clients[0], 1000, "SET n 5", "+OK")
+		for index, command := range []string{"INCR n", otherCommand} {
+			clients[index].SendPayload(socketDescriptor, encodeCommand(command)).SetInterval(1001*time.Second, 1001*time.Second+1)
+			clients[index].ReceivePayload(socketDescriptor, "").CloseDescriptor(socketDescriptor).ConnectSocket(socketDescriptor, fmt.Sprint("192.0.2.1:4100", index), recordedPeer)
+			if index == 0 || otherCommand == "INCR n" {
+				addTimedCommand(clients[index], 1002, "GET n", encodeBulk("5"))
+			}
+		}
+		standIn, err := Prepare(t.Context(), newOptions(t, log, string(scratch), 0))
+		requireNoError(t, err)
+		for _, client := range standIn.clients {
+			for _, write := range client.effects {
+				if expected := otherCommand == "INCR n"; !write.hasReply && write.isUnapplied != expected {
+					t.Errorf("beside %s, isUnapplied of %s is %v", otherCommand, write.summary, write.isUnapplied)
+				}
+			}
+		}
 	}
 }

@@ -162,7 +162,7 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	effects = slices.DeleteFunc(effects, func(current *effect) bool {
 		return !slices.Contains(keyValueProtocols, current.connection.protocol.Name)
 	})
-	further = slices.Concat(further, addExpirations(effects), orderListings(effects), s.orderWatchers(effects))
+	further = slices.Concat(further, addExpirations(effects), orderListings(effects), s.orderWatchers(effects), s.orderUnansweredWrites(effects))
 	if !options.UseInferred {
 		return s, nil
 	}
@@ -361,7 +361,8 @@ func (s *StandIn) applyEffect(current *effect) error {
 // completeEffect takes the result of forwarding current.
 func (s *StandIn) completeEffect(current *effect, err error) error {
 	mismatch, isMismatch := errors.AsType[*mismatchError](err)
-	isStale := isMismatch && mismatch.hasReply && current.mayBeStale && s.mutations.explainsLag(current, current.connection.comparedOperations)
+	isStale := isMismatch && mismatch.hasReply &&
+		(current.mayBeStale && s.mutations.explainsLag(current, current.connection.comparedOperations) || current.showsReplacements(current.connection.comparedOperations))
 	if isMismatch && !isStale {
 		return &replay.Divergence{Process: current.id.Process, Access: cmp.Or(current.replyAccess, current.sendAccess),
 			ExpectedText: current.summary, Reason: mismatch.actual + " (from the scratch service)"}

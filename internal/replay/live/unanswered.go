@@ -19,7 +19,9 @@ func markUnappliedWrites(effects []*effect) {
 		case current.connection.protocol.Name != "redis":
 		case current.hasReply:
 			answered = append(answered, current)
-		case !current.isReadOnly && !current.isBlocking && !current.hasUnknownEffects && len(current.statement.footprints) > 0:
+		case current.hasUnknownEffects || slices.ContainsFunc(current.statement.footprints, func(write protocol.Operation) bool { return write.IsWide() && write.Kind.IsMutation() }):
+			return // it may have undone any write
+		case !current.isReadOnly && len(current.statement.footprints) > 0:
 			candidates = append(candidates, current)
 		}
 	}
@@ -30,32 +32,62 @@ func markUnappliedWrites(effects []*effect) {
 		keyName
 		field string
 	}
-	isWritten, explained := map[keyName]bool{}, map[registerName][]registerAccess{}
+	unanswered, explained := map[keyName][]protocol.Operation{}, map[registerName][]registerAccess{}
 	for _, write := range candidates {
-		for index := range write.statement.footprints {
-			isWritten[getKeyName(&write.statement.footprints[index])] = true
+		for _, operation := range write.statement.footprints {
+			unanswered[getKeyName(&operation)] = append(unanswered[getKeyName(&operation)], operation)
 		}
 	}
 	for _, accesses := range listRegisters(answered) {
 		name := registerName{accesses[0].name, string(accesses[0].field)}
 		slices.SortStableFunc(accesses, func(first, second registerAccess) int { return first.getReplyTime().Compare(second.getReplyTime()) })
-		if isWritten[name.keyName] && searchRegister(accesses, protocol.Value{}, nil) != nil {
+		if writes := unanswered[name.keyName]; len(writes) > 0 && !mayCancelOut(writes) && searchRegister(accesses, protocol.Value{}, nil) != nil {
 			explained[name] = accesses
 		}
 	}
 	for _, write := range candidates {
-		if !slices.ContainsFunc(write.statement.footprints, func(operation protocol.Operation) bool {
-			return operation.IsWide() || !showsNoEffect(explained[registerName{getKeyName(&operation), string(operation.Field)}], write)
+		if !write.isBlocking && len(write.ExpiringKeys) == 0 && !slices.ContainsFunc(write.statement.footprints, func(operation protocol.Operation) bool {
+			return operation.IsWide() || operation.Expires || !showsNoEffect(explained[registerName{getKeyName(&operation), string(operation.Field)}], write, &operation)
 		}) {
 			write.isUnapplied, write.statement.footprints, write.writes = true, nil, nil
 		}
 	}
 }
 
-// showsNoEffect reports whether the value of a register is known from before write until its process finds it again.
-func showsNoEffect(accesses []registerAccess, write *effect) bool {
+// orderUnansweredWrites puts each unanswered Redis write after the latest writes of its key that were answered before it was sent.
+// Inference need not order two changes of a counter, but the reply to the first shows whether the second has preceded it.
+func (s *StandIn) orderUnansweredWrites(effects []*effect) (dependencies []*dependency) {
+	for _, current := range effects {
+		if current.hasReply || current.connection.protocol.Name != "redis" {
+			continue
+		}
+		for index := range current.statement.footprints {
+			writes := s.mutations.byKey[getKeyName(&current.statement.footprints[index])]
+			end, _ := slices.BinarySearchFunc(writes, current.SendTime, func(write mutation, limit time.Time) int { return write.SendTime.Compare(limit) })
+			for _, earlier := range writes[max(0, end-maxNeighborCount):end] {
+				if earlier.hasReply && earlier.connection != current.connection && s.getEndTime(earlier.effect, current).Before(current.SendTime) {
+					dependencies = append(dependencies, &dependency{from: earlier.effect, to: current, strength: strengthClock})
+				}
+			}
+		}
+	}
+	return dependencies
+}
+
+// mayCancelOut reports whether several writes of one key may together leave it as it was.
+func mayCancelOut(writes []protocol.Operation) bool {
+	return len(writes) > 1 && slices.ContainsFunc(writes, func(write protocol.Operation) bool {
+		return write.Kind != protocol.KindCounter || write.Delta == 0 || (write.Delta > 0) != (writes[0].Delta > 0)
+	})
+}
+
+// showsNoEffect reports whether the value of a register is known from before write until its process finds it again, and
+// operation would have changed each value in that time.
+func showsNoEffect(accesses []registerAccess, write *effect, operation *protocol.Operation) bool {
+	written := newRegisterAccess(write, operation).left
 	isDetermined := func(value protocol.Value) bool {
-		return value.State == protocol.StateKnown || value.State == protocol.StateAbsent
+		_, isUnchanged := (&registerAccess{found: value}).applyTo(written)
+		return (value.State == protocol.StateKnown || value.State == protocol.StateAbsent) && (!isUnchanged || operation.Kind == protocol.KindCounter && operation.Delta != 0)
 	}
 	isKnown := false
 	for _, access := range accesses {
