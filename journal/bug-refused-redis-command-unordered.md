@@ -4,4 +4,6 @@
 - **How it showed:** `BUSYGROUP`, `NOGROUP`, a small ID of `XADD`, an `INCR` of text and the error of a Lua script could replay before their cause.
 - **Cause:** only two errors counted as reads of the key. A script's error left its outcome unknown, and it was treated as unanswered.
 - **Fix:** the list has the other errors that depend on a value. A script that has replied is ordered by its times, although its writes stay uncertain. A refused command that is not modeled reads every key. `READONLY` errors and roles read the state of the server, and `PUBSUB` its channels.
-- **Test:** `TestRefusedRedisCommandFollowsItsCause` in `analysis/causal`.
+- **Failed attempt:** at first the search took the uncertain write of a failed script for the source of any value, even one that another write had stored. An independent check found that. The exact write is now presumed.
+- **Cost:** such an uncertain write withdraws the proofs of its key.
+- **Test:** `TestReadFollowsTheWriteOfItsValueAfterAFailedScript` and `TestRefusedRedisCommandFollowsItsCause` in `analysis/causal`.

@@ -112,3 +112,15 @@ func TestFailedCallFollowsItsCause(t *testing.T) {
 		s.requireEdges(t, "change -> failure write_read likely")
 	}
 }
+
+func TestAttributeChecksDisplaceNoOtherCheck(t *testing.T) {
+	s, first, second := newScriptPair()
+	for index := range 16 {
+		path := fmt.Sprint("/tree/", index)
+		checkPath(second, path, 0).AddInput(unix.SYS_LGETXATTR, -int(unix.ENODATA), eventtest.NewBuffers(event.RolePath, path))
+	}
+	s.nameAccess("check", second.AddInput(unix.SYS_GETXATTR, 1, eventtest.NewBuffers(event.RolePath, "/other")).PollDescriptor(0, unix.POLLIN, 0))
+	s.nameAccess("remove", changePath(first, unix.SYS_UNLINK, "/tree/0"))
+	s.nameAccess("set", changePath(first, unix.SYS_SETXATTR, "/other"))
+	s.requireEdges(t, "check -> remove read_write likely", "check -> set read_write likely")
+}

@@ -61,3 +61,12 @@ func TestImplicitReadOfRedisFollowsItsWrite(t *testing.T) {
 		s.requireEdges(t, "write -> read write_read likely")
 	}
 }
+
+func TestReadFollowsTheWriteOfItsValueAfterAFailedScript(t *testing.T) {
+	s := newScenario()
+	p, q, _ := s.addClients()
+	p.addCommand("script", 10, 15, "EVAL return(redis.call('INCR',KEYS[1])) 1 k", "-ERR value is not an integer\r\n")
+	p.addCommand("write", 90, 95, "SET k new", okReply)
+	q.addCommand("read", 0, 100, "GET k", encodeBulk("new"))
+	s.requireEdges(t, "write -> read write_read guess")
+}

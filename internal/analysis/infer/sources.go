@@ -142,7 +142,7 @@ func (o *Orderer) findSources() {
 				nextWrite++
 			}
 			if operation, current := &o.operations[index], &h.entries[index]; operation.Observed != digestUnknown && !current.isExcluded {
-				if current.candidates = o.findCandidates(index, nextWrite); current.candidates.count == tooManyWrites {
+				if current.candidates = o.findCandidates(index, nextWrite, 0); current.candidates.count == tooManyWrites {
 					current.candidates = o.findUniqueCandidate(index)
 				}
 				current.hasRival = operation.hasFlag(flagContested) || len(h.sides) > 0 && o.hasCoverRival(index)
@@ -212,7 +212,24 @@ func (o *Orderer) selectSource(index int32) {
 		// An overlapping write may have come first, if expiry or an unanswered write then restored the state.
 		current.isPresumed = o.hasCascadeRival(index) || mayHaveExpired || o.hasUnansweredMatch(operation, func(int32) bool { return true })
 	}
+	if current.source == sourceAmbiguous && found.count > 1 && !current.hasRival {
+		o.presumeExactWrite(index)
+	}
 	o.addObserver(index)
+}
+
+// presumeExactWrite takes an operation with several candidates. If one stored the observed content, and
+// the others may not have applied at all, as after the error of a script, that one is the most plausible.
+func (o *Orderer) presumeExactWrite(index int32) {
+	h, operation := &o.history, &o.operations[index]
+	if !operation.Observed.isContent() || operation.hasFlag(flagMayBeStale|flagWriteConflict) || o.context.getAddress(operation).HasDerivedState {
+		return
+	}
+	nextWrite, _ := slices.BinarySearch(h.writes, index)
+	found := o.findCandidates(index, nextWrite, flagUncertain)
+	if found.count == 1 && o.operations[found.write].Installed == operation.Observed && (!found.canBeInitial || !h.isInitialObserved || !matchDigests(h.initial, operation.Observed)) {
+		h.entries[index].source, h.entries[index].isPresumed = found.write, true
+	}
 }
 
 // isDoubtfulSource reports whether the value of a write that overlaps observer shows nothing, because of a schema that the
@@ -298,8 +315,8 @@ func (o *Orderer) indexWrites() {
 	h.values.setWrites(mutations)
 }
 
-// findCandidates only reads the history. writes[nextWrite:] start after the operation.
-func (o *Orderer) findCandidates(index int32, nextWrite int) (found candidates) {
+// findCandidates only reads the history. writes[nextWrite:] start after the operation. It ignores the writes with one of ignoredFlags.
+func (o *Orderer) findCandidates(index int32, nextWrite int, ignoredFlags flags) (found candidates) {
 	h, operation := &o.history, &o.operations[index]
 	var overwrite *Operation
 	found.overwrite = -1
@@ -311,6 +328,9 @@ func (o *Orderer) findCandidates(index int32, nextWrite int) (found candidates) 
 			return candidates{count: tooManyWrites, overwrite: -1}
 		}
 		write := &o.operations[h.writes[position]]
+		if write.hasFlag(ignoredFlags) {
+			continue
+		}
 		if matchDigests(write.Installed, operation.Observed) && (overwrite == nil || !isBefore(write, overwrite)) {
 			found.write, found.count = h.writes[position], found.count+1
 		}
@@ -326,7 +346,7 @@ func (o *Orderer) findCandidates(index int32, nextWrite int) (found candidates) 
 		if scanCount > maxScanCount {
 			return candidates{count: tooManyWrites, overwrite: -1}
 		}
-		if position != index && matchDigests(write.Installed, operation.Observed) && !isBefore(operation, write) {
+		if position != index && !write.hasFlag(ignoredFlags) && matchDigests(write.Installed, operation.Observed) && !isBefore(operation, write) {
 			found.write, found.count = position, found.count+1
 		}
 	}

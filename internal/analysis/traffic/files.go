@@ -196,7 +196,7 @@ func (f *fileState) addNotifications(watcher descriptor.ID, events []byte) {
 }
 
 func (f *fileState) useInode(description *descriptor.Description) {
-	f.use = FileUse{Device: description.Device, Inode: description.Inode}
+	f.use = FileUse{Device: description.Device, Inode: description.Inode, IsOrderOnly: description.IsReceived} // it may be the output of its sender
 }
 
 // listPaths returns the absolute paths of a call, followed by two empty ones.

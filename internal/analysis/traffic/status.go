@@ -30,6 +30,8 @@ type statusCheck struct {
 	state       protocol.State
 	isListing   bool
 	isOrderOnly bool
+	// isSecondary marks a getxattr or a denied check. Those have their own limit, so that they displace no other.
+	isSecondary bool
 }
 
 // checkCall is the last call that made a statusCheck. device, inode and size are those of a regular file, or 0.
@@ -51,7 +53,7 @@ func (f *fileState) addStatusCheck(input *event.Event, table *descriptor.Table) 
 		return
 	case unix.SYS_GETXATTR, unix.SYS_LGETXATTR:
 		if errno := input.GetErrno(); errno == 0 || errno == unix.ENODATA || errno == unix.ENOENT {
-			f.keepStatusCheck(statusCheck{path: listPaths(input, table)[0], state: protocol.NewExistence(errno != unix.ENOENT).State, isOrderOnly: true}, checkCall{call: input.Call})
+			f.keepStatusCheck(statusCheck{path: listPaths(input, table)[0], state: protocol.NewExistence(errno != unix.ENOENT).State, isOrderOnly: true, isSecondary: true}, checkCall{call: input.Call})
 		}
 		return
 	case unix.SYS_LSEEK:
@@ -78,7 +80,7 @@ func (f *fileState) addStatusCheck(input *event.Event, table *descriptor.Table) 
 	errno := input.GetErrno()
 	switch parsed := parseCheckCall(input); {
 	case errno == unix.EACCES && len(input.Buffers.Find(event.RolePath)) > 0: // as access reports before a chmod
-		f.keepStatusCheck(statusCheck{path: listPaths(input, table)[0], state: protocol.StateExists, isOrderOnly: true}, parsed)
+		f.keepStatusCheck(statusCheck{path: listPaths(input, table)[0], state: protocol.StateExists, isOrderOnly: true, isSecondary: true}, parsed)
 	case errno != 0 && errno != unix.ENOENT:
 	case len(input.Buffers.Find(event.RolePath)) > 0:
 		f.keepStatusCheck(statusCheck{path: listPaths(input, table)[0], state: protocol.NewExistence(errno == 0).State,
@@ -138,12 +140,20 @@ func (d *Decoder) emitStatusChecks(entry *event.Event, made *access.Access) {
 	checks := slices.SortedFunc(maps.Keys(files.statusChecks), func(first, second statusCheck) int {
 		return cmp.Compare(files.statusChecks[first].ordinal, files.statusChecks[second].ordinal)
 	})
+	checks = slices.DeleteFunc(checks, func(check statusCheck) bool { // as `ls -l` makes after each stat
+		_, isRepeated := files.statusChecks[statusCheck{path: check.path, state: check.state}]
+		return check.isSecondary && isRepeated
+	})
+	secondaryCount := len(slices.DeleteFunc(slices.Clone(checks), func(check statusCheck) bool { return !check.isSecondary }))
 	// Listings are the last to be left out.
 	listingCount := len(slices.DeleteFunc(slices.Clone(checks), func(check statusCheck) bool { return !check.isListing }))
-	excessCounts := map[bool]int{false: len(checks) - maxStatusCheckCount, true: listingCount - maxStatusCheckCount}
+	type checkClass struct{ isListing, isSecondary bool }
+	excessCounts := map[checkClass]int{
+		{}: len(checks) - secondaryCount - maxStatusCheckCount, {isListing: true}: listingCount - maxStatusCheckCount, {isSecondary: true}: secondaryCount - maxStatusCheckCount,
+	}
 	for _, check := range checks {
-		last := files.statusChecks[check]
-		if excessCounts[check.isListing]--; excessCounts[check.isListing] >= 0 {
+		last, class := files.statusChecks[check], checkClass{check.isListing, check.isSecondary}
+		if excessCounts[class]--; excessCounts[class] >= 0 {
 			if d.handler.OnExcessCheck != nil {
 				d.handler.OnExcessCheck(check.path, last.device, last.inode, entry)
 			}
