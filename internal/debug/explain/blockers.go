@@ -110,6 +110,7 @@ func (g *conflictGraph) newPeerActivity(waited *wait) *peerActivity {
 	if sent.isRefused() && waited.block == nil {
 		activity.reply = sent.formatReply() + " " + string(getBody(sent.received))
 	}
+	g.holderScanCount += len(g.requests)
 	for _, other := range g.requests {
 		isSamePeer := other.channelID == sent.channelID || sent.channelID == 0 && other.address == sent.address && g.isSamePeer(other.id.Process, waited.process, waited.awaited.Peer)
 		isOwn := other == sent || g.isRetryOf(sent, other) || g.isRetryOf(other, sent) || !sent.isFile && g.getRelation(other, sent) == sameConnection

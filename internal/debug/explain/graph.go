@@ -45,6 +45,9 @@ type conflictGraph struct {
 	// distantCount is the part of maxDistantCount that is used, and searchLimits has the bounds that a search reached.
 	distantCount int
 	searchLimits
+	// holderScanCount is the part of maxHolderScanCount that is used, and isUnexamined holds the refused requests beyond it.
+	holderScanCount int
+	isUnexamined    map[*request]bool
 	// hasReportedTimeout means that the message of the failure reports one, so that every loop may be a wait.
 	hasReportedTimeout bool
 }

@@ -185,7 +185,7 @@ func (g *conflictGraph) findAnomaly(ctx context.Context, last *operation) *findi
 		return nil
 	}
 	if last.isRejected() {
-		if found := g.explainRejection(ctx, last); found != nil && found.isCycle {
+		if found := g.findRejectionCause(ctx, last, g.admitHolderSearch); found != nil && found.isCycle {
 			return found
 		}
 		return nil
@@ -200,6 +200,21 @@ func (g *conflictGraph) findAnomaly(ctx context.Context, last *operation) *findi
 	return found
 }
 
+// maxHolderScanCount bounds the requests that findAnomaly reads in its searches for lock holders. Each step of a search reads the whole graph.
+const maxHolderScanCount = 1 << 22
+
+// admitHolderSearch reports whether maxHolderScanCount allows another search. A deadlock that the service reported is always examined.
+func (g *conflictGraph) admitHolderSearch(rejected *operation) bool {
+	if g.holderScanCount < maxHolderScanCount || rejected.Rejection == protocol.RejectionDeadlock {
+		return true
+	} else if g.isUnexamined == nil {
+		g.isUnexamined = map[*request]bool{}
+	}
+	g.isUnexamined[rejected.request] = true
+	g.addSearchLimit(limitHolders)
+	return false
+}
+
 // annotateRequests returns the role of each request that is part of an anomaly.
 func (g *conflictGraph) annotateRequests(ctx context.Context) map[*request]string {
 	notes := map[*request]string{}
@@ -212,6 +227,9 @@ func (g *conflictGraph) annotateRequests(ctx context.Context) map[*request]strin
 				break
 			}
 		}
+	}
+	for refused := range g.isUnexamined {
+		notes[refused] = cmp.Or(notes[refused], "not examined")
 	}
 	return notes
 }

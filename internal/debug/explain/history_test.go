@@ -96,3 +96,25 @@ func TestLargeRequestIsIndexedByKey(t *testing.T) {
 		t.Errorf("the lookup of one key scans %d operations, expected 1", count)
 	}
 }
+
+func TestSearchesForLockHoldersAreBounded(t *testing.T) {
+	log := eventtest.NewLog()
+	a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
+	a.SendCommand("+OK\r\n", "SET", "lock", "a", "NX")
+	for range 3 {
+		b.SendCommand("$-1\r\n", "SET", "lock", "b", "NX")
+	}
+	explainer := newTestExplainer(t, log)
+	requests := inspecttest.RequireValue(explainer.loadRequests(t.Context(), []int{0, 1}, 0, func(*inspect.DecodedRequest) bool { return true }))
+	for remainingCount, expectedCount := range map[int]int{1000: 0, 1: 2} {
+		graph := inspecttest.RequireValue(explainer.newConflictGraph(t.Context(), requests))
+		graph.holderScanCount = maxHolderScanCount - remainingCount
+		unexaminedCount := 0
+		for _, note := range graph.annotateRequests(t.Context()) {
+			unexaminedCount += strings.Count(note, "not examined")
+		}
+		if caveats := graph.listLimitCaveats(); unexaminedCount != expectedCount || len(caveats) != min(expectedCount, 1) {
+			t.Errorf("with a budget of %d, %d requests are not examined, expected %d; caveats: %q", remainingCount, unexaminedCount, expectedCount, caveats)
+		}
+	}
+}

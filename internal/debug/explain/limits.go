@@ -1,7 +1,7 @@
 package explain
 
 // searchLimits is a set of bounds that a search reached. A result that has one says what was not examined.
-type searchLimits uint8
+type searchLimits uint16
 
 const (
 	limitDistance searchLimits = 1 << iota
@@ -12,6 +12,7 @@ const (
 	limitAncestors
 	limitTimelines
 	limitExperiments
+	limitHolders
 )
 
 // limitCaveats is indexed by the bit number of a limit.
@@ -24,6 +25,7 @@ var limitCaveats = [...]string{
 	"Only the nearest of the processes that led to the failure were searched for errors and inputs.",
 	"The open files and sockets of some processes were not read, so a lock holder, a listener or the other end of a FIFO may be missed.",
 	"Not every suspect was tested by replay.",
+	"So many requests were refused that not all were examined, so an anomaly that ends in a refusal may be missed; history --key lists fewer requests.",
 }
 
 func (l *searchLimits) addSearchLimit(added searchLimits) { *l |= added }

@@ -66,6 +66,7 @@ func (e *Explainer) ListRaces(ctx context.Context, processIndexes []int, limit i
 		return nil, err
 	}
 	var limits searchLimits
+	holderScanCount := 0 // the graphs share maxHolderScanCount
 	list := &RaceList{ProcessCount: len(processIndexes)}
 	if race := ranker.explanation.newCauseRace(ctx); race != nil && (slices.Contains(processIndexes, race.First.ID.Process) || slices.Contains(processIndexes, race.Second.ID.Process)) {
 		list.Races = append(list.Races, *race)
@@ -80,10 +81,12 @@ func (e *Explainer) ListRaces(ctx context.Context, processIndexes []int, limit i
 			return nil, err
 		}
 		operations := graph.groupByTarget()
+		graph.holderScanCount = holderScanCount
 		for ; len(batch) > 0 && !isFull(); batch, ranked = batch[1:], ranked[1:] {
 			ranker.addRace(ctx, list, graph, batch[0], operations[[2]string{batch[0].channel, batch[0].key}])
 		}
 		limits.addSearchLimit(graph.searchLimits)
+		holderScanCount = graph.holderScanCount
 	}
 	list.RemainingCount, list.Caveats = len(ranked), limits.listLimitCaveats()
 	return list, nil

@@ -99,6 +99,11 @@ func (r *request) violatesCheckByItself() bool {
 
 // explainRejection returns the request of another actor that made the peer refuse one, or nil.
 func (g *conflictGraph) explainRejection(ctx context.Context, rejected *operation) *finding {
+	return g.findRejectionCause(ctx, rejected, func(*operation) bool { return true })
+}
+
+// findRejectionCause is explainRejection. It returns nil if the cause may be the holder of a lock, and admitSearch does not allow the search for it.
+func (g *conflictGraph) findRejectionCause(ctx context.Context, rejected *operation, admitSearch func(*operation) bool) *finding {
 	if rejected.violatesCheckByItself() {
 		return nil
 	} else if !rejected.isConflict() {
@@ -111,6 +116,9 @@ func (g *conflictGraph) explainRejection(ctx context.Context, rejected *operatio
 		}
 	}
 	if found == nil && (rejected.Rejection != protocol.RejectionDuplicate && rejected.Rejection != protocol.RejectionSerialization || rejected.KeyColumns == "") && !g.isPlainCreation(rejected) {
+		if !admitSearch(rejected) {
+			return nil
+		}
 		found = g.findLockWait(rejected.request, "")
 	}
 	if found == nil {
