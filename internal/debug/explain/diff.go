@@ -224,13 +224,13 @@ func (o *operation) isAbsentRead() bool {
 	return !o.isFile && o.isRead() && o.Value.State == protocol.StateAbsent
 }
 
-// describeChanges returns, for each target, the kind of each mutation or absent read of subject and the direction of a counter,
-// in order and without adjacent repetitions.
+// describeChanges returns, for each target, the kind of each mutation or absent read of subject, the direction of a counter
+// and whether the key expires, in order and without adjacent repetitions.
 func describeChanges(subject *request) map[string]string {
 	changesByTarget := map[string]string{}
 	for _, own := range subject.operations {
 		if (own.Kind.IsMutation() || own.isAbsentRead()) && !own.IsIndirect && !own.isBookkeeping() {
-			if change := fmt.Sprintf("(%d %d)", own.Kind, cmp.Compare(own.Delta, 0)); !strings.HasSuffix(changesByTarget[own.target], change) {
+			if change := fmt.Sprintf("(%d %d %t)", own.Kind, cmp.Compare(own.Delta, 0), own.Expires); !strings.HasSuffix(changesByTarget[own.target], change) {
 				changesByTarget[own.target] += change
 			}
 		}
@@ -268,7 +268,7 @@ type requestLabel struct {
 	outcome protocol.Outcome
 	// isRefused is also true for a condition that failed and for HTTP 404, which are acknowledged reads.
 	isMutation, isRefused bool
-	// changes is the result of describeChanges for a mutation, and verb its first word if it was not decoded.
+	// changes is the result of describeChanges for a mutation, and verb its first word if it was not decoded or names an end of a list.
 	changes, verb string
 	isAbsent      bool
 	// inversionCount is the result of countInversions.
@@ -315,7 +315,7 @@ func (s *diffSide) splitPhases(requests []*operation) []phase {
 			label := requestLabel{script: s.Processes[s.GetScriptIndex(own.id.Process)].Name, outcome: own.outcome, isMutation: own.hasMutation(), isRefused: own.isRefused() || own.isNotFound(),
 				isAbsent: own.isAbsentRead(), inversionCount: s.countInversions(mutations, own.request)}
 			if own.Kind.IsMutation() {
-				if label.changes = s.changes[own]; own.isGuessed {
+				if label.changes = s.changes[own]; own.isGuessed || own.Kind == protocol.KindPush || own.Kind == protocol.KindPop {
 					label.verb = own.formatCallName()
 				}
 			}

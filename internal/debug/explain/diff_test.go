@@ -87,6 +87,12 @@ func TestDiffComparesEachDeviceAndEachChild(t *testing.T) {
 			a.SendCommand("+QUEUED\r\n", "RPUSH", "list", "a")
 			a.SendCommand(map[bool]string{false: "*1\r\n:1\r\n", true: "*2\r\n:0\r\n:1\r\n"}[isSecondRun], "EXEC")
 		},
+		"end of a list": func(a inspecttest.Client, isSecondRun bool) {
+			a.SendCommand(":2\r\n", map[bool]string{false: "LPUSH", true: "RPUSH"}[isSecondRun], "list", "a")
+		},
+		"time to live of a write": func(a inspecttest.Client, isSecondRun bool) {
+			a.SendCommand("+OK\r\n", map[bool][]string{false: {"SET", "k", "a"}, true: {"SET", "k", "a", "EX", "5"}}[isSecondRun]...)
+		},
 		"verb of an undecoded write": func(a inspecttest.Client, isSecondRun bool) {
 			script{a.Process}.connectPeer(socket, deviceAddress).runCommand(1, 1, map[bool]string{false: "enable ge1", true: "disable ge1"}[isSecondRun], "ok")
 		},
