@@ -6,6 +6,8 @@
 
 **Cause.** Reads of a file were compared by their summaries, which have only the path.
 
-**Fix.** Reads through one open file description that return different bytes are no repetitions. Reads at the end of a file that does not grow still are.
+**Fix.** Reads through one open file description that return different bytes are no repetitions.
+
+**Regression.** An independent check found that this lost the timeout of a script that follows a growing log. Reads are now a poll whatever they return if their process met the end of the file three times.
 
 **Test.** `TestReadLoopIsNoPoll` in `internal/debug/explain`.

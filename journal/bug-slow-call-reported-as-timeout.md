@@ -9,4 +9,7 @@
 **Fix.** `Terminate` and MySQL's `COM_QUIT` have no missing reply. A complete send and a successful poll for buffer space are no timeout.
 A poll with a timeout of 0 and a non-blocking transfer are no wait, however long they took, unless they form a loop.
 
-**Test.** `TestSlowCallIsNoTimeout` in `internal/debug/explain`.
+**Regression.** An independent check found that the first fix lost a `sendmsg` that was cut short, and a long send after which the script's own deadline had passed.
+A send of over 250 ms now counts if the script reports a timeout or was killed.
+
+**Tests.** `TestSlowCallIsNoTimeout` and `TestLongSendCanUseUpATimeLimit` in `internal/debug/explain`.

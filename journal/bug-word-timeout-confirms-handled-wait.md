@@ -7,6 +7,6 @@
 **Cause.** Any such word counted as a report of the wait.
 
 **Fix.** If the script did further work, and its message neither says that something timed out nor names the request, the cause is at best `consistent`, and says why.
-It is not dropped, since a script that collects failures prints such messages too.
+It is not dropped, since a script that collects failures prints such messages too. If a mutation of another input makes the script pass despite the wait, that input is the cause.
 
-**Test.** "timeout before a message that merely has that word" in `TestStatementsOnRetriesAndPolls`.
+**Tests.** "timeout before a message that merely has that word" in `TestStatementsOnRetriesAndPolls`, and the scenario `message_has_the_word_timeout` of `test/why`.

@@ -24,16 +24,19 @@ var runsAll = flag.Bool("all", false, "run every scenario, not only the quick on
 type scenario struct {
 	Name, Kinds, Roles, Confidence string
 	Words                          []string
-	Quick                          bool
-	OtherRun                       bool `json:"other_run"`
+	// Suspect must be part of the description of a suspect that is not refuted, unless it is empty.
+	Suspect  string
+	Quick    bool
+	OtherRun bool `json:"other_run"`
 }
 
 type cause struct{ Kind, Key, Description, Confidence string }
 
 type explanation struct {
-	Failure struct{ Process string }
-	Cause   cause
-	Command string
+	Failure  struct{ Process string }
+	Cause    cause
+	Suspects []cause
+	Command  string
 }
 
 // startServices returns the variables by which the scenarios find the services.
@@ -102,6 +105,11 @@ func TestScenarios(t *testing.T) {
 				slices.ContainsFunc(current.Words, func(word string) bool { return !strings.Contains(found.Cause.Description, word) }) {
 				result := cluster.RunCommand("why", current.Name, "--stacks=false", experimentTimeoutFlag)
 				t.Fatalf("expected %s (%s) with %q, but:\n%s%s", current.Kinds, current.Confidence, current.Words, result.Stdout, result.Stderr)
+			}
+			if current.Suspect != "" && !slices.ContainsFunc(found.Suspects, func(suspect cause) bool {
+				return suspect.Confidence != "refuted" && strings.Contains(suspect.Description, current.Suspect)
+			}) {
+				t.Errorf("no open suspect has %q: %+v", current.Suspect, found.Suspects)
 			}
 			if current.Quick {
 				testOtherCommands(t, cluster, current.Name, &found)

@@ -278,7 +278,7 @@ func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]b
 	}
 	if subject.KeyColumns != write.KeyColumns || subject.IsWide() { // a row may enter or leave the result of a condition
 		values := listFieldValues(write, write.Value)
-		if other.restored != nil || !write.isInsert() {
+		if other.restored != nil || !write.isInsert() && !g.onlyAddsRows(write) {
 			replies = append(replies, format.AddValue(subject.received, values))
 		}
 		replies = append(replies, format.RemoveValue(subject.received, slices.Collect(maps.Values(values))...))

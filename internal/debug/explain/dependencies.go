@@ -143,7 +143,7 @@ func (g *conflictGraph) haveCommonToken(claim, action *request) bool {
 func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) *finding {
 	before, after := g.splitAtState(g.listVersions(read), read)
 	write := findLast(before, func(other *operation) bool {
-		return other.isWrite() && !read.ignoresUpdate(other) && (read.Value.State != protocol.StateAbsent || !g.mayWriteAnyKey(other))
+		return other.isWrite() && !read.ignoresUpdate(other) && (read.Value.State != protocol.StateAbsent || !g.mayWriteAnyKey(other) && !g.onlyAddsRows(other))
 	})
 	if write == nil || read.hasMissed(write) || write.Kind == protocol.KindPush && read.Value.State == protocol.StateAbsent {
 		return nil
@@ -217,6 +217,33 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 func (e *Explainer) mayWriteAnyKey(write *operation) bool {
 	return write.hasUnknownFootprint() && (len(write.Namespace) == 0 || !e.isDatabaseRequest(write.request))
 }
+
+var getUpsertPattern = compileLazily(`(?is)\bupdate\b|;\s*\w`)
+
+// onlyAddsRows reports whether every statement behind an SQL write is a plain INSERT, which makes no row of its table absent.
+func (g *conflictGraph) onlyAddsRows(write *operation) bool {
+	table := getTableName(write)
+	if table == "" || !g.isDatabaseRequest(write.request) || write.Kind == protocol.KindDelete {
+		return false
+	}
+	statements, _ := g.selectActorRequests(write.request, maxSearchDistance, func(other *request) bool {
+		return write.transaction.ID != 0 && other.id.Process == write.id.Process && other.connection == write.connection && other.transaction.ID == write.transaction.ID
+	})
+	insertCount := 0
+	for _, statement := range append(slices.Clip(statements), write.request) {
+		switch text := removeStringLiterals(statement.getStatement()); {
+		case strings.EqualFold(statement.formatCallName(), "insert") && !getUpsertPattern().MatchString(text) && !isAbridged(text):
+			if containsWord(text, table) {
+				insertCount++
+			}
+		case !statement.isPlainRead() && !getTransactionControlPattern().MatchString(statement.formatSent()):
+			return false
+		}
+	}
+	return insertCount > 0 && len(statements) < maxSearchDistance
+}
+
+var getTransactionControlPattern = compileLazily(`(?i)^(begin|start transaction|commit)\b[^;]*$`)
 
 // findFinalWrite returns the last of the consecutive writes of one actor to a file, or else write itself.
 func (g *conflictGraph) findFinalWrite(write *operation) *operation {

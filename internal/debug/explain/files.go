@@ -73,10 +73,28 @@ func (e *Explainer) loadFileContents(ctx context.Context, requests []*request, l
 			current.operations[0].Rejection = rejection
 		}
 	}
+	markFollowedFiles(requests, getTransfer)
 	trackFileWrites(requests, getTransfer)
 	requests = joinFileReads(requests, getTransfer)
 	addLinkReads(requests)
 	return requests, err
+}
+
+// markFollowedFiles sets followsFile.
+func markFollowedFiles(requests []*request, getTransfer func(*request) *fileTransfer) {
+	type reader struct {
+		process int
+		opening causal.AccessID
+	}
+	endCounts := map[reader]int{}
+	for _, current := range requests {
+		if transfer := getTransfer(current); transfer.isSequential && len(transfer.payload) == 0 && !current.hasMutation() {
+			endCounts[reader{current.id.Process, current.opening}]++
+		}
+	}
+	for _, current := range requests {
+		current.followsFile = endCounts[reader{current.id.Process, current.opening}] >= minPollCount
+	}
 }
 
 // addLinkReads gives each read of a file a read of the links and directories on its path that some request replaces.

@@ -47,7 +47,7 @@ func (i *investigation) discountHandledFault(found *finding) {
 	}
 	isUnmentionedWait := failed == nil && found.fault.isWait || failed != nil && !failed.isRefused() && !containsWord(i.failure.summary, failed.formatCallName())
 	if isUnmentionedWait && found.isNamed && !found.isLast && !found.isInterrupted && i.saysTimeout() && !i.reportsTimeout() {
-		found.doubt = cmp.Or(found.doubt, "The script went on after that wait, and its message may be about something else.")
+		found.isNamedVaguely, found.doubt = true, cmp.Or(found.doubt, "The script went on after that wait, and its message may be about something else.")
 	}
 }
 

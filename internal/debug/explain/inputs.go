@@ -61,7 +61,9 @@ func (i *investigation) listInputFindings(ctx context.Context) (findings []*find
 		}
 		if attempts := i.describeAttempts(read.request); attempts != "" && (!read.isFile || read.id.Process == i.failure.ID.Process) {
 			found := i.newFinding(Timeout, read, "%s polled %s%s, and the reply never changed: %s.", i.getScriptName(read.request), display.Escape(read.channel), attempts, read.summary)
-			if repetitions, _ := i.listRepetitions(read.request); slices.ContainsFunc(repetitions, func(other *request) bool { return !other.hasSameContent(read.request) }) {
+			if repetitions, _ := i.listRepetitions(read.request); slices.ContainsFunc(repetitions, func(other *request) bool {
+				return !other.hasSameContent(read.request) || other.isFile && !bytes.Equal(other.received, read.received)
+			}) {
 				found.description = strings.Replace(found.description, "the reply never changed", "the last reply was", 1)
 			}
 			found.source = i.describeSource(read, "")
@@ -213,7 +215,8 @@ func (i *investigation) findForeignWrite(decisive *dependence) *finding {
 	read := decisive.read
 	before, _ := i.listNeighbors(read)
 	write := findLast(before, func(other *operation) bool {
-		return other.isWrite() && !i.isSameActor(other.request, read.request) && (!other.hasUnknownFootprint() || len(other.Namespace) > 0) && !read.ignoresUpdate(other)
+		return other.isWrite() && !i.isSameActor(other.request, read.request) && (!other.hasUnknownFootprint() || len(other.Namespace) > 0) && !read.ignoresUpdate(other) &&
+			(read.Value.State != protocol.StateAbsent || !i.onlyAddsRows(other))
 	})
 	if write == nil {
 		return nil

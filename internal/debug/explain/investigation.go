@@ -263,7 +263,7 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 		findings = append(updates, findings...)
 		i.rankFindings(findings)
 	}
-	if len(findings) == 0 || i.followsErrorMessage(findings[0]) || findings[0].getTier() >= tierAvoided && findings[0].getTier() != tierLastError || findings[0].getTier() == tierLastError && findings[0].kind == KindError {
+	if len(findings) == 0 || findings[0].isNamedVaguely && findings[0].effect <= effectNone || i.followsErrorMessage(findings[0]) || findings[0].getTier() >= tierAvoided && findings[0].getTier() != tierLastError || findings[0].getTier() == tierLastError && findings[0].kind == KindError {
 		// A third of the time stays for the suspects in other runs.
 		probeContext, cancel := context.WithTimeout(trialContext, time.Until(i.deadline)*2/3)
 		defer cancel()

@@ -102,6 +102,7 @@ func TestReadLoopIsNoPoll(t *testing.T) {
 	}
 	runTimedTests(t, map[string]timedTest{
 		"lines":           {addReads("sw1\n", "sw2\n", "sw3\n", ""), "", "polled"},
-		"end of the file": {addReads("started\n", "", "", ""), "polled files 3 times", ""},
+		"end of the file": {addReads("", "", ""), "polled files 3 times.* never changed", ""},
+		"growing file":    {addReads("first\n", "", "second\n", "", "", "third\n"), "polled files 6 times", "never changed"},
 	})
 }

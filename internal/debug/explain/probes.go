@@ -84,14 +84,16 @@ func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (a
 	return added
 }
 
-// markToleratedErrors unlinks each error of a query that the script did not report and went on after, if it exits with 0 in the trial of decisive despite that error.
+// markToleratedErrors unlinks each error or timeout of a query that the script did not report and went on after, if it exits with 0 in the trial of decisive despite that error.
 // The error is not refuted, since the decisive input may be a fallback.
 func markToleratedErrors(findings []*finding, decisive *dependence) {
 	for _, found := range findings {
-		if decisive.effect != effectPassed || found.kind != KindError || !found.hasContinued || found.isNamed || found.effect > effectNone {
+		isUnreported := found.kind == KindError && found.hasContinued && !found.isNamed || found.isNamedVaguely
+		if decisive.effect != effectPassed || !isUnreported || found.effect > effectNone {
 			continue
 		}
-		if failed := found.fault.request; failed != nil && getQueryPattern().MatchString(failed.summary) && !slices.Contains(decisive.skipped, failed.getAccessID()) {
+		if failed := found.fault.request; failed == nil && found.isNamedVaguely && decisive.read.sendTime.After(found.fault.time) ||
+			failed != nil && getQueryPattern().MatchString(failed.summary) && !slices.Contains(decisive.skipped, failed.getAccessID()) {
 			found.isUnlinked, found.isTolerated = true, true
 		}
 	}

@@ -47,6 +47,8 @@ type request struct {
 	operations       []*operation
 	// opening is the access that opened the file, or zero.
 	opening causal.AccessID
+	// followsFile means that the process met the end of the file several times through opening, as tail -f does.
+	followsFile bool
 	// inode holds traffic.FileUse.Device and Inode.
 	inode [2]uint64
 	// linkPath is traffic.FileUse.LinkPath.

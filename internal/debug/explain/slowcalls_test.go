@@ -25,6 +25,18 @@ func (s script) pollSlowly(events byte, timeoutMilliseconds, readyCount int) scr
 	return s
 }
 
+func TestLongSendCanUseUpATimeLimit(t *testing.T) {
+	addSend := func(end float64) func(a, b, c script) {
+		return func(a, _, _ script) {
+			a.connectPeer(socket, deviceAddress).sendSlowly("log done\n", 9, end).WritePayload(2, "upload timed out\n").ExitProcess(1)
+		}
+	}
+	runTimedTests(t, map[string]timedTest{
+		"long send":    {addSend(3), "cause: timeout", ""},
+		"delayed send": {addSend(2.06), "", "cause: timeout"},
+	})
+}
+
 func TestSlowCallIsNoTimeout(t *testing.T) {
 	terminate := encodePostgresMessage("X", "")
 	connectDatabase := func(a script) script {

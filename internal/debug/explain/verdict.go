@@ -75,6 +75,8 @@ type evidence struct {
 	hasContinued bool
 	// isUnsimulated means that its trial failed as recorded, but changed requests on which a later reply may depend.
 	isUnsimulated bool
+	// isNamedVaguely means that the script went on after the wait, and its message merely has a word such as "timeout".
+	isNamedVaguely bool
 	// isTolerated means that the script passed despite the fault in a trial of another input.
 	isTolerated bool
 	// isUnfollowed means that its trial could not carry the change to the failure.
@@ -112,7 +114,7 @@ func (f *finding) getTier() tier {
 		return tierRemaining
 	case f.isIgnored:
 		return tierRefuted
-	case f.isOutranked, f.isUnlinked && f.effect <= effectNone:
+	case f.isOutranked, f.isTolerated && !f.isRefuted, f.isUnlinked && f.effect <= effectNone:
 		return tierPreceding
 	case f.isProgram && !f.isLast:
 		return tierRemaining
@@ -156,6 +158,11 @@ func (f *finding) isUndecided() bool {
 	return !f.isRefuted && (f.isUnsimulated || f.isUnfollowed && f.isCycle && f.effect == effectUnknown && !f.isHousekeeping)
 }
 
+// isUnrefutedQueryError reports whether the finding is the error reply to a query whose result the script may have used.
+func (f *finding) isUnrefutedQueryError() bool {
+	return f.fault != nil && f.fault.request != nil && !f.isRefuted && !f.isUnlinked && f.fault.request.isFailed() && getQueryPattern().MatchString(f.fault.request.summary)
+}
+
 // getGenerality is lower for a finding that explains more. Wrong writes explain the reads that see
 // them, a cycle on one footprint is less likely an accident than one across two, and any cycle less than a single dependency.
 func (f *finding) getGenerality() int {
@@ -184,12 +191,18 @@ func markIgnoredFaults(findings []*finding) {
 		if met == nil || met.isWait || found.effect >= effectAvoided || met.socketAccess == 0 && (met.request == nil || met.request.isFile) {
 			continue
 		}
-		if slices.ContainsFunc(findings, func(other *finding) bool {
+		for _, other := range findings {
 			start := other.getTrialStart()
-			return other.effect == effectPassed && !other.isJoint && other.channel != found.channel && len(other.skipped)+len(other.writes) == 0 &&
-				start.Process == met.id.Process && start.Number < found.getTrialStart().Number
-		}) {
-			found.isIgnored, found.isRefuted = true, true
+			if other.effect != effectPassed || other.isJoint || other.channel == found.channel || len(other.skipped)+len(other.writes) > 0 ||
+				start.Process != met.id.Process || start.Number >= found.getTrialStart().Number {
+				continue
+			}
+			// An arbitrary value may also agree with the default that the script used in place of a failed query.
+			if other.isProbed && met.request != nil && getQueryPattern().MatchString(met.request.summary) {
+				found.isTolerated = true
+			} else {
+				found.isIgnored, found.isRefuted = true, true
+			}
 		}
 	}
 }
@@ -215,6 +228,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 		replaced = "a success in place of this error"
 	} else if slices.Contains([]Kind{UnexpectedValue, ExternalWrite, Timeout, UnknownOutcome, HalfApplied, DuplicateRetry, KindError}, found.kind) || found.isOrdered {
 		replaced = "another value in that reply" // no other order exists
+	} else if found.kind == ObservedWrite && found.lost != nil && found.lost.hasUnknownFootprint() {
+		replaced = "another value in that reply" // what the other order would have given is not known
 	}
 	switch tier := found.getTier(); {
 	case found.isAtSamePeer:
@@ -237,6 +252,8 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Confidence, cause.Evidence = Refuted, fmt.Sprintf("%s exits with 0 in a replay in which this error occurs too.", name)
 	case tier == tierRefuted:
 		cause.Confidence, cause.Evidence = Refuted, fmt.Sprintf("Replayed with %s, %s fails in the same way.", replaced, name)
+	case found.isTolerated:
+		cause.Confidence, cause.Evidence = Unconfirmed, fmt.Sprintf("%s exits with 0 despite it in a replay with another input, but may have used a default in its place.", name)
 	case found.isOutranked:
 		cause.Confidence, cause.Evidence = Unconfirmed, "The script also read a shared value after it, which no replay could test."
 	case found.effect == effectPassed && found.isDerived && tier <= tierQuotedError:
@@ -290,8 +307,6 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Evidence = "It is the last error that the script met, but the script went on and may have ignored it. No replay confirmed it."
 	case tier <= tierIdleWait:
 		cause.Evidence = i.describeRecency(found) + " No replay confirmed it."
-	case found.isTolerated:
-		cause.Confidence, cause.Evidence = Unconfirmed, fmt.Sprintf("%s went on after it, and exits with 0 despite it in a replay with another input.", name)
 	case found.isUnsimulated:
 		cause.Confidence, cause.Evidence = Unconfirmed, fmt.Sprintf("Replayed with %s, %s sends other requests, and no replay can show how its peers would then have answered.", replaced, name)
 	case found.effect == effectNone:

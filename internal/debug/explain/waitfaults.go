@@ -63,7 +63,9 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 	}
 	// Ciphertext does not show whether a reply was due, so only the script's own word makes it a timeout.
 	isCiphertext := subject.isOpaque && !utf8.Valid(subject.sent) && (waited == nil || !waited.awaited.Description.IsDatagram())
-	if waited == nil || waited.isCompletedOutput() || isPartial && (waited.block.IsSatisfied && waited.block.Thread == subject.thread || !isEcho && i.isFollowedByWork(subject.id.Process, waited.end)) || isCiphertext && !i.saysTimeout() && !i.failure.isKilled {
+	// A long send that succeeded can still have used up the script's own time limit.
+	isMerelySlow := waited != nil && waited.isCompletedOutput() && (waited.block.End.Sub(waited.block.Start) < inspect.MaxLoopWork || !i.saysTimeout() && !i.failure.isKilled)
+	if waited == nil || isMerelySlow || isPartial && (waited.block.IsSatisfied && waited.block.Thread == subject.thread || !isEcho && i.isFollowedByWork(subject.id.Process, waited.end)) || isCiphertext && !i.saysTimeout() && !i.failure.isKilled {
 		return nil
 	}
 	// An event loop also watches the connections that have had their replies.

@@ -70,7 +70,10 @@ func (w *wait) isCompletedOutput() bool {
 	}
 	made := w.block.Record.Access
 	hasSizeArgument := made.Entry.Call == unix.SYS_WRITE || made.Entry.Call == unix.SYS_SENDTO
-	return !hasSizeArgument || uint64(made.Exit.Result) >= made.Entry.Arguments[2]
+	if hasSizeArgument {
+		return uint64(made.Exit.Result) >= made.Entry.Arguments[2]
+	}
+	return !made.IsSend() || made.Entry.Call == unix.SYS_SENDMMSG || made.Exit.Result >= int64(len(made.Entry.Buffers.Find(event.RolePayload)))
 }
 
 // isSessionEnd reports whether the request is PostgreSQL's Terminate or MySQL's COM_QUIT, which have no reply.
@@ -138,7 +141,7 @@ func (r *request) hasSameResult(other *request) bool {
 
 // readsOtherPartOfFile reports whether two reads through one open file description returned different bytes, as those of a loop over its lines do.
 func (r *request) readsOtherPartOfFile(other *request) bool {
-	return r.isFile && r.opening.Number != 0 && r.opening == other.opening && !bytes.Equal(r.received, other.received)
+	return r.isFile && !r.followsFile && !other.followsFile && r.opening.Number != 0 && r.opening == other.opening && !bytes.Equal(r.received, other.received)
 }
 
 // formatReply returns the part of the summary that formatSent leaves out.

@@ -178,7 +178,7 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 	}
 	isSupported := explanation.Cause != nil && explanation.Cause.Confidence != Unconfirmed
 	// A reply that is only consistent with the failure leaves open whether a race led to it.
-	isSymptom := isSupported && explanation.Cause.Confidence == Consistent && explanation.finding.getUnexplainedRequest() != nil
+	isSymptom := isSupported && explanation.Cause.Confidence == Consistent && (explanation.finding.getUnexplainedRequest() != nil || explanation.Cause.Kind == UnexpectedValue)
 	for _, found := range findings {
 		isPart := explanation.finding != nil && (found == explanation.finding.feeds || found.subject != nil && explanation.finding.notes[found.subject.request] != "")
 		isPart = isPart && (!found.isJoint || found.description == explanation.finding.description || found.subject != nil && found.subject == explanation.finding.subject)
@@ -192,12 +192,14 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 		isHalfAppliedListed := slices.ContainsFunc(append([]*Cause{explanation.Cause}, explanation.Suspects...), func(listed *Cause) bool {
 			return listed != nil && listed.Kind == HalfApplied && listed.Key == found.key
 		})
+		// A script may have used a default in place of a failed query, and compared a correct value with that.
+		mayHaveDefault := explanation.Cause != nil && explanation.Cause.Kind == UnexpectedValue && found.isUnrefutedQueryError()
 		// A change that may have taken effect matters to the reader, whatever ended the script.
 		if change := cmp.Or(found.fault, &fault{}).request; change != nil && change.outcome == protocol.OutcomeUnknown && change.mayHaveWritten() && !found.isRefuted && !isPart &&
 			len(explanation.Suspects) < maxSuspectCount {
 			explanation.Suspects = append(explanation.Suspects, &Cause{Kind: found.kind, Key: found.key, Channel: found.channel, Description: trimSentenceEnd(found.description) + ".",
 				Confidence: Unconfirmed, Evidence: "The script did not learn the outcome of that request."})
-		} else if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isIgnored || found.isTolerated || found.isJoint || found.kind == HalfApplied && !found.isRefuted && !isHalfAppliedListed || found.isUndecided() || found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported || isSymptom && !found.isHousekeeping) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
+		} else if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isIgnored || found.isTolerated || mayHaveDefault || found.isJoint || found.kind == HalfApplied && !found.isRefuted && !isHalfAppliedListed || found.isUndecided() || found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported || isSymptom && !found.isHousekeeping) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
 			suspect := i.newCause(found)
 			if suspect.Confidence == Confirmed {
 				suspect.Confidence = Consistent

@@ -23,11 +23,11 @@ NOISE_STEP_COUNT = 4
 local = threading.local()
 
 
-def scenario(kinds, *words, roles="ab", quick=False, confidence="confirmed|consistent", other_run=False):
+def scenario(kinds, *words, roles="ab", quick=False, confidence="confirmed|consistent", other_run=False, suspect=""):
     """kinds and confidence are regular expressions. The cause's description must contain the words."""
     def register(function):
         SCENARIOS[function.__name__] = (function, dict(
-            name=function.__name__, kinds=kinds, words=words, roles=roles, quick=quick, confidence=confidence, other_run=other_run))
+            name=function.__name__, kinds=kinds, words=words, roles=roles, quick=quick, confidence=confidence, other_run=other_run, suspect=suspect))
     return register
 
 
@@ -2051,6 +2051,63 @@ def captured_error_is_ignored():
         return write_file("settings", "mtu 9000\n")
     source = 'body=$(curl -s --noproxy "*" "http://127.0.0.1:$API_PORT/broken"); sleep 0; grep -q 9001 "$0" || exit 1'
     os.execvp("bash", ["bash", "-c", source, get_path("settings")])
+
+
+@scenario("unexpected_value", "hold", roles="a", quick=True)
+def message_has_the_word_timeout():
+    if SETUP:
+        return get_redis().set(get_key("hold"), 180)
+    with socket.create_server(("127.0.0.1", 0)) as server, socket.create_connection(server.getsockname(), timeout=0.2) as client:
+        client.sendall(b"show optics\n")
+        with contextlib.suppress(TimeoutError):
+            client.recv(100)
+    if int(get_redis().get(get_key("hold"))) != 90:
+        sys.exit("the hold timeout is wrong")
+
+
+@scenario("unexpected_value|script_error", "SELECT 0", quick=True, confidence="consistent|unconfirmed")
+def other_row_is_inserted():
+    if SETUP:
+        return run_sql("create table sites(id int primary key, name text)")
+    step(1 if A else 0)
+    if A:
+        return check(run_sql("select name from sites where id = 2"))
+    for statement in ("begin", "insert into sites values (1, 'ams')", "commit"):
+        run_sql(statement)
+
+
+def compare_with_default(is_limit_first):
+    if SETUP:
+        return get_redis().set(get_key("usage"), 3)
+    if is_limit_first:
+        reply = call_api("GET", "broken")
+    usage = int(get_redis().get(get_key("usage")))
+    if not is_limit_first:
+        reply = call_api("GET", "broken")
+    if usage > (reply.json().get("limit", 0) if reply.ok else 0):
+        sys.exit("verification failed")
+
+
+@scenario("unexpected_value", "usage", roles="a", quick=True, suspect="-> 500")
+def default_replaces_earlier_error():
+    compare_with_default(True)
+
+
+@scenario("unexpected_value", "usage", roles="a", quick=True, suspect="-> 500")
+def default_replaces_later_error():
+    compare_with_default(False)
+
+
+@scenario("unexpected_value", "color", quick=True, suspect="overwrote a's value_passes_through_own_file")
+def value_passes_through_own_file():
+    if not SETUP:
+        step(0 if A else 1)
+        get_redis().set(get_key("state"), "red" if A else "blue")
+    if A:
+        step(2)
+        write_file("new", get_redis().get(get_key("state")))
+        os.rename(get_path("new"), get_path("color"))
+        check(read_file("color") == "red")
 
 
 def run_harmless_race():
