@@ -15,7 +15,10 @@ A sequence was marked as uncertain only if the canceled statement itself named i
 **Fix.** The query of the sequences also returns their tables, so one that a canceled function or trigger draws from is uncertain too. A later reply that shows an ID settles it.
 If a later statement, function or trigger draws from it and no reply does, the replay ends with a divergence that says so.
 
-**Cost.** The first history is now a divergence too, unless a reply shows an ID. While a sequence is uncertain, each write takes one more query.
+**Failed attempt.** At first a function confirmed an ID by returning that number. An independent check returned a row count of 1, and showed that `SELECT max(id)` confirmed nothing.
+If one canceled statement leaves one table open, the pass is now repeated with the opposite guess. A reply that then differs confirms the IDs.
+
+**Cost.** Two further passes in that case. A canceled `UPDATE` whose trigger draws an ID diverges like a function, if it waited for an unrecorded session and no reply shows the later IDs. The first history is now a divergence too, unless a reply shows an ID. While a sequence is uncertain, each write takes one more query.
 A sequence that no column uses is not followed.
 
 **Test.** `TestIDsAfterACanceledStatement` in `internal/replay/live`. Its case "function at a table lock" had expected `reproduced` for the very recording of this bug, and now reads the ID.

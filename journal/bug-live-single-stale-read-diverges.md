@@ -1,4 +1,4 @@
-# A live replay diverged at a single stale read after an unrelated write
+# Open: a live replay diverges at a single stale read after an unrelated write
 
 **Found by** an independent check of [a fix](bug-rollback-at-other-url-taken-for-cache.md), as its regression.
 
@@ -6,10 +6,9 @@
 
 **Cause.** Inference attributes such a value to the other write, as it must for a view or a rollback, and the live replay excused only the reads that inference calls stale.
 
-**Fix.** The live replay itself finds the HTTP and SQL reads of a value that a completed write had replaced, and that no write of that key can have restored. If only one read did so, on another connection than the write, it may get exactly the newer value, and is counted in the last lines.
+**Failed attempts.** The live replay excused each read of a value that a completed write had replaced. An independent check showed that a scratch server with another trigger was then `reproduced`.
+A second version excused only a single read on another connection, if it got exactly the newer value. A scratch server that lacked the trigger was still `reproduced`, so that was undone too.
 
-**Failed attempt.** At first such a read could get any value. An independent check showed that a scratch server with another trigger was then `reproduced`.
+**No fix is possible.** A lagging replica and a trigger that restores the value give the same recording, and the same scratch reply if the trigger is missing. The divergence is the safer of the two errors.
 
-**Cost.** A scratch server that lacks the view or the rollback gives that count instead of a divergence, as in the released versions, if just one read depends on it.
-
-**Test.** `TestSingleStaleReadAfterAnUnrelatedWrite` and `TestSingleStaleResponseAfterAnUnrelatedWrite` in `internal/replay/live`.
+**Test.** `TestSingleStaleReadAfterAnUnrelatedWrite` in `internal/replay/live` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Failed attempts.** At first any write of another key counted, for any number of keys. An independent check showed that audit rows then hid a lagging replica, and a write of a sibling hid a cache.
 
-**Cost.** Behind a balancer with a replica, a single stale read after an unrelated write is no longer named. A live replay [allows for it](bug-live-single-stale-read-diverges.md).
+**Cost.** Behind a balancer with a replica, a single stale read after an unrelated write is no longer named, and a live replay [diverges there](bug-live-single-stale-read-diverges.md).
 
 **Test.** `TestRestoredValueIsNoStaleRead` and `TestValueRestoredThroughAViewIsNoStaleRead` in `internal/analysis/causal`.

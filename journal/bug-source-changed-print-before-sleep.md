@@ -8,9 +8,11 @@
 
 **Failed attempt.** Skipping the recorded write instead broke added prints. Python reads the monotonic clock for each print, so the reads cannot be aligned by their order.
 
-**Fix.** A sleep with an absolute deadline is compared by its distance from the last read of the clock. A read that comes early gets the answer of the next equal one, if only optional calls lie between.
+**Fix.** A sleep with an absolute deadline is compared by its distance from the last read of the clock. A read that comes early gets the answer of the next equal one that no early read has got, if only optional calls lie between.
 
-**Limits.** Two reads of one clock after a changed print get the same answer.
+A first version gave all early reads one answer, which changed the timeout of `asyncio.sleep`.
+
+**Limits.** After a removed print, a read of the monotonic clock can get an answer of that print, so a request that holds it diverges. `TestRemovedOutputKeepsAMonotonicRead` is expected to fail.
 
 **Cost.** None measured.
 

@@ -73,12 +73,17 @@ func (p *process) rememberNextQuery(query *event.Event) {
 	if len(p.batch) < maxExaminedCount {
 		p.decodeWholeBlock()
 	}
+	if p.alignment.answeredIndexes == nil {
+		p.alignment.answeredIndexes = map[[2]uint64]uint64{}
+	}
+	key := [2]uint64{uint64(query.Call), query.Arguments[0]}
 	for index := range p.batch[:min(len(p.batch), maxExaminedCount)] {
 		switch e := &p.batch[index]; {
 		case e.Thread != query.Thread:
 			return
 		case e.Kind == event.KindExit || e.Call == event.CallMappedChange:
-		case e.Kind == event.KindInput && isEqualCall(e, query, true):
+		case e.Kind == event.KindInput && e.Index > p.alignment.answeredIndexes[key] && isEqualCall(e, query, true):
+			p.alignment.answeredIndexes[key] = e.Index
 			p.editor.Remember(e)
 			return
 		case e.Kind != event.KindEntry && e.Kind != event.KindInput || p.classifyCall(e) == edit.Required:

@@ -78,7 +78,7 @@ func (o *scriptOutput) terminateLines(finished *process) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	finished.hasFinishedOutput = true
-	if !o.options.TerminatesLines || slices.ContainsFunc(o.processes, func(live *process) bool { return !live.hasFinishedOutput }) {
+	if !o.options.TerminatesLines || slices.ContainsFunc(o.processes, func(live *process) bool { return !live.hasFinishedOutput && live.summary.AccessCount > 0 }) {
 		return
 	}
 	for _, terminator := range o.terminators {

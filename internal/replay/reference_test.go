@@ -10,6 +10,7 @@ import (
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/replay"
 	"reprise/internal/replay/edit"
+	"reprise/testbed/knownissue"
 )
 
 // replayEdit records a Python script, and replays it with oldText replaced.
@@ -135,5 +136,18 @@ func TestEditedOutputKeepsTheFollowingClockReads(t *testing.T) {
 			replayEdit(t, script, script, strings.ReplaceAll(script, output, edited)).requireStatus(t, replay.StatusReproduced)
 		})
 	}
+	const twoReads = "import time\n" + output + "; os.access(f'{time.monotonic_ns()} {time.monotonic_ns()}', 0)"
+	replayEdit(t, twoReads, "old", "new").requireStatus(t, replay.StatusReproduced)
+	replayEdit(t, twoReads, output, "print('added', flush=True); "+output).requireStatus(t, replay.StatusReproduced)
 	replayEdit(t, script, "0.001", "0.001001").requireStatus(t, replay.StatusDiverged)
+}
+
+// Some versions of Python read the monotonic clock for each print, and the script's own read gets the first of those answers.
+func TestRemovedOutputKeepsAMonotonicRead(t *testing.T) {
+	const output = `print("old", flush=True)`
+	result, err := replayEdit(t, "import time\n"+output+"; os.access(str(time.monotonic_ns()), 0)", output, "pass").Run(t.Context())
+	if requireNoError(t, err); result.Divergence != nil {
+		err = result.Divergence
+	}
+	knownissue.ExpectIntermittentFailure(t, "source-edit-shifts-monotonic-reads", "the call differs", err)
 }

@@ -103,6 +103,8 @@ type alignment struct {
 	stall      stallTimer
 	checkTime  time.Time
 	wakeCount  int // the attempts of wakeThread
+	// answeredIndexes has, by call and first argument, the last event whose answer rememberNextQuery has used.
+	answeredIndexes map[[2]uint64]uint64
 }
 
 // checkAlignment reports a script that keeps making added calls, which checkLiveness takes for

@@ -34,7 +34,7 @@ func TestPartialLineOfAPipelinePrecedesLaterScripts(t *testing.T) {
 	const scriptCount = 24
 	f := startFixture(t).startFleet(t)
 	lockPath := filepath.Join(t.TempDir(), "lock")
-	pipelines := []string{`/usr/bin/printf "$0" | cat`, `sh -c 'printf "$0"; kill -KILL $$' "$0" 2>&- & wait`, `echo "$0"`}
+	pipelines := []string{`/usr/bin/printf "$0" | cat`, `sh -c 'printf "$0"; kill -KILL $$' "$0" 2>&- & wait`, `echo "$0"`, `sleep 5 & kill $!; printf "$0"`}
 	var expected strings.Builder
 	for index := range scriptCount {
 		name, pipeline := fmt.Sprint("script", index), pipelines[index%len(pipelines)]

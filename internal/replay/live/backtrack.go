@@ -82,7 +82,13 @@ func (q *sequencer) searchOrder() error {
 		err := q.runPass(current)
 		divergence, isDivergence := errors.AsType[*replay.Divergence](err)
 		if err == nil {
+			if checkpointErr == nil {
+				err = q.probeIDs(current)
+			}
 			q.standIn.finishSequencer(q.countReversedEdges())
+			if err != nil {
+				return err
+			}
 			return q.checkIDs()
 		}
 		if !isDivergence {

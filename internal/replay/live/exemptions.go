@@ -101,98 +101,12 @@ func (x *mutationIndex) explainsLag(reader *effect, actual []protocol.Operation)
 	})
 }
 
-// markRevertedReads finds each read that alone returned a value which a write of another connection had replaced. Inference takes that for
-// the effect of a write to another key, as through a view. If the scratch service still has the newer value, a replica may have answered.
-func (s *StandIn) markRevertedReads(effects []*effect) {
-	type cellValue struct {
-		cell
-		value string
-	}
-	firstTimes, readers := map[cellValue]time.Time{}, map[mutation][]*effect{}
-	for _, current := range sortByTime(effects) {
-		if current.connection.protocol.Trials == nil && current.connection.protocol.Name != "http" {
-			continue
-		}
-		for index := range current.statement.footprints {
-			operation := &current.statement.footprints[index]
-			if !current.hasReply || operation.IsWide() || operation.Value.State != protocol.StateKnown {
-				continue
-			}
-			value := cellValue{getCell(operation), string(operation.Value.Bytes)}
-			if firstTime, isSeen := firstTimes[value]; !isSeen {
-				firstTimes[value] = current.SendTime
-			} else if current.isReadOnly && !current.mayBeStale && !operation.IsSnapshotRead {
-				if write, isFound := s.findReplacement(current, operation, firstTime); isFound {
-					readers[write] = append(readers[write], current)
-				}
-			}
-		}
-	}
-	for write, ofWrite := range readers {
-		if reader := ofWrite[0]; len(ofWrite) == 1 && reader.connection != write.connection && write.operation.Value.State == protocol.StateKnown {
-			if reader.replacements == nil {
-				reader.replacements = map[cell]protocol.Value{}
-			}
-			reader.replacements[getCell(write.operation)] = write.operation.Value
-		}
-	}
-}
-
-// showsReplacements reports whether the operations actual of the scratch service's reply differ from the recorded ones exactly by e.replacements.
-func (e *effect) showsReplacements(actual []protocol.Operation) bool {
-	if len(e.replacements) == 0 || len(actual) != len(e.statement.footprints) {
-		return false
-	}
-	expected, replacedCount := map[cell]protocol.Value{}, 0
-	for index := range e.statement.footprints {
-		expected[getCell(&e.statement.footprints[index])] = e.statement.footprints[index].Value
-	}
-	for index := range actual {
-		name, value := getCell(&actual[index]), actual[index].Value
-		isEqual := func(other protocol.Value) bool {
-			return other.State == value.State && bytes.Equal(other.Bytes, value.Bytes)
-		}
-		if newer, isReplaced := e.replacements[name]; isReplaced && isEqual(newer) {
-			replacedCount++
-		} else if recorded, isRecorded := expected[name]; !isRecorded || !isEqual(recorded) {
-			return false
-		}
-	}
-	return replacedCount > 0
-}
-
 // getEndTime returns when write had certainly been answered, by the clock of other.
 func (s *StandIn) getEndTime(write, other *effect) time.Time {
 	if s.hasSameClock(write, other) {
 		return write.getReplyTime()
 	}
 	return write.getLatestTime()
-}
-
-// findReplacement returns a write of another value that was sent after firstTime and answered before reader was sent, if no write of the key can have restored read.Value.
-func (s *StandIn) findReplacement(reader *effect, read *protocol.Operation, firstTime time.Time) (_ mutation, isFound bool) {
-	const maxExaminedCount = 64
-	isOtherValue := func(write mutation) bool {
-		_, isPossible := (&registerAccess{found: read.Value}).applyTo(newRegisterAccess(write.effect, write.operation).left)
-		return !isPossible
-	}
-	writes := s.mutations.byKey[getKeyName(read)]
-	end, _ := slices.BinarySearchFunc(writes, reader.SendTime, func(write mutation, limit time.Time) int { return write.SendTime.Compare(limit) })
-	for _, last := range slices.Backward(writes[max(0, end-maxExaminedCount):end]) {
-		if !bytes.Equal(last.operation.Field, read.Field) {
-			continue
-		}
-		if !isOtherValue(last) || !last.SendTime.After(firstTime) {
-			break
-		}
-		if last.hasReply && last.statement.isPublishing() && s.getEndTime(last.effect, reader).Before(reader.SendTime) {
-			return last, !s.mutations.hasMutation(*read, reader.getLatestTime(), func(other mutation) bool {
-				return other.effect != last.effect && protocol.MayOverlap(other.operation, read) && !isOtherValue(other) &&
-					(!other.hasReply || !s.getEndTime(other.effect, last.effect).Before(last.SendTime))
-			})
-		}
-	}
-	return mutation{}, false
 }
 
 // explainsFurtherStreams reports whether the reply to a blocked XREAD differs only in entries of further streams, which the

@@ -4,13 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/replay"
 )
 
 // No rollback returns a generated ID, and PostgreSQL's reply need not show it. An insert draws its ID when it arrives, but
@@ -365,14 +364,50 @@ func (q *sequencer) confirmIndirectIDs(current *step, table string, uncertain *u
 	if !isFound {
 		return
 	}
-	if uncertain.position = position; position.NextValue <= previous.NextValue || current.statement.isFailed || current.statement.isInterrupted {
-		return
-	}
-	if _, result, _ := strings.Cut(current.summary, " -> "); strings.Contains(result, fmt.Sprintf(`"%d"`, previous.NextValue)) {
-		delete(q.uncertainSequences, table)
-	} else {
+	if uncertain.position = position; position.NextValue > previous.NextValue && !current.statement.isFailed && !current.statement.isInterrupted {
 		uncertain.insert = current
 	}
+}
+
+// probeIDs follows a pass that got every reply. If one canceled statement has left the IDs of one table unconfirmed, it repeats the pass
+// with the opposite guess of what that statement drew. A reply that then differs depends on the IDs, and so confirms them.
+// The pass is repeated once more as it was.
+func (q *sequencer) probeIDs(passed alternative) error {
+	var tables []string
+	for table, uncertain := range q.uncertainSequences {
+		if uncertain.insert != nil {
+			tables = append(tables, table)
+		}
+	}
+	guessed := slices.DeleteFunc(slices.Clone(q.steps), func(current *step) bool {
+		return !current.statement.isInterrupted || current.hasKnownIDCount || current.reservations == nil
+	})
+	if len(tables) != 1 || len(guessed) != 1 || !guessed[0].statement.isCanceled {
+		return nil
+	}
+	inversion := reversal{first: guessed[0]}
+	passed.prefix = q.actions
+	opposite := alternative{prefix: q.actions, reversals: slices.DeleteFunc(slices.Clone(passed.reversals), func(other reversal) bool { return other == inversion })}
+	if !guessed[0].invertsReservation {
+		opposite.reversals = append(opposite.reversals, inversion)
+	}
+	unconfirmed := q.uncertainSequences[tables[0]].insert
+	if q.restoreCheckpoint() != nil {
+		return q.standIn.completeEffect(unconfirmed.effect, errUnconfirmedID)
+	}
+	err := q.runPass(opposite)
+	_, isDivergence := errors.AsType[*replay.Divergence](err)
+	if err != nil && !isDivergence {
+		return err
+	}
+	isConfirmed := isDivergence && mayOverlap(q.failedStep.statement.footprints, []protocol.Operation{{Namespace: []byte(tables[0]), Extent: protocol.ExtentPrefix}})
+	if err := q.restoreCheckpoint(); err != nil {
+		return err
+	}
+	if err = q.runPass(passed); err == nil && isConfirmed {
+		delete(q.uncertainSequences, tables[0])
+	}
+	return err
 }
 
 // checkIDs ends a pass that got every reply.

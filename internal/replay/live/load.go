@@ -44,8 +44,6 @@ type effect struct {
 	abortingWrites []*effect
 	// hasUnknownEffects marks a request that may have written anything.
 	hasUnknownEffects bool
-	// replacements has, for a read, the newer value of each cell in which it returned one that had been replaced.
-	replacements map[cell]protocol.Value
 	// isUnapplied marks an unanswered write that the recorded values show to have had no effect.
 	isUnapplied bool
 	// isSequenced marks an effect that a sequencer forwards, whatever its prerequisites.

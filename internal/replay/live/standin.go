@@ -157,7 +157,6 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	s.delayDisconnects(effects)
 	markUnappliedWrites(effects)
 	s.mutations = indexMutations(effects)
-	s.markRevertedReads(effects)
 	concurrent := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return current.connection.protocol.Trials != nil })
 	effects = slices.DeleteFunc(effects, func(current *effect) bool {
 		return !slices.Contains(keyValueProtocols, current.connection.protocol.Name)
@@ -361,8 +360,7 @@ func (s *StandIn) applyEffect(current *effect) error {
 // completeEffect takes the result of forwarding current.
 func (s *StandIn) completeEffect(current *effect, err error) error {
 	mismatch, isMismatch := errors.AsType[*mismatchError](err)
-	isStale := isMismatch && mismatch.hasReply &&
-		(current.mayBeStale && s.mutations.explainsLag(current, current.connection.comparedOperations) || current.showsReplacements(current.connection.comparedOperations))
+	isStale := isMismatch && mismatch.hasReply && current.mayBeStale && s.mutations.explainsLag(current, current.connection.comparedOperations)
 	if isMismatch && !isStale {
 		return &replay.Divergence{Process: current.id.Process, Access: cmp.Or(current.replyAccess, current.sendAccess),
 			ExpectedText: current.summary, Reason: mismatch.actual + " (from the scratch service)"}
