@@ -27,6 +27,7 @@ type fileSignalKind uint8
 const (
 	signalWrite fileSignalKind = iota
 	signalRead
+	signalOutputCheck
 	signalRelease
 	signalSharedLock
 	signalExclusiveLock
@@ -66,6 +67,9 @@ func (s *fileSignal) isSource() bool {
 
 // maxSignalSourceCount bounds the edges into one access. It follows the processes that wrote or released last.
 const maxSignalSourceCount = 256
+
+// maxOutputCheckSourceCount is the same for a signalOutputCheck, since loggers make one before each write.
+const maxOutputCheckSourceCount = 2
 
 func hashInode(script *event.Script, device, inode uint64) uint64 {
 	return infer.CombineHashes(xxhash.Sum64String(script.BootID)+device, inode)
@@ -257,6 +261,7 @@ func (b *builder) matchSignalsOfFile(w *worker, signals []fileSignal) {
 func (b *builder) linkSignals(w *worker, signals []fileSignal, edge infer.Edge) {
 	var sources []int                  // the index of the last source of each process, in ascending order
 	followedCounts := map[uint32]int{} // by process, the signals that precede its last target
+	checkedCounts := map[uint32]int{}  // likewise for its last signalOutputCheck
 	for index := range signals {
 		signal := &signals[index]
 		if signal.kind == signalAddressChange { // it follows the earlier holders
@@ -267,10 +272,14 @@ func (b *builder) linkSignals(w *worker, signals []fileSignal, edge infer.Edge) 
 			sources = append(sources[max(len(sources)+1-maxSignalSourceCount, 0):], index)
 			continue
 		}
-		for _, source := range sources[sort.SearchInts(sources, followedCounts[signal.process]):] {
+		counts, start := followedCounts, sort.SearchInts(sources, followedCounts[signal.process])
+		if signal.kind == signalOutputCheck {
+			counts, start = checkedCounts, max(start, sort.SearchInts(sources, checkedCounts[signal.process]), len(sources)-maxOutputCheckSourceCount)
+		}
+		for _, source := range sources[start:] {
 			b.addAccessEdge(w, signals[source].accessTime, signal.accessTime, edge)
 		}
-		if followedCounts[signal.process] = index; signal.kind == signalExclusiveLock { // later holders follow this one
+		if counts[signal.process] = index; signal.kind == signalExclusiveLock { // later holders follow this one
 			sources = nil
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/infer"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
 )
@@ -170,4 +171,27 @@ func TestSharedMemoryFilesOfTwoHostsAreSeparate(t *testing.T) {
 	openInode(s.AddScript("writer", "10.0.0.1"), "/dev/shm/state", "/dev/shm/state", unix.O_WRONLY, status).WritePayload(3, "x")
 	openInode(s.AddScript("reader", "10.0.0.2"), "/dev/shm/state", "/dev/shm/state", unix.O_RDONLY, status).ReadPayload(3, "x")
 	s.requireEdges(t)
+}
+
+func TestWorkersOfADatagramServerAreNotOrdered(t *testing.T) {
+	s := newScenario()
+	parent := s.AddScript("parent", "10.0.0.1").BindDatagramSocket(3, listenAddress)
+	for _, worker := range []*eventtest.Process{parent.ForkChild(), parent.ForkChild()} {
+		worker.ReceiveDatagram(3, "10.0.0.200:7", "ping").SendDatagram(3, "10.0.0.200:7", "pong")
+	}
+	if count := countEdges(t, s, infer.RuleRequestReply); count != 0 {
+		t.Errorf("the workers have %d edges, expected none", count)
+	}
+}
+
+func TestCheckOfAnOutputFollowsOnlyItsLastWriters(t *testing.T) {
+	s, status := newScenario(), unix.Stat_t{Ino: 7, Mode: unix.S_IFREG, Size: 1}
+	for index := range 4 {
+		writer := s.AddScript(fmt.Sprint("writer", index), "10.0.0.1")
+		writer.Script.Descriptors = []event.Inherited{{Descriptor: unix.Stdout, Mode: unix.S_IFREG, Inode: 7, Path: "/log"}}
+		s.nameAccess(writer.Name, writer.WritePayload(unix.Stdout, "line"))
+	}
+	reader := s.AddScript("reader", "10.0.0.1").AddInput(unix.SYS_STAT, 0, eventtest.NewBuffers(event.RolePath, "/log").Append(event.RoleStruct, encodeFields(status)))
+	s.nameAccess("check", reader.PollDescriptor(0, unix.POLLIN, 0))
+	s.requireEdges(t, "writer2 -> check write_read likely", "writer3 -> check write_read likely")
 }

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/access"
-	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 )
 
@@ -60,6 +59,6 @@ func (s *scanner) addExcessCheck(path string, device, inode uint64, entry *event
 	s.addStatusSignal(s.hashStatusOfPath([]byte(path)), signalStatusCheck, entry.Time, entry.Access)
 	if inode != 0 {
 		s.addStatusSignal(s.hashStatusOfInode(device, inode), signalStatusCheck, entry.Time, entry.Access)
-		s.addFileSignal(&descriptor.Description{Device: device, Inode: inode}, signalRead, entry.Time, entry.Access)
+		s.addOutputCheck(device, inode, entry.Time, entry.Access)
 	}
 }

@@ -13,12 +13,21 @@ import (
 // If processes share a socket whose traffic is not decoded as one stream, as with datagrams or TLS, no decoder pairs a reply
 // with another process's request. So a receive is guessed to follow the earlier sends of the other processes to the same peer.
 
+// The bits of the pathHash of these signals.
+const (
+	sharedByChildFlag = 1 << iota
+	sharedUnconnectedFlag
+)
+
 // addSharedSignal takes a send or receive. peer is the zero Address for a stream, and for a datagram of an unknown source.
 func (s *scanner) addSharedSignal(description *descriptor.Description, peer descriptor.Address, made transfer) {
 	id := description.ID
 	signal := fileSignal{accessTime: accessTime{time: made.time, access: made.access}, kind: signalSharedReceive}
 	if id.Process != int32(s.process) {
-		signal.pathHash = 1 // it marks the signals of a child
+		signal.pathHash = sharedByChildFlag
+	}
+	if description.Remote.IsZero() {
+		signal.pathHash |= sharedUnconnectedFlag
 	}
 	if made.kind == transferSend {
 		signal.kind = signalSharedSend
@@ -38,7 +47,7 @@ func (s *scanner) addSharedDatagram(description *descriptor.Description, peer de
 	if !description.Remote.IsZero() {
 		peer = descriptor.Address{}
 	}
-	if s.addSharedSignal(description, peer, made); made.kind == transferSend && !peer.IsZero() {
+	if s.addSharedSignal(description, peer, made); !peer.IsZero() && made.kind == transferSend {
 		s.addSharedSignal(description, descriptor.Address{}, made)
 	}
 }
@@ -47,7 +56,7 @@ func (s *scanner) addSharedDatagram(description *descriptor.Description, peer de
 func (b *builder) matchSharedSockets(w *worker) {
 	isInherited, hasReceive, byKey := map[uint64]bool{}, map[uint64]bool{}, map[uint64][]fileSignal{}
 	for signal := range b.allSignals(signalSharedSend, signalSharedReceive) {
-		isInherited[signal.key] = isInherited[signal.key] || signal.pathHash != 0
+		isInherited[signal.key] = isInherited[signal.key] || signal.pathHash&sharedByChildFlag != 0
 		hasReceive[signal.key] = hasReceive[signal.key] || signal.kind == signalSharedReceive
 	}
 	if len(isInherited) == 0 {
@@ -60,6 +69,9 @@ func (b *builder) matchSharedSockets(w *worker) {
 	}
 	for _, signals := range byKey {
 		slices.SortStableFunc(signals, func(first, second fileSignal) int { return cmp.Compare(first.time, second.time) })
+		if first := &signals[0]; first.kind == signalSharedReceive && first.pathHash&sharedUnconnectedFlag != 0 { // a server receives no replies
+			continue
+		}
 		b.linkSignals(w, signals, infer.Edge{Label: b.labels.addChannel("shared socket"), Rule: infer.RuleRequestReply, Confidence: infer.Guess})
 	}
 }

@@ -389,29 +389,6 @@ func (o *Orderer) hasUncertainRival(operation *Operation) bool {
 	return rival >= 0 && operation.Start-o.operations[rival].Start < lateEffectHorizon
 }
 
-// hasUnansweredMatch reports whether a selected unanswered write, even of an unknown value, may have left the state that observer found.
-func (o *Orderer) hasUnansweredMatch(observer *Operation, isSelected func(write int32) bool) bool {
-	uncertain := o.history.uncertainWrites
-	end := sort.Search(len(uncertain), func(position int) bool { return o.operations[uncertain[position]].Start > observer.End+o.slack })
-	return slices.ContainsFunc(uncertain[max(end-maxScanCount, 0):end], func(index int32) bool {
-		write := &o.operations[index]
-		return write != observer && write.changesValue() && matchDigests(write.Installed, observer.Observed) && !isBefore(observer, write) && isSelected(index)
-	})
-}
-
-// hasLateRival reports whether an unanswered write may have produced the value of an operation's only candidate. If
-// that overlaps the operation, the write may be of any age.
-func (o *Orderer) hasLateRival(index int32) bool {
-	observer, current := &o.operations[index], &o.history.entries[index]
-	if len(o.history.uncertainWrites) == 0 || current.isUnique {
-		return false
-	}
-	isOverlapping := !isBefore(&o.operations[current.candidates.write], observer)
-	return o.hasUnansweredMatch(observer, func(write int32) bool {
-		return o.history.entries[write].isExcluded && (isOverlapping || observer.Start-o.operations[write].Start < lateEffectHorizon)
-	})
-}
-
 // explainObservation finds the source of a state that no certain write of the region can have left.
 func (o *Orderer) explainObservation(index int32) {
 	h, operation, current := &o.history, &o.operations[index], &o.history.entries[index]

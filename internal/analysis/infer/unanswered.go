@@ -2,6 +2,7 @@ package infer
 
 import (
 	"slices"
+	"sort"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -156,4 +157,27 @@ func (o *Orderer) orderUnansweredOpaque() {
 			pending = append(pending[max(len(pending)-maxWindowSize, 0):], pendingRequest{request: operation})
 		}
 	}
+}
+
+// hasUnansweredMatch reports whether a selected unanswered write, even of an unknown value, may have left the state that observer found.
+func (o *Orderer) hasUnansweredMatch(observer *Operation, isSelected func(write int32) bool) bool {
+	uncertain := o.history.uncertainWrites
+	end := sort.Search(len(uncertain), func(position int) bool { return o.operations[uncertain[position]].Start > observer.End+o.slack })
+	return slices.ContainsFunc(uncertain[max(end-maxScanCount, 0):end], func(index int32) bool {
+		write := &o.operations[index]
+		return write != observer && write.changesValue() && matchDigests(write.Installed, observer.Observed) && !isBefore(observer, write) && isSelected(index)
+	})
+}
+
+// hasLateRival reports whether an unanswered write may have produced the value of an operation's only candidate. If
+// that overlaps the operation, the write may be of any age.
+func (o *Orderer) hasLateRival(index int32) bool {
+	observer, current := &o.operations[index], &o.history.entries[index]
+	if len(o.history.uncertainWrites) == 0 || current.isUnique {
+		return false
+	}
+	isOverlapping := !isBefore(&o.operations[current.candidates.write], observer)
+	return o.hasUnansweredMatch(observer, func(write int32) bool {
+		return o.history.entries[write].isExcluded && (isOverlapping || observer.Start-o.operations[write].Start < lateEffectHorizon)
+	})
 }

@@ -159,7 +159,7 @@ func (d *Decoder) addIndirectFileUse(made *access.Access, table *descriptor.Tabl
 	files, call := &d.files, made.Entry.Call
 	if (call == unix.SYS_LINK || call == unix.SYS_LINKAT) && made.Exit != nil && (made.GetErrno() == 0 || made.GetErrno() == unix.EEXIST) {
 		files.use = FileUse{IsByName: true, IsOrderOnly: true}
-		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateUnknown)
+		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateExists)
 		d.emitFileRequest(call, made.GetNumber(), made.Entry.Time, made.Exit.Time)
 	}
 	if !call.IsKernelTransfer() && call != unix.SYS_BIND || made.Exit == nil || made.GetErrno() != 0 {
