@@ -3,6 +3,7 @@ package causal_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"reprise/internal/analysis/infer"
 )
@@ -28,6 +29,20 @@ func TestRivalSourceLeavesOnlyAGuess(t *testing.T) {
 		"expiry restores the initial state": func(p, q, _ client) {
 			p.addCommand("first", 10, 15, "SET k v NX PX 100", okReply)
 			q.addCommand("second", 0, 200, "GET k", absentReply)
+		},
+		"expired key gets its initial value again": func(p, q, _ client) {
+			p.addCommand("second", 0, 100, "SET k 1 NX", okReply)
+			q.addCommand("first", 10, 15, "GETEX k PX 10", encodeBulk("1"))
+		},
+		"unanswered rename frees a key": func(p, q, r client) {
+			p.addCommand("second", 0, 100, "SETNX k 7", ":1\r\n")
+			q.addCommand("first", 10, 15, "SETNX k 1", ":0\r\n")
+			r.addCommand("", 20, 0, "RENAME k j", "")
+		},
+		"renamed key expires": func(p, q, _ client) {
+			p.addCommand("", 0, 5, "SET j 1 PX 20", okReply)
+			p.addCommand("first", 10, 15, "RENAME j k", okReply)
+			q.addCommand("second", 8, 100, "GET k", absentReply)
 		},
 		"unanswered delete restores the initial state": func(p, q, r client) {
 			p.addCommand("first", 10, 15, "SET k v", okReply)
@@ -83,6 +98,36 @@ func TestWaiterDoesNotPrecedeAHolderThatDisconnects(t *testing.T) {
 	holder.CloseDescriptor(storeSocket)
 	waiter.addStatement("second", 20, "UPDATE ports SET v = 20 WHERE id = 1", "")
 	s.requireNoConfidentReversal(t)
+}
+
+func TestWaiterDoesNotPrecedeAHolderThatNoticesItsDisconnectionLate(t *testing.T) {
+	s := newScenario()
+	holder, waiter := s.addSQLClient("holder"), s.addSQLClient("waiter")
+	holder.addStatement("", 0, "BEGIN", "")
+	holder.duration, waiter.duration = 20, 100
+	holder.addStatement("first", 10, "UPDATE ports SET v = 10 WHERE id = 1", "")
+	waiter.addStatement("second", 20, "UPDATE ports SET v = 20 WHERE id = 1", "")
+	holder.CloseDescriptor(storeSocket).SetInterval(2*time.Second, 2*time.Second)
+	s.requireNoConfidentReversal(t)
+}
+
+func TestResponseThatShowsAnUnansweredPutDoesNotPrecedeAnEarlierOne(t *testing.T) {
+	s := newScenario()
+	p, q := s.addHTTPClients()
+	p.addHTTPRequest("first", 10, "PUT /ports/1", `{"w":105}`, "ETag: \"a\"\r\n", `{"id":1,"v":1,"w":105}`)
+	p.addExchange("", 20, 0, "PUT /ports/1 HTTP/1.1\r\nHost: a\r\nContent-Length: 17\r\n\r\n{\"v\":103,\"w\":104}", "")
+	q.addExchange("second", 0, 100, "GET /ports/1 HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 200 OK\r\nETag: \"b\"\r\nContent-Length: 24\r\n\r\n{\"id\":1,\"v\":103,\"w\":104}")
+	s.requireNoConfidentReversal(t)
+}
+
+func TestPutThatKeepsAValueRecoversNoRevision(t *testing.T) {
+	s := newScenario()
+	p, q, r := s.addClients()
+	r.addEtcdCall("", 0, 5, "kv/put", `{"key":"aw==","value":"dg=="}`, `{"header":{"revision":"5"}}`)
+	p.addEtcdCall("first", 10, 0, "kv/put", `{"key":"aw==","value":"dw=="}`, "")
+	q.addEtcdCall("second", 20, 25, "kv/put", `{"key":"aw==","ignore_value":true}`, `{"header":{"revision":"7"}}`)
+	r.addEtcdCall("", 30, 35, "kv/range", `{"key":"aw=="}`, `{"header":{"revision":"8"},"kvs":[{"key":"aw==","value":"dw==","mod_revision":"7"}],"count":"1"}`)
+	s.requireNoConfidentEdge(t, "second", "first")
 }
 
 // The OK packets of MySQL for one changed row.

@@ -228,7 +228,7 @@ func (o *Operation) SetContent(namespaceHash uint64, request *protocol.Request, 
 	o.setFlag(flagIndirect, source.IsIndirect)
 	o.setFlag(flagRejected, source.Rejection != protocol.RejectionNone)
 	o.setFlag(flagUncertain, source.IsUncertain || request.Outcome == protocol.OutcomeUnknown)
-	o.setFlag(flagExpires, source.Expires)
+	o.setFlag(flagExpires, source.Expires || source.MayInheritExpiry)
 	// A serializable transaction can fail for what it read at its snapshot, and for writes of any other key.
 	o.setFlag(flagMayBeStale, source.MayBeStale || source.Rejection == protocol.RejectionSerialization && request.Transaction.Isolation == protocol.IsolationSerializable)
 	o.setFlag(flagOnlyStrings, source.ReadsOnlyStrings)

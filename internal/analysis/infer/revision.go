@@ -151,7 +151,9 @@ func (o *Orderer) recoverRevisions(mutations []sortKey) []sortKey {
 	writeCounts, firstRevisions, isTaken := map[Digest]int{}, map[Digest]int64{}, map[int64]bool{}
 	for index := range o.operations {
 		operation := &o.operations[index]
-		if operation.IsMutation() {
+		if operation.IsMutation() && operation.Installed == digestExists { // a put with ignore_value, after which a read shows an older write
+			return mutations
+		} else if operation.IsMutation() {
 			writeCounts[operation.Installed]++
 			isTaken[operation.Revision] = true
 		} else if first := firstRevisions[operation.Observed]; !operation.hasFlag(flagLength) && (first == 0 || operation.Revision < first) {

@@ -96,6 +96,8 @@ type history struct {
 	values          valueIndex
 
 	hasStaleRead bool
+	// isInitialCertain means that only the initial state explains some observation of it.
+	isInitialCertain bool
 	// suspect is a state that no write explains and that may be the initial one, served late.
 	suspect Digest
 	// firstExpiry is the Start of the first operation after which the key may expire.
@@ -109,7 +111,7 @@ func (o *Orderer) resetHistory(regionIndex int32) {
 	h, operationCount := &o.history, len(o.operations)
 	h.writes, h.prefixEnds = h.writeBuffer.Resize(operationCount)[:0], h.prefixEndBuffer.Resize(operationCount)[:0]
 	h.uncertainWrites, h.summary, h.suspect = h.uncertainWrites[:0], summary{initial: digestAbsent}, digestUnknown
-	h.hasStaleRead = false
+	h.hasStaleRead, h.isInitialCertain = false, false
 	o.forEachRange(func(start, end int32) {
 		for index := start; index < end; index++ {
 			operation, current := &o.operations[index], &h.entries[index]
@@ -155,7 +157,7 @@ func (o *Orderer) findSources() {
 		}
 	}
 	h.hasUnknownSource = h.hasUnknownSource || h.hasUnknownWriter
-	h.isInitialExcluded = !h.hasUnknownSource && (values.isMonotonic || values.unexplainedCount == 1 && h.isInitialObserved)
+	h.isInitialExcluded = !h.hasUnknownSource && (values.isMonotonic || values.unexplainedCount == 1 && h.isInitialCertain)
 	for index := range int32(len(o.operations)) {
 		if !h.entries[index].isExcluded {
 			o.selectSource(index)
@@ -202,15 +204,14 @@ func (o *Orderer) selectSource(index int32) {
 	} else if found.count == 1 && !current.hasRival && !mayHaveExpired && !o.hasUncertainRival(operation) &&
 		(!found.canBeInitial || h.isInitialObserved && !matchDigests(h.initial, operation.Observed)) {
 		// A writer that the recording lacks may repeat any value that the recorded ones repeat.
-		current.source, current.isPresumed = found.write, isDoubtful || (h.hasUnknownSource || o.group.hasUnknownWriter) && !current.isUnique
+		current.source, current.isPresumed = found.write, isDoubtful || found.canBeInitial && !h.isInitialCertain || (h.hasUnknownSource || o.group.hasUnknownWriter) && !current.isUnique
 	} else if found.count > 1 && !current.hasRival && !found.canBeInitial && operation.hasFlag(flagToken) && operation.Observed.isContent() {
 		// The other candidates wrote unknown values, which are unlikely to equal a long one.
 		if writes := h.values.listWrites(operation.Observed); len(writes) == 1 && o.isCandidate(writes[0].index, index) {
 			current.source, current.isPresumed = writes[0].index, true
 		}
 	} else if current.source == sourceInitial {
-		// An overlapping write may have come first, if expiry or an unanswered write then restored the state.
-		current.isPresumed = o.hasCascadeRival(index) || mayHaveExpired || o.hasUnansweredMatch(operation, func(int32) bool { return true })
+		current.isPresumed = o.hasCascadeRival(index) || o.mayBeRestored(operation)
 	}
 	if current.source == sourceAmbiguous && found.count > 1 && !current.hasRival {
 		o.presumeExactWrite(index)
@@ -396,6 +397,7 @@ func (o *Orderer) explainObservation(index int32) {
 	canBeInitial := current.candidates.canBeInitial && !h.hasUnknownSource && !current.hasRival && (!o.Part.isWindow || !operation.hasFlag(flagMayBeStale))
 	if canBeInitial && matchDigests(h.initial, operation.Observed) {
 		current.source, h.isInitialObserved = sourceInitial, h.isInitialObserved || operation.Observed.isDefinite()
+		h.isInitialCertain = h.isInitialCertain || operation.Observed.isDefinite() && !o.mayBeRestored(operation)
 		o.emitValueToken(operation, operation.Observed, false)
 		return
 	}
@@ -407,7 +409,7 @@ func (o *Orderer) explainObservation(index int32) {
 	isPlainRead := operation.Kind == protocol.KindRead && !operation.hasFlag(flagRejected)
 	switch current.source = sourceUnknown; {
 	case canBeInitial && !h.isInitialObserved:
-		current.source, h.initial, h.isInitialObserved = sourceInitial, operation.Observed, true
+		current.source, h.initial, h.isInitialObserved, h.isInitialCertain = sourceInitial, operation.Observed, true, !o.mayBeRestored(operation)
 	case !current.hasRival && operation.hasFlag(flagListed) && len(h.writes) == 0:
 		current.source = sourceIgnored // the key may be a second name of what a listing returned
 	case current.hasRival, operation.mayBeAbsent(operation.Observed) && operation.End >= h.firstExpiry:

@@ -126,6 +126,8 @@ type Operation struct {
 	Rejection Rejection
 	// Expires is true if the component may later delete the key by itself.
 	Expires bool
+	// MayInheritExpiry marks a write whose key gets any time to live of another. It affects only inference.
+	MayInheritExpiry bool
 	// IsSnapshotRead is true for a read of the state at the connection's latest request with TakesSnapshot.
 	IsSnapshotRead bool
 	// MayBeStale is true for a read of the state at an unknown earlier time, as from a replica or a cache.

@@ -258,7 +258,8 @@ func interpretRename(s *session, arguments [][]byte, reply value) {
 		return
 	}
 	applyDeletion(s.addOperation(protocol.KindDelete, arguments[1]), protocol.NewExistence(true))
-	s.addOperation(protocol.KindWrite, arguments[2]).Value = protocol.NewExistence(true)
+	destination := s.addOperation(protocol.KindWrite, arguments[2])
+	destination.Value, destination.MayInheritExpiry = protocol.NewExistence(true), true
 }
 
 // interpretCopy sets Expires on the destination, which receives any time to live of the source.
