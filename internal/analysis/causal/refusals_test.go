@@ -70,3 +70,12 @@ func TestReadFollowsTheWriteOfItsValueAfterAFailedScript(t *testing.T) {
 	q.addCommand("read", 0, 100, "GET k", encodeBulk("new"))
 	s.requireEdges(t, "write -> read write_read guess")
 }
+
+func TestRefusalFollowsTheLockAfterAFailedScript(t *testing.T) {
+	s := newScenario()
+	p, q, _ := s.addClients()
+	p.addCommand("script", 0, 5, "EVAL return(redis.call('INCR',KEYS[1])) 1 k", "-ERR value is not an integer\r\n")
+	p.addCommand("lock", 90, 95, "SET k 1 NX", okReply)
+	q.addCommand("refusal", 10, 100, "SET k 2 NX", absentReply)
+	s.requireEdges(t, "lock -> refusal write_read guess")
+}

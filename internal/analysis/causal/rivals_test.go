@@ -44,6 +44,12 @@ func TestRivalSourceLeavesOnlyAGuess(t *testing.T) {
 			p.addCommand("first", 10, 15, "RENAME j k", okReply)
 			q.addCommand("second", 8, 100, "GET k", absentReply)
 		},
+		"another script has deleted the lock": func(p, q, r client) {
+			p.addCommand("", 0, 5, "SETNX k 1", ":1\r\n")
+			r.addCommand("", 10, 15, "DEL k", ":1\r\n")
+			p.addCommand("second", 20, 40, "DEL k j", ":1\r\n")
+			q.addCommand("first", 25, 50, "SETNX k 2", ":1\r\n")
+		},
 		"unanswered delete restores the initial state": func(p, q, r client) {
 			p.addCommand("first", 10, 15, "SET k v", okReply)
 			r.addCommand("", 20, 0, "DEL k", "")

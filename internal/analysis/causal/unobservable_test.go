@@ -6,8 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/analysis/infer"
 	"reprise/internal/model/event"
+	"reprise/internal/model/event/eventtest"
 	"reprise/testbed/knownissue"
 )
 
@@ -125,4 +128,30 @@ func TestTablesOfTwoSearchPathsDoNotConflict(t *testing.T) {
 		err = fmt.Errorf("unrelated tables conflict: %q", edges)
 	}
 	knownissue.ExpectFailure(t, "search-path-tables-conflict", "unrelated tables conflict", err)
+}
+
+// The key is absent at "write", and afterwards has another type.
+func TestReadOfAFieldPrecedesAWriteOfAnotherType(t *testing.T) {
+	s := newScenario()
+	p, q, _ := s.addClients()
+	p.addCommand("write", 0, 5, "HGET k field", absentReply)
+	q.addCommand("read", 10, 15, "SADD k member", ":1\r\n")
+	s.expectMissingEdge(t, "type-change-unordered")
+}
+
+func TestReadlinkOfARegularFileFollowsItsCreation(t *testing.T) {
+	s, first, second := newScriptPair()
+	s.nameAccess("write", changePath(first, unix.SYS_MKNOD, "/d/f"))
+	s.nameAccess("read", second.AddInput(unix.SYS_READLINK, -int(unix.EINVAL), eventtest.NewBuffers(event.RolePath, "/d/f")).PollDescriptor(0, unix.POLLIN, 0))
+	s.expectMissingEdge(t, "failed-readlink-unordered")
+}
+
+// The script has stored 105 before its error, and the search prefers the estimated times.
+func TestIncrementFollowsTheFailedScriptThatItShows(t *testing.T) {
+	s := newScenario()
+	p, q, _ := s.addClients()
+	p.addCommand("", 0, 5, "EVAL redis.call('SET',KEYS[1],100)error('x') 1 k", "-ERR x\r\n")
+	p.addCommand("write", 90, 95, "EVAL redis.call('SET',KEYS[1],105)error('x') 1 k", "-ERR x\r\n")
+	q.addCommand("read", 10, 100, "INCR k", ":106\r\n")
+	s.expectMissingEdge(t, "failed-script-reverses-guess")
 }

@@ -61,6 +61,9 @@ func (o *Orderer) emitLinearization(order []int32) {
 			}
 			lastWrites[operation.Installed], replacements[replaced] = index, index
 		}
+		if previous >= 0 && o.operations[previous].Installed == digestAbsent { // that has ended the lock, whoever held it
+			lastLock = -1
+		}
 		previous, firstRead = index, position+1
 		if operation.Kind == protocol.KindLock {
 			lastLock = index

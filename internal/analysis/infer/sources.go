@@ -219,16 +219,16 @@ func (o *Orderer) selectSource(index int32) {
 	o.addObserver(index)
 }
 
-// presumeExactWrite takes an operation with several candidates. If one stored the observed content, and
+// presumeExactWrite takes an operation with several candidates. If one stored matching content, and
 // the others may not have applied at all, as after the error of a script, that one is the most plausible.
 func (o *Orderer) presumeExactWrite(index int32) {
 	h, operation := &o.history, &o.operations[index]
-	if !operation.Observed.isContent() || operation.hasFlag(flagMayBeStale|flagWriteConflict) || o.context.getAddress(operation).HasDerivedState {
+	if !operation.Observed.isContent() && operation.Observed != digestExists || operation.hasFlag(flagMayBeStale|flagWriteConflict) || o.context.getAddress(operation).HasDerivedState {
 		return
 	}
 	nextWrite, _ := slices.BinarySearch(h.writes, index)
 	found := o.findCandidates(index, nextWrite, flagUncertain)
-	if found.count == 1 && o.operations[found.write].Installed == operation.Observed && (!found.canBeInitial || !h.isInitialObserved || !matchDigests(h.initial, operation.Observed)) {
+	if found.count == 1 && o.operations[found.write].Installed.isContent() && (!found.canBeInitial || !h.isInitialObserved || !matchDigests(h.initial, operation.Observed)) {
 		h.entries[index].source, h.entries[index].isPresumed = found.write, true
 	}
 }
