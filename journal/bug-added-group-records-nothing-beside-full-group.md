@@ -8,6 +8,10 @@
 
 **Fix.** A new stream goes to a group whose stores reported room at the agent's latest probe. A record, link or derived object goes to the next group if one refuses it as full. Readers already ask all groups. Pins and intents keep their group, since a full store accepts them.
 
-**What remains.** A stream that is open when its group fills waits for space, as with one group.
+An independent check found two omissions. A resent spool linked its code in the full group first, and waited for ever; that group now comes last. That alone did not help, since a restarted agent opens its streams before its first probe; a stream that has saved nothing now leaves a full group. A command did not know of a group with two full stores, waited 10 s for each object and left a copy on the third; it now asks for the status first.
 
-**Test.** `TestNewDataAvoidsAFullGroup`.
+**Cost.** With several groups, one more round trip before a command's first write to each.
+
+**What remains.** A stream that is open when its group fills waits for space, as with one group. So does a spool whose code only the full group has.
+
+**Test.** `TestNewDataAvoidsAFullGroup` and `TestCommandWritesNothingToAGroupWithTwoFullStores`.

@@ -84,7 +84,7 @@ func (c *Client) encodeLink(run, owner string, hashes []Hash) (key object.Key, e
 // LinkStoredBlobs is SaveBlobs for a caller that has no content. It returns the hashes of the blobs that no reachable store has.
 func (c *Client) LinkStoredBlobs(ctx context.Context, run, owner string, hashes []Hash) (absent []Hash, err error) {
 	for batch := range slices.Chunk(slices.SortedFunc(slices.Values(hashes), compareHashes), maxLinkHashCount) {
-		for _, group := range rotateGroups(c.getGroups(), c.selectGroup(object.Key{Run: run, Kind: object.KindLink})) {
+		for _, group := range c.listFullGroupsLast(object.Key{Run: run, Kind: object.KindLink}) { // a full one may have the only copy
 			if len(batch) == 0 || !slices.Contains(*c.groupSet.writable.Load(), group) {
 				continue
 			}

@@ -131,6 +131,7 @@ func (c *Client) GetStatus(ctx context.Context, storeName string) (Status, error
 	if err != nil {
 		return status, err
 	}
+	member.statusTime.Store(new(time.Now()))
 	response, err := c.callMember(ctx, member, &storerpc.Request{Method: storerpc.MethodGetStatus})
 	if err == nil {
 		status.View = response.View

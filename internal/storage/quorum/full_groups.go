@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"reprise/internal/base/stall"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -41,13 +43,53 @@ func (c *Client) ListStoresForNewData() (names []string) {
 	return names
 }
 
+// listFullGroupsLast returns all groups, starting with the one in which key is written now.
+func (c *Client) listFullGroupsLast(key object.Key) []*group {
+	var withRoom, full []*group
+	for _, group := range c.listGroupsFrom(selectGroupAmong(c.listGroupsWithRoom(), key)) {
+		if group.isFull() {
+			full = append(full, group)
+		} else {
+			withRoom = append(withRoom, group)
+		}
+	}
+	return append(withRoom, full...)
+}
+
+// probeRoom updates g.isFull for a client that does not ask for the status regularly. If only two stores
+// are full, a write would take a whole timeout to fail, and leave a copy on the third.
+func (c *Client) probeRoom(ctx context.Context, g *group) {
+	const maxStatusAge, timeoutDivisor = 10 * time.Second, 10
+	g.probeMutex.Lock()
+	defer g.probeMutex.Unlock()
+	if statusTime := g.members[0].statusTime.Load(); statusTime != nil && time.Since(*statusTime) < maxStatusAge {
+		return
+	}
+	ctx, cancel := stall.WithTimeout(ctx, c.timeout/timeoutDivisor)
+	defer cancel()
+	results := make(chan bool, GroupSize)
+	for _, member := range g.members {
+		go func() {
+			_, _ = c.GetStatus(ctx, member.name) // the write reports a failure
+			results <- member.isFull.Load()
+		}()
+	}
+	for counts := map[bool]int{}; max(counts[true], counts[false]) < 2; {
+		counts[<-results]++
+	}
+}
+
 // putInGroupWithRoom is putObject in the first group that does not refuse the object as full.
 func (c *Client) putInGroupWithRoom(ctx context.Context, key object.Key, write writeFunc) error {
 	for groups := slices.Clone(c.listGroupsWithRoom()); ; {
 		selected := selectGroupAmong(groups, key)
-		err := c.putObject(ctx, selected, key, write)
-		if !errors.Is(err, storerpc.CodeFull) || len(groups) == 1 {
-			return err
+		if len(groups) == 1 {
+			return c.putObject(ctx, selected, key, write)
+		}
+		if c.probeRoom(ctx, selected); !selected.isFull() {
+			if err := c.putObject(ctx, selected, key, write); !errors.Is(err, storerpc.CodeFull) {
+				return err
+			}
 		}
 		groups = slices.DeleteFunc(groups, func(other *group) bool { return other == selected })
 	}

@@ -3,6 +3,7 @@ package quorum_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
+	"reprise/internal/storage/storerpc"
 )
 
 func TestNewDataAvoidsAFullGroup(t *testing.T) {
@@ -26,6 +28,15 @@ func TestNewDataAvoidsAFullGroup(t *testing.T) {
 		cluster.WaitUntilReplicated()
 	}
 	prober := cluster.NewClient(pki.RoleAdmin)
+	var earlyWriters []*quorum.StreamWriter // opened before the first status, as by an agent that resends its spool
+	for index := range 8 {
+		writer, err := prober.OpenUniqueStream(fmt.Sprint("early", index), "stream")
+		requireSuccess(t, err)
+		defer writer.Close()
+		_, err = writer.Append(generateSegments(1, 10)[0])
+		requireSuccess(t, err)
+		earlyWriters = append(earlyWriters, writer)
+	}
 	for _, name := range prober.GetStoreNames() {
 		_, err := prober.GetStatus(t.Context(), name)
 		requireSuccess(t, err)
@@ -34,6 +45,12 @@ func TestNewDataAvoidsAFullGroup(t *testing.T) {
 		t.Fatalf("new data goes to %q, expected %q", actual, expected)
 	}
 	requireSuccess(t, prober.CheckWritable(t.Context()))
+	cluster.WaitUntil("each early stream is saved or has failed", func() bool {
+		return !slices.ContainsFunc(earlyWriters, func(writer *quorum.StreamWriter) bool {
+			saved, err := writer.GetSaved()
+			return saved.Length == 0 && !errors.Is(err, storerpc.CodeFull)
+		})
+	})
 	for index := range 16 {
 		run := fmt.Sprint("run", index)
 		writer, err := prober.OpenUniqueStream(run, "stream")
@@ -47,10 +64,42 @@ func TestNewDataAvoidsAFullGroup(t *testing.T) {
 		code := []byte(run)
 		requireSuccess(t, filler.SaveBlobs(t.Context(), run, "stream/", []quorum.Blob{{Hash: sha256.Sum256(code), Open: quorum.NewBytesContent(code)}}))
 		requireSuccess(t, filler.PutDerived(t.Context(), run, "derived", quorum.NewBytesContent(code)))
+		absent, err := prober.LinkStoredBlobs(t.Context(), run, "resent/", []quorum.Hash{sha256.Sum256(code)})
+		if requireSuccess(t, err); len(absent) > 0 {
+			t.Fatalf("the code of run %s is absent", run)
+		}
 		var saved bytes.Buffer
 		requireSuccess(t, prober.ReadBlob(t.Context(), sha256.Sum256(code), &saved))
 		if listed := getRun(t, filler, run); len(listed.Streams) != 1 || len(listed.Derived) != 1 || saved.String() != run {
 			t.Fatalf("run %s has %d streams, %d derived objects and the code %q", run, len(listed.Streams), len(listed.Derived), saved.String())
 		}
+	}
+}
+
+func TestCommandWritesNothingToAGroupWithTwoFullStores(t *testing.T) {
+	t.Parallel()
+	var quota uint64
+	cluster := storetest.StartGroups(t, 2, func(index int, options *store.Options) {
+		if index < 2 {
+			options.MaxStoredBytes = quota
+		}
+	})
+	client := cluster.NewClient(pki.RoleAdmin)
+	for index := range 16 {
+		requireSuccess(t, client.PutRecord(t.Context(), fmt.Sprint("filler", index), "record", nil))
+	}
+	cluster.WaitUntilReplicated()
+	quota = 1
+	for index := range 2 {
+		cluster.StopStore(index)
+		cluster.StartStore(index)
+	}
+	cluster.WaitUntilCaughtUp()
+	expected, command := cluster.GetStatus(2).ObjectCount, cluster.NewClient(pki.RoleAdmin)
+	for index := range 8 {
+		requireSuccess(t, command.PutRecord(t.Context(), fmt.Sprint("run", index), "record", nil))
+	}
+	if actual := cluster.GetStatus(2).ObjectCount; actual != expected {
+		t.Fatalf("the third store has %d objects, expected %d", actual, expected)
 	}
 }

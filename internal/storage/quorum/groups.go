@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/object"
@@ -43,6 +44,7 @@ type group struct {
 	// isConfigured keeps the addresses of the client's file, which may lead through a tunnel.
 	isConfigured bool
 	definition   atomic.Pointer[Group] // its Stores are in the order of members
+	probeMutex   sync.Mutex            // lets concurrent writes share one probeRoom
 }
 
 func (g *group) getPreference(key object.Key) *atomic.Int32 {
@@ -58,6 +60,8 @@ type member struct {
 	dialUnchecked func() storerpc.Connection
 	// isFull says that the store answered the latest GetStatus, and had no room.
 	isFull atomic.Bool
+	// statusTime is when the latest GetStatus began, or nil.
+	statusTime atomic.Pointer[time.Time]
 }
 
 // memberConnection follows a store to a new address, and adds the client's group count to each request.
