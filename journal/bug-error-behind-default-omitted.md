@@ -9,3 +9,5 @@
 **Fix.** An arbitrary value refutes no error of a query. Beside an `unexpected_value`, each such error is "Also seen". The cause is still the value, since no replay can give the reply that the query should have had.
 
 **Tests.** The scenarios `default_replaces_earlier_error` and `default_replaces_later_error` of `test/why`.
+
+**Open.** `error-behind-default-only-also-seen` is an expected failure of the second scenario.

@@ -5,6 +5,6 @@ An independent test of shell scripts found it. A shell read each key in another 
 **Cause.** Each trial failed because of the other key, and the joint trial covered only one process.
 
 **Fix.** The joint trial spans processes and includes a second read of one key. It credits only the races that it needs.
-Two raced values in one reply can still refute each other: withholding that refutation made harmless races the cause, and was undone.
+For two raced values in one reply, withholding the refutation made harmless races the cause, and was undone. They are now [changed together](bug-two-causes-rule-each-other-out.md).
 
-**Test.** The scenarios `check_needs_two_keys` and `check_needs_two_reads`, and `TestPartlyChangedReplyRefutesNothing`.
+**Test.** The scenarios `check_needs_two_keys` and `check_needs_two_reads`.

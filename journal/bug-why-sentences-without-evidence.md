@@ -26,4 +26,4 @@ They are therefore no sample of ordinary failures. An independent test of NETCON
 **Tests.** `conditions_test.go` in `internal/debug/explain`.
 
 **Regressions.** An independent test found that several conditions lost right answers. Those on commits, erasures and refusals were narrowed.
-One that unlinked a handled timeout from a message such as "the hold timeout is wrong" was undone, so that wrong answer remains.
+One that unlinked a handled timeout from a message such as "the hold timeout is wrong" was undone. A [later fix](bug-word-timeout-confirms-handled-wait.md) uses a replay instead.

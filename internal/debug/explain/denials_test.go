@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/infer"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event/eventtest"
@@ -140,13 +141,23 @@ func TestLockRequestDoesNotModifyTheCandidate(t *testing.T) {
 			client.ReceivePayload(socket, "<rpc-reply>"+reply+"</rpc-reply>]]>]]>")
 		}
 	}
-	runTimedTests(t, map[string]timedTest{"unanswered lock request": {func(a, b, c script) {
-		sendCall(connect(b), 1, lock, "<ok/>")
-		sendCall(connect(c), 2, lock, "")
-		c.expirePoll(socket, 3).CloseDescriptor(socket).ExitProcess(0)
-		sendCall(b, 4, unlock, "<ok/>")
-		sendCall(b, 5, "<edit-config><target><candidate/></target><config><mtu>9000</mtu></config></edit-config>", "<ok/>")
-		sendCall(connect(a), 6, lock, "<rpc-error><error-tag>lock-denied</error-tag><error-message>configuration database modified</error-message></rpc-error>")
-		a.ExitProcess(1)
-	}, "b changed candidate:", "changed the lock"}})
+	log := eventtest.NewLog()
+	a, b, c := addScript(log, "a"), addScript(log, "b"), addScript(log, "c")
+	sendCall(connect(b), 1, lock, "<ok/>")
+	sendCall(connect(c), 2, lock, "")
+	unansweredAccess := c.AccessCount
+	c.expirePoll(socket, 3).CloseDescriptor(socket).ExitProcess(0)
+	unlockAccess := b.AccessCount + 1
+	sendCall(b, 4, unlock, "<ok/>")
+	sendCall(b, 5, "<edit-config><target><candidate/></target><config><mtu>9000</mtu></config></edit-config>", "<ok/>")
+	sendCall(connect(a), 6, lock, "<rpc-error><error-tag>lock-denied</error-tag><error-message>configuration database modified</error-message></rpc-error>")
+	a.ExitProcess(1)
+	explainer := newTestExplainer(t, log)
+	requireStatements(t, explainer, "b changed candidate:", `changed the lock|\bc\b`)
+	const editor, bystander = 1, 2
+	for edge, err := range explainer.Index.ReadEdgesTo(bystander, 0, unansweredAccess) {
+		if err != nil || edge.From.Process == editor && edge.From.Number >= unlockAccess && edge.Confidence != infer.Guess {
+			t.Errorf("the unlock precedes the earlier, unanswered lock request: %+v, %v", edge, err)
+		}
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 )
 
@@ -32,6 +33,8 @@ type fileTransfer struct {
 	isTruncation, isAppended bool
 	// isSequential marks a read or write at the descriptor's offset.
 	isSequential bool
+	// followsRewind means that the process had just set the offset to 0.
+	followsRewind bool
 	// opening is the access that opened the descriptor.
 	opening causal.AccessID
 }
@@ -53,9 +56,15 @@ func (e *Explainer) loadFileContents(ctx context.Context, requests []*request, l
 		}
 	}
 	_, err := parallel.MapSlice(ctx, slices.Sorted(maps.Keys(transfers)), func(ctx context.Context, processIndex int) (struct{}, error) {
+		isRewound := map[descriptor.ID]bool{}
 		return struct{}{}, e.VisitRecords(ctx, processIndex, func(record *inspect.Record) (_ bool, err error) {
 			if transfer := transfers[processIndex][record.AccessNumber]; transfer != nil && record.Access != nil {
-				err = transfer.readRecord(ctx, record)
+				if err = transfer.readRecord(ctx, record); record.Description != nil {
+					transfer.followsRewind = isRewound[record.Description.ID]
+					delete(isRewound, record.Description.ID)
+				}
+			} else if record.Access == nil && record.Description != nil && record.GetCall() == unix.SYS_LSEEK {
+				isRewound[record.Description.ID] = record.Event.Result == 0
 			}
 			return true, err
 		})
@@ -88,7 +97,7 @@ func markFollowedFiles(requests []*request, getTransfer func(*request) *fileTran
 	}
 	endCounts := map[reader]int{}
 	for _, current := range requests {
-		if transfer := getTransfer(current); transfer.isSequential && len(transfer.payload) == 0 && !current.hasMutation() {
+		if transfer := getTransfer(current); transfer.isSequential && (len(transfer.payload) == 0 || transfer.followsRewind) && !current.hasMutation() {
 			endCounts[reader{current.id.Process, current.opening}]++
 		}
 	}

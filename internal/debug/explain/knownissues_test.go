@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event/eventtest"
 	"reprise/testbed/knownissue"
@@ -49,4 +51,23 @@ func TestConcurrentSlowRequestIsNoBlocker(t *testing.T) {
 		err = fmt.Errorf("a bystander is named: %s", cause.Description)
 	}
 	knownissue.ExpectFailure(t, "why-names-possible-bystander", "a bystander is named", err)
+}
+
+func TestPollOfAGrowingLogIsATimeout(t *testing.T) {
+	log := eventtest.NewLog()
+	a, b := addScript(log, "a"), addScript(log, "b")
+	b.setSecond(0.5).OpenFile(3, "/work/app.log", unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND)
+	a.setSecond(0.6).OpenFile(3, "/work/app.log", unix.O_RDONLY)
+	for second := 1.0; second < 5; second++ {
+		line := fmt.Sprintln("loading", second)
+		b.sleepUntil(second).WritePayload(3, line)
+		a.sleepUntil(second+0.5).ReadPayload(3, line).ReadPayload(3, "")
+	}
+	b.ExitProcess(0)
+	a.WritePayload(2, "timed out waiting for READY\n").ExitProcess(1)
+	var err error
+	if cause := inspecttest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Cause; cause == nil || cause.Kind != Timeout {
+		err = fmt.Errorf("the cause is %+v, expected a timeout", cause)
+	}
+	knownissue.ExpectFailure(t, "poll-of-growing-log-not-named", "expected a timeout", err)
 }

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"fmt"
+	"io"
 	"regexp"
 	"testing"
 
@@ -103,6 +104,13 @@ func TestReadLoopIsNoPoll(t *testing.T) {
 	runTimedTests(t, map[string]timedTest{
 		"lines":           {addReads("sw1\n", "sw2\n", "sw3\n", ""), "", "polled"},
 		"end of the file": {addReads("", "", ""), "polled files 3 times.* never changed", ""},
-		"growing file":    {addReads("first\n", "", "second\n", "", "", "third\n"), "polled files 6 times", "never changed"},
+		"rewound file": {func(a, _, _ script) {
+			a.OpenFile(3, "/work/temperature", unix.O_RDONLY)
+			for index := range 3 {
+				a.sleepUntil(float64(1+index)).AddInput(unix.SYS_LSEEK, 0, nil, 3, 0, io.SeekStart).ReadPayload(3, fmt.Sprint(50-index))
+			}
+			a.WritePayload(2, "timed out\n").ExitProcess(1)
+		}, "polled files 3 times", "never changed"},
+		"growing file": {addReads("first\n", "", "second\n", "", "", "third\n"), "polled files 6 times", "never changed"},
 	})
 }

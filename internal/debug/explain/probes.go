@@ -92,7 +92,7 @@ func markToleratedErrors(findings []*finding, decisive *dependence) {
 		if decisive.effect != effectPassed || !isUnreported || found.effect > effectNone {
 			continue
 		}
-		if failed := found.fault.request; failed == nil && found.isNamedVaguely && decisive.read.sendTime.After(found.fault.time) ||
+		if failed := found.fault.request; found.isNamedVaguely && decisive.read.sendTime.After(found.fault.time) && decisive.read.channelID != found.fault.getChannelID() ||
 			failed != nil && getQueryPattern().MatchString(failed.summary) && !slices.Contains(decisive.skipped, failed.getAccessID()) {
 			found.isUnlinked, found.isTolerated = true, true
 		}

@@ -47,7 +47,7 @@ type request struct {
 	operations       []*operation
 	// opening is the access that opened the file, or zero.
 	opening causal.AccessID
-	// followsFile means that the process met the end of the file several times through opening, as tail -f does.
+	// followsFile means that the process met the end of the file or returned to its start several times through opening, as a poll does.
 	followsFile bool
 	// inode holds traffic.FileUse.Device and Inode.
 	inode [2]uint64

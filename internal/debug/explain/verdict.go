@@ -228,7 +228,7 @@ func (i *investigation) newCause(found *finding) *Cause {
 		replaced = "a success in place of this error"
 	} else if slices.Contains([]Kind{UnexpectedValue, ExternalWrite, Timeout, UnknownOutcome, HalfApplied, DuplicateRetry, KindError}, found.kind) || found.isOrdered {
 		replaced = "another value in that reply" // no other order exists
-	} else if found.kind == ObservedWrite && found.lost != nil && found.lost.hasUnknownFootprint() {
+	} else if found.kind == ObservedWrite && found.lost != nil && found.subject != nil && !found.lost.isCertainWriteOf(found.subject) {
 		replaced = "another value in that reply" // what the other order would have given is not known
 	}
 	switch tier := found.getTier(); {

@@ -23,11 +23,12 @@ NOISE_STEP_COUNT = 4
 local = threading.local()
 
 
-def scenario(kinds, *words, roles="ab", quick=False, confidence="confirmed|consistent", other_run=False, suspect=""):
+def scenario(kinds, *words, roles="ab", quick=False, confidence="confirmed|consistent", other_run=False, suspect="", known_issue=()):
     """kinds and confidence are regular expressions. The cause's description must contain the words."""
     def register(function):
         SCENARIOS[function.__name__] = (function, dict(
-            name=function.__name__, kinds=kinds, words=words, roles=roles, quick=quick, confidence=confidence, other_run=other_run, suspect=suspect))
+            name=function.__name__, kinds=kinds, words=words, roles=roles, quick=quick, confidence=confidence, other_run=other_run, suspect=suspect,
+            known_issue=known_issue))
     return register
 
 
@@ -1984,7 +1985,7 @@ def two_changes_are_rejected():
     check(failure_count == 0)
 
 
-def add_shell_check(name, source, keys=("east",)):
+def add_shell_check(name, source, keys=("east",), confidence="confirmed|consistent"):
     """Registers a scenario in which b overwrites the keys, and a then runs source. `get KEY` prints a value."""
     def run():
         if not SETUP:
@@ -1994,13 +1995,13 @@ def add_shell_check(name, source, keys=("east",)):
             step(2)
             os.execvp("bash", ["bash", "-c", f'get() {{ redis-cli -u "redis://$REDIS" get {NAME}:$1; }}; {source} || exit 1', get_path("file")])
     run.__name__ = name
-    scenario("overwritten_write", "east", quick=True, confidence="confirmed|consistent|unconfirmed")(run)
+    scenario("overwritten_write", "east", quick=True, confidence=confidence)(run)
 
 
-add_shell_check("value_passes_through_environment", """export MTU=$(get east); sh -c '[ $MTU = 1500 ]'""")
-add_shell_check("value_passes_through_here_string", "mtu=$(get east); grep -q 1500 <<<$mtu")
+add_shell_check("value_passes_through_environment", """export MTU=$(get east); sh -c '[ $MTU = 1500 ]'""", confidence="unconfirmed")
+add_shell_check("value_passes_through_here_string", "mtu=$(get east); grep -q 1500 <<<$mtu", confidence="unconfirmed")
 add_shell_check("value_passes_through_file_size", 'get east | grep -v 1500 >"$0"; [ ! -s "$0" ]')
-add_shell_check("value_passes_through_marker", '([ $(get east) = 1500 ] || : >"$0"); [ ! -e "$0" ]')
+add_shell_check("value_passes_through_marker", '([ $(get east) = 1500 ] || : >"$0"); [ ! -e "$0" ]', confidence="unconfirmed")
 add_shell_check("value_passes_through_exit_status", "! /usr/bin/test $(get east) != 1500")
 add_shell_check("value_passes_through_renamed_file", 'get east >"$0.new"; mv "$0.new" "$0"; grep -q 1500 "$0"')
 add_shell_check("value_passes_through_two_files", 'get east | tee "$0.a" >"$0.b"; [ $(cat "$0.a" "$0.b" | grep -c 1500) = 2 ]')
@@ -2093,12 +2094,13 @@ def default_replaces_earlier_error():
     compare_with_default(True)
 
 
-@scenario("unexpected_value", "usage", roles="a", quick=True, suspect="-> 500")
+@scenario("unexpected_value", "usage", roles="a", quick=True, suspect="-> 500", known_issue=("error-behind-default-only-also-seen", "error"))
 def default_replaces_later_error():
     compare_with_default(False)
 
 
-@scenario("unexpected_value", "color", quick=True, suspect="overwrote a's value_passes_through_own_file")
+@scenario("unexpected_value", "color", quick=True, suspect="overwrote a's value_passes_through_own_file",
+          known_issue=("race-through-own-file-only-also-seen", "overwritten_write"))
 def value_passes_through_own_file():
     if not SETUP:
         step(0 if A else 1)
@@ -2108,6 +2110,18 @@ def value_passes_through_own_file():
         write_file("new", get_redis().get(get_key("state")))
         os.rename(get_path("new"), get_path("color"))
         check(read_file("color") == "red")
+
+
+@scenario("unexpected_value", "limit", roles="a", quick=True)
+def message_names_a_setting_after_a_lost_change():
+    if SETUP:
+        return get_redis().set(get_key("limit"), -1)
+    get_device().settimeout(0.2)
+    with contextlib.suppress(TimeoutError):
+        get_device().sendall(b"set firmware v2")  # without a line feed, it gets no reply
+        get_device().recv(100)
+    if int(get_redis().get(get_key("limit"))) < 0:
+        sys.exit("invalid timeout setting")
 
 
 def run_harmless_race():
