@@ -8,6 +8,6 @@
 
 **Fix.** With several groups, these stay if the streams that a manifest or a link names have no tombstone. After a minute only the slow scan looks at such a run. With one group, links and streams share their disks, and nothing changes.
 
-**Cost.** If the group is never restored, that data stays until `rm --force` of the run's name, which `ls` does not show. So does a link whose stream an agent never saved.
+**Cost.** If the group is never restored, that data stays until `rm --force` of the run's name, which `ls` does not show and the stores therefore log. That of a passing run stays too: without its streams the stores know neither its age nor whether a lost failure kept it. So does a link whose stream an agent never saved.
 
-**Test.** `TestRestoreAfterAnEmptyRebuildFindsAllOfEachRun` and `TestRemainsOfALostRunLeaveTheQueueAndCanBeRemoved`. Two other tests in `lost_group_test.go` check that removals still leave nothing.
+**Test.** `TestRestoreAfterAnEmptyRebuildFindsAllOfEachRun` and `TestRemainsOfALostRunLeaveTheQueueAndCanBeRemoved`. Two other tests in `lost_group_test.go` check that removals still leave nothing. `TestCodeOfALostPassingRunExpires` is expected to fail.

@@ -1,9 +1,11 @@
 package retention
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -14,6 +16,7 @@ import (
 
 	"reprise/internal/recording"
 	"reprise/internal/storage/quorum"
+	"reprise/testbed/knownissue"
 )
 
 func TestPinsAndMarksOutlastTheLossOfAnotherGroup(t *testing.T) {
@@ -116,17 +119,22 @@ func TestRemainsOfALostRunLeaveTheQueueAndCanBeRemoved(t *testing.T) {
 	f.runMaintenance()
 	f.replaceSecondGroup(nil)
 	f.runMaintenance()
+	var log bytes.Buffer
+	logger := slog.New(slog.NewTextHandler(&log, nil))
 	for _, maintainer := range f.maintainers {
+		maintainer.logger = logger
 		maintainer.getTime = func() time.Time { return time.Now().Add(2 * lossDelay) }
 	}
 	f.runMaintenance()
 	queued, _ := f.maintainers[0].index.Load().listQueue("", 100)
 	requireEqual(t, "queued runs", queued, nil)
 	counts := f.countObjects()
-	if listedCount := len(f.listRunNames(f.newCatalog(), recording.Filter{})); listedCount >= len(counts) {
-		t.Fatalf("%d of the %d runs with objects are listed, expected some without streams", listedCount, len(counts))
+	listed := f.listRunNames(f.newCatalog(), recording.Filter{})
+	if len(listed) >= len(counts) {
+		t.Fatalf("%d of the %d runs with objects are listed, expected some without streams", len(listed), len(counts))
 	}
 	for name := range counts {
+		requireEqual(t, "whether a store has logged run "+name, strings.Contains(log.String(), "run="+name+"\n"), !slices.Contains(listed, name))
 		requireNoError(t, f.newCatalog().RemoveRun(f.ctx, name, true))
 	}
 	requireEqual(t, "objects", f.countObjects(), map[string]int{})
@@ -163,4 +171,20 @@ func TestCombinationInTwoGroupsGoesWithItsRuns(t *testing.T) {
 	f.requireRuns("incident2", "incident3", "run0b", "run2a", "run2b", "run3a", "run3b")
 	f.expireRuns()
 	requireEqual(t, "objects", f.countObjects(), map[string]int{})
+}
+
+func TestCodeOfALostPassingRunExpires(t *testing.T) {
+	f := startGroups(t, 2)
+	for index := range 32 {
+		f.SaveRun(fmt.Sprintf("run%d-%d", index/2, index%2), 0)
+	}
+	f.WaitUntilReplicated()
+	f.replaceSecondGroup(nil)
+	f.expireRuns()
+	f.requireRuns()
+	var err error
+	if counts := f.countObjects(); len(counts) > 0 {
+		err = fmt.Errorf("%d runs still have objects", len(counts))
+	}
+	knownissue.ExpectFailure(t, "lost-passing-runs-never-expire", "still have objects", err)
 }

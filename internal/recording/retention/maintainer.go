@@ -307,7 +307,9 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 	var isLost bool
 	if err == nil && len(run.Streams) == 0 && !isAlias {
 		if notes.orphanTime = cmp.Or(notes.orphanTime, m.getTime()); m.getTime().Sub(notes.orphanTime) > lossDelay {
-			isLost, err = m.catalog.HasLostStreams(ctx, run)
+			if isLost, err = m.catalog.HasLostStreams(ctx, run); isLost && look.rank == 0 { // no listing shows it
+				m.logger.Warn("no group has the events of a run; its code is kept until a restore or 'reprise rm --force'", "run", run.Name)
+			}
 		}
 	}
 	if isClean = err == nil && !isPending && (len(run.Streams) > 0 || isAlias || isLost); isClean {
