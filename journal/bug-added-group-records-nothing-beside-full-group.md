@@ -12,6 +12,6 @@ An independent check found two omissions. A resent spool linked its code in the 
 
 **Cost.** With several groups, one more round trip before a command's first write to each.
 
-**What remains.** A stream that is open when its group fills waits for space, as with one group. So does a spool whose code only the full group has.
+**What remains.** A stream that is open when its group fills waits for space, as with one group. So does a spool whose code only the full group has. If exactly two stores are full, a stream that leaves their group leaves a segment on the third, on which a seal fails. A probe before the agent opens any stream would avoid that, but would delay its start, and was not tried. `TestStreamThatLeavesAFullGroupLeavesNoSingleCopy` is expected to fail.
 
 **Test.** `TestNewDataAvoidsAFullGroup` and `TestCommandWritesNothingToAGroupWithTwoFullStores`.

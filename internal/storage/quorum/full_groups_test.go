@@ -13,6 +13,7 @@ import (
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
 	"reprise/internal/storage/storerpc"
+	"reprise/testbed/knownissue"
 )
 
 func TestNewDataAvoidsAFullGroup(t *testing.T) {
@@ -76,8 +77,8 @@ func TestNewDataAvoidsAFullGroup(t *testing.T) {
 	}
 }
 
-func TestCommandWritesNothingToAGroupWithTwoFullStores(t *testing.T) {
-	t.Parallel()
+// startWithTwoFullStores returns two groups, of whose first only the third store has room.
+func startWithTwoFullStores(t *testing.T) *storetest.Cluster {
 	var quota uint64
 	cluster := storetest.StartGroups(t, 2, func(index int, options *store.Options) {
 		if index < 2 {
@@ -95,6 +96,34 @@ func TestCommandWritesNothingToAGroupWithTwoFullStores(t *testing.T) {
 		cluster.StartStore(index)
 	}
 	cluster.WaitUntilCaughtUp()
+	return cluster
+}
+
+// A restarted agent opens its streams before its first probe.
+func TestStreamThatLeavesAFullGroupLeavesNoSingleCopy(t *testing.T) {
+	t.Parallel()
+	cluster := startWithTwoFullStores(t)
+	client := cluster.NewClient(pki.RoleAdmin)
+	objectCount := cluster.GetStatus(2).ObjectCount
+	for index := range 8 {
+		writer, err := client.OpenUniqueStream(fmt.Sprint("run", index), "stream")
+		requireSuccess(t, err)
+		defer writer.Close()
+		_, err = writer.Append(generateSegments(1, 10)[0])
+		requireSuccess(t, err)
+	}
+	cluster.WaitUntil("the third store has a segment", func() bool { return cluster.GetStatus(2).ObjectCount > objectCount })
+	lister, err := client.WithStore("store3") // two of three listings include it
+	requireSuccess(t, err)
+	for index := 0; index < 8 && err == nil; index++ {
+		err = client.Repair(t.Context(), getRun(t, lister, fmt.Sprint("run", index)))
+	}
+	knownissue.ExpectIntermittentFailure(t, "abandoned-stream-fails-seal", "two full stores lack a part of it", err)
+}
+
+func TestCommandWritesNothingToAGroupWithTwoFullStores(t *testing.T) {
+	t.Parallel()
+	cluster := startWithTwoFullStores(t)
 	expected, command := cluster.GetStatus(2).ObjectCount, cluster.NewClient(pki.RoleAdmin)
 	for index := range 8 {
 		requireSuccess(t, command.PutRecord(t.Context(), fmt.Sprint("run", index), "record", nil))
