@@ -17,6 +17,9 @@ If a later statement, function or trigger draws from it and no reply does, the r
 
 **Failed attempt.** At first a function confirmed an ID by returning that number. An independent check returned a row count of 1, and showed that `SELECT max(id)` confirmed nothing.
 If one canceled statement leaves one table open, the pass is now repeated with the opposite guess. A reply that then differs confirms the IDs.
+A second check showed that refuting "none of ten IDs" does not confirm "all ten", so this applies only to a statement that draws one ID.
+
+**Still open.** After several canceled statements, a change of the schema or through a view, a reply that is the ID confirms nothing, and the replay diverges. `TestFunctionConfirmsItsIDAfterTwoCancellations` is expected to fail.
 
 **Cost.** Two further passes in that case. A canceled `UPDATE` whose trigger draws an ID diverges like a function, if it waited for an unrecorded session and no reply shows the later IDs. The first history is now a divergence too, unless a reply shows an ID. While a sequence is uncertain, each write takes one more query.
 A sequence that no column uses is not followed.

@@ -20,7 +20,7 @@ import (
 //   - If the recording does not show how many IDs an insert drew, a later reply must confirm the IDs of the table.
 
 // errUnconfirmedID is the result of an insert whose row may have another ID than in the recording.
-var errUnconfirmedID = &mismatchError{actual: "the row may get another ID, since an interrupted statement drew an unknown number of IDs and no later reply shows one"}
+var errUnconfirmedID = &mismatchError{actual: "the row may get another ID, since an interrupted statement drew an unknown number of IDs and no later reply is known to confirm one"}
 
 const (
 	// A canceled statement runs for its recorded time, at least for minCanceledTimeout, and at most for maxIndirectTimeout unless it is an insert.
@@ -180,7 +180,9 @@ func (q *sequencer) reserveIDs(insert *step) error {
 	hasTimedOut := errors.Is(err, errPremature) // the reply matches
 	insert.hasKnownIDCount = errors.Is(err, errWouldWait) || hasTimedOut && isRepeatableCount(drawn, timeout)
 	// A canceled statement that runs to its end has gone further than when it was recorded.
-	if isComplete := !hasTimedOut && !errors.Is(err, errWouldWait); insert.statement.isCanceled && isComplete != insert.invertsReservation && q.canResetSequences(drawn) {
+	isComplete := !hasTimedOut && !errors.Is(err, errWouldWait)
+	insert.drawsOneID = isComplete && !slices.ContainsFunc(drawn, func(used reservation) bool { return used.endValue != used.NextValue+1 })
+	if insert.statement.isCanceled && isComplete != insert.invertsReservation && q.canResetSequences(drawn) {
 		return q.resetSequences(insert, drawn)
 	}
 	return nil
@@ -369,7 +371,7 @@ func (q *sequencer) confirmIndirectIDs(current *step, table string, uncertain *u
 	}
 }
 
-// probeIDs follows a pass that got every reply. If one canceled statement has left the IDs of one table unconfirmed, it repeats the pass
+// probeIDs follows a pass that got every reply. If a canceled statement of one ID has left one table unconfirmed, it repeats the pass
 // with the opposite guess of what that statement drew. A reply that then differs depends on the IDs, and so confirms them.
 // The pass is repeated once more as it was.
 func (q *sequencer) probeIDs(passed alternative) error {
@@ -382,7 +384,7 @@ func (q *sequencer) probeIDs(passed alternative) error {
 	guessed := slices.DeleteFunc(slices.Clone(q.steps), func(current *step) bool {
 		return !current.statement.isInterrupted || current.hasKnownIDCount || current.reservations == nil
 	})
-	if len(tables) != 1 || len(guessed) != 1 || !guessed[0].statement.isCanceled {
+	if len(tables) != 1 || len(guessed) != 1 || !guessed[0].statement.isCanceled || !guessed[0].drawsOneID {
 		return nil
 	}
 	inversion := reversal{first: guessed[0]}

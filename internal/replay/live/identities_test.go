@@ -9,6 +9,7 @@ import (
 
 	"reprise/internal/analysis/protocol/sql/sqltest"
 	"reprise/internal/model/event/eventtest"
+	"reprise/testbed/knownissue"
 )
 
 // recordedSession adds the statements that it executes to a log.
@@ -70,6 +71,7 @@ func TestIDsAfterACanceledStatement(t *testing.T) {
 		{"unrecorded row lock", quickInsert, "2", []string{next, query}, true},
 		{"unrecorded table lock", quickInsert, "1", []string{next, query}, true},
 		{"bulk and a shown ID", bulkInsert, "40", []string{next + " RETURNING id"}, true},
+		{"bulk and an absent ID", bulkInsert, "3", []string{next, "SELECT count(*) FROM devices WHERE id = 1"}, false},
 		{"bulk and no shown ID", bulkInsert, "40", []string{next}, false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -205,4 +207,24 @@ func TestOvertakenInsertOfSeveralRowsDrawsLast(t *testing.T) {
 	if divergence, counts := runSequencer(t, newOptions(t, log, server.Address, 0, 1), func([]*step) {}); divergence != nil {
 		t.Errorf("divergence %+v after %d restarts, expected none", divergence, counts.RestartCount)
 	}
+}
+
+// Both calls waited for the table lock of an unrecorded session, and the third returns its ID.
+func TestFunctionConfirmsItsIDAfterTwoCancellations(t *testing.T) {
+	t.Parallel()
+	const call = "SELECT add_rack()"
+	server, log := sqltest.StartServer(t, sqltest.PostgreSQL), eventtest.NewLog()
+	client := addSession(t, server, log, "client")
+	client.RequireStatement(resetRacks + "; CREATE FUNCTION add_rack() RETURNS int LANGUAGE sql AS 'INSERT INTO devices (rack) VALUES (7) RETURNING id'")
+	for range 2 {
+		addTimedExchange(client.process, newFailedExchange(server, call, "57014", 'I'), 2, 3000)
+	}
+	addCancellation(log)
+	client.addStatement(4000, 4001, call)
+	client.RequireStatement(resetRacks)
+	result, _, err := simulateReplay(t, newOptions(t, log, server.Address, 0))
+	if requireNoError(t, err); result.Divergence != nil {
+		err = result.Divergence
+	}
+	knownissue.ExpectFailure(t, "live-shown-id-diverges", "the row may get another ID", err)
 }

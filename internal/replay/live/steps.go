@@ -55,6 +55,8 @@ type passState struct {
 	// reservations are the IDs that an undone trial has drawn. hasKnownIDCount means that it stopped where the recorded statement did.
 	reservations                        []reservation
 	hasKnownIDCount, invertsReservation bool
+	// drawsOneID means that the trial ran to its end, and drew one ID of each sequence that it used.
+	drawsOneID bool
 }
 
 // isPremature reports whether the step would go against a proven or likely edge by ending now. Two steps that
