@@ -9,6 +9,7 @@
 **Fix.** Reads through one open file description that return different bytes are no repetitions.
 
 **Regression.** An independent check found that this lost the timeout of a script that follows a growing log. Reads are now a poll whatever they return if their process met the end of the file, or returned to its start, three times.
+Counting the two together made two passes over a file a poll, as another independent check found.
 If another recorded script writes that log, the timeout is still missed: `TestPollOfAGrowingLogIsATimeout` is expected to fail.
 
 **Test.** `TestReadLoopIsNoPoll` in `internal/debug/explain`.

@@ -3,6 +3,7 @@ package explain
 import (
 	"cmp"
 	"context"
+	"io"
 	"maps"
 	"path"
 	"slices"
@@ -63,7 +64,7 @@ func (e *Explainer) loadFileContents(ctx context.Context, requests []*request, l
 					transfer.followsRewind = isRewound[record.Description.ID]
 					delete(isRewound, record.Description.ID)
 				}
-			} else if record.Access == nil && record.Description != nil && record.GetCall() == unix.SYS_LSEEK {
+			} else if record.Access == nil && record.Description != nil && record.GetCall() == unix.SYS_LSEEK && record.Event.Arguments[2] == io.SeekStart {
 				isRewound[record.Description.ID] = record.Event.Result == 0
 			}
 			return true, err
@@ -95,14 +96,19 @@ func markFollowedFiles(requests []*request, getTransfer func(*request) *fileTran
 		process int
 		opening causal.AccessID
 	}
-	endCounts := map[reader]int{}
+	endCounts, rewindCounts := map[reader]int{}, map[reader]int{}
 	for _, current := range requests {
-		if transfer := getTransfer(current); transfer.isSequential && (len(transfer.payload) == 0 || transfer.followsRewind) && !current.hasMutation() {
-			endCounts[reader{current.id.Process, current.opening}]++
+		if transfer, id := getTransfer(current), (reader{current.id.Process, current.opening}); transfer.isSequential && !current.hasMutation() {
+			if transfer.followsRewind {
+				rewindCounts[id]++
+			} else if len(transfer.payload) == 0 {
+				endCounts[id]++
+			}
 		}
 	}
 	for _, current := range requests {
-		current.followsFile = endCounts[reader{current.id.Process, current.opening}] >= minPollCount
+		id := reader{current.id.Process, current.opening}
+		current.followsFile = max(endCounts[id], rewindCounts[id]) >= minPollCount
 	}
 }
 

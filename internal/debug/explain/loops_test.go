@@ -111,6 +111,15 @@ func TestReadLoopIsNoPoll(t *testing.T) {
 			}
 			a.WritePayload(2, "timed out\n").ExitProcess(1)
 		}, "polled files 3 times", "never changed"},
+		"two passes": {func(a, _, _ script) {
+			a.OpenFile(3, "/work/hosts", unix.O_RDONLY).AddInput(unix.SYS_LSEEK, 0, nil, 3, 0, io.SeekCurrent)
+			for index, content := range []string{"sw1\n", "sw2\n", "", "sw1\n", "sw2\n", ""} {
+				if a.sleepUntil(float64(1+index)).ReadPayload(3, content); index == 2 {
+					a.AddInput(unix.SYS_LSEEK, 0, nil, 3, 0, io.SeekStart)
+				}
+			}
+			a.WritePayload(2, "failed\n").ExitProcess(1)
+		}, "", "polled"},
 		"growing file": {addReads("first\n", "", "second\n", "", "", "third\n"), "polled files 6 times", "never changed"},
 	})
 }
