@@ -182,3 +182,16 @@ The table compares only the kind of the cause with the model-labelled one. None 
 
 No answer lost its expected kind, and five went from `confirmed` to `consistent`. The texts that changed and those with an unexpected kind were read; the others were not checked sentence by sentence.
 `EtcdShellLostUpdate` still names only the symptom, and `ImageAndDigestReadMidRelease` a harmless race as `unconfirmed`.
+
+## With the wait scenarios
+
+636 scenarios were recorded once at `0a5ccfe`. Two could not be planted. Three more are left out, since each shares its class name, and so its recording, with another scenario.
+Both builds explained the same 633 recordings with `--experiment-timeout 40s`, on four cores of a busy machine.
+
+| Build | An expected kind | Another kind | Unconfirmed or no cause |
+|---|---|---|---|
+| `0a5ccfe` | 525 | 92 | 16 |
+| `fd0fc661` | 526 | 93 | 14 |
+
+No answer lost its expected kind. `OptionalProbeTimesOutBeforeCheck` gained it. `GitPushBehindRemote` and `GitPushBehindOtherBackup` now name the other push, under another kind than they expect.
+Every text that changed was read, and about half of those with an unexpected kind. The others were not checked sentence by sentence.
