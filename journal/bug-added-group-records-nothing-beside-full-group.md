@@ -8,10 +8,12 @@
 
 **Fix.** A new stream goes to a group whose stores reported room at the agent's latest probe. A record, link or derived object goes to the next group if one refuses it as full. Readers already ask all groups. Pins and intents keep their group, since a full store accepts them.
 
-An independent check found two omissions. A resent spool linked its code in the full group first, and waited for ever; that group now comes last. That alone did not help, since a restarted agent opens its streams before its first probe; a stream that has saved nothing now leaves a full group. A command did not know of a group with two full stores, waited 10 s for each object and left a copy on the third; it now asks for the status first.
+An independent check found two omissions. A resent spool linked its code in the full group first, and waited for ever; that group now comes last. It still waits, since a restarted agent opens its streams before its first probe. A command did not know of a group with two full stores, waited 10 s for each object and left a copy on the third; it now asks for the status first.
 
 **Cost.** With several groups, one more round trip before a command's first write to each.
 
-**What remains.** A stream that is open when its group fills waits for space, as with one group. So does a spool whose code only the full group has. If exactly two stores are full, a stream that leaves their group leaves a segment on the third, on which a seal fails. A probe before the agent opens any stream would avoid that, but would delay its start, and was not tried. `TestStreamThatLeavesAFullGroupLeavesNoSingleCopy` is expected to fail.
+**What remains.** A stream that is open when its group fills waits for space, as with one group. So does a spool whose code only the full group has.
+
+**Failed attempt.** A stream that had saved nothing left a full group. With exactly two full stores it left a segment on the third, on which seals failed, and which revived the run if that store was down during `rm`. The change was undone. A probe before the agent opens any stream was not tried. `TestStreamThatPrecedesTheFirstStatusAvoidsAFullGroup` is expected to fail.
 
 **Test.** `TestNewDataAvoidsAFullGroup` and `TestCommandWritesNothingToAGroupWithTwoFullStores`.

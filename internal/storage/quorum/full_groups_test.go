@@ -2,11 +2,13 @@ package quorum_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/quorum"
@@ -29,15 +31,6 @@ func TestNewDataAvoidsAFullGroup(t *testing.T) {
 		cluster.WaitUntilReplicated()
 	}
 	prober := cluster.NewClient(pki.RoleAdmin)
-	var earlyWriters []*quorum.StreamWriter // opened before the first status, as by an agent that resends its spool
-	for index := range 8 {
-		writer, err := prober.OpenUniqueStream(fmt.Sprint("early", index), "stream")
-		requireSuccess(t, err)
-		defer writer.Close()
-		_, err = writer.Append(generateSegments(1, 10)[0])
-		requireSuccess(t, err)
-		earlyWriters = append(earlyWriters, writer)
-	}
 	for _, name := range prober.GetStoreNames() {
 		_, err := prober.GetStatus(t.Context(), name)
 		requireSuccess(t, err)
@@ -46,12 +39,6 @@ func TestNewDataAvoidsAFullGroup(t *testing.T) {
 		t.Fatalf("new data goes to %q, expected %q", actual, expected)
 	}
 	requireSuccess(t, prober.CheckWritable(t.Context()))
-	cluster.WaitUntil("each early stream is saved or has failed", func() bool {
-		return !slices.ContainsFunc(earlyWriters, func(writer *quorum.StreamWriter) bool {
-			saved, err := writer.GetSaved()
-			return saved.Length == 0 && !errors.Is(err, storerpc.CodeFull)
-		})
-	})
 	for index := range 16 {
 		run := fmt.Sprint("run", index)
 		writer, err := prober.OpenUniqueStream(run, "stream")
@@ -100,25 +87,25 @@ func startWithTwoFullStores(t *testing.T) *storetest.Cluster {
 }
 
 // A restarted agent opens its streams before its first probe.
-func TestStreamThatLeavesAFullGroupLeavesNoSingleCopy(t *testing.T) {
+func TestStreamThatPrecedesTheFirstStatusAvoidsAFullGroup(t *testing.T) {
 	t.Parallel()
 	cluster := startWithTwoFullStores(t)
 	client := cluster.NewClient(pki.RoleAdmin)
-	objectCount := cluster.GetStatus(2).ObjectCount
-	for index := range 8 {
-		writer, err := client.OpenUniqueStream(fmt.Sprint("run", index), "stream")
-		requireSuccess(t, err)
+	var err error
+	for index := 0; index < 16 && err == nil; index++ {
+		writer, openErr := client.OpenUniqueStream(fmt.Sprint("run", index), "stream")
+		requireSuccess(t, openErr)
 		defer writer.Close()
 		_, err = writer.Append(generateSegments(1, 10)[0])
 		requireSuccess(t, err)
+		cluster.WaitUntil("the segment is saved or refused", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+			defer cancel()
+			err = writer.WaitUntilSaved(ctx, 1)
+			return err == nil || errors.Is(err, storerpc.CodeFull)
+		})
 	}
-	cluster.WaitUntil("the third store has a segment", func() bool { return cluster.GetStatus(2).ObjectCount > objectCount })
-	lister, err := client.WithStore("store3") // two of three listings include it
-	requireSuccess(t, err)
-	for index := 0; index < 8 && err == nil; index++ {
-		err = client.Repair(t.Context(), getRun(t, lister, fmt.Sprint("run", index)))
-	}
-	knownissue.ExpectIntermittentFailure(t, "abandoned-stream-fails-seal", "two full stores lack a part of it", err)
+	knownissue.ExpectFailure(t, "resent-spool-waits-for-full-group", "and the quota is 1", err)
 }
 
 func TestCommandWritesNothingToAGroupWithTwoFullStores(t *testing.T) {

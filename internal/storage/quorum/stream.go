@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -65,7 +64,7 @@ func (c *Client) newStreamWriter(group *group, key object.Key, start Position) *
 
 // OpenUniqueStream is OpenStream at the zero Position, for a name that determines the
 // stream's content. If that stream has been removed the writer fails with ErrRemoved,
-// where one from OpenStream would write it again. If nothing is saved yet and only other groups have room, it fails with storerpc.CodeFull.
+// where one from OpenStream would write it again.
 func (c *Client) OpenUniqueStream(run, name string) (*StreamWriter, error) {
 	writer, err := c.OpenStream(run, name, Position{})
 	if err == nil {
@@ -184,10 +183,6 @@ func (w *StreamWriter) handleOutcome(sent attempt, response *storerpc.Response, 
 	}
 	savedLength := w.window.saved.Length
 	paused, fatal := w.window.handleOutcome(sent, response, err)
-	// It was opened before the client knew that its group is full, or knew another.
-	if fatal == nil && w.window.isRemovalFinal && savedLength == 0 && errors.Is(err, storerpc.CodeFull) && !slices.Contains(w.client.listGroupsWithRoom(), w.group) {
-		fatal = err
-	}
 	if fatal != nil {
 		w.stopWithError(fmt.Errorf("append to %s: %w", w.window.key, fatal))
 		return
