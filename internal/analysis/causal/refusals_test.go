@@ -79,3 +79,13 @@ func TestRefusalFollowsTheLockAfterAFailedScript(t *testing.T) {
 	q.addCommand("refusal", 10, 100, "SET k 2 NX", absentReply)
 	s.requireEdges(t, "lock -> refusal write_read guess")
 }
+
+func TestScoreFollowsTheConditionalWriteThatItShows(t *testing.T) {
+	s := newScenario()
+	p, q, r := s.addClients()
+	p.addCommand("", 0, 40, "ZADD k 101 m", ":1\r\n")
+	q.addCommand("write", 20, 350, "ZADD k GT 113 m", ":0\r\n")
+	r.addCommand("read", 45, 50, "ZSCORE k m", encodeBulk("113"))
+	q.addCommand("", 360, 365, "ZADD k 115 m", ":0\r\n")
+	s.findEdge(t, "write", "read")
+}

@@ -223,7 +223,8 @@ func (o *Orderer) selectSource(index int32) {
 // the others may not have applied at all, as after the error of a script, that one is the most plausible.
 func (o *Orderer) presumeExactWrite(index int32) {
 	h, operation := &o.history, &o.operations[index]
-	if !operation.Observed.isContent() && operation.Observed != digestExists || operation.hasFlag(flagMayBeStale|flagWriteConflict) || o.context.getAddress(operation).HasDerivedState {
+	isRefusal := operation.Observed == digestExists && operation.hasFlag(flagRejected)
+	if !operation.Observed.isContent() && !isRefusal || operation.hasFlag(flagMayBeStale|flagWriteConflict) || o.context.getAddress(operation).HasDerivedState {
 		return
 	}
 	nextWrite, _ := slices.BinarySearch(h.writes, index)
