@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"reprise/internal/analysis/protocol"
 )
 
 // http2Endpoint writes one direction of a connection.
@@ -46,6 +48,42 @@ func (e *http2Endpoint) writeMessage(streamID uint32, message string) {
 func (e *http2Endpoint) startCall(streamID uint32, method, request string) {
 	e.writeFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, streamID, e.encodeFields(":path", method, "content-type", "application/grpc")...)
 	e.writeMessage(streamID, request)
+}
+
+// With threads, the receipt of a reply can be recorded before the exit of its send.
+func TestErrorThatIsRecordedBeforeItsCall(t *testing.T) {
+	const expected = "failed: Put k -> not found"
+	for name, test := range map[string]struct {
+		order      []int // of the client's header and message, and the server's trailers and reset
+		sendTime   int64
+		isExpected bool
+	}{
+		"before the header":       {[]int{2, 0, 1}, 1, true},
+		"before the message":      {[]int{0, 2, 1}, 1, true},
+		"with a reset":            {[]int{2, 3, 0, 1}, 1, true},
+		"message after its error": {[]int{0, 2, 1}, 3, false},
+	} {
+		var input capture
+		client, server := newHTTP2Endpoint(&input, true), newHTTP2Endpoint(&input, false)
+		client.startCall(1, "/etcdserverpb.KV/Put", "\x0a\x01k")
+		server.writeFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, 1, server.encodeFields("grpc-status", "5", "grpc-message", "not found")...)
+		server.writeFrame(http2.FrameRSTStream, 0, 1, 0, 0, 0, 0)
+		var requests []string
+		connection := NewConnection(input.options, func(request *protocol.Request) {
+			requests = append(requests, request.Outcome.String()+": "+request.GetSummary())
+		})
+		connection.AddSent([]byte(http2.ClientPreface), protocol.Tag{Access: 1})
+		for _, index := range test.order {
+			if next := input.transfers[index]; next.isSent {
+				connection.AddSent(next.content, protocol.Tag{Access: uint64(index + 2), Time: test.sendTime})
+			} else {
+				connection.AddReceived(next.content, protocol.Tag{Access: uint64(index + 2), Time: 2})
+			}
+		}
+		if connection.Close(); slices.Equal(requests, []string{expected}) != test.isExpected || !test.isExpected && len(requests) > 0 {
+			t.Errorf("%s: requests are %q; expected %q: %t", name, requests, expected, test.isExpected)
+		}
+	}
 }
 
 // Each case continues a connection on whose stream 1 the client has sent a put of k.

@@ -94,7 +94,12 @@ type call struct {
 	openRequests                    []message
 	openSize                        int
 	firstSend                       protocol.Message // its Tags are those of notifications
-	isDone                          bool
+	// earlyEnd is the server's end of a call that has no request yet, and earlyOutcome what it means.
+	// With threads, it can be recorded before the exit of the send that it answers.
+	earlyEnd     message
+	earlyOutcome protocol.Outcome
+	// hasSentEnd means that the client has ended its side of the stream.
+	hasSentEnd, isDone bool
 }
 
 // IsCall reports whether the header of an HTTP/2 request starts a gRPC call.
@@ -123,6 +128,12 @@ func (c *call) AddSent(part *http2.Part) {
 		}
 		c.openRequests, c.openSize = append(c.openRequests, request), c.openSize+requestOverhead+len(request.content)
 	})
+	if c.hasSentEnd = part.EndsStream; c.earlyEnd.position.IsPresent() && (!c.AwaitsRequest() || c.hasSentEnd) {
+		if c.firstSend.First.Time > c.earlyEnd.position.Last.Time { // the server had refused the call by its header
+			c.openRequests = nil
+		}
+		c.endRequests(c.earlyEnd, c.earlyOutcome)
+	}
 }
 
 func (c *call) AddReceived(part *http2.Part) {
@@ -161,8 +172,17 @@ func getErrorOutcome(status string) protocol.Outcome {
 }
 
 func (c *call) End(position protocol.Message, reason string, outcome protocol.Outcome) {
+	if !position.IsPresent() || !c.AwaitsRequest() || c.hasSentEnd {
+		c.endRequests(message{position: position, errorText: reason}, outcome)
+	} else if !c.earlyEnd.position.IsPresent() {
+		c.earlyEnd.position.Extend(&position)
+		c.earlyEnd.errorText, c.earlyOutcome = reason, outcome
+	}
+}
+
+func (c *call) endRequests(end message, outcome protocol.Outcome) {
 	for len(c.openRequests) > 0 {
-		c.emitRequest(0, message{position: position, errorText: reason}, outcome)
+		c.emitRequest(0, end, outcome)
 	}
 	c.conversation.UndecodedSize += int64(len(c.partialRequest.content) + len(c.partialResponse.content))
 	c.isDone = true
