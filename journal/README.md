@@ -316,6 +316,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [A failed `EXEC` diverged on an identical server](bug-live-failed-exec-lacks-cause.md)
 - [A live replay put reads of a value before its first write](bug-live-first-write-guess-diverges.md)
 - [HTTP/2 bodies in an unknown coding were not compared](bug-live-http2-brotli-reproduced.md)
+- [A live replay took one table's ID to confirm another's](bug-live-id-of-other-table-confirms.md)
 - [A session that an idle timeout ended released its locks early in a live replay](bug-live-idle-holder-releases-early.md)
 - [An insert that committed after the next ID diverged in a live replay](bug-live-insert-commits-after-next-id.md)
 - [A live replay gave a row another ID and was `reproduced`](bug-live-interrupted-insert-shifts-ids.md)

@@ -181,7 +181,7 @@ func (q *sequencer) reserveIDs(insert *step) error {
 	insert.hasKnownIDCount = errors.Is(err, errWouldWait) || hasTimedOut && isRepeatableCount(drawn, timeout)
 	// A canceled statement that runs to its end has gone further than when it was recorded.
 	isComplete := !hasTimedOut && !errors.Is(err, errWouldWait)
-	insert.drawsOneID = isComplete && !slices.ContainsFunc(drawn, func(used reservation) bool { return used.endValue != used.NextValue+1 })
+	insert.drawsOneID = isComplete && len(drawn) == 1 && drawn[0].endValue == drawn[0].NextValue+1
 	if insert.statement.isCanceled && isComplete != insert.invertsReservation && q.canResetSequences(drawn) {
 		return q.resetSequences(insert, drawn)
 	}

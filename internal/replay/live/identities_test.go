@@ -228,3 +228,21 @@ func TestFunctionConfirmsItsIDAfterTwoCancellations(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "live-shown-id-diverges", "the row may get another ID", err)
 }
+
+// The function had drawn an ID of audit and none of devices. A reply that depends on the first says nothing about the second.
+func TestIDOfOneTableDoesNotConfirmAnother(t *testing.T) {
+	t.Parallel()
+	const resetTables = resetRacks + "; DROP TABLE IF EXISTS audit; CREATE TABLE audit (id serial PRIMARY KEY)"
+	server, log := sqltest.StartServer(t, sqltest.PostgreSQL), eventtest.NewLog()
+	administrator := server.Connect(t)
+	administrator.RequireStatement(resetTables + "; SELECT nextval('audit_id_seq')")
+	administrator.RequireStatement("CREATE FUNCTION add_both() RETURNS void LANGUAGE plpgsql AS $$BEGIN INSERT INTO audit DEFAULT VALUES; INSERT INTO devices (rack) VALUES (7); END$$")
+	client := addSession(t, server, log, "client")
+	addTimedExchange(client.process, newFailedExchange(server, "SELECT add_both()", "57014", 'I'), 4, 3000)
+	addCancellation(log)
+	for index, text := range []string{"INSERT INTO audit DEFAULT VALUES", "INSERT INTO devices (rack) VALUES (0)", "SELECT max(id), (SELECT count(*) FROM devices) FROM audit", "SELECT * FROM audit"} {
+		client.addStatement(4000+2*index, 4001+2*index, text)
+	}
+	administrator.RequireStatement(resetTables)
+	requireVerdict(t, log, server.Address, false)
+}
