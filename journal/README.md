@@ -215,6 +215,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [The test of a generated fleet failed on a fast machine](bug-fleet-test-has-too-few-periods.md)
 - [A flock that a child inherited counted as released by the parent](bug-flock-held-by-child.md)
 - [A follower exceeded 4 GB in a run with many children](bug-follower-exceeds-4-gb-with-children.md)
+- [Open: a follower grows with each process of its run](bug-follower-keeps-ended-processes.md)
 - [A removed combination left its runs pinned](bug-forced-rm-of-combination-leaves-pins.md)
 - [A write to a script's memory or library gave a divergence without a gap](bug-foreign-memory-write-has-no-gap.md)
 - [`--from` let a restored script run before its predecessors](bug-from-drops-skipped-gates.md)
@@ -246,6 +247,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [Rings exceeded the host's quota while the agent was frozen](bug-host-ring-quota-exceeded.md)
 - [A request that timed out or got a 5xx did not follow its cause](bug-http-5xx-unordered.md)
 - [An event of an HTTP stream preceded its write](bug-http-event-stream-unordered.md)
+- [Open: a hung disk delays a start at the process limit](bug-hung-disk-delays-start-at-process-limit.md)
 - [A follower on a hung disk blocked every command on its run](bug-hung-store-disk-blocks-commands.md)
 - [A worker with a hung disk blocked a replay](bug-hung-worker-disk-blocks-replay.md)
 - [Idle connections took all of a store's descriptors](bug-idle-connections-exhaust-store.md)
@@ -290,6 +292,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [A value that a later period wrote again still proved an edge](bug-later-period-repeats-proven-value.md)
 - [A command failed when the stores deleted the index that it was reading](bug-later-seals-end-running-command.md)
 - [Replacing the executable link ended a new PID namespace](bug-link-child-ends-pid-namespace.md)
+- [Open: the link count of an open file is not ordered after its removal](bug-link-count-unordered.md)
 - [An acknowledged LREM, LTRIM or LSET had no edges](bug-list-trim-unordered.md)
 - [`ls` computed EXPIRES from other inputs than the stores](bug-listed-expiry-time.md)
 - [A job expired although `ls` showed it as kept](bug-listed-race-neighbor-expires-whole.md)
@@ -336,6 +339,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [A database was restored after `CREATE SCHEMA`](bug-live-restore-ignores-schema-change.md)
 - [SCAN over keys with a lifetime exhausted the memory of a live replay](bug-live-scan-expiring-keys-hangs.md)
 - [Open: `XAUTOCLAIM` in a Lua script diverges in a live replay](bug-live-script-claims-no-idle-entry.md)
+- [Open: a live replay diverges although a reply shows the ID](bug-live-shown-id-diverges.md)
 - [Open: a live replay diverges at a single stale read after an unrelated write](bug-live-single-stale-read-diverges.md)
 - [A slow write without a reply got only a second](bug-live-slow-unanswered-write-diverges.md)
 - [The statements of a trial changed the session of the script](bug-live-sql-session-state-diverges.md)
@@ -355,6 +359,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [A private key was shown if it was printed indented](bug-logs-shows-multiline-secret.md)
 - [A command inside a gap stalled a replay from a checkpoint](bug-lost-child-stalls-from.md)
 - [The loss of a whole group released runs in other groups](bug-lost-group-unpins-runs.md)
+- [Open: the code of a lost group's passing runs stays](bug-lost-passing-runs-never-expire.md)
 - [Open: without experiments, a repeated read hides a lost update](bug-lost-update-hidden-by-identical-reread.md)
 - [`why` missed a lost update after an unused second read](bug-lost-update-hidden-by-reread.md)
 - [`why` said that a dropped write took effect](bug-lost-write-reported-as-applied.md)
@@ -409,6 +414,8 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [`pin` and `mark` succeeded without reaching a store](bug-pin-falls-back-to-import.md)
 - [`ls` promised too much for a pinned combination](bug-pinned-combination-hides-repetitions.md)
 - [`why` said that a poll's reply never changed, although later attempts got errors](bug-poll-errors-reported-as-unchanged-reply.md)
+- [Open: `why` misses the timeout of a poll that seeks](bug-poll-of-file-tail-not-named.md)
+- [Open: `why` misses the timeout of a script that follows a log](bug-poll-of-growing-log-not-named.md)
 - [Several ways of polling ordered nothing](bug-polled-state-unordered.md)
 - [A preemption overwrote a reused alternate stack](bug-preemption-overwrites-alternate-stack.md)
 - [The search for a preemption timed out in a loop with its counter in memory](bug-preemption-search-times-out.md)
@@ -469,6 +476,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [Requests on a connection from a gap were ignored](bug-requests-after-gap-are-ignored.md)
 - [A blocking pop was ordered after the push that put its job back](bug-requeued-job-reverses-pop.md)
 - [Running a failed job again released the other side of its race](bug-rerun-releases-race-neighbor.md)
+- [Open: a restarted agent waits for a full group](bug-resent-spool-waits-for-full-group.md)
 - [`setrlimit`, `mlockall` and shared semaphores differed from the kernel and glibc](bug-resource-limit-variants.md)
 - [A recent backup extracted in place left removed bytes in the bundles](bug-restore-in-place-keeps-removed-payload.md)
 - [A backup extracted into the data directory revived removed runs](bug-restore-in-place-revives-runs.md)
@@ -527,6 +535,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [Open: a cache that shows no stale value reverses an edge](bug-silent-cache-reverses-edge.md)
 - [The retention simulation failed with seed 1200431](bug-simulation-checker-stalls-network.md)
 - [A failed combination of one run kept nothing](bug-single-run-combination-loses-starts.md)
+- [Open: a `stat` of a shared output follows only two writers](bug-size-of-shared-log-unordered.md)
 - [A `stat` among many did not follow a write](bug-size-poll-among-many-unordered.md)
 - [`why` took an independent device for a replica](bug-skipped-device-reported-as-replica.md)
 - [`why` said that a sleeping lock holder waited for a pipe](bug-sleeping-holder-reported-as-pipe-wait.md)
