@@ -350,6 +350,7 @@ Each file says who found a bug, how it showed, its cause, its fix and its test.
 - [An HTTP write that is never answered delayed a live replay by minutes](bug-live-unanswered-write-delays-replay.md)
 - [A live replay executed a write that the server had never read](bug-live-unapplied-write-diverges.md)
 - [An HTTP body that the script did not finish reading diverged](bug-live-unread-http-body-diverges.md)
+- [Open: an unrelated ID confirms a generated one in a live replay](bug-live-unrelated-id-confirms.md)
 - [A failed `EXEC` diverged if `RENAME` had given the watched key its time to live](bug-live-watched-key-expiry-diverges.md)
 - [Eight kinds of synchronization had no edge](bug-local-channels-without-edges.md)
 - [A script that timed out kept its device lock after it exited](bug-lock-after-timed-out-holder-reversed.md)

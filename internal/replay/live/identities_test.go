@@ -1,6 +1,7 @@
 package live
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -245,4 +246,26 @@ func TestIDOfOneTableDoesNotConfirmAnother(t *testing.T) {
 	}
 	administrator.RequireStatement(resetTables)
 	requireVerdict(t, log, server.Address, false)
+}
+
+// The function had drawn ID 1, so the next row got ID 2. The reply with ID 1000 is that of an older row.
+func TestOlderRowDoesNotConfirmAnID(t *testing.T) {
+	t.Parallel()
+	const resetTable = resetRacks + "; INSERT INTO devices VALUES (1000, 9)"
+	server, log := sqltest.StartServer(t, sqltest.PostgreSQL), eventtest.NewLog()
+	administrator := server.Connect(t)
+	administrator.RequireStatement(resetTable + "; SELECT nextval('devices_id_seq')")
+	administrator.RequireStatement("CREATE FUNCTION add_rack() RETURNS void LANGUAGE plpgsql AS $$BEGIN INSERT INTO devices (rack) VALUES (7); END$$")
+	client := addSession(t, server, log, "client")
+	addTimedExchange(client.process, newFailedExchange(server, "SELECT add_rack()", "57014", 'I'), 4, 3000)
+	addCancellation(log)
+	client.addStatement(4000, 4001, "INSERT INTO devices (rack) VALUES (0)")
+	client.addStatement(4002, 4003, "SELECT id, rack FROM devices WHERE id = 1000")
+	administrator.RequireStatement(resetTable)
+	result, _, err := simulateReplay(t, newOptions(t, log, server.Address, 0))
+	if requireNoError(t, err); result.Divergence == nil {
+		requireRackID(t, administrator, "0", "1")
+		err = errors.New("the replay is reproduced with ID 1 instead of 2")
+	}
+	knownissue.ExpectFailure(t, "live-unrelated-id-confirms", "is reproduced", err)
 }
