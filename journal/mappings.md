@@ -13,7 +13,7 @@ without a gap. So did several uses of `madvise` and `mremap`, and an access beyo
 | Record the range of each of the process's own writes | Kept for larger mappings. It costs an `fstat` per write while one exists |
 | Soft-dirty bits or write protection | Not built. Both see only the process's own stores |
 
-SQLite is recognized by its header and by [the descriptor](bug-sqlite-file-mmap-enodev.md), so a script that maps a database to hash it is not refused.
+SQLite is recognized by its header and by [the descriptor](bugs/sqlite-file-mmap-enodev.md), so a script that maps a database to hash it is not refused.
 
 One comparison after each call is not enough. If the script stores B over A and another process restores A, the copy shows no change while replay still
 holds B. Writable mappings are therefore compared before the call too.

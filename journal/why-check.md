@@ -178,7 +178,7 @@ The table compares only the kind of the cause with the model-labelled one. None 
 | Build | An expected kind | Another kind | Unconfirmed or no cause |
 |---|---|---|---|
 | `c29e9c5` | 467 | 88 | 10 |
-| After the fixes of [bystanders](bug-why-names-bystander.md), [refutations](bug-why-rules-out-true-cause.md) and [polls](bug-why-misstates-polls-and-rollbacks.md) | 470 | 88 | 7 |
+| After the fixes of [bystanders](bugs/why-names-bystander.md), [refutations](bugs/why-rules-out-true-cause.md) and [polls](bugs/why-misstates-polls-and-rollbacks.md) | 470 | 88 | 7 |
 
 No answer lost its expected kind, and five went from `confirmed` to `consistent`. The texts that changed and those with an unexpected kind were read; the others were not checked sentence by sentence.
 `EtcdShellLostUpdate` still names only the symptom, and `ImageAndDigestReadMidRelease` a harmless race as `unconfirmed`.
