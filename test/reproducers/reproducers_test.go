@@ -73,11 +73,11 @@ func TestKnownIssues(t *testing.T) {
 	}
 }
 
-func TestREADMEListsEachKnownIssue(t *testing.T) {
-	_, section, _ := strings.Cut(readText(t, "../../README.md"), "## Known issues")
+func TestManualListsEachKnownIssue(t *testing.T) {
+	page := readText(t, "../../docs/known-issues.md")
 	for _, directory := range listDirectories(t) {
-		if name := filepath.Base(directory); !strings.Contains(section, "`"+name+"`") {
-			t.Errorf("the known issues of README.md lack %s", name)
+		if name := filepath.Base(directory); !strings.Contains(page, "`"+name+"`") {
+			t.Errorf("docs/known-issues.md lacks %s", name)
 		}
 	}
 }
