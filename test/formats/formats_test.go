@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
@@ -68,7 +69,7 @@ func TestStoredFormatsOpen(t *testing.T) {
 
 func startWithStores(t *testing.T, archivePath string, tables ...string) *testcluster.Cluster {
 	cluster := testcluster.Start(t, tables...)
-	for _, name := range []string{"store1", "store2", "store3"} {
+	for _, name := range []string{"store1", "store2", "store3", "agent"} {
 		cluster.EraseNode(name)
 	}
 	testcluster.RequireOutput(t, cluster.NewProgramCommand("tar", "--extract", "--no-same-owner",
@@ -82,7 +83,7 @@ func TestPinsMarksAndCombinationsOutlastAnUpgrade(t *testing.T) {
 		Run, State, Recording string
 		Pinned                bool
 	}
-	for _, version := range []string{"version1", "version2"} {
+	for _, version := range []string{"version1", "version2", "version3"} {
 		t.Run(version, func(t *testing.T) {
 			t.Parallel()
 			directory := filepath.Join(testcluster.GetRepositoryRoot(t), "test/formats/testdata", version)
@@ -108,5 +109,24 @@ func TestPinsMarksAndCombinationsOutlastAnUpgrade(t *testing.T) {
 			cluster.RequireSuccess("rm", "incident")
 			requireExpiry("held", "held-a", "held-b", "incident", "incident-good")
 		})
+	}
+}
+
+func TestArchiveAndSpoolOutlastAnUpgrade(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(testcluster.GetRepositoryRoot(t), "test/formats/testdata/version3")
+	cluster := startWithStores(t, filepath.Join(directory, "spool.tar.gz"))
+	testcluster.WaitUntil(t, "the spool is saved", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(cluster.LoadConfig().Agent.SpoolDirectory, "*.segments"))
+		return len(paths) == 0
+	})
+	archivedOutputs := slices.Collect(strings.Lines(readFixture(t, directory, "archived.stdout")))
+	for run, recorded := range map[string]string{
+		"spooled": readFixture(t, directory, "spooled.stdout"), "archived-1": archivedOutputs[0], "archived-70": archivedOutputs[69],
+	} {
+		cluster.RequireSuccess("verify", run)
+		if replayed := cluster.RequireSuccess("replay", run); replayed != recorded {
+			t.Errorf("the replay of %s printed %q, expected %q", run, replayed, recorded)
+		}
 	}
 }

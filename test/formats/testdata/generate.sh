@@ -14,6 +14,8 @@ cc "${flags[@]}" -static-pie -o interpreter "$source"
 cc "${flags[@]}" -pie "-Wl,--dynamic-linker=$work_directory/interpreter" -o program "$source"
 echo 'void _start(void) { __asm__("syscall" : : "a"(231), "D"(0)); }' | cc "${flags[@]}" -static-pie -o quiet-interpreter -x c -
 cc "${flags[@]}" -pie "-Wl,--dynamic-linker=$work_directory/quiet-interpreter" -o succeed "$source"
+cc "${flags[@]}" -DWAIT_FOR_INPUT -static-pie -o waiting-interpreter "$source"
+cc "${flags[@]}" -pie "-Wl,--dynamic-linker=$work_directory/waiting-interpreter" -o wait "$source"
 sleep 11 # the agent stores files by hash only once they are no longer new
 
 # The namespaces keep this machine's name and addresses out of the recording.
@@ -26,7 +28,7 @@ hostname host-1
 ./reprise export fixture -o export.reprise
 ./reprise verify fixture
 ./reprise cluster down
-tar --create --gzip --file stores.tar.gz --directory home/data store1 store2 store3
+tar --create --gzip --file stores.tar.gz --directory home/data --exclude reserve store1 store2 store3
 
 ./reprise cluster up
 for run in pinned marked held-a held-b incident-good unkept; do
@@ -39,6 +41,22 @@ done
 ./reprise mark --failed marked
 ./reprise ls --json >kept.json
 ./reprise cluster down
-tar --create --gzip --mtime 2024-01-01 --file kept.tar.gz --directory home/data store1 store2 store3
+tar --create --gzip --mtime 2024-01-01 --file kept.tar.gz --directory home/data --exclude reserve store1 store2 store3
+
+# The stores archive from 256 objects. The last script runs while they are down, so its events are only in the spool.
+./reprise cluster up
+for index in $(seq 70); do
+  ./reprise record --required --run "archived-$index" -- ./program </dev/null >>archived.stdout 2>/dev/null || true
+done
+mkfifo input
+./reprise record --required --run spooled -- ./wait <input >spooled.stdout 2>/dev/null &
+exec 3>input
+sleep 7
+./reprise cluster status | awk '$2 == "store" { print $3 }' | xargs kill
+sleep 2
+exec 3>&-
+sleep 4
+./reprise cluster down
+tar --create --gzip --file spool.tar.gz --directory home/data --exclude reserve store1 store2 store3 agent
 END
-cp stdout seal.json dump.json export.reprise stores.tar.gz kept.json kept.tar.gz "$output_directory"
+cp stdout seal.json dump.json export.reprise stores.tar.gz kept.json kept.tar.gz spool.tar.gz {archived,spooled}.stdout "$output_directory"

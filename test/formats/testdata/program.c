@@ -12,6 +12,9 @@ static long invoke(long number, long a, long b, long c) {
 __attribute__((force_align_arg_pointer)) void _start(void) {
   int pipe[2];
   unsigned char line[9];
+#ifdef WAIT_FOR_INPUT
+  invoke(SYS_read, 0, (long)line, 1);
+#endif
   invoke(SYS_pipe, (long)pipe, 0, 0);
   if (!invoke(SYS_fork, 0, 0, 0)) {
     invoke(SYS_getrandom, (long)line, sizeof line, 0);
