@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -89,8 +88,8 @@ func (p *process) endOutput(entry, exit *event.Event) *outcome {
 	}
 	content := slices.Concat(entry.Buffers.Find(event.RolePayload), exit.Buffers.Find(event.RolePayloadRest))
 	chunk := outputChunk{entry.Time, exit.Time, stream, content[:min(int64(len(content)), exit.Result)], p.index, exit.Access}
-	if interval := exit.Buffers.Find(event.RoleOutputInterval); len(interval) == 16 {
-		chunk.time, chunk.endTime = int64(binary.LittleEndian.Uint64(interval)), int64(binary.LittleEndian.Uint64(interval[8:]))
+	if start, end, hasInterval := exit.GetOutputInterval(); hasInterval {
+		chunk.time, chunk.endTime = start, end
 	}
 	return &outcome{chunk: chunk}
 }

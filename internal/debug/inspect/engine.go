@@ -74,7 +74,7 @@ func (e *Engine) GetScriptIndex(processIndex int) int {
 	return processIndex
 }
 
-// SortByTime is a stable sort that moves each element once.
+// SortByTime is a stable sort that moves each element once. It calls getTime once for each element, in order.
 func SortByTime[T any](elements []T, getTime func(*T) time.Time) []T {
 	keys := make([][2]int64, len(elements))
 	for index := range elements {

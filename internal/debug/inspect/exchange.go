@@ -71,10 +71,10 @@ func (t *exchangeTable) addRecord(record *Record) {
 	}
 	if last, tail := t.getExchange(key), display.GetTail(payload); record.isSend() {
 		record.answered, last.sent = last.received, append(last.sent[:0], tail...)
-		record.preceding, record.startsAnswer, last.isSending = extendStream(&last.sentStream, tail), !last.isSending, true
+		record.preceding, record.continuesMessage, last.isSending = extendStream(&last.sentStream, tail), last.isSending, true
 	} else {
 		record.answered, last.received = last.sent, append(last.received[:0], tail...)
-		record.preceding, last.isSending = extendStream(&last.receivedStream, tail), false
+		record.preceding, record.continuesMessage, last.isSending = extendStream(&last.receivedStream, tail), !last.isSending, false
 	}
 	if record.Description.Kind == descriptor.KindFile {
 		record.answered = nil

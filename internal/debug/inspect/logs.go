@@ -21,6 +21,8 @@ type OutputLine struct {
 	// Access wrote the first byte of the line.
 	Access uint64    `json:"access"`
 	Time   time.Time `json:"time"`
+	// Monotonic is Time on the monotonic clock of the process's host.
+	Monotonic int64 `json:"-"`
 	// Stream is "stdout", "stderr" or StreamGap.
 	Stream string `json:"stream"`
 	// Payload is the raw line with its terminator, or the description of a gap.
@@ -32,8 +34,23 @@ func (e *Engine) ListOutput(ctx context.Context, processIndexes []int) ([]Output
 	linesByProcess, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]OutputLine, error) {
 		return LoadCachedForProcess(ctx, e, "output", processIndex, e.readOutput)
 	})
-	lines := slices.Concat(linesByProcess...)
-	return e.joinLines(SortByTime(lines, func(line *OutputLine) time.Time { return line.Time })), err
+	return e.joinLines(e.sortLines(slices.Concat(linesByProcess...))), err
+}
+
+// sortLines merges hosts by their wall clocks. The lines of one host keep their order even if its wall clock is set back.
+func (e *Engine) sortLines(lines []OutputLine) []OutputLine {
+	lines = SortByTime(lines, func(line *OutputLine) time.Time { return time.Unix(0, line.Monotonic) })
+	latestByBootID := map[string]time.Time{}
+	return SortByTime(lines, func(line *OutputLine) time.Time {
+		if line.Monotonic == 0 { // a gap before any event
+			return line.Time
+		}
+		bootID := e.Processes[line.ProcessIndex].Script.BootID
+		if line.Time.After(latestByBootID[bootID]) {
+			latestByBootID[bootID] = line.Time
+		}
+		return latestByBootID[bootID]
+	})
 }
 
 // joinLines continues each unterminated line with the next write of its process or of a descendant.
@@ -116,6 +133,7 @@ func (c *OutputCollector) AddRecord(ctx context.Context, record *Record) error {
 // AddWrite adds a gap, or the payload of any write as lines of stream.
 func (c *OutputCollector) AddWrite(ctx context.Context, record *Record, stream string) error {
 	line := OutputLine{ProcessIndex: record.Process, Process: c.processName, Access: record.AccessNumber, Time: record.GetTime().UTC(), Stream: stream}
+	line.Monotonic = record.monotonic
 	if record.Gap != nil {
 		line.Access, line.Stream, line.Payload = record.Gap.FirstAccess, StreamGap, []byte(display.FormatGap(*record.Gap))
 		c.Lines, c.unterminated = append(c.Lines, line), nil

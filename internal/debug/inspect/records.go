@@ -37,14 +37,14 @@ type Record struct {
 	answered []byte
 	// preceding is the end of the earlier payloads in the same direction.
 	preceding []byte
-	// startsAnswer marks the first send after a receive.
-	startsAnswer bool
-	monotonic    int64
-	reader       *recordReader
+	// continuesMessage says that no payload in the opposite direction lies between preceding and this one.
+	continuesMessage bool
+	monotonic        int64
+	reader           *recordReader
 }
 
 // GetTime returns when the record could first affect others or was affected by them: the
-// entry of a send and the exit of any other access.
+// entry of a send and the exit of any other access. A write to a standard stream counts from when it had the stream's lock.
 func (r *Record) GetTime() time.Time {
 	if r.monotonic == 0 { // a gap before any event
 		return r.reader.script.StartTime
@@ -188,13 +188,24 @@ func (r *recordReader) enqueuePending(isComplete func(*access.Access) bool) {
 	})
 }
 
-func (r *recordReader) enqueueAccess(made *access.Access) {
-	r.monotonic = made.Entry.Time
-	if made.Exit != nil && !made.IsSend() {
-		r.monotonic = made.Exit.Time
+func (r *recordReader) enqueueAccess(recorded *access.Access) {
+	r.monotonic = getEffectTime(recorded)
+	r.queue = append(r.queue, Record{Process: r.processIndex, AccessNumber: recorded.GetNumber(), Access: recorded,
+		Description: recorded.Description, monotonic: r.monotonic, reader: r})
+}
+
+// getEffectTime returns the monotonic time of Record.GetTime.
+func getEffectTime(recorded *access.Access) int64 {
+	if recorded.Exit == nil {
+		return recorded.Entry.Time
 	}
-	r.queue = append(r.queue, Record{Process: r.processIndex, AccessNumber: made.GetNumber(), Access: made,
-		Description: made.Description, monotonic: r.monotonic, reader: r})
+	if start, _, hasInterval := recorded.Exit.GetOutputInterval(); hasInterval {
+		return start
+	}
+	if recorded.IsSend() {
+		return recorded.Entry.Time
+	}
+	return recorded.Exit.Time
 }
 
 func (r *recordReader) enqueueEvent(current *event.Event) {

@@ -1,12 +1,14 @@
 package inspect_test
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -116,5 +118,35 @@ func TestSourceRebuildsFilesInsideTheDirectory(t *testing.T) {
 	inspecttest.RequireLines(t, lines, "opt/a.py print(1)", "outside.py x", "opt/a.py~2 print(2)")
 	if _, err := analyzer.WriteCodeFiles(t.Context(), []int{1}, false, directory); err == nil {
 		t.Error("a file with other content was replaced")
+	}
+}
+
+// Thread 2 enters its write last, but takes the stream's lock first.
+func TestOutputOfThreadsIsInTheOrderOfTheStream(t *testing.T) {
+	log := eventtest.NewLog()
+	script := log.AddScript("a", "10.0.0.1")
+	for thread, text := range []string{"second\n", "first\n"} {
+		entryTime, lockTime := time.Second+time.Duration(thread), 2*time.Second-time.Duration(10*thread)
+		interval := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(lockTime)), uint64(lockTime+1))
+		script.SetThread(uint32(thread+1)).EnterAccess(unix.SYS_WRITE, eventtest.NewBuffers(event.RolePayload, text), 1, 0, len(text)).
+			ExitAccess(len(text), eventtest.NewBuffers(event.RoleOutputInterval, interval)).SetInterval(entryTime, 3*time.Second)
+	}
+	analyzer := inspecttest.NewAnalyzer(t, log)
+	var lines []string
+	for _, line := range inspecttest.RequireValue(analyzer.ListOutput(t.Context(), analyzer.ListProcessIndexes())) {
+		lines = append(lines, analyzer.FormatOutputLine(&line))
+	}
+	inspecttest.RequireLines(t, lines, "first", "second")
+}
+
+func TestOutputKeepsItsOrderWhenTheClockIsSetBack(t *testing.T) {
+	log := eventtest.NewLog()
+	log.AddScript("a", "10.0.0.1").SetTime(10*time.Hour).WritePayload(1, "first\n").SetTime(12*time.Hour).WritePayload(1, "second\n")
+	log.AddClockSample("10.0.0.1", event.ClockSample{Monotonic: int64(9 * time.Hour), Realtime: int64(100 * time.Hour)})
+	log.AddClockSample("10.0.0.1", event.ClockSample{Monotonic: int64(11 * time.Hour), Realtime: int64(50 * time.Hour)})
+	analyzer := inspecttest.NewAnalyzer(t, log)
+	lines := inspecttest.RequireValue(analyzer.ListOutput(t.Context(), analyzer.ListProcessIndexes()))
+	if len(lines) != 2 || string(lines[0].Payload) != "first\n" || !lines[0].Time.After(lines[1].Time) {
+		t.Errorf("the lines are %+v, expected the first line first, with the later time", lines)
 	}
 }

@@ -23,7 +23,7 @@ import (
 // stores publish the list beside the pack of a large recording, and otherwise it is cached.
 
 // secretRulesVersion must increase when the code finds other secrets in the same recording, unless a pattern has changed too.
-const secretRulesVersion = 4
+const secretRulesVersion = 5
 
 // Secret is a confidential value and its first occurrence in a process.
 type Secret struct {
@@ -191,9 +191,13 @@ func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err er
 	if len(payload) == 0 {
 		return err
 	}
-	values := display.ListPayloadSecrets(payload, isCode || record.GetStreamName() != "" || bytes.HasPrefix(payload, []byte("#!")))
+	isCode = isCode || record.GetStreamName() != "" || bytes.HasPrefix(payload, []byte("#!"))
+	values := display.ListPayloadSecrets(payload, isCode)
+	if record.continuesMessage {
+		values = append(values, display.ListContinuedSecrets(record.preceding, payload, isCode)...)
+	}
 	if values = append(values, display.ListReplySecrets(record.answered, payload)...); record.isSecret() {
-		values = append(values, listAnswerValues(payload, record.startsAnswer)...)
+		values = append(values, listAnswerValues(payload, record.isSend() && !record.continuesMessage)...)
 	}
 	if len(values) > 0 {
 		c.addValues(record.AccessNumber, describeSource(record), values)

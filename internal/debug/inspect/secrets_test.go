@@ -137,3 +137,15 @@ func TestLargeTLSWriteIsShownAndSearchedForSecrets(t *testing.T) {
 		AddInput(event.CallTLSWrite, 0, eventtest.NewBuffers(event.RolePayload|event.RoleReference, hash[:])).WritePayload(1, "sent SECRET-upload\n")
 	requireMaskedEcho(t, log, 0, "PUT /config")
 }
+
+func TestContextOfASecretMayBeInTheEarlierPayload(t *testing.T) {
+	log := eventtest.NewLog()
+	log.AddScript("a", "10.0.0.1").ConnectSocket(3, "10.0.0.1:5000", "10.0.0.9:80").
+		SendPayload(3, "--x\r\nContent-Disposition: form-data; name=\"password\"\r\n\r\n").SendPayload(3, "Zx9qv7first").SendPayload(3, "\r\n--x--").
+		ReceivePayload(3, `{"name": "API_TOKEN", "val`).ReceivePayload(3, `ue": "Zx9qv7second"} {"passw`).ReceivePayload(3, `ord": "Zx9qv7third"}`).
+		ReceivePayload(3, "Password: ").SendPayload(3, "\n").ReceivePayload(3, "router-17").ExitProcess(0)
+	formatter := inspecttest.NewAnalyzer(t, log).Formatter
+	if actual, expected := formatter.FormatText("Zx9qv7first Zx9qv7second Zx9qv7third router-17"), "*** *** *** router-17"; actual != expected {
+		t.Errorf("the masked text is %q, expected %q", actual, expected)
+	}
+}

@@ -11,22 +11,27 @@ func listDevicePatterns() []secretPattern {
 			`simple|plain(?:text)?|clear|encrypted|hashed|ENC|local|remote|level|key|key-string|password|read|write|text|type|value)[ \t]+)*`
 		secret = `(?:\\"([^\r\n]*?)\\"|"([^"\r\n]*)"|((?:[^\s"\\]|\\[^nr"])+))`
 		value  = `[ \t]+` + encoding + secret
+		// mixedWord has at least six characters, with a letter and a digit.
+		mixedWord = `[a-z][^\s"'\\]{4,}\d[^\s"'\\]*|[a-z][^\s"'\\]*\d[^\s"'\\]{4,}|\d[^\s"'\\]*[a-z][^\s"'\\]{4,}`
 		// statementStart also matches in JSON and after a prompt.
 		statementStart = `(?:^|\\n|["'#])[ \t]*`
 		statementEnd   = `;?[ \t]*(?:$|\r|\\[nr]|["']|##|!)`
 	)
 	return []secretPattern{
 		// Keywords that mean nothing else.
-		{"-key|key-string|-password|-secret|-psk|psksecret|auth-pass|priv-pass",
-			`\b(?:(?:authentication|message-digest|server|privacy|shared|preshared|auth|priv)-key|key-string|wpa-psk|psksecret|(?:chap|shared|client)-secret|` +
-				`(?:encrypted|simple|authentication|privacy|plain-text|area|domain|hello|local|auth|priv)-password(?:-value)?|(?:auth|priv)-pass)` +
+		{"-key|key-string|-password|-secret|-psk|psksecret|auth-pass|priv-pass|auth_pass|wpa-|pass-phrase|.psk|key-octet",
+			`\b(?:(?:authentication|message-digest|server|privacy|shared|preshared|auth|priv)-key|key(?:-octet)?-string|(?:chap|shared|client)-secret|` +
+				`wpa-(?:psk|passphrase|hexkey)|pass-phrase|psksecret|psk set-key|sec(?:urity)?\.psk|auth_pass|` +
+				`(?:encrypted|simple|authentication|privacy|plain-text|area|domain|hello|local|login|auth|priv)-password(?:-value)?|(?:auth|priv)-pass)` +
 				`(?:[ \t]+(?:address|hostname)[ \t]+` + words + `key)?` + value},
 		// Statements that have a key or a password after their operands.
 		{" key |\tkey ", `\b(?:(?:tacacs|radius|tacplus|hwtacacs|ldap)(?:-server)?|server-private|isakmp|pac|ospfv?3?|key-chain|client)[ \t]+` + words + `key` + value},
 		{"password|passwd|secret", `\b(?:username|local-user|enable|neighbor|peer|ppp|isis|vtp|ftp|wlan|(?:tacacs|radius|tacplus)(?:-server)?)[ \t]+` +
 			words + `(?:password|secret)` + value},
 		{"password|passwd|secret|passphrase", `(?m)` + statementStart + `set[ \t]+` + words + `(?:password|passwd|secret|passphrase)` + value},
-		{"password|secret| key |\tkey ", `(?m)` + statementStart + `(?:password|secret|key)` + value + statementEnd},
+		{"password|passphrase|psk|secret| key |\tkey ", `(?m)` + statementStart + `(?:password|passphrase|psk|secret|key)` + value + statementEnd},
+		// In any other statement, a digit between letters or symbols tells a secret from the next word of a sentence.
+		{"password|passwd|passphrase|psk", `\b(?:password|passwd|passphrase|psk)[ \t]+` + encoding + `(` + mixedWord + `)`},
 		{"authentication ", `\b(?:(?:standby|vrrp|glbp|hsrp)(?:[ \t]+\d+)?|nhrp)[ \t]+authentication` + value},
 		{"authentication md5 |authentication sha|authentication ipsec ", `\bauthentication[ \t]+(?:ipsec spi \d+[ \t]+)?(?:md5|sha\d*)` + value},
 		// SNMP users, trap receivers and communities.

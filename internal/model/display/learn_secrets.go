@@ -11,8 +11,28 @@ import (
 // ListPayloadSecrets returns the values in content that their context identifies as secrets, for
 // Formatter.AddSecrets. If isCode is true, content may be source code or a traceback, where the
 // right side of password=name is a variable, and so only quoted strings count.
-func ListPayloadSecrets(content []byte, isCode bool) (secrets []string) {
-	for _, span := range matchSecretPatterns(content) {
+func ListPayloadSecrets(content []byte, isCode bool) []string {
+	return listSpanSecrets(content, matchSecretPatterns(content), isCode)
+}
+
+// ListContinuedSecrets is ListPayloadSecrets for the secrets at the start of content whose context is in
+// preceding, the end of the previous payload of the same message.
+func ListContinuedSecrets(preceding, content []byte, isCode bool) []string {
+	const maxHintSize, maxSecretSize = 32, 4096
+	boundary := slices.Concat(preceding, content[:min(len(content), maxHintSize)])
+	if offset, patterns := getSecretMatcher().findHint(boundary, 0); patterns == 0 || offset >= len(preceding) {
+		return nil
+	}
+	joined := slices.Concat(preceding, content[:min(len(content), maxSecretSize)])
+	spans := slices.DeleteFunc(matchSecretPatterns(joined), func(span [2]int) bool {
+		isTruncated := span[1] == len(joined) && len(content) > maxSecretSize
+		return span[1] <= len(preceding) || isTruncated
+	})
+	return listSpanSecrets(joined, spans, isCode)
+}
+
+func listSpanSecrets(content []byte, spans [][2]int, isCode bool) (secrets []string) {
+	for _, span := range spans {
 		value := string(content[span[0]:span[1]])
 		if isQuoted := span[0] > 0 && bytes.ContainsAny(content[span[0]-1:span[0]], `"'`); !isQuoted {
 			if value = strings.TrimRight(value, `',;)]`); isCall(value) || isCode && isExpression(value) {

@@ -11,11 +11,13 @@ import (
 )
 
 // secretName matches the end of an identifier whose value is confidential.
-const secretName = `(?:pass(?:word|wd|phrase)|pgpass|sshpass|[_-]pass|[_-]pwd|[_-]auth|secret|token|(?:api|access|private|secret|auth)[_-]?key|(?:tacacs|radius)[_-]key|community|credentials?)`
+const secretName = `(?:(?:pass(?:[_-]?(?:word|phrase|code)|wd)|secret|community)(?:[12]|[_-]?(?:string|value|text|hash|confirm(?:ation)?))?|` +
+	`pgpass|sshpass|[_-](?:pass|pwd|auth)|(?-i:[a-z](?:Pass|Pwd))|psk|token|secret[_-]id|credentials?|(?:tacacs|radius)[_-]key|[_-]key-data|` +
+	`(?:api|access|priv(?:ate)?|secret|auth|shared|encryption|signing)[_-]?key)`
 
 // secretNameHints are the hints of a pattern that has secretName.
-const secretNameHints = "password|passwd|passphrase|pgpass|sshpass|_pass|-pass|_pwd|-pwd|_auth|-auth|secret|token|" +
-	"_key|-key|apikey|accesskey|privatekey|authkey|community|credential"
+const secretNameHints = "pass|pwd|psk|_auth|-auth|secret|token|community|credential|" +
+	"_key|-key|apikey|accesskey|privkey|privatekey|authkey|sharedkey|encryptionkey|signingkey"
 
 // secretPattern is a regular expression in which every capture group is a secret.
 type secretPattern struct {
@@ -45,7 +47,13 @@ func listSecretPatterns() []secretPattern {
 		// URL credentials.
 		{"://", `://[^\s/:@]*:([^\s/]+)@`},
 		// Assignments in JSON, YAML, query strings, headers and environments, and options.
-		{secretNameHints, secretName + `\\?["']?[ \t]*(?:=>|[:=])[ \t]*(?:\\"([^\r\n]*?)\\"|` + value + `)`},
+		{secretNameHints, secretName + `(?:\\?["']?[ \t]*(?:=>|[:=])|\]=|%5D=)[ \t]*(?:\\"([^\r\n]*?)\\"|` + value + `)`},
+		// Names that are secret only in some forms: PWD is a directory, and "pass" may label a count or a word of a result.
+		{"pass|pwd", `(?-i:["']pwd["'])[ \t]*(?:=>|:)[ \t]*` + literal + `|[?&](?:pass|pwd)=` + value},
+		{"pass", `["']pass["'][ \t]*(?:=>|:)[ \t]*["']([a-z ]*[^a-z "'\r\n][^"'\r\n]*)["']`},
+		// A field of a multipart form, and an element that an attribute names.
+		{"form-data", `form-data;[ \t]*name="?[^\s";]*` + secretName + `\]?"?(?:;[^\r\n]*)?\r?\n(?:[^\r\n]+\r?\n)*\r?\n((?s:.*?))(?:\r?\n--|\z)`},
+		{secretNameHints, ` (?:name|key|id)=["'][^\s"']*` + secretName + `["'](?:[^<>]*[^<>/])?>([^<\s][^<]*)</`},
 		// String literals in code and in printed objects: after a subscript or a type, with a prefix, in a list, or as a default.
 		{secretNameHints + "|$pass", `(?:` + secretName + `|\$pass)\d?["']?[\]}]?(?:: *(?:str|string|bytes|Optional\[str\]|str \| None))?` +
 			`[ \t]*(?:=>|:=|[:=])[ \t]*\[?` + literal},
@@ -189,6 +197,7 @@ func matchSecretPatterns(content []byte) (spans [][2]int) {
 			}
 			spans = appendSecretSpans(spans, content, start, matches)
 		}
+		spans = appendSiblingSecrets(spans, content[:end], start)
 		// A backslash is an escape in MySQL's strings, but not in PostgreSQL's.
 		if spans = appendInsertedSecrets(spans, content[:end], start, false); bytes.Contains(content[start:end], []byte(`\'`)) {
 			spans = appendInsertedSecrets(spans, content[:end], start, true)

@@ -1,0 +1,104 @@
+package display
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+// requireMaskedAndLearned checks that each § of template, and nothing else, is a secret.
+func requireMaskedAndLearned(t *testing.T, template, secret string) {
+	t.Helper()
+	text, expected := strings.ReplaceAll(template, "§", secret), strings.ReplaceAll(template, "§", Mask)
+	if actual := string(new(Formatter).MaskBytes([]byte(text))); actual != expected {
+		t.Errorf("MaskBytes(%q) = %q, expected %q", text, actual, expected)
+	}
+	if learned := ListPayloadSecrets([]byte(text), false); slices.Contains(learned, secret) != (text != template) {
+		t.Errorf("ListPayloadSecrets(%q) = %q", text, learned)
+	}
+}
+
+var siblingFieldTemplates = []string{
+	`{"name": "DB_PASSWORD", "value": "§"}`,
+	`[{"value":"eu-1","name":"REGION"},{"value":"§","name":"API_TOKEN"},{"name":"PORT","value":"5432"}]`,
+	"{\n  \"key\": \"deploy_token\",\n  \"scope\": {\"name\": \"a\", \"value\": \"b\"},\n  \"value\": \"§\"\n}",
+	`{"body": "{\"name\": \"DB_PASSWORD\", \"value\": \"§\"}"}`,
+	`{'ParameterKey': 'DBPassword', 'ParameterValue': '§'}`,
+	`{"op":"replace","path":"/data/password","value":"§"}`,
+	`{ name => 'enable_secret', value => '§' }`,
+	"env:\n- name: DB_PASSWORD\n  value: §\n- name: DB_HOST\n  value: db1\n",
+	"env:\r\n  - value: \"§\"\r\n    name: DB_PASSWORD\r\n",
+	"- name: DB_PASSWORD\n  valueFrom:\n    secretKeyRef: {}\n- name: DB_HOST\n  value: db1\n",
+	"<property>\n <name>db.password</name>\n <value>§</value>\n</property><property><name>db.host</name><value>db1</value></property>",
+	`<add key="ApiKey" value="§"/><add key="Host" value="db1"/>`,
+	`<input name="user" value="ops"><input type="password" name="p" value="§">`,
+	`<INPUT VALUE='§' required TYPE=PASSWORD>`,
+	`<input type="hidden" name="user[password]" value="§">`,
+	`<meta name="csrf-token" content="§">`,
+	`{"name": "password_policy", "value": "strict"}`,
+	`{"name": "reset the password", "value": "done"}`,
+}
+
+func TestValueBesideASecretNameIsMaskedAndLearned(t *testing.T) {
+	const part = "--x\r\nContent-Disposition: form-data; name="
+	for _, template := range append(siblingFieldTemplates,
+		part+"\"user\"\r\n\r\nops\r\n"+part+"\"password\"\r\n\r\n§\r\n"+part+"\"site\"\r\n\r\nams\r\n--x--\r\n",
+		part+"api_key\r\nContent-Type: text/plain\r\nContent-Length: 9\r\n\r\n§\r\n--x--",
+		`<entry key="db.password">§</entry><entry key="db.host">db1</entry>`,
+		`<textarea name="private_key" rows="3">§</textarea>`,
+	) {
+		for _, secret := range []string{"Zx9!qv-7", "correct horse"} {
+			requireMaskedAndLearned(t, template, secret)
+		}
+	}
+}
+
+func TestSpellingsOfSecretNames(t *testing.T) {
+	for _, name := range []string{
+		"pass_phrase", "pass-phrase", "passPhrase", "passcode", "psk", "wpa_psk", "preSharedKey", "encryption_key", "privKey",
+		"password_confirmation", "password2", "SecretString", "secret_id", "community_string", "client-key-data", "adminPass", "dbPwd", "pwd", "pass",
+	} {
+		requireMaskedAndLearned(t, `{"`+name+`": "§"}`, "Zx9!qv-7")
+		requireMaskedAndLearned(t, "POST /login?user=ops&"+name+"=§&next=1", "Zx9!qv-7")
+	}
+	for _, template := range []string{
+		"user[password]=§&a=1", "user%5Bpassword%5D=§&a=1", `{"bypass": "yes", "PWD": "/srv", "pass": 12, "token_id": "17"}`,
+	} {
+		requireMaskedAndLearned(t, template, "Zx9!qv-7")
+	}
+}
+
+func TestPassphraseStatements(t *testing.T) {
+	for _, template := range []string{
+		"pass-phrase §", "passphrase §", " wpa-passphrase §", "psk set-key ascii 0 §", " security wpa psk set-key ascii 0 §",
+		"security wpa2 psk pass-phrase § aes", "ap(config)# passphrase 0 §\r\n", `wpa-passphrase "§"`, " wpa-hexkey §", " psk §",
+		"nmcli con modify office wifi-sec.psk §", " auth_pass §", " ldap-login-password §", " key-octet-string §",
+		"Enter passphrase for key '/root/id':", "incorrect passphrase supplied", "security wpa akm psk\nno shutdown", "key-management psk enable",
+	} {
+		for _, secret := range []string{"Zx9!qv-7", "swordfish"} {
+			requireMaskedAndLearned(t, template, secret)
+		}
+	}
+	for _, template := range []string{"ssid office passphrase § hidden", "user add ops password § role admin", "tunnel 1 psk §"} {
+		requireMaskedAndLearned(t, template, "Zx9!qv-7")
+	}
+}
+
+func TestPatternsFitTheirSet(t *testing.T) {
+	if count := len(listSecretPatterns()); patternSet(1)<<(count-1) == 0 {
+		t.Errorf("patternSet has fewer than %d bits", count)
+	}
+}
+
+func FuzzSiblingSecrets(f *testing.F) {
+	for _, template := range siblingFieldTemplates {
+		f.Add([]byte(template))
+	}
+	f.Fuzz(func(t *testing.T, content []byte) {
+		for _, span := range appendSiblingSecrets(nil, content, 0) {
+			if span[0] < 0 || span[0] >= span[1] || span[1] > len(content) {
+				t.Fatalf("span %v is outside %q", span, content)
+			}
+		}
+	})
+}
