@@ -48,6 +48,8 @@ type addressUsage struct {
 	isDeclared, isSocketPath bool
 	hasWrites                bool
 	hasWideFootprints        bool
+	// followsGap means that some process used the address after a gap.
+	followsGap, hasSelectedDatabase bool
 	// batchedCount counts the operations that follow one on another key in their request or pipeline.
 	batchedCount int
 }
@@ -56,6 +58,7 @@ func (u *addressUsage) addUsage(added *addressUsage) {
 	u.protocol, u.localHost, u.server.ID = cmp.Or(u.protocol, added.protocol), added.localHost, cmp.Or(u.server.ID, added.server.ID)
 	u.server.IsReplica, u.operationCount = u.server.IsReplica || added.server.IsReplica, u.operationCount+added.operationCount
 	u.isDeclared, u.isSocketPath = u.isDeclared || added.isDeclared, u.isSocketPath || added.isSocketPath
+	u.followsGap, u.hasSelectedDatabase = u.followsGap || added.followsGap, u.hasSelectedDatabase || added.hasSelectedDatabase
 	u.hasWrites, u.hasWideFootprints, u.batchedCount = u.hasWrites || added.hasWrites, u.hasWideFootprints || added.hasWideFootprints, u.batchedCount+added.batchedCount
 }
 
@@ -80,7 +83,8 @@ func (i *inference) describeAddresses() {
 		described := &infer.Address{
 			ChannelID: current.channel.ID, ComponentID: cmp.Or(current.channel.DeviceID, current.channel.ID), LocalHost: current.usage.localHost, Server: current.usage.server,
 			IsDeclared: current.usage.isDeclared, IsSocketPath: current.usage.isSocketPath, HasWrites: current.usage.hasWrites, HasDerivedState: isDerived[current.channel],
-			HasManyBatches: current.usage.batchedCount*operationsPerBatch > current.usage.operationCount,
+			HasManyBatches:    current.usage.batchedCount*operationsPerBatch > current.usage.operationCount,
+			HasUnknownSession: current.usage.followsGap && current.usage.hasSelectedDatabase,
 		}
 		if !current.channel.IsFile && !i.isRecorded[current.channel] {
 			described.Protocol = current.usage.protocol
@@ -101,7 +105,9 @@ func (i *inference) listCoupledComponents(fed map[uint64][]uint64) map[uint64]in
 		usage, id := &i.addresses.addresses[index].usage, address.ComponentID
 		isOpaque := usage.operationCount == 0
 		operationCounts[id] += usage.operationCount
-		hasBatches[id], hasOverlaps[id] = hasBatches[id] || usage.batchedCount > 0, hasOverlaps[id] || address.HasManyBatches || isOpaque || usage.hasWideFootprints || address.HasHiddenSchema()
+		hasBatches[id] = hasBatches[id] || usage.batchedCount > 0
+		hasOverlaps[id] = hasOverlaps[id] || address.HasManyBatches || isOpaque || usage.hasWideFootprints ||
+			address.HasHiddenSchema() || address.HasUnknownSession
 	}
 	for _, targets := range fed {
 		for _, id := range targets {

@@ -218,6 +218,7 @@ func (s *scanner) addOperation(request *traffic.Request, source *protocol.Operat
 	s.addOperationLabel(s.worker, operation.GetLabel(connection.Channel.ID), connection.Channel, source)
 	usage := connection.usage
 	usage.operationCount, usage.hasWideFootprints = usage.operationCount+1, usage.hasWideFootprints || source.IsWide()
+	usage.followsGap, usage.hasSelectedDatabase = len(s.gaps) > 0, usage.hasSelectedDatabase || source.IsInSelectedDatabase
 	usage.hasWrites = usage.hasWrites || operation.IsMutation() && !source.IsUncertain && request.Outcome == protocol.OutcomeAcknowledged
 	if !request.IsNotification {
 		if operation.Key != connection.lastKey && operation.Start < connection.lastEnd {

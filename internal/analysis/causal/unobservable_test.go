@@ -104,18 +104,6 @@ func TestTriggerOrdersOverlappingStatements(t *testing.T) {
 	s.expectMissingEdge(t, "trigger-leaves-overlap-unordered")
 }
 
-// The reader selects database 2 during the gap.
-func TestSessionChangeInAGapIsFollowed(t *testing.T) {
-	s := newScenario()
-	p, q, _ := s.addClients()
-	p.addCommand("", 0, 5, "SELECT 2", okReply)
-	q.addCommand("", 0, 5, "GET k", absentReply)
-	q.AddGap(event.GapOverflow, 2)
-	p.addCommand("write", 20, 25, "SET k v", okReply)
-	q.addCommand("read", 30, 35, "GET k", encodeBulk("v"))
-	s.expectMissingEdge(t, "gap-hides-session-change")
-}
-
 func TestTablesOfTwoSearchPathsDoNotConflict(t *testing.T) {
 	s := newScenario()
 	p, q := s.addSQLClient("p"), s.addSQLClient("q")
@@ -128,15 +116,6 @@ func TestTablesOfTwoSearchPathsDoNotConflict(t *testing.T) {
 		err = fmt.Errorf("unrelated tables conflict: %q", edges)
 	}
 	knownissue.ExpectFailure(t, "search-path-tables-conflict", "unrelated tables conflict", err)
-}
-
-// The key is absent at "write", and afterwards has another type.
-func TestReadOfAFieldPrecedesAWriteOfAnotherType(t *testing.T) {
-	s := newScenario()
-	p, q, _ := s.addClients()
-	p.addCommand("write", 0, 5, "HGET k field", absentReply)
-	q.addCommand("read", 10, 15, "SADD k member", ":1\r\n")
-	s.expectMissingEdge(t, "type-change-unordered")
 }
 
 func TestReadlinkOfARegularFileFollowsItsCreation(t *testing.T) {

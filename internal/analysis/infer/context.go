@@ -56,6 +56,8 @@ type Address struct {
 	HasWrites bool
 	// HasDerivedState is true if a write may change what other keys read, as through a view or a trigger.
 	HasDerivedState bool
+	// HasUnknownSession is true if scripts use several databases of the server, and a gap may hide which one a connection selected.
+	HasUnknownSession bool
 	// HasManyBatches is true if requests or pipelines often use several keys.
 	HasManyBatches bool
 	// HasStaleReads is a result: some read returned a value that had been overwritten, or the address may be a replica.

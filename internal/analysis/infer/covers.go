@@ -129,12 +129,13 @@ func groupBy[T any, K comparable](elements []T, getKey func(T) K) (groups [][]T)
 	return groups
 }
 
-// coverFields covers the fields of each key with the region of the whole key.
+// coverFields covers the fields of each key with the region of the whole key, and with its fields of other types.
 func (o *Orderer) coverFields() {
 	g := &o.group
 	if len(g.regions) == 1 {
 		return
 	}
+	g.coverFieldTypes()
 	fields := map[uint64][]int32{} // of the keys that have a whole region
 	for index := range int32(len(g.regions)) {
 		if first := g.getFirst(index); first.Field == 0 {
@@ -157,6 +158,23 @@ func (o *Orderer) coverFields() {
 		}
 		if g.addCover([]int32{index}, fields[first.Key], false) != nil {
 			g.sides[len(g.sides)-2].isCertain, g.sides[len(g.sides)-1].isCertain = true, true
+		}
+	}
+}
+
+// coverFieldTypes adds a cover for each pair of types that one key is used with.
+func (g *group) coverFieldTypes() {
+	isTyped := func(first *Operation) bool { return first.Field&fieldTypeMask != 0 && !first.hasFlag(flagWide) }
+	if !slices.ContainsFunc(g.regions, func(current region) bool { return isTyped(&g.operations[current.start]) }) {
+		return
+	}
+	fields := g.listRegions(func(first *Operation) bool { return first.Field != 0 && !first.hasFlag(flagWide) })
+	for _, ofKey := range groupBy(fields, func(index int32) uint64 { return g.getFirst(index).Key }) {
+		byType := groupBy(ofKey, func(index int32) uint64 { return g.getFirst(index).Field & fieldTypeMask })
+		for position, regions := range byType {
+			for _, others := range byType[:position] {
+				g.addCover(others, regions, false)
+			}
 		}
 	}
 }

@@ -69,6 +69,7 @@ func (o *Orderer) emitCrossings(order []int32) {
 			}
 		}
 	}
+	emitter.emitLifetimeCrossings(order)
 }
 
 func (e *crossingEmitter) addOperation(target *crossing, side, index int32) {

@@ -79,33 +79,3 @@ func (o *Orderer) orderTriggeredMessage(channel *region, delivery *Operation) {
 		}
 	}
 }
-
-// listExpiries fills in region.expiries.
-func (g *group) listExpiries() {
-	for regionIndex := range g.regions {
-		current := &g.regions[regionIndex]
-		for index := current.start; index < current.end; index++ {
-			if g.operations[index].hasFlag(flagExpires) {
-				current.expiries = append(current.expiries, index)
-			}
-		}
-	}
-}
-
-// orderExpiries makes an operation of the current region that found its key gone, without a delete, follow the latest
-// request that set a time to live. One that also wrote the key is ordered as a write.
-func (o *Orderer) orderExpiries() {
-	h, operations := &o.history, o.group.operations
-	for _, current := range [...]*region{h.region, h.whole} {
-		for index := 0; current != nil && len(current.expiries) > 0 && index < len(o.operations); index++ {
-			observer := &o.operations[index]
-			if !observer.mayBeAbsent(observer.Observed) && observer.Kind != protocol.KindCounter || h.entries[index].source != sourceUnknown {
-				continue
-			}
-			end := sort.Search(len(current.expiries), func(position int) bool { return operations[current.expiries[position]].Start > observer.Start })
-			if expiry := &operations[current.expiries[max(end-1, 0)]]; !expiry.IsMutation() && isBefore(expiry, observer) {
-				o.addEdge(expiry, observer, gradeByTime(RuleWriteRead, expiry, observer))
-			}
-		}
-	}
-}

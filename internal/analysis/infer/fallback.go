@@ -87,9 +87,21 @@ func (g *group) listTimedRequests(staleRequests map[requestName]bool, hasLag boo
 	return requests
 }
 
-// emitUnseenConflicts emits about the transitive reduction of that order. If hasLag, the component is known to serve
+// emitUnseenConflicts orders the requests of a server that has a hidden schema or an unknown session.
+func (o *Orderer) emitUnseenConflicts(own *Address, found *review) {
+	if own.HasUnknownSession { // a value of another database only looks stale
+		o.emitTimeOrder(nil, false, grade{RuleTiming, Guess, BasisUnknownSession, 0})
+		return
+	}
+	hasLag := found.hasLag() || slices.ContainsFunc(o.context.Addresses, func(address *Address) bool {
+		return address.mayBeStale && address.ComponentID == own.ComponentID
+	})
+	o.emitTimeOrder(found.staleRequests, hasLag, grade{RuleUnseenConflict, Guess, BasisHiddenSchema, 0})
+}
+
+// emitTimeOrder emits about the transitive reduction of that order. If hasLag, the component is known to serve
 // stale reads, and the times do not say where those belong. Otherwise it leaves out only staleRequests.
-func (o *Orderer) emitUnseenConflicts(staleRequests map[requestName]bool, hasLag bool) {
+func (o *Orderer) emitTimeOrder(staleRequests map[requestName]bool, hasLag bool, graded grade) {
 	reached, sources := newReachCache(len(o.group.operations)), o.group.edgeSources
 	var writes, reads []timedRequest // those that may directly precede a later request
 	for _, current := range o.group.listTimedRequests(staleRequests, hasLag) {
@@ -110,7 +122,7 @@ func (o *Orderer) emitUnseenConflicts(staleRequests map[requestName]bool, hasLag
 					latestWrite = earlier.first
 				}
 				if reached.addEdge(from.getActor(), from.Start, to.getActor()) {
-					o.addEdge(from, to, grade{RuleUnseenConflict, Guess, BasisHiddenSchema, 0})
+					o.addEdge(from, to, graded)
 				}
 			}
 		}

@@ -132,12 +132,10 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 		o.listResponses(&found)
 		o.emitStaleListings()
 	}
-	o.group.hasHiddenSchema = own.HasHiddenSchema()
+	o.group.hasHiddenSchema = own.HasHiddenSchema() || own.HasUnknownSession
 	order := o.orderRegions()
 	if o.emitWaits(order, releases); o.group.hasHiddenSchema {
-		o.emitUnseenConflicts(found.staleRequests, found.hasLag() || slices.ContainsFunc(o.context.Addresses, func(address *Address) bool {
-			return address.mayBeStale && address.ComponentID == own.ComponentID
-		}))
+		o.emitUnseenConflicts(own, &found)
 		o.group.hasHiddenSchema, o.group.edgeSources = false, nil
 	}
 	hints.addEffects(operations, order)

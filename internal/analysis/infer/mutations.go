@@ -70,6 +70,8 @@ func (g *group) getCoverValue(sideIndex int32, mutation, observer *Operation) Di
 		return digestAbsent
 	case mutation.Field == observer.Field:
 		return mutation.Installed
+	case mutation.Field != 0 && observer.Field != 0 && (mutation.Field^observer.Field)&fieldTypeMask != 0:
+		return digestAbsent // a key of another type has no such field
 	case observer.Field == 0 && !mutation.mayBeAbsent(mutation.Installed) && mutation.Installed != digestUnknown:
 		return digestExists
 	default:

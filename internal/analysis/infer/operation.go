@@ -158,6 +158,9 @@ type Operation struct {
 	appendedSize uint16
 }
 
+// fieldTypeMask selects the bits of a decoded Operation.Field that hold its protocol.FieldType.
+const fieldTypeMask = 0b110
+
 const goldenRatio = 0x9e3779b97f4a7c15
 
 // CombineHashes returns the hash of a pair.
@@ -191,7 +194,7 @@ func hashFootprint(namespaceHash uint64, source *protocol.Operation) uint64 {
 func (o *Operation) SetContent(namespaceHash uint64, request *protocol.Request, source *protocol.Operation) {
 	o.Key, o.Field, o.Kind, o.Revision, o.flags = hashFootprint(namespaceHash, source), 0, source.Kind, source.Revision, 0
 	if len(source.Field) > 0 {
-		o.Field = xxhash.Sum64(source.Field) | 1
+		o.Field = xxhash.Sum64(source.Field)&^fieldTypeMask | uint64(source.FieldType)<<1 | 1
 	}
 	o.Observed, o.Installed = digestValue(&source.Previous), digestValue(&source.Value)
 	switch source.Kind {

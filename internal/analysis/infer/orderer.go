@@ -133,7 +133,7 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	if from.hasFlag(flagAssumed) || from.Kind == protocol.KindUnlock && to.Kind == protocol.KindUnlock {
 		graded.confidence = Guess
 	}
-	if to.hasFlag(flagWeakObservation|flagAssumed) && !isBefore(from, to) {
+	if (to.hasFlag(flagWeakObservation|flagAssumed) || o.context.getAddress(to).HasUnknownSession) && !isBefore(from, to) {
 		graded.confidence = Guess
 	}
 	// A writer that the recording lacks may have written this key too. Only revisions and the times of one host hold anyway.
@@ -170,7 +170,7 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 		}
 	case BasisToken, BasisClosing:
 		edge.Label = to.Field
-	case BasisHiddenSchema: // no key is known to be shared
+	case BasisHiddenSchema, BasisUnknownSession: // no key is known to be shared
 		edge.Label = o.context.getAddress(to).ChannelID
 	default:
 	}

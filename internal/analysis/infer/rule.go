@@ -84,34 +84,35 @@ type Basis uint8
 
 // The kinds of evidence. Each says what Evidence.Detail holds.
 const (
-	BasisNone          Basis = iota
-	BasisOffset              // a stream offset
-	BasisAmbiguous           // the number of candidate senders or messages
-	BasisUniqueValue         // nothing: one write produced the value
-	BasisOnlyCandidate       // nothing: one write could have left the value
-	BasisRepeatedValue       // nothing: several writes could have left the value
-	BasisReplacedValue       // nothing: the write replaced the value that was read
-	BasisRevision            // a revision
-	BasisLength              // a length
-	BasisDisjoint            // the nanoseconds between two requests
-	BasisEstimate            // the nanoseconds between two estimated effects
-	BasisObservedOrder       // nothing: reads of the two values order the writes
-	BasisExclusion           // nothing: holders of a lock exclude one another
-	BasisToken               // nothing: the two share a token
-	BasisUnknownSource       // nothing: no recorded write explains the value
-	BasisReadBack            // nothing: a value that was read reverses the estimated order
-	BasisOtherAddress        // nothing: the two addresses may be one server
-	BasisStaleRead           // nothing: the read may have observed an earlier state
-	BasisFeeder              // nothing: values that one component received appeared in the other
-	BasisRejection           // nothing: the write caused the refusal of the other
-	BasisWait                // the nanoseconds that the later request took
-	BasisCachedCopy          // the nanoseconds between the two requests
-	BasisMissedWrite         // nothing: the read returned the value that the write had replaced
-	BasisHiddenSchema        // nothing: the requests do not overlap, and the server may link their keys
-	BasisUnanswered          // nothing: the write has no reply, and the other request may have observed it
-	BasisWallClock           // nothing: the hosts measured no common clock
-	BasisClosing             // nothing: the request may have made the server close the connection
-	BasisBlockedPop          // nothing: a blocking pop seems to have waited for a push into an empty queue
+	BasisNone           Basis = iota
+	BasisOffset               // a stream offset
+	BasisAmbiguous            // the number of candidate senders or messages
+	BasisUniqueValue          // nothing: one write produced the value
+	BasisOnlyCandidate        // nothing: one write could have left the value
+	BasisRepeatedValue        // nothing: several writes could have left the value
+	BasisReplacedValue        // nothing: the write replaced the value that was read
+	BasisRevision             // a revision
+	BasisLength               // a length
+	BasisDisjoint             // the nanoseconds between two requests
+	BasisEstimate             // the nanoseconds between two estimated effects
+	BasisObservedOrder        // nothing: reads of the two values order the writes
+	BasisExclusion            // nothing: holders of a lock exclude one another
+	BasisToken                // nothing: the two share a token
+	BasisUnknownSource        // nothing: no recorded write explains the value
+	BasisReadBack             // nothing: a value that was read reverses the estimated order
+	BasisOtherAddress         // nothing: the two addresses may be one server
+	BasisStaleRead            // nothing: the read may have observed an earlier state
+	BasisFeeder               // nothing: values that one component received appeared in the other
+	BasisRejection            // nothing: the write caused the refusal of the other
+	BasisWait                 // the nanoseconds that the later request took
+	BasisCachedCopy           // the nanoseconds between the two requests
+	BasisMissedWrite          // nothing: the read returned the value that the write had replaced
+	BasisHiddenSchema         // nothing: the requests do not overlap, and the server may link their keys
+	BasisUnanswered           // nothing: the write has no reply, and the other request may have observed it
+	BasisWallClock            // nothing: the hosts measured no common clock
+	BasisClosing              // nothing: the request may have made the server close the connection
+	BasisBlockedPop           // nothing: a blocking pop seems to have waited for a push into an empty queue
+	BasisUnknownSession       // nothing: the requests do not overlap, and a gap may hide that they use one database
 )
 
 // Evidence is the compact form of the reason for an edge.
@@ -179,6 +180,8 @@ func (e Evidence) String() string {
 		text = "the request may have made the server close the connection"
 	case BasisBlockedPop:
 		text = "the pop seems to have waited for this push, unless the queue began with an equal element"
+	case BasisUnknownSession:
+		text = "answered before the other was sent, and a gap may hide that the two use the same database"
 	case BasisUnknownSource:
 		text = "source unknown: no recorded write explains the observed value"
 	}

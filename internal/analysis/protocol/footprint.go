@@ -43,6 +43,18 @@ const (
 	ExtentDescendants
 )
 
+// FieldType is the type of a collection. A write of any field decides the type of its key, and so
+// whether an operation on a field of another type is refused.
+type FieldType uint8
+
+// The types of collections.
+const (
+	FieldUntyped FieldType = iota
+	FieldOfHash
+	FieldOfSet
+	FieldOfSortedSet
+)
+
 // Constraint is a condition on one column that every row of a footprint meets. For a mutation it
 // holds both before and after: SET state = 'b' WHERE state = 'a' has the Values a and b.
 type Constraint struct {
@@ -94,7 +106,7 @@ func MayOverlap(first, second *Operation) bool {
 	if first.Extent == ExtentDescendants && second.Extent == ExtentDescendants {
 		return false
 	}
-	if !bytes.Equal(first.Namespace, second.Namespace) || len(first.Field) > 0 && len(second.Field) > 0 && !bytes.Equal(first.Field, second.Field) {
+	if !bytes.Equal(first.Namespace, second.Namespace) || hasDisjointFields(first, second) {
 		return false
 	}
 	for index := range first.Constraints {
@@ -107,6 +119,10 @@ func MayOverlap(first, second *Operation) bool {
 	// Two sets of keys intersect exactly if one contains the least key of the other.
 	return first.KeyColumns != second.KeyColumns || first.containsKey(second.Key) || second.containsKey(first.Key) ||
 		first.containsSubtreeKey(second) || second.containsSubtreeKey(first)
+}
+
+func hasDisjointFields(first, second *Operation) bool {
+	return len(first.Field) > 0 && len(second.Field) > 0 && first.FieldType == second.FieldType && !bytes.Equal(first.Field, second.Field)
 }
 
 func (o *Operation) containsKey(key []byte) bool {

@@ -122,11 +122,15 @@ type Operation struct {
 	Age    time.Duration
 	Kind   Kind
 	Extent Extent
+	// FieldType is the type of the collection that has Field, if a key has one type at a time.
+	FieldType FieldType
+	// IsInSelectedDatabase is true if Namespace comes from an earlier request of the connection, and is not the default.
+	IsInSelectedDatabase bool
 	// Rejection is set for a KindRead that stands for a refused write.
 	Rejection Rejection
 	// Expires is true if the component may later delete the key by itself.
 	Expires bool
-	// MayInheritExpiry marks a write whose key gets any time to live of another. It affects only inference.
+	// MayInheritExpiry marks an operation whose key may have a time to live that no recorded request set for it. It affects only inference.
 	MayInheritExpiry bool
 	// IsSnapshotRead is true for a read of the state at the connection's latest request with TakesSnapshot.
 	IsSnapshotRead bool

@@ -100,7 +100,7 @@ func interpretSetPop(s *session, arguments [][]byte, reply value) {
 	interpretPop(s, arguments, reply)
 	for index := start; index < len(s.operations); index++ {
 		if operation := &s.operations[index]; operation.Value.State == protocol.StateKnown {
-			operation.Kind, operation.Field = protocol.KindDelete, replaceEmptyName(operation.Value.Bytes)
+			operation.Kind, operation.Field, operation.FieldType = protocol.KindDelete, replaceEmptyName(operation.Value.Bytes), s.fieldType
 			applyDeletion(operation, operation.Value)
 		}
 	}

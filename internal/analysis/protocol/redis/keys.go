@@ -137,6 +137,7 @@ func interpretGetWithExpiry(s *session, arguments [][]byte, reply value) {
 	if len(arguments) > 2 && reply.marker != markerNull {
 		s.addOperation(protocol.KindExpire, arguments[1]).Expires = len(arguments) > 3 // PERSIST has no time
 		s.addLifetimeOperation(protocol.KindWrite, arguments[1])
+		s.addImmediateExpiry(arguments[2], arguments[1])
 	}
 }
 
@@ -223,6 +224,17 @@ func interpretExpire(s *session, arguments [][]byte, reply value) {
 	default:
 		operation.Expires, operation.TimeToLive = true, parseTimeToLive(arguments[0], arguments[2])
 		s.addLifetimeOperation(protocol.KindWrite, arguments[1])
+		s.addImmediateExpiry(arguments[0], arguments[1])
+	}
+}
+
+// addImmediateExpiry adds a possible deletion of key if the command or option name takes an absolute time.
+// The traffic does not show the server's clock, on which that time may have passed.
+func (s *session) addImmediateExpiry(name, key []byte) {
+	var buffer nameBuffer
+	if bytes.HasSuffix(buffer.convert(name), []byte("AT")) {
+		s.addOperation(protocol.KindDelete, key).IsUncertain = true
+		s.hideLastOperation()
 	}
 }
 
@@ -236,8 +248,9 @@ func (s *session) addLifetimeOperation(kind protocol.Kind, key []byte) {
 
 var lifetimeNamespace = []byte("ttl")
 
-func interpretLifetimeRead(s *session, arguments [][]byte, _ value) {
-	s.addOperation(protocol.KindRead, arguments[1])
+func interpretLifetimeRead(s *session, arguments [][]byte, reply value) {
+	const absentKeyReply = "-2"
+	s.addOperation(protocol.KindRead, arguments[1]).MayInheritExpiry = string(reply.content) != absentKeyReply
 	s.addLifetimeOperation(protocol.KindRead, arguments[1])
 }
 

@@ -21,6 +21,7 @@ type session struct {
 	queued             []byte // the commands that the request executed, if it is an EXEC
 	numbers            []byte // storage for computed values
 	hasUnknownCommand  bool
+	fieldType          protocol.FieldType // of the current command
 	server             *protocol.Server
 	scripts            map[string]*lua.Script // by hash
 	findScript         func(hash string) []byte
@@ -53,7 +54,22 @@ func (s *session) interpretCommand(command command, arguments [][]byte, reply va
 			convertToRead(&s.operations[index], protocol.Value{})
 		}
 	default:
+		s.fieldType = getFieldType(arguments[0])
 		command.interpret(s, arguments, reply)
+	}
+}
+
+// getFieldType takes the name of a known command. Those that name fields start with the initial of their type.
+func getFieldType(commandName []byte) protocol.FieldType {
+	switch commandName[0] {
+	case 'H', 'h':
+		return protocol.FieldOfHash
+	case 'S', 's':
+		return protocol.FieldOfSet
+	case 'Z', 'z':
+		return protocol.FieldOfSortedSet
+	default:
+		return protocol.FieldUntyped
 	}
 }
 
@@ -83,6 +99,7 @@ func (s *session) addOperation(kind protocol.Kind, key []byte) *protocol.Operati
 	s.operations = append(s.operations, protocol.Operation{})
 	operation := &s.operations[len(s.operations)-1]
 	operation.Kind, operation.Namespace, operation.Key = kind, s.namespace, replaceEmptyName(key)
+	operation.IsInSelectedDatabase = s.namespace != nil
 	operation.MayBeStale = kind == protocol.KindRead && (s.isReplica || s.server != nil && s.server.IsReplica)
 	return operation
 }
@@ -106,7 +123,7 @@ func (s *session) addWideOperation(kind protocol.Kind, extent protocol.Extent, p
 
 func (s *session) addFieldOperation(kind protocol.Kind, key, field []byte) *protocol.Operation {
 	operation := s.addOperation(kind, key)
-	operation.Field = replaceEmptyName(field)
+	operation.Field, operation.FieldType = replaceEmptyName(field), s.fieldType
 	return operation
 }
 
@@ -118,8 +135,8 @@ func (s *session) formatNumber(number int64) protocol.Value {
 
 // convertToRead turns a conditional mutation that did not apply into what it observed.
 func convertToRead(operation *protocol.Operation, observed protocol.Value) {
-	*operation = protocol.Operation{Kind: protocol.KindRead, Namespace: operation.Namespace,
-		Key: operation.Key, Field: operation.Field, Value: observed}
+	*operation = protocol.Operation{Kind: protocol.KindRead, Namespace: operation.Namespace, IsInSelectedDatabase: operation.IsInSelectedDatabase,
+		Key: operation.Key, Field: operation.Field, FieldType: operation.FieldType, Value: observed}
 }
 
 // getCommonState returns the state that each of totalCount targets had, given that existingCount
