@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"bytes"
 	"cmp"
 	"debug/elf"
 	"encoding/binary"
@@ -81,6 +82,26 @@ func listUnwoundFunctions(file *elf.File, content io.ReaderAt) (functions []addr
 	}
 	slices.SortFunc(functions, func(a, b addressRange) int { return cmp.Compare(a.start, b.start) })
 	return functions
+}
+
+// listIndexedFunctions returns the start addresses in the search table of .eh_frame_hdr. It is a segment, so it
+// remains in a file without section headers, and in one from which .eh_frame was removed.
+func listIndexedFunctions(file *elf.File, content io.ReaderAt) (starts []uint64) {
+	// The version, and the encodings that every linker uses: pcrel sdata4, udata4 for the count, and datarel sdata4 for the entries.
+	const format, headerSize, entrySize, maxTableSize = "\x01\x1b\x03\x3b", 12, 8, 64 << 20
+	index := slices.IndexFunc(file.Progs, func(segment *elf.Prog) bool { return segment.Type == elf.PT_GNU_EH_FRAME })
+	if index < 0 {
+		return nil
+	}
+	segment := file.Progs[index]
+	table := readBytes(content, segment.Off, int(min(segment.Filesz, maxTableSize)))
+	if !bytes.HasPrefix(table, []byte(format)) {
+		return nil
+	}
+	for position := headerSize; position+entrySize <= len(table); position += entrySize {
+		starts = append(starts, segment.Vaddr+uint64(int32(binary.LittleEndian.Uint32(table[position:]))))
+	}
+	return starts
 }
 
 // findRange returns the index of the last of the ascending ranges that starts at or before address, and whether it contains that.

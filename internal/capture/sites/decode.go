@@ -30,6 +30,8 @@ const (
 	maxInstructionSize = 15
 	escapeOpcode       = event.EscapeOpcode
 	operandSizePrefix  = 0x66
+	addressSizePrefix  = 0x67
+	boundsPrefix       = 0xf2
 	repeatPrefix       = 0xf3
 )
 

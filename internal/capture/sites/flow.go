@@ -93,6 +93,9 @@ func (f *controlFlow) addSymbols(file *elf.File) {
 	for _, function := range f.functions {
 		f.addReference(function.start, reference{kind: codeReference})
 	}
+	for _, start := range listIndexedFunctions(file, f.content) {
+		f.addReference(start, reference{kind: codeReference})
+	}
 	if file.Entry != 0 {
 		f.addReference(file.Entry, reference{kind: codeReference})
 	}
@@ -149,11 +152,24 @@ func (f *controlFlow) isReferenced(address uint64, kinds ...referenceKind) bool 
 		case r.kind != codeReference:
 			return isModRM(code, index)
 		case isLongConditionalJump(code[index]):
-			return isInstruction(code, index-1)
+			return isBranch(code, index-1)
 		default:
-			return isInstruction(code, index)
+			return isBranch(code, index)
 		}
 	})
+}
+
+// isBranch is isInstruction for a call or jump, which may have prefixes that no site has. It modifies code.
+// A linker that turns a call through the GOT into a direct one, as it does for a static library, pads it with addr32.
+func isBranch(code []byte, index int) bool {
+	if isInstruction(code, index) {
+		return true
+	}
+	if index == 0 || code[index-1] != addressSizePrefix && code[index-1] != boundsPrefix {
+		return false
+	}
+	code[index-1] = repeatPrefix
+	return isInstruction(code, index)
 }
 
 // isModRM reports whether code[index] is the ModRM byte of an instruction, and not part of an immediate.
@@ -192,13 +208,13 @@ func (f *controlFlow) traceBranches(windowIndex, start int) {
 		for index := position; index < next; index++ {
 			states[index] = reachedOperand
 		}
-		successor, distance, isBranch := decodeSuccessors(code[opcodePosition:next])
+		successor, distance, hasTarget := decodeSuccessors(code[opcodePosition:next])
 		if successor == computedSuccessor {
 			states[opcodePosition] = reachedIndirectJump
 		} else if areKnownPrefixes(code[position:opcodePosition]) {
 			states[opcodePosition] = reachedOpcode
 		}
-		if isBranch {
+		if hasTarget {
 			pending = append(pending, next+distance)
 		}
 		if successor == nextInstruction || successor == nextIfReturning && f.mayReturnTo(f.windows[windowIndex].start+uint64(next)) {
@@ -232,12 +248,13 @@ func (f *controlFlow) classifyOpcode(address uint64, isDecodable bool) verdict {
 		isAddressTaken = f.isReferenced(start, addressReference)
 	}
 	isFunction, isOpcode, hasSwitch := f.decodeFunction(index, address)
+	code := f.code[index][address-f.windows[index].start:]
 	switch {
 	case isFunction && !isOpcode:
 		return notCode
-	case isFunction && hasSwitch && !isAddressTaken:
+	case isFunction && hasSwitch && !isAddressTaken, isDecodable && isCheckedRandomRead(code):
 		return provenCode
-	case isFunction || isDecodable || reachesReturn(f.code[index][address-f.windows[index].start:]):
+	case isFunction || isDecodable || reachesReturn(code):
 		return possibleCode
 	default:
 		return notCode
@@ -276,6 +293,27 @@ func reachesReturn(code []byte) bool {
 			return true
 		}
 		position += size
+	}
+	return false
+}
+
+// carryReaders are the opcodes of jc, jnc, setc, setnc, cmovc, cmovnc, adc and sbb.
+var carryReaders = []string{"\x72", "\x73", "\x0f\x82", "\x0f\x83", "\x0f\x92", "\x0f\x93", "\x0f\x42", "\x0f\x43", "\x11", "\x19"}
+
+// isCheckedRandomRead reports whether code starts with the opcode of rdrand or rdseed, and then reads the carry flag, in which
+// those report success. Amid valid code that identifies the instruction even in a stripped function that only a pointer leads to.
+func isCheckedRandomRead(code []byte) bool {
+	const instructionSize, maxDistance = 3, 4
+	if len(code) < instructionSize || code[1] != randomOpcode {
+		return false
+	}
+	code = code[instructionSize:]
+	for range maxDistance {
+		size, prefixSize := measureInstruction(code)
+		if slices.ContainsFunc(carryReaders, func(opcode string) bool { return strings.HasPrefix(string(code[prefixSize:size]), opcode) }) {
+			return true
+		}
+		code = code[size:]
 	}
 	return false
 }

@@ -206,7 +206,7 @@ func isVsyscall(address uint64) bool {
 	return offset%event.VsyscallSpacing == 0 && offset/event.VsyscallSpacing < uint64(len(event.Vsyscalls))
 }
 
-const cpuidOpcode = 0xa2
+const cpuidOpcode, randomOpcode = 0xa2, 0xc7
 
 // classifySite examines the bytes after the escape opcode at index.
 //
@@ -222,7 +222,7 @@ func (s *scanner) classifySite(b block, index int) (site event.Site, isSite bool
 		return b.newSite(index, true), true
 	case code[0] == 0x31, code[0] == 0x01 && code[1] == 0xf9: // rdtsc and rdtscp
 		return b.newSite(index, false), !s.isLoader && !s.isRecentLibc
-	case code[0] == 0xc7 && code[1] >= 0xf0: // rdrand, rdseed and rdpid
+	case code[0] == randomOpcode && code[1] >= 0xf0: // rdrand, rdseed and rdpid
 		return b.newSite(index, false), true
 	case code[0] == 0x03 && code[1] >= 0xc0, code[0] == 0x01 && code[1] == 0xfd: // lsl, which reads the processor's number, and rdpru
 		return event.NewUnrecordedSite(uint32(b.offset) + uint32(index)), true

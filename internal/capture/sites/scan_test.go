@@ -94,6 +94,10 @@ func TestScanNeedsNoSectionHeaders(t *testing.T) {
 	if sites, err := scanStripped(assemble(t, "rdtsc\nret\n.quad 0")); err != nil || describeSites(sites) != "patched" {
 		t.Errorf("found %v beside padding with error %v, expected one site", sites, err)
 	}
+	unwound := assemble(t, "ret\n.cfi_startproc\nrdtsc\nret\n.cfi_endproc")
+	if sites, err := scanStripped(unwound); err != nil || describeSites(sites) != "patched" {
+		t.Errorf("found %v with error %v in a function that only .eh_frame_hdr lists, expected one site", sites, err)
+	}
 	content := assemble(t, "rdtsc", ".section .rodata\nrdtsc")
 	expected, _ := Scan(bytes.NewReader(content))
 	if sites, err := scanStripped(content); err != nil || len(sites) != 1 || !slices.Equal(sites, expected) {
@@ -154,6 +158,10 @@ func TestScanSeparatesDataFromCode(t *testing.T) {
 		"mov 1f(%rip), %eax\nret\n1: nop\n.cfi_startproc\nrdtsc\nret\n.cfi_endproc":               "patched",
 		"jmp 2f\n.quad 0\n1: rdtsc\nret\n.quad 0\n2: jz 1b":                                       "patched",
 		"ret\n.cfi_startproc\njmp *%rdi\nrdtsc\nret\n.cfi_endproc":                                "patched",
+		".byte 0x67\ncall 1f\nret\n.fill 9000, 1, 0x90\nret\n1: cpuid\nret":                       "patched",
+		"bnd jmp 1f\n.fill 9000, 1, 0x90\nret\n1: cpuid\nret":                                     "patched",
+		"ret\n1: rdrand %rdx\nadc %rax, %rax\nret\n.data\n.quad 1b":                               "patched",
+		"lea 1f(%rip), %rax\nret\n1: rdseed %eax\nmov %eax, (%rdi)\nsetc %al\nret":                "patched",
 		"call untyped@plt\nret\n.globl untyped\nuntyped: cpuid\nret":                              "patched",
 	} {
 		if sites, err := Scan(bytes.NewReader(assemble(t, source))); err != nil || describeSites(sites) != expected {

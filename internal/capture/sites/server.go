@@ -21,7 +21,7 @@ import (
 
 const (
 	// tableVersion changes with the layout of a table and with the rules of Scan.
-	tableVersion = 9
+	tableVersion = 10
 	// TablePattern matches the names of table files.
 	TablePattern = "sites-*"
 
