@@ -101,7 +101,8 @@ func MatchPrefix(content []byte, prefix string) Match {
 
 // Protocol describes one decoder.
 type Protocol struct {
-	Name string
+	Name   string
+	Traits Traits
 	// Detect examines the first bytes of a conversation without consuming them.
 	Detect     func(*Conversation) Match
 	NewDecoder func(*Conversation) Decoder

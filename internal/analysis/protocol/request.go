@@ -6,8 +6,6 @@
 // decoder for a connection and falls back to package opaque when it fails.
 package protocol
 
-import "strconv"
-
 // Tag identifies the access that transferred a chunk. Decoders only copy it.
 // The zero Tag means "no access".
 type Tag struct {
@@ -86,6 +84,9 @@ type Request struct {
 	// Server is nil unless this request or an earlier one of the connection has shown the server's identity or role.
 	Server  *Server
 	Outcome Outcome
+	// Action is what the request asks for, and ErrorClass the type of the error in its reply.
+	Action     Action
+	ErrorClass ErrorClass
 	// IsQueued marks a request that a later one has in Queued, unless it is discarded.
 	IsQueued bool
 	// IsNotification marks a further reply: a published message, a watch event or
@@ -133,8 +134,8 @@ type Request struct {
 	HasUnknownEffects bool
 	// FormatStandalone is set in HTTP/2. It returns the request and its reply, if any, as HTTP/1.1 messages.
 	FormatStandalone func() (sent, reply []byte)
-	// Summarize returns the unescaped text for GetSummary.
-	Summarize func(*Request) string
+	// Summarize returns the text for GetRawSummary, which may exceed MaxSummaryPartSize.
+	Summarize func(*Request) Summary
 }
 
 // Watch is a key that a client has watched, with the times of the request that began that.
@@ -145,47 +146,6 @@ type Watch struct {
 
 // Handler receives each request when its reply is complete or its connection ends.
 type Handler func(*Request)
-
-// MaxSummaryPartSize bounds the request's and the reply's part of a summary, in bytes before escaping.
-const MaxSummaryPartSize = 100
-
-// GetSummary returns one line of printable ASCII, such as `GET vlan -> "7"`. Unlike
-// decoding it allocates, so call it only for requests that are displayed.
-func (r *Request) GetSummary() string {
-	var summary []byte
-	var text string
-	if _, err := new(PanicGuard).RunGuarded(func() error { text = r.Summarize(r); return nil }); err != nil {
-		text = "(" + err.Error() + ")"
-	}
-	for _, character := range []byte(text) {
-		if character >= ' ' && character <= '~' {
-			summary = append(summary, character)
-			continue
-		}
-		quoted := strconv.QuoteToASCII(string([]byte{character}))
-		summary = append(summary, quoted[1:len(quoted)-1]...)
-	}
-	return string(summary)
-}
-
-// FormatSummary joins the descriptions of a request and its reply, and shortens both.
-func FormatSummary(r *Request, sent, received string) string {
-	switch {
-	case r.IsNotification:
-		return "<- " + shortenText(received)
-	case !r.Reply.IsPresent():
-		return shortenText(sent) + " -> (no reply)"
-	default:
-		return shortenText(sent) + " -> " + shortenText(received)
-	}
-}
-
-func shortenText(text string) string {
-	if len(text) > MaxSummaryPartSize {
-		return text[:MaxSummaryPartSize] + "..."
-	}
-	return text
-}
 
 // MayTakeEffectLater reports whether no reply bounds the time of the request's effect.
 func (r *Request) MayTakeEffectLater() bool { return r.Outcome == OutcomeUnknown && !r.IsSettled }

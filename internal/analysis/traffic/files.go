@@ -272,8 +272,8 @@ func (d *Decoder) emitFileRequest(call event.Call, accessNumber uint64, entryTim
 	}
 	if files.connection == nil {
 		files.connection = &Connection{Channel: d.resolver.ResolveFileSystem(d.script)}
-		request.Summarize = func(request *protocol.Request) string {
-			return files.call.String() + " " + string(request.Operations[len(request.Operations)-1].Key)
+		request.Summarize = func(request *protocol.Request) protocol.Summary {
+			return protocol.Summary{Sent: files.call.String() + " " + string(request.Operations[len(request.Operations)-1].Key)}
 		}
 	}
 	sent := protocol.Tag{Access: accessNumber, Time: entryTime, Process: int32(d.processIndex), Thread: d.thread}

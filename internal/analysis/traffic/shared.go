@@ -57,12 +57,12 @@ func decodeShared(users []*usage, channel *Channel, findScript func(hash string)
 
 // cloneRequest returns a copy that stays valid after the handler returns.
 func cloneRequest(request *protocol.Request) *protocol.Request {
-	clone, summary := *request, request.Summarize(request)
+	clone, summary := *request, request.GetRawSummary()
 	if clone.Queued = bytes.Clone(request.Queued); request.FormatStandalone != nil {
 		sent, reply := request.FormatStandalone()
 		clone.FormatStandalone = func() ([]byte, []byte) { return sent, reply }
 	}
-	clone.Operations, clone.Summarize = slices.Clone(request.Operations), func(*protocol.Request) string { return summary }
+	clone.Operations, clone.Summarize = slices.Clone(request.Operations), func(*protocol.Request) protocol.Summary { return summary }
 	for _, message := range []*protocol.Message{&clone.Send, &clone.Reply} {
 		message.Bytes, message.Chunks = bytes.Clone(message.Bytes), slices.Clone(message.Chunks)
 	}

@@ -77,8 +77,9 @@ func (d *Decoder) emitSSHFailure(connection *Connection, failure *ssh.Failure) {
 		Send:    protocol.Message{End: 1, First: failure.RequestTag, Last: failure.RequestTag},
 		Reply:   protocol.Message{End: 1, First: failure.ReplyTag, Last: failure.ReplyTag},
 		Outcome: protocol.OutcomeFailed, PossibleOperations: []protocol.Operation{protocol.NewStateRead()},
-		Summarize: func(request *protocol.Request) string {
-			return protocol.FormatSummary(request, failure.Request, failure.Reply)
+		Action: failure.Action, ErrorClass: failure.ErrorClass,
+		Summarize: func(request *protocol.Request) protocol.Summary {
+			return protocol.NewSummary(request, failure.Request, failure.Reply)
 		},
 	})
 }

@@ -142,8 +142,7 @@ func (a *Analyzer) guessRefusedKey(request *protocol.Request, operation *protoco
 	if request.Outcome != protocol.OutcomeFailed || len(request.Operations) > 0 {
 		return false
 	}
-	sent, _, _ := strings.Cut(request.Summarize(request), " -> ")
-	words := bytes.Fields(a.Formatter.MaskBytes([]byte(sent)))
+	words := bytes.Fields(a.Formatter.MaskBytes([]byte(request.GetRawSummary().Sent)))
 	if len(words) > 1 {
 		key, _, _ := bytes.Cut(words[1], []byte(`="`)) // the value of an SNMP variable
 		*operation = protocol.Operation{Kind: protocol.KindRead, Key: key}
@@ -155,8 +154,13 @@ func isSecretKey(key string) bool { return display.IsSecretName(strings.TrimSuff
 
 // SummarizeRequest returns one line, such as `GET vlan/12 -> "7"`.
 func (a *Analyzer) SummarizeRequest(decoded *DecodedRequest) string {
+	return a.DescribeRequest(decoded).String()
+}
+
+// DescribeRequest returns the masked, shortened and escaped text of a request and of its reply.
+func (a *Analyzer) DescribeRequest(decoded *DecodedRequest) protocol.Summary {
 	if secret := decoded.FindOperation(isSecretKey); secret != nil && !a.Formatter.Reveal {
-		return secret.Kind.String() + " " + a.Formatter.FormatText(secret.FormatTarget()) + " " + display.Mask
+		return protocol.Summary{Sent: secret.Kind.String() + " " + a.Formatter.FormatText(secret.FormatTarget()) + " " + display.Mask}
 	}
 	if decoded.IsOpaque && !decoded.IsParsed {
 		formatMessage := func(content []byte) string { return string(bytes.TrimSpace(a.Formatter.MaskBytes(content))) }
@@ -167,18 +171,16 @@ func (a *Analyzer) SummarizeRequest(decoded *DecodedRequest) string {
 		if !a.Formatter.Reveal && display.IsSecretQuery(decoded.Send.Bytes) {
 			received = display.Mask
 		}
-		return display.Escape(protocol.FormatSummary(decoded.Request.Request, sent, received))
+		return protocol.NewSummary(decoded.Request.Request, sent, received).ShortenParts().MapParts(display.Escape)
 	}
-	sent, received, hasReply := strings.Cut(decoded.Summarize(decoded.Request.Request), " -> ")
-	if decoded.followsPrompt && hasReply && !a.Formatter.Reveal && !strings.HasPrefix(sent, "(") { // a decoder's own label
-		sent = display.Mask
-	} else if !strings.Contains(sent, " ") { // such as COMMIT, which does not say what it writes
-		sent += describeWrites(decoded.Operations)
+	summary := decoded.GetRawSummary()
+	hasMessage := summary.Form != protocol.FormCall && summary.Form != protocol.FormNotification
+	if decoded.followsPrompt && hasMessage && !a.Formatter.Reveal && !strings.HasPrefix(summary.Sent, "(") { // a decoder's own label
+		summary.Sent = display.Mask
+	} else if hasMessage && !strings.Contains(summary.Sent, " ") { // such as COMMIT, which does not say what it writes
+		summary.Sent += describeWrites(decoded.Operations)
 	}
-	if !hasReply {
-		return a.Formatter.FormatSummary(sent)
-	}
-	return a.Formatter.FormatSummary(sent) + " -> " + a.Formatter.FormatSummary(received)
+	return summary.MapParts(a.Formatter.FormatSummary)
 }
 
 // describeWrites returns a raw text such as ` (write vlan 7, ...)`, or "".

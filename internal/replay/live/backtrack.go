@@ -166,7 +166,7 @@ func (q *sequencer) runCheckpointStatement(verb, text string) error {
 	if err != nil {
 		q.closeMonitor()
 	} else if q.statements.IsError(reply.content) {
-		err = errors.New(reply.getResultText())
+		err = errors.New(reply.summary.Received)
 	}
 	if err != nil {
 		return fmt.Errorf("%s the scratch database: %w", verb, err)

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"reprise/internal/analysis/protocol"
@@ -58,15 +57,9 @@ type scratchConnection struct {
 
 type scratchReply struct {
 	content []byte
-	summary string
+	summary protocol.Summary
 	// operations is nil in HTTP/2.
 	operations []protocol.Operation
-}
-
-// getResultText returns the part of the summary that describes the reply.
-func (r *scratchReply) getResultText() string {
-	_, result, _ := strings.Cut(r.summary, " -> ")
-	return result
 }
 
 func (c *scratchConnection) openSocket(ctx context.Context) (err error) {
@@ -81,7 +74,7 @@ func (c *scratchConnection) openSocket(ctx context.Context) (err error) {
 	c.stopCancel, c.buffer = context.AfterFunc(ctx, func() { socket.Close() }), make([]byte, readBufferSize)
 	c.decoder = decode.NewConnection(decode.Options{Protocol: c.protocol, IsDatagram: c.isDatagram}, func(request *protocol.Request) {
 		if request.Send.IsPresent() && request.Reply.IsPresent() {
-			reply := scratchReply{content: bytes.Clone(request.Reply.Bytes), summary: request.GetSummary()}
+			reply := scratchReply{content: bytes.Clone(request.Reply.Bytes), summary: request.GetRawSummary().EscapeParts()}
 			for index := range request.Operations {
 				reply.operations = append(reply.operations, request.Operations[index].Clone())
 			}
@@ -178,7 +171,7 @@ func (c *scratchConnection) compareReply(current *effect, actual scratchReply) e
 	isEqual := c.protocol.CompareReplies(slices.Concat(current.Queued, current.Sent), current.Reply, actual.content) ||
 		current.hasPartialReply && http1.ComparePartialReply(current.Sent, current.Reply, actual.content)
 	if !isEqual {
-		return describeMismatch(current, actual.summary, actual.content)
+		return describeMismatch(current, actual.summary.String(), actual.content)
 	}
 	if c.adapter != nil {
 		c.adapter.AddReply(&current.Recorded, actual.content)

@@ -216,7 +216,7 @@ func (t *trial) keepRequest() error {
 		return err
 	}
 	if reply := &t.connection.replies[0]; t.statement.transaction.ID == 0 && t.statements.IsError(reply.content) {
-		return &mismatchError{actual: reply.summary}
+		return &mismatchError{actual: reply.summary.String()}
 	}
 	return nil
 }

@@ -9,8 +9,6 @@ import (
 	"fmt"
 
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/analysis/protocol/device"
-	"reprise/internal/analysis/protocol/netconf"
 	"reprise/internal/analysis/protocol/opaque"
 )
 
@@ -130,7 +128,7 @@ func (c *Connection) AwaitsReply() bool { return !c.isReceiving }
 // It emits nothing while an SQL statement is unanswered, since that leaves open which locks are held.
 func (c *Connection) Disconnect(closing protocol.Tag) {
 	decoder, hasLocks := c.decoder.(protocol.Disconnecter)
-	if hasLocks && (c.statistics.Protocol == netconf.Protocol.Name || c.statistics.Protocol == device.Name) {
+	if hasLocks && GetTraits(c.statistics.Protocol).HasAny(protocol.TraitConfiguration) {
 		c.fallBack(nil) // a device's decoder counts an unanswered lock as held
 		c.decoder.Finish()
 	}
@@ -138,8 +136,8 @@ func (c *Connection) Disconnect(closing protocol.Tag) {
 		return
 	}
 	request := protocol.Request{
-		Send: protocol.Message{Bytes: []byte{}, End: 1, First: closing, Last: closing}, IsDisconnect: true,
-		Summarize: func(*protocol.Request) string { return "(connection closed)" },
+		Send: protocol.Message{Bytes: []byte{}, End: 1, First: closing, Last: closing}, IsDisconnect: true, Action: protocol.ActionLogout,
+		Summarize: func(*protocol.Request) protocol.Summary { return protocol.Summary{Sent: "(connection closed)"} },
 	}
 	if c.runDecoder(func() error { decoder.Disconnect(&request); return nil }) == nil && len(request.Operations) > 0 {
 		c.conversation.Emit(&request)

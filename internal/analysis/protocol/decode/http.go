@@ -15,8 +15,14 @@ import (
 // HTTP and etcd share a decoder, since one connection can carry REST, etcd's gateway and gRPC:
 // a client often starts with a request such as GET /version. The first request decides the name.
 var (
-	httpProtocol = protocol.Protocol{Name: "http", Detect: detectHTTP, NewDecoder: newHTTPDecoder, CompareReplies: compareHTTPReplies, NewAdapter: etcd.NewAdapter}
-	etcdProtocol = protocol.Protocol{Name: "etcd", Detect: detectEtcd, NewDecoder: newHTTPDecoder, CompareReplies: compareHTTPReplies, NewAdapter: etcd.NewAdapter}
+	httpProtocol = protocol.Protocol{
+		Name: "http", Traits: protocol.TraitResourcePaths | protocol.TraitOptionalTLS,
+		Detect: detectHTTP, NewDecoder: newHTTPDecoder, CompareReplies: compareHTTPReplies, NewAdapter: etcd.NewAdapter,
+	}
+	etcdProtocol = protocol.Protocol{
+		Name: "etcd", Traits: protocol.TraitDataStore | protocol.TraitTimeToLive | protocol.TraitOptionalTLS,
+		Detect: detectEtcd, NewDecoder: newHTTPDecoder, CompareReplies: compareHTTPReplies, NewAdapter: etcd.NewAdapter,
+	}
 )
 
 func detectHTTP(conversation *protocol.Conversation) protocol.Match {
@@ -113,17 +119,17 @@ func compareHTTPReplies(request, recorded, actual []byte) bool {
 }
 
 // SummarizeStandalone returns the summary of a request and a reply that have the form of protocol.Request.FormatStandalone.
-func SummarizeStandalone(sent, reply []byte) string {
+func SummarizeStandalone(sent, reply []byte) protocol.Summary {
 	exchange, isValid := http1.ParseExchange(sent, reply)
 	if !isValid {
-		return "an invalid HTTP exchange"
+		return protocol.Summary{Sent: "an invalid HTTP exchange"}
 	}
 	request := protocol.Request{Send: protocol.Message{End: 1}, Reply: protocol.Message{End: 1}, Outcome: protocol.OutcomeAcknowledged}
 	if !grpc.IsCall(exchange.Request.Header) {
 		rest.InterpretExchange(etcd.Gateway, &exchange, &request)
-		return request.GetSummary()
+		return request.GetRawSummary().EscapeParts()
 	}
 	etcd.Service.InterpretCall(grpc.Exchange{Method: exchange.Request.URL.Path, Request: grpc.GetPayload(exchange.RequestBody),
 		Response: grpc.GetPayload(exchange.ResponseBody), Error: exchange.Response.Header.Get("Grpc-Message")}, &request)
-	return request.GetSummary()
+	return request.GetRawSummary().EscapeParts()
 }

@@ -55,7 +55,7 @@ func TestPanicOfAHandlerIsNotHidden(t *testing.T) {
 }
 
 func TestPanicOfASummaryIsShown(t *testing.T) {
-	request := protocol.Request{Summarize: func(*protocol.Request) string { panic("index out of range") }}
+	request := protocol.Request{Summarize: func(*protocol.Request) protocol.Summary { panic("index out of range") }}
 	if summary := request.GetSummary(); !strings.Contains(summary, "index out of range") {
 		t.Errorf("the summary is %q, expected the panic", summary)
 	}

@@ -13,6 +13,7 @@ import (
 	"reprise/internal/analysis/protocol/postgres"
 	"reprise/internal/analysis/protocol/redis"
 	"reprise/internal/analysis/protocol/snmp"
+	"reprise/internal/analysis/protocol/ssh"
 )
 
 // protocols is in order of detection: the more specific protocol comes first.
@@ -37,6 +38,19 @@ func FindProtocol(name string) (*protocol.Protocol, error) {
 		}
 	}
 	return nil, fmt.Errorf("unknown protocol %q: expected one of %s", name, strings.Join(ListProtocolNames(), ", "))
+}
+
+// GetTraits takes a Statistics.Protocol. It returns no traits for the empty name.
+func GetTraits(name string) protocol.Traits {
+	if name == ssh.Name {
+		return ssh.Traits
+	}
+	for _, candidate := range protocols {
+		if candidate.Name == name {
+			return candidate.Traits
+		}
+	}
+	return 0
 }
 
 // maxDetectionSize is the number of bytes after which an undecided protocol is ruled out.

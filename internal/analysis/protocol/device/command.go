@@ -26,8 +26,10 @@ type command struct {
 type result struct {
 	operations []protocol.Operation
 	// isUnknown is true if the command may have had further effects.
-	isUnknown bool
-	isFailed  bool
+	isUnknown  bool
+	isFailed   bool
+	action     protocol.Action
+	errorClass protocol.ErrorClass
 }
 
 func newResult(operations ...protocol.Operation) result { return result{operations: operations} }
@@ -37,6 +39,7 @@ type dialect interface {
 	executeWords(typed *command, words []string) result
 	// applyMode takes the mode of every prompt, also after a line that was not understood.
 	applyMode(mode string)
+	isInConfigurationMode() bool
 	// releaseLock returns the release of the session's lock, if it holds one.
 	releaseLock() []protocol.Operation
 }
@@ -76,13 +79,16 @@ func (i *interpreter) executeCommand(typed *command) result {
 		return result{}
 	}
 	typed.rejection = findRejection(typed.output)
+	wasConfiguring := i.dialect.isInConfigurationMode()
 	executed := i.dialect.executeWords(typed, words)
+	action := classifyCommand(words, &executed, wasConfiguring, i.dialect.isInConfigurationMode())
 	wasRead := len(executed.operations) > 0
 	switch {
 	case !typed.isComplete:
 		executed.operations = slices.DeleteFunc(executed.operations, func(operation protocol.Operation) bool { return !operation.Kind.IsMutation() })
 	case typed.rejection != protocol.RejectionNone && (!executed.isUnknown || getRefusalPattern().MatchString(typed.output)):
 		executed = result{operations: Reject(executed.operations, typed.rejection), isFailed: true}
+		executed.errorClass = classifyRejection(typed.output, typed.rejection)
 		if !getSyntaxErrorPattern().MatchString(typed.output) && typed.rejection == protocol.RejectionConstraint && len(executed.operations) > 0 {
 			// Any setting may be the cause, as in "overlaps with Vlan10".
 			executed.operations = append(executed.operations, protocol.Operation{Kind: protocol.KindRead, Rejection: typed.rejection})
@@ -96,6 +102,7 @@ func (i *interpreter) executeCommand(typed *command) result {
 		(!typed.isComplete && wasRead || typed.isComplete && hasOutput(typed, words)) {
 		executed.operations = append(executed.operations, protocol.NewStateRead())
 	}
+	executed.action = action
 	return executed
 }
 
@@ -136,12 +143,13 @@ var getNoisePattern = compileLazily(`(?m)^(?:Building configuration.*|Current co
 
 func emitResult(conversation *protocol.Conversation, request *protocol.Request, typed *command, executed result) {
 	request.Operations, request.IsVerbatim = executed.operations, true
+	request.Action, request.ErrorClass = executed.action, executed.errorClass
 	if executed.isFailed {
 		request.Outcome = protocol.OutcomeFailed
 	} else if typed.isComplete {
 		request.Outcome = protocol.OutcomeAcknowledged
 	}
-	request.Summarize = func(request *protocol.Request) string {
+	request.Summarize = func(request *protocol.Request) protocol.Summary {
 		const maxExaminedSize = 4096
 		output := strings.TrimSpace(getNoisePattern().ReplaceAllString(typed.output[:min(len(typed.output), maxExaminedSize)], ""))
 		if output == "" && !typed.isComplete {
@@ -149,7 +157,7 @@ func emitResult(conversation *protocol.Conversation, request *protocol.Request, 
 		} else if output == "" {
 			output = "ok"
 		}
-		return protocol.FormatSummary(request, typed.line, output)
+		return protocol.NewSummary(request, typed.line, output)
 	}
 	conversation.EmitPartlyDecoded(request, executed.isUnknown)
 }

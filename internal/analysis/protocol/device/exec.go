@@ -11,7 +11,8 @@ import (
 // ExecProtocol decodes an SSH exec channel. The client's first chunk is the command, which may be several
 // that are separated by newlines or semicolons. The reply is complete at the end of the stream.
 var ExecProtocol = protocol.Protocol{
-	Name: Name, Detect: func(*protocol.Conversation) protocol.Match { return protocol.MatchNo }, CompareReplies: opaque.Protocol.CompareReplies,
+	Name: Name, Traits: protocol.TraitDevice | protocol.TraitConfiguration,
+	Detect: func(*protocol.Conversation) protocol.Match { return protocol.MatchNo }, CompareReplies: opaque.Protocol.CompareReplies,
 	NewDecoder: func(conversation *protocol.Conversation) protocol.Decoder { return execDecoder{conversation} },
 }
 
@@ -56,8 +57,10 @@ func executeStatements(whole *command) (combined result) {
 	for _, statement := range statements {
 		partial := state.executeCommand(&command{line: strings.TrimSpace(statement), isComplete: whole.isComplete})
 		combined.operations, combined.isUnknown = append(combined.operations, partial.operations...), combined.isUnknown || partial.isUnknown
+		combined.action |= partial.action
 	}
-	if findRejection(whole.output) == protocol.RejectionNone {
+	combined.errorClass = classifyRejection(whole.output, findRejection(whole.output))
+	if combined.errorClass == protocol.ErrorNone {
 		return combined
 	}
 	// After a refused line, later ones may have applied to another section or not at all.

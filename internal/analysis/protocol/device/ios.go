@@ -27,6 +27,8 @@ func (d *iosDialect) findMode(mode string) int {
 	return slices.IndexFunc(d.sections, func(level section) bool { return level.mode == mode })
 }
 
+func (d *iosDialect) isInConfigurationMode() bool { return len(d.sections) > 0 }
+
 func (d *iosDialect) applyMode(mode string) {
 	switch index := d.findMode(mode); {
 	case mode == "":

@@ -33,6 +33,8 @@ type junosDialect struct {
 	candidate Candidate
 }
 
+func (d *junosDialect) isInConfigurationMode() bool { return d.isConfiguring }
+
 func (d *junosDialect) applyMode(mode string) {
 	if mode != "" && !d.isConfiguring {
 		d.candidate.IsShared = true

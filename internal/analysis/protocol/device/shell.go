@@ -20,7 +20,8 @@ const Name = "device"
 
 // Protocol decodes an interactive command line.
 var Protocol = protocol.Protocol{
-	Name: Name, Detect: detectShell, CompareReplies: opaque.Protocol.CompareReplies,
+	Name: Name, Traits: protocol.TraitDevice | protocol.TraitConfiguration,
+	Detect: detectShell, CompareReplies: opaque.Protocol.CompareReplies,
 	NewDecoder: func(conversation *protocol.Conversation) protocol.Decoder {
 		return &shellDecoder{conversation: conversation}
 	},
@@ -276,8 +277,8 @@ func (d *shellDecoder) emitNotification(size int) {
 	if size == 0 {
 		return
 	}
-	request := protocol.Request{IsNotification: true, IsVerbatim: true, Outcome: protocol.OutcomeAcknowledged, Summarize: func(request *protocol.Request) string {
-		return protocol.FormatSummary(request, "", strings.TrimSpace(renderText(request.Reply.Bytes)))
+	request := protocol.Request{IsNotification: true, IsVerbatim: true, Outcome: protocol.OutcomeAcknowledged, Summarize: func(request *protocol.Request) protocol.Summary {
+		return protocol.NewSummary(request, "", strings.TrimSpace(renderText(request.Reply.Bytes)))
 	}}
 	d.conversation.Received.Consume(size, &request.Reply)
 	d.conversation.Emit(&request)
@@ -296,9 +297,10 @@ func (d *shellDecoder) emitLine(line typedLine, replySize int, next prompt) {
 	var result result
 	switch {
 	case d.prompt.kind == promptPassword:
-		typed.line = "(password)"
+		typed.line, result.action = "(password)", protocol.ActionLogin
 		d.loginLineCount++
 	case d.prompt.kind == promptUser:
+		result.action = protocol.ActionLogin
 		d.loginLineCount++
 	case d.prompt.kind == promptConfirmation || line.isEdited:
 		result.isUnknown = true

@@ -148,8 +148,8 @@ func (d *decoder) emitOpenQuery(index int, received packet) {
 
 func (d *decoder) emitRequest(sent, received packet) {
 	request := protocol.Request{Send: sent.message, Reply: received.message, IsNotification: !sent.message.IsPresent()}
-	request.Summarize = func(request *protocol.Request) string {
-		return protocol.FormatSummary(request, formatQuestion(sent.parsed), formatResponse(received.parsed))
+	request.Summarize = func(request *protocol.Request) protocol.Summary {
+		return protocol.NewSummary(request, formatQuestion(sent.parsed), formatResponse(received.parsed))
 	}
 	if received.message.IsPresent() {
 		request.Outcome = protocol.OutcomeAcknowledged
@@ -158,6 +158,7 @@ func (d *decoder) emitRequest(sent, received packet) {
 		d.conversation.EmitOpaque(&request)
 		return
 	}
+	request.Action, request.ErrorClass = protocol.ActionQuery, classifyResponse(received.parsed)
 	question := sent.parsed.Questions[0]
 	read := protocol.Operation{Kind: protocol.KindRead, Key: []byte(formatName(question.Name)), Field: []byte(formatType(question.Type)), MayBeStale: true}
 	switch response := received.parsed; {
@@ -171,6 +172,26 @@ func (d *decoder) emitRequest(sent, received packet) {
 	}
 	request.Operations = []protocol.Operation{read}
 	d.conversation.Emit(&request)
+}
+
+func classifyResponse(response *dnsmessage.Message) protocol.ErrorClass {
+	if response == nil {
+		return protocol.ErrorNone
+	}
+	switch response.RCode {
+	case dnsmessage.RCodeSuccess:
+		return protocol.ErrorNone
+	case dnsmessage.RCodeNameError:
+		return protocol.ErrorNotFound
+	case dnsmessage.RCodeFormatError, dnsmessage.RCodeNotImplemented:
+		return protocol.ErrorInvalidRequest
+	case dnsmessage.RCodeRefused:
+		return protocol.ErrorPermission
+	case dnsmessage.RCodeServerFailure:
+		return protocol.ErrorUnavailable
+	default:
+		return protocol.ErrorOther
+	}
 }
 
 func formatName(name dnsmessage.Name) string {

@@ -44,15 +44,39 @@ func interpretCall(method string, sent message, responses []message, errorText s
 		call.interpretMethod(method, sent, nil)
 	}
 	request.Operations, request.IsOpaque, request.IsBlocking = call.operations, call.isOpaque, method == methodLock
+	request.Action = classifyMethod(method, call.operations)
 	if request.PossibleOperations = call.possibleOperations; request.Outcome == protocol.OutcomeFailed {
 		request.PossibleOperations = convertToReads(slices.Concat(call.operations, call.possibleOperations))
 		if request.Operations, request.IsOpaque = nil, false; len(call.operations) > 0 {
 			method += " " + call.operations[0].FormatTarget()
 		}
 	}
-	request.Summarize = func(request *protocol.Request) string {
+	request.Summarize = func(request *protocol.Request) protocol.Summary {
 		return summarizeCall(method, call.revision, errorText, request)
 	}
+}
+
+// classifyMethod takes the operations that the call attempts. Those of a transaction are of the branch that the server took.
+func classifyMethod(method string, operations []protocol.Operation) protocol.Action {
+	switch method {
+	case methodDeleteRange, methodLeaseRevoke, methodCompact:
+		return protocol.ActionDelete
+	case methodLeaseGrant:
+		return protocol.ActionInsert
+	case methodLeaseKeepAlive:
+		return protocol.ActionUpdate
+	case methodWatch:
+		return protocol.ActionSubscribe
+	case methodStatus, methodMemberList:
+		return protocol.ActionStatus
+	case methodAuthenticate:
+		return protocol.ActionLogin
+	}
+	action := protocol.DeriveAction(operations)
+	if slices.ContainsFunc(operations, func(read protocol.Operation) bool { return read.Rejection != protocol.RejectionNone }) {
+		action |= protocol.ActionUpdate
+	}
+	return action
 }
 
 // convertToReads returns reads of the footprints of a refused call, whose state may have caused that.
@@ -68,7 +92,7 @@ func (c *interpreter) addCompactionOperation(kind protocol.Kind) {
 	c.possibleOperations = append(c.possibleOperations, protocol.Operation{Kind: kind, Namespace: []byte(serverNamespace), Key: []byte("compaction")})
 }
 
-func summarizeCall(method string, revision int64, errorText string, request *protocol.Request) string {
+func summarizeCall(method string, revision int64, errorText string, request *protocol.Request) protocol.Summary {
 	var steps []string
 	for index := range min(len(request.Operations), protocol.MaxSummaryPartSize) {
 		operation := &request.Operations[index]
@@ -84,7 +108,7 @@ func summarizeCall(method string, revision int64, errorText string, request *pro
 	} else if revision > 0 {
 		received = fmt.Sprint("revision ", revision)
 	}
-	return protocol.FormatSummary(request, sent, received)
+	return protocol.NewSummary(request, sent, received)
 }
 
 func (c *interpreter) addOperation(operation protocol.Operation) {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 
 	"reprise/internal/analysis/protocol"
@@ -28,7 +29,7 @@ type Exchange struct {
 type Service interface {
 	// IsAnswer reports whether the response can answer the request.
 	IsAnswer(exchange Exchange) bool
-	// InterpretCall sets Operations and Summarize, and may set IsBlocking and IsOpaque.
+	// InterpretCall sets Operations, Action and Summarize, and may set IsBlocking and IsOpaque.
 	InterpretCall(exchange Exchange, request *protocol.Request)
 }
 
@@ -98,6 +99,8 @@ type call struct {
 	// With threads, it can be recorded before the exit of the send that it answers.
 	earlyEnd     message
 	earlyOutcome protocol.Outcome
+	// errorClass is that of the grpc-status that ended the call.
+	errorClass protocol.ErrorClass
 	// hasSentEnd means that the client has ended its side of the stream.
 	hasSentEnd, isDone bool
 }
@@ -147,6 +150,7 @@ func (c *call) AddReceived(part *http2.Part) {
 	case part.Header == nil: // such as the error page of a proxy
 		c.End(part.Position, "a response without a gRPC status", protocol.OutcomeUnknown)
 	default:
+		c.errorClass = classifyStatus(part.Header.Get("Grpc-Status"))
 		c.End(part.Position, GetErrorText(part.Header), getErrorOutcome(part.Header.Get("Grpc-Status")))
 	}
 }
@@ -169,6 +173,23 @@ func getErrorOutcome(status string) protocol.Outcome {
 	default:
 		return protocol.OutcomeUnknown
 	}
+}
+
+// errorClasses is indexed by grpc-status.
+var errorClasses = [...]protocol.ErrorClass{
+	1: protocol.ErrorCanceled, 3: protocol.ErrorInvalidRequest, 4: protocol.ErrorTimeout, 5: protocol.ErrorNotFound,
+	6: protocol.ErrorDuplicate, 7: protocol.ErrorPermission, 8: protocol.ErrorResources, 9: protocol.ErrorConflict,
+	10: protocol.ErrorConflict, 12: protocol.ErrorInvalidRequest, 13: protocol.ErrorInternal, 14: protocol.ErrorUnavailable,
+	15: protocol.ErrorInternal, 16: protocol.ErrorAuthentication,
+}
+
+// classifyStatus returns ErrorNone for a grpc-status that errorClasses lacks.
+func classifyStatus(status string) protocol.ErrorClass {
+	code, err := strconv.Atoi(status)
+	if err != nil || code < 0 || code >= len(errorClasses) {
+		return protocol.ErrorNone
+	}
+	return errorClasses[code]
 }
 
 func (c *call) End(position protocol.Message, reason string, outcome protocol.Outcome) {
@@ -197,6 +218,9 @@ func (c *call) emitRequest(requestIndex int, response message, outcome protocol.
 		c.openRequests, c.openSize = c.openRequests[1:], c.openSize-requestOverhead-len(sent.content)
 	}
 	request := protocol.Request{Send: sent.position, Reply: response.position, Outcome: outcome, IsNotification: requestIndex < 0}
+	if response.content == nil && response.position.IsPresent() {
+		request.ErrorClass = cmp.Or(c.errorClass, protocol.ErrorOther)
+	}
 	request.FormatStandalone = func() (formattedRequest, formattedReply []byte) {
 		exchange := rest.Exchange{Request: &http.Request{Method: http.MethodPost, RequestURI: c.header.Get(":path"), Host: c.header.Get(":authority"), Header: c.header},
 			RequestBody: sent.content, ResponseBody: response.content}

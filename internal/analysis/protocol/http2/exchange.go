@@ -98,8 +98,9 @@ func (s *exchangeStream) End(position protocol.Message, reason string, outcome p
 	}
 	request := s.interpretExchange()
 	if s.exchange.Response == nil && position.IsPresent() {
-		sent, _, _ := strings.Cut(request.Summarize(request), " -> ")
-		request.Reply, request.Summarize = position, func(request *protocol.Request) string { return protocol.FormatSummary(request, sent, reason) }
+		sent := request.Summarize(request).Sent
+		request.Reply, request.ErrorClass = position, protocol.ErrorOther
+		request.Summarize = func(request *protocol.Request) protocol.Summary { return protocol.NewSummary(request, sent, reason) }
 		if request.Outcome = outcome; outcome == protocol.OutcomeFailed {
 			request.Operations, request.HasUnknownEffects = nil, false
 		}

@@ -18,7 +18,10 @@ import (
 )
 
 // Protocol is MySQL.
-var Protocol = protocol.Protocol{Name: "mysql", Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, NewAdapter: newAdapter, Trials: &trials}
+var Protocol = protocol.Protocol{
+	Name: "mysql", Traits: protocol.TraitDataStore | protocol.TraitSQL | protocol.TraitSessions | protocol.TraitOptionalTLS,
+	Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, NewAdapter: newAdapter, Trials: &trials,
+}
 
 // The commands that the decoder frames.
 const (
@@ -135,9 +138,12 @@ func (d *decoder) emitGreeting() bool {
 	}
 	var version string
 	version, d.capabilities = parseGreeting(payload)
-	request := &protocol.Request{IsNotification: true, Outcome: protocol.OutcomeAcknowledged, Summarize: func(request *protocol.Request) string {
-		return protocol.FormatSummary(request, "", "(greeting) "+version)
+	request := &protocol.Request{IsNotification: true, Outcome: protocol.OutcomeAcknowledged, Summarize: func(request *protocol.Request) protocol.Summary {
+		return protocol.NewSummary(request, "", "(greeting) "+version)
 	}}
+	if fields := (reader{content: payload}); fields.takeInteger(1) == 0xff {
+		request.ErrorClass = classifyError(fields.takeInteger(2))
+	}
 	d.conversation.Received.Consume(size, &request.Reply)
 	d.conversation.Emit(request)
 	return true
@@ -231,6 +237,9 @@ func (d *decoder) emitRequest() error {
 		if current.getError() == nil {
 			d.session.AddLogin()
 		}
+	}
+	if failed := current.getError(); failed != nil {
+		request.ErrorClass = classifyError(failed.errorCode)
 	}
 	d.session.FinishRequest(current.getError() != nil)
 	if d.conversation.Emit(request); len(d.statements) > sql.MaxPreparedCount {

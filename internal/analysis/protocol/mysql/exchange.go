@@ -30,6 +30,7 @@ func (x *exchange) getError() *result {
 }
 
 func (x *exchange) applyAuthentication(text string) {
+	x.request.Action = protocol.ActionLogin
 	if x.text = text; x.request.AnswersChallenge {
 		x.text = "(authenticate)"
 	}
@@ -58,6 +59,7 @@ func (d *decoder) applyStatus(status uint64) {
 
 func (x *exchange) applyCommand(payload []byte) {
 	hasAttributes, isAccepted := x.decoder.capabilities&capabilityQueryAttributes != 0, x.getError() == nil
+	x.request.Action = classifyCommand(payload[0])
 	switch payload[0] {
 	case commandQuery:
 		x.text = parseQuery(payload, hasAttributes)
@@ -91,6 +93,22 @@ func (x *exchange) applyCommand(payload []byte) {
 	// Long data is used up by one execution, and a cursor may not outlive a trial.
 	x.request.IsUndoable = x.request.IsUndoable && !hasAttributes && payload[0] != commandPrepare && x.commandOffset == 0 &&
 		len(x.results) == 1 && x.results[0].status&statusCursorExists == 0
+}
+
+// classifyCommand returns no Action for a command that executes statements, which add their own.
+func classifyCommand(command byte) protocol.Action {
+	switch command {
+	case commandPrepare, commandUseDatabase, commandResetConnection, commandResetStatement, commandPing:
+		return protocol.ActionSession
+	case commandQuit:
+		return protocol.ActionLogout
+	case commandFetch:
+		return protocol.ActionQuery
+	case commandKill:
+		return protocol.ActionTerminate
+	default:
+		return 0
+	}
 }
 
 func (x *exchange) applyReset(payload []byte) {
@@ -203,7 +221,7 @@ func (x *exchange) finishStatement(current *result) {
 	}
 }
 
-func (x *exchange) summarizeRequest(request *protocol.Request) string {
+func (x *exchange) summarizeRequest(request *protocol.Request) protocol.Summary {
 	var received []string
 	for _, current := range x.results[:min(len(x.results), protocol.MaxSummaryPartSize)] {
 		switch {
@@ -222,5 +240,5 @@ func (x *exchange) summarizeRequest(request *protocol.Request) string {
 	} else if x.phase == phaseAuthentication {
 		received = []string{"password required"}
 	}
-	return protocol.FormatSummary(request, sql.FormatStatement(x.text, x.parameters), cmp.Or(strings.Join(received, "; "), "OK"))
+	return protocol.NewSummary(request, sql.FormatStatement(x.text, x.parameters), cmp.Or(strings.Join(received, "; "), "OK"))
 }

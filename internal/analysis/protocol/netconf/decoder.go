@@ -18,7 +18,8 @@ import (
 
 // Protocol is NETCONF over any stream.
 var Protocol = protocol.Protocol{
-	Name: "netconf", Detect: detectHello, CompareReplies: compareReplies,
+	Name: "netconf", Traits: protocol.TraitDevice | protocol.TraitConfiguration,
+	Detect: detectHello, CompareReplies: compareReplies,
 	NewDecoder: func(conversation *protocol.Conversation) protocol.Decoder {
 		return &decoder{conversation: conversation, session: session{candidate: device.Candidate{Namespace: device.RunningNamespace, IsShared: true}}}
 	},
@@ -151,7 +152,7 @@ func (d *decoder) Decode() error {
 		case reply.name == "rpc-reply" && d.call != nil:
 			d.emitCall(reply, size)
 		default:
-			request := protocol.Request{IsNotification: true, Outcome: protocol.OutcomeAcknowledged, Summarize: func(request *protocol.Request) string { return protocol.FormatSummary(request, "", reply.name) }}
+			request := protocol.Request{IsNotification: true, Outcome: protocol.OutcomeAcknowledged, Summarize: func(request *protocol.Request) protocol.Summary { return protocol.NewSummary(request, "", reply.name) }}
 			if reply.name == "notification" {
 				request.PossibleOperations = []protocol.Operation{protocol.NewStateRead()}
 			}
@@ -179,8 +180,8 @@ func (d *decoder) Finish() {
 // emitCall takes a nil reply for a request that has none.
 func (d *decoder) emitCall(reply *element, replySize int) {
 	call := d.call
-	request := protocol.Request{Summarize: func(request *protocol.Request) string {
-		return protocol.FormatSummary(request, describeCall(call), describeReply(reply))
+	request := protocol.Request{Summarize: func(request *protocol.Request) protocol.Summary {
+		return protocol.NewSummary(request, describeCall(call), describeReply(reply))
 	}}
 	d.conversation.Sent.Consume(d.callSize, &request.Send)
 	d.conversation.Received.Consume(replySize, &request.Reply)

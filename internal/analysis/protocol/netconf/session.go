@@ -56,6 +56,7 @@ func (s *session) executeCall(request *protocol.Request, call, reply *element) (
 		failure, request.Outcome = findFailure(reply), protocol.OutcomeAcknowledged
 	}
 	method := call.findChild("")
+	request.Action, request.ErrorClass = classifyMethod(method), classifyFailure(failure)
 	if failure != nil || reply != nil && method.findChild("check").name != "" { // the reply may depend on any setting
 		request.PossibleOperations = []protocol.Operation{protocol.NewStateRead()}
 	}

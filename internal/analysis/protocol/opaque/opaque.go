@@ -20,6 +20,7 @@ const maxMessageSize = 64 << 10
 // Protocol accepts every conversation.
 var Protocol = protocol.Protocol{
 	Name:   Name,
+	Traits: protocol.TraitUndecoded,
 	Detect: func(*protocol.Conversation) protocol.Match { return protocol.MatchYes },
 	NewDecoder: func(conversation *protocol.Conversation) protocol.Decoder {
 		return &decoder{conversation: conversation}
@@ -94,6 +95,6 @@ func (d *decoder) emitRequest() {
 }
 
 // SummarizeRequest is the protocol.Request.Summarize of opaque requests: the bytes themselves.
-func SummarizeRequest(request *protocol.Request) string {
-	return protocol.FormatSummary(request, string(request.Send.Bytes), string(request.Reply.Bytes))
+func SummarizeRequest(request *protocol.Request) protocol.Summary {
+	return protocol.NewSummary(request, string(request.Send.Bytes), string(request.Reply.Bytes))
 }

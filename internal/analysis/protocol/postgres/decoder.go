@@ -21,7 +21,10 @@ import (
 )
 
 // Protocol is PostgreSQL.
-var Protocol = protocol.Protocol{Name: "postgres", Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, Trials: &trials}
+var Protocol = protocol.Protocol{
+	Name: "postgres", Traits: protocol.TraitDataStore | protocol.TraitSQL | protocol.TraitSessions | protocol.TraitOptionalTLS,
+	Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, Trials: &trials,
+}
 
 func detectProtocol(conversation *protocol.Conversation) protocol.Match {
 	sent := conversation.Sent.GetBytes()
@@ -187,7 +190,7 @@ func (d *decoder) startRequest(replySize int) *exchange {
 
 func (d *decoder) emitStartup(replySize int) {
 	current := d.startRequest(replySize)
-	current.label = "(negotiation)"
+	current.label, d.request.Action = "(negotiation)", protocol.ActionLogin
 	if _, code := parseStartup(d.request.Send.Bytes); isVersion3(code) {
 		d.isStarted = true
 		d.applyStartupParameters(d.request.Send.Bytes[startupMinSize:])
@@ -197,6 +200,9 @@ func (d *decoder) emitStartup(replySize int) {
 		}
 	} else if d.request.IsCancellation = code == codeCancel; replySize > 0 {
 		d.request.Outcome = protocol.OutcomeAcknowledged
+	}
+	if d.request.IsCancellation {
+		d.request.Action = protocol.ActionCancel
 	}
 	if current.errorText != "" || current.fatalText != "" {
 		d.request.Outcome = protocol.OutcomeFailed
@@ -249,7 +255,13 @@ func (d *decoder) emitRequest() error {
 			return fmt.Errorf("invalid PostgreSQL message %q: %.100q", messageType, err.Error())
 		}
 	}
-	current.label = cmp.Or(current.label, describeRequest(request.Send.Bytes[0], messageType))
+	if current.label == "" {
+		var action protocol.Action
+		current.label, action = describeRequest(request.Send.Bytes[0], messageType)
+		if len(current.statements) == 0 {
+			request.Action = action
+		}
+	}
 	current.readReply("")
 	if current.failure != nil { // a deferred constraint, or a serialization failure at the implicit commit
 		d.session.AddFailure(current.failure)
@@ -265,16 +277,16 @@ func (d *decoder) emitRequest() error {
 }
 
 // describeRequest takes the types of the first and last message of a request that executes no statement.
-func describeRequest(firstType, lastType byte) string {
+func describeRequest(firstType, lastType byte) (label string, action protocol.Action) {
 	switch {
 	case lastType == 'X':
-		return "(terminate)"
+		return "(terminate)", protocol.ActionLogout
 	case firstType == 'p':
-		return "(authenticate)"
+		return "(authenticate)", protocol.ActionLogin
 	case firstType == 'S':
-		return "(sync)"
+		return "(sync)", protocol.ActionSession
 	default:
-		return "(prepare)"
+		return "(prepare)", protocol.ActionSession
 	}
 }
 
@@ -307,12 +319,12 @@ func (d *decoder) emitNotification() {
 	d.conversation.Emit(d.request)
 }
 
-func summarizeNotification(request *protocol.Request) string {
+func summarizeNotification(request *protocol.Request) protocol.Summary {
 	text := "NOTIFY"
 	for _, delivery := range request.Operations {
 		text += fmt.Sprintf(" %s %s", delivery.Key, delivery.Value)
 	}
-	return protocol.FormatSummary(request, "", text)
+	return protocol.NewSummary(request, "", text)
 }
 
 // isReady reports whether a reply ends with ReadyForQuery outside a transaction.

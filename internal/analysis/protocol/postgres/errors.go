@@ -40,3 +40,51 @@ func newFailure(response *pgproto3.ErrorResponse) *sql.Failure {
 	}
 	return failure
 }
+
+// classifyError takes an SQLSTATE (PostgreSQL manual, appendix A).
+func classifyError(code string) protocol.ErrorClass {
+	switch code {
+	case "42501":
+		return protocol.ErrorPermission
+	case "42P01", "42703", "42704", "42883", "3D000", "3F000", "26000", "34000":
+		return protocol.ErrorNotFound
+	case "23505", "42P04", "42P05", "42P06", "42P07", "42701", "42710", "42723":
+		return protocol.ErrorDuplicate
+	case "40001":
+		return protocol.ErrorSerialization
+	case "40P01":
+		return protocol.ErrorDeadlock
+	case "55P03", "55006":
+		return protocol.ErrorLocked
+	case "23503", "23001":
+		return protocol.ErrorForeignKey
+	case "25P02":
+		return protocol.ErrorTransactionAborted
+	case "57014":
+		return protocol.ErrorCanceled
+	case "25P03", "25P04", "57P05":
+		return protocol.ErrorExpired
+	case "57P01", "57P02", "57P04":
+		return protocol.ErrorTerminated
+	case "53300":
+		return protocol.ErrorConnectionLimit
+	case "57P03":
+		return protocol.ErrorUnavailable
+	case "25006":
+		return protocol.ErrorReadOnly
+	}
+	switch class := code[:min(2, len(code))]; class {
+	case "0A", "22", "42":
+		return protocol.ErrorInvalidRequest
+	case "23":
+		return protocol.ErrorConstraint
+	case "28":
+		return protocol.ErrorAuthentication
+	case "53":
+		return protocol.ErrorResources
+	case "58", "XX":
+		return protocol.ErrorInternal
+	default:
+		return protocol.ErrorOther
+	}
+}

@@ -62,6 +62,7 @@ func (x *exchange) readReply(types string) (byte, []byte) {
 			var response pgproto3.ErrorResponse
 			_ = response.Decode(body) // the fields before a malformed one are still useful
 			text := fmt.Sprintf("error %s: %s", response.Code, response.Message)
+			x.request.ErrorClass = classifyError(response.Code)
 			switch severity := cmp.Or(response.SeverityUnlocalized, response.Severity); {
 			case response.Code == "25P03" || response.Code == "57P05": // idle_in_transaction_session_timeout, idle_session_timeout
 				x.errorText, x.failure, x.request.Outcome, x.request.FollowsSessionEnd = text, &sql.Failure{IsUnexecuted: true}, protocol.OutcomeAcknowledged, true
@@ -321,6 +322,7 @@ func (x *exchange) executePortal(portal *prepared) {
 	isResumed := portal.isSuspended
 	tag, isAnswered := x.readResult(portal, &execution)
 	if x.isUnrepeatable = x.isUnrepeatable || portal.isSuspended; isResumed {
+		x.request.Action |= protocol.ActionQuery
 		return
 	}
 	execution.Columns, execution.Failure, x.failure = portal.columns, x.failure, nil
@@ -329,7 +331,8 @@ func (x *exchange) executePortal(portal *prepared) {
 	case x.isAnswered && !isAnswered, !matchTag(execution.Statement, tag): // the server parsed or rewrote the text differently
 		execution.Instance = newUnknownInstance()
 	case tag == "ROLLBACK" && (execution.Kind == syntax.KindCommit || execution.Kind == syntax.KindPrepareTransaction): // the transaction had failed
-		execution.Statement = &syntax.Statement{Kind: syntax.KindRollback, IsChained: execution.IsChained}
+		execution.Statement = &syntax.Statement{Kind: syntax.KindRollback, RequestAction: protocol.ActionCommit, IsChained: execution.IsChained}
+		x.request.ErrorClass = protocol.ErrorTransactionAborted
 	}
 	if len(x.results) < protocol.MaxSummaryPartSize && tag != "" {
 		x.results = append(x.results, result{tag, execution.GetFirstRow()})
@@ -358,7 +361,7 @@ func matchTag(statement *syntax.Statement, tag string) bool {
 	}
 }
 
-func (x *exchange) summarizeRequest(request *protocol.Request) string {
+func (x *exchange) summarizeRequest(request *protocol.Request) protocol.Summary {
 	var sent, received []string
 	for _, statement := range x.statements {
 		sent = append(sent, sql.FormatStatement(statement.text, statement.parameters))
@@ -366,5 +369,5 @@ func (x *exchange) summarizeRequest(request *protocol.Request) string {
 	for _, current := range x.results {
 		received = append(received, sql.FormatResult(current.tag, current.firstRow))
 	}
-	return protocol.FormatSummary(request, cmp.Or(strings.Join(sent, "; "), x.label), cmp.Or(x.errorText, x.fatalText, strings.Join(received, "; "), "OK"))
+	return protocol.NewSummary(request, cmp.Or(strings.Join(sent, "; "), x.label), cmp.Or(x.errorText, x.fatalText, strings.Join(received, "; "), "OK"))
 }

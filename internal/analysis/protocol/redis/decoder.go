@@ -13,7 +13,10 @@ import (
 )
 
 // Protocol is Redis.
-var Protocol = protocol.Protocol{Name: "redis", Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, NewAdapter: newAdapter}
+var Protocol = protocol.Protocol{
+	Name: "redis", Traits: protocol.TraitDataStore | protocol.TraitTimeToLive | protocol.TraitSessions | protocol.TraitOptionalTLS,
+	Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, NewAdapter: newAdapter,
+}
 
 func detectProtocol(conversation *protocol.Conversation) protocol.Match {
 	sent, received := conversation.Sent.GetBytes(), conversation.Received.GetBytes()
@@ -153,11 +156,12 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 	request.IsContinuation = len(arguments) > 1 && bytes.EqualFold(arguments[0], []byte("SCAN")) && string(arguments[1]) != "0"
 	request.Outcome, request.IsQueued = getOutcome(command, &reply), d.transaction.isOpen && command.class != classTransaction
 	request.IsSettled = reply.marker != markerMissing
+	request.Action, request.ErrorClass = classifyCommand(name, arguments), classifyReply(&reply)
 	switch {
 	case command.class == classTransaction:
 		d.interpretTransactionCommand(command, arguments, reply, request)
 		if reply.marker == markerNull {
-			request.Outcome = protocol.OutcomeFailed
+			request.Outcome, request.ErrorClass = protocol.OutcomeFailed, protocol.ErrorConflict
 		}
 	case d.transaction.isOpen:
 		if request.Outcome != protocol.OutcomeFailed {
@@ -173,7 +177,7 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 	request.Operations, request.Queued, request.Server, request.IsParsed = d.operations, d.queued, d.server, true
 	request.PossibleOperations, request.MayCloseConnections = d.possibleOperations, len(d.operations) == 0 && mayCloseConnections(arguments)
 	d.conversation.EmitPartlyDecoded(request, d.hasUnknownCommand)
-	request.Watches, request.PossibleOperations = nil, nil
+	request.Watches, request.PossibleOperations, request.Action, request.ErrorClass = nil, nil, 0, protocol.ErrorNone
 	return nil
 }
 

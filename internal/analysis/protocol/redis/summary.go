@@ -19,7 +19,7 @@ func parseCommand(commands []byte) (name string, arguments [][]byte, rest []byte
 	return strings.ToUpper(string(arguments[0])), arguments[1:], commands[size:]
 }
 
-func summarizeRequest(request *protocol.Request) string {
+func summarizeRequest(request *protocol.Request) protocol.Summary {
 	name, arguments, _ := parseCommand(request.Send.Bytes)
 	words, isSecret := []string{name}, name == "AUTH"
 	for _, argument := range arguments[:min(len(arguments), protocol.MaxSummaryPartSize)] {
@@ -39,7 +39,7 @@ func summarizeRequest(request *protocol.Request) string {
 		parsed, _ := parseValue(request.Reply.Bytes)
 		reply = appendValue(nil, parsed)
 	}
-	return protocol.FormatSummary(request, strings.Join(words, " "), string(reply))
+	return protocol.NewSummary(request, strings.Join(words, " "), string(reply))
 }
 
 // appendValue stops soon after protocol.MaxSummaryPartSize, which also bounds its recursion.

@@ -57,7 +57,7 @@ type API interface {
 	// MatchRequest reports whether the request belongs to the API, and whether its response
 	// is a stream of lines. The first line is then the reply, and the others are notifications.
 	MatchRequest(request *http.Request) (isMatch, isStreaming bool)
-	// InterpretExchange sets Operations, and may change Outcome, IsBlocking, IsOpaque and Summarize.
+	// InterpretExchange sets Operations, and may change Outcome, Action, IsBlocking, IsOpaque and Summarize.
 	InterpretExchange(exchange *Exchange, request *protocol.Request)
 	// NormalizeBody removes from a response body what differs between equivalent servers.
 	NormalizeBody(body []byte) []byte
@@ -74,6 +74,7 @@ func SelectAPI(preferred API, request *http.Request) (selected API, isStreaming 
 // InterpretExchange completes a request of which the framing has set Send, Reply and IsNotification.
 func InterpretExchange(preferred API, exchange *Exchange, request *protocol.Request) {
 	request.Outcome, request.Summarize = exchange.getOutcome(), exchange.summarizeRequest
+	request.Action, request.ErrorClass = exchange.classifyMethod(), classifyStatus(exchange.getStatus())
 	api, _ := SelectAPI(preferred, exchange.Request)
 	api.InterpretExchange(exchange, request)
 }
@@ -132,13 +133,13 @@ func (e *Exchange) isEventStream() bool {
 		strings.Contains(e.Request.URL.RawQuery, "watch=") && e.Request.URL.Query().Has("watch")
 }
 
-func (e *Exchange) summarizeRequest(request *protocol.Request) string {
+func (e *Exchange) summarizeRequest(request *protocol.Request) protocol.Summary {
 	sent := fmt.Sprintf("%s %s %.*s", e.Request.Method, e.Request.RequestURI, protocol.MaxSummaryPartSize, e.RequestBody)
 	var received string
 	if e.Response != nil {
 		received = fmt.Sprintf("%d %.*s", e.Response.StatusCode, protocol.MaxSummaryPartSize, e.ResponseBody)
 	}
-	return protocol.FormatSummary(request, strings.TrimSpace(sent), strings.TrimSpace(received))
+	return protocol.NewSummary(request, strings.TrimSpace(sent), strings.TrimSpace(received))
 }
 
 // DecodeBody undoes the Content-Encoding of a complete body. It returns nil only if it cannot.

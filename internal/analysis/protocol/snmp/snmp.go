@@ -22,6 +22,7 @@ import (
 // Protocol is SNMP.
 var Protocol = protocol.Protocol{
 	Name:   "snmp",
+	Traits: protocol.TraitDevice,
 	Detect: detectProtocol,
 	NewDecoder: func(conversation *protocol.Conversation) protocol.Decoder {
 		return &decoder{conversation: conversation}
@@ -165,9 +166,10 @@ func (d *decoder) emitOpenRequest(index int, received datagram) {
 
 func (d *decoder) emitRequest(sent, received datagram) {
 	request := protocol.Request{Send: sent.message, Reply: received.message, IsNotification: !sent.message.IsPresent()}
-	request.Summarize = func(request *protocol.Request) string {
-		return protocol.FormatSummary(request, formatPacket(sent.packet), formatPacket(received.packet))
+	request.Summarize = func(request *protocol.Request) protocol.Summary {
+		return protocol.NewSummary(request, formatPacket(sent.packet), formatPacket(received.packet))
 	}
+	request.Action, request.ErrorClass = classifyRequest(sent.packet), classifyResponse(received.packet)
 	switch {
 	case sent.packet == nil && received.packet == nil:
 		d.conversation.EmitOpaque(&request)

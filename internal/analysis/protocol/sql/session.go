@@ -147,6 +147,7 @@ func (s *Session) Execute(e *Execution) {
 	if e.Kind == syntax.KindExecute {
 		s.resolvePrepared(e)
 	}
+	s.request.Action |= e.RequestAction
 	// In MySQL, the start of a trial would release the locks of LOCK TABLES.
 	isUndoable := e.Kind == syntax.KindData && !e.CallsUnknownFunction && len(e.Calls) == 0 && e.TemporaryTable == "" && len(e.Tables) > 0 &&
 		(!s.Dialect.IsMySQL || len(s.sessionLocks) == 0) && (e.Failure == nil || !e.Failure.IsUnexecuted)

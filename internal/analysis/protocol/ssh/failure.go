@@ -12,6 +12,8 @@ import (
 type Failure struct {
 	Request, Reply       string
 	RequestTag, ReplyTag protocol.Tag
+	Action               protocol.Action
+	ErrorClass           protocol.ErrorClass
 }
 
 // maxMethodCount bounds the methods that a failed login lists.
@@ -42,13 +44,27 @@ func (l *login) applyMessage(sender side, payload []byte, tag protocol.Tag) {
 		l.failure = nil
 	case number == messageAuthenticationFailure:
 		l.failure = &Failure{Request: "login " + l.user, RequestTag: l.lastTag, ReplyTag: tag,
+			Action: protocol.ActionLogin, ErrorClass: protocol.ErrorAuthentication,
 			Reply: fmt.Sprintf("authentication failed with %q; the server accepts %q", strings.Join(l.methods, ","), reader.readString())}
 	case number == messageDisconnect:
 		const reasonByApplication = 11
 		if reason := reader.readNumber(); reason != reasonByApplication && l.lastTag.Access != 0 {
 			l.failure = &Failure{Request: strings.TrimSpace("session " + l.user), RequestTag: l.lastTag, ReplyTag: tag,
-				Reply: fmt.Sprintf("disconnected with reason %d: %s", reason, reader.readString())}
+				ErrorClass: classifyDisconnect(int(reason)), Reply: fmt.Sprintf("disconnected with reason %d: %s", reason, reader.readString())}
 		}
+	}
+}
+
+// classifyDisconnect takes a reason code of RFC 4253, section 11.1.
+func classifyDisconnect(reason int) protocol.ErrorClass {
+	const tooManyConnections, noMoreAuthenticationMethods, illegalUserName = 12, 14, 15
+	switch reason {
+	case tooManyConnections:
+		return protocol.ErrorConnectionLimit
+	case noMoreAuthenticationMethods, illegalUserName:
+		return protocol.ErrorAuthentication
+	default:
+		return protocol.ErrorOther
 	}
 }
 
@@ -58,6 +74,7 @@ func (s *Session) GetFinalFailure() *Failure { return s.login.failure }
 // parseExit returns the Failure that a channel request of the server reports for the command of c, or nil.
 func (c *Channel) parseExit(request *fieldReader, tag protocol.Tag) *Failure {
 	kind, failure := string(request.readString()), Failure{Request: "exec " + c.command, RequestTag: c.commandTag, ReplyTag: tag}
+	failure.ErrorClass = protocol.ErrorOther
 	if request.readBytes(1); c.Program != "exec" {
 		return nil
 	}

@@ -17,6 +17,9 @@ import (
 // Name is the name of the protocol in statistics.
 const Name = "ssh"
 
+// Traits are those of a connection itself. Each of its channels has a protocol of its own.
+const Traits = protocol.TraitDevice
+
 // A direction fails if so many chunks or bytes arrive without a version line or a key for them.
 const (
 	maxWaitingChunkCount = 1024

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -74,6 +73,7 @@ type Exchange struct {
 	Greeting    []byte // what MySQL sends before the handshake
 	Sent, Reply []byte
 	Summary     string
+	ErrorClass  protocol.ErrorClass
 	Operations  []protocol.Operation
 	IsFailed    bool
 }
@@ -103,6 +103,7 @@ func (s *Server) Connect(t *testing.T) *Client {
 			return
 		}
 		client.current.Reply = slices.Clone(request.Reply.Bytes)
+		client.current.ErrorClass = request.ErrorClass
 		client.current.Summary, client.current.IsFailed = request.GetSummary(), request.Outcome == protocol.OutcomeFailed
 		for index := range request.Operations {
 			client.current.Operations = append(client.current.Operations, request.Operations[index].Clone())
@@ -174,7 +175,7 @@ func (c *Client) RunStatement(text string) Exchange {
 func (c *Client) RequireStatement(text string) Exchange {
 	c.t.Helper()
 	exchange := c.RunStatement(text)
-	if exchange.IsFailed || strings.Contains(exchange.Summary, "-> error ") {
+	if exchange.IsFailed || exchange.ErrorClass != protocol.ErrorNone {
 		c.t.Fatal(exchange.Summary)
 	}
 	return exchange

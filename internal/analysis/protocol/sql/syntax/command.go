@@ -1,6 +1,10 @@
 package syntax
 
-import "strings"
+import (
+	"strings"
+
+	"reprise/internal/analysis/protocol"
+)
 
 func parseShape(shape string, isMySQL bool) *Statement {
 	if len(shape) > maxShapeSize {
@@ -15,6 +19,7 @@ func parseShape(shape string, isMySQL bool) *Statement {
 	if p.parseStatement(t); p.isInvalid {
 		return &Statement{}
 	}
+	p.classifyStatement(t)
 	return p.Statement
 }
 
@@ -117,7 +122,7 @@ func (p *parser) parseSessionCommand(keyword string, t tokens) bool {
 		if t.acceptWords(",") {
 			call.Arguments[1] = parseOperand(t)
 		}
-		p.Kind, p.Calls = KindSet, []Call{call}
+		p.Kind, p.Calls, p.RequestAction = KindSet, []Call{call}, protocol.ActionPublish
 	case "prepare":
 		p.parsePrepare(t)
 	case "execute":
@@ -147,6 +152,7 @@ func (p *parser) parsePrepare(t tokens) {
 	if inner.parseQuery(body, true); inner.isInvalid {
 		inner.Statement = &Statement{}
 	}
+	inner.classifyStatement(body)
 	p.Kind, p.Name, p.Prepared = KindPrepare, t.getAt(0).text, inner.Statement
 }
 

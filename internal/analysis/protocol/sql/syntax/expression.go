@@ -25,6 +25,7 @@ func (p *parser) scanExpression(t tokens) {
 // addCall takes the tokens that end with the name of the function.
 func (p *parser) addCall(prefix, arguments tokens) {
 	name := prefix.getLast().text
+	p.RequestAction |= classifyFunction(name)
 	switch isQualified := prefix.getAt(len(prefix) - 2).isWord("."); {
 	case isQualified && prefix.getAt(len(prefix)-3).text != "pg_catalog":
 		p.CallsUnknownFunction = true

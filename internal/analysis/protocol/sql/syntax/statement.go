@@ -9,6 +9,8 @@
 // journal/sql-parser.md compares the libraries that were considered instead.
 package syntax
 
+import "reprise/internal/analysis/protocol"
+
 // Kind is the type of a Statement.
 type Kind uint8
 
@@ -40,6 +42,8 @@ const (
 // Statement is what the shape of a statement shows. It is shared between connections and immutable.
 type Statement struct {
 	Kind Kind
+	// RequestAction is what the statement adds to protocol.Request.Action.
+	RequestAction protocol.Action
 	// Name is that of a savepoint, channel, database or prepared statement.
 	Name string
 	// Tables has an element for each reference to a table, at any depth.
