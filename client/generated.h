@@ -144,6 +144,14 @@
 #define OBSTACLE_FORMAT 0x2
 #define OBSTACLE_LOADER 0x3
 #define OBSTACLE_REPRISE 0x4
+#define QUERY_COMMAND 0x63
+#define QUERY_FILE 0x66
+#define QUERY_INTERPRETER 0x69
+#define QUERY_SHELL 0x73
+#define QUERY_EXTENSION 0x65
+#define QUERY_END 0x100
+#define SOURCED_EXCLUDED_SCRIPT 0x1000
+#define RING_FILE_SIZE 0x8001000
 #define NO_PROGRAM 0xffffffff
 #define RING_HEADER_SIZE 0x1000
 #define CHUNK_SIZE 0x8000
@@ -358,8 +366,18 @@ struct ring_header {
   uint32_t reference_log[96];
   uint32_t reference_count;
   uint32_t saved_reference_count;
+  uint32_t exclusion_state_count;
+  uint32_t padding_3788;
 };
-_Static_assert(sizeof(struct ring_header) == 3784, "layout differs from Go");
+_Static_assert(sizeof(struct ring_header) == 3792, "layout differs from Go");
+
+struct automaton_state {
+  uint16_t first;
+  uint16_t last;
+  uint16_t next;
+  uint16_t alternative;
+};
+_Static_assert(sizeof(struct automaton_state) == 8, "layout differs from Go");
 
 struct chunk_header {
   uint32_t state;

@@ -53,6 +53,8 @@ static bool record_call(struct record_thread *thread) {
   call.result = execute_classified_call(thread, &call);
   if (call.number == SYS_vmsplice)
     check_vmsplice(thread, &call);
+  if (spec->flags & FLAG_ADD_FILE_STATUS && ring->exclusion_state_count && call.result >= 0)
+    check_opened_script(thread, &call);
 
   if (is_access) {
     begin_record(thread, KIND_EXIT, call.number, 0, NULL, call.result, true);

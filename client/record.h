@@ -67,6 +67,7 @@ struct process {
   int kept_descriptor;                 // the first of them, or 0; see record_isolation.c
   bool catches_termination; // whether the shim handles the TERMINATION_SIGNALS that kill the script
   bool has_changed_directory;
+  bool is_excluded;             // see check_opened_script
   int changed_descriptor_limit; // exceeds each descriptor with DESCRIPTOR_CHANGED
   uint16_t descriptor_flags[CACHED_DESCRIPTOR_COUNT];
 };
@@ -227,6 +228,11 @@ void record_changes(struct record_thread *thread, const struct call *call, bool 
 bool has_known_protocol(const struct call *call, const struct stat *status, const char *path);
 bool create_view(const struct call *call, const struct stat *status, const char *path);
 
+// record_exclusion.c
+long map_exclusion(int ring_descriptor);
+bool is_exec_excluded(const char *path, uint64_t argv);
+void check_opened_script(struct record_thread *thread, const struct call *call);
+
 // record_seccomp.c
 extern bool has_seccomp_filter;
 void kill_strict_thread(struct record_thread *thread);
@@ -240,6 +246,7 @@ long open_shim(void);
 void initialize_identity(int program, uint64_t *stack, const char *parameters);
 void replace_auxiliary_vector(void);
 bool has_new_pid_namespace(void);
+bool has_argument_suffix(const char *suffix);
 
 // record_isolation.c
 extern bool has_foreign_root;

@@ -75,7 +75,7 @@ static struct chunk_header *claim_child_chunk(struct record_thread *parent) {
          sizeof parent->start_arguments);
   uint32_t number = ADD(ring->process_count, 1);
   if (!chunk) { // a fork without a child_number marks an unrecorded child
-    ADD(ring->lost_process_count, 1);
+    ADD(ring->lost_process_count, !parent->process->is_excluded);
     return NULL;
   }
   parent->child_number = number;

@@ -252,7 +252,8 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   if (is_relative && path != descriptor_path &&
       (arguments[3] || (int)call->arguments[0] != AT_FDCWD)) {
     report_gap(&plan, -ENOTSUP);
-  } else if (thread->process->chunk != &thread->process->private_chunk) {
+  } else if (thread->process->chunk != &thread->process->private_chunk &&
+             !is_exec_excluded(path, arguments[1])) {
     int program = result = open_program(path, &plan);
     if (program >= 0 && !auxiliary_start && !plan.count)
       start_program(program, path); // the script's command, whose arguments this shim has

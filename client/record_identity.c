@@ -88,6 +88,14 @@ void initialize_identity(int program, uint64_t *stack, const char *parameters) {
     replace_link();
 }
 
+bool has_argument_suffix(const char *suffix) {
+  for (char *argument = (char *)description.arg_start; argument < (char *)description.arg_end;
+       argument += measure_string(argument) + 1)
+    if (has_suffix(argument, suffix))
+      return true;
+  return false;
+}
+
 // Makes /proc/PID/auxv and /proc/PID/environ those of the program, which needs no capability. A
 // runtime that found the vDSO there would read the clock unrecorded.
 void replace_auxiliary_vector(void) {

@@ -219,6 +219,7 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
                                       MAP_SHARED, ring_descriptor, 0));
   INVOKE(SYS_madvise, ring, RING_MAPPING_SIZE,
          MADV_DONTDUMP); // a core dump would allocate every page
+  exit_on_error(map_exclusion(ring_descriptor));
   if (!is_kept)
     INVOKE(SYS_close, ring_descriptor);
   check_root();

@@ -15,6 +15,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Replay on another processor](processor.md)
 - [What ordinary tools broke](fidelity.md)
 - [What recording costs a script](recording-cost.md)
+- [Excluding a script however it starts](exclusion.md)
 - [Starting under a low address space limit](low-limits.md)
 
 ## The agent

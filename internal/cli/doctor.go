@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/capture/launch"
+	"reprise/internal/base/cmdline"
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/doctor"
 	"reprise/internal/model/display"
@@ -81,7 +81,7 @@ func describeScript(configuration *config.Config, arguments []string) config.Scr
 	script := config.Script{Run: os.Getenv("REPRISE_RUN"), Host: configuration.GetHostName(), Command: arguments}
 	script.WorkingDirectory, _ = os.Getwd() // it may have been deleted
 	if len(arguments) > 0 {
-		script.Name = launch.DeriveName(arguments)
+		script.Name = cmdline.FindScript(arguments).DeriveName()
 	}
 	return script
 }

@@ -82,7 +82,7 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 	if maxSize := len(Header{}.Path) - 1; len(file.Name()) > maxSize {
 		return nil, fmt.Errorf("the path is longer than %d bytes", maxSize)
 	}
-	if err := file.Truncate(FileSize); err != nil {
+	if err := file.Truncate(FileSize + maxExclusionSize); err != nil {
 		return nil, err
 	}
 	if err := unix.Fallocate(int(file.Fd()), 0, 0, HeaderSize+ChunkSize); err != nil {

@@ -96,6 +96,9 @@ type Header struct {
 	ReferenceLog [ReferenceLogLength]uint32
 	// ReferenceCount is the last N. The agent sets SavedReferenceCount to the last whose file is durable.
 	ReferenceCount, SavedReferenceCount uint32
+	// ExclusionStateCount is the number of AutomatonStates that SetExclusion has written at the offset FileSize.
+	ExclusionStateCount uint32
+	_                   uint32
 }
 
 // OutputStream is a file whose writes the shim orders. See client/record_output.c.

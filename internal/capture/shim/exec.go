@@ -25,13 +25,16 @@ const ThreadsVariable = "REPRISE_THREADS"
 
 // ExecRecorded replaces the calling process by the program at path, which records
 // into the ring file at ringPath. image is the open RecordImage. It returns only on failure.
-func ExecRecorded(image *os.File, ringPath, path string, argv []string) error {
+func ExecRecorded(image *os.File, ringPath string, exclusion []ring.AutomatonState, path string, argv []string) error {
 	ringDescriptor, err := unix.Open(ringPath, unix.O_RDWR, 0)
 	if err != nil {
 		return fmt.Errorf("open the ring %s: %w", ringPath, err)
 	}
 	if err = ring.CheckFile(ringDescriptor); err == nil {
 		err = ring.SetOutputStreams(ringDescriptor)
+	}
+	if err == nil {
+		err = ring.SetExclusion(ringDescriptor, exclusion)
 	}
 	if err == nil && os.Getenv(ThreadsVariable) == "parallel" {
 		err = ring.SetParallelThreads(ringDescriptor)

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 
+	"reprise/internal/base/cmdline"
 	"reprise/internal/capture/launch"
 )
 
@@ -29,9 +30,6 @@ const MainPackage = "reprise/cmd/reprise"
 
 // ErrUnrecordable is wrapped by the error for a program that runs, but that the shim cannot enter.
 var ErrUnrecordable = errors.New("it runs unrecorded, as a hidden component")
-
-// wrappers are programs that execute the command in their arguments.
-var wrappers = []string{"env", "nice", "ionice", "chrt", "taskset", "nohup", "setsid", "stdbuf", "timeout", "flock"}
 
 // ListPrograms returns the files that argv leads to, through "#!" lines and wrappers such as env(1).
 // An error concerns the last of them.
@@ -67,20 +65,10 @@ func findNextCommand(path string, arguments []string) ([]string, error) {
 	if !bytes.HasPrefix(header, []byte(elf.ELFMAG)) {
 		return parseShebang(header)
 	}
-	if err := CheckExecutable(file); err != nil || !slices.Contains(wrappers, filepath.Base(path)) {
+	if err := CheckExecutable(file); err != nil {
 		return nil, err
 	}
-	// The command is the first argument that names a program. The others are options and their operands.
-	for index, argument := range arguments {
-		if _, err := launch.FindExecutable(argument); err == nil {
-			return arguments[index:], nil
-		}
-	}
-	isOperand := func(word string) bool { return !strings.HasPrefix(word, "-") && !strings.Contains(word, "=") }
-	if index := slices.IndexFunc(arguments, isOperand); index >= 0 && filepath.Base(path) == "env" {
-		return arguments[index:], nil // the caller reports that it is not found
-	}
-	return nil, nil
+	return cmdline.FindWrappedCommand(slices.Concat([]string{path}, arguments)), nil
 }
 
 func parseShebang(header []byte) ([]string, error) {

@@ -22,8 +22,10 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"reprise/internal/base/cmdline"
 	"reprise/internal/capture/admission"
 	"reprise/internal/capture/launch"
+	"reprise/internal/capture/ring"
 	"reprise/internal/capture/shim"
 	"reprise/internal/fleet/config"
 	"reprise/internal/model/event"
@@ -123,7 +125,7 @@ func (f *Flags) describeScript(script *event.Script, argv []string, defaultRun s
 	}
 	const suffixLength = 6
 	suffix := strings.ToLower(base32.StdEncoding.EncodeToString(script.ID[:])[:suffixLength])
-	script.Argv, script.Name = argv, cmp.Or(f.name, launch.DeriveName(argv))
+	script.Argv, script.Name = argv, cmp.Or(f.name, cmdline.FindScript(argv).DeriveName())
 	script.Run = cmp.Or(f.run, defaultRun, fmt.Sprintf("%s-%s-%s", script.Name, script.StartTime.UTC().Format("20060102-150405"), suffix))
 	for _, label := range f.labels {
 		key, value, hasValue := strings.Cut(label, "=")
@@ -181,6 +183,14 @@ func (f *Flags) checkPrograms(argv []string) error {
 	return nil
 }
 
+func compileExclusion(policy *config.Policy) ([]ring.AutomatonState, error) {
+	states, err := ring.CompileAutomaton(policy.BuildExclusionExpression())
+	if err != nil {
+		return nil, fmt.Errorf("recording.exclude is too long: %w", err)
+	}
+	return states, nil
+}
+
 // execRecorded returns only if the command was not started.
 func (f *Flags) execRecorded(loadConfiguration func() (*config.Config, error), script *event.Script, path string, argv []string) error {
 	configuration, err := loadConfiguration()
@@ -198,7 +208,9 @@ func (f *Flags) execRecorded(loadConfiguration func() (*config.Config, error), s
 	// The rest is prepared while the stores save the registration.
 	var preparation sync.WaitGroup
 	var image *os.File
-	var imageError, programError error
+	var exclusion []ring.AutomatonState
+	var imageError, programError, exclusionError error
+	preparation.Go(func() { exclusion, exclusionError = compileExclusion(&configuration.Recording) })
 	preparation.Go(func() { image, imageError = shim.RecordImage.Open() })
 	preparation.Go(func() { programError = f.checkPrograms(script.Argv) })
 	startTime := time.Now()
@@ -209,8 +221,8 @@ func (f *Flags) execRecorded(loadConfiguration func() (*config.Config, error), s
 	if err != nil {
 		return err
 	}
-	if err = cmp.Or(imageError, programError); err == nil {
-		err = shim.ExecRecorded(image, ringPath, path, argv)
+	if err = cmp.Or(imageError, programError, exclusionError); err == nil {
+		err = shim.ExecRecorded(image, ringPath, exclusion, path, argv)
 	}
 	return client.Refuse(script, elapsed, err)
 }

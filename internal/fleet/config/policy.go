@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"reprise/internal/base/cmdline"
 	"reprise/internal/base/glob"
 )
 
@@ -41,8 +42,10 @@ func (p *Policy) FindSkipReason(script Script) string {
 	if !p.Enabled {
 		return "recording.enabled is false"
 	}
+	names := p.listFileNames(script)
 	excludesScript := func(selector Selector) bool {
-		return matchesScript(selector) || selector.matchPath(script) || selector.matchFileName(script)
+		matchesName := func(name string) bool { return selector.matchScript(Script{Name: name}) }
+		return matchesScript(selector) || selector.matchPath(script) || selector.field == "name" && slices.ContainsFunc(names, matchesName)
 	}
 	if index := slices.IndexFunc(p.Exclude, excludesScript); index >= 0 {
 		return fmt.Sprintf("recording.exclude lists %q", p.Exclude[index])
@@ -87,17 +90,27 @@ func (s Selector) matchScript(script Script) bool {
 	return glob.MatchText(s.glob, value)
 }
 
-// matchFileName compares a selector of the name with the script's file name, of which its default name lacks the extension.
-func (s Selector) matchFileName(script Script) bool {
-	index := slices.IndexFunc(script.Command, func(argument string) bool { return path.Base(argument) == script.Name+path.Ext(argument) })
-	return s.field == "name" && index >= 0 && s.matchScript(Script{Name: path.Base(script.Command[index])})
+// listFileNames returns the other names by which Exclude can select script, whatever its Name is:
+// those of its file and of its wrappers, with and without the extension.
+// Of a command line with several commands the shim excludes only those that match.
+func (p *Policy) listFileNames(script Script) (names []string) {
+	if len(p.Exclude) == 0 || len(script.Command) == 0 {
+		return nil
+	}
+	found := cmdline.FindScript(script.Command)
+	if found.HasOtherCommands {
+		return nil
+	}
+	for _, file := range append(found.Wrappers, found.File) {
+		names = append(names, path.Base(file), cmdline.Script{File: file}.DeriveName())
+	}
+	return names
 }
 
-// matchPath compares a selector of the name that contains a slash, which no name does, with each argument of the command.
+// matchPath compares a selector of a path with each argument of the command.
 // It also resolves a relative argument in the working directory, and a command without a slash in PATH.
 func (s Selector) matchPath(script Script) bool {
-	literal, _, _ := strings.Cut(s.glob, "[")
-	if s.field != "name" || !strings.Contains(literal, "/") || len(script.Command) == 0 {
+	if !s.isPath() || len(script.Command) == 0 {
 		return false
 	}
 	program, _ := exec.LookPath(script.Command[0]) // empty if there is none

@@ -4,17 +4,15 @@ import (
 	"debug/elf"
 	"errors"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 
+	"reprise/internal/base/cmdline"
 	"reprise/internal/capture/shim"
 )
 
 const commandCheck = "command"
-
-var shells = []string{"sh", "dash", "bash", "zsh", "ksh"}
 
 // unreplayableFunctions make calls that are recorded as a gap, at which a replay halts.
 var unreplayableFunctions = map[string]string{
@@ -31,7 +29,7 @@ func CheckCommand(argv []string) Finding {
 	}
 	program := paths[len(paths)-1]
 	problems := listReplayProblems(program)
-	if slices.Contains(shells, filepath.Base(program)) {
+	if cmdline.IsShell(program) {
 		for _, name := range listShellCommands(paths[:len(paths)-1], argv[1:]) {
 			if childPaths, err := shim.ListPrograms([]string{name}); errors.Is(err, shim.ErrUnrecordable) {
 				problems = append(problems, name+": "+err.Error())

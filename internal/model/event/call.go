@@ -17,9 +17,9 @@ const (
 	// program break, stack size, address of the patch stubs, Features. RoleStruct is the initial stack, with argv, the
 	// environment and the auxiliary vector; RolePath is the executable. The result is PROT_EXEC if the stack is executable.
 	CallImage
-	// CallUnrecordedExec is an input between the Entry and Exit of an execve of a program
-	// that the shim cannot enter. If no Exit follows, the process became a hidden component.
-	// Argument: 0, or the errno that kept the shim from a program that it could otherwise enter.
+	// CallUnrecordedExec is an input between the Entry and Exit of an execve of a program that the shim cannot enter or that
+	// the policy excludes. It also follows the Entry of an open of an excluded script. Unless the call fails, the rest of the process is
+	// not recorded. Its argument is 0, or the cause of a gap: an errno or SourcedExcludedScript.
 	CallUnrecordedExec
 	// CallThreadCreate is an input with the arguments of clone and the new thread ID as result.
 	CallThreadCreate

@@ -113,6 +113,9 @@ func FindGap(e *Event, accessCount uint64) (Gap, bool) {
 	return Gap{}, false
 }
 
+// SourcedExcludedScript is an argument of CallUnrecordedExec that exceeds every errno. The event then follows the Entry of an open.
+const SourcedExcludedScript = 4096
+
 func classifyInput(e *Event) (GapKind, string) {
 	switch {
 	case e.Call == CallPreempt && e.Arguments[0] == 0:
@@ -121,6 +124,8 @@ func classifyInput(e *Event) (GapKind, string) {
 		return GapConcurrentThreads, "the threads ran in parallel"
 	case e.GetErrno() != 0:
 		return 0, "" // a failed call has no effect to capture
+	case e.Call == CallUnrecordedExec && e.Arguments[0] == SourcedExcludedScript:
+		return GapUnsupportedCall, "the shell opened a script that recording.exclude lists, and runs unrecorded from here on"
 	case e.Call == CallUnrecordedExec && e.Arguments[0] != 0:
 		return GapUnsupportedCall, fmt.Sprintf("the next program runs unrecorded, as the shim cannot open it, the ring or itself: %v", unix.Errno(e.Arguments[0]))
 	case isUnknownEthtoolCommand(e):
@@ -169,9 +174,9 @@ func lacksMappedContent(e *Event) bool {
 
 // IsGapApproximated reports whether replay continues past the gap that e implies: a
 // preemption or parallel threads; shared writable memory, which it makes private; or an exec by a user who may not
-// open the ring, whose program is hidden as a setuid one is. If what is missing affects any
+// open the ring, or an excluded script, which are hidden as a setuid program is. If what is missing affects any
 // call, that call is a divergence.
 func IsGapApproximated(e *Event) bool {
 	return e.Kind == KindInput && (e.Call == CallPreempt || e.Call == CallParallel || e.Call == unix.SYS_MMAP && !lacksMappedContent(e) ||
-		e.Call == CallUnrecordedExec && e.Arguments[0] == uint64(unix.EACCES))
+		e.Call == CallUnrecordedExec && (e.Arguments[0] == uint64(unix.EACCES) || e.Arguments[0] == SourcedExcludedScript))
 }

@@ -5,6 +5,7 @@ import (
 	"reprise/internal/capture/ring"
 	"reprise/internal/capture/shim"
 	"reprise/internal/capture/sites"
+	"reprise/internal/fleet/config"
 	"reprise/internal/model/event"
 	"reprise/internal/model/processor"
 	"reprise/internal/replay/shm"
@@ -160,6 +161,14 @@ var constants = []constant{
 	{"OBSTACLE_FORMAT", uint64(shim.ObstacleFormat)},
 	{"OBSTACLE_LOADER", uint64(shim.ObstacleLoader)},
 	{"OBSTACLE_REPRISE", uint64(shim.ObstacleReprise)},
+	{"QUERY_COMMAND", config.QueryCommand},
+	{"QUERY_FILE", config.QueryFile},
+	{"QUERY_INTERPRETER", config.QueryInterpreter},
+	{"QUERY_SHELL", config.QueryShell},
+	{"QUERY_EXTENSION", config.QueryExtension},
+	{"QUERY_END", config.QueryEnd},
+	{"SOURCED_EXCLUDED_SCRIPT", event.SourcedExcludedScript},
+	{"RING_FILE_SIZE", ring.FileSize},
 	{"NO_PROGRAM", shim.NoProgram},
 	{"RING_HEADER_SIZE", uint64(ring.HeaderSize)},
 	{"CHUNK_SIZE", uint64(ring.ChunkSize)},

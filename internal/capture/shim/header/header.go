@@ -41,6 +41,7 @@ func Generate() []byte {
 	writeStruct[ring.OutputStream](output, "output_stream")
 	writeStruct[ring.TickScale](output, "tick_scale")
 	writeStruct[ring.Header](output, "ring_header")
+	writeStruct[ring.AutomatonState](output, "automaton_state")
 	writeStruct[ring.ChunkHeader](output, "chunk_header")
 	writeStruct[ring.RecordHeader](output, "record_header")
 	writeStruct[shm.Control](output, "control")

@@ -44,7 +44,7 @@ func execRecorded(ringPath string, argv []string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.Unsetenv(ringVariable), shim.ExecRecorded(image, ringPath, path, argv))
+	return errors.Join(os.Unsetenv(ringVariable), shim.ExecRecorded(image, ringPath, nil, path, argv))
 }
 
 // Outcome is what a command wrote and how it ended.

@@ -1,0 +1,77 @@
+package cmdline
+
+// The regular expressions of this file describe the table of programs to the shim. They match arguments that each end with a zero byte.
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Parts of expressions.
+const (
+	AnyArgument  = `[^\x00]*\x00`
+	AnyDirectory = `(?:[^\x00]*/)?`
+)
+
+// JoinAlternatives returns an expression that matches any of expressions, and nothing if there are none.
+func JoinAlternatives(expressions ...string) string {
+	if len(expressions) == 0 {
+		return `[^\s\S]`
+	}
+	return "(?:" + strings.Join(expressions, "|") + ")"
+}
+
+func buildNameExpression(isSelected func(program) bool) string {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(programs)), func(name string) bool { return !isSelected(programs[name]) })
+	return JoinAlternatives(names...) + `[0-9.]*\x00`
+}
+
+// BuildInterpreterExpression matches the path of an interpreter or a shell.
+func BuildInterpreterExpression() string {
+	return AnyDirectory + buildNameExpression(program.isInterpreter)
+}
+
+// BuildShellExpression matches the path of a shell.
+func BuildShellExpression() string {
+	return AnyDirectory + buildNameExpression(func(p program) bool { return p.kind == kindShell })
+}
+
+// BuildScriptFileExpression matches a path with the extension of a script.
+func BuildScriptFileExpression() string {
+	return `[^\x00]*\.` + JoinAlternatives(strings.Fields(scriptExtensions)...) + `\x00`
+}
+
+// BuildScriptPrefixExpression matches the path of an interpreter and its arguments, up to the first byte of its script.
+func BuildScriptPrefixExpression() string {
+	var described []program
+	var expressions []string
+	for _, name := range slices.Sorted(maps.Keys(programs)) {
+		current := programs[name]
+		if current.kind == kindWrapper || slices.Contains(described, current) {
+			continue
+		}
+		described = append(described, current)
+		names := buildNameExpression(func(p program) bool { return p == current })
+		expressions = append(expressions, names+AnyArgument+current.buildOptionsExpression())
+	}
+	return AnyDirectory + JoinAlternatives(expressions...)
+}
+
+// buildOptionsExpression matches what skipOptions skips before a script.
+func (p program) buildOptionsExpression() string {
+	flags := `[-+][^\x00` + p.codeLetters + p.valueLetters + p.attachedLetters + p.operandLetter + `]*`
+	endings := []string{`\x00`}
+	if p.valueLetters != "" {
+		endings = append(endings, "["+p.valueLetters+`][\s\S]`+AnyArgument)
+	}
+	if p.attachedLetters != "" {
+		endings = append(endings, "["+p.attachedLetters+"]"+AnyArgument)
+	}
+	longValue := JoinAlternatives(strings.Fields(p.valueNames)...) + `\x00` + AnyArgument
+	expression := JoinAlternatives(flags+JoinAlternatives(endings...), "--"+AnyArgument, longValue) + "*"
+	if p.operandLetter != "" { // a module, which may be in a package
+		expression += "(?:" + flags + p.operandLetter + `\x00?(?:[^\x00]*\.)?)?`
+	}
+	return expression
+}

@@ -1,0 +1,90 @@
+package shim_test
+
+import (
+	"fmt"
+	"hash/crc64"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+)
+
+// No file or argument contains secretOutput, so a recording has it only if a script that prints it was recorded.
+const secretOutput = "KEY-42"
+
+func startClusterWithExclusion(t *testing.T) (cluster *testcluster.Cluster, directory string) {
+	t.Helper()
+	const shellCode, pythonCode = "echo KEY-$((6 * 7))\n", "print(f'KEY-{6 * 7}')\n"
+	directory = t.TempDir()
+	for name, content := range map[string]string{
+		"rotate_keys.sh": "#!/bin/sh\n" + shellCode, "rotate_keys_plain": shellCode, "rotate_keys.py": pythonCode, "rotate_keys.txt": shellCode,
+		"rotate_keys.awk": `BEGIN { print "KEY-" 6 * 7 }`, "rotate_keys.log": "logged\n", "renew é.sh": "#!/usr/bin/env sh\n" + shellCode,
+		"vault.py": pythonCode, "tool.py": pythonCode, "wrapper": "#!/bin/sh\n\"$@\"\n",
+	} {
+		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const policy = "[recording]\nexclude = ['rotate_keys*', 'renew_', '%s/vault*', 'command=* --un[s]eal ?', 'ba*', 'token*']\n"
+	cluster = testcluster.Start(t, fmt.Sprintf(policy, directory))
+	const setup = `cd "$0" && chmod +x *.sh *_plain wrapper && ln -s rotate_keys.sh daily && ln -s rotate_keys.py weekly`
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("sh", "-c", setup, directory))
+	return cluster, directory
+}
+
+func TestExcludedScriptIsNotRecordedHoweverItStarts(t *testing.T) {
+	cluster, directory := startClusterWithExclusion(t)
+	for index, code := range []string{
+		"./rotate_keys.sh", "./wrapper ./rotate_keys.sh", "flock rotate_keys.lock timeout 60 ./rotate_keys.sh", "PATH=$PWD rotate_keys.sh",
+		"bash -euo pipefail rotate_keys.txt", python + " -W ignore -u rotate_keys.py", python + " -Bm rotate_keys",
+		python + " -m trace -l rotate_keys.py | :; ./daily", "awk -f rotate_keys.awk", "./rotate_keys_plain", "./daily", python + " weekly",
+		"(. ./rotate_keys.sh)", "sh <rotate_keys.sh", "./renew*", python + " vault.py", python + " tool.py --unseal é",
+		`perl -e 'open STDIN, "rotate_keys.sh"; exec "sh"'`, `perl -e 'exec {"./rotate_keys.sh"} "other"'`, "env -i ./rotate_keys.sh",
+	} {
+		t.Run(code, func(t *testing.T) {
+			run := fmt.Sprint("run", index)
+			command := cluster.NewCommand("record", "--required", "--run", run, "--name", "main", "bash", "-c",
+				"cat rotate_keys.log; "+code+"; echo status $?; "+python+" -c 'import tokenize; print(0)'; read -r line <rotate_keys.log; echo $line")
+			command.Dir = directory
+			if recorded := testcluster.RequireOutput(t, command); recorded != "logged\n"+secretOutput+"\nstatus 0\n0\nlogged\n" {
+				t.Fatalf("the output is %q", recorded)
+			}
+			if replayed := cluster.RunCommand("replay", "--reveal", run); replayed.ExitStatus != 0 || replayed.Stdout != "logged\nstatus 0\n0\nlogged\n" {
+				t.Errorf("the replay is %+v, expected all output but that of the excluded script", replayed)
+			}
+		})
+	}
+	if matches := cluster.RunCommand("grep", "-l", secretOutput, "--since", "1h"); matches.Stdout != "" || matches.ExitStatus != 1 {
+		t.Errorf("the search for %s gives %+v, expected no run", secretOutput, matches)
+	}
+}
+
+func TestExcludedScriptUnderWrapperHasNoRun(t *testing.T) {
+	cluster, directory := startClusterWithExclusion(t)
+	for _, prefix := range []string{"flock lock", "timeout 60", "sh -c", "--name other", "nice env A=b flock lock -c"} {
+		command := cluster.NewCommand(strings.Fields("record " + prefix + " ./rotate_keys.sh")...)
+		command.Dir = directory
+		if output := testcluster.RequireOutput(t, command); output != secretOutput+"\n" {
+			t.Errorf("the output under %s is %q", prefix, output)
+		}
+	}
+	if runs := cluster.RequireSuccess("ls", "--json"); runs != "" {
+		t.Errorf("the runs are %s, expected none", runs)
+	}
+}
+
+func TestLongExclusionListWorksOrIsRefused(t *testing.T) {
+	for selectorCount, expected := range map[int]string{2000: "ran an unrecorded program", 6000: "recording.exclude is too long"} {
+		policy := []byte("[recording]\nexclude = ['date'")
+		for index := range selectorCount {
+			policy = fmt.Appendf(policy, ", '%x*'", crc64.Checksum(fmt.Append(nil, index), crc64.MakeTable(crc64.ECMA)))
+		}
+		cluster := testcluster.Start(t, string(policy)+"]\n")
+		recorded := cluster.RunCommand("record", "--required", "--run", "long", "sh", "-c", "uname; date; uname")
+		if replayed := cluster.RunCommand("replay", "long"); !strings.Contains(recorded.Stderr+replayed.Stderr, expected) {
+			t.Errorf("%d selectors: recorded %+v and replayed %+v, expected %q", selectorCount, recorded, replayed, expected)
+		}
+	}
+}
