@@ -148,9 +148,8 @@ func Open(options Options) (*Agent, error) {
 	a.uploader = &uploader{stores: options.Stores, logger: a.logger, metrics: a.metrics, encoderSlots: make(chan struct{}, maxEncoderCount),
 		spool: &spool{directory: options.SpoolDirectory, quota: options.SpoolQuota, logger: a.logger, metrics: a.metrics, blobs: map[event.Hash]*spooledBlob{}}}
 	// A store that is slow, but within the admission timeout, must not count as down.
-	a.clocks = clockProber{timeout: max(probeInterval, options.AdmissionTimeout/2), results: map[string]probeResult{}, segmentVersions: map[string]int{}}
+	a.clocks = clockProber{timeout: max(probeInterval, options.AdmissionTimeout/2), results: map[string]probeResult{}}
 	a.clocks.configuredCount = len(options.Stores.GetStoreNames())
-	a.uploader.chains.areStoresReady = a.clocks.canSealChains.Load
 	a.uploader.ctx, a.stopUploads = context.WithCancel(context.Background())
 	if err := a.takeOver(); err != nil {
 		a.close()

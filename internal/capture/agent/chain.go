@@ -21,9 +21,6 @@ const (
 
 // chainBudget decides which segments are chained. The others are saved as they are, in about twice the bytes.
 type chainBudget struct {
-	// areStoresReady reports whether every store can seal chained segments.
-	areStoresReady func() bool
-
 	mutex      sync.Mutex
 	chainCount int
 	// repaidTime is when the time that has been spent on chaining is within its share again.
@@ -34,7 +31,7 @@ type chainBudget struct {
 func (b *chainBudget) tryAcquire(now time.Time, hasChain bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !b.areStoresReady() || b.repaidTime.Sub(now) > maxChainBurst*chainTimeDivisor || !hasChain && b.chainCount == maxChainCount {
+	if b.repaidTime.Sub(now) > maxChainBurst*chainTimeDivisor || !hasChain && b.chainCount == maxChainCount {
 		return false
 	}
 	if !hasChain {

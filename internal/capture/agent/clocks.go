@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/capture/ring"
-	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
 )
@@ -37,17 +35,13 @@ type clockProber struct {
 	hasQuorum       atomic.Bool            // checkQuorum succeeded after the latest probe
 	// quorumRoundTrip is the time in nanoseconds in which two stores of every group answered their latest probes.
 	quorumRoundTrip atomic.Int64
-	// segmentVersions has the latest answer of each store that has given one, and canSealChains says that none is too old.
-	segmentVersions map[string]int
-	canSealChains   atomic.Bool
 	lastSlewTime    time.Time // when a sample last exceeded the assumed drift
 }
 
 type probeResult struct {
-	sample         event.ClockSample // has no Reference if the store did not answer
-	err            error             // why the store cannot confirm a write
-	segmentVersion int
-	status         quorum.Status
+	sample event.ClockSample // has no Reference if the store did not answer
+	err    error             // why the store cannot confirm a write
+	status quorum.Status
 	// contradicted is the previous sample, if sample exceeds the assumed drift from it.
 	contradicted *event.ClockSample
 	// suspendedTime is at least the time for which the host had been suspended before sample.
@@ -88,10 +82,7 @@ func (c *clockProber) addResult(name string, result probeResult) (isSlewed bool)
 	if previous := c.results[name].sample; previous.Reference == result.sample.Reference && result.sample.ExceedsDrift(&previous) {
 		result.contradicted, c.lastSlewTime = &previous, time.Now()
 	}
-	if c.results[name] = result; result.sample.Reference != "" {
-		c.segmentVersions[name] = result.segmentVersion
-		c.canSealChains.Store(slices.Min(slices.Collect(maps.Values(c.segmentVersions))) >= segment.ChainedVersion)
-	}
+	c.results[name] = result
 	return result.contradicted != nil
 }
 
@@ -141,7 +132,8 @@ func (c *clockProber) measureClock(ctx context.Context, stores *quorum.Client, n
 		if result.sample.Reference == "" || sample.ErrorBound < result.sample.ErrorBound {
 			result.sample, result.suspendedTime = sample, readBootTime()-sample.Monotonic
 		}
-		if result.err, result.segmentVersion, result.status = nil, status.SegmentVersion, status; !status.IsWritable {
+		result.err, result.status = nil, status
+		if !status.IsWritable {
 			result.err = fmt.Errorf("store %s does not accept writes", name)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestSlewedClockIsSavedWithTwoSamples(t *testing.T) {
 	for offset, expectedCount := range map[time.Duration]int{50 * time.Microsecond: 1, time.Millisecond: 2} {
-		prober := &clockProber{results: map[string]probeResult{}, segmentVersions: map[string]int{}}
+		prober := &clockProber{results: map[string]probeResult{}}
 		start, monotonic := time.Now().Add(-time.Second), ring.GetMonotonicTime()+int64(time.Hour) // so that no sample ages during the test
 		prober.addResult("store", probeResult{sample: event.ClockSample{Reference: "store", Monotonic: monotonic, ErrorBound: 50_000}})
 		prober.addResult("store", probeResult{sample: event.ClockSample{Reference: "store", Monotonic: monotonic + int64(slewProbeInterval), Offset: int64(offset), ErrorBound: 50_000}})

@@ -100,7 +100,7 @@ func TestStreamSendsHeartbeatsDuringTheUploadOfCode(t *testing.T) {
 	stores := cluster.NewConfiguredClient(quorum.Config{Groups: cluster.Groups, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection { return linkBlocker{dialer(endpoint)} }})
 	u := &uploader{ctx: t.Context(), stores: stores, logger: slog.Default(), metrics: metrics, encoderSlots: make(chan struct{}, 1),
 		spool: &spool{directory: t.TempDir(), quota: 1 << 20, logger: slog.Default(), metrics: metrics, blobs: map[event.Hash]*spooledBlob{}}}
-	u.chains.areStoresReady = func() bool { return false }
+	u.chains.chainCount = maxChainCount // so that no segment is chained
 	t.Cleanup(u.goroutines.Wait)
 	s := u.serveStream(&stream{run: "run", origin: new(atomic.Pointer[string])})
 	s.addUpload(&upload{scripts: []*event.Script{{}}, blobs: []*blob{{hash: sha256.Sum256(nil)}}})

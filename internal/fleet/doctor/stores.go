@@ -35,7 +35,7 @@ func CheckStores(ctx context.Context, configuration *config.Config, client *quor
 		probedCount++
 		probes := probeStores(ctx, group, client)
 		probesByGroup = append(probesByGroup, slices.Clone(probes))
-		answers = append(answers, slices.DeleteFunc(probes, func(probe storeProbe) bool { return probe.err != nil || probe.status.IsFirstRelease() })...)
+		answers = append(answers, slices.DeleteFunc(probes, func(probe storeProbe) bool { return probe.err != nil })...)
 	}
 	for index, probes := range probesByGroup {
 		isAvoided := slices.Contains(client.GetStoreNames(), probes[0].Name) && !slices.Contains(client.ListStoresForNewData(), probes[0].Name)
@@ -44,7 +44,7 @@ func CheckStores(ctx context.Context, configuration *config.Config, client *quor
 			*last = NewFinding("quorum", StatusWarning, "group %s is full: new scripts are saved in the others, and the events of those that use it wait for space", client.GetGroups()[index].Name)
 		}
 	}
-	if len(answers) == 0 { // stores of release 0.1.0 report none of the following
+	if len(answers) == 0 {
 		return findings
 	}
 	return slices.Concat(findings, checkGroupLists(configuration, client.GetGroups(), answers), checkClocks(answers), checkRetention(configuration, answers))

@@ -29,7 +29,7 @@ func CheckRetention(ctx context.Context, client *quorum.Client, added quorum.Gro
 	}
 	requests.Wait()
 	longer := slices.DeleteFunc(statuses, func(status quorum.Status) bool {
-		return status.IsFirstRelease() || cmp.Or(status.Retention, unlimited) <= cmp.Or(retention, unlimited)
+		return status.Name == "" || cmp.Or(status.Retention, unlimited) <= cmp.Or(retention, unlimited)
 	})
 	if len(longer) < 2 {
 		return nil

@@ -24,7 +24,7 @@ type feedResult struct {
 	member *member
 	cursor storerpc.ChangeCursor
 	runs   []string
-	// isReset says that the store could not resume the cursor, which is now at its end. It is zero for release 0.1.0.
+	// isReset says that the store could not resume the cursor, which is now at its end.
 	isReset      bool
 	isCatchingUp bool
 	err          error
@@ -107,9 +107,6 @@ func (c *Client) readFeeds(ctx context.Context, members []*member, cursors Chang
 func (c *Client) readFeed(ctx context.Context, member *member, cursor storerpc.ChangeCursor) feedResult {
 	for result := (feedResult{member: member, cursor: cursor}); ; {
 		response, err := c.callMember(ctx, member, (&storerpc.Request{Method: storerpc.MethodListChangedRuns}).WithChangeCursor(result.cursor))
-		if errors.Is(err, storerpc.CodeInvalid) {
-			return feedResult{member: member, isReset: true}
-		}
 		var runs []string
 		if err == nil {
 			result.isCatchingUp = result.isCatchingUp || !response.IsCaughtUp
@@ -141,24 +138,6 @@ func (c *Client) ScanNamedRuns(ctx context.Context, names, recordPrefixes []stri
 		visit(runs, batch.isVerified)
 	}
 	return nil
-}
-
-// listEachRun answers a listRequest with names for a store of release 0.1.0.
-func (c *Client) listEachRun(ctx context.Context, group *group, member *member, request listRequest) (combined listing, err error) {
-	for index, name := range request.names {
-		next, err := c.listMember(ctx, group, member, listRequest{Request: storerpc.Request{Method: storerpc.MethodList, Run: name, Prefixes: request.Prefixes}})
-		switch {
-		case err != nil:
-			return listing{}, err
-		case index == 0:
-			combined = next
-		case next.view != combined.view:
-			return listing{}, errRestarted
-		default:
-			combined.objects = append(combined.objects, next.objects...)
-		}
-	}
-	return combined, nil
 }
 
 // ListRunsFrom returns one batch of ScanRuns, from the name first on, and the name at which the next begins, or "".

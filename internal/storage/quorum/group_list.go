@@ -8,7 +8,6 @@ package quorum
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -52,7 +51,7 @@ func (c *Client) listGroups(ctx context.Context, request listRequest) (answers [
 			return nil, err
 		}
 	}
-	return answers, checkOldStores(c.getGroups(), listings)
+	return answers, nil
 }
 
 // describeGroup also says which store's file names a group, if nothing else does.
@@ -75,19 +74,6 @@ func (c *Client) addReportedGroups(groups []*group, listings []listing) []*group
 		}
 	}
 	return groups
-}
-
-// checkOldStores fails if a store of release 0.1.0, which registers its group nowhere, is in none of groups.
-func checkOldStores(groups []*group, listings []listing) error {
-	for _, answer := range listings {
-		for _, name := range answer.report.OldStoreNames {
-			hasStore := func(known *group) bool { return known.definition.Load().HasStore(name) }
-			if !slices.ContainsFunc(groups, hasStore) {
-				return fmt.Errorf("store %s of release 0.1.0 uses store %s and is in no known group: upgrade it, or add its group to the configuration", name, answer.member.name)
-			}
-		}
-	}
-	return nil
 }
 
 // decodeReport returns the group report in a response of member. It fails if the response cannot speak for asked.
@@ -150,9 +136,6 @@ func (c *Client) SaveGroupList(ctx context.Context, list storerpc.GroupList, fir
 	var failures []error
 	for _, group := range rotateGroups(groups, groups[max(first, 0)]) {
 		err := c.putEntry(ctx, group, storerpc.GetGroupListKey(data), data)
-		if errors.Is(err, ErrDenied) {
-			err = fmt.Errorf("its stores run release 0.1.0, or refuse this identity: %w", err)
-		}
 		if err != nil {
 			failures = append(failures, fmt.Errorf("group %q: %w", group.name, err))
 		}
@@ -175,7 +158,7 @@ func (c *Client) ListRevocations(ctx context.Context) (serials []string, err err
 			return nil
 		})
 		if results.countFailures(func(error) bool { return true }) > 1 {
-			err = fmt.Errorf("list the revocations of group %q, whose stores must be newer than release 0.1.0: %w", group.name, joinErrors(results.failures[:]))
+			err = fmt.Errorf("list the revocations of group %q: %w", group.name, joinErrors(results.failures[:]))
 		}
 		for index, own := range reported {
 			for _, serial := range own {

@@ -2,7 +2,6 @@ package quorum_test
 
 import (
 	"bytes"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
-	"reprise/internal/storage/storerpc"
 )
 
 func newClientOfGroups(cluster *storetest.Cluster, groups ...quorum.Group) *quorum.Client {
@@ -35,23 +33,6 @@ func TestStaleClientFailsIfALearnedGroupIsDown(t *testing.T) {
 	}
 	_, err := newClientOfGroups(cluster, cluster.Groups[1]).GetRun(t.Context(), "run")
 	requireErrorText(t, err, `group "group1" may hold data and does not answer`)
-}
-
-// A store of release 0.1.0 saves no list, but its maintenance lists the other groups.
-func TestStoreOfAnUnknownOldGroupFailsListings(t *testing.T) {
-	t.Parallel()
-	cluster := storetest.Start(t)
-	client, oldIdentity := cluster.NewClient(pki.RoleReader), cluster.IssueIdentity("store4", pki.RoleStore)
-	requireSuccess(t, client.RefreshGroups(t.Context()))
-	for _, endpoint := range cluster.Groups[0].Stores {
-		connection := storerpc.NewDialer(oldIdentity, nil)(endpoint)
-		_, err := storerpc.Call(t.Context(), connection, &storerpc.Request{Method: storerpc.MethodList})
-		connection.Close()
-		requireSuccess(t, err)
-	}
-	_, err := client.GetRun(t.Context(), "run")
-	requireErrorText(t, err, "store store4 of release 0.1.0")
-	requireErrorText(t, client.ReadBlob(t.Context(), quorum.Hash{}, io.Discard), "store store4 of release 0.1.0")
 }
 
 func TestStoreOfAnotherGroupDoesNotCount(t *testing.T) {

@@ -234,9 +234,7 @@ func (c *Client) listMember(ctx context.Context, group *group, member *member, r
 	for {
 		page := request.Request
 		response, err := c.callMember(ctx, member, &page)
-		if errors.Is(err, storerpc.CodeInvalid) && request.names != nil {
-			return c.listEachRun(ctx, group, member, request)
-		} else if err != nil {
+		if err != nil {
 			return listing{}, err
 		}
 		if result.view.Own == 0 {

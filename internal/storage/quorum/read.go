@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -178,7 +177,7 @@ func (c *Client) fetchBatch(ctx context.Context, request *storerpc.Request) ([]f
 		}
 		listings, askedCount := slices.Concat(slices.Collect(maps.Values(answers))...), len(groups)
 		if groups = c.addReportedGroups(groups, listings); len(groups) == askedCount {
-			return nil, cmp.Or(checkOldStores(groups, listings), err)
+			return nil, err
 		}
 		groups = rotateGroups(groups, groups[askedCount])
 	}

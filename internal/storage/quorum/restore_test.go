@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,10 +16,9 @@ import (
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
-	"reprise/internal/storage/storerpc"
 )
 
-// restoreFixture is a cluster whose first group can change its epoch, its disks and its release.
+// restoreFixture is a cluster whose first group can change its epoch and its disks.
 type restoreFixture struct {
 	*storetest.Cluster
 	t            *testing.T
@@ -28,54 +26,15 @@ type restoreFixture struct {
 	epochLength  time.Duration
 	archiveCount int
 	archiveDelay time.Duration
-	// isFirstRelease makes the first store and its peers see each other's status as that of release 0.1.0.
-	isFirstRelease atomic.Bool
-	// hasStaleGroups makes the third store start with only its own group.
-	hasStaleGroups bool
-	// These count the requests for changes that the first store has served, and those that it was refused.
-	servedCount, refusedCount atomic.Int64
 }
 
 func newRestoreFixture(t *testing.T, groupCount int) *restoreFixture {
 	f := &restoreFixture{t: t, epochLength: time.Hour}
-	f.Cluster = storetest.StartGroups(t, groupCount, func(index int, options *store.Options) {
-		dialer := storerpc.NewDialer(options.Identity, nil)
-		options.EpochLength, options.Dialer = f.epochLength, func(endpoint quorum.Endpoint) storerpc.Connection {
-			if index != 0 && endpoint.Name != "store1" {
-				return dialer(endpoint)
-			}
-			return firstReleaseConnection{dialer(endpoint), f, index == 0}
-		}
-		options.ArchiveCount, options.ArchiveDelay = f.archiveCount, f.archiveDelay
-		if f.hasStaleGroups && index == 2 {
-			options.Groups = options.Groups[:1]
-		}
+	f.Cluster = storetest.StartGroups(t, groupCount, func(_ int, options *store.Options) {
+		options.EpochLength, options.ArchiveCount, options.ArchiveDelay = f.epochLength, f.archiveCount, f.archiveDelay
 	})
 	f.client = f.NewClient(pki.RoleAdmin)
 	return f
-}
-
-type firstReleaseConnection struct {
-	storerpc.Connection
-	fixture     *restoreFixture
-	isFromFirst bool
-}
-
-func (c firstReleaseConnection) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
-	c.Connection.Send(request, func(response *storerpc.Response, err error) {
-		var status storerpc.Status
-		switch {
-		case err != nil || !c.fixture.isFirstRelease.Load():
-		case request.Method == storerpc.MethodGetStatus && json.Unmarshal(response.Payload, &status) == nil:
-			response.Payload, _ = json.Marshal(storerpc.Status{Name: status.Name, Incarnation: status.Incarnation, IsCaughtUp: status.IsCaughtUp})
-		case request.Method != storerpc.MethodListChanges:
-		case !c.isFromFirst && len(response.Objects) > 0:
-			c.fixture.servedCount.Add(1)
-		case response.Code == storerpc.CodeDenied:
-			c.fixture.refusedCount.Add(1)
-		}
-		onResponse(response, err)
-	})
 }
 
 func (f *restoreFixture) stopGroup() {
@@ -373,52 +332,6 @@ func TestUpgradedDiskSavesItsHistoryBeforeItsFirstEpoch(t *testing.T) {
 	f.StartStore(0) // without a peer, it saves no epoch
 	_, err := os.Stat(filepath.Join(directory, "histories", "0000000000000001"))
 	requireSuccess(t, err)
-}
-
-func TestStoreOfTheFirstReleaseIsUsedUnlessItsDiskIsStale(t *testing.T) {
-	t.Parallel()
-	f := newRestoreFixture(t, 1)
-	f.saveRun("removed")
-	f.saveRun("kept")
-	backups := f.createBackups()
-	f.removeAndForget("removed")
-	f.restoreBackups(backups[:1])
-	f.isFirstRelease.Store(true)
-	f.StartStore(0)
-	f.WaitUntil("the peers have examined the backup repeatedly", func() bool { return f.servedCount.Load() > 4 })
-	if f.GetStatus(0).IsCaughtUp || !getRun(t, restrictToStore(t, f.client, 1), "removed").IsEmpty() {
-		t.Fatal("the peers use a stale backup")
-	}
-
-	f.EraseStore(0)
-	f.StartStore(0)
-	requireRunNames(t, f.Cluster, f.client, "kept")
-
-	// After a restart it has the only copy of a run.
-	f.StopStore(2)
-	requireSuccess(t, f.client.PutRecord(t.Context(), "later", "record", nil))
-	f.EraseStore(1)
-	f.restartGroup(time.Hour)
-	requireRunNames(t, f.Cluster, f.client, "kept", "later")
-}
-
-func TestStoreOfTheFirstReleaseCatchesUpOnlyIfEveryFileHasAllGroups(t *testing.T) {
-	t.Parallel()
-	f := newRestoreFixture(t, 2)
-	f.WaitUntilReplicated()
-	f.hasStaleGroups = true
-	f.restartGroup(time.Hour)
-	f.EraseStore(0)
-	f.isFirstRelease.Store(true)
-	f.StartStore(0)
-	f.WaitUntil("the store is refused or caught up", func() bool { return f.refusedCount.Load() > 2 || f.GetStatus(0).IsCaughtUp })
-	if f.GetStatus(0).IsCaughtUp {
-		t.Fatal("the store has caught up although the third store's configuration lacks a group")
-	}
-	f.hasStaleGroups = false
-	f.StopStore(2)
-	f.StartStore(2)
-	f.WaitUntilCaughtUp()
 }
 
 func TestBackupWithoutFileTimesDuringAnUpgradeRevivesNothing(t *testing.T) {

@@ -70,10 +70,7 @@ func (b *backlog) acceptPage(own storerpc.View, page *storerpc.Response, isLacki
 		return false
 	}
 	if page.View.Own != b.incarnation {
-		isAtStart := b.cursor == 0 || page.Generation != 0 // release 0.1.0 takes any cursor for its own
-		if b.resumeAt(changeCursor{Incarnation: page.View.Own}); !isAtStart {
-			return false
-		}
+		b.resumeAt(changeCursor{Incarnation: page.View.Own})
 	}
 	b.isResuming = false
 	for _, listed := range page.Objects {

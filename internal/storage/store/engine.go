@@ -136,7 +136,7 @@ func newEngine(store *Store) *engine {
 		blobReferences: map[object.Hash]int{}, unappliedLinks: fileSet{},
 		missingBlobs: map[object.Hash]time.Time{}, unreferencedBlobs: map[object.Hash]struct{}{},
 	}
-	e.groups.unmergedLists, e.groups.oldStoreTimes = fileSet{}, map[string]time.Time{}
+	e.groups.unmergedLists = fileSet{}
 	e.archive.index, e.archive.state.Bundles = lsm.New(e.getIndexOptions()), map[uint64]*bundleState{}
 	e.view.Store(&storerpc.View{Own: rand.Uint64() | 1})
 	e.revocations.Store(&map[string]bool{})

@@ -149,8 +149,7 @@ func (e *engine) notePeerEpoch(peerIndex int, status storerpc.Status) (isConfirm
 	default:
 		state.isAdmitted.Store(false)
 	}
-	// Two peers of release 0.1.0 are a quorum too.
-	isPeerStale = status.Epoch+staleDistance < own && (!status.IsFirstRelease() || !e.peers[1-peerIndex].isFirstRelease.Load())
+	isPeerStale = status.Epoch+staleDistance < own
 	if isPeerStale && isChanged && status.Epoch > 0 {
 		e.logger.Warn("ignoring a peer whose data directory is too old, until it has emptied that or joined this epoch",
 			"peer", e.options.Peers[peerIndex].Name, "its_epoch", status.Epoch, "epoch", own)

@@ -43,7 +43,7 @@ func (e *engine) translateCursor(request *storerpc.Request, response *storerpc.R
 	cursor := request.GetChangeCursor()
 	index := slices.IndexFunc(e.pastIncarnations, func(past changeCursor) bool { return past.Incarnation == cursor.Incarnation })
 	switch response.Generation = storerpc.CursorResumed; {
-	case cursor.Incarnation == 0 || cursor.Incarnation == response.View.Own: // release 0.1.0 sends none
+	case cursor.Incarnation == 0 || cursor.Incarnation == response.View.Own:
 		return cursor.Sequence
 	case index >= 0:
 		return min(cursor.Sequence, e.pastIncarnations[index].Sequence)

@@ -4,19 +4,11 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
-	"maps"
-	"slices"
 	"sync/atomic"
-	"time"
 
-	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
-
-// oldStoreTimeout is how long a store of release 0.1.0 is reported after its last listing.
-// It lists every 5 s, and less often if a listing takes more than half a second.
-const oldStoreTimeout = 10 * time.Minute
 
 // groupState is what an incarnation knows of the fleet's groups. Package membership describes the protocol.
 type groupState struct {
@@ -24,13 +16,10 @@ type groupState struct {
 	hasJoined atomic.Bool
 	// hasPeerWithOtherGroups is set if the latest status of that peer names several groups.
 	hasPeerWithOtherGroups [2]atomic.Bool
-	// peerGroups are the groups in the last configuration that each peer has reported.
-	peerGroups [2]atomic.Pointer[[]storerpc.Group]
 
 	// engine.mutex protects the remaining fields.
 	saved         storerpc.GroupList
 	unmergedLists fileSet // durable, and not yet in saved
-	oldStoreTimes map[string]time.Time
 }
 
 // getGroupReport includes every list that was durable at the call, unless it sets GroupError.
@@ -41,10 +30,7 @@ func (e *engine) getGroupReport() storerpc.GroupReport {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	maps.DeleteFunc(e.groups.oldStoreTimes, func(_ string, listTime time.Time) bool { return time.Since(listTime) > oldStoreTimeout })
-	report := storerpc.GroupReport{
-		SavedGroups: e.groups.saved, ConfiguredGroups: e.options.Groups, OldStoreNames: slices.Sorted(maps.Keys(e.groups.oldStoreTimes)),
-	}
+	report := storerpc.GroupReport{SavedGroups: e.groups.saved, ConfiguredGroups: e.options.Groups}
 	if err != nil {
 		report.GroupError = err.Error()
 	}
@@ -75,19 +61,10 @@ func (e *engine) attachGroupReport(response *storerpc.Response) {
 	response.Payload, _ = json.Marshal(e.getGroupReport()) // cannot fail for this type
 }
 
-// checkListingClient refuses a listing to a client of release 0.1.0 once a group has joined.
-// Until then it notes the stores of that release, whose groups may be in no list.
-func (e *engine) checkListingClient(caller pki.Principal, request *storerpc.Request) error {
-	if request.GetGroupCount() > 0 {
-		return nil
-	}
-	if e.getGroupReport().SavedGroups.RefusesOldClients {
+// checkListingClient refuses a listing to a client of release 0.1.0 once a group has joined, since it would miss the pins of that group.
+func (e *engine) checkListingClient(request *storerpc.Request) error {
+	if request.GetGroupCount() == 0 && e.getGroupReport().SavedGroups.RefusesOldClients {
 		return storerpc.CodeDenied.Errorf("a group of stores has been added, which this version of reprise may not see: upgrade it")
-	}
-	if caller.Role == pki.RoleStore {
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		e.groups.oldStoreTimes[caller.Name] = time.Now()
 	}
 	return nil
 }
@@ -126,29 +103,6 @@ func (e *engine) notePeerGroups(peerIndex int, status storerpc.Status) {
 	if !e.groups.hasJoined.Load() {
 		e.groups.hasPeerWithOtherGroups[peerIndex].Store(len(status.ListGroups()) > 1)
 	}
-	if !status.IsFirstRelease() {
-		e.groups.peerGroups[peerIndex].Store(&status.ConfiguredGroups)
-	}
-}
-
-// checkDowngrade keeps a peer of release 0.1.0 from catching up while the configuration of a store of this group lacks a group
-// that has joined. That release uses only its configuration, and would expire the runs whose pins or failures are in the other group.
-// All three files count, because no store can refuse once the last one runs that release.
-func (e *engine) checkDowngrade(peerIndex int) error {
-	if !e.peers[peerIndex].isFirstRelease.Load() {
-		return nil
-	}
-	saved := e.getGroupReport().SavedGroups
-	names := []string{e.options.Name, e.options.Peers[0].Name, e.options.Peers[1].Name}
-	for index, configured := range []*[]storerpc.Group{&e.options.Groups, e.groups.peerGroups[0].Load(), e.groups.peerGroups[1].Load()} {
-		for _, group := range saved.Groups {
-			if saved.RefusesOldClients && configured != nil && !slices.ContainsFunc(*configured, group.IsSameGroup) {
-				return storerpc.CodeDenied.Errorf("the configuration of store %s lacks group %q, so release 0.1.0 would delete pinned runs: "+
-					"correct that file and start that store with the newer release first", names[index], group.Name)
-			}
-		}
-	}
-	return nil
 }
 
 func (e *engine) hasRuns() (hasRuns bool) {

@@ -190,21 +190,17 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		if request.Method == storerpc.MethodFindRemoved {
 			return e.findRemoved(request, response)
 		}
-		if err := e.checkListingClient(caller, request); err != nil {
+		if err := e.checkListingClient(request); err != nil {
 			return err
 		}
 		defer e.attachGroupReport(response)
 		return e.listObjects(request, response)
 	case storerpc.MethodListChanges:
-		peerIndex := slices.Index(response.View.Peers[:], request.Incarnation)
-		if peerIndex < 0 {
+		if !slices.Contains(response.View.Peers[:], request.Incarnation) {
 			for _, peer := range e.peers {
 				peer.identifyWakeup.notify()
 			}
 			return nil
-		}
-		if err := e.checkDowngrade(peerIndex); err != nil {
-			return err
 		}
 		e.listChanges(e.translateCursor(request, response), response)
 		return e.recoveryErr

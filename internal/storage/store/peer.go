@@ -48,8 +48,6 @@ type peer struct {
 	isCaughtUp atomic.Bool
 	// hasRepairedLink means that blobs may be missing although nothing has changed on the peer.
 	hasRepairedLink atomic.Bool
-	// isFirstRelease is set if the peer's latest status is of release 0.1.0.
-	isFirstRelease atomic.Bool
 
 	mutex      sync.Mutex
 	requested  map[object.Key]struct{} // objects for which a writer is waiting
@@ -105,7 +103,6 @@ func (e *engine) repeatStep(interval time.Duration, wakeup signal, step func() (
 // only this loop changes it, from answers to requests that it sends one by one.
 func (p *peer) runIdentification() {
 	e := p.engine
-	var lastWarning time.Time
 	// Each epoch needs a new status of both peers, so a longer interval than EpochLength would lengthen the epochs.
 	e.repeatStep(min(identifyInterval, e.options.EpochLength), p.identifyWakeup, func() bool {
 		response, err := p.callPeer(&storerpc.Request{Method: storerpc.MethodGetStatus, Limit: storerpc.IncludeLineage})
@@ -113,15 +110,7 @@ func (p *peer) runIdentification() {
 		if err != nil || json.Unmarshal(response.Payload, &status) != nil {
 			return false
 		}
-		p.isFirstRelease.Store(status.IsFirstRelease())
 		isConfirmed, isPeerStale := e.notePeerEpoch(p.index, status)
-		if isConfirmed && isPeerStale && status.IsFirstRelease() {
-			err := p.admitFirstRelease(response.View.Own)
-			if isPeerStale = err != nil; isPeerStale && !errors.Is(err, errPeerChanged) && e.ctx.Err() == nil && time.Since(lastWarning) > time.Minute {
-				e.logger.Warn("ignoring a peer whose data directory may be too old", "peer", status.Name, "reason", err)
-				lastWarning = time.Now()
-			}
-		}
 		if !isConfirmed || isPeerStale {
 			return false
 		}

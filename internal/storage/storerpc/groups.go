@@ -143,14 +143,12 @@ func validateGroups(groups []Group) error {
 }
 
 // GroupReport is what one store knows of the fleet's groups. It is a part of Status, and the JSON
-// Payload of a listing and of a read of an absent object. It is empty from a store of release 0.1.0.
+// Payload of a listing and of a read of an absent object.
 type GroupReport struct {
 	// SavedGroups is the union of the lists that the store holds.
 	SavedGroups GroupList `json:"saved_groups"`
-	// ConfiguredGroups are those in its file. Stores of release 0.1.0 use such a group without saving a list.
+	// ConfiguredGroups are those in its file. Release 0.1.0 wrote to such a group without saving a list.
 	ConfiguredGroups []Group `json:"configured_groups,omitempty"`
-	// OldStoreNames are the stores of release 0.1.0 that have recently listed this store.
-	OldStoreNames []string `json:"old_store_names,omitempty"`
 	// GroupError is set if the store may hold a list that SavedGroups lacks.
 	GroupError string `json:"group_error,omitempty"`
 }

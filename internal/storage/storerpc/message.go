@@ -123,15 +123,15 @@ type Status struct {
 	// MonotonicTime is the store's CLOCK_MONOTONIC in nanoseconds. Values are
 	// comparable only within one incarnation.
 	MonotonicTime int64 `json:"monotonic_time"`
-	// WallTime is the store's Unix time in nanoseconds, or 0 from a store of release 0.1.0.
+	// WallTime is the store's Unix time in nanoseconds.
 	WallTime int64 `json:"wall_time"`
 	// Retention is the store's retention setting.
 	Retention time.Duration `json:"retention"`
-	// Epoch numbers the periods after which tombstones are forgotten. It is 0 from a store that is empty or of release 0.1.0.
+	// Epoch numbers the periods after which tombstones are forgotten. It is 0 from a store that is empty.
 	Epoch uint64 `json:"epoch"`
 	// Histories name the sequences of epochs whose data the store has copied in full. Epochs compare only within one.
 	Histories []uint64 `json:"histories,omitempty"`
-	// SegmentVersion is the latest format of segments that the store can seal, or 0 from a store of release 0.1.0.
+	// SegmentVersion is the latest format of segments that the store can seal. Agents of release 0.2.0 chain none without it.
 	SegmentVersion int `json:"segment_version"`
 	// IsJoining is set while the store refuses data because its group has not joined the others.
 	IsJoining bool `json:"joining"`
@@ -143,9 +143,6 @@ type Status struct {
 	Lineage *Lineage `json:"lineage,omitempty"`
 	GroupReport
 }
-
-// IsFirstRelease reports whether the status is from a store of release 0.1.0.
-func (s Status) IsFirstRelease() bool { return s.WallTime == 0 }
 
 // IncludeLineage is the Limit with which MethodGetStatus sets Status.Lineage.
 const IncludeLineage = 1

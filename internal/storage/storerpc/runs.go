@@ -6,7 +6,7 @@ import (
 	"reprise/internal/storage/object"
 )
 
-// The methods that find runs without listing all. A store of release 0.1.0 answers them with CodeInvalid.
+// The methods that find runs without listing all.
 const (
 	// MethodListRuns is MethodList for the sorted runs in Payload.
 	MethodListRuns Method = iota + 13
@@ -20,7 +20,7 @@ const (
 // MethodFindUnlinked returns those of the hashes in Payload that no link on the store names. Earlier releases answer it with CodeInvalid.
 const MethodFindUnlinked Method = 16
 
-// The values of Response.Generation for a request with a ChangeCursor. A store of release 0.1.0 sends 0.
+// The values of Response.Generation for a request with a ChangeCursor.
 const (
 	CursorResumed = iota + 1
 	CursorReset
