@@ -64,7 +64,9 @@ type runRecord struct {
 	// KeptFor names the failed or running runs without which this one would expire.
 	KeptFor []string `json:"kept_for"`
 	// NotKeptFor names the failed runs that this one overlapped, but that keep their limit of other runs.
-	NotKeptFor      []string `json:"not_kept_for,omitempty"`
+	NotKeptFor []string `json:"not_kept_for,omitempty"`
+	// HasRepetitions says that starts which repeat others may expire earlier than the run.
+	HasRepetitions  bool     `json:"has_repetitions"`
 	State           string   `json:"state"`
 	Pinned          bool     `json:"pinned"`
 	Imported        bool     `json:"imported"`
@@ -85,8 +87,9 @@ func writeRunRecords(output io.Writer, statuses []retention.Status) error {
 			Run: status.Name, StartTime: status.StartTime, Failed: status.IsFailed(), GapCount: status.GapCount, State: getRunState(status),
 			Pinned: status.IsPinned, Imported: status.IsImported, Runs: status.Runs,
 			Hosts: append([]string{}, status.Hosts...), Labels: append([]string{}, status.Labels...),
-			KeptFor: append([]string{}, status.KeptFor...), NotKeptFor: status.NotKeptFor, UnrecordedCount: status.UnrecordedCount,
-			ProcessCount: status.ProcessCount, AccessCount: status.AccessCount, StoredBytes: status.StoredBytes,
+			KeptFor: append([]string{}, status.KeptFor...), NotKeptFor: status.NotKeptFor, HasRepetitions: status.HasRepetitions,
+			UnrecordedCount: status.UnrecordedCount,
+			ProcessCount:    status.ProcessCount, AccessCount: status.AccessCount, StoredBytes: status.StoredBytes,
 		}
 		if status.IsSealed {
 			record.Recording = &status.Recording

@@ -18,7 +18,7 @@ import (
 )
 
 // ListedPrefixes select the records whose data a listing needs.
-var ListedPrefixes = []string{summaryPrefix, aliasPrefix}
+var ListedPrefixes = []string{summaryPrefix, aliasPrefix, holdPrefix}
 
 // silentStreamAge is how long a stream must not have grown before a listing, which does not wait
 // for heartbeats, takes its host for lost.
@@ -40,6 +40,8 @@ type RunStatus struct {
 	IsAlias bool
 	// Combinations are the recordings that include this run and others.
 	Combinations []Summary
+	// Holds are those that are saved in the run, active or not.
+	Holds []Hold `json:",omitempty"`
 }
 
 // Filter selects runs. Zero fields select all; the others must all match.
@@ -186,6 +188,9 @@ func (c *Catalog) getRunStatus(ctx context.Context, run *quorum.Run, hasSaveFail
 		return RunStatus{}, nil
 	}
 	status := DescribeRun(run)
+	if len(status.Holds) > 0 && !c.areHoldsConfirmed(ctx, run) {
+		status.Holds = nil
+	}
 	if !status.IsSealed {
 		if _, err := c.summarizeUnsealed(ctx, run, &status, hasSaveFailed); err != nil {
 			return RunStatus{}, err
@@ -271,6 +276,7 @@ func (c *Catalog) completeSummary(ctx context.Context, summary *Summary) error {
 func DescribeRun(run *quorum.Run) RunStatus {
 	status, summaries := RunStatus{Name: run.Name, IsMarked: hasRecord(run, markRecord), IsPinned: run.IsPinned}, listSummaries(run, summaryPrefix)
 	status.Summary, status.IsSealed = findFinalSummary(summaries, HashRun(run))
+	status.Holds, _ = ListHolds(run)
 	for _, summary := range summaries {
 		if len(summary.Runs) > 1 {
 			status.Combinations = append(status.Combinations, summary)

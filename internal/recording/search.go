@@ -16,7 +16,7 @@ type Search struct {
 	IDPrefix string
 	// OnlyAliases selects the names of combinations instead.
 	OnlyAliases bool
-	// NeedsKeepers asks for SearchResult.KeptFor.
+	// NeedsKeepers asks for SearchResult.Relations.
 	NeedsKeepers bool
 }
 
@@ -28,10 +28,35 @@ type SearchResult struct {
 	Names []string
 	// Unindexed are the runs that have changed since they were indexed, sorted.
 	Unindexed []string
-	// KeptFor has, for each other run that matches, the failed or running runs that keep it as a neighbor.
-	KeptFor map[string][]string
-	// NotKeptFor has the failed runs that prefer other neighbors instead.
-	NotKeptFor map[string][]string `json:",omitempty"`
+	// Relations has an element for each other run that matches and is related to a failed or running one.
+	Relations map[string]Relations `json:",omitempty"`
+}
+
+// Relations is what the failed and running runs that are related to one run mean for it.
+type Relations struct {
+	// Holds are those of the failures that select the run. They need not be saved yet.
+	Holds []Hold `json:",omitempty"`
+	// Failures are the names of all related runs that have failed.
+	Failures []string `json:",omitempty"`
+}
+
+// IsRunIndexed reports whether the result reflects the present state of the run name.
+func (r *SearchResult) IsRunIndexed(name string) bool {
+	_, isUnindexed := slices.BinarySearch(r.Unindexed, name)
+	return r.IsIndexed && !isUnindexed
+}
+
+// GetIndexedRelations returns the Relations of the run name that no unindexed run is a part of.
+func (r *SearchResult) GetIndexedRelations(name string) Relations {
+	if !r.IsRunIndexed(name) {
+		return Relations{}
+	}
+	found := r.Relations[name]
+	isUnusable := func(hold Hold) bool { return !r.IsRunIndexed(hold.GetOwnerName()) || !hold.isValid() }
+	return Relations{
+		Holds:    slices.DeleteFunc(slices.Clone(found.Holds), isUnusable),
+		Failures: slices.DeleteFunc(slices.Clone(found.Failures), func(name string) bool { return !r.IsRunIndexed(name) }),
+	}
 }
 
 // searchRuns returns the zero result if no store has an index, as during an upgrade.
@@ -59,7 +84,7 @@ func (c *Catalog) scanResult(ctx context.Context, result SearchResult, recordPre
 	return c.client.ScanNamedRuns(ctx, result.Names, recordPrefixes, visit)
 }
 
-// ListRunsWithContext returns the result of ListRuns, and all runs that decide whether those expire unless result.KeptFor does.
+// ListRunsWithContext returns the result of ListRuns, and all runs that decide whether those expire unless result.Relations does.
 func (c *Catalog) ListRunsWithContext(ctx context.Context, filter Filter) (listed, all []RunStatus, result SearchResult, err error) {
 	all, err = c.listWithImports(ctx, func() ([]RunStatus, error) {
 		c.flushAgent(ctx, "*")
@@ -82,11 +107,14 @@ func (c *Catalog) ListRunsWithContext(ctx context.Context, filter Filter) (liste
 	return listed, all, result, err
 }
 
-// listOtherMembers returns the sorted runs, besides names, of the combinations that include one of statuses.
+// listOtherMembers returns the sorted runs, besides names, that are combined with one of statuses or own one of its holds.
 // isComplete is false if only a listing of all runs can find them.
 func (c *Catalog) listOtherMembers(ctx context.Context, statuses []RunStatus, names []string) (others []string, isComplete bool) {
 	isSeen := map[Hash]bool{}
 	for index := range statuses {
+		for _, hold := range statuses[index].Holds {
+			others = append(others, hold.GetOwnerName())
+		}
 		for _, combination := range statuses[index].Combinations {
 			if isSeen[combination.Recording] || statuses[index].IsKept() {
 				continue

@@ -58,6 +58,11 @@ type Interval struct {
 	End   time.Time `json:"end"`
 }
 
+// Widen returns the interval with margin added at both ends.
+func (i Interval) Widen(margin time.Duration) Interval {
+	return Interval{i.Start.Add(-margin), i.End.Add(margin)}
+}
+
 // Summary is what listings show of a recording, derived from its manifest.
 type Summary struct {
 	Recording Hash     `json:"recording"`

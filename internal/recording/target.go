@@ -163,16 +163,25 @@ func (c *Catalog) flushAgent(ctx context.Context, runPattern string) {
 	}
 	flushContext, cancel := stall.WithTimeout(ctx, c.timeouts.flush)
 	defer cancel()
-	flushContext, abandon := context.WithCancelCause(flushContext)
-	defer abandon(nil)
 	// A slow agent is worth waiting for, but not one that has nowhere to save.
-	defer time.AfterFunc(c.timeouts.settle, func() {
-		if err := c.client.CheckWritable(flushContext); err != nil {
-			abandon(err)
-		}
-	}).Stop()
+	flushContext, stopCheck := c.cancelIfUnwritable(flushContext)
+	defer stopCheck()
 	if err := c.options.Flush(flushContext, runPattern); err != nil && ctx.Err() == nil {
 		c.notify("this host's agent may have unsaved events: %v", err)
+	}
+}
+
+// cancelIfUnwritable returns a context for a write to the stores, which ends early if they cannot save anything.
+func (c *Catalog) cancelIfUnwritable(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(c.timeouts.settle, func() {
+		if err := c.client.CheckWritable(ctx); err != nil {
+			cancel(err)
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -19,6 +20,7 @@ import (
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
@@ -252,4 +254,17 @@ func (f *fixture) expireRuns() {
 	f.t.Helper()
 	f.advanceClocks(testRetention + time.Minute)
 	f.runMaintenance()
+}
+
+// findNeighbors returns the names of the runs that a failure among runs selects.
+func (p policy) findNeighbors(runs []related.Entry) map[string]bool {
+	neighbors, source := map[string]bool{}, related.NewMemoryIndex(runs)
+	for _, run := range runs {
+		for _, f := range p.listFailures(run) {
+			if hasFailures(run.RunStatus) {
+				maps.Copy(neighbors, f.selectNeighbors(source, nil))
+			}
+		}
+	}
+	return neighbors
 }

@@ -15,6 +15,7 @@ import (
 
 	"reprise/internal/model/resource"
 	"reprise/internal/recording"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/lsm"
 	"reprise/internal/storage/quorum"
@@ -43,15 +44,15 @@ type index struct {
 	completeTime time.Time
 	// isIncomplete says that a run which could not be read may have failed, so that its neighbors are unknown.
 	isIncomplete bool
-	failures     map[string][]*indexedFailure
-	members      map[string]*entry // those of combinations that this pass has read
+	failures     map[string]loadedFailures
+	members      map[string]*entry // those that findMember has read in this pass
 	memberNames  map[recording.Hash][]string
 }
 
 func newIndex(tree *lsm.Tree, state indexState, source disk.Disk, rules policy) *index {
 	return &index{
 		policy: rules, tree: tree, disk: source, reading: make(chan struct{}, 1), state: state, markCount: rand.Uint64(),
-		failures: map[string][]*indexedFailure{}, members: map[string]*entry{}, memberNames: map[recording.Hash][]string{},
+		failures: map[string]loadedFailures{}, members: map[string]*entry{}, memberNames: map[recording.Hash][]string{},
 	}
 }
 
@@ -99,7 +100,7 @@ func (i *index) finishPass(startTime time.Time, isComplete, hasUnreadableRun boo
 	}
 	clear(i.members)
 	clear(i.memberNames)
-	maps.DeleteFunc(i.failures, func(_ string, loaded []*indexedFailure) bool { return time.Since(loaded[0].loadTime) > i.getStep() })
+	maps.DeleteFunc(i.failures, func(_ string, loaded loadedFailures) bool { return time.Since(loaded.loadTime) > i.getStep() })
 }
 
 // entry is what a store knows of one run.
@@ -131,14 +132,16 @@ type entry struct {
 	HasTimes    bool          `json:",omitzero"`
 	NeedsTimes  bool          `json:",omitzero"` // they have not answered
 	OldestTime  time.Time     `json:",omitzero"`
-	ClockOffset time.Duration `json:",omitzero"` // 0 within maxClockError
+	ClockOffset time.Duration `json:",omitzero"` // 0 within related.MaxClockError
 	// HasPartialTimes says that a store has not answered. OldestTime may then be too early, and the next look asks again.
 	HasPartialTimes bool `json:",omitzero"`
 }
 
-func (e *entry) getSubject() subject { return subject{&e.Status, e.ClockOffset} }
+func (e *entry) getSubject() related.Entry {
+	return related.Entry{RunStatus: &e.Status, ClockOffset: e.ClockOffset}
+}
 
-func (e *entry) isFailure() bool { return e.HasSummary && (e.Status.IsFailed() || e.Status.IsRunning) }
+func (e *entry) isFailure() bool { return e.HasSummary && hasFailures(&e.Status) }
 
 // getFacts returns a value that changes with all that the fate of other runs depends on. e may be nil.
 func (e *entry) getFacts() string {
@@ -171,7 +174,7 @@ func (i *index) getSummaryTime(known *entry) time.Time {
 	return known.SummaryTime
 }
 
-// findMember is findEntry for a run of a combination, each of whose runs asks for all the others.
+// findMember is findEntry for a run that many others ask for: a member of a combination, or the owner of a hold.
 func (i *index) findMember(name string) *entry {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -215,6 +218,7 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 		*next = entry{Objects: next.Objects, IDs: next.IDs, IsAlias: next.IsAlias}
 	}
 	next.Status.Name, next.Status.IsMarked, next.Status.IsPinned, next.Status.Combinations = run.Name, described.IsMarked, described.IsPinned, combinations
+	next.Status.Holds = described.Holds
 	if err == nil {
 		err = m.updateTimes(ctx, next, run, startTime)
 	}
@@ -227,7 +231,7 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 			next.Status.MarkTimes = known.Status.MarkTimes
 		}
 	}
-	if next.HasSummary && (known == nil || encodeSubject(known.getSubject()) != encodeSubject(next.getSubject())) {
+	if next.HasSummary && (known == nil || known.getSubject().Encode() != next.getSubject().Encode()) {
 		next.SubjectTime = time.Now()
 	}
 	return next, err
@@ -259,7 +263,7 @@ func (m *Maintainer) updateSummary(ctx context.Context, next *entry, run *quorum
 
 // needsTimes reports whether the age and the clock offset of a run matter yet.
 func (p policy) needsTimes(status *recording.RunStatus, now time.Time) bool {
-	return p.retention > 0 && status.StartTime.Before(now.Add(-p.retention)) || status.EndTime.After(now.Add(maxClockError)) || status.IsFailed()
+	return p.retention > 0 && status.StartTime.Before(now.Add(-p.retention)) || status.EndTime.After(now.Add(related.MaxClockError)) || status.IsFailed()
 }
 
 func (m *Maintainer) updateTimes(ctx context.Context, next *entry, run *quorum.Run, startTime time.Time) error {
@@ -285,7 +289,7 @@ func (m *Maintainer) updateTimes(ctx context.Context, next *entry, run *quorum.R
 // copy, since one that a store has fetched from a peer, as after the loss of its disk, is younger than the run.
 func computeClockOffset(ages quorum.StreamAges, endTime, now time.Time) time.Duration {
 	offset := now.Add(-slices.Min(slices.Collect(maps.Values(ages.Highest)))).Sub(endTime)
-	if offset.Abs() <= maxClockError {
+	if offset.Abs() <= related.MaxClockError {
 		return 0
 	}
 	return offset

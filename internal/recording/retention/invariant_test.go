@@ -11,6 +11,7 @@ import (
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/recording/related"
 )
 
 var jobCount = flag.Int("jobs", 120, "number of seeds in TestEveryStartThatStaysWithAFailureKeepsNeighbors")
@@ -80,15 +81,15 @@ func TestEveryStartThatStaysWithAFailureKeepsNeighbors(t *testing.T) {
 		}
 		expired := maintainer.selectExpired(starts, eventtest.StartTime.AddDate(1, 0, 0), nil)
 		var windows []recording.Interval
-		for _, listed := range maintainer.listFailures(subject{RunStatus: &known.Status}) {
-			windows = append(windows, listed.intervals...)
+		for _, listed := range maintainer.listFailures(related.Entry{RunStatus: &known.Status}) {
+			windows = append(windows, listed.Intervals...)
 		}
 		for _, next := range starts {
 			isKept := !slices.ContainsFunc(expired, func(other recording.Start) bool { return other.StreamNames[0] == next.StreamNames[0] })
 			for part := range 9 {
 				moment := next.StartTime.Add(next.EndTime.Sub(next.StartTime) / 8 * time.Duration(part))
 				isInPeriod := slices.ContainsFunc(failureTimes, func(failureTime time.Time) bool { return moment.Sub(failureTime).Abs() <= testRetention })
-				if isKept && isInPeriod && !overlaps([]recording.Interval{{Start: moment, End: moment}}, windows, 0) {
+				if isKept && isInPeriod && !related.HasOverlap([]recording.Interval{{Start: moment, End: moment}}, windows, 0) {
 					t.Errorf("seed %d: start %s stays, but a run that overlaps it at %v does not", seed, next.StreamNames[0], moment.Sub(eventtest.StartTime))
 					break
 				}

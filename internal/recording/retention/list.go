@@ -3,119 +3,205 @@ package retention
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/base/parallel"
 	"reprise/internal/recording"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/quorum"
 )
 
 // Status is one row of a listing.
 type Status struct {
 	recording.RunStatus
-	// ExpiryTime is when the last start of the run expires. It is zero if some start is kept.
+	// ExpiryTime is the earliest time at which the last start of the run expires. It is zero if some start is kept.
 	ExpiryTime time.Time
-	// KeptFor names the failed or running runs without which this one would expire, sorted.
+	// KeptFor names the failed or running runs without which this one would expire, sorted. Each has a saved hold or combination.
 	KeptFor []string
-	// NotKeptFor names, if the run expires, the failed runs that would keep it but for maxNeighborCount, sorted.
+	// NotKeptFor names, if the run expires, the failed runs that it is related to, sorted.
 	NotKeptFor []string
 	// HasRepetitions says that some starts may expire before ExpiryTime.
 	HasRepetitions bool
 }
 
-// ListRuns is recording.Catalog.ListRuns with the time at which each run expires, by the catalog's retention period.
+// listing is the runs that decide whether the listed ones expire. It implements runSource.
+type listing struct {
+	policy
+	related.MemoryIndex
+	catalog  *recording.Catalog
+	subjects []related.Entry
+	byName   map[string]*recording.RunStatus
+	// heldRuns has, by the name of each owner, the runs with one of its holds.
+	heldRuns map[string]map[string]bool
+	// combinationOwners has, for each combination, the runs because of which it keeps the others.
+	combinationOwners map[recording.Hash][]string
+	savedTimes        map[string]time.Time
+	relations         map[string]recording.Relations
+	// saveErr stops all writes after the first failure. Full stores would otherwise delay each row.
+	saveErr atomic.Pointer[error]
+}
+
+// ListRuns is recording.Catalog.ListRuns with what keeps each run, or the time at which it expires.
+// No expiry removes a run earlier than that, whatever runs arrive or expire afterwards.
 func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.Filter) ([]Status, error) {
 	listed, all, search, err := catalog.ListRunsWithContext(ctx, filter)
 	if err != nil {
 		return nil, err
 	}
-	var subjects []subject
-	combinationKeepers := map[recording.Hash][]string{}
-	for index := range all {
-		if status := &all[index]; !status.IsAlias && !status.IsImported {
-			subjects = append(subjects, subject{RunStatus: status})
-			for _, combination := range status.Combinations {
-				if id := combination.Recording; status.KeepsCombination(id) {
-					combinationKeepers[id] = append(combinationKeepers[id], status.Name)
-				}
-			}
-		}
-	}
-	options := catalog.GetOptions()
-	rules := policy{options.Retention}
-	var neighbors map[string][]*failure
-	overlapped := map[string][]string{}
-	var savedTimes map[string]time.Time
-	if options.Retention > 0 && slices.ContainsFunc(listed, func(status recording.RunStatus) bool { return !status.IsKept() }) {
-		rules.completeSubjects(ctx, catalog, subjects)
-		candidates := rules.findCandidates(subjects)
-		for other, runs := range candidates {
-			for _, run := range runs {
-				if other.IsFailed() {
-					overlapped[run.Name] = append(overlapped[run.Name], other.Name)
-				}
-			}
-		}
-		neighbors, savedTimes = selectAllNeighbors(candidates), rules.fetchSavedTimes(ctx, options.Client, subjects)
-		if slices.ContainsFunc(subjects, func(run subject) bool { return run.clockOffset != 0 }) { // see newUncorrectedFailure
-			rules.completeSubjects(ctx, catalog, subjects)
-			for name, failures := range rules.findNeighbors(subjects) {
-				neighbors[name] = append(neighbors[name], failures...)
-			}
-		}
+	current := newListing(ctx, catalog, all)
+	if slices.ContainsFunc(listed, func(status recording.RunStatus) bool { return current.isExpirable(&status) }) {
+		current.findRelations(ctx, listed, &search)
 	}
 	statuses := make([]Status, len(listed))
-	return statuses, parallel.RunWithLimit(ctx, len(listed), runConcurrency, func(ctx context.Context, index int) error {
-		status := &statuses[index]
-		status.RunStatus, status.HasRepetitions = listed[index], rules.hasRepetitions(&listed[index].Summary)
-		if options.Retention == 0 || status.IsAlias || status.IsImported || status.IsKept() {
-			return nil
-		}
-		// A store has ranked the runs that it has indexed, of which only some are here.
-		isIndexed := func(name string) bool {
-			_, isUnindexed := slices.BinarySearch(search.Unindexed, name)
-			return search.IsIndexed && !isUnindexed
-		}
-		if isIndexed(status.Name) {
-			status.KeptFor = slices.DeleteFunc(slices.Clone(search.KeptFor[status.Name]), func(name string) bool { return !isIndexed(name) })
-		}
-		for _, other := range neighbors[status.Name] {
-			if !isIndexed(status.Name) || !isIndexed(other.Name) {
-				status.KeptFor = append(status.KeptFor, other.Name)
-			}
-		}
-		for _, combination := range status.Combinations {
-			status.KeptFor = append(status.KeptFor, combinationKeepers[combination.Recording]...)
-		}
-		slices.Sort(status.KeptFor)
-		if status.KeptFor = slices.Compact(status.KeptFor); len(status.KeptFor) == 0 {
-			status.ExpiryTime = cmp.Or(savedTimes[status.Name], status.EndTime).Add(options.Retention)
-			indexed := slices.DeleteFunc(slices.Clone(search.NotKeptFor[status.Name]), func(name string) bool { return !isIndexed(name) })
-			status.NotKeptFor = slices.Compact(slices.Sorted(slices.Values(append(indexed, overlapped[status.Name]...))))
-		}
+	err = parallel.RunWithLimit(ctx, len(listed), runConcurrency, func(ctx context.Context, index int) error {
+		statuses[index] = current.describeRun(ctx, &listed[index])
 		return nil
 	})
+	if saveErr, notify := current.saveErr.Load(), catalog.GetOptions().Notify; saveErr != nil && notify != nil && ctx.Err() == nil {
+		notify(fmt.Sprintf("runs that overlapped a failure may stay longer than is shown: %v", *saveErr))
+	}
+	return statuses, err
+}
+
+func newListing(ctx context.Context, catalog *recording.Catalog, all []recording.RunStatus) *listing {
+	options := catalog.GetOptions()
+	l := &listing{
+		policy: policy{options.Retention}, catalog: catalog,
+		byName: map[string]*recording.RunStatus{}, heldRuns: map[string]map[string]bool{}, combinationOwners: map[recording.Hash][]string{},
+	}
+	for index := range all {
+		if status := &all[index]; !status.IsAlias && !status.IsImported {
+			l.addRun(status)
+		}
+	}
+	if len(l.subjects) > 0 {
+		l.retention = fetchRetention(ctx, options.Client, options.Retention)
+	}
+	return l
+}
+
+func (l *listing) addRun(status *recording.RunStatus) {
+	l.subjects, l.byName[status.Name] = append(l.subjects, related.Entry{RunStatus: status}), status
+	for _, combination := range status.Combinations {
+		if id := combination.Recording; status.KeepsCombination(id) {
+			l.combinationOwners[id] = append(l.combinationOwners[id], status.Name)
+		}
+	}
+	for _, hold := range status.Holds {
+		ownerName := hold.GetOwnerName()
+		if l.heldRuns[ownerName] == nil {
+			l.heldRuns[ownerName] = map[string]bool{}
+		}
+		l.heldRuns[ownerName][status.Name] = true
+	}
+}
+
+func (l *listing) listHeldRuns(ownerName string) map[string]bool { return l.heldRuns[ownerName] }
+
+func (l *listing) isExpirable(status *recording.RunStatus) bool {
+	return l.retention > 0 && !status.IsAlias && !status.IsImported && !status.IsKept()
+}
+
+// findRelations sets savedTimes and relations. A store has ranked the runs that it has indexed, of which only some are in the listing.
+func (l *listing) findRelations(ctx context.Context, listed []recording.RunStatus, search *recording.SearchResult) {
+	l.savedTimes = l.fetchSavedTimes(ctx, l.catalog.GetOptions().Client, l.subjects)
+	l.completeSubjects(ctx, l.catalog, l.subjects)
+	l.MemoryIndex, l.relations = related.NewMemoryIndex(l.subjects), map[string]recording.Relations{}
+	isExpirable := map[string]bool{}
+	for index := range listed {
+		isExpirable[listed[index].Name] = isExpirable[listed[index].Name] || l.isExpirable(&listed[index])
+	}
+	expirable := slices.DeleteFunc(slices.Clone(l.subjects), func(run related.Entry) bool { return !isExpirable[run.Name] })
+	unindexed := slices.DeleteFunc(slices.Clone(expirable), func(run related.Entry) bool { return search.IsRunIndexed(run.Name) })
+	for _, run := range expirable {
+		l.relations[run.Name] = search.GetIndexedRelations(run.Name)
+	}
+	allRuns, unindexedRuns := related.NewMemoryIndex(expirable), related.NewMemoryIndex(unindexed)
+	hasClockOffsets := slices.ContainsFunc(l.subjects, func(run related.Entry) bool { return run.ClockOffset != 0 })
+	for _, run := range l.subjects {
+		if !hasFailures(run.RunStatus) {
+			continue
+		}
+		runs := allRuns
+		if search.IsRunIndexed(run.Name) {
+			runs = unindexedRuns
+		}
+		for _, f := range l.rankFailures(l, run) {
+			if hasClockOffsets || !f.IgnoresClockOffsets {
+				f.addRelations(l.relations, runs)
+			}
+		}
+	}
+}
+
+func (l *listing) describeRun(ctx context.Context, run *recording.RunStatus) Status {
+	status := Status{RunStatus: *run, HasRepetitions: run.HasRepeatedScript || run.SimilarScriptSpan > 0}
+	if !l.isExpirable(run) {
+		return status
+	}
+	for _, hold := range l.confirmHolds(ctx, run) {
+		status.KeptFor = append(status.KeptFor, hold.GetOwnerName())
+	}
+	for _, combination := range run.Combinations {
+		status.KeptFor = append(status.KeptFor, l.combinationOwners[combination.Recording]...)
+	}
+	slices.Sort(status.KeptFor)
+	status.KeptFor = slices.Compact(status.KeptFor)
+	if len(status.KeptFor) == 0 {
+		status.ExpiryTime = cmp.Or(l.savedTimes[run.Name], run.EndTime).Add(l.retention)
+		status.NotKeptFor = slices.Compact(slices.Sorted(slices.Values(l.relations[run.Name].Failures)))
+	}
+	return status
+}
+
+// confirmHolds saves the holds that run lacks, and returns all that are active.
+func (l *listing) confirmHolds(ctx context.Context, run *recording.RunStatus) []recording.Hold {
+	active := slices.DeleteFunc(slices.Clone(run.Holds), func(hold recording.Hold) bool {
+		owner := l.byName[hold.GetOwnerName()]
+		return owner == nil || !hold.IsActive(owner)
+	})
+	for _, hold := range l.relations[run.Name].Holds {
+		if !isRedundantHold(&hold, active, &run.Summary) {
+			if isConfirmed := l.saveHold(ctx, run.Name, hold); isConfirmed {
+				active = append(active, hold)
+			}
+		}
+	}
+	return active
+}
+
+func (l *listing) saveHold(ctx context.Context, runName string, hold recording.Hold) (isConfirmed bool) {
+	if l.saveErr.Load() != nil {
+		return false
+	}
+	isConfirmed, err := l.catalog.SaveHold(ctx, runName, hold)
+	if err != nil {
+		l.saveErr.Store(&err)
+	}
+	return isConfirmed
 }
 
 // completeSubjects reads the manifests that the stores read to find neighbors: those of failed runs, and of the runs that overlap one.
-func (p policy) completeSubjects(ctx context.Context, catalog *recording.Catalog, subjects []subject) {
+func (p policy) completeSubjects(ctx context.Context, catalog *recording.Catalog, subjects []related.Entry) {
 	var lifetimes, expirableLifetimes []recording.Interval
 	for _, run := range subjects {
-		if run.IsFailed() || run.IsRunning {
-			lifetimes = append(lifetimes, run.listLifetimes()...)
+		if hasFailures(run.RunStatus) {
+			lifetimes = append(lifetimes, run.ListLifetimes()...)
 		}
-		if !run.staysAnyway() {
-			expirableLifetimes = append(expirableLifetimes, run.listLifetimes()...)
+		if !isRetainedUnconditionally(run) {
+			expirableLifetimes = append(expirableLifetimes, run.ListLifetimes()...)
 		}
 	}
-	isIncomplete := func(run subject) bool {
-		return run.IsTruncated() || run.MayLackResources() && overlaps(run.listLifetimes(), expirableLifetimes, p.getOverlapMargin())
+	isIncomplete := func(run related.Entry) bool {
+		return run.IsTruncated() || run.MayLackResources() && related.HasOverlap(run.ListLifetimes(), expirableLifetimes, p.getOverlapMargin())
 	}
 	_ = parallel.RunWithLimit(ctx, len(subjects), runConcurrency, func(ctx context.Context, index int) error {
-		if run := subjects[index]; isIncomplete(run) && overlaps(run.listLifetimes(), lifetimes, p.getOverlapMargin()) {
+		if run := subjects[index]; isIncomplete(run) && related.HasOverlap(run.ListLifetimes(), lifetimes, p.getOverlapMargin()) {
 			_ = catalog.CompleteStatus(ctx, run.RunStatus) // one unreadable manifest must not hide the listing
 		}
 		if status := subjects[index].RunStatus; needsMarkedEnds(status) && status.MarkedEnds == nil {
@@ -127,9 +213,9 @@ func (p policy) completeSubjects(ctx context.Context, catalog *recording.Catalog
 	})
 }
 
-// fetchSavedTimes sets the clockOffset of each run. It returns, by name, the times from which the stores count the retention
+// fetchSavedTimes sets the ClockOffset of each run. It returns, by name, the times from which the stores count the retention
 // period, where those differ from the runs' EndTime. Only the stores can tell that the clock of a host was ahead.
-func (p policy) fetchSavedTimes(ctx context.Context, client *quorum.Client, runs []subject) map[string]time.Time {
+func (p policy) fetchSavedTimes(ctx context.Context, client *quorum.Client, runs []related.Entry) map[string]time.Time {
 	const ageResolution = time.Second
 	var mutex sync.Mutex
 	savedTimes := map[string]time.Time{}
@@ -139,7 +225,7 @@ func (p policy) fetchSavedTimes(ctx context.Context, client *quorum.Client, runs
 			return time.Since(run.EndTime) - slices.Min(slices.Collect(maps.Values(ages)))
 		}
 		isEndTimeUsable := func(ages quorum.StreamAges, err error) bool { // whatever a missing store would answer
-			return err != nil || len(ages.Saved) == 0 || getDelay(getMaxSavedAges(ages)) >= -ageResolution && getDelay(ages.Saved) <= maxClockError
+			return err != nil || len(ages.Saved) == 0 || getDelay(getMaxSavedAges(ages)) >= -ageResolution && getDelay(ages.Saved) <= related.MaxClockError
 		}
 		if isEndTimeUsable(client.GetStreamAgesWithin(ctx, snapshot, 0)) { // a frozen store must not delay each row
 			return nil
@@ -148,7 +234,7 @@ func (p policy) fetchSavedTimes(ctx context.Context, client *quorum.Client, runs
 			mutex.Lock()
 			defer mutex.Unlock()
 			if savedTimes[run.Name] = run.EndTime.Add(getDelay(getMaxSavedAges(ages))); p.needsTimes(run.RunStatus, time.Now()) {
-				run.clockOffset = computeClockOffset(ages, run.EndTime, time.Now())
+				run.ClockOffset = computeClockOffset(ages, run.EndTime, time.Now())
 			}
 		}
 		return nil

@@ -17,6 +17,7 @@ import (
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/storerpc"
@@ -102,8 +103,8 @@ func TestEveryFailedStartOfAReusedNameKeepsItsNeighbors(t *testing.T) {
 }
 
 func TestNeighborLimitAppliesToEachFailedStartAndSparesReusedNames(t *testing.T) {
-	newRun := func(name string, startHour, endHour int) subject {
-		return subject{RunStatus: &recording.RunStatus{Name: name, Summary: recording.Summary{
+	newRun := func(name string, startHour, endHour int) related.Entry {
+		return related.Entry{RunStatus: &recording.RunStatus{Name: name, Summary: recording.Summary{
 			StartTime: eventtest.StartTime.Add(time.Duration(startHour) * time.Hour), EndTime: eventtest.StartTime.Add(time.Duration(endHour) * time.Hour),
 			HasSucceeded: true, HasRepeatedScript: startHour != endHour, Peers: []string{"10.0.0.9:5432"},
 		}}}
@@ -111,7 +112,7 @@ func TestNeighborLimitAppliesToEachFailedStartAndSparesReusedNames(t *testing.T)
 	failed := newRun("failed", 0, 10)
 	failed.HasSucceeded, failed.HasFailed = false, true
 	failed.Failures = []recording.Interval{{Start: failed.StartTime, End: failed.StartTime}, {Start: failed.EndTime, End: failed.EndTime}}
-	runs := []subject{failed, newRun("cron", -100, 100)}
+	runs := []related.Entry{failed, newRun("cron", -100, 100)}
 	for index := range maxNeighborCount {
 		runs = append(runs, newRun(fmt.Sprint("early", index), 0, 0), newRun(fmt.Sprint("late", index), 10, 10))
 	}

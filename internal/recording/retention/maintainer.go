@@ -249,7 +249,11 @@ func (m *Maintainer) expireRun(ctx context.Context, current *index, look runLook
 	objects, err := m.planExpiry(ctx, current, run)
 	if err == nil && len(objects) == 0 {
 		return false, false, nil
-	} else if err == nil {
+	}
+	if err == nil {
+		err = m.saveRelatedHolds(ctx, current, look.next)
+	}
+	if err == nil {
 		err = m.client.Expire(ctx, run, objects)
 	}
 	streamCount := len(slices.DeleteFunc(objects, func(listed quorum.Object) bool { return listed.Kind != object.KindStream }))

@@ -1,148 +1,31 @@
 package retention
 
-// A race has two sides, and by default each is its own run. A run is a neighbor of a failure if it was
-// active at the same time and used one of the same peers, files or bound addresses. It is kept for as long as the failed run exists.
-// Nothing is saved for that, so removing the failed run releases its neighbors.
+// A race has two sides, and by default each is its own run. The neighbors of a failure are the runs that package related ranks
+// first for it. This file selects them, for the stores and for listings alike.
 
 import (
-	"cmp"
-	"fmt"
-	"math"
-	"net/netip"
-	"path"
 	"slices"
-	"sort"
-	"strings"
+	"sync"
 	"time"
 
-	"reprise/internal/model/resource"
 	"reprise/internal/recording"
+	"reprise/internal/recording/related"
 )
 
 const (
-	// maxNeighborCount bounds the runs that one failure keeps. All scripts may share a database. Reused names
+	// maxNeighborCount bounds the runs that one failure selects. All scripts may share a database. Reused names
 	// have a bound of their own: the listing does not say when their starts ran, so their rank means little.
 	maxNeighborCount = 64
-	// maxClockError is the difference between a host's clock and the stores' beyond which the host's is doubted.
-	maxClockError = time.Minute
-	dnsPort       = 53
-	// weakKey is shared by the runs that conflict with a failure only through a parent directory or a socket's file name. They rank last.
-	weakKey = "weak"
+	// maxHoldCount bounds the runs that one failure holds, over all its selections. Half is reserved for those after its end.
+	maxHoldCount = 2 * maxNeighborCount
+	// nearTime is the distance from a failure's end within which its neighbors usually are.
+	nearTime = 5 * time.Minute
 )
-
-// systemSockets are the prefixes of sockets that libc and logging use, whatever a script does.
-var systemSockets = []string{"/dev/log", "/var/run/nscd/", "/run/nscd/", "/run/systemd/", "/var/lib/sss/"}
-
-// subject is a run, and by how much the stores' clocks were ahead of its host's when it ended, or 0 if that is unknown.
-type subject struct {
-	*recording.RunStatus
-	clockOffset time.Duration
-}
 
 // failure is a run, or one script of a reused name, that has failed or may still do so.
 type failure struct {
-	subject
-	intervals []recording.Interval
-	peerKeys  map[string]bool
-	resources resource.Set
-	// ignoresClockOffsets says that it compares the times that the hosts have recorded.
-	ignoresClockOffsets bool
-	// ranksByStart says that the failed script precedes intervals, so that distances count from their Start.
-	ranksByStart bool
-}
-
-// listLifetimesOf returns the intervals in which the failure takes run to have been active.
-func (f *failure) listLifetimesOf(run subject) []recording.Interval {
-	if f.ignoresClockOffsets {
-		run.clockOffset = 0
-	}
-	return run.listLifetimes()
-}
-
-// newUncorrectedFailure returns a copy of f that ignores clock offsets. Data that reached the stores late, or was copied to new disks, looks like that
-// of a host with a slow clock. The copy has neighbors of its own, so that such runs displace none of those that a listing shows.
-func newUncorrectedFailure(f *failure) *failure {
-	return &failure{subject{RunStatus: f.RunStatus}, f.intervals[:1], f.peerKeys, f.resources, true, f.ranksByStart}
-}
-
-// getPeerKey returns what two runs must have in common to share a peer, or "" if it does not count. A device
-// is one peer on all its ports, but a port of the loopback interface is a service of its own.
-func getPeerKey(peer string) string {
-	address, err := netip.ParseAddrPort(peer)
-	switch {
-	case err != nil && slices.ContainsFunc(systemSockets, func(prefix string) bool { return strings.HasPrefix(peer, prefix) }), address.Port() == dnsPort:
-		return ""
-	case err != nil:
-		return peer
-	case address.Addr() == netip.IPv6Loopback(), address.Addr().Unmap().IsUnspecified():
-		return fmt.Sprint("127.0.0.1:", address.Port())
-	case address.Addr().Unmap().IsLoopback():
-		return netip.AddrPortFrom(address.Addr().Unmap(), address.Port()).String()
-	default:
-		return address.Addr().Unmap().String()
-	}
-}
-
-// getSocketNameKey returns a key that all paths of one Unix socket have in common, or "" for another peer.
-func getSocketNameKey(peer string) string {
-	if _, err := netip.ParseAddrPort(peer); err == nil || strings.HasPrefix(peer, "@") || getPeerKey(peer) == "" {
-		return ""
-	}
-	return "*/" + path.Base(peer)
-}
-
-// listUses returns the resources of a run, with the bound addresses that its peers stand for.
-func listUses(summary *recording.Summary) []resource.Use {
-	uses := resource.ResolveRelativePaths(summary.Resources)
-	for _, peer := range summary.Peers {
-		if use, isCounted := resource.NewPeerUse(peer); isCounted {
-			uses = append(uses, use)
-		}
-	}
-	return uses
-}
-
-// listSharedKeys returns a key for each peer and resource through which a run may have raced with the failure.
-func (f *failure) listSharedKeys(summary *recording.Summary) (keys []string) {
-	for _, peer := range summary.Peers {
-		if key := getPeerKey(peer); f.peerKeys[key] {
-			keys = append(keys, key)
-		}
-	}
-	uses := listUses(summary)
-	for _, use := range uses {
-		if f.resources.Conflicts(use) {
-			keys = append(keys, fmt.Sprint(use.GetName()))
-		}
-	}
-	hasSameSocketName := func(peer string) bool { return f.peerKeys[getSocketNameKey(peer)] }
-	if len(keys) == 0 && (slices.ContainsFunc(uses, f.resources.ConflictsThroughParent) || slices.ContainsFunc(summary.Peers, hasSameSocketName)) {
-		return []string{weakKey}
-	}
-	return keys
-}
-
-// addCorrected adds intervals as the stores' clocks would have shown them. Either version may be
-// the true one, since events also arrive late after an outage.
-func addCorrected(intervals []recording.Interval, clockOffset time.Duration) []recording.Interval {
-	if clockOffset.Abs() <= maxClockError {
-		return intervals
-	}
-	all := slices.Clone(intervals)
-	for _, interval := range intervals {
-		all = append(all, recording.Interval{Start: interval.Start.Add(clockOffset), End: interval.End.Add(clockOffset)})
-	}
-	return all
-}
-
-func overlaps(first, second []recording.Interval, margin time.Duration) bool {
-	return slices.ContainsFunc(first, func(a recording.Interval) bool {
-		return slices.ContainsFunc(second, func(b recording.Interval) bool { return a.Start.Sub(b.End) <= margin && b.Start.Sub(a.End) <= margin })
-	})
-}
-
-func (s subject) listLifetimes() []recording.Interval {
-	return addCorrected([]recording.Interval{{Start: s.StartTime, End: s.EndTime}}, s.clockOffset)
+	related.Query
+	owner *recording.RunStatus
 }
 
 // needsMarkedEnds reports whether a run may grow without bound after its mark. Its lifetime would then favor later neighbors.
@@ -150,18 +33,17 @@ func needsMarkedEnds(run *recording.RunStatus) bool {
 	return run.IsMarked && (run.HasRepeatedScript || run.SimilarScriptSpan > 0)
 }
 
-func (p policy) listFailures(run subject) (failures []*failure) {
-	peerKeys, resources := map[string]bool{}, resource.NewSet(listUses(&run.Summary))
-	for _, peer := range run.Peers {
-		peerKeys[getPeerKey(peer)], peerKeys[getSocketNameKey(peer)] = true, true
-	}
-	delete(peerKeys, "")
-	intervals := slices.Clip(run.Failures)
+func hasFailures(run *recording.RunStatus) bool { return run.IsFailed() || run.IsRunning }
+
+func (p policy) listFailures(run related.Entry) (failures []*failure) {
+	footprint, intervals := related.NewFootprint(&run.Summary), slices.Clip(run.Failures)
 	for _, endTime := range run.MarkedEnds {
 		intervals = append(intervals, recording.Interval{Start: run.StartTime, End: endTime})
 	}
 	addFailure := func(interval recording.Interval, ranksByStart bool) {
-		failures = append(failures, &failure{run, addCorrected([]recording.Interval{interval}, run.clockOffset), peerKeys, resources, false, ranksByStart})
+		query := related.Query{Footprint: footprint, Margin: p.getOverlapMargin(), RanksByStart: ranksByStart}
+		query.Intervals = related.ListClockReadings(interval, run.ClockOffset)
+		failures = append(failures, &failure{query, run.RunStatus})
 	}
 	for _, interval := range intervals {
 		addFailure(interval, false)
@@ -180,124 +62,149 @@ func (p policy) listFailures(run subject) (failures []*failure) {
 	return failures
 }
 
-// findNeighbors returns, by the name of each neighbor among runs, the failures that keep it.
-func (p policy) findNeighbors(runs []subject) map[string][]*failure {
-	return selectAllNeighbors(p.findCandidates(runs))
+// newUncorrectedFailure returns a copy of f that ignores clock offsets. Data that reached the stores late, or was copied to new
+// disks, looks like that of a host with a slow clock. The copy has neighbors of its own, so that such runs displace none of the others.
+func newUncorrectedFailure(f failure) *failure {
+	f.Intervals, f.IgnoresClockOffsets = f.Intervals[:1], true
+	return &f
 }
 
-// findCandidates returns, for each failure among runs, those that overlapped it and share a key with it.
-func (p policy) findCandidates(runs []subject) map[*failure][]subject {
-	type window struct {
-		recording.Interval
-		failure   *failure
-		latestEnd time.Time // of this window and those before it
-	}
-	var windows []window
-	for _, run := range runs {
-		if !run.IsFailed() && !run.IsRunning || len(run.Peers)+len(run.Resources) == 0 {
-			continue
-		}
-		for _, added := range p.listFailures(run) {
-			for _, interval := range added.intervals {
-				windows = append(windows, window{Interval: interval, failure: added, latestEnd: interval.End})
-			}
-		}
-	}
-	slices.SortFunc(windows, func(a, b window) int { return a.Start.Compare(b.Start) })
-	for index := 1; index < len(windows); index++ {
-		if previous := windows[index-1].latestEnd; previous.After(windows[index].End) {
-			windows[index].latestEnd = previous
-		}
-	}
-	margin, candidates := p.getOverlapMargin(), map[*failure][]subject{}
-	for _, run := range runs {
-		if run.staysAnyway() {
-			continue
-		}
-		for _, lifetime := range run.listLifetimes() {
-			count := sort.Search(len(windows), func(index int) bool { return windows[index].Start.Sub(lifetime.End) > margin })
-			for index := count - 1; index >= 0 && lifetime.Start.Sub(windows[index].latestEnd) <= margin; index-- {
-				other := windows[index].failure
-				isNew := other.Name != run.Name && (len(candidates[other]) == 0 || candidates[other][len(candidates[other])-1].Name != run.Name)
-				if isNew && lifetime.Start.Sub(windows[index].End) <= margin && len(other.listSharedKeys(&run.Summary)) > 0 {
-					candidates[other] = append(candidates[other], run)
-				}
-			}
-		}
-	}
-	return candidates
+// isProvisional reports whether the period of the failure may still grow, or end in success.
+func (f *failure) isProvisional() bool {
+	return f.owner.IsRunning && (!f.owner.IsFailed() || f.owner.EndTime.Sub(f.Intervals[0].End) <= f.Margin)
 }
 
-func selectAllNeighbors(candidates map[*failure][]subject) map[string][]*failure {
-	neighbors := map[string][]*failure{}
-	for other, runs := range candidates {
-		for _, run := range other.selectNeighbors(runs) {
-			neighbors[run.Name] = append(neighbors[run.Name], other)
+func (f *failure) newHold() recording.Hold {
+	return recording.Hold{Owner: []byte(f.owner.Name), OwnerEndTime: f.owner.EndTime, Intervals: f.Intervals, IsProvisional: f.isProvisional()}
+}
+
+func isRetainedUnconditionally(run related.Entry) bool {
+	return !run.IsClean() && !run.HasRepeatedScript && !run.IsRunning
+}
+
+// isCandidate reports whether the failure may select run, if its query matches that.
+func (f *failure) isCandidate(run related.Entry) bool {
+	return run.Name != f.owner.Name && !isRetainedUnconditionally(run)
+}
+
+// The classes of runs that are ranked separately.
+const (
+	classSingleRun = iota
+	classReusedName
+	classCount
+)
+
+func getRankClass(run related.Entry) int {
+	if run.HasRepeatedScript {
+		return classReusedName
+	}
+	return classSingleRun
+}
+
+// runSource is the runs among which neighbors are selected: those of a store's index, or of a listing.
+type runSource interface {
+	related.Index
+	// listHeldRuns returns the names of the runs that have a hold of the run ownerName.
+	listHeldRuns(ownerName string) map[string]bool
+}
+
+// rankedFailure is a failure with its neighbors in a runSource, which are computed on demand.
+type rankedFailure struct {
+	*failure
+	// getNearCounts counts, by class and shared key, the candidates that ended within nearTime.
+	getNearCounts func() [classCount]map[string]int
+	// getNeighbors maps the name of each neighbor to whether the failure holds it, or may do so within its limit.
+	getNeighbors func() map[string]bool
+
+	holdMutex     sync.Mutex
+	areHoldsSaved bool
+}
+
+// rankFailures returns the failures of run. A source must record its own read errors.
+func (p policy) rankFailures(source runSource, run related.Entry) (ranked []*rankedFailure) {
+	listHeldRuns := sync.OnceValue(func() map[string]bool { return source.listHeldRuns(run.Name) })
+	for _, corrected := range p.listFailures(run) {
+		for _, f := range []*failure{corrected, newUncorrectedFailure(*corrected)} {
+			ranked = append(ranked, &rankedFailure{
+				failure:       f,
+				getNearCounts: sync.OnceValue(func() [classCount]map[string]int { return f.countNearCandidates(source) }),
+				getNeighbors:  sync.OnceValue(func() map[string]bool { return f.selectNeighbors(source, listHeldRuns()) }),
+			})
 		}
 	}
-	return neighbors
+	return ranked
 }
 
-func (s subject) staysAnyway() bool {
-	return !s.IsClean() && !s.HasRepeatedScript && !s.IsRunning
-}
-
-// isCandidate reports whether the failure may keep run, if they share a key.
-func (p policy) isCandidate(f *failure, run subject) bool {
-	return f.Name != run.Name && !run.staysAnyway() && overlaps(f.listLifetimesOf(run), f.intervals, p.getOverlapMargin())
-}
-
-// selectNeighbors returns those of the candidates that the failure keeps. It reuses their memory.
-func (f *failure) selectNeighbors(candidates []subject) []subject {
-	reused := slices.DeleteFunc(slices.Clone(candidates), func(run subject) bool { return !run.HasRepeatedScript })
-	single := slices.DeleteFunc(candidates, func(run subject) bool { return run.HasRepeatedScript })
-	return slices.Concat(f.selectClosest(single), f.selectClosest(reused))
-}
-
-// getDistance returns the time between the ends of run and of the failure.
-func (f *failure) getDistance(run subject) time.Duration {
-	distance := time.Duration(math.MaxInt64)
-	for _, lifetime := range f.listLifetimesOf(run) {
-		for _, interval := range f.intervals {
-			failureTime := interval.End
-			if f.ranksByStart {
-				failureTime = interval.Start
-			}
-			distance = min(distance, lifetime.End.Sub(failureTime).Abs())
+func (f *failure) visitCandidates(source related.Index, intervals []recording.Interval, visit func(run related.Entry, keys []string)) {
+	_ = f.VisitMatches(source, intervals, func(run related.Entry, keys []string) { // see rankFailures
+		if f.isCandidate(run) {
+			visit(run, keys)
 		}
-	}
-	return distance
-}
-
-// selectClosest applies maxNeighborCount. It prefers the runs that share a peer which few of the
-// others use, such as a device, and then those that ended closest to a failure.
-func (f *failure) selectClosest(runs []subject) []subject {
-	if len(runs) <= maxNeighborCount {
-		return runs
-	}
-	type rank struct {
-		subject
-		userCount int
-		distance  time.Duration
-	}
-	userCounts, ranks := map[string]int{}, make([]rank, len(runs))
-	for _, run := range runs {
-		for _, key := range f.listSharedKeys(&run.Summary) {
-			userCounts[key]++
-		}
-	}
-	userCounts[weakKey] = math.MaxInt
-	for index, run := range runs {
-		ranks[index] = rank{run, math.MaxInt, f.getDistance(run)}
-		for _, key := range f.listSharedKeys(&run.Summary) {
-			ranks[index].userCount = min(ranks[index].userCount, userCounts[key])
-		}
-	}
-	slices.SortFunc(ranks, func(a, b rank) int {
-		return cmp.Or(cmp.Compare(a.userCount, b.userCount), cmp.Compare(a.distance, b.distance), cmp.Compare(a.Name, b.Name))
 	})
-	for index := range maxNeighborCount {
-		runs[index] = ranks[index].subject
+}
+
+func (f *failure) countNearCandidates(source related.Index) [classCount]map[string]int {
+	counts, end := [classCount]map[string]int{{}, {}}, f.Intervals[0].End
+	f.visitCandidates(source, []recording.Interval{{Start: end.Add(-nearTime), End: end}}, func(run related.Entry, keys []string) {
+		if f.GetDistance(run) <= nearTime {
+			for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
+				counts[getRankClass(run)][key]++
+			}
+		}
+	})
+	return counts
+}
+
+// selectNeighbors returns rankedFailure.getNeighbors. isHeld has the runs that any failure of the owner holds.
+func (f *failure) selectNeighbors(source related.Index, isHeld map[string]bool) map[string]bool {
+	var rankings [classCount]*related.Ranking
+	var freeCounts [classCount]int
+	for class := range classCount {
+		rankings[class], freeCounts[class] = related.NewRanking(&f.Query, maxNeighborCount), maxHoldCount
 	}
-	return runs[:maxNeighborCount]
+	f.visitCandidates(source, f.Intervals, func(run related.Entry, keys []string) {
+		rankings[getRankClass(run)].AddMatch(run, keys)
+		if isHeld[run.Name] {
+			freeCounts[getRankClass(run)]--
+		}
+	})
+	mayHold := map[string]bool{}
+	for class, ranking := range rankings {
+		freeCount := freeCounts[class]
+		if f.isProvisional() { // each start of a reused name has such a period, so the limit applies to all of them together
+			freeCount = maxHoldCount/2 - len(isHeld)
+		}
+		for _, run := range ranking.ListBest() {
+			mayHold[run.Name] = isHeld[run.Name] || freeCount > 0
+			if !isHeld[run.Name] {
+				freeCount--
+			}
+		}
+	}
+	return mayHold
+}
+
+// isNeighbor reports whether the failure selects run, a candidate that shares keys with it. It answers
+// without ranking all that a long failure overlaps if, for each of those keys, enough other runs are closer.
+func (f *rankedFailure) isNeighbor(run related.Entry, keys []string) bool {
+	isRare := func(key string) bool { return f.getNearCounts()[getRankClass(run)][key] < maxNeighborCount }
+	if f.GetDistance(run) > nearTime && !slices.ContainsFunc(keys, isRare) {
+		return false
+	}
+	_, isSelected := f.getNeighbors()[run.Name]
+	return isSelected
+}
+
+// addRelations adds to relations what the failure means for each of runs.
+func (f *rankedFailure) addRelations(relations map[string]recording.Relations, runs related.Index) {
+	f.visitCandidates(runs, f.Intervals, func(run related.Entry, keys []string) {
+		found := relations[run.Name]
+		if f.isNeighbor(run, keys) && f.getNeighbors()[run.Name] {
+			found.Holds = append(found.Holds, f.newHold())
+		}
+		if f.owner.IsFailed() {
+			found.Failures = append(found.Failures, f.owner.Name)
+		}
+		relations[run.Name] = found
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/recording/related"
 	"reprise/testbed/knownissue"
 )
 
@@ -39,13 +40,13 @@ func TestRunThatOverlappedAFailureIsKeptAndReleasedWithIt(t *testing.T) {
 }
 
 func TestNeighborsAreBoundedAndPreferARarePeer(t *testing.T) {
-	newRun := func(name string, endOffset time.Duration, peers ...string) subject {
+	newRun := func(name string, endOffset time.Duration, peers ...string) related.Entry {
 		summary := recording.Summary{StartTime: eventtest.StartTime, EndTime: recordingtest.EndTime.Add(endOffset), HasSucceeded: true, Peers: peers}
-		return subject{RunStatus: &recording.RunStatus{Name: name, Summary: summary}}
+		return related.Entry{RunStatus: &recording.RunStatus{Name: name, Summary: summary}}
 	}
 	failed := newRun("failed", 0, "10.0.0.9:5432", "10.1.0.1:22", "127.0.0.1:6379", "/var/run/nscd/socket")
 	failed.HasSucceeded, failed.HasFailed = false, true
-	runs := []subject{failed, newRun("device", time.Hour, "10.1.0.1:161"), newRun("other service", 0, "127.0.0.1:6380", "/var/run/nscd/socket")}
+	runs := []related.Entry{failed, newRun("device", time.Hour, "10.1.0.1:161"), newRun("other service", 0, "127.0.0.1:6380", "/var/run/nscd/socket")}
 	expected := []string{"device"}
 	for index := range 3 * maxNeighborCount {
 		if runs = append(runs, newRun(fmt.Sprintf("run%03d", index), time.Duration(index)*time.Second, "10.0.0.9:5432")); index < maxNeighborCount-1 {

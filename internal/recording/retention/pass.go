@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/base/parallel"
 	"reprise/internal/recording"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/quorum"
 )
 
@@ -72,7 +73,7 @@ func (p policy) getScanPeriod() time.Duration {
 
 // checkClock fails if the store's clock has been set back. The times in the index would then delay expiries by as much, also after a restart.
 func (m *Maintainer) checkClock() error {
-	if step := m.index.Load().getState().NextScanTime.Round(0).Sub(m.getTime().Add(m.getScanPeriod())); step > maxClockError {
+	if step := m.index.Load().getState().NextScanTime.Round(0).Sub(m.getTime().Add(m.getScanPeriod())); step > related.MaxClockError {
 		return fmt.Errorf("the store's clock has gone back by at least %v", step.Round(time.Second))
 	}
 	return nil
@@ -216,9 +217,9 @@ func (p *pass) scheduleRun(run *quorum.Run, next *entry) bool {
 	case next.Status.HasRepeatedScript:
 		scheduled.DueTime = p.startTime.Add(p.getStep())
 	default:
-		keepers, isKept := p.findReasonsToKeep(p.current, next, &status)
-		for _, keeper := range keepers {
-			p.current.addWatcher(getRunTopic(keeper.Name), run.Name)
+		failures, isKept := p.findReasonsToKeep(p.current, next, &status)
+		for _, f := range failures {
+			p.current.addWatcher(getRunTopic(f.owner.Name), run.Name)
 		}
 		if !isKept { // it is another store's turn, or a later stream is not due yet
 			return false

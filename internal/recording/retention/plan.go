@@ -61,16 +61,16 @@ func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run) ([]start, e
 }
 
 // findReasonsToKeep returns the failures whose neighbor a run is, and whether those or anything else keeps it, unless its name is reused.
-func (m *Maintainer) findReasonsToKeep(current *index, known *entry, status *recording.RunStatus) (keepers []*failure, isKept bool) {
+func (m *Maintainer) findReasonsToKeep(current *index, known *entry, status *recording.RunStatus) (failures []*failure, isKept bool) {
 	keepsRun := func(combination recording.Summary) bool {
 		return current.getCombinationState(status.Name, &combination).KeepsRuns
 	}
 	own := recording.RunStatus{Summary: known.Status.Summary, IsPinned: status.IsPinned, IsMarked: status.IsMarked}
 	isKept = own.IsKept() || slices.ContainsFunc(status.Combinations, keepsRun)
 	if !isKept || known.Status.HasRepeatedScript {
-		keepers = current.findKeepers(known)
+		failures = current.findRetainingFailures(known)
 	}
-	return keepers, isKept || len(keepers) > 0
+	return failures, isKept || len(failures) > 0
 }
 
 // mayExpire reports, without asking a store, whether a start of run may have been saved before deadline and be expirable. known may be nil.
@@ -116,7 +116,11 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 		slices.ContainsFunc(all, func(next recording.Start) bool { return !next.IsClean() }) {
 		return nil, fmt.Errorf("run %q is kept: its summary says that it has succeeded, but its segments do not", run.Name)
 	}
-	expired := m.selectExpired(starts, deadline, current.findKeepers(known))
+	held, releasedHolds, err := m.checkHolds(ctx, current, run)
+	if err != nil {
+		return nil, err
+	}
+	expired := m.selectExpired(starts, deadline, append(held, current.findRetainingFailures(known)...))
 	if err := current.getError(); err != nil { // a failure or a combination may have been missed
 		return nil, err
 	}
@@ -126,7 +130,11 @@ func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum
 	if len(expired) > maxExpiredStartCount {
 		expired = expired[:maxExpiredStartCount]
 	}
-	return m.catalog.SelectStarts(ctx, run, all, expired, coverage)
+	objects, err := m.catalog.SelectStarts(ctx, run, all, expired, coverage)
+	if len(objects) > 0 && len(expired) < len(starts) {
+		objects = append(objects, releasedHolds...)
+	}
+	return objects, err
 }
 
 // getCoverage returns what pins, marks and combinations keep of the starts of run. A combination without a manifest keeps them by their time.

@@ -2,7 +2,7 @@
 //
 // The unit of expiry is a recording.Start, so a name that cron uses again loses its old repetitions one by one.
 // A start expires only if there is proof that nobody needs it (selectExpired): it succeeded, two stores
-// have had it for the retention period, and no pin, mark, combination or nearby failure (neighbors.go) keeps it.
+// have had it for the retention period, and no pin, mark, combination or related failure (marks.go) keeps it.
 //
 // Each store keeps an index of all runs (index.go), which also answers searches (search.go). Every few seconds it looks at the
 // runs that have changed or are due (queue.go), and maintains its share of them (maintainer.go).
@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"reprise/internal/recording"
+	"reprise/internal/recording/related"
 )
 
 // The periods that follow the retention period, so that a short one scales them too.
@@ -46,7 +47,7 @@ type start struct {
 }
 
 func (s *start) listLifetimes() []recording.Interval {
-	return addCorrected([]recording.Interval{{Start: s.StartTime, End: s.EndTime}}, s.savedTime.Sub(s.EndTime))
+	return related.ListClockReadings(recording.Interval{Start: s.StartTime, End: s.EndTime}, s.savedTime.Sub(s.EndTime))
 }
 
 // isWithin reports whether two starts were at most margin apart. Those of one host share its clock, which then needs no correction.
@@ -55,37 +56,87 @@ func (s *start) isWithin(other *start, margin time.Duration) bool {
 	if len(s.Hosts) == 1 && slices.Equal(s.Hosts, other.Hosts) {
 		own, others = own[:1], others[:1]
 	}
-	return overlaps(own, others, margin)
+	return related.HasOverlap(own, others, margin)
 }
 
-// selectExpired returns those of a run's starts that expire, of the ones saved before deadline. failures are those that keep the run as a neighbor.
-//
-// The starts may be the steps of one job, so they expire together, with the last one. Only a start
-// that repeats another expires by itself, and only if it is not close to one that is kept.
+// isNeededBy reports whether the start may have raced with f.
+func (s *start) isNeededBy(f *failure) bool {
+	return related.HasOverlap(s.listLifetimes(), f.Intervals, f.Margin) && len(f.ListSharedKeys(&s.Summary)) > 0
+}
+
+// selectExpired returns those of a run's starts that expire, of the ones saved before deadline. failures are those that retain the run.
+// It is a mark and sweep without I/O: each rule only marks starts, and what no rule has marked expires.
 func (p policy) selectExpired(starts []start, deadline time.Time, failures []*failure) (expired []recording.Start) {
-	var kept []start
-	for _, next := range starts {
-		isNeeded := next.isCovered || slices.ContainsFunc(failures, func(other *failure) bool {
-			return overlaps(next.listLifetimes(), other.intervals, p.getOverlapMargin()) && len(other.listSharedKeys(&next.Summary)) > 0
-		})
-		if !next.IsClean() || isNeeded {
-			kept = append(kept, next)
+	var roots []start
+	isMarked := make([]bool, len(starts))
+	for index, next := range starts {
+		isRoot := !next.IsClean() || next.isCovered || slices.ContainsFunc(failures, next.isNeededBy)
+		isMarked[index] = isRoot || !next.savedTime.Before(deadline)
+		if isRoot {
+			roots = append(roots, next)
 		}
 	}
-	isRecent := func(next start) bool { return !next.savedTime.Before(deadline) }
-	isRunExpired, isRepetition := len(kept)+len(failures) == 0 && !slices.ContainsFunc(starts, isRecent), p.findRepetitions(starts)
-	if len(kept) == 0 && isInUseFor(starts, p.retention) { // it would otherwise grow for as long as its name is in use
-		for index, isSimilar := range findRepeatedKeys(starts, recording.ScriptKey.GetPattern) {
-			isRepetition[index] = isRepetition[index] || isSimilar
-		}
+	if len(failures) > 0 || slices.Contains(isMarked, true) {
+		p.markFirstAttempt(starts, isMarked)
+		p.markSteps(starts, roots, isMarked)
+	}
+	if len(failures) > 0 && len(starts) > 0 && !slices.Contains(isMarked, true) { // the failure fell between two repetitions
+		isMarked[sortByStartTime(starts)[len(starts)-1]] = true
 	}
 	for index, next := range starts {
-		isClose := func(other start) bool { return next.isWithin(&other, p.getStep()) }
-		if isRunExpired || isRepetition[index] && next.IsClean() && !next.isCovered && !isRecent(next) && !slices.ContainsFunc(kept, isClose) {
+		if !isMarked[index] {
 			expired = append(expired, next.Start)
 		}
 	}
 	return expired
+}
+
+// sortByStartTime returns the indexes of starts in that order.
+func sortByStartTime(starts []start) []int {
+	indexes := make([]int, len(starts))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return starts[a].StartTime.Compare(starts[b].StartTime) })
+	return indexes
+}
+
+// markFirstAttempt marks all starts before the first repetition if one of them is marked. A listing has shown
+// them as one unit with one expiry time, and running the job again must not make some of them expire earlier.
+func (p policy) markFirstAttempt(starts []start, isMarked []bool) {
+	var attempt []int
+	isNameSeen, isPatternSeen := map[recording.ScriptKey]bool{}, map[recording.ScriptKey]bool{}
+	for _, index := range sortByStartTime(starts) {
+		isRepeated := false
+		for _, key := range starts[index].Scripts { // as in Status.HasRepetitions
+			name, pattern := recording.ScriptKey{Host: key.Host, Name: key.Name}, key.GetPattern()
+			isRepeated = isRepeated || isNameSeen[name] || isPatternSeen[pattern]
+			isNameSeen[name], isPatternSeen[pattern] = true, true
+		}
+		if isRepeated {
+			break
+		}
+		attempt = append(attempt, index)
+	}
+	if slices.ContainsFunc(attempt, func(index int) bool { return isMarked[index] }) {
+		for _, index := range attempt {
+			isMarked[index] = true
+		}
+	}
+}
+
+// markSteps marks the starts that repeat no other, which may be the steps of one job, and those that are close to one of roots.
+func (p policy) markSteps(starts, roots []start, isMarked []bool) {
+	isRepetition := p.findRepetitions(starts)
+	if len(roots) == 0 && isInUseFor(starts, p.retention) { // it would otherwise grow for as long as its name is in use
+		for index, isSimilar := range findRepeatedKeys(starts, recording.ScriptKey.GetPattern) {
+			isRepetition[index] = isRepetition[index] || isSimilar
+		}
+	}
+	for index := range starts {
+		isClose := func(root start) bool { return starts[index].isWithin(&root, p.getStep()) }
+		isMarked[index] = isMarked[index] || !isRepetition[index] || slices.ContainsFunc(roots, isClose)
+	}
 }
 
 // isInUseFor reports whether a start began more than period after another had ended. The clocks

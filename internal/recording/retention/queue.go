@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/lsm"
 	"reprise/internal/storage/quorum"
@@ -23,7 +24,7 @@ import (
 const (
 	indexDirectory = "index"
 	// indexVersion changes with the keys, or with the rules that decide when a run needs a look.
-	indexVersion = 3
+	indexVersion = 4
 	// maxDueCount bounds the runs that become due in one pass, so that a backlog of expiries delays no seal.
 	maxDueCount    = 4096
 	commitInterval = 30 * time.Second
@@ -132,7 +133,7 @@ func (i *index) addToQueue(names ...string) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.markCount++
-	mark := encodeSeconds(i.markCount)
+	mark := related.EncodeSeconds(i.markCount)
 	for _, name := range names {
 		i.tree.Set(queuePrefix+name, mark)
 	}
@@ -167,7 +168,7 @@ func (i *index) listQueue(after string, limit int) (names []string, marks map[st
 
 func (i *index) queueDueRuns(now time.Time) {
 	var names []string
-	i.noteError(i.tree.Scan(duePrefix, duePrefix+encodeSeconds(getSeconds(now)+1), func(_, name string) bool {
+	i.noteError(i.tree.Scan(duePrefix, duePrefix+related.EncodeSeconds(related.GetSeconds(now)+1), func(_, name string) bool {
 		names = append(names, strings.Clone(name))
 		return len(names) < maxDueCount
 	}))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"reprise/internal/recording"
+	"reprise/internal/recording/related"
 )
 
 const (
@@ -66,7 +67,7 @@ func (i *index) searchRuns(search *recording.Search, limit int) (result recordin
 		return recording.SearchResult{}, i.getError()
 	}
 	if search.NeedsKeepers {
-		result.KeptFor, result.NotKeptFor = i.listKeepers(matches)
+		result.Relations = i.listRelations(matches)
 		result.Names = append(result.Names, i.listFailuresBeside(result.Unindexed)...)
 	}
 	result.IsIndexed, result.Names = true, slices.Compact(slices.Sorted(slices.Values(slices.Concat(result.Names, result.Unindexed, matches))))
@@ -76,11 +77,11 @@ func (i *index) searchRuns(search *recording.Search, limit int) (result recordin
 func matchesAll(string) bool { return true }
 
 func getInterval(filter *recording.Filter) recording.Interval {
-	return recording.Interval{Start: filter.Since, End: cmp.Or(filter.Until, time.Unix(maxSeconds, 0))}
+	return recording.Interval{Start: filter.Since, End: cmp.Or(filter.Until, time.Unix(related.MaxSeconds, 0))}
 }
 
 // findMatches returns a superset of the indexed runs that search selects. isSelective is false if no criterion has narrowed them to limit.
-func findMatches(source scanner, search *recording.Search, limit int) (matches []string, isSelective bool, err error) {
+func findMatches(source related.Tree, search *recording.Search, limit int) (matches []string, isSelective bool, err error) {
 	var selected map[string]bool // nil stands for all runs
 	narrow := func(scan func(visit func(name string)) error) {
 		next := map[string]bool{}
@@ -99,7 +100,11 @@ func findMatches(source scanner, search *recording.Search, limit int) (matches [
 	}
 	narrowByTime := func(prefix string) {
 		narrow(func(visit func(string)) error {
-			return scanInterval(source, prefix, interval, func(run subject) { visit(run.Name) })
+			return related.TreeIndex{Tree: source, Prefix: prefix}.ScanInterval(interval, func(run related.Entry) {
+				if related.HasOverlap(run.ListLifetimes(), []recording.Interval{interval}, time.Second) {
+					visit(run.Name)
+				}
+			})
 		})
 	}
 	isNarrow := func() bool { return selected != nil && len(selected) <= defaultMinIndexedCount }
@@ -138,37 +143,31 @@ func findMatches(source scanner, search *recording.Search, limit int) (matches [
 	return slices.Sorted(maps.Keys(selected)), selected != nil, err
 }
 
-// listKeepers returns recording.SearchResult.KeptFor and NotKeptFor.
-func (i *index) listKeepers(names []string) (keptFor, notKeptFor map[string][]string) {
-	var runs []subject
+// listRelations returns recording.SearchResult.Relations.
+func (i *index) listRelations(names []string) map[string]recording.Relations {
+	var runs []related.Entry
 	var hull recording.Interval
 	var subjectTime time.Time
 	for _, name := range names {
 		if known := i.findEntry(name); known != nil && known.HasSummary && known.Status.IsClean() {
 			runs, subjectTime = append(runs, known.getSubject()), getLater(subjectTime, known.SubjectTime)
-			for _, lifetime := range known.getSubject().listLifetimes() {
+			for _, lifetime := range known.getSubject().ListLifetimes() {
 				if hull.End = getLater(hull.End, lifetime.End); hull.Start.IsZero() || lifetime.Start.Before(hull.Start) {
 					hull.Start = lifetime.Start
 				}
 			}
 		}
 	}
-	keptFor, notKeptFor = map[string][]string{}, map[string][]string{}
 	if len(runs) == 0 {
-		return keptFor, notKeptFor
+		return nil
 	}
+	relations, matches := map[string]recording.Relations{}, related.NewMemoryIndex(runs)
 	for _, name := range i.listOverlappingFailures(hull) {
 		for _, f := range i.loadFailures(name, subjectTime) {
-			for _, run := range runs {
-				if i.isNeighbor(f, run) {
-					keptFor[run.Name] = append(keptFor[run.Name], name)
-				} else if f.IsFailed() && i.isCandidate(f.failure, run) && len(f.listSharedKeys(&run.Summary)) > 0 {
-					notKeptFor[run.Name] = append(notKeptFor[run.Name], name)
-				}
-			}
+			f.addRelations(relations, matches)
 		}
 	}
-	return keptFor, notKeptFor
+	return relations
 }
 
 func getLater(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
@@ -186,5 +185,5 @@ func (i *index) listFailuresBeside(names []string) []string {
 			}
 		}
 	}
-	return i.listOverlappingFailures(getInterval(&recording.Filter{Since: since.Add(-maxClockError)}))
+	return i.listOverlappingFailures(getInterval(&recording.Filter{Since: since.Add(-related.MaxClockError)}))
 }

@@ -12,6 +12,7 @@ import (
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/store/storetest"
 )
 
@@ -117,7 +118,7 @@ func TestIndexFindsTheNeighborsThatRankingAllRunsFinds(t *testing.T) {
 	random, rules := rand.New(rand.NewPCG(1, 1)), policy{testRetention}
 	current := newEmptyIndex(nil, rules)
 	var entries []*entry
-	var subjects []subject
+	var subjects []related.Entry
 	for index := range 1500 {
 		endTime := recordingtest.EndTime.Add(time.Duration(index) * 2 * time.Second)
 		known := &entry{HasSummary: true, Status: recording.RunStatus{Name: fmt.Sprint("run", index), Summary: recording.Summary{
@@ -131,7 +132,7 @@ func TestIndexFindsTheNeighborsThatRankingAllRunsFinds(t *testing.T) {
 	}
 	var actual []string
 	for _, known := range entries {
-		if len(current.findKeepers(known)) > 0 {
+		if len(current.findRetainingFailures(known)) > 0 {
 			actual = append(actual, known.Status.Name)
 		}
 	}

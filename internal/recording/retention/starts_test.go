@@ -9,6 +9,7 @@ import (
 
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
@@ -105,7 +106,7 @@ func TestWhichStartsOfARunExpire(t *testing.T) {
 		"loop whose last step has a new age": {starts: []start{newStart("push", "1", 0, true), restored}},
 		"neighbor of a failure": {
 			starts:   []start{newStart("job", "", 0, true), newStart("job", "", 3, true), newStart("job", "", 6, true)},
-			failures: policy{testRetention}.listFailures(subject{RunStatus: &recording.RunStatus{Summary: neighbor.Summary}}),
+			failures: policy{testRetention}.listFailures(related.Entry{RunStatus: &recording.RunStatus{Summary: neighbor.Summary}}),
 			expected: []string{"0", "6"},
 		},
 	} {
@@ -309,7 +310,7 @@ func TestJobStaysWithAFailureBetweenTwoStepsOfOneName(t *testing.T) {
 			Scripts: []recording.ScriptKey{{Name: "port", Command: command}},
 		}}
 	}
-	failures := policy{testRetention}.listFailures(subject{RunStatus: &recording.RunStatus{Summary: newStart("probe", 10*time.Minute).Summary}})
+	failures := policy{testRetention}.listFailures(related.Entry{RunStatus: &recording.RunStatus{Summary: newStart("probe", 10*time.Minute).Summary}})
 	expired := policy{testRetention}.selectExpired([]start{newStart("down", 0), newStart("up", 20*time.Minute)}, recordingtest.EndTime.Add(time.Hour), failures)
 	requireEqual(t, "number of expired starts", len(expired), 0)
 }

@@ -5,26 +5,20 @@ package retention
 //	e NAME                    its entry, as JSON
 //	q NAME                    the run needs a look in each pass, since it has changed or is not finished with
 //	d TIME NAME               it needs one at that time
-//	t CLASS END NAME          its lifetime and what it may share with a failure (encodeSubject)
+//	t CLASS END NAME          its related.Entry, in a related.TreeIndex
 //	f CLASS END NAME          the same, if it has failed or is running
-//	p KIND TERM 0 NAME        it has that peer, host, label or recording ID, or is the name of a combination
+//	p KIND TERM 0 NAME        it has that peer, host, label, recording ID or owner of a hold, or is the name of a combination
 //	w TOPIC NAME              it needs a look once that run or combination changes
 //	n TOPIC                   which has happened in this pass
-//
-// CLASS is the order of magnitude of the lifetime's length, which bounds the END of those that overlap an interval.
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"maps"
-	"math/bits"
 	"strings"
-	"time"
 
-	"reprise/internal/model/resource"
 	"reprise/internal/recording"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/lsm"
-	"reprise/internal/storage/object"
 )
 
 const (
@@ -41,57 +35,11 @@ const (
 	labelPrefix = "pl"
 	idPrefix    = "pi"
 	aliasPrefix = "pa"
+	holdPrefix  = "po"
 
 	// indexedIDLength is the number of digits of a recording's ID that are indexed.
 	indexedIDLength = 12
-	// maxSeconds keeps the times of a host with a wrong clock within the keys.
-	maxSeconds = 1 << 40
 )
-
-func getSeconds(moment time.Time) uint64 { return uint64(min(max(moment.Unix(), 0), maxSeconds)) }
-
-func encodeSeconds(seconds uint64) string { return string(binary.BigEndian.AppendUint64(nil, seconds)) }
-
-func getTimeKey(prefix string, lifetime recording.Interval, name string) string {
-	start, end := getSeconds(lifetime.Start), getSeconds(lifetime.End)
-	return prefix + string([]byte{byte(bits.Len64(end-min(start, end)) / 3)}) + encodeSeconds(end) + name
-}
-
-// encodeSubject keeps what findNeighbors needs of a run that is no failure.
-func encodeSubject(run subject) string {
-	var encoder object.Encoder
-	encoder.PutString(run.Name)
-	for _, moment := range []time.Time{run.StartTime, run.EndTime} {
-		encoder.PutUint(uint64(moment.Unix()))
-		encoder.PutUint(uint64(moment.Nanosecond()))
-	}
-	encoder.PutUint(uint64(run.clockOffset))
-	for _, flag := range []bool{run.IsClean(), run.IsRunning, run.HasRepeatedScript} {
-		encoder.PutBool(flag)
-	}
-	encoder.PutUint(uint64(len(run.Peers)))
-	for _, peer := range run.Peers {
-		encoder.PutString(peer)
-	}
-	for _, use := range run.Resources {
-		encoder.PutUint(uint64(use))
-	}
-	return string(encoder.Buffer)
-}
-
-func decodeSubject(value string) subject {
-	d := object.Decoder{Buffer: []byte(value)}
-	getTime := func() time.Time { return time.Unix(int64(d.GetUint()), int64(d.GetUint())) }
-	run := subject{&recording.RunStatus{Name: d.GetString(), Summary: recording.Summary{StartTime: getTime(), EndTime: getTime()}}, time.Duration(d.GetUint())}
-	run.HasSucceeded, run.IsRunning, run.HasRepeatedScript = d.GetBool(), d.GetBool(), d.GetBool()
-	for range d.GetUint() {
-		run.Peers = append(run.Peers, d.GetString())
-	}
-	for len(d.Buffer) > 0 {
-		run.Resources = append(run.Resources, resource.Use(d.GetUint()))
-	}
-	return run
-}
 
 // listKeys returns all keys and values that describe e, which may be nil.
 func (e *entry) listKeys() map[string]string {
@@ -102,20 +50,25 @@ func (e *entry) listKeys() map[string]string {
 	name, run := e.Status.Name, e.getSubject()
 	keys := map[string]string{entryPrefix + name: string(encoded)}
 	if !e.DueTime.IsZero() {
-		keys[duePrefix+encodeSeconds(getSeconds(e.DueTime))+name] = name
+		keys[duePrefix+related.EncodeSeconds(related.GetSeconds(e.DueTime))+name] = name
 	}
-	termValue := encodeSeconds(getSeconds(run.StartTime)) + encodeSeconds(getSeconds(run.EndTime)) + name
+	termValue := related.EncodeSeconds(related.GetSeconds(run.StartTime)) + related.EncodeSeconds(related.GetSeconds(run.EndTime)) + name
 	for prefix, terms := range map[string][]string{peerPrefix: run.Peers, hostPrefix: run.Hosts, labelPrefix: run.Labels, idPrefix: e.IDs, aliasPrefix: map[bool][]string{true: {""}}[e.IsAlias]} {
 		for _, term := range terms {
 			keys[prefix+term+"\x00"+name] = termValue
 		}
 	}
 	if e.HasSummary {
-		for _, lifetime := range run.listLifetimes() {
-			if keys[getTimeKey(timePrefix, lifetime, name)] = encodeSubject(run); e.isFailure() {
-				keys[getTimeKey(failurePrefix, lifetime, name)] = encodeSubject(run)
-			}
+		treeKeys := run.ListTreeKeys(timePrefix)
+		if e.isFailure() {
+			treeKeys = append(treeKeys, run.ListTreeKeys(failurePrefix)...)
 		}
+		for _, key := range treeKeys {
+			keys[key] = run.Encode()
+		}
+	}
+	for _, hold := range run.Holds {
+		keys[holdPrefix+hold.GetOwnerName()+"\x00"+name] = termValue
 	}
 	return keys
 }
@@ -167,45 +120,14 @@ func (i *index) replaceEntry(name string, previous, next *entry) {
 	}
 }
 
-// scanner is an lsm.Tree or a snapshot of it.
-type scanner interface {
-	Scan(start, end string, visit func(key, value string) bool) error
-}
-
-func scanPrefix(source scanner, prefix string, visit func(rest, value string) bool) error {
+func scanPrefix(source related.Tree, prefix string, visit func(rest, value string) bool) error {
 	return source.Scan(prefix, lsm.GetPrefixEnd(prefix), func(key, value string) bool { return visit(key[len(prefix):], value) })
 }
 
-// scanInterval visits the subjects under timePrefix or failurePrefix whose lifetimes overlap interval, and some within a second of it.
-// One with two lifetimes may be visited twice.
-func scanInterval(source scanner, prefix string, interval recording.Interval, visit func(subject)) error {
-	since, until := getSeconds(interval.Start), getSeconds(interval.End)
-	for class := 0; ; class++ {
-		hasClass := false // it skips the classes that are empty
-		err := source.Scan(prefix+string([]byte{byte(class)}), lsm.GetPrefixEnd(prefix), func(key, _ string) bool {
-			class, hasClass = int(key[len(prefix)]), true
-			return false
-		})
-		if err != nil || !hasClass {
-			return err
-		}
-		classPrefix := prefix + string([]byte{byte(class)})
-		err = source.Scan(classPrefix+encodeSeconds(since), classPrefix+encodeSeconds(until+1<<(3*class+2)+1), func(_, value string) bool {
-			if run := decodeSubject(value); overlaps(run.listLifetimes(), []recording.Interval{interval}, time.Second) {
-				visit(run)
-			}
-			return true
-		})
-		if err != nil {
-			return err
-		}
-	}
-}
-
 // scanTerms visits the runs that have a term which starts with termPrefix and matches, and that were active within a second of interval.
-func scanTerms(source scanner, prefix, termPrefix string, matches func(term string) bool, interval recording.Interval, visit func(name string)) error {
+func scanTerms(source related.Tree, prefix, termPrefix string, matches func(term string) bool, interval recording.Interval, visit func(name string)) error {
 	const timesSize, maxSkippedCount = 16, 256
-	since, until := encodeSeconds(getSeconds(interval.Start)), encodeSeconds(getSeconds(interval.End))
+	since, until := related.EncodeSeconds(related.GetSeconds(interval.Start)), related.EncodeSeconds(related.GetSeconds(interval.End))
 	for start := prefix + termPrefix; start != ""; {
 		from, lastTerm, isMatch, skippedCount := start, "\x00", false, 0
 		start = ""

@@ -97,6 +97,8 @@ type retentionSimulation struct {
 	isRemoved  bool
 	// checkNames is set by the actor of simulation_names_test.go, when it ends.
 	checkNames func(*quorum.Client) error
+	// listedDeadlines has, for each run that a listing has shown, the time before which it must not be removed.
+	listedDeadlines map[string]time.Time
 }
 
 func (s *retentionSimulation) getClockOffset(storeName string) time.Duration {
@@ -295,7 +297,7 @@ func (s *retentionSimulation) removeDuringWrite(a actor) {
 func (s *retentionSimulation) checkSafety() error {
 	synctest.Wait()
 	s.mutex.Lock()
-	startTimes, isRemoved := maps.Clone(s.startTimes), s.isRemoved
+	startTimes, listedDeadlines, isRemoved := maps.Clone(s.startTimes), maps.Clone(s.listedDeadlines), s.isRemoved
 	s.mutex.Unlock()
 	for _, excluded := range s.stores {
 		checker := s.newChecker(excluded)
@@ -310,6 +312,11 @@ func (s *retentionSimulation) checkSafety() error {
 		}
 		if isRemoved && hasFirstStream(removedRun) {
 			return errors.New("a removed run came back")
+		}
+		for name, deadline := range listedDeadlines {
+			if time.Now().Before(deadline) && !hasFirstStream(name) {
+				return fmt.Errorf("%w: run %q is absent %v before the time that a listing has shown", errDataLoss, name, time.Until(deadline))
+			}
 		}
 		for name, startTime := range startTimes {
 			switch {
@@ -370,8 +377,8 @@ func (s *retentionSimulation) runUntil(deadline time.Time, isDone func() bool) e
 	return nil
 }
 
-// runRetentionSchedule returns the first broken promise. If isPinning is set, pinBeforeLaterStarts is the actor that reuses a name.
-func runRetentionSchedule(seed int, directory string, isPinning bool) (err error) {
+// runRetentionSchedule returns the first broken promise. lastActor, if not nil, replaces the actor that reuses a name.
+func runRetentionSchedule(seed int, directory string, lastActor func(*retentionSimulation, actor)) (err error) {
 	base, finish := newSimulation(seed, mutation{})
 	defer finish(&err)
 	s := &retentionSimulation{
@@ -387,8 +394,8 @@ func runRetentionSchedule(seed int, directory string, isPinning bool) (err error
 		s.startStore(node)
 	}
 	reuse := []func(actor){s.combineAndRelease, s.reuseName, s.sealRepeatedly}[base.random.IntN(3)]
-	if isPinning {
-		reuse = s.pinBeforeLaterStarts
+	if lastActor != nil {
+		reuse = func(a actor) { lastActor(s, a) }
 	}
 	for index, run := range []func(actor){s.saveKeptRuns, s.removeDuringWrite, reuse} {
 		started := s.newActor(index)
@@ -464,15 +471,17 @@ func (s *retentionSimulation) checkForgotten() error {
 
 func TestRetentionSimulation(t *testing.T) {
 	directory := t.TempDir()
-	requireSuccess(t, runSchedules(t, *retentionScheduleCount, func(index int) error { return runRetentionSchedule(getSelectedSeed(index), directory, false) }))
+	requireSuccess(t, runSchedules(t, *retentionScheduleCount, func(index int) error { return runRetentionSchedule(getSelectedSeed(index), directory, nil) }))
 }
 
 func TestArchiveRetentionSimulation(t *testing.T) {
 	directory := t.TempDir()
-	requireSuccess(t, runSchedules(t, *retentionScheduleCount/3, func(index int) error { return runRetentionSchedule(getArchivingSeed(11+index), directory, false) }))
+	requireSuccess(t, runSchedules(t, *retentionScheduleCount/3, func(index int) error { return runRetentionSchedule(getArchivingSeed(11+index), directory, nil) }))
 }
 
 func TestPinnedNameSimulation(t *testing.T) {
 	directory := t.TempDir()
-	requireSuccess(t, runSchedules(t, *retentionScheduleCount/3, func(index int) error { return runRetentionSchedule(getSelectedSeed(index), directory, true) }))
+	requireSuccess(t, runSchedules(t, *retentionScheduleCount/3, func(index int) error {
+		return runRetentionSchedule(getSelectedSeed(index), directory, (*retentionSimulation).pinBeforeLaterStarts)
+	}))
 }

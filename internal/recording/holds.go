@@ -1,0 +1,79 @@
+package recording
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
+)
+
+// holdPrefix and the hash of its data name a Hold, in the run that it keeps.
+const holdPrefix = "hold1/"
+
+// Hold is the saved promise that a run stays for as long as a failed run does. Which runs a failure would select changes
+// whenever a run arrives, grows or expires, so a listing shows a run as kept only once it has a hold.
+type Hold struct {
+	// Owner is the name of the failed run. It is not a string, since JSON would replace bytes that are not UTF-8.
+	Owner []byte `json:"owner"`
+	// OwnerEndTime is the owner's Summary.EndTime at the time of the hold. It excludes a later run with the same name.
+	OwnerEndTime time.Time `json:"owner_end_time"`
+	// Intervals are the period of the failure, by each clock that may be right. Of a reused name, the starts that overlap one stay.
+	Intervals []Interval `json:"intervals"`
+	// IsProvisional says that the period had not ended.
+	IsProvisional bool `json:"provisional,omitempty"`
+}
+
+// GetOwnerName returns Owner.
+func (h *Hold) GetOwnerName() string { return string(h.Owner) }
+
+func (h *Hold) isValid() bool {
+	return len(h.Owner) > 0 && len(h.Owner) <= object.MaxNameSize && len(h.Intervals) > 0
+}
+
+// IsActive reports whether the hold applies, given the status of the existing run with the owner's name. Its Summary is zero if unknown.
+func (h *Hold) IsActive(owner *RunStatus) bool {
+	return owner.MayHaveFailed() && (owner.IsIncomplete || !owner.StartTime.After(h.OwnerEndTime))
+}
+
+// ListHolds returns the holds of run, and the record of each.
+func ListHolds(run *quorum.Run) (holds []Hold, records []quorum.Object) {
+	for _, record := range run.Records {
+		var hold Hold
+		if strings.HasPrefix(record.Name, holdPrefix) && json.Unmarshal(record.Data, &hold) == nil && hold.isValid() {
+			holds, records = append(holds, hold), append(records, record)
+		}
+	}
+	return holds, records
+}
+
+// SaveHold saves hold in the run runName. isConfirmed is false if an expiry that has not seen the hold may remove the run, or has done so.
+func (c *Catalog) SaveHold(ctx context.Context, runName string, hold Hold) (isConfirmed bool, err error) {
+	encoded, err := json.Marshal(hold)
+	if err != nil {
+		return false, err
+	}
+	writeContext, cancel := c.cancelIfUnwritable(ctx)
+	defer cancel()
+	if err := c.client.PutRecord(writeContext, runName, fmt.Sprintf("%s%x", holdPrefix, sha256.Sum256(encoded)), encoded); err != nil {
+		return false, err
+	}
+	// An expiry saves its intent and then looks for new records. A listing is not atomic: the first may show
+	// that an intent was withdrawn and miss the removal before that, but the second cannot.
+	for range 2 {
+		run, err := c.getVerifiedRun(ctx, runName)
+		if err != nil || run.HasExpiryIntent() || len(run.Streams) == 0 {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// areHoldsConfirmed reports whether every expiry of run will see the holds that another client has saved, or has begun to.
+func (c *Catalog) areHoldsConfirmed(ctx context.Context, run *quorum.Run) bool {
+	return run.IsVerified && !run.HasExpiryIntent() && c.client.Repair(ctx, run) == nil
+}

@@ -1,0 +1,60 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"reprise/internal/base/stall"
+	"reprise/internal/storage/quorum"
+)
+
+// fetchRetention returns the shortest period after which the stores may expire a run. Two stores of any one group suffice for that,
+// whatever the reader's own store.retention is. local replaces the setting of a store that reports none.
+func fetchRetention(ctx context.Context, client *quorum.Client, local time.Duration) time.Duration {
+	if client == nil {
+		return local
+	}
+	groups := client.GetGroups()
+	periods := make([]time.Duration, len(groups))
+	var requests sync.WaitGroup
+	for index, group := range groups {
+		requests.Go(func() { periods[index] = fetchGroupRetention(ctx, client, group, local) })
+	}
+	requests.Wait()
+	return slices.Min(periods)
+}
+
+// fetchGroupRetention returns the median setting of the stores of group, or a lower bound if one does not answer.
+func fetchGroupRetention(ctx context.Context, client *quorum.Client, group quorum.Group, local time.Duration) time.Duration {
+	const timeout, noAnswer = 3 * time.Second, -1
+	ctx, cancel := stall.WithTimeout(ctx, timeout)
+	defer cancel()
+	answers := make(chan time.Duration, len(group.Stores))
+	for _, endpoint := range group.Stores {
+		go func() {
+			if status, err := client.GetStatus(ctx, endpoint.Name); err == nil {
+				answers <- cmp.Or(status.Retention, local)
+			} else {
+				answers <- noAnswer
+			}
+		}()
+	}
+	var periods []time.Duration
+	for range group.Stores {
+		period := <-answers
+		if slices.Contains(periods, period) { // a frozen third store must not delay the listing
+			return period
+		}
+		if period != noAnswer {
+			periods = append(periods, period)
+		}
+	}
+	if len(periods) == 0 {
+		return local
+	}
+	slices.Sort(periods)
+	return periods[len(periods)/quorum.GroupSize]
+}
