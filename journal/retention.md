@@ -11,7 +11,7 @@ one `concurrent_threads` gap kept every passing Java run, and a name that cron r
 |---|---|
 | Seal a combination for each failure | A manifest of the neighbors in each of them, which has to be found and removed again. A failure that comes later than its neighbor's seal needs it anyway |
 | A record in each neighbor that names the failed run | Needs a writer that cannot be late, and a cleanup |
-| **Compute it from the listing at each pass** | Chosen. Nothing is saved, so `rm` releases at once, and each store decides by itself |
+| **Compute it from the listing at each pass** | Chosen. Nothing is saved, so `rm` releases at once, and each store decides by itself. It could not keep a promise, and [holds](related-runs.md) were added |
 
 Without a bound, one failure on the shared database keeps everything that ran with it: up to 3,000 runs for 1 failure in 2,000, which is all of them. The bound is 64, first by the
 rarity of the shared peer and then by the distance from the failure's end. The number is a judgment, not a measurement. DNS and libc's sockets are no peers, or any two scripts would share one.

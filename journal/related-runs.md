@@ -1,0 +1,29 @@
+# One relation between runs, and holds
+
+## Problem
+
+A failed run used a device and a database. `ls` showed the 60 other runs on the device as kept. Then 55 of the 100 runs on the database expired, which made the database the rarer peer,
+and 41 of the 60 were deleted. The ranking was recomputed from whatever runs existed, so a late run, a failure that went on running or a new clock offset could do the same.
+It was also written twice, for the stores and for `ls`, and `why` had a third rule: the 32 newest runs by peer or host.
+
+## Options
+
+| Option | Result |
+|---|---|
+| No bound, so that the relation depends only on the two runs | Monotone. At 50 starts/s on one database and 1 failure in 2,000, a failure comes every 40 s and has a margin of 60 s: nothing would expire |
+| Take the closest runs of each key in turn | Stable when unselected runs expire, but not when one arrives. It keeps 32 of the 60 runs on the device |
+| 64 runs for each key | Stable under expiry only. A failure with 500 devices could keep 32,000 runs |
+| One record in the failed run that lists the neighbors | One write, and `rm` cleans up. But nothing orders it against an expiry of a neighbor that is already due, as after a late mark |
+| **One record in each neighbor** | Chosen. Up to 64 writes for a failure. The expiry's intent protocol already yields to a new record in the same run |
+
+Only the last was built. No ranking without saved state can both prefer a rare key and survive expiry: once the common key has shrunk, the two look alike.
+
+The computed selection still protects a run, so a store keeps at least what it kept before, and full stores, which can save no hold, still expire runs.
+Saving every selection would ratchet: each expiry makes another key the rarest, and a polled `ls` would hold nearly everything. A failure therefore holds at most 128 runs, 64 of them while it runs.
+
+## Other ways in which a listing promised too much
+
+- `ls` added the reader's own `store.retention`, which need not be the stores'. It now asks them.
+- Running a job again turned the steps of its first attempt into repetitions, which expire one by one, although `ls` had shown `never`. The starts before the first repetition now stay together.
+  Applying that to a retention period of dated scripts doubled how long those stayed, so `ls` instead announces repetitions from the second date on.
+- A cron name that spanned a failure was shown as kept, and then lost all its starts because none overlapped it. The last one now stays.
