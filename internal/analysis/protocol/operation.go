@@ -149,6 +149,8 @@ type Operation struct {
 	AbortsWatchers bool
 	// IsUncacheable is true for a read whose reply forbids caches to reuse it.
 	IsUncacheable bool
+	// IsMaintained is true for the write of a field that the request did not send and the server updates, such as a modification time.
+	IsMaintained bool
 	// IsLogin is true for the read of an accepted login, which no view or trigger links to a table.
 	IsLogin bool
 	// InsertsRow is true for a write that adds a row with its Key, and replaces none.

@@ -415,6 +415,7 @@ func (d *Decoder) emitRequest(connection *Connection, request *protocol.Request)
 	d.request.Request, d.request.Connection, d.request.File = request, connection, FileUse{}
 	if connection.Channel.IsFile {
 		d.request.File = d.files.use
+		d.request.File.Call = d.files.call
 	}
 	d.handler.OnRequest(&d.request)
 }

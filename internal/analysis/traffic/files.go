@@ -25,6 +25,8 @@ var pathErrors = []unix.Errno{unix.ENOENT, unix.EEXIST, unix.EACCES, unix.EPERM,
 
 // FileUse is what a request to a file system shows besides the paths of its operations.
 type FileUse struct {
+	// Call is the system call of the request.
+	Call event.Call
 	// Device and Inode are those of the file whose content or locks the request used, or 0.
 	Device, Inode uint64
 	// LinkPath is the path that an open named, if it led through a symbolic link.

@@ -129,7 +129,7 @@ func (i *interpreter) addPatch(key string, sent, written *document, isReturned b
 		if _, isSent := sent.members[name]; !isSent {
 			operation := protocol.Operation{Kind: protocol.KindRead, Field: []byte(name), Value: formatJSON(written.members[name])}
 			if isMaintained(name) {
-				operation.Kind = protocol.KindWrite
+				operation.Kind, operation.IsMaintained = protocol.KindWrite, true
 			}
 			i.addOperation(key, operation)
 		}
