@@ -29,7 +29,7 @@ var memoryFile = regexp.MustCompile(`^/proc/[^/]+/(task/\d+/)?mem$`)
 
 // passMemoryFile notes an open through which the process can write memory without a store.
 func (p *process) passMemoryFile(exit *event.Event) {
-	if exit.Call != unix.SYS_OPEN && exit.Call != unix.SYS_OPENAT {
+	if !exit.Call.IsOpen() {
 		return
 	}
 	if opened := p.table.Get(int(exit.Result)); opened != nil && opened.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY && memoryFile.MatchString(opened.Path) {

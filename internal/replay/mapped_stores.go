@@ -100,7 +100,7 @@ func mayUnmap(call *event.Event) bool {
 
 // isFinalCall reports whether the program may make no call after e.
 func (p *process) isFinalCall(e *event.Event) bool {
-	return e.Call == unix.SYS_EXIT_GROUP || e.Call == unix.SYS_EXECVE || e.Call == unix.SYS_EXECVEAT || e.Kind == event.KindEntry && e.Access == p.summary.AccessCount
+	return e.Call == unix.SYS_EXIT_GROUP || e.Call.IsExec() || e.Kind == event.KindEntry && e.Access == p.summary.AccessCount
 }
 
 // compareStores reports whether the Entry or input e may be fed. The threads of an edited script advance at other

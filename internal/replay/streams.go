@@ -97,7 +97,10 @@ func (p *process) endOutput(entry, exit *event.Event) *outcome {
 // noteRewrittenFile sets HasRewrittenFile. The descriptor table must include the call. entry and exit are the same for an input.
 func (p *process) noteRewrittenFile(entry, exit *event.Event) {
 	arguments, target := &entry.Arguments, entry.Arguments[0]
-	var mayRewrite bool
+	mayRewrite := entry.IsWritingOpen() // the new description has a position of its own
+	if mayRewrite {
+		target = uint64(exit.Result)
+	}
 	switch entry.Call {
 	case unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_FTRUNCATE, unix.SYS_FALLOCATE:
 		mayRewrite = true
@@ -107,12 +110,6 @@ func (p *process) noteRewrittenFile(entry, exit *event.Event) {
 		mayRewrite = arguments[1] != 0 || arguments[2] == unix.SEEK_SET
 	case unix.SYS_MMAP:
 		mayRewrite, target = arguments[3]&(unix.MAP_SHARED|unix.MAP_ANONYMOUS) == unix.MAP_SHARED, arguments[4]
-	case unix.SYS_OPEN: // the new description has a position of its own
-		mayRewrite, target = arguments[1]&unix.O_ACCMODE != unix.O_RDONLY, uint64(exit.Result)
-	case unix.SYS_OPENAT:
-		mayRewrite, target = arguments[2]&unix.O_ACCMODE != unix.O_RDONLY, uint64(exit.Result)
-	case unix.SYS_CREAT, unix.SYS_OPENAT2:
-		mayRewrite, target = true, uint64(exit.Result)
 	case unix.SYS_TRUNCATE:
 		path := p.table.ResolvePath(unix.AT_FDCWD, string(entry.Buffers.Find(event.RolePath)))
 		for _, target = range []uint64{1, 2} {

@@ -95,19 +95,19 @@ func (s *scanner) addFileSignals(made *access.Access) {
 	if made.Exit == nil || made.GetErrno() != 0 {
 		return
 	}
-	switch operation := made.Entry.Arguments[1] &^ unix.LOCK_NB; {
-	case call == unix.SYS_FLOCK && operation == unix.LOCK_SH:
+	switch lock, isLock := made.Entry.GetLockRequest(); {
+	case call == unix.SYS_FLOCK && lock.Operation == unix.LOCK_SH:
 		s.addFileSignal(description, signalSharedLock, made.Exit.Time, made.GetNumber())
-	case call == unix.SYS_FLOCK && operation == unix.LOCK_EX:
+	case call == unix.SYS_FLOCK && lock.Operation == unix.LOCK_EX:
 		s.addFileSignal(description, signalExclusiveLock, made.Exit.Time, made.GetNumber())
-	case call == unix.SYS_FCNTL && description != nil && isLockAcquisition(made.Entry):
+	case isLock && description != nil && lock.Operation != unix.LOCK_UN:
 		if s.hasRecordLock == nil {
 			s.hasRecordLock = map[uint64]bool{}
 		}
 		s.hasRecordLock[description.Inode] = true
 		s.addFileSignal(description, signalSharedLock, made.Exit.Time, made.GetNumber()) // it may cover only a range
-	case call == unix.SYS_EXECVE:
-		s.addNamedSignal(s.reader.GetTable().ResolvePath(unix.AT_FDCWD, string(made.Entry.Buffers.Find(event.RolePath))), signalLookup, made.Exit.Time, made.GetNumber())
+	case call.IsExec():
+		s.addNamedSignal(s.reader.GetTable().ResolvePaths(made.Entry)[0], signalLookup, made.Exit.Time, made.GetNumber())
 	case made.Exit.Result == 0:
 	case made.IsReceive():
 		s.addFileSignal(description, signalRead, made.Exit.Time, made.GetNumber())
@@ -132,12 +132,6 @@ func (s *scanner) addFileSignal(description *descriptor.Description, kind fileSi
 		return
 	}
 	s.fileSignals.Append(s.scanStore, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, 0, kind})
-}
-
-// isLockAcquisition takes the Entry of an fcntl.
-func isLockAcquisition(entry *event.Event) bool {
-	lock := entry.Buffers.Find(event.RoleStruct)
-	return slices.Contains([]uint64{unix.F_SETLK, unix.F_SETLKW, unix.F_OFD_SETLK, unix.F_OFD_SETLKW}, entry.Arguments[1]) && len(lock) > 0 && lock[0] != unix.F_UNLCK
 }
 
 // addAbandonedLocks notes the locks of a process that ends without an exit.

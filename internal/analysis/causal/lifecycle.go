@@ -121,7 +121,7 @@ func (l *lifecycle) addAccess(process uint32, made *access.Access) {
 	case call == unix.SYS_PIDFD_SEND_SIGNAL && made.Description != nil:
 		l.addKill(message, l.descriptorPIDs[made.Description.ID.Access], entry.Arguments[1])
 	case exit == nil:
-	case call == unix.SYS_CLONE || call == unix.SYS_FORK || call == unix.SYS_VFORK:
+	case call.IsFork():
 		if l.childPIDs == nil {
 			l.childPIDs, l.vforkTimes = map[uint64]int32{}, map[uint64]int64{}
 		}
@@ -129,7 +129,7 @@ func (l *lifecycle) addAccess(process uint32, made *access.Access) {
 		if call == unix.SYS_VFORK || call == unix.SYS_CLONE && entry.Arguments[0]&unix.CLONE_VFORK != 0 {
 			l.vforkTimes[entry.Access] = exit.Time
 		}
-	case call == unix.SYS_EXECVE || call == unix.SYS_EXECVEAT:
+	case call.IsExec():
 		l.firstExec = cmp.Or(l.firstExec, accessTime{time: entry.Time, access: message.access})
 	case call == unix.SYS_PIDFD_OPEN:
 		if l.descriptorPIDs == nil {

@@ -165,7 +165,7 @@ func (s *scanner) scanEvents(ctx context.Context) error {
 			s.lifecycle.noteGroup(current, int32(s.processes[s.process].PID), s.span.LastTime)
 		} else if (current.Call == unix.SYS_SEMCTL || current.Call == unix.SYS_IOCTL) && current.GetErrno() == 0 {
 			s.addControlInput(current)
-		} else if current.Call == unix.SYS_GETDENTS64 || current.Call == unix.SYS_GETDENTS {
+		} else if current.Call.GetEffects().File == event.FileList {
 			if listed := table.Get(int(current.Arguments[0])); listed != nil && listed.Path == "/proc" {
 				s.lifecycle.hasListed = true
 			}
@@ -205,7 +205,7 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 			return fmt.Errorf("access number %d follows %d: expected ascending numbers", current.Access, s.lastEntry.access)
 		}
 		s.lastEntry, s.exitRank = accessTime{current.Time, s.process, uint32(current.Access)}, 0
-		if call := current.Call; call == unix.SYS_FORK || call == unix.SYS_VFORK || call == unix.SYS_CLONE && current.Arguments[0]&unix.CLONE_THREAD == 0 {
+		if current.Call.IsFork() && current.Arguments[0]&unix.CLONE_THREAD == 0 {
 			s.lastForkAccess = current.Access
 		}
 		if s.lastEntry.access&(s.sampleInterval-1) == 0 {

@@ -4,8 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
@@ -18,22 +16,14 @@ type socketLinks map[traffic.Endpoint]descriptor.Address
 
 // addSocketLink notes a link or a rename of a socket on which the process listens.
 func (s *scanner) addSocketLink(made *access.Access) {
-	directories := [2]int{unix.AT_FDCWD, unix.AT_FDCWD}
-	switch made.Entry.Call {
-	case unix.SYS_LINK, unix.SYS_RENAME:
-	case unix.SYS_LINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
-		directories = [2]int{int(int32(made.Entry.Arguments[0])), int(int32(made.Entry.Arguments[2]))}
-	default:
+	if made.GetErrno() != 0 || !made.Entry.Call.IsRename() && made.Entry.GetEffects().Paths[0] != event.FileLink {
 		return
 	}
-	var names []traffic.Endpoint
-	for role, name := range made.Entry.Buffers.All() {
-		if role == event.RolePath && len(names) < len(directories) {
-			path := s.reader.GetTable().ResolvePath(directories[len(names)], string(name))
-			names = append(names, traffic.NewEndpoint(s.script, descriptor.Address{Path: path}, false))
-		}
+	var names [event.MaxPathCount]traffic.Endpoint
+	for index, path := range s.reader.GetTable().ResolvePaths(made.Entry) {
+		names[index] = traffic.NewEndpoint(s.script, descriptor.Address{Path: path}, false)
 	}
-	if made.GetErrno() != 0 || len(names) < len(directories) || !slices.Contains(s.listeners, names[0]) {
+	if !slices.Contains(s.listeners, names[0]) {
 		return
 	}
 	if s.listeners = append(s.listeners, names[1]); s.socketLinks == nil {

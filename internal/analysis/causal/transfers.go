@@ -212,7 +212,7 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 	case made.Exit == nil:
 	case call == event.CallSignal:
 		s.addTerminalSignal(made)
-	case (call == unix.SYS_EVENTFD || call == unix.SYS_EVENTFD2) && made.Entry.Arguments[0] != 0:
+	case call.GetEffects().Descriptor == event.DescriptorEventCounter && made.Entry.Arguments[0] != 0:
 		created := s.getEndpoint(s.reader.GetTable().Get(int(made.Exit.Result)))
 		s.addStreamTransfer(created, transfer{time: made.Entry.Time, access: number, size: uint32(made.Entry.Arguments[0]), kind: transferSend})
 	case call == unix.SYS_SENDFILE && made.Exit.Result > 0:
@@ -291,7 +291,7 @@ func (s *scanner) addSocketCall(target *endpoint, made *access.Access) {
 	switch call := made.Entry.Call; {
 	case call == unix.SYS_CONNECT:
 		target.noteConnect(made)
-	case call == unix.SYS_ACCEPT || call == unix.SYS_ACCEPT4:
+	case call.IsAccept():
 		if listener := s.getEndpoint(s.reader.GetTable().Get(int(made.Entry.Arguments[0]))); listener != nil && !listener.description.IsReceived {
 			target.listener, target.listenerReady = listener.description.ID, listener.takeReady(made.Exit.Time)
 		}

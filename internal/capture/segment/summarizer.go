@@ -52,10 +52,10 @@ func (s *summarizer) addEvent(e *event.Event) {
 }
 
 func (s *summarizer) addEntry(e *event.Event) {
-	switch e.Call {
-	case unix.SYS_EXECVE, unix.SYS_EXECVEAT:
+	switch {
+	case e.Call.IsExec():
 		s.addExecEntry(e)
-	case unix.SYS_CONNECT, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG:
+	case e.Call == unix.SYS_CONNECT, e.Call.GetSpec().Flags&event.FlagSend != 0:
 		for role, address := range e.Buffers.All() {
 			if role == event.RolePeerAddress {
 				s.addPeer(address)
@@ -65,12 +65,12 @@ func (s *summarizer) addEntry(e *event.Event) {
 }
 
 func (s *summarizer) addExit(e *event.Event) {
-	switch e.Call {
-	case unix.SYS_EXECVE, unix.SYS_EXECVEAT:
+	switch {
+	case e.Call.IsExec():
 		s.addExecExit(e)
-	case unix.SYS_ACCEPT, unix.SYS_ACCEPT4:
+	case e.Call.IsAccept():
 		s.addPeer(e.Buffers.Find(event.RoleLocalAddress)) // what the client has as its peer
-	case unix.SYS_CLONE, unix.SYS_FORK, unix.SYS_VFORK:
+	case e.Call.IsFork():
 		if e.Result > 0 {
 			fork := Fork{EventIndex: e.Index, Access: e.Access, PID: uint32(e.Result)}
 			if number := e.Buffers.Find(event.RoleChild); len(number) == 4 {
@@ -79,7 +79,7 @@ func (s *summarizer) addExit(e *event.Event) {
 			s.summary.Forks = append(s.summary.Forks, fork)
 			s.summarySize += elementSize
 		}
-	case unix.SYS_WAIT4, unix.SYS_WAITID:
+	case e.Call.GetEffects().Wait == event.WaitChild:
 		if wait, isEnd := parseWait(e); isEnd {
 			s.summary.Waits = append(s.summary.Waits, wait)
 			s.summarySize += elementSize

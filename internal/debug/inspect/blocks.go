@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/descriptor"
-	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 )
 
@@ -136,23 +135,22 @@ func classifyCall(record *Record) (kind BlockKind, isSatisfied bool) {
 	entry, exit := record.Access.Entry, record.Access.Exit
 	errno := record.GetErrno()
 	isSatisfied = exit != nil && errno != unix.EAGAIN && errno != unix.EINTR && errno != unix.ETIMEDOUT && errno != event.ErrnoRestart
-	isSelect := entry.Call == unix.SYS_SELECT || entry.Call == unix.SYS_PSELECT6
-	switch call := entry.Call; {
-	case call == unix.SYS_NANOSLEEP, call == unix.SYS_CLOCK_NANOSLEEP, isSelect && entry.Arguments[0] == 0, (call == unix.SYS_POLL || call == unix.SYS_PPOLL) && entry.Arguments[1] == 0:
+	switch call, wait := entry.Call, entry.GetWaitKind(); {
+	case wait == event.WaitSleep:
 		return BlockInSleep, isSatisfied
-	case display.IsPollCall(call):
+	case wait.IsForDescriptors():
 		return BlockOnDescriptors, isSatisfied && exit.Result != 0
 	case call == unix.SYS_WAIT4:
 		return BlockOnChild, isSatisfied && exit.Result != 0
-	case call == unix.SYS_WAITID, call == unix.SYS_RT_SIGTIMEDWAIT:
+	case wait == event.WaitChild, call == unix.SYS_RT_SIGTIMEDWAIT:
 		return BlockOnChild, isSatisfied
-	case call == unix.SYS_RT_SIGSUSPEND, call == unix.SYS_PAUSE:
+	case wait == event.WaitSignal: // it always fails with EINTR
 		return BlockOnChild, exit != nil
-	case call == unix.SYS_FLOCK, call == unix.SYS_FCNTL:
+	case wait == event.WaitFileLock:
 		return BlockOnFileLock, isSatisfied && errno == 0
 	case call == unix.SYS_CONNECT:
 		return BlockOnDescriptors, isSatisfied && (errno != unix.EINPROGRESS || exit.Time-entry.Time < minBlockDuration)
-	case record.Description != nil && record.Description.Kind != descriptor.KindFile && (record.Access.IsReceive() || record.Access.IsSend() || call == unix.SYS_ACCEPT || call == unix.SYS_ACCEPT4):
+	case record.Description != nil && record.Description.Kind != descriptor.KindFile && (record.Access.IsReceive() || record.Access.IsSend() || call.IsAccept()):
 		return BlockOnDescriptors, isSatisfied
 	default:
 		return BlockInCall, isSatisfied || exit == nil && !record.IsUnfinished()
@@ -238,12 +236,12 @@ func (b *timelineBuilder) listAwaited(record *Record) (listed []Awaited) {
 			listed = append(listed, Awaited{handle, isOutput, handle.isConnecting || entry.Call == unix.SYS_CONNECT, bytes.Clone(handle.lastPayload)})
 		}
 	}
-	switch entry.Call {
-	case unix.SYS_POLL, unix.SYS_PPOLL:
+	switch entry.GetWaitKind() {
+	case event.WaitPoll:
 		for entries := entry.Buffers.Find(event.RoleStruct); len(entries) >= pollEntrySize; entries = entries[pollEntrySize:] {
 			add(b.byNumber[int(int32(binary.LittleEndian.Uint32(entries)))], entries[eventsOffset]&unix.POLLOUT != 0)
 		}
-	case unix.SYS_SELECT, unix.SYS_PSELECT6:
+	case event.WaitSelect:
 		sets := entry.Buffers
 		for argument := 1; argument <= 2; argument++ {
 			var set []byte
@@ -256,7 +254,7 @@ func (b *timelineBuilder) listAwaited(record *Record) (listed []Awaited) {
 				}
 			}
 		}
-	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2:
+	case event.WaitEpoll:
 		for _, handle := range b.registered {
 			add(handle, false)
 		}

@@ -44,22 +44,12 @@ func isCodePath(filePath string) bool {
 		slices.ContainsFunc(runtimePrefixes, func(prefix string) bool { return strings.HasPrefix(filePath, prefix) })
 }
 
-func isOpenCall(call event.Call) bool {
-	return call == unix.SYS_OPEN || call == unix.SYS_OPENAT
-}
-
-func isOpenForWriting(entry *event.Event) bool {
-	return entry.Call == unix.SYS_OPEN && entry.Arguments[1]&unix.O_ACCMODE != unix.O_RDONLY ||
-		entry.Call == unix.SYS_OPENAT && entry.Arguments[2]&unix.O_ACCMODE != unix.O_RDONLY
-}
-
 // isRefused reports whether an access failed with EAGAIN because a lock was held or a limit was reached.
 func (r *Record) isRefused() bool {
-	switch r.Access.Entry.Call {
-	case unix.SYS_FLOCK, unix.SYS_FCNTL, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP, unix.SYS_CONNECT, unix.SYS_CLONE, unix.SYS_FORK, unix.SYS_VFORK:
-		return r.Access.GetErrno() == unix.EAGAIN
-	}
-	return false
+	call, wait := r.Access.Entry.Call, r.Access.Entry.GetWaitKind()
+	mayBeRefused := wait == event.WaitFileLock || wait == event.WaitSemaphore || call == unix.SYS_CONNECT || call.IsFork()
+	// Python tries a POSIX semaphore before each wait for it.
+	return mayBeRefused && call != event.CallSemaphoreWait && r.Access.GetErrno() == unix.EAGAIN
 }
 
 // IsCodeLoading reports whether the record is a step of starting an interpreter or
@@ -70,10 +60,10 @@ func (r *Record) IsCodeLoading() bool {
 		return false
 	case r.Description.IsSocket():
 		return r.isNameServiceSetup()
-	case r.Access.Entry.Call == unix.SYS_EXECVE || r.Access.Entry.Call == unix.SYS_EXECVEAT || r.isRefused():
+	case r.Access.Entry.Call.IsExec() || r.isRefused():
 		return false
-	case r.Access.Entry.Buffers.Find(event.RolePath) != nil && !isOpenCall(r.Access.Entry.Call) && r.Access.Entry.Call != unix.SYS_OPENAT2, // such as unlinkat or rename
-		r.Description == nil && isOpenForWriting(r.Access.Entry):
+	case r.Access.Entry.Buffers.Find(event.RolePath) != nil && !r.Access.Entry.Call.IsOpen(), // such as unlinkat or rename
+		r.Description == nil && r.Access.Entry.IsWritingOpen():
 		return bytes.Contains(r.Access.Entry.Buffers.Find(event.RolePath), []byte("/__pycache__"))
 	case r.Description == nil:
 		return isCodePath(string(r.Access.Entry.Buffers.Find(event.RolePath)))

@@ -23,11 +23,11 @@ func TestDelayedCallThatDoesNotBlockIsNoTimeout(t *testing.T) {
 	const eagain = -int(unix.EAGAIN)
 	addSlowAccess(unix.SYS_RECVFROM, eagain, nil, inspecttest.StoreDescriptor)
 	addSlowAccess(unix.SYS_POLL, 0, nil, 0, 1, 0)
-	addSlowAccess(unix.SYS_SELECT, 0, eventtest.NewBuffers(event.RoleStruct, make([]byte, 16)), 4)
+	addSlowAccess(unix.SYS_SELECT, 0, eventtest.NewBuffers(event.RoleStruct, make([]byte, 16)), 4, 0, 0, 0, 1)
 	script.AddInput(unix.SYS_SETSOCKOPT, 0, nil, inspecttest.StoreDescriptor, unix.SOL_SOCKET, unix.SO_RCVTIMEO)
 	expected := []string{
 		addSlowAccess(unix.SYS_RECVFROM, eagain, nil, inspecttest.StoreDescriptor), addSlowAccess(unix.SYS_POLL, 0, nil, 0, 1, 5),
-		addSlowAccess(unix.SYS_SELECT, 0, eventtest.NewBuffers(event.RoleStruct, "\x01"+strings.Repeat("\x00", 15)), 4),
+		addSlowAccess(unix.SYS_SELECT, 0, eventtest.NewBuffers(event.RoleStruct, "\x01"+strings.Repeat("\x00", 15)), 4, 0, 0, 0, 1),
 	}
 	script.ExitProcess(0)
 	analyzer, options := inspecttest.NewAnalyzer(t, log), inspect.DumpOptions{Processes: []int{0}, ErrorsOnly: true}

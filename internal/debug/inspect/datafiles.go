@@ -4,11 +4,8 @@ import (
 	"path"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/descriptor"
-	"reprise/internal/model/event"
 )
 
 // A file that the run writes is data, even if isCodePath accepts its name. Only an interpreter's cache is not.
@@ -51,14 +48,10 @@ func (r *Record) getWrittenCodeName() string {
 		return ""
 	}
 	filePath := ""
-	switch r.Access.Entry.Call {
-	case unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
-		for role, buffer := range r.Access.Entry.Buffers.All() {
-			if role == event.RolePath {
-				filePath = string(buffer)
-			}
-		}
-	case unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_CREAT:
+	switch entry := r.Access.Entry; {
+	case entry.Call.IsRename():
+		filePath = string(entry.ListPaths()[1].Name)
+	case entry.Call.IsOpen():
 		if r.isDataWrite() && r.Description.Kind == descriptor.KindFile {
 			filePath = r.Description.Path
 		}

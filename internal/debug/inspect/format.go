@@ -52,7 +52,7 @@ func FormatEnd(waitStatus int64) string {
 
 func (e *Engine) formatAccessRecord(record *Record) string {
 	call := display.Call{Entry: record.Access.Entry, Exit: record.Access.Exit, IsSecret: record.isSecret(), Preceding: record.preceding}
-	if number := call.Entry.Call; !isOpenCall(number) && number != unix.SYS_CONNECT && number != unix.SYS_ACCEPT && number != unix.SYS_ACCEPT4 {
+	if number := call.Entry.Call; !number.IsOpen() && number != unix.SYS_CONNECT && !number.IsAccept() {
 		call.Target = record.GetTarget()
 	}
 	if call.Exit != nil && record.Access.IsDiscard() {

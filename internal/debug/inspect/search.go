@@ -125,7 +125,7 @@ func (r *Record) matchContent(ctx context.Context, pattern *Pattern) (content []
 		content = []byte(r.GetTarget())
 	default:
 		for role, buffer := range r.Access.Entry.Buffers.All() {
-			if role == event.RoleArgument || role == event.RolePath && r.Access.Entry.Call != unix.SYS_EXECVE {
+			if role == event.RoleArgument || role == event.RolePath && !r.Access.Entry.Call.IsExec() {
 				content = append(append(content, buffer...), ' ')
 			}
 		}

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/base/parallel"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
@@ -181,7 +179,7 @@ func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err er
 		if values, err = record.reader.mappedSecrets.searchRecord(ctx, record); len(values) > 0 {
 			c.addValues(record.AccessNumber, describeSource(record), values)
 		}
-	case record.Access.Entry.Call == unix.SYS_EXECVE || record.Access.Entry.Call == unix.SYS_EXECVEAT:
+	case record.Access.Entry.Call.IsExec():
 		c.addExec(record)
 	case record.Access.IsSend() || record.Access.IsReceive() || record.Access.Entry.Call.IsKernelTransfer():
 		if isCode = record.IsCodeLoading(); !isCode || !IsLibraryPath(record.GetTarget()) && isSourcePath(record.GetTarget()) {

@@ -3,7 +3,6 @@ package inspect
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -65,8 +64,8 @@ func (c *codeCollector) addRecord(ctx context.Context, record *Record) error {
 	case entry.Call == unix.SYS_EXECVE:
 		c.programPaths = findProgramNames(entry)
 	case record.Description == nil || record.Description.Kind != descriptor.KindFile:
-	case isOpenCall(entry.Call):
-		c.addOpen(record.Description, exit.Buffers.Find(event.RoleFileStatus))
+	case entry.Call.IsOpen():
+		c.addOpen(record.Description, exit)
 	case record.Access.IsReceive() && c.opened[record.Description.ID] != nil:
 		payload, err := record.Access.ReadPayload(ctx)
 		c.addRead(c.opened[record.Description.ID], entry, payload)
@@ -102,17 +101,13 @@ func (c *codeCollector) newCodeFile(filePath string) *CodeFile {
 	return file
 }
 
-func (c *codeCollector) addOpen(description *descriptor.Description, status []byte) {
-	const sizeOffset = 48 // of st_size in struct stat
+func (c *codeCollector) addOpen(description *descriptor.Description, exit *event.Event) {
 	file := c.newCodeFile(description.Path)
 	if file == nil || description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY {
 		return
 	}
-	opened := &openCodeFile{file: file}
-	if len(status) >= sizeOffset+8 {
-		opened.size = int64(binary.LittleEndian.Uint64(status[sizeOffset:]))
-	}
-	c.opened[description.ID] = opened
+	status, _ := exit.GetFileStatus()
+	c.opened[description.ID] = &openCodeFile{file: file, size: status.Size}
 }
 
 // addRead keeps the bytes that extend the known beginning of the file. Interpreters also

@@ -2,7 +2,6 @@ package inspect
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/descriptor"
-	"reprise/internal/model/event"
 )
 
 // maxTimelineLength is the number of blocks, closed handles and lock calls that a timeline keeps at least.
@@ -70,21 +68,19 @@ type FileLock struct {
 
 // ParseFileLock returns the lock that the record took, released or asked for.
 func (r *Record) ParseFileLock() (lock FileLock, isLock bool) {
-	const startOffset, lengthOffset, minSize = 8, 16, 24 // in struct flock
 	if r.Access == nil || r.Description == nil {
 		return lock, false
 	}
-	entry := r.Access.Entry
-	if entry.Call == unix.SYS_FLOCK {
-		return FileLock{Path: r.Description.Path, Mode: int(entry.Arguments[1]) &^ unix.LOCK_NB, IsInherited: true, end: math.MaxUint64, isFlock: true}, true
-	} else if entry.Call != unix.SYS_FCNTL || len(entry.Buffers.Find(event.RoleStruct)) < minSize {
+	request, isLock := r.Access.Entry.GetLockRequest()
+	if !isLock {
 		return lock, false
 	}
-	content := entry.Buffers.Find(event.RoleStruct)
-	lock = FileLock{Path: r.Description.Path, IsInherited: entry.Arguments[1] >= unix.F_OFD_SETLK, start: binary.LittleEndian.Uint64(content[startOffset:]), end: math.MaxUint64,
-		Mode: [...]int{unix.F_RDLCK: unix.LOCK_SH, unix.F_WRLCK: unix.LOCK_EX, unix.F_UNLCK: unix.LOCK_UN}[min(content[0], unix.F_UNLCK)]}
-	if length := binary.LittleEndian.Uint64(content[lengthOffset:]); length > 0 {
-		lock.end = lock.start + length
+	lock = FileLock{
+		Path: r.Description.Path, Mode: request.Operation, IsInherited: !request.IsOwnedByProcess,
+		start: uint64(request.Start), end: math.MaxUint64, isFlock: r.Access.Entry.Call == unix.SYS_FLOCK,
+	}
+	if request.Length > 0 {
+		lock.end = lock.start + uint64(request.Length)
 	}
 	return lock, true
 }

@@ -1,12 +1,9 @@
 package inspect
 
 import (
-	"bytes"
-
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/descriptor"
-	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 )
 
@@ -17,16 +14,10 @@ func (r *Record) isTimeout() bool {
 	if r.Access == nil || r.Access.Exit == nil || r.Access.Exit.Time-r.Access.Entry.Time < minTimeoutNanoseconds {
 		return false
 	}
-	switch entry := r.Access.Entry; {
-	case r.Access.GetErrno() == unix.EAGAIN:
+	if r.Access.GetErrno() == unix.EAGAIN {
 		return r.Description.IsSocket() && r.reader.mayHaveTimeout(r.Description)
-	case !display.IsPollCall(entry.Call) || r.Access.Exit.Result != 0 || hasZeroTimeout(entry):
-		return false
-	case entry.Call == unix.SYS_SELECT || entry.Call == unix.SYS_PSELECT6:
-		return entry.Arguments[0] != 0 // select without descriptors is a sleep
-	default:
-		return entry.Arguments[1] != 0
 	}
+	return r.Access.Entry.GetWaitKind().IsForDescriptors() && r.Access.Exit.Result == 0 && !hasZeroTimeout(r.Access.Entry)
 }
 
 // isReadinessTest reports whether a completed access cannot have blocked, so that only a busy host made it slow.
@@ -34,21 +25,12 @@ func (r *Record) isReadinessTest() bool {
 	if made := r.Access; made.GetErrno() == unix.EAGAIN && r.Description != nil && (made.IsSend() || made.IsReceive()) {
 		return !r.Description.IsSocket() || !r.reader.mayHaveTimeout(r.Description)
 	}
-	return display.IsPollCall(r.Access.Entry.Call) && r.Access.Exit.Result == 0 && hasZeroTimeout(r.Access.Entry)
+	return r.Access.Entry.Call.IsPoll() && r.Access.Exit.Result == 0 && hasZeroTimeout(r.Access.Entry)
 }
 
-// hasZeroTimeout takes the Entry of a call of the poll family.
 func hasZeroTimeout(entry *event.Event) bool {
-	switch entry.Call {
-	case unix.SYS_POLL:
-		return int32(entry.Arguments[2]) == 0
-	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT:
-		return int32(entry.Arguments[3]) == 0
-	}
-	var timeout []byte // the last buffer
-	for _, timeout = range entry.Buffers.All() {
-	}
-	return len(timeout) > 0 && len(bytes.Trim(timeout, "\x00")) == 0
+	timeout, _ := entry.GetTimeout()
+	return timeout == 0
 }
 
 // noteSocketOption remembers the sockets that get SO_RCVTIMEO or SO_SNDTIMEO.

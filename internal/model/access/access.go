@@ -92,14 +92,10 @@ func (a *Access) IsEmptyReceive() bool {
 
 // GetReceiveFlags returns the MSG_ flags of a receive, and 0 for other calls.
 func (a *Access) GetReceiveFlags() uint64 {
-	switch a.Entry.Call {
-	case unix.SYS_RECVFROM, unix.SYS_RECVMMSG:
-		return a.Entry.Arguments[3]
-	case unix.SYS_RECVMSG:
-		return a.Entry.Arguments[2]
-	default:
+	if !a.IsReceive() {
 		return 0
 	}
+	return a.Entry.GetMessageFlags()
 }
 
 // IsPeek reports whether the call is a receive that leaves its payload in the socket.
@@ -266,7 +262,7 @@ func (a *Access) ListPolled(table *descriptor.Table) []*descriptor.Description {
 
 // IsEpollWait reports whether the call is epoll_wait or one of its variants.
 func (a *Access) IsEpollWait() bool {
-	return a.Entry.Call == unix.SYS_EPOLL_WAIT || a.Entry.Call == unix.SYS_EPOLL_PWAIT || a.Entry.Call == unix.SYS_EPOLL_PWAIT2
+	return a.Entry.Call.GetEffects().Wait == event.WaitEpoll
 }
 
 // appendReadSet reads the buffers of source, which is the Entry or the Exit. With the mask POLLOUT it reads the write set.
@@ -277,20 +273,20 @@ func (a *Access) appendReadSet(descriptions []*descriptor.Description, table *de
 			descriptions = append(descriptions, description)
 		}
 	}
-	switch a.Entry.Call {
-	case unix.SYS_POLL, unix.SYS_PPOLL:
+	switch a.Entry.Call.GetEffects().Wait {
+	case event.WaitPoll:
 		for entries := source.Buffers.Find(event.RoleStruct); len(entries) >= pollEntrySize; entries = entries[pollEntrySize:] {
 			if binary.LittleEndian.Uint16(entries[eventsOffset:])&mask != 0 {
 				add(table.Get(int(int32(binary.LittleEndian.Uint32(entries)))))
 			}
 		}
-	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2:
+	case event.WaitEpoll:
 		for events := source.Buffers.Find(event.RoleStruct); len(events) >= epollEventSize; events = events[epollEventSize:] {
 			if binary.LittleEndian.Uint32(events)&uint32(mask) != 0 {
 				add(table.GetRegistered(int(a.Entry.Arguments[0]), binary.LittleEndian.Uint64(events[4:])))
 			}
 		}
-	case unix.SYS_SELECT, unix.SYS_PSELECT6:
+	case event.WaitSelect:
 		sets, argument := source.Buffers, 1
 		if mask == unix.POLLOUT {
 			if argument = 2; a.Entry.Arguments[1] != 0 {

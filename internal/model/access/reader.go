@@ -142,12 +142,12 @@ func (r *Reader) applyExit(exit *event.Event) *Access {
 		r.reusable = exited
 	}
 	r.table.ApplyExit(exited.Entry, exit)
-	switch exited.Entry.Call {
-	case unix.SYS_SOCKET, unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_OPEN, unix.SYS_OPENAT, unix.SYS_CREAT:
+	switch effect := exited.Entry.Call.GetEffects().Descriptor; {
+	case effect == event.DescriptorOpen, effect == event.DescriptorSocket, effect == event.DescriptorAccept:
 		if exit.Result >= 0 {
 			exited.Description = r.table.Get(int(exit.Result))
 		}
-	case unix.SYS_CONNECT, unix.SYS_BIND, unix.SYS_LISTEN, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG:
+	case exited.Entry.Call.GetSpec().Flags&event.FlagAddLocalAddress != 0:
 		// These calls give the socket an address, unless another thread closed it meanwhile.
 		if updated := r.table.Get(int(exited.Entry.Arguments[0])); updated != nil && exited.Description != nil && updated.ID == exited.Description.ID {
 			exited.Description = updated

@@ -1,6 +1,7 @@
 package descriptor
 
 import (
+	"cmp"
 	"encoding/binary"
 	"strconv"
 	"strings"
@@ -13,10 +14,10 @@ import (
 // ApplyEntry updates the table for an Entry. The kernel frees a descriptor when close
 // starts, so another thread may receive the same number before the Exit of the close.
 func (t *Table) ApplyEntry(entry *event.Event) {
-	switch entry.Call {
-	case unix.SYS_CLOSE:
+	switch entry.Call.GetEffects().Descriptor {
+	case event.DescriptorClose:
 		t.closeDescriptor(int(entry.Arguments[0]))
-	case unix.SYS_CLOSE_RANGE:
+	case event.DescriptorCloseRange:
 		if entry.Arguments[2]&^(unix.CLOSE_RANGE_CLOEXEC|unix.CLOSE_RANGE_UNSHARE) != 0 {
 			return // EINVAL
 		}
@@ -60,92 +61,80 @@ func (t *Table) ApplyInput(input *event.Event) {
 
 // ApplyExit updates the table for a completed access.
 func (t *Table) ApplyExit(entry, exit *event.Event) {
-	if entry.Call == unix.SYS_CONNECT || IsFastOpen(entry, t.Get(int(entry.Arguments[0]))) {
+	number, result, effects := int(entry.Arguments[0]), int(exit.Result), entry.GetEffects()
+	if effects.Descriptor == event.DescriptorConnect || IsFastOpen(entry, t.Get(number)) {
 		t.applyConnect(entry, exit)
 	}
-	if exit.Result < 0 {
+	if result < 0 {
 		return
 	}
-	arguments, result := &entry.Arguments, int(exit.Result)
-	number := int(arguments[0])
-	switch entry.Call {
-	case unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_SENDMMSG:
+	switch effects.Descriptor {
+	case event.DescriptorNone:
+		t.applyUse(entry, exit)
+	case event.DescriptorOpen:
+		t.applyOpen(entry, exit)
+	case event.DescriptorSocket:
+		t.create(entry, result, describeSocket(entry))
+	case event.DescriptorAccept:
+		t.applyAccept(entry, exit)
+	case event.DescriptorEpoll:
+		t.create(entry, result, Description{Kind: KindEpoll})
+	case event.DescriptorEventCounter:
+		t.create(entry, result, Description{Path: EventCounterPath})
+	case event.DescriptorSignalQueue:
+		if result != number {
+			t.create(entry, result, Description{Path: SignalQueuePath})
+		}
+	case event.DescriptorOther:
+		t.create(entry, result, describeOther(entry))
+	case event.DescriptorPipe:
+		t.createPair(entry, exit, Description{Kind: KindPipe})
+	case event.DescriptorSocketPair:
+		t.createPair(entry, exit, describeSocket(entry))
+	case event.DescriptorDuplicate, event.DescriptorReplace:
+		if result != number {
+			t.install(result, t.getHandle(number), entry.SetsCloseOnExec())
+		}
+	case event.DescriptorBind:
+		t.updateLocalAddress(number, exit)
+	case event.DescriptorChangeDirectory:
+		t.workingDirectory = cmp.Or(t.ResolvePaths(entry)[0], t.ResolvePath(number, "."))
+	case event.DescriptorClose, event.DescriptorCloseRange, event.DescriptorConnect: // these also apply if the call fails
+	}
+}
+
+// applyUse takes a call that succeeded and has no DescriptorEffect, but may change the state of a description.
+func (t *Table) applyUse(entry, exit *event.Event) {
+	number, flags := int(entry.Arguments[0]), entry.Call.GetSpec().Flags
+	switch {
+	case flags&event.FlagAddLocalAddress != 0:
 		if description := t.Get(number); description.IsDatagram() && description.Local.IsZero() {
 			t.updateLocalAddress(number, exit)
 		}
-	case unix.SYS_RECVMSG, unix.SYS_RECVMMSG:
+	case flags&event.FlagReceive != 0 && entry.Call.GetEffects().CloseOnExec.Mask != 0:
 		t.receiveStreams(entry, exit)
-	case unix.SYS_BIND, unix.SYS_LISTEN:
-		t.updateLocalAddress(number, exit)
-	case unix.SYS_SOCKET:
-		t.create(entry, result, describeSocket(entry), arguments[1]&unix.SOCK_CLOEXEC != 0)
-	case unix.SYS_SOCKETPAIR:
-		t.createPair(entry, exit, describeSocket(entry), arguments[1]&unix.SOCK_CLOEXEC != 0)
-	case unix.SYS_PIPE, unix.SYS_PIPE2:
-		t.createPair(entry, exit, Description{Kind: KindPipe}, arguments[1]&unix.O_CLOEXEC != 0)
-	case unix.SYS_ACCEPT, unix.SYS_ACCEPT4:
-		t.applyAccept(entry, exit)
-	case unix.SYS_OPEN:
-		t.applyOpen(entry, exit, unix.AT_FDCWD, int(arguments[1]))
-	case unix.SYS_OPENAT:
-		t.applyOpen(entry, exit, number, int(arguments[2]))
-	case unix.SYS_CREAT:
-		t.applyOpen(entry, exit, unix.AT_FDCWD, unix.O_CREAT|unix.O_WRONLY|unix.O_TRUNC)
-	case unix.SYS_DUP, unix.SYS_DUP2, unix.SYS_DUP3:
-		if result != number {
-			t.install(result, t.getHandle(number), arguments[2]&unix.O_CLOEXEC != 0)
-		}
-	case unix.SYS_FCNTL:
-		if command := arguments[1]; command == unix.F_DUPFD || command == unix.F_DUPFD_CLOEXEC {
-			t.install(result, t.getHandle(number), command == unix.F_DUPFD_CLOEXEC)
-		}
-	case unix.SYS_EPOLL_CREATE:
-		t.create(entry, result, Description{Kind: KindEpoll}, false)
-	case unix.SYS_EPOLL_CREATE1:
-		t.create(entry, result, Description{Kind: KindEpoll}, arguments[0]&unix.EPOLL_CLOEXEC != 0)
-	case unix.SYS_EPOLL_CTL:
+	case entry.Call == unix.SYS_EPOLL_CTL:
 		t.applyEpollControl(entry)
-	case unix.SYS_FLOCK:
-		t.update(number, func(d *Description) { d.IsLocked = arguments[1]&unix.LOCK_UN == 0 && d.ID.Process == t.processIndex })
-	case unix.SYS_CHDIR:
-		t.workingDirectory = t.ResolvePath(unix.AT_FDCWD, string(entry.Buffers.Find(event.RolePath)))
-	case unix.SYS_FCHDIR:
-		t.workingDirectory = t.ResolvePath(number, ".")
-	case unix.SYS_EXECVE, unix.SYS_EXECVEAT:
+	case entry.Call == unix.SYS_FLOCK:
+		t.update(number, func(d *Description) {
+			d.IsLocked = entry.Arguments[1]&unix.LOCK_UN == 0 && d.ID.Process == t.processIndex
+		})
+	case entry.Call.IsExec():
 		t.closeOnExec()
-	default:
-		t.applyOther(entry, result)
 	}
 }
 
 // IsFastOpen reports whether an Entry is a send that also connects description, which may be nil.
 func IsFastOpen(entry *event.Event, description *Description) bool {
-	hasFlag := entry.Call == unix.SYS_SENDTO && entry.Arguments[3]&unix.MSG_FASTOPEN != 0 || entry.Call == unix.SYS_SENDMSG && entry.Arguments[2]&unix.MSG_FASTOPEN != 0
-	return hasFlag && description.IsSocket() && !description.IsDatagram()
+	return entry.GetMessageFlags()&unix.MSG_FASTOPEN != 0 && entry.Call.GetSpec().Flags&event.FlagSend != 0 &&
+		description.IsSocket() && !description.IsDatagram()
 }
 
-// applyOther handles the calls that create a description of KindOther.
-func (t *Table) applyOther(entry *event.Event, result int) {
-	arguments := &entry.Arguments
-	switch entry.Call {
-	case unix.SYS_EVENTFD, unix.SYS_EVENTFD2:
-		t.create(entry, result, Description{Path: EventCounterPath}, arguments[1]&unix.EFD_CLOEXEC != 0)
-	case unix.SYS_TIMERFD_CREATE, unix.SYS_INOTIFY_INIT:
-		t.create(entry, result, Description{}, arguments[1]&unix.O_CLOEXEC != 0)
-	case unix.SYS_INOTIFY_INIT1:
-		t.create(entry, result, Description{}, arguments[0]&unix.O_CLOEXEC != 0)
-	case unix.SYS_SIGNALFD4:
-		if int(arguments[0]) != result {
-			t.create(entry, result, Description{Path: SignalQueuePath}, arguments[3]&unix.O_CLOEXEC != 0)
-		}
-	case unix.SYS_MEMFD_CREATE:
-		t.create(entry, result, Description{}, arguments[1]&unix.MFD_CLOEXEC != 0)
-	case unix.SYS_MQ_OPEN:
-		t.create(entry, result, Description{Path: "/dev/mqueue/" + string(entry.Buffers.Find(event.RolePath))}, true)
-	case unix.SYS_PIDFD_OPEN:
-		t.create(entry, result, Description{}, true)
-	default:
+func describeOther(entry *event.Event) Description {
+	if entry.Call == unix.SYS_MQ_OPEN {
+		return Description{Path: "/dev/mqueue/" + string(entry.Buffers.Find(event.RolePath))}
 	}
+	return Description{}
 }
 
 func (t *Table) closeOnExec() {
@@ -157,12 +146,12 @@ func (t *Table) closeOnExec() {
 	}
 }
 
-func (t *Table) create(entry *event.Event, number int, description Description, isCloseOnExec bool) {
+func (t *Table) create(entry *event.Event, number int, description Description) {
 	description.ID.Process, description.ID.Access = t.processIndex, entry.Access
-	t.install(number, &handle{description: &description}, isCloseOnExec)
+	t.install(number, &handle{description: &description}, entry.SetsCloseOnExec())
 }
 
-func (t *Table) createPair(entry, exit *event.Event, description Description, isCloseOnExec bool) {
+func (t *Table) createPair(entry, exit *event.Event, description Description) {
 	numbers := exit.Buffers.Find(event.RoleStruct)
 	if len(numbers) < 8 {
 		return
@@ -176,7 +165,7 @@ func (t *Table) createPair(entry, exit *event.Event, description Description, is
 		if description.Kind == KindPipe {
 			description.OpenFlags = accessMode
 		}
-		t.create(entry, int(int32(binary.LittleEndian.Uint32(numbers[4*ordinal:]))), description, isCloseOnExec)
+		t.create(entry, int(int32(binary.LittleEndian.Uint32(numbers[4*ordinal:]))), description)
 	}
 }
 
@@ -219,11 +208,12 @@ func (t *Table) applyAccept(entry, exit *event.Event) {
 	if credentials := exit.Buffers.Find(event.RoleCredentials); len(credentials) >= 4 {
 		accepted.PeerPID = binary.LittleEndian.Uint32(credentials)
 	}
-	t.create(entry, int(exit.Result), accepted, entry.Arguments[3]&unix.SOCK_CLOEXEC != 0)
+	t.create(entry, int(exit.Result), accepted)
 }
 
-func (t *Table) applyOpen(entry, exit *event.Event, directoryNumber, flags int) {
-	opened := Description{Kind: KindFile, OpenFlags: flags, Path: t.ResolvePath(directoryNumber, string(entry.Buffers.Find(event.RolePath)))}
+func (t *Table) applyOpen(entry, exit *event.Event) {
+	flags := entry.GetOpenFlags()
+	opened := Description{Kind: KindFile, OpenFlags: flags, Path: t.ResolvePaths(entry)[0]}
 	if reopened := t.getHandle(t.parseDescriptorPath(opened.Path)); reopened != nil {
 		if original := reopened.description; original.Kind != KindFile || original.Stream != NoStream {
 			t.install(int(exit.Result), reopened, flags&unix.O_CLOEXEC != 0)
@@ -234,15 +224,14 @@ func (t *Table) applyOpen(entry, exit *event.Event, directoryNumber, flags int) 
 	if resolved := exit.Buffers.Find(event.RoleFilePath); len(resolved) > 0 && resolved[0] == '/' {
 		opened.Path = string(resolved)
 	}
-	if status := exit.Buffers.Find(event.RoleFileStatus); len(status) >= modeOffset+4 {
-		opened.Device, opened.Inode = parseIdentity(status)
-		opened.Kind = getKindOfMode(binary.LittleEndian.Uint32(status[modeOffset:]))
+	if status, isValid := exit.GetFileStatus(); isValid {
+		opened.Device, opened.Inode, opened.Kind = status.Device, status.Inode, getKindOfMode(status.Mode)
 		if output := t.findOutput(opened.Device, opened.Inode); output != nil && flags&unix.O_ACCMODE != unix.O_RDONLY {
 			opened.Stream = output.Stream // another name of the stream, such as a symbolic link to /dev/stdout
 		}
 	}
 	t.identifyTerminal(&opened)
-	t.create(entry, int(exit.Result), opened, flags&unix.O_CLOEXEC != 0)
+	t.create(entry, int(exit.Result), opened)
 	t.acquireTerminal(t.Get(int(exit.Result)))
 }
 

@@ -13,12 +13,13 @@ const minStateOrdinal = 1 << 30
 
 // applyState updates the table for an event.CallDescriptorState.
 func (t *Table) applyState(input *event.Event) {
-	number, status := int(input.Arguments[0]), input.Buffers.Find(event.RoleFileStatus)
+	number := int(input.Arguments[0])
 	if number == unix.AT_FDCWD {
 		t.workingDirectory = string(input.Buffers.Find(event.RoleFilePath))
 		return
 	}
-	if len(status) < modeOffset+4 {
+	status, isOpen := input.GetFileStatus()
+	if !isOpen {
 		t.closeDescriptor(number)
 		return
 	}
@@ -35,13 +36,13 @@ func (t *Table) applyState(input *event.Event) {
 	t.install(number, current, input.Arguments[1]&unix.O_CLOEXEC != 0)
 }
 
-func (t *Table) parseState(input *event.Event, status []byte) *Description {
+func (t *Table) parseState(input *event.Event, status event.FileStatus) *Description {
 	described := &Description{
 		ID:   ID{Process: t.processIndex, Ordinal: minStateOrdinal + int32(input.Index%minStateOrdinal)},
-		Kind: getKindOfMode(binary.LittleEndian.Uint32(status[modeOffset:])), Path: string(input.Buffers.Find(event.RoleFilePath)),
+		Kind: getKindOfMode(status.Mode), Path: string(input.Buffers.Find(event.RoleFilePath)),
 		OpenFlags: int(input.Arguments[1]), HasLostTransfers: input.Arguments[4] != 0,
 	}
-	described.Device, described.Inode = parseIdentity(status)
+	described.Device, described.Inode = status.Device, status.Inode
 	if described.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY {
 		described.Stream = t.FindStream(int(input.Arguments[0]), described.Device, described.Inode)
 	}

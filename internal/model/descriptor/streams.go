@@ -1,7 +1,6 @@
 package descriptor
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -9,9 +8,6 @@ import (
 
 	"reprise/internal/model/event"
 )
-
-// Offsets in struct stat.
-const deviceOffset, inodeOffset, modeOffset = 0, 8, 24
 
 // findOutput returns the script's standard output or error if it is that file.
 func (t *Table) findOutput(device, inode uint64) *Description {
@@ -43,11 +39,6 @@ func (t *Table) ResetToStreams(streams map[int]Stream) {
 	}
 }
 
-// parseIdentity returns the device and the inode of a struct stat of at least modeOffset bytes.
-func parseIdentity(status []byte) (device, inode uint64) {
-	return binary.LittleEndian.Uint64(status[deviceOffset:]), binary.LittleEndian.Uint64(status[inodeOffset:])
-}
-
 // IsStreamInherited reports whether a program that the process executes has a descriptor of stream.
 func (t *Table) IsStreamInherited(stream Stream) bool {
 	return slices.ContainsFunc(t.slots, func(current slot) bool {
@@ -76,30 +67,30 @@ func ListPassed(e *event.Event) (numbers []int) {
 // output or error, such as those that ssh passes to its ControlMaster, and those that may have a peer.
 func (t *Table) receiveStreams(entry, exit *event.Event) {
 	numbers := ListPassed(exit)
-	isCloseOnExec := entry.Arguments[2]&unix.MSG_CMSG_CLOEXEC != 0
-	if entry.Call == unix.SYS_RECVMMSG {
-		isCloseOnExec = entry.Arguments[3]&unix.MSG_CMSG_CLOEXEC != 0
-	}
-	for role, status := range exit.Buffers.All() {
-		if role != event.RoleFileStatus || len(numbers) == 0 || len(status) < modeOffset+4 {
+	for role, encoded := range exit.Buffers.All() {
+		if role != event.RoleFileStatus || len(numbers) == 0 {
 			continue
 		}
-		if output := t.findOutput(parseIdentity(status)); output != nil {
-			t.create(entry, numbers[0], *output, isCloseOnExec)
+		status, isValid := event.ParseFileStatus(encoded)
+		if !isValid {
+			continue
+		}
+		if output := t.findOutput(status.Device, status.Inode); output != nil {
+			t.create(entry, numbers[0], *output)
 		} else if received, mayHavePeer := describeReceived(status); mayHavePeer {
 			received.ID.Ordinal = int32(maxDescriptor + numbers[0])
-			t.create(entry, numbers[0], received, isCloseOnExec)
+			t.create(entry, numbers[0], received)
 		}
 		numbers = numbers[1:]
 	}
 }
 
 // describeReceived takes the struct stat of a descriptor from SCM_RIGHTS, of which only the device, the inode and the mode are recorded.
-func describeReceived(status []byte) (received Description, mayHavePeer bool) {
-	received = Description{IsReceived: true, ReceivedKind: getKindOfMode(binary.LittleEndian.Uint32(status[modeOffset:]))}
+func describeReceived(status event.FileStatus) (received Description, mayHavePeer bool) {
+	received = Description{IsReceived: true, ReceivedKind: getKindOfMode(status.Mode)}
 	switch received.ReceivedKind {
 	case KindFile:
-		received.Device, received.Inode = parseIdentity(status)
+		received.Device, received.Inode = status.Device, status.Inode
 		received.Kind, received.OpenFlags, received.Path = KindFile, unix.O_RDWR, fmt.Sprintf("file:[%d:%d]", received.Device, received.Inode)
 	case KindDevice:
 		received.Kind, received.OpenFlags = KindDevice, unix.O_RDWR

@@ -145,6 +145,16 @@ func (t *Table) ResolvePath(directoryNumber int, name string) string {
 	return path.Join(t.workingDirectory, name)
 }
 
+// ResolvePaths returns the absolute paths of an Entry or Input, at their indexes in event.Effects.Paths. One that names no file is "".
+func (t *Table) ResolvePaths(e *event.Event) (resolved [event.MaxPathCount]string) {
+	for index, listed := range e.ListPaths() {
+		if listed.Effect > event.FileText {
+			resolved[index] = t.ResolvePath(listed.Directory, string(listed.Name))
+		}
+	}
+	return resolved
+}
+
 // ResolveAddress decodes a sockaddr and makes the path of a Unix socket absolute.
 func (t *Table) ResolveAddress(sockaddr []byte) Address {
 	address := ParseAddress(sockaddr)

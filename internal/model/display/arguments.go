@@ -92,13 +92,13 @@ func formatStruct(call event.Call, spec event.BufferSpec, content []byte) string
 	getInt := func(offset int) int32 { return int32(binary.LittleEndian.Uint32(content[offset:])) }
 	getLong := func(offset int) time.Duration { return time.Duration(binary.LittleEndian.Uint64(content[offset:])) }
 	hasTimeval := call == unix.SYS_SELECT || call == unix.SYS_GETTIMEOFDAY
-	hasTimespec := IsPollCall(call) || call == unix.SYS_NANOSLEEP || call == unix.SYS_CLOCK_NANOSLEEP || call == unix.SYS_CLOCK_GETTIME
+	hasTimespec := call.GetEffects().Timeout.Unit == time.Nanosecond || call == unix.SYS_CLOCK_GETTIME
 	switch {
 	case call == event.CallCipherKey:
 		return Mask
 	case spec.Shape == event.ShapeDescriptorSet:
 		return formatDescriptorSet(content)
-	case (call == unix.SYS_POLL || call == unix.SYS_PPOLL) && spec.Argument == 0:
+	case call.GetEffects().Wait == event.WaitPoll && spec.Argument == 0:
 		return formatPollArray(content)
 	case hasTimeval && len(content) == timespecSize:
 		return fmt.Sprintf("%d.%06ds", getLong(0), getLong(8))

@@ -55,7 +55,7 @@ func (f *Formatter) FormatCall(call Call) string {
 		return "--- " + GetSignalName(syscall.Signal(call.Entry.Arguments[0])) + " ---"
 	case call.Exit == nil:
 		return f.FormatInvocation(call) + " = ?"
-	case call.Exit.Result == 0 && IsPollCall(call.Entry.Call):
+	case call.Exit.Result == 0 && call.Entry.Call.IsPoll():
 		return f.FormatInvocation(call) + " = 0 (timeout)"
 	default:
 		return f.FormatInvocation(call) + " = " + FormatResult(call.Exit)
@@ -137,17 +137,6 @@ func FormatResult(exit *event.Event) string {
 		return fmt.Sprintf("%#x", exit.Result)
 	default:
 		return strconv.FormatInt(exit.Result, 10)
-	}
-}
-
-// IsPollCall reports whether the call waits for descriptors and returns 0 on a timeout.
-func IsPollCall(call event.Call) bool {
-	switch call {
-	case unix.SYS_POLL, unix.SYS_PPOLL, unix.SYS_SELECT, unix.SYS_PSELECT6,
-		unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2:
-		return true
-	default:
-		return false
 	}
 }
 

@@ -30,14 +30,7 @@ func (k *Kernel) parsePathCall(call *event.Event) (path string, flags uint64, is
 	if name := call.Buffers.Find(event.RolePath); len(name) > 0 {
 		path = k.tail.table.ResolvePath(unix.AT_FDCWD, string(name))
 	}
-	switch call.Call {
-	case unix.SYS_OPEN:
-		return path, call.Arguments[1], true
-	case unix.SYS_OPENAT:
-		return path, call.Arguments[2], true
-	default:
-		return path, 0, false
-	}
+	return path, uint64(call.GetOpenFlags()), call.Call.IsOpen()
 }
 
 // serveChangedPath answers the calls that query or read a changed file by its path.

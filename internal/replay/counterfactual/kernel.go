@@ -179,7 +179,7 @@ func (k *Kernel) dispatchCall(call *event.Event) Answer {
 	case number == unix.SYS_EXIT_GROUP:
 		k.result.HasExited, k.result.ExitCode = true, int(uint8(call.Arguments[0]))
 		return Answer{IsBlocked: true}
-	case number == unix.SYS_EXECVE:
+	case number.IsExec():
 		for role, content := range call.Buffers.All() {
 			switch role {
 			case event.RoleArgument:
@@ -189,13 +189,13 @@ func (k *Kernel) dispatchCall(call *event.Event) Answer {
 			}
 		}
 		return k.StopTrial("it executed a program")
-	case number == unix.SYS_EXECVEAT, number == event.CallFault, number == unix.SYS_TGKILL, number == unix.SYS_PAUSE, number == unix.SYS_RT_SIGSUSPEND:
+	case number == event.CallFault, number == unix.SYS_TGKILL, number == unix.SYS_PAUSE, number == unix.SYS_RT_SIGSUSPEND:
 		return k.StopTrial("it called %s", number)
 	case call.GetSpec().Flags&event.FlagDisabled != 0:
 		return newFailure(unix.Errno(call.GetSpec().Errno))
 	case number == event.CallTLSRead, number == event.CallTLSWrite:
 		return Answer{}
-	case isFork(number):
+	case number.IsFork():
 		return k.serveFork(call)
 	case number == unix.SYS_WAIT4:
 		return k.reapChild(call)
@@ -203,7 +203,7 @@ func (k *Kernel) dispatchCall(call *event.Event) Answer {
 		answer := k.queries.Emulate(call, k.tail.table, edit.Instant{Monotonic: k.readClock(), Wall: k.clock.GetWallTime(k.now)})
 		return Answer{Result: answer.Result, Buffers: answer.Buffers}
 	}
-	if index := findDescriptorArgument(call); index >= 0 && !isAccept(call.Call) {
+	if index := findDescriptorArgument(call); index >= 0 && !call.Call.IsAccept() {
 		return k.serveDescriptorCall(call, int(call.Arguments[index]))
 	}
 	if answer, isChanged := k.serveChangedPath(call); isChanged {
@@ -271,8 +271,8 @@ func (k *Kernel) serveProcessCall(call *event.Event) Answer {
 	switch {
 	case isExhausted && call.Call == unix.SYS_SOCKET:
 		return Answer{Result: k.addDescriptor(k.newUnrecordedFile(descriptor.KindSocket, ""), 0)}
-	case isExhausted && isAccept(call.Call):
-		return k.blockThread(call.Thread, noTimeout, Answer{})
+	case isExhausted && call.Call.IsAccept():
+		return k.blockThread(call.Thread, event.NoTimeout, Answer{})
 	case recorded == nil || call.Call != unix.SYS_SOCKET && slices.Contains(k.trial.SucceededAccesses, recorded.entry.Access):
 		return k.serveUnrecordedCall(call)
 	case len(recorded.created) == 2:

@@ -75,7 +75,7 @@ func LoadTail(ctx context.Context, log event.Log, source *access.Source, process
 			return nil, fmt.Errorf("read access %d of %s: %w", startAccess, tail.process.Name, err)
 		case current.Kind == event.KindEntry && current.Access == startAccess:
 			tail.table, tail.startTime = reader.GetTable().Fork(processIndex, tail.process.PID), current.Time
-		case current.Kind == event.KindExit && current.Call == unix.SYS_EXECVE && current.Result == 0 && tail.table != nil:
+		case current.Kind == event.KindExit && current.Call.IsExec() && current.Result == 0 && tail.table != nil:
 			return tail, nil
 		case current.Kind != event.KindInput && (current.Kind != event.KindExit || made == nil):
 		case tail.table == nil:
@@ -129,13 +129,13 @@ func (t *Tail) addCall(ctx context.Context, current *event.Event, made *access.A
 		target = table.Get(int(call.entry.Arguments[index]))
 	}
 	switch number := call.entry.Call; {
-	case isFork(number):
+	case number.IsFork():
 		t.forks = append(t.forks, call)
 	case number == unix.SYS_WAIT4:
 		if current.Result > 0 {
 			t.waits = append(t.waits, call)
 		}
-	case target == nil || isAccept(number):
+	case target == nil || number.IsAccept():
 		key := formatCallKey(call.entry)
 		t.processCalls[key] = append(t.processCalls[key], call)
 	case made != nil && (made.IsSend() || made.IsReceive() && isStream(target)):
@@ -174,12 +174,6 @@ func listCreated(made *access.Access, table *descriptor.Table) (created []*descr
 	}
 	return created
 }
-
-func isFork(call event.Call) bool {
-	return call == unix.SYS_CLONE || call == unix.SYS_FORK || call == unix.SYS_VFORK
-}
-
-func isAccept(call event.Call) bool { return call == unix.SYS_ACCEPT || call == unix.SYS_ACCEPT4 }
 
 // isStream reports whether a receive on the description can block.
 func isStream(description *descriptor.Description) bool {

@@ -110,21 +110,15 @@ func (k *Kernel) isReadable(file *openFile) bool {
 
 func (k *Kernel) serveReceive(call *event.Event, file *openFile) Answer {
 	const defaultCapacity = 1024 // of a vector, whose size the call does not show
-	var flags uint64
-	capacity := call.Arguments[2]
-	switch call.Call {
-	case unix.SYS_RECVFROM:
-		flags = call.Arguments[3]
-	case unix.SYS_RECVMSG:
-		flags, capacity = call.Arguments[2], defaultCapacity
-	case unix.SYS_READV:
+	flags, capacity := call.GetMessageFlags(), call.Arguments[2]
+	if call.GetSpec().Buffers[0].Shape != event.ShapeResult {
 		capacity = defaultCapacity
 	}
 	if !k.isReadable(file) {
 		if flags&unix.MSG_DONTWAIT != 0 || k.tail.isNonBlocking[file.ID] {
 			return newFailure(unix.EAGAIN)
 		}
-		return k.blockThread(call.Thread, noTimeout, Answer{})
+		return k.blockThread(call.Thread, event.NoTimeout, Answer{})
 	}
 	next := file.available[0]
 	k.now = max(k.now, next.exit.Time)

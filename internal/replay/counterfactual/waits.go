@@ -13,8 +13,6 @@ import (
 	"reprise/internal/model/event"
 )
 
-const noTimeout time.Duration = -1
-
 // scheduler keeps virtual time, which advances to the next deadline when every thread is blocked.
 type scheduler struct {
 	now int64 // CLOCK_MONOTONIC
@@ -81,16 +79,7 @@ func (s *scheduler) serveFutex(call *event.Event) Answer {
 		return Answer{}
 	}
 	s.futexes[call.Thread] = call.Arguments[0]
-	return s.blockThread(call.Thread, noTimeout, Answer{})
-}
-
-// parseTimeout takes a timespec or timeval, whose second member counts unit.
-func parseTimeout(content []byte, unit time.Duration) time.Duration {
-	const timeSize = 16
-	if len(content) != timeSize {
-		return noTimeout
-	}
-	return time.Duration(binary.LittleEndian.Uint64(content))*time.Second + time.Duration(binary.LittleEndian.Uint64(content[8:]))*unit
+	return s.blockThread(call.Thread, event.NoTimeout, Answer{})
 }
 
 func listBuffers(call *event.Event) (buffers [][]byte) {
@@ -100,45 +89,44 @@ func listBuffers(call *event.Event) (buffers [][]byte) {
 	return buffers
 }
 
-// getLastBuffer returns the timeout of a call if isPresent, which its argument tells.
-func getLastBuffer(buffers [][]byte, isPresent bool) []byte {
-	if !isPresent || len(buffers) == 0 {
-		return nil
-	}
-	return buffers[len(buffers)-1]
-}
-
 // serveWait answers futexes, sleeps and the calls that wait for descriptors.
 func (k *Kernel) serveWait(call *event.Event) (answer Answer, isWait bool) {
-	var timeout time.Duration
-	switch buffers := listBuffers(call); call.Call {
-	case unix.SYS_FUTEX:
+	if call.Call == unix.SYS_FUTEX {
 		return k.serveFutex(call), true
-	case unix.SYS_NANOSLEEP, unix.SYS_CLOCK_NANOSLEEP:
-		timeout = parseTimeout(getLastBuffer(buffers, true), time.Nanosecond)
-		if isAbsolute := call.Call == unix.SYS_CLOCK_NANOSLEEP && call.Arguments[1]&unix.TIMER_ABSTIME != 0; isAbsolute && call.Arguments[0] == unix.CLOCK_REALTIME {
-			timeout -= time.Duration(k.clock.GetWallTime(k.now).UnixNano())
-		} else if isAbsolute {
-			timeout -= time.Duration(k.now)
-		}
-		timeout = max(timeout, 0)
-	case unix.SYS_POLL:
-		answer, timeout = k.pollDescriptors(call, buffers), time.Duration(call.Arguments[2])*time.Millisecond
-	case unix.SYS_PPOLL:
-		answer, timeout = k.pollDescriptors(call, buffers), parseTimeout(getLastBuffer(buffers, call.Arguments[2] != 0), time.Nanosecond)
-	case unix.SYS_SELECT:
-		answer, timeout = k.selectDescriptors(call, buffers), parseTimeout(getLastBuffer(buffers, call.Arguments[4] != 0), time.Microsecond)
-	case unix.SYS_PSELECT6:
-		answer, timeout = k.selectDescriptors(call, buffers), parseTimeout(getLastBuffer(buffers, call.Arguments[4] != 0), time.Nanosecond)
-	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT:
-		answer, timeout = k.collectEpollEvents(call), time.Duration(call.Arguments[3])*time.Millisecond
+	}
+	timeout, isTimeoutKnown := call.GetTimeout()
+	switch call.GetEffects().Wait {
+	case event.WaitSleep:
+		timeout = max(timeout-k.getSleepOrigin(call), 0)
+	case event.WaitPoll:
+		answer = k.pollDescriptors(call, listBuffers(call))
+	case event.WaitSelect:
+		answer = k.selectDescriptors(call, listBuffers(call))
+	case event.WaitEpoll:
+		answer = k.collectEpollEvents(call)
 	default:
 		return answer, false
 	}
-	if answer.Result > 0 {
+	switch {
+	case answer.Result > 0:
 		return answer, true
+	case !isTimeoutKnown:
+		return k.StopTrial("it waited in %s, whose timeout is not captured", call.Call), true
+	default:
+		return k.blockThread(call.Thread, timeout, answer), true
 	}
-	return k.blockThread(call.Thread, timeout, answer), true
+}
+
+// getSleepOrigin returns the reading of the clock of an absolute sleep, and 0 for a relative one.
+func (k *Kernel) getSleepOrigin(call *event.Event) time.Duration {
+	switch {
+	case call.Call != unix.SYS_CLOCK_NANOSLEEP || call.Arguments[1]&unix.TIMER_ABSTIME == 0:
+		return 0
+	case call.Arguments[0] == unix.CLOCK_REALTIME:
+		return time.Duration(k.clock.GetWallTime(k.now).UnixNano())
+	default:
+		return time.Duration(k.now)
+	}
 }
 
 // getReadyEvents returns those of POLLIN and POLLOUT that are requested and hold. Every descriptor is writable.

@@ -15,14 +15,10 @@ import (
 
 // isWritable reports whether a call opens its target for writing, or uses it so opened. Such a file is data, not source.
 func isWritable(call *event.Event, target target) bool {
-	switch {
-	case target.description != nil:
+	if target.description != nil {
 		return target.description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY
-	case call.Call == unix.SYS_OPEN:
-		return call.Arguments[1]&unix.O_ACCMODE != unix.O_RDONLY
-	default:
-		return call.Call == unix.SYS_OPENAT && call.Arguments[2]&unix.O_ACCMODE != unix.O_RDONLY
 	}
+	return call.IsWritingOpen()
 }
 
 // classifyFileCall leaves the descriptor of an edited file as it was recorded where it can, and replaces the content.
