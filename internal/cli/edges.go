@@ -26,6 +26,8 @@ type edgeLine struct {
 	Key        string `json:"key"`
 	Rejected   bool   `json:"rejected"`
 	Evidence   string `json:"evidence"`
+	// Assumptions name what would let a proven or likely edge be wrong.
+	Assumptions []string `json:"assumptions"`
 	// Gate and GatePhase are the event that replay holds until From is entered.
 	Gate      string     `json:"gate,omitempty"`
 	GatePhase string     `json:"gate_phase,omitempty"`
@@ -79,6 +81,7 @@ func newEdgeLine(edge *causal.Edge, processes []event.Process) edgeLine {
 	line := edgeLine{
 		From: edge.From.Format(processes), To: edge.To.Format(processes), Origin: edge.GetOrigin(), Rule: edge.Rule.String(),
 		Confidence: edge.Confidence.String(), Channel: edge.Channel, Key: edge.Key, Rejected: edge.IsRejected, Evidence: edge.Evidence.String(),
+		Assumptions: edge.Evidence.Assumptions.ListNames(),
 	}
 	if edge.GateAccess != 0 {
 		line.Gate, line.GatePhase = causal.AccessID{Process: edge.To.Process, Number: edge.GateAccess}.Format(processes), edge.GatePhase.String()

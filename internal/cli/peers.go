@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -29,6 +30,7 @@ type peerRow struct {
 	UndecodedBytes  int64    `json:"undecoded_bytes"`
 	UndecodedShare  float64  `json:"undecoded_share"`
 	IsEncrypted     bool     `json:"encrypted"`
+	HasHiddenSchema bool     `json:"hidden_schema"`
 	FallbackReason  string   `json:"fallback_reason,omitempty"`
 }
 
@@ -49,7 +51,7 @@ has no keys, so it is ordered only by content and timing, and races in it can be
 			if flags.isJSON {
 				return display.WriteJSONLines(run.output, rows...)
 			}
-			return writePeerTable(run.output, rows)
+			return errors.Join(writePeerTable(run.output, rows), writeSchemaNotice(command.ErrOrStderr(), rows))
 		})
 	}
 	return command
@@ -66,8 +68,9 @@ func listPeerRows(components []causal.Component, formatter *display.Formatter) [
 			Peer: component.Name, Addresses: component.Addresses, Decoder: statistics.Protocol, ProcessCount: len(component.Processes),
 			ConnectionCount: component.ConnectionCount, RequestCount: component.RequestCount,
 			DecodedBytes: statistics.DecodedSize, UndecodedBytes: statistics.UndecodedSize,
-			UndecodedShare: float64(statistics.UndecodedSize) / float64(max(statistics.DecodedSize+statistics.UndecodedSize, 1)),
-			IsEncrypted:    statistics.IsEncrypted, FallbackReason: string(formatter.MaskBytes([]byte(statistics.FallbackReason))),
+			HasHiddenSchema: component.HasHiddenSchema,
+			UndecodedShare:  float64(statistics.UndecodedSize) / float64(max(statistics.DecodedSize+statistics.UndecodedSize, 1)),
+			IsEncrypted:     statistics.IsEncrypted, FallbackReason: string(formatter.MaskBytes([]byte(statistics.FallbackReason))),
 		})
 	}
 	return rows
@@ -93,4 +96,24 @@ func writePeerTable(output io.Writer, rows []peerRow) error {
 			display.FormatByteCount(row.DecodedBytes+row.UndecodedBytes), formatShare(row.UndecodedShare), cmp.Or(strings.Join(notes, "; "), "-"))
 	}
 	return table.Flush()
+}
+
+// writeSchemaNotice names the shared peers at which a conflict between overlapping requests can go unnoticed, if there are any.
+func writeSchemaNotice(output io.Writer, rows []peerRow) error {
+	const maxNamedCount = 3
+	var names []string
+	for _, row := range rows {
+		if row.HasHiddenSchema && row.ConnectionCount > 1 {
+			names = append(names, display.Escape(row.Peer))
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	if len(names) > maxNamedCount {
+		names = append(names[:maxNamedCount], display.FormatCount(len(names)-maxNamedCount, "other peer", "other peers"))
+	}
+	_, err := fmt.Fprintf(output, "A hidden schema, such as a trigger or a view, may link overlapping requests that share no key and have no edge: %s.\n",
+		strings.Join(names, ", "))
+	return err
 }

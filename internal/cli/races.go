@@ -52,6 +52,9 @@ func newRacesCommand() *cobra.Command {
 			} else if len(list.Races) == 0 {
 				fmt.Fprintln(command.ErrOrStderr(), "No races were found in the decoded requests. 'reprise peers' and 'reprise ps' show what was not decoded or not recorded.\n"+threadsNotice)
 			}
+			if err := writeSchemaNotice(command.ErrOrStderr(), listPeerRows(explainer.Index.ListComponents(), &run.Formatter)); err != nil {
+				return err
+			}
 			if flags.isJSON {
 				return display.WriteJSONLines(run.output, list.Races...)
 			}

@@ -79,6 +79,8 @@ type Component struct {
 	Statistics decode.Statistics
 	// HasStaleReads is true if a cache or a replica may have served reads that its decoder did not mark.
 	HasStaleReads bool
+	// HasHiddenSchema is true if logic of the server, such as a trigger, may link requests that share no key. Those have no edge if they overlap.
+	HasHiddenSchema bool
 }
 
 // Span is the CLOCK_MONOTONIC of the first and last timed event of a process.

@@ -17,11 +17,14 @@ import (
 //	header   toAccess difference   toRequest difference, zigzag-encoded
 //	fromProcess   fromAccess and fromRequest differences, zigzag-encoded   detail   label number
 //
+// A header is one byte, its slot in a table of recent headers, or else newHeaderMark and its value.
 // The differences of the source are from the previous edge whose fromProcess is equal modulo sourceCount.
 const (
 	edgesPerBlock      = 4096
 	sourceCount        = 512
-	maxEncodedEdgeSize = 7*binary.MaxVarintLen32 + binary.MaxVarintLen64 + 3 // for putUvarint
+	maxEncodedEdgeSize = 7*binary.MaxVarintLen32 + binary.MaxVarintLen64 + 4 // for newHeaderMark and putUvarint
+	headerSlotCount    = 64
+	newHeaderMark      = headerSlotCount
 )
 
 type edgeBlock struct {
@@ -29,20 +32,22 @@ type edgeBlock struct {
 	FirstAccess, LastAccess uint32
 }
 
-// edgeHeader is rule | confidence<<confidenceShift | basis<<basisShift | flags.
+// edgeHeader is rule | confidence<<confidenceShift | basis<<basisShift | flags | assumptions<<assumptionsShift.
 type edgeHeader uint32
 
 const (
-	confidenceShift = 5
-	basisShift      = 8
+	confidenceShift  = 6
+	basisShift       = 9
+	assumptionsShift = 24
 
-	edgeToEffectFlag edgeHeader = 1 << 13
-	edgeNearGapFlag  edgeHeader = 1 << 14
+	edgeToEffectFlag edgeHeader = 1 << 15
+	edgeNearGapFlag  edgeHeader = 1 << 16
 	// An edge with edgeUnorderedFlag has no step in its period. One with edgeAtReplyFlag can only hold the Exit of its reply.
-	edgeUnorderedFlag edgeHeader = 1 << 15
-	edgeAtReplyFlag   edgeHeader = 1 << 16
+	edgeUnorderedFlag edgeHeader = 1 << 17
+	edgeAtReplyFlag   edgeHeader = 1 << 18
 	// A recorded edge of a period has edgeLateExitFlag if further entries precede the Exit of its target. toRequest counts them.
-	edgeLateExitFlag edgeHeader = 1 << 17
+	edgeLateExitFlag    edgeHeader = 1 << 19
+	edgeTimeOrderedFlag edgeHeader = 1 << 20
 )
 
 func (h edgeHeader) getRule() infer.Rule { return infer.Rule(h % (1 << confidenceShift)) }
@@ -50,6 +55,13 @@ func (h edgeHeader) getConfidence() infer.Confidence {
 	return infer.Confidence(h % (1 << basisShift) >> confidenceShift)
 }
 func (h edgeHeader) getBasis() infer.Basis { return infer.Basis(h % edgeToEffectFlag >> basisShift) }
+
+func (h edgeHeader) getAssumptions() infer.Assumptions {
+	return infer.Assumptions(h >> assumptionsShift)
+}
+
+// getSlot is Fibonacci hashing.
+func (h edgeHeader) getSlot() uint32 { return uint32(h) * 0x9e3779b1 / (1 << 32 / headerSlotCount) }
 
 // storedEdge is an infer.Edge in the form that package spill packs best. An effect is stored as
 // its difference from the request number, which rarely changes.
@@ -64,6 +76,10 @@ type storedEdge struct {
 func (e *storedEdge) setEdge(edge *infer.Edge, labelNumber uint32, flags edgeHeader) {
 	from, to := &edge.From, &edge.To
 	header := flags | edgeHeader(edge.Rule) | edgeHeader(edge.Confidence)<<confidenceShift | edgeHeader(edge.Basis)<<basisShift
+	header |= edgeHeader(edge.Assumptions) << assumptionsShift
+	if edge.IsTimeOrdered {
+		header |= edgeTimeOrderedFlag
+	}
 	if edge.IsNearGap {
 		header |= edgeNearGapFlag
 	}
@@ -132,11 +148,17 @@ func decodeZigzag(encoded uint32) uint32    { return encoded>>1 ^ -(encoded & 1)
 func encodeEdges(encoded []byte, edges []storedEdge) []byte {
 	output, size := encoded[:cap(encoded)], 0
 	var lastAccess, lastRequest uint32
+	var headers [headerSlotCount]edgeHeader
 	var sources [sourceCount]lastSource
 	for index := range edges {
 		edge := &edges[index]
 		source := &sources[edge.fromProcess%sourceCount]
-		size = putUvarint(output, size, uint32(edge.header))
+		if slot := edge.header.getSlot(); headers[slot] == edge.header {
+			size = putUvarint(output, size, slot)
+		} else {
+			headers[slot], output[size] = edge.header, newHeaderMark
+			size = putUvarint(output, size+1, uint32(edge.header))
+		}
 		size = putUvarint(output, size, edge.toAccess-lastAccess)
 		size = putUvarint(output, size, encodeZigzag(edge.toRequest-lastRequest))
 		size = putUvarint(output, size, edge.fromProcess)
@@ -165,9 +187,15 @@ func putUvarint(output []byte, offset int, value uint32) int {
 // decodeEdges appends edges without toProcess and the offsets of effects.
 func decodeEdges(edges []storedEdge, content []byte) []storedEdge {
 	var edge storedEdge
+	var headers [headerSlotCount]edgeHeader
 	var sources [sourceCount]lastSource
 	for reader := (varintReader{content: content}); reader.hasMore(); edges = append(edges, edge) {
-		edge.header = edgeHeader(reader.readNumber())
+		if slot := reader.readNumber(); slot < headerSlotCount {
+			edge.header = headers[slot]
+		} else {
+			edge.header = edgeHeader(reader.readNumber())
+			headers[edge.header.getSlot()] = edge.header
+		}
 		edge.toAccess += reader.readNumber()
 		edge.toRequest += decodeZigzag(reader.readNumber())
 		edge.fromProcess = reader.readNumber()

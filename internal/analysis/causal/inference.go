@@ -57,6 +57,7 @@ func (b *builder) inferEdges(ctx context.Context) error {
 	}
 	slices.SortStableFunc(state.context.Releases, func(first, second infer.Release) int { return cmp.Compare(first.Start, second.Start) })
 	state.describeAddresses()
+	state.context.ListRefuted = b.labels.newRefutationFinder(&b.options.Config)
 	for index := range b.workers {
 		w := &b.workers[index]
 		w.orderer = infer.NewOrderer(state.context, func(edges []infer.Edge) []infer.Edge {
@@ -77,9 +78,12 @@ func (b *builder) inferEdges(ctx context.Context) error {
 	}
 	for index := range b.metadata.Components {
 		component := &b.metadata.Components[index]
-		component.HasStaleReads = slices.ContainsFunc(state.context.Addresses, func(address *infer.Address) bool {
-			return address.HasStaleReads && address.ChannelID == component.ChannelID
-		})
+		for _, address := range state.context.Addresses {
+			if address.ChannelID == component.ChannelID {
+				component.HasStaleReads = component.HasStaleReads || address.HasStaleReads
+				component.HasHiddenSchema = component.HasHiddenSchema || address.HasHiddenSchema()
+			}
+		}
 	}
 	err := b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
 		b.workers[writer].orderer = nil

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/cpu"
 
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/spill"
@@ -33,6 +34,9 @@ type labelTable struct {
 type numberedLabel struct {
 	label
 	number uint32
+	// refuted is the result of infer.Config.ListRefuted, if isMatched.
+	refuted   infer.Assumptions
+	isMatched bool
 	// footprint is set for a wide footprint or a row. The parts of any other are in label.Key, with these sizes.
 	namespaceSize, keySize, fieldSize int32
 	footprint                         *protocol.Operation
@@ -131,6 +135,21 @@ func (t *labelTable) getLabel(hash uint64) label {
 	entry, mutex := t.lockLabel(hash, newEmptyLabel)
 	defer mutex.Unlock()
 	return entry.label
+}
+
+// newRefutationFinder returns infer.Context.ListRefuted.
+func (t *labelTable) newRefutationFinder(config *infer.Config) func(hash uint64) infer.Assumptions {
+	if len(config.Triggers)+len(config.Caches) == 0 {
+		return nil
+	}
+	return func(hash uint64) infer.Assumptions {
+		entry, mutex := t.lockLabel(hash, newEmptyLabel)
+		defer mutex.Unlock()
+		if !entry.isMatched && entry.Channel != "" {
+			entry.refuted, entry.isMatched = config.ListRefuted(entry.Channel, entry.Key), true
+		}
+		return entry.refuted
+	}
 }
 
 func (t *labelTable) numberLabel(hash uint64) uint32 {

@@ -54,6 +54,8 @@ const (
 	// never stay open, and then those do nothing.
 	stepImpliesRetry
 	stepImpliesReply
+	// stepTimeOrdered marks the wait for an edge whose direction the recorded times give.
+	stepTimeOrdered
 )
 
 func (s *step) hasFlag(flag stepFlags) bool { return s.flags&flag != 0 }
@@ -247,6 +249,9 @@ func (w *programWriter) addReplyEdge(edge *storedEdge, ordinal uint32) {
 func (s *step) setWait(edge *storedEdge, ordinal uint32, flags stepFlags) {
 	s.process, s.sourceAccess, s.node = edge.fromProcess, edge.fromAccess, getNodeKey(edge.fromAccess, edge.getFromEffect())
 	s.count, s.confidence, s.flags = ordinal, edge.header.getConfidence(), flags
+	if edge.header&edgeTimeOrderedFlag != 0 {
+		s.flags |= stepTimeOrdered
+	}
 }
 
 func (w *programWriter) addEffect(effect uint32) {

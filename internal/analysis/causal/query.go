@@ -203,7 +203,10 @@ func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cyc
 		FromRequest: traffic.RequestID{Process: int(source.fromProcess), Number: source.fromRequest},
 		ToRequest:   traffic.RequestID{Process: int(id.Process), Number: source.toRequest},
 		Rule:        source.header.getRule(), Confidence: source.header.getConfidence(), Channel: name.Channel, Key: name.Key,
-		Evidence:   infer.Evidence{Detail: source.detail, Basis: source.header.getBasis(), IsNearGap: source.header&edgeNearGapFlag != 0},
+		Evidence: infer.Evidence{
+			Detail: source.detail, Basis: source.header.getBasis(), IsNearGap: source.header&edgeNearGapFlag != 0,
+			Assumptions: source.header.getAssumptions(),
+		},
 		GateAccess: uint64(source.toAccess), GatePhase: PhaseExit, IsRejected: cycle != nil,
 	}
 	i.metadata.WithdrawnProofs.regradeEdge(edge, source.label)

@@ -22,10 +22,22 @@ type strength uint8
 const (
 	strengthEntryGate strength = iota // the preference that sends are entered in order
 	strengthExitGate
-	strengthEdge // plus twice the confidence, minus 1 for a configured edge
+	strengthEdge // plus about twice the confidence; see getStrength
 	// strengthStructure is a wait for the process's own effect, which is never broken.
 	strengthStructure = strengthEdge + 2*strength(infer.Recorded) + 1
 )
+
+// getStrength ranks the edge of a wait. If the times give its direction, only its relevance can be a guess, so only a proof outranks it.
+func (s *step) getStrength() strength {
+	switch {
+	case s.hasFlag(stepConfigured):
+		return strengthEdge + 2*strength(s.confidence) - 1
+	case s.hasFlag(stepTimeOrdered) && s.confidence < infer.Proven:
+		return strengthEdge + 2*strength(infer.Likely) + 1
+	default:
+		return strengthEdge + 2*strength(s.confidence)
+	}
+}
 
 // dependency is an edge into a node.
 type dependency struct {
@@ -234,13 +246,10 @@ func (s *sweep) executeWait(cursor *processCursor, current *step) bool {
 		return true
 	}
 	awaited := dependency{
-		edge: edgeID{cursor.index, current.count}, source: source, sourceAccess: current.sourceAccess, strength: strengthEdge + 2*strength(current.confidence),
+		edge: edgeID{cursor.index, current.count}, source: source, sourceAccess: current.sourceAccess, strength: current.getStrength(),
 	}
 	if current.kind == stepWaitEntry && (current.operand != 0 || current.hasFlag(stepConfigured)) {
 		return s.gateEntry(cursor, current, &awaited)
-	}
-	if current.hasFlag(stepConfigured) {
-		awaited.strength--
 	}
 	result := s.awaitDependency(&awaited)
 	if result == waitSatisfied {

@@ -1,6 +1,7 @@
 package infer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,6 +25,34 @@ type Config struct {
 	Services []ServiceConfig `toml:"service"`
 	Edges    []EdgeConfig    `toml:"edge"`
 	Vetoes   []VetoConfig    `toml:"veto"`
+	// Triggers select the keys that a server may write for any request, and Caches those whose reads may be stale.
+	Triggers []KeyConfig `toml:"trigger"`
+	Caches   []KeyConfig `toml:"cache"`
+}
+
+// KeyConfig selects keys by globs of the channel and the key that edges show. An empty Key selects all.
+type KeyConfig struct {
+	Channel string `toml:"channel"`
+	Key     string `toml:"key"`
+}
+
+// ListRefuted returns the assumptions that the configuration denies for a key.
+func (c *Config) ListRefuted(channel, key string) (refuted Assumptions) {
+	isMatch := func(entry KeyConfig) bool {
+		return match.Match(channel, entry.Channel) && (entry.Key == "" || match.Match(key, entry.Key) || match.Match(key, entry.Key+"[*]"))
+	}
+	refuted.addIf(NoTrigger, slices.ContainsFunc(c.Triggers, isMatch))
+	refuted.addIf(NoCache, slices.ContainsFunc(c.Caches, isMatch))
+	return refuted
+}
+
+func validateKeys(document *tomlfile.Document, table string, entries []KeyConfig) error {
+	for index, entry := range entries {
+		if entry.Channel == "" {
+			return document.NewError(fmt.Sprint(table, ".", index), `channel is required: expected a peer's address or name, or "*"`)
+		}
+	}
+	return nil
 }
 
 // ServiceConfig joins the aliases of a service, or sets the protocol of an address.
@@ -84,7 +113,7 @@ func (c *Config) validateEntries(document *tomlfile.Document) error {
 			return document.NewError(fmt.Sprint("veto.", index, ".rule"), "unknown rule %q: expected one of %s", veto.Rule, strings.Join(ruleNames[1:], ", "))
 		}
 	}
-	return nil
+	return cmp.Or(validateKeys(document, "trigger", c.Triggers), validateKeys(document, "cache", c.Caches))
 }
 
 // ListServices returns the service entries in the form that package traffic uses.

@@ -23,6 +23,13 @@ to = "b:2"
 [[veto]]
 rule = "Timing"
 channel = "*:53"
+
+[[trigger]]
+channel = "*:5432"
+key = "db.audit:id=1"
+
+[[cache]]
+channel = "api"
 `
 
 func loadText(t *testing.T, text string) (infer.Config, error) {
@@ -48,6 +55,13 @@ func TestValidConfig(t *testing.T) {
 			t.Errorf("the veto matches %s: %t, expected %t", channel, actual, expected)
 		}
 	}
+	for label, expected := range map[[2]string]infer.Assumptions{
+		{"10.0.0.1:5432", "db.audit:id=1[state]"}: infer.NoTrigger, {"10.0.0.1:5432", "db.audit:id=12"}: 0, {"api", "/ports"}: infer.NoCache,
+	} {
+		if actual := config.ListRefuted(label[0], label[1]); actual != expected {
+			t.Errorf("the configuration denies %q for %s, expected %q", actual, label, expected)
+		}
+	}
 	if _, err := infer.LoadConfig(filepath.Join(t.TempDir(), "missing")); err != nil {
 		t.Errorf("a missing file is an error: %v", err)
 	}
@@ -60,6 +74,7 @@ func TestInvalidConfigNamesLineAndValue(t *testing.T) {
 		{`run = "nightly"`, "", ":7:", "run, from and to"},
 		{"Timing", "clock", ":13:", `"clock"`},
 		{"channel", "chanel", ":14:", "chanel"},
+		{`channel = "*:5432"`, "", ":16:", "channel is required"},
 	} {
 		_, err := loadText(t, strings.Replace(validConfig, test.old, test.replacement, 1))
 		if err == nil || !strings.Contains(err.Error(), test.line) || !strings.Contains(err.Error(), test.cause) {

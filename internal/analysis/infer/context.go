@@ -25,6 +25,8 @@ type Context struct {
 	Releases []Release
 	// HashesProofs makes the Detail of a proof by a unique value the HashWrittenValue of its write.
 	HashesProofs bool
+	// ListRefuted returns the assumptions that the configuration denies for a label. It may be nil, and is called concurrently.
+	ListRefuted func(label uint64) Assumptions
 
 	// hasFindings is true once applyFindings has anything to do.
 	hasFindings bool
@@ -79,6 +81,17 @@ func mayBeSameServer(first, second *Address) bool {
 		!differ(first.LocalHost, second.LocalHost) && !differ(first.Server.ID, second.Server.ID)
 }
 
+func (a *Address) isSQL() bool { return a.Protocol == "postgres" || a.Protocol == "mysql" }
+
+func (a *Address) hasExpiringKeys() bool { return a.Protocol != "" && !a.HasHiddenSchema() }
+
+func (c *Context) listRefuted(operation *Operation) Assumptions {
+	if c.ListRefuted == nil {
+		return 0
+	}
+	return c.ListRefuted(c.getLabel(operation))
+}
+
 func (c *Context) getAddress(operation *Operation) *Address { return c.Addresses[operation.Address] }
 
 func (c *Context) reportStaleReads(addresses []*Address) {
@@ -110,7 +123,7 @@ func (c *Context) applyFindings(operation *Operation) {
 	if address.model.applyTo(operation); operation.hasFlag(flagOpaque) {
 		return
 	}
-	if address.mayBeStale {
+	if address.mayBeStale || c.listRefuted(operation)&NoCache != 0 {
 		operation.markStale()
 	}
 	if len(c.contested) > 0 && operation.Observed != digestUnknown {
@@ -119,7 +132,9 @@ func (c *Context) applyFindings(operation *Operation) {
 	}
 }
 
-// markStale applies to plain reads. A write, also a refused one, finds the current state.
-func (o *Operation) markStale() {
-	o.setFlag(flagMayBeStale, o.Kind == protocol.KindRead && !o.hasFlag(flagRejected|flagBlocking|flagStoreRevision))
+// isPlainRead reports whether a cache or a replica can answer the operation. A write, also a refused one, finds the current state.
+func (o *Operation) isPlainRead() bool {
+	return o.Kind == protocol.KindRead && !o.hasFlag(flagRejected|flagBlocking|flagStoreRevision)
 }
+
+func (o *Operation) markStale() { o.setFlag(flagMayBeStale, o.isPlainRead()) }

@@ -399,6 +399,24 @@ func (o *Orderer) coverDerivedRegions(changed []int32) {
 	g.addCover(derived, written, true)
 }
 
+// coverDeclaredTriggers makes every mutation of the component a possible write of the regions that a configured trigger writes.
+func (o *Orderer) coverDeclaredTriggers() {
+	g := &o.group
+	var targets, written []int32
+	for index := range int32(len(g.regions)) {
+		if !getFamily(o.getFootprint(index)).hasData() {
+			continue
+		}
+		if o.context.listRefuted(g.getFirst(index))&NoTrigger != 0 {
+			targets = append(targets, index)
+		}
+		if g.regions[index].hasMutation {
+			written = append(written, index)
+		}
+	}
+	g.addCover(targets, written, true)
+}
+
 // isReferenceCheck reports whether the operations only stand for checks that the server may have made. Their key need not exist.
 func isReferenceCheck(operations []Operation) bool {
 	return !slices.ContainsFunc(operations, func(read Operation) bool { return !read.hasFlag(flagIndirect) || read.hasFlag(flagWide) })

@@ -155,8 +155,7 @@ func (o *Orderer) coverComponent(operations []Operation, review *PartReview) *Ad
 	case "device", "netconf":
 		o.applySharedCandidate()
 	}
-	o.coverFields()
-	o.coverFootprints(own.HasDerivedState)
+	o.coverRegions(own)
 	if (own.Protocol == "http" || own.isDevice()) && o.kinds&(1<<protocol.KindDelete) != 0 {
 		o.weakenDefaultValues()
 	}
@@ -168,10 +167,17 @@ func (o *Orderer) coverComponent(operations []Operation, review *PartReview) *Ad
 	}
 	if o.correctPlacements(votes) {
 		o.divideGroup(operations)
-		o.coverFields()
-		o.coverFootprints(own.HasDerivedState)
+		o.coverRegions(own)
 	}
 	return own
+}
+
+func (o *Orderer) coverRegions(own *Address) {
+	o.coverFields()
+	o.coverFootprints(own.HasDerivedState)
+	if o.context.ListRefuted != nil {
+		o.coverDeclaredTriggers()
+	}
 }
 
 // findOwnAddress returns an address of the current group's component, or nil. Opaque requests may be those of a feeder.

@@ -39,12 +39,15 @@ type Node struct {
 type Edge struct {
 	From, To Node
 	// Label is the hash of the edge's channel and key; see Operation.GetLabel.
-	Label      uint64
-	Detail     uint64
-	Basis      Basis
-	IsNearGap  bool
-	Rule       Rule
-	Confidence Confidence
+	Label       uint64
+	Detail      uint64
+	Basis       Basis
+	IsNearGap   bool
+	Rule        Rule
+	Confidence  Confidence
+	Assumptions Assumptions
+	// IsTimeOrdered means that the recorded times put From first. In a cycle, such an edge outlasts every likely one that rests on values.
+	IsTimeOrdered bool
 }
 
 // Digest stands for the content of a key.
@@ -128,6 +131,7 @@ const (
 	flagSharedCommit    // protocol.Operation.IsSharedCommit
 	flagWeakObservation // the observed value does not show that an overlapping write came first
 	flagUncacheable     // protocol.Operation.IsUncacheable
+	flagRecovered       // the mutation has no reply, and End is that of the first operation that observed its value
 )
 
 // NoEnd is the End of a request that has no reply: it may take effect at any later time.

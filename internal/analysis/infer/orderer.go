@@ -2,10 +2,7 @@ package infer
 
 import (
 	"slices"
-	"sort"
 	"sync"
-
-	"reprise/internal/analysis/protocol"
 )
 
 // Orderer applies the rules to one group of operations at a time. It reuses its
@@ -82,7 +79,7 @@ func (o *Orderer) setGroup(operations []Operation) {
 	for index := range operations {
 		operation := &operations[index]
 		o.kinds |= 1 << operation.Kind
-		if o.context.hasFindings {
+		if o.context.hasFindings || o.context.ListRefuted != nil {
 			o.context.applyFindings(operation)
 		}
 		isSorted = isSorted && (index == 0 || operations[index-1].Start < operation.Start || compareStarts(&operations[index-1], operation) <= 0)
@@ -92,28 +89,6 @@ func (o *Orderer) setGroup(operations []Operation) {
 	}
 	if o.operations = operations; !isSorted {
 		o.sorter.SortOperations(operations)
-	}
-}
-
-// grade is the part of an edge that a rule decides.
-type grade struct {
-	rule       Rule
-	confidence Confidence
-	basis      Basis
-	detail     int64
-}
-
-// gradeByTime orders two operations for which there is no evidence but their times.
-func gradeByTime(rule Rule, from, to *Operation) grade {
-	switch {
-	case isBefore(from, to) && to.hasFlag(flagMayBeStale):
-		return grade{rule, Guess, BasisStaleRead, 0}
-	case isBefore(from, to):
-		return grade{rule, Likely, BasisDisjoint, max(to.Start-from.End, 0)}
-	case isMeasured(from, to):
-		return grade{rule, Guess, BasisEstimate, getDistance(from.estimateEffect(), to.estimateEffect())}
-	default:
-		return grade{rule, Guess, BasisWallClock, 0}
 	}
 }
 
@@ -129,41 +104,17 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	if !o.Part.ownsEdge(from, to) || to.hasFlag(flagAfterSnapshot) && graded.rule != RuleTiming {
 		return
 	}
-	// Two releases commute, so an edge between them serves only to imply others.
-	if from.hasFlag(flagAssumed) || from.Kind == protocol.KindUnlock && to.Kind == protocol.KindUnlock {
-		graded.confidence = Guess
-	}
-	if (to.hasFlag(flagWeakObservation|flagAssumed) || o.context.getAddress(to).HasUnknownSession) && !isBefore(from, to) {
-		graded.confidence = Guess
-	}
-	// A writer that the recording lacks may have written this key too. Only revisions and the times of one host hold anyway.
-	if graded.confidence == Proven && o.group.hasUnknownWriter && graded.basis != BasisRevision && !isBeforeOnHost(from, to) {
-		graded.confidence = Likely
-	}
 	if from.hasFlag(flagRelayed) && to.hasFlag(flagRelayed) {
 		return // OrderOpaque orders them
-	} else if (from.flags|to.flags)&flagRelayed != 0 {
-		graded = grade{RuleTwoHops, Guess, BasisFeeder, 0}
 	}
 	if len(o.edges) >= edgeBatchSize && !o.group.isHoldingEdges {
 		o.edges = o.EmitEdges(o.edges)[:0]
 	}
 	o.edges = slices.Grow(o.edges, 1)[:len(o.edges)+1]
 	edge := &o.edges[len(o.edges)-1]
-	edge.From, edge.To, edge.Label, edge.Detail = from.Node, to.Node, o.context.getLabel(labeled), uint64(graded.detail)
-	edge.Basis, edge.IsNearGap, edge.Rule, edge.Confidence = graded.basis, false, graded.rule, graded.confidence
-	switch graded.basis {
-	case BasisUniqueValue, BasisOnlyCandidate, BasisReplacedValue, BasisObservedOrder, BasisToken, BasisRejection:
-		// A lost write could explain the same values.
-		if graded.confidence > Guess && o.isNearGap(from, to, graded.confidence) {
-			edge.IsNearGap = true
-			if edge.Confidence--; gradeByTime(graded.rule, from, to).confidence == Likely {
-				edge.Confidence = Likely
-			}
-		}
-	default:
-	}
-	switch graded.basis {
+	edge.From, edge.To, edge.Label = from.Node, to.Node, o.context.getLabel(labeled)
+	o.gradeEdge(edge, from, to, graded)
+	switch edge.Basis {
 	case BasisUniqueValue:
 		if o.context.HashesProofs && edge.Confidence == Proven {
 			edge.Detail, _ = from.HashWrittenValue()
@@ -175,18 +126,9 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	default:
 	}
 	if o.group.isHoldingEdges {
-		isCertain := graded.confidence > Guess || isBefore(from, to)
+		isCertain := edge.Confidence > Guess || isBefore(from, to)
 		o.group.held = append(o.group.held, heldEdge{labeled.Key, from.Start, to.Start, from.Thread, isCertain})
 	}
-}
-
-// isNearGap reports whether a gap overlaps an edge. Any earlier gap refutes a proof of uniqueness.
-func (o *Orderer) isNearGap(from, to *Operation, confidence Confidence) bool {
-	gaps := o.context.Gaps
-	if len(gaps) > 0 && confidence != Proven {
-		gaps = gaps[sort.Search(len(gaps), func(index int) bool { return gaps[index].End >= min(from.Start, to.Start) }):]
-	}
-	return len(gaps) > 0 && gaps[0].Start <= to.End
 }
 
 // processState is what one pass over a group remembers about a process.

@@ -38,7 +38,7 @@ func (o *Orderer) listCoverWrites(current *region, earlier, later *Operation, is
 // estimateByResults puts a write between two equal queries whose results differ, if no other write can lie there.
 func (o *Orderer) estimateByResults() {
 	g := &o.group
-	if own := o.findOwnAddress(); len(g.sides) == 0 || own == nil || own.Protocol != "postgres" && own.Protocol != "mysql" {
+	if own := o.findOwnAddress(); len(g.sides) == 0 || own == nil || !own.isSQL() {
 		return
 	}
 	estimates := map[requestName]int64{}

@@ -115,12 +115,24 @@ const (
 	BasisUnknownSession       // nothing: the requests do not overlap, and a gap may hide that they use one database
 )
 
+// restsOnValues reports whether another write of the same value would void the evidence.
+func (b Basis) restsOnValues() bool {
+	switch b {
+	case BasisUniqueValue, BasisOnlyCandidate, BasisReplacedValue, BasisObservedOrder, BasisToken, BasisRejection:
+		return true
+	default:
+		return false
+	}
+}
+
 // Evidence is the compact form of the reason for an edge.
 type Evidence struct {
 	Detail uint64
 	Basis  Basis
 	// IsNearGap marks an edge whose confidence was lowered because events were lost nearby.
 	IsNearGap bool
+	// Assumptions is empty for a guess.
+	Assumptions Assumptions
 }
 
 // String returns one printable sentence. It does not quote values, which may be secrets.
@@ -133,9 +145,9 @@ func (e Evidence) String() string {
 	case BasisAmbiguous:
 		text = fmt.Sprintf("matched in time order among %d candidates", e.Detail)
 	case BasisUniqueValue:
-		text = "only this write produced the value that was observed"
+		text = "only this recorded write produced the value that was observed"
 	case BasisOnlyCandidate:
-		text = "no other write of the observed value fits the times"
+		text = "no other recorded write of the observed value fits the times"
 	case BasisRepeatedValue:
 		text = "several writes could have produced the observed value"
 	case BasisReplacedValue:
@@ -163,7 +175,7 @@ func (e Evidence) String() string {
 	case BasisFeeder:
 		text = "values that one component received appeared in the other, and the times suggest this order"
 	case BasisRejection:
-		text = "only this write can have caused the other to be rejected"
+		text = "only this recorded write can have caused the other to be rejected"
 	case BasisWait:
 		text = fmt.Sprintf("the request took %s and was answered right after this one released its locks", duration.Round(time.Microsecond))
 	case BasisCachedCopy:
@@ -187,6 +199,9 @@ func (e Evidence) String() string {
 	}
 	if e.IsNearGap {
 		text += "; downgraded because of a gap"
+	}
+	if e.Assumptions != 0 {
+		text += "; assumes " + e.Assumptions.String()
 	}
 	return text
 }

@@ -451,7 +451,7 @@ func (o *Orderer) attributeToUncertainWrite(index int32, canBeInitial bool) bool
 		if h.entries[source].isExcluded, write.Observed = false, digestUnknown; !write.Installed.isContent() {
 			write.Installed = operation.Observed
 		}
-		write.End, write.flags = max(operation.End+o.slack, write.Start), write.flags|flagWaits|flagUncertain
+		write.End, write.flags = max(operation.End+o.slack, write.Start), write.flags|flagWaits|flagUncertain|flagRecovered
 	}
 	h.entries[index].source, h.entries[index].isPresumed = source, isPresumed
 	return true
