@@ -21,7 +21,14 @@ static const struct call_spec *find_spec(uint64_t number, const uint64_t *argume
   return spec;
 }
 
-static bool is_supported(const struct call_spec *spec) {
+static OUT_OF_LINE const struct ethtool_layout *find_ethtool_layout(uint64_t request) {
+  uint64_t command = read_integer(READ_FIELD(struct ifreq, request, ifr_data), sizeof(int));
+  return &ethtool_layouts[MIN(command, ETHTOOL_LAYOUT_COUNT - 1)];
+}
+
+static bool is_supported(const struct call_spec *spec, const uint64_t *arguments) {
+  if (spec->buffers[0].shape == SHAPE_ETHTOOL_REQUEST && HAS_FEATURE(FEATURE_PROBED_CALLS))
+    return find_ethtool_layout(arguments[2])->header_size;
   return !(spec->flags & (FLAG_UNSUPPORTED | FLAG_FUTEX_WRITE | FLAG_ADDED)) ||
          (spec->flags & FLAG_FUTEX_WRITE && HAS_FEATURE(FEATURE_FUTEX_WRITES)) ||
          (spec->flags & FLAG_ADDED && HAS_FEATURE(FEATURE_ADDED_CALLS));
@@ -35,7 +42,7 @@ void decode_call(const struct frame *frame, struct call *call) {
     call->number = CALL_THREAD_CREATE;
   if (is_known)
     call->spec = find_spec(call->number, arguments);
-  if (!is_known || !is_supported(call->spec)) {
+  if (!is_known || !is_supported(call->spec, arguments)) {
     *call = (struct call){&call_specs[CALL_UNSUPPORTED],
                           CALL_UNSUPPORTED,
                           {call->number, arguments[0], arguments[1]},
@@ -195,10 +202,9 @@ static void visit_buffer(struct thread *thread, visitor *visit, const struct cal
   case SHAPE_INTERFACE_LIST:
     return visit_range(thread, visit, buffer->role, READ_FIELD(struct ifconf, address, ifc_buf),
                        MIN(READ_FIELD(struct ifconf, address, ifc_len), MAX_STRUCT_SIZE));
-  case SHAPE_ETHTOOL_REQUEST:
+  case SHAPE_ETHTOOL_REQUEST:;
+    const struct ethtool_layout *layout = find_ethtool_layout(address);
     address = READ_FIELD(struct ifreq, address, ifr_data);
-    const struct ethtool_layout *layout =
-        &ethtool_layouts[MIN(read_integer(address, sizeof(int)), ETHTOOL_LAYOUT_COUNT - 1)];
     visit_range(thread, visit, buffer->role, address, layout->header_size);
     long length =
         (int)read_integer(address + layout->count_offset, sizeof(int)) >> layout->count_shift;

@@ -46,7 +46,7 @@
 #define CALL_SEMAPHORE_POST 0x20c
 #define CALL_SEMAPHORE_VALUE 0x20d
 #define CALL_ZERO_MEMORY 0x20e
-#define ALL_FEATURES 0xffff
+#define ALL_FEATURES 0x3ffff
 #define FEATURE_INSTRUCTIONS 0x1
 #define FEATURE_BUNDLED_LIBRARIES 0x2
 #define FEATURE_MAPPED_CHANGES 0x8
@@ -86,6 +86,10 @@
 #define MAX_CHANGED_WORD_COUNT 0x80
 #define ROLE_PAIR_INODES 0x1a
 #define ROLE_HANDLER_SETUP 0x1b
+#define ROLE_PROBED_WRITE 0x1c
+#define ROLE_CHANGED_FILE 0x16
+#define FEATURE_PROBED_CALLS 0x20000
+#define FEATURE_MAPPED_CACHES 0x10000
 #define ROLE_UNHOOKED 0x17
 #define FEATURE_HOOK_STUBS 0x800
 #define FEATURE_DESCRIPTOR_STATES 0x1000
@@ -201,6 +205,9 @@
 #define NEW_FILE_MAX_SIZE 0x400000
 #define SHARED_FILE_MAX_SIZE 0x1000000
 #define MAX_INLINE_SIZE 0x40000000
+#define CACHE_AGE_SECONDS 0x15180
+#define CACHE_RING_PERCENT 0x32
+#define CACHE_CREDIT_TICKS 0x100000000
 #define STALL_SLEEP 0xc350
 #define MAX_WATCHED_SIZE 0x100000
 #define WATCHED_MAPPING_COUNT 0x20
@@ -220,6 +227,10 @@
 #define MAX_SHIM_SIZE 0x40000
 #define UNMOUNT_RETRY_COUNT 0x19
 #define UNMOUNT_RETRY_INTERVAL 0x989680
+#define PROBED_WORD_COUNT 0x10
+#define PROBED_PAGES_PER_POINTER 0x11
+#define PROBED_WORD_DIVISOR 0x5
+#define MAX_PROBED_PAGE_COUNT 0x200
 #define COPY_BUFFER_SIZE 0x20000
 #define TRANSFER_QUOTA_DIVISOR 0x80
 #define TRACKED_FUTEX_COUNT 0x10
@@ -266,6 +277,8 @@
 #define BASIC_FRAME_SIZE 0x400
 #define DEFAULT_MXCSR 0x1f80
 #define ADVICE_POPULATE_WRITE 0x17
+#define ADVICE_POPULATE_READ 0x16
+#define USERFAULTFD_TYPE 0xaa
 #define RESTORER_FLAG 0x4000000
 #define AUTODISARM_FLAG 0x80000000
 #define SYSTEM_ARCHITECTURE 0xc000003e
@@ -1444,8 +1457,11 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   call_handler execute_thread_setting; \
   call_handler execute_exit; \
   call_handler get_reported_result; \
+  call_handler execute_probed_call; \
   call_handler execute_instruction; \
   call_handler execute_semaphore;
+
+#define PROBED_ARGUMENTS(number) (number == 16 ? 0x4 : number == 72 ? 0x4 : number == 163 ? 0x3f : number == 321 ? 0x3f : number == 451 ? 0x3f : number == 300 ? 0x3f : number == 301 ? 0x3f : number == 320 ? 0x3f : number == 246 ? 0x3f : number == 470 ? 0x3f : number == 459 ? 0x3f : number == 461 ? 0x3f : number == 460 ? 0x3f : number == 256 ? 0x3f : number == 27 ? 0x3f : number == 279 ? 0x3f : number == 298 ? 0x3f : number == 310 ? 0x3f : number == 179 ? 0x3f : number == 443 ? 0x3f : number == 169 ? 0x3f : number == 139 ? 0x3f : number == 136 ? 0x3f : number == 153 ? 0x3f : 0)
 
 #define HANDLER_CASES \
   case 1: /* write */ if (HAS_FEATURE(0x0)) return execute_write(thread, call); break; \
@@ -1510,6 +1526,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 515: /* thread_create */ if (HAS_FEATURE(0x0)) return execute_clone(thread, call); break; \
   case 517: /* preempt */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
   case 518: /* fault */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
+  case 519: /* unsupported */ if (HAS_FEATURE(0x20000)) return execute_probed_call(thread, call); break; \
   case 520: /* tls_read */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
   case 521: /* tls_write */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
   case 522: /* random_bytes */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
@@ -1549,117 +1566,146 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
 #define FACT_IS_UNREACHABLE 12
 #define FACT_IS_RECENT 13
 #define FACT_IS_INSTALLED 14
-#define FACT_IS_OPEN_FOR_WRITING 15
+#define FACT_IS_UPDATED_IN_PLACE 15
+#define FACT_IS_OPEN_FOR_WRITING 16
 #define ACTION_CREATE_VIEW 1
 #define ACTION_WATCH 2
 #define ACTION_INLINE_CONTENT 4
 #define ACTION_WATCH_SETTLED 8
-#define ACTION_ADD_SITES 16
-#define LEAF_LIMIT 32
-#define FIRST_DECISION 133
+#define ACTION_WATCH_CACHE 16
+#define ACTION_ADD_SITES 32
+#define LEAF_LIMIT 64
+#define FIRST_DECISION 192
 #define MAPPING_DECISIONS { \
   {10, {0, 4}}, \
-  {2, {0, 32}}, \
+  {2, {0, 64}}, \
   {11, {0, 1}}, \
   {11, {4, 5}}, \
-  {10, {34, 35}}, \
-  {7, {32, 36}}, \
-  {5, {37, 32}}, \
-  {4, {38, 32}}, \
-  {3, {32, 39}}, \
-  {2, {0, 40}}, \
-  {1, {33, 41}}, \
-  {15, {0, 2}}, \
-  {13, {43, 2}}, \
-  {8, {43, 44}}, \
-  {6, {45, 0}}, \
-  {5, {46, 0}}, \
-  {4, {47, 16}}, \
-  {5, {46, 16}}, \
-  {4, {49, 16}}, \
-  {3, {48, 50}}, \
-  {15, {4, 6}}, \
-  {12, {43, 52}}, \
-  {10, {43, 53}}, \
-  {15, {0, 6}}, \
-  {13, {55, 6}}, \
-  {13, {52, 6}}, \
-  {12, {56, 57}}, \
-  {10, {44, 58}}, \
-  {8, {54, 59}}, \
+  {10, {66, 67}}, \
+  {7, {64, 68}}, \
+  {5, {69, 64}}, \
+  {4, {70, 64}}, \
+  {3, {64, 71}}, \
+  {2, {0, 72}}, \
+  {1, {65, 73}}, \
+  {16, {0, 2}}, \
+  {13, {75, 2}}, \
+  {8, {75, 76}}, \
+  {6, {77, 0}}, \
+  {5, {78, 0}}, \
+  {4, {79, 32}}, \
+  {5, {78, 32}}, \
+  {4, {81, 32}}, \
+  {3, {80, 82}}, \
+  {16, {4, 6}}, \
+  {12, {75, 84}}, \
+  {10, {75, 85}}, \
+  {16, {0, 6}}, \
+  {13, {87, 6}}, \
+  {13, {84, 6}}, \
+  {12, {88, 89}}, \
+  {10, {76, 90}}, \
+  {8, {86, 91}}, \
   {12, {0, 4}}, \
-  {10, {0, 61}}, \
+  {10, {0, 93}}, \
   {13, {0, 4}}, \
-  {12, {63, 4}}, \
-  {10, {0, 64}}, \
-  {8, {62, 65}}, \
-  {6, {60, 66}}, \
-  {5, {67, 66}}, \
-  {12, {16, 20}}, \
-  {10, {16, 69}}, \
-  {13, {16, 20}}, \
-  {12, {71, 20}}, \
-  {10, {16, 72}}, \
-  {8, {70, 73}}, \
-  {4, {68, 74}}, \
-  {5, {67, 74}}, \
-  {4, {76, 74}}, \
-  {3, {75, 77}}, \
-  {2, {51, 78}}, \
-  {15, {10, 2}}, \
-  {14, {80, 43}}, \
-  {13, {81, 2}}, \
-  {9, {81, 82}}, \
-  {8, {83, 82}}, \
-  {4, {84, 0}}, \
-  {9, {81, 2}}, \
-  {8, {86, 2}}, \
-  {4, {87, 0}}, \
-  {3, {85, 88}}, \
-  {15, {14, 6}}, \
-  {14, {90, 52}}, \
-  {12, {81, 91}}, \
-  {10, {81, 92}}, \
-  {13, {81, 6}}, \
-  {13, {91, 6}}, \
-  {12, {94, 95}}, \
-  {10, {82, 96}}, \
-  {9, {93, 97}}, \
-  {14, {90, 55}}, \
-  {13, {99, 6}}, \
-  {12, {100, 95}}, \
-  {10, {82, 101}}, \
-  {8, {98, 102}}, \
-  {9, {62, 65}}, \
-  {8, {104, 65}}, \
-  {4, {103, 105}}, \
+  {12, {95, 4}}, \
+  {10, {0, 96}}, \
+  {8, {94, 97}}, \
+  {6, {92, 98}}, \
+  {5, {99, 98}}, \
+  {12, {32, 36}}, \
+  {10, {32, 101}}, \
+  {13, {32, 36}}, \
+  {12, {103, 36}}, \
+  {10, {32, 104}}, \
+  {8, {102, 105}}, \
+  {4, {100, 106}}, \
+  {5, {99, 106}}, \
+  {4, {108, 106}}, \
+  {3, {107, 109}}, \
+  {2, {83, 110}}, \
+  {16, {10, 2}}, \
+  {14, {112, 75}}, \
+  {13, {113, 2}}, \
+  {9, {113, 114}}, \
+  {8, {115, 114}}, \
+  {4, {116, 0}}, \
+  {9, {113, 2}}, \
+  {8, {118, 2}}, \
+  {4, {119, 0}}, \
+  {3, {117, 120}}, \
+  {16, {14, 6}}, \
+  {14, {122, 84}}, \
+  {12, {113, 123}}, \
+  {10, {113, 124}}, \
+  {13, {113, 6}}, \
+  {13, {123, 6}}, \
+  {12, {126, 127}}, \
+  {10, {114, 128}}, \
+  {9, {125, 129}}, \
+  {14, {122, 87}}, \
+  {13, {131, 6}}, \
+  {12, {132, 127}}, \
+  {10, {114, 133}}, \
+  {8, {130, 134}}, \
+  {16, {26, 18}}, \
+  {15, {112, 136}}, \
+  {16, {0, 18}}, \
+  {15, {75, 138}}, \
+  {14, {137, 139}}, \
+  {15, {2, 18}}, \
+  {13, {140, 141}}, \
+  {15, {6, 22}}, \
+  {13, {140, 143}}, \
+  {16, {30, 22}}, \
+  {15, {122, 145}}, \
+  {16, {4, 22}}, \
+  {15, {84, 147}}, \
+  {14, {146, 148}}, \
+  {13, {149, 143}}, \
+  {12, {144, 150}}, \
+  {10, {142, 151}}, \
+  {9, {125, 152}}, \
+  {16, {0, 22}}, \
+  {15, {87, 154}}, \
+  {14, {146, 155}}, \
+  {13, {156, 143}}, \
+  {12, {157, 150}}, \
+  {10, {142, 158}}, \
+  {9, {134, 159}}, \
+  {8, {153, 160}}, \
+  {7, {135, 161}}, \
+  {9, {94, 97}}, \
+  {8, {163, 97}}, \
+  {4, {162, 164}}, \
   {10, {2, 6}}, \
-  {9, {93, 107}}, \
-  {8, {108, 107}}, \
-  {15, {11, 3}}, \
-  {15, {1, 3}}, \
-  {14, {110, 111}}, \
-  {11, {81, 112}}, \
-  {15, {15, 7}}, \
-  {15, {5, 7}}, \
-  {14, {114, 115}}, \
-  {12, {112, 116}}, \
-  {11, {92, 117}}, \
-  {10, {113, 118}}, \
+  {9, {125, 166}}, \
+  {8, {167, 166}}, \
+  {16, {11, 3}}, \
+  {16, {1, 3}}, \
+  {14, {169, 170}}, \
+  {11, {113, 171}}, \
+  {16, {15, 7}}, \
+  {16, {5, 7}}, \
+  {14, {173, 174}}, \
+  {12, {171, 175}}, \
+  {11, {124, 176}}, \
+  {10, {172, 177}}, \
   {11, {2, 3}}, \
   {11, {6, 7}}, \
-  {10, {120, 121}}, \
-  {9, {119, 122}}, \
-  {8, {123, 122}}, \
-  {7, {109, 124}}, \
-  {5, {125, 109}}, \
-  {9, {62, 32}}, \
-  {8, {127, 32}}, \
-  {4, {126, 128}}, \
-  {3, {106, 129}}, \
-  {2, {89, 130}}, \
-  {1, {79, 131}}, \
-  {0, {42, 132}}, \
+  {10, {179, 180}}, \
+  {9, {178, 181}}, \
+  {8, {182, 181}}, \
+  {7, {168, 183}}, \
+  {5, {184, 168}}, \
+  {9, {94, 64}}, \
+  {8, {186, 64}}, \
+  {4, {185, 187}}, \
+  {3, {165, 188}}, \
+  {2, {121, 189}}, \
+  {1, {111, 190}}, \
+  {0, {74, 191}}, \
 }
 
 #define HOOKED_FUNCTIONS(X) \
@@ -1764,7 +1810,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
 
 #define HOOKED_LIBRARIES(X) X("libc.so.", 0x0) X("libpthread", 0x0) X("libssl.so.", 0x0) X("libcrypto.so.", 0x0) X("libssl-", 0x2) X("libcrypto-", 0x2) X("libz.so.", 0x20) X("libgdbm.so.", 0x200)
 
-#define DEFAULT_VARIABLES(X) X("OPENBLAS_NUM_THREADS", "1") X("GOMP_SPINCOUNT", "0")
+#define DEFAULT_VARIABLES(X) X("OPENBLAS_NUM_THREADS", "1", 0x0) X("GOMP_SPINCOUNT", "0", 0x0) X("SSS_NSS_USE_MEMCACHE", "NO", 0x10000)
 
 #define ETHTOOL_LAYOUTS { \
   [1] = {44, 0, 0, 0}, \

@@ -182,7 +182,7 @@ static int hook_sem_getvalue(long semaphore, int *value) {
 }
 
 // Gives defaults to variables that libraries read. The script's environment does not change.
-#define MATCH_VARIABLE(variable, value) is_equal(name, variable) ? value:
+#define MATCH_VARIABLE(variable, value, bit) HAS_FEATURE(bit) && is_equal(name, variable) ? value:
 static const char *hook_getenv(const char *name) {
   // OpenBLAS's threads spin for each other, so it gets one even if the script asks for more. It
   // reads these two variables in this order, and other callers get the real value.

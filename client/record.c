@@ -51,8 +51,9 @@ static bool record_call(struct record_thread *thread) {
   }
 
   call.result = execute_classified_call(thread, &call);
-  if (call.number == SYS_vmsplice)
-    check_vmsplice(thread, &call);
+  if (call.result > 0 &&
+      (call.number == SYS_vmsplice || thread->descriptor_flags & DESCRIPTOR_STREAM))
+    check_transfer(thread, &call);
   if (spec->flags & FLAG_ADD_FILE_STATUS && ring->exclusion_state_count && call.result >= 0)
     check_opened_script(thread, &call);
 

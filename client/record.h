@@ -118,8 +118,10 @@ struct record_thread {
   uint64_t
       interrupting_signals; // if deferred, they interrupt the current call and do not precede it
   volatile bool was_call_interrupted; // by the deferred signal, in the kernel
-  bool has_prompted;                  // see is_first_prompt
-  int skipped_count;                  // the valid elements of skipped_boundaries
+  bool is_probing;                    // see record_probe.c
+  int probed_page_count;
+  bool has_prompted; // see is_first_prompt
+  int skipped_count; // the valid elements of skipped_boundaries
 
   struct record_thread *next;
   volatile uint32_t is_in_use; // the kernel clears it when the thread no longer runs in this memory
@@ -189,13 +191,16 @@ long write_output(struct record_thread *thread, struct call *call, call_handler 
 
 // record_transfers.c
 int get_target(const struct call *call); // the descriptor that a send or a transfer writes
-void check_vmsplice(struct record_thread *thread, const struct call *call);
+void check_transfer(struct record_thread *thread, const struct call *call);
 void add_transfer(struct record_thread *thread, const struct call *call);
 
 // record_annotate.c
 long read_descriptor_path(int descriptor, char *path);
 void remember_file(int descriptor, const char *path);
 void annotate_call(struct record_thread *thread, const struct call *call);
+
+// record_probe.c
+void add_probed_writes(struct record_thread *thread);
 
 // record_position.c
 extern uint64_t program_variables; // the start of its uninitialized data
@@ -220,8 +225,7 @@ void count_wal_open(const char *path);
 bool request_view_refresh(void);
 void refresh_polled_views(struct record_thread *thread, const struct call *call);
 bool is_in_shared_mapping(uint64_t address);
-bool watch_mapping(const struct call *call, const struct stat *status, size_t content_size,
-                   bool is_settled);
+bool watch_mapping(const struct call *call, const struct stat *status, size_t size, int actions);
 void record_file_write(struct record_thread *thread, const struct call *call);
 void update_mappings(const struct call *call);
 void record_changes(struct record_thread *thread, const struct call *call, bool is_after_call);
@@ -258,6 +262,7 @@ void set_kept_descriptor_flags(const struct process *process, int flags);
 struct chunk_header *get_chunk(uint32_t index);
 struct chunk_header *map_pages(struct chunk_header *chunk);
 uint32_t get_chunk_index(const struct chunk_header *chunk);
+bool has_ring_room(const struct process *process, size_t size, int percent);
 struct chunk_header *wait_for_chunk(struct process *process);
 void attach_chunk(struct process *process, struct chunk_header *chunk);
 void begin_record(struct record_thread *thread, int kind, int call, int argument_count,

@@ -82,6 +82,7 @@ static bool is_hooked_library(const char *path) {
 static int decide_mapping(const struct process *process, const struct call *call, size_t size) {
   static const struct decision_node nodes[] = MAPPING_DECISIONS;
   uint64_t protection = call->arguments[2], flags = call->arguments[3];
+  long age = read_clock(CLOCK_REALTIME_COARSE) / NANOSECONDS - last_status.st_ctime;
   const bool facts[] = {
       [FACT_IS_REGULAR] = S_ISREG(last_status.st_mode),
       [FACT_IS_SHARED] = flags & MAP_SHARED,
@@ -97,8 +98,10 @@ static int decide_mapping(const struct process *process, const struct call *call
       [FACT_HAS_KNOWN_PROTOCOL] = has_known_protocol(call, &last_status, last_path),
       [FACT_IS_UNREACHABLE] = !last_status.st_nlink || has_foreign_root ||
                               (process->kept_descriptor && last_status.st_dev != ring->root_device),
-      [FACT_IS_RECENT] = last_status.st_ctime + NEW_FILE_AGE_SECONDS >
-                         read_clock(CLOCK_REALTIME_COARSE) / NANOSECONDS,
+      [FACT_IS_RECENT] = age < NEW_FILE_AGE_SECONDS,
+      [FACT_IS_UPDATED_IN_PLACE] = HAS_FEATURE(FEATURE_MAPPED_CACHES) && age < CACHE_AGE_SECONDS &&
+                                   last_status.st_mtime == last_status.st_ctime &&
+                                   has_ring_room(process, size, CACHE_RING_PERCENT),
       [FACT_IS_INSTALLED] = has_prefix(last_path, INSTALLED_FILE_PREFIX)};
   int branch = FIRST_DECISION;
   while (branch >= LEAF_LIMIT) {
@@ -130,11 +133,10 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
   int actions = decide_mapping(((struct record_thread *)thread)->process, call, size);
   if (length == SEMAPHORE_SIZE && has_prefix(last_path, SEMAPHORE_PATH_PREFIX))
     actions &= ~ACTION_WATCH;
-  if ((actions & ACTION_CREATE_VIEW && create_view(call, &status, last_path)) ||
-      (actions & ACTION_WATCH &&
-       watch_mapping(call, &status, size, actions & ACTION_WATCH_SETTLED)))
+  if (actions & ACTION_CREATE_VIEW && create_view(call, &status, last_path))
     write_buffer(thread, ROLE_FILE_CONTENT, NULL, 0);
-  else if (actions & ACTION_INLINE_CONTENT)
+  else if (!(actions & ACTION_WATCH && watch_mapping(call, &status, size, actions)) &&
+           actions & ACTION_INLINE_CONTENT)
     write_buffer(thread, ROLE_FILE_CONTENT, (void *)call->result, size);
   if (actions & ACTION_ADD_SITES)
     add_sites(thread, call, &status);
@@ -164,6 +166,9 @@ void annotate_call(struct record_thread *thread, const struct call *call) {
   if (thread->transfer.kind)
     add_transfer(thread, call);
   thread->output_interval[0] = 0;
+  if (thread->is_probing && !is_error(call->result))
+    add_probed_writes(thread);
+  thread->is_probing = false;
   if (is_error(call->result))
     return;
   if (get_created_pair(call))
@@ -184,7 +189,7 @@ void annotate_call(struct record_thread *thread, const struct call *call) {
   if (call->number == SYS_mmap && !(call->arguments[3] & MAP_ANONYMOUS))
     add_mapped_file(&thread->base, call);
   else if (call->number == SYS_mmap && call->arguments[3] & MAP_SHARED)
-    watch_mapping(call, &(struct stat){0}, call->arguments[1], false);
+    watch_mapping(call, &(struct stat){0}, call->arguments[1], 0);
   if (thread->child_number) {
     write_buffer(&thread->base, ROLE_CHILD, &thread->child_number, sizeof thread->child_number);
     thread->child_number = 0;

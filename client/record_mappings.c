@@ -5,6 +5,7 @@
 // call through which the script can learn of a change, and each difference is a
 // CALL_MAPPED_CHANGE. Of a large mapping, what the process writes to the file is recorded, and a
 // shared one of up to SHARED_FILE_MAX_SIZE is compared when the process has waited for a child.
+// One that may be a daemon's cache is also compared after each receive or wait.
 //
 // That misses a change between two calls. Where the protocol on the memory is known to tolerate a
 // delay, the script gets a private view instead, which changes only at calls: its stores reach the
@@ -30,6 +31,7 @@ struct mapping {
   bool is_shared, is_writable;
   bool is_stale;   // what replay holds is unknown
   bool is_settled; // its file is old and not open for writing, and it has not changed
+  bool is_cache, has_changed;
 };
 
 static struct mapping mappings[WATCHED_MAPPING_COUNT] SPARSE;
@@ -159,20 +161,29 @@ OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status,
   return false;
 }
 
-// Returns whether the content of the mapping that call made will follow as changes.
+// Returns whether it has written the content of the file that call mapped. That of a small one is
+// empty, and follows as changes.
 OUT_OF_LINE bool watch_mapping(const struct call *call, const struct stat *status,
-                               size_t content_size, bool is_settled) {
-  struct mapping model = {.is_settled = is_settled,
+                               size_t content_size, int actions) {
+  bool is_cache = actions & ACTION_WATCH_CACHE && content_size > MAX_WATCHED_SIZE;
+  struct mapping model = {.is_settled = actions & ACTION_WATCH_SETTLED,
+                          .is_cache = is_cache,
                           .device = status->st_dev,
                           .inode = status->st_ino,
                           .file_start = call->result - call->arguments[5],
                           .is_shared = call->arguments[3] & MAP_SHARED,
                           .is_writable = call->arguments[2] & PROT_WRITE,
-                          .is_stale = status->st_ino && content_size > MAX_WATCHED_SIZE};
+                          .is_stale = actions && !is_cache && content_size > MAX_WATCHED_SIZE};
   if (content_size <= (model.is_shared ? SHARED_FILE_MAX_SIZE : MAX_WATCHED_SIZE))
     model.shadow_size = MAX(ROUND_UP(content_size, PAGE_SIZE), MAX_WATCHED_SIZE);
-  return HAS_FEATURE(FEATURE_MAPPED_CHANGES) &&
-         add_mapping(model, call->result, call->result + call->arguments[1]) && is_small(&model);
+  if (!HAS_FEATURE(FEATURE_MAPPED_CHANGES) ||
+      !add_mapping(model, call->result, call->result + call->arguments[1]) || !actions ||
+      model.is_stale)
+    return false;
+  char *shadow = mappings[mapping_count - 1].shadow;
+  copy_checked(shadow, (void *)call->result, is_cache ? content_size : 0);
+  write_buffer(get_thread(), ROLE_FILE_CONTENT, shadow, is_cache ? content_size : 0);
+  return true;
 }
 
 // Replaces a mapping by what remains of it after a call that unmapped or moved [start, end).
@@ -220,10 +231,12 @@ OUT_OF_LINE void update_mappings(const struct call *call) {
 }
 
 static void write_change(struct record_thread *thread, uint64_t address, const void *content,
-                         size_t size, bool is_after_call) {
+                         size_t size, bool is_after_call, bool is_gap) {
   begin_record(thread, KIND_INPUT, CALL_MAPPED_CHANGE, 2, ARGUMENTS(address, is_after_call), 0,
                false);
   write_buffer(&thread->base, ROLE_STRUCT, content, size);
+  if (is_gap)
+    write_buffer(&thread->base, ROLE_CHANGED_FILE, NULL, 0);
   end_record(thread);
 }
 
@@ -262,7 +275,7 @@ static bool record_page(struct record_thread *thread, struct mapping *mapping, s
   if (mapping->source)
     memcpy((char *)mapping->address + offset, page, PAGE_SIZE);
   write_change(thread, mapping->address + offset + first * 8, page + first, (end - first) * 8,
-               is_after_call);
+               is_after_call, mapping->is_cache && !EXCHANGE(mapping->has_changed, true));
   return true;
 }
 
@@ -362,6 +375,9 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
                                 bool is_after_call) {
   bool has_child_ended = is_after_call && call->number == SYS_wait4 && call->result > 0;
   bool is_compared = is_after_call || call->spec->flags & (FLAG_BLOCKING | FLAG_FORK);
+  bool may_have_reply = call->spec->flags & (FLAG_RECEIVE | FLAG_DAEMON) &&
+                        !(thread->descriptor_flags & DESCRIPTOR_LOCAL) &&
+                        has_ring_room(thread->process, 0, CACHE_RING_PERCENT);
   has_polled_view = false;
   needs_barriers &= !is_after_call;
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
@@ -376,19 +392,22 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
       continue;
     if (mapping->source && (!is_after_call || thread->process->last_thread_number))
       publish_stores(mapping);
-    if (!(mapping->source || is_small(mapping) || has_child_ended) || !is_compared ||
-        (!is_after_call && !mapping->is_writable))
+    if (!(mapping->source || is_small(mapping) || has_child_ended ||
+          (mapping->is_cache && may_have_reply)) ||
+        !is_compared || (!is_after_call && !mapping->is_writable))
       continue;
     uint64_t ticks = __builtin_ia32_rdtsc();
-    if (mapping->is_settled && !mapping->is_stale && !has_child_ended &&
+    if ((mapping->is_settled || mapping->is_cache) && !mapping->is_stale && !has_child_ended &&
         ticks < mapping->next_ticks)
       continue;
     for (size_t offset = 0; offset < MIN(mapping->size, mapping->shadow_size); offset += PAGE_SIZE)
       if (!record_page(thread, mapping, offset, is_after_call))
         break;
+    uint64_t start =
+        mapping->is_cache ? MAX(mapping->next_ticks, ticks - CACHE_CREDIT_TICKS) : ticks;
     if (mapping->comparison_count++) // the first one also copies
       mapping->next_ticks =
-          ticks + (__builtin_ia32_rdtsc() - ticks) * mapping_count * SETTLED_TIME_DIVISOR;
+          start + (__builtin_ia32_rdtsc() - ticks) * mapping_count * SETTLED_TIME_DIVISOR;
     mapping->is_stale = false;
   }
   is_refresh_requested &= !is_after_call;
@@ -411,7 +430,7 @@ OUT_OF_LINE void record_file_write(struct record_thread *thread, const struct ca
                     : INVOKE(SYS_lseek, call->arguments[0], 0, SEEK_CUR) - call->result);
     uint64_t end = MIN(start + call->result, mapping->address + mapping->size);
     for (start = MAX(start, mapping->address); start < end; start += MAX_WATCHED_SIZE)
-      write_change(thread, start, (void *)start, MIN(end - start, MAX_WATCHED_SIZE), true);
+      write_change(thread, start, (void *)start, MIN(end - start, MAX_WATCHED_SIZE), true, false);
   }
 }
 

@@ -152,9 +152,13 @@ OUT_OF_LINE long execute_splice(struct record_thread *thread, struct call *call)
   return is_standard ? -EINVAL : invoke_call(thread);
 }
 
-// At the read end of a pipe the call writes memory, which the table does not describe.
-OUT_OF_LINE void check_vmsplice(struct record_thread *thread, const struct call *call) {
-  if (call->result > 0 && !(INVOKE(SYS_fcntl, call->arguments[0], F_GETFL) & O_ACCMODE))
+// Marks a gap if the call wrote output whose bytes cannot be recorded, or is a vmsplice at the read
+// end of a pipe, which writes memory that the table does not describe.
+OUT_OF_LINE void check_transfer(struct record_thread *thread, const struct call *call) {
+  if (call->number == SYS_sendmmsg || (call->number == SYS_splice && !thread->transfer.kind) ||
+      (call->number == SYS_sendfile && !is_mappable(get_source(call))) ||
+      (call->number == SYS_vmsplice &&
+       !(INVOKE(SYS_fcntl, call->arguments[0], F_GETFL) & O_ACCMODE)))
     write_event(thread, KIND_INPUT, CALL_UNSUPPORTED, 3,
                 ARGUMENTS(call->number, call->arguments[0], call->arguments[1]), 0);
 }

@@ -45,14 +45,10 @@ func (p *process) feedAvailable() (hasProgress bool, err error) {
 
 // feedEvent reports whether it consumed e. If not, it is called again with the same event.
 func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
-	if gap, isGap := event.FindGap(e, p.fedCount); isGap && !event.IsGapApproximated(e) {
+	if gap, isGap := event.FindGap(e, p.fedCount); isGap && !p.canPassGap(e) {
 		return p.haltAtGap(gap), nil
 	} else if isGap {
 		p.passGap(gap)
-	}
-	if isReservedMapping(e) {
-		return p.haltAtGap(event.Gap{Kind: event.GapUnsupportedCall, EventIndex: e.Index, FirstAccess: p.fedCount + 1,
-			Detail: fmt.Sprintf("the program mapped memory at %#x, as AddressSanitizer does, and replay needs that range", e.Result)}), nil
 	}
 	switch e.Kind {
 	case event.KindStart:
@@ -286,6 +282,8 @@ func (p *process) applyInput(owner *thread, e *event.Event) error {
 		return p.startImage(e)
 	case event.CallThreadCreate:
 		return p.createThread(owner, call, uint32(e.Result))
+	case event.CallUnsupported:
+		p.repeatProbedWrites(e)
 	case unix.SYS_EXIT:
 		p.releaseFutexes(owner, e)
 	case unix.SYS_CLOCK_GETTIME:

@@ -26,10 +26,11 @@ type foreignWriteSearch struct {
 	startTime, endTime int64
 	mappingTimes       map[[2]uint64]int64 // of code, by device and inode
 	detail             string              // of what was found
+	touchedFile        string
 }
 
-// findForeignWrite returns the gap that explains why the process did not make the expected call, or nil.
-func (p *process) findForeignWrite(expected *event.Event) *event.Gap {
+// findForeignWrite returns the gap that explains why the process did not make the expected call, or else Divergence.TouchedFile.
+func (p *process) findForeignWrite(expected *event.Event) (gap *event.Gap, touchedFile string) {
 	ctx, endIndex := p.session.lifetime, uint64(math.MaxUint64)
 	if expected != nil {
 		endIndex = expected.Index
@@ -50,9 +51,9 @@ func (p *process) findForeignWrite(expected *event.Event) *event.Gap {
 		}
 	}
 	if search.detail == "" {
-		return nil
+		return nil, search.touchedFile
 	}
-	return &event.Gap{Kind: event.GapUnsupportedCall, FirstAccess: 1, Detail: search.detail}
+	return &event.Gap{Kind: event.GapUnsupportedCall, FirstAccess: 1, Detail: search.detail}, ""
 }
 
 // visitEvents ignores an unreadable log, since the divergence is reported anyway.
@@ -92,6 +93,8 @@ func (s *foreignWriteSearch) addMemoryOwner(ctx context.Context, processIndex in
 		switch {
 		case e.Kind == event.KindEnd && e.Buffers.Find(event.RoleChangedFile) != nil:
 			s.detail = fmt.Sprintf("the modification time of the mapped file %q changed, so it may have been modified in place", e.Buffers.Find(event.RoleChangedFile))
+		case e.Kind == event.KindEnd && e.Buffers.Find(event.RoleTouchedFile) != nil:
+			s.touchedFile = string(e.Buffers.Find(event.RoleTouchedFile))
 		case hasEnded:
 		case isExecExit(e):
 			s.startTime, mappings = time, nil

@@ -51,12 +51,15 @@ func TestRecordedErrorIsInjected(t *testing.T) {
 
 func TestGapHaltsAfterEarlierOutput(t *testing.T) {
 	forEachMode(t, func(t *testing.T, options replay.Options) {
-		for _, statement := range []string{`ctypes.CDLL(None).mincore(0, 0, 0)`, `os.sendfile(1, os.open("/proc/version", os.O_RDONLY), 0, 4)`} {
+		for _, statement := range []string{`ctypes.CDLL(None).syscall(329, 0, 0, 0, -1)`, `os.sendfile(1, os.open("/proc/version", os.O_RDONLY), 0, 4)`} {
 			log, _ := shimtest.Record(t, python, "-uc", "import ctypes, os; print('before'); "+statement+"; print('after')")
 			session := startReplay(t, log, options)
 			result := session.requireStatus(t, replay.StatusGap)
 			if output := session.getOutcome(result).Stdout; output != "before\n" || result.Processes[0].Gap.Kind != event.GapUnsupportedCall {
 				t.Errorf("%s halted at %+v after output %q", statement, result.Processes[0].Gap, output)
+			}
+			if listed := log.ListProcesses()[0].Gaps; len(listed) != 1 || listed[0] != result.Processes[0].Gap {
+				t.Errorf("%s halted at %+v, but its recording lists the gaps %+v", statement, result.Processes[0].Gap, listed)
 			}
 		}
 	})

@@ -15,11 +15,6 @@ import (
 // replacedFiles matches what nearly every program maps, and what glibc's tools and package managers replace instead of writing it.
 var replacedFiles = regexp.MustCompile(`^/etc/ld\.so\.cache$|^/usr/(lib|share)/locale/|^/usr/.*/gconv-modules\.cache$`)
 
-// isReservedMapping reports whether e mapped memory over the replay shim.
-func isReservedMapping(e *event.Event) bool {
-	return e.Call == unix.SYS_MMAP && e.Result > 0 && e.Result < shm.ReservedEnd && uint64(e.Result)+e.Arguments[1] > shm.ShimAddress
-}
-
 // trackMapping notes what later calls need to know of the mapping that call made in e.
 func (p *process) trackMapping(call, e *event.Event) {
 	flags := call.Arguments[3]

@@ -1,11 +1,13 @@
 package replay
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
+	"reprise/internal/replay/shm"
 )
 
 // passUnrecordedWrite notes an input for which the kernel writes more memory than the call table describes.
@@ -24,4 +26,19 @@ func (p *process) passUnrecordedWrite(e *event.Event) {
 	if hasUnrecordedWrite && e.GetErrno() == 0 {
 		p.passGap(event.Gap{Kind: event.GapUnsupportedCall, EventIndex: e.Index, FirstAccess: p.fedCount + 1, Detail: fmt.Sprintf("not all output of a %v is recorded", e.Call)})
 	}
+}
+
+// repeatProbedWrites restores the memory that changed during a call that the table does not describe.
+func (p *process) repeatProbedWrites(e *event.Event) {
+	const addressSize = 8
+	for role, content := range e.Buffers.All() {
+		if role == event.RoleProbedWrite && len(content) > addressSize {
+			p.channel.Send(shm.CommandWrite, content[addressSize:], binary.LittleEndian.Uint64(content))
+		}
+	}
+}
+
+// canPassGap reports whether replay goes on past the gap of e. The buffers of an edited script may have other addresses than a probe saw.
+func (p *process) canPassGap(e *event.Event) bool {
+	return event.IsGapApproximated(e) && (p.editor == nil || e.Call != event.CallUnsupported)
 }

@@ -195,7 +195,7 @@ func (p *process) acceptEvent(verified *check) error {
 func (p *process) newDivergence(expected, actual *event.Event, reason string) *Divergence {
 	divergence := &Divergence{Process: p.index, Access: p.enteredCount + 1, Reason: reason, Gap: p.findLikelyCause(expected)}
 	if divergence.Gap == nil && p.session.reference == nil {
-		divergence.Gap = p.findForeignWrite(expected)
+		divergence.Gap, divergence.TouchedFile = p.findForeignWrite(expected)
 	}
 	if expected != nil {
 		divergence.Expected, divergence.Access = new(*expected), cmp.Or(expected.Access, divergence.Access)

@@ -85,7 +85,7 @@ func TestStoppedCluster(t *testing.T) {
 
 // A call that the shim cannot capture ends the replay of its process.
 func testNextStopsAtAGap(t *testing.T, cluster *testcluster.Cluster) {
-	const script = "import ctypes; ctypes.CDLL(None).mincore(0, 0, 0); print('after')"
+	const script = "import ctypes; ctypes.CDLL(None).syscall(329, 0, 0, 0, -1); print('after')"
 	cluster.RequireSuccess("record", "--run", "gap", "--", "/usr/bin/python3", "-c", script)
 	requireContains(t, cluster.RequireSuccess("debug", "gap", "--batch", "-e", "next 1000"), "stopped at a GAP unsupported_call")
 }

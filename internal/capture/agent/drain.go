@@ -87,13 +87,13 @@ func (a *Agent) drainProcess(p *process) (hasBacklog bool) {
 	if s.processes[p.source] == nil {
 		return false
 	}
-	isDrained := p.source.HasEnded()
+	isDrained := p.hasEnded()
 	if freeSize := a.getFreeMemory(s.run); !isDrained && !a.isPaused && freeSize > 0 {
 		isDrained = a.readEvents(p, min(freeSize, maxVisitSize))
 		hasBacklog = !isDrained && p.heldEvent == nil
 	}
 	switch {
-	case p.source.HasEnded():
+	case p.hasEnded():
 		a.exits.forgetProcess(p)
 		if p.source.IsReleased() {
 			delete(s.processes, p.source)

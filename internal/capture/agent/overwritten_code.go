@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -14,7 +13,7 @@ const maxMappedCodeCount = 256
 
 // mappedCode is a file of which a process has an executable mapping. If it is overwritten in place, the code of that process changes.
 type mappedCode struct {
-	file    *os.File
+	*blob
 	version fileVersion
 	path    string // the name of file may be that of a descriptor
 }
@@ -37,12 +36,32 @@ func (p *process) addMappedCode(mapping *event.Event, code mappedCode) {
 	}
 }
 
-// markOverwrittenCode adds the path of each modified file to the End of the process, as event.RoleChangedFile.
-func (p *process) markOverwrittenCode(end *event.Event) {
-	for _, code := range p.mappedCode {
-		if _, isModified := code.readState(); isModified {
-			end.Buffers = slices.Clip(end.Buffers).Append(event.RoleChangedFile, []byte(code.path))
+// markOverwrittenCode adds the path of each file with a new modification time to the End of p. It returns false while those are hashed.
+func (a *Agent) markOverwrittenCode(p *process, end *event.Event) (isReady bool) {
+	if p.codeCheck == nil {
+		modified := slices.DeleteFunc(p.mappedCode, func(code mappedCode) bool {
+			_, isModified := code.readState()
+			return !isModified
+		})
+		p.mappedCode = nil
+		if len(modified) == 0 {
+			return true
 		}
+		p.codeCheck = startHeldTask(a, p, func() event.Buffers { return describeModifiedCode(modified) })
 	}
-	p.mappedCode = nil
+	if p.codeCheck.isDone {
+		end.Buffers = slices.Concat(end.Buffers, p.codeCheck.result)
+	}
+	return p.codeCheck.isDone
+}
+
+func describeModifiedCode(modified []mappedCode) (paths event.Buffers) {
+	for _, code := range modified {
+		role := event.RoleTouchedFile
+		if code.verify() != nil {
+			role = event.RoleChangedFile
+		}
+		paths = paths.Append(role, []byte(code.path))
+	}
+	return paths
 }

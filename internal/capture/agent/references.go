@@ -46,10 +46,10 @@ type mappedFile struct {
 // is, while the file that e maps is being looked up.
 func (a *Agent) addReferences(p *process, e *event.Event) (isReady bool) {
 	a.applyCheckpointEvent(p, e)
-	if e.Kind == event.KindEnd {
-		p.markOverwrittenCode(e)
+	if e.Kind == event.KindEnd && !a.markOverwrittenCode(p, e) {
+		return false
 	}
-	if isCodeRead := p.code.applyEvent(e); isCodeRead || len(e.Buffers) > maxEventSize {
+	if isCodeRead := p.code.applyEvent(e); isCodeRead || len(e.Buffers) > maxEventSize || isLargeMapping(e) {
 		a.referenceBuffers(p.script.run, e)
 	}
 	if len(e.Buffers) > maxEventSize {
@@ -57,6 +57,12 @@ func (a *Agent) addReferences(p *process, e *event.Event) (isReady bool) {
 		*e = replaceByGap(e, p.source.GetPosition().AccessCount, event.GapUnsupportedCall, detail)
 	}
 	return e.Call != unix.SYS_MMAP || a.referenceMappedFile(p, e)
+}
+
+// isLargeMapping reports whether e has the copy of a cache, which many processes map with the same content.
+func isLargeMapping(e *event.Event) bool {
+	const minSize = 1 << 20
+	return e.Call == unix.SYS_MMAP && e.Arguments[2] == unix.PROT_READ && e.Arguments[3]&unix.MAP_SHARED != 0 && len(e.Buffers) > minSize
 }
 
 // referenceBuffers moves the large payloads and mapped ranges of e into blobs.
@@ -114,7 +120,7 @@ func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
 	}
 	if file.blob != nil { // without it, event.FindGap reports the mapping as a gap
 		p.script.run.addBlob(file.blob)
-		p.addMappedCode(e, mappedCode{file.blob.file, version, key.path})
+		p.addMappedCode(e, mappedCode{file.blob, version, key.path})
 		e.Buffers = slices.Clip(e.Buffers).Append(event.RoleFileContent|event.RoleReference, file.blob.hash[:])
 		if file.blob.changeTime != version.changed {
 			e.Buffers = e.Buffers.Append(event.RoleChangedFile, nil)

@@ -72,6 +72,7 @@ type process struct {
 	code       codeTracker
 	checkpoint checkpointState
 	mappedCode []mappedCode
+	codeCheck  *heldTask[event.Buffers]
 	// heldEvent was read and waits for the hash of the file that it maps.
 	heldEvent *event.Event
 	// drainedPass is the latest pass that left none of the process's events in the ring.
@@ -81,6 +82,9 @@ type process struct {
 	hasExited         bool
 	orphanedTime      time.Time // since when the process has had neither a PID nor a parent
 }
+
+// hasEnded reports whether the last event of p has entered a batch.
+func (p *process) hasEnded() bool { return p.source.HasEnded() && p.heldEvent == nil }
 
 func (p *process) markExited(waitStatus int64) {
 	p.hasExited = true

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
-	"reprise/testbed/knownissue"
 )
 
 // libraryUser prints a constant of the library argv[1] before and after it executes the statement argv[2].
@@ -73,11 +72,11 @@ while value.value == 1: __import__("time").sleep(0.01)`, func() {})
 	if err := writer.Wait(); err != nil {
 		t.Fatal(err)
 	}
-	var err error
-	if replayed := cluster.RunCommand("replay", "job"); replayed.ExitStatus != 1 {
-		err = fmt.Errorf("the replay is %+v, expected a divergence", replayed)
+	replayed := cluster.RunCommand("replay", "job")
+	isWatched := testcluster.RequireOutput(t, cluster.NewProgramCommand("stat", "--format=%m", library)) == "/\n"
+	if replayed.ExitStatus != 1 || isWatched && !strings.Contains(replayed.Stderr, library+`" has a new modification time`) {
+		t.Errorf("the replay is %+v, expected a divergence that names the library as a possible cause", replayed)
 	}
-	knownissue.ExpectIntermittentFailure(t, "touched-library-explains-divergence", "may have been modified in place", err) // only on the mount of /
 }
 
 // recordLibraryUser runs onSaved and then statement, once the stores have the original library.

@@ -151,7 +151,7 @@ func TestUncapturedEffectsAreGaps(t *testing.T) {
 	for detail, script := range map[string]string{
 		"shared writable memory": `import mmap; mmap.mmap(-1, 4096)`,
 		"vmsplice(":              `import ctypes, os; source, sink = os.pipe(); os.write(sink, b"x"); byte = ctypes.c_char(); assert ctypes.CDLL(None).vmsplice(source, (ctypes.c_long * 2)(ctypes.addressof(byte), 1), 1, 0) == 1`,
-		"is not supported":       `import ctypes; ctypes.CDLL(None).mincore(0, 0, 0)`,
+		"pkey_mprotect(0x0, 0x0) is not supported": `import ctypes; ctypes.CDLL(None).syscall(329, 0, 0, 0, -1)`,
 	} {
 		log, _ := shimtest.Record(t, python, "-c", script)
 		if gaps := log.ListProcesses()[0].Gaps; len(gaps) != 1 || gaps[0].Kind != event.GapUnsupportedCall || !strings.Contains(gaps[0].Detail, detail) {

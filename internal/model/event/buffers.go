@@ -65,6 +65,7 @@ const (
 	RoleWatchedNamespace
 	// RoleChangedFile is empty, and says that a mapped file had another change time when the agent read it. Its content may be the same.
 	// In an End it is the path of a library that was modified after the process had mapped it.
+	// In a CallMappedChange it marks the first change of a large read-only mapping.
 	RoleChangedFile
 	// RoleUnhooked is empty, and says that the shim could not hook the library that mmap mapped.
 	RoleUnhooked
@@ -76,6 +77,10 @@ const (
 	RolePairInodes
 	// RoleHandlerSetup is the shim's struct handler_setup, in the Entry of a CallSignal whose thread has an alternate stack.
 	RoleHandlerSetup
+	// RoleProbedWrite is an address of 8 bytes and the bytes that changed there during one of the ProbedCalls. An empty one precedes them.
+	RoleProbedWrite
+	// RoleTouchedFile is the path of a library whose modification time, but not its content, had changed by the End of the process.
+	RoleTouchedFile
 
 	// RoleReference is a flag: the buffer holds the Hash of the blob with the bytes.
 	RoleReference Role = 0x80

@@ -45,6 +45,10 @@ const (
 	FeatureCopyCalls
 	// FeatureSerialBLAS says that OpenBLAS gets one thread, also if OPENBLAS_NUM_THREADS is set.
 	FeatureSerialBLAS
+	// FeatureMappedCaches says that SSSD's client library does not map its cache, and that the shim compares other large caches.
+	FeatureMappedCaches
+	// FeatureProbedCalls says that the shim records RoleProbedWrite, and an unknown command of SIOCETHTOOL as CallUnsupported.
+	FeatureProbedCalls
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -70,6 +71,13 @@ type Gap struct {
 	Detail      string `json:"detail,omitempty"`
 }
 
+const sharedMemoryDetail = "shared writable memory"
+
+// IsSharedMemory reports whether the gap is that of a shared writable mapping.
+func (g Gap) IsSharedMemory() bool {
+	return g.Kind == GapUnsupportedCall && strings.HasSuffix(g.Detail, sharedMemoryDetail)
+}
+
 // Indexes into the Arguments of a KindGap event.
 const (
 	gapKind = iota
@@ -134,6 +142,10 @@ func classifyInput(e *Event) (GapKind, string) {
 		return 0, "" // a child that the agent cannot watch reports that itself
 	case e.Call == CallUnsupported && e.Arguments[0] == unix.SYS_CLONE:
 		return GapUnsupportedCall, "the process entered a PID namespace in which the agent cannot watch it"
+	case isProbed(e):
+		return GapUnsupportedCall, fmt.Sprintf("the output of %s(%#x, %#x) may be incomplete", Call(e.Arguments[0]), e.Arguments[1], e.Arguments[2])
+	case e.Call == CallMappedChange && e.Buffers.Find(RoleChangedFile) != nil:
+		return GapUnsupportedCall, "a large mapped file is being modified, and not every change may be recorded"
 	case e.Call == CallUnsupported:
 		return GapUnsupportedCall, fmt.Sprintf("%s(%#x, %#x) is not supported", Call(e.Arguments[0]), e.Arguments[1], e.Arguments[2])
 	case e.Call == unix.SYS_UNSHARE && e.Arguments[0]&unix.CLONE_NEWPID != 0,
@@ -152,6 +164,9 @@ func classifyInput(e *Event) (GapKind, string) {
 
 func checkMapping(e *Event) string {
 	length, protection, flags := e.Arguments[1], e.Arguments[2], e.Arguments[3]
+	if isReservedMapping(e) {
+		return fmt.Sprintf("the program mapped memory at %#x, as AddressSanitizer does, and replay needs that range", e.Result)
+	}
 	if lacksMappedContent(e) {
 		return fmt.Sprintf("the mapped file %q could not be saved", e.Buffers.Find(RoleFilePath))
 	}
@@ -163,20 +178,39 @@ func checkMapping(e *Event) string {
 	}
 	isSemaphore := length == SemaphoreSize && bytes.HasPrefix(e.Buffers.Find(RoleFilePath), []byte(SemaphorePathPrefix))
 	if flags&unix.MAP_SHARED != 0 && protection&unix.PROT_WRITE != 0 && !isSemaphore {
-		return fmt.Sprintf("mmap of %d bytes of shared writable memory", length)
+		return fmt.Sprintf("mmap of %d bytes of %s", length, sharedMemoryDetail)
 	}
 	return ""
+}
+
+// The replay shim and its channels occupy the addresses from ReservedStart to ReservedEnd.
+const ReservedStart, ReservedEnd = 0x6000_0000_0000, 0x6100_0000_0000
+
+func isReservedMapping(e *Event) bool {
+	return e.Result < ReservedEnd && uint64(e.Result)+e.Arguments[1] > ReservedStart
+}
+
+func isProbed(e *Event) bool {
+	return e.Call == CallUnsupported && e.Buffers.Find(RoleProbedWrite) != nil
 }
 
 func lacksMappedContent(e *Event) bool {
 	return e.Arguments[3]&unix.MAP_ANONYMOUS == 0 && e.Buffers.Find(RoleFileContent) == nil && e.Buffers.Find(RoleFileContent|RoleReference) == nil
 }
 
-// IsGapApproximated reports whether replay continues past the gap that e implies: a
-// preemption or parallel threads; shared writable memory, which it makes private; or an exec by a user who may not
-// open the ring, or an excluded script, which are hidden as a setuid program is. If what is missing affects any
-// call, that call is a divergence.
+// IsGapApproximated reports whether replay continues past the gap that e implies. If what is missing affects a call, replay halts there.
 func IsGapApproximated(e *Event) bool {
-	return e.Kind == KindInput && (e.Call == CallPreempt || e.Call == CallParallel || e.Call == unix.SYS_MMAP && !lacksMappedContent(e) ||
-		e.Call == CallUnrecordedExec && (e.Arguments[0] == uint64(unix.EACCES) || e.Arguments[0] == SourcedExcludedScript))
+	if e.Kind != KindInput {
+		return false
+	}
+	switch e.Call {
+	case CallPreempt, CallParallel, CallMappedChange:
+		return true
+	case unix.SYS_MMAP: // shared memory becomes private
+		return !lacksMappedContent(e) && !isReservedMapping(e)
+	case CallUnrecordedExec: // the program is a hidden component, as a setuid one is
+		return e.Arguments[0] == uint64(unix.EACCES) || e.Arguments[0] == SourcedExcludedScript
+	default:
+		return isProbed(e)
+	}
 }

@@ -23,3 +23,12 @@ func init() {
 		specs[call] = Spec{Name: name, Flags: FlagUnsupported}
 	}
 }
+
+// ProbedCalls affect the caller only through their result and the memory that their arguments lead to. If the table does not describe
+// such a call, the shim compares that memory before and after it (client/record_probe.c), and replay goes on past the gap.
+var ProbedCalls = []Call{
+	unix.SYS_IOCTL, unix.SYS_FCNTL, unix.SYS_ACCT, unix.SYS_BPF, unix.SYS_CACHESTAT, unix.SYS_FANOTIFY_INIT, unix.SYS_FANOTIFY_MARK,
+	unix.SYS_KEXEC_FILE_LOAD, unix.SYS_KEXEC_LOAD, unix.SYS_LISTNS, unix.SYS_LSM_GET_SELF_ATTR, unix.SYS_LSM_LIST_MODULES,
+	unix.SYS_LSM_SET_SELF_ATTR, unix.SYS_MIGRATE_PAGES, unix.SYS_MINCORE, unix.SYS_MOVE_PAGES, unix.SYS_PERF_EVENT_OPEN,
+	unix.SYS_PROCESS_VM_READV, unix.SYS_QUOTACTL, unix.SYS_QUOTACTL_FD, unix.SYS_REBOOT, unix.SYS_SYSFS, unix.SYS_USTAT, unix.SYS_VHANGUP,
+}

@@ -78,6 +78,8 @@ type Divergence struct {
 	WasPreempted    bool   `json:"after_concurrent_threads,omitempty"`
 	// HasSharedMemory is true if the process or an ancestor had mapped shared memory, which replay makes private.
 	HasSharedMemory bool `json:"after_shared_memory,omitempty"`
+	// TouchedFile is a library whose modification time changed while the process had it loaded.
+	TouchedFile string `json:"touched_file,omitempty"`
 }
 
 // Gap is one gap of the recording.
@@ -142,16 +144,16 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 	}
 	if divergence := result.Divergence; divergence != nil {
 		summary.Divergence = describeDivergence(processes[divergence.Process].Name, divergence, formatter)
-		summary.Divergence.HasSharedMemory = hasPassedUnsupportedCall(processes, divergence.Process, divergence.Access)
+		summary.Divergence.HasSharedMemory = hasMappedSharedMemory(processes, divergence.Process, divergence.Access)
 	}
 	return summary
 }
 
-// hasPassedUnsupportedCall reports whether such a gap precedes the access, or the forks that lead to its process.
+// hasMappedSharedMemory reports whether such a gap precedes the access, or the forks that lead to its process.
 // Shared memory is the only one of them past which a process is replayed.
-func hasPassedUnsupportedCall(processes []event.Process, index int, access uint64) bool {
+func hasMappedSharedMemory(processes []event.Process, index int, access uint64) bool {
 	for ; index != event.NoParent; index, access = processes[index].Parent, processes[index].ForkAccess {
-		if slices.ContainsFunc(processes[index].Gaps, func(gap event.Gap) bool { return gap.Kind == event.GapUnsupportedCall && gap.FirstAccess <= access }) {
+		if slices.ContainsFunc(processes[index].Gaps, func(gap event.Gap) bool { return gap.IsSharedMemory() && gap.FirstAccess <= access }) {
 			return true
 		}
 	}
@@ -184,7 +186,7 @@ func (s *Summary) addGap(process *event.Process, gap event.Gap, hasHalted bool) 
 
 func describeDivergence(processName string, divergence *replay.Divergence, formatter *display.Formatter) *Divergence {
 	described := &Divergence{Process: processName, Access: divergence.Access, Expected: divergence.ExpectedText, Actual: divergence.Reason,
-		WasPreempted: divergence.Gap != nil && divergence.Gap.Kind == event.GapConcurrentThreads}
+		TouchedFile: divergence.TouchedFile, WasPreempted: divergence.Gap != nil && divergence.Gap.Kind == event.GapConcurrentThreads}
 	switch {
 	case divergence.Expected != nil && divergence.Actual != nil:
 		described.Expected, described.Actual = formatter.FormatMismatch(divergence.Expected, divergence.Actual)
@@ -256,6 +258,10 @@ func (s *Summary) WriteText(output io.Writer) error {
 	if divergence := s.Divergence; divergence != nil {
 		headline := map[replay.Status]string{replay.StatusDiverged: "diverged", replay.StatusGap: "halted: after a gap, the replay differs"}[s.Status]
 		fmt.Fprintf(&text, "reprise: %s at %s:%d\n  expected: %s\n  actual:   %s\n", headline, display.Escape(divergence.Process), divergence.Access, divergence.Expected, divergence.Actual)
+		if divergence.TouchedFile != "" {
+			fmt.Fprintf(&text, "  The library %q has a new modification time and the same content. If it was rewritten in place, that may be the cause.\n",
+				divergence.TouchedFile)
+		}
 		if divergence.HasSharedMemory {
 			text.WriteString("  The process had shared memory. What the kernel or another process wrote there is not recorded, and may be the cause.\n")
 		}

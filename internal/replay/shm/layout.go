@@ -14,12 +14,14 @@
 // The C declarations of these types are generated from this file.
 package shm
 
+import "reprise/internal/model/event"
+
 import "unsafe"
 
 // The address space of a replayed process. Linux maps nothing between ShimAddress and
 // ReservedEnd by itself, so recorded addresses never collide with these.
 const (
-	ShimAddress    = 0x6000_0000_0000
+	ShimAddress    = event.ReservedStart
 	ArenaAddress   = 0x6001_0000_0000
 	ContextAddress = 0x6010_0000_0000 // an array of Context, indexed by thread
 	// ProcessorAddress is a page with the processor.Table to emulate. The pages from
@@ -27,7 +29,7 @@ const (
 	ProcessorAddress       = 0x6018_0000_0000
 	InstructionAreaAddress = ProcessorAddress + 4096
 	ScratchAddress         = 0x6020_0000_0000 // mappings that only an edited script makes
-	ReservedEnd            = 0x6100_0000_0000
+	ReservedEnd            = event.ReservedEnd
 )
 
 // Geometry of the arena.

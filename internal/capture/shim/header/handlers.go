@@ -69,6 +69,7 @@ var handlers = []handler{
 
 	{function: "get_reported_result", calls: []event.Call{event.CallPreempt, event.CallResume, event.CallFault, event.CallParallel,
 		event.CallTLSRead, event.CallTLSWrite, event.CallRandomBytes, event.CallCipherKey}},
+	{function: "execute_probed_call", calls: []event.Call{event.CallUnsupported}, feature: event.FeatureProbedCalls},
 	{function: "execute_instruction", calls: []event.Call{event.CallInstruction}},
 	{function: "execute_semaphore", calls: []event.Call{event.CallSemaphoreWait, event.CallSemaphorePost, event.CallSemaphoreValue}},
 }
@@ -92,7 +93,15 @@ func writeHandlers(output *bytes.Buffer) {
 			statements[call] += fmt.Sprintf(" if (%s) return %s(thread, call);", condition, h.function)
 		}
 	}
-	output.WriteString("\n\n#define HANDLER_CASES")
+	output.WriteString("\n\n#define PROBED_ARGUMENTS(number) (") // as a mask
+	for _, call := range event.ProbedCalls {
+		mask := 1<<event.MaxArgumentCount - 1
+		if call == unix.SYS_IOCTL || call == unix.SYS_FCNTL {
+			mask = 1 << 2
+		}
+		fmt.Fprintf(output, "number == %d ? %#x : ", call, mask)
+	}
+	output.WriteString("0)\n\n#define HANDLER_CASES")
 	for call := range event.CallCount {
 		if statements[call] != "" {
 			fmt.Fprintf(output, " \\\n  case %d: /* %v */%s break;", call, call, statements[call])

@@ -93,11 +93,16 @@ var libcFunctions = []hookedFunction{
 	{"STEP", "pthread_mutex_unlock", "", 0},
 }
 
-// defaultVariables are what getenv returns for variables that are not set. They keep thread
-// pools from spinning, which takes the run lock from the thread that they wait for.
-var defaultVariables = []struct{ name, value string }{
-	{"OPENBLAS_NUM_THREADS", "1"},
-	{"GOMP_SPINCOUNT", "0"},
+// defaultVariables are what getenv returns for variables that are not set.
+var defaultVariables = []struct {
+	name, value string
+	feature     event.Features
+}{
+	// A thread pool that spins takes the run lock from the thread that it waits for.
+	{"OPENBLAS_NUM_THREADS", "1", 0},
+	{"GOMP_SPINCOUNT", "0", 0},
+	// libnss_sss then sends each lookup to sssd, which rewrites the cache while its clients read it.
+	{"SSS_NSS_USE_MEMCACHE", "NO", event.FeatureMappedCaches},
 }
 
 func writeHooks(output *bytes.Buffer, functions []hookedFunction, suffix, condition string) {
@@ -127,7 +132,7 @@ func writeHookTable(output *bytes.Buffer) {
 	}
 	output.WriteString("\n\n#define DEFAULT_VARIABLES(X)")
 	for _, variable := range defaultVariables {
-		fmt.Fprintf(output, " X(%q, %q)", variable.name, variable.value)
+		fmt.Fprintf(output, " X(%q, %q, %#x)", variable.name, variable.value, variable.feature)
 	}
 	output.WriteString("\n")
 }

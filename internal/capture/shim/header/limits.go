@@ -52,6 +52,9 @@ var limits = []constant{
 	{"NEW_FILE_MAX_SIZE", 4 << 20},
 	{"SHARED_FILE_MAX_SIZE", 16 << 20},
 	{"MAX_INLINE_SIZE", 1 << 30},
+	{"CACHE_AGE_SECONDS", 24 * 60 * 60},
+	{"CACHE_RING_PERCENT", 50},                     // beyond this usage of the ring, caches are neither copied nor compared
+	{"CACHE_CREDIT_TICKS", 1 << 32},                // the comparisons of a cache may use their share of this much idle time at once
 	{"STALL_SLEEP", uint64(50 * time.Microsecond)}, // timer slack makes it about twice as long
 
 	// Comparing a mapping with its shadow copy takes about 90 µs per MiB, up to twice for each access.
@@ -74,6 +77,12 @@ var limits = []constant{
 	{"MAX_SHIM_SIZE", 256 << 10},
 	{"UNMOUNT_RETRY_COUNT", 25},
 	{"UNMOUNT_RETRY_INTERVAL", uint64(10 * time.Millisecond)},
+
+	// See client/record_probe.c.
+	{"PROBED_WORD_COUNT", 16},        // at the start of an argument's structure, which may be pointers
+	{"PROBED_PAGES_PER_POINTER", 17}, // which cover 64 KiB
+	{"PROBED_WORD_DIVISOR", 5},       // for each further level, so 3 words and then none
+	{"MAX_PROBED_PAGE_COUNT", 512},
 
 	{"COPY_BUFFER_SIZE", 128 << 10},
 	{"TRANSFER_QUOTA_DIVISOR", 128}, // what a process sends to sockets with sendfile takes at most 1/128 of the ring per second
@@ -133,6 +142,8 @@ var limits = []constant{
 
 	// Kernel constants that the headers of older C libraries lack.
 	{"ADVICE_POPULATE_WRITE", unix.MADV_POPULATE_WRITE},
+	{"ADVICE_POPULATE_READ", unix.MADV_POPULATE_READ},
+	{"USERFAULTFD_TYPE", 0xaa},    // UFFDIO
 	{"RESTORER_FLAG", 0x04000000}, // SA_RESTORER
 	{"AUTODISARM_FLAG", 1 << 31},  // SS_AUTODISARM
 	{"SYSTEM_ARCHITECTURE", unix.AUDIT_ARCH_X86_64},

@@ -17,9 +17,11 @@ type mappingFacts struct {
 	// HasKnownProtocol says that it is a packet ring or a region of SQLite's WAL index, and the process can have a view.
 	HasKnownProtocol bool
 	// IsUnreachable says that the agent cannot open it: it is deleted, or in a file system of the script's own.
-	IsUnreachable    bool
-	IsRecent         bool // changed within NEW_FILE_AGE_SECONDS
-	IsInstalled      bool // under INSTALLED_FILE_PREFIX
+	IsUnreachable bool
+	IsRecent      bool // changed within NEW_FILE_AGE_SECONDS
+	IsInstalled   bool // under INSTALLED_FILE_PREFIX
+	// IsUpdatedInPlace says that its last change was a write, within CACHE_AGE_SECONDS, and that the ring has room for a copy.
+	IsUpdatedInPlace bool
 	IsOpenForWriting bool
 }
 
@@ -29,6 +31,7 @@ type mappingActions struct {
 	Watch         bool // record its changes
 	InlineContent bool // write it to the ring, because the agent might not find it
 	WatchSettled  bool // within a time budget
+	WatchCache    bool // after each receive or wait, within a time budget, also if it exceeds MAX_WATCHED_SIZE
 	AddSites      bool
 }
 
@@ -42,6 +45,8 @@ func decideMapping(f mappingFacts) (actions mappingActions) {
 	actions.CreateView = f.HasKnownProtocol && isSharedWritable && f.IsReadable && !f.IsExecutable && !f.IsFixed && f.IsAtStart
 	actions.Watch = isData && (!isSettled || f.IsShared && !f.IsInstalled)
 	actions.WatchSettled = actions.Watch && isSettled
+	// A daemon may store to such a file when the script asks it for an entry.
+	actions.WatchCache = actions.Watch && f.IsShared && f.IsReadable && !f.IsWritable && f.IsMedium && f.IsAtStart && f.IsUpdatedInPlace
 	actions.InlineContent = f.IsReadable && f.IsInlinable && (isNew || actions.Watch && f.IsSmall || f.IsUnreachable || !f.IsRegular)
 	// Writable segments have sites too, for their pointers to the vsyscall page.
 	actions.AddSites = f.IsRegular && !f.IsShared && (f.IsExecutable || f.IsFixed && f.IsWritable)
