@@ -148,6 +148,17 @@
 #define OBSTACLE_FORMAT 0x2
 #define OBSTACLE_LOADER 0x3
 #define OBSTACLE_REPRISE 0x4
+#define CAPABILITY_QUERIES 0x1
+#define CAPABILITY_REMAPPING 0x2
+#define CAPABILITY_LIMITS 0x4
+#define CAPABILITY_AGENT 0x8
+#define CAPABILITY_HELPERS 0x10
+#define CAPABILITY_UNFILTERED 0x20
+#define CAPABILITY_EXECVEAT 0x40
+#define CAPABILITY_EXEC_CHECK 0x80
+#define CAPABILITY_RECORDED_EXEC 0x100
+#define FILTERED_CAPABILITIES 0x3f
+#define PERSISTENTLY_FILTERED_CAPABILITIES 0x38
 #define QUERY_COMMAND 0x63
 #define QUERY_FILE 0x66
 #define QUERY_INTERPRETER 0x69
@@ -1444,6 +1455,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   call_handler forbid_checkpoints; \
   call_handler enter_strict_mode; \
   call_handler install_filter; \
+  call_handler install_landlock_rules; \
   call_handler execute_address_space_limit; \
   call_handler execute_limit_variant; \
   call_handler execute_file_limit; \
@@ -1523,6 +1535,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   case 322: /* execveat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
   case 436: /* close_range */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
   case 441: /* epoll_pwait2 */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
+  case 446: /* landlock_restrict_self */ if (HAS_FEATURE(0x0)) return install_landlock_rules(thread, call); break; \
   case 515: /* thread_create */ if (HAS_FEATURE(0x0)) return execute_clone(thread, call); break; \
   case 517: /* preempt */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
   case 518: /* fault */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \

@@ -195,6 +195,7 @@ void check_transfer(struct record_thread *thread, const struct call *call);
 void add_transfer(struct record_thread *thread, const struct call *call);
 
 // record_annotate.c
+char *format_descriptor_link(char *link, int descriptor);
 long read_descriptor_path(int descriptor, char *path);
 void remember_file(int descriptor, const char *path);
 void annotate_call(struct record_thread *thread, const struct call *call);
@@ -238,7 +239,8 @@ bool is_exec_excluded(const char *path, uint64_t argv);
 void check_opened_script(struct record_thread *thread, const struct call *call);
 
 // record_seccomp.c
-extern bool has_seccomp_filter;
+extern uint32_t denials, persistent_denials; // shim.Capabilities; an exec keeps only the latter
+#define IS_PERMITTED(capability) (!((denials | persistent_denials) & CAPABILITY_##capability))
 void kill_strict_thread(struct record_thread *thread);
 
 // record_identity.c
@@ -247,6 +249,7 @@ bool is_executable_path_current(void);
 void protect_program(int program);
 const char *get_shim_path(void);
 long open_shim(void);
+void protect_segment(uint64_t address, size_t size, int protection);
 void initialize_identity(int program, uint64_t *stack, const char *parameters);
 void replace_auxiliary_vector(void);
 bool has_new_pid_namespace(void);
@@ -307,6 +310,6 @@ struct program {
   char interpreter[256];
 };
 bool read_program(int descriptor, struct program *program);
-int find_obstacle(int descriptor);
+int find_obstacle(int descriptor, struct program *program);
 bool reserve_scratch(struct record_thread *thread, size_t size);
 long execute_exec(struct record_thread *thread, const struct call *call);

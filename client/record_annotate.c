@@ -1,11 +1,16 @@
 // Adds what only the kernel knows about a call: socket addresses and file identities.
 #include "record.h"
 
+char *format_descriptor_link(char *link, int descriptor) {
+  append_number(append_string(link, "/proc/self/fd/"), (uint32_t)descriptor, 10, 1);
+  return link;
+}
+
 // Returns the length of the path, which is also terminated, or an error.
 long read_descriptor_path(int descriptor, char *path) {
   char link[32];
-  append_number(append_string(link, "/proc/self/fd/"), (uint32_t)descriptor, 10, 1);
-  long size = INVOKE(SYS_readlink, link, path, MAX_PATH_SIZE - 1);
+  long size =
+      INVOKE(SYS_readlink, format_descriptor_link(link, descriptor), path, MAX_PATH_SIZE - 1);
   path[size < 0 ? 0 : size] = 0;
   return size;
 }
@@ -108,7 +113,7 @@ static int decide_mapping(const struct process *process, const struct call *call
     const struct decision_node *node = &nodes[branch - LEAF_LIMIT];
     branch = node->branches[node->fact != FACT_IS_OPEN_FOR_WRITING
                                 ? facts[node->fact]
-                                : !has_seccomp_filter &&
+                                : IS_PERMITTED(QUERIES) &&
                                       INVOKE(SYS_fcntl, call->arguments[4], F_GETFL) & O_RDWR];
   }
   return branch;

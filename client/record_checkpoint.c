@@ -61,7 +61,7 @@ OUT_OF_LINE void serve_checkpoint_request(struct record_thread *thread) {
   uint64_t mask, token = EXCHANGE(ring->checkpoint_token, 0);
   if (!token)
     return write_event(thread, KIND_INPUT, CALL_CHECKPOINT, 0, NULL, 0);
-  if (has_seccomp_filter || thread->is_strict || ring->has_subreaper || has_omitted_pages ||
+  if (!IS_PERMITTED(HELPERS) || !IS_PERMITTED(AGENT) || ring->has_subreaper || has_omitted_pages ||
       INVOKE(SYS_prctl, PR_GET_CHILD_SUBREAPER, &is_subreaper) || is_subreaper)
     return;
   description = (struct recorded_process){.token = token,

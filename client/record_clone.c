@@ -36,8 +36,8 @@ void initialize_process(struct record_thread *thread, struct process *process,
 static void start_process(struct record_thread *thread) {
   struct chunk_header *chunk = thread->process->chunk;
   uint32_t outer_id = chunk->pid;
-  bool has_new_namespace =
-      outer_id ? outer_id != (uint32_t)thread->id : !has_seccomp_filter && !INVOKE(SYS_getppid, 0);
+  bool has_new_namespace = outer_id ? outer_id != (uint32_t)thread->id
+                                    : IS_PERMITTED(QUERIES) && !INVOKE(SYS_getppid, 0);
   if (has_new_namespace && !chunk->init_pid)
     chunk->init_pid = outer_id;
   STORE(chunk->pid, thread->start_arguments[2] = thread->id);

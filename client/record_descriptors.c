@@ -56,7 +56,7 @@ static void add_socket_state(struct thread *thread, int descriptor) {
     write_buffer(thread, ROLE_LOCAL_ADDRESS, &address, local_size);
   if (!INVOKE(SYS_getpeername, descriptor, &address, &size))
     write_buffer(thread, ROLE_REMOTE_ADDRESS, &address, size);
-  else if (!has_seccomp_filter &&
+  else if (IS_PERMITTED(QUERIES) &&
            !INVOKE(SYS_getsockopt, descriptor, SOL_SOCKET, SO_PEERNAME, &address, &local_size))
     write_buffer(thread, ROLE_REMOTE_ADDRESS, &address, local_size);
 }
@@ -67,9 +67,9 @@ static void write_descriptor_state(struct record_thread *thread, int descriptor,
   int socket_type = SOCK_STREAM;
   long open_flags = O_RDWR;
   *path = 0;
-  if (descriptor == AT_FDCWD && !has_seccomp_filter)
+  if (descriptor == AT_FDCWD && IS_PERMITTED(QUERIES))
     INVOKE(SYS_getcwd, path, sizeof path);
-  if (descriptor != AT_FDCWD && identify_descriptor(descriptor, &status) && !has_seccomp_filter) {
+  if (descriptor != AT_FDCWD && identify_descriptor(descriptor, &status) && IS_PERMITTED(QUERIES)) {
     open_flags = INVOKE(SYS_fcntl, descriptor, F_GETFL) |
                  (INVOKE(SYS_fcntl, descriptor, F_GETFD) ? O_CLOEXEC : 0);
     if (INVOKE(SYS_getsockopt, descriptor, SOL_SOCKET, SO_TYPE, &socket_type,

@@ -2,7 +2,8 @@
 //
 // The new shim gets its parameters in an additional, last environment variable:
 //
-//   REPRISE_SHIM=<ring descriptor><program descriptor><chunk index><mapped chunk count><path>
+//   REPRISE_SHIM=<ring descriptor><program descriptor><chunk index><mapped chunk count>
+//                <denied capabilities><path>
 //
 // with eight hexadecimal digits per number. With RING_PATH_BIT the ring's path precedes <path>.
 // This does not depend on the script's environment, so clearing that changes nothing. A program
@@ -19,7 +20,7 @@ struct exec_plan {
   const char *arguments[2 * MAX_INTERPRETER_DEPTH +
                         3]; // what "#!" lines put in place of argv[0], last first
   int count, gap_errno;
-  bool may_probe;  // false if a seccomp filter may kill the process at an execve
+  int number; // of the script's call, since a seccomp filter may kill the process at the other one
   bool is_trapped; // a filter has raised SIGSYS at the probe, which stands for the script's call
 };
 
@@ -72,18 +73,17 @@ static bool gains_privileges(int descriptor) {
 }
 
 // Returns 0 if the shim can enter the program, and otherwise a shim.Obstacle.
-int find_obstacle(int descriptor) {
-  struct program program;
+int find_obstacle(int descriptor, struct program *program) {
   if (gains_privileges(descriptor))
     return OBSTACLE_PRIVILEGES;
-  if (!read_program(descriptor, &program))
+  if (!read_program(descriptor, program))
     return OBSTACLE_FORMAT;
-  if (program.interpreter[0] && INVOKE(SYS_access, program.interpreter, R_OK | X_OK))
+  if (program->interpreter[0] && INVOKE(SYS_access, program->interpreter, R_OK | X_OK))
     return OBSTACLE_LOADER;
-  for (const Elf64_Phdr *segment = program.segments;
-       segment < program.segments + program.header.e_phnum; segment++)
-    if (segment->p_type == PT_LOAD && segment->p_flags & PF_W && program.header.e_type == ET_EXEC &&
-        is_reprise(descriptor, segment))
+  for (const Elf64_Phdr *segment = program->segments;
+       segment < program->segments + program->header.e_phnum; segment++)
+    if (segment->p_type == PT_LOAD && segment->p_flags & PF_W &&
+        program->header.e_type == ET_EXEC && is_reprise(descriptor, segment))
       return OBSTACLE_REPRISE;
   return 0;
 }
@@ -113,8 +113,9 @@ static bool parse_interpreter_line(char *line, const char **interpreter, const c
 // A policy such as Landlock's may deny the exec of a file that access allows. Since Linux 6.8 the
 // kernel checks that before it fails at the invalid argv.
 static bool is_exec_denied(const char *path, struct exec_plan *plan) {
-  long result = INVOKE(SYS_execve, path, 1, 0);
-  plan->is_trapped = result == SYS_execve;
+  long result = plan->number == SYS_execve ? INVOKE(SYS_execve, path, 1)
+                                           : INVOKE(SYS_execveat, AT_FDCWD, path, 1);
+  plan->is_trapped = result == plan->number;
   return plan->is_trapped || result == -EACCES || result == -EPERM || result == -ENOSYS;
 }
 
@@ -122,19 +123,21 @@ static bool is_exec_denied(const char *path, struct exec_plan *plan) {
 static long open_program(const char *path, struct exec_plan *plan) {
   for (int depth = 0; depth <= MAX_INTERPRETER_DEPTH; depth++) {
     struct stat status;
+    struct program program;
     char *line = plan->lines[depth];
     long result = INVOKE(SYS_stat, path, &status);
     if (result)
       return result == -ENOSYS ? report_gap(plan, result) : result;
     if (!S_ISREG(status.st_mode) || INVOKE(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS) ||
-        (plan->may_probe && is_exec_denied(path, plan)))
+        is_exec_denied(path, plan))
       break;
     long descriptor = INVOKE(SYS_open, path, O_RDONLY | O_NONBLOCK);
     if (descriptor < 0)
       return descriptor == -EACCES ? NOT_RECORDABLE : report_gap(plan, descriptor);
     long size = INVOKE(SYS_pread64, descriptor, line, MAX_LINE_SIZE, 0);
     line[size < 0 ? 0 : size] = 0;
-    if (!has_prefix(line, "#!") && !find_obstacle(descriptor))
+    if (!has_prefix(line, "#!") && !find_obstacle(descriptor, &program) &&
+        !(*program.interpreter && is_exec_denied(program.interpreter, plan)))
       return descriptor;
     INVOKE(SYS_close, descriptor);
     const char *interpreter, *argument;
@@ -176,7 +179,7 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   size_t path_size = measure_string(path) + 1;
   size_t slot_count = plan->count + argument_count + variable_count + 3;
   size_t ring_path_size = measure_checked((uint64_t)ring->path, sizeof ring->path - 1);
-  char parameters[sizeof PARAMETER_PREFIX + 4 * 8 + ring_path_size + path_size];
+  char parameters[sizeof PARAMETER_PREFIX + 5 * 8 + ring_path_size + path_size];
   const char *stack_slots[slot_count <= MAX_STACK_SLOT_COUNT ? slot_count : 1];
   if (slot_count > MAX_STACK_SLOT_COUNT && !reserve_scratch(thread, slot_count * sizeof(char *)))
     return report_gap(plan, -ENOMEM);
@@ -203,6 +206,7 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   cursor = append_number(cursor, program, 16, 8);
   cursor = append_number(cursor, get_chunk_index(thread->process->chunk), 16, 8);
   cursor = append_number(cursor, mapped_chunk_count, 16, 8);
+  cursor = append_number(cursor, persistent_denials, 16, 8);
   append_string(memcpy(cursor, ring->path, ring_path_size) + ring_path_size, path);
 
   const char **new_argv =
@@ -217,9 +221,14 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   slot[variable_count] = parameters;
   slot[variable_count + 1] = NULL;
   set_kept_descriptor_flags(thread->process, 0);
-  long result = invoke_exec(
-      thread, SYS_execveat,
-      ARGUMENTS(shim, shim_path ?: "", new_argv, slot, AT_EMPTY_PATH, OPTIONAL_CALL_MARKER));
+  long result =
+      IS_PERMITTED(EXECVEAT)
+          ? invoke_exec(thread, SYS_execveat,
+                        ARGUMENTS(shim, shim_path ?: "", new_argv, slot, AT_EMPTY_PATH,
+                                  OPTIONAL_CALL_MARKER))
+          : invoke_exec(thread, SYS_execve,
+                        ARGUMENTS(shim_path ?: format_descriptor_link((char[32]){0}, shim),
+                                  new_argv, slot));
   set_kept_descriptor_flags(thread->process, FD_CLOEXEC);
   if (!kept) {
     if (!(ring_descriptor & RING_PATH_BIT))
@@ -239,18 +248,14 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   char descriptor_path[is_relative ? MAX_PATH_SIZE : 1];
   struct exec_plan plan;
   plan.count = plan.gap_errno = plan.is_trapped = 0;
-  plan.may_probe = !is_relative || !INVOKE(SYS_prctl, PR_GET_SECCOMP);
-  if (has_seccomp_filter) { // the next shim does not know that the filter may kill it at these
-    STORE(ring->scan_timeout, 0);
-    STORE(ring->may_copy_files, false);
-  }
+  plan.number = call->number;
   if (is_relative && measure_checked(arguments[0], 1) == 0 && arguments[3] & AT_EMPTY_PATH &&
       read_descriptor_path(call->arguments[0], descriptor_path) > 0)
     path = descriptor_path; // fexecve
 
   long result = NOT_RECORDABLE;
-  if (is_relative && path != descriptor_path &&
-      (arguments[3] || (int)call->arguments[0] != AT_FDCWD)) {
+  if (!IS_PERMITTED(RECORDED_EXEC) || (is_relative && path != descriptor_path &&
+                                       (arguments[3] || (int)call->arguments[0] != AT_FDCWD))) {
     report_gap(&plan, -ENOTSUP);
   } else if (thread->process->chunk != &thread->process->private_chunk &&
              !is_exec_excluded(path, arguments[1])) {
@@ -266,7 +271,7 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
     }
   }
   if (result != NOT_RECORDABLE || plan.is_trapped)
-    return plan.is_trapped ? SYS_execve : result;
+    return plan.is_trapped ? plan.number : result;
   write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1, ARGUMENTS(plan.gap_errno), 0);
   return invoke_exec(thread, call->number, call->arguments);
 }

@@ -93,7 +93,7 @@ long execute_with_path(struct record_thread *thread, struct call *call) {
   if (!is_link_status && !is_link_replaced && *executable_path && is_self_executable(path)) {
     if (call->number == SYS_readlink || call->number == SYS_readlinkat)
       return read_executable_link(arguments[index + 1], arguments[index + 2]);
-    if (!has_seccomp_filter && !is_executable_path_current())
+    if (IS_PERMITTED(QUERIES) && !is_executable_path_current())
       return -ENOENT; // rather than another program
     arguments[index] = (uint64_t)executable_path;
   }
@@ -134,7 +134,7 @@ OUT_OF_LINE long execute_limit_variant(struct record_thread *thread, struct call
     equivalent.arguments[call->number == SYS_setrlimit ? 2 : 3] = call->arguments[1];
   else if ((uint32_t)call->arguments[0] == thread->process->chunk->pid)
     equivalent = *call;
-  if (has_seccomp_filter || !(equivalent.arguments[2] | equivalent.arguments[3]))
+  if (!IS_PERMITTED(LIMITS) || !(equivalent.arguments[2] | equivalent.arguments[3]))
     return invoke_call(thread);
   return execute_address_space_limit(thread, &equivalent);
 }

@@ -10,8 +10,9 @@
 // statx, files count as local.
 int identify_descriptor(int descriptor, struct stat *status) {
   struct statx extended;
-  if (has_seccomp_filter || INVOKE(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
-                                   STATX_TYPE | STATX_INO, &extended))
+  if (!IS_PERMITTED(QUERIES) ||
+      INVOKE(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
+             &extended))
     return INVOKE(SYS_fstat, descriptor, status) ? 0 : DESCRIPTOR_LOCAL;
   uint64_t major = extended.stx_dev_major, minor = extended.stx_dev_minor;
   *status = (struct stat){.st_dev = (minor & 0xff) | major << 8 | (minor & ~0xff) << 12,

@@ -6,7 +6,8 @@
 //
 // Other users get the capability in a user namespace, which a short-lived child creates in the
 // same memory. That takes longer, and each later exec needs a copy of the shim. It cannot wait,
-// since only the link makes the kernel deny writes to the running file.
+// since only the link makes the kernel deny writes to the running file. A program without it runs
+// from a copy.
 #include "record.h"
 #include <sys/wait.h>
 
@@ -32,20 +33,37 @@ const char *get_shim_path(void) {
   return INVOKE(SYS_access, mapped_path, X_OK) ? NULL : mapped_path;
 }
 
+// Returns a descriptor or an error.
+static long copy_to_memory_file(const char *name, const void *source, long size) {
+  struct rlimit limit;
+  if (INVOKE(SYS_getrlimit, RLIMIT_FSIZE, &limit) || limit.rlim_cur < (rlim_t)size)
+    return -EFBIG; // and not SIGXFSZ
+  long copy = INVOKE(SYS_memfd_create, name, MFD_CLOEXEC | EXECUTABLE_MEMFD);
+  if (copy == -EINVAL)
+    copy = INVOKE(SYS_memfd_create, name, MFD_CLOEXEC);
+  if (copy < 0 || INVOKE(SYS_write, copy, source, size) == size)
+    return copy;
+  INVOKE(SYS_close, copy);
+  return -ENOMEM;
+}
+
 // Returns a descriptor from which the shim can be executed.
 long open_shim(void) {
-  struct rlimit limit;
-  long size = SPARE_PAGE + PAGE_SIZE - __ehdr_start;
   const char *path = get_shim_path();
   if (path)
     return INVOKE(SYS_open, path, O_PATH | O_CLOEXEC);
-  if (INVOKE(SYS_getrlimit, RLIMIT_FSIZE, &limit) || limit.rlim_cur < (rlim_t)size)
-    return -EFBIG; // and not SIGXFSZ
-  long copy = INVOKE(SYS_memfd_create, SHIM_FILE_NAME, MFD_CLOEXEC | EXECUTABLE_MEMFD);
-  if (copy == -EINVAL)
-    copy = INVOKE(SYS_memfd_create, SHIM_FILE_NAME, MFD_CLOEXEC);
-  INVOKE(SYS_write, copy, __ehdr_start, size); // the exec reports a failure
-  return copy;
+  return copy_to_memory_file(SHIM_FILE_NAME, __ehdr_start, SPARE_PAGE + PAGE_SIZE - __ehdr_start);
+}
+
+// Replaces a mapping of the program by a copy, which a write to the file cannot change. The size of
+// the ring reflects the script's memory limit.
+void protect_segment(uint64_t address, size_t size, int protection) {
+  if (size > RING_MAPPING_SIZE / 2)
+    return;
+  long copy = copy_to_memory_file(executable_path, (void *)address, size);
+  if (copy >= 0)
+    INVOKE(SYS_mmap, address, size, protection, MAP_PRIVATE | MAP_FIXED, copy, 0);
+  INVOKE(SYS_close, copy);
 }
 
 // No signal handler may run meanwhile.
@@ -134,7 +152,7 @@ bool has_new_pid_namespace(void) {
 static void link_program_in_child(int program) {
   char stack[1024] __attribute__((aligned(16)));
   uint64_t mask;
-  if (ring->is_link_refused == LINK_REFUSED || INVOKE(SYS_prctl, PR_GET_SECCOMP) ||
+  if (ring->is_link_refused == LINK_REFUSED || !IS_PERMITTED(UNFILTERED) ||
       has_low_limit(RLIMIT_FSIZE) || has_low_limit(RLIMIT_NOFILE))
     return;
   if (has_new_pid_namespace())
@@ -157,7 +175,8 @@ static void link_program_in_child(int program) {
 bool is_executable_path_current(void) {
   struct stat status;
   return !INVOKE(SYS_newfstatat, AT_FDCWD, executable_path, &status, 0) &&
-         status.st_ino == program_status.st_ino && status.st_dev == program_status.st_dev;
+         status.st_ino == program_status.st_ino && status.st_dev == program_status.st_dev &&
+         !memcmp(&status.st_mtim, &program_status.st_mtim, sizeof status.st_mtim);
 }
 
 // Precedes the mapping of the program, whose path is executable_path.
@@ -170,7 +189,7 @@ void protect_program(int program) {
 // done first.
 OUT_OF_LINE long execute_file_limit(struct record_thread *thread, struct call *call) {
   const uint64_t *arguments = call->arguments + (call->number == SYS_prlimit64);
-  if (arguments[1] && !has_seccomp_filter &&
+  if (arguments[1] && IS_PERMITTED(LIMITS) &&
       prevents_shim_copy(arguments[0], READ_FIELD(struct rlimit, arguments[1], rlim_cur)) &&
       !get_shim_path())
     keep_descriptors(thread->process);

@@ -16,7 +16,7 @@ OUT_OF_LINE void check_root(void) {
 
 OUT_OF_LINE void keep_descriptors(struct process *process) {
   struct rlimit limit;
-  if (process->kept_descriptor || has_seccomp_filter ||
+  if (process->kept_descriptor || !IS_PERMITTED(LIMITS) ||
       INVOKE(SYS_getrlimit, RLIMIT_NOFILE, &limit))
     return;
   long table = INVOKE(SYS_open, ring->site_table_path, O_RDONLY);

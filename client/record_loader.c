@@ -26,7 +26,7 @@ static uint64_t map_memory(uint64_t address, size_t size, int protection, int fl
       ARGUMENTS(address, size, protection, flags | MAP_PRIVATE, descriptor, offset)));
 }
 
-static void map_segment(int descriptor, const Elf64_Phdr *segment, uint64_t bias) {
+static void map_segment(int descriptor, const Elf64_Phdr *segment, uint64_t bias, bool needs_copy) {
   int protection = (segment->p_flags & PF_R ? PROT_READ : 0) |
                    (segment->p_flags & PF_W ? PROT_WRITE : 0) |
                    (segment->p_flags & PF_X ? PROT_EXEC : 0);
@@ -37,6 +37,8 @@ static void map_segment(int descriptor, const Elf64_Phdr *segment, uint64_t bias
   if (segment->p_filesz)
     map_memory(start, file_end - start, protection, MAP_FIXED, descriptor,
                ROUND_DOWN(segment->p_offset, PAGE_SIZE));
+  if (segment->p_filesz && needs_copy)
+    protect_segment(start, mapped_end - start, protection);
   if (end > file_end && mapped_end > file_end && protection & PROT_WRITE) {
     memset((void *)file_end, 0, mapped_end - file_end);
     write_event(&first_thread, KIND_INPUT, CALL_ZERO_MEMORY, 2,
@@ -72,7 +74,7 @@ static uint64_t map_program(int descriptor, const char *path, struct program *pr
   for (const Elf64_Phdr *segment = segments; segment < segments_end; segment++) {
     if (segment->p_type != PT_LOAD)
       continue;
-    map_segment(descriptor, segment, bias);
+    map_segment(descriptor, segment, bias, path == executable_path && !is_link_replaced);
     if (path == executable_path)
       program_variables = bias + segment->p_vaddr + segment->p_filesz;
     if (program->header.e_phoff - segment->p_offset < segment->p_filesz)
@@ -183,7 +185,7 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   while (*slot)
     slot++;
   if (slot == environment) // see shim.CheckExecutable
-    INVOKE(SYS_exit_group, find_obstacle(0));
+    INVOKE(SYS_exit_group, find_obstacle(0, &(struct program){0}));
   if (!has_prefix(*--slot, PARAMETER_PREFIX))
     INVOKE(SYS_exit_group, 126);
   const char *parameters = *slot + sizeof PARAMETER_PREFIX - 1;
@@ -193,6 +195,7 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   uint32_t program = parse_number(&parameters);
   uint32_t chunk_index = parse_number(&parameters);
   mapped_chunk_count = parse_number(&parameters);
+  persistent_denials = parse_number(&parameters);
   initial_stack = stack;
   parameter_variable = *slot;
   if (program != NO_PROGRAM) // while few pages of the shim are mapped

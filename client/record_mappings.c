@@ -70,7 +70,7 @@ bool is_in_shared_mapping(uint64_t address) {
 OUT_OF_LINE long execute_shared_mmap(struct record_thread *thread, struct call *call) {
   char header[sizeof SQLITE_HEADER] = {0};
   int flags = get_descriptor_flags(thread->process, call->arguments[4]);
-  if (!has_seccomp_filter && flags & (DESCRIPTOR_RECEIVED | DESCRIPTOR_SQLITE))
+  if (IS_PERMITTED(QUERIES) && flags & (DESCRIPTOR_RECEIVED | DESCRIPTOR_SQLITE))
     INVOKE(SYS_pread64, call->arguments[4], header, sizeof header, 0);
   if ((flags & DESCRIPTOR_RECEIVED && *(uint64_t *)header == NSCD_HEADER) ||
       (flags & DESCRIPTOR_SQLITE && has_sqlite_lock &&
@@ -82,7 +82,7 @@ OUT_OF_LINE long execute_shared_mmap(struct record_thread *thread, struct call *
 // .NET maps each page of its code twice, unless it cannot extend the file that holds them.
 OUT_OF_LINE long execute_memfd_create(struct record_thread *thread, struct call *call) {
   char name[sizeof DOUBLE_MAPPED_FILE];
-  if (has_seccomp_filter || copy_checked(name, (void *)call->arguments[0], sizeof name) < 0 ||
+  if (!IS_PERMITTED(QUERIES) || copy_checked(name, (void *)call->arguments[0], sizeof name) < 0 ||
       !is_equal(name, DOUBLE_MAPPED_FILE))
     return invoke_call(thread);
   long descriptor = INVOKE(SYS_memfd_create, name, call->arguments[1] | MFD_ALLOW_SEALING);
@@ -102,7 +102,7 @@ long execute_file_lock(struct record_thread *thread, struct call *call) {
 // its header.
 OUT_OF_LINE long execute_header_read(struct record_thread *thread, struct call *call) {
   long result = invoke_call(thread);
-  if (result >= 0 && !has_seccomp_filter &&
+  if (result >= 0 && IS_PERMITTED(QUERIES) &&
       INVOKE(SYS_fcntl, call->arguments[0], F_GETFL) & O_NOFOLLOW)
     add_descriptor_flag(thread->process, call->arguments[0], DESCRIPTOR_SQLITE);
   return result;
@@ -128,7 +128,7 @@ static bool add_mapping(struct mapping model, uint64_t start, uint64_t end) {
 
 bool has_known_protocol(const struct call *call, const struct stat *status, const char *path) {
   int domain = 0;
-  if (call->arguments[1] > SHARED_FILE_MAX_SIZE || has_seccomp_filter ||
+  if (call->arguments[1] > SHARED_FILE_MAX_SIZE || !IS_PERMITTED(REMAPPING) ||
       ring->are_threads_parallel || !HAS_FEATURE(FEATURE_MAPPED_CHANGES))
     return false;
   if (S_ISSOCK(status->st_mode))
@@ -313,7 +313,7 @@ static void publish_stores(const struct mapping *view) {
 static void remove_unsafe_view(struct mapping *view) {
   for (struct mapping *other = mappings; other < mappings + mapping_count; other++) {
     if (other->source || !other->is_shared || other->is_settled || other->inode == view->inode ||
-        has_seccomp_filter)
+        !IS_PERMITTED(REMAPPING))
       continue;
     if (view->creator || view->has_barriers) {
       needs_barriers = true;
@@ -418,7 +418,7 @@ OUT_OF_LINE void record_file_write(struct record_thread *thread, const struct ca
   struct stat status = {0};
   bool has_offset = call->spec->argument_count > 3 && (long)call->arguments[3] >= 0;
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
-    if ((is_small(mapping) && !mapping->is_settled) || !mapping->inode || has_seccomp_filter ||
+    if ((is_small(mapping) && !mapping->is_settled) || !mapping->inode || !IS_PERMITTED(QUERIES) ||
         (!status.st_ino && !identify_descriptor(call->arguments[0], &status)) ||
         status.st_ino != mapping->inode || status.st_dev != mapping->device)
       continue;

@@ -70,7 +70,8 @@ static void copy_unsaved_file(uint64_t directory, uint64_t path) {
 OUT_OF_LINE long execute_removal(struct record_thread *thread, struct call *call) {
   bool is_relative = call->number != SYS_unlink && call->number != SYS_rename;
   int path_count = call->number == SYS_unlink || call->number == SYS_unlinkat ? 1 : 2;
-  for (int index = 0; index < path_count && ring->may_copy_files && !has_seccomp_filter; index++) {
+  for (int index = 0; index < path_count && ring->may_copy_files && IS_PERMITTED(HELPERS);
+       index++) {
     const uint64_t *path = &call->arguments[call->spec->buffers[index].argument];
     copy_unsaved_file(is_relative ? path[-1] : (uint64_t)AT_FDCWD, *path);
   }

@@ -1,8 +1,8 @@
 // Lets the script confine itself with seccomp, which would kill the process at the shim's own
-// calls.
+// calls, and with Landlock.
 #include "record.h"
 
-bool has_seccomp_filter;
+uint32_t denials, persistent_denials;
 
 static const struct sock_filter suffix[] = FILTER_SUFFIX;
 enum { SUFFIX_LENGTH = sizeof suffix / sizeof *suffix, MAX_SUFFIX_COUNT = 4 };
@@ -42,10 +42,11 @@ OUT_OF_LINE long install_filter(struct record_thread *thread, struct call *call)
   program.len = redirect_fatal_returns((void *)thread->scratch + sizeof prefix, program.len) +
                 sizeof prefix / sizeof *prefix;
   program.filter = memcpy(thread->scratch, prefix, sizeof prefix);
-  if (!has_seccomp_filter && !get_shim_path()) // the filter may keep an exec from copying the shim
+  if (IS_PERMITTED(LIMITS) && !get_shim_path()) // the filter may keep an exec from copying the shim
     keep_descriptors(thread->process);
   stub_count = MAX_STUB_COUNT; // patching needs mprotect
-  has_seccomp_filter = true;
+  denials = FILTERED_CAPABILITIES;
+  persistent_denials |= PERSISTENTLY_FILTERED_CAPABILITIES;
   return INVOKE(call->number, call->arguments[0], call->arguments[1], &program);
 }
 
@@ -68,4 +69,10 @@ OUT_OF_LINE void kill_strict_thread(struct record_thread *thread) {
   if (thread->process->thread_count > 1)
     exit_thread(thread, 0);
   INVOKE(SYS_tkill, thread->id, SIGKILL);
+}
+
+OUT_OF_LINE long install_landlock_rules(struct record_thread *thread, UNUSED struct call *call) {
+  if (!IS_PERMITTED(EXEC_CHECK))
+    persistent_denials |= CAPABILITY_RECORDED_EXEC;
+  return invoke_call(thread);
 }

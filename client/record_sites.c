@@ -84,7 +84,7 @@ static bool patch_sites(const struct site *first, const struct site *limit, uint
   }
   if (!end)
     return true;
-  if (has_seccomp_filter ||
+  if (!IS_PERMITTED(REMAPPING) ||
       INVOKE(SYS_mprotect, start, end - start, protection | PROT_READ | PROT_WRITE))
     return false;
   for (const struct site *site = first; site < limit; site++)
@@ -100,7 +100,7 @@ OUT_OF_LINE void add_sites(struct thread *thread, const struct call *call,
   bool is_code = protection & PROT_EXEC;
   const struct table_entry *entry = find_entry(status);
   if (!entry && is_code && HAS_FEATURE(FEATURE_INSTRUCTIONS) && ring->scan_timeout &&
-      !has_seccomp_filter) {
+      IS_PERMITTED(AGENT)) {
     request_scan(call->arguments[4]);
     entry = find_entry(status);
   }

@@ -42,7 +42,7 @@ OUT_OF_LINE long execute_sendfile(struct record_thread *thread, struct call *cal
   struct stat status;
   if (thread->descriptor_flags & DESCRIPTOR_STREAM)
     return write_output(thread, call, send_file);
-  return thread->descriptor_flags & DESCRIPTOR_SOCKET && !has_seccomp_filter &&
+  return thread->descriptor_flags & DESCRIPTOR_SOCKET && IS_PERMITTED(QUERIES) &&
                  identify_descriptor(get_source(call), &status) == DESCRIPTOR_LOCAL &&
                  S_ISREG(status.st_mode)
              ? send_file(thread, call)
@@ -137,8 +137,8 @@ OUT_OF_LINE long execute_splice(struct record_thread *thread, struct call *call)
        is_standard = get_target(call) == 1 || get_target(call) == 2;
   if (!is_output && !is_standard)
     return invoke_call(thread);
-  if (HAS_FEATURE(FEATURE_COPY_CALLS) && !has_seccomp_filter &&
-      !INVOKE(SYS_prctl, PR_GET_SECCOMP) && !identify_descriptor(get_source(call), &source))
+  if (HAS_FEATURE(FEATURE_COPY_CALLS) && IS_PERMITTED(UNFILTERED) &&
+      !identify_descriptor(get_source(call), &source))
     return invoke_call(thread); // which fails
   if (!is_output)
     return !source.st_ino || S_ISSOCK(source.st_mode) ||

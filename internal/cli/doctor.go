@@ -28,7 +28,7 @@ and stores. With COMMAND, also check that it can be recorded; it is not run.
 The exit status is 4 if a check failed, and otherwise 0.`,
 		GroupID: groupOperate,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			findings := []doctor.Finding{doctor.CheckKernel(), doctor.CheckClock()}
+			findings := []doctor.Finding{doctor.CheckKernel(command.Context()), doctor.CheckClock()}
 			findings = append(findings, checkHome(command.Context(), arguments)...)
 			if len(arguments) > 0 {
 				findings = append(findings, doctor.CheckCommand(arguments))

@@ -1,11 +1,12 @@
-# Open: a hung disk delays a start at the process limit
+# A hung disk delayed a start at the process limit
 
 **Found by** a review of the bound on a script's start.
 
-**Symptom.** At the limit of `ulimit -u` and without an agent, a script does not start while the disk hangs.
+**Symptom.** At the limit of `ulimit -u` and without an agent, a script did not start while the spool's disk hung.
 
-**Cause.** No process can be started to write the refusal in the background.
+**Cause.** No process could be started to write the refusal in the background, so `record` wrote it itself. A thread or an io_uring worker would count against the same limit.
 
-**Attempts.** None was attempted.
+**Fix.** It writes only the copy beside the socket, which is in memory, and warns that the refusal is not durable, as it does after a timeout. A reboot before the agent's next start loses that gap.
+`tmpfiles.conf` creates the directory, so that it exists before the agent first runs.
 
-**Test.** `TestHungDiskWithoutAgentDoesNotDelayCommandAtTheProcessLimit`, expected to fail.
+**Test.** `TestHungDiskWithoutAgentDoesNotDelayCommandAtTheProcessLimit`.

@@ -8,6 +8,6 @@ Each exec now copies the shim, so it is a gap if another process has lowered the
 
 Running the corpus as `nobody` showed a regression: one program in an unmapped user namespace disabled the link for the rest of its script. Only a failure of the first attempt now does.
 
-Still open: where the host forbids user namespaces, or under a seccomp filter, the link cannot be set. Copying the program into anonymous memory would prevent the crash, but costs each process the size of its program.
+Where the host forbids user namespaces, or under a seccomp filter, the link cannot be set, and [the program runs from a copy](running-program-overwritten.md).
 
 Tests: `TestUpgradeDoesNotAffectInstalledProgramOfOtherUser` and `TestProgramWithoutExecutableLinkDoesNotAffectLaterOnes`.

@@ -8,5 +8,6 @@
 - **Option that lost:** `AT_EXECVE_CHECK` needs Linux 6.14.
 - **Regression:** an independent test found that a filter which traps `execve` made the call restart forever, for the `SIGSYS` of the probe. A trapped probe is now the result of the call.
 - **Cost:** one more system call for each exec. 1,000 execs took 1.26 to 1.70 s, and 1.28 to 1.62 s before, in three runs each on a busy machine.
-- **Not covered:** transitions of AppArmor and SELinux still do not happen. The test machine has neither. The ELF interpreter is not probed.
+- **Not covered:** transitions of AppArmor and SELinux still do not happen. The test machine has neither.
+- **Found later:** the ELF interpreter was not probed, nor was an `execveat` under a filter; the probe now uses the script's own call. Before Linux 6.8 an exec after `landlock_restrict_self` is native, with a gap. That path was tested by denying `CapabilityExecCheck`, not on such a kernel.
 - **Tests:** the cases `landlock_denies_exec`, `filter_traps_exec` and `filter_fails_exec` of `TestShimKeepsNativeSemantics`, and `TestExecveSucceedsUnderFilterThatKillsAtExecveat`.

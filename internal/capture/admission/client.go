@@ -73,7 +73,7 @@ func RefuseWithoutConfiguration(arguments []string, reason error) error {
 		}
 		return pointers
 	}
-	runWithoutSignals(func() {
+	RunWithoutSignals(func() {
 		if !RefuseWithoutRuntime(convertStrings(arguments), convertStrings(os.Environ()), reason.Error()) {
 			reason = fmt.Errorf("%w%s", reason, VolatileWarning)
 		}

@@ -141,19 +141,11 @@ func RefuseWithoutRuntime(arguments, environment []*byte, reason ...string) (isD
 	callKernel(unix.SYS_GETRANDOM, uintptr(unsafe.Pointer(&name)), uintptr(len(name)), unix.GRND_INSECURE)
 	status := writeEarlyRefusal(&content, name, environment, false, false)
 	fallbackStatus := writeEarlyRefusal(&content, name, environment, true, true)
-	// Without a child process nothing bounds the wait for the disk. A running agent saves the copy that is in memory instead.
-	if status == noProcessStatus && (fallbackStatus != volatileStatus || !hasAgentSocket(environment)) {
+	// Without a child process nothing bounds the wait for the spool's disk. The agent saves the other copy once it runs.
+	if status == noProcessStatus && fallbackStatus != 0 && fallbackStatus != volatileStatus {
 		status = writeEarlyRefusal(&content, name, environment, false, true)
 	}
 	return status == 0 || fallbackStatus == 0
-}
-
-func hasAgentSocket(environment []*byte) bool {
-	var path earlyText
-	path.addDefaultDirectory(environment, true)
-	path.bytes[path.size-len(".refusals")] = 0
-	var status unix.Stat_t
-	return callKernel(unix.SYS_STAT, uintptr(unsafe.Pointer(&path.bytes[0])), uintptr(unsafe.Pointer(&status)), 0) == 0
 }
 
 const noProcessStatus = -1

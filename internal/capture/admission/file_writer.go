@@ -19,6 +19,9 @@ import (
 // errVolatile says that a file was written, but to a file system in memory.
 var errVolatile = errors.New("the directory is on tmpfs")
 
+// errNoProcess says that a file was not written, because no writer could be started.
+var errNoProcess = errors.New("no process could be started to write to the disk")
+
 // volatileStatus is the exit status of a writer for errVolatile. Any other is 0 or an errno.
 const volatileStatus = 255
 
@@ -67,7 +70,8 @@ func (w *pendingWrite) wait(ctx context.Context) error {
 	}
 }
 
-func startDurableWrite(path string, content []byte) *pendingWrite {
+// startDurableWrite writes the file itself if it cannot start a process and mayBlock is true.
+func startDurableWrite(path string, content []byte, mayBlock bool) *pendingWrite {
 	writer := &fileWriter{path: newCString(path), directory: newCString(filepath.Dir(path)), content: content}
 	for directory := filepath.Dir(path); directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
 		writer.ancestors = slices.Insert(writer.ancestors, 0, newCString(directory))
@@ -78,9 +82,12 @@ func startDurableWrite(path string, content []byte) *pendingWrite {
 	result := &pendingWrite{done: make(chan struct{})}
 	var pid int
 	var errno syscall.Errno
-	runWithoutSignals(func() { pid, errno = writer.forkAndWrite() })
-	if errno != 0 { // as at the limit of processes; the caller then waits for the disk
-		result.err = describeStatus(path, writer.writeFile())
+	RunWithoutSignals(func() { pid, errno = writer.forkAndWrite() })
+	if errno != 0 { // as at the limit of processes
+		result.err = errNoProcess
+		if mayBlock {
+			result.err = describeStatus(path, writer.writeFile())
+		}
 		close(result.done)
 		return result
 	}
@@ -109,8 +116,8 @@ func describeStatus(path string, status int) error {
 	}
 }
 
-// runWithoutSignals blocks all signals during a call that forks, since the child must not run the Go runtime's handlers.
-func runWithoutSignals(fork func()) {
+// RunWithoutSignals blocks all signals during a call that forks, since the child must not run the Go runtime's handlers.
+func RunWithoutSignals(fork func()) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	allSignals, previousMask := unix.Sigset_t{Val: [16]uint64{^uint64(0)}}, unix.Sigset_t{}
@@ -142,18 +149,31 @@ func callKernel(number, first, second, third uintptr) int {
 	return int(result)
 }
 
+// openFile returns a descriptor or a negated errno. A seccomp filter that suits glibc permits openat, and may not permit open.
+//
+//go:nosplit
+//go:norace
+func openFile(path *byte, flags uintptr) int {
+	const workingDirectory = ^uintptr(^unix.AT_FDCWD)
+	descriptor, _, errno := syscall.RawSyscall6(unix.SYS_OPENAT, workingDirectory, uintptr(unsafe.Pointer(path)), flags|unix.O_CLOEXEC, 0o600, 0, 0)
+	if errno != 0 {
+		return -int(errno)
+	}
+	return int(descriptor)
+}
+
 // createFile returns a descriptor of the new file, or of the directory of a link, or a negated errno.
 //
 //go:nosplit
 //go:norace
 func (w *fileWriter) createFile() int {
 	if w.linkTarget == nil {
-		return callKernel(unix.SYS_OPEN, uintptr(unsafe.Pointer(w.path)), unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
+		return openFile(w.path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
 	}
 	if result := callKernel(unix.SYS_SYMLINK, uintptr(unsafe.Pointer(w.linkTarget)), uintptr(unsafe.Pointer(w.path)), 0); result < 0 {
 		return result
 	}
-	return callKernel(unix.SYS_OPEN, uintptr(unsafe.Pointer(w.directory)), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	return openFile(w.directory, unix.O_RDONLY)
 }
 
 // writeFile returns the exit status of a writer. The stack does not move while it runs, so addresses stay valid.
@@ -182,7 +202,7 @@ func (w *fileWriter) writeFile() (status int) {
 	}
 	callKernel(unix.SYS_FSTATFS, uintptr(file), uintptr(unsafe.Pointer(&w.fileSystem)), 0)
 	if status = syncAndClose(file); status == 0 {
-		status = syncAndClose(callKernel(unix.SYS_OPEN, uintptr(unsafe.Pointer(w.directory)), unix.O_RDONLY|unix.O_CLOEXEC, 0))
+		status = syncAndClose(openFile(w.directory, unix.O_RDONLY))
 	}
 	if w.fileSystem.Type == unix.TMPFS_MAGIC {
 		return volatileStatus

@@ -102,8 +102,11 @@ func (c Client) saveRefusal(ctx context.Context, script event.Script, reason str
 		return err
 	}
 	directories, name := ListRefusalDirectories(c.SpoolDirectory, c.SocketPath), script.ID.String()+refusalSuffix
-	primary, fallback := startDurableWrite(filepath.Join(directories[0], name), content), startDurableWrite(filepath.Join(directories[1], name), content)
-	fallbackError := fallback.wait(ctx)
+	primary := startDurableWrite(filepath.Join(directories[0], name), content, false)
+	fallbackError := startDurableWrite(filepath.Join(directories[1], name), content, true).wait(ctx)
+	if fallbackError != nil && !errors.Is(fallbackError, errVolatile) && errors.Is(primary.wait(ctx), errNoProcess) {
+		primary = startDurableWrite(filepath.Join(directories[0], name), content, true) // nothing else would show the gap
+	}
 	if errors.Is(fallbackError, errVolatile) {
 		diskContext, cancel := context.WithTimeout(ctx, flushDelay)
 		defer cancel()

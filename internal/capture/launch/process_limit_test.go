@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
-	"reprise/testbed/knownissue"
 )
 
 // limitedLauncher executes argv[2:] with room for argv[1] more tasks. The limit counts those of the real user, and does not apply with capabilities.
@@ -60,9 +59,7 @@ func TestHungDiskDoesNotDelayCommandAtTheProcessLimit(t *testing.T) {
 }
 
 func TestHungDiskWithoutAgentDoesNotDelayCommandAtTheProcessLimit(t *testing.T) {
-	var err error
-	if result := recordOnHungDisk(t, "other.sock", 4); result.Stdout != "started\n1\n" {
-		err = fmt.Errorf("the result is %+v", result)
+	if result := recordOnHungDisk(t, "other.sock", 4); result.ExitStatus != 0 || result.Stdout != "started\n1\n" {
+		t.Errorf("the result is %+v, expected the output of the command and one refusal", result)
 	}
-	knownissue.ExpectFailure(t, "hung-disk-delays-start-at-process-limit", "TimeoutExpired", err)
 }

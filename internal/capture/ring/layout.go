@@ -90,7 +90,7 @@ type Header struct {
 	// HasSubreaper is set by the shim once a process has called PR_SET_CHILD_SUBREAPER.
 	HasSubreaper    uint32
 	CheckpointToken uint64
-	// MayCopyFiles is 1 if the agent reads the copies of file_copies.go. The shim sets it to 0 to make no more.
+	// MayCopyFiles is 1 if the agent reads the copies of file_copies.go.
 	MayCopyFiles, FileCopyCount uint32
 	// ReferenceLog has a hash of the identity of the file of reference N at index N % ReferenceLogLength, or 0 once it is copied.
 	ReferenceLog [ReferenceLogLength]uint32

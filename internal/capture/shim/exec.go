@@ -23,9 +23,15 @@ const ParameterPrefix = "REPRISE_SHIM="
 // interact. Turn it on to catch a failure that disappears under recording. See journal/threads.md.
 const ThreadsVariable = "REPRISE_THREADS"
 
+// Restrictions are what the recording policy and the sandbox forbid the shim.
+type Restrictions struct {
+	Exclusion []ring.AutomatonState
+	Denied    Capabilities
+}
+
 // ExecRecorded replaces the calling process by the program at path, which records
 // into the ring file at ringPath. image is the open RecordImage. It returns only on failure.
-func ExecRecorded(image *os.File, ringPath string, exclusion []ring.AutomatonState, path string, argv []string) error {
+func ExecRecorded(image *os.File, ringPath string, restrictions Restrictions, path string, argv []string) error {
 	ringDescriptor, err := unix.Open(ringPath, unix.O_RDWR, 0)
 	if err != nil {
 		return fmt.Errorf("open the ring %s: %w", ringPath, err)
@@ -34,7 +40,7 @@ func ExecRecorded(image *os.File, ringPath string, exclusion []ring.AutomatonSta
 		err = ring.SetOutputStreams(ringDescriptor)
 	}
 	if err == nil {
-		err = ring.SetExclusion(ringDescriptor, exclusion)
+		err = ring.SetExclusion(ringDescriptor, restrictions.Exclusion)
 	}
 	if err == nil && os.Getenv(ThreadsVariable) == "parallel" {
 		err = ring.SetParallelThreads(ringDescriptor)
@@ -43,7 +49,8 @@ func ExecRecorded(image *os.File, ringPath string, exclusion []ring.AutomatonSta
 		return errors.Join(err, unix.Close(ringDescriptor))
 	}
 	const firstChunk = 0
-	parameters := fmt.Sprintf("%s%08x%08x%08x%08x%s", ParameterPrefix, ringDescriptor, NoProgram, firstChunk, getMappedChunkCount(), path)
+	parameters := fmt.Sprintf("%s%08x%08x%08x%08x%08x%s", ParameterPrefix,
+		ringDescriptor, NoProgram, firstChunk, getMappedChunkCount(), restrictions.Denied, path)
 	err = launch.Exec(GetDescriptorPath(image), argv, parameters)
 	return errors.Join(fmt.Errorf("execute the shim: %w", err), unix.Close(ringDescriptor))
 }
@@ -76,5 +83,6 @@ func CheckHost() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(CheckKernel(), image.Close())
+	_, err = FindDeniedCapabilities()
+	return errors.Join(CheckKernel(), err, image.Close())
 }

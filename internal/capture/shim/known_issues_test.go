@@ -30,11 +30,9 @@ func TestKnownDifferencesFromNativeSemantics(t *testing.T) {
 	}
 }
 
-// The kernel also denies writes only to the file of that link.
 func TestProgramWithoutUserNamespacesHasItsExecutableLink(t *testing.T) {
 	var err error
-	// The limit applies only inside the first namespace, and the launcher uses it up.
-	launcher := append([]string{"unshare", "--map-root-user", "sh", "-c", `echo 1 >/proc/sys/user/max_user_namespaces; exec "$@"`, "sh"}, getUnprivilegedLauncher(t)...)
+	launcher := getLauncherWithoutUserNamespaces(t)
 	_, outcome := shimtest.RecordWith(t, shimtest.Options{Ring: ring.DefaultParameters, Launcher: launcher}, "/usr/bin/perl", "-e", `system "readlink", "/proc/$$/exe"`)
 	if outcome.Stdout != "/usr/bin/perl\n" {
 		err = fmt.Errorf("the link is %q, expected /usr/bin/perl", outcome.Stdout)

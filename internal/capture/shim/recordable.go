@@ -2,6 +2,7 @@ package shim
 
 import (
 	"bytes"
+	"context"
 	"debug/elf"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"reprise/internal/base/cmdline"
 	"reprise/internal/capture/launch"
@@ -122,4 +125,16 @@ func CheckExecutable(file *os.File) error {
 		return errors.Join(fmt.Errorf("the shim's check ended with the wait status %#x", status), err)
 	}
 	return obstacleErrors[Obstacle(status.ExitStatus())]
+}
+
+// CanReplaceExecutableLink reports whether /proc/PID/exe would name a program that the caller records. See client/record_identity.c.
+// The chroot shows that a new user namespace has capabilities, which AppArmor may deny.
+func CanReplaceExecutableLink(ctx context.Context) bool {
+	if os.Geteuid() == 0 {
+		return true
+	}
+	command := exec.CommandContext(ctx, "/bin/sh", "-c", "")
+	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWUSER, Chroot: "/"}
+	mode, _ := unix.PrctlRetInt(unix.PR_GET_SECCOMP, 0, 0, 0, 0)
+	return mode <= 0 && command.Run() == nil
 }

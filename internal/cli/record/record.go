@@ -183,12 +183,13 @@ func (f *Flags) checkPrograms(argv []string) error {
 	return nil
 }
 
-func compileExclusion(policy *config.Policy) ([]ring.AutomatonState, error) {
-	states, err := ring.CompileAutomaton(policy.BuildExclusionExpression())
+func findRestrictions(policy *config.Policy) (restrictions shim.Restrictions, err error) {
+	restrictions.Exclusion, err = ring.CompileAutomaton(policy.BuildExclusionExpression())
 	if err != nil {
-		return nil, fmt.Errorf("recording.exclude is too long: %w", err)
+		return restrictions, fmt.Errorf("recording.exclude is too long: %w", err)
 	}
-	return states, nil
+	restrictions.Denied, err = shim.FindDeniedCapabilities()
+	return restrictions, err
 }
 
 // execRecorded returns only if the command was not started.
@@ -208,9 +209,9 @@ func (f *Flags) execRecorded(loadConfiguration func() (*config.Config, error), s
 	// The rest is prepared while the stores save the registration.
 	var preparation sync.WaitGroup
 	var image *os.File
-	var exclusion []ring.AutomatonState
-	var imageError, programError, exclusionError error
-	preparation.Go(func() { exclusion, exclusionError = compileExclusion(&configuration.Recording) })
+	var restrictions shim.Restrictions
+	var imageError, programError, restrictionError error
+	preparation.Go(func() { restrictions, restrictionError = findRestrictions(&configuration.Recording) })
 	preparation.Go(func() { image, imageError = shim.RecordImage.Open() })
 	preparation.Go(func() { programError = f.checkPrograms(script.Argv) })
 	startTime := time.Now()
@@ -221,8 +222,8 @@ func (f *Flags) execRecorded(loadConfiguration func() (*config.Config, error), s
 	if err != nil {
 		return err
 	}
-	if err = cmp.Or(imageError, programError, exclusionError); err == nil {
-		err = shim.ExecRecorded(image, ringPath, exclusion, path, argv)
+	if err = cmp.Or(imageError, programError, restrictionError); err == nil {
+		err = shim.ExecRecorded(image, ringPath, restrictions, path, argv)
 	}
 	return client.Refuse(script, elapsed, err)
 }

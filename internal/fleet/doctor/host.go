@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 	"time"
@@ -13,7 +14,7 @@ import (
 )
 
 // CheckKernel checks for the kernel features that the shim needs, which Linux 5.14 and later have.
-func CheckKernel() Finding {
+func CheckKernel(ctx context.Context) Finding {
 	const check = "kernel"
 	var system unix.Utsname
 	if err := unix.Uname(&system); err != nil {
@@ -22,6 +23,10 @@ func CheckKernel() Finding {
 	release := unix.ByteSliceToString(system.Release[:])
 	if err := shim.CheckHost(); err != nil {
 		return NewFinding(check, StatusFailed, "Linux %s: %v", release, err)
+	}
+	if !shim.CanReplaceExecutableLink(ctx) {
+		return NewFinding(check, StatusWarning, "Linux %s: this user has a seccomp filter or no user namespaces, "+
+			"so each recorded program runs from a copy in memory, and 'pidof PATH' does not find it", release)
 	}
 	return NewFinding(check, StatusOK, "Linux %s with Syscall User Dispatch", release)
 }

@@ -48,6 +48,7 @@ var handlers = []handler{
 	{function: "enter_strict_mode", calls: []event.Call{unix.SYS_SECCOMP}, arguments: map[int]int{0: unix.SECCOMP_SET_MODE_STRICT, 1: 0, 2: 0}},
 	{function: "install_filter", calls: []event.Call{unix.SYS_PRCTL}, arguments: map[int]int{0: unix.PR_SET_SECCOMP, 1: unix.SECCOMP_MODE_FILTER}},
 	{function: "install_filter", calls: []event.Call{unix.SYS_SECCOMP}, arguments: map[int]int{0: unix.SECCOMP_SET_MODE_FILTER}},
+	{function: "install_landlock_rules", calls: []event.Call{unix.SYS_LANDLOCK_RESTRICT_SELF}},
 	{function: "execute_address_space_limit", calls: []event.Call{unix.SYS_PRLIMIT64}, arguments: map[int]int{0: 0, 1: unix.RLIMIT_AS}},
 	{function: "execute_limit_variant", calls: []event.Call{unix.SYS_PRLIMIT64}, arguments: map[int]int{1: unix.RLIMIT_AS}},
 	{function: "execute_limit_variant", calls: []event.Call{unix.SYS_GETRLIMIT, unix.SYS_SETRLIMIT}, arguments: map[int]int{0: unix.RLIMIT_AS}},

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -24,7 +25,7 @@ import (
 	"reprise/internal/model/processor"
 )
 
-const ringVariable = "SHIMTEST_RING"
+const ringVariable, deniedVariable = "SHIMTEST_RING", "SHIMTEST_DENIED"
 
 // RunMain is the TestMain of a package that calls Record, which starts the test binary as the launcher.
 func RunMain(m *testing.M) {
@@ -44,7 +45,13 @@ func execRecorded(ringPath string, argv []string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.Unsetenv(ringVariable), shim.ExecRecorded(image, ringPath, nil, path, argv))
+	denied, err := shim.FindDeniedCapabilities()
+	if err != nil {
+		return err
+	}
+	simulated, _ := strconv.Atoi(os.Getenv(deniedVariable)) // RecordWith has set it
+	restrictions := shim.Restrictions{Denied: denied | shim.Capabilities(simulated)}
+	return errors.Join(os.Unsetenv(ringVariable), os.Unsetenv(deniedVariable), shim.ExecRecorded(image, ringPath, restrictions, path, argv))
 }
 
 // Outcome is what a command wrote and how it ended.
@@ -64,6 +71,8 @@ type Options struct {
 	Stdout *os.File
 	// Launcher is an unrecorded command that executes its further arguments.
 	Launcher []string
+	// Denied are capabilities that the shim lacks besides those that this host denies.
+	Denied shim.Capabilities
 }
 
 // Record runs a command, and all that it starts, to the end.
@@ -93,7 +102,7 @@ func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
 	requireSuccess(t, err)
 	launchedArgv := slices.Concat(options.Launcher, []string{executable}, argv)
 	command := exec.CommandContext(t.Context(), launchedArgv[0], launchedArgv[1:]...)
-	command.Env = append(os.Environ(), ringVariable+"="+ringPath)
+	command.Env = append(os.Environ(), ringVariable+"="+ringPath, fmt.Sprint(deniedVariable, "=", options.Denied))
 	if command.Stdout, command.Stderr = &stdout, &stderr; options.Stdout != nil {
 		command.Stdout = options.Stdout
 	}

@@ -5,7 +5,6 @@
 #include <linux/seccomp.h>
 #include <pthread.h>
 #include <sys/prctl.h>
-#include <sys/utsname.h>
 #include <sys/socket.h>
 
 static void forbid_call(int number) {
@@ -85,20 +84,25 @@ CASE(filter_and_preemption) {
   for (is_spinning = 1; is_spinning;) {}
 }
 
-// The kernel checks an exec when it opens the file. Before Linux 6.8 the shim cannot ask for that.
 CASE(landlock_denies_exec) {
   const int create_ruleset_call = 444, restrict_self_call = 446;
-  struct utsname system;
-  int major, minor;
-  uname(&system);
-  if (sscanf(system.release, "%d.%d", &major, &minor) != 2 || major * 1000 + minor < 6008) return;
   int program = open("/bin/echo", O_PATH), ruleset = syscall(create_ruleset_call, &(long){1 /* execute */}, 8L, 0L);
   prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
   syscall(restrict_self_call, ruleset, 0L);
   execl("/bin/echo", "echo", "executed", NULL);
   printf("%s\n", strerror(errno));
-  if (prctl(PR_GET_SECCOMP)) return;
+  forbid_call(SYS_swapoff);
   fexecve(program, (char *[]){"echo", "executed", NULL}, environ);
+  printf("%s\n", strerror(errno));
+}
+
+CASE(landlock_denies_dynamic_loader) {
+  const int create_ruleset_call = 444, add_rule_call = 445, restrict_self_call = 446;
+  int ruleset = syscall(create_ruleset_call, &(long){1 /* execute */}, 8L, 0L);
+  syscall(add_rule_call, ruleset, 1L, (long[]){1, open("/bin/echo", O_PATH)}, 0L);
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  syscall(restrict_self_call, ruleset, 0L);
+  execl("/bin/echo", "echo", "executed", NULL);
   printf("%s\n", strerror(errno));
 }
 
