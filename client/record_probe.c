@@ -38,7 +38,7 @@ static void follow_pointer(struct record_thread *thread, uint64_t pointer, int w
 OUT_OF_LINE long execute_probed_call(struct record_thread *thread, struct call *call) {
   const uint64_t number = call->arguments[0], *arguments = thread->base.frame.arguments;
   thread->probed_page_count = 0;
-  thread->is_probing = PROBED_ARGUMENTS(number) && !has_seccomp_filter &&
+  thread->is_probing = PROBED_ARGUMENTS(number) && IS_PERMITTED(QUERIES) &&
                        !(number == SYS_ioctl && (uint8_t)(arguments[1] >> 8) == USERFAULTFD_TYPE) &&
                        reserve_scratch(thread, MAX_PROBED_PAGE_COUNT * sizeof(struct probed_page));
   for (int index = 0; thread->is_probing && index < 6; index++)
