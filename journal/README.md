@@ -73,6 +73,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Workers](workers.md)
 - [Live replay](live-replay.md)
 - [Live replay of a SQL database](sql-live-replay.md)
+- [Writes with an unknown outcome in a live replay](live-unknown-outcomes.md)
 
 ## Debugging
 

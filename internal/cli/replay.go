@@ -137,8 +137,7 @@ func (f *replayFlags) replaySelection(ctx context.Context, command *cobra.Comman
 			return err
 		}
 	}
-	summary.LiveRequestCount, summary.LiveStaleCount, summary.LiveInjectedCount = f.live.forwardedCount, f.live.counts.StaleCount, f.live.counts.InjectedCount
-	summary.LiveReorderedCount, summary.LiveRestartCount, summary.LiveUnenforcedCount = f.live.counts.ReorderedCount, f.live.counts.RestartCount, f.live.counts.UnenforcedCount
+	f.live.completeSummary(summary, opened.ListProcesses())
 	if f.isJSON {
 		err = display.WriteJSONLines(command.OutOrStdout(), summary)
 	} else {

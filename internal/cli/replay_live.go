@@ -10,6 +10,7 @@ import (
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
 	"reprise/internal/replay/live"
+	"reprise/internal/replay/report"
 )
 
 // liveReplay is the part of the replay command behind --live.
@@ -17,7 +18,6 @@ type liveReplay struct {
 	routes         []string
 	standIn        *live.StandIn // nil without routes
 	forwardedCount int
-	counts         live.Counts
 }
 
 func (l *liveReplay) prepareStandIn(ctx context.Context, options *replay.Options, index *causal.Index, useInferred bool) error {
@@ -58,11 +58,28 @@ func (l *liveReplay) runSession(ctx context.Context, options replay.Options, for
 	l.standIn.Start(ctx, session.Wake)
 	result, runErr := session.Run(ctx)
 	l.forwardedCount, err = l.standIn.Finish(result)
-	l.counts = l.standIn.GetCounts()
 	if result != nil && result.Divergence != nil {
 		for _, text := range []*string{&result.Divergence.ExpectedText, &result.Divergence.Reason} {
 			*text = string(formatter.MaskBytes([]byte(*text)))
 		}
 	}
 	return result, errors.Join(runErr, err)
+}
+
+// completeSummary adds the results of runSession.
+func (l *liveReplay) completeSummary(summary *report.Summary, processes []event.Process) {
+	if l.standIn == nil {
+		return
+	}
+	counts := l.standIn.GetCounts()
+	summary.LiveRequestCount, summary.LiveStaleCount, summary.LiveInjectedCount = l.forwardedCount, counts.StaleCount, counts.InjectedCount
+	summary.LiveReorderedCount, summary.LiveRestartCount = counts.ReorderedCount, counts.RestartCount
+	summary.LiveUnenforcedCount = counts.UnenforcedCount
+	withheld, unconfirmed := l.standIn.ListUnknownWrites()
+	for _, send := range withheld {
+		summary.LiveWithheldWrites = append(summary.LiveWithheldWrites, send.Format(processes))
+	}
+	for _, send := range unconfirmed {
+		summary.LiveUnconfirmedWrites = append(summary.LiveUnconfirmedWrites, send.Format(processes))
+	}
 }

@@ -22,8 +22,8 @@ type Conversation struct {
 	FindScript func(hash string) []byte
 	// IsDatagram is true if each chunk is one message.
 	IsDatagram bool
-	// HasServerClosed is true once the client has read the end of the stream.
-	HasServerClosed bool
+	// HasServerClosed is true once the client has read the end of the stream, and HasServerReset once it has got ECONNRESET.
+	HasServerClosed, HasServerReset bool
 	// HasTimedOut is true if the client has waited in vain for more since the last chunk.
 	HasTimedOut bool
 	// TimeoutOffsets are the recent offsets of Received at which the client waited in vain and then sent.
@@ -113,4 +113,6 @@ type Protocol struct {
 	Trials *Trials
 	// NewAdapter may be nil. findScript is Conversation.FindScript.
 	NewAdapter func(findScript func(hash string) []byte) Adapter
+	// AdapterName is the Name of another protocol whose connections to a service share the Adapter, or empty.
+	AdapterName string
 }

@@ -269,6 +269,8 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	}
 	if isEndOfStream(made) {
 		d.markConnection(made.Description, (*decode.Connection).MarkEndOfStream)
+	} else if isReset(made) {
+		d.markConnection(made.Description, (*decode.Connection).MarkReset)
 	}
 	var err error
 	if isUnrecordedSend {

@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 )
@@ -35,18 +36,28 @@ func (c *Connection) noteTransfer(time int64, isSend bool) {
 	}
 }
 
-// closingProtocols have requests with MayCloseConnections.
-var closingProtocols = []string{"redis", "postgres", "mysql"}
+// GetEnding is final when Handler.OnClose is called. It is decode.EndingNone for a connection that processes share.
+func (c *Connection) GetEnding() decode.Ending {
+	if c.decoder == nil {
+		return decode.EndingNone
+	}
+	return c.decoder.GetEnding()
+}
+
+func isReset(transfer *access.Access) bool {
+	return transfer.Exit != nil && transfer.Exit.Result == -int64(unix.ECONNRESET)
+}
 
 // reportServerClose calls Handler.OnServerClose if made has read the end of the stream, a reset, or the error with which PostgreSQL ends a terminated session.
 func (d *Decoder) reportServerClose(made *access.Access) {
 	const maxErrorSize = 512
 	isTerminated := len(d.messages) == 1 && len(d.messages[0].Payload) < maxErrorSize && bytes.Contains(d.messages[0].Payload, []byte("\x00C57P01\x00"))
-	if d.handler.OnServerClose == nil || made.Exit == nil || !isTerminated && !isEndOfStream(made) && made.Exit.Result != -int64(unix.ECONNRESET) {
+	if d.handler.OnServerClose == nil || made.Exit == nil || !isTerminated && !isEndOfStream(made) && !isReset(made) {
 		return
 	}
 	if owner := d.sockets[made.Description.ID]; owner != nil {
-		if connection := owner.connections[made.Description.Remote]; connection != nil && slices.Contains(closingProtocols, connection.decoder.GetProtocolName()) {
+		connection := owner.connections[made.Description.Remote]
+		if connection != nil && decode.GetTraits(connection.decoder.GetProtocolName()).HasAny(protocol.TraitSessions) {
 			d.handler.OnServerClose(connection, newTag(made), max(connection.previousReceiveTime, connection.firstTransferTime))
 		}
 	}

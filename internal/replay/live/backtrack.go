@@ -56,7 +56,8 @@ type action struct {
 }
 
 // reversal says that first is forwarded before second. If spansSecond, first is a statement outside
-// a transaction that is only executed before second, and committed in its own turn. Without a second, the guess whether first has reserved IDs is inverted.
+// a transaction that is only executed before second, and committed in its own turn.
+// Without a second, the guess is inverted whether first has reserved IDs or, if it is an unknown write, was executed.
 type reversal struct {
 	first, second *step
 	spansSecond   bool
@@ -98,7 +99,8 @@ func (q *sequencer) searchOrder() error {
 			furthest, leastRemainingCount, failedCount = divergence, len(q.byReplyTime), 0
 			current.cost -= 3 * costFurtherPair
 		}
-		queue = slices.DeleteFunc(slices.Concat(queue[1:], q.listAlternatives(current), q.listIDAlternatives(current)), func(queued alternative) bool {
+		queue = slices.Concat(queue[1:], q.listWithholdingAlternatives(current), q.listAlternatives(current), q.listIDAlternatives(current))
+		queue = slices.DeleteFunc(queue, func(queued alternative) bool {
 			return queued.remainingCount > leastRemainingCount+staleAlternativeDistance
 		})
 		slices.SortStableFunc(queue, func(first, second alternative) int { return cmp.Compare(first.cost, second.cost) })

@@ -114,7 +114,7 @@ func (s *StandIn) getEndTime(write, other *effect) time.Time {
 func (x *mutationIndex) explainsFurtherStreams(reader *effect) bool {
 	const headerSize = len("*1\r\n")
 	deliveries := slices.DeleteFunc(slices.Clone(reader.statement.footprints), func(operation protocol.Operation) bool { return operation.Kind != protocol.KindDeliver })
-	if reader.connection.protocol.Name != "redis" || !reader.isBlocking || len(deliveries) == 0 || !bytes.HasPrefix(reader.Reply[1:], []byte("1\r\n")) ||
+	if !reader.connection.protocol.Traits.HasAny(protocol.TraitSessions) || !reader.isBlocking || len(deliveries) == 0 || !bytes.HasPrefix(reader.Reply[1:], []byte("1\r\n")) ||
 		slices.ContainsFunc(reader.statement.footprints, func(operation protocol.Operation) bool { return operation.Kind == protocol.KindWrite }) ||
 		!slices.ContainsFunc(reader.connection.replies, func(actual scratchReply) bool { return bytes.Contains(actual.content, reader.Reply[headerSize:]) }) {
 		return false

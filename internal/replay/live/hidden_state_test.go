@@ -229,8 +229,8 @@ func TestUnansweredWritesOfOneCounter(t *testing.T) {
 		requireNoError(t, err)
 		for _, client := range standIn.clients {
 			for _, write := range client.effects {
-				if expected := otherCommand == "INCR n"; !write.hasReply && write.isUnapplied != expected {
-					t.Errorf("beside %s, isUnapplied of %s is %v", otherCommand, write.summary, write.isUnapplied)
+				if expected := otherCommand == "INCR n"; !write.hasReply && write.isWithheld() != expected {
+					t.Errorf("beside %s, isWithheld of %s is %v", otherCommand, write.summary, write.isWithheld())
 				}
 			}
 		}

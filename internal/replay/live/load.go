@@ -6,7 +6,6 @@ import (
 	"context"
 	"runtime"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -44,8 +43,8 @@ type effect struct {
 	abortingWrites []*effect
 	// hasUnknownEffects marks a request that may have written anything.
 	hasUnknownEffects bool
-	// isUnapplied marks an unanswered write that the recorded values show to have had no effect.
-	isUnapplied bool
+	// unknown is set for a write that the recorded service may not have executed.
+	unknown *unknownWrite
 	// isSequenced marks an effect that a sequencer forwards, whatever its prerequisites.
 	isSequenced bool
 	// sendAccess must be entered before the effect, and replyAccess exits after it. replyAccess
@@ -125,7 +124,7 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 		added.hasReply, added.isOpaque = added.Reply != nil, false
 	}
 	added.isDisconnect, added.hasPartialReply = request.IsDisconnect, request.HasPartialReply
-	added.statement = newStatementInfo(request.Request)
+	added.statement, added.unknown = newStatementInfo(request.Request), newUnknownWrite(request.Request)
 	added.hasUnknownEffects = request.IsOpaque || request.HasUnknownEffects
 	for _, watched := range request.Watches {
 		key := protocol.Operation{Namespace: bytes.Clone(watched.Namespace), Key: bytes.Clone(watched.Key)}
@@ -192,8 +191,7 @@ func (l *connectionLoader) linkEffects(target *route, processes []*process, find
 	if err != nil {
 		return err
 	}
-	// HTTP and etcd are two names of one decoder, whose connections share what the adapter learns.
-	adapterName := strings.Replace(selected.Name, "etcd", "http", 1)
+	adapterName := cmp.Or(selected.AdapterName, selected.Name)
 	if selected.NewAdapter != nil && target.adapters[adapterName] == nil {
 		target.adapters[adapterName] = selected.NewAdapter(findScript)
 	}
@@ -216,6 +214,7 @@ func (l *connectionLoader) linkEffects(target *route, processes []*process, find
 		current.closesConnection, current.leavesConnectionOpen = isLast && !l.hasSubscription, isLast && l.hasSubscription
 		processes[current.id.Process].addEffect(current)
 	}
+	completeUnknownWrites(l.effects, recorded.GetEnding())
 	return nil
 }
 

@@ -17,12 +17,10 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 )
-
-// keyValueProtocols have no transactions with isolation, and a plaintext that is the same with and without TLS.
-var keyValueProtocols = []string{"http", "etcd", "redis"}
 
 // RefusalError says why a replay cannot be live. No connection has been made.
 type RefusalError struct{ Reason string }
@@ -224,8 +222,7 @@ func findComponent(components []causal.Component, name string) (*causal.Componen
 		return nil, newRefusal("the recording has no hidden component %q; 'reprise peers' lists them", name)
 	case len(matches) > 1:
 		return nil, newRefusal("%q names %d peers, among them %q and %q; give one as 'reprise peers' prints it", name, len(matches), matches[0].Name, matches[1].Name)
-	case matches[0].Statistics.IsEncrypted && !slices.Contains(keyValueProtocols, matches[0].Statistics.Protocol) &&
-		matches[0].Statistics.Protocol != "postgres" && matches[0].Statistics.Protocol != "mysql":
+	case matches[0].Statistics.IsEncrypted && !decode.GetTraits(matches[0].Statistics.Protocol).HasAny(protocol.TraitOptionalTLS):
 		return nil, newRefusal("the traffic with %q is encrypted, so it cannot be sent to another server", name)
 	default:
 		return &matches[0], nil

@@ -116,7 +116,10 @@ func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect,
 		c.awaitClose(replyTimeout)
 		return errNotForwarded
 	}
-	if current.isUnapplied {
+	if current.isWithheld() {
+		if current.closesConnection && c.protocol.Trials != nil { // the locks of its transaction must be free for the next request
+			c.awaitClose(replyTimeout)
+		}
 		return errNotForwarded
 	}
 	// A pop that the client abandoned would wait in the scratch service and take another client's element.

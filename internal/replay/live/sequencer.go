@@ -37,11 +37,12 @@ type trialResult struct {
 
 // sequencer forwards the requests of one route.
 type sequencer struct {
-	standIn    *StandIn
-	statements *protocol.Trials
-	steps      []*step          // by the time of their sends
-	monitor    *trial           // see askMonitor
-	results    chan trialResult // of the steps that have isWaiting
+	standIn       *StandIn
+	statements    *protocol.Trials
+	steps         []*step // by the time of their sends
+	stepsByEffect map[*effect]*step
+	monitor       *trial           // see askMonitor
+	results       chan trialResult // of the steps that have isWaiting
 	// sessionCount is the number of sessions that the earlier passes opened.
 	sessionCount int
 	// catalogWaits apply to every pass; see addCatalogWait.
@@ -82,7 +83,9 @@ func (q *sequencer) runPass(planned alternative) error {
 	}
 	slices.SortStableFunc(q.byReplyTime, compareReplyTimes)
 	for _, pair := range slices.Concat(q.catalogWaits, planned.reversals) {
-		if pair.second == nil {
+		if pair.second == nil && pair.first.unknown != nil {
+			pair.first.invertsWithholding = true
+		} else if pair.second == nil {
 			pair.first.invertsReservation = true
 		} else if pair.spansSecond {
 			pair.second.spannedBy = pair.first
@@ -138,6 +141,9 @@ func (q *sequencer) runAction(next action) (err error) {
 	if early := next.spannedBy; next.drawsIDAfter(early) && !early.isDone && !early.isUncommitted {
 		next.spannedBy = nil // so that it waits for the whole statement
 		return nil
+	}
+	if next.unknown != nil {
+		q.decideWithholding(next.step)
 	}
 	if err := q.prepareSequences(next.step); err != nil {
 		return err

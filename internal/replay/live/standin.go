@@ -24,6 +24,7 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/plan"
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
@@ -155,11 +156,11 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 		further, effects = slices.Concat(further, orderCreations(routes[id].effects), orderReplacements(routes[id].effects)), append(effects, routes[id].effects...)
 	}
 	s.delayDisconnects(effects)
-	markUnappliedWrites(effects)
+	decideUnknownWrites(effects)
 	s.mutations = indexMutations(effects)
 	concurrent := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return current.connection.protocol.Trials != nil })
 	effects = slices.DeleteFunc(effects, func(current *effect) bool {
-		return !slices.Contains(keyValueProtocols, current.connection.protocol.Name)
+		return !current.connection.protocol.Traits.HasAny(protocol.TraitTimeToLive | protocol.TraitResourcePaths)
 	})
 	further = slices.Concat(further, addExpirations(effects), orderListings(effects), s.orderWatchers(effects), s.orderUnansweredWrites(effects))
 	if !options.UseInferred {
@@ -342,6 +343,9 @@ func (s *StandIn) satisfyPrerequisite(waiting *effect) {
 }
 
 func (s *StandIn) applyEffect(current *effect) error {
+	if current.unknown != nil {
+		s.probeUnknownWrite(current)
+	}
 	err := s.checkWatches(current)
 	if err == nil && current.canPollForEffect() {
 		err = s.forwardAndPoll(current)

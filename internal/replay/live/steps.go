@@ -57,6 +57,8 @@ type passState struct {
 	hasKnownIDCount, invertsReservation bool
 	// drawsOneID means that the trial ran to its end, and drew one ID of each sequence that it used.
 	drawsOneID bool
+	// invertsWithholding reverses the decision whether an unknown write is withheld.
+	invertsWithholding bool
 }
 
 // isPremature reports whether the step would go against a proven or likely edge by ending now. Two steps that
@@ -91,6 +93,7 @@ func newSequencer(standIn *StandIn, effects []*effect) *sequencer {
 	}
 	created := &sequencer{standIn: standIn, statements: effects[0].connection.protocol.Trials, results: make(chan trialResult), shownIDs: map[generatedID]bool{}}
 	steps, byConnection := map[*effect]*step{}, map[*scratchConnection][]*step{}
+	created.stepsByEffect = steps
 	addStep := func(added *step) {
 		earlier := byConnection[added.connection]
 		if len(earlier) > 0 {

@@ -10,55 +10,11 @@ import (
 	"reprise/internal/analysis/protocol"
 )
 
-// markUnappliedWrites finds the unanswered Redis writes that the server never executed, as after it had closed an idle connection.
-// Each key of such a write has a known value before it, its process finds one after it, and the answered requests explain all values.
-func markUnappliedWrites(effects []*effect) {
-	var answered, candidates []*effect
-	for _, current := range effects {
-		switch {
-		case current.connection.protocol.Name != "redis":
-		case current.hasReply:
-			answered = append(answered, current)
-		case current.hasUnknownEffects || slices.ContainsFunc(current.statement.footprints, func(write protocol.Operation) bool { return write.IsWide() && write.Kind.IsMutation() }):
-			return // it may have undone any write
-		case !current.isReadOnly && len(current.statement.footprints) > 0:
-			candidates = append(candidates, current)
-		}
-	}
-	if len(candidates) == 0 {
-		return
-	}
-	type registerName struct {
-		keyName
-		field string
-	}
-	unanswered, explained := map[keyName][]protocol.Operation{}, map[registerName][]registerAccess{}
-	for _, write := range candidates {
-		for _, operation := range write.statement.footprints {
-			unanswered[getKeyName(&operation)] = append(unanswered[getKeyName(&operation)], operation)
-		}
-	}
-	for _, accesses := range listRegisters(answered) {
-		name := registerName{accesses[0].name, string(accesses[0].field)}
-		slices.SortStableFunc(accesses, func(first, second registerAccess) int { return first.getReplyTime().Compare(second.getReplyTime()) })
-		if writes := unanswered[name.keyName]; len(writes) > 0 && !mayCancelOut(writes) && searchRegister(accesses, protocol.Value{}, nil) != nil {
-			explained[name] = accesses
-		}
-	}
-	for _, write := range candidates {
-		if !write.isBlocking && len(write.ExpiringKeys) == 0 && !slices.ContainsFunc(write.statement.footprints, func(operation protocol.Operation) bool {
-			return operation.IsWide() || operation.Expires || !showsNoEffect(explained[registerName{getKeyName(&operation), string(operation.Field)}], write, &operation)
-		}) {
-			write.isUnapplied, write.statement.footprints, write.writes = true, nil, nil
-		}
-	}
-}
-
 // orderUnansweredWrites puts each unanswered Redis write after the latest writes of its key that were answered before it was sent.
 // Inference need not order two changes of a counter, but the reply to the first shows whether the second has preceded it.
 func (s *StandIn) orderUnansweredWrites(effects []*effect) (dependencies []*dependency) {
 	for _, current := range effects {
-		if current.hasReply || current.connection.protocol.Name != "redis" {
+		if current.hasReply || !current.connection.protocol.Traits.HasAny(protocol.TraitSessions) {
 			continue
 		}
 		for index := range current.statement.footprints {
@@ -74,36 +30,36 @@ func (s *StandIn) orderUnansweredWrites(effects []*effect) (dependencies []*depe
 	return dependencies
 }
 
-// mayCancelOut reports whether several writes of one key may together leave it as it was.
-func mayCancelOut(writes []protocol.Operation) bool {
-	return len(writes) > 1 && slices.ContainsFunc(writes, func(write protocol.Operation) bool {
-		return write.Kind != protocol.KindCounter || write.Delta == 0 || (write.Delta > 0) != (writes[0].Delta > 0)
-	})
+// canProbe reports whether a read gets its reply also outside its recorded session, and apart from any other output.
+func (e *effect) canProbe() bool {
+	return !e.connection.protocol.Traits.HasAny(protocol.TraitConfiguration | protocol.TraitUndecoded)
 }
 
-// showsNoEffect reports whether the value of a register is known from before write until its process finds it again, and
-// operation would have changed each value in that time.
-func showsNoEffect(accesses []registerAccess, write *effect, operation *protocol.Operation) bool {
-	written := newRegisterAccess(write, operation).left
-	isDetermined := func(value protocol.Value) bool {
-		_, isUnchanged := (&registerAccess{found: value}).applyTo(written)
-		return (value.State == protocol.StateKnown || value.State == protocol.StateAbsent) && (!isUnchanged || operation.Kind == protocol.KindCounter && operation.Delta != 0)
+// probeReader sends a copy of reader, and reports whether it gets the recorded reply. In a protocol
+// with sessions it uses the connection of write, which is logged in and has selected the database.
+func (s *StandIn) probeReader(write, reader *effect) bool {
+	probe := effect{Recorded: reader.Recorded, hasReply: true, hasPartialReply: reader.hasPartialReply, isMultiplexed: reader.isMultiplexed}
+	probe.Expirations, probe.Connection = nil, write.Connection
+	connection := write.connection
+	if !connection.protocol.Traits.HasAny(protocol.TraitSessions) {
+		original := reader.connection
+		connection = &scratchConnection{route: original.route, protocol: original.protocol, adapter: original.adapter}
+		connection.isDatagram, probe.closesConnection = original.isDatagram, true
 	}
-	isKnown := false
-	for _, access := range accesses {
-		isEarlier := access.getReplyTime().Before(write.SendTime)
-		switch {
-		case !isEarlier && !isKnown:
-			return false
-		case !isEarlier && access.id.Process == write.id.Process && access.SendTime.After(write.SendTime):
-			return isDetermined(access.found)
-		case access.isWrite:
-			isKnown = isDetermined(access.left) && (isEarlier || isDetermined(access.found))
-		default:
-			isKnown = isKnown || isDetermined(access.found)
-		}
-	}
-	return false
+	return connection.forwardRequest(s.lifetime, &probe, s.options.ReplyTimeout) == nil
+}
+
+// probeUnknownWrite decides whether write is withheld. It is called when its prerequisites are complete.
+func (s *StandIn) probeUnknownWrite(write *effect) {
+	results := map[[2]string]bool{}
+	write.unknown.decideWithholding(func(reader *effect) bool {
+		s.mutex.Lock()
+		isMatched := reader.isComplete && reader.outcome == outcomeMatched
+		s.mutex.Unlock()
+		exchange := [2]string{string(reader.Queued) + string(reader.Sent), string(reader.Reply)}
+		results[exchange] = results[exchange] || isMatched || write.canProbe() && !reader.isOpaque && s.probeReader(write, reader)
+		return results[exchange]
+	})
 }
 
 // An identical server may never answer a write that the recorded one did not answer. Instead of waiting for
@@ -111,7 +67,8 @@ func showsNoEffect(accesses []registerAccess, write *effect, operation *protocol
 
 // canPollForEffect reports whether the effect is an unanswered HTTP/1 write that only reads and its own retries follow.
 func (e *effect) canPollForEffect() bool {
-	return e.unansweredDuration > 0 && e.connection.protocol.Name == "http" && !e.isMultiplexed && e.closesConnection && len(e.Sent) <= readBufferSize &&
+	return e.unansweredDuration > 0 && e.connection.protocol.Traits.HasAny(protocol.TraitResourcePaths) && !e.isWithheld() &&
+		!e.isMultiplexed && e.closesConnection && len(e.Sent) <= readBufferSize &&
 		slices.ContainsFunc(e.successors, func(reader *effect) bool {
 			return reader.isReadOnly && mayOverlap(reader.statement.footprints, e.statement.footprints)
 		}) &&
@@ -124,9 +81,7 @@ func (s *StandIn) forwardAndPoll(write *effect) error {
 	connection := write.connection
 	defer connection.closeSocket()
 	isMismatch := func(reader *effect) bool {
-		polling := scratchConnection{route: reader.connection.route, protocol: reader.connection.protocol, adapter: reader.connection.adapter}
-		copied := effect{Recorded: reader.Recorded, hasReply: true, hasPartialReply: reader.hasPartialReply, isMultiplexed: reader.isMultiplexed, closesConnection: true}
-		return reader.isReadOnly && reader.hasReply && polling.forwardRequest(s.lifetime, &copied, unansweredTimeout) != nil
+		return reader.isReadOnly && reader.hasReply && !s.probeReader(write, reader)
 	}
 	if !slices.ContainsFunc(write.successors, isMismatch) { // no read shows when the write has been applied
 		return connection.forwardRequest(s.lifetime, write, s.options.ReplyTimeout)

@@ -48,6 +48,10 @@ type Summary struct {
 	LiveRestartCount   int `json:"live_restart_count,omitempty"`
 	// LiveUnenforcedCount is the number of proven and likely edges that no order of whole requests can follow.
 	LiveUnenforcedCount int `json:"live_unenforced_count,omitempty"`
+	// LiveWithheldWrites has the sends of the requests with an unknown outcome that were not forwarded, and
+	// LiveUnconfirmedWrites those that were forwarded although no recorded value shows their effect.
+	LiveWithheldWrites    []string `json:"live_withheld_writes,omitempty"`
+	LiveUnconfirmedWrites []string `json:"live_unconfirmed_writes,omitempty"`
 }
 
 // ProcessSummary is the state in which the replay left one process.
@@ -255,6 +259,8 @@ func (s *Summary) WriteText(output io.Writer) error {
 	if s.LiveRestartCount > 0 {
 		fmt.Fprintf(&text, "reprise: the scratch database was restored %s, to try another order of overlapping statements\n", display.FormatCount(s.LiveRestartCount, "time", "times"))
 	}
+	writeUnknownOutcomes(&text, s.LiveWithheldWrites, "not forwarded, since later replies show no effect")
+	writeUnknownOutcomes(&text, s.LiveUnconfirmedWrites, "forwarded, but no recorded value confirms the effect")
 	if divergence := s.Divergence; divergence != nil {
 		headline := map[replay.Status]string{replay.StatusDiverged: "diverged", replay.StatusGap: "halted: after a gap, the replay differs"}[s.Status]
 		fmt.Fprintf(&text, "reprise: %s at %s:%d\n  expected: %s\n  actual:   %s\n", headline, display.Escape(divergence.Process), divergence.Access, divergence.Expected, divergence.Actual)
@@ -279,4 +285,17 @@ func (s *Summary) WriteText(output io.Writer) error {
 	}
 	_, err := io.WriteString(output, text.String())
 	return err
+}
+
+// writeUnknownOutcomes writes a line about the requests of a live replay that have the given sends, if any.
+func writeUnknownOutcomes(text *strings.Builder, sends []string, decision string) {
+	if len(sends) == 0 {
+		return
+	}
+	listed := strings.Join(sends[:min(len(sends), maxListedCount)], ", ")
+	if len(sends) > maxListedCount {
+		listed += ", ..."
+	}
+	subject := display.FormatCount(len(sends), "request with an unknown outcome was", "requests with an unknown outcome were")
+	fmt.Fprintf(text, "reprise: %s %s: %s\n", subject, decision, listed)
 }

@@ -112,6 +112,31 @@ func (c *Connection) AddReceived(content []byte, tag protocol.Tag) {
 // MarkEndOfStream says that the client has received everything that the server sent.
 func (c *Connection) MarkEndOfStream() { c.conversation.HasServerClosed = true }
 
+// MarkReset says that the server has reset the connection.
+func (c *Connection) MarkReset() { c.conversation.HasServerReset = true }
+
+// Ending is the last thing that a client has learned of a connection.
+type Ending uint8
+
+// The endings.
+const (
+	EndingNone      Ending = iota // a transfer
+	EndingTimeout                 // a wait for the server timed out
+	EndingPeerClose               // the server closed or reset the connection
+)
+
+// GetEnding is also valid after Close.
+func (c *Connection) GetEnding() Ending {
+	switch {
+	case c.conversation.HasServerClosed, c.conversation.HasServerReset:
+		return EndingPeerClose
+	case c.conversation.HasTimedOut:
+		return EndingTimeout
+	default:
+		return EndingNone
+	}
+}
+
 // GetProtocolName returns "" until the protocol is known.
 func (c *Connection) GetProtocolName() string { return c.statistics.Protocol }
 

@@ -20,7 +20,7 @@ var (
 		Detect: detectHTTP, NewDecoder: newHTTPDecoder, CompareReplies: compareHTTPReplies, NewAdapter: etcd.NewAdapter,
 	}
 	etcdProtocol = protocol.Protocol{
-		Name: "etcd", Traits: protocol.TraitDataStore | protocol.TraitTimeToLive | protocol.TraitOptionalTLS,
+		Name: "etcd", Traits: protocol.TraitDataStore | protocol.TraitTimeToLive | protocol.TraitOptionalTLS, AdapterName: httpProtocol.Name,
 		Detect: detectEtcd, NewDecoder: newHTTPDecoder, CompareReplies: compareHTTPReplies, NewAdapter: etcd.NewAdapter,
 	}
 )

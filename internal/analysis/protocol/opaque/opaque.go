@@ -85,7 +85,8 @@ func (d *decoder) emitRequest() {
 	request.EndsStream = isLast && d.conversation.HasServerClosed
 	// What arrived before a timeout may be a greeting, an echo or a part of the reply.
 	isCutShort := isLast && d.conversation.HasTimedOut && !request.EndsStream
-	isEcho := slices.Contains(d.conversation.TimeoutOffsets, request.Reply.End) && bytes.HasPrefix(bytes.TrimSpace(request.Send.Bytes), bytes.TrimSpace(request.Reply.Bytes))
+	isInterrupted := request.EndsStream || isLast && d.conversation.HasServerReset || slices.Contains(d.conversation.TimeoutOffsets, request.Reply.End)
+	isEcho := isInterrupted && bytes.HasPrefix(bytes.TrimSpace(request.Send.Bytes), bytes.TrimSpace(request.Reply.Bytes))
 	if request.Reply.IsPresent() && !isCutShort && !isEcho {
 		request.Outcome = protocol.OutcomeAcknowledged
 	}

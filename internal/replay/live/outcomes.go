@@ -1,0 +1,179 @@
+package live
+
+import (
+	"cmp"
+	"slices"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/decode"
+)
+
+// The recorded service has either executed a write with an unknown outcome or dropped it. The replay decides as follows:
+//
+//   - It withholds the write if the recorded values contradict its effect; see witnesses.go and counters.go.
+//   - It withholds the write if the scratch service answers all later reads of its footprint as recorded without it; see unanswered.go.
+//   - It forwards any other. After a divergence, a sequencer also tries the opposite decision.
+//
+// Every later reply is still compared. The result lists each such write, unless a later reply shows its value.
+
+// unknownWrite is the state of a write with an unknown outcome.
+type unknownWrite struct {
+	ending decode.Ending
+	// previous is the unknown write before it in the same pipeline, or nil.
+	previous *unknownWrite
+	// The write is withheld if there are readers, and the scratch service answers all of them as recorded without it.
+	readers []*effect
+	// isContradicted means that the recorded values show the write to have had no effect, and isConfirmed that one of them is its own.
+	isContradicted, isConfirmed bool
+	// isWithheld is the decision, which a sequencer makes again in each pass.
+	isWithheld bool
+}
+
+// newUnknownWrite returns nil unless the request may change stored data, and its server may not have executed it.
+func newUnknownWrite(request *protocol.Request) *unknownWrite {
+	mayWrite := request.IsOpaque || request.HasUnknownEffects || slices.ContainsFunc(request.Operations, isStoredChange)
+	if !mayWrite || !request.MayTakeEffectLater() {
+		return nil
+	}
+	switch request.ErrorClass {
+	case protocol.ErrorTimeout:
+		return &unknownWrite{ending: decode.EndingTimeout}
+	case protocol.ErrorUnavailable, protocol.ErrorTerminated:
+		return &unknownWrite{ending: decode.EndingPeerClose}
+	default:
+	}
+	if request.Reply.IsPresent() && !request.IsOpaque && !request.IsVerbatim { // such as HTTP 202 or 500, which the server itself sent
+		return nil
+	}
+	return &unknownWrite{}
+}
+
+// isStoredChange reports whether the request spells out the operation, and its effect outlasts the session.
+func isStoredChange(operation protocol.Operation) bool {
+	switch operation.Kind {
+	case protocol.KindLock:
+		return operation.Value.State == protocol.StateKnown
+	case protocol.KindUnlock, protocol.KindSubscribe, protocol.KindUnsubscribe, protocol.KindPublish:
+		return false
+	default:
+		return operation.Kind.IsMutation() && !operation.IsIndirect
+	}
+}
+
+// completeUnknownWrites takes the effects of a connection whose requests the server executes in order.
+func completeUnknownWrites(effects []*effect, ending decode.Ending) {
+	hasLaterReply := false
+	for _, current := range slices.Backward(effects) {
+		isIndependent := current.connection.isDatagram || current.isMultiplexed
+		switch {
+		case current.unknown == nil:
+			hasLaterReply = hasLaterReply || current.hasReply
+		case current.isBlocking && current.connection.protocol.Trials == nil: // see forwardRequest
+			current.unknown = nil
+		case hasLaterReply && current.isOpaque && !isIndependent: // the peer has read it, and its output is part of a later reply
+			current.unknown = nil
+		default:
+			current.unknown.ending = cmp.Or(current.unknown.ending, ending)
+		}
+	}
+}
+
+func (e *effect) isWithheld() bool { return e.unknown != nil && e.unknown.isWithheld }
+
+// decideUnknownWrites takes the effects of all routes, by connection.
+func decideUnknownWrites(effects []*effect) {
+	writes := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return current.unknown == nil })
+	if len(writes) == 0 {
+		return
+	}
+	index := indexWitnesses(effects)
+	for _, write := range writes {
+		index.examineWrite(write)
+	}
+	markUnappliedCounters(effects)
+	for start, end := 0, 0; start < len(writes); start = end {
+		for end < len(writes) && writes[end].connection == writes[start].connection {
+			end++
+		}
+		alignPipeline(writes[start:end])
+	}
+	for _, write := range writes {
+		write.unknown.isWithheld = write.unknown.isContradicted
+		if write.isWithheld() && write.connection.protocol.Trials == nil { // the decision is final, so it explains no reply
+			write.statement.footprints, write.writes = nil, nil
+		}
+	}
+}
+
+// alignPipeline takes the unknown writes of one connection. The server has executed a prefix of those without a complete reply.
+func alignPipeline(writes []*effect) {
+	writes = slices.DeleteFunc(slices.Clone(writes), func(write *effect) bool { return write.hasReply && !write.isOpaque })
+	executedCount := 0
+	for index, write := range writes {
+		if write.unknown.isConfirmed {
+			executedCount = index + 1
+		}
+	}
+	isDropped := false
+	for index, write := range writes {
+		isDropped = index >= executedCount && (isDropped || write.unknown.isContradicted)
+		write.unknown.isConfirmed, write.unknown.isContradicted = index < executedCount, isDropped
+		if index > 0 {
+			write.unknown.previous = writes[index-1].unknown
+		}
+	}
+}
+
+// decideWithholding sets isWithheld. isAnsweredWithout reports whether the scratch service gives a reader its recorded reply now.
+func (w *unknownWrite) decideWithholding(isAnsweredWithout func(reader *effect) bool) {
+	switch {
+	case w.isConfirmed:
+		w.isWithheld = false
+	case w.isContradicted, w.previous != nil && w.previous.isWithheld:
+		w.isWithheld = true
+	default:
+		w.isWithheld = len(w.readers) > 0 && !slices.ContainsFunc(w.readers, func(reader *effect) bool { return !isAnsweredWithout(reader) })
+	}
+}
+
+// decideWithholding precedes the execution of write. A sequencer tries each read as early as possible, so it needs no probes.
+func (q *sequencer) decideWithholding(write *step) {
+	write.unknown.decideWithholding(func(reader *effect) bool { return q.stepsByEffect[reader].isDone })
+	write.unknown.isWithheld = write.unknown.isWithheld != write.invertsWithholding
+}
+
+// listWithholdingAlternatives returns a pass with the opposite decision for each of the latest unknown writes.
+func (q *sequencer) listWithholdingAlternatives(parent alternative) (alternatives []alternative) {
+	const maxAlternativeCount = 4
+	for index, earlier := range slices.Backward(append(slices.Clip(q.actions), action{step: q.failedStep})) {
+		if earlier.unknown == nil || earlier.invertsWithholding || len(alternatives) == maxAlternativeCount {
+			continue
+		}
+		// Where a later execution gives the same replies, no reply shows that execution. So this comes before any reversal.
+		cost := parent.cost + 2*costRecordedValue + 2*rateConflict(q.failedStep, earlier.step) + len(alternatives)
+		reversals := append(slices.Clip(parent.reversals), reversal{first: earlier.step})
+		alternatives = append(alternatives, alternative{q.actions[:index], reversals, cost, len(q.byReplyTime)})
+	}
+	return alternatives
+}
+
+// ListUnknownWrites returns the sends of the writes with an unknown outcome that were withheld, and of those
+// that were forwarded although no recorded value confirms them. It is final after Finish.
+func (s *StandIn) ListUnknownWrites() (withheld, unconfirmed []causal.AccessID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, client := range s.clients {
+		for _, write := range client.effects {
+			send := causal.AccessID{Process: client.index, Number: write.sendAccess}
+			switch {
+			case write.unknown == nil || !write.isComplete:
+			case write.unknown.isWithheld:
+				withheld = append(withheld, send)
+			case !write.unknown.isConfirmed:
+				unconfirmed = append(unconfirmed, send)
+			}
+		}
+	}
+	return withheld, unconfirmed
+}

@@ -1,0 +1,362 @@
+package live
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/decode"
+	"reprise/internal/analysis/protocol/opaque"
+)
+
+// A witness of a write with an unknown outcome is an answered request that may overlap its footprint.
+
+// maxWitnessCount bounds the requests of one witnessGroup that are examined on each side of a write.
+const maxWitnessCount = 1024
+
+// witnessGroup names the requests to one scratch service that use a key, a wide footprint, a namespace or anything.
+type witnessGroup struct {
+	scratch netip.AddrPort
+	scope   witnessScope
+	keyName
+}
+
+type witnessScope uint8
+
+const (
+	scopeKey       witnessScope = iota // the key
+	scopeWide                          // several keys of the namespace, or a row, which may have several keys
+	scopeNamespace                     // any key of the namespace
+	scopeUnknown                       // keys that the request does not name
+	scopeService                       // anything
+)
+
+// witnessIndex holds the answered requests of each group, by the time of their replies.
+type witnessIndex map[witnessGroup][]*effect
+
+func indexWitnesses(effects []*effect) witnessIndex {
+	answered := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return !current.hasReply || current.unknown != nil })
+	slices.SortStableFunc(answered, func(first, second *effect) int { return first.getReplyTime().Compare(second.getReplyTime()) })
+	index := witnessIndex{}
+	for _, current := range answered {
+		own, _ := listWitnessGroups(current)
+		for _, group := range own {
+			if listed := index[group]; len(listed) == 0 || listed[len(listed)-1] != current {
+				index[group] = append(listed, current)
+			}
+		}
+	}
+	return index
+}
+
+// listWitnessGroups returns the groups that hold request, and those that hold all requests that may overlap it.
+func listWitnessGroups(request *effect) (own, overlapping []witnessGroup) {
+	newGroup := func(scope witnessScope, name keyName) witnessGroup {
+		return witnessGroup{request.connection.route.scratch[0], scope, name}
+	}
+	service, unknown := newGroup(scopeService, keyName{}), newGroup(scopeUnknown, keyName{})
+	isWhole := func(operation protocol.Operation) bool { return operation.Extent == protocol.ExtentComponent }
+	if request.hasUnknownEffects || slices.ContainsFunc(request.statement.footprints, isWhole) {
+		return []witnessGroup{service, unknown}, []witnessGroup{service}
+	}
+	own, overlapping = []witnessGroup{service}, []witnessGroup{unknown}
+	for _, operation := range request.statement.footprints {
+		namespace := keyName{namespace: string(operation.Namespace)}
+		key, wide, all := newGroup(scopeKey, getKeyName(&operation)), newGroup(scopeWide, namespace), newGroup(scopeNamespace, namespace)
+		if operation.IsWide() || operation.KeyColumns != "" {
+			own, overlapping = append(own, wide, all), append(overlapping, all)
+		} else {
+			own, overlapping = append(own, key, all), append(overlapping, key, wide)
+		}
+	}
+	return own, overlapping
+}
+
+// listWitnesses returns the witnesses that were answered before write was sent, and the others. Both are ordered so that a write
+// precedes each read that may have seen it. isComplete is false if there may be further later ones.
+func (x witnessIndex) listWitnesses(write *effect) (earlier, later []*effect, isComplete bool) {
+	_, groups := listWitnessGroups(write)
+	isComplete = true
+	isVisited, isListed := map[witnessGroup]bool{}, map[*effect]bool{}
+	for _, group := range groups {
+		if isVisited[group] {
+			continue
+		}
+		listed := x[group]
+		start := sort.Search(len(listed), func(index int) bool { return !listed[index].getReplyTime().Before(write.SendTime) })
+		isVisited[group], isComplete = true, isComplete && len(listed) <= start+maxWitnessCount
+		for _, other := range listed[max(0, start-maxWitnessCount):min(len(listed), start+maxWitnessCount)] {
+			isUnknown := write.hasUnknownEffects || other.hasUnknownEffects
+			switch {
+			case isListed[other], !isUnknown && !mayOverlap(other.statement.footprints, write.statement.footprints):
+			case !other.hasUnknownEffects && len(other.statement.footprints) == 0:
+			case other.getReplyTime().Before(write.SendTime):
+				earlier = append(earlier, other)
+			default:
+				later = append(later, other)
+			}
+			isListed[other] = true
+		}
+	}
+	for _, witnesses := range [][]*effect{earlier, later} {
+		slices.SortStableFunc(witnesses, func(first, second *effect) int { return getWitnessTime(first).Compare(getWitnessTime(second)) })
+	}
+	return earlier, later, isComplete
+}
+
+func getWitnessTime(witness *effect) time.Time {
+	if witness.isReadOnly {
+		return witness.getReplyTime()
+	}
+	return witness.SendTime
+}
+
+// evidence is what a witness shows of a write, in increasing order of precedence.
+type evidence uint8
+
+const (
+	evidenceNone      evidence = iota // its reply is the same with and without the write, or nothing relates them
+	evidencePossible                  // its reply may depend on the write, which only the scratch service can tell
+	evidenceUnchanged                 // the same read had the same reply before the write
+	evidenceAbsent                    // it found a state that the write would have replaced
+	evidencePresent                   // it found the state that the write leaves, and that was not known before
+)
+
+// examineWrite sets the readers, isConfirmed and isContradicted of write.
+func (x witnessIndex) examineWrite(write *effect) {
+	unknown := write.unknown
+	if write.hasUnknownEffects && unknown.ending == decode.EndingNone { // in an undecoded protocol, no reply may be due
+		return
+	}
+	earlier, later, isComplete := x.listWitnesses(write)
+	var readers []*effect
+	var hasEvidence [evidencePresent + 1]bool
+	// After a timeout, the server may have executed the write later than a witness that lacks it.
+	mayBeLate, isOverwritten := unknown.ending != decode.EndingPeerClose, false
+	for _, witness := range later {
+		isRead, isUnrelated := classifyWitness(write, witness)
+		if isUnrelated {
+			continue
+		}
+		found := findEvidence(write, witness, earlier)
+		if mayBeLate && (found == evidencePossible || !isRead) {
+			hasEvidence[evidenceAbsent] = false
+		}
+		hasEvidence[found] = true
+		if !isRead {
+			isOverwritten = true
+			break
+		}
+		readers = append(readers, witness)
+	}
+	if isOverwritten && mayBeLate && mayBeShownAfter(write, later[slices.IndexFunc(later, isNoRead):]) {
+		hasEvidence[evidenceAbsent] = false
+	}
+	areReadersFinal := isOverwritten && !mayBeLate || !isOverwritten && isComplete
+	isUnchanged := areReadersFinal && hasEvidence[evidenceUnchanged] && !hasEvidence[evidencePossible]
+	unknown.isConfirmed = hasEvidence[evidencePresent]
+	unknown.isContradicted = !unknown.isConfirmed && (hasEvidence[evidenceAbsent] || isUnchanged)
+	if areReadersFinal && hasEvidence[evidencePossible] {
+		unknown.readers = readers
+	}
+}
+
+func isNoRead(witness *effect) bool { return !witness.isReadOnly }
+
+// mayBeShownAfter reports whether one of witnesses finds the state that write leaves, although no earlier one has left it.
+func mayBeShownAfter(write *effect, witnesses []*effect) bool {
+	for _, change := range write.statement.footprints {
+		left := newRegisterAccess(write, &change).left
+		if !isStoredChange(change) || !isDetermined(left) {
+			continue
+		}
+		isExplained := false
+		for _, witness := range witnesses {
+			for _, access := range listKeyAccesses(witness, &change) {
+				if !isExplained && isSameState(access.found, left) {
+					return true
+				}
+				if access.isWrite {
+					isExplained = isSameState(access.left, left)
+				}
+			}
+		}
+	}
+	return false
+}
+
+// classifyWitness takes the words of an undecoded request as a guess. A wrong guess can only cause a divergence.
+func classifyWitness(write, witness *effect) (isRead, isUnrelated bool) {
+	if !write.isOpaque || !witness.hasUnknownEffects {
+		return witness.isReadOnly, false
+	}
+	var guess protocol.Operation
+	if !opaque.GuessOperation(&protocol.Request{Send: protocol.Message{Bytes: witness.Sent}}, &guess) {
+		subject, _ := parseAssignment(write)
+		return false, !slices.Contains(splitWords(strings.ToLower(string(witness.Sent))), subject) && !bytes.Equal(witness.Sent, write.Sent)
+	}
+	return guess.Kind == protocol.KindRead, false
+}
+
+// findEvidence takes the witnesses that precede write.
+func findEvidence(write, witness *effect, earlier []*effect) evidence {
+	found, isRelated := evidenceNone, write.hasUnknownEffects
+	for _, change := range write.statement.footprints {
+		if isStoredChange(change) {
+			ofChange := findValueEvidence(write, &change, witness, earlier)
+			found, isRelated = max(found, ofChange), isRelated || ofChange == evidencePossible
+		}
+	}
+	isRead, _ := classifyWitness(write, witness)
+	isCurrent := witness.SendTime.After(write.SendTime) && !witness.mayBeStale && len(witness.statement.snapshotReads) == 0
+	switch {
+	case found == evidencePresent, found == evidenceAbsent && isCurrent:
+		return found
+	case !isCurrent, !isRead, !isRelated:
+		return evidenceNone
+	case write.isOpaque && lacksAssignedValue(write, witness):
+		return evidenceAbsent
+	case write.isOpaque && isUnchanged(witness, earlier):
+		return evidenceUnchanged
+	default:
+		return evidencePossible
+	}
+}
+
+// findValueEvidence compares one change of write with what witness found.
+func findValueEvidence(write *effect, change *protocol.Operation, witness *effect, earlier []*effect) evidence {
+	accesses := listKeyAccesses(witness, change)
+	if len(accesses) == 0 {
+		switch {
+		case !mayOverlap(witness.statement.footprints, []protocol.Operation{*change}):
+			return evidenceNone
+		case omitsSetting(witness, change) && findLastState(earlier, change).State <= protocol.StateAbsent:
+			return evidenceAbsent
+		case write.unknown.ending == decode.EndingNone: // nothing suggests that the write failed
+			return evidenceNone
+		default:
+			return evidencePossible
+		}
+	}
+	left, found, previous := newRegisterAccess(write, change).left, accesses[0].found, findLastState(earlier, change)
+	createsKey := !change.IsUncertain && change.Kind != protocol.KindDelete && change.Kind != protocol.KindPop && change.Kind != protocol.KindExpire
+	// A server may spell a value differently, so another value alone decides only where no probe can.
+	isOtherValue := isDetermined(left) && isDetermined(found) && (isSameState(found, previous) || !write.canProbe())
+	switch {
+	case isSameState(found, left) && isSameState(previous, left):
+		return evidenceNone
+	case isSameState(found, left):
+		return evidencePresent
+	case isOtherValue, createsKey && found.State == protocol.StateAbsent, left.State == protocol.StateAbsent && found.State > protocol.StateAbsent:
+		return evidenceAbsent
+	case change.Kind == protocol.KindPush:
+		return findLengthEvidence(change, witness, earlier)
+	case found.State == protocol.StateExists && len(witness.statement.footprints) == 1:
+		return evidenceNone
+	default:
+		return evidencePossible
+	}
+}
+
+// findLengthEvidence compares the lengths of a queue that the pushes on both sides of push report.
+func findLengthEvidence(push *protocol.Operation, witness *effect, earlier []*effect) evidence {
+	listLengths := func(request *effect) (lengths []int64) {
+		for _, operation := range request.statement.footprints {
+			if operation.Kind == protocol.KindPush && operation.Length > 0 && getKeyName(&operation) == getKeyName(push) {
+				lengths = append(lengths, operation.Length)
+			}
+		}
+		return lengths
+	}
+	later, previous := listLengths(witness), []int64{0}
+	if len(earlier) > 0 {
+		previous = append(previous, listLengths(earlier[len(earlier)-1])...)
+	}
+	if len(later) > 0 && later[0] == previous[len(previous)-1]+1 {
+		return evidenceAbsent
+	}
+	return evidencePossible
+}
+
+// listKeyAccesses returns what request found and left in exactly the key and the field of change.
+func listKeyAccesses(request *effect, change *protocol.Operation) (accesses []registerAccess) {
+	for index := range request.statement.footprints {
+		operation := &request.statement.footprints[index]
+		if change.IsWide() || operation.IsWide() || operation.IsIndirect || operation.Kind == protocol.KindUnlock ||
+			!bytes.Equal(operation.Key, change.Key) || !bytes.Equal(operation.Namespace, change.Namespace) {
+			continue
+		}
+		access := newRegisterAccess(request, operation)
+		if request.isCreation() && request.isPut() {
+			access.found = protocol.NewExistence(false)
+		}
+		if bytes.Equal(operation.Field, change.Field) || len(operation.Field) == 0 && access.found.State == protocol.StateAbsent {
+			accesses = append(accesses, access)
+		}
+	}
+	return accesses
+}
+
+// findLastState returns the state of the key of change after witnesses.
+func findLastState(witnesses []*effect, change *protocol.Operation) protocol.Value {
+	for _, witness := range slices.Backward(witnesses) {
+		for _, access := range slices.Backward(listKeyAccesses(witness, change)) {
+			if access.isWrite {
+				return access.left
+			}
+			if access.found.State != protocol.StateUnknown {
+				return access.found
+			}
+		}
+	}
+	return protocol.Value{}
+}
+
+func isDetermined(value protocol.Value) bool {
+	return value.State == protocol.StateKnown || value.State == protocol.StateAbsent
+}
+
+func isSameState(first, second protocol.Value) bool {
+	return isDetermined(first) && first.State == second.State && bytes.Equal(first.Bytes, second.Bytes)
+}
+
+// omitsSetting reports whether witness lists the settings of a device, and would list the one that change assigns.
+func omitsSetting(witness *effect, change *protocol.Operation) bool {
+	isSetting := func(read protocol.Operation) bool { return !read.IsWide() && read.Value.State != protocol.StateUnknown }
+	return witness.connection.protocol.Traits.HasAny(protocol.TraitConfiguration) && witness.isReadOnly &&
+		change.Kind == protocol.KindWrite && !change.IsWide() && slices.ContainsFunc(witness.statement.footprints, isSetting)
+}
+
+// parseAssignment returns the last two words of a command line such as "set mtu 9000", in lower case. They are
+// empty unless the command is a decoded write or starts with a verb that replaces a value.
+func parseAssignment(write *effect) (subject, value string) {
+	words := splitWords(strings.ToLower(string(write.Sent)))
+	isDecoded := slices.ContainsFunc(write.statement.footprints, func(change protocol.Operation) bool {
+		return change.Kind == protocol.KindWrite && !change.IsIndirect
+	})
+	if len(words) < 2 || words[0] == "no" || !isDecoded && !slices.Contains([]string{"set", "put", "write", "update", "create"}, words[0]) {
+		return "", ""
+	}
+	return words[len(words)-2], words[len(words)-1]
+}
+
+// lacksAssignedValue reports whether witness names the subject of the command line write, but its reply lacks the value.
+func lacksAssignedValue(write, witness *effect) bool {
+	subject, value := parseAssignment(write)
+	reply := strings.ToLower(string(witness.Reply))
+	return slices.Contains(splitWords(strings.ToLower(string(witness.Sent))+" "+reply), subject) && !slices.Contains(splitWords(reply), value)
+}
+
+// isUnchanged reports whether the last of earlier that equals reader had its reply. Either reply may start with a greeting.
+func isUnchanged(reader *effect, earlier []*effect) bool {
+	for _, other := range slices.Backward(earlier) {
+		if bytes.Equal(other.Sent, reader.Sent) {
+			return bytes.HasSuffix(other.Reply, reader.Reply) || bytes.HasSuffix(reader.Reply, other.Reply)
+		}
+	}
+	return false
+}
