@@ -75,15 +75,20 @@ type Sequence struct {
 	IsOwned, IsReadable, IsWritable bool
 	// Table is the namespace of some table whose column uses it, if the server tells that.
 	Table string
+	// Column is the column that uses it: that of the requested table if IsOwned, and otherwise that of Table.
+	Column string
 }
 
-// ParseSequences takes a reply whose values have the fields of Sequence, as "<7 31 1 1 0>" or with a hexadecimal Table after those, in ascending order of ID.
+// ParseSequences takes a reply whose values have the fields of Sequence in ascending order of ID,
+// as "<7 31 1 1 0 TABLE COLUMN>". TABLE and COLUMN are hexadecimal, and may be empty.
 func ParseSequences(reply []byte) (sequences []Sequence) {
-	for _, fields := range regexp.MustCompile(`<(\d+) (-?\d+) (\d) (\d) (\d) ?([0-9a-f]*)>`).FindAllStringSubmatch(string(reply), -1) {
+	pattern := regexp.MustCompile(`<(\d+) (-?\d+) (\d) (\d) (\d) ([[:xdigit:]]*) ([[:xdigit:]]*)>`)
+	for _, fields := range pattern.FindAllStringSubmatch(string(reply), -1) {
 		id, _ := strconv.ParseInt(fields[1], 10, 64)
 		nextValue, _ := strconv.ParseInt(fields[2], 10, 64)
 		table, _ := hex.DecodeString(fields[6])
-		sequences = append(sequences, Sequence{id, nextValue, fields[3] == "1", fields[4] == "1", fields[5] == "1", string(table)})
+		column, _ := hex.DecodeString(fields[7])
+		sequences = append(sequences, Sequence{id, nextValue, fields[3] == "1", fields[4] == "1", fields[5] == "1", string(table), string(column)})
 	}
 	return sequences
 }

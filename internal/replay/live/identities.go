@@ -46,6 +46,8 @@ type uncertainSequence struct {
 	// firstValue is the least ID that may differ, and insert the first step that has drawn one without showing it.
 	firstValue int64
 	insert     *step
+	// firstRowValue is the least ID that a later insert can have given to a row of the scratch database.
+	firstRowValue int64
 	// position is the sequence as confirmIndirectIDs last read it.
 	position protocol.Sequence
 }
@@ -278,7 +280,7 @@ func (q *sequencer) markUncertain(table string, sequence protocol.Sequence) {
 	}
 	if table != "" && q.uncertainSequences[table] == nil {
 		position, _ := findSequence(q.readSequences(table), sequence.ID)
-		q.uncertainSequences[table] = &uncertainSequence{firstValue: sequence.NextValue, position: position}
+		q.uncertainSequences[table] = &uncertainSequence{firstValue: sequence.NextValue, firstRowValue: position.NextValue, position: position}
 	}
 }
 
@@ -340,16 +342,11 @@ func (q *sequencer) imposeRecordedID(insert *step) error {
 	return nil
 }
 
-// confirmIDs takes a step whose reply has matched.
+// confirmIDs clears each uncertain sequence of which the reply of current, which has matched, shows a generated ID.
 func (q *sequencer) confirmIDs(current *step) {
 	for table, uncertain := range q.uncertainSequences {
-		isInsert := current.generatedID.table == table && !current.statement.isFailed && !current.statement.isInterrupted
-		if isInsert && current.generatedID.value != 0 || uncertain.insert != nil && slices.ContainsFunc(current.statement.footprints, func(row protocol.Operation) bool {
-			column, text, _ := bytes.Cut(row.Key, []byte("="))
-			value, err := strconv.ParseInt(string(text), 10, 64)
-			return string(row.Namespace) == table && (bytes.HasSuffix(column, []byte("id")) || string(column) == "pk") && err == nil && value >= uncertain.firstValue &&
-				row.Value.State >= protocol.StateExists
-		}) {
+		isInsert := current.generatedID.table == table && !current.statement.isFailed && !current.statement.isInterrupted && !current.isWithheld()
+		if isInsert && current.generatedID.value != 0 || uncertain.insert != nil && q.showsDrawnID(current, table, uncertain) {
 			delete(q.uncertainSequences, table)
 		} else if isInsert && uncertain.insert == nil {
 			uncertain.insert = current
@@ -357,6 +354,47 @@ func (q *sequencer) confirmIDs(current *step) {
 			q.confirmIndirectIDs(current, table, uncertain)
 		}
 	}
+}
+
+// showsDrawnID reports whether the reply of current would differ if the IDs that table has drawn from an uncertain sequence were shifted.
+func (q *sequencer) showsDrawnID(current *step, table string, uncertain *uncertainSequence) bool {
+	ids, isReturned := listShownIDs(current.statement.footprints, table, uncertain.position.Column)
+	if len(ids) == 0 || !current.hasReply {
+		return false
+	}
+	position, _ := findSequence(q.readSequences(table), uncertain.position.ID)
+	// A statement that selects by the ID finds the neighboring row after a shift, unless there is none.
+	if !isReturned && position.NextValue != uncertain.firstRowValue+1 {
+		return false
+	}
+	return slices.ContainsFunc(ids, func(id int64) bool { return id >= uncertain.firstRowValue && id < position.NextValue })
+}
+
+// listShownIDs returns the values of column in the rows of table that a statement found.
+// isReturned means that it did not select them by that column.
+func listShownIDs(footprints []protocol.Operation, table, column string) (ids []int64, isReturned bool) {
+	for _, row := range footprints {
+		if string(row.Namespace) != table || row.IsIndirect {
+			continue
+		}
+		if row.InsertsRow { // the statement itself may have supplied the value
+			return nil, false
+		}
+		var text []byte
+		index := slices.IndexFunc(row.Constraints, func(constraint protocol.Constraint) bool { return constraint.Column == column })
+		switch {
+		case len(row.Key) == 0, row.Value.State < protocol.StateExists:
+		case index >= 0 && len(row.Constraints[index].Values) == 1:
+			text = row.Constraints[index].Values[0]
+		case row.Kind == protocol.KindRead && string(row.Field) == column:
+			text = row.Value.Bytes
+		}
+		if id, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+			ids = append(ids, id)
+		}
+		isReturned = isReturned || index < 0 && row.Kind == protocol.KindRead
+	}
+	return ids, isReturned
 }
 
 // confirmIndirectIDs takes a step that is no insert into table, but may have drawn an ID of it in a function or a trigger.

@@ -1,7 +1,6 @@
 package live
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -248,24 +247,44 @@ func TestIDOfOneTableDoesNotConfirmAnother(t *testing.T) {
 	requireVerdict(t, log, server.Address, false)
 }
 
-// The function had drawn ID 1, so the next row got ID 2. The reply with ID 1000 is that of an older row.
-func TestOlderRowDoesNotConfirmAnID(t *testing.T) {
+// The function had drawn ID 1, so the next row got ID 2. The replay either gives it that ID too, or diverges.
+func TestOnlyADrawnIDOfTheGeneratedColumnConfirms(t *testing.T) {
 	t.Parallel()
-	const resetTable = resetRacks + "; INSERT INTO devices VALUES (1000, 9)"
-	server, log := sqltest.StartServer(t, sqltest.PostgreSQL), eventtest.NewLog()
+	const insert = "INSERT INTO devices (rack, rack_id) VALUES (0, 1)"
+	server := sqltest.StartServer(t, sqltest.PostgreSQL)
 	administrator := server.Connect(t)
-	administrator.RequireStatement(resetTable + "; SELECT nextval('devices_id_seq')")
-	administrator.RequireStatement("CREATE FUNCTION add_rack() RETURNS void LANGUAGE plpgsql AS $$BEGIN INSERT INTO devices (rack) VALUES (7); END$$")
-	client := addSession(t, server, log, "client")
-	addTimedExchange(client.process, newFailedExchange(server, "SELECT add_rack()", "57014", 'I'), 4, 3000)
-	addCancellation(log)
-	client.addStatement(4000, 4001, "INSERT INTO devices (rack) VALUES (0)")
-	client.addStatement(4002, 4003, "SELECT id, rack FROM devices WHERE id = 1000")
-	administrator.RequireStatement(resetTable)
-	result, _, err := simulateReplay(t, newOptions(t, log, server.Address, 0))
-	if requireNoError(t, err); result.Divergence == nil {
-		requireRackID(t, administrator, "0", "1")
-		err = errors.New("the replay is reproduced with ID 1 instead of 2")
+	administrator.RequireStatement("CREATE FUNCTION add_rack() RETURNS void LANGUAGE plpgsql AS " +
+		"$$BEGIN INSERT INTO devices (rack) VALUES (7); END$$")
+	for _, test := range []struct {
+		name, column string
+		statements   []string
+		isReproduced bool
+	}{
+		{"older row", "id", []string{"SELECT id, rack FROM devices WHERE id = 1000"}, false},
+		{"foreign key", "id", []string{"SELECT rack FROM devices WHERE rack_id = 1"}, false},
+		{"explicit ID", "id", []string{"INSERT INTO devices (id, rack) VALUES (500, 5)"}, false},
+		{"neighboring row", "id", []string{"INSERT INTO devices (rack) VALUES (1)", "SELECT id FROM devices WHERE id = 2"}, false},
+		{"returned ID", "id", []string{"SELECT id FROM devices WHERE rack = 0"}, true},
+		{"other column name", "ticket", []string{"SELECT ticket FROM devices WHERE rack = 0"}, true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			resetTable := "DROP TABLE IF EXISTS devices; CREATE TABLE devices (" + test.column + " serial PRIMARY KEY, rack int, rack_id int);" +
+				"INSERT INTO devices VALUES (1000, 9)"
+			administrator.RequireStatement(resetTable + "; SELECT nextval('devices_" + test.column + "_seq')")
+			log := eventtest.NewLog()
+			client := addSession(t, server, log, "client")
+			addTimedExchange(client.process, newFailedExchange(server, "SELECT add_rack()", "57014", 'I'), 4, 3000)
+			addCancellation(log)
+			for index, text := range append([]string{insert}, test.statements...) {
+				client.addStatement(4000+2*index, 4001+2*index, text)
+			}
+			const query = "SELECT * FROM devices WHERE rack = 0"
+			expected := administrator.RequireStatement(query).Summary
+			administrator.RequireStatement(resetTable)
+			requireVerdict(t, log, server.Address, test.isReproduced)
+			if actual := administrator.RequireStatement(query).Summary; test.isReproduced && actual != expected {
+				t.Errorf("%s, expected %s", actual, expected)
+			}
+		})
 	}
-	knownissue.ExpectFailure(t, "live-unrelated-id-confirms", "is reproduced", err)
 }

@@ -32,8 +32,10 @@ var trials = protocol.Trials{
 // formatSequenceQuery returns a statement that MySQL refuses, which caches the column auto_increment.
 func formatSequenceQuery(table string) string {
 	schema, name, _ := strings.Cut(table, ".")
-	return fmt.Sprintf(`SET STATEMENT lock_wait_timeout = 0 FOR SELECT CONCAT('<0 ', auto_increment, ' 1 1 1>') FROM information_schema.tables
-	WHERE table_schema = _utf8 x'%x' AND table_name = _utf8 x'%x'`, schema, name)
+	return fmt.Sprintf(`SET STATEMENT lock_wait_timeout = 0 FOR SELECT CONCAT('<0 ', auto_increment, ' 1 1 1  ', COALESCE((
+		SELECT HEX(LOWER(column_name)) FROM information_schema.columns
+		WHERE table_schema = _utf8 x'%x' AND table_name = _utf8 x'%x' AND extra LIKE '%%auto_increment%%' LIMIT 1), ''), '>')
+	FROM information_schema.tables WHERE table_schema = _utf8 x'%[1]x' AND table_name = _utf8 x'%[2]x'`, schema, name)
 }
 
 func formatSequenceUpdate(_, nextValue int64) string {

@@ -51,14 +51,20 @@ func formatSequenceQuery(table string) string {
 				(SELECT encode(convert_to(current_database() || '.' || relname, 'UTF8'), 'hex') FROM pg_class WHERE oid = coalesce(
 					(SELECT min(refobjid) FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = seqrelid AND refclassid = classid AND deptype IN ('i', 'a')),
 					(SELECT min(adrelid) FROM pg_depend JOIN pg_attrdef a ON classid = 'pg_attrdef'::regclass AND objid = a.oid
-						WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid))) AS table_name
+						WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid))) AS table_name,
+				(SELECT encode(convert_to(attname, 'UTF8'), 'hex') FROM pg_attribute WHERE (attrelid, attnum) IN (
+					SELECT refobjid, refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = seqrelid AND deptype = 'i'
+					UNION ALL SELECT adrelid, adnum FROM pg_depend JOIN pg_attrdef a ON classid = 'pg_attrdef'::regclass AND objid = a.oid
+						WHERE refclassid = 'pg_class'::regclass AND refobjid = seqrelid)
+					ORDER BY attrelid NOT IN (TABLE tables), attrelid LIMIT 1) AS column_name
 			FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid AND relpersistence <> 't' ORDER BY seqrelid LOOP
 		BEGIN
 			next_value := 0;
 			IF listed.is_readable THEN next_value := pg_sequence_last_value(listed.id)::numeric + listed.increment; END IF;
 			IF next_value IS NULL AND has_sequence_privilege(listed.id, 'SELECT') THEN EXECUTE 'SELECT last_value FROM ' || listed.id::regclass INTO next_value; END IF;
 			result := result || '<' || concat_ws(' ', listed.id, coalesce(next_value, listed.start), listed.is_owned::int, listed.is_readable::int,
-				(listed.is_readable AND listed.is_writable AND next_value IS NOT NULL)::int, listed.table_name) || '>';
+				(listed.is_readable AND listed.is_writable AND next_value IS NOT NULL)::int,
+				coalesce(listed.table_name, ''), coalesce(listed.column_name, '')) || '>';
 		EXCEPTION WHEN OTHERS THEN END;
 	END LOOP;
 	PERFORM set_config('reprise.sequences', result, true);
