@@ -173,12 +173,8 @@ func (g *conflictGraph) groupByTarget() map[[2]string][]*operation {
 		}
 		for _, edge := range edges {
 			key := [2]string{current.channel, edge.Key}
-			if group := groups[key]; !current.isFile && len(group) > 0 && group[len(group)-1].request != current {
-				if wide := findFirst(current.operations, func(own *operation) bool {
-					return !own.isBookkeeping() && own.Extent != protocol.ExtentDescendants && mayOverlap(own, group[0])
-				}); wide != nil {
-					groups[key] = append(group, wide)
-				}
+			if group := groups[key]; !current.isFile && len(group) > 0 {
+				groups[key] = appendOverlapping(group, current)
 			}
 		}
 		if key := [2]string{current.channel, ""}; len(current.operations) == 0 && current.isOpaque {
@@ -186,6 +182,33 @@ func (g *conflictGraph) groupByTarget() map[[2]string][]*operation {
 		}
 	}
 	return groups
+}
+
+// appendOverlapping adds the operations of current that may overlap the footprint of group, unless group ends with one that can race.
+// An edge from a scan to an UPDATE names the whole row, although the statement's own writes are those of its columns.
+func appendOverlapping(group []*operation, current *request) []*operation {
+	canRace := func(own *operation) bool { return !own.isBookkeeping() && own.Extent != protocol.ExtentDescendants }
+	isOverlapping := func(own *operation) bool { return canRace(own) && mayOverlap(own, group[0]) }
+	if group[len(group)-1].request != current {
+		if wide := findFirst(current.operations, isOverlapping); wide != nil {
+			return append(group, wide)
+		}
+		return group
+	}
+	for _, listed := range slices.Backward(group) {
+		if listed.request != current {
+			break
+		}
+		if listed.isWrite() && canRace(listed) {
+			return group
+		}
+	}
+	for _, own := range current.listKeyCandidates(group[0].Key) {
+		if own.isWrite() && isOverlapping(own) {
+			group = append(group, own)
+		}
+	}
+	return group
 }
 
 // addRace adds the race on one key, unless it is listed under another name of the same footprint.
