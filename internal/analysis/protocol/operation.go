@@ -104,6 +104,8 @@ type Operation struct {
 	// KeyColumns names the schema and the columns by which Key selects a row. If it differs
 	// within a namespace, two keys may be one row, or one key two rows.
 	KeyColumns string
+	// Returned is set for the read of a predicate or a table if the reply shows all rows that it returned.
+	Returned *ReturnedRows
 	// Value is what a read observed or a mutation installed; see Kind.
 	Value Value
 	// Previous is what the mutation replaced.

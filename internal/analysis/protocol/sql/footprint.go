@@ -36,6 +36,8 @@ type access struct {
 	schemaPrefix string
 	// rowCount is that of the execution if it counts the table's rows, and otherwise -1.
 	rowCount int
+	// returnedRows is set by a query whose whole result is known.
+	returnedRows *protocol.ReturnedRows
 
 	// constraints come from the table's conditions. isExact means that the statement used every row that meets them.
 	constraints []protocol.Constraint

@@ -97,7 +97,26 @@ func (a *access) applyQuery() {
 	for _, returned := range identified {
 		a.addRowReads(returned, hasOtherResults || !a.isExact || a.hasGuard)
 	}
+	if !a.hasIdentity && !a.execution.IsTruncated && a.rowCount == len(rows) {
+		a.returnedRows = a.convertRows(rows)
+	}
 	a.addUnreturnedReads(identified, isComplete, protocol.RejectionNone)
+}
+
+func (a *access) convertRows(rows []row) *protocol.ReturnedRows {
+	converted := &protocol.ReturnedRows{Rows: make([][][]byte, len(rows))}
+	for rowIndex, values := range rows {
+		converted.Rows[rowIndex] = make([][]byte, len(values))
+		for index, current := range values {
+			if rowIndex == 0 {
+				converted.Columns = append(converted.Columns, current.column)
+			}
+			if selector, isKnown := current.datum.getSelector(a.Dialect.IsMySQL); isKnown {
+				converted.Rows[rowIndex][index] = selector
+			}
+		}
+	}
+	return converted
 }
 
 // addRowReads adds the values of a row. usesOtherColumns means that the result may depend on any of its columns.
@@ -140,6 +159,7 @@ func (a *access) addUnreturnedReads(identified []returnedRow, isComplete bool, r
 			continue
 		}
 		read := a.newOperation(protocol.KindRead, rows, "")
+		read.Returned = a.returnedRows
 		if read.Rejection = rejection; rows.key != nil && isMissing {
 			read.Value = protocol.NewExistence(false)
 		} else if rows.key != nil && a.rowCount == len(covering) && !a.table.IsFiltered {
