@@ -76,7 +76,7 @@ var unknownEffect = protocol.Operation{Kind: protocol.KindWrite, Extent: protoco
 
 // addRequest turns a request into operations, one effect each.
 func (s *scanner) addRequest(request *traffic.Request) {
-	if request.MayLackReply {
+	if request.Pairing == protocol.PairingGreeting {
 		request.Outcome = protocol.OutcomeUnknown
 	}
 	takesSnapshot := request.Transaction.TakesSnapshot || request.Transaction.MayTakeSnapshot

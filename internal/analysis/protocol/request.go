@@ -62,6 +62,23 @@ const (
 
 func (o Outcome) String() string { return [...]string{"unknown", "acknowledged", "failed"}[o] }
 
+// Pairing says how well it is known that the Reply of a Request answers its Send.
+type Pairing uint8
+
+// The grades of a pairing. All but the first mean that Reply is what arrived before the next send.
+const (
+	PairingFramed     Pairing = iota // the rules of a decoded protocol pair them
+	PairingAssumed                   // nothing contradicts it
+	PairingUnverified                // the peer also sends by itself, or an earlier reply may have been outstanding
+	PairingGreeting                  // Reply is the answer or a greeting, so it bounds no effect although the request is acknowledged
+	PairingUnknown                   // the peer echoes its input, and has not echoed Send; the Outcome is unknown
+	PairingLate                      // as PairingUnknown, and Reply has the echo of an earlier request
+)
+
+func (p Pairing) String() string {
+	return [...]string{"", "assumed", "unverified", "greeting", "unknown", "late"}[p]
+}
+
 // Request is one request and its reply. It and every slice in it are valid only during
 // the call of the Handler.
 type Request struct {
@@ -84,6 +101,7 @@ type Request struct {
 	// Server is nil unless this request or an earlier one of the connection has shown the server's identity or role.
 	Server  *Server
 	Outcome Outcome
+	Pairing Pairing
 	// Action is what the request asks for, and ErrorClass the type of the error in its reply.
 	Action     Action
 	ErrorClass ErrorClass
@@ -122,8 +140,6 @@ type Request struct {
 	IsEventStream bool
 	// MayCloseConnections marks a request that can end the connections of other clients.
 	MayCloseConnections bool
-	// MayLackReply marks an acknowledged opaque request whose Reply may yet be a greeting, so that it bounds no effect.
-	MayLackReply bool
 	// IsSettled says that the peer had finished with the request at its reply, even if the Outcome is unknown, as after the error of a script.
 	IsSettled bool
 	// IsVerbatim marks a reply whose end only heuristics find, such as the output before a prompt.

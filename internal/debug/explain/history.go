@@ -37,6 +37,8 @@ type HistoryEntry struct {
 	// Outcome is "acknowledged", "failed" or "unknown".
 	Outcome string `json:"outcome"`
 	Request string `json:"request"`
+	// Pairing is the name of a protocol.Pairing. It is empty for a decoded request, and for one without a reply.
+	Pairing string `json:"pairing,omitempty"`
 	// After lists the edges from earlier entries.
 	After []inspect.Link `json:"after"`
 	// Note is the role of the request in an anomaly, such as "stale read".
@@ -58,7 +60,9 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 	} else {
 		clients = slices.DeleteFunc(clients, func(index int) bool { _, isFound := slices.BinarySearch(options.Processes, index); return !isFound })
 	}
+	var pairings pairingCollector
 	requests, isIndirect, err := e.loadHistory(ctx, clients, options, func(decoded *inspect.DecodedRequest) bool {
+		pairings.addRequest(decoded)
 		return len(options.Peers) == 0 || isSelectedChannel[decoded.Connection.Channel.ID]
 	})
 	if err != nil {
@@ -79,6 +83,7 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 		if current.transaction.IsAborted && strings.EqualFold(current.formatCallName(), "commit") { // PostgreSQL answers it with ROLLBACK
 			entries[index].Outcome = protocol.OutcomeFailed.String()
 		}
+		pairings.completeEntry(&entries[index], current)
 		if isIndirect[current.id] {
 			entries[index].Note = cmp.Or(entries[index].Note, "may change it")
 		}
@@ -238,7 +243,12 @@ func (g *conflictGraph) annotateRequests(ctx context.Context) map[*request]strin
 func WriteHistoryTable(output io.Writer, entries []HistoryEntry) error {
 	table := display.NewTable(output, "TIME", "ACCESS", "PEER", "OUTCOME", "REQUEST")
 	for _, entry := range entries {
-		table.AddRow(display.FormatTimeOfDay(entry.Time), fmt.Sprintf("%s:%d", entry.Process, entry.Access), entry.Channel, entry.Outcome, appendNote(entry.Request, entry.Note))
+		table.AddRow(display.FormatTimeOfDay(entry.Time), fmt.Sprintf("%s:%d", entry.Process, entry.Access), entry.Channel, entry.Outcome,
+			appendNote(appendNote(entry.Request, entry.Note), pairingNotes[entry.Pairing]))
 	}
-	return table.Flush()
+	if err := table.Flush(); err != nil || !hasAssumedPairing(entries) {
+		return err
+	}
+	_, err := io.WriteString(output, pairingCaveat)
+	return err
 }

@@ -1,6 +1,6 @@
 // Package opaque splits a conversation in an unknown protocol into requests: consecutive
 // sends form a request, and the receives that follow, up to the next send, form its reply.
-// Bytes that arrive before any send are a notification.
+// Bytes that arrive before any send are a notification. pairing.go grades how far that rule can be trusted.
 package opaque
 
 import (
@@ -31,6 +31,7 @@ var Protocol = protocol.Protocol{
 type decoder struct {
 	conversation *protocol.Conversation
 	request      protocol.Request
+	pairing      pairingTracker
 }
 
 func (d *decoder) Decode() error {
@@ -87,10 +88,13 @@ func (d *decoder) emitRequest() {
 	isCutShort := isLast && d.conversation.HasTimedOut && !request.EndsStream
 	isInterrupted := request.EndsStream || isLast && d.conversation.HasServerReset || slices.Contains(d.conversation.TimeoutOffsets, request.Reply.End)
 	isEcho := isInterrupted && bytes.HasPrefix(bytes.TrimSpace(request.Send.Bytes), bytes.TrimSpace(request.Reply.Bytes))
-	if request.Reply.IsPresent() && !isCutShort && !isEcho {
+	request.Pairing = d.pairing.gradePairing(request, d.conversation)
+	if request.Reply.IsPresent() && !isCutShort && !isEcho && request.Pairing < protocol.PairingUnknown {
 		request.Outcome = protocol.OutcomeAcknowledged
 	}
-	request.MayLackReply = isLast && d.conversation.HasIdled && !request.EndsStream
+	if isLast && d.conversation.HasIdled && !request.EndsStream {
+		request.Pairing = max(request.Pairing, protocol.PairingGreeting)
+	}
 	request.Summarize = SummarizeRequest
 	d.conversation.EmitOpaque(request)
 }
