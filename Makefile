@@ -4,13 +4,14 @@ PREFIX ?= /usr/local
 BINARY := bin/reprise
 BENCH_FLAGS ?=
 TEST_FLAGS ?=
+WORKLOAD_FLAGS ?=
 
 BUILD_PACKAGES := gcc libc6-dev
 DEMO_PACKAGES := python3
 LINT_PACKAGES := flake8 mypy shellcheck
 
-SHELL_SCRIPTS = .ci/run $(shell find $(wildcard examples packaging scripts test/formats test/reproducers) -name '*.sh')
-PYTHON_SCRIPTS = $(shell find examples testbed/ordercheck testbed/whycheck -name '*.py')
+SHELL_SCRIPTS = .ci/run $(shell find $(wildcard examples packaging scripts test/formats test/reproducers testbed/workloads) -name '*.sh')
+PYTHON_SCRIPTS = $(shell find examples testbed/ordercheck testbed/whycheck testbed/workloads -name '*.py')
 
 VERSION := $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/base/version/version.go)
 INSTALL_DIRECTORY = $(DESTDIR)$(PREFIX)
@@ -19,7 +20,7 @@ DIST_DIRECTORY ?= dist
 export SOURCE_DATE_EPOCH := $(shell git log -1 --format=%ct 2>/dev/null || date +%s)
 export CGO_ENABLED := 0
 
-.PHONY: build shim demo bench test lint lint-go lint-c lint-scripts docs install dist clean help
+.PHONY: build shim demo bench mixed-run cron-fleet workload-tools test lint lint-go lint-c lint-scripts docs install dist clean help
 
 # The entry point saves the process state that the Go runtime changes, so that record can restore it.
 build: shim ## Build bin/reprise
@@ -40,12 +41,23 @@ bench: build ## Measure recording and replay under a skewed load
 	@scripts/install-packages.sh $(DEMO_PACKAGES)
 	go run ./testbed/cmd/bench -reprise bin/reprise $(BENCH_FLAGS)
 
+mixed-run: workload-tools ## Record 400 mixed scripts under faults, and check the recording (as root)
+	/usr/bin/python3 -m testbed.workloads mixed $(WORKLOAD_FLAGS)
+
+cron-fleet: workload-tools ## Record thousands of short jobs under faults, and check their runs (as root)
+	/usr/bin/python3 -m testbed.workloads cron $(WORKLOAD_FLAGS)
+
+workload-tools: build
+	@scripts/install-packages.sh
+	go build -o build/testbed/ ./testbed/cmd/checktrace ./testbed/cmd/device ./testbed/cmd/router
+
 # The race detector needs cgo. The tests that start processes use bin/reprise as released.
 # Most packages start several clusters at once, so six packages keep 32 cores busy.
 test: build lint ## Run the linters, then every test with the race detector
 	@scripts/install-packages.sh
 	REPRISE_TEST_BINARY="$(CURDIR)/bin/reprise" CGO_ENABLED=1 go test -race -count=1 -p=6 -timeout=30m $(TEST_FLAGS) ./...
 	REPRISE_TEST_BINARY="$(CURDIR)/bin/reprise" go test -count=1 -parallel=4 -timeout=30m $(TEST_FLAGS) ./test/reproducers -reproducers
+	REPRISE_TEST_BINARY="$(CURDIR)/bin/reprise" go test -count=1 -timeout=30m $(TEST_FLAGS) ./test/workloads -workloads
 
 lint: lint-go lint-c lint-scripts ## Check the Go, C, Python and shell code
 

@@ -4,7 +4,11 @@
 // Every edge that is not rejected, and every path of edges whose inner processes are not in
 // the trace, must lead from an earlier entry to a later exit. So must an edge to the gate that
 // it names, which alone counts for a request that overtook an earlier one of its own process.
-// Scripts must be single-threaded, and replayed to their end.
+// Scripts must be replayed to their end.
+//
+// A process enters its accesses in the order of their numbers, but with threads they can exit in any order. A path
+// passes through a process only from an exit to a later entry. A second trace, of the threaded processes, gives
+// that order, and the checked trace must agree with it. Any other process is assumed to have one thread.
 package tracecheck
 
 import (
@@ -33,10 +37,41 @@ type Verdict struct {
 // missingLine is the line number of an event that the trace lacks.
 const missingLine = math.MaxUint32
 
+// accessLines has the line numbers of the entry and the exit of each access of one process in one trace.
+type accessLines []uint32
+
+func getEventIndex(access uint32, isExit bool) int {
+	if isExit {
+		return 2*int(access) - 1
+	}
+	return 2*int(access) - 2
+}
+
+func (l accessLines) findLine(access uint32, isExit bool) uint32 {
+	index := getEventIndex(access, isExit)
+	if index < 0 || index >= len(l) {
+		return missingLine
+	}
+	return l[index]
+}
+
+// addLine reports whether the line is the next entry, or the only exit of an access that was entered.
+func (l *accessLines) addLine(access uint32, isExit bool, lineNumber uint32) (isValid bool) {
+	switch index := getEventIndex(access, isExit); {
+	case !isExit && index == len(*l):
+		*l = append(*l, lineNumber, missingLine)
+	case isExit && index >= 0 && index < len(*l) && (*l)[index] == missingLine:
+		(*l)[index] = lineNumber
+	default:
+		return false
+	}
+	return true
+}
+
 type process struct {
 	name string
-	// lineNumbers has the entry and the exit of each access. It is empty if the process is not traced.
-	lineNumbers []uint32
+	// lineNumbers is empty if the process is not traced, and orderLines if the second trace lacks it.
+	lineNumbers, orderLines accessLines
 	// edges end in this process. Those between two traced processes are checked at once and not kept.
 	edges []edge
 	// latestLines has, for each evaluated edge, the last traced entry with a path to it or to an earlier edge.
@@ -45,28 +80,34 @@ type process struct {
 
 type edge struct{ fromProcess, fromAccess, toAccess uint32 }
 
-func (p *process) findLine(access uint32, isExit bool) uint32 {
-	index := 2*int(access) - 2
-	if isExit {
-		index++
+// getPosition returns a number that orders the entries and exits of the process.
+func (p *process) getPosition(access uint32, isExit bool) uint32 {
+	if len(p.orderLines) > 0 {
+		return p.orderLines.findLine(access, isExit)
 	}
-	if index < 0 || index >= len(p.lineNumbers) {
-		return missingLine
-	}
-	return p.lineNumbers[index]
+	return uint32(getEventIndex(access, isExit))
 }
 
 type checker struct {
 	Verdict
 	indexes   map[string]uint32
 	processes []*process
+
+	orderLineCount uint32
 }
 
-// CheckTrace returns an error only for unreadable input.
-func CheckTrace(trace, edges io.Reader) (Verdict, error) {
+// CheckTrace returns an error only for unreadable input. orderTraces are traces of the threaded
+// processes. No process may be in two of them.
+func CheckTrace(trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, error) {
 	c := &checker{indexes: map[string]uint32{}}
+	if err := forEachLine(io.MultiReader(orderTraces...), c.addOrderLine); err != nil {
+		return Verdict{}, fmt.Errorf("trace of threaded processes: %w", err)
+	}
 	if err := forEachLine(trace, c.addTraceLine); err != nil {
 		return Verdict{}, fmt.Errorf("trace: %w", err)
+	}
+	for _, traced := range c.processes {
+		c.checkProcessOrder(traced)
 	}
 	if err := forEachLine(edges, c.addEdge); err != nil {
 		return Verdict{}, fmt.Errorf("edges: %w", err)
@@ -119,20 +160,47 @@ func (c *checker) addViolation(format string, arguments ...any) {
 	}
 }
 
+func (c *checker) parseTraceLine(line []byte) (owner *process, access uint32, isExit bool, err error) {
+	processIndex := c.findProcess(findField(line, `"process":"`))
+	number, err := strconv.ParseUint(string(findField(line, `"access":`)), 10, 32)
+	return c.processes[processIndex], uint32(number), string(findField(line, `"phase":"`)) == "exit", err
+}
+
 func (c *checker) addTraceLine(line []byte) error {
 	c.LineCount++
-	owner := c.processes[c.findProcess(findField(line, `"process":"`))]
-	access, err := strconv.Atoi(string(findField(line, `"access":`)))
-	isExit, position := string(findField(line, `"phase":"`)) == "exit", len(owner.lineNumbers)
-	if access != position/2+1 || isExit != (position%2 == 1) {
-		c.addViolation("line %d, %s, is not event %d of its process", c.LineCount, string(line), position+1)
+	owner, access, isExit, err := c.parseTraceLine(line)
+	if !owner.lineNumbers.addLine(access, isExit, uint32(c.LineCount)) {
+		c.addViolation("line %d, %s, is out of order after %d entries of its process", c.LineCount, line, len(owner.lineNumbers)/2)
 	}
-	owner.lineNumbers = append(owner.lineNumbers, uint32(c.LineCount))
 	return err
 }
 
+func (c *checker) addOrderLine(line []byte) error {
+	c.orderLineCount++
+	owner, access, isExit, err := c.parseTraceLine(line)
+	if err == nil && !owner.orderLines.addLine(access, isExit, c.orderLineCount) {
+		return errors.New("it is out of order in its process")
+	}
+	return err
+}
+
+// checkProcessOrder requires that the trace has the entries and exits of a process in the order of getPosition.
+func (c *checker) checkProcessOrder(current *process) {
+	var indexes []uint32
+	for index, line := range current.lineNumbers {
+		if line != missingLine {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	slices.SortFunc(indexes, func(a, b uint32) int { return cmp.Compare(current.lineNumbers[a], current.lineNumbers[b]) })
+	getPosition := func(index uint32) uint32 { return current.getPosition(index/2+1, index%2 == 1) }
+	if !slices.IsSortedFunc(indexes, func(a, b uint32) int { return cmp.Compare(getPosition(a), getPosition(b)) }) {
+		c.addViolation("the accesses of %s overlap, and no second trace has them in the same order", current.name)
+	}
+}
+
 func (c *checker) requireOrder(earlierLine uint32, later *process, access uint32, isExit bool) {
-	if laterLine := later.findLine(access, isExit); laterLine == missingLine || earlierLine > laterLine {
+	if laterLine := later.lineNumbers.findLine(access, isExit); laterLine == missingLine || earlierLine > laterLine {
 		c.addViolation("line %d does not precede line %d, of %s:%d", earlierLine, laterLine, later.name, access)
 	}
 }
@@ -150,7 +218,7 @@ func (c *checker) addEdge(line []byte) error {
 		return cmp.Or(fromErr, toErr)
 	}
 	c.DirectCount++
-	fromLine := from.findLine(fromAccess, false)
+	fromLine := from.lineNumbers.findLine(fromAccess, false)
 	gate := findField(line, `"gate":"`)
 	if hasOvertaken := fromIndex == toIndex && fromAccess > toAccess; !hasOvertaken || len(gate) == 0 {
 		c.requireOrder(fromLine, to, toAccess, true)
@@ -167,13 +235,16 @@ func (c *checker) addEdge(line []byte) error {
 func (c *checker) findLatestLine(start edge) (line uint32, isKnown bool) {
 	from := c.processes[start.fromProcess]
 	if len(from.lineNumbers) > 0 {
-		return from.findLine(start.fromAccess, false), true
+		return from.lineNumbers.findLine(start.fromAccess, false), true
 	}
 	evaluatedCount := len(from.latestLines)
-	if evaluatedCount < len(from.edges) && from.edges[evaluatedCount].toAccess < start.fromAccess {
+	endsAfterStart := func(index int) bool {
+		return from.getPosition(from.edges[index].toAccess, true) > from.getPosition(start.fromAccess, false)
+	}
+	if evaluatedCount < len(from.edges) && !endsAfterStart(evaluatedCount) {
 		return 0, false
 	}
-	if count := sort.Search(evaluatedCount, func(index int) bool { return from.edges[index].toAccess >= start.fromAccess }); count > 0 {
+	if count := sort.Search(evaluatedCount, endsAfterStart); count > 0 {
 		line = from.latestLines[count-1]
 	}
 	return line, true
@@ -181,7 +252,9 @@ func (c *checker) findLatestLine(start edge) (line uint32, isKnown bool) {
 
 func (c *checker) checkPaths() error {
 	for _, current := range c.processes {
-		slices.SortStableFunc(current.edges, func(first, second edge) int { return cmp.Compare(first.toAccess, second.toAccess) })
+		slices.SortStableFunc(current.edges, func(first, second edge) int {
+			return cmp.Compare(current.getPosition(first.toAccess, true), current.getPosition(second.toAccess, true))
+		})
 	}
 	for hasProgress := true; hasProgress; {
 		hasProgress = false

@@ -32,3 +32,37 @@ func TestCheckTraceFindsViolations(t *testing.T) {
 		}
 	}
 }
+
+// formatTrace takes events such as "a:1" for an entry and "a:1." for an exit.
+func formatTrace(events string) *strings.Reader {
+	var trace strings.Builder
+	for text := range strings.FieldsSeq(events) {
+		text, isExit := strings.CutSuffix(text, ".")
+		process, access, _ := strings.Cut(text, ":")
+		phase := map[bool]string{false: "entry", true: "exit"}[isExit]
+		fmt.Fprintf(&trace, `{"process":%q,"access":%s,"phase":%q}`+"\n", process, access, phase)
+	}
+	return strings.NewReader(trace.String())
+}
+
+func TestCheckTraceFollowsThreads(t *testing.T) {
+	const edges = `{"from":"a:1","to":"relay:1"}` + "\n" + `{"from":"relay:2","to":"b:1"}`
+	const sequential, overlapping = "relay:1 relay:1. relay:2 relay:2.", "relay:1 relay:2 relay:2. relay:1."
+	for name, test := range map[string]struct {
+		trace, order           string
+		expectedViolationCount int
+	}{
+		"no path from a receive that is still blocked": {"b:1 b:1. a:1 a:1.", overlapping, 0},
+		"path from a finished receive":                 {"b:1 b:1. a:1 a:1.", sequential, 1},
+		"traced threads":                               {"relay:1 relay:2 relay:2. b:1 b:1. a:1 a:1. relay:1.", overlapping, 0},
+		"early exit of a thread":                       {overlapping + " b:1 b:1. a:1 a:1.", overlapping, 1},
+		"another order of threads":                     {"a:1 a:1. " + sequential + " b:1 b:1.", overlapping, 1},
+		"overlap without threads":                      {"a:1 a:1. " + overlapping + " b:1 b:1.", "", 1},
+		"second exit":                                  {"a:1 a:1. a:1. b:1 b:1.", "", 1},
+	} {
+		verdict, err := CheckTrace(formatTrace(test.trace), strings.NewReader(edges), formatTrace(test.order))
+		if err != nil || verdict.ViolationCount != test.expectedViolationCount {
+			t.Errorf("%s: got %+v and %v, expected %d violations", name, verdict, err, test.expectedViolationCount)
+		}
+	}
+}

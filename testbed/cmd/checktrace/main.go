@@ -1,27 +1,45 @@
 // Command checktrace checks a `replay --trace` file of any size against `edges --json`:
 //
-//	reprise edges RUN --json | checktrace TRACE
+//	reprise edges RUN --json | checktrace [-order THREADED_TRACE] TRACE
 //
-// Package tracecheck says what is checked.
+// THREADED_TRACE is that of a replay of all scripts with threads. Package tracecheck says what is checked.
 package main
 
 import (
+	"flag"
 	"fmt"
+	"io"
 	"os"
 
 	"reprise/testbed/tracecheck"
 )
 
+func checkFiles(tracePath, orderPath string) (tracecheck.Verdict, error) {
+	trace, err := os.Open(tracePath)
+	if err != nil {
+		return tracecheck.Verdict{}, err
+	}
+	defer trace.Close()
+	var orderTraces []io.Reader
+	if orderPath != "" {
+		orderTrace, err := os.Open(orderPath)
+		if err != nil {
+			return tracecheck.Verdict{}, err
+		}
+		defer orderTrace.Close()
+		orderTraces = append(orderTraces, orderTrace)
+	}
+	return tracecheck.CheckTrace(trace, os.Stdin, orderTraces...)
+}
+
 func main() {
-	if len(os.Args) != 2 {
-		fmt.Fprintln(os.Stderr, "usage: reprise edges RUN --json | checktrace TRACE")
+	orderPath := flag.String("order", "", "the `trace` of a replay of all scripts with threads")
+	flag.Parse()
+	if flag.NArg() != 1 {
+		fmt.Fprintln(os.Stderr, "usage: reprise edges RUN --json | checktrace [-order THREADED_TRACE] TRACE")
 		os.Exit(2)
 	}
-	trace, err := os.Open(os.Args[1])
-	var verdict tracecheck.Verdict
-	if err == nil {
-		verdict, err = tracecheck.CheckTrace(trace, os.Stdin)
-	}
+	verdict, err := checkFiles(flag.Arg(0), *orderPath)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "checktrace:", err)
 		os.Exit(2)
