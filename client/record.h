@@ -10,27 +10,8 @@
 #define RING_MAPPING_SIZE (RING_HEADER_SIZE + (size_t)mapped_chunk_count * CHUNK_SIZE)
 #define SELF_EXECUTABLE "/proc/self/exe"
 #define MAPPED_FILES "/proc/self/map_files/"
-#define KEPT_DESCRIPTOR_BIT (1u << 31) // in the parameter that has the ring's descriptor
-#define RING_PATH_BIT (1u << 30)       // the rest of that parameter is the size of the ring's path
 
 enum { KEPT_RING, KEPT_SHIM, KEPT_TABLE, KEPT_COUNT }; // offsets from kept_descriptor
-
-enum {
-  DESCRIPTOR_KNOWN = 1,
-  DESCRIPTOR_STDOUT = 2, // the script's standard output
-  DESCRIPTOR_STDERR = 4,
-  DESCRIPTOR_STREAM = DESCRIPTOR_STDOUT | DESCRIPTOR_STDERR,
-  DESCRIPTOR_LOCAL = 8,     // a file or directory that has no server
-  DESCRIPTOR_REMOTE = 16,   // one that may have a server
-  DESCRIPTOR_SQLITE = 32,   // SQLite has used it for a database
-  DESCRIPTOR_RECEIVED = 64, // through SCM_RIGHTS
-  // By a call that the ring has dropped; see record_descriptors.c.
-  DESCRIPTOR_CHANGED = 128,
-  DESCRIPTOR_ACCEPTED = 256,
-  DESCRIPTOR_USED = 512,
-
-  DESCRIPTOR_SOCKET = 1024,
-};
 
 struct woken_futex {
   uint64_t address;
@@ -300,6 +281,7 @@ void end_parallel(struct record_thread *thread);
 extern struct record_thread *allocated_threads;
 void initialize_process(struct record_thread *thread, struct process *process,
                         struct chunk_header *chunk);
+void run_helper(long flags, struct thread *helper, void (*start)(struct thread *));
 _Noreturn void exit_thread(struct record_thread *thread, int status);
 _Noreturn void exit_process(struct record_thread *thread, int status);
 

@@ -2,7 +2,6 @@
 // internal/capture/checkpoint/recorded.go is the other end.
 #include "record.h"
 #include <linux/close_range.h>
-#include <sys/wait.h>
 
 static struct recorded_process description;
 static struct statx files[CHECKPOINT_FILE_COUNT] SPARSE;
@@ -52,13 +51,12 @@ static void start_intermediate(UNUSED struct thread *unused) {
 
 // A request without a token is for the event to which the agent attaches the checkpoint.
 OUT_OF_LINE void serve_checkpoint_request(struct record_thread *thread) {
-  char stack[2048] __attribute__((aligned(16)));
   struct process *process = thread->process;
   uint32_t number = process->chunk->process, is_subreaper = true;
   if (thread->base.frame.accumulator >> PSEUDO_CALL_BIT ||
       !__sync_bool_compare_and_swap(&ring->checkpoint_process, number, 0))
     return;
-  uint64_t mask, token = EXCHANGE(ring->checkpoint_token, 0);
+  uint64_t token = EXCHANGE(ring->checkpoint_token, 0);
   if (!token)
     return write_event(thread, KIND_INPUT, CALL_CHECKPOINT, 0, NULL, 0);
   if (!IS_PERMITTED(HELPERS) || !IS_PERMITTED(AGENT) || ring->has_subreaper || has_omitted_pages ||
@@ -76,13 +74,7 @@ OUT_OF_LINE void serve_checkpoint_request(struct record_thread *thread) {
                                           .stub_count = stub_count,
                                           .thread_count = process->thread_count,
                                           .last_thread_number = process->last_thread_number};
-  set_kernel_mask(~0ul, &mask);
-  long child = invoke_clone(CLONE_VM | CLONE_VFORK | CLONE_FILES,
-                            &(struct thread){.stack_top = stack + sizeof stack}, 0, 0, 0,
-                            start_intermediate);
-  if (child > 0)
-    INVOKE(SYS_wait4, child, 0, __WCLONE, 0);
-  set_kernel_mask(mask, NULL);
+  run_helper(CLONE_FILES, &(struct thread){0}, start_intermediate);
   for (int descriptor = CHECKPOINT_FILE_COUNT; descriptor < CACHED_DESCRIPTOR_COUNT; descriptor++)
     if (get_descriptor_flags(process, descriptor) & DESCRIPTOR_STREAM)
       mark_descriptor(process, descriptor, 0);

@@ -1,5 +1,6 @@
 // Creates and ends threads and processes.
 #include "record.h"
+#include <sys/wait.h>
 
 struct record_thread *allocated_threads;
 
@@ -184,6 +185,18 @@ OUT_OF_LINE long execute_clone(struct record_thread *thread, struct call *call) 
   }
   set_signal_mask(thread, thread->mask);
   return result;
+}
+
+// Runs start(helper) in a child that shares this memory, and that the script does not see.
+OUT_OF_LINE void run_helper(long flags, struct thread *helper, void (*start)(struct thread *)) {
+  char stack[HELPER_STACK_SIZE] __attribute__((aligned(16)));
+  uint64_t mask;
+  helper->stack_top = stack + sizeof stack;
+  set_kernel_mask(~0ul, &mask);
+  long child = invoke_clone(CLONE_VM | CLONE_VFORK | flags, helper, 0, 0, 0, start);
+  if (child > 0)
+    INVOKE(SYS_wait4, child, 0, __WCLONE, 0);
+  set_kernel_mask(mask, NULL);
 }
 
 OUT_OF_LINE void exit_process(struct record_thread *thread, int status) {

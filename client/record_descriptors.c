@@ -12,8 +12,9 @@ void mark_descriptor(struct process *process, int descriptor, int flags) {
 
 // Returns the two descriptors that a successful call has created, or NULL.
 const int *get_created_pair(const struct call *call) {
-  bool is_pipe = call->number == SYS_pipe || call->number == SYS_pipe2;
-  return is_pipe || call->number == SYS_socketpair ? (int *)call->arguments[is_pipe ? 0 : 3] : NULL;
+  return call->spec->effects & EFFECT_CREATES_PAIR
+             ? (int *)call->arguments[call->spec->buffers[0].argument]
+             : NULL;
 }
 
 // Follows a dropped call that may have changed any descriptor.
@@ -24,27 +25,20 @@ void mark_low_descriptors(struct process *process) {
 }
 
 OUT_OF_LINE void note_dropped_call(struct process *process, const struct call *call) {
-  const uint64_t number = call->number, flags = call->spec->flags, *arguments = call->arguments;
-  if ((number == SYS_close && call->result != -EBADF) || number == SYS_connect ||
-      number == SYS_bind)
-    mark_descriptor(process, arguments[0], 0);
+  uint32_t effects = call->spec->effects, first = call->arguments[0], last = call->arguments[1];
+  if (effects & EFFECT_CHANGES_ARGUMENT && call->result != -EBADF)
+    mark_descriptor(process, first, 0);
   if (is_error(call->result))
     return;
-  if (flags & (FLAG_SEND | FLAG_RECEIVE) || number == SYS_sendfile)
-    add_descriptor_flag(process, arguments[0], DESCRIPTOR_USED);
-  if (flags & (FLAG_ADD_CONNECTION | FLAG_ADD_FILE_STATUS) || number == SYS_socket)
-    mark_descriptor(process, call->result, flags & FLAG_ADD_CONNECTION ? DESCRIPTOR_ACCEPTED : 0);
-  if (number == SYS_dup || number == SYS_dup2 || number == SYS_dup3 ||
-      (number == SYS_fcntl &&
-       ((int)arguments[1] == F_DUPFD || (int)arguments[1] == F_DUPFD_CLOEXEC)))
-    mark_descriptor(process, call->result, DESCRIPTOR_USED);
-  for (uint32_t closed = arguments[0];
-       number == SYS_close_range && closed <= MIN((uint32_t)arguments[1], LOW_DESCRIPTOR_COUNT);
-       closed++)
-    mark_descriptor(process, closed, 0);
+  if (effects & EFFECT_TRANSFERS)
+    add_descriptor_flag(process, first, DESCRIPTOR_USED);
+  if (effects & EFFECT_CREATES_RESULT)
+    mark_descriptor(process, call->result, call->spec->result_flags);
+  for (; effects & EFFECT_CLOSES_RANGE && first <= MIN(last, LOW_DESCRIPTOR_COUNT); first++)
+    mark_descriptor(process, first, 0);
   for (int index = 0; index < 2 && get_created_pair(call); index++)
     mark_descriptor(process, get_created_pair(call)[index], 0);
-  if (number == SYS_chdir || number == SYS_fchdir)
+  if (effects & EFFECT_CHANGES_CWD)
     process->has_changed_directory = HAS_FEATURE(FEATURE_DESCRIPTOR_STATES);
 }
 

@@ -1,11 +1,6 @@
 // Replaces the script's execve by an execve of the shim, which then loads the program.
 //
-// The new shim gets its parameters in an additional, last environment variable:
-//
-//   REPRISE_SHIM=<ring descriptor><program descriptor><chunk index><mapped chunk count>
-//                <denied capabilities><path>
-//
-// with eight hexadecimal digits per number. With RING_PATH_BIT the ring's path precedes <path>.
+// The new shim gets shim.Parameters and the path in an additional, last environment variable.
 // This does not depend on the script's environment, so clearing that changes nothing. A program
 // that the shim cannot enter is executed natively, after a CALL_UNRECORDED_EXEC event. So is one
 // for which the shim lacks a descriptor, the ring or its own executable, but that is a gap. A new
@@ -179,7 +174,8 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   size_t path_size = measure_string(path) + 1;
   size_t slot_count = plan->count + argument_count + variable_count + 3;
   size_t ring_path_size = measure_checked((uint64_t)ring->path, sizeof ring->path - 1);
-  char parameters[sizeof PARAMETER_PREFIX + 5 * 8 + ring_path_size + path_size];
+  char variable[sizeof PARAMETER_PREFIX + 2 * sizeof(struct parameters) + ring_path_size +
+                path_size];
   const char *stack_slots[slot_count <= MAX_STACK_SLOT_COUNT ? slot_count : 1];
   if (slot_count > MAX_STACK_SLOT_COUNT && !reserve_scratch(thread, slot_count * sizeof(char *)))
     return report_gap(plan, -ENOMEM);
@@ -196,17 +192,20 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   long shim = kept ? kept + KEPT_SHIM : shim_path ? AT_FDCWD : open_shim();
   if (shim == -EMFILE) { // the exec closes the shim's descriptor, and the ring gets it back
     INVOKE(SYS_close, ring_descriptor);
-    ring_descriptor = RING_PATH_BIT | ring_path_size;
     shim = open_shim();
   } else {
     ring_path_size = 0;
   }
-  char *cursor = append_string(parameters, PARAMETER_PREFIX);
-  cursor = append_number(cursor, ring_descriptor | (kept ? KEPT_DESCRIPTOR_BIT : 0), 16, 8);
-  cursor = append_number(cursor, program, 16, 8);
-  cursor = append_number(cursor, get_chunk_index(thread->process->chunk), 16, 8);
-  cursor = append_number(cursor, mapped_chunk_count, 16, 8);
-  cursor = append_number(cursor, persistent_denials, 16, 8);
+  struct parameters parameters = {ring_descriptor,
+                                  ring_path_size,
+                                  kept != 0,
+                                  program,
+                                  get_chunk_index(thread->process->chunk),
+                                  mapped_chunk_count,
+                                  persistent_denials};
+  char *cursor = append_string(variable, PARAMETER_PREFIX);
+  for (size_t offset = 0; offset < sizeof parameters; offset++)
+    cursor = append_number(cursor, ((uint8_t *)&parameters)[offset], 16, 2);
   append_string(memcpy(cursor, ring->path, ring_path_size) + ring_path_size, path);
 
   const char **new_argv =
@@ -218,7 +217,7 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
     *slot++ = argv[index];
   *slot++ = NULL;
   memcpy(slot, environment, variable_count * sizeof *slot);
-  slot[variable_count] = parameters;
+  slot[variable_count] = variable;
   slot[variable_count + 1] = NULL;
   set_kept_descriptor_flags(thread->process, 0);
   long result =
@@ -231,7 +230,7 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
                                   new_argv, slot));
   set_kept_descriptor_flags(thread->process, FD_CLOEXEC);
   if (!kept) {
-    if (!(ring_descriptor & RING_PATH_BIT))
+    if (!ring_path_size)
       INVOKE(SYS_close, ring_descriptor);
     INVOKE(SYS_close, shim);
   }

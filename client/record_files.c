@@ -56,10 +56,9 @@ void add_descriptor_flag(struct process *process, int descriptor, int flag) {
 // Forgets the descriptors that call closes or replaces. That precedes it, since another thread may
 // reuse a number at once, and follows it, since one may have used the number meanwhile.
 static void forget_descriptors(struct process *process, const struct call *call) {
-  bool is_duplication = call->number == SYS_dup2 || call->number == SYS_dup3;
-  uint32_t first = call->arguments[is_duplication],
-           last = call->number == SYS_close_range ? call->arguments[1] : first;
-  if (is_duplication || call->number == SYS_close || call->number == SYS_close_range)
+  uint32_t effects = call->spec->effects, first = call->arguments[!!(effects & EFFECT_REPLACES)],
+           last = effects & EFFECT_CLOSES_RANGE ? call->arguments[1] : first;
+  if (effects & (EFFECT_REPLACES | EFFECT_CLOSES_ARGUMENT | EFFECT_CLOSES_RANGE))
     for (; first <= last && first < CACHED_DESCRIPTOR_COUNT; first++)
       process->descriptor_flags[first] = 0;
 }
@@ -94,8 +93,7 @@ void classify_call(struct record_thread *thread, const struct call *call) {
     flags |= get_descriptor_flags(process, call->arguments[call->number == SYS_sendfile]) &
              DESCRIPTOR_REMOTE;
   thread->descriptor_flags = flags;
-  if (process->thread_count > 1 &&
-      (call->number == SYS_dup2 || call->number == SYS_dup3 || call->number == SYS_close))
+  if (process->thread_count > 1 && call->spec->effects & (EFFECT_REPLACES | EFFECT_CLOSES_ARGUMENT))
     wait_for_writers(process, call);
   forget_descriptors(process, call);
   if (flags & DESCRIPTOR_REMOTE) {
@@ -113,8 +111,7 @@ long execute_classified_call(struct record_thread *thread, struct call *call) {
   bool has_threads = process->thread_count > 1,
        is_remote = thread->descriptor_flags & DESCRIPTOR_REMOTE;
   bool lets_others_run = has_threads && call->spec->flags & FLAG_BLOCKING;
-  bool is_writer = has_threads && (call->spec->flags & FLAG_SEND || call->number == SYS_sendfile ||
-                                   call->number == SYS_splice || call->number == SYS_tee);
+  bool is_writer = has_threads && call->spec->effects & EFFECT_WRITES;
   int64_t start = 0;
   thread->has_released_run_lock = lets_others_run;
   if (is_writer)

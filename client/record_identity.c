@@ -9,7 +9,6 @@
 // since only the link makes the kernel deny writes to the running file. A program without it runs
 // from a copy.
 #include "record.h"
-#include <sys/wait.h>
 
 enum { LINK_UNTRIED, LINK_REFUSED, LINK_ALLOWED }; // the ring's is_link_refused
 
@@ -150,23 +149,13 @@ bool has_new_pid_namespace(void) {
 // host that forbids user namespaces may log each one. A later failure has a cause in its own
 // process.
 static void link_program_in_child(int program) {
-  char stack[1024] __attribute__((aligned(16)));
-  uint64_t mask;
   if (ring->is_link_refused == LINK_REFUSED || !IS_PERMITTED(UNFILTERED) ||
-      has_low_limit(RLIMIT_FSIZE) || has_low_limit(RLIMIT_NOFILE))
-    return;
-  if (has_new_pid_namespace())
+      has_low_limit(RLIMIT_FSIZE) || has_low_limit(RLIMIT_NOFILE) || has_new_pid_namespace())
     return;
   description.brk = INVOKE(SYS_brk, 0);
   description.auxv_size = 0;
   description.exe_fd = program;
-  set_kernel_mask(~0ul, &mask);
-  long child =
-      invoke_clone(CLONE_VM | CLONE_VFORK | CLONE_NEWUSER,
-                   &(struct thread){.stack_top = stack + sizeof stack}, 0, 0, 0, start_link_child);
-  if (child > 0)
-    INVOKE(SYS_wait4, child, 0, __WCLONE, 0);
-  set_kernel_mask(mask, NULL);
+  run_helper(CLONE_NEWUSER, &(struct thread){0}, start_link_child);
   __sync_bool_compare_and_swap(&ring->is_link_refused, LINK_UNTRIED,
                                is_link_replaced ? LINK_ALLOWED : LINK_REFUSED);
 }

@@ -173,12 +173,7 @@ static _Noreturn void start_script(const char *path, uint64_t *argv, char **envi
   exit_process(&first_thread, result == -ENOENT ? 127 : 126);
 }
 
-static uint32_t parse_number(const char **cursor) {
-  uint32_t value = 0;
-  for (int index = 0; index < 8; index++, ++*cursor)
-    value = value << 4 | (**cursor <= '9' ? **cursor - '0' : **cursor - 'a' + 10);
-  return value;
-}
+static int parse_digit(char digit) { return digit <= '9' ? digit - '0' : digit - 'a' + 10; }
 
 __attribute__((used)) void start_shim(uint64_t *stack) {
   char **environment = (char **)stack + stack[0] + 2, **slot = environment;
@@ -188,23 +183,21 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
     INVOKE(SYS_exit_group, find_obstacle(0, &(struct program){0}));
   if (!has_prefix(*--slot, PARAMETER_PREFIX))
     INVOKE(SYS_exit_group, 126);
-  const char *parameters = *slot + sizeof PARAMETER_PREFIX - 1;
-  uint32_t ring_descriptor = parse_number(&parameters);
-  bool is_kept = ring_descriptor & KEPT_DESCRIPTOR_BIT;
-  ring_descriptor &= ~KEPT_DESCRIPTOR_BIT;
-  uint32_t program = parse_number(&parameters);
-  uint32_t chunk_index = parse_number(&parameters);
-  mapped_chunk_count = parse_number(&parameters);
-  persistent_denials = parse_number(&parameters);
+  const char *text = *slot + sizeof PARAMETER_PREFIX - 1;
+  struct parameters parameters;
+  for (size_t offset = 0; offset < sizeof parameters; offset++, text += 2)
+    ((uint8_t *)&parameters)[offset] = parse_digit(text[0]) << 4 | parse_digit(text[1]);
+  uint32_t ring_descriptor = parameters.ring_descriptor, program = parameters.program;
+  mapped_chunk_count = parameters.mapped_chunk_count;
+  persistent_denials = parameters.denials;
   initial_stack = stack;
   parameter_variable = *slot;
   if (program != NO_PROGRAM) // while few pages of the shim are mapped
     initialize_identity(program, stack, *slot);
-  if (ring_descriptor & RING_PATH_BIT) {
+  if (parameters.ring_path_size) {
     char ring_path[sizeof ring->path] = "";
-    size_t size = ring_descriptor % sizeof ring_path;
-    ring_descriptor = INVOKE(SYS_open, memcpy(ring_path, parameters, size), O_RDWR);
-    parameters += size;
+    ring_descriptor = INVOKE(SYS_open, memcpy(ring_path, text, parameters.ring_path_size), O_RDWR);
+    text += parameters.ring_path_size;
   }
   struct rlimit limit;
   if (program == NO_PROGRAM && !INVOKE(SYS_getrlimit, RLIMIT_AS, &limit))
@@ -223,7 +216,7 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   INVOKE(SYS_madvise, ring, RING_MAPPING_SIZE,
          MADV_DONTDUMP); // a core dump would allocate every page
   exit_on_error(map_exclusion(ring_descriptor));
-  if (!is_kept)
+  if (!parameters.is_ring_kept)
     INVOKE(SYS_close, ring_descriptor);
   check_root();
   features =
@@ -234,14 +227,14 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   thread->base.stack_top = initial_stack_top;
   thread->base.output = &process->output;
   thread->id = INVOKE(SYS_gettid, 0);
-  initialize_process(thread, process, map_pages(get_chunk(chunk_index)));
+  initialize_process(thread, process, map_pages(get_chunk(parameters.chunk_index)));
   if (process->chunk->dropped_count)
     mark_low_descriptors(process);
-  process->kept_descriptor = is_kept ? ring_descriptor : 0;
+  process->kept_descriptor = parameters.is_ring_kept ? ring_descriptor : 0;
   set_kept_descriptor_flags(process, FD_CLOEXEC);
   activate_thread(&thread->base);
   initialize_signals(thread);
   if (program == NO_PROGRAM)
-    start_script(parameters, stack + 1, environment);
-  start_program(program, parameters);
+    start_script(text, stack + 1, environment);
+  start_program(program, text);
 }

@@ -1,7 +1,6 @@
 // Copies a mapped file that the script deletes or renames before the agent has saved it.
 // internal/capture/ring/file_copies.go describes the log of references and the copies.
 #include "record.h"
-#include <sys/wait.h>
 
 static uint32_t get_reference_tag(const struct stat *status) {
   return (uint32_t)(status->st_ino ^ status->st_mtim.tv_nsec) ?: 1;
@@ -47,7 +46,6 @@ static void start_copier(struct thread *base) {
 
 // A child makes the copy, because closing the file would release the POSIX locks of this process.
 static void copy_unsaved_file(uint64_t directory, uint64_t path) {
-  char stack[1024] __attribute__((aligned(16)));
   struct stat status;
   if (LOAD(ring->saved_reference_count) == LOAD(ring->reference_count) ||
       INVOKE(SYS_newfstatat, directory, path, &status, AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT) ||
@@ -56,13 +54,7 @@ static void copy_unsaved_file(uint64_t directory, uint64_t path) {
   uint32_t *entry = find_unsaved_reference(&status);
   if (!entry || has_new_pid_namespace())
     return;
-  struct copier copier = {{.stack_top = stack + sizeof stack}, directory, path};
-  uint64_t mask;
-  set_kernel_mask(~0ul, &mask);
-  long child = invoke_clone(CLONE_VM | CLONE_VFORK, &copier.base, 0, 0, 0, start_copier);
-  if (child > 0)
-    INVOKE(SYS_wait4, child, 0, __WCLONE, 0);
-  set_kernel_mask(mask, NULL);
+  run_helper(0, &(struct copier){.directory = directory, .path = path}.base, start_copier);
   __sync_bool_compare_and_swap(entry, get_reference_tag(&status), 0);
 }
 

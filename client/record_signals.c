@@ -58,18 +58,13 @@ static bool start_timer(struct record_thread *thread, int *timer, clockid_t cloc
   return *timer && !INVOKE(SYS_timer_settime, *timer - 1, 0, &timeouts);
 }
 
-// Returns whether the deferred signal must not wait for the next call: the script would miss it at
-// its check, or it would cut short a sleep that the script means to complete. Runtimes with threads
-// pass signals on, and Python 3 resumes an interrupted wait after the handler (PEP 475).
+// The rules are in internal/capture/shim/header/signals.go.
 bool needs_early_preemption(const struct record_thread *thread) {
   int number = thread->pending_signal;
-  if (!number || SIGNAL_BIT(number) & SAMPLING_SIGNALS)
-    return false;
-  return SIGNAL_BIT(number) & CANCELLATION_SIGNALS ||
-         (thread->process->thread_count == 1 &&
-          (thread->process->actions[number].flags & SA_RESTART ||
-           !has_prefix(get_file_name(executable_path), RETRYING_PROGRAM_PREFIX) ||
-           has_prefix(get_file_name(executable_path), NON_RETRYING_PROGRAM_PREFIX)));
+  bool is_retried = !(thread->process->actions[number].flags & SA_RESTART) &&
+                    IS_RETRYING_PROGRAM(get_file_name(executable_path));
+  return number &&
+         SIGNAL_BIT(number) & GET_URGENT_SIGNALS(thread->process->thread_count > 1, is_retried);
 }
 
 bool start_preempt_timer(struct record_thread *thread, int64_t delay) {

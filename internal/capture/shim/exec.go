@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -17,6 +18,19 @@ const NoProgram = 0xffffffff
 
 // ParameterPrefix starts the last environment variable of the shim, which client/record_exec.c describes.
 const ParameterPrefix = "REPRISE_SHIM="
+
+// Parameters follow ParameterPrefix in hexadecimal.
+type Parameters struct {
+	RingDescriptor int32
+	// RingPathSize, unless it is 0, replaces RingDescriptor. The ring's path then precedes the program's.
+	RingPathSize uint16
+	// IsRingKept is 1 if RingDescriptor is the first of the descriptors of client/record_isolation.c.
+	IsRingKept uint16
+	// Program is a descriptor or NoProgram.
+	Program                      uint32
+	ChunkIndex, MappedChunkCount uint32
+	Denials                      Capabilities
+}
 
 // ThreadsVariable is an environment variable whose value "parallel" lets a script's threads run at the same time, so that they have
 // their native speed and data races. It is off because replay then usually halts where two threads first
@@ -48,10 +62,11 @@ func ExecRecorded(image *os.File, ringPath string, restrictions Restrictions, pa
 	if err != nil {
 		return errors.Join(err, unix.Close(ringDescriptor))
 	}
-	const firstChunk = 0
-	parameters := fmt.Sprintf("%s%08x%08x%08x%08x%08x%s", ParameterPrefix,
-		ringDescriptor, NoProgram, firstChunk, getMappedChunkCount(), restrictions.Denied, path)
-	err = launch.Exec(GetDescriptorPath(image), argv, parameters)
+	parameters := Parameters{
+		RingDescriptor: int32(ringDescriptor), Program: NoProgram, MappedChunkCount: uint32(getMappedChunkCount()), Denials: restrictions.Denied,
+	}
+	encoded := unsafe.Slice((*byte)(unsafe.Pointer(&parameters)), unsafe.Sizeof(parameters))
+	err = launch.Exec(GetDescriptorPath(image), argv, fmt.Sprintf("%s%x%s", ParameterPrefix, encoded, path))
 	return errors.Join(fmt.Errorf("execute the shim: %w", err), unix.Close(ringDescriptor))
 }
 

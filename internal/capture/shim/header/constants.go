@@ -184,6 +184,7 @@ var constants = []constant{
 	{"QUERY_END", config.QueryEnd},
 	{"SOURCED_EXCLUDED_SCRIPT", event.SourcedExcludedScript},
 	{"RING_FILE_SIZE", ring.FileSize},
+	{"DESCRIPTOR_STREAM", uint64(encodeBits(descriptorFlags{Stdout: true, Stderr: true}))},
 	{"NO_PROGRAM", shim.NoProgram},
 	{"RING_HEADER_SIZE", uint64(ring.HeaderSize)},
 	{"CHUNK_SIZE", uint64(ring.ChunkSize)},

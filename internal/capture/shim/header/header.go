@@ -16,6 +16,7 @@ import (
 	"reprise/internal/capture/checkpoint"
 	"reprise/internal/capture/launch"
 	"reprise/internal/capture/ring"
+	"reprise/internal/capture/shim"
 	"reprise/internal/capture/sites"
 	"reprise/internal/model/event"
 	"reprise/internal/model/processor"
@@ -38,6 +39,7 @@ func Generate() []byte {
 
 	output.WriteString("\n#ifndef __ASSEMBLER__\n#include <stdint.h>\n")
 	writeStruct[launch.SignalAction](output, "action")
+	writeStruct[shim.Parameters](output, "parameters")
 	writeStruct[ring.OutputStream](output, "output_stream")
 	writeStruct[ring.TickScale](output, "tick_scale")
 	writeStruct[ring.Header](output, "ring_header")
@@ -65,7 +67,10 @@ func Generate() []byte {
 	writeStruct[sites.FileVersion](output, "file_version")
 	writeStruct[sites.TableEntry](output, "table_entry")
 	fmt.Fprintf(output, "\n#define VSYSCALLS {%d, %d, %d}\n", event.Vsyscalls[0], event.Vsyscalls[1], event.Vsyscalls[2])
+	writeBitNames[descriptorFlags](output, "DESCRIPTOR")
+	writeBitNames[descriptorEffects](output, "EFFECT")
 	writeCallTable(output)
+	writeSignalDecisions(output)
 	writeHandlers(output)
 	writeInstructions(output)
 	writeMappingDecisions(output)

@@ -20,8 +20,6 @@ var texts = []struct{ name, value string }{
 	{"SHIM_FILE_NAME", shim.FileName},
 	{"OWN_BUILD_PATH", "path\t" + shim.MainPackage + "\n"},
 	{"INSTALLED_FILE_PREFIX", "/usr/"},
-	{"RETRYING_PROGRAM_PREFIX", "python"}, // of the file name of a program that retries its waits after EINTR
-	{"NON_RETRYING_PROGRAM_PREFIX", "python2"},
 	{"SEMAPHORE_PATH_PREFIX", event.SemaphorePathPrefix},
 	{"SQLITE_HEADER", "SQLite format 3"},
 	{"DOUBLE_MAPPED_FILE", "doublemapper"},
@@ -32,6 +30,7 @@ var texts = []struct{ name, value string }{
 // limits are the shim's limits and policies that do not depend on the configuration.
 var limits = []constant{
 	{"STACK_SIZE", 45 << 10},
+	{"HELPER_STACK_SIZE", 2048},
 	{"INITIAL_THREAD_SIZE", 8192},  // its first 3072 bytes share a page with the top of its stack
 	{"MAX_STACK_SLOT_COUNT", 1024}, // pointers of an exec's arguments and environment that are copied to that stack
 
@@ -117,8 +116,7 @@ var limits = []constant{
 	{"RESERVED_SIGNALS", newSignalSet(unix.SIGSYS, preemptSignal, unix.SIGSEGV, unix.SIGBUS)}, // the last two end a copy from a bad pointer
 	{"FAULT_SIGNALS", newSignalSet(unix.SIGSEGV, unix.SIGBUS, unix.SIGFPE, unix.SIGILL, unix.SIGTRAP)},
 	{"TERMINATION_SIGNALS", newSignalSet(unix.SIGHUP, unix.SIGINT, unix.SIGTERM, unix.SIGALRM, unix.SIGUSR1, unix.SIGUSR2)}, // see client/record_files.c
-	{"CANCELLATION_SIGNALS", newSignalSet(unix.SIGINT, unix.SIGTERM, unix.SIGALRM)},                                         // their handlers are meant to end a wait
-	{"SAMPLING_SIGNALS", newSignalSet(unix.SIGPROF, unix.SIGVTALRM)},                                                        // natively they interrupt no wait
+	{"SAMPLING_SIGNALS", samplingSignals},
 	{"UNCATCHABLE_SIGNALS", newSignalSet(unix.SIGKILL, unix.SIGSTOP)},
 	{"NONFATAL_SIGNALS", newSignalSet(unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)},
 

@@ -20,6 +20,8 @@ type callSpec struct {
 	VariantCount     uint8
 	FirstVariant     uint16
 	Selector         uint32 // the mask in a multiplexed call, and the value in its variants
+	Effects          uint16 // descriptorEffects
+	ResultFlags      uint16 // descriptorFlags
 	Buffers          [event.MaxBufferCount]event.BufferSpec
 }
 
@@ -66,21 +68,25 @@ func writeCallTable(output *bytes.Buffer) {
 			fmt.Fprintf(output, "  [%d] = {.flags = FLAG_UNSUPPORTED}, \\\n", call)
 			continue
 		}
-		writeSpec(output, int(call), spec, variantIndex, spec.SelectorMask)
+		writeSpec(output, int(call), &event.Event{Call: call}, spec, variantIndex, spec.SelectorMask)
 		for _, variant := range spec.Variants {
-			writeSpec(output, variantIndex, addFlags(call, variant.Spec), 0, variant.Selector)
+			example := &event.Event{Call: call}
+			example.Arguments[spec.SelectorArgument] = uint64(variant.Selector)
+			writeSpec(output, variantIndex, example, addFlags(call, variant.Spec), 0, variant.Selector)
 			variantIndex++
 		}
 	}
 	output.WriteString("}\n")
 }
 
-func writeSpec(output *bytes.Buffer, index int, spec *event.Spec, firstVariant int, selector uint32) {
+// writeSpec takes an example of the call, which selects the variant.
+func writeSpec(output *bytes.Buffer, index int, example *event.Event, spec *event.Spec, firstVariant int, selector uint32) {
 	if len(spec.Variants) == 0 {
 		firstVariant = 0
 	}
-	fmt.Fprintf(output, "  [%d] = {%#x, %d, %d, %d, %d, %d, %d, %#x, {", index, spec.Flags, len(spec.Arguments), spec.Errno,
-		len(spec.Buffers), spec.SelectorArgument, len(spec.Variants), firstVariant, selector)
+	effects, created := describeDescriptorEffects(example, spec)
+	fmt.Fprintf(output, "  [%d] = {%#x, %d, %d, %d, %d, %d, %d, %#x, %#x, %#x, {", index, spec.Flags, len(spec.Arguments), spec.Errno,
+		len(spec.Buffers), spec.SelectorArgument, len(spec.Variants), firstVariant, selector, encodeBits(effects), encodeBits(created))
 	for _, buffer := range spec.Buffers {
 		fmt.Fprintf(output, "{%d, %d, %d, %d, %d, %d, %d},", buffer.Direction, buffer.Shape, buffer.Role, buffer.Argument, buffer.CountArgument, buffer.Offset, buffer.Size)
 	}
