@@ -27,7 +27,8 @@ type edgeLine struct {
 	Rejected   bool   `json:"rejected"`
 	Evidence   string `json:"evidence"`
 	// Assumptions name what would let a proven or likely edge be wrong.
-	Assumptions []string `json:"assumptions"`
+	Assumptions   []string `json:"assumptions"`
+	IsTimeOrdered bool     `json:"time_ordered"`
 	// Gate and GatePhase are the event that replay holds until From is entered.
 	Gate      string     `json:"gate,omitempty"`
 	GatePhase string     `json:"gate_phase,omitempty"`
@@ -81,7 +82,7 @@ func newEdgeLine(edge *causal.Edge, processes []event.Process) edgeLine {
 	line := edgeLine{
 		From: edge.From.Format(processes), To: edge.To.Format(processes), Origin: edge.GetOrigin(), Rule: edge.Rule.String(),
 		Confidence: edge.Confidence.String(), Channel: edge.Channel, Key: edge.Key, Rejected: edge.IsRejected, Evidence: edge.Evidence.String(),
-		Assumptions: edge.Evidence.Assumptions.ListNames(),
+		Assumptions: edge.Evidence.Assumptions.ListNames(), IsTimeOrdered: edge.IsTimeOrdered,
 	}
 	if edge.GateAccess != 0 {
 		line.Gate, line.GatePhase = causal.AccessID{Process: edge.To.Process, Number: edge.GateAccess}.Format(processes), edge.GatePhase.String()

@@ -75,6 +75,7 @@ type builder struct {
 	scans          []processScan
 	keys, tokens   operationPartitions
 	opaqueRequests *spill.Partitions[infer.Operation]
+	peerTransfers  *spill.Partitions[infer.Transfer]
 	// sharedFiles and lookups are described in files.go.
 	sharedFiles operationPartitions
 	lookups     *spill.Partitions[infer.Operation]
@@ -133,7 +134,7 @@ func (b *builder) runStages(ctx context.Context, stages ...stage) error {
 }
 
 func (b *builder) freeStores() error {
-	spill.FreeBuffers(b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests,
+	spill.FreeBuffers(b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.peerTransfers,
 		b.sharedFiles.reads, b.sharedFiles.writes, b.lookups, b.datagrams, b.edges, b.sources)
 	return errors.Join(b.scanStore.Close(), b.edgeStore.Close(), b.stepStore.Close())
 }
@@ -181,6 +182,7 @@ func (b *builder) createStores(budget int64, partitionCount, edgePartitionCount 
 	b.keys = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}
 	b.tokens = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}
 	b.opaqueRequests = b.newOperations(partitionCount)
+	b.peerTransfers = spill.NewPartitions[infer.Transfer](b.scanStore, workerCount, partitionCount)
 	b.sharedFiles, b.lookups = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}, b.newOperations(partitionCount)
 	b.datagrams = spill.NewPartitions[datagram](b.scanStore, workerCount, partitionCount)
 	b.edges = spill.NewPartitions[storedEdge](b.edgeStore, workerCount, edgePartitionCount)
@@ -250,6 +252,9 @@ func (b *builder) addEdge(w *worker, edge *infer.Edge) {
 		if flags, isOwned = b.period.placeEdge(edge); !isOwned {
 			return
 		}
+	}
+	if edge.Rule.OrdersTransfers() { // the numbers only tell a period that a request is new
+		edge.From.Request, edge.To.Request = 0, 0
 	}
 	if edge.Label != w.lastLabel || w.lastLabelNumber == 0 {
 		w.lastLabel, w.lastLabelNumber = edge.Label, b.labels.numberLabel(edge.Label)

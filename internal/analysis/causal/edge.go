@@ -41,6 +41,8 @@ type Edge struct {
 	Rule                   infer.Rule
 	Confidence             infer.Confidence
 	Evidence               infer.Evidence
+	// IsTimeOrdered means that the recorded times put From first. A cycle rejects such an edge only in favor of proven and recorded ones.
+	IsTimeOrdered bool
 	// Channel and Key are unescaped. Key is protocol.Operation.FormatTarget, or empty.
 	Channel, Key string
 	// GateAccess and GatePhase are the event of To's process that replay holds until From is

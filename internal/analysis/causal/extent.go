@@ -112,7 +112,7 @@ func (p *period) placeEdge(edge *infer.Edge) (flags edgeHeader, isOwned bool) {
 		if flags = edgeToEffectFlag; source != inPeriod || target != inPeriod { // most edges need no look-up
 			gate = to.locateReply(edge.To.Effect)
 		}
-	} else if edge.Rule != infer.RuleForkStart {
+	} else if !edge.Rule.HoldsEntry() {
 		target = to.locateExit(edge.To.Access)
 		gate = target
 	}

@@ -25,6 +25,7 @@ type history struct {
 	keys, sharedFiles, lookups [historyShardCount]historyShard
 	// opaqueRequests, tokens and datagrams are indexed likewise, and are loaded whole.
 	opaqueRequests, tokens [historyShardCount][]infer.Operation
+	transfers              [historyShardCount][]infer.Transfer
 	datagrams              []datagram
 	dropped                [historyShardCount]infer.DroppedValues
 	proofs                 proofTracker
@@ -96,6 +97,9 @@ func (h *history) addOperations(scan *builder, processes []*followedProcess) {
 		visitPartition(shard, func(operation *infer.Operation) {
 			h.opaqueRequests[shard] = append(h.opaqueRequests[shard], *operation)
 		}, scan.opaqueRequests)
+		for batch := range scan.peerTransfers.AllBatches(shard, 0, 1) {
+			h.transfers[shard] = append(h.transfers[shard], batch...)
+		}
 	})
 	for partition := range historyShardCount {
 		for batch := range scan.datagrams.AllBatches(partition, 0, 1) {
@@ -198,6 +202,7 @@ func (p *period) loadHistory(ctx context.Context) error {
 			}
 		}
 		loader.loadOperations(w, h.tokens[shard], p.tokens)
+		loader.loadTransfers(w, h.transfers[shard])
 		for index := range loader.convertOperations(h.opaqueRequests[shard]) {
 			request := &loader.converted[index]
 			p.opaqueRequests.Append(w.index, uint32(p.addresses.addresses[request.Address].channel.ID), request)
@@ -308,6 +313,7 @@ func (p *period) compactHistory(settledTime int64) error {
 			count += h.lookups[shard].operationCount
 		}
 		h.tokens[shard], h.opaqueRequests[shard] = slices.DeleteFunc(h.tokens[shard], isServed), slices.DeleteFunc(h.opaqueRequests[shard], isServed)
+		h.transfers[shard] = p.compactTransfers(h.transfers[shard])
 		repeatedCount.Add(int64(count + len(h.tokens[shard]) + len(h.opaqueRequests[shard])))
 		keptCount.Add(int64(h.keys[shard].operationCount + h.sharedFiles[shard].operationCount + h.lookups[shard].operationCount))
 	})

@@ -140,9 +140,14 @@ func TestReplyOnASharedSocketFollowsItsRequest(t *testing.T) {
 		s.nameAccess("fork", parent)
 		s.nameAccess("start", child.CloseDescriptor(0))
 		s.nameAccess("write", parent.SendPayload(3, "\x16\x03 hello"))
-		parent.SendPayload(4, "on another socket")
+		s.nameAccess("other", parent.SendPayload(4, "on another socket"))
 		s.nameAccess("read", child.ReceivePayload(3, "\x16\x03 reply"))
-		s.requireEdges(t, forkEdge, "write -> read request_reply guess")
+		expected := []string{forkEdge, "write -> read request_reply guess"}
+		if isDatagram {
+			s.requireEdges(t, expected...)
+		} else {
+			s.requireEdges(t, append(expected, "other -> read send_delivery guess")...)
+		}
 	}
 }
 

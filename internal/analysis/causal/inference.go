@@ -76,6 +76,9 @@ func (b *builder) inferEdges(ctx context.Context) error {
 	if err := state.orderOperations(ctx); err != nil {
 		return err
 	}
+	if err := state.orderTransfers(ctx); err != nil {
+		return err
+	}
 	for index := range b.metadata.Components {
 		component := &b.metadata.Components[index]
 		for _, address := range state.context.Addresses {

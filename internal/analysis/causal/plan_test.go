@@ -169,7 +169,11 @@ func getEnds(edge *causal.Edge) (from, to vertex) {
 	if edge.ToRequest.Number != 0 {
 		return vertex{edge.From.Process, uint64(edge.FromRequest.Number), effectPhase}, vertex{edge.To.Process, uint64(edge.ToRequest.Number), effectPhase}
 	}
-	return vertex{edge.From.Process, edge.From.Number, causal.PhaseEntry}, vertex{edge.To.Process, edge.To.Number, causal.PhaseExit}
+	from, to = vertex{edge.From.Process, edge.From.Number, causal.PhaseEntry}, vertex{edge.To.Process, edge.To.Number, causal.PhaseExit}
+	if edge.Rule == infer.RuleSendOrder {
+		to = vertex{edge.To.Process, edge.To.Number, causal.PhaseEntry}
+	}
+	return from, to
 }
 
 func (c *checker) newGraph(edges []causal.Edge) graph {
@@ -191,6 +195,14 @@ func (c *checker) newGraph(edges []causal.Edge) graph {
 	return built
 }
 
+// getStrength ranks an edge whose direction the times give between likely and proven.
+func getStrength(edge *causal.Edge) int {
+	if edge.IsTimeOrdered && edge.Confidence < infer.Proven {
+		return 2*int(infer.Likely) + 1
+	}
+	return 2 * int(edge.Confidence)
+}
+
 // checkRejections requires a real cycle for each rejected edge, in which it is the weakest.
 func (c *checker) checkRejections() (rejectedCount int) {
 	for _, edge := range c.edges {
@@ -200,7 +212,7 @@ func (c *checker) checkRejections() (rejectedCount int) {
 		rejectedCount++
 		members := slices.Clone(edge.Cycle)
 		for position, member := range edge.Cycle {
-			if member.Confidence < edge.Confidence || member.To.Process != edge.Cycle[(position+1)%len(members)].From.Process {
+			if getStrength(&member) < getStrength(&edge) || member.To.Process != edge.Cycle[(position+1)%len(members)].From.Process {
 				c.t.Fatalf("%+v is not the weakest edge of a closed cycle", edge)
 			}
 			members[position].GateAccess = 0

@@ -218,13 +218,13 @@ func (w *programWriter) addEdge(edge *storedEdge, ordinal uint32) {
 			flags |= stepHasExit
 		}
 	}
-	if isToEffect || rule == infer.RuleForkStart || rule == infer.RuleConfigured {
+	if isToEffect || rule.HoldsEntry() || rule == infer.RuleConfigured {
 		wait := w.addStep(stepWaitEntry, edge.toAccess)
 		wait.setWait(edge, ordinal, flags)
 		wait.operand = edge.getToEffect()
 		w.cuts.addWait(wait)
 	}
-	if !isToEffect && rule != infer.RuleForkStart {
+	if !isToEffect && !rule.HoldsEntry() {
 		if wait := w.addExitStep(stepWaitExit, edge.toAccess); wait != nil {
 			wait.setWait(edge, ordinal, flags)
 		}

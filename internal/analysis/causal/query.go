@@ -208,6 +208,7 @@ func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cyc
 			Assumptions: source.header.getAssumptions(),
 		},
 		GateAccess: uint64(source.toAccess), GatePhase: PhaseExit, IsRejected: cycle != nil,
+		IsTimeOrdered: source.header&edgeTimeOrderedFlag != 0,
 	}
 	i.metadata.WithdrawnProofs.regradeEdge(edge, source.label)
 	if source.header&edgeLateExitFlag != 0 {
@@ -217,7 +218,7 @@ func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cyc
 		edge.GateAccess, edge.IsRejected = 0, true
 	} else if isMoved {
 		edge.GateAccess = uint64(moved)
-	} else if source.header&edgeToEffectFlag != 0 || edge.Rule == infer.RuleForkStart || edge.Rule == infer.RuleConfigured {
+	} else if source.header&edgeToEffectFlag != 0 || edge.Rule.HoldsEntry() || edge.Rule == infer.RuleConfigured {
 		edge.GatePhase = PhaseEntry
 	}
 	return cycle

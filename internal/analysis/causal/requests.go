@@ -22,6 +22,8 @@ type requestScanner struct {
 	operation   infer.Operation
 	// hasWideRead describes the current request.
 	hasWideRead bool
+	// sentParts and receivedParts are the buffers of splitMessage.
+	sentParts, receivedParts []messagePart
 }
 
 // connectionState is what the requests of one connection share.
@@ -78,6 +80,9 @@ var unknownEffect = protocol.Operation{Kind: protocol.KindWrite, Extent: protoco
 func (s *scanner) addRequest(request *traffic.Request) {
 	if request.Pairing == protocol.PairingGreeting {
 		request.Outcome = protocol.OutcomeUnknown
+	}
+	if !request.IsOpaque {
+		s.addDecodedTransfers(request)
 	}
 	takesSnapshot := request.Transaction.TakesSnapshot || request.Transaction.MayTakeSnapshot
 	hasEffect := len(request.Operations)+len(request.PossibleOperations) > 0 || request.IsOpaque || request.HasUnknownEffects || takesSnapshot
@@ -326,10 +331,19 @@ func (s *scanner) addOpaqueRequest(request *traffic.Request) {
 	operation, channel := &s.operation, request.Connection.Channel
 	s.selectAddress(channel.ID)
 	operation.SetOpaque(request.Request)
+	var sent []messagePart
+	received := splitMessage(s.receivedParts[:0], &request.Reply, burstDuration)
+	if len(received) > 1 {
+		operation.MarkStreamed()
+	}
 	if !request.IsNotification {
+		// Without a reply, nothing shows that consecutive sends are one request.
+		sent = splitMessage(s.sentParts[:0], &request.Send, burstDuration*int64(min(len(received), 1)))
 		s.opaqueRequests.Append(s.worker.index, uint32(channel.ID), operation)
 	}
-	operation.EmitTokens(channel.ID, request.Request, func(token infer.Operation) { s.tokens.addOperation(s.worker, &token) })
+	s.addOpaqueTokens(request, sent, received)
+	s.addOpaqueTransfers(request, sent, received)
+	s.sentParts, s.receivedParts = sent, received
 }
 
 // selectAddress sets the address of the current operation.

@@ -114,7 +114,8 @@ func (b *builder) flushScan(ctx context.Context) error {
 	return b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
 		b.flushLabels(&b.workers[writer])
 		for _, partitions := range []interface{ Flush(int) }{
-			b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.sharedFiles.reads, b.sharedFiles.writes, b.lookups, b.datagrams,
+			b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.peerTransfers,
+			b.sharedFiles.reads, b.sharedFiles.writes, b.lookups, b.datagrams,
 		} {
 			partitions.Flush(writer)
 		}

@@ -289,6 +289,9 @@ func (o *Operation) SetOpaque(request *protocol.Request) {
 	o.setCommand(request)
 }
 
+// MarkStreamed says that the reply to an opaque request arrived over time, so that its End says nothing of when the request took effect.
+func (o *Operation) MarkStreamed() { o.flags |= flagImmediate }
+
 // ConvertToWide returns an undecoded request as what it is to the decoded ones of its component: a
 // possible write of everything. If isIndirect, it returns any request as that to a component which it feeds.
 // Revision holds the value that it seems to write, which guides the search and is no evidence. The key and the value of a

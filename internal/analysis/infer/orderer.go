@@ -98,7 +98,8 @@ func (o *Orderer) addEdge(from, to *Operation, graded grade) { o.addLabeledEdge(
 // addLabeledEdge emits an edge, unless the order of one actor implies it or the times contradict it.
 func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	isImplied := isInProgramOrder(from, to) && graded.rule != RuleCachedCopy
-	if graded.confidence == 0 || from.Effect == 0 || isSameRequest(from, to) || isImplied || isBefore(to, from) && graded.rule != RuleStaleRead {
+	isNotification := from.Effect == 0 && graded.basis != BasisToken
+	if graded.confidence == 0 || isNotification || isSameRequest(from, to) || isImplied || isBefore(to, from) && graded.rule != RuleStaleRead {
 		return
 	}
 	if !o.Part.ownsEdge(from, to) || to.hasFlag(flagAfterSnapshot) && graded.rule != RuleTiming {
@@ -107,11 +108,7 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	if from.hasFlag(flagRelayed) && to.hasFlag(flagRelayed) {
 		return // OrderOpaque orders them
 	}
-	if len(o.edges) >= edgeBatchSize && !o.group.isHoldingEdges {
-		o.edges = o.EmitEdges(o.edges)[:0]
-	}
-	o.edges = slices.Grow(o.edges, 1)[:len(o.edges)+1]
-	edge := &o.edges[len(o.edges)-1]
+	edge := o.appendEdge()
 	edge.From, edge.To, edge.Label = from.Node, to.Node, o.context.getLabel(labeled)
 	o.gradeEdge(edge, from, to, graded)
 	switch edge.Basis {
@@ -121,6 +118,9 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 		}
 	case BasisToken, BasisClosing:
 		edge.Label = to.Field
+		if edge.Rule == RuleTwoHops && from.IsOpaque() && to.IsOpaque() {
+			edge.From.Effect = 0 // the word shows only the send; what follows it may be a later message, and no reply
+		}
 	case BasisHiddenSchema, BasisUnknownSession: // no key is known to be shared
 		edge.Label = o.context.getAddress(to).ChannelID
 	default:
@@ -129,6 +129,15 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 		isCertain := edge.Confidence > Guess || isBefore(from, to)
 		o.group.held = append(o.group.held, heldEdge{labeled.Key, from.Start, to.Start, from.Thread, isCertain})
 	}
+}
+
+// appendEdge returns the next edge of the batch. The caller must set all its fields.
+func (o *Orderer) appendEdge() *Edge {
+	if len(o.edges) >= edgeBatchSize && !o.group.isHoldingEdges {
+		o.edges = o.EmitEdges(o.edges)[:0]
+	}
+	o.edges = slices.Grow(o.edges, 1)[:len(o.edges)+1]
+	return &o.edges[len(o.edges)-1]
 }
 
 // processState is what one pass over a group remembers about a process.

@@ -67,10 +67,22 @@ const (
 	RuleStartListing                                        // the start of a process, and a listing of /proc
 )
 
+// The rules that keep single accesses to a hidden component in their recorded order.
+const (
+	RuleSendOrder    Rule = iota + RuleStartListing + 1 // two sends, of which one is asynchronous
+	RuleSendDelivery                                    // a send, and a later receive that it may have caused
+)
+
+// OrdersTransfers reports whether the rule's edges name accesses that need not stand for requests.
+func (r Rule) OrdersTransfers() bool { return r == RuleSendOrder || r == RuleSendDelivery }
+
+// HoldsEntry reports whether an edge between two accesses ends at the Entry of its target, rather than at the Exit.
+func (r Rule) HoldsEntry() bool { return r == RuleForkStart || r == RuleSendOrder }
+
 var ruleNames = []string{"", "send_receive", "send_ready", "connect_accept", "close_eof", "fork_start", "exit_wait", "kill_signal",
 	"write_read", "read_write", "write_write", "revision", "chain", "release_acquire", "message", "timing", "overlap", "content",
 	"two_hops", "configured", "request_reply", "cached_copy", "stale_read", "unseen_conflict", "exec_return", "listen_connect", "exit_check",
-	"fifo_open", "buffer_space", "close_notify", "continue_resume", "start_listing"}
+	"fifo_open", "buffer_space", "close_notify", "continue_resume", "start_listing", "send_order", "send_delivery"}
 
 func (r Rule) String() string {
 	if int(r) < len(ruleNames) {
@@ -113,6 +125,7 @@ const (
 	BasisClosing              // nothing: the request may have made the server close the connection
 	BasisBlockedPop           // nothing: a blocking pop seems to have waited for a push into an empty queue
 	BasisUnknownSession       // nothing: the requests do not overlap, and a gap may hide that they use one database
+	BasisSentEarlier          // nothing: the send was entered first, and may have reached the same server
 )
 
 // restsOnValues reports whether another write of the same value would void the evidence.
@@ -194,6 +207,8 @@ func (e Evidence) String() string {
 		text = "the pop seems to have waited for this push, unless the queue began with an equal element"
 	case BasisUnknownSession:
 		text = "answered before the other was sent, and a gap may hide that the two use the same database"
+	case BasisSentEarlier:
+		text = "sent earlier, and the server may have passed it on or been busy with it"
 	case BasisUnknownSource:
 		text = "source unknown: no recorded write explains the observed value"
 	}

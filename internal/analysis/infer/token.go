@@ -42,22 +42,47 @@ func appendTokens(tokens []Digest, content []byte) []Digest {
 	return tokens
 }
 
-// EmitTokens passes to emit one operation for each token that the opaque request o sent,
-// and one for each other token in its reply.
-func (o *Operation) EmitTokens(label uint64, request *protocol.Request, emit func(Operation)) {
+// TokenEmitter makes operations for OrderToken of the words in one opaque request.
+type TokenEmitter struct {
+	Label uint64
+	Emit  func(Operation)
+	// sent[:sentCount] are the tokens of the request's first part. In a reply they are only an echo.
+	sent      [maxTokenCount]Digest
+	sentCount int
+}
+
+// EmitSent takes the parts of the request in order. sender has the node and the times of a part.
+func (e *TokenEmitter) EmitSent(sender Operation, content []byte) {
+	var storage [maxTokenCount]Digest
+	tokens := appendTokens(storage[:0], content)
+	if e.sentCount == 0 {
+		e.sentCount = copy(e.sent[:], tokens)
+	}
+	for _, token := range tokens {
+		e.Emit(sender.convertToToken(e.Label, token, true))
+	}
+}
+
+// EmitReceived takes a part of the reply, after all calls of EmitSent.
+func (e *TokenEmitter) EmitReceived(receiver Operation, content []byte) {
 	var storage [2 * maxTokenCount]Digest
-	sent, reply := request.Send.Bytes, request.Reply.Bytes
-	if request.FormatStandalone != nil {
-		sent, reply = request.FormatStandalone()
+	for _, token := range appendTokens(append(storage[:0], e.sent[:e.sentCount]...), content)[e.sentCount:] {
+		e.Emit(receiver.convertToToken(e.Label, token, false))
 	}
-	tokens := appendTokens(storage[:0], sent)
-	sentCount := len(tokens)
-	for index, token := range appendTokens(tokens, reply) {
-		emit(o.convertToToken(label, token, index < sentCount))
+}
+
+// EmitSetting emits the key and the value of a command whose value is too short to be a token.
+func (e *TokenEmitter) EmitSetting(command *Operation) {
+	if command.IsMutation() && command.Installed.isContent() && !slices.Contains(e.sent[:e.sentCount], command.Installed) {
+		e.Emit(command.convertToToken(e.Label, digestSetting(uint64(command.Revision), command.Installed), true))
 	}
-	if o.IsMutation() && o.Installed.isContent() && !slices.Contains(tokens, o.Installed) {
-		emit(o.convertToToken(label, digestSetting(uint64(o.Revision), o.Installed), true))
-	}
+}
+
+// MoveToAccess makes o stand for one send or receive of its request, which has no effect of its own.
+func (o *Operation) MoveToAccess(tag protocol.Tag, clock *ClockCursor) {
+	o.Access, o.Effect, o.Thread, o.Connection = uint32(tag.Access), 0, uint16(tag.Thread), 0
+	o.Start, o.ClockError = clock.ConvertTime(tag.Time)
+	o.End = o.Start
 }
 
 // convertToToken returns a write or read whose Key is the token and whose Field is label.
@@ -150,6 +175,9 @@ func (o *Orderer) OrderToken(operations []Operation, hints *Hints) {
 			candidates = senders
 		}
 		end := sort.Search(len(candidates), func(position int) bool { return operations[candidates[position]].Start > receiver.End })
+		if len(candidates) == 1 && isMeasured(&operations[candidates[0]], receiver) && !isBefore(receiver, &operations[candidates[0]]) {
+			end = 1 // a delivery can take less time than the error of two clocks
+		}
 		switch {
 		case isDirect && len(candidates) == 1:
 			sender, graded := &operations[candidates[0]], grade{RuleContent, Likely, BasisToken, 0}

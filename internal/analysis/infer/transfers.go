@@ -1,0 +1,124 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// The other rules take a request to be one effect between a send and its reply. A broker does not fit that: a publish has
+// no reply, a subscription has many, and the two may use different ports. Nor does a request that timed out because the server
+// was busy. This file keeps such sends and receives in their recorded order in time, whatever their content. So no message is
+// received before it was sent, and no subscription precedes a message that it missed.
+
+// MinBusyDuration is the round trip from which a decoded request may have made another time out.
+const MinBusyDuration = int64(50 * time.Millisecond)
+
+// Transfer is one send or receive. It has no pointers, so that it can be spilled.
+type Transfer struct {
+	// Group is equal for the transfers that may reach one server.
+	Group uint64
+	// Time is that of the Entry of a send, or of the Exit of a receive.
+	Time int64
+	// WaitDuration is the time since the last send of the request, for the first receive of an undecoded reply.
+	WaitDuration int64
+	// Node has no Effect.
+	Node
+	Address, ClockError uint32
+	Host                uint16
+	IsSend              bool
+	// IsAsynchronous marks a send that no reply follows, and a later message in either direction.
+	IsAsynchronous bool
+}
+
+// MayHaveEdges reports whether the transfer makes its group worth passing to OrderTransfers.
+func (t *Transfer) MayHaveEdges() bool { return t.IsAsynchronous || t.WaitDuration >= minWaitDuration }
+
+// ConvertTime converts a transfer whose time is that of NewLocalClock.
+func (t *Transfer) ConvertTime(clock *ClockCursor) {
+	t.Time, t.ClockError = clock.ConvertTime(t.Time)
+	t.Host = clock.Host
+}
+
+// transferSweep holds the sends before the current transfer of a group.
+type transferSweep struct {
+	*Orderer
+	// lastAsynchronous follows every earlier send, so one edge from it implies theirs. later has the other sends since.
+	lastAsynchronous *Transfer
+	later            []*Transfer
+	reached          reachCache
+}
+
+// OrderTransfers takes the transfers of one Group, and reorders them. A send precedes a later transfer if either is asynchronous.
+func (o *Orderer) OrderTransfers(transfers []Transfer) {
+	if !slices.ContainsFunc(transfers, func(transfer Transfer) bool { return !transfer.IsSend }) {
+		return // nothing comes back from a sink, such as a log
+	}
+	slices.SortFunc(transfers, func(first, second Transfer) int {
+		return cmp.Or(cmp.Compare(first.Time, second.Time), cmp.Compare(first.Process, second.Process),
+			cmp.Compare(first.Access, second.Access), cmp.Compare(first.Request, second.Request))
+	})
+	sweep := transferSweep{Orderer: o, reached: newReachCache(len(transfers))}
+	for index := range transfers {
+		sweep.addTransfer(&transfers[index])
+	}
+}
+
+func (s *transferSweep) addTransfer(current *Transfer) {
+	if current.IsAsynchronous {
+		s.linkLaterSends(current, func(*Transfer) bool { return true })
+	} else if current.WaitDuration >= minWaitDuration {
+		// A reply that took long may have waited for a request to the same address, as a blocking receive does.
+		s.linkLaterSends(current, func(send *Transfer) bool {
+			return send.Address == current.Address && send.Time > current.Time-current.WaitDuration/2
+		})
+	}
+	if s.lastAsynchronous != nil {
+		s.addTransferEdge(s.lastAsynchronous, current)
+	}
+	switch {
+	case !current.IsSend:
+	case current.IsAsynchronous:
+		s.lastAsynchronous, s.later = current, s.later[:0]
+	default:
+		s.later = slices.DeleteFunc(s.later, func(send *Transfer) bool { return send.Process == current.Process && send.Address == current.Address })
+		s.later = append(s.later[max(len(s.later)-maxScanCount, 0):], current)
+	}
+}
+
+// linkLaterSends adds edges from the latest selected sends, of at most maxTimingEdgeCount processes.
+func (s *transferSweep) linkLaterSends(current *Transfer, isSelected func(send *Transfer) bool) {
+	selectedCount := 0
+	for position := len(s.later) - 1; position >= 0 && selectedCount < maxTimingEdgeCount; position-- {
+		if send := s.later[position]; isSelected(send) {
+			s.addTransferEdge(send, current)
+			selectedCount++
+		}
+	}
+}
+
+func (s *transferSweep) addTransferEdge(from, to *Transfer) {
+	if from.Process == to.Process {
+		return
+	}
+	isNew := s.reached.addEdge(newActorName(from.Process, 0), from.Time, newActorName(to.Process, 0))
+	if !isNew {
+		return
+	}
+	edge := Edge{
+		From: from.Node, To: to.Node, Label: s.context.Addresses[to.Address].ChannelID,
+		Rule: RuleSendDelivery, Confidence: Guess, Basis: BasisSentEarlier,
+	}
+	if to.IsSend {
+		edge.Rule = RuleSendOrder
+	}
+	switch delay := to.Time - from.Time; {
+	case from.Host != to.Host && max(from.ClockError, to.ClockError) == UnknownError:
+		edge.Basis = BasisWallClock
+	case from.Host != to.Host && delay <= int64(from.ClockError)+int64(to.ClockError):
+		edge.Basis, edge.Detail = BasisEstimate, uint64(delay)
+	default:
+		edge.IsTimeOrdered = true
+	}
+	*s.appendEdge() = edge
+}
