@@ -22,9 +22,9 @@ func newLsCommand() *cobra.Command {
 		Short: "List runs, newest first",
 		Long: `Ls lists the runs in the stores and the recordings imported on this host. A run has failed
 if a script exited nonzero or was killed, or if someone marked it. It is lost, which --failed
-also lists, if a script's host stopped before the script ended. A run that succeeded expires,
-unless the column EXPIRES says what keeps it. The column PROCESSES also counts those that
-ran unrecorded.
+also lists, if a script's host stopped before the script ended, or if the stores have lost a
+part of it. A run that succeeded expires, unless the column EXPIRES says what keeps it. The
+column PROCESSES also counts those that ran unrecorded.
 
 ` + timeFormsHelp,
 		Example: "  reprise ls --failed --since 12h\n  reprise ls --peer switch-17 --label ticket=CHG-4711 --json",
@@ -108,7 +108,7 @@ func getRunState(status *retention.Status) string {
 	switch {
 	case status.HasFailed || status.IsMarked:
 		return "failed"
-	case status.HasLostHost:
+	case status.HasLostHost || status.HasLostData:
 		return "lost"
 	case status.IsRunning:
 		return "running"

@@ -18,7 +18,8 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify RUN",
 		Short: "Check that every store has the same, complete recording",
 		Long: `Verify reads every byte of a recording from each store separately and checks it against the
-recording's hashes. It exits with 4 unless every store has an identical copy.`,
+recording's hashes. It exits with 4 unless every store has an identical copy, or if the
+stores have lost a part of the run.`,
 		Example: "  reprise verify nightly",
 		GroupID: groupOperate,
 		Args:    cobra.ExactArgs(1),
@@ -37,10 +38,20 @@ recording's hashes. It exits with 4 unless every store has an identical copy.`,
 				failureCount++
 			}
 		}
-		if err := writeCopyRecords(command.OutOrStdout(), records, *isJSON); err != nil || failureCount == 0 {
+		if err := writeCopyRecords(command.OutOrStdout(), records, *isJSON); err != nil {
 			return err
 		}
-		return fmt.Errorf("%d of %d copies of recording %s could not be verified", failureCount, len(reports), recording.FormatID(summary.Recording))
+		id := recording.FormatID(summary.Recording)
+		if failureCount > 0 {
+			return fmt.Errorf("%d of %d copies of recording %s could not be verified", failureCount, len(reports), id)
+		}
+		if summary.HasLostData {
+			return fmt.Errorf("recording %s is incomplete: the stores have lost a part of its run, which only a backup can restore", id)
+		}
+		if summary.IsIncomplete {
+			fmt.Fprintf(command.ErrOrStderr(), "Recording %s has %s; see 'reprise ps'.\n", id, display.FormatCount(summary.GapCount, "gap", "gaps"))
+		}
+		return nil
 	})
 	return command
 }

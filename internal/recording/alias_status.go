@@ -53,13 +53,14 @@ func (c *Catalog) updateAlias(ctx context.Context, alias *RunStatus, members map
 			alias.IsMarked, alias.IsPinned = alias.IsMarked || member.IsMarked, alias.IsPinned && member.IsPinned
 		}
 	}
-	if !hasAllRuns { // the name can no longer be opened
+	if !hasAllRuns { // the name can no longer be opened, and the absent run may have failed since the seal
+		alias.HasSucceeded = false
 		return
 	}
 	sealed := append([]Summary{alias.Summary}, members[alias.Runs[0]].Combinations...)
 	index := slices.IndexFunc(sealed, func(summary Summary) bool {
 		return !summary.IsRunning && summary.SegmentCount == merged.SegmentCount && summary.StoredBytes == merged.StoredBytes &&
-			summary.EndTime.Equal(merged.EndTime) && summary.hasSameRuns(merged)
+			summary.EndTime.Equal(merged.EndTime) && summary.HasLostData == merged.HasLostData && summary.hasSameRuns(merged)
 	})
 	if alias.IsSealed = index >= 0; alias.IsSealed {
 		alias.Summary = sealed[index]
@@ -90,6 +91,6 @@ func (s *Summary) addRun(run *Summary) {
 	s.GapCount, s.UnrecordedCount = s.GapCount+run.GapCount, s.UnrecordedCount+run.UnrecordedCount
 	s.HasFailed, s.HasSucceeded, s.IsRunning = s.HasFailed || run.HasFailed, s.HasSucceeded && run.HasSucceeded, s.IsRunning || run.IsRunning
 	s.HasLostHost, s.IsIncomplete = s.HasLostHost || run.HasLostHost, s.IsIncomplete || run.IsIncomplete
-	s.HasRepeatedScript = s.HasRepeatedScript || run.HasRepeatedScript
+	s.HasRepeatedScript, s.HasLostData = s.HasRepeatedScript || run.HasRepeatedScript, s.HasLostData || run.HasLostData
 	s.Hosts, s.Labels, s.Peers = append(s.Hosts, run.Hosts...), append(s.Labels, run.Labels...), append(s.Peers, run.Peers...)
 }

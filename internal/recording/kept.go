@@ -7,8 +7,10 @@ import "slices"
 // IsClean reports whether nothing in a recording is a reason to keep it: every script has exited with 0, and no gap may hide a failure.
 func (s *Summary) IsClean() bool { return s.HasSucceeded && !s.IsIncomplete }
 
-// IsFailed reports whether a script failed or lost its host, or someone marked the run.
-func (s *RunStatus) IsFailed() bool { return s.HasFailed || s.HasLostHost || s.IsMarked }
+// IsFailed reports whether a script failed, lost its host or may be lost itself, or someone marked the run.
+func (s *RunStatus) IsFailed() bool {
+	return s.HasFailed || s.HasLostHost || s.HasLostData || s.IsMarked
+}
 
 // MayHaveFailed reports whether the run has failed, is still running, or has a gap that may hide a failure.
 func (s *RunStatus) MayHaveFailed() bool { return s.IsFailed() || !s.IsClean() }

@@ -18,7 +18,7 @@ import (
 )
 
 // ListedPrefixes select the records whose data a listing needs.
-var ListedPrefixes = []string{summaryPrefix, aliasPrefix, holdPrefix}
+var ListedPrefixes = []string{summaryPrefix, aliasPrefix, holdPrefix, lossPrefix}
 
 // silentStreamAge is how long a stream must not have grown before a listing, which does not wait
 // for heartbeats, takes its host for lost.

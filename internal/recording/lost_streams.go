@@ -74,13 +74,7 @@ func (c *Catalog) selectOfLostStreams(ctx context.Context, run *quorum.Run) ([]q
 		}
 	}
 	// The run was not sealed, or the objects are those of a writer that raced with its removal.
-	var labels []string
-	for _, listed := range run.ListObjects() {
-		if isStreamLink(listed) {
-			labels = append(labels, listed.GetLabel())
-		}
-	}
-	lost, err := c.listLostStreams(ctx, run.Name, labels)
+	lost, err := c.listLostStreams(ctx, run.Name, listLinkLabels(run))
 	if err != nil || len(lost) == 0 {
 		return nil, err
 	}

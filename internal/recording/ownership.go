@@ -293,6 +293,9 @@ func (c *Catalog) SelectStarts(ctx context.Context, run *quorum.Run, starts, exp
 			return listed.Kind != object.KindLink || !isExpired[listed.GetLabel()]
 		}
 	})
+	if _, obsolete := listLossRecords(run); len(kept) > 0 { // they would take restored streams that have expired for lost
+		selected = append(selected, obsolete...)
+	}
 	return c.excludeNeededLinks(ctx, run, selected, kept)
 }
 

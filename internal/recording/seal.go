@@ -27,8 +27,8 @@ var errNotSaved = errors.New("the recording is not saved in the stores")
 type sealer struct {
 	catalog  *Catalog
 	scanners []*runScanner // sorted by run name
-	// losses describes, for each scanner, the saved segments that have disappeared.
-	losses []string
+	// exclusions describes, for each scanner, the streams that it omits.
+	exclusions []string
 	// repairErr says why segments that were scanned may be on one store only.
 	repairErr      error
 	excludedAgents []string
@@ -73,7 +73,10 @@ func areVerified(runs []*quorum.Run) bool {
 func (c *Catalog) sealRuns(ctx context.Context, runs []*quorum.Run) (*sealedManifest, error) {
 	summary, exists := findFinalSummary(listSummaries(runs[0], summaryPrefix), hashSnapshot(runs))
 	lacksSummary := func(run *quorum.Run) bool { return !hasRecord(run, summaryPrefix+summary.Recording.String()) } // after an interrupted seal
-	if exists && areVerified(runs) && !slices.ContainsFunc(runs, lacksSummary) {
+	mayHideLoss := func(run *quorum.Run) bool {                                                                     // a combination may predate the scripts that one of its runs has lost
+		return len(runs) > 1 && !summary.HasLostData && countSegments(run) < findLongestSummary(listSummaries(run, summaryPrefix)).SegmentCount
+	}
+	if exists && areVerified(runs) && !slices.ContainsFunc(runs, lacksSummary) && !slices.ContainsFunc(runs, mayHideLoss) {
 		// If the manifest is unreadable, sealing again restores it.
 		if manifest, err := c.fetchManifest(ctx, event.Hash(summary.Recording)); err == nil && hashInput(manifest.Streams) == summary.Input {
 			return manifest, nil
@@ -147,62 +150,22 @@ func (s *sealer) hasBacklog(isLive func(*Stream) bool) bool {
 
 // scanRuns brings the scanners up to the snapshots, and copies what only one store has to a second.
 func (s *sealer) scanRuns(ctx context.Context, runs []*quorum.Run) error {
-	losses, repairErrs := make([]string, len(runs)), make([]error, len(runs))
+	exclusions, repairErrs := make([]string, len(runs)), make([]error, len(runs))
 	err := forEach(ctx, len(runs), func(ctx context.Context, index int) (err error) {
-		run := runs[index]
-		if losses[index], err = s.catalog.describeLoss(ctx, run); err != nil {
-			return err
-		}
+		run, scanner := runs[index], s.scanners[index]
 		if run.IsVerified && s.repairErr == nil {
 			repairErrs[index] = s.catalog.client.Repair(ctx, run)
 		}
-		run, exclusion := s.excludeStreams(run)
-		losses[index] = cmp.Or(losses[index], exclusion)
-		return s.scanners[index].scanRun(ctx, run)
-	})
-	s.losses, s.repairErr = losses, cmp.Or(s.repairErr, cmp.Or(repairErrs...))
-	return err
-}
-
-// describeLoss returns "" unless an earlier recording proves that the run had more segments.
-func (c *Catalog) describeLoss(ctx context.Context, run *quorum.Run) (string, error) {
-	var longest Summary
-	for _, summary := range listSummaries(run, summaryPrefix) {
-		if len(summary.Runs) == 1 && summary.SegmentCount > longest.SegmentCount {
-			longest = summary
+		var included *quorum.Run
+		included, exclusions[index] = s.excludeStreams(run)
+		if err := scanner.scanRun(ctx, included); err != nil {
+			return err
 		}
-	}
-	segmentCount := uint64(0)
-	for _, stream := range run.Streams {
-		segmentCount += stream.Length
-	}
-	if !run.IsVerified || longest.SegmentCount <= segmentCount {
-		return "", nil
-	}
-	// A listing is not atomic: only one that starts after the summary was seen proves a loss.
-	current, err := c.client.GetRun(ctx, run.Name)
-	if err != nil || !current.IsVerified {
-		return "", err
-	}
-	// A seal that raced with a removal or an expiry leaves a summary of streams that are gone for a reason.
-	if isRemoved, err := c.isRecordingRemoved(ctx, current, longest.Recording); isRemoved || err != nil {
-		return "", err
-	}
-	earlier, err := c.fetchManifest(ctx, event.Hash(longest.Recording))
-	if err != nil {
-		return fmt.Sprintf("no store has the manifest or all segments of recording %s", FormatID(longest.Recording)), ctx.Err()
-	}
-	lengths, missingCount := map[string]uint64{}, uint64(0)
-	for _, stream := range current.Streams {
-		lengths[stream.Name] = stream.Length
-	}
-	for _, stream := range earlier.Streams {
-		missingCount += stream.SegmentCount - min(stream.SegmentCount, lengths[stream.Name])
-	}
-	if missingCount == 0 {
-		return "", nil
-	}
-	return fmt.Sprintf("no store has %d of the segments of recording %s", missingCount, FormatID(longest.Recording)), nil
+		scanner.loss, err = s.catalog.findLoss(ctx, scanner, run)
+		return err
+	})
+	s.exclusions, s.repairErr = exclusions, cmp.Or(s.repairErr, cmp.Or(repairErrs...))
+	return err
 }
 
 func isAlwaysLive(*Stream) bool { return true }
@@ -212,7 +175,11 @@ func (s *sealer) buildManifest(isLive func(*Stream) bool) *Manifest {
 	set := scanSet{isLive: isLive}
 	for index, scanner := range s.scanners {
 		set.scans = append(set.scans, scanner.listScans()...)
-		set.runs = append(set.runs, runState{name: scanner.run.Name, isVerified: scanner.run.IsVerified, loss: s.losses[index]})
+		state := runState{name: scanner.run.Name, isVerified: scanner.run.IsVerified, loss: s.exclusions[index]}
+		if scanner.loss.affectsRun() {
+			state.loss = storeLossDetail
+		}
+		set.runs = append(set.runs, state)
 	}
 	return buildManifest(&set)
 }
@@ -226,6 +193,9 @@ func (s *sealer) saveManifest(ctx context.Context, manifest *Manifest) (*sealedM
 	s.catalog.cache.AddBlob(sealed.id, sealed.encoded) // saves the next command a fetch
 	if err = s.repairErr; manifest.countGaps(event.GapUnverified) > 0 {
 		err = errors.New("too few of them are up and caught up, so it has an unverified gap")
+	}
+	if err == nil {
+		err = forEach(ctx, len(s.scanners), func(ctx context.Context, index int) error { return s.scanners[index].saveLossRecord(ctx) })
 	}
 	if err == nil {
 		err = s.catalog.announceManifest(ctx, sealed)

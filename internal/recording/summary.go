@@ -93,6 +93,8 @@ type Summary struct {
 	Version int `json:"version,omitempty"`
 	// HasLostHost says that the host of a script stopped saving before the script ended.
 	HasLostHost bool `json:"lost_host,omitempty"`
+	// HasLostData says that the stores have lost a part of a run, so that whole scripts may be missing.
+	HasLostData bool `json:"lost_data,omitempty"`
 	// IsIncomplete says that a gap may hide a failure, or shows that saved events are lost.
 	IsIncomplete bool `json:"incomplete,omitempty"`
 	// UnrecordedCount is the number of processes that ran a program whose calls are not recorded.
@@ -215,6 +217,7 @@ func (m *sealedManifest) computeFullSummary() Summary {
 		}
 		for _, gap := range process.Gaps {
 			summary.IsIncomplete = summary.IsIncomplete || !isHarmless(gap.Kind)
+			summary.HasLostData = summary.HasLostData || gap.Kind == event.GapDataLoss && gap.Detail == storeLossDetail
 			summary.HasLostHost = summary.HasLostHost || gap.Kind == event.GapLostTail && process.Parent == event.NoParent
 		}
 	}
@@ -315,13 +318,17 @@ func listSummaries(run *quorum.Run, prefix string) (summaries []Summary) {
 }
 
 // findFinalSummary returns the saved recording that covers exactly the input. One of a
-// running script is not final: if its host has died since, the gap is of another kind.
-func findFinalSummary(summaries []Summary, input Hash) (Summary, bool) {
-	index := slices.IndexFunc(summaries, func(summary Summary) bool { return summary.Input == input && !summary.IsRunning })
-	if index < 0 {
-		return Summary{}, false
+// running script is not final: if its host has died since, the gap is of another kind. Nor is one that a longer
+// recording has superseded, unless it marks the loss by which the run has become shorter again.
+func findFinalSummary(summaries []Summary, input Hash) (final Summary, isFound bool) {
+	longest := findLongestSummary(summaries)
+	for _, summary := range summaries {
+		hidesLoss := !summary.HasLostData && len(summary.Runs) == 1 && summary.SegmentCount < longest.SegmentCount
+		if summary.Input == input && !summary.IsRunning && !hidesLoss && (!isFound || final.HasLostData) { // a restore ends a loss
+			final, isFound = summary, true
+		}
 	}
-	return summaries[index], true
+	return final, isFound
 }
 
 // FindAlias returns the latest combination that has the name of the run.

@@ -103,9 +103,12 @@ func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *s
 	if err != nil {
 		return nil, err
 	}
-	state := runState{name: run.Name, isVerified: run.IsVerified, loss: sealer.losses[0]}
 	groups := groupByScript(sealer.scanners[0].listScans())
 	for _, scans := range groups {
+		state := runState{name: run.Name, isVerified: run.IsVerified}
+		if sealer.scanners[0].loss.affectsStart(scans) {
+			state.loss = storeLossDetail
+		}
 		manifest := buildManifest(&scanSet{scans: scans, runs: []runState{state}, isLive: newLivenessTest(ages.Saved)})
 		start := Start{Summary: manifest.summarizeFully(), Blobs: manifest.Blobs}
 		if needsResources && len(groups) > 1 { // a single start has the fate of its run

@@ -89,8 +89,8 @@ func (a *Agent) getRun(name string) *run {
 			r.wasReset.Store(true) // before the stream confirms another registration
 			a.submitTask(func() { r.hasUnlistedScripts = true })
 		}
-		r.events, r.admissions = a.uploader.startStream(name, origin, onReset), a.uploader.startStream(name, origin, onReset)
-		r.admissions.isAdmissions, a.runs[name] = true, r
+		r.events, a.runs[name] = a.uploader.startStream(name, origin, onReset), r
+		r.admissions = a.uploader.serveStream(&stream{run: name, origin: origin, onReset: onReset, isAdmissions: true})
 	}
 	return r
 }

@@ -36,7 +36,7 @@ type stream struct {
 	onReset func()
 	// origin, which the streams of a run share, is the spoolContent.Origin of their next file.
 	origin       *atomic.Pointer[string]
-	isAdmissions bool // set before the first upload
+	isAdmissions bool
 	// isHeldBack is set while an earlier agent's spool is being resent. Events that overtook it would make a seal take the spooled ones for lost.
 	isHeldBack atomic.Bool
 	stop       context.CancelFunc
@@ -203,7 +203,11 @@ func (s *stream) openWriter() {
 	if !isRefusalStream(s.name) {
 		s.name = rand.Text()
 	}
-	writer, err := s.stores.OpenUniqueStream(s.run, s.name)
+	openStream := s.stores.OpenUniqueStream
+	if s.isAdmissions || isRefusalStream(s.name) {
+		openStream = s.stores.OpenRegistrationStream
+	}
+	writer, err := openStream(s.run, s.name)
 	if err != nil {
 		panic(err) // validateRun has accepted the run's name
 	}

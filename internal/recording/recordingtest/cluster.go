@@ -58,8 +58,12 @@ func (c *Cluster) SaveStream(run string, stream *StreamBuilder) {
 // SaveAsAgent saves a stream with the certificate of the named agent.
 func (c *Cluster) SaveAsAgent(agent, run string, stream *StreamBuilder) {
 	c.test.Helper()
-	identity := c.IssueIdentity(agent, pki.RoleAgent)
-	c.saveWithClient(c.NewConfiguredClient(quorum.Config{Groups: c.Groups, Identity: identity, Timeout: storetest.Timeout}), run, stream)
+	c.saveWithClient(c.NewAgentClient(agent), run, stream)
+}
+
+// NewAgentClient returns a client with the certificate of the named agent.
+func (c *Cluster) NewAgentClient(agent string) *quorum.Client {
+	return c.NewConfiguredClient(quorum.Config{Groups: c.Groups, Identity: c.IssueIdentity(agent, pki.RoleAgent), Timeout: storetest.Timeout})
 }
 
 // SaveRun saves a run of one script that is named like the run.

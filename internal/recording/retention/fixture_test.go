@@ -110,8 +110,10 @@ func startFixture(t *testing.T) *fixture { return startGroups(t, 1) }
 
 // startWithoutArchive is startFixture for tests with many objects, since advanceClocks cannot age an archived one.
 func startWithoutArchive(t *testing.T) *fixture {
-	return startGroups(t, 1, func(options *store.Options) { options.ArchiveCount = 1 << 20 })
+	return startGroups(t, 1, disableArchive)
 }
+
+func disableArchive(options *store.Options) { options.ArchiveCount = 1 << 20 }
 
 func startGroups(t *testing.T, groupCount int, optionChanges ...func(*store.Options)) *fixture {
 	t.Parallel()

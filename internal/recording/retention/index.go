@@ -213,7 +213,7 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 	_, next.IsAlias = recording.FindAlias(run)
 	var err error
 	if next.HasStreams {
-		err = m.updateSummary(ctx, next, run, described.IsSealed, startTime)
+		err = m.updateSummary(ctx, next, run, &described, startTime)
 	} else {
 		*next = entry{Objects: next.Objects, IDs: next.IDs, IsAlias: next.IsAlias}
 	}
@@ -237,8 +237,12 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 	return next, err
 }
 
-func (m *Maintainer) updateSummary(ctx context.Context, next *entry, run *quorum.Run, isSealed bool, startTime time.Time) error {
-	isCurrent := func() bool { return next.HasSummary && next.Status.Input == next.Input && !next.Status.IsRunning }
+func (m *Maintainer) updateSummary(ctx context.Context, next *entry, run *quorum.Run, described *recording.RunStatus, startTime time.Time) error {
+	isSealed := described.IsSealed
+	isCurrent := func() bool {
+		hasSameLoss := !isSealed || next.Status.HasLostData == described.HasLostData // which can change while the streams do not
+		return next.HasSummary && next.Status.Input == next.Input && !next.Status.IsRunning && hasSameLoss
+	}
 	if !isCurrent() && (isSealed || startTime.Sub(next.SummaryTime) > m.retention/4) {
 		status, err := m.catalog.SummarizeRun(ctx, run)
 		if err != nil {

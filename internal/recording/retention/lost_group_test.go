@@ -181,9 +181,13 @@ func TestCodeOfALostPassingRunExpires(t *testing.T) {
 	f.WaitUntilReplicated()
 	f.replaceSecondGroup(nil)
 	f.expireRuns()
-	f.requireRuns()
+	f.requireNoPassingRun() // one whose home group is lost may have had another script
+	counts := f.countObjects()
+	for _, name := range f.listRunNames(f.newCatalog(), recording.Filter{}) {
+		delete(counts, name)
+	}
 	var err error
-	if counts := f.countObjects(); len(counts) > 0 {
+	if len(counts) > 0 {
 		err = fmt.Errorf("%d runs still have objects", len(counts))
 	}
 	knownissue.ExpectFailure(t, "lost-passing-runs-never-expire", "still have objects", err)

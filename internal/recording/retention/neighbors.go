@@ -36,6 +36,9 @@ func needsMarkedEnds(run *recording.RunStatus) bool {
 func hasFailures(run *recording.RunStatus) bool { return run.IsFailed() || run.IsRunning }
 
 func (p policy) listFailures(run related.Entry) (failures []*failure) {
+	if run.HasLostData && !run.HasFailed && !run.HasLostHost && !run.IsMarked && !run.IsRunning {
+		return nil // nothing says when the lost scripts ran, or what they used
+	}
 	footprint, intervals := related.NewFootprint(&run.Summary), slices.Clip(run.Failures)
 	for _, endTime := range run.MarkedEnds {
 		intervals = append(intervals, recording.Interval{Start: run.StartTime, End: endTime})

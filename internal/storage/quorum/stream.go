@@ -73,6 +73,16 @@ func (c *Client) OpenUniqueStream(run, name string) (*StreamWriter, error) {
 	return writer, err
 }
 
+// OpenRegistrationStream is OpenUniqueStream in the group that has the run's links and records. The loss of any
+// other group then leaves the registration of each script, and the loss of that one leaves events without their links.
+func (c *Client) OpenRegistrationStream(run, name string) (*StreamWriter, error) {
+	writer, err := c.OpenUniqueStream(run, name)
+	if err == nil {
+		writer.group = selectGroupAmong(c.listGroupsWithRoom(), object.Key{Run: run, Kind: object.KindRecord})
+	}
+	return writer, err
+}
+
 // Append copies a segment, starts to send it and returns the position after
 // it. It never blocks, and holds the copy until it is saved, so the caller must
 // bound GetUnsavedBytes. After ErrRemoved, ErrConflict, ErrDenied or ErrStreamLost
