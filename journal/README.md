@@ -39,6 +39,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Removal: signed tombstones, garbage by ownership, and epochs](removal.md)
 - [Retention: what is kept, and in which units](retention.md)
 - [One relation between runs, and holds](related-runs.md)
+- [Noticing that a run has lost scripts](lost-groups.md)
 
 ## Recordings
 
