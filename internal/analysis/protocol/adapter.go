@@ -15,7 +15,7 @@ type Adapter interface {
 
 // Recorded is a request that a live replay forwards.
 type Recorded struct {
-	// Sent, Queued and IsQueued are those of the Request. Reply is empty if there was none.
+	// Sent and Queued are those of the Request, and IsQueued stands for RoleQueued. Reply is empty if there was none.
 	Sent, Queued, Reply []byte
 	IsQueued            bool
 	SendTime            time.Time

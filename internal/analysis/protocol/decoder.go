@@ -109,6 +109,8 @@ type Protocol struct {
 	// CompareReplies reports whether two Reply.Bytes of the same request are equivalent.
 	// Both are whole replies that the decoder framed.
 	CompareReplies func(request, recorded, actual []byte) bool
+	// ReplyCodec may be nil. An experiment then edits replies as text.
+	ReplyCodec *ReplyCodec
 	// Trials is nil unless the protocol is that of a database.
 	Trials *Trials
 	// NewAdapter may be nil. findScript is Conversation.FindScript.

@@ -23,7 +23,7 @@ const (
 	ErrorTransactionAborted                   // an earlier error had aborted the transaction
 	ErrorCanceled                             // a client, or in PostgreSQL also statement_timeout, canceled the request
 	ErrorTimeout                              // the server or a gateway reports that its time limit passed
-	ErrorExpired                              // an idle session, a lease or a revision had expired
+	ErrorExpired                              // the server had closed the idle session, and never read the request
 	ErrorTerminated                           // another client or a shutdown ended the session
 	ErrorConnectionLimit                      // the server has too many sessions
 	ErrorRateLimit                            // the client exceeded a rate or a quota

@@ -79,6 +79,30 @@ func (p Pairing) String() string {
 	return [...]string{"", "assumed", "unverified", "greeting", "unknown", "late"}[p]
 }
 
+// Role is the part that a request has in a longer exchange.
+type Role uint8
+
+// The roles of a request.
+const (
+	RoleNone            Role = iota
+	RoleQueued               // a later request has it in Queued, unless it is discarded
+	RoleContinuation         // a later step of a listing, such as SCAN, whose elements depend on the server's layout
+	RoleChallengeAnswer      // an authentication step that no other server would accept
+	RoleCancellation         // a connection of its own that cancels the statement of another
+	RoleDisconnect           // the close of a connection; it has no bytes and no reply, and its operations release locks
+)
+
+// ReplyEnd says how the end of a Reply was found.
+type ReplyEnd uint8
+
+// The ends of a reply.
+const (
+	EndFramed   ReplyEnd = iota // by the protocol's framing or, in an opaque request, by the next send
+	EndPrompt                   // by heuristics such as a prompt; a live replay expects exactly its bytes
+	EndOfStream                 // the client read the end of the stream after an opaque reply
+	EndUnread                   // the client did not read the body of an HTTP/1 response to its end
+)
+
 // Request is one request and its reply. It and every slice in it are valid only during
 // the call of the Handler.
 type Request struct {
@@ -99,52 +123,35 @@ type Request struct {
 	Watches     []Watch
 	Transaction Transaction
 	// Server is nil unless this request or an earlier one of the connection has shown the server's identity or role.
-	Server  *Server
-	Outcome Outcome
-	Pairing Pairing
+	Server   *Server
+	Outcome  Outcome
+	Pairing  Pairing
+	Role     Role
+	ReplyEnd ReplyEnd
 	// Action is what the request asks for, and ErrorClass the type of the error in its reply.
 	Action     Action
 	ErrorClass ErrorClass
-	// IsQueued marks a request that a later one has in Queued, unless it is discarded.
-	IsQueued bool
 	// IsNotification marks a further reply: a published message, a watch event or
 	// unsolicited bytes. Send has only the Tags of the subscribing request, if it is known.
 	IsNotification bool
 	// IsBlocking marks a request that can wait in the component for a later request of
 	// another client, such as a blocking pop or a lock.
 	IsBlocking bool
-	// IsContinuation marks a later step of a listing, such as SCAN, whose elements depend on the server's layout.
-	IsContinuation bool
-	// IsDisconnect marks the close of a connection that holds locks. It has no bytes and no reply, and its operations release them.
-	IsDisconnect bool
-	// FollowsSessionEnd marks a request that the server never read, because it had closed an idle session.
-	FollowsSessionEnd bool
-	// IsCancellation marks a request to cancel the statement of another connection, and MayBeCanceled the error of such a statement.
-	IsCancellation, MayBeCanceled bool
 	// MayHaveCommitted marks a failed procedure that may have committed a part of its work.
 	MayHaveCommitted bool
 	// IsUndoable marks a request that only reads or changes rows, so that a savepoint can undo it; see Trials.
 	IsUndoable bool
-	// AnswersChallenge marks an authentication step that no other server would accept.
-	AnswersChallenge bool
 	// IsOpaque marks a request that no decoder understood. It has no Operations, its
 	// boundaries are a guess, and it may take effect as early as the entry of Send.First.
 	IsOpaque bool
 	// IsParsed marks a request whose Summarize shows its words, also if it is opaque because its effects are unknown.
 	IsParsed bool
-	// EndsStream marks an opaque request or notification after whose Reply the client read the end of the stream.
-	EndsStream bool
-	// HasPartialReply marks an HTTP/1 response whose body the client did not read to its end.
-	HasPartialReply bool
 	// IsEventStream marks a Reply to which the component adds whenever its state changes.
 	IsEventStream bool
 	// MayCloseConnections marks a request that can end the connections of other clients.
 	MayCloseConnections bool
 	// IsSettled says that the peer had finished with the request at its reply, even if the Outcome is unknown, as after the error of a script.
 	IsSettled bool
-	// IsVerbatim marks a reply whose end only heuristics find, such as the output before a prompt.
-	// A live replay expects exactly its bytes, as it does for an opaque request.
-	IsVerbatim bool
 	// HasUnknownEffects marks a request that may have written more than its Operations say, such
 	// as a transaction with one unknown command. Like an opaque request, it may conflict with every other.
 	HasUnknownEffects bool

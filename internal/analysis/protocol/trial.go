@@ -48,7 +48,7 @@ type Trials struct {
 	// ParseInsertID returns the first generated ID that a reply reports outside its rows, or 0. It may be nil.
 	ParseInsertID func(reply []byte) int64
 
-	// FormatStatementTimeout and ReplaceCanceledStatement are set if requests can have MayBeCanceled. The latter returns a request that
+	// FormatStatementTimeout and ReplaceCanceledStatement are set if requests can have RoleCancellation. The latter returns a request that
 	// executes the statements that reply has completed and then raises the same error, or nil if there are none.
 	FormatStatementTimeout   func(timeout time.Duration) string
 	ReplaceCanceledStatement func(request, reply []byte) []byte

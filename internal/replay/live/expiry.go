@@ -32,7 +32,7 @@ func (e *effect) addKeyUses(request *protocol.Request) {
 		use := keyUse{keyName: keyName{string(operation.Namespace), string(operation.Key)}, state: getFoundState(operation), isMutation: operation.Kind.IsMutation()}
 		// RENAME moves the time to live of the key that it deletes.
 		isRenamed := index > 0 && request.Operations[index-1].Kind == protocol.KindDelete && operation.Kind == protocol.KindWrite && operation.Value.State == protocol.StateExists
-		if operation.IsWide() && request.IsContinuation { // its elements are not compared
+		if operation.IsWide() && request.Role == protocol.RoleContinuation { // its elements are not compared
 			continue
 		} else if operation.IsWide() {
 			use.wide = new(operation.Clone())

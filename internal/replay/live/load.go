@@ -96,34 +96,36 @@ type connectionLoader struct {
 }
 
 func (l *connectionLoader) addRequest(request *traffic.Request) {
-	isOpaque := request.IsOpaque || request.IsVerbatim
-	if last := len(l.effects) - 1; request.FollowsSessionEnd && len(request.Operations) > 0 && last >= 0 {
+	isOpaque := request.IsOpaque || request.ReplyEnd == protocol.EndPrompt
+	followsSessionEnd, endsStream := request.ErrorClass == protocol.ErrorExpired, request.ReplyEnd == protocol.EndOfStream
+	answersChallenge := request.Role == protocol.RoleChallengeAnswer
+	if last := len(l.effects) - 1; followsSessionEnd && len(request.Operations) > 0 && last >= 0 {
 		l.effects = append(l.effects, &effect{Recorded: protocol.Recorded{SendTime: l.getTime(request.Send.Last.Time)}, id: request.ID, summary: request.GetSummary(),
 			sendAccess: request.GetAccess(), statement: newStatementInfo(request.Request), isDisconnect: true, followsSessionEnd: true, idleStartTime: l.effects[last].getReplyTime()})
 	}
-	if request.IsNotification || request.AnswersChallenge || request.FollowsSessionEnd {
+	if request.IsNotification || answersChallenge || followsSessionEnd {
 		if isOpaque && !request.Connection.Endpoint.IsDatagram {
 			l.unsolicited = append(l.unsolicited, request.Reply.Bytes...)
 		}
-		if request.AnswersChallenge && request.Reply.IsPresent() && request.Outcome != protocol.OutcomeAcknowledged { // the scratch service checks no password
+		if answersChallenge && request.Reply.IsPresent() && request.Outcome != protocol.OutcomeAcknowledged { // the scratch service checks no password
 			l.effects = nil
 		}
-		if last := len(l.effects) - 1; request.EndsStream && last >= 0 && l.effects[last].isOpaque { // the rest of a long reply
+		if last := len(l.effects) - 1; endsStream && last >= 0 && l.effects[last].isOpaque { // the rest of a long reply
 			l.effects[last].Reply, l.effects[last].endsStream = append(l.effects[last].Reply, l.unsolicited...), true
 		}
 		return
 	}
 	added := &effect{
 		Recorded: protocol.Recorded{Sent: bytes.Clone(request.Send.Bytes), Queued: bytes.Clone(request.Queued), Reply: append(l.unsolicited, request.Reply.Bytes...),
-			IsQueued: request.IsQueued, SendTime: l.getTime(request.Send.Last.Time)},
-		id: request.ID, summary: request.GetSummary(), streamOffset: request.Send.Start, endsStream: request.EndsStream,
+			IsQueued: request.Role == protocol.RoleQueued, SendTime: l.getTime(request.Send.Last.Time)},
+		id: request.ID, summary: request.GetSummary(), streamOffset: request.Send.Start, endsStream: endsStream,
 		sendAccess: request.GetAccess(), hasReply: request.Reply.IsPresent(), isOpaque: isOpaque, isBlocking: request.IsBlocking,
 	}
 	if added.isMultiplexed = request.FormatStandalone != nil; added.isMultiplexed {
 		added.Sent, added.Reply = request.FormatStandalone()
 		added.hasReply, added.isOpaque = added.Reply != nil, false
 	}
-	added.isDisconnect, added.hasPartialReply = request.IsDisconnect, request.HasPartialReply
+	added.isDisconnect, added.hasPartialReply = request.Role == protocol.RoleDisconnect, request.ReplyEnd == protocol.EndUnread
 	added.statement, added.unknown = newStatementInfo(request.Request), newUnknownWrite(request.Request)
 	added.hasUnknownEffects = request.IsOpaque || request.HasUnknownEffects
 	for _, watched := range request.Watches {

@@ -43,7 +43,7 @@ func newUnknownWrite(request *protocol.Request) *unknownWrite {
 		return &unknownWrite{ending: decode.EndingPeerClose}
 	default:
 	}
-	if request.Reply.IsPresent() && !request.IsOpaque && !request.IsVerbatim { // such as HTTP 202 or 500, which the server itself sent
+	if request.Reply.IsPresent() && !request.IsOpaque && request.ReplyEnd != protocol.EndPrompt { // the server answered, as with HTTP 202
 		return nil
 	}
 	return &unknownWrite{}

@@ -42,7 +42,8 @@ type statementInfo struct {
 
 func newStatementInfo(request *protocol.Request) statementInfo {
 	info := statementInfo{transaction: request.Transaction, isUndoable: request.IsUndoable, isFailed: request.Outcome == protocol.OutcomeFailed, isObserver: request.IsUndoable}
-	info.isInterrupted, info.isCancellation = request.MayBeCanceled && request.Outcome != protocol.OutcomeUnknown, request.IsCancellation
+	info.isInterrupted = request.ErrorClass == protocol.ErrorCanceled && request.Outcome != protocol.OutcomeUnknown
+	info.isCancellation = request.Role == protocol.RoleCancellation
 	if info.isInterrupted && len(request.PossibleOperations) > 0 {
 		text := bytes.ToLower(slices.Concat(request.Send.Bytes, []byte(request.GetSummary())))
 		info.mayLeaveEffect = request.MayHaveCommitted ||

@@ -161,7 +161,8 @@ func (c *Connection) Disconnect(closing protocol.Tag) {
 		return
 	}
 	request := protocol.Request{
-		Send: protocol.Message{Bytes: []byte{}, End: 1, First: closing, Last: closing}, IsDisconnect: true, Action: protocol.ActionLogout,
+		Send: protocol.Message{Bytes: []byte{}, End: 1, First: closing, Last: closing},
+		Role: protocol.RoleDisconnect, Action: protocol.ActionLogout,
 		Summarize: func(*protocol.Request) protocol.Summary { return protocol.Summary{Sent: "(connection closed)"} },
 	}
 	if c.runDecoder(func() error { decoder.Disconnect(&request); return nil }) == nil && len(request.Operations) > 0 {

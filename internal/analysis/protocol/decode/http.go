@@ -16,7 +16,7 @@ import (
 // a client often starts with a request such as GET /version. The first request decides the name.
 var (
 	httpProtocol = protocol.Protocol{
-		Name: "http", Traits: protocol.TraitResourcePaths | protocol.TraitOptionalTLS,
+		Name: "http", Traits: protocol.TraitResourcePaths | protocol.TraitOptionalTLS, ReplyCodec: &http1.ReplyCodec,
 		Detect: detectHTTP, NewDecoder: newHTTPDecoder, CompareReplies: compareHTTPReplies, NewAdapter: etcd.NewAdapter,
 	}
 	etcdProtocol = protocol.Protocol{

@@ -70,6 +70,13 @@ func detectProtocol(conversation *protocol.Conversation, isFinal bool) *protocol
 	return &opaque.Protocol
 }
 
+// DetectProtocol returns the protocol of a stream of which only sent is known.
+func DetectProtocol(sent []byte) *protocol.Protocol {
+	var conversation protocol.Conversation
+	conversation.Sent.Append(sent, protocol.Tag{}, 1)
+	return detectProtocol(&conversation, true)
+}
+
 // matchEncryption recognizes the first bytes of either side of TLS and SSH.
 func matchEncryption(content []byte) protocol.Match {
 	const tlsHandshake, sshBanner = "\x16\x03", "SSH-"

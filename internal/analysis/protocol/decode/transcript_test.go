@@ -198,7 +198,7 @@ func TestDisconnectReleasesTheLockOfADevice(t *testing.T) {
 	} {
 		var releases []string
 		connection := NewConnection(Options{}, func(request *protocol.Request) {
-			for index := 0; request.IsDisconnect && index < len(request.Operations); index++ {
+			for index := 0; request.Role == protocol.RoleDisconnect && index < len(request.Operations); index++ {
 				releases = append(releases, request.Operations[index].String())
 			}
 		})

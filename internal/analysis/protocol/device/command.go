@@ -142,7 +142,7 @@ func findRejection(output string) protocol.Rejection {
 var getNoisePattern = compileLazily(`(?m)^(?:Building configuration.*|Current configuration.*|## Last .*|\[edit.*\]|\{\w+(?::\d+)?\}.*|!.*|end|[ ^]*)(?:\n|\z)`)
 
 func emitResult(conversation *protocol.Conversation, request *protocol.Request, typed *command, executed result) {
-	request.Operations, request.IsVerbatim = executed.operations, true
+	request.Operations, request.ReplyEnd = executed.operations, protocol.EndPrompt
 	request.Action, request.ErrorClass = executed.action, executed.errorClass
 	if executed.isFailed {
 		request.Outcome = protocol.OutcomeFailed

@@ -277,9 +277,10 @@ func (d *shellDecoder) emitNotification(size int) {
 	if size == 0 {
 		return
 	}
-	request := protocol.Request{IsNotification: true, IsVerbatim: true, Outcome: protocol.OutcomeAcknowledged, Summarize: func(request *protocol.Request) protocol.Summary {
+	request := protocol.Request{IsNotification: true, ReplyEnd: protocol.EndPrompt, Outcome: protocol.OutcomeAcknowledged}
+	request.Summarize = func(request *protocol.Request) protocol.Summary {
 		return protocol.NewSummary(request, "", strings.TrimSpace(renderText(request.Reply.Bytes)))
-	}}
+	}
 	d.conversation.Received.Consume(size, &request.Reply)
 	d.conversation.Emit(&request)
 }

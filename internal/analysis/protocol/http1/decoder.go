@@ -221,7 +221,9 @@ func (d *decoder) emitRequest() {
 	}
 	d.conversation.Received.Consume(d.responseScanner.offset, &request.Reply)
 	d.responseScanner.offset = 0
-	request.HasPartialReply = d.responseScanner.state != stateComplete && !d.conversation.HasServerClosed
+	if d.responseScanner.state != stateComplete && !d.conversation.HasServerClosed {
+		request.ReplyEnd = protocol.EndUnread
+	}
 	rest.InterpretExchange(d.api, &d.exchange, &request)
 	if d.operations = request.Operations; request.IsOpaque {
 		d.conversation.EmitOpaque(&request)

@@ -21,6 +21,7 @@ import (
 var Protocol = protocol.Protocol{
 	Name: "mysql", Traits: protocol.TraitDataStore | protocol.TraitSQL | protocol.TraitSessions | protocol.TraitOptionalTLS,
 	Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, NewAdapter: newAdapter, Trials: &trials,
+	ReplyCodec: &replyCodec,
 }
 
 // The commands that the decoder frames.
@@ -219,7 +220,10 @@ func (d *decoder) scanFile() bool {
 
 // emitRequest consumes the scanned request and as much of its reply as has been scanned.
 func (d *decoder) emitRequest() error {
-	request := &protocol.Request{AnswersChallenge: d.phase == phaseAuthentication}
+	request := &protocol.Request{}
+	if d.phase == phaseAuthentication {
+		request.Role = protocol.RoleChallengeAnswer
+	}
 	current := &exchange{decoder: d, replyScanner: d.reply, request: request}
 	if d.hasCommand && d.reply.state == stateComplete {
 		request.Outcome = protocol.OutcomeAcknowledged

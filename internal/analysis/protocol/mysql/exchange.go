@@ -31,7 +31,7 @@ func (x *exchange) getError() *result {
 
 func (x *exchange) applyAuthentication(text string) {
 	x.request.Action = protocol.ActionLogin
-	if x.text = text; x.request.AnswersChallenge {
+	if x.text = text; x.request.Role == protocol.RoleChallengeAnswer {
 		x.text = "(authenticate)"
 	}
 	if x.phase = phaseCommands; x.isChallenged {

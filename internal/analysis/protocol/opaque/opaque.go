@@ -83,16 +83,20 @@ func (d *decoder) emitRequest() {
 	request.IsNotification = !request.Send.IsPresent()
 	request.Outcome = protocol.OutcomeUnknown
 	isLast := sent.GetSize()+received.GetSize() == 0
-	request.EndsStream = isLast && d.conversation.HasServerClosed
+	endsStream := isLast && d.conversation.HasServerClosed
+	request.ReplyEnd = protocol.EndFramed
+	if endsStream {
+		request.ReplyEnd = protocol.EndOfStream
+	}
 	// What arrived before a timeout may be a greeting, an echo or a part of the reply.
-	isCutShort := isLast && d.conversation.HasTimedOut && !request.EndsStream
-	isInterrupted := request.EndsStream || isLast && d.conversation.HasServerReset || slices.Contains(d.conversation.TimeoutOffsets, request.Reply.End)
+	isCutShort := isLast && d.conversation.HasTimedOut && !endsStream
+	isInterrupted := endsStream || isLast && d.conversation.HasServerReset || slices.Contains(d.conversation.TimeoutOffsets, request.Reply.End)
 	isEcho := isInterrupted && bytes.HasPrefix(bytes.TrimSpace(request.Send.Bytes), bytes.TrimSpace(request.Reply.Bytes))
 	request.Pairing = d.pairing.gradePairing(request, d.conversation)
 	if request.Reply.IsPresent() && !isCutShort && !isEcho && request.Pairing < protocol.PairingUnknown {
 		request.Outcome = protocol.OutcomeAcknowledged
 	}
-	if isLast && d.conversation.HasIdled && !request.EndsStream {
+	if isLast && d.conversation.HasIdled && !endsStream {
 		request.Pairing = max(request.Pairing, protocol.PairingGreeting)
 	}
 	request.Summarize = SummarizeRequest

@@ -36,7 +36,7 @@ func (t *pairingTracker) gradePairing(request *protocol.Request, conversation *p
 	isEchoed := func(line []byte) bool { return hasEcho(reply, line) }
 	hasOwnEcho := len(lines) > 0 && isEchoed(lines[len(lines)-1])
 	hasEarlierEcho := !slices.ContainsFunc(lines, isEchoed) && slices.ContainsFunc(t.awaitedLines, isEchoed)
-	isEchoDue := t.hasEchoed && !t.followsQuestion && len(lines) > 0 && !request.EndsStream
+	isEchoDue := t.hasEchoed && !t.followsQuestion && len(lines) > 0 && request.ReplyEnd != protocol.EndOfStream
 
 	t.hasEchoed = t.hasEchoed || hasOwnEcho || hasEarlierEcho
 	t.hasOwnOutput = t.hasOwnOutput || request.IsNotification && request.Reply.Start == 0

@@ -24,6 +24,7 @@ import (
 var Protocol = protocol.Protocol{
 	Name: "postgres", Traits: protocol.TraitDataStore | protocol.TraitSQL | protocol.TraitSessions | protocol.TraitOptionalTLS,
 	Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, Trials: &trials,
+	ReplyCodec: &replyCodec,
 }
 
 func detectProtocol(conversation *protocol.Conversation) protocol.Match {
@@ -198,11 +199,10 @@ func (d *decoder) emitStartup(replySize int) {
 		if current.readReply(""); !isReady(d.request.Reply.Bytes) {
 			current.results = []result{{tag: "password required"}}
 		}
-	} else if d.request.IsCancellation = code == codeCancel; replySize > 0 {
+	} else if code == codeCancel {
+		d.request.Role, d.request.Action = protocol.RoleCancellation, protocol.ActionCancel
+	} else if replySize > 0 {
 		d.request.Outcome = protocol.OutcomeAcknowledged
-	}
-	if d.request.IsCancellation {
-		d.request.Action = protocol.ActionCancel
 	}
 	if current.errorText != "" || current.fatalText != "" {
 		d.request.Outcome = protocol.OutcomeFailed
@@ -239,7 +239,9 @@ func (d *decoder) emitRequest() error {
 	}
 	current := d.startRequest(d.replyScanner.size)
 	request := d.request
-	request.AnswersChallenge = request.Send.Bytes[0] == 'p'
+	if request.Send.Bytes[0] == 'p' {
+		request.Role = protocol.RoleChallengeAnswer
+	}
 	if current.isFlushed {
 		d.session.BeginTransaction()
 	}
@@ -296,7 +298,7 @@ func (d *decoder) finishTransaction(current *exchange, lastType byte) {
 	case current.isFlushed:
 		d.isImplicit = d.isImplicit || d.request.Transaction.IsFirst
 		return
-	case lastType == 'X', d.request.FollowsSessionEnd:
+	case lastType == 'X', d.request.ErrorClass == protocol.ErrorExpired:
 		d.session.Reset()
 	case current.isAnswered && isReady(reply):
 		d.session.EndTransaction(!hasError)

@@ -62,7 +62,9 @@ func classifyError(code string) protocol.ErrorClass {
 		return protocol.ErrorTransactionAborted
 	case "57014":
 		return protocol.ErrorCanceled
-	case "25P03", "25P04", "57P05":
+	case "25P04":
+		return protocol.ErrorTimeout
+	case "25P03", "57P05": // idle_in_transaction_session_timeout, idle_session_timeout
 		return protocol.ErrorExpired
 	case "57P01", "57P02", "57P04":
 		return protocol.ErrorTerminated

@@ -64,12 +64,12 @@ func (x *exchange) readReply(types string) (byte, []byte) {
 			text := fmt.Sprintf("error %s: %s", response.Code, response.Message)
 			x.request.ErrorClass = classifyError(response.Code)
 			switch severity := cmp.Or(response.SeverityUnlocalized, response.Severity); {
-			case response.Code == "25P03" || response.Code == "57P05": // idle_in_transaction_session_timeout, idle_session_timeout
-				x.errorText, x.failure, x.request.Outcome, x.request.FollowsSessionEnd = text, &sql.Failure{IsUnexecuted: true}, protocol.OutcomeAcknowledged, true
+			case x.request.ErrorClass == protocol.ErrorExpired:
+				x.errorText, x.failure, x.request.Outcome = text, &sql.Failure{IsUnexecuted: true}, protocol.OutcomeAcknowledged
 			case severity == "FATAL" || severity == "PANIC":
 				x.fatalText, x.reply = text, nil
 			default:
-				x.errorText, x.failure, x.request.MayBeCanceled = text, newFailure(&response), response.Code == "57014"
+				x.errorText, x.failure = text, newFailure(&response)
 			}
 		case messageType == 'S':
 			x.applyParameterStatus(body)

@@ -16,6 +16,7 @@ import (
 var Protocol = protocol.Protocol{
 	Name: "redis", Traits: protocol.TraitDataStore | protocol.TraitTimeToLive | protocol.TraitSessions | protocol.TraitOptionalTLS,
 	Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, NewAdapter: newAdapter,
+	ReplyCodec: &replyCodec,
 }
 
 func detectProtocol(conversation *protocol.Conversation) protocol.Match {
@@ -153,8 +154,12 @@ func (d *decoder) emitRequest(arguments [][]byte, commandSize int, reply value, 
 		d.transaction.isOpen, d.transaction.isPartial = true, true
 	}
 	request.IsBlocking = command.class == classBlocking && !d.transaction.isOpen
-	request.IsContinuation = len(arguments) > 1 && bytes.EqualFold(arguments[0], []byte("SCAN")) && string(arguments[1]) != "0"
-	request.Outcome, request.IsQueued = getOutcome(command, &reply), d.transaction.isOpen && command.class != classTransaction
+	request.Outcome, request.Role = getOutcome(command, &reply), protocol.RoleNone
+	if d.transaction.isOpen && command.class != classTransaction {
+		request.Role = protocol.RoleQueued
+	} else if string(name) == "SCAN" && len(arguments) > 1 && string(arguments[1]) != "0" {
+		request.Role = protocol.RoleContinuation
+	}
 	request.IsSettled = reply.marker != markerMissing
 	request.Action, request.ErrorClass = classifyCommand(name, arguments), classifyReply(&reply)
 	switch {

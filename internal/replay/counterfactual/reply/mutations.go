@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"reprise/internal/analysis/protocol"
 )
 
 // Mutation is a well-formed reply that differs from the recorded one in one value, or in its rows.
@@ -40,7 +42,7 @@ type mutator struct {
 // ListMutations returns replies with other values, the most promising first. dictionary holds the
 // words and numbers that the script may have expected, in order of likelihood.
 func (f Format) ListMutations(reply []byte, dictionary []string) []Mutation {
-	parsed := f.parseTable(reply)
+	parsed := f.codec.ParseTable(reply)
 	if parsed == nil {
 		return nil
 	}
@@ -53,17 +55,17 @@ func (f Format) ListMutations(reply []byte, dictionary []string) []Mutation {
 		}
 	}
 	m.mutateRows(parsed)
-	for _, row := range parsed.rows {
+	for _, row := range parsed.Rows {
 		for index, cell := range row {
-			m.mutateCell(parsed.getColumn(index), cell, func(changed []byte) []byte {
+			m.mutateCell(getColumn(parsed, index), cell, func(changed []byte) []byte {
 				row[index] = changed
 				defer func() { row[index] = cell }()
-				return parsed.encode(parsed.rows)
+				return parsed.EncodeRows(parsed.Rows)
 			})
 		}
 	}
 	slices.SortStableFunc(m.mutations, func(first, second Mutation) int { return cmp.Compare(first.rank, second.rank) })
-	isSeen := map[string]bool{string(parsed.encode(parsed.rows)): true}
+	isSeen := map[string]bool{string(parsed.EncodeRows(parsed.Rows)): true}
 	return slices.DeleteFunc(m.mutations, func(mutation Mutation) bool {
 		wasSeen := isSeen[string(mutation.Reply)]
 		isSeen[string(mutation.Reply)] = true
@@ -92,24 +94,24 @@ func (m *mutator) addMutation(rank int, field, old string, reply []byte) {
 	m.mutations = append(m.mutations, Mutation{Reply: reply, Field: field, Old: old, IsAddition: old == "null" || old == missingValue, rank: rank})
 }
 
-func (m *mutator) mutateRows(parsed *table) {
-	isSingleCell := len(parsed.rows) == 1 && len(parsed.columns) == 0
+func (m *mutator) mutateRows(parsed *protocol.ReplyTable) {
+	isSingleCell := len(parsed.Rows) == 1 && len(parsed.Columns) == 0
 	newRow := func(value string) [][]byte {
-		return slices.Repeat([][]byte{[]byte(value)}, max(len(parsed.columns), 1))
+		return slices.Repeat([][]byte{[]byte(value)}, max(len(parsed.Columns), 1))
 	}
-	for _, rows := range listResizedLists(parsed.rows, newRow("1"), func(row [][]byte, suffix string) [][]byte {
+	for _, rows := range listResizedLists(parsed.Rows, newRow("1"), func(row [][]byte, suffix string) [][]byte {
 		return append([][]byte{append(slices.Clip(row[0]), suffix...)}, row[1:]...)
 	}) {
-		m.addMutation(0, "", map[bool]string{true: missingValue}[len(parsed.rows) == 0], parsed.encode(rows))
+		m.addMutation(0, "", map[bool]string{true: missingValue}[len(parsed.Rows) == 0], parsed.EncodeRows(rows))
 	}
 	for index, word := range m.words {
 		if !isSingleCell {
-			m.addMutation(index+1, "", "", parsed.encode(append(slices.Clip(parsed.rows), newRow(word))))
+			m.addMutation(index+1, "", "", parsed.EncodeRows(append(slices.Clip(parsed.Rows), newRow(word))))
 		}
 	}
 	for index, number := range m.numbers {
-		if len(parsed.rows) == 0 {
-			m.addMutation(index+1, "", "", parsed.encode([][][]byte{newRow(strconv.FormatInt(number, 10))}))
+		if len(parsed.Rows) == 0 {
+			m.addMutation(index+1, "", "", parsed.EncodeRows([][][]byte{newRow(strconv.FormatInt(number, 10))}))
 		}
 	}
 }

@@ -1,6 +1,6 @@
 // Package reply rewrites the bytes of a recorded reply for a counterfactual trial.
 //
-// Each protocol presents a reply as a table of values and encodes a changed table again, so the
+// A protocol.ReplyCodec presents a reply as a table of values and encodes a changed table again, so the
 // edits are written once. An edit returns nil if the reply does not allow it. A wrong result
 // cannot mislead: the client then fails in another way, which confirms nothing.
 package reply
@@ -13,74 +13,63 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/decode"
 )
 
-// table holds the values of a reply. A reply that says "absent" has no rows, and a nil cell is a null.
-type table struct {
-	columns []string // empty unless the protocol names them
-	rows    [][][]byte
-	encode  func(rows [][][]byte) []byte
-}
-
 // Format rewrites the replies of one protocol.
-type Format struct {
-	parseTable func(reply []byte) *table
-	newSuccess func(request, rejection []byte) []byte
-}
+type Format struct{ codec *protocol.ReplyCodec }
 
-var formats = map[string]Format{
-	"redis":    {parseRedisTable, newRedisSuccess},
-	"postgres": {parsePostgresTable, newPostgresSuccess},
-	"mysql":    {parseMySQLTable, newMySQLSuccess},
-	"http":     {parseHTTPTable, newHTTPSuccess},
-}
+var textCodec = protocol.ReplyCodec{ParseTable: parseTextTable, NewSuccess: newTextSuccess}
 
 // HasFormat reports whether the framing of a decoder's replies is known.
-func HasFormat(protocolName string) bool { return formats[protocolName].parseTable != nil }
+func HasFormat(protocolName string) bool { return FindFormat(protocolName).codec != &textCodec }
 
 // FindFormat returns the format of a decoder's name. An unknown protocol is plain text.
 func FindFormat(protocolName string) Format {
-	if HasFormat(protocolName) {
-		return formats[protocolName]
+	found, err := decode.FindProtocol(protocolName)
+	if err != nil || found.ReplyCodec == nil {
+		return Format{&textCodec}
 	}
-	return Format{parseTextTable, newTextSuccess}
+	return Format{found.ReplyCodec}
 }
 
-func parseTextTable(reply []byte) *table {
-	return &table{rows: [][][]byte{{reply}}, encode: func(rows [][][]byte) []byte { return bytes.Join(slices.Concat(rows...), nil) }}
+func parseTextTable(reply []byte) *protocol.ReplyTable {
+	joinCells := func(rows [][][]byte) []byte { return bytes.Join(slices.Concat(rows...), nil) }
+	return &protocol.ReplyTable{Rows: [][][]byte{{reply}}, EncodeRows: joinCells}
 }
 
 // newTextSuccess guesses the protocol of a peer that never answered.
 func newTextSuccess(request, _ []byte) []byte {
-	switch {
-	case bytes.Contains(request, []byte(" HTTP/1.")):
-		return newHTTPSuccess(request, request)
-	case bytes.HasPrefix(request, []byte("*")):
-		return newRedisSuccess(request, nil)
-	case bytes.HasSuffix(request, []byte("\n")):
-		return []byte("ok\n")
-	default:
-		return nil
+	if codec := decode.DetectProtocol(request).ReplyCodec; codec != nil {
+		return codec.NewSuccess(request, []byte{})
 	}
+	if bytes.HasSuffix(request, []byte("\n")) {
+		return []byte("ok\n")
+	}
+	return nil
 }
 
 // NewSuccess returns a reply that accepts a request. rejection is the recorded reply, or nil if there is none.
-func (f Format) NewSuccess(request, rejection []byte) []byte { return f.newSuccess(request, rejection) }
+func (f Format) NewSuccess(request, rejection []byte) []byte {
+	return f.codec.NewSuccess(request, rejection)
+}
 
 // editRows returns the reply with the rows that edit returns, or nil if that changes nothing.
-func (f Format) editRows(reply []byte, edit func(*table) [][][]byte) []byte {
-	parsed := f.parseTable(reply)
+func (f Format) editRows(reply []byte, edit func(*protocol.ReplyTable) [][][]byte) []byte {
+	parsed := f.codec.ParseTable(reply)
 	if parsed == nil {
 		return nil
 	}
-	original := parsed.encode(parsed.rows)
+	original := parsed.EncodeRows(parsed.Rows)
 	rows := edit(parsed)
 	for _, row := range rows {
 		for index, cell := range row {
 			row[index] = copySpacing(reply, cell)
 		}
 	}
-	if edited := parsed.encode(rows); !bytes.Equal(edited, original) {
+	if edited := parsed.EncodeRows(rows); !bytes.Equal(edited, original) {
 		return edited
 	}
 	return nil
@@ -105,25 +94,25 @@ func (f Format) ReplaceValue(reply []byte, field string, old, replacement []byte
 // ListReplacements returns the ways to put replacement for the value old of a field, or of the whole key if field is empty.
 // They are the equal cells or, if there are none, the JSON values, or else the words, or else the substrings.
 func (f Format) ListReplacements(reply []byte, field string, old, replacement []byte) []Replacement {
-	parsed := f.parseTable(reply)
+	parsed := f.codec.ParseTable(reply)
 	if parsed == nil {
 		return nil
 	}
 	var cells, members, words, substrings []Replacement
-	for rowIndex, row := range parsed.rows {
+	for rowIndex, row := range parsed.Rows {
 		for index, cell := range row {
 			newReplacement := func(context []byte, parts ...[]byte) Replacement {
 				return Replacement{context, func() []byte {
-					return f.editRows(reply, func(edited *table) [][][]byte {
-						edited.rows[rowIndex][index] = append([]byte{}, slices.Concat(parts...)...)
-						return edited.rows
+					return f.editRows(reply, func(edited *protocol.ReplyTable) [][][]byte {
+						edited.Rows[rowIndex][index] = append([]byte{}, slices.Concat(parts...)...)
+						return edited.Rows
 					})
 				}}
 			}
-			if bytes.Equal(cell, old) && (parsed.getColumn(index) == field || !slices.Contains(parsed.columns, field)) {
+			if bytes.Equal(cell, old) && (getColumn(parsed, index) == field || !slices.Contains(parsed.Columns, field)) {
 				context := bytes.Join(row, []byte(" "))
 				if len(row) == 1 {
-					context = parsed.rows[max(rowIndex-1, 0)][0]
+					context = parsed.Rows[max(rowIndex-1, 0)][0]
 				}
 				cells = append(cells, newReplacement(context, replacement))
 			} else if edited := replaceJSON(cell, field, old, replacement); edited != nil {
@@ -153,22 +142,22 @@ func isAlphanumericAt(text []byte, offset int) bool {
 
 // SwapValues returns the reply with each of two values in the place of the other.
 func (f Format) SwapValues(reply, first, second []byte) []byte {
-	return f.editRows(reply, func(parsed *table) [][][]byte {
+	return f.editRows(reply, func(parsed *protocol.ReplyTable) [][][]byte {
 		swapper := strings.NewReplacer(string(first), string(second), string(second), string(first))
-		for _, row := range parsed.rows {
+		for _, row := range parsed.Rows {
 			for index, cell := range row {
 				if cell != nil {
 					row[index] = []byte(swapper.Replace(string(cell)))
 				}
 			}
 		}
-		return parsed.rows
+		return parsed.Rows
 	})
 }
 
-func (t *table) getColumn(index int) string {
-	if index < len(t.columns) {
-		return t.columns[index]
+func getColumn(t *protocol.ReplyTable, index int) string {
+	if index < len(t.Columns) {
+		return t.Columns[index]
 	}
 	return ""
 }
@@ -208,17 +197,17 @@ func copyIndentation(original, text []byte) []byte {
 
 // CopyIndentation returns edited with the layout of the indented JSON documents in the same cells of original, or nil if that changes nothing.
 func (f Format) CopyIndentation(original, edited []byte) []byte {
-	source := f.parseTable(original)
+	source := f.codec.ParseTable(original)
 	if source == nil {
 		return nil
 	}
-	return f.editRows(edited, func(parsed *table) [][][]byte {
-		for rowIndex, row := range parsed.rows[:min(len(parsed.rows), len(source.rows))] {
-			for index := range min(len(row), len(source.rows[rowIndex])) {
-				row[index] = copyIndentation(source.rows[rowIndex][index], row[index])
+	return f.editRows(edited, func(parsed *protocol.ReplyTable) [][][]byte {
+		for rowIndex, row := range parsed.Rows[:min(len(parsed.Rows), len(source.Rows))] {
+			for index := range min(len(row), len(source.Rows[rowIndex])) {
+				row[index] = copyIndentation(source.Rows[rowIndex][index], row[index])
 			}
 		}
-		return parsed.rows
+		return parsed.Rows
 	})
 }
 
@@ -243,7 +232,7 @@ func replaceJSON(cell []byte, field string, old, replacement []byte) []byte {
 
 // RemoveValue returns the reply without the first row or list element that contains one of the values, or without any row if there are none.
 func (f Format) RemoveValue(reply []byte, values ...[]byte) []byte {
-	return f.editRows(reply, func(parsed *table) [][][]byte {
+	return f.editRows(reply, func(parsed *protocol.ReplyTable) [][][]byte {
 		if len(values) == 0 {
 			return nil
 		}
@@ -257,12 +246,12 @@ func (f Format) RemoveValue(reply []byte, values ...[]byte) []byte {
 			}
 			return count
 		}
-		if edited := parsed.editJSONList(func(list []any) []any {
+		if edited := editJSONList(parsed, func(list []any) []any {
 			return deleteBestMatch(list, func(element any) int { return countMatches([][]byte{formatJSON(element)}) })
 		}); edited != nil {
 			return edited
 		}
-		return deleteBestMatch(parsed.rows, countMatches)
+		return deleteBestMatch(parsed.Rows, countMatches)
 	})
 }
 
@@ -281,11 +270,11 @@ func deleteBestMatch[T any](elements []T, countMatches func(T) int) []T {
 }
 
 // editJSONList edits a reply that is a JSON list, or an object with one. It returns nil for any other.
-func (t *table) editJSONList(edit func([]any) []any) [][][]byte {
-	if len(t.rows) != 1 || len(t.rows[0]) != 1 {
+func editJSONList(t *protocol.ReplyTable, edit func([]any) []any) [][][]byte {
+	if len(t.Rows) != 1 || len(t.Rows[0]) != 1 {
 		return nil
 	}
-	switch parsed := parseJSON(t.rows[0][0]).(type) {
+	switch parsed := parseJSON(t.Rows[0][0]).(type) {
 	case []any:
 		return [][][]byte{{formatJSON(edit(parsed))}}
 	case map[string]any:
@@ -301,28 +290,28 @@ func (t *table) editJSONList(edit func([]any) []any) [][][]byte {
 
 // AddValue returns the reply with a further row or list element. valuesByField holds the value of the whole key under "".
 func (f Format) AddValue(reply []byte, valuesByField map[string][]byte) []byte {
-	return f.editRows(reply, func(parsed *table) [][][]byte {
+	return f.editRows(reply, func(parsed *protocol.ReplyTable) [][][]byte {
 		whole, hasWhole := valuesByField[""]
-		if len(parsed.columns) > 0 {
-			row := make([][]byte, len(parsed.columns))
-			for index, column := range parsed.columns {
+		if len(parsed.Columns) > 0 {
+			row := make([][]byte, len(parsed.Columns))
+			for index, column := range parsed.Columns {
 				if row[index] = valuesByField[column]; row[index] == nil {
 					row[index] = []byte("1")
 				}
 			}
-			return append(parsed.rows, row)
+			return append(parsed.Rows, row)
 		}
 		if element := parseJSON(whole); element != nil {
-			if edited := parsed.editJSONList(func(list []any) []any { return append(list, element) }); edited != nil {
+			if edited := editJSONList(parsed, func(list []any) []any { return append(list, element) }); edited != nil {
 				return edited
 			}
 		}
 		if hasWhole {
-			return append(parsed.rows, [][]byte{whole})
+			return append(parsed.Rows, [][]byte{whole})
 		}
 		for _, field := range slices.Sorted(maps.Keys(valuesByField)) {
-			parsed.rows = append(parsed.rows, [][]byte{[]byte(field)}, [][]byte{valuesByField[field]})
+			parsed.Rows = append(parsed.Rows, [][]byte{[]byte(field)}, [][]byte{valuesByField[field]})
 		}
-		return parsed.rows
+		return parsed.Rows
 	})
 }

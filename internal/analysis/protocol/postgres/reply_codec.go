@@ -1,4 +1,4 @@
-package reply
+package postgres
 
 import (
 	"bytes"
@@ -8,18 +8,17 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"reprise/internal/analysis/protocol"
 )
 
-const postgresHeaderSize = 5
+var replyCodec = protocol.ReplyCodec{ParseTable: parseTable, NewSuccess: newSuccess}
 
-// splitPostgresMessages returns nil unless content is a sequence of whole messages.
-func splitPostgresMessages(content []byte) (messages [][]byte) {
+// splitMessages returns nil unless content is a sequence of whole messages.
+func splitMessages(content []byte) (messages [][]byte) {
 	for len(content) > 0 {
-		if len(content) < postgresHeaderSize {
-			return nil
-		}
-		size := 1 + int(binary.BigEndian.Uint32(content[1:]))
-		if size < postgresHeaderSize || size > len(content) {
+		size, _ := measureMessage(content)
+		if size == 0 {
 			return nil
 		}
 		messages, content = append(messages, content[:size]), content[size:]
@@ -27,14 +26,14 @@ func splitPostgresMessages(content []byte) (messages [][]byte) {
 	return messages
 }
 
-func appendPostgresMessage(encoded []byte, message pgproto3.Message) []byte {
+func appendMessage(encoded []byte, message pgproto3.Message) []byte {
 	encoded, _ = message.Encode(encoded) // it fails only above 1 GB
 	return encoded
 }
 
-// parsePostgresTable presents the last result of a reply. An integer in binary format is shown as text.
-func parsePostgresTable(reply []byte) *table {
-	messages := splitPostgresMessages(reply)
+// parseTable presents the last result of a reply. An integer in binary format is shown as text.
+func parseTable(reply []byte) *protocol.ReplyTable {
+	messages := splitMessages(reply)
 	end := len(messages) - 1
 	for end >= 0 && messages[end][0] != 'C' && messages[end][0] != 's' {
 		end--
@@ -42,22 +41,22 @@ func parsePostgresTable(reply []byte) *table {
 	if end < 0 {
 		return nil
 	}
-	start, parsed, binarySizes := end, &table{}, map[int]int{}
+	start, parsed, binarySizes := end, &protocol.ReplyTable{}, map[int]int{}
 	for start > 0 && messages[start-1][0] == 'D' {
 		start--
 	}
 	var description pgproto3.RowDescription
 	for _, message := range messages[:start] {
-		if message[0] == 'T' && description.Decode(message[postgresHeaderSize:]) != nil {
+		if message[0] == 'T' && description.Decode(message[headerSize:]) != nil {
 			return nil
 		}
 	}
 	for _, field := range description.Fields {
-		parsed.columns = append(parsed.columns, string(field.Name))
+		parsed.Columns = append(parsed.Columns, string(field.Name))
 	}
 	for _, message := range messages[start:end] {
 		var row pgproto3.DataRow
-		if row.Decode(message[postgresHeaderSize:]) != nil {
+		if row.Decode(message[headerSize:]) != nil {
 			return nil
 		}
 		for index, cell := range row.Values {
@@ -66,9 +65,9 @@ func parsePostgresTable(reply []byte) *table {
 				row.Values[index] = strconv.AppendUint(nil, binary.BigEndian.Uint64(append(make([]byte, 8-len(cell)), cell...)), 10)
 			}
 		}
-		parsed.rows = append(parsed.rows, row.Values)
+		parsed.Rows = append(parsed.Rows, row.Values)
 	}
-	parsed.encode = func(rows [][][]byte) []byte {
+	parsed.EncodeRows = func(rows [][][]byte) []byte {
 		encoded := slices.Concat(messages[:start]...)
 		for _, row := range rows {
 			row = slices.Clone(row)
@@ -77,25 +76,25 @@ func parsePostgresTable(reply []byte) *table {
 					row[index] = binary.BigEndian.AppendUint64(nil, uint64(number))[8-binarySizes[index]:]
 				}
 			}
-			encoded = appendPostgresMessage(encoded, &pgproto3.DataRow{Values: row})
+			encoded = appendMessage(encoded, &pgproto3.DataRow{Values: row})
 		}
-		if !bytes.HasPrefix(messages[end][postgresHeaderSize:], []byte("SELECT")) {
+		if !bytes.HasPrefix(messages[end][headerSize:], []byte("SELECT")) {
 			return append(encoded, slices.Concat(messages[end:]...)...)
 		}
-		encoded = appendPostgresMessage(encoded, &pgproto3.CommandComplete{CommandTag: strconv.AppendInt([]byte("SELECT "), int64(len(rows)), 10)})
+		encoded = appendMessage(encoded, &pgproto3.CommandComplete{CommandTag: strconv.AppendInt([]byte("SELECT "), int64(len(rows)), 10)})
 		return append(encoded, slices.Concat(messages[end+1:]...)...)
 	}
 	return parsed
 }
 
-// newPostgresSuccess lets a statement affect one row. It cannot answer a query, whose columns it does not know.
-func newPostgresSuccess(request, rejection []byte) (encoded []byte) {
+// newSuccess lets a statement affect one row. It cannot answer a query, whose columns it does not know.
+func newSuccess(request, rejection []byte) (encoded []byte) {
 	verb, status := "UPDATE", byte('T')
 	if bytes.HasSuffix(rejection, []byte("I")) {
 		status = 'I'
 	}
-	for _, message := range splitPostgresMessages(request) {
-		body := message[postgresHeaderSize:]
+	for _, message := range splitMessages(request) {
+		body := message[headerSize:]
 		if message[0] == 'P' {
 			_, body, _ = bytes.Cut(body, []byte{0})
 		}
@@ -117,7 +116,7 @@ func newPostgresSuccess(request, rejection []byte) (encoded []byte) {
 			'E': {&pgproto3.CommandComplete{CommandTag: []byte(tag)}}, 'S': {&pgproto3.ReadyForQuery{TxStatus: status}},
 			'Q': {&pgproto3.CommandComplete{CommandTag: []byte(tag)}, &pgproto3.ReadyForQuery{TxStatus: status}},
 		}[message[0]] {
-			encoded = appendPostgresMessage(encoded, answer)
+			encoded = appendMessage(encoded, answer)
 		}
 	}
 	return encoded

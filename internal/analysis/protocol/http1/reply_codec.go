@@ -1,14 +1,19 @@
-package reply
+package http1
 
 import (
 	"bufio"
 	"bytes"
 	"io"
 	"net/http"
+
+	"reprise/internal/analysis/protocol"
 )
 
-// parseHTTPTable has the body of a successful response as its only cell, and no row for a missing resource.
-func parseHTTPTable(reply []byte) *table {
+// ReplyCodec rewrites responses.
+var ReplyCodec = protocol.ReplyCodec{ParseTable: parseTable, NewSuccess: newSuccess}
+
+// parseTable has the body of a successful response as its only cell, and no row for a missing resource.
+func parseTable(reply []byte) *protocol.ReplyTable {
 	response, err := http.ReadResponse(bufio.NewReader(bytes.NewReader(reply)), nil)
 	if err != nil {
 		return nil
@@ -20,21 +25,21 @@ func parseHTTPTable(reply []byte) *table {
 	if err != nil || response.Header.Get("Content-Encoding") != "" || !isAbsent && response.StatusCode >= http.StatusMultipleChoices {
 		return nil
 	}
-	parsed := &table{encode: func(rows [][][]byte) []byte {
+	parsed := &protocol.ReplyTable{EncodeRows: func(rows [][][]byte) []byte {
 		if len(rows) == 0 {
-			return encodeHTTPResponse(&original, http.StatusNotFound, []byte("{}"))
+			return encodeResponse(&original, http.StatusNotFound, []byte("{}"))
 		} else if isAbsent {
-			return encodeHTTPResponse(&original, http.StatusOK, rows[0][0])
+			return encodeResponse(&original, http.StatusOK, rows[0][0])
 		}
-		return encodeHTTPResponse(&original, original.StatusCode, rows[len(rows)-1][0])
+		return encodeResponse(&original, original.StatusCode, rows[len(rows)-1][0])
 	}}
 	if !isAbsent {
-		parsed.rows = [][][]byte{{body}}
+		parsed.Rows = [][][]byte{{body}}
 	}
 	return parsed
 }
 
-func encodeHTTPResponse(original *http.Response, statusCode int, body []byte) []byte {
+func encodeResponse(original *http.Response, statusCode int, body []byte) []byte {
 	response := http.Response{StatusCode: statusCode, ProtoMajor: original.ProtoMajor, ProtoMinor: original.ProtoMinor, Close: original.Close,
 		Header: original.Header, ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body))}
 	var encoded bytes.Buffer
@@ -44,8 +49,8 @@ func encodeHTTPResponse(original *http.Response, statusCode int, body []byte) []
 	return encoded.Bytes()
 }
 
-// newHTTPSuccess accepts a complete request, and returns its body. It cannot answer a new GET.
-func newHTTPSuccess(request, rejection []byte) []byte {
+// newSuccess accepts a complete request, and returns its body. It cannot answer a new GET.
+func newSuccess(request, rejection []byte) []byte {
 	parsed, err := http.ReadRequest(bufio.NewReader(bytes.NewReader(request)))
 	if err != nil || parsed.Method == http.MethodGet && rejection == nil {
 		return nil
@@ -61,5 +66,5 @@ func newHTTPSuccess(request, rejection []byte) []byte {
 	if len(body) == 0 {
 		body = []byte("{}")
 	}
-	return encodeHTTPResponse(&http.Response{ProtoMajor: 1, ProtoMinor: 1, Header: http.Header{"Content-Type": {"application/json"}}}, statusCode, body)
+	return encodeResponse(&http.Response{ProtoMajor: 1, ProtoMinor: 1, Header: http.Header{"Content-Type": {"application/json"}}}, statusCode, body)
 }
