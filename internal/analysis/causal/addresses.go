@@ -8,6 +8,7 @@ import (
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/traffic"
 )
 
@@ -65,7 +66,7 @@ func (u *addressUsage) addUsage(added *addressUsage) {
 // hasDerivedState reports whether the servers of a protocol may compute one key from others, as
 // views, triggers and the handlers of an API do.
 func hasDerivedState(protocolName string) bool {
-	return protocolName == "postgres" || protocolName == "mysql" || protocolName == "http"
+	return decode.GetTraits(protocolName).HasAny(protocol.TraitSQL | protocol.TraitResourcePaths)
 }
 
 // describeAddresses fills in infer.Context.Addresses.
@@ -87,7 +88,7 @@ func (i *inference) describeAddresses() {
 			HasUnknownSession: current.usage.followsGap && current.usage.hasSelectedDatabase,
 		}
 		if !current.channel.IsFile && !i.isRecorded[current.channel] {
-			described.Protocol = current.usage.protocol
+			described.Protocol, described.Traits = current.usage.protocol, decode.GetTraits(current.usage.protocol)
 		}
 		i.labels.addLabel(current.channel.ID, func() label { return label{Channel: current.channel.Name} })
 		i.context.Addresses = append(i.context.Addresses, described)

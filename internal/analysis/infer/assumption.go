@@ -79,7 +79,7 @@ func listValueAssumptions(from, to *Operation, address *Address, graded grade, h
 	assumed.addIf(NoTrigger, address.HasHiddenSchema())
 	assumed.addIf(NoCache, address.Protocol != "" && graded.basis == BasisObservedOrder)
 	assumed.addIf(NoEarlierExpiry, address.hasExpiringKeys() && !isByContent)
-	assumed.addIf(TransactionalTable, address.Protocol == "mysql")
+	assumed.addIf(TransactionalTable, address.Traits.HasAny(protocol.TraitUntransactedTables))
 	assumed.addIf(NoHiddenLock, address.isSQL() && lockKinds&(1<<from.Kind|1<<to.Kind) != 0)
 	assumed.addIf(NoClockJump, hasSeveralHosts && graded.confidence != Proven)
 	return assumed

@@ -47,6 +47,7 @@ type Address struct {
 	ChannelID, ComponentID uint64
 	// Protocol is empty if the address cannot be a second address of any server.
 	Protocol string
+	Traits   protocol.Traits // of Protocol
 	// LocalHost is the only host from which the address can be reached, or empty.
 	LocalHost string
 	Server    protocol.Server
@@ -81,7 +82,9 @@ func mayBeSameServer(first, second *Address) bool {
 		!differ(first.LocalHost, second.LocalHost) && !differ(first.Server.ID, second.Server.ID)
 }
 
-func (a *Address) isSQL() bool { return a.Protocol == "postgres" || a.Protocol == "mysql" }
+func (a *Address) isSQL() bool { return a.Traits.HasAny(protocol.TraitSQL) }
+
+func (a *Address) hasResourcePaths() bool { return a.Traits.HasAny(protocol.TraitResourcePaths) }
 
 func (a *Address) hasExpiringKeys() bool { return a.Protocol != "" && !a.HasHiddenSchema() }
 

@@ -15,7 +15,7 @@ import (
 
 // HasHiddenSchema reports whether the address is such a server. In Redis and etcd, a request names all the keys that it uses.
 func (a *Address) HasHiddenSchema() bool {
-	return a.HasDerivedState || a.Protocol == "device" || a.Protocol == "netconf" || a.Protocol == "snmp"
+	return a.HasDerivedState || a.Traits.HasAny(protocol.TraitDevice)
 }
 
 // timedRequest is the first and the last operation of a request.

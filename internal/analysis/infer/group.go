@@ -128,7 +128,7 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 		o.coverDerivedRegions(found.derived)
 		o.coverAliases(own)
 	}
-	if own.Protocol == "http" {
+	if own.hasResourcePaths() {
 		o.listResponses(&found)
 		o.emitStaleListings()
 	}
@@ -149,14 +149,14 @@ func (o *Orderer) coverComponent(operations []Operation, review *PartReview) *Ad
 	if own == nil {
 		return nil
 	}
-	switch own.Protocol {
-	case "postgres", "mysql":
+	switch {
+	case own.isSQL():
 		o.forgetSharedKeys()
-	case "device", "netconf":
+	case own.isDevice():
 		o.applySharedCandidate()
 	}
 	o.coverRegions(own)
-	if (own.Protocol == "http" || own.isDevice()) && o.kinds&(1<<protocol.KindDelete) != 0 {
+	if (own.hasResourcePaths() || own.isDevice()) && o.kinds&(1<<protocol.KindDelete) != 0 {
 		o.weakenDefaultValues()
 	}
 	votes := o.countLevelVotes()

@@ -27,7 +27,7 @@ func getRequestName(operation *Operation) requestName {
 
 // isCacheable reports whether an HTTP cache can answer the request of the operation.
 func (o *Orderer) isCacheable(operation *Operation) bool {
-	return operation.Kind == protocol.KindRead && !operation.hasFlag(flagRejected|flagIndirect) && o.context.getAddress(operation).Protocol == "http"
+	return operation.Kind == protocol.KindRead && !operation.hasFlag(flagRejected|flagIndirect) && o.context.getAddress(operation).hasResourcePaths()
 }
 
 // listResponses fills in group.responses.

@@ -9,7 +9,7 @@ import (
 // A server with a hidden schema can restore an earlier value without a write of it: a delete leaves a default, and a rollback
 // or a view changes what its request does not name. Such a value shows neither a cache nor another write of it.
 
-func (a *Address) isDevice() bool { return a.Protocol == "device" || a.Protocol == "netconf" }
+func (a *Address) isDevice() bool { return a.Traits.HasAny(protocol.TraitConfiguration) }
 
 // weakenDefaultValues takes a key that no request found absent to have a default. A read after its deletion may show
 // that, unless it returns the deleted value.
@@ -73,15 +73,15 @@ func (o *Orderer) weakenReadsAfterDeletes(current *region) {
 // return an overwritten value. writes is empty or has the group's writes.
 func (o *Orderer) mayBeReverted(earlier, observer *Operation, writes *mutationList) bool {
 	g, address := &o.group, o.context.getAddress(observer)
-	if !address.HasHiddenSchema() || !address.HasWrites || observer.hasFlag(flagMayBeStale) || address.Protocol == "http" && !observer.hasFlag(flagUncacheable) {
+	if !address.HasHiddenSchema() || !address.HasWrites || observer.hasFlag(flagMayBeStale) || address.hasResourcePaths() && !observer.hasFlag(flagUncacheable) {
 		return false
 	}
-	if address.Protocol == "snmp" { // the SET of an action leaves the value as it was
+	if address.Traits.HasAny(protocol.TraitDevice) && !address.isDevice() { // in SNMP, the SET of an action leaves the value as it was
 		return true
 	}
 	for rank, isEmpty := 0, len(writes.direct.indexes) == 0; isEmpty && rank < len(g.operations); rank++ {
 		if write := &g.operations[g.getIndex(rank)]; write.changesValue() && write.Kind != protocol.KindLock && write.Kind != protocol.KindUnlock && !write.hasFlag(flagIndirect|flagDescendants) &&
-			(write.Field == 0 || !write.hasFlag(flagUncertain) || address.Protocol != "http") { // a PUT may write a member of its parent
+			(write.Field == 0 || !write.hasFlag(flagUncertain) || !address.hasResourcePaths()) { // a PUT may write a member of its parent
 			writes.addMutation(g.getIndex(rank), write)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/decode"
 )
 
 // request is what a decoder would emit. Its process sends it on its only connection.
@@ -47,6 +48,7 @@ func newRecording(addresses ...infer.Address) *recording {
 	for index := range addresses {
 		address := &addresses[index]
 		address.ChannelID, address.ComponentID = uint64(index+1), uint64(index+1)
+		address.Traits = decode.GetTraits(address.Protocol)
 		r.context.Addresses = append(r.context.Addresses, address)
 	}
 	r.context.GetFootprint = func(label uint64) *protocol.Operation { return new(r.footprints[label]) }

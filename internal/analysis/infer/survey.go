@@ -150,7 +150,7 @@ func (s *Survey) MergeAddresses() {
 	}
 	// A database usually listens on both a Unix socket and a loopback port. Two HTTP servers are seldom the same.
 	for _, local := range groupBy(s.context.Addresses, func(address *Address) [2]string { return [2]string{address.Protocol, address.LocalHost} }) {
-		if len(local) == 2 && local[0].LocalHost != "" && local[0].Protocol != "http" && local[0].IsSocketPath != local[1].IsSocketPath && s.isPlausiblePair(local[0], local[1]) {
+		if len(local) == 2 && local[0].LocalHost != "" && !local[0].hasResourcePaths() && local[0].IsSocketPath != local[1].IsSocketPath && s.isPlausiblePair(local[0], local[1]) {
 			s.mergeComponents(local[0].ComponentID, local[1].ComponentID)
 		}
 	}

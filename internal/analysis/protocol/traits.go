@@ -10,6 +10,8 @@ const (
 	TraitDataStore Traits = 1 << iota
 	// TraitSQL means that a namespace is a table, which triggers, views and foreign keys may link to others.
 	TraitSQL
+	// TraitUntransactedTables goes with TraitSQL, and means that a table may ignore transactions, as MyISAM does.
+	TraitUntransactedTables
 	// TraitResourcePaths means that a key is the path of a resource, which an application may compute from others.
 	TraitResourcePaths
 	// TraitDevice means that the peer is a device or host whose state also changes by itself.

@@ -2,14 +2,11 @@ package traffic
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/analysis/protocol/device"
-	"reprise/internal/analysis/protocol/netconf"
-	"reprise/internal/analysis/protocol/opaque"
+	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/protocol/ssh"
 	"reprise/internal/model/descriptor"
 )
@@ -94,7 +91,7 @@ func (d *Decoder) addSSHMessage(description *descriptor.Description, message *ss
 	if !isKnown && message.Kind == ssh.KindData {
 		connection = d.newConnection(description, description.Remote)
 		connection.IsSSH, connection.IsSecondary, connection.ClientProcess = true, true, d.sshReader.findClient(message)
-		d.startDecoder(connection, selectChannelProtocol(message, parent.Channel.protocol))
+		d.startDecoder(connection, decode.SelectChannelProtocol(message, parent.Channel.protocol))
 		parent.ssh.channels[message.Channel] = connection
 	}
 	switch {
@@ -110,23 +107,6 @@ func (d *Decoder) addSSHMessage(description *descriptor.Description, message *ss
 	}
 	d.closeChannel(connection)
 	parent.ssh.channels[message.Channel] = nil
-}
-
-// selectChannelProtocol takes the first message of a channel in this process. A forwarded connection
-// stays opaque, because its keys would be mixed with those of other servers behind the same peer.
-func selectChannelProtocol(first *ssh.Message, configured *protocol.Protocol) *protocol.Protocol {
-	switch channel := first.Channel; {
-	case configured == &opaque.Protocol:
-		return configured
-	case channel.Subsystem == "netconf":
-		return &netconf.Protocol
-	case channel.Program == "exec" && first.IsSent:
-		return &device.ExecProtocol
-	case channel.Program == "shell":
-		return cmp.Or(configured, &device.Protocol)
-	default:
-		return &opaque.Protocol
-	}
 }
 
 func (d *Decoder) closeChannel(connection *Connection) {

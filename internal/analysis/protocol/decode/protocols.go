@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -81,4 +82,21 @@ func DetectProtocol(sent []byte) *protocol.Protocol {
 func matchEncryption(content []byte) protocol.Match {
 	const tlsHandshake, sshBanner = "\x16\x03", "SSH-"
 	return max(protocol.MatchPrefix(content, tlsHandshake), protocol.MatchPrefix(content, sshBanner))
+}
+
+// SelectChannelProtocol takes the first message of a channel in this process. A forwarded connection
+// stays opaque, because its keys would be mixed with those of other servers behind the same peer.
+func SelectChannelProtocol(first *ssh.Message, configured *protocol.Protocol) *protocol.Protocol {
+	switch channel := first.Channel; {
+	case configured == &opaque.Protocol:
+		return configured
+	case channel.Subsystem == "netconf":
+		return &netconf.Protocol
+	case channel.Program == "exec" && first.IsSent:
+		return &device.ExecProtocol
+	case channel.Program == "shell":
+		return cmp.Or(configured, &device.Protocol)
+	default:
+		return &opaque.Protocol
+	}
 }

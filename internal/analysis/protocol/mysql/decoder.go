@@ -19,7 +19,8 @@ import (
 
 // Protocol is MySQL.
 var Protocol = protocol.Protocol{
-	Name: "mysql", Traits: protocol.TraitDataStore | protocol.TraitSQL | protocol.TraitSessions | protocol.TraitOptionalTLS,
+	Name: "mysql", Traits: protocol.TraitDataStore | protocol.TraitSQL | protocol.TraitSessions | protocol.TraitOptionalTLS |
+		protocol.TraitUntransactedTables,
 	Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, NewAdapter: newAdapter, Trials: &trials,
 	ReplyCodec: &replyCodec,
 }
