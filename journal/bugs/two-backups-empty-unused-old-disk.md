@@ -1,9 +1,11 @@
-# Open: two later backups can empty an unused disk of an earlier release
+# Two later backups emptied an unused disk of an earlier release
 
 **Found by** reading the code, in an independent test of the administrator's commands.
 
-**Symptom.** A group is restored from old backups, and saves a run under an earlier release. It is then off for two weeks, and two stores get backups that are two epochs later than the first ones. The third store empties its disk, which had the only remaining copy of that run.
+**Symptom.** A group was restored from old backups, and saved a run under an earlier release. It was then off for two weeks, and two stores got backups that were two epochs later. The third store emptied its disk, which had the only copy of that run.
 
-**Why no fix is possible.** That release saved no lineage. Its disk has an old epoch, old file times, and an object that the peers neither have nor remember removing. So has a plain old backup with a removed run, which must be emptied. Two of the run's three copies were overwritten first.
+**Cause.** That release saved no lineage, so its disk cannot be told from an old backup with a removed run.
 
-**Test.** `TestLaterBackupsDoNotEmptyAnUnusedDiskWithoutLineage` is expected to fail. `TestBackupWithoutLineageRevivesNothing` is the opposite case.
+**Fix.** The store [quarantines](../quarantine.md) the run in both cases.
+
+**Test.** `TestOnlyCopyOnADiskWithoutLineageCanBeRestored` and `TestPowerLossDuringAQuarantineOrItsRestoreLosesNothing`.

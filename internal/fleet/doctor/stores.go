@@ -47,6 +47,7 @@ func CheckStores(ctx context.Context, configuration *config.Config, client *quor
 	if len(answers) == 0 {
 		return findings
 	}
+	findings = append(findings, checkRestoredDisks(answers)...)
 	return slices.Concat(findings, checkGroupLists(configuration, client.GetGroups(), answers), checkClocks(answers), checkRetention(configuration, answers))
 }
 
@@ -103,6 +104,19 @@ func checkStore(probe storeProbe) Finding {
 		return NewFinding(check, StatusWarning, "%s has %d damaged objects that await repair", probe.Name, status.DamagedCount)
 	}
 	return NewFinding(check, StatusOK, "%s at %s holds %s", probe.Name, probe.Address, display.FormatByteCount(int64(probe.status.StoredBytes)))
+}
+
+// checkRestoredDisks reports what a restore from a backup has left for the operator to decide.
+func checkRestoredDisks(answers []storeProbe) (findings []Finding) {
+	for _, answer := range answers {
+		if answer.status.HasQuarantine {
+			findings = append(findings, NewFinding("quarantine", StatusWarning,
+				"%s has quarantined %s of runs from an old backup, which count toward its quota and may include removed ones: "+
+					"list them with 'reprise cluster quarantine', and restore or discard them",
+				answer.Name, display.FormatByteCount(int64(answer.status.QuarantinedBytes))))
+		}
+	}
+	return findings
 }
 
 // checkGroupLists compares this host's file and each store's with known, the groups that are in the first or are saved.

@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -38,8 +37,8 @@ type Disk interface {
 // Directory is a Disk on the file system. It opens a file for each operation, which costs a few microseconds and
 // leaves the number of objects independent of the descriptor limit.
 type Directory struct {
-	root  string
-	locks []*os.File
+	root string
+	lock *os.File
 }
 
 // firstReleaseLockName is the file that release 0.1.0 creates and locks instead of the directory.
@@ -50,22 +49,14 @@ func Lock(root string) (*Directory, error) {
 	if err := os.MkdirAll(root, 0o700); err != nil {
 		return nil, err
 	}
-	d := &Directory{root: root}
-	for _, path := range []string{root, filepath.Join(root, firstReleaseLockName)} {
-		lock, err := os.Open(path)
-		if errors.Is(err, fs.ErrNotExist) && path != root {
-			lock, err = os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o600)
-			_ = d.MarkLockFile() // a store repeats it before it relies on the mark
-		}
-		if err == nil {
-			if d.locks, err = append(d.locks, lock), unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-				err = fmt.Errorf("data directory %s is in use by another store: %w", root, err)
-			}
-		}
-		if err != nil {
-			d.Unlock()
-			return nil, err
-		}
+	lock, err := os.Open(root)
+	if err != nil {
+		return nil, err
+	}
+	d := &Directory{root: root, lock: lock}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		d.Unlock()
+		return nil, fmt.Errorf("data directory %s is in use by another store: %w", root, err)
 	}
 	if err := d.Sync(".."); err != nil && !errors.Is(err, fs.ErrPermission) {
 		d.Unlock()
@@ -76,24 +67,8 @@ func Lock(root string) (*Directory, error) {
 
 // Unlock does not rely on close: a child process holds a copy of the descriptor until its exec.
 func (d *Directory) Unlock() {
-	for _, lock := range d.locks {
-		_ = unix.Flock(int(lock.Fd()), unix.LOCK_UN)
-		_ = lock.Close()
-	}
-}
-
-// HasEmptyLockFile reports whether the lock file is that of an earlier release, which leaves it empty.
-func (d *Directory) HasEmptyLockFile() bool {
-	info, err := os.Stat(filepath.Join(d.root, firstReleaseLockName))
-	return err == nil && info.Mode().IsRegular() && info.Size() == 0
-}
-
-// MarkLockFile makes HasEmptyLockFile false, durably.
-func (d *Directory) MarkLockFile() error {
-	if !d.HasEmptyLockFile() {
-		return nil
-	}
-	return cmp.Or(d.WriteAt(firstReleaseLockName, []byte("\n"), 0), d.Sync(firstReleaseLockName))
+	_ = unix.Flock(int(d.lock.Fd()), unix.LOCK_UN)
+	_ = d.lock.Close()
 }
 
 // ExcludeFirstRelease keeps release 0.1.0 from starting in the directory, by making its lock file a directory.
@@ -187,7 +162,7 @@ func IsZero(data []byte) bool { return len(bytes.TrimLeft(data, "\x00")) == 0 }
 // Sync opens the file anew. Since Linux 4.17 that still reports a failed writeback that no one has
 // seen, unless the inode has left the cache; checksums then find the damage.
 func (d *Directory) Sync(path string) error {
-	if !strings.Contains(path, "/") { // a directory, for whose entries fsync(2) promises nothing of fdatasync
+	if IsDirectoryPath(path) { // for its entries fsync(2) promises nothing of fdatasync
 		return d.useFile("sync", path, unix.O_RDONLY, unix.Fsync)
 	}
 	return d.useFile("sync", path, unix.O_RDONLY, unix.Fdatasync)
@@ -230,7 +205,7 @@ func (d *Directory) ListDirectory(path string) ([]string, error) {
 
 // GetFreeBytes may run while the store closes, since a status can be requested at any time.
 func (d *Directory) GetFreeBytes() (uint64, error) {
-	lock, err := d.locks[0].SyscallConn()
+	lock, err := d.lock.SyscallConn()
 	if err != nil {
 		return 0, err
 	}

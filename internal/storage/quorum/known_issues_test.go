@@ -16,6 +16,7 @@ func TestStoreThatMissedARevocationRefusesTheCertificate(t *testing.T) {
 	identity := f.IssueIdentity("alice", pki.RoleReader)
 	f.StopStore(2)
 	requireSuccess(t, f.client.Revoke(t.Context(), identity.Serial))
+	f.client.Close() // its request to the third store may still be on its way
 	f.StopStore(0)
 	f.StopStore(1)
 	f.StartStore(2)

@@ -26,12 +26,14 @@ type restoreFixture struct {
 	epochLength  time.Duration
 	archiveCount int
 	archiveDelay time.Duration
+	quota        uint64
 }
 
 func newRestoreFixture(t *testing.T, groupCount int) *restoreFixture {
 	f := &restoreFixture{t: t, epochLength: time.Hour}
 	f.Cluster = storetest.StartGroups(t, groupCount, func(_ int, options *store.Options) {
 		options.EpochLength, options.ArchiveCount, options.ArchiveDelay = f.epochLength, f.archiveCount, f.archiveDelay
+		options.MaxStoredBytes = f.quota
 	})
 	f.client = f.NewClient(pki.RoleAdmin)
 	return f
@@ -128,27 +130,6 @@ func TestLaterBackupsWithForgottenTombstonesDoNotEmptyTheThird(t *testing.T) {
 // removeLineage makes a directory look as if release bf99529 had written it.
 func (f *restoreFixture) removeLineage(directory string) {
 	requireSuccess(f.t, os.RemoveAll(filepath.Join(directory, "lineage")))
-}
-
-func TestLaterBackupsDoNotEmptyADiskWithoutLineage(t *testing.T) {
-	t.Parallel()
-	checkSecondRestore(newRestoreFixture(t, 1), func(f *restoreFixture, backups []string) {
-		f.stopGroup()
-		f.restoreBackups(backups)
-		for index := range quorum.GroupSize {
-			f.removeLineage(f.GetDirectory(index))
-		}
-	})
-}
-
-func TestBackupsFromBeforeADowngradeDoNotEmptyADiskWithoutLineage(t *testing.T) {
-	t.Parallel()
-	checkSecondRestore(newRestoreFixture(t, 1), func(f *restoreFixture, backups []string) {
-		f.stopGroup()
-		f.restoreBackups(backups)
-		f.removeLineage(f.GetDirectory(2))
-		f.backdateFiles(filepath.Join(f.GetDirectory(2), "histories"))
-	})
 }
 
 func (f *restoreFixture) backdateFiles(directory string) {
@@ -293,10 +274,10 @@ func TestBackupOfTheFirstReleaseThatIsExtractedInPlaceRevivesNothing(t *testing.
 	f := newRestoreFixture(t, 1)
 	f.saveRun("removed")
 	backup := f.createBackups()[0]
-	for _, name := range []string{"epochs", "histories", "lineage"} {
+	for _, name := range []string{"epochs", "histories", "lineage", "inventory"} {
 		requireSuccess(t, os.RemoveAll(filepath.Join(backup, name)))
 	}
-	requireSuccess(t, os.Truncate(filepath.Join(backup, "store.lock"), 0))
+	requireSuccess(t, os.WriteFile(filepath.Join(backup, "store.lock"), nil, 0o600))
 	f.removeAndForget("removed")
 	f.saveRun("kept")
 	f.StopStore(0)
@@ -305,7 +286,7 @@ func TestBackupOfTheFirstReleaseThatIsExtractedInPlaceRevivesNothing(t *testing.
 	requireRunNames(t, f.Cluster, f.client, "kept")
 }
 
-func TestBackupIsEmptiedAfterEveryDiskWasReplaced(t *testing.T) {
+func TestBackupRevivesNothingAfterEveryDiskWasReplaced(t *testing.T) {
 	t.Parallel()
 	f := newRestoreFixture(t, 1)
 	f.saveRun("removed")
@@ -348,7 +329,6 @@ func TestBackupWithoutFileTimesDuringAnUpgradeRevivesNothing(t *testing.T) {
 		f.StartStore(index)
 	}
 	f.EraseStore(0)
-	time.Sleep(50 * time.Millisecond) // file times lag by up to a tick
 	requireSuccess(t, os.CopyFS(f.GetDirectory(0), os.DirFS(backup)))
 	f.StartStore(0)
 	requireRunNames(t, f.Cluster, f.client, "kept")

@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"reprise/internal/fleet/pki"
@@ -15,10 +16,10 @@ import (
 
 func sumObjectFileSizes(t *testing.T, directory string) (total int64) {
 	requireSuccess(t, filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.Name() == "journal" || entry.Name() == "lineage" {
+		if err != nil || slices.Contains([]string{"journal", "lineage", "inventory", "epochs"}, entry.Name()) {
 			return fs.SkipDir
 		}
-		if info, err := entry.Info(); err == nil && !entry.IsDir() && entry.Name() != "store.lock" {
+		if info, err := entry.Info(); err == nil && !entry.IsDir() {
 			total += info.Size()
 		}
 		return nil

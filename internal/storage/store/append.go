@@ -202,7 +202,7 @@ func (e *engine) writeEntries(file *objectFile, operation appendOperation) ([]by
 	}
 	data, offset := added, file.dataOffset+int64(file.written.Size)
 	if file.written.Size == 0 {
-		data, offset = append(encodeHeader(file.key, object.Position{}), added...), 0
+		data, offset = append(e.encodeHeader(file.key, object.Position{}), added...), 0
 	}
 	if operation.isReplayed {
 		file.bufferBytes(data, offset)
@@ -296,9 +296,7 @@ func (e *engine) checkFreeSpace(kind object.Kind) error {
 		return nil
 	}
 	if quota := e.options.MaxStoredBytes; quota > 0 {
-		e.mutex.Lock()
-		storedBytes := e.storedBytes
-		e.mutex.Unlock()
+		storedBytes := e.getStoredBytes() + e.quarantine.storedBytes.Load()
 		if storedBytes >= quota {
 			return storerpc.CodeFull.Errorf("%d bytes are stored, and the quota is %d", storedBytes, quota)
 		}

@@ -270,7 +270,7 @@ func (e *engine) openArchived(fingerprint object.Fingerprint) {
 			return
 		}
 		file := newObjectFile(archived.Key)
-		content := append(encodeHeader(file.key, object.Position{}), make([]byte, archived.Size)...)
+		content := append(e.encodeHeader(file.key, object.Position{}), make([]byte, archived.Size)...)
 		_, err := archived.readAt(e.disk, content[file.dataOffset:], 0)
 		file.bufferBytes(content, 0)
 		file.written, file.durable, file.writeTime, file.archived, file.hasReadError = archived.Position, archived.Position, e.decodeTime(archived.writeTime), archived, isIOError(err)

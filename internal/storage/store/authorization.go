@@ -55,6 +55,8 @@ func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bo
 		return isRemovalCheck || mayAppend(caller, request.Key, hasEntries)
 	case storerpc.MethodListChanges, storerpc.MethodFindUnlinked, storerpc.MethodApproveRemoval, storerpc.MethodListRevocations:
 		return caller.Role == pki.RoleStore
+	case storerpc.MethodRestoreQuarantined, storerpc.MethodDiscardQuarantined:
+		return caller.Role == pki.RoleAdmin
 	default:
 		return mayRead(caller.Role)
 	}

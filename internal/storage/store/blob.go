@@ -118,15 +118,7 @@ func (e *engine) sweepBlobs() {
 	if !isCaughtUp && (e.ctx.Err() != nil || !errors.Is(e.checkFreeSpace(object.KindBlob), storerpc.CodeFull)) || e.applyPending(e.unappliedLinks) != nil {
 		return
 	}
-	e.mutex.Lock()
-	candidates := e.unreferencedBlobs
-	e.unreferencedBlobs = map[object.Hash]struct{}{}
-	for file := range e.incomplete {
-		if hash, isBlob := getBlobHash(file.key); isBlob {
-			candidates[hash] = struct{}{}
-		}
-	}
-	e.mutex.Unlock()
+	candidates := e.takeSweepCandidates()
 	hashes := slices.Collect(maps.Keys(candidates))
 	if !isCaughtUp {
 		hashes = e.selectUnlinkedOnPeers(hashes[:min(len(hashes), maxUnlinkedQueryCount)])
@@ -138,6 +130,20 @@ func (e *engine) sweepBlobs() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	maps.Copy(e.unreferencedBlobs, candidates)
+}
+
+// takeSweepCandidates returns the blobs that are unfinished or may have lost their last link.
+func (e *engine) takeSweepCandidates() map[object.Hash]struct{} {
+	e.mutex.Lock()
+	candidates := e.unreferencedBlobs
+	e.unreferencedBlobs = map[object.Hash]struct{}{}
+	for file := range e.incomplete {
+		if hash, isBlob := getBlobHash(file.key); isBlob {
+			candidates[hash] = struct{}{}
+		}
+	}
+	e.mutex.Unlock()
+	return candidates
 }
 
 // selectUnlinkedOnPeers returns those of hashes that no link of either peer names. Both incarnations must have

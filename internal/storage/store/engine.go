@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
+	"golang.org/x/sync/singleflight"
 
 	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/lsm"
@@ -45,10 +46,12 @@ type engine struct {
 	listingSlots     listingSlots
 	archive          archive
 	// pastIncarnations are those whose cursors can be resumed.
-	pastIncarnations []changeCursor
-	groups           groupState
-	epoch            epochState
-	lineage          lineageState
+	pastIncarnations   []changeCursor
+	groups             groupState
+	epoch              epochState
+	lineage            lineageState
+	inventory          inventory
+	quarantineRequests singleflight.Group
 	// hasForgotten says that removals may hold some whose tombstones are gone.
 	hasForgotten atomic.Bool
 
@@ -157,6 +160,12 @@ func (e *engine) newResponse() *storerpc.Response {
 
 func (e *engine) isCaughtUp() bool {
 	return e.peers[0].isCaughtUp.Load() && e.peers[1].isCaughtUp.Load() && e.ctx.Err() == nil
+}
+
+func (e *engine) getStoredBytes() uint64 {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.storedBytes
 }
 
 // findFile returns an object that has durable content, and its end.

@@ -4,13 +4,14 @@ package store
 //
 // Each disk has an epoch number. A store enters the next epoch when its own clock says that it is time and both
 // peers have reached its present one. The three numbers therefore differ by at most one, no single clock moves them on,
-// and a store that is down stops them. A disk that both peers are two epochs ahead of was restored from a backup, and is emptied
-// if they have had its data (history.go, lineage.go).
+// and a store that is down stops them. A disk that both peers are two epochs ahead of was restored from a backup, and is stale
+// unless they may lack its data. Package diskcheck decides that, and stale_disk.go acts on it.
 //
-// On entering epoch n, a store writes the names of the tombstones that all three have to the file epochs/n. Every disk in a later
+// On entering epoch n, a store writes the time and the names of the tombstones that all three have to the file epochs/n. Every disk in a later
 // epoch has applied those. The store removes them on entering n+forgetDistance, when no other disk is admitted.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -23,19 +24,15 @@ import (
 
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
+	"reprise/internal/storage/store/diskcheck"
 	"reprise/internal/storage/storerpc"
 )
 
 const (
 	epochDirectory = "epochs"
-	// staleDistance is how far both peers are ahead of a disk that is emptied. One of them may be further
-	// ahead, so a store ignores a peer only if that is more than staleDistance behind.
-	staleDistance = 2
 	// forgetDistance is one more than is needed, for a store that enters an epoch a second time after a rollback.
-	forgetDistance = staleDistance + 2
+	forgetDistance = diskcheck.StaleDistance + 2
 )
-
-var errStaleDisk = errors.New("the data directory is older than the removals that the group remembers")
 
 // epochState is an incarnation's epoch and what it knows of its peers'.
 type epochState struct {
@@ -47,14 +44,14 @@ type epochState struct {
 	number atomic.Uint64
 
 	mutex       sync.Mutex
-	peerNumbers [2]uint64 // 0 is also a store of version 0.1.0
-	hasAnswered [2]bool
+	peerNumbers [2]uint64 // the latest that each peer has reported
+	peerAnswers [2]diskcheck.Peer
 	isConfirmed bool // by a peer that is not far ahead
 	historyState
 
 	// Only recovery and the checkpoint loop use the remaining fields.
 	savedNumber uint64
-	startTime   time.Time
+	startTime   time.Time // of the saved epoch; it only schedules the next one
 }
 
 func getEpochPath(number uint64) string { return fmt.Sprintf("%s/%020d", epochDirectory, number) }
@@ -76,7 +73,7 @@ func (e *engine) loadEpoch() error {
 		if state.savedNumber, err = strconv.ParseUint(names[len(names)-1], 10, 64); err == nil {
 			state.startTime, err = e.disk.GetModificationTime(getEpochPath(state.savedNumber))
 		}
-		isRecent := time.Since(state.startTime) < staleDistance*e.options.EpochLength
+		isRecent := time.Since(e.readEpochTime()) < diskcheck.StaleDistance*e.options.EpochLength
 		state.isAdmitted.Store(isRecent)
 		// A disk that got data before it had adopted an epoch must not adopt one weeks later.
 		if state.number.Store(state.savedNumber); !isRecent && hasObjects {
@@ -92,6 +89,19 @@ func (e *engine) loadEpoch() error {
 	}
 }
 
+// readEpochTime returns a time at which the disk was in its saved epoch or an earlier one. It is the zero Time if none is known.
+func (e *engine) readEpochTime() time.Time {
+	content, _ := disk.ReadFile(e.disk, getEpochPath(e.epoch.savedNumber)) // Parse fails after an error
+	line, _, _ := strings.Cut(string(content), "\n")
+	startTime, err := time.Parse(time.RFC3339Nano, line)
+	for _, entry := range e.getLineage().Entries { // the latest is first
+		if err != nil && entry.StoreName != e.options.Name { // earlier releases wrote no time
+			return time.Unix(0, entry.StartTime)
+		}
+	}
+	return startTime
+}
+
 // writeDurableFile creates a file in an existing subdirectory.
 func (e *engine) writeDurableFile(path string, content []byte) error {
 	if err := e.disk.WriteAt(path, content, 0); err != nil {
@@ -104,7 +114,8 @@ func (e *engine) saveEpoch(number uint64, tombstoneNames []string) error {
 	if _, err := e.disk.ListDirectory(epochDirectory); err != nil {
 		return err
 	}
-	if err := e.writeDurableFile(getEpochPath(number), []byte(strings.Join(tombstoneNames, "\n"))); err != nil {
+	content := time.Now().UTC().Format(time.RFC3339Nano) + "\n" + strings.Join(tombstoneNames, "\n")
+	if err := e.writeDurableFile(getEpochPath(number), []byte(content)); err != nil {
 		return err
 	}
 	e.epoch.savedNumber, e.epoch.startTime = number, time.Now()
@@ -112,49 +123,56 @@ func (e *engine) saveEpoch(number uint64, tombstoneNames []string) error {
 	return nil
 }
 
-// notePeerEpoch takes the status of a peer. It reports whether this disk may be used, and whether the peer's epoch is too low for its disk to be.
-func (e *engine) notePeerEpoch(peerIndex int, status storerpc.Status) (isConfirmed, isPeerStale bool) {
-	e.lineage.notePeerLineage(peerIndex, status.Lineage)
+// notePeerFailure follows a request for a status that has failed.
+func (e *engine) notePeerFailure(peerIndex int) {
+	e.epoch.mutex.Lock()
+	defer e.epoch.mutex.Unlock()
+	e.epoch.peerAnswers[peerIndex] = diskcheck.Peer{}
+}
+
+// notePeerEpoch takes the status of a peer, and reports whether the two stores may replicate.
+func (e *engine) notePeerEpoch(peerIndex int, status storerpc.Status) (mayReplicate bool) {
+	lineage := cmp.Or(status.Lineage, &storerpc.Lineage{}) // an earlier release sends none
+	e.lineage.notePeerLineage(peerIndex, *lineage)
+	answer := diskcheck.Peer{HasAnswered: true, Epoch: status.Epoch, Histories: status.Histories, Lineage: lineage.Entries}
+	required := e.lineage.listRequired(e.options.Name)
 	state := &e.epoch
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	isChanged := !state.hasAnswered[peerIndex] || state.peerNumbers[peerIndex] != status.Epoch
-	state.peerNumbers[peerIndex], state.hasAnswered[peerIndex] = status.Epoch, true
+	isChanged := state.peerNumbers[peerIndex] != status.Epoch
+	state.peerNumbers[peerIndex], state.peerAnswers[peerIndex] = status.Epoch, answer
 	state.peerHistories[peerIndex], state.peerIncarnations[peerIndex] = status.Histories, status.Incarnation
-	defer e.wakeForHistoriesLocked()
-	// Two empty disks wait for the third, which may be far ahead.
-	if (status.Epoch > 0 || state.hasAnswered[1-peerIndex]) && state.number.CompareAndSwap(0, max(status.Epoch, 1)) {
+	if e.ctx.Err() != nil {
+		return false
+	}
+	decision := diskcheck.Decide(diskcheck.Disk{
+		Epoch: state.number.Load(), IsRecent: state.isAdmitted.Load(), IsConfirmed: state.isConfirmed,
+		Histories: state.histories, IsHistoryShared: state.isShared, Lineage: required,
+	}, state.peerAnswers)
+	e.applyDecisionLocked(decision)
+	if decision.Ignores(answer) && isChanged && status.Epoch > 0 {
+		e.logger.Warn("ignoring a peer whose data directory is too old, until it has joined this epoch",
+			"peer", e.options.Peers[peerIndex].Name, "its_epoch", status.Epoch, "epoch", decision.Epoch)
+	}
+	return decision.IsConfirmed() && !decision.Ignores(answer)
+}
+
+func (e *engine) applyDecisionLocked(decision diskcheck.Decision) {
+	state := &e.epoch
+	wasAdmitted := state.isAdmitted.Swap(decision.IsConfirmed() || decision.Action == diskcheck.Serve)
+	state.isConfirmed = decision.IsConfirmed()
+	if decision.Action == diskcheck.Quarantine {
+		e.fail(staleDiskError{decision.Epoch})
+		return
+	}
+	if decision.Action == diskcheck.Merge {
+		e.logger.Warn("a peer is epochs ahead and may lack this store's data; both will keep all that they have", "epoch", decision.Epoch)
+	}
+	previousNumber := state.number.Swap(decision.Epoch)
+	if previousNumber != decision.Epoch || state.isConfirmed && !wasAdmitted {
 		e.journal.checkpointWakeup.notify() // saves the epoch
 	}
-	own := state.number.Load()
-	// Two peers without any history are ahead only because they have adopted the epoch of a disk that is gone.
-	isUnrelated := state.isForeign(peerIndex) || state.hasAnswered[1-peerIndex] && !state.hasSuccessor()
-	// Two old disks are a quorum, and may have saved data that the third store lacks.
-	isRestoredPair := state.isConfirmed && status.Epoch > own+staleDistance
-	isForked := !state.isConfirmed && slices.Min(state.peerNumbers[:]) >= own+staleDistance && !e.lineage.isIncludedByPeers(e.options.Name)
-	if (isUnrelated || isRestoredPair || isForked) && status.Epoch > own && state.number.CompareAndSwap(own, status.Epoch) {
-		e.logger.Warn("a peer is epochs ahead and may lack this store's data; both will keep all that they have", "peer", e.options.Peers[peerIndex].Name)
-		own = status.Epoch
-		e.journal.checkpointWakeup.notify()
-	}
-	switch {
-	case state.isConfirmed:
-	case own == 0 || status.Epoch < own+staleDistance:
-		if state.isConfirmed = true; !state.isAdmitted.Swap(true) {
-			e.journal.checkpointWakeup.notify()
-		}
-	case state.peerNumbers[1-peerIndex] >= own+staleDistance:
-		state.isAdmitted.Store(false)
-		e.fail(errStaleDisk)
-	default:
-		state.isAdmitted.Store(false)
-	}
-	isPeerStale = status.Epoch+staleDistance < own
-	if isPeerStale && isChanged && status.Epoch > 0 {
-		e.logger.Warn("ignoring a peer whose data directory is too old, until it has emptied that or joined this epoch",
-			"peer", e.options.Peers[peerIndex].Name, "its_epoch", status.Epoch, "epoch", own)
-	}
-	return state.isConfirmed, isPeerStale
+	e.wakeForHistoriesLocked()
 }
 
 func listDataDirectories() []string {
@@ -163,16 +181,6 @@ func listDataDirectories() []string {
 		directories = append(directories, getDirectoryName(index))
 	}
 	return directories
-}
-
-// emptyDisk deletes what a stale disk holds. The peers have all of it that was not removed. The epoch goes last, so that a crash leaves the disk stale.
-func (s *Store) emptyDisk() error {
-	for _, directory := range append(listDataDirectories(), indexDirectory, bundleDirectory, historyDirectory, lineageDirectory, epochDirectory) {
-		if err := disk.EmptyDirectory(s.disk, directory); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // getPeerEpochs returns the lower and the higher epoch of the peers, and whether one has confirmed this disk.
@@ -212,7 +220,9 @@ func (e *engine) writeCheckpointAndEpoch() error {
 	if err := e.saveEpoch(own+1, names); err != nil {
 		return err
 	}
+	e.epoch.mutex.Lock()
 	e.epoch.number.CompareAndSwap(own, own+1)
+	e.epoch.mutex.Unlock()
 	return e.forgetTombstones(own + 1)
 }
 
@@ -266,7 +276,7 @@ func (e *engine) forgetTombstones(number uint64) error {
 func (e *engine) removeListedTombstones(path string) error {
 	content, err := disk.ReadFile(e.disk, path)
 	var tombstone object.Tombstone
-	for name := range strings.FieldsSeq(string(content)) { // a damaged name matches no tombstone
+	for name := range strings.FieldsSeq(string(content)) { // the time or a damaged name matches no tombstone
 		if file, _ := e.findFile(object.Key{Kind: object.KindTombstone, Name: name}); file != nil {
 			tombstone.Removals, tombstone.Keys = object.AppendRemoval(tombstone.Removals, object.NewRemoval(object.Info{Key: file.key})), append(tombstone.Keys, file.key)
 		}

@@ -24,6 +24,9 @@ const (
 	maxHeaderSize  = slotOffset + slotSize + 2*object.MaxNameSize + 32
 	directoryCount = 16
 	scanBatchSize  = 1 << 20
+	// stampFactor spreads the stamps, so that a flipped bit turns none into another. Its product with inverseStampFactor is 1 modulo 2^32.
+	stampFactor        = 0x9e3779b1
+	inverseStampFactor = 0xe8b2f51
 )
 
 // objectFile is one object and its file.
@@ -85,34 +88,50 @@ func encodeKey(key object.Key) []byte {
 	return appendChecksum(encoder.Buffer)
 }
 
-func encodeSlot(synced object.Position) []byte {
+// slot is the part of a header that changes.
+type slot struct {
+	synced object.Position
+	stamp  uint32
+}
+
+// encode mixes the stamp into the checksum, so that the header has the layout of earlier releases, which wrote the stamp 0.
+func (s slot) encode() []byte {
 	var encoder object.Encoder
-	encoder.PutPosition(synced)
-	return appendChecksum(encoder.Buffer)
+	encoder.PutPosition(s.synced)
+	return binary.LittleEndian.AppendUint32(encoder.Buffer, object.Checksum(encoder.Buffer)^s.stamp*stampFactor)
 }
 
-func encodeHeader(key object.Key, synced object.Position) []byte {
-	return append(append([]byte(fileMagic), encodeSlot(synced)...), encodeKey(key)...)
+// decodeSlot takes a stamp above maxStamp for damage. It then returns maxStamp and the zero position, from which the whole file is scanned.
+func decodeSlot(encoded []byte, maxStamp uint32) slot {
+	position, checksum := encoded[:slotSize-4], binary.LittleEndian.Uint32(encoded[slotSize-4:])
+	if stamp := (object.Checksum(position) ^ checksum) * inverseStampFactor; stamp <= maxStamp {
+		return slot{(&object.Decoder{Buffer: position}).GetPosition(), stamp}
+	}
+	return slot{stamp: maxStamp}
 }
 
-// decodeHeader parses the start of an object file. A damaged slot gives the zero
-// position, from which the whole file is scanned.
-func decodeHeader(header []byte) (key object.Key, synced object.Position, err error) {
+func (e *engine) encodeSlot(synced object.Position) []byte {
+	return slot{synced, e.inventory.stamp.Load()}.encode()
+}
+
+func (e *engine) encodeHeader(key object.Key, synced object.Position) []byte {
+	return append(append([]byte(fileMagic), e.encodeSlot(synced)...), encodeKey(key)...)
+}
+
+// decodeHeader parses the start of an object file.
+func (e *engine) decodeHeader(header []byte) (key object.Key, decoded slot, err error) {
 	if len(header) < slotOffset+slotSize {
-		return key, synced, fmt.Errorf("header has only %d bytes", len(header))
+		return key, decoded, fmt.Errorf("header has only %d bytes", len(header))
 	}
 	if !bytes.HasPrefix(header, []byte(fileMagic)) {
-		return key, synced, fmt.Errorf("header starts with %q, expected %q", header[:slotOffset], fileMagic)
+		return key, decoded, fmt.Errorf("header starts with %q, expected %q", header[:slotOffset], fileMagic)
 	}
-	slot, rest := header[slotOffset:slotOffset+slotSize], header[slotOffset+slotSize:]
+	rest := header[slotOffset+slotSize:]
 	key = (&object.Decoder{Buffer: rest}).GetKey()
 	if !bytes.HasPrefix(rest, encodeKey(key)) {
-		return key, synced, errors.New("key does not match its checksum")
+		return key, decoded, errors.New("key does not match its checksum")
 	}
-	if synced = (&object.Decoder{Buffer: slot}).GetPosition(); !bytes.Equal(slot, encodeSlot(synced)) {
-		synced = object.Position{}
-	}
-	return key, synced, key.Validate()
+	return key, decodeSlot(header[slotOffset:], e.inventory.stamp.Load()), key.Validate()
 }
 
 // readEntries returns the whole entries, with valid checksums, that follow offset

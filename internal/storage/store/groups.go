@@ -106,7 +106,7 @@ func (e *engine) notePeerGroups(peerIndex int, status storerpc.Status) {
 }
 
 func (e *engine) hasRuns() (hasRuns bool) {
-	e.visitFiles(object.Key{Run: "\x00"}, false, func(*objectFile) bool {
+	e.visitFiles(firstRunKey, false, func(*objectFile) bool {
 		hasRuns = true
 		return false
 	})

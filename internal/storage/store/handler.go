@@ -3,8 +3,10 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -29,7 +31,7 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 	}
 	e := s.engine.Load()
 	if !e.tasks.begin() {
-		finish(&storerpc.Response{}, errors.New("store is recovering or stopping"))
+		finish(&storerpc.Response{}, fmt.Errorf("store is recovering or stopping: %s", context.Cause(e.ctx).Error()))
 		return
 	}
 	defer e.tasks.running.Done()
@@ -169,6 +171,10 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		return e.recoveryErr
 	case storerpc.MethodApproveRemoval:
 		return e.approveRemoval(request, response)
+	case storerpc.MethodListQuarantined:
+		return e.quarantine.readObjects(func(replica *engine) error { return replica.listObjects(request, response) })
+	case storerpc.MethodRestoreQuarantined, storerpc.MethodDiscardQuarantined:
+		return e.resolveQuarantined(request, response)
 	case storerpc.MethodFindUnlinked:
 		return e.findUnlinked(request, response)
 	case storerpc.MethodGetStreamAges:
@@ -237,5 +243,6 @@ func (e *engine) getStatus() storerpc.Status {
 		ObjectCount: e.objectCount, DamagedCount: e.damagedCount, StoredBytes: e.storedBytes, MonotonicTime: now.Nano(),
 		Epoch: e.epoch.number.Load(), Histories: histories, WallTime: time.Now().UnixNano(), Retention: e.options.Retention, IsJoining: isJoining, GroupReport: report,
 		SegmentVersion: segment.ChainedVersion, DiskError: diskError,
+		HasQuarantine: e.quarantine.isPresent.Load(), QuarantinedBytes: e.quarantine.storedBytes.Load(),
 	}
 }

@@ -3,7 +3,7 @@ package store
 // Epochs say that a disk is stale only if the peers have had its data. A group that was rebuilt from empty disks has not,
 // whatever its epoch. Each group that starts empty therefore founds a history, which is a random number, and a store
 // takes over a peer's histories once it has copied all that the peer has. A disk that shares no history with a peer
-// is never emptied for it: the one that is behind enters the other's epoch, and each copies what it lacks.
+// is never stale for it: the one that is behind enters the other's epoch, and each copies what it lacks.
 
 import (
 	"errors"
@@ -13,6 +13,7 @@ import (
 	"strconv"
 
 	"reprise/internal/storage/disk"
+	"reprise/internal/storage/store/diskcheck"
 )
 
 const (
@@ -34,18 +35,9 @@ type historyState struct {
 	peerIncarnations, copiedIncarnations [2]uint64
 }
 
-func (h *historyState) sharesHistory(peerIndex int) bool {
-	return slices.ContainsFunc(h.peerHistories[peerIndex], func(history uint64) bool { return slices.Contains(h.histories, history) })
-}
-
-// hasSuccessor reports whether some peer has had the data of this disk.
-func (h *historyState) hasSuccessor() bool {
-	return !h.isShared || h.sharesHistory(0) || h.sharesHistory(1)
-}
-
 // isForeign reports whether the peer's epoch counts from another start than this disk's.
 func (h *historyState) isForeign(peerIndex int) bool {
-	return h.isShared && len(h.peerHistories[peerIndex]) > 0 && !h.sharesHistory(peerIndex)
+	return diskcheck.Disk{Histories: h.histories, IsHistoryShared: h.isShared}.IsForeign(h.peerHistories[peerIndex])
 }
 
 func (e *engine) loadHistories(isUpgraded bool) error {

@@ -214,7 +214,7 @@ func (j *journal) writeCheckpoint(mayArchive bool) error {
 	}
 	e.dirty, e.addedCount = nil, 0
 	e.mutex.Unlock()
-	j.current = &journalFile{number: j.current.number + 1}
+	j.current = &journalFile{number: max(j.current.number+1, e.getFirstJournalNumber())}
 	currentPath := getJournalPath(j.current.number)
 	j.mutex.Unlock()
 
@@ -269,10 +269,11 @@ func (j *journal) replayRecords() (map[string][]byte, error) {
 		}
 		// Recorded bytes could imitate a record, so nothing after damage is trusted.
 		for record, rest := decodeJournalRecord(contents); record != nil; record, rest = decodeJournalRecord(rest) {
-			if err := e.replayRecord(record); err != nil {
+			if err := e.replayRecord(record, uint32(number>>journalStampShift)); err != nil {
 				return nil, err
 			}
 		}
 	}
+	j.current.number = max(j.current.number, e.getFirstJournalNumber())
 	return replayed, nil
 }

@@ -3,13 +3,12 @@ package store
 // Restoring backups on two or three stores forks a group's history, so peers that are epochs ahead in it may never have had a disk's data.
 // Each disk therefore keeps a version vector, its lineage: for each incarnation of a store of the group, the change up to which the disk
 // has had all that the incarnation had. Saved data on this disk was also on a peer, whose incarnation is in the lineage.
-// The disk is emptied only if the peers' lineages include those entries.
+// The disk is stale only if the peers' lineages include those entries.
 //
 // A store reports an entry of its own only once that is durable, so the loss of one disk leaves no entry that both other disks lack.
 
 import (
 	"cmp"
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -17,16 +16,13 @@ import (
 	"sync"
 	"time"
 
-	"reprise/internal/storage/disk"
-	"reprise/internal/storage/object"
+	"reprise/internal/storage/store/diskcheck"
 	"reprise/internal/storage/storerpc"
 )
 
 const (
 	// lineageDirectory has one lineageFile, and more after a crash or a restore.
 	lineageDirectory = "lineage"
-	// maxEntriesPerStore bounds a lineage. A disk that has missed that many starts of both peers is kept.
-	maxEntriesPerStore = 1024
 )
 
 // lineageFile is stored as JSON, followed by a CRC-32C.
@@ -38,19 +34,23 @@ type lineageFile struct {
 	EpochNames []string `json:"epoch_names"`
 	// ReplacedNames are the files that lineageDirectory had, and that a crash may leave there.
 	ReplacedNames []string `json:"replaced_names"`
+	// InventoryStamp names the disk's inventory, or is 0.
+	InventoryStamp uint32 `json:"inventory_stamp,omitempty"`
+}
+
+func (f lineageFile) hasSameState(other lineageFile) bool {
+	return slices.Equal(f.Entries, other.Entries) && slices.Equal(f.EpochNames, other.EpochNames) && f.InventoryStamp == other.InventoryStamp
 }
 
 type lineageState struct {
-	saveWakeup     signal
-	age            diskAge // before the recovery
-	firstWriteTime time.Time
+	saveWakeup signal
 
 	mutex sync.Mutex
 	// entries has the latest incarnation first, and is replaced instead of modified.
 	entries      []storerpc.LineageEntry
 	peerLineages [2]storerpc.Lineage
 	// partialEntries are those of which a restore may have left only a part (overlay.go). The peers must have
-	// had them too before the disk is emptied, but the disk reports them only once it has caught up.
+	// had them too before the disk is stale, but the disk reports them only once it has caught up.
 	partialEntries []storerpc.LineageEntry
 
 	// Only recovery and the checkpoint loop use the remaining fields.
@@ -59,35 +59,20 @@ type lineageState struct {
 	saveCount uint64
 }
 
-// mergeLineages returns the highest entry of each incarnation, for the latest maxEntriesPerStore of each store.
-func mergeLineages(first, second []storerpc.LineageEntry) []storerpc.LineageEntry {
-	merged := slices.Concat(first, second)
-	slices.SortFunc(merged, func(a, b storerpc.LineageEntry) int {
-		return cmp.Or(cmp.Compare(b.StartTime, a.StartTime), cmp.Compare(a.Incarnation, b.Incarnation), cmp.Compare(b.Sequence, a.Sequence))
-	})
-	merged = slices.CompactFunc(merged, func(a, b storerpc.LineageEntry) bool { return a.Incarnation == b.Incarnation })
-	kept, counts := merged[:0], map[string]int{}
-	for _, entry := range merged {
-		if counts[entry.StoreName]++; counts[entry.StoreName] <= maxEntriesPerStore {
-			kept = append(kept, entry)
-		}
-	}
-	return kept
-}
-
 // loadLineage merges the intact files. It returns those that no other has replaced, and whether there are others.
 func (e *engine) loadLineage() (current []lineageFile, hasReplacedFile bool, err error) {
 	names, err := e.disk.ListDirectory(lineageDirectory)
 	state, files := &e.lineage, map[string]lineageFile{}
 	var replacedNames []string
 	for _, name := range names {
-		content, _ := disk.ReadFile(e.disk, lineageDirectory+"/"+name) // the checksum detects a failure
+		content, isIntact := e.readCheckedFile(lineageDirectory + "/" + name)
 		var file lineageFile
-		if size := len(content) - 4; size <= 0 || object.Checksum(content[:size]) != binary.LittleEndian.Uint32(content[size:]) || json.Unmarshal(content[:size], &file) != nil {
+		if !isIntact || json.Unmarshal(content, &file) != nil {
 			continue
 		}
-		state.entries = mergeLineages(state.entries, file.Entries)
-		state.partialEntries = mergeLineages(state.partialEntries, file.PartialEntries)
+		state.entries = diskcheck.MergeLineages(state.entries, file.Entries)
+		state.partialEntries = diskcheck.MergeLineages(state.partialEntries, file.PartialEntries)
+		e.inventory.savedStamp = max(e.inventory.savedStamp, file.InventoryStamp)
 		files[name], replacedNames = file, append(replacedNames, file.ReplacedNames...)
 	}
 	intactCount := len(files)
@@ -106,14 +91,15 @@ func (e *engine) saveLineage() error {
 	state := &e.lineage
 	if e.isCaughtUp() {
 		state.mutex.Lock()
-		state.entries, state.partialEntries = mergeLineages(state.entries, state.partialEntries), nil
+		state.entries, state.partialEntries = diskcheck.MergeLineages(state.entries, state.partialEntries), nil
 		state.mutex.Unlock()
 	}
 	current := e.getLineage()
 	state.own.Sequence = current.End.Sequence
 	epochNames, err := e.disk.ListDirectory(epochDirectory)
-	file := lineageFile{Entries: mergeLineages(current.Entries, []storerpc.LineageEntry{state.own}), PartialEntries: state.partialEntries, EpochNames: epochNames}
-	if err != nil || slices.Equal(file.Entries, state.saved.Entries) && slices.Equal(file.EpochNames, state.saved.EpochNames) {
+	file := lineageFile{Entries: diskcheck.MergeLineages(current.Entries, []storerpc.LineageEntry{state.own}), PartialEntries: state.partialEntries, EpochNames: epochNames}
+	file.InventoryStamp = e.inventory.savedStamp
+	if err != nil || file.hasSameState(state.saved) {
 		return ignoreFull(err)
 	}
 	previousNames, err := e.disk.ListDirectory(lineageDirectory)
@@ -124,7 +110,7 @@ func (e *engine) saveLineage() error {
 		return ignoreFull(err)
 	}
 	state.mutex.Lock()
-	state.entries, state.saved = mergeLineages(state.entries, file.Entries), file
+	state.entries, state.saved = diskcheck.MergeLineages(state.entries, file.Entries), file
 	state.mutex.Unlock()
 	for _, name := range previousNames {
 		err = cmp.Or(err, e.disk.Remove(lineageDirectory+"/"+name))
@@ -140,9 +126,6 @@ func (e *engine) writeLineageFile(file lineageFile) error {
 	var err error
 	if !slices.Equal(file.EpochNames, state.saved.EpochNames) { // a deleted epoch file must not reappear after a power loss
 		err = e.syncPath(epochDirectory)
-	}
-	if directory, isReal := e.disk.(*disk.Directory); isReal && err == nil {
-		err = directory.MarkLockFile()
 	}
 	if err == nil {
 		err = e.writeDurableFile(path, appendChecksum(content))
@@ -162,11 +145,11 @@ func (e *engine) getLineage() *storerpc.Lineage {
 	return &storerpc.Lineage{Entries: entries, End: changeCursor{Incarnation: e.view.Load().Own, Sequence: e.changes.lastSequence}}
 }
 
-// notePeerLineage takes the lineage in a peer's status, which is nil from an earlier release.
-func (s *lineageState) notePeerLineage(peerIndex int, lineage *storerpc.Lineage) {
+// notePeerLineage takes the lineage in a peer's status.
+func (s *lineageState) notePeerLineage(peerIndex int, lineage storerpc.Lineage) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.peerLineages[peerIndex] = *cmp.Or(lineage, &storerpc.Lineage{})
+	s.peerLineages[peerIndex] = lineage
 }
 
 // addPeerIncarnation precedes the first confirmation that names the peer's present incarnation.
@@ -192,7 +175,7 @@ func (s *lineageState) addCopiedLineage(peerIndex int, copied changeCursor) {
 
 func (s *lineageState) addEntriesLocked(entries []storerpc.LineageEntry) {
 	previous := s.entries
-	s.entries = mergeLineages(previous, entries)
+	s.entries = diskcheck.MergeLineages(previous, entries)
 	if !slices.EqualFunc(previous, s.entries, func(a, b storerpc.LineageEntry) bool { return a.Incarnation == b.Incarnation }) {
 		s.saveWakeup.notify()
 	}
@@ -200,29 +183,7 @@ func (s *lineageState) addEntriesLocked(entries []storerpc.LineageEntry) {
 
 // listRequired returns what this disk has had from other stores than ownName.
 func (s *lineageState) listRequired(ownName string) []storerpc.LineageEntry {
-	return slices.DeleteFunc(mergeLineages(s.entries, s.partialEntries), func(entry storerpc.LineageEntry) bool { return entry.StoreName == ownName })
-}
-
-// isIncludedByPeers reports whether the peers have had what this disk has had from other stores than ownName.
-// If they have dropped the entries of one store, which has started too often since, those of the other decide.
-func (s *lineageState) isIncludedByPeers(ownName string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	included, sequences := mergeLineages(s.peerLineages[0].Entries, s.peerLineages[1].Entries), map[uint64]uint64{}
-	for _, entry := range included {
-		sequences[entry.Incarnation] = entry.Sequence
-	}
-	isIncluded := func(entry storerpc.LineageEntry) bool {
-		sequence, isKnown := sequences[entry.Incarnation]
-		return isKnown && sequence >= entry.Sequence
-	}
-	required := s.listRequired(ownName)
-	if len(required) == 0 { // an earlier release has written the disk, which is a backup if a later disk of this store has served the peers
-		isSuperseded := slices.ContainsFunc(included, func(entry storerpc.LineageEntry) bool {
-			return entry.StoreName == ownName && !slices.ContainsFunc(s.entries, func(own storerpc.LineageEntry) bool { return own.Incarnation == entry.Incarnation })
-		})
-		isCopied := len(included) > 0 && s.firstWriteTime.After(time.Unix(0, included[len(included)-1].StartTime)) // or if it is younger than their lineage
-		return s.age == diskOld || s.age == diskAgeUnknown && (isSuperseded || isCopied)
-	}
-	return slices.ContainsFunc(required, isIncluded) && slices.Equal(mergeLineages(included, required), included)
+	return slices.DeleteFunc(diskcheck.MergeLineages(s.entries, s.partialEntries), func(entry storerpc.LineageEntry) bool { return entry.StoreName == ownName })
 }

@@ -57,6 +57,8 @@ type listedFile struct {
 	end  object.Position
 }
 
+func (l listedFile) getInfo() object.Info { return object.Info{Key: l.file.key, Position: l.end} }
+
 // listDurable returns those of files that are durable and that no tombstone covers, at one moment.
 func (e *engine) listDurable(files []*objectFile) (listed []listedFile) {
 	e.mutex.Lock()
@@ -99,8 +101,8 @@ func (e *engine) listObjects(request *storerpc.Request, response *storerpc.Respo
 	for _, run := range runs {
 		switch after := request.Key; {
 		case response.HasMore:
-		case run == "": // "\x00" is the first name of a run
-			page.addRuns(slices.MaxFunc([]object.Key{after, {Run: "\x00"}}, object.Key.Compare), false)
+		case run == "":
+			page.addRuns(slices.MaxFunc([]object.Key{after, firstRunKey}, object.Key.Compare), false)
 		case run == after.Run:
 			page.addRuns(after, true)
 		case run > after.Run || request.Method == storerpc.MethodList:

@@ -48,5 +48,6 @@ func newMetrics(registerer prometheus.Registerer, getStatus func() storerpc.Stat
 	addGauge("objects", "Stored objects.", func(s storerpc.Status) float64 { return float64(s.ObjectCount) })
 	addGauge("damaged_objects", "Objects that await repair.", func(s storerpc.Status) float64 { return float64(s.DamagedCount) })
 	addGauge("stored_bytes", "Size of all objects.", func(s storerpc.Status) float64 { return float64(s.StoredBytes) })
+	addGauge("quarantined_bytes", "Size of the quarantined objects.", func(s storerpc.Status) float64 { return float64(s.QuarantinedBytes) })
 	return m
 }

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"slices"
 
-	"reprise/internal/storage/disk"
+	"reprise/internal/storage/store/diskcheck"
 	"reprise/internal/storage/storerpc"
 )
 
@@ -15,22 +15,19 @@ import (
 // If so, the disk returns to the backup's epoch, it reports only the lineage of what both had, and the caller has to rebuild the index.
 func (e *engine) recoverLineage() (isOverlaid bool, err error) {
 	files, hasReplacedFile, err := e.loadLineage()
-	if len(e.lineage.listRequired(e.options.Name)) == 0 {
-		e.lineage.age, e.lineage.firstWriteTime = e.readDiskAge()
-	}
 	if err != nil || len(files) == 0 {
 		return false, err
 	}
 	names, err := e.disk.ListDirectory(epochDirectory)
 	count := len(names)
 	for _, file := range files {
-		count = min(count, e.countRestoredEpochs(names, file.EpochNames))
+		count = min(count, countRestoredEpochs(names, file.EpochNames))
 	}
 	if err != nil || len(files) == 1 && count == len(names) {
 		return hasReplacedFile, ignoreFull(err) // that file is from a crash, or from a snapshot of the previous checkpoint
 	}
 	e.logger.Warn("a backup was restored into the data directory; returning to its epoch")
-	e.lineage.partialEntries = mergeLineages(e.lineage.partialEntries, e.lineage.entries)
+	e.lineage.partialEntries = diskcheck.MergeLineages(e.lineage.partialEntries, e.lineage.entries)
 	if len(files) == 1 { // the backup is of an earlier release
 		e.lineage.entries = nil
 	}
@@ -46,8 +43,8 @@ func (e *engine) recoverLineage() (isOverlaid bool, err error) {
 }
 
 // countRestoredEpochs returns how many of names reach up to the epoch of such a backup, or len(names) if there is none.
-// A backup has added an earlier file than the last of recordedNames. One of release 0.1.0 has no epoch, and has replaced the lock file.
-func (e *engine) countRestoredEpochs(names, recordedNames []string) int {
+// A backup has added an earlier file than the last of recordedNames. One of release 0.1.0 has no epoch (inventory.go).
+func countRestoredEpochs(names, recordedNames []string) int {
 	if len(recordedNames) == 0 {
 		return len(names)
 	}
@@ -55,9 +52,6 @@ func (e *engine) countRestoredEpochs(names, recordedNames []string) int {
 		if !slices.Contains(recordedNames, names[index]) {
 			return index + 1
 		}
-	}
-	if directory, isReal := e.disk.(*disk.Directory); isReal && directory.HasEmptyLockFile() {
-		return 0
 	}
 	return len(names)
 }

@@ -108,10 +108,10 @@ func (p *peer) runIdentification() {
 		response, err := p.callPeer(&storerpc.Request{Method: storerpc.MethodGetStatus, Limit: storerpc.IncludeLineage})
 		var status storerpc.Status
 		if err != nil || json.Unmarshal(response.Payload, &status) != nil {
+			e.notePeerFailure(p.index)
 			return false
 		}
-		isConfirmed, isPeerStale := e.notePeerEpoch(p.index, status)
-		if !isConfirmed || isPeerStale {
+		if !e.notePeerEpoch(p.index, status) {
 			return false
 		}
 		e.notePeerGroups(p.index, status)

@@ -113,7 +113,7 @@ func (e *engine) extractDamaged(archived *archivedObject, entries []byte) error 
 	if _, sizeErr := e.disk.GetSize(file.path); err != nil || !errors.Is(sizeErr, fs.ErrNotExist) {
 		return cmp.Or(err, sizeErr)
 	}
-	if err := e.disk.WriteAt(file.path, append(encodeHeader(file.key, archived.Position), entries...), 0); err != nil {
+	if err := e.disk.WriteAt(file.path, append(e.encodeHeader(file.key, archived.Position), entries...), 0); err != nil {
 		return err
 	}
 	return cmp.Or(e.syncPath(file.path), e.syncPath(path.Dir(file.path)))

@@ -46,7 +46,7 @@ func (e *engine) recoverState(isIndexDamaged bool) error {
 	journalFiles, err := e.journal.replayRecords()
 	if err = errors.Join(listErr, loadErr, err); err == nil {
 		e.applyArchivedTombstones()
-		err = e.syncPath(".")
+		err = cmp.Or(e.quarantineForeignFiles(), e.syncPath("."))
 	}
 	if err == nil && len(e.dirty) > e.options.ArchiveCount { // the first checkpoint archives most of them
 		e.journal.current.number++
@@ -106,7 +106,7 @@ func (e *engine) loadFile(path string) error {
 	header := make([]byte, maxHeaderSize)
 	count, err := e.disk.ReadAt(path, header, 0)
 	var key object.Key
-	var synced object.Position
+	var decoded slot
 	var fileSize int64
 	if errors.Is(err, io.EOF) {
 		fileSize, err = int64(count), nil
@@ -114,7 +114,7 @@ func (e *engine) loadFile(path string) error {
 		fileSize, err = e.disk.GetSize(path)
 	}
 	if err == nil {
-		if key, synced, err = decodeHeader(header[:count]); err != nil {
+		if key, decoded, err = e.decodeHeader(header[:count]); err != nil {
 			e.noteUnidentifiedFile(path)
 		}
 	}
@@ -126,6 +126,7 @@ func (e *engine) loadFile(path string) error {
 		e.logger.Warn("ignoring unreadable object file", "path", path, "error", err)
 		return nil
 	}
+	synced := decoded.synced
 	file.written, file.journaledSize, file.hasDirectoryEntry = synced, synced.Size, synced.Size > 0
 	size := uint64(fileSize - file.dataOffset)
 	if size > synced.Size {
@@ -146,6 +147,7 @@ func (e *engine) loadFile(path string) error {
 		e.markDirtyLocked(file)
 	}
 	e.mutex.Unlock()
+	e.noteRecoveredFile(file, decoded.stamp)
 	if size < synced.Size {
 		e.markSuspect(file)
 	}
@@ -163,7 +165,7 @@ func (e *engine) recoverTail(file *objectFile, size uint64) error {
 		}
 		end, verifyErr := object.VerifyEntries(file.written, entries, nil)
 		if file.written.Size == 0 {
-			err = e.disk.WriteAt(file.path, encodeHeader(file.key, object.Position{}), 0)
+			err = e.disk.WriteAt(file.path, e.encodeHeader(file.key, object.Position{}), 0)
 		}
 		if err == nil {
 			err = e.disk.WriteAt(file.path, entries[:end.Size-file.written.Size], file.dataOffset+int64(file.written.Size))
@@ -183,11 +185,12 @@ func (e *engine) recoverTail(file *objectFile, size uint64) error {
 
 // replayRecord repeats a journaled append. Only an error of the disk stops
 // recovery; any other means that the object has lost an earlier part.
-func (e *engine) replayRecord(record []byte) error {
+func (e *engine) replayRecord(record []byte, stamp uint32) error {
 	decoder := object.Decoder{Buffer: record}
 	from := decoder.GetInfo()
 	end := from.Size + uint64(len(decoder.Buffer))
-	if file, durable := e.findByFingerprint(from.GetFingerprint()); file != nil && (file.isClosed() && durable.Size >= end || from.Kind == object.KindStream && file.written.Size >= end) {
+	known, durable := e.findByFingerprint(from.GetFingerprint())
+	if known != nil && (known.isClosed() && durable.Size >= end || from.Kind == object.KindStream && known.written.Size >= end) {
 		return nil
 	}
 	operation, err := parseAppend(from.Key, from.Position, decoder.Buffer)
@@ -201,6 +204,9 @@ func (e *engine) replayRecord(record []byte) error {
 			e.markDirty(file)
 		}
 		file.mutex.Unlock()
+		if known == nil {
+			e.noteRecoveredFile(file, stamp)
+		}
 	}
 	if _, hasCode := errors.AsType[storerpc.Code](err); hasCode {
 		return nil

@@ -152,8 +152,8 @@ func (e *engine) scrubFile(file *objectFile, handleDamage damageHandler, throttl
 		}
 		return err
 	}
-	if key, _, headerErr := decodeHeader(header); headerErr != nil || key != file.key {
-		if err := handleDamage(file, object.Position{}, encodeHeader(file.key, object.Position{}), errors.Join(err, headerErr, object.ErrCorrupt)); err != nil {
+	if key, _, headerErr := e.decodeHeader(header); headerErr != nil || key != file.key {
+		if err := handleDamage(file, object.Position{}, e.encodeHeader(file.key, object.Position{}), errors.Join(err, headerErr, object.ErrCorrupt)); err != nil {
 			return err
 		}
 	}
@@ -227,7 +227,7 @@ func (e *engine) discardDamage(file *objectFile, at object.Position) error {
 	if file.key.Kind != object.KindStream {
 		at = object.Position{}
 	}
-	if writeErr := e.disk.WriteAt(file.path, encodeSlot(at), int64(slotOffset)); writeErr != nil {
+	if writeErr := e.disk.WriteAt(file.path, e.encodeSlot(at), int64(slotOffset)); writeErr != nil {
 		return writeErr
 	}
 	// The archived copy stays if it is intact, and then replaces the file.

@@ -5,7 +5,7 @@
 // An object that is large or still changes is open: it is one append-only file, objects-X/HASH, named by the hash of its key:
 //
 //	 0  "RPOBJEC", format version 1
-//	 8  slot: a position up to which the file is known to be synced, and a CRC-32C
+//	 8  slot: a position up to which the file is known to be synced, and a CRC-32C that is mixed with a stamp (inventory.go)
 //	61  key and a CRC-32C
 //	    entries
 //
@@ -37,6 +37,7 @@
 //
 // A tombstone deletes objects only with the approval of an administrator or of two
 // stores (approval.go), and is forgotten once no disk can lack it (epoch.go).
+// Objects of a backup that may have missed a forgotten one are quarantined (quarantine.go).
 package store
 
 import (
@@ -134,6 +135,21 @@ type Options struct {
 	Signer storerpc.Signer
 }
 
+func (o Options) withDefaults() Options {
+	o.MinFreeBytes = cmp.Or(o.MinFreeBytes, 256<<20)
+	o.ScrubInterval = cmp.Or(o.ScrubInterval, 24*time.Hour)
+	o.ScrubBytesPerSecond = cmp.Or(o.ScrubBytesPerSecond, 32<<20)
+	o.DirectSyncSize = min(cmp.Or(o.DirectSyncSize, 128<<10), maxJournalRecordSize/2)
+	o.TombstoneMergeCount = max(cmp.Or(o.TombstoneMergeCount, 256), 2)
+	o.LargeTombstoneSize = cmp.Or(o.LargeTombstoneSize, 64<<10)
+	o.ArchiveCount = cmp.Or(o.ArchiveCount, 256)
+	o.ArchiveDelay = cmp.Or(o.ArchiveDelay, 10*time.Minute)
+	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 30*time.Second)
+	o.ExpiryLease = cmp.Or(o.ExpiryLease, 5*time.Second)
+	o.EpochLength = cmp.Or(o.EpochLength, 7*24*time.Hour)
+	return o
+}
+
 // Store serves one incarnation after another from one disk.
 type Store struct {
 	options           Options
@@ -145,6 +161,7 @@ type Store struct {
 	loadedRevocations atomic.Pointer[pki.Revocations]
 	engine            atomic.Pointer[engine]
 	diskProbe         diskProbe
+	quarantine        quarantine
 }
 
 // Open locks the data directory and recovers its contents. The caller must then call Run or Serve.
@@ -156,17 +173,7 @@ func Open(options Options) (*Store, error) {
 	if identity := options.Identity; identity != nil && (identity.Role != pki.RoleStore || identity.Name != options.Name) {
 		return nil, fmt.Errorf("certificate is for %s %q, expected store %q", identity.Role, identity.Name, options.Name)
 	}
-	options.MinFreeBytes = cmp.Or(options.MinFreeBytes, 256<<20)
-	options.ScrubInterval = cmp.Or(options.ScrubInterval, 24*time.Hour)
-	options.ScrubBytesPerSecond = cmp.Or(options.ScrubBytesPerSecond, 32<<20)
-	options.DirectSyncSize = min(cmp.Or(options.DirectSyncSize, 128<<10), maxJournalRecordSize/2)
-	options.TombstoneMergeCount = max(cmp.Or(options.TombstoneMergeCount, 256), 2)
-	options.LargeTombstoneSize = cmp.Or(options.LargeTombstoneSize, 64<<10)
-	options.ArchiveCount = cmp.Or(options.ArchiveCount, 256)
-	options.ArchiveDelay = cmp.Or(options.ArchiveDelay, 10*time.Minute)
-	options.CheckpointInterval = cmp.Or(options.CheckpointInterval, 30*time.Second)
-	options.ExpiryLease = cmp.Or(options.ExpiryLease, 5*time.Second)
-	options.EpochLength = cmp.Or(options.EpochLength, 7*24*time.Hour)
+	options = options.withDefaults()
 	options.Signer = storerpc.SelectSigner(options.Signer, options.Identity)
 	if options.Dialer == nil {
 		options.Dialer = storerpc.NewDialer(options.Identity, func(_ context.Context, peer pki.Principal) bool {
@@ -188,23 +195,31 @@ func Open(options Options) (*Store, error) {
 	}
 	s.engine.Store(newEngine(s)) // for a scrape of the metrics during recovery
 	s.metrics = newMetrics(options.Registerer, s.GetStatus)
+	s.quarantine.parent, s.quarantine.logger = s.disk, s.logger.With("directory", quarantineDirectory)
+	s.quarantine.loadSize()
 	s.recoverEngine()
 	return s, nil
+}
+
+// loadEngine reads the disk into a new engine, and sets its recoveryErr.
+func (s *Store) loadEngine() *engine {
+	e := newEngine(s)
+	isOverlaid, lineageErr := e.recoverLineage()
+	e.loadInventory(isOverlaid)
+	isIndexDamaged := isOverlaid || errors.Is(s.engine.Load().getIndexError(), lsm.ErrDamaged)
+	e.recoveryErr = errors.Join(lineageErr, e.recoverState(isIndexDamaged), e.loadEpoch())
+	if _, wasStale := s.engine.Load().getStaleDiskError(); wasStale {
+		e.epoch.isAdmitted.Store(false)
+	}
+	return e
 }
 
 // recoverEngine starts a new incarnation. If the disk refuses writes, the
 // incarnation has failed from the start and serves only reads of what it has.
 func (s *Store) recoverEngine() {
 	start := time.Now()
-	e := newEngine(s)
-	if errors.Is(context.Cause(s.engine.Load().ctx), errStaleDisk) {
-		s.logger.Warn("emptying the data directory, to copy everything from the peers", "reason", errStaleDisk)
-		if err := s.emptyDisk(); err != nil {
-			s.logger.Error("cannot empty the data directory", "error", err)
-		}
-	}
-	isOverlaid, lineageErr := e.recoverLineage()
-	if e.recoveryErr = errors.Join(lineageErr, e.recoverState(isOverlaid || errors.Is(s.engine.Load().getIndexError(), lsm.ErrDamaged)), e.loadEpoch()); e.recoveryErr != nil {
+	e := s.loadEngine()
+	if e.recoveryErr != nil {
 		e.fail(e.recoveryErr)
 	} else if err := e.saveLineage(); err != nil {
 		s.logger.Warn("cannot save the lineage; the next checkpoint retries", "error", err)
@@ -245,7 +260,10 @@ func (s *Store) Run(ctx context.Context) {
 	for delay := minRecoveryDelay; ; delay = min(2*delay, maxRecoveryDelay) {
 		e, start := s.engine.Load(), time.Now()
 		e.runTasks(ctx)
-		if ctx.Err() == nil && !errors.Is(context.Cause(e.ctx), errStaleDisk) {
+		stale, isStale := e.getStaleDiskError()
+		if isStale {
+			s.logger.Warn(stale.Error(), "epoch", e.epoch.number.Load(), "peer_epoch", stale.peerEpoch)
+		} else if ctx.Err() == nil {
 			s.metrics.failures.Inc()
 			s.logger.Error("disk failed; refusing writes until recovery", "error", context.Cause(e.ctx))
 		}
@@ -257,6 +275,11 @@ func (s *Store) Run(ctx context.Context) {
 		case <-time.After(delay):
 		}
 		e.tasks.closeAndWait()
+		if isStale && ctx.Err() == nil {
+			if err := s.renewStaleDisk(ctx, stale.peerEpoch); err != nil {
+				s.logger.Error("cannot finish the quarantine, and will retry", "error", err)
+			}
+		}
 		if ctx.Err() != nil {
 			return
 		}
@@ -275,6 +298,7 @@ func (e *engine) runTasks(ctx context.Context) {
 	tasks.Go(e.runCompaction)
 	tasks.Go(e.runRepair)
 	tasks.Go(e.runScrubber)
+	tasks.Go(e.runQuarantinePruning)
 	tasks.Go(func() {
 		e.repeatStep(sweepInterval, nil, func() bool {
 			if err := e.loadRevocations(); err != nil {
@@ -327,7 +351,7 @@ func (e *engine) runTasks(ctx context.Context) {
 		case <-checkpoints.C:
 		}
 		isLast := ctx.Err() != nil // an earlier checkpoint leaves what arrives meanwhile in the journal
-		if err := cmp.Or(e.writeCheckpointAndEpoch(), e.saveLineage()); err != nil {
+		if err := cmp.Or(e.writeCheckpointAndEpoch(), e.saveInventory(), e.saveLineage()); err != nil {
 			e.logger.Error("checkpoint failed; keeping the journal", "error", err)
 			select {
 			case <-e.ctx.Done():

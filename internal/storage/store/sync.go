@@ -92,7 +92,7 @@ func (e *engine) syncFile(file *objectFile) error {
 	file.hasDirectoryEntry, file.journaledSize = true, max(file.journaledSize, position.Size)
 	e.publishPosition(file, position)
 	// The slot only shortens recovery, so it needs no sync and its write may fail.
-	_ = e.disk.WriteAt(file.path, encodeSlot(position), int64(slotOffset))
+	_ = e.disk.WriteAt(file.path, e.encodeSlot(position), int64(slotOffset))
 	return nil
 }
 

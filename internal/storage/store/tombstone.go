@@ -67,6 +67,7 @@ func (e *engine) applyTombstone(tombstone *objectFile, data []byte) error {
 	if err != nil {
 		return err
 	}
+	e.discardRemovedRuns(data, removals)
 	for batch := range slices.Chunk(removals, removalBatchSize) {
 		e.mutex.Lock()
 		for _, removal := range batch {

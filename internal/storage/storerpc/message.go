@@ -137,6 +137,9 @@ type Status struct {
 	IsJoining bool `json:"joining"`
 	// DiskError says why the latest test write has failed. Writers ignore it, since their own writes may succeed.
 	DiskError string `json:"disk_error,omitempty"`
+	// HasQuarantine is set while the store keeps objects of a backup that no peer has. Their QuarantinedBytes are not in StoredBytes.
+	HasQuarantine    bool   `json:"has_quarantine,omitempty"`
+	QuarantinedBytes uint64 `json:"quarantined_bytes,omitempty"`
 	// View is that of the response, and is set by the client.
 	View View `json:"-"`
 	// Lineage is set only for a peer that requests it.

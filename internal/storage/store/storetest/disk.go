@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"reprise/internal/storage/disk"
 )
 
 // MemoryDisk is a store.Disk that separates the page cache from the medium, so
@@ -117,7 +119,8 @@ func (d *MemoryDisk) Sync(name string) (err error) {
 		dirty = slices.Clone(file.dirty)
 	}
 	d.mutex.Unlock()
-	isDirectory := path.Dir(name) == "."
+	isDirectory := disk.IsDirectoryPath(name)
+	name = path.Clean(name)
 	if file == nil && !isDirectory {
 		return &fs.PathError{Op: "sync", Path: name, Err: fs.ErrNotExist}
 	}

@@ -1,4 +1,4 @@
-package store
+package diskcheck
 
 import (
 	"testing"
@@ -12,7 +12,7 @@ func TestLineageAfterManyStarts(t *testing.T) {
 		for startTime := firstTime; startTime < firstTime+count; startTime++ {
 			added = append(added, storerpc.LineageEntry{StoreName: name, Incarnation: uint64(startTime), StartTime: int64(startTime)})
 		}
-		return mergeLineages(entries, added)
+		return MergeLineages(entries, added)
 	}
 	backup := addStarts(addStarts(nil, "second", 1, 1), "third", 2, 1)
 	afterCrashLoop := addStarts(backup, "third", 100, 2000)
@@ -25,9 +25,8 @@ func TestLineageAfterManyStarts(t *testing.T) {
 		"an earlier fork": {addStarts(backup, "second", 50, 1), afterCrashLoop, false},
 		"a later fork":    {addStarts(backup, "third", 9000, 1), afterCrashLoop, false},
 	} {
-		state := lineageState{entries: test.own, peerLineages: [2]storerpc.Lineage{{Entries: test.peers}}}
-		if actual := state.isIncludedByPeers("first"); actual != test.expected {
-			t.Errorf("%s: isIncludedByPeers is %t, expected %t", name, actual, test.expected)
+		if actual := !isForked(test.own, test.peers); actual != test.expected {
+			t.Errorf("%s: inclusion in the lineage of the peers is %t, expected %t", name, actual, test.expected)
 		}
 	}
 }

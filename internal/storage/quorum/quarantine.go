@@ -1,0 +1,111 @@
+package quorum
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+// QuarantinedRun is the part of a run that one store has quarantined.
+type QuarantinedRun struct {
+	StoreName   string `json:"store"`
+	Run         string `json:"run"`
+	StreamCount int    `json:"stream_count"`
+	// StoredBytes omits blobs, which runs share.
+	StoredBytes uint64 `json:"stored_bytes"`
+	IsPinned    bool   `json:"pinned"`
+}
+
+// ListQuarantined returns the quarantined runs of each store that answers, by store and name. The error names the other stores.
+func (c *Client) ListQuarantined(ctx context.Context) ([]QuarantinedRun, error) {
+	_ = c.RefreshGroups(ctx) // a store that does not answer is reported below
+	var members []*member
+	for _, group := range c.getGroups() {
+		members = append(members, group.members[:]...)
+	}
+	runs, failures := make([][]QuarantinedRun, len(members)), make([]error, len(members))
+	var requests sync.WaitGroup
+	for index, member := range members {
+		requests.Go(func() { runs[index], failures[index] = c.listQuarantinedOn(ctx, member) })
+	}
+	requests.Wait()
+	return slices.Concat(runs...), joinErrors(failures)
+}
+
+func (c *Client) listQuarantinedOn(ctx context.Context, member *member) (runs []QuarantinedRun, err error) {
+	for after, hasMore := (object.Key{}), true; hasMore; {
+		response, err := c.callMember(ctx, member, &storerpc.Request{Method: storerpc.MethodListQuarantined, Key: after})
+		if errors.Is(err, storerpc.CodeInvalid) { // its release has no quarantine
+			return nil, nil
+		} else if err != nil {
+			return nil, member.wrapError(err)
+		}
+		for _, listed := range response.Objects {
+			if listed.Run != after.Run {
+				runs = append(runs, QuarantinedRun{StoreName: member.name, Run: listed.Run})
+			}
+			run := &runs[len(runs)-1]
+			run.StoredBytes += listed.Size
+			run.IsPinned = run.IsPinned || listed.Kind == object.KindPin
+			if listed.Kind == object.KindStream {
+				run.StreamCount++
+			}
+			after = listed.Key
+		}
+		hasMore = response.HasMore && len(response.Objects) > 0
+	}
+	return runs, nil
+}
+
+// RestoreQuarantined returns once what a store has quarantined of the given sorted runs is saved again.
+func (c *Client) RestoreQuarantined(ctx context.Context, storeName string, runs ...string) error {
+	restricted, err := c.WithStore(storeName)
+	if err != nil {
+		return err
+	}
+	for _, run := range runs {
+		if err := c.repeatUntilDone(ctx, storeName, storerpc.Request{Method: storerpc.MethodRestoreQuarantined, Run: run}); err != nil {
+			return err
+		}
+	}
+	var repairErr error
+	err = restricted.ScanNamedRuns(ctx, runs, nil, func(restored []*Run, _ bool) {
+		for index := 0; index < len(restored) && repairErr == nil; index++ {
+			repairErr = c.Repair(ctx, restored[index])
+		}
+	})
+	return cmp.Or(err, repairErr)
+}
+
+// DiscardQuarantined deletes what a store has quarantined of the given runs.
+func (c *Client) DiscardQuarantined(ctx context.Context, storeName string, runs ...string) error {
+	for _, run := range runs {
+		if err := c.repeatUntilDone(ctx, storeName, storerpc.Request{Method: storerpc.MethodDiscardQuarantined, Run: run}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DeleteQuarantine deletes all that a store has quarantined, also if it is too damaged to be listed.
+func (c *Client) DeleteQuarantine(ctx context.Context, storeName string) error {
+	return c.repeatUntilDone(ctx, storeName, storerpc.Request{Method: storerpc.MethodDiscardQuarantined, Limit: storerpc.SelectAllRuns})
+}
+
+func (c *Client) repeatUntilDone(ctx context.Context, storeName string, request storerpc.Request) error {
+	member, err := c.findMember(storeName)
+	if err != nil {
+		return err
+	}
+	for {
+		response, err := c.callMember(ctx, member, new(request))
+		if err != nil || !response.HasMore {
+			return member.wrapError(err)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package store
+
+// This file has what a running store does with its quarantine.
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"reprise/internal/fleet/pki"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+// progressInterval is how long a request waits for an operation on the quarantine before it has to be repeated.
+const progressInterval = time.Second
+
+// runQuarantinePruning deletes, once the store has caught up, the quarantined objects that it has again or knows as removed.
+func (e *engine) runQuarantinePruning() {
+	isDone := !e.quarantine.isPresent.Load()
+	if isDone {
+		return
+	}
+	e.repeatStep(identifyInterval, nil, func() bool {
+		if !isDone && e.isCaughtUp() {
+			isDone = true
+			if err := e.quarantine.deleteMatching("", e.isRedundant); err != nil {
+				e.logger.Warn("cannot delete redundant objects from the quarantine", "error", err)
+			}
+		}
+		return isDone
+	})
+}
+
+// isRedundant reports whether deleting an object of the quarantine's replica loses nothing. A link also holds its blobs.
+func (e *engine) isRedundant(replica *engine, listed listedFile) bool {
+	if e.isRemoved(listed.file.key.Kind, listed.file.fingerprint, listed.end.Length) {
+		return true
+	}
+	hasContent := e.hasContent(listed.getInfo())
+	if !hasContent || listed.file.key.Kind != object.KindLink {
+		return hasContent
+	}
+	data, err := listed.file.readData(replica.disk, listed.end)
+	hashes, _ := object.DecodeHashes(data) // checkEntry has accepted it
+	return err == nil && !slices.ContainsFunc(hashes, func(hash object.Hash) bool {
+		blob, _ := e.findFile(object.GetBlobKey(hash))
+		return blob == nil
+	})
+}
+
+// discardRemovedRuns extends an administrator's removal of a run to its quarantined objects, which the tombstone cannot name.
+// It precedes the deletion of the run's streams, so a crash repeats it.
+func (e *engine) discardRemovedRuns(tombstoneData []byte, removals []object.Removal) {
+	if !e.quarantine.isPresent.Load() || !e.isSignedByAdministrator(tombstoneData) {
+		return
+	}
+	runs := map[string]bool{}
+	for _, removal := range removals {
+		if file, _ := e.findByFingerprint(removal.Fingerprint); file != nil && file.key.Kind == object.KindStream {
+			runs[file.key.Run] = true
+		}
+	}
+	for run := range runs {
+		if err := e.quarantine.discardRun(run); err != nil {
+			e.logger.Error("cannot delete a removed run from the quarantine", "run", run, "error", err)
+		}
+	}
+}
+
+func (e *engine) isSignedByAdministrator(tombstoneData []byte) bool {
+	tombstone, _ := object.DecodeTombstone(tombstoneData) // checkEntry has accepted it
+	if len(tombstone.Signatures) == 0 || e.options.Signer == nil {
+		return false
+	}
+	signer, err := e.options.Signer.VerifySignature(storerpc.GetApprovalMessage(tombstone.Removals), tombstone.Signatures[0])
+	return err == nil && signer.Role == pki.RoleAdmin
+}
+
+// restoreQuarantined moves the objects of run, or of all runs if it is "", back. The peers then copy them.
+func (e *engine) restoreQuarantined(run string) error {
+	return e.quarantine.changeObjects(func(replica *engine) error {
+		e.quarantine.storedBytes.Store(0) // so that an object which moves does not count twice toward the quota
+		return replica.visitBatches(run, func(batch []listedFile) error {
+			if _, err := moveObjects(replica, e, batch); err != nil {
+				return err
+			}
+			return replica.flushReplica()
+		})
+	})
+}
+
+// resolveQuarantined serves MethodRestoreQuarantined and MethodDiscardQuarantined.
+func (e *engine) resolveQuarantined(request *storerpc.Request, response *storerpc.Response) error {
+	run, resolve := request.Run, e.quarantine.discardRun
+	if (run == "") != (request.Limit == storerpc.SelectAllRuns) {
+		return storerpc.CodeInvalid.Errorf("the request must select either one run or all")
+	}
+	if request.Method == storerpc.MethodRestoreQuarantined {
+		resolve = e.restoreQuarantined
+	}
+	results := e.quarantineRequests.DoChan(fmt.Sprintf("%d %s", request.Method, run), func() (any, error) {
+		if !e.tasks.begin() {
+			return nil, errStopped
+		}
+		defer e.tasks.running.Done()
+		return nil, resolve(run)
+	})
+	select {
+	case result := <-results:
+		return result.Err
+	case <-time.After(progressInterval):
+		response.HasMore = true
+		return nil
+	}
+}
