@@ -8,9 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,8 +37,9 @@ const (
 type Follower struct {
 	catalog *Catalog
 	runName string
-	// name starts the names of the follower's windows.
-	name string
+	// name starts the names of the follower's windows. FollowRun replaces it before it saves one.
+	name             string
+	savedWindowCount atomic.Int64
 	// streamTag identifies the first stream that it has packed. Its windows are garbage once the run lacks that.
 	streamTag string
 	logger    *slog.Logger
@@ -101,22 +100,37 @@ type followerError struct{ error }
 
 func (e followerError) Unwrap() error { return e.error }
 
-// FollowRun works until the run has not grown for FollowerIdleTimeout.
+// followerListing is a verified snapshot and the state just before it was requested. It may be old when it is used, as after a pause.
+type followerListing struct {
+	run              *quorum.Run
+	time             time.Time
+	savedWindowCount int64
+}
+
+// FollowRun works until the run has not grown for FollowerIdleTimeout, or until another follower has taken over.
 func (f *Follower) FollowRun(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var polling sync.WaitGroup
 	defer polling.Wait()
 	defer cancel()
-	listings := make(chan *quorum.Run, 1)
+	listings := make(chan followerListing, 1)
 	polling.Go(func() { f.pollRun(ctx, listings) })
 	var input, examinedInput, extendedInput Hash
 	var extensionTime time.Time
-	for growthTime := time.Now(); ; {
-		var run *quorum.Run
+	for growthTime, isFirst := time.Now(), true; ; isFirst = false {
+		var listing followerListing
 		select {
-		case run = <-listings:
+		case listing = <-listings:
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+		run := listing.run
+		if isFirst && f.savedWindowCount.Load() == 0 {
+			f.name = newFollowerName(run)
+		}
+		if f.isSuperseded(listing) {
+			f.logger.Info("the follower ends, since another has taken over or its windows were removed", "run", f.runName)
+			return f.removeOwnWindows(ctx)
 		}
 		// After a request the listing is outdated, so the follower does not end with it.
 		isUnchanged, isRequested := HashRun(run) == input, len(f.listPending()) > 0
@@ -128,11 +142,11 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 		case err != nil:
 		case isUnchanged && input != examinedInput:
 			examinedInput, err = input, f.sealIfEnded(ctx, run)
-		case time.Since(growthTime) > FollowerIdleTimeout || len(run.Streams) == 0:
-			return f.removeUnusedWindows(ctx, run)
+		case listing.time.Sub(growthTime) > FollowerIdleTimeout || len(run.Streams) == 0:
+			return f.removeUnusedWindows(ctx, run, ListWindows(run))
 		case input != extendedInput && time.Since(extensionTime) >= windowInterval:
 			extendedInput, extensionTime = input, time.Now()
-			err = f.extendWindows(ctx, run, extensionTime)
+			err = f.extendWindows(ctx, run, listing.time)
 		}
 		if _, isFatal := errors.AsType[followerError](err); isFatal {
 			return err
@@ -144,12 +158,13 @@ func (f *Follower) FollowRun(ctx context.Context) error {
 
 // pollRun keeps the latest verified listing in listings, and shows the readers that wait that the follower is alive.
 // It shows nothing while the disk hangs, since the work is then blocked too.
-func (f *Follower) pollRun(ctx context.Context, listings chan *quorum.Run) {
+func (f *Follower) pollRun(ctx context.Context, listings chan followerListing) {
 	progressTimes := map[Hash]time.Time{}
 	var isProbing atomic.Bool
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for err := error(nil); err == nil; err = retry.SleepFor(ctx, followerPollInterval) {
+		requestTime, savedWindowCount := time.Now(), f.savedWindowCount.Load()
 		run, err := f.catalog.client.GetRun(ctx, f.runName)
 		if err != nil || !run.IsVerified {
 			continue
@@ -159,7 +174,7 @@ func (f *Follower) pollRun(ctx context.Context, listings chan *quorum.Run) {
 		case <-listings:
 		default:
 		}
-		listings <- run
+		listings <- followerListing{run, requestTime, savedWindowCount}
 		// The probe runs beside the work, so that its sync delays no request.
 		isProbeDue := false
 		for _, summary := range pending {
@@ -352,15 +367,4 @@ func (f *Follower) adoptLostTails(manifest *Manifest) {
 			}
 		}
 	}
-}
-
-// removeUnusedWindows frees the windows of each follower that has published nothing: it was lost, or the run has passed unopened.
-func (f *Follower) removeUnusedWindows(ctx context.Context, run *quorum.Run) error {
-	isUsed := map[string]bool{}
-	for _, record := range run.Records {
-		if _, follower, isDone := strings.Cut(record.Name, doneSuffix); isDone && strings.HasPrefix(record.Name, repackPrefix) {
-			isUsed[windowPrefix+follower] = true
-		}
-	}
-	return f.catalog.client.RemoveObjects(ctx, slices.DeleteFunc(ListWindows(run), func(window quorum.Object) bool { return isUsed[path.Dir(window.Name)] }))
 }

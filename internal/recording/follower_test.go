@@ -205,7 +205,7 @@ func TestFollowerRemovesTheWindowsThatNoRecordingUses(t *testing.T) {
 		requireEqual(t, "windows", len(ListWindows(listRun())), 2)
 		follower.noteRequests(listRun())
 		requireNoError(t, follower.publishRequests(run.ctx))
-		requireNoError(t, follower.removeUnusedWindows(run.ctx, listRun()))
+		requireNoError(t, follower.removeUnusedWindows(run.ctx, listRun(), ListWindows(listRun())))
 		requireEqual(t, "remaining windows", len(ListWindows(listRun())), exitCode)
 	}
 }

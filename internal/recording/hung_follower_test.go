@@ -6,8 +6,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"reprise/internal/storage/quorum"
 )
 
 func TestReaderStopsWaitingForAFollowerWhoseDiskHangs(t *testing.T) {
@@ -20,7 +18,7 @@ func TestReaderStopsWaitingForAFollowerWhoseDiskHangs(t *testing.T) {
 	ctx, cancel := context.WithTimeout(run.ctx, 2*time.Minute)
 	defer cancel()
 	follower.probeDisk = func() { <-ctx.Done() }
-	polling.Go(func() { follower.pollRun(ctx, make(chan *quorum.Run, 1)) })
+	polling.Go(func() { follower.pollRun(ctx, make(chan followerListing, 1)) })
 	catalog := run.newCatalog()
 	catalog.timeouts.follower = time.Second
 	opened, err := catalog.OpenRecording(ctx, growingRunName)

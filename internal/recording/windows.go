@@ -54,7 +54,11 @@ func (f *Follower) saveWindow(ctx context.Context, content quorum.Content) (stri
 	name := windowPrefix + f.name + "/" + f.streamTag + "-" + rand.Text()
 	startTime := time.Now()
 	err := f.catalog.client.PutDerived(ctx, f.runName, name, content)
-	if err == nil && len(f.listPending()) == 0 {
+	if err != nil {
+		return "", err
+	}
+	f.savedWindowCount.Add(1)
+	if len(f.listPending()) == 0 {
 		err = retry.SleepFor(ctx, min(windowPauseFactor*time.Since(startTime), maxWindowPause))
 	}
 	return name, err

@@ -18,7 +18,7 @@ const (
 )
 
 // followerTable starts one recording.Follower for each large run that is growing. The stores do not agree on
-// a follower: one that is alive keeps saving windows, and a second one would only repeat its work.
+// a follower: one that is alive keeps saving windows, and of two that run, one ends when it sees those of the other.
 type followerTable struct {
 	// ctx is that of RunPasses, since a follower outlives the pass that starts it.
 	ctx     context.Context
