@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"reprise/internal/model/descriptor"
@@ -89,8 +90,9 @@ func newMissingScripts(run string, kind event.GapKind, detail string) *processTr
 
 // collectTrees groups the scans by script, in order of start time.
 func collectTrees(set *scanSet) []*processTree {
-	trees := map[event.ScriptID]*processTree{}
+	trees, liveTimes := map[event.ScriptID]*processTree{}, map[event.ScriptID]int64{}
 	for streamIndex, scan := range set.scans {
+		runningGap := newStillRunningGap(scan.Stream.LastTime)
 		getTree := func(id event.ScriptID) *processTree {
 			if trees[id] == nil {
 				// The name remains only if the registration has been lost.
@@ -98,8 +100,9 @@ func collectTrees(set *scanSet) []*processTree {
 				trees[id] = &processTree{script: script, agents: map[string]bool{}, nodes: map[uint32]*processNode{}, tailGap: set.getTailGap(scan.Stream.Run)}
 			}
 			trees[id].agents[storerpc.GetOwner(scan.Stream.Name)] = true
-			if set.isLive(&scan.Stream) {
-				trees[id].tailGap = event.Gap{Kind: event.GapStillRunning}
+			liveTime, isLive := liveTimes[id]
+			if set.isLive(&scan.Stream) && (!isLive || scan.Stream.LastTime > liveTime) {
+				trees[id].tailGap, liveTimes[id] = runningGap, scan.Stream.LastTime
 			}
 			return trees[id]
 		}
@@ -121,6 +124,12 @@ func collectTrees(set *scanSet) []*processTree {
 	return slices.SortedFunc(maps.Values(trees), func(a, b *processTree) int {
 		return cmp.Or(a.script.StartTime.Compare(b.script.StartTime), bytes.Compare(a.script.ID[:], b.script.ID[:]))
 	})
+}
+
+// newStillRunningGap claims only what the stores know, since the end of a script may be in transit. lastTime is that of its host's last saved segment.
+func newStillRunningGap(lastTime int64) event.Gap {
+	moment := time.Unix(0, lastTime).UTC().Format("2006-01-02T15:04:05.000Z")
+	return event.Gap{Kind: event.GapStillRunning, Detail: "no end was saved as of " + moment}
 }
 
 // getTailGap explains a process of run that has no end, and none of whose streams is live.

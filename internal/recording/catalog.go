@@ -81,6 +81,7 @@ type Catalog struct {
 	repackedSize, repackTotalSize atomic.Uint64
 
 	timeouts           timeouts
+	silentStreamAge    time.Duration
 	checkpointInterval uint64
 	largeRunSize       uint64
 	repackCoreCount    int
@@ -97,6 +98,7 @@ func NewCatalog(options Options) *Catalog {
 			flush: 10 * time.Second, settle: segment.HeartbeatInterval, silence: 4 * segment.HeartbeatInterval, lag: 10 * time.Second,
 			follower: 3 * time.Second,
 		},
+		silentStreamAge:    silentStreamAge,
 		downloadSlots:      make(chan struct{}, maxDownloadCount),
 		checkpointInterval: checkpointInterval, largeRunSize: cmp.Or(options.LargeRunSize, defaultLargeRunSize), repackCoreCount: runtime.GOMAXPROCS(0),
 	}

@@ -293,9 +293,10 @@ func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status
 		return nil, err
 	}
 	manifest := sealer.buildManifest(isAlwaysLive)
+	hasOpenProcess := manifest.countGaps(event.GapStillRunning) > 0
 	switch {
 	case hasSaveFailed.Load() || !run.IsVerified:
-	case manifest.countGaps(event.GapStillRunning) > 0:
+	case hasOpenProcess:
 		if sealer.scanners[0].saveCheckpoint(ctx, c.checkpointInterval) != nil {
 			hasSaveFailed.Store(true)
 		}
@@ -306,18 +307,49 @@ func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status
 		}
 		hasSaveFailed.Store(true)
 	}
-	if manifest.countGaps(event.GapStillRunning) > 0 && run.IsVerified {
-		if ages, err := c.client.GetStreamAges(ctx, run); err == nil {
-			manifest = sealer.buildManifest(newLivenessTest(ages.Saved))
+	if hasOpenProcess && run.IsVerified {
+		var err error
+		if manifest, err = sealer.markLostHosts(ctx, run, manifest); err != nil {
+			return nil, err
 		}
 	}
 	status.Summary = manifest.summarizeFully()
 	return manifest, nil
 }
 
+// markLostHosts returns ifAllLive, the manifest of the snapshot run, with a lost tail for each process whose host is silent.
+//
+// The ages are read after the snapshot, so an old stream may as well have ended since. A host is
+// therefore lost only if a listing that follows the ages has neither more of its streams nor its scripts' ends.
+func (s *sealer) markLostHosts(ctx context.Context, run *quorum.Run, ifAllLive *Manifest) (*Manifest, error) {
+	ages, err := s.catalog.client.GetStreamAges(ctx, run)
+	if err != nil {
+		return ifAllLive, ctx.Err()
+	}
+	isRecent := s.catalog.newLivenessTest(ages.Saved)
+	if s.buildManifest(isRecent).countGaps(event.GapStillRunning) == ifAllLive.countGaps(event.GapStillRunning) {
+		return ifAllLive, nil
+	}
+	current, err := s.catalog.getVerifiedRun(ctx, run.Name)
+	if err != nil {
+		return ifAllLive, ctx.Err()
+	}
+	lengths := map[string]uint64{}
+	for _, stream := range run.Streams {
+		if !hasStream(current, stream.Name) {
+			return nil, fmt.Errorf("stream %q: %w", stream.Name, quorum.ErrNotFound)
+		}
+		lengths[stream.Name] = stream.Length
+	}
+	if err := s.scanRuns(ctx, []*quorum.Run{current}); err != nil {
+		return nil, err
+	}
+	return s.buildManifest(func(stream *Stream) bool { return isRecent(stream) || stream.SegmentCount > lengths[stream.Name] }), nil
+}
+
 // newLivenessTest goes by the stores' clocks, since that of a stream's host may be wrong.
-func newLivenessTest(ages map[string]time.Duration) func(*Stream) bool {
-	return func(stream *Stream) bool { return ages[stream.Name] < silentStreamAge }
+func (c *Catalog) newLivenessTest(ages map[string]time.Duration) func(*Stream) bool {
+	return func(stream *Stream) bool { return ages[stream.Name] < c.silentStreamAge }
 }
 
 // summarizeFully returns a summary with all peers and failures, and no Recording.
@@ -360,7 +392,9 @@ func (c *Catalog) matchesPeers(ctx context.Context, status *RunStatus, patterns 
 		return slices.ContainsFunc(opened.manifest.Peers, isMatch), nil
 	}
 	manifest, err := c.fetchManifest(ctx, event.Hash(status.Recording))
-	if err != nil {
+	if errors.Is(err, quorum.ErrNotFound) { // it has expired or been superseded since the listing, and may have matched
+		return true, nil
+	} else if err != nil {
 		return false, fmt.Errorf("run %q: %w", status.Name, err)
 	}
 	return slices.ContainsFunc(manifest.Peers, isMatch), nil

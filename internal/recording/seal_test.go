@@ -21,7 +21,6 @@ import (
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
-	"reprise/testbed/knownissue"
 )
 
 func requireError(t testing.TB, err error, expectedText string) {
@@ -117,7 +116,7 @@ func TestSealWaitsForEventsBehindAnUploadOfCode(t *testing.T) {
 }
 
 // The stores have the same segments as for a script that is running.
-func TestSealOnAnotherHostWaitsForALateEnd(t *testing.T) {
+func TestGapOfALateEndSaysUntilWhenNoneWasSaved(t *testing.T) {
 	f := startFixture(t)
 	script := recordingtest.NewScript(eventtest.NewLog(), "script", 3, 0)
 	stream := (&recordingtest.StreamBuilder{Name: "first"}).AddScript(script)
@@ -128,10 +127,9 @@ func TestSealOnAnotherHostWaitsForALateEnd(t *testing.T) {
 	requireNoError(t, err)
 	f.SaveStream("run", stream.AddEvents(script, 0, len(script.Events)-1, len(script.Events))) // the end is still in transit
 	found, err := catalog.sealRuns(f.ctx, snapshot.runs)
-	if requireNoError(t, err); found.countGaps(event.GapStillRunning) > 0 {
-		err = errors.New("the script is still_running")
-	}
-	knownissue.ExpectFailure(t, "late-end-shows-still-running", "still_running", err)
+	requireNoError(t, err)
+	expected := "no end was saved as of " + recordingtest.EndTime.UTC().Format("2006-01-02T15:04:05") + ".000Z"
+	requireEqual(t, "detail of the gap", found.Processes[0].Gaps[0].Detail, expected)
 }
 
 func TestSealFlushesTheLocalAgentFirst(t *testing.T) {

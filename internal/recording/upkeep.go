@@ -109,7 +109,7 @@ func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *s
 		if sealer.scanners[0].loss.affectsStart(scans) {
 			state.loss = storeLossDetail
 		}
-		manifest := buildManifest(&scanSet{scans: scans, runs: []runState{state}, isLive: newLivenessTest(ages.Saved)})
+		manifest := buildManifest(&scanSet{scans: scans, runs: []runState{state}, isLive: c.newLivenessTest(ages.Saved)})
 		start := Start{Summary: manifest.summarizeFully(), Blobs: manifest.Blobs}
 		if needsResources && len(groups) > 1 { // a single start has the fate of its run
 			if err := c.addLegacyResources(ctx, manifest, &start.Summary); err != nil {
