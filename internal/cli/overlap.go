@@ -7,10 +7,10 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/debug/inspect"
-	"reprise/internal/fleet/config"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
+	"reprise/internal/recording/related"
 )
 
 // openOverlappingRuns opens a recording together with the other runs of the catalog that overlap selects, and indexes them in memory.
@@ -31,7 +31,12 @@ func openOverlappingRuns(ctx context.Context, own *recording.Recording, formatte
 			err = errors.Join(err, combined.Close())
 		}
 	}()
-	if combined.Runs, combined.SkippedRuns, err = listOverlappingRuns(ctx, catalog, own, overlap); err != nil || len(combined.Runs) == 0 {
+	found, err := related.FindRuns(ctx, catalog, newRelatedSearch(own, overlap))
+	combined.Runs, combined.SkippedRuns = found.Runs, found.SkippedRuns
+	for _, omission := range found.Omissions {
+		combined.Omissions = append(combined.Omissions, string(omission))
+	}
+	if err != nil || len(combined.Runs) == 0 {
 		return combined, err
 	}
 	var others []event.Log
@@ -58,31 +63,12 @@ func openOverlappingRuns(ctx context.Context, own *recording.Recording, formatte
 	return combined, nil
 }
 
-// listOverlappingRuns returns the runs that fit within the size limit, those that share a peer first, and the first of the others.
-func listOverlappingRuns(ctx context.Context, catalog *recording.Catalog, own *recording.Recording, overlap inspect.Overlap) (names, skipped []string, err error) {
+func newRelatedSearch(own *recording.Recording, overlap inspect.Overlap) related.Search {
 	const maxRunCount, eventsPerAccess = 32, 3
-	var filters []recording.Filter
-	if len(overlap.Peers) > 0 {
-		filters = append(filters, recording.Filter{Since: overlap.Start, Until: overlap.End, Peers: overlap.Peers})
+	maxAccessCount := overlap.MaxEventCount / eventsPerAccess
+	return related.Search{
+		Period: recording.Interval{Start: overlap.Start, End: overlap.End}, Peers: overlap.Peers, Host: overlap.Host,
+		Resources: own.GetSummary().Resources, ExcludedRuns: own.Runs,
+		MaxRunCount: maxRunCount, MaxAccessCount: maxAccessCount - min(own.GetSummary().AccessCount, maxAccessCount),
 	}
-	if overlap.Host != "" {
-		filters = append(filters, recording.Filter{Since: overlap.Start, Until: overlap.End, HostPattern: overlap.Host})
-	}
-	accessCount := own.GetSummary().AccessCount
-	for _, filter := range filters {
-		runs, err := catalog.ListRuns(ctx, filter)
-		if err != nil && !errors.Is(err, config.ErrNotConfigured) {
-			return nil, nil, err
-		}
-		for _, run := range runs {
-			switch {
-			case run.IsAlias || slices.Contains(own.Runs, run.Name) || slices.Contains(names, run.Name) || len(run.Runs) > 1:
-			case len(names) < maxRunCount && (accessCount+run.AccessCount)*eventsPerAccess <= overlap.MaxEventCount:
-				names, accessCount = append(names, run.Name), accessCount+run.AccessCount
-			case len(skipped) < maxRunCount && !slices.Contains(skipped, run.Name):
-				skipped = append(skipped, run.Name)
-			}
-		}
-	}
-	return names, skipped, nil
 }

@@ -33,7 +33,7 @@ func (c *Catalog) updateAliases(ctx context.Context, statuses []RunStatus) error
 		}
 	}
 	slices.Sort(missingNames)
-	missing, err := c.describeResult(ctx, SearchResult{IsIndexed: true, Names: missingNames}, &Filter{})
+	missing, _, err := c.describeResult(ctx, SearchResult{IsIndexed: true, Names: missingNames}, &Filter{})
 	addMembers(missing)
 	for index := range statuses {
 		if statuses[index].IsAlias && err == nil {

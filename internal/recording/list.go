@@ -131,20 +131,20 @@ func (c *Catalog) listStoredRuns(ctx context.Context, filter *Filter) ([]RunStat
 
 // listResult describes the runs of a search that match filter, except for its peers.
 func (c *Catalog) listResult(ctx context.Context, result SearchResult, filter *Filter) ([]RunStatus, error) {
-	statuses, err := c.describeResult(ctx, result, filter)
+	statuses, _, err := c.describeResult(ctx, result, filter)
 	if err == nil {
 		err = c.updateAliases(ctx, statuses)
 	}
 	return slices.DeleteFunc(statuses, func(status RunStatus) bool { return err != nil || status.IsAlias && !filter.matchesSummary(&status) }), err
 }
 
-// describeResult is listResult with all combinations whose names match, as they were sealed.
-func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filter *Filter) ([]RunStatus, error) {
-	var statuses []RunStatus
-	var hasSaveFailed atomic.Bool
+// describeResult is listResult with all combinations whose names match, as they were sealed. isComplete says that no run is missing.
+func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filter *Filter) (statuses []RunStatus, isComplete bool, _ error) {
+	var hasSaveFailed, hasOmission atomic.Bool
 	warnOnce := sync.OnceFunc(func() { c.notify("too few stores are up and caught up: the listing may lack runs and events") })
 	err := c.scanResult(ctx, result, ListedPrefixes, func(runs []*quorum.Run, isVerified bool) {
 		if !isVerified {
+			hasOmission.Store(true)
 			warnOnce()
 		}
 		runs = slices.DeleteFunc(runs, func(run *quorum.Run) bool { return !matchesGlob(filter.RunPattern, run.Name) })
@@ -157,6 +157,7 @@ func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filte
 		_ = forEach(ctx, len(runs), func(ctx context.Context, index int) (err error) {
 			// One unreadable run must not hide the others.
 			if batch[index], err = c.getCurrentStatus(ctx, runs[index], &hasSaveFailed); err != nil && ctx.Err() == nil {
+				hasOmission.Store(true)
 				c.notify("run %q is not listed: %v", runs[index].Name, err)
 			}
 			return nil
@@ -166,9 +167,9 @@ func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filte
 		})...)
 	})
 	if err = cmp.Or(err, ctx.Err()); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return statuses, nil
+	return statuses, !hasOmission.Load(), nil
 }
 
 // getCurrentStatus is getRunStatus, but lists run again if one of its objects has expired meanwhile.

@@ -80,8 +80,10 @@ type Summary struct {
 	GapCount     int       `json:"gap_count"`
 	HasFailed    bool      `json:"failed,omitempty"`
 	// HasSucceeded says that every script is known to have exited with status 0.
-	HasSucceeded bool     `json:"succeeded,omitempty"`
-	IsRunning    bool     `json:"running,omitempty"`
+	HasSucceeded bool `json:"succeeded,omitempty"`
+	IsRunning    bool `json:"running,omitempty"`
+	// RunningCount is the number of still_running gaps. It is not saved, since a listing never shows a saved summary that has any.
+	RunningCount int      `json:"-"`
 	Hosts        []string `json:"hosts"`
 	// Labels are the distinct KEY=VALUE of all scripts.
 	Labels []string `json:"labels,omitempty"`
@@ -173,9 +175,10 @@ func (m *sealedManifest) computeFullSummary() Summary {
 	processes := m.listProcesses()
 	summary := Summary{
 		Recording: Hash(m.id), Runs: m.Runs, Input: hashInput(m.Streams), ScriptCount: len(m.Scripts), ProcessCount: len(processes),
-		HasFailed: HasFailedScript(processes), HasSucceeded: len(processes) > 0, IsRunning: m.countGaps(event.GapStillRunning) > 0,
+		HasFailed: HasFailedScript(processes), HasSucceeded: len(processes) > 0, RunningCount: m.countGaps(event.GapStillRunning),
 		Peers: m.Peers, PeerCount: len(m.Peers), Version: summaryVersion,
 	}
+	summary.IsRunning = summary.RunningCount > 0
 	lastTime := int64(0)
 	for _, stream := range m.Streams {
 		summary.SegmentCount += stream.SegmentCount

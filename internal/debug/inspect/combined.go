@@ -27,8 +27,13 @@ type CombinedRuns struct {
 	Analyzer *Analyzer
 	// Runs names the other runs, and SkippedRuns those that were too large.
 	Runs, SkippedRuns []string
-	Close             func() error
+	// Omissions are the reasons, each a clause, for which requests of other runs may be missing.
+	Omissions []string
+	Close     func() error
 }
+
+// IsComplete reports whether no request of another run that Overlap selects is missing, by the clocks of the hosts.
+func (c *CombinedRuns) IsComplete() bool { return len(c.Omissions) == 0 }
 
 // combinedLog presents several logs as one, without writing a recording.
 type combinedLog struct {

@@ -7,6 +7,16 @@ import (
 	"reprise/internal/recording"
 )
 
+// Origin says what the distance of an entry from the period of a query is.
+type Origin uint8
+
+// The origins.
+const (
+	OriginEnd          Origin = iota // between the entry's end and the period's end
+	OriginStart                      // between the entry's end and the period's start
+	OriginLastActivity               // like OriginEnd, but 0 for an entry that was still active, which may have held a lock
+)
+
 // Query selects the entries that share a key with Footprint and were active within Margin of one of Intervals.
 type Query struct {
 	Footprint
@@ -15,8 +25,7 @@ type Query struct {
 	Margin    time.Duration
 	// IgnoresClockOffsets says that only the times which the entries' hosts have recorded count.
 	IgnoresClockOffsets bool
-	// RanksByStart says that distances count from the start of the period, not from its end.
-	RanksByStart bool
+	Origin              Origin
 }
 
 func (q *Query) listLifetimes(entry Entry) []recording.Interval {
@@ -55,16 +64,19 @@ func (q *Query) VisitMatches(index Index, intervals []recording.Interval, visit 
 	return nil
 }
 
-// GetDistance returns the time between the end of entry and the end of the query's period, or its start if RanksByStart is set.
+// GetDistance returns the distance of entry from the query's Origin, by the clocks that make it least.
 func (q *Query) GetDistance(entry Entry) time.Duration {
 	distance := time.Duration(math.MaxInt64)
 	for _, lifetime := range q.listLifetimes(entry) {
 		for _, interval := range q.Intervals {
-			origin := interval.End
-			if q.RanksByStart {
-				origin = interval.Start
+			offset := lifetime.End.Sub(interval.End)
+			switch q.Origin {
+			case OriginStart:
+				offset = lifetime.End.Sub(interval.Start)
+			case OriginLastActivity:
+				offset = min(offset, 0)
 			}
-			distance = min(distance, lifetime.End.Sub(origin).Abs())
+			distance = min(distance, offset.Abs())
 		}
 	}
 	return distance

@@ -69,10 +69,9 @@ func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.
 }
 
 func newListing(ctx context.Context, catalog *recording.Catalog, all []recording.RunStatus) *listing {
-	options := catalog.GetOptions()
 	l := &listing{
-		policy: policy{options.Retention}, catalog: catalog,
-		byName: map[string]*recording.RunStatus{}, heldRuns: map[string]map[string]bool{}, combinationOwners: map[recording.Hash][]string{},
+		catalog: catalog,
+		byName:  map[string]*recording.RunStatus{}, heldRuns: map[string]map[string]bool{}, combinationOwners: map[recording.Hash][]string{},
 	}
 	for index := range all {
 		if status := &all[index]; !status.IsAlias && !status.IsImported {
@@ -80,7 +79,7 @@ func newListing(ctx context.Context, catalog *recording.Catalog, all []recording
 		}
 	}
 	if len(l.subjects) > 0 {
-		l.retention = fetchRetention(ctx, options.Client, options.Retention)
+		l.retention = catalog.FetchRetention(ctx)
 	}
 	return l
 }

@@ -43,16 +43,16 @@ func (p policy) listFailures(run related.Entry) (failures []*failure) {
 	for _, endTime := range run.MarkedEnds {
 		intervals = append(intervals, recording.Interval{Start: run.StartTime, End: endTime})
 	}
-	addFailure := func(interval recording.Interval, ranksByStart bool) {
-		query := related.Query{Footprint: footprint, Margin: p.getOverlapMargin(), RanksByStart: ranksByStart}
+	addFailure := func(interval recording.Interval, origin related.Origin) {
+		query := related.Query{Footprint: footprint, Margin: p.getOverlapMargin(), Origin: origin}
 		query.Intervals = related.ListClockReadings(interval, run.ClockOffset)
 		failures = append(failures, &failure{query, run.RunStatus})
 	}
 	for _, interval := range intervals {
-		addFailure(interval, false)
+		addFailure(interval, related.OriginEnd)
 	}
 	for _, window := range p.listStepWindows(run.RunStatus, intervals) {
-		addFailure(window.Interval, window.followsFailure)
+		addFailure(window.Interval, window.origin)
 	}
 	if len(failures) == 0 || !run.HasRepeatedScript || run.IsMarked && len(run.MarkedEnds) == 0 {
 		lifetime := recording.Interval{Start: run.StartTime, End: run.EndTime}
@@ -60,7 +60,7 @@ func (p policy) listFailures(run related.Entry) (failures []*failure) {
 			last := slices.MaxFunc(run.Failures, func(a, b recording.Interval) int { return a.End.Compare(b.End) })
 			lifetime.End = getEarlier(run.EndTime, last.End.Add(p.retention))
 		}
-		addFailure(lifetime, false)
+		addFailure(lifetime, related.OriginEnd)
 	}
 	return failures
 }

@@ -66,7 +66,7 @@ func (i *index) searchRuns(search *recording.Search, limit int) (result recordin
 	if i.noteError(cmp.Or(matchErr, queueErr, aliasErr)); !isSelective || len(result.Unindexed) > limit {
 		return recording.SearchResult{}, i.getError()
 	}
-	if search.NeedsKeepers {
+	if search.NeedsRelations {
 		result.Relations = i.listRelations(matches)
 		result.Names = append(result.Names, i.listFailuresBeside(result.Unindexed)...)
 	}

@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"reprise/internal/recording"
+	"reprise/internal/recording/related"
 )
 
 // stepWindow is such an interval. Each has its own maxNeighborCount.
 type stepWindow struct {
 	recording.Interval
-	followsFailure bool
+	origin related.Origin // the side at which the failure is
 }
 
 func getEarlier(a, b time.Time) time.Time {
@@ -67,10 +68,10 @@ func splitSpans(failures []recording.Interval, getSpan func(failed recording.Int
 			after.End = getEarlier(after.End, getEarlier(spans[index+1].Start, failures[index+1].End))
 		}
 		if before.Start.Before(failed.Start) && !before.Start.After(before.End) {
-			windows = append(windows, stepWindow{before, false})
+			windows = append(windows, stepWindow{before, related.OriginEnd})
 		}
 		if after.End.After(failed.End) && !after.Start.After(after.End) {
-			windows = append(windows, stepWindow{after, true})
+			windows = append(windows, stepWindow{after, related.OriginStart})
 		}
 	}
 	return windows

@@ -1,4 +1,4 @@
-package retention
+package recording
 
 import (
 	"cmp"
@@ -11,9 +11,10 @@ import (
 	"reprise/internal/storage/quorum"
 )
 
-// fetchRetention returns the shortest period after which the stores may expire a run. Two stores of any one group suffice for that,
-// whatever the reader's own store.retention is. local replaces the setting of a store that reports none.
-func fetchRetention(ctx context.Context, client *quorum.Client, local time.Duration) time.Duration {
+// FetchRetention returns the shortest period after which the stores may expire a run. Two stores of any one group suffice for that,
+// whatever the reader's own store.retention is. Options.Retention replaces the setting of a store that reports none.
+func (c *Catalog) FetchRetention(ctx context.Context) time.Duration {
+	client, local := c.client, c.options.Retention
 	if client == nil {
 		return local
 	}
