@@ -11,7 +11,7 @@
 #define SELF_EXECUTABLE "/proc/self/exe"
 #define MAPPED_FILES "/proc/self/map_files/"
 
-enum { KEPT_RING, KEPT_SHIM, KEPT_TABLE, KEPT_COUNT }; // offsets from kept_descriptor
+enum { KEPT_RING, KEPT_SHIM, KEPT_TABLE, KEPT_AGENT, KEPT_COUNT }; // offsets from kept_descriptor
 
 struct woken_futex {
   uint64_t address;
@@ -192,13 +192,20 @@ void add_position(struct record_thread *thread);
 // record_checkpoint.c
 void serve_checkpoint_request(struct record_thread *thread);
 
-// record_sites.c
+// record_requests.c
+long connect_to_agent(void);
 long ask_agent(const int *descriptors, size_t count, void *request, size_t size, int64_t limit);
+long request_scan(int descriptor);
+bool send_to_agent(int descriptor, char request, bool was_sent);
+
+// record_sites.c
 void map_site_table(int kept_descriptor);
+const struct table_entry *request_entry(int descriptor, const struct stat *status);
 void add_sites(struct thread *thread, const struct call *call, const struct stat *status);
 
 // record_removal.c
 void add_reference(const struct stat *status);
+bool send_mapped_file(int descriptor, struct stat status);
 
 // record_mappings.c
 extern int mapping_count;

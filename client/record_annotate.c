@@ -101,8 +101,10 @@ static int decide_mapping(const struct process *process, const struct call *call
       [FACT_IS_MEDIUM] = size <= SHARED_FILE_MAX_SIZE,
       [FACT_IS_INLINABLE] = size <= MAX_INLINE_SIZE,
       [FACT_HAS_KNOWN_PROTOCOL] = has_known_protocol(call, &last_status, last_path),
-      [FACT_IS_UNREACHABLE] = !last_status.st_nlink || has_foreign_root ||
-                              (process->kept_descriptor && last_status.st_dev != ring->root_device),
+      [FACT_IS_DELETED] = !last_status.st_nlink,
+      [FACT_IS_UNPACKED] = last_status.st_mtime + NEW_FILE_AGE_SECONDS < last_status.st_ctime,
+      [FACT_IS_HIDDEN] =
+          has_foreign_root || (process->kept_descriptor && last_status.st_dev != ring->root_device),
       [FACT_IS_RECENT] = age < NEW_FILE_AGE_SECONDS,
       [FACT_IS_UPDATED_IN_PLACE] = HAS_FEATURE(FEATURE_MAPPED_CACHES) && age < CACHE_AGE_SECONDS &&
                                    last_status.st_mtime == last_status.st_ctime &&
@@ -140,8 +142,11 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
     actions &= ~ACTION_WATCH;
   if (actions & ACTION_CREATE_VIEW && create_view(call, &status, last_path))
     write_buffer(thread, ROLE_FILE_CONTENT, NULL, 0);
-  else if (!(actions & ACTION_WATCH && watch_mapping(call, &status, size, actions)) &&
-           actions & ACTION_INLINE_CONTENT)
+  else if (actions & ACTION_WATCH && watch_mapping(call, &status, size, actions))
+    actions |= ACTION_INLINE_CONTENT;
+  else if (actions & ACTION_SEND_FILE && send_mapped_file(call->arguments[4], status))
+    write_buffer(thread, ROLE_SENT_FILE, NULL, 0);
+  else if (actions & ACTION_INLINE_CONTENT)
     write_buffer(thread, ROLE_FILE_CONTENT, (void *)call->result, size);
   if (actions & ACTION_ADD_SITES)
     add_sites(thread, call, &status);

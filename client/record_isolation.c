@@ -1,8 +1,8 @@
 // Keeps a process recorded in a chroot or another mount namespace.
 //
-// An exec needs the ring, the shim's executable and the table of sites. Before a call after which
-// their paths may lead nowhere, the shim opens them as adjacent high descriptors, which the script
-// cannot close. None is a directory, so none leads out of a chroot.
+// An exec needs the ring, the shim's executable, the table of sites and the agent's socket. Before
+// a call after which their paths may lead nowhere, the shim opens them as adjacent high
+// descriptors, which the script cannot close. None is a directory, so none leads out of a chroot.
 #include "record.h"
 
 bool has_foreign_root;
@@ -20,8 +20,10 @@ OUT_OF_LINE void keep_descriptors(struct process *process) {
       INVOKE(SYS_getrlimit, RLIMIT_NOFILE, &limit))
     return;
   long table = INVOKE(SYS_open, ring->site_table_path, O_RDONLY);
+  long agent = HAS_FEATURE(FEATURE_SENT_FILES) ? connect_to_agent() : -1;
   long opened[KEPT_COUNT] = {INVOKE(SYS_open, ring->path, O_RDWR), open_shim(),
-                             table < 0 ? INVOKE(SYS_eventfd, 0) : table},
+                             table < 0 ? INVOKE(SYS_eventfd, 0) : table,
+                             agent < 0 ? INVOKE(SYS_eventfd, 0) : agent},
        kept[KEPT_COUNT];
   bool are_adjacent = true;
   for (int index = 0; index < KEPT_COUNT; index++) {

@@ -3,7 +3,9 @@
 #include "record.h"
 
 static uint32_t get_reference_tag(const struct stat *status) {
-  return (uint32_t)(status->st_ino ^ status->st_mtim.tv_nsec) ?: 1;
+  return (uint32_t)((status->st_ino ^ status->st_mtim.tv_nsec) +
+                    0x9e3779b1 * (status->st_size + 0x9e3779b1 * status->st_dev))
+             ?: 1;
 }
 
 // Returns the entry of a file whose mapping is not durable yet, or NULL.
@@ -21,6 +23,19 @@ void add_reference(const struct stat *status) {
   if (!find_unsaved_reference(status))
     STORE(ring->reference_log[ADD(ring->reference_count, 1) % REFERENCE_LOG_LENGTH],
           get_reference_tag(status));
+}
+
+// Returns whether the agent has a file that it cannot open. An entry in the table of sites shows
+// that it can use the descriptor, which FUSE may forbid.
+bool send_mapped_file(int descriptor, struct stat status) {
+  bool is_usable =
+      HAS_FEATURE(FEATURE_SENT_FILES) && IS_PERMITTED(AGENT) && request_entry(descriptor, &status);
+  status.st_dev = ~status.st_dev; // for another tag than that of a reference by path
+  if (!is_usable ||
+      !send_to_agent(descriptor, REQUEST_KEEP_MAPPED, find_unsaved_reference(&status)))
+    return false;
+  add_reference(&status);
+  return true;
 }
 
 struct copier {

@@ -2,8 +2,6 @@
 // internal/capture/sites describes the table and the requests that fill it.
 #include "record.h"
 #include <cpuid.h>
-#include <poll.h>
-#include <sys/un.h>
 
 static const struct table_header *table;
 
@@ -39,37 +37,16 @@ static const struct table_entry *find_entry(const struct stat *status) {
   return NULL;
 }
 
-// Sends a request, and waits for the agent to close the connection. Returns 0 after the timeout.
-long ask_agent(const int *descriptors, size_t count, void *request, size_t size, int64_t limit) {
-  struct sockaddr_un address = {.sun_family = AF_UNIX};
-  struct {
-    struct cmsghdr header;
-    int descriptors[4];
-  } control = {.header = {CMSG_LEN(count * sizeof(int)), SOL_SOCKET, SCM_RIGHTS}};
-  struct msghdr message = {.msg_iov = &(struct iovec){request, size},
-                           .msg_iovlen = 1,
-                           .msg_control = &control,
-                           .msg_controllen = control.header.cmsg_len};
-  struct timespec timeout = TIMESPEC(limit);
-  memcpy(control.descriptors, descriptors, count * sizeof(int));
-  memcpy(address.sun_path, ring->scanner_path, sizeof address.sun_path);
-  long server = INVOKE(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
-  long result = INVOKE(SYS_connect, server, &address, sizeof address)
-                    ?: INVOKE(SYS_sendmsg, server, &message, MSG_NOSIGNAL);
-  if (result > 0) {
-    do
-      result = INVOKE(SYS_ppoll, (&(struct pollfd){server, POLLIN, 0}), 1, &timeout);
-    while (result == -EINTR);
-  }
-  INVOKE(SYS_close, server);
-  return result;
-}
-
-// After one timeout no process of the script waits again.
-static void request_scan(int descriptor) {
-  if (!ask_agent(&descriptor, 1, "", 1, ring->scan_timeout))
+// Returns the entry of a file, which the agent scans if need be, or NULL. After one timeout no
+// process of the script waits again.
+const struct table_entry *request_entry(int descriptor, const struct stat *status) {
+  const struct table_entry *entry = find_entry(status);
+  if (entry || !HAS_FEATURE(FEATURE_INSTRUCTIONS) || !ring->scan_timeout || !IS_PERMITTED(AGENT))
+    return entry;
+  if (!request_scan(descriptor))
     STORE(ring->scan_timeout, 0);
   map_site_table(0);
+  return find_entry(status);
 }
 
 // Patches all sites or none. base is where the file's first byte would be mapped.
@@ -98,12 +75,8 @@ OUT_OF_LINE void add_sites(struct thread *thread, const struct call *call,
                            const struct stat *status) {
   uint64_t protection = call->arguments[2], offset = call->arguments[5];
   bool is_code = protection & PROT_EXEC;
-  const struct table_entry *entry = find_entry(status);
-  if (!entry && is_code && HAS_FEATURE(FEATURE_INSTRUCTIONS) && ring->scan_timeout &&
-      IS_PERMITTED(AGENT)) {
-    request_scan(call->arguments[4]);
-    entry = find_entry(status);
-  }
+  const struct table_entry *entry =
+      is_code ? request_entry(call->arguments[4], status) : find_entry(status);
   if (entry && entry->site_count != UNSCANNED) {
     const struct site *first = (const struct site *)(entry + 1), *end = first + entry->site_count;
     while (first < end && first->offset < offset)

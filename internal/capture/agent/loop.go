@@ -19,6 +19,7 @@ const (
 func (a *Agent) newShutdownCheck() func() bool {
 	startPass := a.pass
 	a.isStopping = true
+	a.sites.StopReceiving()
 	return func() bool {
 		for _, r := range a.runs {
 			if !r.isDrainedAfter(startPass) {

@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
+	"weak"
 
 	"golang.org/x/sys/unix"
 
@@ -55,6 +58,7 @@ func findMappedFile(e *event.Event) (path []byte, version fileVersion, exists bo
 type fileCache struct {
 	mutex      sync.Mutex
 	entries    map[fileVersion]*fileCacheEntry
+	copies     sync.Map // of weak.Pointer[os.File], by event.Hash
 	copiedSize atomic.Int64
 	checkTime  time.Time // of the latest removeDeleted
 	isChecking atomic.Bool
@@ -105,9 +109,7 @@ func (c *fileCache) addFile(file *os.File, expected fileVersion, readerUID uint3
 	c.mutex.Lock()
 	entry := c.entries[version]
 	if entry == nil {
-		if c.entries == nil || len(c.entries) >= maxCachedFileCount {
-			c.entries = map[fileVersion]*fileCacheEntry{}
-		}
+		c.reserveEntry()
 		entry = &fileCacheEntry{getBlob: sync.OnceValues(func() (*blob, error) { return c.createBlob(file, version) }), isReader: map[uint32]bool{}}
 		if c.entries[version] = entry; isPermanent {
 			entry.permanentFile = file
@@ -118,6 +120,17 @@ func (c *fileCache) addFile(file *os.File, expected fileVersion, readerUID uint3
 	entry.lastUsed, entry.isReader[readerUID] = time.Now(), true
 	c.mutex.Unlock()
 	return entry, nil
+}
+
+// reserveEntry evicts the least recently used entry of a full cache. A recent one may be the only way to a file that was sent.
+func (c *fileCache) reserveEntry() {
+	if c.entries == nil {
+		c.entries = map[fileVersion]*fileCacheEntry{}
+	}
+	if len(c.entries) >= maxCachedFileCount {
+		byLastUse := func(a, b fileVersion) int { return c.entries[a].lastUsed.Compare(c.entries[b].lastUsed) }
+		delete(c.entries, slices.MinFunc(slices.Collect(maps.Keys(c.entries)), byLastUse))
+	}
 }
 
 func (c *fileCache) removeUnused(now time.Time) {
@@ -172,11 +185,29 @@ func (c *fileCache) createBlob(file *os.File, version fileVersion) (*blob, error
 	if isOnPermanentMount(file) {
 		return hashed, nil
 	}
-	if copied, err := c.copyWithinLimit(io.NewSectionReader(file, 0, version.size), version.size); err == nil {
+	if copied := c.getCopy(hashed); copied != nil {
 		hashed.file = copied
 		return hashed, file.Close()
 	}
 	return hashed, nil
+}
+
+// getCopy returns a copy of original in memory, or nil. The containers of one image have different device numbers, and share the copies.
+func (c *fileCache) getCopy(original *blob) *os.File {
+	if pointer, exists := c.copies.Load(original.hash); exists {
+		if copied := pointer.(weak.Pointer[os.File]).Value(); copied != nil {
+			return copied
+		}
+	}
+	digest, size := sha256.New(), int64(original.size)
+	copied, err := c.copyWithinLimit(io.TeeReader(io.NewSectionReader(original.file, 0, size), digest), size)
+	if err != nil || event.Hash(digest.Sum(nil)) != original.hash {
+		return nil
+	}
+	hash, pointer := original.hash, weak.Make(copied)
+	c.copies.Store(hash, pointer)
+	runtime.AddCleanup(copied, func(hash event.Hash) { c.copies.CompareAndDelete(hash, pointer) }, hash)
+	return copied
 }
 
 // copyWithinLimit is copyToMemory, unless that would exceed maxCopiedSize.
@@ -220,16 +251,21 @@ func isOnPermanentMount(file *os.File) bool {
 
 // openAs opens a regular file with the permissions of reader, since a script can write any
 // path into its ring. The kernel does the check, so directories and ACLs count.
-func openAs(reader credentials, path string) (file *os.File, err error) {
+func openAs(reader credentials, path string) (*os.File, error) {
+	return runAs(reader, func() (*os.File, error) { return openRegularFile(path) })
+}
+
+// runAs calls open with the permissions of reader.
+func runAs(reader credentials, open func() (*os.File, error)) (file *os.File, err error) {
 	if int(reader.UID) == os.Geteuid() {
-		return openRegularFile(path)
+		return open()
 	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		runtime.LockOSThread() // never unlocked, so the thread and its credentials end with the goroutine
 		if err = setThreadCredentials(reader); err == nil {
-			file, err = openRegularFile(path)
+			file, err = open()
 		}
 	}()
 	<-done
@@ -255,11 +291,21 @@ func setThreadCredentials(reader credentials) error {
 
 // openRegularFile never opens a device or FIFO, which can block or have an effect.
 func openRegularFile(path string) (*os.File, error) {
-	handle, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_MAGICLINKS})
+	return openRegularFileAt(unix.AT_FDCWD, path, 0)
+}
+
+func openRegularFileAt(directory int, path string, resolveFlags uint64) (*os.File, error) {
+	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_MAGICLINKS | resolveFlags}
+	handle, err := unix.Openat2(directory, path, &how)
 	if err != nil {
 		return nil, fmt.Errorf("openat2: %w", err)
 	}
 	defer unix.Close(handle)
+	return openHandle(handle, path)
+}
+
+// openHandle opens the regular file of a descriptor that may have O_PATH.
+func openHandle(handle int, path string) (*os.File, error) {
 	var status unix.Stat_t
 	if err := unix.Fstat(handle, &status); err != nil {
 		return nil, err

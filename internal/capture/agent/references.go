@@ -32,6 +32,7 @@ const (
 type mappedFileKey struct {
 	version           fileVersion
 	path, credentials string
+	isSent            bool
 }
 
 // mappedFile is the result of looking up a mapped file.
@@ -102,7 +103,8 @@ func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
 	if !exists {
 		return true
 	}
-	key := mappedFileKey{version: version, path: string(path), credentials: fmt.Sprint(p.script.Credentials)}
+	key := mappedFileKey{version: version, path: string(path), credentials: fmt.Sprint(p.script.Credentials),
+		isSent: e.Buffers.Find(event.RoleSentFile) != nil}
 	file := a.mappedFiles[key]
 	if file == nil {
 		if len(a.mappedFiles) >= maxMappedFileCount {
@@ -110,7 +112,7 @@ func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
 		}
 		file = &mappedFile{}
 		a.mappedFiles[key] = file
-		go a.lookUpMappedFile(file, key, p.script.Credentials)
+		go a.lookUpMappedFile(file, key, p.script.Credentials, p.source.GetWatchedPID())
 	}
 	if !file.isDone {
 		if p.heldEvent == nil {
@@ -129,7 +131,7 @@ func (a *Agent) referenceMappedFile(p *process, e *event.Event) (isReady bool) {
 	return true
 }
 
-func (a *Agent) lookUpMappedFile(file *mappedFile, key mappedFileKey, reader credentials) {
+func (a *Agent) lookUpMappedFile(file *mappedFile, key mappedFileKey, reader credentials, pid uint32) {
 	finishLookup := func(found *blob, err error) {
 		if err != nil {
 			a.logger.Warn("cannot save a mapped file", "path", key.path, "uid", reader.UID, "error", err)
@@ -151,7 +153,11 @@ func (a *Agent) lookUpMappedFile(file *mappedFile, key mappedFileKey, reader cre
 	defer cancel()
 	var found *blob
 	err := retryRead(ctx, func() (err error) {
-		found, err = a.files.getBlob(key.path, key.version, reader)
+		if key.isSent {
+			found, err = a.files.getSentBlob(key.path, key.version, reader, pid)
+		} else {
+			found, err = a.files.getBlob(key.path, key.version, reader)
+		}
 		return err
 	})
 	if err != nil || found.changeTime != key.version.changed {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/capture/ring"
 	"reprise/internal/model/event"
 )
 
@@ -24,7 +25,7 @@ func TestRunsShareLookupOnlyWithEqualCredentials(t *testing.T) {
 		s := &script{run: &run{blobs: map[event.Hash]bool{}}}
 		s.Credentials = credentials{UID: uint32(os.Geteuid()), Groups: groups}
 		buffers := event.Buffers{}.Append(event.RoleFileStatus, unsafe.Slice((*byte)(unsafe.Pointer(&status)), unsafe.Sizeof(status)))
-		isReady = a.referenceMappedFile(&process{script: s}, &event.Event{Call: unix.SYS_MMAP, Buffers: buffers.Append(event.RoleFilePath, []byte(path))})
+		isReady = a.referenceMappedFile(&process{source: new(ring.Process), script: s}, &event.Event{Call: unix.SYS_MMAP, Buffers: buffers.Append(event.RoleFilePath, []byte(path))})
 		return isReady, len(s.run.batch.blobs)
 	}
 	mapFileInNewRun(1)

@@ -3,7 +3,6 @@ package agent
 // A script that upgrades a program may run it, and rename or delete it before the agent has read its ring.
 
 import (
-	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -22,7 +21,7 @@ const maxEagerFileSize = 4 << 20
 func (c *fileCache) addScannedFile(sent *os.File, uid uint32) {
 	const minCopiedAge = 5 * time.Second // the shim copies a younger file, which is often temporary
 	var status unix.Stat_t
-	if _, err := sent.ReadAt(make([]byte, 1), 0); err != nil || unix.Fstat(int(sent.Fd()), &status) != nil || status.Size > maxBlobSize {
+	if unix.Fstat(int(sent.Fd()), &status) != nil || status.Size > maxBlobSize {
 		return
 	}
 	isSmall := status.Size <= maxEagerFileSize
@@ -30,8 +29,7 @@ func (c *fileCache) addScannedFile(sent *os.File, uid uint32) {
 	if !isEager && !isOnPermanentMount(sent) {
 		return
 	}
-	// A duplicate of the descriptor would prolong the script's locks.
-	file, err := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d", sent.Fd()), os.O_RDONLY|unix.O_NONBLOCK, 0)
+	file, err := reopenSentFile(sent)
 	if err != nil {
 		return
 	}
@@ -40,18 +38,26 @@ func (c *fileCache) addScannedFile(sent *os.File, uid uint32) {
 	}
 }
 
-// findReplacedFile returns the entry of a version that path no longer names, or nil. The cache may have it, or it may have another name in that directory.
-func (c *fileCache) findReplacedFile(path string, expected fileVersion, reader credentials) *fileCacheEntry {
-	const maxNameCount = 1 << 14
+// findEntry returns the entry of a version, with any change time, or nil unless reader has shown that it may read the file.
+func (c *fileCache) findEntry(expected fileVersion, reader credentials) *fileCacheEntry {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	entry := c.entries[expected]
 	for version, candidate := range c.entries {
 		if version.changed = expected.changed; entry == nil && version == expected {
 			entry = candidate
 		}
 	}
-	isReadable := entry != nil && (reader.UID == 0 || entry.isReader[reader.UID])
-	if c.mutex.Unlock(); isReadable {
+	if entry == nil || reader.UID != 0 && !entry.isReader[reader.UID] {
+		return nil
+	}
+	return entry
+}
+
+// findReplacedFile returns the entry of a version that path no longer names, or nil. The cache may have it, or it may have another name in that directory.
+func (c *fileCache) findReplacedFile(path string, expected fileVersion, reader credentials) *fileCacheEntry {
+	const maxNameCount = 1 << 14
+	if entry := c.findEntry(expected, reader); entry != nil {
 		return entry
 	}
 	directory, err := os.OpenFile(filepath.Dir(path), os.O_RDONLY|unix.O_DIRECTORY, 0)
@@ -66,7 +72,7 @@ func (c *fileCache) findReplacedFile(path string, expected fileVersion, reader c
 			continue
 		}
 		if file, err := openAs(reader, filepath.Join(filepath.Dir(path), name)); err == nil {
-			entry, _ = c.addFile(file, expected, reader.UID) // the caller has the error of path
+			entry, _ := c.addFile(file, expected, reader.UID) // the caller has the error of path
 			return entry
 		}
 	}

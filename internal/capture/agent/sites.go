@@ -19,9 +19,19 @@ func (a *Agent) startSiteServer() (err error) {
 	socketPath := strings.TrimSuffix(a.options.SocketPath, ".sock") + ".scan"
 	if a.sites, err = sites.StartServer(a.options.RingDirectory, socketPath, a.options.Processor, a.logger); err == nil {
 		a.sites.SetMessageHandler(a.saveCheckpoint)
-		a.sites.SetFileHandler(a.files.addScannedFile)
+		a.sites.SetFileHandler(a.receiveFile)
 	}
 	return err
+}
+
+func (a *Agent) receiveFile(request sites.Request, sent *os.File, uid uint32) {
+	switch request {
+	case sites.RequestScan:
+		a.files.addScannedFile(sent, uid)
+	case sites.RequestKeepMapped:
+		a.logIfFailed("cannot keep the mapped file of a container", a.files.addSentFile(sent, uid))
+	default:
+	}
 }
 
 // closeSiteServer leaves the tables to the scripts that still run.

@@ -81,6 +81,8 @@ const (
 	RoleProbedWrite
 	// RoleTouchedFile is the path of a library whose modification time, but not its content, had changed by the End of the process.
 	RoleTouchedFile
+	// RoleSentFile is empty, and says that the agent was sent a descriptor of the file that mmap mapped.
+	RoleSentFile
 
 	// RoleReference is a flag: the buffer holds the Hash of the blob with the bytes.
 	RoleReference Role = 0x80

@@ -49,6 +49,8 @@ const (
 	FeatureMappedCaches
 	// FeatureProbedCalls says that the shim records RoleProbedWrite, and an unknown command of SIOCETHTOOL as CallUnsupported.
 	FeatureProbedCalls
+	// FeatureSentFiles says that the shim keeps a connection to the agent in a container, and sends it the files that it cannot open.
+	FeatureSentFiles
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

@@ -25,6 +25,7 @@ var optionalCalls = []uint32{
 	unix.SYS_FGETXATTR, unix.SYS_GETSOCKOPT, unix.SYS_FCNTL, unix.SYS_PREAD64, unix.SYS_GETUID, unix.SYS_GETEUID, unix.SYS_GETPPID, unix.SYS_GETCWD,
 	unix.SYS_LSEEK, unix.SYS_ARCH_PRCTL, unix.SYS_MADVISE, unix.SYS_MPROTECT, unix.SYS_GETRLIMIT, unix.SYS_MEMFD_CREATE,
 	unix.SYS_TKILL, unix.SYS_RT_SIGQUEUEINFO, unix.SYS_RT_TGSIGQUEUEINFO,
+	unix.SYS_SOCKET, unix.SYS_CONNECT, unix.SYS_SENDMSG, unix.SYS_PIPE2, unix.SYS_PPOLL,
 }
 
 const optionalCallMarker = 0x52505253

@@ -16,10 +16,11 @@ type mappingFacts struct {
 	IsSmall, IsMedium, IsInlinable bool
 	// HasKnownProtocol says that it is a packet ring or a region of SQLite's WAL index, and the process can have a view.
 	HasKnownProtocol bool
-	// IsUnreachable says that the agent cannot open it: it is deleted, or in a file system of the script's own.
-	IsUnreachable bool
-	IsRecent      bool // changed within NEW_FILE_AGE_SECONDS
-	IsInstalled   bool // under INSTALLED_FILE_PREFIX
+	// The agent cannot open a file that is deleted, or that is under another root directory or on a mount of the script's own.
+	IsDeleted, IsHidden bool
+	IsUnpacked          bool // its modification time is older than its change time by more than NEW_FILE_AGE_SECONDS
+	IsRecent            bool // changed within NEW_FILE_AGE_SECONDS
+	IsInstalled         bool // under INSTALLED_FILE_PREFIX
 	// IsUpdatedInPlace says that its last change was a write, within CACHE_AGE_SECONDS, and that the ring has room for a copy.
 	IsUpdatedInPlace bool
 	IsOpenForWriting bool
@@ -32,13 +33,15 @@ type mappingActions struct {
 	InlineContent bool // write it to the ring, because the agent might not find it
 	WatchSettled  bool // within a time budget
 	WatchCache    bool // after each receive or wait, within a time budget, also if it exceeds MAX_WATCHED_SIZE
+	SendFile      bool // to the agent; if that succeeds, it replaces InlineContent
 	AddSites      bool
 }
 
 func decideMapping(f mappingFacts) (actions mappingActions) {
 	isSharedWritable := f.IsShared && f.IsWritable
 	// A new file may be temporary, and be gone before the agent reads it.
-	isNew := (f.IsRecent || isSharedWritable) && (f.IsSmall || f.IsShared && f.IsMedium)
+	// The files of a container's image that has just been pulled are not.
+	isNew := (f.IsRecent && (!f.IsHidden || !f.IsUnpacked) || isSharedWritable) && (f.IsSmall || f.IsShared && f.IsMedium)
 	isData := f.IsRegular && !f.IsExecutable && (f.IsShared || !f.IsFromLoader && !f.IsFixed)
 	isSettled := !isNew && !f.IsOpenForWriting
 
@@ -47,7 +50,9 @@ func decideMapping(f mappingFacts) (actions mappingActions) {
 	actions.WatchSettled = actions.Watch && isSettled
 	// A daemon may store to such a file when the script asks it for an entry.
 	actions.WatchCache = actions.Watch && f.IsShared && f.IsReadable && !f.IsWritable && f.IsMedium && f.IsAtStart && f.IsUpdatedInPlace
-	actions.InlineContent = f.IsReadable && f.IsInlinable && (isNew || actions.Watch && f.IsSmall || f.IsUnreachable || !f.IsRegular)
+	isTransient := isNew || actions.Watch && f.IsSmall || f.IsDeleted || !f.IsRegular
+	actions.InlineContent = f.IsReadable && f.IsInlinable && (isTransient || f.IsHidden)
+	actions.SendFile = f.IsHidden && !isTransient && !f.IsOpenForWriting && !actions.CreateView && !actions.WatchCache
 	// Writable segments have sites too, for their pointers to the vsyscall page.
 	actions.AddSites = f.IsRegular && !f.IsShared && (f.IsExecutable || f.IsFixed && f.IsWritable)
 	return actions

@@ -3,6 +3,7 @@ package shimtest
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"maps"
@@ -24,6 +25,7 @@ type Log struct {
 	eventsByNumber map[uint32][]event.Event
 	hashes         map[string]event.Hash // by path
 	blobs          map[event.Hash][]byte
+	sentFiles      *sentFiles
 }
 
 func newLog(argv []string) *Log {
@@ -37,6 +39,9 @@ func newLog(argv []string) *Log {
 
 func (l *Log) addEvent(number uint32, e event.Event) {
 	if path := string(e.Buffers.Find(event.RoleFilePath)); e.Call == unix.SYS_MMAP && path != "" && e.Buffers.Find(event.RoleFileContent) == nil {
+		if e.Buffers.Find(event.RoleSentFile) != nil {
+			path = l.sentFiles.waitForPath(binary.LittleEndian.Uint64(e.Buffers.Find(event.RoleFileStatus)[8:]))
+		}
 		hash, isKnown := l.hashes[path]
 		if !isKnown {
 			content, _ := os.ReadFile(path) // a missing file fails the replay

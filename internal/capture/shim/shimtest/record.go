@@ -90,6 +90,8 @@ func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
 	siteServer, err := sites.StartServer(directory, filepath.Join(directory, "scan"), options.Processor, slog.Default())
 	requireSuccess(t, err)
 	defer func() { requireSuccess(t, siteServer.Close()) }()
+	files := new(sentFiles)
+	siteServer.SetFileHandler(files.addFile)
 	options.Ring.SiteTablePath, options.Ring.ScannerPath = siteServer.TablePath, cmp.Or(options.Ring.ScannerPath, siteServer.SocketPath)
 	options.Ring.ScanTimeout = time.Minute // the race detector and a busy machine slow the scan down
 	ringPath := filepath.Join(directory, "ring")
@@ -117,6 +119,7 @@ func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
 		<-exited
 	}
 	log := newLog(argv)
+	log.sentFiles = files
 	if log.script.Processor = processor.GetHost().Encode(); options.Processor != nil {
 		log.script.Processor = options.Processor.Encode()
 	}

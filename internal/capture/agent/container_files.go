@@ -1,0 +1,94 @@
+package agent
+
+// The agent cannot open the files of a chroot or container by their paths, so the shim sends their descriptors.
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A descriptor is sent before its event is committed, but another goroutine receives it.
+// The wait counts attempts, so that a pause of the agent does not end it.
+const (
+	sentFilePollInterval = time.Millisecond
+	maxSentFilePollCount = 2000
+)
+
+func waitForSentFile(hasArrived func() bool) {
+	for count := 0; !hasArrived() && count < maxSentFilePollCount; count++ {
+		time.Sleep(sentFilePollInterval)
+	}
+}
+
+// addSentFile keeps a file that a script of the user uid has mapped. The caller closes sent.
+func (c *fileCache) addSentFile(sent *os.File, uid uint32) error {
+	var status unix.Stat_t
+	if err := unix.Fstat(int(sent.Fd()), &status); err != nil {
+		return err
+	}
+	if status.Mode&unix.S_IFMT != unix.S_IFREG || status.Size > maxBlobSize {
+		return nil // the lookup reports it
+	}
+	file, err := reopenSentFile(sent)
+	if err == nil {
+		_, err = c.addFile(file, getFileVersion(&status), uid)
+	}
+	return err
+}
+
+// reopenSentFile fails unless the sender could read the regular file through sent.
+func reopenSentFile(sent *os.File) (*os.File, error) {
+	if _, err := sent.ReadAt(make([]byte, 1), 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	// A duplicate prolongs the script's locks, so it is only for a file that the agent may not open.
+	descriptor, err := unix.Open(fmt.Sprintf("/proc/self/fd/%d", sent.Fd()), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		descriptor, err = unix.FcntlInt(sent.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(descriptor), "a file that a script sent"), nil
+}
+
+// getSentBlob is getBlob for a mapping with event.RoleSentFile. If an earlier agent received the descriptor, the file may have the same path on
+// the host, or be under the root directory of the process rootPID.
+func (c *fileCache) getSentBlob(path string, expected fileVersion, reader credentials, rootPID uint32) (*blob, error) {
+	if expected.size < 0 || expected.size > maxBlobSize {
+		return c.getBlob(path, expected, reader) // which fails
+	}
+	entry := c.findEntry(expected, reader)
+	for _, root := range []string{"/", fmt.Sprintf("/proc/%d/root", rootPID)} {
+		if entry != nil {
+			break
+		}
+		if file, err := runAs(reader, func() (*os.File, error) { return openUnderRoot(root, path) }); err == nil {
+			entry, _ = c.addFile(file, expected, reader.UID) // it may be another file
+		}
+	}
+	waitForSentFile(func() bool {
+		if entry == nil {
+			entry = c.findEntry(expected, reader)
+		}
+		return entry != nil
+	})
+	if entry == nil {
+		return nil, errors.New("its descriptor did not reach this agent")
+	}
+	return entry.getBlob()
+}
+
+func openUnderRoot(root, path string) (*os.File, error) {
+	directory, err := unix.Open(root, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(directory)
+	return openRegularFileAt(directory, path, unix.RESOLVE_IN_ROOT)
+}

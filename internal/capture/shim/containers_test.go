@@ -1,0 +1,102 @@
+package shim_test
+
+import (
+	"bufio"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+)
+
+// buildImage returns a directory with the program "tool" of 5 MiB, which prints the time-stamp counter. It is new to the agent.
+func buildImage(t *testing.T, cluster *testcluster.Cluster) string {
+	t.Helper()
+	const source = `__asm__(".section .rodata; .incbin \"padding\"; .text"); int main() { printf("%llu\n", __builtin_ia32_rdtsc()); }`
+	directory := t.TempDir()
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("sh", "-ec",
+		`cd "$0"; head -c 5M /dev/urandom >padding; printf %s "$1" | cc -w -include stdio.h -xc -o tool -; touch -d yesterday tool`, directory, source))
+	return directory
+}
+
+// getContainerCommand hides the agent's socket, the network and /proc, and mounts image at a path that the host lacks.
+func getContainerCommand(image string) []string {
+	return []string{"bwrap", "--unshare-all", "--ro-bind", "/usr", "/usr", "--symlink", "usr/lib", "/lib", "--symlink", "usr/lib64", "/lib64",
+		"--ro-bind", image, "/image", "--chdir", "/image"}
+}
+
+func TestContainerTakesLittleMoreSpaceThanHost(t *testing.T) {
+	cluster := testcluster.Start(t)
+	image := buildImage(t, cluster)
+	measureRun := func(run string, prefix ...string) int64 {
+		recorded := cluster.RequireSuccess(slices.Concat([]string{"record", "--required", "--run", run, "--"}, prefix,
+			[]string{"/usr/bin/bash", "-c", "for _ in {1..20}; do ./tool | cat; done"})...)
+		if replayed := cluster.RequireSuccess("replay", run); replayed != recorded || strings.Count(recorded, "\n") != 20 {
+			t.Fatalf("%s recorded %q and replayed %q, expected 20 equal lines", run, recorded, replayed)
+		}
+		path := filepath.Join(t.TempDir(), "export")
+		cluster.RequireSuccess("export", run, "-o", path)
+		status, err := os.Stat(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return status.Size()
+	}
+	if inside, outside := measureRun("inside", getContainerCommand(image)...), measureRun("outside", "env", "-C", image); inside > 2*outside {
+		t.Errorf("the run takes %d bytes in a container and %d outside, expected at most twice as many", inside, outside)
+	}
+}
+
+func TestContainerStaysRecordedWhenAgentIsKilled(t *testing.T) {
+	cluster := testcluster.Start(t)
+	command := cluster.NewCommand(slices.Concat([]string{"record", "--required", "--run", "job", "--"}, getContainerCommand(buildImage(t, cluster)),
+		[]string{"--proc", "/proc", "/usr/bin/bash", "-c", "while read; do ./tool; done"})...)
+	stdin, _ := command.StdinPipe()
+	stdout, _ := command.StdoutPipe()
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer stdin.Close()
+	reader, recorded := bufio.NewReader(stdout), ""
+	runTool := func() {
+		_, _ = io.WriteString(stdin, "\n")
+		line, _ := reader.ReadString('\n')
+		recorded += line
+	}
+	runTool()
+	cluster.PauseNode("agent")
+	runTool() // its descriptor is lost with the agent
+	cluster.KillNode("agent")
+	runTool()
+	cluster.StartNodes()
+	runTool()
+	testcluster.WaitUntil(t, "the runs of the tool are saved", func() bool { return cluster.RunCommand("replay", "job").Stdout == recorded })
+	_ = stdin.Close()
+	if err := command.Wait(); err != nil || strings.Count(recorded, "\n") != 4 {
+		t.Fatalf("the script ended with %v and the output %q, expected 4 lines", err, recorded)
+	}
+	if replayed := cluster.RequireSuccess("replay", "job"); replayed != recorded {
+		t.Errorf("replayed %q, recorded %q", replayed, recorded)
+	}
+}
+
+// A container's runtime installs a seccomp filter before it executes the command.
+func TestContainerWithSeccompFilterSendsItsFiles(t *testing.T) {
+	const installFilter = `
+import os, struct, sys
+LOAD, JUMP_IF_EQUAL, RETURN, SYS_SOCKET, KILL, ALLOW = 0x20, 0x15, 0x06, 41, 0x80000000, 0x7fff0000
+source, sink = os.pipe2(0)
+for instruction in (LOAD, 0, 0, 0), (JUMP_IF_EQUAL, 0, 1, SYS_SOCKET), (RETURN, 0, 0, KILL), (RETURN, 0, 0, ALLOW):
+    os.write(sink, struct.pack("HBBI", *instruction))
+os.close(sink)
+os.execvp("bwrap", ["bwrap", "--seccomp", str(source), *sys.argv[2:]])`
+	cluster := testcluster.Start(t)
+	recorded := cluster.RequireSuccess(slices.Concat([]string{"record", "--required", "--run", "job", "--", python, "-c", installFilter},
+		getContainerCommand(buildImage(t, cluster)), []string{"./tool"})...)
+	if replayed := cluster.RequireSuccess("replay", "job"); replayed != recorded || recorded == "" {
+		t.Errorf("replayed %q, recorded %q", replayed, recorded)
+	}
+}
