@@ -9,6 +9,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [What the shim assumes about the kernel and glibc](shim-assumptions.md)
 - [Changing the shim without breaking recordings](shim-features.md)
 - [The call table, the descriptor model and the sandbox against the kernel](call-table-assumptions.md)
+- [One table of what each call does](call-effects.md)
 - [Threads and signals](threads.md)
 - [Instructions that make no system call, and Go programs](instructions.md)
 - [Mapped memory, chroots and the executable link](mappings.md)
@@ -54,6 +55,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [The SQL parser](sql-parser.md)
 - [Footprints of SQL statements](sql-footprints.md)
 - [What the traffic does not show of a server](hidden-schema.md)
+- [Order through the kernel's configuration](kernel-state.md)
 - [Files that share state under different paths](file-identity.md)
 - [Reading SSH, device command lines and NETCONF](ssh.md)
 - [Inferring order when values repeat](inference.md)

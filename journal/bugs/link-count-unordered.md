@@ -1,11 +1,13 @@
-# Open: the link count of an open file is not ordered after its removal
+# The link count of an open file was not ordered after its removal
 
 **Found by** a fuzzer of file calls.
 
-**Symptom.** There is no edge from an `unlink` to an `fstat` that shows no link.
+**Symptom.** There was no edge from an `unlink` to an `fstat` that shows no link.
 
-**Cause.** Probably an `fstat` does not count as a read of the name of its file.
+**Cause.** An `fstat` counted as a read only if the size had changed, and `link` only read its source.
 
-**Attempts.** None was attempted.
+**Fix.** Any change of the size, link count, mode, owner or change time counts, and `link` writes its source.
 
-**Test.** `TestLinkCountOfAnOpenFileFollowsItsRemoval`, expected to fail.
+**Limit.** The removal of another name of the file has no edge, since `unlink` records no inode.
+
+**Test.** `TestStatusOfAFileFollowsItsChange`.

@@ -1,11 +1,11 @@
-# Open: a `stat` of a shared output follows only two writers
+# The size of a shared log followed only its last two writers
 
-**Found by** an independent test of the inference's fixes.
+**Symptom.** A `stat` of the output file of three scripts could replay before the first one's write.
 
-**Symptom.** A poll of a log that four workers write has no edge from the first.
+**Cause.** The limit of two kept the edges linear, since a logger makes a `stat` before each write.
 
-**Cause.** The number of writers that a `stat` follows is limited to two.
+**Fix.** A check follows every writer. With more than eight, the access after an earlier check stands for the writes that this check followed.
 
-**Attempts.** Following 256 writers gave 7.9 million edges for 81,000 accesses, and was undone.
+**Rejected.** A chain through the writes serializes them in a replay. It also proves nothing: an edge leads from an Entry to an Exit, so two edges that meet in one access are not transitive.
 
-**Test.** `TestCheckOfAnOutputFollowsItsFirstWriter`, expected to fail.
+**Tests.** `TestCheckOfAnOutputFollowsAllItsWriters` and `TestChecksOfManyLoggersFollowEveryWriteWithFewEdges`.

@@ -27,7 +27,8 @@ type fileSignalKind uint8
 const (
 	signalWrite fileSignalKind = iota
 	signalRead
-	signalOutputCheck
+	signalOutputCheck // this and the next kind are described in output_checks.go
+	signalOutputRelay
 	signalRelease
 	signalSharedLock
 	signalExclusiveLock
@@ -67,9 +68,6 @@ func (s *fileSignal) isSource() bool {
 
 // maxSignalSourceCount bounds the edges into one access. It follows the processes that wrote or released last.
 const maxSignalSourceCount = 256
-
-// maxOutputCheckSourceCount is the same for a signalOutputCheck, since loggers make one before each write.
-const maxOutputCheckSourceCount = 2
 
 func hashInode(script *event.Script, device, inode uint64) uint64 {
 	return infer.CombineHashes(xxhash.Sum64String(script.BootID)+device, inode)
@@ -247,6 +245,9 @@ func (b *builder) matchSignalsOfFile(w *worker, signals []fileSignal) {
 		edge.Label, edge.Rule = b.labels.addChannel("inotify"), infer.RuleCloseNotify
 	case kind >= signalRelease:
 		edge.Label, edge.Rule, edge.Basis = b.labels.addChannel("flock"), infer.RuleReleaseAcquire, infer.BasisExclusion
+	case slices.ContainsFunc(signals, func(signal fileSignal) bool { return signal.kind == signalOutputCheck }):
+		b.linkOutputChecks(w, signals, edge)
+		signals = slices.DeleteFunc(signals, func(signal fileSignal) bool { return signal.kind >= signalOutputCheck })
 	}
 	b.linkSignals(w, signals, edge)
 }
@@ -255,7 +256,6 @@ func (b *builder) matchSignalsOfFile(w *worker, signals []fileSignal) {
 func (b *builder) linkSignals(w *worker, signals []fileSignal, edge infer.Edge) {
 	var sources []int                  // the index of the last source of each process, in ascending order
 	followedCounts := map[uint32]int{} // by process, the signals that precede its last target
-	checkedCounts := map[uint32]int{}  // likewise for its last signalOutputCheck
 	for index := range signals {
 		signal := &signals[index]
 		if signal.kind == signalAddressChange { // it follows the earlier holders
@@ -266,14 +266,10 @@ func (b *builder) linkSignals(w *worker, signals []fileSignal, edge infer.Edge) 
 			sources = append(sources[max(len(sources)+1-maxSignalSourceCount, 0):], index)
 			continue
 		}
-		counts, start := followedCounts, sort.SearchInts(sources, followedCounts[signal.process])
-		if signal.kind == signalOutputCheck {
-			counts, start = checkedCounts, max(start, sort.SearchInts(sources, checkedCounts[signal.process]), len(sources)-maxOutputCheckSourceCount)
-		}
-		for _, source := range sources[start:] {
+		for _, source := range sources[sort.SearchInts(sources, followedCounts[signal.process]):] {
 			b.addAccessEdge(w, signals[source].accessTime, signal.accessTime, edge)
 		}
-		if counts[signal.process] = index; signal.kind == signalExclusiveLock { // later holders follow this one
+		if followedCounts[signal.process] = index; signal.kind == signalExclusiveLock { // later holders follow this one
 			sources = nil
 		}
 	}

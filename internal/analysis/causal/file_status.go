@@ -35,15 +35,8 @@ func (s *scanner) addStatusSignals(request *traffic.Request, source *protocol.Op
 		s.addStatusSignal(s.hashStatusOfInode(use.Device, use.Inode), signalStatusChange, request.Send.Last.Time, request.GetAccess())
 	case source.Kind == protocol.KindWrite:
 		s.addStatusSignal(s.hashStatusOfPath(source.Key), signalStatusChange, request.Send.Last.Time, request.GetAccess())
-	case use.IsByName && use.Inode != 0:
+	case use.IsCheck && use.Inode != 0:
 		s.addOutputCheck(use.Device, use.Inode, request.Reply.Last.Time, request.GetAccess())
-	}
-}
-
-// addOutputCheck takes a stat, which may show the size of a script's output.
-func (s *scanner) addOutputCheck(device, inode uint64, instant int64, accessNumber uint64) {
-	if key := hashInode(s.script, device, inode); s.isOutputFile[key] {
-		s.addStatusSignal(key, signalOutputCheck, instant, accessNumber)
 	}
 }
 

@@ -189,7 +189,7 @@ func TestWorkersOfADatagramServerAreNotOrdered(t *testing.T) {
 	}
 }
 
-func TestCheckOfAnOutputFollowsOnlyItsLastWriters(t *testing.T) {
+func TestCheckOfAnOutputFollowsAllItsWriters(t *testing.T) {
 	s, status := newScenario(), unix.Stat_t{Ino: 7, Mode: unix.S_IFREG, Size: 1}
 	for index := range 4 {
 		writer := s.AddScript(fmt.Sprint("writer", index), "10.0.0.1")
@@ -198,5 +198,6 @@ func TestCheckOfAnOutputFollowsOnlyItsLastWriters(t *testing.T) {
 	}
 	reader := s.AddScript("reader", "10.0.0.1").AddInput(unix.SYS_STAT, 0, eventtest.NewBuffers(event.RolePath, "/log").Append(event.RoleStruct, encodeFields(status)))
 	s.nameAccess("check", reader.PollDescriptor(0, unix.POLLIN, 0))
-	s.requireEdges(t, "writer2 -> check write_read likely", "writer3 -> check write_read likely")
+	s.requireEdges(t, "writer0 -> check write_read likely", "writer1 -> check write_read likely",
+		"writer2 -> check write_read likely", "writer3 -> check write_read likely")
 }

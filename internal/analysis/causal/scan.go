@@ -84,6 +84,9 @@ type scanner struct {
 	hasRecordLock map[uint64]bool // by inode
 	// refusedAddressKey is that of the last bind that failed with EADDRINUSE.
 	refusedAddressKey uint64
+	// checkedOutputs has the keys of the output files that were checked before the access checkAccess.
+	checkedOutputs []uint64
+	checkAccess    uint64
 	// isInGap is true until the first timed event after a gap.
 	isInGap bool
 	requestScanner
@@ -206,6 +209,9 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 			return fmt.Errorf("access number %d follows %d: expected ascending numbers", current.Access, s.lastEntry.access)
 		}
 		s.lastEntry, s.exitRank = accessTime{current.Time, s.process, uint32(current.Access)}, 0
+		if len(s.checkedOutputs) > 0 {
+			s.addOutputRelays(s.lastEntry)
+		}
 		if current.Call.IsFork() && current.Arguments[0]&unix.CLONE_THREAD == 0 {
 			s.lastForkAccess = current.Access
 		}

@@ -16,6 +16,9 @@ import (
 // FileChannelName is the name of the channel that stands for a host's file system.
 const FileChannelName = "files"
 
+// KernelChannelName is that of the channel for a host's routes, links, sysctls and other configuration.
+const KernelChannelName = "kernel"
+
 // Service is what the user knows about one hidden component.
 type Service struct {
 	// Name replaces the addresses as the name of the channel. It may be empty.
@@ -37,7 +40,8 @@ type Channel struct {
 	DeviceID uint64
 	// Name is the unescaped address or the configured name. In a recording of several
 	// hosts, a name that is local to one ends in @HOST.
-	Name   string
+	Name string
+	// IsFile is true for the file system and the kernel of a host, whose requests are system calls.
 	IsFile bool
 
 	protocol *protocol.Protocol
@@ -117,11 +121,15 @@ func hashIdentity(identity string) uint64 {
 
 // ResolveFileSystem returns the channel of the files of the script's host.
 func (r *Resolver) ResolveFileSystem(script *event.Script) *Channel {
-	channel := Channel{Name: FileChannelName, IsFile: true}
+	return r.resolveLocalChannel(script, FileChannelName)
+}
+
+func (r *Resolver) resolveLocalChannel(script *event.Script, name string) *Channel {
+	channel := Channel{Name: name, IsFile: true}
 	if r.hasSeveralHosts {
 		channel.Name += "@" + script.Host
 	}
-	return r.internChannel("files "+script.Host, channel)
+	return r.internChannel(name+" "+script.Host, channel)
 }
 
 func (r *Resolver) internChannel(identity string, channel Channel) *Channel {

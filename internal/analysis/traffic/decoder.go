@@ -154,6 +154,7 @@ type Decoder struct {
 	sessions  tlsSessions
 	sshReader *SSHReader
 	files     fileState
+	kernel    kernelState
 }
 
 // NewDecoder returns a Decoder at the start of a process.
@@ -180,6 +181,9 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 	if current.Kind == event.KindEntry && len(d.files.statusChecks) > 0 {
 		d.emitStatusChecks(current, made)
 	}
+	if current.Kind == event.KindEntry && (d.kernel.change != nil || len(d.kernel.inputUses) > 0) {
+		d.flushKernelUses(made)
+	}
 	d.lastTime = max(d.lastTime, current.Time)
 	d.sshReader.noteEvent(current, made)
 	switch {
@@ -197,7 +201,8 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 		}
 		d.addPlaintext(resolved, table)
 	case current.Kind == event.KindInput:
-		d.files.addStatusCheck(current, table)
+		d.files.addInput(current, table)
+		d.kernel.addInput(current, table)
 	case current.Kind == event.KindGap && current.GetNextIndex() > current.Index:
 		for _, connection := range d.listConnections() {
 			connection.decoder.MarkGap()
@@ -241,6 +246,7 @@ func (d *Decoder) Close(ctx context.Context, pending []*access.Access, table *de
 			}
 		}
 	}
+	d.finishNetlinkChange(false)
 	table.CloseAll()
 	d.closeConnections(d.listConnections())
 	return d.scriptError
@@ -256,6 +262,10 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 		d.addFileAccess(made, table)
 		return nil
 	}
+	if isNetlinkSocket(made.Description) {
+		return d.addNetlinkTransfer(ctx, made)
+	}
+	d.addRouteLookup(made)
 	isUnrecordedSend := made.Entry.Call == unix.SYS_SENDFILE && hasUnrecordedPayload(made)
 	isSend := made.IsSend() || isUnrecordedSend
 	if hasUnrecordedPayload(made) {
@@ -414,11 +424,7 @@ func (d *Decoder) startDecoder(connection *Connection, selected *protocol.Protoc
 func (d *Decoder) emitRequest(connection *Connection, request *protocol.Request) {
 	connection.RequestCount++
 	d.request.ID.Number++
-	d.request.Request, d.request.Connection, d.request.File = request, connection, FileUse{}
-	if connection.Channel.IsFile {
-		d.request.File = d.files.use
-		d.request.File.Call = d.files.call
-	}
+	d.request.Request, d.request.Connection = request, connection
 	d.handler.OnRequest(&d.request)
 }
 

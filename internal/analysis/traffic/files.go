@@ -12,13 +12,8 @@ import (
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
+	"reprise/internal/model/kernelstate"
 )
-
-// removalCalls fail with ENOENT if their first path is absent. A rename also does if the directory of its second one is.
-var removalCalls = []event.Call{unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMDIR, unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2}
-
-// linkCalls fail with EEXIST if their second path exists, which scripts use as a lock.
-var linkCalls = []event.Call{unix.SYS_LINK, unix.SYS_LINKAT, unix.SYS_SYMLINK, unix.SYS_SYMLINKAT, unix.SYS_RENAMEAT2}
 
 // pathErrors are those that a change of a file or directory can cause.
 var pathErrors = []unix.Errno{unix.ENOENT, unix.EEXIST, unix.EACCES, unix.EPERM, unix.ENOTDIR, unix.EISDIR, unix.ENOTEMPTY, unix.ELOOP, unix.ETXTBSY, unix.ENOEXEC, unix.ENODATA}
@@ -33,6 +28,8 @@ type FileUse struct {
 	LinkPath string
 	// IsByName is true if the request looked its paths up, and did not use a descriptor of a file.
 	IsByName bool
+	// IsCheck is true for an input, such as a stat.
+	IsCheck bool
 	// IsListing is true for a read of the entries of a directory.
 	IsListing bool
 	// MayCreate is true for an open with O_CREAT that found an empty file with one name.
@@ -49,9 +46,10 @@ type FileUse struct {
 
 // fileState turns file accesses into requests. The key is the path, and content is not compared.
 type fileState struct {
-	connection *Connection
-	request    protocol.Request
-	use        FileUse
+	localRequest
+	use FileUse
+	// kernelUse has the operations of the current call on files in /proc and /sys.
+	kernelUse kernelUse
 	// locks has LOCK_SH or LOCK_EX for each lock that this process alone can release.
 	locks map[lockOwner]int
 	// rangeLocks has the locks on parts of files.
@@ -60,9 +58,8 @@ type fileState struct {
 	statusChecks  map[statusCheck]checkCall
 	checkCount    int
 	checkedStates map[string]protocol.State
-	sizes         map[descriptor.ID]int64 // of the open files, as last seen
+	statuses      map[descriptor.ID]event.FileStatus // of the open files, as last seen
 	watchedPaths  map[watchID]string
-	call          event.Call
 }
 
 // watchID identifies a watch of an inotify instance.
@@ -71,84 +68,78 @@ type watchID struct {
 	number  int32
 }
 
-// statusCalls change what stat, access and getxattr report.
-var statusCalls = []event.Call{
-	unix.SYS_CHMOD, unix.SYS_FCHMOD, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_CHOWN, unix.SYS_LCHOWN, unix.SYS_FCHOWN, unix.SYS_FCHOWNAT,
-	unix.SYS_UTIME, unix.SYS_UTIMES, unix.SYS_FUTIMESAT, unix.SYS_UTIMENSAT,
-	unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR,
-}
-
 func (f *fileState) addOperation(kind protocol.Kind, namespace, path string, state protocol.State) {
-	if path == "" || strings.HasPrefix(path, "/proc/") || strings.HasPrefix(path, "/sys/") {
+	if path == "" || kernelstate.IsKernelPath(path) {
+		if path != "" && namespace == "" {
+			f.kernelUse.addKernelPath(kind, path)
+		}
 		return
 	}
 	operation := protocol.Operation{Kind: kind, Namespace: []byte(namespace), Key: []byte(path), Value: protocol.Value{State: state}}
 	f.request.Operations = append(f.request.Operations, operation)
 }
 
-func (d *Decoder) addFileAccess(made *access.Access, table *descriptor.Table) {
-	files, description := &d.files, made.Description
-	if made.Exit == nil {
+// hasSharedStatus reports whether description is a file or a directory. The script's own
+// output is excluded: it would order every script that shares a log file.
+func hasSharedStatus(description *descriptor.Description) bool {
+	return description != nil && description.Stream <= descriptor.Stdin &&
+		(description.Kind == descriptor.KindFile || description.Kind == descriptor.KindDirectory)
+}
+
+func (d *Decoder) addFileAccess(exited *access.Access, table *descriptor.Table) {
+	if exited.Exit == nil {
 		return
 	}
-	// The script's own output is excluded: it would order every script that shares a log file.
-	isFile := description != nil && description.Kind == descriptor.KindFile && description.Stream <= descriptor.Stdin
-	files.use.IsByName = true
-	switch call := made.Entry.Call; {
-	case call == unix.SYS_FLOCK || call == unix.SYS_FCNTL:
+	files, description, effects := &d.files, exited.Description, exited.Entry.GetEffects()
+	files.use.IsByName, files.kernelUse = true, kernelUse{TableUse: effects.Tables, network: table.GetNetworkNamespace()}
+	switch effect := exited.Entry.GetFileEffect(); {
+	case effect == event.FileLock:
 		if description != nil && description.Path != "" {
 			files.useInode(description)
-			d.addLockOperation(made)
+			d.addLockOperation(exited)
 		}
-	case call == unix.SYS_OPEN || call == unix.SYS_OPENAT || call == unix.SYS_CREAT:
-		if isFile || made.GetErrno() != 0 {
-			files.addOpenOperation(made, table)
-		}
-	case made.GetErrno() == unix.EEXIST && (call == unix.SYS_MKDIR || call == unix.SYS_MKDIRAT):
-		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateExists)
-	case made.GetErrno() == unix.EEXIST && slices.Contains(linkCalls, call):
-		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[1], protocol.StateExists)
-	case made.GetErrno() == unix.ENOENT && slices.Contains(removalCalls, call):
-		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateAbsent)
-	case made.GetErrno() != 0 || call == unix.SYS_CHDIR:
-		files.addLookupOperations(made, table)
-	case isFile && made.IsReceive():
+	case exited.GetErrno() != 0:
+		files.kernelUse.TableUse = effects.Tables.ConvertToRead()
+		files.addFailureOperations(exited, table)
+	case effects.Descriptor == event.DescriptorOpen:
+		files.addOpenOperation(exited, table)
+	case effect == event.FileNone:
+		files.addPathOperations(exited.Entry, table)
+	case hasSharedStatus(description) && effect.IsChange():
+		files.useInode(description)
+		files.use.IsOrderOnly = files.use.IsOrderOnly || effect == event.FileChangeStatus
+		files.addOperation(protocol.KindWrite, "", description.Path, protocol.StateExists)
+	case hasSharedStatus(description):
 		files.useInode(description)
 		files.addOperation(protocol.KindRead, "", description.Path, protocol.StateUnknown)
-	case isFile && (made.IsSend() || call == unix.SYS_SENDFILE || call == unix.SYS_FTRUNCATE || call == unix.SYS_FALLOCATE):
-		files.useInode(description)
-		files.addOperation(protocol.KindWrite, "", description.Path, protocol.StateExists)
-	case slices.Contains(statusCalls, call) && len(made.Entry.Buffers.Find(event.RolePath)) > 0:
-		files.addOperation(protocol.KindWrite, "", listPaths(made.Entry, table)[0], protocol.StateExists)
-	case slices.Contains(statusCalls, call) && isFile:
-		files.useInode(description)
-		files.addOperation(protocol.KindWrite, "", description.Path, protocol.StateExists)
-	case len(files.watchedPaths) > 0 && description != nil && description.Kind == descriptor.KindOther && made.IsReceive():
-		files.addNotifications(description.ID, made.Exit.Buffers.Find(event.RolePayload))
-	default:
-		files.addNameOperations(made.Entry, table)
+	case len(files.watchedPaths) > 0 && description != nil && description.Kind == descriptor.KindOther && exited.IsReceive():
+		files.addNotifications(description.ID, exited.Exit.Buffers.Find(event.RolePayload))
 	}
-	files.use.IsOrderOnly = files.use.IsOrderOnly || slices.Contains(statusCalls, made.Entry.Call)
 	use := files.use
-	d.emitFileRequest(made.Entry.Call, made.GetNumber(), made.Entry.Time, made.Exit.Time)
+	d.emitFileRequest(getAccessSpan(exited))
 	if use.MayCreate && use.LinkPath != "" { // a stat, and an open that fails, know only the unresolved path
 		files.use = FileUse{IsOrderOnly: true}
 		files.addOperation(protocol.KindWrite, "", use.LinkPath, protocol.StateExists)
-		d.emitFileRequest(made.Entry.Call, made.GetNumber(), made.Entry.Time, made.Exit.Time)
+		d.emitFileRequest(getAccessSpan(exited))
 	}
 }
 
-// addLookupOperations takes a chdir or a failed call, whose result depends on the state of its paths.
-func (f *fileState) addLookupOperations(made *access.Access, table *descriptor.Table) {
-	call, errno := made.Entry.Call, made.GetErrno()
-	if errno != 0 && !slices.Contains(pathErrors, errno) || call == unix.SYS_EXECVE && errno == unix.ENOENT || len(made.Entry.Buffers.Find(event.RolePath)) == 0 { // a search of PATH is no poll
+// addFailureOperations takes a failed call, whose error may show the state of its paths.
+func (f *fileState) addFailureOperations(failed *access.Access, table *descriptor.Table) {
+	errno := failed.GetErrno()
+	isPathSearch := failed.Entry.Call.IsExec() && errno == unix.ENOENT // it is no poll
+	if !slices.Contains(pathErrors, errno) || isPathSearch || len(failed.Entry.Buffers.Find(event.RolePath)) == 0 {
 		return
 	}
-	paths := listPaths(made.Entry, table)[:2]
-	if call == unix.SYS_SYMLINK || call == unix.SYS_SYMLINKAT { // the first is the content
-		paths = paths[1:]
-	} else if !slices.Contains(linkCalls, call) && !slices.Contains(removalCalls, call) {
-		paths = paths[:1]
+	paths := table.ResolvePaths(failed.Entry)
+	for index, effect := range failed.Entry.GetEffects().Paths {
+		// Scripts use these failures as locks. A rename also fails with ENOENT if the directory of its target is absent.
+		exists := errno == unix.EEXIST && (effect == event.FileOpen || effect == event.FileCreate || effect == event.FileReplace)
+		isAbsent := errno == unix.ENOENT && (effect == event.FileOpen || effect == event.FileRemove)
+		if exists || isAbsent {
+			f.addOperation(protocol.KindRead, "", paths[index], protocol.NewExistence(exists).State)
+			return
+		}
 	}
 	f.use.IsOrderOnly, f.use.IsListing = true, errno == unix.ENOTEMPTY
 	for _, path := range paths {
@@ -159,10 +150,14 @@ func (f *fileState) addLookupOperations(made *access.Access, table *descriptor.T
 // addIndirectFileUse takes the calls that use a file other than that of their first descriptor: the source of sendfile or link, both ends of splice, and the path of a bind.
 func (d *Decoder) addIndirectFileUse(made *access.Access, table *descriptor.Table) {
 	files, call := &d.files, made.Entry.Call
-	if (call == unix.SYS_LINK || call == unix.SYS_LINKAT) && made.Exit != nil && (made.GetErrno() == 0 || made.GetErrno() == unix.EEXIST) {
+	if call.GetEffects().Paths[0] == event.FileLink && made.Exit != nil && (made.GetErrno() == 0 || made.GetErrno() == unix.EEXIST) {
 		files.use = FileUse{IsByName: true, IsOrderOnly: true}
-		files.addOperation(protocol.KindRead, "", listPaths(made.Entry, table)[0], protocol.StateExists)
-		d.emitFileRequest(call, made.GetNumber(), made.Entry.Time, made.Exit.Time)
+		kind := protocol.KindWrite // of the link count
+		if made.GetErrno() != 0 {
+			kind = protocol.KindRead
+		}
+		files.addOperation(kind, "", table.ResolvePaths(made.Entry)[0], protocol.StateExists)
+		d.emitFileRequest(getAccessSpan(made))
 	}
 	if !call.IsKernelTransfer() && call != unix.SYS_BIND || made.Exit == nil || made.GetErrno() != 0 {
 		return
@@ -178,7 +173,7 @@ func (d *Decoder) addIndirectFileUse(made *access.Access, table *descriptor.Tabl
 		files.addOperation(protocol.KindWrite, "", bound, protocol.StateExists)
 	}
 	files.use.IsOrderOnly = true
-	d.emitFileRequest(call, made.GetNumber(), made.Entry.Time, made.Exit.Time)
+	d.emitFileRequest(getAccessSpan(made))
 }
 
 // addNotifications reads each path that the events of an inotify instance name.
@@ -201,87 +196,62 @@ func (f *fileState) useInode(description *descriptor.Description) {
 	f.use = FileUse{Device: description.Device, Inode: description.Inode, IsOrderOnly: description.IsReceived} // it may be the output of its sender
 }
 
-// listPaths returns the absolute paths of a call, followed by two empty ones.
-func listPaths(entry *event.Event, table *descriptor.Table) []string {
-	spec := entry.GetSpec()
-	var paths []string
-	for role, content := range entry.Buffers.All() {
-		if role != event.RolePath || len(paths) >= len(spec.Buffers) {
-			continue
-		}
-		directory := unix.AT_FDCWD
-		if argument := int(spec.Buffers[len(paths)].Argument); argument > 0 && event.ArgumentType(spec.Arguments[argument-1]) == event.ArgumentDescriptor {
-			directory = int(entry.Arguments[argument-1])
-		}
-		paths = append(paths, table.ResolvePath(directory, string(content)))
-	}
-	return append(paths, "", "")
-}
-
-func (f *fileState) addOpenOperation(made *access.Access, table *descriptor.Table) {
-	requested := listPaths(made.Entry, table)[0]
-	if made.GetErrno() == 0 && requested != made.Description.Path {
-		f.use.LinkPath = requested
-	}
-	encodedStatus := made.Exit.Buffers.Find(event.RoleFileStatus)
-	if made.GetErrno() == 0 && len(encodedStatus) >= statusSizeOffset+8 {
-		f.setSize(made.Description, int64(binary.LittleEndian.Uint64(encodedStatus[statusSizeOffset:])))
-	}
-	switch errno := made.GetErrno(); {
-	case errno == unix.ENOENT:
-		f.addOperation(protocol.KindRead, "", requested, protocol.StateAbsent)
-	case errno == unix.EEXIST:
-		f.addOperation(protocol.KindRead, "", requested, protocol.StateExists)
-	case errno != 0:
-		f.addLookupOperations(made, table)
-	case made.Description.OpenFlags&(unix.O_CREAT|unix.O_TRUNC) != 0:
-		var status unix.Stat_t
-		_, _ = binary.Decode(encodedStatus, binary.LittleEndian, &status) // without a status, the file may be new
-		f.use.Device, f.use.Inode = made.Description.Device, made.Description.Inode
-		f.use.MayCreate = made.Description.OpenFlags&unix.O_CREAT != 0 && status.Size == 0 && status.Nlink <= 1
-		f.addOperation(protocol.KindWrite, "", made.Description.Path, protocol.StateExists)
-	default:
-		f.addOperation(protocol.KindRead, "", made.Description.Path, protocol.StateExists)
-	}
-}
-
-func (f *fileState) addNameOperations(entry *event.Event, table *descriptor.Table) {
-	f.use.ChangesNames = entry.Call != unix.SYS_TRUNCATE
-	switch entry.Call {
-	case unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2:
-		paths := listPaths(entry, table)
-		if entry.Call == unix.SYS_RENAMEAT2 && entry.Arguments[4]&unix.RENAME_EXCHANGE != 0 {
-			f.addOperation(protocol.KindWrite, "", paths[0], protocol.StateExists)
-		} else {
-			f.addOperation(protocol.KindDelete, "", paths[0], protocol.StateAbsent)
-		}
-		f.addOperation(protocol.KindWrite, "", paths[1], protocol.StateExists)
-	case unix.SYS_LINK, unix.SYS_LINKAT, unix.SYS_SYMLINK, unix.SYS_SYMLINKAT:
-		f.addOperation(protocol.KindWrite, "", listPaths(entry, table)[1], protocol.StateExists)
-	case unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_RMDIR:
-		f.addOperation(protocol.KindDelete, "", listPaths(entry, table)[0], protocol.StateAbsent)
-	case unix.SYS_MKDIR, unix.SYS_MKDIRAT, unix.SYS_MKNOD, unix.SYS_MKNODAT, unix.SYS_TRUNCATE:
-		f.addOperation(protocol.KindWrite, "", listPaths(entry, table)[0], protocol.StateExists)
-	default:
-	}
-}
-
-func (d *Decoder) emitFileRequest(call event.Call, accessNumber uint64, entryTime, exitTime int64) {
-	files, request := &d.files, &d.files.request
-	if len(request.Operations) == 0 {
-		request.IsBlocking, files.use = false, FileUse{}
+// addOpenOperation takes an open that succeeded.
+func (f *fileState) addOpenOperation(exited *access.Access, table *descriptor.Table) {
+	opened := exited.Description
+	if !hasSharedStatus(opened) {
 		return
 	}
-	if files.connection == nil {
-		files.connection = &Connection{Channel: d.resolver.ResolveFileSystem(d.script)}
-		request.Summarize = func(request *protocol.Request) protocol.Summary {
-			return protocol.Summary{Sent: files.call.String() + " " + string(request.Operations[len(request.Operations)-1].Key)}
-		}
+	status, hasStatus := exited.Exit.GetFileStatus() // without a status, the file may be new
+	if hasStatus {
+		f.setStatus(opened, status)
 	}
-	sent := protocol.Tag{Access: accessNumber, Time: entryTime, Process: int32(d.processIndex), Thread: d.thread}
-	replied := protocol.Tag{Access: accessNumber, Time: exitTime, Process: int32(d.processIndex), Thread: d.thread}
-	request.Send, request.Reply = protocol.Message{End: 1, First: sent, Last: sent}, protocol.Message{End: 1, First: replied, Last: replied}
-	request.Outcome, files.call = protocol.OutcomeAcknowledged, call
-	d.emitRequest(files.connection, request)
-	request.Operations, request.IsBlocking, files.use = request.Operations[:0], false, FileUse{}
+	if opened.Kind != descriptor.KindFile {
+		return
+	}
+	if requested := table.ResolvePaths(exited.Entry)[0]; requested != opened.Path {
+		f.use.LinkPath = requested
+	}
+	if opened.OpenFlags&(unix.O_CREAT|unix.O_TRUNC) == 0 {
+		f.addOperation(protocol.KindRead, "", opened.Path, protocol.StateExists)
+		return
+	}
+	f.use.Device, f.use.Inode = opened.Device, opened.Inode
+	f.use.MayCreate = opened.OpenFlags&unix.O_CREAT != 0 && status.Size == 0 && status.LinkCount <= 1
+	f.addOperation(protocol.KindWrite, "", opened.Path, protocol.StateExists)
+}
+
+// addPathOperations takes the Entry of a call other than an open that succeeded.
+func (f *fileState) addPathOperations(entry *event.Event, table *descriptor.Table) {
+	effects := entry.GetEffects()
+	if effects.Paths[0] == event.FileNone {
+		return
+	}
+	isExchange := entry.Call == unix.SYS_RENAMEAT2 && entry.Arguments[4]&unix.RENAME_EXCHANGE != 0
+	for index, path := range table.ResolvePaths(entry) {
+		effect := effects.Paths[index]
+		switch {
+		case effect == event.FileLookup:
+			f.addOperation(protocol.KindRead, "", path, protocol.StateUnknown)
+		case effect == event.FileRemove && !isExchange:
+			f.addOperation(protocol.KindDelete, "", path, protocol.StateAbsent)
+		case effect.IsChange():
+			f.addOperation(protocol.KindWrite, "", path, protocol.StateExists)
+		}
+		f.use.ChangesNames = f.use.ChangesNames || effect.ChangesName()
+	}
+	f.use.IsOrderOnly = effects.Paths[0] == event.FileLookup || effects.Paths[0] == event.FileChangeStatus || effects.Tables.Written != 0
+}
+
+// emitFileRequest emits the operations of the current call, if it has any.
+func (d *Decoder) emitFileRequest(span callSpan) {
+	files := &d.files
+	if len(files.request.Operations) > 0 {
+		d.emitLocalRequest(&files.localRequest, FileChannelName, files.use, span)
+	}
+	if use := &files.kernelUse; use.Read|use.Written != 0 || use.setting != "" {
+		d.emitKernelRequest(*use, span)
+		*use = kernelUse{network: use.network}
+	}
+	files.request.IsBlocking, files.use = false, FileUse{}
 }

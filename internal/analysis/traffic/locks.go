@@ -1,8 +1,6 @@
 package traffic
 
 import (
-	"encoding/binary"
-
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/protocol"
@@ -28,22 +26,14 @@ type lockOwner struct {
 // part is zero if the lock reaches the end of the file, or is relative to an offset that is not known.
 func parseLockCall(made *access.Access) (owner lockOwner, operation int, part byteRange) {
 	owner = lockOwner{made.Description.ID, made.Description.Path}
-	if made.Entry.Call == unix.SYS_FLOCK {
-		return owner, int(made.Entry.Arguments[1]) &^ unix.LOCK_NB, part
+	request, _ := made.Entry.GetLockRequest()
+	if request.Length != 0 && !request.IsRelative {
+		part = byteRange{request.Start, request.Start + request.Length}
 	}
-	const whenceOffset, startOffset, lengthOffset = 2, 8, 16 // in struct flock
-	lock := made.Entry.Buffers.Find(event.RoleStruct)
-	if len(lock) < lengthOffset+8 {
-		return owner, 0, part
-	}
-	start, length := int64(binary.LittleEndian.Uint64(lock[startOffset:])), int64(binary.LittleEndian.Uint64(lock[lengthOffset:]))
-	if length != 0 && lock[whenceOffset] == unix.SEEK_SET {
-		part = byteRange{min(start, start+length), max(start, start+length)}
-	}
-	if command := made.Entry.Arguments[1]; command == unix.F_SETLK || command == unix.F_SETLKW {
+	if request.IsOwnedByProcess {
 		owner.id = descriptor.ID{}
 	}
-	return owner, [...]int{unix.F_RDLCK: unix.LOCK_SH, unix.F_WRLCK: unix.LOCK_EX, unix.F_UNLCK: unix.LOCK_UN}[min(lock[0], unix.F_UNLCK)], part
+	return owner, request.Operation, part
 }
 
 func (d *Decoder) addLockOperation(made *access.Access) {
@@ -106,7 +96,7 @@ func (d *Decoder) findLastHolder(id descriptor.ID) (holder lastHolder, isShared 
 func (d *Decoder) releaseLocks(description *descriptor.Description, lastEntry *event.Event) {
 	files := &d.files
 	files.useInode(description)
-	delete(files.sizes, description.ID)
+	delete(files.statuses, description.ID)
 	for _, owner := range [...]lockOwner{{description.ID, description.Path}, {path: description.Path}} {
 		files.addRelease(owner.path, files.locks[owner])
 		delete(files.locks, owner)
@@ -116,5 +106,5 @@ func (d *Decoder) releaseLocks(description *descriptor.Description, lastEntry *e
 		files.addRelease(description.Path, holder.mode)
 	}
 	releaseTime := max(lastEntry.Time, files.request.Reply.Last.Time+1)
-	d.emitFileRequest(lastEntry.Call, lastEntry.Access, releaseTime, releaseTime)
+	d.emitFileRequest(callSpan{lastEntry.Call, d.thread, lastEntry.Access, releaseTime, releaseTime})
 }

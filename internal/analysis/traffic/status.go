@@ -2,7 +2,6 @@ package traffic
 
 import (
 	"cmp"
-	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -30,100 +29,99 @@ type statusCheck struct {
 	state       protocol.State
 	isListing   bool
 	isOrderOnly bool
-	// isSecondary marks a getxattr or a denied check. Those have their own limit, so that they displace no other.
+	// isChange marks the few inputs that change a file, such as the ioctl of chattr. They become writes.
+	isChange bool
+	// isSecondary marks a getxattr or a check that failed for a path that exists. Those have their own limit, so that they displace no other.
 	isSecondary bool
 }
 
-// checkCall is the last call that made a statusCheck. device, inode and size are those of a regular file, or 0.
+// checkCall is the last call that made a statusCheck. device and inode are those of a regular file, or 0.
 type checkCall struct {
 	call          event.Call
 	ordinal       int
 	device, inode uint64
-	size          int64
 }
 
-func (f *fileState) addStatusCheck(input *event.Event, table *descriptor.Table) {
-	switch input.Call {
-	case unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_ACCESS, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2:
-	case unix.SYS_READLINK, unix.SYS_READLINKAT, unix.SYS_FSTAT:
-	case unix.SYS_FCNTL:
-		if locked, command := table.Get(int(input.Arguments[0])), input.Arguments[1]; locked != nil && (command == unix.F_GETLK || command == unix.F_OFD_GETLK) {
-			f.keepStatusCheck(statusCheck{namespace: LockNamespace, path: locked.Path, isOrderOnly: true}, checkCall{call: input.Call, device: locked.Device, inode: locked.Inode})
-		}
-		return
-	case unix.SYS_GETXATTR, unix.SYS_LGETXATTR:
-		if errno := input.GetErrno(); errno == 0 || errno == unix.ENODATA || errno == unix.ENOENT {
-			f.keepStatusCheck(statusCheck{path: listPaths(input, table)[0], state: protocol.NewExistence(errno != unix.ENOENT).State, isOrderOnly: true, isSecondary: true}, checkCall{call: input.Call})
-		}
-		return
-	case unix.SYS_LSEEK:
-		if input.Arguments[2] == unix.SEEK_END && input.GetErrno() == 0 {
-			f.checkSize(table.Get(int(input.Arguments[0])), input.Result-int64(input.Arguments[1]), input.Call)
-		}
-		return
-	case unix.SYS_INOTIFY_ADD_WATCH:
-		if watcher := table.Get(int(input.Arguments[0])); watcher != nil && input.GetErrno() == 0 {
-			if f.watchedPaths == nil {
-				f.watchedPaths = map[watchID]string{}
-			}
-			f.watchedPaths[watchID{watcher.ID, int32(input.Result)}] = table.ResolvePath(unix.AT_FDCWD, string(input.Buffers.Find(event.RolePath)))
-		}
-		return
-	case unix.SYS_GETDENTS, unix.SYS_GETDENTS64:
-		if listed := table.Get(int(input.Arguments[0])); listed != nil && input.GetErrno() == 0 {
-			f.keepStatusCheck(statusCheck{path: listed.Path, state: protocol.StateExists, isListing: true}, checkCall{call: input.Call})
-		}
-		return
-	default:
+func (f *fileState) addInput(input *event.Event, table *descriptor.Table) {
+	effects := input.GetEffects()
+	if effects.Paths[0] == event.FileNone && effects.File == event.FileNone {
 		return
 	}
+	f.kernelUse.network = table.GetNetworkNamespace()
+	switch effect, description := input.GetFileEffect(), table.Get(int(input.Arguments[0])); {
+	case effect == event.FileQueryLock && description != nil:
+		f.keepDescriptorCheck(statusCheck{namespace: LockNamespace}, description, input.Call)
+	case effect != event.FileNone:
+		if hasSharedStatus(description) {
+			f.addDescriptorCheck(input, effect, description)
+		}
+	case effects.Paths[0] == event.FileWatch && description != nil && input.GetErrno() == 0:
+		if f.watchedPaths == nil {
+			f.watchedPaths = map[watchID]string{}
+		}
+		f.watchedPaths[watchID{description.ID, int32(input.Result)}] = table.ResolvePaths(input)[0]
+	case effects.Paths[0] != event.FileText && len(input.Buffers.Find(event.RolePath)) > 0:
+		f.addPathCheck(input, effects.Paths[0], table)
+	}
+}
+
+func (f *fileState) addPathCheck(input *event.Event, effect event.FileEffect, table *descriptor.Table) {
 	errno := input.GetErrno()
-	switch parsed := parseCheckCall(input); {
-	case errno == unix.EACCES && len(input.Buffers.Find(event.RolePath)) > 0: // as access reports before a chmod
-		f.keepStatusCheck(statusCheck{path: listPaths(input, table)[0], state: protocol.StateExists, isOrderOnly: true, isSecondary: true}, parsed)
-	case errno != 0 && errno != unix.ENOENT:
-	case len(input.Buffers.Find(event.RolePath)) > 0:
-		f.keepStatusCheck(statusCheck{path: listPaths(input, table)[0], state: protocol.NewExistence(errno == 0).State,
-			isOrderOnly: input.Call == unix.SYS_READLINK || input.Call == unix.SYS_READLINKAT}, parsed)
-	case parsed.inode != 0: // an empty path names a descriptor
-		f.checkSize(table.Get(int(input.Arguments[0])), parsed.size, input.Call)
-	}
-}
-
-// checkSize keeps the check of a descriptor if it shows another size than the open or the last check did, as `tail -f` awaits.
-func (f *fileState) checkSize(description *descriptor.Description, size int64, call event.Call) {
-	if description == nil || description.Kind != descriptor.KindFile || description.Stream > descriptor.Stdin {
+	showsExistence := errno == 0 || errno == unix.ENOENT
+	showsStatus := slices.Contains(pathErrors, errno) || errno == unix.EINVAL && effect == event.FileReadLink
+	if !showsExistence && !showsStatus {
 		return
 	}
-	if previous, isKnown := f.sizes[description.ID]; isKnown && size != previous {
-		f.keepStatusCheck(statusCheck{path: description.Path, state: protocol.StateUnknown, isOrderOnly: true}, checkCall{call: call, device: description.Device, inode: description.Inode})
+	last := checkCall{call: input.Call}
+	if status, _ := input.GetFileStatus(); status.IsRegular() {
+		last.device, last.inode = status.Device, status.Inode
 	}
-	f.setSize(description, size)
+	isSecondary := !showsExistence || effect != event.FileCheck && effect != event.FileReadLink
+	f.keepStatusCheck(statusCheck{
+		path: table.ResolvePaths(input)[0], state: protocol.NewExistence(errno != unix.ENOENT && errno != unix.ENOTDIR).State,
+		isOrderOnly: isSecondary || effect != event.FileCheck, isSecondary: isSecondary,
+	}, last)
 }
 
-func (f *fileState) setSize(description *descriptor.Description, size int64) {
-	if f.sizes == nil {
-		f.sizes = map[descriptor.ID]int64{}
+func (f *fileState) addDescriptorCheck(input *event.Event, effect event.FileEffect, description *descriptor.Description) {
+	switch errno := input.GetErrno(); {
+	case effect == event.FileReadAttributes && (errno == 0 || errno == unix.ENODATA):
+		f.keepDescriptorCheck(statusCheck{isSecondary: true}, description, input.Call)
+	case errno != 0:
+	case effect.IsChange():
+		f.keepDescriptorCheck(statusCheck{isChange: true}, description, input.Call)
+	case effect == event.FileList:
+		f.keepStatusCheck(statusCheck{path: description.Path, state: protocol.StateExists, isListing: true}, checkCall{call: input.Call})
+	case effect == event.FileSeek && input.Arguments[2] == unix.SEEK_END:
+		status := f.statuses[description.ID]
+		status.Size = input.Result - int64(input.Arguments[1])
+		f.compareStatus(description, status, input.Call)
+	case effect == event.FileCheck:
+		if status, isValid := input.GetFileStatus(); isValid {
+			f.compareStatus(description, status, input.Call)
+		}
 	}
-	f.sizes[description.ID] = size
 }
 
-const statusSizeOffset = 48 // in struct stat
-
-func parseCheckCall(input *event.Event) checkCall {
-	const inodeOffset, modeOffset = 8, 24 // in struct stat, which starts with the device
-	const extendedModeOffset, extendedInodeOffset, extendedSizeOffset, extendedDeviceOffset, minStatusSize = 28, 32, 40, 136, 144
-	parsed, status, order := checkCall{call: input.Call}, input.Buffers.Find(event.RoleStruct), binary.LittleEndian
-	switch {
-	case input.GetErrno() != 0 || len(status) < minStatusSize:
-	case input.Call != unix.SYS_STATX && order.Uint16(status[modeOffset:])&unix.S_IFMT == unix.S_IFREG:
-		parsed.device, parsed.inode = order.Uint64(status), order.Uint64(status[inodeOffset:])
-		parsed.size = int64(order.Uint64(status[statusSizeOffset:]))
-	case input.Call == unix.SYS_STATX && order.Uint16(status[extendedModeOffset:])&unix.S_IFMT == unix.S_IFREG:
-		parsed.device, parsed.inode = unix.Mkdev(order.Uint32(status[extendedDeviceOffset:]), order.Uint32(status[extendedDeviceOffset+4:])), order.Uint64(status[extendedInodeOffset:])
-		parsed.size = int64(order.Uint64(status[extendedSizeOffset:]))
+// compareStatus keeps the check of a descriptor unless it shows what the open or the last check did. `tail -f` awaits
+// another size that way, and the holder of a lock file another link count. A removal writes the path, so that is the key.
+func (f *fileState) compareStatus(description *descriptor.Description, status event.FileStatus, call event.Call) {
+	if status != f.statuses[description.ID] {
+		f.keepDescriptorCheck(statusCheck{}, description, call)
+		f.setStatus(description, status)
 	}
-	return parsed
+}
+
+func (f *fileState) setStatus(description *descriptor.Description, status event.FileStatus) {
+	if f.statuses == nil {
+		f.statuses = map[descriptor.ID]event.FileStatus{}
+	}
+	f.statuses[description.ID] = status
+}
+
+func (f *fileState) keepDescriptorCheck(check statusCheck, description *descriptor.Description, call event.Call) {
+	check.path, check.isOrderOnly = description.Path, true
+	f.keepStatusCheck(check, checkCall{call: call, device: description.Device, inode: description.Inode})
 }
 
 func (f *fileState) keepStatusCheck(check statusCheck, last checkCall) {
@@ -160,13 +158,20 @@ func (d *Decoder) emitStatusChecks(entry *event.Event, made *access.Access) {
 			continue
 		}
 		isByName := check.state != protocol.StateUnknown
-		if !isByName && check.namespace == "" && made != nil && made.Description != nil && made.Description.Path == check.path && (made.IsReceive() || made.IsSend()) {
+		if !isByName && check.namespace == "" && !check.isChange && made != nil && made.Description != nil && made.Description.Path == check.path && (made.IsReceive() || made.IsSend()) {
 			continue // that access gets the edge
 		}
-		files.use = FileUse{Device: last.device, Inode: last.inode, IsByName: isByName, IsListing: check.isListing, IsOrderOnly: check.isOrderOnly, ShowsChange: isByName && files.updateState(check)}
+		files.use = FileUse{
+			Device: last.device, Inode: last.inode, IsCheck: true, IsByName: isByName, IsListing: check.isListing,
+			IsOrderOnly: check.isOrderOnly, ShowsChange: isByName && files.updateState(check),
+		}
 		files.request.IsBlocking = check.namespace != "" // so that it follows a release during the interval
-		files.addOperation(protocol.KindRead, check.namespace, check.path, check.state)
-		d.emitFileRequest(last.call, entry.Access, d.lastTime+1, entry.Time-1)
+		if check.isChange {
+			files.addOperation(protocol.KindWrite, "", check.path, protocol.StateExists)
+		} else {
+			files.addOperation(protocol.KindRead, check.namespace, check.path, check.state)
+		}
+		d.emitFileRequest(d.getInputSpan(last.call, entry))
 	}
 	if clear(files.statusChecks); files.checkCount > maxReusedCheckCount { // each later pass would take the time of its largest size
 		files.statusChecks, files.checkCount = map[statusCheck]checkCall{}, 0

@@ -10,6 +10,8 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/model/event"
 )
 
@@ -88,6 +90,11 @@ func IdentifyScript(script *event.Script) {
 	}
 	if script.PID == 0 {
 		script.PID = uint32(os.Getpid()) // the agent compares it with the PID in its own namespace
+	}
+	var namespace unix.Stat_t
+	if script.NetworkNamespace == 0 {
+		_ = unix.Stat("/proc/self/ns/net", &namespace) // the inode stays 0, which means unknown
+		script.NetworkNamespace = uint32(namespace.Ino)
 	}
 }
 

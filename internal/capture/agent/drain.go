@@ -135,9 +135,10 @@ func (a *Agent) readEvents(p *process, maxSize int64) (isDrained bool) {
 			s.run.addRange(p)
 			a.markPending(s.run)
 		}
+		p.encoder.Tracker = s.trackers.GetTracker(p.source.Number, e)
 		p.encoder.Append(e)
 		s.run.batch.addEvent(e)
-		if !p.code.hasDescriptors() {
+		if !p.code.hasDescriptors() && !p.encoder.Tracker.HasNetlinkSocket() {
 			a.transcodeRecords(p)
 		}
 	}

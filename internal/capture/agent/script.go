@@ -18,6 +18,7 @@ import (
 	"reprise/internal/capture/segment"
 	"reprise/internal/capture/sites"
 	"reprise/internal/model/event"
+	"reprise/internal/model/resource"
 )
 
 // Each script has two files in the ring directory, named by its ID.
@@ -60,6 +61,7 @@ type script struct {
 	trimTime           time.Time
 	chunkLimit         int
 	recordedSize       int64
+	trackers           resource.ScriptTrackers
 	references         referenceState
 }
 

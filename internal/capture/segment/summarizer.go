@@ -17,6 +17,9 @@ const elementSize = 48
 
 // summarizer derives a Range from its events.
 type summarizer struct {
+	// Tracker may be set to one that has seen the earlier ranges of the process.
+	Tracker *resource.Tracker
+
 	summary     Range
 	summarySize int // an upper bound on the encoded lists of summary
 	blobs       map[event.Hash]bool
@@ -26,15 +29,17 @@ type summarizer struct {
 func (s *summarizer) addEvent(e *event.Event) {
 	summary := &s.summary
 	summary.EventCount++
+	if s.Tracker == nil {
+		s.Tracker = &resource.Tracker{}
+	}
+	s.Tracker.ApplyEvent(e, s.addUse)
 	switch e.Kind {
 	case event.KindEntry:
 		summary.NextAccessCount = e.Access
 		s.addEntry(e)
-		s.addUses(e)
 	case event.KindExit:
 		s.addExit(e)
 	case event.KindInput, event.KindGap:
-		s.addUses(e)
 		if e.Call == event.CallUnrecordedExec {
 			s.addExec(Exec{EventIndex: e.Index, Phase: ExecUnrecorded})
 		}
@@ -129,11 +134,7 @@ func (s *summarizer) addPeer(sockaddr []byte) {
 	s.summarySize += 1 + len(address)
 }
 
-func (s *summarizer) addUses(e *event.Event) {
-	for use := range resource.ListUses(e) {
-		s.addPeer([]byte(use.Encode()))
-	}
-}
+func (s *summarizer) addUse(use resource.Use) { s.addPeer([]byte(use.Encode())) }
 
 func (s *summarizer) addBlob(hash event.Hash) {
 	if s.blobs == nil {

@@ -54,6 +54,8 @@ func (t *Table) ApplyInput(input *event.Event) {
 		t.mapSemaphore(uint64(input.Result), t.Get(int(input.Arguments[4])))
 	case input.Call == unix.SYS_MUNMAP:
 		delete(t.semaphoreFiles, input.Arguments[0])
+	case input.Call == unix.SYS_SETNS:
+		t.applyNamespaceChange(input)
 	case input.Call == unix.SYS_SETSID:
 		t.isSessionLeader, t.controllingTerminal = true, nil
 	}
@@ -74,7 +76,7 @@ func (t *Table) ApplyExit(entry, exit *event.Event) {
 	case event.DescriptorOpen:
 		t.applyOpen(entry, exit)
 	case event.DescriptorSocket:
-		t.create(entry, result, describeSocket(entry))
+		t.create(entry, result, t.describeSocket(entry))
 	case event.DescriptorAccept:
 		t.applyAccept(entry, exit)
 	case event.DescriptorEpoll:
@@ -90,7 +92,7 @@ func (t *Table) ApplyExit(entry, exit *event.Event) {
 	case event.DescriptorPipe:
 		t.createPair(entry, exit, Description{Kind: KindPipe})
 	case event.DescriptorSocketPair:
-		t.createPair(entry, exit, describeSocket(entry))
+		t.createPair(entry, exit, t.describeSocket(entry))
 	case event.DescriptorDuplicate, event.DescriptorReplace:
 		if result != number {
 			t.install(result, t.getHandle(number), entry.SetsCloseOnExec())
@@ -169,9 +171,9 @@ func (t *Table) createPair(entry, exit *event.Event, description Description) {
 	}
 }
 
-func describeSocket(entry *event.Event) Description {
+func (t *Table) describeSocket(entry *event.Event) Description {
 	socketType := int(entry.Arguments[1]) &^ (unix.SOCK_CLOEXEC | unix.SOCK_NONBLOCK)
-	return Description{Kind: KindSocket, Family: int(entry.Arguments[0]), SocketType: socketType}
+	return Description{Kind: KindSocket, Family: int(entry.Arguments[0]), SocketType: socketType, Protocol: int(entry.Arguments[2]), Network: t.network}
 }
 
 func (t *Table) updateLocalAddress(number int, exit *event.Event) {

@@ -92,6 +92,9 @@ type Description struct {
 	SocketType    int
 	Local, Remote Address
 	IsAccepted    bool
+	// Protocol is the third argument of socket, and Network the namespace in which that was called.
+	Protocol int
+	Network  NetworkNamespace
 	// MayBroadcast says that SO_BROADCAST has been set.
 	MayBroadcast bool
 	// PeerPID is the process that connected to an accepted Unix socket.

@@ -45,6 +45,7 @@ type Table struct {
 	semaphoreFiles      map[uint64]*Description // by address
 	controllingTerminal *Description
 	isSessionLeader     bool
+	network             NetworkNamespace
 }
 
 // NewTable returns the table with which a script's first process starts.
@@ -82,6 +83,7 @@ func NewTable(processIndex int, script *event.Script) *Table {
 func (t *Table) Fork(childIndex int, childPID uint32) *Table {
 	child := &Table{processIndex: int32(childIndex), pid: childPID, workingDirectory: t.workingDirectory, slots: make([]slot, len(t.slots)), outputs: t.outputs}
 	child.controllingTerminal, child.semaphoreFiles = t.controllingTerminal, maps.Clone(t.semaphoreFiles)
+	child.network = t.network
 	clones := map[*handle]*handle{}
 	for number, parentSlot := range t.slots {
 		if parentSlot.handle == nil {

@@ -16,6 +16,7 @@ type Effects struct {
 	Paths [MaxPathCount]FileEffect
 	// File is the effect on the file of the descriptor in argument 0. If the call has a path too, it applies when that is empty.
 	File       FileEffect
+	Tables     TableUse
 	Descriptor DescriptorEffect
 	Process    ProcessEffect
 	Wait       WaitKind

@@ -39,6 +39,8 @@ type Script struct {
 	Descriptors      []Inherited       `json:"descriptors"`
 	// Processor is the encoded processor.Identity that the script saw. Release 0.1.0 stored none.
 	Processor string `json:"processor,omitempty"`
+	// NetworkNamespace is the inode of the network namespace in which the script started, or 0 if it is unknown.
+	NetworkNamespace uint32 `json:"network_namespace,omitempty"`
 	// Agent names the certificates whose streams hold the script, separated by spaces. Sealing
 	// sets it, so it is the only field that the script's host cannot choose.
 	Agent string `json:"agent,omitempty"`

@@ -55,9 +55,9 @@ var callEffects = [CallCount]Effects{
 	unix.SYS_MKDIRAT:    {Paths: paths{FileCreate}},
 	unix.SYS_MKNOD:      {Paths: paths{FileCreate}},
 	unix.SYS_MKNODAT:    {Paths: paths{FileCreate}},
-	unix.SYS_MOUNT:      {Paths: paths{FileReplace}},
-	unix.SYS_UMOUNT2:    {Paths: paths{FileReplace}},
-	unix.SYS_PIVOT_ROOT: {Paths: paths{FileLookup, FileReplace}},
+	unix.SYS_MOUNT:      {Paths: paths{FileReplace}, Tables: TableUse{Written: TableMounts}},
+	unix.SYS_UMOUNT2:    {Paths: paths{FileReplace}, Tables: TableUse{Written: TableMounts}},
+	unix.SYS_PIVOT_ROOT: {Paths: paths{FileLookup, FileReplace}, Tables: TableUse{Written: TableMounts}},
 
 	unix.SYS_CHMOD:        {Paths: paths{FileChangeStatus}},
 	unix.SYS_FCHMOD:       {File: FileChangeStatus},
@@ -122,9 +122,9 @@ var callEffects = [CallCount]Effects{
 	unix.SYS_SWAPOFF:   {Paths: paths{FileChangeStatus}},
 	unix.SYS_FLOCK:     {File: FileLock, Wait: WaitFileLock},
 
-	unix.SYS_INIT_MODULE:   {Paths: paths{FileText}},
-	unix.SYS_FINIT_MODULE:  {Paths: paths{FileText}, File: FileRead},
-	unix.SYS_DELETE_MODULE: {Paths: paths{FileText}},
+	unix.SYS_INIT_MODULE:   {Paths: paths{FileText}, Tables: TableUse{Written: TableModules}},
+	unix.SYS_FINIT_MODULE:  {Paths: paths{FileText}, File: FileRead, Tables: TableUse{Written: TableModules}},
+	unix.SYS_DELETE_MODULE: {Paths: paths{FileText}, Tables: TableUse{Written: TableModules}},
 	unix.SYS_MQ_UNLINK:     {Paths: paths{FileText}},
 	unix.SYS_ADD_KEY:       {Paths: paths{FileText, FileText}},
 	unix.SYS_REQUEST_KEY:   {Paths: paths{FileText, FileText}},
@@ -210,4 +210,29 @@ var variantEffects = map[variantKey]*Effects{
 	{unix.SYS_IOCTL, unix.FS_IOC_SETFLAGS}: {File: FileChangeStatus},
 	{unix.SYS_IOCTL, unix.FICLONE}:         {File: FileWrite},
 	{unix.SYS_IOCTL, unix.FICLONERANGE}:    {File: FileWrite},
+}
+
+func init() {
+	for use, requests := range map[TableUse][]uint32{
+		{Read: TableLinks}: {
+			unix.SIOCGIFNAME, unix.SIOCGIFINDEX, unix.SIOCGIFFLAGS, unix.SIOCGIFMETRIC, unix.SIOCGIFMTU, unix.SIOCGIFHWADDR,
+			unix.SIOCGIFTXQLEN, unix.SIOCGIFMAP, unix.SIOCGMIIPHY, unix.SIOCGMIIREG, unix.TUNGETIFF,
+		},
+		{Written: TableLinks}: {
+			unix.SIOCSIFFLAGS, unix.SIOCSIFMTU, unix.SIOCSIFHWADDR, unix.SIOCSIFTXQLEN, unix.SIOCSIFNAME, unix.SIOCADDMULTI,
+			unix.SIOCDELMULTI, unix.SIOCBRADDBR, unix.SIOCBRDELBR, unix.SIOCBRADDIF, unix.SIOCBRDELIF,
+			unix.TUNSETIFF, unix.TUNSETPERSIST, unix.TUNSETOWNER, unix.TUNSETGROUP,
+		},
+		{Read: TableAddresses}:    {unix.SIOCGIFCONF, unix.SIOCGIFADDR, unix.SIOCGIFDSTADDR, unix.SIOCGIFBRDADDR, unix.SIOCGIFNETMASK},
+		{Written: TableAddresses}: {unix.SIOCSIFADDR, unix.SIOCDIFADDR, unix.SIOCSIFDSTADDR, unix.SIOCSIFBRDADDR, unix.SIOCSIFNETMASK},
+		{Written: TableRoutes}:    {unix.SIOCADDRT, unix.SIOCDELRT},
+		{Read: TableNeighbors}:    {unix.SIOCGARP},
+		{Written: TableNeighbors}: {unix.SIOCSARP, unix.SIOCDARP},
+		// Its queries count as changes, like those of generic netlink.
+		{Written: TableGenericNetlink}: {unix.SIOCETHTOOL},
+	} {
+		for _, request := range requests {
+			variantEffects[variantKey{unix.SYS_IOCTL, request}] = &Effects{Tables: use}
+		}
+	}
 }

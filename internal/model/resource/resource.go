@@ -1,4 +1,4 @@
-// Package resource names, in 8 bytes each, the files and bound addresses that a process has used.
+// Package resource names, in 8 bytes each, the files, bound addresses and kernel tables that a process has used.
 //
 // Retention keeps a run that shared one with a failure, and has to decide that from segment headers.
 // A header is written without the process's working directory or its host's mounts, so a file is named by
@@ -23,6 +23,7 @@ import (
 
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
+	"reprise/internal/model/kernelstate"
 )
 
 // Use is one use of a resource. From the lowest bit: flagWrite, flagListing, 16 bits of the hash of the
@@ -49,7 +50,7 @@ var (
 	// These are under systemPrefixes, but hold configuration and state.
 	localDataPrefixes = []string{"/usr/local/etc/", "/usr/local/var/"}
 	// Neither reads nor writes of these count.
-	privatePrefixes = []string{"/proc/", "/sys/", "/dev/null", "/dev/zero", "/dev/pts/", "/dev/ptmx", "/dev/std", "/dev/fd/", "/dev/urandom", "/dev/random"}
+	privatePrefixes = []string{"/dev/null", "/dev/zero", "/dev/pts/", "/dev/ptmx", "/dev/std", "/dev/fd/", "/dev/urandom", "/dev/random"}
 )
 
 func hashName(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) | 1 }
@@ -79,6 +80,11 @@ func newFileUse(name string, flags Use) (use Use, isCounted bool) {
 		return 0, false
 	}
 	name = path.Clean(name)
+	if kernelstate.IsKernelPath(name) {
+		if _, isSetting := kernelstate.ClassifyPath(name); !isSetting {
+			return 0, false
+		}
+	}
 	return newUse(path.Base(name), path.Base(path.Dir(name)), flags), true
 }
 
@@ -100,47 +106,69 @@ func NewPeerUse(peer string) (use Use, isCounted bool) {
 	return newFileUse(peer, 0)
 }
 
-// getFlags returns how the call of an Entry or Input uses its paths.
-func getFlags(e *event.Event) (flags Use, isCounted bool) {
-	var openFlags uint64
-	switch e.Call {
-	case unix.SYS_OPEN:
-		openFlags = e.Arguments[1]
-	case unix.SYS_OPENAT:
-		openFlags = e.Arguments[2]
-	case unix.SYS_STAT, unix.SYS_LSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_ACCESS, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2,
-		unix.SYS_READLINK, unix.SYS_READLINKAT, unix.SYS_CHDIR, unix.SYS_EXECVE, unix.SYS_EXECVEAT:
-	case unix.SYS_CREAT, unix.SYS_OPENAT2, unix.SYS_TRUNCATE, unix.SYS_RENAME, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_LINK, unix.SYS_LINKAT,
-		unix.SYS_SYMLINK, unix.SYS_SYMLINKAT, unix.SYS_UNLINK, unix.SYS_UNLINKAT, unix.SYS_MKDIR, unix.SYS_MKDIRAT, unix.SYS_RMDIR, unix.SYS_MKNOD, unix.SYS_MKNODAT,
-		unix.SYS_CHMOD, unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_CHOWN, unix.SYS_LCHOWN, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT:
-		return flagWrite, true
+// getFlags returns how the call of an Entry or Input uses a path on which it has effect.
+func getFlags(e *event.Event, effect event.FileEffect) Use {
+	switch openFlags := e.GetOpenFlags(); {
+	case effect.IsChange(), effect == event.FileLink, openFlags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) != 0:
+		return flagWrite
+	case effect == event.FileWatch, openFlags&unix.O_DIRECTORY != 0:
+		return flagListing
 	default:
-		return 0, false
+		return 0
 	}
-	switch {
-	case openFlags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) != 0:
-		return flagWrite, true
-	case openFlags&unix.O_DIRECTORY != 0:
-		return flagListing, true
+}
+
+// appendTableUses names each table without its host or namespace, as a file is named without its mount.
+func appendTableUses(uses []Use, tables event.TableUse) []Use {
+	const parent = "/kernel" // no directory has that name
+	if tables == (event.TableUse{}) {
+		return uses
 	}
-	return 0, true
+	for table, isWritten := range kernelstate.AllTables(tables) {
+		use := newUse("/"+table.Name, parent, 0)
+		if isWritten {
+			use |= flagWrite
+		}
+		uses = append(uses, use)
+	}
+	return uses
+}
+
+func appendPathUses(uses []Use, name string, flags Use) []Use {
+	if use, isCounted := newFileUse(name, flags); isCounted {
+		return append(uses, use)
+	}
+	if !kernelstate.IsKernelPath(name) {
+		return uses
+	}
+	tables, _ := kernelstate.ClassifyPath(path.Clean(name))
+	if flags&flagWrite != 0 {
+		return appendTableUses(uses, event.TableUse{Written: tables})
+	}
+	return appendTableUses(uses, event.TableUse{Read: tables})
+}
+
+func appendUses(uses []Use, e *event.Event) []Use {
+	if e.Call == unix.SYS_BIND {
+		if use, isCounted := newAddressUse(descriptor.ParseAddress(e.Buffers.Find(event.RolePeerAddress)), flagWrite); isCounted {
+			return append(uses, use)
+		}
+	}
+	for _, listed := range e.ListPaths() {
+		if len(listed.Name) > 0 {
+			uses = appendPathUses(uses, string(listed.Name), getFlags(e, listed.Effect))
+		}
+	}
+	return appendTableUses(uses, kernelstate.ClassifyCall(e))
 }
 
 // ListUses returns the uses of an Entry or an Input. A call that fails counts too, since a race may be why it did.
 func ListUses(e *event.Event) iter.Seq[Use] {
 	return func(yield func(Use) bool) {
-		if e.Call == unix.SYS_BIND {
-			if use, isCounted := newAddressUse(descriptor.ParseAddress(e.Buffers.Find(event.RolePeerAddress)), flagWrite); isCounted {
-				yield(use)
-			}
-		} else if flags, isCounted := getFlags(e); isCounted {
-			for role, name := range e.Buffers.All() {
-				if role != event.RolePath {
-					continue
-				}
-				if use, isCounted := newFileUse(string(name), flags); isCounted && !yield(use) {
-					return
-				}
+		var storage [event.MaxPathCount]Use
+		for _, use := range appendUses(storage[:0], e) {
+			if !yield(use) {
+				return
 			}
 		}
 	}

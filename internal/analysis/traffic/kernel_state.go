@@ -1,0 +1,199 @@
+package traffic
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+	"reprise/internal/model/kernelstate"
+)
+
+// This file turns the uses of the kernel's configuration into requests. The key is a whole table, such as the routes
+// of one network namespace, since a dump, a lookup and the validation of a change all depend on many entries.
+
+// routingErrors are those that a change of links, addresses, routes or filters can cause.
+var routingErrors = []unix.Errno{unix.ENETUNREACH, unix.EHOSTUNREACH, unix.ENETDOWN, unix.EADDRNOTAVAIL, unix.ENODEV, unix.EPERM, unix.EACCES}
+
+// kernelUse is what one call, or the inputs between two accesses, did to the kernel's configuration.
+type kernelUse struct {
+	event.TableUse
+	network descriptor.NetworkNamespace
+	// setting is the path of a file in /proc/sys or /sys that is in no table, or "".
+	setting          string
+	isSettingWritten bool
+}
+
+// netlinkChange is a change whose acknowledgment may follow.
+type netlinkChange struct {
+	use    kernelUse
+	span   callSpan
+	socket descriptor.ID
+}
+
+// kernelState is the part of a Decoder that follows the kernel's configuration.
+type kernelState struct {
+	localRequest
+	// inputUses has the uses by the inputs since the last access, and inputCall the last such input.
+	inputUses []kernelUse
+	inputCall event.Call
+	// change is nil unless the last accesses were its send and peeks at its socket.
+	change *netlinkChange
+	// awaitsReply is true if the last netlink transfer was a send.
+	awaitsReply bool
+	// hasRoute is true if the last use of an Internet socket had no routing error.
+	hasRoute bool
+}
+
+func isNetlinkSocket(description *descriptor.Description) bool {
+	return description.IsSocket() && description.Family == unix.AF_NETLINK
+}
+
+// addKernelPath notes an operation on a file in /proc or /sys.
+func (u *kernelUse) addKernelPath(kind protocol.Kind, path string) {
+	switch tables, isSetting := kernelstate.ClassifyPath(path); {
+	case isSetting:
+		u.setting, u.isSettingWritten = path, kind.IsMutation()
+	case kind.IsMutation():
+		u.Written |= tables
+	default:
+		u.Read |= tables
+	}
+}
+
+// addInput notes an ioctl or a socket option.
+func (k *kernelState) addInput(input *event.Event, table *descriptor.Table) {
+	use := kernelUse{TableUse: kernelstate.ClassifyCall(input), network: table.GetNetworkNamespace()}
+	if use.TableUse == (event.TableUse{}) {
+		return
+	}
+	if input.GetErrno() != 0 {
+		use.TableUse = use.ConvertToRead()
+	}
+	if socket := table.Get(int(input.Arguments[0])); socket.IsSocket() {
+		use.network = socket.Network
+	}
+	k.inputCall = input.Call
+	if last := len(k.inputUses) - 1; last >= 0 && k.inputUses[last].network == use.network {
+		k.inputUses[last].Add(use.TableUse)
+	} else {
+		k.inputUses = append(k.inputUses, use)
+	}
+}
+
+// flushKernelUses emits what precedes the Entry of an access.
+func (d *Decoder) flushKernelUses(entered *access.Access) {
+	kernel := &d.kernel
+	if kernel.change != nil && (!entered.IsReceive() || entered.Description == nil || entered.Description.ID != kernel.change.socket) {
+		d.finishNetlinkChange(false)
+	}
+	for _, use := range kernel.inputUses {
+		d.emitKernelRequest(use, d.getInputSpan(kernel.inputCall, entered.Entry))
+	}
+	kernel.inputUses = kernel.inputUses[:0]
+}
+
+// finishNetlinkChange emits the pending change, if there is one. The kernel serializes changes with one lock, so the sends of
+// a race overlap, and only the refusal shows which came second: as a read, it follows every change that began before its end.
+func (d *Decoder) finishNetlinkChange(isRefused bool) {
+	change := d.kernel.change
+	if change == nil {
+		return
+	}
+	if isRefused {
+		change.use.TableUse = change.use.ConvertToRead()
+	}
+	d.kernel.change = nil
+	d.emitKernelRequest(change.use, change.span)
+}
+
+// addNetlinkTransfer takes an access to a netlink socket. The kernel applies a request during its send.
+func (d *Decoder) addNetlinkTransfer(ctx context.Context, transfer *access.Access) error {
+	if transfer.Exit == nil {
+		return nil
+	}
+	datagram, err := transfer.ReadPayload(ctx)
+	if err != nil || len(datagram) == 0 {
+		return err
+	}
+	socket := transfer.Description
+	use, span := kernelUse{network: socket.Network}, getAccessSpan(transfer)
+	isPipelined := d.kernel.awaitsReply // the next error may then belong to an earlier request
+	d.kernel.awaitsReply = transfer.IsSend()
+	if transfer.IsReceive() {
+		var isRefusal bool
+		use.Read, isRefusal = kernelstate.ClassifyReplies(socket.Protocol, datagram)
+		if isRefusal && d.kernel.change != nil {
+			use.Read = 0 // the send is the read
+		}
+		d.finishNetlinkChange(isRefusal)
+	} else {
+		var messageCount int
+		use.TableUse, messageCount = kernelstate.ClassifyRequests(socket.Protocol, datagram)
+		if use.Written != 0 && messageCount == 1 && !isPipelined {
+			d.kernel.change = &netlinkChange{use, span, socket.ID}
+			return nil
+		}
+	}
+	d.emitKernelRequest(use, span)
+	return nil
+}
+
+// addRouteLookup takes an access to a socket. Each connect, bind and send depends on the routes and filters, but
+// only the first of a process, those that fail and the first after a failure count as reads: they can end a poll.
+func (d *Decoder) addRouteLookup(used *access.Access) {
+	socket, errno := used.Description, used.GetErrno()
+	if d.kernel.hasRoute && errno == 0 || used.Exit == nil || socket.Family != unix.AF_INET && socket.Family != unix.AF_INET6 {
+		return
+	}
+	hasFailed := slices.Contains(routingErrors, errno)
+	if !hasFailed {
+		address := descriptor.ParseAddress(used.Entry.Buffers.Find(event.RolePeerAddress)).IP.Addr()
+		// Without its namespace, a script that did nothing but connect would follow the changes of all namespaces.
+		if d.kernel.hasRoute || d.script.NetworkNamespace == 0 || !address.IsValid() || address.IsLoopback() || address.IsUnspecified() {
+			return
+		}
+	}
+	d.kernel.hasRoute = !hasFailed
+	use := kernelUse{TableUse: event.TableUse{Read: event.TableRoutes | event.TableNetfilter}, network: socket.Network}
+	d.emitKernelRequest(use, getAccessSpan(used))
+}
+
+func (d *Decoder) emitKernelRequest(use kernelUse, span callSpan) {
+	kernel := &d.kernel
+	for table, isWritten := range kernelstate.AllTables(use.TableUse) {
+		inodes := []uint32{0}
+		if table.IsPerNamespace() {
+			inodes = use.network.ListInodes(d.script)
+		}
+		for _, inode := range inodes {
+			kernel.addOperation(formatTableKey(table, inode), isWritten)
+		}
+	}
+	if use.setting != "" {
+		kernel.addOperation(use.setting, use.isSettingWritten)
+	}
+	if len(kernel.request.Operations) > 0 {
+		d.emitLocalRequest(&kernel.localRequest, KernelChannelName, FileUse{IsOrderOnly: true}, span)
+	}
+}
+
+func formatTableKey(table kernelstate.Table, namespaceInode uint32) string {
+	if namespaceInode == 0 {
+		return table.Name
+	}
+	return fmt.Sprintf("%s of net:[%d]", table.Name, namespaceInode)
+}
+
+func (k *kernelState) addOperation(key string, isWritten bool) {
+	operation := protocol.Operation{Kind: protocol.KindRead, Key: []byte(key)}
+	if isWritten {
+		operation.Kind, operation.Value.State = protocol.KindWrite, protocol.StateExists
+	}
+	k.request.Operations = append(k.request.Operations, operation)
+}

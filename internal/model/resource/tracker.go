@@ -1,0 +1,146 @@
+package resource
+
+import (
+	"maps"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+	"reprise/internal/model/kernelstate"
+)
+
+// This file has the uses that one event does not show. A descriptor that was opened for reading
+// suffices for flock, fchmod and fsetxattr, and a netlink message does not name its protocol.
+
+const (
+	maxTrackedDescriptor = 1 << 16
+	// maxEndedCount is the number of ended processes whose state is kept, since a child's events can be read after its parent's last.
+	maxEndedCount = 64
+)
+
+// Tracker follows the descriptors of one process. The zero value knows none.
+type Tracker struct {
+	// files has the read of each descriptor that was opened for reading, or 0. A close leaves it, since a stale use only keeps a run longer.
+	files []Use
+	// netlinkProtocols is indexed by descriptor.
+	netlinkProtocols map[int]int
+	// creations are the accesses that will return a descriptor.
+	creations []creation
+}
+
+type creation struct {
+	access   uint64
+	thread   uint32
+	file     Use
+	protocol int
+	// isNetlink is true if protocol is valid.
+	isNetlink bool
+}
+
+// HasNetlinkSocket reports whether ApplyEvent needs the sends without an address too.
+func (t *Tracker) HasNetlinkSocket() bool { return len(t.netlinkProtocols) > 0 }
+
+// ApplyEvent takes the next event of the process, and passes its uses to addUse, with those of ListUses.
+func (t *Tracker) ApplyEvent(e *event.Event, addUse func(Use)) {
+	if e.Kind == event.KindExit {
+		t.applyExit(e)
+		return
+	}
+	if e.Kind != event.KindEntry && e.Kind != event.KindInput {
+		return
+	}
+	var named Use
+	for named = range ListUses(e) {
+		addUse(named)
+	}
+	number := int(e.Arguments[0])
+	if effect := e.GetFileEffect(); (effect == event.FileChangeStatus || effect == event.FileLock) && t.getFile(number) != 0 {
+		addUse(t.getFile(number)&^flagListing | flagWrite)
+	}
+	protocol, isNetlink := t.netlinkProtocols[number]
+	if isNetlink && e.Call.GetSpec().Flags&event.FlagSend != 0 {
+		tables, _ := kernelstate.ClassifyRequests(protocol, e.Buffers.Find(event.RolePayload))
+		for _, use := range appendTableUses(nil, tables) {
+			addUse(use)
+		}
+	}
+	switch e.GetEffects().Descriptor {
+	case event.DescriptorOpen:
+		t.addCreation(e, creation{file: named})
+	case event.DescriptorDuplicate, event.DescriptorReplace:
+		t.addCreation(e, creation{file: t.getFile(number), protocol: protocol, isNetlink: isNetlink})
+	case event.DescriptorSocket:
+		protocol = int(e.Arguments[2])
+		t.addCreation(e, creation{protocol: protocol, isNetlink: number == unix.AF_NETLINK && kernelstate.HasTables(protocol)})
+	case event.DescriptorClose:
+		delete(t.netlinkProtocols, number)
+	default:
+	}
+}
+
+func (t *Tracker) getFile(number int) Use {
+	if number < 0 || number >= len(t.files) {
+		return 0
+	}
+	return t.files[number]
+}
+
+func (t *Tracker) addCreation(entry *event.Event, added creation) {
+	added.access, added.thread = entry.Access, entry.Thread
+	if added.file&flagWrite != 0 {
+		added.file = 0 // it is listed as written already
+	}
+	t.creations = slices.DeleteFunc(t.creations, func(other creation) bool { return other.thread == entry.Thread }) // its Exit is in a gap
+	t.creations = append(t.creations, added)
+}
+
+func (t *Tracker) applyExit(exit *event.Event) {
+	index := slices.IndexFunc(t.creations, func(pending creation) bool { return pending.access == exit.Access })
+	if index < 0 {
+		return
+	}
+	created, number := t.creations[index], int(exit.Result)
+	t.creations = slices.Delete(t.creations, index, index+1)
+	if number < 0 || number >= maxTrackedDescriptor {
+		return
+	}
+	t.files = append(t.files, make([]Use, max(number+1-len(t.files), 0))...)
+	t.files[number] = created.file
+	delete(t.netlinkProtocols, number)
+	if created.isNetlink {
+		if t.netlinkProtocols == nil {
+			t.netlinkProtocols = map[int]int{}
+		}
+		t.netlinkProtocols[number] = created.protocol
+	}
+}
+
+// ScriptTrackers holds the Tracker of each process of one script. The zero value is empty.
+type ScriptTrackers struct {
+	byNumber     map[uint32]*Tracker
+	endedNumbers []uint32
+}
+
+// GetTracker returns the tracker to which e, the next event of the process with that event.ProcessKey.Number, must be applied.
+func (s *ScriptTrackers) GetTracker(number uint32, e *event.Event) *Tracker {
+	tracker := s.byNumber[number]
+	if tracker == nil {
+		tracker = &Tracker{}
+		if parent := s.byNumber[uint32(e.Arguments[event.StartParent])]; e.Kind == event.KindStart && parent != nil {
+			tracker.files, tracker.netlinkProtocols = slices.Clone(parent.files), maps.Clone(parent.netlinkProtocols)
+		}
+		if s.byNumber == nil {
+			s.byNumber = map[uint32]*Tracker{}
+		}
+		s.byNumber[number] = tracker
+	}
+	if e.Kind == event.KindEnd {
+		s.endedNumbers = append(s.endedNumbers, number)
+	}
+	if len(s.endedNumbers) > maxEndedCount {
+		delete(s.byNumber, s.endedNumbers[0])
+		s.endedNumbers = s.endedNumbers[1:]
+	}
+	return tracker
+}

@@ -1,0 +1,35 @@
+# Order through the kernel's configuration
+
+## Problem
+
+Two scripts ran `ip route show` and then `ip route add`, and the second add failed with `EEXIST`. The index had no edge between them, so a
+replay could show the refusal before its cause and still say `reproduced`. A netlink socket has no peer address, so no decoder saw it, and
+every path in `/proc` and `/sys` was ignored. Retention would not have kept the other script's run either.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A netlink decoder, with the kernel as a hidden component | Not built. Each `getaddrinfo` would list the kernel in `peers`, and a dump is a wide request, which stops the division into periods. It covers no ioctl |
+| A key for each route, address or rule | Not built. A dump, a longest-prefix lookup and the check of a gateway read many entries, and the argument of `SIOCADDRT` is not recorded |
+| One key for each table, as requests like those to files | Chosen. All users share one clock, so a surplus edge is still a true order |
+
+`model/kernelstate` maps netlink types, ioctls and paths to eleven tables, for both the index and retention. A use of a table also reads the
+tables whose changes alter it: routes depend on addresses, and those on links.
+
+## Details that decided something
+
+- **A refusal is a read.** The kernel applies changes under one lock, so the sends of a close race overlap. As two writes they would be
+  ordered by their entries, which may be wrong. The decoder holds a change back until the next access, and emits a read if that receives an error.
+  That also covers the empty `RTM_NEWLINK` with which `ip link` probes the kernel.
+- **Namespaces.** A script's registration has the inode of its network namespace, and `setns` gives that of its descriptor. The inode after
+  `unshare` is not recorded, so such a namespace counts as its creator's, and one that is entered through `/proc/PID` counts as both. Links are one table for
+  the host, since a veth pair spans two namespaces.
+- **Implicit readers.** Every packet depends on the routes. A request for each `connect` would add five operations to it, so only the first of a process
+  counts, and those around a routing error.
+
+## Left open
+
+- Generic netlink does not mark queries, except dumps. The others count as changes.
+- A `connect` that succeeds after an earlier one of its process did is not ordered, and neither is the host name.
+- The requests only order scripts. `why`, `races` and `history` do not show them.
