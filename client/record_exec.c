@@ -14,7 +14,7 @@ struct exec_plan {
   char lines[MAX_INTERPRETER_DEPTH + 1][MAX_LINE_SIZE + 1];
   const char *arguments[2 * MAX_INTERPRETER_DEPTH +
                         3]; // what "#!" lines put in place of argv[0], last first
-  int count, gap_errno;
+  int count, gap_errno, obstacle;
   int number; // of the script's call, since a seccomp filter may kill the process at the other one
   bool is_trapped; // a filter has raised SIGSYS at the probe, which stands for the script's call
 };
@@ -127,12 +127,16 @@ static long open_program(const char *path, struct exec_plan *plan) {
         is_exec_denied(path, plan))
       break;
     long descriptor = INVOKE(SYS_open, path, O_RDONLY | O_NONBLOCK);
-    if (descriptor < 0)
-      return descriptor == -EACCES ? NOT_RECORDABLE : report_gap(plan, descriptor);
+    if (descriptor < 0 && descriptor != -EACCES)
+      return report_gap(plan, descriptor);
     long size = INVOKE(SYS_pread64, descriptor, line, MAX_LINE_SIZE, 0);
     line[size < 0 ? 0 : size] = 0;
-    if (!has_prefix(line, "#!") && !find_obstacle(descriptor, &program) &&
-        !(*program.interpreter && is_exec_denied(program.interpreter, plan)))
+    if (descriptor < 0 || (*ring->launcher.path && has_suffix(path, USER_CHANGER_SUFFIX)))
+      plan->obstacle = OBSTACLE_PRIVILEGES;
+    else
+      plan->obstacle =
+          has_prefix(line, "#!") ? OBSTACLE_FORMAT : find_obstacle(descriptor, &program);
+    if (!plan->obstacle && !(*program.interpreter && is_exec_denied(program.interpreter, plan)))
       return descriptor;
     INVOKE(SYS_close, descriptor);
     const char *interpreter, *argument;
@@ -239,6 +243,18 @@ static long execute_shim(struct record_thread *thread, int program, struct exec_
   return result == -E2BIG || result == -EFAULT ? NOT_RECORDABLE : report_gap(plan, result);
 }
 
+// The launcher starts to record the output of a privileged program, and then becomes that program.
+static void execute_launcher(struct record_thread *thread, const char *path,
+                             const uint64_t *arguments) {
+  const char *prefix[] = {(char *)ring->launcher.path, "record", CHILD_FLAG, (char *)ring->path,
+                          path};
+  size_t size = (count_strings((const char **)arguments[1]) + 1) * sizeof path;
+  if (**prefix && reserve_scratch(thread, sizeof prefix + size) &&
+      copy_checked(thread->scratch + sizeof prefix, (void *)arguments[1], size) >= 0)
+    invoke_exec(thread, SYS_execve,
+                ARGUMENTS(*prefix, memcpy(thread->scratch, prefix, sizeof prefix), arguments[2]));
+}
+
 // Returns only if the exec fails.
 OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *call) {
   bool is_relative = call->number == SYS_execveat;
@@ -246,7 +262,7 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   const char *path = (const char *)arguments[0];
   char descriptor_path[is_relative ? MAX_PATH_SIZE : 1];
   struct exec_plan plan;
-  plan.count = plan.gap_errno = plan.is_trapped = 0;
+  plan.count = plan.gap_errno = plan.obstacle = plan.is_trapped = 0;
   plan.number = call->number;
   if (is_relative && measure_checked(arguments[0], 1) == 0 && arguments[3] & AT_EMPTY_PATH &&
       read_descriptor_path(call->arguments[0], descriptor_path) > 0)
@@ -272,5 +288,7 @@ OUT_OF_LINE long execute_exec(struct record_thread *thread, const struct call *c
   if (result != NOT_RECORDABLE || plan.is_trapped)
     return plan.is_trapped ? plan.number : result;
   write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1, ARGUMENTS(plan.gap_errno), 0);
+  if (plan.obstacle == OBSTACLE_PRIVILEGES && IS_PERMITTED(HELPERS) && !has_foreign_root)
+    execute_launcher(thread, path, arguments);
   return invoke_exec(thread, call->number, call->arguments);
 }

@@ -17,6 +17,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [What ordinary tools broke](fidelity.md)
 - [What recording costs a script](recording-cost.md)
 - [Excluding a script however it starts](exclusion.md)
+- [The output and the commands of sudo](privileged-children.md)
 - [Starting under a low address space limit](low-limits.md)
 
 ## The agent

@@ -256,7 +256,7 @@ func (p *process) applyOutcome(e *event.Event, result *outcome) error {
 		if result.divergence != nil {
 			return result.divergence
 		}
-		if err := p.output.addChunk(result.chunk); err != nil {
+		if err := p.output.addChunk(result.chunk); err != nil || e.Call == event.CallRelayedOutput {
 			return err
 		}
 	}

@@ -79,7 +79,7 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	if e.Call == event.CallMappedChange {
 		return p.feedMappedChange(e)
 	}
-	if e.Call == event.CallDescriptorState {
+	if e.Call == event.CallDescriptorState || e.Call == event.CallRelayedOutput {
 		p.checks.push(check{thread: owner, event: e, kind: checkRecorded})
 		return true, nil
 	}

@@ -96,7 +96,7 @@ func (p *process) isLastOutputEvent(e *event.Event) bool {
 	if e.Call == unix.SYS_EXIT_GROUP || e.Access != p.summary.AccessCount {
 		return e.Call == unix.SYS_EXIT_GROUP
 	}
-	mayWrite := e.Call.GetSpec().Flags&event.FlagSend != 0 || e.Call.IsKernelTransfer()
+	mayWrite := !p.summary.Recorded || e.Call.GetSpec().Flags&event.FlagSend != 0 || e.Call.IsKernelTransfer()
 	return (e.Kind == event.KindExit || !mayWrite && p.children[e.Access] == nil) &&
 		!slices.ContainsFunc(p.summary.Gaps, func(gap event.Gap) bool { return gap.AccessCount != 0 })
 }

@@ -83,7 +83,9 @@ type process struct {
 	waitStatus   int64
 	streamWrites []streamWrite
 	outputLimits OutputLimits
-	files        fileHistory
+	// isOutputRelayed says that all output of the unrecorded program that the process became is recorded.
+	isOutputRelayed bool
+	files           fileHistory
 }
 
 // thread is one thread of the current program.

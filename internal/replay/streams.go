@@ -37,7 +37,7 @@ func (p *process) getOutputLimits() OutputLimits {
 		limits.OverlapCount = p.output.overlapCount
 		p.output.mutex.Unlock()
 	}
-	if p.state == StateEnded && !p.summary.Recorded {
+	if p.state == StateEnded && !p.summary.Recorded && !p.isOutputRelayed {
 		limits.HasUnrecordedStdout, limits.HasUnrecordedStderr = p.table.IsStreamInherited(descriptor.Stdout), p.table.IsStreamInherited(descriptor.Stderr)
 	}
 	return limits
@@ -92,6 +92,21 @@ func (p *process) endOutput(entry, exit *event.Event) *outcome {
 		chunk.time, chunk.endTime = start, end
 	}
 	return &outcome{chunk: chunk}
+}
+
+// acceptRelayedOutput shows the payload of an event.CallRelayedOutput once the exec that precedes it has taken effect.
+func (p *process) acceptRelayedOutput(e *event.Event, outputTime int64) error {
+	stream := p.table.Get(int(e.Arguments[0])).GetOutput()
+	if e.Arguments[0] == event.RelayEnd || stream == descriptor.NoStream {
+		p.isOutputRelayed = e.Arguments[0] == event.RelayEnd
+		return nil
+	}
+	chunk := outputChunk{e.Time, e.Time, stream, slices.Clone(e.Buffers.Find(event.RolePayload)), p.index, p.enteredCount}
+	if !p.session.options.RunsAhead {
+		return p.output.addChunk(chunk)
+	}
+	p.commits.addEvent(&event.Event{Kind: event.KindEntry, Call: e.Call}, outputTime, &outcome{chunk: chunk}) // no gate names access 0
+	return nil
 }
 
 // noteRewrittenFile sets HasRewrittenFile. The descriptor table must include the call. entry and exit are the same for an input.

@@ -159,6 +159,9 @@ func (p *process) acceptEvent(verified *check) error {
 	e, owner := verified.event, verified.thread
 	p.recordedTime = max(p.recordedTime, e.Time)
 	entry, outputTime := &owner.verifiedEntry, p.limitOutputTime(p.recordedTime)
+	if e.Call == event.CallRelayedOutput {
+		return p.acceptRelayedOutput(e, outputTime)
+	}
 	var result *outcome
 	switch e.Kind {
 	case event.KindEntry:

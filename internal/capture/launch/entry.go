@@ -150,8 +150,18 @@ func simulateReservations(handler uintptr) (isActive bool) {
 // With an adjustment of 0, nice is execvp(3) and the exit statuses of env(1). The linker initializes these.
 var nicePath, niceAdjustment, endOfOptions = []byte("/usr/bin/nice\x00"), []byte("-n0\x00"), []byte("--\x00")
 
+// ChildFlag starts `reprise record --child RING PATH ARGV...`, which the shim executes in place of a privileged program.
+const ChildFlag = "--child"
+
+const childPathIndex = 4
+
 // execWithoutRuntime runs the command of `reprise record` unrecorded. It returns only if there is none.
 func execWithoutRuntime(stack *initialStack, lowLimit string) {
+	if stack.getArgumentCount() > childPathIndex && stack.getArgument(2) == ChildFlag {
+		_ = inherited.exec(stack[1+childPathIndex], &stack[2+childPathIndex], unsafe.SliceData(inherited.environment))
+		writeMessage(standardError, messagePrefix, "cannot execute ", stack.getArgument(childPathIndex))
+		unix.RawSyscallNoError(unix.SYS_EXIT_GROUP, ExitNotRecorded, 0, 0)
+	}
 	index, isRequired := findCommand(stack)
 	if index >= stack.getArgumentCount() {
 		return

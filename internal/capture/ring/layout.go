@@ -37,6 +37,9 @@ const (
 	FileSize        = HeaderSize + ChunkCount*ChunkSize
 )
 
+// RelayCount bounds the relays that one script has at a time.
+const RelayCount = 64
+
 // Header is the control page. The agent allocates and initializes it, and allocates
 // chunk 0, which it prepares as the claimed, open and empty first chunk of
 // event.RootProcess (Process 1, Sequence 0, PID set, ExitStatus -1, FirstRecordOffset NoRecord).
@@ -68,7 +71,8 @@ type Header struct {
 	// Allocated has the bits of the chunks that have all of their pages. Only whoever has claimed a chunk changes its bit.
 	Allocated [ChunkCount / 64]uint64
 	// Path is the ring's own, terminated by a zero byte. The shim opens it before an exec.
-	Path      [1024]byte
+	Path      [512]byte
+	Launcher  Launcher
 	TickScale TickScale
 	// Features are the event.Features that the agent supports. The shim uses those that it also has,
 	// so the two may be of different releases.
@@ -76,7 +80,8 @@ type Header struct {
 	// ScanTimeout bounds a wait for the sites of a file. The shim sets it to 0 to ask for no more.
 	ScanTimeout int64
 	// SiteTablePath and ScannerPath locate the table and the socket of a sites.Server. A zero byte ends each.
-	SiteTablePath [1024]byte
+	SiteTablePath [512]byte
+	Relays        [RelayCount]Relay
 	ScannerPath   [112]byte
 	// RootDevice and RootInode identify the agent's root directory. A process with another one
 	// writes the content of its mapped files to the ring.

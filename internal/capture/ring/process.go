@@ -24,12 +24,13 @@ type Process struct {
 	parsed    Position // of the next record; meaningless while the stream is seeking
 	delivered Position // of the next event that ReadEvent returns
 	event     event.Event
-	// isUnrecorded says that the latest record is a CallUnrecordedExec.
+	// isUnrecorded says that the latest record is a CallUnrecordedExec or a CallRelayedOutput.
 	isUnrecorded bool
 
 	damage           string // why the ring is no longer read
 	isDamageReported bool
-	hasExited        bool
+	isExitReported   bool
+	hasExited        bool // and no relay continues its events
 	observedStatus   int64
 	hasEnded         bool
 	isReleased       bool
@@ -78,12 +79,15 @@ func (p *Process) MarkExited(waitStatus int64) {
 	if p.GetWatchedPID() != p.PID && p.PID != 1 { // the status is that of another process
 		waitStatus = event.UnknownStatus
 	}
-	p.hasExited, p.observedStatus = true, waitStatus
+	p.isExitReported, p.observedStatus = true, waitStatus
 }
 
 // ReadEvent returns the next event, normalized, or nil if there is none at present. The
 // event is private memory that the caller may modify, and is valid until the next call.
 func (p *Process) ReadEvent() *event.Event {
+	if p.isExitReported && !p.hasExited {
+		p.hasExited = !p.reader.mapping.isRelayRunning(p.PID)
+	}
 	for !p.hasEnded {
 		if p.damage != "" {
 			return p.readDamagedTail()
@@ -115,7 +119,7 @@ func (p *Process) PeekRecords() []byte {
 }
 
 // SkipRecords consumes size bytes of PeekRecords, which the caller has found to be valid entries, exits
-// and inputs that end at next. None may be a CallUnrecordedExec.
+// and inputs that end at next. None may be a pseudo-call.
 func (p *Process) SkipRecords(size int, next Position) {
 	p.consume(size)
 	p.ReadSize += int64(size)
@@ -129,7 +133,7 @@ func (p *Process) acceptRecord(size int) bool {
 	p.ReadSize += int64(size)
 	e.Index = p.parsed.EventCount
 	next := Position{e.Index + 1, p.parsed.AccessCount}
-	p.isUnrecorded = e.Call == event.CallUnrecordedExec
+	p.isUnrecorded = e.Call == event.CallUnrecordedExec || e.Call == event.CallRelayedOutput
 	switch e.Kind {
 	case event.KindEntry:
 		if next.AccessCount++; e.Access != next.AccessCount {

@@ -41,6 +41,8 @@ const ThreadsVariable = "REPRISE_THREADS"
 type Restrictions struct {
 	Exclusion []ring.AutomatonState
 	Denied    Capabilities
+	// Launcher is nil if nothing of a privileged program may be recorded.
+	Launcher *ring.Launcher
 }
 
 // ExecRecorded replaces the calling process by the program at path, which records
@@ -55,6 +57,9 @@ func ExecRecorded(image *os.File, ringPath string, restrictions Restrictions, pa
 	}
 	if err == nil {
 		err = ring.SetExclusion(ringDescriptor, restrictions.Exclusion)
+	}
+	if err == nil && restrictions.Launcher != nil {
+		err = ring.SetLauncher(ringDescriptor, restrictions.Launcher)
 	}
 	if err == nil && os.Getenv(ThreadsVariable) == "parallel" {
 		err = ring.SetParallelThreads(ringDescriptor)

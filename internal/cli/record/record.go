@@ -60,6 +60,9 @@ func init() {
 	if len(os.Args) < 2 || os.Args[1] != CommandName {
 		return
 	}
+	if len(os.Args) > 2 {
+		runInternalCommand(os.Args[2], os.Args[3:])
+	}
 	flags, argv, err := parseArguments(os.Args[2:])
 	if err != nil {
 		return
@@ -183,11 +186,12 @@ func (f *Flags) checkPrograms(argv []string) error {
 	return nil
 }
 
-func findRestrictions(policy *config.Policy) (restrictions shim.Restrictions, err error) {
+func findRestrictions(policy *config.Policy, run string) (restrictions shim.Restrictions, err error) {
 	restrictions.Exclusion, err = ring.CompileAutomaton(policy.BuildExclusionExpression())
 	if err != nil {
 		return restrictions, fmt.Errorf("recording.exclude is too long: %w", err)
 	}
+	restrictions.Launcher = describeLauncher(policy, run)
 	restrictions.Denied, err = shim.FindDeniedCapabilities()
 	return restrictions, err
 }
@@ -211,7 +215,7 @@ func (f *Flags) execRecorded(loadConfiguration func() (*config.Config, error), s
 	var image *os.File
 	var restrictions shim.Restrictions
 	var imageError, programError, restrictionError error
-	preparation.Go(func() { restrictions, restrictionError = findRestrictions(&configuration.Recording) })
+	preparation.Go(func() { restrictions, restrictionError = findRestrictions(&configuration.Recording, script.Run) })
 	preparation.Go(func() { image, imageError = shim.RecordImage.Open() })
 	preparation.Go(func() { programError = f.checkPrograms(script.Argv) })
 	startTime := time.Now()

@@ -76,10 +76,16 @@ const (
 	// for the working directory; its flags as for open; its socket type; 1 if accept created it; 1 if it may have transferred
 	// bytes. RoleFileStatus is empty if it is closed. RoleFilePath, RoleLocalAddress and RoleRemoteAddress describe it.
 	CallDescriptorState
+	// CallRelayedOutput is an input that has a Time and follows CallUnrecordedExec: the program, or a descendant, wrote RolePayload to a
+	// standard stream of the script. Argument: a descriptor of that stream before the exec, or RelayEnd if all such output has preceded.
+	CallRelayedOutput
 
 	// CallCount bounds the call numbers.
 	CallCount
 )
+
+// RelayEnd is an argument of CallRelayedOutput. The standard input is never relayed.
+const RelayEnd = 0
 
 // ParallelScope says for how long a thread gives up the run lock while it executes the script.
 type ParallelScope uint64

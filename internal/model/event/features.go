@@ -51,6 +51,8 @@ const (
 	FeatureProbedCalls
 	// FeatureSentFiles says that the shim keeps a connection to the agent in a container, and sends it the files that it cannot open.
 	FeatureSentFiles
+	// FeatureRelayedOutput says that the agent waits for the CallRelayedOutput events of a process that has ended.
+	FeatureRelayedOutput
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

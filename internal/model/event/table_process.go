@@ -37,6 +37,7 @@ func defineLifecycle() {
 	defineInput(CallCheckpoint, "checkpoint", "")
 	defineInput(CallDescriptorState, "descriptor_state", "diiii")
 	defineInput(CallUnrecordedExec, "unrecorded_exec", "i")
+	specs[CallRelayedOutput] = newSpec("relayed_output", "d", FlagTimed)
 	specs[CallUnsupported] = newSpec("unsupported", "iaa", FlagBlocking)
 }
 

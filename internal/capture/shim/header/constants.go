@@ -188,6 +188,7 @@ var constants = []constant{
 	{"QUERY_EXTENSION", config.QueryExtension},
 	{"QUERY_END", config.QueryEnd},
 	{"SOURCED_EXCLUDED_SCRIPT", event.SourcedExcludedScript},
+	{"RELAY_COUNT", ring.RelayCount},
 	{"RING_FILE_SIZE", ring.FileSize},
 	{"DESCRIPTOR_STREAM", uint64(encodeBits(descriptorFlags{Stdout: true, Stderr: true}))},
 	{"NO_PROGRAM", shim.NoProgram},

@@ -66,6 +66,7 @@ var handlers = []handler{
 
 	{function: "execute_clone", calls: []event.Call{unix.SYS_CLONE, event.CallThreadCreate, unix.SYS_FORK, unix.SYS_VFORK}},
 	{function: "execute_thread_setting", calls: []event.Call{unix.SYS_SET_TID_ADDRESS, unix.SYS_SET_ROBUST_LIST}},
+	{function: "execute_child_wait", calls: []event.Call{unix.SYS_WAIT4, unix.SYS_WAITID}},
 	{function: "execute_exit", calls: []event.Call{unix.SYS_EXIT, unix.SYS_EXIT_GROUP}},
 
 	{function: "get_reported_result", calls: []event.Call{event.CallPreempt, event.CallResume, event.CallFault, event.CallParallel,

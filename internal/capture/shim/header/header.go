@@ -41,6 +41,8 @@ func Generate() []byte {
 	writeStruct[launch.SignalAction](output, "action")
 	writeStruct[shim.Parameters](output, "parameters")
 	writeStruct[ring.OutputStream](output, "output_stream")
+	writeStruct[ring.Launcher](output, "launcher")
+	writeStruct[ring.Relay](output, "relay")
 	writeStruct[ring.TickScale](output, "tick_scale")
 	writeStruct[ring.Header](output, "ring_header")
 	writeStruct[ring.AutomatonState](output, "automaton_state")

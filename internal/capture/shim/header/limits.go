@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/capture/launch"
 	"reprise/internal/capture/shim"
 	"reprise/internal/model/event"
 )
@@ -17,6 +18,8 @@ const stubSize, maxStubCount = 32, 2048
 // texts are the string constants of the shim.
 var texts = []struct{ name, value string }{
 	{"PARAMETER_PREFIX", shim.ParameterPrefix},
+	{"CHILD_FLAG", launch.ChildFlag},
+	{"USER_CHANGER_SUFFIX", "/runuser"}, // of a program that is not setuid, and whose child could not open the ring
 	{"SHIM_FILE_NAME", shim.FileName},
 	{"OWN_BUILD_PATH", "path\t" + shim.MainPackage + "\n"},
 	{"INSTALLED_FILE_PREFIX", "/usr/"},
@@ -74,6 +77,7 @@ var limits = []constant{
 	{"MAX_DESCRIBED_DESCRIPTOR_COUNT", 16 << 10},
 	{"LOW_DESCRIPTOR_LIMIT", 16},
 	{"MAX_SHIM_SIZE", 256 << 10},
+	{"RELAY_TIMEOUT", uint64(2 * time.Second)}, // for the output of a child that has ended
 	{"UNMOUNT_RETRY_COUNT", 25},
 	{"UNMOUNT_RETRY_INTERVAL", uint64(10 * time.Millisecond)},
 

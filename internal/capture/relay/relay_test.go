@@ -1,0 +1,108 @@
+package relay_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+)
+
+const absentOutput = "ran an unrecorded program"
+
+type fixture struct {
+	*testcluster.Cluster
+	// directory has setuid-sh, a setuid copy of the shell.
+	directory string
+}
+
+func newFixture(t *testing.T, tables ...string) fixture {
+	t.Helper()
+	f := fixture{testcluster.Start(t, tables...), t.TempDir()}
+	testcluster.RequireOutput(t, f.NewProgramCommand("install", "-m4755", "/bin/sh", filepath.Join(f.directory, "setuid-sh")))
+	return f
+}
+
+// runShell runs outer, in which "$@" is the command.
+func (f fixture) runShell(t *testing.T, outer string, command ...string) testcluster.Result {
+	t.Helper()
+	shell := f.NewProgramCommand("sh", append([]string{"-c", outer, "sh"}, command...)...)
+	shell.Dir = f.directory
+	return testcluster.CaptureResult(t, shell)
+}
+
+func (f fixture) recordScript(t *testing.T, outer, run, script string) testcluster.Result {
+	t.Helper()
+	return f.runShell(t, outer, f.Binary, "record", "--required", "--run", run, "--name", "main", "bash", "-c", script)
+}
+
+func TestOutputOfPrivilegedChildReplays(t *testing.T) {
+	f := newFixture(t)
+	for name, script := range map[string]string{
+		"order":    `for index in {1..10}; do echo before; ./setuid-sh -c "echo $index; exit 3"; echo status $?; done`,
+		"streams":  `./setuid-sh -c 'echo output; echo again >&3' 3>&1; ./setuid-sh -c 'echo error >&2'; ./setuid-sh -c 'echo moved' >&2; :`,
+		"large":    `./setuid-sh -c 'seq 300000'; echo end`,
+		"pipeline": `echo input | ./setuid-sh -c 'cat; printf unterminated' | cat; ./setuid-sh -c :; :`,
+		"identity": `trap '' HUP; (exec -a other ./setuid-sh -c "[ \$\$ = $BASHPID ] && echo \$0; ls /proc/self/fd; grep SigIgn /proc/self/status;
+			exec perl -le 'print wait'"); env -i A=b ./setuid-sh -c env; :`,
+		"signal":    `setsid -w ./setuid-sh -c 'echo last; trap "exit 7" TERM; kill 0'; echo $?`,
+		"many":      `for index in {1..70}; do ./setuid-sh -c "echo $index"; done; :`,
+		"spawn":     `/usr/bin/python3 -uc 'import subprocess; print(subprocess.call(["./setuid-sh", "-c", "echo child"]))'`,
+		"low-limit": `(ulimit -n 10; ./setuid-sh -c 'echo $0' 2>&1 | cat); :`,
+	} {
+		for index, outer := range []string{`"$@"`, `"$@" >file 2>errors; cat file; cat errors >&2`} {
+			t.Run(fmt.Sprint(name, index), func(t *testing.T) {
+				run := fmt.Sprint(name, index)
+				native := f.runShell(t, outer, "bash", "-c", script)
+				if recorded := f.recordScript(t, outer, run, script); recorded != native {
+					t.Fatalf("recorded %.300v, native %.300v", recorded, native)
+				}
+				replayed := f.RunCommand("replay", "--reveal", run)
+				if replayed.ExitStatus != 0 || replayed.Stdout != native.Stdout || !strings.HasPrefix(replayed.Stderr, native.Stderr) ||
+					strings.Contains(replayed.Stderr, absentOutput) {
+					t.Errorf("replayed %.300v, native %.300v", replayed, native)
+				}
+			})
+		}
+	}
+}
+
+func TestReplayReportsOutputThatNoRelayRecorded(t *testing.T) {
+	f := newFixture(t)
+	const killRelay = `for link in /proc/[0-9]*/fd/5; do [ $link -ef /proc/$$/fd/1 ] && pid=${link%/fd/5} && kill -9 ${pid#/proc/}; done`
+	for run, test := range map[string]struct{ outer, script, recorded, replayed string }{
+		"daemon": {`"$@"`, `mkfifo go; ./setuid-sh -c 'echo early; (read line <go; echo late) &'; echo >go`, "early\nlate\n", "early\n"},
+		"killed": {`"$@"`, `./setuid-sh -c '` + killRelay + `'; echo end`, "end\n", "end\n"},
+		"root":   {`"$@" >file; cat file`, `exec ./setuid-sh -c 'echo whole'`, "whole\n", ""},
+		"bulk":   {`"$@" | wc -c`, `./setuid-sh -c 'head -c 20000000 /dev/zero'; :`, "20000000\n", ""},
+	} {
+		if recorded := f.recordScript(t, test.outer, run, test.script); recorded.Stdout != test.recorded {
+			t.Errorf("%s: recorded %+v, expected the output %q", run, recorded, test.recorded)
+		}
+		replayed := f.RunCommand("replay", "--reveal", run)
+		if replayed.ExitStatus != 0 || strings.Trim(replayed.Stdout, "\x00") != test.replayed || !strings.Contains(replayed.Stderr, absentOutput) {
+			t.Errorf("%s: replayed %.300v, expected the output %q and a notice", run, replayed, test.replayed)
+		}
+	}
+}
+
+func TestPrivilegedChildKeepsItsTerminalAndSIGPIPE(t *testing.T) {
+	f := newFixture(t)
+	const terminal = `/usr/bin/python3 -c 'import pty, sys; pty.spawn(sys.argv[1:])' "$@"`
+	if result := f.recordScript(t, terminal, "terminal", `./setuid-sh -c '[ -t 1 ]'; echo $?`); result.Stdout != "0\r\n" {
+		t.Errorf("the result on a terminal is %+v", result)
+	}
+	if result := f.recordScript(t, `"$@" | head -n 1`, "pipe", `./setuid-sh -c 'exec yes'; echo $? >&2`); result.Stderr != "141\n" {
+		t.Errorf("the result with a closed pipe is %+v", result)
+	}
+}
+
+func TestPrivilegedChildIsNotRelayedUnderAnExclusion(t *testing.T) {
+	f := newFixture(t, "[recording]\nexclude = ['rotate_keys*']\n")
+	f.runShell(t, `echo 'echo KEY-$((6 * 7))' >rotate_keys.sh; echo 'sh rotate_keys.sh' >maintain.sh`)
+	recorded := f.recordScript(t, `"$@"`, "run", `./setuid-sh maintain.sh; echo $?`)
+	if replayed := f.RunCommand("replay", "--reveal", "run"); recorded.Stdout != "KEY-42\n0\n" || replayed.Stdout != "0\n" {
+		t.Errorf("recorded %+v and replayed %+v, expected the key only in the former", recorded, replayed)
+	}
+}

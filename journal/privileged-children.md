@@ -1,0 +1,34 @@
+# The output and the commands of sudo
+
+**Problem.** The shim cannot enter a setuid program, and another user must not get the script's ring. A script with one `sudo` step replayed without that step's output.
+
+## Output
+
+Only the last option was built; the others were rejected on paper.
+
+| Option | Why it lost |
+|---|---|
+| Record `sudo` itself when root runs it | Helps only root, saves `/etc/shadow` and sudoers, and still loses the command at its change of user |
+| Read the output file back afterwards | No help for a pipe or the journal, and a shared log has other writers, including excluded scripts |
+| A supervisor that runs the program as its child | Changes its process ID and parent, and cannot forward `SIGKILL` or `SIGSTOP` |
+| The agent copies the output | A frozen agent would block the script |
+| A relay that the shim forks | About 90 more lines of C, though it would also cover `setpriv` |
+| **The shim executes `reprise`, which starts a detached relay and becomes the program** | Chosen: 30 lines of C, and `record` already restores the inherited process state |
+
+The relay appends to the events of the program's own process, so readers need no new kind of process. Two races follow. The agent would free the chunk as soon as the program ends,
+and the parent's next write could overtake the relay. A slot in the ring's header makes both wait. The parent of a script's first process has no shim, so it could read an output file too early; that case gets no relay.
+
+In three alternating rounds, 100 runs of `sudo true` took 0.72 to 0.81 s natively and 1.60 to 1.62 s recorded.
+
+The first plan was to skip the relay if the arguments name an excluded script. But `sudo ./maintain.sh` can start one unseen. So any exclusion turns the relay off.
+
+## Commands
+
+`link_sudo` puts `reprise record` before the command. The caller gains nothing, because sudo checks the new command line as it would if the script had it.
+
+`sudo -l` alone is not enough. With `ALL, NOPASSWD: /usr/bin/id` it permits the linked command, which would then ask for a password. So a no-op is run too, which also shows that the target user reaches the same agent.
+With `ALL, !/usr/bin/id` linking would run a denied command, so the original is listed too. The setting is off by default: it changes what sudo logs, `SUDO_COMMAND`, and which `Defaults!` lines apply.
+
+Not built: linking `su -c`, and recorded edges between the caller and the linked script, which are ordered like any two scripts of a host.
+
+Tests: `internal/capture/relay`, `TestSudoInsideScriptReplays`.

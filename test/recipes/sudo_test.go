@@ -1,0 +1,65 @@
+package recipes
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+)
+
+// privateSudoScript gives the mount namespace its own /etc, in which $RULES is the policy for the user nobody.
+const privateSudoScript = `
+mkdir /opt/etc; cp -a /etc/. /opt/etc; mount --bind /opt/etc /etc
+rm -f /etc/sudoers; printf '%s\n' 'Defaults env_keep += REPRISE_HOME, !fqdn, !syslog, !mailerpath, !loglinelen, logfile=/opt/sudo.log' \
+	'root ALL=(ALL) ALL' "nobody ALL=(ALL) $RULES" >/etc/sudoers
+chmod 440 /etc/sudoers; cd /
+setpriv --reuid="$CALLER" --regid=0 --clear-groups reprise record --required --run case --name main -- bash -c "$SCRIPT"
+! grep -s 'not allowed ;.*COMMAND=/usr/local/bin/reprise' /opt/sudo.log
+`
+
+func TestSudoInsideScriptReplays(t *testing.T) {
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
+		t.Skipf("a private sudoers file needs root and a mount namespace: %v", err)
+	}
+	const link, anyCommand, step = "link_sudo = true\n", "NOPASSWD: ALL", "sudo -u daemon id -un"
+	for name, test := range map[string]struct {
+		policy, caller, rules, step, output string
+		isLinked, isAbsent                  bool
+	}{
+		"sudo":           {caller: "nobody", rules: anyCommand, step: step, output: "daemon\n"},
+		"runuser":        {caller: "root", rules: anyCommand, step: "runuser -u daemon -- id -un", output: "daemon\n"},
+		"su":             {caller: "root", rules: anyCommand, step: "su daemon -s /bin/sh -c 'id -un'", output: "daemon\n"},
+		"linked-sudo":    {policy: link, caller: "nobody", rules: anyCommand, step: step, output: "daemon\n", isLinked: true},
+		"linked-runuser": {policy: link, caller: "root", rules: anyCommand, step: "runuser -u daemon -- id -un", output: "daemon\n", isLinked: true},
+		"one-command":    {policy: link, caller: "nobody", rules: "NOPASSWD: /usr/bin/id", step: step, output: "daemon\n"},
+		"password":       {policy: link, caller: "nobody", rules: "ALL, NOPASSWD: /usr/bin/id", step: step, output: "daemon\n"},
+		"denied-command": {policy: link, caller: "nobody", rules: anyCommand + ", !/usr/bin/id", step: "! " + step},
+		"excluded":       {policy: link + "exclude = ['id']", caller: "nobody", rules: anyCommand, step: step, output: "daemon\n", isAbsent: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			home := startSharedCluster(t, "[recording]\n"+test.policy+"\n")
+			command := home.NewProgramCommand("unshare", "--mount", "--propagation", "private", "sh", "-ec", setUpScript+privateSudoScript)
+			command.Env = append(command.Env, "REPRISE="+home.Binary, "CALLER="+test.caller, "RULES="+test.rules, "SCRIPT="+test.step+"; echo $?")
+			if recorded := testcluster.RequireOutput(t, command); recorded != test.output+"0\n" {
+				t.Fatalf("the output is %q, expected %q and the status 0", recorded, test.output)
+			}
+			expected := test.output + "0\n"
+			if test.isLinked {
+				if linked := home.RequireSuccess("replay", "case", "-p", "id"); linked != test.output {
+					t.Errorf("the linked script replays %q, expected %q", linked, test.output)
+				}
+			}
+			if test.isLinked || test.isAbsent {
+				expected = "0\n"
+			}
+			if replayed := home.RequireSuccess("replay", "case", "-p", "main"); replayed != expected {
+				t.Errorf("the script replays %q, expected %q", replayed, expected)
+			}
+			if whole := home.RequireSuccess("replay", "case"); strings.Contains(whole, "[id]") != test.isLinked {
+				t.Errorf("the run replays %q, expected a linked script: %t", whole, test.isLinked)
+			}
+		})
+	}
+}
