@@ -106,3 +106,14 @@ func TestPrivilegedChildIsNotRelayedUnderAnExclusion(t *testing.T) {
 		t.Errorf("recorded %+v and replayed %+v, expected the key only in the former", recorded, replayed)
 	}
 }
+
+func TestCommandsShowRelayedOutputAndMaskItsSecrets(t *testing.T) {
+	f := newFixture(t)
+	f.recordScript(t, `"$@"`, "run", `./setuid-sh -c 'echo line-$((6 * 7)); echo pass""word=Zq7v$((1234 * 5678))x; exit 4' || exit`)
+	for _, command := range []string{"logs run", "dump run", "grep line-42 run", "replay run"} {
+		result := f.RunCommand(strings.Fields(command)...)
+		if !strings.Contains(result.Stdout, "line-42") || strings.Contains(result.Stdout, "Zq7v7006652x") {
+			t.Errorf("%s gives %+v, expected the line and no password", command, result)
+		}
+	}
+}

@@ -122,8 +122,15 @@ func (c *OutputCollector) DropLinesBefore(keptCount int) {
 	}
 }
 
+func (r *Record) isRelayedOutput() bool {
+	return r.Event != nil && r.Event.Call == event.CallRelayedOutput && r.Event.Arguments[0] != event.RelayEnd
+}
+
 // AddRecord adds the output or the gap of a record, if it has any.
 func (c *OutputCollector) AddRecord(ctx context.Context, record *Record) error {
+	if record.isRelayedOutput() {
+		return c.AddWrite(ctx, record, streamNames[record.Description.GetOutput()])
+	}
 	if stream := record.GetStreamName(); stream != "" || record.Gap != nil {
 		return c.AddWrite(ctx, record, stream)
 	}
@@ -131,7 +138,7 @@ func (c *OutputCollector) AddRecord(ctx context.Context, record *Record) error {
 }
 
 // AddWrite adds a gap, or the payload of any write as lines of stream.
-func (c *OutputCollector) AddWrite(ctx context.Context, record *Record, stream string) error {
+func (c *OutputCollector) AddWrite(ctx context.Context, record *Record, stream string) (err error) {
 	line := OutputLine{ProcessIndex: record.Process, Process: c.processName, Access: record.AccessNumber, Time: record.GetTime().UTC(), Stream: stream}
 	line.Monotonic = record.monotonic
 	if record.Gap != nil {
@@ -142,7 +149,10 @@ func (c *OutputCollector) AddWrite(ctx context.Context, record *Record, stream s
 	if c.unterminated == nil {
 		c.unterminated = map[string]int{}
 	}
-	payload, err := record.Access.ReadPayload(ctx)
+	payload := record.GetPlaintext()
+	if record.Access != nil {
+		payload, err = record.Access.ReadPayload(ctx)
+	}
 	for text := range bytes.Lines(payload) {
 		index, isContinuation := c.unterminated[stream]
 		if !isContinuation {

@@ -68,9 +68,12 @@ func (r *Record) CloneRecord() *Record {
 	return &cloned
 }
 
-// GetPlaintext returns the payload of a TLS or SSH read or write, and nil for other records.
+// GetPlaintext returns the payload of a TLS or SSH read or write or of relayed output, and nil for other records.
 func (r *Record) GetPlaintext() []byte {
-	if r.Event != nil && r.Event.Kind == event.KindInput && (r.Event.Call == event.CallTLSRead || r.Event.Call == event.CallTLSWrite || r.sshChannel != 0) {
+	if r.Event == nil || r.Event.Kind != event.KindInput {
+		return nil
+	}
+	if r.Event.Call == event.CallTLSRead || r.Event.Call == event.CallTLSWrite || r.isRelayedOutput() || r.sshChannel != 0 {
 		return r.Event.Buffers.Find(event.RolePayload)
 	}
 	return nil
