@@ -138,6 +138,8 @@ type Session struct {
 	queuedGateCount    atomic.Int64 // in the updates of all gate lists
 
 	symbolTables map[event.Hash]*symbolTable // that probes have searched
+	// omittedOverwrites is indexed by boot ID.
+	omittedOverwrites map[string]*omittedOverwrites
 
 	// lifetime ends the prefetchers at Close.
 	lifetime    context.Context

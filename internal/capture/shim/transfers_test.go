@@ -12,7 +12,6 @@ import (
 
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/fleet/testcluster"
-	"reprise/testbed/knownissue"
 )
 
 // A pipe refers to the pages of the file, so a reader that waits for the script's end sees exactly the changes in place.
@@ -53,13 +52,27 @@ sys.stdout.buffer.write(child.stdout.read())`
 	cluster := testcluster.Start(t)
 	recorded := testcluster.RequireOutput(t, cluster.NewProgramCommand(python, "-c", lateReader,
 		cluster.Binary, "record", "--required", "--run", "job", python, "-c", "import os; os.sendfile(1, 0, 0, 3)"))
-	var err error
-	if replayed := cluster.RunCommand("replay", "job"); replayed.ExitStatus != 0 {
-		t.Fatalf("the replay is %+v", replayed)
-	} else if strings.TrimSpace(replayed.Stdout) != recorded && !strings.Contains(replayed.Stderr, "may have received other bytes") {
-		err = fmt.Errorf("the reader got %q, and the replay printed %q without a notice", recorded, replayed.Stdout)
+	replayed := cluster.RunCommand("replay", "job")
+	if replayed.ExitStatus != 0 || !strings.Contains(replayed.Stderr, "may have received other bytes") {
+		t.Errorf("the reader got %q, and the replay has no notice: %+v", recorded, replayed)
 	}
-	knownissue.ExpectIntermittentFailure(t, "file-changed-after-sendfile", "without a notice", err) // a kernel may copy the bytes
+}
+
+func TestFileChangedAfterSendfileByOmittedProcessIsReported(t *testing.T) {
+	cluster := testcluster.Start(t)
+	for mode, isOverwritten := range map[string]bool{"r+": true, "a": false} {
+		run, path := fmt.Sprint("job-", isOverwritten), t.TempDir()+"/source"
+		recordScript := func(name, code string) {
+			testcluster.RequireOutput(t, cluster.NewProgramCommand(cluster.Binary, "record", "--required", "--run", run, "--name", name,
+				python, "-c", "import os, sys; path = sys.argv[1]; "+code, path))
+		}
+		recordScript("sender", `open(path, "w").write("old"); os.sendfile(1, os.open(path, os.O_RDONLY), 0, 3)`)
+		recordScript("writer", fmt.Sprintf(`open(path, %q).write("new")`, mode))
+		replayed := cluster.RunCommand("replay", run, "-p", "sender")
+		if replayed.ExitStatus != 0 || strings.Contains(replayed.Stderr, "may have received other bytes") != isOverwritten {
+			t.Errorf("after a write with mode %s the replay is %+v", mode, replayed)
+		}
+	}
 }
 
 func TestLogsHaveSplicedOutput(t *testing.T) {
