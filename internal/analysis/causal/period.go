@@ -113,7 +113,13 @@ func (p *period) hasOpenRequest() bool {
 func (p *period) inferPeriod(ctx context.Context) error {
 	parallel.RunForEach(len(p.processes), p.loadProcess)
 	p.loadEndpoints()
-	if err := cmp.Or(p.loadGaps(), p.checkClocks(), p.loadHistory(ctx)); err != nil {
+	if err := cmp.Or(p.loadGaps(), p.checkClocks()); err != nil {
+		return err
+	}
+	if p.isLast {
+		infer.MarkUnconfirmedEnds(p.clocks, p.log)
+	}
+	if err := p.loadHistory(ctx); err != nil {
 		return err
 	}
 	if err := cmp.Or(p.runStages(ctx, stage{"match", p.matchRecordedEdges}, stage{"infer", p.inferEdges}), p.checkConnections()); err != nil {

@@ -1,14 +1,12 @@
 package infer_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
-	"reprise/testbed/knownissue"
 )
 
 func TestBoundsCoverASlewedOrStoppedClock(t *testing.T) {
@@ -51,19 +49,28 @@ func TestBoundsCoverASlewedOrStoppedClock(t *testing.T) {
 	}
 }
 
-// The second host is paused for 5 s after its only sample, and its script ends before the next.
+// One host is paused for 5 s after its periodic samples, and its script ends before the next ones.
 func TestBoundCoversAPauseAfterTheLastSample(t *testing.T) {
-	log := sampledLog{eventtest.NewLog(), map[string][]event.ClockSample{}}
-	for _, host := range []string{"10.0.0.1", "10.0.0.2"} {
-		log.AddScript(host, host)
-		log.samples[host] = []event.ClockSample{{Reference: "store1", ErrorBound: 100_000}}
+	const endTime, pause = int64(200 * time.Millisecond), int64(5 * time.Second)
+	hosts := []string{"10.0.0.1", "10.0.0.2"}
+	for _, closing := range []event.ClockSample{
+		{Monotonic: endTime, Reference: "store1", Offset: pause, ErrorBound: 300_000},
+		{Monotonic: endTime, Reference: "store2", Offset: pause, ErrorBound: 300_000},
+		{Monotonic: endTime, ErrorBound: event.UnconfirmedErrorBound},
+	} {
+		for index, paused := range hosts {
+			log := sampledLog{eventtest.NewLog(), map[string][]event.ClockSample{}}
+			for _, host := range hosts {
+				log.AddScript(host, host)
+				log.samples[host] = []event.ClockSample{{Reference: "store1", ErrorBound: 100_000}, {Monotonic: 1, Reference: "store2", ErrorBound: 100_000}}
+			}
+			log.samples[paused] = append(log.samples[paused], closing)
+			clocks := infer.NewHostClocks(log)
+			earlier, earlierBound := clocks[hosts[1-index]].ConvertTime(int64(3 * time.Second))
+			later, laterBound := clocks[paused].ConvertTime(int64(20 * time.Millisecond))
+			if later+int64(laterBound) < earlier-int64(earlierBound) {
+				t.Errorf("with the closing sample %+v of %s, the later event is certainly first", closing, paused)
+			}
+		}
 	}
-	clocks := infer.NewHostClocks(log)
-	earlier, earlierBound := clocks["10.0.0.1"].ConvertTime(int64(3 * time.Second))
-	later, laterBound := clocks["10.0.0.2"].ConvertTime(int64(100 * time.Millisecond))
-	var err error
-	if later+int64(laterBound) < earlier-int64(earlierBound) {
-		err = errors.New("the later event is certainly first")
-	}
-	knownissue.ExpectFailure(t, "paused-machine-reverses-last-edges", "certainly first", err)
 }

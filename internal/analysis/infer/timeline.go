@@ -35,6 +35,8 @@ type HostClock struct {
 	// Host is equal for processes that share CLOCK_MONOTONIC.
 	Host   uint16
 	points []clockPoint
+	// isEndUnconfirmed means that the times after the last point have no bound.
+	isEndUnconfirmed bool
 }
 
 // ConvertTime returns the common time and its error bound in nanoseconds.
@@ -73,6 +75,9 @@ func (c *HostClock) convertBefore(next int, monotonic int64) (int64, uint32) {
 	} else if right.exceedsDrift(left) { // the offset changed at an unknown time between the points
 		errorBound = max(leftBound, rightBound)
 	}
+	if c.isEndUnconfirmed && next == len(c.points) {
+		errorBound = UnknownError
+	}
 	return monotonic + offset, uint32(min(errorBound, UnknownError))
 }
 
@@ -85,7 +90,23 @@ func getDistance(first, second int64) int64 { return max(first-second, second-fi
 
 // NewHostClocks returns the clock of each Script.BootID. The common clock is the reference
 // that most hosts measured. Other references are related to it through hosts that measured both.
-func NewHostClocks(log event.Log) map[string]*HostClock { return newHostClocks(log, math.MaxInt) }
+func NewHostClocks(log event.Log) map[string]*HostClock {
+	clocks := newHostClocks(log, math.MaxInt)
+	MarkUnconfirmedEnds(clocks, log)
+	return clocks
+}
+
+// MarkUnconfirmedEnds applies event.UnconfirmedErrorBound. log has the last samples of the recording.
+func MarkUnconfirmedEnds(clocks map[string]*HostClock, log event.Log) {
+	for bootID, clock := range clocks {
+		for _, sample := range slices.Backward(log.ListClockSamples(bootID)) {
+			if sample.Reference != "" {
+				break
+			}
+			clock.isEndUnconfirmed = clock.isEndUnconfirmed || sample.ErrorBound == event.UnconfirmedErrorBound
+		}
+	}
+}
 
 // newHostClocks selects the reference by the last sampleCount samples of each host.
 func newHostClocks(log event.Log, sampleCount int) map[string]*HostClock {
@@ -196,12 +217,15 @@ func relateReferences(samples []event.ClockSample, host *HostClock, references m
 		return false
 	}
 	added, rates := map[string]*HostClock{}, listSlewRates(samples)
+	confirmedTime := max(host.points[len(host.points)-1].monotonic, findLastSteadyTime(samples, rates))
 	for index, sample := range samples {
 		if references[sample.Reference] != nil || sample.Reference == "" {
 			continue
 		}
 		if added[sample.Reference] == nil {
 			added[sample.Reference] = &HostClock{Host: commonReference + 1}
+		} else if sample.Monotonic > confirmedTime { // the jump may be that of the host's clock
+			continue
 		}
 		common, errorBound := host.ConvertTime(sample.Monotonic)
 		reading, reference := sample.Monotonic+sample.Offset, added[sample.Reference]
@@ -209,6 +233,22 @@ func relateReferences(samples []event.ClockSample, host *HostClock, references m
 	}
 	maps.Copy(references, added)
 	return len(added) > 0
+}
+
+// findLastSteadyTime returns that of the last sample of a reference that never exceeded the assumed drift from the host.
+func findLastSteadyTime(samples []event.ClockSample, slewRates []float64) int64 {
+	isUnsteady := map[string]bool{"": true}
+	for index, rate := range slewRates {
+		if rate > 0 {
+			isUnsteady[samples[index].Reference] = true
+		}
+	}
+	for _, sample := range slices.Backward(samples) {
+		if !isUnsteady[sample.Reference] {
+			return sample.Monotonic
+		}
+	}
+	return math.MinInt64
 }
 
 // appendPoint keeps only the points that tighten the bound or contradict the last one, and keep the conversion monotonic.

@@ -149,6 +149,7 @@ func Open(options Options) (*Agent, error) {
 		spool: &spool{directory: options.SpoolDirectory, quota: options.SpoolQuota, logger: a.logger, metrics: a.metrics, blobs: map[event.Hash]*spooledBlob{}}}
 	// A store that is slow, but within the admission timeout, must not count as down.
 	a.clocks = clockProber{timeout: max(probeInterval, options.AdmissionTimeout/2), results: map[string]probeResult{}}
+	a.clocks.closingRequests = make(chan struct{}, 1)
 	a.clocks.configuredCount = len(options.Stores.GetStoreNames())
 	a.uploader.ctx, a.stopUploads = context.WithCancel(context.Background())
 	if err := a.takeOver(); err != nil {

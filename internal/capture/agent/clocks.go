@@ -36,6 +36,9 @@ type clockProber struct {
 	// quorumRoundTrip is the time in nanoseconds in which two stores of every group answered their latest probes.
 	quorumRoundTrip atomic.Int64
 	lastSlewTime    time.Time // when a sample last exceeded the assumed drift
+	// closingRequests and closingSample are described in closing_sample.go.
+	closingRequests chan struct{}
+	closingSample   atomic.Pointer[event.ClockSample]
 }
 
 type probeResult struct {
@@ -52,6 +55,7 @@ type probeResult struct {
 func (c *clockProber) probeStores(ctx context.Context, stores *quorum.Client) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
+	probes.Go(func() { c.measureClosingSamples(ctx, stores) })
 	for probedCount, delay := 0, time.Duration(0); retry.SleepFor(ctx, delay) == nil; delay = probeInterval {
 		for _, name := range stores.GetStoreNames()[probedCount:] {
 			probes.Go(func() { c.probeStore(ctx, stores, name) })
@@ -62,7 +66,7 @@ func (c *clockProber) probeStores(ctx context.Context, stores *quorum.Client) {
 
 func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, name string) {
 	for delay := time.Duration(0); retry.SleepFor(ctx, delay) == nil; {
-		result := c.measureClock(ctx, stores, name)
+		result := c.measureClock(ctx, stores, name, probeCount)
 		isSlewed := c.addResult(name, result)
 		c.hasQuorum.Store(c.checkQuorum(stores.ListStoresForNewData()) == nil)
 		c.quorumRoundTrip.Store(c.getQuorumRoundTrip(stores.GetStoreNames()))
@@ -114,8 +118,8 @@ func (c *clockProber) correctForSuspension(bootTime int64) {
 	}
 }
 
-func (c *clockProber) measureClock(ctx context.Context, stores *quorum.Client, name string) (result probeResult) {
-	for range probeCount {
+func (c *clockProber) measureClock(ctx context.Context, stores *quorum.Client, name string, roundTripCount int) (result probeResult) {
+	for range roundTripCount {
 		ctx, cancel := stall.WithTimeout(ctx, c.timeout)
 		before := ring.GetMonotonicTime()
 		status, err := stores.GetStatus(ctx, name)

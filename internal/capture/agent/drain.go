@@ -127,7 +127,7 @@ func (a *Agent) readEvents(p *process, maxSize int64) (isDrained bool) {
 				break
 			}
 		}
-		if !a.addReferences(p, e) {
+		if !a.addClosingSample(p, e) || !a.addReferences(p, e) {
 			p.heldEvent = e
 			break
 		}

@@ -58,6 +58,7 @@ type batch struct {
 	processes     []*process      // those that have an encoder
 	positions     []ring.Position // of the processes, at the flush
 	lostChildren  []*script
+	closingSample *event.ClockSample
 	references    []batchedReferences
 	blobs         []*blob
 	size          int   // of the ranges
@@ -233,6 +234,9 @@ func (a *Agent) flushRun(r *run) {
 	a.clocks.correctForSuspension(readBootTime())
 	if r.hasUnlistedScripts || now.Sub(r.lastSampleTime) >= clockSampleInterval || a.clocks.wasSlewedSince(r.lastSampleTime) {
 		next.metadata.ClockSamples, r.lastSampleTime = a.clocks.getSamples(), now
+	}
+	if flushed.closingSample != nil {
+		next.metadata.ClockSamples = append(next.metadata.ClockSamples, *flushed.closingSample)
 	}
 	if r.hasUnlistedScripts { // a heartbeat covers only the scripts that its stream has registered
 		for s := range r.scripts {

@@ -75,8 +75,9 @@ type process struct {
 	checkpoint checkpointState
 	mappedCode []mappedCode
 	codeCheck  *heldTask[event.Buffers]
-	// heldEvent was read and waits for the hash of the file that it maps.
-	heldEvent *event.Event
+	// heldEvent was read and waits for the hash of the file that it maps or, since endReadTime, for a clock sample.
+	heldEvent   *event.Event
+	endReadTime int64
 	// drainedPass is the latest pass that left none of the process's events in the ring.
 	drainedPass uint64
 

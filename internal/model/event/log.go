@@ -3,6 +3,7 @@ package event
 import (
 	"context"
 	"encoding/hex"
+	"math"
 	"strings"
 	"time"
 )
@@ -78,6 +79,10 @@ type ClockSample struct {
 	Offset     int64 `json:"offset,omitempty"`
 	ErrorBound int64 `json:"error_bound,omitempty"`
 }
+
+// UnconfirmedErrorBound is the ErrorBound of a sample without a Reference which says that a script has ended, and no store has
+// answered since. The host may have been paused for any time after its last other sample.
+const UnconfirmedErrorBound = math.MaxUint32
 
 // DriftDivisor gives the assumed bound on the relative drift of two clocks that nothing slews: 200 µs per second.
 const DriftDivisor = 5000

@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"fmt"
+	"regexp"
+	"testing"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/fleet/testcluster"
+	"reprise/internal/recording"
+)
+
+func TestNetworkToolsAreOrderedThroughTheKernel(t *testing.T) {
+	t.Parallel()
+	const script = `PATH=$PATH:/usr/sbin
+record() { name=$1; shift; "$0" record --required --run change --name "$name" -- "$@"; }
+record link ip link set lo up
+record state cat /proc/net/dev
+record lister ip route show
+record winner ip route add 203.0.113.0/24 dev lo
+record loser ip route add 203.0.113.0/24 dev lo || true
+record reader cat /proc/net/route`
+	cluster := testcluster.Start(t)
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("unshare", "--map-root-user", "--net", "sh", "-ec", script, cluster.Binary))
+	edges := cluster.RunCommand("edges", "change", "--inferred").Stdout
+	for _, pair := range [][2]string{{"link", "state"}, {"lister", "winner"}, {"winner", "loser"}, {"winner", "reader"}} {
+		if !regexp.MustCompile(fmt.Sprintf(`(?m)^%s:\d+ +%s:\d+ .* likely +kernel `, pair[0], pair[1])).MatchString(edges) {
+			t.Errorf("no edge leads from %s to %s:\n%s", pair[0], pair[1], edges)
+		}
+	}
+}
+
+// Only that sample can show that the machine was paused during the script's last second.
+func TestEndOfAScriptIsFollowedByAClockSample(t *testing.T) {
+	t.Parallel()
+	cluster, path := testcluster.Start(t), t.TempDir()+"/job.reprise"
+	cluster.RequireSuccess("record", "--required", "--run", "job", "--", "/bin/true")
+	cluster.RequireSuccess("export", "job", "-o", path)
+	opened, err := recording.NewCatalog(recording.Options{CacheDirectory: t.TempDir()}).OpenRecording(t.Context(), path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer opened.Close()
+	index, err := causal.Open(t.Context(), opened, causal.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer index.Close()
+	samples, endTime := opened.ListClockSamples(opened.ListProcesses()[0].Script.BootID), index.GetSpan(0).LastTime
+	if samples[len(samples)-1].Monotonic < endTime {
+		t.Errorf("the script ends at %d, after its last clock sample: %+v", endTime, samples)
+	}
+}
