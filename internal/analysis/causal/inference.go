@@ -327,23 +327,24 @@ func (b *builder) addConfiguredEdges() error {
 		if err := cmp.Or(fromErr, toErr); err != nil {
 			return fmt.Errorf("%s: edge %d: %w", infer.ConfigFileName, index+1, err)
 		}
-		if from.process == to.process {
+		if from.Process == to.Process {
 			return fmt.Errorf("%s: edge %d: %q and %q are in the same process", infer.ConfigFileName, index+1, configured.From, configured.To)
 		}
-		b.addAccessEdge(&b.workers[0], from, to, infer.Edge{Label: b.labels.addChannel(infer.ConfigFileName), Rule: infer.RuleConfigured, Confidence: infer.Likely})
+		label := b.labels.addChannel(infer.ConfigFileName)
+		b.addEdge(&b.workers[0], &infer.Edge{From: from, To: to, Label: label, Rule: infer.RuleConfigured, Confidence: infer.Likely})
 	}
 	return nil
 }
 
-func (b *builder) parseAccess(text string) (accessTime, error) {
+func (b *builder) parseAccess(text string) (infer.Node, error) {
 	separator := strings.LastIndexByte(text, ':')
 	name := text[:max(separator, 0)]
 	number, err := strconv.ParseUint(text[separator+1:], 10, 32)
 	process := slices.IndexFunc(b.processes, func(process event.Process) bool { return process.Name == name })
 	if err != nil || process < 0 || number == 0 || number > uint64(b.scans[process].lastEntry.access) {
-		return accessTime{}, fmt.Errorf("the recording has no access %q", text)
+		return infer.Node{}, fmt.Errorf("the recording has no access %q", text)
 	}
-	return accessTime{process: uint32(process), access: uint32(number)}, nil
+	return infer.Node{Process: uint32(process), Access: uint32(number)}, nil
 }
 
 func (b *builder) isVetoed(edge *infer.Edge) bool {

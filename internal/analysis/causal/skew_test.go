@@ -139,3 +139,18 @@ func TestAccuracyWithSkewedClocks(t *testing.T) {
 		})
 	}
 }
+
+// The hosts booted an hour apart.
+func TestConfiguredEdgeIsLikelyInEitherDirection(t *testing.T) {
+	s := newScenario()
+	p, q := s.addClient("p", "10.0.0.1", storeAddress), s.addClient("q", "10.0.0.2", storeAddress)
+	s.SetClockOffset("10.0.0.2", time.Hour, time.Millisecond)
+	for _, ends := range [][2]client{{p, q}, {q, p}} {
+		s.nameAccess("from", ends[0].Process)
+		s.nameAccess("to", ends[1].Process)
+		s.config.Edges = []infer.EdgeConfig{{Run: testRun, From: ends[0].FormatLastAccess(), To: ends[1].FormatLastAccess()}}
+		if edge := s.findEdge(t, "from", "to"); edge.Confidence != infer.Likely {
+			t.Errorf("the edge from %s is a %s, expected likely", ends[0].Name, edge.Confidence)
+		}
+	}
+}
