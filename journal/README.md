@@ -40,6 +40,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [The list of groups as replicated state](group-list.md)
 - [Removal: signed tombstones, garbage by ownership, and epochs](removal.md)
 - [Old disks: a quarantine of objects](quarantine.md)
+- [Backups follow the changes](backup.md)
 - [Retention: what is kept, and in which units](retention.md)
 - [One relation between runs, and holds](related-runs.md)
 - [Noticing that a run has lost scripts](lost-groups.md)

@@ -109,6 +109,11 @@ func checkStore(probe storeProbe) Finding {
 // checkRestoredDisks reports what a restore from a backup has left for the operator to decide.
 func checkRestoredDisks(answers []storeProbe) (findings []Finding) {
 	for _, answer := range answers {
+		if reason := answer.status.CopyWarning; reason != "" {
+			findings = append(findings, NewFinding("backup", StatusWarning,
+				"%s started with a copy that may lack runs: %s; unless a peer had the group's data, restore one from 'reprise cluster backup'; "+
+					"a restart ends this warning", answer.Name, reason))
+		}
 		if answer.status.HasQuarantine {
 			findings = append(findings, NewFinding("quarantine", StatusWarning,
 				"%s has quarantined %s of runs from an old backup, which count toward its quota and may include removed ones: "+

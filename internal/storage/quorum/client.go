@@ -112,6 +112,15 @@ func NewClient(config Config) (*Client, error) {
 // Close closes the connections, which clients from WithStore share.
 func (c *Client) Close() { c.groupSet.closeConnections() }
 
+// DialStore returns another connection to a store of GetGroups, which the caller closes. It is a storerpc.Dialer.
+func (c *Client) DialStore(endpoint Endpoint) storerpc.Connection {
+	member, err := c.findMember(endpoint.Name)
+	if err != nil {
+		panic(err) // the client forgets no group
+	}
+	return member.connection.dialer(endpoint)
+}
+
 // WithStore returns a client that reads and lists only from the named store in
 // that store's group. Other groups and all writes are unaffected. Its listings
 // are never verified.

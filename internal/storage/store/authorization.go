@@ -33,6 +33,9 @@ func mayRead(role pki.Role) bool {
 	return isKnown && role != pki.RoleAgent
 }
 
+// mayFollowChanges is true for a peer and for the writer of a backup.
+func mayFollowChanges(role pki.Role) bool { return role == pki.RoleStore || role == pki.RoleAdmin }
+
 func mayAppend(caller pki.Principal, key object.Key, hasEntries bool) bool {
 	if caller.Role == pki.RoleAgent && key.Kind != object.KindBlob && !strings.HasPrefix(key.Name, storerpc.GetOwnerPrefix(caller.Name)) {
 		return false
@@ -53,7 +56,9 @@ func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bo
 		// An agent that has the spool of another certificate asks whether a stream that the spool names is removed.
 		isRemovalCheck := caller.Role == pki.RoleAgent && request.Key.Kind == object.KindStream && !hasEntries && request.Position == object.Position{}
 		return isRemovalCheck || mayAppend(caller, request.Key, hasEntries)
-	case storerpc.MethodListChanges, storerpc.MethodFindUnlinked, storerpc.MethodApproveRemoval, storerpc.MethodListRevocations:
+	case storerpc.MethodListChanges:
+		return mayFollowChanges(caller.Role)
+	case storerpc.MethodFindUnlinked, storerpc.MethodApproveRemoval, storerpc.MethodListRevocations:
 		return caller.Role == pki.RoleStore
 	case storerpc.MethodRestoreQuarantined, storerpc.MethodDiscardQuarantined:
 		return caller.Role == pki.RoleAdmin

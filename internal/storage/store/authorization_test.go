@@ -63,7 +63,10 @@ func TestRolesAllowOnlyTheirOperations(t *testing.T) {
 			{&storerpc.Request{Method: storerpc.MethodReadMetadata, Key: record}, readers},
 			{&storerpc.Request{Method: storerpc.MethodList}, readers},
 			{&storerpc.Request{Method: storerpc.MethodFindRemoved}, readers},
-			{&storerpc.Request{Method: storerpc.MethodListChanges}, []pki.Role{pki.RoleStore}},
+			{&storerpc.Request{Method: storerpc.MethodListQuarantined}, readers},
+			{&storerpc.Request{Method: storerpc.MethodRestoreQuarantined}, []pki.Role{pki.RoleAdmin}},
+			{&storerpc.Request{Method: storerpc.MethodDiscardQuarantined}, []pki.Role{pki.RoleAdmin}},
+			{&storerpc.Request{Method: storerpc.MethodListChanges}, []pki.Role{pki.RoleStore, pki.RoleAdmin}},
 		} {
 			response, err := storerpc.Call(t.Context(), connection, test.request)
 			if response == nil || errors.Is(err, storerpc.CodeDenied) == slices.Contains(test.allowed, role) {

@@ -56,6 +56,12 @@ type epochState struct {
 
 func getEpochPath(number uint64) string { return fmt.Sprintf("%s/%020d", epochDirectory, number) }
 
+// parseEpochName returns 0 for a name that is no number.
+func parseEpochName(name string) uint64 {
+	number, _ := strconv.ParseUint(name, 10, 64)
+	return number
+}
+
 // loadEpoch follows the recovery of the objects. A disk of version 0.1.0 has no epoch file, and is in epoch 1 of unknown age.
 func (e *engine) loadEpoch() error {
 	names, err := e.disk.ListDirectory(epochDirectory)

@@ -49,7 +49,7 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 		e.handleAppendBatch(caller, request.GetGroupCount(), entries, finish)
 	case request.Method == storerpc.MethodGetStatus:
 		response, status := e.newResponse(), e.getStatus()
-		if caller.Role == pki.RoleStore && request.Limit == storerpc.IncludeLineage {
+		if mayFollowChanges(caller.Role) && request.Limit == storerpc.IncludeLineage {
 			status.Lineage = e.getLineage()
 		}
 		var err error
@@ -202,7 +202,7 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		defer e.attachGroupReport(response)
 		return e.listObjects(request, response)
 	case storerpc.MethodListChanges:
-		if !slices.Contains(response.View.Peers[:], request.Incarnation) {
+		if caller.Role == pki.RoleStore && !slices.Contains(response.View.Peers[:], request.Incarnation) {
 			for _, peer := range e.peers {
 				peer.identifyWakeup.notify()
 			}
@@ -242,7 +242,7 @@ func (e *engine) getStatus() storerpc.Status {
 		Name: e.options.Name, Incarnation: e.view.Load().Own, IsCaughtUp: e.isCaughtUp(), IsWritable: isWritable,
 		ObjectCount: e.objectCount, DamagedCount: e.damagedCount, StoredBytes: e.storedBytes, MonotonicTime: now.Nano(),
 		Epoch: e.epoch.number.Load(), Histories: histories, WallTime: time.Now().UnixNano(), Retention: e.options.Retention, IsJoining: isJoining, GroupReport: report,
-		SegmentVersion: segment.ChainedVersion, DiskError: diskError,
+		SegmentVersion: segment.ChainedVersion, DiskError: diskError, CopyWarning: e.copyWarning,
 		HasQuarantine: e.quarantine.isPresent.Load(), QuarantinedBytes: e.quarantine.storedBytes.Load(),
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"strconv"
 	"sync/atomic"
 
 	"reprise/internal/storage/disk"
@@ -42,8 +41,7 @@ func (e *engine) loadInventory(isOverlaid bool) {
 	state := &e.inventory
 	stamp := state.savedStamp
 	if names, _ := e.disk.ListDirectory(epochDirectory); len(names) > 0 { // loadEpoch reports a failure
-		epoch, _ := strconv.ParseUint(names[len(names)-1], 10, 32)
-		stamp = max(stamp, uint32(epoch))
+		stamp = max(stamp, uint32(parseEpochName(names[len(names)-1])))
 	}
 	state.stamp.Store(stamp)
 	content, isIntact := e.readCheckedFile(getInventoryPath(state.savedStamp))

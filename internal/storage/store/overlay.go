@@ -21,7 +21,7 @@ func (e *engine) recoverLineage() (isOverlaid bool, err error) {
 	names, err := e.disk.ListDirectory(epochDirectory)
 	count := len(names)
 	for _, file := range files {
-		count = min(count, countRestoredEpochs(names, file.EpochNames))
+		count = min(count, countRestoredEpochs(names, file.EpochNames, len(files) > 1))
 	}
 	if err != nil || len(files) == 1 && count == len(names) {
 		return hasReplacedFile, ignoreFull(err) // that file is from a crash, or from a snapshot of the previous checkpoint
@@ -44,11 +44,15 @@ func (e *engine) recoverLineage() (isOverlaid bool, err error) {
 
 // countRestoredEpochs returns how many of names reach up to the epoch of such a backup, or len(names) if there is none.
 // A backup has added an earlier file than the last of recordedNames. One of release 0.1.0 has no epoch (inventory.go).
-func countRestoredEpochs(names, recordedNames []string) int {
+func countRestoredEpochs(names, recordedNames []string, hasSecondLineage bool) int {
 	if len(recordedNames) == 0 {
 		return len(names)
 	}
-	for index := slices.Index(names, slices.Max(recordedNames)) - 1; index >= 0; index-- {
+	lastIndex := slices.Index(names, slices.Max(recordedNames))
+	if hasSecondLineage && lastIndex >= 0 && parseEpochName(names[lastIndex])+forgetDistance <= parseEpochName(names[len(names)-1]) {
+		return lastIndex + 1 // a disk that has skipped epochs may have kept the backup's file
+	}
+	for index := lastIndex - 1; index >= 0; index-- {
 		if !slices.Contains(recordedNames, names[index]) {
 			return index + 1
 		}

@@ -40,11 +40,26 @@ func (e *engine) flushReplica() error {
 	for hash := range e.takeSweepCandidates() {
 		e.sweepBlob(hash)
 	}
+	return cmp.Or(e.writeCheckpointAndCompact(), e.syncPaths(listDataDirectories()...))
+}
+
+// writeRequestedCheckpoint bounds the journal and the memory of a replica.
+func (e *engine) writeRequestedCheckpoint() error {
+	select {
+	case <-e.journal.checkpointWakeup:
+	case <-e.archiveWakeup:
+	default:
+		return nil
+	}
+	return e.writeCheckpointAndCompact()
+}
+
+func (e *engine) writeCheckpointAndCompact() error {
 	err := e.journal.writeCheckpoint(true)
 	for isMerged := true; isMerged && err == nil; {
 		isMerged, err = e.archive.index.Compact(nil)
 	}
-	return cmp.Or(err, e.commitIndex(), e.syncPaths(listDataDirectories()...))
+	return cmp.Or(err, e.commitIndex())
 }
 
 // copyEntries makes the object durable up to target. read returns whole entries that follow a position, starting with from.

@@ -162,6 +162,7 @@ type Store struct {
 	engine            atomic.Pointer[engine]
 	diskProbe         diskProbe
 	quarantine        quarantine
+	copyWarning       string // see storerpc.Status
 }
 
 // Open locks the data directory and recovers its contents. The caller must then call Run or Serve.
@@ -189,6 +190,11 @@ func Open(options Options) (*Store, error) {
 		if s.disk, err = disk.Lock(options.Directory); err != nil {
 			return nil, err
 		}
+		if err := checkCopy(options.Directory); err != nil {
+			s.copyWarning = err.Error()
+			s.logger.Warn("the data directory is a copy that may lack runs", "reason", err)
+		}
+		markRunning(options.Directory)
 	}
 	for index, endpoint := range options.Peers {
 		s.connections[index] = options.Dialer(endpoint)
@@ -372,6 +378,7 @@ func (s *Store) closeResources() {
 		connection.Close()
 	}
 	if directory, isOwned := s.disk.(*disk.Directory); isOwned {
+		markStopped(s.options.Directory)
 		directory.Unlock()
 	}
 }

@@ -37,7 +37,7 @@ const (
 	// includes the data of records that match Prefixes. The response's Payload is a GroupReport.
 	MethodList
 	// MethodListChanges returns the objects that changed after its ChangeCursor, but
-	// only if the response's View names the caller's Incarnation.
+	// to a store only if the response's View names its Incarnation.
 	MethodListChanges
 	// MethodGetStatus returns a JSON Status as the Payload.
 	MethodGetStatus
@@ -140,9 +140,11 @@ type Status struct {
 	// HasQuarantine is set while the store keeps objects of a backup that no peer has. Their QuarantinedBytes are not in StoredBytes.
 	HasQuarantine    bool   `json:"has_quarantine,omitempty"`
 	QuarantinedBytes uint64 `json:"quarantined_bytes,omitempty"`
+	// CopyWarning says why the data directory with which this process started may be an incomplete copy.
+	CopyWarning string `json:"copy_warning,omitempty"`
 	// View is that of the response, and is set by the client.
 	View View `json:"-"`
-	// Lineage is set only for a peer that requests it.
+	// Lineage is set only for a peer or an administrator that requests it.
 	Lineage *Lineage `json:"lineage,omitempty"`
 	GroupReport
 }

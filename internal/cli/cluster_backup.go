@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"reprise/internal/model/display"
+	"reprise/internal/storage/quorum"
+	"reprise/internal/storage/store"
+	"reprise/internal/storage/storerpc"
+)
+
+// backupRow is one line of the output of 'cluster backup'.
+type backupRow struct {
+	Directory string `json:"directory"`
+	store.BackupManifest
+}
+
+func newClusterBackupCommand() *cobra.Command {
+	var outputDirectory, storeName string
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "backup -o DIRECTORY",
+		Short: "Copy the data of running stores",
+		Long: `Copy one running store of each group to DIRECTORY/GROUP, over the network, as an admin.
+Recording goes on. Each copy has all that its group had saved when the command began, unless
+it is removed meanwhile. Its manifest, backup.json, is written last.
+
+To restore a group, stop its stores, replace the content of each one's data directory by that
+of DIRECTORY/GROUP, and start them.`,
+		Example: "  reprise cluster backup -o /backups/reprise-monday",
+		Args: cobra.MatchAll(cobra.NoArgs, func(*cobra.Command, []string) error {
+			if outputDirectory == "" {
+				return newUsageError("-o DIRECTORY is required")
+			}
+			return nil
+		}),
+		RunE: runWithQuorum(func(command *cobra.Command, client *quorum.Client, _ []string) error {
+			rows, err := writeBackups(command.Context(), client, outputDirectory, storeName)
+			if len(rows) == 0 {
+				return err
+			}
+			return errors.Join(printBackups(command.OutOrStdout(), rows, isJSON), err)
+		}),
+	}
+	bindJSONFlag(command, &isJSON)
+	command.Flags().StringVarP(&outputDirectory, "output-directory", "o", "", "the `DIRECTORY` for the copies")
+	command.Flags().StringVar(&storeName, "store", "", "copy only the store `NAME`")
+	return command
+}
+
+// writeBackups returns the backups that are finished, also if another has failed.
+func writeBackups(ctx context.Context, client *quorum.Client, outputDirectory, storeName string) ([]backupRow, error) {
+	_ = client.RefreshGroups(ctx) // the backup of a group that does not answer fails below
+	groups := client.GetGroups()
+	if storeName != "" {
+		group, isFound := storerpc.FindGroupOfStore(groups, storeName)
+		if !isFound {
+			return nil, newUsageError("no group has a store named %q", storeName)
+		}
+		groups = []quorum.Group{group}
+	}
+	rows, failures := make([]backupRow, len(groups)), make([]error, len(groups))
+	var backups sync.WaitGroup
+	for index, group := range groups {
+		backups.Go(func() {
+			options := store.BackupOptions{Group: group, StoreName: storeName, Dialer: client.DialStore}
+			options.Directory = filepath.Join(outputDirectory, filepath.Join("/", group.Name)) // a store may have reported the name
+			manifest, err := store.WriteBackup(ctx, options)
+			if err != nil {
+				failures[index] = fmt.Errorf("back up group %s: %w", group.Name, err)
+				return
+			}
+			rows[index] = backupRow{options.Directory, manifest}
+		})
+	}
+	backups.Wait()
+	return slices.DeleteFunc(rows, func(row backupRow) bool { return row.Directory == "" }), errors.Join(failures...)
+}
+
+func printBackups(output io.Writer, rows []backupRow, isJSON bool) error {
+	for _, row := range rows {
+		if !row.IsVerified {
+			printNotice(fmt.Sprintf("no peer of %s is up and caught up, so its backup lacks what only they have saved", row.StoreName))
+		}
+	}
+	if isJSON {
+		return display.WriteJSONLines(output, rows...)
+	}
+	table := display.NewTable(output, "GROUP", "STORE", "OBJECTS", "SIZE", "DIRECTORY")
+	for _, row := range rows {
+		table.AddRow(row.GroupName, row.StoreName, row.ObjectCount, display.FormatByteCount(int64(row.StoredBytes)), row.Directory)
+	}
+	return table.Flush()
+}
