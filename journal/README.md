@@ -80,6 +80,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Live replay](live-replay.md)
 - [Live replay of a SQL database](sql-live-replay.md)
 - [Writes with an unknown outcome in a live replay](live-unknown-outcomes.md)
+- [The peer behind a proxy or a jump host](tunnels.md)
 
 ## Debugging
 

@@ -19,6 +19,8 @@ const FileChannelName = "files"
 // KernelChannelName is that of the channel for a host's routes, links, sysctls and other configuration.
 const KernelChannelName = "kernel"
 
+const sshPort, netconfPort = ":22", ":830"
+
 // Service is what the user knows about one hidden component.
 type Service struct {
 	// Name replaces the addresses as the name of the channel. It may be empty.
@@ -107,7 +109,6 @@ func (r *Resolver) ResolveEndpoint(script *event.Script, endpoint Endpoint) *Cha
 			channel.Name, identity = service.Name, "service "+service.Name
 		}
 	}
-	const sshPort, netconfPort = ":22", ":830"
 	if host, isNETCONF := strings.CutSuffix(identity, netconfPort); isNETCONF {
 		channel.DeviceID = hashIdentity(host + sshPort)
 	}

@@ -14,10 +14,6 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
-	"reprise/internal/analysis/protocol/http1"
-	"reprise/internal/analysis/protocol/mysql"
-	"reprise/internal/analysis/protocol/opaque"
-	"reprise/internal/analysis/protocol/ssh"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -108,6 +104,7 @@ type Connection struct {
 	decoder *decode.Connection
 	tls     *tlsState // set if the connection began with a TLS handshake
 	ssh     *sshState
+	proxy   *proxyState // set while the connection may become a tunnel
 }
 
 // Handler receives the output of a Decoder. OnClose and OnServerClose may be nil.
@@ -153,8 +150,11 @@ type Decoder struct {
 
 	sessions  tlsSessions
 	sshReader *SSHReader
-	files     fileState
-	kernel    kernelState
+	// nestedMessages await decodeNestedMessages, and tunnelCount numbers their channels.
+	nestedMessages []nestedMessage
+	tunnelCount    int32
+	files          fileState
+	kernel         kernelState
 }
 
 // NewDecoder returns a Decoder at the start of a process.
@@ -185,6 +185,17 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 		d.flushKernelUses(made)
 	}
 	d.lastTime = max(d.lastTime, current.Time)
+	resolved, err := d.sshReader.resolvePipe(ctx, made)
+	if err == nil {
+		err = d.dispatchEvent(ctx, current, resolved, table)
+	}
+	if err == nil && len(d.nestedMessages) > 0 {
+		err = d.decodeNestedMessages(ctx)
+	}
+	return err
+}
+
+func (d *Decoder) dispatchEvent(ctx context.Context, current *event.Event, made *access.Access, table *descriptor.Table) error {
 	d.sshReader.noteEvent(current, made)
 	switch {
 	case made != nil && current.Kind == event.KindExit:
@@ -216,6 +227,7 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 func (d *Decoder) Release(description *descriptor.Description, lastEntry *event.Event) {
 	d.releaseLocks(description, lastEntry)
 	d.closeShared(description.ID)
+	description = d.sshReader.resolveRelease(description)
 	if released := d.sockets[description.ID]; released != nil {
 		d.sshReader.Release(description)
 		d.disconnectSocket(released.connections[description.Remote], lastEntry)
@@ -296,22 +308,12 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 			continue
 		}
 		connection, err := d.getConnection(ctx, made.Description, message, isSend, table)
-		if connection != nil {
+		if connection != nil && err == nil {
 			connection.noteTransfer(tag.Time, isSend)
+			err = d.dispatchChunk(ctx, connection, made.Description, chunk{message.Payload, tag, isSend})
 		}
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case connection == nil:
-		case connection.ssh != nil:
-			d.addSSHCiphertext(connection, chunk{message.Payload, tag, isSend})
-		case connection.tls != nil:
-			d.addCiphertext(connection, chunk{message.Payload, tag, isSend})
-		case isSend && mysql.IsTLSRequest(message.Payload): // the server has greeted in plaintext
-			connection.tls = &tlsState{}
-			d.addCiphertext(connection, chunk{message.Payload, tag, isSend})
-		default:
-			connection.addChunk(chunk{message.Payload, tag, isSend})
 		}
 	}
 	return nil
@@ -347,80 +349,6 @@ func (c *Connection) addChunk(added chunk) {
 	}
 }
 
-// getConnection returns nil if the process is not the client: the socket has no named
-// peer, or a datagram came from an address to which the socket has sent nothing. So it does after the close of SSH.
-func (d *Decoder) getConnection(ctx context.Context, description *descriptor.Description, message access.Message, isSend bool, table *descriptor.Table) (*Connection, error) {
-	if description == d.lastDescription {
-		return d.lastConnection, nil
-	}
-	peer, isDatagram := description.Remote, description.IsDatagram()
-	if isDatagram && len(message.Address) > 0 {
-		peer = table.ResolveAddress(message.Address)
-	}
-	if peer.IsZero() || d.sshReader.released[description.ID] {
-		return nil, nil
-	}
-	owner := d.sockets[description.ID]
-	if owner == nil {
-		owner = &socket{connections: map[descriptor.Address]*Connection{}}
-		d.sockets[description.ID] = owner
-	}
-	connection, isKnown := owner.connections[peer]
-	switch {
-	case isKnown:
-	case isDatagram && !isSend:
-		if transfer := owner.fileTransfer; transfer != nil && transfer.server == peer.IP.Addr() {
-			connection = transfer.connection
-		}
-		owner.connections[peer] = connection
-	default:
-		connection = d.newConnection(description, peer)
-		owner.connections[peer] = connection
-		if err := d.startConnection(ctx, connection, description, chunk{content: message.Payload, isSent: isSend}); err != nil {
-			return nil, err
-		}
-	}
-	if !isDatagram {
-		d.lastDescription, d.lastConnection = description, connection
-	} else if isSend && isTFTPRequest(message.Payload) {
-		owner.fileTransfer = &fileTransfer{peer.IP.Addr(), connection}
-	}
-	return connection, nil
-}
-
-// startConnection recognizes TLS and SSH by the first chunk.
-func (d *Decoder) startConnection(ctx context.Context, connection *Connection, description *descriptor.Description, first chunk) error {
-	d.startDecoder(connection, connection.Channel.protocol)
-	if connection.Endpoint.IsDatagram {
-		return nil
-	}
-	if description.HasLostTransfers && http1.MatchRequestLine(first.content) != protocol.MatchYes { // other protocols have a state, such as the database
-		connection.decoder.MarkGap()
-		return nil
-	}
-	socket, err := d.sshReader.openSocket(ctx, description, first.content)
-	if socket != nil {
-		connection.ssh = &sshState{socket: socket, channels: map[*ssh.Channel]*Connection{}}
-		d.startDecoder(connection, &opaque.Protocol)
-	} else if first.isSent && isTLSHandshake(first.content) {
-		connection.tls = &tlsState{}
-	}
-	return err
-}
-
-func (d *Decoder) newConnection(description *descriptor.Description, peer descriptor.Address) *Connection {
-	d.connectionCount++
-	endpoint := NewEndpoint(d.script, peer, description.IsDatagram())
-	return &Connection{
-		Number: d.connectionCount, Channel: d.resolver.ResolveEndpoint(d.script, endpoint), Endpoint: endpoint, Local: description.Local,
-	}
-}
-
-func (d *Decoder) startDecoder(connection *Connection, selected *protocol.Protocol) {
-	options := decode.Options{Protocol: selected, IsDatagram: connection.Endpoint.IsDatagram, FindScript: d.findScript}
-	connection.decoder = decode.NewConnection(options, func(request *protocol.Request) { d.emitRequest(connection, request) })
-}
-
 func (d *Decoder) emitRequest(connection *Connection, request *protocol.Request) {
 	connection.RequestCount++
 	d.request.ID.Number++
@@ -446,6 +374,9 @@ func sortConnections(connections []*Connection) []*Connection {
 func (d *Decoder) closeConnections(connections []*Connection) {
 	d.lastDescription, d.lastConnection = nil, nil
 	for _, connection := range sortConnections(connections) {
+		if connection.proxy != nil {
+			connection.flushProxyHandshake()
+		}
 		if connection.tls != nil {
 			d.closeSession(connection)
 		}

@@ -27,8 +27,12 @@ func (r *Resolver) AddProcesses() {
 // HasMissedScript reports whether FindScript has returned nil.
 func (r *Resolver) HasMissedScript() bool { return r.scripts.hasMissed }
 
-// IsSharedUse reports whether an access transfers bytes on a connection, or locks a file, that the process has inherited by fork.
+// IsSharedUse reports whether an access transfers bytes on a connection, or locks a file, that the process has inherited by fork,
+// or starts SSH through a relay process.
 func IsSharedUse(made *access.Access) bool {
+	if startsPipeTunnel(made) {
+		return true
+	}
 	description := made.Description
 	return description != nil && int(description.ID.Process) != made.GetProcessIndex() && isShareable(description) &&
 		(made.Entry.Call == unix.SYS_FLOCK || description.IsSocket() && (made.IsSend() || made.IsReceive()))

@@ -19,6 +19,8 @@ type sshState struct {
 	held []chunk
 	// channels has a nil element for a channel that has ended.
 	channels map[*ssh.Channel]*Connection
+	// tunnels has the sockets that stand for the channels which carry SSH.
+	tunnels map[*ssh.Channel]*descriptor.Description
 }
 
 func (d *Decoder) addSSHCiphertext(connection *Connection, added chunk) {
@@ -85,6 +87,9 @@ func (d *Decoder) addSSHMessage(description *descriptor.Description, message *ss
 	parent := d.sockets[description.ID].connections[description.Remote]
 	if message.Kind == ssh.KindFailure {
 		d.emitSSHFailure(parent, message.Failure)
+		return
+	}
+	if d.queueNestedMessage(parent, message) {
 		return
 	}
 	connection, isKnown := parent.ssh.channels[message.Channel]

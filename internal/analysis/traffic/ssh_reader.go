@@ -23,15 +23,20 @@ type SSHSource struct {
 	mutex  sync.Mutex
 	// started has the descriptions on which a process began SSH. A process is read when a descendant asks.
 	started map[int]map[descriptor.ID]bool
+	// pipeTunnels caches listPipeTunnels.
+	pipeTunnels map[int][]*pipeTunnel
 }
 
 // NewSSHSource returns the SSHSource of a recording.
 func NewSSHSource(source *access.Source) *SSHSource {
-	return &SSHSource{source: source, started: map[int]map[descriptor.ID]bool{}}
+	return &SSHSource{source: source, started: map[int]map[descriptor.ID]bool{}, pipeTunnels: map[int][]*pipeTunnel{}}
 }
 
 // ForgetProcesses drops what has been read, for a log whose processes have grown. No other call may be running.
-func (s *SSHSource) ForgetProcesses() { clear(s.started) }
+func (s *SSHSource) ForgetProcesses() {
+	clear(s.started)
+	clear(s.pipeTunnels)
+}
 
 // SSHReader decrypts the SSH connections of which one process is the client. A connection can continue in
 // a forked descendant, as that of OpenSSH's ControlPersist does. The reader then first decrypts the ancestors' part.
@@ -42,6 +47,8 @@ type SSHReader struct {
 	emit         func(*descriptor.Description, *ssh.Message)
 	// sockets has a nil element for a description that does not carry SSH.
 	sockets map[descriptor.ID]*sshSocket
+	// pipeSockets has the socket of each pipe of a pipeTunnel.
+	pipeSockets map[descriptor.ID]*descriptor.Description
 	// released has the SSH connections that the process has closed. Another thread's transfer can still end after that.
 	released map[descriptor.ID]bool
 	// sessionRequests are those that clients of a ControlMaster have sent it, and that have no channel yet.
@@ -65,11 +72,18 @@ var errSSHGap = errors.New("the recording has a gap")
 
 // NewReader returns a reader at the start of a process.
 func (s *SSHSource) NewReader(processIndex int, emit func(*descriptor.Description, *ssh.Message)) *SSHReader {
-	return &SSHReader{source: s, processIndex: processIndex, emit: emit, sockets: map[descriptor.ID]*sshSocket{}, released: map[descriptor.ID]bool{}}
+	return &SSHReader{
+		source: s, processIndex: processIndex, emit: emit, sockets: map[descriptor.ID]*sshSocket{},
+		released: map[descriptor.ID]bool{}, pipeSockets: map[descriptor.ID]*descriptor.Description{},
+	}
 }
 
 // AddEvent decodes one result of access.Reader.ReadEvent.
 func (r *SSHReader) AddEvent(ctx context.Context, current *event.Event, made *access.Access) error {
+	made, err := r.resolvePipe(ctx, made)
+	if err != nil {
+		return err
+	}
 	if r.noteEvent(current, made); current.Kind != event.KindExit {
 		return nil
 	}
@@ -92,6 +106,7 @@ func (r *SSHReader) AddEvent(ctx context.Context, current *event.Event, made *ac
 
 // Release forgets a description. Call it from Table.OnRelease.
 func (r *SSHReader) Release(description *descriptor.Description) {
+	description = r.resolveRelease(description)
 	if !description.IsSocket() {
 		return
 	}
@@ -184,8 +199,9 @@ func (s *SSHSource) readInherited(ctx context.Context, processIndex int, id desc
 		reader.adoptSocket(&descriptor.Description{ID: id}, socket)
 	}
 	err = s.readEvents(ctx, parent, id, func(current *event.Event, made *access.Access) error {
-		if made != nil && (made.Description == nil || made.Description.ID != id) {
-			return nil
+		made, err := reader.resolvePipe(ctx, made)
+		if err != nil || made != nil && (made.Description == nil || made.Description.ID != id) {
+			return err
 		}
 		return reader.AddEvent(ctx, current, made)
 	})
@@ -198,7 +214,7 @@ func (s *SSHSource) hasStarted(ctx context.Context, processIndex int, id descrip
 	if s.started[processIndex] == nil {
 		started := map[descriptor.ID]bool{}
 		err := s.readEvents(ctx, processIndex, descriptor.ID{Process: -1}, func(current *event.Event, made *access.Access) error {
-			if made != nil && made.Description.IsSocket() && ssh.IsVersionLine(current.Buffers.Find(event.RolePayload)) {
+			if made != nil && (made.Description.IsSocket() || isOwnPipe(made)) && ssh.IsVersionLine(current.Buffers.Find(event.RolePayload)) {
 				started[made.Description.ID] = true
 			}
 			return nil

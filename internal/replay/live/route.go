@@ -53,6 +53,7 @@ func (r *route) dialScratch(ctx context.Context, network string) (socket net.Con
 
 // addressChecker applies the rules for scratch addresses.
 type addressChecker struct {
+	tunnelTargets  []string // in lower case
 	allowlist      []string
 	lookUpHost     func(ctx context.Context, host string) ([]netip.Addr, error)
 	localAddresses []netip.Addr // of this host's interfaces
@@ -73,7 +74,17 @@ func newAddressChecker(ctx context.Context, options *Options) (*addressChecker, 
 		}
 	}
 	checker.recorded, err = findRecordedAddresses(ctx, options.Log)
-	return checker, err
+	if err != nil {
+		return nil, err
+	}
+	for _, component := range options.Index.ListComponents() { // no process has connected to the target of a tunnel itself
+		target, _, isRelayed := strings.Cut(component.Name, "@")
+		if isRelayed && !slices.Contains(component.Addresses, target) {
+			address, _ := netip.ParseAddrPort(target)
+			checker.recorded[address], checker.tunnelTargets = true, append(checker.tunnelTargets, strings.ToLower(target))
+		}
+	}
+	return checker, nil
 }
 
 // findRecordedAddresses returns every address that a process connected, sent or bound to,
@@ -165,6 +176,9 @@ func (c *addressChecker) resolveScratch(ctx context.Context, text string) (resol
 	port, portErr := strconv.ParseUint(portText, 10, 16)
 	if err != nil || portErr != nil || host == "" || port == 0 {
 		return nil, newRefusal("the scratch address %q is not HOST:PORT", text)
+	}
+	if slices.Contains(c.tunnelTargets, strings.ToLower(text)) {
+		return nil, newRefusal("the recorded scripts reached the scratch address %q through a proxy", text)
 	}
 	addresses, err := c.lookUpHost(ctx, host)
 	if err != nil {

@@ -60,6 +60,7 @@ func TestUnsuitableRecordingsAreRefused(t *testing.T) {
 		expected string
 	}{
 		{withFailedConnect, nil, "appears in the recording"},
+		{newExchangeLog("", "CONNECT "+scratch+" HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\n\r\n", "PING\r\n", "+PONG\r\n"), nil, "through a proxy"},
 		{withGap, nil, `"truncated" has a gap (lost_tail)`},
 		{newExchangeLog("", "\x16\x03\x01\x00\x01\x01", "\x16\x03\x03\x00\x01\x02"), nil, "is encrypted"},
 		{newExchangeLog("SSH-2.0-server\r\n", "SSH-2.0-client\r\n", "\x00\x00"), nil, "is encrypted"},

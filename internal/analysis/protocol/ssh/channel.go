@@ -1,6 +1,11 @@
 package ssh
 
-import "reprise/internal/analysis/protocol"
+import (
+	"net"
+	"strconv"
+
+	"reprise/internal/analysis/protocol"
+)
 
 const maxChannelCount = 1 << 16
 
@@ -12,6 +17,8 @@ type Channel struct {
 	Program string
 	// Subsystem is a name such as "netconf".
 	Subsystem string
+	// Target is the HOST:PORT to which the client has asked the server to connect the channel, or empty.
+	Target string
 
 	// command and commandTag are those of an exec.
 	command    string
@@ -60,7 +67,14 @@ func (t *channelTable) applyMessage(sender side, payload []byte, tag protocol.Ta
 	if payload[0] == messageChannelOpen {
 		kind := string(reader.readString())
 		t.count++
-		t.byNumber[sender][reader.readNumber()] = &Channel{Number: t.count, isHidden: kind != "session" && kind != "direct-tcpip" && kind != "forwarded-tcpip"}
+		opened := &Channel{Number: t.count, isHidden: kind != "session" && kind != "direct-tcpip" && kind != "forwarded-tcpip"}
+		t.byNumber[sender][reader.readNumber()] = opened
+		if kind == "direct-tcpip" { // RFC 4254, section 7.2
+			const windowAndPacketSize = 8
+			reader.readBytes(windowAndPacketSize)
+			host := string(reader.readString())
+			opened.Target = net.JoinHostPort(host, strconv.Itoa(int(reader.readNumber())))
+		}
 		return nil
 	}
 	number := reader.readNumber()

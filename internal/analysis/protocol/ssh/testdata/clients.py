@@ -18,6 +18,19 @@ def run_paramiko(cipher, kex):
             channel.makefile().read()
 
 
+def run_paramiko_jump():
+    import paramiko
+    with paramiko.Transport(('127.0.0.1', port)) as jump_host:
+        jump_host.connect()
+        jump_host.auth_none('operator')
+        with paramiko.Transport(jump_host.open_channel('direct-tcpip', ('edge.invalid', 22), ('127.0.0.1', 0))) as device:
+            device.connect(username='operator', password='login-password')
+            for command in commands:
+                channel = device.open_session()
+                channel.exec_command(command)
+                channel.makefile().read()
+
+
 def run_asyncssh(cipher):
     import asyncio, asyncssh
 
