@@ -29,3 +29,24 @@ func TestOrderCheckRejectsReversedEdges(t *testing.T) {
 		})
 	}
 }
+
+func TestDroppedAndLateRequestsReverseNoEdge(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for _, service := range ordercheck.ListFaultServices() {
+		f.runSubtest(service.Name, func(f fixture) {
+			f.requireNoError(service.StartServer(f.newContext()))
+			defer func() { f.requireNoError(service.StopServer()) }()
+			var score ordercheck.FaultScore
+			const minEdgeCount, maxHistoryCount = 10, 30 // a history may have no conflicts
+			for seed := uint64(0); seed < maxHistoryCount && (score.FaultCount == 0 || score.ConfidentCount < minEdgeCount); seed++ {
+				history, err := service.GenerateHistory(seed)
+				f.requireNoError(err)
+				f.requireNoError(score.RecordHistory(f.newContext(), f.client, history))
+			}
+			if score.FaultCount == 0 || score.ConfidentCount < minEdgeCount || len(score.Violations) > 0 {
+				f.Errorf("%s; expected faults, edges and none reversed:\n%s", &score, score.Violations)
+			}
+		})
+	}
+}

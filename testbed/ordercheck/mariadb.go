@@ -53,8 +53,16 @@ func getMariaDBTriggers() string {
 }
 
 func startMariaDB(ctx context.Context, s *service) error {
-	setup := "CREATE DATABASE fleet; USE fleet;" + sqlSchema + getInitialRows() + getMariaDBTriggers()
-	port, err := s.programs.StartProgram(ctx, services.Program{
+	port, err := s.startMariaDBServer(ctx, sqlSchema+getInitialRows()+getMariaDBTriggers())
+	if err != nil {
+		return err
+	}
+	return s.startProxy(port, s.serveMariaDB)
+}
+
+func (s *service) startMariaDBServer(ctx context.Context, statements string) (port string, err error) {
+	setup := "CREATE DATABASE fleet; USE fleet;" + statements
+	return s.programs.StartProgram(ctx, services.Program{
 		Name: "mariadb",
 		GetCommands: func(port string) (server, probe []string) {
 			const start = `exec /usr/sbin/mariadbd --no-defaults --datadir="$PWD" --tmpdir="$PWD" --socket="$PWD/socket" --bind-address=127.0.0.1 --port="$0"` +
@@ -62,10 +70,6 @@ func startMariaDB(ctx context.Context, s *service) error {
 			return []string{"sh", "-c", start, port}, []string{"mariadb", "--no-defaults", "-h", "127.0.0.1", "-P", port, "-u", "fleet", "-e", setup}
 		},
 	})
-	if err != nil {
-		return err
-	}
-	return s.startProxy(port, s.serveMariaDB)
 }
 
 // serveMariaDB relays the text protocol of a client that needs no second step of authentication.

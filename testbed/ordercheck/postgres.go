@@ -25,23 +25,27 @@ DO $$ DECLARE name text; BEGIN FOR name IN SELECT tablename FROM pg_tables WHERE
 END LOOP; END $$;`
 
 func startPostgres(ctx context.Context, s *service) error {
-	directories, _ := filepath.Glob("/usr/lib/postgresql/*/bin")
-	if len(directories) == 0 {
-		return errors.New("no directory matches /usr/lib/postgresql/*/bin; install the package postgresql")
-	}
-	binaries := directories[0]
-	port, err := s.programs.StartProgram(ctx, services.Program{
-		Name:          "postgres",
-		SetupCommands: [][]string{{binaries + "/initdb", "-D", "data", "-U", "fleet", "-E", "UTF8", "--no-sync", "--auth", "trust"}},
-		GetCommands: func(port string) (server, probe []string) {
-			return []string{binaries + "/postgres", "-D", "data", "-F", "-h", "127.0.0.1", "-p", port, "-k", "", "--deadlock_timeout=20ms", "--log_min_messages=fatal"},
-				[]string{binaries + "/psql", "-h", "127.0.0.1", "-p", port, "-U", "fleet", "postgres", "-c", sqlSchema + getInitialRows() + postgresTriggers}
-		},
-	})
+	port, err := s.startPostgresServer(ctx, sqlSchema+getInitialRows()+postgresTriggers)
 	if err != nil {
 		return err
 	}
 	return s.startProxy(port, s.servePostgres)
+}
+
+func (s *service) startPostgresServer(ctx context.Context, setup string) (port string, err error) {
+	directories, _ := filepath.Glob("/usr/lib/postgresql/*/bin")
+	if len(directories) == 0 {
+		return "", errors.New("no directory matches /usr/lib/postgresql/*/bin; install the package postgresql")
+	}
+	binaries := directories[0]
+	return s.programs.StartProgram(ctx, services.Program{
+		Name:          "postgres",
+		SetupCommands: [][]string{{binaries + "/initdb", "-D", "data", "-U", "fleet", "-E", "UTF8", "--no-sync", "--auth", "trust"}},
+		GetCommands: func(port string) (server, probe []string) {
+			return []string{binaries + "/postgres", "-D", "data", "-F", "-h", "127.0.0.1", "-p", port, "-k", "", "--deadlock_timeout=20ms", "--log_min_messages=fatal"},
+				[]string{binaries + "/psql", "-h", "127.0.0.1", "-p", port, "-U", "fleet", "postgres", "-c", setup}
+		},
+	})
 }
 
 // servePostgres relays the simple query protocol.

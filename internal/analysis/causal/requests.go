@@ -3,6 +3,7 @@ package causal
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -43,6 +44,8 @@ type connectionState struct {
 	lockTime int64
 	// hasWritten means that the open transaction has made a request that may block.
 	hasWritten bool
+	// heldLocks has the acquisitions of the exclusive locks that end with the session, by Key.
+	heldLocks map[uint64]infer.Operation
 }
 
 func (s *scanner) selectConnection(connection *traffic.Connection) {
@@ -87,6 +90,8 @@ func (s *scanner) addRequest(request *traffic.Request) {
 	takesSnapshot := request.Transaction.TakesSnapshot || request.Transaction.MayTakeSnapshot
 	hasEffect := len(request.Operations)+len(request.PossibleOperations) > 0 || request.IsOpaque || request.HasUnknownEffects || takesSnapshot
 	endsTransaction := request.Transaction.IsCommitted || request.Transaction.IsAborted
+	losesLocks := !request.Reply.IsPresent() && s.connections[request.Connection] != nil && len(s.connections[request.Connection].heldLocks) > 0
+	hasEffect = hasEffect || losesLocks
 	if request.GetAccess() == 0 || !hasEffect && !endsTransaction && request.Server == nil {
 		return
 	}
@@ -130,6 +135,9 @@ func (s *scanner) addRequest(request *traffic.Request) {
 		return source.Extent == protocol.ExtentComponent && source.Kind.IsMutation() && !source.IsIndirect
 	}) {
 		previous = s.addOperation(request, &unknownEffect, previous)
+	}
+	if losesLocks {
+		previous = s.addLostReleases(request, previous)
 	}
 	if !hasEffect {
 		previous = s.addEffect(request, previous)
@@ -202,6 +210,32 @@ func (s *scanner) followLocks(request *traffic.Request, endsTransaction bool) {
 	}
 }
 
+// noteLock takes each decoded operation of the connection.
+func (c *connectionState) noteLock(operation *infer.Operation, namespace []byte) {
+	switch {
+	case operation.Kind == protocol.KindUnlock:
+		delete(c.heldLocks, operation.Key)
+	case operation.Kind == protocol.KindLock && !c.Channel.IsFile && bytes.HasPrefix(namespace, []byte(protocol.LockNamespace)):
+		if c.heldLocks == nil {
+			c.heldLocks = map[uint64]infer.Operation{}
+		}
+		c.heldLocks[operation.Key] = *operation
+	}
+}
+
+// addLostReleases takes a request without a reply. It is the last of its session, whose locks the server releases at some
+// later time. No decoder reports that, since the request leaves open which locks those are. It returns the latest effect.
+func (s *scanner) addLostReleases(request *traffic.Request, previous uint32) uint32 {
+	s.selectAddress(s.connection.addressID)
+	for _, key := range slices.Sorted(maps.Keys(s.connection.heldLocks)) {
+		s.operation.SetLostRelease(new(s.connection.heldLocks[key]))
+		previous = s.addEffect(request, previous)
+		s.keys.addOperation(s.worker, &s.operation)
+	}
+	clear(s.connection.heldLocks)
+	return previous
+}
+
 // addOperation returns the latest effect of the request. A read of a snapshot is part of the effect that took the snapshot.
 func (s *scanner) addOperation(request *traffic.Request, source *protocol.Operation, previous uint32) uint32 {
 	operation, connection := &s.operation, s.connection
@@ -211,6 +245,7 @@ func (s *scanner) addOperation(request *traffic.Request, source *protocol.Operat
 	}
 	s.selectAddress(connection.addressID)
 	operation.SetContent(namespaceHash, request.Request, source)
+	connection.noteLock(operation, source.Namespace)
 	if request.IsUndoable && !request.IsBlocking && !connection.hasWritten && source.IsWide() {
 		operation.SetQueryResult(request.Request)
 	}

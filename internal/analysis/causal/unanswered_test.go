@@ -90,3 +90,17 @@ func TestTimedOutWriteMayExplainWhatSeemsInitial(t *testing.T) {
 		})
 	}
 }
+
+func TestWaiterFollowsTheSessionThatTimedOutWithItsLock(t *testing.T) {
+	s := newScenario()
+	p, q := s.addSQLClient("p"), s.addSQLClient("q")
+	inTransaction := encodePostgresMessage("Z", "T")
+	p.addExchange("", 0, 5, encodePostgresMessage("Q", "BEGIN\x00"), encodePostgresMessage("C", "BEGIN\x00")+inTransaction)
+	p.addExchange("lock", 10, 30, encodePostgresMessage("Q", "UPDATE ports SET v = 3 WHERE id = 1\x00"),
+		encodePostgresMessage("C", "UPDATE 1\x00")+inTransaction)
+	q.duration = 100
+	q.addStatement("waiter", 35, "UPDATE ports SET v = 4 WHERE id = 1", "")
+	p.addExchange("unanswered", 100, 0, encodePostgresMessage("Q", "SELECT 1\x00"), "")
+	p.CloseDescriptor(storeSocket)
+	s.requireEdgesInclude(t, "unanswered -> waiter release_acquire guess")
+}

@@ -184,9 +184,9 @@ type fieldValue struct {
 	value Digest
 }
 
-// hasEarlierTwin reports whether another request may have stored the value of write in the same field of
+// hasEarlierDuplicate reports whether another request may have stored the value of write in the same field of
 // another key before observer. A server with derived state may have copied it from there.
-func (o *Orderer) hasEarlierTwin(write, observer *Operation) bool {
+func (o *Orderer) hasEarlierDuplicate(write, observer *Operation) bool {
 	g := &o.group
 	if isBefore(write, observer) || !o.context.getAddress(write).HasDerivedState {
 		return false
@@ -199,6 +199,6 @@ func (o *Orderer) hasEarlierTwin(write, observer *Operation) bool {
 			}
 		}
 	}
-	twin := g.firstWrites[fieldValue{write.Field, write.Installed}]
-	return twin != nil && write.Kind != protocol.KindCounter && !isSameRequest(twin, write) && !isBefore(observer, twin)
+	duplicate := g.firstWrites[fieldValue{write.Field, write.Installed}]
+	return duplicate != nil && write.Kind != protocol.KindCounter && !isSameRequest(duplicate, write) && !isBefore(observer, duplicate)
 }

@@ -19,6 +19,7 @@ const (
 	TransactionalTable                         // a transaction's writes are invisible, and its rows locked, until its end
 	NoHiddenLock                               // no SQL session held a lock that its traffic does not show
 	NoClockJump                                // the clocks of two hosts stayed within their measured error
+	NoLateRequest                              // no unanswered request took effect after lateEffectHorizon
 )
 
 var assumptionTexts = [...]struct{ name, phrase string }{
@@ -29,6 +30,7 @@ var assumptionTexts = [...]struct{ name, phrase string }{
 	{"transactional_table", "a transactional table"},
 	{"no_hidden_lock", "no hidden lock"},
 	{"no_clock_jump", "no paused host"},
+	{"no_late_request", "no request applied over 10s late"},
 }
 
 // ListNames returns the identifiers of the set's members. The result is not nil.
@@ -69,15 +71,16 @@ func listTimeAssumptions(from, to *Operation, address *Address) (assumed Assumpt
 // listValueAssumptions returns what it takes for the observed values to show an order. hasSeveralHosts describes
 // the key's operations, since the times of third requests exclude some sources of a value.
 func listValueAssumptions(from, to *Operation, address *Address, graded grade, hasSeveralHosts bool) (assumed Assumptions) {
-	if graded.basis == BasisRevision {
-		return 0
+	if graded.basis == BasisRevision { // the revision of an unanswered write is that of a read of its value
+		assumed.addIf(NoUnrecordedWriter, from.End == NoEnd || to.End == NoEnd)
+		return assumed
 	}
 	// An expiry leaves an absent key or restarts a counter, and so cannot produce other content.
 	isByContent := graded.basis == BasisUniqueValue && from.Kind != protocol.KindCounter && !to.hasFlag(flagZeroIsAbsent)
 	const lockKinds = 1<<protocol.KindLock | 1<<protocol.KindUnlock
 	assumed = NoUnrecordedWriter | listTimeAssumptions(from, to, address)&NoCache
 	assumed.addIf(NoTrigger, address.HasHiddenSchema())
-	assumed.addIf(NoCache, address.Protocol != "" && graded.basis == BasisObservedOrder)
+	assumed.addIf(NoCache, address.Protocol != "" && (graded.basis == BasisObservedOrder || from.hasFlag(flagRecovered)))
 	assumed.addIf(NoEarlierExpiry, address.hasExpiringKeys() && !isByContent)
 	assumed.addIf(TransactionalTable, address.Traits.HasAny(protocol.TraitUntransactedTables))
 	assumed.addIf(NoHiddenLock, address.isSQL() && lockKinds&(1<<from.Kind|1<<to.Kind) != 0)

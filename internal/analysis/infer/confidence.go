@@ -38,6 +38,9 @@ func (o *Orderer) gradeEdge(edge *Edge, from, to *Operation, claimed grade) {
 	if edge.IsNearGap { // a lost write could explain the same values
 		graded.confidence = max(graded.confidence-1, gradeByTime(graded.rule, from, to).confidence)
 	}
+	if graded.basis == BasisDisjoint && from.hasFlag(flagRecovered) {
+		graded.basis, graded.detail = BasisRecovered, 0
+	}
 	edge.Rule, edge.Basis, edge.Detail, edge.IsTimeOrdered = graded.rule, graded.basis, uint64(graded.detail), isTimeOrdered
 	edge.Confidence, edge.Assumptions = Guess, 0
 	if graded.confidence == Guess {
@@ -45,6 +48,7 @@ func (o *Orderer) gradeEdge(edge *Edge, from, to *Operation, claimed grade) {
 	}
 	address, refuted := o.context.getAddress(to), o.context.listRefuted(from)|o.context.listRefuted(to)
 	byTime, byValue := listTimeAssumptions(from, to, address), listValueAssumptions(from, to, address, graded, o.slack > 0)
+	byValue.addIf(NoLateRequest, graded.confidence == Likely && max(from.Start, to.Start)-o.firstUnansweredStart >= lateEffectHorizon)
 	holdsByTime := isTimeOrdered && !to.hasFlag(flagMayBeStale) && byTime&refuted == 0
 	switch {
 	case byValue&refuted == 0 && (graded.confidence == Proven || !holdsByTime):

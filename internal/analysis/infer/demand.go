@@ -41,7 +41,7 @@ func (o *Orderer) indexValues() {
 		var queue *valueQueue
 		for index := current.start; index < current.end; index++ {
 			operation, analysis := &g.operations[index], &g.entries[index]
-			if analysis.source == sourceAmbiguous && operation.Observed.isDefinite() && !analysis.hasRival && !analysis.isExcluded && !operation.hasFlag(flagMayBeStale) {
+			if analysis.source == sourceAmbiguous && operation.Observed.isDefinite() && !analysis.hasOtherFootprint() && !analysis.isExcluded && !operation.hasFlag(flagMayBeStale) {
 				analysis.observedValue, queue = getQueue(operation.Observed)
 				queue.observers.keys = append(queue.observers.keys, sortKey{operation.End, index})
 			}

@@ -25,12 +25,12 @@ func (o *Orderer) emitLinearization(order []int32) {
 			source := previous
 			if operation.hasFlag(flagMayBeStale) && o.history.entries[index].source != sourceUnknown && previous >= 0 &&
 				!matchDigests(o.operations[previous].Installed, operation.Observed) {
-				if missed, isReplaced := replacements[operation.Observed]; isReplaced && !o.history.entries[index].hasRival && !o.history.hasUnknownSource {
+				if missed, isReplaced := replacements[operation.Observed]; isReplaced && !o.history.entries[index].hasOtherFootprint() && !o.history.hasUnknownSource {
 					o.addEdge(operation, &o.operations[missed], grade{RuleStaleRead, Guess, BasisMissedWrite, 0})
 				}
 				if earlier, isWritten := lastWrites[operation.Observed]; isWritten {
 					source = earlier
-				} else if !o.history.entries[index].hasRival {
+				} else if !o.history.entries[index].hasOtherFootprint() {
 					continue
 				}
 			}
@@ -97,7 +97,7 @@ func (o *Orderer) emitFallbackEdges(guessed []int32, mutation *Operation) []int3
 
 // isCurrentRead reports whether the source of a read was the latest write when the read took effect.
 func (o *Orderer) isCurrentRead(read int32) bool {
-	return !o.history.entries[read].isPresumed && !o.operations[read].hasFlag(flagMayBeStale|flagWriteConflict)
+	return !o.history.entries[read].isPresumed() && !o.operations[read].hasFlag(flagMayBeStale|flagWriteConflict)
 }
 
 func (o *Orderer) isProvenSource(write, observer int32) bool {
@@ -122,14 +122,14 @@ func (o *Orderer) gradeObservation(write, observer int32) grade {
 		if graded.confidence == Likely {
 			return grade{rule, Guess, BasisStaleRead, 0}
 		}
-	case current.isPresumed:
+	case current.isPresumed():
 	case current.source == write && to.hasFlag(flagWriteConflict):
 		return grade{rule, Likely, BasisRejection, 0}
 	case current.source == write && current.isUnique:
 		return grade{rule, Likely, BasisUniqueValue, 0}
 	case current.source == write:
 		return grade{rule, Likely, BasisOnlyCandidate, 0}
-	case current.source == sourceUnknown && !current.hasRival:
+	case current.source == sourceUnknown && !current.hasOtherFootprint():
 		graded.basis, graded.detail = BasisUnknownSource, 0
 	case graded.confidence < Likely && to.Observed.isDefinite() && to.Observed == from.Installed:
 		return grade{rule, Guess, BasisRepeatedValue, 0}
@@ -144,7 +144,7 @@ func (o *Orderer) gradeReplacement(previous, next, lastLock int32) grade {
 	switch rule := selectRule(from, to); {
 	case graded.confidence >= Likely:
 		return graded
-	case rule == RuleReleaseAcquire && lastLock >= 0 && o.isHeldUntil(&o.operations[lastLock], from, to):
+	case rule == RuleReleaseAcquire && lastLock >= 0 && o.isHeldUntil(lastLock, previous, next):
 		return grade{rule, Likely, BasisExclusion, 0}
 	case isBefore(&o.operations[entries[previous].earliestEnd], &o.operations[entries[next].latestStart]):
 		// A write and its observers are contiguous in any linearization.
@@ -154,9 +154,30 @@ func (o *Orderer) gradeReplacement(previous, next, lastLock int32) grade {
 	}
 }
 
-// isHeldUntil reports whether next was granted after lock, which release ended.
-func (o *Orderer) isHeldUntil(lock, release, next *Operation) bool {
-	return lock.Process == release.Process && !lock.hasFlag(flagExpires|flagUncertain) && !next.hasFlag(flagUncertain) && isEarlier(lock, lock.End, next, next.End)
+// isHeldUntil reports whether an acquisition was granted after a lock that nothing but the given release can have ended.
+func (o *Orderer) isHeldUntil(lockIndex, releaseIndex, nextIndex int32) bool {
+	lock, release, next := &o.operations[lockIndex], &o.operations[releaseIndex], &o.operations[nextIndex]
+	if lock.Process != release.Process || lock.hasFlag(flagExpires|flagUncertain) || next.hasFlag(flagUncertain) ||
+		!isEarlier(lock, lock.End, next, next.End) {
+		return false
+	}
+	return release.Kind == protocol.KindUnlock || !o.mayBeBroken(lock, release, next)
+}
+
+// mayBeBroken reports whether a key that serves as a lock may have been removed before next, by anything but its release.
+func (o *Orderer) mayBeBroken(lock, release, next *Operation) bool {
+	if o.hasCoverBetween(o.history.region, lock, next) || o.hasUnansweredMatch(next, func(int32) bool { return true }) {
+		return true
+	}
+	earlier := o.listEarlier(o.history.region, next)
+	for position := range earlier {
+		other := &earlier[position]
+		mayRemove := other.hasFlag(flagExpires) || other.IsMutation() && matchDigests(other.Installed, next.Observed)
+		if mayRemove && other != release && other != next && !isBefore(other, lock) && !isBefore(next, other) {
+			return true
+		}
+	}
+	return o.history.whole != nil && o.mayHaveExpired(next)
 }
 
 // gradeOverwrite grades the edge from a read to the next mutation. previous is the mutation

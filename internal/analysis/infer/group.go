@@ -45,7 +45,7 @@ type group struct {
 	// estimates replaces Operation.estimateEffect, unless it is empty.
 	estimates []int64
 
-	// firstWrites is empty until hasEarlierTwin needs it.
+	// firstWrites is empty until hasEarlierDuplicate needs it.
 	firstWrites map[fieldValue]*Operation
 	// subscriptions is nil until findSubscription needs it.
 	subscriptions map[subscriber][]*Operation

@@ -259,6 +259,12 @@ func (o *Operation) SetContent(namespaceHash uint64, request *protocol.Request, 
 	}
 }
 
+// SetLostRelease makes an unanswered request a possible release of a lock that its session holds.
+func (o *Operation) SetLostRelease(lock *Operation) {
+	o.Key, o.Field, o.Kind, o.Revision = lock.Key, lock.Field, protocol.KindUnlock, 0
+	o.Observed, o.Installed, o.flags = digestUnknown, digestAbsent, lock.flags&flagWide|flagUncertain|flagAssumed
+}
+
 // MarkListed says that the request of a read has a wide read, which covers what the result depends on.
 func (o *Operation) MarkListed() { o.flags |= flagListed }
 

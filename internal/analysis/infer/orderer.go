@@ -23,6 +23,8 @@ type Orderer struct {
 	operations []Operation
 	// slack bounds the error of comparing any two times of the group.
 	slack int64
+	// firstUnansweredStart is the least Start of the group's mutations without a reply, or NoEnd.
+	firstUnansweredStart int64
 	// kinds has a bit for each protocol.Kind in operations.
 	kinds     uint32
 	edges     []Edge
@@ -75,10 +77,14 @@ func (o *Orderer) forEachRange(visit func(start, end int32)) {
 // setGroup sorts operations in place and makes them the current group.
 func (o *Orderer) setGroup(operations []Operation) {
 	o.slack, o.kinds, o.group.responses, o.group.hasUnknownWriter = 0, 0, nil, false
+	o.firstUnansweredStart = NoEnd
 	maxError, isSorted := uint32(0), true
 	for index := range operations {
 		operation := &operations[index]
 		o.kinds |= 1 << operation.Kind
+		if operation.End == NoEnd && operation.IsMutation() {
+			o.firstUnansweredStart = min(o.firstUnansweredStart, operation.Start)
+		}
 		if o.context.hasFindings || o.context.ListRefuted != nil {
 			o.context.applyFindings(operation)
 		}

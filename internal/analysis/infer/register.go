@@ -134,8 +134,8 @@ func (o *Orderer) applyOperation(index int32, mode applyMode) bool {
 	isMatch, isReplaced := o.matchState(current, &next, operation, analysis), operation.IsMutation()
 	switch {
 	case isMatch:
-	case analysis.source == sourceUnknown && (mode != modeExact || !next.isObserved && !analysis.hasRival || o.hasTakenCover(current, operation, &next, mode)),
-		analysis.hasRival && mode != modeExact && o.hasTakenCover(current, operation, &next, mode):
+	case analysis.source == sourceUnknown && (mode != modeExact || !next.isObserved && !analysis.hasOtherFootprint() || o.hasTakenCover(current, operation, &next, mode)),
+		analysis.hasOtherFootprint() && mode != modeExact && o.hasTakenCover(current, operation, &next, mode):
 		isReplaced = true
 	case mode != modeExact && analysis.source == sourceAmbiguous && next.orderSize == 0 && !current.isInitialObserved && !current.isQueue &&
 		(s.level >= levelInitial || s.hasLongUnits): // it shows the initial value

@@ -120,7 +120,7 @@ func (o *Orderer) mayBeCached(write, read *Operation) bool {
 // mostly repeats some members of a document, so one member counts only if the others agree and the document is the written one.
 func (o *Orderer) showsWrite(write, observer int32) bool {
 	read, current := &o.operations[observer], &o.history.entries[observer]
-	if current.source != write || current.isPresumed || !read.Observed.isContent() || read.Observed != o.operations[write].Installed {
+	if current.source != write || current.isPresumed() || !read.Observed.isContent() || read.Observed != o.operations[write].Installed {
 		return false
 	}
 	if current.isUnique && o.history.isInitialExcluded {

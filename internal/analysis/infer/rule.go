@@ -126,6 +126,7 @@ const (
 	BasisBlockedPop           // nothing: a blocking pop seems to have waited for a push into an empty queue
 	BasisUnknownSession       // nothing: the requests do not overlap, and a gap may hide that they use one database
 	BasisSentEarlier          // nothing: the send was entered first, and may have reached the same server
+	BasisRecovered            // nothing: a read of its value ends an unanswered write
 )
 
 // restsOnValues reports whether another write of the same value would void the evidence.
@@ -209,6 +210,8 @@ func (e Evidence) String() string {
 		text = "answered before the other was sent, and a gap may hide that the two use the same database"
 	case BasisSentEarlier:
 		text = "sent earlier, and the server may have passed it on or been busy with it"
+	case BasisRecovered:
+		text = "the request was not answered, but explains a value that was read before the other was sent"
 	case BasisUnknownSource:
 		text = "source unknown: no recorded write explains the observed value"
 	}

@@ -2,7 +2,6 @@ package infer
 
 import (
 	"slices"
-	"sort"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -157,71 +156,4 @@ func (o *Orderer) orderUnansweredOpaque() {
 			pending = append(pending[max(len(pending)-maxWindowSize, 0):], pendingRequest{request: operation})
 		}
 	}
-}
-
-// hasUnansweredMatch reports whether a selected unanswered write, even of an unknown value, may have left the state that observer found.
-func (o *Orderer) hasUnansweredMatch(observer *Operation, isSelected func(write int32) bool) bool {
-	uncertain := o.history.uncertainWrites
-	end := sort.Search(len(uncertain), func(position int) bool { return o.operations[uncertain[position]].Start > observer.End+o.slack })
-	return slices.ContainsFunc(uncertain[max(end-maxScanCount, 0):end], func(index int32) bool {
-		write := &o.operations[index]
-		return write != observer && write.changesValue() && matchDigests(write.Installed, observer.Observed) && !isBefore(observer, write) && isSelected(index)
-	})
-}
-
-// hasLateRival reports whether an unanswered write may have produced the value of an operation's only candidate. If
-// that overlaps the operation, the write may be of any age.
-func (o *Orderer) hasLateRival(index int32) bool {
-	observer, current := &o.operations[index], &o.history.entries[index]
-	if len(o.history.uncertainWrites) == 0 || current.isUnique {
-		return false
-	} else if o.mayFollowLostSession(observer) {
-		return true
-	}
-	isOverlapping := !isBefore(&o.operations[current.candidates.write], observer)
-	return o.hasUnansweredMatch(observer, func(write int32) bool {
-		return o.history.entries[write].isExcluded && (isOverlapping || observer.Start-o.operations[write].Start < lateEffectHorizon)
-	})
-}
-
-// mayBeRestored reports whether the expiry or the unanswered write of another request explains what seems to be an observation of the initial state.
-func (o *Orderer) mayBeRestored(observer *Operation) bool {
-	h := &o.history
-	for _, current := range [...]*region{h.region, h.whole} {
-		for position := 0; current != nil && observer.mayBeAbsent(observer.Observed) && position < len(current.expiries); position++ {
-			if expiry := &o.group.operations[current.expiries[position]]; !isSameRequest(expiry, observer) {
-				if expiry.Start <= observer.End+o.slack {
-					return true
-				}
-				break
-			}
-		}
-	}
-	if len(h.uncertainWrites) == 0 {
-		return false
-	}
-	if observer.Observed.isContent() && !observer.IsMutation() && o.context.getAddress(observer).HasDerivedState { // the server may add to a document that was sent
-		observer = new(*observer)
-		observer.Observed = digestExists
-	}
-	return o.hasUnansweredMatch(observer, func(int32) bool { return true }) || o.mayFollowLostSession(observer)
-}
-
-// mayFollowLostSession reports whether an observer of a free lock overlaps an acquisition whose release has no reply.
-// The server releases the locks of a lost session before its client notices that, and closes the connection.
-func (o *Orderer) mayFollowLostSession(observer *Operation) bool {
-	uncertain := o.history.uncertainWrites
-	start := sort.Search(len(uncertain), func(position int) bool { return o.operations[uncertain[position]].Start > observer.End })
-	for _, index := range uncertain[start:min(start+maxScanCount, len(uncertain))] {
-		release := &o.operations[index]
-		for earlier := index - 1; release.Kind == protocol.KindUnlock && observer.Observed == digestAbsent && earlier >= max(index-maxScanCount, 0); earlier-- {
-			if lock := &o.operations[earlier]; lock.Kind == protocol.KindLock && lock.Process == release.Process {
-				if lock != observer && !isBefore(observer, lock) {
-					return true
-				}
-				break
-			}
-		}
-	}
-	return false
 }

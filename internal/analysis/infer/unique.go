@@ -43,14 +43,15 @@ func (o *Orderer) findUniqueValues() (values valueSummary) {
 		default:
 			counterDirections |= 1
 		}
-		hasUnknownWrite = hasUnknownWrite || !operation.Installed.isDefinite()
+		hasUnknownWrite = hasUnknownWrite || !operation.Installed.isDefinite() || h.entries[index].hasGuessedValue
 	}
 	expires, hasForeignWriter := h.firstExpiry <= NoEnd, o.hasForeignWriter()
 	values.isMonotonic = counterDirections != 3 && !expires && !o.hasCoverMutation()
 	o.forEachRange(func(start, end int32) {
 		for index := start; index < end; index++ {
 			observed, current := o.operations[index].Observed, &h.entries[index]
-			if !observed.isDefinite() || o.operations[index].mayBeAbsent(observed) && expires {
+			// Without a reply, the state that a conditional write requires is not observed.
+			if !observed.isDefinite() || o.operations[index].End == NoEnd || o.operations[index].mayBeAbsent(observed) && expires {
 				continue
 			}
 			switch writes := h.values.listWrites(observed); {
