@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/bits"
 	"runtime"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/kernel"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/spill"
 	"reprise/internal/model/access"
@@ -56,14 +56,10 @@ type builder struct {
 	source   *access.Source
 	resolver *traffic.Resolver
 	clocks   map[string]*infer.HostClock
-	hosts    hostTable
 	labels   *labelTable
-	// unrecordedServers is described at addUnrecordedServers. Each period passes it on to the next.
-	unrecordedServers map[traffic.Endpoint]bool
-	// deaths is indexed by process.
-	deaths map[uint32]*death
-	// isOutputFile is the result of listOutputFiles.
-	isOutputFile map[uint64]bool
+	// kernelState is shared by the scan and all periods. kernelPass is set by the match stage.
+	kernelState *kernel.State
+	kernelPass  *kernel.Pass
 	// knownLabels has most of the labels that the scan has added.
 	knownLabels hashCache
 	addresses   addressTable
@@ -79,7 +75,6 @@ type builder struct {
 	// sharedFiles and lookups are described in files.go.
 	sharedFiles operationPartitions
 	lookups     *spill.Partitions[infer.Operation]
-	datagrams   *spill.Partitions[datagram]
 	edges       *spill.Partitions[storedEdge] // by the process of To
 	sources     *spill.Partitions[sourceMark] // by the process of From
 	programs    []spill.List[step]            // by process
@@ -107,7 +102,9 @@ func buildWholeIndex(ctx context.Context, log event.Log, options *Options, resol
 		return nil, fmt.Errorf("the recording has %d processes, and the causal index holds at most %d", processCount, maxProcessCount)
 	}
 	b := newBuilder(log, options, resolver, file, infer.NewHostClocks(log))
-	b.source, b.knownLabels, b.isOutputFile = access.NewSource(log), newHashCache(b.eventCount), listOutputFiles(b.processes)
+	b.source, b.knownLabels, b.kernelState = access.NewSource(log), newHashCache(b.eventCount), &kernel.State{}
+	b.kernelState.BeginStep(b.newKernelStage())
+	defer b.kernelState.Free()
 	defer func() { err = errors.Join(err, b.freeStores()) }()
 	if b.isLarge && options.OnLargeBuild != nil {
 		defer options.OnLargeBuild()()
@@ -135,7 +132,7 @@ func (b *builder) runStages(ctx context.Context, stages ...stage) error {
 
 func (b *builder) freeStores() error {
 	spill.FreeBuffers(b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.peerTransfers,
-		b.sharedFiles.reads, b.sharedFiles.writes, b.lookups, b.datagrams, b.edges, b.sources)
+		b.sharedFiles.reads, b.sharedFiles.writes, b.lookups, b.edges, b.sources)
 	return errors.Join(b.scanStore.Close(), b.edgeStore.Close(), b.stepStore.Close())
 }
 
@@ -153,10 +150,9 @@ func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, fil
 		budget /= 8
 	}
 	b := &builder{
-		unrecordedServers: map[traffic.Endpoint]bool{},
-		log:               log, processes: processes, options: options, file: file, resolver: resolver, isLarge: partitionCount == maxPartitionCount,
+		log: log, processes: processes, options: options, file: file, resolver: resolver, isLarge: partitionCount == maxPartitionCount,
 		metadata: metadata{Processes: make([]processMetadata, len(processes))},
-		clocks:   clocks, hosts: newHostTable(processes), labels: &labelTable{}, workers: newWorkers(workerCount), maxAccessNumber: maxAccessNumber,
+		clocks:   clocks, labels: &labelTable{}, workers: newWorkers(workerCount), maxAccessNumber: maxAccessNumber,
 		scans: make([]processScan, len(processes)), programs: make([]spill.List[step], len(processes)),
 	}
 	b.eventCount, b.sampleInterval = eventCount, b.getSampleInterval()
@@ -184,7 +180,6 @@ func (b *builder) createStores(budget int64, partitionCount, edgePartitionCount 
 	b.opaqueRequests = b.newOperations(partitionCount)
 	b.peerTransfers = spill.NewPartitions[infer.Transfer](b.scanStore, workerCount, partitionCount)
 	b.sharedFiles, b.lookups = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}, b.newOperations(partitionCount)
-	b.datagrams = spill.NewPartitions[datagram](b.scanStore, workerCount, partitionCount)
 	b.edges = spill.NewPartitions[storedEdge](b.edgeStore, workerCount, edgePartitionCount)
 	b.sources = spill.NewPartitions[sourceMark](b.edgeStore, workerCount, edgePartitionCount)
 }
@@ -267,57 +262,6 @@ func (b *builder) addEdge(w *worker, edge *infer.Edge) {
 	source.process, source.node = edge.From.Process, getNodeKey(edge.From.Access, edge.From.Effect)
 }
 
-// addAccessEdge adds an edge between accesses of different processes, unless it runs backward on the
-// clock of one host. So a wrong match within a host cannot close a cycle. Between hosts either the match or a
-// clock offset is wrong, so the edge becomes a guess, which a cycle rejects first.
-func (b *builder) addAccessEdge(w *worker, from, to accessTime, edge infer.Edge) {
-	if from.process != to.process && from.access != 0 && to.access != 0 && !b.isImpossible(from, to) {
-		if !b.isSameHost(from, to) {
-			if delay, errorBound := b.measureDelay(from, to); delay < -errorBound {
-				edge.Confidence = infer.Guess
-			}
-		}
-		edge.From, edge.To = infer.Node{Process: from.process, Access: from.access}, infer.Node{Process: to.process, Access: to.access}
-		b.addKillEdge(w, from, to, edge.Rule)
-		b.addEdge(w, &edge)
-	}
-}
-
-// accessTime is an access with the CLOCK_MONOTONIC of its Entry, if it is the start of an
-// edge, or of its Exit, if it is the end.
-type accessTime struct {
-	time            int64
-	process, access uint32
-}
-
-// isImpossible reports whether an edge would run backward on the clock of one host.
-func (b *builder) isImpossible(from, to accessTime) bool {
-	return from.time > to.time && b.isSameHost(from, to)
-}
-
-// measureDelay returns the nanoseconds between two accesses on the common clock. errorBound is math.MaxInt64 if an offset is unknown.
-func (b *builder) measureDelay(from, to accessTime) (delay, errorBound int64) {
-	fromTime, fromError := b.getClock(from.process).ConvertTime(from.time)
-	toTime, toError := b.getClock(to.process).ConvertTime(to.time)
-	if max(fromError, toError) == infer.UnknownError {
-		return toTime - fromTime, math.MaxInt64
-	}
-	return toTime - fromTime, int64(fromError) + int64(toError)
-}
-
-func (b *builder) isSameHost(first, second accessTime) bool {
-	return b.processes[first.process].Script.BootID == b.processes[second.process].Script.BootID
-}
-
 func (b *builder) getClock(process uint32) *infer.HostClock {
 	return b.clocks[b.processes[process].Script.BootID]
-}
-
-// isEarlier reports whether first is not after second, between hosts by the estimated clock offset.
-func (b *builder) isEarlier(first, second accessTime) bool {
-	if b.isSameHost(first, second) {
-		return first.time <= second.time
-	}
-	delay, _ := b.measureDelay(first, second)
-	return delay >= 0
 }

@@ -43,7 +43,7 @@ func (b *builder) compilePrograms(ctx context.Context) error {
 	tasks := listLargestFirst(b.edges.GetPartitionCount(), b.edges.GetCount)
 	maxProcessSize := 0
 	for index := range b.scans {
-		maxProcessSize = max(maxProcessSize, bytesPerEffect*b.scans[index].effects.GetCount()+bytesPerAccess*int(b.scans[index].lastEntry.access))
+		maxProcessSize = max(maxProcessSize, bytesPerEffect*b.scans[index].effects.GetCount()+bytesPerAccess*int(b.scans[index].lastAccess))
 	}
 	compilerSize := bytesPerEdge*(b.edges.GetCount(tasks[0])+1) + maxProcessSize
 	compilers := make([]compiler, max(min(len(b.workers), compileBudgetFactor*int(b.options.MemoryBudget)/compilerSize), 1))
@@ -78,7 +78,7 @@ func (c *compiler) compilePartition(partition int) error {
 	bases := []processCounters{{}}
 	for process := partition; process < len(c.processes); process += stride {
 		last, scan := bases[len(bases)-1], &c.scans[process]
-		bases = append(bases, processCounters{last.firstAccess + int(scan.lastEntry.access) + 1, last.firstEffect + scan.effects.GetCount() + 1})
+		bases = append(bases, processCounters{last.firstAccess + int(scan.lastAccess) + 1, last.firstEffect + scan.effects.GetCount() + 1})
 	}
 	getBase := func(process uint32) *processCounters {
 		if int(process) == partition {

@@ -3,12 +3,10 @@ package causal
 import (
 	"cmp"
 	"maps"
-	"net/netip"
 	"slices"
 
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/traffic"
-	"reprise/internal/model/descriptor"
 )
 
 // channelUsage sums the connections of one process to one channel.
@@ -50,37 +48,9 @@ func addStatistics(total, added decode.Statistics) decode.Statistics {
 	}
 }
 
-// addUnrecordedServers notes the endpoints that answered a connection which no recorded process accepted.
-// Past the end of a period, the accept may only not have been scanned yet.
-func (b *builder) addUnrecordedServers(sides map[descriptor.ID]side, connections []connection) {
-	if b.period != nil {
-		maps.Copy(b.unrecordedServers, b.period.owner.scan.unrecordedServers)
-		b.period.owner.scan.unrecordedServers = b.unrecordedServers
-	}
-	isPaired := map[*endpoint]bool{}
-	for _, paired := range connections {
-		isPaired[paired.client.getOpener()] = true
-	}
-	for _, users := range sides {
-		client := users.getOpener()
-		if client == nil || client.description.IsAccepted || isPaired[client] || !slices.ContainsFunc(users, func(user *endpoint) bool { return user.lastReceiveTime != 0 }) {
-			continue
-		}
-		if connectTime, _ := b.getClock(client.process).ConvertTime(client.opening.time); b.period == nil || connectTime < b.period.endTime {
-			b.unrecordedServers[traffic.NewEndpoint(b.processes[client.process].Script, client.description.Remote, false)] = true
-		}
-	}
-}
-
 // classifyChannels separates hidden components from recorded servers, and lists the former in the metadata.
 // The result is true for a channel that a recorded process serves, so that nothing is inferred.
 func (b *builder) classifyChannels() map[*traffic.Channel]bool {
-	listeners := map[traffic.Endpoint]bool{}
-	for processIndex := range b.scans {
-		for _, listener := range b.scans[processIndex].listeners {
-			listeners[normalizeWildcard(listener)] = true
-		}
-	}
 	type transport struct {
 		channel    *traffic.Channel
 		isDatagram bool
@@ -90,8 +60,8 @@ func (b *builder) classifyChannels() map[*traffic.Channel]bool {
 	for processIndex := range b.scans {
 		for channel, usage := range b.scans[processIndex].usages {
 			for _, target := range usage.endpoints {
-				used, wildcard := transport{channel, target.IsDatagram}, newWildcard(target, b.hosts.findHost(b.processes[processIndex].Script, target))
-				isServed[used] = isServed[used] || !b.unrecordedServers[target] && (listeners[target] || target.Address.IP.IsValid() && listeners[wildcard])
+				used := transport{channel, target.IsDatagram}
+				isServed[used] = isServed[used] || b.kernelPass.IsServed(b.processes[processIndex].Script, target)
 			}
 			classes[channel] = classes[channel] || len(usage.endpoints) > 0
 			users[channel] = append(users[channel], processIndex)
@@ -109,19 +79,6 @@ func (b *builder) classifyChannels() map[*traffic.Channel]bool {
 		return cmp.Or(cmp.Compare(first.Name, second.Name), cmp.Compare(first.ChannelID, second.ChannelID))
 	})
 	return classes
-}
-
-// newWildcard returns the endpoint that stands for every address of host at the port of target.
-func newWildcard(target traffic.Endpoint, host string) traffic.Endpoint {
-	address := descriptor.Address{IP: netip.AddrPortFrom(netip.IPv4Unspecified(), target.Address.IP.Port())}
-	return traffic.Endpoint{Address: address, Scope: host, IsDatagram: target.IsDatagram}
-}
-
-func normalizeWildcard(listener traffic.Endpoint) traffic.Endpoint {
-	if listener.Address.IP.Addr().IsUnspecified() {
-		return newWildcard(listener, listener.Scope)
-	}
-	return listener
 }
 
 func (b *builder) summarizeComponent(channel *traffic.Channel, users []int) Component {

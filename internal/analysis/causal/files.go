@@ -45,7 +45,7 @@ func (s *scanner) addSharedState(request *traffic.Request, source *protocol.Oper
 		}
 		s.sharedFiles.addOperation(s.worker, &shared)
 	}
-	s.addNameSignals(request, source)
+	s.kernelScanner.AddFileOperation(request, source)
 	if use.Inode != 0 {
 		state := stateContent
 		if isLock {

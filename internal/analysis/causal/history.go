@@ -23,10 +23,9 @@ const (
 // their hosts, and their processes are numbered as in the log.
 type history struct {
 	keys, sharedFiles, lookups [historyShardCount]historyShard
-	// opaqueRequests, tokens and datagrams are indexed likewise, and are loaded whole.
+	// opaqueRequests, tokens and transfers are indexed likewise, and are loaded whole.
 	opaqueRequests, tokens [historyShardCount][]infer.Operation
 	transfers              [historyShardCount][]infer.Transfer
-	datagrams              []datagram
 	dropped                [historyShardCount]infer.DroppedValues
 	proofs                 proofTracker
 	// conclusions are those of the last period, by address.
@@ -101,11 +100,6 @@ func (h *history) addOperations(scan *builder, processes []*followedProcess) {
 			h.transfers[shard] = append(h.transfers[shard], batch...)
 		}
 	})
-	for partition := range historyShardCount {
-		for batch := range scan.datagrams.AllBatches(partition, 0, 1) {
-			h.datagrams = append(h.datagrams, batch...)
-		}
-	}
 }
 
 // newClockCursors returns the clock of each process by its number in the log. The processes of a host share a cursor.
@@ -209,10 +203,6 @@ func (p *period) loadHistory(ctx context.Context) error {
 		}
 		return nil
 	})
-	for _, message := range h.datagrams {
-		message.process = p.indexes[message.process]
-		p.datagrams.Append(0, uint32(message.key), &message)
-	}
 	if err == nil && isContested.Load() {
 		return newWholeRunError("a key whose earlier writes are gone is used at a second address")
 	} else if err != nil {
@@ -317,7 +307,7 @@ func (p *period) compactHistory(settledTime int64) error {
 		repeatedCount.Add(int64(count + len(h.tokens[shard]) + len(h.opaqueRequests[shard])))
 		keptCount.Add(int64(h.keys[shard].operationCount + h.sharedFiles[shard].operationCount + h.lookups[shard].operationCount))
 	})
-	if count := repeatedCount.Load() + int64(len(h.datagrams)); count > maxRepeatedCount || keptCount.Load() > maxHistoryCount {
+	if count := repeatedCount.Load(); count > maxRepeatedCount || keptCount.Load() > maxHistoryCount {
 		return newWholeRunError("%d operations must be kept, and %d of them be ordered again in each period", keptCount.Load(), count)
 	}
 	return nil

@@ -5,7 +5,7 @@
 // five stages. They pass fixed-size records through package spill, so memory stays bounded:
 //
 //  1. scan reads each process once, in parallel, and decodes its traffic.
-//  2. match pairs the two recorded ends of pipes, sockets, forks and signals.
+//  2. match applies package kernel, which pairs the two recorded ends of pipes, sockets, forks and signals.
 //  3. infer applies package infer to each key, in parallel.
 //  4. compile stores the edges of each process and lists its nodes in event order, in parallel.
 //  5. sweep sorts the nodes topologically, in parallel over windows of time, rejects the weakest edge

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"math"
 	"slices"
 	"strconv"
@@ -303,20 +302,6 @@ func (b *builder) mergeGaps() []infer.Interval {
 	return merged
 }
 
-// splitRuns iterates over the runs of consecutive elements that have equal keys.
-func splitRuns[T any, K comparable](elements []T, getKey func(*T) K) iter.Seq[[]T] {
-	return func(yield func([]T) bool) {
-		for start, end := 0, 0; start < len(elements); start = end {
-			for key := getKey(&elements[start]); end < len(elements) && getKey(&elements[end]) == key; {
-				end++
-			}
-			if !yield(elements[start:end]) {
-				return
-			}
-		}
-	}
-}
-
 func (b *builder) addConfiguredEdges() error {
 	for index, configured := range b.options.Config.Edges {
 		if !slices.Contains(b.options.Runs, configured.Run) {
@@ -341,7 +326,7 @@ func (b *builder) parseAccess(text string) (infer.Node, error) {
 	name := text[:max(separator, 0)]
 	number, err := strconv.ParseUint(text[separator+1:], 10, 32)
 	process := slices.IndexFunc(b.processes, func(process event.Process) bool { return process.Name == name })
-	if err != nil || process < 0 || number == 0 || number > uint64(b.scans[process].lastEntry.access) {
+	if err != nil || process < 0 || number == 0 || number > uint64(b.scans[process].lastAccess) {
 		return infer.Node{}, fmt.Errorf("the recording has no access %q", text)
 	}
 	return infer.Node{Process: uint32(process), Access: uint32(number)}, nil

@@ -24,9 +24,6 @@ type period struct {
 	// boundaries has the end of the period on each host, and endTime on the common clock.
 	boundaries map[string]int64
 	endTime    int64
-	// endpoints maps the copies of the endpoints to their originals, and connections pairs the copies.
-	endpoints   map[*endpoint]*keptEndpoint
-	connections []connection
 	// conclusions is indexed by address.
 	conclusions []conclusion
 
@@ -67,7 +64,7 @@ func (p *PeriodBuilder) newPeriod(isLast bool, shift int64) *period {
 		}
 	}
 	current.builder = newBuilder(log, p.options, p.scan.resolver, p.file, infer.NewRecentHostClocks(log))
-	current.period, current.labels = current, p.scan.labels
+	current.period, current.labels, current.kernelState = current, p.scan.labels, p.scan.kernelState
 	current.sampleInterval = current.getSampleInterval()
 	for _, scanned := range p.scan.addresses.addresses {
 		current.addresses.internAddress(scanned.id, scanned.channel)
@@ -93,26 +90,18 @@ func (p *period) hasBlockedSend() bool {
 
 // hasOpenRequest reports whether a request of the period may be decoded only later, when its edges could no longer be enforced.
 func (p *period) hasOpenRequest() bool {
-	isServed := map[uint64]bool{} // by hashPort
-	for _, process := range p.owner.processes {
-		for _, listener := range process.scan.listeners {
-			isServed[hashPort(listener.Address)] = true
+	for number, sendTime := range p.kernelState.AllUnansweredSends() {
+		endTime := p.getBoundary(p.owner.processes[number].host)
+		if sendTime < endTime && sendTime > endTime-maxRetryCount*int64(p.owner.limits.Step) {
+			return true
 		}
 	}
-	return slices.ContainsFunc(p.owner.processes, func(process *followedProcess) bool {
-		endTime := p.getBoundary(process.host)
-		return process.scanner != nil && slices.ContainsFunc(process.endpoints, func(kept *keptEndpoint) bool {
-			sendTime := kept.unansweredTime
-			return kept.release.access == 0 && sendTime != 0 && sendTime < endTime && sendTime > endTime-maxRetryCount*int64(p.owner.limits.Step) &&
-				!isServed[hashPort(kept.description.Remote)]
-		})
-	})
+	return false
 }
 
 // inferPeriod finds the edges, and sets obstacle.
 func (p *period) inferPeriod(ctx context.Context) error {
 	parallel.RunForEach(len(p.processes), p.loadProcess)
-	p.loadEndpoints()
 	if err := cmp.Or(p.loadGaps(), p.checkClocks()); err != nil {
 		return err
 	}
@@ -122,8 +111,11 @@ func (p *period) inferPeriod(ctx context.Context) error {
 	if err := p.loadHistory(ctx); err != nil {
 		return err
 	}
-	if err := cmp.Or(p.runStages(ctx, stage{"match", p.matchRecordedEdges}, stage{"infer", p.inferEdges}), p.checkConnections()); err != nil {
+	if err := p.runStages(ctx, stage{"match", p.matchRecordedEdges}, stage{"infer", p.inferEdges}); err != nil {
 		return err
+	}
+	if err := p.kernelPass.CheckEvidence(); err != nil {
+		return newWholeRunError("%v", err)
 	}
 	switch {
 	case p.hasLateEdge.Load():
@@ -164,23 +156,8 @@ func (p *period) loadProcess(index int) {
 	original, clock := process.scan, infer.ClockCursor{HostClock: p.getClock(uint32(index))}
 	own.nearby = p.findNearbyEvents(process, &clock)
 	p.metadata.Processes[index].Span = process.span
-	scan.lastEntry, scan.listeners, scan.socketLinks, scan.fileScan = original.lastEntry, original.listeners, original.socketLinks, original.fileScan
-	scan.lastEntry.process, scan.unusedReleases = uint32(index), original.unusedReleases
+	scan.lastAccess, scan.fileScan = original.lastAccess, original.fileScan
 	scan.usages, scan.addressUsages = process.copyUsages()
-	copyMessages := func(messages []processMessage) []processMessage {
-		messages = slices.Clone(messages)
-		for position := range messages {
-			messages[position].process = uint32(index)
-		}
-		return messages
-	}
-	scan.lifecycle = original.lifecycle
-	scan.lifecycle.kills, scan.lifecycle.signals, scan.lifecycle.waits = copyMessages(original.lifecycle.kills), copyMessages(original.lifecycle.signals), copyMessages(original.lifecycle.waits)
-	scan.lifecycle.checks, scan.lifecycle.listings, scan.lifecycle.stateWaits = copyMessages(original.lifecycle.checks), copyMessages(original.lifecycle.listings), copyMessages(original.lifecycle.stateWaits)
-	for _, signal := range process.fileSignals {
-		scan.fileSignals.Append(p.scanStore, signal)
-	}
-	scan.fileSignals.Flush(p.scanStore)
 	for _, placement := range original.placements {
 		scan.placements = append(scan.placements, placement.ConvertTimes(&clock, uint32(index)))
 	}
@@ -248,7 +225,7 @@ func (p *period) writePeriod(ctx context.Context) error {
 func (p *period) rebaseProcess(index int) {
 	process, own, scan := p.getFollowed(index), &p.extents[index], &p.scans[index]
 	base, clock := own.start.enteredCount, infer.ClockCursor{HostClock: p.getClock(uint32(index))}
-	*scan = processScan{lastEntry: accessTime{access: own.end.enteredCount - base}}
+	*scan = processScan{lastAccess: own.end.enteredCount - base}
 	for _, record := range own.effects {
 		rebased := effectRecord{sendAccess: record.sendAccess - base, previous: record.previous - min(record.previous, own.effectBase)}
 		if record.replyAccess != 0 && !own.start.hasExited(record.replyAccess) {
@@ -267,11 +244,11 @@ func (p *period) rebaseProcess(index int) {
 	// The Exit of an access that is pending at the end lies after every step of the period.
 	for _, pending := range own.end.pending {
 		if !p.isLast || process.scanner != nil {
-			scan.lateExits.Append(p.edgeStore, lateExit{newPosition(scan.lastEntry.access+1, 0), pending - base})
+			scan.lateExits.Append(p.edgeStore, lateExit{newPosition(scan.lastAccess+1, 0), pending - base})
 		}
 	}
 	for _, current := range own.marks {
-		if number := current.access - base; !current.isExit && (number&(p.sampleInterval-1) == 0 || number == scan.lastEntry.access) {
+		if number := current.access - base; !current.isExit && (number&(p.sampleInterval-1) == 0 || number == scan.lastAccess) {
 			common, _ := clock.ConvertTime(current.time)
 			scan.timeSamples = append(scan.timeSamples, timeSample{common, number - 1})
 		}
@@ -286,8 +263,10 @@ func (p *period) compactState() error {
 	for bootID, host := range p.owner.schedule.hosts {
 		host.settledTime = p.boundaries[bootID] - margin
 	}
+	settledTimes := make([]int64, len(p.processes))
 	parallel.RunForEach(len(p.processes), func(index int) {
 		process, own := p.getFollowed(index), &p.extents[index]
+		settledTimes[index] = process.host.settledTime
 		process.marks, process.previous, process.ownedRequestCount = slices.Clone(process.marks[len(own.marks):]), own.end, process.requestCount
 		count := slices.IndexFunc(process.effects, func(record effectRecord) bool {
 			return record.sendAccess > own.end.enteredCount || record.replyAccess != 0 && !own.end.hasExited(record.replyAccess)
@@ -296,8 +275,10 @@ func (p *period) compactState() error {
 			count = len(process.effects)
 		}
 		process.effects, process.effectBase = slices.Clone(process.effects[count:]), process.effectBase+uint32(count)
-		process.fileSignals = slices.Clone(slices.DeleteFunc(process.fileSignals, func(signal fileSignal) bool { return signal.time < process.host.settledTime }))
 		process.lateExits = slices.DeleteFunc(process.lateExits, func(late lateExit) bool { return own.end.hasExited(late.access) })
 	})
-	return cmp.Or(p.compactEndpoints(), p.compactHistory(p.endTime-margin))
+	if count := p.kernelPass.Carry(settledTimes); count > maxRepeatedCount {
+		return newWholeRunError("%d transfers on pipes and sockets must be matched again in each period", count)
+	}
+	return p.compactHistory(p.endTime - margin)
 }

@@ -11,10 +11,9 @@ import (
 	"slices"
 	"sort"
 
-	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/kernel"
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/traffic"
-	"reprise/internal/base/spill"
 	"reprise/internal/model/access"
 	"reprise/internal/model/event"
 	"reprise/internal/model/growing"
@@ -35,8 +34,6 @@ type followedProcess struct {
 	effects      []effectRecord
 	effectBase   uint32
 	lateExits    []lateExit
-	endpoints    []*keptEndpoint
-	fileSignals  []fileSignal
 	requestCount uint32
 	// previous is where the last period ended, and ownedRequestCount the number of requests that it has seen.
 	previous          boundary
@@ -62,7 +59,7 @@ func (p *PeriodBuilder) newScanBuilder(hasSeveralHosts bool) *builder {
 	const cachedLabelCount = 8 << 20
 	b := &builder{
 		log: &p.log, options: p.options, source: access.NewSource(&p.log), labels: &labelTable{}, knownLabels: newHashCache(cachedLabelCount),
-		workers: newWorkers(min(runtime.GOMAXPROCS(0), maxWorkerCount)), maxAccessNumber: math.MaxUint32 - 1,
+		workers: newWorkers(min(runtime.GOMAXPROCS(0), maxWorkerCount)), maxAccessNumber: math.MaxUint32 - 1, kernelState: &kernel.State{},
 	}
 	b.resolver = traffic.NewGrowingResolver(b.source, p.services, hasSeveralHosts)
 	return b
@@ -77,15 +74,14 @@ func (p *PeriodBuilder) scanStep(ctx context.Context) (err error) {
 	}
 	b.source.AddProcesses()
 	b.resolver.AddProcesses()
-	if len(p.processes) < len(b.processes) {
-		b.hosts, b.isOutputFile = newHostTable(b.processes), listOutputFiles(b.processes)
-	}
 	for number := len(p.processes); number < len(b.processes); number++ {
 		host := p.schedule.hosts[b.processes[number].Script.BootID]
 		p.processes = append(p.processes, &followedProcess{host: host, events: p.log.GetReader(number)})
 	}
 	b.createStores(math.MaxInt64, historyShardCount, 1)
 	defer func() { err = cmp.Or(err, b.freeStores()) }()
+	b.kernelState.BeginStep(b.newKernelStage())
+	defer b.kernelState.Free()
 	markCount := p.countAllMarks()
 	err = b.runParallel(ctx, len(p.processes), func(w *worker, number int) error {
 		if err := p.scanProcess(ctx, w, number); err != nil {
@@ -101,6 +97,7 @@ func (p *PeriodBuilder) scanStep(ctx context.Context) (err error) {
 	}
 	p.schedule.hasEvents = p.schedule.hasEvents || p.countAllMarks() > markCount
 	p.history.addOperations(b, p.processes)
+	b.kernelState.Retain()
 	p.mergeFileScans()
 	return nil
 }
@@ -140,21 +137,20 @@ func (p *PeriodBuilder) scanProcess(ctx context.Context, w *worker, number int) 
 			return err
 		}
 		process.scan = &processScan{}
-		process.scanner = p.scan.newScanner(number, process.scan, reader, infer.NewLocalClock())
-		process.scanner.followed = process
+		process.scanner = p.scan.newScanner(number, process.scan, reader, process)
 	}
 	s := process.scanner
 	if s == nil {
 		return nil
 	}
-	s.worker = w
-	err := s.scanEvents(ctx)
+	err := s.scanEvents(ctx, w)
 	if err != nil && !errors.Is(err, growing.ErrPaused) {
 		return err
 	}
 	if process.span, process.requestCount = s.span, s.decoder.GetRequestCount(); err == nil {
 		process.scanner = nil
 	}
+	s.kernelScanner.Retain()
 	return cmp.Or(s.failure, process.takeLists(p.scan))
 }
 
@@ -181,36 +177,19 @@ func (s *scanner) checkFollowedRequest(request *traffic.Request) {
 	}
 }
 
-// checkFollowedPoll fails if a period has ended without the accept or the datagram that shows the source of the edge to ready.
-func (s *scanner) checkFollowedPoll(ready accessTime) {
-	if s.followed != nil && s.failure == nil && ready.access != 0 && s.followed.previous.hasExited(ready.access) {
-		s.failure = newWholeRunError("what access %d announced is taken after its period", ready.access)
+// checkFollowedPoll fails if a period has ended without the accept or the datagram that shows the source of the edge to a poll.
+func (s *scanner) checkFollowedPoll(pollAccess uint32) {
+	if s.followed != nil && s.failure == nil && pollAccess != 0 && s.followed.previous.hasExited(pollAccess) {
+		s.failure = newWholeRunError("what access %d announced is taken after its period", pollAccess)
 	}
 }
 
 // takeLists moves the records of a step out of the step's stores.
 func (f *followedProcess) takeLists(b *builder) error {
 	scan := f.scan
-	f.effects, f.lateExits = appendList(f.effects, b.edgeStore, &scan.effects), appendList(f.lateExits, b.edgeStore, &scan.lateExits)
+	f.effects, f.lateExits = scan.effects.MoveRecords(b.edgeStore, f.effects), scan.lateExits.MoveRecords(b.edgeStore, f.lateExits)
 	scan.effectBase, scan.timeSamples = f.effectBase+uint32(len(f.effects)), nil
-	for _, added := range scan.endpoints {
-		f.endpoints = append(f.endpoints, &keptEndpoint{endpoint: added})
-	}
-	scan.endpoints, f.fileSignals = nil, appendList(f.fileSignals, b.scanStore, &scan.fileSignals)
-	for _, kept := range f.endpoints {
-		kept.history = appendList(kept.history, b.scanStore, &kept.transfers)
-	}
 	return cmp.Or(b.scanStore.GetError(), b.edgeStore.GetError())
-}
-
-// appendList moves the records of list to the end of records.
-func appendList[T any](records []T, store *spill.Store, list *spill.List[T]) []T {
-	if count := list.GetCount(); count > 0 {
-		records = slices.Grow(records, count)[:len(records)+count]
-		list.CopyRecords(store, records[len(records)-count:], 0) // the store keeps an error
-		*list = spill.List[T]{}
-	}
-	return records
 }
 
 // copyUsages returns the usages that the process would have if its connections were closed now.

@@ -19,7 +19,7 @@ import (
 // build from the whole recording takes the same steps, and has the same result.
 //
 //	schedule.go   A step scans every process up to a margin past the next boundary (period_scan.go).
-//	history.go    Its operations join what is left of earlier ones. So do its transfers (endpoints.go).
+//	history.go    Its operations join what is left of earlier ones. So does the evidence of package kernel.
 //	period.go     If enough has accumulated, the other stages run on that, and keep the edges that the period owns (extent.go).
 //	merge.go      The period's blocks join the file, and what cannot matter to later periods is dropped.
 //

@@ -184,7 +184,7 @@ func (s *scanner) addServerClose(connection *traffic.Connection, receive protoco
 func (s *scanner) addStreamEvents(request *traffic.Request) {
 	for index, chunk := range request.Reply.Chunks {
 		if index > 0 && uint32(chunk.Process) == s.process {
-			s.checkFollowedPoll(accessTime{access: uint32(chunk.Access)})
+			s.checkFollowedPoll(uint32(chunk.Access))
 			read := s.newReceiveOperation(chunk.Tag)
 			read.Key, read.Field, read.Request = s.operation.Key, s.operation.Field, request.ID.Number
 			s.keys.addOperation(s.worker, &read)

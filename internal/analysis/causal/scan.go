@@ -8,9 +8,8 @@ import (
 	"io"
 	"math"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/kernel"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/spill"
 	"reprise/internal/model/access"
@@ -25,19 +24,12 @@ type processScan struct {
 	effects    spill.List[effectRecord]
 	effectBase uint32
 	// lateExits lists the accesses whose Exit does not directly follow their Entry.
-	lateExits      spill.List[lateExit]
-	lastEntry      accessTime
-	timeSamples    []timeSample
-	gaps           []infer.Interval
-	endpoints      []*endpoint
-	unusedReleases []unusedRelease
-	closedClients  *closedClients
-	fileSignals    spill.List[fileSignal]
-	listeners      []traffic.Endpoint
-	socketLinks    socketLinks
-	lifecycle      lifecycle
-	usages         map[*traffic.Channel]*channelUsage
-	addressUsages  map[uint64]*addressUsage
+	lateExits     spill.List[lateExit]
+	lastAccess    uint32
+	timeSamples   []timeSample
+	gaps          []infer.Interval
+	usages        map[*traffic.Channel]*channelUsage
+	addressUsages map[uint64]*addressUsage
 	// placements are those of the reads in transactions of an unknown isolation level.
 	placements []infer.Placement
 	releases   []infer.Release
@@ -79,24 +71,13 @@ type scanner struct {
 	reader  *access.Reader
 	decoder *traffic.Decoder
 
-	span          Span
-	exitRank      uint32
-	hasRecordLock map[uint64]bool // by inode
-	// refusedAddressKey is that of the last bind that failed with EADDRINUSE.
-	refusedAddressKey uint64
-	// checkedOutputs has the keys of the output files that were checked before the access checkAccess.
-	checkedOutputs []uint64
-	checkAccess    uint64
+	span     Span
+	exitRank uint32
 	// isInGap is true until the first timed event after a gap.
 	isInGap bool
 	requestScanner
 
-	transfers     transferScanner
-	pendingInputs pendingInputs
-	// semaphoreAdjustments has what the end of the process adds to each System V semaphore.
-	semaphoreAdjustments map[semaphoreKey]int
-	// lastForkAccess is the number of the last access that created a child, or 0.
-	lastForkAccess uint64
+	kernelScanner *kernel.Scanner
 	// followed is nil unless the scan proceeds in steps. failure is then its first error outside addEvent.
 	followed *followedProcess
 	failure  error
@@ -118,9 +99,12 @@ func (b *builder) flushScan(ctx context.Context) error {
 		b.flushLabels(&b.workers[writer])
 		for _, partitions := range []interface{ Flush(int) }{
 			b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.peerTransfers,
-			b.sharedFiles.reads, b.sharedFiles.writes, b.lookups, b.datagrams,
+			b.sharedFiles.reads, b.sharedFiles.writes, b.lookups,
 		} {
 			partitions.Flush(writer)
+		}
+		if b.period == nil {
+			b.kernelState.Flush(writer)
 		}
 		return nil
 	})
@@ -132,28 +116,39 @@ func (b *builder) scanProcess(ctx context.Context, w *worker, processIndex int) 
 		return err
 	}
 	defer reader.Close()
-	s := b.newScanner(processIndex, &b.scans[processIndex], reader, b.getClock(uint32(processIndex)))
-	s.worker = w
-	err = s.scanEvents(ctx)
+	s := b.newScanner(processIndex, &b.scans[processIndex], reader, nil)
+	err = s.scanEvents(ctx, w)
 	b.metadata.Processes[processIndex].Span = s.span
 	return err
 }
 
-func (b *builder) newScanner(processIndex int, scan *processScan, reader *access.Reader, clock *infer.HostClock) *scanner {
-	s := &scanner{
-		builder: b, processScan: scan, process: uint32(processIndex), script: b.processes[processIndex].Script,
-		clock: infer.ClockCursor{HostClock: clock}, reader: reader,
+// newScanner takes a nil followed for the scan of a whole recording.
+func (b *builder) newScanner(processIndex int, scan *processScan, reader *access.Reader, followed *followedProcess) *scanner {
+	s := &scanner{builder: b, processScan: scan, process: uint32(processIndex), script: b.processes[processIndex].Script, reader: reader, followed: followed}
+	s.clock.HostClock = b.getClock(s.process)
+	if followed != nil {
+		s.clock.HostClock = infer.NewLocalClock()
 	}
-	s.decoder = traffic.NewDecoder(processIndex, s.script, b.resolver, traffic.Handler{OnRequest: s.addRequest, OnClose: s.addConnection, OnExcessCheck: s.addExcessCheck, OnServerClose: s.addServerClose})
+	s.decoder = traffic.NewDecoder(processIndex, s.script, b.resolver, traffic.Handler{
+		OnRequest: s.addRequest, OnClose: s.addConnection, OnServerClose: s.addServerClose,
+		OnExcessCheck: func(path string, device, inode uint64, entry *event.Event) {
+			s.kernelScanner.AddExcessCheck(path, device, inode, entry)
+		},
+	})
+	s.kernelScanner = b.kernelState.NewScanner(processIndex, kernel.Source{
+		Reader: reader, Decoder: s.decoder, HasSeveralHosts: b.resolver.HasSeveralHosts(),
+		IsRetained: followed != nil, OnAnnouncedReceive: s.checkFollowedPoll,
+	})
 	reader.GetTable().OnRelease = func(description *descriptor.Description) {
 		s.decoder.Release(description, reader.GetLastEntry())
-		s.releaseEndpoint(description, reader.GetLastEntry())
+		s.kernelScanner.Release(description)
 	}
 	return s
 }
 
 // scanEvents reads to the end of the process, or up to an error of its reader, after which it can be called again.
-func (s *scanner) scanEvents(ctx context.Context) error {
+func (s *scanner) scanEvents(ctx context.Context, w *worker) error {
+	s.worker, s.kernelScanner.Worker = w, w.index
 	for table := s.reader.GetTable(); ; {
 		current, made, err := s.reader.ReadEvent()
 		if errors.Is(err, io.EOF) {
@@ -163,16 +158,9 @@ func (s *scanner) scanEvents(ctx context.Context) error {
 		}
 		if current.Kind != event.KindInput {
 			err = s.addEvent(ctx, current, made)
-		} else if current.GetErrno() == unix.ENOENT {
-			s.lifecycle.noteMissingPath(current.Buffers.Find(event.RolePath))
-		} else if current.Call == unix.SYS_SETPGID || current.Call == unix.SYS_SETSID {
-			s.lifecycle.noteGroup(current, int32(s.processes[s.process].PID), s.span.LastTime)
-		} else if (current.Call == unix.SYS_SEMCTL || current.Call == unix.SYS_IOCTL) && current.GetErrno() == 0 {
-			s.addControlInput(current)
-		} else if current.Call.GetEffects().File == event.FileList {
-			if listed := table.Get(int(current.Arguments[0])); listed != nil && listed.Path == "/proc" {
-				s.lifecycle.hasListed = true
-			}
+		}
+		if err == nil {
+			err = s.kernelScanner.AddEvent(ctx, current, made)
 		}
 		if err == nil {
 			err = s.decoder.AddEvent(ctx, current, made, table)
@@ -187,7 +175,6 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 	if current.Time != 0 {
 		if s.span.LastTime = current.Time; s.span.FirstTime == 0 {
 			s.span.FirstTime = current.Time
-			s.addInheritedTerminals()
 		}
 		if s.isInGap {
 			s.gaps[len(s.gaps)-1].End, _ = s.clock.ConvertTime(current.Time)
@@ -205,34 +192,20 @@ func (s *scanner) addEvent(ctx context.Context, current *event.Event, made *acce
 		if count := max(current.Access, uint64(s.effectBase)+uint64(s.effects.GetCount())); count > s.maxAccessNumber {
 			return fmt.Errorf("a count of %d accesses or requests exceeds the limit of %d for one process; restart such a script more often", count, s.maxAccessNumber)
 		}
-		if current.Access <= uint64(s.lastEntry.access) {
-			return fmt.Errorf("access number %d follows %d: expected ascending numbers", current.Access, s.lastEntry.access)
+		if current.Access <= uint64(s.lastAccess) {
+			return fmt.Errorf("access number %d follows %d: expected ascending numbers", current.Access, s.lastAccess)
 		}
-		s.lastEntry, s.exitRank = accessTime{current.Time, s.process, uint32(current.Access)}, 0
-		if len(s.checkedOutputs) > 0 {
-			s.addOutputRelays(s.lastEntry)
-		}
-		if current.Call.IsFork() && current.Arguments[0]&unix.CLONE_THREAD == 0 {
-			s.lastForkAccess = current.Access
-		}
-		if s.lastEntry.access&(s.sampleInterval-1) == 0 {
-			s.addTimeSample(s.lastEntry.access - 1)
+		s.lastAccess, s.exitRank = uint32(current.Access), 0
+		if s.lastAccess&(s.sampleInterval-1) == 0 {
+			s.addTimeSample(s.lastAccess - 1)
 		}
 		if current.Access%(1<<16) == 0 {
 			return ctx.Err()
 		}
 	default:
-		if s.exitRank++; s.exitRank > 1 || current.Access != uint64(s.lastEntry.access) {
-			s.lateExits.Append(s.edgeStore, lateExit{newPosition(s.lastEntry.access, s.exitRank), uint32(current.Access)})
+		if s.exitRank++; s.exitRank > 1 || current.Access != uint64(s.lastAccess) {
+			s.lateExits.Append(s.edgeStore, lateExit{newPosition(s.lastAccess, s.exitRank), uint32(current.Access)})
 		}
-		if !made.Description.IsSocket() || s.lifecycle.missingPID != 0 || s.lifecycle.hasListed {
-			s.lifecycle.addAccess(s.process, made)
-			if len(s.listeners) > 0 {
-				s.addSocketLink(made)
-			}
-		}
-		s.addPendingInputs(made)
-		return s.addTransfers(ctx, made)
 	}
 	return nil
 }
@@ -254,7 +227,7 @@ func (s *scanner) addGap(current *event.Event) {
 	for _, interrupted := range s.reader.ListPending() {
 		s.markUnfinished(interrupted)
 	}
-	s.markTransferGap()
+	s.kernelScanner.AddGap()
 }
 
 // markUnfinished says that an access has no Exit. A later record for it takes precedence.
@@ -265,22 +238,13 @@ func (s *scanner) markUnfinished(unfinished *access.Access) {
 func (s *scanner) finishProcess(ctx context.Context) error {
 	for _, unfinished := range s.reader.ListPending() {
 		s.markUnfinished(unfinished)
-		s.lifecycle.addAccess(s.process, unfinished)
-		if err := s.addTransfers(ctx, unfinished); err != nil {
-			return err
-		}
 	}
-	s.lifecycle.hasEnded = !growing.IsRunning(&s.processes[s.process])
-	s.undoSemaphoreChanges()
-	s.addAbandonedLocks()
+	if err := s.kernelScanner.EndProcess(ctx, !growing.IsRunning(&s.processes[s.process])); err != nil {
+		return err
+	}
 	err := s.decoder.Close(ctx, s.reader.ListPending(), s.reader.GetTable())
-	s.addTimeSample(s.lastEntry.access)
-	if closed := s.closedClients; closed != nil {
-		closed.records.Flush(s.scanStore)
-		closed.transfers.Flush(s.scanStore)
-		closed.templateIndexes = nil
-	}
-	s.fileSignals.Flush(s.scanStore)
+	s.addTimeSample(s.lastAccess)
+	s.kernelScanner.Close()
 	s.effects.Flush(s.edgeStore)
 	s.lateExits.Flush(s.edgeStore)
 	return err

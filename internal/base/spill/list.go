@@ -107,6 +107,16 @@ func (l *List[T]) CopyRecords(store *Store, records []T, first int) bool {
 }
 
 // findBlock returns the index of the block that has a record, or the number of blocks.
+// MoveRecords appends all records to records, and empties the list. The store keeps an error.
+func (l *List[T]) MoveRecords(store *Store, records []T) []T {
+	if count := l.GetCount(); count > 0 {
+		records = slices.Grow(records, count)[:len(records)+count]
+		l.CopyRecords(store, records[len(records)-count:], 0)
+		*l = List[T]{}
+	}
+	return records
+}
+
 func (l *List[T]) findBlock(record int) int {
 	return sort.Search(len(l.blocks), func(index int) bool { return l.blocks[index].first+int(l.blocks[index].count) > record })
 }

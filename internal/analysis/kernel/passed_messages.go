@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"cmp"
@@ -18,13 +18,13 @@ import (
 type messageQueue []fileSignal
 
 // appendTransfers appends the sends of users, or their receives with the polls that announced them.
-func (b *builder) appendTransfers(queue messageQueue, users side, isSend bool) messageQueue {
+func (p *Pass) appendTransfers(queue messageQueue, users side, isSend bool) messageQueue {
 	for _, user := range users {
 		signal := fileSignal{kind: signalRead}
 		if user.description.IsReceived {
 			signal.pathHash = 1
 		}
-		for made := range user.transfers.All(b.scanStore) {
+		for made := range user.transfers.All(p.Store) {
 			if signal.accessTime = (accessTime{made.time, user.process, made.access}); isSend && made.kind == transferSend {
 				signal.kind = signalWrite
 				queue = append(queue, signal)
@@ -37,7 +37,7 @@ func (b *builder) appendTransfers(queue messageQueue, users side, isSend bool) m
 }
 
 // matchReceivedMessageSockets takes the sides after mergeReceivedSides, and its originals.
-func (b *builder) matchReceivedMessageSockets(w *worker, sides map[descriptor.ID]side, connections []connection, originals map[descriptor.ID]descriptor.ID) {
+func (p *Pass) matchReceivedMessageSockets(worker int, sides map[descriptor.ID]side, connections []connection, originals map[descriptor.ID]descriptor.ID) {
 	receivers := map[descriptor.ID]side{} // by the first description
 	for id, originalID := range originals {
 		for count := 0; sides[originalID] != nil && sides[originalID][0].description.IsReceived && count < len(originals); count++ { // it was passed on
@@ -57,14 +57,14 @@ func (b *builder) matchReceivedMessageSockets(w *worker, sides map[descriptor.ID
 			}
 			senders, targets := receivers[ends[0][0].description.ID], receivers[ends[1][0].description.ID]
 			if senders != nil || targets != nil {
-				b.matchMessageQueue(w, b.appendTransfers(b.appendTransfers(nil, slices.Concat(ends[0], senders), true), slices.Concat(ends[1], targets), false))
+				p.matchMessageQueue(worker, p.appendTransfers(p.appendTransfers(nil, slices.Concat(ends[0], senders), true), slices.Concat(ends[1], targets), false))
 			}
 		}
 	}
-	b.matchReceivedDatagramSockets(w, sides, receivers)
+	p.matchReceivedDatagramSockets(worker, sides, receivers)
 }
 
-func (b *builder) matchReceivedDatagramSockets(w *worker, sides, receivers map[descriptor.ID]side) {
+func (p *Pass) matchReceivedDatagramSockets(worker int, sides, receivers map[descriptor.ID]side) {
 	keys, queues := map[descriptor.ID]socketQueues{}, map[uint32]messageQueue{}
 	for _, users := range sides {
 		for _, message := range users.listRightsMessages(true) {
@@ -74,13 +74,13 @@ func (b *builder) matchReceivedDatagramSockets(w *worker, sides, receivers map[d
 		}
 	}
 	for id, passed := range keys {
-		queues[passed.own] = b.appendTransfers(queues[passed.own], receivers[id], false)
-		queues[passed.peer] = b.appendTransfers(queues[passed.peer], receivers[id], true)
+		queues[passed.own] = p.appendTransfers(queues[passed.own], receivers[id], false)
+		queues[passed.peer] = p.appendTransfers(queues[passed.peer], receivers[id], true)
 	}
 	if maps.DeleteFunc(queues, func(key uint32, queue messageQueue) bool { return key == 0 || queue == nil }); len(queues) == 0 {
 		return
 	}
-	for message := range b.allDatagrams() {
+	for message := range p.allDatagrams() {
 		if queue := queues[message.queueKey]; queue != nil && message.isSend {
 			queues[message.queueKey] = append(queue, fileSignal{accessTime: message.accessTime, kind: signalWrite})
 		} else if queue != nil {
@@ -91,17 +91,17 @@ func (b *builder) matchReceivedDatagramSockets(w *worker, sides, receivers map[d
 		}
 	}
 	for _, queue := range queues {
-		b.matchMessageQueue(w, queue)
+		p.matchMessageQueue(worker, queue)
 	}
 }
 
 // matchMessageQueue links the pairs of which at least one end uses a received descriptor. Other rules match the rest.
-func (b *builder) matchMessageQueue(w *worker, queue messageQueue) {
+func (p *Pass) matchMessageQueue(worker int, queue messageQueue) {
 	slices.SortFunc(queue, func(first, second fileSignal) int {
-		delay, _ := b.measureDelay(first.accessTime, second.accessTime)
+		delay, _ := p.measureDelay(first.accessTime, second.accessTime)
 		return cmp.Or(cmp.Compare(0, delay), cmp.Compare(first.kind, second.kind), cmp.Compare(first.process, second.process), cmp.Compare(first.access, second.access))
 	})
-	edge := infer.Edge{Label: b.labels.addChannel("passed socket"), Rule: infer.RuleSendReceive, Confidence: infer.Guess}
-	b.linkSignals(w, slices.DeleteFunc(slices.Clone(queue), func(signal fileSignal) bool { return !signal.isSource() && signal.pathHash == 0 }), edge)
-	b.linkSignals(w, slices.DeleteFunc(queue, func(signal fileSignal) bool { return signal.isSource() == (signal.pathHash == 0) }), edge)
+	edge := infer.Edge{Label: p.AddChannelLabel("passed socket"), Rule: infer.RuleSendReceive, Confidence: infer.Guess}
+	p.linkSignals(worker, slices.DeleteFunc(slices.Clone(queue), func(signal fileSignal) bool { return !signal.isSource() && signal.pathHash == 0 }), edge)
+	p.linkSignals(worker, slices.DeleteFunc(queue, func(signal fileSignal) bool { return signal.isSource() == (signal.pathHash == 0) }), edge)
 }

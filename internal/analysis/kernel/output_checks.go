@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"slices"
@@ -15,7 +15,7 @@ import (
 const maxDirectSourceCount = 8
 
 // addOutputCheck takes a stat, which may show the size of a script's output.
-func (s *scanner) addOutputCheck(device, inode uint64, instant int64, accessNumber uint64) {
+func (s *Scanner) addOutputCheck(device, inode uint64, instant int64, accessNumber uint64) {
 	key := hashInode(s.script, device, inode)
 	if s.isOutputFile[key] && !slices.Contains(s.checkedOutputs, key) {
 		s.addStatusSignal(key, signalOutputCheck, instant, accessNumber)
@@ -24,7 +24,7 @@ func (s *scanner) addOutputCheck(device, inode uint64, instant int64, accessNumb
 }
 
 // addOutputRelays takes each Entry, before the checks that precede it.
-func (s *scanner) addOutputRelays(entry accessTime) {
+func (s *Scanner) addOutputRelays(entry accessTime) {
 	isCheck := func(pending *access.Access) bool { return pending.GetNumber() == s.checkAccess }
 	if !slices.ContainsFunc(s.reader.ListPending(), isCheck) { // the edges end at its Exit
 		for _, key := range s.checkedOutputs {
@@ -35,7 +35,7 @@ func (s *scanner) addOutputRelays(entry accessTime) {
 }
 
 // linkOutputChecks takes the signals of one output file by time.
-func (b *builder) linkOutputChecks(w *worker, signals []fileSignal, edge infer.Edge) {
+func (p *Pass) linkOutputChecks(worker int, signals []fileSignal, edge infer.Edge) {
 	var sources []int                // the index of the last write or relay of each process that no relay stands for, in ascending order
 	checkIndexes := map[uint32]int{} // of the last check of each process
 	for index := range signals {
@@ -53,7 +53,7 @@ func (b *builder) linkOutputChecks(w *worker, signals []fileSignal, edge infer.E
 				if signals[source].kind == signalOutputRelay {
 					edge.Rule = infer.RuleTiming
 				}
-				b.addAccessEdge(w, signals[source].accessTime, signal.accessTime, edge)
+				p.addAccessEdge(worker, signals[source].accessTime, signal.accessTime, edge)
 			}
 			checkIndexes[signal.process] = index
 		}

@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"cmp"
@@ -36,8 +36,8 @@ func hasMasterPath(description *descriptor.Description) bool {
 }
 
 // addInheritedTerminals takes the first timed event of a process. A terminal that a script inherits counts as opened then.
-func (s *scanner) addInheritedTerminals() {
-	if s.processes[s.process].Parent != event.NoParent {
+func (s *Scanner) addInheritedTerminals() {
+	if s.Processes[s.process].Parent != event.NoParent {
 		return
 	}
 	for _, description := range s.reader.GetTable().All() {
@@ -67,7 +67,7 @@ func (s textSuffix) hasSuffix(other textSuffix) bool {
 }
 
 // addTerminalSignal notes a signal that the kernel raised because of the master of the controlling terminal.
-func (s *scanner) addTerminalSignal(made *access.Access) {
+func (s *Scanner) addTerminalSignal(made *access.Access) {
 	const sentByKernel = 0x80 // SI_KERNEL
 	info, isValid := parseSignalInfo(made.Entry.Buffers.Find(event.RoleStruct), signalPIDOffset)
 	terminal := s.reader.GetTable().GetControllingTerminal()
@@ -86,10 +86,10 @@ func (s *scanner) addTerminalSignal(made *access.Access) {
 // pairTerminals returns a connection from each master to the users of its slave. The kernel
 // reuses the number of a terminal once both ends are closed. A master that no recorded call opened has no
 // known number, and is guessed to belong to the slaves of its host that have no other.
-func (b *builder) pairTerminals(sides map[descriptor.ID]side) (connections []connection) {
+func (p *Pass) pairTerminals(sides map[descriptor.ID]side) (connections []connection) {
 	type terminalName struct{ host, path string }
 	getName := func(user *endpoint) terminalName {
-		return terminalName{traffic.GetHostScope(b.processes[user.process].Script), cmp.Or(user.description.Terminal, user.description.Path)}
+		return terminalName{traffic.GetHostScope(p.Processes[user.process].Script), cmp.Or(user.description.Terminal, user.description.Path)}
 	}
 	masters, unpairedSlaves := map[terminalName][]connection{}, map[string]side{}
 	var slaves, unnumberedMasters []side
@@ -120,7 +120,7 @@ func (b *builder) pairTerminals(sides map[descriptor.ID]side) (connections []con
 		}
 	}
 	for _, users := range unnumberedMasters {
-		if b.loadEvents(users, func(kind transferKind) bool { return kind <= transferReceive }) != nil {
+		if p.loadEvents(users, func(kind transferKind) bool { return kind <= transferReceive }) != nil {
 			connections = append(connections, connection{client: users, server: unpairedSlaves[getName(users[0]).host], name: "terminal", isTerminal: true, isGuess: true})
 		}
 	}
@@ -152,10 +152,10 @@ func (s *terminalStream) selectSources(received textSuffix) (sendCount int, isEx
 	return sendCount, matchCount == 1 && !received.hasSuffix(s.echo)
 }
 
-func (b *builder) matchTerminalStream(w *worker, senders, receivers side, template infer.Edge) {
-	stream := terminalStream{sends: b.loadEvents(senders, func(kind transferKind) bool { return kind == transferSend }), linkedCounts: map[uint32]int{}}
+func (p *Pass) matchTerminalStream(worker int, senders, receivers side, template infer.Edge) {
+	stream := terminalStream{sends: p.loadEvents(senders, func(kind transferKind) bool { return kind == transferSend }), linkedCounts: map[uint32]int{}}
 	releases, isEchoed := senders.listReleases(), hasMasterPath(receivers[0].description)
-	for _, target := range b.loadEvents(receivers, func(kind transferKind) bool { return kind != transferRelease && kind != transferGap }) {
+	for _, target := range p.loadEvents(receivers, func(kind transferKind) bool { return kind != transferRelease && kind != transferGap }) {
 		for stream.enteredCount < len(stream.sends) && stream.sends[stream.enteredCount].time <= target.time {
 			stream.enteredCount++
 		}
@@ -182,11 +182,11 @@ func (b *builder) matchTerminalStream(w *worker, senders, receivers side, templa
 				edge.Confidence, edge.Basis, edge.Detail = infer.Recorded, infer.BasisNone, 0
 			}
 			if index == end-1 || stream.sends[index+1].process != stream.sends[index].process {
-				b.addAccessEdge(w, stream.sends[index].accessTime, target.accessTime, edge)
+				p.addAccessEdge(worker, stream.sends[index].accessTime, target.accessTime, edge)
 			}
 		}
 		if target.kind == transferEOF || target.kind == transferReady {
-			b.addReleaseEdges(w, releases, target.accessTime, template)
+			p.addReleaseEdges(worker, releases, target.accessTime, template)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"cmp"
@@ -22,7 +22,7 @@ type fifoOpen struct {
 	description *descriptor.Description
 }
 
-func (b *builder) matchFIFOOpens(w *worker, sides map[descriptor.ID]side) {
+func (p *Pass) matchFIFOOpens(worker int, sides map[descriptor.ID]side) {
 	byInode := map[uint64][]fifoOpen{}
 	for id, users := range sides {
 		if opener := users[0]; opener.openExitTime != 0 {
@@ -31,7 +31,7 @@ func (b *builder) matchFIFOOpens(w *worker, sides map[descriptor.ID]side) {
 			for _, user := range users {
 				open.closeTime = max(open.closeTime, cmp.Or(user.release.time, math.MaxInt64))
 			}
-			key := hashInode(b.processes[opener.process].Script, open.description.Device, open.description.Inode)
+			key := hashInode(p.Processes[opener.process].Script, open.description.Device, open.description.Inode)
 			byInode[key] = append(byInode[key], open)
 		}
 	}
@@ -39,14 +39,14 @@ func (b *builder) matchFIFOOpens(w *worker, sides map[descriptor.ID]side) {
 		slices.SortFunc(opens, func(first, second fifoOpen) int {
 			return cmp.Or(cmp.Compare(first.entry.time, second.entry.time), cmp.Compare(first.entry.process, second.entry.process))
 		})
-		b.matchOpensOfMode(w, opens, unix.O_RDONLY)
-		b.matchOpensOfMode(w, opens, unix.O_WRONLY)
+		p.matchOpensOfMode(worker, opens, unix.O_RDONLY)
+		p.matchOpensOfMode(worker, opens, unix.O_WRONLY)
 	}
 }
 
 // matchOpensOfMode links each open with accessMode to the earliest open of the other end that had not been closed.
 // The edge is inferred, since an unrecorded process may have had that end too.
-func (b *builder) matchOpensOfMode(w *worker, opens []fifoOpen, accessMode int) {
+func (p *Pass) matchOpensOfMode(worker int, opens []fifoOpen, accessMode int) {
 	peers := opens
 	for _, open := range opens {
 		if flags := open.description.OpenFlags; flags&unix.O_ACCMODE != accessMode || accessMode == unix.O_RDONLY && flags&unix.O_NONBLOCK != 0 {
@@ -56,7 +56,7 @@ func (b *builder) matchOpensOfMode(w *worker, opens []fifoOpen, accessMode int) 
 			peers = peers[1:]
 		}
 		if len(peers) > 0 {
-			b.addAccessEdge(w, peers[0].entry, open.exit, infer.Edge{Label: b.labels.addChannel(open.description.Path), Rule: infer.RuleFIFOOpen, Confidence: infer.Likely})
+			p.addAccessEdge(worker, peers[0].entry, open.exit, infer.Edge{Label: p.AddChannelLabel(open.description.Path), Rule: infer.RuleFIFOOpen, Confidence: infer.Likely})
 		}
 	}
 }
@@ -70,14 +70,14 @@ const (
 )
 
 // matchBlockedSends links each send that may have waited for space to the last receive that was entered before the send returned.
-func (b *builder) matchBlockedSends(w *worker, sends, receives []streamEvent, label uint64, minSendCount int) {
+func (p *Pass) matchBlockedSends(worker int, sends, receives []streamEvent, label uint64, minSendCount int) {
 	edge := infer.Edge{Label: label, Rule: infer.RuleBufferSpace, Confidence: infer.Likely}
 	var sentSize, receivedSize, oldestOffset uint64
 	oldestIndex := 0 // of the unread sends
 	for index := range sends {
 		send := &sends[index]
 		// A poll that waited for space returns only after the receive.
-		for ; !send.followsFullBuffer && !send.followsSlowPoll && len(receives) > 0 && b.isEarlier(receives[0].accessTime, send.accessTime); receives = receives[1:] {
+		for ; !send.followsFullBuffer && !send.followsSlowPoll && len(receives) > 0 && p.isEarlier(receives[0].accessTime, send.accessTime); receives = receives[1:] {
 			receivedSize += uint64(receives[0].size)
 		}
 		for ; oldestIndex < index && oldestOffset+uint64(sends[oldestIndex].size) <= receivedSize; oldestIndex++ {
@@ -92,8 +92,8 @@ func (b *builder) matchBlockedSends(w *worker, sends, receives []streamEvent, la
 		getEntry := func(position int) accessTime {
 			return accessTime{receives[position].time - receives[position].getDuration(), receives[position].process, receives[position].access}
 		}
-		if count := sort.Search(len(receives), func(position int) bool { return !b.isEarlier(getEntry(position), exit) }); count > 0 && !send.isUnfinished {
-			b.addEdgeIfEarlier(w, getEntry(count-1), exit, edge, true)
+		if count := sort.Search(len(receives), func(position int) bool { return !p.isEarlier(getEntry(position), exit) }); count > 0 && !send.isUnfinished {
+			p.addEdgeIfEarlier(worker, getEntry(count-1), exit, edge, true)
 		}
 	}
 }
@@ -101,9 +101,9 @@ func (b *builder) matchBlockedSends(w *worker, sends, receives []streamEvent, la
 func (e *streamEvent) getDuration() int64 { return int64(e.microseconds) * int64(time.Microsecond) }
 
 // matchFullQueues applies matchBlockedSends to Unix datagram sockets and message queues, which one unread message can fill.
-func (b *builder) matchFullQueues(w *worker) {
+func (p *Pass) matchFullQueues(worker int) {
 	mayBeFull, hasReceive := map[uint32]bool{}, map[uint32]bool{}
-	for message := range b.allDatagrams() {
+	for message := range p.allDatagrams() {
 		switch {
 		case message.queueKey == 0:
 		case !message.isSend:
@@ -113,7 +113,7 @@ func (b *builder) matchFullQueues(w *worker) {
 		}
 	}
 	sends, receives, labels := map[uint32][]streamEvent{}, map[uint32][]streamEvent{}, map[uint32]uint64{}
-	for message := range b.allDatagrams() {
+	for message := range p.allDatagrams() {
 		if key := message.queueKey; mayBeFull[key] && hasReceive[key] {
 			made := streamEvent{accessTime: message.accessTime, size: 1, microseconds: message.microseconds, followsFullBuffer: message.followsFullBuffer, followsSlowPoll: message.followsSlowPoll,
 				isUnfinished: message.isUnfinished}
@@ -130,6 +130,6 @@ func (b *builder) matchFullQueues(w *worker) {
 				return cmp.Or(cmp.Compare(first.time, second.time), cmp.Compare(first.process, second.process), cmp.Compare(first.access, second.access))
 			})
 		}
-		b.matchBlockedSends(w, sends[key], receives[key], labels[key], 1)
+		p.matchBlockedSends(worker, sends[key], receives[key], labels[key], 1)
 	}
 }

@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"cmp"
@@ -46,15 +46,15 @@ func (l *lifecycle) noteGroup(input *event.Event, pid int32, lastTime int64) {
 }
 
 // assignGroups sets the groupID of each child that only its parent has put in a group.
-func (m *lifecycleMatcher) assignGroups() {
+func (m *processPass) assignGroups() {
 	for parent := range m.scans {
 		for _, change := range slices.Backward(m.scans[parent].lifecycle.childGroups) {
 			// The first access of the child can lie on either side of the call, and its PID can be reused.
 			measureDistance := func(child uint32) int64 {
-				distance := m.metadata.Processes[child].Span.FirstTime - change.time
+				distance := m.scans[child].span.firstTime - change.time
 				return max(distance, -distance)
 			}
-			children := slices.DeleteFunc(slices.Clone(m.byPID[scopedPID{m.namespaces[parent], change.pid}]), func(child uint32) bool { return m.processes[child].Parent != parent })
+			children := slices.DeleteFunc(slices.Clone(m.byPID[scopedPID{m.namespaces[parent], change.pid}]), func(child uint32) bool { return m.Processes[child].Parent != parent })
 			if len(children) > 0 {
 				child := slices.MinFunc(children, func(first, second uint32) int { return cmp.Compare(measureDistance(first), measureDistance(second)) })
 				m.scans[child].lifecycle.groupID = cmp.Or(m.scans[child].lifecycle.groupID, change.groupID)
@@ -64,8 +64,8 @@ func (m *lifecycleMatcher) assignGroups() {
 }
 
 // findGroupLeader returns the script's first process unless the process or an ancestor has changed its group.
-func (m *lifecycleMatcher) findGroupLeader(process int) int {
-	scan, parent := &m.scans[process], m.processes[process].Parent
+func (m *processPass) findGroupLeader(process int) int {
+	scan, parent := m.scans[process], m.Processes[process].Parent
 	if scan.lifecycle.groupID == 0 && parent >= 0 && parent < process {
 		return m.findGroupLeader(parent)
 	}
@@ -76,7 +76,7 @@ func (m *lifecycleMatcher) findGroupLeader(process int) int {
 }
 
 // findTargetGroup returns the leader of the group that a kill names.
-func (m *lifecycleMatcher) findTargetGroup(kill processMessage) (leader uint32, isFound bool) {
+func (m *processPass) findTargetGroup(kill processMessage) (leader uint32, isFound bool) {
 	if kill.pid = -kill.pid; kill.pid > 1 {
 		return m.findProcess(kill)
 	}
@@ -84,7 +84,7 @@ func (m *lifecycleMatcher) findTargetGroup(kill processMessage) (leader uint32, 
 }
 
 // listGroupKills returns the kills of process groups by time.
-func (m *lifecycleMatcher) listGroupKills() map[groupKillKey][]accessTime {
+func (m *processPass) listGroupKills() map[groupKillKey][]accessTime {
 	kills := map[groupKillKey][]accessTime{}
 	for index := range m.scans {
 		for _, kill := range m.scans[index].lifecycle.kills {
@@ -101,11 +101,11 @@ func (m *lifecycleMatcher) listGroupKills() map[groupKillKey][]accessTime {
 }
 
 // findDeaths takes for each process the first kill with the fatal signal after its last Entry, and prefers one of its PID to one of its group.
-func (m *lifecycleMatcher) findDeaths() {
+func (m *processPass) findDeaths() {
 	groupKills := m.listGroupKills()
 	m.deaths = map[uint32]*death{}
-	for index := range m.processes {
-		status := syscall.WaitStatus(m.processes[index].WaitStatus)
+	for index := range m.Processes {
+		status := syscall.WaitStatus(m.Processes[index].WaitStatus)
 		if !status.Signaled() {
 			continue
 		}
@@ -117,7 +117,7 @@ func (m *lifecycleMatcher) findDeaths() {
 			}
 		}
 		// The groups of its ancestors count too, since PR_SET_PDEATHSIG passes their deaths on.
-		for ancestor := index; ancestor >= 0 && len(groupKills) > 0; ancestor = min(m.processes[ancestor].Parent, ancestor-1) {
+		for ancestor := index; ancestor >= 0 && len(groupKills) > 0; ancestor = min(m.Processes[ancestor].Parent, ancestor-1) {
 			leader := ancestor
 			if m.scans[ancestor].lifecycle.groupID != 0 {
 				leader = m.findGroupLeader(ancestor)
@@ -132,11 +132,11 @@ func (m *lifecycleMatcher) findDeaths() {
 }
 
 // addKillEdge takes an edge that may stand for the end of a process, and orders its target after the fatal kill too.
-func (b *builder) addKillEdge(w *worker, from, to accessTime, rule infer.Rule) {
+func (p *Pass) addKillEdge(worker int, from, to accessTime, rule infer.Rule) {
 	switch rule {
 	case infer.RuleCloseEOF, infer.RuleExitCheck, infer.RuleReleaseAcquire, infer.RuleCloseNotify:
-		if ended := b.deaths[from.process]; ended != nil && from.access == b.scans[from.process].lastEntry.access {
-			b.addEdgeIfEarlier(w, ended.kill, to, infer.Edge{Label: b.labels.addChannel("process"), Rule: infer.RuleKillSignal, Confidence: infer.Likely}, true)
+		if ended := p.deaths[from.process]; ended != nil && from.access == p.scans[from.process].lastEntry.access {
+			p.addEdgeIfEarlier(worker, ended.kill, to, infer.Edge{Label: p.AddChannelLabel("process"), Rule: infer.RuleKillSignal, Confidence: infer.Likely}, true)
 		}
 	default:
 	}

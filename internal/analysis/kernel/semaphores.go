@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"encoding/binary"
@@ -24,8 +24,37 @@ type semaphoreKey struct{ set, number uint64 }
 // allSemaphores is the semaphoreKey.number of a SETALL.
 const allSemaphores = math.MaxUint64
 
+// semaphoreScanner is the part of a Scanner that follows System V semaphores.
+type semaphoreScanner struct {
+	// semaphoreAdjustments has what the end of the process adds to each.
+	semaphoreAdjustments map[semaphoreKey]int
+	// pendingValueReads are the GETVAL calls since the last Exit.
+	pendingValueReads []semaphoreKey
+}
+
+// addSemaphoreControl takes a semctl that succeeded.
+func (s *Scanner) addSemaphoreControl(input *event.Event) {
+	const getValueCommand, setValueCommand, setAllCommand = 12, 16, 17
+	switch key, command := s.hashSystemVSemaphore(input.Arguments[0], uint16(input.Arguments[1])), uint8(input.Arguments[2]); {
+	case command == setValueCommand || command == setAllCommand:
+		if command == setAllCommand {
+			key.number = allSemaphores
+		}
+		s.addSemaphoreRecord(key, datagram{accessTime: accessTime{s.span.lastTime, s.process, s.lastEntry.access}, isCreation: true, isSend: true})
+	case command == getValueCommand && !slices.Contains(s.pendingValueReads, key):
+		s.pendingValueReads = append(s.pendingValueReads, key)
+	}
+}
+
+func (s *Scanner) addValueReads(exited *access.Access) {
+	for _, key := range s.pendingValueReads {
+		s.addSemaphoreRecord(key, datagram{accessTime: accessTime{exited.Exit.Time, s.process, uint32(exited.GetNumber())}, isValueRead: true})
+	}
+	s.pendingValueReads = nil
+}
+
 // addSemaphoreChange notes a successful call that adds change to the semaphore with the given key, or waits for zero if change is 0.
-func (s *scanner) addSemaphoreChange(key semaphoreKey, made *access.Access, change int) {
+func (s *Scanner) addSemaphoreChange(key semaphoreKey, made *access.Access, change int) {
 	if change != 0 {
 		s.addSemaphorePost(key, accessTime{made.Entry.Time, s.process, uint32(made.GetNumber())}, max(change, 0))
 	}
@@ -34,22 +63,22 @@ func (s *scanner) addSemaphoreChange(key semaphoreKey, made *access.Access, chan
 	}
 }
 
-func (s *scanner) addSemaphorePost(key semaphoreKey, entry accessTime, amount int) {
+func (s *Scanner) addSemaphorePost(key semaphoreKey, entry accessTime, amount int) {
 	s.addSemaphoreRecord(key, datagram{accessTime: entry, amount: uint16(min(amount, math.MaxUint16)), isSend: true})
 }
 
-func (s *scanner) addSemaphoreRecord(key semaphoreKey, record datagram) {
+func (s *Scanner) addSemaphoreRecord(key semaphoreKey, record datagram) {
 	record.key, record.source, record.isSemaphore = key.set, key.number, true
-	s.datagrams.Append(s.worker.index, uint32(key.set>>32), &record)
+	s.datagrams.Append(s.Worker, uint32(key.set>>32), &record)
 }
 
 // hashSemaphoreFile ignores the path, since the creator maps a temporary name.
-func (s *scanner) hashSemaphoreFile(file *descriptor.Description) uint64 {
+func (s *Scanner) hashSemaphoreFile(file *descriptor.Description) uint64 {
 	return infer.CombineHashes(hashInode(s.script, file.Device, file.Inode), stateLocks)
 }
 
 // addSemaphoreCreation takes any access. A new mount reuses the numbers of devices and inodes.
-func (s *scanner) addSemaphoreCreation(made *access.Access) {
+func (s *Scanner) addSemaphoreCreation(made *access.Access) {
 	if file := made.Description; file != nil && file.OpenFlags&unix.O_EXCL != 0 && file.ID == (descriptor.ID{Access: made.GetNumber(), Process: int32(s.process)}) &&
 		strings.HasPrefix(file.Path, event.SemaphorePathPrefix) {
 		s.addSemaphoreRecord(semaphoreKey{set: s.hashSemaphoreFile(file)}, datagram{accessTime: accessTime{made.Entry.Time, s.process, uint32(made.GetNumber())}, isCreation: true})
@@ -57,7 +86,7 @@ func (s *scanner) addSemaphoreCreation(made *access.Access) {
 }
 
 // addPOSIXSemaphoreCall identifies a named semaphore by its inode, and another by its address, which only the descendants of one script share.
-func (s *scanner) addPOSIXSemaphoreCall(made *access.Access) {
+func (s *Scanner) addPOSIXSemaphoreCall(made *access.Access) {
 	key := semaphoreKey{set: infer.CombineHashes(xxhash.Sum64(s.script.ID[:]), made.Entry.Arguments[0])}
 	if file := s.reader.GetTable().GetSemaphoreFile(made.Entry.Arguments[0]); file != nil {
 		key.set = s.hashSemaphoreFile(file)
@@ -69,11 +98,11 @@ func (s *scanner) addPOSIXSemaphoreCall(made *access.Access) {
 	}
 }
 
-func (s *scanner) hashSystemVSemaphore(setID uint64, number uint16) semaphoreKey {
+func (s *Scanner) hashSystemVSemaphore(setID uint64, number uint16) semaphoreKey {
 	return semaphoreKey{infer.CombineHashes(xxhash.Sum64String(traffic.GetHostScope(s.script)), setID<<16), uint64(number)}
 }
 
-func (s *scanner) addSystemVSemaphoreCall(made *access.Access) {
+func (s *Scanner) addSystemVSemaphoreCall(made *access.Access) {
 	const operationSize, undoFlag = 6, 0x1000 // struct sembuf, SEM_UNDO
 	for operation := range slices.Chunk(made.Entry.Buffers.Find(event.RoleStruct), operationSize) {
 		if len(operation) < operationSize {
@@ -92,7 +121,7 @@ func (s *scanner) addSystemVSemaphoreCall(made *access.Access) {
 }
 
 // undoSemaphoreChanges notes what the kernel does for SEM_UNDO when the process ends.
-func (s *scanner) undoSemaphoreChanges() {
+func (s *Scanner) undoSemaphoreChanges() {
 	for key, adjustment := range s.semaphoreAdjustments {
 		if adjustment != 0 {
 			s.addSemaphorePost(key, s.lastEntry, max(adjustment, 0))
@@ -101,7 +130,7 @@ func (s *scanner) undoSemaphoreChanges() {
 }
 
 // matchSemaphoreSet takes the changes of one set by time. The last SETALL before a change counts as a SETVAL of its semaphore.
-func (b *builder) matchSemaphoreSet(w *worker, changes []datagram) {
+func (p *Pass) matchSemaphoreSet(worker int, changes []datagram) {
 	var assignments []datagram
 	for _, change := range changes {
 		if change.source == allSemaphores {
@@ -112,7 +141,7 @@ func (b *builder) matchSemaphoreSet(w *worker, changes []datagram) {
 		if assignments != nil {
 			ofSemaphore = insertAssignments(ofSemaphore, assignments)
 		}
-		b.matchSemaphore(w, ofSemaphore)
+		p.matchSemaphore(worker, ofSemaphore)
 	}
 }
 
@@ -130,8 +159,8 @@ func insertAssignments(changes, assignments []datagram) (merged []datagram) {
 // matchSemaphore takes the changes of one semaphore by time. A send adds its amount, and a receive follows the
 // earliest sends that no other receive has used up. A send of 0 is the entry of a decrement, and a receive of 0
 // a wait for zero, which follows the latest decrements. The initial value is unknown, so the edges are inferred.
-func (b *builder) matchSemaphore(w *worker, changes []datagram) {
-	edge := infer.Edge{Label: b.labels.addChannel("semaphore"), Rule: infer.RuleReleaseAcquire, Confidence: infer.Likely, Basis: infer.BasisAmbiguous}
+func (p *Pass) matchSemaphore(worker int, changes []datagram) {
+	edge := infer.Edge{Label: p.AddChannelLabel("semaphore"), Rule: infer.RuleReleaseAcquire, Confidence: infer.Likely, Basis: infer.BasisAmbiguous}
 	var posts []datagram
 	decrements, hasReachedZero := map[uint32]accessTime{}, false // by process
 	var lastChange, assignment accessTime
@@ -141,12 +170,12 @@ func (b *builder) matchSemaphore(w *worker, changes []datagram) {
 			lastChange = change.accessTime
 		} else if assignment.access != 0 && !followsAssignment[change.process] {
 			followsAssignment[change.process] = true
-			b.addAccessEdge(w, assignment, change.accessTime, infer.Edge{Label: edge.Label, Rule: infer.RuleWriteRead, Confidence: infer.Likely})
+			p.addAccessEdge(worker, assignment, change.accessTime, infer.Edge{Label: edge.Label, Rule: infer.RuleWriteRead, Confidence: infer.Likely})
 		}
 		switch {
 		case change.isValueRead:
 			if lastChange != assignment {
-				b.addAccessEdge(w, lastChange, change.accessTime, infer.Edge{Label: edge.Label, Rule: infer.RuleWriteRead, Confidence: infer.Likely})
+				p.addAccessEdge(worker, lastChange, change.accessTime, infer.Edge{Label: edge.Label, Rule: infer.RuleWriteRead, Confidence: infer.Likely})
 			}
 		case change.isCreation:
 			if posts = nil; change.isSend { // SETVAL or SETALL
@@ -162,11 +191,11 @@ func (b *builder) matchSemaphore(w *worker, changes []datagram) {
 		case change.amount == 0:
 			edge.Detail, hasReachedZero = uint64(len(decrements)), true
 			for _, process := range slices.Sorted(maps.Keys(decrements)) {
-				b.addAccessEdge(w, decrements[process], change.accessTime, edge)
+				p.addAccessEdge(worker, decrements[process], change.accessTime, edge)
 			}
 		}
 		for edge.Detail = uint64(len(posts)); !change.isSend && change.amount > 0 && len(posts) > 0; {
-			b.addAccessEdge(w, posts[0].accessTime, change.accessTime, edge)
+			p.addAccessEdge(worker, posts[0].accessTime, change.accessTime, edge)
 			taken := min(change.amount, posts[0].amount)
 			if change.amount, posts[0].amount = change.amount-taken, posts[0].amount-taken; posts[0].amount == 0 {
 				posts = posts[1:]

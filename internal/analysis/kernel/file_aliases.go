@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"cmp"
@@ -22,13 +22,13 @@ func (s *fileSignal) isFrequent() bool {
 	return s.isByFileName() || (s.kind == signalNetworkChange || s.kind == signalNetworkRead) && s.pathHash != 0
 }
 
-// addNameSignals takes an operation of a request to the file system.
-func (s *scanner) addNameSignals(request *traffic.Request, source *protocol.Operation) {
+// AddFileOperation takes an operation of a request to the file system.
+func (s *Scanner) AddFileOperation(request *traffic.Request, source *protocol.Operation) {
 	addSignal := func(name []byte, kind fileSignalKind, instant int64) {
 		s.addNamedSignal(string(name), kind, instant, request.GetAccess())
 	}
 	s.addStatusSignals(request, source)
-	if s.resolver.HasSeveralHosts() {
+	if s.source.HasSeveralHosts {
 		s.addNetworkSignals(request, source)
 	}
 	switch use := &request.File; {
@@ -46,11 +46,11 @@ func (s *scanner) addNameSignals(request *traffic.Request, source *protocol.Oper
 }
 
 // listRenamedKeys maps the key and pathHash of each renamed file to those of its new path, if that key has a target.
-func (b *builder) listRenamedKeys(hasTarget map[uint64]bool) map[[2]uint64][2]uint64 {
+func (p *Pass) listRenamedKeys(hasTarget map[uint64]bool) map[[2]uint64][2]uint64 {
 	newKeys := map[[2]uint64][2]uint64{}
-	for process := 0; process < len(b.scans) && len(hasTarget) > 0; process++ {
+	for process := 0; process < len(p.scans) && len(hasTarget) > 0; process++ {
 		var oldKey [2]uint64
-		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
+		for signal := range p.scans[process].fileSignals.All(p.Store) {
 			if key := [2]uint64{signal.key, uint64(signal.pathHash)}; signal.kind == signalOldName {
 				oldKey = key
 			} else if signal.kind == signalNewName && hasTarget[signal.key] && key != oldKey {
@@ -62,7 +62,7 @@ func (b *builder) listRenamedKeys(hasTarget map[uint64]bool) map[[2]uint64][2]ui
 }
 
 // matchSignalsOfName takes the signals of one file name by time, and reorders them.
-func (b *builder) matchSignalsOfName(w *worker, signals []fileSignal) {
+func (p *Pass) matchSignalsOfName(worker int, signals []fileSignal) {
 	isClose := signals[0].kind <= signalCloseEvent
 	channel, rule := traffic.FileChannelName, infer.RuleWriteRead
 	if isClose {
@@ -77,26 +77,26 @@ func (b *builder) matchSignalsOfName(w *worker, signals []fileSignal) {
 		} else if ownSource, hasSource := lastSources[signal.pathHash]; signal.kind == signalLookup {
 			if pair := [2]uint32{signal.process, signal.pathHash}; followedOwnSources[pair] != ownSource {
 				followedOwnSources[pair] = ownSource
-				b.addAccessEdge(w, ownSource, signal.accessTime, infer.Edge{Label: b.labels.addChannel(channel), Rule: rule, Confidence: infer.Likely})
+				p.addAccessEdge(worker, ownSource, signal.accessTime, infer.Edge{Label: p.AddChannelLabel(channel), Rule: rule, Confidence: infer.Likely})
 			}
 		} else if !hasSource && followedSources[signal.process] != lastSource {
 			followedSources[signal.process] = lastSource
-			b.addAccessEdge(w, lastSource, signal.accessTime, infer.Edge{Label: b.labels.addChannel(channel), Rule: rule, Confidence: infer.Guess})
+			p.addAccessEdge(worker, lastSource, signal.accessTime, infer.Edge{Label: p.AddChannelLabel(channel), Rule: rule, Confidence: infer.Guess})
 		}
 	}
 	if isClose {
 		slices.SortStableFunc(signals, func(first, second fileSignal) int { return cmp.Compare(first.pathHash, second.pathHash) })
 		for ofPath := range splitRuns(signals, func(signal *fileSignal) uint32 { return signal.pathHash }) {
-			b.matchSignalsOfFile(w, ofPath)
+			p.matchSignalsOfFile(worker, ofPath)
 		}
 	}
 }
 
 // listNameChangeTimes returns those of each signalNameChange by key, in ascending order.
-func (b *builder) listNameChangeTimes() map[uint64][]int64 {
+func (p *Pass) listNameChangeTimes() map[uint64][]int64 {
 	byKey := map[uint64][]int64{}
-	for process := range b.scans {
-		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
+	for process := range p.scans {
+		for signal := range p.scans[process].fileSignals.All(p.Store) {
 			if signal.kind == signalNameChange {
 				byKey[signal.key] = append(byKey[signal.key], signal.time)
 			}

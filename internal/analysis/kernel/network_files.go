@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ import (
 // Mounts are not recorded. Two hosts are guessed to share a file if it has the same path and inode number on both, and
 // no block device. They are guessed to share a name if a check shows a change that only the other host has made.
 
-func (s *scanner) addNetworkSignals(request *traffic.Request, source *protocol.Operation) {
+func (s *Scanner) addNetworkSignals(request *traffic.Request, source *protocol.Operation) {
 	if bytes.HasPrefix(source.Key, []byte("/dev/")) || bytes.HasPrefix(source.Key, []byte("/run/")) { // each host has its own
 		return
 	}
@@ -29,7 +29,7 @@ func (s *scanner) addNetworkSignals(request *traffic.Request, source *protocol.O
 		if inode == 0 {
 			signal.pathHash = hashName(string(source.Key))
 		}
-		s.fileSignals.Append(s.scanStore, signal)
+		s.fileSignals.Append(s.Store, signal)
 	}
 	if use.Inode != 0 && use.Device != 0 && unix.Major(use.Device) == 0 {
 		addSignal(use.Inode, source.Kind == protocol.KindWrite || source.Kind == protocol.KindUnlock)
@@ -40,23 +40,23 @@ func (s *scanner) addNetworkSignals(request *traffic.Request, source *protocol.O
 }
 
 // matchNetworkSignals links each read to the last change, if that was made on another host.
-func (b *builder) matchNetworkSignals(w *worker, signals []fileSignal) {
-	if !slices.ContainsFunc(signals, func(signal fileSignal) bool { return !b.isSameHost(signal.accessTime, signals[0].accessTime) }) {
+func (p *Pass) matchNetworkSignals(worker int, signals []fileSignal) {
+	if !slices.ContainsFunc(signals, func(signal fileSignal) bool { return !p.isSameHost(signal.accessTime, signals[0].accessTime) }) {
 		return
 	}
 	slices.SortStableFunc(signals, func(first, second fileSignal) int {
-		delay, _ := b.measureDelay(first.accessTime, second.accessTime)
+		delay, _ := p.measureDelay(first.accessTime, second.accessTime)
 		return cmp.Compare(0, delay)
 	})
-	edge := infer.Edge{Label: b.labels.addChannel("network files"), Rule: infer.RuleWriteRead, Confidence: infer.Guess}
+	edge := infer.Edge{Label: p.AddChannelLabel("network files"), Rule: infer.RuleWriteRead, Confidence: infer.Guess}
 	followedChanges := map[uint32]accessTime{} // by process
 	var lastChange accessTime
 	for index := range signals {
 		if signal := &signals[index]; signal.isSource() {
 			lastChange = signal.accessTime
-		} else if followedChanges[signal.process] != lastChange && !b.isSameHost(lastChange, signal.accessTime) {
+		} else if followedChanges[signal.process] != lastChange && !p.isSameHost(lastChange, signal.accessTime) {
 			followedChanges[signal.process] = lastChange
-			b.addAccessEdge(w, lastChange, signal.accessTime, edge)
+			p.addAccessEdge(worker, lastChange, signal.accessTime, edge)
 		}
 	}
 }

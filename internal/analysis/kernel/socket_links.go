@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"maps"
@@ -15,7 +15,7 @@ import (
 type socketLinks map[traffic.Endpoint]descriptor.Address
 
 // addSocketLink notes a link or a rename of a socket on which the process listens.
-func (s *scanner) addSocketLink(made *access.Access) {
+func (s *Scanner) addSocketLink(made *access.Access) {
 	if made.GetErrno() != 0 || !made.Entry.Call.IsRename() && made.Entry.GetEffects().Paths[0] != event.FileLink {
 		return
 	}
@@ -32,10 +32,10 @@ func (s *scanner) addSocketLink(made *access.Access) {
 	s.socketLinks[names[0]] = names[1].Address
 }
 
-func (b *builder) mergeSocketLinks() socketLinks {
+func (p *Pass) mergeSocketLinks() socketLinks {
 	links := socketLinks{}
-	for index := range b.scans {
-		maps.Copy(links, b.scans[index].socketLinks)
+	for index := range p.scans {
+		maps.Copy(links, p.scans[index].socketLinks)
 	}
 	return links
 }

@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"cmp"
@@ -18,6 +18,7 @@ import (
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
 )
 
 // datagram is the send or receive of one message, or a change of a semaphore.
@@ -48,10 +49,58 @@ type datagram struct {
 	isFinalPoll                                      bool
 }
 
-func (b *builder) allDatagrams() iter.Seq[*datagram] {
+type messageMatcher struct{}
+
+// Scan implements Matcher. The datagrams of sockets come from streamMatcher, which follows their polls.
+func (messageMatcher) Scan(_ context.Context, s *Scanner, scanned *access.Access) error {
+	if scanned.Exit != nil && s.pendingValueReads != nil {
+		s.addValueReads(scanned)
+	}
+	switch call := scanned.Entry.Call; {
+	case scanned.Description.IsSocket() || scanned.GetErrno() != 0:
+	case call == event.CallSemaphorePost || call == event.CallSemaphoreWait:
+		s.addPOSIXSemaphoreCall(scanned)
+	case call.GetEffects().Wait == event.WaitSemaphore:
+		s.addSystemVSemaphoreCall(scanned)
+	case call == unix.SYS_MQ_TIMEDSEND || call == unix.SYS_MQ_TIMEDRECEIVE || call == unix.SYS_MSGSND || call == unix.SYS_MSGRCV:
+		s.addQueueMessage(scanned)
+	case call.IsOpen():
+		s.addSemaphoreCreation(scanned)
+	}
+	return nil
+}
+
+// ScanInput implements Matcher.
+func (messageMatcher) ScanInput(s *Scanner, input *event.Event) {
+	if input.Call == unix.SYS_SEMCTL && input.GetErrno() == 0 {
+		s.addSemaphoreControl(input)
+	}
+}
+
+// Retain implements Matcher. The records are partitioned by key and not by process, so State.Retain takes them.
+func (messageMatcher) Retain(*Scanner) {}
+
+// Load implements Matcher.
+func (messageMatcher) Load(p *Pass) {
+	indexes := make([]uint32, len(p.state.scans))
+	for index, scanIndex := range p.ScanIndexes {
+		indexes[scanIndex] = uint32(index)
+	}
+	p.datagrams = p.newDatagrams()
+	for _, message := range p.state.retainedDatagrams {
+		message.process = indexes[message.process]
+		p.datagrams.Append(0, uint32(message.key), &message)
+	}
+	p.datagrams.Flush(0)
+}
+
+// Carry implements Matcher. It keeps everything, since equal messages are paired by counting from the first.
+func (messageMatcher) Carry(p *Pass) int { return len(p.state.retainedDatagrams) }
+
+func (p *Pass) allDatagrams() iter.Seq[*datagram] {
 	return func(yield func(*datagram) bool) {
-		for partition := range b.datagrams.GetPartitionCount() {
-			for batch := range b.datagrams.AllBatches(partition, 0, 1) {
+		for partition := range p.datagrams.GetPartitionCount() {
+			for batch := range p.datagrams.AllBatches(partition, 0, 1) {
 				for index := range batch {
 					if !yield(&batch[index]) {
 						return
@@ -62,7 +111,7 @@ func (b *builder) allDatagrams() iter.Seq[*datagram] {
 	}
 }
 
-func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added transfer, ready accessTime) error {
+func (s *Scanner) addDatagrams(ctx context.Context, made *access.Access, added transfer, ready accessTime) error {
 	var err error
 	if s.transfers.messages, err = made.AppendMessages(ctx, s.transfers.messages[:0]); err != nil {
 		return err
@@ -72,11 +121,11 @@ func (s *scanner) addDatagrams(ctx context.Context, made *access.Access, added t
 }
 
 // addFinalPoll takes a datagram socket that is closed after a poll has reported it readable.
-func (s *scanner) addFinalPoll(polled *endpoint) {
+func (s *Scanner) addFinalPoll(polled *endpoint) {
 	s.addMessages(&access.Access{Description: polled.description}, []access.Message{{}}, transfer{time: polled.ready.time, access: polled.ready.access, kind: transferReady}, accessTime{})
 }
 
-func (s *scanner) addMessages(made *access.Access, messages []access.Message, added transfer, ready accessTime) {
+func (s *Scanner) addMessages(made *access.Access, messages []access.Message, added transfer, ready accessTime) {
 	description, isSend := made.Description, added.kind == transferSend
 	for _, message := range messages {
 		peer := description.Remote
@@ -107,13 +156,13 @@ func (s *scanner) addMessages(made *access.Access, messages []access.Message, ad
 		if record.isFinalPoll = added.kind == transferReady; record.isFinalPoll {
 			record.key++ // so that it matches no empty datagram
 		}
-		s.datagrams.Append(s.worker.index, uint32(record.key), &record)
+		s.datagrams.Append(s.Worker, uint32(record.key), &record)
 		ready = accessTime{}
 	}
 }
 
 // newDatagram returns a record with the addresses of a message to or from peer. hasDestination is false if no recorded host can receive it.
-func (s *scanner) newDatagram(description *descriptor.Description, peer descriptor.Address, isSend bool) (record datagram, hasDestination bool) {
+func (s *Scanner) newDatagram(description *descriptor.Description, peer descriptor.Address, isSend bool) (record datagram, hasDestination bool) {
 	source, destination, host := peer, description.Local, traffic.GetHostScope(s.script)
 	if isSend {
 		source, destination, host = description.Local, peer, s.hosts.findHost(s.script, traffic.NewEndpoint(s.script, peer, true))
@@ -136,7 +185,7 @@ func (s *scanner) newDatagram(description *descriptor.Description, peer descript
 		s.identifySource(&record, source)
 	}
 	if isSend {
-		record.label = s.labels.addChannel(nameSocketChannel(destination))
+		record.label = s.AddChannelLabel(nameSocketChannel(destination))
 	}
 	if record.queueKey = max(uint32(record.key)^record.destinationHost, 1); description.IsPair || record.isByPath {
 		record.queueKey = max(uint32(record.key), 1)
@@ -145,14 +194,14 @@ func (s *scanner) newDatagram(description *descriptor.Description, peer descript
 }
 
 // addQueueMessage takes a send to a POSIX or System V message queue, or a receive from one.
-func (s *scanner) addQueueMessage(made *access.Access) {
+func (s *Scanner) addQueueMessage(made *access.Access) {
 	call, queue := made.Entry.Call, made.Entry.Arguments[0]
 	if made.Description != nil {
 		queue = xxhash.Sum64String(made.Description.Path)
 	}
 	record, carrier := datagram{source: 1, destinationHost: 1, isSend: call == unix.SYS_MQ_TIMEDSEND || call == unix.SYS_MSGSND}, made.Exit
 	if record.isSend {
-		record.label, carrier = s.labels.addChannel("message queue"), made.Entry
+		record.label, carrier = s.AddChannelLabel("message queue"), made.Entry
 	} else if carrier == nil {
 		return
 	}
@@ -163,11 +212,11 @@ func (s *scanner) addQueueMessage(made *access.Access) {
 			break
 		}
 	}
-	s.datagrams.Append(s.worker.index, uint32(record.key), &record)
+	s.datagrams.Append(s.Worker, uint32(record.key), &record)
 }
 
 // isBroadcast reports whether destination is a multicast address, or the last address of some network that has the host.
-func (s *scanner) isBroadcast(description *descriptor.Description, destination netip.Addr) bool {
+func (s *Scanner) isBroadcast(description *descriptor.Description, destination netip.Addr) bool {
 	if !description.MayBroadcast || !destination.Is4() || destination.IsMulticast() {
 		return destination.IsMulticast()
 	}
@@ -188,7 +237,7 @@ func hashName(name string) uint32 {
 }
 
 // identifySource sets sourceIP and sourceHost of an Internet datagram.
-func (s *scanner) identifySource(record *datagram, source descriptor.Address) {
+func (s *Scanner) identifySource(record *datagram, source descriptor.Address) {
 	address := source.IP.Addr()
 	if !address.IsValid() {
 		return
@@ -220,16 +269,16 @@ func nameSocketChannel(server descriptor.Address) string {
 
 // matchDatagrams links each received message to a send of the same content to the same port.
 // onUnmatched receives the messages whose content was only sent or only received.
-func (b *builder) matchDatagrams(w *worker, partition int, onUnmatched func(*datagram)) {
-	messages := b.datagrams.CopyPartition(partition, make([]datagram, b.datagrams.GetCount(partition)))
-	b.datagrams.Discard(partition)
+func (p *Pass) matchDatagrams(worker, partition int, onUnmatched func(*datagram)) {
+	messages := p.datagrams.CopyPartition(partition, make([]datagram, p.datagrams.GetCount(partition)))
+	p.datagrams.Discard(partition)
 	slices.SortFunc(messages, func(first, second datagram) int {
 		return cmp.Or(cmp.Compare(first.key, second.key), cmp.Compare(first.time, second.time), cmp.Compare(first.process, second.process),
 			cmp.Compare(first.access, second.access), cmp.Compare(first.amount, second.amount))
 	})
 	for group := range splitRuns(messages, func(message *datagram) uint64 { return message.key }) {
 		if group[0].isSemaphore {
-			b.matchSemaphoreSet(w, group)
+			p.matchSemaphoreSet(worker, group)
 			continue
 		}
 		if hasOneDirection(group) {
@@ -245,14 +294,14 @@ func (b *builder) matchDatagrams(w *worker, partition int, onUnmatched func(*dat
 			} else if toOneHost[0].isByPath && hasOneDirection(toOneHost) {
 				unpaired = append(unpaired, toOneHost...)
 			} else if broadcasts == nil {
-				b.matchSourcePorts(w, toOneHost)
+				p.matchSourcePorts(worker, toOneHost)
 			} else {
-				b.matchBroadcasts(w, broadcasts, toOneHost)
+				p.matchBroadcasts(worker, broadcasts, toOneHost)
 			}
 		}
 		// One directory may be a symbolic link to the other.
 		slices.SortStableFunc(unpaired, func(first, second datagram) int { return cmp.Compare(first.time, second.time) })
-		b.matchEqualDatagrams(w, unpaired, infer.Likely)
+		p.matchEqualDatagrams(worker, unpaired, infer.Likely)
 	}
 }
 
@@ -276,28 +325,28 @@ func selectDatagrams(messages []datagram, isSend bool) []datagram {
 }
 
 // matchBroadcasts matches each receiving process of one host separately, since each gets a copy.
-func (b *builder) matchBroadcasts(w *worker, broadcasts, toOneHost []datagram) {
+func (p *Pass) matchBroadcasts(worker int, broadcasts, toOneHost []datagram) {
 	sends := slices.Concat(broadcasts, selectDatagrams(toOneHost, true))
 	slices.SortStableFunc(sends, func(first, second datagram) int { return cmp.Compare(first.time, second.time) })
 	for receives := range groupDatagrams(selectDatagrams(toOneHost, false), func(message *datagram) uint64 { return uint64(message.process) }) {
-		b.matchSourcePorts(w, slices.Concat(sends, receives))
+		p.matchSourcePorts(worker, slices.Concat(sends, receives))
 	}
 }
 
 // matchSourcePorts takes the messages of one content and destination.
-func (b *builder) matchSourcePorts(w *worker, messages []datagram) {
+func (p *Pass) matchSourcePorts(worker int, messages []datagram) {
 	if slices.ContainsFunc(messages, func(message datagram) bool { return message.source == 0 }) {
-		b.matchEqualDatagrams(w, messages, infer.Recorded)
+		p.matchEqualDatagrams(worker, messages, infer.Recorded)
 		return
 	}
 	for fromOnePort := range groupDatagrams(messages, func(message *datagram) uint64 { return message.source }) {
-		b.matchSourceAddresses(w, fromOnePort)
+		p.matchSourceAddresses(worker, fromOnePort)
 	}
 }
 
 // matchSourceAddresses matches a receive only with the sends that can have had its source address. A send
 // from a socket that is bound to no address can have had any address of its host.
-func (b *builder) matchSourceAddresses(w *worker, messages []datagram) {
+func (p *Pass) matchSourceAddresses(worker int, messages []datagram) {
 	const isHostFlag, unknownSender = 1 << 32, 1 << 33
 	hasSend := map[uint64]bool{}
 	getSender := func(message *datagram) uint64 {
@@ -314,18 +363,18 @@ func (b *builder) matchSourceAddresses(w *worker, messages []datagram) {
 		}
 	}
 	if !slices.ContainsFunc(messages, func(message datagram) bool { return !message.isSend && getSender(&message) != unknownSender }) {
-		b.matchEqualDatagrams(w, messages, infer.Guess) // the address may have been translated
+		p.matchEqualDatagrams(worker, messages, infer.Guess) // the address may have been translated
 		return
 	}
 	for fromOneSender := range groupDatagrams(messages, getSender) {
-		b.matchEqualDatagrams(w, fromOneSender, infer.Recorded)
+		p.matchEqualDatagrams(worker, fromOneSender, infer.Recorded)
 	}
 }
 
 // matchEqualDatagrams links the n-th receive to the n-th send, which it follows even if
 // some were lost. A send before the bind counts as lost. A truncated receive is also guessed to follow
 // the last send that it can have taken. Only a single send is a recorded edge.
-func (b *builder) matchEqualDatagrams(w *worker, messages []datagram, maxConfidence infer.Confidence) {
+func (p *Pass) matchEqualDatagrams(worker int, messages []datagram, maxConfidence infer.Confidence) {
 	var sends []*datagram
 	for index := range messages {
 		if messages[index].isSend {
@@ -348,10 +397,10 @@ func (b *builder) matchEqualDatagrams(w *worker, messages []datagram, maxConfide
 	}
 	addMatch := func(send, receive *datagram, edge infer.Edge, needsClocks bool) {
 		edge.Rule = infer.RuleSendReceive
-		b.addEdgeIfEarlier(w, send.accessTime, receive.accessTime, edge, needsClocks)
+		p.addEdgeIfEarlier(worker, send.accessTime, receive.accessTime, edge, needsClocks)
 		if receive.readyAccess != 0 {
 			edge.Rule = infer.RuleSendReady
-			b.addEdgeIfEarlier(w, send.accessTime, accessTime{receive.readyTime, receive.process, receive.readyAccess}, edge, needsClocks)
+			p.addEdgeIfEarlier(worker, send.accessTime, accessTime{receive.readyTime, receive.process, receive.readyAccess}, edge, needsClocks)
 		}
 	}
 	surplusCount, latestPosition := 2*len(sends)-len(messages), -1 // surplusCount sends have no receive
@@ -360,13 +409,13 @@ func (b *builder) matchEqualDatagrams(w *worker, messages []datagram, maxConfide
 			continue
 		}
 		// Otherwise the network duplicated the previous one.
-		if position+1 < len(sends) && !b.isImpossible(sends[position+1].accessTime, receive.accessTime) {
+		if position+1 < len(sends) && !p.isImpossible(sends[position+1].accessTime, receive.accessTime) {
 			position++
 		}
-		for surplusCount > 0 && latestPosition+1 < len(sends) && b.isEarlier(sends[latestPosition+1].accessTime, receive.accessTime) {
+		for surplusCount > 0 && latestPosition+1 < len(sends) && p.isEarlier(sends[latestPosition+1].accessTime, receive.accessTime) {
 			latestPosition++
 		}
-		for surplusCount > 0 && 0 <= position && position < latestPosition && receive.bindTime != 0 && b.isEarlier(sends[position].accessTime, accessTime{time: receive.bindTime, process: receive.process}) {
+		for surplusCount > 0 && 0 <= position && position < latestPosition && receive.bindTime != 0 && p.isEarlier(sends[position].accessTime, accessTime{time: receive.bindTime, process: receive.process}) {
 			position, surplusCount = position+1, surplusCount-1
 		}
 		if position >= 0 {
@@ -385,26 +434,40 @@ func (b *builder) matchEqualDatagrams(w *worker, messages []datagram, maxConfide
 }
 
 // matchFinalPolls links each poll without a receive to the last send to its address.
-func (b *builder) matchFinalPolls(w *worker) {
+func (p *Pass) matchFinalPolls(worker int) {
 	polls, sends := map[uint32][]accessTime{}, map[uint32][]datagram{}
-	for message := range b.allDatagrams() {
+	for message := range p.allDatagrams() {
 		if message.isFinalPoll {
 			polls[message.queueKey] = append(polls[message.queueKey], message.accessTime)
 		}
 	}
-	for message := range b.allDatagrams() {
+	for message := range p.allDatagrams() {
 		if message.isSend && polls[message.queueKey] != nil {
 			sends[message.queueKey] = append(sends[message.queueKey], *message)
 		}
 	}
 	for key, candidates := range sends {
 		slices.SortFunc(candidates, func(first, second datagram) int {
-			delay, _ := b.measureDelay(first.accessTime, second.accessTime)
+			delay, _ := p.measureDelay(first.accessTime, second.accessTime)
 			return cmp.Or(cmp.Compare(0, delay), cmp.Compare(first.process, second.process), cmp.Compare(first.access, second.access))
 		})
 		for _, poll := range polls[key] {
-			if count := sort.Search(len(candidates), func(index int) bool { return !b.isEarlier(candidates[index].accessTime, poll) }); count > 0 {
-				b.addAccessEdge(w, candidates[count-1].accessTime, poll, infer.Edge{Label: candidates[count-1].label, Rule: infer.RuleSendReady, Confidence: infer.Guess})
+			if count := sort.Search(len(candidates), func(index int) bool { return !p.isEarlier(candidates[index].accessTime, poll) }); count > 0 {
+				p.addAccessEdge(worker, candidates[count-1].accessTime, poll, infer.Edge{Label: candidates[count-1].label, Rule: infer.RuleSendReady, Confidence: infer.Guess})
+			}
+		}
+	}
+}
+
+// splitRuns iterates over the runs of consecutive elements that have equal keys.
+func splitRuns[T any, K comparable](elements []T, getKey func(*T) K) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for start, end := 0, 0; start < len(elements); start = end {
+			for key := getKey(&elements[start]); end < len(elements) && getKey(&elements[end]) == key; {
+				end++
+			}
+			if !yield(elements[start:end]) {
+				return
 			}
 		}
 	}

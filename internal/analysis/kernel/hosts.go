@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"net/netip"

@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"cmp"
@@ -35,13 +35,13 @@ type streamSide struct {
 }
 
 // loadEvents returns the selected transfers of one side by time.
-func (b *builder) loadEvents(users side, isSelected func(transferKind) bool) (events []streamEvent) {
+func (p *Pass) loadEvents(users side, isSelected func(transferKind) bool) (events []streamEvent) {
 	for _, user := range users {
 		if user.isUnused && isSelected(transferRelease) {
 			events = append(events, streamEvent{accessTime: user.release, kind: transferRelease})
 		}
 		var ready accessTime
-		for made := range user.transfers.All(b.scanStore) {
+		for made := range user.transfers.All(p.Store) {
 			current := accessTime{made.time, user.process, made.access}
 			if made.kind == transferReady && !isTerminal(user.description) {
 				ready = current
@@ -71,8 +71,8 @@ func sortByEntry(events []streamEvent) {
 	}
 }
 
-func (b *builder) loadStreamSide(users side, isSender bool) streamSide {
-	events := b.loadEvents(users, func(kind transferKind) bool {
+func (p *Pass) loadStreamSide(users side, isSender bool) streamSide {
+	events := p.loadEvents(users, func(kind transferKind) bool {
 		return (kind == transferReceive || kind == transferEOF) != isSender || kind == transferGap
 	})
 	if isSender && len(users) == 1 {
@@ -107,14 +107,14 @@ func (b *builder) loadStreamSide(users side, isSender bool) streamSide {
 
 // trimUnfinished takes the bytes that nobody received from the sends that did not return, as that of a process that was killed at a full pipe.
 // Such a send keeps the bytes that were received before the next one began.
-func (b *builder) trimUnfinished(sent, received *streamSide) {
+func (p *Pass) trimUnfinished(sent, received *streamSide) {
 	var sendOffset, earlierSize uint64
 	receives := received.transfers
 	for index := 0; index < len(sent.transfers)-1 && sent.size > received.size; index++ {
 		send := &sent.transfers[index]
 		if send.isUnfinished {
 			for ; len(receives) > 0; receives = receives[1:] {
-				if delay, _ := b.measureDelay(sent.transfers[index+1].accessTime, receives[0].accessTime); delay >= 0 {
+				if delay, _ := p.measureDelay(sent.transfers[index+1].accessTime, receives[0].accessTime); delay >= 0 {
 					break
 				}
 				earlierSize += uint64(receives[0].size)
@@ -129,11 +129,11 @@ func (b *builder) trimUnfinished(sent, received *streamSide) {
 
 // matchStream adds the edges of one direction of a stream, by byte offset.
 // template has their label and their best confidence.
-func (b *builder) matchStream(w *worker, senders, receivers side, template infer.Edge) {
-	sent, received := b.loadStreamSide(senders, true), b.loadStreamSide(receivers, false)
-	b.trimUnfinished(&sent, &received)
+func (p *Pass) matchStream(worker int, senders, receivers side, template infer.Edge) {
+	sent, received := p.loadStreamSide(senders, true), p.loadStreamSide(receivers, false)
+	p.trimUnfinished(&sent, &received)
 	if !isEventCounter(senders[0].description) {
-		b.matchBlockedSends(w, sent.transfers, received.transfers, template.Label, minBufferSendCount)
+		p.matchBlockedSends(worker, sent.transfers, received.transfers, template.Label, minBufferSendCount)
 	}
 	closing, edge := template, template
 	closing.Rule = infer.RuleCloseEOF
@@ -153,7 +153,7 @@ func (b *builder) matchStream(w *worker, senders, receivers side, template infer
 		}
 		if receive.kind == transferReceive && receive.size == 0 && ready.access != 0 { // a final poll
 			if len(sends) == 0 {
-				b.matchFinalPoll(w, sent.closings, ready, closing, receivers.isAbortedBefore(ready.time) || sent.mayBeStale)
+				p.matchFinalPoll(worker, sent.closings, ready, closing, receivers.isAbortedBefore(ready.time) || sent.mayBeStale)
 			}
 			if receivers.isAbortedBefore(ready.time) {
 				continue
@@ -162,25 +162,25 @@ func (b *builder) matchStream(w *worker, senders, receivers side, template infer
 		if receive.kind == transferEOF {
 			for _, origin := range sent.closings {
 				isAborted := receivers.isAbortedBefore(receive.time) || sent.mayBeStale || received.mayBeStale
-				b.addEdgeIfEarlier(w, origin, receive.accessTime, closing, isAborted)
-				b.addEdgeIfEarlier(w, origin, ready, closing, isAborted)
+				p.addEdgeIfEarlier(worker, origin, receive.accessTime, closing, isAborted)
+				p.addEdgeIfEarlier(worker, origin, ready, closing, isAborted)
 			}
 			continue
 		}
 		end := offset + uint64(max(receive.size, 1)) // a final poll has no size
-		for len(sends) > 0 && sendOffset < end && !b.isImpossible(sends[0].accessTime, receive.accessTime) {
+		for len(sends) > 0 && sendOffset < end && !p.isImpossible(sends[0].accessTime, receive.accessTime) {
 			send, sendEnd := &sends[0], sendOffset+uint64(sends[0].size)
 			if edge.Confidence == infer.Recorded {
 				edge.Basis, edge.Detail = infer.BasisOffset, max(sendOffset, offset)
 			}
 			if sendOffset <= offset && sendEnd > offset {
 				edge.Rule = infer.RuleSendReady
-				b.addAccessEdge(w, send.accessTime, ready, edge)
+				p.addAccessEdge(worker, send.accessTime, ready, edge)
 			}
 			// The edge from a later send of the same process implies this one.
 			if sendEnd > offset && (sendEnd >= end || len(sends) == 1 || sends[1].process != send.process) {
 				edge.Rule = infer.RuleSendReceive
-				b.addAccessEdge(w, send.accessTime, receive.accessTime, edge)
+				p.addAccessEdge(worker, send.accessTime, receive.accessTime, edge)
 			}
 			if sendEnd > offset+uint64(receive.size) {
 				break
@@ -196,24 +196,11 @@ func (s side) isAbortedBefore(instant int64) bool {
 	return slices.ContainsFunc(s, func(user *endpoint) bool { return user.abortTime != 0 && user.abortTime <= instant })
 }
 
-// addEdgeIfEarlier is addAccessEdge, except that between hosts only the clocks can show that origin came first if needsClocks.
-func (b *builder) addEdgeIfEarlier(w *worker, origin, target accessTime, edge infer.Edge, needsClocks bool) {
-	if needsClocks && !b.isSameHost(origin, target) {
-		delay, errorBound := b.measureDelay(origin, target)
-		if delay < 0 {
-			return
-		} else if delay <= errorBound {
-			edge.Confidence, edge.Basis, edge.Detail = infer.Guess, infer.BasisEstimate, uint64(delay)
-		}
-	}
-	b.addAccessEdge(w, origin, target, edge)
-}
-
 // matchFinalPoll takes a poll that no send explains and no receive followed. It saw the peer's close, or else a failure of the connection.
-func (b *builder) matchFinalPoll(w *worker, closings []accessTime, poll accessTime, edge infer.Edge, isAborted bool) {
+func (p *Pass) matchFinalPoll(worker int, closings []accessTime, poll accessTime, edge infer.Edge, isAborted bool) {
 	for _, origin := range closings {
-		delay, errorBound := b.measureDelay(origin, poll)
-		b.addEdgeIfEarlier(w, origin, poll, edge, isAborted || delay < -errorBound)
+		delay, errorBound := p.measureDelay(origin, poll)
+		p.addEdgeIfEarlier(worker, origin, poll, edge, isAborted || delay < -errorBound)
 	}
 }
 
@@ -230,13 +217,13 @@ func (s side) listReleases() (releases []accessTime) {
 
 // addReleaseEdges links the closes of one side to an access that they may explain. They do only if
 // all of them precede it. Between hosts that is inferred, since the network can also reset a connection.
-func (b *builder) addReleaseEdges(w *worker, releases []accessTime, target accessTime, edge infer.Edge) {
+func (p *Pass) addReleaseEdges(worker int, releases []accessTime, target accessTime, edge infer.Edge) {
 	latest := releases[len(releases)-1]
-	if b.isImpossible(latest, target) {
+	if p.isImpossible(latest, target) {
 		return
 	}
-	if edge.Rule = infer.RuleCloseEOF; !b.isSameHost(latest, target) {
-		delay, errorBound := b.measureDelay(latest, target)
+	if edge.Rule = infer.RuleCloseEOF; !p.isSameHost(latest, target) {
+		delay, errorBound := p.measureDelay(latest, target)
 		if edge.Confidence = min(edge.Confidence, infer.Likely); delay < 0 && (delay < -errorBound || errorBound == math.MaxInt64) {
 			return
 		} else if delay <= errorBound {
@@ -244,18 +231,18 @@ func (b *builder) addReleaseEdges(w *worker, releases []accessTime, target acces
 		}
 	}
 	for _, release := range releases {
-		b.addAccessEdge(w, release, target, edge)
+		p.addAccessEdge(worker, release, target, edge)
 	}
 }
 
 // matchFailures adds the edges from the closes of peers to the accesses of users that failed because of them.
-func (b *builder) matchFailures(w *worker, peers, users side, edge infer.Edge) {
+func (p *Pass) matchFailures(worker int, peers, users side, edge infer.Edge) {
 	releases := peers.listReleases()
 	for _, user := range users {
 		if user.failure.access != 0 {
-			b.addReleaseEdges(w, releases, user.failure, edge)
-			if ended := b.deaths[user.process]; ended != nil && user.failure.access == b.scans[user.process].lastEntry.access && !b.isImpossible(releases[len(releases)-1], user.failure) {
-				b.addReleaseEdges(w, releases, ended.wait, edge) // SIGPIPE
+			p.addReleaseEdges(worker, releases, user.failure, edge)
+			if ended := p.deaths[user.process]; ended != nil && user.failure.access == p.scans[user.process].lastEntry.access && !p.isImpossible(releases[len(releases)-1], user.failure) {
+				p.addReleaseEdges(worker, releases, ended.wait, edge) // SIGPIPE
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"bytes"
@@ -72,6 +72,50 @@ type lifecycle struct {
 	// firstExec is the first exec that succeeded. Its process is not set.
 	firstExec accessTime
 }
+
+type processMatcher struct{}
+
+// Scan implements Matcher.
+func (processMatcher) Scan(_ context.Context, s *Scanner, scanned *access.Access) error {
+	if !scanned.Description.IsSocket() || s.lifecycle.missingPID != 0 || s.lifecycle.hasListed {
+		s.lifecycle.addAccess(s.process, scanned)
+	}
+	return nil
+}
+
+// ScanInput implements Matcher.
+func (processMatcher) ScanInput(s *Scanner, input *event.Event) {
+	switch {
+	case input.GetErrno() == unix.ENOENT:
+		s.lifecycle.noteMissingPath(input.Buffers.Find(event.RolePath))
+	case input.Call == unix.SYS_SETPGID || input.Call == unix.SYS_SETSID:
+		s.lifecycle.noteGroup(input, int32(s.Processes[s.process].PID), s.span.lastTime)
+	case input.Call.GetEffects().File == event.FileList:
+		if listed := s.reader.GetTable().Get(int(input.Arguments[0])); listed != nil && listed.Path == "/proc" {
+			s.lifecycle.hasListed = true
+		}
+	}
+}
+
+// Retain implements Matcher. A lifecycle is never in a store.
+func (processMatcher) Retain(*Scanner) {}
+
+// Load implements Matcher.
+func (processMatcher) Load(p *Pass) {
+	for index, retained := range p.allRetained() {
+		copied := retained.lifecycle
+		for _, messages := range []*[]processMessage{&copied.kills, &copied.signals, &copied.waits, &copied.checks, &copied.listings, &copied.stateWaits} {
+			*messages = slices.Clone(*messages)
+			for position := range *messages {
+				(*messages)[position].process = index
+			}
+		}
+		p.scans[index].lifecycle = copied
+	}
+}
+
+// Carry implements Matcher. It keeps everything, since a wait or a check of a PID can follow an exit after any time.
+func (processMatcher) Carry(*Pass) int { return 0 }
 
 // addKill ignores signal 0, which is not delivered. A pid that is not positive matches any process.
 func (l *lifecycle) addKill(message processMessage, pid, signal uint64) {
@@ -189,10 +233,9 @@ type scopedPID struct {
 	pid       int32
 }
 
-// lifecycleMatcher adds the edges from fork to start, exit to wait and kill to signal.
-type lifecycleMatcher struct {
-	*builder
-	worker     *worker
+// processPass adds the edges from fork to start, exit to wait and kill to signal.
+type processPass struct {
+	*Pass
 	label      uint64
 	byPID      map[scopedPID][]uint32
 	namespaces []pidNamespace // by process
@@ -202,18 +245,19 @@ type lifecycleMatcher struct {
 	groupMembers map[uint32][]uint32
 }
 
-func (b *builder) matchLifecycles(ctx context.Context, w *worker) error {
-	m := lifecycleMatcher{b, w, b.labels.addChannel("process"), map[scopedPID][]uint32{}, nil, map[uint32][]processMessage{}, nil}
-	for index, process := range b.processes {
+// Match implements Matcher.
+func (processMatcher) Match(ctx context.Context, p *Pass) error {
+	m := processPass{p, p.AddChannelLabel("process"), map[scopedPID][]uint32{}, nil, map[uint32][]processMessage{}, nil}
+	for index, process := range p.Processes {
 		m.addPIDs(index)
-		if process.Parent >= 0 && b.scans[index].lastEntry.access > 0 && process.ForkAccess <= uint64(b.scans[process.Parent].lastEntry.access) {
+		if process.Parent >= 0 && p.scans[index].lastEntry.access > 0 && process.ForkAccess <= uint64(p.scans[process.Parent].lastEntry.access) {
 			fork, start := accessTime{process: uint32(process.Parent), access: uint32(process.ForkAccess)}, accessTime{process: uint32(index), access: 1}
 			m.addMatch(infer.RuleForkStart, fork, start, 1)
 			m.matchVfork(fork, start.process)
 		}
 	}
-	for index := range b.scans {
-		for _, kill := range b.scans[index].lifecycle.kills {
+	for index := range p.scans {
+		for _, kill := range p.scans[index].lifecycle.kills {
 			if target, isFound := m.findProcess(kill); isFound {
 				m.kills[target] = append(m.kills[target], kill)
 			}
@@ -221,10 +265,10 @@ func (b *builder) matchLifecycles(ctx context.Context, w *worker) error {
 	}
 	m.assignGroups()
 	m.findDeaths()
-	for index := range b.scans {
+	for index := range p.scans {
 		m.matchWaits(index)
 		m.matchSignals(index)
-		for _, check := range b.scans[index].lifecycle.checks {
+		for _, check := range p.scans[index].lifecycle.checks {
 			if ended, isFound := m.findProcess(check); isFound {
 				m.addMatch(infer.RuleExitCheck, m.scans[ended].lastEntry, check.accessTime, 1)
 			} else {
@@ -237,7 +281,7 @@ func (b *builder) matchLifecycles(ctx context.Context, w *worker) error {
 }
 
 // matchVfork adds the wait of a parent for the child that runs in its memory, which a replay repeats.
-func (m *lifecycleMatcher) matchVfork(fork accessTime, child uint32) {
+func (m *processPass) matchVfork(fork accessTime, child uint32) {
 	var isVfork bool
 	if fork.time, isVfork = m.scans[fork.process].lifecycle.vforkTimes[uint64(fork.access)]; isVfork {
 		release := cmp.Or(m.scans[child].lifecycle.firstExec, m.scans[child].lastEntry)
@@ -247,8 +291,8 @@ func (m *lifecycleMatcher) matchVfork(fork accessTime, child uint32) {
 }
 
 // addPIDs indexes the next process. The first of a PID namespace also has an ID in its parent's.
-func (m *lifecycleMatcher) addPIDs(index int) {
-	process := &m.processes[index]
+func (m *processPass) addPIDs(index int) {
+	process := &m.Processes[index]
 	key := scopedPID{pidNamespace{bootID: process.Script.GetKernelID()}, int32(process.PID)}
 	if process.Parent >= 0 {
 		key.namespace = m.namespaces[process.Parent]
@@ -264,18 +308,18 @@ func (m *lifecycleMatcher) addPIDs(index int) {
 }
 
 // addMatch adds an edge, which is inferred if from is one of several candidates.
-func (m *lifecycleMatcher) addMatch(rule infer.Rule, from, to accessTime, candidateCount int) {
+func (m *processPass) addMatch(rule infer.Rule, from, to accessTime, candidateCount int) {
 	edge := infer.Edge{Label: m.label, Rule: rule, Confidence: infer.Recorded}
 	if candidateCount > 1 {
 		edge.Confidence, edge.Basis, edge.Detail = infer.Likely, infer.BasisAmbiguous, uint64(candidateCount)
 	}
-	m.addAccessEdge(m.worker, from, to, edge)
+	m.addAccessEdge(0, from, to, edge)
 }
 
 // findProcess returns the process that had the PID of a message last before it.
-func (m *lifecycleMatcher) findProcess(message processMessage) (found uint32, isFound bool) {
+func (m *processPass) findProcess(message processMessage) (found uint32, isFound bool) {
 	for _, candidate := range m.byPID[scopedPID{m.namespaces[message.process], message.pid}] {
-		if start := m.metadata.Processes[candidate].Span.FirstTime; start <= message.time && (!isFound || start > m.metadata.Processes[found].Span.FirstTime) {
+		if start := m.scans[candidate].span.firstTime; start <= message.time && (!isFound || start > m.scans[found].span.firstTime) {
 			found, isFound = candidate, true
 		}
 	}
@@ -283,12 +327,12 @@ func (m *lifecycleMatcher) findProcess(message processMessage) (found uint32, is
 }
 
 // isDescendant reports whether ancestor can wait for process, if only as a subreaper.
-func (m *lifecycleMatcher) isDescendant(process, ancestor int) bool {
-	parent := m.processes[process].Parent
+func (m *processPass) isDescendant(process, ancestor int) bool {
+	parent := m.Processes[process].Parent
 	return parent == ancestor || parent >= 0 && parent < process && m.isDescendant(parent, ancestor)
 }
 
-func (m *lifecycleMatcher) matchWaits(parent int) {
+func (m *processPass) matchWaits(parent int) {
 	for _, wait := range m.scans[parent].lifecycle.waits {
 		child, isFound := m.findProcess(wait)
 		if !isFound || !m.isDescendant(int(child), parent) || m.isImpossible(m.scans[child].lastEntry, wait.accessTime) {
@@ -296,13 +340,13 @@ func (m *lifecycleMatcher) matchWaits(parent int) {
 		}
 		m.addMatch(infer.RuleExitWait, m.scans[child].lastEntry, wait.accessTime, 1)
 		// A signal that ends a process runs no handler, so only the wait shows it.
-		status := syscall.WaitStatus(m.processes[child].WaitStatus)
+		status := syscall.WaitStatus(m.Processes[child].WaitStatus)
 		fatal := slices.DeleteFunc(slices.Clone(m.kills[child]), func(kill processMessage) bool {
 			return !status.Signaled() || syscall.Signal(kill.signal) != status.Signal() || kill.time > wait.time
 		})
 		if ended := m.deaths[child]; ended != nil {
 			if ended.wait = cmp.Or(ended.wait, wait.accessTime); len(fatal) == 0 {
-				m.addAccessEdge(m.worker, ended.kill, wait.accessTime, infer.Edge{Label: m.label, Rule: infer.RuleKillSignal, Confidence: infer.Likely})
+				m.addAccessEdge(0, ended.kill, wait.accessTime, infer.Edge{Label: m.label, Rule: infer.RuleKillSignal, Confidence: infer.Likely})
 			}
 		}
 		for _, kill := range fatal {
@@ -311,7 +355,7 @@ func (m *lifecycleMatcher) matchWaits(parent int) {
 	}
 }
 
-func (m *lifecycleMatcher) matchSignals(receiver int) {
+func (m *processPass) matchSignals(receiver int) {
 	const firstQueuedSignal = 32                  // SIGRTMIN of the kernel
 	unmatched := map[[2]uint32][]processMessage{} // kills by sender and signal
 	for _, signal := range m.scans[receiver].lifecycle.signals {
@@ -323,7 +367,7 @@ func (m *lifecycleMatcher) matchSignals(receiver int) {
 		kills, isKnown := unmatched[key]
 		if !isKnown {
 			kills = slices.DeleteFunc(slices.Clone(m.scans[sender].lifecycle.kills), func(kill processMessage) bool {
-				return kill.signal != signal.signal || kill.pid > 0 && kill.pid != int32(m.processes[receiver].PID)
+				return kill.signal != signal.signal || kill.pid > 0 && kill.pid != int32(m.Processes[receiver].PID)
 			})
 		}
 		// The n-th delivery follows at least the n-th kill. It may be of a later one, if pending

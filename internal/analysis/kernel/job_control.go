@@ -1,10 +1,8 @@
-package causal
+package kernel
 
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io"
 	"slices"
 	"sort"
 	"syscall"
@@ -12,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/infer"
-	"reprise/internal/model/event"
 )
 
 // This file orders stops, continuations and checks of a process group. They run no handler that would name their sender,
@@ -23,7 +20,7 @@ func isStopSignal(signal int32) bool {
 }
 
 // listTargets returns the process that a kill names, or all that have been in the group that it names.
-func (m *lifecycleMatcher) listTargets(kill processMessage) []uint32 {
+func (m *processPass) listTargets(kill processMessage) []uint32 {
 	if target, isFound := m.findProcess(kill); isFound {
 		return []uint32{target}
 	}
@@ -33,7 +30,7 @@ func (m *lifecycleMatcher) listTargets(kill processMessage) []uint32 {
 	}
 	if m.groupMembers == nil {
 		m.groupMembers = map[uint32][]uint32{}
-		for index := range m.processes {
+		for index := range m.Processes {
 			ownLeader := uint32(m.findGroupLeader(index))
 			m.groupMembers[ownLeader] = append(m.groupMembers[ownLeader], uint32(index))
 		}
@@ -41,12 +38,12 @@ func (m *lifecycleMatcher) listTargets(kill processMessage) []uint32 {
 	return m.groupMembers[leader]
 }
 
-func (m *lifecycleMatcher) addInferredMatch(rule infer.Rule, from, to accessTime) {
-	m.addAccessEdge(m.worker, from, to, infer.Edge{Label: m.label, Rule: rule, Confidence: infer.Likely})
+func (m *processPass) addInferredMatch(rule infer.Rule, from, to accessTime) {
+	m.addAccessEdge(0, from, to, infer.Edge{Label: m.label, Rule: rule, Confidence: infer.Likely})
 }
 
 // matchGroupCheck takes an ESRCH for a process group.
-func (m *lifecycleMatcher) matchGroupCheck(check processMessage) {
+func (m *processPass) matchGroupCheck(check processMessage) {
 	for _, member := range m.listTargets(check) {
 		if m.scans[member].lifecycle.hasEnded {
 			m.addInferredMatch(infer.RuleExitCheck, m.scans[member].lastEntry, check.accessTime)
@@ -54,7 +51,7 @@ func (m *lifecycleMatcher) matchGroupCheck(check processMessage) {
 	}
 }
 
-func (m *lifecycleMatcher) matchJobControl(ctx context.Context) error {
+func (m *processPass) matchJobControl(ctx context.Context) error {
 	byTarget := map[uint32][]processMessage{}
 	for _, isStop := range []bool{true, false} { // a SIGCONT matters only after a stop
 		for index := range m.scans {
@@ -82,10 +79,10 @@ func (m *lifecycleMatcher) matchJobControl(ctx context.Context) error {
 }
 
 // addJobSignal appends kill to the list of each target that may have been alive.
-func (m *lifecycleMatcher) addJobSignal(byTarget map[uint32][]processMessage, kill processMessage) {
+func (m *processPass) addJobSignal(byTarget map[uint32][]processMessage, kill processMessage) {
 	for _, target := range m.listTargets(kill) {
-		span := m.metadata.Processes[target].Span
-		isAlive := span.FirstTime <= kill.time && (!m.scans[target].lifecycle.hasEnded || kill.time <= max(span.LastTime, m.getEndTime(target)))
+		span := m.scans[target].span
+		isAlive := span.firstTime <= kill.time && (!m.scans[target].lifecycle.hasEnded || kill.time <= max(span.lastTime, m.getEndTime(target)))
 		if (isAlive || kill.pid > 0) && (isStopSignal(kill.signal) || byTarget[target] != nil) {
 			byTarget[target] = append(byTarget[target], kill)
 		}
@@ -93,7 +90,7 @@ func (m *lifecycleMatcher) addJobSignal(byTarget map[uint32][]processMessage, ki
 }
 
 // matchStateWait takes the stops and continuations of the child, by time.
-func (m *lifecycleMatcher) matchStateWait(wait processMessage, kills []processMessage) {
+func (m *processPass) matchStateWait(wait processMessage, kills []processMessage) {
 	for _, kill := range slices.Backward(kills[:sort.Search(len(kills), func(index int) bool { return kills[index].time > wait.time })]) {
 		if isStopSignal(kill.signal) == isStopSignal(wait.signal) {
 			m.addInferredMatch(infer.RuleKillSignal, kill.accessTime, wait.accessTime)
@@ -103,44 +100,20 @@ func (m *lifecycleMatcher) matchStateWait(wait processMessage, kills []processMe
 }
 
 // matchContinuations links each SIGCONT that ends a stop to the next Exit of the process.
-func (m *lifecycleMatcher) matchContinuations(ctx context.Context, process uint32, kills []processMessage) error {
+func (m *processPass) matchContinuations(ctx context.Context, process uint32, kills []processMessage) error {
 	var remaining []accessTime
 	for index, kill := range kills {
 		if index > 0 && isStopSignal(kills[index-1].signal) && !isStopSignal(kill.signal) {
 			remaining = append(remaining, kill.accessTime)
 		}
 	}
-	return m.visitExits(ctx, process, func(exit accessTime) bool {
+	return m.VisitExits(ctx, process, func(accessNumber uint32, exitTime int64) bool {
+		exit := accessTime{exitTime, process, accessNumber}
 		for ; len(remaining) > 0 && remaining[0].time <= exit.time; remaining = remaining[1:] {
-			if m.period == nil || m.period.extents[remaining[0].process].locateEntry(remaining[0].access) != beforePeriod { // its boundary implies the edge
+			if !m.PrecedesGraph(remaining[0].process, remaining[0].access) {
 				m.addInferredMatch(infer.RuleContinueResume, remaining[0], exit)
 			}
 		}
 		return len(remaining) > 0
 	})
-}
-
-// visitExits passes the exits of a process to visit, until that returns false. It leaves out those of earlier periods.
-func (b *builder) visitExits(ctx context.Context, process uint32, visit func(accessTime) bool) error {
-	if b.period != nil {
-		for _, current := range b.period.getFollowed(int(process)).marks {
-			if current.isExit && !visit(accessTime{current.time, process, current.access}) {
-				break
-			}
-		}
-		return nil
-	}
-	reader, err := b.source.OpenTransient(ctx, int(process))
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	for {
-		current, made, err := reader.ReadEvent()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil || made != nil && current.Kind == event.KindExit && !visit(accessTime{current.Time, process, uint32(current.Access)}) {
-			return err
-		}
-	}
 }

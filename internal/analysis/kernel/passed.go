@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"cmp"
@@ -28,7 +28,7 @@ type rightsMessage struct {
 type socketQueues struct{ own, peer uint32 }
 
 // addRightsMessage ignores the messages after a gap, which may have held others.
-func (s *scanner) addRightsMessage(carrier *endpoint, made *access.Access) {
+func (s *Scanner) addRightsMessage(carrier *endpoint, made *access.Access) {
 	source, offset := made.Exit, &carrier.receivedCount
 	if made.IsSend() {
 		source, offset = made.Entry, &carrier.sentCount
@@ -39,7 +39,7 @@ func (s *scanner) addRightsMessage(carrier *endpoint, made *access.Access) {
 			*offset = start + 1
 		}
 	}
-	if call := made.Entry.Call; call != unix.SYS_SENDMSG && call != unix.SYS_RECVMSG || made.GetErrno() != 0 || len(s.gaps) > 0 {
+	if call := made.Entry.Call; call != unix.SYS_SENDMSG && call != unix.SYS_RECVMSG || made.GetErrno() != 0 || s.hasGap {
 		return
 	}
 	message := rightsMessage{time: source.Time, start: start, end: *offset, isSend: made.IsSend()}
@@ -56,7 +56,7 @@ func (s *scanner) addRightsMessage(carrier *endpoint, made *access.Access) {
 	}
 }
 
-func (s *scanner) addSocketQueues(message *rightsMessage, passed *descriptor.Description) {
+func (s *Scanner) addSocketQueues(message *rightsMessage, passed *descriptor.Description) {
 	if !passed.IsDatagram() {
 		return
 	}
@@ -111,7 +111,7 @@ func pairRightsMessages(senders, receivers side, originals map[descriptor.ID]des
 
 // mergeReceivedSides makes the users of each received description users of the one that was sent, and adds that pair to merged.
 // It adds every pair that it finds to originals.
-func (b *builder) mergeReceivedSides(sides map[descriptor.ID]side, merged, originals map[descriptor.ID]descriptor.ID) {
+func (p *Pass) mergeReceivedSides(sides map[descriptor.ID]side, merged, originals map[descriptor.ID]descriptor.ID) {
 	var receivedIDs []descriptor.ID
 	for id, users := range sides {
 		if users[0].description.IsReceived && users.getOpener() == nil {
@@ -122,7 +122,7 @@ func (b *builder) mergeReceivedSides(sides map[descriptor.ID]side, merged, origi
 		return
 	}
 	mergedCount := len(merged)
-	for _, paired := range slices.Concat(b.pairLocalSides(sides), b.pairSockets(sides)) {
+	for _, paired := range slices.Concat(p.pairLocalSides(sides), p.pairSockets(sides)) {
 		pairRightsMessages(paired.client, paired.server, originals)
 		pairRightsMessages(paired.server, paired.client, originals)
 	}
@@ -144,7 +144,7 @@ func (b *builder) mergeReceivedSides(sides map[descriptor.ID]side, merged, origi
 		}
 	}
 	if len(merged) > mergedCount { // one of them may have carried others
-		b.mergeReceivedSides(sides, merged, originals)
+		p.mergeReceivedSides(sides, merged, originals)
 	}
 }
 

@@ -1,10 +1,11 @@
-package causal
+package kernel
 
 import (
 	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -94,23 +95,44 @@ type unusedRelease struct {
 	descriptions []*descriptor.Description
 }
 
-// transferScanner is the part of a scanner that follows pipes and sockets.
+type streamMatcher struct{}
+
+// streamEvidence has the endpoints that the current step has created, and those that earlier steps have retained.
+type streamEvidence struct {
+	endpoints      []*endpoint
+	keptEndpoints  []*keptEndpoint
+	unusedReleases []unusedRelease
+	closedClients  *closedClients
+	listeners      []traffic.Endpoint
+	socketLinks    socketLinks
+}
+
+// transferScanner is the part of a Scanner that follows pipes and sockets.
 type transferScanner struct {
 	open         map[descriptor.ID]*endpoint
 	last         *endpoint
 	descriptions []*descriptor.Description
 	messages     []access.Message
+	// pendingReadable has the endpoints that FIONREAD has found readable since the last Exit.
+	pendingReadable []*endpoint
+	// refusedAddressKey is that of the last bind that failed with EADDRINUSE.
+	refusedAddressKey uint64
 }
 
 func isEventCounter(description *descriptor.Description) bool {
 	return description.Path == descriptor.EventCounterPath
 }
 
+// mayHavePeer reports whether description, which may be nil, can be one end of a stream.
+func mayHavePeer(description *descriptor.Description) bool {
+	return description != nil && (description.Kind == descriptor.KindSocket || description.Kind == descriptor.KindPipe ||
+		isTerminal(description) || isEventCounter(description) || description.IsReceived && description.Kind != descriptor.KindFile)
+}
+
 // getEndpoint returns nil for a description that has no peer.
-func (s *scanner) getEndpoint(description *descriptor.Description) *endpoint {
+func (s *Scanner) getEndpoint(description *descriptor.Description) *endpoint {
 	t := &s.transfers
-	if description == nil || description.Kind != descriptor.KindPipe && description.Kind != descriptor.KindSocket && !isTerminal(description) && !isEventCounter(description) &&
-		(!description.IsReceived || description.Kind == descriptor.KindFile) {
+	if !mayHavePeer(description) {
 		return nil
 	}
 	if t.last == nil || t.last.description.ID != description.ID {
@@ -118,13 +140,13 @@ func (s *scanner) getEndpoint(description *descriptor.Description) *endpoint {
 			if t.open == nil {
 				t.open = map[descriptor.ID]*endpoint{}
 			}
-			t.last = &endpoint{process: s.process, firstUseTime: s.span.LastTime}
+			t.last = &endpoint{process: s.process, firstUseTime: s.span.lastTime}
 			t.open[description.ID] = t.last
 			if !description.IsDatagram() || description.IsPair { // which may carry descriptors
 				s.endpoints = append(s.endpoints, t.last)
 			}
-			if len(s.gaps) > 0 && description.ID.Process != int32(s.process) || description.HasLostTransfers {
-				t.last.transfers.Append(s.scanStore, transfer{kind: transferGap})
+			if s.hasGap && description.ID.Process != int32(s.process) || description.HasLostTransfers {
+				t.last.transfers.Append(s.Store, transfer{kind: transferGap})
 			}
 		}
 	}
@@ -132,13 +154,7 @@ func (s *scanner) getEndpoint(description *descriptor.Description) *endpoint {
 	return t.last
 }
 
-func (s *scanner) releaseEndpoint(description *descriptor.Description, lastEntry *event.Event) {
-	if description.IsLocked && description.ID.Process != int32(s.process) || description.IsReceived { // its sender may have locked it
-		s.addFileSignal(description, signalRelease, lastEntry.Time, lastEntry.Access)
-	}
-	if description.Kind == descriptor.KindFile && description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY {
-		s.addNamedSignal(description.Path, signalClose, lastEntry.Time, lastEntry.Access)
-	}
+func (s *Scanner) releaseEndpoint(description *descriptor.Description, lastEntry *event.Event) {
 	if isConnected := description.IsAccepted || !description.Remote.IsZero(); isConnected && description.ID.Process != int32(s.process) && s.transfers.open[description.ID] == nil {
 		release := accessTime{time: lastEntry.Time, access: uint32(lastEntry.Access)}
 		if count := len(s.unusedReleases); count == 0 || s.unusedReleases[count-1].accessTime != release {
@@ -158,12 +174,12 @@ func (s *scanner) releaseEndpoint(description *descriptor.Description, lastEntry
 	if !description.IsDatagram() {
 		if released.ready.access != 0 {
 			s.addReadyTransfer(released, released.ready)
-			released.transfers.Append(s.scanStore, transfer{time: s.span.LastTime, kind: transferReceive})
+			released.transfers.Append(s.Store, transfer{time: s.span.lastTime, kind: transferReceive})
 		}
 		released.release = accessTime{lastEntry.Time, s.process, uint32(lastEntry.Access)}
-		released.transfers.Append(s.scanStore, transfer{time: lastEntry.Time, access: released.release.access, kind: transferRelease})
+		released.transfers.Append(s.Store, transfer{time: lastEntry.Time, access: released.release.access, kind: transferRelease})
 		s.spillClient(released)
-		released.transfers.Flush(s.scanStore)
+		released.transfers.Flush(s.Store)
 	} else if released.ready.access != 0 {
 		s.addFinalPoll(released)
 	}
@@ -171,25 +187,53 @@ func (s *scanner) releaseEndpoint(description *descriptor.Description, lastEntry
 	s.transfers.last = nil
 }
 
-func (s *scanner) markTransferGap() {
+func (s *Scanner) markTransferGap() {
 	for _, description := range s.reader.GetTable().All() {
 		if interrupted := s.getEndpoint(description); interrupted != nil {
-			interrupted.transfers.Append(s.scanStore, transfer{time: s.span.LastTime, kind: transferGap})
+			interrupted.transfers.Append(s.Store, transfer{time: s.span.lastTime, kind: transferGap})
 			interrupted.ready = accessTime{}
 		}
 	}
 }
 
-// addTransfers notes what an access did to endpoints and semaphores. Its Exit may be missing.
-func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
+// ScanInput implements Matcher.
+func (streamMatcher) ScanInput(s *Scanner, input *event.Event) {
+	if input.Call != unix.SYS_IOCTL || uint32(input.Arguments[1]) != unix.TIOCINQ || input.GetErrno() != 0 {
+		return
+	}
+	if size := input.Buffers.Find(event.RoleStruct); len(size) < 4 || binary.LittleEndian.Uint32(size) == 0 {
+		return
+	}
+	polled := s.getEndpoint(s.reader.GetTable().Get(int(input.Arguments[0])))
+	if polled != nil && !isTerminal(polled.description) && !slices.Contains(s.transfers.pendingReadable, polled) {
+		s.transfers.pendingReadable = append(s.transfers.pendingReadable, polled)
+	}
+}
+
+// Scan implements Matcher.
+func (streamMatcher) Scan(ctx context.Context, s *Scanner, scanned *access.Access) error {
+	if scanned.Exit != nil && len(s.listeners) > 0 && !scanned.Description.IsSocket() {
+		s.addSocketLink(scanned)
+	}
+	if scanned.Exit != nil && s.transfers.pendingReadable != nil {
+		for _, polled := range s.transfers.pendingReadable {
+			if scanned.Description != polled.description || !scanned.IsReceive() { // which has an edge itself
+				polled.noteReady(scanned)
+			}
+		}
+		s.transfers.pendingReadable = nil
+	}
+	return s.addTransfers(ctx, scanned)
+}
+
+// addTransfers notes what an access did to endpoints. Its Exit may be missing.
+func (s *Scanner) addTransfers(ctx context.Context, made *access.Access) error {
 	if made.Entry.Call == unix.SYS_CLOSE { // its Entry released the endpoint
 		return nil
 	}
 	target, number := s.getEndpoint(made.Description), uint32(made.GetNumber())
-	if target == nil || made.Entry.Call.IsKernelTransfer() {
-		s.addFileSignals(made)
-		s.addSemaphoreCreation(made)
-	} else if id := made.Description.ID; id.Access == made.GetNumber() && id.Process == int32(s.process) && made.Description.Kind == descriptor.KindPipe {
+	isPipe := target != nil && made.Description.Kind == descriptor.KindPipe
+	if isPipe && made.Description.ID.Access == made.GetNumber() && made.Description.ID.Process == int32(s.process) {
 		target.firstUseTime = made.Entry.Time // an open of a FIFO keeps its bytes while it blocks
 		if made.Exit != nil && made.Description.OpenFlags&unix.O_PATH == 0 {
 			target.openExitTime = made.Exit.Time
@@ -203,12 +247,6 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 		s.addInheritedCounterSignal(made)
 		return s.addPayload(ctx, target, made)
 	case target == nil && made.GetErrno() != 0:
-	case call == event.CallSemaphorePost || call == event.CallSemaphoreWait:
-		s.addPOSIXSemaphoreCall(made)
-	case call == unix.SYS_SEMOP || call == unix.SYS_SEMTIMEDOP:
-		s.addSystemVSemaphoreCall(made)
-	case call == unix.SYS_MQ_TIMEDSEND || call == unix.SYS_MQ_TIMEDRECEIVE || call == unix.SYS_MSGSND || call == unix.SYS_MSGRCV:
-		s.addQueueMessage(made)
 	case made.Exit == nil:
 	case call == event.CallSignal:
 		s.addTerminalSignal(made)
@@ -243,7 +281,7 @@ func (s *scanner) addTransfers(ctx context.Context, made *access.Access) error {
 }
 
 // completeConnects takes a poll. A socket becomes writable when its handshake has ended, and later when its buffer has space.
-func (s *scanner) completeConnects(made *access.Access) {
+func (s *Scanner) completeConnects(made *access.Access) {
 	s.transfers.descriptions = made.AppendWritable(s.transfers.descriptions[:0], s.reader.GetTable())
 	for _, description := range s.transfers.descriptions {
 		if client := s.transfers.open[description.ID]; client != nil && client.isConnectPending && client.connecting.time <= made.Entry.Time {
@@ -268,22 +306,22 @@ func (e *endpoint) takeReady(exitTime int64) accessTime {
 	return ready
 }
 
-func (s *scanner) addReadyTransfer(target *endpoint, ready accessTime) {
+func (s *Scanner) addReadyTransfer(target *endpoint, ready accessTime) {
 	if ready.access != 0 {
 		s.addStreamTransfer(target, transfer{time: ready.time, access: ready.access, kind: transferReady})
 	}
 }
 
-func (s *scanner) addStreamTransfer(target *endpoint, added transfer) {
+func (s *Scanner) addStreamTransfer(target *endpoint, added transfer) {
 	if target != nil && !target.description.IsDatagram() {
 		if isTerminal(target.description) {
 			added.size = 0 // the content is not recorded
 		}
-		target.transfers.Append(s.scanStore, added)
+		target.transfers.Append(s.Store, added)
 	}
 }
 
-func (s *scanner) addSocketCall(target *endpoint, made *access.Access) {
+func (s *Scanner) addSocketCall(target *endpoint, made *access.Access) {
 	description, number, errno := made.Description, uint32(made.GetNumber()), made.GetErrno()
 	if made.Entry.Call == unix.SYS_BIND {
 		s.addBindSignals(target, made)
@@ -297,7 +335,7 @@ func (s *scanner) addSocketCall(target *endpoint, made *access.Access) {
 		}
 		if errno == 0 {
 			target.opening = accessTime{made.Exit.Time, s.process, number}
-			s.checkFollowedPoll(target.listenerReady)
+			s.source.OnAnnouncedReceive(target.listenerReady.access)
 			s.addListener(description)
 		}
 	case errno != 0:
@@ -337,7 +375,7 @@ func (e *endpoint) noteConnect(made *access.Access) {
 	}
 }
 
-func (s *scanner) addListener(description *descriptor.Description) {
+func (s *Scanner) addListener(description *descriptor.Description) {
 	listener := traffic.NewEndpoint(s.script, description.Local, description.IsDatagram())
 	if count := len(s.listeners); count == 0 || s.listeners[count-1] != listener {
 		s.listeners = append(s.listeners, listener)
@@ -351,7 +389,7 @@ func (e *endpoint) noteFailure(made *access.Access) {
 	}
 }
 
-func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access.Access) (err error) {
+func (s *Scanner) addPayload(ctx context.Context, target *endpoint, made *access.Access) (err error) {
 	added, errno := transfer{time: made.Entry.Time, access: uint32(made.GetNumber()), kind: transferSend, isUnfinished: made.Exit == nil}, made.GetErrno()
 	var ready accessTime
 	if !made.IsSend() {
@@ -380,7 +418,7 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 	case errno != 0:
 		return nil
 	case description.IsDatagram() || description.IsReceived && made.IsSend() && len(made.Entry.Buffers.Find(event.RolePeerAddress)) > 0:
-		s.checkFollowedPoll(ready)
+		s.source.OnAnnouncedReceive(ready.access)
 		return s.addDatagrams(ctx, made, added, ready)
 	case made.Exit != nil && made.Exit.Result == 0:
 		if added.kind == transferSend || target.isReadShutdown || made.IsEmptyReceive() {
@@ -392,7 +430,7 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 			return err
 		}
 		target.noteFirstRequest(made)
-		if s.decoder.IsDecodedSeparately(description.ID) {
+		if s.source.Decoder.IsDecodedSeparately(description.ID) {
 			s.addSharedSignal(description, descriptor.Address{}, added)
 		}
 	}
@@ -402,7 +440,7 @@ func (s *scanner) addPayload(ctx context.Context, target *endpoint, made *access
 		target.unansweredTime = cmp.Or(target.unansweredTime, added.time)
 	}
 	s.addReadyTransfer(target, ready)
-	target.transfers.Append(s.scanStore, added)
+	target.transfers.Append(s.Store, added)
 	return nil
 }
 

@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"net/netip"
@@ -32,10 +32,10 @@ type closedClient struct {
 }
 
 // spillClient takes an endpoint that has just been released. A scan in periods drops such endpoints by itself.
-func (s *scanner) spillClient(client *endpoint) {
+func (s *Scanner) spillClient(client *endpoint) {
 	const minEndpointCount = 16 // so that a short process needs no further memory
 	template, closed := *client.description, s.closedClients
-	if s.followed != nil || closed == nil && len(s.endpoints) < minEndpointCount || client.opening.access == 0 || client.lastReceiveTime == 0 ||
+	if s.source.IsRetained || closed == nil && len(s.endpoints) < minEndpointCount || client.opening.access == 0 || client.lastReceiveTime == 0 ||
 		template.IsAccepted || template.IsReceived || template.ID != (descriptor.ID{Access: template.ID.Access, Process: int32(s.process)}) || client.isPassed || client.rightsMessages != nil {
 		return
 	}
@@ -49,14 +49,14 @@ func (s *scanner) spillClient(client *endpoint) {
 		closed.templateIndexes[template], closed.templates = uint32(len(closed.templates)), append(closed.templates, template)
 		return
 	}
-	closed.records.Append(s.scanStore, closedClient{
+	closed.records.Append(s.Store, closedClient{
 		opening: client.opening, connecting: client.connecting, release: client.release, failure: client.failure, creationAccess: client.description.ID.Access,
 		firstUseTime: client.firstUseTime, lastReceiveTime: client.lastReceiveTime, abortTime: client.abortTime, sentCount: client.sentCount, receivedCount: client.receivedCount,
 		templateIndex: templateIndex, transferCount: uint32(client.transfers.GetCount()), requestHash: client.requestHash,
 		localPort: client.description.Local.IP.Port(), isConnectPending: client.isConnectPending, isReadShutdown: client.isReadShutdown,
 	})
-	for made := range client.transfers.All(s.scanStore) {
-		closed.transfers.Append(s.scanStore, *made)
+	for made := range client.transfers.All(s.Store) {
+		closed.transfers.Append(s.Store, *made)
 	}
 	for index, other := range slices.Backward(s.endpoints) {
 		if other == client {
@@ -68,7 +68,7 @@ func (s *scanner) spillClient(client *endpoint) {
 }
 
 // loadClosedClients adds those to sides that another process shares, or whose port or first request a recorded server has.
-func (b *builder) loadClosedClients(sides map[descriptor.ID]side) {
+func (p *Pass) loadClosedClients(sides map[descriptor.ID]side) {
 	isServedPort, isServedRequest := map[uint16]bool{}, map[uint32]bool{} // a Unix socket has the port 0
 	for _, users := range sides {
 		for _, user := range users {
@@ -77,34 +77,34 @@ func (b *builder) loadClosedClients(sides map[descriptor.ID]side) {
 			}
 		}
 	}
-	for process := range b.scans {
-		closed, offset := b.scans[process].closedClients, 0
+	for process := range p.scans {
+		closed, offset := p.scans[process].closedClients, 0
 		if closed == nil {
 			continue
 		}
-		for record := range closed.records.All(b.scanStore) {
+		for record := range closed.records.All(p.Store) {
 			description := closed.templates[record.templateIndex]
 			description.ID.Access, description.Local.IP = record.creationAccess, netip.AddrPortFrom(description.Local.IP.Addr(), record.localPort)
 			if id := description.ID; isServedPort[description.Remote.IP.Port()] || isServedRequest[record.requestHash] || sides[id] != nil {
 				transfers := make([]transfer, record.transferCount)
-				closed.transfers.CopyRecords(b.scanStore, transfers, offset) // the store keeps an error
-				sides[id] = slices.Insert(sides[id], 0, b.restoreClient(record, new(description), transfers))
+				closed.transfers.CopyRecords(p.Store, transfers, offset) // the store keeps an error
+				sides[id] = slices.Insert(sides[id], 0, p.restoreClient(record, new(description), transfers))
 			}
 			offset += int(record.transferCount)
 		}
-		b.scans[process].closedClients = nil
+		p.scans[process].closedClients = nil
 	}
 }
 
-func (b *builder) restoreClient(record *closedClient, description *descriptor.Description, transfers []transfer) *endpoint {
+func (p *Pass) restoreClient(record *closedClient, description *descriptor.Description, transfers []transfer) *endpoint {
 	client := &endpoint{
 		process: uint32(description.ID.Process), description: description, opening: record.opening, connecting: record.connecting, release: record.release, failure: record.failure,
 		firstUseTime: record.firstUseTime, lastReceiveTime: record.lastReceiveTime, abortTime: record.abortTime, sentCount: record.sentCount, receivedCount: record.receivedCount,
 		requestHash: record.requestHash, isConnectPending: record.isConnectPending, isReadShutdown: record.isReadShutdown,
 	}
 	for _, made := range transfers {
-		client.transfers.Append(b.scanStore, made)
+		client.transfers.Append(p.Store, made)
 	}
-	client.transfers.Flush(b.scanStore)
+	client.transfers.Flush(p.Store)
 	return client
 }

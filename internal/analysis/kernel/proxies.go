@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"bytes"
@@ -39,7 +39,7 @@ type proxiedSide struct {
 	requestTime, endTime int64
 }
 
-func (b *builder) matchProxiedConnections(w *worker, sides map[descriptor.ID]side, connections []connection) {
+func (p *Pass) matchProxiedConnections(worker int, sides map[descriptor.ID]side, connections []connection) {
 	isPaired := map[descriptor.ID]bool{}
 	for _, paired := range connections {
 		if paired.isPaired() && !paired.isPipe {
@@ -61,15 +61,15 @@ func (b *builder) matchProxiedConnections(w *worker, sides map[descriptor.ID]sid
 		}
 	}
 	for hash := range clients {
-		waiting := b.loadProxiedSides(clients[hash], transferSend)
-		for _, server := range b.loadProxiedSides(servers[hash], transferReceive) {
+		waiting := p.loadProxiedSides(clients[hash], transferSend)
+		for _, server := range p.loadProxiedSides(servers[hash], transferReceive) {
 			for len(waiting) > 0 && waiting[0].endTime < server.requestTime {
 				waiting = waiting[1:] // another server has answered it
 			}
 			if len(waiting) > 0 && waiting[0].requestTime <= server.requestTime && server.requestTime <= waiting[0].endTime {
-				label := b.labels.addChannel(nameSocketChannel(waiting[0].opener.description.Remote))
-				b.matchByTime(w, waiting[0].events, server.events, label)
-				b.matchByTime(w, server.events, waiting[0].events, label)
+				label := p.AddChannelLabel(nameSocketChannel(waiting[0].opener.description.Remote))
+				p.matchByTime(worker, waiting[0].events, server.events, label)
+				p.matchByTime(worker, server.events, waiting[0].events, label)
 				waiting = waiting[1:]
 			}
 		}
@@ -77,13 +77,13 @@ func (b *builder) matchProxiedConnections(w *worker, sides map[descriptor.ID]sid
 }
 
 // loadProxiedSides sorts by the first transfer of requestKind.
-func (b *builder) loadProxiedSides(sides []side, requestKind transferKind) (loaded []proxiedSide) {
+func (p *Pass) loadProxiedSides(sides []side, requestKind transferKind) (loaded []proxiedSide) {
 	convertTime := func(made *streamEvent) int64 {
-		common, _ := b.getClock(made.process).ConvertTime(made.time)
+		common, _ := p.getClock(made.process).ConvertTime(made.time)
 		return common
 	}
 	for _, users := range sides {
-		events := b.loadEvents(users, func(kind transferKind) bool { return kind <= transferEOF || kind == transferRelease })
+		events := p.loadEvents(users, func(kind transferKind) bool { return kind <= transferEOF || kind == transferRelease })
 		if start := slices.IndexFunc(events, func(made streamEvent) bool { return made.kind == requestKind }); start >= 0 {
 			added := proxiedSide{users.getOpener(), events, convertTime(&events[start]), infer.NoEnd}
 			if distance := slices.IndexFunc(events[start:], func(made streamEvent) bool { return made.kind != requestKind }); distance > 0 {
@@ -99,14 +99,14 @@ func (b *builder) loadProxiedSides(sides []side, requestKind transferKind) (load
 }
 
 // matchByTime links each receive among receiverEvents to the last send before it among senderEvents.
-func (b *builder) matchByTime(w *worker, senderEvents, receiverEvents []streamEvent, label uint64) {
+func (p *Pass) matchByTime(worker int, senderEvents, receiverEvents []streamEvent, label uint64) {
 	for _, receive := range receiverEvents {
 		var send accessTime
-		for ; receive.kind == transferReceive && len(senderEvents) > 0 && b.isEarlier(senderEvents[0].accessTime, receive.accessTime); senderEvents = senderEvents[1:] {
+		for ; receive.kind == transferReceive && len(senderEvents) > 0 && p.isEarlier(senderEvents[0].accessTime, receive.accessTime); senderEvents = senderEvents[1:] {
 			if senderEvents[0].kind == transferSend {
 				send = senderEvents[0].accessTime
 			}
 		}
-		b.addAccessEdge(w, send, receive.accessTime, infer.Edge{Label: label, Rule: infer.RuleSendReceive, Confidence: infer.Guess})
+		p.addAccessEdge(worker, send, receive.accessTime, infer.Edge{Label: label, Rule: infer.RuleSendReceive, Confidence: infer.Guess})
 	}
 }

@@ -1,7 +1,8 @@
-package causal
+package kernel
 
 import (
 	"cmp"
+	"context"
 	"path"
 	"slices"
 	"sort"
@@ -12,6 +13,7 @@ import (
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/spill"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -88,7 +90,75 @@ func listOutputFiles(processes []event.Process) map[uint64]bool {
 	return isOutput
 }
 
-func (s *scanner) addFileSignals(made *access.Access) {
+type fileMatcher struct{}
+
+// fileEvidence has the signals of the current step, and those that earlier steps have retained.
+type fileEvidence struct {
+	fileSignals     spill.List[fileSignal]
+	retainedSignals []fileSignal
+}
+
+// fileScanner is the part of a Scanner that follows files.
+type fileScanner struct {
+	hasRecordLock map[uint64]bool // by inode
+	// checkedOutputs has the keys of the output files that were checked before the access checkAccess.
+	checkedOutputs []uint64
+	checkAccess    uint64
+}
+
+// Scan implements Matcher.
+func (fileMatcher) Scan(_ context.Context, s *Scanner, scanned *access.Access) error {
+	if !mayHavePeer(scanned.Description) || scanned.Entry.Call.IsKernelTransfer() {
+		s.addFileSignals(scanned)
+	}
+	return nil
+}
+
+// ScanInput implements Matcher. The decoder reports the checks of files, to AddFileOperation and AddExcessCheck.
+func (fileMatcher) ScanInput(*Scanner, *event.Event) {}
+
+// Match implements Matcher.
+func (fileMatcher) Match(_ context.Context, p *Pass) error {
+	p.matchFileSignals(0)
+	p.matchStatusChecks(0)
+	p.matchSharedSockets(0)
+	return nil
+}
+
+// Retain implements Matcher.
+func (fileMatcher) Retain(s *Scanner) {
+	s.retainedSignals = s.fileSignals.MoveRecords(s.Store, s.retainedSignals)
+}
+
+// Load implements Matcher.
+func (fileMatcher) Load(p *Pass) {
+	for index, retained := range p.allRetained() {
+		for _, signal := range retained.retainedSignals {
+			p.scans[index].fileSignals.Append(p.Store, signal)
+		}
+		p.scans[index].fileSignals.Flush(p.Store)
+	}
+}
+
+// Carry implements Matcher. Times decide all of these edges, so one from a settled signal is implied.
+func (fileMatcher) Carry(p *Pass) int {
+	for index, retained := range p.allRetained() {
+		isSettled := func(signal fileSignal) bool { return signal.time < p.settledTimes[index] }
+		retained.retainedSignals = slices.Clone(slices.DeleteFunc(retained.retainedSignals, isSettled))
+	}
+	return 0
+}
+
+func (s *Scanner) releaseFile(description *descriptor.Description, lastEntry *event.Event) {
+	if description.IsLocked && description.ID.Process != int32(s.process) || description.IsReceived { // its sender may have locked it
+		s.addFileSignal(description, signalRelease, lastEntry.Time, lastEntry.Access)
+	}
+	if description.Kind == descriptor.KindFile && description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY {
+		s.addNamedSignal(description.Path, signalClose, lastEntry.Time, lastEntry.Access)
+	}
+}
+
+func (s *Scanner) addFileSignals(made *access.Access) {
 	description, call := made.Description, made.Entry.Call
 	if made.Exit == nil || made.GetErrno() != 0 {
 		return
@@ -119,7 +189,7 @@ func (s *scanner) addFileSignals(made *access.Access) {
 	}
 }
 
-func (s *scanner) addFileSignal(description *descriptor.Description, kind fileSignalKind, instant int64, accessNumber uint64) {
+func (s *Scanner) addFileSignal(description *descriptor.Description, kind fileSignalKind, instant int64, accessNumber uint64) {
 	if description == nil || description.Inode == 0 {
 		return
 	}
@@ -129,50 +199,50 @@ func (s *scanner) addFileSignal(description *descriptor.Description, kind fileSi
 	} else if !s.isOutputFile[key] {
 		return
 	}
-	s.fileSignals.Append(s.scanStore, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, 0, kind})
+	s.fileSignals.Append(s.Store, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, 0, kind})
 }
 
 // addAbandonedLocks notes the locks of a process that ends without an exit.
-func (s *scanner) addAbandonedLocks() {
+func (s *Scanner) addAbandonedLocks() {
 	for _, description := range s.reader.GetTable().All() {
 		if s.reader.GetLastEntry().Call != unix.SYS_EXIT_GROUP && (description.IsLocked || s.hasRecordLock[description.Inode]) {
-			s.addFileSignal(description, signalAbandon, s.span.LastTime, uint64(s.lastEntry.access))
+			s.addFileSignal(description, signalAbandon, s.span.lastTime, uint64(s.lastEntry.access))
 		}
 	}
 }
 
-func (s *scanner) addNamedSignal(name string, kind fileSignalKind, instant int64, accessNumber uint64) {
+func (s *Scanner) addNamedSignal(name string, kind fileSignalKind, instant int64, accessNumber uint64) {
 	key := infer.CombineHashes(xxhash.Sum64String(s.script.BootID), xxhash.Sum64String(path.Base(name)))
 	if kind >= signalNameChange && kind <= signalLookup {
 		key = infer.CombineHashes(key, stateName)
 	}
-	s.fileSignals.Append(s.scanStore, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, hashName(name), kind})
+	s.fileSignals.Append(s.Store, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, hashName(name), kind})
 }
 
 // addAddressSignal takes the state of the address that a change makes, or that a bind finds. Scripts bind one as a lock.
-func (s *scanner) addAddressSignal(addressKey uint64, state protocol.State, kind fileSignalKind, instant int64, accessNumber uint64) {
-	s.fileSignals.Append(s.scanStore, fileSignal{addressKey + uint64(state), accessTime{time: instant, access: uint32(accessNumber)}, uint32(state), kind})
+func (s *Scanner) addAddressSignal(addressKey uint64, state protocol.State, kind fileSignalKind, instant int64, accessNumber uint64) {
+	s.fileSignals.Append(s.Store, fileSignal{addressKey + uint64(state), accessTime{time: instant, access: uint32(accessNumber)}, uint32(state), kind})
 }
 
-func (s *scanner) addBindSignals(bound *endpoint, made *access.Access) {
+func (s *Scanner) addBindSignals(bound *endpoint, made *access.Access) {
 	port := hashPort(s.reader.GetTable().ResolveAddress(made.Entry.Buffers.Find(event.RolePeerAddress)))
 	key := infer.CombineHashes(xxhash.Sum64String(traffic.GetHostScope(s.script))+uint64(made.Description.SocketType), port)
 	switch errno := made.GetErrno(); {
 	case port == 0:
 	case errno == unix.EADDRINUSE:
-		s.refusedAddressKey = key
+		s.transfers.refusedAddressKey = key
 		s.addAddressSignal(key, protocol.StateExists, signalAddressBind, made.Exit.Time, made.GetNumber())
 	case errno == 0:
 		bound.addressKey = key
 		s.addAddressSignal(key, protocol.StateExists, signalAddressChange, made.Entry.Time, made.GetNumber())
-		if key == s.refusedAddressKey { // otherwise the sockets may share the address
+		if key == s.transfers.refusedAddressKey { // otherwise the sockets may share the address
 			s.addAddressSignal(key, protocol.StateAbsent, signalAddressBind, made.Exit.Time, made.GetNumber())
 		}
 	}
 }
 
 // addInheritedCounterSignal takes a send or a receive.
-func (s *scanner) addInheritedCounterSignal(made *access.Access) {
+func (s *Scanner) addInheritedCounterSignal(made *access.Access) {
 	switch {
 	case made.Description.ID.Access != 0 || !isEventCounter(made.Description) || made.Exit == nil || made.GetErrno() != 0:
 	case made.IsSend():
@@ -183,11 +253,11 @@ func (s *scanner) addInheritedCounterSignal(made *access.Access) {
 }
 
 // matchFileSignals loads only the signals of the files that have both ends of an edge.
-func (b *builder) matchFileSignals(w *worker) {
-	changeTimes := b.listNameChangeTimes()
+func (p *Pass) matchFileSignals(worker int) {
+	changeTimes := p.listNameChangeTimes()
 	hasSource, hasTarget, byKey := map[uint64]bool{}, map[uint64]bool{}, map[uint64][]fileSignal{}
-	for process := range b.scans {
-		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
+	for process := range p.scans {
+		for signal := range p.scans[process].fileSignals.All(p.Store) {
 			switch {
 			case signal.kind >= signalOldName || signal.kind == signalLookup && changeTimes[signal.key] == nil:
 			case !signal.isSource():
@@ -197,10 +267,10 @@ func (b *builder) matchFileSignals(w *worker) {
 			}
 		}
 	}
-	newKeys := b.listRenamedKeys(hasTarget)
-	for process := 0; process < len(b.scans) && len(hasTarget) > 0; process++ {
+	newKeys := p.listRenamedKeys(hasTarget)
+	for process := 0; process < len(p.scans) && len(hasTarget) > 0; process++ {
 		followedCounts := map[[2]uint64]int{} // of changeTimes, by key and pathHash
-		for signal := range b.scans[process].fileSignals.All(b.scanStore) {
+		for signal := range p.scans[process].fileSignals.All(p.Store) {
 			if name := [2]uint64{signal.key, uint64(signal.pathHash)}; signal.kind == signalLookup {
 				count, _ := slices.BinarySearch(changeTimes[signal.key], signal.time+1)
 				if count == followedCounts[name] {
@@ -212,7 +282,7 @@ func (b *builder) matchFileSignals(w *worker) {
 				byKey[key[0]] = append(byKey[key[0]], fileSignal{key[0], accessTime{signal.time, uint32(process), signal.access}, uint32(key[1]), signalClose})
 			}
 			if key := signal.key; hasTarget[key] && (hasSource[key] || signal.isFrequent()) {
-				if ended := b.deaths[uint32(process)]; signal.kind != signalAbandon {
+				if ended := p.deaths[uint32(process)]; signal.kind != signalAbandon {
 					byKey[key] = append(byKey[key], fileSignal{key, accessTime{signal.time, uint32(process), signal.access}, signal.pathHash, signal.kind})
 				} else if ended != nil && ended.kill.access != 0 {
 					byKey[key] = append(byKey[key], fileSignal{key, ended.kill, 0, signalRelease})
@@ -223,37 +293,37 @@ func (b *builder) matchFileSignals(w *worker) {
 	for _, signals := range byKey {
 		slices.SortStableFunc(signals, func(first, second fileSignal) int { return cmp.Compare(first.time, second.time) })
 		if signals[0].isByFileName() {
-			b.matchSignalsOfName(w, signals)
+			p.matchSignalsOfName(worker, signals)
 		} else if signals[0].kind >= signalNetworkChange {
-			b.matchNetworkSignals(w, signals)
+			p.matchNetworkSignals(worker, signals)
 		} else {
-			b.matchSignalsOfFile(w, signals)
+			p.matchSignalsOfFile(worker, signals)
 		}
 	}
 }
 
-func (b *builder) matchSignalsOfFile(w *worker, signals []fileSignal) {
-	edge := infer.Edge{Label: b.labels.addChannel("output"), Rule: infer.RuleWriteRead, Confidence: infer.Likely}
+func (p *Pass) matchSignalsOfFile(worker int, signals []fileSignal) {
+	edge := infer.Edge{Label: p.AddChannelLabel("output"), Rule: infer.RuleWriteRead, Confidence: infer.Likely}
 	switch kind := signals[0].kind; {
 	case kind >= signalAddressChange:
-		if edge.Label = b.labels.addChannel("address"); signals[0].pathHash == uint32(protocol.StateAbsent) {
+		if edge.Label = p.AddChannelLabel("address"); signals[0].pathHash == uint32(protocol.StateAbsent) {
 			edge.Rule, edge.Basis = infer.RuleReleaseAcquire, infer.BasisExclusion
 		}
 	case kind >= signalCounterWrite:
-		edge.Label, edge.Rule, edge.Confidence = b.labels.addChannel("eventfd"), infer.RuleSendReceive, infer.Guess
+		edge.Label, edge.Rule, edge.Confidence = p.AddChannelLabel("eventfd"), infer.RuleSendReceive, infer.Guess
 	case kind >= signalClose:
-		edge.Label, edge.Rule = b.labels.addChannel("inotify"), infer.RuleCloseNotify
+		edge.Label, edge.Rule = p.AddChannelLabel("inotify"), infer.RuleCloseNotify
 	case kind >= signalRelease:
-		edge.Label, edge.Rule, edge.Basis = b.labels.addChannel("flock"), infer.RuleReleaseAcquire, infer.BasisExclusion
+		edge.Label, edge.Rule, edge.Basis = p.AddChannelLabel("flock"), infer.RuleReleaseAcquire, infer.BasisExclusion
 	case slices.ContainsFunc(signals, func(signal fileSignal) bool { return signal.kind == signalOutputCheck }):
-		b.linkOutputChecks(w, signals, edge)
+		p.linkOutputChecks(worker, signals, edge)
 		signals = slices.DeleteFunc(signals, func(signal fileSignal) bool { return signal.kind >= signalOutputCheck })
 	}
-	b.linkSignals(w, signals, edge)
+	p.linkSignals(worker, signals, edge)
 }
 
 // linkSignals takes signals by time, and links each target to the last source of each process that is new to it.
-func (b *builder) linkSignals(w *worker, signals []fileSignal, edge infer.Edge) {
+func (p *Pass) linkSignals(worker int, signals []fileSignal, edge infer.Edge) {
 	var sources []int                  // the index of the last source of each process, in ascending order
 	followedCounts := map[uint32]int{} // by process, the signals that precede its last target
 	for index := range signals {
@@ -267,10 +337,17 @@ func (b *builder) linkSignals(w *worker, signals []fileSignal, edge infer.Edge) 
 			continue
 		}
 		for _, source := range sources[sort.SearchInts(sources, followedCounts[signal.process]):] {
-			b.addAccessEdge(w, signals[source].accessTime, signal.accessTime, edge)
+			p.addAccessEdge(worker, signals[source].accessTime, signal.accessTime, edge)
 		}
 		if followedCounts[signal.process] = index; signal.kind == signalExclusiveLock { // later holders follow this one
 			sources = nil
 		}
 	}
 }
+
+// The kinds of state of one file, which salt its key.
+const (
+	stateName uint64 = iota + 2
+	stateContent
+	stateLocks
+)

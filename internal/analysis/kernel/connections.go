@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"cmp"
@@ -54,32 +54,28 @@ type connectionCandidates struct {
 	clients, servers []side
 }
 
-func (b *builder) matchRecordedEdges(ctx context.Context) error {
-	if err := b.matchLifecycles(ctx, &b.workers[0]); err != nil {
-		return err
-	}
-	b.matchFileSignals(&b.workers[0])
-	b.matchStatusChecks(&b.workers[0])
-	b.matchSharedSockets(&b.workers[0])
+// Match implements Matcher.
+func (streamMatcher) Match(ctx context.Context, p *Pass) error {
 	sides := map[descriptor.ID]side{}
-	for processIndex := range b.scans {
-		for _, used := range b.scans[processIndex].endpoints {
+	for processIndex := range p.scans {
+		for _, used := range p.scans[processIndex].endpoints {
 			sides[used.description.ID] = append(sides[used.description.ID], used)
 		}
-		b.scans[processIndex].endpoints = nil
+		p.scans[processIndex].endpoints = nil
 	}
-	b.loadClosedClients(sides)
+	p.loadClosedClients(sides)
 	originals := map[descriptor.ID]descriptor.ID{}
-	b.mergeReceivedSides(sides, map[descriptor.ID]descriptor.ID{}, originals)
-	b.matchFIFOOpens(&b.workers[0], sides)
-	connections := slices.Concat(b.pairLocalSides(sides), b.pairSockets(sides), b.pairTerminals(sides))
-	if b.period != nil {
-		b.period.connections = connections
+	p.mergeReceivedSides(sides, map[descriptor.ID]descriptor.ID{}, originals)
+	p.matchFIFOOpens(0, sides)
+	connections := slices.Concat(p.pairLocalSides(sides), p.pairSockets(sides), p.pairTerminals(sides))
+	if p.state.isRetained {
+		p.connections = connections
 	}
-	b.matchReceivedMessageSockets(&b.workers[0], sides, connections, originals)
-	b.addUnrecordedServers(sides, connections)
-	b.matchProxiedConnections(&b.workers[0], sides, connections)
-	b.matchListeners(&b.workers[0], sides, connections)
+	p.matchReceivedMessageSockets(0, sides, connections, originals)
+	p.collectListeners()
+	p.addUnrecordedServers(sides, connections)
+	p.matchProxiedConnections(0, sides, connections)
+	p.matchListeners(0, sides, connections)
 	// Several processes that accept from one socket can each see it ready for another's connection.
 	acceptors := map[descriptor.ID]uint32{}
 	isShared := map[descriptor.ID]bool{}
@@ -91,26 +87,25 @@ func (b *builder) matchRecordedEdges(ctx context.Context) error {
 			acceptors[server.listener] = server.process
 		}
 	}
-	releases := b.listUnusedReleases(connections)
-	err := b.runParallel(ctx, len(connections), func(w *worker, index int) error {
+	releases := p.listUnusedReleases(connections)
+	return p.RunParallel(ctx, len(connections), func(worker, index int) error {
 		paired := connections[index]
 		paired.client, paired.server = paired.client.addReleases(releases), paired.server.addReleases(releases)
-		b.matchConnection(w, &paired, isShared)
+		p.matchConnection(worker, &paired, isShared)
 		return nil
 	})
-	return cmp.Or(err, b.matchAllDatagrams(ctx))
 }
 
 // listUnusedReleases returns those of the sides that have a peer.
-func (b *builder) listUnusedReleases(connections []connection) map[descriptor.ID][]accessTime {
+func (p *Pass) listUnusedReleases(connections []connection) map[descriptor.ID][]accessTime {
 	releases := map[descriptor.ID][]accessTime{}
 	for _, paired := range connections {
 		if paired.isPaired() && !paired.isPipe {
 			releases[paired.client[0].description.ID], releases[paired.server[0].description.ID] = nil, nil
 		}
 	}
-	for process := range b.scans {
-		for _, release := range b.scans[process].unusedReleases {
+	for process := range p.scans {
+		for _, release := range p.scans[process].unusedReleases {
 			for _, description := range release.descriptions {
 				if earlier, isPaired := releases[description.ID]; isPaired {
 					releases[description.ID] = append(earlier, accessTime{release.time, uint32(process), release.access})
@@ -132,7 +127,7 @@ func (s side) addReleases(releases map[descriptor.ID][]accessTime) side {
 }
 
 // pairLocalSides returns the pipes, socket pairs, FIFOs and eventfds.
-func (b *builder) pairLocalSides(sides map[descriptor.ID]side) []connection {
+func (p *Pass) pairLocalSides(sides map[descriptor.ID]side) []connection {
 	type inode struct {
 		bootID         string
 		device, number uint64
@@ -149,13 +144,13 @@ func (b *builder) pairLocalSides(sides map[descriptor.ID]side) []connection {
 		case isEventCounter(description) && len(first) > 1: // a stream of as many bytes as its value
 			connections = append(connections, connection{client: first, server: first, name: "eventfd", isPipe: true})
 		case description.Kind == descriptor.KindPipe && description.Inode != 0:
-			key := inode{b.processes[first[0].process].Script.GetKernelID(), description.Device, description.Inode}
+			key := inode{p.Processes[first[0].process].Script.GetKernelID(), description.Device, description.Inode}
 			byInode[key] = append(byInode[key], first...)
 		}
 	}
 	var pipes []side
 	for _, users := range byInode {
-		pipes = append(pipes, b.splitAtDiscards(users)...)
+		pipes = append(pipes, p.splitAtDiscards(users)...)
 	}
 	for _, users := range pipes {
 		// An inherited pipe has no access mode, so its writers are those that wrote.
@@ -163,7 +158,7 @@ func (b *builder) pairLocalSides(sides map[descriptor.ID]side) []connection {
 		for _, user := range users {
 			isWriter := user.description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY || user.description.Stream >= descriptor.Stdout
 			isReader := !isWriter && user.description.ID.Access != 0
-			for made := range user.transfers.All(b.scanStore) {
+			for made := range user.transfers.All(p.Store) {
 				if isWriter, isReader = isWriter || made.kind == transferSend, isReader || made.kind == transferReceive || made.kind == transferEOF; isReader {
 					break
 				}
@@ -182,7 +177,7 @@ func (b *builder) pairLocalSides(sides map[descriptor.ID]side) []connection {
 
 // splitAtDiscards divides the users of a FIFO wherever all had closed it with bytes unread, which the kernel then drops.
 // It does not if later reads need those bytes: an unrecorded process had the FIFO open.
-func (b *builder) splitAtDiscards(users side) (parts []side) {
+func (p *Pass) splitAtDiscards(users side) (parts []side) {
 	openTimes := map[descriptor.ID]int64{}
 	for _, user := range users {
 		if id := user.description.ID; id.Access != 0 {
@@ -192,7 +187,7 @@ func (b *builder) splitAtDiscards(users side) (parts []side) {
 	if len(openTimes) == 0 {
 		return []side{users}
 	}
-	events := b.loadEvents(users, func(kind transferKind) bool { return kind <= transferReceive })
+	events := p.loadEvents(users, func(kind transferKind) bool { return kind <= transferReceive })
 	slices.SortStableFunc(events, func(first, second streamEvent) int { return cmp.Compare(first.time, second.time) })
 	// unreadSizes has the bytes that are unread before each event, and leastSizes the least of those from there on.
 	unreadSizes := make([]int64, len(events)+1)
@@ -226,13 +221,13 @@ func (b *builder) splitAtDiscards(users side) (parts []side) {
 }
 
 // matchListeners orders each connect after the listen of its server, even if nothing accepts the connection, and a refused one after its close.
-func (b *builder) matchListeners(w *worker, sides map[descriptor.ID]side, connections []connection) {
+func (p *Pass) matchListeners(worker int, sides map[descriptor.ID]side, connections []connection) {
 	byID, byAddress, acceptedBy := map[descriptor.ID]accessTime{}, map[traffic.Endpoint][]accessTime{}, map[*endpoint]descriptor.ID{}
 	releases := map[accessTime][]accessTime{} // by the listen
 	for id, users := range sides {
 		if index := slices.IndexFunc(users, func(user *endpoint) bool { return user.listening.access != 0 }); index >= 0 {
 			user := users[index]
-			address := normalizeWildcard(traffic.NewEndpoint(b.processes[user.process].Script, user.description.Local, false))
+			address := normalizeWildcard(traffic.NewEndpoint(p.Processes[user.process].Script, user.description.Local, false))
 			byID[id], byAddress[address] = user.listening, append(byAddress[address], user.listening)
 			if users.isReleasedBefore(math.MaxInt64) {
 				releases[user.listening] = users.listReleases()
@@ -255,28 +250,28 @@ func (b *builder) matchListeners(w *worker, sides map[descriptor.ID]side, connec
 		listenerID, isAccepted := acceptedBy[client]
 		listening, confidence := byID[listenerID], infer.Recorded
 		if !isAccepted {
-			script := b.processes[client.process].Script
+			script := p.Processes[client.process].Script
 			target := traffic.NewEndpoint(script, client.description.Remote, false)
-			listening, confidence = b.findLatest(slices.Concat(byAddress[target], byAddress[newWildcard(target, b.hosts.findHost(script, target))]), client.connecting), infer.Likely
+			listening, confidence = p.findLatest(slices.Concat(byAddress[target], byAddress[newWildcard(target, p.hosts.findHost(script, target))]), client.connecting), infer.Likely
 		}
 		if listening.access != 0 {
-			edge := infer.Edge{Label: b.labels.addChannel(nameSocketChannel(client.description.Remote)), Rule: infer.RuleListenConnect, Confidence: confidence}
+			edge := infer.Edge{Label: p.AddChannelLabel(nameSocketChannel(client.description.Remote)), Rule: infer.RuleListenConnect, Confidence: confidence}
 			if client.opening.access != 0 {
-				b.addEdgeIfEarlier(w, listening, client.connecting, edge, !isAccepted || client.isConnectPending)
+				p.addEdgeIfEarlier(worker, listening, client.connecting, edge, !isAccepted || client.isConnectPending)
 			}
 			mayBeRefused := client.connecting.access != client.opening.access // a poll does not show the outcome
 			if !isAccepted && mayBeRefused && releases[listening] != nil && client.lastReceiveTime == 0 && client.unansweredTime == 0 {
-				b.addReleaseEdges(w, releases[listening][len(releases[listening])-1:], client.connecting, edge)
+				p.addReleaseEdges(worker, releases[listening][len(releases[listening])-1:], client.connecting, edge)
 			}
 		}
 	}
 }
 
 // findLatest returns the last of candidates that precedes target on the common clock, or the zero value.
-func (b *builder) findLatest(candidates []accessTime, target accessTime) (latest accessTime) {
+func (p *Pass) findLatest(candidates []accessTime, target accessTime) (latest accessTime) {
 	leastDelay := int64(math.MaxInt64)
 	for _, candidate := range candidates {
-		if delay, _ := b.measureDelay(candidate, target); delay >= 0 && delay < leastDelay {
+		if delay, _ := p.measureDelay(candidate, target); delay >= 0 && delay < leastDelay {
 			latest, leastDelay = candidate, delay
 		}
 	}
@@ -306,8 +301,8 @@ func mergeSocketAliases(groups map[connectionKey]*connectionCandidates) {
 }
 
 // pairSockets joins each connect to its accept.
-func (b *builder) pairSockets(sides map[descriptor.ID]side) []connection {
-	groups, links := map[connectionKey]*connectionCandidates{}, b.mergeSocketLinks()
+func (p *Pass) pairSockets(sides map[descriptor.ID]side) []connection {
+	groups, links := map[connectionKey]*connectionCandidates{}, p.mergeSocketLinks()
 	add := func(key connectionKey, isServer bool, added ...side) {
 		if groups[key] == nil {
 			groups[key] = &connectionCandidates{}
@@ -320,7 +315,7 @@ func (b *builder) pairSockets(sides map[descriptor.ID]side) []connection {
 	}
 	for _, candidate := range sides {
 		if opener := candidate.getOpener(); opener != nil {
-			add(links.resolveKey(b.getConnectionKey(opener)), opener.description.IsAccepted, candidate)
+			add(links.resolveKey(p.getConnectionKey(opener)), opener.description.IsAccepted, candidate)
 		}
 	}
 	mergeSocketAliases(groups)
@@ -333,13 +328,13 @@ func (b *builder) pairSockets(sides map[descriptor.ID]side) []connection {
 	}
 	var connections []connection
 	for key, group := range groups {
-		connections = b.appendPairs(connections, key, group, sides)
+		connections = p.appendPairs(connections, key, group, sides)
 	}
 	return connections
 }
 
-func (b *builder) getConnectionKey(opener *endpoint) connectionKey {
-	description, process := opener.description, &b.processes[opener.process]
+func (p *Pass) getConnectionKey(opener *endpoint) connectionKey {
+	description, process := opener.description, &p.Processes[opener.process]
 	key := connectionKey{client: description.Local, server: description.Remote, clientPID: process.PID}
 	if description.IsAccepted {
 		key = connectionKey{client: description.Remote, server: description.Local, clientPID: description.PeerPID}
@@ -357,10 +352,10 @@ func (b *builder) getConnectionKey(opener *endpoint) connectionKey {
 
 // appendPairs pairs the sides that share a key in order of time. That is exact if both
 // sides made equally many connections.
-func (b *builder) appendPairs(connections []connection, key connectionKey, group *connectionCandidates, sides map[descriptor.ID]side) []connection {
+func (p *Pass) appendPairs(connections []connection, key connectionKey, group *connectionCandidates, sides map[descriptor.ID]side) []connection {
 	getTime := func(candidate side) int64 {
 		opening := candidate.getOpener().opening
-		common, _ := b.getClock(opening.process).ConvertTime(opening.time)
+		common, _ := p.getClock(opening.process).ConvertTime(opening.time)
 		return common
 	}
 	clients, servers, candidateCount := group.clients, group.servers, 0
@@ -375,7 +370,7 @@ func (b *builder) appendPairs(connections []connection, key connectionKey, group
 		case len(clients) > len(servers) && key.server.Path == "" && getTime(clients[1]) < getTime(servers[0]):
 			clients = clients[1:] // it was refused, since its port was used again before the accept
 		case len(clients) > len(servers) && slices.ContainsFunc(sides[servers[0].getOpener().listener], func(listener *endpoint) bool {
-			return b.isImpossible(listener.listening, clients[0].getOpener().connecting)
+			return p.isImpossible(listener.listening, clients[0].getOpener().connecting)
 		}):
 			clients = clients[1:] // it was in the backlog of an earlier listener
 		case len(servers) > len(clients) && getTime(servers[0]) < getTime(clients[0]):
@@ -389,34 +384,34 @@ func (b *builder) appendPairs(connections []connection, key connectionKey, group
 	return connections
 }
 
-func (b *builder) matchConnection(w *worker, paired *connection, isSharedListener map[descriptor.ID]bool) {
+func (p *Pass) matchConnection(worker int, paired *connection, isSharedListener map[descriptor.ID]bool) {
 	if len(paired.client) == 0 || len(paired.server) == 0 {
 		return
 	}
-	edge := infer.Edge{Label: b.labels.addChannel(paired.name), Confidence: infer.Recorded}
+	edge := infer.Edge{Label: p.AddChannelLabel(paired.name), Confidence: infer.Recorded}
 	if paired.isGuess {
 		edge.Confidence = infer.Guess
 	} else if paired.candidateCount > 0 {
 		edge.Confidence, edge.Basis, edge.Detail = infer.Likely, infer.BasisAmbiguous, uint64(paired.candidateCount)
 	}
 	if client, server := paired.client.getOpener(), paired.server.getOpener(); client != nil && server != nil {
-		if b.isImpossible(client.opening, server.opening) {
+		if p.isImpossible(client.opening, server.opening) {
 			return
 		}
 		edge.Rule = infer.RuleConnectAccept
-		b.addAccessEdge(w, client.opening, server.opening, edge)
+		p.addAccessEdge(worker, client.opening, server.opening, edge)
 		if !isSharedListener[server.listener] {
 			edge.Rule = infer.RuleSendReady
-			b.addAccessEdge(w, client.opening, server.listenerReady, edge)
+			p.addAccessEdge(worker, client.opening, server.listenerReady, edge)
 		}
 	}
-	matchDirection := b.matchStream
+	matchDirection := p.matchStream
 	if paired.isTerminal {
-		matchDirection = b.matchTerminalStream
+		matchDirection = p.matchTerminalStream
 	}
-	if matchDirection(w, paired.client, paired.server, edge); !paired.isPipe {
-		matchDirection(w, paired.server, paired.client, edge)
+	if matchDirection(worker, paired.client, paired.server, edge); !paired.isPipe {
+		matchDirection(worker, paired.server, paired.client, edge)
 	}
-	b.matchFailures(w, paired.client, paired.server, edge)
-	b.matchFailures(w, paired.server, paired.client, edge)
+	p.matchFailures(worker, paired.client, paired.server, edge)
+	p.matchFailures(worker, paired.server, paired.client, edge)
 }

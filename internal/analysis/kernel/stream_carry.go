@@ -1,7 +1,8 @@
-package causal
+package kernel
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -18,29 +19,40 @@ type keptEndpoint struct {
 	isCollapsed bool
 }
 
-// loadEndpoints gives each scan copies of its endpoints. One that is still open ends with a gap.
-func (p *period) loadEndpoints() {
+// Retain implements Matcher.
+func (streamMatcher) Retain(s *Scanner) {
+	for _, added := range s.endpoints {
+		s.keptEndpoints = append(s.keptEndpoints, &keptEndpoint{endpoint: added})
+	}
+	s.endpoints = nil
+	for _, kept := range s.keptEndpoints {
+		kept.history = kept.transfers.MoveRecords(s.Store, kept.history)
+	}
+}
+
+// Load implements Matcher. An endpoint that is still open ends with a gap.
+func (streamMatcher) Load(p *Pass) {
 	p.endpoints = map[*endpoint]*keptEndpoint{}
-	for index := range p.processes {
-		process := p.getFollowed(index)
-		for _, kept := range process.endpoints {
+	for index, process := range p.allRetained() {
+		p.scans[index].streamEvidence = streamEvidence{unusedReleases: process.unusedReleases, listeners: process.listeners, socketLinks: process.socketLinks}
+		for _, kept := range process.keptEndpoints {
 			copied := new(*kept.endpoint)
-			copied.process = uint32(index)
+			copied.process = index
 			for _, named := range []*accessTime{&copied.opening, &copied.release, &copied.failure, &copied.listenerReady, &copied.listening, &copied.connecting} {
 				named.process = copied.process
 			}
 			// Most transfers are with hidden components. If such a socket is paired after all, the period fails.
 			for position := 0; position < len(kept.history) && (!kept.isCollapsed || !kept.description.IsSocket()); position++ {
-				copied.transfers.Append(p.scanStore, kept.history[position])
+				copied.transfers.Append(p.Store, kept.history[position])
 			}
 			if process.scanner != nil && process.scanner.transfers.open[kept.description.ID] == kept.endpoint {
 				if ready := kept.ready; ready.access != 0 && !isTerminal(kept.description) {
-					copied.transfers.Append(p.scanStore, transfer{time: ready.time, access: ready.access, kind: transferReady})
-					copied.transfers.Append(p.scanStore, transfer{time: process.span.LastTime, kind: transferReceive})
+					copied.transfers.Append(p.Store, transfer{time: ready.time, access: ready.access, kind: transferReady})
+					copied.transfers.Append(p.Store, transfer{time: process.span.lastTime, kind: transferReceive})
 				}
-				copied.transfers.Append(p.scanStore, transfer{time: math.MaxInt64, kind: transferGap})
+				copied.transfers.Append(p.Store, transfer{time: math.MaxInt64, kind: transferGap})
 			}
-			copied.transfers.Flush(p.scanStore)
+			copied.transfers.Flush(p.Store)
 			p.scans[index].endpoints, p.endpoints[copied] = append(p.scans[index].endpoints, copied), kept
 		}
 	}
@@ -48,18 +60,19 @@ func (p *period) loadEndpoints() {
 
 func (c *connection) isPaired() bool { return len(c.client) > 0 && len(c.server) > 0 }
 
-func (p *period) checkConnections() error {
+// CheckEvidence fails if the pass needed evidence that an earlier Carry has dropped.
+func (p *Pass) CheckEvidence() error {
 	for index := range p.connections {
 		paired := &p.connections[index]
 		if paired.isPaired() && slices.ContainsFunc(slices.Concat(paired.client, paired.server), func(user *endpoint) bool { return p.endpoints[user].isCollapsed }) {
-			return newWholeRunError("the other end of %s appears after its transfers are gone", paired.name)
+			return fmt.Errorf("the other end of %s appears after its transfers are gone", paired.name)
 		}
 	}
 	return nil
 }
 
-func (p *period) getSettledTime(user *endpoint) int64 {
-	return p.getFollowed(int(user.process)).host.settledTime
+func (p *Pass) getSettledTime(user *endpoint) int64 {
+	return p.settledTimes[user.process]
 }
 
 // collapseTransfers replaces the first sends or receives, as far as they are settled and have at most maxSize bytes, by their sum. It returns that.
@@ -87,7 +100,7 @@ func (k *keptEndpoint) collapseTransfers(kind transferKind, settledTime int64, m
 }
 
 // findOnlyUser returns the only user of a side that has transfers of a kind, or nil.
-func (p *period) findOnlyUser(users side, kind transferKind) (only *endpoint) {
+func (p *Pass) findOnlyUser(users side, kind transferKind) (only *endpoint) {
 	for _, user := range users {
 		if slices.ContainsFunc(p.endpoints[user].history, func(made transfer) bool { return made.kind == kind }) {
 			if only != nil {
@@ -100,7 +113,7 @@ func (p *period) findOnlyUser(users side, kind transferKind) (only *endpoint) {
 }
 
 // collapseStream drops the bytes that have been both sent and received, if one process did each.
-func (p *period) collapseStream(senders, receivers side) {
+func (p *Pass) collapseStream(senders, receivers side) {
 	if sender, receiver := p.findOnlyUser(senders, transferSend), p.findOnlyUser(receivers, transferReceive); sender != nil && receiver != nil && sender != receiver {
 		receivedSize := p.endpoints[receiver].collapseTransfers(transferReceive, p.getSettledTime(receiver), math.MaxUint64)
 		p.endpoints[sender].collapseTransfers(transferSend, p.getSettledTime(sender), receivedSize)
@@ -108,7 +121,7 @@ func (p *period) collapseStream(senders, receivers side) {
 }
 
 // isFinishedPipe reports whether all users have closed an unnamed pipe, and a read of its end has shown that no other process can write to it.
-func (p *period) isFinishedPipe(paired *connection, users side) (hasEnded bool) {
+func (p *Pass) isFinishedPipe(paired *connection, users side) (hasEnded bool) {
 	for _, user := range users {
 		if !paired.isPipe || !user.description.IsPair || user.release.access == 0 || user.release.time >= p.getSettledTime(user) {
 			return false
@@ -118,11 +131,11 @@ func (p *period) isFinishedPipe(paired *connection, users side) (hasEnded bool) 
 	return hasEnded
 }
 
-// compactEndpoints also drops the sockets that are closed, unless a child or the receiver of a rightsMessage may still have them.
-func (p *period) compactEndpoints() error {
+// Carry implements Matcher. It also drops the sockets that are closed, unless a child or the receiver of a rightsMessage may still have them.
+func (streamMatcher) Carry(p *Pass) int {
 	const maxUnpairedCount = 1024 // of the transfers of an endpoint whose peer may yet appear
-	hasChild, isPaired, isDropped := make([]bool, len(p.processes)), map[*endpoint]bool{}, map[*keptEndpoint]bool{}
-	for _, process := range p.processes {
+	hasChild, isPaired, isDropped := make([]bool, len(p.Processes)), map[*endpoint]bool{}, map[*keptEndpoint]bool{}
+	for _, process := range p.Processes {
 		if process.Parent != event.NoParent {
 			hasChild[process.Parent] = true
 		}
@@ -161,11 +174,8 @@ func (p *period) compactEndpoints() error {
 			transferCount++
 		}
 	}
-	for _, process := range p.owner.processes {
-		process.endpoints = slices.DeleteFunc(process.endpoints, func(kept *keptEndpoint) bool { return isDropped[kept] })
+	for _, retained := range p.allRetained() {
+		retained.keptEndpoints = slices.DeleteFunc(retained.keptEndpoints, func(kept *keptEndpoint) bool { return isDropped[kept] })
 	}
-	if transferCount > maxRepeatedCount {
-		return newWholeRunError("%d transfers on pipes and sockets must be matched again in each period", transferCount)
-	}
-	return nil
+	return transferCount
 }

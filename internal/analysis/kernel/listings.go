@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"cmp"
@@ -24,15 +24,15 @@ type shownChanges struct {
 	count int
 }
 
-type listingMatcher struct {
-	*lifecycleMatcher
+type listingPass struct {
+	*processPass
 	// waitTimes has, by child, the first wait of its parent.
 	waitTimes map[uint32]int64
 	shown     map[uint32][]shownChanges
 }
 
 // getEndTime returns the time of the last Entry of a process, or of the fatal kill if that is later.
-func (m *lifecycleMatcher) getEndTime(process uint32) int64 {
+func (m *processPass) getEndTime(process uint32) int64 {
 	if ended := m.deaths[process]; ended != nil {
 		return max(m.scans[process].lastEntry.time, ended.kill.time)
 	}
@@ -40,13 +40,13 @@ func (m *lifecycleMatcher) getEndTime(process uint32) int64 {
 }
 
 // getStart returns the access from which a process has its own name.
-func (m *lifecycleMatcher) getStart(process uint32) accessTime {
-	start := cmp.Or(m.scans[process].lifecycle.firstExec, accessTime{time: m.metadata.Processes[process].Span.FirstTime, access: 1})
+func (m *processPass) getStart(process uint32) accessTime {
+	start := cmp.Or(m.scans[process].lifecycle.firstExec, accessTime{time: m.scans[process].span.firstTime, access: 1})
 	start.process = process
 	return start
 }
 
-func (m *lifecycleMatcher) matchListings() {
+func (m *processPass) matchListings() {
 	var listings []processMessage
 	for index := range m.scans {
 		listings = append(listings, m.scans[index].lifecycle.listings...)
@@ -54,9 +54,9 @@ func (m *lifecycleMatcher) matchListings() {
 	if len(listings) == 0 {
 		return
 	}
-	matcher, byNamespace := listingMatcher{m, map[uint32]int64{}, map[uint32][]shownChanges{}}, map[pidNamespace][]processChange{}
+	matcher, byNamespace := listingPass{m, map[uint32]int64{}, map[uint32][]shownChanges{}}, map[pidNamespace][]processChange{}
 	for index, namespace := range m.namespaces {
-		process, scan := uint32(index), &m.scans[index]
+		process, scan := uint32(index), m.scans[index]
 		if scan.lastEntry.access == 0 {
 			continue
 		}
@@ -64,7 +64,7 @@ func (m *lifecycleMatcher) matchListings() {
 			byNamespace[namespace] = append(byNamespace[namespace], processChange{m.getEndTime(process), process, true})
 		}
 		for _, wait := range slices.Backward(scan.lifecycle.waits) {
-			if child, isFound := m.findProcess(wait); isFound && m.processes[child].Parent == index && index < int(child) {
+			if child, isFound := m.findProcess(wait); isFound && m.Processes[child].Parent == index && index < int(child) {
 				matcher.waitTimes[child] = wait.time
 			}
 		}
@@ -82,36 +82,36 @@ func (m *lifecycleMatcher) matchListings() {
 }
 
 // countShownChanges returns the number of changes that an access follows through the listings before it.
-func (m *listingMatcher) countShownChanges(current accessTime) int {
+func (m *listingPass) countShownChanges(current accessTime) int {
 	for _, shown := range slices.Backward(m.shown[current.process]) {
 		if shown.time <= current.time {
 			return shown.count
 		}
 	}
-	if parent := m.processes[current.process].Parent; parent >= 0 && parent < int(current.process) && m.namespaces[parent] == m.namespaces[current.process] {
-		return m.countShownChanges(accessTime{time: m.metadata.Processes[current.process].Span.FirstTime, process: uint32(parent)})
+	if parent := m.Processes[current.process].Parent; parent >= 0 && parent < int(current.process) && m.namespaces[parent] == m.namespaces[current.process] {
+		return m.countShownChanges(accessTime{time: m.scans[current.process].span.firstTime, process: uint32(parent)})
 	}
 	return 0
 }
 
 // addShownChanges also passes shown on to the ancestors that wait for the process.
-func (m *listingMatcher) addShownChanges(process uint32, shown shownChanges) {
+func (m *listingPass) addShownChanges(process uint32, shown shownChanges) {
 	m.shown[process] = append(m.shown[process], shown)
-	if waitTime, isAwaited := m.waitTimes[process]; isAwaited && m.namespaces[m.processes[process].Parent] == m.namespaces[process] {
-		m.addShownChanges(uint32(m.processes[process].Parent), shownChanges{waitTime, shown.count})
+	if waitTime, isAwaited := m.waitTimes[process]; isAwaited && m.namespaces[m.Processes[process].Parent] == m.namespaces[process] {
+		m.addShownChanges(uint32(m.Processes[process].Parent), shownChanges{waitTime, shown.count})
 	}
 }
 
 // matchListing leaves out the changes that a later one implies, and those that fork and wait order within the script.
-func (m *listingMatcher) matchListing(listing accessTime, changes []processChange) {
+func (m *listingPass) matchListing(listing accessTime, changes []processChange) {
 	hasEnded := func(process uint32) bool {
 		return m.scans[process].lifecycle.hasEnded && m.getEndTime(process) <= listing.time
 	}
 	for index, edgeCount := len(changes)-1, 0; index >= 0 && edgeCount < maxSignalSourceCount; index-- {
 		process := changes[index].process
 		_, isAwaited := m.waitTimes[process]
-		switch isOwn := m.processes[process].Key.Script == m.processes[listing.process].Key.Script; {
-		case changes[index].isEnd && (!isAwaited || !hasEnded(uint32(m.processes[process].Parent)) && (!isOwn || m.waitTimes[process] > listing.time)):
+		switch isOwn := m.Processes[process].Key.Script == m.Processes[listing.process].Key.Script; {
+		case changes[index].isEnd && (!isAwaited || !hasEnded(uint32(m.Processes[process].Parent)) && (!isOwn || m.waitTimes[process] > listing.time)):
 			m.addInferredMatch(infer.RuleExitCheck, m.scans[process].lastEntry, listing)
 			edgeCount++
 		case !changes[index].isEnd && !isOwn && !hasEnded(process):

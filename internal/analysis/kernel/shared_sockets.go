@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"cmp"
@@ -20,7 +20,7 @@ const (
 )
 
 // addSharedSignal takes a send or receive. peer is the zero Address for a stream, and for a datagram of an unknown source.
-func (s *scanner) addSharedSignal(description *descriptor.Description, peer descriptor.Address, made transfer) {
+func (s *Scanner) addSharedSignal(description *descriptor.Description, peer descriptor.Address, made transfer) {
 	id := description.ID
 	signal := fileSignal{accessTime: accessTime{time: made.time, access: made.access}, kind: signalSharedReceive}
 	if id.Process != int32(s.process) {
@@ -36,11 +36,11 @@ func (s *scanner) addSharedSignal(description *descriptor.Description, peer desc
 		signal.key = xxhash.Sum64String(peer.String())
 	}
 	signal.key = infer.CombineHashes(infer.CombineHashes(signal.key, id.Access), uint64(id.Process)<<32|uint64(id.Ordinal))
-	s.fileSignals.Append(s.scanStore, signal)
+	s.fileSignals.Append(s.Store, signal)
 }
 
 // addSharedDatagram ignores a socket that no child can have yet.
-func (s *scanner) addSharedDatagram(description *descriptor.Description, peer descriptor.Address, made transfer) {
+func (s *Scanner) addSharedDatagram(description *descriptor.Description, peer descriptor.Address, made transfer) {
 	if description.IsPair || description.ID.Process == int32(s.process) && description.ID.Access >= s.lastForkAccess {
 		return
 	}
@@ -53,16 +53,16 @@ func (s *scanner) addSharedDatagram(description *descriptor.Description, peer de
 }
 
 // matchSharedSockets loads only the signals of the sockets that a child has used, and that have received.
-func (b *builder) matchSharedSockets(w *worker) {
+func (p *Pass) matchSharedSockets(worker int) {
 	isInherited, hasReceive, byKey := map[uint64]bool{}, map[uint64]bool{}, map[uint64][]fileSignal{}
-	for signal := range b.allSignals(signalSharedSend, signalSharedReceive) {
+	for signal := range p.allSignals(signalSharedSend, signalSharedReceive) {
 		isInherited[signal.key] = isInherited[signal.key] || signal.pathHash&sharedByChildFlag != 0
 		hasReceive[signal.key] = hasReceive[signal.key] || signal.kind == signalSharedReceive
 	}
 	if len(isInherited) == 0 {
 		return
 	}
-	for signal := range b.allSignals(signalSharedSend, signalSharedReceive) {
+	for signal := range p.allSignals(signalSharedSend, signalSharedReceive) {
 		if isInherited[signal.key] && hasReceive[signal.key] {
 			byKey[signal.key] = append(byKey[signal.key], signal)
 		}
@@ -72,6 +72,6 @@ func (b *builder) matchSharedSockets(w *worker) {
 		if first := &signals[0]; first.kind == signalSharedReceive && first.pathHash&sharedUnconnectedFlag != 0 { // a server receives no replies
 			continue
 		}
-		b.linkSignals(w, signals, infer.Edge{Label: b.labels.addChannel("shared socket"), Rule: infer.RuleRequestReply, Confidence: infer.Guess})
+		p.linkSignals(worker, signals, infer.Edge{Label: p.AddChannelLabel("shared socket"), Rule: infer.RuleRequestReply, Confidence: infer.Guess})
 	}
 }

@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"cmp"
@@ -11,24 +11,25 @@ import (
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
+	"reprise/internal/model/event"
 )
 
 // A check that is no request follows the last write to its inode, and the last change of its status by path, such as a chmod.
 
-func (s *scanner) hashStatusOfInode(device, inode uint64) uint64 {
+func (s *Scanner) hashStatusOfInode(device, inode uint64) uint64 {
 	return infer.CombineHashes(hashInode(s.script, device, inode), stateContent)
 }
 
-func (s *scanner) hashStatusOfPath(path []byte) uint64 {
+func (s *Scanner) hashStatusOfPath(path []byte) uint64 {
 	return infer.CombineHashes(xxhash.Sum64String(s.script.BootID)+stateContent, xxhash.Sum64(path))
 }
 
-func (s *scanner) addStatusSignal(key uint64, kind fileSignalKind, instant int64, accessNumber uint64) {
-	s.fileSignals.Append(s.scanStore, fileSignal{key: key, accessTime: accessTime{time: instant, access: uint32(accessNumber)}, kind: kind})
+func (s *Scanner) addStatusSignal(key uint64, kind fileSignalKind, instant int64, accessNumber uint64) {
+	s.fileSignals.Append(s.Store, fileSignal{key: key, accessTime: accessTime{time: instant, access: uint32(accessNumber)}, kind: kind})
 }
 
 // addStatusSignals takes an operation of a request to the file system.
-func (s *scanner) addStatusSignals(request *traffic.Request, source *protocol.Operation) {
+func (s *Scanner) addStatusSignals(request *traffic.Request, source *protocol.Operation) {
 	switch use := &request.File; {
 	case len(source.Namespace) > 0 || use.ChangesNames:
 	case source.Kind == protocol.KindWrite && use.Inode != 0:
@@ -41,10 +42,10 @@ func (s *scanner) addStatusSignals(request *traffic.Request, source *protocol.Op
 }
 
 // allSignals iterates over the signals of the kinds from firstKind to lastKind, by process, and sets their process.
-func (b *builder) allSignals(firstKind, lastKind fileSignalKind) iter.Seq[fileSignal] {
+func (p *Pass) allSignals(firstKind, lastKind fileSignalKind) iter.Seq[fileSignal] {
 	return func(yield func(fileSignal) bool) {
-		for process := range b.scans {
-			for stored := range b.scans[process].fileSignals.All(b.scanStore) {
+		for process := range p.scans {
+			for stored := range p.scans[process].fileSignals.All(p.Store) {
 				signal := fileSignal{stored.key, accessTime{stored.time, uint32(process), stored.access}, stored.pathHash, stored.kind}
 				if firstKind <= signal.kind && signal.kind <= lastKind && !yield(signal) {
 					return
@@ -55,15 +56,15 @@ func (b *builder) allSignals(firstKind, lastKind fileSignalKind) iter.Seq[fileSi
 }
 
 // matchStatusChecks loads only the changes of the files that have such a check.
-func (b *builder) matchStatusChecks(w *worker) {
+func (p *Pass) matchStatusChecks(worker int) {
 	isChecked, changes := map[uint64]bool{}, map[uint64][]accessTime{}
-	for check := range b.allSignals(signalStatusCheck, signalStatusCheck) {
+	for check := range p.allSignals(signalStatusCheck, signalStatusCheck) {
 		isChecked[check.key] = true
 	}
 	if len(isChecked) == 0 {
 		return
 	}
-	for change := range b.allSignals(signalStatusChange, signalStatusChange) {
+	for change := range p.allSignals(signalStatusChange, signalStatusChange) {
 		if isChecked[change.key] {
 			changes[change.key] = append(changes[change.key], change.accessTime)
 		}
@@ -73,7 +74,7 @@ func (b *builder) matchStatusChecks(w *worker) {
 	}
 	var process uint32
 	followedAccesses := map[uint32]uint32{} // by the process of the change, the last that a check of process follows
-	for check := range b.allSignals(signalStatusCheck, signalStatusCheck) {
+	for check := range p.allSignals(signalStatusCheck, signalStatusCheck) {
 		if check.process != process {
 			process, followedAccesses = check.process, map[uint32]uint32{}
 		}
@@ -81,7 +82,17 @@ func (b *builder) matchStatusChecks(w *worker) {
 		count := sort.Search(len(ofFile), func(index int) bool { return ofFile[index].time > check.time })
 		if count > 0 && ofFile[count-1].access > followedAccesses[ofFile[count-1].process] {
 			followedAccesses[ofFile[count-1].process] = ofFile[count-1].access
-			b.addAccessEdge(w, ofFile[count-1], check.accessTime, infer.Edge{Label: b.labels.addChannel(traffic.FileChannelName), Rule: infer.RuleWriteRead, Confidence: infer.Likely})
+			p.addAccessEdge(worker, ofFile[count-1], check.accessTime, infer.Edge{Label: p.AddChannelLabel(traffic.FileChannelName), Rule: infer.RuleWriteRead, Confidence: infer.Likely})
 		}
+	}
+}
+
+// AddExcessCheck implements traffic.Handler.OnExcessCheck.
+func (s *Scanner) AddExcessCheck(path string, device, inode uint64, entry *event.Event) {
+	s.addNamedSignal(path, signalLookup, entry.Time, entry.Access)
+	s.addStatusSignal(s.hashStatusOfPath([]byte(path)), signalStatusCheck, entry.Time, entry.Access)
+	if inode != 0 {
+		s.addStatusSignal(s.hashStatusOfInode(device, inode), signalStatusCheck, entry.Time, entry.Access)
+		s.addOutputCheck(device, inode, entry.Time, entry.Access)
 	}
 }

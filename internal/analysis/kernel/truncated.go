@@ -1,4 +1,4 @@
-package causal
+package kernel
 
 import (
 	"cmp"
@@ -50,19 +50,19 @@ func mayBeTruncated(made *access.Access, size int) (isTruncated bool) {
 	return isTruncated
 }
 
-// matchAllDatagrams matches by content, and then the receives that may have been truncated by their first bytes.
-func (b *builder) matchAllDatagrams(ctx context.Context) error {
+// Match implements Matcher. It matches by content, and then the receives that may have been truncated by their first bytes.
+func (messageMatcher) Match(ctx context.Context, p *Pass) error {
 	minSizes := map[uint32]uint16{} // of those receives, by datagram.prefixKey
-	for message := range b.allDatagrams() {
+	for message := range p.allDatagrams() {
 		if message.mayBeTruncated {
 			minSizes[message.prefixKey] = min(cmp.Or(minSizes[message.prefixKey], message.amount), message.amount)
 		}
 	}
-	b.matchFullQueues(&b.workers[0])
-	b.matchFinalPolls(&b.workers[0])
-	byPartition := make([][]datagram, b.datagrams.GetPartitionCount())
-	err := b.runParallel(ctx, len(byPartition), func(w *worker, partition int) error {
-		b.matchDatagrams(w, partition, func(message *datagram) {
+	p.matchFullQueues(0)
+	p.matchFinalPolls(0)
+	byPartition := make([][]datagram, p.datagrams.GetPartitionCount())
+	err := p.RunParallel(ctx, len(byPartition), func(worker, partition int) error {
+		p.matchDatagrams(worker, partition, func(message *datagram) {
 			if minSize := minSizes[message.prefixKey]; message.mayBeTruncated || message.isSend && minSize != 0 && message.amount > minSize {
 				byPartition[partition] = append(byPartition[partition], *message)
 			}
@@ -79,9 +79,9 @@ func (b *builder) matchAllDatagrams(ctx context.Context) error {
 	})
 	for group := range groupDatagrams(unmatched, (*datagram).getTruncationKey) {
 		if group[0].isByPath {
-			b.matchEqualDatagrams(&b.workers[0], group, infer.Likely)
+			p.matchEqualDatagrams(0, group, infer.Likely)
 		} else {
-			b.matchSourcePorts(&b.workers[0], group)
+			p.matchSourcePorts(0, group)
 		}
 	}
 	return err

@@ -1,0 +1,149 @@
+package kernel
+
+import (
+	"context"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
+)
+
+// Source is the reading of one process that a Scanner follows.
+type Source struct {
+	Reader  *access.Reader
+	Decoder *traffic.Decoder
+	// HasSeveralHosts is traffic.Resolver.HasSeveralHosts.
+	HasSeveralHosts bool
+	// IsRetained says that Scanner.Retain follows each step.
+	IsRetained bool
+	// OnAnnouncedReceive gets the number of a poll, or 0, when the accept or the datagram appears that shows the source of the edge to it.
+	OnAnnouncedReceive func(pollAccess uint32)
+}
+
+// Scanner collects the evidence of one process. Scanners with different values of Worker may run concurrently.
+type Scanner struct {
+	// Worker is below Stage.WorkerCount, and may change between two steps.
+	Worker int
+
+	*step
+	*processScan
+	source  Source
+	reader  *access.Reader
+	process uint32
+	script  *event.Script
+	hasGap  bool
+	// lastForkAccess is the number of the last access that created a child, or 0.
+	lastForkAccess uint64
+
+	fileScanner
+	transfers transferScanner
+	semaphoreScanner
+}
+
+// NewScanner returns the only Scanner of the process at that index of Stage.Processes.
+func (s *State) NewScanner(processIndex int, source Source) *Scanner {
+	scan := &processScan{}
+	scan.scanner = &Scanner{
+		step: &s.step, processScan: scan, source: source, reader: source.Reader,
+		process: uint32(processIndex), script: s.Processes[processIndex].Script,
+	}
+	s.scans[processIndex] = scan
+	return scan.scanner
+}
+
+// AddEvent takes each result of access.Reader.ReadEvent, before the decoder does.
+func (s *Scanner) AddEvent(ctx context.Context, current *event.Event, scanned *access.Access) error {
+	if current.Kind == event.KindInput {
+		s.addInput(current)
+		return nil
+	}
+	if current.Time != 0 {
+		s.span.lastTime = current.Time
+		if s.span.firstTime == 0 {
+			s.span.firstTime = current.Time
+			s.addInheritedTerminals()
+		}
+	}
+	switch {
+	case scanned == nil:
+	case current.Kind == event.KindEntry:
+		s.addEntry(current)
+	default:
+		return s.addAccess(ctx, scanned)
+	}
+	return nil
+}
+
+func (s *Scanner) addInput(input *event.Event) {
+	if input.Call == unix.SYS_CLOCK_GETTIME { // most inputs are
+		return
+	}
+	for _, matcher := range &matchers {
+		matcher.ScanInput(s, input)
+	}
+}
+
+func (s *Scanner) addEntry(entry *event.Event) {
+	s.lastEntry = accessTime{entry.Time, s.process, uint32(entry.Access)}
+	if len(s.checkedOutputs) > 0 {
+		s.addOutputRelays(s.lastEntry)
+	}
+	if entry.Call.IsFork() && entry.Arguments[0]&unix.CLONE_THREAD == 0 {
+		s.lastForkAccess = entry.Access
+	}
+}
+
+func (s *Scanner) addAccess(ctx context.Context, scanned *access.Access) error {
+	for _, matcher := range &matchers {
+		if err := matcher.Scan(ctx, s, scanned); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AddGap says that events are lost after the last one.
+func (s *Scanner) AddGap() {
+	s.hasGap = true
+	s.markTransferGap()
+}
+
+// Release implements descriptor.Table.OnRelease.
+func (s *Scanner) Release(description *descriptor.Description) {
+	s.releaseFile(description, s.reader.GetLastEntry())
+	s.releaseEndpoint(description, s.reader.GetLastEntry())
+}
+
+// EndProcess follows the last event, before the descriptors are released. hasEnded is false if the process was still running.
+func (s *Scanner) EndProcess(ctx context.Context, hasEnded bool) error {
+	for _, unfinished := range s.reader.ListPending() {
+		if err := s.addAccess(ctx, unfinished); err != nil {
+			return err
+		}
+	}
+	s.lifecycle.hasEnded = hasEnded
+	s.undoSemaphoreChanges()
+	s.addAbandonedLocks()
+	return nil
+}
+
+// Close follows the release of the descriptors.
+func (s *Scanner) Close() {
+	if closed := s.closedClients; closed != nil {
+		closed.records.Flush(s.Store)
+		closed.transfers.Flush(s.Store)
+		closed.templateIndexes = nil
+	}
+	s.fileSignals.Flush(s.Store)
+	s.scanner = nil
+}
+
+// Retain follows the last event of a step if more steps may follow.
+func (s *Scanner) Retain() {
+	for _, matcher := range &matchers {
+		matcher.Retain(s)
+	}
+}
