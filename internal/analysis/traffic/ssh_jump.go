@@ -192,8 +192,9 @@ func (d *Decoder) decodeNestedMessages(ctx context.Context) error {
 	if isRelay, err := d.sshReader.isRelay(ctx); isRelay || err != nil {
 		return err // the client reports that connection
 	}
-	for index := 0; index < len(d.nestedMessages); index++ {
-		message := d.nestedMessages[index]
+	for len(d.nestedMessages) > 0 {
+		message := d.nestedMessages[0]
+		d.nestedMessages = d.nestedMessages[1:]
 		if len(message.content) == 0 {
 			d.Release(message.socket, &event.Event{Access: message.tag.Access, Time: message.tag.Time, Thread: message.tag.Thread})
 			continue
