@@ -98,6 +98,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [The local cluster: addresses, process tracking and the first start](local-cluster.md)
 - [Running under systemd and on hardened hosts](roll-out.md)
 - [How to test a replay from outside](testbed.md)
+- [The two workloads that define every figure](workloads.md)
 - [The independent fault check](fault-check.md)
 - [An independent check of inferred order](order-check.md)
 - [Checking why on failures that it was not built around](why-check.md)

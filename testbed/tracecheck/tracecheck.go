@@ -213,22 +213,24 @@ func (c *checker) addEdge(line []byte) error {
 	toIndex, toAccess, toErr := c.parseAccess(findField(line, `"to":"`))
 	from, to := c.processes[fromIndex], c.processes[toIndex]
 	c.EdgeCount++
+	gate, gateAccess, gateErr := findField(line, `"gate":"`), toAccess, error(nil)
+	if len(gate) > 0 {
+		_, gateAccess, gateErr = c.parseAccess(gate)
+	}
+	if hasOvertaken := fromIndex == toIndex && fromAccess > toAccess; hasOvertaken {
+		toAccess = gateAccess
+	}
 	if len(from.lineNumbers) == 0 || len(to.lineNumbers) == 0 {
 		to.edges = append(to.edges, edge{fromIndex, fromAccess, toAccess})
-		return cmp.Or(fromErr, toErr)
+		return cmp.Or(fromErr, toErr, gateErr)
 	}
 	c.DirectCount++
 	fromLine := from.lineNumbers.findLine(fromAccess, false)
-	gate := findField(line, `"gate":"`)
-	if hasOvertaken := fromIndex == toIndex && fromAccess > toAccess; !hasOvertaken || len(gate) == 0 {
-		c.requireOrder(fromLine, to, toAccess, true)
-	}
+	c.requireOrder(fromLine, to, toAccess, true)
 	if len(gate) > 0 {
-		_, gateAccess, gateErr := c.parseAccess(gate)
 		c.requireOrder(fromLine, to, gateAccess, string(findField(line, `"gate_phase":"`)) == "exit")
-		return cmp.Or(fromErr, toErr, gateErr)
 	}
-	return cmp.Or(fromErr, toErr)
+	return cmp.Or(fromErr, toErr, gateErr)
 }
 
 // findLatestLine returns the last traced entry with a path to the start of an edge, if that is known yet.
@@ -262,10 +264,24 @@ func (c *checker) checkPaths() error {
 			hasProgress = c.evaluateEdges(current) || hasProgress
 		}
 	}
-	if slices.ContainsFunc(c.processes, func(current *process) bool { return len(current.latestLines) < len(current.edges) }) {
-		return errors.New("the edges that are not rejected form a cycle")
+	for _, current := range c.processes {
+		if len(current.latestLines) < len(current.edges) {
+			return fmt.Errorf("the edges that are not rejected form a cycle: %v", c.listCycle(current))
+		}
 	}
 	return nil
+}
+
+// listCycle goes back along the first edge of each process that could not be evaluated.
+func (c *checker) listCycle(current *process) (cycle []string) {
+	var visited []*process
+	for !slices.Contains(visited, current) {
+		blocked := current.edges[len(current.latestLines)]
+		from := c.processes[blocked.fromProcess]
+		cycle = append(cycle, fmt.Sprintf("%s:%d->%s:%d", from.name, blocked.fromAccess, current.name, blocked.toAccess))
+		visited, current = append(visited, current), from
+	}
+	return cycle[slices.Index(visited, current):]
 }
 
 func (c *checker) evaluateEdges(current *process) (hasProgress bool) {

@@ -24,6 +24,7 @@ func TestCheckTraceFindsViolations(t *testing.T) {
 		"honored path":        {inOrder, relayed, 0},
 		"violated path":       {reversed, relayed, 1},
 		"send before receive": {reversed, strings.Replace(relayed, "relay:4", "relay:6", 1), 0},
+		"overtaken request":   {inOrder, `{"from":"relay:3","to":"relay:1","gate":"relay:4","gate_phase":"exit"}`, 0},
 		"skipped access":      {formatAccess("a", 2), "", 2},
 	} {
 		verdict, err := CheckTrace(strings.NewReader(test.trace), strings.NewReader(test.edges))

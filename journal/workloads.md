@@ -1,0 +1,38 @@
+# The two workloads that define every figure
+
+Every earlier figure came from one named run of identical scripts on a key-value store. A real fleet has mixed scripts, and thousands of unrelated runs.
+On a prototype of such a load the follower gave up in its first minute, so the fast path had been measured where no user gets it.
+
+## Where they live
+
+| Option | Result |
+|---|---|
+| Extend `faultcheck`, which has a fleet and faults in Go | Rejected. Its judge depends on the access log of its own C load, and its hosts share one network namespace |
+| `testbed/services` on loopback | Rejected. All peers would have one address, and all hosts one clock. Retention, clock error and the matching of connections depend on both |
+| A Python package with a namespace for each node | Chosen. The scripts are mostly Python anyway, and a PID namespace ends every process, however the test ends |
+
+## What the first runs showed
+
+All on five cores of a busy machine.
+
+| Run | Result |
+|---|---|
+| Mixed, 400 scripts, 240 s, 7.0 million accesses, 8 faults of stores and the crashes of agents | No gap. All 800 streams were identical in `logs` and in a replay |
+| The same, its edges | 443,542 of 1,946,081 were `two_hops` guesses, although no service writes through to another |
+| Cron, 1,440 starts at 8 a second on 1,000 keys | 1 failure. 50 starts were refused while their agent was down, and each was listed with a gap |
+| Cron, 1,440 starts at 12 a second on 3 keys | 6 failures of 4 bugs, all of which replayed |
+
+The bugs of the cron fleet have no barrier that makes two starts meet, so they are as rare as the load and the keys make them.
+
+## Threads in the trace checker
+
+The checker took an access's number for its position. With threads, a receive can begin before a send and end after it, and then no path leads through the process.
+
+| Option | Result |
+|---|---|
+| Omit the edges of threaded scripts, as the prototype did | Rejected: a quarter of the scripts were not checked, and no path through them |
+| Read the order from `dump` | Rejected: it has the payloads too |
+| A second trace, of the threaded scripts alone | Chosen. It also shows that two replays interleave the threads alike |
+
+One run of two then reported a cycle. The first guess was a gate at a reply, of which the other run had four. But those would also have shown as violations in the trace of the threaded scripts, which had none.
+What fits is a request that overtook one of another thread: the checker used the gate of such an edge only for traced processes. That recording was not kept, so a unit test stands for it.
