@@ -209,7 +209,7 @@ bool send_mapped_file(int descriptor, struct stat status);
 
 // record_mappings.c
 extern int mapping_count;
-extern bool has_polled_view;
+extern bool has_polled_view, has_sqlite_lock;
 void count_wal_open(const char *path);
 bool request_view_refresh(void);
 void refresh_polled_views(struct record_thread *thread, const struct call *call);
@@ -218,7 +218,6 @@ bool watch_mapping(const struct call *call, const struct stat *status, size_t si
 void record_file_write(struct record_thread *thread, const struct call *call);
 void update_mappings(const struct call *call);
 void record_changes(struct record_thread *thread, const struct call *call, bool is_after_call);
-bool has_known_protocol(const struct call *call, const struct stat *status, const char *path);
 bool create_view(const struct call *call, const struct stat *status, const char *path);
 
 // record_exclusion.c

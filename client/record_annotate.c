@@ -86,7 +86,10 @@ static bool is_hooked_library(const char *path) {
 // internal/capture/shim/header/mappings.go.
 static int decide_mapping(const struct process *process, const struct call *call, size_t size) {
   static const struct decision_node nodes[] = MAPPING_DECISIONS;
-  uint64_t protection = call->arguments[2], flags = call->arguments[3];
+  uint64_t length = call->arguments[1], protection = call->arguments[2], flags = call->arguments[3];
+  socklen_t domain = 0, domain_size = sizeof domain;
+  if (S_ISSOCK(last_status.st_mode))
+    INVOKE(SYS_getsockopt, call->arguments[4], SOL_SOCKET, SO_DOMAIN, &domain, &domain_size);
   long age = read_clock(CLOCK_REALTIME_COARSE) / NANOSECONDS - last_status.st_ctime;
   const bool facts[] = {
       [FACT_IS_REGULAR] = S_ISREG(last_status.st_mode),
@@ -100,7 +103,11 @@ static int decide_mapping(const struct process *process, const struct call *call
       [FACT_IS_SMALL] = size <= NEW_FILE_MAX_SIZE,
       [FACT_IS_MEDIUM] = size <= SHARED_FILE_MAX_SIZE,
       [FACT_IS_INLINABLE] = size <= MAX_INLINE_SIZE,
-      [FACT_HAS_KNOWN_PROTOCOL] = has_known_protocol(call, &last_status, last_path),
+      [FACT_IS_PACKET_RING] = domain == AF_PACKET && length <= SHARED_FILE_MAX_SIZE,
+      [FACT_IS_WAL_REGION] =
+          has_sqlite_lock && length == WAL_REGION_SIZE && has_suffix(last_path, WAL_INDEX_SUFFIX),
+      [FACT_MAY_HAVE_VIEWS] = IS_PERMITTED(REMAPPING) && !ring->are_threads_parallel &&
+                              HAS_FEATURE(FEATURE_MAPPED_CHANGES),
       [FACT_IS_DELETED] = !last_status.st_nlink,
       [FACT_IS_UNPACKED] = last_status.st_mtime + NEW_FILE_AGE_SECONDS < last_status.st_ctime,
       [FACT_IS_HIDDEN] =

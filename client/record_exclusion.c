@@ -76,14 +76,15 @@ bool is_exec_excluded(const char *path, uint64_t argv) {
   return is_excluded;
 }
 
-// Follows an open. A program may interpret a script that its arguments name, and a shell may run
-// any script without an exec. Neither is recorded from then on.
+// Follows an open. A program may interpret a script that its arguments name, and an interpreter may
+// run any script without an exec. Neither is recorded from then on.
 OUT_OF_LINE void check_opened_script(struct record_thread *thread, const struct call *call) {
   const uint64_t *arguments = call->arguments + call->spec->buffers[0].argument;
   const char *path = (const char *)arguments[0];
   bool is_argument = has_argument_suffix(get_file_name(path));
   if (arguments[1] & (O_ACCMODE | O_CREAT | O_PATH) ||
-      !(is_argument || match_query(QUERY_SHELL, executable_path, 0)) ||
+      !(is_argument || (match_query(QUERY_INTERPRETER, executable_path, 0) &&
+                        !match_query(QUERY_LIBRARY, path, 0))) ||
       !is_script_excluded(call->result, path))
     return;
   write_event(thread, KIND_INPUT, CALL_UNRECORDED_EXEC, 1,

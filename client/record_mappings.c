@@ -36,8 +36,8 @@ struct mapping {
 
 static struct mapping mappings[WATCHED_MAPPING_COUNT] SPARSE;
 int mapping_count;
-static bool has_sqlite_lock, is_refresh_requested, needs_barriers;
-bool has_polled_view;
+static bool is_refresh_requested, needs_barriers;
+bool has_polled_view, has_sqlite_lock;
 
 // Returns how often the log of a database was opened since its index was last unmapped, up to 2.
 // path is that of either file. A hash collision only makes a view polled.
@@ -124,18 +124,6 @@ static bool add_mapping(struct mapping model, uint64_t start, uint64_t end) {
   model.size = ROUND_UP(end - start, PAGE_SIZE);
   mappings[mapping_count++] = model;
   return model.shadow_size;
-}
-
-bool has_known_protocol(const struct call *call, const struct stat *status, const char *path) {
-  int domain = 0;
-  if (call->arguments[1] > SHARED_FILE_MAX_SIZE || !IS_PERMITTED(REMAPPING) ||
-      ring->are_threads_parallel || !HAS_FEATURE(FEATURE_MAPPED_CHANGES))
-    return false;
-  if (S_ISSOCK(status->st_mode))
-    INVOKE(SYS_getsockopt, call->arguments[4], SOL_SOCKET, SO_DOMAIN, &domain,
-           &(socklen_t){sizeof domain});
-  return domain == AF_PACKET || (has_sqlite_lock && call->arguments[1] == WAL_REGION_SIZE &&
-                                 has_suffix(path, WAL_INDEX_SUFFIX));
 }
 
 static __attribute__((no_caller_saved_registers)) void observe_mutex(void);

@@ -5,8 +5,6 @@
 // output_timeout goes on and then frees the lock: the recorded intervals show that overlap.
 #include "record.h"
 
-enum { OUTPUT_FREE, OUTPUT_HELD, OUTPUT_CONTENDED };
-
 // Runs execute under the lock of the call's stream.
 long write_output(struct record_thread *thread, struct call *call, call_handler *execute) {
   struct output_stream *stream =

@@ -24,8 +24,9 @@ and 1.55 to 1.90 s without; 200 starts took 2.20 to 3.12 s and 1.93 to 2.32 s. W
 bash runs a script without a `#!` line in a forked copy of itself, `.` needs no process at all, and no table lists every interpreter. So the shim also checks opens.
 
 The first idea was to leave the recording at any open of a matching file. But `token*` matches Python's own `tokenize.py`, and `rotate_keys*` the log that the parent writes.
-The rule therefore needs a file that looks like a script, and a process that is a shell or has the file among its arguments. An `import` cannot be told from the use of a library, and is recorded.
+The rule therefore needs a file that looks like a script, and a process that is an interpreter or has the file among its arguments. Installed modules are exempt.
+It first covered only shells, which left `import rotate_keys` recorded. Now an interpreter that only copies such a file loses the rest of its recording, with a gap that says why.
 
 An interpreter is not compared by its own name, or `ba*` would exclude every bash script. A wrapper is, so `exclude = ["ansible-playbook"]` still excludes what it did before names changed.
 
-Tests: `TestExcludedScriptIsNotRecordedHoweverItStarts` (20 ways), `TestExcludedScriptUnderWrapperHasNoRun`, `TestLongExclusionListWorksOrIsRefused`.
+Tests: `TestExcludedScriptIsNotRecordedHoweverItStarts` (22 ways), `TestExcludedScriptUnderWrapperHasNoRun`, `TestLongExclusionListWorksOrIsRefused`.

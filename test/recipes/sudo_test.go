@@ -23,25 +23,28 @@ func TestSudoInsideScriptReplays(t *testing.T) {
 		t.Skipf("a private sudoers file needs root and a mount namespace: %v", err)
 	}
 	const link, anyCommand, step = "link_sudo = true\n", "NOPASSWD: ALL", "sudo -u daemon id -un"
+	const rootStep = "runuser -u daemon -- id -un"
+	const exclusion = "exclude = ['id']"
 	for name, test := range map[string]struct {
 		policy, caller, rules, step, output string
 		isLinked, isAbsent                  bool
 	}{
 		"sudo":           {caller: "nobody", rules: anyCommand, step: step, output: "daemon\n"},
-		"runuser":        {caller: "root", rules: anyCommand, step: "runuser -u daemon -- id -un", output: "daemon\n"},
+		"runuser":        {caller: "root", rules: anyCommand, step: rootStep, output: "daemon\n"},
 		"su":             {caller: "root", rules: anyCommand, step: "su daemon -s /bin/sh -c 'id -un'", output: "daemon\n"},
 		"linked-sudo":    {policy: link, caller: "nobody", rules: anyCommand, step: step, output: "daemon\n", isLinked: true},
-		"linked-runuser": {policy: link, caller: "root", rules: anyCommand, step: "runuser -u daemon -- id -un", output: "daemon\n", isLinked: true},
+		"linked-runuser": {policy: link, caller: "root", rules: anyCommand, step: rootStep, output: "daemon\n", isLinked: true},
 		"one-command":    {policy: link, caller: "nobody", rules: "NOPASSWD: /usr/bin/id", step: step, output: "daemon\n"},
 		"password":       {policy: link, caller: "nobody", rules: "ALL, NOPASSWD: /usr/bin/id", step: step, output: "daemon\n"},
 		"denied-command": {policy: link, caller: "nobody", rules: anyCommand + ", !/usr/bin/id", step: "! " + step},
-		"excluded":       {policy: link + "exclude = ['id']", caller: "nobody", rules: anyCommand, step: step, output: "daemon\n", isAbsent: true},
+		"excluded":       {policy: link + exclusion, caller: "nobody", rules: anyCommand, step: step, output: "daemon\n", isAbsent: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			home := startSharedCluster(t, "[recording]\n"+test.policy+"\n")
 			command := home.NewProgramCommand("unshare", "--mount", "--propagation", "private", "sh", "-ec", setUpScript+privateSudoScript)
-			command.Env = append(command.Env, "REPRISE="+home.Binary, "CALLER="+test.caller, "RULES="+test.rules, "SCRIPT="+test.step+"; echo $?")
+			command.Env = append(command.Env, "REPRISE="+home.Binary, "CALLER="+test.caller,
+				"RULES="+test.rules, "SCRIPT="+test.step+"; echo $?")
 			if recorded := testcluster.RequireOutput(t, command); recorded != test.output+"0\n" {
 				t.Fatalf("the output is %q, expected %q and the status 0", recorded, test.output)
 			}

@@ -32,15 +32,14 @@ func BuildInterpreterExpression() string {
 	return AnyDirectory + buildNameExpression(program.isInterpreter)
 }
 
-// BuildShellExpression matches the path of a shell.
-func BuildShellExpression() string {
-	return AnyDirectory + buildNameExpression(func(p program) bool { return p.kind == kindShell })
-}
-
 // BuildScriptFileExpression matches a path with the extension of a script.
 func BuildScriptFileExpression() string {
 	return `[^\x00]*\.` + JoinAlternatives(strings.Fields(scriptExtensions)...) + `\x00`
 }
+
+// LibraryExpression matches the path of a module that is installed for an interpreter. A glob such as "token*" is not meant for those.
+const LibraryExpression = `[^\x00]*/(?:(?:lib|lib64|share)/` + AnyDirectory +
+	`(?:python|pypy|perl|ruby|php|tcl|nodejs)[^\x00/]*|node_modules)/` + AnyArgument
 
 // BuildScriptPrefixExpression matches the path of an interpreter and its arguments, up to the first byte of its script.
 func BuildScriptPrefixExpression() string {

@@ -45,10 +45,11 @@ var programs = map[string]program{
 
 	"sh": shell, "bash": shell, "dash": shell, "ash": shell, "ksh": shell, "zsh": shell,
 
-	"ansible-playbook": {kind: kindTool, valueLetters: "MTcefiltu", valueNames: "--become-method --become-pass-file --become-password-file " +
-		"--become-user --conn-pass-file --connection --connection-password-file --extra-vars --forks --inventory --inventory-file --key-file " +
-		"--limit --module-path --private-key --scp-extra-args --sftp-extra-args --skip-tags --ssh-common-args --ssh-extra-args " +
-		"--start-at-task --tags --timeout --user --vault-id --vault-pass-file --vault-password-file"},
+	"ansible-playbook": {kind: kindTool, valueLetters: "MTcefiltu",
+		valueNames: "--become-method --become-pass-file --become-password-file --become-user " +
+			"--conn-pass-file --connection --connection-password-file --extra-vars --forks --inventory --inventory-file " +
+			"--key-file --limit --module-path --private-key --scp-extra-args --sftp-extra-args --skip-tags --ssh-common-args --ssh-extra-args " +
+			"--start-at-task --tags --timeout --user --vault-id --vault-pass-file --vault-password-file"},
 
 	"busybox": {kind: kindWrapper},
 	"chronic": {kind: kindWrapper},

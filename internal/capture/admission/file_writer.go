@@ -155,7 +155,8 @@ func callKernel(number, first, second, third uintptr) int {
 //go:norace
 func openFile(path *byte, flags uintptr) int {
 	const workingDirectory = ^uintptr(^unix.AT_FDCWD)
-	descriptor, _, errno := syscall.RawSyscall6(unix.SYS_OPENAT, workingDirectory, uintptr(unsafe.Pointer(path)), flags|unix.O_CLOEXEC, 0o600, 0, 0)
+	descriptor, _, errno := syscall.RawSyscall6(unix.SYS_OPENAT, workingDirectory, uintptr(unsafe.Pointer(path)),
+		flags|unix.O_CLOEXEC, 0o600, 0, 0)
 	if errno != 0 {
 		return -int(errno)
 	}

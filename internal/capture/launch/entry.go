@@ -88,7 +88,13 @@ func prepareRecord(stack *initialStack, runtimeCallHandler uintptr) {
 	if lowLimit := inherited.raiseLimits(); lowLimit != "" {
 		execWithoutRuntime(stack, lowLimit)
 	}
-	if !canStartRuntimeThreads() {
+	// A relay must leave tasks for the script, also while it is a zombie.
+	const runtimeThreadCount, relayTaskCount = 5, 24
+	threadCount := runtimeThreadCount
+	if stack.getArgument(2) == ChildFlag {
+		threadCount = relayTaskCount
+	}
+	if !canStartThreads(threadCount) {
 		execWithoutRuntime(stack, "the process limit (ulimit -u or pids.max)")
 	}
 	if inherited.limits[addressSpaceIndex].Max < reservedAddressSpace && !simulateReservations(runtimeCallHandler) {
@@ -104,20 +110,20 @@ const threadFlags = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_FILES | unix.CLON
 
 var hasProbeEnded uint32
 
-// canStartRuntimeThreads tries to create the threads without which the Go runtime aborts. No limit shows that, since other processes count too.
+// canStartThreads tries to create the threads without which the Go runtime aborts. No limit shows that, since other processes count too.
 // It need not wait for their end, because the runtime retries.
-func canStartRuntimeThreads() bool {
-	const runtimeThreadCount, futexWake = 5, 1
+func canStartThreads(threadCount int) bool {
+	const futexWake = 1
 	mask, previousMask, startedCount := ^uint64(1<<(unix.SIGSEGV-1)), uint64(0), 0
 	hasProbeEnded = 0
 	exchangeMask(unix.SIG_BLOCK, &mask, &previousMask)
-	for startedCount < runtimeThreadCount && startProbeThread() > 0 {
+	for startedCount < threadCount && startProbeThread() > 0 {
 		startedCount++
 	}
 	exchangeMask(unix.SIG_SETMASK, &previousMask, nil)
 	hasProbeEnded = 1
-	unix.RawSyscallNoError(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&hasProbeEnded)), futexWake, runtimeThreadCount)
-	return startedCount == runtimeThreadCount
+	unix.RawSyscallNoError(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&hasProbeEnded)), futexWake, uintptr(threadCount))
+	return startedCount == threadCount
 }
 
 // reservedAddressSpace exceeds what the runtime maps with its reservations.

@@ -44,8 +44,8 @@ func TestOutputOfPrivilegedChildReplays(t *testing.T) {
 		"streams":  `./setuid-sh -c 'echo output; echo again >&3' 3>&1; ./setuid-sh -c 'echo error >&2'; ./setuid-sh -c 'echo moved' >&2; :`,
 		"large":    `./setuid-sh -c 'seq 300000'; echo end`,
 		"pipeline": `echo input | ./setuid-sh -c 'cat; printf unterminated' | cat; ./setuid-sh -c :; :`,
-		"identity": `trap '' HUP; (exec -a other ./setuid-sh -c "[ \$\$ = $BASHPID ] && echo \$0; ls /proc/self/fd; grep SigIgn /proc/self/status;
-			exec perl -le 'print wait'"); env -i A=b ./setuid-sh -c env; :`,
+		"identity": `trap '' HUP; (exec -a other ./setuid-sh -c "[ \$\$ = $BASHPID ] && echo \$0; ls /proc/self/fd;
+			grep SigIgn /proc/self/status; exec perl -le 'print wait'"); env -i A=b ./setuid-sh -c env; :`,
 		"signal":    `setsid -w ./setuid-sh -c 'echo last; trap "exit 7" TERM; kill 0'; echo $?`,
 		"many":      `for index in {1..70}; do ./setuid-sh -c "echo $index"; done; :`,
 		"spawn":     `/usr/bin/python3 -uc 'import subprocess; print(subprocess.call(["./setuid-sh", "-c", "echo child"]))'`,
@@ -81,7 +81,8 @@ func TestReplayReportsOutputThatNoRelayRecorded(t *testing.T) {
 			t.Errorf("%s: recorded %+v, expected the output %q", run, recorded, test.recorded)
 		}
 		replayed := f.RunCommand("replay", "--reveal", run)
-		if replayed.ExitStatus != 0 || strings.Trim(replayed.Stdout, "\x00") != test.replayed || !strings.Contains(replayed.Stderr, absentOutput) {
+		if replayed.ExitStatus != 0 || strings.Trim(replayed.Stdout, "\x00") != test.replayed ||
+			!strings.Contains(replayed.Stderr, absentOutput) {
 			t.Errorf("%s: replayed %.300v, expected the output %q and a notice", run, replayed, test.replayed)
 		}
 	}

@@ -125,7 +125,8 @@ func closeOtherDescriptors(limit int) {
 	}
 }
 
-// copyAvailable copies what the pipe holds. It closes the pipe at its end, and after an error of the target, so that the program gets SIGPIPE.
+// copyAvailable copies what the pipe holds.
+// It closes the pipe at its end, and after an error of the target, so that the program gets SIGPIPE.
 func (r *relay) copyAvailable(current stream) (isClosed bool) {
 	remainingSize, _ := unix.IoctlGetUint32(current.source, unix.TIOCINQ) // cannot fail for a pipe
 	for remainingSize > 0 && !isClosed {

@@ -90,7 +90,8 @@ func listStreams(ringPath string) (streams [][]int, err error) {
 		// The parent of the first process has no shim to wait for the relay, and could read a file before it is complete.
 		isFile := inherited.Mode&unix.S_IFMT == unix.S_IFREG && writer.Header.Process != event.RootProcess
 		flags, _ := unix.FcntlInt(uintptr(inherited.Descriptor), unix.F_GETFL, 0)
-		if flags&unix.O_ACCMODE == unix.O_RDONLY || !isFile && inherited.Mode&unix.S_IFMT != unix.S_IFIFO && inherited.SocketType != unix.SOCK_STREAM {
+		isSequential := inherited.Mode&unix.S_IFMT == unix.S_IFIFO || inherited.SocketType == unix.SOCK_STREAM
+		if flags&unix.O_ACCMODE == unix.O_RDONLY || !isFile && !isSequential {
 			return nil, nil
 		}
 		streams[index] = append(streams[index], inherited.Descriptor)
@@ -112,7 +113,8 @@ func startDetached(command []string, files []uintptr) error {
 		return err
 	}
 	pid, err := syscall.ForkExec("/bin/sh", append([]string{"sh", "-c", `"$@" &`, "sh"}, command...), &syscall.ProcAttr{
-		Dir: "/", Files: append(slices.Repeat([]uintptr{uintptr(null)}, controlDescriptor), files...), Sys: &syscall.SysProcAttr{Setsid: true},
+		Dir: "/", Files: append(slices.Repeat([]uintptr{uintptr(null)}, controlDescriptor), files...),
+		Sys: &syscall.SysProcAttr{Setsid: true},
 	})
 	if err != nil {
 		return err
@@ -126,7 +128,8 @@ func startDetached(command []string, files []uintptr) error {
 // confirmStart waits for the relay's byte and answers it. A relay that gets no answer records nothing.
 func confirmStart(control int) error {
 	for deadline := time.Now().Add(startTimeout); time.Now().Before(deadline); {
-		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(control), Events: unix.POLLIN}}, max(1, int(time.Until(deadline).Milliseconds())))
+		milliseconds := max(1, int(time.Until(deadline).Milliseconds()))
+		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(control), Events: unix.POLLIN}}, milliseconds)
 		if readyCount == 1 {
 			return unix.Sendto(control, []byte{0}, unix.MSG_NOSIGNAL, nil) // fails if the relay has ended
 		}

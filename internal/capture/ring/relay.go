@@ -122,14 +122,18 @@ func isProcessRunning(pid uint32) bool {
 	return readyCount != 1
 }
 
-// The values of OutputStream.Lock in client/record_output.c.
-const outputFree, outputHeld, outputContended = 0, 1, 2
+// The values of OutputStream.Lock.
+const (
+	OutputFree = iota
+	OutputHeld
+	OutputContended
+)
 
 // AcquireLock waits at most timeout for the lock of the stream, after which the caller writes anyway.
 func (s *OutputStream) AcquireLock(timeout time.Duration) {
 	const retryInterval = 50 * time.Microsecond
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
-		if atomic.CompareAndSwapUint32(&s.Lock, outputFree, outputHeld) {
+		if atomic.CompareAndSwapUint32(&s.Lock, OutputFree, OutputHeld) {
 			return
 		}
 		_ = unix.Nanosleep(&unix.Timespec{Nsec: int64(retryInterval)}, nil)
@@ -138,7 +142,7 @@ func (s *OutputStream) AcquireLock(timeout time.Duration) {
 
 // ReleaseLock follows AcquireLock.
 func (s *OutputStream) ReleaseLock() {
-	if atomic.SwapUint32(&s.Lock, outputFree) == outputContended {
+	if atomic.SwapUint32(&s.Lock, OutputFree) == OutputContended {
 		wakeFutex(&s.Lock)
 	}
 }

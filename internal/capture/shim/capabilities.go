@@ -42,7 +42,8 @@ const (
 	// PersistentlyFilteredCapabilities stay denied after an exec. The calls of the others fail with ENOSYS where the filter would kill,
 	// or are those of any dynamic loader.
 	PersistentlyFilteredCapabilities = CapabilityHelpers | CapabilityUnfiltered
-	FilteredCapabilities             = CapabilityQueries | CapabilityRemapping | CapabilityLimits | CapabilityAgent | PersistentlyFilteredCapabilities
+	FilteredCapabilities             = CapabilityQueries | CapabilityRemapping | CapabilityLimits |
+		CapabilityAgent | PersistentlyFilteredCapabilities
 )
 
 // optionalCalls has the calls that the shim makes only with a capability.

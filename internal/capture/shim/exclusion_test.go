@@ -19,18 +19,20 @@ func startClusterWithExclusion(t *testing.T) (cluster *testcluster.Cluster, dire
 	const shellCode, pythonCode = "echo KEY-$((6 * 7))\n", "print(f'KEY-{6 * 7}')\n"
 	directory = t.TempDir()
 	for name, content := range map[string]string{
-		"rotate_keys.sh": "#!/bin/sh\n" + shellCode, "rotate_keys_plain": shellCode, "rotate_keys.py": pythonCode, "rotate_keys.txt": shellCode,
+		"rotate_keys.sh": "#!/bin/sh\n" + shellCode, "rotate_keys_plain": shellCode, "rotate_keys.py": pythonCode,
+		"rotate_keys.txt": shellCode,
 		"rotate_keys.awk": `BEGIN { print "KEY-" 6 * 7 }`, "rotate_keys.log": "logged\n", "renew é.sh": "#!/usr/bin/env sh\n" + shellCode,
-		"vault.py": pythonCode, "tool.py": pythonCode, "wrapper": "#!/bin/sh\n\"$@\"\n",
+		"vault.py": pythonCode, "sign.py": pythonCode, "tool.py": pythonCode, "wrapper": "#!/bin/sh\n\"$@\"\n",
 	} {
 		if err := os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}
-	const policy = "[recording]\nexclude = ['rotate_keys*', 'renew_', '%s/vault*', 'command=* --un[s]eal ?', 'ba*', 'token*']\n"
+	const policy = "[recording]\nexclude = ['rotate_keys*', 'renew_', 'sign.py', '%s/vault*', 'command=* --un[s]eal ?', 'ba*', 'token*']\n"
 	cluster = testcluster.Start(t, fmt.Sprintf(policy, directory))
-	const setup = `cd "$0" && chmod +x *.sh *_plain wrapper && ln -s rotate_keys.sh daily && ln -s rotate_keys.py weekly`
-	testcluster.RequireOutput(t, cluster.NewProgramCommand("sh", "-c", setup, directory))
+	const setup = `cd "$0" && chmod +x *.sh *_plain wrapper && ln -s rotate_keys.sh daily && ln -s rotate_keys.py weekly &&
+		"$1" -m py_compile sign.py`
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("sh", "-c", setup, directory, python))
 	return cluster, directory
 }
 
@@ -42,16 +44,19 @@ func TestExcludedScriptIsNotRecordedHoweverItStarts(t *testing.T) {
 		python + " -m trace -l rotate_keys.py | :; ./daily", "awk -f rotate_keys.awk", "./rotate_keys_plain", "./daily", python + " weekly",
 		"(. ./rotate_keys.sh)", "sh <rotate_keys.sh", "./renew*", python + " vault.py", python + " tool.py --unseal é",
 		`perl -e 'open STDIN, "rotate_keys.sh"; exec "sh"'`, `perl -e 'exec {"./rotate_keys.sh"} "other"'`, "env -i ./rotate_keys.sh",
+		python + ` -c 'import runpy; runpy.run_path("rotate_keys.py")'`, python + " -c 'import sign; pass'",
 	} {
 		t.Run(code, func(t *testing.T) {
 			run := fmt.Sprint("run", index)
 			command := cluster.NewCommand("record", "--required", "--run", run, "--name", "main", "bash", "-c",
-				"cat rotate_keys.log; "+code+"; echo status $?; "+python+" -c 'import tokenize; print(0)'; read -r line <rotate_keys.log; echo $line")
+				"cat rotate_keys.log; "+code+"; echo status $?; "+python+
+					" -c 'import tokenize; print(0)'; read -r line <rotate_keys.log; echo $line")
 			command.Dir = directory
 			if recorded := testcluster.RequireOutput(t, command); recorded != "logged\n"+secretOutput+"\nstatus 0\n0\nlogged\n" {
 				t.Fatalf("the output is %q", recorded)
 			}
-			if replayed := cluster.RunCommand("replay", "--reveal", run); replayed.ExitStatus != 0 || replayed.Stdout != "logged\nstatus 0\n0\nlogged\n" {
+			replayed := cluster.RunCommand("replay", "--reveal", run)
+			if replayed.ExitStatus != 0 || replayed.Stdout != "logged\nstatus 0\n0\nlogged\n" {
 				t.Errorf("the replay is %+v, expected all output but that of the excluded script", replayed)
 			}
 		})

@@ -68,7 +68,8 @@ func ExecRecorded(image *os.File, ringPath string, restrictions Restrictions, pa
 		return errors.Join(err, unix.Close(ringDescriptor))
 	}
 	parameters := Parameters{
-		RingDescriptor: int32(ringDescriptor), Program: NoProgram, MappedChunkCount: uint32(getMappedChunkCount()), Denials: restrictions.Denied,
+		RingDescriptor: int32(ringDescriptor), Program: NoProgram,
+		MappedChunkCount: uint32(getMappedChunkCount()), Denials: restrictions.Denied,
 	}
 	encoded := unsafe.Slice((*byte)(unsafe.Pointer(&parameters)), unsafe.Sizeof(parameters))
 	err = launch.Exec(GetDescriptorPath(image), argv, fmt.Sprintf("%s%x%s", ParameterPrefix, encoded, path))

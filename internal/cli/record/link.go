@@ -59,7 +59,8 @@ func linkCommand(path string, argv, recordCommand []string, run, ringDirectory s
 	if filepath.Base(path) == "sudo" { // a listing precedes the attempt, whose denial sudo would report as an incident
 		list := []string{"-n", "-l"}
 		checks = [][]string{
-			slices.Concat(list, linked), slices.Concat(list, options, command), slices.Concat(list, checks[0]), slices.Concat(list[:1], checks[0]),
+			slices.Concat(list, linked), slices.Concat(list, options, command),
+			slices.Concat(list, checks[0]), slices.Concat(list[:1], checks[0]),
 		}
 	} else if _, err := launch.FindExecutable(command[0]); err != nil {
 		return nil // runuser reports that in its own words
@@ -77,7 +78,9 @@ func runChecks(path string, checks [][]string) bool {
 	path, _ = filepath.Abs(path) // an empty one fails
 	result := make(chan bool, 1)
 	go func() {
-		result <- !slices.ContainsFunc(checks, func(arguments []string) bool { return exec.CommandContext(ctx, path, arguments...).Run() != nil })
+		result <- !slices.ContainsFunc(checks, func(arguments []string) bool {
+			return exec.CommandContext(ctx, path, arguments...).Run() != nil
+		})
 	}()
 	select {
 	case isPermitted := <-result:

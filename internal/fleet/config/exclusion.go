@@ -15,10 +15,10 @@ const (
 	QueryCommand = 'c'
 	// QueryFile asks whether a path is that of an excluded script.
 	QueryFile = 'f'
-	// QueryInterpreter, QueryShell and QueryExtension classify a path.
+	// QueryInterpreter, QueryExtension and QueryLibrary classify a path.
 	QueryInterpreter = 'i'
-	QueryShell       = 's'
 	QueryExtension   = 'e'
+	QueryLibrary     = 'l'
 	// QueryEnd exceeds every byte.
 	QueryEnd = 0x100
 )
@@ -36,6 +36,9 @@ func (p *Policy) BuildExclusionExpression() string {
 			paths = append(paths, pathTranslator.Translate(selector.glob))
 		case selector.field == "name":
 			names = append(names, nameTranslator.Translate(selector.glob))
+			if stem, isPython := strings.CutSuffix(selector.glob, ".py"); isPython { // an import reads only the compiled file
+				names = append(names, nameTranslator.Translate(stem+".cpython-*"))
+			}
 		case selector.field == "command":
 			commands = append(commands, commandTranslator.Translate(selector.glob))
 		}
@@ -44,7 +47,7 @@ func (p *Policy) BuildExclusionExpression() string {
 		return ""
 	}
 	const command, file = string(QueryCommand), string(QueryFile)
-	const anyArguments, extension = "(?:" + cmdline.AnyArgument + ")*", `(?:\.[^\x00/.]*)?`
+	const anyArguments, extension = "(?:" + cmdline.AnyArgument + ")*", `(?:\.cpython-[^\x00/]*|\.[^\x00/.]*)?/*`
 	join := cmdline.JoinAlternatives
 	namePrefix := join(file, command+cmdline.BuildScriptPrefixExpression()) + cmdline.AnyDirectory + "[._]*"
 	return join(
@@ -52,7 +55,7 @@ func (p *Policy) BuildExclusionExpression() string {
 		join(file, command+anyArguments)+join(paths...)+`\x00`+anyArguments,
 		command+cmdline.AnyArgument+join(commands...)+`\x00`,
 		string(QueryInterpreter)+cmdline.BuildInterpreterExpression(),
-		string(QueryShell)+cmdline.BuildShellExpression(),
+		string(QueryLibrary)+cmdline.LibraryExpression,
 		string(QueryExtension)+cmdline.BuildScriptFileExpression(),
 	) + string(rune(QueryEnd))
 }

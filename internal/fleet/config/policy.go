@@ -25,7 +25,8 @@ type Policy struct {
 	// choice for a run, and raising the percentage never deselects one.
 	Percentage float64 `toml:"percentage"`
 	// LinkSudo records the command of a script's sudo or runuser as another script of its run. It is off because sudo then logs and
-	// checks `reprise record` as the command, and each use takes longer. Turn it on to debug such commands. See journal/privileged-children.md.
+	// checks `reprise record` as the command, and each use takes longer. Turn it on to debug such commands.
+	// See journal/privileged-children.md.
 	LinkSudo bool `toml:"link_sudo"`
 }
 

@@ -133,7 +133,7 @@ func classifyInput(e *Event) (GapKind, string) {
 	case e.GetErrno() != 0:
 		return 0, "" // a failed call has no effect to capture
 	case e.Call == CallUnrecordedExec && e.Arguments[0] == SourcedExcludedScript:
-		return GapUnsupportedCall, "the shell opened a script that recording.exclude lists, and runs unrecorded from here on"
+		return GapUnsupportedCall, "the interpreter opened a script that recording.exclude lists, and runs unrecorded from here on"
 	case e.Call == CallUnrecordedExec && e.Arguments[0] != 0:
 		return GapUnsupportedCall, fmt.Sprintf("the next program runs unrecorded, as the shim cannot open it, the ring or itself: %v", unix.Errno(e.Arguments[0]))
 	case isUnknownEthtoolCommand(e):

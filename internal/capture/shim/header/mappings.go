@@ -14,8 +14,8 @@ type mappingFacts struct {
 	IsFixed, IsFromLoader, IsAtStart                          bool
 	// The mapped part of the file is at most NEW_FILE_MAX_SIZE, SHARED_FILE_MAX_SIZE and MAX_INLINE_SIZE.
 	IsSmall, IsMedium, IsInlinable bool
-	// HasKnownProtocol says that it is a packet ring or a region of SQLite's WAL index, and the process can have a view.
-	HasKnownProtocol bool
+	// IsWalRegion is for SQLite's WAL index. MayHaveViews says that the threads take turns, and that the shim can replace a mapping.
+	IsPacketRing, IsWalRegion, MayHaveViews bool
 	// The agent cannot open a file that is deleted, or that is under another root directory or on a mount of the script's own.
 	IsDeleted, IsHidden bool
 	IsUnpacked          bool // its modification time is older than its change time by more than NEW_FILE_AGE_SECONDS
@@ -45,7 +45,9 @@ func decideMapping(f mappingFacts) (actions mappingActions) {
 	isData := f.IsRegular && !f.IsExecutable && (f.IsShared || !f.IsFromLoader && !f.IsFixed)
 	isSettled := !isNew && !f.IsOpenForWriting
 
-	actions.CreateView = f.HasKnownProtocol && isSharedWritable && f.IsReadable && !f.IsExecutable && !f.IsFixed && f.IsAtStart
+	hasKnownProtocol := f.IsPacketRing || f.IsWalRegion
+	actions.CreateView = hasKnownProtocol && f.MayHaveViews &&
+		isSharedWritable && f.IsReadable && !f.IsExecutable && !f.IsFixed && f.IsAtStart
 	actions.Watch = isData && (!isSettled || f.IsShared && !f.IsInstalled)
 	actions.WatchSettled = actions.Watch && isSettled
 	// A daemon may store to such a file when the script asks it for an entry.
@@ -66,42 +68,49 @@ type decisionNode struct {
 
 var leafLimit = 1 << reflect.TypeFor[mappingActions]().NumField()
 
-// buildDecisions adds the nodes that decide from fact number index on, given the earlier ones, and returns the branch to them.
-func buildDecisions(nodes *[]decisionNode, facts *mappingFacts, index int) (branch uint16) {
-	fields := reflect.ValueOf(facts).Elem()
-	if index == fields.NumField() {
-		for field, value := range reflect.ValueOf(decideMapping(*facts)).Fields() {
-			if value.Bool() {
-				branch |= 1 << field.Index[0]
-			}
+// diagramBuilder enumerates all combinations of the facts.
+type diagramBuilder struct {
+	facts  mappingFacts
+	nodes  []decisionNode
+	leaves map[mappingActions]uint16
+}
+
+// buildBranch adds the nodes that decide from the first of remainingFacts on, given the earlier ones, and returns the branch to them.
+func (b *diagramBuilder) buildBranch(remainingFacts []*bool, index uint16) uint16 {
+	if len(remainingFacts) == 0 {
+		actions := decideMapping(b.facts)
+		leaf, isKnown := b.leaves[actions]
+		if !isKnown {
+			leaf = encodeBits(actions)
+			b.leaves[actions] = leaf
 		}
-		return branch
+		return leaf
 	}
-	node := decisionNode{Fact: uint16(index)}
+	node := decisionNode{Fact: index}
 	for value := range node.Branches {
-		fields.Field(index).SetBool(value == 1)
-		node.Branches[value] = buildDecisions(nodes, facts, index+1)
+		*remainingFacts[0] = value == 1
+		node.Branches[value] = b.buildBranch(remainingFacts[1:], index+1)
 	}
 	if node.Branches[0] == node.Branches[1] {
 		return node.Branches[0]
 	}
-	if !slices.Contains(*nodes, node) {
-		*nodes = append(*nodes, node)
+	if !slices.Contains(b.nodes, node) {
+		b.nodes = append(b.nodes, node)
 	}
-	return uint16(leafLimit + slices.Index(*nodes, node))
+	return uint16(leafLimit + slices.Index(b.nodes, node))
 }
 
 func writeMappingDecisions(output *bytes.Buffer) {
-	for field := range reflect.TypeFor[mappingFacts]().Fields() {
+	builder := &diagramBuilder{leaves: map[mappingActions]uint16{}}
+	var facts []*bool
+	for field, value := range reflect.ValueOf(&builder.facts).Elem().Fields() {
 		fmt.Fprintf(output, "#define FACT_%s %d\n", strings.ToUpper(convertName(field.Name)), field.Index[0])
+		facts = append(facts, (*bool)(value.Addr().UnsafePointer()))
 	}
-	for field := range reflect.TypeFor[mappingActions]().Fields() {
-		fmt.Fprintf(output, "#define ACTION_%s %d\n", strings.ToUpper(convertName(field.Name)), 1<<field.Index[0])
-	}
-	var nodes []decisionNode
-	root := buildDecisions(&nodes, &mappingFacts{}, 0)
+	writeBitNames[mappingActions](output, "ACTION")
+	root := builder.buildBranch(facts, 0)
 	fmt.Fprintf(output, "#define LEAF_LIMIT %d\n#define FIRST_DECISION %d\n#define MAPPING_DECISIONS { \\\n", leafLimit, root)
-	for _, node := range nodes {
+	for _, node := range builder.nodes {
 		fmt.Fprintf(output, "  {%d, {%d, %d}}, \\\n", node.Fact, node.Branches[0], node.Branches[1])
 	}
 	output.WriteString("}\n")

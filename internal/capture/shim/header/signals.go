@@ -37,5 +37,6 @@ func writeSignalDecisions(output *bytes.Buffer) {
 	}
 	output.WriteString("false)\n#define GET_URGENT_SIGNALS(has_threads, is_retried) ")
 	fmt.Fprintf(output, "((has_threads) ? (is_retried) ? %#xul : %#xul : (is_retried) ? %#xul : %#xul)\n",
-		selectUrgentSignals(true, true), selectUrgentSignals(true, false), selectUrgentSignals(false, true), selectUrgentSignals(false, false))
+		selectUrgentSignals(true, true), selectUrgentSignals(true, false),
+		selectUrgentSignals(false, true), selectUrgentSignals(false, false))
 }
