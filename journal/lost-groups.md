@@ -22,7 +22,9 @@ The size of a link gives its number of hashes, so the listing suffices to see th
 A run with such a gap is `lost`. At first it also selected neighbors like any failure. A cron name has no failed start to anchor that period, so it retained every start of 64 other names, without end.
 It now only keeps the holds that it has. Starts after the loss expire as usual, or each cron name would grow for ever.
 
+A script can still be entirely in its run's group. If the name was then used again, the later scripts looked like a complete run that had passed. The stores therefore do save a witness in a second group,
+but only for a sealed run that has not passed, which is 1 in 2,000, and only one for each group that has a failed script.
+
 ## Limits
 
-Nothing remains of a run that was entirely in the lost group. If its name is used again, the new scripts look like a new run. Only a copy of each run's name in a second group would show that.
-An agent of release 0.2.0 can still lose an unsealed script unnoticed, if it has another in the same run or if all other scripts were sealed before.
+A script that was entirely in the lost group leaves no trace if it had passed, or if its run was not yet sealed. A later script of the same name then looks like the first of a new run.

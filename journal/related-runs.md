@@ -21,6 +21,16 @@ Only the last was built. No ranking without saved state can both prefer a rare k
 The computed selection still protects a run, so a store keeps at least what it kept before, and full stores, which can save no hold, still expire runs.
 Saving every selection would ratchet: each expiry makes another key the rarest, and a polled `ls` would hold nearly everything. A failure therefore holds at most 128 runs, 64 of them while it runs.
 
+The released code and the new one were compared once on random input. Without holds they select the same neighbors for all 60,000 runs in 40 fleets. Of 20,000 plans for the starts of one run,
+19,234 are equal, and the other 766 keep more.
+
+## `why`
+
+`why` ranks with the same keys, but prefers runs that were still active at the failure: by the distance between ends, the holder of a lock came last. Its result lists why it may be incomplete.
+
+Runs are still combined in two ways. `seal` merges their streams into one manifest, in which processes are ordered by start time and which has an ID. `why` concatenates open recordings, so that its own processes keep
+their indexes, export files work and nothing is packed again. One mechanism needs `why` to address processes by name first.
+
 ## Other ways in which a listing promised too much
 
 - `ls` added the reader's own `store.retention`, which need not be the stores'. It now asks them.

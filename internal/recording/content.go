@@ -54,7 +54,7 @@ func (c *Catalog) prepareStoreExport(ctx context.Context, found *target, name st
 	if found.runs == nil {
 		return fmt.Errorf("recording %q is in a file on this host, not in a store", name)
 	}
-	summary, exists := findFinalSummary(listSummaries(found.runs[0], summaryPrefix), hashSnapshot(found.runs))
+	summary, exists := findFinalSummary(listSummaries(found.runs[0], summaryPrefix), hashSnapshot(found.runs), false)
 	if found.manifest == nil && exists && !areVerified(found.runs) {
 		c.notify("too few stores answered to verify that recording %s is the latest of %q", FormatID(summary.Recording), name)
 		found.manifest, err = c.fetchManifest(ctx, event.Hash(summary.Recording))

@@ -276,7 +276,7 @@ func (c *Catalog) completeSummary(ctx context.Context, summary *Summary) error {
 // DescribeRun returns what the records of a run say. The Summary is zero unless the run is sealed.
 func DescribeRun(run *quorum.Run) RunStatus {
 	status, summaries := RunStatus{Name: run.Name, IsMarked: hasRecord(run, markRecord), IsPinned: run.IsPinned}, listSummaries(run, summaryPrefix)
-	status.Summary, status.IsSealed = findFinalSummary(summaries, HashRun(run))
+	status.Summary, status.IsSealed = findFinalSummary(summaries, HashRun(run), hasLossEvidence(run, summaries))
 	status.Holds, _ = ListHolds(run)
 	for _, summary := range summaries {
 		if len(summary.Runs) > 1 {

@@ -7,6 +7,7 @@ package recording
 //
 //	the home group is lost                       a surviving start names more blobs than it has links
 //	a sealed stream is absent or shorter         an earlier manifest, and from then on a lossRecord
+//	a failed script was only in the lost group   a record in another group (witnesses.go)
 //	an agent of release 0.2.0 lost all streams   its links, since it saved registrations in any group
 
 import (
@@ -85,8 +86,8 @@ func (l *runLoss) affectsStart(scans []*streamScan) bool {
 	return len(l.missing) > 0 || l.hasLostAgent || slices.ContainsFunc(scans, func(scan *streamScan) bool { return l.isSurvivor[scan.Stream.Name] })
 }
 
-// lossWitness is the segment counts in an earlier manifest of a run.
-type lossWitness struct {
+// sealedLengths is the segment counts in an earlier manifest of a run.
+type sealedLengths struct {
 	id      Hash
 	lengths map[string]uint64
 }
@@ -96,7 +97,7 @@ func (c *Catalog) findLoss(ctx context.Context, scanner *runScanner, run *quorum
 	if !run.IsVerified {
 		return runLoss{}, nil
 	}
-	if err := c.loadLossWitness(ctx, &scanner.witness, run); err != nil {
+	if err := c.loadSealedLengths(ctx, &scanner.sealed, run); err != nil {
 		return runLoss{}, err
 	}
 	var orphanLabels []string
@@ -104,8 +105,9 @@ func (c *Catalog) findLoss(ctx context.Context, scanner *runScanner, run *quorum
 	if c.hasSeveralGroups() {
 		orphanLabels, starts = selectOfAbsentAgents(run, listLinkLabels(run)), groupByScript(scanner.listScans())
 	}
-	loss := computeLoss(run, scanner.witness.lengths, orphanLabels, starts)
-	if !loss.affectsRun() {
+	loss := computeLoss(run, scanner.sealed.lengths, orphanLabels, starts)
+	witnessed := listAbsentWitnessedStreams(run)
+	if !loss.affectsRun() && len(witnessed) == 0 {
 		return loss, nil
 	}
 	// A listing is not atomic: only one that starts after the witnesses were seen proves a loss.
@@ -117,19 +119,35 @@ func (c *Catalog) findLoss(ctx context.Context, scanner *runScanner, run *quorum
 	if orphanLabels, err = c.listLostStreams(ctx, run.Name, selectOfAbsentAgents(current, orphanLabels)); err != nil {
 		return runLoss{}, err
 	}
-	loss = computeLoss(current, scanner.witness.lengths, orphanLabels, starts)
-	if len(loss.missing) > 0 {
-		var isRemoved bool
-		if isRemoved, err = c.isRecordingRemoved(ctx, current, scanner.witness.id); isRemoved {
-			loss.missing = nil
-		}
+	lengths, err := c.listExpectedLengths(ctx, current, &scanner.sealed, witnessed)
+	if err != nil {
+		return runLoss{}, err
 	}
-	return loss, err
+	return computeLoss(current, lengths, orphanLabels, starts), nil
 }
 
-// computeLoss compares run with the witnesses: the lengths in a manifest, the labels of orphaned links, and the scanned starts.
-func computeLoss(run *quorum.Run, sealedLengths map[string]uint64, orphanLabels []string, starts [][]*streamScan) runLoss {
-	loss := runLoss{missing: selectShortStreams(run, sealedLengths), hasLostAgent: len(orphanLabels) > 0, isSurvivor: map[string]bool{}}
+// listExpectedLengths returns the least segment counts of the streams in sealed and witnessed, except those that were removed on purpose.
+func (c *Catalog) listExpectedLengths(ctx context.Context, run *quorum.Run, sealed *sealedLengths, witnessed []string) (map[string]uint64, error) {
+	lengths := map[string]uint64{}
+	if len(selectShortStreams(run, sealed.lengths)) > 0 {
+		isRemoved, err := c.isRecordingRemoved(ctx, run, sealed.id)
+		if err != nil {
+			return nil, err
+		}
+		if !isRemoved {
+			maps.Copy(lengths, sealed.lengths)
+		}
+	}
+	lost, err := c.listLostStreams(ctx, run.Name, witnessed)
+	for _, name := range lost {
+		lengths[name] = max(lengths[name], 1)
+	}
+	return lengths, err
+}
+
+// computeLoss compares run with the witnesses: the expected lengths of streams, the labels of orphaned links, and the scanned starts.
+func computeLoss(run *quorum.Run, lengths map[string]uint64, orphanLabels []string, starts [][]*streamScan) runLoss {
+	loss := runLoss{missing: selectShortStreams(run, lengths), hasLostAgent: len(orphanLabels) > 0, isSurvivor: map[string]bool{}}
 	records, _ := listLossRecords(run)
 	for _, record := range records {
 		maps.DeleteFunc(loss.missing, func(name string, length uint64) bool { return record.Missing[name] >= length })
@@ -143,6 +161,12 @@ func computeLoss(run *quorum.Run, sealedLengths map[string]uint64, orphanLabels 
 		}
 	}
 	return loss
+}
+
+// hasLossEvidence reports whether a listing alone suggests a loss, given the summaries of run. A recording from
+// before the lost scripts then has the same streams as the run, and must not be taken for its present state.
+func hasLossEvidence(run *quorum.Run, summaries []Summary) bool {
+	return countSegments(run) < findLongestSummary(summaries).SegmentCount || len(listAbsentWitnessedStreams(run)) > 0
 }
 
 // findLongestSummary returns the summary of a recording of only this run that has the most segments, or the zero value.
@@ -162,16 +186,16 @@ func countSegments(run *quorum.Run) (segmentCount uint64) {
 	return segmentCount
 }
 
-// loadLossWitness sets witness to the longest recording of run. One group loses summaries together with
+// loadSealedLengths sets sealed to the longest recording of run. One group loses summaries together with
 // later segments, so the manifest is then read only if the run has become shorter.
-func (c *Catalog) loadLossWitness(ctx context.Context, witness *lossWitness, run *quorum.Run) error {
+func (c *Catalog) loadSealedLengths(ctx context.Context, sealed *sealedLengths, run *quorum.Run) error {
 	longest := findLongestSummary(listSummaries(run, summaryPrefix))
 	isShorter := countSegments(run) < longest.SegmentCount
 	if !isShorter && (!c.hasSeveralGroups() || longest.SegmentCount == 0 || longest.Input == HashRun(run)) {
-		*witness = lossWitness{}
+		*sealed = sealedLengths{}
 		return nil
 	}
-	if witness.id == longest.Recording {
+	if sealed.id == longest.Recording {
 		return nil
 	}
 	manifest, err := c.fetchManifest(ctx, event.Hash(longest.Recording))
@@ -186,7 +210,7 @@ func (c *Catalog) loadLossWitness(ctx context.Context, witness *lossWitness, run
 	case isShorter:
 		lengths[unknownStream] = longest.SegmentCount
 	}
-	*witness = lossWitness{id: longest.Recording, lengths: lengths}
+	*sealed = sealedLengths{id: longest.Recording, lengths: lengths}
 	return nil
 }
 

@@ -74,7 +74,7 @@ func (c *Catalog) selectOfLostStreams(ctx context.Context, run *quorum.Run) ([]q
 		}
 	}
 	// The run was not sealed, or the objects are those of a writer that raced with its removal.
-	lost, err := c.listLostStreams(ctx, run.Name, listLinkLabels(run))
+	lost, err := c.listLostStreams(ctx, run.Name, append(listLinkLabels(run), listAbsentWitnessedStreams(run)...))
 	if err != nil || len(lost) == 0 {
 		return nil, err
 	}
@@ -83,6 +83,9 @@ func (c *Catalog) selectOfLostStreams(ctx context.Context, run *quorum.Run) ([]q
 		isLost[name], isLostTag[getStreamTag(name)] = true, true
 	}
 	return slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool {
+		if isWitness(listed) {
+			return !isLost[getWitnessedStream(listed)]
+		}
 		return !isLostTag[getCheckpointTag(listed)] && (!isStreamLink(listed) || !isLost[listed.GetLabel()])
 	}), nil
 }

@@ -4,6 +4,7 @@ package recording
 // its run is gone. Instead every object names what it belongs to, and is garbage once that has a tombstone.
 //
 //	link "AGENT STREAM/HASH"                     the stream
+//	record "witness1/AGENT STREAM"               the stream
 //	link "ID/manifest/HASH", "ID/pack/HASH"      the recording
 //	record "PREFIX/ID..."                        the recording
 //	a recording                                  all its streams
@@ -161,7 +162,9 @@ func (c *Catalog) SelectGarbage(ctx context.Context, run *quorum.Run, getState f
 	stray, strayErr := c.selectStrayLinks(ctx, run)
 	superseded, err := c.selectSuperseded(ctx, run)
 	derived, derivedErr := c.excludeLostCheckpoints(ctx, run, selectStrayDerived(run))
-	return slices.Concat(garbage, checkpoints[:max(len(checkpoints)-1, 0)], stray, superseded, derived), cmp.Or(strayErr, err, derivedErr)
+	witnesses, witnessErr := c.selectStrayWitnesses(ctx, run)
+	garbage = slices.Concat(garbage, checkpoints[:max(len(checkpoints)-1, 0)], stray, superseded, derived, witnesses)
+	return garbage, cmp.Or(strayErr, err, derivedErr, witnessErr)
 }
 
 // isAliasNeeded reports whether run has the name of a combination that is pinned or still has all its runs.

@@ -34,9 +34,9 @@ type runScanner struct {
 	scans  map[string]*streamScan
 	// checkpointSize is the number of stream bytes that the latest checkpoint covers.
 	checkpointSize uint64
-	// loss is the result of findLoss for run, and witness what that has read.
-	loss    runLoss
-	witness lossWitness
+	// loss is the result of findLoss for run, and sealed what that has read.
+	loss   runLoss
+	sealed sealedLengths
 }
 
 // scanRun brings the scans up to a snapshot of the run.

@@ -71,12 +71,10 @@ func areVerified(runs []*quorum.Run) bool {
 // writes one unless that recording exists. If the stores cannot save it, the error wraps
 // errNotSaved and the manifest is returned too.
 func (c *Catalog) sealRuns(ctx context.Context, runs []*quorum.Run) (*sealedManifest, error) {
-	summary, exists := findFinalSummary(listSummaries(runs[0], summaryPrefix), hashSnapshot(runs))
+	expectsLoss := slices.ContainsFunc(runs, func(run *quorum.Run) bool { return hasLossEvidence(run, listSummaries(run, summaryPrefix)) })
+	summary, exists := findFinalSummary(listSummaries(runs[0], summaryPrefix), hashSnapshot(runs), expectsLoss)
 	lacksSummary := func(run *quorum.Run) bool { return !hasRecord(run, summaryPrefix+summary.Recording.String()) } // after an interrupted seal
-	mayHideLoss := func(run *quorum.Run) bool {                                                                     // a combination may predate the scripts that one of its runs has lost
-		return len(runs) > 1 && !summary.HasLostData && countSegments(run) < findLongestSummary(listSummaries(run, summaryPrefix)).SegmentCount
-	}
-	if exists && areVerified(runs) && !slices.ContainsFunc(runs, lacksSummary) && !slices.ContainsFunc(runs, mayHideLoss) {
+	if exists && areVerified(runs) && !slices.ContainsFunc(runs, lacksSummary) {
 		// If the manifest is unreadable, sealing again restores it.
 		if manifest, err := c.fetchManifest(ctx, event.Hash(summary.Recording)); err == nil && hashInput(manifest.Streams) == summary.Input {
 			return manifest, nil

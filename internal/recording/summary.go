@@ -321,13 +321,11 @@ func listSummaries(run *quorum.Run, prefix string) (summaries []Summary) {
 }
 
 // findFinalSummary returns the saved recording that covers exactly the input. One of a
-// running script is not final: if its host has died since, the gap is of another kind. Nor is one that a longer
-// recording has superseded, unless it marks the loss by which the run has become shorter again.
-func findFinalSummary(summaries []Summary, input Hash) (final Summary, isFound bool) {
-	longest := findLongestSummary(summaries)
+// running script is not final: if its host has died since, the gap is of another kind. If expectsLoss is set, only one that marks a loss is.
+func findFinalSummary(summaries []Summary, input Hash, expectsLoss bool) (final Summary, isFound bool) {
 	for _, summary := range summaries {
-		hidesLoss := !summary.HasLostData && len(summary.Runs) == 1 && summary.SegmentCount < longest.SegmentCount
-		if summary.Input == input && !summary.IsRunning && !hidesLoss && (!isFound || final.HasLostData) { // a restore ends a loss
+		isFinal := summary.Input == input && !summary.IsRunning && (summary.HasLostData || !expectsLoss)
+		if isFinal && (!isFound || final.HasLostData) { // a restore ends a loss
 			final, isFound = summary, true
 		}
 	}

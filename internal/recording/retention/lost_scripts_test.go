@@ -112,6 +112,36 @@ func TestLossOfAGroupLeavesNoFailedRunPassing(t *testing.T) {
 	}
 }
 
+func TestLaterScriptHidesNoFailureThatWasEntirelyInTheLostGroup(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	for index := range lossRunCount {
+		f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "failed", 1, 0, true)
+	}
+	f.runMaintenance()
+	f.loseSecondGroup()
+	f.runMaintenance()
+	if len(f.listRunNames(f.newCatalog(), recording.Filter{})) == lossRunCount {
+		t.Fatal("no run has lost all its streams")
+	}
+	for index := range lossRunCount {
+		f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "later", 0, 0, true)
+	}
+	f.requireNoPassingRun()
+}
+
+func TestWitnessThatRacedWithARemovalIsNoLoss(t *testing.T) {
+	f := startGroups(t, 2)
+	f.saveStartAsAgent(f.client, "run", "removed", 1, 0, false)
+	requireNoError(t, f.newCatalog().RemoveRun(f.ctx, "run", false))
+	requireNoError(t, f.client.PutRecord(f.ctx, "run", "witness1/removed", nil))
+	f.saveStartAsAgent(f.client, "run", "later", 0, 0, true)
+	f.runMaintenance()
+	run, err := f.client.GetRun(f.ctx, "run")
+	requireNoError(t, err)
+	status := recording.DescribeRun(run)
+	requireEqual(t, "whether the run is sealed and has succeeded", status.IsSealed && status.IsClean(), true)
+}
+
 func TestRestoreOfAGroupEndsTheLoss(t *testing.T) {
 	f := startGroups(t, 2)
 	for index := range 2 * lossRunCount {

@@ -306,7 +306,7 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 	case len(remainders) > 0:
 		return false, m.classifyError(notes, m.client.Expire(ctx, run, remainders))
 	case look.rank == 0:
-		err = m.catalog.SaveDeltas(ctx, run)
+		err = cmp.Or(m.catalog.SaveWitnesses(ctx, run), m.catalog.SaveDeltas(ctx, run))
 	}
 	var isLost bool
 	if err == nil && len(run.Streams) == 0 && !isAlias {
