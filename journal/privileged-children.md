@@ -20,7 +20,8 @@ and the parent's next write could overtake the relay. A slot in the ring's heade
 
 In three alternating rounds, 100 runs of `sudo true` took 0.72 to 0.81 s natively and 1.60 to 1.62 s recorded.
 
-Near `ulimit -u`, the tasks of earlier relays made the script's own `fork` fail in 3 of 11 trials. So a relay starts only if there is room for 24 tasks.
+A relay's threads count against `ulimit -u`, so one starts only if there is room for 24 tasks. That is a precaution. Forks that failed near the limit were first blamed on relays,
+but the previous release has them too, while many programs of an ordinary user start at once.
 
 The first plan was to skip the relay if the arguments name an excluded script. But `sudo ./maintain.sh` can start one unseen. So any exclusion turns the relay off.
 
