@@ -58,6 +58,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Footprints of SQL statements](sql-footprints.md)
 - [What the traffic does not show of a server](hidden-schema.md)
 - [Order through the kernel's configuration](kernel-state.md)
+- [The packages of the causal index](index-packages.md)
 - [Files that share state under different paths](file-identity.md)
 - [Reading SSH, device command lines and NETCONF](ssh.md)
 - [Inferring order when values repeat](inference.md)

@@ -1,35 +1,28 @@
 package causal
 
 import (
-	"strconv"
-
+	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/analysis/infer"
-	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/traffic"
-	"reprise/internal/model/event"
 )
 
 // AccessID identifies an access within a recording.
-type AccessID struct {
-	Process int // an index into event.Log.ListProcesses
-	Number  uint64
-}
-
-// Format returns PROCESS:NUMBER.
-func (a AccessID) Format(processes []event.Process) string {
-	return processes[a.Process].Name + ":" + strconv.FormatUint(a.Number, 10)
-}
+type AccessID = indexfile.AccessID
 
 // Phase selects the Entry or the Exit of an access.
-type Phase uint8
+type Phase = indexfile.Phase
 
 // The phases of an access.
 const (
-	PhaseEntry Phase = iota
-	PhaseExit
+	PhaseEntry = indexfile.PhaseEntry
+	PhaseExit  = indexfile.PhaseExit
 )
 
-func (p Phase) String() string { return [...]string{"entry", "exit"}[p] }
+// Component summarizes the traffic of all scripts with one hidden component.
+type Component = indexfile.Component
+
+// Span is the CLOCK_MONOTONIC of the first and last timed event of a process.
+type Span = indexfile.Span
 
 // Edge orders two accesses. A recorded edge runs from the Entry of From to the Exit of To.
 // An inferred edge names the accesses that sent two requests, and means that From took
@@ -66,26 +59,4 @@ func (e *Edge) GetOrigin() string {
 		return "inferred"
 	}
 	return "recorded"
-}
-
-// Component summarizes the traffic of all scripts with one hidden component.
-type Component struct {
-	ChannelID uint64 // traffic.Channel.ID
-	Name      string
-	Addresses []string
-	// Processes are the indexes of the processes that used the component.
-	Processes                     []int
-	ConnectionCount, RequestCount int64
-	// Statistics sums the sizes of the connections. Protocol is the decoder of most bytes,
-	// and FallbackReason the first that any connection gave.
-	Statistics decode.Statistics
-	// HasStaleReads is true if a cache or a replica may have served reads that its decoder did not mark.
-	HasStaleReads bool
-	// HasHiddenSchema is true if logic of the server, such as a trigger, may link requests that share no key. Those have no edge if they overlap.
-	HasHiddenSchema bool
-}
-
-// Span is the CLOCK_MONOTONIC of the first and last timed event of a process.
-type Span struct {
-	FirstTime, LastTime int64
 }

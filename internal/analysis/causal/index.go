@@ -1,17 +1,9 @@
 // Package causal builds, caches and queries the graph that orders the accesses of a recording.
 //
 // The nodes are the Entry and Exit of each access, and the effect of each operation on a hidden
-// component, which lies between the Entry of its send and the Exit of its reply. A build has
-// five stages. They pass fixed-size records through package spill, so memory stays bounded:
+// component, which lies between the Entry of its send and the Exit of its reply.
 //
-//  1. scan reads each process once, in parallel, and decodes its traffic.
-//  2. match applies package kernel, which pairs the two recorded ends of pipes, sockets, forks and signals.
-//  3. infer applies package infer to each key, in parallel.
-//  4. compile stores the edges of each process and lists its nodes in event order, in parallel.
-//  5. sweep sorts the nodes topologically, in parallel over windows of time, rejects the weakest edge
-//     of each cycle, and writes the order log, from which package plan derives the gates of any subset of processes.
-//
-// A long run goes through these stages in periods of time; see periods.go.
+// This package reads the index. Package build writes it, and package indexfile defines its format.
 package causal
 
 import (
@@ -19,7 +11,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,7 +18,8 @@ import (
 	"sync"
 	"time"
 
-	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/causal/build"
+	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/model/access"
@@ -35,28 +27,17 @@ import (
 )
 
 // Options configure Open.
-type Options struct {
-	// OnLargeBuild, if set, is called before a build that may fill its memory budget, and its result afterwards.
-	OnLargeBuild func() (finish func())
-	// CacheDirectory holds the index of this recording. If it is empty, nothing is cached.
-	CacheDirectory string
-	Config         infer.Config
-	// Runs are the names of the recording's runs, which select entries of Config.
-	Runs []string
-	// MemoryBudget is the number of bytes that a stage keeps before it spills, unless the
-	// recording is very large. 0 selects a default.
-	MemoryBudget int64
-	// PartSize is the number of operations in one search of a large component. 0 selects the default. Tests lower it.
-	PartSize int
-	// WindowEventCount is the number of events that one worker sorts at a time. 0 selects a default.
-	WindowEventCount int
-	Periods          PeriodOptions
-	// OnWholeRun, if set, is called with the reason why a long recording is not divided into periods.
-	OnWholeRun func(reason error)
-	// OnStage, if set, is called with the name of each stage of a build as it starts.
-	OnStage func(name string)
-	// OpenPublished, if set, opens the index of that GetFileName which another host has built.
-	OpenPublished func(ctx context.Context, name string) (*io.SectionReader, error)
+type Options build.Options
+
+// PeriodOptions set how a recording is divided.
+type PeriodOptions = build.PeriodOptions
+
+// PeriodBuilder writes the index of each of the successive recordings of a run.
+type PeriodBuilder = build.PeriodBuilder
+
+// NewPeriodBuilder returns a builder that writes to an empty file. options.CacheDirectory is for temporary files.
+func NewPeriodBuilder(options Options, file *os.File) (*PeriodBuilder, error) {
+	return build.NewPeriodBuilder(build.Options(options), file)
 }
 
 // Index is the causal graph of one recording. It is safe for concurrent use.
@@ -64,14 +45,14 @@ type Index struct {
 	processes []event.Process
 	source    *access.Source
 	resolver  *traffic.Resolver
-	file      *blockFile
+	file      *indexfile.BlockFile
 	path      string // empty if the index is not cached
-	metadata  *metadata
+	metadata  *indexfile.Metadata
 
-	cycles      map[edgeID][]edgeID
+	cycles      map[indexfile.EdgeID][]indexfile.EdgeID
 	hasOutgoing []bool
 	periods     []Period
-	readLabels  func() ([]label, error)
+	readLabels  func() ([]indexfile.Label, error)
 	// replacement supplies the blocks that are lost or damaged after Open.
 	replacement replacement
 }
@@ -107,7 +88,7 @@ func Open(ctx context.Context, log event.Log, options Options) (*Index, error) {
 		options.OnStage = nil // the caller no longer shows progress
 		return rebuilt, rebuilt.buildFile(ctx, log, &options, services)
 	}
-	index.cycles, index.hasOutgoing = map[edgeID][]edgeID{}, make([]bool, len(processes))
+	index.cycles, index.hasOutgoing = map[indexfile.EdgeID][]indexfile.EdgeID{}, make([]bool, len(processes))
 	for _, rejected := range index.metadata.Rejections {
 		index.cycles[rejected.Cycle[0]] = rejected.Cycle
 	}
@@ -129,7 +110,7 @@ func (i *Index) loadFile() bool {
 	if err != nil {
 		return false
 	}
-	i.file = &blockFile{file: file}
+	i.file = &indexfile.BlockFile{File: file}
 	if status, err := file.Stat(); err == nil && i.loadMetadata(status.Size()) {
 		return true
 	}
@@ -147,32 +128,32 @@ func (i *Index) loadPublished(ctx context.Context, options *Options) bool {
 	if err != nil {
 		return false
 	}
-	i.file = &blockFile{published: published}
+	i.file = &indexfile.BlockFile{Published: published}
 	return i.loadMetadata(published.Size())
 }
 
 func (i *Index) loadMetadata(fileSize int64) bool {
 	var err error
-	i.metadata, err = i.file.readMetadata(fileSize)
+	i.metadata, err = i.file.ReadMetadata(fileSize)
 	return err == nil && len(i.metadata.Processes) == len(i.processes) && i.verifySmallFile()
 }
 
 // verifySmallFile checks every block of a file for which that costs little.
 func (i *Index) verifySmallFile() bool {
 	const maxVerifiedSize = 16 << 20
-	if i.file.size.Load() > maxVerifiedSize {
+	if i.file.Size.Load() > maxVerifiedSize {
 		return true
 	}
-	locations := append([]blockLocation{i.metadata.Labels}, i.metadata.Order...)
+	locations := append([]indexfile.BlockLocation{i.metadata.Labels}, i.metadata.Order...)
 	for _, process := range i.metadata.Processes {
 		for _, block := range process.EdgeBlocks {
 			locations = append(locations, block.Location)
 		}
 	}
 	var content []byte
-	return !slices.ContainsFunc(locations, func(location blockLocation) bool {
+	return !slices.ContainsFunc(locations, func(location indexfile.BlockLocation) bool {
 		var err error
-		content, err = i.file.readBlock(location, content)
+		content, err = i.file.ReadBlock(location, content)
 		return err != nil
 	})
 }
@@ -185,10 +166,10 @@ func (i *Index) buildFile(ctx context.Context, log event.Log, options *Options, 
 		return fmt.Errorf("create the causal index: %w", err)
 	}
 	defer os.Remove(file.Name()) // fails once the file is renamed
-	i.file = &blockFile{file: file}
-	if i.metadata, err = buildIndex(ctx, log, options, services, i.resolver, i.file); err == nil && i.path != "" {
+	i.file = &indexfile.BlockFile{File: file}
+	if i.metadata, err = build.WriteIndex(ctx, log, (*build.Options)(options), services, i.resolver, i.file); err == nil && i.path != "" {
 		removeSuperseded(options.CacheDirectory)
-		if err = i.file.writeFooter(i.metadata); err == nil {
+		if err = i.file.WriteFooter(i.metadata); err == nil {
 			_ = os.Rename(file.Name(), i.path) // the open file outlasts a deletion of the cache
 		}
 	}
@@ -212,10 +193,10 @@ func removeSuperseded(directory string) {
 // Close releases the index.
 func (i *Index) Close() error {
 	i.replacement.close()
-	if i.file.published != nil {
+	if i.file.Published != nil {
 		return nil
 	}
-	return i.file.file.Close()
+	return i.file.File.Close()
 }
 
 // ListComponents returns the hidden components, by name.

@@ -5,10 +5,11 @@ import (
 	"sync"
 	"unsafe"
 
+	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/base/spill"
 )
 
-// OrderLog reads the order log of an index, whose format order.go describes.
+// OrderLog reads the order log of an index, whose format package indexfile describes.
 type OrderLog struct {
 	// SlotCount is the highest slot that an instruction names.
 	SlotCount int
@@ -16,7 +17,7 @@ type OrderLog struct {
 	HasOutgoing []bool
 
 	index  *Index
-	blocks []blockLocation
+	blocks []indexfile.BlockLocation
 }
 
 // GetOrderLog returns the whole log.
@@ -42,23 +43,15 @@ func (l OrderLog) ReadBlock(block int, buffer []byte) ([]byte, error) {
 		return nil, err
 	}
 	*packed = content
-	instructions := spill.UnpackRecords(ListInstructions(buffer[:cap(buffer)]), content)
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(instructions))), cap(instructions)*instructionSize)[:len(instructions)*instructionSize], nil
+	instructions := spill.UnpackRecords(indexfile.ListInstructions(buffer[:cap(buffer)]), content)
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(instructions))), cap(instructions)*indexfile.InstructionSize)[:len(instructions)*indexfile.InstructionSize], nil
 }
 
 var idlePackedBlocks = sync.Pool{New: func() any { return new([]byte) }}
 
 // FindBlocks returns the blocks [first, end) of the whole log that contain every path from the Entry of before to the Entry of after.
 func (l OrderLog) FindBlocks(before, after AccessID) (first, end int) {
-	return l.index.metadata.Progress.findBlocks(before, after)
-}
-
-// Instruction is an instruction of the order log, in the byte order of x86-64.
-type Instruction struct{ Header, Operand, Slot uint32 }
-
-// ListInstructions returns a view of a block.
-func ListInstructions(block []byte) []Instruction {
-	return unsafe.Slice((*Instruction)(unsafe.Pointer(unsafe.SliceData(block))), len(block)/instructionSize)
+	return l.index.metadata.Progress.FindBlocks(before, after)
 }
 
 // CountEdges counts the enforced edges between selected processes. It fails if recorded ones form a cycle.

@@ -5,7 +5,9 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 
+	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/analysis/infer"
 )
 
@@ -54,7 +56,7 @@ func (p *Period) GetOrderLog() OrderLog {
 
 // Prefetch starts to fetch the order log of the period, if the index is read from the stores.
 func (p *Period) Prefetch() {
-	published, isPublished := p.index.file.published.(*io.SectionReader)
+	published, isPublished := p.index.file.Published.(*io.SectionReader)
 	if !isPublished {
 		return
 	}
@@ -68,7 +70,7 @@ func (p *Period) Prefetch() {
 	}
 }
 
-func (p *Period) findProcess(processIndex int) (row periodProcess, isFound bool) {
+func (p *Period) findProcess(processIndex int) (row indexfile.PeriodProcess, isFound bool) {
 	rows := p.index.metadata.Periods[p.number].Processes
 	if position := sort.Search(len(rows), func(position int) bool { return int(rows[position].Index) >= processIndex }); position < len(rows) {
 		row = rows[position]
@@ -81,7 +83,7 @@ func (p *Period) findProcess(processIndex int) (row periodProcess, isFound bool)
 func (i *Index) LocateEntry(id AccessID) (period int, local AccessID) {
 	for period := range i.periods {
 		if row, isFound := i.periods[period].findProcess(id.Process); isFound && id.Number > uint64(row.StartCount) && id.Number <= uint64(row.EndCount) {
-			return period, AccessID{int(row.Position), id.Number - uint64(row.StartCount)}
+			return period, AccessID{Process: int(row.Position), Number: id.Number - uint64(row.StartCount)}
 		}
 	}
 	return -1, local
@@ -106,7 +108,7 @@ func (i *Index) FindFirstAccess(first *Period, processIndex int) uint64 {
 
 // HasRecordedEdgesTo reports whether a recorded edge ends in a process.
 func (i *Index) HasRecordedEdgesTo(processIndex int) bool {
-	return slices.ContainsFunc(i.metadata.Processes[processIndex].EdgeCounts, func(count edgeCount) bool { return count.Recorded > 0 })
+	return slices.ContainsFunc(i.metadata.Processes[processIndex].EdgeCounts, func(count indexfile.EdgeCount) bool { return count.Recorded > 0 })
 }
 
 // RecordedWait says that the entries of a process from FirstAccess on follow the Entry of From.
@@ -129,15 +131,15 @@ func (i *Index) VisitRecordedWaits(processIndex int, firstAccess, lastAccess uin
 		}
 		for offset := range block.edges {
 			edge := &block.edges[offset]
-			wait := RecordedWait{AccessID{int(edge.fromProcess), uint64(edge.fromAccess)}, uint64(edge.toAccess)}
-			if wait.FirstAccess < firstAccess || wait.FirstAccess > lastAccess || edge.header.getConfidence() != infer.Recorded ||
-				i.cycles[edgeID{block.first.Process, block.first.Ordinal + uint32(offset)}] != nil {
+			wait := RecordedWait{AccessID{Process: int(edge.FromProcess), Number: uint64(edge.FromAccess)}, uint64(edge.ToAccess)}
+			if wait.FirstAccess < firstAccess || wait.FirstAccess > lastAccess || edge.Header.GetConfidence() != infer.Recorded ||
+				i.cycles[indexfile.EdgeID{Process: block.first.Process, Ordinal: block.first.Ordinal + uint32(offset)}] != nil {
 				continue
 			}
-			if edge.header&edgeLateExitFlag != 0 {
-				wait.FirstAccess += uint64(edge.toRequest)
+			if edge.Header&indexfile.EdgeLateExitFlag != 0 {
+				wait.FirstAccess += uint64(edge.ToRequest)
 			}
-			if edge.header.getRule() != infer.RuleForkStart {
+			if edge.Header.GetRule() != infer.RuleForkStart {
 				wait.FirstAccess++
 			}
 			visit(wait)
@@ -147,16 +149,16 @@ func (i *Index) VisitRecordedWaits(processIndex int, firstAccess, lastAccess uin
 }
 
 // convertEdges gives the edges of a block of a period the recording's numbers.
-func (p *Period) convertEdges(processIndex uint32, edges []storedEdge) error {
+func (p *Period) convertEdges(processIndex uint32, edges []indexfile.StoredEdge) error {
 	table := p.getTable()
 	target, _ := p.findProcess(int(processIndex))
 	for index := range edges {
 		edge := &edges[index]
-		if int(edge.fromProcess) >= len(table) {
-			return errCorruptIndex
+		if int(edge.FromProcess) >= len(table) {
+			return indexfile.ErrCorruptIndex
 		}
-		source := &table[edge.fromProcess]
-		edge.fromProcess, edge.fromAccess, edge.toAccess = source.Index, edge.fromAccess+source.StartCount, edge.toAccess+target.StartCount
+		source := &table[edge.FromProcess]
+		edge.FromProcess, edge.FromAccess, edge.ToAccess = source.Index, edge.FromAccess+source.StartCount, edge.ToAccess+target.StartCount
 	}
 	return nil
 }
@@ -196,10 +198,22 @@ func (s *edgeSorter) addEdge(edge *Edge, labelNumber uint32) (isContinued bool, 
 }
 
 // listLaterAccesses returns edgeSorter.limit for each block.
-func listLaterAccesses(blocks []edgeBlock) []uint64 {
+func listLaterAccesses(blocks []indexfile.EdgeBlock) []uint64 {
 	limits, lowest := make([]uint64, len(blocks)), uint64(math.MaxUint64)
 	for index := range slices.Backward(blocks) {
 		limits[index], lowest = lowest, min(lowest, uint64(blocks[index].FirstAccess))
 	}
 	return limits
+}
+
+// periodTable is periodMetadata.Processes, indexed by position.
+type periodTable func() []indexfile.PeriodProcess
+
+func newPeriodTable(stored *indexfile.PeriodMetadata) periodTable {
+	return sync.OnceValue(func() (table []indexfile.PeriodProcess) {
+		for _, row := range stored.Processes {
+			table = append(append(table, make([]indexfile.PeriodProcess, int(row.Position)-len(table))...), row)
+		}
+		return table
+	})
 }

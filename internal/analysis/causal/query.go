@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/traffic"
 )
@@ -90,8 +91,8 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 		}
 		for offset := range block.edges {
 			source := &block.edges[offset]
-			if uint64(source.toAccess) < firstAccess || uint64(source.toAccess) > lastAccess || filter.IsRecordedOnly && source.header.getConfidence() != infer.Recorded ||
-				!isSelectedIndex(filter.isSelectedLabel, source.label) || !isSelectedIndex(sources, source.fromProcess) {
+			if uint64(source.ToAccess) < firstAccess || uint64(source.ToAccess) > lastAccess || filter.IsRecordedOnly && source.Header.GetConfidence() != infer.Recorded ||
+				!isSelectedIndex(filter.isSelectedLabel, source.Label) || !isSelectedIndex(sources, source.FromProcess) {
 				continue
 			}
 			if cycle := i.expandEdge(block, offset, &edge); cycle != nil {
@@ -99,7 +100,7 @@ func (i *Index) VisitEdgesTo(processIndex int, firstAccess, lastAccess uint64, f
 					return err
 				}
 			}
-			if isContinued, err := sorter.addEdge(&edge, source.label); err != nil || !isContinued {
+			if isContinued, err := sorter.addEdge(&edge, source.Label); err != nil || !isContinued {
 				return err
 			}
 		}
@@ -142,16 +143,16 @@ func (i *Index) ListRejectingProcesses() (processIndexes []int) {
 
 // decodedEdgeBlock is reusable memory for one block.
 type decodedEdgeBlock struct {
-	first   edgeID
-	edges   []storedEdge
-	labels  []label
+	first   indexfile.EdgeID
+	edges   []indexfile.StoredEdge
+	labels  []indexfile.Label
 	content []byte
 }
 
 var idleEdgeBlocks = sync.Pool{New: func() any { return new(decodedEdgeBlock) }}
 
 // blockCache holds decoded blocks by the ID of their first edge. Consecutive cycles tend to share them.
-type blockCache map[edgeID]*decodedEdgeBlock
+type blockCache map[indexfile.EdgeID]*decodedEdgeBlock
 
 // maxCachedBlockCount covers one block of each of several hundred processes, in 100 MB.
 const maxCachedBlockCount = 512
@@ -164,21 +165,21 @@ func (c blockCache) takeBlock() *decodedEdgeBlock {
 			return block
 		}
 	}
-	return &decodedEdgeBlock{edges: make([]storedEdge, 0, edgesPerBlock)}
+	return &decodedEdgeBlock{edges: make([]indexfile.StoredEdge, 0, indexfile.EdgesPerBlock)}
 }
 
-func (i *Index) readCycle(blocks blockCache, ids []edgeID) ([]Edge, error) {
+func (i *Index) readCycle(blocks blockCache, ids []indexfile.EdgeID) ([]Edge, error) {
 	cycle := make([]Edge, len(ids))
 	for position, id := range ids {
-		first := edgeID{id.Process, id.Ordinal - id.Ordinal%edgesPerBlock}
+		first := indexfile.EdgeID{Process: id.Process, Ordinal: id.Ordinal - id.Ordinal%indexfile.EdgesPerBlock}
 		if blocks[first] == nil {
 			block := blocks.takeBlock()
-			if err := i.readEdgeBlock(id.Process, int(id.Ordinal/edgesPerBlock), block); err != nil {
+			if err := i.readEdgeBlock(id.Process, int(id.Ordinal/indexfile.EdgesPerBlock), block); err != nil {
 				return nil, err
 			}
 			blocks[first] = block
 		}
-		i.expandEdge(blocks[first], int(id.Ordinal%edgesPerBlock), &cycle[position])
+		i.expandEdge(blocks[first], int(id.Ordinal%indexfile.EdgesPerBlock), &cycle[position])
 	}
 	return cycle, nil
 }
@@ -187,7 +188,7 @@ func (i *Index) readEdgeBlock(process uint32, blockIndex int, block *decodedEdge
 	if block.labels, err = i.readLabels(); err != nil {
 		return err
 	}
-	block.first, err = edgeID{process, uint32(blockIndex * edgesPerBlock)}, i.decodeEdgeBlock(process, blockIndex, block)
+	block.first, err = indexfile.EdgeID{Process: process, Ordinal: uint32(blockIndex * indexfile.EdgesPerBlock)}, i.decodeEdgeBlock(process, blockIndex, block)
 	if periods := i.metadata.Processes[process].BlockPeriods; err == nil && len(periods) > 0 {
 		return i.periods[periods[blockIndex]].convertEdges(process, block.edges)
 	}
@@ -195,30 +196,30 @@ func (i *Index) readEdgeBlock(process uint32, blockIndex int, block *decodedEdge
 }
 
 // expandEdge sets all of edge but its Cycle. It returns the members of that, or nil.
-func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cycle []edgeID) {
-	source, id := &block.edges[offset], edgeID{block.first.Process, block.first.Ordinal + uint32(offset)}
-	name, cycle := block.labels[min(int(source.label), len(block.labels)-1)], i.cycles[id]
+func (i *Index) expandEdge(block *decodedEdgeBlock, offset int, edge *Edge) (cycle []indexfile.EdgeID) {
+	source, id := &block.edges[offset], indexfile.EdgeID{Process: block.first.Process, Ordinal: block.first.Ordinal + uint32(offset)}
+	name, cycle := block.labels[min(int(source.Label), len(block.labels)-1)], i.cycles[id]
 	*edge = Edge{
-		From: AccessID{int(source.fromProcess), uint64(source.fromAccess)}, To: AccessID{int(id.Process), uint64(source.toAccess)},
-		FromRequest: traffic.RequestID{Process: int(source.fromProcess), Number: source.fromRequest},
-		ToRequest:   traffic.RequestID{Process: int(id.Process), Number: source.toRequest},
-		Rule:        source.header.getRule(), Confidence: source.header.getConfidence(), Channel: name.Channel, Key: name.Key,
+		From: AccessID{Process: int(source.FromProcess), Number: uint64(source.FromAccess)}, To: AccessID{Process: int(id.Process), Number: uint64(source.ToAccess)},
+		FromRequest: traffic.RequestID{Process: int(source.FromProcess), Number: source.FromRequest},
+		ToRequest:   traffic.RequestID{Process: int(id.Process), Number: source.ToRequest},
+		Rule:        source.Header.GetRule(), Confidence: source.Header.GetConfidence(), Channel: name.Channel, Key: name.Key,
 		Evidence: infer.Evidence{
-			Detail: source.detail, Basis: source.header.getBasis(), IsNearGap: source.header&edgeNearGapFlag != 0,
-			Assumptions: source.header.getAssumptions(),
+			Detail: source.Detail, Basis: source.Header.GetBasis(), IsNearGap: source.Header&indexfile.EdgeNearGapFlag != 0,
+			Assumptions: source.Header.GetAssumptions(),
 		},
-		GateAccess: uint64(source.toAccess), GatePhase: PhaseExit, IsRejected: cycle != nil,
-		IsTimeOrdered: source.header&edgeTimeOrderedFlag != 0,
+		GateAccess: uint64(source.ToAccess), GatePhase: PhaseExit, IsRejected: cycle != nil,
+		IsTimeOrdered: source.Header&indexfile.EdgeTimeOrderedFlag != 0,
 	}
-	i.metadata.WithdrawnProofs.regradeEdge(edge, source.label)
-	if source.header&edgeLateExitFlag != 0 {
+	i.metadata.WithdrawnProofs.RegradeEdge(&edge.Confidence, &edge.Evidence, source.Label)
+	if source.Header&indexfile.EdgeLateExitFlag != 0 {
 		edge.ToRequest.Number = 0
 	}
-	if moved, isMoved := i.metadata.Processes[id.Process].findMovedGate(id.Ordinal); edge.Rule == infer.RuleStaleRead {
+	if moved, isMoved := i.metadata.Processes[id.Process].FindMovedGate(id.Ordinal); edge.Rule == infer.RuleStaleRead {
 		edge.GateAccess, edge.IsRejected = 0, true
 	} else if isMoved {
 		edge.GateAccess = uint64(moved)
-	} else if source.header&edgeToEffectFlag != 0 || edge.Rule.HoldsEntry() || edge.Rule == infer.RuleConfigured {
+	} else if source.Header&indexfile.EdgeToEffectFlag != 0 || edge.Rule.HoldsEntry() || edge.Rule == infer.RuleConfigured {
 		edge.GatePhase = PhaseEntry
 	}
 	return cycle

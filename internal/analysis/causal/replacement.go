@@ -11,6 +11,8 @@ import (
 	"os"
 	"slices"
 	"sync"
+
+	"reprise/internal/analysis/causal/indexfile"
 )
 
 type replacement struct {
@@ -21,7 +23,7 @@ type replacement struct {
 	once   sync.Once
 	err    error
 	index  *Index
-	labels []label
+	labels []indexfile.Label
 
 	numberingOnce   sync.Once
 	originalNumbers []uint32 // of labels
@@ -29,7 +31,7 @@ type replacement struct {
 
 // buildReplacement returns nil if i.replacement can stand in for a block whose read has failed with readErr.
 func (i *Index) buildReplacement(readErr error) error {
-	if !errors.Is(readErr, errCorruptIndex) {
+	if !errors.Is(readErr, indexfile.ErrCorruptIndex) {
 		return readErr
 	}
 	r := &i.replacement
@@ -39,7 +41,7 @@ func (i *Index) buildReplacement(readErr error) error {
 			_ = os.Remove(i.path)                // other commands may be reading the file
 			_ = os.WriteFile(i.path, nil, 0o600) // makes the next Open build the index
 			r.err = fmt.Errorf("%w, and building it again failed: %w", readErr, err)
-		} else if r.index = rebuilt; !i.metadata.hasSameBlocks(rebuilt.metadata) {
+		} else if r.index = rebuilt; !i.metadata.HasSameBlocks(rebuilt.metadata) {
 			r.err = fmt.Errorf("%w; it has been replaced, so run the command again", readErr)
 		} else {
 			r.labels, r.err = rebuilt.decodeLabels()
@@ -54,16 +56,8 @@ func (r *replacement) close() {
 	}
 }
 
-func (m *metadata) hasSameBlocks(other *metadata) bool {
-	return slices.EqualFunc(m.Order, other.Order, func(a, b blockLocation) bool { return a.Size == b.Size && a.Checksum == b.Checksum }) &&
-		slices.EqualFunc(m.Processes, other.Processes, func(a, b processMetadata) bool {
-			return slices.Equal(a.EdgeCounts, b.EdgeCounts) &&
-				slices.EqualFunc(a.EdgeBlocks, b.EdgeBlocks, func(a, b edgeBlock) bool { return a.FirstAccess == b.FirstAccess && a.LastAccess == b.LastAccess })
-		})
-}
-
-func (i *Index) decodeLabels() (labels []label, err error) {
-	content, err := i.file.readBlock(i.metadata.Labels, nil)
+func (i *Index) decodeLabels() (labels []indexfile.Label, err error) {
+	content, err := i.file.ReadBlock(i.metadata.Labels, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +65,7 @@ func (i *Index) decodeLabels() (labels []label, err error) {
 }
 
 // loadLabels is called once, before any edge block is read.
-func (i *Index) loadLabels() ([]label, error) {
+func (i *Index) loadLabels() ([]indexfile.Label, error) {
 	labels, err := i.decodeLabels()
 	if err == nil {
 		return labels, nil
@@ -86,8 +80,8 @@ func (i *Index) loadLabels() ([]label, error) {
 // decodeEdgeBlock sets block.edges, whose label numbers index block.labels.
 func (i *Index) decodeEdgeBlock(process uint32, blockIndex int, block *decodedEdgeBlock) error {
 	decodeFrom := func(source *Index) (err error) {
-		block.content, err = source.file.readBlock(source.metadata.Processes[process].EdgeBlocks[blockIndex].Location, block.content)
-		block.edges = decodeEdges(block.edges[:0], block.content)
+		block.content, err = source.file.ReadBlock(source.metadata.Processes[process].EdgeBlocks[blockIndex].Location, block.content)
+		block.edges = indexfile.DecodeEdges(block.edges[:0], block.content)
 		return err
 	}
 	r := &i.replacement
@@ -102,7 +96,7 @@ func (i *Index) decodeEdgeBlock(process uint32, blockIndex int, block *decodedEd
 		return err
 	}
 	r.numberingOnce.Do(func() {
-		numbers := make(map[label]uint32, len(block.labels))
+		numbers := make(map[indexfile.Label]uint32, len(block.labels))
 		for number, original := range block.labels {
 			numbers[original] = uint32(number)
 		}
@@ -112,14 +106,14 @@ func (i *Index) decodeEdgeBlock(process uint32, blockIndex int, block *decodedEd
 	})
 	err := decodeFrom(r.index)
 	for index := range block.edges {
-		block.edges[index].label = r.originalNumbers[block.edges[index].label]
+		block.edges[index].Label = r.originalNumbers[block.edges[index].Label]
 	}
 	return err
 }
 
 // readBlock reads a block of the order log.
-func (i *Index) readBlock(location blockLocation, buffer []byte) ([]byte, error) {
-	content, err := i.file.readBlock(location, buffer)
+func (i *Index) readBlock(location indexfile.BlockLocation, buffer []byte) ([]byte, error) {
+	content, err := i.file.ReadBlock(location, buffer)
 	if err == nil {
 		return content, nil
 	}
@@ -127,5 +121,5 @@ func (i *Index) readBlock(location blockLocation, buffer []byte) ([]byte, error)
 		return nil, err
 	}
 	rebuilt := i.replacement.index
-	return rebuilt.file.readBlock(rebuilt.metadata.Order[slices.Index(i.metadata.Order, location)], buffer)
+	return rebuilt.file.ReadBlock(rebuilt.metadata.Order[slices.Index(i.metadata.Order, location)], buffer)
 }

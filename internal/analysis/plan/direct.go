@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/causal/indexfile"
 )
 
 // directPass finds the gates of a replay in which no order passes through a stand-in. Each edge
@@ -21,7 +22,7 @@ type directPass struct {
 	awaitedCounts []uint32
 	coveredCounts []uint32
 	gates         [][]Gate
-	enteredCount  uint32 // the operand of a pending causal.OpcodeEntered, or 0
+	enteredCount  uint32 // the operand of a pending indexfile.OpcodeEntered, or 0
 }
 
 type entryID struct{ process, access uint32 }
@@ -61,7 +62,7 @@ func (p *directPass) projectBlocks(blocks [][]byte) projectedPart {
 		p.gates[process] = slices.Grow(p.gates[process], len(gates)+len(gates)/4)
 	}
 	for _, block := range blocks {
-		for _, next := range causal.ListInstructions(block) {
+		for _, next := range indexfile.ListInstructions(block) {
 			p.executeInstruction(next.Header, next.Operand, next.Slot)
 		}
 	}
@@ -70,27 +71,27 @@ func (p *directPass) projectBlocks(blocks [][]byte) projectedPart {
 }
 
 func (p *directPass) executeInstruction(header, operand, slotIndex uint32) {
-	process, slot, isInferred := header>>causal.ProcessShift, &p.slots[slotIndex], header&causal.OpcodeInferredFlag != 0
-	switch header & causal.OpcodeMask {
-	case causal.OpcodeSave:
+	process, slot, isInferred := header>>indexfile.ProcessShift, &p.slots[slotIndex], header&indexfile.OpcodeInferredFlag != 0
+	switch header & indexfile.OpcodeMask {
+	case indexfile.OpcodeSave:
 		*slot = directSlot{entryID: entryID{process, operand}}
 		if p.isSelected[process] {
 			p.coveredCounts[process] = operand
 		}
-	case causal.OpcodeJoin:
+	case indexfile.OpcodeJoin:
 		if p.useInferred {
 			p.joinSlot(operand, slotIndex)
 		}
-	case causal.OpcodeEntered:
+	case indexfile.OpcodeEntered:
 		p.enteredCount = operand
-	case causal.OpcodeWait:
+	case indexfile.OpcodeWait:
 		laterEntryCount := countLaterEntries(operand, p.enteredCount)
 		p.enteredCount = 0
 		if !p.isSelected[process] || isInferred && !p.useInferred {
 			return
 		}
 		p.coveredCounts[process] = max(p.coveredCounts[process]+1, operand) - 1
-		gate := Gate{Access: operand, Phase: causal.Phase(header / causal.OpcodeExitFlag & 1), IsInferred: isInferred, LaterEntryCount: laterEntryCount}
+		gate := Gate{Access: operand, Phase: causal.Phase(header / indexfile.OpcodeExitFlag & 1), IsInferred: isInferred, LaterEntryCount: laterEntryCount}
 		p.addGate(process, gate, slot.entryID)
 		if gate.IsInferred = true; slot.isJoined {
 			for _, awaited := range p.joined[slotIndex] {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/causal/indexfile"
 )
 
 // The periods of an index have separate order logs, so they are projected in parallel, and one in which fewer than two
@@ -130,20 +131,20 @@ func (p *periodPlan) findAwaited(log orderLog) (isAwaited []bool, err error) {
 		lastAccesses[process.Position] = process.EndCount - process.StartCount
 	}
 	var content []byte
-	var enteredCount uint32 // the operand of a pending causal.OpcodeEntered, or 0
+	var enteredCount uint32 // the operand of a pending indexfile.OpcodeEntered, or 0
 	for block := range log.GetBlockCount() {
 		if content, err = log.ReadBlock(block, content); err != nil {
 			return nil, err
 		}
-		for _, next := range causal.ListInstructions(content) {
-			switch process := next.Header >> causal.ProcessShift; next.Header & causal.OpcodeMask {
-			case causal.OpcodeSave:
+		for _, next := range indexfile.ListInstructions(content) {
+			switch process := next.Header >> indexfile.ProcessShift; next.Header & indexfile.OpcodeMask {
+			case indexfile.OpcodeSave:
 				slots[next.Slot] = entryID{process, next.Operand}
-			case causal.OpcodeEntered:
+			case indexfile.OpcodeEntered:
 				enteredCount = next.Operand
-			case causal.OpcodeWait:
+			case indexfile.OpcodeWait:
 				source, isBeforeLast := slots[next.Slot], max(int32(enteredCount), int32(next.Operand)) < int32(lastAccesses[process])
-				if enteredCount = 0; isBeforeLast && next.Header&causal.OpcodeInferredFlag == 0 && source.access == lastAccesses[source.process] {
+				if enteredCount = 0; isBeforeLast && next.Header&indexfile.OpcodeInferredFlag == 0 && source.access == lastAccesses[source.process] {
 					isAwaited[source.process] = true
 				}
 			}

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/causal/indexfile"
 	"reprise/internal/base/parallel"
 	"reprise/internal/base/spill"
 )
@@ -33,7 +34,7 @@ type Gate struct {
 	LaterEntryCount uint32
 }
 
-// countLaterEntries takes the operand of causal.OpcodeEntered, or 0. An access of an earlier period is negative.
+// countLaterEntries takes the operand of indexfile.OpcodeEntered, or 0. An access of an earlier period is negative.
 func countLaterEntries(accessNumber, enteredCount uint32) uint32 {
 	return uint32(max(int64(enteredCount)-int64(int32(accessNumber)), 0))
 }
@@ -82,7 +83,7 @@ type projection struct {
 	ownColumns           []int8
 	waitCounts           []uint32
 	coveredCounts        []uint32 // as GateUpdate.CoveredCount
-	enteredCount         uint32   // the operand of a pending causal.OpcodeEntered, or 0
+	enteredCount         uint32   // the operand of a pending indexfile.OpcodeEntered, or 0
 	prefetchSum          uint32
 }
 
@@ -113,7 +114,7 @@ func (l orderLog) runProjection(ctx context.Context, p *projection) error {
 const projectionBatchSize = 1024
 
 func (p *projection) executeBlock(content []byte) {
-	for batch := range slices.Chunk(causal.ListInstructions(content), projectionBatchSize) {
+	for batch := range slices.Chunk(indexfile.ListInstructions(content), projectionBatchSize) {
 		p.prefetchSum += loadSlots(p.slots, batch)
 		p.executeBatch(batch)
 	}
@@ -122,32 +123,32 @@ func (p *projection) executeBlock(content []byte) {
 // loadSlots overlaps the cache misses of a batch. The shorter the loop, the more of them are in flight.
 //
 //go:noinline
-func loadSlots(slots []clock, batch []causal.Instruction) (sum uint32) {
+func loadSlots(slots []clock, batch []indexfile.Instruction) (sum uint32) {
 	for index := range batch {
 		sum += slots[batch[index].Slot][0]
 	}
 	return sum
 }
 
-func (p *projection) executeBatch(batch []causal.Instruction) {
+func (p *projection) executeBatch(batch []indexfile.Instruction) {
 	for _, next := range batch {
 		header, operand, slot := next.Header, next.Operand, &p.slots[next.Slot]
-		switch process := header >> causal.ProcessShift; header & causal.OpcodeMask {
-		case causal.OpcodeSave:
+		switch process := header >> indexfile.ProcessShift; header & indexfile.OpcodeMask {
+		case indexfile.OpcodeSave:
 			if *slot = p.processClocks[process]; p.isSelected[process] {
 				p.markEntry(slot, process, operand)
 			}
-		case causal.OpcodeJoin:
+		case indexfile.OpcodeJoin:
 			if p.useInferred {
 				p.joinClock(&p.slots[operand], slot, ^uint32(clockRecorded))
 			}
-		case causal.OpcodeEntered:
+		case indexfile.OpcodeEntered:
 			p.enteredCount = operand
 		default:
-			if isInferred := header&causal.OpcodeInferredFlag != 0; p.useInferred || !isInferred {
-				mask := ^(header / causal.OpcodeInferredFlag & clockRecorded)
+			if isInferred := header&indexfile.OpcodeInferredFlag != 0; p.useInferred || !isInferred {
+				mask := ^(header / indexfile.OpcodeInferredFlag & clockRecorded)
 				if p.isSelected[process] {
-					p.addGates(process, Gate{Access: operand, Phase: causal.Phase(header / causal.OpcodeExitFlag & 1), LaterEntryCount: countLaterEntries(operand, p.enteredCount)}, slot, mask)
+					p.addGates(process, Gate{Access: operand, Phase: causal.Phase(header / indexfile.OpcodeExitFlag & 1), LaterEntryCount: countLaterEntries(operand, p.enteredCount)}, slot, mask)
 				}
 				p.joinClock(&p.processClocks[process], slot, mask)
 			}

@@ -1,0 +1,280 @@
+// Package build writes the causal index of a recording.
+//
+// A build has five stages. They pass fixed-size records through package spill, so memory stays bounded:
+//
+//  1. scan reads each process once, in parallel, and decodes its traffic.
+//  2. match applies package kernel, which pairs the two recorded ends of pipes, sockets, forks and signals.
+//  3. infer applies package infer to each key, in parallel.
+//  4. compile stores the edges of each process and lists its nodes in event order, in parallel.
+//  5. sweep sorts the nodes topologically, in parallel over windows of time, rejects the weakest edge
+//     of each cycle, and writes the order log, from which package plan derives the gates of any subset of processes.
+//
+// A long run goes through these stages in periods of time; see periods.go.
+package build
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/cpu"
+
+	"reprise/internal/analysis/causal/indexfile"
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/kernel"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/spill"
+	"reprise/internal/model/access"
+	"reprise/internal/model/event"
+)
+
+const (
+	// maxAccessNumber leaves two bits of a 32-bit counter for flags. In a long run it applies to each period.
+	maxAccessNumber = 1<<30 - 1
+	// defaultMemoryBudget is what each stage may keep in memory before it spills.
+	defaultMemoryBudget = 128 << 20
+	// Above spilledEventCount nearly everything is spilled anyway, so the memory is left to inference.
+	spilledEventCount = 100_000_000
+	// eventsPerPartition and maxPartitionCount size the partitions of keys and of edges.
+	eventsPerPartition = 50_000
+	maxPartitionCount  = 256
+	maxWorkerCount     = 32
+	// prefetchDistance is the number of iterations by which a prefetch precedes its use.
+	prefetchDistance = 16
+)
+
+// builder holds the state that the stages of one build share. The package comment describes them.
+type builder struct {
+	log       event.Log
+	processes []event.Process
+	options   *Options
+	file      *indexfile.BlockFile
+	metadata  indexfile.Metadata
+	// isLarge is true if the recording is large enough for the garbage collector to need tuning.
+	isLarge    bool
+	eventCount uint64
+	// sampleInterval is a power of two: the number of accesses between two timeSamples of a process.
+	sampleInterval uint32
+	// maxAccessNumber is the highest that the scan accepts.
+	maxAccessNumber uint64
+	// period is nil if the build is of a whole recording.
+	period *period
+
+	source   *access.Source
+	resolver *traffic.Resolver
+	clocks   map[string]*infer.HostClock
+	labels   *labelTable
+	// kernelState is shared by the scan and all periods. kernelPass is set by the match stage.
+	kernelState *kernel.State
+	kernelPass  *kernel.Pass
+	// knownLabels has most of the labels that the scan has added.
+	knownLabels hashCache
+	addresses   addressTable
+	workers     []worker
+
+	// scanStore is freed after inference, edgeStore after compilation and stepStore after the sweep.
+	scanStore, edgeStore, stepStore *spill.Store
+
+	scans          []processScan
+	keys, tokens   operationPartitions
+	opaqueRequests *spill.Partitions[infer.Operation]
+	peerTransfers  *spill.Partitions[infer.Transfer]
+	// sharedFiles and lookups are described in files.go.
+	sharedFiles operationPartitions
+	lookups     *spill.Partitions[infer.Operation]
+	edges       *spill.Partitions[indexfile.StoredEdge] // by the process of To
+	sources     *spill.Partitions[sourceMark]           // by the process of From
+	programs    []spill.List[step]                      // by process
+	cuts        []cut
+}
+
+// worker is the state of one goroutine of a stage.
+type worker struct {
+	index   int
+	orderer *infer.Orderer
+	// lastLabel and lastLabelNumber are those of the last edge, which the next one mostly shares.
+	lastLabel       uint64
+	lastLabelNumber uint32
+	pendingLabels   labelBatch
+	// addresses has the addresses that the worker has seen, by ID.
+	addresses map[uint64]*address
+	// operations holds the partition that the worker orders.
+	operations spill.Buffer[infer.Operation]
+	_          cpu.CacheLinePad
+}
+
+// buildWholeIndex is WriteIndex without periods.
+func buildWholeIndex(ctx context.Context, log event.Log, options *Options, resolver *traffic.Resolver, file *indexfile.BlockFile) (_ *indexfile.Metadata, err error) {
+	if processCount := len(log.ListProcesses()); processCount > maxProcessCount {
+		return nil, fmt.Errorf("the recording has %d processes, and the causal index holds at most %d", processCount, maxProcessCount)
+	}
+	b := newBuilder(log, options, resolver, file, infer.NewHostClocks(log))
+	b.source, b.knownLabels, b.kernelState = access.NewSource(log), newHashCache(b.eventCount), &kernel.State{}
+	b.kernelState.BeginStep(b.newKernelStage())
+	defer b.kernelState.Free()
+	defer func() { err = errors.Join(err, b.freeStores()) }()
+	if b.isLarge && options.OnLargeBuild != nil {
+		defer options.OnLargeBuild()()
+	}
+	return &b.metadata, b.runStages(ctx, stage{"scan", b.scanProcesses}, stage{"match", b.matchRecordedEdges},
+		stage{"infer", b.inferEdges}, stage{"compile", b.compilePrograms}, stage{"sweep", b.sweepGraph})
+}
+
+type stage struct {
+	name string
+	run  func(context.Context) error
+}
+
+func (b *builder) runStages(ctx context.Context, stages ...stage) error {
+	for _, current := range stages {
+		if b.options.OnStage != nil {
+			b.options.OnStage(current.name)
+		}
+		if err := cmp.Or(current.run(ctx), b.scanStore.GetError(), b.edgeStore.GetError(), b.stepStore.GetError()); err != nil {
+			return fmt.Errorf("build the causal index: %w", err)
+		}
+	}
+	return nil
+}
+
+func (b *builder) freeStores() error {
+	spill.FreeBuffers(b.keys.reads, b.keys.writes, b.tokens.reads, b.tokens.writes, b.opaqueRequests, b.peerTransfers,
+		b.sharedFiles.reads, b.sharedFiles.writes, b.lookups, b.edges, b.sources)
+	return errors.Join(b.scanStore.Close(), b.edgeStore.Close(), b.stepStore.Close())
+}
+
+func newBuilder(log event.Log, options *Options, resolver *traffic.Resolver, file *indexfile.BlockFile, clocks map[string]*infer.HostClock) *builder {
+	processes := log.ListProcesses()
+	var eventCount uint64
+	for _, process := range processes {
+		eventCount += process.EventCount
+	}
+	partitionCount := int(min(eventCount/eventsPerPartition+1, maxPartitionCount))
+	workerCount := min(runtime.GOMAXPROCS(0), maxWorkerCount, max(partitionCount, len(processes)))
+	options.MemoryBudget = cmp.Or(options.MemoryBudget, defaultMemoryBudget)
+	budget := options.MemoryBudget
+	if eventCount > spilledEventCount {
+		budget /= 8
+	}
+	b := &builder{
+		log: log, processes: processes, options: options, file: file, resolver: resolver, isLarge: partitionCount == maxPartitionCount,
+		metadata: indexfile.Metadata{Processes: make([]indexfile.ProcessMetadata, len(processes))},
+		clocks:   clocks, labels: &labelTable{}, workers: newWorkers(workerCount), maxAccessNumber: maxAccessNumber,
+		scans: make([]processScan, len(processes)), programs: make([]spill.List[step], len(processes)),
+	}
+	b.eventCount, b.sampleInterval = eventCount, b.getSampleInterval()
+	b.createStores(budget, partitionCount, max(min(2*partitionCount, len(processes)), 1))
+	return b
+}
+
+func (b *builder) getSampleInterval() uint32 {
+	return 1 << bits.Len(uint(b.getWindowEventCount()/samplesPerWindow/2))
+}
+
+func newWorkers(workerCount int) []worker {
+	workers := make([]worker, workerCount)
+	for index := range workers {
+		workers[index].index, workers[index].addresses = index, map[uint64]*address{}
+	}
+	return workers
+}
+
+func (b *builder) createStores(budget int64, partitionCount, edgePartitionCount int) {
+	directory, workerCount := b.options.CacheDirectory, len(b.workers)
+	b.scanStore, b.edgeStore, b.stepStore = spill.NewStore(directory, budget), spill.NewStore(directory, budget), spill.NewStore(directory, budget)
+	b.keys = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}
+	b.tokens = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}
+	b.opaqueRequests = b.newOperations(partitionCount)
+	b.peerTransfers = spill.NewPartitions[infer.Transfer](b.scanStore, workerCount, partitionCount)
+	b.sharedFiles, b.lookups = operationPartitions{b.newOperations(partitionCount), b.newOperations(partitionCount)}, b.newOperations(partitionCount)
+	b.edges = spill.NewPartitions[indexfile.StoredEdge](b.edgeStore, workerCount, edgePartitionCount)
+	b.sources = spill.NewPartitions[sourceMark](b.edgeStore, workerCount, edgePartitionCount)
+}
+
+// runParallel calls run for each task from 0 to taskCount, in that order, on all workers.
+func (b *builder) runParallel(ctx context.Context, taskCount int, run func(w *worker, task int) error) error {
+	return runTasks(ctx, b.workers, taskCount, run)
+}
+
+func runTasks(ctx context.Context, workers []worker, taskCount int, run func(w *worker, task int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var nextTask atomic.Int64
+	for index := range min(len(workers), taskCount) {
+		group.Go(func() error {
+			for task := int(nextTask.Add(1)) - 1; task < taskCount; task = int(nextTask.Add(1)) - 1 {
+				if err := cmp.Or(ctx.Err(), run(&workers[index], task)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// listLargestFirst returns the numbers below count by descending size, so that the
+// longest task of a stage does not start last.
+func listLargestFirst(count int, getSize func(int) int) []int {
+	tasks, sizes := make([]int, count), make([]int, count)
+	for task := range tasks {
+		tasks[task], sizes[task] = task, getSize(task)
+	}
+	slices.SortStableFunc(tasks, func(first, second int) int { return cmp.Compare(sizes[second], sizes[first]) })
+	return tasks
+}
+
+// sourceMark says that one edge starts at a node.
+type sourceMark struct {
+	process uint32
+	node    nodeKey
+}
+
+// nodeKey identifies, within its process, an Entry by access number or an effect by its number.
+type nodeKey uint32
+
+func getEntryKey(accessNumber uint32) nodeKey { return nodeKey(accessNumber << 1) }
+func getEffectKey(effect uint32) nodeKey      { return nodeKey(effect<<1 | 1) }
+
+// getNodeKey returns the key of an effect, or of the Entry if effect is 0.
+func getNodeKey(accessNumber, effect uint32) nodeKey {
+	if effect != 0 {
+		return getEffectKey(effect)
+	}
+	return getEntryKey(accessNumber)
+}
+
+// addEdge adds an edge to the graph, unless the configuration vetoes it. It may modify the edge.
+func (b *builder) addEdge(w *worker, edge *infer.Edge) {
+	if len(b.options.Config.Vetoes) > 0 && b.isVetoed(edge) {
+		return
+	}
+	var flags indexfile.EdgeHeader
+	if b.period != nil {
+		var isOwned bool
+		if flags, isOwned = b.period.placeEdge(edge); !isOwned {
+			return
+		}
+	}
+	if edge.Rule.OrdersTransfers() { // the numbers only tell a period that a request is new
+		edge.From.Request, edge.To.Request = 0, 0
+	}
+	if edge.Label != w.lastLabel || w.lastLabelNumber == 0 {
+		w.lastLabel, w.lastLabelNumber = edge.Label, b.labels.numberLabel(edge.Label)
+	}
+	b.edges.AddRecord(w.index, edge.To.Process).SetEdge(edge, w.lastLabelNumber, flags)
+	if edge.Rule == infer.RuleStaleRead || flags&indexfile.EdgeUnorderedFlag != 0 { // it is listed, but is no part of the graph
+		return
+	}
+	source := b.sources.AddRecord(w.index, edge.From.Process)
+	source.process, source.node = edge.From.Process, getNodeKey(edge.From.Access, edge.From.Effect)
+}
+
+func (b *builder) getClock(process uint32) *infer.HostClock {
+	return b.clocks[b.processes[process].Script.BootID]
+}

@@ -1,0 +1,350 @@
+package build
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"reprise/internal/analysis/causal/indexfile"
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/spill"
+	"reprise/internal/model/event"
+)
+
+// operationPartitions keeps reads apart from writes, so that the reads of a key that
+// nothing writes are never loaded.
+type operationPartitions struct {
+	writes, reads *spill.Partitions[infer.Operation]
+}
+
+func (p operationPartitions) addOperation(w *worker, operation *infer.Operation) {
+	target := p.reads
+	if operation.IsMutation() {
+		target = p.writes
+	}
+	target.Append(w.index, uint32(operation.Key>>16), operation)
+}
+
+// inference is the state of the infer stage.
+type inference struct {
+	*builder
+	context *infer.Context
+	// isRecorded is true for the channels that a recorded process serves.
+	isRecorded map[*traffic.Channel]bool
+}
+
+const (
+	wholeKeyMask    = math.MaxUint64
+	defaultPartSize = 1 << 17
+)
+
+func (b *builder) inferEdges(ctx context.Context) error {
+	if err := b.addConfiguredEdges(); err != nil {
+		return err
+	}
+	state := &inference{builder: b, isRecorded: b.classifyChannels()}
+	state.context = &infer.Context{ProcessCount: len(b.processes), Gaps: b.mergeGaps(), GetFootprint: b.labels.getFootprint, HashesProofs: b.period != nil}
+	state.context.GetPlacement = func(process uint32, index int64) infer.Placement { return b.scans[process].placements[index] }
+	for index := range b.scans {
+		state.context.Releases, b.scans[index].releases = append(state.context.Releases, b.scans[index].releases...), nil
+	}
+	slices.SortStableFunc(state.context.Releases, func(first, second infer.Release) int { return cmp.Compare(first.Start, second.Start) })
+	state.describeAddresses()
+	state.context.ListRefuted = b.labels.newRefutationFinder(&b.options.Config)
+	for index := range b.workers {
+		w := &b.workers[index]
+		w.orderer = infer.NewOrderer(state.context, func(edges []infer.Edge) []infer.Edge {
+			for index := range edges {
+				b.addEdge(w, &edges[index])
+			}
+			return edges
+		})
+		if len(b.metadata.Components) > 1 {
+			w.orderer.EmitToken = func(token infer.Operation) { b.tokens.addOperation(w, &token) }
+		}
+	}
+	if err := state.orderSharedFiles(ctx); err != nil {
+		return err
+	}
+	if err := state.orderOperations(ctx); err != nil {
+		return err
+	}
+	if err := state.orderTransfers(ctx); err != nil {
+		return err
+	}
+	for index := range b.metadata.Components {
+		component := &b.metadata.Components[index]
+		for _, address := range state.context.Addresses {
+			if address.ChannelID == component.ChannelID {
+				component.HasStaleReads = component.HasStaleReads || address.HasStaleReads
+				component.HasHiddenSchema = component.HasHiddenSchema || address.HasHiddenSchema()
+			}
+		}
+	}
+	err := b.runParallel(ctx, len(b.workers), func(_ *worker, writer int) error {
+		b.workers[writer].orderer = nil
+		b.edges.Flush(writer)
+		b.sources.Flush(writer)
+		return nil
+	})
+	spill.FreeBuffers(b.tokens.reads, b.tokens.writes)
+	return cmp.Or(err, b.scanStore.Close())
+}
+
+// listRoutes selects addresses of hidden components.
+func (i *inference) listRoutes(getRoute func(*infer.Address) route) []route {
+	routes := make([]route, len(i.context.Addresses))
+	for index := range routes {
+		if !i.isRecorded[i.addresses.addresses[index].channel] {
+			routes[index] = getRoute(i.context.Addresses[index])
+		}
+	}
+	return routes
+}
+
+// surveyAddresses finds the addresses that are one server, and the values that another address may have received.
+func (i *inference) surveyAddresses(ctx context.Context, survey *infer.Survey) error {
+	runSurvey := func(visit func(*infer.Orderer, []infer.Operation, *infer.Survey)) error {
+		undecided := survey.ListUndecided()
+		return i.runPass(ctx, &pass{
+			partitions: i.keys, keyMask: wholeKeyMask, isSurvey: true,
+			routes: i.listRoutes(func(address *infer.Address) route {
+				return route{xxhash.Sum64String(address.Protocol), undecided[address]}
+			}),
+			order: func(orderer *infer.Orderer, group []infer.Operation) { visit(orderer, group, survey) },
+		})
+	}
+	if err := runSurvey((*infer.Orderer).CompareAddresses); err != nil {
+		return err
+	}
+	survey.MergeAddresses()
+	return runSurvey((*infer.Orderer).ContestValues)
+}
+
+func (i *inference) orderOperations(ctx context.Context) error {
+	survey, hints := infer.NewSurvey(i.context), infer.NewHints()
+	if err := i.surveyAddresses(ctx, survey); err != nil {
+		return err
+	}
+	err := i.runPass(ctx, &pass{
+		partitions: i.keys, keyMask: wholeKeyMask, isSurvey: true,
+		routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, true} }),
+		order:  func(orderer *infer.Orderer, group []infer.Operation) { orderer.ReviewKey(group, survey) },
+	})
+	if err == nil && survey.PrepareChanges() && len(i.metadata.Components) > 1 {
+		err = i.visitOperations(ctx, func(_ *worker, operation *infer.Operation) { survey.MatchWrite(operation) }, i.keys.writes, i.tokens.writes, i.opaqueRequests)
+	}
+	fed := survey.ListFedComponents()
+	coupled := i.listCoupledComponents(fed)
+	isCoupled := func(componentID uint64) bool { _, isListed := coupled[componentID]; return isListed }
+	survey.Apply(isCoupled)
+	if err != nil {
+		return err
+	}
+	components, divisions, parts, err := i.gatherComponents(ctx, coupled, fed)
+	defer spill.FreeBuffers(components.reads, components.writes)
+	if err != nil {
+		return err
+	}
+	if len(parts) > max(len(coupled), 1) {
+		review := infer.NewPartReview()
+		if err := i.runPass(ctx, &pass{
+			partitions: components, parts: parts, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), isSurvey: true,
+			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.ReviewPart(group, review) },
+		}); err != nil {
+			return err
+		}
+		i.context.ApplyReview(review)
+	}
+	for _, current := range []*pass{
+		{
+			partitions: i.keys, keyMask: wholeKeyMask, isSurvey: true,
+			routes: i.listRoutes(func(address *infer.Address) route {
+				return route{address.ComponentID, isCoupled(address.ComponentID) && divisions[coupled[address.ComponentID]].HasWindows()}
+			}),
+			order: func(orderer *infer.Orderer, group []infer.Operation) {
+				orderer.OrderAcrossWindows(group, &divisions[coupled[i.context.Addresses[group[0].Address].ComponentID]])
+			},
+		},
+		{partitions: i.keys, routes: i.listRoutes(func(address *infer.Address) route { return route{address.ComponentID, !isCoupled(address.ComponentID)} }), keyMask: wholeKeyMask, emitsTokens: true, order: (*infer.Orderer).OrderKey},
+		{
+			partitions: components, parts: parts, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), emitsTokens: true,
+			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderComponent(group, hints) },
+		},
+		{
+			partitions: i.tokens, routes: i.listRoutes(func(*infer.Address) route { return route{isSelected: true} }), keyMask: wholeKeyMask,
+			order: func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderToken(group, hints) },
+		},
+		{
+			partitions: operationPartitions{i.opaqueRequests, spill.NewPartitions[infer.Operation](i.scanStore, 0, i.opaqueRequests.GetPartitionCount())},
+			routes:     i.listRoutes(func(address *infer.Address) route { return route{address.ChannelID, true} }),
+			order:      func(orderer *infer.Orderer, group []infer.Operation) { orderer.OrderOpaque(group, hints) },
+		},
+	} {
+		if err := i.runPass(ctx, current); err != nil {
+			return err
+		}
+	}
+	if i.period != nil {
+		i.period.noteConclusions(i, survey, isCoupled)
+	}
+	return nil
+}
+
+func (b *builder) newOperations(partitionCount int) *spill.Partitions[infer.Operation] {
+	return spill.NewPartitions[infer.Operation](b.scanStore, len(b.workers), max(partitionCount, 1))
+}
+
+// visitOperations visits the operations of hidden components in partitions of equal number.
+func (i *inference) visitOperations(ctx context.Context, visit func(*worker, *infer.Operation), sources ...*spill.Partitions[infer.Operation]) error {
+	routes := i.listRoutes(func(*infer.Address) route { return route{isSelected: true} })
+	return i.runParallel(ctx, sources[0].GetPartitionCount(), func(w *worker, partition int) error {
+		for _, source := range sources {
+			for batch := range source.AllBatches(partition, 0, 1) {
+				for index := range batch {
+					if routes[batch[index].Address].isSelected {
+						visit(w, &batch[index])
+					}
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// divideComponents returns the Division of each coupled component, by its number.
+func (i *inference) divideComponents(ctx context.Context, coupled map[uint64]int, routes []route) ([]infer.Division, error) {
+	partSize, samples := cmp.Or(i.options.PartSize, defaultPartSize), make([][]infer.ComponentSample, len(i.workers))
+	for index := range samples {
+		samples[index] = make([]infer.ComponentSample, len(coupled), len(coupled)+1) // the capacity separates cache lines
+	}
+	err := i.visitOperations(ctx, func(w *worker, operation *infer.Operation) {
+		if selected := routes[operation.Address]; selected.isSelected {
+			samples[w.index][selected.salt].AddOperation(operation, partSize)
+		}
+	}, i.keys.reads, i.keys.writes, i.opaqueRequests)
+	divisions := make([]infer.Division, len(coupled))
+	for componentID, number := range coupled {
+		var total infer.ComponentSample
+		for index := range samples {
+			total.AddSample(&samples[index][number])
+		}
+		divisions[number] = i.context.DivideComponent(componentID, &total, partSize)
+	}
+	return divisions, err
+}
+
+// gatherComponents gives each part of a coupled component a partition with its operations, its opaque requests and the mutations of its feeders.
+func (i *inference) gatherComponents(ctx context.Context, coupled map[uint64]int, fed map[uint64][]uint64) (components operationPartitions, divisions []infer.Division, parts []infer.Part, err error) {
+	if len(coupled) == 0 {
+		return operationPartitions{i.newOperations(0), i.newOperations(0)}, nil, []infer.Part{{}}, nil
+	}
+	routes := i.listRoutes(func(address *infer.Address) route {
+		number, isCoupled := coupled[address.ComponentID]
+		return route{uint64(number), isCoupled}
+	})
+	divisions, err = i.divideComponents(ctx, coupled, routes)
+	firstParts := make([]int, len(divisions))
+	for number := range divisions {
+		firstParts[number], parts = len(parts), append(parts, divisions[number].Parts...)
+	}
+	components = operationPartitions{writes: i.newOperations(len(parts)), reads: i.newOperations(len(parts))}
+	addOperation := func(w *worker, number int, operation infer.Operation) {
+		divisions[number].AssignOperation(&operation, func(part int, assigned infer.Operation) {
+			target := components.reads
+			if assigned.IsMutation() || len(divisions[number].Parts) > 1 { // a window without a mutation still needs its barriers
+				target = components.writes
+			}
+			*target.AddRecord(w.index, uint32(firstParts[number]+part)) = assigned
+		})
+	}
+	err = cmp.Or(err, i.visitOperations(ctx, func(w *worker, operation *infer.Operation) {
+		switch selected := routes[operation.Address]; {
+		case !selected.isSelected:
+		case operation.IsOpaque():
+			addOperation(w, int(selected.salt), operation.ConvertToWide(false))
+		default:
+			addOperation(w, int(selected.salt), *operation)
+		}
+		if len(fed) > 0 && (operation.IsOpaque() || operation.IsMutation()) {
+			for _, target := range fed[i.context.Addresses[operation.Address].ComponentID] {
+				addOperation(w, coupled[target], operation.ConvertToWide(true))
+			}
+		}
+	}, i.keys.reads, i.keys.writes, i.opaqueRequests))
+	for writer := range i.workers {
+		components.reads.Flush(writer)
+		components.writes.Flush(writer)
+	}
+	return components, divisions, parts, err
+}
+
+// mergeGaps returns the disjoint intervals in which some process lost events.
+func (b *builder) mergeGaps() []infer.Interval {
+	var gaps, merged []infer.Interval
+	for index := range b.scans {
+		gaps = append(gaps, b.scans[index].gaps...)
+	}
+	slices.SortFunc(gaps, func(first, second infer.Interval) int { return cmp.Compare(first.Start, second.Start) })
+	for _, gap := range gaps {
+		if last := len(merged) - 1; last >= 0 && gap.Start <= merged[last].End {
+			merged[last].End = max(merged[last].End, gap.End)
+		} else {
+			merged = append(merged, gap)
+		}
+	}
+	return merged
+}
+
+func (b *builder) addConfiguredEdges() error {
+	for index, configured := range b.options.Config.Edges {
+		if !slices.Contains(b.options.Runs, configured.Run) {
+			continue
+		}
+		from, fromErr := b.parseAccess(configured.From)
+		to, toErr := b.parseAccess(configured.To)
+		if err := cmp.Or(fromErr, toErr); err != nil {
+			return fmt.Errorf("%s: edge %d: %w", infer.ConfigFileName, index+1, err)
+		}
+		if from.Process == to.Process {
+			return fmt.Errorf("%s: edge %d: %q and %q are in the same process", infer.ConfigFileName, index+1, configured.From, configured.To)
+		}
+		label := b.labels.addChannel(infer.ConfigFileName)
+		b.addEdge(&b.workers[0], &infer.Edge{From: from, To: to, Label: label, Rule: infer.RuleConfigured, Confidence: infer.Likely})
+	}
+	return nil
+}
+
+func (b *builder) parseAccess(text string) (infer.Node, error) {
+	separator := strings.LastIndexByte(text, ':')
+	name := text[:max(separator, 0)]
+	number, err := strconv.ParseUint(text[separator+1:], 10, 32)
+	process := slices.IndexFunc(b.processes, func(process event.Process) bool { return process.Name == name })
+	if err != nil || process < 0 || number == 0 || number > uint64(b.scans[process].lastAccess) {
+		return infer.Node{}, fmt.Errorf("the recording has no access %q", text)
+	}
+	return infer.Node{Process: uint32(process), Access: uint32(number)}, nil
+}
+
+func (b *builder) isVetoed(edge *infer.Edge) bool {
+	if edge.Confidence == infer.Recorded {
+		return false
+	}
+	name := b.labels.getLabel(edge.Label)
+	labels := infer.EdgeLabels{
+		Runs: b.options.Runs, Channel: name.Channel, Key: name.Key, Rule: edge.Rule,
+		From: getAccessID(edge.From).Format(b.processes), To: getAccessID(edge.To).Format(b.processes),
+	}
+	return slices.ContainsFunc(b.options.Config.Vetoes, func(veto infer.VetoConfig) bool { return veto.MatchEdge(&labels) })
+}
+
+func getAccessID(node infer.Node) indexfile.AccessID {
+	return indexfile.AccessID{Process: int(node.Process), Number: uint64(node.Access)}
+}

@@ -1,0 +1,44 @@
+package indexfile
+
+import (
+	"slices"
+
+	"reprise/internal/analysis/infer"
+)
+
+// WithdrawnProofs lists the proofs by value that a later period has refuted. Its slices are sorted.
+type WithdrawnProofs struct {
+	// Labels has the GetLabelTag of the keys that later got an unknown value, or may have shrunk.
+	Tags, Labels []uint32
+	IsAll        bool
+}
+
+// IsProofByValue reports whether a later write can refute the proof of an edge.
+func IsProofByValue(confidence infer.Confidence, basis infer.Basis) bool {
+	return confidence == infer.Proven && (basis == infer.BasisUniqueValue || basis == infer.BasisLength)
+}
+
+// GetLabelTag returns the element of WithdrawnProofs.Labels for the proofs of one basis and key.
+func GetLabelTag(labelNumber uint32, basis infer.Basis) uint32 {
+	if basis == infer.BasisLength {
+		return 2*labelNumber + 1
+	}
+	return 2 * labelNumber
+}
+
+// RegradeEdge lowers an edge whose proof is withdrawn.
+func (w *WithdrawnProofs) RegradeEdge(confidence *infer.Confidence, evidence *infer.Evidence, labelNumber uint32) {
+	if !IsProofByValue(*confidence, evidence.Basis) {
+		return
+	}
+	_, isWithdrawn := slices.BinarySearch(w.Labels, GetLabelTag(labelNumber, evidence.Basis))
+	if isWithdrawn = isWithdrawn || w.IsAll; evidence.Basis == infer.BasisUniqueValue {
+		if _, hasTag := slices.BinarySearch(w.Tags, uint32(evidence.Detail)); hasTag || isWithdrawn {
+			evidence.Basis, isWithdrawn = infer.BasisOnlyCandidate, true
+		}
+		evidence.Detail = 0
+	}
+	if isWithdrawn {
+		*confidence = infer.Likely
+	}
+}
