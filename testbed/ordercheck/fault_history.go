@@ -126,7 +126,8 @@ func (s *FaultScore) AddHistory(history *History, accesses map[string]*Call, edg
 				continue
 			}
 			s.Violations = append(s.Violations, fmt.Sprintf("%s seed %d (false assumption %q): %s edge %s -> %s on %q is reversed: %s: %s\n%s",
-				history.Service, history.Seed, history.FalseAssumption, edge.Confidence, edge.From, edge.To, edge.Key, edge.Rule, edge.Evidence,
+				history.Service, history.Seed, history.FalseAssumption, edge.Confidence, edge.From, edge.To, edge.Key, edge.Rule,
+				edge.Evidence,
 				history.Format(accesses)))
 		}
 	}
@@ -140,5 +141,6 @@ func isReversed(from, to *Call) bool {
 
 func (s *FaultScore) String() string {
 	return fmt.Sprintf("%d histories with %d faults; %d proven or likely edges: %d reversed, and %d under a stated assumption; "+
-		"%d guesses: %d reversed", s.HistoryCount, s.FaultCount, s.ConfidentCount, len(s.Violations), s.ExcusedCount, s.GuessCount, s.WrongGuessCount)
+		"%d guesses: %d reversed", s.HistoryCount, s.FaultCount, s.ConfidentCount, len(s.Violations), s.ExcusedCount, s.GuessCount,
+		s.WrongGuessCount)
 }

@@ -161,7 +161,8 @@ func encodeEtcd(text string) command {
 }
 
 var etcdTemplates = []string{
-	`range {"key":<k$K>}`, `range {"key":<k$K>}`, `range {"key":<k>,"range_end":<l>}`, `range {"key":<k>,"range_end":<l>,"count_only":true}`,
+	`range {"key":<k$K>}`, `range {"key":<k$K>}`, `range {"key":<k>,"range_end":<l>}`,
+	`range {"key":<k>,"range_end":<l>,"count_only":true}`,
 	`put {"key":<k$K>,"value":<$V>}`, `put {"key":<k$K>,"value":<$V>}`, `put {"key":<k$K>,"value":<$V>,"prev_kv":true}`,
 	`put {"key":<k$K>,"ignore_value":true}`, `deleterange {"key":<k$K>}`, `deleterange {"key":<k>,"range_end":<l>}`,
 	`txn {"compare":[{"key":<k$K>,"target":"VALUE","value":<$W>}],"success":[{"request_put":{"key":<k$K>,"value":<$V>}}],` +
@@ -176,6 +177,7 @@ var deviceTemplates = []string{"show mtu$K", "set mtu$K $V", "show mtu$K", "set 
 
 var routerTemplates = []string{
 	"show running-config interface Gi0/$K", "show running-config interface Gi0/$K", "show running-config",
-	"configure terminal | interface Gi0/$K | mtu $V | end", "configure terminal | interface Gi0/$K | mtu $V | description $W | mtu $W | end",
+	"configure terminal | interface Gi0/$K | mtu $V | end",
+	"configure terminal | interface Gi0/$K | mtu $V | description $W | mtu $W | end",
 	"configure terminal | interface Gi0/$K | no mtu | end",
 }

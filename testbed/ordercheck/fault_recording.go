@@ -117,7 +117,8 @@ func newFaultScript(script int, address string, calls []*Call) (driver.Command, 
 	var plan []scriptCall
 	previousEnd := time.Duration(0)
 	for _, call := range calls {
-		planned := scriptCall{Request: call.Request, ReplySize: len(call.Reply), IsClose: call.IsClose, Pause: (call.Start - previousEnd).Seconds()}
+		planned := scriptCall{Request: call.Request, ReplySize: len(call.Reply), IsClose: call.IsClose,
+			Pause: (call.Start - previousEnd).Seconds()}
 		if call.Fault != FaultNone {
 			planned.Timeout = faultTimeout.Seconds()
 		}

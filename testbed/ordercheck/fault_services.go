@@ -64,11 +64,13 @@ func ListFaultServices() []*FaultService {
 		},
 		{
 			Name: "rest", start: startFaultREST, readReply: readHTTPReply, assumptions: []string{noUnrecordedWriter, noCache},
-			drawOperation: newOperationSource(encodeHTTP, restTemplates), reset: encodeAll(encodeHTTP, "DELETE /leases/1", "DELETE /leases/2"),
+			drawOperation: newOperationSource(encodeHTTP, restTemplates),
+			reset:         encodeAll(encodeHTTP, "DELETE /leases/1", "DELETE /leases/2"),
 		},
 		{
 			Name: "etcd", start: startFaultEtcd, readReply: readHTTPReply, assumptions: []string{noUnrecordedWriter},
-			drawOperation: newOperationSource(encodeEtcd, etcdTemplates), reset: encodeAll(encodeEtcd, `deleterange {"key":<k>,"range_end":<l>}`),
+			drawOperation: newOperationSource(encodeEtcd, etcdTemplates),
+			reset:         encodeAll(encodeEtcd, `deleterange {"key":<k>,"range_end":<l>}`),
 		},
 		{
 			Name: "device", start: startFaultDevice, readReply: readLineReply, assumptions: []string{noUnrecordedWriter},
@@ -76,7 +78,8 @@ func ListFaultServices() []*FaultService {
 		},
 		{
 			Name: "router", start: startFaultRouter, readReply: readPromptReply, assumptions: []string{noUnrecordedWriter},
-			drawOperation: newOperationSource(encodeLine, routerTemplates), setup: slices.Concat(greeting, encodeAll(encodeLine, "admin", "example")),
+			drawOperation: newOperationSource(encodeLine, routerTemplates),
+			setup:         slices.Concat(greeting, encodeAll(encodeLine, "admin", "example")),
 			reset: encodeAll(encodeLine, "configure terminal", "interface Gi0/1", "no mtu", "no description",
 				"interface Gi0/2", "no mtu", "no description", "end"),
 		},
@@ -182,7 +185,8 @@ func startFaultRouter(_ context.Context, s *service) (string, error) {
 
 func encodePostgres(statement string) command {
 	const lengthSize = 4
-	return command{request: fmt.Appendf(binary.BigEndian.AppendUint32([]byte{'Q'}, uint32(lengthSize+len(statement)+1)), "%s\x00", statement)}
+	return command{request: fmt.Appendf(binary.BigEndian.AppendUint32([]byte{'Q'}, uint32(lengthSize+len(statement)+1)), "%s\x00",
+		statement)}
 }
 
 func readPostgresReply(replies *bufio.Reader, _ []byte) (reply []byte, err error) {

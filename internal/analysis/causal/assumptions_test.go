@@ -16,7 +16,8 @@ func (s *scenario) requireAssumption(t *testing.T, name, phrase string) {
 	t.Helper()
 	edgeCount := 0
 	for _, edge := range listEdges(t, openIndex(t, s.Log, s.config)) {
-		if s.names[edge.From.Format(s.ListProcesses())] != "write" || s.names[edge.To.Format(s.ListProcesses())] != "read" || edge.Confidence == infer.Guess {
+		if s.names[edge.From.Format(s.ListProcesses())] != "write" || s.names[edge.To.Format(s.ListProcesses())] != "read" ||
+			edge.Confidence == infer.Guess {
 			continue
 		}
 		edgeCount++
@@ -119,7 +120,8 @@ func TestEdgeStatesOnlyTheAssumptionsOfItsEvidence(t *testing.T) {
 	p.addCommand("read", 20, 25, "GET k", encodeBulk("a"))
 	p.addCommand("third", 30, 35, "SET k b", okReply)
 	q.addCommand("overlapping", 31, 36, "SET k c", okReply)
-	for pair, expected := range map[[2]string]infer.Assumptions{{"first", "second"}: 0, {"second", "read"}: infer.NoCache, {"third", "overlapping"}: 0} {
+	for pair, expected := range map[[2]string]infer.Assumptions{{"first", "second"}: 0, {"second", "read"}: infer.NoCache,
+		{"third", "overlapping"}: 0} {
 		if actual := s.findEdge(t, pair[0], pair[1]).Evidence.Assumptions; actual != expected {
 			t.Errorf("edge %s assumes %q, expected %q", pair, actual, expected)
 		}

@@ -34,7 +34,7 @@ var regressionSeeds = map[string][]uint64{
 func convertHistory(history *ordercheck.History) (*eventtest.Log, map[string]*ordercheck.Call) {
 	const clockError = 200 * time.Microsecond
 	log, accesses, random := eventtest.NewLog(), map[string]*ordercheck.Call{}, rand.New(rand.NewPCG(history.Seed, 1))
-	hostCount, timeScale := 1+2*random.IntN(2), []time.Duration{1, 1, 1, 1000}[random.IntN(4)]
+	hostCount, timeScale := 1+2*random.IntN(2), []int64{1, 1, 1, 1000}[random.IntN(4)]
 	peer := "10.0.0.100:7000"
 	if history.Service == "router" {
 		peer = "10.0.0.100:23"
@@ -49,7 +49,7 @@ func convertHistory(history *ordercheck.History) (*eventtest.Log, map[string]*or
 		addAccess := func(simulated time.Duration, add func()) {
 			firstIndex := len(process.Events)
 			add()
-			setEventTimes(process.Events[firstIndex:], time.Second+simulated*timeScale+skew)
+			setEventTimes(process.Events[firstIndex:], time.Second+simulated*time.Duration(timeScale)+skew)
 		}
 		for index, call := range calls {
 			if !isConnected {

@@ -82,18 +82,21 @@ func (o *Orderer) listFamilies() *familyTable {
 		first := g.getFirst(index)
 		footprint := o.getFootprint(index)
 		own := getFamily(footprint)
-		if !own.hasData() || first.hasFlag(flagDescendants|flagOpaque) || footprint.Extent == protocol.ExtentComponent || strings.HasPrefix(own.namespace, protocol.SequenceNamespace+":") {
+		if !own.hasData() || first.hasFlag(flagDescendants|flagOpaque) || footprint.Extent == protocol.ExtentComponent ||
+			strings.HasPrefix(own.namespace, protocol.SequenceNamespace+":") {
 			continue
 		}
 		number, isKnown := table.numbers[own]
 		if !isKnown {
 			number = int32(len(table.families))
-			table.numbers[own], table.families, table.regions, table.written = number, append(table.families, own), append(table.regions, nil), append(table.written, nil)
+			table.numbers[own], table.families, table.regions, table.written = number, append(table.families, own),
+				append(table.regions, nil), append(table.written, nil)
 		}
 		if table.regions[number] = append(table.regions[number], index); g.regions[index].hasMutation {
 			table.written[number] = append(table.written[number], index)
 		}
-		if row := string(footprint.Key); !footprint.IsWide() && !bytes.HasPrefix(footprint.Field, []byte("(")) { // an ETag or a counter is equal by chance
+		if row := string(footprint.Key); !footprint.IsWide() &&
+			!bytes.HasPrefix(footprint.Field, []byte("(")) { // an ETag or a counter is equal by chance
 			if isPath(footprint) {
 				row = strings.TrimSuffix(path.Base(row), ".json")
 			}
@@ -103,8 +106,8 @@ func (o *Orderer) listFamilies() *familyTable {
 	return table
 }
 
-// coverAliases makes each mutation of a family a possible write of its aliases.
-func (o *Orderer) coverAliases(own *Address) {
+// addAliasOverlaps makes each mutation of a family a possible write of its aliases.
+func (o *Orderer) addAliasOverlaps(own *Address) {
 	table := o.listFamilies()
 	scores, isDivided := o.context.aliasScores[own.ComponentID]
 	if scores = maps.Clone(scores); !isDivided {
@@ -122,8 +125,8 @@ func (o *Orderer) coverAliases(own *Address) {
 		second, hasSecond := table.numbers[pair[1]]
 		// A family that nothing writes is derived from all the others already.
 		if scores[pair] > 0 && hasFirst && hasSecond && len(table.written[first]) > 0 && len(table.written[second]) > 0 {
-			o.group.addCover(table.regions[first], table.written[second], true)
-			o.group.addCover(table.regions[second], table.written[first], true)
+			o.group.addOverlap(table.regions[first], table.written[second], true)
+			o.group.addOverlap(table.regions[second], table.written[first], true)
 		}
 	}
 }
@@ -144,7 +147,8 @@ func (o *Orderer) scoreAliases(table *familyTable) map[familyPair]int {
 	for _, member := range members {
 		others, own := written[member.cellName], &g.regions[member.region]
 		for _, other := range others {
-			for index := own.start; other.family != member.family && len(others) <= maxAliasCount && index < min(own.end, own.start+maxComparedCount); index++ {
+			for index := own.start; other.family != member.family && len(others) <= maxAliasCount &&
+				index < min(own.end, own.start+maxComparedCount); index++ {
 				read := &g.operations[index]
 				write := o.findLastWrite(&g.regions[other.region], read)
 				if !read.Observed.isContent() || write == nil || !write.Installed.isContent() || member.isRowName(read.Observed) {
@@ -153,7 +157,8 @@ func (o *Orderer) scoreAliases(table *familyTable) map[familyPair]int {
 				// A whole document may have other members under another URL.
 				if ownWrite := o.findLastWrite(own, read); write.Installed == read.Observed && index == own.start {
 					scores[newFamilyPair(table.families[member.family], table.families[other.family])]++
-				} else if write.Installed != read.Observed && read.Field != 0 && isBefore(write, read) && (ownWrite == nil || isBefore(ownWrite, write)) {
+				} else if write.Installed != read.Observed && read.Field != 0 && isBefore(write, read) &&
+					(ownWrite == nil || isBefore(ownWrite, write)) {
 					scores[newFamilyPair(table.families[member.family], table.families[other.family])] -= differenceWeight
 				}
 			}
@@ -194,7 +199,8 @@ func (o *Orderer) hasEarlierDuplicate(write, observer *Operation) bool {
 	if g.firstWrites == nil {
 		g.firstWrites = map[fieldValue]*Operation{}
 		for rank := len(g.operations) - 1; rank >= 0; rank-- {
-			if other := &g.operations[g.getIndex(rank)]; other.changesValue() && other.Kind != protocol.KindCounter && other.Installed.isContent() {
+			if other := &g.operations[g.getIndex(rank)]; other.changesValue() && other.Kind != protocol.KindCounter &&
+				other.Installed.isContent() {
 				g.firstWrites[fieldValue{other.Field, other.Installed}] = other
 			}
 		}

@@ -76,11 +76,11 @@ func listValueAssumptions(from, to *Operation, address *Address, graded grade, h
 		return assumed
 	}
 	// An expiry leaves an absent key or restarts a counter, and so cannot produce other content.
-	isByContent := graded.basis == BasisUniqueValue && from.Kind != protocol.KindCounter && !to.hasFlag(flagZeroIsAbsent)
+	isByContent := graded.basis == BasisUniqueValue && from.Kind != protocol.KindCounter && !to.hasFinding(findingZeroIsAbsent)
 	const lockKinds = 1<<protocol.KindLock | 1<<protocol.KindUnlock
 	assumed = NoUnrecordedWriter | listTimeAssumptions(from, to, address)&NoCache
 	assumed.addIf(NoTrigger, address.HasHiddenSchema())
-	assumed.addIf(NoCache, address.Protocol != "" && (graded.basis == BasisObservedOrder || from.hasFlag(flagRecovered)))
+	assumed.addIf(NoCache, address.Protocol != "" && (graded.basis == BasisObservedOrder || from.hasFinding(findingRecovered)))
 	assumed.addIf(NoEarlierExpiry, address.hasExpiringKeys() && !isByContent)
 	assumed.addIf(TransactionalTable, address.Traits.HasAny(protocol.TraitUntransactedTables))
 	assumed.addIf(NoHiddenLock, address.isSQL() && lockKinds&(1<<from.Kind|1<<to.Kind) != 0)

@@ -29,7 +29,8 @@ func (o *Orderer) indexWrites() {
 		case operation.End == NoEnd:
 			h.uncertainWrites = append(h.uncertainWrites, index)
 			// A server may add members to a document, which only the reply would show.
-			h.entries[index].hasGuessedValue = operation.Field == 0 && operation.Installed.isContent() && o.context.getAddress(operation).HasDerivedState
+			h.entries[index].hasGuessedValue = operation.Field == 0 && operation.Installed.isContent() &&
+				o.context.getAddress(operation).HasDerivedState
 		default:
 			if operation.hasFlag(flagUncertain) { // it may have left the old value
 				operation.Installed = digestUnknown
@@ -73,7 +74,8 @@ func (o *Orderer) findCandidates(index int32, nextWrite int, ignoredFlags flags)
 		if scanCount > maxScanCount {
 			return candidates{count: tooManyWrites, overwrite: -1}
 		}
-		if position != index && !write.hasFlag(ignoredFlags) && matchDigests(write.Installed, operation.Observed) && !isBefore(operation, write) {
+		if position != index && !write.hasFlag(ignoredFlags) && matchDigests(write.Installed, operation.Observed) &&
+			!isBefore(operation, write) {
 			found.write, found.count = position, found.count+1
 		}
 	}
@@ -89,7 +91,8 @@ func (o *Orderer) findUniqueCandidate(index int32) candidates {
 	case o.history.entries[current.uniqueWrite].isExcluded:
 		return candidates{overwrite: -1}
 	default:
-		return candidates{write: current.uniqueWrite, count: 1, overwrite: -1, canBeInitial: !isBefore(&o.operations[o.history.writes[0]], &o.operations[index])}
+		return candidates{write: current.uniqueWrite, count: 1, overwrite: -1,
+			canBeInitial: !isBefore(&o.operations[o.history.writes[0]], &o.operations[index])}
 	}
 }
 
@@ -112,8 +115,9 @@ func (o *Orderer) isCandidate(write, index int32) bool {
 func (o *Orderer) findConflictingWrite(rejected *Operation) int32 {
 	h, found := &o.history, int32(sourceAmbiguous)
 	end := sort.Search(len(h.writes), func(position int) bool { return o.operations[h.writes[position]].Start > rejected.End+o.slack })
-	for position := end - 1; position >= 0 && h.prefixEnds[position]+o.slack >= rejected.Revision; position-- {
-		if write := &o.operations[h.writes[position]]; write.End+o.slack >= rejected.Revision && !isBefore(rejected, write) {
+	for position := end - 1; position >= 0 && h.prefixEnds[position]+o.slack >= rejected.getOperand(operandSnapshotTime); position-- {
+		if write := &o.operations[h.writes[position]]; write.End+o.slack >= rejected.getOperand(operandSnapshotTime) &&
+			!isBefore(rejected, write) {
 			if found >= 0 {
 				return sourceAmbiguous
 			}
@@ -124,7 +128,8 @@ func (o *Orderer) findConflictingWrite(rejected *Operation) int32 {
 		return sourceAmbiguous
 	}
 	sinceSnapshot := o.operations[found]
-	if sinceSnapshot.Start, sinceSnapshot.Connection = min(sinceSnapshot.Start, rejected.Revision), 0; o.hasCoverBetween(h.region, &sinceSnapshot, rejected) {
+	if sinceSnapshot.Start, sinceSnapshot.Connection = min(sinceSnapshot.Start, rejected.getOperand(operandSnapshotTime)),
+		0; o.hasOverlapBetween(h.region, &sinceSnapshot, rejected) {
 		return sourceAmbiguous
 	}
 	return found

@@ -49,16 +49,16 @@ func (o *Operation) ConvertTimes(clock *ClockCursor) {
 	placement := o.GetPlacement()
 	placement.convertTimes(clock)
 	o.Start, o.End, o.ClockError, o.Host = placement.Start, placement.End, placement.ClockError, clock.Host
-	if o.hasFlag(flagWriteConflict) {
-		o.Revision, _ = clock.ConvertTime(o.Revision)
+	if o.hasOperand(operandSnapshotTime) {
+		o.operand, _ = clock.ConvertTime(o.operand)
 	}
 }
 
 // ForgetObservation is for an operation that may have observed a write which its group lacks.
 func (o *Operation) ForgetObservation() {
 	if o.Observed = digestUnknown; o.Kind == protocol.KindRead {
-		if o.Installed = digestUnknown; o.hasFlag(flagLength) {
-			o.Revision, o.flags = 0, o.flags&^flagLength
+		if o.Installed = digestUnknown; o.hasOperand(operandLength) {
+			o.setOperand(operandNone, 0)
 		}
 	}
 }
@@ -108,8 +108,10 @@ func (s *Survey) ListFindings() []Findings {
 	findings := make([]Findings, len(s.context.Addresses))
 	for index, address := range s.context.Addresses {
 		for finding, isFound := range map[Findings]bool{
-			FindingStale: address.HasStaleReads || s.stale[address], FindingUnknownWriter: address.hasUnknownWriter || s.hasUnknownWriter[address.ComponentID],
-			FindingFed: address.isFed, FindingContested: len(s.contested) > 0 && s.addressCounts[address.Protocol] > 1, FindingChange: hasChange[address],
+			FindingStale: address.HasStaleReads || s.stale[address], FindingUnknownWriter: address.hasUnknownWriter ||
+				s.hasUnknownWriter[address.ComponentID],
+			FindingFed: address.isFed, FindingContested: len(s.contested) > 0 &&
+				s.addressCounts[address.Protocol] > 1, FindingChange: hasChange[address],
 		} {
 			if isFound {
 				findings[index] |= finding
@@ -171,7 +173,7 @@ func (d *DroppedValues) MarkRepeated(operations []Operation) {
 	hasUnknownValue := d.hasValue(&operations[0], digestUnknown)
 	for index := range operations {
 		if operation := &operations[index]; operation.Observed.isContent() {
-			operation.setFlag(flagRepeated, hasUnknownValue || d.hasValue(operation, operation.Observed))
+			operation.setFinding(findingRepeated, hasUnknownValue || d.hasValue(operation, operation.Observed))
 		}
 	}
 }
@@ -211,14 +213,17 @@ type actorField struct {
 func (c *Compactor) loadBounds(operations []Operation) {
 	c.bounds, c.isKept = c.bounds[:0], append(c.isKept[:0], make([]bool, len(operations))...)
 	firstClock := c.GetClock(operations[0].Process).HostClock
-	c.hasHosts = slices.ContainsFunc(operations, func(operation Operation) bool { return c.GetClock(operation.Process).HostClock != firstClock })
+	c.hasHosts = slices.ContainsFunc(operations, func(operation Operation) bool {
+		return c.GetClock(operation.Process).HostClock != firstClock
+	})
 	for index := range operations {
 		operation := &operations[index]
 		placement, slack := operation.GetPlacement(), int64(0)
 		if placement.convertTimes(c.GetClock(operation.Process)); c.hasHosts {
 			slack = int64(placement.ClockError)
 		}
-		c.bounds = append(c.bounds, operationBounds{placement.Start - slack, placement.End + slack, operation.Field, operation.Address, int32(index)})
+		c.bounds = append(c.bounds, operationBounds{placement.Start - slack, placement.End + slack, operation.Field, operation.Address,
+			int32(index)})
 	}
 	slices.SortFunc(c.bounds, func(first, second operationBounds) int {
 		switch {
@@ -230,7 +235,8 @@ func (c *Compactor) loadBounds(operations []Operation) {
 			return cmp.Compare(second.start, first.start)
 		default:
 			a, b := &operations[first.index], &operations[second.index]
-			return cmp.Or(cmp.Compare(second.end, first.end), cmp.Compare(b.Effect, a.Effect), cmp.Compare(b.Access, a.Access), cmp.Compare(b.Installed, a.Installed))
+			return cmp.Or(cmp.Compare(second.end, first.end), cmp.Compare(b.Effect, a.Effect), cmp.Compare(b.Access, a.Access),
+				cmp.Compare(b.Installed, a.Installed))
 		}
 	})
 }
@@ -277,15 +283,19 @@ func (c *Compactor) removeOperations(operations []Operation) []Operation {
 
 // isRegister reports whether an operation depends on no more than the state that the last mutation left.
 func (o *Operation) isRegister() bool {
-	return (o.hasPlainValues() || o.Kind == protocol.KindCounter && !o.hasFlag(flagWide|flagStoreRevision)) && !o.isSubscription() &&
-		!o.hasFlag(flagOpaque|flagAssumedLevel|flagAfterSnapshot|flagWriteConflict)
+	return (o.hasPlainValues() || o.Kind == protocol.KindCounter && !o.hasFlag(flagWide) && !o.hasOperand(operandStoreRevision)) &&
+		!o.isSubscription() &&
+		!o.hasFlag(flagOpaque|flagAfterSnapshot) && !o.hasOperand(operandPlacementIndex) && !o.hasOperand(operandSnapshotTime)
 }
 
 // CompactKey keeps, of each field, the last mutation that is settled and whatever does not end before it, except for a
 // settled read that its actor has repeated. It also keeps the read of the initial value, and the last start of an expiry.
 // isComplete is false if it keeps the whole history because that may matter, and hasDropped says that a mutation is gone.
 func (c *Compactor) CompactKey(operations []Operation) (kept []Operation, isComplete, hasDropped bool) {
-	if slices.ContainsFunc(operations, func(operation Operation) bool { return !operation.isRegister() || !c.IsCompactable[operation.Address] }) {
+	if slices.ContainsFunc(operations, func(operation Operation) bool {
+		return !operation.isRegister() ||
+			!c.IsCompactable[operation.Address]
+	}) {
 		return operations, false, false
 	}
 	if len(operations) == 1 {

@@ -12,7 +12,7 @@ import (
 // hasPlainValues reports whether the operation finds or leaves a state that can be compared with a read.
 func (o *Operation) hasPlainValues() bool {
 	const otherKinds = 1<<protocol.KindPush | 1<<protocol.KindPop | 1<<protocol.KindPublish | 1<<protocol.KindDeliver | 1<<protocol.KindCounter
-	return otherKinds&(1<<o.Kind) == 0 && !o.hasFlag(flagWide|flagStoreRevision)
+	return otherKinds&(1<<o.Kind) == 0 && !o.hasFlag(flagWide) && !o.hasOperand(operandStoreRevision)
 }
 
 // listChanges iterates over the operations that observed another state than the latest operation
@@ -28,7 +28,8 @@ func (o *Orderer) listChanges(operations []Operation, indexes []int32) iter.Seq2
 			}
 			var earlier *Operation
 			for _, other := range slices.Backward(indexes[max(position-maxScanCount, 0):position]) {
-				if candidate := &operations[other]; isBefore(candidate, observer) && (candidate.IsMutation() || candidate.Observed.isDefinite()) {
+				if candidate := &operations[other]; isBefore(candidate, observer) &&
+					(candidate.IsMutation() || candidate.Observed.isDefinite()) {
 					earlier = candidate
 					break
 				}
@@ -45,7 +46,8 @@ func (o *Orderer) listChanges(operations []Operation, indexes []int32) iter.Seq2
 			mayExplain := func(write *Operation) bool {
 				return !write.hasPlainValues() || matchDigests(write.Installed, observer.Observed)
 			}
-			if !o.hasMutationBetween(&writes.direct, earlier, observer, mayExplain) && !o.hasMutationBetween(&writes.indirect, earlier, observer, mayExplain) &&
+			if !o.hasMutationBetween(&writes.direct, earlier, observer, mayExplain) &&
+				!o.hasMutationBetween(&writes.indirect, earlier, observer, mayExplain) &&
 				!yield(earlier, observer) {
 				return
 			}
@@ -109,7 +111,8 @@ func (o *Orderer) classifyChanges(assumesLag bool) (found review) {
 		for index := current.start; index < current.end; index++ {
 			indexes = append(indexes, index)
 			// A value that a request only reported may have been stored by an earlier one that did not.
-			current.acceptsIndirect = current.acceptsIndirect || g.operations[index].hasFlag(flagIndirect) && !g.operations[index].isSpeculative()
+			current.acceptsIndirect = current.acceptsIndirect ||
+				g.operations[index].hasFlag(flagIndirect) && !g.operations[index].isSpeculative()
 		}
 		var uses valueUses
 		staleValue := digestUnknown
@@ -117,8 +120,9 @@ func (o *Orderer) classifyChanges(assumesLag bool) (found review) {
 			if current.hasMutation && o.isCacheable(observer) {
 				found.deviatingRequests[getRequestName(observer)] = true
 			}
-			if observer.hasFlag(flagListed) && !current.hasMutation || observer.hasFlag(flagContested) && o.context.getAddress(observer).isDevice() ||
-				o.hasCoverBetween(current, earlier, observer) {
+			if observer.hasFlag(flagListed) && !current.hasMutation ||
+				observer.hasFinding(findingContested) && o.context.getAddress(observer).isDevice() ||
+				o.hasOverlapBetween(current, earlier, observer) {
 				continue
 			}
 			if !earlier.IsMutation() && earlier.Observed == staleValue && uses.isWritten[observer.Observed] { // the copy has caught up
@@ -132,15 +136,18 @@ func (o *Orderer) classifyChanges(assumesLag bool) (found review) {
 			address := o.context.getAddress(observer)
 			if observer.Observed.isContent() {
 				found.changes = append(found.changes, &change{
-					Interval: Interval{earlier.Start, observer.End}, value: observer.Observed, address: address, isToken: observer.hasFlag(flagToken),
+					Interval: Interval{earlier.Start, observer.End}, value: observer.Observed, address: address,
+					isToken: observer.hasFlag(flagToken),
 				})
 			}
 			if uses.first == nil {
 				uses = findValueUses(g.getOperations(current))
 			}
 			if uses.isOverwritten(earlier, observer) && !address.isFed && assumesLag {
-				found.lacksReversion, found.staleKeys[observer.Key] = found.lacksReversion || !o.mayBeReverted(earlier, observer, &writes), true
-				if staleValue, found.staleRequests[getRequestName(observer)] = observer.Observed, true; !slices.Contains(found.stale, address) {
+				found.lacksReversion, found.staleKeys[observer.Key] = found.lacksReversion ||
+					!o.mayBeReverted(earlier, observer, &writes), true
+				if staleValue, found.staleRequests[getRequestName(observer)] = observer.Observed,
+					true; !slices.Contains(found.stale, address) {
 					found.stale = append(found.stale, address)
 				}
 				continue
@@ -148,7 +155,7 @@ func (o *Orderer) classifyChanges(assumesLag bool) (found review) {
 			current.acceptsIndirect, isChanged = true, true
 			// A server may store a written value in another form, as when it adds members to a document.
 			isTransformed := earlier.IsMutation() && observer.Observed.isContent() && observer.Field == 0
-			if !isTransformed && !o.hasCoverBetween(current, earlier, observer) {
+			if !isTransformed && !o.hasOverlapBetween(current, earlier, observer) {
 				if isDerived = true; observer.Observed.isContent() && (current.hasMutation || !address.HasDerivedState) {
 					found.foreignCount++
 				}

@@ -28,17 +28,17 @@ func gradeByTime(rule Rule, from, to *Operation) grade {
 	}
 }
 
-// gradeEdge decides the confidence and the assumptions of every edge of this package. It sets all of edge but its
+// gradeEdge decides the confidence and the assumptions of every edge between operations. It sets all of edge but its
 // ends and its label. It never raises the confidence that the rule has claimed.
 func (o *Orderer) gradeEdge(edge *Edge, from, to *Operation, claimed grade) {
 	// The End of a write without a reply comes from a value, and not from a recorded time.
-	isTimeOrdered := isBefore(from, to) && !from.hasFlag(flagRecovered)
+	isTimeOrdered := isBefore(from, to) && !from.hasFinding(findingRecovered)
 	graded := o.limitGrade(from, to, claimed)
 	edge.IsNearGap = graded.basis.restsOnValues() && graded.confidence > Guess && o.isNearGap(from, to, graded.confidence)
 	if edge.IsNearGap { // a lost write could explain the same values
 		graded.confidence = max(graded.confidence-1, gradeByTime(graded.rule, from, to).confidence)
 	}
-	if graded.basis == BasisDisjoint && from.hasFlag(flagRecovered) {
+	if graded.basis == BasisDisjoint && from.hasFinding(findingRecovered) {
 		graded.basis, graded.detail = BasisRecovered, 0
 	}
 	edge.Rule, edge.Basis, edge.Detail, edge.IsTimeOrdered = graded.rule, graded.basis, uint64(graded.detail), isTimeOrdered
@@ -60,11 +60,11 @@ func (o *Orderer) gradeEdge(edge *Edge, from, to *Operation, claimed grade) {
 
 // limitGrade applies the doubts about single operations and about their component, which the rules do not examine.
 func (o *Orderer) limitGrade(from, to *Operation, graded grade) grade {
-	hasDoubtfulValue := to.hasFlag(flagWeakObservation|flagAssumed) || o.context.getAddress(to).HasUnknownSession
+	hasDoubtfulValue := to.hasFinding(findingWeakObservation|findingAssumed) || o.context.getAddress(to).HasUnknownSession
 	switch {
 	case from.hasFlag(flagRelayed) || to.hasFlag(flagRelayed):
 		return grade{RuleTwoHops, Guess, BasisFeeder, 0}
-	case from.hasFlag(flagAssumed), hasDoubtfulValue && !isBefore(from, to):
+	case from.hasFinding(findingAssumed), hasDoubtfulValue && !isBefore(from, to):
 		graded.confidence = Guess
 	case from.Kind == protocol.KindUnlock && to.Kind == protocol.KindUnlock:
 		graded.confidence = Guess // two releases commute, so an edge between them serves only to imply others

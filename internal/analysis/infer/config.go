@@ -110,7 +110,8 @@ func (c *Config) validateEntries(document *tomlfile.Document) error {
 			return document.NewError(fmt.Sprint("veto.", index), "an empty veto would remove every inferred edge")
 		}
 		if veto.Rule != "" && !slices.Contains(ruleNames, strings.ToLower(veto.Rule)) {
-			return document.NewError(fmt.Sprint("veto.", index, ".rule"), "unknown rule %q: expected one of %s", veto.Rule, strings.Join(ruleNames[1:], ", "))
+			return document.NewError(fmt.Sprint("veto.", index, ".rule"), "unknown rule %q: expected one of %s", veto.Rule,
+				strings.Join(ruleNames[1:], ", "))
 		}
 	}
 	return cmp.Or(validateKeys(document, "trigger", c.Triggers), validateKeys(document, "cache", c.Caches))

@@ -15,11 +15,11 @@ func (o *Orderer) hashRegions(regions []int32) (hash uint64) {
 	for _, index := range regions {
 		current := &o.group.regions[index]
 		regionHash := current.hash + uint64(current.state) + uint64(max(current.awaitedCount, 0))
-		for _, sideIndex := range current.sides {
-			regionHash += o.group.sides[sideIndex^1].hash
+		for _, setIndex := range current.sets {
+			regionHash += o.group.regionSets[setIndex^1].hash
 		}
 		hash += mixBits(regionHash + uint64(index)<<32)
-		o.search.work += 1 + len(current.sides)/4
+		o.search.work += 1 + len(current.sets)/4
 	}
 	return hash
 }
@@ -62,8 +62,9 @@ func (o *Orderer) mayUnblock(unitIndex int32) bool {
 		for _, index := range s.getPending(unitIndex) {
 			operation, current := &g.operations[index], &g.regions[g.entries[index].region]
 			s.work++
-			if current.mark == s.mark && (current.needed == digestUnknown || operation.IsMutation() && matchDigests(operation.Installed, current.needed)) ||
-				operation.IsMutation() && o.mayUnblockCover(current, operation) {
+			if current.mark == s.mark && (current.needed == digestUnknown ||
+				operation.IsMutation() && matchDigests(operation.Installed, current.needed)) ||
+				operation.IsMutation() && o.mayUnblockOverlap(current, operation) {
 				return true
 			}
 		}
@@ -102,27 +103,27 @@ func (o *Orderer) markRegion(index int32, needed Digest) {
 		return
 	}
 	blocker.mark, blocker.needed, s.conflict = s.mark, needed, append(s.conflict, index)
-	for _, sideIndex := range blocker.sides {
-		o.group.sides[sideIndex^1].mark = s.mark
+	for _, setIndex := range blocker.sets {
+		o.group.regionSets[setIndex^1].mark = s.mark
 	}
 }
 
-// mayUnblockCover reports whether a mutation of current may leave what a marked region that it overlaps needs.
-func (o *Orderer) mayUnblockCover(current *region, mutation *Operation) bool {
+// mayUnblockOverlap reports whether a mutation of current may leave what a marked region that it overlaps needs.
+func (o *Orderer) mayUnblockOverlap(current *region, mutation *Operation) bool {
 	g := &o.group
-	return o.isCoverMarked(current) && slices.ContainsFunc(o.search.conflict, func(index int32) bool {
+	return o.isOverlapMarked(current) && slices.ContainsFunc(o.search.conflict, func(index int32) bool {
 		blocker := &g.regions[index]
-		return (blocker.acceptsIndirect || !mutation.isSpeculative()) && slices.ContainsFunc(blocker.sides, func(sideIndex int32) bool {
-			return slices.Contains(current.sides, sideIndex^1) && !g.sides[sideIndex^1].isPassive &&
-				matchDigests(g.getCoverValue(sideIndex^1, mutation, g.getFirst(index)), blocker.needed)
+		return (blocker.acceptsIndirect || !mutation.isSpeculative()) && slices.ContainsFunc(blocker.sets, func(setIndex int32) bool {
+			return slices.Contains(current.sets, setIndex^1) && !g.regionSets[setIndex^1].isPassive &&
+				matchDigests(g.getOverlapValue(setIndex^1, mutation, g.getFirst(index)), blocker.needed)
 		})
 	})
 }
 
-// isCoverMarked reports whether a region overlaps a marked one.
-func (o *Orderer) isCoverMarked(current *region) bool {
-	return slices.ContainsFunc(current.sides, func(sideIndex int32) bool {
-		return o.group.sides[sideIndex].mark == o.search.mark && !o.group.sides[sideIndex].isPassive
+// isOverlapMarked reports whether a region overlaps a marked one.
+func (o *Orderer) isOverlapMarked(current *region) bool {
+	return slices.ContainsFunc(current.sets, func(setIndex int32) bool {
+		return o.group.regionSets[setIndex].mark == o.search.mark && !o.group.regionSets[setIndex].isPassive
 	})
 }
 
@@ -132,9 +133,10 @@ func (o *Orderer) undoCulprit() bool {
 	isCulprit := func(position int) bool {
 		operation, current := &g.operations[s.order[position]], &g.regions[g.entries[s.order[position]].region]
 		if operation.IsMutation() {
-			return current.mark == s.mark || !operation.isSpeculative() && o.isCoverMarked(current)
+			return current.mark == s.mark || !operation.isSpeculative() && o.isOverlapMarked(current)
 		}
-		return current.mark == s.mark && operation.Observed.isDefinite() && operation.Observed != s.saved[position-len(s.order)+len(s.saved)].state
+		return current.mark == s.mark && operation.Observed.isDefinite() &&
+			operation.Observed != s.saved[position-len(s.order)+len(s.saved)].state
 	}
 	position := len(s.order)
 	for runIndex := len(s.runs) - 1; runIndex >= max(s.commonCount+len(s.undone)-maxBacktrackDistance, 0); runIndex-- {
@@ -149,7 +151,8 @@ func (o *Orderer) undoCulprit() bool {
 			}
 			refuted := &s.units[culprit.unit]
 			known := s.refutations[refuted.next]
-			s.refutations[refuted.next] = append(known[max(len(known)-maxRefutationCount+1, 0):], refutation{slices.Clone(s.conflict), o.hashRegions(s.conflict), culprit.count})
+			s.refutations[refuted.next] = append(known[max(len(known)-maxRefutationCount+1, 0):],
+				refutation{slices.Clone(s.conflict), o.hashRegions(s.conflict), culprit.count})
 			refuted.isRefuted = true
 			return true
 		}

@@ -78,7 +78,8 @@ type Address struct {
 // mayBeSameServer reports whether nothing shows that the addresses of two components reach different data.
 func mayBeSameServer(first, second *Address) bool {
 	differ := func(first, second string) bool { return first != "" && second != "" && first != second }
-	return first.ComponentID != second.ComponentID && first.Protocol != "" && first.Protocol == second.Protocol && !first.IsDeclared && !second.IsDeclared &&
+	return first.ComponentID != second.ComponentID && first.Protocol != "" && first.Protocol == second.Protocol && !first.IsDeclared &&
+		!second.IsDeclared &&
 		!differ(first.LocalHost, second.LocalHost) && !differ(first.Server.ID, second.Server.ID)
 }
 
@@ -131,13 +132,13 @@ func (c *Context) applyFindings(operation *Operation) {
 	}
 	if len(c.contested) > 0 && operation.Observed != digestUnknown {
 		_, isContested := c.contested[c.hashObservation(operation)]
-		operation.setFlag(flagContested, isContested)
+		operation.setFinding(findingContested, isContested)
 	}
 }
 
 // isPlainRead reports whether a cache or a replica can answer the operation. A write, also a refused one, finds the current state.
 func (o *Operation) isPlainRead() bool {
-	return o.Kind == protocol.KindRead && !o.hasFlag(flagRejected|flagBlocking|flagStoreRevision)
+	return o.Kind == protocol.KindRead && !o.hasFlag(flagRejected|flagBlocking) && !o.hasOperand(operandStoreRevision)
 }
 
 func (o *Operation) markStale() { o.setFlag(flagMayBeStale, o.isPlainRead()) }

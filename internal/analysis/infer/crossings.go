@@ -30,7 +30,7 @@ type blockMember struct {
 	index   int32
 }
 
-// crossingEmitter emits the edges of all covers of a group.
+// crossingEmitter emits the edges of all overlaps of a group.
 type crossingEmitter struct {
 	*Orderer
 	// lastEdges has the latest edge from one process to another.
@@ -42,25 +42,25 @@ type crossingEdge struct {
 	confidence Confidence
 }
 
-// emitCrossings emits the edges between regions. A cover has two crossings: the mutations of its
-// first side with all of its second, and the reads of its first side with the mutations of its second.
+// emitCrossings emits the edges between regions. An overlap has two crossings: the mutations of its
+// first set with all of its second, and the reads of its first set with the mutations of its second.
 func (o *Orderer) emitCrossings(order []int32) {
 	g := &o.group
-	if len(g.sides) == 0 {
+	if len(g.regionSets) == 0 {
 		return
 	}
-	emitter, crossings := crossingEmitter{o, map[[2]uint32]crossingEdge{}}, make([]crossing, len(g.sides))
+	emitter, crossings := crossingEmitter{o, map[[2]uint32]crossingEdge{}}, make([]crossing, len(g.regionSets))
 	for _, index := range order {
 		isMutation := g.operations[index].IsMutation()
-		for _, sideIndex := range g.regions[g.entries[index].region].getSides(&g.operations[index]) {
-			ofMutations, ofReads := &crossings[sideIndex&^1], &crossings[sideIndex|1]
-			switch isFirstSide := sideIndex&1 == 0; {
-			case isFirstSide && (!isMutation || g.sides[sideIndex].isPassive):
+		for _, setIndex := range g.regions[g.entries[index].region].getSets(&g.operations[index]) {
+			ofMutations, ofReads := &crossings[setIndex&^1], &crossings[setIndex|1]
+			switch isFirstSet := setIndex&1 == 0; {
+			case isFirstSet && (!isMutation || g.regionSets[setIndex].isPassive):
 				emitter.addOperation(ofReads, 0, index)
-			case isFirstSide:
+			case isFirstSet:
 				emitter.addOperation(ofMutations, 0, index)
 			default:
-				if g.sides[sideIndex^1].hasMutation {
+				if g.regionSets[setIndex^1].hasMutation {
 					emitter.addOperation(ofMutations, 1, index)
 				}
 				if isMutation {
@@ -88,7 +88,8 @@ func (e *crossingEmitter) addOperation(target *crossing, side, index int32) {
 	added, recent := blockMember{operation.Process, index}, target.current[max(len(target.current)-maxWindowSize, 0):]
 	for position := range recent {
 		// The earlier operation of the actor has the edges.
-		if other := &recent[position]; other.process == added.process && (isInProgramOrder(&operations[other.index], operation) || operations[other.index].Node == operation.Node) {
+		if other := &recent[position]; other.process == added.process &&
+			(isInProgramOrder(&operations[other.index], operation) || operations[other.index].Node == operation.Node) {
 			*other = added
 			return
 		}
@@ -114,7 +115,7 @@ func (e *crossingEmitter) addDetachedRead(target *crossing, side, index int32) {
 	target.detached, target.detachedSide = append(target.detached, index), side
 }
 
-// linkDetachedReads orders them before each mutation of the other side, up to the end of the first block of those.
+// linkDetachedReads orders them before each mutation of the other set, up to the end of the first block of those.
 func (e *crossingEmitter) linkDetachedReads(target *crossing, side int32, operation *Operation) {
 	if side == target.detachedSide {
 		target.detached, target.linkedCount = slices.Delete(target.detached, 0, target.linkedCount), 0
@@ -132,11 +133,11 @@ func (e *crossingEmitter) addCrossingEdge(from, to *Operation, rule Rule) {
 	}
 	graded := gradeByTime(rule, from, to)
 	switch {
-	case from.hasFlag(flagStoreRevision) && to.hasFlag(flagStoreRevision):
+	case from.hasOperand(operandStoreRevision) && to.hasOperand(operandStoreRevision):
 		if getRevisionRank(from) > getRevisionRank(to) {
 			return
 		} else if getRevisionRank(from) < getRevisionRank(to) && !from.hasFlag(flagMayBeStale) {
-			graded = grade{RuleRevision, Proven, BasisRevision, to.Revision}
+			graded = grade{RuleRevision, Proven, BasisRevision, to.getVersion()}
 		}
 	case from.hasFlag(flagOpaque) && from.hasFlag(flagIndirect), to.hasFlag(flagOpaque) && to.hasFlag(flagIndirect):
 		// The other component may pass a request on after it has replied.
@@ -154,7 +155,8 @@ func (e *crossingEmitter) addCrossingEdge(from, to *Operation, rule Rule) {
 	isOrSame := func(first, second *Operation) bool {
 		return isInProgramOrder(first, second) || isSameRequest(first, second)
 	}
-	if last, isKnown := e.lastEdges[pair]; isKnown && last.confidence >= graded.confidence && isOrSame(from, last.from) && isOrSame(last.to, to) {
+	if last, isKnown := e.lastEdges[pair]; isKnown && last.confidence >= graded.confidence && isOrSame(from, last.from) &&
+		isOrSame(last.to, to) {
 		return
 	}
 	e.lastEdges[pair] = crossingEdge{from, to, graded.confidence}

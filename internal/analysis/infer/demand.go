@@ -41,7 +41,8 @@ func (o *Orderer) indexValues() {
 		var queue *valueQueue
 		for index := current.start; index < current.end; index++ {
 			operation, analysis := &g.operations[index], &g.entries[index]
-			if analysis.source == sourceAmbiguous && operation.Observed.isDefinite() && !analysis.hasOtherFootprint() && !analysis.isExcluded && !operation.hasFlag(flagMayBeStale) {
+			if analysis.source == sourceAmbiguous && operation.Observed.isDefinite() && !analysis.hasOtherFootprint() &&
+				!analysis.isExcluded && !operation.hasFlag(flagMayBeStale) {
 				analysis.observedValue, queue = getQueue(operation.Observed)
 				queue.observers.keys = append(queue.observers.keys, sortKey{operation.End, index})
 			}
@@ -83,7 +84,8 @@ func (o *Orderer) isValueNeeded(current *region, state *register, index int32) b
 	if state.owner >= 0 {
 		number = g.entries[current.start+state.owner].installedValue
 	}
-	if number == 0 || number == current.unknownValue || state.owner == sourceUnknown || !g.operations[index].IsMutation() || matchDigests(g.operations[index].Installed, state.state) {
+	if number == 0 || number == current.unknownValue || state.owner == sourceUnknown || !g.operations[index].IsMutation() ||
+		matchDigests(g.operations[index].Installed, state.state) {
 		return false
 	}
 	observer := g.findPending(&s.values[number-1].observers, index)

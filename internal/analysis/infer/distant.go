@@ -35,17 +35,19 @@ type distantLinker struct {
 func (o *Orderer) OrderAcrossWindows(operations []Operation, division *Division) {
 	votes := o.context.levelVotes[o.context.getAddress(&operations[0]).ComponentID]
 	for index := 0; votes != (levelVotes{}) && index < len(operations); index++ {
-		if read := &operations[index]; read.hasFlag(flagAssumedLevel) {
+		if read := &operations[index]; read.hasOperand(operandPlacementIndex) {
 			o.settlePlacement(read, votes)
 		}
 	}
 	if o.setGroup(operations); operations[0].hasFlag(flagWide) || !division.isDistant(&operations[0], &operations[len(operations)-1]) {
 		return
 	}
-	linker := distantLinker{Orderer: o, division: division, byField: map[uint64][]int32{}, reads: map[uint64][]int32{}, pushes: map[Digest][]int32{}}
+	linker := distantLinker{Orderer: o, division: division, byField: map[uint64][]int32{}, reads: map[uint64][]int32{},
+		pushes: map[Digest][]int32{}}
 	o.startPass()
 	for index := range int32(len(operations)) {
-		if operation := &operations[index]; operation.Effect != 0 && operation.End != NoEnd && !operation.isSpeculative() && !operation.isSubscription() {
+		if operation := &operations[index]; operation.Effect != 0 && operation.End != NoEnd && !operation.isSpeculative() &&
+			!operation.isSubscription() {
 			linker.linkOperation(index)
 		}
 	}
@@ -62,7 +64,8 @@ func (l *distantLinker) linkOperation(index int32) {
 	source := l.findSource(l.mutations, operation)
 	if operation.Field != 0 {
 		source = l.findSource(l.byField[operation.Field], operation)
-		if whole := l.findSource(l.byField[0], operation); whole >= 0 && (source < 0 || isBefore(&l.operations[source], &l.operations[whole])) {
+		if whole := l.findSource(l.byField[0], operation); whole >= 0 &&
+			(source < 0 || isBefore(&l.operations[source], &l.operations[whole])) {
 			source = whole
 		}
 	}
@@ -71,14 +74,17 @@ func (l *distantLinker) linkOperation(index int32) {
 	}
 	reads := l.reads[operation.Field]
 	if !operation.IsMutation() {
-		reads = slices.DeleteFunc(reads[max(len(reads)-maxWindowSize, 0):], func(read int32) bool { return isInProgramOrder(&l.operations[read], operation) })
+		reads = slices.DeleteFunc(reads[max(len(reads)-maxWindowSize, 0):], func(read int32) bool {
+			return isInProgramOrder(&l.operations[read], operation)
+		})
 		l.reads[operation.Field] = append(reads, index)
 		return
 	}
 	for _, read := range reads {
 		l.addDistantEdge(read, index, RuleReadWrite)
 	}
-	l.mutations, l.byField[operation.Field], l.reads[operation.Field] = append(l.mutations, index), append(l.byField[operation.Field], index), reads[:0]
+	l.mutations, l.byField[operation.Field], l.reads[operation.Field] = append(l.mutations, index),
+		append(l.byField[operation.Field], index), reads[:0]
 }
 
 // findSource returns the latest of mutations that precedes observer, was not overwritten, and can have left what it observed. It returns -1 if there is none.
@@ -92,7 +98,8 @@ func (l *distantLinker) findSource(mutations []int32, observer *Operation) int32
 		if !isBefore(write, observer) {
 			continue
 		}
-		if write.Field != observer.Field || !write.hasPlainValues() || !observer.hasPlainValues() || matchDigests(write.getState(), observer.Observed) {
+		if write.Field != observer.Field || !write.hasPlainValues() || !observer.hasPlainValues() ||
+			matchDigests(write.getState(), observer.Observed) {
 			return index
 		}
 		if latest == nil {
@@ -108,7 +115,7 @@ func (l *distantLinker) addDistantEdge(from, to int32, rule Rule) {
 		return
 	}
 	graded := gradeByTime(rule, earlier, later)
-	if (earlier.flags|later.flags)&flagAssumedLevel != 0 || l.isCacheable(later) {
+	if earlier.hasOperand(operandPlacementIndex) || later.hasOperand(operandPlacementIndex) || l.isCacheable(later) {
 		graded = grade{rule, min(graded.confidence, Guess), BasisStaleRead, 0}
 	}
 	l.addEdgeTo(from, to, graded)

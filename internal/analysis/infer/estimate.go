@@ -51,7 +51,8 @@ type effectTally struct {
 func (t *effectTally) addRegion(operations []Operation) {
 	for index := range operations {
 		read := &operations[index]
-		if read.IsMutation() || !read.Observed.isDefinite() || !read.hasPlainValues() || read.End == NoEnd || read.hasFlag(flagMayBeStale|flagWaits) {
+		if read.IsMutation() || !read.Observed.isDefinite() || !read.hasPlainValues() || read.End == NoEnd ||
+			read.hasFlag(flagMayBeStale|flagWaits) {
 			continue
 		}
 		neighbors := operations[max(index-maxNeighborCount, 0):min(index+maxNeighborCount, len(operations))]
@@ -64,7 +65,8 @@ func (t *effectTally) addRegion(operations []Operation) {
 			if write.End < read.Start && (write.IsMutation() || write.Observed.isDefinite()) {
 				earlier = write
 			}
-			if earlier == nil || !write.IsMutation() || write.End < read.Start || write.End == NoEnd || write.hasFlag(flagWaits) || isSameConnection(write, read) ||
+			if earlier == nil || !write.IsMutation() || write.End < read.Start || write.End == NoEnd || write.hasFlag(flagWaits) ||
+				isSameConnection(write, read) ||
 				earlier.End >= write.Start || matchDigests(earlier.getState(), write.getState()) {
 				continue
 			}

@@ -16,15 +16,15 @@ func (o *Orderer) orderKeyEvents(current *region) {
 		if event.Kind == protocol.KindDeliver && o.context.getAddress(event).HasDerivedState {
 			o.orderTriggeredMessage(current, event)
 		}
-		if event.Kind == protocol.KindDeliver && event.Observed == digestAbsent && !event.hasFlag(flagLength) {
+		if event.Kind == protocol.KindDeliver && event.Observed == digestAbsent && !event.hasOperand(operandLength) {
 			o.orderDeletionEvent(current, event)
 		}
-		if event.Kind != protocol.KindDeliver || event.Observed != digestUnknown || event.Revision != 0 {
+		if event.Kind != protocol.KindDeliver || event.Observed != digestUnknown || event.getVersion() != 0 {
 			continue
 		}
 		cause := o.findLastWrite(current, event)
-		for _, sideIndex := range current.sides {
-			indexes := g.sides[sideIndex^1].mutations.direct.indexes
+		for _, setIndex := range current.sets {
+			indexes := g.regionSets[setIndex^1].mutations.direct.indexes
 			end := sort.Search(len(indexes), func(position int) bool { return g.operations[indexes[position]].Start > event.End })
 			if end > 0 && (cause == nil || g.operations[indexes[end-1]].Start > cause.Start) {
 				cause = &g.operations[indexes[end-1]]
@@ -43,20 +43,20 @@ func (o *Orderer) orderDeletionEvent(current *region, event *Operation) {
 	if g.deletes == nil {
 		g.deletes = map[int64][]*Operation{}
 		for index := range g.operations {
-			if mutation := &g.operations[index]; mutation.Kind == protocol.KindDelete && mutation.Revision != 0 {
-				g.deletes[mutation.Revision] = append(g.deletes[mutation.Revision], mutation)
+			if mutation := &g.operations[index]; mutation.Kind == protocol.KindDelete && mutation.getVersion() != 0 {
+				g.deletes[mutation.getVersion()] = append(g.deletes[mutation.getVersion()], mutation)
 			}
 		}
 	}
-	if deletes := g.deletes[event.Revision]; len(deletes) > 0 {
+	if deletes := g.deletes[event.getVersion()]; len(deletes) > 0 {
 		if index := slices.IndexFunc(deletes, func(mutation *Operation) bool { return mutation.hasFlag(flagWide) }); index >= 0 {
-			o.addEdge(deletes[index], event, grade{RuleRevision, Proven, BasisRevision, event.Revision})
+			o.addEdge(deletes[index], event, grade{RuleRevision, Proven, BasisRevision, event.getVersion()})
 		}
 		return
 	}
-	for _, sideIndex := range current.writtenSides {
-		o.hasMutationBetween(&g.sides[sideIndex^1].mutations.direct, nil, event, func(mutation *Operation) bool {
-			isCause := mutation.Revision == 0 && mutation.Installed == digestAbsent
+	for _, setIndex := range current.writtenSets {
+		o.hasMutationBetween(&g.regionSets[setIndex^1].mutations.direct, nil, event, func(mutation *Operation) bool {
+			isCause := mutation.getVersion() == 0 && mutation.Installed == digestAbsent
 			if isCause {
 				o.addEdge(mutation, event, grade{RuleMessage, Guess, BasisEstimate, getDistance(mutation.Start, event.End)})
 			}
@@ -68,12 +68,14 @@ func (o *Orderer) orderDeletionEvent(current *region, event *Operation) {
 // orderTriggeredMessage guesses that a message which no script published comes from a trigger of the latest write.
 func (o *Orderer) orderTriggeredMessage(channel *region, delivery *Operation) {
 	g := &o.group
-	if delivery.Revision != 0 && !delivery.hasFlag(flagLength) || slices.ContainsFunc(o.listEarlier(channel, delivery), func(other Operation) bool { return other.Kind == protocol.KindPublish }) {
+	if delivery.getVersion() != 0 && !delivery.hasOperand(operandLength) ||
+		slices.ContainsFunc(o.listEarlier(channel, delivery), func(other Operation) bool { return other.Kind == protocol.KindPublish }) {
 		return
 	}
 	end := sort.Search(len(g.operations), func(rank int) bool { return g.operations[g.getIndex(rank)].Start > delivery.End })
 	for rank := end - 1; rank >= max(end-maxScanCount, 0); rank-- {
-		if write := &g.operations[g.getIndex(rank)]; write.changesValue() && write.Kind != protocol.KindLock && write.Kind != protocol.KindUnlock {
+		if write := &g.operations[g.getIndex(rank)]; write.changesValue() && write.Kind != protocol.KindLock &&
+			write.Kind != protocol.KindUnlock {
 			o.addEdge(write, delivery, grade{RuleMessage, Guess, BasisUnknownSource, 0})
 			return
 		}

@@ -30,10 +30,13 @@ func (o *Orderer) orderExpiries() {
 		var lastExpiry *Operation
 		for index := 0; current != nil && len(current.expiries) > 0 && index < len(o.operations); index++ {
 			observer := &o.operations[index]
-			if !observer.mayBeAbsent(observer.Observed) && observer.Kind != protocol.KindCounter || h.entries[index].source != sourceUnknown {
+			if !observer.mayBeAbsent(observer.Observed) && observer.Kind != protocol.KindCounter ||
+				h.entries[index].source != sourceUnknown {
 				continue
 			}
-			end := sort.Search(len(current.expiries), func(position int) bool { return operations[current.expiries[position]].Start > observer.Start })
+			end := sort.Search(len(current.expiries), func(position int) bool {
+				return operations[current.expiries[position]].Start > observer.Start
+			})
 			expiry := &operations[current.expiries[max(end-1, 0)]]
 			if expiry.IsMutation() || !isBefore(expiry, observer) {
 				continue

@@ -69,11 +69,13 @@ func (c reachCache) addEdge(from actorName, fromStart int64, to actorName) bool 
 func (g *group) listTimedRequests(staleRequests map[requestName]bool, hasLag bool) (requests []timedRequest) {
 	for rank := range g.operations {
 		operation := &g.operations[g.getIndex(rank)]
-		if operation.Effect == 0 && operation.Kind != protocol.KindRead || operation.hasFlag(flagOpaque|flagRelayed|flagLogin) ||
+		if operation.Effect == 0 && operation.Kind != protocol.KindRead || operation.hasFlag(flagOpaque|flagRelayed) ||
+			operation.hasTrait(traitLogin) ||
 			operation.hasFlag(flagMayBeStale) && (hasLag || staleRequests[getRequestName(operation)]) {
 			continue
 		}
-		if len(requests) == 0 || !isSameRequest(requests[len(requests)-1].first, operation) || operation.Effect == 0 || requests[len(requests)-1].first.End == NoEnd != (operation.End == NoEnd) {
+		if len(requests) == 0 || !isSameRequest(requests[len(requests)-1].first, operation) || operation.Effect == 0 ||
+			requests[len(requests)-1].first.End == NoEnd != (operation.End == NoEnd) {
 			requests = append(requests, timedRequest{first: operation, last: operation})
 		}
 		current := &requests[len(requests)-1]
@@ -106,7 +108,8 @@ func (o *Orderer) emitTimeOrder(staleRequests map[requestName]bool, hasLag bool,
 	var writes, reads []timedRequest // those that may directly precede a later request
 	for _, current := range o.group.listTimedRequests(staleRequests, hasLag) {
 		to := current.first
-		for ; len(sources) > 0 && cmp.Or(cmp.Compare(sources[0].toStart, to.Start), cmp.Compare(sources[0].toRequest, to.getRequestKey())) <= 0; sources = sources[1:] {
+		for ; len(sources) > 0 && cmp.Or(cmp.Compare(sources[0].toStart, to.Start),
+			cmp.Compare(sources[0].toRequest, to.getRequestKey())) <= 0; sources = sources[1:] {
 			if sources[0].toRequest == to.getRequestKey() {
 				reached.addEdge(sources[0].fromActor, sources[0].fromStart, to.getActor())
 			}

@@ -16,7 +16,8 @@ import (
 func (s *Survey) PrepareChanges() bool {
 	for value, changes := range s.changes {
 		slices.SortFunc(changes, func(first, second *change) int {
-			return cmp.Or(cmp.Compare(first.End, second.End), cmp.Compare(first.Start, second.Start), cmp.Compare(first.address.ComponentID, second.address.ComponentID))
+			return cmp.Or(cmp.Compare(first.End, second.End), cmp.Compare(first.Start, second.Start),
+				cmp.Compare(first.address.ComponentID, second.address.ComponentID))
 		})
 		s.changes[value] = changes[:min(len(changes), maxScanCount)]
 	}
@@ -100,7 +101,8 @@ func (o *Orderer) relayCommands(operations []Operation) {
 	}
 	isRelayed := map[[2]uint64]bool{} // by the address of the feeder and the name
 	for _, command := range operations {
-		if isCommand(command) && len(targets[command.Field]) == 1 && command.Installed.isContent() && isObserved[observation{command.Field, command.Installed}] {
+		if isCommand(command) && len(targets[command.Field]) == 1 && command.Installed.isContent() &&
+			isObserved[observation{command.Field, command.Installed}] {
 			isRelayed[[2]uint64{uint64(command.Address), command.Field}] = true
 		}
 	}
@@ -109,10 +111,11 @@ func (o *Orderer) relayCommands(operations []Operation) {
 		case !isCommand(*command):
 		case isRelayed[[2]uint64{uint64(command.Address), command.Field}]:
 			target := &targets[command.Field][0]
-			if Digest(command.Revision) == digestAbsent {
+			if Digest(command.getOperand(operandSuggestedValue)) == digestAbsent {
 				command.Kind, command.Installed = protocol.KindRead, digestUnknown // the reply may decorate the value
 			}
-			command.Key, command.Field, command.Address, command.Revision, command.flags = target.Key, target.Field, target.Address, 0, flagRelayed
+			command.Key, command.Field, command.Address, command.attributes = target.Key, target.Field, target.Address,
+				attributes{flags: flagRelayed}
 		default:
 			command.Field, command.Installed = 0, digestUnknown
 		}

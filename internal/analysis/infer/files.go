@@ -24,8 +24,9 @@ const (
 // ConvertToShared returns o as an operation on the state that key names, with the same label.
 func (o *Operation) ConvertToShared(conflict FileConflict, key uint64) Operation {
 	converted := *o
-	converted.Key, converted.Field, converted.Revision = key, o.Key+o.Field-key, int64(conflict)
-	converted.flags &= flagBlocking | flagWaits | flagImmediate
+	converted.Key, converted.Field = key, o.Key+o.Field-key
+	converted.attributes = attributes{flags: o.flags & (flagBlocking | flagWaits | flagImmediate)}
+	converted.setOperand(operandFileConflict, int64(conflict))
 	return converted
 }
 
@@ -50,7 +51,7 @@ func (o *Orderer) OrderShared(operations []Operation, mayOverlap func(first, sec
 	})
 	o.group.operations = operations
 	emitter := crossingEmitter{Orderer: o, lastEdges: map[[2]uint32]crossingEdge{}}
-	if FileConflict(operations[0].Revision) == ConflictDirectory {
+	if FileConflict(operations[0].getOperand(operandFileConflict)) == ConflictDirectory {
 		var blocks crossing
 		for index := range operations {
 			side := int32(0)
@@ -81,7 +82,8 @@ func (o *Orderer) hasOverlappingLabels(operations []Operation, mayOverlap func(f
 	for index := range operations {
 		if operation := &operations[index]; !isSeen[operation.Field] {
 			added := o.context.GetFootprint(o.context.getLabel(operation))
-			if len(footprints) == maxWindowSize || slices.ContainsFunc(footprints, func(other *protocol.Operation) bool { return mayOverlap(other, added) }) {
+			if len(footprints) == maxWindowSize || slices.ContainsFunc(footprints,
+				func(other *protocol.Operation) bool { return mayOverlap(other, added) }) {
 				return true
 			}
 			isSeen[operation.Field], footprints = true, append(footprints, added)

@@ -25,7 +25,8 @@ func (o *Orderer) emitLinearization(order []int32) {
 			source := previous
 			if operation.hasFlag(flagMayBeStale) && o.history.entries[index].source != sourceUnknown && previous >= 0 &&
 				!matchDigests(o.operations[previous].Installed, operation.Observed) {
-				if missed, isReplaced := replacements[operation.Observed]; isReplaced && !o.history.entries[index].hasOtherFootprint() && !o.history.hasUnknownSource {
+				if missed, isReplaced := replacements[operation.Observed]; isReplaced && !o.history.entries[index].hasOtherFootprint() &&
+					!o.history.hasUnknownSource {
 					o.addEdge(operation, &o.operations[missed], grade{RuleStaleRead, Guess, BasisMissedWrite, 0})
 				}
 				if earlier, isWritten := lastWrites[operation.Observed]; isWritten {
@@ -86,7 +87,8 @@ func (o *Orderer) emitFallbackEdges(guessed []int32, mutation *Operation) []int3
 		switch earlier, source := &o.operations[index], o.history.entries[index].source; {
 		case isBefore(earlier, mutation):
 			o.addEdge(earlier, mutation, gradeByTime(selectRule(earlier, mutation), earlier, mutation))
-		case !earlier.IsMutation() && source >= 0 && o.isCurrentRead(index) && isBefore(&o.operations[source], mutation) && !matchDigests(earlier.Observed, mutation.Installed):
+		case !earlier.IsMutation() && source >= 0 && o.isCurrentRead(index) && isBefore(&o.operations[source], mutation) &&
+			!matchDigests(earlier.Observed, mutation.Installed):
 			o.addEdge(earlier, mutation, grade{RuleReadWrite, Likely, BasisReplacedValue, 0})
 		default:
 			return false
@@ -97,7 +99,8 @@ func (o *Orderer) emitFallbackEdges(guessed []int32, mutation *Operation) []int3
 
 // isCurrentRead reports whether the source of a read was the latest write when the read took effect.
 func (o *Orderer) isCurrentRead(read int32) bool {
-	return !o.history.entries[read].isPresumed() && !o.operations[read].hasFlag(flagMayBeStale|flagWriteConflict)
+	return !o.history.entries[read].isPresumed() && !o.operations[read].hasFlag(flagMayBeStale) &&
+		!o.operations[read].hasOperand(operandSnapshotTime)
 }
 
 func (o *Orderer) isProvenSource(write, observer int32) bool {
@@ -123,7 +126,7 @@ func (o *Orderer) gradeObservation(write, observer int32) grade {
 			return grade{rule, Guess, BasisStaleRead, 0}
 		}
 	case current.isPresumed():
-	case current.source == write && to.hasFlag(flagWriteConflict):
+	case current.source == write && to.hasOperand(operandSnapshotTime):
 		return grade{rule, Likely, BasisRejection, 0}
 	case current.source == write && current.isUnique:
 		return grade{rule, Likely, BasisUniqueValue, 0}
@@ -166,7 +169,7 @@ func (o *Orderer) isHeldUntil(lockIndex, releaseIndex, nextIndex int32) bool {
 
 // mayBeBroken reports whether a key that serves as a lock may have been removed before next, by anything but its release.
 func (o *Orderer) mayBeBroken(lock, release, next *Operation) bool {
-	if o.hasCoverBetween(o.history.region, lock, next) || o.hasUnansweredMatch(next, func(int32) bool { return true }) {
+	if o.hasOverlapBetween(o.history.region, lock, next) || o.hasUnansweredMatch(next, func(int32) bool { return true }) {
 		return true
 	}
 	earlier := o.listEarlier(o.history.region, next)

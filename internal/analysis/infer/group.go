@@ -11,9 +11,9 @@ import (
 type region struct {
 	// start and end delimit its operations in group.operations.
 	start, end int32
-	// sides are the sides of covers to which the region belongs.
-	// writtenSides are those whose other side has mutations. Only they matter to a read.
-	sides, writtenSides []int32
+	// sets are the indexes into group.regionSets of those to which the region belongs.
+	// writtenSets are those whose other set has mutations. Only they matter to a read.
+	sets, writtenSets []int32
 	// footprint is nil until getFootprint needs it.
 	footprint *protocol.Operation
 	// whole is the region of the whole key if this one is a field of it, or nil.
@@ -39,9 +39,9 @@ type group struct {
 	regions                 []region
 	// regionIndexes is the buffer of sortIntoRegions.
 	regionIndexes map[uint64]int32
-	// sides holds the two sides of each cover, at an even index and the next.
-	sides           []side
-	listedSideCount int
+	// regionSets holds the two sets of each overlap, at an even index and the next.
+	regionSets     []regionSet
+	listedSetCount int
 	// estimates replaces Operation.estimateEffect, unless it is empty.
 	estimates []int64
 
@@ -101,7 +101,7 @@ func (g *group) getIndex(rank int) int32 {
 // OrderKey orders the operations of one key of a component that needs no OrderComponent. It reorders the slice.
 func (o *Orderer) OrderKey(operations []Operation) {
 	o.divideGroup(operations)
-	o.coverFields()
+	o.addFieldOverlaps()
 	o.orderRegions()
 }
 
@@ -112,7 +112,7 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	}
 	o.relayCommands(operations)
 	releases := o.markWaits(operations)
-	own := o.coverComponent(operations, nil)
+	own := o.prepareComponent(operations, nil)
 	if own == nil {
 		return
 	}
@@ -125,8 +125,8 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	}
 	o.group.hasUnknownWriter = own.hasUnknownWriter || found.foreignCount > 0
 	if own.HasDerivedState {
-		o.coverDerivedRegions(found.derived)
-		o.coverAliases(own)
+		o.addDerivedOverlaps(found.derived)
+		o.addAliasOverlaps(own)
 	}
 	if own.hasResourcePaths() {
 		o.listResponses(&found)
@@ -141,9 +141,9 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 	hints.addEffects(operations, order)
 }
 
-// coverComponent divides operations into regions and adds their covers. It returns findOwnAddress.
+// prepareComponent divides operations into regions and adds their overlaps. It returns findOwnAddress.
 // If review is not nil, it receives the votes on the isolation level.
-func (o *Orderer) coverComponent(operations []Operation, review *PartReview) *Address {
+func (o *Orderer) prepareComponent(operations []Operation, review *PartReview) *Address {
 	o.divideGroup(operations)
 	own := o.findOwnAddress()
 	if own == nil {
@@ -155,7 +155,7 @@ func (o *Orderer) coverComponent(operations []Operation, review *PartReview) *Ad
 	case own.isDevice():
 		o.applySharedCandidate()
 	}
-	o.coverRegions(own)
+	o.addRegionOverlaps(own)
 	if (own.hasResourcePaths() || own.isDevice()) && o.kinds&(1<<protocol.KindDelete) != 0 {
 		o.weakenDefaultValues()
 	}
@@ -167,16 +167,16 @@ func (o *Orderer) coverComponent(operations []Operation, review *PartReview) *Ad
 	}
 	if o.correctPlacements(votes) {
 		o.divideGroup(operations)
-		o.coverRegions(own)
+		o.addRegionOverlaps(own)
 	}
 	return own
 }
 
-func (o *Orderer) coverRegions(own *Address) {
-	o.coverFields()
-	o.coverFootprints(own.HasDerivedState)
+func (o *Orderer) addRegionOverlaps(own *Address) {
+	o.addFieldOverlaps()
+	o.addFootprintOverlaps(own.HasDerivedState)
 	if o.context.ListRefuted != nil {
-		o.coverDeclaredTriggers()
+		o.addTriggerOverlaps()
 	}
 }
 
@@ -194,7 +194,7 @@ func (o *Orderer) divideGroup(operations []Operation) {
 	o.setGroup(operations)
 	g := &o.group
 	g.operations, g.entries, g.capacity = operations, g.entryBuffer.Resize(len(operations)), max(g.capacity, len(operations))
-	g.byStart, g.sides, g.listedSideCount, g.estimates = nil, g.sides[:0], 0, g.estimates[:0]
+	g.byStart, g.regionSets, g.listedSetCount, g.estimates = nil, g.regionSets[:0], 0, g.estimates[:0]
 	g.firstWrites, g.hasUnknownWriter = nil, len(operations) > 0 && o.context.getAddress(&operations[0]).hasUnknownWriter
 	g.subscriptions, g.deletes = nil, nil
 	g.regions = append(g.regions[:0], region{end: int32(len(operations))})
@@ -257,7 +257,7 @@ func (o *Orderer) selectRegion(index int) {
 // orderRegions returns the linearization, unless revisions made it needless.
 func (o *Orderer) orderRegions() []int32 {
 	g := &o.group
-	if g.listMutations(); len(g.sides) > 0 || g.hasHiddenSchema {
+	if g.listMutations(); len(g.regionSets) > 0 || g.hasHiddenSchema {
 		defer o.releaseEdges(o.holdEdges())
 	}
 	g.listExpiries()

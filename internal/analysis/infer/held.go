@@ -6,7 +6,7 @@ import (
 )
 
 // The fields of a key and the footprints that cover it repeat one another's edges. So the edges of a
-// group with covers are held, and only the strongest for each pair of requests and key is emitted.
+// group with overlaps are held, and only the strongest for each pair of requests and key is emitted.
 
 // heldEdge is what releaseEdges needs beside the Edge at the same index.
 type heldEdge struct {
@@ -62,9 +62,11 @@ func (o *Orderer) releaseEdges(batch []Edge) {
 	for _, sorted := range o.sortHeldEdges() {
 		edge, held := &o.edges[sorted.index], &g.held[sorted.index]
 		if g.hasHiddenSchema && held.isCertain {
-			g.edgeSources = append(g.edgeSources, edgeSource{newActorName(edge.From.Process, held.fromThread), edge.To.getRequestKey(), held.fromStart, held.toStart})
+			g.edgeSources = append(g.edgeSources, edgeSource{newActorName(edge.From.Process, held.fromThread), edge.To.getRequestKey(),
+				held.fromStart, held.toStart})
 		}
-		if previous == nil || edge.To.getRequestKey() != previous.To.getRequestKey() || edge.From.getRequestKey() != previous.From.getRequestKey() || held.key != previousKey {
+		if previous == nil || edge.To.getRequestKey() != previous.To.getRequestKey() ||
+			edge.From.getRequestKey() != previous.From.getRequestKey() || held.key != previousKey {
 			if len(batch) >= edgeBatchSize {
 				batch = o.EmitEdges(batch)[:0]
 			}
@@ -77,7 +79,7 @@ func (o *Orderer) releaseEdges(batch []Edge) {
 	o.edges, g.isHoldingEdges, g.held = batch, false, nil
 }
 
-// isStronger prefers, at equal confidence, the later edge. That is the one of a field, or of a region rather than a cover.
+// isStronger prefers, at equal confidence, the later edge. That is the one of a field, or of a region rather than an overlap.
 func isStronger(later, earlier *Edge) bool {
 	restsOnTime := func(edge *Edge) bool { return edge.Basis == BasisDisjoint || edge.Basis == BasisEstimate }
 	return later.Confidence > earlier.Confidence || later.Confidence == earlier.Confidence && (restsOnTime(earlier) || !restsOnTime(later))

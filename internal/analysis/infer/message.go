@@ -51,7 +51,8 @@ func (o *Orderer) matchMessages() {
 			continue // the linearization decides
 		case len(candidates) > 1:
 			graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
-		case operation.Kind == protocol.KindPop && !isBeforeOnHost(producer, operation) && !isBeforeOnHost(emptyQueues[operation.Host], operation):
+		case operation.Kind == protocol.KindPop && !isBeforeOnHost(producer, operation) &&
+			!isBeforeOnHost(emptyQueues[operation.Host], operation):
 			// The queue may have held an equal element from the start.
 			if graded.confidence = Likely; !isBefore(producer, operation) && !isAnyBefore(emptyQueues, operation) {
 				if graded = (grade{RuleMessage, Guess, BasisRepeatedValue, 0}); o.hasWaitedFor(operation, candidates[position]) {
@@ -60,7 +61,7 @@ func (o *Orderer) matchMessages() {
 			}
 		case hasUnknownProducer && !isBefore(producer, operation) && o.mayHaveEarlierProducer(operation):
 			graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
-		case hasUnknownProducer || operation.hasFlag(flagContested):
+		case hasUnknownProducer || operation.hasFinding(findingContested):
 			graded.confidence = Likely
 		}
 		o.addEdge(producer, operation, graded)
@@ -77,11 +78,12 @@ func (o *Orderer) matchMessages() {
 // hasWaitedFor reports whether a blocking pop was outstanding for most of its time before a push that found the queue empty.
 // That is no proof, since the pop may have emptied the queue at once, and got its reply late.
 func (o *Orderer) hasWaitedFor(pop *Operation, pushIndex int32) bool {
-	for pushIndex > 0 && isSameRequest(&o.operations[pushIndex-1], &o.operations[pushIndex]) && o.operations[pushIndex-1].Kind == protocol.KindPush {
+	for pushIndex > 0 && isSameRequest(&o.operations[pushIndex-1], &o.operations[pushIndex]) &&
+		o.operations[pushIndex-1].Kind == protocol.KindPush {
 		pushIndex--
 	}
 	push := &o.operations[pushIndex]
-	return pop.hasFlag(flagBlocking) && push.Revision <= 1 && isEarlier(pop, pop.Start+(pop.End-pop.Start)/2, push, push.Start)
+	return pop.hasFlag(flagBlocking) && push.getVersion() <= 1 && isEarlier(pop, pop.Start+(pop.End-pop.Start)/2, push, push.Start)
 }
 
 // subscriber is a process and the Key of a channel, or 0 for its patterns.
@@ -139,7 +141,7 @@ func (o *Orderer) selectPublish(delivery *Operation, publishes []int32, position
 // mayHaveEarlierProducer reports whether a mutation of unknown content, such as a rename, may precede a consumer.
 func (o *Orderer) mayHaveEarlierProducer(consumer *Operation) bool {
 	earlier := o.listEarlier(o.history.region, consumer)
-	return o.hasCoverBetween(o.history.region, nil, consumer) || slices.ContainsFunc(earlier, func(write Operation) bool {
+	return o.hasOverlapBetween(o.history.region, nil, consumer) || slices.ContainsFunc(earlier, func(write Operation) bool {
 		return write.changesValue() && write.Kind != protocol.KindPop && !write.Installed.isDefinite() && !isBefore(consumer, &write)
 	})
 }
@@ -149,7 +151,7 @@ func (o *Orderer) findEmptyQueues() map[uint16]*Operation {
 	firsts := map[uint16]*Operation{}
 	for index := range o.operations {
 		operation := &o.operations[index]
-		wasEmpty := operation.getState() == digestAbsent || operation.Kind == protocol.KindPush && operation.Revision == 1
+		wasEmpty := operation.getState() == digestAbsent || operation.Kind == protocol.KindPush && operation.getVersion() == 1
 		if wasEmpty && !operation.hasFlag(flagMayBeStale) && (firsts[operation.Host] == nil || operation.End < firsts[operation.Host].End) {
 			firsts[operation.Host] = operation
 		}
@@ -200,7 +202,7 @@ func (o *Orderer) listConsumers() []int32 {
 	return indexes
 }
 
-// replaceMessageByLength moves the element to Revision.
+// replaceMessageByLength makes the element of a push or pop its operand.
 func (o *Orderer) replaceMessageByLength(index int32) {
 	operation := &o.operations[index]
 	element := operation.Installed
@@ -208,17 +210,18 @@ func (o *Orderer) replaceMessageByLength(index int32) {
 	case protocol.KindPush:
 		o.history.isQueue = true
 		operation.Observed, operation.Installed = digestUnknown, digestExists
-		if operation.Revision > 0 {
-			operation.Observed, operation.Installed = digestLength(operation.Revision-1), digestLength(operation.Revision)
+		if operation.getVersion() > 0 {
+			operation.Observed, operation.Installed = digestLength(operation.getVersion()-1), digestLength(operation.getVersion())
 		}
+		operation.setOperand(operandElement, int64(element))
 	case protocol.KindPop:
 		o.history.isQueue = true
 		operation.Observed, operation.Installed = digestExists, digestUnknown
+		operation.setOperand(operandElement, int64(element))
 	case protocol.KindPublish:
 		operation.Installed = digestUnknown
 	default:
 	}
-	operation.Revision = int64(element)
 }
 
 func digestLength(length int64) Digest {

@@ -51,20 +51,21 @@ func (o *Orderer) hasMutationBetween(list *intervalList, earlier, later *Operati
 	end := sort.Search(len(list.indexes), func(position int) bool { return operations[list.indexes[position]].Start > later.End+o.slack })
 	for position := end - 1; position >= 0 && (earlier == nil || list.prefixEnds[position]+o.slack >= earlier.Start); position-- {
 		mutation := &operations[list.indexes[position]]
-		if end-position > maxScanCount || mutation != later && !isBefore(later, mutation) && (earlier == nil || !isBefore(mutation, earlier)) && mayExplain(mutation) {
+		if end-position > maxScanCount || mutation != later && !isBefore(later, mutation) &&
+			(earlier == nil || !isBefore(mutation, earlier)) && mayExplain(mutation) {
 			return true
 		}
 	}
 	return false
 }
 
-// getCoverValue returns what a mutation of another region, on the given side, may leave in the region of observer.
-func (g *group) getCoverValue(sideIndex int32, mutation, observer *Operation) Digest {
+// getOverlapValue returns what a mutation of another region, on the given set, may leave in the region of observer.
+func (g *group) getOverlapValue(setIndex int32, mutation, observer *Operation) Digest {
 	switch {
-	case g.sides[sideIndex^1].isPassive || mutation.isSpeculative():
+	case g.regionSets[setIndex^1].isPassive || mutation.isSpeculative():
 		return digestUnknown
 	case (mutation.Field == observer.Field || mutation.Field == 0) && mutation.Installed == digestAbsent:
-		if observer.hasFlag(flagZeroIsAbsent) {
+		if observer.hasFinding(findingZeroIsAbsent) {
 			return digestZero
 		}
 		return digestAbsent
@@ -84,11 +85,13 @@ func (g *group) isStatedBy(current *region, mutation *Operation) bool {
 	operations := g.getOperations(current)
 	position := sort.Search(len(operations), func(position int) bool {
 		other := &operations[position]
-		return cmp.Or(cmp.Compare(other.Start, mutation.Start), cmp.Compare(other.Process, mutation.Process), cmp.Compare(other.Request, mutation.Request)) >= 0
+		return cmp.Or(cmp.Compare(other.Start, mutation.Start), cmp.Compare(other.Process, mutation.Process),
+			cmp.Compare(other.Request, mutation.Request)) >= 0
 	})
 	for ; position < len(operations) && isSameRequest(&operations[position], mutation); position++ {
 		own := &operations[position]
-		isReplaced := own.Effect < mutation.Effect && !mutation.isSpeculative() && mutation.Installed != own.Installed && (own.Key != mutation.Key || mutation.Installed == digestAbsent)
+		isReplaced := own.Effect < mutation.Effect && !mutation.isSpeculative() && mutation.Installed != own.Installed &&
+			(own.Key != mutation.Key || mutation.Installed == digestAbsent)
 		if own.IsMutation() && !own.isSpeculative() && !isReplaced {
 			return true
 		}
@@ -96,12 +99,13 @@ func (g *group) isStatedBy(current *region, mutation *Operation) bool {
 	return false
 }
 
-// hasCoverBetween reports whether a mutation of another region can have produced, after earlier, what observer found.
-func (o *Orderer) hasCoverBetween(current *region, earlier, observer *Operation) bool {
-	for _, sideIndex := range current.writtenSides {
-		mutations := &o.group.sides[sideIndex^1].mutations
+// hasOverlapBetween reports whether a mutation of another region can have produced, after earlier, what observer found.
+func (o *Orderer) hasOverlapBetween(current *region, earlier, observer *Operation) bool {
+	for _, setIndex := range current.writtenSets {
+		mutations := &o.group.regionSets[setIndex^1].mutations
 		mayExplain := func(mutation *Operation) bool {
-			return matchDigests(o.group.getCoverValue(sideIndex^1, mutation, observer), observer.Observed) && !o.group.isStatedBy(current, mutation)
+			return matchDigests(o.group.getOverlapValue(setIndex^1, mutation, observer), observer.Observed) &&
+				!o.group.isStatedBy(current, mutation)
 		}
 		if o.hasMutationBetween(&mutations.direct, earlier, observer, mayExplain) ||
 			current.acceptsIndirect && o.hasMutationBetween(&mutations.indirect, earlier, observer, mayExplain) {
@@ -119,17 +123,17 @@ func (o *Orderer) hasCascadeRival(index int32) bool {
 		return false
 	}
 	earlier := cmp.Or(o.getOverwrite(index), &o.operations[o.history.writes[0]])
-	return slices.ContainsFunc(current.writtenSides, func(sideIndex int32) bool {
-		return o.hasMutationBetween(&o.group.sides[sideIndex^1].mutations.indirect, earlier, observer, func(mutation *Operation) bool {
+	return slices.ContainsFunc(current.writtenSets, func(setIndex int32) bool {
+		return o.hasMutationBetween(&o.group.regionSets[setIndex^1].mutations.indirect, earlier, observer, func(mutation *Operation) bool {
 			return mutation.hasFlag(flagWide) && !isSameRequest(mutation, observer) && !o.group.isStatedBy(current, mutation)
 		})
 	})
 }
 
-// hasCoverMutation reports whether a mutation of another region may change the current one.
-func (o *Orderer) hasCoverMutation() bool {
-	return slices.ContainsFunc(o.history.sides, func(sideIndex int32) bool {
-		mutations := &o.group.sides[sideIndex^1].mutations
+// hasOverlapMutation reports whether a mutation of another region may change the current one.
+func (o *Orderer) hasOverlapMutation() bool {
+	return slices.ContainsFunc(o.history.sets, func(setIndex int32) bool {
+		mutations := &o.group.regionSets[setIndex^1].mutations
 		return len(mutations.direct.indexes) > 0 || o.history.acceptsIndirect && len(mutations.indirect.indexes) > 0
 	})
 }
@@ -137,15 +141,16 @@ func (o *Orderer) hasCoverMutation() bool {
 // hasForeignWriter reports whether a request that does not write the current region itself may have stored a value in it.
 func (o *Orderer) hasForeignWriter() bool {
 	current := o.history.region
-	if !o.hasCoverMutation() {
+	if !o.hasOverlapMutation() {
 		return false
 	}
 	isForeign := func(index int32) bool {
 		mutation := &o.group.operations[index]
 		return mutation.Installed != digestAbsent && !o.group.isStatedBy(current, mutation)
 	}
-	return slices.ContainsFunc(current.sides, func(sideIndex int32) bool {
-		mutations := &o.group.sides[sideIndex^1].mutations
-		return slices.ContainsFunc(mutations.direct.indexes, isForeign) || current.acceptsIndirect && slices.ContainsFunc(mutations.indirect.indexes, isForeign)
+	return slices.ContainsFunc(current.sets, func(setIndex int32) bool {
+		mutations := &o.group.regionSets[setIndex^1].mutations
+		return slices.ContainsFunc(mutations.direct.indexes, isForeign) ||
+			current.acceptsIndirect && slices.ContainsFunc(mutations.indirect.indexes, isForeign)
 	})
 }

@@ -88,7 +88,8 @@ func (o *Orderer) setGroup(operations []Operation) {
 		if o.context.hasFindings || o.context.ListRefuted != nil {
 			o.context.applyFindings(operation)
 		}
-		isSorted = isSorted && (index == 0 || operations[index-1].Start < operation.Start || compareStarts(&operations[index-1], operation) <= 0)
+		isSorted = isSorted && (index == 0 || operations[index-1].Start < operation.Start ||
+			compareStarts(&operations[index-1], operation) <= 0)
 		if maxError = max(maxError, operation.ClockError); operation.Host != operations[0].Host || o.slack > 0 {
 			o.slack = 2*int64(maxError) + 1
 		}
@@ -105,7 +106,8 @@ func (o *Orderer) addEdge(from, to *Operation, graded grade) { o.addLabeledEdge(
 func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	isImplied := isInProgramOrder(from, to) && graded.rule != RuleCachedCopy
 	isNotification := from.Effect == 0 && graded.basis != BasisToken
-	if graded.confidence == 0 || isNotification || isSameRequest(from, to) || isImplied || isBefore(to, from) && graded.rule != RuleStaleRead {
+	if graded.confidence == 0 || isNotification || isSameRequest(from, to) || isImplied ||
+		isBefore(to, from) && graded.rule != RuleStaleRead {
 		return
 	}
 	if !o.Part.ownsEdge(from, to) || to.hasFlag(flagAfterSnapshot) && graded.rule != RuleTiming {
@@ -172,7 +174,8 @@ func (o *Orderer) startPass() { o.epoch++ }
 func (o *Orderer) addEdgeTo(mutation, observer int32, graded grade) {
 	target := &o.operations[observer]
 	last := &o.processes[target.Process].lastEdge
-	if last.epoch != o.epoch || last.mutation != mutation || last.confidence < graded.confidence || !isInProgramOrder(&o.operations[last.operation], target) {
+	if last.epoch != o.epoch || last.mutation != mutation || last.confidence < graded.confidence ||
+		!isInProgramOrder(&o.operations[last.operation], target) {
 		*last = lastEdge{o.epoch, mutation, observer, graded.confidence}
 		o.addEdge(&o.operations[mutation], target, graded)
 	}
@@ -182,7 +185,8 @@ func (o *Orderer) addEdgeTo(mutation, observer int32, graded grade) {
 func (o *Orderer) addEdgeFrom(read, mutation int32, graded grade) {
 	source := &o.operations[read]
 	last := &o.processes[source.Process].lastEdge
-	if last.epoch != o.epoch || last.mutation != mutation || last.confidence < graded.confidence || !isInProgramOrder(source, &o.operations[last.operation]) {
+	if last.epoch != o.epoch || last.mutation != mutation || last.confidence < graded.confidence ||
+		!isInProgramOrder(source, &o.operations[last.operation]) {
 		*last = lastEdge{o.epoch, mutation, read, graded.confidence}
 		o.addEdge(source, &o.operations[mutation], graded)
 	}

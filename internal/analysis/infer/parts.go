@@ -58,7 +58,8 @@ func (s *ComponentSample) AddOperation(operation *Operation, partSize int) {
 		s.minHost = operation.Host
 	}
 	s.operationCount++
-	s.minHost, s.maxHost, s.maxClockError = min(s.minHost, operation.Host), max(s.maxHost, operation.Host), max(s.maxClockError, operation.ClockError)
+	s.minHost, s.maxHost, s.maxClockError = min(s.minHost, operation.Host), max(s.maxHost, operation.Host),
+		max(s.maxClockError, operation.ClockError)
 	if operation.hasFlag(flagWide | flagOpaque) {
 		s.wideCount++
 	}
@@ -72,8 +73,10 @@ func (s *ComponentSample) AddSample(other *ComponentSample) {
 	if s.operationCount == 0 {
 		*s = *other
 	} else if other.operationCount > 0 {
-		s.operationCount, s.wideCount, s.operations = s.operationCount+other.operationCount, s.wideCount+other.wideCount, append(s.operations, other.operations...)
-		s.minHost, s.maxHost, s.maxClockError = min(s.minHost, other.minHost), max(s.maxHost, other.maxHost), max(s.maxClockError, other.maxClockError)
+		s.operationCount, s.wideCount, s.operations = s.operationCount+other.operationCount, s.wideCount+other.wideCount,
+			append(s.operations, other.operations...)
+		s.minHost, s.maxHost, s.maxClockError = min(s.minHost, other.minHost), max(s.maxHost, other.maxHost),
+			max(s.maxClockError, other.maxClockError)
 	}
 }
 
@@ -92,13 +95,15 @@ func (c *Context) DivideComponent(componentID uint64, sample *ComponentSample, p
 	isFed, hasDerivedState, hasManyBatches := false, false, false
 	for _, address := range c.Addresses {
 		if address.ComponentID == componentID {
-			isFed, hasDerivedState, hasManyBatches = isFed || address.isFed, hasDerivedState || address.HasDerivedState, hasManyBatches || address.HasManyBatches
+			isFed, hasDerivedState, hasManyBatches = isFed || address.isFed, hasDerivedState || address.HasDerivedState, hasManyBatches ||
+				address.HasManyBatches
 		}
 	}
 	isMeasured := !division.hasSeveralHosts || sample.maxClockError != UnknownError
 	switch partCount := min(sample.operationCount/partSize, maxPartCount); {
 	case partCount < minPartCount, isFed && partCount < minFedPartCount:
-	case !hasDerivedState && !isFed && sample.wideCount*partCount*operationsPerCopy <= sample.operationCount && (!hasManyBatches || !isMeasured):
+	case !hasDerivedState && !isFed && sample.wideCount*partCount*operationsPerCopy <= sample.operationCount &&
+		(!hasManyBatches || !isMeasured):
 		division.Parts = append(division.Parts, slices.Repeat([]Part{{isLaterShard: true}}, partCount-1)...)
 	case !division.hasSeveralHosts:
 		division.Parts = listWindows(sample.operations, partCount, 0)
@@ -110,7 +115,7 @@ func (c *Context) DivideComponent(componentID uint64, sample *ComponentSample, p
 
 func listWindows(samples []Operation, partCount int, clockError int64) []Part {
 	samples = slices.DeleteFunc(samples, func(sample Operation) bool {
-		return sample.Effect == 0 || sample.End == NoEnd || sample.hasFlag(flagAssumedLevel|flagAfterSnapshot)
+		return sample.Effect == 0 || sample.End == NoEnd || sample.hasFlag(flagAfterSnapshot) || sample.hasOperand(operandPlacementIndex)
 	})
 	slices.SortFunc(samples, func(first, second Operation) int { return compareStarts(&first, &second) })
 	allTime := Interval{math.MinInt64, math.MaxInt64}
@@ -118,11 +123,14 @@ func listWindows(samples []Operation, partCount int, clockError int64) []Part {
 	stride := max(len(samples)/partCount, marginSampleCount)
 	for position := stride; position+stride <= len(samples); position += stride {
 		candidates, last := samples[position:][:marginSampleCount], &windows[len(windows)-1]
-		barrier := slices.MinFunc(candidates, func(first, second Operation) int { return cmp.Compare(first.End-first.Start, second.End-second.Start) })
+		barrier := slices.MinFunc(candidates, func(first, second Operation) int {
+			return cmp.Compare(first.End-first.Start, second.End-second.Start)
+		})
 		margin := candidates[marginSampleCount-1].Start - candidates[0].Start + 4*clockError + 1
 		if start := barrier.End + 2*clockError + 1; barrier.Start-margin > last.core.Start {
 			last.core.End, last.extent.End, last.nextBarrier = start, start+margin, &barrier
-			windows = append(windows, Part{isWindow: true, core: Interval{start, allTime.End}, extent: Interval{barrier.Start - margin, allTime.End}, barrier: &barrier})
+			windows = append(windows, Part{isWindow: true, core: Interval{start, allTime.End},
+				extent: Interval{barrier.Start - margin, allTime.End}, barrier: &barrier})
 		}
 	}
 	return windows
@@ -161,8 +169,8 @@ func (d *Division) getEffectBounds(operation *Operation) Interval {
 	if operation.End == NoEnd {
 		bounds.End = operation.Start + lateEffectHorizon
 	}
-	if operation.hasFlag(flagAssumedLevel) {
-		other := d.context.GetPlacement(operation.Process, operation.Revision)
+	if operation.hasOperand(operandPlacementIndex) {
+		other := d.context.GetPlacement(operation.Process, operation.getOperand(operandPlacementIndex))
 		bounds = Interval{min(bounds.Start, other.Start), max(bounds.End, min(other.End, other.Start+lateEffectHorizon))}
 	}
 	if d.hasSeveralHosts {
@@ -184,7 +192,8 @@ type PartReview struct {
 
 // NewPartReview returns a PartReview without findings.
 func NewPartReview() *PartReview {
-	return &PartReview{changedRegions: map[uint64]bool{}, hasUnknownWriter: map[uint64]bool{}, levelVotes: map[uint64]levelVotes{}, aliasScores: map[uint64]map[familyPair]int{}}
+	return &PartReview{changedRegions: map[uint64]bool{}, hasUnknownWriter: map[uint64]bool{}, levelVotes: map[uint64]levelVotes{},
+		aliasScores: map[uint64]map[familyPair]int{}}
 }
 
 func (r *PartReview) addLevelVotes(own *Address, votes levelVotes) {
@@ -198,7 +207,7 @@ func (r *PartReview) addLevelVotes(own *Address, votes levelVotes) {
 func (o *Orderer) ReviewPart(operations []Operation, review *PartReview) {
 	o.Part = Part{isWindow: true} // its core is empty
 	o.relayCommands(operations)
-	own := o.coverComponent(operations, review)
+	own := o.prepareComponent(operations, review)
 	if own == nil {
 		return
 	}
@@ -256,7 +265,7 @@ func (o *Orderer) emitBarriers(operations []Operation) {
 			return
 		}
 		graded := gradeByTime(RuleTiming, from, to)
-		if operation.hasFlag(flagAssumedLevel) || operation == to && to.hasFlag(flagAfterSnapshot) {
+		if operation.hasOperand(operandPlacementIndex) || operation == to && to.hasFlag(flagAfterSnapshot) {
 			graded.confidence = Guess
 		} else if other == nil || operation.End < other.End == (operation == to) {
 			linked[actor] = operation

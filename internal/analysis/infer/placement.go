@@ -28,7 +28,7 @@ func (o *Operation) setPlacement(placement Placement) {
 
 // SetOtherPlacement says that the read belongs at Context.GetPlacement(o.Process, index) if the assumed isolation level is wrong.
 func (o *Operation) SetOtherPlacement(index int) {
-	o.Revision, o.flags = int64(index), o.flags&^flagLength|flagAssumedLevel
+	o.setOperand(operandPlacementIndex, int64(index))
 }
 
 // placedRead is a read at both of its placements.
@@ -39,7 +39,7 @@ type placedRead struct {
 	isSnapshotAssumed       bool
 }
 
-// forEachPlacedRead visits the reads that have flagAssumedLevel.
+// forEachPlacedRead visits the reads that have operandPlacementIndex.
 func (o *Orderer) forEachPlacedRead(visit func(*placedRead)) {
 	g := &o.group
 	var read placedRead
@@ -47,11 +47,11 @@ func (o *Orderer) forEachPlacedRead(visit func(*placedRead)) {
 		current := &g.regions[regionIndex]
 		for index := current.start; index < current.end; index++ {
 			assumed := &g.operations[index]
-			if !assumed.hasFlag(flagAssumedLevel) {
+			if !assumed.hasOperand(operandPlacementIndex) {
 				continue
 			}
 			read = placedRead{region: current, assumed: assumed, atSnapshot: *assumed, atStatement: *assumed}
-			other := o.context.GetPlacement(assumed.Process, assumed.Revision)
+			other := o.context.GetPlacement(assumed.Process, assumed.getOperand(operandPlacementIndex))
 			if read.isSnapshotAssumed = assumed.Effect < other.Effect; read.isSnapshotAssumed {
 				read.atStatement.setPlacement(other)
 			} else {
@@ -89,13 +89,16 @@ func (o *Orderer) isRefutedAt(current *region, read *Operation) bool {
 	for position := range slices.Backward(earlier) {
 		known := &earlier[position]
 		// The read of a snapshot's own request has the same effect as the later ones.
-		isKnown := (isBefore(known, read) || isSameRequest(known, read)) && !known.hasFlag(flagAssumedLevel|flagMayBeStale) && known.getState().isDefinite()
+		isKnown := (isBefore(known, read) || isSameRequest(known, read)) && !known.hasFlag(flagMayBeStale) &&
+			!known.hasOperand(operandPlacementIndex) && known.getState().isDefinite()
 		if !isKnown {
 			continue
 		}
-		return !matchDigests(known.getState(), read.Observed) && !o.hasCoverBetween(current, known, read) && !slices.ContainsFunc(earlier, func(write Operation) bool {
-			return write.changesValue() && matchDigests(write.getState(), read.Observed) && !isBefore(&write, known) && !isBefore(read, &write)
-		})
+		return !matchDigests(known.getState(), read.Observed) && !o.hasOverlapBetween(current, known, read) &&
+			!slices.ContainsFunc(earlier, func(write Operation) bool {
+				return write.changesValue() && matchDigests(write.getState(), read.Observed) && !isBefore(&write, known) &&
+					!isBefore(read, &write)
+			})
 	}
 	return false
 }
@@ -134,9 +137,9 @@ func (o *Orderer) correctPlacements(votes levelVotes) bool {
 
 func (o *Orderer) settlePlacement(read *Operation, votes levelVotes) {
 	if votes.againstAssumed > votes.againstOther {
-		read.setPlacement(o.context.GetPlacement(read.Process, read.Revision))
+		read.setPlacement(o.context.GetPlacement(read.Process, read.getOperand(operandPlacementIndex)))
 	}
-	read.Revision, read.flags = 0, read.flags&^flagAssumedLevel
+	read.setOperand(operandNone, 0)
 }
 
 // withdrawAssumption makes a guess of the order between a read and the writes that lie between its placements.
@@ -144,7 +147,7 @@ func (o *Orderer) withdrawAssumption(read *placedRead) {
 	write, observed := o.findWriteBetween(read), read.assumed.Observed
 	switch {
 	case read.isSnapshotAssumed:
-		read.assumed.setFlag(flagWeakObservation, true)
+		read.assumed.setFinding(findingWeakObservation, true)
 		if write != nil && observed.isDefinite() && write.Installed == observed {
 			o.addEdge(write, &read.atStatement, grade{RuleWriteRead, Guess, BasisStaleRead, 0})
 		}
@@ -155,8 +158,8 @@ func (o *Orderer) withdrawAssumption(read *placedRead) {
 
 // hasCrossingBetween reports whether a mutation of another region, which emitCrossings orders with the read, may lie between its placements.
 func (o *Orderer) hasCrossingBetween(read *placedRead) bool {
-	return slices.ContainsFunc(read.region.writtenSides, func(sideIndex int32) bool {
-		mutations := &o.group.sides[sideIndex^1].mutations
+	return slices.ContainsFunc(read.region.writtenSets, func(setIndex int32) bool {
+		mutations := &o.group.regionSets[setIndex^1].mutations
 		return slices.ContainsFunc([]*intervalList{&mutations.direct, &mutations.indirect}, func(list *intervalList) bool {
 			return o.hasMutationBetween(list, &read.atSnapshot, &read.atStatement, func(*Operation) bool { return true })
 		})

@@ -43,7 +43,8 @@ func (h *Hints) addEffects(operations []Operation, order []int32) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, index := range order {
-		if known, isKnown := h.effects[operations[index].Node]; operations[index].hasFlag(flagOpaque|flagRelayed) && (!isKnown || estimates[index] < known) {
+		if known, isKnown := h.effects[operations[index].Node]; operations[index].hasFlag(flagOpaque|flagRelayed) &&
+			(!isKnown || estimates[index] < known) {
 			h.effects[operations[index].Node] = estimates[index]
 		}
 	}
@@ -59,7 +60,9 @@ func (h *Hints) addOverlap(sender, receiver *Operation) {
 
 func (h *Hints) addMirroredRead(command, receiver *Operation) {
 	read := *receiver
-	read.Revision, read.Observed, read.Installed, read.Address, read.flags = command.Revision, command.Installed, command.Installed, command.Address, flagOpaque
+	read.Observed, read.Installed, read.Address = command.Installed, command.Installed, command.Address
+	read.attributes = attributes{flags: flagOpaque}
+	read.setOperand(operandCommandKey, command.getOperand(operandCommandKey))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.mirroredReads[read.Address] = append(h.mirroredReads[read.Address], read)
@@ -67,14 +70,15 @@ func (h *Hints) addMirroredRead(command, receiver *Operation) {
 
 func hashCommandKey(key []byte) uint64 { return xxhash.Sum64(key) | 1 }
 
-// setCommand guesses the key and value of an opaque request. Revision holds the hash of the key.
+// setCommand guesses the key and value of an opaque request.
 // Replies decorate a value, as in "mtu is 9000", so only the last word is compared.
 func (o *Operation) setCommand(request *protocol.Request) {
 	var command protocol.Operation
 	if !opaque.GuessOperation(request, &command) {
 		return
 	}
-	o.Revision, o.Kind = int64(hashCommandKey(command.Key)), command.Kind
+	o.Kind = command.Kind
+	o.setOperand(operandCommandKey, int64(hashCommandKey(command.Key)))
 	if value := command.Value.Bytes; len(value) > 0 {
 		o.Installed = digestContent(value[bytes.LastIndexAny(value, " \t\n=:")+1:])
 	}
@@ -86,8 +90,10 @@ func (o *Operation) setCommand(request *protocol.Request) {
 // learnEffectModel finds out from the commands of the current group when in their round trips requests take effect.
 func (o *Orderer) learnEffectModel() {
 	var tally effectTally
-	commands := slices.DeleteFunc(slices.Clone(o.operations[:min(len(o.operations), maxModelSampleSize)]), func(command Operation) bool { return command.Revision == 0 })
-	for _, key := range groupBy(commands, func(command Operation) int64 { return command.Revision }) {
+	commands := slices.DeleteFunc(slices.Clone(o.operations[:min(len(o.operations), maxModelSampleSize)]), func(command Operation) bool {
+		return command.getOperand(operandCommandKey) == 0
+	})
+	for _, key := range groupBy(commands, func(command Operation) int64 { return command.getOperand(operandCommandKey) }) {
 		tally.addRegion(key)
 	}
 	model := tally.selectModel()
@@ -109,11 +115,12 @@ func (o *Orderer) alignEstimates(estimates []int64, mirroredReads []Operation) {
 	}
 	byKey := map[int64][]int{}
 	for index := range len(o.operations) + len(mirroredReads) {
-		if command := getOperation(index); command.Revision != 0 && command.End != NoEnd {
-			byKey[command.Revision] = append(byKey[command.Revision], index)
+		if command := getOperation(index); command.getOperand(operandCommandKey) != 0 && command.End != NoEnd {
+			byKey[command.getOperand(operandCommandKey)] = append(byKey[command.getOperand(operandCommandKey)], index)
 		}
 	}
-	searcher := NewOrderer(&Context{ProcessCount: o.context.ProcessCount, Addresses: o.context.Addresses}, func(edges []Edge) []Edge { return edges })
+	searcher := NewOrderer(&Context{ProcessCount: o.context.ProcessCount, Addresses: o.context.Addresses},
+		func(edges []Edge) []Edge { return edges })
 	defer searcher.Flush()
 	var commands []Operation
 	for _, indexes := range byKey {
@@ -121,7 +128,8 @@ func (o *Orderer) alignEstimates(estimates []int64, mirroredReads []Operation) {
 		for _, index := range indexes {
 			commands = append(commands, *getOperation(index))
 			added := &commands[len(commands)-1]
-			added.Key, added.Field, added.Revision = 0, 0, int64(index) // the search sorts its operations
+			added.Key, added.Field = 0, 0
+			added.setOperand(operandRequestIndex, int64(index)) // the search sorts its operations
 		}
 		searcher.divideGroup(commands)
 		searcher.selectRegion(0)
@@ -129,7 +137,7 @@ func (o *Orderer) alignEstimates(estimates []int64, mirroredReads []Operation) {
 		searcher.findSources()
 		var order []sortKey
 		for _, position := range searcher.findLinearization() {
-			if index := commands[position].Revision; index < int64(len(o.operations)) {
+			if index := commands[position].getOperand(operandRequestIndex); index < int64(len(o.operations)) {
 				order = append(order, sortKey{index: int32(index)})
 			}
 		}
@@ -142,6 +150,6 @@ func isOneSetting(operations []Operation, senders []int32) bool {
 	return len(senders) > 0 && !slices.ContainsFunc(senders, func(index int32) bool {
 		sender, first := &operations[index], &operations[senders[0]]
 		return !sender.hasFlag(flagOpaque) || sender.Observed != digestUnknown || uint64(sender.Installed) != sender.Key ||
-			sender.Revision != first.Revision || sender.Address != first.Address
+			sender.getOperand(operandCommandKey) != first.getOperand(operandCommandKey) || sender.Address != first.Address
 	})
 }

@@ -32,7 +32,8 @@ func (o *Orderer) hasWriteSince(unanswered, index int32) bool {
 func (o *Orderer) isOverwritten(write, index int32) bool {
 	end, _ := slices.BinarySearch(o.history.writes, index)
 	return slices.ContainsFunc(o.history.writes[max(end-maxScanCount, 0):end], func(other int32) bool {
-		return (isBefore(&o.operations[write], &o.operations[other]) || o.history.entries[other].source == write) && isBefore(&o.operations[other], &o.operations[index])
+		return (isBefore(&o.operations[write], &o.operations[other]) || o.history.entries[other].source == write) &&
+			isBefore(&o.operations[other], &o.operations[index])
 	})
 }
 
@@ -65,7 +66,7 @@ func (o *Orderer) attributeToUnansweredWrite(index int32, canBeInitial bool) boo
 	if h.entries[source].isExcluded {
 		o.recoverWrite(source, operation, rivals)
 	}
-	rivals.addIf(rivalAnyUnanswered, o.operations[source].hasFlag(flagAssumed))
+	rivals.addIf(rivalAnyUnanswered, o.operations[source].hasFinding(findingAssumed))
 	current.source, current.rivals = source, rivals
 	return true
 }
@@ -74,11 +75,12 @@ func (o *Orderer) attributeToUnansweredWrite(index int32, canBeInitial bool) boo
 // request states the observed value, no other write does, and nothing else may have produced it.
 func (o *Orderer) recoverWrite(index int32, observer *Operation, rivals rivalSet) {
 	write, current, writes := &o.operations[index], &o.history.entries[index], o.history.values.listWrites(observer.Observed)
-	write.setFlag(flagAssumed, rivals != 0 || len(writes) != 1 || writes[0].index != index)
+	write.setFinding(findingAssumed, rivals != 0 || len(writes) != 1 || writes[0].index != index)
 	current.isExcluded, current.hasGuessedValue = false, current.hasGuessedValue || !write.Installed.isDefinite()
 	if !write.Installed.isContent() {
 		write.Installed = observer.Observed
 	}
 	write.Observed, write.End = digestUnknown, max(observer.End+o.slack, write.Start)
-	write.flags |= flagWaits | flagUncertain | flagRecovered
+	write.flags |= flagWaits | flagUncertain
+	write.findings |= findingRecovered
 }

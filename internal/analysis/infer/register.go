@@ -45,9 +45,9 @@ type progress struct {
 	initialValue, unknownValue int32
 }
 
-// sideProgress is the part of a side that the search maintains.
-type sideProgress struct {
-	// taken holds the positions in the order of the side's mutations, by the constants below.
+// setProgress is the part of a set that the search maintains.
+type setProgress struct {
+	// taken holds the positions in the order of the set's mutations, by the constants below.
 	taken [3][]int32
 	hash  uint64
 	mark  uint32
@@ -80,20 +80,22 @@ func mixBits(value uint64) uint64 {
 
 func (o *Orderer) resetRegisters() {
 	g := &o.group
-	for index := range g.sides {
-		g.sides[index].sideProgress = sideProgress{}
+	for index := range g.regionSets {
+		g.regionSets[index].setProgress = setProgress{}
 	}
 	runEnds := o.search.runEndBuffer.Resize(len(g.operations))[:0]
 	for index := range g.regions {
 		current := &g.regions[index]
-		current.progress = progress{register: register{state: current.initial, owner: sourceInitial, awaitedCount: current.initialObserverCount}}
+		current.progress = progress{register: register{state: current.initial, owner: sourceInitial,
+			awaitedCount: current.initialObserverCount}}
 		if current.isQueue && !o.search.isFIFO {
 			current.state = digestUnknown
 		}
 		operations, entries, hasObservers := g.getOperations(current), g.entries[current.start:current.end], false
 		for position := range int32(len(entries)) {
 			if analysis := &entries[position]; operations[position].IsMutation() && !analysis.isExcluded {
-				runEnds, hasObservers = append(runEnds, sortKey{operations[analysis.earliestEnd].End, position}), hasObservers || analysis.observerCount > 0
+				runEnds, hasObservers = append(runEnds, sortKey{operations[analysis.earliestEnd].End, position}), hasObservers ||
+					analysis.observerCount > 0
 			}
 		}
 		if hasObservers {
@@ -124,18 +126,20 @@ func (o *Orderer) applyOperation(index int32, mode applyMode) bool {
 		return false
 	}
 	// The register keeps this even if the operation does not fit, since it depends only on the earlier steps.
-	for operation.IsMutation() && int(current.firstPending) < len(current.runEnds) && g.entries[current.start+current.runEnds[current.firstPending].index].isTaken {
+	for operation.IsMutation() && int(current.firstPending) < len(current.runEnds) &&
+		g.entries[current.start+current.runEnds[current.firstPending].index].isTaken {
 		current.firstPending++
 	}
 	next := current.register
-	if len(current.writtenSides) > 0 {
-		o.applyCovers(current, operation, &next)
+	if len(current.writtenSets) > 0 {
+		o.applyOverlaps(current, operation, &next)
 	}
 	isMatch, isReplaced := o.matchState(current, &next, operation, analysis), operation.IsMutation()
 	switch {
 	case isMatch:
-	case analysis.source == sourceUnknown && (mode != modeExact || !next.isObserved && !analysis.hasOtherFootprint() || o.hasTakenCover(current, operation, &next, mode)),
-		analysis.hasOtherFootprint() && mode != modeExact && o.hasTakenCover(current, operation, &next, mode):
+	case analysis.source == sourceUnknown && (mode != modeExact || !next.isObserved && !analysis.hasOtherFootprint() ||
+		o.hasTakenOverlap(current, operation, &next, mode)),
+		analysis.hasOtherFootprint() && mode != modeExact && o.hasTakenOverlap(current, operation, &next, mode):
 		isReplaced = true
 	case mode != modeExact && analysis.source == sourceAmbiguous && next.orderSize == 0 && !current.isInitialObserved && !current.isQueue &&
 		(s.level >= levelInitial || s.hasLongUnits): // it shows the initial value
@@ -145,7 +149,8 @@ func (o *Orderer) applyOperation(index int32, mode applyMode) bool {
 	}
 	isLastObserver := next.awaitedCount <= 0 || next.awaitedCount == 1 && analysis.source == next.owner
 	if isReplaced && mode != modeForced && (mode == modeExact || !current.mayBeStale) {
-		if !isLastObserver || analysis.observerCount > 0 && o.isDeadEnd(current, &next, index-current.start) || len(s.values) > 0 && o.isValueNeeded(current, &next, index) {
+		if !isLastObserver || analysis.observerCount > 0 && o.isDeadEnd(current, &next, index-current.start) ||
+			len(s.values) > 0 && o.isValueNeeded(current, &next, index) {
 			return false
 		}
 	}
@@ -155,8 +160,8 @@ func (o *Orderer) applyOperation(index int32, mode applyMode) bool {
 		o.updateState(current, &next, index, isReplaced)
 	}
 	current.register = next
-	for _, sideIndex := range current.getSides(operation) {
-		own := &g.sides[sideIndex]
+	for _, setIndex := range current.getSets(operation) {
+		own := &g.regionSets[setIndex]
 		if own.hash += mixBits(uint64(index) + 1); operation.changesValue() && !own.isPassive {
 			taken := &own.taken[own.classifyMutation(operation)]
 			*taken = append(*taken, int32(len(s.order)-1))
@@ -165,7 +170,7 @@ func (o *Orderer) applyOperation(index int32, mode applyMode) bool {
 	return true
 }
 
-func (s *side) classifyMutation(mutation *Operation) int {
+func (s *regionSet) classifyMutation(mutation *Operation) int {
 	switch {
 	case mutation.isSpeculative():
 		return takenSpeculative
@@ -185,8 +190,10 @@ func (o *Orderer) matchState(current *region, state *register, operation *Operat
 	case analysis.source == sourceIgnored:
 		return true
 	case o.search.isFIFO && operation.Kind == protocol.KindPop:
-		return state.poppedCount < state.pushedCount && matchDigests(current.pushed[state.poppedCount], Digest(operation.Revision))
-	case !state.state.isDefinite() && state.owner >= 0 && operation.Observed == state.previous && operation.Observed.isContent() && o.search.level < levelInitial:
+		return state.poppedCount < state.pushedCount &&
+			matchDigests(current.pushed[state.poppedCount], Digest(operation.getOperand(operandElement)))
+	case !state.state.isDefinite() && state.owner >= 0 && operation.Observed == state.previous && operation.Observed.isContent() &&
+		o.search.level < levelInitial:
 		// A write of unknown content is unlikely to have repeated the value.
 		return o.group.operations[current.start+state.owner].hasFlag(flagUncertain)
 	default:
@@ -202,12 +209,13 @@ func (o *Orderer) updateState(current *region, next *register, index int32, isRe
 	case operation.Kind == protocol.KindPop:
 		next.state, next.owner, next.poppedCount = getStateAfterPop(next.state), own, min(next.poppedCount+1, next.pushedCount)
 	case operation.Kind == protocol.KindPush:
-		next.hash += mixBits(uint64(operation.Revision) + uint64(next.pushedCount))
-		current.pushed = append(current.pushed[:next.pushedCount], Digest(operation.Revision))
+		next.hash += mixBits(uint64(operation.getOperand(operandElement)) + uint64(next.pushedCount))
+		current.pushed = append(current.pushed[:next.pushedCount], Digest(operation.getOperand(operandElement)))
 		next.state, next.owner, next.pushedCount = operation.Installed, own, next.pushedCount+1
 	case operation.IsMutation():
 		next.previous = next.state
-		next.state, next.owner, next.awaitedCount, next.poppedCount, next.isObserved = operation.Installed, own, analysis.observerCount, next.pushedCount, false
+		next.state, next.owner, next.awaitedCount, next.poppedCount, next.isObserved = operation.Installed, own, analysis.observerCount,
+			next.pushedCount, false
 	case isReplaced:
 		next.state, next.owner, next.awaitedCount, next.isObserved = operation.Observed, sourceUnknown, 0, true
 	default:
@@ -238,35 +246,36 @@ func (o *Orderer) isDeadEnd(current *region, state *register, mutation int32) bo
 	return false
 }
 
-// applyCovers updates the state of a region for the certain mutations of overlapping ones since it was set.
-func (o *Orderer) applyCovers(current *region, observer *Operation, state *register) {
+// applyOverlaps updates the state of a region for the certain mutations of overlapping ones since it was set.
+func (o *Orderer) applyOverlaps(current *region, observer *Operation, state *register) {
 	g := &o.group
-	for _, sideIndex := range current.writtenSides {
-		if taken := g.sides[sideIndex^1].taken[takenCertain]; len(taken) > 0 && taken[len(taken)-1] >= state.orderSize {
+	for _, setIndex := range current.writtenSets {
+		if taken := g.regionSets[setIndex^1].taken[takenCertain]; len(taken) > 0 && taken[len(taken)-1] >= state.orderSize {
 			state.orderSize = taken[len(taken)-1] + 1
 			mutation := &g.operations[o.search.order[state.orderSize-1]]
-			value := g.getCoverValue(sideIndex^1, mutation, observer)
+			value := g.getOverlapValue(setIndex^1, mutation, observer)
 			// A request that states the value of a region has no other effect on it.
 			if state.owner < 0 || !isSameRequest(mutation, &g.operations[current.start+state.owner]) || !matchDigests(value, state.state) {
-				state.state, state.owner, state.awaitedCount, state.poppedCount, state.isObserved = value, sourceUnknown, 0, state.pushedCount, false
+				state.state, state.owner, state.awaitedCount, state.poppedCount, state.isObserved = value, sourceUnknown, 0,
+					state.pushedCount, false
 			}
 		}
 	}
 }
 
-// hasTakenCover reports whether an uncertain mutation of an overlapping region, since the state was set, may have produced what observer found.
-func (o *Orderer) hasTakenCover(current *region, observer *Operation, state *register, mode applyMode) bool {
+// hasTakenOverlap reports whether an uncertain mutation of an overlapping region, since the state was set, may have produced what observer found.
+func (o *Orderer) hasTakenOverlap(current *region, observer *Operation, state *register, mode applyMode) bool {
 	g := &o.group
-	for _, sideIndex := range current.writtenSides {
-		for kind, taken := range g.sides[sideIndex^1].taken {
+	for _, setIndex := range current.writtenSets {
+		for kind, taken := range g.regionSets[setIndex^1].taken {
 			for count, position := range slices.Backward(taken) {
 				if position < state.orderSize || kind == takenSpeculative && !current.acceptsIndirect {
 					break
 				}
 				mutation := &g.operations[o.search.order[position]]
-				value := g.getCoverValue(sideIndex^1, mutation, observer)
+				value := g.getOverlapValue(setIndex^1, mutation, observer)
 				if mode == modeExact && mutation.hasFlag(flagOpaque) {
-					value = Digest(mutation.Revision)
+					value = Digest(mutation.getOperand(operandSuggestedValue))
 				}
 				if len(taken)-count > maxScanCount || matchDigests(value, observer.Observed) {
 					return true
@@ -288,8 +297,8 @@ func (o *Orderer) undoOperations(count int32) {
 		if len(s.values) > 0 {
 			o.restoreValues(index)
 		}
-		for _, sideIndex := range current.getSides(operation) {
-			own := &g.sides[sideIndex]
+		for _, setIndex := range current.getSets(operation) {
+			own := &g.regionSets[setIndex]
 			if own.hash -= mixBits(uint64(index) + 1); operation.changesValue() && !own.isPassive {
 				taken := &own.taken[own.classifyMutation(operation)]
 				*taken = (*taken)[:len(*taken)-1]

@@ -27,7 +27,8 @@ func getRequestName(operation *Operation) requestName {
 
 // isCacheable reports whether an HTTP cache can answer the request of the operation.
 func (o *Orderer) isCacheable(operation *Operation) bool {
-	return operation.Kind == protocol.KindRead && !operation.hasFlag(flagRejected|flagIndirect) && o.context.getAddress(operation).hasResourcePaths()
+	return operation.Kind == protocol.KindRead && !operation.hasFlag(flagRejected|flagIndirect) &&
+		o.context.getAddress(operation).hasResourcePaths()
 }
 
 // listResponses fills in group.responses.
@@ -43,7 +44,8 @@ func (o *Orderer) listResponses(found *review) {
 		var history []response
 		for index := range operations {
 			if read := &operations[index]; read.Observed.isDefinite() && o.isCacheable(read) {
-				added := response{read: read, first: read, isChanged: len(history) > 0, deviates: found.deviatingRequests[getRequestName(read)]}
+				added := response{read: read, first: read, isChanged: len(history) > 0,
+					deviates: found.deviatingRequests[getRequestName(read)]}
 				if last := len(history) - 1; last >= 0 && history[last].read.Observed == read.Observed {
 					added.first, added.isChanged = history[last].first, history[last].isChanged
 				}
@@ -85,7 +87,8 @@ func (o *Orderer) emitCopies(histories [][]response, staleRequests map[requestNa
 			current := &history[index]
 			isStale = current.first != current.read && (isStale || staleRequests[getRequestName(current.read)])
 			// Of overlapping requests that all miss the cache, the last one fills it.
-			if current.first == current.read || !isStale && (current.read.Start-original.Start >= lifetime || !current.read.Observed.isContent() || !isBefore(original, current.read)) {
+			if current.first == current.read || !isStale && (current.read.Start-original.Start >= lifetime ||
+				!current.read.Observed.isContent() || !isBefore(original, current.read)) {
 				original = current.read
 			} else {
 				current.original = original

@@ -22,10 +22,10 @@ func (o *Operation) SetQueryResult(query *protocol.Request) {
 	}
 }
 
-// listCoverWrites returns an operation of up to two requests that may have written the region between earlier and later.
-func (o *Orderer) listCoverWrites(current *region, earlier, later *Operation, isSelected func(*Operation) bool) (writes []*Operation) {
-	for _, sideIndex := range current.writtenSides {
-		o.hasMutationBetween(&o.group.sides[sideIndex^1].mutations.direct, earlier, later, func(write *Operation) bool {
+// listOverlapWrites returns an operation of up to two requests that may have written the region between earlier and later.
+func (o *Orderer) listOverlapWrites(current *region, earlier, later *Operation, isSelected func(*Operation) bool) (writes []*Operation) {
+	for _, setIndex := range current.writtenSets {
+		o.hasMutationBetween(&o.group.regionSets[setIndex^1].mutations.direct, earlier, later, func(write *Operation) bool {
 			if len(writes) < 2 && isSelected(write) && (len(writes) == 0 || !isSameRequest(writes[0], write)) {
 				writes = append(writes, write)
 			}
@@ -38,7 +38,7 @@ func (o *Orderer) listCoverWrites(current *region, earlier, later *Operation, is
 // estimateByResults puts a write between two equal queries whose results differ, if no other write can lie there.
 func (o *Orderer) estimateByResults() {
 	g := &o.group
-	if own := o.findOwnAddress(); len(g.sides) == 0 || own == nil || !own.isSQL() {
+	if own := o.findOwnAddress(); len(g.regionSets) == 0 || own == nil || !own.isSQL() {
 		return
 	}
 	estimates := map[requestName]int64{}
@@ -46,8 +46,10 @@ func (o *Orderer) estimateByResults() {
 		current := &g.regions[regionIndex]
 		reads := g.getOperations(current)
 		for index := 0; index < len(reads) && reads[0].hasFlag(flagWide); index++ {
-			if earlier, later := findPreviousQuery(reads[:index], &reads[index]), &reads[index]; earlier != nil && earlier.Installed != later.Installed {
-				if writes := o.listCoverWrites(current, earlier, later, (*Operation).changesValue); len(writes) == 1 && writes[0].End != NoEnd && !o.hasIndirectRival(current, earlier, later, writes[0]) {
+			if earlier, later := findPreviousQuery(reads[:index], &reads[index]), &reads[index]; earlier != nil &&
+				earlier.Installed != later.Installed {
+				if writes := o.listOverlapWrites(current, earlier, later, (*Operation).changesValue); len(writes) == 1 &&
+					writes[0].End != NoEnd && !o.hasIndirectRival(current, earlier, later, writes[0]) {
 					fitRequestEstimates([]Operation{*earlier, *writes[0], *later}, estimates)
 				}
 			}
@@ -65,8 +67,10 @@ func (o *Orderer) estimateByResults() {
 
 // hasIndirectRival reports whether a cascade or a trigger of another request than write can lie between earlier and later.
 func (o *Orderer) hasIndirectRival(current *region, earlier, later, write *Operation) bool {
-	return slices.ContainsFunc(current.writtenSides, func(sideIndex int32) bool {
-		return o.hasMutationBetween(&o.group.sides[sideIndex^1].mutations.indirect, earlier, later, func(other *Operation) bool { return !isSameRequest(other, write) })
+	return slices.ContainsFunc(current.writtenSets, func(setIndex int32) bool {
+		return o.hasMutationBetween(&o.group.regionSets[setIndex^1].mutations.indirect, earlier, later, func(other *Operation) bool {
+			return !isSameRequest(other, write)
+		})
 	})
 }
 
@@ -119,8 +123,9 @@ func (o *Orderer) emitStaleListings() {
 			}
 			filled.End = filled.Start
 			prefix, _, _ = bytes.Cut(prefix, []byte("?"))
-			for _, write := range o.listCoverWrites(current, &filled, read, func(write *Operation) bool {
-				return isBefore(&filled, write) && isBefore(write, read) && !write.hasFlag(flagUncertain) && bytes.HasPrefix(o.context.GetFootprint(o.context.getLabel(write)).Key, prefix)
+			for _, write := range o.listOverlapWrites(current, &filled, read, func(write *Operation) bool {
+				return isBefore(&filled, write) && isBefore(write, read) && !write.hasFlag(flagUncertain) &&
+					bytes.HasPrefix(o.context.GetFootprint(o.context.getLabel(write)).Key, prefix)
 			}) {
 				o.addEdge(read, write, grade{RuleStaleRead, Guess, BasisMissedWrite, 0})
 			}

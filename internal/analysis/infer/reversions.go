@@ -55,11 +55,12 @@ func (o *Orderer) weakenReadsAfterDeletes(current *region) {
 			if known == nil {
 				known = read
 			}
-			if known.getState() != value && (o.hasMutationBetween(&own.direct, known, read, isDelete) || current.hasMutation && slices.ContainsFunc(current.writtenSides, func(sideIndex int32) bool {
-				return o.hasMutationBetween(&g.sides[sideIndex^1].mutations.direct, known, read, isDelete)
-			})) {
+			if known.getState() != value && (o.hasMutationBetween(&own.direct, known, read, isDelete) ||
+				current.hasMutation && slices.ContainsFunc(current.writtenSets, func(setIndex int32) bool {
+					return o.hasMutationBetween(&g.regionSets[setIndex^1].mutations.direct, known, read, isDelete)
+				})) {
 				if o.hasMutationBetween(&own.direct, known, read, func(write *Operation) bool { return write.Installed == value }) {
-					read.setFlag(flagWeakObservation, true)
+					read.setFinding(findingWeakObservation, true)
 				} else if wasHeld[value] {
 					read.ForgetObservation()
 				}
@@ -73,14 +74,16 @@ func (o *Orderer) weakenReadsAfterDeletes(current *region) {
 // return an overwritten value. writes is empty or has the group's writes.
 func (o *Orderer) mayBeReverted(earlier, observer *Operation, writes *mutationList) bool {
 	g, address := &o.group, o.context.getAddress(observer)
-	if !address.HasHiddenSchema() || !address.HasWrites || observer.hasFlag(flagMayBeStale) || address.hasResourcePaths() && !observer.hasFlag(flagUncacheable) {
+	if !address.HasHiddenSchema() || !address.HasWrites || observer.hasFlag(flagMayBeStale) ||
+		address.hasResourcePaths() && !observer.hasTrait(traitUncacheable) {
 		return false
 	}
 	if address.Traits.HasAny(protocol.TraitDevice) && !address.isDevice() { // in SNMP, the SET of an action leaves the value as it was
 		return true
 	}
 	for rank, isEmpty := 0, len(writes.direct.indexes) == 0; isEmpty && rank < len(g.operations); rank++ {
-		if write := &g.operations[g.getIndex(rank)]; write.changesValue() && write.Kind != protocol.KindLock && write.Kind != protocol.KindUnlock && !write.hasFlag(flagIndirect|flagDescendants) &&
+		if write := &g.operations[g.getIndex(rank)]; write.changesValue() && write.Kind != protocol.KindLock &&
+			write.Kind != protocol.KindUnlock && !write.hasFlag(flagIndirect|flagDescendants) &&
 			(write.Field == 0 || !write.hasFlag(flagUncertain) || !address.hasResourcePaths()) { // a PUT may write a member of its parent
 			writes.addMutation(g.getIndex(rank), write)
 		}
@@ -96,8 +99,8 @@ func (o *Orderer) mayBeReverted(earlier, observer *Operation, writes *mutationLi
 
 // mayBeInsertedDefault reports whether an upsert that does not name the column of observer may have inserted its row after earlier.
 func (o *Orderer) mayBeInsertedDefault(current *region, earlier, observer *Operation) bool {
-	return observer.Field != 0 && slices.ContainsFunc(current.writtenSides, func(sideIndex int32) bool {
-		return o.hasMutationBetween(&o.group.sides[sideIndex^1].mutations.indirect, earlier, observer, func(upsert *Operation) bool {
+	return observer.Field != 0 && slices.ContainsFunc(current.writtenSets, func(setIndex int32) bool {
+		return o.hasMutationBetween(&o.group.regionSets[setIndex^1].mutations.indirect, earlier, observer, func(upsert *Operation) bool {
 			return upsert.Installed == digestExists && upsert.Field == 0 && !o.group.isStatedBy(current, upsert)
 		})
 	})

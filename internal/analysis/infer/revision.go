@@ -22,14 +22,15 @@ func (o *Orderer) orderByRevision() bool {
 	rule, basis, confidence := RuleRevision, BasisRevision, Proven
 	if isLength {
 		// A mutation of a wider footprint may have shortened the key.
-		if rule, basis = RuleChain, BasisLength; o.hasCoverMutation() {
+		if rule, basis = RuleChain, BasisLength; o.hasOverlapMutation() {
 			confidence = Likely
 		}
 	}
 	growth := o.gradeGrowth(mutations)
 	for index := 1; index < len(mutations); index++ {
 		previous, current := &o.operations[mutations[index-1].index], &o.operations[mutations[index].index]
-		o.addEdge(previous, current, grade{rule, min(confidence, max(growth, gradeChange(previous, current))), basis, mutations[index].time})
+		o.addEdge(previous, current, grade{rule, min(confidence, max(growth, gradeChange(previous, current))), basis,
+			mutations[index].time})
 	}
 	// nextMutations holds, by read, the position in mutations of the first that follows it.
 	nextMutations := make([]int32, len(o.operations))
@@ -37,12 +38,12 @@ func (o *Orderer) orderByRevision() bool {
 	for index := range o.operations {
 		operation := &o.operations[index]
 		nextMutations[index] = -1
-		switch hasRevision := operation.hasFlag(flagLength) == isLength && (operation.Revision != 0 || isLength); {
-		case operation.IsMutation() && operation.Revision != 0:
+		switch hasRevision := operation.hasOperand(operandLength) == isLength && (operation.getVersion() != 0 || isLength); {
+		case operation.IsMutation() && operation.getVersion() != 0:
 		case operation.IsMutation() || !hasRevision:
 			o.orderWithoutRevision(operation, mutations)
 		default:
-			next := sort.Search(len(mutations), func(position int) bool { return mutations[position].time > operation.Revision })
+			next := sort.Search(len(mutations), func(position int) bool { return mutations[position].time > operation.getVersion() })
 			if next > 0 {
 				source, graded := mutations[next-1].index, grade{rule, confidence, basis, mutations[next-1].time}
 				if isLength {
@@ -51,7 +52,8 @@ func (o *Orderer) orderByRevision() bool {
 				o.addEdgeTo(source, int32(index), graded)
 			}
 			// orderUnanswered guesses that a read follows the unanswered writes that it may show.
-			for !isLength && next < len(mutations) && o.mayShowRecovered(operation, mutations[next].index) && o.operations[mutations[next].index].Start < operation.estimateEffect() {
+			for !isLength && next < len(mutations) && o.mayShowRecovered(operation, mutations[next].index) &&
+				o.operations[mutations[next].index].Start < operation.estimateEffect() {
 				next++
 			}
 			if next < len(mutations) && operation.Kind == protocol.KindRead {
@@ -65,9 +67,10 @@ func (o *Orderer) orderByRevision() bool {
 			continue
 		}
 		read, graded := &o.operations[index], grade{RuleReadWrite, Likely, basis, mutations[next].time}
-		if mutation := mutations[next].index; read.hasFlag(flagMayBeStale) || (growth == Guess || o.mayShowRecovered(read, mutation)) && !isBefore(read, &o.operations[mutation]) {
+		if mutation := mutations[next].index; read.hasFlag(flagMayBeStale) ||
+			(growth == Guess || o.mayShowRecovered(read, mutation)) && !isBefore(read, &o.operations[mutation]) {
 			graded.confidence = Guess
-		} else if read.hasFlag(flagStoreRevision) {
+		} else if read.hasOperand(operandStoreRevision) {
 			graded.rule, graded.confidence = RuleRevision, Proven
 		}
 		o.addEdgeFrom(int32(index), mutations[next].index, graded)
@@ -87,9 +90,9 @@ func (o *Orderer) gradeGrowth(mutations []sortKey) Confidence {
 	switch {
 	case first.Kind != protocol.KindPush || isSameRequest(first, last):
 		return Proven
-	case last.Revision-first.Revision != int64(len(mutations)-1):
+	case last.getVersion()-first.getVersion() != int64(len(mutations)-1):
 		return Guess
-	case !o.hasCoverMutation() && isBeforeOnHost(o.findEmptyQueues()[last.Host], last):
+	case !o.hasOverlapMutation() && isBeforeOnHost(o.findEmptyQueues()[last.Host], last):
 		return Proven
 	default:
 		return gradeChange(first, last)
@@ -117,13 +120,14 @@ func (o *Orderer) listRevisions() (mutations []sortKey, isLength, hasRevisions b
 		mayShrink = mayShrink || operation.hasFlag(flagExpires)
 		switch {
 		case !operation.IsMutation() || operation.isSubscription():
-		case operation.Revision == 0 && operation.hasFlag(flagUncertain):
+		case operation.getVersion() == 0 && operation.hasFlag(flagUncertain):
 			hasUnanswered = true
 			mayShrink = mayShrink || operation.Kind != protocol.KindPush && operation.Kind != protocol.KindAppend
-		case operation.Revision == 0 || operation.Kind == protocol.KindPop || len(mutations) > 0 && operation.hasFlag(flagLength) != isLength:
+		case operation.getVersion() == 0 || operation.Kind == protocol.KindPop ||
+			len(mutations) > 0 && operation.hasOperand(operandLength) != isLength:
 			return nil, false, false
 		default:
-			mutations, isLength = append(mutations, sortKey{operation.Revision, int32(index)}), operation.hasFlag(flagLength)
+			mutations, isLength = append(mutations, sortKey{operation.getVersion(), int32(index)}), operation.hasOperand(operandLength)
 		}
 	}
 	if len(mutations) == 0 || isLength && mayShrink {
@@ -135,10 +139,11 @@ func (o *Orderer) listRevisions() (mutations []sortKey, isLength, hasRevisions b
 	sortByTime(mutations, o.operations)
 	for index := 1; index < len(mutations); index++ {
 		previous, current := &o.operations[mutations[index-1].index], &o.operations[mutations[index].index]
-		if !isSameRequest(previous, current) && (previous.Revision == current.Revision || isBefore(current, previous)) {
+		if !isSameRequest(previous, current) && (previous.getVersion() == current.getVersion() || isBefore(current, previous)) {
 			return nil, false, false // the component was reset, or the key has several sequences
 		}
-		if current.Kind == protocol.KindAppend && !hasUnanswered && !o.hasCoverMutation() && uint16(current.Revision-previous.Revision) != current.appendedSize {
+		if current.Kind == protocol.KindAppend && !hasUnanswered && !o.hasOverlapMutation() &&
+			uint16(current.getVersion()-previous.getVersion()) != current.appendedSize {
 			return nil, false, false // an unrecorded writer changed the length, and may have shortened the key
 		}
 	}
@@ -155,9 +160,10 @@ func (o *Orderer) recoverRevisions(mutations []sortKey) []sortKey {
 			return mutations
 		} else if operation.IsMutation() {
 			writeCounts[operation.Installed]++
-			isTaken[operation.Revision] = true
-		} else if first := firstRevisions[operation.Observed]; !operation.hasFlag(flagLength) && (first == 0 || operation.Revision < first) {
-			firstRevisions[operation.Observed] = operation.Revision
+			isTaken[operation.getVersion()] = true
+		} else if first := firstRevisions[operation.Observed]; !operation.hasOperand(operandLength) &&
+			(first == 0 || operation.getVersion() < first) {
+			firstRevisions[operation.Observed] = operation.getVersion()
 		}
 	}
 	oldest := slices.MinFunc(mutations, func(first, second sortKey) int { return int(first.time - second.time) }).time
@@ -165,9 +171,11 @@ func (o *Orderer) recoverRevisions(mutations []sortKey) []sortKey {
 		operation := &o.operations[index]
 		revision := firstRevisions[operation.Installed]
 		// A value that was read before the oldest known revision may be the initial one.
-		if operation.IsMutation() && operation.Revision == 0 && operation.Installed.isContent() && writeCounts[operation.Installed] == 1 &&
+		if operation.IsMutation() && operation.getVersion() == 0 && operation.Installed.isContent() &&
+			writeCounts[operation.Installed] == 1 &&
 			revision > oldest && !isTaken[revision] {
-			operation.Revision, isTaken[revision] = revision, true
+			operation.setOperand(operandRevision, revision)
+			isTaken[revision] = true
 			mutations = append(mutations, sortKey{revision, int32(index)})
 		}
 	}
@@ -179,7 +187,9 @@ func (o *Orderer) orderWithoutRevision(operation *Operation, mutations []sortKey
 	if operation.IsMutation() && operation.End == NoEnd {
 		return
 	}
-	middle := sort.Search(len(mutations), func(position int) bool { return o.operations[mutations[position].index].Start > operation.Start })
+	middle := sort.Search(len(mutations), func(position int) bool {
+		return o.operations[mutations[position].index].Start > operation.Start
+	})
 	for _, earlier := range slices.Backward(mutations[max(middle-maxScanCount, 0):middle]) {
 		if mutation := &o.operations[earlier.index]; isBefore(mutation, operation) {
 			o.addEdge(mutation, operation, gradeByTime(RuleTiming, mutation, operation))
@@ -194,12 +204,12 @@ func (o *Orderer) orderWithoutRevision(operation *Operation, mutations []sortKey
 	}
 }
 
-// getRevisionRank orders operations by Revision, and puts a read after the mutation that it observed.
+// getRevisionRank orders operations by version, and puts a read after the mutation that it observed.
 func getRevisionRank(operation *Operation) int64 {
 	if operation.IsMutation() {
-		return 2 * operation.Revision
+		return 2 * operation.getVersion()
 	}
-	return 2*operation.Revision + 1
+	return 2*operation.getVersion() + 1
 }
 
 // estimateByRevision makes the search follow the revisions of each region, and those of the whole component.
@@ -214,7 +224,8 @@ func (o *Orderer) estimateByRevision() {
 	fitRange := func(start, end int32, isSelected func(*Operation) bool) {
 		keys := o.sortKeys[:0]
 		for index := start; index < end; index++ {
-			if operation := &g.operations[index]; isSelected(operation) && !g.entries[index].isExcluded && !operation.hasFlag(flagMayBeStale) {
+			if operation := &g.operations[index]; isSelected(operation) && !g.entries[index].isExcluded &&
+				!operation.hasFlag(flagMayBeStale) {
 				keys = append(keys, sortKey{getRevisionRank(operation), index})
 			}
 		}
@@ -226,11 +237,11 @@ func (o *Orderer) estimateByRevision() {
 	for index := range g.regions {
 		if current := &g.regions[index]; current.hasRevisions {
 			fitRange(current.start, current.end, func(operation *Operation) bool {
-				return operation.Revision != 0 && !operation.hasFlag(flagStoreRevision)
+				return operation.getVersion() != 0 && !operation.hasOperand(operandStoreRevision)
 			})
 		}
 	}
-	fitRange(0, int32(len(g.operations)), func(operation *Operation) bool { return operation.hasFlag(flagStoreRevision) })
+	fitRange(0, int32(len(g.operations)), func(operation *Operation) bool { return operation.hasOperand(operandStoreRevision) })
 }
 
 // fitEstimates moves the estimated effects of operations, within their requests, into the given order.

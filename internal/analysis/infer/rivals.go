@@ -33,7 +33,7 @@ const (
 	rivalExpiry
 	rivalTrigger
 	rivalUnrecordedClient
-	rivalOtherReading // the value may be a default, or belong to another time or type; see flagWeakObservation
+	rivalOtherReading // the value may be a default, or belong to another time or type; see findingWeakObservation
 
 	// plausibleRivals leave the choice of the source to the search. The others only keep it from being evidence.
 	plausibleRivals = rivalOtherFootprint | rivalInitial | rivalUnanswered | rivalExpiry
@@ -73,7 +73,7 @@ func (o *Orderer) listCommonRivals(index int32) (rivals rivalSet) {
 		rivals.addIf(rivalDoubtfulInitial, !h.isInitialCertain)
 	}
 	rivals.addIf(rivalExpiry, o.mayHaveExpired(observer))
-	rivals.addIf(rivalOtherReading, observer.hasFlag(flagWeakObservation))
+	rivals.addIf(rivalOtherReading, observer.hasFinding(findingWeakObservation))
 	// A writer that the recording lacks may repeat any value that the recorded ones repeat.
 	rivals.addIf(rivalUnrecordedClient, (h.hasUnknownSource || o.group.hasUnknownWriter) && !current.isUnique)
 	return rivals
@@ -82,7 +82,7 @@ func (o *Orderer) listCommonRivals(index int32) (rivals rivalSet) {
 // listRivalsOfInitial returns what may have restored a state that seems to be the initial one.
 func (o *Orderer) listRivalsOfInitial(observer *Operation) (rivals rivalSet) {
 	h := &o.history
-	rivals.addIf(rivalOtherReading, observer.hasFlag(flagWeakObservation))
+	rivals.addIf(rivalOtherReading, observer.hasFinding(findingWeakObservation))
 	for _, current := range [...]*region{h.region, h.whole} {
 		for position := 0; current != nil && observer.mayBeAbsent(observer.Observed) && position < len(current.expiries); position++ {
 			if expiry := &o.group.operations[current.expiries[position]]; !isSameRequest(expiry, observer) {
@@ -110,13 +110,14 @@ func (o *Orderer) mayHaveExpired(observer *Operation) bool {
 // traffic lacks. A statement that outlasts a query may be waiting for a lock, while a trigger, a cascade or a view has
 // stored its value. A sequence may count down, or give each session a range. A lock may be held by a statement that changed no row.
 func (o *Orderer) isDoubtfulSource(write, observer *Operation) bool {
-	if write.hasFlag(flagSharedCommit) && !write.hasFlag(flagWide) {
+	if write.hasTrait(traitSharedCommit) && !write.hasFlag(flagWide) {
 		return !isBefore(write, observer)
 	}
 	if !write.hasFlag(flagBlocking|flagIndirect) || isBefore(write, observer) || !o.context.getAddress(write).HasDerivedState {
 		return false
 	}
-	if write.hasFlag(flagIndirect) && write.Kind == protocol.KindCounter || write.Kind == protocol.KindLock && observer.hasFlag(flagRejected) {
+	if write.hasFlag(flagIndirect) && write.Kind == protocol.KindCounter ||
+		write.Kind == protocol.KindLock && observer.hasFlag(flagRejected) {
 		return true
 	}
 	return write.hasFlag(flagBlocking) && observer.Observed.isContent() && !observer.IsMutation() && write.End > observer.End
@@ -129,7 +130,8 @@ func (o *Orderer) mayFollowLostSession(observer *Operation) bool {
 	start := sort.Search(len(uncertain), func(position int) bool { return o.operations[uncertain[position]].Start > observer.End })
 	for _, index := range uncertain[start:min(start+maxScanCount, len(uncertain))] {
 		release := &o.operations[index]
-		for earlier := index - 1; release.Kind == protocol.KindUnlock && observer.Observed == digestAbsent && earlier >= max(index-maxScanCount, 0); earlier-- {
+		for earlier := index - 1; release.Kind == protocol.KindUnlock && observer.Observed == digestAbsent &&
+			earlier >= max(index-maxScanCount, 0); earlier-- {
 			if lock := &o.operations[earlier]; lock.Kind == protocol.KindLock && lock.Process == release.Process {
 				if lock != observer && !isBefore(observer, lock) {
 					return true

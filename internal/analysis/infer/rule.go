@@ -81,7 +81,8 @@ func (r Rule) HoldsEntry() bool { return r == RuleForkStart || r == RuleSendOrde
 
 var ruleNames = []string{"", "send_receive", "send_ready", "connect_accept", "close_eof", "fork_start", "exit_wait", "kill_signal",
 	"write_read", "read_write", "write_write", "revision", "chain", "release_acquire", "message", "timing", "overlap", "content",
-	"two_hops", "configured", "request_reply", "cached_copy", "stale_read", "unseen_conflict", "exec_return", "listen_connect", "exit_check",
+	"two_hops", "configured", "request_reply", "cached_copy", "stale_read", "unseen_conflict", "exec_return", "listen_connect",
+	"exit_check",
 	"fifo_open", "buffer_space", "close_notify", "continue_resume", "start_listing", "send_order", "send_delivery"}
 
 func (r Rule) String() string {
@@ -173,7 +174,8 @@ func (e Evidence) String() string {
 	case BasisDisjoint:
 		text = fmt.Sprintf("answered %s before the other was sent", duration.Round(time.Microsecond))
 	case BasisEstimate:
-		text = fmt.Sprintf("the requests overlap within the clock error; their estimated effects are %s apart", duration.Round(time.Microsecond))
+		text = fmt.Sprintf("the requests overlap within the clock error; their estimated effects are %s apart",
+			duration.Round(time.Microsecond))
 	case BasisObservedOrder:
 		text = "reads of the two values order the writes"
 	case BasisExclusion:

@@ -46,7 +46,8 @@ func (s *Sorter) SortOperations(operations []Operation) {
 
 // distributeKeys is a counting sort into one range of time for each element. It leaves the end of each range in s.offsets.
 func (s *Sorter) distributeKeys(count int, getTime func(index int) int64) {
-	s.keys, s.offsets, s.times = slices.Grow(s.keys[:0], count)[:count], slices.Grow(s.offsets[:0], count)[:count], slices.Grow(s.times[:0], count)[:count]
+	s.keys, s.offsets, s.times = slices.Grow(s.keys[:0], count)[:count], slices.Grow(s.offsets[:0], count)[:count],
+		slices.Grow(s.times[:0], count)[:count]
 	first, last := int64(math.MaxInt64), int64(math.MinInt64)
 	for index := range s.times {
 		s.times[index] = getTime(index)
@@ -109,9 +110,11 @@ func compareStarts(first, second *Operation) int {
 // compareNodes also orders the reads of a snapshot, which share one node.
 func compareNodes(first, second *Operation) int {
 	if first.Node == second.Node {
-		return cmp.Or(cmp.Compare(first.Key, second.Key), cmp.Compare(first.Field, second.Field), cmp.Compare(first.Observed, second.Observed))
+		return cmp.Or(cmp.Compare(first.Key, second.Key), cmp.Compare(first.Field, second.Field),
+			cmp.Compare(first.Observed, second.Observed))
 	}
-	return cmp.Or(cmp.Compare(first.Process, second.Process), cmp.Compare(first.Request, second.Request), cmp.Compare(first.Effect, second.Effect))
+	return cmp.Or(cmp.Compare(first.Process, second.Process), cmp.Compare(first.Request, second.Request),
+		cmp.Compare(first.Effect, second.Effect))
 }
 
 // sortNearlySorted is sortByTime for keys that are mostly close to their final position.

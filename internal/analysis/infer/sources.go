@@ -108,9 +108,11 @@ func (o *Orderer) resetHistory(regionIndex int32) {
 		for index := start; index < end; index++ {
 			operation, current := &o.operations[index], &h.entries[index]
 			*current = entry{}
-			current.region, current.source, current.producer, current.earliestEnd, current.latestStart = regionIndex, sourceAmbiguous, -1, index, index
+			current.region, current.source, current.producer, current.earliestEnd, current.latestStart = regionIndex, sourceAmbiguous, -1,
+				index, index
 			// A notification can lag without bound. An unanswered request of one key counts only once a read shows its effect.
-			current.isExcluded = operation.Effect == 0 || operation.End == NoEnd && (!operation.hasFlag(flagWide) || !operation.IsMutation())
+			current.isExcluded = operation.Effect == 0 ||
+				operation.End == NoEnd && (!operation.hasFlag(flagWide) || !operation.IsMutation())
 		}
 	})
 }
@@ -139,8 +141,8 @@ func (o *Orderer) findSources() {
 				if current.candidates = o.findCandidates(index, nextWrite, 0); current.candidates.count == tooManyWrites {
 					current.candidates = o.findUniqueCandidate(index)
 				}
-				hasCover := len(h.sides) > 0 && o.hasCoverBetween(h.region, o.getOverwrite(index), operation)
-				current.rivals.addIf(rivalOtherFootprint, hasCover || operation.hasFlag(flagContested))
+				hasOverlap := len(h.sets) > 0 && o.hasOverlapBetween(h.region, o.getOverwrite(index), operation)
+				current.rivals.addIf(rivalOtherFootprint, hasOverlap || operation.hasFinding(findingContested))
 			}
 		}
 	})
@@ -174,7 +176,7 @@ func (o *Orderer) selectSource(index int32) {
 	h.mayBeStale = h.mayBeStale || operation.hasFlag(flagMayBeStale)
 	o.reviewUniqueness(index)
 	switch found := current.candidates; {
-	case operation.hasFlag(flagWriteConflict):
+	case operation.hasOperand(operandSnapshotTime):
 		current.source = o.findConflictingWrite(operation)
 		if current.source >= 0 {
 			current.rivals = 0 // the evidence is the refusal, and not a value
@@ -219,7 +221,8 @@ func (o *Orderer) presumeWrite(index int32) int32 {
 	}
 	// The other candidates may not have applied at all, as after the error of a script.
 	isRefusal := operation.Observed == digestExists && operation.hasFlag(flagRejected)
-	if !operation.Observed.isContent() && !isRefusal || operation.hasFlag(flagMayBeStale) || o.context.getAddress(operation).HasDerivedState {
+	if !operation.Observed.isContent() && !isRefusal || operation.hasFlag(flagMayBeStale) ||
+		o.context.getAddress(operation).HasDerivedState {
 		return sourceAmbiguous
 	}
 	nextWrite, _ := slices.BinarySearch(h.writes, index)
@@ -259,7 +262,8 @@ func (o *Orderer) explainObservation(index int32) {
 	case !current.hasOtherFootprint() && operation.hasFlag(flagListed) && len(h.writes) == 0:
 		current.source = sourceIgnored // the key may be a second name of what a listing returned
 	case current.hasOtherFootprint(), o.mayHaveExpired(operation):
-	case isPlainRead && (wasWritten || isInitial) && (operation.Observed.isContent() || operation.hasFlag(flagMayBeStale)) && !h.acceptsIndirect:
+	case isPlainRead && (wasWritten || isInitial) && (operation.Observed.isContent() || operation.hasFlag(flagMayBeStale)) &&
+		!h.acceptsIndirect:
 		current.source, h.hasStaleRead = sourceIgnored, true // a replica or a cache served an overwritten value
 		return
 	default:
@@ -290,7 +294,7 @@ func (o *Orderer) equateAbsentWithZero() {
 	}
 	o.history.initial = digestZero
 	for index := range o.operations {
-		o.operations[index].flags |= flagZeroIsAbsent
+		o.operations[index].findings |= findingZeroIsAbsent
 		for _, digest := range []*Digest{&o.operations[index].Observed, &o.operations[index].Installed} {
 			if *digest == digestAbsent {
 				*digest = digestZero
@@ -306,7 +310,8 @@ func (o *Orderer) addObserver(index int32) {
 		h.initialObserverCount++
 	case source >= 0:
 		write := &h.entries[source]
-		if write.observerCount++; o.operations[index].hasFlag(flagMayBeStale) || h.entries[index].isPresumed() || o.isRepeatedResponse(&o.operations[index]) {
+		if write.observerCount++; o.operations[index].hasFlag(flagMayBeStale) || h.entries[index].isPresumed() ||
+			o.isRepeatedResponse(&o.operations[index]) {
 			return
 		}
 		if o.operations[index].End < o.operations[write.earliestEnd].End {

@@ -54,7 +54,8 @@ func (o *Orderer) takeRemainder(unitIndex int32, mode applyMode) bool {
 func (o *Orderer) isDue(current *candidate) bool {
 	s := &o.search
 	return current.end == s.deadline && current.end-current.estimate <= (current.end-current.start)/4 &&
-		!s.isInterleaved && s.isSingleRequest(o.group.operations, current.unit) && !o.group.operations[s.getPending(current.unit)[0]].hasFlag(flagMayBeStale)
+		!s.isInterleaved && s.isSingleRequest(o.group.operations, current.unit) &&
+		!o.group.operations[s.getPending(current.unit)[0]].hasFlag(flagMayBeStale)
 }
 
 func (s *search) isSingleRequest(operations []Operation, unitIndex int32) bool {
@@ -100,14 +101,14 @@ func (o *Orderer) listInvalidatedReads(count int32) bool {
 	s, g := &o.search, &o.group
 	s.mark++
 	s.blocked = s.blocked[:0]
-	hasCovers := false
+	hasOverlaps := false
 	for offset := 1; offset <= int(count); offset++ {
 		if index := s.order[len(s.order)-offset]; g.operations[index].IsMutation() {
 			written := &g.regions[g.entries[index].region]
 			written.mark, written.replacedState = s.mark, s.saved[len(s.saved)-offset].state
-			for _, sideIndex := range written.sides {
+			for _, setIndex := range written.sets {
 				if mutation := &g.operations[index]; mutation.IsOpaque() {
-					g.sides[sideIndex].mark, g.sides[sideIndex].lastMutation, hasCovers = s.mark, mutation, true
+					g.regionSets[setIndex].mark, g.regionSets[setIndex].lastMutation, hasOverlaps = s.mark, mutation, true
 				}
 			}
 		}
@@ -116,18 +117,21 @@ func (o *Orderer) listInvalidatedReads(count int32) bool {
 		current, read := &g.regions[g.entries[index].region], &g.operations[index]
 		if current.mark == s.mark {
 			isExact := read.Observed == current.replacedState && read.Observed.isDefinite()
-			return isExact && !current.state.isDefinite() || matchDigests(current.replacedState, read.Observed) && !matchDigests(current.state, read.Observed)
+			return isExact && !current.state.isDefinite() ||
+				matchDigests(current.replacedState, read.Observed) && !matchDigests(current.state, read.Observed)
 		}
 		// An undecoded request that may have changed the key follows the reads that saw no change.
-		return hasCovers && read.Observed == current.state && read.Observed.isDefinite() && slices.ContainsFunc(current.sides, func(sideIndex int32) bool {
-			cover := &g.sides[sideIndex^1]
-			return cover.mark == s.mark && (!cover.lastMutation.isSpeculative() || current.acceptsIndirect) &&
-				Digest(cover.lastMutation.Revision) != read.Observed
-		})
+		return hasOverlaps && read.Observed == current.state && read.Observed.isDefinite() &&
+			slices.ContainsFunc(current.sets, func(setIndex int32) bool {
+				cover := &g.regionSets[setIndex^1]
+				return cover.mark == s.mark && (!cover.lastMutation.isSpeculative() || current.acceptsIndirect) &&
+					Digest(cover.lastMutation.getOperand(operandSuggestedValue)) != read.Observed
+			})
 	}
 	for position := range s.active {
 		read := &s.active[position]
-		if read.region == regionOfMutation || read.region >= 0 && !hasCovers && g.regions[read.region].mark != s.mark || read.start > s.deadline {
+		if read.region == regionOfMutation || read.region >= 0 && !hasOverlaps && g.regions[read.region].mark != s.mark ||
+			read.start > s.deadline {
 			continue
 		}
 		if pending := &s.units[read.unit]; slices.ContainsFunc(s.sequence[pending.next:pending.end], isInvalidated) {
@@ -205,7 +209,8 @@ func (o *Orderer) takeEarliestRequest() {
 	pending := s.sequence[s.units[earliest].next:s.units[earliest].end]
 	count := o.applyUnit(earliest, int32(len(pending)), modeExcused)
 	o.undoOperations(count)
-	for count = min(count+1, int32(len(pending))); int(count) < len(pending) && isSameRequest(&o.group.operations[pending[count-1]], &o.group.operations[pending[count]]); {
+	for count = min(count+1, int32(len(pending))); int(count) < len(pending) &&
+		isSameRequest(&o.group.operations[pending[count-1]], &o.group.operations[pending[count]]); {
 		count++
 	}
 	o.applyUnit(earliest, count, modeForced)

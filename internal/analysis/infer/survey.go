@@ -39,13 +39,15 @@ func NewSurvey(context *Context) *Survey {
 	s := &Survey{
 		context: context, changeCounts: map[uint64]int{}, explainedCounts: map[uint64]int{},
 		explainers: map[[2]uint64]struct{}{}, contested: map[uint64]struct{}{}, isDistinct: map[[2]uint64]bool{},
-		stale: map[*Address]bool{}, hasUnknownWriter: map[uint64]bool{}, tallies: map[uint64]*effectTally{}, changes: map[Digest][]*change{},
+		stale: map[*Address]bool{}, hasUnknownWriter: map[uint64]bool{}, tallies: map[uint64]*effectTally{},
+		changes: map[Digest][]*change{},
 	}
 	s.addressCounts = map[string]int{}
 	for _, address := range context.Addresses {
 		s.addressCounts[address.Protocol]++
 	}
-	for _, same := range groupBy(s.context.Addresses, func(address *Address) [2]string { return [2]string{address.Protocol, address.Server.ID} }) {
+	for _, same := range groupBy(s.context.Addresses,
+		func(address *Address) [2]string { return [2]string{address.Protocol, address.Server.ID} }) {
 		for _, address := range same {
 			if address.Protocol != "" && address.Server.ID != "" {
 				s.mergeComponents(same[0].ComponentID, address.ComponentID)
@@ -149,8 +151,10 @@ func (s *Survey) MergeAddresses() {
 		}
 	}
 	// A database usually listens on both a Unix socket and a loopback port. Two HTTP servers are seldom the same.
-	for _, local := range groupBy(s.context.Addresses, func(address *Address) [2]string { return [2]string{address.Protocol, address.LocalHost} }) {
-		if len(local) == 2 && local[0].LocalHost != "" && !local[0].hasResourcePaths() && local[0].IsSocketPath != local[1].IsSocketPath && s.isPlausiblePair(local[0], local[1]) {
+	for _, local := range groupBy(s.context.Addresses,
+		func(address *Address) [2]string { return [2]string{address.Protocol, address.LocalHost} }) {
+		if len(local) == 2 && local[0].LocalHost != "" && !local[0].hasResourcePaths() &&
+			local[0].IsSocketPath != local[1].IsSocketPath && s.isPlausiblePair(local[0], local[1]) {
 			s.mergeComponents(local[0].ComponentID, local[1].ComponentID)
 		}
 	}
@@ -177,7 +181,8 @@ func (o *Orderer) ContestValues(operations []Operation, survey *Survey) {
 			if write != nil || o.findForeignWrite(writes[digestUnknown], observer) != nil {
 				contested = append(contested, hash)
 			}
-			if link := [2]uint64{hash, uint64(observer.Process)}; write != nil && observer.Observed.isContent() && !isWritten[hash] && !isLinked[link] &&
+			if link := [2]uint64{hash, uint64(observer.Process)}; write != nil && observer.Observed.isContent() && !isWritten[hash] &&
+				!isLinked[link] &&
 				(!isBefore(write, observer) || !survey.isPlausiblePair(o.context.getAddress(write), o.context.getAddress(observer))) {
 				isLinked[link] = true
 				o.addEdge(write, observer, grade{selectRule(write, observer), Guess, BasisOtherAddress, 0})
@@ -196,7 +201,8 @@ func (o *Orderer) ContestValues(operations []Operation, survey *Survey) {
 const maxPlausibleCount = 3
 
 func (s *Survey) isPlausiblePair(first, second *Address) bool {
-	return mayBeSameServer(first, second) && s.addressCounts[first.Protocol] <= maxPlausibleCount && !s.isDistinct[[2]uint64{first.ComponentID, second.ComponentID}]
+	return mayBeSameServer(first, second) && s.addressCounts[first.Protocol] <= maxPlausibleCount &&
+		!s.isDistinct[[2]uint64{first.ComponentID, second.ComponentID}]
 }
 
 // orderAcrossAddresses guesses that the operations on one key conflict, where the values show neither
@@ -227,7 +233,7 @@ func (o *Orderer) orderAcrossAddresses(operations []Operation, indexes []int32, 
 // overwritten value, the changes that no write explains, and when in their round trips requests take effect.
 func (o *Orderer) ReviewKey(operations []Operation, survey *Survey) {
 	o.divideGroup(operations)
-	o.coverFields()
+	o.addFieldOverlaps()
 	var tally effectTally
 	for index := range o.group.regions {
 		tally.addRegion(o.group.getOperations(&o.group.regions[index]))

@@ -74,7 +74,7 @@ func (e *TokenEmitter) EmitReceived(receiver Operation, content []byte) {
 // EmitSetting emits the key and the value of a command whose value is too short to be a token.
 func (e *TokenEmitter) EmitSetting(command *Operation) {
 	if command.IsMutation() && command.Installed.isContent() && !slices.Contains(e.sent[:e.sentCount], command.Installed) {
-		e.Emit(command.convertToToken(e.Label, digestSetting(uint64(command.Revision), command.Installed), true))
+		e.Emit(command.convertToToken(e.Label, digestSetting(uint64(command.getOperand(operandCommandKey)), command.Installed), true))
 	}
 }
 
@@ -102,7 +102,7 @@ const closingSalt = 1
 // otherwise of the receive that found a connection closed. The Start of the latter is a time at which it was open.
 func (o *Operation) GetClosingToken(channelID uint64, isRequest bool) Operation {
 	token := o.convertToToken(channelID, Digest(channelID+closingSalt), isRequest)
-	token.Observed, token.Installed, token.flags = digestUnknown, digestUnknown, 0
+	token.Observed, token.Installed, token.attributes = digestUnknown, digestUnknown, attributes{}
 	return token
 }
 
@@ -137,7 +137,8 @@ func (o *Operation) GetObservedToken(label uint64) (Operation, bool) {
 }
 
 func (o *Orderer) emitValueToken(operation *Operation, value Digest, isSent bool) {
-	if o.EmitToken != nil && o.Part.ownsTime(operation.Start) && operation.hasFlag(flagToken) && value.isContent() && (isSent || value == operation.Installed) {
+	if o.EmitToken != nil && o.Part.ownsTime(operation.Start) && operation.hasFlag(flagToken) && value.isContent() &&
+		(isSent || value == operation.Installed) {
 		o.EmitToken(operation.convertToToken(o.context.getLabel(operation), value, isSent))
 	}
 }
@@ -190,7 +191,8 @@ func (o *Orderer) OrderToken(operations []Operation, hints *Hints) {
 		case end == 0:
 			isNative[receiver.Address] = receiver.hasFlag(flagOpaque)
 		case o.context.getAddress(&operations[candidates[end-1]]).ComponentID != o.context.getAddress(receiver).ComponentID:
-			if !o.context.getAddress(receiver).isFed || len(candidates) == 1 && !isBefore(&operations[candidates[0]], receiver) { // otherwise OrderComponent knows better
+			if !o.context.getAddress(receiver).isFed ||
+				len(candidates) == 1 && !isBefore(&operations[candidates[0]], receiver) { // otherwise OrderComponent knows better
 				o.addEdgeTo(candidates[end-1], index, grade{RuleTwoHops, Guess, BasisToken, 0})
 			}
 			if isSetting {

@@ -81,7 +81,9 @@ func (s *transferSweep) addTransfer(current *Transfer) {
 	case current.IsAsynchronous:
 		s.lastAsynchronous, s.later = current, s.later[:0]
 	default:
-		s.later = slices.DeleteFunc(s.later, func(send *Transfer) bool { return send.Process == current.Process && send.Address == current.Address })
+		s.later = slices.DeleteFunc(s.later, func(send *Transfer) bool {
+			return send.Process == current.Process && send.Address == current.Address
+		})
 		s.later = append(s.later[max(len(s.later)-maxScanCount, 0):], current)
 	}
 }

@@ -9,11 +9,11 @@ import (
 // A write without a reply joins the linearization only if a read of its footprint returned its value. Many reads show a write
 // without doing so: a listing, a count, a length or an undecoded reply. This file guesses that such a read followed the write.
 
-// conflictSet names operations that conflict with those of a region: all of one side of a cover, or those of the region that installed value.
+// conflictSet names operations that conflict with those of a region: all of one set of an overlap, or those of the region that installed value.
 type conflictSet struct {
-	value  Digest
-	index  int32
-	isSide bool
+	value       Digest
+	index       int32
+	isRegionSet bool
 }
 
 // digestAny is the conflictSet.value that selects every mutation of a region.
@@ -42,9 +42,9 @@ func (s *unansweredSweep) addWrite(g *group, index int32) {
 		value = write.Installed
 	}
 	sets := []conflictSet{{digestAny, regionIndex, false}, {value, regionIndex, false}}
-	for _, sideIndex := range g.regions[regionIndex].sides {
-		if !g.sides[sideIndex].isPassive {
-			sets = append(sets, conflictSet{index: sideIndex, isSide: true})
+	for _, setIndex := range g.regions[regionIndex].sets {
+		if !g.regionSets[setIndex].isPassive {
+			sets = append(sets, conflictSet{index: setIndex, isRegionSet: true})
 		}
 	}
 	for _, set := range sets {
@@ -69,9 +69,15 @@ func (s *unansweredSweep) linkWrites(g *group, index int32, link func(write *Ope
 	for _, value := range values {
 		linkSet(conflictSet{value, regionIndex, false})
 	}
-	for _, sideIndex := range g.regions[regionIndex].writtenSides {
-		linkSet(conflictSet{index: sideIndex ^ 1, isSide: true})
+	for _, setIndex := range g.regions[regionIndex].writtenSets {
+		linkSet(conflictSet{index: setIndex ^ 1, isRegionSet: true})
 	}
+}
+
+// isBlindWrite reports whether the reply to a mutation shows nothing of the state that it found.
+func (o *Operation) isBlindWrite() bool {
+	const countingKinds = 1<<protocol.KindDelete | 1<<protocol.KindAppend | 1<<protocol.KindPush
+	return o.IsMutation() && countingKinds&(1<<o.Kind) == 0 && o.Observed == digestUnknown && !o.hasFlag(flagUncertain)
 }
 
 // orderUnanswered links each excluded write to the first operation of each actor that may have observed it.
@@ -104,12 +110,13 @@ func (o *Orderer) orderUnanswered() {
 		case isUnanswered(index):
 			sweep.addWrite(g, index)
 		case observer.End == NoEnd && !o.isCacheable(observer) || observer.hasFlag(flagAfterSnapshot):
-		case observer.IsMutation() && observer.Kind != protocol.KindDelete && observer.Observed == digestUnknown && !observer.hasFlag(flagLength|flagUncertain): // its reply shows nothing
+		case observer.isBlindWrite():
 		case !observer.Observed.isDefinite() || g.regions[g.entries[index].region].isQueue:
 			sweep.linkWrites(g, index, link, digestAny)
 		case source == sourceInitial && hasInitialValue[g.entries[index].region]:
 		case source == sourceInitial: // unless it precedes every write, it may show one instead
-			if sweep.linkWrites(g, index, link, observer.Observed, digestUnknown); !isLinked && index == g.regions[g.entries[index].region].start {
+			if sweep.linkWrites(g, index, link, observer.Observed, digestUnknown); !isLinked &&
+				index == g.regions[g.entries[index].region].start {
 				hasInitialValue[g.entries[index].region] = true
 			}
 		case source < 0:
@@ -141,16 +148,18 @@ func (o *Orderer) orderUnansweredOpaque() {
 	for index := range o.operations {
 		operation := &o.operations[index]
 		pending = slices.DeleteFunc(pending, func(earlier pendingRequest) bool {
-			return earlier.successor != nil && isBefore(earlier.successor, operation) || operation.End == NoEnd && isSameActor(earlier.request, operation)
+			return earlier.successor != nil && isBefore(earlier.successor, operation) ||
+				operation.End == NoEnd && isSameActor(earlier.request, operation)
 		})
-		for position := 0; operation.hasFlag(flagHasReply) && position < len(pending); position++ {
+		for position := 0; operation.hasTrait(traitHasReply) && position < len(pending); position++ {
 			earlier := &pending[position]
-			if o.addEdge(earlier.request, operation, grade{RuleOverlap, Guess, BasisUnanswered, 0}); earlier.successor == nil || operation.End < earlier.successor.End {
+			if o.addEdge(earlier.request, operation, grade{RuleOverlap, Guess, BasisUnanswered, 0}); earlier.successor == nil ||
+				operation.End < earlier.successor.End {
 				earlier.successor = operation
 			}
 		}
 		if operation.End == NoEnd {
-			if operation.hasFlag(flagHasReply) { // its own edges imply those of the others
+			if operation.hasTrait(traitHasReply) { // its own edges imply those of the others
 				pending = pending[:0]
 			}
 			pending = append(pending[max(len(pending)-maxWindowSize, 0):], pendingRequest{request: operation})

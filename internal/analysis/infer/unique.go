@@ -38,7 +38,7 @@ func (o *Orderer) findUniqueValues() (values valueSummary) {
 			continue
 		case operation.Kind != protocol.KindCounter:
 			counterDirections = 3
-		case operation.hasFlag(flagDecrement):
+		case operation.hasTrait(traitDecrement):
 			counterDirections |= 2
 		default:
 			counterDirections |= 1
@@ -46,7 +46,7 @@ func (o *Orderer) findUniqueValues() (values valueSummary) {
 		hasUnknownWrite = hasUnknownWrite || !operation.Installed.isDefinite() || h.entries[index].hasGuessedValue
 	}
 	expires, hasForeignWriter := h.firstExpiry <= NoEnd, o.hasForeignWriter()
-	values.isMonotonic = counterDirections != 3 && !expires && !o.hasCoverMutation()
+	values.isMonotonic = counterDirections != 3 && !expires && !o.hasOverlapMutation()
 	o.forEachRange(func(start, end int32) {
 		for index := start; index < end; index++ {
 			observed, current := o.operations[index].Observed, &h.entries[index]
@@ -58,7 +58,8 @@ func (o *Orderer) findUniqueValues() (values valueSummary) {
 			case len(writes) == 0:
 				current.isUnexplained = true
 			case len(writes) == 1 && observed.isContent() && writes[0].index != index:
-				current.isUnique, current.uniqueWrite = (values.isMonotonic || !hasUnknownWrite) && !hasForeignWriter && !o.operations[index].hasFlag(flagContested|flagRepeated), writes[0].index
+				current.isUnique, current.uniqueWrite = (values.isMonotonic || !hasUnknownWrite) && !hasForeignWriter &&
+					!o.operations[index].hasFinding(findingContested|findingRepeated), writes[0].index
 			}
 		}
 	})

@@ -4,7 +4,8 @@ package infer
 
 func (o *Orderer) resetSearch() {
 	s, g := &o.search, &o.group
-	s.sequence, s.order, s.units = s.sequenceBuffer.Resize(len(g.operations))[:0], s.orderBuffer.Resize(len(g.operations))[:0], s.unitBuffer.Resize(len(g.operations))[:0]
+	s.sequence, s.order, s.units = s.sequenceBuffer.Resize(len(g.operations))[:0], s.orderBuffer.Resize(len(g.operations))[:0],
+		s.unitBuffer.Resize(len(g.operations))[:0]
 	s.active, s.runs, s.saved, s.undone, s.refutations = s.active[:0], s.runs[:0], s.saved[:0], s.undone[:0], nil
 	s.admittedCount, s.deadline, s.work, s.deepestSize, s.commonCount, s.levelSize, s.failureCount = 0, NoEnd, 0, 0, 0, 0, 0
 	s.hasLongUnits, s.shortRunCount = false, 0
@@ -18,11 +19,13 @@ func (o *Orderer) resetSearch() {
 			continue
 		}
 		s.sequence = append(s.sequence, index)
-		if last == nil || operation.Start != last.Start || operation.End != last.End || !isSameConnection(last, operation) || s.isInterleaved && !isSameRequest(last, operation) {
+		if last == nil || operation.Start != last.Start || operation.End != last.End || !isSameConnection(last, operation) ||
+			s.isInterleaved && !isSameRequest(last, operation) {
 			s.units = append(s.units, unit{first: position, next: position, previous: o.linkUnit(operation), successor: -1})
 		}
 		added := &s.units[len(s.units)-1]
-		added.end, last, s.hasLongUnits = position+1, operation, s.hasLongUnits || position-added.first > maxScanCount && !isSameRequest(last, operation)
+		added.end, last, s.hasLongUnits = position+1, operation, s.hasLongUnits ||
+			position-added.first > maxScanCount && !isSameRequest(last, operation)
 	}
 }
 
@@ -60,7 +63,8 @@ type openUnit struct {
 func (o *Orderer) seemsInterleaved() bool {
 	const unitsPerShortRun = 32
 	s := &o.search
-	return s.shortRunCount >= minRunSize && s.shortRunCount*unitsPerShortRun >= int(s.admittedCount) && len(o.group.estimates) == 0 && !s.hasLongUnits
+	return s.shortRunCount >= minRunSize && s.shortRunCount*unitsPerShortRun >= int(s.admittedCount) && len(o.group.estimates) == 0 &&
+		!s.hasLongUnits
 }
 
 // spreadPipelines reports seemsInterleaved. If so, it spreads the estimated effects of each pipeline over its round trip.

@@ -41,8 +41,10 @@ func (o *Orderer) findRelease(waiter *Operation) *Release {
 	end := sort.Search(len(releases), func(index int) bool { return releases[index].Start >= waiter.End })
 	for index := end - 1; index >= max(end-maxScanCount, 0) && releases[index].Start > waiter.Start+duration/2; index-- {
 		release := &releases[index]
-		if o.context.Addresses[release.address].ComponentID == o.context.getAddress(waiter).ComponentID && release.lockTime < waiter.Start &&
-			(release.unlocksTable || waiter.hasFlag(flagBlocking)) && (release.Process != waiter.Process || release.Thread != waiter.Thread) &&
+		if o.context.Addresses[release.address].ComponentID == o.context.getAddress(waiter).ComponentID &&
+			release.lockTime < waiter.Start &&
+			(release.unlocksTable || waiter.hasFlag(flagBlocking)) &&
+			(release.Process != waiter.Process || release.Thread != waiter.Thread) &&
 			release.End-release.Start < duration/minWaitFactor && waiter.End-release.End < max(duration/minWaitFactor, minWaitDuration) {
 			return release
 		}
@@ -89,7 +91,8 @@ func (o *Orderer) emitWaits(order []int32, releases map[requestName]*Release) {
 			}
 		}
 		if release := releases[name]; release != nil {
-			waiters, isOrdered[name] = append(waiters, int32(position)), isOrdered[name] || isUnlocked[unlock{requestName{release.Process, release.Request}, operation.Key}]
+			waiters, isOrdered[name] = append(waiters, int32(position)), isOrdered[name] ||
+				isUnlocked[unlock{requestName{release.Process, release.Request}, operation.Key}]
 		}
 	}
 	for _, position := range waiters {

@@ -103,7 +103,9 @@ func (s *scanner) addDecodedTransfers(request *traffic.Request) {
 
 // addOpaqueTokens gives each token the access that transferred it, unless that belongs to a plain request or reply.
 func (s *scanner) addOpaqueTokens(request *traffic.Request, sent, received []messagePart) {
-	emitter := infer.TokenEmitter{Label: request.Connection.Channel.ID, Emit: func(token infer.Operation) { s.tokens.addOperation(s.worker, &token) }}
+	emitter := infer.TokenEmitter{Label: request.Connection.Channel.ID, Emit: func(token infer.Operation) {
+		s.tokens.addOperation(s.worker, &token)
+	}}
 	if request.FormatStandalone != nil {
 		sentBytes, replyBytes := request.FormatStandalone()
 		sent, received = []messagePart{{content: sentBytes}}, []messagePart{{content: replyBytes}}

@@ -10,13 +10,13 @@ import (
 
 // A decoder sees one connection. This file corrects the values that the requests of the others show to be misleading.
 
-// forgetUntypedAbsence keeps the absence that a read with flagOnlyStrings found only if its key is used as a string and as nothing else.
+// forgetUntypedAbsence keeps the absence that a read with traitOnlyStrings found only if its key is used as a string and as nothing else.
 // If the type is unknown, the absence still makes a guess of the order with an overlapping delete.
 func forgetUntypedAbsence(operations []Operation) {
 	type keyUse struct{ isString, isOther bool }
 	uses, deletes := map[uint64]keyUse{}, map[uint64]*Operation{}
 	for index := range operations {
-		if operations[index].hasFlag(flagOnlyStrings) {
+		if operations[index].hasTrait(traitOnlyStrings) {
 			uses[operations[index].Key] = keyUse{}
 		}
 	}
@@ -32,9 +32,10 @@ func forgetUntypedAbsence(operations []Operation) {
 		}
 	}
 	for index := 0; len(uses) > 0 && index < len(operations); index++ {
-		if read := &operations[index]; read.hasFlag(flagOnlyStrings) && uses[read.Key] != (keyUse{isString: true}) {
-			if removal := deletes[read.Key]; removal != nil && !uses[read.Key].isOther && !isBefore(removal, read) && !isBefore(read, removal) {
-				read.setFlag(flagWeakObservation, true)
+		if read := &operations[index]; read.hasTrait(traitOnlyStrings) && uses[read.Key] != (keyUse{isString: true}) {
+			if removal := deletes[read.Key]; removal != nil && !uses[read.Key].isOther && !isBefore(removal, read) &&
+				!isBefore(read, removal) {
+				read.setFinding(findingWeakObservation, true)
 			} else {
 				read.ForgetObservation()
 			}
@@ -49,7 +50,7 @@ func (o *Orderer) forgetSharedKeys() {
 	existing := map[uint64]*Operation{} // by the Key of an inserted row, the latest operation that showed one
 	for rank := range g.operations {
 		switch operation := &g.operations[g.getIndex(rank)]; {
-		case operation.hasFlag(flagInserts):
+		case operation.hasTrait(traitInserts):
 			existing[operation.Key] = nil
 		case operation.Kind == protocol.KindDelete, operation.Kind == protocol.KindWrite && operation.hasFlag(flagWide):
 			removals.addMutation(g.getIndex(rank), operation)
@@ -59,11 +60,13 @@ func (o *Orderer) forgetSharedKeys() {
 	for rank := 0; len(existing) > 0 && rank < len(g.operations); rank++ {
 		operation := &g.operations[g.getIndex(rank)]
 		earlier, isInserted := existing[operation.Key]
-		if state := operation.getState(); !isInserted || state != digestExists && !state.isContent() || operation.hasFlag(flagMayBeStale|flagAssumedLevel) {
+		if state := operation.getState(); !isInserted || state != digestExists && !state.isContent() ||
+			operation.hasFlag(flagMayBeStale) || operation.hasOperand(operandPlacementIndex) {
 			continue
 		}
-		if earlier != nil && operation.hasFlag(flagInserts) && isBefore(earlier, operation) &&
-			!o.hasMutationBetween(&removals.direct, earlier, operation, acceptAll) && !o.hasMutationBetween(&removals.indirect, earlier, operation, acceptAll) {
+		if earlier != nil && operation.hasTrait(traitInserts) && isBefore(earlier, operation) &&
+			!o.hasMutationBetween(&removals.direct, earlier, operation, acceptAll) &&
+			!o.hasMutationBetween(&removals.indirect, earlier, operation, acceptAll) {
 			isShared[operation.Key] = true
 		}
 		existing[operation.Key] = operation
@@ -82,7 +85,8 @@ func (o *Orderer) applySharedCandidate() {
 	var discardIndexes []int32
 	var allCommits []*Operation // one operation of each
 	for rank := range g.operations {
-		if operation := &g.operations[g.getIndex(rank)]; operation.hasFlag(flagSharedCommit) && operation.isSpeculative() && operation.hasFlag(flagWide) {
+		if operation := &g.operations[g.getIndex(rank)]; operation.hasTrait(traitSharedCommit) && operation.isSpeculative() &&
+			operation.hasFlag(flagWide) {
 			allCommits = append(allCommits, operation)
 		}
 	}
@@ -97,7 +101,9 @@ func (o *Orderer) applySharedCandidate() {
 			}
 		}
 	}
-	slices.SortStableFunc(discardIndexes, func(first, second int32) int { return compareStarts(&g.operations[first], &g.operations[second]) })
+	slices.SortStableFunc(discardIndexes, func(first, second int32) int {
+		return compareStarts(&g.operations[first], &g.operations[second])
+	})
 	var discards mutationList
 	for _, index := range discardIndexes {
 		discards.addMutation(index, &g.operations[index])
@@ -108,8 +114,10 @@ func (o *Orderer) applySharedCandidate() {
 			contestStagedValues(commits, edits, allCommits)
 		}
 		for position := range commits {
-			if commit := &commits[position]; commit.hasFlag(flagSharedCommit) {
-				end, _ := slices.BinarySearchFunc(edits, commit.End, func(edit Operation, limit int64) int { return int(edit.Start - limit) })
+			if commit := &commits[position]; commit.hasTrait(traitSharedCommit) {
+				end, _ := slices.BinarySearchFunc(edits, commit.End, func(edit Operation, limit int64) int {
+					return int(edit.Start - limit)
+				})
 				commit.Installed = findCommittedValue(commit, edits[max(end-maxScanCount, 0):end])
 				commit.setFlag(flagUncertain, o.mayBeDiscarded(commit, edits[max(end-maxScanCount, 0):end], &discards))
 			}
@@ -122,7 +130,8 @@ func (o *Orderer) mayBeDiscarded(commit *Operation, edits []Operation, discards 
 	isForeign := func(discard *Operation) bool { return !isSameConnection(discard, commit) }
 	for index := range slices.Backward(edits) {
 		if edit := &edits[index]; edit.IsMutation() && isBefore(edit, commit) {
-			return o.hasMutationBetween(&discards.direct, edit, commit, isForeign) || o.hasMutationBetween(&discards.indirect, edit, commit, isForeign)
+			return o.hasMutationBetween(&discards.direct, edit, commit, isForeign) ||
+				o.hasMutationBetween(&discards.indirect, edit, commit, isForeign)
 		}
 	}
 	return false
@@ -142,7 +151,8 @@ func contestStagedValues(operations, edits []Operation, allCommits []*Operation)
 		own := slices.IndexFunc(later, func(commit Operation) bool { return commit.IsMutation() && isSameConnection(&commit, edit) })
 		next := sort.Search(len(allCommits), func(position int) bool { return allCommits[position].Start > edit.Start })
 		for _, commit := range allCommits[max(next-maxNeighborCount, 0):min(next+maxNeighborCount, len(allCommits))] {
-			if !isSameConnection(commit, edit) && !isBefore(commit, edit) && (own < 0 || later[own].End == NoEnd || isBefore(commit, &later[own])) {
+			if !isSameConnection(commit, edit) && !isBefore(commit, edit) &&
+				(own < 0 || later[own].End == NoEnd || isBefore(commit, &later[own])) {
 				rivals[edit.Installed] = commit
 				break
 			}
@@ -150,7 +160,7 @@ func contestStagedValues(operations, edits []Operation, allCommits []*Operation)
 	}
 	for index := range operations {
 		if read := &operations[index]; rivals[read.Observed] != nil {
-			read.setFlag(flagContested, !isBefore(read, rivals[read.Observed]))
+			read.setFinding(findingContested, !isBefore(read, rivals[read.Observed]))
 		}
 	}
 }

@@ -9,66 +9,67 @@ import (
 	"reprise/internal/analysis/protocol"
 )
 
-// A cover is two sets of regions, its sides, such that each region of one may overlap each region
+// An overlap is two sets of regions such that each region of one may overlap each region
 // of the other: a key and its fields, a range and its keys, rows that are selected by different
 // columns. Overlaps are stored this way because there can be quadratically many.
 
-// side is one side of a cover.
-type side struct {
-	// mutations are those of the side's regions.
+// regionSet is one half of an overlap.
+type regionSet struct {
+	// mutations are those of the set's regions.
 	mutations mutationList
-	// isCertain means that a mutation without flagUncertain changes every region of the other side.
+	// isCertain means that a mutation without flagUncertain changes every region of the other set.
 	isCertain bool
-	// isPassive means that the side's mutations do not affect the other side.
+	// isPassive means that the set's mutations do not affect the other set.
 	isPassive   bool
 	hasMutation bool
-	sideProgress
+	setProgress
 }
 
-// addCover adds a cover unless nothing in it can conflict. It returns the first side, or nil.
-func (g *group) addCover(first, second []int32, isPassive bool) *side {
+// addOverlap adds an overlap unless nothing in it can conflict. It returns the first set, or nil.
+func (g *group) addOverlap(first, second []int32, isPassive bool) *regionSet {
 	hasMutation := func(index int32) bool { return g.regions[index].hasMutation }
-	if len(first) == 0 || len(second) == 0 || !slices.ContainsFunc(second, hasMutation) && (isPassive || !slices.ContainsFunc(first, hasMutation)) {
+	if len(first) == 0 || len(second) == 0 || !slices.ContainsFunc(second, hasMutation) &&
+		(isPassive || !slices.ContainsFunc(first, hasMutation)) {
 		return nil
 	}
 	for position, regions := range [][]int32{first, second} {
-		added := side{isPassive: isPassive && position == 0}
+		added := regionSet{isPassive: isPassive && position == 0}
 		added.hasMutation = !added.isPassive && slices.ContainsFunc(regions, hasMutation)
-		g.sides = append(g.sides, added)
+		g.regionSets = append(g.regionSets, added)
 	}
 	for position, regions := range [][]int32{first, second} {
-		sideIndex := int32(len(g.sides) - 2 + position)
+		setIndex := int32(len(g.regionSets) - 2 + position)
 		for _, index := range regions {
 			current := &g.regions[index]
-			if current.sides = append(current.sides, sideIndex); g.sides[sideIndex^1].hasMutation {
-				current.writtenSides = append(current.writtenSides, sideIndex)
+			if current.sets = append(current.sets, setIndex); g.regionSets[setIndex^1].hasMutation {
+				current.writtenSets = append(current.writtenSets, setIndex)
 			}
 		}
 	}
-	return &g.sides[len(g.sides)-2]
+	return &g.regionSets[len(g.regionSets)-2]
 }
 
-// getSides returns the sides that concern an operation of the region.
-func (r *region) getSides(operation *Operation) []int32 {
+// getSets returns the sides that concern an operation of the region.
+func (r *region) getSets(operation *Operation) []int32 {
 	if operation.IsMutation() {
-		return r.sides
+		return r.sets
 	}
-	return r.writtenSides
+	return r.writtenSets
 }
 
-// listMutations fills in side.mutations for the covers that were added since its last call.
+// listMutations fills in regionSet.mutations for the overlaps that were added since its last call.
 func (g *group) listMutations() {
-	if g.listedSideCount == len(g.sides) {
+	if g.listedSetCount == len(g.regionSets) {
 		return
 	}
 	// The lists share two arrays, since growing each would take several times the memory.
-	counts, total := make([][2]int, len(g.sides)), 0
-	isAdded := func(sideIndex int32) bool {
-		return int(sideIndex) >= g.listedSideCount && !g.sides[sideIndex].isPassive
+	counts, total := make([][2]int, len(g.regionSets)), 0
+	isAdded := func(setIndex int32) bool {
+		return int(setIndex) >= g.listedSetCount && !g.regionSets[setIndex].isPassive
 	}
 	for index := range g.regions {
 		current, regionCounts := &g.regions[index], [2]int{}
-		if !current.hasMutation || !slices.ContainsFunc(current.sides, isAdded) {
+		if !current.hasMutation || !slices.ContainsFunc(current.sets, isAdded) {
 			continue
 		}
 		for position := current.start; position < current.end; position++ {
@@ -76,30 +77,32 @@ func (g *group) listMutations() {
 				regionCounts[operation.getListIndex()]++
 			}
 		}
-		for _, sideIndex := range current.sides {
-			if isAdded(sideIndex) {
-				counts[sideIndex], total = [2]int{counts[sideIndex][0] + regionCounts[0], counts[sideIndex][1] + regionCounts[1]}, total+regionCounts[0]+regionCounts[1]
+		for _, setIndex := range current.sets {
+			if isAdded(setIndex) {
+				counts[setIndex], total = [2]int{counts[setIndex][0] + regionCounts[0], counts[setIndex][1] + regionCounts[1]},
+					total+regionCounts[0]+regionCounts[1]
 			}
 		}
 	}
 	indexes, ends := make([]int32, total), make([]int64, total)
-	for sideIndex := g.listedSideCount; sideIndex < len(g.sides); sideIndex++ {
-		for listIndex, list := range [...]*intervalList{&g.sides[sideIndex].mutations.direct, &g.sides[sideIndex].mutations.indirect} {
-			count := counts[sideIndex][listIndex]
+	for setIndex := g.listedSetCount; setIndex < len(g.regionSets); setIndex++ {
+		for listIndex, list := range [...]*intervalList{&g.regionSets[setIndex].mutations.direct,
+			&g.regionSets[setIndex].mutations.indirect} {
+			count := counts[setIndex][listIndex]
 			*list, indexes, ends = intervalList{indexes[:0:count], ends[:0:count]}, indexes[count:], ends[count:]
 		}
 	}
 	for rank := 0; total > 0 && rank < len(g.operations); rank++ {
 		index := g.getIndex(rank)
 		if operation := &g.operations[index]; operation.changesValue() {
-			for _, sideIndex := range g.regions[g.regionsByStart[rank]].sides {
-				if isAdded(sideIndex) {
-					g.sides[sideIndex].mutations.addMutation(index, operation)
+			for _, setIndex := range g.regions[g.regionsByStart[rank]].sets {
+				if isAdded(setIndex) {
+					g.regionSets[setIndex].mutations.addMutation(index, operation)
 				}
 			}
 		}
 	}
-	g.listedSideCount = len(g.sides)
+	g.listedSetCount = len(g.regionSets)
 }
 
 func (g *group) getFirst(regionIndex int32) *Operation {
@@ -129,13 +132,13 @@ func groupBy[T any, K comparable](elements []T, getKey func(T) K) (groups [][]T)
 	return groups
 }
 
-// coverFields covers the fields of each key with the region of the whole key, and with its fields of other types.
-func (o *Orderer) coverFields() {
+// addFieldOverlaps covers the fields of each key with the region of the whole key, and with its fields of other types.
+func (o *Orderer) addFieldOverlaps() {
 	g := &o.group
 	if len(g.regions) == 1 {
 		return
 	}
-	g.coverFieldTypes()
+	g.addTypeOverlaps()
 	fields := map[uint64][]int32{} // of the keys that have a whole region
 	for index := range int32(len(g.regions)) {
 		if first := g.getFirst(index); first.Field == 0 {
@@ -156,14 +159,14 @@ func (o *Orderer) coverFields() {
 		for _, field := range fields[first.Key] {
 			g.regions[field].whole = &g.regions[index]
 		}
-		if g.addCover([]int32{index}, fields[first.Key], false) != nil {
-			g.sides[len(g.sides)-2].isCertain, g.sides[len(g.sides)-1].isCertain = true, true
+		if g.addOverlap([]int32{index}, fields[first.Key], false) != nil {
+			g.regionSets[len(g.regionSets)-2].isCertain, g.regionSets[len(g.regionSets)-1].isCertain = true, true
 		}
 	}
 }
 
-// coverFieldTypes adds a cover for each pair of types that one key is used with.
-func (g *group) coverFieldTypes() {
+// addTypeOverlaps adds an overlap for each pair of types that one key is used with.
+func (g *group) addTypeOverlaps() {
 	isTyped := func(first *Operation) bool { return first.Field&fieldTypeMask != 0 && !first.hasFlag(flagWide) }
 	if !slices.ContainsFunc(g.regions, func(current region) bool { return isTyped(&g.operations[current.start]) }) {
 		return
@@ -173,7 +176,7 @@ func (g *group) coverFieldTypes() {
 		byType := groupBy(ofKey, func(index int32) uint64 { return g.getFirst(index).Field & fieldTypeMask })
 		for position, regions := range byType {
 			for _, others := range byType[:position] {
-				g.addCover(others, regions, false)
+				g.addOverlap(others, regions, false)
 			}
 		}
 	}
@@ -185,8 +188,8 @@ type target struct {
 	region int32
 }
 
-// coverFootprints adds the covers of wide footprints, and of rows that may have several keys.
-func (o *Orderer) coverFootprints(hasDerivedState bool) {
+// addFootprintOverlaps adds the overlaps of wide footprints, and of rows that may have several keys.
+func (o *Orderer) addFootprintOverlaps(hasDerivedState bool) {
 	g := &o.group
 	var targets []*target
 	var others []int32
@@ -202,7 +205,8 @@ func (o *Orderer) coverFootprints(hasDerivedState bool) {
 	}
 	for index := range int32(len(g.regions)) {
 		footprint := o.getFootprint(index)
-		if hasDerivedState && isPath(footprint) && !footprint.IsWide() && (!isWritten[g.getFirst(index).Key] || bytes.ContainsRune(footprint.Key, '?')) {
+		if hasDerivedState && isPath(footprint) && !footprint.IsWide() &&
+			(!isWritten[g.getFirst(index).Key] || bytes.ContainsRune(footprint.Key, '?')) {
 			// It may list or select the paths below.
 			footprint = new(*footprint)
 			footprint.Key, _, _ = bytes.Cut(footprint.Key, []byte("?"))
@@ -214,9 +218,12 @@ func (o *Orderer) coverFootprints(hasDerivedState bool) {
 			targets, others = append(targets, &target{footprint, index}), append(others, index)
 		}
 	}
-	slices.SortStableFunc(global, func(first, second int32) int { return cmp.Compare(g.getFirst(second).Key, g.getFirst(first).Key) }) // opaque requests last
+	slices.SortStableFunc(global, func(first, second int32) int {
+		return cmp.Compare(g.getFirst(second).Key,
+			g.getFirst(first).Key)
+	}) // opaque requests last
 	for _, index := range global {
-		if added := g.addCover([]int32{index}, others, false); added != nil {
+		if added := g.addOverlap([]int32{index}, others, false); added != nil {
 			added.isCertain = true
 		}
 		if !g.getFirst(index).hasFlag(flagOpaque) {
@@ -224,7 +231,7 @@ func (o *Orderer) coverFootprints(hasDerivedState bool) {
 		}
 	}
 	for _, namespace := range groupBy(targets, func(current *target) string { return string(current.Namespace) }) {
-		g.coverNamespace(namespace)
+		g.addNamespaceOverlaps(namespace)
 	}
 }
 
@@ -239,47 +246,53 @@ type class struct {
 	cost int
 }
 
-// The covers of a namespace may hold each operation coversPerOperation times, and minCoverBudget
+// The overlaps of a namespace may hold each operation overlapsPerOperation times, and minOverlapBudget
 // operations besides. The footprints that do not fit are widened to the namespace, never dropped.
-const coversPerOperation, minCoverBudget = 16, 1 << 18
+const overlapsPerOperation, minOverlapBudget = 16, 1 << 18
 
-func (g *group) coverNamespace(targets []*target) {
-	if !slices.ContainsFunc(targets, func(current *target) bool { return current.IsWide() || current.KeyColumns != targets[0].KeyColumns }) {
+func (g *group) addNamespaceOverlaps(targets []*target) {
+	if !slices.ContainsFunc(targets, func(current *target) bool {
+		return current.IsWide() ||
+			current.KeyColumns != targets[0].KeyColumns
+	}) {
 		return
 	}
 	classes, operationCount := g.listClasses(targets)
 	classes = g.mergeListings(classes)
 	slices.SortStableFunc(classes, func(first, second class) int { return cmp.Compare(first.cost, second.cost) })
-	budget := coversPerOperation*operationCount + minCoverBudget
+	budget := overlapsPerOperation*operationCount + minOverlapBudget
 	for len(classes) > 0 && classes[0].cost <= budget {
-		if added := g.coverClass(classes[0]); added != nil {
-			added.isCertain = classes[0].footprint.IsWide() && len(classes[0].footprint.Constraints) == 0 && g.getFirst(classes[0].regions[0]).hasFlag(flagWide)
+		if added := g.addClassOverlap(classes[0]); added != nil {
+			added.isCertain = classes[0].footprint.IsWide() && len(classes[0].footprint.Constraints) == 0 &&
+				g.getFirst(classes[0].regions[0]).hasFlag(flagWide)
 		}
 		budget, classes = budget-classes[0].cost, classes[1:]
 	}
 	byField := groupBy(classes, func(current class) string { return string(current.footprint.Field) })
-	if len(byField) > coversPerOperation {
+	if len(byField) > overlapsPerOperation {
 		byField = [][]class{classes}
 	}
 	for _, merged := range byField {
-		widened := class{footprint: &protocol.Operation{Namespace: targets[0].Namespace, Field: merged[0].footprint.Field}, candidates: targets}
+		widened := class{footprint: &protocol.Operation{Namespace: targets[0].Namespace, Field: merged[0].footprint.Field},
+			candidates: targets}
 		for _, current := range merged {
-			if widened.regions = append(widened.regions, current.regions...); !bytes.Equal(current.footprint.Field, widened.footprint.Field) {
+			if widened.regions = append(widened.regions, current.regions...); !bytes.Equal(current.footprint.Field,
+				widened.footprint.Field) {
 				widened.footprint.Field = nil
 			}
 		}
-		g.coverClass(widened)
+		g.addClassOverlap(widened)
 	}
 }
 
-func (g *group) coverClass(current class) *side {
+func (g *group) addClassOverlap(current class) *regionSet {
 	var overlapping []int32
 	for _, candidate := range current.candidates {
 		if protocol.MayOverlap(current.footprint, candidate.Operation) {
 			overlapping = append(overlapping, candidate.region)
 		}
 	}
-	return g.addCover(current.regions, overlapping, g.isListing(current))
+	return g.addOverlap(current.regions, overlapping, g.isListing(current))
 }
 
 // isListing reports whether a class holds URLs that may list or select the paths below them.
@@ -287,11 +300,11 @@ func (g *group) isListing(current class) bool {
 	return current.footprint.Extent == protocol.ExtentSubtree && !g.getFirst(current.regions[0]).hasFlag(flagWide)
 }
 
-// mergeListings gives the queries of one path one cover, if separate ones would be large. A query may then follow a write only through another query.
+// mergeListings gives the queries of one path one overlap, if separate ones would be large. A query may then follow a write only through another query.
 func (g *group) mergeListings(classes []class) (merged []class) {
 	for _, same := range groupBy(classes, func(current class) string { return string(current.footprint.Key) }) {
 		listings := slices.DeleteFunc(slices.Clone(same), func(current class) bool { return !g.isListing(current) })
-		if len(listings) < 2 || len(listings)*listings[0].cost <= minCoverBudget/coversPerOperation {
+		if len(listings) < 2 || len(listings)*listings[0].cost <= minOverlapBudget/overlapsPerOperation {
 			merged = append(merged, same...)
 			continue
 		}
@@ -373,9 +386,9 @@ func isPastEnd(wide *target, key []byte) bool {
 	return !bytes.HasPrefix(key, wide.Key)
 }
 
-// coverDerivedRegions makes every mutation of the component a possible write of the regions that
+// addDerivedOverlaps makes every mutation of the component a possible write of the regions that
 // changed without one, and of those that may be a view: no write touches their table or collection.
-func (o *Orderer) coverDerivedRegions(changed []int32) {
+func (o *Orderer) addDerivedOverlaps(changed []int32) {
 	g := &o.group
 	families, isWritten := make([]family, len(g.regions)), map[family]bool{}
 	for index := range g.regions {
@@ -386,21 +399,23 @@ func (o *Orderer) coverDerivedRegions(changed []int32) {
 	var derived, written []int32
 	for index := range int32(len(g.regions)) {
 		current := &g.regions[index]
-		if first := g.getFirst(index); !families[index].hasData() || first.hasFlag(flagDescendants) || !current.hasMutation && isReferenceCheck(g.getOperations(current)) {
+		if first := g.getFirst(index); !families[index].hasData() || first.hasFlag(flagDescendants) ||
+			!current.hasMutation && isReferenceCheck(g.getOperations(current)) {
 			continue
 		}
-		if _, hasChanged := slices.BinarySearch(changed, index); hasChanged || !isWritten[families[index]] && !o.hasDirectCover(current) && !g.getFirst(index).hasFlag(flagListed) {
+		if _, hasChanged := slices.BinarySearch(changed, index); hasChanged ||
+			!isWritten[families[index]] && !o.hasDirectOverlap(current) && !g.getFirst(index).hasFlag(flagListed) {
 			derived, current.acceptsIndirect = append(derived, index), true
 		}
 		if current.hasMutation {
 			written = append(written, index)
 		}
 	}
-	g.addCover(derived, written, true)
+	g.addOverlap(derived, written, true)
 }
 
-// coverDeclaredTriggers makes every mutation of the component a possible write of the regions that a configured trigger writes.
-func (o *Orderer) coverDeclaredTriggers() {
+// addTriggerOverlaps makes every mutation of the component a possible write of the regions that a configured trigger writes.
+func (o *Orderer) addTriggerOverlaps() {
 	g := &o.group
 	var targets, written []int32
 	for index := range int32(len(g.regions)) {
@@ -414,7 +429,7 @@ func (o *Orderer) coverDeclaredTriggers() {
 			written = append(written, index)
 		}
 	}
-	g.addCover(targets, written, true)
+	g.addOverlap(targets, written, true)
 }
 
 // isReferenceCheck reports whether the operations only stand for checks that the server may have made. Their key need not exist.
@@ -422,12 +437,12 @@ func isReferenceCheck(operations []Operation) bool {
 	return !slices.ContainsFunc(operations, func(read Operation) bool { return !read.hasFlag(flagIndirect) || read.hasFlag(flagWide) })
 }
 
-// hasDirectCover reports whether a decoded mutation of another region says that it may write this one.
+// hasDirectOverlap reports whether a decoded mutation of another region says that it may write this one.
 // One of the whole component, such as the call of an unknown function, says nothing about which tables are views.
-func (o *Orderer) hasDirectCover(current *region) bool {
+func (o *Orderer) hasDirectOverlap(current *region) bool {
 	g := &o.group
-	return slices.ContainsFunc(current.sides, func(sideIndex int32) bool {
-		mutations := g.sides[sideIndex^1].mutations.direct.indexes
+	return slices.ContainsFunc(current.sets, func(setIndex int32) bool {
+		mutations := g.regionSets[setIndex^1].mutations.direct.indexes
 		return len(mutations) > 0 && !g.operations[mutations[0]].hasFlag(flagOpaque) &&
 			o.context.GetFootprint(o.context.getLabel(&g.operations[mutations[0]])).Extent != protocol.ExtentComponent
 	})
