@@ -26,7 +26,7 @@ func newClusterCommand() *cobra.Command {
 	}
 	command.AddCommand(newClusterUpCommand(), newClusterDownCommand(), newClusterStatusCommand())
 	command.AddCommand(newClusterInitCommand(), newClusterIssueCommand(), newClusterAddGroupCommand(), newClusterRevokeCommand())
-	command.AddCommand(newClusterBackupCommand(), newClusterQuarantineCommand())
+	command.AddCommand(newClusterBackupCommand(), newClusterQuarantineCommand(), newClusterSpoolCommand())
 	return command
 }
 

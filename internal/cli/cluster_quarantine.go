@@ -56,16 +56,10 @@ func runWithQuorum(run func(*cobra.Command, *quorum.Client, []string) error) fun
 type quarantineAction func(ctx context.Context, client *quorum.Client, names []string) ([]quorum.QuarantinedRun, error)
 
 func newQuarantineActionCommand(verb, summary string, action quarantineAction) *cobra.Command {
-	var isJSON, selectsAll bool
+	var isJSON bool
 	command := &cobra.Command{
 		Use:   verb + " {RUN... | --all}",
 		Short: summary,
-		Args: func(_ *cobra.Command, names []string) error {
-			if selectsAll == (len(names) > 0) {
-				return newUsageError("expected either names of runs or --all")
-			}
-			return nil
-		},
 		RunE: runWithQuorum(func(command *cobra.Command, client *quorum.Client, names []string) error {
 			changed, err := action(command.Context(), client, names)
 			if err != nil && len(changed) == 0 {
@@ -75,8 +69,19 @@ func newQuarantineActionCommand(verb, summary string, action quarantineAction) *
 		}),
 	}
 	bindJSONFlag(command, &isJSON)
-	command.Flags().BoolVar(&selectsAll, "all", false, verb+" every quarantined run of every store")
+	requireRunsOrAll(command, verb+" every quarantined run of every store")
 	return command
+}
+
+// requireRunsOrAll makes command accept either names of runs or the flag --all.
+func requireRunsOrAll(command *cobra.Command, usage string) {
+	selectsAll := command.Flags().Bool("all", false, usage)
+	command.Args = func(_ *cobra.Command, names []string) error {
+		if *selectsAll == (len(names) > 0) {
+			return newUsageError("expected either names of runs or --all")
+		}
+		return nil
+	}
 }
 
 func restoreQuarantinedRuns(ctx context.Context, client *quorum.Client, names []string) ([]quorum.QuarantinedRun, error) {

@@ -71,6 +71,7 @@ func runStore(command *cobra.Command, name string) error {
 		RevocationPath:   pki.GetRevocationPath(configuration.GetAuthorityDirectory()),
 		ReserveFileCount: storeReserveFileCount,
 		MaxStoredBytes:   uint64(configuration.Store.DiskQuota),
+		ReadsNeedPeer:    configuration.Store.ReadsNeedPeer,
 		Groups:           quorum.ConvertGroups(configuration.Groups),
 		Retention:        configuration.Store.Retention.Duration,
 	}
@@ -79,6 +80,8 @@ func runStore(command *cobra.Command, name string) error {
 	}
 	cacheSuffix := name + "-" + options.Identity.GetAuthorityID()
 	options.RevocationCachePath = filepath.Join(configuration.CacheDirectory, "revocations-"+cacheSuffix)
+	listPathPrefix := filepath.Join(configuration.CacheDirectory, "group-list-"+cacheSuffix)
+	options.FormerGroups = membership.ListCachedGroups(listPathPrefix)
 	for _, peer := range group.Stores {
 		if peer.Name != name {
 			options.Peers = append(options.Peers, quorum.Endpoint{Name: peer.Name, Address: peer.Address})
@@ -111,7 +114,6 @@ func runStore(command *cobra.Command, name string) error {
 			return fmt.Errorf("store %s: %w", name, err)
 		}
 		running.SetHealthCheck(opened.CheckHealth)
-		listPathPrefix := filepath.Join(configuration.CacheDirectory, "group-list-"+cacheSuffix)
 		var maintenance sync.WaitGroup
 		defer maintenance.Wait()
 		maintenance.Go(func() {

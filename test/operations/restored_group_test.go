@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -12,7 +11,6 @@ import (
 
 	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/testcluster"
-	"reprise/testbed/knownissue"
 )
 
 func TestRestoredGroupStillKnowsLaterGroupsAndRevocations(t *testing.T) {
@@ -107,11 +105,10 @@ func TestRestoredGroupStillKnowsLaterGroupsAndRevocations(t *testing.T) {
 		testcluster.WaitUntil(t, "the new run is listed", func() bool { return strings.Contains(reader.RunCommand("ls").Stdout, "\nnew ") })
 	}
 	// The same disks and files result if the group has lost all its disks while the added one is down.
-	t.Run("lost group", func(t *testing.T) {
-		var err error
-		if !isAddedGroupRequired() {
-			err = errors.New("the listing omits the added group")
-		}
-		knownissue.ExpectFailure(t, "empty-group-forgets-later-group", "omits the added group", err)
-	})
+	if result := reader.RunCommand("ls"); result.ExitStatus != 0 || !strings.Contains(result.Stderr, `omits group "group-store4"`) {
+		t.Errorf("ls gave %+v, expected a warning that names the added group", result)
+	}
+	if output := reader.RunCommand("doctor").Stdout; !strings.Contains(output, "knew group group-store4") {
+		t.Errorf("doctor printed %q, expected a warning that names the added group", output)
+	}
 }

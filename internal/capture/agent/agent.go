@@ -226,6 +226,7 @@ func (a *Agent) CheckReadiness() error {
 func (a *Agent) Run(ctx context.Context) {
 	defer a.close()
 	a.goroutines.Go(func() { a.clocks.probeStores(ctx, a.options.Stores) })
+	a.goroutines.Go(func() { a.resendReleasedFiles(ctx) })
 	a.goroutines.Go(func() { a.acceptConnections(ctx) })
 	for index := range a.refusalDirectories { // a disk that hangs must not delay the scans of the other directory
 		directory := &a.refusalDirectories[index]

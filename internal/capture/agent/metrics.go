@@ -14,7 +14,7 @@ type metrics struct {
 	eventBytes, spoolErrors, lostBlobs, checkpoints prometheus.Counter
 	chainedSegments                                 prometheus.Counter
 	gaps                                            *prometheus.CounterVec
-	scripts, ringBytes, spoolBytes                  prometheus.Gauge
+	scripts, ringBytes, spoolBytes, heldFiles       prometheus.Gauge
 	saveDelay                                       *delayHistogram
 }
 
@@ -45,6 +45,7 @@ func newMetrics(registerer prometheus.Registerer, spoolQuota int64) *metrics {
 		scripts:         newGauge("scripts", "Scripts that have a ring."),
 		ringBytes:       newGauge("ring_bytes", "Ring memory that is open or holds events that are not durable."),
 		spoolBytes:      newGauge("spool_bytes", "Disk space that the spool uses."),
+		heldFiles:       newGauge("held_spool_files", "Old spool files that await an operator's decision."),
 		saveDelay: &delayHistogram{description: prometheus.NewDesc(prefix+"save_delay_seconds",
 			"Time from the entry of each access to its second confirmation.", nil, nil)},
 	}

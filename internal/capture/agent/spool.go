@@ -19,8 +19,10 @@ import (
 
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/base/retry"
+	"reprise/internal/capture/heldspool"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
 )
 
 const (
@@ -46,18 +48,24 @@ type spool struct {
 	lastName  atomic.Int64
 	isFailing atomic.Bool
 
-	mutex sync.Mutex
-	blobs map[event.Hash]*spooledBlob
+	mutex     sync.Mutex
+	blobs     map[event.Hash]*spooledBlob
+	heldFiles []*spoolFile
 }
 
 // spoolFile is one segments file.
 type spoolFile struct {
-	run, path    string
-	origin       string // of a recovered file
-	ownerPrefix  string // likewise
-	segmentCount int    // likewise
-	size         int64
-	blobs        []*spooledBlob
+	run, path string
+	// These are the fields of spoolContent.
+	origin, ownerPrefix string
+	segmentCount        int
+	writeTime           time.Time
+	epochs              quorum.Epochs
+
+	isRecovered bool // an earlier agent has written it, or it was held
+	action      spoolAction
+	size        int64
+	blobs       []*spooledBlob
 }
 
 type spooledBlob struct {
@@ -83,8 +91,8 @@ func (s *spool) recoverFiles() ([]*spoolFile, error) {
 	defer cancel()
 	var files []*spoolFile
 	for _, entry := range entries {
-		if strings.HasSuffix(entry.Name(), segmentsSuffix) {
-			file := &spoolFile{path: filepath.Join(s.directory, entry.Name())}
+		if strings.HasSuffix(heldspool.TrimSuffix(entry.Name()), segmentsSuffix) {
+			file := &spoolFile{path: filepath.Join(s.directory, entry.Name()), isRecovered: true}
 			if err := retryRead(ctx, func() error { return s.recoverFile(file) }); isResourceShortage(err) {
 				return nil, err
 			} else if err != nil {
@@ -112,22 +120,32 @@ func (s *spool) recoverFiles() ([]*spoolFile, error) {
 	return files, nil
 }
 
-func (s *spool) recoverFile(file *spoolFile) error {
-	input, err := os.Open(file.path)
+// readSpoolHeader also returns the size of the file.
+func readSpoolHeader(path string) (*spoolContent, int64, error) {
+	input, err := os.Open(path)
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
 	defer input.Close()
 	content, err := decodeSpoolHeader(input)
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
 	size, err := input.Seek(0, io.SeekEnd)
+	return content, size, err
+}
+
+func (f *spoolFile) setContent(content *spoolContent, size int64) {
+	f.run, f.origin, f.ownerPrefix, f.segmentCount = content.Run, content.Origin, content.OwnerPrefix, content.SegmentCount
+	f.writeTime, f.epochs, f.size = time.Unix(0, content.Time), content.Epochs, roundToBlocks(size)
+}
+
+func (s *spool) recoverFile(file *spoolFile) error {
+	content, size, err := readSpoolHeader(file.path)
 	if err != nil {
 		return err
 	}
-	file.run, file.origin, file.segmentCount, file.size = content.Run, content.Origin, content.SegmentCount, roundToBlocks(size)
-	file.ownerPrefix = content.OwnerPrefix
+	file.setContent(content, size)
 	s.addUsedSize(file.size)
 	for _, name := range content.Blobs {
 		hash, _ := object.ParseHash(name) // decodeSpoolHeader has checked it
@@ -176,7 +194,7 @@ func (s *spool) writeFile(content *spoolContent, blobs []*blob) *spoolFile {
 		s.releaseBlobs(file)
 		return nil
 	}
-	file.size = roundToBlocks(size)
+	file.setContent(content, size)
 	return file
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"reprise/internal/model/event"
 	"reprise/internal/storage/object"
+	"reprise/internal/storage/quorum"
 )
 
 // A spool file is spoolMagic and then frames: the JSON of spoolContent, and one per segment.
@@ -28,7 +29,8 @@ type spoolContent struct {
 	Origin string `json:"origin,omitempty"`
 	// OwnerPrefix precedes Origin on the stores. An agent with another certificate may recover the file. Earlier releases omit it.
 	OwnerPrefix  string          `json:"owner_prefix,omitempty"`
-	Time         int64           `json:"time"` // of the last segment
+	Epochs       quorum.Epochs   `json:"epochs,omitempty"` // the latest that the agent had seen
+	Time         int64           `json:"time"`             // of the last segment
 	Scripts      []*event.Script `json:"scripts"`
 	Blobs        []string        `json:"blobs"` // hexadecimal hashes
 	SegmentCount int             `json:"segment_count"`

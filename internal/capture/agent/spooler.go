@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"reprise/internal/base/retry"
 	"reprise/internal/model/event"
 )
 
@@ -26,9 +25,7 @@ type spooler struct {
 	spoolResults  chan *spoolFile
 	nextSpoolTime time.Time // after a failure
 	isPressed     atomic.Bool
-	// checkedOrigin is the latest origin that isObsolete asked the stores about.
-	checkedOrigin   string
-	isOriginRemoved bool
+	originActions map[string]spoolAction // since the writer was opened
 }
 
 // setPressure selects shortSpoolDelay or spoolDelay. Any goroutine may call it.
@@ -79,6 +76,7 @@ func (s *stream) startSpoolingIfDue() (dueTime time.Time, isPending bool) {
 	}
 	if origin := s.origin.Load(); origin != nil {
 		content.Origin, content.OwnerPrefix = *origin, s.stores.GetOwnerPrefix()
+		content.Epochs = s.stores.GetEpochs()
 	}
 	blobs := s.listUnlinked(s.spooling)
 	s.goroutines.Go(func() { s.spoolResults <- s.spool.writeFile(&content, blobs) })
@@ -124,20 +122,4 @@ func (s *stream) loadUpload(ctx context.Context, spooled *upload) {
 		spooled.metadata.Time, spooled.scripts, spooled.segments = content.Time, content.Scripts, content.segments
 	}
 	spooled.blobs = s.listReferencedBlobs(spooled)
-}
-
-// isObsolete reports whether a recovered file belongs to a run that has been removed, which
-// resending it would revive. It waits for a quorum, as the file's segments would.
-func (s *stream) isObsolete(ctx context.Context, file *spoolFile) bool {
-	for origin := file.ownerPrefix + file.origin; s.checkedOrigin != origin; {
-		if isRemoved, err := s.stores.IsStreamRemoved(ctx, s.run, origin); err == nil {
-			s.checkedOrigin, s.isOriginRemoved = origin, isRemoved
-		} else if retry.SleepFor(ctx, retry.MaxDelay) != nil {
-			return false
-		}
-	}
-	if s.isOriginRemoved {
-		s.logger.Info("discarding a spool file of a removed run", "run", s.run, "path", file.path)
-	}
-	return s.isOriginRemoved
 }

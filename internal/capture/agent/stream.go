@@ -191,7 +191,7 @@ func (s *stream) encodeIncoming(ctx context.Context) {
 		s.noteBlobs(next)
 		next.isAppended = next.isFromEarlierAgent && s.isRefusalRemoved(ctx)
 	} else {
-		next.isAppended = s.isObsolete(ctx, next.file)
+		next.isAppended = s.isSkipped(ctx, next.file)
 	}
 	s.queue = append(s.queue, next)
 	if hasMore {
@@ -212,6 +212,7 @@ func (s *stream) openWriter() {
 		panic(err) // validateRun has accepted the run's name
 	}
 	s.releaseChain()
+	s.originActions = map[string]spoolAction{}
 	s.writer, s.registered, s.isLinked = writer, map[event.ScriptID]bool{}, map[event.Hash]bool{}
 }
 
@@ -316,18 +317,20 @@ func (s *stream) removeSaved(ctx context.Context) {
 	}
 	s.openWriter()
 	s.length, s.savedLength, s.largeLength = 0, 0, 0
-	s.checkedOrigin, s.isOriginRemoved = "", false
 	for _, unsaved := range s.queue {
-		unsaved.isAppended, unsaved.appendedCount, unsaved.endLength = unsaved.file != nil && s.isObsolete(ctx, unsaved.file), 0, 0
+		unsaved.isAppended, unsaved.appendedCount, unsaved.endLength = unsaved.file != nil && s.isSkipped(ctx, unsaved.file), 0, 0
 	}
 	s.wake()
 }
 
 func (s *stream) finishUpload(saved *upload) {
-	if saved.file != nil {
-		s.spool.removeFile(saved.file)
-	} else {
+	switch {
+	case saved.file == nil:
 		s.markDurable(saved)
+	case saved.file.action == spoolHold:
+		s.spool.holdFile(saved.file)
+	default:
+		s.spool.removeFile(saved.file)
 	}
 	for _, onFinished := range saved.onFinished {
 		onFinished(!saved.isDamaged)

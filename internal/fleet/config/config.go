@@ -71,7 +71,10 @@ type Store struct {
 	// Retention is how long a successful run is kept.
 	Retention Duration `toml:"retention"`
 	// DiskQuota bounds the data of one store. 0 means no bound.
-	DiskQuota      Size   `toml:"disk_quota"`
+	DiskQuota Size `toml:"disk_quota"`
+	// ReadsNeedPeer keeps a store that has missed a revocation from serving that certificate. It is off because the last running store
+	// of a group then serves nobody. Turn it on if access control matters more (journal/bugs/isolated-store-misses-revocation.md).
+	ReadsNeedPeer  bool   `toml:"reads_need_peer"`
 	MetricsAddress string `toml:"metrics_address"`
 }
 

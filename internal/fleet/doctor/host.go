@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/capture/heldspool"
 	"reprise/internal/capture/shim"
 	"reprise/internal/fleet/config"
 	"reprise/internal/model/display"
@@ -61,6 +62,10 @@ func CheckRingDirectory(agent config.Agent) Finding {
 // CheckSpoolDirectory checks that the spool can reach its quota.
 func CheckSpoolDirectory(agent config.Agent) Finding {
 	const check = "spool"
+	if paths, _ := heldspool.ListFiles(agent.SpoolDirectory); len(paths) > 0 { // only the agent's user can list it
+		return NewFinding(check, StatusWarning, "the agent holds back %d old files, whose runs may have been removed: "+
+			"list them with 'reprise cluster spool', and send or discard them", len(paths))
+	}
 	fileSystem, err := statNearestFileSystem(agent.SpoolDirectory)
 	if errors.Is(err, unix.EACCES) {
 		return NewFinding(check, StatusOK, "%s is private to the agent and was not checked", agent.SpoolDirectory)

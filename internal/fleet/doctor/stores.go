@@ -142,6 +142,11 @@ func checkGroupLists(configuration *config.Config, known []quorum.Group, answers
 		if names := listMissingGroups(answer.status.ListGroups(), known); names != "" {
 			findings = append(findings, NewFinding(check, StatusFailed, "%s does not know %s: start or upgrade the stores of that group, or remove it from %s if it never held data", answer.Name, names, configuration.GetFilePath()))
 		}
+		if names := listMissingGroups(known, answer.status.FormerGroups); names != "" {
+			findings = append(findings, NewFinding(check, StatusWarning, "%s knew %s before it lost its disk, and listings omit that: "+
+				"give it the administrator's file, or, if the fleet was set up again, delete group-list-* in its cache_directory and restart it",
+				answer.Name, names))
+		}
 		if names := listMissingGroups(known, answer.status.ConfiguredGroups); names != "" {
 			findings = append(findings, NewFinding(check, StatusFailed, "the file of %s lists %s, which has not joined: start or upgrade the stores of that group, or correct the file and restart %[1]s", answer.Name, names))
 		}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/base/retry"
@@ -25,10 +26,30 @@ func getCachePath(pathPrefix string, history uint64) string {
 // loadCachedList returns the cached list of the store's data. It is empty if there is none.
 func loadCachedList(local *store.Store, pathPrefix string) (list storerpc.GroupList) {
 	for _, history := range local.GetStatus().Histories {
-		content, _ := os.ReadFile(getCachePath(pathPrefix, history)) // a cache may be deleted at any time
-		if cached, err := storerpc.DecodeGroupList(content); err == nil {
-			list = list.Merge(cached)
+		list = list.Merge(readCachedList(getCachePath(pathPrefix, history)))
+	}
+	return list
+}
+
+// ListCachedGroups returns the groups in the cached lists of all histories. Those of another history may no longer exist.
+func ListCachedGroups(pathPrefix string) []quorum.Group {
+	var list storerpc.GroupList
+	directory, namePrefix := filepath.Split(pathPrefix)
+	entries, _ := os.ReadDir(directory) // a cache may be deleted at any time
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), namePrefix+"-") {
+			list = list.Merge(readCachedList(directory + entry.Name()))
 		}
+	}
+	return list.Groups
+}
+
+// readCachedList returns the empty list if the file is missing or damaged.
+func readCachedList(path string) storerpc.GroupList {
+	content, _ := os.ReadFile(path)
+	list, err := storerpc.DecodeGroupList(content)
+	if err != nil {
+		return storerpc.GroupList{}
 	}
 	return list
 }

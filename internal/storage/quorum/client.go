@@ -140,17 +140,21 @@ func (c *Client) GetStatus(ctx context.Context, storeName string) (Status, error
 	if err != nil {
 		return status, err
 	}
-	member.statusTime.Store(new(time.Now()))
 	response, err := c.callMember(ctx, member, &storerpc.Request{Method: storerpc.MethodGetStatus})
 	if err == nil {
 		status.View = response.View
 		err = json.Unmarshal(response.Payload, &status)
 	}
-	if ctx.Err() == nil {
-		member.isFull.Store(err == nil && !status.IsWritable && !status.IsJoining)
-	}
 	if err == nil && status.Validate() == nil {
 		c.groupSet.learnGroups(status.SavedGroups.Groups)
+	}
+	if err == nil {
+		member.isFull.Store(!status.IsWritable && !status.IsJoining)
+		member.statusTime.Store(new(time.Now()))
+		member.epoch.Store(status.Epoch)
+	} else if ctx.Err() == nil {
+		member.statusTime.Store(nil)
+		member.isFull.Store(false)
 	}
 	return status, member.wrapError(err)
 }

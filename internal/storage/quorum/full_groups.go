@@ -1,6 +1,7 @@
 package quorum
 
-// New data avoids a group that is full, so that adding a group helps a fleet whose others are. A stream stays in its group.
+// New data avoids a group that is full, so that adding a group helps a fleet whose others are. A stream stays in the group
+// of its first request: one store may accept that, and a removal would not find this copy if the stream went on in another group.
 
 import (
 	"context"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
@@ -22,6 +24,42 @@ func (g *group) isFull() bool {
 		}
 	}
 	return fullCount >= 2
+}
+
+// isRoomKnown reports whether two stores have given the same answer on whether they are full, after startTime.
+func (g *group) isRoomKnown(startTime time.Time) bool {
+	counts := map[bool]int{}
+	for _, member := range g.members {
+		if statusTime := member.statusTime.Load(); statusTime != nil && statusTime.After(startTime) {
+			counts[member.isFull.Load()]++
+		}
+	}
+	return max(counts[true], counts[false]) >= 2
+}
+
+// trySelectGroup selects the group of a stream that has sent nothing, and reports whether that is final. The caller holds w.mutex.
+func (w *StreamWriter) trySelectGroup() bool {
+	w.group = selectGroupAmong(w.client.listGroupsWithRoom(), w.placementKey)
+	// The only configured group is asked too, since its status may name another. A status may also arrive during this call.
+	w.needsRoomCheck = !w.group.isRoomKnown(time.Time{}) || !slices.Contains(w.client.listGroupsWithRoom(), w.group)
+	return !w.needsRoomCheck
+}
+
+// waitForGroupWithRoom needs no timeout: a group saves nothing unless two of its stores answer and have room.
+func (w *StreamWriter) waitForGroupWithRoom() {
+	for delay := time.Duration(0); ; delay = retry.GetNextDelay(delay) {
+		time.Sleep(delay)
+		w.client.probeRoom(context.Background(), w.group, w.client.timeout) // only this goroutine changes w.group
+		w.mutex.Lock()
+		isDone := w.err != nil || w.trySelectGroup()
+		if w.err == nil {
+			w.scheduleRequests()
+		}
+		w.mutex.Unlock()
+		if isDone {
+			return
+		}
+	}
 }
 
 // listGroupsWithRoom returns the writable groups that are not known to be full, or all of them if each is.
@@ -58,15 +96,16 @@ func (c *Client) listFullGroupsLast(key object.Key) []*group {
 
 // probeRoom updates g.isFull for a client that does not ask for the status regularly. If only two stores
 // are full, a write would take a whole timeout to fail, and leave a copy on the third.
-func (c *Client) probeRoom(ctx context.Context, g *group) {
-	const maxStatusAge, timeoutDivisor = 10 * time.Second, 10
+func (c *Client) probeRoom(ctx context.Context, g *group, timeout time.Duration) {
+	const maxStatusAge = 10 * time.Second
 	g.probeMutex.Lock()
 	defer g.probeMutex.Unlock()
-	if statusTime := g.members[0].statusTime.Load(); statusTime != nil && time.Since(*statusTime) < maxStatusAge {
+	if g.isRoomKnown(time.Now().Add(-maxStatusAge)) || time.Since(g.probeEndTime) < retry.MaxDelay/4 {
 		return
 	}
-	ctx, cancel := stall.WithTimeout(ctx, c.timeout/timeoutDivisor)
+	ctx, cancel := stall.WithTimeout(ctx, timeout)
 	defer cancel()
+	defer func() { g.probeEndTime = time.Now() }()
 	results := make(chan bool, GroupSize)
 	for _, member := range g.members {
 		go func() {
@@ -86,7 +125,8 @@ func (c *Client) putInGroupWithRoom(ctx context.Context, key object.Key, write w
 		if len(groups) == 1 {
 			return c.putObject(ctx, selected, key, write)
 		}
-		if c.probeRoom(ctx, selected); !selected.isFull() {
+		c.probeRoom(ctx, selected, c.timeout/10)
+		if !selected.isFull() {
 			if err := c.putObject(ctx, selected, key, write); !errors.Is(err, storerpc.CodeFull) {
 				return err
 			}

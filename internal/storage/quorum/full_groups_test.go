@@ -2,20 +2,15 @@ package quorum_test
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
 	"reprise/internal/storage/store/storetest"
-	"reprise/internal/storage/storerpc"
-	"reprise/testbed/knownissue"
 )
 
 func TestNewDataAvoidsAFullGroup(t *testing.T) {
@@ -86,26 +81,39 @@ func startWithTwoFullStores(t *testing.T) *storetest.Cluster {
 	return cluster
 }
 
-// A restarted agent opens its streams before its first probe.
+// A restarted agent opens its streams before its first probe, and possibly before the stores have started.
 func TestStreamThatPrecedesTheFirstStatusAvoidsAFullGroup(t *testing.T) {
 	t.Parallel()
 	cluster := startWithTwoFullStores(t)
-	client := cluster.NewClient(pki.RoleAdmin)
-	var err error
-	for index := 0; index < 16 && err == nil; index++ {
-		writer, openErr := client.OpenUniqueStream(fmt.Sprint("run", index), "stream")
-		requireSuccess(t, openErr)
-		defer writer.Close()
-		_, err = writer.Append(generateSegments(1, 10)[0])
-		requireSuccess(t, err)
-		cluster.WaitUntil("the segment is saved or refused", func() bool {
-			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
-			defer cancel()
-			err = writer.WaitUntilSaved(ctx, 1)
-			return err == nil || errors.Is(err, storerpc.CodeFull)
-		})
+	expected := cluster.GetStatus(2).ObjectCount
+	for stoppedCount := range 3 {
+		for index := range stoppedCount {
+			cluster.StopStore(index)
+		}
+		groups := cluster.Groups[:1+stoppedCount%2] // a stale file lists only the full group
+		client := cluster.NewConfiguredClient(quorum.Config{Groups: groups, Identity: cluster.IssueIdentity("host", pki.RoleAgent)})
+		var writers []*quorum.StreamWriter
+		for index := range 16 {
+			writer, err := client.OpenUniqueStream(fmt.Sprint("run", index), fmt.Sprint("stream", stoppedCount))
+			requireSuccess(t, err)
+			defer writer.Close()
+			_, err = writer.Append(generateSegments(1, 10)[0])
+			requireSuccess(t, err)
+			writers = append(writers, writer)
+		}
+		for index := range stoppedCount {
+			cluster.StartStore(index)
+		}
+		for _, writer := range writers {
+			cluster.WaitUntil("the segment is saved", func() bool {
+				saved, _ := writer.GetSaved()
+				return saved.Length == 1
+			})
+		}
 	}
-	knownissue.ExpectFailure(t, "resent-spool-waits-for-full-group", "and the quota is 1", err)
+	if actual := cluster.GetStatus(2).ObjectCount; actual != expected {
+		t.Errorf("the third store of the full group has %d objects, expected %d", actual, expected)
+	}
 }
 
 func TestCommandWritesNothingToAGroupWithTwoFullStores(t *testing.T) {

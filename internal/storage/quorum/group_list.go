@@ -6,6 +6,7 @@ package quorum
 // every group that held data when it began.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -51,7 +52,26 @@ func (c *Client) listGroups(ctx context.Context, request listRequest) (answers [
 			return nil, err
 		}
 	}
+	c.noteFormerGroups(listings)
 	return answers, nil
+}
+
+func (c *Client) noteFormerGroups(listings []listing) {
+	var names []string
+	for _, answer := range listings {
+		for _, former := range answer.report.FormerGroups {
+			if !slices.Contains(names, former.Name) && !slices.ContainsFunc(c.GetGroups(), former.IsSameGroup) {
+				names = append(names, former.Name)
+			}
+		}
+	}
+	c.groupSet.formerNames.Store(&names)
+}
+
+// GetFormerGroupNames returns the groups that the latest listing did not ask, and that a store knew before its group lost all disks.
+// They are not waited for, because a fleet that was set up again looks the same.
+func (c *Client) GetFormerGroupNames() []string {
+	return *cmp.Or(c.groupSet.formerNames.Load(), new([]string))
 }
 
 // describeGroup also says which store's file names a group, if nothing else does.

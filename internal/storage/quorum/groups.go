@@ -26,6 +26,8 @@ type groupSet struct {
 	existing atomic.Pointer[[]*group]
 	// writable has the groups that are configured or active.
 	writable atomic.Pointer[[]*group]
+	// formerNames is the result of GetFormerGroupNames, or nil.
+	formerNames atomic.Pointer[[]string]
 
 	mutex sync.Mutex
 	// all also has the groups that only a store's file names. Such a group may be a mistake in that
@@ -45,6 +47,7 @@ type group struct {
 	isConfigured bool
 	definition   atomic.Pointer[Group] // its Stores are in the order of members
 	probeMutex   sync.Mutex            // lets concurrent writes share one probeRoom
+	probeEndTime time.Time             // protected by probeMutex
 }
 
 func (g *group) getPreference(key object.Key) *atomic.Int32 {
@@ -60,8 +63,9 @@ type member struct {
 	dialUnchecked func() storerpc.Connection
 	// isFull says that the store answered the latest GetStatus, and had no room.
 	isFull atomic.Bool
-	// statusTime is when the latest GetStatus began, or nil.
+	// statusTime is when the store answered the latest GetStatus, or nil if it did not.
 	statusTime atomic.Pointer[time.Time]
+	epoch      atomic.Uint64 // in its latest status
 }
 
 // memberConnection follows a store to a new address, and adds the client's group count to each request.

@@ -214,6 +214,9 @@ func (c *Client) collectListings(ctx context.Context, group *group, request list
 	for len(listings)+len(failures) < len(members) && countCaughtUp(listings) < 2 {
 		addOutcome(<-outcomes)
 	}
+	if len(failures) == 2 && errors.Is(failures[0], ErrDenied) && errors.Is(failures[1], ErrDenied) {
+		return nil, joinErrors(failures) // the third store has missed a revocation
+	}
 	completed, removalFailures := c.addRemovals(ctx, listings, nil)
 	for deadline := time.Now().Add(c.disputeTimeout); hasDispute(completed) && time.Now().Before(deadline) && ctx.Err() == nil; {
 		select {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -27,19 +26,22 @@ var errWriterClosed = errors.New("stream writer is closed")
 // writer. It retries without limit and is safe for concurrent use.
 type StreamWriter struct {
 	client *Client
-	group  *group
 	saved  chan struct{}
 
 	appendMutex sync.Mutex // lets Append hash a segment without holding mutex
 	end         Position
 
-	mutex         sync.Mutex
-	window        window
-	retryDelays   [GroupSize]time.Duration
-	isScheduled   bool // with the group's sender
-	retainedBytes int64
-	changed       chan struct{} // if not nil, closed when the saved position or err changes
-	err           error
+	mutex sync.Mutex
+	group *group // changes only before the first request
+	// needsRoomCheck holds back all requests until the group is known not to be full.
+	needsRoomCheck bool
+	placementKey   object.Key // selects the group at that check
+	window         window
+	retryDelays    [GroupSize]time.Duration
+	isScheduled    bool // with the group's sender
+	retainedBytes  int64
+	changed        chan struct{} // if not nil, closed when the saved position or err changes
+	err            error
 }
 
 // OpenStream returns a writer that continues a stream at start: the zero
@@ -69,6 +71,7 @@ func (c *Client) OpenUniqueStream(run, name string) (*StreamWriter, error) {
 	writer, err := c.OpenStream(run, name, Position{})
 	if err == nil {
 		writer.group, writer.window.isRemovalFinal = selectGroupAmong(c.listGroupsWithRoom(), writer.window.key), true
+		writer.placementKey, writer.needsRoomCheck = writer.window.key, true
 	}
 	return writer, err
 }
@@ -78,7 +81,7 @@ func (c *Client) OpenUniqueStream(run, name string) (*StreamWriter, error) {
 func (c *Client) OpenRegistrationStream(run, name string) (*StreamWriter, error) {
 	writer, err := c.OpenUniqueStream(run, name)
 	if err == nil {
-		writer.group = selectGroupAmong(c.listGroupsWithRoom(), object.Key{Run: run, Kind: object.KindRecord})
+		writer.placementKey = object.Key{Run: run, Kind: object.KindRecord}
 	}
 	return writer, err
 }
@@ -102,6 +105,9 @@ func (w *StreamWriter) Append(segment Segment) (Position, error) {
 	}
 	w.end = end
 	w.window.entries = append(w.window.entries, windowEntry{encoded: encoded, end: end})
+	if w.needsRoomCheck && len(w.window.entries) == 1 && !w.trySelectGroup() {
+		go w.waitForGroupWithRoom()
+	}
 	w.scheduleRequests()
 	return end, nil
 }
@@ -180,7 +186,7 @@ func (w *StreamWriter) notifyWaiters() {
 }
 
 func (w *StreamWriter) scheduleRequests() {
-	if w.window.hasRequest(0) || w.window.hasRequest(1) || w.window.hasRequest(2) {
+	if !w.needsRoomCheck && (w.window.hasRequest(0) || w.window.hasRequest(1) || w.window.hasRequest(2)) {
 		w.group.sender.scheduleWriter(w)
 	}
 }
@@ -223,31 +229,3 @@ func (w *StreamWriter) resumeReplica(index int) {
 
 // GetOwnerPrefix returns the storerpc.GetOwnerPrefix of an agent, and "" for any other role.
 func (c *Client) GetOwnerPrefix() string { return c.ownerPrefix }
-
-// IsStreamRemoved reports whether a stream of OpenUniqueStream has a tombstone, in any group.
-// It only asks for confirmations, so a role that cannot read may call it. A name without an owner's prefix gets the client's.
-func (c *Client) IsStreamRemoved(ctx context.Context, run, name string) (bool, error) {
-	if storerpc.GetOwner(name) == "" {
-		name = c.ownerPrefix + name
-	}
-	key := object.Key{Run: run, Kind: object.KindStream, Name: name}
-	if err := key.Validate(); err != nil {
-		return false, err
-	}
-	err := c.visitGroups(ctx, func(group *group) error {
-		return c.writeToQuorum(ctx, group, key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
-			response, err := c.callMember(ctx, member, newAppendRequest(key, Position{}))
-			if errors.Is(err, storerpc.CodeBehind) { // the store has neither the stream nor a tombstone
-				return response, nil
-			}
-			return response, err
-		})
-	})
-	if errors.Is(err, ErrRemoved) {
-		return true, nil
-	}
-	if errors.Is(err, ErrDenied) && !strings.HasPrefix(name, c.ownerPrefix) { // stores of earlier releases answer only the owner
-		return false, nil
-	}
-	return false, err
-}

@@ -37,6 +37,8 @@ type engine struct {
 	revocations atomic.Pointer[map[string]bool]
 	// savedRevocations is revocations in parsed form.
 	savedRevocations atomic.Pointer[pki.Revocations]
+	// revocationTime is when a peer last answered whose revocations this incarnation has, or nil.
+	revocationTime atomic.Pointer[time.Time]
 
 	flushQueue       chan *bufferedFile
 	scrubWakeup      signal

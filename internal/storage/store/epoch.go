@@ -40,6 +40,8 @@ type epochState struct {
 	isAdmitted atomic.Bool
 	// hasFile says that this incarnation has read or written an epoch file.
 	hasFile atomic.Bool
+	// wasEmpty says that the disk had not been in any epoch at the recovery.
+	wasEmpty bool
 	// number is 0 on a disk that was empty, until it adopts a peer's.
 	number atomic.Uint64
 
@@ -73,6 +75,7 @@ func (e *engine) loadEpoch() error {
 		return err
 	}
 	state := &e.epoch
+	state.wasEmpty = len(names) == 0 && !hasObjects || len(names) == 1 && parseEpochName(names[0]) == 0
 	switch {
 	case len(names) > 0:
 		state.hasFile.Store(true)

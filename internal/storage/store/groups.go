@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"reprise/internal/storage/object"
@@ -31,6 +32,11 @@ func (e *engine) getGroupReport() storerpc.GroupReport {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	report := storerpc.GroupReport{SavedGroups: e.groups.saved, ConfiguredGroups: e.options.Groups}
+	for _, former := range e.options.FormerGroups {
+		if report.SavedGroups.FindGroup(former).Revision == 0 && !slices.ContainsFunc(report.ConfiguredGroups, former.IsSameGroup) {
+			report.FormerGroups = append(report.FormerGroups, former)
+		}
+	}
 	if err != nil {
 		report.GroupError = err.Error()
 	}
@@ -115,21 +121,3 @@ func (e *engine) hasRuns() (hasRuns bool) {
 
 // HasRuns reports whether the store holds an object of a run, which proves that its group was in use.
 func (s *Store) HasRuns() bool { return s.engine.Load().hasRuns() }
-
-// SaveRevocation makes this store refuse a certificate that another group has revoked. Its peers then copy that.
-func (s *Store) SaveRevocation(serial string) error {
-	e := s.engine.Load()
-	if (*e.revocations.Load())[serial] {
-		return nil
-	}
-	if !e.tasks.begin() {
-		return errStopped
-	}
-	defer e.tasks.running.Done()
-	entry, _ := object.EncodeEntry(object.Position{}, object.Entry{IsFinal: true})
-	operation, err := parseAppend(object.Key{Kind: object.KindRevocation, Name: serial}, object.Position{}, entry)
-	if err != nil {
-		return err
-	}
-	return e.appendAndWait(operation)
-}

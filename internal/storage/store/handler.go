@@ -157,6 +157,9 @@ func (e *engine) handleAppendBatch(caller pki.Principal, groupCount uint64, payl
 }
 
 func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, response *storerpc.Response) error {
+	if err := e.checkRevocationsKnown(caller, request.Method); err != nil {
+		return err
+	}
 	switch request.Method {
 	case storerpc.MethodRead, storerpc.MethodReadMetadata:
 		err := e.readObject(request, response)

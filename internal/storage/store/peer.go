@@ -114,6 +114,7 @@ func (p *peer) runIdentification() {
 		if !e.notePeerEpoch(p.index, status) {
 			return false
 		}
+		hasRevocations := p.noteRevocationSource()
 		e.notePeerGroups(p.index, status)
 		e.lineage.addPeerIncarnation(p.index)
 		e.mutex.Lock()
@@ -123,7 +124,7 @@ func (p *peer) runIdentification() {
 			e.view.Store(&view)
 			p.pullWakeup.notify()
 		}
-		return true
+		return hasRevocations
 	})
 }
 

@@ -46,19 +46,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
-	"os"
-	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"reprise/internal/base/atomicfile"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/fleet/transport"
 	"reprise/internal/storage/disk"
@@ -94,6 +88,10 @@ type Options struct {
 	RevocationPath string
 	// RevocationCachePath names such a file outside Directory, to which the store copies its revocations, so that a restore undoes none.
 	RevocationCachePath string
+	// ReadsNeedPeer makes the store refuse readers while it could have missed a revocation.
+	ReadsNeedPeer bool
+	// FormerGroups are those that earlier data directories of this store have listed.
+	FormerGroups []storerpc.Group
 	// MinFreeBytes is the free space below which new data is refused. The default is 256 MiB.
 	MinFreeBytes uint64
 	// ReserveFileCount is the number of files that hold space for pins and removals (reserve.go). The default is none.
@@ -381,34 +379,6 @@ func (s *Store) closeResources() {
 		markStopped(s.options.Directory)
 		directory.Unlock()
 	}
-}
-
-func (s *Store) loadRevocations() (err error) {
-	var serials []string
-	if s.options.RevocationPath != "" {
-		serials, err = pki.LoadRevocations(s.options.RevocationPath)
-	}
-	if err == nil {
-		s.loadedRevocations.Store(new(pki.Revocations{}.AddRevocations(append(serials, s.updateRevocationCache()...)...)))
-	}
-	return err
-}
-
-// updateRevocationCache returns the cached serials. The store works without the cache.
-func (s *Store) updateRevocationCache() []string {
-	path := s.options.RevocationCachePath
-	if path == "" {
-		return nil
-	}
-	cached, _ := pki.LoadRevocations(path)
-	if e := s.engine.Load(); e != nil {
-		merged := slices.AppendSeq(slices.Clone(cached), maps.Keys(*e.revocations.Load()))
-		slices.Sort(merged)
-		if merged = slices.Compact(merged); len(merged) > len(cached) && os.MkdirAll(filepath.Dir(path), 0o700) == nil {
-			_ = atomicfile.WriteFile(path, []byte(strings.Join(merged, "\n")), 0o600)
-		}
-	}
-	return cached
 }
 
 // GetStatus describes the current incarnation.

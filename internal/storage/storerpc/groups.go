@@ -149,6 +149,8 @@ type GroupReport struct {
 	SavedGroups GroupList `json:"saved_groups"`
 	// ConfiguredGroups are those in its file. Release 0.1.0 wrote to such a group without saving a list.
 	ConfiguredGroups []Group `json:"configured_groups,omitempty"`
+	// FormerGroups are in neither of those, but were in the list of a data directory that the store has lost.
+	FormerGroups []Group `json:"former_groups,omitempty"`
 	// GroupError is set if the store may hold a list that SavedGroups lacks.
 	GroupError string `json:"group_error,omitempty"`
 }

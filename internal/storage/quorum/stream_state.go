@@ -1,0 +1,120 @@
+package quorum
+
+// An agent asks for the state of a stream that it once saved before it sends an old spool.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+// A tombstone lasts for four epochs of a week. These limits leave one for differences between the stores and their clocks.
+const (
+	minTombstoneEpochCount = 3
+	// MinTombstoneLifetime is the time for which every store remembers a removal.
+	MinTombstoneLifetime = minTombstoneEpochCount * 7 * 24 * time.Hour
+)
+
+// StreamState says what the stores know of a stream.
+type StreamState int
+
+// The states of a stream.
+const (
+	StreamAbsent  StreamState = iota // a quorum of each group has neither the stream nor a tombstone
+	StreamPresent                    // some store has it
+	StreamRemoved                    // it has a tombstone
+)
+
+// Epochs has the highest epoch that a store has reported, by the name of its group.
+type Epochs map[string]uint64
+
+// GetEpochs is as current as the calls of GetStatus.
+func (c *Client) GetEpochs() Epochs {
+	epochs := Epochs{}
+	for _, group := range c.getGroups() {
+		for _, member := range group.members {
+			if epoch := member.epoch.Load(); epoch > epochs[group.name] {
+				epochs[group.name] = epoch
+			}
+		}
+	}
+	return epochs
+}
+
+// MayHaveForgotten reports whether some group may have forgotten a removal that followed the time since, at which GetEpochs returned epochs.
+// It also uses the clocks of the stores, since a host that was off may have lost its time.
+func (c *Client) MayHaveForgotten(ctx context.Context, since time.Time, epochs Epochs) (bool, error) {
+	var mayHaveForgotten atomic.Bool
+	err := c.visitGroups(ctx, func(group *group) error {
+		status, err := c.getAnyStatus(ctx, group)
+		epoch, isKnown := epochs[group.name]
+		if time.Unix(0, status.WallTime).Sub(since) > MinTombstoneLifetime || isKnown && status.Epoch >= epoch+minTombstoneEpochCount {
+			mayHaveForgotten.Store(true)
+		}
+		return err
+	})
+	return mayHaveForgotten.Load() || time.Since(since) > MinTombstoneLifetime, err
+}
+
+// getAnyStatus returns the first status of a store of g that has an epoch.
+func (c *Client) getAnyStatus(ctx context.Context, g *group) (Status, error) {
+	statuses := make(chan Status, GroupSize)
+	for _, member := range g.members {
+		go func() {
+			status, _ := c.GetStatus(ctx, member.name) // it has no epoch after an error
+			statuses <- status
+		}()
+	}
+	for range GroupSize {
+		if status := <-statuses; status.Epoch > 0 {
+			return status, nil
+		}
+	}
+	return Status{}, fmt.Errorf("group %q: %w", g.name, ErrNoQuorum)
+}
+
+// IsStreamRemoved reports whether GetStreamState returns StreamRemoved.
+func (c *Client) IsStreamRemoved(ctx context.Context, run, name string) (bool, error) {
+	state, err := c.GetStreamState(ctx, run, name)
+	return state == StreamRemoved, err
+}
+
+// GetStreamState looks for a stream of OpenUniqueStream in all groups. It only asks for confirmations, so a
+// role that cannot read may call it. A name without an owner's prefix gets the client's.
+func (c *Client) GetStreamState(ctx context.Context, run, name string) (StreamState, error) {
+	if storerpc.GetOwner(name) == "" {
+		name = c.ownerPrefix + name
+	}
+	key := object.Key{Run: run, Kind: object.KindStream, Name: name}
+	if err := key.Validate(); err != nil {
+		return StreamAbsent, err
+	}
+	var isPresent atomic.Bool
+	askStore := func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
+		response, err := c.callMember(ctx, member, newAppendRequest(key, Position{}))
+		if errors.Is(err, storerpc.CodeBehind) { // the store has neither the stream nor a tombstone
+			return response, nil
+		}
+		if err == nil {
+			isPresent.Store(true)
+		}
+		return response, err
+	}
+	err := c.visitGroups(ctx, func(group *group) error { return c.writeToQuorum(ctx, group, key, askStore) })
+	switch {
+	case errors.Is(err, ErrRemoved):
+		return StreamRemoved, nil
+	case errors.Is(err, ErrDenied) && !strings.HasPrefix(name, c.ownerPrefix): // stores of earlier releases answer only the owner
+		return StreamAbsent, nil
+	case isPresent.Load():
+		return StreamPresent, err
+	default:
+		return StreamAbsent, err
+	}
+}
