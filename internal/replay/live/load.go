@@ -126,7 +126,7 @@ func (l *connectionLoader) addRequest(request *traffic.Request) {
 		added.hasReply, added.isOpaque = added.Reply != nil, false
 	}
 	added.isDisconnect, added.hasPartialReply = request.Role == protocol.RoleDisconnect, request.ReplyEnd == protocol.EndUnread
-	added.statement, added.unknown = newStatementInfo(request.Request), newUnknownWrite(request.Request)
+	added.statement, added.unknown = newStatementInfo(request.Request), newUnknownWrite(request.Request, added.hasReply)
 	added.hasUnknownEffects = request.IsOpaque || request.HasUnknownEffects
 	for _, watched := range request.Watches {
 		key := protocol.Operation{Namespace: bytes.Clone(watched.Namespace), Key: bytes.Clone(watched.Key)}

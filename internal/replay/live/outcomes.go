@@ -26,12 +26,15 @@ type unknownWrite struct {
 	readers []*effect
 	// isContradicted means that the recorded values show the write to have had no effect, and isConfirmed that one of them is its own.
 	isContradicted, isConfirmed bool
+	// mayBeModified means that another unknown write to the console may compute a value from this one.
+	mayBeModified bool
 	// isWithheld is the decision, which a sequencer makes again in each pass.
 	isWithheld bool
 }
 
 // newUnknownWrite returns nil unless the request may change stored data, and its server may not have executed it.
-func newUnknownWrite(request *protocol.Request) *unknownWrite {
+// hasReply is false for a reply that cannot be compared, such as the reset of an HTTP/2 stream.
+func newUnknownWrite(request *protocol.Request, hasReply bool) *unknownWrite {
 	mayWrite := request.IsOpaque || request.HasUnknownEffects || slices.ContainsFunc(request.Operations, isStoredChange)
 	if !mayWrite || !request.MayTakeEffectLater() {
 		return nil
@@ -43,8 +46,11 @@ func newUnknownWrite(request *protocol.Request) *unknownWrite {
 		return &unknownWrite{ending: decode.EndingPeerClose}
 	default:
 	}
-	if request.Reply.IsPresent() && !request.IsOpaque && request.ReplyEnd != protocol.EndPrompt { // the server answered, as with HTTP 202
-		return nil
+	if hasReply && request.Pairing == protocol.PairingFramed && request.ReplyEnd != protocol.EndPrompt {
+		return nil // the server itself answered, as with HTTP 202
+	}
+	if !hasReply && request.Reply.IsPresent() {
+		return &unknownWrite{ending: decode.EndingPeerClose}
 	}
 	return &unknownWrite{}
 }
@@ -79,6 +85,11 @@ func completeUnknownWrites(effects []*effect, ending decode.Ending) {
 	}
 }
 
+// isAnsweredByGateway reports whether a later reply confirms the write although its own is an error, which its server thus did not send.
+func (e *effect) isAnsweredByGateway() bool {
+	return e.unknown != nil && e.unknown.isConfirmed && e.hasReply && !e.isOpaque
+}
+
 func (e *effect) isWithheld() bool { return e.unknown != nil && e.unknown.isWithheld }
 
 // decideUnknownWrites takes the effects of all routes, by connection.
@@ -87,6 +98,7 @@ func decideUnknownWrites(effects []*effect) {
 	if len(writes) == 0 {
 		return
 	}
+	markModifiedAssignments(writes)
 	index := indexWitnesses(effects)
 	for _, write := range writes {
 		index.examineWrite(write)

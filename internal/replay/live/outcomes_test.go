@@ -133,6 +133,7 @@ func TestUnknownHTTPWriteFollowsLaterReplies(t *testing.T) {
 	const read, gatewayError = "GET /mtu HTTP/1.1\r\nHost: a\r\n\r\n", "HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n"
 	for _, test := range []struct{ method, reply, laterValue, decision string }{
 		{"PUT", "", "1500", withheld}, {"PUT", "", "9000", confirmed}, {"PUT", gatewayError, "1500", withheld},
+		{"PUT", gatewayError, "9000", confirmed},
 		{"POST", "", "1500", withheld}, {"POST", "", "9000", unconfirmed}, {"PATCH", "", "1500", withheld},
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {

@@ -25,8 +25,8 @@ const (
 	readBufferSize    = 64 << 10 // holds any datagram
 )
 
-// errNotForwarded is the result of a request that the adapter answers from the recording.
-var errNotForwarded = errors.New("the request is not forwarded")
+// errNotCompared is the result of a request whose reply comes from the recording alone.
+var errNotCompared = errors.New("the reply is not compared")
 
 // mismatchError describes a reply of the scratch service that differs from the recorded one.
 type mismatchError struct {
@@ -114,13 +114,13 @@ func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect,
 	}
 	if current.isDisconnect {
 		c.awaitClose(replyTimeout)
-		return errNotForwarded
+		return errNotCompared
 	}
 	if current.isWithheld() {
 		if current.closesConnection && c.protocol.Trials != nil { // the locks of its transaction must be free for the next request
 			c.awaitClose(replyTimeout)
 		}
-		return errNotForwarded
+		return errNotCompared
 	}
 	// A pop that the client abandoned would wait in the scratch service and take another client's element.
 	if !current.hasReply && current.isBlocking && len(current.successors) == 0 {
@@ -129,7 +129,7 @@ func (c *scratchConnection) forwardRequest(ctx context.Context, current *effect,
 	requests, comparedIndex := [][]byte{current.Sent}, 0
 	if c.adapter != nil && !current.isOpaque {
 		if requests, comparedIndex = c.adapter.AdaptRequest(&current.Recorded); len(requests) == 0 {
-			return errNotForwarded
+			return errNotCompared
 		}
 	}
 	var transport *http.Transport
@@ -173,6 +173,9 @@ func (c *scratchConnection) compareReply(current *effect, actual scratchReply) e
 	c.comparedOperations = actual.operations
 	isEqual := c.protocol.CompareReplies(slices.Concat(current.Queued, current.Sent), current.Reply, actual.content) ||
 		current.hasPartialReply && http1.ComparePartialReply(current.Sent, current.Reply, actual.content)
+	if !isEqual && current.isAnsweredByGateway() {
+		return errNotCompared
+	}
 	if !isEqual {
 		return describeMismatch(current, actual.summary.String(), actual.content)
 	}

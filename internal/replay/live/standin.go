@@ -368,7 +368,7 @@ func (s *StandIn) completeEffect(current *effect, err error) error {
 	if isMismatch && !isStale {
 		return &replay.Divergence{Process: current.id.Process, Access: cmp.Or(current.replyAccess, current.sendAccess),
 			ExpectedText: current.summary, Reason: mismatch.actual + " (from the scratch service)"}
-	} else if err != nil && !isStale && !errors.Is(err, errNotForwarded) && !errors.Is(err, errInjected) {
+	} else if err != nil && !isStale && !errors.Is(err, errNotCompared) && !errors.Is(err, errInjected) {
 		return err
 	}
 	s.mutex.Lock()

@@ -5,12 +5,10 @@ import (
 	"net/netip"
 	"slices"
 	"sort"
-	"strings"
 	"time"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/decode"
-	"reprise/internal/analysis/protocol/opaque"
 )
 
 // A witness of a write with an unknown outcome is an answered request that may overlap its footprint.
@@ -143,7 +141,7 @@ func (x witnessIndex) examineWrite(write *effect) {
 			continue
 		}
 		found := findEvidence(write, witness, earlier)
-		if mayBeLate && (found == evidencePossible || !isRead) {
+		if mayBeLate && (found == evidencePossible || !isRead) || found == evidencePossible && mayShowWrite(witness, write) {
 			hasEvidence[evidenceAbsent] = false
 		}
 		hasEvidence[found] = true
@@ -153,10 +151,10 @@ func (x witnessIndex) examineWrite(write *effect) {
 		}
 		readers = append(readers, witness)
 	}
-	if isOverwritten && mayBeLate && mayBeShownAfter(write, later[slices.IndexFunc(later, isNoRead):]) {
-		hasEvidence[evidenceAbsent] = false
-	}
 	areReadersFinal := isOverwritten && !mayBeLate || !isOverwritten && isComplete
+	if isOverwritten && mayBeShownAfter(write, later[slices.IndexFunc(later, isNoRead):]) {
+		hasEvidence[evidenceAbsent], areReadersFinal = false, false
+	}
 	isUnchanged := areReadersFinal && hasEvidence[evidenceUnchanged] && !hasEvidence[evidencePossible]
 	unknown.isConfirmed = hasEvidence[evidencePresent]
 	unknown.isContradicted = !unknown.isConfirmed && (hasEvidence[evidenceAbsent] || isUnchanged)
@@ -187,19 +185,6 @@ func mayBeShownAfter(write *effect, witnesses []*effect) bool {
 		}
 	}
 	return false
-}
-
-// classifyWitness takes the words of an undecoded request as a guess. A wrong guess can only cause a divergence.
-func classifyWitness(write, witness *effect) (isRead, isUnrelated bool) {
-	if !write.isOpaque || !witness.hasUnknownEffects {
-		return witness.isReadOnly, false
-	}
-	var guess protocol.Operation
-	if !opaque.GuessOperation(&protocol.Request{Send: protocol.Message{Bytes: witness.Sent}}, &guess) {
-		subject, _ := parseAssignment(write)
-		return false, !slices.Contains(splitWords(strings.ToLower(string(witness.Sent))), subject) && !bytes.Equal(witness.Sent, write.Sent)
-	}
-	return guess.Kind == protocol.KindRead, false
 }
 
 // findEvidence takes the witnesses that precede write.
@@ -322,41 +307,4 @@ func isDetermined(value protocol.Value) bool {
 
 func isSameState(first, second protocol.Value) bool {
 	return isDetermined(first) && first.State == second.State && bytes.Equal(first.Bytes, second.Bytes)
-}
-
-// omitsSetting reports whether witness lists the settings of a device, and would list the one that change assigns.
-func omitsSetting(witness *effect, change *protocol.Operation) bool {
-	isSetting := func(read protocol.Operation) bool { return !read.IsWide() && read.Value.State != protocol.StateUnknown }
-	return witness.connection.protocol.Traits.HasAny(protocol.TraitConfiguration) && witness.isReadOnly &&
-		change.Kind == protocol.KindWrite && !change.IsWide() && slices.ContainsFunc(witness.statement.footprints, isSetting)
-}
-
-// parseAssignment returns the last two words of a command line such as "set mtu 9000", in lower case. They are
-// empty unless the command is a decoded write or starts with a verb that replaces a value.
-func parseAssignment(write *effect) (subject, value string) {
-	words := splitWords(strings.ToLower(string(write.Sent)))
-	isDecoded := slices.ContainsFunc(write.statement.footprints, func(change protocol.Operation) bool {
-		return change.Kind == protocol.KindWrite && !change.IsIndirect
-	})
-	if len(words) < 2 || words[0] == "no" || !isDecoded && !slices.Contains([]string{"set", "put", "write", "update", "create"}, words[0]) {
-		return "", ""
-	}
-	return words[len(words)-2], words[len(words)-1]
-}
-
-// lacksAssignedValue reports whether witness names the subject of the command line write, but its reply lacks the value.
-func lacksAssignedValue(write, witness *effect) bool {
-	subject, value := parseAssignment(write)
-	reply := strings.ToLower(string(witness.Reply))
-	return slices.Contains(splitWords(strings.ToLower(string(witness.Sent))+" "+reply), subject) && !slices.Contains(splitWords(reply), value)
-}
-
-// isUnchanged reports whether the last of earlier that equals reader had its reply. Either reply may start with a greeting.
-func isUnchanged(reader *effect, earlier []*effect) bool {
-	for _, other := range slices.Backward(earlier) {
-		if bytes.Equal(other.Sent, reader.Sent) {
-			return bytes.HasSuffix(other.Reply, reader.Reply) || bytes.HasSuffix(reader.Reply, other.Reply)
-		}
-	}
-	return false
 }
