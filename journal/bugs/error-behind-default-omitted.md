@@ -6,8 +6,6 @@
 
 **Cause.** A mutation of the usage made the script pass despite the error.
 
-**Fix.** An arbitrary value refutes no error of a query. Beside an `unexpected_value`, each such error is "Also seen". The cause is still the value, since no replay can give the reply that the query should have had.
+**Fix.** An arbitrary value refutes no error of a query. Beside an `unexpected_value`, each such error is "Also seen". The value and the error are both `unconfirmed`, since no replay can give the reply that the query should have had.
 
 **Tests.** The scenarios `default_replaces_earlier_error` and `default_replaces_later_error` of `test/why`.
-
-**Open.** `error-behind-default-only-also-seen` is an expected failure of the second scenario.

@@ -1,11 +1,7 @@
-# Open: `why` misses the timeout of a script that follows a log
+# `why` called the poll of a growing log a non-repeatable read
 
-**Found by** an independent test of `why`.
+**Cause.** A poll was looked for only among inputs that no other actor wrote, and any two reads with a write between them were an anomaly.
 
-**Symptom.** No timeout is named if another recorded script writes the log.
+**Fix.** A file that a process follows is a poll whoever writes it, and its attempts form no anomaly. The attempts of one process count only if it slept or polled between them, so lookups in a rewound file are no timeout.
 
-**Cause.** Not established.
-
-**Attempts.** None was attempted.
-
-**Test.** `TestPollOfAGrowingLogIsATimeout`, expected to fail.
+**Test.** `TestIdleWaitIsNoTimeout`.

@@ -12,6 +12,6 @@
 | Two files that one program reads | kept only the last changed file | It keeps all |
 | The name of a file | was told that the new path does not exist | Such a trial refutes nothing, and the race is listed as "Also seen" |
 
-A process that reads its own file back is not followed either. An independent check found that its race was then not listed at all. It is now "Also seen", but not the cause: `race-through-own-file-only-also-seen` is open.
+A process that opens its own file again reads the changed content through that description (`FileChange.Opening`).
 
 **Tests.** The scenarios `value_passes_through_own_file`, `value_passes_through_renamed_file`, `value_passes_through_two_files` and `value_passes_through_file_name` of `test/why`.

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"encoding/json"
 	"flag"
-	"fmt"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -14,7 +13,6 @@ import (
 
 	"reprise/internal/analysis/protocol/sql/sqltest"
 	"reprise/internal/fleet/testcluster"
-	"reprise/testbed/knownissue"
 	"reprise/testbed/services"
 )
 
@@ -27,11 +25,9 @@ type scenario struct {
 	Name, Kinds, Roles, Confidence string
 	Words                          []string
 	// Suspect must be part of the description of a suspect that is not refuted, unless it is empty.
-	Suspect string
-	// KnownIssue is empty, or has the name of an open bug and the kind of cause that why gives once it is fixed.
-	KnownIssue []string `json:"known_issue"`
-	Quick      bool
-	OtherRun   bool `json:"other_run"`
+	Suspect  string
+	Quick    bool
+	OtherRun bool `json:"other_run"`
 }
 
 type cause struct{ Kind, Key, Description, Confidence string }
@@ -109,15 +105,6 @@ func TestScenarios(t *testing.T) {
 				slices.ContainsFunc(current.Words, func(word string) bool { return !strings.Contains(found.Cause.Description, word) }) {
 				result := cluster.RunCommand("why", current.Name, "--stacks=false", experimentTimeoutFlag)
 				t.Fatalf("expected %s (%s) with %q, but:\n%s%s", current.Kinds, current.Confidence, current.Words, result.Stdout, result.Stderr)
-			}
-			if len(current.KnownIssue) > 0 {
-				t.Run("known issue", func(t *testing.T) {
-					var err error
-					if found.Cause.Kind != current.KnownIssue[1] {
-						err = fmt.Errorf("the kind is %s, expected %s", found.Cause.Kind, current.KnownIssue[1])
-					}
-					knownissue.ExpectFailure(t, current.KnownIssue[0], "the kind is unexpected_value", err)
-				})
 			}
 			if current.Suspect != "" && !slices.ContainsFunc(found.Suspects, func(suspect cause) bool {
 				return suspect.Confidence != "refuted" && strings.Contains(suspect.Description, current.Suspect)

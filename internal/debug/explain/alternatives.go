@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strconv"
 
-	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/model/event"
 	"reprise/internal/replay/counterfactual"
 	"reprise/internal/replay/counterfactual/reply"
 )
@@ -20,6 +20,8 @@ import (
 type alternative struct {
 	// restored is an operation whose value it would have seen, and undone a write that it would not have seen.
 	restored, undone *operation
+	// additions, if there are any, are writes whose rows or elements it would all have returned.
+	additions []*operation
 	// value, if not nil, is the value itself.
 	value []byte
 	// isSuccess stands for a reply that accepts the request.
@@ -32,21 +34,6 @@ type alternative struct {
 	isExact bool
 }
 
-// getProtocol returns the name of the decoder of a request's component.
-func (e *Explainer) getProtocol(subject *request) string {
-	components := e.Index.ListComponents()
-	if index := slices.IndexFunc(components, func(component causal.Component) bool { return component.ChannelID == subject.channelID }); index >= 0 {
-		return components[index].Statistics.Protocol
-	} else if bytes.HasPrefix(subject.received, []byte("HTTP/")) { // a recorded server
-		return "http"
-	}
-	return ""
-}
-
-func (e *Explainer) isDatabaseRequest(subject *request) bool {
-	return slices.Contains([]string{"redis", "postgres", "mysql"}, e.getProtocol(subject))
-}
-
 // addSerialAlternatives adds what a read would have seen if the cycle that ends in write had not happened.
 func (g *conflictGraph) addSerialAlternatives(found *finding, read, write *operation) *finding {
 	if found.kind == LostUpdate {
@@ -57,6 +44,11 @@ func (g *conflictGraph) addSerialAlternatives(found *finding, read, write *opera
 		}
 		if merged := mergeValues(writes); merged != nil {
 			found.addAlternative(read, alternative{value: merged, restored: write})
+		}
+		// The lost write may have appended to a text, which later writes have extended too.
+		base := g.findPreviousValue(found.lost).Bytes
+		if suffix, isExtension := bytes.CutPrefix(found.lost.Value.Bytes, base); isExtension && len(base) > 0 && len(writes) > 0 {
+			found.addAlternative(read, alternative{value: slices.Concat(writes[len(writes)-1].Value.Bytes, suffix), restored: write})
 		}
 	}
 	found.addAlternative(read, alternative{undone: write, isExact: found.kind == WriteCycle})
@@ -148,7 +140,7 @@ func (g *conflictGraph) listChanges(subject *operation, other alternative) (chan
 	// A peer may return the bytes that it was given, or indent every document.
 	for _, rewritten := range replies {
 		if len(rewritten) > 0 && !other.isSuccess {
-			replies = append(replies, reply.FindFormat(g.getProtocol(subject.request)).CopyIndentation(subject.received, rewritten))
+			replies = append(replies, reply.FindFormat(subject.protocolName).CopyIndentation(subject.received, rewritten))
 		}
 	}
 	for _, rewritten := range replies {
@@ -170,7 +162,7 @@ func (g *conflictGraph) listChanges(subject *operation, other alternative) (chan
 
 // hasUnknownFraming reports whether a reply is binary and has no format, so that one of another size would be invalid.
 func (g *conflictGraph) hasUnknownFraming(subject *request) bool {
-	return !reply.HasFormat(g.getProtocol(subject)) && bytes.IndexByte(subject.received, 0) >= 0 && !bytes.Contains(subject.received, []byte("\r\x00"))
+	return !reply.HasFormat(subject.protocolName) && bytes.IndexByte(subject.received, 0) >= 0 && !bytes.Contains(subject.received, []byte("\r\x00"))
 }
 
 func newReplyChange(subject *request, old, replacement []byte) counterfactual.Changes {
@@ -190,8 +182,6 @@ func (g *conflictGraph) getAlternativeValue(other alternative) protocol.Value {
 	}
 }
 
-var getRemovalPattern = compileLazily(`^(unlink|rmdir|rename)`)
-
 func (g *conflictGraph) listFileChanges(subject *operation, other alternative) []counterfactual.Changes {
 	value := g.getAlternativeValue(other)
 	switch {
@@ -204,7 +194,7 @@ func (g *conflictGraph) listFileChanges(subject *operation, other alternative) [
 		return []counterfactual.Changes{{Files: []counterfactual.FileChange{{Path: write.target, Content: value.Bytes, IsAbsent: (other.restored == nil) != (write.Kind == protocol.KindDelete)}}}}
 	case other.isSwap:
 		value = protocol.NewValue(reply.FindFormat("").SwapValues(subject.Value.Bytes, other.restored.Value.Bytes, other.undone.Value.Bytes))
-	case subject.Value.State == protocol.StateAbsent && getRemovalPattern().MatchString(subject.summary):
+	case subject.Value.State == protocol.StateAbsent && subject.hasPathEffect(event.FileRemove):
 		return []counterfactual.Changes{{SucceededAccesses: []uint64{subject.access}}}
 	case other.value != nil:
 	case other.restored != nil && other.restored.Kind == protocol.KindAppend:
@@ -221,7 +211,7 @@ func (g *conflictGraph) listFileChanges(subject *operation, other alternative) [
 
 // listReplies returns candidates for the bytes of the reply with an alternative. Some may be nil.
 func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]byte {
-	format := reply.FindFormat(g.getProtocol(subject.request))
+	format := reply.FindFormat(subject.protocolName)
 	if other.isSuccess {
 		if other.restored != nil { // what the holder of a lock got
 			return [][]byte{other.restored.received}
@@ -232,6 +222,12 @@ func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]b
 		}
 		return append(replies, g.findSimilarReply(subject.request))
 	}
+	if edited := subject.received; len(other.additions) > 0 {
+		for _, write := range other.additions {
+			edited = format.AddValue(edited, listFieldValues(write, write.Value))
+		}
+		return [][]byte{edited}
+	}
 	if other.isSwap {
 		return [][]byte{format.SwapValues(subject.received, other.restored.Value.Bytes, other.undone.Value.Bytes)}
 	}
@@ -239,7 +235,7 @@ func (g *conflictGraph) listReplies(subject *operation, other alternative) [][]b
 	if other.value == nil {
 		replies = append(replies, g.findRecordedReply(subject, other))
 	}
-	if isAggregate(subject) {
+	if subject.isAggregate() {
 		return append(replies, format.ListNumberChanges(subject.received)...)
 	}
 	write, value := other.restored, g.getAlternativeValue(other)
@@ -329,15 +325,10 @@ func findLastWord(text []byte, word string) int {
 	}
 }
 
-var getAggregatePattern = compileLazily(`(?i)\b(count|sum|min|max|avg)\s*\(|^(LLEN|SCARD|ZCARD|HLEN|DBSIZE)\b`)
-
-// isAggregate reports whether the reply of a read is a number that the peer computed from its footprint.
-func isAggregate(read *operation) bool { return getAggregatePattern().MatchString(read.formatSent()) }
-
 // isFaithful reports whether a reply can be rewritten to just what the peer would have sent. Where a row goes in a list, how it changes a sum,
 // or which bytes hold a value that was not decoded, is not known.
 func isFaithful(read *operation) bool {
-	return !read.IsWide() && !isAggregate(read) && (!read.isRead() || read.Value.State != protocol.StateUnknown)
+	return !read.IsWide() && !read.isAggregate() && (!read.isRead() || read.Value.State != protocol.StateUnknown)
 }
 
 // listFieldValues returns what a request says of the key of one of its operations, which has value.
@@ -419,7 +410,7 @@ func (g *conflictGraph) answerRequest(peerAddress string, sent []byte) []byte {
 	if recorded := g.findReply(known.channelID, sent); recorded != nil {
 		return recorded
 	}
-	if protocolName := g.getProtocol(known); !known.isOpaque || protocolName != "opaque" {
+	if protocolName := known.protocolName; !known.isOpaque || protocolName != "opaque" {
 		return reply.FindFormat(protocolName).NewSuccess(sent, nil)
 	}
 	return g.findSimilarReply(&request{channelID: known.channelID, sent: sent})
@@ -439,7 +430,7 @@ func (g *conflictGraph) countWritesOfActor(read, write *operation) int {
 // isKnown reports whether the reply with an alternative can be written down. The value before the first recorded write cannot.
 func (g *conflictGraph) isKnown(subject *operation, other alternative) bool {
 	if other.isSuccess {
-		return subject.isFile || reply.HasFormat(g.getProtocol(subject.request))
+		return subject.isFile || reply.HasFormat(subject.protocolName)
 	}
 	write := cmp.Or(other.restored, other.undone)
 	if len(subject.Field) == 0 && len(write.Field) > 0 && g.countWritesOfActor(subject, write) > 1 {

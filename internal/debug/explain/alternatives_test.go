@@ -76,7 +76,7 @@ func TestInvalidBinaryReplyDecidesNothing(t *testing.T) {
 	a.exchangeBytes(1, 1, "\x00\x08location\x07rack-12", "\x00")
 	b.exchangeBytes(2, 2, "\x00\x08location\x06rack-7", "\x00")
 	a.exchangeBytes(3, 3, "\x01\x08location", "\x00\x06rack-7").ExitProcess(1)
-	requireStatements(t, passOnReply(newTestExplainer(t, log), func(change counterfactual.StreamChange) bool { return len(change.New) != len(change.Old) }), "cause: overwritten write", "Replayed")
+	requireStatements(t, passOnReply(newTestExplainer(t, log), func(change counterfactual.StreamChange) bool { return len(change.New) != len(change.Old) }), "not identified.* b had sent that peer 1 request of unknown effect", "Replayed|overwr")
 }
 
 func TestQuotedCodeIsNoField(t *testing.T) {

@@ -67,6 +67,9 @@ func (i *investigation) addBlindSpots(explanation *Explanation) {
 		addCaveat("%s created %s. Accesses to memory are not recorded, so a data race between its threads cannot be seen.",
 			i.GetProcessName(i.traces[index].id.Process), display.FormatCount(i.traces[index].threadCount, "thread", "threads"))
 	}
+	if waited := i.unclearWait; waited != nil && (explanation.Cause == nil || explanation.Cause.Confidence == Unconfirmed) {
+		addCaveat("%s %s. The recording does not show whether it expected anything.", i.GetProcessName(waited.process), i.describeWait(waited))
+	}
 	if i.trialProblem != "" {
 		addCaveat("An experiment could not run: %s.", i.trialProblem)
 	}
@@ -78,8 +81,14 @@ func (i *investigation) addBlindSpots(explanation *Explanation) {
 		if read := findLast(last.operations, func(own *operation) bool {
 			return own.isRead() && own.Extent != protocol.ExtentDescendants && !own.isOnLock()
 		}); read != nil && explanation.Cause == nil {
-			if before, _ := i.listNeighbors(read); !slices.ContainsFunc(before, (*operation).isWrite) && i.findUnrelatedChange(read) == nil {
-				addCaveat(i.qualifyNegativeStatements("No recorded request wrote the state of %s that %s read last, so its writer is unknown."), i.formatKey(read), display.Escape(name))
+			if before, _ := i.listNeighbors(read); !slices.ContainsFunc(before, (*operation).isWrite) {
+				addCaveat("No write was found of the state of %s that %s read last, so its writer is unknown.", i.formatKey(read), display.Escape(name))
+			}
+		}
+		if others := (&finding{}); explanation.Cause == nil && !last.isFile && !last.hasIndependentKeys() {
+			others.description = fmt.Sprintf("The last reply to %s came from %s", display.Escape(name), display.Escape(last.channel))
+			if i.addEarlierRequests(others, last); len(others.contextSteps) > 0 {
+				addCaveat("%s", others.description)
 			}
 		}
 		if !last.isFile {

@@ -11,6 +11,8 @@ import (
 	"reprise/internal/model/event/eventtest"
 )
 
+const unknownEffect = "The recording does not show whether that had an effect on it."
+
 // timedTest is a statementTest for scripts that choose their times.
 type timedTest struct {
 	addEvents           func(a, b, c script)
@@ -52,7 +54,7 @@ func TestWordInDataIsNoClaim(t *testing.T) {
 		}
 	}
 	runTimedTests(t, map[string]timedTest{
-		"claim":             {addCommand("reserve ge1"), "Possibly b held it", ""},
+		"claim":             {addCommand("reserve ge1"), "cause: timeout .* b had sent that peer: reserve ge1", "held"},
 		"operand of a read": {addCommand("show dhcp lease ge1"), "cause: timeout", "b held"},
 		"description":       {addCommand("set description ge1 reserved"), "cause: timeout", "b held"},
 		"read of a restart": {addCommand("show reload reason"), "cause: timeout", "b had sent"},
@@ -70,11 +72,11 @@ func TestWordInDataIsNoClaim(t *testing.T) {
 			b.setSecond(1).connectPeer(socket, "10.1.0.1:80").getURL(1.1, 1.1, "/cgi-bin/reboot", 200).ExitProcess(0)
 			a.setSecond(2).connectPeer(socket, "10.1.0.1:80").SendPayload(socket, "GET /config HTTP/1.1\r\nHost: api\r\n\r\n")
 			a.expirePoll(socket, 3).ExitProcess(1)
-		}, "b had sent GET /cgi-bin/reboot", ""},
+		}, "b had sent that peer: GET /cgi-bin/reboot", "interrupts|nobody"},
 		"service that recovers": {func(a, b, c script) {
 			addCommand("reload")(a, b, c)
 			c.setSecond(5).connectPeer(socket, deviceAddress).runCommand(5.1, 5.1, "show clock", "noon")
-		}, "served nobody from then until the end of the wait", ""},
+		}, "b had sent that peer: reload", "interrupts|nobody"},
 	})
 }
 
@@ -85,12 +87,12 @@ func TestPeerWithSpareCapacityHasNoBlocker(t *testing.T) {
 			b.setSecond(0.1).connectPeer(socket, deviceAddress).runCommand(0.2, 1, "show tech", "done").runCommand(1.1, 4, "show tech", "done")
 			c.setSecond(0.3).connectPeer(socket, deviceAddress).runCommand(0.4, 0.4, "show users", "none").ExitProcess(0)
 			a.timeOutOnDevice("show clock")
-		}, unprovenOpening + " b had sent show tech", "kept the service busy"},
+		}, "b sent show tech before it", "kept the service busy"},
 		"the wait outlasts the idle session": {func(a, b, _ script) {
 			b.setSecond(1).connectPeer(socket, deviceAddress).runCommand(1.1, 1.1, "show users", "none").sleepUntil(5).ExitProcess(0)
 			a.setSecond(2).connectPeer(socket, deviceAddress).SendPayload(socket, "show clock\n")
 			a.expirePoll(socket, 7).ExitProcess(1)
-		}, "cause: timeout .*" + unprovenOpening, "no more than"},
+		}, "cause: timeout .*" + unknownEffect, "no more than"},
 		"status 503 without a reason": {func(a, b, c script) {
 			b.setSecond(1).connectPeer(socket, apiAddress).getURL(1.1, 4, "/export", 200)
 			c.setSecond(1.4).connectPeer(socket, apiAddress).getURL(1.5, 1.5, "/health", 200)
@@ -99,7 +101,7 @@ func TestPeerWithSpareCapacityHasNoBlocker(t *testing.T) {
 		"limit on one kind of request": {func(a, b, _ script) {
 			b.setSecond(1).connectPeer(socket, apiAddress).getURL(1.1, 4, "/export/1", 200)
 			a.setSecond(1.4).connectPeer(socket, apiAddress).getURL(1.5, 1.5, "/health", 200).getURL(2.1, 2.1, "/export/2", 503).ExitProcess(1)
-		}, "Possibly b kept the service busy", ""},
+		}, "cause: error .* b sent GET /export/1 before it", "kept the service busy"},
 		"rate limit of the script's own requests": {func(a, b, _ script) {
 			b.setSecond(1).connectPeer(socket, apiAddress).getURL(1.1, 1.1, "/x", 200).getURL(1.2, 1.2, "/y", 200).getURL(1.3, 1.3, "/z", 200).ExitProcess(0)
 			a.setSecond(1.9).connectPeer(socket, apiAddress)
@@ -130,14 +132,15 @@ func TestOpenTransactionIsNoHolderOfAnUnrelatedRow(t *testing.T) {
 	runTimedTests(t, map[string]timedTest{
 		"the same row":          {addStatement("UPDATE sites SET state = 'down' WHERE id = 7", "UPDATE 1"), `cause: lock wait \(confirmed`, "may cover"},
 		"another condition":     {addStatement("UPDATE sites SET state = 'down' WHERE name = 'fra'", "UPDATE 1"), "may cover a row", `\(confirmed`},
-		"another table":         {addStatement("INSERT INTO notes VALUES ('hello')", "INSERT 0 1"), "cause: timeout .*" + unprovenOpening, ""},
-		"an equal new value":    {addStatement("INSERT INTO notes VALUES ('up')", "INSERT 0 1"), "cause: timeout .*" + unprovenOpening, ""},
-		"the table in a string": {addStatement("INSERT INTO notes VALUES ('all sites checked')", "INSERT 0 1"), "cause: timeout .*" + unprovenOpening, ""},
-		"the key as a value":    {addStatement("INSERT INTO notes VALUES (7)", "INSERT 0 1"), "cause: lock wait .* Possibly b held a lock that a foreign key", ""},
+		"another table":         {addStatement("INSERT INTO notes VALUES ('hello')", "INSERT 0 1"), "cause: timeout .*" + unknownEffect, ""},
+		"an equal new value":    {addStatement("INSERT INTO notes VALUES ('up')", "INSERT 0 1"), "cause: timeout .*" + unknownEffect, ""},
+		"the table in a string": {addStatement("INSERT INTO notes VALUES ('all sites checked')", "INSERT 0 1"), "cause: timeout .*" + unknownEffect, ""},
+		"the key as a value":    {addStatement("INSERT INTO notes VALUES (7)", "INSERT 0 1"), "cause: timeout .* b had run INSERT.*" + unknownEffect, "b held"},
 	})
 }
 
 func TestRefusalNeedsEvidenceOfAnotherScript(t *testing.T) {
+	const listedOnly = "cause: error .* b had sent that peer: .*" + unknownEffect
 	addRefusals := func(count int, line, refusal string, otherLines ...string) func(a, b, c script) {
 		return func(a, b, _ script) {
 			b.setSecond(0.5).connectPeer(socket, deviceAddress)
@@ -152,12 +155,12 @@ func TestRefusalNeedsEvidenceOfAnotherScript(t *testing.T) {
 		}
 	}
 	runTimedTests(t, map[string]timedTest{
-		"retried lock":             {addRefusals(3, "lock config", "% configuration is locked", "lock config"), "cause: lock wait .* b held it", "Possibly"},
+		"retried lock":             {addRefusals(3, "lock config", "% configuration is locked", "lock config"), listedOnly, "held"},
 		"retried invalid value":    {addRefusals(3, "set mtu ge1 99999", "% value out of range", "set mtu ge1 1400"), "cause: error", "lock|held"},
 		"released lock":            {addRefusals(1, "lock config", "% configuration is locked", "lock config", "unlock config"), "cause: error", "b held|b changed"},
-		"holder deletes a setting": {addRefusals(1, "lock config", "% configuration is locked", "lock config", "delete vlan 7"), "cause: lock wait .* b held it", "Possibly"},
-		"holder leaves a mode":     {addRefusals(1, "lock config", "% configuration is locked", "lock config", "exit"), "cause: lock wait .* Possibly b held it", "not released"},
-		"retried creation":         {addRefusals(3, "create vlan 30", "% vlan already exists", "create vlan 30"), "cause: write conflict", "held"},
+		"holder deletes a setting": {addRefusals(1, "lock config", "% configuration is locked", "lock config", "delete vlan 7"), listedOnly, "held"},
+		"holder leaves a mode":     {addRefusals(1, "lock config", "% configuration is locked", "lock config", "exit"), listedOnly, "held"},
+		"retried creation":         {addRefusals(3, "create vlan 30", "% vlan already exists", "create vlan 30"), listedOnly, "held"},
 		"busy device":              {addRefusals(3, "set mtu ge1 9000", "% system busy", "set mtu ge2 1400"), "", "b held"},
 		"cleared lock": {func(a, b, c script) {
 			c.setSecond(1.4).connectPeer(socket, deviceAddress).runCommand(1.5, 1.5, "clear lock config", "ok")
@@ -169,19 +172,19 @@ func TestRefusalNeedsEvidenceOfAnotherScript(t *testing.T) {
 			a.ExitProcess(1)
 		}, "", "b held"},
 		"lock with another owner": {func(a, b, _ script) {
-			b.asRedisClient().SendCommand("+OK\r\n", "SET", "lock", "b", "NX")
+			b.asRedisClient().SendCommand("+OK\r\n", "SET", "lock", "b", "NX", "PX", "90000")
 			client := a.asRedisClient()
 			client.ReadKey("lock", "operator")
 			client.SendCommand("$-1\r\n", "SET", "lock", "a", "NX")
 			a.ExitProcess(1)
 		}, "Possibly b held", ""},
-		"release of another lock":       {addRefusals(3, "lock running", "% locked", "lock running", "lock candidate", "unlock candidate"), "b held it", ""},
-		"setting with the word release": {addRefusals(3, "lock", "% locked", "lock", "no login lockout", "set firmware release-4.2"), "b held it", ""},
+		"release of another lock":       {addRefusals(3, "lock running", "% locked", "lock running", "lock candidate", "unlock candidate"), listedOnly, "held"},
+		"setting with the word release": {addRefusals(3, "lock", "% locked", "lock", "no login lockout", "set firmware release-4.2"), listedOnly, "held"},
 		"configuration session": {func(a, b, c script) {
 			addRefusals(3, "configure terminal", "% admin is editing", "configure terminal")(a, b, c)
 			b.sleepUntil(5)
-		}, "Possibly b held it", ""},
-		"abandoned configuration session": {addRefusals(3, "configure terminal", "% admin is editing", "configure terminal"), "Possibly b held it", ""},
+		}, listedOnly, "held"},
+		"abandoned configuration session": {addRefusals(3, "configure terminal", "% admin is editing", "configure terminal"), listedOnly, "held"},
 		"command of a closed session":     {addRefusals(3, "backup", "% server unreachable", "backup"), "cause: error", "held"},
 		"shared keyword":                  {addRefusals(1, "set access ge1 vlan 30", "% vlan does not exist", "set access ge2 vlan 10"), "cause: error", "b changed"},
 		"one shared value": {func(a, b, _ script) {

@@ -13,7 +13,7 @@ import (
 
 func TestWhyNamesTheCause(t *testing.T) {
 	const noReply = "unknown_outcome: a got no reply to its change of k on 10.0.0.9:6379. a timed out: it waited 3ms for a reply from 10.0.0.9:6379 to SET k from-a. "
-	const undecided = "timeout: a timed out: it waited 3ms for a reply from 10.0.0.9:6379 to SET k from-a. It may have taken effect: no later read shows whether it did."
+	const undecided = "timeout: a timed out: it waited 3ms for a reply from 10.0.0.9:6379 to SET k from-a. It may have taken effect: no read was found that shows whether it did."
 	for name, test := range map[string]struct {
 		addEvents func(a, b inspecttest.Client)
 		expected  string

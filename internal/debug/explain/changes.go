@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 
@@ -84,29 +83,6 @@ type peerState struct {
 	isVerified bool
 }
 
-// getNeutralCommandPattern matches the undecoded commands and HTTP actions that keep what a session has changed.
-var getNeutralCommandPattern = compileLazily(`(?i)^\W*(exit|quit|logout|end|commit|save|write|show|display|ping|terminal)\b`)
-
-// getErasurePattern matches the undecoded commands that may remove more settings than their operands name.
-var getErasurePattern = compileLazily(`(?i)^\W*write erase\b`)
-
-// mayUndoChanges reports whether a request may undo changes that it does not name: an undecoded command or an HTTP action. Before the failure, only a verb such as rollback may.
-func mayUndoChanges(next *request, followsFailure bool) bool {
-	if next.isNotification || next.isFailed() {
-		return false
-	} else if !next.isOpaque {
-		rest, isPost := strings.CutPrefix(next.summary, "POST ")
-		target, _, _ := strings.Cut(rest, " ")
-		return followsFailure && isPost && next.hasMutation() && !getNeutralCommandPattern().MatchString(path.Base(target))
-	}
-	for line := range strings.Lines(strings.ReplaceAll(next.formatSent(), `\n`, "\n")) {
-		if followsFailure && getErasurePattern().MatchString(line) || next.mayHaveWritten() && !getNeutralCommandPattern().MatchString(line) && (followsFailure && len(next.operations) == 0 || getWholeConfigurationPattern().MatchString(line)) {
-			return true
-		}
-	}
-	return false
-}
-
 // applyRequest updates the state of the footprint of change by the next request to the peer.
 func (g *conflictGraph) applyRequest(peer *peerState, change *operation, next *request) {
 	setState := func(state changeState) {
@@ -117,10 +93,10 @@ func (g *conflictGraph) applyRequest(peer *peerState, change *operation, next *r
 	local := *change
 	local.request = next
 	exact := findLast(next.operations, func(own *operation) bool { return own.target == change.target && own.isWrite() })
-	replacesParent := (strings.HasPrefix(next.summary, "DELETE ") || strings.HasPrefix(next.summary, "PUT ")) && slices.ContainsFunc(next.operations, func(own *operation) bool {
+	replacesParent := next.isHTTP() && (next.action == protocol.ActionDelete || next.action == protocol.ActionInsert|protocol.ActionUpdate) && slices.ContainsFunc(next.operations, func(own *operation) bool {
 		return own.isWrite() && !own.IsWide() && strings.HasPrefix(change.target, strings.TrimSuffix(own.target, "/")+"/")
 	})
-	if exact == nil && (replacesParent || mayUndoChanges(next, next.position > peer.failurePosition)) {
+	if exact == nil && (replacesParent || next.mayUndoChanges(next.position > peer.failurePosition)) {
 		setState(changeUnknown)
 	}
 	for _, own := range next.operations {
@@ -181,13 +157,11 @@ func (g *conflictGraph) listPeerStates(change *operation, failed *request) map[s
 	return peers
 }
 
-var getCommitPattern = compileLazily(`(?i)(^|\\n)commit\b`)
-
 // lacksCommit reports whether the peer of an undecoded change uses a commit command, and neither one nor a read of the value followed the change.
 func (g *conflictGraph) lacksCommit(change *operation) bool {
 	usesCommit := false
 	for _, other := range g.requests {
-		isCommit, isSamePeer := other.isOpaque && getCommitPattern().MatchString(other.formatSent()), other.channelID == change.channelID
+		isCommit, isSamePeer := other.isOpaque && getCommitPattern().Match(other.sent), other.channelID == change.channelID
 		if isSamePeer && other.position >= change.position && !other.isFailed() && (isCommit || getMainOperation(other).isRead() && getMainOperation(other).showsChangeOf(change.request)) {
 			return false
 		}
@@ -213,7 +187,7 @@ func (g *conflictGraph) describePeerStates(found *finding, peers map[string]*pee
 		if notes[peer.acknowledged] = "acknowledged"; peer.mayHaveExpired {
 			reversals += fmt.Sprintf(" %s had acknowledged the change, but its time to live may have ended since.", display.Escape(channel))
 		} else if peer.mayBeStaged {
-			reversals += fmt.Sprintf(" %s had acknowledged the change, but no commit followed.", display.Escape(channel))
+			reversals += fmt.Sprintf(" %s had acknowledged the change, but no later commit was found.", display.Escape(channel))
 		} else if peer.state != changePresent {
 			verb, note := "showed that it was gone", "lacks the change"
 			if peer.state == changeUnknown {
@@ -222,7 +196,7 @@ func (g *conflictGraph) describePeerStates(found *finding, peers map[string]*pee
 				verb, note = "replaced it", "replaces it"
 			}
 			notes[peer.source] = note
-			reversals += fmt.Sprintf(" %s had acknowledged the change, but %s's later %s %s.", display.Escape(channel), g.getScriptName(peer.source), peer.source.formatSent(), verb)
+			reversals += fmt.Sprintf(" %s had acknowledged the change, but %s's later %s %s.", display.Escape(channel), g.getScriptName(peer.source), peer.source.text.Sent, verb)
 		}
 	}
 	summary := ""
@@ -241,12 +215,13 @@ func (g *conflictGraph) describePeerStates(found *finding, peers map[string]*pee
 func (i *investigation) addPartialChange(found *finding, failed *operation) {
 	for _, earlier := range i.observations {
 		change := getMainOperation(earlier)
-		if earlier.channelID == failed.channelID || !change.isApplied() || earlier.formatSent() != failed.formatSent() || !i.isOwn(earlier.id.Process) || !i.isOwn(failed.id.Process) {
+		if earlier.channelID == failed.channelID || !change.isApplied() || earlier.text.Sent != failed.text.Sent || !i.isOwn(earlier.id.Process) || !i.isOwn(failed.id.Process) {
 			continue
 		}
 		peers, rejecting := i.listPeerStates(change, failed.request), &peerState{state: changeAbsent, failurePosition: failed.position}
-		if getDuplicatePattern().MatchString(failed.formatReply()) || strings.HasPrefix(failed.formatReply(), " -> 409") || failed.Rejection == protocol.RejectionDuplicate ||
-			failed.isRemoval() && getAbsencePattern().MatchString(failed.formatReply()) {
+		// An undecoded error does not say why the peer refused the change, but an assignment is never refused as a repetition.
+		if failed.hasError(protocol.ErrorDuplicate, protocol.ErrorConflict) || failed.hasError(protocol.ErrorNone) && !failed.isAssignment() ||
+			failed.action.HasAny(protocol.ActionDelete) && failed.hasError(protocol.ErrorNotFound, protocol.ErrorOther) {
 			rejecting.state = changeUnknown // the peer may have had it already
 		}
 		for _, other := range i.requests {

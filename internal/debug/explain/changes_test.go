@@ -52,8 +52,9 @@ func TestPollsAndEmptyReadsAreNoAnomalies(t *testing.T) {
 		}, "", "lost update"},
 		"job that stops making progress": {func(a, _, _ inspecttest.Client) {
 			a.ConnectSocket(4, "10.0.0.1:5000", "10.1.0.1:23")
-			for _, state := range []string{"queued", "running", "running", "running"} {
+			for index, state := range []string{"queued", "running", "running", "running"} {
 				a.SendPayload(4, "show job\n").ReceivePayload(4, state+"\n")
+				script{a.Process}.sleepUntil(float64(index))
 			}
 			a.ExitProcess(1)
 		}, `cause: timeout \(consistent`, ""},
@@ -65,7 +66,7 @@ func TestPollsAndEmptyReadsAreNoAnomalies(t *testing.T) {
 		"error reply that a later child consumes": {func(a, _, _ inspecttest.Client) {
 			addFailedQuery(a, true)
 			a.WaitChild(a.ForkChild().ExitProcess(1)).ExitProcess(1)
-		}, `cause: error \(consistent.* -> 500`, ""},
+		}, `cause: error \(unconfirmed.* -> 500`, ""},
 	})
 }
 

@@ -33,7 +33,7 @@ func TestEachPeerOfAChangeHasEvidence(t *testing.T) {
 	runTimedTests(t, map[string]timedTest{
 		"unverified":        {addPush([]string{accepted}, []string{rejected}), "is half applied.* no read shows that each", ""},
 		"verified":          {addPush([]string{accepted}, []string{rejected}, "show mtu ge1 -> 9000"), "is half applied", "no read shows"},
-		"not committed":     {addPush([]string{"commit -> ok", accepted}, []string{rejected}), "but no commit followed", "has it"},
+		"not committed":     {addPush([]string{"commit -> ok", accepted}, []string{rejected}), "but no later commit was found", "has it"},
 		"committed":         {addPush([]string{accepted, "commit -> ok"}, []string{rejected}), "is half applied", ""},
 		"erased":            {addPush([]string{accepted}, []string{rejected}, "write erase -> ok"), "may have undone it", "has it"},
 		"accepted at first": {addPush([]string{accepted}, []string{accepted, rejected}), "cause: error", "half.applied"},
@@ -133,15 +133,16 @@ func TestSentencesHaveTheirEvidence(t *testing.T) {
 		}, "b came too late", "nothing makes it wait"},
 		"write after a poll": {func(a, _, _ script) {
 			client := a.asRedisClient()
-			for range 3 {
+			for second := range 3 {
+				a.sleepUntil(float64(second))
 				client.ReadKey("job", "running")
 			}
 			client.WriteKey("job", "canceled")
 			a.ExitProcess(1)
-		}, "had written it before that read", "wrote it in this run"},
+		}, "No earlier write of it was found", "wrote it in this run"},
 		"poll after an undecoded command": {func(a, _, _ script) {
 			a.runSession(1, "install 7.2 -> ok", "show job -> busy now", "show job -> idle", "show job -> idle", "show job -> idle").WritePayload(2, "timed out\n").ExitProcess(1)
-		}, "is known to have written it", "wrote it in this run"},
+		}, "No earlier write of it was found", "wrote it in this run"},
 		"input that the script deleted": {func(a, _, _ script) {
 			client := a.asRedisClient()
 			client.SendCommand(":1\r\n", "DEL", "asn")
@@ -152,12 +153,12 @@ func TestSentencesHaveTheirEvidence(t *testing.T) {
 			a.setSecond(0.5).connectPeer(socket, inspecttest.StoreAddress).exchangeBytes(1, 1, inspecttest.EncodeCommand("RPUSH", "jobs", "one"), ":1\r\n").
 				exchangeBytes(1.1, 1.1, inspecttest.EncodeCommand("BLPOP", "jobs", "1"), inspecttest.EncodeCommand("jobs", "one")).
 				exchangeBytes(2, 3.01, inspecttest.EncodeCommand("BLPOP", "jobs", "1"), "*-1\r\n").ExitProcess(1)
-		}, "cause: timeout .* No other recorded script wrote", "deadlock"},
+		}, "cause: timeout .* No write to it by another script was found", "deadlock"},
 		"possible blocker of a change": {func(a, b, _ script) {
 			b.setSecond(1).connectPeer(socket, deviceAddress).runCommand(1.1, 4, "show tech", "done")
 			a.setSecond(2).connectPeer(socket, deviceAddress).SendPayload(socket, "set mtu ge1 9000\n")
 			a.expirePoll(socket, 3).WritePayload(2, "timed out\n").ExitProcess(1)
-		}, "Possibly b kept .* may be a bystander", `\(confirmed`},
+		}, "b sent show tech before it.*" + unknownEffect, "kept"},
 		"abandoned request before an accepted change": {func(a, b, c script) {
 			b.timeOutOnDevice("validate")
 			c.setSecond(4).runSession(1, "set mtu ge1 9000 -> ok")

@@ -72,25 +72,13 @@ func (i *investigation) findDroppedConnection(processIndex int) *finding {
 	return found
 }
 
-// addOccupants names the connections that a peer served when it refused or dropped a new one.
+// addOccupants says for how long a connection that the peer refused or dropped had been idle, and what other actors did at that peer.
 func (i *investigation) addOccupants(found *finding, processIndex int, id descriptor.ID, instant time.Time) {
-	for _, socket := range i.listHandles([]int{processIndex}, func(handle *inspect.Handle) bool { return handle.Description.ID == id && !handle.Peer.IsZero() }) {
+	isSocket := func(handle *inspect.Handle) bool { return handle.Description.ID == id && !handle.Peer.IsZero() }
+	for _, socket := range i.listHandles([]int{processIndex}, isSocket) {
+		i.addIdleTime(found, socket, instant)
 		waited := &wait{process: processIndex, thread: socket.GetThread(), start: instant, end: instant, awaited: &inspect.Awaited{Handle: socket}}
-		activity := i.newPeerActivity(waited)
-		if occupants := append(activity.listDisruptions(), activity.listOpenConnections()...); len(occupants) > 0 {
-			chain := &waitChain{conflictGraph: i.conflictGraph, found: found}
-			found.description = trimSentenceEnd(found.description) + "."
-			if occupants[0].strength == strengthOpen {
-				chain.addCandidates(unprovenOpening, occupants, waited)
-			} else {
-				if found.isUnattributed = true; occupants[0].kind == LockWait {
-					found.kind = LockWait
-				}
-				chain.addCandidates("At that time", slices.DeleteFunc(occupants, func(other *blocker) bool { return other.kind != occupants[0].kind }), waited)
-			}
-		} else {
-			i.addIdleTime(found, socket, instant)
-		}
+		i.newPeerActivity(waited).addActivity(found)
 	}
 }
 
@@ -104,7 +92,6 @@ func (i *investigation) addListener(found *finding, call failedCall) {
 		address = descriptor.ParseAddress(call.Access.Entry.Buffers.Find(event.RolePeerAddress))
 	}
 	waited := &wait{process: call.Process, thread: call.thread, start: call.GetTime(), end: call.GetTime()}
-	_, waited.connectCount = i.countRefusedAttempts(call)
 	server := i.findListener(waited, address)
 	if server == nil || call.errno == unix.EADDRINUSE && server.kind != Timeout {
 		return

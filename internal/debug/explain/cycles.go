@@ -180,6 +180,10 @@ func (g *conflictGraph) newUpdateCycle(read, other, write *operation) *finding {
 
 // newRereadCycle names: A reads, B writes, A reads.
 func (g *conflictGraph) newRereadCycle(first, other, last *operation) *finding {
+	// A process that follows a file expects each read to return other bytes.
+	if last.followsFile && first.opening == last.opening && g.describeAttempts(last.request) != "" {
+		return nil
+	}
 	if first.hasEqualValue(last) || first.received != nil && bytes.Equal(first.received, last.received) {
 		return nil
 	}
@@ -199,7 +203,7 @@ func (g *conflictGraph) newRereadCycle(first, other, last *operation) *finding {
 		})
 	}); index >= 0 {
 		found.kind, found.notes[later[index]] = CheckThenAct, "acts on the old state"
-		found.description = fmt.Sprintf("%s read %s, %s then %s it, and %s acted on the old state with %s.", name, g.formatReadKey(first, other), otherName, describeChange(other, last, "changed"), name, later[index].formatSent())
+		found.description = fmt.Sprintf("%s read %s, %s then %s it, and %s acted on the old state with %s.", name, g.formatReadKey(first, other), otherName, describeChange(other, last, "changed"), name, later[index].text.Sent)
 	}
 	// SQLite repeats its reads of a file without waiting for anything.
 	if found.kind == kind && !first.isFile && first.isSameAttempt(last.request) && g.describeAttempts(first.request) != "" {
@@ -372,7 +376,7 @@ func (g *conflictGraph) findRacingChildren(ctx context.Context, read, write *ope
 		g.isSynchronized(ctx, rival.request, write.request) {
 		return nil
 	}
-	found := g.newFinding(OverwrittenWrite, write, "%s overwrote %s's %s, and nothing orders those two writes.", g.getActorName(write.request, rival.request),
+	found := g.newFinding(OverwrittenWrite, write, "%s overwrote %s's %s, and no message that orders those two writes was found.", g.getActorName(write.request, rival.request),
 		g.getActorName(rival.request, write.request), g.formatKey(write))
 	return found.addAlternative(read, alternative{restored: rival, undone: write, isExact: true}).addNote(rival, "lost write").addNote(write, "overwrites it")
 }

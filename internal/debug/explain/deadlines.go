@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/inspect"
 )
 
@@ -66,17 +67,20 @@ func (i *investigation) addEarlierDelay(known []*finding) []*finding {
 		}
 		earlier := slices.DeleteFunc(slices.Clone(i.observations), func(own *request) bool { return !own.sendTime.Before(refused.sendTime) || own.isSessionSetup() })
 		index := slices.IndexFunc(earlier, func(own *request) bool { return own.channelID == refused.channelID })
-		if index < 0 || !getExpiryPattern().MatchString(refused.summary+" "+i.failure.summary) && refused.replyAccess != 0 {
+		mayHaveExpired := refused.hasError(protocol.ErrorExpired, protocol.ErrorAuthentication, protocol.ErrorTimeout)
+		if index < 0 || !mayHaveExpired && refused.replyAccess != 0 && !getExpiryPattern().MatchString(i.failure.summary) {
 			continue
 		}
 		if waited, delay := i.findLongestDelay(earlier[index].getEndTime(), refused.sendTime); delay != nil && waited.getDuration() > refused.sendTime.Sub(earlier[index].getEndTime())/2 {
-			found.description = trimSentenceEnd(found.description) + fmt.Sprintf(". That came %s after %s, and a wait had used up that time.", i.describeDuration(earlier[index].getEndTime(), refused.sendTime), earlier[index].formatSent())
-			found.notes[earlier[index]] = "starts the time limit"
+			found.description = trimSentenceEnd(found.description) + fmt.Sprintf(". That came %s after %s, and one wait took most of that time.", i.describeDuration(earlier[index].getEndTime(), refused.sendTime), earlier[index].text.Sent)
+			found.notes[earlier[index]] = "precedes the wait"
 			found.addDelay(delay)
-			found.kind, found.isUnattributed = delay.kind, true
+			if refused.hasError(protocol.ErrorExpired) {
+				found.kind, found.isUnattributed = delay.kind, true
+			}
 		}
 	}
-	isDeadline := i.wasTerminated(i.failure.getOrigin().id.Process) || getExpiryPattern().MatchString(i.failure.summary)
+	isDeadline := i.wasTerminated(i.failure.getOrigin().id.Process) || i.saysTimeout()
 	if !isDeadline || slices.ContainsFunc(known, func(found *finding) bool {
 		return found.isLast && found.kind != Timeout && found.kind != UnknownOutcome
 	}) {
@@ -86,7 +90,7 @@ func (i *investigation) addEarlierDelay(known []*finding) []*finding {
 	if delay == nil || waited.getDuration() < i.failure.Time.Sub(waited.end) || slices.ContainsFunc(known, func(found *finding) bool { return found.notes[waited.request] != "" }) {
 		return known
 	}
-	delay.description = fmt.Sprintf("%s ran out of time %s after the end of a longer wait.%s", i.GetProcessName(i.failure.ID.Process), i.describeDuration(waited.end, i.failure.Time), delay.description)
+	delay.description = fmt.Sprintf("%s failed %s after the end of a longer wait.%s", i.GetProcessName(i.failure.ID.Process), i.describeDuration(waited.end, i.failure.Time), delay.description)
 	delay.fault, delay.isLast, delay.isNamed, delay.isUnattributed = &fault{id: i.failure.ID, time: i.failure.Time, text: delay.description}, true, true, true
 	delay.isDeadline = true
 	return append(known, delay)
@@ -100,22 +104,18 @@ func (e *Explainer) wasTerminated(processIndex int) bool {
 
 func trimSentenceEnd(text string) string { return strings.TrimRight(text, ".") }
 
-// addIdleTime says for how long a connection had been idle when a request found it closed at instant, and what the script had waited for in that time.
+// addIdleTime says for how long the script had not used a connection that it found closed at instant, and what it had waited for in that time.
 func (i *investigation) addIdleTime(found *finding, socket *inspect.Handle, instant time.Time) {
-	requests := slices.DeleteFunc(i.listProcessRequests(socket.Process, instant), func(own *request) bool { return !own.isSentOn(socket) || own.replyAccess == 0 })
-	if len(requests) == 0 || instant.Sub(requests[0].replyTime) < 2*inspect.MaxLoopWork {
+	requests := i.listProcessRequests(socket.Process, instant.Add(-timeTolerance))
+	index := slices.IndexFunc(requests, func(own *request) bool { return own.isSentOn(socket) })
+	if index < 0 || instant.Sub(requests[index].getEndTime()) < 2*inspect.MaxLoopWork {
 		return
 	}
-	last := requests[0]
-	found.description = trimSentenceEnd(found.description) + fmt.Sprintf(". The connection had been idle for %s, since %s, so the peer may have closed it for that reason.", i.describeDuration(last.replyTime, instant), last.formatSent())
+	last := requests[index]
+	found.addContext(nil, "The script had sent nothing on that connection for %s.", i.describeDuration(last.sendTime, instant))
 	found.notes[last] = "last use of the connection"
-	if slices.ContainsFunc(requests, func(own *request) bool { return getTimeoutPattern().MatchString(own.formatSent()) }) {
-		found.kind = Timeout
-	}
-	if waited := i.findLongestWait(last.replyTime, instant); waited != nil {
-		delay, hasBlocker := i.explainWait(waited, fmt.Sprintf(" In that time %s %s.", i.GetProcessName(waited.process), i.describeWait(waited)))
-		if found.addDelay(delay); hasBlocker {
-			found.kind, found.isUnattributed = delay.kind, true
-		}
+	if waited := i.findLongestWait(last.getEndTime(), instant); waited != nil {
+		delay, _ := i.explainWait(waited, fmt.Sprintf(" In that time %s %s.", i.GetProcessName(waited.process), i.describeWait(waited)))
+		found.addDelay(delay)
 	}
 }

@@ -98,11 +98,12 @@ func TestLargeRunDeniesNoUnreadWrite(t *testing.T) {
 	log := eventtest.NewLog()
 	a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
 	b.WriteKey("job", "running")
-	for range 3 {
+	for second := range 3 {
+		script{a.Process}.sleepUntil(float64(second))
 		a.ReadKey("job", "running")
 	}
 	a.ExitProcess(1)
-	requireStatements(t, newLargeExplainer(t, log), "No examined request wrote it", "No recorded request")
+	requireStatements(t, newLargeExplainer(t, log), "No earlier write of it was found.* Only 1 of 2 processes were read", "No recorded request")
 }
 
 func TestLargeRunFindsAShortLateListener(t *testing.T) {

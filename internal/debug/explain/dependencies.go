@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 )
 
 // listVersions is listOverlapping. For a read of a key that no script writes, it adds the writes of
@@ -51,7 +53,7 @@ func (g *conflictGraph) listFindings(ctx context.Context, observed *operation) [
 		}
 		return nil
 	}
-	findings := []*finding{g.findLostLock(observed), g.findMessageRace(ctx, observed), g.findSkippedRow(observed)}
+	findings := []*finding{g.findLostLock(observed), g.findMessageRace(ctx, observed), g.findSkippedRow(observed), g.findUndecodedLock(observed)}
 	if !observed.isOnLock() && (observed.isRead() || observed.Kind == protocol.KindCounter) && observed.outcome == protocol.OutcomeAcknowledged {
 		findings = append(findings, g.listVisibleAnomalies(ctx, observed)...)
 		if cycle := g.findCycleOnOneFootprint(ctx, observed); cycle != nil && observed.isRead() {
@@ -59,7 +61,7 @@ func (g *conflictGraph) listFindings(ctx context.Context, observed *operation) [
 		} else if observed.isRead() {
 			findings = append(findings, g.listCyclesAcrossFootprints(observed)...)
 		}
-		findings = append(findings, g.findObservedWrite(ctx, observed), g.findMissedWrite(observed), g.findLaterWrite(ctx, observed), g.findLateHiddenWrite(observed))
+		findings = append(findings, g.findObservedWrite(ctx, observed), g.findMissedWrite(observed), g.findLaterWrite(ctx, observed))
 	}
 	findings = slices.DeleteFunc(findings, func(found *finding) bool { return found == nil })
 	for _, found := range findings {
@@ -81,7 +83,11 @@ func (g *conflictGraph) listVisibleAnomalies(ctx context.Context, read *operatio
 		if !write.isWrite() || write.hasUnknownFootprint() && read.Value.State == protocol.StateAbsent && !g.isSameActor(write.request, read.request) {
 			continue
 		}
-		if writeCount++; writeCount > maxWriteCount {
+		if read.lacksRowOf(write) && g.onlyAddsRows(write) {
+			continue
+		}
+		// If the last write did not leave the value that was read, an unknown one came after it.
+		if writeCount++; writeCount > maxWriteCount || writeCount == 1 && write.isApplied() && !read.isGuessed && read.hasMissed(write) {
 			break
 		}
 		if found := g.findDuplicateRetry(write); found != nil {
@@ -116,7 +122,7 @@ func (g *conflictGraph) findRepeatedAction(ctx context.Context, action *operatio
 		return nil
 	}
 	twin := findLast(earlier, func(other *operation) bool {
-		return other.position < action.position && !g.isSameActor(other.request, action.request) && other.formatSent() == action.formatSent() && bytes.Equal(getBody(other.sent), getBody(action.sent))
+		return other.position < action.position && !g.isSameActor(other.request, action.request) && other.text.Sent == action.text.Sent && bytes.Equal(getBody(other.sent), getBody(action.sent))
 	})
 	if twin == nil {
 		return nil
@@ -126,7 +132,7 @@ func (g *conflictGraph) findRepeatedAction(ctx context.Context, action *operatio
 	for _, own := range previous[:min(len(previous), maxDistance)] {
 		claim := getMainOperation(own)
 		if found := g.findCycleOnOneFootprint(ctx, claim); found != nil && found.lost != nil && g.isSameActor(found.lost.request, twin.request) && g.haveCommonToken(own, action.request) {
-			found.description += fmt.Sprintf(" Both then sent %s.", action.formatSent())
+			found.description += fmt.Sprintf(" Both then sent %s.", action.text.Sent)
 			found.final = nil
 			return found.addNote(twin, "acts on it").addNote(action, "acts on it again")
 		}
@@ -143,7 +149,7 @@ func (g *conflictGraph) haveCommonToken(claim, action *request) bool {
 func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) *finding {
 	before, after := g.splitAtState(g.listVersions(read), read)
 	write := findLast(before, func(other *operation) bool {
-		return other.isWrite() && !read.ignoresUpdate(other) && (read.Value.State != protocol.StateAbsent || !g.mayWriteAnyKey(other) && !g.onlyAddsRows(other))
+		return g.mayHaveAffected(other, read) && (read.Value.State != protocol.StateAbsent || !g.mayWriteAnyKey(other))
 	})
 	if write == nil || read.hasMissed(write) || write.Kind == protocol.KindPush && read.Value.State == protocol.StateAbsent {
 		return nil
@@ -154,10 +160,12 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 	verb := map[bool]string{false: "wrote", true: "deleted"}[write.Kind == protocol.KindDelete]
 	found := g.newFinding(ObservedWrite, write, "%s %s %s, and %s read that state.", writer, verb, g.formatKey(write), reader)
 	if found.requireCertainWrite(write, read); found.doubt != "" {
-		found.description = fmt.Sprintf("%s sent %s to %s, which may have changed what %s then read.", writer, write.formatSent(), display.Escape(write.channel), reader)
+		found.description = fmt.Sprintf("%s sent %s to %s, which may have changed what %s then read.", writer, write.text.Sent, display.Escape(write.channel), reader)
 	}
 	found.addAlternative(read, alternative{undone: write, isExact: true}).addNote(write, "sets the value").addNote(read, "reads "+writer+"'s value").lost = write
-	rival := findLast(before, func(other *operation) bool { return other.isWrite() && !g.isSameActor(other.request, write.request) })
+	rival := findLast(before, func(other *operation) bool {
+		return other.position < write.position && g.mayHaveAffected(other, read) && !g.isSameActor(other.request, write.request)
+	})
 	hasRival := rival != nil && !g.isSameActor(rival.request, read.request) && g.haveOverlapped(rival.request, write.request) && !g.isSynchronized(ctx, rival.request, write.request)
 	// A fixed order of these two requests excludes a race only if no other write could have come between them.
 	next, conclusion := findFirst(after, (*operation).isWrite), ", so this is no race."
@@ -174,17 +182,20 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 	case next != nil && g.isSameActor(next.request, write.request) && (!write.isCumulative() || write.Kind == protocol.KindDelete) && !g.isProtected(write.request, read.request):
 		found = g.newCycle(IntermediateRead, write, "%s read %s in the middle of %s's update.", reader, g.formatKey(write), writer)
 		found.addAlternative(read, alternative{restored: g.findFinalWrite(next), isExact: true}).addAlternative(read, alternative{undone: write})
+		if additions := g.listRefill(write, after); len(additions) > 1 && !read.isFile {
+			found.addAlternative(read, alternative{restored: next, additions: additions})
+		}
 		found.addNote(write, "begins the update").addNote(read, "reads the intermediate state").addNote(next, "continues the update")
 	default:
 		if message := g.findHandoff(write.request, read.request, infer.RuleMessage); message != nil {
 			found.isOrdered, found.notes[message] = true, "waits for the message"
-			found.description += fmt.Sprintf(" The message that %s received with %s orders the two%s", reader, message.formatSent(), conclusion)
+			found.description += fmt.Sprintf(" The message that %s received with %s orders the two%s", reader, message.text.Sent, conclusion)
 		} else if flag := g.findHandoff(write.request, read.request, infer.RuleWriteRead); flag != nil {
-			found.description += fmt.Sprintf(" Nothing orders the two, unless %s waited for the result of %s.", reader, flag.formatSent())
+			found.description += fmt.Sprintf(" No message that orders the two was found, but %s may have waited for the result of %s.", reader, flag.text.Sent)
 		} else if writerProcess, readerProcess := getProcesses(write.request, read.request); writerProcess == readerProcess {
-			found.description += " Nothing orders the two, unless the threads synchronize in memory."
+			found.description += " No message that orders the two was found, but the threads may synchronize in memory."
 		} else {
-			found.description += " Nothing orders the two, so the read could have come first."
+			found.description += " No message that orders the two was found."
 		}
 	}
 	if _, later := g.listActorRequests(write.request, maxSpanLength); found.kind == ObservedWrite && !slices.ContainsFunc(g.requests[write.position+1:], func(own *request) bool {
@@ -205,7 +216,7 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 		if rival.target != write.target && (!write.IsWide() || write.IsUncertain) {
 			written = g.formatTarget(rival) + " before that"
 		}
-		found.description += fmt.Sprintf(" %s had written %s, and nothing orders those two writes.", g.getActorName(rival.request, write.request), written)
+		found.description += fmt.Sprintf(" %s had written %s, and no message that orders those two writes was found.", g.getActorName(rival.request, write.request), written)
 		if found.addNote(rival, "writes first"); write.Kind == protocol.KindDelete && rival.Kind != protocol.KindDelete && mayOverlap(rival, write) {
 			found.kind = OverwrittenWrite
 		}
@@ -215,15 +226,13 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 
 // mayWriteAnyKey reports whether nothing, not even a table, limits the footprint of write.
 func (e *Explainer) mayWriteAnyKey(write *operation) bool {
-	return write.hasUnknownFootprint() && (len(write.Namespace) == 0 || !e.isDatabaseRequest(write.request))
+	return write.hasUnknownFootprint() && (len(write.Namespace) == 0 || !write.isDatabaseRequest())
 }
-
-var getUpsertPattern = compileLazily(`(?is)\bupdate\b|;\s*\w`)
 
 // onlyAddsRows reports whether every statement behind an SQL write is a plain INSERT, which makes no row of its table absent.
 func (g *conflictGraph) onlyAddsRows(write *operation) bool {
 	table := getTableName(write)
-	if table == "" || !g.isDatabaseRequest(write.request) || write.Kind == protocol.KindDelete {
+	if table == "" || !write.isDatabaseRequest() || write.Kind == protocol.KindDelete {
 		return false
 	}
 	statements, _ := g.selectActorRequests(write.request, maxSearchDistance, func(other *request) bool {
@@ -231,19 +240,16 @@ func (g *conflictGraph) onlyAddsRows(write *operation) bool {
 	})
 	insertCount := 0
 	for _, statement := range append(slices.Clip(statements), write.request) {
-		switch text := removeStringLiterals(statement.getStatement()); {
-		case strings.EqualFold(statement.formatCallName(), "insert") && !getUpsertPattern().MatchString(text) && !isAbridged(text):
-			if containsWord(text, table) {
-				insertCount++
-			}
-		case !statement.isPlainRead() && !getTransactionControlPattern().MatchString(statement.formatSent()):
+		const control = protocol.ActionBegin | protocol.ActionCommit | protocol.ActionSession
+		switch action := statement.action &^ (control | protocol.ActionQuery | protocol.ActionAggregate); {
+		case action == protocol.ActionInsert:
+			insertCount++
+		case action != 0 || statement.action == 0:
 			return false
 		}
 	}
 	return insertCount > 0 && len(statements) < maxSearchDistance
 }
-
-var getTransactionControlPattern = compileLazily(`(?i)^(begin|start transaction|commit)\b[^;]*$`)
 
 // findFinalWrite returns the last of the consecutive writes of one actor to a file, or else write itself.
 func (g *conflictGraph) findFinalWrite(write *operation) *operation {
@@ -260,7 +266,7 @@ func (g *conflictGraph) findFinalWrite(write *operation) *operation {
 
 // findMissedWrite matches a read that does not return the last acknowledged state of its key.
 func (g *conflictGraph) findMissedWrite(read *operation) *finding {
-	if !read.isRead() || read.IsWide() {
+	if !read.isRead() && read.Kind != protocol.KindCounter || read.IsWide() {
 		return nil
 	}
 	before, _ := g.splitAt(g.listOverlapping(read), read.position)
@@ -269,7 +275,7 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 	})
 	if !slices.ContainsFunc(before, (*operation).isWrite) && !read.isGuessed && !read.isFile && !g.isWritten[read.channelID] {
 		if source := findLast(g.listCopies(read), func(write *operation) bool {
-			return write.target == read.target && g.getProtocol(write.request) == g.getProtocol(read.request)
+			return write.target == read.target && write.protocolName == read.protocolName
 		}); source != nil {
 			previous = source
 		}
@@ -283,7 +289,7 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 		read.Value.State == protocol.StateAbsent && countTokens(previous.request, listTokens(read.Key)) > 0
 	if previous == nil || previous.outcome != protocol.OutcomeAcknowledged || !read.hasMissed(previous) && !isAfterSnapshot && !isStale || previous.isRead() && (read.isGuessed || read.isFile) {
 		return nil
-	} else if read.isFile && strings.HasPrefix(previous.summary, "symlink") { // its target may not exist
+	} else if previous.hasPathEffect(event.FileText) { // the target of a symbolic link may not exist
 		return nil
 	}
 	reader := g.getActorName(read.request, previous.request)
@@ -293,7 +299,7 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 	case previous.channelID != read.channelID && !isStale && !g.isCopyOf(read, previous):
 		// Devices of one kind have the same keys and share no state. Two databases with one key more often do.
 		kind := UnexpectedValue
-		if g.isDatabaseRequest(read.request) && (read.server.ID == "" || previous.server.ID == "") {
+		if read.isDatabaseRequest() && (read.server.ID == "" || previous.server.ID == "") {
 			kind = StaleRead
 		}
 		found = g.newFinding(kind, read, "%s read %s, but %s had written it to %s. Either %s never got that change, or it is a replica or cache that lagged.",
@@ -311,20 +317,13 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 		g.addForeignTimeToLive(found, setter, previous)
 		found.addNote(previous, "last value").addNote(read, "finds nothing")
 	default:
-		if found = g.findHiddenWrite(previous, read); found != nil {
-			break
-		}
-		found = g.newFinding(ExternalWrite, read, "%s changed before %s read it, and no recorded request is known to have changed it.", g.formatKey(read), reader)
-		if change := g.findUnrelatedChange(read); change != nil && change.position > previous.position {
-			found.description = fmt.Sprintf("%s changed before %s read it. %s", g.formatKey(read), reader, g.describeMissingWriter(read))
-			found.notes[change] = "may change it"
-		} else if !read.isFile && !g.hasIndependentKeys(read.request) {
-			if previous.isWrite() {
-				found.description = fmt.Sprintf("%s did not return the written value when %s read it, and no recorded request is known to have changed it.", g.formatKey(read), reader)
-			}
-			found.description += " The peer may also have changed it by itself."
-		}
+		found = g.newFinding(ExternalWrite, read, "%s did not have its last known value when %s used it. No write that explains the difference was found.",
+			g.formatKey(read), reader)
 		found.addNote(previous, "last known value").addNote(read, "reads another value")
+	}
+	if read.Kind == protocol.KindCounter {
+		base, _ := strconv.ParseInt(string(previous.Value.Bytes), 10, 64) // an absent key counts as 0
+		return found.addAlternative(read, alternative{restored: previous, value: strconv.AppendInt(nil, base+read.Delta, 10), isExact: true})
 	}
 	return found.addAlternative(read, alternative{restored: previous, isExact: true})
 }
@@ -351,16 +350,14 @@ func (g *conflictGraph) isCopyOf(read, write *operation) bool {
 
 // findLaterWrite matches a read-write dependency: A reads, and B then writes with nothing recorded between them.
 func (g *conflictGraph) findLaterWrite(ctx context.Context, read *operation) *finding {
-	before, after := g.listNeighbors(read)
+	_, after := g.listNeighbors(read)
 	write := findFirst(after, func(other *operation) bool { return other.isWrite() && !read.ignoresUpdate(other) })
 	if !read.isRead() || write == nil || g.isSameActor(write.request, read.request) || read.hasObserved(write) || read.isBlocking && write.getEndTime().Before(read.replyTime) ||
 		write.hasUnknownFootprint() && write.outcome != protocol.OutcomeAcknowledged || g.isSynchronized(ctx, read.request, write.request) {
 		return nil
 	}
 	reader, writer := g.getActorName(read.request, write.request), g.getActorName(write.request, read.request)
-	isRepeated := slices.ContainsFunc(before, func(other *operation) bool { return g.isRetryOf(read.request, other.request) })
-	found := g.newFinding(EarlyRead, read, "%s read %s%s before %s wrote it, and %s.", reader, g.formatKey(read), g.describeAttempts(read.request), writer,
-		map[bool]string{false: "nothing makes it wait for that write", true: "did not read it again"}[isRepeated])
+	found := g.newFinding(EarlyRead, read, "%s read %s%s before %s %s it.", reader, g.formatKey(read), g.describeAttempts(read.request), writer, describeChange(write, write, "wrote"))
 	found.addNote(read, "early read").addNote(write, "late write").lost = write
 	if next := findFirst(after, func(other *operation) bool {
 		return g.isSameActor(other.request, read.request) && !other.isImplicitRead()
@@ -392,4 +389,27 @@ func (e *Explainer) markAsActedOn(found *finding, read, write *operation) {
 	reader := e.getActorName(read.request, write.request)
 	found.kind, found.notes[read.request], found.notes[write.request] = CheckThenAct, "stale read", "changes it"
 	found.description = fmt.Sprintf("%s read %s, %s then changed it, and %s went on with the old value.", reader, e.formatKey(read), e.getActorName(write.request, read.request), reader)
+}
+
+// mayHaveAffected reports whether an earlier write can have changed the reply of read. A new row that the reply lacks has not.
+func (g *conflictGraph) mayHaveAffected(write, read *operation) bool {
+	if !write.isWrite() || read.ignoresUpdate(write) {
+		return false
+	}
+	return read.Value.State != protocol.StateAbsent && !read.lacksRowOf(write) || !g.onlyAddsRows(write)
+}
+
+// listRefill returns one write of each request among later by which the actor of removal filled its footprint again.
+func (g *conflictGraph) listRefill(removal *operation, later []*operation) (additions []*operation) {
+	for _, write := range later {
+		switch {
+		case !write.isWrite() || len(additions) > 0 && additions[len(additions)-1].request == write.request:
+		case removal.Kind != protocol.KindDelete || write.Kind == protocol.KindDelete || !g.isSameActor(write.request, removal.request),
+			len(additions) == maxObservationCount:
+			return additions
+		default:
+			additions = append(additions, write)
+		}
+	}
+	return additions
 }

@@ -316,7 +316,7 @@ func (s *diffSide) splitPhases(requests []*operation) []phase {
 				isAbsent: own.isAbsentRead(), inversionCount: s.countInversions(mutations, own.request)}
 			if own.Kind.IsMutation() {
 				if label.changes = s.changes[own]; own.isGuessed || own.Kind == protocol.KindPush || own.Kind == protocol.KindPop {
-					label.verb = own.formatCallName()
+					label.verb = own.getFirstWord()
 				}
 			}
 			labels[label] = true

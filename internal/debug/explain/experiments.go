@@ -60,7 +60,7 @@ func (i *investigation) runExperiments(ctx context.Context, findings []*finding)
 		for _, found := range series[index] {
 			testedCount++
 			i.reportProgress(fmt.Sprintf("testing suspect %d of %d by replay", testedCount, len(findings)))
-			if i.testFinding(ctx, found); isLong && found.effect >= effectMessage {
+			if i.testFinding(ctx, found); isLong && found.effect >= effectAvoided {
 				return
 			}
 		}
@@ -78,7 +78,7 @@ func (i *investigation) runExperiments(ctx context.Context, findings []*finding)
 // testFinding tries the alternatives of a finding until one ends the failure.
 func (i *investigation) testFinding(ctx context.Context, found *finding) {
 	// That nothing changes says little if the reply is a list, in which the change may be in the wrong place.
-	isInformative := found.fault != nil || !found.isCycle || isFaithful(found.subject) || isAggregate(found.subject)
+	isInformative := found.fault != nil || !found.isCycle || isFaithful(found.subject) || found.subject.isAggregate()
 	try := func(other alternative, changes counterfactual.Changes, isExact bool) (isDone bool) {
 		outcome := i.runChange(ctx, found.getTrialStart(), changes)
 		if outcome.isErrorIgnored && isExact && found.fault != nil && !found.fault.isWait && !i.isMissedByLaterRead(found.fault.request) && !i.isFollowedByWork(found.fault.id.Process, found.fault.time) {

@@ -113,7 +113,7 @@ func (g *conflictGraph) hasLostKey(write *operation, instant time.Time) bool {
 	}
 	// A server such as etcd ends a lease only at its next periodic check.
 	maxExpiryDelay := time.Second
-	if g.getProtocol(write.request) == "redis" {
+	if write.isDatabaseRequest() {
 		maxExpiryDelay = 2*timeTolerance + write.getEndTime().Sub(write.sendTime)
 	}
 	state, _ := g.findExpiry(write, position, instant.Add(-maxExpiryDelay))
@@ -123,7 +123,7 @@ func (g *conflictGraph) hasLostKey(write *operation, instant time.Time) bool {
 // addForeignTimeToLive names the actor of setter, which may be nil, unless it is that of owner.
 func (g *conflictGraph) addForeignTimeToLive(found *finding, setter, owner *operation) {
 	if setter != nil && setter.Kind == protocol.KindExpire && !g.isSameActor(setter.request, owner.request) {
-		found.description += fmt.Sprintf(" %s %s that time to live, with %s.", g.getActorName(setter.request, owner.request), describeChange(setter, owner, "set"), setter.formatSent())
+		found.description += fmt.Sprintf(" %s %s that time to live, with %s.", g.getActorName(setter.request, owner.request), describeChange(setter, owner, "set"), setter.text.Sent)
 		found.addNote(setter, "sets the time to live")
 	}
 }

@@ -208,6 +208,14 @@ func (e *Explainer) findFailedChild(parent *trace) (end causal.AccessID, isFound
 	}
 	hasOwnError := slices.ContainsFunc(parent.errors, func(call failedCall) bool { return call.AccessNumber > waits[0].To.Number && call.errno != 0 })
 	child := waits[0].From.Process
+	// The commands of a pipeline end in any order. With pipefail, its status is that of the last one that failed.
+	for _, wait := range waits {
+		other := wait.From.Process
+		isInPipeline := wait.To.Number > e.Processes[waits[0].From.Process].ForkAccess
+		if isInPipeline && e.Processes[other].WaitStatus == e.Processes[id.Process].WaitStatus && (e.Processes[child].WaitStatus <= 0 || other > child) {
+			child = other
+		}
+	}
 	// Clean-up may run after the child that failed. An exit code other than 1 identifies that child.
 	if status := e.Processes[id.Process].WaitStatus; unix.WaitStatus(status).ExitStatus() > 1 {
 		if index := slices.IndexFunc(waits, func(edge causal.Edge) bool { return e.Processes[edge.From.Process].WaitStatus == status }); index >= 0 {

@@ -22,9 +22,6 @@ import (
 // noteUnfinished marks the access inside which a process was killed.
 const noteUnfinished = "never returns"
 
-// getQueryPattern matches the requests whose successful reply has data, which a trial can only guess.
-var getQueryPattern = compileLazily(`(?i)^\W*(select|with|show|\w*get\w*|b?[lr]pop)\b`)
-
 // fault is an error that the failing script met: a failed call, a rejected or unanswered request, or a signal.
 type fault struct {
 	id   causal.AccessID
@@ -49,29 +46,13 @@ func (i *investigation) isSubstantial(subject *request) bool {
 	switch {
 	case subject.replyAccess == 0, subject.isOpaque && !i.IsHidden[subject.channelID], subject.transaction.IsAborted && !subject.isFailed():
 		return false
-	case subject.isFailed() || subject.isOpaque || i.isStateQuery(subject):
+	case subject.isFailed() || subject.isOpaque || subject.isStateQuery():
 		return true
 	}
 	return slices.ContainsFunc(subject.operations, func(own *operation) bool {
 		isRelease := own.isRelease() && slices.ContainsFunc(subject.locks, func(held *lockInterval) bool { return held.release == own })
 		return !isRelease && !own.isOnLock() && own.Kind != protocol.KindUnsubscribe && !own.IsStateRead()
 	})
-}
-
-var (
-	getStateQueryPattern = compileLazily(`(?i)^\W*(show|select|explain|info|role|config get|cluster (info|nodes))\b`)
-	// getSessionQueryPattern matches a query for a constant, or for a result of the previous statement of its session.
-	getSessionQueryPattern = compileLazily(`(?i)^\W*(show\s+(warnings|errors)|select\s+(\d+\W*$|@@version_comment|(row_count|found_rows|last_insert_id|lastval)\())`)
-)
-
-// isStateQuery reports whether a request that names no key returned a setting or the status of its peer, as SHOW does.
-func (e *Explainer) isStateQuery(subject *request) bool {
-	if subject.isOpaque || slices.ContainsFunc(subject.operations, func(own *operation) bool { return !own.IsStateRead() }) {
-		return false
-	} else if !e.isDatabaseRequest(subject) {
-		return len(subject.operations) > 0 && getReadVerbPattern().MatchString(subject.summary)
-	}
-	return getStateQueryPattern().MatchString(subject.summary) && !getSessionQueryPattern().MatchString(subject.formatSent())
 }
 
 // isFollowedByWork reports whether the script went on after a time: it read something, or made more changes than the report of a failure takes.
@@ -146,9 +127,7 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 	if i.GetScriptIndex(subject.id.Process) == i.failure.ID.Process && len(i.failure.chain) == 1 {
 		name = i.getScriptName(subject)
 	}
-	if found := i.findMisattributedReply(subject, func(abandoned, next *request) bool {
-		return i.hasExpiredBlock(abandoned, next) || abandoned.firstReplyAccess >= next.access && next.sendTime.Sub(abandoned.sendTime) > 50*time.Millisecond
-	}); found != nil {
+	if found := i.findMisattributedReply(subject); found != nil {
 		return found
 	}
 	if found := i.findMergedRequests(subject); found != nil {
@@ -156,6 +135,12 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 	}
 	if found := i.explainMissingReply(ctx, subject, name); found != nil {
 		return found
+	}
+	// The reply may be missing without a wait, as when the peer closes one channel of an SSH connection.
+	if subject.replyAccess == 0 && !subject.isOpaque && !subject.isFile && subject.action.HasAny(protocol.ActionsThatWrite) {
+		if found := i.findUnknownOutcome(getMainOperation(subject), ""); found != nil {
+			return found.addAlternative(getMainOperation(subject), alternative{isSuccess: true, isExact: true})
+		}
 	}
 	if subject.isRefused() {
 		return i.explainFailedReply(ctx, subject, name)
@@ -178,14 +163,15 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 // connection and read a reply. The fallback decoder takes the two for one request.
 func (i *investigation) findMergedRequests(subject *request) *finding {
 	abandoned, next, _ := bytes.Cut(bytes.TrimSpace(subject.sent), []byte("\n"))
-	if !subject.isOpaque || subject.replyAccess == 0 || len(next) == 0 || bytes.Equal(bytes.TrimSpace(abandoned), next) {
+	if !subject.isOpaque || subject.isBinary() || subject.replyAccess == 0 || len(next) == 0 || bytes.Equal(bytes.TrimSpace(abandoned), next) {
 		return nil
 	}
 	for _, call := range i.findTrace(subject.id.Process).errors {
 		if call.AccessNumber > subject.firstAccess && call.AccessNumber < subject.lastSendAccess && call.thread == subject.thread && (call.errno == 0 || call.errno == unix.EAGAIN) {
-			found := i.newCycle(MisattributedReply, getMainOperation(subject), "%s timed out waiting for the reply to %s from %s and used the connection again. It then took that reply for the reply to %s.",
+			found := i.newCycle(MisattributedReply, getMainOperation(subject), "%s sent %s to %s, waited without getting a reply, and sent %s on that connection. What it then read may be the reply to the first.",
 				i.getScriptName(subject), i.Formatter.FormatText(string(bytes.TrimSpace(abandoned))), display.Escape(subject.channel), i.Formatter.FormatText(string(next)))
-			found.notes[subject], found.accessSteps = "two requests, and the reply to the first", []*Step{i.newErrorStep(call)}
+			found.notes[subject], found.accessSteps = "two requests before any reply", []*Step{i.newErrorStep(call)}
+			found.isGuess = true
 			return found
 		}
 	}
@@ -199,15 +185,13 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 		rejected = getMainOperation(subject)
 	}
 	var found *finding
-	if reply := subject.formatReply(); subject.isFailed() && (getTimeoutPattern().MatchString(reply) || getCancellationPattern().MatchString(reply)) {
-		opening := fmt.Sprintf("%s timed out after %s at %s: %s.", name, i.describeDuration(subject.sendTime, subject.replyTime), display.Escape(subject.channel), subject.summary)
-		if subject.replyTime.Sub(subject.sendTime) < timeTolerance { // the time limit was not that of this request
-			opening = fmt.Sprintf("%s answered %s with an error: %s.", display.Escape(subject.channel), name, subject.summary)
-		}
+	isLong := subject.replyTime.Sub(subject.sendTime) >= timeTolerance
+	if isLong && (subject.hasError(protocol.ErrorTimeout, protocol.ErrorCanceled) || subject.isSQL() && subject.hasError(protocol.ErrorLocked)) {
+		opening := fmt.Sprintf("%s waited %s at %s: %s.", name, i.describeDuration(subject.sendTime, subject.replyTime), display.Escape(subject.channel), subject.summary)
 		found = i.explainTimeout(ctx, i.newRequestWait(subject, subject.replyTime), opening)
 	}
 	// A request that is refused for a lock, or again and again, is a wait whatever its footprint conflicts with.
-	if found == nil && (strings.HasPrefix(subject.formatReply(), " -> 423") || i.newRequestWait(subject, subject.replyTime).attemptCount > 2) {
+	if found == nil && (subject.isHTTP() && subject.isRefusedForLock() || i.newRequestWait(subject, subject.replyTime).attemptCount > 2) {
 		found = i.findLockWait(subject, "")
 	}
 	for _, own := range append([]*operation{rejected}, subject.operations...) {
@@ -215,13 +199,13 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 			found = i.explainRejection(ctx, own)
 		}
 	}
-	isOccupied := subject.isBareConflict() || getCapacityPattern().MatchString(subject.formatReply()) || getOccupiedPattern().MatchString(subject.formatReply())
+	isOccupied := subject.isRefusedForLock() || subject.hasError(protocol.ErrorConnectionLimit, protocol.ErrorRateLimit, protocol.ErrorUnavailable)
 	if found == nil && isOccupied {
 		found = i.findLockWait(subject, "")
 	}
 	if loop := i.newRequestWait(subject, subject.getEndTime()); found == nil && loop.attemptCount > 2 && loop.getDuration() > inspect.MaxLoopWork && !subject.isFile &&
-		(rejected.Rejection == protocol.RejectionLocked || rejected.Rejection == protocol.RejectionDuplicate && (rejected.KeyColumns == "" || subject.resemblesLock()) || getOccupiedPattern().MatchString(subject.formatReply())) {
-		found, _ = i.explainWait(loop, fmt.Sprintf("%s gave up: it %s. No recorded script is known to have held it, so a holder may have been unrecorded or have run earlier.", name, i.describeWait(loop)))
+		(subject.isRefusedForLock() || rejected.Rejection == protocol.RejectionDuplicate && rejected.KeyColumns == "") {
+		found, _ = i.explainWait(loop, fmt.Sprintf("%s gave up: it %s. No holder was found.", name, i.describeWait(loop)))
 	}
 	if found == nil {
 		found = i.findUnknownOutcome(rejected, "The reply was "+subject.summary+".")
@@ -230,12 +214,12 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 		found = &finding{kind: KindError, channel: subject.channel, notes: map[*request]string{subject: "is rejected"},
 			description: fmt.Sprintf("%s answered %s with an error: %s", display.Escape(subject.channel), name, subject.summary)}
 		i.addPartialChange(found, rejected)
-		if getTerminationPattern().MatchString(subject.formatReply()) {
+		if subject.hasError(protocol.ErrorTerminated, protocol.ErrorCanceled) {
 			found.description += "."
 			i.addBusyRequests(found, subject, subject.replyTime)
 		}
 	}
-	found.subject, found.alternatives = rejected, []alternative{{isSuccess: true, isExact: !getQueryPattern().MatchString(subject.summary) && !subject.isOpaque && !isOccupied}}
+	found.subject, found.alternatives = rejected, []alternative{{isSuccess: true, isExact: !subject.isQuery() && !subject.isOpaque && !isOccupied}}
 	found.isNamed = (subject.isFailed() || getStatusPattern().Match(subject.received)) && quotesReply(i.failure.full, subject) || subject.isFile && slices.ContainsFunc(i.findTrace(subject.id.Process).errors, func(call failedCall) bool {
 		return call.AccessNumber == subject.access && quotesErrno(i.failure.full, call.errno)
 	})
@@ -307,7 +291,7 @@ func (i *investigation) explainFailedCall(ctx context.Context, source *trace, ca
 // explainFileError returns the race that made a call find a file missing or present, or nil.
 func (i *investigation) explainFileError(ctx context.Context, call failedCall) *finding {
 	for _, observed := range i.observations {
-		if observed.isFile && observed.id.Process == call.Process && observed.access == call.AccessNumber && observed.formatCallName() == call.GetCall().String() {
+		if observed.isFile && observed.id.Process == call.Process && observed.access == call.AccessNumber && observed.call == call.GetCall() {
 			if findings := i.listFindings(ctx, observed.operations[0]); len(findings) > 0 {
 				findings[0].alternatives = append(findings[0].alternatives, findings[len(findings)-1].alternatives...)
 				return findings[0]
@@ -331,7 +315,7 @@ func (g *conflictGraph) findRemovedDirectory(missing *operation) *finding {
 				g.getActorName(missing.request, removal.request), g.formatKey(missing))
 			return found.addNote(removal, "removes it").addNote(missing, "finds nothing")
 		} else if creation := findFirst(after, (*operation).isWrite); removal == nil && creation != nil && creation.Kind != protocol.KindDelete && !g.isSameActor(creation.request, missing.request) {
-			found := g.newFinding(EarlyRead, creation, "%s used %s before %s created its directory, and nothing makes it wait for that.", g.getActorName(missing.request, creation.request),
+			found := g.newFinding(EarlyRead, creation, "%s used %s before %s created its directory.", g.getActorName(missing.request, creation.request),
 				g.formatKey(missing), g.getActorName(creation.request, missing.request))
 			return found.addNote(missing, "finds nothing").addNote(creation, "creates it")
 		}

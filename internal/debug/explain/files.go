@@ -36,6 +36,8 @@ type fileTransfer struct {
 	isSequential bool
 	// followsRewind means that the process had just set the offset to 0.
 	followsRewind bool
+	// waitCount counts the earlier sleeps and polls of the process.
+	waitCount int
 	// opening is the access that opened the descriptor.
 	opening causal.AccessID
 }
@@ -57,9 +59,13 @@ func (e *Explainer) loadFileContents(ctx context.Context, requests []*request, l
 		}
 	}
 	_, err := parallel.MapSlice(ctx, slices.Sorted(maps.Keys(transfers)), func(ctx context.Context, processIndex int) (struct{}, error) {
-		isRewound := map[descriptor.ID]bool{}
+		isRewound, waitCount := map[descriptor.ID]bool{}, 0
 		return struct{}{}, e.VisitRecords(ctx, processIndex, func(record *inspect.Record) (_ bool, err error) {
+			if isPause(record) {
+				waitCount++
+			}
 			if transfer := transfers[processIndex][record.AccessNumber]; transfer != nil && record.Access != nil {
+				transfer.waitCount = waitCount
 				if err = transfer.readRecord(ctx, record); record.Description != nil {
 					transfer.followsRewind = isRewound[record.Description.ID]
 					delete(isRewound, record.Description.ID)
@@ -72,13 +78,16 @@ func (e *Explainer) loadFileContents(ctx context.Context, requests []*request, l
 	})
 	getTransfer := func(current *request) *fileTransfer {
 		// A status check is named by the access that follows it, and ends before that one.
-		if transfer := transfers[current.id.Process][current.access]; transfer != nil && current.isFile && current.formatCallName() == transfer.call.String() {
+		if transfer := transfers[current.id.Process][current.access]; transfer != nil && current.isFile && current.call == transfer.call {
 			return transfer
 		}
 		return &fileTransfer{}
 	}
 	for _, current := range requests {
 		current.opening = getTransfer(current).opening
+		if transfer := transfers[current.id.Process][current.access]; transfer != nil {
+			current.waitCount = transfer.waitCount
+		}
 		if rejection, isRejected := fileRejections[getTransfer(current).errno]; isRejected {
 			current.operations[0].Rejection = rejection
 		}
@@ -117,7 +126,7 @@ func addLinkReads(requests []*request) {
 	isReplaced := map[string]bool{}
 	for _, current := range requests {
 		for _, own := range current.operations {
-			if own.isFile && own.Kind == protocol.KindWrite && getReplacementPattern().MatchString(own.summary) {
+			if own.isFile && own.Kind == protocol.KindWrite && (own.call.IsRename() || own.hasPathEffect(event.FileText)) {
 				isReplaced[own.target] = true
 			}
 		}
@@ -145,7 +154,7 @@ func (g *conflictGraph) markReadsOfReplacedFiles() {
 		own := current.operations[len(current.operations)-1]
 		if openPosition, isKnown := openPositions[current.opening]; current.opening == current.getAccessID() {
 			openPositions[current.opening] = current.position
-		} else if own.Kind == protocol.KindWrite && strings.HasPrefix(own.summary, "rename") {
+		} else if own.Kind == protocol.KindWrite && own.call.IsRename() {
 			renamePositions[own.getFootprintID()] = append(renamePositions[own.getFootprintID()], current.position)
 		} else if isKnown && own.isRead() {
 			renames := renamePositions[own.getFootprintID()]
@@ -161,17 +170,7 @@ func (g *conflictGraph) isDatabaseFile(subject *operation) bool {
 	database := *subject
 	database.target = strings.TrimSuffix(strings.TrimSuffix(subject.target, "-journal"), "-wal")
 	database.Key = []byte(database.target)
-	return !subject.isOnLock() && !subject.IsWide() && slices.ContainsFunc(g.listOverlapping(&database), func(other *operation) bool { return strings.HasPrefix(other.summary, "pwrite") })
-}
-
-var getReplacementPattern = compileLazily(`^(rename|symlink)`)
-
-func isOpenCall(call event.Call) bool {
-	return call == unix.SYS_OPEN || call == unix.SYS_OPENAT || call == unix.SYS_CREAT
-}
-
-func (r *request) formatCallName() string {
-	return string(getTokenPattern().Find([]byte(r.summary)))
+	return !subject.isOnLock() && !subject.IsWide() && slices.ContainsFunc(g.listOverlapping(&database), func(other *operation) bool { return other.call == unix.SYS_PWRITE64 || other.call == unix.SYS_PWRITEV })
 }
 
 func (t *fileTransfer) readRecord(ctx context.Context, record *inspect.Record) error {
@@ -180,7 +179,7 @@ func (t *fileTransfer) readRecord(ctx context.Context, record *inspect.Record) e
 		flags, t.opening = record.Description.OpenFlags, causal.AccessID{Process: int(record.Description.ID.Process), Number: record.Description.ID.Access}
 	}
 	t.call, t.errno = made.Entry.Call, made.GetErrno()
-	t.isTruncation = isOpenCall(t.call) && flags&(unix.O_TRUNC|unix.O_EXCL) != 0 || t.call == unix.SYS_FTRUNCATE && made.Entry.Arguments[1] == 0
+	t.isTruncation = t.call.IsOpen() && flags&(unix.O_TRUNC|unix.O_EXCL) != 0 || t.call == unix.SYS_FTRUNCATE && made.Entry.Arguments[1] == 0
 	t.isSequential = t.call == unix.SYS_READ || t.call == unix.SYS_WRITE || t.call == unix.SYS_WRITEV
 	t.isAppended = flags&unix.O_APPEND != 0
 	payload, err := made.ReadPayload(ctx)
@@ -219,7 +218,7 @@ func trackFileWrites(requests []*request, getTransfer func(*request) *fileTransf
 				}
 				own.Value, contents[own.target] = protocol.NewValue(transfer.payload), protocol.Value{}
 				continue
-			case isOpenCall(transfer.call) && !wasAbsent[own.target]:
+			case transfer.call.IsOpen() && !wasAbsent[own.target]:
 				own.Kind = protocol.KindExpire // O_CREAT changes nothing of a file that exists
 				continue
 			case transfer.isSequential && known.State == protocol.StateKnown && len(known.Bytes) < maxMessageSize:
@@ -259,10 +258,19 @@ func joinFileReads(requests []*request, getTransfer func(*request) *fileTransfer
 			open.received = append(open.received, transfer.payload...)
 			open.Value, isAtEnd = protocol.NewValue(open.received), len(transfer.payload) == 0
 		}
-		if isContinued && isRead && len(open.received) == len(transfer.payload) && open.formatCallName() != current.formatCallName() {
+		if isContinued && isRead && len(open.received) == len(transfer.payload) && open.call != current.call {
 			current.firstAccess, current.received, current.linkPath, read.Value = open.firstAccess, open.received, open.linkPath, open.Value
 			joined[openIndex], open = current, read
 		}
 	}
 	return joined
+}
+
+// isPause reports whether a record is a call by which a loop can wait between its attempts.
+func isPause(record *inspect.Record) bool {
+	if record.Access == nil {
+		return record.GetCall() == unix.SYS_FUTEX && record.Event.GetErrno() == unix.ETIMEDOUT
+	}
+	kind := record.Access.Entry.GetWaitKind()
+	return kind != event.WaitNone && kind != event.WaitFileLock
 }

@@ -59,7 +59,7 @@ const (
 // FormatTitle returns the kind as a heading, such as "lost update".
 func (k Kind) FormatTitle() string {
 	titles := map[Kind]string{HalfApplied: "half-applied change", ObservedWrite: "another script's write", NonRepeatableRead: "non-repeatable read",
-		ExternalWrite: "a write by an unrecorded client", ScriptError: "an error in the script"}
+		ExternalWrite: "a change with no known writer", ScriptError: "an error in the script"}
 	if title, isSpecial := titles[k]; isSpecial {
 		return title
 	}
@@ -77,8 +77,6 @@ type finding struct {
 	isAwaited bool
 	// isGuess marks a finding that rests on undecoded bytes, and isAmbiguous one whose other actor was chosen only by time.
 	isGuess, isAmbiguous bool
-	// hasDisjointKeys marks a finding that only an equal token supports, although the two requests name different keys.
-	hasDisjointKeys bool
 	// key and channel are raw.
 	key, channel string
 	description  string
@@ -88,6 +86,8 @@ type finding struct {
 	notes map[*request]string
 	// accessSteps are further steps that are not requests.
 	accessSteps []*Step
+	// contextSteps are calls of other actors that no evidence links to the finding.
+	contextSteps []*Step
 
 	// subject is the operation whose reply the failing script saw, and alternatives are what it could have seen.
 	subject      *operation
@@ -126,6 +126,9 @@ func (f *finding) addAlternative(subject *operation, added alternative) *finding
 func (f *finding) requireCertainWrite(write, subject *operation) {
 	if !write.isCertainWriteOf(subject) {
 		f.doubt = "The recording does not show for certain what the other request changed."
+		if write.isSQL() {
+			f.doubt = "This assumes that the two statements select a common row, which the recording does not show."
+		}
 	}
 }
 

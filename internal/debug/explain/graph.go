@@ -120,7 +120,7 @@ func (g *conflictGraph) resolveSchemas() {
 			if schema := own.KeyColumns[:strings.IndexByte(own.KeyColumns, '.')+1]; schema != "" {
 				table := footprintID{channelID: own.channelID, schema: schema, target: getTableName(own)}
 				operationsByTable[table] = append(operationsByTable[table], own)
-				isNamed[table] = isNamed[table] || !current.isFailed() && containsWord(strings.ReplaceAll(current.getStatement(), `"`, ""), schema+table.target)
+				isNamed[table] = isNamed[table] || !current.isFailed() && containsWord(strings.ReplaceAll(string(current.sent), `"`, ""), schema+table.target)
 			}
 		}
 	}
@@ -204,7 +204,7 @@ func (g *conflictGraph) orderRequests(ctx context.Context, requests []*request) 
 
 // indexOperation leaves out what a trigger or a cascade only may have done, which would conflict with nearly everything.
 func (g *conflictGraph) indexOperation(added *operation) {
-	if added.findWhole() != nil || added.IsUncertain && added.Extent == protocol.ExtentDescendants || added.IsIndirect && (added.IsUncertain || added.IsWide()) {
+	if added.findWhole() != nil || added.IsMaintained || added.IsUncertain && added.Extent == protocol.ExtentDescendants || added.IsIndirect && (added.IsUncertain || added.IsWide()) {
 		return
 	}
 	if added.isWrite() && !added.isFile {

@@ -3,15 +3,12 @@ package explain
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/descriptor"
@@ -37,119 +34,6 @@ func (e *Explainer) newNotedStep(record *inspect.Record, note string) *Step {
 	step := e.newAccessStep(record)
 	step.Note = note
 	return step
-}
-
-// listOpenConnections returns the connections that the peer served during a wait in which it did not serve the waiter's.
-// They are no evidence if the peer served one more than that at any time.
-func (a *peerActivity) listOpenConnections() (blockers []*blocker) {
-	own := a.findSocket(a.sent)
-	if a.waited.awaited != nil {
-		own = a.waited.awaited.Handle
-	}
-	if own == nil || own.Description.IsDatagram() {
-		return nil
-	}
-	isRefused := getCapacityPattern().MatchString(a.reply) || getOccupiedPattern().MatchString(a.reply) && a.sent.isNotification // a greeting
-	if a.reply != "" && !isRefused {
-		return a.listNamedSessions()
-	}
-	isDropped := !own.Disconnect.IsZero() && own.Disconnect.Sub(own.Start) < inspect.MaxLoopWork && !isRefused
-	isRefused = isRefused || isDropped && getCapacityPattern().Match(own.GetLastPayload())
-	if !isRefused && !isDropped && !own.FirstReceive.IsZero() && own.FirstReceive.Before(a.waited.end.Add(-timeTolerance)) {
-		return a.listNamedSessions()
-	}
-	clients := a.listClients(func(component *causal.Component) bool { return slices.Contains(component.Addresses, a.sent.address) })
-	for _, other := range a.others {
-		clients = append(clients, other.id.Process)
-	}
-	slices.Sort(clients)
-	middle := a.waited.getMiddle()
-	served := a.listHandles(slices.DeleteFunc(slices.Compact(clients), func(index int) bool {
-		start, end := a.getLifetime(index)
-		return start.After(a.waited.end) || end.Before(a.waited.start.Add(-time.Minute)) || !a.isSamePeer(index, own.Process, own.Peer)
-	}), func(handle *inspect.Handle) bool {
-		return handle != own && handle.Peer == own.Peer && int(handle.Description.ID.Process) == handle.Process && !handle.Description.IsDatagram() &&
-			!slices.ContainsFunc(a.others, func(other *request) bool {
-				return other.isSentOn(handle) && getCapacityPattern().Match(other.received) && other.isFailed()
-			})
-	})
-	if comparable := slices.DeleteFunc(slices.Clone(served), func(handle *inspect.Handle) bool { return !a.isComparableSession(handle) }); len(comparable) > 0 && (isRefused || isDropped) {
-		served = comparable
-	}
-	listServedAt := func(instant time.Time) []*inspect.Handle {
-		return slices.DeleteFunc(slices.Clone(served), func(handle *inspect.Handle) bool {
-			return !handle.IsOpenAt(instant) || !handle.Disconnect.IsZero() && handle.Disconnect.Before(instant) || !isRefused && (handle.FirstReceive.IsZero() || handle.FirstReceive.After(instant))
-		})
-	}
-	occupants := slices.DeleteFunc(listServedAt(middle), func(handle *inspect.Handle) bool { return !isRefused && handle.FirstReceive.After(own.Start) })
-	if len(occupants) == 0 || !isRefused && slices.ContainsFunc(served, func(handle *inspect.Handle) bool {
-		isLatest := !slices.ContainsFunc(occupants, func(occupant *inspect.Handle) bool { return handle.Start.Sub(occupant.Start) < timeTolerance })
-		return !handle.FirstReceive.IsZero() && (len(listServedAt(handle.FirstReceive)) > len(occupants) || isLatest && handle.FirstReceive.Before(own.Start))
-	}) {
-		return nil
-	}
-	// Without a refusal, a request that is slow by itself looks the same, unless the peer answers it quickly at other times or has one idle session.
-	evidence := strengthCircumstantial
-	isActive := slices.ContainsFunc(a.others, func(other *request) bool {
-		return other.isSentOn(occupants[0]) && other.sendTime.After(a.waited.start) && other.replyAccess != 0 && !getReleasePattern().MatchString(other.summary)
-	})
-	// A session that ends passes its slot to some waiter.
-	isOutlasted := !isRefused && slices.ContainsFunc(occupants, func(ended *inspect.Handle) bool {
-		return a.waited.end.Sub(ended.End) > 2*inspect.MaxLoopWork && !slices.ContainsFunc(served, func(next *inspect.Handle) bool { return next.FirstReceive.After(ended.End) })
-	})
-	if isOutlasted || isRefused && getStatusPattern().Match(a.sent.received) && !getConnectionLimitPattern().MatchString(a.reply) ||
-		!isRefused && !isDropped && a.waited.request != nil && !a.sent.isSessionSetup() && !a.isUsuallyFast(a.sent) && (!a.sent.isOpaque || isActive || len(occupants) > 1) ||
-		!isRefused && isDropped && (!own.FirstReceive.IsZero() || slices.ContainsFunc(occupants, func(handle *inspect.Handle) bool { return !handle.Disconnect.IsZero() })) {
-		evidence = strengthOpen
-	}
-	byScript := map[int][]*inspect.Handle{}
-	for _, handle := range occupants {
-		byScript[a.GetScriptIndex(handle.Process)] = append(byScript[a.GetScriptIndex(handle.Process)], handle)
-	}
-	// The script with most connections comes first, and one with far fewer is a bystander.
-	groups := slices.SortedFunc(maps.Values(byScript), func(first, second []*inspect.Handle) int {
-		return cmp.Or(len(second)-len(first), first[0].Start.Compare(second[0].Start))
-	})
-	for _, handles := range groups {
-		if 2*len(handles) < len(groups[0]) {
-			break
-		}
-		count := display.FormatCount(len(handles), "connection", "connections")
-		found := a.newHandleBlocker(handles[0], LockWait, evidence, "occupies the service", "held %s to %s for %s", count, display.Escape(a.sent.channel), a.describeDuration(handles[0].Start, handles[0].End))
-		if found.isCapacity = true; evidence > strengthOpen && len(blockers) == 0 {
-			found.text += fmt.Sprintf(", and the service %s no more than %d", map[bool]string{true: "admitted", false: "may admit"}[isRefused], len(occupants))
-		}
-		blockers = append(blockers, found)
-	}
-	return blockers
-}
-
-// listNamedSessions returns the open sessions of a database that the waiter's statement drops, renames or copies.
-func (a *peerActivity) listNamedSessions() (blockers []*blocker) {
-	for _, setup := range a.others {
-		if setup.isSessionSetup() && !setup.isFailed() && setup.replyAccess != 0 && getDatabaseStatementPattern().MatchString(a.sent.summary) && a.sharesOperand(setup) {
-			found := newRequestBlocker(setup, LockWait, strengthRelated, "uses the database", "held a session in that database")
-			if found.end = a.getSessionEnd(setup); found.coversWait(a.waited) {
-				blockers = append(blockers, found)
-			}
-		}
-	}
-	return blockers
-}
-
-var getDatabaseStatementPattern = compileLazily(`(?i)^\W*(drop|alter|create)\s+database\b`)
-
-var getConnectionLimitPattern = compileLazily(`(?i)too many .{0,20}(connection|session|client|user)|max\w* .{0,20}(connection|session|client)s.{0,20}(reached|exceeded)|(connection|session) limit (reached|exceeded)`)
-
-// isComparableSession reports whether a connection made a request like the one that was turned away: it has the same
-// verb, and each name that the refusal quotes as often, as the user of a database login does.
-func (a *peerActivity) isComparableSession(handle *inspect.Handle) bool {
-	return slices.ContainsFunc(a.others, func(other *request) bool {
-		return other.isSentOn(handle) && other.formatCallName() == a.sent.formatCallName() && (other.isOpaque || other.isSessionSetup()) &&
-			!slices.ContainsFunc(getQuotationPattern().FindAllStringSubmatch(a.reply, -1), func(match []string) bool {
-				return strings.Count(string(other.sent), match[1]+match[2]) < strings.Count(string(a.sent.sent), match[1]+match[2])
-			})
-	})
 }
 
 // listScannableProcesses returns every process of a small run, and the shortest ones of a large run. No index says who listens or opens a FIFO.
@@ -189,8 +73,8 @@ func (g *conflictGraph) findListener(waited *wait, address descriptor.Address) (
 	for _, handle := range g.listListeners(waited.process, address) {
 		switch listenTime := handle.Setup.GetTime(); {
 		case listenTime.After(waited.end):
-			return g.newHandleBlocker(handle, EarlyRead, strengthExact, "listens too late", "came too late: %s connected %s before %s listened there%s",
-				g.GetProcessName(waited.process), g.describeDuration(waited.end, listenTime), g.GetProcessName(handle.Process), map[bool]string{false: ", and nothing makes it wait for that"}[waited.connectCount > 1])
+			return g.newHandleBlocker(handle, EarlyRead, strengthExact, "listens too late", "came too late: %s connected %s before %s listened there",
+				g.GetProcessName(waited.process), g.describeDuration(waited.end, listenTime), g.GetProcessName(handle.Process))
 		case handle.End.After(waited.getMiddle()):
 			return g.newHandleBlocker(handle, Timeout, strengthExact, "listens there", "listened on that address%s", g.describeServedClient(handle, waited))
 		default:
@@ -362,7 +246,7 @@ func (g *conflictGraph) listThreadBlockers(waited *wait) (blockers []*blocker) {
 		if isOpen := last.transaction.ID != 0 && !last.transaction.IsCommitted && !last.transaction.IsAborted; !isSeen[last.connection] && isOpen &&
 			!last.isOutstandingAt(waited.getMiddle()) && g.getSessionEnd(last).After(waited.getMiddle()) {
 			blockers = append(blockers, newRequestBlocker(last, LockWait, strengthRelated, "leaves its transaction open",
-				"held a connection to %s, in a transaction that it had left open after %s", display.Escape(last.channel), last.formatSent()))
+				"held a connection to %s, in a transaction that it had left open after %s", display.Escape(last.channel), last.text.Sent))
 		}
 		isSeen[last.connection] = true
 	}

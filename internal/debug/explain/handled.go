@@ -16,7 +16,7 @@ import (
 // discountHandledFault leaves it to a trial to link such a fault to the failure.
 func (i *investigation) discountHandledFault(found *finding) {
 	failed, processIndex := found.fault.request, found.fault.id.Process
-	isQuery := failed != nil && getQueryPattern().MatchString(failed.summary)
+	isQuery := failed != nil && failed.isQuery()
 	if found.kind == KindError && !found.isNamed {
 		switch {
 		case isQuery && i.hasNoResult(failed), !isQuery && i.startsChildAfter(processIndex):
@@ -45,7 +45,7 @@ func (i *investigation) discountHandledFault(found *finding) {
 	}) {
 		found.isNamed = false
 	}
-	isUnmentionedWait := failed == nil && found.fault.isWait || failed != nil && !failed.isRefused() && !containsWord(i.failure.summary, failed.formatCallName())
+	isUnmentionedWait := failed == nil && found.fault.isWait || failed != nil && !failed.isRefused() && !containsWord(i.failure.summary, failed.getFirstWord())
 	if isUnmentionedWait && found.isNamed && !found.isLast && !found.isInterrupted && i.saysTimeout() && !i.reportsTimeout() {
 		found.isNamedVaguely, found.doubt = true, cmp.Or(found.doubt, "The script went on after that wait, and its message may be about something else.")
 	}

@@ -151,7 +151,8 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 		}, "applied twice", ""},
 		"poll that reads its result": {func(a, b, _ script) {
 			poller, worker := a.asRedisClient(), b.asRedisClient()
-			for range 3 {
+			for second := range 3 {
+				a.sleepUntil(float64(second))
 				poller.ReadKey("job", "running")
 			}
 			worker.WriteKey("job", "failed")
@@ -184,7 +185,7 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 		"poll before a late write": {func(a, b, _ script) {
 			addPolls(a, 2, 5)
 			b.setSecond(12).asRedisClient().WriteKey("job", "done")
-		}, "cause: early read .* did not read it again", "nothing makes it wait"},
+		}, "cause: early read .* before b wrote it", "nothing makes it wait"},
 		"late write of another value": {func(a, b, _ script) {
 			addPolls(a, 4, 0.5)
 			b.setSecond(12).asRedisClient().WriteKey("job", "failed")
@@ -236,7 +237,7 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 		}, "", "without that change"},
 		"rollback by the script": {func(a, _, _ script) {
 			a.setSecond(1).connectPeer(socket, deviceAddress).runCommand(2, 2, "set mtu ge1 9000", "ok").runCommand(3, 3, "rollback", "ok").runCommand(4, 4, "show mtu ge1", "1500").ExitProcess(1)
-		}, "a had changed that peer with rollback", ""},
+		}, "a had sent that peer: rollback", ""},
 		"command that changes no setting": {func(a, b, _ script) {
 			a.setSecond(1).connectPeer(socket, deviceAddress).runCommand(2, 2, "set mtu ge1 9000", "ok").runCommand(4, 4, "show mtu ge1", "1500").ExitProcess(1)
 			b.setSecond(2.5).connectPeer(socket, deviceAddress).runCommand(3, 3, "terminal length 0", "ok")

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -80,7 +79,7 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 	for index, current := range listed {
 		entries[index] = HistoryEntry{Process: e.Processes[current.id.Process].Name, Access: current.access, Time: current.sendTime.UTC(),
 			Channel: current.channel, Outcome: current.outcome.String(), Request: current.summary, After: []inspect.Link{}, Note: notes[current]}
-		if current.transaction.IsAborted && strings.EqualFold(current.formatCallName(), "commit") { // PostgreSQL answers it with ROLLBACK
+		if current.transaction.IsAborted && current.action.HasAny(protocol.ActionCommit) { // PostgreSQL answers it with ROLLBACK
 			entries[index].Outcome = protocol.OutcomeFailed.String()
 		}
 		pairings.completeEntry(&entries[index], current)

@@ -100,7 +100,7 @@ func TestLargeRequestIsIndexedByKey(t *testing.T) {
 func TestSearchesForLockHoldersAreBounded(t *testing.T) {
 	log := eventtest.NewLog()
 	a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
-	a.SendCommand("+OK\r\n", "SET", "lock", "a", "NX")
+	a.SendCommand("+OK\r\n", "SET", "lock", "a", "NX", "EX", "60")
 	for range 3 {
 		b.SendCommand("$-1\r\n", "SET", "lock", "b", "NX")
 	}

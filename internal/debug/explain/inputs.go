@@ -22,7 +22,7 @@ func (i *investigation) listInputs(count int) (reads []*operation) {
 		read := findLast(observed.operations, func(own *operation) bool {
 			return own.isRead() && !own.isBookkeeping() && !own.isLink && own.Extent != protocol.ExtentDescendants
 		})
-		if observed.isOpaque && !observed.hasMutation() || i.isStateQuery(observed) {
+		if observed.isOpaque && !observed.hasMutation() || observed.isStateQuery() {
 			read = getMainOperation(observed)
 		}
 		if read == nil || !i.isSubstantial(observed) || observed.isFailed() || read.isImplicitRead() || read.isOnLock() || observed.isFile && (read.Value.State != protocol.StateKnown && (read.Value.State != protocol.StateUnknown || !i.hasOtherWriter(read)) || strings.HasPrefix(read.target, "/etc/") && (len(reads) > 0 || observed.id.Process != i.failure.ID.Process)) ||
@@ -56,12 +56,14 @@ func (g *conflictGraph) hasOtherWriter(read *operation) bool {
 func (i *investigation) listInputFindings(ctx context.Context) (findings []*finding) {
 	const maxReadCount = 8
 	for index, read := range i.listInputs(maxReadCount) {
-		if i.hasOtherWriter(read) {
+		if i.hasOtherWriter(read) && !read.followsFile {
 			continue
 		}
+		repetitions, _ := i.listRepetitions(read.request)
+		different := i.findDifferentReply(read.request)
 		if attempts := i.describeAttempts(read.request); attempts != "" && (!read.isFile || read.id.Process == i.failure.ID.Process) {
 			found := i.newFinding(Timeout, read, "%s polled %s%s, and the reply never changed: %s.", i.getScriptName(read.request), display.Escape(read.channel), attempts, read.summary)
-			if repetitions, _ := i.listRepetitions(read.request); slices.ContainsFunc(repetitions, func(other *request) bool {
+			if slices.ContainsFunc(repetitions, func(other *request) bool {
 				return !other.hasSameContent(read.request) || other.isFile && !bytes.Equal(other.received, read.received)
 			}) {
 				found.description = strings.Replace(found.description, "the reply never changed", "the last reply was", 1)
@@ -72,15 +74,17 @@ func (i *investigation) listInputFindings(ctx context.Context) (findings []*find
 			// Checks that pass, at long intervals and with their replies discarded, are no wait, unless a signal ended their loop.
 			found.isLast = found.isLast && (i.newRequestWait(read.request, read.getEndTime()).attemptCount > 1 || !i.hasNoResult(read.request) || i.listInterruptedAttempts() != nil)
 			findings = append(findings, found.addNote(read, map[bool]string{false: "last attempt", true: "last successful attempt"}[len(found.notes) > 0]))
-			// The script may have remembered an earlier reply.
-			if different := i.findDifferentReply(read.request); different != nil {
+			if different != nil {
 				found.description, found.isLast = strings.Replace(found.description, "never changed", "did not change in that time", 1),
 					found.isLast && (found.isNamed || !i.hadResultBefore(read.request, different))
-				earlier := cmp.Or(findLast(different.operations, func(own *operation) bool { return own.target == read.target }), getMainOperation(different))
-				other := i.newFinding(UnexpectedValue, earlier, "%s polled %s, and one reply differed from the later ones: %s.", i.getScriptName(different), display.Escape(read.channel), different.summary)
-				other.source = i.describeSource(earlier, "")
-				findings = append(findings, other.addAlternative(earlier, alternative{restored: read}).addNote(earlier, "differs"))
 			}
+		}
+		// The script may have remembered an earlier reply.
+		if different != nil && len(repetitions) >= minPollCount {
+			earlier := cmp.Or(findLast(different.operations, func(own *operation) bool { return own.target == read.target }), getMainOperation(different))
+			other := i.newFinding(UnexpectedValue, earlier, "%s polled %s, and one reply differed from the later ones: %s.", i.getScriptName(different), display.Escape(read.channel), different.summary)
+			other.source = i.describeSource(earlier, "")
+			findings = append(findings, other.addAlternative(earlier, alternative{restored: read}).addNote(earlier, "differs"))
 		}
 		if field := i.findNullField(ctx, read); field != "" && index == 0 {
 			found := i.newFinding(UnexpectedValue, read, "The field %s is null in %s. %s", i.Formatter.FormatText(field), i.describeInput(read), i.describeSource(read, field))
@@ -142,7 +146,7 @@ func (i *investigation) findNullField(ctx context.Context, read *operation) stri
 	if !getNullPattern().MatchString(i.failure.summary) {
 		return ""
 	}
-	for _, mutation := range reply.FindFormat(i.getProtocol(read.request)).ListMutations(read.received, nil) {
+	for _, mutation := range reply.FindFormat(read.protocolName).ListMutations(read.received, nil) {
 		if mutation.Old == "null" && mutation.Field != "" && (containsWord(i.failure.recent, mutation.Field) || slices.ContainsFunc(i.loadFailingCode(ctx), func(file *codeFile) bool {
 			return slices.ContainsFunc(file.lines, func(line string) bool { return containsWord(line, mutation.Field) })
 		})) {
@@ -150,56 +154,6 @@ func (i *investigation) findNullField(ctx context.Context, read *operation) stri
 		}
 	}
 	return ""
-}
-
-var getComputationErrorPattern = compileLazily(`(?m)^(Type|ZeroDivision|Index|Key|Value|Attribute|UnboundLocal|Recursion|Overflow|Unicode\w+)Error\b`)
-
-// explainByElimination blames the script's own code or input, if the replays have cleared every finding and no traffic that it shared was hidden. Otherwise it returns nil.
-func (i *investigation) explainByElimination(findings []*finding) *finding {
-	const maxRecentCount = 3
-	isCleared := func(found *finding) bool {
-		return found.isRefuted || found.fault == nil && found.final == nil && slices.ContainsFunc(findings, func(other *finding) bool {
-			return other.isRefuted && !other.isDissolved && other.subject != nil && found.subject != nil && other.subject.request == found.subject.request && found.effect <= effectNone
-		})
-	}
-	isOpen := func(found *finding) bool {
-		// A value that was tested without result may still be the cause. So may one that could not be tested, if it was read late.
-		isRecent := found.subject != nil && slices.ContainsFunc(i.listInputs(maxSpanLength), func(read *operation) bool { return read.request == found.subject.request })
-		return !isCleared(found) && !found.isOrdered && (found.getTier() <= tierPreceding || isRecent)
-	}
-	isHidden := func(observed *request) bool {
-		return observed.isOpaque && len(observed.operations) == 0 && i.effects[observed] != effectNone && slices.ContainsFunc(i.requests, func(other *request) bool {
-			return other.channelID == observed.channelID && !i.isOwn(other.id.Process)
-		})
-	}
-	// A table that others changed or locked can influence a query in ways that the footprints do not show.
-	isTableShared := func(read *operation) bool {
-		return len(read.Namespace) > 0 && i.effects[read.request] != effectNone && slices.ContainsFunc(i.requests, func(other *request) bool {
-			return other.channelID == read.channelID && !i.isOwn(other.id.Process) &&
-				slices.ContainsFunc(other.operations, func(own *operation) bool {
-					return own.Kind.IsMutation() && bytes.HasSuffix(own.Namespace, read.Namespace)
-				})
-		})
-	}
-	if len(i.failure.Output) == 0 || slices.ContainsFunc(i.listInputs(maxRecentCount), isTableShared) || slices.ContainsFunc(findings, isOpen) || slices.ContainsFunc(i.observations[:min(len(i.observations), maxRecentCount)], isHidden) ||
-		len(i.listUnrecordedPrograms()) > 0 || i.readCount < len(i.Processes) || i.failure.getOrigin().threadCount > 0 {
-		return nil
-	}
-	message, _, _ := strings.Cut(i.failure.summary, "\n")
-	found := &finding{kind: ScriptError, notes: map[*request]string{},
-		description: fmt.Sprintf("%s may have failed because of its own code or input, with: %s.", i.GetProcessName(i.failure.ID.Process), strings.TrimRight(i.Formatter.FormatText(message), "."))}
-	found.areOthersRefuted = i.trialProblem == "" && i.searchLimits == 0 && !slices.ContainsFunc(findings, func(other *finding) bool { return !isCleared(other) })
-	isUntested := func(read *operation) bool { return i.effects[read.request] == effectUnknown }
-	if getComputationErrorPattern().MatchString(i.failure.summary) && i.trialProblem == "" && !slices.ContainsFunc(i.listInputs(maxRecentCount), isUntested) {
-		found.isSelfContained, found.description = true, strings.Replace(found.description, "may have failed", "failed", 1)
-	}
-	for _, read := range i.listInputs(maxSpanLength) {
-		if !i.hasOtherWriter(read) && len(found.notes) < maxRecentCount && (i.effects[read.request] != effectNone || read.Value.State == protocol.StateKnown) {
-			found.description += fmt.Sprintf(" It had read %s.", i.describeInput(read))
-			found.addNote(read, "input")
-		}
-	}
-	return found
 }
 
 // readsSharedFileAfter reports whether the script went on to read a file that another actor writes, such as an SQLite database.
@@ -215,10 +169,9 @@ func (i *investigation) findForeignWrite(decisive *dependence) *finding {
 	read := decisive.read
 	before, _ := i.listNeighbors(read)
 	write := findLast(before, func(other *operation) bool {
-		return other.isWrite() && !i.isSameActor(other.request, read.request) && (!other.hasUnknownFootprint() || len(other.Namespace) > 0) && !read.ignoresUpdate(other) &&
-			(read.Value.State != protocol.StateAbsent || !i.onlyAddsRows(other))
+		return i.mayHaveAffected(other, read) && !i.isSameActor(other.request, read.request) && (!other.hasUnknownFootprint() || len(other.Namespace) > 0)
 	})
-	if write == nil {
+	if write == nil || write == findLast(before, (*operation).isWrite) && read.hasMissed(write) {
 		return nil
 	}
 	reader, writer := i.getActorName(read.request, write.request), i.getActorName(write.request, read.request)
@@ -263,43 +216,12 @@ func (g *conflictGraph) describeSource(read *operation, field string) string {
 	write := findLast(before, (*operation).isWrite)
 	switch {
 	case write == nil:
-		return g.describeMissingWriter(read)
+		return "No earlier write of it was found."
 	case field != "" && !containsWord(string(write.sent), field):
 		return fmt.Sprintf("The last recorded write, %s, does not name that field.", g.FormatAccess(write.id.Process, write.access))
 	default:
-		return fmt.Sprintf("The last recorded write before it is %s: %s.", g.FormatAccess(write.id.Process, write.access), write.formatSent())
+		return fmt.Sprintf("The last recorded write before it is %s: %s.", g.FormatAccess(write.id.Process, write.access), write.text.Sent)
 	}
-}
-
-// findUnrelatedChange returns the last change of the peer of a read before it, or nil. It considers only HTTP and undecoded
-// peers, where one URL or command can change what another returns.
-func (g *conflictGraph) findUnrelatedChange(read *operation) *request {
-	if !read.isOpaque && g.getProtocol(read.request) != "http" {
-		return nil
-	}
-	for _, other := range slices.Backward(g.requests[:read.position]) {
-		if other.channelID == read.channelID && (other.hasMutation() || other.isOpaque && getWholeConfigurationPattern().MatchString(other.summary)) && !other.isFailed() {
-			return other
-		}
-	}
-	return nil
-}
-
-// describeMissingWriter returns a sentence on a read whose footprint no request of the graph wrote.
-func (g *conflictGraph) describeMissingWriter(read *operation) string {
-	before, after := g.listNeighbors(read)
-	if refused := findLast(before, func(other *operation) bool { return other.isFailed() && read.showsChangeOf(other.request) }); refused != nil {
-		return fmt.Sprintf("It has the value of %s's earlier %s.", g.getScriptName(refused.request), trimSentenceEnd(refused.summary))
-	} else if change := g.findUnrelatedChange(read); change != nil {
-		return fmt.Sprintf("No recorded request is known to have written it, but %s had changed that peer with %s.", g.getScriptName(change), change.formatSent())
-	} else if slices.ContainsFunc(g.requests[:read.position], func(other *request) bool {
-		return other.channelID == read.channelID && other.isOpaque && !other.isNotification && other.mayHaveWritten() && !other.isFailed() && !other.hasSameText(read.request)
-	}) {
-		return "No recorded request is known to have written it."
-	} else if slices.ContainsFunc(after, (*operation).isWrite) {
-		return "No recorded request had written it before that read."
-	}
-	return "No recorded request wrote it in this run."
 }
 
 // mayComeFromRecordedWrite reports whether a recorded request can have produced the value of a read, in a way that the graph does not show.

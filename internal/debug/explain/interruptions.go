@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
@@ -43,7 +45,7 @@ func (g *conflictGraph) getUsualDuration(waited *wait) time.Duration {
 	if sent := waited.request; sent != nil {
 		earlier, _ := splitRequests(g.byScript[script], sent)
 		for _, other := range earlier {
-			if other.replyAccess != 0 && other.getShape() == sent.getShape() && other.isServed() {
+			if other.replyAccess != 0 && removeDigits(other.text.Sent) == removeDigits(sent.text.Sent) && !other.isFailed() {
 				durations = append(durations, other.replyTime.Sub(other.sendTime))
 			}
 		}
@@ -90,4 +92,9 @@ func (i *investigation) describeTermination(found *finding, victim int) {
 	if sender != nil && !i.isOwn(sender.Process) || sender == nil && i.Processes[victim].Parent == event.NoParent {
 		found.kind = Killed
 	}
+}
+
+// removeDigits gives the requests of a loop over numbered items one text.
+func removeDigits(text string) string {
+	return strings.Join(strings.FieldsFunc(text, unicode.IsDigit), "")
 }

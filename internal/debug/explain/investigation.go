@@ -41,6 +41,8 @@ type investigation struct {
 	codeFiles  []*codeFile
 	// trialProblem says why a trial could not run.
 	trialProblem string
+	// unclearWait is the last expired wait that may have been a polling interval, or nil.
+	unclearWait *wait
 	// hasTimedOut means that the time ended before every suspect had been tested.
 	hasTimedOut bool
 }
@@ -106,17 +108,17 @@ func (i *investigation) listEarlierSharedReads() (reads []*request) {
 	}
 	isSeen := map[string]bool{}
 	for _, observed := range i.observations {
-		isSeen[removeDigits(observed.formatSent())] = true
+		isSeen[removeDigits(observed.text.Sent)] = true
 	}
 	for _, own := range slices.Backward(i.byScript[i.GetScriptIndex(i.failure.ID.Process)]) {
 		if len(reads) == maxReadCount || own.hasMutation() || own.isFailed() || own.replyAccess == 0 || own.replyTime.After(i.failure.getMessageTime()) ||
-			i.Processes[own.id.Process].EventCount > maxQuickEventCount || isSeen[removeDigits(own.formatSent())] {
+			i.Processes[own.id.Process].EventCount > maxQuickEventCount || isSeen[removeDigits(own.text.Sent)] {
 			continue
 		}
 		if slices.ContainsFunc(i.listOverlapping(getMainOperation(own)), func(other *operation) bool {
 			return other.isWrite() && !other.hasUnknownFootprint() && !i.isOwn(other.id.Process)
 		}) {
-			reads, isSeen[removeDigits(own.formatSent())] = append(reads, own), true
+			reads, isSeen[removeDigits(own.text.Sent)] = append(reads, own), true
 		}
 	}
 	return reads
@@ -162,18 +164,6 @@ func (i *investigation) listValueFindings(ctx context.Context, faults []*finding
 			if found := i.findIgnoredError(ctx, read); found != nil {
 				own = append([]*finding{found}, own...)
 			}
-		}
-		if found := i.findInterleavedCommand(observed); found != nil && len(own) == 0 && !observed.isFailed() {
-			own = append(own, found)
-		}
-		isVague := !slices.ContainsFunc(own, func(found *finding) bool {
-			return found.isCycle || found.lost == nil || !found.lost.hasUnknownFootprint()
-		})
-		if isVague && !observed.isFile && observed.received != nil && !observed.hasMutation() && len(findings) < maxSpanLength && (observed.isOpaque || isLast || len(own) > 0) {
-			own = append(own, i.listCopiedTokenFindings(ctx, observed)...)
-		}
-		if found := i.findRepeatedCommand(observed); found != nil && !slices.ContainsFunc(own, func(known *finding) bool { return known.kind == DuplicateRetry }) {
-			own = append(own, found)
 		}
 		for _, found := range own {
 			if identity := fmt.Sprint(found.kind, found.description, observed.id); !isSeen[identity] {
@@ -224,7 +214,6 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 			found.isNamed, found.hasContinued = !i.failure.isKilled, true
 		}
 		if found.kind == KindError && found.fault.request != nil && len(found.notes) == 1 {
-			i.addChangeBeforeError(found, found.fault.request)
 			i.addMissingInput(found, found.fault.request)
 		}
 	}
@@ -274,9 +263,6 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 	}
 	if !i.isCombined && (len(findings) == 0 || findings[0].getTier() >= tierNamed) {
 		i.discountIrrelevantReplies(findings)
-		if found := i.explainByElimination(findings); found != nil {
-			findings = append(findings, found)
-		}
 		i.rankFindings(findings)
 	}
 	return findings, ctx.Err()

@@ -26,7 +26,7 @@ func (i *investigation) listSimilarRequestErrors(failed *request) (others []*req
 	var successes []*request
 	for _, other := range slices.Backward(i.byScript[i.GetScriptIndex(failed.id.Process)]) {
 		switch {
-		case other.isFile || len(others) == maxObservationCount || other.sendTime.After(i.failure.Time) || other.formatCallName() != failed.formatCallName() || other.isSameAttempt(failed):
+		case other.isFile || len(others) == maxObservationCount || other.sendTime.After(i.failure.Time) || !other.hasSameAction(failed) || other.isSameAttempt(failed):
 		case other.replyAccess != 0 && !other.isRefused():
 			successes = appendBounded(successes, other, maxObservationCount)
 		case !slices.ContainsFunc(successes, other.isSameAttempt) && !slices.ContainsFunc(others, other.isSameAttempt):

@@ -38,13 +38,3 @@ func (l *searchLimits) listLimitCaveats() (caveats []string) {
 	}
 	return caveats
 }
-
-var getNegativeStatementPattern = compileLazily(`\b([Nn]o (?:other )?)recorded (request|script|process)\b`)
-
-// qualifyNegativeStatements restricts each "no recorded request" in text to the examined ones, if the graph may lack a request that contradicts it.
-func (i *investigation) qualifyNegativeStatements(text string) string {
-	if i.readCount == len(i.Processes) && i.searchLimits&(limitDistance|limitRequests) == 0 {
-		return text
-	}
-	return getNegativeStatementPattern().ReplaceAllString(text, "${1}examined $2")
-}

@@ -70,8 +70,10 @@ func (e *Explainer) readStepStacks(ctx context.Context, steps []*Step) error {
 	for index, frames := range stacks {
 		steps[index].Stack, steps[index].Code = frames, chooseFrame(inspect.SelectScriptFrames(frames), steps[index].request)
 	}
-	if !slices.ContainsFunc(steps, func(step *Step) bool { return step.request != nil && !step.request.isFile && step.Stack == nil }) {
-		return nil // the other steps include starts and ends of processes, which have no stack
+	if !slices.ContainsFunc(steps, func(step *Step) bool {
+		return step.request != nil && !step.request.isFile && step.request.thread == 0 && step.Stack == nil
+	}) {
+		return nil // starts and ends of processes have no Python stack, nor have the threads of a native library
 	}
 	return err
 }
@@ -123,7 +125,7 @@ func splitLetterWords(text string) []string {
 // guessFrame returns the line that has the request's verb and more of its other words than
 // any other line, or nil if there is no such line.
 func (e *Explainer) guessFrame(files []*inspect.CodeFile, request *request) *inspect.Frame {
-	words := splitLetterWords(request.formatSent())
+	words := splitLetterWords(request.text.Sent)
 	if len(words) == 0 {
 		return nil
 	}

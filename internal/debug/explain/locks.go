@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -111,7 +112,7 @@ func (g *conflictGraph) findBrokenLock(first, second *lockInterval) *finding {
 		removal = cmp.Or(removal, possibleRemoval)
 		found = g.newCycle(BrokenLock, own, "%s %s %s, and %s", g.getActorName(removal.request, own.request), describeChange(removal, own, "removed"), lock, ending).addNote(removal, note)
 	case state == expiryImpossible:
-		found = g.newCycle(BrokenLock, own, "%s had not expired, but %s No recorded request is known to have removed it, so an unrecorded client or the service did.", lock, ending)
+		found = g.newCycle(BrokenLock, own, "%s was gone, and %s No removal or expiry of it was found.", lock, ending)
 	default:
 		found = g.newCycle(ExpiredLock, own, "%s %s, and %s", lock, map[expiry]string{expiryCertain: "expired", expiryPossible: "may have expired"}[state], ending)
 		g.addForeignTimeToLive(found, setter, own)
@@ -169,22 +170,18 @@ func (g *conflictGraph) findLockWait(refused *request, opening string) *finding 
 		return nil
 	}
 	format := "%s did not get a lock%s: %s."
-	if waited.attemptCount == 1 && g.isDatabaseRequest(refused) && getDuplicatePattern().MatchString(refused.formatReply()) {
+	if waited.attemptCount == 1 && refused.hasError(protocol.ErrorDuplicate) && refused.isSQL() {
 		found.kind, format = WriteConflict, "%s waited for a lock%s, and was then rejected: %s."
-	} else if found.isUnattributed && !getLockNamePattern().MatchString(refused.summary) && !getLockErrorPattern().MatchString(refused.summary) {
-		format = "%s was turned away%s: %s."
+	} else if !refused.isRefusedForLock() {
+		format = "%s was refused%s: %s."
 	}
 	found.description = cmp.Or(opening, fmt.Sprintf(format, g.getScriptName(refused), attempts, strings.TrimRight(refused.summary, "."))) + found.description
 	return found
 }
 
-var getDuplicatePattern = compileLazily(`(?i)duplicate|already exists`)
-
-var getSkipLockedPattern = compileLazily(`(?i)skip\s+locked`)
-
 // findSkippedRow matches a query that passed over rows which another transaction had locked.
 func (g *conflictGraph) findSkippedRow(read *operation) *finding {
-	if !read.isRead() || !getSkipLockedPattern().Match(read.sent) {
+	if !read.isRead() || !read.action.HasAny(protocol.ActionSkipLocked) {
 		return nil
 	}
 	holders := g.newPeerActivity(g.newRequestWait(read.request, read.getEndTime())).listLockHolders()
@@ -194,4 +191,20 @@ func (g *conflictGraph) findSkippedRow(read *operation) *finding {
 	held := findFirst(holders[0].request.operations, func(own *operation) bool { return own.target == holders[0].key })
 	found := g.newFinding(LockWait, held, "%s's query skipped locked rows, and %s held %s.", g.getActorName(read.request, held.request), g.getActorName(held.request, read.request), g.formatKey(held))
 	return found.addAlternative(read, alternative{isSuccess: true, restored: held}).addNote(held, "takes the lock").addNote(read, "skips the row")
+}
+
+// findUndecodedLock matches a request for a lock whose name or result the decoder does not know, while another session held one.
+func (g *conflictGraph) findUndecodedLock(attempt *operation) *finding {
+	if attempt.Kind != protocol.KindLock || !attempt.IsUncertain || !attempt.action.HasAny(protocol.ActionLock) {
+		return nil
+	}
+	holders := g.newPeerActivity(g.newRequestWait(attempt.request, attempt.getEndTime())).listSessionLocks()
+	if len(holders) == 0 || g.isSameActor(holders[0].request, attempt.request) || bytes.Equal(holders[0].request.received, attempt.received) {
+		return nil
+	}
+	held := getMainOperation(holders[0].request)
+	found := g.newFinding(LockWait, attempt, "%s asked for a lock with %s. %s had taken one there with %s, and no release was found before that.",
+		g.getActorName(attempt.request, held.request), attempt.summary, g.getActorName(held.request, attempt.request), held.summary)
+	found.doubt = "This assumes that both asked for the same lock, whose name is not in the requests."
+	return found.addAlternative(attempt, alternative{isSuccess: true, restored: held}).addNote(held, "asks for a lock").addNote(attempt, "gets another reply")
 }

@@ -87,7 +87,7 @@ func (g *conflictGraph) describeAttempts(last *request) string {
 
 // describePoll is describeAttempts for a result of listAttempts.
 func (g *conflictGraph) describePoll(attempts []*request, isComplete bool) string {
-	if len(attempts) < minPollCount || g.isBatchLoop(attempts) {
+	if len(attempts) < minPollCount || g.isBatchLoop(attempts) || !g.hasPauses(attempts) {
 		return ""
 	}
 	return fmt.Sprintf(" %s%d times in %s", map[bool]string{false: "at least "}[isComplete], len(attempts), display.FormatDuration(attempts[0].getEndTime().Sub(attempts[len(attempts)-1].sendTime)))
@@ -126,4 +126,21 @@ func (i *investigation) listInterruptedAttempts() []*request {
 		return nil
 	}
 	return attempts
+}
+
+// hasPauses reports whether the actor of attempts, which are latest first, waited between them. Repeated lookups do not.
+func (g *conflictGraph) hasPauses(attempts []*request) bool {
+	const minPause = 5 * time.Millisecond
+	pauseCount := 0
+	for index, earlier := range attempts[1:] {
+		later := attempts[index]
+		isPaused := g.hasReportedTimeout || later.sendTime.Sub(earlier.getEndTime()) >= minPause
+		if later.isFile && later.id.Process == earlier.id.Process {
+			isPaused = later.waitCount > earlier.waitCount
+		}
+		if isPaused {
+			pauseCount++
+		}
+	}
+	return pauseCount >= minPollCount-1
 }

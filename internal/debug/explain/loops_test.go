@@ -72,8 +72,8 @@ func TestLoopOverDevicesIsNoPoll(t *testing.T) {
 func TestPollReportsItsFailedAttempts(t *testing.T) {
 	const running, expired = `200 {"state":"running"}`, `401 {"error":"session expired"}`
 	for expected, replies := range map[string][]string{
-		`3 times.* never changed: .* in this run\.$`:                                                      {running, running, running},
-		`3 times.* did not change in that time: .* in this run\.$`:                                        {expired, running, running, running},
+		`3 times.* never changed: .* was found\.$`:                                                        {running, running, running},
+		`3 times.* did not change in that time: .* was found\.$`:                                          {expired, running, running, running},
 		`did not change in that time.* After that reply, 2 attempts failed. The last was GET /job -> 401`: {running, running, running, expired, expired},
 	} {
 		log := eventtest.NewLog()

@@ -177,7 +177,7 @@ func quotesReply(text string, rejected *request) bool {
 	}
 	const phraseLength = 3
 	text = " " + strings.Join(listTokens([]byte(text)), " ") + " "
-	for _, reply := range [][]byte{getBody(rejected.received), []byte(rejected.summary[len(rejected.formatSent()):])} {
+	for _, reply := range [][]byte{getBody(rejected.received), []byte(rejected.summary[len(rejected.text.Sent):])} {
 		words := listTokens(reply)
 		for index := 0; index+min(phraseLength, len(words)) <= len(words) && len(words) > 1; index++ {
 			if strings.Contains(text, " "+strings.Join(words[index:index+min(phraseLength, len(words))], " ")+" ") {

@@ -10,8 +10,10 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 )
 
 // compileLazily defers the compilation to the first use, since every command pays for the initialization of this package.
@@ -36,7 +38,7 @@ func (o *operation) isOnLock() bool {
 
 // isBookkeeping reports whether the footprint only serves inference, as a version tag, a sequence or a trigger does.
 func (o *operation) isBookkeeping() bool {
-	return o.findWhole() != nil || o.IsIndirect && o.Rejection == protocol.RejectionNone || string(o.Field) == "(etag)" || bytes.HasPrefix(o.Namespace, []byte("sequence:"))
+	return o.findWhole() != nil || o.IsMaintained || o.IsIndirect && o.Rejection == protocol.RejectionNone || string(o.Field) == "(etag)" || bytes.HasPrefix(o.Namespace, []byte("sequence:"))
 }
 
 // findWhole returns, for an operation on a field, that of the same request on the whole document, or nil.
@@ -68,7 +70,7 @@ func (o *operation) isCertainWriteOf(subject *operation) bool {
 	switch {
 	case subject.isRead() && subject.Value.State == protocol.StateKnown && subject.hasObserved(o) && o.KeyColumns == subject.KeyColumns:
 		return true
-	case o.outcome != protocol.OutcomeAcknowledged:
+	case o.outcome != protocol.OutcomeAcknowledged, o.position < subject.position && subject.lacksRowOf(o):
 		return false
 	case subject.IsWide() && len(o.Namespace) > 0 && !o.isScript() && !getStatusPattern().Match(o.received): // a statement that matched no row is no write
 		return true
@@ -76,11 +78,6 @@ func (o *operation) isCertainWriteOf(subject *operation) bool {
 		return (!o.IsUncertain || !o.IsWide() && !o.isScript()) && (o.KeyColumns == subject.KeyColumns || o.IsWide() && len(o.Constraints) == 0)
 	}
 }
-
-var getScriptPattern = compileLazily(`(?i)^(eval|fcall)`)
-
-// isScript reports whether a request runs a server-side script, whose writes may be conditional.
-func (r *request) isScript() bool { return getScriptPattern().MatchString(r.summary) }
 
 // describeChange returns verb, which is in the past tense, if write certainly changed the footprint of subject, and otherwise a possibility.
 func describeChange(write, subject *operation, verb string) string {
@@ -97,7 +94,7 @@ func (o *operation) isBlindWrite() bool {
 
 // isContinuationOf reports whether the operation writes more of the file that an earlier one began.
 func (o *operation) isContinuationOf(earlier *operation) bool {
-	return o.isFile && o.isWrite() && earlier.isWrite() && o.Kind == earlier.Kind && strings.Contains(o.formatCallName(), "write") && bytes.HasPrefix(o.Value.Bytes, earlier.Value.Bytes)
+	return o.isFile && o.isWrite() && earlier.isWrite() && o.Kind == earlier.Kind && o.call.GetEffects().File == event.FileWrite && o.call != unix.SYS_FTRUNCATE && bytes.HasPrefix(o.Value.Bytes, earlier.Value.Bytes)
 }
 
 // isCumulative reports whether applying the operation twice may differ from applying it once.
@@ -105,14 +102,16 @@ func (o *operation) isCumulative() bool {
 	return o.IsUncertain || slices.Contains([]protocol.Kind{protocol.KindCounter, protocol.KindAppend, protocol.KindPush, protocol.KindPop, protocol.KindPublish}, o.Kind)
 }
 
-var (
-	getInsertPattern = compileLazily(`(?i)^(POST|INSERT|SADD|mkdir)\b`)
-	getSelectPattern = compileLazily(`(?i)^\W*(select|with)\b`)
-)
-
 // isInsert reports whether the operation creates a row or a resource, or tried to.
 func (o *operation) isInsert() bool {
-	return o.Rejection == protocol.RejectionDuplicate || o.isWrite() && o.KeyColumns != "" && slices.ContainsFunc(o.listKeyCandidates(o.Key), o.isRowCreation) || getInsertPattern().MatchString(o.summary)
+	if o.Rejection == protocol.RejectionDuplicate {
+		return true
+	}
+	if o.isWrite() && o.KeyColumns != "" && slices.ContainsFunc(o.listKeyCandidates(o.Key), o.isRowCreation) {
+		return true
+	}
+	// In a key-value store, only the member of a set is one. A queue and a conditional creation have kinds of their own.
+	return o.isCreation() && (!o.hasIndependentKeys() || o.isSQL() || len(o.Field) > 0 && o.Kind != protocol.KindLock)
 }
 
 // isRowCreation reports whether row writes the whole row of which the operation may write one column. An update writes only columns.
@@ -122,16 +121,22 @@ func (o *operation) isRowCreation(row *operation) bool {
 
 // isImplicitRead reports whether the operation is the read that a statement makes of the row which it changes.
 func (o *operation) isImplicitRead() bool {
-	return o.isRead() && o.Rejection == protocol.RejectionNone && o.Value.State != protocol.StateAbsent && o.hasMutation() && !o.isFile && !getSelectPattern().MatchString(o.summary) &&
-		(o.KeyColumns != "" || len(o.Key) == 0) && (len(o.Namespace) == 0 || !containsWord(strings.ToLower(o.formatSent()), "select") || slices.ContainsFunc(o.operations, func(write *operation) bool {
+	if !o.isRead() || o.Rejection != protocol.RejectionNone || o.Value.State == protocol.StateAbsent || o.isFile || !o.hasMutation() {
+		return false
+	}
+	if o.isSQL() && o.isQuery() || o.KeyColumns == "" && len(o.Key) > 0 {
+		return false
+	}
+	changesTable := func(write *operation) bool {
 		return write.Kind.IsMutation() && bytes.HasSuffix(write.Namespace, o.Namespace)
-	}))
+	}
+	return len(o.Namespace) == 0 || !o.action.HasAny(protocol.ActionQuery) || slices.ContainsFunc(o.operations, changesTable)
 }
 
 // ignoresUpdate reports whether the operation is a query that names its columns, and write updates another column.
 func (o *operation) ignoresUpdate(write *operation) bool {
 	query := strings.ToLower(string(o.sent))
-	return len(write.Field) > 0 && !write.isInsert() && getSelectPattern().MatchString(o.summary) && strings.Contains(query, "select") &&
+	return len(write.Field) > 0 && !write.isInsert() && o.isSQL() && o.isQuery() && strings.Contains(query, "select") &&
 		!strings.Contains(query, "*") && !containsWord(query, strings.ToLower(string(write.Field)))
 }
 
@@ -164,6 +169,14 @@ func hasMembers(whole, part []byte) bool {
 
 // hasMissed reports whether the operation is a read that certainly did not return what write installed.
 func (o *operation) hasMissed(write *operation) bool {
+	if seen := o.getSeenValue(); write.Kind == protocol.KindCounter || o.Kind == protocol.KindCounter {
+		isComparable := o.target == write.target && !write.IsUncertain && (write.Kind == protocol.KindCounter || !write.isCumulative())
+		return isComparable && write.Value.State == protocol.StateKnown &&
+			(seen.State == protocol.StateAbsent || seen.State == protocol.StateKnown && !bytes.Equal(seen.Bytes, write.Value.Bytes))
+	}
+	if write.Kind == protocol.KindAppend && write.Length > 0 && o.isRead() && o.target == write.target {
+		return o.Value.State == protocol.StateAbsent || o.Value.State == protocol.StateKnown && !bytes.HasSuffix(o.Value.Bytes, write.Value.Bytes)
+	}
 	read, written := o.Value.State, write.Value.State
 	if !o.isRead() || o.KeyColumns != write.KeyColumns || write.isCumulative() || read == protocol.StateUnknown || written == protocol.StateUnknown ||
 		write.isGuessed && len(write.Value.Bytes) == 0 { // such as "delete KEY"
@@ -218,35 +231,47 @@ func getBody(message []byte) []byte {
 	return message
 }
 
-// formatSent returns the masked request of a summary.
-func (r *request) formatSent() string {
-	sent, _, _ := strings.Cut(r.summary, " -> ")
-	return sent
-}
-
-// isAbridged reports whether a part of a summary was shortened or masked, so that different messages may have it.
-func isAbridged(text string) bool {
-	return strings.Contains(text, "...") || strings.Contains(text, display.Mask)
-}
-
 // hasSameText reports whether two requests are equal, also in what their summaries omit. It ignores identifiers such as a sequence number.
 func (r *request) hasSameText(other *request) bool {
-	if text := r.formatSent(); text != other.formatSent() || !isAbridged(text) {
-		return text == other.formatSent()
+	if r.text.Sent != other.text.Sent {
+		return false
 	}
 	line, _, _ := bytes.Cut(r.sent, []byte("\r\n"))
-	if bytes.Contains(line, []byte(" HTTP/1.")) {
+	switch {
+	case bytes.Contains(line, []byte(" HTTP/1.")):
 		return bytes.HasPrefix(other.sent, line) && bytes.Equal(getBody(r.sent), getBody(other.sent))
-	} else if r.sent != nil && bytes.Equal(r.sent, other.sent) || r.isOpaque {
+	case r.isUndecoded || r.sent != nil && bytes.Equal(r.sent, other.sent):
 		return bytes.Equal(r.sent, other.sent)
+	default:
+		return r.isRefused() || other.isRefused() || getMainOperation(r).getFootprintID() == getMainOperation(other).getFootprintID()
 	}
-	own, others := getMainOperation(r), getMainOperation(other)
-	return r.isFailed() || other.isFailed() || own.getFootprintID() == others.getFootprintID()
+}
+
+// hasSameAction reports whether two requests ask for the same kind of thing.
+func (r *request) hasSameAction(other *request) bool {
+	return r.action == other.action && r.protocolName == other.protocolName && (r.action != 0 || r.getFirstWord() == other.getFirstWord())
 }
 
 // hasSameContent is hasSameResult, and also compares what the summaries of the replies omit.
 func (r *request) hasSameContent(other *request) bool {
-	return r.hasSameResult(other) && (!isAbridged(r.formatReply()) || r.received != nil && bytes.Equal(getBody(r.received), getBody(other.received)) ||
-		slices.ContainsFunc(r.operations, func(own *operation) bool { return own.Value.State == protocol.StateKnown }) &&
-			slices.EqualFunc(r.operations, other.operations, func(first, second *operation) bool { return bytes.Equal(first.Value.Bytes, second.Value.Bytes) }))
+	hasValue := func(own *operation) bool {
+		return own.Value.State == protocol.StateKnown || own.Value.State == protocol.StateAbsent
+	}
+	hasSameValue := func(first, second *operation) bool { return bytes.Equal(first.Value.Bytes, second.Value.Bytes) }
+	hasSameBody := (r.received != nil || r.isFile) && bytes.Equal(getBody(r.received), getBody(other.received))
+	return r.hasSameResult(other) &&
+		(hasSameBody || slices.ContainsFunc(r.operations, hasValue) && slices.EqualFunc(r.operations, other.operations, hasSameValue))
+}
+
+// getSeenValue returns the value that the footprint had when the operation used it.
+func (o *operation) getSeenValue() protocol.Value {
+	if o.isRead() {
+		return o.Value
+	}
+	return o.Previous
+}
+
+// lacksRowOf reports whether the result of an SQL query certainly does not have the row of write.
+func (o *operation) lacksRowOf(write *operation) bool {
+	return o.Returned.FindRow(&write.Operation) == protocol.StateAbsent
 }

@@ -64,7 +64,7 @@ func (g *conflictGraph) findDuplicateRetry(change *operation) *finding {
 	} else {
 		return nil
 	}
-	if retry.isRefused() && retry.outcome != protocol.OutcomeUnknown && (!retry.isConflict() || !g.mayBeRefusedAsRepetition(retry) || g.hasRivalWrite(attempt, retry)) {
+	if retry.isRefused() && retry.outcome != protocol.OutcomeUnknown && (!retry.mayBeRefusedAsRepetition() || g.hasRivalWrite(attempt, retry)) {
 		return nil
 	}
 	if insert := getMainOperation(retry); !retry.isRefused() {
@@ -81,7 +81,7 @@ func (g *conflictGraph) findDuplicateRetry(change *operation) *finding {
 // listsElementOnce reports whether the read, which selects no page by a query string, returned a JSON array that has the element of insert, and has one of its tokens only once.
 func (o *operation) listsElementOnce(insert *operation) bool {
 	list, element := getBody(o.received), getBody(insert.sent)
-	return insert.isInsert() && !strings.Contains(o.formatSent(), "?") && bytes.HasPrefix(list, []byte("[")) && hasAllTokens(list, element) &&
+	return insert.isInsert() && !bytes.Contains(o.sent, []byte("?")) && bytes.HasPrefix(list, []byte("[")) && hasAllTokens(list, element) &&
 		slices.ContainsFunc(listTokens(element), func(token string) bool { return bytes.Count(list, []byte(token)) == 1 })
 }
 
@@ -89,33 +89,12 @@ func (o *operation) listsElementOnce(insert *operation) bool {
 func (g *conflictGraph) newRetryCycle(change *operation, attempt, retry *request) *finding {
 	format, note := "%s got no conclusive reply to %s from %s, and sent it again after %s. The request is not idempotent, so it may have been applied twice.", "retry, may apply it again"
 	if retry.isRefused() && retry.outcome != protocol.OutcomeUnknown {
-		format, note = "%s got no conclusive reply to %s from %s, and sent it again after %s. The retry was rejected, and no other recorded request explains that, so the first attempt had probably taken effect.", "retry, rejected"
+		format, note = "%s got no conclusive reply to %s from %s, and sent it again after %s. The retry was rejected, and no other request that explains that was found, so the first attempt had probably taken effect.", "retry, rejected"
 	}
-	found := g.newCycle(DuplicateRetry, change, format, g.getScriptName(attempt), attempt.formatSent(), display.Escape(attempt.channel), display.FormatDuration(retry.sendTime.Sub(attempt.sendTime)))
+	found := g.newCycle(DuplicateRetry, change, format, g.getScriptName(attempt), attempt.text.Sent, display.Escape(attempt.channel), display.FormatDuration(retry.sendTime.Sub(attempt.sendTime)))
 	found.notes[attempt], found.notes[retry] = map[bool]string{true: "times out, "}[attempt.replyAccess == 0]+"outcome unknown", note
 	g.addBusyRequests(found, attempt, retry.sendTime)
 	return found
-}
-
-var getCumulativeVerbPattern = compileLazily(`(?i)^\W*(add|append|incr\w*|decr\w*|insert|push|create|new|allocate)\b`)
-
-// findRepeatedCommand matches an undecoded query that shares a word with an earlier command which adds something, got no reply, and was sent again.
-func (g *conflictGraph) findRepeatedCommand(query *request) *finding {
-	if !query.isOpaque || query.hasMutation() || query.isFailed() || query.received == nil {
-		return nil
-	}
-	earlier, _ := g.listActorRequests(query, maxObservationCount)
-	for _, attempt := range earlier {
-		if attempt.channelID != query.channelID || attempt.outcome != protocol.OutcomeUnknown || !getCumulativeVerbPattern().Match(attempt.sent) || countTokens(attempt, listTokens(query.sent)) == 0 {
-			continue
-		}
-		if index := slices.IndexFunc(earlier, func(retry *request) bool { return g.isRetryOf(retry, attempt) && !retry.isFailed() }); index >= 0 {
-			found := g.newRetryCycle(getMainOperation(earlier[index]), attempt, earlier[index])
-			found.subject, found.isGuess = getMainOperation(query), true
-			return found.addNote(found.subject, "sees the result")
-		}
-	}
-	return nil
 }
 
 // findUnknownOutcome matches a change whose result the script did not learn, and adds what later reads
@@ -139,13 +118,13 @@ func (g *conflictGraph) findUnknownOutcome(change *operation, waited string) *fi
 	}
 	outcome := g.findOutcome(found, change)
 	found.description += map[changeState]string{
-		changeUnknown: " It may have taken effect: no later read shows whether it did.",
+		changeUnknown: " It may have taken effect: no read was found that shows whether it did.",
 		changePresent: " A later read shows that it took effect anyway.",
 		changeAbsent:  " A later read did not see it.",
 	}[outcome]
 	if last := findLast(g.listOverlapping(change), (*operation).isWrite); last != nil && g.isSameActor(last.request, change.request) && last.isApplied() &&
 		last.hasOtherValue(change) && last.sendTime.After(change.sendTime) && outcome != changeAbsent {
-		found.description += fmt.Sprintf(" The peer later acknowledged %s's %s.", g.getScriptName(last.request), last.formatSent())
+		found.description += fmt.Sprintf(" The peer later acknowledged %s's %s.", g.getScriptName(last.request), last.text.Sent)
 	}
 	if g.describePeerStates(found, g.listPeerStates(change, change.request), change.channel); found.kind != HalfApplied {
 		g.addEarlierTarget(found, change)
@@ -157,18 +136,21 @@ func (g *conflictGraph) findUnknownOutcome(change *operation, waited string) *fi
 }
 
 // findMisattributedReply matches a request that took the reply of an abandoned one on its connection for its own.
-// wasAbandoned tells whether the client gave up waiting between two requests.
-func (g *conflictGraph) findMisattributedReply(last *request, wasAbandoned func(abandoned, next *request) bool) *finding {
+// A console has no such pairs: its client reads until a pattern matches, and polls in between.
+func (g *investigation) findMisattributedReply(last *request) *finding {
+	if last.isNotification || last.isUndecoded || last.isVerbatim {
+		return nil
+	}
 	requests := g.byScript[g.GetScriptIndex(last.id.Process)]
 	for _, earlier := range slices.Backward(requests[:slices.Index(requests, last)+1]) {
 		if earlier == last || earlier.id.Process != last.id.Process || earlier.connection != last.connection {
 			continue
 		}
-		if earlier.sent == nil || earlier.replyAccess < last.access || earlier.access == last.access || !wasAbandoned(earlier, last) {
+		if earlier.sent == nil || earlier.replyAccess < last.access || earlier.access == last.access || !g.hasExpiredBlock(earlier, last) {
 			return nil
 		}
 		found := g.newCycle(MisattributedReply, getMainOperation(last), "%s stopped waiting for the reply to %s and used the connection again. It then took that reply for the reply to %s.",
-			g.getScriptName(last), earlier.formatSent(), last.formatSent())
+			g.getScriptName(last), earlier.text.Sent, last.text.Sent)
 		found.notes[earlier], found.notes[last] = "abandoned", "reads the earlier reply"
 		return found
 	}

@@ -57,6 +57,7 @@ func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (a
 				open.writes = append(open.writes, found.anyWrites...)
 			}
 		}
+		// A script that only prints a reply fails whatever its value is.
 		if found.effect < effectLine {
 			continue
 		}
@@ -93,7 +94,7 @@ func markToleratedErrors(findings []*finding, decisive *dependence) {
 			continue
 		}
 		if failed := found.fault.request; found.isNamedVaguely && decisive.read.sendTime.After(found.fault.time) && decisive.read.channelID != found.fault.getChannelID() ||
-			failed != nil && getQueryPattern().MatchString(failed.summary) && !slices.Contains(decisive.skipped, failed.getAccessID()) {
+			failed != nil && failed.isQuery() && !slices.Contains(decisive.skipped, failed.getAccessID()) {
 			found.isUnlinked, found.isTolerated = true, true
 		}
 	}
@@ -123,9 +124,13 @@ func (f *finding) mayHaveWritten(found *dependence) bool {
 	isRelevant := func(write *operation) bool {
 		return write.isWrite() && !write.isBookkeeping() && (len(write.Field) == 0 || string(write.Field) == found.Field)
 	}
+	// Of the rows of a result, the mutation has to have changed the one that was written.
+	if f.kind == ObservedWrite && f.lost != nil && f.subject.IsWide() && !f.subject.isAggregate() && f.lost.isInsert() {
+		return containsWord(string(f.lost.sent), found.Old)
+	}
 	writers := slices.DeleteFunc(f.listRequests(), func(part *request) bool { return !part.hasMutation() })
 	return found.Field == "" || len(writers) == 0 || slices.ContainsFunc(writers, func(writer *request) bool {
-		isPatch := strings.HasPrefix(writer.summary, "PATCH ") // its reply has the whole document
+		isPatch := writer.isHTTP() && writer.action == protocol.ActionUpdate // its reply has the whole document
 		return containsWord(string(writer.sent), found.Field) || !isPatch && (len(f.subject.KeyColumns) == 0 || slices.ContainsFunc(writer.operations, isRelevant) ||
 			!slices.ContainsFunc(f.subject.operations, func(own *operation) bool { return string(own.Field) == found.Field }))
 	})
@@ -138,7 +143,7 @@ func (i *investigation) searchDependence(ctx context.Context, read *operation) *
 	if read.isEncrypted || read.isFile && !slices.Contains([]protocol.State{protocol.StateKnown, protocol.StateAbsent}, read.operations[0].Value.State) || !read.isRead() && read.Kind != protocol.KindPop && read.Kind != protocol.KindCounter {
 		return best
 	}
-	mutations := reply.FindFormat(i.getProtocol(read.request)).ListMutations(read.received, i.listExpectedValues(ctx, read))
+	mutations := reply.FindFormat(read.protocolName).ListMutations(read.received, i.listExpectedValues(ctx, read))
 	for index, limit := 0, min(len(mutations), maxTrialCount); index < limit && best.effect != effectPassed && ctx.Err() == nil; index++ {
 		mutation := mutations[index]
 		changes := newReplyChange(read.request, read.received, mutation.Reply)
@@ -151,9 +156,12 @@ func (i *investigation) searchDependence(ctx context.Context, read *operation) *
 		}
 		outcome := i.runChange(ctx, read.getStart(), changes)
 		best.anyWrites = append(best.anyWrites, outcome.writes...)
-		// A garbled input changes the error of any script that parses it. Only the value that the error is about counts.
-		if outcome.effect == effectMessage && !containsWord(i.failure.summary, mutation.Old) || outcome.effect == effectLine {
-			outcome.effect = map[bool]effect{true: effectLine}[mutation.IsAddition && len(i.failure.tracebackAccesses) > 0]
+		// A garbled input changes the error of any script that parses it. Only a value in place of a missing one counts.
+		if outcome.effect == effectMessage || outcome.effect == effectLine {
+			outcome.effect = effectUnknown
+			if mutation.IsAddition && len(i.failure.tracebackAccesses) > 0 {
+				outcome.effect = effectLine
+			}
 		}
 		// A value that makes the script end early avoids any failure.
 		if outcome.effect == effectPassed && slices.ContainsFunc(i.observations, func(later *request) bool {

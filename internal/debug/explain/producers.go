@@ -35,31 +35,32 @@ func (g *conflictGraph) listProducers(waited *wait) []*blocker {
 		})
 		late := findFirst(operations, func(other *operation) bool { return isProduction(other) && other.getEndTime().After(waited.end) })
 		isForeign := last != nil && !g.isSameActor(last.request, sent)
+		isLock := isForeign && (last.isDecodedLock() || last.Expires)
 		// A key that an actor created, and whose removal another polls for, is a lock.
 		if isForeign && !sent.waitsForMessage() && last.Kind != protocol.KindDelete && needed.Value.State != protocol.StateAbsent &&
-			(late != nil && late.Kind == protocol.KindDelete && (needed.Value.State != protocol.StateKnown || last.resemblesLock() || g.isSameActor(late.request, last.request)) ||
-				late == nil && (needed.Value.State == protocol.StateExists || needed.Value.State == protocol.StateUnknown && last.resemblesLock())) {
-			found := newRequestBlocker(last.request, LockWait, strengthRelated, "creates it", "held it: it had written %s, and did not remove it in time", g.formatKey(last))
-			if found.isPossibility = !last.resemblesLock(); late != nil {
+			(late != nil && late.Kind == protocol.KindDelete && (needed.Value.State != protocol.StateKnown || isLock || g.isSameActor(late.request, last.request)) ||
+				late == nil && (needed.Value.State == protocol.StateExists || needed.Value.State == protocol.StateUnknown && isLock)) {
+			found := newRequestBlocker(last.request, LockWait, strengthRelated, "creates it", "had written %s, which still existed at the end of the wait", g.formatKey(last))
+			if late != nil {
 				found.setRelease(late.request, "removes it")
 			}
 			return []*blocker{found}
 		} else if late != nil {
-			found := newRequestBlocker(late.request, EarlyRead, strengthOverlapping, "late write", "wrote %s only %s after that, with %s", g.formatKey(late), g.describeDuration(waited.end, late.getEndTime()), late.formatSent())
+			found := newRequestBlocker(late.request, EarlyRead, strengthOverlapping, "late write", "wrote %s only %s after that, with %s", g.formatKey(late), g.describeDuration(waited.end, late.getEndTime()), late.text.Sent)
 			found.start, found.key = waited.start, late.target
 			return []*blocker{found}
 		} else if created := findLast(operations, func(other *operation) bool { return isProduction(other) && other.Kind != protocol.KindDelete }); isForeign && last.Kind == protocol.KindDelete && created != nil {
-			found := newRequestBlocker(last.request, ObservedWrite, strengthRelated, "deletes it", "had deleted %s, after %s wrote it with %s", g.formatKey(last), g.getActorName(created.request, sent), created.formatSent())
+			found := newRequestBlocker(last.request, ObservedWrite, strengthRelated, "deletes it", "had deleted %s, after %s wrote it with %s", g.formatKey(last), g.getActorName(created.request, sent), created.text.Sent)
 			found.notes[created.request], found.end = "writes it", last.sendTime
 			return []*blocker{found}
 		} else if isForeign && needed.Kind == protocol.KindSubscribe && last.sendTime.Before(sent.sendTime) {
-			return []*blocker{newRequestBlocker(last.request, MissedMessage, strengthRelated, "comes too early", "had written %s %s before the subscription began, with %s", g.formatKey(last), g.describeDuration(last.sendTime, sent.sendTime), last.formatSent())}
+			return []*blocker{newRequestBlocker(last.request, MissedMessage, strengthRelated, "comes too early", "had written %s %s before the subscription began, with %s", g.formatKey(last), g.describeDuration(last.sendTime, sent.sendTime), last.text.Sent)}
 		} else if isForeign && findFirst(operations, func(other *operation) bool { return isProduction(other) && !g.isSameActor(other.request, last.request) }) == nil { // several writers may have raced
 			ending := "write it again"
 			if findLast(operations, func(other *operation) bool { return other.isWrite() && g.isSameActor(other.request, last.request) }).request != last.request {
 				ending = "change it in time"
 			}
-			return []*blocker{newRequestBlocker(last.request, Timeout, strengthRelated, "last write", "had last written %s, with %s, and did not %s", g.formatKey(last), last.formatSent(), ending)}
+			return []*blocker{newRequestBlocker(last.request, Timeout, strengthRelated, "last write", "had last written %s, with %s, and did not %s", g.formatKey(last), last.text.Sent, ending)}
 		}
 	}
 	return workers
@@ -74,18 +75,16 @@ func (g *conflictGraph) findOwnPush(waited *wait) (push *operation) {
 	return push
 }
 
-// describeMissingProducer says that nobody produced what a wait was for, if that is so.
-func (g *conflictGraph) describeMissingProducer(waited *wait) string {
+// addMissingProducer says so if the search found no producer of what a wait was for.
+func (g *conflictGraph) addMissingProducer(found *finding, waited *wait) {
 	if g.hasOtherWriter(getMainOperation(waited.request)) {
-		return ""
+		return
 	}
-	if slices.ContainsFunc(g.listOverlapping(getMainOperation(waited.request)), func(own *operation) bool { return own.isWrite() && own.Kind != protocol.KindPop }) {
-		return " No other recorded script wrote to it."
+	found.addContext(nil, "No write to it by another script was found.")
+	isPop := func(other *operation) bool { return other.Kind == protocol.KindPop }
+	if push := g.findOwnPush(waited); push != nil && !slices.ContainsFunc(g.listOverlapping(push), isPop) {
+		found.addContext(nil, "No consumer of the element of %s was found.", push.text.Sent)
 	}
-	if push := g.findOwnPush(waited); push != nil && findFirst(g.listOverlapping(push), func(other *operation) bool { return other.Kind == protocol.KindPop }) == nil {
-		return " No recorded script wrote to it, and none consumed the element of " + push.formatSent() + "."
-	}
-	return " No recorded script wrote to it."
 }
 
 // listWorkers follows the last element that the waiter had pushed before a wait. It returns the actor
@@ -105,7 +104,7 @@ func (g *conflictGraph) listWorkers(waited *wait) []*blocker {
 	if taken != nil && g.isSameActor(taken.request, waited.request) {
 		return nil
 	} else if taken != nil && taken.replyTime.Before(waited.end) {
-		found := newRequestBlocker(taken.request, Timeout, strengthRelated, "takes the job", "had taken the element of %s, and did not write the awaited result in this recording", push.formatSent())
+		found := newRequestBlocker(taken.request, Timeout, strengthRelated, "takes the job", "had taken the element of %s, and no write of the awaited result was found", push.text.Sent)
 		found.notes[push.request] = "adds the job"
 		return []*blocker{found}
 	}
@@ -119,15 +118,10 @@ func (g *conflictGraph) listWorkers(waited *wait) []*blocker {
 	if len(ahead) == 0 {
 		return nil
 	}
-	found := newRequestBlocker(ahead[0].request, Timeout, strengthExact, "is ahead in the queue", "had filled the queue: %s ahead of %s in %s, and no consumer reached it in time",
-		display.FormatCount(len(ahead), "element was", "elements were"), push.formatSent(), g.formatKey(push))
+	found := newRequestBlocker(ahead[0].request, Timeout, strengthExact, "is ahead in the queue", "had filled the queue: %s ahead of %s in %s, and no consumer was found that reached it in time",
+		display.FormatCount(len(ahead), "element was", "elements were"), push.text.Sent, g.formatKey(push))
 	found.notes[push.request], found.end = "adds the job", waited.end
 	return []*blocker{found}
-}
-
-func (r *request) isNotFound() bool {
-	status := getStatusPattern().FindSubmatch(r.received)
-	return status != nil && string(status[1]) == "404"
 }
 
 // listLateAppenders returns the actor that wrote to the file which a process had read last, after that process stopped watching it as tail -f does.

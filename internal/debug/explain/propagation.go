@@ -279,7 +279,7 @@ func (p *propagation) passThroughService(sender int, write counterfactual.Write)
 	changed := p.findRequest(changedWrite{write, sender})
 	isPassed = changed == nil || changed.hasMutation() && !changed.isRefused() && !(changed.isOpaque && slices.ContainsFunc(p.observations, func(later *request) bool {
 		return later.channelID == changed.channelID && later.position > changed.position && !later.hasMutation()
-	})) || changed.transaction.ID != 0 && !changed.isRefused() && !getQueryPattern().MatchString(changed.summary)
+	})) || changed.transaction.ID != 0 && !changed.isRefused() && !changed.isQuery()
 	for _, pair := range p.listReadsBack(sender, write.Accesses) {
 		written, read := pair[0], pair[1]
 		var changes []counterfactual.Changes
@@ -325,13 +325,22 @@ func (p *propagation) passFile(sender int, write counterfactual.Write) {
 		if read.target != write.Path && reuse != nil && reuse.position < observed.position {
 			p.hasUnfollowedInput = p.hasUnfollowedInput || bytes.Contains(read.Value.Bytes, write.Old)
 			continue
-		} else if observed.id.Process == sender || !bytes.Contains(read.Value.Bytes, write.Old) {
+		}
+		// A process that reads through the descriptor by which it wrote has an offset that a changed file does not follow.
+		isOwn := observed.id.Process == sender
+		if isOwn && (observed.opening.Process != sender || observed.opening.Number < write.Accesses[0]) || !bytes.Contains(read.Value.Bytes, write.Old) {
 			p.isComplete = false
 			return
 		}
 		p.changeTrial(observed.getStart(), func(trial *counterfactual.Trial) {
 			changed := counterfactual.FileChange{Path: read.target, Content: bytes.Replace(read.Value.Bytes, write.Old, write.New, 1)}
-			if index := slices.IndexFunc(trial.Files, func(known counterfactual.FileChange) bool { return known.Path == changed.Path }); index >= 0 {
+			if isOwn {
+				changed.Opening = observed.opening.Number
+			}
+			isSameRead := func(known counterfactual.FileChange) bool {
+				return known.Path == changed.Path && known.Opening == changed.Opening
+			}
+			if index := slices.IndexFunc(trial.Files, isSameRead); index >= 0 {
 				trial.Files = slices.Replace(slices.Clone(trial.Files), index, index+1, changed)
 			} else {
 				trial.Files = append(slices.Clip(trial.Files), changed)
@@ -358,7 +367,7 @@ func (p *propagation) findWrittenInode(sender int, name string) (inode [2]uint64
 // isRenamedAfter reports whether a rename on the way to the failure moved the file name, or a directory above it, after instant.
 func (p *propagation) isRenamedAfter(name string, instant time.Time) bool {
 	return slices.ContainsFunc(p.byScript[p.GetScriptIndex(p.failure.ID.Process)], func(made *request) bool {
-		return made.isFile && made.sendTime.After(instant) && strings.HasPrefix(made.summary, "rename") && strings.HasPrefix(name+"/", made.operations[0].target+"/")
+		return made.isFile && made.sendTime.After(instant) && made.call.IsRename() && strings.HasPrefix(name+"/", made.operations[0].target+"/")
 	})
 }
 

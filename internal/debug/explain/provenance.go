@@ -37,8 +37,6 @@ func (f *finding) getSymptomAccess() *fault {
 	return &fault{id: shown.getAccessID(), time: shown.sendTime, request: shown, text: string(shown.sent)}
 }
 
-var getAbortedTransactionPattern = compileLazily(`(?i)transaction is aborted|EXECABORT`)
-
 // linkSymptom sets the symptom that a finding leads to. It also discounts a trial that passed only by leaving out a request that failed.
 func (i *investigation) linkSymptom(found *finding, symptoms []*finding) {
 	found.feeds = nil
@@ -47,7 +45,7 @@ func (i *investigation) linkSymptom(found *finding, symptoms []*finding) {
 		case found == symptom || found.subject == nil || found.subject.request == shown.request:
 		case found.fault != nil:
 			if failed := found.fault.request; failed != nil && shown.request != nil && i.getRelation(failed, shown.request) == sameConnection && failed.transaction.ID == shown.request.transaction.ID &&
-				getAbortedTransactionPattern().MatchString(shown.request.summary) && !getAbortedTransactionPattern().MatchString(failed.summary) {
+				shown.request.hasError(protocol.ErrorTransactionAborted) && !failed.hasError(protocol.ErrorTransactionAborted) {
 				found.feeds = symptom
 			}
 		case i.flowsInto(found, symptom):
@@ -141,7 +139,7 @@ func (g *conflictGraph) listLostChanges(failed *request, read *operation) (lost 
 			return mayOverlap(own, read) || (own.isGuessed || attempt.isFailed() && len(own.Namespace) == 0) && countTokens(attempt, tokens) > 0
 		})
 		if (attempt == failed || isAborted) && isSeen && !read.showsChangeOf(attempt) &&
-			!getQueryPattern().MatchString(attempt.summary) && attempt.formatSent() != read.formatSent() && !slices.ContainsFunc(later, func(other *request) bool {
+			!attempt.isQuery() && attempt.text.Sent != read.text.Sent && !slices.ContainsFunc(later, func(other *request) bool {
 			main := getMainOperation(other)
 			return other.position < read.position && !other.isRefused() && (g.isRetryOf(other, attempt) || main.isWrite() && main.target == getMainOperation(attempt).target)
 		}) {
@@ -169,7 +167,7 @@ func (i *investigation) findIgnoredError(ctx context.Context, read *operation) *
 		}
 		found := i.explainFailedReply(ctx, failed, i.getScriptName(failed))
 		found.description = fmt.Sprintf("%s. %s went on without repeating %s, and then read the state without that change: %s", strings.TrimRight(found.description, "."),
-			i.getScriptName(failed), lost[0].formatSent(), read.summary)
+			i.getScriptName(failed), lost[0].text.Sent, read.summary)
 		found.subject, found.isNamed, found.lost, found.final, found.alternatives = read, false, nil, nil, nil
 		if attempt := getMainOperation(lost[0]); attempt.Kind != protocol.KindRead {
 			found.alternatives = []alternative{{restored: attempt}}
@@ -186,7 +184,7 @@ func (g *conflictGraph) findUncommittedChange(read *operation) *finding {
 		isSameTransaction := func(other *request) bool {
 			return g.getRelation(other, change) == sameConnection && other.transaction.ID == change.transaction.ID
 		}
-		if change.channelID != read.channelID || change.transaction.ID == 0 || len(read.Namespace) == 0 || getQueryPattern().MatchString(change.summary) || isSameTransaction(read.request) ||
+		if change.channelID != read.channelID || change.transaction.ID == 0 || len(read.Namespace) == 0 || change.isQuery() || isSameTransaction(read.request) ||
 			!slices.ContainsFunc(change.operations, func(own *operation) bool {
 				return own.Kind == protocol.KindLock && bytes.HasSuffix(own.Namespace, read.Namespace)
 			}) ||
@@ -195,7 +193,7 @@ func (g *conflictGraph) findUncommittedChange(read *operation) *finding {
 			}) {
 			continue
 		}
-		found := g.newFinding(UnexpectedValue, read, "%s had not committed %s, and then read the table on another connection: %s.", g.getScriptName(change), change.formatSent(), read.summary)
+		found := g.newFinding(UnexpectedValue, read, "%s had not committed %s, and then read the table on another connection: %s.", g.getScriptName(change), change.text.Sent, read.summary)
 		found.subject = read
 		return found.addNote(getMainOperation(change), "is not committed").addNote(read, "lacks the change")
 	}
@@ -208,7 +206,7 @@ func (i *investigation) addMissingInput(found *finding, failed *request) {
 	if index := slices.IndexFunc(earlier, func(own *request) bool { return !own.isFile }); index >= 0 && !earlier[index].hasMutation() && !earlier[index].isFailed() && earlier[index].channelID != failed.channelID {
 		if read := getMainOperation(earlier[index]); read.Value.State == protocol.StateAbsent && !i.hasOtherWriter(read) && !bytes.HasPrefix(read.received, []byte("HTTP/")) && failed.sendTime.Sub(read.replyTime) < maxPollInterval/10 {
 			found.description = fmt.Sprintf("%s. Just before, it had found no %s%s.", strings.TrimRight(found.description, "."), i.formatKey(read),
-				map[bool]string{false: ", which no recorded request wrote"}[slices.ContainsFunc(i.listOverlapping(read), (*operation).isWrite)])
+				map[bool]string{false: ", of which no write was found"}[slices.ContainsFunc(i.listOverlapping(read), (*operation).isWrite)])
 			found.addNote(read, "finds nothing")
 		}
 	}

@@ -23,7 +23,7 @@ func (g *conflictGraph) findMessageRace(ctx context.Context, receive *operation)
 		if publish := findLast(before, isForeign(protocol.KindPublish)); publish != nil && !slices.ContainsFunc(after, func(other *operation) bool {
 			return other.Kind == protocol.KindDeliver && other.id.Process == receive.id.Process
 		}) {
-			found := g.newFinding(MissedMessage, receive, "%s published to %s before %s subscribed, so the message never arrived.", g.getActorName(publish.request, receive.request), g.formatKey(receive), name)
+			found := g.newFinding(MissedMessage, receive, "%s published to %s before %s subscribed, so it did not get that message.", g.getActorName(publish.request, receive.request), g.formatKey(receive), name)
 			return found.addNote(publish, "publishes").addNote(receive, "subscribes too late")
 		}
 	}
@@ -39,7 +39,7 @@ func (g *conflictGraph) findMessageRace(ctx context.Context, receive *operation)
 		if first := findLast(before, func(other *operation) bool {
 			return isAddition(other) && !g.isSameActor(other.request, second.request) && !bytes.Equal(other.Value.Bytes, second.Value.Bytes)
 		}); first != nil && g.haveOverlapped(first.request, second.request) && !g.isSynchronized(ctx, first.request, second.request) {
-			found := g.newFinding(Reordering, receive, "%s added to %s before %s did, and nothing orders the two.",
+			found := g.newFinding(Reordering, receive, "%s added to %s before %s did, and no message that orders the two was found.",
 				g.getActorName(first.request, second.request), g.formatKey(receive), g.getActorName(second.request, first.request))
 			return found.addAlternative(receive, alternative{restored: second, undone: first, isSwap: true, isExact: true}).addNote(first, "arrives first").addNote(second, "arrives second")
 		}
@@ -82,7 +82,7 @@ func (g *conflictGraph) findReordering(ctx context.Context, pop *operation, oper
 	if rival == nil || !g.haveOverlapped(first.request, second.request) || g.isSynchronized(ctx, first.request, second.request) {
 		return nil
 	}
-	found := g.newFinding(Reordering, pop, "%s pushed to %s before %s did, and nothing orders the two. %s received %s's element.", g.getActorName(first.request, second.request),
+	found := g.newFinding(Reordering, pop, "%s pushed to %s before %s did, and no message that orders the two was found. %s received %s's element.", g.getActorName(first.request, second.request),
 		g.formatKey(pop), g.getActorName(second.request, first.request), g.getScriptName(pop.request), g.getActorName(push.request, rival.request))
 	return found.addAlternative(pop, alternative{restored: rival, isExact: true}).addNote(first, "arrives first").addNote(second, "arrives second")
 }

@@ -11,10 +11,12 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
 )
 
 // maxMessageSize bounds the requests and replies whose bytes are kept.
@@ -38,7 +40,7 @@ type request struct {
 	transaction      protocol.Transaction
 	server           protocol.Server
 
-	isBlocking, isOpaque, isFile, isEncrypted, isNotification bool
+	isBlocking, isOpaque, isFile, isEncrypted, isNotification, isVerbatim bool
 	// sent and received are raw. They are nil in a multiplexed protocol and above maxMessageSize.
 	sent, received []byte
 	// firstReplyAccess received the first byte of the reply, which had receivedSize bytes.
@@ -53,8 +55,20 @@ type request struct {
 	inode [2]uint64
 	// linkPath is traffic.FileUse.LinkPath.
 	linkPath string
-	// summary is masked and escaped, as in `GET vlan/12 -> "7"`.
+	// text is masked, shortened and escaped, and summary is its one line, as in `GET vlan/12 -> "7"`. Neither is ever parsed.
+	text    protocol.Summary
 	summary string
+
+	action     protocol.Action
+	errorClass protocol.ErrorClass
+	// protocolName and traits are those of the component.
+	protocolName string
+	traits       protocol.Traits
+	// isUndecoded marks an opaque request of which not even the words are known.
+	isUndecoded bool
+	// call is that of a request on a file, and waitCount counts the sleeps and polls of its process before it.
+	call      event.Call
+	waitCount int
 
 	// position is the index in the order of effects, and snapshotPosition that of the state which its snapshot reads saw.
 	position, snapshotPosition int
@@ -155,9 +169,13 @@ func (e *Explainer) keepRequest(decoded *inspect.DecodedRequest) *request {
 		thread: decoded.Send.First.Thread, connection: connection.Number, clientProcess: connection.ClientProcess, channelID: connection.Channel.ID, channel: connection.Channel.Name,
 		outcome: decoded.Outcome, transaction: decoded.Transaction, isBlocking: decoded.IsBlocking, isOpaque: decoded.IsOpaque,
 		isFile: connection.Channel.IsFile, isEncrypted: connection.IsTLS || connection.IsSSH, isNotification: decoded.IsNotification,
-		sent: cloneMessage(decoded.Send.Bytes), received: cloneMessage(decoded.Reply.Bytes), summary: e.SummarizeRequest(decoded), linkPath: decoded.File.LinkPath,
-		inode: [2]uint64{decoded.File.Device, decoded.File.Inode}}
+		sent: cloneMessage(decoded.Send.Bytes), received: cloneMessage(decoded.Reply.Bytes), text: e.DescribeRequest(decoded), linkPath: decoded.File.LinkPath,
+		inode: [2]uint64{decoded.File.Device, decoded.File.Inode}, call: decoded.File.Call,
+		isVerbatim: decoded.ReplyEnd == protocol.EndPrompt, action: decoded.Action, errorClass: decoded.ErrorClass, isUndecoded: decoded.IsOpaque && !decoded.IsParsed}
+	kept.summary = kept.text.String()
 	if !kept.isFile {
+		kept.protocolName = e.findProtocolName(kept)
+		kept.traits = decode.GetTraits(kept.protocolName)
 		kept.address, kept.local = connection.Endpoint.Address.String(), connection.Local
 	}
 	if decoded.Server != nil {

@@ -30,7 +30,7 @@ func (i *investigation) hasUnsimulatedEffect(source *request, outcome *trialOutc
 		case slices.Contains(outcome.skipped, made.getAccessID()):
 			omitted = append(omitted, made)
 		// passThroughService follows an altered write to the reads of its own footprint.
-		case !i.hasIndependentKeys(made) && slices.ContainsFunc(outcome.writes, func(write changedWrite) bool {
+		case !made.hasIndependentKeys() && slices.ContainsFunc(outcome.writes, func(write changedWrite) bool {
 			return write.Accesses == nil && i.isInSubtree(made.id.Process, write.process) || i.findRequest(write) == made
 		}):
 			altered = append(altered, made)
@@ -41,18 +41,13 @@ func (i *investigation) hasUnsimulatedEffect(source *request, outcome *trialOutc
 		if later.isFile || !later.sendTime.After(source.sendTime) || !i.isSubstantial(later) || later.hasMutation() && !later.isRefused() || slices.Contains(outcome.skipped, later.getAccessID()) {
 			return false
 		}
-		isDerived := !i.hasIndependentKeys(later)
+		isDerived := !later.hasIndependentKeys()
 		return slices.ContainsFunc(changes, func(change *request) bool {
-			return change.position < later.position && (isDerived && !i.hasIndependentKeys(change) || hasReadWriteOf(later, change))
+			return change.position < later.position && (isDerived && !change.hasIndependentKeys() || hasReadWriteOf(later, change))
 		}) || slices.ContainsFunc(outcome.newRequests, func(added newRequest) bool {
 			return isDerived && added.address == later.address && !bytes.Equal(added.sent, later.sent) || added.namesKeyOf(later)
 		})
 	})
-}
-
-// hasIndependentKeys reports whether a write to the peer of subject changes only the replies about its own footprint.
-func (e *Explainer) hasIndependentKeys(subject *request) bool {
-	return !subject.isOpaque && (e.isDatabaseRequest(subject) || e.getProtocol(subject) == "etcd")
 }
 
 // hasReadWriteOf reports whether reader has a read whose footprint may overlap that of a write of writer.

@@ -196,7 +196,7 @@ func TestProcessWithoutRecordedEndHasNotEnded(t *testing.T) {
 		b.AddGap(event.GapStillRunning, -1)
 		a.SendCommand("$-1\r\n", "SET", "mutex", "a", "NX")
 		a.ExitProcess(1)
-	}, "b held mutex", "was gone"}})
+	}, "b changed mutex", "was gone"}})
 }
 
 func TestExpiryNeedsAnElapsedTimeToLive(t *testing.T) {
@@ -212,7 +212,7 @@ func TestExpiryNeedsAnElapsedTimeToLive(t *testing.T) {
 	addNothing := func(inspecttest.Client) {}
 	runStatementTests(t, map[string]statementTest{
 		"elapsed":     {addLease("1", addNothing), "had expired", ""},
-		"not elapsed": {addLease("86400", addNothing), "unrecorded client", "expired"},
+		"not elapsed": {addLease("86400", addNothing), "no known writer", "had expired"},
 		"persisted":   {addLease("1", func(b inspecttest.Client) { b.SendCommand(":1\r\n", "PERSIST", "k") }), "", "expired"},
 		"shortened":   {addLease("86400", func(b inspecttest.Client) { b.SendCommand(":1\r\n", "PEXPIRE", "k", "5") }), "had expired .* b set that time to live", ""},
 		"lock without a time to live": {func(a, b, _ inspecttest.Client) {
@@ -220,7 +220,7 @@ func TestExpiryNeedsAnElapsedTimeToLive(t *testing.T) {
 			b.SendCommand("+OK\r\n", "SET", "k", "from-b", "NX")
 			a.ReadKey("k", "from-b")
 			a.ExitProcess(1)
-		}, "cause: broken lock .* had not expired", ""},
+		}, "cause: broken lock .* No removal or expiry of it was found", ""},
 		"the recorded holder's lock had expired": {func(a, b, _ inspecttest.Client) {
 			b.SendCommand("+OK\r\n", "SET", "mutex", "b", "NX", "EX", "1")
 			a.SetTime(time.Minute)
@@ -258,7 +258,7 @@ func TestOrderThroughAHiddenComponent(t *testing.T) {
 		}
 	}
 	runStatementTests(t, map[string]statementTest{
-		"no signal": {addHandoff(func(_, _ inspecttest.Client) {}), "could have come first", ""},
+		"no signal": {addHandoff(func(_, _ inspecttest.Client) {}), "No message that orders the two was found", ""},
 		"queue": {addHandoff(func(a, b inspecttest.Client) {
 			b.SendCommand(":1\r\n", "RPUSH", "jobs", "job-1")
 			a.SendCommand("*2\r\n$4\r\njobs\r\n$5\r\njob-1\r\n", "BLPOP", "jobs", "0")
@@ -266,7 +266,7 @@ func TestOrderThroughAHiddenComponent(t *testing.T) {
 		"flag": {addHandoff(func(a, b inspecttest.Client) {
 			b.WriteKey("ready", "job-1")
 			a.ReadKey("ready", "job-1")
-		}), "unless a waited for the result of GET ready", "could have come first"},
+		}), "a may have waited for the result of GET ready", "no race"},
 	})
 }
 
@@ -318,7 +318,7 @@ func TestSearchesReachDistantRequestsOrSaySo(t *testing.T) {
 			sendHTTP(a, firstDevice, `PUT /port/set_mtu {"mtu":9000}`, "200 {}")
 			sendHTTP(a, firstDevice, "GET /port/get_mtu", newReply)
 			a.ExitProcess(1)
-		}, "a had changed that peer with PUT /port/set_mtu", "no recorded request (is known to have )?changed it"},
+		}, "a had sent that peer: PUT /port/set_mtu", "no recorded request (is known to have )?changed it"},
 	})
 }
 
@@ -342,7 +342,7 @@ func TestExpiredExperimentsRuleNothingOut(t *testing.T) {
 func TestHolderIsNotDescribedByItsIdleThread(t *testing.T) {
 	runStatementTests(t, map[string]statementTest{"wake-up pipe": {func(a, b, _ inspecttest.Client) {
 		b.CreatePipe(4, 5).SetThread(1)
-		b.SendCommand("+OK\r\n", "SET", "mutex", "b", "NX")
+		b.SendCommand("+OK\r\n", "SET", "mutex", "b", "NX", "EX", "60")
 		b.PollDescriptor(4, unix.POLLIN, 0).SetInterval(time.Second, 7*time.Second)
 		b.SetThread(0).EnterAccess(unix.SYS_NANOSLEEP, nil).ExitAccess(0, nil).SetInterval(time.Second, 7*time.Second)
 		a.SetTime(2 * time.Second)
@@ -410,6 +410,6 @@ func TestKeywordOfAnotherCommandIsNoCopiedValue(t *testing.T) {
 	}
 	runStatementTests(t, map[string]statementTest{
 		"keyword": {addQuery("duplex full\n"), "", "only b had sent"},
-		"value":   {addQuery("duplex half\n"), "only b had sent", ""},
+		"value":   {addQuery("duplex half\n"), "b had sent that peer: set port1 duplex half", "only b|another script's write"},
 	})
 }

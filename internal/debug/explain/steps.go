@@ -51,7 +51,7 @@ func (i *investigation) addSteps(ctx context.Context, explanation *Explanation) 
 			return i.GetScriptIndex(edge.From.Process) == i.GetScriptIndex(edge.To.Process)
 		}))
 	}
-	steps := found.accessSteps
+	steps := slices.Concat(found.contextSteps, found.accessSteps)
 	if fed := found.feeds; fed != nil {
 		if steps = slices.Concat(steps, fed.accessSteps); fed.getSymptomAccess().request != nil {
 			steps = append(steps, i.newRequestStep(fed.getSymptomAccess().request, "decides the failure"))
@@ -116,7 +116,7 @@ func (i *investigation) addRecentSteps(ctx context.Context, explanation *Explana
 		}
 		path = append([]causal.Edge{edges[0]}, path...)
 	}
-	if explanation.Cause == nil {
+	if explanation.Cause == nil || explanation.finding.isProgram && !explanation.finding.isLast {
 		for _, read := range slices.Backward(i.listInputs(maxShownCount)) {
 			before, _ := i.listNeighbors(read)
 			step := i.newRequestStep(read.request, map[bool]string{true: "finds nothing"}[read.Value.State == protocol.StateAbsent])

@@ -56,7 +56,7 @@ func (x *Explanation) FormatDescription() string {
 	case x.Failure.isChosen:
 		return "No error and no race was shown to lead to this access."
 	case x.Failure.isKilled:
-		return "Nothing in the recording explains the signal. Look for a crash, a supervisor's timeout or the OOM killer."
+		return "No sender of the signal was found. Look for a crash, a supervisor's timeout or the OOM killer."
 	default:
 		return "Nothing in the recording was shown to cause the failure. It may lie in the script's logic or input, or in something that was not seen."
 	}

@@ -27,8 +27,8 @@ type effect uint8
 const (
 	effectUnknown effect = iota // no trial ran, or the script failed in another way, as it does on any garbled reply
 	effectNone                  // it failed in the same way
-	effectLine                  // it failed at the same line of its code with another message
 	effectMessage               // it failed in the same way, and its message had the changed value
+	effectLine                  // it failed at the same line of its code with another message
 	effectAvoided               // it went past the failure, to something that the recording cannot answer
 	effectPassed                // it exited with 0
 )

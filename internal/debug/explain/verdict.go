@@ -42,10 +42,10 @@ type evidence struct {
 	isUnattributed bool
 	// doubt is a sentence on the part of the description that neither a replay nor the message can confirm. It may be empty.
 	doubt string
-	// isAtSamePeer means that only the peer links it to the symptom that it feeds.
-	isAtSamePeer bool
 	// isOutranked means that a later input, which could not be tested, has a conflict.
 	isOutranked bool
+	// mayMatchDefault means that a query failed too, in whose place the script may have used a default.
+	mayMatchDefault bool
 	// isProgram marks the error with which a child ended.
 	isProgram bool
 	// feeds is the symptom that the finding leads to, or nil.
@@ -60,10 +60,6 @@ type evidence struct {
 	writes          []changedWrite
 	// isDerived means that the trial which passed had the result of another order, and isJoint that it changed other replies too.
 	isDerived, isJoint bool
-	// isSelfContained means that a computation raised the exception, and every input near it was tested.
-	isSelfContained bool
-	// areOthersRefuted means that replays refuted every other finding.
-	areOthersRefuted bool
 	// isProbed means that its effect is that of an arbitrary mutation.
 	isProbed bool
 	// isIgnored means that a trial showed the exit status not to depend on the fault, whatever the message quotes.
@@ -97,7 +93,7 @@ const (
 	tierNamed
 	tierLast
 	tierIdleWait
-	tierRemaining // every other finding was refuted
+	tierRemaining // a program failed for an unknown reason
 	tierPreceding // a cycle or an error that nothing links to the failure
 	tierSuspect   // a single dependency that nothing links to the failure
 	tierRefuted
@@ -108,13 +104,11 @@ func (f *finding) getTier() tier {
 	switch {
 	case f.feeds != nil:
 		return tierPassed
-	case f.kind == ScriptError && f.isNamed:
-		return tierQuotedError
 	case f.kind == ScriptError:
-		return tierRemaining
+		return tierQuotedError
 	case f.isIgnored:
 		return tierRefuted
-	case f.isOutranked, f.isTolerated && !f.isRefuted, f.isUnlinked && f.effect <= effectNone:
+	case f.isOutranked, !f.isRefuted && (f.isTolerated || f.isUnlinked && f.effect <= effectNone):
 		return tierPreceding
 	case f.isProgram && !f.isLast:
 		return tierRemaining
@@ -130,6 +124,8 @@ func (f *finding) getTier() tier {
 		return tierLastError
 	case f.fault != nil && f.kind == HalfApplied && (f.effect != effectNone || f.isUnsimulated):
 		return tierLast
+	case f.fault != nil && f.effect == effectNone && !f.isUnsimulated:
+		return tierSuspect
 	case f.fault != nil:
 		return tierPreceding
 	case f.kind == UnexpectedValue && len(f.notes) == 1 && f.effect >= effectLine:
@@ -140,8 +136,10 @@ func (f *finding) getTier() tier {
 		return tierSuspect
 	case f.effect == effectAvoided:
 		return tierAvoided
-	case f.effect >= effectLine:
+	case f.effect == effectLine:
 		return tierDependent
+	case f.effect == effectMessage:
+		return tierNamed
 	case f.isNamed && (isUntested || f.isCycle || f.isAwaited):
 		return tierNamed
 	case f.isLast && isUntested && (f.kind != ObservedWrite || f.isAwaited), f.kind == UnknownOutcome, f.kind == HalfApplied:
@@ -160,7 +158,7 @@ func (f *finding) isUndecided() bool {
 
 // isUnrefutedQueryError reports whether the finding is the error reply to a query whose result the script may have used.
 func (f *finding) isUnrefutedQueryError() bool {
-	return f.fault != nil && f.fault.request != nil && !f.isRefuted && !f.isUnlinked && f.fault.request.isFailed() && getQueryPattern().MatchString(f.fault.request.summary)
+	return f.fault != nil && f.fault.request != nil && !f.isRefuted && !f.isUnlinked && f.fault.request.isFailed() && f.fault.request.isQuery()
 }
 
 // getGenerality is lower for a finding that explains more. Wrong writes explain the reads that see
@@ -198,7 +196,7 @@ func markIgnoredFaults(findings []*finding) {
 				continue
 			}
 			// An arbitrary value may also agree with the default that the script used in place of a failed query.
-			if other.isProbed && met.request != nil && getQueryPattern().MatchString(met.request.summary) {
+			if other.isProbed && met.request != nil && met.request.isQuery() {
 				found.isTolerated = true
 			} else {
 				found.isIgnored, found.isRefuted = true, true
@@ -232,9 +230,6 @@ func (i *investigation) newCause(found *finding) *Cause {
 		replaced = "another value in that reply" // what the other order would have given is not known
 	}
 	switch tier := found.getTier(); {
-	case found.isAtSamePeer:
-		cause.Description += " " + found.feeds.description
-		cause.Evidence = "That reply came from the same peer afterwards. No replay can show how the peer would have answered otherwise."
 	case found.feeds != nil && found.fault != nil:
 		cause.Evidence = "That aborted the transaction, so the peer also refused the statement at which the script failed."
 	case found.feeds != nil && found.feeds.fault != nil && !i.isSentIn(found, found.feeds.fault):
@@ -278,14 +273,7 @@ func (i *investigation) newCause(found *finding) *Cause {
 			cause.Evidence += " The holder follows from the recorded requests."
 		}
 	case tier == tierRemaining && found.isProgram:
-		cause.Confidence, cause.Evidence = Unconfirmed, "Nothing shows why that program failed."
-	case tier == tierRemaining && found.isSelfContained:
-		cause.Evidence = "Replays with other orders of its requests and other values of its last inputs did not avoid it."
-	case tier == tierRemaining:
-		cause.Confidence, cause.Evidence = Unconfirmed, "The errors and conflicts that were found before it did not matter in replays."
-		if !found.areOthersRefuted {
-			cause.Evidence = "Nothing else was shown to cause it, but replays did not rule out every error and conflict."
-		}
+		cause.Confidence, cause.Evidence = Unconfirmed, "It is not known why that program failed."
 	case tier == tierAvoided:
 		if found.isProbed {
 			replaced = "another value in that reply"
@@ -295,8 +283,10 @@ func (i *investigation) newCause(found *finding) *Cause {
 		cause.Evidence = "Replayed with a value in place of the missing one, the script no longer raises this error."
 	case tier == tierDependent && found.effect == effectAvoided:
 		cause.Evidence = fmt.Sprintf("Replayed with another value in that reply, %s gets past the failure.", name)
-	case tier == tierDependent:
-		cause.Evidence = "The script's message changes with that reply."
+	case tier == tierNamed && found.effect == effectMessage:
+		cause.Confidence, cause.Evidence = Unconfirmed, "The script's message shows that reply, but the script also failed with the other values that were tried."
+	case tier == tierNamed && !found.isCycle && !found.isAwaited && found.kind != Timeout:
+		cause.Confidence, cause.Evidence = Unconfirmed, "The script's message names the key or the value, but no replay showed that the failure depends on it."
 	case tier == tierNamed && found.kind == Timeout:
 		cause.Evidence = "The script's message reports a timeout. No replay confirmed it."
 	case tier == tierNamed:
@@ -304,7 +294,7 @@ func (i *investigation) newCause(found *finding) *Cause {
 	case tier == tierLast && i.hasTimedOut && found.subject != nil && !found.subject.isEncrypted:
 		cause.Confidence, cause.Evidence = Unconfirmed, i.describeRecency(found)+" A longer --experiment-timeout may test it."
 	case tier == tierLastError && found.hasContinued:
-		cause.Evidence = "It is the last error that the script met, but the script went on and may have ignored it. No replay confirmed it."
+		cause.Confidence, cause.Evidence = Unconfirmed, "It is the last error that the script met, but the script went on and may have ignored it. No replay confirmed it."
 	case tier <= tierIdleWait:
 		cause.Evidence = i.describeRecency(found) + " No replay confirmed it."
 	case found.isUnsimulated:
@@ -312,24 +302,29 @@ func (i *investigation) newCause(found *finding) *Cause {
 	case found.effect == effectNone:
 		cause.Confidence, cause.Evidence = Unconfirmed, "The other replies that were tried did not end the failure, but the result of the other order could not be computed."
 	default:
-		cause.Confidence, cause.Evidence = Unconfirmed, "It precedes the failure, but nothing shows that the failure depends on it."
+		cause.Confidence, cause.Evidence = Unconfirmed, "It precedes the failure, but the failure was not shown to depend on it."
 	}
 	if found.kind == UnexpectedValue && found.subject != nil && !found.isDerived && i.mayComeFromRecordedWrite(found.subject) {
-		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" Recorded requests changed that peer, so a race or a retry may have produced the value."
+		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" Recorded requests may have changed that peer, so a race or a retry may have produced the value."
 	} else if cause.Confidence != Refuted && found.kind == ExternalWrite {
 		// A replay shows only that the value matters. That no recorded request wrote it rests on the decoders.
-		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" A recorded request whose effect was not decoded may also have changed it."
+		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" The writer may be an unrecorded client, a run that was not searched, an undecoded request or the peer itself."
+	} else if found.mayMatchDefault {
+		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" A query failed too, so the script may have compared a correct value with a default."
 	} else if cause.Confidence != Refuted && found.isAmbiguous {
-		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" Nothing shows which request, if any, led to that reply."
+		cause.Confidence, cause.Evidence = Unconfirmed, cause.Evidence+" It is not known which request, if any, led to that reply."
 	} else if cause.Confidence == Confirmed && found.isUnattributed {
 		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+map[bool]string{
-			false: " That shows that the error ends the script, but not that the other request caused the error.", true: " The holder is inferred from timing alone."}[found.kind == LockWait]
+			false: " That shows that the error ends the script, but not that the other request caused the error.", true: " The error does not name the other script."}[found.kind == LockWait]
 	} else if cause.Confidence == Confirmed && found.isGuess {
 		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" The traffic was not fully decoded, so the requests were matched by their form."
-	} else if found.doubt != "" && (cause.Confidence == Confirmed || cause.Confidence == Consistent) {
-		cause.Confidence, cause.Evidence = Consistent, cause.Evidence+" "+found.doubt
+	} else if found.doubt != "" && cause.Confidence == Confirmed {
+		cause.Confidence = Consistent
 	}
-	if cause.Description = i.qualifyNegativeStatements(cause.Description); i.failure.isChosen {
+	if found.doubt != "" {
+		cause.Evidence += " " + found.doubt
+	}
+	if i.failure.isChosen {
 		cause.Evidence = strings.NewReplacer("before it failed", "before this access", "the failure", "this access").Replace(cause.Evidence)
 	}
 	return cause
@@ -349,7 +344,7 @@ func (i *investigation) describeRecency(found *finding) string {
 		}
 	}
 	if slices.ContainsFunc(i.observations, func(later *request) bool {
-		return i.isOwn(later.id.Process) && later.replyTime.After(end) && (later.isFile && len(later.received) > 0 || !later.isFile && (later.isOpaque || i.isSubstantial(later) || getQueryPattern().MatchString(later.summary)))
+		return i.isOwn(later.id.Process) && later.replyTime.After(end) && (later.isFile && len(later.received) > 0 || !later.isFile && !later.isSessionEnd())
 	}) {
 		return "It is among the last things that the script learned before it failed."
 	}

@@ -12,9 +12,6 @@ import (
 	"reprise/internal/model/event"
 )
 
-// unprovenOpening introduces the holds that the evidence neither links to a wait nor rules out.
-const unprovenOpening = "Nothing shows that it was the cause, but"
-
 // waitChain follows the wait-for graph from one wait, and describes it in a finding.
 type waitChain struct {
 	*conflictGraph
@@ -40,32 +37,32 @@ func (c *waitChain) addSentence(format string, arguments ...any) {
 	c.found.description += " " + fmt.Sprintf(format, arguments...) + "."
 }
 
-// listBlockers returns the candidates for a wait, and a text on its peer in case none of them is named.
-func (g *conflictGraph) listBlockers(waited *wait) (blockers []*blocker, peerText string) {
-	switch awaited := waited.awaited; {
+// listBlockers returns the candidates for a wait. activity is nil unless it was for a peer or a request.
+func (g *conflictGraph) listBlockers(waited *wait) (blockers []*blocker, activity *peerActivity) {
+	hasDescriptor := waited.request != nil || waited.awaited != nil
+	switch {
 	case waited.hasBlock(inspect.BlockOnFileLock):
-		return g.listFileLockHolders(waited), " No recorded process is known to have held it."
-	case waited.request == nil && awaited == nil:
-		if waited.hasBlock(inspect.BlockOnThread, inspect.BlockWithoutCall) {
-			return g.listThreadBlockers(waited), ""
-		}
-		if waited.isOnSemaphore() {
-			return g.listSemaphoreBlockers(waited), ""
-		}
-		return append(g.listLateOpeners(waited), g.listLateAppenders(waited)...), ""
-	case waited.request == nil && awaited.Peer.IsZero():
-		return append(g.listPipeBlockers(waited), g.listLateOpeners(waited)...), ""
+		return g.listFileLockHolders(waited), nil
+	case !hasDescriptor && waited.hasBlock(inspect.BlockOnThread, inspect.BlockWithoutCall):
+		return g.listThreadBlockers(waited), nil
+	case !hasDescriptor && waited.isOnSemaphore():
+		return g.listSemaphoreBlockers(waited), nil
+	case !hasDescriptor:
+		return append(g.listLateOpeners(waited), g.listLateAppenders(waited)...), nil
+	case waited.request == nil && waited.awaited.Peer.IsZero():
+		return append(g.listPipeBlockers(waited), g.listLateOpeners(waited)...), nil
 	}
-	activity := g.newPeerActivity(waited)
-	if blockers = activity.listBlockers(); !slices.ContainsFunc(blockers, func(held *blocker) bool { return held.strength >= strengthRelated }) {
+	activity = g.newPeerActivity(waited)
+	blockers = activity.listBlockers()
+	if !slices.ContainsFunc(blockers, func(held *blocker) bool { return held.strength >= strengthRelated }) {
 		blockers = append(blockers, g.listProducers(waited)...)
 	}
-	if waited.awaited != nil && !g.IsHidden[activity.sent.channelID] && !slices.ContainsFunc(blockers, func(held *blocker) bool { return held.strength > strengthOpen }) {
+	if waited.awaited != nil && !g.IsHidden[activity.sent.channelID] && len(blockers) == 0 {
 		if server := g.findListener(waited, waited.awaited.Peer); server != nil && server.process != waited.process {
 			blockers = append(blockers, server)
 		}
 	}
-	return blockers, activity.describeActivity()
+	return blockers, activity
 }
 
 // getHolderName returns the shortest name that tells an actor from the one that waits.
@@ -111,13 +108,17 @@ func (c *waitChain) followWait(waited *wait) {
 		}
 		return
 	}
-	blockers, peerText := c.listBlockers(waited)
+	blockers, activity := c.listBlockers(waited)
 	slices.SortStableFunc(blockers, func(first, second *blocker) int { return cmp.Compare(second.strength, first.strength) })
-	if len(blockers) == 0 || blockers[0].strength == strengthOpen {
+	if len(blockers) == 0 {
 		c.addWaitStep(waited, map[bool]string{true: "times out", false: "waits"}[isFirst])
 		if isFirst || c.waits[0].hasBlock(inspect.BlockOnChild) && len(c.waits) == 2 {
-			c.found.description, c.found.unblockedWait = c.found.description+peerText, waited
-			c.addCandidates(unprovenOpening, blockers, waited)
+			c.found.unblockedWait = waited
+			if activity != nil {
+				activity.addActivity(c.found)
+			} else if waited.hasBlock(inspect.BlockOnFileLock) {
+				c.addSentence("No holder of that lock was found")
+			}
 		}
 		return
 	}
@@ -128,11 +129,9 @@ func (c *waitChain) followWait(waited *wait) {
 	c.addWaitStep(waited, map[bool]string{true: "times out", false: "waits for it"}[isFirst && held.kind == Timeout])
 	c.addSentence("%s%s %s", map[bool]string{true: "Possibly "}[held.isPossibility], c.getBlockerName(held, waited), held.text)
 	c.addBlocker(held)
-	if held.isOutstanding && len(rivals) > 0 && held.kind == Timeout && rivals[0].isOutstanding {
-		c.addSentence("%s also outstanding, first %s's %s", display.FormatCount(len(rivals), "other request was", "other requests were"), c.getBlockerName(rivals[0], waited), rivals[0].request.formatSent())
-	} else {
-		c.addCandidates("At the same time,", slices.DeleteFunc(slices.Clone(rivals), func(other *blocker) bool { return c.getBlockerName(other, waited) == c.getBlockerName(held, waited) }), waited)
-	}
+	c.addCandidates("At the same time,", slices.DeleteFunc(slices.Clone(rivals), func(other *blocker) bool {
+		return c.getBlockerName(other, waited) == c.getBlockerName(held, waited)
+	}), waited)
 	c.hasBlocker = true
 	if c.found.kind == Timeout {
 		c.found.kind, c.found.key = held.kind, cmp.Or(held.key, c.found.key)
@@ -182,9 +181,7 @@ func (c *waitChain) addCandidates(opening string, blockers []*blocker, waited *w
 		}
 		if names = append(names, name); len(names) <= maxListedCount {
 			texts = append(texts, name+map[bool]string{false: " ", true: " possibly "}[other.isPossibility]+other.text)
-			if other.strength > strengthOpen {
-				c.addBlocker(other)
-			}
+			c.addBlocker(other)
 		}
 	}
 	if len(names) > maxListedCount {

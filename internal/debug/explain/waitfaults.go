@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
@@ -22,11 +20,7 @@ import (
 // These functions select the waits of the failing script that may have ended it, and make faults of them.
 
 var (
-	// getCancellationPattern matches the reply to a request that its client gave up on.
-	getCancellationPattern = compileLazily(`(?i)cancel(l?ing|l?ed)|interrupted|max_statement_time|execution time exceeded`)
-	// getSessionEndPattern matches a summary whose last command needs no reply.
-	getSessionEndPattern = compileLazily(`(?i)(^|\\n)(exit|quit|logout)$`)
-	// getExpiryPattern matches the words by which a peer or a script says that a time limit has passed.
+	// getExpiryPattern matches the words by which a script says that a time limit has passed.
 	getExpiryPattern = compileLazily(`(?i)expire|time[d ]?[ -]?out|deadline|too (late|old|slow|long)|rolled back|reverted|\blease|\bidle|overr[au]n|no longer|gone away|not owned|no (pending|such session)|\b(401|408|410|419|440)\b`)
 )
 
@@ -54,18 +48,21 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 	endsWithLine := subject.isOpaque && !isEcho && bytes.HasSuffix(subject.received, []byte("\n"))
 	// A program such as nc ends each session by a timeout, and then exits with 0.
 	isRoutine := i.Processes[subject.id.Process].WaitStatus == 0 && !i.isInChain(subject.id.Process) && subject.isOpaque && (!i.saysTimeout() || endsWithLine && i.isPartOfPoll(subject))
-	if subject.isFile || subject.isNotification || subject.isSessionEnd() || subject.replyAccess != 0 && !isPartial || isRoutine && getSessionEndPattern().MatchString(subject.formatSent()) {
+	if subject.isFile || subject.isNotification || subject.isSessionEnd() || subject.replyAccess != 0 && !isPartial || isRoutine && getSessionEndPattern().Match(subject.sent) {
 		return nil
 	}
 	waited := i.findReplyWait(subject, i.saysTimeout() || i.failure.isKilled)
 	if socket := i.findSocket(subject); !isPartial && socket != nil && !socket.Disconnect.IsZero() && (waited == nil || !socket.Disconnect.After(waited.end.Add(timeTolerance))) {
 		return i.explainDisconnect(subject, socket, name)
 	}
-	// Ciphertext does not show whether a reply was due, so only the script's own word makes it a timeout.
-	isCiphertext := subject.isOpaque && !utf8.Valid(subject.sent) && (waited == nil || !waited.awaited.Description.IsDatagram())
+	// A binary message does not show whether a reply was due or is complete, so only the script's own word makes it a timeout.
+	isCiphertext := subject.isBinary() && (waited == nil || isPartial || !waited.awaited.Description.IsDatagram())
 	// A long send that succeeded can still have used up the script's own time limit.
 	isMerelySlow := waited != nil && waited.isCompletedOutput() && (waited.block.End.Sub(waited.block.Start) < inspect.MaxLoopWork || !i.saysTimeout() && !i.failure.isKilled)
 	if waited == nil || isMerelySlow || isPartial && (waited.block.IsSatisfied && waited.block.Thread == subject.thread || !isEcho && i.isFollowedByWork(subject.id.Process, waited.end)) || isCiphertext && !i.saysTimeout() && !i.failure.isKilled {
+		return nil
+	}
+	if i.isIdleThread(waited) {
 		return nil
 	}
 	// An event loop also watches the connections that have had their replies.
@@ -76,6 +73,11 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 	}
 	if waited.block.IsUnfinished && i.Processes[waited.process].WaitStatus == event.UnknownStatus && i.failure.Time.After(waited.end) {
 		waited.end = i.failure.Time // the end of the process has no time
+	}
+	// A script that reads until its peer falls silent, or polls at an interval, ends every complete reply with an expired wait.
+	if isPartial && subject.isOpaque && !isEcho && !i.hasGivenUp(waited) {
+		i.unclearWait = cmp.Or(i.unclearWait, waited)
+		return nil
 	}
 	found := i.explainTimeout(ctx, waited, fmt.Sprintf("%s timed out: it %s.", name, i.describeWait(waited)))
 	found.isNamed, found.isGuess, found.isInterrupted = i.saysTimeout() || waited.block.IsUnfinished, isCiphertext, i.wasEndedDuring(waited)
@@ -90,16 +92,16 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 	if record := waited.block.Record; record != nil && record.IsError() {
 		found.accessSteps = append(found.accessSteps, i.newNotedStep(record, record.GetErrorName()))
 	}
-	found.subject, found.alternatives = getMainOperation(subject), []alternative{{isSuccess: true, isExact: !subject.isOpaque && !getQueryPattern().MatchString(subject.summary)}}
+	found.subject, found.alternatives = getMainOperation(subject), []alternative{{isSuccess: true, isExact: !subject.isOpaque && !subject.isQuery()}}
 	return found
 }
 
 // explainDisconnect returns the finding for a request whose peer closed the connection in place of a reply, or nil if none was due.
 func (i *investigation) explainDisconnect(subject *request, socket *inspect.Handle, name string) *finding {
-	if len(subject.operations) == 0 && !subject.isOpaque && !subject.isSessionSetup() || subject.isOpaque && !utf8.Valid(subject.sent) && !i.saysTimeout() {
+	if len(subject.operations) == 0 && !subject.isOpaque && !subject.isSessionSetup() || subject.isBinary() && !i.saysTimeout() {
 		return nil
 	}
-	opening := fmt.Sprintf("%s closed the connection %s after %s sent %s, with no reply.", display.Escape(subject.channel), i.describeDuration(subject.sendTime, socket.Disconnect), name, subject.formatSent())
+	opening := fmt.Sprintf("%s closed the connection %s after %s sent %s, with no reply.", display.Escape(subject.channel), i.describeDuration(subject.sendTime, socket.Disconnect), name, subject.text.Sent)
 	found, hasBlocker := i.explainWait(i.newRequestWait(subject, socket.Disconnect), opening)
 	if !hasBlocker {
 		if found = i.findUnknownOutcome(getMainOperation(subject), opening); found == nil {
@@ -109,7 +111,7 @@ func (i *investigation) explainDisconnect(subject *request, socket *inspect.Hand
 			i.addIdleTime(found, socket, subject.sendTime)
 		}
 	}
-	found.subject, found.alternatives = getMainOperation(subject), []alternative{{isSuccess: true, isExact: !subject.isOpaque && !getQueryPattern().MatchString(subject.summary)}}
+	found.subject, found.alternatives = getMainOperation(subject), []alternative{{isSuccess: true, isExact: !subject.isOpaque && !subject.isQuery()}}
 	return found
 }
 
@@ -133,11 +135,12 @@ func (i *investigation) explainTimeout(ctx context.Context, waited *wait, openin
 			change.description += found.description[len(opening):]
 		}
 		change.accessSteps, change.unblockedWait, change.doubt = found.accessSteps, found.unblockedWait, cmp.Or(change.doubt, found.doubt)
+		change.contextSteps = found.contextSteps
 		maps.Copy(found.notes, change.notes)
 		change.notes, found = found.notes, change
 	}
-	if !hasBlocker && getLockErrorPattern().MatchString(waited.request.summary) {
-		found.description += " No recorded request is known to have held that lock."
+	if !hasBlocker && waited.request.isRefusedForLock() {
+		found.description += " No holder of that lock was found."
 	}
 	return found
 }
@@ -153,6 +156,7 @@ func (g *conflictGraph) addBusyRequests(found *finding, waiter *request, end tim
 func (f *finding) addDelay(delay *finding) {
 	f.description, f.accessSteps = f.description+delay.description, append(f.accessSteps, delay.accessSteps...)
 	maps.Copy(delay.notes, f.notes)
+	f.contextSteps = append(f.contextSteps, delay.contextSteps...)
 	f.notes, f.doubt = delay.notes, cmp.Or(f.doubt, delay.doubt)
 }
 
@@ -245,6 +249,14 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 		return call.errno != 0 && call.Description.IsSocket() && call.GetTime().After(waited.start)
 	})) {
 		return known // the attempt before the pause, the signal or the error says more
+	}
+	// Unless a reply was due, only the script's message or its end tells a timeout from a polling interval.
+	isOnIdleThreads := waited.hasBlock(inspect.BlockOnThread) && found.isUnattributed
+	isAnswered := waited.isIdle && findSubscription(waited.request) == nil && !hasBlocker &&
+		(waited.request.isOpaque || waited.request.outcome != protocol.OutcomeUnknown && !waited.request.isHTTP())
+	if (isVague || isOnIdleThreads || isAnswered) && !i.hasGivenUp(waited) {
+		i.unclearWait = cmp.Or(i.unclearWait, waited)
+		return known
 	}
 	found.isNamed = i.saysTimeout() || isEnded && !isVague || isLock && getLockErrorPattern().MatchString(i.failure.full)
 	isFollowed := i.isWaitFollowedByWork(waited) || slices.ContainsFunc(i.listInputs(1), func(read *operation) bool {
@@ -348,24 +360,16 @@ func (i *investigation) isFilePolling(loop *wait, held *blocker) bool {
 	const minPause = 10 * time.Millisecond
 	last := loop.request
 	isUsed := slices.ContainsFunc(i.observations, func(other *request) bool {
-		return other.isFile && other.sendTime.After(loop.start) && other.summary != last.summary && other.operations[0].target == last.operations[0].target && !getStatusCallPattern().MatchString(other.summary)
+		return other.isFile && other.sendTime.After(loop.start) && other.summary != last.summary && other.operations[0].target == last.operations[0].target && !other.isStatusCall()
 	})
 	isContent := last.operations[0].Value.State == protocol.StateKnown
-	return (isContent || last.isRefused() || !isUsed && getStatusCallPattern().MatchString(last.summary)) && loop.getDuration() > time.Duration(loop.attemptCount)*minPause &&
+	return (isContent || last.isRefused() || !isUsed && last.isStatusCall()) && loop.getDuration() > time.Duration(loop.attemptCount)*minPause &&
 		(!i.isOwn(held.process) || getTimeoutPattern().MatchString(i.failure.summary))
 }
 
-var getStatusCallPattern = compileLazily(`^(\w*stat\w*|\w*access\w*|open\w*|getdents64) `)
-
-// hasUsedOwnTimeout reports whether the reply to a request came after as many seconds or milliseconds as one of its operands says.
+// hasUsedOwnTimeout reports whether a decoded request that waits in its peer, such as a blocking pop, ended without a value.
 func (r *request) hasUsedOwnTimeout() bool {
-	const minRatio, maxRatio = 0.98, 1.2
-	duration := r.replyTime.Sub(r.sendTime)
-	isEmpty := slices.Contains([]string{"-> nil", "-> 0", "-> []"}, strings.TrimSpace(r.formatReply()))
-	return isEmpty && duration > inspect.MaxLoopWork && slices.ContainsFunc(listTokens([]byte(r.formatSent())), func(token string) bool {
-		limit, err := strconv.ParseFloat(token, 64)
-		return err == nil && slices.ContainsFunc([]float64{duration.Seconds() / limit, float64(duration.Milliseconds()) / limit}, func(ratio float64) bool { return ratio > minRatio && ratio < maxRatio })
-	})
+	return r.isBlocking && !r.isSQL() && !r.hasMutation() && r.replyTime.Sub(r.sendTime) > inspect.MaxLoopWork && r.hasEmptyResult()
 }
 
 // findLastLoop returns the last loop of equal requests or the last subscription without a delivery, if it has a blocker. Otherwise it returns nil.
@@ -395,4 +399,32 @@ func (i *investigation) findLastLoop() *wait {
 		}
 	}
 	return nil
+}
+
+// isIdleThread reports whether a wait for a reply may be that of a library's I/O thread, which watches its sockets for as long as
+// the process runs. Such a wait is a timeout only if a reply was due and the script gave up on it.
+func (i *investigation) isIdleThread(waited *wait) bool {
+	sent := waited.request
+	if waited.block.Thread == 0 || sent.thread == 0 && i.findReplyWait(sent, false) != nil {
+		return false
+	}
+	if sent.isOpaque && (sent.replyAccess != 0 || sent.isBinary()) {
+		// Of the requests that such a thread has sent, the timeout that the script reports is about the last.
+		isLater := func(other *request) bool {
+			return !other.isFile && other.sendTime.After(sent.sendTime) && other.connection != sent.connection
+		}
+		return !i.reportsTimeout() || waited.block.IsUnfinished && slices.ContainsFunc(i.listProcessRequests(waited.process, waited.end), isLater)
+	}
+	if !waited.block.IsUnfinished || i.failure.isKilled || i.reportsTimeout() {
+		return false
+	}
+	return !slices.ContainsFunc(i.getTimeline(waited.process).Blocks, func(block *inspect.Block) bool {
+		return block.Thread == 0 && !block.IsSatisfied && !block.IsUnfinished && block.End.After(sent.sendTime)
+	})
+}
+
+// hasGivenUp reports whether the script's message, a signal or the end of its process shows that a wait took too long.
+func (i *investigation) hasGivenUp(waited *wait) bool {
+	sender, _ := i.findSignalSender(waited.process) // the commands report an unreadable index when they read its edges
+	return i.saysTimeout() || i.wasEndedDuring(waited) || sender != nil
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,8 +35,6 @@ type wait struct {
 	awaited *inspect.Awaited
 	// isIdle means that request had its whole reply, so that the actor waited for more output or for a notification.
 	isIdle bool
-	// connectCount counts the attempts of a refused connect.
-	connectCount int
 	// focus is the middle of the wait that led to this one, or zero.
 	focus time.Time
 }
@@ -74,11 +71,6 @@ func (w *wait) isCompletedOutput() bool {
 		return uint64(made.Exit.Result) >= made.Entry.Arguments[2]
 	}
 	return !made.IsSend() || made.Entry.Call == unix.SYS_SENDMMSG || made.Exit.Result >= int64(len(made.Entry.Buffers.Find(event.RolePayload)))
-}
-
-// isSessionEnd reports whether the request is PostgreSQL's Terminate or MySQL's COM_QUIT, which have no reply.
-func (r *request) isSessionEnd() bool {
-	return strings.HasPrefix(r.summary, "(terminate)") || strings.HasPrefix(r.summary, "(quit)")
 }
 
 func (w *wait) isSame(other *wait) bool {
@@ -144,12 +136,9 @@ func (r *request) readsOtherPartOfFile(other *request) bool {
 	return r.isFile && !r.followsFile && !other.followsFile && r.opening.Number != 0 && r.opening == other.opening && !bytes.Equal(r.received, other.received)
 }
 
-// formatReply returns the part of the summary that formatSent leaves out.
-func (r *request) formatReply() string { return r.summary[len(r.formatSent()):] }
-
+// isRefused is isFailed, and also true for a condition that did not hold.
 func (r *request) isRefused() bool {
-	const maxRefusalSize = 200
-	return r.isFailed() || r.isOpaque && len(r.received) < maxRefusalSize && getConnectionLimitPattern().Match(r.received) || slices.ContainsFunc(r.operations, (*operation).isRejected)
+	return r.isFailed() || slices.ContainsFunc(r.operations, (*operation).isRejected)
 }
 
 // newBlockWait attributes a block to the descriptor on which most was outstanding. focus may be zero.
@@ -306,7 +295,7 @@ func (g *conflictGraph) isIdlePoll(waited *wait) bool {
 		return false
 	case sent != nil:
 		// The outcome of an HTTP request or a command is known before its output is complete.
-		return waited.isIdle && !sent.isOpaque && sent.outcome != protocol.OutcomeUnknown && findSubscription(sent) == nil && (g.isDatabaseRequest(sent) || g.getProtocol(sent) == "netconf")
+		return waited.isIdle && !sent.isOpaque && sent.outcome != protocol.OutcomeUnknown && findSubscription(sent) == nil && (sent.isDatabaseRequest() || sent.traits.HasAny(protocol.TraitConfiguration) && !sent.isVerbatim)
 	default:
 		return awaited == nil || awaited.Description.IsPair && len(g.listOtherEnds(awaited.Handle, waited.getMiddle())) == 0
 	}
@@ -397,7 +386,7 @@ func (e *Explainer) isOnSameHost(first, second int) bool {
 
 // getOpenedPath returns the path whose open blocked, or "".
 func getOpenedPath(block *inspect.Block) string {
-	if block.Kind != inspect.BlockInCall || !isOpenCall(block.Record.GetCall()) {
+	if block.Kind != inspect.BlockInCall || !block.Record.GetCall().IsOpen() {
 		return ""
 	}
 	return string(block.Record.Access.Entry.Buffers.Find(event.RolePath))

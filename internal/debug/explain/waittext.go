@@ -25,22 +25,22 @@ func (g *conflictGraph) describeWait(waited *wait) string {
 	case sent != nil && sent.isFile:
 		return fmt.Sprintf("waited %s in %s", duration, sent.summary)
 	case sent != nil && waited.awaited != nil && waited.awaited.IsOutput:
-		return fmt.Sprintf("waited %s for %s to read the rest of %s", duration, display.Escape(sent.channel), sent.formatSent())
+		return fmt.Sprintf("waited %s for %s to read the rest of %s", duration, display.Escape(sent.channel), sent.text.Sent)
 	case sent != nil && findSubscription(sent) != nil:
-		return fmt.Sprintf("waited %s for a notification from %s after %s", duration, display.Escape(sent.channel), sent.formatSent())
+		return fmt.Sprintf("waited %s for a notification from %s after %s", duration, display.Escape(sent.channel), sent.text.Sent)
 	case sent != nil && waited.isIdle && !sent.isOpaque && sent.outcome == protocol.OutcomeUnknown:
 		return fmt.Sprintf("waited %s for the rest of the reply from %s to %s, of which %s had arrived", g.describeDuration(sent.replyTime, waited.end), display.Escape(sent.channel),
-			sent.formatSent(), display.FormatByteCount(sent.receivedSize))
+			sent.text.Sent, display.FormatByteCount(sent.receivedSize))
 	case sent != nil && g.isIdlePoll(waited) && len(waited.block.Awaited) > 1:
-		return "waited " + duration + " in its event loop, with no request outstanding"
+		return "waited " + duration + " in an event loop"
 	case sent != nil && waited.isIdle:
-		return fmt.Sprintf("waited %s for more output from %s after %s%s", g.describeDuration(sent.replyTime, waited.end), display.Escape(sent.channel), sent.formatSent(), cmp.Or(g.describeLastOutput(sent.received), "; "+display.FormatByteCount(sent.receivedSize)+" had arrived"))
+		return fmt.Sprintf("waited %s for more output from %s after %s%s", g.describeDuration(sent.replyTime, waited.end), display.Escape(sent.channel), sent.text.Sent, cmp.Or(g.describeLastOutput(sent.received), "; "+display.FormatByteCount(sent.receivedSize)+" had arrived"))
 	case sent != nil && waited.awaited != nil && sent.replyAccess == 0 && !sent.isEncrypted && !sent.isFile && g.describeLastOutput(waited.awaited.LastPayload) != "":
-		return fmt.Sprintf("waited %s for more output from %s after %s%s", duration, display.Escape(sent.channel), sent.formatSent(), g.describeLastOutput(waited.awaited.LastPayload))
+		return fmt.Sprintf("waited %s for more output from %s after %s%s", duration, display.Escape(sent.channel), sent.text.Sent, g.describeLastOutput(waited.awaited.LastPayload))
 	case sent != nil && bytes.HasPrefix(sent.sent, []byte{tlsHandshakeType, tlsMajorVersion}):
 		return fmt.Sprintf("waited %s for a reply from %s to its TLS handshake", duration, display.Escape(sent.channel))
 	case sent != nil:
-		return fmt.Sprintf("waited %s for a reply from %s to %s", duration, display.Escape(sent.channel), sent.formatSent())
+		return fmt.Sprintf("waited %s for a reply from %s to %s", duration, display.Escape(sent.channel), sent.text.Sent)
 	case waited.awaited != nil:
 		return "waited " + duration + " " + g.describeDescriptor(waited.awaited)
 	}
@@ -59,7 +59,7 @@ func (g *conflictGraph) describeWait(waited *wait) string {
 		}
 		return "waited " + duration + " for a signal"
 	case inspect.BlockOnDescriptors:
-		return "waited " + duration + " in its event loop, with no request outstanding"
+		return "waited " + duration + " in an event loop"
 	default:
 		if waited.isOnSemaphore() {
 			return "waited " + duration + " for a semaphore"

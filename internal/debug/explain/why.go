@@ -45,6 +45,9 @@ type Explainer struct {
 
 	lifetimesOnce sync.Once
 	lifetimes     lifetimes
+	// protocolNames is indexed by channel.
+	protocolNamesOnce sync.Once
+	protocolNames     map[uint64]string
 }
 
 // New returns an explainer that replays nothing. See player.NewExplainer.
@@ -161,14 +164,17 @@ func (i *investigation) explainFindings(ctx context.Context, findings []*finding
 	if err != nil {
 		return nil, err
 	}
-	if found := i.findCauseAtPeer(ctx, findings); found != nil {
-		findings = slices.Insert(findings, 0, found)
-	}
 	explanation := &Explanation{Failure: i.failure, Steps: []*Step{}, Suspects: []*Cause{}, OtherFailures: []*Failure{}, Caveats: []string{}, NextSteps: []NextStep{}, graph: i.conflictGraph}
 	if len(findings) > 0 && findings[0].getTier() <= tierPreceding {
 		if findings[0].kind == UnexpectedValue && slices.ContainsFunc(findings[1:], (*finding).isUndecided) {
 			findings[0].doubt = cmp.Or(findings[0].doubt, "An earlier conflict, which no replay could rule out, may have led to that reply.")
 		}
+		if findings[0].kind == UnexpectedValue && slices.ContainsFunc(findings[1:], func(other *finding) bool {
+			return other.isUnrefutedQueryError() || other.isTolerated && other.fault.request != nil && other.fault.request.isQuery()
+		}) {
+			findings[0].mayMatchDefault = true
+		}
+		i.addPeerContext(findings[0])
 		explanation.finding, explanation.Cause, findings = findings[0], i.newCause(findings[0]), findings[1:]
 	}
 	for _, found := range findings {

@@ -79,7 +79,7 @@ func TestWhyPrefersTheNamedWriteToAnUnrelatedRace(t *testing.T) {
 	a.WriteKey("lease", "a")
 	holder.ReadKey("lease", "a")
 	holder.WritePayload(2, "lost the lease\n").ExitProcess(1)
-	inspecttest.RequireLines(t, summarizeExplanation(t, log), "observed_write: a wrote lease on 10.0.0.9:6379, and holder read that state. Nothing orders the two, so the read could have come first.",
+	inspecttest.RequireLines(t, summarizeExplanation(t, log), "observed_write: a wrote lease on 10.0.0.9:6379, and holder read that state. No message that orders the two was found.",
 		"a:8 sets the value", "holder:6 reads a's value (inferred after a:8)")
 }
 
@@ -159,7 +159,7 @@ func TestWhyFindsEarlyRead(t *testing.T) {
 	consumer.ExitProcess(1)
 	producer.WriteKey("plan", "ready")
 	inspecttest.RequireLines(t, summarizeExplanation(t, log),
-		"early_read: consumer read plan on 10.0.0.9:6379 before producer wrote it, and nothing makes it wait for that write.",
+		"early_read: consumer read plan on 10.0.0.9:6379 before producer wrote it.",
 		"consumer:4 early read", "producer:4 late write (inferred after consumer:4)")
 }
 

@@ -222,7 +222,9 @@ func (b *timelineBuilder) addSleep(thread *threadState, record *Record, start in
 func (b *Block) hasSameTarget(other *Block) bool {
 	lock, _ := b.Record.ParseFileLock()
 	otherLock, _ := other.Record.ParseFileLock()
-	return b.Kind == other.Kind && (b.Kind != BlockInCall || b.Record.GetCall() == other.Record.GetCall()) && lock == otherLock && slices.EqualFunc(b.Awaited, other.Awaited, func(first, second Awaited) bool {
+	// The handles of some descriptors, such as an eventfd, are not known.
+	hasTarget := b.Kind != BlockInCall && (b.Kind != BlockOnDescriptors || len(b.Awaited) > 0)
+	return b.Kind == other.Kind && (hasTarget || b.Record.GetCall() == other.Record.GetCall()) && lock == otherLock && slices.EqualFunc(b.Awaited, other.Awaited, func(first, second Awaited) bool {
 		return first.Handle == second.Handle && first.IsOutput == second.IsOutput
 	})
 }

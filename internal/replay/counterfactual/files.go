@@ -18,7 +18,7 @@ func convertAnswer(answer edit.Answer) Answer {
 }
 
 func (k *Kernel) findChangedFile(path string) *FileChange {
-	if index := slices.IndexFunc(k.changedFiles, func(change FileChange) bool { return change.Path == path }); index >= 0 && path != "" {
+	if index := slices.IndexFunc(k.changedFiles, func(change FileChange) bool { return change.Path == path && change.Opening == 0 }); index >= 0 && path != "" {
 		k.result.AppliedCount++
 		return new(k.changedFiles[index])
 	}
@@ -44,7 +44,7 @@ func (k *Kernel) serveChangedPath(call *event.Event) (answer Answer, isChanged b
 		if answer = k.serveProcessCall(call); flags&unix.O_TRUNC != 0 && answer.Result >= 0 {
 			k.files[int(answer.Result)].replaced = nil
 		}
-		k.changedFiles = slices.DeleteFunc(k.changedFiles, func(other FileChange) bool { return other.Path == path })
+		k.changedFiles = slices.DeleteFunc(k.changedFiles, func(other FileChange) bool { return other.Path == path && other.Opening == 0 })
 		return answer, true
 	case change.IsAbsent:
 		return newFailure(unix.ENOENT), true

@@ -92,6 +92,11 @@ func (k *Kernel) newOpenFile(description *descriptor.Description) *openFile {
 func (k *Kernel) bindFile(file *openFile, description *descriptor.Description) {
 	*file = openFile{Description: description, calls: k.tail.calls[description.ID], interests: k.tail.interests[description.ID],
 		stream: stream{transfers: k.tail.transfers[description.ID]}, replaced: k.findChangedFile(description.Path)}
+	for _, change := range k.changedFiles {
+		if change.Opening != 0 && change.Opening == description.ID.Access && change.Path == description.Path {
+			file.replaced = &change
+		}
+	}
 }
 
 // newUnrecordedFile returns a description that has no recorded calls.

@@ -43,6 +43,8 @@ type StreamChange struct {
 
 // FileChange is the state of a file until the process opens it for writing.
 type FileChange struct {
+	// Opening, unless it is 0, restricts the change to the description that this access opened, as after the process wrote the file itself.
+	Opening  uint64
 	Path     string
 	Content  []byte
 	IsAbsent bool

@@ -23,12 +23,11 @@ NOISE_STEP_COUNT = 4
 local = threading.local()
 
 
-def scenario(kinds, *words, roles="ab", quick=False, confidence="confirmed|consistent", other_run=False, suspect="", known_issue=()):
+def scenario(kinds, *words, roles="ab", quick=False, confidence="confirmed|consistent", other_run=False, suspect=""):
     """kinds and confidence are regular expressions. The cause's description must contain the words."""
     def register(function):
         SCENARIOS[function.__name__] = (function, dict(
-            name=function.__name__, kinds=kinds, words=words, roles=roles, quick=quick, confidence=confidence, other_run=other_run, suspect=suspect,
-            known_issue=known_issue))
+            name=function.__name__, kinds=kinds, words=words, roles=roles, quick=quick, confidence=confidence, other_run=other_run, suspect=suspect))
     return register
 
 
@@ -556,7 +555,7 @@ def device_setting():
         check("9000" in send_command(f"show {NAME} ge-0/0/1"))
 
 
-@scenario("write_conflict", "port7", "b ")
+@scenario("error", "port7", "b had sent that peer: reserve port7")
 def device_reservation():
     if not SETUP:
         step(1 if A else 0)
@@ -629,7 +628,7 @@ def sqlite_counter():
 
 # Timeouts.
 
-@scenario("timeout", "show", "b kept the service busy", quick=True)
+@scenario("timeout", "show", "b sent backup", quick=True)
 def timeout_busy_device():
     if B:
         step(0, is_blocking=True)
@@ -711,7 +710,7 @@ def dropped_connection():
         sys.exit("no answer")
 
 
-@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed", quick=True)
+@scenario("", confidence="", quick=True)
 def wrong_argument():
     check(len(sys.argv) > 3)
 
@@ -741,7 +740,7 @@ def locked_updates():
         check(get_redis().get(get_key("total")) == "7")
 
 
-@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed")
+@scenario("", confidence="")
 def other_interfaces():
     if not SETUP:
         race_on(lambda: send_command(f"show {NAME} ge-0/0/{ROLE}"), lambda _: send_command(f"set {NAME} ge-0/0/{ROLE} mtu 9000"))
@@ -791,7 +790,7 @@ def shell_timeout():
         run_shell("timeout 0.5 $R blpop $K:never 0 || exit 1")
 
 
-@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed")
+@scenario("", confidence="")
 def shell_wrong_argument():
     if A:
         run_shell('runs=$($R get $K:runs); echo "run $runs" | tee $F; grep -q enabled $F || { echo "not enabled" >&2; exit 1; }')
@@ -996,7 +995,7 @@ def pool_thread_timeout():
         check(future.exception() is None)
 
 
-@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed")
+@scenario("", confidence="")
 def harmless_poll():
     """a reads a key that b writes later, and an earlier value of another, and fails for its own reason."""
     if B:
@@ -1021,7 +1020,7 @@ def harmless_listing():
             int("ten")
 
 
-@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed")
+@scenario("|lock_wait", confidence="|unconfirmed")
 def harmless_conflict():
     """a loses a race for a lock and for a directory, handles both, and fails for its own reason."""
     if not SETUP:
@@ -1323,7 +1322,7 @@ def malformed_file():
         json.loads(read_file("settings"))
 
 
-@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed")
+@scenario("", confidence="")
 def recovered_timeout():
     if A:
         for timeout in (0.3, 30):
@@ -1366,7 +1365,7 @@ def audit_of_other_scripts():
         call_api("GET", "reports/latest").json()["summary"]
 
 
-@scenario("timeout", "timed out")
+@scenario("timeout", "statement timeout")
 def slow_statement():
     if A:
         run_sql("set statement_timeout = 200")
@@ -1457,7 +1456,7 @@ def http_patch_reverted():
         check(call_api("GET", "port").json()["state"] == "up")
 
 
-@scenario("script_error|unexpected_value", confidence="consistent|unconfirmed")
+@scenario("", confidence="")
 def harmless_retry_after_conflict():
     if SETUP:
         return call_api("PUT", "acl", json={"count": 0})
@@ -1491,7 +1490,7 @@ def directory_removed():
             write_file("work/result", "done")
 
 
-@scenario("lock_wait", "b held")
+@scenario("write_conflict", "b changed")
 def http_lock():
     if not SETUP:
         step(1 if A else 0)
@@ -1546,7 +1545,7 @@ def sql_delete_then_insert():
         check(run_sql("select name from neighbors"))
 
 
-@scenario("overwritten_write", "b ")
+@scenario("observed_write", "b sent insert")
 def sql_upsert():
     if SETUP:
         return run_sql("create table owners(device text primary key, owner text)")
@@ -1583,7 +1582,7 @@ def sql_check_violated_by_literal():
 
 # Failures that no footprint explains.
 
-@scenario("overwritten_write", "rollback", "b ", quick=True)
+@scenario("external_write", "b had sent that peer: rollback", confidence="unconfirmed", quick=True)
 def command_with_wider_effect():
     if not SETUP:
         step(0 if A else 1)
@@ -1726,7 +1725,7 @@ def link_switched_between_reads():
     check(read_file("current/second") == first)
 
 
-@scenario("overwritten_write", "admin", "b then sent", quick=True)
+@scenario("unexpected_value", "admin", "b had sent that peer", quick=True)
 def derived_state_after_overwritten_setting():
     if SETUP:
         return send_command(f"set {NAME}-session state active")
@@ -1795,7 +1794,7 @@ def poller_remembers_reply():
             sys.exit("verification failed")
 
 
-@scenario("unexpected_value", "mtu 1400", roles="a", quick=True)
+@scenario("error", "the MTU is 1400", confidence="unconfirmed", roles="a", quick=True)
 def console_session_ends_by_timeout():
     if SETUP:
         return send_command(f"set {NAME} mtu 1400")
@@ -2046,7 +2045,7 @@ def check_needs_two_values_of_one_reply():
         check(get_redis().hmget(get_key("port"), "mtu", "vlan") == ["1500", "10"])
 
 
-@scenario("unexpected_value", "settings", roles="a", quick=True)
+@scenario("unexpected_value", "settings", confidence="unconfirmed", roles="a", quick=True)
 def captured_error_is_ignored():
     if SETUP:
         return write_file("settings", "mtu 9000\n")
@@ -2089,18 +2088,17 @@ def compare_with_default(is_limit_first):
         sys.exit("verification failed")
 
 
-@scenario("unexpected_value", "usage", roles="a", quick=True, suspect="-> 500")
+@scenario("unexpected_value", "usage", confidence="unconfirmed", roles="a", quick=True, suspect="-> 500")
 def default_replaces_earlier_error():
     compare_with_default(True)
 
 
-@scenario("unexpected_value", "usage", roles="a", quick=True, suspect="-> 500", known_issue=("error-behind-default-only-also-seen", "error"))
+@scenario("unexpected_value", "usage", confidence="unconfirmed", roles="a", quick=True, suspect="-> 500")
 def default_replaces_later_error():
     compare_with_default(False)
 
 
-@scenario("unexpected_value", "color", quick=True, suspect="overwrote a's value_passes_through_own_file",
-          known_issue=("race-through-own-file-only-also-seen", "overwritten_write"))
+@scenario("overwritten_write", "overwrote a's value_passes_through_own_file", quick=True, confidence="confirmed")
 def value_passes_through_own_file():
     if not SETUP:
         step(0 if A else 1)

@@ -81,9 +81,14 @@ func classifyServerCommand(name []byte, arguments [][]byte) protocol.Action {
 		return protocol.ActionLogin
 	case "QUIT":
 		return protocol.ActionLogout
-	case "WATCH", "UNWATCH", "RESET", "SELECT", "READONLY", "READWRITE", "CLIENT", "PING", "ECHO", "ASKING", "WAIT", "WAITAOF", "COMMAND":
+	case "CLIENT":
+		if len(arguments) > 1 && (bytes.EqualFold(arguments[1], []byte("PAUSE")) || bytes.EqualFold(arguments[1], []byte("UNPAUSE"))) {
+			return protocol.ActionDefine
+		}
 		return protocol.ActionSession
-	case "INFO", "ROLE", "PUBSUB", "TIME", "LASTSAVE", "SLOWLOG", "LATENCY":
+	case "WATCH", "UNWATCH", "RESET", "SELECT", "READONLY", "READWRITE", "PING", "ECHO", "ASKING", "COMMAND":
+		return protocol.ActionSession
+	case "WAIT", "WAITAOF", "INFO", "ROLE", "PUBSUB", "TIME", "LASTSAVE", "SLOWLOG", "LATENCY":
 		return protocol.ActionStatus
 	case "CONFIG", "ACL", "SCRIPT", "FUNCTION", "CLUSTER", "SENTINEL":
 		var buffer nameBuffer

@@ -75,6 +75,12 @@ func (f Format) editRows(reply []byte, edit func(*protocol.ReplyTable) [][][]byt
 	return nil
 }
 
+// IsEmpty reports whether a reply has neither a row nor an element.
+func (f Format) IsEmpty(reply []byte) bool {
+	parsed := f.codec.ParseTable(reply)
+	return parsed != nil && !slices.ContainsFunc(parsed.Rows, func(row [][]byte) bool { return len(row) != 1 || row[0] != nil })
+}
+
 // Replacement is a change of one occurrence of a value.
 type Replacement struct {
 	// Context is the text that precedes it. For a cell, that is the previous element of a list or the other cells of a row.
