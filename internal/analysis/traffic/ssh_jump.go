@@ -181,7 +181,8 @@ func (d *Decoder) queueNestedMessage(parent *Connection, message *ssh.Message) b
 	}
 	socket := state.tunnels[channel]
 	if socket != nil {
-		d.nestedMessages = append(d.nestedMessages, nestedMessage{socket, chunk{slices.Clone(message.Content), message.Tag, message.IsSent}})
+		copied := chunk{slices.Clone(message.Content), message.Tag, message.IsSent}
+		d.nestedMessages = append(d.nestedMessages, nestedMessage{socket, copied})
 	}
 	return socket != nil
 }

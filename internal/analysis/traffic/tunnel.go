@@ -33,7 +33,9 @@ func (r *Resolver) resolveTunnel(script *event.Script, name string) *Channel {
 	channel := Channel{Name: name}
 	target, relay, _ := strings.Cut(name, "@")
 	address, _ := netip.ParseAddrPort(target)
-	index := slices.IndexFunc(r.services, func(service Service) bool { return service.matchAddress(script, descriptor.Address{IP: address}) })
+	index := slices.IndexFunc(r.services, func(service Service) bool {
+		return service.matchAddress(script, descriptor.Address{IP: address})
+	})
 	if index >= 0 && address.IsValid() && !address.Addr().IsLoopback() {
 		if r.services[index].Name != "" {
 			return r.ResolveEndpoint(script, Endpoint{Address: descriptor.Address{IP: address}})

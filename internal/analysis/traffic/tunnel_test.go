@@ -22,8 +22,9 @@ func TestRequestsThroughAProxyBelongToTheirTarget(t *testing.T) {
 		"other protocol": {[]string{"CONNECT edge-1", "connected"}, []string{storeAddress + " CONNECT edge-1 -> connected"}},
 		"SOCKS with a name": {[]string{"\x05\x01\x00", "\x05\x00", "\x05\x01\x00\x03\x0adb.example\x18\xeb", socksSuccess, command, reply},
 			[]string{tunneled}},
-		"SOCKS with a login": {[]string{"\x05\x01\x02", "\x05\x02", "\x01\x01a\x01b", "\x01\x00", "\x05\x01\x00\x01\xc0\x00\x02\x07\x18\xeb",
-			socksSuccess, command, reply}, []string{"192.0.2.7:6379@" + storeAddress + " GET vlan -> nil"}},
+		"SOCKS with a login": {[]string{"\x05\x01\x02", "\x05\x02", "\x01\x01a\x01b", "\x01\x00",
+			"\x05\x01\x00\x01\xc0\x00\x02\x07\x18\xeb", socksSuccess, command, reply},
+			[]string{"192.0.2.7:6379@" + storeAddress + " GET vlan -> nil"}},
 	} {
 		log := eventtest.NewLog()
 		client := addClient(log, "client")

@@ -20,6 +20,8 @@ import (
 // unknownWrite is the state of a write with an unknown outcome.
 type unknownWrite struct {
 	ending decode.Ending
+	// changes are the first operations for which isStoredChange holds.
+	changes []protocol.Operation
 	// previous is the unknown write before it in the same pipeline, or nil.
 	previous *unknownWrite
 	// The write is withheld if there are readers, and the scratch service answers all of them as recorded without it.
@@ -145,7 +147,8 @@ func (w *unknownWrite) decideWithholding(isAnsweredWithout func(reader *effect) 
 	case w.isContradicted, w.previous != nil && w.previous.isWithheld:
 		w.isWithheld = true
 	default:
-		w.isWithheld = len(w.readers) > 0 && !slices.ContainsFunc(w.readers, func(reader *effect) bool { return !isAnsweredWithout(reader) })
+		w.isWithheld = len(w.readers) > 0 &&
+			!slices.ContainsFunc(w.readers, func(reader *effect) bool { return !isAnsweredWithout(reader) })
 	}
 }
 

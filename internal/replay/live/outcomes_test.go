@@ -180,8 +180,9 @@ func TestUnknownConsoleCommandFollowsLaterOutput(t *testing.T) {
 		prompts map[string]string // by the preceding line; "" has the greeting
 	}
 	const show = "show running-config"
-	device := console{[]string{"configure terminal", "interface GigabitEthernet0/1"}, "mtu 9000", map[string]string{"": "core#", show: "core#",
-		"configure terminal": "core(config)#", "interface GigabitEthernet0/1": "core(config-if)#", "mtu 9000": "core(config-if)#"}}
+	device := console{[]string{"configure terminal", "interface GigabitEthernet0/1"}, "mtu 9000", map[string]string{
+		"": "core#", show: "core#", "configure terminal": "core(config)#",
+		"interface GigabitEthernet0/1": "core(config-if)#", "mtu 9000": "core(config-if)#"}}
 	undecoded := console{write: "set mtu 9000", prompts: map[string]string{"": "ready\n", show: "ok\n", "set mtu 9000": "ok\n"}}
 	relative := console{[]string{show}, "add 9000", map[string]string{"": "ready\n", show: "ok\n", "add 9000": "ok\n"}}
 	for name, test := range map[string]struct {

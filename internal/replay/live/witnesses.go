@@ -16,6 +16,9 @@ import (
 // maxWitnessCount bounds the requests of one witnessGroup that are examined on each side of a write.
 const maxWitnessCount = 1024
 
+// maxChangeCount bounds the operations of a write that are compared with each witness.
+const maxChangeCount = 256
+
 // witnessGroup names the requests to one scratch service that use a key, a wide footprint, a namespace or anything.
 type witnessGroup struct {
 	scratch netip.AddrPort
@@ -130,6 +133,11 @@ func (x witnessIndex) examineWrite(write *effect) {
 	if write.hasUnknownEffects && unknown.ending == decode.EndingNone { // in an undecoded protocol, no reply may be due
 		return
 	}
+	for _, operation := range write.statement.footprints {
+		if isStoredChange(operation) && len(unknown.changes) < maxChangeCount {
+			unknown.changes = append(unknown.changes, operation)
+		}
+	}
 	earlier, later, isComplete := x.listWitnesses(write)
 	var readers []*effect
 	var hasEvidence [evidencePresent + 1]bool
@@ -167,9 +175,9 @@ func isNoRead(witness *effect) bool { return !witness.isReadOnly }
 
 // mayBeShownAfter reports whether one of witnesses finds the state that write leaves, although no earlier one has left it.
 func mayBeShownAfter(write *effect, witnesses []*effect) bool {
-	for _, change := range write.statement.footprints {
+	for _, change := range write.unknown.changes {
 		left := newRegisterAccess(write, &change).left
-		if !isStoredChange(change) || !isDetermined(left) {
+		if !isDetermined(left) {
 			continue
 		}
 		isExplained := false
@@ -190,11 +198,9 @@ func mayBeShownAfter(write *effect, witnesses []*effect) bool {
 // findEvidence takes the witnesses that precede write.
 func findEvidence(write, witness *effect, earlier []*effect) evidence {
 	found, isRelated := evidenceNone, write.hasUnknownEffects
-	for _, change := range write.statement.footprints {
-		if isStoredChange(change) {
-			ofChange := findValueEvidence(write, &change, witness, earlier)
-			found, isRelated = max(found, ofChange), isRelated || ofChange == evidencePossible
-		}
+	for _, change := range write.unknown.changes {
+		ofChange := findValueEvidence(write, &change, witness, earlier)
+		found, isRelated = max(found, ofChange), isRelated || ofChange == evidencePossible
 	}
 	isRead, _ := classifyWitness(write, witness)
 	isCurrent := witness.SendTime.After(write.SendTime) && !witness.mayBeStale && len(witness.statement.snapshotReads) == 0
@@ -228,7 +234,8 @@ func findValueEvidence(write *effect, change *protocol.Operation, witness *effec
 		}
 	}
 	left, found, previous := newRegisterAccess(write, change).left, accesses[0].found, findLastState(earlier, change)
-	createsKey := !change.IsUncertain && change.Kind != protocol.KindDelete && change.Kind != protocol.KindPop && change.Kind != protocol.KindExpire
+	createsKey := !change.IsUncertain &&
+		change.Kind != protocol.KindDelete && change.Kind != protocol.KindPop && change.Kind != protocol.KindExpire
 	// A server may spell a value differently, so another value alone decides only where no probe can.
 	isOtherValue := isDetermined(left) && isDetermined(found) && (isSameState(found, previous) || !write.canProbe())
 	switch {
@@ -236,7 +243,8 @@ func findValueEvidence(write *effect, change *protocol.Operation, witness *effec
 		return evidenceNone
 	case isSameState(found, left):
 		return evidencePresent
-	case isOtherValue, createsKey && found.State == protocol.StateAbsent, left.State == protocol.StateAbsent && found.State > protocol.StateAbsent:
+	case isOtherValue, createsKey && found.State == protocol.StateAbsent,
+		left.State == protocol.StateAbsent && found.State > protocol.StateAbsent:
 		return evidenceAbsent
 	case change.Kind == protocol.KindPush:
 		return findLengthEvidence(change, witness, earlier)

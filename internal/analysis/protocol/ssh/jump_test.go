@@ -110,8 +110,8 @@ func TestSessionsThroughAJumpHostAreDecrypted(t *testing.T) {
 				}
 			}
 			for _, number := range []int{1, 2} {
-				expected = append(expected, fmt.Sprintf("edge.invalid:22@%s show running-config interface Gi0/%d -> interface GigabitEthernet0/%[2]d",
-					test.relay, number))
+				const format = "edge.invalid:22@%s show running-config interface Gi0/%d -> interface GigabitEthernet0/%[2]d"
+				expected = append(expected, fmt.Sprintf(format, test.relay, number))
 			}
 			if !slices.Equal(actual, expected) {
 				t.Errorf("decoded %q, expected %q", actual, expected)
