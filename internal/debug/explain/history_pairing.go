@@ -17,7 +17,8 @@ var pairingNotes = map[string]string{
 	protocol.PairingLate.String():       "the output echoes an earlier request, and is not known to answer this one",
 }
 
-const pairingCaveat = "Where the protocol is not decoded, a row shows what arrived before the next send. Whether that answers the request is unknown.\n"
+const pairingCaveat = "Where the protocol is not decoded, a row shows what arrived before the next send. " +
+	"Whether that answers the request is unknown.\n"
 
 // pairingCollector keeps the protocol.Pairing of the requests to undecoded peers. It is safe for concurrent use.
 type pairingCollector struct {

@@ -303,7 +303,9 @@ func isRacePossible(first, second *operation) bool {
 	}
 	isAtomic := func(own *operation) bool { return own.isCumulative() && !own.IsUncertain }
 	areAtomic := isAtomic(first) && (isAtomic(second) || second.isImplicitRead())
-	return !isLockUse(first) && !isLockUse(second) && !areAtomic && !first.isImplicitRead() && !second.isBookkeeping()
+	// The lock of a changed row covers its statement's read of it, but not the rows of a subquery.
+	isCovered := first.isImplicitRead() && (!first.IsWide() || !first.isSQL() || !first.action.HasAny(protocol.ActionQuery))
+	return !isLockUse(first) && !isLockUse(second) && !areAtomic && !isCovered && !second.isBookkeeping()
 }
 
 // getCommonKey returns the whole key if both requests have an operation on it, and otherwise the footprint of the later operation.

@@ -16,7 +16,8 @@ func addSQLExchange(client *eventtest.Process, exchange string, status byte) {
 	text, tag, _ := strings.Cut(exchange, " => ")
 	reply := inspecttest.RequireValue((&pgproto3.CommandComplete{CommandTag: []byte(tag)}).Encode(nil))
 	client.SendPayload(inspecttest.StoreDescriptor, string(inspecttest.RequireValue((&pgproto3.Query{String: text}).Encode(nil))))
-	client.ReceivePayload(inspecttest.StoreDescriptor, string(inspecttest.RequireValue((&pgproto3.ReadyForQuery{TxStatus: status}).Encode(reply))))
+	reply = inspecttest.RequireValue((&pgproto3.ReadyForQuery{TxStatus: status}).Encode(reply))
+	client.ReceivePayload(inspecttest.StoreDescriptor, string(reply))
 }
 
 // requireRace runs each of steps for the scripts ana and ben in turn. hasRace says whether a race is expected.
@@ -70,6 +71,14 @@ func TestRacesIncludeAggregatesAndPredicateReads(t *testing.T) {
 			})
 		}
 	}
+	t.Run("condition inside the write", func(t *testing.T) {
+		const insert = "INSERT INTO shifts (name) SELECT 'NAME' WHERE (SELECT count(*) FROM shifts) < 2 => INSERT 0 1"
+		const update = "UPDATE shifts SET duty = 'off' WHERE name = 'NAME' AND " +
+			"(SELECT count(*) FROM shifts WHERE duty = 'on') > 1 => UPDATE 1"
+		for _, write := range []string{insert, update} {
+			requireRace(t, true, connectDatabase, newStep("BEGIN => BEGIN", 'T'), newStep(write, 'T'), newStep("COMMIT => COMMIT", 'I'))
+		}
+	})
 }
 
 func TestRacesIncludeCountsAndListingsOfCollections(t *testing.T) {
