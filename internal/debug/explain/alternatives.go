@@ -410,7 +410,7 @@ func (g *conflictGraph) answerRequest(peerAddress string, sent []byte) []byte {
 	if recorded := g.findReply(known.channelID, sent); recorded != nil {
 		return recorded
 	}
-	if protocolName := known.protocolName; !known.isOpaque || protocolName != "opaque" {
+	if protocolName := known.protocolName; !known.isOpaque || !known.traits.HasAny(protocol.TraitUndecoded) {
 		return reply.FindFormat(protocolName).NewSuccess(sent, nil)
 	}
 	return g.findSimilarReply(&request{channelID: known.channelID, sent: sent})

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/model/event"
 	"reprise/internal/replay/counterfactual/reply"
 )
@@ -21,7 +22,7 @@ func (e *Explainer) findProtocolName(subject *request) string {
 	})
 	name, isHidden := e.protocolNames[subject.channelID]
 	if !isHidden && bytes.HasPrefix(subject.received, []byte("HTTP/")) { // a recorded server
-		return "http"
+		return decode.DetectProtocol(subject.sent).Name
 	}
 	return name
 }
