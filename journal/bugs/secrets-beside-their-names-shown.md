@@ -8,3 +8,5 @@ so `field_secrets.go` scans for the fields of each record. A value is also learn
 `"pass"` was first added as a plain name, and masked the labels of test results. It now needs a digit or a symbol in its value.
 
 Tests: `field_secrets_test.go`, and `TestContextOfASecretMayBeInTheEarlierPayload`.
+
+The first version had the hints `pass`, `pwd` and `psk`. The search fell from 456 to 111 MB/s on random bytes, and from 484 to 0.5 MB/s on lines with "passed". Short hints now include the delimiter after them.

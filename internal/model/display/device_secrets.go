@@ -29,9 +29,9 @@ func listDevicePatterns() []secretPattern {
 		{"password|passwd|secret", `\b(?:username|local-user|enable|neighbor|peer|ppp|isis|vtp|ftp|wlan|(?:tacacs|radius|tacplus)(?:-server)?)[ \t]+` +
 			words + `(?:password|secret)` + value},
 		{"password|passwd|secret|passphrase", `(?m)` + statementStart + `set[ \t]+` + words + `(?:password|passwd|secret|passphrase)` + value},
-		{"password|passphrase|psk|secret| key |\tkey ", `(?m)` + statementStart + `(?:password|passphrase|psk|secret|key)` + value + statementEnd},
+		{"password|passphrase|psk |psk\t|secret| key |\tkey ", `(?m)` + statementStart + `(?:password|passphrase|psk|secret|key)` + value + statementEnd},
 		// In any other statement, a digit between letters or symbols tells a secret from the next word of a sentence.
-		{"password|passwd|passphrase|psk", `\b(?:password|passwd|passphrase|psk)[ \t]+` + encoding + `(` + mixedWord + `)`},
+		{"password|passwd|passphrase|psk |psk\t", `\b(?:password|passwd|passphrase|psk)[ \t]+` + encoding + `(` + mixedWord + `)`},
 		{"authentication ", `\b(?:(?:standby|vrrp|glbp|hsrp)(?:[ \t]+\d+)?|nhrp)[ \t]+authentication` + value},
 		{"authentication md5 |authentication sha|authentication ipsec ", `\bauthentication[ \t]+(?:ipsec spi \d+[ \t]+)?(?:md5|sha\d*)` + value},
 		// SNMP users, trap receivers and communities.

@@ -15,9 +15,23 @@ const secretName = `(?:(?:pass(?:[_-]?(?:word|phrase|code)|wd)|secret|community)
 	`pgpass|sshpass|[_-](?:pass|pwd|auth)|(?-i:[a-z](?:Pass|Pwd))|psk|token|secret[_-]id|credentials?|(?:tacacs|radius)[_-]key|[_-]key-data|` +
 	`(?:api|access|priv(?:ate)?|secret|auth|shared|encryption|signing)[_-]?key)`
 
-// secretNameHints are the hints of a pattern that has secretName.
-const secretNameHints = "pass|pwd|psk|_auth|-auth|secret|token|community|credential|" +
-	"_key|-key|apikey|accesskey|privkey|privatekey|authkey|sharedkey|encryptionkey|signingkey"
+// getSecretNameHints returns the hints of a pattern that has secretName.
+func getSecretNameHints() string {
+	return "password|passwd|passphrase|passcode|pass_|pass-|_pass|-pass|_auth|-auth|secret|token|community|credential|" +
+		"_key|-key|apikey|accesskey|privkey|privatekey|authkey|sharedkey|encryptionkey|signingkey|" + getWordEndHints("pass", "pwd", "psk")
+}
+
+// getWordEndHints returns each word with each delimiter that can follow a name. As a hint by itself,
+// "pass" would match every "passed", and a word of three letters occurs once in 2 MB of random bytes.
+func getWordEndHints(words ...string) string {
+	var hints []string
+	for _, word := range words {
+		for _, delimiter := range "=:\"'\\ \t\r<>]}%" {
+			hints = append(hints, word+string(delimiter))
+		}
+	}
+	return strings.Join(hints, "|")
+}
 
 // secretPattern is a regular expression in which every capture group is a secret.
 type secretPattern struct {
@@ -31,6 +45,7 @@ func listSecretPatterns() []secretPattern {
 	const bulk = `\$\d+\r\n`
 	const value = `(?:"((?:[^"\\\r\n]|\\.)*)"|'([^'\r\n]*)'|([^\s"'&,;}\x00]+))`
 	const literal = `[bru]{0,2}(?:(?:"""|")((?:[^"\\\r\n]|\\.)*)"|(?:'''|')([^'\r\n]*)')`
+	secretNameHints := getSecretNameHints()
 	return append(listDevicePatterns(), []secretPattern{
 		// Redis: AUTH with and without a user, HELLO ... AUTH, and a secret key, field or setting.
 		{"auth\r", `\*2\r\n\$4\r\nAUTH\r\n` + bulk + `([^\r]*)`},
@@ -49,8 +64,8 @@ func listSecretPatterns() []secretPattern {
 		// Assignments in JSON, YAML, query strings, headers and environments, and options.
 		{secretNameHints, secretName + `(?:\\?["']?[ \t]*(?:=>|[:=])|\]=|%5D=)[ \t]*(?:\\"([^\r\n]*?)\\"|` + value + `)`},
 		// Names that are secret only in some forms: PWD is a directory, and "pass" may label a count or a word of a result.
-		{"pass|pwd", `(?-i:["']pwd["'])[ \t]*(?:=>|:)[ \t]*` + literal + `|[?&](?:pass|pwd)=` + value},
-		{"pass", `["']pass["'][ \t]*(?:=>|:)[ \t]*["']([a-z ]*[^a-z "'\r\n][^"'\r\n]*)["']`},
+		{`pwd"|pwd'|pwd=|pass=`, `(?-i:["']pwd["'])[ \t]*(?:=>|:)[ \t]*` + literal + `|[?&](?:pass|pwd)=` + value},
+		{`pass"|pass'`, `["']pass["'][ \t]*(?:=>|:)[ \t]*["']([a-z ]*[^a-z "'\r\n][^"'\r\n]*)["']`},
 		// A field of a multipart form, and an element that an attribute names.
 		{"form-data", `form-data;[ \t]*name="?[^\s";]*` + secretName + `\]?"?(?:;[^\r\n]*)?\r?\n(?:[^\r\n]+\r?\n)*\r?\n((?s:.*?))(?:\r?\n--|\z)`},
 		{secretNameHints, ` (?:name|key|id)=["'][^\s"']*` + secretName + `["'](?:[^<>]*[^<>/])?>([^<\s][^<]*)</`},
@@ -224,7 +239,7 @@ var getSecretNamePattern = sync.OnceValue(func() *regexp.Regexp {
 
 // IsSecretName reports whether a variable, option or key with this name holds a secret.
 func IsSecretName(name string) bool {
-	_, patterns := getSecretMatcher().findHint(viewBytes(name), 0)
+	_, patterns := getSecretMatcher().findHint([]byte(name+"="), 0)
 	return patterns != 0 && getSecretNamePattern().MatchString(name)
 }
 
