@@ -171,9 +171,46 @@ func TestCycleKeepsTheEdgeThatRecordedTimesGive(t *testing.T) {
 	p.addStatement("first", 0, "UPDATE jobs SET v = 5 WHERE id = 1", "")
 	q.addStatement("second", 20, "UPDATE ports SET v = 5 WHERE id = 1", "")
 	trueEdge, processes := s.findEdge(t, "first", "second"), s.ListProcesses()
-	trueEdge.To.Number++ // the receive of its reply
-	s.config.Edges = []infer.EdgeConfig{{Run: testRun, From: trueEdge.To.Format(processes), To: trueEdge.From.Format(processes)}}
-	if edge := s.findEdge(t, "first", "second"); edge.IsRejected || edge.Confidence != infer.Guess {
-		t.Errorf("the edge is %+v, expected a guess that is not rejected", edge)
+	secondReply := causal.AccessID{Process: trueEdge.To.Process, Number: trueEdge.To.Number + 1}
+	for _, source := range []causal.AccessID{trueEdge.To, secondReply} {
+		s.config.Edges = []infer.EdgeConfig{{Run: testRun, From: source.Format(processes), To: trueEdge.From.Format(processes)}}
+		if edge := s.findEdge(t, "first", "second"); edge.IsRejected || edge.Confidence != infer.Guess ||
+			edge.GatePhase != causal.PhaseEntry {
+			t.Errorf("the edge is %+v, expected a guess that holds the entry of its send", edge)
+		}
 	}
+}
+
+// The deliveries belong to one request, which is decoded only when the subscriber ends.
+func TestLongRunKeepsTheOrderOfUndecodedMessages(t *testing.T) {
+	const messageCount = 40
+	s := newScenario()
+	publisher, subscriber := s.addClient("publisher", "10.0.0.1", brokerHost+":7000"),
+		s.addClient("subscriber", "10.0.0.1", brokerHost+":7001")
+	subscriber.addHandshake(0, storeSocket, "SUB", "PUB")
+	for number := 1; number <= messageCount; number++ {
+		publisher.addSend("", 50*number, storeSocket, "\xff\xfe")
+		subscriber.addReceive("", 50*number+5, storeSocket, "\xff\xfe")
+	}
+	periods := causal.PeriodOptions{Step: 200 * time.Millisecond, Margin: 100 * time.Millisecond, MinEventCount: 1, MinRunEventCount: 1}
+	deliveryCount := 0
+	for _, edge := range listEdges(t, openIndexWithOptions(t, s.Log, causal.Options{Periods: periods})) {
+		if edge.Rule == infer.RuleSendDelivery && edge.GateAccess == edge.To.Number {
+			deliveryCount++
+		}
+	}
+	if deliveryCount != messageCount {
+		t.Errorf("%d deliveries wait for their sends, expected %d", deliveryCount, messageCount)
+	}
+}
+
+func TestLogoutsAreNotOrdered(t *testing.T) {
+	s := newScenario()
+	for index, name := range []string{"p", "q"} {
+		session := s.addSQLClient(name)
+		session.duration = 100
+		session.addStatement("", 200*index, "SELECT v FROM ports WHERE id = 1", "0")
+		session.addSend("", 200*index+150, storeSocket, encodePostgresMessage("X", ""))
+	}
+	s.requireEdges(t)
 }

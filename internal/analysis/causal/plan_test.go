@@ -216,6 +216,9 @@ func (c *checker) checkRejections() (rejectedCount int) {
 				c.t.Fatalf("%+v is not the weakest edge of a closed cycle", edge)
 			}
 			members[position].GateAccess = 0
+			if member.IsTimeOrdered && member.ToRequest.Number != 0 { // the recorded times order its sends too
+				members[position].GateAccess, members[position].GatePhase = member.To.Number, causal.PhaseEntry
+			}
 		}
 		if from, _ := getEnds(&edge); !edge.IsInferred() || !c.newGraph(members).findReachable(from)[from] {
 			c.t.Fatalf("the cycle of %+v does not exist", edge)

@@ -113,3 +113,21 @@ func TestOvertakenRequestIsGatedAtItsReply(t *testing.T) {
 		t.Errorf("the gate is the %s of access %d, expected the Exit of the reply", edge.GatePhase, edge.GateAccess)
 	}
 }
+
+// An unrecorded client changes the row, and one of its values equals a number at another component.
+func TestEqualNumbersDoNotLinkComponents(t *testing.T) {
+	for command, reply := range map[string]string{"INCR counter": ":2802\r\n", "SET limit 2802": okReply} {
+		s := newScenario()
+		p, q := s.addClient("p", "10.0.0.1", storeAddress), s.addSQLClient("q")
+		p.addCommand("number", 10, 15, command, reply)
+		p.addCommand("unrelated", 30, 35, "SET other x", okReply)
+		for index, value := range []string{"2801", "2802", "2803", "2804"} {
+			q.addStatement(value, 20*index, "SELECT v FROM ports WHERE id = 1", value)
+		}
+		if reply == okReply {
+			s.requireEdges(t, "number -> 2802 two_hops guess")
+		} else {
+			s.requireEdges(t)
+		}
+	}
+}

@@ -21,6 +21,7 @@ const (
 	flagExpires                         // the component may delete the key by itself
 	flagMayBeStale                      // the read may come from a replica
 	flagToken                           // the value is long enough to be followed to another component
+	flagShortNumber                     // the value is a number that counters and identifiers equal by chance
 	flagOpaque                          // no decoder understood the request
 	flagWide                            // the footprint may cover several keys
 	flagDescendants                     // the footprint does not overlap itself

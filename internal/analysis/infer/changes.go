@@ -137,7 +137,7 @@ func (o *Orderer) classifyChanges(assumesLag bool) (found review) {
 			if observer.Observed.isContent() {
 				found.changes = append(found.changes, &change{
 					Interval: Interval{earlier.Start, observer.End}, value: observer.Observed, address: address,
-					isToken: observer.hasFlag(flagToken),
+					isToken: observer.hasFlag(flagToken) && !observer.hasFlag(flagShortNumber),
 				})
 			}
 			if uses.first == nil {

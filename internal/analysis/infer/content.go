@@ -2,6 +2,7 @@ package infer
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -84,6 +85,7 @@ func (o *Operation) setAttributes(request *protocol.Request, source *protocol.Op
 	o.setFlag(flagExpires, source.Expires || source.MayInheritExpiry || source.Kind == protocol.KindExpire)
 	o.setFlag(flagMayBeStale, source.MayBeStale || hasEarlierCause)
 	o.setFlag(flagToken, len(source.Value.Bytes) >= minTokenSize)
+	o.setFlag(flagShortNumber, isShortNumber(source.Value.Bytes))
 	o.setTrait(traitDecrement, source.Delta < 0)
 	o.setTrait(traitOnlyStrings, source.ReadsOnlyStrings)
 	o.setTrait(traitUncacheable, source.IsUncacheable)
@@ -93,6 +95,11 @@ func (o *Operation) setAttributes(request *protocol.Request, source *protocol.Op
 	if source.Kind == protocol.KindRead {
 		o.appendedSize = uint16(min(source.Age/time.Second, math.MaxUint16))
 	}
+}
+
+func isShortNumber(value []byte) bool {
+	const maxDigitCount = 7
+	return len(value) <= maxDigitCount && !slices.ContainsFunc(value, func(character byte) bool { return character < '0' || character > '9' })
 }
 
 // markWide removes what only the operation on one key can show.

@@ -26,7 +26,7 @@ func (s *Survey) PrepareChanges() bool {
 
 // MatchWrite takes a mutation, an opaque request or a token that was sent, after PrepareChanges.
 func (s *Survey) MatchWrite(write *Operation) {
-	if !write.IsMutation() {
+	if !write.sendsValue() {
 		return
 	}
 	feeder := s.context.getAddress(write)
@@ -45,7 +45,7 @@ func (s *Survey) MatchWrite(write *Operation) {
 }
 
 // ListFedComponents returns, for each feeder, the components that it feeds. One long value is evidence enough.
-// Short ones match by chance, so they must explain most changes of the component.
+// Short ones and numbers match by chance, so they must explain most changes of the component.
 func (s *Survey) ListFedComponents() map[uint64][]uint64 {
 	changeCounts, explainedCounts, hasToken := map[uint64]int{}, map[[2]uint64]int{}, map[[2]uint64]bool{}
 	for changes := range maps.Values(s.changes) {

@@ -304,7 +304,7 @@ func (o *Orderer) analyzeRegion(regionIndex int) {
 		}
 	}
 	for index := 0; o.EmitToken != nil && index < len(o.operations); index++ {
-		if operation := &o.operations[index]; operation.IsMutation() && operation.Kind != protocol.KindPop {
+		if operation := &o.operations[index]; operation.sendsValue() {
 			o.emitValueToken(operation, operation.Installed, true)
 		}
 	}

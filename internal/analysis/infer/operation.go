@@ -105,6 +105,11 @@ func (o *Operation) isSubscription() bool {
 // changesValue reports whether the operation may replace a value that reads observe.
 func (o *Operation) changesValue() bool { return o.IsMutation() && !o.isSubscription() }
 
+// sendsValue reports whether the script supplied Installed. The component computes the result of a counter or a pop.
+func (o *Operation) sendsValue() bool {
+	return o.IsMutation() && o.Kind != protocol.KindPop && o.Kind != protocol.KindCounter
+}
+
 // getState returns the state of the key just after the operation.
 func (o *Operation) getState() Digest {
 	switch {

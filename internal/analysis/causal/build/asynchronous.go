@@ -89,7 +89,8 @@ func (s *scanner) addOpaqueTransfers(request *traffic.Request, sent, received []
 func (s *scanner) addDecodedTransfers(request *traffic.Request) {
 	isAnswered := request.Reply.IsPresent()
 	if isAnswered && request.Reply.Last.Time-request.Send.Last.Time < infer.MinBusyDuration ||
-		request.IsNotification || !request.Send.IsPresent() || request.Connection.Channel.IsFile {
+		request.IsNotification || !request.Send.IsPresent() || request.Connection.Channel.IsFile ||
+		request.Action.HasAny(protocol.ActionLogout) { // a logout needs no reply
 		return
 	}
 	s.selectConnection(request.Connection)

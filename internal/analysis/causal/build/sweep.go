@@ -261,7 +261,11 @@ func (s *sweep) executeWait(cursor *processCursor, current *step) bool {
 
 // gateEntry holds an Entry until the start of an inferred edge is entered, if that makes no cycle.
 func (s *sweep) gateEntry(cursor *processCursor, current *step, awaited *dependency) bool {
-	result := s.awaitEntry(awaited, strengthEntryGate)
+	gateStrength := strengthEntryGate
+	if current.hasFlag(stepTimeOrdered) { // the recording itself had the two sends in this order, so another wait is the wrong one
+		gateStrength = awaited.strength
+	}
+	result := s.awaitEntry(awaited, gateStrength)
 	// An effect inherits the edge from its Entry if the start is complete.
 	isInherited := result == waitSatisfied && !current.hasFlag(stepConfigured) && s.cursors[awaited.source.process].isComplete(awaited.source.key)
 	if result == waitSatisfied {
