@@ -46,7 +46,7 @@
 #define CALL_SEMAPHORE_POST 0x20c
 #define CALL_SEMAPHORE_VALUE 0x20d
 #define CALL_ZERO_MEMORY 0x20e
-#define ALL_FEATURES 0xfffff
+#define ALL_FEATURES 0x1fffff
 #define FEATURE_INSTRUCTIONS 0x1
 #define FEATURE_BUNDLED_LIBRARIES 0x2
 #define FEATURE_MAPPED_CHANGES 0x8
@@ -95,6 +95,11 @@
 #define REQUEST_SCAN 0x0
 #define REQUEST_SCAN_WITH_PIPE 0x1
 #define REQUEST_KEEP_MAPPED 0x2
+#define FEATURE_FILE_RANGES 0x100000
+#define ROLE_FILE_RANGE 0x1f
+#define REQUEST_KEEP_SOURCE 0x3
+#define CHECKSUM_SEED 0x243f6a8885a308d3
+#define CHECKSUM_MULTIPLIER 0x9e3779b97f4a7c15
 #define ROLE_UNHOOKED 0x17
 #define FEATURE_HOOK_STUBS 0x800
 #define FEATURE_DESCRIPTOR_STATES 0x1000
@@ -250,6 +255,11 @@
 #define RELAY_TIMEOUT 0x77359400
 #define UNMOUNT_RETRY_COUNT 0x19
 #define UNMOUNT_RETRY_INTERVAL 0x989680
+#define MIN_LARGE_FILE_SIZE 0x100000
+#define MIN_FILE_RANGE_SIZE 0x200
+#define FITTING_FILE_RING_PERCENT 0x4b
+#define OVERSIZED_FILE_RING_PERCENT 0xa
+#define SENT_SOURCE_COUNT 0x8
 #define PROBED_WORD_COUNT 0x10
 #define PROBED_PAGES_PER_POINTER 0x11
 #define PROBED_WORD_DIVISOR 0x5
@@ -472,6 +482,14 @@ struct record_header {
 };
 _Static_assert(sizeof(struct record_header) == 32, "layout differs from Go");
 
+struct file_range {
+  uint64_t device;
+  uint64_t inode;
+  int64_t offset;
+  uint64_t checksum;
+};
+_Static_assert(sizeof(struct file_range) == 32, "layout differs from Go");
+
 struct control {
   uint32_t command_head;
   uint32_t command_base;
@@ -677,11 +695,12 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
 #define DESCRIPTOR_LOCAL 8
 #define DESCRIPTOR_REMOTE 16
 #define DESCRIPTOR_SOCKET 32
-#define DESCRIPTOR_SQLITE 64
-#define DESCRIPTOR_RECEIVED 128
-#define DESCRIPTOR_CHANGED 256
-#define DESCRIPTOR_ACCEPTED 512
-#define DESCRIPTOR_USED 1024
+#define DESCRIPTOR_LARGE 64
+#define DESCRIPTOR_SQLITE 128
+#define DESCRIPTOR_RECEIVED 256
+#define DESCRIPTOR_CHANGED 512
+#define DESCRIPTOR_ACCEPTED 1024
+#define DESCRIPTOR_USED 2048
 #define EFFECT_CHANGES_ARGUMENT 1
 #define EFFECT_CLOSES_ARGUMENT 2
 #define EFFECT_CLOSES_RANGE 4
@@ -852,8 +871,8 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [661] = {0x800, 3, 0, 1, 0, 0, 0, 0xd, 0x0, 0x0, {{2, 1, 5, 2, 0, 0, 112},}}, /* shmctl */ \
   [662] = {0x800, 3, 0, 1, 0, 0, 0, 0x3, 0x0, 0x0, {{2, 1, 5, 2, 0, 0, 72},}}, /* shmctl */ \
   [663] = {0x800, 3, 0, 1, 0, 0, 0, 0xe, 0x0, 0x0, {{2, 1, 5, 2, 0, 0, 48},}}, /* shmctl */ \
-  [32] = {0x40001, 1, 0, 0, 0, 0, 0, 0x0, 0x10, 0x400, {}}, /* dup */ \
-  [33] = {0x40001, 2, 0, 0, 0, 0, 0, 0x0, 0x18, 0x400, {}}, /* dup2 */ \
+  [32] = {0x40001, 1, 0, 0, 0, 0, 0, 0x0, 0x10, 0x800, {}}, /* dup */ \
+  [33] = {0x40001, 2, 0, 0, 0, 0, 0, 0x0, 0x18, 0x800, {}}, /* dup2 */ \
   [34] = {0x1003, 0, 0, 0, 0, 0, 0, 0x0, 0x0, 0x0, {}}, /* pause */ \
   [35] = {0x1003, 2, 0, 2, 0, 0, 0, 0x0, 0x0, 0x0, {{1, 1, 5, 0, 0, 0, 16},{4, 1, 5, 1, 0, 0, 16},}}, /* nanosleep */ \
   [36] = {0x0, 2, 0, 1, 0, 0, 0, 0x0, 0x0, 0x0, {{2, 1, 5, 1, 0, 0, 32},}}, /* getitimer */ \
@@ -863,7 +882,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [40] = {0x40003, 4, 0, 1, 0, 0, 0, 0x0, 0x180, 0x0, {{2, 1, 5, 2, 0, 0, 8},}}, /* sendfile */ \
   [41] = {0x1, 3, 0, 0, 0, 0, 0, 0x0, 0x10, 0x0, {}}, /* socket */ \
   [42] = {0x40043, 3, 0, 1, 0, 0, 0, 0x0, 0x1, 0x0, {{1, 2, 4, 1, 2, 0, 1},}}, /* connect */ \
-  [43] = {0x41083, 3, 0, 1, 0, 0, 0, 0x0, 0x10, 0x200, {{2, 6, 4, 1, 2, 0, 0},}}, /* accept */ \
+  [43] = {0x41083, 3, 0, 1, 0, 0, 0, 0x0, 0x10, 0x400, {{2, 6, 4, 1, 2, 0, 0},}}, /* accept */ \
   [44] = {0x4004b, 6, 0, 2, 0, 0, 0, 0x0, 0x180, 0x0, {{1, 2, 1, 1, 2, 0, 1},{1, 2, 4, 4, 5, 0, 1},}}, /* sendto */ \
   [45] = {0x41013, 6, 0, 2, 0, 0, 0, 0x0, 0x80, 0x0, {{2, 3, 1, 1, 2, 0, 1},{2, 6, 4, 4, 5, 0, 0},}}, /* recvfrom */ \
   [46] = {0x4004b, 3, 0, 1, 0, 0, 0, 0x0, 0x180, 0x0, {{1, 11, 1, 1, 0, 0, 0},}}, /* sendmsg */ \
@@ -911,7 +930,7 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [680] = {0x0, 3, 0, 1, 0, 0, 0, 0xb, 0x0, 0x0, {{2, 1, 5, 2, 0, 0, 120},}}, /* msgctl */ \
   [681] = {0x0, 3, 0, 1, 0, 0, 0, 0x3, 0x0, 0x0, {{2, 1, 5, 2, 0, 0, 32},}}, /* msgctl */ \
   [682] = {0x0, 3, 0, 1, 0, 0, 0, 0xc, 0x0, 0x0, {{2, 1, 5, 2, 0, 0, 32},}}, /* msgctl */ \
-  [72] = {0x10200, 0, 0, 0, 1, 29, 683, 0xffffffff, 0x10, 0x400, {}}, /* fcntl */ \
+  [72] = {0x10200, 0, 0, 0, 1, 29, 683, 0xffffffff, 0x10, 0x800, {}}, /* fcntl */ \
   [683] = {0x50000, 2, 0, 0, 0, 0, 0, 0x1, 0x0, 0x0, {}}, /* fcntl */ \
   [684] = {0x50000, 2, 0, 0, 0, 0, 0, 0x3, 0x0, 0x0, {}}, /* fcntl */ \
   [685] = {0x50000, 2, 0, 0, 0, 0, 0, 0x9, 0x0, 0x0, {}}, /* fcntl */ \
@@ -929,8 +948,8 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [697] = {0x50000, 3, 0, 0, 0, 0, 0, 0x407, 0x0, 0x0, {}}, /* fcntl */ \
   [698] = {0x50000, 3, 0, 0, 0, 0, 0, 0x409, 0x0, 0x0, {}}, /* fcntl */ \
   [699] = {0x50000, 3, 0, 0, 0, 0, 0, 0x403, 0x0, 0x0, {}}, /* fcntl */ \
-  [700] = {0x50001, 3, 0, 0, 0, 0, 0, 0x0, 0x10, 0x400, {}}, /* fcntl */ \
-  [701] = {0x50001, 3, 0, 0, 0, 0, 0, 0x406, 0x10, 0x400, {}}, /* fcntl */ \
+  [700] = {0x50001, 3, 0, 0, 0, 0, 0, 0x0, 0x10, 0x800, {}}, /* fcntl */ \
+  [701] = {0x50001, 3, 0, 0, 0, 0, 0, 0x406, 0x10, 0x800, {}}, /* fcntl */ \
   [702] = {0x40003, 3, 0, 1, 0, 0, 0, 0x6, 0x0, 0x0, {{1, 1, 5, 2, 0, 0, 32},}}, /* fcntl */ \
   [703] = {0x40003, 3, 0, 1, 0, 0, 0, 0x7, 0x0, 0x0, {{1, 1, 5, 2, 0, 0, 32},}}, /* fcntl */ \
   [704] = {0x40003, 3, 0, 1, 0, 0, 0, 0x25, 0x0, 0x0, {{1, 1, 5, 2, 0, 0, 32},}}, /* fcntl */ \
@@ -1233,11 +1252,11 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   [285] = {0x40003, 4, 0, 0, 0, 0, 0, 0x0, 0x0, 0x0, {}}, /* fallocate */ \
   [286] = {0x40000, 4, 0, 1, 0, 0, 0, 0x0, 0x0, 0x0, {{2, 1, 5, 3, 0, 0, 32},}}, /* timerfd_settime */ \
   [287] = {0x40000, 2, 0, 1, 0, 0, 0, 0x0, 0x0, 0x0, {{2, 1, 5, 1, 0, 0, 32},}}, /* timerfd_gettime */ \
-  [288] = {0x41083, 4, 0, 1, 0, 0, 0, 0x0, 0x10, 0x200, {{2, 6, 4, 1, 2, 0, 0},}}, /* accept4 */ \
+  [288] = {0x41083, 4, 0, 1, 0, 0, 0, 0x0, 0x10, 0x400, {{2, 6, 4, 1, 2, 0, 0},}}, /* accept4 */ \
   [289] = {0x40001, 4, 0, 0, 0, 0, 0, 0x0, 0x10, 0x0, {}}, /* signalfd4 */ \
   [290] = {0x1, 2, 0, 0, 0, 0, 0, 0x0, 0x10, 0x0, {}}, /* eventfd2 */ \
   [291] = {0x1, 1, 0, 0, 0, 0, 0, 0x0, 0x10, 0x0, {}}, /* epoll_create1 */ \
-  [292] = {0x40001, 3, 0, 0, 0, 0, 0, 0x0, 0x18, 0x400, {}}, /* dup3 */ \
+  [292] = {0x40001, 3, 0, 0, 0, 0, 0, 0x0, 0x18, 0x800, {}}, /* dup3 */ \
   [293] = {0x1, 2, 0, 1, 0, 0, 0, 0x0, 0x20, 0x0, {{2, 1, 5, 0, 0, 0, 8},}}, /* pipe2 */ \
   [294] = {0x1, 1, 0, 0, 0, 0, 0, 0x0, 0x10, 0x0, {}}, /* inotify_init1 */ \
   [295] = {0x40013, 4, 0, 1, 0, 0, 0, 0x0, 0x80, 0x0, {{2, 10, 1, 1, 2, 0, 0},}}, /* preadv */ \

@@ -64,7 +64,8 @@ static bool record_call(struct record_thread *thread) {
                  spec->flags & FLAG_TIMED);
     visit_buffers(&thread->base, &call, DIRECTION_IN, write_piece);
   }
-  visit_buffers(&thread->base, &call, get_output_directions(&call), write_piece);
+  if (!(thread->descriptor_flags & DESCRIPTOR_LARGE && add_file_range(thread, &call)))
+    visit_buffers(&thread->base, &call, get_output_directions(&call), write_piece);
   if (has_payload_rest(&call))
     write_payload_rest(&thread->base, &call);
   if (mapping_count && spec->flags & FLAG_MEMORY && !is_error(call.result))

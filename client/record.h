@@ -26,7 +26,8 @@ struct process {
   struct chunk_header private_chunk; // the chunk of a process that is not recorded
   int64_t event_stall, window_stall, window_start;
   int64_t transfer_second;
-  size_t transfer_quota;          // the bytes of sendfile that may still be recorded in that second
+  size_t transfer_quota; // the bytes of sendfile that may still be recorded in that second
+  uint64_t sent_sources[SENT_SOURCE_COUNT];
   uint64_t base_ticks, base_time; // the last reading of the clock for an event
 
   uint32_t run_lock; // a futex; see record_run_lock.c
@@ -174,6 +175,9 @@ long write_output(struct record_thread *thread, struct call *call, call_handler 
 int get_target(const struct call *call); // the descriptor that a send or a transfer writes
 void check_transfer(struct record_thread *thread, const struct call *call);
 void add_transfer(struct record_thread *thread, const struct call *call);
+
+// record_file_ranges.c
+bool add_file_range(struct record_thread *thread, const struct call *call);
 
 // record_annotate.c
 char *format_descriptor_link(char *link, int descriptor);

@@ -5,18 +5,19 @@
 // threads take the run lock from a file query that lasts for the ring's preempt_after.
 #include "record.h"
 
-// Sets the device, inode and mode of status without a request to a server. Returns
+// Sets the device, inode, size and mode of status without a request to a server. Returns
 // DESCRIPTOR_LOCAL, DESCRIPTOR_REMOTE, or 0 on failure. Under a seccomp filter, which may forbid
 // statx, files count as local.
 int identify_descriptor(int descriptor, struct stat *status) {
   struct statx extended;
   if (!IS_PERMITTED(QUERIES) ||
-      INVOKE(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
-             &extended))
+      INVOKE(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
+             STATX_TYPE | STATX_INO | STATX_SIZE, &extended))
     return INVOKE(SYS_fstat, descriptor, status) ? 0 : DESCRIPTOR_LOCAL;
   uint64_t major = extended.stx_dev_major, minor = extended.stx_dev_minor;
   *status = (struct stat){.st_dev = (minor & 0xff) | major << 8 | (minor & ~0xff) << 12,
                           .st_ino = extended.stx_ino,
+                          .st_size = extended.stx_size,
                           .st_mode = extended.stx_mode};
   // tmpfs, overlayfs, Btrfs and ZFS have no block device either, but have the attributes of chattr.
   return major || extended.stx_attributes_mask & STATX_ATTR_IMMUTABLE ? DESCRIPTOR_LOCAL
@@ -28,9 +29,10 @@ static OUT_OF_LINE int classify_descriptor(int descriptor) {
   int locality = identify_descriptor(descriptor, &status);
   if (!locality)
     return 0;
-  int flags = DESCRIPTOR_KNOWN |
-              (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode) ? locality : 0) |
-              (S_ISSOCK(status.st_mode) ? DESCRIPTOR_SOCKET : 0);
+  int flags =
+      DESCRIPTOR_KNOWN | (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode) ? locality : 0) |
+      (S_ISREG(status.st_mode) && status.st_size >= MIN_LARGE_FILE_SIZE ? DESCRIPTOR_LARGE : 0) |
+      (S_ISSOCK(status.st_mode) ? DESCRIPTOR_SOCKET : 0);
   for (int index = 0; index < 2; index++)
     if (ring->output_streams[index].inode == status.st_ino &&
         ring->output_streams[index].device == status.st_dev)

@@ -52,6 +52,7 @@ func (p *process) readBlocks(ctx context.Context, firstIndex uint64, deliver fun
 		return err
 	}
 	defer reader.Close()
+	resolver := &event.Resolver{Log: p.session.options.Log}
 	for {
 		block, err := reader.ReadBlock()
 		if errors.Is(err, io.EOF) {
@@ -62,7 +63,7 @@ func (p *process) readBlocks(ctx context.Context, firstIndex uint64, deliver fun
 			hasPayloads, err = p.session.resolveReferences(ctx, block)
 		}
 		if err == nil && hasPayloads {
-			isContinued, err = p.session.deliverParts(ctx, block, deliver)
+			isContinued, err = deliverParts(ctx, resolver, block, deliver)
 		} else if err == nil {
 			isContinued = deliver(prefetchedBlock{block: block})
 		}
@@ -77,26 +78,20 @@ func (s *Session) resolveReferences(ctx context.Context, block event.Block) (has
 	var group errgroup.Group
 	group.SetLimit(concurrentBlobReads)
 	for role, content := range block.ListBuffers {
-		if role&event.RoleReference == 0 {
-			continue
-		}
-		if len(content) != len(event.Hash{}) {
+		switch {
+		case role&event.RoleReference == 0:
+		case role.IsPayloadReference():
+			hasPayloads = true
+		case len(content) != len(event.Hash{}):
 			return false, errors.Join(fmt.Errorf("an event has a reference of %d bytes", len(content)), group.Wait())
-		}
-		if hash := event.Hash(content); !isPayloadReference(role) {
+		default:
 			group.Go(func() error {
-				_, err := s.loadCode(ctx, hash)
+				_, err := s.loadCode(ctx, event.Hash(content))
 				return err
 			})
-		} else {
-			hasPayloads = true
 		}
 	}
 	return hasPayloads, group.Wait()
-}
-
-func isPayloadReference(role event.Role) bool {
-	return role&event.RoleReference != 0 && role != event.RoleFileContent|event.RoleReference
 }
 
 func (s *Session) loadCode(ctx context.Context, hash event.Hash) (sandbox.Extent, error) {
@@ -108,7 +103,9 @@ const maxInlinedSize = 16 << 20
 
 // deliverParts replaces each payload reference of a block by the payload. It delivers the block in
 // parts, because the size of a block counts only the references.
-func (s *Session) deliverParts(ctx context.Context, block event.Block, deliver func(prefetchedBlock) bool) (isContinued bool, err error) {
+func deliverParts(
+	ctx context.Context, resolver *event.Resolver, block event.Block, deliver func(prefetchedBlock) bool,
+) (isContinued bool, err error) {
 	events := make([]event.Event, block.CountRemaining())
 	if _, err := block.DecodeEvents(events); err != nil {
 		return false, err
@@ -117,7 +114,7 @@ func (s *Session) deliverParts(ctx context.Context, block event.Block, deliver f
 		var part event.DecodedBlock
 		for size := 0; len(events) > 0 && size < maxInlinedSize; events = events[1:] {
 			inlined := events[0]
-			if inlined.Buffers, err = s.inlinePayloads(ctx, inlined.Buffers); err != nil {
+			if inlined.Buffers, err = resolver.ResolvePayloads(ctx, inlined.Buffers); err != nil {
 				return false, err
 			}
 			part, size = append(part, inlined), size+len(inlined.Buffers)
@@ -127,17 +124,4 @@ func (s *Session) deliverParts(ctx context.Context, block event.Block, deliver f
 		}
 	}
 	return true, nil
-}
-
-func (s *Session) inlinePayloads(ctx context.Context, buffers event.Buffers) (inlined event.Buffers, err error) {
-	for role, content := range buffers.All() {
-		if isPayloadReference(role) {
-			if content, err = s.options.Log.ReadBlob(ctx, event.Hash(content)); err != nil {
-				return nil, err
-			}
-			role &^= event.RoleReference
-		}
-		inlined = inlined.Append(role, content)
-	}
-	return inlined, nil
 }

@@ -206,11 +206,7 @@ func (d *Decoder) dispatchEvent(ctx context.Context, current *event.Event, made 
 		}
 		return d.addAccess(ctx, made, table)
 	case current.Kind == event.KindInput && (current.Call == event.CallTLSRead || current.Call == event.CallTLSWrite):
-		resolved, err := d.resolver.source.ResolvePlaintext(ctx, current)
-		if err != nil {
-			return err
-		}
-		d.addPlaintext(resolved, table)
+		d.addPlaintext(current, table)
 	case current.Kind == event.KindInput:
 		d.files.addInput(current, table)
 		d.kernel.addInput(current, table)

@@ -90,6 +90,7 @@ type Agent struct {
 	stopUploads      context.CancelFunc
 	clocks           clockProber
 	files            fileCache
+	sources          sourceTable
 	sites            *sites.Server
 	encodedProcessor string
 	checkpoints      checkpointTaker
@@ -112,6 +113,7 @@ type Agent struct {
 	runs           map[string]*run
 	exits          *exitWatcher
 	contents       *contentCache
+	blocks         blockCache
 	mappedFiles    map[mappedFileKey]*mappedFile
 	transcoder     segment.Transcoder
 	flushRequests  []*flushRequest
@@ -122,6 +124,7 @@ type Agent struct {
 	pendingSize   int
 	openBatchSize int64 // of the events in the batches of all runs
 	hasBusyScript bool
+	needsPass     bool // a process that was held has events to read
 	isStopping    bool
 	isPaused      bool // the agent is stopping and reads no further events
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -22,7 +23,7 @@ import (
 // maxBlobSize bounds a mapped file.
 const maxBlobSize = 512 << 20
 
-// blob is content that segments name by hash. It is in one of content, file and spoolPath, unless isHashOnly is set.
+// blob is content that segments name by hash. It is in one of content, file, spoolPath and openSource, unless isHashOnly is set.
 type blob struct {
 	hash       event.Hash
 	size       int
@@ -31,12 +32,18 @@ type blob struct {
 	changeTime unix.Timespec // of a mapped file when it was hashed
 	spoolPath  string
 	isHashOnly bool
+	// openSource reads a block of a large file. The spool gets no copy of that.
+	openSource func() (io.ReadCloser, error)
 	// firstAttempt is closed once some run has tried to save the blob.
 	firstAttempt atomic.Pointer[chan struct{}]
 }
 
+func (b *blob) isInSource() bool { return b.openSource != nil }
+
 func (b *blob) open() (io.ReadCloser, error) {
 	switch {
+	case b.openSource != nil:
+		return b.openSource()
 	case b.file != nil:
 		return io.NopCloser(io.NewSectionReader(b.file, 0, int64(b.size))), nil
 	case b.spoolPath != "":
@@ -129,8 +136,23 @@ func (u *uploader) trySaveBlobs(ctx context.Context, run, owner string, blobs []
 	sources := make([]quorum.Blob, len(blobs))
 	for index, b := range blobs {
 		sources[index] = quorum.Blob{Hash: quorum.Hash(b.hash), Open: b.open}
+		if b.isInSource() {
+			sources[index].Open = func() (io.ReadCloser, error) { return u.openSourceBlob(b) }
+		}
 	}
 	return u.stores.SaveBlobs(ctx, run, owner, sources)
+}
+
+// openSourceBlob paces the uploads of large files while a script is reading or sending one. Its events need
+// the processors first, since they fill a ring within a second, whereas the blocks can wait in their file.
+func (u *uploader) openSourceBlob(b *blob) (io.ReadCloser, error) {
+	const interval = 10 * time.Millisecond
+	u.pacingMutex.Lock()
+	if u.hasAnyTransfer.Load() {
+		time.Sleep(interval)
+	}
+	u.pacingMutex.Unlock()
+	return b.open()
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -28,7 +28,7 @@ const busyChunkCount = 32
 // events that it could have read.
 func (a *Agent) drainRings(isFullPass bool) (hasBacklog bool) {
 	a.pass++
-	a.hasBusyScript = false
+	a.hasBusyScript, a.needsPass = false, false
 	a.releaseDurableBatches()
 	a.exits.markExitedProcesses()
 	for _, s := range a.scripts { // tasks only append
@@ -36,7 +36,7 @@ func (a *Agent) drainRings(isFullPass bool) (hasBacklog bool) {
 			continue
 		}
 		hasEvents := a.drainScript(s)
-		s.isBusy = hasEvents || s.reader.GetUsedChunkCount()-len(s.processes) >= min(busyChunkCount, s.chunkLimit/4)
+		s.isBusy = hasEvents || s.transfer.isActive() || s.reader.GetUsedChunkCount()-len(s.processes) >= min(busyChunkCount, s.chunkLimit/4)
 		hasBacklog, a.hasBusyScript = hasBacklog || hasEvents, a.hasBusyScript || s.isBusy
 		if a.pendingSize >= maxBatchSize { // a long pass does not delay what it has read
 			a.flushDueRuns()
@@ -61,6 +61,7 @@ func (a *Agent) drainScript(s *script) (hasBacklog bool) {
 		hasBacklog = a.drainProcess(p) || hasBacklog
 	}
 	a.advanceReferences(s)
+	s.transfer.endIfIdle()
 	if len(sources) == 0 && !s.hasUnsavedCounters {
 		a.removeScript(s)
 	}
@@ -119,7 +120,9 @@ func (a *Agent) readEvents(p *process, maxSize int64) (isDrained bool) {
 	if p.encoder != nil {
 		initialSize = p.encoder.GetSize()
 	}
-	for p.source.ReadSize-initialReadSize < maxSize {
+	// A small record can stand for a large read, so the batch is a limit too.
+	for p.source.ReadSize-initialReadSize < maxSize && len(s.run.batch.blobs) < maxBatchBlobCount &&
+		(p.encoder == nil || p.encoder.GetSize()-initialSize < maxBatchSize) {
 		e := p.heldEvent
 		if e == nil {
 			if e = p.source.ReadEvent(); e == nil {
@@ -127,6 +130,7 @@ func (a *Agent) readEvents(p *process, maxSize int64) (isDrained bool) {
 				break
 			}
 		}
+		p.eventTime, p.drainedTime = max(p.eventTime, e.Time), max(p.eventTime, e.Time)
 		if !a.addClosingSample(p, e) || !a.addReferences(p, e) {
 			p.heldEvent = e
 			break
@@ -138,9 +142,12 @@ func (a *Agent) readEvents(p *process, maxSize int64) (isDrained bool) {
 		p.encoder.Tracker = s.trackers.GetTracker(p.source.Number, e)
 		p.encoder.Append(e)
 		s.run.batch.addEvent(e)
-		if !p.code.hasDescriptors() && !p.encoder.Tracker.HasNetlinkSocket() {
+		if !p.code.hasDescriptors() && !p.encoder.Tracker.HasNetlinkSocket() && !s.transfer.isActive() {
 			a.transcodeRecords(p)
 		}
+	}
+	if isDrained && s.transfer.isActive() {
+		p.drainedTime = ring.GetMonotonicTime()
 	}
 	if p.encoder != nil {
 		addedSize := p.encoder.GetSize() - initialSize

@@ -19,7 +19,7 @@ func startHeldTask[Result any](a *Agent, p *process, read func() Result) *heldTa
 		once.Do(func() {
 			a.submitTask(func() {
 				task.isDone, task.result = true, result
-				a.drainProcess(p)
+				a.needsPass = a.drainProcess(p) || a.needsPass || p.script.transfer.isActive()
 			})
 		})
 	}

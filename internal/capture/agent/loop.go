@@ -61,7 +61,7 @@ func (a *Agent) runDrainLoop(ctx context.Context, isFinished func() bool) {
 			a.trimRings(passTime)
 		}
 		if a.options.OnPass != nil {
-			a.options.OnPass(time.Now(), time.Since(passTime) > flushInterval || hasBacklog)
+			a.options.OnPass(time.Now(), time.Since(passTime) > flushInterval || hasBacklog || a.needsPass)
 		}
 		if passTime.Sub(cleanupTime) >= cleanupInterval {
 			a.cleanUp(passTime)
@@ -71,7 +71,7 @@ func (a *Agent) runDrainLoop(ctx context.Context, isFinished func() bool) {
 			return
 		}
 		switch {
-		case hasBacklog:
+		case hasBacklog || a.needsPass:
 		case a.hasBusyScript || a.isAwaited():
 			a.runTasksUntil(ctx, timer, passTime.Add(busyInterval))
 		case len(a.scripts) == 0:
@@ -91,7 +91,7 @@ func (a *Agent) runTasksUntil(ctx context.Context, timer *time.Timer, deadline t
 	for wasIdle, wasAwaited := len(a.scripts) == 0, a.isAwaited(); ; {
 		select {
 		case task := <-a.tasks:
-			if task(); wasIdle || !wasAwaited && a.isAwaited() {
+			if task(); wasIdle || a.needsPass || !wasAwaited && a.isAwaited() {
 				return
 			}
 		case <-timer.C:
@@ -133,6 +133,7 @@ func (a *Agent) runTask(task func()) bool {
 func (a *Agent) cleanUp(now time.Time) {
 	a.removeIdleRuns(now)
 	a.removeOldMappedFiles(now)
+	a.removeIdleSources(now)
 	a.files.removeUnused(now)
 }
 

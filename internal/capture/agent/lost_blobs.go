@@ -40,12 +40,22 @@ func markLostBlobs(encoded []byte, isLost map[event.Hash]bool) ([]byte, error) {
 func removeLostReferences(e event.Event, accessCount uint64, isLost map[event.Hash]bool) event.Event {
 	var kept event.Buffers
 	for role, content := range e.Buffers.All() {
-		if role&event.RoleReference == 0 || len(content) != len(event.Hash{}) || !isLost[event.Hash(content)] {
+		if role&event.RoleReference == 0 || !hasLostBlob(content, isLost) {
 			kept = kept.Append(role, content)
 		} else if role != event.RoleFileContent|event.RoleReference {
-			return replaceByGap(&e, accessCount, event.GapDataLoss, fmt.Sprintf("the payload of %s was lost from the spool", e.Call))
+			detail := fmt.Sprintf("the payload of %s was lost from the spool, or its file changed before it was saved", e.Call)
+			return replaceByGap(&e, accessCount, event.GapDataLoss, detail)
 		}
 	}
 	e.Buffers = kept
 	return e
+}
+
+func hasLostBlob(reference event.Reference, isLost map[event.Hash]bool) bool {
+	for hash := range reference.ListBlobs {
+		if isLost[hash] {
+			return true
+		}
+	}
+	return false
 }

@@ -239,14 +239,16 @@ func copyToMemory(content io.Reader, size int64) (*os.File, error) {
 }
 
 // isOnPermanentMount reports whether file is on the mount of / or /usr, which an open file keeps nobody from unmounting.
-func isOnPermanentMount(file *os.File) bool {
+func isOnPermanentMount(file *os.File) bool { return isOnMountOf(file, "/usr", "/") }
+
+func isOnMountOf(file *os.File, directories ...string) bool {
 	getMountID := func(descriptor int, path string) uint64 {
 		var status unix.Statx_t
-		_ = unix.Statx(descriptor, path, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &status) // a failure leaves 0
-		return status.Mnt_id
+		_ = unix.Statx(descriptor, path, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_MNT_ID, &status)
+		return status.Mnt_id // 0 after a failure
 	}
 	mountID := getMountID(int(file.Fd()), "")
-	return mountID != 0 && (mountID == getMountID(unix.AT_FDCWD, "/usr") || mountID == getMountID(unix.AT_FDCWD, "/"))
+	return mountID != 0 && slices.ContainsFunc(directories, func(path string) bool { return mountID == getMountID(unix.AT_FDCWD, path) })
 }
 
 // openAs opens a regular file with the permissions of reader, since a script can write any

@@ -61,14 +61,20 @@ func (a *Agent) distributeRingQuota() {
 // updatePressure has runs spool early if the stores are down, or a quarter of a ring or of their memory is in use.
 func (a *Agent) updatePressure() {
 	isHostPressed := a.isPaused || !a.clocks.hasQuorum.Load() || a.uploader.memorySize.Load() > maxAgentMemory/4
+	hasAnyTransfer := false
 	for _, r := range a.runs {
 		isPressed := isHostPressed || r.events.memorySize.Load() > maxRunMemory/4
+		hasTransfer := false
 		for s := range r.scripts {
+			hasTransfer = hasTransfer || s.transfer.isActive()
 			isPressed = isPressed || s.reader.GetUsedChunkCount() > s.chunkLimit/4
 		}
+		r.events.hasTransfer.Store(hasTransfer)
 		r.events.setPressure(isPressed)
 		r.admissions.setPressure(isHostPressed)
+		hasAnyTransfer = hasAnyTransfer || hasTransfer
 	}
+	a.uploader.hasAnyTransfer.Store(hasAnyTransfer)
 }
 
 // checkCapacity returns the reason to refuse a new script, if any.

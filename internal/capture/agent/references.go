@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/base/stall"
+	"reprise/internal/capture/ring"
 	"reprise/internal/model/event"
 )
 
@@ -48,6 +49,13 @@ type mappedFile struct {
 func (a *Agent) addReferences(p *process, e *event.Event) (isReady bool) {
 	a.applyCheckpointEvent(p, e)
 	if e.Kind == event.KindEnd && !a.markOverwrittenCode(p, e) {
+		return false
+	}
+	location, rest, hasFileRange := ring.CutFileRange(e)
+	if hasFileRange && !a.referenceFileRead(p, e, location, rest) {
+		return false
+	}
+	if !hasFileRange && p.script.transfer.isActive() && !a.referenceRepeatedBlocks(p, e) {
 		return false
 	}
 	if isCodeRead := p.code.applyEvent(e); isCodeRead || len(e.Buffers) > maxEventSize || isLargeMapping(e) {

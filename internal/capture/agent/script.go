@@ -63,6 +63,7 @@ type script struct {
 	recordedSize       int64
 	trackers           resource.ScriptTrackers
 	references         referenceState
+	transfer           transferState
 }
 
 // process is the agent's state for a process of a script.
@@ -75,9 +76,12 @@ type process struct {
 	checkpoint checkpointState
 	mappedCode []mappedCode
 	codeCheck  *heldTask[event.Buffers]
-	// heldEvent was read and waits for the hash of the file that it maps or, since endReadTime, for a clock sample.
+	// heldEvent was read and waits for a file to be hashed or, since endReadTime, for a clock sample.
 	heldEvent   *event.Event
 	endReadTime int64
+	pendingRead *pendingRead
+	// eventTime is the latest Time of an event that was read. Those with an earlier Time than drainedTime have entered a batch.
+	eventTime, drainedTime int64
 	// drainedPass is the latest pass that left none of the process's events in the ring.
 	drainedPass uint64
 

@@ -30,6 +30,8 @@ func (a *Agent) receiveFile(request sites.Request, sent *os.File, uid uint32) {
 		a.files.addScannedFile(sent, uid)
 	case sites.RequestKeepMapped:
 		a.logIfFailed("cannot keep the mapped file of a container", a.files.addSentFile(sent, uid))
+	case sites.RequestKeepSource:
+		a.logIfFailed("cannot keep a large file that a script reads", a.sources.addSource(sent, uid))
 	default:
 	}
 }

@@ -26,6 +26,7 @@ type spooler struct {
 	nextSpoolTime time.Time // after a failure
 	isPressed     atomic.Bool
 	originActions map[string]spoolAction // since the writer was opened
+	hasTransfer   atomic.Bool            // a script of the run is reading a large file
 }
 
 // setPressure selects shortSpoolDelay or spoolDelay. Any goroutine may call it.
@@ -39,6 +40,8 @@ func (s *stream) getSpoolDelay() time.Duration {
 	switch {
 	case isRefusalStream(s.name):
 		return 0 // after a power loss, nothing else would show that the script ran
+	case s.isPressed.Load() && s.hasTransfer.Load():
+		return 0 // the blocks of a large file may take seconds to save, and sending it fills a ring within shortSpoolDelay
 	case s.isPressed.Load():
 		return shortSpoolDelay
 	default:
@@ -78,7 +81,7 @@ func (s *stream) startSpoolingIfDue() (dueTime time.Time, isPending bool) {
 		content.Origin, content.OwnerPrefix = *origin, s.stores.GetOwnerPrefix()
 		content.Epochs = s.stores.GetEpochs()
 	}
-	blobs := s.listUnlinked(s.spooling)
+	blobs := slices.DeleteFunc(s.listUnlinked(s.spooling), (*blob).isInSource)
 	s.goroutines.Go(func() { s.spoolResults <- s.spool.writeFile(&content, blobs) })
 	return time.Time{}, false
 }
@@ -105,6 +108,11 @@ func (s *stream) finishSpooling(file *spoolFile) {
 	}
 	for _, spooled := range s.queue[start:end] {
 		merged.batchCount += spooled.batchCount
+		for _, b := range spooled.blobs {
+			if b.isInSource() {
+				merged.blobs = append(merged.blobs, b)
+			}
+		}
 		merged.accessTimes = append(merged.accessTimes, spooled.accessTimes.mergeIntoOldest()...).mergeIntoOldest()
 		merged.onFinished = append(merged.onFinished, spooled.onFinished...)
 		s.markDurable(spooled)

@@ -29,6 +29,9 @@ type uploader struct {
 	memorySize   atomic.Int64 // the sum over all streams
 	// volatileCount is the number of uploads that are neither saved nor spooled.
 	volatileCount atomic.Int64
+	// See openSourceBlob.
+	hasAnyTransfer atomic.Bool
+	pacingMutex    sync.Mutex
 }
 
 // upload is one element of a stream's queue: a batch, or a spool file of several.

@@ -131,8 +131,8 @@ func (r *RangeEncoder) appendBuffers(e *event.Event) (bufferCount uint64) {
 		if bufferCount == 0 {
 			r.predictor.length = int64(len(content))
 		}
-		if role&event.RoleReference != 0 && len(content) == len(event.Hash{}) {
-			r.addBlob(event.Hash(content))
+		if role&event.RoleReference != 0 {
+			r.addBlobs(content)
 		}
 		remaining = rest
 	}

@@ -136,6 +136,12 @@ func (s *summarizer) addPeer(sockaddr []byte) {
 
 func (s *summarizer) addUse(use resource.Use) { s.addPeer([]byte(use.Encode())) }
 
+func (s *summarizer) addBlobs(reference event.Reference) {
+	for hash := range reference.ListBlobs {
+		s.addBlob(hash)
+	}
+}
+
 func (s *summarizer) addBlob(hash event.Hash) {
 	if s.blobs == nil {
 		s.blobs = map[event.Hash]bool{}

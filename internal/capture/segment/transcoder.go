@@ -106,7 +106,7 @@ func (t *Transcoder) putRecord(state *predictor, data []byte) (size int) {
 	end, bufferCount := start, 0
 	for ; end+event.BufferHeaderSize <= len(data) && data[end] != 0; bufferCount++ {
 		role, length := event.Role(data[end]), int(binary.LittleEndian.Uint32(data[end+1:]))
-		if role == event.RolePeerAddress || role == event.RolePath && length > 0 || role&event.RoleReference != 0 {
+		if role == event.RolePeerAddress || role == event.RolePath && length > 0 || role >= event.RoleFileRange { // or a reference
 			return 0
 		}
 		end += event.BufferHeaderSize + length

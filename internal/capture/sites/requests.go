@@ -22,6 +22,8 @@ const (
 	RequestScanWithPipe
 	// RequestKeepMapped precedes the event of a mapping whose file the agent cannot open. It has no reply.
 	RequestKeepMapped
+	// RequestKeepSource precedes the reads with a ring.FileRange in the file, once per second. It has no reply, and may use O_PATH.
+	RequestKeepSource
 )
 
 const (

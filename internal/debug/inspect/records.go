@@ -134,9 +134,6 @@ func (r *recordReader) readRecord(ctx context.Context) (*Record, error) {
 	for r.queueOffset == len(r.queue) {
 		r.queue, r.queueOffset = r.queue[:0], 0
 		current, currentAccess, err := r.reader.ReadEvent()
-		if err == nil && (current.Call == event.CallTLSWrite || current.Call == event.CallTLSRead) {
-			current, err = r.source.ResolvePlaintext(ctx, current)
-		}
 		switch {
 		case err == nil:
 			r.applyEvent(current, currentAccess)

@@ -6,7 +6,6 @@ package access
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"syscall"
 	"time"
 
@@ -35,9 +34,9 @@ type Access struct {
 
 // processState is what all accesses of a process share.
 type processState struct {
-	index int
-	log   event.Log
-	clock *Clock
+	index    int
+	resolver event.Resolver
+	clock    *Clock
 }
 
 // GetProcessIndex returns the index of the process that made the access.
@@ -223,10 +222,7 @@ func (a *Access) resolveBuffer(ctx context.Context, role event.Role, content []b
 	if role&event.RoleReference == 0 {
 		return content, nil
 	}
-	if len(content) != len(event.Hash{}) {
-		return nil, fmt.Errorf("access %d has a blob reference of %d bytes, expected %d", a.GetNumber(), len(content), len(event.Hash{}))
-	}
-	return a.process.log.ReadBlob(ctx, event.Hash(content))
+	return a.process.resolver.ReadReference(ctx, content)
 }
 
 const returnedEventsOffset = 6 // in a struct pollfd

@@ -20,6 +20,8 @@ type Reader struct {
 	process *processState
 	events  event.Reader
 	table   *descriptor.Table
+	// resolveBuffers has the context with which events was opened.
+	resolveBuffers func(event.Buffers) (event.Buffers, error)
 
 	batch     []event.Event
 	unused    []Access
@@ -69,6 +71,12 @@ func (r *Reader) ReadEvent() (*event.Event, *Access, error) {
 	}
 	current := &r.batch[0]
 	r.batch = r.batch[1:]
+	if startsWithPayloadReference(current) {
+		var err error
+		if current, err = r.resolvePayloads(current); err != nil {
+			return nil, nil, err
+		}
+	}
 	switch current.Kind {
 	case event.KindEntry:
 		return current, r.applyEntry(current), nil

@@ -88,8 +88,11 @@ func (s *Source) openReader(ctx context.Context, processIndex int, openEvents fu
 	if err != nil {
 		return nil, fmt.Errorf("open events of process %s: %w", process.Name, err)
 	}
-	state := &processState{index: processIndex, log: s.log, clock: NewClock(s.log, process.Script)}
-	return &Reader{source: s, process: state, events: events, table: table, lastEntry: &event.Event{}}, nil
+	state := &processState{index: processIndex, resolver: event.Resolver{Log: s.log}, clock: NewClock(s.log, process.Script)}
+	resolveBuffers := func(buffers event.Buffers) (event.Buffers, error) {
+		return state.resolver.ResolvePayloads(ctx, buffers)
+	}
+	return &Reader{source: s, resolveBuffers: resolveBuffers, process: state, events: events, table: table, lastEntry: &event.Event{}}, nil
 }
 
 // NewStartTable returns the descriptor table with which a process starts. It is empty if

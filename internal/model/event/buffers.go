@@ -83,8 +83,10 @@ const (
 	RoleTouchedFile
 	// RoleSentFile is empty, and says that the agent was sent a descriptor of the file that mmap mapped.
 	RoleSentFile
+	// RoleFileRange is a ring.FileRange. It occurs only in a ring, as the first buffer of an Exit.
+	RoleFileRange
 
-	// RoleReference is a flag: the buffer holds the Hash of the blob with the bytes.
+	// RoleReference is a flag: the buffer holds a Reference to the bytes.
 	RoleReference Role = 0x80
 )
 

@@ -53,6 +53,8 @@ const (
 	FeatureSentFiles
 	// FeatureRelayedOutput says that the agent waits for the CallRelayedOutput events of a process that has ended.
 	FeatureRelayedOutput
+	// FeatureFileRanges says that the shim adds RoleFileRange to the reads of large files.
+	FeatureFileRanges
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

@@ -44,6 +44,7 @@ type openFile struct {
 
 // Kernel serves the copy of a process in one trial.
 type Kernel struct {
+	resolver   *event.Resolver
 	tail       *Tail
 	childTails []*Tail
 	trial      *Trial
@@ -64,7 +65,8 @@ type Kernel struct {
 
 // NewKernel returns the state at the start of a trial. childTails are those of Trial.Descendants.
 func NewKernel(tail *Tail, childTails []*Tail, trial *Trial) *Kernel {
-	kernel := &Kernel{trial: trial, childTails: childTails, clock: access.NewClock(tail.log, tail.process.Script),
+	kernel := &Kernel{trial: trial, childTails: childTails, resolver: &event.Resolver{Log: tail.log},
+		clock: access.NewClock(tail.log, tail.process.Script),
 		files: map[int]*openFile{}, changedFiles: slices.Clone(trial.Files), scheduler: newScheduler(tail.startTime)}
 	kernel.startProcess(tail)
 	byID := map[descriptor.ID]*openFile{}
@@ -164,9 +166,9 @@ func (k *Kernel) ServeCall(ctx context.Context, call *event.Event) (Answer, erro
 	}
 	var resolved event.Buffers
 	for role, content := range answer.Buffers.All() {
-		if role&event.RoleReference != 0 && len(content) == len(event.Hash{}) {
+		if role&event.RoleReference != 0 {
 			var err error
-			if content, err = k.tail.log.ReadBlob(ctx, event.Hash(content)); err != nil {
+			if content, err = k.resolver.ReadReference(ctx, content); err != nil {
 				return answer, err
 			}
 		}

@@ -17,6 +17,7 @@ type descriptorFlags struct {
 	Stdout, Stderr bool // it is that stream of the script
 	Local, Remote  bool // it is a file or directory that has no server, or one that may have
 	Socket         bool
+	Large          bool // a regular file of MIN_LARGE_FILE_SIZE or more
 	Sqlite         bool // SQLite has used it for a database
 	Received       bool // through SCM_RIGHTS
 	// A call that the ring has dropped did these. See client/record_descriptors.c.

@@ -48,6 +48,7 @@ func Generate() []byte {
 	writeStruct[ring.AutomatonState](output, "automaton_state")
 	writeStruct[ring.ChunkHeader](output, "chunk_header")
 	writeStruct[ring.RecordHeader](output, "record_header")
+	writeStruct[ring.FileRange](output, "file_range")
 	writeStruct[shm.Control](output, "control")
 	writeStruct[shm.Command](output, "command")
 	writeStruct[shm.Frame](output, "frame")

@@ -81,6 +81,14 @@ var limits = []constant{
 	{"UNMOUNT_RETRY_COUNT", 25},
 	{"UNMOUNT_RETRY_INTERVAL", uint64(10 * time.Millisecond)},
 
+	// See client/record_file_ranges.c.
+	{"MIN_LARGE_FILE_SIZE", 1 << 20},
+	{"MIN_FILE_RANGE_SIZE", 512},
+	// The usage of the ring from which payloads are omitted, for a file that fits below the first share and for one that does not.
+	{"FITTING_FILE_RING_PERCENT", 75},
+	{"OVERSIZED_FILE_RING_PERCENT", 10},
+	{"SENT_SOURCE_COUNT", 8},
+
 	// See client/record_probe.c.
 	{"PROBED_WORD_COUNT", 16},        // at the start of an argument's structure, which may be pointers
 	{"PROBED_PAGES_PER_POINTER", 17}, // which cover 64 KiB

@@ -38,6 +38,7 @@ func newLog(argv []string) *Log {
 }
 
 func (l *Log) addEvent(number uint32, e event.Event) {
+	e.Buffers = l.sentFiles.replaceFileRange(&e)
 	if path := string(e.Buffers.Find(event.RoleFilePath)); e.Call == unix.SYS_MMAP && path != "" && e.Buffers.Find(event.RoleFileContent) == nil {
 		if e.Buffers.Find(event.RoleSentFile) != nil {
 			path = l.sentFiles.waitForPath(binary.LittleEndian.Uint64(e.Buffers.Find(event.RoleFileStatus)[8:]))

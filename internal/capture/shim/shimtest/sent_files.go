@@ -8,7 +8,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/capture/ring"
 	"reprise/internal/capture/sites"
+	"reprise/internal/model/event"
 )
 
 // sentFiles keeps the files whose descriptors the shim sends, until the garbage collector closes them.
@@ -35,3 +37,17 @@ func (s *sentFiles) waitForPath(inode uint64) string {
 }
 
 func getDescriptorPath(file *os.File) string { return fmt.Sprint("/proc/self/fd/", file.Fd()) }
+
+// replaceFileRange returns the buffers of e without a ring.FileRange, and with the payload that the shim has omitted.
+func (s *sentFiles) replaceFileRange(e *event.Event) event.Buffers {
+	location, rest, exists := ring.CutFileRange(e)
+	if !exists || len(rest) != 0 {
+		return rest
+	}
+	payload := make([]byte, e.Result)
+	if file, err := os.Open(s.waitForPath(location.Inode)); err == nil {
+		defer file.Close()
+		_, _ = file.ReadAt(payload, location.Offset) // a failure fails the replay
+	}
+	return rest.Append(event.RolePayload, payload)
+}

@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+)
+
+type blobMap map[event.Hash][]byte
+
+func (m blobMap) ReadBlob(_ context.Context, hash event.Hash) ([]byte, error) { return m[hash], nil }
+
+func TestPayloadMatchesOnlyBlocksOfItsOwnSources(t *testing.T) {
+	content, random := make([]byte, 3*fileBlockSize), rand.New(rand.NewPCG(1, 2))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content[:5*fileBlockSize/2]) // padding follows
+	var cache blockCache
+	blobs, source := blobMap{}, sourceKey{uid: 1}
+	for index := range 3 {
+		saved := &blob{hash: event.Hash{byte(index)}, size: fileBlockSize, content: content[index*fileBlockSize:][:fileBlockSize]}
+		blobs[saved.hash] = saved.content
+		cache.addBlock(&fileBlock{source: source, index: int64(index), inMemory: saved, inFile: saved})
+	}
+	for range 300 {
+		const size = 30000
+		part := content[random.IntN(len(content)-2*size):]
+		payload := slices.Concat([]byte("header"), part[:size], []byte("frame"), part[size:2*size], []byte("trailer"))
+		reference, _ := cache.matchPayload(payload, []sourceKey{source})
+		resolved, err := (&event.Resolver{Log: blobs}).ReadReference(t.Context(), reference)
+		if err != nil || !bytes.Equal(resolved, payload) || len(reference) > len(payload)/10 {
+			t.Fatalf("a reference of %d bytes gives %d bytes and error %v, expected the %d of the payload", len(reference), len(resolved), err, len(payload))
+		}
+		if foreign, _ := cache.matchPayload(payload, []sourceKey{{uid: 2}}); foreign != nil {
+			t.Fatal("a payload refers to the block of another user")
+		}
+	}
+}
+
+func TestSourceNeedsReadPermission(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can open a file as another user")
+	}
+	path := filepath.Join(t.TempDir(), "image")
+	if err := os.WriteFile(path, []byte("private"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	handle, err := os.OpenFile(path, unix.O_PATH, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer handle.Close()
+	source, err := newSource(handle, sourceKey{uid: 1234})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if file, err := source.open(credentials{UID: 1234, GID: 1234}); err == nil {
+		t.Errorf("user 1234 opened %s, which has the mode 600", file.Name())
+	}
+}
