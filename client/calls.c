@@ -29,9 +29,7 @@ static OUT_OF_LINE const struct ethtool_layout *find_ethtool_layout(uint64_t req
 static bool is_supported(const struct call_spec *spec, const uint64_t *arguments) {
   if (spec->buffers[0].shape == SHAPE_ETHTOOL_REQUEST && HAS_FEATURE(FEATURE_PROBED_CALLS))
     return find_ethtool_layout(arguments[2])->header_size;
-  return !(spec->flags & (FLAG_UNSUPPORTED | FLAG_FUTEX_WRITE | FLAG_ADDED)) ||
-         (spec->flags & FLAG_FUTEX_WRITE && HAS_FEATURE(FEATURE_FUTEX_WRITES)) ||
-         (spec->flags & FLAG_ADDED && HAS_FEATURE(FEATURE_ADDED_CALLS));
+  return !(spec->flags & FLAG_UNSUPPORTED) && HAS_FEATURE(spec->required_features);
 }
 
 void decode_call(const struct frame *frame, struct call *call) {

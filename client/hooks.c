@@ -84,10 +84,6 @@ static __attribute__((noinline)) int identify_connection(long session, function 
   get_random(session, (long)&random_bits, sizeof random_bits, 0);
   return (int)is_server(session, 0, 0, 0) ? -2 : -3 - (int)(random_bits & HELLO_ID_MASK);
 }
-#define DEFINE_TLS_HOOK(name, size, call, ...)                                                     \
-  DEFINE_RESULT_HOOK(name, a, identify_connection(a, __VA_ARGS__), b, size, call)
-#define DEFINE_RANDOM_HOOK(name, buffer, size)                                                     \
-  DEFINE_RESULT_HOOK(name, buffer, size, 0, size, CALL_RANDOM_BYTES)
 
 // Other threads run during a long function that allocates nothing and touches only its arguments.
 #define DEFINE_PARALLEL_HOOK(name, input_size, secret_size)                                        \

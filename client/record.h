@@ -218,7 +218,8 @@ void count_wal_open(const char *path);
 bool request_view_refresh(void);
 void refresh_polled_views(struct record_thread *thread, const struct call *call);
 bool is_in_shared_mapping(uint64_t address);
-bool watch_mapping(const struct call *call, const struct stat *status, size_t size, int actions);
+bool watch_mapping(struct thread *thread, const struct call *call, const struct stat *status,
+                   size_t size, int actions);
 void record_file_write(struct record_thread *thread, const struct call *call);
 void update_mappings(const struct call *call);
 void record_changes(struct record_thread *thread, const struct call *call, bool is_after_call);
@@ -256,7 +257,8 @@ void set_kept_descriptor_flags(const struct process *process, int flags);
 struct chunk_header *get_chunk(uint32_t index);
 struct chunk_header *map_pages(struct chunk_header *chunk);
 uint32_t get_chunk_index(const struct chunk_header *chunk);
-bool has_ring_room(const struct process *process, size_t size, int percent);
+size_t get_ring_size(void);
+bool has_ring_room(const struct process *process, size_t size, int max_percent);
 struct chunk_header *wait_for_chunk(struct process *process);
 void attach_chunk(struct process *process, struct chunk_header *chunk);
 void begin_record(struct record_thread *thread, int kind, int call, int argument_count,

@@ -60,20 +60,21 @@ static OUT_OF_LINE void add_opened_file(struct thread *thread, const struct call
 }
 
 // Identifies the descriptors of SCM_RIGHTS, which may be the script's own standard streams.
-static OUT_OF_LINE void add_received_files(struct thread *thread, const struct msghdr *message) {
-  for (size_t offset = 0; offset + sizeof(struct cmsghdr) <= message->msg_controllen;) {
-    const struct cmsghdr *control = message->msg_control + offset;
-    if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_RIGHTS)
-      for (size_t index = 0; CMSG_LEN(index * sizeof(int)) < control->cmsg_len; index++) {
-        int descriptor = ((int *)CMSG_DATA(control))[index];
-        struct stat status = {0};
-        identify_descriptor(descriptor, &status);
-        write_buffer(thread, ROLE_FILE_STATUS, &status, sizeof status);
-        add_descriptor_flag(((struct record_thread *)thread)->process, descriptor,
-                            DESCRIPTOR_RECEIVED);
-      }
-    offset += CMSG_ALIGN(control->cmsg_len | !control->cmsg_len);
-  }
+static OUT_OF_LINE void add_received_files(struct thread *thread, struct mmsghdr *next, int count) {
+  struct process *process = ((struct record_thread *)thread)->process;
+  for (; count--; next++)
+    for (size_t offset = 0; offset + sizeof(struct cmsghdr) <= next->msg_hdr.msg_controllen;) {
+      const struct cmsghdr *control = next->msg_hdr.msg_control + offset;
+      if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_RIGHTS)
+        for (size_t index = 0; CMSG_LEN(index * sizeof(int)) < control->cmsg_len; index++) {
+          int descriptor = ((int *)CMSG_DATA(control))[index];
+          struct stat status = {0};
+          identify_descriptor(descriptor, &status);
+          write_buffer(thread, ROLE_FILE_STATUS, &status, sizeof status);
+          add_descriptor_flag(process, descriptor, DESCRIPTOR_RECEIVED);
+        }
+      offset += CMSG_ALIGN(control->cmsg_len | !control->cmsg_len);
+    }
 }
 
 #define MATCH_LIBRARY(prefix, feature) (HAS_FEATURE(feature) && has_prefix(name, prefix)) ||
@@ -86,23 +87,14 @@ static bool is_hooked_library(const char *path) {
 // internal/capture/shim/header/mappings.go.
 static int decide_mapping(const struct process *process, const struct call *call, size_t size) {
   static const struct decision_node nodes[] = MAPPING_DECISIONS;
-  uint64_t length = call->arguments[1], protection = call->arguments[2], flags = call->arguments[3];
+  uint64_t length = call->arguments[1];
   socklen_t domain = 0, domain_size = sizeof domain;
   if (S_ISSOCK(last_status.st_mode))
     INVOKE(SYS_getsockopt, call->arguments[4], SOL_SOCKET, SO_DOMAIN, &domain, &domain_size);
   long age = read_clock(CLOCK_REALTIME_COARSE) / NANOSECONDS - last_status.st_ctime;
-  const bool facts[] = {
+  const uint64_t operands[] = {
+      [OPERAND_SIZE] = size,
       [FACT_IS_REGULAR] = S_ISREG(last_status.st_mode),
-      [FACT_IS_SHARED] = flags & MAP_SHARED,
-      [FACT_IS_READABLE] = protection & PROT_READ,
-      [FACT_IS_WRITABLE] = protection & PROT_WRITE,
-      [FACT_IS_EXECUTABLE] = protection & PROT_EXEC,
-      [FACT_IS_FIXED] = flags & MAP_FIXED,
-      [FACT_IS_FROM_LOADER] = flags & MAP_DENYWRITE,
-      [FACT_IS_AT_START] = !call->arguments[5],
-      [FACT_IS_SMALL] = size <= NEW_FILE_MAX_SIZE,
-      [FACT_IS_MEDIUM] = size <= SHARED_FILE_MAX_SIZE,
-      [FACT_IS_INLINABLE] = size <= MAX_INLINE_SIZE,
       [FACT_IS_PACKET_RING] = domain == AF_PACKET && length <= SHARED_FILE_MAX_SIZE,
       [FACT_IS_WAL_REGION] =
           has_sqlite_lock && length == WAL_REGION_SIZE && has_suffix(last_path, WAL_INDEX_SUFFIX),
@@ -120,10 +112,12 @@ static int decide_mapping(const struct process *process, const struct call *call
   int branch = FIRST_DECISION;
   while (branch >= LEAF_LIMIT) {
     const struct decision_node *node = &nodes[branch - LEAF_LIMIT];
-    branch = node->branches[node->fact != FACT_IS_OPEN_FOR_WRITING
-                                ? facts[node->fact]
-                                : IS_PERMITTED(QUERIES) &&
-                                      INVOKE(SYS_fcntl, call->arguments[4], F_GETFL) & O_RDWR];
+    uint64_t value =
+        node->operand < 6 ? call->arguments[node->operand]
+        : node->operand != FACT_IS_OPEN_FOR_WRITING
+            ? operands[node->operand]
+            : IS_PERMITTED(QUERIES) && INVOKE(SYS_fcntl, call->arguments[4], F_GETFL) & O_RDWR;
+    branch = node->branches[(value & node->mask) > node->limit];
   }
   return branch;
 }
@@ -149,7 +143,7 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
     actions &= ~ACTION_WATCH;
   if (actions & ACTION_CREATE_VIEW && create_view(call, &status, last_path))
     write_buffer(thread, ROLE_FILE_CONTENT, NULL, 0);
-  else if (actions & ACTION_WATCH && watch_mapping(call, &status, size, actions))
+  else if (actions & ACTION_WATCH && watch_mapping(thread, call, &status, size, actions))
     actions |= ACTION_INLINE_CONTENT;
   else if (actions & ACTION_SEND_FILE && send_mapped_file(call->arguments[4], status))
     write_buffer(thread, ROLE_SENT_FILE, NULL, 0);
@@ -173,9 +167,9 @@ static OUT_OF_LINE void add_pair_inodes(struct thread *thread, const int *pair) 
 }
 
 void annotate_call(struct record_thread *thread, const struct call *call) {
-  int flags = call->spec->flags;
   // A send without a destination uses a socket that already has its address.
-  if (flags & FLAG_ADD_LOCAL_ADDRESS && (call->number != SYS_sendto || call->arguments[4]))
+  if (call->spec->flags & FLAG_ADD_LOCAL_ADDRESS &&
+      (call->number != SYS_sendto || call->arguments[4]))
     add_socket_address(&thread->base, ROLE_LOCAL_ADDRESS, SYS_getsockname, call->arguments[0]);
   if (thread->output_interval[0])
     write_buffer(&thread->base, ROLE_OUTPUT_INTERVAL, thread->output_interval,
@@ -183,30 +177,9 @@ void annotate_call(struct record_thread *thread, const struct call *call) {
   if (thread->transfer.kind)
     add_transfer(thread, call);
   thread->output_interval[0] = 0;
-  if (thread->is_probing && !is_error(call->result))
-    add_probed_writes(thread);
-  thread->is_probing = false;
   if (is_error(call->result))
     return;
-  if (get_created_pair(call))
-    add_pair_inodes(&thread->base, get_created_pair(call));
-  if (flags & FLAG_ADD_CONNECTION)
-    add_connection(&thread->base, call->result);
-  if (flags & FLAG_ADD_FILE_STATUS)
-    add_opened_file(&thread->base, call);
-  if ((call->number == SYS_unshare || call->number == SYS_setns) &&
-      HAS_FEATURE(FEATURE_PID_NAMESPACES))
-    write_buffer(&thread->base, ROLE_WATCHED_NAMESPACE, NULL, 0);
-  if (call->number == CALL_PREEMPT && !call->arguments[0])
-    add_position(thread);
-  if (call->number == SYS_recvmsg)
-    add_received_files(&thread->base, (const struct msghdr *)call->arguments[1]);
-  for (int index = 0; call->number == SYS_recvmmsg && index < call->result; index++)
-    add_received_files(&thread->base, &((const struct mmsghdr *)call->arguments[1])[index].msg_hdr);
-  if (call->number == SYS_mmap && !(call->arguments[3] & MAP_ANONYMOUS))
-    add_mapped_file(&thread->base, call);
-  else if (call->number == SYS_mmap && call->arguments[3] & MAP_SHARED)
-    watch_mapping(call, &(struct stat){0}, call->arguments[1], 0);
+  switch (call->number) { ANNOTATION_CASES }
   if (thread->child_number) {
     write_buffer(&thread->base, ROLE_CHILD, &thread->child_number, sizeof thread->child_number);
     thread->child_number = 0;

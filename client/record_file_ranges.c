@@ -41,7 +41,7 @@ OUT_OF_LINE bool add_file_range(struct record_thread *thread, const struct call 
       !IS_PERMITTED(AGENT) || !identify_descriptor(descriptor, &status) ||
       !send_source(thread->process, descriptor, &status))
     return false;
-  bool may_fit = (size_t)status.st_size < RING_MAPPING_SIZE / 100 * FITTING_FILE_RING_PERCENT;
+  bool may_fit = (size_t)status.st_size < get_ring_size() / 100 * FITTING_FILE_RING_PERCENT;
   bool is_omitted =
       !has_ring_room(thread->process, call->result,
                      may_fit ? FITTING_FILE_RING_PERCENT : OVERSIZED_FILE_RING_PERCENT);

@@ -151,8 +151,8 @@ OUT_OF_LINE bool create_view(const struct call *call, const struct stat *status,
 
 // Returns whether it has written the content of the file that call mapped. That of a small one is
 // empty, and follows as changes.
-OUT_OF_LINE bool watch_mapping(const struct call *call, const struct stat *status,
-                               size_t content_size, int actions) {
+OUT_OF_LINE bool watch_mapping(struct thread *thread, const struct call *call,
+                               const struct stat *status, size_t content_size, int actions) {
   bool is_cache = actions & ACTION_WATCH_CACHE && content_size > MAX_WATCHED_SIZE;
   struct mapping model = {.is_settled = actions & ACTION_WATCH_SETTLED,
                           .is_cache = is_cache,
@@ -170,7 +170,7 @@ OUT_OF_LINE bool watch_mapping(const struct call *call, const struct stat *statu
     return false;
   char *shadow = mappings[mapping_count - 1].shadow;
   copy_checked(shadow, (void *)call->result, is_cache ? content_size : 0);
-  write_buffer(get_thread(), ROLE_FILE_CONTENT, shadow, is_cache ? content_size : 0);
+  write_buffer(thread, ROLE_FILE_CONTENT, shadow, is_cache ? content_size : 0);
   return true;
 }
 

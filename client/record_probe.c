@@ -52,7 +52,8 @@ OUT_OF_LINE void add_probed_writes(struct record_thread *thread) {
   const struct probed_page *page = (struct probed_page *)thread->scratch;
   uint64_t storage[1 + PAGE_SIZE / 8],
       *words = storage + 1; // an address precedes the changed words
-  write_buffer(&thread->base, ROLE_PROBED_WRITE, NULL, 0);
+  if (thread->is_probing)
+    write_buffer(&thread->base, ROLE_PROBED_WRITE, NULL, 0);
   for (int index = 0; index < thread->probed_page_count; index++, page++) {
     long first = 0,
          end = copy_checked(words, (void *)page->address, PAGE_SIZE) < 0 ? 0 : PAGE_SIZE / 8;

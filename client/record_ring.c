@@ -12,11 +12,12 @@ uint32_t get_chunk_index(const struct chunk_header *chunk) {
   return ((char *)chunk - (char *)get_chunk(0)) / CHUNK_SIZE;
 }
 
-// Returns whether size more bytes stay within a share of the ring. Chunks are claimed from the
-// lowest, so all before that of the process were in use.
-bool has_ring_room(const struct process *process, size_t size, int percent) {
-  return process->output.cursor && get_chunk_index(process->chunk) + size / CHUNK_SIZE <
-                                       MIN(ring->chunk_limit, mapped_chunk_count) * percent / 100;
+size_t get_ring_size(void) { return MIN(LOAD(ring->chunk_limit), mapped_chunk_count) * CHUNK_SIZE; }
+
+// Chunks are claimed from the lowest, so all before that of the process were in use.
+bool has_ring_room(const struct process *process, size_t size, int max_percent) {
+  size += (size_t)get_chunk_index(process->chunk) * CHUNK_SIZE;
+  return process->output.cursor && size * 100 < get_ring_size() * max_percent;
 }
 
 static char *get_data(const struct chunk_header *chunk) {

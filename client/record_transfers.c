@@ -167,8 +167,7 @@ OUT_OF_LINE void check_transfer(struct record_thread *thread, const struct call 
 static bool reserve_transfer_quota(struct process *process, size_t size) {
   int64_t second = read_clock(CLOCK_MONOTONIC) / NANOSECONDS;
   if (EXCHANGE(process->transfer_second, second) != second)
-    process->transfer_quota =
-        (size_t)MIN(ring->chunk_limit, mapped_chunk_count) * CHUNK_SIZE / TRANSFER_QUOTA_DIVISOR;
+    process->transfer_quota = get_ring_size() / TRANSFER_QUOTA_DIVISOR;
   bool has_quota = size <= process->transfer_quota;
   process->transfer_quota = has_quota ? process->transfer_quota - size : 0;
   return has_quota;

@@ -75,6 +75,7 @@ func Generate() []byte {
 	writeCallTable(output)
 	writeSignalDecisions(output)
 	writeHandlers(output)
+	writeAnnotations(output)
 	writeInstructions(output)
 	writeMappingDecisions(output)
 	writeHookTable(output)

@@ -44,11 +44,11 @@ var copiedLibraries = [][]hookedFunction{{
 	{"LOOKUP", "SSL_get_fd", "", 0},
 	{"LOOKUP", "SSL_is_server", "", event.FeatureTLSHellos},
 	{"LOOKUP", "SSL_get_client_random", "", event.FeatureTLSHellos},
-	// The size of the plaintext, the call, and the functions that identify the connection.
-	{"TLS", "SSL_read_ex", "*(size_t *)d, CALL_TLS_READ, " + sessionFunctions, 0},
-	{"TLS", "SSL_write_ex", "*(size_t *)d, CALL_TLS_WRITE, " + sessionFunctions, 0},
-	{"TLS", "SSL_read", "result, CALL_TLS_READ, " + sessionFunctions, 0},
-	{"TLS", "SSL_write", "result, CALL_TLS_WRITE, " + sessionFunctions, 0},
+	// The size of the plaintext, and the call.
+	newTLSHook("SSL_read_ex", "*(size_t *)d", "CALL_TLS_READ"),
+	newTLSHook("SSL_write_ex", "*(size_t *)d", "CALL_TLS_WRITE"),
+	newTLSHook("SSL_read", "result", "CALL_TLS_READ"),
+	newTLSHook("SSL_write", "result", "CALL_TLS_WRITE"),
 }, {
 	{"LOOKUP", "EVP_CIPHER_CTX_get_key_length", "", event.FeatureCipherKeys},
 	{"LOOKUP", "EVP_CIPHER_CTX_key_length", "", event.FeatureCipherKeys},
@@ -63,11 +63,20 @@ var copiedLibraries = [][]hookedFunction{{
 	// The size of the input, and that of the secret at its start, or 0.
 	{"PARALLEL", "EVP_DigestUpdate", "c, " + sharedSecretSize, event.FeatureParallelCalls},
 	// The buffer and its size.
-	{"RANDOM", "RAND_bytes_ex", "b, c", 0},
-	{"RANDOM", "RAND_priv_bytes_ex", "b, c", 0},
-	{"RANDOM", "RAND_priv_bytes", "a, (int)b", 0},
-	{"RANDOM", "RAND_bytes", "a, (int)b", 0},
+	newRandomHook("RAND_bytes_ex", "b", "c"),
+	newRandomHook("RAND_priv_bytes_ex", "b", "c"),
+	newRandomHook("RAND_priv_bytes", "a", "(int)b"),
+	newRandomHook("RAND_bytes", "a", "(int)b"),
 }}
+
+func newTLSHook(name, size, call string) hookedFunction {
+	values := fmt.Sprintf("a, identify_connection(a, %s), b, %s, %s", sessionFunctions, size, call)
+	return hookedFunction{kind: "RESULT", name: name, values: values}
+}
+
+func newRandomHook(name, buffer, size string) hookedFunction {
+	return hookedFunction{kind: "RESULT", name: name, values: fmt.Sprintf("%s, %s, 0, %[2]s, CALL_RANDOM_BYTES", buffer, size)}
+}
 
 var libcFunctions = []hookedFunction{
 	{"LOOKUP", "__errno_location", "", 0},

@@ -51,9 +51,7 @@ var limits = []constant{
 	{"MAX_STRUCT_SIZE", 16 << 20},
 	// See mappingFacts.
 	{"NEW_FILE_AGE_SECONDS", 10},
-	{"NEW_FILE_MAX_SIZE", 4 << 20},
-	{"SHARED_FILE_MAX_SIZE", 16 << 20},
-	{"MAX_INLINE_SIZE", 1 << 30},
+	{"SHARED_FILE_MAX_SIZE", sharedFileMaxSize},
 	{"CACHE_AGE_SECONDS", 24 * 60 * 60},
 	{"CACHE_RING_PERCENT", 50},                     // beyond this usage of the ring, caches are neither copied nor compared
 	{"CACHE_CREDIT_TICKS", 1 << 32},                // the comparisons of a cache may use their share of this much idle time at once

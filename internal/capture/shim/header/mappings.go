@@ -6,13 +6,15 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // mappingFacts are what the shim finds out about the mmap of a file. It looks at no more of them than the decision needs, in this order.
 type mappingFacts struct {
 	IsRegular, IsShared, IsReadable, IsWritable, IsExecutable bool
 	IsFixed, IsFromLoader, IsAtStart                          bool
-	// The mapped part of the file is at most NEW_FILE_MAX_SIZE, SHARED_FILE_MAX_SIZE and MAX_INLINE_SIZE.
+	// The mapped part of the file is at most newFileMaxSize, sharedFileMaxSize and maxInlineSize.
 	IsSmall, IsMedium, IsInlinable bool
 	// IsWalRegion is for SQLite's WAL index. MayHaveViews says that the threads take turns, and that the shim can replace a mapping.
 	IsPacketRing, IsWalRegion, MayHaveViews bool
@@ -62,8 +64,42 @@ func decideMapping(f mappingFacts) (actions mappingActions) {
 
 // decisionNode is a node of a binary decision diagram. A branch below leafLimit is a set of actions, and any other the index of a node plus that.
 type decisionNode struct {
-	Fact     uint16
-	Branches [2]uint16 // if the fact is false, and if it is true
+	Mask     int32 // sign-extended
+	Limit    uint32
+	Operand  uint16
+	Branches [2]uint16 // unless the masked operand exceeds Limit, and if it does
+}
+
+// The operands are the arguments of mmap, the size of the mapped part of the file, and the facts that the shim computes.
+const operandProtection, operandFlags, operandOffset, operandSize, firstFactOperand = 2, 3, 5, 6, 7
+
+const newFileMaxSize, sharedFileMaxSize, maxInlineSize = 4 << 20, 16 << 20, 1 << 30
+
+// factTests define the facts that are a flag of an argument or, with a Mask of -1, an upper bound on an operand.
+var factTests = map[string]decisionNode{
+	"IsShared":     {Operand: operandFlags, Mask: unix.MAP_SHARED},
+	"IsFixed":      {Operand: operandFlags, Mask: unix.MAP_FIXED},
+	"IsFromLoader": {Operand: operandFlags, Mask: unix.MAP_DENYWRITE},
+	"IsReadable":   {Operand: operandProtection, Mask: unix.PROT_READ},
+	"IsWritable":   {Operand: operandProtection, Mask: unix.PROT_WRITE},
+	"IsExecutable": {Operand: operandProtection, Mask: unix.PROT_EXEC},
+	"IsAtStart":    {Operand: operandOffset, Mask: -1},
+	"IsSmall":      {Operand: operandSize, Mask: -1, Limit: newFileMaxSize},
+	"IsMedium":     {Operand: operandSize, Mask: -1, Limit: sharedFileMaxSize},
+	"IsInlinable":  {Operand: operandSize, Mask: -1, Limit: maxInlineSize},
+}
+
+// newDecisionNode returns the node for fact number index. branches are those for false and for true.
+func newDecisionNode(index int, branches [2]uint16) decisionNode {
+	node, exists := factTests[reflect.TypeFor[mappingFacts]().Field(index).Name]
+	if !exists {
+		node = decisionNode{Operand: uint16(firstFactOperand + index), Mask: 1}
+	}
+	node.Branches = branches
+	if node.Mask == -1 {
+		slices.Reverse(node.Branches[:])
+	}
+	return node
 }
 
 var leafLimit = 1 << reflect.TypeFor[mappingActions]().NumField()
@@ -86,14 +122,15 @@ func (b *diagramBuilder) buildBranch(remainingFacts []*bool, index uint16) uint1
 		}
 		return leaf
 	}
-	node := decisionNode{Fact: index}
-	for value := range node.Branches {
+	var branches [2]uint16
+	for value := range branches {
 		*remainingFacts[0] = value == 1
-		node.Branches[value] = b.buildBranch(remainingFacts[1:], index+1)
+		branches[value] = b.buildBranch(remainingFacts[1:], index+1)
 	}
-	if node.Branches[0] == node.Branches[1] {
-		return node.Branches[0]
+	if branches[0] == branches[1] {
+		return branches[0]
 	}
+	node := newDecisionNode(int(index), branches)
 	if !slices.Contains(b.nodes, node) {
 		b.nodes = append(b.nodes, node)
 	}
@@ -104,14 +141,17 @@ func writeMappingDecisions(output *bytes.Buffer) {
 	builder := &diagramBuilder{leaves: map[mappingActions]uint16{}}
 	var facts []*bool
 	for field, value := range reflect.ValueOf(&builder.facts).Elem().Fields() {
-		fmt.Fprintf(output, "#define FACT_%s %d\n", strings.ToUpper(convertName(field.Name)), field.Index[0])
+		if _, isTest := factTests[field.Name]; !isTest {
+			fmt.Fprintf(output, "#define FACT_%s %d\n", strings.ToUpper(convertName(field.Name)), firstFactOperand+field.Index[0])
+		}
 		facts = append(facts, (*bool)(value.Addr().UnsafePointer()))
 	}
+	fmt.Fprintf(output, "#define OPERAND_SIZE %d\n", operandSize)
 	writeBitNames[mappingActions](output, "ACTION")
 	root := builder.buildBranch(facts, 0)
 	fmt.Fprintf(output, "#define LEAF_LIMIT %d\n#define FIRST_DECISION %d\n#define MAPPING_DECISIONS { \\\n", leafLimit, root)
 	for _, node := range builder.nodes {
-		fmt.Fprintf(output, "  {%d, {%d, %d}}, \\\n", node.Fact, node.Branches[0], node.Branches[1])
+		fmt.Fprintf(output, "  {%d, %d, %d, {%d, %d}}, \\\n", node.Mask, node.Limit, node.Operand, node.Branches[0], node.Branches[1])
 	}
 	output.WriteString("}\n")
 }

@@ -12,6 +12,7 @@ import (
 
 // callSpec is the C form of event.Spec. Variants follow the calls in one array.
 type callSpec struct {
+	RequiredFeatures uint32 // without which the call is unsupported
 	Flags            uint32
 	ArgumentCount    uint8
 	Error            uint8
@@ -80,12 +81,24 @@ func writeCallTable(output *bytes.Buffer) {
 }
 
 // writeSpec takes an example of the call, which selects the variant.
+func getRequiredFeatures(spec *event.Spec) event.Features {
+	switch {
+	case spec.Flags&event.FlagFutexWrite != 0:
+		return event.FeatureFutexWrites
+	case spec.Flags&event.FlagAdded != 0:
+		return event.FeatureAddedCalls
+	default:
+		return 0
+	}
+}
+
 func writeSpec(output *bytes.Buffer, index int, example *event.Event, spec *event.Spec, firstVariant int, selector uint32) {
 	if len(spec.Variants) == 0 {
 		firstVariant = 0
 	}
 	effects, created := describeDescriptorEffects(example, spec)
-	fmt.Fprintf(output, "  [%d] = {%#x, %d, %d, %d, %d, %d, %d, %#x, %#x, %#x, {", index, spec.Flags, len(spec.Arguments), spec.Errno,
+	fmt.Fprintf(output, "  [%d] = {%#x, %#x, %d, %d, %d, %d, %d, %d, %#x, %#x, %#x, {",
+		index, getRequiredFeatures(spec), spec.Flags, len(spec.Arguments), spec.Errno,
 		len(spec.Buffers), spec.SelectorArgument, len(spec.Variants), firstVariant, selector, encodeBits(effects), encodeBits(created))
 	for _, buffer := range spec.Buffers {
 		fmt.Fprintf(output, "{%d, %d, %d, %d, %d, %d, %d},", buffer.Direction, buffer.Shape, buffer.Role, buffer.Argument, buffer.CountArgument, buffer.Offset, buffer.Size)
