@@ -78,20 +78,20 @@ func checkEntry(key object.Key, entry object.Entry, end object.Position) error {
 
 // appendEntries writes an operation and calls onDurable, possibly before it
 // returns. Chunks before a final entry are only written: they confirm nothing.
-func (e *engine) appendEntries(operation appendOperation, onDurable func(size uint64, err error)) {
+func (r *repository) appendEntries(operation appendOperation, onDurable func(size uint64, err error)) {
 	if onResult := onDurable; mayUseReserve(operation.key.Kind) {
 		onDurable = func(size uint64, err error) {
-			e.releaseReserve(err)
+			r.releaseReserve(err)
 			onResult(size, err)
 		}
 	}
-	file, err := e.lockFile(operation)
+	file, err := r.lockFile(operation)
 	if err != nil {
 		onDurable(0, err)
 		return
 	}
 	previous := file.written
-	added, err := e.writeEntries(file, operation)
+	added, err := r.writeEntries(file, operation)
 	size := file.written.Size
 	if err != nil || (!operation.end.IsFinal && file.key.Kind != object.KindStream) {
 		file.mutex.Unlock()
@@ -104,69 +104,69 @@ func (e *engine) appendEntries(operation appendOperation, onDurable func(size ui
 			return
 		}
 		// Deleting a run's files must not delay the journal's next sync.
-		e.tasks.running.Go(func() { onDurable(size, e.applyContent(file)) })
+		r.tasks.running.Go(func() { onDurable(size, r.applyContent(file)) })
 	}
-	if len(added) == 0 && e.isDurable(file, operation.end) {
+	if len(added) == 0 && r.isDurable(file, operation.end) {
 		file.mutex.Unlock()
 		finish(nil)
 		return
 	}
 	defer file.mutex.Unlock()
 	// A journal record is useless unless everything before it is durable as well.
-	if len(added) > 0 && len(added) < e.options.DirectSyncSize && file.journaledSize == previous.Size {
+	if len(added) > 0 && len(added) < r.options.DirectSyncSize && file.journaledSize == previous.Size {
 		file.journaledSize = size
-		e.journal.addRecord(file, previous, added, finish)
+		r.journal.addRecord(file, previous, added, finish)
 	} else {
-		e.requestSync(file, finish)
+		r.requestSync(file, finish)
 	}
 }
 
-func (e *engine) isDurable(file *objectFile, position object.Position) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
+func (r *repository) isDurable(file *objectFile, position object.Position) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	return position.Size <= file.durable.Size
 }
 
 // appendAndWait is appendEntries for callers that block.
-func (e *engine) appendAndWait(operation appendOperation) error {
+func (r *repository) appendAndWait(operation appendOperation) error {
 	result := make(chan error, 1)
-	e.appendEntries(operation, func(_ uint64, err error) { result <- err })
+	r.appendEntries(operation, func(_ uint64, err error) { result <- err })
 	return <-result
 }
 
 // lockFile returns the operation's object, created if needed, with its mutex held.
-func (e *engine) lockFile(operation appendOperation) (*objectFile, error) {
+func (r *repository) lockFile(operation appendOperation) (*objectFile, error) {
 	key, fingerprint := operation.key, operation.key.GetFingerprint()
 	var isLookedUp, isRemovedInArchive bool
 	for closedCount := uint64(0); ; {
-		e.mutex.Lock()
-		file := e.filesByFingerprint[fingerprint]
+		r.mutex.Lock()
+		file := r.filesByFingerprint[fingerprint]
 		var err error
 		switch {
-		case e.ctx.Err() != nil:
-			err = context.Cause(e.ctx)
+		case r.ctx.Err() != nil:
+			err = context.Cause(r.ctx)
 		case file != nil && file.key != key:
 			err = storerpc.CodeConflict.Errorf("%s has the fingerprint of another object", key)
 		case file != nil && file.isDamaged:
 			err = storerpc.CodeDamaged.Errorf("%s awaits repair", key)
 		case file != nil:
-		case !isLookedUp || closedCount != e.closedCount:
-			closedCount = e.closedCount
-		case isRemovedInArchive || e.isRemovedLocked(key.Kind, fingerprint, operation.sourceLength):
+		case !isLookedUp || closedCount != r.closedCount:
+			closedCount = r.closedCount
+		case isRemovedInArchive || r.isRemovedLocked(key.Kind, fingerprint, operation.sourceLength):
 			err = storerpc.CodeRemoved.Errorf("%s has a tombstone", key)
 		case operation.from.Size > 0 || len(operation.entries) == 0:
 			err = storerpc.CodeBehind.Errorf("%s is empty here", key)
 		default:
 			file = newObjectFile(key)
-			e.addFileLocked(file)
+			r.addFileLocked(file)
 		}
-		e.mutex.Unlock()
+		r.mutex.Unlock()
 		if err != nil {
 			return nil, err
 		}
 		if file == nil {
-			e.openArchived(fingerprint)
-			isLookedUp, isRemovedInArchive = true, !operation.isReplayed && e.isRemovedInArchive(key.Kind, fingerprint, operation.sourceLength)
+			r.openArchived(fingerprint)
+			isLookedUp, isRemovedInArchive = true, !operation.isReplayed && r.isRemovedInArchive(key.Kind, fingerprint, operation.sourceLength)
 			continue
 		}
 		if file.mutex.Lock(); !file.isRemoved && !file.isClosed() {
@@ -177,60 +177,60 @@ func (e *engine) lockFile(operation appendOperation) (*objectFile, error) {
 }
 
 // writeEntries writes the part of an operation that the file lacks, and returns that part.
-func (e *engine) writeEntries(file *objectFile, operation appendOperation) ([]byte, error) {
+func (r *repository) writeEntries(file *objectFile, operation appendOperation) ([]byte, error) {
 	if operation.from.Size > file.written.Size && !file.written.IsFinal {
 		return nil, storerpc.CodeBehind.Errorf("%s has %d entries here, expected %d", file.key, file.written.Length, operation.from.Length)
 	}
-	err := e.checkOverlap(file, operation)
+	err := r.checkOverlap(file, operation)
 	if errors.Is(err, storerpc.CodeConflict) && file.key.Kind != object.KindStream && !file.written.IsFinal {
 		// An unfinished upload has no claim on its key.
-		if err = e.resetFile(file); err == nil && operation.from.Size > 0 {
+		if err = r.resetFile(file); err == nil && operation.from.Size > 0 {
 			err = storerpc.CodeBehind.Errorf("upload of %s was restarted", file.key)
 		}
 	}
 	if err != nil || operation.end.Size <= file.written.Size {
 		return nil, err
 	}
-	if err := e.checkFreeSpace(file.key.Kind); err != nil && !operation.isReplayed {
+	if err := r.checkFreeSpace(file.key.Kind); err != nil && !operation.isReplayed {
 		return nil, err
 	}
 	added := operation.entries[file.written.Size-operation.from.Size:]
 	if file.key.Kind == object.KindBlob {
 		if err := file.hashContent(added, operation.end.IsFinal); err != nil {
-			return nil, errors.Join(err, e.resetFile(file))
+			return nil, errors.Join(err, r.resetFile(file))
 		}
 	}
 	data, offset := added, file.dataOffset+int64(file.written.Size)
 	if file.written.Size == 0 {
-		data, offset = append(e.encodeHeader(file.key, object.Position{}), added...), 0
+		data, offset = append(r.encodeHeader(file.key, object.Position{}), added...), 0
 	}
 	if operation.isReplayed {
 		file.bufferBytes(data, offset)
-	} else if e.journal.isSharedWithOtherFile(file) { // buffering pays only if other appends would wait for this one's file
-		err = file.appendBytes(e.disk, data, offset, e.flushQueue)
+	} else if r.journal.isSharedWithOtherFile(file) { // buffering pays only if other appends would wait for this one's file
+		err = file.appendBytes(r.disk, data, offset, r.flushQueue)
 	} else {
-		err = file.appendBytes(e.disk, data, offset, nil)
+		err = file.appendBytes(r.disk, data, offset, nil)
 	}
-	if e.checkWriteError(err) != nil {
+	if r.checkWriteError(err) != nil {
 		// A partial write is harmless, since a retry overwrites it, but contentHash is ahead.
 		if file.key.Kind == object.KindBlob {
-			err = errors.Join(err, e.resetFile(file))
+			err = errors.Join(err, r.resetFile(file))
 		}
 		return nil, err
 	}
 	file.written, file.writeTime, file.isPulled = operation.end, time.Now(), operation.sourceLength > 0
 	if hash, isBlob := getBlobHash(file.key); isBlob {
-		e.mutex.Lock()
-		e.renewLeaseLocked(hash)
-		e.mutex.Unlock()
+		r.mutex.Lock()
+		r.renewLeaseLocked(hash)
+		r.mutex.Unlock()
 	}
-	e.metrics.writtenBytes.Add(float64(len(added)))
+	r.metrics.writtenBytes.Add(float64(len(added)))
 	return added, nil
 }
 
 // checkOverlap compares the heads of the file and the operation at the last
 // position that both have. Equal heads imply that all earlier bytes are equal.
-func (e *engine) checkOverlap(file *objectFile, operation appendOperation) error {
+func (r *repository) checkOverlap(file *objectFile, operation appendOperation) error {
 	written, from, end := file.written, operation.from, operation.end
 	var isEqual bool
 	switch {
@@ -246,9 +246,9 @@ func (e *engine) checkOverlap(file *objectFile, operation appendOperation) error
 	case end.Size == 0:
 		isEqual = true
 	default:
-		head, err := file.readBytes(e.disk, end.Size-sha256.Size, sha256.Size)
+		head, err := file.readBytes(r.disk, end.Size-sha256.Size, sha256.Size)
 		if isEqual = err == nil && !end.IsFinal && bytes.Equal(head, end.Head[:]); !isEqual {
-			e.markSuspect(file) // the difference may be damage
+			r.markSuspect(file) // the difference may be damage
 		}
 	}
 	if !isEqual {
@@ -280,9 +280,9 @@ func (f *objectFile) hashContent(entries []byte, isFinal bool) error {
 }
 
 // resetFile discards an unfinished upload.
-func (e *engine) resetFile(file *objectFile) error {
+func (r *repository) resetFile(file *objectFile) error {
 	file.written = object.Position{}
-	if err := file.deleteFile(e.disk); !errors.Is(err, fs.ErrNotExist) {
+	if err := file.deleteFile(r.disk); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -291,28 +291,28 @@ func (e *engine) resetFile(file *objectFile) error {
 func mayUseReserve(kind object.Kind) bool { return kind >= object.KindPin }
 
 // checkFreeSpace keeps a reserve for the journal and for the objects that free space or deny access.
-func (e *engine) checkFreeSpace(kind object.Kind) error {
+func (r *repository) checkFreeSpace(kind object.Kind) error {
 	if mayUseReserve(kind) {
 		return nil
 	}
-	if quota := e.options.MaxStoredBytes; quota > 0 {
-		storedBytes := e.getStoredBytes() + e.quarantine.storedBytes.Load()
+	if quota := r.options.MaxStoredBytes; quota > 0 {
+		storedBytes := r.getStoredBytes() + r.quarantine.storedBytes.Load()
 		if storedBytes >= quota {
 			return storerpc.CodeFull.Errorf("%d bytes are stored, and the quota is %d", storedBytes, quota)
 		}
 	}
-	return e.checkFreeBytes()
+	return r.checkFreeBytes()
 }
 
-func (e *engine) checkFreeBytes() error {
-	if checkTime := e.spaceCheckTime.Load(); checkTime != nil && time.Since(*checkTime) < spaceCheckInterval {
+func (r *repository) checkFreeBytes() error {
+	if checkTime := r.spaceCheckTime.Load(); checkTime != nil && time.Since(*checkTime) < spaceCheckInterval {
 		return nil
 	}
-	freeBytes, err := e.disk.GetFreeBytes()
-	if err == nil && freeBytes < e.options.MinFreeBytes {
-		err = storerpc.CodeFull.Errorf("%d bytes are free, and %d are reserved", freeBytes, e.options.MinFreeBytes)
+	freeBytes, err := r.disk.GetFreeBytes()
+	if err == nil && freeBytes < r.options.MinFreeBytes {
+		err = storerpc.CodeFull.Errorf("%d bytes are free, and %d are reserved", freeBytes, r.options.MinFreeBytes)
 	} else if err == nil {
-		e.spaceCheckTime.Store(new(time.Now()))
+		r.spaceCheckTime.Store(new(time.Now()))
 	}
 	return err
 }

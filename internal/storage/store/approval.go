@@ -123,16 +123,11 @@ func (p *peer) confirmRemovals(encoded []byte) (object.Removals, error) {
 	return confirmed, err
 }
 
-func (e *engine) hasFile(fingerprint object.Fingerprint) bool {
-	file, _ := e.findByFingerprint(fingerprint)
-	return file != nil || e.getIndexError() != nil
-}
-
 // findRemoved returns those of the encoded candidates that the peer has removed. limit is 0 or storerpc.IncludeAbsent.
 func (p *peer) findRemoved(candidates []byte, limit uint64) (object.Removals, error) {
 	ctx, cancel := stall.WithTimeout(p.engine.ctx, disputeTimeout)
 	defer cancel()
-	response, err := storerpc.Call(ctx, p.engine.connections[p.index], &storerpc.Request{Method: storerpc.MethodFindRemoved, Limit: limit, Payload: [][]byte{candidates}})
+	response, err := storerpc.Call(ctx, p.engine.store.connections[p.index], &storerpc.Request{Method: storerpc.MethodFindRemoved, Limit: limit, Payload: [][]byte{candidates}})
 	if err != nil {
 		return nil, err
 	}
@@ -173,16 +168,4 @@ func (e *engine) getStreamAges(request *storerpc.Request, response *storerpc.Res
 	}
 	response.Payload, err = json.Marshal(slices.Collect(maps.Values(oldest)))
 	return err
-}
-
-// getModificationTime returns the time of the last write to an object, or the present time if that is unknown.
-func (e *engine) getModificationTime(file *objectFile) time.Time {
-	writeTime := file.getWriteTime()
-	if writeTime.IsZero() {
-		var err error
-		if writeTime, err = e.disk.GetModificationTime(file.path); err != nil {
-			return time.Now()
-		}
-	}
-	return writeTime
 }

@@ -11,7 +11,7 @@ package store
 //	b HASH         the number of such contents that name the blob
 //	u HASH         present if the blob is archived and none does
 //
-// An object may be both open, with an objectFile in the engine, and archived. The open one then counts, and the archived one
+// An object may be both open, with an objectFile in the repository, and archived. The open one then counts, and the archived one
 // is a durable prefix of it. So an object moves in either direction without a moment at which a lookup or a crash could miss it.
 
 import (
@@ -95,7 +95,7 @@ func decodeArchived(value string) *archivedObject {
 
 // encodeTime keeps the age of this process's writes on the monotonic clock, so that setting the clock changes none until a restart.
 // The wall clock at the start does not count, since a machine may boot without the time.
-func (s *Store) encodeTime(moment time.Time) timestamp {
+func (s *environment) encodeTime(moment time.Time) timestamp {
 	now := time.Now()
 	encoded := timestamp{wallTime: now.UnixNano() - int64(now.Sub(moment))}
 	if moment != moment.Round(0) { // it has a monotonic reading
@@ -104,7 +104,7 @@ func (s *Store) encodeTime(moment time.Time) timestamp {
 	return encoded
 }
 
-func (s *Store) decodeTime(encoded timestamp) time.Time {
+func (s *environment) decodeTime(encoded timestamp) time.Time {
 	if encoded.processID == s.startTime.UnixNano() {
 		return s.startTime.Add(encoded.uptime)
 	}
@@ -127,35 +127,35 @@ func getObjectKey(key object.Key) string {
 }
 
 // checkIndexError ends the incarnation unless err is nil. The next one rebuilds the index if err is lsm.ErrDamaged.
-func (e *engine) checkIndexError(err error) {
+func (r *repository) checkIndexError(err error) {
 	if err != nil {
-		e.archive.indexErr.CompareAndSwap(nil, &err)
-		e.fail(err)
+		r.archive.indexErr.CompareAndSwap(nil, &err)
+		r.fail(err)
 	}
 }
 
-func (e *engine) getIndexError() error {
-	if err := e.archive.indexErr.Load(); err != nil {
+func (r *repository) getIndexError() error {
+	if err := r.archive.indexErr.Load(); err != nil {
 		return *err
 	}
 	return nil
 }
 
 // readIndex returns "" after an error too, so the caller's result counts only if getIndexError is nil afterwards.
-func (e *engine) readIndex(key string) string {
-	value, err := e.archive.index.Get(key)
-	e.checkIndexError(err)
+func (r *repository) readIndex(key string) string {
+	value, err := r.archive.index.Get(key)
+	r.checkIndexError(err)
 	return value
 }
 
 // findArchived returns nil if the archive lacks the object.
-func (e *engine) findArchived(fingerprint object.Fingerprint) *archivedObject {
+func (r *repository) findArchived(fingerprint object.Fingerprint) *archivedObject {
 	for previous := ""; ; { // it may be archived again between the two reads
-		sequence := e.readIndex(fingerprintPrefix + string(fingerprint[:]))
+		sequence := r.readIndex(fingerprintPrefix + string(fingerprint[:]))
 		if sequence == "" || sequence == previous {
 			return nil
 		}
-		if archived := decodeArchived(e.readIndex(changePrefix + sequence)); archived != nil {
+		if archived := decodeArchived(r.readIndex(changePrefix + sequence)); archived != nil {
 			return archived
 		}
 		previous = sequence
@@ -163,11 +163,11 @@ func (e *engine) findArchived(fingerprint object.Fingerprint) *archivedObject {
 }
 
 // isRemovedInArchive is isRemovedLocked for the archived tombstones.
-func (e *engine) isRemovedInArchive(kind object.Kind, fingerprint object.Fingerprint, length uint64) bool {
+func (r *repository) isRemovedInArchive(kind object.Kind, fingerprint object.Fingerprint, length uint64) bool {
 	if !isRemovable(kind) {
 		return false
 	}
-	count, removedLength := decodeCounts(e.readIndex(removalPrefix + string(fingerprint[:])))
+	count, removedLength := decodeCounts(r.readIndex(removalPrefix + string(fingerprint[:])))
 	return count > 0 && object.Removals{fingerprint: uint32(removedLength)}.Covers(fingerprint, length)
 }
 
@@ -177,45 +177,45 @@ func decodeCounts(value string) (count, maximum uint64) {
 }
 
 // changeCount adds delta, which is +1 or -1, to the count of key, and raises its maximum. It reports whether the key has come or gone.
-func (e *engine) changeCount(key string, delta int, maximum uint64) (isToggled bool) {
-	count, previousMaximum := decodeCounts(e.readIndex(key))
+func (r *repository) changeCount(key string, delta int, maximum uint64) (isToggled bool) {
+	count, previousMaximum := decodeCounts(r.readIndex(key))
 	if count == 0 && delta < 0 {
-		e.checkIndexError(fmt.Errorf("%w: the count of %q is negative", lsm.ErrDamaged, key))
+		r.checkIndexError(fmt.Errorf("%w: the count of %q is negative", lsm.ErrDamaged, key))
 		return false
 	}
 	var value []byte
 	if count+uint64(delta) > 0 {
 		value = binary.AppendUvarint(binary.AppendUvarint(nil, count+uint64(delta)), max(maximum, previousMaximum))
 	}
-	e.archive.index.Set(key, string(value))
+	r.archive.index.Set(key, string(value))
 	return count == 0 || value == nil
 }
 
-func (e *engine) isReferencedInArchive(hash object.Hash) bool {
-	return e.readIndex(referencePrefix+string(hash[:])) != ""
+func (r *repository) isReferencedInArchive(hash object.Hash) bool {
+	return r.readIndex(referencePrefix+string(hash[:])) != ""
 }
 
 // countContentLocked counts (+1) or stops counting (-1) what an archived object refers to. data is that of a link or tombstone.
 // It returns the blobs that no archived link names any longer. The caller holds archive.mutex.
-func (e *engine) countContentLocked(archived *archivedObject, data []byte, delta int) (released []object.Hash) {
+func (r *repository) countContentLocked(archived *archivedObject, data []byte, delta int) (released []object.Hash) {
 	setUnreferenced := func(hash object.Hash, isUnreferenced bool) {
-		e.archive.index.Set(unreferencedPrefix+string(hash[:]), map[bool]string{true: "1"}[isUnreferenced])
+		r.archive.index.Set(unreferencedPrefix+string(hash[:]), map[bool]string{true: "1"}[isUnreferenced])
 	}
 	switch hash, isBlob := getBlobHash(archived.Key); {
-	case isBlob && !e.isReferencedInArchive(hash):
+	case isBlob && !r.isReferencedInArchive(hash):
 		setUnreferenced(hash, delta > 0)
 	case archived.Kind == object.KindTombstone:
 		removals, _ := object.DecodeRemovals(data) // checkEntry has accepted it
 		for _, removal := range removals {
-			e.changeCount(removalPrefix+string(removal.Fingerprint[:]), delta, uint64(removal.Length))
+			r.changeCount(removalPrefix+string(removal.Fingerprint[:]), delta, uint64(removal.Length))
 		}
-	case archived.Kind == object.KindLink && e.changeCount(linkPrefix+string(archived.Head[:]), delta, 0):
+	case archived.Kind == object.KindLink && r.changeCount(linkPrefix+string(archived.Head[:]), delta, 0):
 		hashes, _ := object.DecodeHashes(data)
 		for _, hash := range hashes {
-			if !e.changeCount(referencePrefix+string(hash[:]), delta, 0) {
+			if !r.changeCount(referencePrefix+string(hash[:]), delta, 0) {
 				continue
 			}
-			if e.findArchived(object.GetBlobKey(hash).GetFingerprint()) != nil {
+			if r.findArchived(object.GetBlobKey(hash).GetFingerprint()) != nil {
 				setUnreferenced(hash, delta < 0)
 			}
 			if delta < 0 {
@@ -228,13 +228,13 @@ func (e *engine) countContentLocked(archived *archivedObject, data []byte, delta
 
 // replaceInIndexLocked replaces previous by next, which are one object or nil. It schedules the erasure
 // of previous, and leaves the counts of its content to the caller, which holds archive.mutex.
-func (e *engine) replaceInIndexLocked(previous, next *archivedObject) {
-	index, state := e.archive.index, &e.archive.state
+func (r *repository) replaceInIndexLocked(previous, next *archivedObject) {
+	index, state := r.archive.index, &r.archive.state
 	var value, sequence string
 	changed := previous
 	if next != nil {
 		changed, value, sequence = next, next.encode(), encodeSequence(next.sequence)
-		e.archive.lastSequence.Store(max(e.archive.lastSequence.Load(), next.sequence))
+		r.archive.lastSequence.Store(max(r.archive.lastSequence.Load(), next.sequence))
 		index.Set(changePrefix+sequence, value)
 		state.ObjectCount, state.StoredBytes = state.ObjectCount+1, state.StoredBytes+next.Size
 		state.Bundles[next.Bundle].ObjectCount++
@@ -254,40 +254,40 @@ func (e *engine) replaceInIndexLocked(previous, next *archivedObject) {
 	state.Erasures = append(state.Erasures, previous.extent)
 }
 
-// newArchivedFile returns a handle for reading an archived object, which the engine does not know.
-func (e *engine) newArchivedFile(archived *archivedObject) *objectFile {
-	file := &objectFile{key: archived.Key, fingerprint: archived.GetFingerprint(), durable: archived.Position, writeTime: e.decodeTime(archived.writeTime)}
+// newArchivedFile returns a handle for reading an archived object, which the repository does not know.
+func (r *repository) newArchivedFile(archived *archivedObject) *objectFile {
+	file := &objectFile{key: archived.Key, fingerprint: archived.GetFingerprint(), durable: archived.Position, writeTime: r.decodeTime(archived.writeTime)}
 	file.source.Store(archived)
 	return file
 }
 
 // openArchived makes an archived object an open one, unless it is open or gone. A part that is unreadable becomes zeros, which a repair replaces.
-func (e *engine) openArchived(fingerprint object.Fingerprint) {
+func (r *repository) openArchived(fingerprint object.Fingerprint) {
 	for {
-		version := e.getClosedCount()
-		archived := e.findArchived(fingerprint)
+		version := r.getClosedCount()
+		archived := r.findArchived(fingerprint)
 		if archived == nil {
 			return
 		}
 		file := newObjectFile(archived.Key)
-		content := append(e.encodeHeader(file.key, object.Position{}), make([]byte, archived.Size)...)
-		_, err := archived.readAt(e.disk, content[file.dataOffset:], 0)
+		content := append(r.encodeHeader(file.key, object.Position{}), make([]byte, archived.Size)...)
+		_, err := archived.readAt(r.disk, content[file.dataOffset:], 0)
 		file.bufferBytes(content, 0)
-		file.written, file.durable, file.writeTime, file.archived, file.hasReadError = archived.Position, archived.Position, e.decodeTime(archived.writeTime), archived, isIOError(err)
-		e.mutex.Lock()
-		isCurrent := e.closedCount == version
-		if isCurrent && e.filesByFingerprint[fingerprint] == nil {
-			e.addFileLocked(file)
+		file.written, file.durable, file.writeTime, file.archived, file.hasReadError = archived.Position, archived.Position, r.decodeTime(archived.writeTime), archived, isIOError(err)
+		r.mutex.Lock()
+		isCurrent := r.closedCount == version
+		if isCurrent && r.filesByFingerprint[fingerprint] == nil {
+			r.addFileLocked(file)
 		}
-		e.mutex.Unlock()
+		r.mutex.Unlock()
 		if isCurrent {
 			return
 		}
 	}
 }
 
-func (e *engine) getClosedCount() uint64 {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.closedCount
+func (r *repository) getClosedCount() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.closedCount
 }

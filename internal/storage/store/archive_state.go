@@ -48,36 +48,36 @@ type bundleState struct {
 	ObjectCount int   `json:"object_count"`
 }
 
-func (e *engine) getIndexOptions() lsm.Options {
-	return lsm.Options{Disk: e.disk, Directory: indexDirectory, FilteredPrefixes: fingerprintPrefix + removalPrefix + linkPrefix + referencePrefix}
+func (r *repository) getIndexOptions() lsm.Options {
+	return lsm.Options{Disk: r.disk, Directory: indexDirectory, FilteredPrefixes: fingerprintPrefix + removalPrefix + linkPrefix + referencePrefix}
 }
 
 // commitIndex is saveIndex for a store that has archived something.
-func (e *engine) commitIndex() error {
-	if e.archive.savedState == nil {
+func (r *repository) commitIndex() error {
+	if r.archive.savedState == nil {
 		return nil
 	}
-	return e.saveIndex()
+	return r.saveIndex()
 }
 
 // saveIndex commits the index, unless nothing has changed, and then erases what that no longer has.
-func (e *engine) saveIndex() error {
-	a := &e.archive
+func (r *repository) saveIndex() error {
+	a := &r.archive
 	// The cursors precede the list of what they have brought, which precedes the index from which that may have gone.
-	cursors := [2]changeCursor{e.peers[0].getCursor(), e.peers[1].getCursor()}
-	openObjects, openBlobs := e.encodeOpenObjects()
+	cursors := r.getPeerCursors()
+	openObjects, openBlobs := r.encodeOpenObjects()
 	a.mutex.Lock()
 	isChanged := a.index.GetChangeSize() > 0
 	a.index.Freeze()
 	state := a.state
-	e.mutex.Lock()
-	state.Incarnations = append(slices.Clone(e.pastIncarnations), changeCursor{Incarnation: e.view.Load().Own, Sequence: e.changes.lastSequence})
-	e.mutex.Unlock()
+	r.mutex.Lock()
+	state.Incarnations = append(slices.Clone(r.pastIncarnations), changeCursor{Incarnation: r.incarnation, Sequence: r.changes.lastSequence})
+	r.mutex.Unlock()
 	state.PeerCursors, state.OpenObjects, state.OpenBlobs = cursors, openObjects, slices.Concat(openBlobs, state.OpenBlobs)
 	encoded, _ := json.Marshal(state) // cannot fail for this type
 	emptyBundles := slices.DeleteFunc(slices.Sorted(maps.Keys(state.Bundles)), func(id uint64) bool { return state.Bundles[id].ObjectCount > 0 })
 	a.mutex.Unlock()
-	if err := e.getIndexError(); err != nil || !isChanged && len(state.Erasures) == 0 && bytes.Equal(encoded, a.savedState) {
+	if err := r.getIndexError(); err != nil || !isChanged && len(state.Erasures) == 0 && bytes.Equal(encoded, a.savedState) {
 		return err
 	}
 	if err := a.index.Commit(encoded); err != nil {
@@ -85,25 +85,25 @@ func (e *engine) saveIndex() error {
 			a.savedState = []byte{} // so that the next call does not skip it
 		}
 		if !disk.IsFull(err) {
-			e.fail(err)
+			r.fail(err)
 		} else if len(state.Erasures) > 0 {
-			e.releaseReserve(err)
+			r.releaseReserve(err)
 		}
 		return err
 	}
 	a.savedState = encoded
-	e.compactionWakeup.notify()
-	return e.eraseExtents(state.Erasures, emptyBundles)
+	r.compactionWakeup.notify()
+	return r.eraseExtents(state.Erasures, emptyBundles)
 }
 
-func (e *engine) encodeOpenObjects() (objects, blobs []byte) {
+func (r *repository) encodeOpenObjects() (objects, blobs []byte) {
 	var encoder object.Encoder
 	// A blob that arrives meanwhile leaves this set before it is listed as open.
-	e.mutex.Lock()
-	hashes := slices.SortedFunc(maps.Keys(e.missingBlobs), func(a, b object.Hash) int { return bytes.Compare(a[:], b[:]) })
-	e.mutex.Unlock()
-	for batch := range slices.Chunk(e.listOpenFiles(), lockBatchSize) {
-		e.mutex.Lock()
+	r.mutex.Lock()
+	hashes := slices.SortedFunc(maps.Keys(r.missingBlobs), func(a, b object.Hash) int { return bytes.Compare(a[:], b[:]) })
+	r.mutex.Unlock()
+	for batch := range slices.Chunk(r.listOpenFiles(), lockBatchSize) {
+		r.mutex.Lock()
 		for _, file := range batch {
 			if file.durable.Size == 0 || file.archived != nil && file.archived.Position == file.durable {
 				continue
@@ -116,16 +116,16 @@ func (e *engine) encodeOpenObjects() (objects, blobs []byte) {
 				encoder.PutUint(file.durable.Length)
 			}
 		}
-		e.mutex.Unlock()
+		r.mutex.Unlock()
 	}
 	return encoder.Buffer, object.EncodeHashes(hashes)
 }
 
 // eraseExtents frees the first elements of archiveState.Erasures, and deletes bundles without objects.
-func (e *engine) eraseExtents(extents []extent, emptyBundles []uint64) error {
+func (r *repository) eraseExtents(extents []extent, emptyBundles []uint64) error {
 	var paths []string
 	for _, id := range emptyBundles {
-		if err := e.disk.Remove(getBundlePath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := r.disk.Remove(getBundlePath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		paths = append(paths, bundleDirectory)
@@ -136,69 +136,69 @@ func (e *engine) eraseExtents(extents []extent, emptyBundles []uint64) error {
 		for sorted = sorted[1:]; len(sorted) > 0 && sorted[0].Bundle == hole.Bundle && sorted[0].Offset == hole.Offset+hole.ByteCount; sorted = sorted[1:] {
 			hole.ByteCount += sorted[0].ByteCount
 		}
-		if err := e.disk.Erase(getBundlePath(hole.Bundle), hole.Offset, hole.ByteCount); err == nil {
+		if err := r.disk.Erase(getBundlePath(hole.Bundle), hole.Offset, hole.ByteCount); err == nil {
 			paths = append(paths, getBundlePath(hole.Bundle))
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	for _, path := range slices.Compact(paths) {
-		if err := e.syncPath(path); err != nil {
-			e.fail(err)
+		if err := r.syncPath(path); err != nil {
+			r.fail(err)
 			return err
 		}
 	}
-	e.archive.mutex.Lock()
-	defer e.archive.mutex.Unlock()
+	r.archive.mutex.Lock()
+	defer r.archive.mutex.Unlock()
 	for _, id := range emptyBundles {
-		delete(e.archive.state.Bundles, id)
+		delete(r.archive.state.Bundles, id)
 	}
-	e.archive.state.Erasures = slices.Clone(e.archive.state.Erasures[len(extents):])
+	r.archive.state.Erasures = slices.Clone(r.archive.state.Erasures[len(extents):])
 	return nil
 }
 
-func (e *engine) hasErasures() bool {
-	e.archive.mutex.Lock()
-	defer e.archive.mutex.Unlock()
-	return len(e.archive.state.Erasures) > 0
+func (r *repository) hasErasures() bool {
+	r.archive.mutex.Lock()
+	defer r.archive.mutex.Unlock()
+	return len(r.archive.state.Erasures) > 0
 }
 
 // runCompaction merges the index's tables behind the live appends.
-func (e *engine) runCompaction() {
-	e.repeatStep(e.options.CheckpointInterval, e.compactionWakeup, func() bool {
-		isMerged, err := e.archive.index.Compact(func(size int) error { return e.pacer.wait(e.ctx, size) })
-		if !disk.IsFull(err) && e.ctx.Err() == nil {
-			e.checkIndexError(err)
+func (r *repository) runCompaction() {
+	r.repeatStep(r.options.CheckpointInterval, r.compactionWakeup, func() bool {
+		isMerged, err := r.archive.index.Compact(func(size int) error { return r.pacer.wait(r.ctx, size) })
+		if !disk.IsFull(err) && r.ctx.Err() == nil {
+			r.checkIndexError(err)
 		}
 		return !isMerged
 	})
 }
 
 // loadArchive opens the index, or rebuilds it if it is damaged. The open objects are loaded afterwards.
-func (e *engine) loadArchive(isDamaged bool) (err error) {
+func (r *repository) loadArchive(isDamaged bool) (err error) {
 	if isDamaged {
 		err = fmt.Errorf("%w, as the previous incarnation found or a restore implies", lsm.ErrDamaged)
 	} else {
-		err = e.openIndex()
+		err = r.openIndex()
 	}
 	if errors.Is(err, lsm.ErrDamaged) {
-		e.logger.Warn("rebuilding the index from the bundles", "reason", err)
-		if err = e.rebuildIndex(); err != nil {
-			e.checkIndexError(fmt.Errorf("%w, and cannot be rebuilt: %w", lsm.ErrDamaged, err))
+		r.logger.Warn("rebuilding the index from the bundles", "reason", err)
+		if err = r.rebuildIndex(); err != nil {
+			r.checkIndexError(fmt.Errorf("%w, and cannot be rebuilt: %w", lsm.ErrDamaged, err))
 		}
 	}
-	e.checkIndexError(err)
-	e.objectCount, e.storedBytes = e.archive.state.ObjectCount, e.archive.state.StoredBytes
+	r.checkIndexError(err)
+	r.objectCount, r.storedBytes = r.archive.state.ObjectCount, r.archive.state.StoredBytes
 	return err
 }
 
-func (e *engine) openIndex() error {
-	a := &e.archive
-	index, encoded, err := lsm.Open(e.getIndexOptions())
+func (r *repository) openIndex() error {
+	a := &r.archive
+	index, encoded, err := lsm.Open(r.getIndexOptions())
 	if err != nil {
 		return err
 	}
-	names, err := e.disk.ListDirectory(bundleDirectory)
+	names, err := r.disk.ListDirectory(bundleDirectory)
 	if err != nil && !disk.IsFull(err) || encoded == nil && len(names) == 0 {
 		return ignoreFull(err)
 	}
@@ -208,7 +208,7 @@ func (e *engine) openIndex() error {
 	}
 	sizes := map[string]int64{}
 	for id, bundle := range state.Bundles {
-		size, err := e.disk.GetSize(getBundlePath(id))
+		size, err := r.disk.GetSize(getBundlePath(id))
 		if sizes[getBundlePath(id)] = bundle.Size; isIOError(err) {
 			return err
 		} else if size < bundle.Size && bundle.ObjectCount > 0 {
@@ -218,16 +218,16 @@ func (e *engine) openIndex() error {
 	// What a crash kept from being committed is still open.
 	for _, name := range names {
 		path := bundleDirectory + "/" + name
-		if size, _ := e.disk.GetSize(path); sizes[path] == 0 {
-			err = cmp.Or(err, e.disk.Remove(path))
+		if size, _ := r.disk.GetSize(path); sizes[path] == 0 {
+			err = cmp.Or(err, r.disk.Remove(path))
 		} else if size > sizes[path] {
-			err = cmp.Or(err, e.disk.Truncate(path, sizes[path]), e.syncPath(path))
+			err = cmp.Or(err, r.disk.Truncate(path, sizes[path]), r.syncPath(path))
 		}
 	}
 	a.index, a.state, a.savedState = index, state, encoded
-	e.pastIncarnations = state.Incarnations[max(len(state.Incarnations)-maxIncarnationCount, 0):]
-	e.changes.lastSequence = e.pastIncarnations[len(e.pastIncarnations)-1].Sequence
-	a.lastSequence.Store(e.changes.lastSequence)
+	r.pastIncarnations = state.Incarnations[max(len(state.Incarnations)-maxIncarnationCount, 0):]
+	r.changes.lastSequence = r.pastIncarnations[len(r.pastIncarnations)-1].Sequence
+	a.lastSequence.Store(r.changes.lastSequence)
 	return err
 }
 
@@ -239,30 +239,28 @@ func ignoreFull(err error) error {
 }
 
 // resumeFromState follows the recovery of the open objects. The peers' changes are read from the start if one of those is lost.
-func (e *engine) resumeFromState() {
-	state := &e.archive.state
+func (r *repository) resumeFromState() {
+	state := &r.archive.state
 	hashes, _ := object.DecodeHashes(state.OpenBlobs)
 	for _, hash := range hashes {
-		if blob, _ := e.findFile(object.GetBlobKey(hash)); blob == nil && e.isReferencedInArchive(hash) {
-			e.missingBlobs[hash] = time.Time{}
+		if blob, _ := r.findFile(object.GetBlobKey(hash)); blob == nil && r.isReferencedInArchive(hash) {
+			r.missingBlobs[hash] = time.Time{}
 		}
 	}
-	e.checkIndexError(e.archive.index.Scan(unreferencedPrefix, lsm.GetPrefixEnd(unreferencedPrefix), func(key, _ string) bool {
-		e.unreferencedBlobs[object.Hash([]byte(key[len(unreferencedPrefix):]))] = struct{}{}
+	r.checkIndexError(r.archive.index.Scan(unreferencedPrefix, lsm.GetPrefixEnd(unreferencedPrefix), func(key, _ string) bool {
+		r.unreferencedBlobs[object.Hash([]byte(key[len(unreferencedPrefix):]))] = struct{}{}
 		return true
 	}))
 	isWhole := true
 	for decoder := (object.Decoder{Buffer: state.OpenObjects}); len(decoder.Buffer) > 0 && isWhole; {
 		fingerprint, size, length := object.Fingerprint(decoder.GetBytes()), decoder.GetUint(), decoder.GetUint()
-		_, end := e.findByFingerprint(fingerprint)
-		isWhole = end.Size >= size || e.isRemoved(object.KindStream, fingerprint, length)
+		_, end := r.findByFingerprint(fingerprint)
+		isWhole = end.Size >= size || r.isRemoved(object.KindStream, fingerprint, length)
 	}
-	for index, peer := range e.peers {
-		if isWhole {
-			peer.resumeAt(state.PeerCursors[index])
-		}
+	if isWhole {
+		r.peerCursors = state.PeerCursors
 	}
 	if state.OpenObjects, state.OpenBlobs = nil, nil; !isWhole {
-		e.logger.Warn("object files are missing; comparing all objects with the peers")
+		r.logger.Warn("object files are missing; comparing all objects with the peers")
 	}
 }

@@ -17,12 +17,12 @@ func readSteppedClock(offset time.Duration) time.Time {
 func TestArchivedAgesSurviveAClockThatWasWrongAtTheStart(t *testing.T) {
 	const week = 7 * 24 * time.Hour
 	for _, offset := range []time.Duration{-week, week} {
-		stepped, correct := &Store{startTime: readSteppedClock(offset)}, &Store{startTime: time.Now()}
+		stepped, correct := &environment{startTime: readSteppedClock(offset)}, &environment{startTime: time.Now()}
 		if stepped.startTime.Sub(correct.startTime).Abs() > week/2 {
 			t.Fatal("readSteppedClock has moved the monotonic reading")
 		}
 		for description, testCase := range map[string]struct {
-			writer, reader *Store
+			writer, reader *environment
 			writeTime      time.Time
 		}{
 			"written after the correction, and read after a restart":  {stepped, correct, time.Now()},

@@ -72,6 +72,6 @@ func newDenial(caller pki.Principal) error {
 }
 
 func (e *engine) isRevoked(holder pki.Principal) bool {
-	saved, loaded := *e.savedRevocations.Load(), *e.loadedRevocations.Load()
+	saved, loaded := *e.savedRevocations.Load(), *e.store.loadedRevocations.Load()
 	return saved.Includes(holder.Serial) || saved.Includes(holder.Issuance) || loaded.Includes(holder.Serial) || loaded.Includes(holder.Issuance)
 }

@@ -67,7 +67,7 @@ func (s *backupSource) fetchStatus(ctx context.Context) (status storerpc.Status,
 }
 
 type backupWriter struct {
-	replica *engine
+	replica *repository
 	// sources has the store that is copied, and possibly one of its peers.
 	sources []*backupSource
 }
@@ -142,8 +142,8 @@ func selectBackupSources(ctx context.Context, candidates []*backupSource, storeN
 }
 
 func (w *backupWriter) copyStore(ctx context.Context) error {
-	e, primary := w.replica, w.sources[0]
-	if err := e.saveEpoch(primary.status.Epoch, nil); err != nil { // first, so that an unfinished backup becomes stale too
+	replica, primary := w.replica, w.sources[0]
+	if err := replica.writeEpochFile(primary.status.Epoch, nil); err != nil { // first, so that an unfinished backup becomes stale too
 		return err
 	}
 	// The store may lag behind its peers, but it and either of them have all that is saved.
@@ -153,7 +153,7 @@ func (w *backupWriter) copyStore(ctx context.Context) error {
 		}
 	}
 	var blobs []object.Info
-	for _, hash := range e.listMissingBlobs() { // a link precedes the upload of its blobs
+	for _, hash := range replica.listMissingBlobs() { // a link precedes the upload of its blobs
 		blobs = append(blobs, object.Info{Key: object.GetBlobKey(hash)})
 	}
 	for _, source := range w.sources {
@@ -162,16 +162,15 @@ func (w *backupWriter) copyStore(ctx context.Context) error {
 		}
 	}
 	endStatus, err := primary.fetchStatus(ctx)
-	if err = cmp.Or(err, e.flushReplica()); err != nil {
+	if err = cmp.Or(err, replica.flushReplica()); err != nil {
 		return err
 	}
-	e.epoch.histories, e.epoch.isShared, e.epoch.hasUnsavedHistory = primary.status.Histories, len(primary.status.Histories) > 0, true
-	e.lineage.own.Incarnation = e.view.Load().Own
 	// The backup has all that the store had at the start, and a part of what it has had since.
 	lineage := lineageFile{Entries: primary.status.Lineage.Entries, PartialEntries: endStatus.Lineage.Entries}
-	lineage.EpochNames, err = e.disk.ListDirectory(epochDirectory)
-	_, creationErr := e.disk.ListDirectory(lineageDirectory)
-	return cmp.Or(err, creationErr, e.saveHistories(), e.writeLineageFile(lineage))
+	lineage.EpochNames, err = replica.disk.ListDirectory(epochDirectory)
+	_, creationErr := replica.disk.ListDirectory(lineageDirectory)
+	histories := primary.status.Histories
+	return cmp.Or(err, creationErr, replica.writeHistoryFiles(histories, len(histories) > 0), replica.writeLineageFile(lineage, 1))
 }
 
 // followChanges returns once the backup has all that source had at one moment after the call.

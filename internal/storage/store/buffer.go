@@ -112,13 +112,13 @@ func (f *bufferedFile) flushLocked(disk Disk) error {
 }
 
 // runFlusher writes full buffers, so that no connection waits for a file.
-func (e *engine) runFlusher() {
+func (r *repository) runFlusher() {
 	for {
 		select {
-		case <-e.ctx.Done():
+		case <-r.ctx.Done():
 			return
-		case file := <-e.flushQueue:
-			_ = e.checkWriteError(file.flushBuffer(e.disk)) // an append or the checkpoint tries again
+		case file := <-r.flushQueue:
+			_ = r.checkWriteError(file.flushBuffer(r.disk)) // an append or the checkpoint tries again
 		}
 	}
 }

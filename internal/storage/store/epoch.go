@@ -12,9 +12,7 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -111,20 +109,16 @@ func (e *engine) readEpochTime() time.Time {
 	return startTime
 }
 
-// writeDurableFile creates a file in an existing subdirectory.
-func (e *engine) writeDurableFile(path string, content []byte) error {
-	if err := e.disk.WriteAt(path, content, 0); err != nil {
-		return err
-	}
-	return e.syncPaths(path, filepath.Dir(path), ".")
-}
-
-func (e *engine) saveEpoch(number uint64, tombstoneNames []string) error {
-	if _, err := e.disk.ListDirectory(epochDirectory); err != nil {
+func (r *repository) writeEpochFile(number uint64, tombstoneNames []string) error {
+	if _, err := r.disk.ListDirectory(epochDirectory); err != nil { // creates it
 		return err
 	}
 	content := time.Now().UTC().Format(time.RFC3339Nano) + "\n" + strings.Join(tombstoneNames, "\n")
-	if err := e.writeDurableFile(getEpochPath(number), []byte(content)); err != nil {
+	return r.writeDurableFile(getEpochPath(number), []byte(content))
+}
+
+func (e *engine) saveEpoch(number uint64, tombstoneNames []string) error {
+	if err := e.writeEpochFile(number, tombstoneNames); err != nil {
 		return err
 	}
 	e.epoch.savedNumber, e.epoch.startTime = number, time.Now()
@@ -184,14 +178,6 @@ func (e *engine) applyDecisionLocked(decision diskcheck.Decision) {
 	e.wakeForHistoriesLocked()
 }
 
-func listDataDirectories() []string {
-	directories := []string{journalDirectory}
-	for index := range directoryCount {
-		directories = append(directories, getDirectoryName(index))
-	}
-	return directories
-}
-
 // getPeerEpochs returns the lower and the higher epoch of the peers, and whether one has confirmed this disk.
 func (e *engine) getPeerEpochs() (lower, higher uint64, isConfirmed bool) {
 	e.epoch.mutex.Lock()
@@ -233,19 +219,6 @@ func (e *engine) writeCheckpointAndEpoch() error {
 	e.epoch.number.CompareAndSwap(own, own+1)
 	e.epoch.mutex.Unlock()
 	return e.forgetTombstones(own + 1)
-}
-
-// listOpenTombstones returns the durable tombstones that are open, also those that a later one covers.
-func (e *engine) listOpenTombstones() (tombstones []listedFile) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.files.Ascend(&objectFile{key: object.Key{Kind: object.KindTombstone}}, func(file *objectFile) bool {
-		if file.key.Kind == object.KindTombstone && file.durable.Size > 0 {
-			tombstones = append(tombstones, listedFile{file, file.durable})
-		}
-		return file.key.Kind == object.KindTombstone
-	})
-	return tombstones
 }
 
 // listReplicatedTombstones returns the names of the tombstones all of whose removals both peers have made.
@@ -294,39 +267,4 @@ func (e *engine) removeListedTombstones(path string) error {
 		return err
 	}
 	return e.saveTombstone(tombstone.Encode())
-}
-
-// rebuildRemovals frees the memory of forgotten and archived tombstones, by reading the others again.
-func (e *engine) rebuildRemovals() error {
-	if !e.hasForgotten.Swap(false) {
-		return nil
-	}
-	e.mutex.Lock()
-	e.recentRemovals = object.Removals{}
-	e.mutex.Unlock()
-	rebuilt := object.Removals{}
-	var failure error
-	for _, tombstone := range e.listOpenTombstones() {
-		// A tombstone that is merged meanwhile is part of one that is listed or recent.
-		data, err := e.readData(tombstone.file, tombstone.end)
-		if err != nil && !errors.Is(err, storerpc.CodeRemoved) {
-			failure = err
-		}
-		removals, _ := object.DecodeRemovals(data) // checkEntry has accepted it
-		for _, removal := range removals {
-			rebuilt.Add(removal)
-		}
-	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for fingerprint, length := range e.recentRemovals {
-		rebuilt.Add(object.Removal{Fingerprint: fingerprint, Length: length})
-	}
-	if e.recentRemovals = nil; failure == nil {
-		e.removals = rebuilt
-		e.closedCount++
-	} else {
-		e.hasForgotten.Store(true)
-	}
-	return failure
 }

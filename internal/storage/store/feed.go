@@ -17,7 +17,7 @@ import (
 const (
 	// changePageLength is the number of open objects, and that of archived ones, in one page of changes.
 	changePageLength = 8192
-	// maxRemovalEventCount bounds engine.removalEvents.
+	// maxRemovalEventCount bounds repository.removalEvents.
 	maxRemovalEventCount = 1 << 16
 )
 
@@ -29,48 +29,48 @@ type removalEvent struct {
 	run      string
 }
 
-func (e *engine) noteRemovalLocked(run string) {
-	events := e.removalEvents
-	if last := len(events) - 1; run == "" || last >= 0 && events[last].run == run && events[last].sequence > e.changes.listedSequence {
+func (r *repository) noteRemovalLocked(run string) {
+	events := r.removalEvents
+	if last := len(events) - 1; run == "" || last >= 0 && events[last].run == run && events[last].sequence > r.changes.listedSequence {
 		return
 	}
-	e.changes.lastSequence++
-	e.removalEvents = append(events[max(len(events)-maxRemovalEventCount, 0):], removalEvent{e.changes.lastSequence, run})
+	r.changes.lastSequence++
+	r.removalEvents = append(events[max(len(events)-maxRemovalEventCount, 0):], removalEvent{r.changes.lastSequence, run})
 }
 
 // translateCursor returns the sequence at which the cursor of a request resumes, and notes in the response whether it does.
-func (e *engine) translateCursor(request *storerpc.Request, response *storerpc.Response) uint64 {
+func (r *repository) translateCursor(request *storerpc.Request, response *storerpc.Response) uint64 {
 	cursor := request.GetChangeCursor()
-	index := slices.IndexFunc(e.pastIncarnations, func(past changeCursor) bool { return past.Incarnation == cursor.Incarnation })
+	index := slices.IndexFunc(r.pastIncarnations, func(past changeCursor) bool { return past.Incarnation == cursor.Incarnation })
 	switch response.Generation = storerpc.CursorResumed; {
 	case cursor.Incarnation == 0 || cursor.Incarnation == response.View.Own:
 		return cursor.Sequence
 	case index >= 0:
-		return min(cursor.Sequence, e.pastIncarnations[index].Sequence)
+		return min(cursor.Sequence, r.pastIncarnations[index].Sequence)
 	}
 	response.Generation = storerpc.CursorReset
 	return 0
 }
 
 // listChanges fills response with the objects that changed after cursor.
-func (e *engine) listChanges(cursor uint64, response *storerpc.Response) {
-	e.mutex.Lock()
-	files, end, hasMore := e.changes.listFiles(cursor, changePageLength)
+func (r *repository) listChanges(cursor uint64, response *storerpc.Response) {
+	r.mutex.Lock()
+	files, end, hasMore := r.changes.listFiles(cursor, changePageLength)
 	if !hasMore {
-		end = e.changes.takeEnd()
+		end = r.changes.takeEnd()
 	}
 	open := make([]archivedObject, len(files))
 	for index, file := range files {
 		open[index].Info, open[index].sequence = object.Info{Key: file.key, Position: file.durable}, file.changeSequence
 	}
 	var index *lsm.Snapshot
-	if cursor < e.archive.lastSequence.Load() {
-		index = e.archive.index.NewSnapshot()
+	if cursor < r.archive.lastSequence.Load() {
+		index = r.archive.index.NewSnapshot()
 		defer index.Release()
 	}
-	e.mutex.Unlock()
+	r.mutex.Unlock()
 	if index != nil {
-		e.checkIndexError(index.Scan(changePrefix+encodeSequence(cursor+1), changePrefix+encodeSequence(end+1), func(_, value string) bool {
+		r.checkIndexError(index.Scan(changePrefix+encodeSequence(cursor+1), changePrefix+encodeSequence(end+1), func(_, value string) bool {
 			archived := decodeArchived(value)
 			if response.Objects = append(response.Objects, storerpc.Listed{Info: archived.Info}); len(response.Objects) == changePageLength {
 				end, hasMore = archived.sequence, true
@@ -87,22 +87,22 @@ func (e *engine) listChanges(cursor uint64, response *storerpc.Response) {
 }
 
 // listChangedRuns serves MethodListChangedRuns.
-func (e *engine) listChangedRuns(request *storerpc.Request, response *storerpc.Response) {
-	cursor := e.translateCursor(request, response)
+func (r *repository) listChangedRuns(request *storerpc.Request, response *storerpc.Response) {
+	cursor := r.translateCursor(request, response)
 	if request.GetChangeCursor().Incarnation == 0 || response.Generation == storerpc.CursorReset {
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		response.Generation, response.Cursor = storerpc.CursorReset, e.changes.takeEnd()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		response.Generation, response.Cursor = storerpc.CursorReset, r.changes.takeEnd()
 		return
 	}
-	e.listChanges(cursor, response)
+	r.listChanges(cursor, response)
 	var runs []string
 	for _, listed := range response.Objects {
 		runs = append(runs, listed.Run)
 	}
-	e.mutex.Lock()
-	events := e.removalEvents
-	e.mutex.Unlock()
+	r.mutex.Lock()
+	events := r.removalEvents
+	r.mutex.Unlock()
 	for _, event := range events[sort.Search(len(events), func(index int) bool { return events[index].sequence > cursor }):] {
 		if event.sequence <= response.Cursor {
 			runs = append(runs, event.run)

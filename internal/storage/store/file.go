@@ -39,7 +39,7 @@ type objectFile struct {
 	source atomic.Pointer[archivedObject]
 
 	// mutex serializes writes and protects the next fields. It is taken before
-	// engine.mutex, and is never held during a sync.
+	// repository.mutex, and is never held during a sync.
 	mutex             sync.Mutex
 	written           object.Position // end of the file's valid entries
 	journaledSize     uint64          // prefix that is durable or queued in the journal
@@ -48,17 +48,17 @@ type objectFile struct {
 	syncWaiters       []func(error) // for the next sync of the file
 	isSyncing         bool
 	hasDirectoryEntry bool // durably
-	isRemoved         bool // set with engine.mutex held as well
+	isRemoved         bool // set with repository.mutex held as well
 	isPulled          bool // its last write came from a peer
 	hasReadError      bool // some of its bytes were unreadable when it was opened
 	isArchiveVerified bool // this incarnation has written archived
-	// archived is its durable prefix in the archive, or nil. It is set with engine.mutex held as well.
+	// archived is its durable prefix in the archive, or nil. It is set with repository.mutex held as well.
 	archived *archivedObject
 
-	// engine.mutex protects the remaining fields.
+	// repository.mutex protects the remaining fields.
 	durable           object.Position // what listings show; zero until a final entry, except for streams
 	changeSequence    uint64
-	isDirty           bool // it is in engine.dirty
+	isDirty           bool // it is in repository.dirty
 	isDamaged         bool
 	references        []object.Hash // of a link that is applied
 	hasRemovedObjects bool          // of a tombstone: all that it names is gone
@@ -110,16 +110,16 @@ func decodeSlot(encoded []byte, maxStamp uint32) slot {
 	return slot{stamp: maxStamp}
 }
 
-func (e *engine) encodeSlot(synced object.Position) []byte {
-	return slot{synced, e.inventory.stamp.Load()}.encode()
+func (r *repository) encodeSlot(synced object.Position) []byte {
+	return slot{synced, r.inventory.stamp.Load()}.encode()
 }
 
-func (e *engine) encodeHeader(key object.Key, synced object.Position) []byte {
-	return append(append([]byte(fileMagic), e.encodeSlot(synced)...), encodeKey(key)...)
+func (r *repository) encodeHeader(key object.Key, synced object.Position) []byte {
+	return append(append([]byte(fileMagic), r.encodeSlot(synced)...), encodeKey(key)...)
 }
 
 // decodeHeader parses the start of an object file.
-func (e *engine) decodeHeader(header []byte) (key object.Key, decoded slot, err error) {
+func (r *repository) decodeHeader(header []byte) (key object.Key, decoded slot, err error) {
 	if len(header) < slotOffset+slotSize {
 		return key, decoded, fmt.Errorf("header has only %d bytes", len(header))
 	}
@@ -131,7 +131,7 @@ func (e *engine) decodeHeader(header []byte) (key object.Key, decoded slot, err 
 	if !bytes.HasPrefix(rest, encodeKey(key)) {
 		return key, decoded, errors.New("key does not match its checksum")
 	}
-	return key, decodeSlot(header[slotOffset:], e.inventory.stamp.Load()), key.Validate()
+	return key, decodeSlot(header[slotOffset:], r.inventory.stamp.Load()), key.Validate()
 }
 
 // readEntries returns the whole entries, with valid checksums, that follow offset
@@ -200,4 +200,12 @@ func (f *objectFile) isOpenedFromArchive() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.archived != nil
+}
+
+func listDataDirectories() []string {
+	directories := []string{journalDirectory}
+	for index := range directoryCount {
+		directories = append(directories, getDirectoryName(index))
+	}
+	return directories
 }

@@ -18,15 +18,14 @@ type groupState struct {
 	// hasPeerWithOtherGroups is set if the latest status of that peer names several groups.
 	hasPeerWithOtherGroups [2]atomic.Bool
 
-	// engine.mutex protects the remaining fields.
-	saved         storerpc.GroupList
-	unmergedLists fileSet // durable, and not yet in saved
+	// repository.mutex protects the remaining fields.
+	saved storerpc.GroupList
 }
 
 // getGroupReport includes every list that was durable at the call, unless it sets GroupError.
 func (e *engine) getGroupReport() storerpc.GroupReport {
 	err := e.recoveryErr
-	for _, file := range e.listSet(e.groups.unmergedLists) {
+	for _, file := range e.listSet(e.unmergedLists) {
 		err = cmp.Or(err, e.mergeGroupList(file))
 	}
 	e.mutex.Lock()
@@ -58,7 +57,7 @@ func (e *engine) mergeGroupList(file *objectFile) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.groups.saved = e.groups.saved.Merge(list)
-	delete(e.groups.unmergedLists, file)
+	delete(e.unmergedLists, file)
 	return nil
 }
 
@@ -109,14 +108,6 @@ func (e *engine) notePeerGroups(peerIndex int, status storerpc.Status) {
 	if !e.groups.hasJoined.Load() {
 		e.groups.hasPeerWithOtherGroups[peerIndex].Store(len(status.ListGroups()) > 1)
 	}
-}
-
-func (e *engine) hasRuns() (hasRuns bool) {
-	e.visitFiles(firstRunKey, false, func(*objectFile) bool {
-		hasRuns = true
-		return false
-	})
-	return hasRuns
 }
 
 // HasRuns reports whether the store holds an object of a run, which proves that its group was in use.

@@ -175,7 +175,7 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 	case storerpc.MethodApproveRemoval:
 		return e.approveRemoval(request, response)
 	case storerpc.MethodListQuarantined:
-		return e.quarantine.readObjects(func(replica *engine) error { return replica.listObjects(request, response) })
+		return e.quarantine.readObjects(func(replica *repository) error { return replica.listObjects(request, response) })
 	case storerpc.MethodRestoreQuarantined, storerpc.MethodDiscardQuarantined:
 		return e.resolveQuarantined(request, response)
 	case storerpc.MethodFindUnlinked:
@@ -234,7 +234,7 @@ func (e *engine) getStatus() storerpc.Status {
 	isJoining, report, histories := e.checkJoined(0) != nil, e.getGroupReport(), e.getHistories()
 	isWritable := e.ctx.Err() == nil && !isJoining && e.checkFreeSpace(object.KindStream) == nil
 	var diskError string
-	if err := e.diskProbe.getError(); err != nil {
+	if err := e.store.diskProbe.getError(); err != nil {
 		diskError = err.Error()
 	}
 	e.mutex.Lock()
@@ -242,10 +242,10 @@ func (e *engine) getStatus() storerpc.Status {
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // cannot fail for this clock
 	return storerpc.Status{
-		Name: e.options.Name, Incarnation: e.view.Load().Own, IsCaughtUp: e.isCaughtUp(), IsWritable: isWritable,
+		Name: e.options.Name, Incarnation: e.incarnation, IsCaughtUp: e.isCaughtUp(), IsWritable: isWritable,
 		ObjectCount: e.objectCount, DamagedCount: e.damagedCount, StoredBytes: e.storedBytes, MonotonicTime: now.Nano(),
 		Epoch: e.epoch.number.Load(), Histories: histories, WallTime: time.Now().UnixNano(), Retention: e.options.Retention, IsJoining: isJoining, GroupReport: report,
-		SegmentVersion: segment.ChainedVersion, DiskError: diskError, CopyWarning: e.copyWarning,
+		SegmentVersion: segment.ChainedVersion, DiskError: diskError, CopyWarning: e.store.copyWarning,
 		HasQuarantine: e.quarantine.isPresent.Load(), QuarantinedBytes: e.quarantine.storedBytes.Load(),
 	}
 }

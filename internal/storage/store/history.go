@@ -97,14 +97,7 @@ func (e *engine) saveHistories() error {
 	if !isChanged {
 		return nil
 	}
-	_, err := e.disk.ListDirectory(historyDirectory)
-	for _, history := range histories {
-		err = errors.Join(err, e.disk.WriteAt(fmt.Sprintf("%s/%016x", historyDirectory, history), nil, 0))
-	}
-	if err == nil && isShared {
-		err = errors.Join(e.syncPath(historyDirectory), e.disk.WriteAt(historyDirectory+"/"+sharedFileName, nil, 0))
-	}
-	if err = errors.Join(err, e.syncPath(historyDirectory), e.syncPath(".")); err != nil {
+	if err := e.writeHistoryFiles(histories, isShared); err != nil {
 		return err
 	}
 	state.mutex.Lock()
@@ -117,4 +110,15 @@ func (e *engine) getHistories() []uint64 {
 	e.epoch.mutex.Lock()
 	defer e.epoch.mutex.Unlock()
 	return e.epoch.histories
+}
+
+func (r *repository) writeHistoryFiles(histories []uint64, isShared bool) error {
+	_, err := r.disk.ListDirectory(historyDirectory)
+	for _, history := range histories {
+		err = errors.Join(err, r.disk.WriteAt(fmt.Sprintf("%s/%016x", historyDirectory, history), nil, 0))
+	}
+	if err == nil && isShared {
+		err = errors.Join(r.syncPath(historyDirectory), r.disk.WriteAt(historyDirectory+"/"+sharedFileName, nil, 0))
+	}
+	return errors.Join(err, r.syncPath(historyDirectory), r.syncPath("."))
 }

@@ -30,21 +30,21 @@ type inventory struct {
 	// Only recovery and the checkpoint loop use the remaining fields.
 	savedStamp uint32 // 0 if the disk has no valid inventory
 	isListed   map[object.Fingerprint]bool
-	foreign    []*objectFile // protected by engine.mutex
+	foreign    []*objectFile // protected by repository.mutex
 }
 
 func getInventoryPath(stamp uint32) string { return fmt.Sprintf("%s/%010d", inventoryDirectory, stamp) }
 
 // loadInventory follows the recovery of the lineage, and precedes that of the objects.
 // If a whole backup was extracted into the directory, its epoch decides instead of the inventory.
-func (e *engine) loadInventory(isOverlaid bool) {
-	state := &e.inventory
+func (r *repository) loadInventory(isOverlaid bool) {
+	state := &r.inventory
 	stamp := state.savedStamp
-	if names, _ := e.disk.ListDirectory(epochDirectory); len(names) > 0 { // loadEpoch reports a failure
+	if names, _ := r.disk.ListDirectory(epochDirectory); len(names) > 0 { // loadEpoch reports a failure
 		stamp = max(stamp, uint32(parseEpochName(names[len(names)-1])))
 	}
 	state.stamp.Store(stamp)
-	content, isIntact := e.readCheckedFile(getInventoryPath(state.savedStamp))
+	content, isIntact := r.readCheckedFile(getInventoryPath(state.savedStamp))
 	if isOverlaid || !isIntact {
 		state.savedStamp = 0
 		return
@@ -56,18 +56,18 @@ func (e *engine) loadInventory(isOverlaid bool) {
 }
 
 // noteRecoveredFile takes an object that recovery has found in a file with the given stamp.
-func (e *engine) noteRecoveredFile(file *objectFile, stamp uint32) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if stamp < e.inventory.savedStamp && file.archived == nil && !e.inventory.isListed[file.fingerprint] {
-		e.inventory.foreign = append(e.inventory.foreign, file)
+func (r *repository) noteRecoveredFile(file *objectFile, stamp uint32) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if stamp < r.inventory.savedStamp && file.archived == nil && !r.inventory.isListed[file.fingerprint] {
+		r.inventory.foreign = append(r.inventory.foreign, file)
 	}
 }
 
 // quarantineForeignFiles precedes the checkpoint of the recovery, which would renew their stamps, and the first use of a tombstone.
-func (e *engine) quarantineForeignFiles() error {
+func (r *repository) quarantineForeignFiles() error {
 	var ofRuns, tombstones []listedFile
-	for _, file := range e.inventory.foreign {
+	for _, file := range r.inventory.foreign {
 		switch listed := (listedFile{file, file.written}); {
 		case file.isRemoved || file.written.Size == 0:
 		case file.key.Kind == object.KindTombstone:
@@ -76,48 +76,48 @@ func (e *engine) quarantineForeignFiles() error {
 			ofRuns = append(ofRuns, listed)
 		}
 	}
-	e.inventory.foreign, e.inventory.isListed = nil, nil
+	r.inventory.foreign, r.inventory.isListed = nil, nil
 	if len(ofRuns)+len(tombstones) > 0 {
-		e.archive.state.PeerCursors = [2]changeCursor{} // so that catch-up restores those that a peer has
+		r.archive.state.PeerCursors = [2]changeCursor{} // so that catch-up restores those that a peer has
 	}
-	e.removeFiles(tombstones)
+	r.removeFiles(tombstones)
 	if len(ofRuns) == 0 {
 		return nil
 	}
-	e.logger.Warn("files of a backup were added to the data directory; moving them to its quarantine", "objects", len(ofRuns))
-	return e.quarantine.addObjects(func(replica *engine) error {
-		_, err := moveObjects(e, replica, ofRuns)
+	r.logger.Warn("files of a backup were added to the data directory; moving them to its quarantine", "objects", len(ofRuns))
+	return r.quarantine.addObjects(func(replica *repository) error {
+		_, err := moveObjects(r, replica, ofRuns)
 		return err
 	})
 }
 
 // getFirstJournalNumber returns the lowest number that has the present stamp.
-func (e *engine) getFirstJournalNumber() uint64 {
-	return uint64(e.inventory.stamp.Load()) << journalStampShift
+func (r *repository) getFirstJournalNumber() uint64 {
+	return uint64(r.inventory.stamp.Load()) << journalStampShift
 }
 
-// saveInventory writes an inventory if the epoch has passed the stamp of the saved one. It precedes saveLineage.
-func (e *engine) saveInventory() error {
-	state := &e.inventory
-	stamp := max(state.stamp.Load(), uint32(e.epoch.savedNumber))
+// saveInventory writes an inventory if epoch has passed the stamp of the saved one. It precedes saveLineage.
+func (r *repository) saveInventory(epoch uint64) error {
+	state := &r.inventory
+	stamp := max(state.stamp.Load(), uint32(epoch))
 	if stamp <= state.savedStamp {
 		return nil
 	}
 	state.stamp.Store(stamp)
-	if err := e.journal.writeCheckpoint(false); err != nil { // starts a journal file with the new stamp
+	if err := r.journal.writeCheckpoint(false); err != nil { // starts a journal file with the new stamp
 		return err
 	}
 	var content []byte
-	for _, file := range e.listOpenFiles() {
+	for _, file := range r.listOpenFiles() {
 		content = append(content, file.fingerprint[:]...)
 	}
-	previousNames, err := e.disk.ListDirectory(inventoryDirectory)
+	previousNames, err := r.disk.ListDirectory(inventoryDirectory)
 	for _, name := range previousNames {
-		err = cmp.Or(err, e.disk.Remove(inventoryDirectory+"/"+name))
+		err = cmp.Or(err, r.disk.Remove(inventoryDirectory+"/"+name))
 	}
 	if err == nil {
 		// The stamp is too short for a fingerprint, and keeps a file of zeros from being a valid empty inventory.
-		err = e.writeDurableFile(getInventoryPath(stamp), appendChecksum(binary.LittleEndian.AppendUint32(content, stamp)))
+		err = r.writeDurableFile(getInventoryPath(stamp), appendChecksum(binary.LittleEndian.AppendUint32(content, stamp)))
 	}
 	if err == nil {
 		state.savedStamp = stamp
@@ -126,8 +126,8 @@ func (e *engine) saveInventory() error {
 }
 
 // readCheckedFile returns what appendChecksum was given for a file, and false if that is missing or damaged.
-func (e *engine) readCheckedFile(path string) (content []byte, isIntact bool) {
-	content, err := disk.ReadFile(e.disk, path)
+func (r *repository) readCheckedFile(path string) (content []byte, isIntact bool) {
+	content, err := disk.ReadFile(r.disk, path)
 	size := len(content) - 4
 	if err != nil || size <= 0 || object.Checksum(content[:size]) != binary.LittleEndian.Uint32(content[size:]) {
 		return nil, false

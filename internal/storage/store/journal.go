@@ -33,7 +33,7 @@ const (
 
 // journal makes small appends to any number of files durable with one sync.
 type journal struct {
-	engine           *engine
+	repository       *repository
 	checkpointWakeup signal
 	// isBusy is set while the journal covers at least minBusyFileCount files.
 	isBusy atomic.Bool
@@ -102,7 +102,7 @@ func (j *journal) addRecord(file *objectFile, from object.Position, entries []by
 	j.waiters = append(j.waiters, journalWaiter{file: file, startSize: from.Size, end: file.written, onDurable: onDurable})
 	if !j.isFlushing {
 		j.isFlushing, j.soleFile = true, file
-		j.engine.tasks.running.Go(j.flushRecords)
+		j.repository.tasks.running.Go(j.flushRecords)
 	} else if j.soleFile != file {
 		j.soleFile = nil
 	}
@@ -118,15 +118,15 @@ func (j *journal) isSharedWithOtherFile(file *objectFile) bool {
 	return j.isFlushing && j.soleFile != file
 }
 
-func (e *engine) markDirty(file *objectFile) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.markDirtyLocked(file)
+func (r *repository) markDirty(file *objectFile) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.markDirtyLocked(file)
 }
 
-func (e *engine) markDirtyLocked(file *objectFile) {
+func (r *repository) markDirtyLocked(file *objectFile) {
 	if !file.isDirty {
-		file.isDirty, e.dirty = true, append(e.dirty, file)
+		file.isDirty, r.dirty = true, append(r.dirty, file)
 	}
 }
 
@@ -140,23 +140,23 @@ func (j *journal) flushRecords() {
 		}
 		buffer, waiters, target := j.buffer, j.waiters, j.current
 		j.buffer, j.waiters = j.spareBuffer, j.spareWaiters
-		j.engine.mutex.Lock()
+		j.repository.mutex.Lock()
 		for _, waiter := range waiters {
-			j.engine.markDirtyLocked(waiter.file)
+			j.repository.markDirtyLocked(waiter.file)
 		}
-		fileCount := int64(len(j.engine.dirty))
-		j.engine.mutex.Unlock()
+		fileCount := int64(len(j.repository.dirty))
+		j.repository.mutex.Unlock()
 		j.isBusy.Store(fileCount >= minBusyFileCount)
 		j.mutex.Unlock()
 		if target.err == nil {
-			target.err = cmp.Or(context.Cause(j.engine.ctx), j.writeRecords(target, buffer))
+			target.err = cmp.Or(context.Cause(j.repository.ctx), j.writeRecords(target, buffer))
 		}
 		isFull := target.size >= min(max(fileCount*checkpointSizePerFile, minCheckpointSize), maxCheckpointSize)
 		if (isFull || target.err != nil) && !target.isCheckpointRequested {
 			target.isCheckpointRequested = true
 			j.checkpointWakeup.notify()
 		}
-		j.engine.finishRecords(waiters, target.err == nil)
+		j.repository.finishRecords(waiters, target.err == nil)
 		clear(waiters)
 		if j.spareBuffer, j.spareWaiters = buffer[:0], waiters[:0]; cap(buffer) > maxSpareSize {
 			j.spareBuffer = nil
@@ -165,38 +165,38 @@ func (j *journal) flushRecords() {
 }
 
 // finishRecords confirms the records that a flush has made durable, and syncs the object files of the others.
-func (e *engine) finishRecords(waiters []journalWaiter, isSynced bool) {
-	e.mutex.Lock()
+func (r *repository) finishRecords(waiters []journalWaiter, isSynced bool) {
+	r.mutex.Lock()
 	for index := range waiters {
 		// A record whose predecessor was lost with a failed journal file makes nothing durable.
 		if waiter := &waiters[index]; isSynced && waiter.file.durable.Size >= waiter.startSize && !waiter.file.isRemoved {
-			e.publishPositionLocked(waiter.file, waiter.end)
+			r.publishPositionLocked(waiter.file, waiter.end)
 			waiter.isDurable = true
 		}
 	}
-	e.mutex.Unlock()
+	r.mutex.Unlock()
 	for _, waiter := range waiters {
 		if waiter.isDurable {
 			waiter.onDurable(nil)
 		} else {
 			waiter.file.mutex.Lock()
-			e.requestSync(waiter.file, waiter.onDurable)
+			r.requestSync(waiter.file, waiter.onDurable)
 			waiter.file.mutex.Unlock()
 		}
 	}
 }
 
 func (j *journal) writeRecords(target *journalFile, records []byte) error {
-	e, path := j.engine, getJournalPath(target.number)
-	err := e.disk.WriteAt(path, records, target.size)
+	r, path := j.repository, getJournalPath(target.number)
+	err := r.disk.WriteAt(path, records, target.size)
 	if err == nil {
-		err = e.syncPath(path)
+		err = r.syncPath(path)
 	}
 	if err == nil && target.size == 0 {
-		err = e.syncPath(journalDirectory)
+		err = r.syncPath(journalDirectory)
 	}
 	if err != nil {
-		e.logger.Warn("journal write failed; syncing object files instead", "error", err)
+		r.logger.Warn("journal write failed; syncing object files instead", "error", err)
 	}
 	target.size += int64(len(records))
 	return err
@@ -205,16 +205,16 @@ func (j *journal) writeRecords(target *journalFile, records []byte) error {
 // writeCheckpoint starts a new journal file, archives or syncs the objects that
 // earlier ones cover, and deletes those. After an error it can be repeated.
 func (j *journal) writeCheckpoint(mayArchive bool) error {
-	e := j.engine
+	r := j.repository
 	j.mutex.Lock()
-	e.mutex.Lock()
-	files, idle := e.dirty, slices.DeleteFunc(j.checkpointed, func(file *objectFile) bool { return file.isDirty })
+	r.mutex.Lock()
+	files, idle := r.dirty, slices.DeleteFunc(j.checkpointed, func(file *objectFile) bool { return file.isDirty })
 	for _, file := range files {
 		file.isDirty = false
 	}
-	e.dirty, e.addedCount = nil, 0
-	e.mutex.Unlock()
-	j.current = &journalFile{number: max(j.current.number+1, e.getFirstJournalNumber())}
+	r.dirty, r.addedCount = nil, 0
+	r.mutex.Unlock()
+	j.current = &journalFile{number: max(j.current.number+1, r.getFirstJournalNumber())}
 	currentPath := getJournalPath(j.current.number)
 	j.mutex.Unlock()
 
@@ -223,23 +223,23 @@ func (j *journal) writeCheckpoint(mayArchive bool) error {
 	}
 	var archiveErr error
 	if mayArchive {
-		archiveErr = e.archiveObjects()
+		archiveErr = r.archiveObjects()
 	}
 	j.checkpointed = slices.DeleteFunc(files, func(file *objectFile) bool {
 		file.mutex.Lock()
 		defer file.mutex.Unlock()
 		return file.isClosed() || mayArchive && archiveErr == nil && file.isArchivedInFull()
 	})
-	if err := cmp.Or(context.Cause(e.ctx), e.syncFiles(j.checkpointed)); err != nil {
+	if err := cmp.Or(context.Cause(r.ctx), r.syncFiles(j.checkpointed)); err != nil {
 		for _, file := range j.checkpointed {
-			e.markDirty(file)
+			r.markDirty(file)
 		}
 		return err
 	}
-	names, err := e.disk.ListDirectory(journalDirectory)
+	names, err := r.disk.ListDirectory(journalDirectory)
 	for _, name := range names {
 		if path := journalDirectory + "/" + name; err == nil && path < currentPath {
-			err = e.disk.Remove(path)
+			err = r.disk.Remove(path)
 		}
 	}
 	return cmp.Or(err, archiveErr)
@@ -248,9 +248,9 @@ func (j *journal) writeCheckpoint(mayArchive bool) error {
 // replayRecords writes the records of all journal files to their objects again.
 // It returns the contents of those files by path.
 func (j *journal) replayRecords() (map[string][]byte, error) {
-	e := j.engine
+	r := j.repository
 	j.current = &journalFile{}
-	names, err := e.disk.ListDirectory(journalDirectory)
+	names, err := r.disk.ListDirectory(journalDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -261,19 +261,19 @@ func (j *journal) replayRecords() (map[string][]byte, error) {
 			continue
 		}
 		j.current.number = number
-		contents, err := disk.ReadFile(e.disk, getJournalPath(number))
+		contents, err := disk.ReadFile(r.disk, getJournalPath(number))
 		if err != nil && !errors.Is(err, io.EOF) {
-			e.logger.Error("journal file is unreadable; peers must supply its records", "error", err)
+			r.logger.Error("journal file is unreadable; peers must supply its records", "error", err)
 		} else if len(contents) > 0 {
 			replayed[getJournalPath(number)] = contents
 		}
 		// Recorded bytes could imitate a record, so nothing after damage is trusted.
 		for record, rest := decodeJournalRecord(contents); record != nil; record, rest = decodeJournalRecord(rest) {
-			if err := e.replayRecord(record, uint32(number>>journalStampShift)); err != nil {
+			if err := r.replayRecord(record, uint32(number>>journalStampShift)); err != nil {
 				return nil, err
 			}
 		}
 	}
-	j.current.number = max(j.current.number, e.getFirstJournalNumber())
+	j.current.number = max(j.current.number, r.getFirstJournalNumber())
 	return replayed, nil
 }

@@ -79,7 +79,7 @@ func (e *engine) loadLineage() (current []lineageFile, hasReplacedFile bool, err
 	for _, name := range replacedNames {
 		delete(files, name)
 	}
-	state.own = storerpc.LineageEntry{StoreName: e.options.Name, Incarnation: e.view.Load().Own, StartTime: time.Now().UnixNano()}
+	state.own = storerpc.LineageEntry{StoreName: e.options.Name, Incarnation: e.incarnation, StartTime: time.Now().UnixNano()}
 	if len(state.entries) > 0 { // the clock may be behind
 		state.own.StartTime = max(state.own.StartTime, state.entries[0].StartTime+1)
 	}
@@ -103,8 +103,13 @@ func (e *engine) saveLineage() error {
 		return ignoreFull(err)
 	}
 	previousNames, err := e.disk.ListDirectory(lineageDirectory)
-	if file.ReplacedNames = previousNames; err == nil {
-		err = e.writeLineageFile(file)
+	if err == nil && !slices.Equal(file.EpochNames, state.saved.EpochNames) { // a deleted epoch file must not reappear after a power loss
+		err = e.syncPath(epochDirectory)
+	}
+	if err == nil {
+		state.saveCount++
+		file.ReplacedNames = previousNames
+		err = e.writeLineageFile(file, state.saveCount)
 	}
 	if err != nil {
 		return ignoreFull(err)
@@ -118,20 +123,13 @@ func (e *engine) saveLineage() error {
 	return cmp.Or(err, e.syncPath(lineageDirectory)) // a replaced file that reappears costs a rebuild of the index
 }
 
-func (e *engine) writeLineageFile(file lineageFile) error {
-	state := &e.lineage
-	state.saveCount++
-	path := fmt.Sprintf("%s/%016x-%d", lineageDirectory, state.own.Incarnation, state.saveCount)
+// writeLineageFile takes the number of files that this incarnation has then written.
+func (r *repository) writeLineageFile(file lineageFile, saveCount uint64) error {
+	path := fmt.Sprintf("%s/%016x-%d", lineageDirectory, r.incarnation, saveCount)
 	content, _ := json.Marshal(file) // cannot fail for this type
-	var err error
-	if !slices.Equal(file.EpochNames, state.saved.EpochNames) { // a deleted epoch file must not reappear after a power loss
-		err = e.syncPath(epochDirectory)
-	}
-	if err == nil {
-		err = e.writeDurableFile(path, appendChecksum(content))
-	}
+	err := r.writeDurableFile(path, appendChecksum(content))
 	if err != nil {
-		_ = e.disk.Remove(path) // loadLineage ignores an incomplete file
+		_ = r.disk.Remove(path) // loadLineage ignores an incomplete file
 	}
 	return err
 }
@@ -142,7 +140,7 @@ func (e *engine) getLineage() *storerpc.Lineage {
 	e.lineage.mutex.Unlock()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return &storerpc.Lineage{Entries: entries, End: changeCursor{Incarnation: e.view.Load().Own, Sequence: e.changes.lastSequence}}
+	return &storerpc.Lineage{Entries: entries, End: changeCursor{Incarnation: e.incarnation, Sequence: e.changes.lastSequence}}
 }
 
 // notePeerLineage takes the lineage in a peer's status.

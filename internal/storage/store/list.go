@@ -19,10 +19,10 @@ const (
 func isOrderedBefore(a, b *objectFile) bool { return a.key.Compare(b.key) < 0 }
 
 // visitFiles visits the objects after key in order, up to the end of its run if isSingleRun is set. It skips archived blobs, and may visit objects that are not durable.
-func (e *engine) visitFiles(after object.Key, isSingleRun bool, visit func(*objectFile) bool) {
-	e.mutex.Lock()
-	files, index := e.files.Copy(), e.archive.index.NewSnapshot()
-	e.mutex.Unlock()
+func (r *repository) visitFiles(after object.Key, isSingleRun bool, visit func(*objectFile) bool) {
+	r.mutex.Lock()
+	files, index := r.files.Copy(), r.archive.index.NewSnapshot()
+	r.mutex.Unlock()
 	defer index.Release()
 	open := files.Iter()
 	defer open.Release()
@@ -42,9 +42,9 @@ func (e *engine) visitFiles(after object.Key, isSingleRun bool, visit func(*obje
 	if isSingleRun {
 		end = lsm.GetPrefixEnd(getRunPrefix(after.Run))
 	}
-	e.checkIndexError(index.Scan(getObjectKey(after)+"\x00", end, func(_, value string) bool {
+	r.checkIndexError(index.Scan(getObjectKey(after)+"\x00", end, func(_, value string) bool {
 		if archived := decodeArchived(value); !visitOpen(&archived.Key) && !isStopped {
-			isStopped = !visit(e.newArchivedFile(archived))
+			isStopped = !visit(r.newArchivedFile(archived))
 		}
 		return !isStopped
 	}))
@@ -60,11 +60,11 @@ type listedFile struct {
 func (l listedFile) getInfo() object.Info { return object.Info{Key: l.file.key, Position: l.end} }
 
 // listDurable returns those of files that are durable and that no tombstone covers, at one moment.
-func (e *engine) listDurable(files []*objectFile) (listed []listedFile) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
+func (r *repository) listDurable(files []*objectFile) (listed []listedFile) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for _, file := range files {
-		if file.durable.Size > 0 && !e.isRemovedLocked(file.key.Kind, file.fingerprint, file.durable.Length) {
+		if file.durable.Size > 0 && !r.isRemovedLocked(file.key.Kind, file.fingerprint, file.durable.Length) {
 			listed = append(listed, listedFile{file, file.durable})
 		}
 	}
@@ -72,19 +72,19 @@ func (e *engine) listDurable(files []*objectFile) (listed []listedFile) {
 }
 
 // listKind returns the objects of one kind in a run.
-func (e *engine) listKind(run string, kind object.Kind) []listedFile {
+func (r *repository) listKind(run string, kind object.Kind) []listedFile {
 	var files []*objectFile
-	e.visitFiles(object.Key{Run: run, Kind: kind}, true, func(file *objectFile) bool {
+	r.visitFiles(object.Key{Run: run, Kind: kind}, true, func(file *objectFile) bool {
 		if file.key.Kind == kind {
 			files = append(files, file)
 		}
 		return file.key.Kind == kind
 	})
-	return e.listDurable(files)
+	return r.listDurable(files)
 }
 
 // listObjects serves MethodList and MethodListRuns.
-func (e *engine) listObjects(request *storerpc.Request, response *storerpc.Response) error {
+func (r *repository) listObjects(request *storerpc.Request, response *storerpc.Response) error {
 	runs := []string{request.Run}
 	if request.Method == storerpc.MethodListRuns {
 		var err error
@@ -92,12 +92,12 @@ func (e *engine) listObjects(request *storerpc.Request, response *storerpc.Respo
 			return storerpc.CodeInvalid.Errorf("%v", err)
 		}
 	}
-	release, err := e.acquireListingSlot(request)
+	release, err := r.acquireListingSlot(request)
 	if err != nil {
 		return err
 	}
 	defer release()
-	page := listPage{engine: e, prefixes: request.Prefixes, response: response, remainingSize: maxListPageSize}
+	page := listPage{repository: r, prefixes: request.Prefixes, response: response, remainingSize: maxListPageSize}
 	for _, run := range runs {
 		switch after := request.Key; {
 		case response.HasMore:
@@ -114,7 +114,7 @@ func (e *engine) listObjects(request *storerpc.Request, response *storerpc.Respo
 
 // listPage fills one response.
 type listPage struct {
-	engine        *engine
+	repository    *repository
 	prefixes      []string
 	response      *storerpc.Response
 	remainingSize int
@@ -132,7 +132,7 @@ func (p *listPage) addRuns(after object.Key, isSingleRun bool) {
 			return !isStale && !p.response.HasMore
 		}
 		canContinue := true
-		p.engine.visitFiles(after, isSingleRun, func(file *objectFile) bool {
+		p.repository.visitFiles(after, isSingleRun, func(file *objectFile) bool {
 			if len(files) > 0 && (files[0].key.Run != file.key.Run || len(files)*listedSize > maxListPageSize) {
 				canContinue = finishRun()
 			}
@@ -148,11 +148,11 @@ func (p *listPage) addRuns(after object.Key, isSingleRun bool) {
 // addRun adds objects of one run until the page is full. It adds none, and returns false, if one has been removed.
 func (p *listPage) addRun(files []*objectFile) (isCurrent bool) {
 	objects, remainingSize := p.response.Objects, p.remainingSize
-	for _, next := range p.engine.listDurable(files) {
+	for _, next := range p.repository.listDurable(files) {
 		listed := storerpc.Listed{Info: object.Info{Key: next.file.key, Position: next.end}}
 		if storerpc.NeedsData(listed.Key, p.prefixes) {
 			var err error
-			if listed.Data, err = p.engine.readData(next.file, next.end); errors.Is(err, storerpc.CodeRemoved) && p.engine.getIndexError() == nil {
+			if listed.Data, err = p.repository.readData(next.file, next.end); errors.Is(err, storerpc.CodeRemoved) && p.repository.getIndexError() == nil {
 				return false
 			}
 			listed.HasData = err == nil
@@ -164,4 +164,12 @@ func (p *listPage) addRun(files []*objectFile) (isCurrent bool) {
 	}
 	p.response.Objects, p.remainingSize, p.response.HasMore = objects, remainingSize, remainingSize <= 0
 	return true
+}
+
+func (r *repository) hasRuns() (hasRuns bool) {
+	r.visitFiles(firstRunKey, false, func(*objectFile) bool {
+		hasRuns = true
+		return false
+	})
+	return hasRuns
 }

@@ -25,12 +25,12 @@ func newListingSlots() listingSlots {
 }
 
 // acquireListingSlot fails if request has had no turn within queueTimeout.
-func (e *engine) acquireListingSlot(request *storerpc.Request) (release func(), err error) {
-	slots := e.listingSlots.manyRuns
+func (r *repository) acquireListingSlot(request *storerpc.Request) (release func(), err error) {
+	slots := r.listingSlots.manyRuns
 	if request.Run != "" {
-		slots = e.listingSlots.singleRun
+		slots = r.listingSlots.singleRun
 	}
-	ctx, cancel := stall.WithTimeout(e.ctx, queueTimeout)
+	ctx, cancel := stall.WithTimeout(r.ctx, queueTimeout)
 	defer cancel()
 	select {
 	case slots <- struct{}{}: // also for a failed incarnation, which still serves reads

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"reprise/internal/base/retry"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -49,9 +48,8 @@ type peer struct {
 	// hasRepairedLink means that blobs may be missing although nothing has changed on the peer.
 	hasRepairedLink atomic.Bool
 
-	mutex      sync.Mutex
-	requested  map[object.Key]struct{} // objects for which a writer is waiting
-	safeCursor changeCursor            // of the backlog, after the last pass
+	mutex     sync.Mutex
+	requested map[object.Key]struct{} // objects for which a writer is waiting
 
 	// Only runAntiEntropy uses the remaining fields.
 	backlog backlog
@@ -62,40 +60,10 @@ func newPeer(e *engine, index int) *peer {
 	return &peer{engine: e, index: index, identifyWakeup: newSignal(), pullWakeup: newSignal(), requested: map[object.Key]struct{}{}}
 }
 
-// resumeAt precedes the first pass.
-func (p *peer) resumeAt(cursor changeCursor) {
-	p.backlog.resumeAt(cursor)
-	p.safeCursor = cursor
-}
-
-func (p *peer) getCursor() changeCursor {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.safeCursor
-}
-
 func (p *peer) callPeer(request *storerpc.Request) (*storerpc.Response, error) {
-	ctx, cancel := storerpc.WithTimeout(p.engine.ctx, p.engine.connections[p.index], peerTimeout)
+	ctx, cancel := storerpc.WithTimeout(p.engine.ctx, p.engine.store.connections[p.index], peerTimeout)
 	defer cancel()
-	return storerpc.Call(ctx, p.engine.connections[p.index], request)
-}
-
-// repeatStep runs step until the incarnation ends: after interval, after a
-// wakeup, or with backoff while step returns false.
-func (e *engine) repeatStep(interval time.Duration, wakeup signal, step func() (isDone bool)) {
-	for retryDelay := retry.MinDelay; e.ctx.Err() == nil; {
-		delay := interval
-		if step() {
-			retryDelay = retry.MinDelay
-		} else {
-			delay, retryDelay = retryDelay, min(2*retryDelay, interval)
-		}
-		select {
-		case <-e.ctx.Done():
-		case <-wakeup:
-		case <-time.After(delay):
-		}
-	}
+	return storerpc.Call(ctx, p.engine.store.connections[p.index], request)
 }
 
 // runIdentification keeps the peer's incarnation in the view. Incarnations are
@@ -147,14 +115,14 @@ func (p *peer) runAntiEntropy() {
 			err = p.pullBacklog()
 		}
 		safeCursor := p.backlog.getSafeCursor()
-		p.mutex.Lock()
-		p.safeCursor = safeCursor
-		p.mutex.Unlock()
+		e.setPeerCursor(p.index, safeCursor)
 		if err == nil && p.backlog.isComplete() {
 			e.lineage.addCopiedLineage(p.index, safeCursor)
 			if e.notePeerCopied(p.index, p.backlog.incarnation); !p.isCaughtUp.Swap(true) {
 				e.logger.Info("caught up", "peer", name)
-				e.removeUnidentifiedFiles()
+				if e.isCaughtUp() {
+					e.removeUnidentifiedFiles()
+				}
 			}
 		}
 		if err != nil && !errors.Is(err, errPeerChanged) && e.ctx.Err() == nil && time.Since(lastWarning) > time.Minute {
@@ -197,10 +165,10 @@ func (p *peer) readChanges() error {
 }
 
 // isLacking reports whether this store should fetch a peer's copy of an object.
-func (e *engine) isLacking(info object.Info) bool {
-	file, end := e.findFile(info.Key)
+func (r *repository) isLacking(info object.Info) bool {
+	file, end := r.findFile(info.Key)
 	if file == nil {
-		return !e.isRemoved(info.Kind, info.GetFingerprint(), info.Length)
+		return !r.isRemoved(info.Kind, info.GetFingerprint(), info.Length)
 	}
 	return !end.IsFinal && end.Size < info.Size
 }

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"reprise/internal/base/parallel"
+	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
@@ -35,8 +36,8 @@ type quarantine struct {
 	isPresent   atomic.Bool
 	storedBytes atomic.Uint64
 
-	mutex   sync.Mutex // is held during each operation
-	replica *engine    // nil unless it is open
+	mutex   sync.Mutex  // is held during each operation
+	replica *repository // nil unless it is open
 }
 
 // loadSize precedes the first recovery of the store.
@@ -45,7 +46,7 @@ func (q *quarantine) loadSize() {
 		return
 	}
 	q.isPresent.Store(true)
-	if err := q.readObjects(func(*engine) error { return nil }); err != nil {
+	if err := q.readObjects(func(*repository) error { return nil }); err != nil {
 		q.logger.Error("cannot open the quarantine", "error", err)
 	}
 }
@@ -81,7 +82,7 @@ func (q *quarantine) closeLocked() {
 }
 
 // readObjects calls read unless there is no quarantine.
-func (q *quarantine) readObjects(read func(replica *engine) error) error {
+func (q *quarantine) readObjects(read func(replica *repository) error) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !q.isPresent.Load() {
@@ -94,14 +95,14 @@ func (q *quarantine) readObjects(read func(replica *engine) error) error {
 }
 
 // addObjects calls add, after creating the quarantine if needed.
-func (q *quarantine) addObjects(add func(replica *engine) error) error {
+func (q *quarantine) addObjects(add func(replica *repository) error) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.changeLocked(add)
 }
 
 // changeObjects calls change unless there is no quarantine.
-func (q *quarantine) changeObjects(change func(replica *engine) error) error {
+func (q *quarantine) changeObjects(change func(replica *repository) error) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !q.isPresent.Load() {
@@ -111,7 +112,7 @@ func (q *quarantine) changeObjects(change func(replica *engine) error) error {
 }
 
 // changeLocked makes the result of change durable, and deletes the quarantine if it is empty.
-func (q *quarantine) changeLocked(change func(replica *engine) error) error {
+func (q *quarantine) changeLocked(change func(replica *repository) error) error {
 	if err := q.openLocked(); err != nil {
 		return err
 	}
@@ -145,15 +146,15 @@ func (q *quarantine) deleteLocked() error {
 // discardRun deletes the objects of run, or all objects if it is "".
 func (q *quarantine) discardRun(run string) error {
 	if run != "" {
-		return q.deleteMatching(run, func(*engine, listedFile) bool { return true })
+		return q.deleteMatching(run, func(*repository, listedFile) bool { return true })
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.deleteLocked()
 }
 
-func (q *quarantine) deleteMatching(run string, isMatch func(replica *engine, listed listedFile) bool) error {
-	return q.changeObjects(func(replica *engine) error {
+func (q *quarantine) deleteMatching(run string, isMatch func(replica *repository, listed listedFile) bool) error {
+	return q.changeObjects(func(replica *repository) error {
 		return replica.visitBatches(run, func(batch []listedFile) error {
 			replica.removeFiles(slices.DeleteFunc(batch, func(listed listedFile) bool { return !isMatch(replica, listed) }))
 			return nil
@@ -163,7 +164,7 @@ func (q *quarantine) deleteMatching(run string, isMatch func(replica *engine, li
 
 // moveObjects copies objects of runs to destination, with the blobs that their links name, and then deletes them from source.
 // It returns those blobs, which stay in source.
-func moveObjects(source, destination *engine, files []listedFile) ([]object.Hash, error) {
+func moveObjects(source, destination *repository, files []listedFile) ([]object.Hash, error) {
 	var streams, others, blobs []listedFile
 	linkedHashes := map[object.Hash]bool{}
 	for _, listed := range files {
@@ -208,7 +209,7 @@ func isDamage(readErr error) bool {
 }
 
 // copyObject copies what is intact of an object. If its key was used again after a forgotten removal, the copy gets a later generation.
-func copyObject(source, destination *engine, listed listedFile) error {
+func copyObject(source, destination *repository, listed listedFile) error {
 	for target := listed.getInfo(); !destination.hasContent(target); target.Generation++ {
 		var readErr error
 		err := destination.copyEntries(target, object.Position{}, func(from object.Position) (entries []byte, _ error) {
@@ -227,12 +228,40 @@ func copyObject(source, destination *engine, listed listedFile) error {
 }
 
 // findWritten is findFile for a final object that a recovery may not have published yet.
-func (e *engine) findWritten(key object.Key) (listed listedFile, isFound bool) {
-	file, end := e.findByFingerprint(key.GetFingerprint())
+func (r *repository) findWritten(key object.Key) (listed listedFile, isFound bool) {
+	file, end := r.findByFingerprint(key.GetFingerprint())
 	if file != nil && !file.isClosed() {
 		file.mutex.Lock()
 		defer file.mutex.Unlock()
 		end = file.written
 	}
 	return listedFile{file, end}, end.IsFinal
+}
+
+// discardRemovedRuns extends an administrator's removal of a run to its quarantined objects, which the tombstone cannot name.
+// It precedes the deletion of the run's streams, so a crash repeats it.
+func (r *repository) discardRemovedRuns(tombstoneData []byte, removals []object.Removal) {
+	if !r.quarantine.isPresent.Load() || !r.isSignedByAdministrator(tombstoneData) {
+		return
+	}
+	runs := map[string]bool{}
+	for _, removal := range removals {
+		if file, _ := r.findByFingerprint(removal.Fingerprint); file != nil && file.key.Kind == object.KindStream {
+			runs[file.key.Run] = true
+		}
+	}
+	for run := range runs {
+		if err := r.quarantine.discardRun(run); err != nil {
+			r.logger.Error("cannot delete a removed run from the quarantine", "run", run, "error", err)
+		}
+	}
+}
+
+func (r *repository) isSignedByAdministrator(tombstoneData []byte) bool {
+	tombstone, _ := object.DecodeTombstone(tombstoneData) // checkEntry has accepted it
+	if len(tombstone.Signatures) == 0 || r.options.Signer == nil {
+		return false
+	}
+	signer, err := r.options.Signer.VerifySignature(storerpc.GetApprovalMessage(tombstone.Removals), tombstone.Signatures[0])
+	return err == nil && signer.Role == pki.RoleAdmin
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -33,7 +32,7 @@ func (e *engine) runQuarantinePruning() {
 }
 
 // isRedundant reports whether deleting an object of the quarantine's replica loses nothing. A link also holds its blobs.
-func (e *engine) isRedundant(replica *engine, listed listedFile) bool {
+func (e *engine) isRedundant(replica *repository, listed listedFile) bool {
 	if e.isRemoved(listed.file.key.Kind, listed.file.fingerprint, listed.end.Length) {
 		return true
 	}
@@ -49,40 +48,12 @@ func (e *engine) isRedundant(replica *engine, listed listedFile) bool {
 	})
 }
 
-// discardRemovedRuns extends an administrator's removal of a run to its quarantined objects, which the tombstone cannot name.
-// It precedes the deletion of the run's streams, so a crash repeats it.
-func (e *engine) discardRemovedRuns(tombstoneData []byte, removals []object.Removal) {
-	if !e.quarantine.isPresent.Load() || !e.isSignedByAdministrator(tombstoneData) {
-		return
-	}
-	runs := map[string]bool{}
-	for _, removal := range removals {
-		if file, _ := e.findByFingerprint(removal.Fingerprint); file != nil && file.key.Kind == object.KindStream {
-			runs[file.key.Run] = true
-		}
-	}
-	for run := range runs {
-		if err := e.quarantine.discardRun(run); err != nil {
-			e.logger.Error("cannot delete a removed run from the quarantine", "run", run, "error", err)
-		}
-	}
-}
-
-func (e *engine) isSignedByAdministrator(tombstoneData []byte) bool {
-	tombstone, _ := object.DecodeTombstone(tombstoneData) // checkEntry has accepted it
-	if len(tombstone.Signatures) == 0 || e.options.Signer == nil {
-		return false
-	}
-	signer, err := e.options.Signer.VerifySignature(storerpc.GetApprovalMessage(tombstone.Removals), tombstone.Signatures[0])
-	return err == nil && signer.Role == pki.RoleAdmin
-}
-
 // restoreQuarantined moves the objects of run, or of all runs if it is "", back. The peers then copy them.
 func (e *engine) restoreQuarantined(run string) error {
-	return e.quarantine.changeObjects(func(replica *engine) error {
+	return e.quarantine.changeObjects(func(replica *repository) error {
 		e.quarantine.storedBytes.Store(0) // so that an object which moves does not count twice toward the quota
 		return replica.visitBatches(run, func(batch []listedFile) error {
-			if _, err := moveObjects(replica, e, batch); err != nil {
+			if _, err := moveObjects(replica, e.repository, batch); err != nil {
 				return err
 			}
 			return replica.flushReplica()

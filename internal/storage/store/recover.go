@@ -21,9 +21,9 @@ const (
 	loadBatchSize   = 64
 )
 
-// recoverState builds the engine's state from the archive, the object files and the journal.
-func (e *engine) recoverState(isIndexDamaged bool) error {
-	if err := e.loadArchive(isIndexDamaged); err != nil {
+// recoverState builds the repository's state from the archive, the object files and the journal.
+func (r *repository) recoverState(isIndexDamaged bool) error {
+	if err := r.loadArchive(isIndexDamaged); err != nil {
 		return err
 	}
 	var loads errgroup.Group
@@ -31,52 +31,52 @@ func (e *engine) recoverState(isIndexDamaged bool) error {
 	var listErr error
 	for index := range directoryCount {
 		directory := getDirectoryName(index)
-		names, err := e.disk.ListDirectory(directory)
+		names, err := r.disk.ListDirectory(directory)
 		listErr = errors.Join(listErr, err)
 		for batch := range slices.Chunk(names, loadBatchSize) {
 			loads.Go(func() (err error) {
 				for _, name := range batch {
-					err = cmp.Or(err, e.loadFile(directory+"/"+name))
+					err = cmp.Or(err, r.loadFile(directory+"/"+name))
 				}
 				return err
 			})
 		}
 	}
 	loadErr := loads.Wait()
-	journalFiles, err := e.journal.replayRecords()
+	journalFiles, err := r.journal.replayRecords()
 	if err = errors.Join(listErr, loadErr, err); err == nil {
-		e.applyArchivedTombstones()
-		err = cmp.Or(e.quarantineForeignFiles(), e.syncPath("."))
+		r.applyArchivedTombstones()
+		err = cmp.Or(r.quarantineForeignFiles(), r.syncPath("."))
 	}
-	if err == nil && len(e.dirty) > e.options.ArchiveCount { // the first checkpoint archives most of them
-		e.journal.current.number++
-		e.journal.checkpointWakeup.notify()
-		err = e.publishWithoutCheckpoint(journalFiles)
+	if err == nil && len(r.dirty) > r.options.ArchiveCount { // the first checkpoint archives most of them
+		r.journal.current.number++
+		r.journal.checkpointWakeup.notify()
+		err = r.publishWithoutCheckpoint(journalFiles)
 	} else if err == nil {
-		err = e.journal.writeCheckpoint(false)
-		if e.ctx.Err() == nil && disk.IsFull(err) {
-			e.logger.Error("disk is full; keeping the journal's records in memory", "error", err)
-			err = e.publishWithoutCheckpoint(journalFiles)
+		err = r.journal.writeCheckpoint(false)
+		if r.ctx.Err() == nil && disk.IsFull(err) {
+			r.logger.Error("disk is full; keeping the journal's records in memory", "error", err)
+			err = r.publishWithoutCheckpoint(journalFiles)
 		}
 	}
-	e.applyAllContent()
-	if e.resumeFromState(); err == nil {
-		err = ignoreFull(e.commitIndex()) // so that the next incarnation can resume this one's cursors
+	r.applyAllContent()
+	if r.resumeFromState(); err == nil {
+		err = ignoreFull(r.commitIndex()) // so that the next incarnation can resume this one's cursors
 	}
-	return cmp.Or(e.getIndexError(), err)
+	return cmp.Or(r.getIndexError(), err)
 }
 
 // publishWithoutCheckpoint makes the recovered state durable where it is, in the tails of the object
 // files and in the journal, which takes no space. It writes the journal again as recoverTail does a tail.
-func (e *engine) publishWithoutCheckpoint(journalFiles map[string][]byte) error {
+func (r *repository) publishWithoutCheckpoint(journalFiles map[string][]byte) error {
 	paths := []string{journalDirectory}
 	for path, contents := range journalFiles {
-		if err := e.disk.WriteAt(path, contents, 0); err != nil {
+		if err := r.disk.WriteAt(path, contents, 0); err != nil {
 			return err
 		}
 		paths = append(paths, path)
 	}
-	for _, file := range e.dirty { // nothing else runs yet
+	for _, file := range r.dirty { // nothing else runs yet
 		paths = append(paths, file.path, filepath.Dir(file.path))
 	}
 	slices.Sort(paths)
@@ -84,7 +84,7 @@ func (e *engine) publishWithoutCheckpoint(journalFiles map[string][]byte) error 
 	syncs.SetLimit(loadConcurrency)
 	for _, path := range slices.Compact(paths) {
 		syncs.Go(func() error {
-			if err := e.syncPath(path); !errors.Is(err, fs.ErrNotExist) {
+			if err := r.syncPath(path); !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 			return nil
@@ -93,29 +93,29 @@ func (e *engine) publishWithoutCheckpoint(journalFiles map[string][]byte) error 
 	if err := syncs.Wait(); err != nil {
 		return err
 	}
-	for _, file := range e.dirty {
+	for _, file := range r.dirty {
 		file.journaledSize = file.written.Size
-		e.publishPosition(file, file.written)
+		r.publishPosition(file, file.written)
 	}
 	return nil
 }
 
 // loadFile adds one object. A file that cannot be identified is left in place:
 // catch-up restores the object, and only then overwrites or deletes it.
-func (e *engine) loadFile(path string) error {
+func (r *repository) loadFile(path string) error {
 	header := make([]byte, maxHeaderSize)
-	count, err := e.disk.ReadAt(path, header, 0)
+	count, err := r.disk.ReadAt(path, header, 0)
 	var key object.Key
 	var decoded slot
 	var fileSize int64
 	if errors.Is(err, io.EOF) {
 		fileSize, err = int64(count), nil
 	} else if err == nil {
-		fileSize, err = e.disk.GetSize(path)
+		fileSize, err = r.disk.GetSize(path)
 	}
 	if err == nil {
-		if key, decoded, err = e.decodeHeader(header[:count]); err != nil {
-			e.noteUnidentifiedFile(path)
+		if key, decoded, err = r.decodeHeader(header[:count]); err != nil {
+			r.noteUnidentifiedFile(path)
 		}
 	}
 	file := newObjectFile(key)
@@ -123,33 +123,33 @@ func (e *engine) loadFile(path string) error {
 		err = fmt.Errorf("file holds %s, whose path is %s", key, file.path)
 	}
 	if err != nil {
-		e.logger.Warn("ignoring unreadable object file", "path", path, "error", err)
+		r.logger.Warn("ignoring unreadable object file", "path", path, "error", err)
 		return nil
 	}
 	synced := decoded.synced
 	file.written, file.journaledSize, file.hasDirectoryEntry = synced, synced.Size, synced.Size > 0
 	size := uint64(fileSize - file.dataOffset)
 	if size > synced.Size {
-		err = e.recoverTail(file, size)
+		err = r.recoverTail(file, size)
 	}
 	// A crash may have undone the deletion of the file, or have come before an opened object was written in full.
-	archived := e.findArchived(file.fingerprint)
+	archived := r.findArchived(file.fingerprint)
 	isObsolete := archived != nil && (archived.Size > file.written.Size || archived.Position == synced && size < synced.Size)
 	if err == nil && isObsolete {
-		return e.resetFile(file)
+		return r.resetFile(file)
 	}
-	e.mutex.Lock()
+	r.mutex.Lock()
 	if file.archived = archived; archived != nil {
 		file.durable = archived.Position
 	}
-	e.addFileLocked(file)
-	if e.publishPositionLocked(file, synced); file.written.Size > synced.Size {
-		e.markDirtyLocked(file)
+	r.addFileLocked(file)
+	if r.publishPositionLocked(file, synced); file.written.Size > synced.Size {
+		r.markDirtyLocked(file)
 	}
-	e.mutex.Unlock()
-	e.noteRecoveredFile(file, decoded.stamp)
+	r.mutex.Unlock()
+	r.noteRecoveredFile(file, decoded.stamp)
 	if size < synced.Size {
-		e.markSuspect(file)
+		r.markSuspect(file)
 	}
 	return err
 }
@@ -157,18 +157,18 @@ func (e *engine) loadFile(path string) error {
 // recoverTail keeps the valid entries after the slot's position and cuts off the
 // rest. It writes them again, because after a failed sync the page cache can
 // hold bytes that the disk lacks and no later sync would write.
-func (e *engine) recoverTail(file *objectFile, size uint64) error {
+func (r *repository) recoverTail(file *objectFile, size uint64) error {
 	for file.written.Size < size {
-		entries, err := file.readEntries(e.disk, file.written.Size, size, scanBatchSize)
+		entries, err := file.readEntries(r.disk, file.written.Size, size, scanBatchSize)
 		if err != nil {
 			break
 		}
 		end, verifyErr := object.VerifyEntries(file.written, entries, nil)
 		if file.written.Size == 0 {
-			err = e.disk.WriteAt(file.path, e.encodeHeader(file.key, object.Position{}), 0)
+			err = r.disk.WriteAt(file.path, r.encodeHeader(file.key, object.Position{}), 0)
 		}
 		if err == nil {
-			err = e.disk.WriteAt(file.path, entries[:end.Size-file.written.Size], file.dataOffset+int64(file.written.Size))
+			err = r.disk.WriteAt(file.path, entries[:end.Size-file.written.Size], file.dataOffset+int64(file.written.Size))
 		}
 		if err != nil {
 			return err
@@ -178,34 +178,34 @@ func (e *engine) recoverTail(file *objectFile, size uint64) error {
 		}
 	}
 	if file.key.Kind != object.KindStream && !file.written.IsFinal {
-		return e.resetFile(file)
+		return r.resetFile(file)
 	}
-	return e.disk.Truncate(file.path, file.dataOffset+int64(file.written.Size))
+	return r.disk.Truncate(file.path, file.dataOffset+int64(file.written.Size))
 }
 
 // replayRecord repeats a journaled append. Only an error of the disk stops
 // recovery; any other means that the object has lost an earlier part.
-func (e *engine) replayRecord(record []byte, stamp uint32) error {
+func (r *repository) replayRecord(record []byte, stamp uint32) error {
 	decoder := object.Decoder{Buffer: record}
 	from := decoder.GetInfo()
 	end := from.Size + uint64(len(decoder.Buffer))
-	known, durable := e.findByFingerprint(from.GetFingerprint())
+	known, durable := r.findByFingerprint(from.GetFingerprint())
 	if known != nil && (known.isClosed() && durable.Size >= end || from.Kind == object.KindStream && known.written.Size >= end) {
 		return nil
 	}
 	operation, err := parseAppend(from.Key, from.Position, decoder.Buffer)
 	var file *objectFile
 	if operation.isReplayed = true; err == nil {
-		file, err = e.lockFile(operation)
+		file, err = r.lockFile(operation)
 	}
 	if err == nil {
 		var added []byte
-		if added, err = e.writeEntries(file, operation); len(added) > 0 {
-			e.markDirty(file)
+		if added, err = r.writeEntries(file, operation); len(added) > 0 {
+			r.markDirty(file)
 		}
 		file.mutex.Unlock()
 		if known == nil {
-			e.noteRecoveredFile(file, stamp)
+			r.noteRecoveredFile(file, stamp)
 		}
 	}
 	if _, hasCode := errors.AsType[storerpc.Code](err); hasCode {
@@ -215,24 +215,24 @@ func (e *engine) replayRecord(record []byte, stamp uint32) error {
 }
 
 // applyArchivedTombstones removes what a crash has brought back. It follows the replay, since a stream may outgrow its tombstone in the journal.
-func (e *engine) applyArchivedTombstones() {
-	for _, file := range e.listOpenFiles() {
-		if e.isRemovedInArchive(file.key.Kind, file.fingerprint, file.written.Length) {
-			e.removeObject(file.fingerprint, func(*objectFile) bool { return true })
+func (r *repository) applyArchivedTombstones() {
+	for _, file := range r.listOpenFiles() {
+		if r.isRemovedInArchive(file.key.Kind, file.fingerprint, file.written.Length) {
+			r.removeObject(file.fingerprint, func(*objectFile) bool { return true })
 		}
 	}
 }
 
 // applyAllContent applies the links and then the tombstones that were loaded.
-func (e *engine) applyAllContent() {
-	for _, unapplied := range []fileSet{e.unappliedLinks, e.unappliedTombstones} {
+func (r *repository) applyAllContent() {
+	for _, unapplied := range []fileSet{r.unappliedLinks, r.unappliedTombstones} {
 		var loads errgroup.Group
 		loads.SetLimit(loadConcurrency)
-		for _, file := range e.listSet(unapplied) {
-			loads.Go(func() error { return e.applyContent(file) })
+		for _, file := range r.listSet(unapplied) {
+			loads.Go(func() error { return r.applyContent(file) })
 		}
 		if err := loads.Wait(); err != nil && !errors.Is(err, storerpc.CodeRemoved) {
-			e.logger.Warn("object is unreadable and awaits repair", "error", err)
+			r.logger.Warn("object is unreadable and awaits repair", "error", err)
 		}
 	}
 }

@@ -19,30 +19,30 @@ func hasContentToApply(kind object.Kind) bool {
 }
 
 // applyContent gives effect to a durable link or tombstone. It is idempotent.
-func (e *engine) applyContent(file *objectFile) error {
+func (r *repository) applyContent(file *objectFile) error {
 	if !hasContentToApply(file.key.Kind) {
 		return nil
 	}
-	e.mutex.Lock()
+	r.mutex.Lock()
 	end, isApplied := file.durable, file.isApplied
-	e.mutex.Unlock()
+	r.mutex.Unlock()
 	if isApplied || file.isClosed() {
 		return nil
 	}
-	data, err := e.readData(file, end)
+	data, err := r.readData(file, end)
 	if err != nil {
 		return err
 	}
 	if file.key.Kind == object.KindLink {
-		return e.addReferences(file, data)
+		return r.addReferences(file, data)
 	}
-	return e.applyTombstone(file, data)
+	return r.applyTombstone(file, data)
 }
 
 // applyPending returns nil once every link or tombstone that unapplied had at the call has taken effect.
-func (e *engine) applyPending(unapplied fileSet) (err error) {
-	for _, file := range e.listSet(unapplied) {
-		if applyErr := e.applyContent(file); !errors.Is(applyErr, storerpc.CodeRemoved) {
+func (r *repository) applyPending(unapplied fileSet) (err error) {
+	for _, file := range r.listSet(unapplied) {
+		if applyErr := r.applyContent(file); !errors.Is(applyErr, storerpc.CodeRemoved) {
 			err = cmp.Or(err, applyErr)
 		}
 	}
@@ -50,19 +50,19 @@ func (e *engine) applyPending(unapplied fileSet) (err error) {
 }
 
 // readData returns the data of a single-entry object, and schedules its repair if it is unreadable.
-func (e *engine) readData(file *objectFile, end object.Position) ([]byte, error) {
-	data, err := file.readData(e.disk, end)
+func (r *repository) readData(file *objectFile, end object.Position) ([]byte, error) {
+	data, err := file.readData(r.disk, end)
 	if err != nil {
-		return nil, e.classifyReadError(file, err)
+		return nil, r.classifyReadError(file, err)
 	}
 	return data, nil
 }
 
 // classifyReadError schedules the repair of an object that has not been removed.
-func (e *engine) classifyReadError(file *objectFile, err error) error {
+func (r *repository) classifyReadError(file *objectFile, err error) error {
 	for file.isClosed() {
-		e.openArchived(file.fingerprint)
-		opened, _ := e.findByFingerprint(file.fingerprint)
+		r.openArchived(file.fingerprint)
+		opened, _ := r.findByFingerprint(file.fingerprint)
 		if opened == nil {
 			return storerpc.CodeRemoved.Errorf("%s was removed", file.key)
 		}
@@ -73,38 +73,38 @@ func (e *engine) classifyReadError(file *objectFile, err error) error {
 	if file.isRemoved {
 		return storerpc.CodeRemoved.Errorf("%s was removed", file.key)
 	}
-	e.markSuspect(file)
+	r.markSuspect(file)
 	return storerpc.CodeDamaged.Errorf("%s: %v", file.key, err)
 }
 
 // removeObject deletes an open or archived object if isRemovable, which runs with all mutexes held, allows it.
-func (e *engine) removeObject(fingerprint object.Fingerprint, isRemovable func(*objectFile) bool) {
-	e.archive.mutex.Lock()
-	e.removeAndUnlock(fingerprint, isRemovable)
+func (r *repository) removeObject(fingerprint object.Fingerprint, isRemovable func(*objectFile) bool) {
+	r.archive.mutex.Lock()
+	r.removeAndUnlock(fingerprint, isRemovable)
 }
 
 // removeAndUnlock is removeObject for a caller that holds archive.mutex. It releases that before it deletes a file, which may take long.
-func (e *engine) removeAndUnlock(fingerprint object.Fingerprint, isRemovable func(*objectFile) bool) {
+func (r *repository) removeAndUnlock(fingerprint object.Fingerprint, isRemovable func(*objectFile) bool) {
 	for isStale := true; isStale; {
-		file, _ := e.findByFingerprint(fingerprint)
+		file, _ := r.findByFingerprint(fingerprint)
 		if file == nil {
-			e.archive.mutex.Unlock()
+			r.archive.mutex.Unlock()
 			return
 		}
 		file.mutex.Lock()
 		var isRemoved bool
-		if isRemoved, isStale = e.tryRemove(file, isRemovable); !isStale {
-			e.archive.mutex.Unlock()
+		if isRemoved, isStale = r.tryRemove(file, isRemovable); !isStale {
+			r.archive.mutex.Unlock()
 		}
 		if isRemoved && !file.isClosed() {
-			e.deleteFile(file)
+			r.deleteFile(file)
 		}
 		file.mutex.Unlock()
 	}
 }
 
 // tryRemove leaves the object's file to the caller. isStale says that the object has been opened again since it was found.
-func (e *engine) tryRemove(file *objectFile, isRemovable func(*objectFile) bool) (isRemoved, isStale bool) {
+func (r *repository) tryRemove(file *objectFile, isRemovable func(*objectFile) bool) (isRemoved, isStale bool) {
 	archived := file.archived
 	if file.isClosed() {
 		archived, file.written = file.source.Load(), file.durable
@@ -112,50 +112,69 @@ func (e *engine) tryRemove(file *objectFile, isRemovable func(*objectFile) bool)
 	var data []byte
 	var readErr error
 	if archived != nil && hasContentToApply(file.key.Kind) {
-		data, readErr = file.readData(e.disk, archived.Position)
+		data, readErr = file.readData(r.disk, archived.Position)
 	}
-	e.mutex.Lock()
-	if current := e.filesByFingerprint[file.fingerprint]; current != nil && current != file || file.isRemoved || !isRemovable(file) {
-		e.mutex.Unlock()
+	r.mutex.Lock()
+	if current := r.filesByFingerprint[file.fingerprint]; current != nil && current != file || file.isRemoved || !isRemovable(file) {
+		r.mutex.Unlock()
 		return false, current != nil && current != file
 	}
 	if file.durable.Size > 0 {
-		e.objectCount--
-		e.storedBytes -= file.durable.Size
-		e.noteRemovalLocked(file.key.Run)
+		r.objectCount--
+		r.storedBytes -= file.durable.Size
+		r.noteRemovalLocked(file.key.Run)
 	}
-	e.setDamagedLocked(file, false)
-	e.changes.removeChange(file)
-	e.releaseReferencesLocked(file, true)
+	r.setDamagedLocked(file, false)
+	r.changes.removeChange(file)
+	r.releaseReferencesLocked(file, true)
 	file.isRemoved, file.durable = true, object.Position{}
-	delete(e.unappliedLinks, file)
-	delete(e.incomplete, file)
-	delete(e.suspects, file)
-	delete(e.unappliedTombstones, file)
-	delete(e.smallTombstones, file)
+	delete(r.unappliedLinks, file)
+	delete(r.incomplete, file)
+	delete(r.suspects, file)
+	delete(r.unappliedTombstones, file)
+	delete(r.smallTombstones, file)
 	if archived != nil {
-		e.replaceInIndexLocked(archived, nil)
-		e.closedCount++
+		r.replaceInIndexLocked(archived, nil)
+		r.closedCount++
 	}
-	e.mutex.Unlock()
+	r.mutex.Unlock()
 	if readErr != nil { // its blobs or removals could never be freed, but a new index counts them all again
-		e.checkIndexError(fmt.Errorf("%w: remove %s: %w", lsm.ErrDamaged, file.key, readErr))
+		r.checkIndexError(fmt.Errorf("%w: remove %s: %w", lsm.ErrDamaged, file.key, readErr))
 	} else if archived != nil {
-		released := e.countContentLocked(archived, data, -1)
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
+		released := r.countContentLocked(archived, data, -1)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
 		for _, hash := range released {
-			e.unreferencedBlobs[hash] = struct{}{}
+			r.unreferencedBlobs[hash] = struct{}{}
 		}
 	}
 	return true, false
 }
 
 // sweepUploads deletes abandoned uploads.
-func (e *engine) sweepUploads() {
-	for _, file := range e.listSet(e.incomplete) {
-		e.removeObject(file.fingerprint, func(file *objectFile) bool {
+func (r *repository) sweepUploads() {
+	for _, file := range r.listSet(r.incomplete) {
+		r.removeObject(file.fingerprint, func(file *objectFile) bool {
 			return !file.written.IsFinal && time.Since(file.writeTime) > uploadTimeout
 		})
 	}
+}
+
+// markSuspect schedules a scrub of one object ahead of all others.
+func (r *repository) markSuspect(file *objectFile) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if _, isSuspect := r.suspects[file]; !isSuspect && !file.isClosed() {
+		r.suspects[file] = struct{}{}
+		r.scrubWakeup.notify()
+	}
+}
+
+func (r *repository) setDamagedLocked(file *objectFile, isDamaged bool) {
+	if file.isDamaged && !isDamaged {
+		r.damagedCount--
+	} else if !file.isDamaged && isDamaged {
+		r.damagedCount++
+	}
+	file.isDamaged = isDamaged
 }

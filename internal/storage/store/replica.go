@@ -1,6 +1,6 @@
 package store
 
-// A quarantine and a backup are data directories too. Each is written through an engine that has no peers and no background tasks.
+// A quarantine and a backup are data directories too. Each is a repository without peers or background tasks.
 
 import (
 	"bytes"
@@ -26,44 +26,44 @@ const (
 var firstRunKey = object.Key{Run: "\x00"}
 
 // openReplica recovers a data directory that no store serves.
-func openReplica(disk Disk, logger *slog.Logger) (*engine, error) {
+func openReplica(disk Disk, logger *slog.Logger) (*repository, error) {
 	options := Options{MinFreeBytes: 1}.withDefaults()
-	e := newEngine(&Store{options: options, disk: disk, startTime: time.Now(), logger: logger, metrics: newMetrics(nil, nil)})
-	return e, e.recoverState(false)
+	r := newRepository(&environment{options: options, disk: disk, startTime: time.Now(), logger: logger, metrics: newMetrics(nil, nil)})
+	return r, r.recoverState(false)
 }
 
 // flushReplica does what the background tasks do for a store: it frees what is removed, and empties the journal.
-func (e *engine) flushReplica() error {
-	if err := e.applyPending(e.unappliedLinks); err != nil {
+func (r *repository) flushReplica() error {
+	if err := r.applyPending(r.unappliedLinks); err != nil {
 		return err
 	}
-	for hash := range e.takeSweepCandidates() {
-		e.sweepBlob(hash)
+	for hash := range r.takeSweepCandidates() {
+		r.sweepBlob(hash)
 	}
-	return cmp.Or(e.writeCheckpointAndCompact(), e.syncPaths(listDataDirectories()...))
+	return cmp.Or(r.writeCheckpointAndCompact(), r.syncPaths(listDataDirectories()...))
 }
 
 // writeRequestedCheckpoint bounds the journal and the memory of a replica.
-func (e *engine) writeRequestedCheckpoint() error {
+func (r *repository) writeRequestedCheckpoint() error {
 	select {
-	case <-e.journal.checkpointWakeup:
-	case <-e.archiveWakeup:
+	case <-r.journal.checkpointWakeup:
+	case <-r.archiveWakeup:
 	default:
 		return nil
 	}
-	return e.writeCheckpointAndCompact()
+	return r.writeCheckpointAndCompact()
 }
 
-func (e *engine) writeCheckpointAndCompact() error {
-	err := e.journal.writeCheckpoint(true)
+func (r *repository) writeCheckpointAndCompact() error {
+	err := r.journal.writeCheckpoint(true)
 	for isMerged := true; isMerged && err == nil; {
-		isMerged, err = e.archive.index.Compact(nil)
+		isMerged, err = r.archive.index.Compact(nil)
 	}
-	return cmp.Or(err, e.commitIndex())
+	return cmp.Or(err, r.commitIndex())
 }
 
 // copyEntries makes the object durable up to target. read returns whole entries that follow a position, starting with from.
-func (e *engine) copyEntries(target object.Info, from object.Position, read func(object.Position) ([]byte, error)) error {
+func (r *repository) copyEntries(target object.Info, from object.Position, read func(object.Position) ([]byte, error)) error {
 	for from.Size < target.Size {
 		entries, err := read(from)
 		if err != nil {
@@ -77,7 +77,7 @@ func (e *engine) copyEntries(target object.Info, from object.Position, read func
 			return err
 		}
 		operation.sourceLength, from = target.Length, operation.end
-		if err := e.appendAndWait(operation); errors.Is(err, storerpc.CodeRemoved) {
+		if err := r.appendAndWait(operation); errors.Is(err, storerpc.CodeRemoved) {
 			return nil
 		} else if err != nil {
 			return err
@@ -86,30 +86,30 @@ func (e *engine) copyEntries(target object.Info, from object.Position, read func
 	return nil
 }
 
-// hasContent reports whether the engine's copy of an object starts with the bytes that info describes.
-func (e *engine) hasContent(info object.Info) bool {
-	file, end := e.findFile(info.Key)
+// hasContent reports whether the repository's copy of an object starts with the bytes that info describes.
+func (r *repository) hasContent(info object.Info) bool {
+	file, end := r.findFile(info.Key)
 	if end.Size <= info.Size {
 		return end == info.Position
 	}
-	head, err := file.readBytes(e.disk, info.Size-sha256.Size, sha256.Size)
+	head, err := file.readBytes(r.disk, info.Size-sha256.Size, sha256.Size)
 	return err == nil && bytes.Equal(head, info.Head[:])
 }
 
 // visitBatches visits the durable objects of run, or of all runs if it is "", in key order. visit may remove them.
-func (e *engine) visitBatches(run string, visit func([]listedFile) error) error {
+func (r *repository) visitBatches(run string, visit func([]listedFile) error) error {
 	after := object.Key{Run: cmp.Or(run, firstRunKey.Run)}
 	for {
 		var files []*objectFile
-		e.visitFiles(after, run != "", func(file *objectFile) bool {
+		r.visitFiles(after, run != "", func(file *objectFile) bool {
 			files = append(files, file)
 			return len(files) < batchLength
 		})
-		if err := e.getIndexError(); err != nil || len(files) == 0 {
+		if err := r.getIndexError(); err != nil || len(files) == 0 {
 			return err
 		}
 		after = files[len(files)-1].key
-		for listed := e.listDurable(files); len(listed) > 0; {
+		for listed := r.listDurable(files); len(listed) > 0; {
 			count := countBatchObjects(listed)
 			if err := visit(listed[:count:count]); err != nil {
 				return err
@@ -127,8 +127,8 @@ func countBatchObjects(files []listedFile) (count int) {
 }
 
 // removeFiles deletes objects without a tombstone.
-func (e *engine) removeFiles(files []listedFile) {
+func (r *repository) removeFiles(files []listedFile) {
 	for _, listed := range files {
-		e.removeObject(listed.file.fingerprint, func(*objectFile) bool { return true })
+		r.removeObject(listed.file.fingerprint, func(*objectFile) bool { return true })
 	}
 }

@@ -17,13 +17,13 @@ const (
 )
 
 // fillReserve creates the missing files of the reserve. The caller has found that the disk has room.
-func (e *engine) fillReserve() {
-	for index := range e.options.ReserveFileCount {
+func (r *repository) fillReserve() {
+	for index := range r.options.ReserveFileCount {
 		path := fmt.Sprintf("%s/%d", reserveDirectory, index)
-		if size, _ := e.disk.GetSize(path); size < reserveFileSize {
+		if size, _ := r.disk.GetSize(path); size < reserveFileSize {
 			content := make([]byte, reserveFileSize)
 			rand.Read(content) // a file system may compress zeros
-			if _, err := e.disk.ListDirectory(reserveDirectory); err != nil || e.disk.WriteAt(path, content, 0) != nil {
+			if _, err := r.disk.ListDirectory(reserveDirectory); err != nil || r.disk.WriteAt(path, content, 0) != nil {
 				return // the next sweep repeats it
 			}
 		}
@@ -31,9 +31,9 @@ func (e *engine) fillReserve() {
 }
 
 // releaseReserve deletes one file of the reserve if err says that the disk is full, so that a retry can succeed.
-func (e *engine) releaseReserve(err error) {
-	for index := 0; disk.IsFull(err) && index < e.options.ReserveFileCount; index++ {
-		if e.disk.Remove(fmt.Sprintf("%s/%d", reserveDirectory, index)) == nil {
+func (r *repository) releaseReserve(err error) {
+	for index := 0; disk.IsFull(err) && index < r.options.ReserveFileCount; index++ {
+		if r.disk.Remove(fmt.Sprintf("%s/%d", reserveDirectory, index)) == nil {
 			return
 		}
 	}

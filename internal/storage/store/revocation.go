@@ -28,7 +28,7 @@ func (p *peer) copyRevocations() bool {
 		return false
 	}
 	for _, serial := range serials {
-		if p.engine.SaveRevocation(serial) != nil {
+		if p.engine.store.SaveRevocation(serial) != nil {
 			return false
 		}
 	}

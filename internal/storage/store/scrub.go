@@ -20,25 +20,6 @@ const (
 	scrubFileCost = 16 << 10
 )
 
-// markSuspect schedules a scrub of one object ahead of all others.
-func (e *engine) markSuspect(file *objectFile) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if _, isSuspect := e.suspects[file]; !isSuspect && !file.isClosed() {
-		e.suspects[file] = struct{}{}
-		e.scrubWakeup.notify()
-	}
-}
-
-func (e *engine) setDamagedLocked(file *objectFile, isDamaged bool) {
-	if file.isDamaged && !isDamaged {
-		e.damagedCount--
-	} else if !file.isDamaged && isDamaged {
-		e.damagedCount++
-	}
-	file.isDamaged = isDamaged
-}
-
 // runRepair scrubs suspect objects until each is intact.
 func (e *engine) runRepair() {
 	e.repeatStep(repairInterval, e.scrubWakeup, func() bool {

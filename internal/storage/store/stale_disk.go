@@ -31,10 +31,8 @@ func (s *Store) renewStaleDisk(ctx context.Context, peerEpoch uint64) error {
 	if e.recoveryErr != nil {
 		return e.recoveryErr
 	}
-	for _, peer := range e.peers {
-		peer.resumeAt(changeCursor{}) // the disk loses objects that precede its cursors
-	}
-	err := s.quarantine.addObjects(func(replica *engine) error {
+	e.peerCursors = [2]changeCursor{} // the disk loses objects that precede them
+	err := s.quarantine.addObjects(func(replica *repository) error {
 		return e.visitBatches("", func(batch []listedFile) error { return e.quarantineUnreplicated(replica, batch) })
 	})
 	if err != nil {
@@ -49,7 +47,7 @@ func (s *Store) renewStaleDisk(ctx context.Context, peerEpoch uint64) error {
 }
 
 // quarantineUnreplicated moves those objects of batch to replica of which neither peer has an equal copy, and frees their space.
-func (e *engine) quarantineUnreplicated(replica *engine, batch []listedFile) error {
+func (e *engine) quarantineUnreplicated(replica *repository, batch []listedFile) error {
 	for _, peer := range e.peers {
 		isOnPeer, err := peer.listCopies(batch)
 		if err != nil {
@@ -60,7 +58,7 @@ func (e *engine) quarantineUnreplicated(replica *engine, batch []listedFile) err
 			return nil
 		}
 	}
-	hashes, err := moveObjects(e, replica, batch)
+	hashes, err := moveObjects(e.repository, replica, batch)
 	if err != nil {
 		return err
 	}

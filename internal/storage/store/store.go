@@ -150,22 +150,18 @@ func (o Options) withDefaults() Options {
 
 // Store serves one incarnation after another from one disk.
 type Store struct {
-	options           Options
-	disk              Disk
-	startTime         time.Time
-	logger            *slog.Logger
-	metrics           *metrics
+	environment
 	connections       [2]storerpc.Connection
 	loadedRevocations atomic.Pointer[pki.Revocations]
 	engine            atomic.Pointer[engine]
 	diskProbe         diskProbe
-	quarantine        quarantine
 	copyWarning       string // see storerpc.Status
 }
 
 // Open locks the data directory and recovers its contents. The caller must then call Run or Serve.
 func Open(options Options) (*Store, error) {
-	s := &Store{disk: options.Disk, startTime: time.Now(), logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler))}
+	s := &Store{}
+	s.disk, s.startTime, s.logger = options.Disk, time.Now(), cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if len(options.Peers) != len(s.connections) {
 		return nil, fmt.Errorf("store %q has %d peers, expected %d", options.Name, len(options.Peers), len(s.connections))
 	}
@@ -212,6 +208,9 @@ func (s *Store) loadEngine() *engine {
 	e.loadInventory(isOverlaid)
 	isIndexDamaged := isOverlaid || errors.Is(s.engine.Load().getIndexError(), lsm.ErrDamaged)
 	e.recoveryErr = errors.Join(lineageErr, e.recoverState(isIndexDamaged), e.loadEpoch())
+	for index, cursor := range e.getPeerCursors() {
+		e.peers[index].backlog.resumeAt(cursor)
+	}
 	if _, wasStale := s.engine.Load().getStaleDiskError(); wasStale {
 		e.epoch.isAdmitted.Store(false)
 	}
@@ -289,85 +288,6 @@ func (s *Store) Run(ctx context.Context) {
 		}
 		s.recoverEngine()
 	}
-}
-
-// runTasks runs the background work until ctx or the incarnation ends.
-func (e *engine) runTasks(ctx context.Context) {
-	var tasks sync.WaitGroup
-	for _, peer := range e.peers {
-		tasks.Go(peer.runIdentification)
-		tasks.Go(peer.runAntiEntropy)
-	}
-	tasks.Go(e.runFlusher)
-	tasks.Go(e.runCompaction)
-	tasks.Go(e.runRepair)
-	tasks.Go(e.runScrubber)
-	tasks.Go(e.runQuarantinePruning)
-	tasks.Go(func() {
-		e.repeatStep(sweepInterval, nil, func() bool {
-			if err := e.loadRevocations(); err != nil {
-				e.logger.Error("keeping the previous revocations", "error", err)
-			}
-			if e.isCaughtUp() {
-				for _, serial := range e.updateRevocationCache() {
-					_ = e.SaveRevocation(serial) // the next sweep repeats it
-				}
-			}
-			if e.checkFreeSpace(object.KindStream) != nil {
-				e.journal.checkpointWakeup.notify() // frees the journal's space
-			}
-			if e.checkFreeBytes() == nil {
-				e.fillReserve()
-			}
-			e.sweepUploads()
-			e.sweepBlobs()
-			return true
-		})
-	})
-	tasks.Go(func() {
-		e.repeatStep(sweepInterval, nil, func() bool {
-			if err := cmp.Or(e.rebuildRemovals(), e.mergeTombstones()); err != nil && e.ctx.Err() == nil {
-				e.logger.Warn("cannot merge tombstones", "error", err)
-			}
-			return true
-		})
-	})
-	interval := min(e.options.CheckpointInterval, e.options.EpochLength/2)
-	checkpoints, erasures := time.NewTimer(interval), time.Tick(min(erasureInterval, interval))
-	defer checkpoints.Stop()
-	for e.ctx.Err() == nil {
-		select {
-		case <-e.ctx.Done():
-			continue
-		case <-e.archiveWakeup:
-			_ = e.archiveObjects() // the next checkpoint reports a failure
-			continue
-		case <-e.lineage.saveWakeup:
-			_ = e.saveLineage() // the next checkpoint reports a failure
-			continue
-		case <-erasures:
-			if e.hasErasures() {
-				_ = e.commitIndex() // the next checkpoint reports a failure
-			}
-			continue
-		case <-ctx.Done():
-		case <-e.journal.checkpointWakeup:
-		case <-checkpoints.C:
-		}
-		isLast := ctx.Err() != nil // an earlier checkpoint leaves what arrives meanwhile in the journal
-		if err := cmp.Or(e.writeCheckpointAndEpoch(), e.saveInventory(), e.saveLineage()); err != nil {
-			e.logger.Error("checkpoint failed; keeping the journal", "error", err)
-			select {
-			case <-e.ctx.Done():
-			case <-ctx.Done():
-			case <-time.After(checkpointRetryDelay):
-			}
-		}
-		if checkpoints.Reset(interval); isLast {
-			e.fail(errStopped)
-		}
-	}
-	tasks.Wait()
 }
 
 func (s *Store) closeResources() {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"maps"
 	"path"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -20,13 +21,13 @@ const checkpointSyncCount = 4
 
 // requestSync calls onDurable after a sync of the file that starts later than
 // this call. Concurrent requests share a sync. The caller holds file.mutex.
-func (e *engine) requestSync(file *objectFile, onDurable func(error)) {
+func (r *repository) requestSync(file *objectFile, onDurable func(error)) {
 	file.syncWaiters = append(file.syncWaiters, onDurable)
 	if file.isSyncing {
 		return
 	}
 	file.isSyncing = true
-	e.tasks.running.Go(func() {
+	r.tasks.running.Go(func() {
 		for {
 			file.mutex.Lock()
 			waiters := file.syncWaiters
@@ -35,7 +36,7 @@ func (e *engine) requestSync(file *objectFile, onDurable func(error)) {
 			if len(waiters) == 0 {
 				return
 			}
-			err := e.syncFile(file)
+			err := r.syncFile(file)
 			for _, waiter := range waiters {
 				waiter(err)
 			}
@@ -43,18 +44,18 @@ func (e *engine) requestSync(file *objectFile, onDurable func(error)) {
 	})
 }
 
-func (e *engine) syncAndWait(file *objectFile) error {
+func (r *repository) syncAndWait(file *objectFile) error {
 	result := make(chan error, 1)
 	file.mutex.Lock()
-	e.requestSync(file, func(err error) { result <- err })
+	r.requestSync(file, func(err error) { result <- err })
 	file.mutex.Unlock()
 	return <-result
 }
 
 // checkWriteError ends the incarnation if err shows that files were deleted underneath the store.
-func (e *engine) checkWriteError(err error) error {
+func (r *repository) checkWriteError(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
-		e.fail(err)
+		r.fail(err)
 	}
 	return err
 }
@@ -63,22 +64,22 @@ func (e *engine) checkWriteError(err error) error {
 // slot. A failed sync ends the incarnation: the kernel may have dropped the pages,
 // and a second sync would succeed without writing them. Only one call per file
 // may run at a time, since the kernel reports such a failure only once.
-func (e *engine) syncFile(file *objectFile) error {
+func (r *repository) syncFile(file *objectFile) error {
 	file.mutex.Lock()
 	position, hasDirectoryEntry := file.written, file.hasDirectoryEntry
 	file.mutex.Unlock()
 	if file.isClosed() {
 		return nil
 	}
-	err := context.Cause(e.ctx)
+	err := context.Cause(r.ctx)
 	if err == nil {
-		if err := file.flushBuffer(e.disk); err != nil {
-			return e.checkWriteError(err)
+		if err := file.flushBuffer(r.disk); err != nil {
+			return r.checkWriteError(err)
 		}
-		err = e.syncPath(file.path)
+		err = r.syncPath(file.path)
 	}
 	if err == nil && !hasDirectoryEntry {
-		err = e.syncPath(path.Dir(file.path))
+		err = r.syncPath(path.Dir(file.path))
 	}
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
@@ -86,22 +87,22 @@ func (e *engine) syncFile(file *objectFile) error {
 		return storerpc.CodeRemoved.Errorf("%s was removed", file.key)
 	}
 	if err != nil {
-		e.fail(err)
+		r.fail(err)
 		return err
 	}
 	file.hasDirectoryEntry, file.journaledSize = true, max(file.journaledSize, position.Size)
-	e.publishPosition(file, position)
+	r.publishPosition(file, position)
 	// The slot only shortens recovery, so it needs no sync and its write may fail.
-	_ = e.disk.WriteAt(file.path, e.encodeSlot(position), int64(slotOffset))
+	_ = r.disk.WriteAt(file.path, r.encodeSlot(position), int64(slotOffset))
 	return nil
 }
 
 // syncFiles is syncAndWait for many files that are streams or complete. It syncs each directory once.
-func (e *engine) syncFiles(files []*objectFile) error {
+func (r *repository) syncFiles(files []*objectFile) error {
 	directories := map[string]struct{}{}
 	for _, file := range files {
-		if err := file.flushBuffer(e.disk); err != nil {
-			return e.checkWriteError(err)
+		if err := file.flushBuffer(r.disk); err != nil {
+			return r.checkWriteError(err)
 		}
 		if file.key.Kind != object.KindStream {
 			file.freeBuffer()
@@ -112,8 +113,8 @@ func (e *engine) syncFiles(files []*objectFile) error {
 		file.mutex.Unlock()
 	}
 	for _, directory := range slices.Sorted(maps.Keys(directories)) {
-		if err := e.syncPath(directory); err != nil {
-			e.fail(err)
+		if err := r.syncPath(directory); err != nil {
+			r.fail(err)
 			return err
 		}
 	}
@@ -124,7 +125,7 @@ func (e *engine) syncFiles(files []*objectFile) error {
 			file.mutex.Lock()
 			file.hasDirectoryEntry = true
 			file.mutex.Unlock()
-			if err := e.syncAndWait(file); !errors.Is(err, storerpc.CodeRemoved) {
+			if err := r.syncAndWait(file); !errors.Is(err, storerpc.CodeRemoved) {
 				return err
 			}
 			return nil
@@ -133,17 +134,25 @@ func (e *engine) syncFiles(files []*objectFile) error {
 	return syncs.Wait()
 }
 
-func (e *engine) syncPath(path string) error {
+func (r *repository) syncPath(path string) error {
 	start := time.Now()
-	defer func() { e.metrics.syncSeconds.Observe(time.Since(start).Seconds()) }()
-	return e.disk.Sync(path)
+	defer func() { r.metrics.syncSeconds.Observe(time.Since(start).Seconds()) }()
+	return r.disk.Sync(path)
 }
 
 // syncPaths syncs a few paths concurrently, so that they share a commit of the file system.
-func (e *engine) syncPaths(paths ...string) error {
+func (r *repository) syncPaths(paths ...string) error {
 	var syncs errgroup.Group
 	for _, path := range paths {
-		syncs.Go(func() error { return e.syncPath(path) })
+		syncs.Go(func() error { return r.syncPath(path) })
 	}
 	return syncs.Wait()
+}
+
+// writeDurableFile creates a file in an existing subdirectory.
+func (r *repository) writeDurableFile(path string, content []byte) error {
+	if err := r.disk.WriteAt(path, content, 0); err != nil {
+		return err
+	}
+	return r.syncPaths(path, filepath.Dir(path), ".")
 }

@@ -4,33 +4,30 @@ package store
 
 import "reprise/internal/storage/object"
 
-func (e *engine) noteUnidentifiedFile(path string) {
+func (r *repository) noteUnidentifiedFile(path string) {
 	if len(path) != len(newObjectFile(object.Key{}).path) { // no store has written it
 		return
 	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.unidentifiedPaths = append(e.unidentifiedPaths, path)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.unidentifiedPaths = append(r.unidentifiedPaths, path)
 }
 
-// removeUnidentifiedFiles deletes them once the store has caught up, and so has an intact copy of each object that a peer has.
-func (e *engine) removeUnidentifiedFiles() {
-	if !e.isCaughtUp() {
-		return
-	}
-	e.mutex.Lock() // so that no object takes a path meanwhile
-	defer e.mutex.Unlock()
-	if len(e.unidentifiedPaths) == 0 {
+// removeUnidentifiedFiles deletes them. The store must have caught up, and so have an intact copy of each object that a peer has.
+func (r *repository) removeUnidentifiedFiles() {
+	r.mutex.Lock() // so that no object takes a path meanwhile
+	defer r.mutex.Unlock()
+	if len(r.unidentifiedPaths) == 0 {
 		return
 	}
 	isUsed := map[string]bool{}
-	for _, file := range e.filesByFingerprint {
+	for _, file := range r.filesByFingerprint {
 		isUsed[file.path] = true
 	}
-	for _, path := range e.unidentifiedPaths {
+	for _, path := range r.unidentifiedPaths {
 		if !isUsed[path] {
-			_ = e.disk.Remove(path) // the next incarnation tries again
+			_ = r.disk.Remove(path) // the next incarnation tries again
 		}
 	}
-	e.unidentifiedPaths = nil
+	r.unidentifiedPaths = nil
 }
