@@ -45,9 +45,10 @@ quarantines nothing. Each possible stamp is one more of the 2^32 checksums that 
 
 - Deleting a quarantined link because the store had it again also freed its blobs. After a power loss between a restored link and its blob, that lost the blob. A link is now redundant only with all of its blobs.
 - The first replacement for the epoch file's time was a time in the lineage, with an exception for a disk that had never met a peer. Seed 129 of `TestRetentionSimulation` restored such a disk, and it listed a removed run. The time is now the first line of the epoch file, where earlier releases take it for the name of no tombstone.
+- At first any unlisted file with a lower stamp was foreign. That quarantined the data of release 0.1.0 when it was extracted into a group that had just started empty, although such a group has forgotten nothing. The stamp must now be three epochs lower.
 
 ## Cost
 
 A disk without a lineage, in a group that was restored twice, used to be merged if its file times looked recent. Its runs now wait in the quarantine.
-Such a store also serves nothing after a start until one peer has answered, up to its next epoch. Files that are added before this release has written its first inventory are not recognized.
+At its first start such a store also serves nothing until one peer has answered. Files that are added before this release has written its first inventory are not recognized.
 The modification time of the epoch file still schedules the next epoch, which cannot lose data, since all three stores must agree.

@@ -105,6 +105,7 @@ func runStore(command *cobra.Command, name string) error {
 		}
 		maintainer := newStoreMaintainer(configuration, name, client, indexDisk, running.Logger)
 		options.CheckRemoval, options.SearchRuns = maintainer.CheckRemoval, maintainer.SearchRuns
+		options.ListLostRuns = maintainer.ListLostRuns
 		opened, err := store.Open(options)
 		if err != nil {
 			return err

@@ -106,13 +106,18 @@ func checkStore(probe storeProbe) Finding {
 	return NewFinding(check, StatusOK, "%s at %s holds %s", probe.Name, probe.Address, display.FormatByteCount(int64(probe.status.StoredBytes)))
 }
 
-// checkRestoredDisks reports what a restore from a backup has left for the operator to decide.
+// checkRestoredDisks reports what a lost or restored disk has left for the operator to decide.
 func checkRestoredDisks(answers []storeProbe) (findings []Finding) {
 	for _, answer := range answers {
 		if reason := answer.status.CopyWarning; reason != "" {
 			findings = append(findings, NewFinding("backup", StatusWarning,
 				"%s started with a copy that may lack runs: %s; unless a peer had the group's data, restore one from 'reprise cluster backup'; "+
 					"a restart ends this warning", answer.Name, reason))
+		}
+		if count := answer.status.LostRunCount; count > 0 {
+			findings = append(findings, NewFinding("lost runs", StatusWarning,
+				"%s has found %d runs with code but no events in any group, starting with %q: "+
+					"restore the lost group from a backup, or run 'reprise rm --force' on them", answer.Name, count, answer.status.LostRunNames))
 		}
 		if answer.status.HasQuarantine {
 			findings = append(findings, NewFinding("quarantine", StatusWarning,

@@ -87,3 +87,10 @@ func TestStoresThatHaveNotReachedEachOtherAreNoQuorum(t *testing.T) {
 		probes[1].err = errors.New("connection refused")
 	}
 }
+
+func TestLostRunsAreNamed(t *testing.T) {
+	findings := checkRestoredDisks([]storeProbe{{}, {status: quorum.Status{LostRunCount: 12, LostRunNames: []string{"nightly"}}}})
+	if len(findings) != 1 || !strings.Contains(findings[0].Detail, "12 runs") || !strings.Contains(findings[0].Detail, "nightly") {
+		t.Errorf("the findings are %+v, expected one with the count and the name", findings)
+	}
+}

@@ -133,11 +133,21 @@ func TestRemainsOfALostRunLeaveTheQueueAndCanBeRemoved(t *testing.T) {
 	if len(listed) >= len(counts) {
 		t.Fatalf("%d of the %d runs with objects are listed, expected some without streams", len(listed), len(counts))
 	}
+	countLostRuns := func() (total int) {
+		for _, maintainer := range f.maintainers {
+			_, count := maintainer.ListLostRuns()
+			total += count
+		}
+		return total
+	}
+	requireEqual(t, "reported runs", countLostRuns(), len(counts)-len(listed))
 	for name := range counts {
 		requireEqual(t, "whether a store has logged run "+name, strings.Contains(log.String(), "run="+name+"\n"), !slices.Contains(listed, name))
 		requireNoError(t, f.newCatalog().RemoveRun(f.ctx, name, true))
 	}
 	requireEqual(t, "objects", f.countObjects(), map[string]int{})
+	f.runMaintenance()
+	requireEqual(t, "reported runs", countLostRuns(), 0)
 }
 
 func TestWriterThatRacesARemovalInTwoGroupsLeavesNothing(t *testing.T) {

@@ -50,6 +50,7 @@ type Maintainer struct {
 	// runFollower is Options.RunFollower.
 	runFollower func(ctx context.Context, runName string) error
 	followers   followerTable
+	lostRuns    lostRunSet
 	storeName   string
 	logger      *slog.Logger
 	getTime     func() time.Time
@@ -311,7 +312,9 @@ func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look ru
 	var isLost bool
 	if err == nil && len(run.Streams) == 0 && !isAlias {
 		if notes.orphanTime = cmp.Or(notes.orphanTime, m.getTime()); m.getTime().Sub(notes.orphanTime) > lossDelay {
-			if isLost, err = m.catalog.HasLostStreams(ctx, run); isLost && look.rank == 0 { // no listing shows it
+			isLost, err = m.catalog.HasLostStreams(ctx, run)
+			if isLost && look.rank == 0 { // no listing shows it
+				m.lostRuns.addName(run.Name)
 				m.logger.Warn("no group has the events of a run; its code is kept until a restore or 'reprise rm --force'", "run", run.Name)
 			}
 		}

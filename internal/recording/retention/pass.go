@@ -166,6 +166,9 @@ func (p *pass) visitRun(ctx context.Context, run *quorum.Run, known, next *entry
 			delete(p.notes, run.Name)
 		}
 	}()
+	if next == nil || next.HasStreams {
+		p.lostRuns.removeName(run.Name)
+	}
 	if next == nil {
 		return true
 	}

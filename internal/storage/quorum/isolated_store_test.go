@@ -45,19 +45,20 @@ func newIsolationFixture(t *testing.T, readsNeedPeer bool) *isolationFixture {
 	return f
 }
 
-func TestWipedStoreListsNothingBeforeItHasTheRevocations(t *testing.T) {
+func TestWipedStoreGivesARevokedReaderNoListing(t *testing.T) {
 	t.Parallel()
 	f := newIsolationFixture(t, false)
 	f.EraseStore(2)
 	f.StartStore(2)
-	for _, client := range []*quorum.Client{f.revoked, restrictToStore(t, f.revoked, 2), restrictToStore(t, f.valid, 2)} {
-		if runs, _, err := client.ListRuns(t.Context()); err == nil {
-			t.Errorf("the listing has %d runs, expected an error", len(runs))
-		}
+	for range 2 { // with two denials, and then with one
+		_, _, err := f.revoked.ListRuns(t.Context())
+		requireError(t, err, quorum.ErrDenied)
+		f.StopStore(1)
 	}
+	f.StartStore(1)
 	f.isIsolated.Store(false)
 	f.WaitUntil("the wiped store has caught up", func() bool {
-		if _, _, err := restrictToStore(t, f.revoked, 2).ListRuns(t.Context()); err == nil {
+		if runs, isVerified, _ := restrictToStore(t, f.revoked, 2).ListRuns(t.Context()); len(runs) > 0 || isVerified {
 			t.Fatal("the wiped store has served the revoked reader")
 		}
 		return f.GetStatus(2).IsCaughtUp
@@ -71,9 +72,9 @@ func TestStoreThatHasNotCaughtUpVerifiesNoListing(t *testing.T) {
 	f.StopStore(1)
 	f.isIsolated.Store(false)
 	f.StartStore(2)
-	f.WaitUntil("the wiped store answers", func() bool {
-		_, err := restrictToStore(t, f.valid, 2).GetRun(t.Context(), "run")
-		return err == nil
+	f.WaitUntil("the wiped store has the run", func() bool {
+		run, err := restrictToStore(t, f.valid, 2).GetRun(t.Context(), "run")
+		return err == nil && !run.IsEmpty()
 	})
 	for range 2 { // with one caught-up store, and then alone
 		_, isVerified, err := f.valid.ListRuns(t.Context())

@@ -214,8 +214,8 @@ func (c *Client) collectListings(ctx context.Context, group *group, request list
 	for len(listings)+len(failures) < len(members) && countCaughtUp(listings) < 2 {
 		addOutcome(<-outcomes)
 	}
-	if len(failures) == 2 && errors.Is(failures[0], ErrDenied) && errors.Is(failures[1], ErrDenied) {
-		return nil, joinErrors(failures) // the third store has missed a revocation
+	if isDenied(listings, failures) {
+		return nil, joinErrors(failures)
 	}
 	completed, removalFailures := c.addRemovals(ctx, listings, nil)
 	for deadline := time.Now().Add(c.disputeTimeout); hasDispute(completed) && time.Now().Before(deadline) && ctx.Err() == nil; {
@@ -230,6 +230,14 @@ func (c *Client) collectListings(ctx context.Context, group *group, request list
 		return nil, joinErrors(append(failures, removalFailures...))
 	}
 	return completed, nil
+}
+
+// isDenied reports whether the stores that gave listings have missed a revocation. One denial
+// suffices only against answers that say nothing, because one store must not hide the data of the others.
+func isDenied(listings []listing, failures []error) bool {
+	denials := slices.DeleteFunc(slices.Clone(failures), func(err error) bool { return !errors.Is(err, ErrDenied) })
+	isInformative := func(answer listing) bool { return answer.isCaughtUp || len(answer.objects) > 0 }
+	return len(denials) >= 2 || len(denials) == 1 && !slices.ContainsFunc(listings, isInformative)
 }
 
 func (c *Client) listMember(ctx context.Context, group *group, member *member, request listRequest) (listing, error) {

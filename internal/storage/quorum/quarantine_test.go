@@ -199,3 +199,15 @@ func TestCurrentDisksWithOtherFileTimesQuarantineNothing(t *testing.T) {
 	f.restartGroup(time.Hour)
 	requireWhole()
 }
+
+// A store's unit starts it before the operator has restored its data.
+func TestDataOfTheFirstReleaseThatIsAddedToANewGroupIsServed(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 1)
+	f.restartGroup(time.Hour)
+	f.stopGroup()
+	requireSuccess(t, exec.CommandContext(t.Context(), "tar", "--extract", "--no-same-owner",
+		"--file", "../../../test/formats/testdata/version1/stores.tar.gz", "--directory", filepath.Dir(f.GetDirectory(0))).Run())
+	f.restartGroup(time.Hour)
+	requireRunNames(t, f.Cluster, f.client, "fixture")
+}

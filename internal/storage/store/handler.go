@@ -36,6 +36,7 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 	}
 	defer e.tasks.running.Done()
 	entries := joinParts(request.Payload)
+	revocationErr := e.checkRevocationsKnown(caller, request.Method) // first, since the revocations may arrive at any time
 	switch {
 	case e.isRevoked(caller):
 		finish(&storerpc.Response{}, storerpc.CodeDenied.Errorf("certificate %s of %q is revoked", caller.Serial, caller.Name))
@@ -43,6 +44,8 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 		finish(&storerpc.Response{}, newDenial(caller))
 	case request.Method != storerpc.MethodGetStatus && !e.epoch.isAdmitted.Load():
 		finish(&storerpc.Response{}, errors.New("no peer has confirmed that the store's data directory is recent enough"))
+	case revocationErr != nil:
+		finish(&storerpc.Response{}, revocationErr)
 	case request.Method == storerpc.MethodAppend:
 		e.handleAppend(caller, request, entries, finish)
 	case request.Method == storerpc.MethodAppendBatch:
@@ -51,6 +54,9 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 		response, status := e.newResponse(), e.getStatus()
 		if mayFollowChanges(caller.Role) && request.Limit == storerpc.IncludeLineage {
 			status.Lineage = e.getLineage()
+		}
+		if mayRead(caller.Role) && s.options.ListLostRuns != nil {
+			status.LostRunNames, status.LostRunCount = s.options.ListLostRuns()
 		}
 		var err error
 		response.Payload, err = json.Marshal(status)
@@ -157,9 +163,6 @@ func (e *engine) handleAppendBatch(caller pki.Principal, groupCount uint64, payl
 }
 
 func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, response *storerpc.Response) error {
-	if err := e.checkRevocationsKnown(caller, request.Method); err != nil {
-		return err
-	}
 	switch request.Method {
 	case storerpc.MethodRead, storerpc.MethodReadMetadata:
 		err := e.readObject(request, response)

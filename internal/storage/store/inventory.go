@@ -3,7 +3,8 @@ package store
 // Files that are copied into a data directory from an old backup may be of objects whose tombstones are forgotten. To recognize
 // them, each object file and journal file has a stamp, which is the highest epoch that the disk had reached at its last write.
 // Whenever the stamp rises, the store saves an inventory of the open objects. So an object is foreign if it is neither archived
-// nor in the inventory, and its stamp is lower than the inventory's. Files of earlier releases have the stamp 0.
+// nor in the inventory, and its stamp is so far below the inventory's that its tombstone may be forgotten.
+// Files of earlier releases have the stamp 0.
 //
 // The lineage file names the inventory, so none counts after an earlier release has run on the disk.
 
@@ -15,6 +16,7 @@ import (
 
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
+	"reprise/internal/storage/store/diskcheck"
 )
 
 const (
@@ -59,7 +61,7 @@ func (r *repository) loadInventory(isOverlaid bool) {
 func (r *repository) noteRecoveredFile(file *objectFile, stamp uint32) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if stamp < r.inventory.savedStamp && file.archived == nil && !r.inventory.isListed[file.fingerprint] {
+	if stamp+diskcheck.StaleDistance < r.inventory.savedStamp && file.archived == nil && !r.inventory.isListed[file.fingerprint] {
 		r.inventory.foreign = append(r.inventory.foreign, file)
 	}
 }

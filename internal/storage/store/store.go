@@ -124,8 +124,10 @@ type Options struct {
 	CheckRemoval func(ctx context.Context, run string, removals []object.Removal) error
 	// SearchRuns, if not nil, serves storerpc.MethodSearchRuns.
 	SearchRuns func(ctx context.Context, query []byte) ([]byte, error)
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// ListLostRuns, if not nil, returns the LostRunNames and the LostRunCount of the status.
+	ListLostRuns func() (names []string, count int)
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 
 	// Disk, Dialer and Signer replace Directory, TLS connections and Identity, for tests.
 	Disk   Disk

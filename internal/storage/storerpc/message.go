@@ -142,6 +142,9 @@ type Status struct {
 	QuarantinedBytes uint64 `json:"quarantined_bytes,omitempty"`
 	// CopyWarning says why the data directory with which this process started may be an incomplete copy.
 	CopyWarning string `json:"copy_warning,omitempty"`
+	// LostRunNames are the first of LostRunCount runs whose code is kept although no group has their events. An agent gets neither.
+	LostRunNames []string `json:"lost_run_names,omitempty"`
+	LostRunCount int      `json:"lost_run_count,omitempty"`
 	// View is that of the response, and is set by the client.
 	View View `json:"-"`
 	// Lineage is set only for a peer or an administrator that requests it.
