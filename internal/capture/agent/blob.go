@@ -23,7 +23,7 @@ import (
 // maxBlobSize bounds a mapped file.
 const maxBlobSize = 512 << 20
 
-// blob is content that segments name by hash. It is in one of content, file, spoolPath and openSource, unless isHashOnly is set.
+// blob is content that segments name by hash. It is in one of content, file, spoolPath and location, unless isHashOnly is set.
 type blob struct {
 	hash       event.Hash
 	size       int
@@ -32,18 +32,15 @@ type blob struct {
 	changeTime unix.Timespec // of a mapped file when it was hashed
 	spoolPath  string
 	isHashOnly bool
-	// openSource reads a block of a large file. The spool gets no copy of that.
-	openSource func() (io.ReadCloser, error)
+	location   *blockLocation
 	// firstAttempt is closed once some run has tried to save the blob.
 	firstAttempt atomic.Pointer[chan struct{}]
 }
 
-func (b *blob) isInSource() bool { return b.openSource != nil }
-
 func (b *blob) open() (io.ReadCloser, error) {
 	switch {
-	case b.openSource != nil:
-		return b.openSource()
+	case b.location != nil:
+		return b.location.open()
 	case b.file != nil:
 		return io.NopCloser(io.NewSectionReader(b.file, 0, int64(b.size))), nil
 	case b.spoolPath != "":
@@ -136,7 +133,7 @@ func (u *uploader) trySaveBlobs(ctx context.Context, run, owner string, blobs []
 	sources := make([]quorum.Blob, len(blobs))
 	for index, b := range blobs {
 		sources[index] = quorum.Blob{Hash: quorum.Hash(b.hash), Open: b.open}
-		if b.isInSource() {
+		if b.location != nil {
 			sources[index].Open = func() (io.ReadCloser, error) { return u.openSourceBlob(b) }
 		}
 	}

@@ -31,22 +31,36 @@ type fileBlock struct {
 	isOmitted        bool // the shim has omitted a part, so the recording depends on the file anyway
 }
 
+// blockLocation is where the content of a blob is in a large file. The spool has it instead of a copy, and an upload verifies the hash.
+type blockLocation struct {
+	Path   []byte      `json:"path"`
+	Offset int64       `json:"offset"`
+	Size   int         `json:"size"`
+	Reader credentials `json:"reader"`
+	handle *os.File    // see fileSource
+}
+
+func (l *blockLocation) open() (io.ReadCloser, error) {
+	file, err := (&fileSource{path: string(l.Path), handle: l.handle}).open(l.Reader)
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(file, l.Offset, int64(l.Size)), file}, nil
+}
+
 func readBlock(source *fileSource, reader credentials, file *os.File, index int64) (*fileBlock, error) {
 	content := make([]byte, fileBlockSize)
 	size, err := file.ReadAt(content, index*fileBlockSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	openSection := func() (io.ReadCloser, error) {
-		reopened, err := source.open(reader)
-		return struct {
-			io.Reader
-			io.Closer
-		}{io.NewSectionReader(reopened, index*fileBlockSize, int64(size)), reopened}, err
-	}
+	location := &blockLocation{Path: []byte(source.path), Offset: index * fileBlockSize, Size: size, Reader: reader, handle: source.handle}
 	hash := event.Hash(sha256.Sum256(content[:size]))
 	return &fileBlock{source: source.key, index: index,
-		inMemory: &blob{hash: hash, size: size, content: content[:size]}, inFile: &blob{hash: hash, size: size, openSource: openSection}}, nil
+		inMemory: &blob{hash: hash, size: size, content: content[:size]}, inFile: &blob{hash: hash, size: size, location: location}}, nil
 }
 
 func (b *fileBlock) getBlob() *blob {

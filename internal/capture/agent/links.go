@@ -73,7 +73,7 @@ func (s *stream) listReferencedBlobs(spooled *upload) []*blob {
 			}
 		}
 	}
-	for _, b := range slices.Concat(spooled.blobs, s.spool.listBlobs(spooled.file)) {
+	for _, b := range s.spool.listBlobs(spooled.file) {
 		blobs[b.hash] = b
 	}
 	return slices.Collect(maps.Values(blobs))

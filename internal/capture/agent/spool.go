@@ -66,6 +66,7 @@ type spoolFile struct {
 	action      spoolAction
 	size        int64
 	blobs       []*spooledBlob
+	fileBlocks  []*blob
 }
 
 type spooledBlob struct {
@@ -138,6 +139,12 @@ func readSpoolHeader(path string) (*spoolContent, int64, error) {
 func (f *spoolFile) setContent(content *spoolContent, size int64) {
 	f.run, f.origin, f.ownerPrefix, f.segmentCount = content.Run, content.Origin, content.OwnerPrefix, content.SegmentCount
 	f.writeTime, f.epochs, f.size = time.Unix(0, content.Time), content.Epochs, roundToBlocks(size)
+	f.fileBlocks = nil
+	for name, location := range content.FileBlocks {
+		if hash, err := object.ParseHash(name); err == nil && location != nil {
+			f.fileBlocks = append(f.fileBlocks, &blob{hash: event.Hash(hash), size: location.Size, location: location})
+		}
+	}
 }
 
 func (s *spool) recoverFile(file *spoolFile) error {
@@ -169,7 +176,7 @@ func (s *spool) listBlobs(file *spoolFile) []*blob {
 	for index, spooled := range file.blobs {
 		blobs[index] = spooled.blob
 	}
-	return blobs
+	return append(blobs, file.fileBlocks...)
 }
 
 // writeFile makes content and blobs durable, or returns nil if the disk or the quota is full.
@@ -178,7 +185,12 @@ func (s *spool) writeFile(content *spoolContent, blobs []*blob) *spoolFile {
 	file := &spoolFile{run: content.Run, path: filepath.Join(s.directory, fmt.Sprintf("%020d%s", s.lastName.Add(1), segmentsSuffix))}
 	var writers errgroup.Group
 	writers.SetLimit(blobConcurrency)
+	content.FileBlocks = map[string]*blockLocation{}
 	for _, source := range blobs {
+		if source.location != nil {
+			content.FileBlocks[source.hash.String()] = source.location
+			continue
+		}
 		spooled := s.referenceBlob(source.hash, source.size)
 		file.blobs, content.Blobs = append(file.blobs, spooled), append(content.Blobs, source.hash.String())
 		writers.Go(func() error { return s.writeBlob(spooled, source) })

@@ -28,12 +28,14 @@ type spoolContent struct {
 	// any of the scripts. If it has been removed, so have they. For a refusal it is the refusal's own stream.
 	Origin string `json:"origin,omitempty"`
 	// OwnerPrefix precedes Origin on the stores. An agent with another certificate may recover the file. Earlier releases omit it.
-	OwnerPrefix  string          `json:"owner_prefix,omitempty"`
-	Epochs       quorum.Epochs   `json:"epochs,omitempty"` // the latest that the agent had seen
-	Time         int64           `json:"time"`             // of the last segment
-	Scripts      []*event.Script `json:"scripts"`
-	Blobs        []string        `json:"blobs"` // hexadecimal hashes
-	SegmentCount int             `json:"segment_count"`
+	OwnerPrefix string          `json:"owner_prefix,omitempty"`
+	Epochs      quorum.Epochs   `json:"epochs,omitempty"` // the latest that the agent had seen
+	Time        int64           `json:"time"`             // of the last segment
+	Scripts     []*event.Script `json:"scripts"`
+	Blobs       []string        `json:"blobs"` // hexadecimal hashes
+	// FileBlocks locates further blobs, by their hexadecimal hashes.
+	FileBlocks   map[string]*blockLocation `json:"file_blocks,omitempty"`
+	SegmentCount int                       `json:"segment_count"`
 	segments     [][]byte
 }
 

@@ -81,7 +81,7 @@ func (s *stream) startSpoolingIfDue() (dueTime time.Time, isPending bool) {
 		content.Origin, content.OwnerPrefix = *origin, s.stores.GetOwnerPrefix()
 		content.Epochs = s.stores.GetEpochs()
 	}
-	blobs := slices.DeleteFunc(s.listUnlinked(s.spooling), (*blob).isInSource)
+	blobs := s.listUnlinked(s.spooling)
 	s.goroutines.Go(func() { s.spoolResults <- s.spool.writeFile(&content, blobs) })
 	return time.Time{}, false
 }
@@ -108,11 +108,6 @@ func (s *stream) finishSpooling(file *spoolFile) {
 	}
 	for _, spooled := range s.queue[start:end] {
 		merged.batchCount += spooled.batchCount
-		for _, b := range spooled.blobs {
-			if b.isInSource() {
-				merged.blobs = append(merged.blobs, b)
-			}
-		}
 		merged.accessTimes = append(merged.accessTimes, spooled.accessTimes.mergeIntoOldest()...).mergeIntoOldest()
 		merged.onFinished = append(merged.onFinished, spooled.onFinished...)
 		s.markDurable(spooled)

@@ -122,3 +122,15 @@ func TestFileIsSavedOnceForAllRunsAndPayloads(t *testing.T) {
 		t.Errorf("a store has %d bytes for 7 copies of %d bytes, expected at most 2 copies", size, imageSize)
 	}
 }
+
+func TestNextAgentSavesTheBlocksOfSpooledReads(t *testing.T) {
+	cluster := testcluster.Start(t, smallRing)
+	script := fmt.Sprintf(`kill -KILL %d %d %d; md5sum "$0"`,
+		cluster.GetNode("store1").PID, cluster.GetNode("store2").PID, cluster.GetNode("store3").PID)
+	recorded := recordWithPausedAgent(t, cluster, "job", script, createImage(t, 12<<20))
+	cluster.StopNode("agent")
+	cluster.StartNodes()
+	if replayed := cluster.RequireSuccess("replay", "job"); replayed != recorded {
+		t.Errorf("replayed %q, recorded %q", replayed, recorded)
+	}
+}
