@@ -222,9 +222,10 @@ func (l *lifecycle) addSignalInfo(message processMessage, content []byte, pidOff
 	}
 }
 
-// pidNamespace is that of a host's agent if initIndex is 0, and otherwise the one that this process began.
+// pidNamespace is the one in which a script started if initIndex is 0, and otherwise the one that this process began.
 type pidNamespace struct {
 	bootID    string
+	initPID   uint32 // of the script
 	initIndex int
 }
 
@@ -293,7 +294,7 @@ func (m *processPass) matchVfork(fork accessTime, child uint32) {
 // addPIDs indexes the next process. The first of a PID namespace also has an ID in its parent's.
 func (m *processPass) addPIDs(index int) {
 	process := &m.Processes[index]
-	key := scopedPID{pidNamespace{bootID: process.Script.GetKernelID()}, int32(process.PID)}
+	key := scopedPID{pidNamespace{bootID: process.Script.GetKernelID(), initPID: process.Script.InitPID}, int32(process.PID)}
 	if process.Parent >= 0 {
 		key.namespace = m.namespaces[process.Parent]
 		if process.PID == 1 {

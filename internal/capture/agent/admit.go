@@ -34,15 +34,19 @@ func validateScript(script *event.Script) error {
 func (a *Agent) admitScript(ctx context.Context, description *event.Script, client peer, respond func(ringPath string) error) error {
 	ctx, cancel := context.WithTimeout(ctx, a.options.AdmissionTimeout)
 	defer cancel()
-	// The agent could not tell when the children of such a script have ended.
-	if client.pid == 0 || description.PID != 0 && description.PID != client.pid {
-		return fmt.Errorf("the script has PID %d, but %d in the agent's PID namespace", description.PID, client.pid)
+	description.PID, description.InitPID = cmp.Or(description.PID, client.pid), 0
+	if client.pid == 0 || description.PID != client.pid {
+		initPID, err := findInitPID(client, description.PID)
+		if err != nil {
+			return err
+		}
+		description.InitPID = initPID
 	}
 	// Its times would be converted with the agent's clock samples, and give wrong timing edges.
 	if offset, own := readMonotonicOffset(fmt.Sprint(client.pid)), readMonotonicOffset("self"); offset != "" && offset != own {
 		return fmt.Errorf("the script's time namespace has the offset %q, but the agent's has %q", offset, own)
 	}
-	description.UID, description.PID, description.Host, description.BootID = client.UID, client.pid, a.options.Host, a.bootID
+	description.UID, description.Host, description.BootID = client.UID, a.options.Host, a.bootID
 	description.Processor = a.encodedProcessor
 	if description.HostAddresses == nil {
 		description.HostAddresses = listHostAddresses()
@@ -50,7 +54,7 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 	if err := validateScript(description); err != nil {
 		return err
 	}
-	s, err := createScript(a.options.RingDirectory, description, client.credentials, a.sites)
+	s, err := createScript(a.options.RingDirectory, description, client, a.sites)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"time"
@@ -142,6 +143,7 @@ func (a *Agent) readEvents(p *process, maxSize int64) (isDrained bool) {
 		p.encoder.Tracker = s.trackers.GetTracker(p.source.Number, e)
 		p.encoder.Append(e)
 		s.run.batch.addEvent(e)
+		p.markReapedChild(e)
 		if !p.code.hasDescriptors() && !p.encoder.Tracker.HasNetlinkSocket() && !s.transfer.isActive() {
 			a.transcodeRecords(p)
 		}
@@ -189,7 +191,7 @@ func isUrgent(e *event.Event) bool {
 func (a *Agent) watchProcess(p *process) {
 	pid, latestStart := p.source.GetWatchedPID(), int64(0)
 	if p.source.Number == event.RootProcess {
-		pid, latestStart = p.script.Script.PID, p.script.AdmissionTime
+		pid, latestStart = cmp.Or(p.script.HostPID, p.script.Script.PID), p.script.AdmissionTime
 	} else if age := ring.GetMonotonicTime() - p.source.StartTime; p.source.StartTime != 0 && age > int64(minPIDReuseTime) {
 		latestStart = getBootTime() - age // a suspend in between only makes it later
 	}

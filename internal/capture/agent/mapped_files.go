@@ -258,7 +258,7 @@ func openAs(reader credentials, path string) (*os.File, error) {
 }
 
 // runAs calls open with the permissions of reader.
-func runAs(reader credentials, open func() (*os.File, error)) (file *os.File, err error) {
+func runAs[Result any](reader credentials, open func() (Result, error)) (result Result, err error) {
 	if int(reader.UID) == os.Geteuid() {
 		return open()
 	}
@@ -267,11 +267,11 @@ func runAs(reader credentials, open func() (*os.File, error)) (file *os.File, er
 		defer close(done)
 		runtime.LockOSThread() // never unlocked, so the thread and its credentials end with the goroutine
 		if err = setThreadCredentials(reader); err == nil {
-			file, err = open()
+			result, err = open()
 		}
 	}()
 	<-done
-	return file, err
+	return result, err
 }
 
 // setThreadCredentials changes the file system credentials of the calling thread alone.

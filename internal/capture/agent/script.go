@@ -38,6 +38,8 @@ type registration struct {
 	Credentials credentials  `json:"credentials"`
 	// AdmissionTime, on CLOCK_BOOTTIME, tells the script from a later process with its PID.
 	AdmissionTime int64 `json:"admission_time"`
+	// HostPID is the ID of the script in the agent's PID namespace. Earlier releases omit it.
+	HostPID uint32 `json:"host_pid,omitempty"`
 }
 
 // script is an admitted script.
@@ -85,6 +87,8 @@ type process struct {
 	// drainedPass is the latest pass that left none of the process's events in the ring.
 	drainedPass uint64
 
+	childNumbers map[uint32]uint32 // in a PID namespace, by PID, until the wait
+
 	pidfd, watchedPID int // watchedPID is 0 unless pidfd is open
 	hasExited         bool
 	orphanedTime      time.Time // since when the process has had neither a PID nor a parent
@@ -105,9 +109,10 @@ func getBootTime() int64 {
 }
 
 // createScript makes the files of a new script.
-func createScript(directory string, description *event.Script, owner credentials, siteServer *sites.Server) (*script, error) {
+func createScript(directory string, description *event.Script, owner peer, siteServer *sites.Server) (*script, error) {
 	s := &script{pathPrefix: filepath.Join(directory, description.ID.String()),
-		registration: registration{Version: registrationVersion, Script: *description, Credentials: owner, AdmissionTime: getBootTime()}}
+		registration: registration{Version: registrationVersion, Script: *description, Credentials: owner.credentials,
+			AdmissionTime: getBootTime(), HostPID: owner.pid}}
 	content, err := json.Marshal(&s.registration)
 	if err != nil {
 		return nil, err
@@ -115,7 +120,9 @@ func createScript(directory string, description *event.Script, owner credentials
 	// The ring comes first because its creation fails if the ID is in use.
 	parameters := ring.DefaultParameters
 	parameters.ChunkLimit, parameters.SiteTablePath, parameters.ScannerPath = minChunkLimit, siteServer.TablePath, siteServer.SocketPath
-	if s.mapping, err = ring.Create(s.pathPrefix+ringSuffix, ring.Owner{PID: description.PID, UID: owner.UID}, parameters); err != nil {
+	s.mapping, err = ring.Create(s.pathPrefix+ringSuffix, ring.Owner{PID: description.PID, InitPID: description.InitPID, UID: owner.UID},
+		parameters)
+	if err != nil {
 		return nil, err
 	}
 	if err = os.WriteFile(s.pathPrefix+registrationSuffix, content, 0o600); err == nil {

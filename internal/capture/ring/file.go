@@ -42,6 +42,7 @@ var DefaultParameters = Parameters{
 // Owner is the process that a ring is created for.
 type Owner struct {
 	PID, UID uint32
+	InitPID  uint32 // see ChunkHeader
 }
 
 // Mapping is the shared memory of a ring file. Its owner can truncate the file, so any
@@ -105,7 +106,7 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 	copy(mapping.GetHeader().Path[:], file.Name())
 	copy(mapping.GetHeader().SiteTablePath[:], parameters.SiteTablePath)
 	copy(mapping.GetHeader().ScannerPath[:], parameters.ScannerPath)
-	*mapping.GetChunkHeader(0) = ChunkHeader{State: ChunkOpen, Process: event.RootProcess, PID: owner.PID,
+	*mapping.GetChunkHeader(0) = ChunkHeader{State: ChunkOpen, Process: event.RootProcess, PID: owner.PID, InitPID: owner.InitPID,
 		FirstRecordOffset: NoRecord, ExitStatus: event.UnknownStatus}
 	// The owner gets access last, so nothing above can fault.
 	if err := grantAccess(file, owner.UID); err != nil {

@@ -150,7 +150,7 @@ type ChunkHeader struct {
 	// dropped; otherwise -1. The last chunk of a process stays open: the agent frees it.
 	ExitStatus int32
 	ChildCount uint32
-	// InitPID is 0 in the agent's PID namespace. In one that the script created it is the agent's ID
+	// InitPID is 0 in the agent's PID namespace. In any other it is the agent's ID
 	// of the first process, whose end kills all others. It is stored before PID.
 	InitPID uint32
 	// HasDefaultActions is 1 while a signal other than SIGKILL can end the process without an ExitStatus. See client/record_files.c.

@@ -76,7 +76,7 @@ func (p *Process) IsReleased() bool { return p.isReleased }
 // kernel did not tell. After the remaining records ReadEvent adds what they lack: a gap for
 // the events dropped last, and KindEnd.
 func (p *Process) MarkExited(waitStatus int64) {
-	if p.GetWatchedPID() != p.PID && p.PID != 1 { // the status is that of another process
+	if p.GetWatchedPID() != p.PID && p.PID != 1 && p.Number != event.RootProcess { // the status is that of another process
 		waitStatus = event.UnknownStatus
 	}
 	p.isExitReported, p.observedStatus = true, waitStatus

@@ -85,15 +85,15 @@ func (s *summarizer) addExit(e *event.Event) {
 			s.summarySize += elementSize
 		}
 	case e.Call.GetEffects().Wait == event.WaitChild:
-		if wait, isEnd := parseWait(e); isEnd {
+		if wait, isEnd := ParseWait(e); isEnd {
 			s.summary.Waits = append(s.summary.Waits, wait)
 			s.summarySize += elementSize
 		}
 	}
 }
 
-// parseWait returns the child whose end the Exit of wait4 or waitid reports.
-func parseWait(e *event.Event) (wait Wait, isEnd bool) {
+// ParseWait returns the child whose end the Exit of wait4 or waitid reports.
+func ParseWait(e *event.Event) (wait Wait, isEnd bool) {
 	const (
 		statusSize, signalInfoSize          = 4, 128
 		codeOffset, pidOffset, statusOffset = 8, 16, 24 // in siginfo_t

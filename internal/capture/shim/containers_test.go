@@ -100,3 +100,36 @@ os.execvp("bwrap", ["bwrap", "--seccomp", str(source), *sys.argv[2:]])`
 		t.Errorf("replayed %q, recorded %q", replayed, recorded)
 	}
 }
+
+func TestHostAgentAdmitsScriptsOfContainer(t *testing.T) {
+	const script = "./tool; sleep 100 & sleep 0.1; kill -KILL $!; wait $!; echo $?"
+	cluster := testcluster.Start(t)
+	binary, ringDirectory := testcluster.GetBinary(t), cluster.LoadConfig().Agent.RingDirectory
+	container := append(getContainerCommand(buildImage(t, cluster))[1:], "--proc", "/proc", "--dev", "/dev", "--as-pid-1",
+		"--ro-bind", binary, binary, "--bind", cluster.Home, cluster.Home, "--bind", ringDirectory, ringDirectory)
+	// The shell keeps the container running until its input ends.
+	for run, launcher := range map[string][]string{"first-process": nil, "later-process": {"/usr/bin/bash", "-c", `"$@" && read`, "bash"}} {
+		command := cluster.NewProgramCommand("bwrap", slices.Concat(container, launcher,
+			[]string{binary, "record", "--required", "--run", run, "--", "/usr/bin/bash", "-c", script})...)
+		stdin, _ := command.StdinPipe()
+		stdout, _ := command.StdoutPipe()
+		var stderr strings.Builder
+		command.Stderr = &stderr
+		if err := command.Start(); err != nil {
+			t.Fatal(err)
+		}
+		reader := bufio.NewReader(stdout)
+		counter, _ := reader.ReadString('\n')
+		status, _ := reader.ReadString('\n')
+		if status == "137\n" {
+			testcluster.WaitUntil(t, "the script and its killed child have ended", func() bool {
+				replayed := cluster.RunCommand("replay", run)
+				return replayed.ExitStatus == 0 && replayed.Stdout == counter+status
+			})
+		}
+		_ = stdin.Close()
+		if _ = command.Wait(); status != "137\n" {
+			t.Errorf("%s wrote %q and %q, expected the status 137", run, counter+status, &stderr)
+		}
+	}
+}
