@@ -115,7 +115,7 @@ func TestAnsibleForksRaceOnOneDevice(t *testing.T) {
 	for run, test := range map[string]struct {
 		playbook, secondUser string
 		writeThrottle        int
-	}{"masters": {"ssh", "second", 0}, "shared-master": {"ssh", "first", 0}, "modules": {"cli", "second", 0}, "modules-reread": {"cli", "second", 1}} {
+	}{"masters": {"ssh", "second", 0}, "shared": {"ssh", "first", 0}, "modules": {"cli", "second", 0}, "modules-reread": {"cli", "second", 1}} {
 		f.runSubtest(run, func(f fixture) {
 			port, logPath := f.startRouter()
 			script := f.newScript("ansible-playbook", "--forks", "2", "-i", "inventory", f.getTestdataPath("devices/add_vlan_"+test.playbook+".yml"))
