@@ -62,6 +62,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Files that share state under different paths](file-identity.md)
 - [Reading SSH, device command lines and NETCONF](ssh.md)
 - [Inferring order when values repeat](inference.md)
+- [Rival sources, assumptions and the fault fuzzer](edge-assumptions.md)
 - [Ordering footprints in one search](footprints.md)
 - [Stating what a stale read missed](stale-reads.md)
 - [The cost of ordering an SQL or HTTP server](component-cost.md)

@@ -12,6 +12,9 @@ An SNMP request that timed out had no edge from the slow request that blocked th
 **Fix.** A word belongs to the access that carried it. `send_order` and `send_delivery` edges keep asynchronous transfers in their recorded order, whatever their content.
 In a cycle, any edge whose direction the times give outlasts those that rest on values, unless these are proofs.
 
+**Wrong guess.** The first version trusted any prompt reply. A worker that acknowledges each job strictly alternates between sends and receives, so each job looked like the reply to the acknowledgement.
+With ZeroMQ's `REQ` and `REP` through a proxy and binary payloads, the earlier release showed about 400 of 800 messages received before they were sent, in each of five replays.
+
 **Rejected.** A list of handshake words or a ZeroMQ decoder would fix one protocol. Ordering every undecoded transfer by time would override the order that
 read-back values give to overlapping commands, and would link all devices behind one address.
 

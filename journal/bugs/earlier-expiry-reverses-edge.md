@@ -1,4 +1,4 @@
-# Open: a time to live from before the run reverses an edge
+# A time to live from before the run can reverse an edge
 
 **Found by** an independent test of scripts.
 
@@ -10,4 +10,6 @@ One `INCR` runs from 0 to 1,500 ms and returns 1. Another runs from 10 to 15 ms 
 **Failed attempt.** Each value of a Redis key that was observed before the key had certainly been found absent counted as possibly initial. That removed this edge, but made proofs depend on clocks.
 With skewed clocks, 63 of 139 proofs became guesses in `TestAccuracyWithSkewedClocks`, and so did every chain of overlapping increments of a new counter. It was undone.
 
-**Test.** `TestCounterWithAnEarlierTimeToLiveIsNoProof` in `internal/analysis/causal` is expected to fail.
+**Label.** The edge states `no_earlier_expiry`. See [assumptions](../edge-assumptions.md).
+
+**Test.** `TestCounterAssumesNoEarlierExpiry` in `internal/analysis/causal`.

@@ -1,4 +1,4 @@
-# Open: the commit of a table without transactions reverses an edge
+# The commit of a table without transactions can reverse an edge
 
 **Found by** an independent test of scripts.
 
@@ -9,4 +9,6 @@
 
 The engine is not in the traffic. A lower grade would apply to every hand-off of an InnoDB lock, on which `why` and live replay rely. In both histories the request follows the write itself, and the send of the `COMMIT` precedes its reply, so replay is not affected.
 
-**Test.** `TestCommitOfMyISAMTableIsNotLikely` in `internal/analysis/causal` is expected to fail.
+**Label.** The edge states `transactional_table`. See [assumptions](../edge-assumptions.md).
+
+**Test.** `TestCommitAssumesATransactionalTable` in `internal/analysis/causal`.

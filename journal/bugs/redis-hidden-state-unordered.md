@@ -9,7 +9,7 @@
 | `SREM` of the last member, then `SADD` | The first order ends the time to live, and the other keeps it | On a key whose time to live is set or read, deletions of fields are ordered against writes of fields |
 | Any two requests after a gap that hid a `SELECT` | The decoder resumes with the old database | If scripts use several databases, and one of them has a gap, each write is ordered against every disjoint request, as a guess |
 
-**Rejected.** A copy of each later operation for every database needs the databases before the scan ends. A hash that keeps the database in its low bits
+**Rejected.** Which database a connection uses after a gap is undecidable, and making it opaque would take the keys from all runs that have a gap. A copy of each later operation for every database needs the databases before the scan ends. A hash that keeps the database in its low bits
 misses `FLUSHDB` and `KEYS`. A possible write of the whole server withdraws all proofs after any gap, also where nobody uses `SELECT`.
 
 **Cost.** `EXPIREAT` withdraws the proofs of its key. A server with an unknown session is ordered in one search.

@@ -1,4 +1,4 @@
-# Open: a cache that shows no stale value reverses an edge
+# A cache that shows no stale value can reverse an edge
 
 **Found by** a review of the documented limits.
 
@@ -9,4 +9,6 @@
 
 The meaning of the body is unknown. A first or repeated response is already only a guess.
 
-**Test.** `TestListingFromASilentCacheIsNotLikely` in `internal/analysis/causal` is expected to fail.
+**Label.** The edge states `no_cache`, and a `cache` in `inference.toml` makes it a guess. See [assumptions](../edge-assumptions.md).
+
+**Test.** `TestChangedListingAssumesNoCache` in `internal/analysis/causal`.

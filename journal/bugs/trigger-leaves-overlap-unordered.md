@@ -1,4 +1,4 @@
-# Open: overlapping requests that conflict only through a trigger have no edge
+# Overlapping requests that conflict only through an undeclared trigger have no edge
 
 **Found by** a review of the documented limits.
 
@@ -9,4 +9,6 @@
 
 Any edge is wrong in one of them. An ordinary replay gives both scripts their recorded replies, and a live replay finds the order by trials.
 
-**Test.** `TestTriggerOrdersOverlappingStatements` in `internal/analysis/causal` is expected to fail.
+**Label.** `peers` and `races` name the servers with a hidden schema, and a `trigger` in `inference.toml` orders the requests. See [assumptions](../edge-assumptions.md).
+
+**Test.** `TestDeclaredTriggerOrdersOverlappingStatements` in `internal/analysis/causal`.

@@ -1,4 +1,4 @@
-# Open: a value that a trigger stored reverses an edge
+# A value that a trigger stored can reverse an edge
 
 **Found by** a review of the documented limits.
 
@@ -9,4 +9,6 @@
 
 The schema is not in the traffic, and nearly every run has an earlier write of another table. The edge is already a guess if the write outlasts the query, or an earlier request sent that value for the same column.
 
-**Test.** `TestValueFromATriggerIsNoProof` in `internal/analysis/causal` is expected to fail.
+**Label.** The edge states `no_trigger`, and a `trigger` in `inference.toml` makes it a guess. See [assumptions](../edge-assumptions.md).
+
+**Test.** `TestValueOfARowAssumesNoTrigger` in `internal/analysis/causal`.

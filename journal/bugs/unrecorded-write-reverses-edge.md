@@ -1,4 +1,4 @@
-# Open: an unrecorded write of the same value reverses an edge
+# An unrecorded write of the same value can reverse an edge
 
 **Found by** a review of the documented limits.
 
@@ -9,4 +9,6 @@
 
 The first is every ordinary run, and is where a `proven` edge says more than the times. A lower grade would apply to it too. A writer that any other value reveals already lowers the grade.
 
-**Test.** `TestUnrecordedWriteOfTheSameValueIsNoProof` in `internal/analysis/causal` is expected to fail.
+**Label.** The edge states `no_unrecorded_writer`. See [assumptions](../edge-assumptions.md).
+
+**Test.** `TestUniqueValueAssumesNoUnrecordedWriter` in `internal/analysis/causal`.

@@ -214,3 +214,18 @@ func TestLogoutsAreNotOrdered(t *testing.T) {
 	}
 	s.requireEdges(t)
 }
+
+// Both scripts strictly alternate between sends and receives, so each delivery looks like the prompt reply to an acknowledgement.
+func TestDeliveryAfterAnAcknowledgementFollowsItsPublish(t *testing.T) {
+	for _, port := range []string{":7000", ":7001"} {
+		s := newScenario()
+		consumer, publisher := s.addClient("consumer", "10.0.0.1", brokerHost+":7000"), s.addClient("publisher", "10.0.0.1", brokerHost+port)
+		consumer.addSend("", 0, storeSocket, "\xff\x01")
+		publisher.addExchange("publish", 2, 12, "\xff\x02", "\xff\x03")
+		consumer.addReceive("delivery", 10, storeSocket, "\xff\x04")
+		publisher.addExchange("queued", 20, 25, "\xff\x02", "\xff\x03")
+		consumer.addSend("", 30, storeSocket, "\xff\x01")
+		consumer.addReceive("dequeued", 35, storeSocket, "\xff\x04")
+		s.requireGated(t, [2]string{"publish", "delivery"}, [2]string{"queued", "dequeued"})
+	}
+}

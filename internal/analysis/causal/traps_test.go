@@ -257,7 +257,10 @@ func TestBarrier(t *testing.T) {
 		name := fmt.Sprint("p", index)
 		s.addClient(name, "10.0.0.1", "10.0.0.200:9000").addExchange(name, 10*index, 50-index, "wait\n", "go\n")
 	}
-	s.requireEdges(t, "p0 -> p1 overlap guess", "p1 -> p2 overlap guess")
+	s.requireEdges(t, "p0 -> p1 overlap guess", "p1 -> p2 overlap guess",
+		// Each release follows every arrival.
+		"p0 -> p1:5 send_delivery guess", "p0 -> p2:5 send_delivery guess", "p1 -> p2:5 send_delivery guess",
+		"p1 -> p0:5 send_delivery guess", "p2 -> p0:5 send_delivery guess", "p2 -> p1:5 send_delivery guess")
 }
 
 func TestBlockingPopThatWasSentBeforeItsPush(t *testing.T) {

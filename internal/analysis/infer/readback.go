@@ -87,6 +87,9 @@ func (o *Operation) setCommand(request *protocol.Request) {
 	}
 }
 
+// IsCommand reports whether an opaque request is a line of the form VERB KEY [VALUE].
+func (o *Operation) IsCommand() bool { return o.hasOperand(operandCommandKey) }
+
 // learnEffectModel finds out from the commands of the current group when in their round trips requests take effect.
 func (o *Orderer) learnEffectModel() {
 	var tally effectTally

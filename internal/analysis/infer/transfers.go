@@ -20,19 +20,36 @@ type Transfer struct {
 	Group uint64
 	// Time is that of the Entry of a send, or of the Exit of a receive.
 	Time int64
-	// WaitDuration is the time since the last send of the request, for the first receive of an undecoded reply.
+	// WaitDuration is, for an undecoded receive, the time since the start of its request or since the previous receive.
+	// For an undecoded send that is answered, it is the time until the end of the reply.
 	WaitDuration int64
 	// Node has no Effect.
 	Node
 	Address, ClockError uint32
 	Host                uint16
 	IsSend              bool
+	// IsCommand is Operation.IsCommand. What follows any other send may be a pushed message instead of its reply.
+	IsCommand bool
 	// IsAsynchronous marks a send that no reply follows, and a later message in either direction.
 	IsAsynchronous bool
 }
 
 // MayHaveEdges reports whether the transfer makes its group worth passing to OrderTransfers.
-func (t *Transfer) MayHaveEdges() bool { return t.IsAsynchronous || t.WaitDuration >= minWaitDuration }
+func (t *Transfer) MayHaveEdges() bool {
+	return t.IsAsynchronous || !t.IsSend && (t.WaitDuration >= minWaitDuration || t.WaitDuration > 0 && !t.IsCommand)
+}
+
+// mayAwait reports whether a send may have caused the transfer, and no rule for requests implies their order.
+func (t *Transfer) mayAwait(send *Transfer) bool {
+	switch {
+	case t.IsAsynchronous:
+		return true
+	case t.IsCommand: // one that took long may have blocked until another arrived
+		return send.Address == t.Address && send.Time > t.Time-t.WaitDuration/2
+	default: // OrderOpaque links the requests to one address that do not overlap
+		return send.Address != t.Address || send.Time+send.WaitDuration > t.Time-t.WaitDuration
+	}
+}
 
 // ConvertTime converts a transfer whose time is that of NewLocalClock.
 func (t *Transfer) ConvertTime(clock *ClockCursor) {
@@ -65,13 +82,8 @@ func (o *Orderer) OrderTransfers(transfers []Transfer) {
 }
 
 func (s *transferSweep) addTransfer(current *Transfer) {
-	if current.IsAsynchronous {
-		s.linkLaterSends(current, func(*Transfer) bool { return true })
-	} else if current.WaitDuration >= minWaitDuration {
-		// A reply that took long may have waited for a request to the same address, as a blocking receive does.
-		s.linkLaterSends(current, func(send *Transfer) bool {
-			return send.Address == current.Address && send.Time > current.Time-current.WaitDuration/2
-		})
+	if current.MayHaveEdges() {
+		s.linkLaterSends(current)
 	}
 	if s.lastAsynchronous != nil {
 		s.addTransferEdge(s.lastAsynchronous, current)
@@ -88,11 +100,11 @@ func (s *transferSweep) addTransfer(current *Transfer) {
 	}
 }
 
-// linkLaterSends adds edges from the latest selected sends, of at most maxTimingEdgeCount processes.
-func (s *transferSweep) linkLaterSends(current *Transfer, isSelected func(send *Transfer) bool) {
+// linkLaterSends adds edges from the latest sends that current may have awaited, of at most maxTimingEdgeCount processes.
+func (s *transferSweep) linkLaterSends(current *Transfer) {
 	selectedCount := 0
 	for position := len(s.later) - 1; position >= 0 && selectedCount < maxTimingEdgeCount; position-- {
-		if send := s.later[position]; isSelected(send) {
+		if send := s.later[position]; current.mayAwait(send) {
 			s.addTransferEdge(send, current)
 			selectedCount++
 		}

@@ -67,20 +67,26 @@ func (s *scanner) addTransfer(transfer infer.Transfer, tag protocol.Tag) {
 	*s.peerTransfers.AddRecord(s.worker.index, uint32(transfer.Group)) = transfer
 }
 
-// addOpaqueTransfers takes the parts of the current request.
-func (s *scanner) addOpaqueTransfers(request *traffic.Request, sent, received []messagePart) {
-	common := infer.Transfer{Group: s.getServerGroup(request.Connection), Node: infer.Node{Request: request.ID.Number}}
-	for index, part := range sent {
-		send := common
-		send.IsSend, send.IsAsynchronous = true, index > 0 || len(received) == 0
-		s.addTransfer(send, part.last)
+// addOpaqueTransfers adds each chunk of the current request.
+func (s *scanner) addOpaqueTransfers(request *traffic.Request) {
+	common := infer.Transfer{
+		Group: s.getServerGroup(request.Connection), Node: infer.Node{Request: request.ID.Number}, IsCommand: s.operation.IsCommand(),
 	}
-	for index, part := range received {
-		receive := common
-		receive.IsAsynchronous = index > 0 || request.IsNotification && request.Reply.Start > 0
-		if index == 0 && len(sent) > 0 {
-			receive.WaitDuration = part.first.Time - request.Send.Last.Time
+	previousTime := request.Reply.First.Time
+	if !request.IsNotification {
+		s.sentParts, previousTime = splitMessage(s.sentParts[:0], &request.Send, 0), request.Send.First.Time
+		for _, part := range s.sentParts {
+			send := common
+			send.IsSend, send.IsAsynchronous = true, part.first.Time-request.Send.First.Time >= burstDuration || !request.Reply.IsPresent()
+			send.WaitDuration = request.Reply.Last.Time - part.last.Time
+			s.addTransfer(send, part.last)
 		}
+	}
+	s.receivedParts = splitMessage(s.receivedParts[:0], &request.Reply, 0)
+	for _, part := range s.receivedParts {
+		receive := common
+		receive.IsAsynchronous = part.first.Time-request.Reply.First.Time >= burstDuration || request.IsNotification && request.Reply.Start > 0
+		receive.WaitDuration, previousTime = part.first.Time-previousTime, part.first.Time
 		s.addTransfer(receive, part.first)
 	}
 }

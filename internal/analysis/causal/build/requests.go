@@ -377,8 +377,8 @@ func (s *scanner) addOpaqueRequest(request *traffic.Request) {
 		s.opaqueRequests.Append(s.worker.index, uint32(channel.ID), operation)
 	}
 	s.addOpaqueTokens(request, sent, received)
-	s.addOpaqueTransfers(request, sent, received)
 	s.sentParts, s.receivedParts = sent, received
+	s.addOpaqueTransfers(request)
 }
 
 // selectAddress sets the address of the current operation.
