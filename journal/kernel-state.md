@@ -14,7 +14,7 @@ every path in `/proc` and `/sys` was ignored. Retention would not have kept the 
 | A key for each route, address or rule | Not built. A dump, a longest-prefix lookup and the check of a gateway read many entries, and the argument of `SIOCADDRT` is not recorded |
 | One key for each table, as requests like those to files | Chosen. All users share one clock, so a surplus edge is still a true order |
 
-`model/kernelstate` maps netlink types, ioctls and paths to eleven tables, for both the index and retention. A use of a table also reads the
+`model/kernelstate` maps netlink types, ioctls and paths to twelve tables, for both the index and retention. A use of a table also reads the
 tables whose changes alter it: routes depend on addresses, and those on links.
 
 ## Details that decided something
@@ -31,5 +31,5 @@ tables whose changes alter it: routes depend on addresses, and those on links.
 ## Left open
 
 - Generic netlink does not mark queries, except dumps. The others count as changes.
-- A `connect` that succeeds after an earlier one of its process did is not ordered, and neither is the host name.
+- A `connect` that succeeds after an earlier one of its process did is not ordered.
 - The requests only order scripts. `why`, `races` and `history` do not show them.

@@ -208,7 +208,7 @@ func (p *process) feedEntry(owner *thread, e *event.Event) bool {
 
 // isExecExit reports whether e is the Exit of an exec that succeeded.
 func isExecExit(e *event.Event) bool {
-	return e.Kind == event.KindExit && (e.Call == unix.SYS_EXECVE || e.Call == unix.SYS_EXECVEAT) && e.Result == 0
+	return e.Kind == event.KindExit && e.Call.IsExec() && e.Result == 0
 }
 
 func (p *process) feedExit(owner *thread, e *event.Event) (isFed bool, err error) {

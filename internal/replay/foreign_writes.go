@@ -2,7 +2,6 @@ package replay
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -78,9 +77,9 @@ func (s *foreignWriteSearch) visitEvents(ctx context.Context, processIndex int, 
 }
 
 // getInode returns the device and inode of the RoleFileStatus of e, or zeros.
-func getInode(e *event.Event) (inode [2]uint64) {
-	_, _ = binary.Decode(e.Buffers.Find(event.RoleFileStatus), binary.LittleEndian, &inode)
-	return inode
+func getInode(e *event.Event) [2]uint64 {
+	status, _ := e.GetFileStatus()
+	return [2]uint64{status.Device, status.Inode}
 }
 
 // addMemoryOwner adds the program that a process runs at the first event for which isPastEnd is true.
@@ -121,7 +120,7 @@ func (s *foreignWriteSearch) checkWriter(ctx context.Context, processIndex int, 
 				call == unix.SYS_PTRACE && slices.Contains(ptraceWrites, e.Arguments[1]) && slices.Contains(s.processIDs, uint32(e.Arguments[2])) {
 				s.detail = fmt.Sprintf("%s changed the process with %v", name, call)
 			}
-		case e.Kind == event.KindEntry && e.Time <= s.endTime && isWritingOpen(e):
+		case e.Kind == event.KindEntry && e.Time <= s.endTime && e.IsWritingOpen():
 			writingOpens[e.Thread] = e
 		case e.Kind == event.KindExit && entry != nil && entry.Access == e.Access:
 			path := string(e.Buffers.Find(event.RoleFilePath))
@@ -136,11 +135,6 @@ func (s *foreignWriteSearch) checkWriter(ctx context.Context, processIndex int, 
 }
 
 var ptraceWrites = []uint64{unix.PTRACE_POKETEXT, unix.PTRACE_POKEDATA, unix.PTRACE_POKEUSR, unix.PTRACE_SETREGS, unix.PTRACE_SETFPREGS, unix.PTRACE_SETREGSET}
-
-func isWritingOpen(entry *event.Event) bool {
-	return entry.Call == unix.SYS_CREAT || entry.Call == unix.SYS_OPEN && entry.Arguments[1]&unix.O_ACCMODE != unix.O_RDONLY ||
-		entry.Call == unix.SYS_OPENAT && entry.Arguments[2]&unix.O_ACCMODE != unix.O_RDONLY
-}
 
 func (s *foreignWriteSearch) isOwnMemoryFile(path string) bool {
 	return memoryFile.MatchString(path) && slices.ContainsFunc(s.processIDs, func(id uint32) bool { return strings.HasPrefix(path, fmt.Sprintf("/proc/%d/", id)) })

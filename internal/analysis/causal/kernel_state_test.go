@@ -43,6 +43,12 @@ func callIoctl(request int) kernelAction {
 	}
 }
 
+func callInput(call event.Call) kernelAction {
+	return func(process *eventtest.Process) *eventtest.Process {
+		return process.AddInput(call, 0, nil).PollDescriptor(0, unix.POLLIN, 0)
+	}
+}
+
 func openPath(path string, flags int) kernelAction {
 	return func(process *eventtest.Process) *eventtest.Process { return process.OpenFile(3, path, flags) }
 }
@@ -76,6 +82,7 @@ func TestKernelStateOrdersItsUsers(t *testing.T) {
 		"nftables-connect": {changeFilter, connectRemotely},
 		"generic":          {sendNetlink(unix.NETLINK_GENERIC, genericFamily, 0), sendNetlink(unix.NETLINK_GENERIC, genericFamily, unix.NLM_F_DUMP)},
 		"network-sysctl":   {openPath("/proc/sys/net/ipv4/ip_forward", overwrite), sendRouting(unix.RTM_GETNETCONF)},
+		"host-name":        {callInput(unix.SYS_SETHOSTNAME), callInput(unix.SYS_UNAME)},
 		"sysctl":           {openPath("/proc/sys/vm/swappiness", overwrite), openPath("/proc/sys/vm/swappiness", unix.O_RDONLY)},
 	} {
 		t.Run(name, func(t *testing.T) {

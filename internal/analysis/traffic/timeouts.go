@@ -4,11 +4,10 @@ import (
 	"math"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/analysis/protocol/decode"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
+	"reprise/internal/model/event"
 )
 
 // minTimeout separates a wait for more of a reply from a check whether more has already arrived.
@@ -22,14 +21,15 @@ func (d *Decoder) mayReceiveGreeting() bool {
 
 // noteReplyDeadline takes an epoll wait that returned events.
 func (d *Decoder) noteReplyDeadline(wait *access.Access) {
-	const timeoutIndex = 3
-	if !d.mayReceiveGreeting() || !d.lastConnection.decoder.AwaitsReply() || wait.Entry.Call == unix.SYS_EPOLL_PWAIT2 {
+	if !d.mayReceiveGreeting() || !d.lastConnection.decoder.AwaitsReply() {
 		return
 	}
-	if milliseconds := int32(wait.Entry.Arguments[timeoutIndex]); milliseconds < 0 {
+	switch timeout, isKnown := wait.Entry.GetTimeout(); {
+	case !isKnown:
+	case timeout == event.NoTimeout:
 		d.lastConnection.replyDeadline = math.MaxInt64
-	} else {
-		d.lastConnection.replyDeadline = max(d.lastConnection.replyDeadline, wait.Entry.Time+int64(milliseconds)*int64(time.Millisecond))
+	default:
+		d.lastConnection.replyDeadline = max(d.lastConnection.replyDeadline, wait.Entry.Time+int64(timeout))
 	}
 }
 

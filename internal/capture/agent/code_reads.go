@@ -42,7 +42,7 @@ func (t *codeTracker) applyEvent(e *event.Event) (isCodeRead bool) {
 	if e.Kind != event.KindExit || e.Access != t.access || e.Result < 0 {
 		return false
 	}
-	if e.Call == unix.SYS_OPEN || e.Call == unix.SYS_OPENAT {
+	if e.Call.IsOpen() {
 		const maxDescriptorCount = 64
 		if len(t.descriptors) < maxDescriptorCount {
 			t.descriptors = append(t.descriptors, uint64(e.Result))
@@ -53,20 +53,20 @@ func (t *codeTracker) applyEvent(e *event.Event) (isCodeRead bool) {
 }
 
 func (t *codeTracker) applyEntry(e *event.Event) {
-	switch e.Call {
-	case unix.SYS_OPEN, unix.SYS_OPENAT:
+	switch effect := e.Call.GetEffects().Descriptor; {
+	case effect == event.DescriptorOpen:
 		if isCodePath(e.Buffers.Find(event.RolePath)) {
 			t.access = e.Access
 		}
-	case unix.SYS_READ, unix.SYS_PREAD64:
+	case e.Call == unix.SYS_READ, e.Call == unix.SYS_PREAD64:
 		if slices.Contains(t.descriptors, e.Arguments[0]) {
 			t.access = e.Access
 		}
-	case unix.SYS_CLOSE:
+	case effect == event.DescriptorClose:
 		t.removeDescriptor(e.Arguments[0])
-	case unix.SYS_DUP2, unix.SYS_DUP3:
+	case effect == event.DescriptorReplace:
 		t.removeDescriptor(e.Arguments[1])
-	case unix.SYS_CLOSE_RANGE, unix.SYS_EXECVE, unix.SYS_EXECVEAT:
+	case effect == event.DescriptorCloseRange, e.Call.IsExec():
 		t.descriptors = t.descriptors[:0]
 	}
 }

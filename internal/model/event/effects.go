@@ -150,6 +150,9 @@ func (e *Event) GetEffects() *Effects {
 			return effects
 		}
 	}
+	if e.Call == unix.SYS_MOUNT && e.Arguments[3]&^(unix.MS_REC|unix.MS_SILENT|propagationFlags) == 0 && e.Arguments[3]&propagationFlags != 0 {
+		return &propagationEffects
+	}
 	return e.Call.GetEffects()
 }
 
@@ -239,7 +242,7 @@ type Path struct {
 
 // ListPaths returns the paths of an Entry or Input at their indexes in Effects.Paths. One with FileText has no Name.
 func (e *Event) ListPaths() (listed [MaxPathCount]Path) {
-	effects := &e.Call.GetEffects().Paths
+	effects := &e.GetEffects().Paths
 	if effects[0] == FileNone {
 		return listed
 	}

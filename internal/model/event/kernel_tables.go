@@ -7,6 +7,7 @@ type KernelTables uint16
 const (
 	TableMounts KernelTables = 1 << iota
 	TableModules
+	TableHostName
 	TableLinks // a link can move to another namespace, or have its peer there
 	TableNetworkSettings
 	TableAddresses

@@ -125,6 +125,9 @@ var callEffects = [CallCount]Effects{
 	unix.SYS_INIT_MODULE:   {Paths: paths{FileText}, Tables: TableUse{Written: TableModules}},
 	unix.SYS_FINIT_MODULE:  {Paths: paths{FileText}, File: FileRead, Tables: TableUse{Written: TableModules}},
 	unix.SYS_DELETE_MODULE: {Paths: paths{FileText}, Tables: TableUse{Written: TableModules}},
+	unix.SYS_UNAME:         {Tables: TableUse{Read: TableHostName}},
+	unix.SYS_SETHOSTNAME:   {Tables: TableUse{Written: TableHostName}},
+	unix.SYS_SETDOMAINNAME: {Tables: TableUse{Written: TableHostName}},
 	unix.SYS_MQ_UNLINK:     {Paths: paths{FileText}},
 	unix.SYS_ADD_KEY:       {Paths: paths{FileText, FileText}},
 	unix.SYS_REQUEST_KEY:   {Paths: paths{FileText, FileText}},
@@ -190,6 +193,11 @@ var callEffects = [CallCount]Effects{
 	unix.SYS_SEMTIMEDOP:      {Wait: WaitSemaphore, Timeout: TimeoutSpec{3, time.Nanosecond}},
 	CallSemaphoreWait:        {Wait: WaitSemaphore, Timeout: TimeoutSpec{2, time.Nanosecond}},
 }
+
+// propagationFlags select a mount that changes no path, as each `ip netns exec` and `unshare` makes of "/".
+const propagationFlags = unix.MS_SHARED | unix.MS_PRIVATE | unix.MS_SLAVE | unix.MS_UNBINDABLE
+
+var propagationEffects = Effects{Paths: paths{FileLookup}}
 
 // variantKey is a command of fcntl or a request of ioctl.
 type variantKey struct {

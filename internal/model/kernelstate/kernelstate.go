@@ -25,6 +25,7 @@ const addressTables = event.TableLinks | event.TableNetworkSettings | event.Tabl
 var tables = [...]Table{
 	{event.TableMounts, "mounts", 0},
 	{event.TableModules, "modules", 0},
+	{event.TableHostName, "host name", 0},
 	{event.TableLinks, "links", 0},
 	{event.TableNetworkSettings, "network settings", event.TableLinks},
 	{event.TableAddresses, "addresses", addressTables},
@@ -100,6 +101,8 @@ func ClassifyPath(name string) (shown event.KernelTables, isSetting bool) {
 		return event.TableNetworkSettings, false
 	case isBelow("/sys/class/net"), isBelow("/sys/devices") && strings.Contains(name+"/", "/net/"):
 		return event.TableLinks | event.TableGenericNetlink, false
+	case name == "/proc/sys/kernel/hostname", name == "/proc/sys/kernel/domainname":
+		return event.TableHostName, false
 	case isBelow("/proc/sys"), isBelow("/sys"):
 		return 0, true
 	case name == "/proc/modules":

@@ -1,4 +1,4 @@
-// Package resource names, in 8 bytes each, the files, bound addresses and kernel tables that a process has used.
+// Package resource names, in 8 bytes each, the files, bound addresses and kernel objects that a process has used.
 //
 // Retention keeps a run that shared one with a failure, and has to decide that from segment headers.
 // A header is written without the process's working directory or its host's mounts, so a file is named by
@@ -9,6 +9,7 @@ package resource
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"iter"
 	"math"
@@ -118,14 +119,38 @@ func getFlags(e *event.Event, effect event.FileEffect) Use {
 	}
 }
 
-// appendTableUses names each table without its host or namespace, as a file is named without its mount.
+// newKernelUse names an object of the kernel without its host or namespace, as a file is named without its mount.
+func newKernelUse(name string, flags Use) Use {
+	return newUse("/"+name, "/kernel", flags) // no file name has a slash
+}
+
+// newProcessUse takes a PID, or the negated ID of a process group, which is the PID of its leader.
+func newProcessUse(pid int32, flags Use) Use {
+	return newKernelUse("process "+strconv.Itoa(int(max(pid, -pid))), flags)
+}
+
+// findObjectUse returns the use of an address, process, queue or System V object that an Entry or Input names.
+func findObjectUse(e *event.Event) (use Use, isCounted bool) {
+	switch e.Call {
+	case unix.SYS_BIND:
+		return newAddressUse(descriptor.ParseAddress(e.Buffers.Find(event.RolePeerAddress)), flagWrite)
+	case unix.SYS_KILL, unix.SYS_RT_SIGQUEUEINFO:
+		return newProcessUse(int32(e.Arguments[0]), flagWrite), e.Arguments[0] != 0 && e.Arguments[1] != 0
+	case unix.SYS_MQ_OPEN, unix.SYS_MQ_UNLINK:
+		return newKernelUse("queue "+string(e.Buffers.Find(event.RolePath)), flagWrite), true
+	case unix.SYS_SEMGET, unix.SYS_MSGGET, unix.SYS_SHMGET:
+		return newKernelUse(fmt.Sprint(e.Call, " ", e.Arguments[0]), flagWrite), e.Arguments[0] != unix.IPC_PRIVATE
+	default:
+		return 0, false
+	}
+}
+
 func appendTableUses(uses []Use, tables event.TableUse) []Use {
-	const parent = "/kernel" // no directory has that name
 	if tables == (event.TableUse{}) {
 		return uses
 	}
 	for table, isWritten := range kernelstate.AllTables(tables) {
-		use := newUse("/"+table.Name, parent, 0)
+		use := newKernelUse(table.Name, 0)
 		if isWritten {
 			use |= flagWrite
 		}
@@ -149,10 +174,8 @@ func appendPathUses(uses []Use, name string, flags Use) []Use {
 }
 
 func appendUses(uses []Use, e *event.Event) []Use {
-	if e.Call == unix.SYS_BIND {
-		if use, isCounted := newAddressUse(descriptor.ParseAddress(e.Buffers.Find(event.RolePeerAddress)), flagWrite); isCounted {
-			return append(uses, use)
-		}
+	if use, isCounted := findObjectUse(e); isCounted {
+		return append(uses, use)
 	}
 	for _, listed := range e.ListPaths() {
 		if len(listed.Name) > 0 {

@@ -27,11 +27,14 @@ type Tracker struct {
 	netlinkProtocols map[int]int
 	// creations are the accesses that will return a descriptor.
 	creations []creation
+	// pid is set by ScriptTrackers.
+	pid int32
 }
 
 type creation struct {
 	access   uint64
 	thread   uint32
+	call     event.Call
 	file     Use
 	protocol int
 	// isNetlink is true if protocol is valid.
@@ -43,19 +46,36 @@ func (t *Tracker) HasNetlinkSocket() bool { return len(t.netlinkProtocols) > 0 }
 
 // ApplyEvent takes the next event of the process, and passes its uses to addUse, with those of ListUses.
 func (t *Tracker) ApplyEvent(e *event.Event, addUse func(Use)) {
-	if e.Kind == event.KindExit {
+	switch {
+	case e.Kind == event.KindExit:
 		t.applyExit(e)
-		return
+	case t.pid != 0 && mayBeKilled(e): // listing every process would exceed MaxCount
+		addUse(newProcessUse(t.pid, 0))
+	case e.Kind == event.KindEntry || e.Kind == event.KindInput:
+		t.applyCall(e, addUse)
 	}
-	if e.Kind != event.KindEntry && e.Kind != event.KindInput {
-		return
+}
+
+// mayBeKilled reports whether e shows a signal that another run may have sent.
+func mayBeKilled(e *event.Event) bool {
+	signal := unix.WaitStatus(e.Result).Signal()
+	if e.Kind == event.KindEntry && e.Call == event.CallSignal {
+		signal = unix.Signal(e.Arguments[0])
+	} else if e.Kind != event.KindEnd {
+		return false
 	}
+	return e.Result == event.UnknownStatus || signal > 0 && signal != unix.SIGCHLD && signal != unix.SIGPIPE
+}
+
+func (t *Tracker) applyCall(e *event.Event, addUse func(Use)) {
 	var named Use
 	for named = range ListUses(e) {
 		addUse(named)
 	}
 	number := int(e.Arguments[0])
-	if effect := e.GetFileEffect(); (effect == event.FileChangeStatus || effect == event.FileLock) && t.getFile(number) != 0 {
+	effect := e.GetFileEffect()
+	isChange := effect == event.FileChangeStatus || effect == event.FileLock || e.Call == unix.SYS_PIDFD_SEND_SIGNAL
+	if isChange && t.getFile(number) != 0 {
 		addUse(t.getFile(number)&^flagListing | flagWrite)
 	}
 	protocol, isNetlink := t.netlinkProtocols[number]
@@ -73,6 +93,10 @@ func (t *Tracker) ApplyEvent(e *event.Event, addUse func(Use)) {
 	case event.DescriptorSocket:
 		protocol = int(e.Arguments[2])
 		t.addCreation(e, creation{protocol: protocol, isNetlink: number == unix.AF_NETLINK && kernelstate.HasTables(protocol)})
+	case event.DescriptorOther:
+		if e.Call == unix.SYS_PIDFD_OPEN {
+			t.addCreation(e, creation{file: newProcessUse(int32(number), 0)})
+		}
 	case event.DescriptorClose:
 		delete(t.netlinkProtocols, number)
 	default:
@@ -87,7 +111,7 @@ func (t *Tracker) getFile(number int) Use {
 }
 
 func (t *Tracker) addCreation(entry *event.Event, added creation) {
-	added.access, added.thread = entry.Access, entry.Thread
+	added.access, added.thread, added.call = entry.Access, entry.Thread, entry.Call
 	if added.file&flagWrite != 0 {
 		added.file = 0 // it is listed as written already
 	}
@@ -96,7 +120,7 @@ func (t *Tracker) addCreation(entry *event.Event, added creation) {
 }
 
 func (t *Tracker) applyExit(exit *event.Event) {
-	index := slices.IndexFunc(t.creations, func(pending creation) bool { return pending.access == exit.Access })
+	index := slices.IndexFunc(t.creations, func(pending creation) bool { return pending.access == exit.Access && pending.call == exit.Call })
 	if index < 0 {
 		return
 	}
@@ -134,6 +158,9 @@ func (s *ScriptTrackers) GetTracker(number uint32, e *event.Event) *Tracker {
 			s.byNumber = map[uint32]*Tracker{}
 		}
 		s.byNumber[number] = tracker
+	}
+	if e.Kind == event.KindStart {
+		tracker.pid = int32(e.Arguments[event.StartPID])
 	}
 	if e.Kind == event.KindEnd {
 		s.endedNumbers = append(s.endedNumbers, number)

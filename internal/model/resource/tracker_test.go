@@ -86,3 +86,18 @@ func TestKernelStateIsAResource(t *testing.T) {
 		}
 	}
 }
+
+func TestSignalsAndIPCObjectsAreResources(t *testing.T) {
+	log := eventtest.NewLog()
+	victim, bystander, killer := log.AddScript("victim", "10.0.0.1"), log.AddScript("bystander", "10.0.0.1"), log.AddScript("killer", "10.0.0.1")
+	kill := collectUses(killer.SendSignal(victim, unix.SIGTERM))
+	if !hasConflict(collectUses(victim.EndProcess(int64(unix.SIGTERM))), kill) || hasConflict(collectUses(bystander.EndProcess(int64(unix.SIGTERM))), kill) {
+		t.Error("a kill conflicts with other processes than its target")
+	}
+	getSemaphore := func(key int) []Use { return collectUses(newProcess().AddInput(unix.SYS_SEMGET, 0, nil, key)) }
+	for key, expected := range map[int]bool{42: true, unix.IPC_PRIVATE: false} {
+		if actual := hasConflict(getSemaphore(key), getSemaphore(key)); actual != expected {
+			t.Errorf("for two users of the semaphore key %d, hasConflict is %t", key, actual)
+		}
+	}
+}
