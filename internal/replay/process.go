@@ -83,8 +83,8 @@ type process struct {
 	waitStatus   int64
 	streamWrites []streamWrite
 	outputLimits OutputLimits
-	// isOutputRelayed says that all output of the unrecorded program that the process became is recorded.
-	isOutputRelayed bool
+	// isOutputRelayed says, by stream, that all output of the unrecorded program that the process became is recorded.
+	isOutputRelayed [descriptor.Stderr + 1]bool
 	files           fileHistory
 }
 

@@ -37,8 +37,9 @@ func (p *process) getOutputLimits() OutputLimits {
 		limits.OverlapCount = p.output.overlapCount
 		p.output.mutex.Unlock()
 	}
-	if p.state == StateEnded && !p.summary.Recorded && !p.isOutputRelayed {
-		limits.HasUnrecordedStdout, limits.HasUnrecordedStderr = p.table.IsStreamInherited(descriptor.Stdout), p.table.IsStreamInherited(descriptor.Stderr)
+	if p.state == StateEnded && !p.summary.Recorded {
+		limits.HasUnrecordedStdout = p.table.IsStreamInherited(descriptor.Stdout) && !p.isOutputRelayed[descriptor.Stdout]
+		limits.HasUnrecordedStderr = p.table.IsStreamInherited(descriptor.Stderr) && !p.isOutputRelayed[descriptor.Stderr]
 	}
 	return limits
 }
@@ -97,8 +98,8 @@ func (p *process) endOutput(entry, exit *event.Event) *outcome {
 // acceptRelayedOutput shows the payload of an event.CallRelayedOutput once the exec that precedes it has taken effect.
 func (p *process) acceptRelayedOutput(e *event.Event, outputTime int64) error {
 	stream := p.table.Get(int(e.Arguments[0])).GetOutput()
-	if e.Arguments[0] == event.RelayEnd || stream == descriptor.NoStream {
-		p.isOutputRelayed = e.Arguments[0] == event.RelayEnd
+	if e.Result == 0 || stream == descriptor.NoStream {
+		p.isOutputRelayed[stream] = e.Result == 0
 		return nil
 	}
 	chunk := outputChunk{e.Time, e.Time, stream, slices.Clone(e.Buffers.Find(event.RolePayload)), p.index, p.enteredCount}

@@ -51,7 +51,7 @@ func TestOutputOfPrivilegedChildReplays(t *testing.T) {
 		"spawn":     `/usr/bin/python3 -uc 'import subprocess; print(subprocess.call(["./setuid-sh", "-c", "echo child"]))'`,
 		"low-limit": `(ulimit -n 10; ./setuid-sh -c 'echo $0' 2>&1 | cat); :`,
 	} {
-		for index, outer := range []string{`"$@"`, `"$@" >file 2>errors; cat file; cat errors >&2`} {
+		for index, outer := range []string{`"$@" 2>&1`, `"$@" >file 2>errors; cat file; cat errors >&2`} {
 			t.Run(fmt.Sprint(name, index), func(t *testing.T) {
 				run := fmt.Sprint(name, index)
 				native := f.runShell(t, outer, "bash", "-c", script)
@@ -59,8 +59,8 @@ func TestOutputOfPrivilegedChildReplays(t *testing.T) {
 					t.Fatalf("recorded %.300v, native %.300v", recorded, native)
 				}
 				replayed := f.RunCommand("replay", "--reveal", run)
-				if replayed.ExitStatus != 0 || replayed.Stdout != native.Stdout || !strings.HasPrefix(replayed.Stderr, native.Stderr) ||
-					strings.Contains(replayed.Stderr, absentOutput) {
+				if replayed.ExitStatus != 0 || !strings.HasPrefix(replayed.Stdout+replayed.Stderr, native.Stdout+native.Stderr+"reprise: ") ||
+					native.Stderr != "" && replayed.Stdout != native.Stdout || strings.Contains(replayed.Stderr, absentOutput) {
 					t.Errorf("replayed %.300v, native %.300v", replayed, native)
 				}
 			})
@@ -75,6 +75,7 @@ func TestReplayReportsOutputThatNoRelayRecorded(t *testing.T) {
 		"daemon": {`"$@"`, `mkfifo go; ./setuid-sh -c 'echo early; (read line <go; echo late) &'; echo >go`, "early\nlate\n", "early\n"},
 		"killed": {`"$@"`, `./setuid-sh -c '` + killRelay + `'; echo end`, "end\n", "end\n"},
 		"root":   {`"$@" >file; cat file`, `exec ./setuid-sh -c 'echo whole'`, "whole\n", ""},
+		"null":   {`"$@" >/dev/null`, `./setuid-sh -c 'echo discarded'; echo end`, "", "end\n"},
 		"bulk":   {`"$@" | wc -c`, `./setuid-sh -c 'head -c 20000000 /dev/zero'; :`, "20000000\n", ""},
 	} {
 		if recorded := f.recordScript(t, test.outer, run, test.script); recorded.Stdout != test.recorded {

@@ -1,11 +1,11 @@
 package relay
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os/signal"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,9 +24,9 @@ const (
 
 type stream struct {
 	source, target int
-	// descriptor is a number that the stream has in the program.
-	descriptor uint64
-	shared     *ring.OutputStream
+	// descriptors are the numbers that the stream has in the program.
+	descriptors []int
+	shared      *ring.OutputStream
 }
 
 type relay struct {
@@ -39,9 +39,9 @@ type relay struct {
 }
 
 // Run is the relay. It records until the program has ended, and copies until no process has the pipes open.
-func Run(arguments []string) error {
+func Run(argument string) error {
 	signal.Ignore(unix.SIGHUP, unix.SIGINT, unix.SIGTERM, unix.SIGPIPE, unix.SIGXFSZ)
-	r, err := newRelay(arguments)
+	r, err := newRelay(argument)
 	if err != nil {
 		return err
 	}
@@ -63,9 +63,6 @@ func Run(arguments []string) error {
 		}
 		_, _ = unix.Poll(polled, -1) // after EINTR the pipes are found empty
 		r.streams = slices.DeleteFunc(r.streams, r.copyAvailable)
-		if len(r.streams) == 0 {
-			r.recordOutput(event.RelayEnd, nil, ring.GetMonotonicTime())
-		}
 		if polled[0].Revents != 0 {
 			r.stopRecording()
 		}
@@ -73,40 +70,32 @@ func Run(arguments []string) error {
 	return nil
 }
 
-// newRelay takes the ring's path, the program's PID, and a descriptor for each stream.
-func newRelay(arguments []string) (*relay, error) {
-	var numbers []int
-	for _, argument := range arguments[min(1, len(arguments)):] {
-		number, err := strconv.Atoi(argument)
-		if err != nil {
-			return nil, err
-		}
-		numbers = append(numbers, number)
+func newRelay(argument string) (*relay, error) {
+	var decoded parameters
+	if err := json.Unmarshal([]byte(argument), &decoded); err != nil {
+		return nil, err
 	}
-	if len(numbers) == 0 {
-		return nil, errors.New("the relay needs a ring and a process ID")
-	}
-	closeOtherDescriptors(firstStreamDescriptor + 2*len(numbers[1:]))
-	mapping, err := ring.Map(arguments[0])
+	closeOtherDescriptors(firstStreamDescriptor + 2*len(decoded.Streams))
+	mapping, err := ring.Map(decoded.RingPath)
 	if err != nil {
 		return nil, err
 	}
 	r := &relay{}
-	for index, descriptor := range numbers[1:] {
+	for index, descriptors := range decoded.Streams {
 		var status unix.Stat_t
 		source := firstStreamDescriptor + 2*index
 		_ = unix.Fstat(source+1, &status) // a closed descriptor is no stream
 		streamIndex := findStream(mapping, status.Dev, status.Ino)
-		if streamIndex < 0 {
+		if streamIndex < 0 || len(descriptors) == 0 {
 			return nil, fmt.Errorf("descriptor %d is no stream of the script", source+1)
 		}
-		r.streams = append(r.streams, stream{source, source + 1, uint64(descriptor), &mapping.GetHeader().OutputStreams[streamIndex]})
+		r.streams = append(r.streams, stream{source, source + 1, descriptors, &mapping.GetHeader().OutputStreams[streamIndex]})
 	}
-	r.writer, err = ring.FindWriter(mapping, numbers[0])
+	r.writer, err = ring.FindWriter(mapping, decoded.ProgramPID)
 	if err != nil {
 		return nil, err
 	}
-	r.slot = mapping.ClaimRelay(numbers[0])
+	r.slot = mapping.ClaimRelay(decoded.ProgramPID)
 	if r.slot == nil {
 		return nil, fmt.Errorf("the script already has %d relays", len(mapping.GetHeader().Relays))
 	}
@@ -139,6 +128,9 @@ func (r *relay) copyAvailable(current stream) (isClosed bool) {
 	if !isClosed && polled[0].Revents != unix.POLLHUP {
 		return false
 	}
+	for _, descriptor := range current.descriptors {
+		r.recordOutput(descriptor, nil, ring.GetMonotonicTime())
+	}
 	_, _ = unix.Close(current.source), unix.Close(current.target)
 	return true
 }
@@ -155,20 +147,20 @@ func (r *relay) writeTarget(current stream, content []byte) error {
 		case err != nil:
 			return err
 		default:
-			r.recordOutput(current.descriptor, content[:size], startTime)
+			r.recordOutput(current.descriptors[0], content[:size], startTime)
 			content = content[size:]
 		}
 	}
 	return nil
 }
 
-func (r *relay) recordOutput(descriptor uint64, content []byte, startTime int64) {
+func (r *relay) recordOutput(descriptor int, content []byte, startTime int64) {
 	r.recordedSize += len(content)
 	if r.slot == nil || r.recordedSize > maxRecordedSize {
 		return
 	}
 	e := event.Event{Kind: event.KindInput, Call: event.CallRelayedOutput, Time: startTime, Result: int64(len(content))}
-	e.Arguments[0], e.Buffers = descriptor, e.Buffers.Append(event.RolePayload, content)
+	e.Arguments[0], e.Buffers = uint64(descriptor), e.Buffers.Append(event.RolePayload, content)
 	r.writer.WriteEvent(&e)
 }
 

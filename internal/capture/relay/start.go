@@ -6,11 +6,11 @@
 package relay
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -31,8 +31,16 @@ const (
 	firstStreamDescriptor = 5
 )
 
+// parameters are the argument of the relay.
+type parameters struct {
+	RingPath   string `json:"ring_path"`
+	ProgramPID int    `json:"program_pid"`
+	// Streams has the program's descriptors for each stream.
+	Streams [][]int `json:"streams"`
+}
+
 // Start makes a relay receive what the calling process writes to the streams of the script with the ring at ringPath.
-// command, with further arguments, must call Run with those. After an error the descriptors are unchanged.
+// command, with one more argument, must call Run with that. After an error the descriptors are unchanged.
 // The caller must exec next, which closes the descriptors that Start has opened.
 func Start(ringPath string, command []string) error {
 	streams, err := listStreams(ringPath)
@@ -47,14 +55,18 @@ func Start(ringPath string, command []string) error {
 	if err != nil {
 		return err
 	}
-	files, command := []uintptr{uintptr(control[1]), uintptr(pidfd)}, append(command, ringPath, strconv.Itoa(os.Getpid()))
+	encoded, err := json.Marshal(parameters{RingPath: ringPath, ProgramPID: os.Getpid(), Streams: streams})
+	if err != nil {
+		return err
+	}
+	files, command := []uintptr{uintptr(control[1]), uintptr(pidfd)}, append(command, string(encoded))
 	replacements := map[int]int{}
 	for _, descriptors := range streams {
 		var pipe [2]int
 		if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC); err != nil {
 			return err
 		}
-		files, command = append(files, uintptr(pipe[0]), uintptr(descriptors[0])), append(command, strconv.Itoa(descriptors[0]))
+		files = append(files, uintptr(pipe[0]), uintptr(descriptors[0]))
 		for _, descriptor := range descriptors {
 			replacements[descriptor] = pipe[1]
 		}

@@ -49,8 +49,8 @@ func runInternalCommand(flag string, arguments []string) {
 	switch {
 	case flag == launch.ChildFlag && len(arguments) >= 2:
 		err = execPrivileged(arguments[0], arguments[1], arguments[2:])
-	case flag == relayFlag:
-		err = relay.Run(arguments)
+	case flag == relayFlag && len(arguments) == 1:
+		err = relay.Run(arguments[0])
 	case flag == checkFlag && len(arguments) == 1:
 		err = checkAgent(arguments[0])
 	default:

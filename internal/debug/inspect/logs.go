@@ -123,7 +123,7 @@ func (c *OutputCollector) DropLinesBefore(keptCount int) {
 }
 
 func (r *Record) isRelayedOutput() bool {
-	return r.Event != nil && r.Event.Call == event.CallRelayedOutput && r.Event.Arguments[0] != event.RelayEnd
+	return r.Event != nil && r.Event.Call == event.CallRelayedOutput && r.Event.Result > 0
 }
 
 // AddRecord adds the output or the gap of a record, if it has any.

@@ -77,15 +77,13 @@ const (
 	// bytes. RoleFileStatus is empty if it is closed. RoleFilePath, RoleLocalAddress and RoleRemoteAddress describe it.
 	CallDescriptorState
 	// CallRelayedOutput is an input that has a Time and follows CallUnrecordedExec: the program, or a descendant, wrote RolePayload to a
-	// standard stream of the script. Argument: a descriptor of that stream before the exec, or RelayEnd if all such output has preceded.
+	// standard stream of the script. Argument: a descriptor of that stream before the exec. The result is the size,
+	// and 0 says that all output to that descriptor has preceded.
 	CallRelayedOutput
 
 	// CallCount bounds the call numbers.
 	CallCount
 )
-
-// RelayEnd is an argument of CallRelayedOutput. The standard input is never relayed.
-const RelayEnd = 0
 
 // ParallelScope says for how long a thread gives up the run lock while it executes the script.
 type ParallelScope uint64
