@@ -26,6 +26,18 @@ type exchangeKey struct {
 	id          descriptor.ID
 	isPlaintext bool
 	sshChannel  int
+	// tlsSession identifies a session without a descriptor, such as one of Python's asyncio.
+	tlsSession uint64
+}
+
+func (r *Record) getExchangeKey() (key exchangeKey, hasKey bool) {
+	if r.Description != nil {
+		return exchangeKey{id: r.Description.ID, isPlaintext: r.Access == nil, sshChannel: r.sshChannel}, true
+	}
+	if r.Event != nil && r.Event.Kind == event.KindInput && (r.Event.Call == event.CallTLSRead || r.Event.Call == event.CallTLSWrite) {
+		return exchangeKey{isPlaintext: true, tlsSession: r.Event.Arguments[0]}, true
+	}
+	return exchangeKey{}, false
 }
 
 // exchangeTable links each payload of a process to the one that it answers.
@@ -51,15 +63,16 @@ func (t *exchangeTable) getExchange(key exchangeKey) *exchange {
 
 // addRecord sets record.answered and record.preceding.
 func (t *exchangeTable) addRecord(record *Record) {
-	if record.Description == nil {
+	key, hasKey := record.getExchangeKey()
+	if !hasKey {
 		return
 	}
-	key, payload := exchangeKey{record.Description.ID, record.Access == nil, record.sshChannel}, record.GetPlaintext()
+	payload := record.GetPlaintext()
 	switch recorded := record.Access; {
 	case recorded == nil:
 	case recorded.Entry.Call == unix.SYS_CLOSE:
 		delete(t.byKey, key)
-		delete(t.byKey, exchangeKey{key.id, true, 0})
+		delete(t.byKey, exchangeKey{id: key.id, isPlaintext: true})
 		t.last = nil
 	case recorded.IsSend():
 		payload = recorded.Entry.Buffers.Find(event.RolePayload)
@@ -76,7 +89,7 @@ func (t *exchangeTable) addRecord(record *Record) {
 		record.answered, last.received = last.sent, append(last.received[:0], tail...)
 		record.preceding, record.continuesMessage, last.isSending = extendStream(&last.receivedStream, tail), !last.isSending, false
 	}
-	if record.Description.Kind == descriptor.KindFile {
+	if record.Description != nil && record.Description.Kind == descriptor.KindFile {
 		record.answered = nil
 	}
 }

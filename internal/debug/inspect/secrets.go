@@ -10,6 +10,9 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/analysis/protocol/proxy"
 	"reprise/internal/base/parallel"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
@@ -21,7 +24,7 @@ import (
 // stores publish the list beside the pack of a large recording, and otherwise it is cached.
 
 // secretRulesVersion must increase when the code finds other secrets in the same recording, unless a pattern has changed too.
-const secretRulesVersion = 5
+const secretRulesVersion = 6
 
 // Secret is a confidential value and its first occurrence in a process.
 type Secret struct {
@@ -154,10 +157,11 @@ type secretCollector struct {
 	processIndex int
 	secrets      []Secret
 	isSeen       map[string]bool
+	scanners     map[exchangeKey]*httpSecretScanner
 }
 
 func newSecretCollector(processIndex int, process *event.Process) *secretCollector {
-	collector := &secretCollector{processIndex: processIndex, isSeen: map[string]bool{}}
+	collector := &secretCollector{processIndex: processIndex, isSeen: map[string]bool{}, scanners: map[exchangeKey]*httpSecretScanner{}}
 	collector.addValues(0, "command line", display.ListArgvSecrets(process.Argv))
 	return collector
 }
@@ -174,11 +178,20 @@ func (c *secretCollector) addValues(accessNumber uint64, source string, values [
 func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err error) {
 	payload, isCode := record.GetPlaintext(), false
 	switch {
+	case record.Event != nil && record.Event.Kind == event.KindEnd:
+		start := len(c.secrets)
+		for key := range c.scanners {
+			c.closeScanner(record, key)
+		}
+		slices.SortFunc(c.secrets[start:], func(first, second Secret) int { return strings.Compare(first.Value, second.Value) })
 	case record.Access == nil:
 		var values []string
 		if values, err = record.reader.mappedSecrets.searchRecord(ctx, record); len(values) > 0 {
 			c.addValues(record.AccessNumber, describeSource(record), values)
 		}
+	case record.Access.Entry.Call == unix.SYS_CLOSE && record.Description != nil:
+		c.closeScanner(record, exchangeKey{id: record.Description.ID})
+		c.closeScanner(record, exchangeKey{id: record.Description.ID, isPlaintext: true})
 	case record.Access.Entry.Call.IsExec():
 		c.addExec(record)
 	case record.Access.IsSend() || record.Access.IsReceive() || record.Access.Entry.Call.IsKernelTransfer():
@@ -191,6 +204,9 @@ func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err er
 	}
 	isCode = isCode || record.GetStreamName() != "" || bytes.HasPrefix(payload, []byte("#!"))
 	values := display.ListPayloadSecrets(payload, isCode)
+	if password := proxy.FindPassword(record.answered, payload); password != "" {
+		values = append(values, password)
+	}
 	if record.continuesMessage {
 		values = append(values, display.ListContinuedSecrets(record.preceding, payload, isCode)...)
 	}
@@ -200,6 +216,7 @@ func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err er
 	if len(values) > 0 {
 		c.addValues(record.AccessNumber, describeSource(record), values)
 	}
+	c.addEncodedPayload(record, payload)
 	return err
 }
 

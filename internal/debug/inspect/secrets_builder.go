@@ -64,7 +64,7 @@ func (b *SecretsBuilder) extendProcess(ctx context.Context, number int) error {
 		if err != nil {
 			return err
 		}
-		b.processes[number] = &secretScan{b.engine.newRecordReader(reader, number), secretCollector{isSeen: map[string]bool{}}}
+		b.processes[number] = &secretScan{b.engine.newRecordReader(reader, number), *newSecretCollector(0, &event.Process{})}
 	}
 	for scan := b.processes[number]; scan.records != nil; {
 		record, err := scan.records.readRecord(ctx)
@@ -141,7 +141,8 @@ func (s *secretScan) listSecrets(ctx context.Context) ([]Secret, error) {
 	if s.records == nil || len(s.records.pending) == 0 {
 		return s.collector.secrets, nil
 	}
-	collector := secretCollector{secrets: slices.Clone(s.collector.secrets), isSeen: maps.Clone(s.collector.isSeen)}
+	collector := newSecretCollector(0, &event.Process{})
+	collector.secrets, collector.isSeen = slices.Clone(s.collector.secrets), maps.Clone(s.collector.isSeen)
 	exchanges := exchangeTable{byKey: map[exchangeKey]*exchange{}}
 	for key, last := range s.records.exchanges.byKey {
 		exchanges.byKey[key] = &exchange{sent: slices.Clone(last.sent), received: slices.Clone(last.received), isSending: last.isSending}

@@ -9,26 +9,49 @@ import (
 // minKeyLength tells a credential in a variable such as STRIPE_KEY from the name of a database key.
 const minKeyLength = 16
 
-// listPasswordOptions returns the options of a program that take a password, although their names do not say so.
+// passwordOptions has the options that take a password, although their names do not say so. Both lists are separated by "|".
+var passwordOptions = []struct{ programs, options string }{
+	{"sshpass|mysql", "-p"},
+	{"mysqladmin|mysqlcheck|mysqldump|mysqlimport|mysqlshow|mariadb|mariadb-admin|mariadb-check|mariadb-dump|mariadb-import|mariadb-show",
+		attachedPasswordOption},
+	{"ipmitool", "-P"},
+	{"redis-cli|valkey-cli", "-a"},
+	{"curl", "-u|--user|-U|--proxy-user"},
+	{"etcdctl", "--user"},
+	{"ldapsearch|ldapadd|ldapmodify|ldapdelete|ldapwhoami|ldappasswd", "-w"},
+	{"snmpget|snmpgetnext|snmpset|snmpwalk|snmpbulkget|snmpbulkwalk|snmptable|snmptrap|snmpinform|" +
+		"snmpdelta|snmpdf|snmpnetstat|snmpping|snmpps|snmpstatus|snmptest|snmpusm|snmpvacm", "-c|-A|-X"},
+}
+
 func listPasswordOptions(program string) []string {
-	switch program {
-	case "sshpass", "mysql":
-		return []string{"-p"}
-	case "mysqladmin", "mysqlcheck", "mysqldump", "mysqlimport", "mysqlshow", "mariadb", "mariadb-admin", "mariadb-check", "mariadb-dump", "mariadb-import", "mariadb-show":
-		return []string{attachedPasswordOption}
-	case "ipmitool":
-		return []string{"-P"}
-	case "redis-cli", "valkey-cli":
-		return []string{"-a"}
-	case "curl":
-		return []string{"-u", "--user", "-U", "--proxy-user"}
-	case "etcdctl":
-		return []string{"--user"}
-	case "snmpget", "snmpgetnext", "snmpset", "snmpwalk", "snmpbulkget", "snmpbulkwalk", "snmptable", "snmptrap", "snmpinform",
-		"snmpdelta", "snmpdf", "snmpnetstat", "snmpping", "snmpps", "snmpstatus", "snmptest", "snmpusm", "snmpvacm":
-		return []string{"-c", "-A", "-X"}
+	for _, entry := range passwordOptions {
+		for name := range strings.SplitSeq(entry.programs, "|") {
+			if name == program {
+				return strings.Split(entry.options, "|")
+			}
+		}
 	}
 	return nil
+}
+
+// getCommandPattern matches the passwords of commands that are text, as when a script sends them to a remote shell.
+func getCommandPattern() secretPattern {
+	const (
+		arguments = `(?:[ \t]+[^\s|;&]+){0,16}?[ \t]+`
+		password  = `(?:"([^"$\r\n][^"\r\n]*)"|'([^'\r\n]*)'|([^\s"'\\$<{%|;&-][^\s"'\\|;&]*))`
+	)
+	hints := "docker login|podman login|smbclient|rpcclient|htpasswd"
+	commands := []string{
+		`(?:docker|podman) login` + arguments + `-p[ \t]+`, `(?:smb|rpc)client` + arguments + `-U[ \t]*[^\s%]+%`,
+		`htpasswd -[a-mo-zA-Z]*b[a-mo-zA-Z]* \S+ \S+ `, `sshpass[ \t]+-p[ \t]*`, `(?:mysql|mariadb)[\w-]*` + arguments + `-p`,
+	}
+	for _, entry := range passwordOptions {
+		// A later -p of sshpass is the port of ssh, and a separate word after that of mysql is a database.
+		if hints += "|" + entry.programs; !strings.HasPrefix(entry.options, "-p") {
+			commands = append(commands, `(?:`+entry.programs+`)`+arguments+`(?:`+entry.options+`)[ \t=]+`)
+		}
+	}
+	return secretPattern{strings.ReplaceAll(hints, "|", " |") + " ", `(?-i:\b(?:` + strings.Join(commands, "|") + `))` + password}
 }
 
 // attachedPasswordOption stands for a -p that prompts unless the password is part of the same argument.
@@ -60,8 +83,20 @@ func ListArgvSecrets(argv []string) (secrets []string) {
 			secrets = append(secrets, password)
 		}
 	}
+	if len(argv) > 0 && slices.Contains(positionalPrograms, path.Base(argv[0])) {
+		words := make([]string, len(argv))
+		for index, argument := range argv {
+			if words[index] = argument; strings.ContainsAny(argument, " |;&") {
+				words[index] = `"` + argument + `"`
+			}
+		}
+		secrets = append(secrets, ListPayloadSecrets([]byte(strings.Join(words, " ")), false)...)
+	}
 	return secrets
 }
+
+// positionalPrograms take passwords that only several arguments together identify.
+var positionalPrograms = []string{"docker", "podman", "smbclient", "rpcclient", "htpasswd", "openssl", "nmcli"}
 
 // MaskArgv returns a copy of argv with the secrets masked and nothing escaped.
 func (f *Formatter) MaskArgv(argv []string) []string {

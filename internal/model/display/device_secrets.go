@@ -8,7 +8,7 @@ func listDevicePatterns() []secretPattern {
 		word     = `[^\s"\\]+`
 		words    = `(?:` + word + `[ \t]+){0,8}?`
 		encoding = `(?:(?:\d{1,3}|0x|(?:hmac-|cmac-|aes-)?(?:md5|sha|aes)[\w-]*|3?des\d*|ascii(?:-text)?|hex(?:adecimal)?|(?:irreversible-)?cipher(?:text)?|` +
-			`simple|plain(?:text)?|clear|encrypted|hashed|ENC|local|remote|level|key|key-string|password|read|write|text|type|value)[ \t]+)*`
+			`simple|plain(?:text)?|clear|encrypted|hashed|ENC|local|remote|level|key|key-string|password|pass-phrase|read|write|text|type|value)[ \t]+)*`
 		secret = `(?:\\"([^\r\n]*?)\\"|"([^"\r\n]*)"|((?:[^\s"\\]|\\[^nr"])+))`
 		value  = `[ \t]+` + encoding + secret
 		// mixedWord has at least six characters, with a letter and a digit.
@@ -25,10 +25,16 @@ func listDevicePatterns() []secretPattern {
 				`(?:encrypted|simple|authentication|privacy|plain-text|area|domain|hello|local|login|auth|priv)-password(?:-value)?|(?:auth|priv)-pass)` +
 				`(?:[ \t]+(?:address|hostname)[ \t]+` + words + `key)?` + value},
 		// Statements that have a key or a password after their operands.
-		{" key |\tkey ", `\b(?:(?:tacacs|radius|tacplus|hwtacacs|ldap)(?:-server)?|server-private|isakmp|pac|ospfv?3?|key-chain|client)[ \t]+` + words + `key` + value},
+		{" key |\tkey ", `\b(?:(?:tacacs|radius|tacplus|hwtacacs|ldap)(?:-server)?|server-private|isakmp|pac|ospfv?3?|key-chain|client|failover)[ \t]+` + words + `key` + value},
 		{"password|passwd|secret", `\b(?:username|local-user|enable|neighbor|peer|ppp|isis|vtp|ftp|wlan|(?:tacacs|radius|tacplus)(?:-server)?)[ \t]+` +
 			words + `(?:password|secret)` + value},
-		{"password|passwd|secret|passphrase", `(?m)` + statementStart + `set[ \t]+` + words + `(?:password|passwd|secret|passphrase)` + value},
+		{"password|passwd|secret|passphrase|phash",
+			`(?m)` + statementStart + `set[ \t]+` + words + `(?:password|passwd|secret|passphrase|phash)` + value},
+		// Statements of AireOS, ArubaOS-Switch, IOS and OpenWrt in which only its position identifies the secret.
+		{"mgmtuser |netuser |config radius |config tacacs |user-name |password-encrypt ",
+			`\b(?:config (?:(?:mgmt|net)user (?:add|password) ` + word + `|(?:radius|tacacs) \w+ add \d+ ` + word + ` \d+)|` +
+				`password (?:manager|operator) user-name \S+|config-key password-encrypt)` + value},
+		{"wireless.", `\bwireless\.\S+\.key\d?=["']?([^\s"']+)`},
 		{"password|passphrase|psk |psk\t|secret| key |\tkey ", `(?m)` + statementStart + `(?:password|passphrase|psk|secret|key)` + value + statementEnd},
 		// In any other statement, a digit between letters or symbols tells a secret from the next word of a sentence.
 		{"password|passwd|passphrase|psk |psk\t", `\b(?:password|passwd|passphrase|psk)[ \t]+` + encoding + `(` + mixedWord + `)`},

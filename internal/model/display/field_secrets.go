@@ -32,7 +32,9 @@ var getFieldPattern = sync.OnceValue(func() *regexp.Regexp {
 // fieldRecord is a record whose end has not been reached.
 type fieldRecord struct {
 	hasSecretName bool
-	valueSpans    [][2]int
+	// isButton marks an HTML input whose value is a label or a constant.
+	isButton   bool
+	valueSpans [][2]int
 }
 
 // addField takes the key and the span of a field in content. It returns the spans that the field identifies as secrets.
@@ -41,6 +43,8 @@ func (r *fieldRecord) addField(content []byte, key string, span [2]int) (secretS
 	value := content[span[0]:span[1]]
 	switch {
 	case len(value) == 0 || isStatusText(value):
+	case key == "type" && slices.Contains([]string{"submit", "button", "reset", "checkbox", "radio"}, string(value)):
+		r.isButton = true
 	case slices.ContainsFunc(valueFieldSuffixes, hasSuffix):
 		r.valueSpans = append(r.valueSpans, span)
 	case slices.ContainsFunc(nameFieldSuffixes, hasSuffix):
@@ -48,7 +52,7 @@ func (r *fieldRecord) addField(content []byte, key string, span [2]int) (secretS
 		name := strings.TrimSuffix(string(value), "]")
 		r.hasSecretName = r.hasSecretName || strings.Count(name, " ") <= maxSpaceCount && IsSecretName(strings.ReplaceAll(name, " ", "_"))
 	}
-	if r.hasSecretName {
+	if r.hasSecretName && !r.isButton {
 		secretSpans, r.valueSpans = r.valueSpans, nil
 	}
 	return secretSpans

@@ -31,6 +31,38 @@ func ListContinuedSecrets(preceding, content []byte, isCode bool) []string {
 	return listSpanSecrets(joined, spans, isCode)
 }
 
+// ListChunkedSecrets is ListPayloadSecrets for content that was transferred with other bytes at each of the ascending
+// offsets chunkEnds. It also returns the pieces of each secret that these interrupt.
+func ListChunkedSecrets(content []byte, chunkEnds []int) (secrets []string) {
+	for _, span := range matchSecretPatterns(content) {
+		whole := listSpanSecrets(content, [][2]int{span}, false)
+		first, _ := slices.BinarySearch(chunkEnds, span[0]+1)
+		last, _ := slices.BinarySearch(chunkEnds, span[1])
+		if secrets = append(secrets, whole...); len(whole) == 0 || first >= last {
+			continue
+		}
+		start := span[0]
+		for _, end := range append(chunkEnds[first:last:last], span[1]) {
+			if piece := string(content[start:end]); IsPlausibleSecret(piece) {
+				secrets = append(secrets, piece)
+			}
+			start = end
+		}
+	}
+	return secrets
+}
+
+// ListFormSecrets returns the secrets inside the values of a query or a URL-encoded form, such as a field with a configuration.
+func ListFormSecrets(form string) (secrets []string) {
+	for field := range strings.SplitSeq(form, "&") {
+		_, value, _ := strings.Cut(field, "=")
+		if unescaped, err := url.QueryUnescape(value); err == nil && unescaped != value {
+			secrets = append(secrets, ListPayloadSecrets([]byte(unescaped), false)...)
+		}
+	}
+	return secrets
+}
+
 func listSpanSecrets(content []byte, spans [][2]int, isCode bool) (secrets []string) {
 	for _, span := range spans {
 		value := string(content[span[0]:span[1]])

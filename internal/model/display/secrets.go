@@ -12,13 +12,15 @@ import (
 
 // secretName matches the end of an identifier whose value is confidential.
 const secretName = `(?:(?:pass(?:[_-]?(?:word|phrase|code)|wd)|secret|community)(?:[12]|[_-]?(?:string|value|text|hash|confirm(?:ation)?))?|` +
-	`pgpass|sshpass|[_-](?:pass|pwd|auth)|(?-i:[a-z](?:Pass|Pwd))|psk|token|secret[_-]id|credentials?|(?:tacacs|radius)[_-]key|[_-]key-data|` +
-	`(?:api|access|priv(?:ate)?|secret|auth|shared|encryption|signing)[_-]?key)`
+	`(?:pg|ssh|store|key)pass|(?:root|bind)pw|\bphash|keymaterial|` +
+	`[_-](?:pass|pwd|auth)|(?-i:[a-z](?:Pass|Pwd))|psk|token|secret[_-]id|credentials?|(?:tacacs|radius)[_-]key|[_-]key-data|` +
+	`(?:api|access|priv(?:ate)?|secret|auth|shared|encryption|signing|account)[_-]?key)`
 
 // getSecretNameHints returns the hints of a pattern that has secretName.
 func getSecretNameHints() string {
 	return "password|passwd|passphrase|passcode|pass_|pass-|_pass|-pass|_auth|-auth|secret|token|community|credential|" +
-		"_key|-key|apikey|accesskey|privkey|privatekey|authkey|sharedkey|encryptionkey|signingkey|" + getWordEndHints("pass", "pwd", "psk")
+		"_key|-key|apikey|accesskey|privkey|privatekey|authkey|sharedkey|encryptionkey|signingkey|accountkey|" +
+		"rootpw|bindpw|phash|keymaterial|" + getWordEndHints("pass", "pwd", "psk")
 }
 
 // getWordEndHints returns each word with each delimiter that can follow a name. As a hint by itself,
@@ -46,7 +48,7 @@ func listSecretPatterns() []secretPattern {
 	const value = `(?:"((?:[^"\\\r\n]|\\.)*)"|'([^'\r\n]*)'|([^\s"'&,;}\x00]+))`
 	const literal = `[bru]{0,2}(?:(?:"""|")((?:[^"\\\r\n]|\\.)*)"|(?:'''|')([^'\r\n]*)')`
 	secretNameHints := getSecretNameHints()
-	return append(listDevicePatterns(), []secretPattern{
+	return slices.Concat(listDevicePatterns(), []secretPattern{getCommandPattern()}, []secretPattern{
 		// Redis: AUTH with and without a user, HELLO ... AUTH, and a secret key, field or setting.
 		{"auth\r", `\*2\r\n\$4\r\nAUTH\r\n` + bulk + `([^\r]*)`},
 		{"auth\r|auth2\r", `\$4\r\nAUTH2?\r\n` + bulk + `[^\r]*\r\n` + bulk + `([^\r]*)`},
@@ -80,20 +82,34 @@ func listSecretPatterns() []secretPattern {
 		{"login |login\t", `\b(?:machine[ \t]+\S+|default)\s+login[ \t]+\S+[ \t]+password[ \t]+(?:"([^"\r\n]*)"|(\S+))`},
 		{":5432:|:6432:|:*:", `(?m)^[\w.*/-]+:(?:\d+|\*):[\w*-]+:[\w*.@-]+:([^\r\n]+)`},
 		{";pwd=", `;pwd=([^\s;"']+)`},
-		{"requirepass|masterauth|community", `(?m)^[ \t]*(?:requirepass|masterauth|r[ow]community6?)[ \t]+(?:"([^"\r\n]*)"|(\S+))`},
+		{"requirepass|masterauth|community|rootpw|bindpw",
+			`(?m)^[ \t]*(?:requirepass|masterauth|r[ow]community6?|rootpw(?: --\S+)*|bindpw)[ \t]+(?:"([^"\r\n]*)"|(\S+))`},
+		{"createuser", `\bcreateUser[ \t]+(?:-e \S+ )?\S+[ \t]+(?:MD5|SHA[\d-]*)[ \t]+` + value + `(?:[ \t]+[AD]ES\S*[ \t]+` + value + `)?`},
+		{": psk |: eap |: xauth ", `(?-i:: (?:PSK|EAP|XAUTH)) +"([^"\r\n]*)"`}, // ipsec.secrets
 		// A line of a configuration file, whose value extends to its end. One without spaces or a line feed may instead be a query string.
 		{secretNameHints, `(?m)^[ \t]*(?:- |export )?[\w.-]*` + secretName +
 			`(?:(?:[ \t]*[:=][ \t]+|[ \t]+=)([^\s"'=>][^\r\n]*?)|=([^\s"'=][^\r\n=\x00]*?=*))(?:[ \t]+#[^\r\n]*)?[ \t]*\r?$`},
 		{secretNameHints, `(?m)^[ \t]*(?:export )?[\w.-]*` + secretName + `=([^\s"'][^\s\x00]*)\r?\n`},
-		{secretNameHints, `--[\w-]*` + secretName + `[ \t]+` + value},
+		{secretNameHints, `(?:--[\w-]*` + secretName + `|[ \t]-(?:src|dest)?(?:store|key)pass)[ \t]+` + value},
+		{secretNameHints, `(?m)^[ \t]*(?-i:ENV|setenv|set -g?x)[ \t]+\w*` + secretName + `[ \t]+` + value},
+		{"chpasswd", `\becho[ \t]+["']?[\w.-]+:([^\s"'$|][^\s"'|]*)["']?[ \t]*\|[ \t]*(?:sudo[ \t]+)?chpasswd`},
+		{" pass:", `[ \t]-pass\w*[ \t]+pass:` + value},
+		// A name and its value as consecutive strings: an option in a list of arguments, a pair, or PHP's define.
+		{secretNameHints, `["']--[\w-]*` + secretName + `["'],\s*["']([^"'\r\n-][^"'\r\n]*)["']`},
+		{secretNameHints, `[\[(]["'](?:\w[\w.-]*)?` + secretName + `["'],\s*["']([a-z_ ]*[^a-z_ "'\r\n][^"'\r\n]*)["'][\])]`},
+		// An object that holds only the value, and the credentials in Docker's configuration and in the API of PAN-OS.
+		{secretNameHints, secretName + `["']:\s*\{\s*["']value["']:\s*` + literal},
+		{`"auth"`, `"auth":\s*"([a-z\d+/]{16,}=*)"`},
+		{"&key=|?key=", `/api/?\?(?:[^\s"']*&)?key=([\w%=+/-]{16,})`},
 		// SQL and XML.
-		{"password|identified by", `\b(?:password|identified by)[ \t]+'([^']*)'`},
-		{secretNameHints + "|ascii-text", `<[\w:-]*(?:` + secretName + `|(?:authentication|shared|privacy)-key|ascii-text)(?: [^<>]*)?>([^<]+)`},
+		{"password|identified ", `\b(?:password|identified(?: with \S+)? by)[ \t]+'([^']*)'`},
+		{secretNameHints + "|ascii-text", `<[\w:-]*(?:` + secretName + `|(?:authentication|shared|privacy)-key|ascii-text)(?: [^<>]*)?>` +
+			`(?:\s*<!\[CDATA\[(.*?)\]\]>|([^<]+))`},
 		{"private key-", `BEGIN [A-Z ]*PRIVATE KEY-----\s*((?s:.*?))\s*(?:-----END|\z)`},
 		// The PostgreSQL PasswordMessage and the community of an SNMP v1 or v2c message.
 		{"p\x00\x00", `\Ap\x00\x00(?s:..?)([ -~]+)\x00\z`},
 		{"\x02\x01\x00\x04|\x02\x01\x01\x04", `\A0(?s:.{1,3})\x02\x01[\x00\x01]\x04(?s:.)([ -~]+)`},
-	}...)
+	})
 }
 
 // HashSecretPatterns returns a value that changes with the patterns, for the names of files that depend on them.
@@ -225,12 +241,26 @@ func matchSecretPatterns(content []byte) (spans [][2]int) {
 func appendSecretSpans(spans [][2]int, content []byte, start int, matches [][]int) [][2]int {
 	for _, match := range matches {
 		for group := range slices.Chunk(match[2:], 2) {
-			if group[0] < group[1] && !isStatusText(content[start+group[0]:start+group[1]]) {
+			if group[0] < group[1] && !isStatusText(content[start+group[0]:start+group[1]]) && !isOrdinaryLine(content, start+group[0]) {
 				spans = append(spans, [2]int{start + group[0], start + group[1]})
 			}
 		}
 	}
 	return spans
+}
+
+// getOrdinaryLinePattern matches the lines of common tools that look like a login or an assignment: nsswitch.conf,
+// the messages of passwd(1), an error with a path that ends in a secret name, and the result of a test file.
+var getOrdinaryLinePattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`\A(?:passwd:[ \t]+(?:files|compat|sss|password (?:updated|unchanged|changed|expiry)|all authentication)\s|` +
+		`[\w -]+: /[\w./-]+: (?:Permission denied|No such file)|PASS +[\w./-]+\.(?:py|sh|[jt]sx?)\s)`)
+})
+
+// isOrdinaryLine examines the line of content that has offset.
+func isOrdinaryLine(content []byte, offset int) bool {
+	start := max(offset-tailSize, 0)
+	start += bytes.LastIndexByte(content[start:offset], '\n') + 1
+	return getOrdinaryLinePattern().MatchString(string(content[start:min(offset+tailSize, len(content))]) + "\n")
 }
 
 var getSecretNamePattern = sync.OnceValue(func() *regexp.Regexp {

@@ -34,6 +34,8 @@ type messageScanner struct {
 	offset        int // the number of scanned bytes
 	remainingSize int // of a fixed body or of a chunk with its CRLF
 	body          []byte
+	// chunkEnds collects the size of body at each chunk header, unless it is nil.
+	chunkEnds []int
 	// isWithheld marks a refused request of whose body the client has sent nothing.
 	isWithheld bool
 }
@@ -131,6 +133,9 @@ func (s *messageScanner) applyChunkLine(line []byte) error {
 	size, err := strconv.ParseUint(string(bytes.TrimSpace(digits)), 16, 31)
 	if err != nil {
 		return fmt.Errorf("invalid HTTP chunk size %.20q", line)
+	}
+	if s.chunkEnds != nil {
+		s.chunkEnds = append(s.chunkEnds, len(s.body))
 	}
 	s.state, s.remainingSize = stateChunkData, int(size)+len("\r\n")
 	if size == 0 {

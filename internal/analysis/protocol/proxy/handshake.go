@@ -107,6 +107,17 @@ func (h *Handshake) parseSOCKS() State {
 	return StateEstablished
 }
 
+// FindPassword returns the password in sent, if that is the login that a SOCKS 5 proxy has asked for with received.
+func FindPassword(received, sent []byte) string {
+	if !bytes.Equal(received, []byte{socksVersion, methodPassword}) || len(sent) == 0 {
+		return ""
+	}
+	if password := skipString(sent[1:]); len(password) > 0 && int(password[0]) == len(password)-1 {
+		return string(password[1:])
+	}
+	return ""
+}
+
 // skipString removes a string that starts with its size, or as much of it as content has.
 func skipString(content []byte) []byte {
 	if len(content) == 0 {
