@@ -101,9 +101,18 @@ func WithTransferTimeout(parent context.Context, timeout time.Duration, getProgr
 	ctx, cancel := context.WithCancelCause(parent)
 	timer := NewTransferTimer(timeout, getProgress, func() { cancel(TimeoutError(timeout)) })
 	timer.Reset()
-	return ctx, func() {
+	return context.WithValue(ctx, timerKey{}, timer), func() {
 		timer.Stop()
 		cancel(nil)
+	}
+}
+
+type timerKey struct{}
+
+// ReportProgress starts the innermost timeout of ctx again, if it has one of this package.
+func ReportProgress(ctx context.Context) {
+	if timer, exists := ctx.Value(timerKey{}).(*Timer); exists && ctx.Err() == nil {
+		timer.Reset()
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/base/stall"
 	"reprise/internal/model/event"
 )
 
@@ -149,7 +150,7 @@ func sendRequest(ctx context.Context, socketPath string, request Request) (ringP
 
 	var response Response
 	if err = json.NewEncoder(connection).Encode(request); err == nil {
-		err = readMessage(connection, &response, &response.Version)
+		err = readMessage(progressReader{connection, func() { stall.ReportProgress(ctx) }}, &response, &response.Version)
 	}
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
@@ -160,4 +161,15 @@ func sendRequest(ctx context.Context, socketPath string, request Request) (ringP
 		return "", AgentError(response.Error)
 	}
 	return response.RingPath, nil
+}
+
+// progressReader calls onRead for each part of a response. See WriteProgress.
+type progressReader struct {
+	connection net.Conn
+	onRead     func()
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	defer r.onRead()
+	return r.connection.Read(buffer)
 }

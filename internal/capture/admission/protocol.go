@@ -60,6 +60,12 @@ func WriteResponse(output io.Writer, ringPath string, err error) error {
 	return json.NewEncoder(output).Encode(response)
 }
 
+// WriteProgress tells a client to go on waiting for the response. It writes white space, which a decoder of JSON skips.
+func WriteProgress(output io.Writer) error {
+	_, err := io.WriteString(output, "\n")
+	return err
+}
+
 // readMessage decodes message, of which version is a field.
 func readMessage(input io.Reader, message any, version *int) error {
 	if err := json.NewDecoder(io.LimitReader(input, MaxMessageSize)).Decode(message); err != nil {

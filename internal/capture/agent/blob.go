@@ -149,6 +149,7 @@ func (u *uploader) openSourceBlob(b *blob) (io.ReadCloser, error) {
 		time.Sleep(interval)
 	}
 	u.pacingMutex.Unlock()
+	b.location.firstOpen.Do(func() { u.openedBlockCount.Add(1) })
 	return b.open()
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 
 	"reprise/internal/model/event"
 )
@@ -33,11 +34,12 @@ type fileBlock struct {
 
 // blockLocation is where the content of a blob is in a large file. The spool has it instead of a copy, and an upload verifies the hash.
 type blockLocation struct {
-	Path   []byte      `json:"path"`
-	Offset int64       `json:"offset"`
-	Size   int         `json:"size"`
-	Reader credentials `json:"reader"`
-	handle *os.File    // see fileSource
+	Path      []byte      `json:"path"`
+	Offset    int64       `json:"offset"`
+	Size      int         `json:"size"`
+	Reader    credentials `json:"reader"`
+	handle    *os.File    // see fileSource
+	firstOpen sync.Once
 }
 
 func (l *blockLocation) open() (io.ReadCloser, error) {

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"slices"
+	"time"
 
 	"reprise/internal/base/glob"
 	"reprise/internal/base/retry"
@@ -13,11 +14,12 @@ type flushRequest struct {
 	ctx     context.Context
 	pattern string
 	pass    uint64 // the last one that started before the request
-	saved   chan []<-chan struct{}
+	saved   chan []flushedStream
 }
 
 // flushRuns returns once all that the matching runs have done on this host is saved.
-func (a *Agent) flushRuns(ctx context.Context, pattern string) error {
+// It calls onProgress for each flushProgressInterval in which a part of that was uploaded, since a large file can take minutes.
+func (a *Agent) flushRuns(ctx context.Context, pattern string, onProgress func()) error {
 	for index := range a.refusalDirectories {
 		for a.collectRefusals(&a.refusalDirectories[index]) {
 			if retry.SleepFor(ctx, retry.MaxDelay) != nil {
@@ -25,23 +27,50 @@ func (a *Agent) flushRuns(ctx context.Context, pattern string) error {
 			}
 		}
 	}
-	request := &flushRequest{ctx: ctx, pattern: pattern, saved: make(chan []<-chan struct{}, 1)}
+	request := &flushRequest{ctx: ctx, pattern: pattern, saved: make(chan []flushedStream, 1)}
 	a.submitTask(func() {
 		request.pass = a.pass
 		a.flushRequests = append(a.flushRequests, request)
 	})
-	var streams []<-chan struct{}
+	var streams []flushedStream
 	select {
 	case streams = <-request.saved:
 	case <-ctx.Done():
 	}
-	for _, saved := range streams {
-		select {
-		case <-saved:
-		case <-ctx.Done():
-		}
+	for _, flushed := range streams {
+		flushed.waitUntilSaved(ctx, onProgress)
 	}
 	return ctx.Err()
+}
+
+const flushProgressInterval = time.Second
+
+type flushedStream struct {
+	saved         <-chan struct{}
+	countProgress func() int64
+}
+
+func (f flushedStream) waitUntilSaved(ctx context.Context, onProgress func()) {
+	for ticks, previous := time.Tick(flushProgressInterval), f.countProgress(); ; {
+		select {
+		case <-f.saved:
+			return
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if current := f.countProgress(); current != previous {
+			previous = current
+			onProgress()
+		}
+	}
+}
+
+// countProgress grows with each saved upload of s, and with the first attempt to upload each block of a large file.
+func (s *stream) countProgress() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return int64(s.savedCount) + s.openedBlockCount.Load()
 }
 
 func (a *Agent) serveFlushRequests() {
@@ -60,13 +89,13 @@ func (a *Agent) tryFlush(request *flushRequest) (isDone bool) {
 			runs = append(runs, r)
 		}
 	}
-	var saved []<-chan struct{}
+	var saved []flushedStream
 	for _, r := range runs {
 		if len(r.scripts) != 0 {
 			a.flushRun(r)
 		}
 		for _, s := range r.listStreams() {
-			saved = append(saved, s.notifyWhenSaved())
+			saved = append(saved, flushedStream{s.notifyWhenSaved(), s.countProgress})
 		}
 	}
 	request.saved <- saved

@@ -107,7 +107,8 @@ func (a *Agent) serveRequest(ctx context.Context, connection *net.UnixConn, clie
 		_, _ = io.CopyN(io.Discard, connection, admission.MaxMessageSize)
 		cancel()
 	}()
-	if err := a.flushRuns(ctx, request.FlushRun); err != nil {
+	reportProgress := func() { _ = admission.WriteProgress(connection) } // the client may be gone
+	if err := a.flushRuns(ctx, request.FlushRun, reportProgress); err != nil {
 		return err
 	}
 	return admission.WriteResponse(connection, "", nil)

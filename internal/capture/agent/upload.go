@@ -30,8 +30,9 @@ type uploader struct {
 	// volatileCount is the number of uploads that are neither saved nor spooled.
 	volatileCount atomic.Int64
 	// See openSourceBlob.
-	hasAnyTransfer atomic.Bool
-	pacingMutex    sync.Mutex
+	hasAnyTransfer   atomic.Bool
+	openedBlockCount atomic.Int64
+	pacingMutex      sync.Mutex
 }
 
 // upload is one element of a stream's queue: a batch, or a spool file of several.

@@ -123,14 +123,21 @@ func TestFileIsSavedOnceForAllRunsAndPayloads(t *testing.T) {
 	}
 }
 
-func TestNextAgentSavesTheBlocksOfSpooledReads(t *testing.T) {
+func TestNextAgentSavesTheBlocksOfSpooledReadsUnlessTheyChanged(t *testing.T) {
 	cluster := testcluster.Start(t, smallRing)
-	script := fmt.Sprintf(`kill -KILL %d %d %d; md5sum "$0"`,
-		cluster.GetNode("store1").PID, cluster.GetNode("store2").PID, cluster.GetNode("store3").PID)
-	recorded := recordWithPausedAgent(t, cluster, "job", script, createImage(t, 12<<20))
-	cluster.StopNode("agent")
-	cluster.StartNodes()
-	if replayed := cluster.RequireSuccess("replay", "job"); replayed != recorded {
-		t.Errorf("replayed %q, recorded %q", replayed, recorded)
+	for _, isOverwritten := range []bool{true, false} {
+		run, image := fmt.Sprint("overwritten-", isOverwritten), createImage(t, 12<<20)
+		script := fmt.Sprintf(`kill -KILL %d %d %d; md5sum "$0"`,
+			cluster.GetNode("store1").PID, cluster.GetNode("store2").PID, cluster.GetNode("store3").PID)
+		expectedOutput, expectedStatus := recordWithPausedAgent(t, cluster, run, script, image), 0
+		cluster.StopNode("agent")
+		if isOverwritten {
+			testcluster.RequireOutput(t, cluster.NewProgramCommand("dd", "if=/dev/zero", "of="+image, "bs=1M", "seek=7", "count=1", "conv=notrunc"))
+			expectedOutput, expectedStatus = "\n", 3
+		}
+		cluster.StartNodes()
+		if replayed := cluster.RunCommand("replay", run); replayed.Stdout != expectedOutput || replayed.ExitStatus != expectedStatus {
+			t.Errorf("%s replayed as %+v, expected the output %q and the status %d", run, replayed, expectedOutput, expectedStatus)
+		}
 	}
 }
