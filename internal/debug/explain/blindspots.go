@@ -85,10 +85,9 @@ func (i *investigation) addBlindSpots(explanation *Explanation) {
 				addCaveat("No write was found of the state of %s that %s read last, so its writer is unknown.", i.formatKey(read), display.Escape(name))
 			}
 		}
-		if others := (&finding{}); explanation.Cause == nil && !last.isFile && !last.hasIndependentKeys() {
-			others.description = fmt.Sprintf("The last reply to %s came from %s", display.Escape(name), display.Escape(last.channel))
-			if i.addEarlierRequests(others, last); len(others.contextSteps) > 0 {
-				addCaveat("%s", others.description)
+		if explanation.Cause == nil && !last.isFile && !last.hasIndependentKeys() {
+			if statements := i.describeOtherClients(last); len(statements) > 0 {
+				addCaveat("The last reply to %s came from %s. %s", display.Escape(name), display.Escape(last.channel), joinStatements(statements))
 			}
 		}
 		if !last.isFile {

@@ -2,8 +2,6 @@ package explain
 
 import (
 	"bytes"
-	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -57,11 +55,11 @@ func (g *conflictGraph) findOutcome(found *finding, change *operation) changeSta
 			hasOtherSource, isOverwritten = !other.hasOtherValue(change), true
 		case other.outcome != protocol.OutcomeAcknowledged || !other.isRead():
 		case !change.isCumulative() && !hasOtherSource && other.hasObserved(change):
-			found.notes[other.request] = "has the change"
+			found.notes[other.request] = noteHasChange
 			return changePresent
 		case other.hasMissed(change):
 			if hasOtherSource = false; missing == nil && !isOverwritten {
-				missing, found.notes[other.request] = other, "lacks the change"
+				missing, found.notes[other.request] = other, noteLacksChange
 			}
 		}
 	}
@@ -172,42 +170,42 @@ func (g *conflictGraph) lacksCommit(change *operation) bool {
 
 // describePeerStates makes a finding a half-applied change if some peers have the change and others do not. It also names the peers that lost it again.
 func (g *conflictGraph) describePeerStates(found *finding, peers map[string]*peerState, failedChannel string) {
-	names, reversals, notes := map[changeState][]string{}, "", map[*request]string{}
+	names, notes := map[changeState][]string{}, map[*request]string{}
+	var summary, reversals []statement
 	for _, channel := range slices.Sorted(maps.Keys(peers)) {
 		peer := peers[channel]
 		if names[peer.state] = append(names[peer.state], display.Escape(channel)); peer.source != nil && peer.state != changeUnknown {
-			notes[peer.source] = map[changeState]string{changePresent: "has the change", changeAbsent: "lacks the change"}[peer.state]
+			notes[peer.source] = map[changeState]string{changePresent: noteHasChange, changeAbsent: noteLacksChange}[peer.state]
 		}
 		if peer.acknowledged == nil {
 			continue
 		}
 		if peer.state == changePresent && peer.acknowledged.isOpaque && !peer.isVerified {
-			found.doubt = cmp.Or(found.doubt, "The traffic was not decoded, and no read shows that each acknowledged command took effect.")
+			found.addAssumption(Consistent, "The traffic was not decoded, and no read shows that each acknowledged command took effect.")
 		}
 		if notes[peer.acknowledged] = "acknowledged"; peer.mayHaveExpired {
-			reversals += fmt.Sprintf(" %s had acknowledged the change, but its time to live may have ended since.", display.Escape(channel))
+			reversals = append(reversals, newStatement("%s had acknowledged the change, but its time to live may have ended since.", display.Escape(channel)))
 		} else if peer.mayBeStaged {
-			reversals += fmt.Sprintf(" %s had acknowledged the change, but no later commit was found.", display.Escape(channel))
+			reversals = append(reversals, newStatement("%s had acknowledged the change, but no later commit was found.", display.Escape(channel)))
 		} else if peer.state != changePresent {
-			verb, note := "showed that it was gone", "lacks the change"
+			verb, note := "showed that it was gone", noteLacksChange
 			if peer.state == changeUnknown {
 				verb, note = "may have undone it. Otherwise the change may be half applied", "may undo it"
 			} else if peer.source.hasMutation() {
 				verb, note = "replaced it", "replaces it"
 			}
 			notes[peer.source] = note
-			reversals += fmt.Sprintf(" %s had acknowledged the change, but %s's later %s %s.", display.Escape(channel), g.getScriptName(peer.source), peer.source.text.Sent, verb)
+			reversals = append(reversals, newStatement("%s had acknowledged the change, but %s's later %s %s.", display.Escape(channel), g.getScriptName(peer.source), peer.source.text.Sent, verb))
 		}
 	}
-	summary := ""
 	if applied := strings.Join(names[changePresent], ", "); applied != "" && len(names[changeAbsent]) > 0 {
-		found.kind, summary = HalfApplied, fmt.Sprintf(" The change is half applied: %s has it and %s does not.", applied, strings.Join(names[changeAbsent], ", "))
+		found.kind, summary = HalfApplied, append(summary, newStatement("The change is half applied: %s has it and %s does not.", applied, strings.Join(names[changeAbsent], ", ")))
 	} else if applied != "" && peers[failedChannel].state != changePresent {
-		summary = " The change may be half applied: " + applied + " has it."
+		summary = append(summary, newStatement("The change may be half applied: %s has it.", applied))
 	}
-	if summary+reversals != "" {
+	if len(summary)+len(reversals) > 0 {
 		maps.Copy(notes, found.notes)
-		found.description, found.notes = trimSentenceEnd(found.description)+"."+summary+reversals, notes
+		found.statements, found.notes = slices.Concat(found.statements, summary, reversals), notes
 	}
 }
 
@@ -252,11 +250,12 @@ func (g *conflictGraph) addEarlierTarget(found *finding, change *operation) {
 	verb := "is"
 	switch g.listPeerStates(change, change.request)[change.channel].state {
 	case changePresent:
-		found.description += fmt.Sprintf(" %s had also made the change to %s, and sent no further change, so other targets may lack it.", g.getScriptName(change.request), g.formatTarget(first))
+		found.addStatement("%s had also made the change to %s, and sent no further change, so other targets may lack it.", g.getScriptName(change.request), g.formatTarget(first))
 		return
 	case changeUnknown:
-		verb, found.doubt = "may be", "The recording does not show whether the last part of the change took effect."
+		verb = "may be"
+		found.addAssumption(Consistent, "The recording does not show whether the last part of the change took effect.")
 	}
 	found.kind, found.notes[first.request] = HalfApplied, "acknowledged"
-	found.description += fmt.Sprintf(" The change %s half applied: %s had made it to %s, and sent no further change.", verb, g.getScriptName(change.request), g.formatTarget(first))
+	found.addStatement("The change %s half applied: %s had made it to %s, and sent no further change.", verb, g.getScriptName(change.request), g.formatTarget(first))
 }

@@ -1,7 +1,6 @@
 package explain
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -42,8 +41,8 @@ func (i *investigation) addRefusedAttempts(found *finding, last failedCall) {
 	if count < minPollCount || last.GetTime().Sub(start) < inspect.MaxLoopWork {
 		return
 	}
-	found.description = fmt.Sprintf("%s gave up: it tried to connect to %s at least %d times in %s, and each attempt was refused. %s", i.GetProcessName(i.failure.ID.Process),
-		display.Escape(last.GetTarget()), count, i.describeDuration(start, last.GetTime()), found.description)
+	found.prependStatement("%s gave up: it tried to connect to %s at least %d times in %s, and each attempt was refused.", i.GetProcessName(i.failure.ID.Process),
+		display.Escape(last.GetTarget()), count, i.describeDuration(start, last.GetTime()))
 	if found.kind == KindError {
 		found.kind = Timeout
 	}
@@ -65,9 +64,11 @@ func (i *investigation) findDroppedConnection(processIndex int) *finding {
 		return nil
 	}
 	step := i.newNotedStep(last.Setup, "is closed by the peer")
-	found := &finding{kind: KindError, channel: last.Peer.String(), notes: map[*request]string{}, accessSteps: []*Step{step},
-		description: fmt.Sprintf("%s closed the connection of %s after %s, without sending anything.", display.Escape(last.Peer.String()), i.GetProcessName(processIndex), i.describeDuration(last.Start, last.Disconnect))}
-	found.fault, found.isLast = &fault{id: step.ID, time: last.Disconnect, text: found.channel}, !i.isFollowedByWork(processIndex, last.Disconnect)
+	found := newKeylessFinding(KindError, last.Peer.String(), "%s closed the connection of %s after %s, without sending anything.",
+		display.Escape(last.Peer.String()), i.GetProcessName(processIndex), i.describeDuration(last.Start, last.Disconnect))
+	found.accessSteps = []*Step{step}
+	found.fault = &fault{id: step.ID, time: last.Disconnect, text: found.channel}
+	found.setEvidence(lastObservation, !i.isFollowedByWork(processIndex, last.Disconnect))
 	i.addOccupants(found, processIndex, last.Description.ID, last.Disconnect)
 	return found
 }
@@ -102,8 +103,7 @@ func (i *investigation) addListener(found *finding, call failedCall) {
 		}
 	}
 	chain := &waitChain{conflictGraph: i.conflictGraph, found: found, waits: []*wait{waited}}
-	found.description += "."
-	chain.addSentence("%s %s", i.GetProcessName(server.process), server.text)
+	found.addStatement("%s %s", i.GetProcessName(server.process), server.text)
 	chain.addBlocker(server)
 	if next := i.findActiveWait(server.process, server.thread, waited); next != nil && server.kind == EarlyRead {
 		chain.followActor(next, i.GetProcessName(next.process))

@@ -2,7 +2,6 @@ package explain
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -17,12 +16,10 @@ import (
 // maxContextCount bounds the calls of each kind that a finding lists.
 const maxContextCount = 3
 
-// addContext adds a sentence on a recorded call, and its step, which may be nil.
+// addContext adds a sentence on a recorded call, and its step.
 func (f *finding) addContext(step *Step, format string, arguments ...any) {
-	f.description = trimSentenceEnd(f.description) + ". " + fmt.Sprintf(format, arguments...)
-	if step != nil {
-		f.contextSteps = append(f.contextSteps, step)
-	}
+	f.addStatement(format, arguments...)
+	f.contextSteps = append(f.contextSteps, step)
 }
 
 // describeSent returns the text of a request. That of a binary one is unreadable, and is left to its step.
@@ -46,10 +43,10 @@ func (a *peerActivity) addActivity(found *finding) {
 	own := a.findOwnSocket()
 	isSilent := own != nil && !own.Description.IsDatagram() && own.FirstReceive.IsZero()
 	if isSilent && isLong && a.waited.awaited != nil && !a.waited.awaited.IsConnecting {
-		found.addContext(nil, "The connection was established, and no byte arrived on it.")
+		found.addStatement("The connection was established, and no byte arrived on it.")
 	}
 	if len(a.answered) > 0 && isLong {
-		found.addContext(nil, "The service answered %s meanwhile.", display.FormatCount(len(a.answered), "other request", "other requests"))
+		found.addStatement("The service answered %s meanwhile.", display.FormatCount(len(a.answered), "other request", "other requests"))
 	}
 	stepCount := len(found.contextSteps)
 	a.addOutstandingRequests(found)
@@ -59,7 +56,7 @@ func (a *peerActivity) addActivity(found *finding) {
 	}
 	a.addEarlierRequests(found, a.sent)
 	if len(found.contextSteps) > stepCount {
-		found.addContext(nil, "The recording does not show whether that had an effect on it.")
+		found.addStatement("The recording does not show whether that had an effect on it.")
 	}
 }
 
@@ -81,7 +78,7 @@ func (a *peerActivity) addOutstandingRequests(found *finding) {
 			a.getActorName(other, a.sent), describeSent(other), order, result)
 	}
 	if count := len(slowest) - maxContextCount; count > 0 {
-		found.addContext(nil, "%s no reply at that time.", display.FormatCount(count, "more request had", "more requests had"))
+		found.addStatement("%s no reply at that time.", display.FormatCount(count, "more request had", "more requests had"))
 	}
 }
 
@@ -149,25 +146,12 @@ func (g *conflictGraph) addRequestsOfScript(found *finding, requests []*request,
 	name, count := g.getActorName(requests[0], shown), display.FormatCount(len(requests), "request", "requests")
 	switch len(texts) {
 	case 0:
-		found.addContext(nil, "%s had sent that peer %s of unknown effect.", name, count)
+		found.addStatement("%s had sent that peer %s of unknown effect.", name, count)
 	case len(requests):
-		found.addContext(nil, "%s had sent that peer: %s.", name, strings.Join(texts, "; "))
+		found.addStatement("%s had sent that peer: %s.", name, strings.Join(texts, "; "))
 	default:
-		found.addContext(nil, "%s had sent that peer %s that may have changed it, among them: %s.", name, count, strings.Join(texts, "; "))
+		found.addStatement("%s had sent that peer %s that may have changed it, among them: %s.", name, count, strings.Join(texts, "; "))
 	}
-}
-
-// getUnexplainedRequest returns the request of a finding that names only the reply at which the script failed, or nil.
-func (f *finding) getUnexplainedRequest() *request {
-	if f.kind == ExternalWrite && !f.subject.isFile {
-		return f.subject.request
-	}
-	requests := f.listRequests()
-	isSymptom := f.kind == UnexpectedValue || f.kind == KindError || f.kind == Timeout && f.fault == nil
-	if isSymptom && len(requests) == 1 && f.feeds == nil && requests[0].replyAccess != 0 && !requests[0].isFile {
-		return requests[0]
-	}
-	return nil
 }
 
 // addPeerContext lists what other actors did at the peer of a reply that the finding leaves unexplained.
@@ -176,7 +160,6 @@ func (g *conflictGraph) addPeerContext(found *finding) {
 	if shown == nil || len(found.contextSteps) > 0 || shown.hasIndependentKeys() && !shown.isRefused() {
 		return
 	}
-	found.description, found.source = strings.TrimSpace(found.description+" "+found.source), ""
 	g.newPeerActivity(&wait{process: shown.id.Process, thread: shown.thread, start: shown.sendTime, end: shown.replyTime,
 		request: shown, attemptCount: 1}).addActivity(found)
 }
@@ -184,4 +167,11 @@ func (g *conflictGraph) addPeerContext(found *finding) {
 // isSameLibrary reports whether other may be a message of the client library that sent shown, such as a heartbeat.
 func isSameLibrary(other, shown *request) bool {
 	return other.isBinary() && other.id.Process == shown.id.Process
+}
+
+// describeOtherClients says what other actors had sent to the peer of shown. It returns nil if they had sent only reads.
+func (g *conflictGraph) describeOtherClients(shown *request) []statement {
+	var listing finding
+	g.addEarlierRequests(&listing, shown)
+	return listing.statements
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -152,21 +151,21 @@ func (g *conflictGraph) newUpdateCycle(read, other, write *operation) *finding {
 			return nil
 		}
 		row := cmp.Or(findFirst(other.operations, func(own *operation) bool { return own.isWrite() && len(own.Field) == 0 && mayOverlap(own, other) }), other)
-		found = g.newCycle(CheckThenInsert, row, "%s checked %s and then inserted, but %s inserted %s in between.", name, g.formatTarget(read), otherName, g.formatKey(row))
+		found = newCycle(CheckThenInsert, row, "%s checked %s and then inserted, but %s inserted %s in between.", name, g.formatTarget(read), otherName, g.formatKey(row))
 		found.addNote(other, "inserts first").addNote(write, "inserts too")
 	case write.isRejected() && other.Kind != protocol.KindDelete:
-		found = g.newCycle(WriteConflict, other, "%s %s %s after %s had read it, so %s's write was rejected.", otherName, describeChange(other, read, "changed"), g.formatKey(other), name, name)
+		found = newCycle(WriteConflict, other, "%s %s %s after %s had read it, so %s's write was rejected.", otherName, describeChange(other, read, "changed"), g.formatKey(other), name, name)
 		found.addNote(other, "changes it").addNote(write, "is rejected")
 	case write.Kind == protocol.KindWrite && !write.IsUncertain && (!read.IsWide() || write.isGuessed):
 		if other.outcome != protocol.OutcomeAcknowledged {
 			return nil
 		}
-		found = g.newCycle(LostUpdate, write, "%s %s %s's %s after a stale read.", name, describeChange(other, write, "overwrote"), otherName, g.formatKey(write))
+		found = newCycle(LostUpdate, write, "%s %s %s's %s after a stale read.", name, describeChange(other, write, "overwrote"), otherName, g.formatKey(write))
 		found.addNote(other, "lost write").addNote(write, "overwrites it")
 	case write.IsUncertain || write.Kind == protocol.KindCompareAndSet || write.Kind == protocol.KindLock: // the peer may have checked the condition again
 		return nil
 	default:
-		found = g.newCycle(CheckThenAct, other, "%s read %s, %s then %s it, and %s acted on the old state.", name, g.formatReadKey(read, other), otherName, describeChange(other, read, "changed"), name)
+		found = newCycle(CheckThenAct, other, "%s read %s, %s then %s it, and %s acted on the old state.", name, g.formatReadKey(read, other), otherName, describeChange(other, read, "changed"), name)
 		found.addNote(other, "changes it").addNote(write, "acts on the old state")
 	}
 	found.stale, found.lost, found.final = read, other, write
@@ -192,9 +191,9 @@ func (g *conflictGraph) newRereadCycle(first, other, last *operation) *finding {
 	if first.IsWide() && last.IsWide() {
 		kind = PhantomRead
 	}
-	found := g.newCycle(kind, other, "%s %s %s between two reads by %s.", otherName, describeChange(other, last, "changed"), g.formatKey(other), name)
+	found := newCycle(kind, other, "%s %s %s between two reads by %s.", otherName, describeChange(other, last, "changed"), g.formatKey(other), name)
 	if last.Value.State == protocol.StateAbsent && other.Kind == protocol.KindDelete {
-		found = g.newCycle(CheckThenAct, other, "%s found %s, but %s %s it before %s used it.", name, g.formatReadKey(first, other), otherName, describeChange(other, last, "deleted"), name)
+		found = newCycle(CheckThenAct, other, "%s found %s, but %s %s it before %s used it.", name, g.formatReadKey(first, other), otherName, describeChange(other, last, "deleted"), name)
 	}
 	later, _ := g.listActorRequests(last.request, maxSpanLength)
 	if index := slices.IndexFunc(later, func(own *request) bool {
@@ -203,12 +202,12 @@ func (g *conflictGraph) newRereadCycle(first, other, last *operation) *finding {
 		})
 	}); index >= 0 {
 		found.kind, found.notes[later[index]] = CheckThenAct, "acts on the old state"
-		found.description = fmt.Sprintf("%s read %s, %s then %s it, and %s acted on the old state with %s.", name, g.formatReadKey(first, other), otherName, describeChange(other, last, "changed"), name, later[index].text.Sent)
+		found.setStatement("%s read %s, %s then %s it, and %s acted on the old state with %s.", name, g.formatReadKey(first, other), otherName, describeChange(other, last, "changed"), name, later[index].text.Sent)
 	}
 	// SQLite repeats its reads of a file without waiting for anything.
 	if found.kind == kind && !first.isFile && first.isSameAttempt(last.request) && g.describeAttempts(first.request) != "" {
 		found.kind, found.isCycle, found.isAwaited = ObservedWrite, false, true
-		found.description = fmt.Sprintf("%s %s %s while %s polled it, and %s read that state.", otherName, describeChange(other, last, "changed"), g.formatKey(other), name, name)
+		found.setStatement("%s %s %s while %s polled it, and %s read that state.", otherName, describeChange(other, last, "changed"), g.formatKey(other), name, name)
 	}
 	found.addAlternative(last, g.newRereadAlternative(last, other))
 	return found.addNote(first, "first read").addNote(other, "changes it").addNote(last, "second read")
@@ -234,12 +233,12 @@ func (g *conflictGraph) newRereadAlternative(read, write *operation) alternative
 // newOverwriteCycle names: A writes, B writes, A reads.
 func (g *conflictGraph) newOverwriteCycle(own, other, read *operation) *finding {
 	name, otherName := g.getActorName(read.request, other.request), g.getActorName(other.request, read.request)
-	found := g.newCycle(OverwrittenWrite, own, "%s %s %s's %s before %s read it back.", otherName, describeChange(other, read, "overwrote"), name, g.formatKey(own), name)
+	found := newCycle(OverwrittenWrite, own, "%s %s %s's %s before %s read it back.", otherName, describeChange(other, read, "overwrote"), name, g.formatKey(own), name)
 	if other.Kind == protocol.KindDelete {
-		found.description = fmt.Sprintf("%s %s %s's %s before %s used it again.", otherName, describeChange(other, read, "deleted"), name, g.formatKey(own), name)
+		found.setStatement("%s %s %s's %s before %s used it again.", otherName, describeChange(other, read, "deleted"), name, g.formatKey(own), name)
 	}
 	if found.requireCertainWrite(other, read); read.channelID != own.channelID {
-		found.description += " The value reached " + name + " through two hidden components, as " + g.formatKey(read) + "."
+		found.addStatement("The value reached %s through two hidden components, as %s.", name, g.formatKey(read))
 	}
 	found.addAlternative(read, alternative{restored: own, undone: other, isExact: true})
 	return found.addNote(own, "lost write").addNote(other, "overwrites it").addNote(read, "reads "+otherName+"'s value")
@@ -270,7 +269,7 @@ func (g *conflictGraph) listCyclesAcrossFootprints(last *operation) (cycles []*f
 			second := findLast(beforeLast, func(candidate *operation) bool {
 				return (candidate.isWrite() || last.isWrite() && candidate.isRead() && !candidate.isImplicitRead() && candidate.position < other.position) && slices.Contains(span, candidate.request)
 			})
-			if found := g.newCrossCycle(first, other, second, last); found != nil && !slices.ContainsFunc(cycles, func(known *finding) bool { return known.description == found.description }) {
+			if found := g.newCrossCycle(first, other, second, last); found != nil && !slices.ContainsFunc(cycles, found.hasSameStatements) {
 				cycles, distances[found] = append(cycles, found), getFootprintDistance(first, last)
 			}
 		}
@@ -298,25 +297,25 @@ func (g *conflictGraph) newCrossCycle(first, other, second, last *operation) *fi
 	switch {
 	case first.isRead() && last.isWrite() && other.position < last.position && (isCopiedInto(first, last) ||
 		second != nil && second.isWrite() && second != other && !last.isCumulative() && g.areAdjacent(first, last) && g.areAdjacent(other, second)):
-		found = g.newCycle(StaleWrite, last, "%s read %s before %s changed it, and then wrote %s from the old value.", name, g.formatKey(first), otherName, g.formatKey(last))
+		found = newCycle(StaleWrite, last, "%s read %s before %s changed it, and then wrote %s from the old value.", name, g.formatKey(first), otherName, g.formatKey(last))
 		found.addNote(first, "stale read").addNote(other, "changes it").addNote(last, "writes the old value")
 	case second == nil:
 		return nil
 	case first.isRead() && last.isWrite() && second.isRead() && (first.channelID == last.channelID || !g.isReadModifyWrite(other)):
-		found = g.newCycle(WriteSkew, last, "%s read %s and wrote %s, while %s read %s and wrote %s. Neither saw the other's write.",
+		found = newCycle(WriteSkew, last, "%s read %s and wrote %s, while %s read %s and wrote %s. Neither saw the other's write.",
 			name, g.formatTarget(first), g.formatKey(last), otherName, g.formatTarget(second), g.formatTarget(other))
 		if last.isInsert() && other.isInsert() && bytes.Equal(last.Namespace, other.Namespace) {
-			found = g.newCycle(CheckThenInsert, last, "%s and %s each checked %s and then inserted. Neither saw the other's insert.", name, otherName, g.formatKey(first))
+			found = newCycle(CheckThenInsert, last, "%s and %s each checked %s and then inserted. Neither saw the other's insert.", name, otherName, g.formatKey(first))
 		}
 		found.addNote(first, "misses "+otherName+"'s write").addNote(second, "misses "+name+"'s write").addNote(other, "writes").addNote(last, "writes")
 	case first.isRead() && last.isRead() && !last.isRejected() && !last.isCumulative() && (second != other || other.IsWide()) && !mayOverlap(first, last) && g.areConsecutive(first, last) && g.areConsecutive(other, second) &&
 		(first.channelID == last.channelID || g.isReadModifyWrite(other) == g.isReadModifyWrite(second)):
-		found = g.newCycle(ReadSkew, last, "%s read %s before %s changed it, and %s after that change.", name, g.formatKey(first), otherName, g.formatTarget(last))
+		found = newCycle(ReadSkew, last, "%s read %s before %s changed it, and %s after that change.", name, g.formatKey(first), otherName, g.formatTarget(last))
 		found.addAlternative(last, alternative{undone: second, isExact: true})
 		found.addNote(first, "reads the old state").addNote(other, "changes it").addNote(second, "changes it").addNote(last, "reads the new state")
 	case first.isBlindWrite() && last.isBlindWrite() && other.isBlindWrite() && second.isBlindWrite() && second != other && g.areConsecutive(first, last) && g.areConsecutive(other, second) &&
 		(first.channelID == last.channelID || g.isReadModifyWrite(first) == g.isReadModifyWrite(last)):
-		found = g.newCycle(WriteCycle, last, "The writes of %s and %s interleaved: %s has %s's value, and %s has %s's.",
+		found = newCycle(WriteCycle, last, "The writes of %s and %s interleaved: %s has %s's value, and %s has %s's.",
 			name, otherName, g.formatKey(last), name, g.formatKey(other), otherName)
 		found.addNote(first, "lost write").addNote(other, "overwrites it").addNote(second, "lost write").addNote(last, "overwrites it")
 	default:
@@ -376,7 +375,7 @@ func (g *conflictGraph) findRacingChildren(ctx context.Context, read, write *ope
 		g.isSynchronized(ctx, rival.request, write.request) {
 		return nil
 	}
-	found := g.newFinding(OverwrittenWrite, write, "%s overwrote %s's %s, and no message that orders those two writes was found.", g.getActorName(write.request, rival.request),
+	found := newFinding(OverwrittenWrite, write, "%s overwrote %s's %s, and no message that orders those two writes was found.", g.getActorName(write.request, rival.request),
 		g.getActorName(rival.request, write.request), g.formatKey(write))
 	return found.addAlternative(read, alternative{restored: rival, undone: write, isExact: true}).addNote(rival, "lost write").addNote(write, "overwrites it")
 }

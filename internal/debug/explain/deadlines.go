@@ -2,9 +2,7 @@ package explain
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -48,7 +46,7 @@ func (i *investigation) findLongestWait(start, end time.Time) *wait {
 // findLongestDelay returns that wait with its finding if it has a blocker, and otherwise nil.
 func (i *investigation) findLongestDelay(start, end time.Time) (*wait, *finding) {
 	if longest := i.findLongestWait(start, end); longest != nil {
-		if delay, hasBlocker := i.explainWait(longest, fmt.Sprintf(" %s %s.", i.GetProcessName(longest.process), i.describeWait(longest))); hasBlocker {
+		if delay, hasBlocker := i.explainWait(longest, newStatement("%s %s.", i.GetProcessName(longest.process), i.describeWait(longest))); hasBlocker {
 			return longest, delay
 		}
 	}
@@ -72,17 +70,18 @@ func (i *investigation) addEarlierDelay(known []*finding) []*finding {
 			continue
 		}
 		if waited, delay := i.findLongestDelay(earlier[index].getEndTime(), refused.sendTime); delay != nil && waited.getDuration() > refused.sendTime.Sub(earlier[index].getEndTime())/2 {
-			found.description = trimSentenceEnd(found.description) + fmt.Sprintf(". That came %s after %s, and one wait took most of that time.", i.describeDuration(earlier[index].getEndTime(), refused.sendTime), earlier[index].text.Sent)
+			found.addStatement("That came %s after %s, and one wait took most of that time.", i.describeDuration(earlier[index].getEndTime(), refused.sendTime), earlier[index].text.Sent)
 			found.notes[earlier[index]] = "precedes the wait"
 			found.addDelay(delay)
 			if refused.hasError(protocol.ErrorExpired) {
-				found.kind, found.isUnattributed = delay.kind, true
+				found.kind = delay.kind
+				found.addEvidence(unnamedByPeer)
 			}
 		}
 	}
 	isDeadline := i.wasTerminated(i.failure.getOrigin().id.Process) || i.saysTimeout()
 	if !isDeadline || slices.ContainsFunc(known, func(found *finding) bool {
-		return found.isLast && found.kind != Timeout && found.kind != UnknownOutcome
+		return found.hasEvidence(lastObservation) && found.kind != Timeout && found.kind != UnknownOutcome
 	}) {
 		return known
 	}
@@ -90,9 +89,9 @@ func (i *investigation) addEarlierDelay(known []*finding) []*finding {
 	if delay == nil || waited.getDuration() < i.failure.Time.Sub(waited.end) || slices.ContainsFunc(known, func(found *finding) bool { return found.notes[waited.request] != "" }) {
 		return known
 	}
-	delay.description = fmt.Sprintf("%s failed %s after the end of a longer wait.%s", i.GetProcessName(i.failure.ID.Process), i.describeDuration(waited.end, i.failure.Time), delay.description)
-	delay.fault, delay.isLast, delay.isNamed, delay.isUnattributed = &fault{id: i.failure.ID, time: i.failure.Time, text: delay.description}, true, true, true
-	delay.isDeadline = true
+	delay.prependStatement("%s failed %s after the end of a longer wait.", i.GetProcessName(i.failure.ID.Process), i.describeDuration(waited.end, i.failure.Time))
+	delay.fault = &fault{id: i.failure.ID, time: i.failure.Time, text: "deadline"}
+	delay.addEvidence(lastObservation, quotedInMessage, unnamedByPeer, endedByDeadline)
 	return append(known, delay)
 }
 
@@ -102,8 +101,6 @@ func (e *Explainer) wasTerminated(processIndex int) bool {
 	return isSignaled(process) && slices.Contains([]unix.Signal{unix.SIGTERM, unix.SIGKILL, unix.SIGALRM, unix.SIGINT}, unix.WaitStatus(process.WaitStatus).Signal())
 }
 
-func trimSentenceEnd(text string) string { return strings.TrimRight(text, ".") }
-
 // addIdleTime says for how long the script had not used a connection that it found closed at instant, and what it had waited for in that time.
 func (i *investigation) addIdleTime(found *finding, socket *inspect.Handle, instant time.Time) {
 	requests := i.listProcessRequests(socket.Process, instant.Add(-timeTolerance))
@@ -112,10 +109,10 @@ func (i *investigation) addIdleTime(found *finding, socket *inspect.Handle, inst
 		return
 	}
 	last := requests[index]
-	found.addContext(nil, "The script had sent nothing on that connection for %s.", i.describeDuration(last.sendTime, instant))
+	found.addStatement("The script had sent nothing on that connection for %s.", i.describeDuration(last.sendTime, instant))
 	found.notes[last] = "last use of the connection"
 	if waited := i.findLongestWait(last.getEndTime(), instant); waited != nil {
-		delay, _ := i.explainWait(waited, fmt.Sprintf(" In that time %s %s.", i.GetProcessName(waited.process), i.describeWait(waited)))
+		delay, _ := i.explainWait(waited, newStatement("In that time %s %s.", i.GetProcessName(waited.process), i.describeWait(waited)))
 		found.addDelay(delay)
 	}
 }

@@ -3,10 +3,8 @@ package explain
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
@@ -93,7 +91,7 @@ func (g *conflictGraph) listVisibleAnomalies(ctx context.Context, read *operatio
 		if found := g.findDuplicateRetry(write); found != nil {
 			return append(anomalies, found.addAlternative(read, alternative{undone: write, isExact: true}))
 		}
-		if found := g.findUnknownOutcome(write, ""); found != nil {
+		if found := g.findUnknownOutcome(write); found != nil {
 			return append(anomalies, found.addAlternative(read, alternative{undone: write}).addAlternative(read, alternative{restored: write}))
 		}
 		if found := g.findCycleOnOneFootprint(ctx, write); found != nil {
@@ -132,7 +130,7 @@ func (g *conflictGraph) findRepeatedAction(ctx context.Context, action *operatio
 	for _, own := range previous[:min(len(previous), maxDistance)] {
 		claim := getMainOperation(own)
 		if found := g.findCycleOnOneFootprint(ctx, claim); found != nil && found.lost != nil && g.isSameActor(found.lost.request, twin.request) && g.haveCommonToken(own, action.request) {
-			found.description += fmt.Sprintf(" Both then sent %s.", action.text.Sent)
+			found.addStatement("Both then sent %s.", action.text.Sent)
 			found.final = nil
 			return found.addNote(twin, "acts on it").addNote(action, "acts on it again")
 		}
@@ -153,75 +151,128 @@ func (g *conflictGraph) findObservedWrite(ctx context.Context, read *operation) 
 	})
 	if write == nil || read.hasMissed(write) || write.Kind == protocol.KindPush && read.Value.State == protocol.StateAbsent {
 		return nil
-	} else if g.isSameActor(write.request, read.request) {
+	}
+	if g.isSameActor(write.request, read.request) {
 		return g.findRacingChildren(ctx, read, write, before)
 	}
-	reader, writer := g.getActorName(read.request, write.request), g.getActorName(write.request, read.request)
-	verb := map[bool]string{false: "wrote", true: "deleted"}[write.Kind == protocol.KindDelete]
-	found := g.newFinding(ObservedWrite, write, "%s %s %s, and %s read that state.", writer, verb, g.formatKey(write), reader)
-	if found.requireCertainWrite(write, read); found.doubt != "" {
-		found.description = fmt.Sprintf("%s sent %s to %s, which may have changed what %s then read.", writer, write.text.Sent, display.Escape(write.channel), reader)
-	}
-	found.addAlternative(read, alternative{undone: write, isExact: true}).addNote(write, "sets the value").addNote(read, "reads "+writer+"'s value").lost = write
 	rival := findLast(before, func(other *operation) bool {
 		return other.position < write.position && g.mayHaveAffected(other, read) && !g.isSameActor(other.request, write.request)
 	})
-	hasRival := rival != nil && !g.isSameActor(rival.request, read.request) && g.haveOverlapped(rival.request, write.request) && !g.isSynchronized(ctx, rival.request, write.request)
+	hasRival := rival != nil && !g.isSameActor(rival.request, read.request) && g.mayHaveRaced(ctx, rival, write)
+	next := findFirst(after, (*operation).isWrite)
+	isDirectlyOrdered := !g.haveOverlapped(write.request, read.request) || g.isRecordedBefore(ctx, write.request, read.request)
+	isContinued := next != nil && g.isSameActor(next.request, write.request) && (!write.isCumulative() || write.Kind == protocol.KindDelete)
+	if !isDirectlyOrdered && isContinued && !g.isProtected(write.request, read.request) {
+		return g.newIntermediateRead(write, read, after)
+	}
+	found := g.newObservedWrite(write, read)
 	// A fixed order of these two requests excludes a race only if no other write could have come between them.
-	next, conclusion := findFirst(after, (*operation).isWrite), ", so this is no race."
-	if hasRival || next != nil && !g.isSameActor(next.request, read.request) && g.haveOverlapped(read.request, next.request) && !g.isSynchronized(ctx, read.request, next.request) {
-		conclusion = "."
+	conclusion := ", so this is no race"
+	if hasRival || next != nil && !g.isSameActor(next.request, read.request) && g.mayHaveRaced(ctx, read, next) {
+		conclusion = ""
 	}
-	switch {
-	case !g.haveOverlapped(write.request, read.request):
-		found.isOrdered = true
-		found.description += fmt.Sprintf(" %s had ended before %s started%s", writer, reader, conclusion)
-	case g.isRecordedBefore(ctx, write.request, read.request):
-		found.isOrdered = true
-		found.description += " The scripts' own messages order the two" + conclusion
-	case next != nil && g.isSameActor(next.request, write.request) && (!write.isCumulative() || write.Kind == protocol.KindDelete) && !g.isProtected(write.request, read.request):
-		found = g.newCycle(IntermediateRead, write, "%s read %s in the middle of %s's update.", reader, g.formatKey(write), writer)
-		found.addAlternative(read, alternative{restored: g.findFinalWrite(next), isExact: true}).addAlternative(read, alternative{undone: write})
-		if additions := g.listRefill(write, after); len(additions) > 1 && !read.isFile {
-			found.addAlternative(read, alternative{restored: next, additions: additions})
-		}
-		found.addNote(write, "begins the update").addNote(read, "reads the intermediate state").addNote(next, "continues the update")
-	default:
-		if message := g.findHandoff(write.request, read.request, infer.RuleMessage); message != nil {
-			found.isOrdered, found.notes[message] = true, "waits for the message"
-			found.description += fmt.Sprintf(" The message that %s received with %s orders the two%s", reader, message.text.Sent, conclusion)
-		} else if flag := g.findHandoff(write.request, read.request, infer.RuleWriteRead); flag != nil {
-			found.description += fmt.Sprintf(" No message that orders the two was found, but %s may have waited for the result of %s.", reader, flag.text.Sent)
-		} else if writerProcess, readerProcess := getProcesses(write.request, read.request); writerProcess == readerProcess {
-			found.description += " No message that orders the two was found, but the threads may synchronize in memory."
-		} else {
-			found.description += " No message that orders the two was found."
-		}
-	}
-	if _, later := g.listActorRequests(write.request, maxSpanLength); found.kind == ObservedWrite && !slices.ContainsFunc(g.requests[write.position+1:], func(own *request) bool {
-		return own.channelID == write.channelID && own.hasMutation() && g.isSameActor(own, write.request)
-	}) {
-		if index := slices.IndexFunc(later, func(own *request) bool {
-			return !own.isFile && own.position < read.position && (own.isFailed() || own.replyAccess == 0 && own.hasMutation()) &&
-				!slices.ContainsFunc(later, func(retry *request) bool {
-					return g.isRetryOf(retry, own) && !retry.isFailed() && retry.replyAccess != 0
-				})
-		}); index >= 0 && index < 3 {
-			found.description += fmt.Sprintf(" %s's change may be incomplete: it made no further one there after %s.", writer, later[index].summary)
-			found.notes[later[index]] = "fails"
-		}
-	}
-	if hasRival && found.kind == ObservedWrite {
-		written := "it before " + writer + " did"
-		if rival.target != write.target && (!write.IsWide() || write.IsUncertain) {
-			written = g.formatTarget(rival) + " before that"
-		}
-		found.description += fmt.Sprintf(" %s had written %s, and no message that orders those two writes was found.", g.getActorName(rival.request, write.request), written)
-		if found.addNote(rival, "writes first"); write.Kind == protocol.KindDelete && rival.Kind != protocol.KindDelete && mayOverlap(rival, write) {
-			found.kind = OverwrittenWrite
-		}
+	g.addOrder(ctx, found, conclusion)
+	g.addFailureOfWriter(found, write, read)
+	if hasRival {
+		g.addRivalWrite(found, rival, write)
 	}
 	return found
+}
+
+func (g *conflictGraph) mayHaveRaced(ctx context.Context, first, second *operation) bool {
+	return g.haveOverlapped(first.request, second.request) && !g.isSynchronized(ctx, first.request, second.request)
+}
+
+func (g *conflictGraph) newObservedWrite(write, read *operation) *finding {
+	reader, writer := g.getActorName(read.request, write.request), g.getActorName(write.request, read.request)
+	verb := "wrote"
+	if write.Kind == protocol.KindDelete {
+		verb = "deleted"
+	}
+	found := newFinding(ObservedWrite, write, "%s %s %s, and %s read that state.", writer, verb, g.formatKey(write), reader)
+	found.addAlternative(read, alternative{undone: write, isExact: true}).lost = write
+	found.requireCertainWrite(write, read)
+	if !write.isCertainWriteOf(read) {
+		found.setStatement("%s sent %s to %s, which may have changed what %s then read.", writer, write.text.Sent, display.Escape(write.channel), reader)
+		return found.addNote(write, "may change it").addNote(read, "reads afterwards")
+	}
+	return found.addNote(write, "sets the value").addNote(read, "reads "+writer+"'s value")
+}
+
+// newIntermediateRead names: B writes, A reads, B writes. after holds the operations that follow read.
+func (g *conflictGraph) newIntermediateRead(write, read *operation, after []*operation) *finding {
+	next := findFirst(after, (*operation).isWrite)
+	found := newCycle(IntermediateRead, write, "%s read %s in the middle of %s's update.",
+		g.getActorName(read.request, write.request), g.formatKey(write), g.getActorName(write.request, read.request))
+	found.addAlternative(read, alternative{restored: g.findFinalWrite(next), isExact: true}).addAlternative(read, alternative{undone: write})
+	if additions := g.listRefill(write, after); len(additions) > 1 && !read.isFile {
+		found.addAlternative(read, alternative{restored: next, additions: additions})
+	}
+	return found.addNote(write, "begins the update").addNote(read, "reads the intermediate state").addNote(next, "continues the update")
+}
+
+// addOrder says what orders the write and the read of an ObservedWrite. conclusion ends that sentence if something does.
+func (g *conflictGraph) addOrder(ctx context.Context, found *finding, conclusion string) {
+	write, read := found.lost.request, found.subject.request
+	reader := g.getActorName(read, write)
+	found.isOrdered = true
+	if !g.haveOverlapped(write, read) {
+		found.addStatement("%s had ended before %s started%s.", g.getActorName(write, read), reader, conclusion)
+		return
+	}
+	if g.isRecordedBefore(ctx, write, read) {
+		found.addStatement("The scripts' own messages order the two%s.", conclusion)
+		return
+	}
+	if message := g.findHandoff(write, read, infer.RuleMessage); message != nil {
+		found.notes[message] = "waits for the message"
+		found.addStatement("The message that %s received with %s orders the two%s.", reader, message.text.Sent, conclusion)
+		return
+	}
+	found.isOrdered = false
+	writerProcess, readerProcess := getProcesses(write, read)
+	switch flag := g.findHandoff(write, read, infer.RuleWriteRead); {
+	case flag != nil:
+		found.addStatement("No message that orders the two was found, but %s may have waited for the result of %s.", reader, flag.text.Sent)
+	case writerProcess == readerProcess:
+		found.addStatement("No message that orders the two was found, but the threads may synchronize in memory.")
+	default:
+		found.addStatement("No message that orders the two was found.")
+	}
+}
+
+// addFailureOfWriter names a request that failed soon after write, if its actor then made no further change at that peer.
+func (g *conflictGraph) addFailureOfWriter(found *finding, write, read *operation) {
+	const maxDistance = 3
+	if slices.ContainsFunc(g.requests[write.position+1:], func(own *request) bool {
+		return own.channelID == write.channelID && own.hasMutation() && g.isSameActor(own, write.request)
+	}) {
+		return
+	}
+	_, later := g.listActorRequests(write.request, maxSpanLength)
+	for _, own := range later[:min(len(later), maxDistance)] {
+		isSuccessfulRetry := func(retry *request) bool {
+			return g.isRetryOf(retry, own) && !retry.isFailed() && retry.replyAccess != 0
+		}
+		hasFailed := own.isFailed() || own.replyAccess == 0 && own.hasMutation()
+		if !own.isFile && own.position < read.position && hasFailed && !slices.ContainsFunc(later, isSuccessfulRetry) {
+			found.addStatement("%s's change may be incomplete: no further one was found there after %s.", g.getActorName(write.request, read.request), own.summary)
+			found.notes[own] = "fails"
+			return
+		}
+	}
+}
+
+func (g *conflictGraph) addRivalWrite(found *finding, rival, write *operation) {
+	written := "it before " + g.getActorName(write.request, found.subject.request) + " did"
+	if rival.target != write.target && (!write.IsWide() || write.IsUncertain) {
+		written = g.formatTarget(rival) + " before that"
+	}
+	found.addNote(rival, "writes first").addStatement("%s had written %s, and no message that orders those two writes was found.",
+		g.getActorName(rival.request, write.request), written)
+	if write.Kind == protocol.KindDelete && rival.Kind != protocol.KindDelete && mayOverlap(rival, write) {
+		found.kind = OverwrittenWrite
+	}
 }
 
 // mayWriteAnyKey reports whether nothing, not even a table, limits the footprint of write.
@@ -302,22 +353,24 @@ func (g *conflictGraph) findMissedWrite(read *operation) *finding {
 		if read.isDatabaseRequest() && (read.server.ID == "" || previous.server.ID == "") {
 			kind = StaleRead
 		}
-		found = g.newFinding(kind, read, "%s read %s, but %s had written it to %s. Either %s never got that change, or it is a replica or cache that lagged.",
+		found = newFinding(kind, read, "%s read %s, but %s had written it to %s. Either %s never got that change, or it is a replica or cache that lagged.",
 			reader, g.formatKey(read), g.getActorName(previous.request, read.request), display.Escape(previous.channel), display.Escape(read.channel))
-		found.addNote(previous, "writes to another peer").addNote(read, "lacks the change").doubt = "The recording does not show whether the two peers share state."
+		found.addNote(previous, "writes to another peer").addNote(read, noteLacksChange)
+		found.addAssumption(Consistent, "The recording does not show whether the two peers share state.")
 	case previous.isWrite() && (previous.channelID != read.channelID || read.MayBeStale || isOutsideSnapshot || isStale):
-		found = g.newFinding(StaleRead, read, "%s read %s from a replica, cache or snapshot that lacked %s's write to %s.",
+		found = newFinding(StaleRead, read, "%s read %s from a replica, cache or snapshot that lacked %s's write to %s.",
 			reader, g.formatKey(read), g.getActorName(previous.request, read.request), display.Escape(previous.channel))
 		found.addNote(previous, "acknowledged write").addNote(read, "stale read")
 	case read.Value.State == protocol.StateAbsent && state != expiryImpossible:
-		found = g.newFinding(UnexpectedValue, read, "%s had a time to live, and had expired when %s read it.", g.formatKey(read), reader)
+		found = newFinding(UnexpectedValue, read, "%s had a time to live, and had expired when %s read it.", g.formatKey(read), reader)
 		if state == expiryPossible {
-			found.description, found.doubt = strings.Replace(found.description, "and had expired", "and may have expired", 1), "The recording does not show when it was to expire."
+			found.setStatement("%s had a time to live, and may have expired when %s read it.", g.formatKey(read), reader)
+			found.addAssumption(Consistent, "The recording does not show when it was to expire.")
 		}
 		g.addForeignTimeToLive(found, setter, previous)
 		found.addNote(previous, "last value").addNote(read, "finds nothing")
 	default:
-		found = g.newFinding(ExternalWrite, read, "%s did not have its last known value when %s used it. No write that explains the difference was found.",
+		found = newFinding(ExternalWrite, read, "%s did not have its last known value when %s used it. No write that explains the difference was found.",
 			g.formatKey(read), reader)
 		found.addNote(previous, "last known value").addNote(read, "reads another value")
 	}
@@ -357,7 +410,7 @@ func (g *conflictGraph) findLaterWrite(ctx context.Context, read *operation) *fi
 		return nil
 	}
 	reader, writer := g.getActorName(read.request, write.request), g.getActorName(write.request, read.request)
-	found := g.newFinding(EarlyRead, read, "%s read %s%s before %s %s it.", reader, g.formatKey(read), g.describeAttempts(read.request), writer, describeChange(write, write, "wrote"))
+	found := newFinding(EarlyRead, read, "%s read %s%s before %s %s it.", reader, g.formatKey(read), g.describeAttempts(read.request), writer, describeChange(write, write, "wrote"))
 	found.addNote(read, "early read").addNote(write, "late write").lost = write
 	if next := findFirst(after, func(other *operation) bool {
 		return g.isSameActor(other.request, read.request) && !other.isImplicitRead()
@@ -388,7 +441,7 @@ func (g *conflictGraph) findLaterWrite(ctx context.Context, read *operation) *fi
 func (e *Explainer) markAsActedOn(found *finding, read, write *operation) {
 	reader := e.getActorName(read.request, write.request)
 	found.kind, found.notes[read.request], found.notes[write.request] = CheckThenAct, "stale read", "changes it"
-	found.description = fmt.Sprintf("%s read %s, %s then changed it, and %s went on with the old value.", reader, e.formatKey(read), e.getActorName(write.request, read.request), reader)
+	found.setStatement("%s read %s, %s then changed it, and %s went on with the old value.", reader, e.formatKey(read), e.getActorName(write.request, read.request), reader)
 }
 
 // mayHaveAffected reports whether an earlier write can have changed the reply of read. A new row that the reply lacks has not.

@@ -60,93 +60,144 @@ func (i *investigation) runExperiments(ctx context.Context, findings []*finding)
 		for _, found := range series[index] {
 			testedCount++
 			i.reportProgress(fmt.Sprintf("testing suspect %d of %d by replay", testedCount, len(findings)))
-			if i.testFinding(ctx, found); isLong && found.effect >= effectAvoided {
+			if i.testFinding(ctx, found); isLong && found.getEffect() >= effectAvoided {
 				return
 			}
 		}
 	})
 	// A cycle is tested at its stale read and at the read of its result. The second sees what a stand-in hides from the first.
 	for _, found := range findings {
-		found.isRefuted = found.isRefuted || found.effect == effectUnknown && slices.ContainsFunc(findings, func(other *finding) bool { return other.isRefuted && other.description == found.description })
+		found.setEvidence(refutedByTrial, found.hasEvidence(refutedByTrial) || found.getEffect() == effectUnknown && slices.ContainsFunc(findings, func(other *finding) bool { return other.hasEvidence(refutedByTrial) && other.hasSameStatements(found) }))
 	}
-	if !slices.ContainsFunc(findings, func(found *finding) bool { return found.effect == effectPassed }) {
+	if !slices.ContainsFunc(findings, func(found *finding) bool { return found.getEffect() == effectPassed }) {
 		i.testFaultsJointly(ctx, findings)
 	}
 	i.testRacesJointly(ctx, findings)
 }
 
+// findingTest is the series of trials of one finding.
+type findingTest struct {
+	*investigation
+	found *finding
+	// isInformative means that an unchanged failure says something.
+	isInformative bool
+}
+
 // testFinding tries the alternatives of a finding until one ends the failure.
 func (i *investigation) testFinding(ctx context.Context, found *finding) {
 	// That nothing changes says little if the reply is a list, in which the change may be in the wrong place.
-	isInformative := found.fault != nil || !found.isCycle || isFaithful(found.subject) || found.subject.isAggregate()
-	try := func(other alternative, changes counterfactual.Changes, isExact bool) (isDone bool) {
-		outcome := i.runChange(ctx, found.getTrialStart(), changes)
-		if outcome.isErrorIgnored && isExact && found.fault != nil && !found.fault.isWait && !i.isMissedByLaterRead(found.fault.request) && !i.isFollowedByWork(found.fault.id.Process, found.fault.time) {
-			found.effect, found.isRefuted, found.isIgnored, found.bestChanges = effectNone, true, true, &changes
-			return true
-		}
-		// A made-up reply to a query may lack what the script needs, so the same failure does not refute the error. Nor does it link the two.
-		if outcome.effect == effectNone && found.fault != nil && found.kind == KindError && !found.isNamed && !isExact && len(outcome.writes) == 0 && len(i.failure.tracebackAccesses) > 0 {
-			found.isUnlinked = !i.usesReply(ctx, found.subject, changes)
-		}
-		if found.fault == nil && outcome.hasUnfollowedInput {
-			found.isUnlinked, found.isUnfollowed = true, true
-		}
-		if outcome.effect == effectAvoided && found.subject == nil || outcome.effect == effectLine {
-			outcome.effect = effectUnknown
-		}
-		// If the true result of the other order does anything but repeat the failure, that some other value repeats it means nothing.
-		isInformative = isInformative && (!isExact || outcome.effect != effectUnknown)
-		if found.subject != nil {
-			i.effects[found.subject.request] = max(i.effects[found.subject.request], outcome.effect)
-		}
-		if outcome.effect == effectNone && (!isInformative || found.fault != nil && i.isMissedByLaterRead(found.fault.request) || found.fault != nil && found.subject != nil && (found.subject.isOpaque || found.fault.isWait || !isExact && (len(outcome.writes) > 0 || found.isLast))) {
-			outcome.effect = effectUnknown
-		}
-		if outcome.effect > found.effect {
-			found.effect, found.skipped, found.bestChanges, found.bestAlternative = outcome.effect, outcome.skipped, &changes, other
-		}
-		found.writes = append(found.writes, outcome.writes...)
-		if isExact && outcome.effect == effectNone && (found.fault == nil && i.hasUnsimulatedEffect(found.subject.request, &outcome) || found.fault != nil && outcome.hasNewRequestAfter(found.fault.request)) {
-			isExact, found.isUnsimulated = false, true
-		}
-		found.isRefuted = found.effect <= effectMessage && (found.isRefuted || isExact && outcome.effect == effectNone)
-		found.isDerived = found.effect == effectPassed
-		return found.effect == effectPassed
+	test := &findingTest{i, found, found.fault != nil || !found.isCycle || isFaithful(found.subject) || found.subject.isAggregate()}
+	switch {
+	case found.subject == nil:
+		test.tryChanges(ctx, alternative{isSuccess: true}, counterfactual.Changes{SucceededAccesses: []uint64{found.fault.socketAccess}}, true)
+	case found.kind == ReadSkew && !i.dependsOnFirstRead(ctx, found):
+		found.addEvidence(staleReadUnused, refutedByTrial)
+	case found.final != nil && found.fault == nil:
+		test.trySerialOrder(ctx)
+	default:
+		test.tryAlternatives(ctx, found.alternatives)
 	}
-	if found.subject == nil {
-		try(alternative{isSuccess: true}, counterfactual.Changes{SucceededAccesses: []uint64{found.fault.socketAccess}}, true)
+}
+
+// trySerialOrder tests a cycle with what its last write would have been after a fresh read.
+func (t *findingTest) trySerialOrder(ctx context.Context) {
+	serial, isUnused := t.findSerialResult(ctx, t.found)
+	if !isUnused {
+		t.tryAlternatives(ctx, slices.Concat(serial, t.found.alternatives))
 		return
 	}
-	alternatives := found.alternatives
-	if found.kind == ReadSkew && !i.dependsOnFirstRead(ctx, found) {
-		found.isDissolved, found.isRefuted = true, true
-		return
-	}
-	if found.final != nil && found.fault == nil {
-		serial, isDissolved := i.findSerialResult(ctx, found)
-		if found.isDissolved, found.isRefuted = isDissolved, isDissolved; isDissolved {
-			// The sum or the union of the writes can still show that an update was lost.
-			for _, other := range alternatives {
-				if changes := i.listChanges(found.subject, other); other.value != nil && len(changes) > 0 && try(other, changes[0], false) {
-					found.isDissolved = false
-					return
-				}
-			}
-			found.isRefuted = true
+	// The sum or the union of the writes can still show that an update was lost.
+	for _, other := range t.found.alternatives {
+		changes := t.listChanges(t.found.subject, other)
+		if other.value != nil && len(changes) > 0 && t.tryChanges(ctx, other, changes[0], false) {
 			return
 		}
-		alternatives = slices.Concat(serial, alternatives)
 	}
-	var tried []counterfactual.Changes
+	t.found.addEvidence(staleReadUnused, refutedByTrial)
+}
+
+func (t *findingTest) tryAlternatives(ctx context.Context, alternatives []alternative) {
+	isTried := map[string]bool{}
 	for _, other := range alternatives {
-		for index, changes := range i.listChanges(found.subject, other) {
-			isRepeated := slices.ContainsFunc(tried, func(earlier counterfactual.Changes) bool { return fmt.Sprint(earlier) == fmt.Sprint(changes) })
-			if tried = append(tried, changes); !isRepeated && try(other, changes, other.isExact && index == 0 && i.isKnown(found.subject, other)) {
+		for index, changes := range t.listChanges(t.found.subject, other) {
+			key := fmt.Sprint(changes)
+			if !isTried[key] && t.tryChanges(ctx, other, changes, other.isExact && index == 0 && t.isKnown(t.found.subject, other)) {
 				return
 			}
+			isTried[key] = true
 		}
 	}
+}
+
+// tryChanges runs one trial and adds its evidence. isExact means that changes are the true result of the other order.
+func (t *findingTest) tryChanges(ctx context.Context, other alternative, changes counterfactual.Changes, isExact bool) (isDecided bool) {
+	found, outcome := t.found, t.runChange(ctx, t.found.getTrialStart(), changes)
+	if outcome.isErrorIgnored && isExact && t.isFinalError() {
+		found.setTrial(alternativeTrial, effectNone)
+		found.addEvidence(refutedByTrial, exitIndependent)
+		found.bestChanges = &changes
+		return true
+	}
+	// A made-up reply to a query may lack what the script needs, so the same failure does not refute the error. Nor does it link the two.
+	isUnquotedError := found.fault != nil && found.kind == KindError && !found.hasEvidence(quotedInMessage) && len(t.failure.tracebackAccesses) > 0
+	if isUnquotedError && outcome.effect == effectNone && !isExact && len(outcome.writes) == 0 {
+		found.setEvidence(probablyHandled, !t.usesReply(ctx, found.subject, changes))
+	}
+	if found.fault == nil && outcome.hasUnfollowedInput {
+		found.addEvidence(probablyHandled, unfollowedChange)
+	}
+	result := t.interpretOutcome(&outcome, isExact)
+	if result > found.getEffect() {
+		found.setTrial(alternativeTrial, result)
+		found.skipped, found.bestChanges, found.bestAlternative = outcome.skipped, &changes, other
+	}
+	found.writes = append(found.writes, outcome.writes...)
+	switch {
+	case found.getEffect() > effectLine:
+		found.removeEvidence(refutedByTrial)
+	case !isExact || result != effectNone:
+	case t.isUnsimulated(&outcome):
+		found.addEvidence(unsimulatedRequests)
+	default:
+		found.addEvidence(refutedByTrial)
+	}
+	return found.getEffect() == effectPassed
+}
+
+// isFinalError reports whether the finding is an error after which the script did no work.
+func (t *findingTest) isFinalError() bool {
+	failed := t.found.fault
+	return failed != nil && !failed.isWait && !t.isMissedByLaterRead(failed.request) && !t.isFollowedByWork(failed.id.Process, failed.time)
+}
+
+// isUnsimulated reports whether a real peer might have answered the requests of a trial differently.
+func (t *findingTest) isUnsimulated(outcome *trialOutcome) bool {
+	if t.found.fault != nil {
+		return outcome.hasNewRequestAfter(t.found.fault.request)
+	}
+	return t.hasUnsimulatedEffect(t.found.subject.request, outcome)
+}
+
+// interpretOutcome returns the effect of a trial as far as it says anything about the finding, and records it for the reply.
+func (t *findingTest) interpretOutcome(outcome *trialOutcome, isExact bool) effect {
+	found, result := t.found, outcome.effect
+	if result == effectAvoided && found.subject == nil || result == effectLine {
+		result = effectUnknown
+	}
+	// If the true result of the other order does anything but repeat the failure, that some other value repeats it means nothing.
+	t.isInformative = t.isInformative && (!isExact || result != effectUnknown)
+	if found.subject == nil {
+		return result
+	}
+	t.effects[found.subject.request] = max(t.effects[found.subject.request], result)
+	if result != effectNone {
+		return result
+	}
+	isMadeUp := found.subject.isOpaque || !isExact && (len(outcome.writes) > 0 || found.hasEvidence(lastObservation))
+	if !t.isInformative || found.fault != nil && (isMadeUp || found.fault.isWait || t.isMissedByLaterRead(found.fault.request)) {
+		return effectUnknown
+	}
+	return result
 }
 
 // usesReply reports whether the failure changes if the HTTP reply of changes has a body that cannot be parsed.
@@ -187,7 +238,7 @@ func (i *investigation) dependsOnFirstRead(ctx context.Context, found *finding) 
 
 // findSerialResult replays the writer of a cycle with the write that it missed. What it then writes is the result of the serial order.
 // If it does exactly the same, its read was not the basis of its write, and the cycle is dissolved.
-func (i *investigation) findSerialResult(ctx context.Context, found *finding) (alternatives []alternative, isDissolved bool) {
+func (i *investigation) findSerialResult(ctx context.Context, found *finding) (alternatives []alternative, isStaleReadUnused bool) {
 	stale, final := found.stale, found.final
 	changes := i.listChanges(stale, alternative{restored: i.findFinalWrite(found.lost)})
 	if len(changes) == 0 {

@@ -2,7 +2,6 @@ package explain
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -123,7 +122,7 @@ func (g *conflictGraph) hasLostKey(write *operation, instant time.Time) bool {
 // addForeignTimeToLive names the actor of setter, which may be nil, unless it is that of owner.
 func (g *conflictGraph) addForeignTimeToLive(found *finding, setter, owner *operation) {
 	if setter != nil && setter.Kind == protocol.KindExpire && !g.isSameActor(setter.request, owner.request) {
-		found.description += fmt.Sprintf(" %s %s that time to live, with %s.", g.getActorName(setter.request, owner.request), describeChange(setter, owner, "set"), setter.text.Sent)
+		found.addStatement("%s %s that time to live, with %s.", g.getActorName(setter.request, owner.request), describeChange(setter, owner, "set"), setter.text.Sent)
 		found.addNote(setter, "sets the time to live")
 	}
 }

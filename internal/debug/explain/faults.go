@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -85,7 +84,7 @@ func (i *investigation) listFaults(ctx context.Context) []*finding {
 		if found := i.explainRequestFault(ctx, observed); found != nil {
 			found.fault = &fault{id: observed.getAccessID(), time: observed.sendTime, request: observed, text: string(observed.sent)}
 			found.fault.isWait = found.kind == LockWait && i.newRequestWait(observed, observed.getEndTime()).attemptCount > 2
-			found.isLast = !i.isFollowedByWork(observed.id.Process, observed.getEndTime())
+			found.setEvidence(lastObservation, !i.isFollowedByWork(observed.id.Process, observed.getEndTime()))
 			findings = append(findings, found)
 		}
 	}
@@ -102,8 +101,8 @@ func (i *investigation) listFaults(ctx context.Context) []*finding {
 	for _, found := range findings {
 		i.reviseUsualWait(found)
 		isRepeated := slices.ContainsFunc(distinct, func(later *finding) bool { return later.fault.text == found.fault.text && later.kind == found.kind })
-		found.isLast = found.isLast && !slices.ContainsFunc(distinct, func(later *finding) bool { return !later.fault.isIdleWait })
-		if !isRepeated && (len(distinct) < maxFaultCount || found.isNamed) {
+		found.setEvidence(lastObservation, found.hasEvidence(lastObservation) && !slices.ContainsFunc(distinct, func(later *finding) bool { return !later.fault.isIdleWait }))
+		if !isRepeated && (len(distinct) < maxFaultCount || found.hasEvidence(quotedInMessage)) {
 			distinct = append(distinct, found)
 		}
 	}
@@ -138,7 +137,7 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 	}
 	// The reply may be missing without a wait, as when the peer closes one channel of an SSH connection.
 	if subject.replyAccess == 0 && !subject.isOpaque && !subject.isFile && subject.action.HasAny(protocol.ActionsThatWrite) {
-		if found := i.findUnknownOutcome(getMainOperation(subject), ""); found != nil {
+		if found := i.findUnknownOutcome(getMainOperation(subject)); found != nil {
 			return found.addAlternative(getMainOperation(subject), alternative{isSuccess: true, isExact: true})
 		}
 	}
@@ -147,13 +146,13 @@ func (i *investigation) explainRequestFault(ctx context.Context, subject *reques
 	}
 	if isMissing := bytes.HasPrefix(subject.received, []byte("HTTP/")) && getMainOperation(subject).Value.State == protocol.StateAbsent && !subject.hasMutation(); isMissing && quotesReply(i.failure.full, subject) {
 		if findings := i.listFindings(ctx, getMainOperation(subject)); len(findings) > 0 {
-			findings[0].isNamed = true
+			findings[0].addEvidence(quotedInMessage)
 			return findings[0]
 		}
 		return i.explainFailedReply(ctx, subject, name)
 	} else if process := subject.id.Process; isMissing && process != i.failure.ID.Process && i.Processes[process].WaitStatus > 0 && !i.hasOtherWriter(getMainOperation(subject)) && i.describeAttempts(subject) == "" {
 		found := i.explainFailedReply(ctx, subject, name) // a child such as curl -sf failed silently
-		found.isUnlinked = true
+		found.addEvidence(probablyHandled)
 		return found
 	}
 	return nil
@@ -168,10 +167,10 @@ func (i *investigation) findMergedRequests(subject *request) *finding {
 	}
 	for _, call := range i.findTrace(subject.id.Process).errors {
 		if call.AccessNumber > subject.firstAccess && call.AccessNumber < subject.lastSendAccess && call.thread == subject.thread && (call.errno == 0 || call.errno == unix.EAGAIN) {
-			found := i.newCycle(MisattributedReply, getMainOperation(subject), "%s sent %s to %s, waited without getting a reply, and sent %s on that connection. What it then read may be the reply to the first.",
+			found := newCycle(MisattributedReply, getMainOperation(subject), "%s sent %s to %s, waited without getting a reply, and sent %s on that connection. What it then read may be the reply to the first.",
 				i.getScriptName(subject), i.Formatter.FormatText(string(bytes.TrimSpace(abandoned))), display.Escape(subject.channel), i.Formatter.FormatText(string(next)))
 			found.notes[subject], found.accessSteps = "two requests before any reply", []*Step{i.newErrorStep(call)}
-			found.isGuess = true
+			found.addAssumption(Consistent, "The traffic was not decoded, so it is not known which request that output answers.")
 			return found
 		}
 	}
@@ -187,12 +186,12 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 	var found *finding
 	isLong := subject.replyTime.Sub(subject.sendTime) >= timeTolerance
 	if isLong && (subject.hasError(protocol.ErrorTimeout, protocol.ErrorCanceled) || subject.isSQL() && subject.hasError(protocol.ErrorLocked)) {
-		opening := fmt.Sprintf("%s waited %s at %s: %s.", name, i.describeDuration(subject.sendTime, subject.replyTime), display.Escape(subject.channel), subject.summary)
+		opening := newStatement("%s waited %s at %s: %s.", name, i.describeDuration(subject.sendTime, subject.replyTime), display.Escape(subject.channel), subject.summary)
 		found = i.explainTimeout(ctx, i.newRequestWait(subject, subject.replyTime), opening)
 	}
 	// A request that is refused for a lock, or again and again, is a wait whatever its footprint conflicts with.
 	if found == nil && (subject.isHTTP() && subject.isRefusedForLock() || i.newRequestWait(subject, subject.replyTime).attemptCount > 2) {
-		found = i.findLockWait(subject, "")
+		found = i.findLockWait(subject)
 	}
 	for _, own := range append([]*operation{rejected}, subject.operations...) {
 		if found == nil && (own == rejected || own.isRejected() && !own.isBookkeeping()) {
@@ -201,28 +200,27 @@ func (i *investigation) explainFailedReply(ctx context.Context, subject *request
 	}
 	isOccupied := subject.isRefusedForLock() || subject.hasError(protocol.ErrorConnectionLimit, protocol.ErrorRateLimit, protocol.ErrorUnavailable)
 	if found == nil && isOccupied {
-		found = i.findLockWait(subject, "")
+		found = i.findLockWait(subject)
 	}
 	if loop := i.newRequestWait(subject, subject.getEndTime()); found == nil && loop.attemptCount > 2 && loop.getDuration() > inspect.MaxLoopWork && !subject.isFile &&
 		(subject.isRefusedForLock() || rejected.Rejection == protocol.RejectionDuplicate && rejected.KeyColumns == "") {
-		found, _ = i.explainWait(loop, fmt.Sprintf("%s gave up: it %s. No holder was found.", name, i.describeWait(loop)))
+		found, _ = i.explainWait(loop, newStatement("%s gave up: it %s. No holder was found.", name, i.describeWait(loop)))
 	}
 	if found == nil {
-		found = i.findUnknownOutcome(rejected, "The reply was "+subject.summary+".")
+		found = i.findUnknownOutcome(rejected, newStatement("The reply was %s.", subject.summary))
 	}
 	if found == nil {
-		found = &finding{kind: KindError, channel: subject.channel, notes: map[*request]string{subject: "is rejected"},
-			description: fmt.Sprintf("%s answered %s with an error: %s", display.Escape(subject.channel), name, subject.summary)}
+		found = newKeylessFinding(KindError, subject.channel, "%s answered %s with an error: %s", display.Escape(subject.channel), name, subject.summary)
+		found.notes[subject] = "is rejected"
 		i.addPartialChange(found, rejected)
 		if subject.hasError(protocol.ErrorTerminated, protocol.ErrorCanceled) {
-			found.description += "."
 			i.addBusyRequests(found, subject, subject.replyTime)
 		}
 	}
 	found.subject, found.alternatives = rejected, []alternative{{isSuccess: true, isExact: !subject.isQuery() && !subject.isOpaque && !isOccupied}}
-	found.isNamed = (subject.isFailed() || getStatusPattern().Match(subject.received)) && quotesReply(i.failure.full, subject) || subject.isFile && slices.ContainsFunc(i.findTrace(subject.id.Process).errors, func(call failedCall) bool {
+	found.setEvidence(quotedInMessage, (subject.isFailed() || getStatusPattern().Match(subject.received)) && quotesReply(i.failure.full, subject) || subject.isFile && slices.ContainsFunc(i.findTrace(subject.id.Process).errors, func(call failedCall) bool {
 		return call.AccessNumber == subject.access && quotesErrno(i.failure.full, call.errno)
-	})
+	}))
 	return found
 }
 
@@ -264,11 +262,13 @@ func (i *investigation) explainFailedCall(ctx context.Context, source *trace, ca
 	step := i.newErrorStep(call)
 	found := i.explainFileError(ctx, call)
 	if found == nil {
-		found = &finding{kind: KindError, description: step.FormatLocation() + ": " + step.Text, notes: map[*request]string{}, accessSteps: []*Step{step}}
+		found = newKeylessFinding(KindError, "", "%s: %s", step.FormatLocation(), step.Text)
+		found.accessSteps = []*Step{step}
 	}
 	found.fault = &fault{id: step.ID, time: call.GetTime(), text: target, isIdleWait: call.errno == unix.EINTR && !isNamed}
 	if call.errno == unix.ETIMEDOUT {
-		found.kind, found.description = Timeout, fmt.Sprintf("%s timed out: %s", i.GetProcessName(call.Process), step.Text)
+		found.kind = Timeout
+		found.setStatement("%s timed out: %s", i.GetProcessName(call.Process), step.Text)
 	}
 	if call.Description.IsSocket() {
 		if found.channel = target; call.Access == nil || call.Access.Entry.Call == unix.SYS_CONNECT {
@@ -284,7 +284,8 @@ func (i *investigation) explainFailedCall(ctx context.Context, source *trace, ca
 	if call.errno == unix.ECONNREFUSED {
 		i.addRefusedAttempts(found, call)
 	}
-	found.isNamed, found.isLast = isNamed, !isFollowed
+	found.setEvidence(quotedInMessage, isNamed)
+	found.setEvidence(lastObservation, !isFollowed)
 	return found
 }
 
@@ -311,11 +312,11 @@ func (g *conflictGraph) findRemovedDirectory(missing *operation) *finding {
 		parent.Key, parent.target = []byte(directory), directory
 		before, after := g.listNeighbors(&parent)
 		if removal := findLast(before, (*operation).isWrite); removal != nil && removal.Kind == protocol.KindDelete && !g.isSameActor(removal.request, missing.request) {
-			found := g.newCycle(CheckThenAct, removal, "%s removed the directory %s before %s used %s.", g.getActorName(removal.request, missing.request), g.formatKey(removal),
+			found := newCycle(CheckThenAct, removal, "%s removed the directory %s before %s used %s.", g.getActorName(removal.request, missing.request), g.formatKey(removal),
 				g.getActorName(missing.request, removal.request), g.formatKey(missing))
 			return found.addNote(removal, "removes it").addNote(missing, "finds nothing")
 		} else if creation := findFirst(after, (*operation).isWrite); removal == nil && creation != nil && creation.Kind != protocol.KindDelete && !g.isSameActor(creation.request, missing.request) {
-			found := g.newFinding(EarlyRead, creation, "%s used %s before %s created its directory.", g.getActorName(missing.request, creation.request),
+			found := newFinding(EarlyRead, creation, "%s used %s before %s created its directory.", g.getActorName(missing.request, creation.request),
 				g.formatKey(missing), g.getActorName(creation.request, missing.request))
 			return found.addNote(missing, "finds nothing").addNote(creation, "creates it")
 		}
@@ -330,12 +331,14 @@ func (i *investigation) explainSignal() (*finding, error) {
 	if i.failure.isChosen || !isSignaled(process) && process.WaitStatus != event.UnknownStatus {
 		return nil, nil
 	}
-	found := &finding{kind: Killed, notes: map[*request]string{}, evidence: evidence{fault: &fault{id: origin.id, time: i.failure.Time, isIdleWait: true}}}
 	name := i.GetProcessName(origin.id.Process)
-	found.description, found.isLast = name+" "+inspect.FormatEnd(process.WaitStatus)+".", true
+	found := newKeylessFinding(Killed, "", "%s %s.", name, inspect.FormatEnd(process.WaitStatus))
+	found.fault = &fault{id: origin.id, time: i.failure.Time}
+	found.addEvidence(lastObservation)
 	if len(origin.unfinished) > 0 {
 		step := i.newAccessStep(origin.unfinished[0])
-		step.Note, found.description, found.accessSteps = noteUnfinished, name+" ended inside "+step.Text, []*Step{step}
+		step.Note, found.accessSteps = noteUnfinished, []*Step{step}
+		found.setStatement("%s ended inside %s", name, step.Text)
 	} else if process.WaitStatus == event.UnknownStatus {
 		return nil, nil
 	}
@@ -343,7 +346,7 @@ func (i *investigation) explainSignal() (*finding, error) {
 	found.fault.isIdleWait = len(origin.unfinished) > 0 || i.listInterruptedAttempts() != nil
 	sender, err := i.findSignalSender(origin.id.Process)
 	if sender != nil {
-		found.description += fmt.Sprintf(" %s sent it a signal.", i.FormatAccess(sender.Process, sender.Number))
+		found.addStatement("%s sent it a signal.", i.FormatAccess(sender.Process, sender.Number))
 	}
 	return found, err
 }

@@ -1,13 +1,14 @@
 package explain
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/model/display"
+	"reprise/internal/replay/counterfactual"
 )
 
 // Kind names an anomaly or a fault.
@@ -75,13 +76,10 @@ type finding struct {
 	isOrdered bool
 	// isAwaited marks the write that ended a series of equal replies to a poll.
 	isAwaited bool
-	// isGuess marks a finding that rests on undecoded bytes, and isAmbiguous one whose other actor was chosen only by time.
-	isGuess, isAmbiguous bool
 	// key and channel are raw.
 	key, channel string
-	description  string
-	// source says who wrote a value. It follows the description unless another finding explains the value.
-	source string
+	// statements describe the finding.
+	statements []statement
 	// notes holds the requests that make up the finding, with the role of each.
 	notes map[*request]string
 	// accessSteps are further steps that are not requests.
@@ -96,15 +94,36 @@ type finding struct {
 	stale, lost, final *operation
 	// unblockedWait is the wait of the script or its child if no blocker was named for it, or else nil.
 	unblockedWait *wait
-	evidence
+	// fault is the error that the finding explains, or nil if it explains a value.
+	fault *fault
+	// feeds is the symptom that the finding leads to, or nil.
+	feeds *finding
+	// evidence links the finding to the failure, or limits what it can claim.
+	evidence []evidence
+
+	// bestChanges had the strongest effect of the trials, and came from bestAlternative.
+	bestChanges     *counterfactual.Changes
+	bestAlternative alternative
+	// skipped holds the accesses that this trial did not make, and writes what any trial sent differently.
+	skipped []causal.AccessID
+	writes  []changedWrite
 }
 
-func (e *Explainer) newFinding(kind Kind, subject *operation, format string, arguments ...any) *finding {
-	return &finding{kind: kind, key: subject.target, channel: subject.channel, description: fmt.Sprintf(format, arguments...), notes: map[*request]string{}}
+// newFinding returns a finding on the footprint of subject.
+func newFinding(kind Kind, subject *operation, format string, arguments ...any) *finding {
+	found := newKeylessFinding(kind, subject.channel, format, arguments...)
+	found.key = subject.target
+	return found
 }
 
-func (e *Explainer) newCycle(kind Kind, subject *operation, format string, arguments ...any) *finding {
-	found := e.newFinding(kind, subject, format, arguments...)
+// newKeylessFinding returns a finding on a component, or on none if channel is empty.
+func newKeylessFinding(kind Kind, channel, format string, arguments ...any) *finding {
+	return &finding{kind: kind, channel: channel, statements: []statement{newStatement(format, arguments...)}, notes: map[*request]string{}}
+}
+
+// newCycle is newFinding for a cycle of the conflict graph.
+func newCycle(kind Kind, subject *operation, format string, arguments ...any) *finding {
+	found := newFinding(kind, subject, format, arguments...)
 	found.isCycle = true
 	return found
 }
@@ -124,11 +143,12 @@ func (f *finding) addAlternative(subject *operation, added alternative) *finding
 
 // requireCertainWrite keeps the finding from being confirmed unless write certainly changed the footprint of subject.
 func (f *finding) requireCertainWrite(write, subject *operation) {
-	if !write.isCertainWriteOf(subject) {
-		f.doubt = "The recording does not show for certain what the other request changed."
-		if write.isSQL() {
-			f.doubt = "This assumes that the two statements select a common row, which the recording does not show."
-		}
+	switch {
+	case write.isCertainWriteOf(subject):
+	case write.isSQL():
+		f.addAssumption(Consistent, "This assumes that the two statements select a common row, which the recording does not show.")
+	default:
+		f.addAssumption(Consistent, "The recording does not show for certain what the other request changed.")
 	}
 }
 
@@ -158,3 +178,9 @@ func (e *Explainer) formatReadKey(read, write *operation) string {
 	}
 	return e.formatKey(write)
 }
+
+// The roles of the requests that show whether a peer has a change.
+const (
+	noteHasChange   = "has the change"
+	noteLacksChange = "lacks the change"
+)

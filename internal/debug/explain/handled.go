@@ -1,7 +1,6 @@
 package explain
 
 import (
-	"cmp"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -17,37 +16,39 @@ import (
 func (i *investigation) discountHandledFault(found *finding) {
 	failed, processIndex := found.fault.request, found.fault.id.Process
 	isQuery := failed != nil && failed.isQuery()
-	if found.kind == KindError && !found.isNamed {
+	if found.kind == KindError && !found.hasEvidence(quotedInMessage) {
 		switch {
 		case isQuery && i.hasNoResult(failed), !isQuery && i.startsChildAfter(processIndex):
-			found.isUnlinked = true
+			found.addEvidence(probablyHandled)
 		default: // a later child may consume the reply, and a later request may report the failure
-			found.hasContinued = i.startsChildAfter(processIndex) || slices.ContainsFunc(i.observations, func(later *request) bool {
+			found.setEvidence(followedByWork, i.startsChildAfter(processIndex) || slices.ContainsFunc(i.observations, func(later *request) bool {
 				return i.isOwn(later.id.Process) && !later.isFile && later.sendTime.After(found.fault.time) && later.hasMutation() && !later.isRefused() && i.isSubstantial(later)
-			})
+			}))
 		}
 	}
 	// The attempts before a success can still use up a time limit.
 	isDeadline := i.failure.isKilled || found.kind == LockWait && getExpiryPattern().MatchString(i.failure.summary)
 	if failed != nil && (found.kind == Timeout || found.kind == LockWait) && (failed.replyAccess == 0 || failed.isRefused()) && !isDeadline {
 		if retry := i.findSuccessfulRetry(failed); retry != nil {
-			found.description += " A later attempt succeeded."
-			if found.isNamed && getTimeoutReportPattern().MatchString(i.failure.summary) && i.failure.getMessageTime().After(retry.replyTime) {
-				found.doubt = "The message may also be about another time limit."
+			found.addStatement("A later attempt succeeded.")
+			if found.hasEvidence(quotedInMessage) && getTimeoutReportPattern().MatchString(i.failure.summary) && i.failure.getMessageTime().After(retry.replyTime) {
+				found.addAssumption(Consistent, "The message may also be about another time limit.")
 			} else {
-				found.isUnlinked, found.isNamed, found.isLast = true, false, false
+				found.addEvidence(probablyHandled)
+				found.removeEvidence(quotedInMessage, lastObservation)
 			}
 		}
 	}
 	// The word "timeout" in the message is about the last wait.
-	if found.kind == Timeout && found.isNamed && !found.isLast && !found.isInterrupted && slices.ContainsFunc(i.listInputs(1), func(poll *operation) bool {
+	if found.kind == Timeout && found.hasEvidence(quotedInMessage) && !found.hasEvidence(lastObservation) && !found.hasEvidence(endedInWait) && slices.ContainsFunc(i.listInputs(1), func(poll *operation) bool {
 		return poll.sendTime.After(found.fault.time) && i.describeAttempts(poll.request) != ""
 	}) {
-		found.isNamed = false
+		found.removeEvidence(quotedInMessage)
 	}
 	isUnmentionedWait := failed == nil && found.fault.isWait || failed != nil && !failed.isRefused() && !containsWord(i.failure.summary, failed.getFirstWord())
-	if isUnmentionedWait && found.isNamed && !found.isLast && !found.isInterrupted && i.saysTimeout() && !i.reportsTimeout() {
-		found.isNamedVaguely, found.doubt = true, cmp.Or(found.doubt, "The script went on after that wait, and its message may be about something else.")
+	if isUnmentionedWait && found.hasEvidence(quotedInMessage) && !found.hasEvidence(lastObservation) && !found.hasEvidence(endedInWait) && i.saysTimeout() && !i.reportsTimeout() {
+		found.addEvidence(mentionedInMessage)
+		found.addAssumption(Consistent, "The script went on after that wait, and its message may be about something else.")
 	}
 }
 

@@ -194,7 +194,7 @@ func (g *conflictGraph) findAnomaly(ctx context.Context, last *operation) *findi
 		}
 		return nil
 	}
-	found := cmp.Or(g.findLostLock(last), g.findDuplicateRetry(last), g.findUnknownOutcome(last, ""))
+	found := cmp.Or(g.findLostLock(last), g.findDuplicateRetry(last), g.findUnknownOutcome(last))
 	if found == nil && !last.isOnLock() {
 		if found = g.findCycleOnOneFootprint(ctx, last); found == nil || found.kind == NonRepeatableRead || found.kind == PhantomRead || found.isAwaited {
 			return nil

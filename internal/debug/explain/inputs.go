@@ -14,8 +14,6 @@ import (
 	"reprise/internal/replay/counterfactual/reply"
 )
 
-var getQuotationPattern = compileLazily(`'([^'\n]{2,80})'|"([^"\n]{2,80})"`)
-
 // listInputs returns the last reads of the failing script, latest first. Each has another footprint.
 func (i *investigation) listInputs(count int) (reads []*operation) {
 	for _, observed := range i.observations {
@@ -44,6 +42,9 @@ func (i *investigation) describeInput(read *operation) string {
 	} else if read.isFile {
 		return "the content of " + i.formatTarget(read)
 	}
+	if read.isBinary() {
+		return "an undecoded reply from " + display.Escape(read.channel)
+	}
 	return fmt.Sprintf("the reply %s from %s", read.summary, display.Escape(read.channel))
 }
 
@@ -59,68 +60,89 @@ func (i *investigation) listInputFindings(ctx context.Context) (findings []*find
 		if i.hasOtherWriter(read) && !read.followsFile {
 			continue
 		}
-		repetitions, _ := i.listRepetitions(read.request)
-		different := i.findDifferentReply(read.request)
-		if attempts := i.describeAttempts(read.request); attempts != "" && (!read.isFile || read.id.Process == i.failure.ID.Process) {
-			found := i.newFinding(Timeout, read, "%s polled %s%s, and the reply never changed: %s.", i.getScriptName(read.request), display.Escape(read.channel), attempts, read.summary)
-			if slices.ContainsFunc(repetitions, func(other *request) bool {
-				return !other.hasSameContent(read.request) || other.isFile && !bytes.Equal(other.received, read.received)
-			}) {
-				found.description = strings.Replace(found.description, "the reply never changed", "the last reply was", 1)
-			}
-			found.source = i.describeSource(read, "")
-			i.addFailedAttempts(found, read.request)
-			found.isNamed, found.isLast = getTimeoutPattern().MatchString(i.failure.full), index == 0
-			// Checks that pass, at long intervals and with their replies discarded, are no wait, unless a signal ended their loop.
-			found.isLast = found.isLast && (i.newRequestWait(read.request, read.getEndTime()).attemptCount > 1 || !i.hasNoResult(read.request) || i.listInterruptedAttempts() != nil)
-			findings = append(findings, found.addNote(read, map[bool]string{false: "last attempt", true: "last successful attempt"}[len(found.notes) > 0]))
-			if different != nil {
-				found.description, found.isLast = strings.Replace(found.description, "never changed", "did not change in that time", 1),
-					found.isLast && (found.isNamed || !i.hadResultBefore(read.request, different))
-			}
+		findings = append(findings, i.findPoll(read, index == 0), i.findRememberedReply(read))
+		if index == 0 {
+			findings = append(findings, i.findNullValue(ctx, read))
 		}
-		// The script may have remembered an earlier reply.
-		if different != nil && len(repetitions) >= minPollCount {
-			earlier := cmp.Or(findLast(different.operations, func(own *operation) bool { return own.target == read.target }), getMainOperation(different))
-			other := i.newFinding(UnexpectedValue, earlier, "%s polled %s, and one reply differed from the later ones: %s.", i.getScriptName(different), display.Escape(read.channel), different.summary)
-			other.source = i.describeSource(earlier, "")
-			findings = append(findings, other.addAlternative(earlier, alternative{restored: read}).addNote(earlier, "differs"))
-		}
-		if field := i.findNullField(ctx, read); field != "" && index == 0 {
-			found := i.newFinding(UnexpectedValue, read, "The field %s is null in %s. %s", i.Formatter.FormatText(field), i.describeInput(read), i.describeSource(read, field))
-			found.isNamed = true
-			findings = append(findings, found.addNote(read, "has the value"))
-		}
-		for _, match := range getQuotationPattern().FindAllStringSubmatch(i.failure.summary, -1) {
-			if quoted := match[1] + match[2]; len(i.failure.tracebackAccesses) > 0 && containsWord(string(getBody(read.received)), quoted) && !containsWord(string(read.sent), quoted) {
-				found := i.newFinding(UnexpectedValue, read, "The value %s that the exception quotes is in %s. %s", i.Formatter.FormatText(quoted), i.describeInput(read), i.describeSource(read, ""))
-				found.isNamed = true
-				findings = append(findings, found.addNote(read, "has the value"))
-				break
-			}
-		}
+		findings = append(findings, i.findQuotedValue(read))
 	}
-	return findings
+	return slices.DeleteFunc(findings, func(found *finding) bool { return found == nil })
 }
 
-// addFailedAttempts corrects the finding for a poll whose last successful attempt is last, if other attempts got an error or no reply.
-func (i *investigation) addFailedAttempts(found *finding, last *request) {
-	var laterFailures []*request
+// findPoll matches a loop that repeated read, with pauses. isLast means that it is the script's last input.
+func (i *investigation) findPoll(read *operation, isLast bool) *finding {
+	attempts := i.describeAttempts(read.request)
+	if attempts == "" || read.isFile && read.id.Process != i.failure.ID.Process {
+		return nil
+	}
+	repetitions, _ := i.listRepetitions(read.request)
+	different, failures := i.findDifferentReply(read.request), i.listFailedAttempts(read.request)
+	result := "the reply never changed"
+	if slices.ContainsFunc(repetitions, func(other *request) bool { return !other.hasSameContent(read.request) }) {
+		result = "the last reply was"
+	} else if different != nil || len(failures) > 0 {
+		result = "the reply did not change in that time"
+	}
+	found := newFinding(Timeout, read, "%s polled %s%s, and %s: %s.", i.getScriptName(read.request), display.Escape(read.channel), attempts, result, read.summary)
+	i.addWriter(found, read, "")
+	failures = slices.DeleteFunc(failures, func(other *request) bool { return !other.sendTime.After(read.sendTime) })
+	if len(failures) > 0 {
+		found.addStatement("After that reply, %s failed. The last was %s.", display.FormatCount(len(failures), "attempt", "attempts"), failures[0].summary)
+		found.notes[failures[0]], found.notes[read.request] = "last attempt", "last successful attempt"
+	}
+	// Checks that pass, at long intervals and with their replies discarded, are no wait, unless a signal ended their loop.
+	isWait := i.newRequestWait(read.request, read.getEndTime()).attemptCount > 1 || !i.hasNoResult(read.request) || i.listInterruptedAttempts() != nil
+	found.setEvidence(quotedInMessage, i.saysTimeout())
+	found.setEvidence(lastObservation, isLast && isWait && (different == nil || i.saysTimeout() || !i.hadResultBefore(read.request, different)))
+	return found.addNote(read, "last attempt")
+}
+
+// listFailedAttempts returns the repetitions of last that got an error or no reply, latest first.
+func (i *investigation) listFailedAttempts(last *request) (failures []*request) {
 	for _, other := range slices.Backward(i.byScript[i.GetScriptIndex(last.id.Process)]) {
-		if other.isFile || !other.isFailed() && other.replyAccess != 0 || other.sendTime.After(i.failure.Time) || !other.isSameAttempt(last) || !i.isSameActor(other, last) {
-			continue
-		}
-		found.description = strings.Replace(found.description, "never changed", "did not change in that time", 1)
-		if other.sendTime.After(last.sendTime) {
-			laterFailures = append(laterFailures, other)
+		hasFailed := !other.isFile && (other.isFailed() || other.replyAccess == 0)
+		if hasFailed && !other.sendTime.After(i.failure.Time) && other.isSameAttempt(last) && i.isSameActor(other, last) {
+			failures = append(failures, other)
 		}
 	}
-	if len(laterFailures) > 0 {
-		final := laterFailures[0]
-		found.source += fmt.Sprintf(" After that reply, %s failed. The last was %s%s.", display.FormatCount(len(laterFailures), "attempt", "attempts"),
-			trimSentenceEnd(final.summary), map[bool]string{true: ", which got no reply"}[final.replyAccess == 0])
-		found.notes[final] = "last attempt"
+	return failures
+}
+
+// findRememberedReply matches a reply that differed from the later ones to the same request, and that the script may have remembered.
+func (i *investigation) findRememberedReply(read *operation) *finding {
+	repetitions, _ := i.listRepetitions(read.request)
+	different := i.findDifferentReply(read.request)
+	if different == nil || len(repetitions) < minPollCount {
+		return nil
 	}
+	earlier := cmp.Or(findLast(different.operations, func(own *operation) bool { return own.target == read.target }), getMainOperation(different))
+	found := newFinding(UnexpectedValue, earlier, "%s repeated a request to %s, and one reply differed from the later ones: %s.",
+		i.getScriptName(different), display.Escape(read.channel), different.summary)
+	i.addWriter(found, earlier, "")
+	return found.addAlternative(earlier, alternative{restored: read}).addNote(earlier, "differs")
+}
+
+func (i *investigation) findNullValue(ctx context.Context, read *operation) *finding {
+	field := i.findNullField(ctx, read)
+	if field == "" {
+		return nil
+	}
+	found := newFinding(UnexpectedValue, read, "The field %s is null in %s.", i.Formatter.FormatText(field), i.describeInput(read))
+	i.addWriter(found, read, field)
+	found.addEvidence(quotedInMessage)
+	return found.addNote(read, "has the value")
+}
+
+func (i *investigation) findQuotedValue(read *operation) *finding {
+	for _, quoted := range i.failure.listQuotations() {
+		if len(i.failure.tracebackAccesses) > 0 && containsWord(string(getBody(read.received)), quoted) && !containsWord(string(read.sent), quoted) {
+			found := newFinding(UnexpectedValue, read, "The text %s that the exception quotes is in %s.", i.Formatter.FormatText(quoted), i.describeInput(read))
+			i.addWriter(found, read, "")
+			found.addEvidence(quotedInMessage)
+			return found.addNote(read, "has that text")
+		}
+	}
+	return nil
 }
 
 // findDifferentReply returns the last earlier observation that equals last, and succeeded with another result, or nil.
@@ -175,11 +197,11 @@ func (i *investigation) findForeignWrite(decisive *dependence) *finding {
 		return nil
 	}
 	reader, writer := i.getActorName(read.request, write.request), i.getActorName(write.request, read.request)
-	found := i.newFinding(ObservedWrite, write, "%s %s %s before %s read it.", writer, describeChange(write, read, "wrote"), i.formatKey(write), reader)
+	found := newFinding(ObservedWrite, write, "%s %s %s before %s read it.", writer, describeChange(write, read, "wrote"), i.formatKey(write), reader)
 	if first := findLast(before, func(own *operation) bool {
 		return own.position < write.position && i.isSameActor(own.request, read.request)
 	}); first != nil {
-		found = i.newCycle(CheckThenAct, write, "%s %s %s while %s was working with it.", writer, describeChange(write, read, "changed"), i.formatKey(write), reader).addNote(first, "starts from the old state")
+		found = newCycle(CheckThenAct, write, "%s %s %s while %s was working with it.", writer, describeChange(write, read, "changed"), i.formatKey(write), reader).addNote(first, "starts from the old state")
 		if action := findLast(before, func(own *operation) bool { return own.position > write.position && own.isWrite() }); action != nil {
 			found.addNote(action, "acts on the old state")
 		}
@@ -194,7 +216,9 @@ func (i *investigation) findForeignWrite(decisive *dependence) *finding {
 // explainInput describes a decisive input that none of the findings explains.
 func (i *investigation) explainInput(decisive *dependence, findings []*finding) *finding {
 	read := decisive.read
-	if found := i.findForeignWrite(decisive); found != nil && !slices.ContainsFunc(findings, func(known *finding) bool { return known.isRefuted && known.notes[found.lost.request] != "" }) {
+	if found := i.findForeignWrite(decisive); found != nil && !slices.ContainsFunc(findings, func(known *finding) bool {
+		return known.hasEvidence(refutedByTrial) && known.notes[found.lost.request] != ""
+	}) {
 		return found
 	}
 	if found := i.findUncommittedChange(read); found != nil {
@@ -204,23 +228,27 @@ func (i *investigation) explainInput(decisive *dependence, findings []*finding) 
 	if field := i.Formatter.FormatText(decisive.Field); field != "" && (len(listTokens([]byte(field))) == 1 || bytes.Contains(read.received, []byte(decisive.Field))) {
 		value = "the field " + field + " of " + value
 	}
-	found := i.newFinding(UnexpectedValue, read, "The failure depends on %s.", value)
-	found.subject, found.source = read, i.describeSource(read, decisive.Field)
-	found.isAmbiguous = i.findForeignWrite(decisive) != nil
+	found := newFinding(UnexpectedValue, read, "The failure depends on %s.", value)
+	found.subject = read
+	i.addWriter(found, read, decisive.Field)
+	if i.findForeignWrite(decisive) != nil {
+		found.addAssumption(Unconfirmed, "It is not known which request, if any, led to that reply.")
+	}
 	return found.addNote(read, "decides the failure")
 }
 
-// describeSource says which write made the value of a read. field, if not empty, is the part that matters.
-func (g *conflictGraph) describeSource(read *operation, field string) string {
+// addWriter says which write made the value of a read. field, if not empty, is the part that matters.
+func (g *conflictGraph) addWriter(found *finding, read *operation, field string) {
 	before, _ := g.listNeighbors(read)
 	write := findLast(before, (*operation).isWrite)
 	switch {
+	case len(read.operations) == 0 || read.IsStateRead(): // it has no footprint to search for
 	case write == nil:
-		return "No earlier write of it was found."
+		found.addStatement("No earlier write of it was found.")
 	case field != "" && !containsWord(string(write.sent), field):
-		return fmt.Sprintf("The last recorded write, %s, does not name that field.", g.FormatAccess(write.id.Process, write.access))
+		found.addStatement("The last write that was found, %s, does not name that field.", g.FormatAccess(write.id.Process, write.access))
 	default:
-		return fmt.Sprintf("The last recorded write before it is %s: %s.", g.FormatAccess(write.id.Process, write.access), write.text.Sent)
+		found.addStatement("The last write that was found before it is %s: %s.", g.FormatAccess(write.id.Process, write.access), write.text.Sent)
 	}
 }
 

@@ -1,8 +1,6 @@
 package explain
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -63,12 +61,12 @@ func (i *investigation) reviseUsualWait(found *finding) {
 		return
 	}
 	duration, usual := waited.getDuration(), i.getUsualDuration(waited)
-	if victim := i.findTerminatedAncestor(waited.process); found.isInterrupted && victim != event.NoParent {
+	if victim := i.findTerminatedAncestor(waited.process); found.hasEvidence(endedInWait) && victim != event.NoParent {
 		if start, end := i.getLifetime(victim); duration < 2*usual && 2*duration < end.Sub(start) || duration < timeTolerance && 8*duration < end.Sub(start) {
 			i.describeTermination(found, victim)
 		}
 	} else if duration < usual {
-		found.doubt = cmp.Or(found.doubt, "Earlier requests like it had taken longer, so a time limit of the whole job may have ended the wait.")
+		found.addAssumption(Consistent, "Earlier requests like it had taken longer, so a time limit of the whole job may have ended the wait.")
 	}
 }
 
@@ -77,17 +75,17 @@ func (i *investigation) describeTermination(found *finding, victim int) {
 	waited := found.unblockedWait
 	start, end := i.getLifetime(victim)
 	found.fault.isIdleWait = true
-	found.description = fmt.Sprintf("%s was %s after %s. At that time %s had only %s.", i.GetProcessName(victim), inspect.FormatEnd(i.Processes[victim].WaitStatus),
+	found.setStatement("%s was %s after %s. At that time %s had only %s.", i.GetProcessName(victim), inspect.FormatEnd(i.Processes[victim].WaitStatus),
 		i.describeDuration(start, end), i.GetProcessName(waited.process), i.describeWait(waited))
 	if waited.request != nil {
-		if change := i.findUnknownOutcome(getMainOperation(waited.request), ""); change != nil {
-			found.description += " " + change.description
+		if change := i.findUnknownOutcome(getMainOperation(waited.request)); change != nil {
+			found.statements = append(found.statements, change.statements...)
 		}
 		found.notes[waited.request] = "is interrupted"
 	}
 	sender, _ := i.findSignalSender(victim) // the commands report an unreadable index when they read its edges
 	if sender != nil {
-		found.description += fmt.Sprintf(" %s sent it a signal.", i.FormatAccess(sender.Process, sender.Number))
+		found.addStatement("%s sent it a signal.", i.FormatAccess(sender.Process, sender.Number))
 	}
 	if sender != nil && !i.isOwn(sender.Process) || sender == nil && i.Processes[victim].Parent == event.NoParent {
 		found.kind = Killed

@@ -140,7 +140,7 @@ func (e *Explainer) readTraces(ctx context.Context, failure *Failure, ancestors 
 // listValueFindings returns the findings for the values that the failing script and its sources read, latest first.
 func (i *investigation) listValueFindings(ctx context.Context, faults []*finding) (findings []*finding) {
 	words, isSeen, isLast := listMessageWords(i.failure.summary), map[string]bool{}, !i.failure.isKilled
-	isShared := func(found *finding) bool { return !found.isHousekeeping }
+	isShared := func(found *finding) bool { return !found.hasEvidence(privateFileConflict) }
 	for _, observed := range i.observations {
 		if slices.ContainsFunc(faults, func(found *finding) bool {
 			return found.subject != nil && (found.subject.request == observed || found.subject.summary == observed.summary && i.isRetryOf(found.subject.request, observed))
@@ -156,7 +156,7 @@ func (i *investigation) listValueFindings(ctx context.Context, faults []*finding
 				if found.kind == WriteCycle && !i.hasReadAllWrites(found) {
 					continue
 				}
-				found.isNamed = words[string(subject.Key)] || words[string(subject.Value.Bytes)] || words[found.key]
+				found.setEvidence(quotedInMessage, words[string(subject.Key)] || words[string(subject.Value.Bytes)] || words[found.key])
 				own = append(own, found)
 			}
 		}
@@ -166,8 +166,10 @@ func (i *investigation) listValueFindings(ctx context.Context, faults []*finding
 			}
 		}
 		for _, found := range own {
-			if identity := fmt.Sprint(found.kind, found.description, observed.id); !isSeen[identity] {
-				isSeen[identity], found.isLast, found.isHousekeeping = true, isLast, i.isHousekeeping(found)
+			if identity := fmt.Sprintf("%v %#v %v", found.kind, found.statements, observed.id); !isSeen[identity] {
+				isSeen[identity] = true
+				found.setEvidence(lastObservation, isLast)
+				found.setEvidence(privateFileConflict, i.isPrivateFileConflict(found))
 				findings = append(findings, found)
 			}
 		}
@@ -189,9 +191,9 @@ func (i *investigation) hasReadAllWrites(found *finding) bool {
 	})
 }
 
-// isHousekeeping reports whether a finding is about files that only the failing script uses, as seen by a process of it that
+// isPrivateFileConflict reports whether a finding is about files that only the failing script uses, as seen by a process of it that
 // did not fail. A tool with workers and daemons, such as Ansible, creates and removes such files at any time.
-func (i *investigation) isHousekeeping(found *finding) bool {
+func (i *investigation) isPrivateFileConflict(found *finding) bool {
 	reader := found.subject.id.Process
 	return found.subject.isFile && !i.isInChain(reader) && i.Processes[reader].WaitStatus <= 0 &&
 		!slices.ContainsFunc(found.listRequests(), func(part *request) bool { return !i.isOwn(part.id.Process) })
@@ -207,11 +209,12 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 	}
 	faults = slices.DeleteFunc(faults, func(found *finding) bool { return i.isSuperseded(found) || found.isSystemProbe() })
 	for _, found := range faults {
-		found.isLast = found.isLast && (found.fault.isWait || !i.readsSharedFileAfter(found.fault.time))
+		found.setEvidence(lastObservation, found.hasEvidence(lastObservation) && (found.fault.isWait || !i.readsSharedFileAfter(found.fault.time)))
 		i.discountHandledFault(found)
 		// A script that went on after an error did not die of it, and may not have failed because of it.
-		if found.isNamed && !found.isInterrupted && len(i.failure.tracebackAccesses) == 0 && i.isFollowedByWork(found.fault.id.Process, i.failure.getMessageTime()) {
-			found.isNamed, found.hasContinued = !i.failure.isKilled, true
+		if found.hasEvidence(quotedInMessage) && !found.hasEvidence(endedInWait) && len(i.failure.tracebackAccesses) == 0 && i.isFollowedByWork(found.fault.id.Process, i.failure.getMessageTime()) {
+			found.setEvidence(quotedInMessage, !i.failure.isKilled)
+			found.addEvidence(followedByWork)
 		}
 		if found.kind == KindError && found.fault.request != nil && len(found.notes) == 1 {
 			i.addMissingInput(found, found.fault.request)
@@ -220,8 +223,9 @@ func (i *investigation) listCandidates(ctx context.Context) ([]*finding, error) 
 	findings := slices.Concat(faults, i.listValueFindings(ctx, faults), i.listInputFindings(ctx))
 	if getDefectPattern().MatchString(i.failure.summary) {
 		exception, _, _ := strings.Cut(i.failure.summary, "\n")
-		findings = append(findings, &finding{kind: ScriptError, evidence: evidence{isNamed: true},
-			description: fmt.Sprintf("%s ended with %s", i.GetProcessName(i.failure.getOrigin().id.Process), i.Formatter.FormatText(exception))})
+		found := newKeylessFinding(ScriptError, "", "%s ended with %s", i.GetProcessName(i.failure.getOrigin().id.Process), i.Formatter.FormatText(exception))
+		found.addEvidence(quotedInMessage)
+		findings = append(findings, found)
 	}
 	if found := i.explainFailedProgram(); found != nil && !slices.ContainsFunc(faults, (*finding).isSymptom) {
 		findings = append(findings, found)
@@ -252,7 +256,7 @@ func (i *investigation) testCandidates(ctx context.Context, findings []*finding)
 		findings = append(updates, findings...)
 		i.rankFindings(findings)
 	}
-	if len(findings) == 0 || findings[0].isNamedVaguely && findings[0].effect <= effectNone || i.followsErrorMessage(findings[0]) || findings[0].getTier() >= tierAvoided && findings[0].getTier() != tierLastError || findings[0].getTier() == tierLastError && findings[0].kind == KindError {
+	if len(findings) == 0 || findings[0].hasEvidence(mentionedInMessage) && findings[0].getEffect() <= effectNone || i.followsErrorMessage(findings[0]) || findings[0].getTier() >= tierAvoided && findings[0].getTier() != tierLastError || findings[0].getTier() == tierLastError && findings[0].kind == KindError {
 		// A third of the time stays for the suspects in other runs.
 		probeContext, cancel := context.WithTimeout(trialContext, time.Until(i.deadline)*2/3)
 		defer cancel()
@@ -287,21 +291,21 @@ func (i *investigation) startsChildAfter(processIndex int) bool {
 // The script may then have failed already, and only been reporting that.
 func (i *investigation) followsErrorMessage(found *finding) bool {
 	start := found.getTrialStart()
-	return found.fault != nil && found.effect == effectUnknown && len(i.failure.tracebackAccesses) == 0 &&
+	return found.fault != nil && found.getEffect() == effectUnknown && len(i.failure.tracebackAccesses) == 0 &&
 		slices.ContainsFunc(i.findTrace(start.Process).lines, func(line inspect.OutputLine) bool { return isOnStderr(line) && line.Access < start.Number })
 }
 
 // discountIrrelevantReplies lets an untested finding count as the last if no change of any later reply had an effect.
 func (i *investigation) discountIrrelevantReplies(findings []*finding) {
 	for _, found := range findings {
-		if found.effect != effectUnknown || found.isLast || found.fault == nil && (found.subject == nil || !found.isCycle || found.isAcrossFootprints) {
+		if found.getEffect() != effectUnknown || found.hasEvidence(lastObservation) || found.fault == nil && (found.subject == nil || !found.isCycle || found.isAcrossFootprints) {
 			continue
 		}
 		isLater := func(other *request) bool {
 			return found.fault != nil && other.sendTime.After(found.fault.time) || found.fault == nil && other.sendTime.After(found.subject.sendTime)
 		}
-		found.isLast = !slices.ContainsFunc(i.observations, func(other *request) bool {
+		found.setEvidence(lastObservation, !slices.ContainsFunc(i.observations, func(other *request) bool {
 			return isLater(other) && !other.isFile && i.isSubstantial(other) && (other.isFailed() || !other.hasMutation()) && i.effects[other] != effectNone
-		}) && (found.fault == nil || !i.readsSharedFileAfter(found.fault.time)) && (found.isCycle || !slices.ContainsFunc(i.observations, func(other *request) bool { return isLater(other) && other.channelID == found.fault.getChannelID() }))
+		}) && (found.fault == nil || !i.readsSharedFileAfter(found.fault.time)) && (found.isCycle || !slices.ContainsFunc(i.observations, func(other *request) bool { return isLater(other) && other.channelID == found.fault.getChannelID() })))
 	}
 }

@@ -76,7 +76,9 @@ func (i *investigation) listOtherConnectFaults(failed *fault) (successes []input
 // testFaultsJointly repeats the trial of each refuted fault without the errors like it. The fault stays
 // refuted if the script fails in the same way even then, or passes with that fault alone.
 func (i *investigation) testFaultsJointly(ctx context.Context, findings []*finding) {
-	refuted := slices.DeleteFunc(slices.Clone(findings), func(found *finding) bool { return found.fault == nil || !found.isRefuted || found.bestChanges == nil })
+	refuted := slices.DeleteFunc(slices.Clone(findings), func(found *finding) bool {
+		return found.fault == nil || !found.hasEvidence(refutedByTrial) || found.bestChanges == nil
+	})
 	i.runSeries(ctx, len(refuted), func(ctx context.Context, index int) {
 		found := refuted[index]
 		successes, isComplete := i.listSimilarFaults(found)
@@ -86,11 +88,12 @@ func (i *investigation) testFaultsJointly(ctx context.Context, findings []*findi
 				return
 			}
 			outcome := i.followChange(ctx, found.getTrialStart(), *found.bestChanges, successes...)
-			if joint = outcome.effect; joint == effectNone || found.isIgnored && joint != effectPassed {
+			if joint = outcome.effect; joint == effectNone || found.hasEvidence(exitIndependent) && joint != effectPassed {
 				return
 			}
 		}
-		found.effect, found.isRefuted, found.isIgnored, found.isJoint = joint, false, false, joint == effectPassed
+		found.setTrial(jointTrial, joint)
+		found.removeEvidence(refutedByTrial, exitIndependent)
 	})
 }
 
@@ -135,7 +138,7 @@ func (i *investigation) editReplyAgain(found *finding, earlier counterfactual.St
 // testRacesJointly changes the replies of all races at once, if none ended the failure alone. It credits those without which the script does not pass.
 func (i *investigation) testRacesJointly(ctx context.Context, findings []*finding) {
 	races := slices.DeleteFunc(slices.Clone(findings), func(found *finding) bool {
-		return found.fault != nil || !found.isCycle && found.kind != ObservedWrite || found.bestChanges == nil || found.isDissolved
+		return found.fault != nil || !found.isCycle && found.kind != ObservedWrite || found.bestChanges == nil || found.hasEvidence(staleReadUnused)
 	})
 	slices.SortStableFunc(races, func(first, second *finding) int {
 		return cmp.Or(first.subject.sendTime.Compare(second.subject.sendTime), first.getGenerality()-second.getGenerality())
@@ -145,7 +148,7 @@ func (i *investigation) testRacesJointly(ctx context.Context, findings []*findin
 	}
 	var tested []*finding
 	for _, found := range races {
-		if found.effect >= effectAvoided {
+		if found.getEffect() >= effectAvoided {
 			return
 		} else if !slices.ContainsFunc(tested, func(known *finding) bool { return isSameChange(known, found) }) {
 			tested = append(tested, found)
@@ -154,7 +157,7 @@ func (i *investigation) testRacesJointly(ctx context.Context, findings []*findin
 	_, omitted := i.combineChanges(tested)
 	for _, found := range races {
 		if slices.ContainsFunc(omitted, func(other *finding) bool { return other.getTrialStart() == found.getTrialStart() }) {
-			found.isRefuted = false // each value of that reply may fail the script by itself
+			found.removeEvidence(refutedByTrial) // each value of that reply may fail the script by itself
 		}
 	}
 	if tested = slices.DeleteFunc(tested, func(found *finding) bool { return slices.Contains(omitted, found) }); len(tested) < 2 {
@@ -175,7 +178,8 @@ func (i *investigation) testRacesJointly(ctx context.Context, findings []*findin
 			isNeeded := len(tested) == 2 || !passesWithout(slices.Delete(slices.Clone(tested), index, index+1))
 			for _, found := range races {
 				if isNeeded && isSameChange(found, current) {
-					found.effect, found.isRefuted, found.isJoint = effectPassed, false, true
+					found.setTrial(jointTrial, effectPassed)
+					found.removeEvidence(refutedByTrial)
 				}
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/model/display"
@@ -110,11 +109,11 @@ func (g *conflictGraph) findBrokenLock(first, second *lockInterval) *finding {
 	case removal != nil || possibleRemoval != nil && state == expiryImpossible:
 		note := map[bool]string{true: "removes the lock", false: "may remove the lock"}[removal != nil]
 		removal = cmp.Or(removal, possibleRemoval)
-		found = g.newCycle(BrokenLock, own, "%s %s %s, and %s", g.getActorName(removal.request, own.request), describeChange(removal, own, "removed"), lock, ending).addNote(removal, note)
+		found = newCycle(BrokenLock, own, "%s %s %s, and %s", g.getActorName(removal.request, own.request), describeChange(removal, own, "removed"), lock, ending).addNote(removal, note)
 	case state == expiryImpossible:
-		found = g.newCycle(BrokenLock, own, "%s was gone, and %s No removal or expiry of it was found.", lock, ending)
+		found = newCycle(BrokenLock, own, "%s was gone, and %s No removal or expiry of it was found.", lock, ending)
 	default:
-		found = g.newCycle(ExpiredLock, own, "%s %s, and %s", lock, map[expiry]string{expiryCertain: "expired", expiryPossible: "may have expired"}[state], ending)
+		found = newCycle(ExpiredLock, own, "%s %s, and %s", lock, map[expiry]string{expiryCertain: "expired", expiryPossible: "may have expired"}[state], ending)
 		g.addForeignTimeToLive(found, setter, own)
 	}
 	return found.addNote(own, "takes the lock").addNote(other, "takes it again")
@@ -148,7 +147,8 @@ func (g *conflictGraph) blameBrokenLock(found *finding) {
 				continue
 			}
 			if broken := g.findBrokenLock(firstHold, secondHold); broken != nil {
-				found.description = fmt.Sprintf("%s The result (%s): %s", broken.description, found.kind.FormatTitle(), found.description)
+				broken.addStatement("The result: %s.", found.kind.FormatTitle())
+				found.statements = slices.Concat(broken.statements, found.statements)
 				found.kind, found.isCycle = broken.kind, true
 				for part, note := range broken.notes {
 					found.notes[part] = note
@@ -158,14 +158,14 @@ func (g *conflictGraph) blameBrokenLock(found *finding) {
 	}
 }
 
-// findLockWait names the holder of what a refused request needed, or returns nil. opening states the wait, and may be empty.
-func (g *conflictGraph) findLockWait(refused *request, opening string) *finding {
+// findLockWait names the holder of what a refused request needed, or returns nil.
+func (g *conflictGraph) findLockWait(refused *request) *finding {
 	waited := g.newRequestWait(refused, refused.getEndTime())
 	attempts := ""
 	if waited.attemptCount > 1 {
 		attempts = fmt.Sprintf(" %d times in %s", waited.attemptCount, display.FormatDuration(waited.getDuration()))
 	}
-	found, hasBlocker := g.explainWait(waited, "")
+	found, hasBlocker := g.explainWait(waited)
 	if !hasBlocker || found.kind == Timeout {
 		return nil
 	}
@@ -175,7 +175,7 @@ func (g *conflictGraph) findLockWait(refused *request, opening string) *finding 
 	} else if !refused.isRefusedForLock() {
 		format = "%s was refused%s: %s."
 	}
-	found.description = cmp.Or(opening, fmt.Sprintf(format, g.getScriptName(refused), attempts, strings.TrimRight(refused.summary, "."))) + found.description
+	found.prependStatement(format, g.getScriptName(refused), attempts, refused.summary)
 	return found
 }
 
@@ -189,7 +189,7 @@ func (g *conflictGraph) findSkippedRow(read *operation) *finding {
 		return nil
 	}
 	held := findFirst(holders[0].request.operations, func(own *operation) bool { return own.target == holders[0].key })
-	found := g.newFinding(LockWait, held, "%s's query skipped locked rows, and %s held %s.", g.getActorName(read.request, held.request), g.getActorName(held.request, read.request), g.formatKey(held))
+	found := newFinding(LockWait, held, "%s's query skipped locked rows, and %s held %s.", g.getActorName(read.request, held.request), g.getActorName(held.request, read.request), g.formatKey(held))
 	return found.addAlternative(read, alternative{isSuccess: true, restored: held}).addNote(held, "takes the lock").addNote(read, "skips the row")
 }
 
@@ -203,8 +203,8 @@ func (g *conflictGraph) findUndecodedLock(attempt *operation) *finding {
 		return nil
 	}
 	held := getMainOperation(holders[0].request)
-	found := g.newFinding(LockWait, attempt, "%s asked for a lock with %s. %s had taken one there with %s, and no release was found before that.",
+	found := newFinding(LockWait, attempt, "%s asked for a lock with %s. %s had taken one there with %s, and no release was found before that.",
 		g.getActorName(attempt.request, held.request), attempt.summary, g.getActorName(held.request, attempt.request), held.summary)
-	found.doubt = "This assumes that both asked for the same lock, whose name is not in the requests."
+	found.addAssumption(Consistent, "This assumes that both asked for the same lock, whose name is not in the requests.")
 	return found.addAlternative(attempt, alternative{isSuccess: true, restored: held}).addNote(held, "asks for a lock").addNote(attempt, "gets another reply")
 }

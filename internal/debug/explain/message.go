@@ -199,3 +199,13 @@ func listMessageWords(text string) map[string]bool {
 	}
 	return words
 }
+
+var getQuotationPattern = compileLazily(`'([^'\n]{2,80})'|"([^"\n]{2,80})"`)
+
+// listQuotations returns the texts in quotation marks of the summary.
+func (m *message) listQuotations() (texts []string) {
+	for _, match := range getQuotationPattern().FindAllStringSubmatch(m.summary, -1) {
+		texts = append(texts, match[1]+match[2])
+	}
+	return texts
+}

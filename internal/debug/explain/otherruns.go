@@ -108,7 +108,7 @@ func (i *investigation) explainInCombination(ctx context.Context, combined *insp
 			return found.fault == nil && found.subject != nil && own.id == found.subject.id && i.effects[own] == effectNone
 		})
 		isIrrelevant := index >= 0 && i.hasOtherWriter(getMainOperation(i.observations[index]))
-		found.isLast = found.isLast && (index < 0 || !isFaithful(found.subject) || found.subject.received == nil || found.subject.hasEmptyResult())
+		found.setEvidence(lastObservation, found.hasEvidence(lastObservation) && (index < 0 || !isFaithful(found.subject) || found.subject.received == nil || found.subject.hasEmptyResult()))
 		// Among the requests of many runs, some request always has unknown effects.
 		return isIrrelevant || found.lost != nil && search.mayWriteAnyKey(found.lost) ||
 			!slices.ContainsFunc(found.listRequests(), func(part *request) bool { return part.id.Process >= len(i.Processes) }) &&

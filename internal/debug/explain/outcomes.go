@@ -3,7 +3,6 @@ package explain
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -91,7 +90,7 @@ func (g *conflictGraph) newRetryCycle(change *operation, attempt, retry *request
 	if retry.isRefused() && retry.outcome != protocol.OutcomeUnknown {
 		format, note = "%s got no conclusive reply to %s from %s, and sent it again after %s. The retry was rejected, and no other request that explains that was found, so the first attempt had probably taken effect.", "retry, rejected"
 	}
-	found := g.newCycle(DuplicateRetry, change, format, g.getScriptName(attempt), attempt.text.Sent, display.Escape(attempt.channel), display.FormatDuration(retry.sendTime.Sub(attempt.sendTime)))
+	found := newCycle(DuplicateRetry, change, format, g.getScriptName(attempt), attempt.text.Sent, display.Escape(attempt.channel), display.FormatDuration(retry.sendTime.Sub(attempt.sendTime)))
 	found.notes[attempt], found.notes[retry] = map[bool]string{true: "times out, "}[attempt.replyAccess == 0]+"outcome unknown", note
 	g.addBusyRequests(found, attempt, retry.sendTime)
 	return found
@@ -99,7 +98,7 @@ func (g *conflictGraph) newRetryCycle(change *operation, attempt, retry *request
 
 // findUnknownOutcome matches a change whose result the script did not learn, and adds what later reads
 // at each component saw, and where the same change was acknowledged. waited describes the wait, and may be empty.
-func (g *conflictGraph) findUnknownOutcome(change *operation, waited string) *finding {
+func (g *conflictGraph) findUnknownOutcome(change *operation, waited ...statement) *finding {
 	if !change.isWrite() || change.outcome != protocol.OutcomeUnknown || change.isAccepted() || change.Kind == protocol.KindPop || change.Kind == protocol.KindLock && change.isBlocking {
 		return nil
 	}
@@ -112,24 +111,26 @@ func (g *conflictGraph) findUnknownOutcome(change *operation, waited string) *fi
 	if change.replyAccess != 0 {
 		format = "%s got an inconclusive reply to its change of %s."
 	}
-	found := g.newFinding(UnknownOutcome, change, format, g.getScriptName(change.request), g.formatKey(change))
-	if found.addNote(change, "outcome unknown"); waited != "" {
-		found.description += " " + waited
-	}
+	found := newFinding(UnknownOutcome, change, format, g.getScriptName(change.request), g.formatKey(change))
+	found.addNote(change, "outcome unknown")
+	found.statements = append(found.statements, waited...)
 	outcome := g.findOutcome(found, change)
-	found.description += map[changeState]string{
-		changeUnknown: " It may have taken effect: no read was found that shows whether it did.",
-		changePresent: " A later read shows that it took effect anyway.",
-		changeAbsent:  " A later read did not see it.",
-	}[outcome]
+	switch outcome {
+	case changeUnknown:
+		found.addStatement("It may have taken effect: no read was found that shows whether it did.")
+	case changePresent:
+		found.addStatement("A later read shows that it took effect anyway.")
+	case changeAbsent:
+		found.addStatement("A later read did not see it.")
+	}
 	if last := findLast(g.listOverlapping(change), (*operation).isWrite); last != nil && g.isSameActor(last.request, change.request) && last.isApplied() &&
 		last.hasOtherValue(change) && last.sendTime.After(change.sendTime) && outcome != changeAbsent {
-		found.description += fmt.Sprintf(" The peer later acknowledged %s's %s.", g.getScriptName(last.request), last.text.Sent)
+		found.addStatement("The peer later acknowledged %s's %s.", g.getScriptName(last.request), last.text.Sent)
 	}
 	if g.describePeerStates(found, g.listPeerStates(change, change.request), change.channel); found.kind != HalfApplied {
 		g.addEarlierTarget(found, change)
 	}
-	if change.replyAccess != 0 && waited != "" && found.kind != HalfApplied && outcome != changePresent {
+	if change.replyAccess != 0 && len(waited) > 0 && found.kind != HalfApplied && outcome != changePresent {
 		return nil // an error reply, which says more than that its outcome is unknown
 	}
 	return found
@@ -149,7 +150,7 @@ func (g *investigation) findMisattributedReply(last *request) *finding {
 		if earlier.sent == nil || earlier.replyAccess < last.access || earlier.access == last.access || !g.hasExpiredBlock(earlier, last) {
 			return nil
 		}
-		found := g.newCycle(MisattributedReply, getMainOperation(last), "%s stopped waiting for the reply to %s and used the connection again. It then took that reply for the reply to %s.",
+		found := newCycle(MisattributedReply, getMainOperation(last), "%s stopped waiting for the reply to %s and used the connection again. It then took that reply for the reply to %s.",
 			g.getScriptName(last), earlier.text.Sent, last.text.Sent)
 		found.notes[earlier], found.notes[last] = "abandoned", "reads the earlier reply"
 		return found

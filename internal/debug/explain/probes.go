@@ -53,7 +53,7 @@ func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (a
 			continue
 		}
 		for _, open := range findings {
-			if open.isOpen() && open.subject.request == found.read.request && open.effect == effectUnknown {
+			if open.isOpen() && open.subject.request == found.read.request && open.getEffect() == effectUnknown {
 				open.writes = append(open.writes, found.anyWrites...)
 			}
 		}
@@ -65,20 +65,23 @@ func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (a
 		isCredited := false
 		for _, open := range findings {
 			isPoll := open.kind == Timeout && open.notes[found.read.request] != ""
-			isPart := open.isOpen() && (open.subject.request == found.read.request || open.notes[found.read.request] != "" && open.isCycle && !open.isAcrossFootprints && open.effect == effectUnknown)
-			if isPoll || isPart && (!open.isRefuted || found.effect >= effectAvoided) && open.mayHaveWritten(found) {
+			isPart := open.isOpen() && (open.subject.request == found.read.request || open.notes[found.read.request] != "" && open.isCycle && !open.isAcrossFootprints && open.getEffect() == effectUnknown)
+			if isPoll || isPart && (!open.hasEvidence(refutedByTrial) || found.effect >= effectAvoided) && open.mayHaveWritten(found) {
 				isCredited, open.writes = true, append(open.writes, found.writes...)
-				if found.effect > open.effect {
-					open.effect, open.skipped, open.isRefuted, open.isDerived, open.isProbed = found.effect, found.skipped, false, false, true
+				if found.effect > open.getEffect() {
+					open.setTrial(mutationTrial, found.effect)
+					open.removeEvidence(refutedByTrial)
+					open.skipped = found.skipped
 				}
 			}
 		}
 		if !isCredited {
 			explained := i.explainInput(found, findings)
-			explained.isOutranked = explained.kind == UnexpectedValue && slices.ContainsFunc(i.listInputs(maxInputCount), func(later *operation) bool {
+			explained.setEvidence(laterConflictUntested, explained.kind == UnexpectedValue && slices.ContainsFunc(i.listInputs(maxInputCount), func(later *operation) bool {
 				return later.sendTime.After(found.read.sendTime) && i.effects[later.request] == effectUnknown && i.hasOtherWriter(later)
-			})
-			explained.effect, explained.skipped, explained.writes, explained.isProbed = found.effect, found.skipped, found.writes, true
+			}))
+			explained.setTrial(mutationTrial, found.effect)
+			explained.skipped, explained.writes = found.skipped, found.writes
 			added = append(added, explained)
 		}
 	}
@@ -89,13 +92,13 @@ func (i *investigation) probeInputs(ctx context.Context, findings []*finding) (a
 // The error is not refuted, since the decisive input may be a fallback.
 func markToleratedErrors(findings []*finding, decisive *dependence) {
 	for _, found := range findings {
-		isUnreported := found.kind == KindError && found.hasContinued && !found.isNamed || found.isNamedVaguely
-		if decisive.effect != effectPassed || !isUnreported || found.effect > effectNone {
+		isUnreported := found.kind == KindError && found.hasEvidence(followedByWork) && !found.hasEvidence(quotedInMessage) || found.hasEvidence(mentionedInMessage)
+		if decisive.effect != effectPassed || !isUnreported || found.getEffect() > effectNone {
 			continue
 		}
-		if failed := found.fault.request; found.isNamedVaguely && decisive.read.sendTime.After(found.fault.time) && decisive.read.channelID != found.fault.getChannelID() ||
+		if failed := found.fault.request; found.hasEvidence(mentionedInMessage) && decisive.read.sendTime.After(found.fault.time) && decisive.read.channelID != found.fault.getChannelID() ||
 			failed != nil && failed.isQuery() && !slices.Contains(decisive.skipped, failed.getAccessID()) {
-			found.isUnlinked, found.isTolerated = true, true
+			found.addEvidence(probablyHandled, toleratedInTrial)
 		}
 	}
 }
@@ -116,7 +119,7 @@ func (i *investigation) findMissingFile() *operation {
 // isOpen reports whether a finding explains a value, and no exact trial has decided it.
 func (f *finding) isOpen() bool {
 	isVague := !f.isCycle && f.lost != nil && f.lost.hasUnknownFootprint() && len(f.lost.Namespace) == 0
-	return !isVague && f.fault == nil && f.subject != nil && !f.isDissolved && (!f.isRefuted || f.final != nil)
+	return !isVague && f.fault == nil && f.subject != nil && !f.hasEvidence(staleReadUnused) && (!f.hasEvidence(refutedByTrial) || f.final != nil)
 }
 
 // mayHaveWritten is false if the failure depends on a named field, and the writes of the finding are all to other fields.
@@ -201,9 +204,8 @@ func (i *investigation) listExpectedValues(ctx context.Context, read *operation)
 			values = append(values, value)
 		}
 	}
-	for _, match := range getQuotationPattern().FindAllStringSubmatch(i.failure.summary, maxOwnCount) {
-		values = append(values, match[1]+match[2])
-	}
+	quotations := i.failure.listQuotations()
+	values = append(values, quotations[:min(len(quotations), maxOwnCount)]...)
 	if containsWord(i.failure.summary, strings.TrimSpace(string(read.Value.Bytes))) {
 		tokens := listTokens([]byte(i.failure.summary))
 		slices.Reverse(tokens)

@@ -80,10 +80,10 @@ func (g *conflictGraph) addMissingProducer(found *finding, waited *wait) {
 	if g.hasOtherWriter(getMainOperation(waited.request)) {
 		return
 	}
-	found.addContext(nil, "No write to it by another script was found.")
+	found.addStatement("No write to it by another script was found.")
 	isPop := func(other *operation) bool { return other.Kind == protocol.KindPop }
 	if push := g.findOwnPush(waited); push != nil && !slices.ContainsFunc(g.listOverlapping(push), isPop) {
-		found.addContext(nil, "No consumer of the element of %s was found.", push.text.Sent)
+		found.addStatement("No consumer of the element of %s was found.", push.text.Sent)
 	}
 }
 

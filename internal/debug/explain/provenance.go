@@ -3,7 +3,6 @@ package explain
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -20,9 +19,9 @@ import (
 // isSymptom reports whether a finding is linked to the failure, and leaves open why the peer answered as it did.
 func (f *finding) isSymptom() bool {
 	if f.fault != nil {
-		return !f.isRefuted && (f.isNamed || f.isLast) && !f.fault.isIdleWait
+		return !f.hasEvidence(refutedByTrial) && (f.hasEvidence(quotedInMessage) || f.hasEvidence(lastObservation)) && !f.fault.isIdleWait
 	}
-	return (f.kind == UnexpectedValue || f.kind == ExternalWrite) && f.subject != nil && f.effect >= effectLine
+	return (f.kind == UnexpectedValue || f.kind == ExternalWrite) && f.subject != nil && f.getEffect() >= effectLine
 }
 
 // getSymptomAccess returns the access of a symptom, with its request unless it is a call.
@@ -49,11 +48,13 @@ func (i *investigation) linkSymptom(found *finding, symptoms []*finding) {
 				found.feeds = symptom
 			}
 		case i.flowsInto(found, symptom):
-			if found.feeds = symptom; found.kind == EarlyRead {
+			found.feeds = symptom
+			found.setEvidence(sentInFailedRequest, symptom.fault != nil && i.isSentIn(found, shown))
+			if found.kind == EarlyRead {
 				i.markAsActedOn(found, found.subject, found.lost)
 			}
 		case symptom.fault != nil && (slices.Contains(found.skipped, shown.id) || slices.Contains(found.skipped, causal.AccessID{Process: shown.id.Process, Number: shown.socketAccess})):
-			found.effect = effectNone
+			found.setTrial(alternativeTrial, effectNone)
 		}
 	}
 }
@@ -63,14 +64,14 @@ func (i *investigation) flowsInto(found, symptom *finding) bool {
 	shown := symptom.getSymptomAccess()
 	// Two actors that derive a name from one stale read collide when they use it.
 	isCollision := symptom.kind == WriteConflict && found.isCycle && found.lost != nil && slices.ContainsFunc(symptom.listRequests(), func(part *request) bool { return i.isSameActor(part, found.lost.request) })
-	if symptom.fault != nil && symptom.kind != KindError && !isCollision || found.isOrdered || found.isDissolved || !found.subject.sendTime.Before(shown.time) ||
-		found.kind == EarlyRead && (found.lost == nil || !found.lost.sendTime.Before(shown.time)) || found.kind == UnexpectedValue && found.isProbed {
+	if symptom.fault != nil && symptom.kind != KindError && !isCollision || found.isOrdered || found.hasEvidence(staleReadUnused) || !found.subject.sendTime.Before(shown.time) ||
+		found.kind == EarlyRead && (found.lost == nil || !found.lost.sendTime.Before(shown.time)) || found.kind == UnexpectedValue && found.hasEvidence(mutationTrial) {
 		return false
 	}
 	// In the other order the script would not have made a change that the reply of the symptom can show.
-	isCommandSkipped := symptom.fault == nil && found.effect == effectNone && slices.ContainsFunc(i.observations, func(command *request) bool {
+	isCommandSkipped := symptom.fault == nil && found.getEffect() == effectNone && slices.ContainsFunc(i.observations, func(command *request) bool {
 		return command.channelID == shown.request.channelID && command.hasMutation() && slices.Contains(found.skipped, command.getAccessID()) &&
-			(shown.request.isOpaque || found.isUnsimulated && command.position < shown.request.position && hasReadWriteOf(shown.request, command))
+			(shown.request.isOpaque || found.hasEvidence(unsimulatedRequests) && command.position < shown.request.position && hasReadWriteOf(shown.request, command))
 	})
 	return i.isSentIn(found, shown) || isCommandSkipped || !i.isToolFileOf(found, shown) && slices.ContainsFunc(found.writes, func(write changedWrite) bool {
 		changed := i.findRequest(write)
@@ -97,7 +98,7 @@ func (i *investigation) isSentIn(found *finding, shown *fault) bool {
 		value := string(found.lost.Value.Bytes)
 		isCopied = isCopied || len(value) >= minValueSize && containsWord(string(found.subject.received), value) && containsWord(shown.text, value)
 	}
-	return !found.isRefuted && isCopied || !i.isToolFileOf(found, shown) && slices.ContainsFunc(found.writes, func(write changedWrite) bool {
+	return !found.hasEvidence(refutedByTrial) && isCopied || !i.isToolFileOf(found, shown) && slices.ContainsFunc(found.writes, func(write changedWrite) bool {
 		return write.process == shown.id.Process && (slices.Contains(write.Accesses, shown.id.Number) || write.Accesses == nil) ||
 			shown.request != nil && shown.request.isFile && write.Path == shown.request.operations[0].target
 	})
@@ -116,7 +117,7 @@ func (g *conflictGraph) findRequest(write changedWrite) *request {
 // isSuperseded reports whether a finding is a plain error reply, and the script repeated the request and got an answer.
 func (i *investigation) isSuperseded(found *finding) bool {
 	failed := found.fault.request
-	return found.kind == KindError && !found.isNamed && failed != nil && !failed.isFile && slices.ContainsFunc(i.observations, func(retry *request) bool {
+	return found.kind == KindError && !found.hasEvidence(quotedInMessage) && failed != nil && !failed.isFile && slices.ContainsFunc(i.observations, func(retry *request) bool {
 		return i.isRetryOf(retry, failed) && retry.replyAccess != 0 && !retry.isFailed()
 	})
 }
@@ -125,7 +126,7 @@ var getSystemPathPattern = compileLazily(`^/(sys|proc|etc|usr|lib|var/lib|run)/|
 
 // isSystemProbe reports whether a finding is a library's failed look for an optional file of the system or the user, which the message does not quote.
 func (f *finding) isSystemProbe() bool {
-	return f.kind == KindError && !f.isNamed && f.fault.request == nil && f.channel == "" && len(f.notes) == 0 && getSystemPathPattern().MatchString(f.fault.text)
+	return f.kind == KindError && !f.hasEvidence(quotedInMessage) && f.fault.request == nil && f.channel == "" && len(f.notes) == 0 && getSystemPathPattern().MatchString(f.fault.text)
 }
 
 // listLostChanges returns the changes that an error cost the script and that a later read would have seen: the refused
@@ -166,13 +167,14 @@ func (i *investigation) findIgnoredError(ctx context.Context, read *operation) *
 			continue
 		}
 		found := i.explainFailedReply(ctx, failed, i.getScriptName(failed))
-		found.description = fmt.Sprintf("%s. %s went on without repeating %s, and then read the state without that change: %s", strings.TrimRight(found.description, "."),
+		found.addStatement("%s went on without repeating %s, and then read the state without that change: %s",
 			i.getScriptName(failed), lost[0].text.Sent, read.summary)
-		found.subject, found.isNamed, found.lost, found.final, found.alternatives = read, false, nil, nil, nil
+		found.subject, found.lost, found.final, found.alternatives = read, nil, nil, nil
+		found.removeEvidence(quotedInMessage)
 		if attempt := getMainOperation(lost[0]); attempt.Kind != protocol.KindRead {
 			found.alternatives = []alternative{{restored: attempt}}
 		}
-		return found.addNote(getMainOperation(lost[0]), "is rolled back").addNote(read, "lacks the change")
+		return found.addNote(getMainOperation(lost[0]), "is rolled back").addNote(read, noteLacksChange)
 	}
 	return nil
 }
@@ -193,9 +195,9 @@ func (g *conflictGraph) findUncommittedChange(read *operation) *finding {
 			}) {
 			continue
 		}
-		found := g.newFinding(UnexpectedValue, read, "%s had not committed %s, and then read the table on another connection: %s.", g.getScriptName(change), change.text.Sent, read.summary)
+		found := newFinding(UnexpectedValue, read, "%s had not committed %s, and then read the table on another connection: %s.", g.getScriptName(change), change.text.Sent, read.summary)
 		found.subject = read
-		return found.addNote(getMainOperation(change), "is not committed").addNote(read, "lacks the change")
+		return found.addNote(getMainOperation(change), "is not committed").addNote(read, noteLacksChange)
 	}
 	return nil
 }
@@ -205,7 +207,7 @@ func (i *investigation) addMissingInput(found *finding, failed *request) {
 	earlier, _ := i.listActorRequests(failed, maxSpanLength)
 	if index := slices.IndexFunc(earlier, func(own *request) bool { return !own.isFile }); index >= 0 && !earlier[index].hasMutation() && !earlier[index].isFailed() && earlier[index].channelID != failed.channelID {
 		if read := getMainOperation(earlier[index]); read.Value.State == protocol.StateAbsent && !i.hasOtherWriter(read) && !bytes.HasPrefix(read.received, []byte("HTTP/")) && failed.sendTime.Sub(read.replyTime) < maxPollInterval/10 {
-			found.description = fmt.Sprintf("%s. Just before, it had found no %s%s.", strings.TrimRight(found.description, "."), i.formatKey(read),
+			found.addStatement("Just before, it had found no %s%s.", i.formatKey(read),
 				map[bool]string{false: ", of which no write was found"}[slices.ContainsFunc(i.listOverlapping(read), (*operation).isWrite)])
 			found.addNote(read, "finds nothing")
 		}
@@ -236,12 +238,13 @@ func (i *investigation) explainFailedProgram() *finding {
 	hasInput := err != nil || len(received) > 0 || slices.ContainsFunc(i.listInputs(maxSpanLength), func(read *operation) bool {
 		return read.id.Process == last.id.Process && (!read.isFile || i.hasOtherWriter(read)) || len(read.Value.Bytes) > 1 && containsWord(strings.Join(process.Argv, " "), strings.TrimSpace(string(read.Value.Bytes)))
 	})
-	found := &finding{kind: KindError, notes: map[*request]string{}, description: fmt.Sprintf("%s (%s) %s: %s", i.Formatter.FormatText(path.Base(process.Argv[0])),
-		i.GetProcessName(last.id.Process), inspect.FormatEnd(process.WaitStatus), strings.Join(said.Output, " "))}
+	found := newKeylessFinding(KindError, "", "%s (%s) %s: %s", i.Formatter.FormatText(path.Base(process.Argv[0])),
+		i.GetProcessName(last.id.Process), inspect.FormatEnd(process.WaitStatus), strings.Join(said.Output, " "))
 	isRetried := slices.ContainsFunc(i.ListProcessIndexes()[last.id.Process:], func(later int) bool {
 		return i.isOwn(later) && i.Processes[later].WaitStatus == 0 && slices.Equal(i.Processes[later].Argv, process.Argv) && !i.isInChain(last.id.Process)
 	})
-	found.isProgram, found.isLast = true, !hasInput && !isRetried && !i.isFollowedByWork(last.id.Process, end)
+	found.addEvidence(childError)
+	found.setEvidence(lastObservation, !hasInput && !isRetried && !i.isFollowedByWork(last.id.Process, end))
 	return found
 }
 

@@ -3,7 +3,6 @@ package explain
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -23,7 +22,7 @@ func (g *conflictGraph) findMessageRace(ctx context.Context, receive *operation)
 		if publish := findLast(before, isForeign(protocol.KindPublish)); publish != nil && !slices.ContainsFunc(after, func(other *operation) bool {
 			return other.Kind == protocol.KindDeliver && other.id.Process == receive.id.Process
 		}) {
-			found := g.newFinding(MissedMessage, receive, "%s published to %s before %s subscribed, so it did not get that message.", g.getActorName(publish.request, receive.request), g.formatKey(receive), name)
+			found := newFinding(MissedMessage, receive, "%s published to %s before %s subscribed, so it did not get that message.", g.getActorName(publish.request, receive.request), g.formatKey(receive), name)
 			return found.addNote(publish, "publishes").addNote(receive, "subscribes too late")
 		}
 	}
@@ -39,7 +38,7 @@ func (g *conflictGraph) findMessageRace(ctx context.Context, receive *operation)
 		if first := findLast(before, func(other *operation) bool {
 			return isAddition(other) && !g.isSameActor(other.request, second.request) && !bytes.Equal(other.Value.Bytes, second.Value.Bytes)
 		}); first != nil && g.haveOverlapped(first.request, second.request) && !g.isSynchronized(ctx, first.request, second.request) {
-			found := g.newFinding(Reordering, receive, "%s added to %s before %s did, and no message that orders the two was found.",
+			found := newFinding(Reordering, receive, "%s added to %s before %s did, and no message that orders the two was found.",
 				g.getActorName(first.request, second.request), g.formatKey(receive), g.getActorName(second.request, first.request))
 			return found.addAlternative(receive, alternative{restored: second, undone: first, isSwap: true, isExact: true}).addNote(first, "arrives first").addNote(second, "arrives second")
 		}
@@ -49,7 +48,7 @@ func (g *conflictGraph) findMessageRace(ctx context.Context, receive *operation)
 	}
 	pops := g.listUnreturnedPops(receive, slices.Concat(before, after))
 	if taken := findLast(pops, isForeign(protocol.KindPop)); taken != nil && g.haveOverlapped(taken.request, receive.request) {
-		found := g.newFinding(MissedMessage, receive, "%s took an element of %s before %s could.", g.getActorName(taken.request, receive.request), g.formatKey(receive), name)
+		found := newFinding(MissedMessage, receive, "%s took an element of %s before %s could.", g.getActorName(taken.request, receive.request), g.formatKey(receive), name)
 		if push := findLast(slices.Concat(before, after), func(other *operation) bool {
 			return other.Kind == protocol.KindPush && bytes.Equal(other.Value.Bytes, taken.Value.Bytes)
 		}); push != nil {
@@ -82,7 +81,7 @@ func (g *conflictGraph) findReordering(ctx context.Context, pop *operation, oper
 	if rival == nil || !g.haveOverlapped(first.request, second.request) || g.isSynchronized(ctx, first.request, second.request) {
 		return nil
 	}
-	found := g.newFinding(Reordering, pop, "%s pushed to %s before %s did, and no message that orders the two was found. %s received %s's element.", g.getActorName(first.request, second.request),
+	found := newFinding(Reordering, pop, "%s pushed to %s before %s did, and no message that orders the two was found. %s received %s's element.", g.getActorName(first.request, second.request),
 		g.formatKey(pop), g.getActorName(second.request, first.request), g.getScriptName(pop.request), g.getActorName(push.request, rival.request))
 	return found.addAlternative(pop, alternative{restored: rival, isExact: true}).addNote(first, "arrives first").addNote(second, "arrives second")
 }
@@ -116,6 +115,6 @@ func (g *conflictGraph) addOtherConsumers(found *finding, receive, taken *operat
 		}
 	}
 	if len(names) > 0 {
-		found.description += fmt.Sprintf(" So did %s.", strings.Join(names, ", "))
+		found.addStatement("So did %s.", strings.Join(names, ", "))
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"reprise/internal/analysis/protocol"
@@ -72,7 +71,7 @@ func (g *conflictGraph) findRejectionCause(ctx context.Context, rejected *operat
 		if !admitSearch(rejected) {
 			return nil
 		}
-		found = g.findLockWait(rejected.request, "")
+		found = g.findLockWait(rejected.request)
 	}
 	if found == nil {
 		found = g.findRejectingWrite(ctx, rejected)
@@ -80,9 +79,10 @@ func (g *conflictGraph) findRejectionCause(ctx context.Context, rejected *operat
 	if found != nil {
 		found.subject, found.alternatives = rejected, []alternative{{isSuccess: true, isExact: true}}
 		if found.kind == LockWait && rejected.Rejection == protocol.RejectionDeadlock {
-			found.kind, found.description = Deadlock, found.description+" The service found that the holder also waited for this transaction, and aborted it."
+			found.kind = Deadlock
+			found.addStatement("The service found a deadlock, and aborted this transaction.")
 		}
-		found.isUnattributed = (found.kind == WriteConflict || found.kind == CheckThenAct) && (rejected.Rejection == protocol.RejectionConstraint || rejected.IsWide() && !found.isCycle)
+		found.setEvidence(unnamedByPeer, (found.kind == WriteConflict || found.kind == CheckThenAct) && (rejected.Rejection == protocol.RejectionConstraint || rejected.IsWide() && !found.isCycle))
 		g.blameBrokenLock(found)
 	}
 	return found
@@ -107,7 +107,8 @@ func (g *conflictGraph) findUnstatedConflict(ctx context.Context, rejected *oper
 	}) {
 		return nil
 	}
-	found.subject, found.alternatives, found.isUnattributed = rejected, []alternative{{isSuccess: true, isExact: true}}, true
+	found.subject, found.alternatives = rejected, []alternative{{isSuccess: true, isExact: true}}
+	found.addEvidence(unnamedByPeer)
 	return found
 }
 
@@ -160,7 +161,7 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 	isEstablished := !isVague || bestCount > 0 && bestCount == len(values) || slices.ContainsFunc(values, func(value string) bool {
 		return containsWord(string(getBody(rejected.received)), value) && countTokens(write.request, []string{value}) > 0
 	})
-	found := g.newFinding(WriteConflict, write, "%s %s %s first, %s %s's request was rejected: %s.", writer, describeChange(write, write, "changed"), g.formatKey(write),
+	found := newFinding(WriteConflict, write, "%s %s %s first, %s %s's request was rejected: %s.", writer, describeChange(write, write, "changed"), g.formatKey(write),
 		map[bool]string{true: "so", false: "which may be why"}[isEstablished && write.isCertainWriteOf(write)], name, rejected.summary)
 	earlier, _ := g.listActorRequests(rejected.request, maxSpanLength)
 	checkIndex := slices.IndexFunc(earlier, func(own *request) bool {
@@ -170,7 +171,7 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 			}))
 	})
 	if !isEstablished {
-		found.doubt = "The error does not say what the request conflicted with."
+		found.addAssumption(Consistent, "The error does not say what the request conflicted with.")
 	}
 	switch {
 	case checkIndex >= 0:
@@ -178,13 +179,16 @@ func (g *conflictGraph) findRejectingWrite(ctx context.Context, rejected *operat
 		if rejected.isInsert() && write.Kind != protocol.KindDelete {
 			found.kind = CheckThenInsert
 		}
-		found.description = fmt.Sprintf("%s checked with %s, but %s %s %s before %s acted. Its request was rejected: %s.",
+		found.setStatement("%s checked with %s, but %s %s %s before %s acted. Its request was rejected: %s.",
 			name, earlier[checkIndex].text.Sent, writer, describeChange(write, write, "changed"), g.formatKey(write), name, rejected.summary)
 		found.notes[earlier[checkIndex]] = "stale read"
 	case !g.haveOverlapped(write.request, rejected.request) || g.isSynchronized(ctx, write.request, rejected.request):
-		found.kind, found.description = KindError, found.description+" The end of that script, or a message, precedes the request."
+		found.kind = KindError
+		found.addStatement("The end of that script, or a message, precedes the request.")
 	}
-	found.isGuess = bestCount > 0 && !found.isCycle
+	if bestCount > 0 && !found.isCycle {
+		found.addAssumption(Consistent, "The two requests were matched by the values that they share.")
+	}
 	return found.addNote(write, "comes first").addNote(rejected, "is rejected")
 }
 

@@ -116,7 +116,7 @@ func (i *investigation) addRecentSteps(ctx context.Context, explanation *Explana
 		}
 		path = append([]causal.Edge{edges[0]}, path...)
 	}
-	if explanation.Cause == nil || explanation.finding.isProgram && !explanation.finding.isLast {
+	if explanation.Cause == nil || explanation.finding.hasEvidence(childError) && !explanation.finding.hasEvidence(lastObservation) {
 		for _, read := range slices.Backward(i.listInputs(maxShownCount)) {
 			before, _ := i.listNeighbors(read)
 			step := i.newRequestStep(read.request, map[bool]string{true: "finds nothing"}[read.Value.State == protocol.StateAbsent])

@@ -49,16 +49,19 @@ func (x *Explanation) FormatHeading() string {
 }
 
 // FormatDescription returns the sentences under the heading.
-func (x *Explanation) FormatDescription() string {
+func (x *Explanation) FormatDescription() string { return strings.Join(x.listSentences(), " ") }
+
+func (x *Explanation) listSentences() []string {
 	switch {
 	case x.Cause != nil:
-		return strings.TrimRight(x.Cause.Description, ".?") + ". " + x.Cause.Evidence
+		return x.Cause.sentences
 	case x.Failure.isChosen:
-		return "No error and no race was shown to lead to this access."
+		return []string{"No error and no race was shown to lead to this access."}
 	case x.Failure.isKilled:
-		return "No sender of the signal was found. Look for a crash, a supervisor's timeout or the OOM killer."
+		return []string{"No sender of the signal was found.", "Look for a crash, a supervisor's timeout or the OOM killer."}
 	default:
-		return "Nothing in the recording was shown to cause the failure. It may lie in the script's logic or input, or in something that was not seen."
+		return []string{"Nothing in the recording was shown to cause the failure.",
+			"It may lie in the script's logic or input, or in something that was not seen."}
 	}
 }
 
@@ -68,10 +71,8 @@ func (c *Cause) formatSuspect() string {
 	if c.Confidence == Refuted {
 		prefix = "Ruled out"
 	}
-	return fmt.Sprintf("%s (%s): %s %s", prefix, c.Kind.FormatTitle(), trimSentenceEnd(c.Description)+".", c.Evidence)
+	return fmt.Sprintf("%s (%s): %s %s", prefix, c.Kind.FormatTitle(), c.Description, c.Evidence)
 }
-
-var getSentenceEndPattern = compileLazily(`\. (\S)`)
 
 // WriteText writes the explanation as human-readable text. run names the recording in commands.
 func (x *Explanation) WriteText(output io.Writer, run string) {
@@ -80,7 +81,7 @@ func (x *Explanation) WriteText(output io.Writer, run string) {
 		title = "Access"
 	}
 	writeFailure(output, title, x.Failure)
-	fmt.Fprintf(output, "\n%s\n  %s\n", x.FormatHeading(), getSentenceEndPattern().ReplaceAllString(x.FormatDescription(), ".\n  $1"))
+	fmt.Fprintf(output, "\n%s\n  %s\n", x.FormatHeading(), strings.Join(x.listSentences(), "\n  "))
 	x.writeSteps(output)
 	for _, other := range x.OtherFailures {
 		fmt.Fprintln(output)

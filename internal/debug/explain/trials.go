@@ -21,18 +21,6 @@ type TrialRunner interface {
 	Close() error
 }
 
-// effect is what a change did to the failure. A greater one is stronger evidence of a cause.
-type effect uint8
-
-const (
-	effectUnknown effect = iota // no trial ran, or the script failed in another way, as it does on any garbled reply
-	effectNone                  // it failed in the same way
-	effectMessage               // it failed in the same way, and its message had the changed value
-	effectLine                  // it failed at the same line of its code with another message
-	effectAvoided               // it went past the failure, to something that the recording cannot answer
-	effectPassed                // it exited with 0
-)
-
 // trialOutcome is the result of following one change through the processes that it reaches.
 type trialOutcome struct {
 	effect effect

@@ -22,8 +22,8 @@ type waitChain struct {
 }
 
 // explainWait returns a finding whose description continues opening, which states the wait. Its kind is Timeout unless a blocker gives it another.
-func (g *conflictGraph) explainWait(waited *wait, opening string) (found *finding, hasBlocker bool) {
-	chain := &waitChain{conflictGraph: g, found: &finding{kind: Timeout, description: opening, notes: map[*request]string{}}}
+func (g *conflictGraph) explainWait(waited *wait, opening ...statement) (found *finding, hasBlocker bool) {
+	chain := &waitChain{conflictGraph: g, found: &finding{kind: Timeout, statements: opening, notes: map[*request]string{}}}
 	if sent := waited.request; sent != nil {
 		chain.found.key, chain.found.channel = getMainOperation(sent).target, sent.channel
 	} else if waited.awaited != nil {
@@ -31,10 +31,6 @@ func (g *conflictGraph) explainWait(waited *wait, opening string) (found *findin
 	}
 	chain.followWait(waited)
 	return chain.found, chain.hasBlocker
-}
-
-func (c *waitChain) addSentence(format string, arguments ...any) {
-	c.found.description += " " + fmt.Sprintf(format, arguments...) + "."
 }
 
 // listBlockers returns the candidates for a wait. activity is nil unless it was for a peer or a request.
@@ -117,7 +113,7 @@ func (c *waitChain) followWait(waited *wait) {
 			if activity != nil {
 				activity.addActivity(c.found)
 			} else if waited.hasBlock(inspect.BlockOnFileLock) {
-				c.addSentence("No holder of that lock was found")
+				c.found.addStatement("No holder of that lock was found")
 			}
 		}
 		return
@@ -127,7 +123,7 @@ func (c *waitChain) followWait(waited *wait) {
 		return other.strength < held.strength || other.isOutstanding != held.isOutstanding
 	})
 	c.addWaitStep(waited, map[bool]string{true: "times out", false: "waits for it"}[isFirst && held.kind == Timeout])
-	c.addSentence("%s%s %s", map[bool]string{true: "Possibly "}[held.isPossibility], c.getBlockerName(held, waited), held.text)
+	c.found.addStatement("%s%s %s", map[bool]string{true: "Possibly "}[held.isPossibility], c.getBlockerName(held, waited), held.text)
 	c.addBlocker(held)
 	c.addCandidates("At the same time,", slices.DeleteFunc(slices.Clone(rivals), func(other *blocker) bool {
 		return c.getBlockerName(other, waited) == c.getBlockerName(held, waited)
@@ -136,11 +132,15 @@ func (c *waitChain) followWait(waited *wait) {
 	if c.found.kind == Timeout {
 		c.found.kind, c.found.key = held.kind, cmp.Or(held.key, c.found.key)
 	}
-	c.found.isUnattributed = c.found.isUnattributed || isFirst && held.strength == strengthCircumstantial && held.kind != Timeout
+	c.found.setEvidence(unnamedByPeer, c.found.hasEvidence(unnamedByPeer) || isFirst && held.strength == strengthCircumstantial && held.kind != Timeout)
 	// The message or a replay confirms only the wait. A blocker is certain if decoded footprints or descriptors show it.
-	if c.found.doubt = cmp.Or(c.found.doubt, held.doubt); held.strength < strengthOverlapping && c.found.doubt == "" {
-		c.found.doubt = fmt.Sprintf("The role of %s is inferred from %s.", c.getBlockerName(held, waited),
-			map[strength]string{strengthCircumstantial: "timing alone, so it may be a bystander", strengthRelated: "what it did at the time"}[held.strength])
+	switch {
+	case held.doubt != "":
+		c.found.addAssumption(Consistent, "%s", held.doubt)
+	case held.strength == strengthCircumstantial:
+		c.found.addAssumption(Consistent, "The recording does not show the role of %s, so it may be a bystander.", c.getBlockerName(held, waited))
+	case held.strength == strengthRelated:
+		c.found.addAssumption(Consistent, "The role of %s is inferred from what it did at the time.", c.getBlockerName(held, waited))
 	}
 	if held.kind == Deadlock {
 		return
@@ -188,7 +188,7 @@ func (c *waitChain) addCandidates(opening string, blockers []*blocker, waited *w
 		texts = append(texts, "and "+display.FormatCount(len(names)-maxListedCount, "more actor did", "more actors did")+" likewise")
 	}
 	if len(texts) > 0 {
-		c.addSentence("%s %s", opening, strings.Join(texts, "; "))
+		c.found.addStatement("%s %s", opening, strings.Join(texts, "; "))
 	}
 }
 
@@ -213,7 +213,7 @@ func (c *waitChain) findHolderWait(held *blocker, waited *wait) *wait {
 func (c *waitChain) followQueuedRequest(queued *wait, name string) {
 	blockers, _ := c.listBlockers(queued)
 	if slices.ContainsFunc(blockers, func(held *blocker) bool { return held.strength >= strengthRelated && !held.isOutstanding }) {
-		c.addSentence("That request of %s was waiting too", name)
+		c.found.addStatement("That request of %s was waiting too", name)
 		c.followWait(queued)
 	}
 }
@@ -225,13 +225,13 @@ func (c *waitChain) followActor(next *wait, name string) {
 		if first := c.waits[0].awaited; first == nil || !first.Description.IsTerminalMaster {
 			c.found.kind, c.found.isCycle = Deadlock, true
 		}
-		c.addSentence("None of them could go on, since that leads back to the wait of %s", c.getHolderName(c.waits[index].process, c.waits[index].thread, c.waits[len(c.waits)-1]))
+		c.found.addStatement("None of them could go on, since that leads back to the wait of %s", c.getHolderName(c.waits[index].process, c.waits[index].thread, c.waits[len(c.waits)-1]))
 		return
 	}
-	if parent := c.Processes[next.process].Parent; parent >= 0 && next.request == nil && !next.hasBlock(inspect.BlockInSleep) && !strings.Contains(c.found.description, c.formatCommand(next.process)) {
-		c.addSentence("Meanwhile %s ran %s, which %s", c.GetProcessName(c.GetScriptIndex(next.process)), c.formatCommand(next.process), c.describeWait(next))
+	if parent := c.Processes[next.process].Parent; parent >= 0 && next.request == nil && !next.hasBlock(inspect.BlockInSleep) && !c.hasNamedCommand() {
+		c.found.addStatement("Meanwhile %s ran %s, which %s", c.GetProcessName(c.GetScriptIndex(next.process)), c.formatCommand(next.process), c.describeWait(next))
 	} else {
-		c.addSentence("Meanwhile %s %s", name, c.describeWait(next))
+		c.found.addStatement("Meanwhile %s %s", name, c.describeWait(next))
 	}
 	if !next.hasBlock(inspect.BlockInSleep) {
 		c.followWait(next)
@@ -245,6 +245,12 @@ func (c *waitChain) addActorEnd(held *blocker, waited *wait) {
 		script = held.process
 	}
 	if hasRecordedEnd(&c.Processes[script]) && c.hasEndedBefore(script, waited.end) && c.hasEndedBefore(held.process, waited.end) && (held.end.IsZero() || held.kind == KindError) {
-		c.addSentence("%s was gone by then (%s)", c.GetProcessName(script), inspect.FormatEnd(c.Processes[script].WaitStatus))
+		c.found.addStatement("%s was gone by then (%s)", c.GetProcessName(script), inspect.FormatEnd(c.Processes[script].WaitStatus))
 	}
+}
+
+// hasNamedCommand reports whether the last wait was for a child or its output, whose sentence has the command line.
+func (c *waitChain) hasNamedCommand() bool {
+	last := c.waits[len(c.waits)-1]
+	return last.hasBlock(inspect.BlockOnChild) || last.request == nil && last.awaited != nil && last.awaited.Peer.IsZero() && !last.awaited.IsOutput
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"reprise/internal/analysis/causal"
@@ -56,10 +55,10 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 		return i.explainDisconnect(subject, socket, name)
 	}
 	// A binary message does not show whether a reply was due or is complete, so only the script's own word makes it a timeout.
-	isCiphertext := subject.isBinary() && (waited == nil || isPartial || !waited.awaited.Description.IsDatagram())
+	isBinary := subject.isBinary() && (waited == nil || isPartial || !waited.awaited.Description.IsDatagram())
 	// A long send that succeeded can still have used up the script's own time limit.
 	isMerelySlow := waited != nil && waited.isCompletedOutput() && (waited.block.End.Sub(waited.block.Start) < inspect.MaxLoopWork || !i.saysTimeout() && !i.failure.isKilled)
-	if waited == nil || isMerelySlow || isPartial && (waited.block.IsSatisfied && waited.block.Thread == subject.thread || !isEcho && i.isFollowedByWork(subject.id.Process, waited.end)) || isCiphertext && !i.saysTimeout() && !i.failure.isKilled {
+	if waited == nil || isMerelySlow || isPartial && (waited.block.IsSatisfied && waited.block.Thread == subject.thread || !isEcho && i.isFollowedByWork(subject.id.Process, waited.end)) || isBinary && !i.saysTimeout() && !i.failure.isKilled {
 		return nil
 	}
 	if i.isIdleThread(waited) {
@@ -79,15 +78,19 @@ func (i *investigation) explainMissingReply(ctx context.Context, subject *reques
 		i.unclearWait = cmp.Or(i.unclearWait, waited)
 		return nil
 	}
-	found := i.explainTimeout(ctx, waited, fmt.Sprintf("%s timed out: it %s.", name, i.describeWait(waited)))
-	found.isNamed, found.isGuess, found.isInterrupted = i.saysTimeout() || waited.block.IsUnfinished, isCiphertext, i.wasEndedDuring(waited)
+	found := i.explainTimeout(ctx, waited, newStatement("%s timed out: it %s.", name, i.describeWait(waited)))
+	found.setEvidence(quotedInMessage, i.saysTimeout() || waited.block.IsUnfinished)
+	found.setEvidence(endedInWait, i.wasEndedDuring(waited))
+	if isBinary {
+		found.addAssumption(Consistent, "The traffic was not decoded, so it is not known whether a reply to that message was due.")
+	}
 	// A wait that another descriptor ended, as when the parent closes stdin, is not the program's own timeout.
 	// It is also how a pipeline ends, and the script misses no reply whose output it discards.
 	isInPipeline := slices.ContainsFunc(waited.block.Awaited, func(awaited inspect.Awaited) bool { return awaited.Description.IsPair })
-	found.isUnlinked = isRoutine && found.kind == Timeout && (!waited.block.IsSatisfied && !waited.awaited.FirstReceive.IsZero() ||
-		(!waited.block.IsSatisfied || isInPipeline) && i.hasNoResult(subject))
-	if endsWithLine && (!found.isNamed && !i.failure.isKilled || i.startsChildAfter(subject.id.Process)) {
-		found.doubt = "That reply may have been complete, if the script reads until the peer falls silent."
+	found.setEvidence(probablyHandled, isRoutine && found.kind == Timeout && (!waited.block.IsSatisfied && !waited.awaited.FirstReceive.IsZero() ||
+		(!waited.block.IsSatisfied || isInPipeline) && i.hasNoResult(subject)))
+	if endsWithLine && (!found.hasEvidence(quotedInMessage) && !i.failure.isKilled || i.startsChildAfter(subject.id.Process)) {
+		found.addAssumption(Consistent, "That reply may have been complete, if the script reads until the peer falls silent.")
 	}
 	if record := waited.block.Record; record != nil && record.IsError() {
 		found.accessSteps = append(found.accessSteps, i.newNotedStep(record, record.GetErrorName()))
@@ -101,11 +104,11 @@ func (i *investigation) explainDisconnect(subject *request, socket *inspect.Hand
 	if len(subject.operations) == 0 && !subject.isOpaque && !subject.isSessionSetup() || subject.isBinary() && !i.saysTimeout() {
 		return nil
 	}
-	opening := fmt.Sprintf("%s closed the connection %s after %s sent %s, with no reply.", display.Escape(subject.channel), i.describeDuration(subject.sendTime, socket.Disconnect), name, subject.text.Sent)
+	opening := newStatement("%s closed the connection %s after %s sent %s, with no reply.", display.Escape(subject.channel), i.describeDuration(subject.sendTime, socket.Disconnect), name, subject.text.Sent)
 	found, hasBlocker := i.explainWait(i.newRequestWait(subject, socket.Disconnect), opening)
 	if !hasBlocker {
 		if found = i.findUnknownOutcome(getMainOperation(subject), opening); found == nil {
-			found = &finding{kind: KindError, channel: subject.channel, description: opening, notes: map[*request]string{subject: "gets no reply"}}
+			found = &finding{kind: KindError, channel: subject.channel, statements: []statement{opening}, notes: map[*request]string{subject: "gets no reply"}}
 		}
 		if socket.Disconnect.Sub(subject.sendTime) < timeTolerance {
 			i.addIdleTime(found, socket, subject.sendTime)
@@ -116,48 +119,50 @@ func (i *investigation) explainDisconnect(subject *request, socket *inspect.Hand
 }
 
 // explainTimeout names the blockers of a wait for a request. Without a lock, it also says what became of a change.
-func (i *investigation) explainTimeout(ctx context.Context, waited *wait, opening string) *finding {
+func (i *investigation) explainTimeout(ctx context.Context, waited *wait, opening statement) *finding {
 	subject := getMainOperation(waited.request)
 	found, hasBlocker := i.explainWait(waited, opening)
 	if found.kind == LockWait || found.kind == Deadlock {
 		return found
 	}
 	if race := i.findMessageRace(ctx, subject); race != nil && subject.Kind != protocol.KindPush && waited.request.waitsForMessage() {
-		race.description = opening + " " + race.description
+		race.statements = append([]statement{opening}, race.statements...)
 		return race.addNote(subject, "times out")
 	}
-	if change := i.findUnknownOutcome(subject, opening); change != nil && found.kind == Timeout {
+	if change := i.findUnknownOutcome(subject); change != nil && found.kind == Timeout {
 		// The outcome is the heading only if the change took effect, or the script went on without knowing.
-		isApplied := slices.Contains(slices.Collect(maps.Values(change.notes)), "has the change")
-		if _, outcome, _ := strings.Cut(change.description, opening); change.kind == UnknownOutcome && !isApplied && !i.isFollowedByWork(waited.process, waited.end) {
-			change.kind, change.description = Timeout, found.description+outcome
+		isApplied := slices.Contains(slices.Collect(maps.Values(change.notes)), noteHasChange)
+		if change.kind == UnknownOutcome && !isApplied && !i.isFollowedByWork(waited.process, waited.end) {
+			change.kind, change.statements = Timeout, slices.Concat(found.statements, change.statements[1:])
 		} else {
-			change.description += found.description[len(opening):]
+			change.statements = slices.Concat(change.statements[:1], found.statements[:1], change.statements[1:], found.statements[1:])
 		}
-		change.accessSteps, change.unblockedWait, change.doubt = found.accessSteps, found.unblockedWait, cmp.Or(change.doubt, found.doubt)
+		change.accessSteps, change.unblockedWait = found.accessSteps, found.unblockedWait
+		change.copyAssumptions(found)
 		change.contextSteps = found.contextSteps
 		maps.Copy(found.notes, change.notes)
 		change.notes, found = found.notes, change
 	}
 	if !hasBlocker && waited.request.isRefusedForLock() {
-		found.description += " No holder of that lock was found."
+		found.addStatement("No holder of that lock was found.")
 	}
 	return found
 }
 
 // addBusyRequests adds to a finding who kept a request waiting until end.
 func (g *conflictGraph) addBusyRequests(found *finding, waiter *request, end time.Time) {
-	if delay, hasBlocker := g.explainWait(g.newRequestWait(waiter, end), ""); hasBlocker {
+	if delay, hasBlocker := g.explainWait(g.newRequestWait(waiter, end)); hasBlocker {
 		found.addDelay(delay)
 	}
 }
 
 // addDelay appends the finding for a wait that led to f.
 func (f *finding) addDelay(delay *finding) {
-	f.description, f.accessSteps = f.description+delay.description, append(f.accessSteps, delay.accessSteps...)
+	f.statements, f.accessSteps = slices.Concat(f.statements, delay.statements), append(f.accessSteps, delay.accessSteps...)
 	maps.Copy(delay.notes, f.notes)
 	f.contextSteps = append(f.contextSteps, delay.contextSteps...)
-	f.notes, f.doubt = delay.notes, cmp.Or(f.doubt, delay.doubt)
+	f.notes = delay.notes
+	f.copyAssumptions(delay)
 }
 
 // addWaitFaults adds, to the faults of requests, the last unsatisfied wait of each process that failed and the loop with which the script gave up.
@@ -175,7 +180,9 @@ func (i *investigation) addWaitFaults(ctx context.Context, known []*finding) []*
 		}
 	}
 	// The attempts at a lock also repeat the requests around them.
-	isLockKnown := slices.ContainsFunc(known, func(found *finding) bool { return found.isLast && (found.kind == LockWait || found.kind == Deadlock) })
+	isLockKnown := slices.ContainsFunc(known, func(found *finding) bool {
+		return found.hasEvidence(lastObservation) && (found.kind == LockWait || found.kind == Deadlock)
+	})
 	if waited := i.findLastLoop(); waited != nil && !isLockKnown {
 		// The replies of the other order are those of the dependency that the last attempt is part of.
 		var read *operation
@@ -206,10 +213,10 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 	if waited.attemptCount > 1 {
 		format = "%s gave up: it %s."
 	}
-	opening := fmt.Sprintf(format, i.GetProcessName(waited.process), i.describeWait(waited))
+	opening := newStatement(format, i.GetProcessName(waited.process), i.describeWait(waited))
 	isLock := waited.hasBlock(inspect.BlockOnFileLock)
 	if isLock && waited.getDuration() < timeTolerance {
-		opening = fmt.Sprintf("%s did not get the lock of %s.", i.GetProcessName(waited.process), i.Formatter.FormatText(waited.block.Record.Description.Path))
+		opening = newStatement("%s did not get the lock of %s.", i.GetProcessName(waited.process), i.Formatter.FormatText(waited.block.Record.Description.Path))
 	}
 	found, hasBlocker := i.explainWait(waited, opening)
 	// What another thread or a child is told after the script has given up is no cause.
@@ -217,7 +224,7 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 		late := other.fault.request
 		return late != nil && waited.block != nil && i.isInSubtree(late.id.Process, waited.process) && (late.id.Process != waited.process || late.thread != waited.thread) && late.sendTime.Before(waited.end) && late.replyTime.Sub(waited.end) > timeTolerance
 	})
-	found.fault = &fault{id: causal.AccessID{Process: waited.process}, time: waited.end, text: opening}
+	found.fault = &fault{id: causal.AccessID{Process: waited.process}, time: waited.end, text: fmt.Sprint("wait ", waited.process, waited.start.UnixNano())}
 	if waited.block != nil && waited.block.Record != nil {
 		found.fault.id.Number = waited.block.Record.AccessNumber
 	} else if waited.request != nil {
@@ -243,7 +250,7 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 		return known
 	}
 	isPause := slices.ContainsFunc(known, func(other *finding) bool {
-		return other.isLast && waited.start.Sub(other.fault.time).Abs() < inspect.MaxLoopWork
+		return other.hasEvidence(lastObservation) && waited.start.Sub(other.fault.time).Abs() < inspect.MaxLoopWork
 	})
 	if isVague && (isPause || isEnded && waited.block.Record != nil || slices.ContainsFunc(i.findTrace(waited.process).errors, func(call failedCall) bool {
 		return call.errno != 0 && call.Description.IsSocket() && call.GetTime().After(waited.start)
@@ -251,19 +258,21 @@ func (i *investigation) addWaitFault(known []*finding, waited *wait) []*finding 
 		return known // the attempt before the pause, the signal or the error says more
 	}
 	// Unless a reply was due, only the script's message or its end tells a timeout from a polling interval.
-	isOnIdleThreads := waited.hasBlock(inspect.BlockOnThread) && found.isUnattributed
+	isOnIdleThreads := waited.hasBlock(inspect.BlockOnThread) && found.hasEvidence(unnamedByPeer)
 	isAnswered := waited.isIdle && findSubscription(waited.request) == nil && !hasBlocker &&
 		(waited.request.isOpaque || waited.request.outcome != protocol.OutcomeUnknown && !waited.request.isHTTP())
 	if (isVague || isOnIdleThreads || isAnswered) && !i.hasGivenUp(waited) {
 		i.unclearWait = cmp.Or(i.unclearWait, waited)
 		return known
 	}
-	found.isNamed = i.saysTimeout() || isEnded && !isVague || isLock && getLockErrorPattern().MatchString(i.failure.full)
+	found.setEvidence(quotedInMessage, i.saysTimeout() || isEnded && !isVague || isLock && getLockErrorPattern().MatchString(i.failure.full))
 	isFollowed := i.isWaitFollowedByWork(waited) || slices.ContainsFunc(i.listInputs(1), func(read *operation) bool {
 		return read.isFile && read.id.Process == i.failure.ID.Process && read.sendTime.After(waited.end)
 	})
-	found.fault.isWait, found.isInterrupted = !isVague, i.wasEndedDuring(waited)
-	found.isLast, found.fault.isIdleWait = !isFollowed && (!isVague || found.isNamed || isEnded), isVague
+	found.fault.isWait = !isVague
+	found.setEvidence(endedInWait, i.wasEndedDuring(waited))
+	found.fault.isIdleWait = isVague
+	found.setEvidence(lastObservation, !isFollowed && (!isVague || found.hasEvidence(quotedInMessage) || isEnded))
 	return append(known, found)
 }
 

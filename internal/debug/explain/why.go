@@ -12,7 +12,6 @@
 package explain
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,7 +19,6 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
-	"reprise/internal/analysis/protocol"
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
@@ -98,6 +96,9 @@ type Cause struct {
 	Description string     `json:"description"`
 	Confidence  Confidence `json:"confidence"`
 	Evidence    string     `json:"evidence"`
+
+	// sentences are those of Description and Evidence.
+	sentences []string
 }
 
 // Step is one access or request of an explanation.
@@ -158,66 +159,50 @@ func (e *Explainer) ExplainAccess(ctx context.Context, id causal.AccessID) (*Exp
 	return search.explainWithOtherRuns(ctx, explanation)
 }
 
+// explainFindings tests and ranks the findings, and renders the best as the cause.
 func (i *investigation) explainFindings(ctx context.Context, findings []*finding) (*Explanation, error) {
-	const maxSuspectCount = 5
 	findings, err := i.testCandidates(ctx, findings)
 	if err != nil {
 		return nil, err
 	}
-	explanation := &Explanation{Failure: i.failure, Steps: []*Step{}, Suspects: []*Cause{}, OtherFailures: []*Failure{}, Caveats: []string{}, NextSteps: []NextStep{}, graph: i.conflictGraph}
+	explanation := &Explanation{Failure: i.failure, Steps: []*Step{}, Suspects: []*Cause{}, OtherFailures: []*Failure{}, Caveats: []string{},
+		NextSteps: []NextStep{}, graph: i.conflictGraph}
+	for _, found := range findings {
+		i.addAssumptions(found)
+	}
 	if len(findings) > 0 && findings[0].getTier() <= tierPreceding {
-		if findings[0].kind == UnexpectedValue && slices.ContainsFunc(findings[1:], (*finding).isUndecided) {
-			findings[0].doubt = cmp.Or(findings[0].doubt, "An earlier conflict, which no replay could rule out, may have led to that reply.")
-		}
-		if findings[0].kind == UnexpectedValue && slices.ContainsFunc(findings[1:], func(other *finding) bool {
-			return other.isUnrefutedQueryError() || other.isTolerated && other.fault.request != nil && other.fault.request.isQuery()
-		}) {
-			findings[0].mayMatchDefault = true
-		}
-		i.addPeerContext(findings[0])
-		explanation.finding, explanation.Cause, findings = findings[0], i.newCause(findings[0]), findings[1:]
+		explanation.finding, findings = findings[0], findings[1:]
+		explanation.finding.addRivalAssumptions(findings)
+		i.addPeerContext(explanation.finding)
+		explanation.finding.addLateWrites(findings)
+		explanation.Cause = i.renderFinding(explanation.finding)
 	}
-	for _, found := range findings {
-		if cause := explanation.finding; cause != nil && found.kind == UnknownOutcome && found.getTier() == cause.getTier() && found.subject == cause.subject && cause.kind != UnknownOutcome && cause.notes[cmp.Or(cause.subject, &operation{}).request] != "lacks the change" {
-			explanation.Cause.Description = trimSentenceEnd(explanation.Cause.Description) + ". " + found.description // how the write came to be late
-		}
-	}
-	isSupported := explanation.Cause != nil && explanation.Cause.Confidence != Unconfirmed
-	// A reply that is only consistent with the failure leaves open whether a race led to it.
-	isSymptom := isSupported && explanation.Cause.Confidence == Consistent && (explanation.finding.getUnexplainedRequest() != nil || explanation.Cause.Kind == UnexpectedValue)
-	for _, found := range findings {
-		isPart := explanation.finding != nil && (found == explanation.finding.feeds || found.subject != nil && explanation.finding.notes[found.subject.request] != "")
-		isPart = isPart && (!found.isJoint || found.description == explanation.finding.description || found.subject != nil && found.subject == explanation.finding.subject)
-		// One anomaly is tested at each read that can show it, and is ruled out only if it matters at none.
-		isPart = isPart || found.isRefuted && slices.ContainsFunc(append(findings[:len(findings):len(findings)], explanation.finding), func(other *finding) bool {
-			return other != nil && !other.isRefuted && other.description == found.description
-		})
-		isRepeated := slices.ContainsFunc(append([]*Cause{explanation.Cause}, explanation.Suspects...), func(listed *Cause) bool {
-			return listed != nil && listed.Channel == found.channel && (listed.Key == found.key || listed.Kind == found.kind && found.isAcrossFootprints)
-		})
-		isHalfAppliedListed := slices.ContainsFunc(append([]*Cause{explanation.Cause}, explanation.Suspects...), func(listed *Cause) bool {
-			return listed != nil && listed.Kind == HalfApplied && listed.Key == found.key
-		})
-		// A script may have used a default in place of a failed query, and compared a correct value with that.
-		mayHaveDefault := explanation.Cause != nil && explanation.Cause.Kind == UnexpectedValue && found.isUnrefutedQueryError()
-		// A change that may have taken effect matters to the reader, whatever ended the script.
-		if change := cmp.Or(found.fault, &fault{}).request; change != nil && change.outcome == protocol.OutcomeUnknown && change.mayHaveWritten() && !found.isRefuted && !isPart &&
-			len(explanation.Suspects) < maxSuspectCount {
-			explanation.Suspects = append(explanation.Suspects, &Cause{Kind: found.kind, Key: found.key, Channel: found.channel, Description: trimSentenceEnd(found.description) + ".",
-				Confidence: Unconfirmed, Evidence: "The script did not learn the outcome of that request."})
-		} else if !isPart && !isRepeated && len(explanation.Suspects) < maxSuspectCount && (found.isIgnored || found.isTolerated || mayHaveDefault || found.isJoint || found.kind == HalfApplied && !found.isRefuted && !isHalfAppliedListed || found.isUndecided() || found.isCycle && found.getGenerality() <= 1 && (found.isRefuted || !isSupported || isSymptom && !found.isHousekeeping) || !isSupported && found.fault == nil && !found.isRefuted || found.getTier() <= tierNamed && found.fault == nil && found.effect != effectUnknown) {
-			suspect := i.newCause(found)
-			if suspect.Confidence == Confirmed {
-				suspect.Confidence = Consistent
-			}
-			explanation.Suspects = append(explanation.Suspects, suspect)
-		}
+	for _, found := range selectSuspects(explanation.finding, findings) {
+		explanation.Suspects = append(explanation.Suspects, i.renderSuspect(found))
 	}
 	if err := i.addSteps(ctx, explanation); err != nil {
 		return nil, err
 	}
 	i.addBlindSpots(explanation)
 	return explanation, nil
+}
+
+// addAssumptions adds the limits that hold for a finding whichever detector made it.
+func (i *investigation) addAssumptions(found *finding) {
+	hasPassed := found.hasEvidence(alternativeTrial) && found.getEffect() == effectPassed
+	if found.kind == UnexpectedValue && found.subject != nil && !hasPassed && i.mayComeFromRecordedWrite(found.subject) {
+		found.addAssumption(Unconfirmed, "Recorded requests may have changed that peer, so a race or a retry may have produced the value.")
+	}
+	if found.kind == ExternalWrite { // a replay shows only that the value matters
+		found.addAssumption(Unconfirmed, "The writer may be an unrecorded client, a run that was not searched, an undecoded request or the peer itself.")
+	}
+	if i.hasTimedOut && found.getTier() == tierLast && found.subject != nil && !found.subject.isEncrypted {
+		found.addAssumption(Unconfirmed, "A longer --experiment-timeout may test it.")
+	}
+	isGuessedWrite := func(part *request) bool { return part.isOpaque && part.hasMutation() && !i.isOwn(part.id.Process) }
+	if slices.ContainsFunc(found.listRequests(), isGuessedWrite) {
+		found.addAssumption(Confirmed, "This assumes that the undecoded commands do what their verbs say.")
+	}
 }
 
 // involvesOtherActor reports whether the cause is supported, and is a defect or has requests of several actors.
@@ -228,5 +213,8 @@ func (x *Explanation) involvesOtherActor() bool {
 	requests := x.finding.listRequests()
 	return slices.ContainsFunc(x.finding.accessSteps, func(step *Step) bool {
 		return x.graph.GetScriptIndex(step.ID.Process) != x.graph.GetScriptIndex(x.Failure.ID.Process)
-	}) || x.finding.isCycle || x.Cause.Kind == ScriptError && x.finding.isNamed || slices.ContainsFunc(requests, func(other *request) bool { return !x.graph.isSameActor(other, requests[0]) })
+	}) || x.finding.isCycle || x.Cause.Kind == ScriptError && x.finding.hasEvidence(quotedInMessage) || slices.ContainsFunc(requests, func(other *request) bool { return !x.graph.isSameActor(other, requests[0]) })
 }
+
+// DefaultExperimentTimeout bounds the replays of one explanation.
+const DefaultExperimentTimeout = 10 * time.Second
