@@ -5,15 +5,16 @@ import (
 	"strings"
 	"testing"
 
+	"reprise/internal/debug/explain/experiment"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/replay/counterfactual"
 )
 
-// passOnReply makes the trials of explainer exit with 0 if isAccepted is true for a changed reply.
+// passOnReply makes the trials of explainer exit with 0 if IsAccepted is true for a changed reply.
 func passOnReply(explainer *Explainer, isAccepted func(change counterfactual.StreamChange) bool) *Explainer {
-	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) TrialRunner {
+	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) experiment.TrialRunner {
 		return trialFunction(func(trial *counterfactual.Trial) counterfactual.Result {
 			return counterfactual.Result{HasExited: true, ExitCode: map[bool]int{false: 1}[slices.ContainsFunc(trial.Streams, isAccepted)], AppliedCount: 1}
 		})
@@ -98,7 +99,7 @@ func TestMadeUpReplyRefutesNoError(t *testing.T) {
 	sendHTTP(a, secondDevice, getPort, newReply)
 	a.ExitProcess(1)
 	explainer := newTestExplainer(t, log)
-	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) TrialRunner {
+	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) experiment.TrialRunner {
 		return trialFunction(func(trial *counterfactual.Trial) counterfactual.Result {
 			result := counterfactual.Result{HasExited: true, ExitCode: 1, AppliedCount: 1}
 			if len(trial.Streams) > 0 && strings.Contains(string(trial.Streams[0].Old), "422") {

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/debug/explain/finding"
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 )
@@ -30,78 +32,80 @@ func (n *NextStep) FormatCommand(run string) string {
 }
 
 // addBlindSpots names the scripts of an explanation and their gaps. It also says what could not be seen or was not searched, if that can change the explanation.
-func (i *investigation) addBlindSpots(explanation *Explanation) {
-	i.addScripts(explanation)
-	isConfirmed := explanation.Cause != nil && explanation.Cause.Confidence == Confirmed
-	if isConfirmed && explanation.finding.isCycle {
+func (s *search) addBlindSpots(explanation *Explanation) {
+	s.addScripts(explanation)
+	isConfirmed := explanation.Cause != nil && explanation.Cause.Confidence == finding.Confirmed
+	if isConfirmed && explanation.finding.IsCycle {
 		return
 	} else if isConfirmed {
-		i.searchLimits &^= limitObservations | limitAncestors | limitExperiments
+		s.SearchLimits &^= graph.LimitObservations | graph.LimitAncestors | graph.LimitExperiments
 	}
-	explanation.Caveats = append(explanation.Caveats, i.listLimitCaveats()...)
+	explanation.Caveats = append(explanation.Caveats, s.ListLimitCaveats()...)
 	addCaveat := func(format string, arguments ...any) {
 		explanation.Caveats = append(explanation.Caveats, fmt.Sprintf(format, arguments...))
 	}
-	if i.readCount < len(i.Processes) {
-		addCaveat("Only %d of %d processes were read, those that edges or peers connect to the failure; history --key reads all.", i.readCount, len(i.Processes))
+	if s.ReadCount < len(s.Processes) {
+		addCaveat("Only %d of %d processes were read, those that edges or peers connect to the failure; history --key reads all.", s.ReadCount, len(s.Processes))
 	}
 	// A confirmed wait leaves open who caused it.
-	if isConfirmed && explanation.Cause.Kind != Timeout && explanation.Cause.Kind != LockWait {
+	if isConfirmed && explanation.Cause.Kind != finding.Timeout && explanation.Cause.Kind != finding.LockWait {
 		return
 	}
-	if names := i.listUnrecordedPrograms(); len(names) > 0 {
+	if names := s.listUnrecordedPrograms(); len(names) > 0 {
 		addCaveat("These programs were not recorded, so their requests and any race among them are hidden: %s.", strings.Join(names, ", "))
 	}
 	if isConfirmed {
 		return
 	}
-	for _, component := range i.Index.ListComponents() {
+	for _, component := range s.Index.ListComponents() {
 		statistics := component.Statistics
-		if statistics.UndecodedSize > 0 && slices.ContainsFunc(i.observations, func(observed *request) bool { return observed.channelID == component.ChannelID && observed.isOpaque }) {
+		if statistics.UndecodedSize > 0 && slices.ContainsFunc(s.Observations, func(observed *graph.Request) bool {
+			return observed.ChannelID == component.ChannelID && observed.IsOpaque
+		}) {
 			reason := cmp.Or(statistics.FallbackReason, "no decoder knows it")
 			addCaveat("%d%% of the traffic with %s was not decoded (%s), so conflicts in it may be missed. %s used that peer.",
-				(100*statistics.UndecodedSize-1)/(statistics.UndecodedSize+statistics.DecodedSize)+1, display.Escape(component.Name), reason, i.listScriptNames(component.Processes))
+				(100*statistics.UndecodedSize-1)/(statistics.UndecodedSize+statistics.DecodedSize)+1, display.Escape(component.Name), reason, s.listScriptNames(component.Processes))
 		}
 	}
-	if index := slices.IndexFunc(i.traces, func(source *trace) bool { return source.threadCount > 0 }); index >= 0 && (explanation.Cause == nil || explanation.Cause.Confidence == Unconfirmed) {
+	if index := slices.IndexFunc(s.Traces, func(source *graph.Trace) bool { return source.ThreadCount > 0 }); index >= 0 && (explanation.Cause == nil || explanation.Cause.Confidence == finding.Unconfirmed) {
 		addCaveat("%s created %s. Accesses to memory are not recorded, so a data race between its threads cannot be seen.",
-			i.GetProcessName(i.traces[index].id.Process), display.FormatCount(i.traces[index].threadCount, "thread", "threads"))
+			s.GetProcessName(s.Traces[index].ID.Process), display.FormatCount(s.Traces[index].ThreadCount, "thread", "threads"))
 	}
-	if waited := i.unclearWait; waited != nil && (explanation.Cause == nil || explanation.Cause.Confidence == Unconfirmed) {
-		addCaveat("%s %s. The recording does not show whether it expected anything.", i.GetProcessName(waited.process), i.describeWait(waited))
+	if waited := s.UnclearWait; waited != nil && (explanation.Cause == nil || explanation.Cause.Confidence == finding.Unconfirmed) {
+		addCaveat("%s %s. The recording does not show whether it expected anything.", s.GetProcessName(waited.Process), s.DescribeWait(waited))
 	}
-	if i.trialProblem != "" {
-		addCaveat("An experiment could not run: %s.", i.trialProblem)
+	if s.TrialProblem != "" {
+		addCaveat("An experiment could not run: %s.", s.TrialProblem)
 	}
-	if explanation.involvesOtherActor() && explanation.Cause.Confidence != Unconfirmed {
+	if explanation.involvesOtherActor() && explanation.Cause.Confidence != finding.Unconfirmed {
 		return
 	}
-	name := i.Processes[i.failure.ID.Process].Name
-	if last := i.findLastRequest(); last != nil {
-		if read := findLast(last.operations, func(own *operation) bool {
-			return own.isRead() && own.Extent != protocol.ExtentDescendants && !own.isOnLock()
+	name := s.Processes[s.Failure.ID.Process].Name
+	if last := s.findLastRequest(); last != nil {
+		if read := graph.FindLast(last.Operations, func(own *graph.Operation) bool {
+			return own.IsRead() && own.Extent != protocol.ExtentDescendants && !own.IsOnLock()
 		}); read != nil && explanation.Cause == nil {
-			if before, _ := i.listNeighbors(read); !slices.ContainsFunc(before, (*operation).isWrite) {
-				addCaveat("No write was found of the state of %s that %s read last, so its writer is unknown.", i.formatKey(read), display.Escape(name))
+			if before, _ := s.ListNeighbors(read); !slices.ContainsFunc(before, (*graph.Operation).IsWrite) {
+				addCaveat("No write was found of the state of %s that %s read last, so its writer is unknown.", s.FormatKey(read), display.Escape(name))
 			}
 		}
-		if explanation.Cause == nil && !last.isFile && !last.hasIndependentKeys() {
-			if statements := i.describeOtherClients(last); len(statements) > 0 {
-				addCaveat("The last reply to %s came from %s. %s", display.Escape(name), display.Escape(last.channel), joinStatements(statements))
+		if explanation.Cause == nil && !last.IsFile && !last.HasIndependentKeys() {
+			if statements := s.DescribeOtherClients(last); len(statements) > 0 {
+				addCaveat("The last reply to %s came from %s. %s", display.Escape(name), display.Escape(last.Channel), joinStatements(statements))
 			}
 		}
-		if !last.isFile {
-			explanation.NextSteps = append(explanation.NextSteps, NextStep{"See who else used the peer", "history", []string{"--peer", last.channel}})
+		if !last.IsFile {
+			explanation.NextSteps = append(explanation.NextSteps, NextStep{"See who else used the peer", "history", []string{"--peer", last.Channel}})
 		}
 	}
 	explanation.NextSteps = append(explanation.NextSteps, NextStep{"See the script's failed calls", "dump", []string{"-p", name, "--errors"}})
 }
 
-func (e *Explainer) listScriptNames(processIndexes []int) string {
+func (s *search) listScriptNames(processIndexes []int) string {
 	const maxNameCount = 5
 	var names []string
 	for _, index := range processIndexes {
-		if name := e.GetProcessName(e.GetScriptIndex(index)); !slices.Contains(names, name) {
+		if name := s.GetProcessName(s.GetScriptIndex(index)); !slices.Contains(names, name) {
 			names = append(names, name)
 		}
 	}
@@ -112,13 +116,13 @@ func (e *Explainer) listScriptNames(processIndexes []int) string {
 }
 
 // listUnrecordedPrograms returns texts such as "etcdctl (a/2)", for the failing script first.
-func (i *investigation) listUnrecordedPrograms() (names []string) {
+func (s *search) listUnrecordedPrograms() (names []string) {
 	const maxNameCount = 5
 	var programs []string
 	for _, isOwn := range []bool{true, false} {
-		for index, process := range i.Processes {
-			if program := path.Base(append(process.Argv[:len(process.Argv):len(process.Argv)], "?")[0]); !process.Recorded && i.isOwn(index) == isOwn && !slices.Contains(programs, program) && len(names) < maxNameCount {
-				programs, names = append(programs, program), append(names, fmt.Sprintf("%s (%s)", i.Formatter.FormatText(program), i.GetProcessName(index)))
+		for index, process := range s.Processes {
+			if program := path.Base(append(process.Argv[:len(process.Argv):len(process.Argv)], "?")[0]); !process.Recorded && s.IsOwn(index) == isOwn && !slices.Contains(programs, program) && len(names) < maxNameCount {
+				programs, names = append(programs, program), append(names, fmt.Sprintf("%s (%s)", s.Formatter.FormatText(program), s.GetProcessName(index)))
 			}
 		}
 	}
@@ -127,29 +131,29 @@ func (i *investigation) listUnrecordedPrograms() (names []string) {
 
 // addScripts names the scripts to replay and the gaps that are relevant. A script that halts at a gap is
 // left to its stand-in, since the failing one might wait for it.
-func (i *investigation) addScripts(explanation *Explanation) {
+func (s *search) addScripts(explanation *Explanation) {
 	const maxGapCount = 3
-	failing := i.GetScriptIndex(explanation.Failure.ID.Process)
+	failing := s.GetScriptIndex(explanation.Failure.ID.Process)
 	isInvolved, isHalted := map[int]bool{failing: true}, map[int]bool{}
 	for _, step := range explanation.Steps {
-		isInvolved[i.GetScriptIndex(step.ID.Process)] = true
+		isInvolved[s.GetScriptIndex(step.ID.Process)] = true
 	}
 	listedCount, unlistedCount := 0, 0
-	for index := range i.Processes {
-		script := i.GetScriptIndex(index)
-		for _, gap := range i.Processes[index].Gaps {
+	for index := range s.Processes {
+		script := s.GetScriptIndex(index)
+		for _, gap := range s.Processes[index].Gaps {
 			isHalted[script] = isHalted[script] || gap.Kind != event.GapConcurrentThreads
 			if !isInvolved[script] || listedCount == maxGapCount {
 				unlistedCount++
 				continue
 			}
 			listedCount++
-			explanation.Caveats = append(explanation.Caveats, i.GetProcessName(index)+" has a "+display.FormatGap(gap)+".")
+			explanation.Caveats = append(explanation.Caveats, s.GetProcessName(index)+" has a "+display.FormatGap(gap)+".")
 		}
 	}
 	for script := range isInvolved {
 		if script == failing || !isHalted[script] {
-			explanation.Scripts = append(explanation.Scripts, i.Processes[script].Name)
+			explanation.Scripts = append(explanation.Scripts, s.Processes[script].Name)
 		}
 	}
 	slices.Sort(explanation.Scripts)

@@ -73,7 +73,7 @@ func TestWhyNamesTheCause(t *testing.T) {
 			a.SendCommand("-READONLY\r\n", "SET", "k", "v")
 			a.SendCommand("+OK\r\n", "UNWATCH")
 			a.SendPayload(inspecttest.StoreDescriptor, inspecttest.EncodeCommand("QUIT")).ExitProcess(1)
-		}, "error: 10.0.0.9:6379 answered a with an error: SET k v -> READONLY"},
+		}, "error: 10.0.0.9:6379 answered a with an error: SET k v -> READONLY."},
 		"child that timeout(1) kills with itself": {func(a, _ inspecttest.Client) {
 			child := a.ForkChild().ConnectSocket(4, "10.0.0.1:5000", inspecttest.StoreAddress).SendPayload(4, inspecttest.EncodeCommand("BLPOP", "k", "0"))
 			child.EnterAccess(unix.SYS_RECVFROM, nil, 4, 0, 100).EndProcess(event.UnknownStatus)
@@ -81,7 +81,7 @@ func TestWhyNamesTheCause(t *testing.T) {
 		}, "timeout: a/1 timed out: it waited 6ms for a reply from 10.0.0.9:6379 to BLPOP k 0."},
 		"process that is killed inside a call": {func(a, _ inspecttest.Client) {
 			a.EnterAccess(unix.SYS_PAUSE, nil).EndProcess(int64(unix.SIGTERM))
-		}, "killed: a ended inside pause() = ?"},
+		}, "killed: a ended inside pause() = ?."},
 	} {
 		t.Run(name, func(t *testing.T) {
 			log := eventtest.NewLog()

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspecttest"
 )
 
@@ -71,11 +72,11 @@ func TestPollsAndEmptyReadsAreNoAnomalies(t *testing.T) {
 }
 
 func TestEqualValueUnderOtherKeyColumnsProvesNoWrite(t *testing.T) {
-	newOperation := func(kind protocol.Kind, keyColumns string) *operation {
-		return &operation{Operation: protocol.Operation{Kind: kind, Key: []byte(keyColumns + "=1"), KeyColumns: keyColumns, Value: protocol.NewValue([]byte("down"))},
-			request: &request{outcome: protocol.OutcomeAcknowledged}}
+	newOperation := func(kind protocol.Kind, keyColumns string) *graph.Operation {
+		return &graph.Operation{Operation: protocol.Operation{Kind: kind, Key: []byte(keyColumns + "=1"), KeyColumns: keyColumns, Value: protocol.NewValue([]byte("down"))},
+			Request: &graph.Request{Outcome: protocol.OutcomeAcknowledged}}
 	}
-	if newOperation(protocol.KindWrite, "site").isCertainWriteOf(newOperation(protocol.KindRead, "id")) {
+	if newOperation(protocol.KindWrite, "site").IsCertainWriteOf(newOperation(protocol.KindRead, "id")) {
 		t.Error("a write by site is certain to have changed a row that was read by id")
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/base/parallel"
+	"reprise/internal/debug/explain/graph"
 )
 
 // conflict is an edge between requests of two actors. A run can have a hundred million, so it is small.
@@ -80,10 +81,10 @@ func (e *Explainer) newConflictRanker(ctx context.Context) (*conflictRanker, err
 	ranker, relevanceByScript := &conflictRanker{Explainer: e}, map[int]string{}
 	explanation, err := e.ExplainFailure(ctx)
 	if err == nil {
-		var ancestors []*ancestor
-		ancestors, err = e.listAncestors(explanation.Failure)
+		var ancestors []*graph.Ancestor
+		ancestors, err = e.ListAncestors(explanation.Failure)
 		for _, found := range ancestors {
-			relevanceByScript[e.GetScriptIndex(found.id.Process)] = RelevanceUpstream
+			relevanceByScript[e.GetScriptIndex(found.ID.Process)] = RelevanceUpstream
 		}
 		for _, failure := range e.ListFailures() {
 			relevanceByScript[failure.Process] = RelevanceFailedScript
@@ -104,7 +105,7 @@ func (e *Explainer) newConflictRanker(ctx context.Context) (*conflictRanker, err
 // that are relevant to the failure.
 func (r *conflictRanker) selectProcesses() []int {
 	processIndexes := r.ListProcessIndexes()
-	if r.isSmall() || r.explanation == nil {
+	if r.IsSmall() || r.explanation == nil {
 		return processIndexes
 	}
 	return slices.DeleteFunc(processIndexes, func(index int) bool {
@@ -112,7 +113,7 @@ func (r *conflictRanker) selectProcesses() []int {
 	})
 }
 
-// isConflict excludes the edges of queues, locks and atomic updates, whose order is meant to vary.
+// IsConflict excludes the edges of queues, locks and atomic updates, whose order is meant to vary.
 func (r *conflictRanker) isConflict(edge *causal.Edge) bool {
 	return edge.FromRequest.Number != 0 && edge.ToRequest.Number != 0 && !edge.IsRejected &&
 		edge.Rule != infer.RuleChain && edge.Rule != infer.RuleReleaseAcquire && edge.Rule != infer.RuleMessage && edge.Rule != infer.RuleConfigured

@@ -7,6 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/infer"
+	"reprise/internal/debug/explain/experiment"
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event/eventtest"
@@ -43,7 +45,7 @@ func TestTrialThatChangesLaterRepliesRefutesNothing(t *testing.T) {
 			sendHTTP(a, firstDevice, "GET /health", `200 {"state":"degraded"}`)
 			a.WritePayload(2, "audit failed\n").ExitProcess(1)
 			explainer := newTestExplainer(t, log)
-			explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) TrialRunner {
+			explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) experiment.TrialRunner {
 				return trialFunction(func(trial *counterfactual.Trial) counterfactual.Result {
 					result := counterfactual.Result{HasExited: true, ExitCode: 1, Stderr: []byte("audit failed"), AppliedCount: 1}
 					if len(trial.Streams) > 0 && trial.Streams[0].Access < putAccess {
@@ -66,7 +68,7 @@ func TestUnfinishedTrialOfAChildRefutesNothing(t *testing.T) {
 	reader.ReadKey("owner", "from-b")
 	a.WaitChild(reader.ExitProcess(0)).WritePayload(2, "audit failed\n").ExitProcess(1)
 	explainer := newTestExplainer(t, log)
-	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) TrialRunner {
+	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) experiment.TrialRunner {
 		return trialFunction(func(*counterfactual.Trial) counterfactual.Result {
 			return counterfactual.Result{StopReason: "it called tgkill", AppliedCount: 1}
 		})
@@ -79,7 +81,7 @@ func TestRaceBeforeTheLastRequestsIsFound(t *testing.T) {
 		a.WriteKey("mode", "serve")
 		b.WriteKey("mode", "drain")
 		a.ReadKey("mode", "drain")
-		for index := range 2 * maxObservationCount {
+		for index := range 2 * graph.MaxObservationCount {
 			a.WriteKey(fmt.Sprint("port/", index), "up")
 		}
 		a.ExitProcess(1)
@@ -90,7 +92,7 @@ func TestRaceBeforeTheLastRequestsIsFound(t *testing.T) {
 func newLargeExplainer(t *testing.T, log *eventtest.Log) *Explainer {
 	t.Helper()
 	explainer := newTestExplainer(t, log)
-	explainer.Processes[len(explainer.Processes)-1].EventCount = 2 * maxScanEventCount
+	explainer.Processes[len(explainer.Processes)-1].EventCount = 2 * graph.MaxScanEventCount
 	return explainer
 }
 
@@ -119,7 +121,7 @@ func TestMutationKeepsSizeOfBinaryReply(t *testing.T) {
 	log := eventtest.NewLog()
 	addScript(log, "a").setSecond(1).connectPeer(socket, deviceAddress).exchangeBytes(2, 2, "\x00\x02\x00\x07\x00\x00\x1f\x40", "\x00\x00\x00\x07\x00\x00\x1f\x40").ExitProcess(1)
 	explainer := newTestExplainer(t, log)
-	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) TrialRunner {
+	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) experiment.TrialRunner {
 		return trialFunction(func(trial *counterfactual.Trial) counterfactual.Result {
 			if len(trial.Streams) > 0 && len(trial.Streams[0].New) != len(trial.Streams[0].Old) {
 				return counterfactual.Result{HasExited: true, AppliedCount: 1}

@@ -14,6 +14,8 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/base/parallel"
+	"reprise/internal/debug/explain/finding"
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
@@ -28,8 +30,8 @@ type Difference struct {
 	// IsCause marks the key of the explanation of a run's failure.
 	IsCause bool `json:"cause"`
 	// First and Second are each run's requests from shortly before the difference.
-	First  []*Step `json:"first"`
-	Second []*Step `json:"second"`
+	First  []*graph.Step `json:"first"`
+	Second []*graph.Step `json:"second"`
 }
 
 // Comparison is how two runs differ.
@@ -48,9 +50,9 @@ type diffSide struct {
 	// notes holds those of the steps of the cause.
 	notes map[causal.AccessID]string
 	// groups holds the first operation of each request on a key, or its last mutation there.
-	groups map[groupKey][]*operation
+	groups map[groupKey][]*graph.Operation
 	// changes holds the result of describeChanges for each mutation in groups.
-	changes map[*operation]string
+	changes map[*graph.Operation]string
 	// keylessCount counts the undecoded requests that are in no group.
 	keylessCount int
 	// hasGap means that requests of the compared processes may be missing.
@@ -71,7 +73,7 @@ func compareGroupKeys(a, b groupKey) int {
 func CompareRuns(ctx context.Context, first, second *Explainer, scripts []string) (*Comparison, error) {
 	sides := [2]*diffSide{{Explainer: first}, {Explainer: second}}
 	comparison := &Comparison{Statuses: compareStatuses(first.Engine, second.Engine), Differences: []Difference{}, Caveats: []string{}}
-	isRestricted := len(scripts) == 0 && (!first.isSmall() || !second.isSmall())
+	isRestricted := len(scripts) == 0 && (!first.IsSmall() || !second.IsSmall())
 	if err := forEachSide(ctx, sides, (*diffSide).loadExplanation); err != nil {
 		return nil, err
 	}
@@ -81,7 +83,7 @@ func CompareRuns(ctx context.Context, first, second *Explainer, scripts []string
 		}
 	}
 	if isRestricted && len(scripts) == 0 {
-		return nil, fmt.Errorf("the runs have over %d events and neither failed: select the scripts to compare with -p", maxScanEventCount)
+		return nil, fmt.Errorf("the runs have over %d events and neither failed: select the scripts to compare with -p", graph.MaxScanEventCount)
 	} else if isRestricted {
 		comparison.Caveats = append(comparison.Caveats, "Only the scripts that explain the failure were compared; -p selects others.")
 	}
@@ -121,7 +123,7 @@ func forEachSide(ctx context.Context, sides [2]*diffSide, load func(*diffSide, c
 func (s *diffSide) loadExplanation(ctx context.Context) (err error) {
 	if s.explanation, err = s.ExplainFailure(ctx); errors.Is(err, ErrNoFailure) {
 		return nil
-	} else if err != nil || s.explanation.Cause == nil || s.explanation.Cause.Confidence == Unconfirmed {
+	} else if err != nil || s.explanation.Cause == nil || s.explanation.Cause.Confidence == finding.Unconfirmed {
 		return err
 	}
 	s.notes = map[causal.AccessID]string{}
@@ -171,25 +173,25 @@ func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 			s.hasGap = s.hasGap || !process.Recorded || slices.ContainsFunc(process.Gaps, func(gap event.Gap) bool { return gap.Kind != event.GapConcurrentThreads })
 		}
 	}
-	requests, err := s.loadRequests(ctx, processIndexes, 0, func(*inspect.DecodedRequest) bool { return true })
+	requests, err := s.LoadRequests(ctx, processIndexes, 0, func(*inspect.DecodedRequest) bool { return true })
 	if err != nil {
 		return err
 	}
-	graph, err := s.newConflictGraph(ctx, requests)
+	loaded, err := s.NewGraph(ctx, requests)
 	if err != nil {
 		return err
 	}
-	s.groups, s.hasKey, s.hasChannel = map[groupKey][]*operation{}, map[string]bool{}, map[string]bool{}
-	s.changes = map[*operation]string{}
-	for _, current := range graph.requests {
-		operations, changesByTarget := graph.groupOperations(current), describeChanges(current)
+	s.groups, s.hasKey, s.hasChannel = map[groupKey][]*graph.Operation{}, map[string]bool{}, map[string]bool{}
+	s.changes = map[*graph.Operation]string{}
+	for _, current := range loaded.Requests {
+		operations, changesByTarget := groupOperations(loaded, current), describeChanges(current)
 		for key, own := range operations {
 			if own.Kind.IsMutation() {
-				s.changes[own] = changesByTarget[own.target]
+				s.changes[own] = changesByTarget[own.Target]
 			}
 			s.groups[key], s.hasKey[key.key], s.hasChannel[key.channel] = append(s.groups[key], own), true, true
 		}
-		if len(operations) == 0 && current.isOpaque && !current.isNotification && s.IsHidden[current.channelID] {
+		if len(operations) == 0 && current.IsOpaque && !current.IsNotification && s.IsHidden[current.ChannelID] {
 			s.keylessCount++
 		}
 	}
@@ -198,21 +200,21 @@ func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 
 // groupOperations returns the keys under which a request is compared, each with its operation. A read of a key that another component copies
 // belongs to the original, and a failed request without a key to its component.
-func (g *conflictGraph) groupOperations(subject *request) map[groupKey]*operation {
-	if !subject.isFile && !g.IsHidden[subject.channelID] {
+func groupOperations(g *graph.Graph, subject *graph.Request) map[groupKey]*graph.Operation {
+	if !subject.IsFile && !g.IsHidden[subject.ChannelID] {
 		return nil
-	} else if len(subject.operations) == 0 && subject.outcome != protocol.OutcomeAcknowledged {
-		return map[groupKey]*operation{{subject.channel, subject.channel}: getMainOperation(subject)}
+	} else if len(subject.Operations) == 0 && subject.Outcome != protocol.OutcomeAcknowledged {
+		return map[groupKey]*graph.Operation{{subject.Channel, subject.Channel}: graph.GetMainOperation(subject)}
 	}
-	operations := map[groupKey]*operation{}
-	for _, own := range subject.operations {
-		key := groupKey{own.target, own.channel}
-		if own.isRead() && len(g.writesByTarget[own.target][own.channelID]) == 0 {
-			if source := findLast(g.listCopies(own), own.hasObserved); source != nil && source.target != own.target {
-				key = groupKey{source.target, source.channel}
+	operations := map[groupKey]*graph.Operation{}
+	for _, own := range subject.Operations {
+		key := groupKey{own.Target, own.Channel}
+		if own.IsRead() && len(g.WritesByTarget[own.Target][own.ChannelID]) == 0 {
+			if source := graph.FindLast(g.ListCopies(own), own.HasObserved); source != nil && source.Target != own.Target {
+				key = groupKey{source.Target, source.Channel}
 			}
 		}
-		if own.Extent != protocol.ExtentDescendants && !own.IsIndirect && !own.isBookkeeping() && (operations[key] == nil || own.Kind.IsMutation()) {
+		if own.Extent != protocol.ExtentDescendants && !own.IsIndirect && !own.IsBookkeeping() && (operations[key] == nil || own.Kind.IsMutation()) {
 			operations[key] = own
 		}
 	}
@@ -220,18 +222,18 @@ func (g *conflictGraph) groupOperations(subject *request) map[groupKey]*operatio
 }
 
 // isAbsentRead reports whether the operation did not find its key at a peer. That includes a deletion of an absent key.
-func (o *operation) isAbsentRead() bool {
-	return !o.isFile && o.isRead() && o.Value.State == protocol.StateAbsent
+func isAbsentRead(o *graph.Operation) bool {
+	return !o.IsFile && o.IsRead() && o.Value.State == protocol.StateAbsent
 }
 
 // describeChanges returns, for each target, the kind of each mutation or absent read of subject, the direction of a counter
 // and whether the key expires, in order and without adjacent repetitions.
-func describeChanges(subject *request) map[string]string {
+func describeChanges(subject *graph.Request) map[string]string {
 	changesByTarget := map[string]string{}
-	for _, own := range subject.operations {
-		if (own.Kind.IsMutation() || own.isAbsentRead()) && !own.IsIndirect && !own.isBookkeeping() {
-			if change := fmt.Sprintf("(%d %d %t)", own.Kind, cmp.Compare(own.Delta, 0), own.Expires); !strings.HasSuffix(changesByTarget[own.target], change) {
-				changesByTarget[own.target] += change
+	for _, own := range subject.Operations {
+		if (own.Kind.IsMutation() || isAbsentRead(own)) && !own.IsIndirect && !own.IsBookkeeping() {
+			if change := fmt.Sprintf("(%d %d %t)", own.Kind, cmp.Compare(own.Delta, 0), own.Expires); !strings.HasSuffix(changesByTarget[own.Target], change) {
+				changesByTarget[own.Target] += change
 			}
 		}
 	}
@@ -240,12 +242,12 @@ func describeChanges(subject *request) map[string]string {
 
 // groupSteps returns the requests of each key. Keys that the other run lacks are grouped under their name without
 // identifiers. The components of a key that the other run lacks are numbered in order of first use.
-func (s *diffSide) groupSteps(other *diffSide) map[groupKey][]*operation {
+func (s *diffSide) groupSteps(other *diffSide) map[groupKey][]*graph.Operation {
 	identifier := regexp.MustCompile(`[[:alnum:]]*[0-9][[:alnum:]]*`)
 	keys := slices.SortedFunc(maps.Keys(s.groups), func(a, b groupKey) int {
-		return cmp.Or(s.groups[a][0].sendTime.Compare(s.groups[b][0].sendTime), compareGroupKeys(a, b))
+		return cmp.Or(s.groups[a][0].SendTime.Compare(s.groups[b][0].SendTime), compareGroupKeys(a, b))
 	})
-	requestsByKey, channelsByKey := map[groupKey][]*operation{}, map[string][]string{}
+	requestsByKey, channelsByKey := map[groupKey][]*graph.Operation{}, map[string][]string{}
 	for _, key := range keys {
 		name := key
 		if !other.hasKey[key.key] {
@@ -266,7 +268,7 @@ func (s *diffSide) groupSteps(other *diffSide) map[groupKey][]*operation {
 type requestLabel struct {
 	script  string
 	outcome protocol.Outcome
-	// isRefused is also true for a condition that failed and for HTTP 404, which are acknowledged reads.
+	// IsRefused is also true for a condition that failed and for HTTP 404, which are acknowledged reads.
 	isMutation, isRefused bool
 	// changes is the result of describeChanges for a mutation, and verb its first word if it was not decoded or names an end of a list.
 	changes, verb string
@@ -277,11 +279,11 @@ type requestLabel struct {
 
 // countInversions counts the last mutations among earlier that were made by children or threads of the script of subject which started after its
 // own and ran at the same time. That describes their order without their numbers, which differ between runs.
-func (e *Explainer) countInversions(earlier []*request, subject *request) (count int) {
-	for _, other := range earlier[max(len(earlier)-maxSpanLength, 0):] {
-		process, otherProcess := getProcesses(subject, other)
-		if e.GetScriptIndex(process) == e.GetScriptIndex(otherProcess) && !e.isSameActor(subject, other) &&
-			cmp.Or(slices.Compare(e.listForkAccesses(otherProcess), e.listForkAccesses(process)), cmp.Compare(other.thread, subject.thread)) > 0 {
+func (e *Explainer) countInversions(earlier []*graph.Request, subject *graph.Request) (count int) {
+	for _, other := range earlier[max(len(earlier)-graph.MaxSpanLength, 0):] {
+		process, otherProcess := graph.GetProcesses(subject, other)
+		if e.GetScriptIndex(process) == e.GetScriptIndex(otherProcess) && !e.IsSameActor(subject, other) &&
+			cmp.Or(slices.Compare(e.listForkAccesses(otherProcess), e.listForkAccesses(process)), cmp.Compare(other.Thread, subject.Thread)) > 0 {
 			count++
 		}
 	}
@@ -303,26 +305,26 @@ type phase struct {
 	start, end int
 }
 
-func (s *diffSide) splitPhases(requests []*operation) []phase {
+func (s *diffSide) splitPhases(requests []*graph.Operation) []phase {
 	var phases []phase
-	var mutations []*request
+	var mutations []*graph.Request
 	for start, end := 0, 1; start < len(requests); start, end = end, end+1 {
-		for !requests[start].hasMutation() && end < len(requests) && !requests[end].hasMutation() {
+		for !requests[start].HasMutation() && end < len(requests) && !requests[end].HasMutation() {
 			end++
 		}
 		labels := map[requestLabel]bool{}
 		for _, own := range requests[start:end] {
-			label := requestLabel{script: s.Processes[s.GetScriptIndex(own.id.Process)].Name, outcome: own.outcome, isMutation: own.hasMutation(), isRefused: own.isRefused() || own.isNotFound(),
-				isAbsent: own.isAbsentRead(), inversionCount: s.countInversions(mutations, own.request)}
+			label := requestLabel{script: s.Processes[s.GetScriptIndex(own.ID.Process)].Name, outcome: own.Outcome, isMutation: own.HasMutation(), isRefused: own.IsRefused() || own.IsNotFound(),
+				isAbsent: isAbsentRead(own), inversionCount: s.countInversions(mutations, own.Request)}
 			if own.Kind.IsMutation() {
-				if label.changes = s.changes[own]; own.isGuessed || own.Kind == protocol.KindPush || own.Kind == protocol.KindPop {
-					label.verb = own.getFirstWord()
+				if label.changes = s.changes[own]; own.IsGuessed || own.Kind == protocol.KindPush || own.Kind == protocol.KindPop {
+					label.verb = own.GetFirstWord()
 				}
 			}
 			labels[label] = true
 		}
-		if requests[start].hasMutation() {
-			mutations = append(mutations, requests[start].request)
+		if requests[start].HasMutation() {
+			mutations = append(mutations, requests[start].Request)
 		}
 		phases = append(phases, phase{labels, start, end})
 	}
@@ -330,9 +332,9 @@ func (s *diffSide) splitPhases(requests []*operation) []phase {
 }
 
 // compareSteps returns the requests around the first phase that differs, or nil.
-func compareSteps(sides [2]*diffSide, firstRequests, secondRequests []*operation) *Difference {
+func compareSteps(sides [2]*diffSide, firstRequests, secondRequests []*graph.Operation) *Difference {
 	const contextCount, maxStepCount = 2, 8
-	requests := [2][]*operation{firstRequests, secondRequests}
+	requests := [2][]*graph.Operation{firstRequests, secondRequests}
 	phases := [2][]phase{sides[0].splitPhases(firstRequests), sides[1].splitPhases(secondRequests)}
 	equalCount := 0
 	for equalCount < min(len(phases[0]), len(phases[1])) && maps.Equal(phases[0][equalCount].labels, phases[1][equalCount].labels) {
@@ -341,17 +343,17 @@ func compareSteps(sides [2]*diffSide, firstRequests, secondRequests []*operation
 	if equalCount == max(len(phases[0]), len(phases[1])) {
 		return nil
 	}
-	difference, steps := &Difference{}, [2][]*Step{{}, {}}
+	difference, steps := &Difference{}, [2][]*graph.Step{{}, {}}
 	for index, side := range sides {
 		start := len(requests[index])
 		if equalCount < len(phases[index]) {
 			start = phases[index][equalCount].start
 		}
 		for position, own := range requests[index] {
-			note := side.notes[own.getAccessID()]
+			note := side.notes[own.GetAccessID()]
 			difference.IsCause = difference.IsCause || note != ""
 			if position >= start-contextCount && len(steps[index]) < maxStepCount {
-				steps[index] = append(steps[index], side.newRequestStep(own.request, note))
+				steps[index] = append(steps[index], side.NewRequestStep(own.Request, note))
 			}
 		}
 	}
@@ -380,7 +382,7 @@ func (e *Explainer) WriteComparison(output io.Writer, comparison *Comparison, ru
 			subject += " at " + display.Escape(difference.Channel)
 		}
 		fmt.Fprintf(output, "\nThe requests on %s differ%s:\n", subject, suffix)
-		for side, steps := range [][]*Step{difference.First, difference.Second} {
+		for side, steps := range [][]*graph.Step{difference.First, difference.Second} {
 			fmt.Fprintf(output, "  %s:%s\n", display.Escape(runNames[side]), map[bool]string{true: " none"}[len(steps) == 0])
 			table := display.NewTable(output)
 			for _, step := range steps {

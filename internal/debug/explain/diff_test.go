@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
@@ -135,7 +136,7 @@ func TestDiffSaysWhatItDidNotCompare(t *testing.T) {
 		"undecoded request": {func(a script) {
 			a.connectPeer(socket, deviceAddress).runCommand(1, 1, "commit", "ok").ExitProcess(1)
 		}, 0, "1 in the first run"},
-		"scripts of a large run": {func(a script) { a.ExitProcess(1) }, maxScanEventCount + 1, "Only the scripts that explain"},
+		"scripts of a large run": {func(a script) { a.ExitProcess(1) }, graph.MaxScanEventCount + 1, "Only the scripts that explain"},
 	} {
 		log := eventtest.NewLog()
 		test.addEvents(addScript(log, "a"))

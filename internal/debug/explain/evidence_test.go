@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/debug/explain/experiment"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event/eventtest"
@@ -172,7 +173,7 @@ func TestPrintedReplyDecidesNothing(t *testing.T) {
 	a.ReadKey("uptime", "4711")
 	a.WritePayload(2, "the audit failed at uptime 4711\n").ExitProcess(1)
 	explainer := newTestExplainer(t, log)
-	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) TrialRunner {
+	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) experiment.TrialRunner {
 		return trialFunction(func(trial *counterfactual.Trial) counterfactual.Result {
 			uptime := "4711"
 			for _, change := range trial.Streams {

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
@@ -225,7 +226,7 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			a.setSecond(1).connectPeer(socket, inspecttest.StoreAddress).SendPayload(socket, inspecttest.EncodeCommand("INCR", "used"))
 			a.expirePoll(socket, 2).CloseDescriptor(socket)
 			client := a.asRedisClient()
-			for index := range 2 * maxSpanLength {
+			for index := range 2 * graph.MaxSpanLength {
 				client.ReadKey(fmt.Sprint("port/", index), "")
 			}
 			client.SendCommand(":2\r\n", "INCR", "used")

@@ -14,6 +14,8 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
+	"reprise/internal/debug/explain/detect"
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 )
@@ -47,7 +49,7 @@ type HistoryEntry struct {
 // ListHistory returns the selected requests in the order in which they took effect.
 func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]HistoryEntry, error) {
 	isSelectedChannel := map[uint64]bool{}
-	clients := e.listClients(func(component *causal.Component) bool {
+	clients := e.ListClients(func(component *causal.Component) bool {
 		isSelectedChannel[component.ChannelID] = slices.ContainsFunc(options.Peers, func(peer string) bool {
 			isMatch := func(address string) bool { return inspect.MatchPeer(peer, address) }
 			return peer == component.Name || isMatch(component.Name) || slices.ContainsFunc(component.Addresses, isMatch)
@@ -67,26 +69,26 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 	if err != nil {
 		return nil, err
 	}
-	graph, err := e.buildGraphWithFiles(ctx, requests, 0)
+	loaded, err := e.BuildGraphWithFiles(ctx, requests, 0)
 	if err != nil {
 		return nil, err
 	}
-	listed, notes := graph.requests, graph.annotateRequests(ctx)
+	listed, notes := loaded.Requests, detect.NewDetector(loaded).AnnotateRequests(ctx)
 	if options.Limit > 0 {
 		listed = listed[max(len(listed)-options.Limit, 0):]
 	}
 	entries := make([]HistoryEntry, len(listed))
 	for index, current := range listed {
-		entries[index] = HistoryEntry{Process: e.Processes[current.id.Process].Name, Access: current.access, Time: current.sendTime.UTC(),
-			Channel: current.channel, Outcome: current.outcome.String(), Request: current.summary, After: []inspect.Link{}, Note: notes[current]}
-		if current.transaction.IsAborted && current.action.HasAny(protocol.ActionCommit) { // PostgreSQL answers it with ROLLBACK
+		entries[index] = HistoryEntry{Process: e.Processes[current.ID.Process].Name, Access: current.Access, Time: current.SendTime.UTC(),
+			Channel: current.Channel, Outcome: current.Outcome.String(), Request: current.Summary, After: []inspect.Link{}, Note: notes[current]}
+		if current.Transaction.IsAborted && current.Action.HasAny(protocol.ActionCommit) { // PostgreSQL answers it with ROLLBACK
 			entries[index].Outcome = protocol.OutcomeFailed.String()
 		}
 		pairings.completeEntry(&entries[index], current)
-		if isIndirect[current.id] {
+		if isIndirect[current.ID] {
 			entries[index].Note = cmp.Or(entries[index].Note, "may change it")
 		}
-		for _, edge := range graph.edgesTo[current.id] {
+		for _, edge := range loaded.EdgesTo[current.ID] {
 			entries[index].After = append(entries[index].After, e.NewLink(&edge))
 		}
 	}
@@ -95,14 +97,14 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 
 // loadHistory returns the requests to the selected peers that name options.Key. A second pass adds those that may have changed
 // the same rows or keys under another name, such as an UPDATE with another predicate, and marks them in isIndirect.
-func (e *Explainer) loadHistory(ctx context.Context, clients []int, options HistoryOptions, isSelectedPeer requestSelector) (requests []*request, isIndirect map[traffic.RequestID]bool, err error) {
+func (e *Explainer) loadHistory(ctx context.Context, clients []int, options HistoryOptions, isSelectedPeer graph.RequestSelector) (requests []*graph.Request, isIndirect map[traffic.RequestID]bool, err error) {
 	// The order of effects differs a little from that of the sends, so twice the limit are ordered.
 	limit, isSelectedKey := 2*min(options.Limit, math.MaxInt32), inspect.NewKeyMatcher(options.Key)
 	isNamed := func(decoded *inspect.DecodedRequest) bool {
 		return options.Key == "" || decoded.FindOperation(isSelectedKey) != nil || decoded.ChangesRangeOf(options.Key)
 	}
 	otherWrites := make([]map[keyScheme]bool, len(e.Processes))
-	requests, err = e.loadLatestRequests(ctx, clients, limit, func(decoded *inspect.DecodedRequest) bool {
+	requests, err = e.LoadLatestRequests(ctx, clients, limit, func(decoded *inspect.DecodedRequest) bool {
 		if !isSelectedPeer(decoded) {
 			return false
 		} else if isNamed(decoded) {
@@ -124,11 +126,11 @@ func (e *Explainer) loadHistory(ctx context.Context, clients []int, options Hist
 	}
 	var mutex sync.Mutex
 	isIndirect = map[traffic.RequestID]bool{}
-	requests, err = e.loadLatestRequests(ctx, clients, limit, func(decoded *inspect.DecodedRequest) bool {
+	requests, err = e.LoadLatestRequests(ctx, clients, limit, func(decoded *inspect.DecodedRequest) bool {
 		if isNamed(decoded) {
 			return isSelectedPeer(decoded)
 		} else if !slices.ContainsFunc(decoded.Operations, func(write protocol.Operation) bool {
-			return mayWriteUnnamedKey(&write) && slices.ContainsFunc(footprints[getKeyScheme(decoded.Connection.Channel.ID, &write)], func(own *operation) bool {
+			return mayWriteUnnamedKey(&write) && slices.ContainsFunc(footprints[getKeyScheme(decoded.Connection.Channel.ID, &write)], func(own *graph.Operation) bool {
 				return protocol.MayOverlap(&own.Operation, &write)
 			})
 		}) {
@@ -144,13 +146,13 @@ func (e *Explainer) loadHistory(ctx context.Context, clients []int, options Hist
 
 // keyScheme is a way to name the keys of a namespace. Within one that is not wide, different keys are different state.
 type keyScheme struct {
-	namespaceID
+	graph.NamespaceID
 	keyColumns string
 	isWide     bool
 }
 
 func getKeyScheme(channelID uint64, own *protocol.Operation) keyScheme {
-	return keyScheme{namespaceID{channelID, string(own.Namespace), own.Extent == protocol.ExtentComponent}, own.KeyColumns, own.IsWide()}
+	return keyScheme{graph.NamespaceID{ChannelID: channelID, Name: string(own.Namespace), IsComponent: own.Extent == protocol.ExtentComponent}, own.KeyColumns, own.IsWide()}
 }
 
 // mayWriteUnnamedKey reports whether an operation may change a key that its target does not spell.
@@ -160,20 +162,20 @@ func mayWriteUnnamedKey(own *protocol.Operation) bool {
 }
 
 // groupAliasedFootprints returns, for each scheme of otherWrites, the selected footprints of requests that a write of that scheme may overlap.
-func groupAliasedFootprints(requests []*request, isSelectedKey func(string) bool, otherWrites []map[keyScheme]bool) map[keyScheme][]*operation {
-	schemes, footprints, isSeen := map[keyScheme]bool{}, map[keyScheme][]*operation{}, map[footprintID]bool{}
+func groupAliasedFootprints(requests []*graph.Request, isSelectedKey func(string) bool, otherWrites []map[keyScheme]bool) map[keyScheme][]*graph.Operation {
+	schemes, footprints, isSeen := map[keyScheme]bool{}, map[keyScheme][]*graph.Operation{}, map[graph.FootprintID]bool{}
 	for _, own := range otherWrites {
 		maps.Copy(schemes, own)
 	}
 	for _, current := range requests {
-		for _, own := range current.operations {
-			if len(schemes) == 0 || own.IsWide() || !isSelectedKey(own.target) || isSeen[own.getFootprintID()] {
+		for _, own := range current.Operations {
+			if len(schemes) == 0 || own.IsWide() || !isSelectedKey(own.Target) || isSeen[own.GetFootprintID()] {
 				continue
 			}
-			isSeen[own.getFootprintID()] = true
-			selected := getKeyScheme(own.channelID, &own.Operation)
+			isSeen[own.GetFootprintID()] = true
+			selected := getKeyScheme(own.ChannelID, &own.Operation)
 			for scheme := range schemes {
-				if scheme != selected && scheme.channelID == selected.channelID && (scheme.isComponent || scheme.name == selected.name) {
+				if scheme != selected && scheme.ChannelID == selected.ChannelID && (scheme.IsComponent || scheme.Name == selected.Name) {
 					footprints[scheme] = append(footprints[scheme], own)
 				}
 			}
@@ -182,68 +184,12 @@ func groupAliasedFootprints(requests []*request, isSelectedKey func(string) bool
 	return footprints
 }
 
-// findAnomaly returns the anomaly on one footprint that an operation completes, or nil. It leaves out
-// two reads with a write between them, which is how any value is polled.
-func (g *conflictGraph) findAnomaly(ctx context.Context, last *operation) *finding {
-	if last.isBookkeeping() || last.isImplicitRead() {
-		return nil
-	}
-	if last.isRejected() {
-		if found := g.findRejectionCause(ctx, last, g.admitHolderSearch); found != nil && found.isCycle {
-			return found
-		}
-		return nil
-	}
-	found := cmp.Or(g.findLostLock(last), g.findDuplicateRetry(last), g.findUnknownOutcome(last))
-	if found == nil && !last.isOnLock() {
-		if found = g.findCycleOnOneFootprint(ctx, last); found == nil || found.kind == NonRepeatableRead || found.kind == PhantomRead || found.isAwaited {
-			return nil
-		}
-		g.blameBrokenLock(found)
-	}
-	return found
-}
-
-// maxHolderScanCount bounds the requests that findAnomaly reads in its searches for lock holders. Each step of a search reads the whole graph.
-const maxHolderScanCount = 1 << 22
-
-// admitHolderSearch reports whether maxHolderScanCount allows another search. A deadlock that the service reported is always examined.
-func (g *conflictGraph) admitHolderSearch(rejected *operation) bool {
-	if g.holderScanCount < maxHolderScanCount || rejected.Rejection == protocol.RejectionDeadlock {
-		return true
-	} else if g.isUnexamined == nil {
-		g.isUnexamined = map[*request]bool{}
-	}
-	g.isUnexamined[rejected.request] = true
-	g.addSearchLimit(limitHolders)
-	return false
-}
-
-// annotateRequests returns the role of each request that is part of an anomaly.
-func (g *conflictGraph) annotateRequests(ctx context.Context) map[*request]string {
-	notes := map[*request]string{}
-	for _, current := range g.requests {
-		for _, own := range slices.Backward(current.operations) {
-			if found := g.findAnomaly(ctx, own); found != nil {
-				for part, note := range found.notes {
-					notes[part] = cmp.Or(notes[part], note)
-				}
-				break
-			}
-		}
-	}
-	for refused := range g.isUnexamined {
-		notes[refused] = cmp.Or(notes[refused], "not examined")
-	}
-	return notes
-}
-
 // WriteHistoryTable writes the entries as a table.
 func WriteHistoryTable(output io.Writer, entries []HistoryEntry) error {
 	table := display.NewTable(output, "TIME", "ACCESS", "PEER", "OUTCOME", "REQUEST")
 	for _, entry := range entries {
 		table.AddRow(display.FormatTimeOfDay(entry.Time), fmt.Sprintf("%s:%d", entry.Process, entry.Access), entry.Channel, entry.Outcome,
-			appendNote(appendNote(entry.Request, entry.Note), pairingNotes[entry.Pairing]))
+			graph.AppendNote(graph.AppendNote(entry.Request, entry.Note), pairingNotes[entry.Pairing]))
 	}
 	if err := table.Flush(); err != nil || !hasAssumedPairing(entries) {
 		return err

@@ -6,6 +6,7 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 )
 
@@ -50,12 +51,12 @@ func (c *pairingCollector) addRequest(decoded *inspect.DecodedRequest) {
 }
 
 // completeEntry sets the Pairing of the entry of listed, and its Outcome if the pairing is unknown.
-func (c *pairingCollector) completeEntry(entry *HistoryEntry, listed *request) {
-	_, isUndecoded := c.lastRequests[[2]int{listed.id.Process, int(listed.connection)}]
-	if !isUndecoded || !listed.isOpaque || listed.replyAccess == 0 || listed.isNotification {
+func (c *pairingCollector) completeEntry(entry *HistoryEntry, listed *graph.Request) {
+	_, isUndecoded := c.lastRequests[[2]int{listed.ID.Process, int(listed.Connection)}]
+	if !isUndecoded || !listed.IsOpaque || listed.ReplyAccess == 0 || listed.IsNotification {
 		return
 	}
-	pairing := max(c.doubts[listed.id], protocol.PairingAssumed)
+	pairing := max(c.doubts[listed.ID], protocol.PairingAssumed)
 	entry.Pairing = pairing.String()
 	if pairing >= protocol.PairingUnknown {
 		entry.Outcome = protocol.OutcomeUnknown.String()

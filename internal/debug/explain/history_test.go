@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"reprise/internal/debug/explain/detect"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event/eventtest"
@@ -91,8 +92,8 @@ func TestLargeRequestIsIndexedByKey(t *testing.T) {
 		words = append(words, fmt.Sprint("port/", index), "up")
 	}
 	inspecttest.AddClient(log, "a").SendCommand("+OK\r\n", words...)
-	requests := inspecttest.RequireValue(newTestExplainer(t, log).loadRequests(t.Context(), []int{0}, 0, func(*inspect.DecodedRequest) bool { return true }))
-	if count := len(requests[0].listKeyCandidates([]byte("port/7"))); count != 1 {
+	requests := inspecttest.RequireValue(newTestExplainer(t, log).LoadRequests(t.Context(), []int{0}, 0, func(*inspect.DecodedRequest) bool { return true }))
+	if count := len(requests[0].ListKeyCandidates([]byte("port/7"))); count != 1 {
 		t.Errorf("the lookup of one key scans %d operations, expected 1", count)
 	}
 }
@@ -105,15 +106,15 @@ func TestSearchesForLockHoldersAreBounded(t *testing.T) {
 		b.SendCommand("$-1\r\n", "SET", "lock", "b", "NX")
 	}
 	explainer := newTestExplainer(t, log)
-	requests := inspecttest.RequireValue(explainer.loadRequests(t.Context(), []int{0, 1}, 0, func(*inspect.DecodedRequest) bool { return true }))
+	requests := inspecttest.RequireValue(explainer.LoadRequests(t.Context(), []int{0, 1}, 0, func(*inspect.DecodedRequest) bool { return true }))
 	for remainingCount, expectedCount := range map[int]int{1000: 0, 1: 2} {
-		graph := inspecttest.RequireValue(explainer.newConflictGraph(t.Context(), requests))
-		graph.holderScanCount = maxHolderScanCount - remainingCount
+		loaded := detect.NewDetector(inspecttest.RequireValue(explainer.NewGraph(t.Context(), requests)))
+		loaded.HolderScanCount = detect.MaxHolderScanCount - remainingCount
 		unexaminedCount := 0
-		for _, note := range graph.annotateRequests(t.Context()) {
+		for _, note := range loaded.AnnotateRequests(t.Context()) {
 			unexaminedCount += strings.Count(note, "not examined")
 		}
-		if caveats := graph.listLimitCaveats(); unexaminedCount != expectedCount || len(caveats) != min(expectedCount, 1) {
+		if caveats := loaded.ListLimitCaveats(); unexaminedCount != expectedCount || len(caveats) != min(expectedCount, 1) {
 			t.Errorf("with a budget of %d, %d requests are not examined, expected %d; caveats: %q", remainingCount, unexaminedCount, expectedCount, caveats)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event/eventtest"
 	"reprise/testbed/knownissue"
@@ -22,7 +23,7 @@ func TestLostUpdateSurvivesAnIdenticalReread(t *testing.T) {
 	audit.ReadKey("k", "1,20")
 	audit.ExitProcess(1)
 	var err error
-	if cause := inspecttest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Cause; cause == nil || cause.Kind != LostUpdate {
+	if cause := inspecttest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Cause; cause == nil || cause.Kind != finding.LostUpdate {
 		err = fmt.Errorf("the cause is %+v, expected a lost update", cause)
 	}
 	knownissue.ExpectFailure(t, "lost-update-hidden-by-identical-reread", "expected a lost update", err)
@@ -37,7 +38,7 @@ func TestPollOfTheTailOfAFileIsATimeout(t *testing.T) {
 	}
 	a.WritePayload(2, "timed out waiting for READY\n").ExitProcess(1)
 	var err error
-	if cause := inspecttest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Cause; cause == nil || cause.Kind != Timeout {
+	if cause := inspecttest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Cause; cause == nil || cause.Kind != finding.Timeout {
 		err = fmt.Errorf("the cause is %+v, expected a timeout", cause)
 	}
 	knownissue.ExpectFailure(t, "poll-of-file-tail-not-named", "expected a timeout", err)

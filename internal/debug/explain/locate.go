@@ -6,10 +6,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/base/parallel"
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/event"
 )
@@ -19,18 +19,16 @@ type StackMode uint8
 
 // The stack modes.
 const (
-	// StacksIfQuick replays the scripts unless they have more than maxQuickEventCount events.
+	// StacksIfQuick replays the scripts unless they have more than MaxQuickEventCount events.
 	StacksIfQuick StackMode = iota
 	StacksAlways
 	StacksNever
 )
 
-const maxQuickEventCount = 200_000
-
 // LocateCode sets the Code of the steps. For Python it replays the scripts up to each step and
 // reads the stack. For other languages, and when that is too slow or fails, it guesses from the text.
 func (e *Explainer) LocateCode(ctx context.Context, explanation *Explanation, mode StackMode) error {
-	var steps []*Step
+	var steps []*graph.Step
 	var processIndexes []int
 	var eventCount uint64
 	for _, step := range explanation.Steps {
@@ -42,7 +40,7 @@ func (e *Explainer) LocateCode(ctx context.Context, explanation *Explanation, mo
 	}
 	switch {
 	case len(steps) == 0 || mode == StacksNever || e.Tools.ReadStacks == nil:
-	case mode == StacksIfQuick && eventCount > maxQuickEventCount:
+	case mode == StacksIfQuick && eventCount > graph.MaxQuickEventCount:
 		explanation.Caveats = append(explanation.Caveats, "The scripts are long, so their stacks were not read; why --stacks replays them to do so.")
 	default:
 		if err := e.readStepStacks(ctx, steps); ctx.Err() != nil {
@@ -60,18 +58,18 @@ func isPython(process *event.Process) bool {
 	})
 }
 
-func (e *Explainer) readStepStacks(ctx context.Context, steps []*Step) error {
+func (e *Explainer) readStepStacks(ctx context.Context, steps []*graph.Step) error {
 	var accesses []causal.AccessID
 	for _, step := range steps {
 		accesses = append(accesses, step.ID)
 	}
-	e.reportProgress("reading the stacks by replay")
+	e.ReportProgress("reading the stacks by replay")
 	stacks, err := e.Tools.ReadStacks(ctx, accesses)
 	for index, frames := range stacks {
-		steps[index].Stack, steps[index].Code = frames, chooseFrame(inspect.SelectScriptFrames(frames), steps[index].request)
+		steps[index].Stack, steps[index].Code = frames, chooseFrame(inspect.SelectScriptFrames(frames), steps[index].Request)
 	}
-	if !slices.ContainsFunc(steps, func(step *Step) bool {
-		return step.request != nil && !step.request.isFile && step.request.thread == 0 && step.Stack == nil
+	if !slices.ContainsFunc(steps, func(step *graph.Step) bool {
+		return step.Request != nil && !step.Request.IsFile && step.Request.Thread == 0 && step.Stack == nil
 	}) {
 		return nil // starts and ends of processes have no Python stack, nor have the threads of a native library
 	}
@@ -80,16 +78,16 @@ func (e *Explainer) readStepStacks(ctx context.Context, steps []*Step) error {
 
 // chooseFrame returns the innermost frame whose line names the key of the request, which
 // skips a client library of the script's own, or else the innermost frame of the main file.
-func chooseFrame(frames []inspect.Frame, request *request) *inspect.Frame {
+func chooseFrame(frames []inspect.Frame, request *graph.Request) *inspect.Frame {
 	if len(frames) == 0 {
 		return nil
 	}
 	var keyWords []string
-	if request != nil && len(request.operations) > 0 {
-		keyWords = splitLetterWords(request.operations[0].target)
+	if request != nil && len(request.Operations) > 0 {
+		keyWords = graph.SplitLetterWords(request.Operations[0].Target)
 	}
 	index := slices.IndexFunc(frames, func(frame inspect.Frame) bool {
-		return slices.ContainsFunc(splitLetterWords(frame.Text), func(word string) bool { return len(word) > 2 && slices.Contains(keyWords, word) })
+		return slices.ContainsFunc(graph.SplitLetterWords(frame.Text), func(word string) bool { return len(word) > 2 && slices.Contains(keyWords, word) })
 	})
 	if index < 0 {
 		index = inspect.FindMainFrame(frames)
@@ -99,10 +97,10 @@ func chooseFrame(frames []inspect.Frame, request *request) *inspect.Frame {
 
 // guessCode sets the Code of each request step that has none to the line of the script that
 // best resembles the request. It needs no replay and works for every language.
-func (e *Explainer) guessCode(ctx context.Context, steps []*Step) error {
+func (e *Explainer) guessCode(ctx context.Context, steps []*graph.Step) error {
 	var scriptIndexes []int
 	for _, step := range steps {
-		if script := e.GetScriptIndex(step.ID.Process); step.request != nil && step.Code == nil && !slices.Contains(scriptIndexes, script) {
+		if script := e.GetScriptIndex(step.ID.Process); step.Request != nil && step.Code == nil && !slices.Contains(scriptIndexes, script) {
 			scriptIndexes = append(scriptIndexes, script)
 		}
 	}
@@ -111,21 +109,17 @@ func (e *Explainer) guessCode(ctx context.Context, steps []*Step) error {
 		return err
 	}
 	for _, step := range steps {
-		if index := slices.Index(scriptIndexes, e.GetScriptIndex(step.ID.Process)); index >= 0 && step.request != nil && step.Code == nil {
-			step.Code = e.guessFrame(filesByScript[index], step.request)
+		if index := slices.Index(scriptIndexes, e.GetScriptIndex(step.ID.Process)); index >= 0 && step.Request != nil && step.Code == nil {
+			step.Code = e.guessFrame(filesByScript[index], step.Request)
 		}
 	}
 	return nil
 }
 
-func splitLetterWords(text string) []string {
-	return strings.FieldsFunc(strings.ToLower(text), func(character rune) bool { return !unicode.IsLetter(character) })
-}
-
 // guessFrame returns the line that has the request's verb and more of its other words than
 // any other line, or nil if there is no such line.
-func (e *Explainer) guessFrame(files []*inspect.CodeFile, request *request) *inspect.Frame {
-	words := splitLetterWords(request.text.Sent)
+func (e *Explainer) guessFrame(files []*inspect.CodeFile, request *graph.Request) *inspect.Frame {
+	words := graph.SplitLetterWords(request.Text.Sent)
 	if len(words) == 0 {
 		return nil
 	}
@@ -137,10 +131,10 @@ func (e *Explainer) guessFrame(files []*inspect.CodeFile, request *request) *ins
 		for index, line := range strings.Split(string(file.Content), "\n") {
 			line = strings.TrimSpace(line)
 			plain := escapes.ReplaceAllString(line, " ")
-			if strings.HasPrefix(line, "#") || !slices.Contains(splitLetterWords(plain), verb) {
+			if strings.HasPrefix(line, "#") || !slices.Contains(graph.SplitLetterWords(plain), verb) {
 				continue
 			}
-			score, literalWords := 0, splitLetterWords(strings.Join(literals.FindAllString(plain, -1), " "))
+			score, literalWords := 0, graph.SplitLetterWords(strings.Join(literals.FindAllString(plain, -1), " "))
 			if slices.Contains(literalWords, verb) {
 				score++
 			}

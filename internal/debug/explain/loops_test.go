@@ -84,8 +84,8 @@ func TestPollReportsItsFailedAttempts(t *testing.T) {
 		}
 		a.WritePayload(2, "timed out waiting for job\n").ExitProcess(1)
 		explainer := newTestExplainer(t, log)
-		search := inspecttest.RequireValue(explainer.startInvestigation(t.Context(), explainer.ListFailures()[0]))
-		if description := search.renderFinding(search.listInputFindings(t.Context())[0]).Description; !regexp.MustCompile(expected).MatchString(description) {
+		search := inspecttest.RequireValue(explainer.startSearch(t.Context(), explainer.ListFailures()[0]))
+		if description := search.renderFinding(search.ListInputFindings(t.Context())[0]).Description; !regexp.MustCompile(expected).MatchString(description) {
 			t.Errorf("%q does not match %q", description, expected)
 		}
 	}

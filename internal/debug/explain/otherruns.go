@@ -8,39 +8,41 @@ import (
 	"strings"
 	"time"
 
+	"reprise/internal/debug/explain/finding"
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 )
 
 // explainWithOtherRuns repeats an investigation together with the runs that used the same peers while the
 // script ran. It returns that explanation if its cause involves one of them, and otherwise adds a caveat to own.
-func (i *investigation) explainWithOtherRuns(ctx context.Context, own *Explanation) (*Explanation, error) {
-	overlap := inspect.Overlap{End: i.failure.Time, MaxEventCount: maxScanEventCount}
-	overlap.Start, _ = i.GetTimeSpan(i.GetScriptIndex(i.failure.ID.Process))
-	for _, observed := range i.observations {
-		if observed.isFile {
-			overlap.Host = i.Processes[i.failure.ID.Process].Script.Host
-		} else if !slices.Contains(overlap.Peers, observed.address) {
-			overlap.Peers = append(overlap.Peers, observed.address)
+func (s *search) explainWithOtherRuns(ctx context.Context, own *Explanation) (*Explanation, error) {
+	overlap := inspect.Overlap{End: s.Failure.Time, MaxEventCount: graph.MaxScanEventCount}
+	overlap.Start, _ = s.GetTimeSpan(s.GetScriptIndex(s.Failure.ID.Process))
+	for _, observed := range s.Observations {
+		if observed.IsFile {
+			overlap.Host = s.Processes[s.Failure.ID.Process].Script.Host
+		} else if !slices.Contains(overlap.Peers, observed.Address) {
+			overlap.Peers = append(overlap.Peers, observed.Address)
 		}
 	}
-	if own.Cause != nil && own.Cause.Channel != "" && own.finding.subject == nil && !slices.Contains(overlap.Peers, own.Cause.Channel) {
+	if own.Cause != nil && own.Cause.Channel != "" && own.finding.Subject == nil && !slices.Contains(overlap.Peers, own.Cause.Channel) {
 		overlap.Peers = append(overlap.Peers, own.Cause.Channel) // of a connect
 	}
 	// Only the runs that used the peer during a wait can have had a request in flight, and the number of searched runs is bounded.
-	if own.Cause != nil && own.Cause.Kind == Timeout && own.finding.unblockedWait != nil {
-		if waited := own.finding.unblockedWait; waited.request != nil && !waited.request.isFile && waited.attemptCount == 1 && !waited.request.waitsForMessage() {
-			overlap.Start, overlap.End = waited.start.Add(-time.Second), waited.end
-			overlap.Peers, overlap.Host = []string{waited.request.address}, ""
+	if own.Cause != nil && own.Cause.Kind == finding.Timeout && own.finding.UnblockedWait != nil {
+		if waited := own.finding.UnblockedWait; waited.Request != nil && !waited.Request.IsFile && waited.AttemptCount == 1 && !waited.Request.WaitsForMessage() {
+			overlap.Start, overlap.End = waited.Start.Add(-time.Second), waited.End
+			overlap.Peers, overlap.Host = []string{waited.Request.Address}, ""
 		}
 	}
 	if len(overlap.Peers) == 0 && overlap.Host == "" {
 		return own, nil
 	}
-	i.reportProgress("looking in overlapping runs")
-	combined, err := i.OpenOverlappingRuns(ctx, overlap)
+	s.ReportProgress("looking in overlapping runs")
+	combined, err := s.OpenOverlappingRuns(ctx, overlap)
 	if err != nil {
-		own.Caveats = append(own.Caveats, "Other runs could not be searched: "+i.Formatter.FormatText(err.Error())+".")
+		own.Caveats = append(own.Caveats, "Other runs could not be searched: "+s.Formatter.FormatText(err.Error())+".")
 		return own, ctx.Err()
 	}
 	if len(combined.SkippedRuns) > 0 {
@@ -48,27 +50,27 @@ func (i *investigation) explainWithOtherRuns(ctx context.Context, own *Explanati
 			". seal --runs combines them with this one.")
 	}
 	if !combined.IsComplete() {
-		own.Caveats = append(own.Caveats, "The search of other runs is incomplete: "+i.Formatter.FormatText(strings.Join(combined.Omissions, "; "))+".")
+		own.Caveats = append(own.Caveats, "The search of other runs is incomplete: "+s.Formatter.FormatText(strings.Join(combined.Omissions, "; "))+".")
 	}
 	if combined.Analyzer == nil {
 		return own, nil
 	}
-	wider, err := i.explainInCombination(ctx, combined.Analyzer, own)
+	wider, err := s.explainInCombination(ctx, combined.Analyzer, own)
 	if err = errors.Join(err, combined.Close()); err != nil {
 		return nil, err
 	}
-	isForeign := func(step *Step) bool { return step.ID.Process >= len(i.Processes) }
+	isForeign := func(step *graph.Step) bool { return step.ID.Process >= len(s.Processes) }
 	runs := display.Escape(strings.Join(combined.Runs, ", "))
 	if wider == nil || wider.Cause == nil || !slices.ContainsFunc(wider.Steps, isForeign) || !isBetterExplanation(wider, own) {
-		if own.Cause == nil || own.Cause.Confidence != Confirmed {
+		if own.Cause == nil || own.Cause.Confidence != finding.Confirmed {
 			own.Caveats = append(own.Caveats, "These overlapping runs were also searched: "+runs+".")
 		}
 		return own, nil
 	}
-	wider.OtherRunSteps = slices.DeleteFunc(slices.Clone(wider.Steps), func(step *Step) bool { return !isForeign(step) })
+	wider.OtherRunSteps = slices.DeleteFunc(slices.Clone(wider.Steps), func(step *graph.Step) bool { return !isForeign(step) })
 	wider.Steps = slices.DeleteFunc(wider.Steps, isForeign)
 	wider.Scripts = slices.DeleteFunc(wider.Scripts, func(name string) bool {
-		return !slices.ContainsFunc(i.ListProcessIndexes(), func(index int) bool { return i.Processes[index].Name == name })
+		return !slices.ContainsFunc(s.ListProcessIndexes(), func(index int) bool { return s.Processes[index].Name == name })
 	})
 	wider.Caveats = slices.DeleteFunc(wider.Caveats, func(caveat string) bool {
 		return strings.Contains(caveat, " may hide requests") && !slices.Contains(own.Caveats, caveat)
@@ -80,43 +82,45 @@ func (i *investigation) explainWithOtherRuns(ctx context.Context, own *Explanati
 // isBetterExplanation reports whether the cause in other runs has stronger evidence. On a busy peer something
 // always precedes the failure there, so that alone counts only if experiments were impossible and the run itself has no cause.
 func isBetterExplanation(wider, own *Explanation) bool {
-	if tier := wider.finding.getTier(); tier >= tierLast {
+	if tier := wider.finding.GetTier(); tier >= finding.TierLast {
 		// That some other value of a constant input ends the failure says less than a cycle on a later one.
-		isUnexplained := own.Cause == nil || own.Cause.Confidence == Unconfirmed || own.Cause.Kind == UnexpectedValue && wider.finding.isCycle
-		isSameRead := own.Cause != nil && own.finding.subject != nil && wider.finding.subject != nil && own.finding.subject.id == wider.finding.subject.id
-		return isSameRead && own.Cause.Kind == ExternalWrite && tier <= tierPreceding || tier == tierLast && isUnexplained && wider.finding.subject != nil
+		isUnexplained := own.Cause == nil || own.Cause.Confidence == finding.Unconfirmed || own.Cause.Kind == finding.UnexpectedValue && wider.finding.IsCycle
+		isSameRead := own.Cause != nil && own.finding.Subject != nil && wider.finding.Subject != nil && own.finding.Subject.ID == wider.finding.Subject.ID
+		return isSameRead && own.Cause.Kind == finding.ExternalWrite && tier <= finding.TierPreceding || tier == finding.TierLast && isUnexplained && wider.finding.Subject != nil
 	}
-	return own.Cause == nil || wider.finding.getTier() <= own.finding.getTier() || wider.finding.fault != nil || own.Cause.Kind == ExternalWrite
+	return own.Cause == nil || wider.finding.GetTier() <= own.finding.GetTier() || wider.finding.Fault != nil || own.Cause.Kind == finding.ExternalWrite
 }
 
 // explainInCombination returns nil unless a finding has a request of another run.
-func (i *investigation) explainInCombination(ctx context.Context, combined *inspect.Analyzer, own *Explanation) (*Explanation, error) {
-	search, err := (&Explainer{Analyzer: combined, Tools: i.Tools, ExperimentTimeout: i.ExperimentTimeout, OnProgress: i.OnProgress}).startInvestigation(ctx, i.failure.ID)
+func (s *search) explainInCombination(ctx context.Context, combined *inspect.Analyzer, own *Explanation) (*Explanation, error) {
+	wider := *s.explainer
+	wider.Reader = &graph.Reader{Analyzer: combined, OnProgress: s.OnProgress}
+	search, err := wider.startSearch(ctx, s.Failure.ID)
 	if err != nil {
 		return nil, err
 	}
-	findings, err := search.listCandidates(ctx)
-	findings = slices.DeleteFunc(findings, func(found *finding) bool {
+	findings, err := search.ListCandidates(ctx)
+	findings = slices.DeleteFunc(findings, func(found *finding.Finding) bool {
 		// The calls of other runs beside a fault matter only if that fault is the cause.
-		if own.Cause != nil && own.finding.fault != nil && found.fault != nil && own.finding.fault.id == found.fault.id {
-			search.addPeerContext(found)
+		if own.Cause != nil && own.finding.Fault != nil && found.Fault != nil && own.finding.Fault.ID == found.Fault.ID {
+			search.AddPeerContext(found)
 		} else {
-			found.contextSteps = nil
+			found.ContextSteps = nil
 		}
 		// A reply on which the failure does not depend stays irrelevant, whoever influenced it. After mutations alone, a trial must show otherwise.
-		index := slices.IndexFunc(i.observations, func(own *request) bool {
-			return found.fault == nil && found.subject != nil && own.id == found.subject.id && i.effects[own] == effectNone
+		index := slices.IndexFunc(s.Observations, func(own *graph.Request) bool {
+			return found.Fault == nil && found.Subject != nil && own.ID == found.Subject.ID && s.Effects[own] == finding.EffectNone
 		})
-		isIrrelevant := index >= 0 && i.hasOtherWriter(getMainOperation(i.observations[index]))
-		found.setEvidence(lastObservation, found.hasEvidence(lastObservation) && (index < 0 || !isFaithful(found.subject) || found.subject.received == nil || found.subject.hasEmptyResult()))
+		isIrrelevant := index >= 0 && s.HasOtherWriter(graph.GetMainOperation(s.Observations[index]))
+		found.SetEvidence(finding.LastObservation, found.HasEvidence(finding.LastObservation) && (index < 0 || !graph.IsFaithful(found.Subject) || found.Subject.Received == nil || found.Subject.HasEmptyResult()))
 		// Among the requests of many runs, some request always has unknown effects.
-		return isIrrelevant || found.lost != nil && search.mayWriteAnyKey(found.lost) ||
-			!slices.ContainsFunc(found.listRequests(), func(part *request) bool { return part.id.Process >= len(i.Processes) }) &&
-				!slices.ContainsFunc(slices.Concat(found.accessSteps, found.contextSteps), func(step *Step) bool { return step.ID.Process >= len(i.Processes) })
+		return isIrrelevant || found.Lost != nil && search.MayWriteAnyKey(found.Lost) ||
+			!slices.ContainsFunc(found.ListRequests(), func(part *graph.Request) bool { return part.ID.Process >= len(s.Processes) }) &&
+				!slices.ContainsFunc(slices.Concat(found.AccessSteps, found.ContextSteps), func(step *graph.Step) bool { return step.ID.Process >= len(s.Processes) })
 	})
 	if err != nil || len(findings) == 0 {
 		return nil, err
 	}
-	search.deadline, search.isCombined = i.deadline, true
+	search.Deadline, search.IsCombined = s.Deadline, true
 	return search.explainFindings(ctx, findings)
 }

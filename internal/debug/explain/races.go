@@ -8,6 +8,9 @@ import (
 	"strings"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/debug/explain/detect"
+	"reprise/internal/debug/explain/finding"
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 )
@@ -30,12 +33,15 @@ type Race struct {
 	Key       string `json:"key"`
 	Relevance string `json:"relevance"`
 	// Anomaly names the cycle that the two requests are part of, if any.
-	Anomaly Kind `json:"anomaly,omitempty"`
+	Anomaly finding.Kind `json:"anomaly,omitempty"`
 	// ConflictCount counts the inferred edges between actors on the key, ordered or not.
-	ConflictCount int   `json:"conflict_count"`
-	First         *Step `json:"first"`
-	Second        *Step `json:"second"`
+	ConflictCount int         `json:"conflict_count"`
+	First         *graph.Step `json:"first"`
+	Second        *graph.Step `json:"second"`
 }
+
+// raceGraph finds the races among the requests of one graph.
+type raceGraph struct{ *detect.Detector }
 
 // RaceList is the result of ListRaces.
 type RaceList struct {
@@ -65,120 +71,121 @@ func (e *Explainer) ListRaces(ctx context.Context, processIndexes []int, limit i
 	if err != nil {
 		return nil, err
 	}
-	var limits searchLimits
-	holderScanCount := 0 // the graphs share maxHolderScanCount
+	var limits graph.SearchLimits
+	holderScanCount := 0 // the graphs share MaxHolderScanCount
 	list := &RaceList{ProcessCount: len(processIndexes)}
 	if race := ranker.explanation.newCauseRace(ctx); race != nil && (slices.Contains(processIndexes, race.First.ID.Process) || slices.Contains(processIndexes, race.Second.ID.Process)) {
 		list.Races = append(list.Races, *race)
 	}
 	for isFull := func() bool { return limit > 0 && len(list.Races) >= limit }; len(ranked) > 0 && !isFull(); {
 		batch := ranked
-		if limit > 0 && !e.isSmall() {
+		if limit > 0 && !e.IsSmall() {
 			batch = ranked[:min(len(ranked), limit)]
 		}
-		graph, err := ranker.loadKeyGraph(ctx, batch)
+		loaded, err := ranker.loadKeyGraph(ctx, batch)
 		if err != nil {
 			return nil, err
 		}
-		operations := graph.groupByTarget()
-		graph.holderScanCount = holderScanCount
+		operations := loaded.groupByTarget()
+		loaded.HolderScanCount = holderScanCount
 		for ; len(batch) > 0 && !isFull(); batch, ranked = batch[1:], ranked[1:] {
-			ranker.addRace(ctx, list, graph, batch[0], operations[[2]string{batch[0].channel, batch[0].key}])
+			ranker.addRace(ctx, list, loaded, batch[0], operations[[2]string{batch[0].channel, batch[0].key}])
 		}
-		limits.addSearchLimit(graph.searchLimits)
-		holderScanCount = graph.holderScanCount
+		limits.AddSearchLimit(loaded.SearchLimits)
+		holderScanCount = loaded.HolderScanCount
 	}
-	list.RemainingCount, list.Caveats = len(ranked), limits.listLimitCaveats()
+	list.RemainingCount, list.Caveats = len(ranked), limits.ListLimitCaveats()
 	return list, nil
 }
 
 // newCauseRace returns the last pair of different actors among the requests of the cause, or nil. x may be nil.
 func (x *Explanation) newCauseRace(ctx context.Context) *Race {
-	if x == nil || x.Cause == nil || !x.finding.isCycle && !slices.Contains([]Kind{EarlyRead, CheckThenAct, WriteConflict, Reordering, MissedMessage, ObservedWrite}, x.Cause.Kind) || x.finding.isOrdered {
+	if x == nil || x.Cause == nil || !x.finding.IsCycle && !slices.Contains([]finding.Kind{finding.EarlyRead, finding.CheckThenAct, finding.WriteConflict, finding.Reordering, finding.MissedMessage, finding.ObservedWrite}, x.Cause.Kind) || x.finding.IsOrdered {
 		return nil
 	}
 	race := x.graph.newAnomalyRace(ctx, x.finding)
 	if race != nil {
-		race.Relevance = map[bool]string{true: RelevanceFailedScript, false: RelevanceCause}[x.Cause.Confidence == Unconfirmed]
+		race.Relevance = map[bool]string{true: RelevanceFailedScript, false: RelevanceCause}[x.Cause.Confidence == finding.Unconfirmed]
 	}
 	return race
 }
 
 // newAnomalyRace returns the last pair of different actors in a finding, preferring two writes, or nil.
-func (g *conflictGraph) newAnomalyRace(ctx context.Context, found *finding) (race *Race) {
-	requests := found.listRequests()
-	isChange := func(part *request) bool { return part.hasMutation() || part.isFailed() }
+func (g *raceGraph) newAnomalyRace(ctx context.Context, found *finding.Finding) (race *Race) {
+	requests := found.ListRequests()
+	isChange := func(part *graph.Request) bool { return part.HasMutation() || part.IsFailed() }
 	for index, second := range requests {
 		for _, first := range requests[:index] {
 			areChanges := isChange(first) && isChange(second)
-			areTasks := areChanges && found.kind == LostUpdate && g.getRelation(first, second) == sameThread
-			if (areTasks || !g.isSameActor(first, second)) && (areChanges || race == nil && (isChange(first) || isChange(second))) {
-				race = g.newRace(ctx, found.key, first, second)
-				race.Anomaly, race.First.Note, race.Second.Note = found.kind, found.notes[first], found.notes[second]
+			areTasks := areChanges && found.Kind == finding.LostUpdate && g.GetRelation(first, second) == graph.SameThread
+			if (areTasks || !g.IsSameActor(first, second)) && (areChanges || race == nil && (isChange(first) || isChange(second))) {
+				race = g.newRace(ctx, found.Key, first, second)
+				race.Anomaly, race.First.Note, race.Second.Note = found.Kind, found.Notes[first], found.Notes[second]
 			}
 		}
 	}
 	return race
 }
 
-func (g *conflictGraph) newRace(ctx context.Context, key string, first, second *request) *Race {
-	race := &Race{Channel: second.channel, Key: key, ConflictCount: 1, First: g.newRequestStep(first, ""), Second: g.newRequestStep(second, "")}
-	race.Second.After = []inspect.Link{g.linkRequests(ctx, first, second)}
+func (g *raceGraph) newRace(ctx context.Context, key string, first, second *graph.Request) *Race {
+	race := &Race{Channel: second.Channel, Key: key, ConflictCount: 1, First: g.NewRequestStep(first, ""), Second: g.NewRequestStep(second, "")}
+	race.Second.After = []inspect.Link{g.LinkRequests(ctx, first, second)}
 	return race
 }
 
 // loadKeyGraph reads the requests on some keys. In a large run it reads only the processes of their best conflicts.
-func (r *conflictRanker) loadKeyGraph(ctx context.Context, batch []*keyConflicts) (*conflictGraph, error) {
-	scope, isKey := graphScope{}, map[string]bool{}
+func (r *conflictRanker) loadKeyGraph(ctx context.Context, batch []*keyConflicts) (*raceGraph, error) {
+	scope, isKey := graph.GraphScope{}, map[string]bool{}
 	for _, conflicts := range batch {
 		key, _, _ := strings.Cut(conflicts.key, "[")
 		isKey[key] = true
 		for _, candidate := range conflicts.candidates {
-			scope.processes = append(scope.processes, int(candidate.fromProcess), int(candidate.toProcess))
+			scope.Processes = append(scope.Processes, int(candidate.fromProcess), int(candidate.toProcess))
 		}
 	}
-	if scope.processes = slices.Compact(slices.Sorted(slices.Values(scope.processes))); r.isSmall() {
-		scope.processes = r.ListProcessIndexes()
+	if scope.Processes = slices.Compact(slices.Sorted(slices.Values(scope.Processes))); r.IsSmall() {
+		scope.Processes = r.ListProcessIndexes()
 	}
-	if _, scope.focus = r.GetRunSpan(); r.explanation != nil {
-		scope.focus = r.explanation.Failure.Time
+	if _, scope.Focus = r.GetRunSpan(); r.explanation != nil {
+		scope.Focus = r.explanation.Failure.Time
 	}
-	scope.isRelevant = func(decoded *inspect.DecodedRequest) bool {
+	scope.IsRelevant = func(decoded *inspect.DecodedRequest) bool {
 		return decoded.IsOpaque && isKey[""] || decoded.FindOperation(func(target string) bool {
 			key, _, _ := strings.Cut(target, "[")
 			return isKey[key]
 		}) != nil
 	}
-	return r.loadGraph(ctx, scope)
+	requests, err := r.LoadGraph(ctx, scope)
+	return &raceGraph{detect.NewDetector(requests)}, err
 }
 
 // groupByTarget returns the operations by the name of their component and their footprint, as edges name them.
 // An edge on a request without a decoder has no key.
-func (g *conflictGraph) groupByTarget() map[[2]string][]*operation {
-	groups := map[[2]string][]*operation{}
-	for _, current := range g.requests {
-		for _, own := range current.operations {
-			key := [2]string{current.channel, own.target}
-			if own.isGuessed {
+func (g *raceGraph) groupByTarget() map[[2]string][]*graph.Operation {
+	groups := map[[2]string][]*graph.Operation{}
+	for _, current := range g.Requests {
+		for _, own := range current.Operations {
+			key := [2]string{current.Channel, own.Target}
+			if own.IsGuessed {
 				key[1] = ""
-			} else if whole := own.findWhole(); whole != nil {
+			} else if whole := own.FindWhole(); whole != nil {
 				own = whole
 			}
 			groups[key] = append(groups[key], own)
 		}
 		// An edge to a scan or an aggregate has the key of the other request. That of a snapshot read ends where the snapshot was taken.
-		edges := g.edgesTo[current.id]
-		if current.hasSnapshotRead() {
-			edges = slices.Concat(edges, g.edgesTo[current.snapshotID])
+		edges := g.EdgesTo[current.ID]
+		if current.HasSnapshotRead() {
+			edges = slices.Concat(edges, g.EdgesTo[current.SnapshotID])
 		}
 		for _, edge := range edges {
-			key := [2]string{current.channel, edge.Key}
-			if group := groups[key]; !current.isFile && len(group) > 0 {
+			key := [2]string{current.Channel, edge.Key}
+			if group := groups[key]; !current.IsFile && len(group) > 0 {
 				groups[key] = appendOverlapping(group, current)
 			}
 		}
-		if key := [2]string{current.channel, ""}; len(current.operations) == 0 && current.isOpaque {
-			groups[key] = append(groups[key], &operation{Operation: protocol.Operation{Kind: protocol.KindWrite}, request: current})
+		if key := [2]string{current.Channel, ""}; len(current.Operations) == 0 && current.IsOpaque {
+			groups[key] = append(groups[key], &graph.Operation{Operation: protocol.Operation{Kind: protocol.KindWrite}, Request: current})
 		}
 	}
 	return groups
@@ -186,25 +193,27 @@ func (g *conflictGraph) groupByTarget() map[[2]string][]*operation {
 
 // appendOverlapping adds the operations of current that may overlap the footprint of group, unless group ends with one that can race.
 // An edge from a scan to an UPDATE names the whole row, although the statement's own writes are those of its columns.
-func appendOverlapping(group []*operation, current *request) []*operation {
-	canRace := func(own *operation) bool { return !own.isBookkeeping() && own.Extent != protocol.ExtentDescendants }
-	isOverlapping := func(own *operation) bool { return canRace(own) && mayOverlap(own, group[0]) }
-	if group[len(group)-1].request != current {
-		if wide := findFirst(current.operations, isOverlapping); wide != nil {
+func appendOverlapping(group []*graph.Operation, current *graph.Request) []*graph.Operation {
+	canRace := func(own *graph.Operation) bool {
+		return !own.IsBookkeeping() && own.Extent != protocol.ExtentDescendants
+	}
+	isOverlapping := func(own *graph.Operation) bool { return canRace(own) && graph.MayOverlap(own, group[0]) }
+	if group[len(group)-1].Request != current {
+		if wide := graph.FindFirst(current.Operations, isOverlapping); wide != nil {
 			return append(group, wide)
 		}
 		return group
 	}
 	for _, listed := range slices.Backward(group) {
-		if listed.request != current {
+		if listed.Request != current {
 			break
 		}
-		if listed.isWrite() && canRace(listed) {
+		if listed.IsWrite() && canRace(listed) {
 			return group
 		}
 	}
-	for _, own := range current.listKeyCandidates(group[0].Key) {
-		if own.isWrite() && isOverlapping(own) {
+	for _, own := range current.ListKeyCandidates(group[0].Key) {
+		if own.IsWrite() && isOverlapping(own) {
 			group = append(group, own)
 		}
 	}
@@ -212,8 +221,8 @@ func appendOverlapping(group []*operation, current *request) []*operation {
 }
 
 // addRace adds the race on one key, unless it is listed under another name of the same footprint.
-func (r *conflictRanker) addRace(ctx context.Context, list *RaceList, graph *conflictGraph, conflicts *keyConflicts, operations []*operation) {
-	race, isProtected := r.findRace(ctx, graph, operations)
+func (r *conflictRanker) addRace(ctx context.Context, list *RaceList, loaded *raceGraph, conflicts *keyConflicts, operations []*graph.Operation) {
+	race, isProtected := r.findRace(ctx, loaded, operations)
 	if race == nil {
 		if isProtected {
 			list.ProtectedCount++
@@ -232,7 +241,7 @@ func (r *conflictRanker) addRace(ctx context.Context, list *RaceList, graph *con
 }
 
 // findRace returns the last anomaly among the operations or else the last unordered conflict, of those that are most relevant to the failure.
-func (r *conflictRanker) findRace(ctx context.Context, graph *conflictGraph, operations []*operation) (best *Race, isProtected bool) {
+func (r *conflictRanker) findRace(ctx context.Context, loaded *raceGraph, operations []*graph.Operation) (best *Race, isProtected bool) {
 	// Each conflict may ask the index for a recorded order. A key has minExaminedCount, and the keys without a race share maxExaminedCount.
 	const minExaminedCount, maxExaminedCount = 256, 65536
 	bestRank, examinedCount := uint8(len(relevanceOrder)), 0
@@ -242,8 +251,8 @@ func (r *conflictRanker) findRace(ctx context.Context, graph *conflictGraph, ope
 		}
 	}
 	for _, second := range slices.Backward(operations) {
-		if found := graph.findAnomaly(ctx, second); found != nil && found.isCycle {
-			if race := graph.newAnomalyRace(ctx, found); race != nil {
+		if found := loaded.FindAnomaly(ctx, second); found != nil && found.IsCycle {
+			if race := loaded.newAnomalyRace(ctx, found); race != nil {
 				addRace(race)
 				continue
 			}
@@ -251,10 +260,10 @@ func (r *conflictRanker) findRace(ctx context.Context, graph *conflictGraph, ope
 		if best != nil && best.Anomaly != "" {
 			continue
 		}
-		for _, first := range graph.listConflicts(operations, second) {
-			if !isRacePossible(first, second) || min(r.ranks[first.id.Process], r.ranks[second.id.Process]) >= bestRank {
+		for _, first := range loaded.listConflicts(operations, second) {
+			if !isRacePossible(first, second) || min(r.ranks[first.ID.Process], r.ranks[second.ID.Process]) >= bestRank {
 				continue
-			} else if graph.isProtected(first.request, second.request) {
+			} else if loaded.IsProtected(first.Request, second.Request) {
 				isProtected = true
 				continue
 			}
@@ -262,12 +271,12 @@ func (r *conflictRanker) findRace(ctx context.Context, graph *conflictGraph, ope
 				if best != nil {
 					break
 				} else if r.examinedCount++; r.examinedCount > maxExaminedCount {
-					graph.addSearchLimit(limitConflicts)
+					loaded.AddSearchLimit(graph.LimitConflicts)
 					break
 				}
 			}
-			if !graph.isRecordedBefore(ctx, first.request, second.request) {
-				addRace(graph.newRace(ctx, getCommonKey(first, second), first.request, second.request))
+			if !loaded.IsRecordedBefore(ctx, first.Request, second.Request) {
+				addRace(loaded.newRace(ctx, getCommonKey(first, second), first.Request, second.Request))
 			}
 		}
 	}
@@ -276,19 +285,19 @@ func (r *conflictRanker) findRace(ctx context.Context, graph *conflictGraph, ope
 
 // listConflicts returns the last write of another actor before second and, if second is a write, the last read
 // of each other thread since then, latest first. operations are those that edges name like second.
-func (g *conflictGraph) listConflicts(operations []*operation, second *operation) (conflicts []*operation) {
+func (g *raceGraph) listConflicts(operations []*graph.Operation, second *graph.Operation) (conflicts []*graph.Operation) {
 	const maxReaderCount = 32
-	before, _ := g.splitAt(g.listOverlapping(second), second.position)
-	if second.target == "" {
-		before, _ = g.splitAt(operations, second.position)
+	before, _ := g.SplitAt(g.ListOverlapping(second), second.Position)
+	if second.Target == "" {
+		before, _ = g.SplitAt(operations, second.Position)
 	}
 	for _, other := range slices.Backward(before) {
-		isListed := func(known *operation) bool {
-			return known.id.Process == other.id.Process && known.thread == other.thread
+		isListed := func(known *graph.Operation) bool {
+			return known.ID.Process == other.ID.Process && known.Thread == other.Thread
 		}
-		isCandidate := other.isWrite() || second.isWrite() && other.isRead() && len(conflicts) < maxReaderCount && !slices.ContainsFunc(conflicts, isListed)
-		if isCandidate && !g.isSameActor(other.request, second.request) {
-			if conflicts = append(conflicts, other); other.isWrite() {
+		isCandidate := other.IsWrite() || second.IsWrite() && other.IsRead() && len(conflicts) < maxReaderCount && !slices.ContainsFunc(conflicts, isListed)
+		if isCandidate && !g.IsSameActor(other.Request, second.Request) {
+			if conflicts = append(conflicts, other); other.IsWrite() {
 				break
 			}
 		}
@@ -297,25 +306,25 @@ func (g *conflictGraph) listConflicts(operations []*operation, second *operation
 }
 
 // isRacePossible leaves out locks, queues and atomic updates, whose order is meant to vary.
-func isRacePossible(first, second *operation) bool {
-	isLockUse := func(own *operation) bool {
-		return own.isOnLock() || own.Kind == protocol.KindLock || slices.ContainsFunc(own.locks, func(held *lockInterval) bool { return held.release == own })
+func isRacePossible(first, second *graph.Operation) bool {
+	isLockUse := func(own *graph.Operation) bool {
+		return own.IsOnLock() || own.Kind == protocol.KindLock || slices.ContainsFunc(own.Locks, func(held *graph.LockInterval) bool { return held.Release == own })
 	}
-	isAtomic := func(own *operation) bool { return own.isCumulative() && !own.IsUncertain }
-	areAtomic := isAtomic(first) && (isAtomic(second) || second.isImplicitRead())
+	isAtomic := func(own *graph.Operation) bool { return own.IsCumulative() && !own.IsUncertain }
+	areAtomic := isAtomic(first) && (isAtomic(second) || second.IsImplicitRead())
 	// The lock of a changed row covers its statement's read of it, but not the rows of a subquery.
-	isCovered := first.isImplicitRead() && (!first.IsWide() || !first.isSQL() || !first.action.HasAny(protocol.ActionQuery))
-	return !isLockUse(first) && !isLockUse(second) && !areAtomic && !isCovered && !second.isBookkeeping()
+	isCovered := first.IsImplicitRead() && (!first.IsWide() || !first.IsSQL() || !first.Action.HasAny(protocol.ActionQuery))
+	return !isLockUse(first) && !isLockUse(second) && !areAtomic && !isCovered && !second.IsBookkeeping()
 }
 
 // getCommonKey returns the whole key if both requests have an operation on it, and otherwise the footprint of the later operation.
-func getCommonKey(first, second *operation) string {
-	key, _, _ := strings.Cut(second.target, "[")
-	isOnKey := func(own *operation) bool { return own.target == key }
-	if slices.ContainsFunc(first.operations, isOnKey) && slices.ContainsFunc(second.operations, isOnKey) {
+func getCommonKey(first, second *graph.Operation) string {
+	key, _, _ := strings.Cut(second.Target, "[")
+	isOnKey := func(own *graph.Operation) bool { return own.Target == key }
+	if slices.ContainsFunc(first.Operations, isOnKey) && slices.ContainsFunc(second.Operations, isOnKey) {
 		return key
 	}
-	return second.target
+	return second.Target
 }
 
 // WriteRaces writes races as human-readable text.
@@ -332,7 +341,7 @@ func (e *Explainer) WriteRaces(output io.Writer, races []Race) {
 		}
 		fmt.Fprintf(output, "%d. %s: %s; %s\n", index+1, subject, descriptions[race.Relevance], display.FormatCount(race.ConflictCount, "conflict", "conflicts"))
 		width := max(len(race.First.FormatLocation()), len(race.Second.FormatLocation()))
-		for _, step := range []*Step{race.First, race.Second} {
+		for _, step := range []*graph.Step{race.First, race.Second} {
 			fmt.Fprintf(output, "     %s  %-*s  %s\n", display.FormatTimeOfDay(step.Time), width, step.FormatLocation(), step.FormatText())
 		}
 		fmt.Fprintf(output, "     order %s\n", race.Second.After[0].FormatReason())

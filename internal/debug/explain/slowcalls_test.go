@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
@@ -69,7 +70,7 @@ func TestSlowCallIsNoTimeout(t *testing.T) {
 			test.addEvents(a)
 			a.CloseDescriptor(socket).ExitProcess(1)
 			cause := inspecttest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Cause
-			if isTimeout := cause != nil && cause.Kind == Timeout; isTimeout != test.isTimeout {
+			if isTimeout := cause != nil && cause.Kind == finding.Timeout; isTimeout != test.isTimeout {
 				t.Errorf("the cause is %+v, expected a timeout: %t", cause, test.isTimeout)
 			}
 		})

@@ -12,6 +12,8 @@ import (
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/protocol/device"
+	"reprise/internal/debug/explain/experiment"
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event"
@@ -113,8 +115,8 @@ func TestHalfAppliedChangeFollowsLaterRequests(t *testing.T) {
 
 func TestCandidateEditIsNotApplied(t *testing.T) {
 	for namespace, expected := range map[string]bool{"": true, device.CandidateNamespace: false} {
-		edit := &operation{Operation: protocol.Operation{Kind: protocol.KindWrite, Namespace: []byte(namespace)}, request: &request{outcome: protocol.OutcomeAcknowledged}}
-		if edit.isApplied() != expected {
+		edit := &graph.Operation{Operation: protocol.Operation{Kind: protocol.KindWrite, Namespace: []byte(namespace)}, Request: &graph.Request{Outcome: protocol.OutcomeAcknowledged}}
+		if edit.IsApplied() != expected {
 			t.Errorf("isApplied is %t in the namespace %q", !expected, namespace)
 		}
 	}
@@ -288,7 +290,7 @@ func TestSearchesReachDistantRequestsOrSaySo(t *testing.T) {
 	runStatementTests(t, map[string]statementTest{
 		"many reads between the requests of a lost update": {func(a, b, c inspecttest.Client) {
 			b.ReadKey("k", "")
-			for range 2 * maxSearchDistance {
+			for range 2 * graph.MaxSearchDistance {
 				c.ReadKey("k", "")
 			}
 			a.WriteKey("k", "from-a")
@@ -298,7 +300,7 @@ func TestSearchesReachDistantRequestsOrSaySo(t *testing.T) {
 		}, "cause: lost update", ""},
 		"many other requests after the write": {func(a, b, _ inspecttest.Client) {
 			b.WriteKey("vlan", "5000")
-			for range maxKeyedCount + 1 {
+			for range graph.MaxKeyedCount + 1 {
 				b.ReadKey("other", "")
 			}
 			a.ReadKey("vlan", "5000")
@@ -307,7 +309,7 @@ func TestSearchesReachDistantRequestsOrSaySo(t *testing.T) {
 		"many inputs after the result of a race": {func(a, b, _ inspecttest.Client) {
 			addLostUpdate(a, b, "k")
 			a.ReadKey("k", "from-b")
-			for index := range maxObservationCount {
+			for index := range graph.MaxObservationCount {
 				a.ReadKey(fmt.Sprint("port/", index), "")
 			}
 			a.ExitProcess(1)
@@ -327,13 +329,13 @@ func TestExpiredExperimentsRuleNothingOut(t *testing.T) {
 	a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
 	b.WriteKey("k", "from-b")
 	a.ReadKey("k", "from-b")
-	for index := range maxSpanLength {
+	for index := range graph.MaxSpanLength {
 		a.ReadKey(fmt.Sprint("port/", index), "")
 	}
 	a.WritePayload(2, "audit failed\n").ExitProcess(1)
 	explainer := newTestExplainer(t, log)
 	explainer.ExperimentTimeout = time.Nanosecond
-	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) TrialRunner {
+	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) experiment.TrialRunner {
 		return trialFunction(func(*counterfactual.Trial) counterfactual.Result { return counterfactual.Result{} })
 	}
 	requireStatements(t, explainer, "the time for experiments ran out", "did not matter")

@@ -8,53 +8,36 @@ import (
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/base/parallel"
+	"reprise/internal/debug/explain/finding"
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 )
 
-func (e *Explainer) newAccessStep(record *inspect.Record) *Step {
-	return &Step{ID: causal.AccessID{Process: record.Process, Number: record.AccessNumber}, Process: e.Processes[record.Process].Name,
-		Access: record.AccessNumber, Time: record.GetTime().UTC(), Text: e.FormatRecord(record), After: []inspect.Link{}}
-}
-
-func (e *Explainer) newRequestStep(subject *request, note string) *Step {
-	return &Step{ID: subject.getAccessID(), Process: e.Processes[subject.id.Process].Name, Access: subject.access,
-		Time: subject.sendTime.UTC(), Channel: subject.channel, Text: subject.summary, Note: note, After: []inspect.Link{}, request: subject}
-}
-
-// readAccessStep reads one access. Its text says so if it lies in a gap.
-func (e *Explainer) readAccessStep(ctx context.Context, id causal.AccessID) (*Step, error) {
-	record, err := e.ReadAccess(ctx, id)
-	if record == nil {
-		return &Step{ID: id, Process: e.Processes[id.Process].Name, Access: id.Number, Text: e.FormatRecord(nil), After: []inspect.Link{}}, err
-	}
-	return e.newAccessStep(record), err
-}
-
 // addSteps lists the requests of the cause and the path from them to the failure. Without
 // a cause it lists the last inputs of the script, and the messages that led to the failure.
-func (i *investigation) addSteps(ctx context.Context, explanation *Explanation) error {
+func (s *search) addSteps(ctx context.Context, explanation *Explanation) error {
 	found := explanation.finding
 	if found == nil {
-		found = &finding{}
+		found = &finding.Finding{}
 	}
-	for _, part := range found.listRequests() {
-		step := i.newRequestStep(part, found.notes[part])
-		i.linkStep(ctx, explanation.Steps, step)
+	for _, part := range found.ListRequests() {
+		step := s.NewRequestStep(part, found.Notes[part])
+		s.linkStep(ctx, explanation.Steps, step)
 		explanation.Steps = append(explanation.Steps, step)
 	}
 	var err error
-	if found.subject == nil {
-		err = i.addRecentSteps(ctx, explanation)
-	} else if index := slices.IndexFunc(i.ancestors, func(source *ancestor) bool { return source.id.Process == found.subject.id.Process }); index >= 0 {
+	if found.Subject == nil {
+		err = s.addRecentSteps(ctx, explanation)
+	} else if index := slices.IndexFunc(s.Ancestors, func(source *graph.Ancestor) bool { return source.ID.Process == found.Subject.ID.Process }); index >= 0 {
 		// How a value passes between the processes of one script says little.
-		err = i.addPathSteps(ctx, explanation, slices.DeleteFunc(slices.Clone(i.ancestors[index].path), func(edge causal.Edge) bool {
-			return i.GetScriptIndex(edge.From.Process) == i.GetScriptIndex(edge.To.Process)
+		err = s.addPathSteps(ctx, explanation, slices.DeleteFunc(slices.Clone(s.Ancestors[index].Path), func(edge causal.Edge) bool {
+			return s.GetScriptIndex(edge.From.Process) == s.GetScriptIndex(edge.To.Process)
 		}))
 	}
-	steps := slices.Concat(found.contextSteps, found.accessSteps)
-	if fed := found.feeds; fed != nil {
-		if steps = slices.Concat(steps, fed.accessSteps); fed.getSymptomAccess().request != nil {
-			steps = append(steps, i.newRequestStep(fed.getSymptomAccess().request, "decides the failure"))
+	steps := slices.Concat(found.ContextSteps, found.AccessSteps)
+	if fed := found.Feeds; fed != nil {
+		if steps = slices.Concat(steps, fed.AccessSteps); fed.GetSymptomAccess().Request != nil {
+			steps = append(steps, s.NewRequestStep(fed.GetSymptomAccess().Request, "decides the failure"))
 		}
 	}
 	for _, step := range steps {
@@ -64,15 +47,15 @@ func (i *investigation) addSteps(ctx context.Context, explanation *Explanation) 
 }
 
 // linkStep links a step to the last earlier step that conflicts with it.
-func (g *conflictGraph) linkStep(ctx context.Context, earlier []*Step, step *Step) {
+func (s *search) linkStep(ctx context.Context, earlier []*graph.Step, step *graph.Step) {
 	for _, previous := range slices.Backward(earlier) {
-		from := previous.request
-		if !from.hasMutation() && !step.request.hasMutation() || from.id.Process == step.ID.Process && !from.hasMutation() {
+		from := previous.Request
+		if !from.HasMutation() && !step.Request.HasMutation() || from.ID.Process == step.ID.Process && !from.HasMutation() {
 			continue
-		} else if from.id.Process == step.ID.Process {
+		} else if from.ID.Process == step.ID.Process {
 			return
 		}
-		if link := g.linkRequests(ctx, from, step.request); link.Origin != inspect.OriginUnordered || from.channelID == step.request.channelID {
+		if link := s.LinkRequests(ctx, from, step.Request); link.Origin != inspect.OriginUnordered || from.ChannelID == step.Request.ChannelID {
 			step.After = append(step.After, link)
 		}
 		return
@@ -80,59 +63,59 @@ func (g *conflictGraph) linkStep(ctx context.Context, earlier []*Step, step *Ste
 }
 
 // addPathSteps adds both ends of each edge of a path.
-func (i *investigation) addPathSteps(ctx context.Context, explanation *Explanation, path []causal.Edge) error {
+func (s *search) addPathSteps(ctx context.Context, explanation *Explanation, path []causal.Edge) error {
 	var ids []causal.AccessID
 	for _, edge := range path {
 		for _, id := range []causal.AccessID{edge.From, edge.To} {
-			if !slices.Contains(ids, id) && !slices.ContainsFunc(explanation.Steps, func(step *Step) bool { return step.ID == id }) {
+			if !slices.Contains(ids, id) && !slices.ContainsFunc(explanation.Steps, func(step *graph.Step) bool { return step.ID == id }) {
 				ids = append(ids, id)
 			}
 		}
 	}
-	steps, err := parallel.MapSlice(ctx, ids, i.readAccessStep)
+	steps, err := parallel.MapSlice(ctx, ids, s.ReadAccessStep)
 	if err != nil {
 		return err
 	}
 	explanation.Steps = append(explanation.Steps, steps...)
 	for _, edge := range path {
-		last := explanation.Steps[slices.IndexFunc(explanation.Steps, func(step *Step) bool { return step.ID == edge.To })]
-		last.After = append(last.After, i.NewLink(&edge))
+		last := explanation.Steps[slices.IndexFunc(explanation.Steps, func(step *graph.Step) bool { return step.ID == edge.To })]
+		last.After = append(last.After, s.NewLink(&edge))
 	}
 	return nil
 }
 
-func (i *investigation) addRecentSteps(ctx context.Context, explanation *Explanation) error {
+func (s *search) addRecentSteps(ctx context.Context, explanation *Explanation) error {
 	const maxEdgeCount, maxAccessDistance, maxShownCount = 3, 256, 3
 	var path []causal.Edge
-	for id := i.failure.ID; len(path) < maxEdgeCount; id = path[0].From {
-		edges, err := i.listRecentEdges(id, maxAccessDistance, func(edge *causal.Edge) bool {
-			return i.isInChain(edge.From.Process) && (edge.Rule == infer.RuleExitWait || edge.Rule == infer.RuleForkStart) || explanation.Cause == nil && edge.Rule == infer.RuleSendReceive && !i.isOwn(edge.From.Process)
+	for id := s.Failure.ID; len(path) < maxEdgeCount; id = path[0].From {
+		edges, err := s.ListRecentEdges(id, maxAccessDistance, func(edge *causal.Edge) bool {
+			return s.IsInChain(edge.From.Process) && (edge.Rule == infer.RuleExitWait || edge.Rule == infer.RuleForkStart) || explanation.Cause == nil && edge.Rule == infer.RuleSendReceive && !s.IsOwn(edge.From.Process)
 		})
 		if err != nil {
 			return err
 		}
-		if len(edges) == 0 || explanation.finding != nil && explanation.finding.kind != KindError {
+		if len(edges) == 0 || explanation.finding != nil && explanation.finding.Kind != finding.KindError {
 			break
 		}
 		path = append([]causal.Edge{edges[0]}, path...)
 	}
-	if explanation.Cause == nil || explanation.finding.hasEvidence(childError) && !explanation.finding.hasEvidence(lastObservation) {
-		for _, read := range slices.Backward(i.listInputs(maxShownCount)) {
-			before, _ := i.listNeighbors(read)
-			step := i.newRequestStep(read.request, map[bool]string{true: "finds nothing"}[read.Value.State == protocol.StateAbsent])
-			if write := findLast(before, (*operation).isWrite); write != nil && !i.isSameActor(write.request, read.request) {
-				explanation.Steps, step.After = append(explanation.Steps, i.newRequestStep(write.request, "")), []inspect.Link{i.linkRequests(ctx, write.request, read.request)}
+	if explanation.Cause == nil || explanation.finding.HasEvidence(finding.ChildError) && !explanation.finding.HasEvidence(finding.LastObservation) {
+		for _, read := range slices.Backward(s.ListInputs(maxShownCount)) {
+			before, _ := s.ListNeighbors(read)
+			step := s.NewRequestStep(read.Request, map[bool]string{true: "finds nothing"}[read.Value.State == protocol.StateAbsent])
+			if write := graph.FindLast(before, (*graph.Operation).IsWrite); write != nil && !s.IsSameActor(write.Request, read.Request) {
+				explanation.Steps, step.After = append(explanation.Steps, s.NewRequestStep(write.Request, "")), []inspect.Link{s.LinkRequests(ctx, write.Request, read.Request)}
 			}
 			explanation.Steps = append(explanation.Steps, step)
 		}
 	}
-	return i.addPathSteps(ctx, explanation, path)
+	return s.addPathSteps(ctx, explanation, path)
 }
 
 // findLastRequest returns the failing script's last request to a peer other than clean-up, or nil.
-func (i *investigation) findLastRequest() *request {
-	for _, observed := range i.observations {
-		if i.isOwn(observed.id.Process) && i.isSubstantial(observed) && (!observed.isFile || observed.hasMutation()) {
+func (s *search) findLastRequest() *graph.Request {
+	for _, observed := range s.Observations {
+		if s.IsOwn(observed.ID.Process) && s.IsSubstantial(observed) && (!observed.IsFile || observed.HasMutation()) {
 			return observed
 		}
 	}
@@ -140,9 +123,11 @@ func (i *investigation) findLastRequest() *request {
 }
 
 // insertStep adds a step in the order of its process's accesses, or replaces the same access.
-func insertStep(explanation *Explanation, step *Step) {
+func insertStep(explanation *Explanation, step *graph.Step) {
 	steps := explanation.Steps
-	index := slices.IndexFunc(steps, func(other *Step) bool { return other.ID.Process == step.ID.Process && other.Access >= step.Access })
+	index := slices.IndexFunc(steps, func(other *graph.Step) bool {
+		return other.ID.Process == step.ID.Process && other.Access >= step.Access
+	})
 	if index >= 0 && steps[index].ID == step.ID {
 		step.After, steps[index] = steps[index].After, step
 		return

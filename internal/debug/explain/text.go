@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"reprise/internal/debug/explain/finding"
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/model/display"
 )
 
@@ -15,25 +17,10 @@ func (x *Explanation) FormatCommand(verb, run string) string {
 	for _, script := range x.Scripts {
 		command.Arguments = append(command.Arguments, "-p", script)
 	}
-	if x.Failure.isChosen {
+	if x.Failure.IsChosen {
 		command.Arguments = append(command.Arguments, "--until", fmt.Sprintf("%s:%d", x.Failure.Process, x.Failure.Access))
 	}
 	return command.FormatCommand(run)
-}
-
-// FormatLocation returns PROCESS:NUMBER.
-func (s *Step) FormatLocation() string {
-	return fmt.Sprintf("%s:%d", display.Escape(s.Process), s.Access)
-}
-
-// FormatText returns the text with the note.
-func (s *Step) FormatText() string { return appendNote(s.Text, s.Note) }
-
-func appendNote(text, note string) string {
-	if note == "" {
-		return text
-	}
-	return text + "  <== " + note
 }
 
 // FormatHeading returns a line such as "Probable cause: lost update (confirmed)".
@@ -41,7 +28,7 @@ func (x *Explanation) FormatHeading() string {
 	switch {
 	case x.Cause == nil:
 		return "Cause: not identified"
-	case x.Cause.Confidence == Unconfirmed:
+	case x.Cause.Confidence == finding.Unconfirmed:
 		return fmt.Sprintf("Possible cause: %s (%s)", x.Cause.Kind.FormatTitle(), x.Cause.Confidence)
 	default:
 		return fmt.Sprintf("Probable cause: %s (%s)", x.Cause.Kind.FormatTitle(), x.Cause.Confidence)
@@ -55,9 +42,9 @@ func (x *Explanation) listSentences() []string {
 	switch {
 	case x.Cause != nil:
 		return x.Cause.sentences
-	case x.Failure.isChosen:
+	case x.Failure.IsChosen:
 		return []string{"No error and no race was shown to lead to this access."}
-	case x.Failure.isKilled:
+	case x.Failure.IsKilled:
 		return []string{"No sender of the signal was found.", "Look for a crash, a supervisor's timeout or the OOM killer."}
 	default:
 		return []string{"Nothing in the recording was shown to cause the failure.",
@@ -68,7 +55,7 @@ func (x *Explanation) listSentences() []string {
 // formatSuspect returns one line for a cause that is not the main one.
 func (c *Cause) formatSuspect() string {
 	prefix := "Also seen"
-	if c.Confidence == Refuted {
+	if c.Confidence == finding.Refuted {
 		prefix = "Ruled out"
 	}
 	return fmt.Sprintf("%s (%s): %s %s", prefix, c.Kind.FormatTitle(), c.Description, c.Evidence)
@@ -77,7 +64,7 @@ func (c *Cause) formatSuspect() string {
 // WriteText writes the explanation as human-readable text. run names the recording in commands.
 func (x *Explanation) WriteText(output io.Writer, run string) {
 	title := "Failure"
-	if x.Failure.isChosen {
+	if x.Failure.IsChosen {
 		title = "Access"
 	}
 	writeFailure(output, title, x.Failure)
@@ -126,7 +113,7 @@ func writeCaveats(output io.Writer, caveats []string) {
 	}
 }
 
-func writeFailure(output io.Writer, title string, failure *Failure) {
+func writeFailure(output io.Writer, title string, failure *graph.Failure) {
 	fmt.Fprintf(output, "%s: %s:%d %s at %s\n", title, display.Escape(failure.Process), failure.Access, failure.Description, display.FormatTime(failure.Time))
 	for _, line := range failure.Output {
 		fmt.Fprintf(output, "  | %s\n", line)
@@ -138,7 +125,7 @@ func (x *Explanation) writeSteps(output io.Writer) {
 	const indent = "       "
 	steps := slices.Clone(x.Steps)
 	for _, foreign := range x.OtherRunSteps {
-		index := slices.IndexFunc(steps, func(step *Step) bool { return step.Time.After(foreign.Time) })
+		index := slices.IndexFunc(steps, func(step *graph.Step) bool { return step.Time.After(foreign.Time) })
 		steps = slices.Insert(steps, (index+len(steps)+1)%(len(steps)+1), foreign)
 	}
 	width, channels := 0, map[string]bool{"": true}
@@ -156,8 +143,8 @@ func (x *Explanation) writeSteps(output io.Writer) {
 		fmt.Fprintf(output, "\n  %s  %s  %-*s  %s\n", number, display.FormatTimeOfDay(step.Time), width, step.FormatLocation(), text)
 		for _, link := range step.After {
 			relation, origin := "after", link.From
-			if from := slices.IndexFunc(x.Steps, func(other *Step) bool { return other.FormatLocation() == link.From }); from >= 0 {
-				if origin = fmt.Sprint(from + 1); step.request != nil && step.Time.Before(x.Steps[from].Time) {
+			if from := slices.IndexFunc(x.Steps, func(other *graph.Step) bool { return other.FormatLocation() == link.From }); from >= 0 {
+				if origin = fmt.Sprint(from + 1); step.Request != nil && step.Time.Before(x.Steps[from].Time) {
 					relation = "sent first, but took effect after"
 				}
 			}

@@ -9,6 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/debug/explain/experiment"
+	"reprise/internal/debug/explain/finding"
+	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event/eventtest"
@@ -47,7 +50,7 @@ func TestOnlyAPassingTrialWithAFailingControlConfirms(t *testing.T) {
 			a.ReadKey("owner", "from-b")
 			a.WritePayload(2, "audit failed\n").ExitProcess(1)
 			explainer := newTestExplainer(t, log)
-			explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) TrialRunner {
+			explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) experiment.TrialRunner {
 				return trialFunction(func(trial *counterfactual.Trial) counterfactual.Result {
 					if slices.ContainsFunc(trial.Streams, func(change counterfactual.StreamChange) bool { return bytes.Contains(change.New, []byte("from-a")) }) {
 						return test.changed
@@ -57,10 +60,10 @@ func TestOnlyAPassingTrialWithAFailingControlConfirms(t *testing.T) {
 			}
 			explanation := inspecttest.RequireValue(explainer.ExplainFailure(t.Context()))
 			role, found := "cause", explanation.Cause
-			if found == nil || found.Kind == ScriptError {
+			if found == nil || found.Kind == finding.ScriptError {
 				role, found = "suspect", explanation.Suspects[0]
 			}
-			inspecttest.RequireLines(t, []string{string(found.Kind), role + " " + string(found.Confidence)}, string(OverwrittenWrite), test.expected)
+			inspecttest.RequireLines(t, []string{string(found.Kind), role + " " + string(found.Confidence)}, string(finding.OverwrittenWrite), test.expected)
 		})
 	}
 }
@@ -131,13 +134,13 @@ func TestRacesLeaveOutAKeyThatALockProtects(t *testing.T) {
 func FuzzMessage(f *testing.F) {
 	f.Add("Traceback:\n  File \"a.py\", line 1\nKeyError: 'k'\nDETAIL\n", "warning\n")
 	f.Fuzz(func(t *testing.T, stderr, stdout string) {
-		source, failure := &trace{}, &Failure{}
+		source, failure := &graph.Trace{}, &graph.Failure{}
 		for index, stream := range []string{"stderr", "stdout"} {
 			for line := range strings.Lines([]string{stderr, stdout}[index]) {
-				source.lines = append(source.lines, inspect.OutputLine{Stream: stream, Payload: []byte(line), Access: uint64(len(source.lines) / 2)})
+				source.Lines = append(source.Lines, inspect.OutputLine{Stream: stream, Payload: []byte(line), Access: uint64(len(source.Lines) / 2)})
 			}
 		}
-		if New(&inspect.Analyzer{Engine: &inspect.Engine{}}).addMessage(failure, 0, source.lines); len(failure.Output) > maxMessageLineCount {
+		if New(&inspect.Analyzer{Engine: &inspect.Engine{}}).AddMessage(failure, 0, source.Lines); len(failure.Output) > graph.MaxMessageLineCount {
 			t.Errorf("the message has %d lines", len(failure.Output))
 		}
 	})

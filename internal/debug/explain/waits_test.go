@@ -143,7 +143,7 @@ var waitCases = map[string]struct {
 	"refusal that names no limit": {func(a, b, _ script) {
 		b.setSecond(1).connectPeer(socket, deviceAddress).runCommand(1.1, 1.1, "show users", "none").sleepUntil(4).ExitProcess(0)
 		a.setSecond(2).connectPeer(socket, deviceAddress).runCommand(2.1, 2.1, "show vlan 7", "% no such entry").ExitProcess(1)
-	}, "error: P answered a with an error: show vlan 7 -> % no such entry"},
+	}, "error: P answered a with an error: show vlan 7 -> % no such entry."},
 	"chain through two file locks to a slow device": {func(a, b, c script) {
 		c.setSecond(1).takeFileLock(3, "/run/second").connectPeer(socket, deviceAddress).runCommand(1.1, 4, "show tech", "done").ExitProcess(0)
 		b.setSecond(1.5).takeFileLock(3, "/run/first").awaitFileLock(4, "/run/second", 4.1, 0).ExitProcess(0)
@@ -217,7 +217,7 @@ var waitCases = map[string]struct {
 		}
 		a.connectPeer(socket, deviceAddress).runCommand(3.1, 3.1, "shw vlan", "% Invalid input").ExitProcess(1)
 		worker.setSecond(4).OpenFile(3, "/run/control", unix.O_WRONLY|unix.O_CREAT).ExitProcess(0)
-	}, "error: P answered a with an error: shw vlan -> % Invalid input"},
+	}, "error: P answered a with an error: shw vlan -> % Invalid input."},
 	"timer that expires during a completed wait": {func(a, b, _ script) {
 		b.setSecond(1).takeFileLock(3, "/run/first").sleepUntil(4).ExitProcess(0)
 		a.setSecond(2).connectPeer(socket, deviceAddress).runCommand(2.1, 2.1, "commit confirmed 1", "ok").awaitFileLock(3, "/run/first", 4.1, 0).
@@ -228,7 +228,7 @@ var waitCases = map[string]struct {
 		b.setSecond(1).takeFileLock(3, "/run/first").sleepUntil(4).ExitProcess(0)
 		a.setSecond(2).connectPeer(socket, deviceAddress).runCommand(2.1, 2.1, "show users", "none").awaitFileLock(3, "/run/first", 4.1, 0).
 			runCommand(4.2, 4.2, "shw vlan", "% Invalid input").ExitProcess(1)
-	}, "error: P answered a with an error: shw vlan -> % Invalid input"},
+	}, "error: P answered a with an error: shw vlan -> % Invalid input."},
 }
 
 func TestWhyFollowsWaits(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
@@ -178,7 +179,7 @@ func TestWhyReportsTheLastError(t *testing.T) {
 	log := eventtest.NewLog()
 	log.AddScript("push", "10.0.0.1").ConnectSocket(3, "10.0.0.1:5000", "10.1.0.1:22").SetErrno(unix.ECONNREFUSED).ExitProcess(1)
 	inspecttest.RequireLines(t, summarizeExplanation(t, log),
-		"error: push:3: connect(3, 10.1.0.1:22, 16) = -1 ECONNREFUSED (connection refused) <1ms>", "push:3 ECONNREFUSED")
+		"error: push:3: connect(3, 10.1.0.1:22, 16) = -1 ECONNREFUSED (connection refused) <1ms>.", "push:3 ECONNREFUSED")
 }
 
 func TestWhyReportsTheErrorOfANonBlockingConnect(t *testing.T) {
@@ -187,7 +188,7 @@ func TestWhyReportsTheErrorOfANonBlockingConnect(t *testing.T) {
 		AddInput(unix.SYS_GETSOCKOPT, 0, eventtest.NewBuffers(event.RoleStruct, []byte{byte(unix.ECONNREFUSED), 0, 0, 0}), 3, unix.SOL_SOCKET, unix.SO_ERROR, 1, 1).
 		CloseDescriptor(3).ExitProcess(1)
 	inspecttest.RequireLines(t, summarizeExplanation(t, log),
-		"error: push:4: getsockopt(3<10.1.0.1:22>, SO_ERROR) reports ECONNREFUSED (connection refused)", "push:4 ECONNREFUSED")
+		"error: push:4: getsockopt(3<10.1.0.1:22>, SO_ERROR) reports ECONNREFUSED (connection refused).", "push:4 ECONNREFUSED")
 }
 
 func TestWhyDescendsIntoAFailedChild(t *testing.T) {
@@ -217,7 +218,7 @@ func TestUnrecordedWriterIsOnlyAPossibleCause(t *testing.T) {
 	script.ReadKey("uplink", "ge-0/0/7")
 	script.WritePayload(2, "uplink is ge-0/0/7\n").ExitProcess(1)
 	cause := inspecttest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Cause
-	if cause == nil || cause.Kind != ExternalWrite || cause.Confidence != Unconfirmed {
-		t.Errorf("the cause is %+v, expected an unconfirmed %s", cause, ExternalWrite)
+	if cause == nil || cause.Kind != finding.ExternalWrite || cause.Confidence != finding.Unconfirmed {
+		t.Errorf("the cause is %+v, expected an unconfirmed %s", cause, finding.ExternalWrite)
 	}
 }

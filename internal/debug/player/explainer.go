@@ -7,6 +7,7 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/debug/explain"
+	"reprise/internal/debug/explain/experiment"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/debug/timeline"
 	"reprise/internal/replay"
@@ -15,7 +16,7 @@ import (
 // NewExplainer returns an explainer that replays scripts for its experiments and stacks.
 func NewExplainer(analyzer *inspect.Analyzer) *explain.Explainer {
 	explainer := explain.New(analyzer)
-	explainer.Tools.NewTrialRunner = func(analyzer *inspect.Analyzer) explain.TrialRunner { return replay.NewTrialRunner(analyzer.Log) }
+	explainer.Tools.NewTrialRunner = func(analyzer *inspect.Analyzer) experiment.TrialRunner { return replay.NewTrialRunner(analyzer.Log) }
 	explainer.Tools.ReadStacks = func(ctx context.Context, accesses []causal.AccessID) ([][]inspect.Frame, error) {
 		return readStacks(ctx, analyzer, accesses)
 	}

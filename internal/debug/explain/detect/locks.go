@@ -1,0 +1,145 @@
+package detect
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/debug/explain/finding"
+	"reprise/internal/debug/explain/graph"
+	"reprise/internal/model/display"
+)
+
+// findBrokenLock returns the finding of two intervals of one lock that overlap, or nil.
+func (d *Detector) findBrokenLock(first, second *graph.LockInterval) *finding.Finding {
+	if first.Acquisition.Position > second.Acquisition.Position {
+		first, second = second, first
+	}
+	own, other := first.Acquisition, second.Acquisition
+	if first.GetEndPosition() <= other.Position || own.IsOnLock() {
+		return nil
+	}
+	holder, successor := d.GetActorName(own.Request, other.Request), d.GetActorName(other.Request, own.Request)
+	lock, ending := fmt.Sprintf("%s's lock %s", holder, d.FormatKey(own)), fmt.Sprintf("%s took it before %s released it.", successor, holder)
+	// What ended the hold precedes the next acquisition, which may be that of a third actor.
+	_, after := d.ListNeighbors(own)
+	next := cmp.Or(graph.FindFirst(after, func(later *graph.Operation) bool {
+		return later.IsDecodedLock() && later.Outcome == protocol.OutcomeAcknowledged
+	}), other)
+	isRemoval := func(later *graph.Operation) bool { return later.IsRelease() && later.Position < next.Position }
+	removal, possibleRemoval := graph.FindFirst(after, func(later *graph.Operation) bool { return isRemoval(later) && later.IsCertainWriteOf(own) }), graph.FindLast(after, isRemoval)
+	state, setter := d.FindExpiry(own, next.Position, next.GetEndTime())
+	var found *finding.Finding
+	switch {
+	case removal != nil || possibleRemoval != nil && state == graph.ExpiryImpossible:
+		note := map[bool]string{true: "removes the lock", false: "may remove the lock"}[removal != nil]
+		removal = cmp.Or(removal, possibleRemoval)
+		found = finding.NewCycle(finding.BrokenLock, own, "%s %s %s, and %s", d.GetActorName(removal.Request, own.Request), graph.DescribeChange(removal, own, "removed"), lock, ending).AddNote(removal, note)
+	case state == graph.ExpiryImpossible:
+		found = finding.NewCycle(finding.BrokenLock, own, "%s was gone, and %s No removal or expiry of it was found.", lock, ending)
+	default:
+		found = finding.NewCycle(finding.ExpiredLock, own, "%s %s, and %s", lock, map[graph.Expiry]string{graph.ExpiryCertain: "expired", graph.ExpiryPossible: "may have expired"}[state], ending)
+		d.addForeignTimeToLive(found, setter, own)
+	}
+	return found.AddNote(own, "takes the lock").AddNote(other, "takes it again")
+}
+
+// findLostLock matches an operation on a lock by an actor that no longer holds it.
+func (d *Detector) findLostLock(use *graph.Operation) *finding.Finding {
+	for _, own := range use.Locks {
+		if !graph.MayOverlap(own.Acquisition, use) || !d.IsSameActor(own.Acquisition.Request, use.Request) {
+			continue
+		}
+		for _, other := range d.LockHolds {
+			if position := other.Acquisition.Position; position > own.Acquisition.Position && position < use.Position && graph.MayOverlap(other.Acquisition, own.Acquisition) {
+				if found := d.findBrokenLock(own, other); found != nil {
+					found.AddAlternative(use, finding.Alternative{Restored: own.Acquisition})
+					return found.AddNote(use, "no longer holds it")
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// blameBrokenLock makes a lock that two of the actors of a finding held at once its cause.
+func (d *Detector) blameBrokenLock(found *finding.Finding) {
+	requests := found.ListRequests()
+	for index, first := range requests {
+		for _, second := range requests[index+1:] {
+			firstHold, secondHold := d.FindCommonLock(first, second)
+			if firstHold == nil || found.Kind == finding.ExpiredLock || found.Kind == finding.BrokenLock {
+				continue
+			}
+			if broken := d.findBrokenLock(firstHold, secondHold); broken != nil {
+				broken.AddStatement("The result: %s.", found.Kind.FormatTitle())
+				found.Statements = slices.Concat(broken.Statements, found.Statements)
+				found.Kind, found.IsCycle = broken.Kind, true
+				for part, note := range broken.Notes {
+					found.Notes[part] = note
+				}
+			}
+		}
+	}
+}
+
+// findLockWait names the holder of what a refused request needed, or returns nil.
+func (d *Detector) findLockWait(refused *graph.Request) *finding.Finding {
+	waited := d.NewRequestWait(refused, refused.GetEndTime())
+	attempts := ""
+	if waited.AttemptCount > 1 {
+		attempts = fmt.Sprintf(" %d times in %s", waited.AttemptCount, display.FormatDuration(waited.GetDuration()))
+	}
+	found, hasBlocker := d.explainWait(waited)
+	if !hasBlocker || found.Kind == finding.Timeout {
+		return nil
+	}
+	format := "%s did not get a lock%s: %s."
+	if waited.AttemptCount == 1 && refused.HasError(protocol.ErrorDuplicate) && refused.IsSQL() {
+		found.Kind, format = finding.WriteConflict, "%s waited for a lock%s, and was then rejected: %s."
+	} else if !refused.IsRefusedForLock() {
+		format = "%s was refused%s: %s."
+	}
+	found.PrependStatement(format, d.GetScriptName(refused), attempts, refused.Summary)
+	return found
+}
+
+// findSkippedRow matches a query that passed over rows which another transaction had locked.
+func (d *Detector) findSkippedRow(read *graph.Operation) *finding.Finding {
+	if !read.IsRead() || !read.Action.HasAny(protocol.ActionSkipLocked) {
+		return nil
+	}
+	holders := d.newPeerActivity(d.NewRequestWait(read.Request, read.GetEndTime())).listLockHolders()
+	if len(holders) == 0 {
+		return nil
+	}
+	held := graph.FindFirst(holders[0].request.Operations, func(own *graph.Operation) bool { return own.Target == holders[0].key })
+	found := finding.NewFinding(finding.LockWait, held, "%s's query skipped locked rows, and %s held %s.", d.GetActorName(read.Request, held.Request), d.GetActorName(held.Request, read.Request), d.FormatKey(held))
+	return found.AddAlternative(read, finding.Alternative{IsSuccess: true, Restored: held}).AddNote(held, "takes the lock").AddNote(read, "skips the row")
+}
+
+// findUndecodedLock matches a request for a lock whose name or result the decoder does not know, while another session held one.
+func (d *Detector) findUndecodedLock(attempt *graph.Operation) *finding.Finding {
+	if attempt.Kind != protocol.KindLock || !attempt.IsUncertain || !attempt.Action.HasAny(protocol.ActionLock) {
+		return nil
+	}
+	holders := d.newPeerActivity(d.NewRequestWait(attempt.Request, attempt.GetEndTime())).listSessionLocks()
+	if len(holders) == 0 || d.IsSameActor(holders[0].request, attempt.Request) || bytes.Equal(holders[0].request.Received, attempt.Received) {
+		return nil
+	}
+	held := graph.GetMainOperation(holders[0].request)
+	found := finding.NewFinding(finding.LockWait, attempt, "%s asked for a lock with %s. %s had taken one there with %s, and no release was found before that.",
+		d.GetActorName(attempt.Request, held.Request), attempt.Summary, d.GetActorName(held.Request, attempt.Request), held.Summary)
+	found.AddAssumption(finding.Consistent, "This assumes that both asked for the same lock, whose name is not in the requests.")
+	return found.AddAlternative(attempt, finding.Alternative{IsSuccess: true, Restored: held}).AddNote(held, "asks for a lock").AddNote(attempt, "gets another reply")
+}
+
+// addForeignTimeToLive names the actor of setter, which may be nil, unless it is that of owner.
+func (d *Detector) addForeignTimeToLive(found *finding.Finding, setter, owner *graph.Operation) {
+	if setter != nil && setter.Kind == protocol.KindExpire && !d.IsSameActor(setter.Request, owner.Request) {
+		found.AddStatement("%s %s that time to live, with %s.", d.GetActorName(setter.Request, owner.Request), graph.DescribeChange(setter, owner, "set"), setter.Text.Sent)
+		found.AddNote(setter, "sets the time to live")
+	}
+}

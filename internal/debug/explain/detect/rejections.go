@@ -1,0 +1,205 @@
+package detect
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/debug/explain/finding"
+	"reprise/internal/debug/explain/graph"
+)
+
+// explainRejection returns the request of another actor that made the peer refuse one, or nil.
+func (d *Detector) explainRejection(ctx context.Context, rejected *graph.Operation) *finding.Finding {
+	return d.findRejectionCause(ctx, rejected, func(*graph.Operation) bool { return true })
+}
+
+// findRejectionCause is explainRejection. It returns nil if the cause may be the holder of a lock, and admitSearch does not allow the search for it.
+func (d *Detector) findRejectionCause(ctx context.Context, rejected *graph.Operation, admitSearch func(*graph.Operation) bool) *finding.Finding {
+	if rejected.ViolatesCheckByItself() {
+		return nil
+	} else if !rejected.IsConflict() {
+		return d.findUnstatedConflict(ctx, rejected)
+	}
+	found := cmp.Or(d.findDuplicateRetry(rejected), d.findLostLock(rejected))
+	if found == nil && !rejected.IsOnLock() {
+		if found = d.FindCycleOnOneFootprint(ctx, rejected); found != nil && rejected.IsWide() {
+			found = d.preferCommonValue(ctx, found, rejected)
+		}
+	}
+	if found == nil && (rejected.Rejection != protocol.RejectionDuplicate && rejected.Rejection != protocol.RejectionSerialization || rejected.KeyColumns == "") && !d.isPlainCreation(rejected) {
+		if !admitSearch(rejected) {
+			return nil
+		}
+		found = d.findLockWait(rejected.Request)
+	}
+	if found == nil {
+		found = d.findRejectingWrite(ctx, rejected)
+	}
+	if found != nil {
+		found.Subject, found.Alternatives = rejected, []finding.Alternative{{IsSuccess: true, IsExact: true}}
+		if found.Kind == finding.LockWait && rejected.Rejection == protocol.RejectionDeadlock {
+			found.Kind = finding.Deadlock
+			found.AddStatement("The service found a deadlock, and aborted this transaction.")
+		}
+		found.SetEvidence(finding.UnnamedByPeer, (found.Kind == finding.WriteConflict || found.Kind == finding.CheckThenAct) && (rejected.Rejection == protocol.RejectionConstraint || rejected.IsWide() && !found.IsCycle))
+		d.blameBrokenLock(found)
+	}
+	return found
+}
+
+// isPlainCreation reports whether a rejected creation of a key or a file shows no use as a lock: no retry loop, no expiry and no removal.
+func (d *Detector) isPlainCreation(rejected *graph.Operation) bool {
+	isLockUse := func(other *graph.Operation) bool { return other.Expires || other.IsRelease() }
+	operations := d.ListOverlapping(rejected)
+	return !rejected.IsOnLock() && !rejected.IsRefusedForLock() && slices.ContainsFunc(operations, (*graph.Operation).IsDecodedLock) &&
+		d.NewRequestWait(rejected.Request, rejected.GetEndTime()).AttemptCount == 1 && !slices.ContainsFunc(operations, isLockUse)
+}
+
+// findUnstatedConflict matches an error that gives no reason, if the script had read the refused value and another actor then sent the same one.
+func (d *Detector) findUnstatedConflict(ctx context.Context, rejected *graph.Operation) *finding.Finding {
+	if !rejected.IsHTTP() || !rejected.HasError(protocol.ErrorInvalidRequest, protocol.ErrorInternal) {
+		return nil
+	}
+	found := d.findRejectingWrite(ctx, rejected)
+	if found == nil || !found.IsCycle || !slices.ContainsFunc(found.ListRequests(), func(other *graph.Request) bool {
+		return !d.IsSameActor(other, rejected.Request) && other.GetFirstWord() == rejected.GetFirstWord() && d.haveCommonValue(rejected.Request, other)
+	}) {
+		return nil
+	}
+	found.Subject, found.Alternatives = rejected, []finding.Alternative{{IsSuccess: true, IsExact: true}}
+	found.AddEvidence(finding.UnnamedByPeer)
+	return found
+}
+
+// preferCommonValue replaces the cycle of a wide footprint by one with the write that has the refused value.
+func (d *Detector) preferCommonValue(ctx context.Context, cycle *finding.Finding, rejected *graph.Operation) *finding.Finding {
+	if found := d.findRejectingWrite(ctx, rejected); found != nil && found.IsCycle {
+		return found
+	}
+	return cycle
+}
+
+// findRejectingWrite picks, among the earlier writes of other actors to the component, the one that shares
+// most values with the refused request, or else the last on its footprint.
+func (d *Detector) findRejectingWrite(ctx context.Context, rejected *graph.Operation) *finding.Finding {
+	before, _ := d.SplitAt(d.ListOverlapping(rejected), rejected.Position)
+	write, bestCount := graph.FindLast(before, func(other *graph.Operation) bool {
+		// An update of a row by its key shows that the key was in use before.
+		isUpdate := other.KeyColumns != "" && other.KeyColumns == rejected.KeyColumns && other.Action&(protocol.ActionInsert|protocol.ActionUpdate) == protocol.ActionUpdate && len(other.Field) > 0
+		return other.IsWrite() && !d.isAbandonedAttempt(other.Request, rejected.Request) && (!isUpdate || rejected.Rejection != protocol.RejectionDuplicate || graph.ContainsWord(string(rejected.Received), string(other.Field)))
+	}), 0
+	// A decoded key says which write it was. A collection, a command line or a foreign key does not.
+	isVague := rejected.IsGuessed || rejected.IsWide() && len(rejected.Constraints) == 0 || bytes.HasPrefix(rejected.Received, []byte("HTTP/")) && rejected.IsInsert()
+	isVague = isVague && (write == nil || !write.IsDecodedLock() || write.Target != rejected.Target)
+	// A key that was deleted or had expired does not explain why it existed.
+	isGone := write != nil && rejected.Rejection == protocol.RejectionDuplicate && write.Target == rejected.Target && (write.Kind == protocol.KindDelete || d.HasLostKey(write, rejected.SendTime))
+	if write != nil && (d.IsSameActor(write.Request, rejected.Request) || isVague && rejected.IsInsert() || isGone) {
+		write = nil
+	}
+	values := d.listRareTokens(rejected.Request)
+	if rejected.Rejection == protocol.RejectionConstraint { // the error names the other table
+		values, isVague = append(values, slices.DeleteFunc(graph.ListTokens(rejected.Received), isSQLKeyword)...), true
+	}
+	for _, earlier := range slices.Backward(d.Requests[max(rejected.Position-graph.MaxSearchDistance, 0):rejected.Position]) {
+		if !isVague || earlier.ChannelID != rejected.ChannelID || d.isAbandonedAttempt(earlier, rejected.Request) || earlier.IsFailed() || !earlier.MayHaveWritten() || d.IsSameActor(earlier, rejected.Request) && !bytes.Equal(earlier.Sent, rejected.Sent) {
+			continue
+		}
+		// The request for a lock names what it protects, and changes none of that.
+		if rejected.Rejection == protocol.RejectionConstraint && len(earlier.Operations) > 0 && !slices.ContainsFunc(earlier.Operations, func(own *graph.Operation) bool { return !own.IsOnLock() }) {
+			continue
+		}
+		if count := countTokens(earlier, values); count > bestCount && !earlier.IsOpaque {
+			write, bestCount = graph.GetMainOperation(earlier), count
+		}
+	}
+	if write == nil || d.IsSameActor(write.Request, rejected.Request) {
+		return nil
+	}
+	name, writer := d.GetActorName(rejected.Request, write.Request), d.GetActorName(write.Request, rejected.Request)
+	// A value that two requests share need not be the one that the peer refused, unless they share all or the error quotes it.
+	isEstablished := !isVague || bestCount > 0 && bestCount == len(values) || slices.ContainsFunc(values, func(value string) bool {
+		return graph.ContainsWord(string(graph.GetBody(rejected.Received)), value) && countTokens(write.Request, []string{value}) > 0
+	})
+	found := finding.NewFinding(finding.WriteConflict, write, "%s %s %s first, %s %s's request was rejected: %s.", writer, graph.DescribeChange(write, write, "changed"), d.FormatKey(write),
+		map[bool]string{true: "so", false: "which may be why"}[isEstablished && write.IsCertainWriteOf(write)], name, rejected.Summary)
+	earlier, _ := d.ListActorRequests(rejected.Request, graph.MaxSpanLength)
+	checkIndex := slices.IndexFunc(earlier, func(own *graph.Request) bool {
+		return !own.HasMutation() && !own.IsFailed() && own.Position < write.Position && (slices.ContainsFunc(own.Operations, func(read *graph.Operation) bool { return graph.MayOverlap(read, write) }) ||
+			slices.ContainsFunc(values, func(value string) bool {
+				return graph.ContainsWord(string(graph.GetBody(own.Received)), value) && countTokens(write.Request, []string{value}) > 0
+			}))
+	})
+	if !isEstablished {
+		found.AddAssumption(finding.Consistent, "The error does not say what the request conflicted with.")
+	}
+	switch {
+	case checkIndex >= 0:
+		found.Kind, found.IsCycle = finding.CheckThenAct, true
+		if rejected.IsInsert() && write.Kind != protocol.KindDelete {
+			found.Kind = finding.CheckThenInsert
+		}
+		found.SetStatement("%s checked with %s, but %s %s %s before %s acted. Its request was rejected: %s.",
+			name, earlier[checkIndex].Text.Sent, writer, graph.DescribeChange(write, write, "changed"), d.FormatKey(write), name, rejected.Summary)
+		found.Notes[earlier[checkIndex]] = "stale read"
+	case !d.HaveOverlapped(write.Request, rejected.Request) || d.IsSynchronized(ctx, write.Request, rejected.Request):
+		found.Kind = finding.KindError
+		found.AddStatement("The end of that script, or a message, precedes the request.")
+	}
+	if bestCount > 0 && !found.IsCycle {
+		found.AddAssumption(finding.Consistent, "The two requests were matched by the values that they share.")
+	}
+	return found.AddNote(write, "comes first").AddNote(rejected, "is rejected")
+}
+
+// listRareTokens returns the tokens of a request that are values rather than syntax: those that have a digit,
+// that its error quotes, or that most recent requests to the component lack.
+func (d *Detector) listRareTokens(subject *graph.Request) []string {
+	const minTokenSize, sampleSize = 2, 64
+	var sample []*graph.Request
+	for _, earlier := range slices.Backward(d.Requests[:subject.Position]) {
+		if earlier.ChannelID == subject.ChannelID && !d.IsSameActor(earlier, subject) && len(sample) < sampleSize {
+			sample = append(sample, earlier)
+		}
+	}
+	tokens := graph.ListTokens(graph.GetBody(subject.Sent))
+	if len(tokens) > 0 && !bytes.Contains(subject.Sent, []byte("HTTP/1.")) {
+		tokens = tokens[1:] // the verb
+	}
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(tokens))), func(token string) bool {
+		if len(token) < minTokenSize || bytes.Contains(subject.Sent, []byte(`"`+token+`":`)) || isSQLKeyword(token) {
+			return true
+		}
+		useCount := 0
+		for _, earlier := range sample {
+			useCount += countTokens(earlier, []string{token})
+		}
+		return useCount > max(3, len(sample)/2)
+	})
+}
+
+var getSQLKeywordPattern = graph.CompileLazily(`(?i)^(insert|into|values|update|set|where|delete|from|and|or|null|returning|select)$`)
+
+func isSQLKeyword(token string) bool { return getSQLKeywordPattern().MatchString(token) }
+
+// countTokens counts the tokens that a request sent or wrote.
+func countTokens(subject *graph.Request, tokens []string) (count int) {
+	text := string(graph.GetBody(subject.Sent))
+	for _, own := range subject.Operations {
+		if own.IsWrite() {
+			text += " " + own.Target + " " + string(own.Value.Bytes)
+		}
+	}
+	for _, token := range tokens {
+		if graph.ContainsWord(text, token) {
+			count++
+		}
+	}
+	return count
+}
+
+func (d *Detector) haveCommonValue(first, second *graph.Request) bool {
+	return countTokens(second, d.listRareTokens(first)) > 0
+}

@@ -1,0 +1,357 @@
+package graph
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/infer"
+	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/traffic"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/recording"
+)
+
+// Bounds on the search for a cause, which make its time independent of the size of the run.
+const (
+	maxAncestorCount    = 48 // processes from which recorded edges lead to the failure
+	maxAncestorEvents   = 3_000_000
+	MaxObservationCount = 256 // last requests of those processes
+	maxRecentEdgeCount  = 48
+	// MaxScanEventCount bounds the events that are read for a conflict graph. In a larger run, edges select the processes.
+	MaxScanEventCount = 10_000_000
+	// maxGraphAccessCount is shared by the processes of a graph. Within its share of accesses around the failure,
+	// every request of a process is kept. Further away only those on the footprints in question are, up to MaxKeyedCount.
+	maxGraphAccessCount = 200_000
+	MaxKeyedCount       = 4000
+)
+
+// Ancestor is an access from which recorded edges lead to the failure.
+type Ancestor struct {
+	ID causal.AccessID
+	// Path runs from id to the failing process.
+	Path []causal.Edge
+}
+
+// ListRecentEdges returns the last enforced edges from other processes, up to an access, latest first.
+func (r *Reader) ListRecentEdges(id causal.AccessID, accessCount uint64, isSelected func(*causal.Edge) bool) ([]causal.Edge, error) {
+	var edges []causal.Edge
+	for edge, err := range r.Index.ReadEdgesTo(id.Process, id.Number-min(id.Number, accessCount), id.Number) {
+		if err != nil {
+			return nil, err
+		}
+		if !edge.IsRejected && edge.Rule != infer.RuleUnseenConflict && edge.From.Process != id.Process && isSelected(&edge) {
+			edges = append(edges[max(len(edges)-maxRecentEdgeCount+1, 0):], edge)
+		}
+	}
+	slices.Reverse(edges)
+	return edges, nil
+}
+
+// ListAncestors follows the latest recorded edges back from the failure, breadth first.
+func (r *Reader) ListAncestors(failure *Failure) ([]*Ancestor, error) {
+	const maxAccessDistance = 4096
+	ancestors, eventCount := []*Ancestor{{ID: failure.ID}}, uint64(0)
+	addAncestor := func(added *Ancestor) {
+		size := r.Processes[added.ID.Process].EventCount
+		if index := slices.IndexFunc(ancestors, func(known *Ancestor) bool { return known.ID.Process == added.ID.Process }); index > 0 {
+			ancestors[index].ID.Number = max(ancestors[index].ID.Number, added.ID.Number)
+		} else if index < 0 && (eventCount+size <= maxAncestorEvents || added.Path == nil) {
+			ancestors, eventCount = append(ancestors, added), eventCount+size
+		}
+	}
+	for index := 0; index < len(ancestors) && len(ancestors) < maxAncestorCount; index++ {
+		edges, err := r.ListRecentEdges(ancestors[index].ID, maxAccessDistance, func(edge *causal.Edge) bool { return edge.FromRequest.Number == 0 })
+		if err != nil {
+			return nil, err
+		}
+		for _, edge := range edges {
+			if id := edge.From; len(ancestors) < maxAncestorCount {
+				if r.GetScriptIndex(id.Process) == r.GetScriptIndex(failure.ID.Process) && r.HasEndedBefore(id.Process, failure.Time) {
+					id.Number = recording.GetLastAccess(&r.Processes[id.Process])
+				}
+				addAncestor(&Ancestor{id, append([]causal.Edge{edge}, ancestors[index].Path...)})
+			}
+		}
+	}
+	for _, link := range failure.Chain {
+		addAncestor(&Ancestor{ID: link.ID})
+	}
+	return ancestors, nil
+}
+
+// HasEndedBefore reports whether a process had ended at limit.
+func (r *Reader) HasEndedBefore(processIndex int, limit time.Time) bool {
+	_, end := r.GetLifetime(processIndex)
+	return !end.After(limit)
+}
+
+// loadObservations returns the last requests of the ancestors, and earlier ones whose key or value the message names, latest first.
+func (r *Reader) loadObservations(ctx context.Context, failure *Failure, ancestors []*Ancestor, limits *SearchLimits) ([]*Request, error) {
+	const recentAccessCount = 4096
+	words, lastAccesses := ListMessageWords(failure.Summary), map[int]uint64{}
+	for _, current := range ancestors {
+		lastAccesses[current.ID.Process] = min(current.ID.Number, cmp.Or(failure.TracebackAccesses[current.ID.Process], current.ID.Number))
+	}
+	isNamed := func(own protocol.Operation) bool { return words[string(own.Key)] || words[string(own.Value.Bytes)] }
+	var hasSkipped atomic.Bool
+	requests, err := r.LoadRequests(ctx, slices.Sorted(maps.Keys(lastAccesses)), recentAccessCount, func(decoded *inspect.DecodedRequest) bool {
+		last := lastAccesses[decoded.ID.Process]
+		isSelected := decoded.GetAccess()+recentAccessCount >= last || slices.ContainsFunc(decoded.Operations, isNamed)
+		if !isSelected && !decoded.Connection.Channel.IsFile {
+			hasSkipped.Store(true)
+		}
+		return decoded.GetAccess() <= last && isSelected
+	})
+	if hasSkipped.Load() {
+		limits.AddSearchLimit(LimitObservations)
+	}
+	slices.Reverse(requests)
+	slices.SortStableFunc(requests, func(first, second *Request) int { return second.SendTime.Compare(first.SendTime) })
+	keptCount, seen := 0, map[string]int{}
+	return slices.DeleteFunc(requests, func(observed *Request) bool {
+		const maxRepetitionCount = 3 // of a request that is polled
+		if seen[observed.Summary]++; seen[observed.Summary] > maxRepetitionCount && !observed.IsFile {
+			return true
+		}
+		if !observed.IsFile || observed.Operations[0].Value.State != protocol.StateAbsent { // a search along PATH
+			keptCount++
+		}
+		isDropped := keptCount > MaxObservationCount && (keptCount > 16*MaxObservationCount || !slices.ContainsFunc(observed.Operations, func(own *Operation) bool { return isNamed(own.Operation) }))
+		if isDropped {
+			limits.AddSearchLimit(LimitObservations)
+		}
+		return isDropped
+	}), err
+}
+
+// IsSmall reports whether every process of the run can be read.
+func (r *Reader) IsSmall() bool {
+	var eventCount uint64
+	for index := range r.Processes {
+		eventCount += r.Processes[index].EventCount
+	}
+	return eventCount <= MaxScanEventCount
+}
+
+// selectProcesses returns the processes whose requests may have influenced the observations. In a large run those
+// are the ones that inferred edges lead back to, and then the clients of the components with the fewest clients.
+func (r *Reader) selectProcesses(observations []*Request) ([]int, error) {
+	const maxFollowedCount, maxVisitCount, maxEdgeCount, maxDistance = 8, 64, 3, 64
+	if r.IsSmall() {
+		return r.ListProcessIndexes(), nil
+	}
+	var selected []int
+	var eventCount uint64
+	addProcess := func(index int) bool {
+		if size := r.Processes[index].EventCount; !slices.Contains(selected, index) && (eventCount+size <= MaxScanEventCount || len(selected) == 0) {
+			selected, eventCount = append(selected, index), eventCount+size
+		}
+		return slices.Contains(selected, index)
+	}
+	type visit struct {
+		id  causal.AccessID
+		key string
+	}
+	var queue []visit
+	for index, observed := range observations {
+		if addProcess(observed.ID.Process); index < maxFollowedCount {
+			queue = append(queue, visit{id: observed.GetAccessID()})
+		}
+	}
+	for index := 0; index < len(queue) && index < maxVisitCount; index++ {
+		current := queue[index]
+		edges, err := r.ListRecentEdges(current.id, maxDistance, func(edge *causal.Edge) bool {
+			return edge.IsInferred() && (edge.To == current.id || edge.Key == current.key)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, edge := range edges[:min(len(edges), maxEdgeCount)] {
+			if next := (visit{edge.From, edge.Key}); addProcess(edge.From.Process) && !slices.Contains(queue, next) {
+				queue = append(queue, next)
+			}
+		}
+	}
+	components := slices.DeleteFunc(slices.Clone(r.Index.ListComponents()), func(component causal.Component) bool {
+		return !slices.ContainsFunc(observations, func(observed *Request) bool { return observed.ChannelID == component.ChannelID })
+	})
+	slices.SortStableFunc(components, func(first, second causal.Component) int { return len(first.Processes) - len(second.Processes) })
+	for _, component := range components {
+		for _, index := range component.Processes {
+			// A few of very many long clients would be an arbitrary choice.
+			if len(component.Processes) <= maxAncestorCount || r.Processes[index].EventCount < MaxScanEventCount/uint64(len(component.Processes)) {
+				addProcess(index)
+			}
+		}
+	}
+	slices.Sort(selected)
+	return selected, nil
+}
+
+// GraphScope selects the requests of a conflict graph.
+type GraphScope struct {
+	Processes []int
+	// IsRelevant selects the operations that are kept wherever they are.
+	IsRelevant func(*inspect.DecodedRequest) bool
+	// Focus is the time around which all requests are kept.
+	Focus time.Time
+}
+
+// newFootprintSelector returns a test for the requests that may overlap those that are given.
+func newFootprintSelector(requests []*Request) RequestSelector {
+	isKey := map[string]bool{}
+	var others []*Operation
+	for _, current := range requests {
+		for _, own := range current.Operations {
+			if isKey[string(own.Key)] = true; (own.IsWide() || own.KeyColumns != "") && len(others) < MaxSpanLength {
+				others = append(others, own)
+			}
+		}
+	}
+	return func(decoded *inspect.DecodedRequest) bool {
+		for index := range decoded.Operations {
+			candidate := &decoded.Operations[index]
+			if isKey[string(candidate.Key)] || slices.ContainsFunc(others, func(own *Operation) bool { return protocol.MayOverlap(&own.Operation, candidate) }) {
+				return true
+			}
+		}
+		return false
+	}
+}
+
+// LoadGraph reads the requests of a scope, with the locks and the long requests of its processes.
+func (r *Reader) LoadGraph(ctx context.Context, scope GraphScope) (*Graph, error) {
+	const minAccessCount, minLongDuration = 1024, 100 * time.Millisecond
+	accessCount := uint64(max(maxGraphAccessCount/max(len(scope.Processes), 1), minAccessCount))
+	windows, lockKeys := make([]time.Duration, len(r.Processes)), make([]map[string]bool, len(r.Processes))
+	const followerCount = 8
+	followerCounts, rates := make([]int, len(r.Processes)), make([]keyedRate, len(r.Processes))
+	var totalCount uint64
+	for _, index := range scope.Processes {
+		totalCount += r.Processes[index].AccessCount
+	}
+	for _, index := range scope.Processes {
+		start, end := r.GetTimeSpan(index)
+		if windows[index], lockKeys[index] = -1, map[string]bool{}; r.Processes[index].AccessCount > accessCount && totalCount > maxGraphAccessCount {
+			windows[index] = time.Duration(float64(end.Sub(start)) * float64(min(accessCount, 4*minAccessCount)) / float64(r.Processes[index].AccessCount))
+		}
+	}
+	requests, err := r.LoadRequests(ctx, scope.Processes, 0, func(decoded *inspect.DecodedRequest) bool {
+		window, sendTime := windows[decoded.ID.Process], decoded.GetSendTime()
+		isLong := !decoded.Reply.IsPresent() || decoded.Reply.Last.Time-decoded.Send.Last.Time > int64(minLongDuration) && !decoded.IsNotification
+		// The requests after a long one show how long such a request usually takes.
+		isKept := window < 0 || sendTime.Sub(scope.Focus).Abs() < window || isLong || followerCounts[decoded.ID.Process] > 0
+		if rate := &rates[decoded.ID.Process]; scope.IsRelevant(decoded) {
+			if isKept = isKept || !rate.addRequest(decoded, scope.Focus); isKept {
+				rate.keptIDs = append(rate.keptIDs, decoded.ID)
+			}
+			rate.hasDropped = rate.hasDropped || !isKept
+		}
+		if followerCounts[decoded.ID.Process]--; isLong {
+			followerCounts[decoded.ID.Process] = followerCount
+		}
+		for index := range decoded.Operations {
+			if own, held := &decoded.Operations[index], lockKeys[decoded.ID.Process]; own.Kind == protocol.KindLock && (isKept || own.KeyColumns == "") {
+				held[string(own.Key)], isKept = true, true
+			} else if len(held) > 0 && own.Kind.IsMutation() && held[string(own.Key)] {
+				isKept = true
+				delete(held, string(own.Key))
+			}
+		}
+		return isKept
+	})
+	if err != nil {
+		return nil, err
+	}
+	var limits SearchLimits
+	isRelevant := map[traffic.RequestID]bool{}
+	for _, rate := range rates {
+		for _, id := range rate.keptIDs {
+			isRelevant[id] = true
+		}
+		if rate.hasDropped {
+			limits.AddSearchLimit(limitRequests)
+		}
+	}
+	requests = trimRequests(requests, scope.Focus, isRelevant, &limits)
+	return r.BuildGraphWithFiles(ctx, requests, limits)
+}
+
+// BuildGraphWithFiles is NewGraph after loadFileContents. limits are those that the selection of the requests reached.
+func (r *Reader) BuildGraphWithFiles(ctx context.Context, requests []*Request, limits SearchLimits) (*Graph, error) {
+	requests, err := r.loadFileContents(ctx, requests, &limits)
+	if err != nil {
+		return nil, err
+	}
+	graph, err := r.NewGraph(ctx, requests)
+	if err == nil {
+		graph.AddSearchLimit(limits)
+	}
+	return graph, err
+}
+
+// keyedRate counts the requests of one process on the footprints in question.
+type keyedRate struct {
+	firstTime   time.Time
+	count       int
+	countsByKey map[string]int
+	// keptIDs has the requests that were kept, and hasDropped is true if any was not.
+	keptIDs    []traffic.RequestID
+	hasDropped bool
+}
+
+// addRequest reports whether a request is on a frequent key, and so far before focus that trimRequests would drop it at the rate so far.
+func (r *keyedRate) addRequest(decoded *inspect.DecodedRequest, focus time.Time) (isExpendable bool) {
+	const minKeyCount, margin = 16, 2
+	sendTime := decoded.GetSendTime()
+	if r.count++; r.count == 1 {
+		r.firstTime, r.countsByKey = sendTime, map[string]int{}
+	}
+	var key []byte
+	if len(decoded.Operations) > 0 { // an undecoded request may have none
+		key = decoded.Operations[0].Key
+	}
+	if r.countsByKey[string(key)] < minKeyCount {
+		r.countsByKey[string(key)]++
+		return false
+	}
+	return r.count > MaxKeyedCount && float64(r.count)*float64(focus.Sub(sendTime)) > margin*MaxKeyedCount*float64(sendTime.Sub(r.firstTime))
+}
+
+// trimRequests keeps, of each process and on either side of focus, the nearest MaxKeyedCount requests and as many further ones that are relevant or use a lock.
+func trimRequests(requests []*Request, focus time.Time, isRelevant map[traffic.RequestID]bool, limits *SearchLimits) (kept []*Request) {
+	for len(requests) > 0 {
+		end := slices.IndexFunc(requests, func(other *Request) bool { return other.ID.Process != requests[0].ID.Process })
+		if end < 0 {
+			end = len(requests)
+		}
+		middle, _ := slices.BinarySearchFunc(requests[:end], focus, func(other *Request, focus time.Time) int { return other.SendTime.Compare(focus) })
+		first, last, isLockKey := max(middle-MaxKeyedCount, 0), min(middle+MaxKeyedCount, end), map[string]bool{}
+		isExpendable := func(other *Request) bool {
+			return !slices.ContainsFunc(other.Operations, func(own *Operation) bool {
+				if own.Kind == protocol.KindLock {
+					isLockKey[own.Target] = true
+				}
+				return isLockKey[own.Target]
+			}) && !isRelevant[other.ID]
+		}
+		earlier, later := slices.DeleteFunc(requests[:first], isExpendable), slices.DeleteFunc(requests[last:end], isExpendable)
+		if max(len(earlier), len(later)) > MaxKeyedCount {
+			limits.AddSearchLimit(limitRequests)
+		}
+		kept = append(kept, slices.Concat(earlier[max(len(earlier)-MaxKeyedCount, 0):], requests[first:last], later[:min(len(later), MaxKeyedCount)])...)
+		requests = requests[end:]
+	}
+	return kept
+}
+
+// MaxQuickEventCount is the size up to which a replay of a process counts as quick.
+const MaxQuickEventCount = 200_000
+
+// MaxSpanLength is the number of an actor's requests that count as one unit of work.
+const MaxSpanLength = 12
