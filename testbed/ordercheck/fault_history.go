@@ -47,6 +47,21 @@ type History struct {
 	Scripts [][]*Call
 	// FalseAssumption is the assumption of `reprise edges` that the history violates, or empty.
 	FalseAssumption string
+	// exceedsLateLimit means that it violates the assumption noLateRequest too.
+	exceedsLateLimit bool
+}
+
+// An edge that states noLateRequest assumes that no unanswered request took effect more than lateLimit after its send.
+const noLateRequest, lateLimit = "no_late_request", 10 * time.Second
+
+// ScaleTimes multiplies all simulated times by factor.
+func (h *History) ScaleTimes(factor int64) {
+	for _, call := range slices.Concat(h.Scripts...) {
+		for _, value := range []*time.Duration{&call.Start, &call.End, &call.effectTime} {
+			*value *= time.Duration(factor)
+		}
+		h.exceedsLateLimit = h.exceedsLateLimit || call.Fault != FaultNone && call.effectTime-call.Start > lateLimit
+	}
 }
 
 // Format lists the calls by the time of their send, each with its name in accesses.
@@ -121,11 +136,13 @@ func (s *FaultScore) AddHistory(history *History, accesses map[string]*Call, edg
 			if !isReversed(from, to) {
 				continue
 			}
-			if slices.Contains(edge.Assumptions, history.FalseAssumption) {
+			if slices.Contains(edge.Assumptions, history.FalseAssumption) ||
+				history.exceedsLateLimit && slices.Contains(edge.Assumptions, noLateRequest) {
 				s.ExcusedCount++
 				continue
 			}
-			s.Violations = append(s.Violations, fmt.Sprintf("%s seed %d (false assumption %q): %s edge %s -> %s on %q is reversed: %s: %s\n%s",
+			s.Violations = append(s.Violations, fmt.Sprintf(
+				"%s seed %d (false assumption %q): %s edge %s -> %s on %q is reversed: %s: %s\n%s",
 				history.Service, history.Seed, history.FalseAssumption, edge.Confidence, edge.From, edge.To, edge.Key, edge.Rule,
 				edge.Evidence,
 				history.Format(accesses)))

@@ -89,7 +89,8 @@ func ListFaultServices() []*FaultService {
 func newRedisService(name string, templates []string) *FaultService {
 	applyToExpiringKeys := func(commandName string) []command {
 		return encodeAll(encodeRedis,
-			"EVAL for~_,key~in~ipairs(redis.call('KEYS','*'))~do~if~redis.call('TTL',key)>=0~then~redis.call(ARGV[1],key)~end~end 0 "+commandName)
+			"EVAL for~_,key~in~ipairs(redis.call('KEYS','*'))~do~"+
+				"if~redis.call('TTL',key)>=0~then~redis.call(ARGV[1],key)~end~end 0 "+commandName)
 	}
 	return &FaultService{
 		Name: name, start: startFaultRedis, drawOperation: newOperationSource(encodeRedis, templates),

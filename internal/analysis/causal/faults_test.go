@@ -21,7 +21,7 @@ var (
 
 // regressionSeeds have each shown a reversed edge. A change of a service's templates changes its histories.
 var regressionSeeds = map[string][]uint64{
-	"redis-strings":     {1266, 2364, 2720, 4632, 6595, 7026, 8236, 8278, 8484, 8998},
+	"redis-strings":     {1266, 2364, 2720, 4632, 6595, 7026, 8236, 8278, 8484, 8998, 1007479},
 	"redis-collections": {905, 7651},
 	"postgres":          {99, 218, 318, 351, 2288},
 	"mariadb":           {117, 383, 416, 1654},
@@ -35,6 +35,7 @@ func convertHistory(history *ordercheck.History) (*eventtest.Log, map[string]*or
 	const clockError = 200 * time.Microsecond
 	log, accesses, random := eventtest.NewLog(), map[string]*ordercheck.Call{}, rand.New(rand.NewPCG(history.Seed, 1))
 	hostCount, timeScale := 1+2*random.IntN(2), []int64{1, 1, 1, 1000}[random.IntN(4)]
+	history.ScaleTimes(timeScale)
 	peer := "10.0.0.100:7000"
 	if history.Service == "router" {
 		peer = "10.0.0.100:23"
@@ -49,7 +50,7 @@ func convertHistory(history *ordercheck.History) (*eventtest.Log, map[string]*or
 		addAccess := func(simulated time.Duration, add func()) {
 			firstIndex := len(process.Events)
 			add()
-			setEventTimes(process.Events[firstIndex:], time.Second+simulated*time.Duration(timeScale)+skew)
+			setEventTimes(process.Events[firstIndex:], time.Second+simulated+skew)
 		}
 		for index, call := range calls {
 			if !isConnected {

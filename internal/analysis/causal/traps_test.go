@@ -386,7 +386,8 @@ func TestMutationOfUnknownContentWithdrawsProof(t *testing.T) {
 	p.addCommand("first", 0, 9, "APPEND log a", ":1\r\n")
 	q.addCommand("second", 1, 8, "APPEND log b", ":2\r\n")
 	r.addCommand("unknown", 2, 7, "MODULE.TRIM", okReply)
-	s.requireEdges(t, "first -> second chain likely", "first -> unknown overlap guess", "second -> unknown overlap guess")
+	// With one initial byte, the order second, unknown, first gives the same lengths.
+	s.requireEdges(t, "first -> second chain guess", "first -> unknown overlap guess", "second -> unknown overlap guess")
 }
 
 func TestRevisionsOrderOverlappingRequests(t *testing.T) {

@@ -27,6 +27,9 @@ func (o *Orderer) orderByRevision() bool {
 		}
 	}
 	growth := o.gradeGrowth(mutations)
+	if isLength && o.mayBeShortened() {
+		growth = Guess
+	}
 	for index := 1; index < len(mutations); index++ {
 		previous, current := &o.operations[mutations[index-1].index], &o.operations[mutations[index].index]
 		o.addEdge(previous, current, grade{rule, min(confidence, max(growth, gradeChange(previous, current))), basis,
@@ -76,6 +79,13 @@ func (o *Orderer) orderByRevision() bool {
 		o.addEdgeFrom(int32(index), mutations[next].index, graded)
 	}
 	return true
+}
+
+// mayBeShortened reports whether a mutation of a wider footprint may lie between two operations of the current region.
+func (o *Orderer) mayBeShortened() bool {
+	last := slices.MaxFunc(o.operations, func(first, second Operation) int { return cmp.Compare(first.End, second.End) })
+	last.Observed = digestUnknown
+	return o.hasOverlapBetween(o.history.region, &o.operations[0], &last)
 }
 
 // mayShowRecovered reports whether a read of a lower revision may follow a write of recoverRevisions, whose revision is only an upper bound.
