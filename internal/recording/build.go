@@ -126,7 +126,8 @@ func collectTrees(set *scanSet) []*processTree {
 	})
 }
 
-// newStillRunningGap claims only what the stores know, since the end of a script may be in transit. lastTime is that of its host's last saved segment.
+// newStillRunningGap claims only what the stores know, since the end of a script may be in transit.
+// lastTime is that of its host's last saved segment.
 func newStillRunningGap(lastTime int64) event.Gap {
 	moment := time.Unix(0, lastTime).UTC().Format("2006-01-02T15:04:05.000Z")
 	return event.Gap{Kind: event.GapStillRunning, Detail: "no end was saved as of " + moment}

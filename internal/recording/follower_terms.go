@@ -58,7 +58,8 @@ func (f *Follower) removeUnusedWindows(ctx context.Context, run *quorum.Run, win
 			isUsed[follower] = true
 		}
 	}
-	return f.catalog.client.RemoveObjects(ctx, slices.DeleteFunc(windows, func(window quorum.Object) bool { return isUsed[getFollowerName(window)] }))
+	isPublished := func(window quorum.Object) bool { return isUsed[getFollowerName(window)] }
+	return f.catalog.client.RemoveObjects(ctx, slices.DeleteFunc(windows, isPublished))
 }
 
 // removeOwnWindows is removeUnusedWindows for a follower that is superseded. It lists the run again, since it may have published meanwhile.

@@ -139,7 +139,8 @@ func (c *Catalog) listResult(ctx context.Context, result SearchResult, filter *F
 }
 
 // describeResult is listResult with all combinations whose names match, as they were sealed. isComplete says that no run is missing.
-func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filter *Filter) (statuses []RunStatus, isComplete bool, _ error) {
+func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filter *Filter) (_ []RunStatus, isComplete bool, _ error) {
+	var statuses []RunStatus
 	var hasSaveFailed, hasOmission atomic.Bool
 	warnOnce := sync.OnceFunc(func() { c.notify("too few stores are up and caught up: the listing may lack runs and events") })
 	err := c.scanResult(ctx, result, ListedPrefixes, func(runs []*quorum.Run, isVerified bool) {

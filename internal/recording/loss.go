@@ -40,7 +40,8 @@ type lossRecord struct {
 	Survivors []string `json:"survivors"`
 }
 
-// isActive reports whether the record applies to run: no restore has brought the streams back, and the run is not a later one with the same name.
+// isActive reports whether the record applies to run: no restore has brought the streams back,
+// and the run is not a later one with the same name.
 func (r *lossRecord) isActive(run *quorum.Run) bool {
 	isPresent := func(name string) bool { return hasStream(run, name) }
 	return len(selectShortStreams(run, r.Missing)) > 0 && slices.ContainsFunc(r.Survivors, isPresent)
@@ -83,7 +84,8 @@ func (l *runLoss) affectsRun() bool { return l.affectsStart(nil) || len(l.isSurv
 
 // affectsStart reports whether the start with scans may have had scripts beside it that are lost.
 func (l *runLoss) affectsStart(scans []*streamScan) bool {
-	return len(l.missing) > 0 || l.hasLostAgent || slices.ContainsFunc(scans, func(scan *streamScan) bool { return l.isSurvivor[scan.Stream.Name] })
+	isSurvivor := func(scan *streamScan) bool { return l.isSurvivor[scan.Stream.Name] }
+	return len(l.missing) > 0 || l.hasLostAgent || slices.ContainsFunc(scans, isSurvivor)
 }
 
 // sealedLengths is the segment counts in an earlier manifest of a run.
@@ -127,7 +129,9 @@ func (c *Catalog) findLoss(ctx context.Context, scanner *runScanner, run *quorum
 }
 
 // listExpectedLengths returns the least segment counts of the streams in sealed and witnessed, except those that were removed on purpose.
-func (c *Catalog) listExpectedLengths(ctx context.Context, run *quorum.Run, sealed *sealedLengths, witnessed []string) (map[string]uint64, error) {
+func (c *Catalog) listExpectedLengths(
+	ctx context.Context, run *quorum.Run, sealed *sealedLengths, witnessed []string,
+) (map[string]uint64, error) {
 	lengths := map[string]uint64{}
 	if len(selectShortStreams(run, sealed.lengths)) > 0 {
 		isRemoved, err := c.isRecordingRemoved(ctx, run, sealed.id)

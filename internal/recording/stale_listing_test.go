@@ -19,10 +19,14 @@ func TestStaleListingTakesOnlyASilentHostForLost(t *testing.T) {
 		getLaterStream                       func(first *stream) *stream
 		hasSucceeded, isRunning, hasLostHost bool
 	}{
-		"silent":                             {getLaterStream: func(first *stream) *stream { return first }, hasLostHost: true},
-		"heartbeat":                          {getLaterStream: func(first *stream) *stream { return first.AddSegment(segment.Metadata{}) }, isRunning: true},
-		"ended":                              {getLaterStream: func(first *stream) *stream { return first.AddEvents(script, 2, eventCount, eventCount) }, hasSucceeded: true},
-		"ended after a restart of the agent": {getLaterStream: func(*stream) *stream { return recordingtest.NewStream("second", script) }, hasSucceeded: true},
+		"silent":    {hasLostHost: true, getLaterStream: func(first *stream) *stream { return first }},
+		"heartbeat": {isRunning: true, getLaterStream: func(first *stream) *stream { return first.AddSegment(segment.Metadata{}) }},
+		"ended": {hasSucceeded: true, getLaterStream: func(first *stream) *stream {
+			return first.AddEvents(script, 2, eventCount, eventCount)
+		}},
+		"ended after a restart of the agent": {hasSucceeded: true, getLaterStream: func(*stream) *stream {
+			return recordingtest.NewStream("second", script)
+		}},
 	} {
 		first := (&stream{Name: "first"}).AddScript(script).AddEvents(script, 0, 2, 2)
 		f.SaveStream(name, first)

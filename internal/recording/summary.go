@@ -321,7 +321,8 @@ func listSummaries(run *quorum.Run, prefix string) (summaries []Summary) {
 }
 
 // findFinalSummary returns the saved recording that covers exactly the input. One of a
-// running script is not final: if its host has died since, the gap is of another kind. If expectsLoss is set, only one that marks a loss is.
+// running script is not final: if its host has died since, the gap is of another kind.
+// If expectsLoss is set, only one that marks a loss is.
 func findFinalSummary(summaries []Summary, input Hash, expectsLoss bool) (final Summary, isFound bool) {
 	for _, summary := range summaries {
 		isFinal := summary.Input == input && !summary.IsRunning && (summary.HasLostData || !expectsLoss)

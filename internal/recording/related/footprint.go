@@ -51,8 +51,9 @@ func NewUnknownFootprint() Footprint {
 // is one peer on all its ports, but a port of the loopback interface is a service of its own.
 func getPeerKey(peer string) string {
 	address, err := netip.ParseAddrPort(peer)
+	isPrefix := func(prefix string) bool { return strings.HasPrefix(peer, prefix) }
 	switch {
-	case err != nil && slices.ContainsFunc(systemSockets, func(prefix string) bool { return strings.HasPrefix(peer, prefix) }), address.Port() == dnsPort:
+	case err != nil && slices.ContainsFunc(systemSockets, isPrefix), address.Port() == dnsPort:
 		return ""
 	case err != nil:
 		return peer
@@ -97,8 +98,11 @@ func (f Footprint) ListSharedKeys(summary *recording.Summary) (keys []string) {
 			keys = append(keys, fmt.Sprint(use.GetName()))
 		}
 	}
+	if len(keys) > 0 {
+		return keys
+	}
 	hasSameSocketName := func(peer string) bool { return f.peerKeys[getSocketNameKey(peer)] }
-	if len(keys) == 0 && (slices.ContainsFunc(uses, f.resources.ConflictsThroughParent) || slices.ContainsFunc(summary.Peers, hasSameSocketName)) {
+	if slices.ContainsFunc(uses, f.resources.ConflictsThroughParent) || slices.ContainsFunc(summary.Peers, hasSameSocketName) {
 		return []string{weakKey}
 	}
 	return keys

@@ -43,7 +43,8 @@ func (q *Query) MatchEntry(entry Entry) []string {
 	return q.ListSharedKeys(&entry.Summary)
 }
 
-// VisitMatches visits once each entry of index that the query selects and that is within Margin of one of intervals. It may visit other matches.
+// VisitMatches visits once each entry of index that the query selects and that is within Margin of one of intervals.
+// It may visit other matches.
 func (q *Query) VisitMatches(index Index, intervals []recording.Interval, visit func(entry Entry, keys []string)) error {
 	isVisited := map[string]bool{}
 	for _, interval := range intervals {

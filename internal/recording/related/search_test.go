@@ -62,7 +62,8 @@ func TestSearchIsIncompleteIfARunMayHideRequests(t *testing.T) {
 		requireResult(t, "of "+name, Result{Omissions: result.Omissions}, Result{Omissions: testCase.expected})
 	}
 	lost := []recording.RunStatus{{Name: "lost", Summary: recording.Summary{HasLostHost: true}}}
-	requireResult(t, "beside a lost run", new(newSearch()).selectRuns([][]recording.RunStatus{lost}), Result{Omissions: []Omission{OmissionLostEvents}})
+	requireResult(t, "beside a lost run", new(newSearch()).selectRuns([][]recording.RunStatus{lost}),
+		Result{Omissions: []Omission{OmissionLostEvents}})
 }
 
 func TestSearchOfTheStoresSaysWhatItMayHaveMissed(t *testing.T) {

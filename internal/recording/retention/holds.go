@@ -73,7 +73,9 @@ func (m *Maintainer) saveHolds(ctx context.Context, current *index, f *rankedFai
 
 // checkHolds returns the failures of the active holds of run, and the records of those that are no longer active.
 // It lists their owners, since a listing may have saved a hold for a failure or a mark that the index has not seen.
-func (m *Maintainer) checkHolds(ctx context.Context, current *index, run *quorum.Run) (active []*failure, released []quorum.Object, _ error) {
+func (m *Maintainer) checkHolds(ctx context.Context, current *index, run *quorum.Run) ([]*failure, []quorum.Object, error) {
+	var active []*failure
+	var released []quorum.Object
 	holds, records := recording.ListHolds(run)
 	for index := range holds {
 		isActive, err := m.isHoldActive(ctx, current, &holds[index])

@@ -237,7 +237,9 @@ func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *ent
 	return next, err
 }
 
-func (m *Maintainer) updateSummary(ctx context.Context, next *entry, run *quorum.Run, described *recording.RunStatus, startTime time.Time) error {
+func (m *Maintainer) updateSummary(
+	ctx context.Context, next *entry, run *quorum.Run, described *recording.RunStatus, startTime time.Time,
+) error {
 	isSealed := described.IsSealed
 	isCurrent := func() bool {
 		hasSameLoss := !isSealed || next.Status.HasLostData == described.HasLostData // which can change while the streams do not
@@ -267,7 +269,8 @@ func (m *Maintainer) updateSummary(ctx context.Context, next *entry, run *quorum
 
 // needsTimes reports whether the age and the clock offset of a run matter yet.
 func (p policy) needsTimes(status *recording.RunStatus, now time.Time) bool {
-	return p.retention > 0 && status.StartTime.Before(now.Add(-p.retention)) || status.EndTime.After(now.Add(related.MaxClockError)) || status.IsFailed()
+	mayBeDue := p.retention > 0 && status.StartTime.Before(now.Add(-p.retention))
+	return mayBeDue || status.EndTime.After(now.Add(related.MaxClockError)) || status.IsFailed()
 }
 
 func (m *Maintainer) updateTimes(ctx context.Context, next *entry, run *quorum.Run, startTime time.Time) error {

@@ -224,7 +224,8 @@ func (p policy) fetchSavedTimes(ctx context.Context, client *quorum.Client, runs
 			return time.Since(run.EndTime) - slices.Min(slices.Collect(maps.Values(ages)))
 		}
 		isEndTimeUsable := func(ages quorum.StreamAges, err error) bool { // whatever a missing store would answer
-			return err != nil || len(ages.Saved) == 0 || getDelay(getMaxSavedAges(ages)) >= -ageResolution && getDelay(ages.Saved) <= related.MaxClockError
+			return err != nil || len(ages.Saved) == 0 ||
+				getDelay(getMaxSavedAges(ages)) >= -ageResolution && getDelay(ages.Saved) <= related.MaxClockError
 		}
 		if isEndTimeUsable(client.GetStreamAgesWithin(ctx, snapshot, 0)) { // a frozen store must not delay each row
 			return nil

@@ -18,7 +18,9 @@ const lossRunCount = 16
 
 // saveStartAsAgent saves a script with code. Its registration has a stream of its own, unless isRegistered is false, which stands
 // for an agent of release 0.2.0 whose two streams are in one group.
-func (f *fixture) saveStartAsAgent(client *quorum.Client, run, streamName string, exitCode int, clockOffset time.Duration, isRegistered bool) {
+func (f *fixture) saveStartAsAgent(
+	client *quorum.Client, run, streamName string, exitCode int, clockOffset time.Duration, isRegistered bool,
+) {
 	f.t.Helper()
 	log := eventtest.NewLog()
 	script := recordingtest.MapFile(log, log.AddScript("job", "10.0.0.1"), []byte(recordingtest.Code)).ExitProcess(exitCode)
@@ -50,7 +52,8 @@ func (f *fixture) requireNoPassingRun() (lostCount int) {
 	requireNoError(f.t, err)
 	for _, status := range statuses {
 		if !status.IsFailed() || status.HasSucceeded || !status.ExpiryTime.IsZero() || status.ScriptCount < 2 && status.GapCount == 0 {
-			f.t.Fatalf("run %s has %d scripts and %d gaps, and HasSucceeded is %t", status.Name, status.ScriptCount, status.GapCount, status.HasSucceeded)
+			f.t.Fatalf("run %s has %d scripts and %d gaps, and HasSucceeded is %t",
+				status.Name, status.ScriptCount, status.GapCount, status.HasSucceeded)
 		}
 		if status.IsSealed { // otherwise a seal waits for heartbeats
 			summary, err := f.newCatalog().SealRun(f.ctx, status.Name)

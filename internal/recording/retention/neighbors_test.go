@@ -46,7 +46,8 @@ func TestNeighborsAreBoundedAndPreferARarePeer(t *testing.T) {
 	}
 	failed := newRun("failed", 0, "10.0.0.9:5432", "10.1.0.1:22", "127.0.0.1:6379", "/var/run/nscd/socket")
 	failed.HasSucceeded, failed.HasFailed = false, true
-	runs := []related.Entry{failed, newRun("device", time.Hour, "10.1.0.1:161"), newRun("other service", 0, "127.0.0.1:6380", "/var/run/nscd/socket")}
+	runs := []related.Entry{failed, newRun("device", time.Hour, "10.1.0.1:161"),
+		newRun("other service", 0, "127.0.0.1:6380", "/var/run/nscd/socket")}
 	expected := []string{"device"}
 	for index := range 3 * maxNeighborCount {
 		if runs = append(runs, newRun(fmt.Sprintf("run%03d", index), time.Duration(index)*time.Second, "10.0.0.9:5432")); index < maxNeighborCount-1 {

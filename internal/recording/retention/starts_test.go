@@ -310,7 +310,8 @@ func TestJobStaysWithAFailureBetweenTwoStepsOfOneName(t *testing.T) {
 			Scripts: []recording.ScriptKey{{Name: "port", Command: command}},
 		}}
 	}
-	failures := policy{testRetention}.listFailures(related.Entry{RunStatus: &recording.RunStatus{Summary: newStart("probe", 10*time.Minute).Summary}})
+	probe := recording.RunStatus{Summary: newStart("probe", 10*time.Minute).Summary}
+	failures := policy{testRetention}.listFailures(related.Entry{RunStatus: &probe})
 	expired := policy{testRetention}.selectExpired([]start{newStart("down", 0), newStart("up", 20*time.Minute)}, recordingtest.EndTime.Add(time.Hour), failures)
 	requireEqual(t, "number of expired starts", len(expired), 0)
 }

@@ -125,7 +125,9 @@ func scanPrefix(source related.Tree, prefix string, visit func(rest, value strin
 }
 
 // scanTerms visits the runs that have a term which starts with termPrefix and matches, and that were active within a second of interval.
-func scanTerms(source related.Tree, prefix, termPrefix string, matches func(term string) bool, interval recording.Interval, visit func(name string)) error {
+func scanTerms(
+	source related.Tree, prefix, termPrefix string, matches func(term string) bool, interval recording.Interval, visit func(name string),
+) error {
 	const timesSize, maxSkippedCount = 16, 256
 	since, until := related.EncodeSeconds(related.GetSeconds(interval.Start)), related.EncodeSeconds(related.GetSeconds(interval.End))
 	for start := prefix + termPrefix; start != ""; {

@@ -45,7 +45,8 @@ func (s *retentionSimulation) recordListing(a actor, catalog *recording.Catalog)
 	return keptCount
 }
 
-// listWhileRunsArrive lists the runs repeatedly. A failure has as many neighbors as it can select, and then gets others that rank before those.
+// listWhileRunsArrive lists the runs repeatedly. A failure has as many neighbors as it can select,
+// and then gets others that rank before those.
 func (s *retentionSimulation) listWhileRunsArrive(a actor) {
 	const database, device, neighborCount, lateCount = "10.0.1.1:5432", "10.0.1.2:22", 64, 4
 	s.mutex.Lock()

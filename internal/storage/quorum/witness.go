@@ -15,7 +15,8 @@ func (c *Client) SaveWitnesses(ctx context.Context, streams []Object, prefix str
 		isWitnessed[stream.group] = isWitnessed[stream.group] || hasWitness(stream.Name)
 	}
 	for _, stream := range streams {
-		others := slices.DeleteFunc(slices.Clone(c.listGroupsWithRoom()), func(other *group) bool { return other == stream.group || other.isFull() })
+		isUnsuitable := func(other *group) bool { return other == stream.group || other.isFull() }
+		others := slices.DeleteFunc(slices.Clone(c.listGroupsWithRoom()), isUnsuitable)
 		if isWitnessed[stream.group] || len(others) == 0 {
 			continue
 		}
