@@ -8,6 +8,8 @@
 
 **Fix.** The agent holds a file back if its origin is absent, and either three weeks or three epochs have passed. The time is also taken from the stores, since a host that was off may have lost its own. Holding every file whose origin is absent was rejected: a group that was just rebuilt should get the spool without an operator. So was holding by age alone, which delays the tail of a run that still exists.
 
-**Not covered.** Rings that waited for weeks for an agent on a host that stayed up, and refusals, which have no saved origin.
+A running agent makes the same check when the stores reject its stream as lost.
 
-**Test.** `TestSpoolThatIsOlderThanTheTombstonesAwaitsTheOperator`, `TestRecentSpoolIsSentToARebuiltGroup` and `TestOldSpoolLearnsThatARemovalMayBeForgotten`.
+**Not covered.** Rings that waited for weeks on a host that stayed up, a stream whose start a running agent still has in memory, and refusals, which have no saved origin.
+
+**Test.** `TestSpoolThatIsOlderThanTheTombstonesAwaitsTheOperator`, `TestAgentThatWasDisconnectedForWeeksHoldsItsSpool`, `TestRecentSpoolIsSentToARebuiltGroup` and `TestOldSpoolLearnsThatARemovalMayBeForgotten`.

@@ -79,7 +79,8 @@ func TestOnlyAnAdministratorBacksUpAFleet(t *testing.T) {
 	})
 	expected := host.RequireSuccess("record", "--required", "--run", "run", "--", "date", "+%N")
 	testcluster.WaitUntil(t, "the run is saved", func() bool { return strings.Contains(reader.RunCommand("ls").Stdout, "succeeded") })
-	if result := reader.RunCommand("cluster", "backup", "-o", t.TempDir()); result.ExitStatus != 4 || !strings.Contains(result.Stderr, "admin") {
+	result := reader.RunCommand("cluster", "backup", "-o", t.TempDir())
+	if result.ExitStatus != 4 || !strings.Contains(result.Stderr, "admin") {
 		t.Errorf("the backup of a reader gave %+v", result)
 	}
 	restored := testcluster.Start(t)

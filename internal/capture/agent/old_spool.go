@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"reprise/internal/base/retry"
+	"reprise/internal/base/stall"
 	"reprise/internal/capture/heldspool"
 	"reprise/internal/storage/quorum"
 )
@@ -33,23 +34,34 @@ const (
 func (s *stream) isSkipped(ctx context.Context, file *spoolFile) bool {
 	origin := file.ownerPrefix + file.origin
 	action, isDecided := s.originActions[origin]
-	isDecided = isDecided && (action != spoolHold || !file.isReleased())
-	isCurrent := !file.isRecovered && time.Since(file.writeTime) < quorum.MinTombstoneLifetime
-	for !isDecided && !isCurrent && file.origin != "" {
-		var err error
-		action, err = s.selectSpoolAction(ctx, file)
-		isDecided = err == nil
-		if isDecided {
-			s.originActions[origin] = action
-		} else if retry.SleepFor(ctx, retry.MaxDelay) != nil {
-			return false
-		}
+	if !isDecided || action == spoolHold && file.isReleased() {
+		action = s.waitForSpoolAction(ctx, file)
+		s.originActions[origin] = action
 	}
 	if action == spoolDiscard {
 		s.logger.Info("discarding a spool file of a removed run", "run", s.run, "path", file.path)
 	}
 	file.action = action
 	return action != spoolSend
+}
+
+func (s *stream) waitForSpoolAction(ctx context.Context, file *spoolFile) spoolAction {
+	if !file.isRecovered && time.Since(file.writeTime) < quorum.MinTombstoneLifetime {
+		var cancel context.CancelFunc
+		ctx, cancel = stall.WithTimeout(ctx, spoolDelay) // the stream spools nothing of its running scripts meanwhile
+		defer cancel()
+	}
+	for file.origin != "" {
+		switch action, err := s.selectSpoolAction(ctx, file); {
+		case action == spoolDiscard && !file.isRecovered:
+			return spoolSend // the stores remove the rest of a script that they know as removed, once it has ended
+		case err == nil:
+			return action
+		case retry.SleepFor(ctx, retry.MaxDelay) != nil:
+			return spoolSend
+		}
+	}
+	return spoolSend
 }
 
 func (s *stream) selectSpoolAction(ctx context.Context, file *spoolFile) (spoolAction, error) {
@@ -73,7 +85,8 @@ func (f *spoolFile) isReleased() bool { return strings.HasSuffix(f.path, heldspo
 // holdFile keeps a file, its blobs and its share of the quota until an operator decides.
 func (s *spool) holdFile(file *spoolFile) {
 	path := heldspool.TrimSuffix(file.path) + heldspool.HeldSuffix
-	s.logger.Warn("holding back an old spool file, whose run may have been removed; see 'reprise cluster spool'", "run", file.run, "path", path)
+	s.logger.Warn("holding back an old spool file, whose run may have been removed; see 'reprise cluster spool'",
+		"run", file.run, "path", path)
 	if path != file.path {
 		if err := os.Rename(file.path, path); err != nil {
 			s.logger.Error("cannot rename a spool file; the next agent retries", "error", err)

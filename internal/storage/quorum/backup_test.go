@@ -56,7 +56,8 @@ func (f *restoreFixture) restoreGroupFrom(directory string) {
 	f.restartGroup(time.Hour)
 }
 
-// writeDependentObjects repeats three steps, of which each refers to the previous one: a blob, a segment, and a record that replaces the last.
+// writeDependentObjects repeats three steps, of which each refers to the previous one:
+// a blob, a segment, and a record that replaces the last.
 func writeDependentObjects(ctx context.Context, client *quorum.Client, run string, savedCount *atomic.Uint64) error {
 	writer, err := client.OpenStream(run, "stream", quorum.Position{})
 	if err != nil {
@@ -123,7 +124,8 @@ func TestBackupUnderLoadIsConsistentAndHasAllThatWasSaved(t *testing.T) {
 		}
 		lastName := run.Records[len(run.Records)-1].Name
 		if lastName < fmt.Sprintf("%09d", expectedCount) || lastName > fmt.Sprintf("%09d", run.Streams[0].Length) {
-			t.Errorf("run %s has the record %s and %d segments, and %d were saved", run.Name, lastName, run.Streams[0].Length, expectedCount)
+			t.Errorf("run %s has the record %s and %d segments, and %d were saved",
+				run.Name, lastName, run.Streams[0].Length, expectedCount)
 		}
 		segments, err := readSegments(t, f.client, run.Streams[0].GetRange())
 		requireSuccess(t, err)
@@ -213,7 +215,8 @@ func TestStoreWarnsOfACopyThatMayBeIncomplete(t *testing.T) {
 	truncated, _, err := f.writeBackup(nil)
 	paths, _ := filepath.Glob(filepath.Join(truncated, "objects-*", "*"))
 	requireSuccess(t, errors.Join(err, os.Remove(paths[0])))
-	for directory, expected := range map[string]string{stopped: "", running: "not been stopped", interrupted: "not finished", truncated: "missing"} {
+	warnings := map[string]string{stopped: "", running: "not been stopped", interrupted: "not finished", truncated: "missing"}
+	for directory, expected := range warnings {
 		f.restoreBackups([]string{directory})
 		f.StartStore(0)
 		if actual := f.GetStatus(0).CopyWarning; !strings.Contains(actual, expected) || expected == "" && actual != "" {

@@ -47,8 +47,8 @@ func (c *Client) GetEpochs() Epochs {
 	return epochs
 }
 
-// MayHaveForgotten reports whether some group may have forgotten a removal that followed the time since, at which GetEpochs returned epochs.
-// It also uses the clocks of the stores, since a host that was off may have lost its time.
+// MayHaveForgotten reports whether some group may have forgotten a removal that followed the time since,
+// at which GetEpochs returned epochs. It also uses the clocks of the stores, since a host that was off may have lost its time.
 func (c *Client) MayHaveForgotten(ctx context.Context, since time.Time, epochs Epochs) (bool, error) {
 	var mayHaveForgotten atomic.Bool
 	err := c.visitGroups(ctx, func(group *group) error {

@@ -217,7 +217,7 @@ func copyObject(source, destination *repository, listed listedFile) error {
 			return entries, readErr
 		})
 		if isDamage(readErr) {
-			source.logger.Warn("an object is damaged, so only its intact part is kept", "object", target.Key.String(), "error", readErr)
+			source.logger.Warn("an object is damaged, so only its intact part is kept", "object", target.String(), "error", readErr)
 			return nil
 		}
 		if !errors.Is(err, storerpc.CodeConflict) {

@@ -80,7 +80,8 @@ func TestPowerLossDuringAQuarantineOrItsRestoreLosesNothing(t *testing.T) {
 			}
 		}
 		requireNoRun := func(opened *store.Store) {
-			if listing := handleRequest(opened, &storerpc.Request{Method: storerpc.MethodList}); !listing.IsCaughtUp || len(listing.Objects) > 0 {
+			listing := handleRequest(opened, &storerpc.Request{Method: storerpc.MethodList})
+			if !listing.IsCaughtUp || len(listing.Objects) > 0 {
 				t.Errorf("the listing is %+v, expected an empty one of a caught-up store", listing)
 			}
 		}
