@@ -86,3 +86,16 @@ func TestSOCKSPasswordIsMasked(t *testing.T) {
 		SendPayload(3, "\x05\x01\x02").ReceivePayload(3, "\x05\x02").SendPayload(3, "\x01\x03bob\x08SECRET-7")
 	requireMaskedEcho(t, log, 0, `bob\x08***`)
 }
+
+func TestSecretIsLearnedWhereverItsMessageIsSplit(t *testing.T) {
+	for _, message := range []string{`{"pass_phrase": "SECRET-7"}`, `{"value": "SECRET-7", "name": "DB_PASSWORD"}`} {
+		for offset := 1; offset < len(message); offset++ {
+			log := eventtest.NewLog()
+			log.AddScript("a", "10.0.0.1").ConnectSocket(3, "10.0.0.1:5000", "10.0.0.9:80").
+				ReceivePayload(3, message[:offset]).ReceivePayload(3, message[offset:])
+			if formatter := inspecttest.NewAnalyzer(t, log).Formatter; formatter.FormatText("SECRET-7") != "***" {
+				t.Errorf("the secret is not known after %q and %q", message[:offset], message[offset:])
+			}
+		}
+	}
+}

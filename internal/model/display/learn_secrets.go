@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // ListPayloadSecrets returns the values in content that their context identifies as secrets, for
@@ -15,18 +16,20 @@ func ListPayloadSecrets(content []byte, isCode bool) []string {
 	return listSpanSecrets(content, matchSecretPatterns(content), isCode)
 }
 
-// ListContinuedSecrets is ListPayloadSecrets for the secrets at the start of content whose context is in
+// ListContinuedSecrets is ListPayloadSecrets for the secrets that lie, with their context, across content and
 // preceding, the end of the previous payload of the same message.
 func ListContinuedSecrets(preceding, content []byte, isCode bool) []string {
-	const maxHintSize, maxSecretSize = 32, 4096
-	boundary := slices.Concat(preceding, content[:min(len(content), maxHintSize)])
-	if offset, patterns := getSecretMatcher().findHint(boundary, 0); patterns == 0 || offset >= len(preceding) {
+	const maxSecretSize = 4096
+	boundary := slices.Concat(preceding, content[:min(len(content), tailSize)])
+	if _, patterns := getSecretMatcher().findHint(boundary, 0); patterns == 0 || len(preceding) == 0 {
 		return nil
 	}
 	joined := slices.Concat(preceding, content[:min(len(content), maxSecretSize)])
+	// A value in preceding is new if only content has its closing quote or its name.
+	listEarlierSpans := sync.OnceValue(func() [][2]int { return matchSecretPatterns(preceding) })
 	spans := slices.DeleteFunc(matchSecretPatterns(joined), func(span [2]int) bool {
 		isTruncated := span[1] == len(joined) && len(content) > maxSecretSize
-		return span[1] <= len(preceding) || isTruncated
+		return isTruncated || span[1] <= len(preceding) && slices.Contains(listEarlierSpans(), span)
 	})
 	return listSpanSecrets(joined, spans, isCode)
 }
