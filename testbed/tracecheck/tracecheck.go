@@ -184,18 +184,25 @@ func (c *checker) addOrderLine(line []byte) error {
 	return err
 }
 
-// checkProcessOrder requires that the trace has the entries and exits of a process in the order of getPosition.
-func (c *checker) checkProcessOrder(current *process) {
-	var indexes []uint32
-	for index, line := range current.lineNumbers {
+// listEvents returns the indexes of the events that the trace has, in its order.
+func (l accessLines) listEvents() (indexes []int) {
+	for index, line := range l {
 		if line != missingLine {
-			indexes = append(indexes, uint32(index))
+			indexes = append(indexes, index)
 		}
 	}
-	slices.SortFunc(indexes, func(a, b uint32) int { return cmp.Compare(current.lineNumbers[a], current.lineNumbers[b]) })
-	getPosition := func(index uint32) uint32 { return current.getPosition(index/2+1, index%2 == 1) }
-	if !slices.IsSortedFunc(indexes, func(a, b uint32) int { return cmp.Compare(getPosition(a), getPosition(b)) }) {
-		c.addViolation("the accesses of %s overlap, and no second trace has them in the same order", current.name)
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(l[a], l[b]) })
+	return indexes
+}
+
+// checkProcessOrder requires that the events of a process are a prefix of those in the second trace, or else that they alternate.
+func (c *checker) checkProcessOrder(current *process) {
+	expected := current.orderLines.listEvents()
+	for position, index := range current.lineNumbers.listEvents() {
+		if len(expected) == 0 && index != position || len(expected) > 0 && (position >= len(expected) || index != expected[position]) {
+			c.addViolation("line %d is not event %d of %s", current.lineNumbers[index], position+1, current.name)
+			return
+		}
 	}
 }
 
@@ -221,6 +228,9 @@ func (c *checker) addEdge(line []byte) error {
 		toAccess = gateAccess
 	}
 	if len(from.lineNumbers) == 0 || len(to.lineNumbers) == 0 {
+		if len(to.orderLines) > 0 && to.getPosition(toAccess, true) == missingLine { // no path would continue from it
+			c.addViolation("the second trace lacks the exit of %s:%d", to.name, toAccess)
+		}
 		to.edges = append(to.edges, edge{fromIndex, fromAccess, toAccess})
 		return cmp.Or(fromErr, toErr, gateErr)
 	}

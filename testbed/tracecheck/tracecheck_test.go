@@ -59,6 +59,10 @@ func TestCheckTraceFollowsThreads(t *testing.T) {
 		"early exit of a thread":                       {overlapping + " b:1 b:1. a:1 a:1.", overlapping, 1},
 		"another order of threads":                     {"a:1 a:1. " + sequential + " b:1 b:1.", overlapping, 1},
 		"overlap without threads":                      {"a:1 a:1. " + overlapping + " b:1 b:1.", "", 1},
+		"missing exit":                                 {"a:1 a:2 a:2. b:1 b:1.", "", 1},
+		"missing exit of a thread":                     {"a:1 a:1. relay:1 relay:2 relay:1. b:1 b:1.", overlapping, 1},
+		"accesses past the second trace":               {"a:1 a:1. " + overlapping + " relay:3 relay:4 relay:4. relay:3. b:1 b:1.", overlapping, 1},
+		"path past the second trace":                   {"b:1 b:1. a:1 a:1.", "relay:1 relay:2", 1},
 		"second exit":                                  {"a:1 a:1. a:1. b:1 b:1.", "", 1},
 	} {
 		verdict, err := CheckTrace(formatTrace(test.trace), strings.NewReader(edges), formatTrace(test.order))
