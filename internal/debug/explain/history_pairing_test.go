@@ -23,6 +23,8 @@ func TestHistoryStatesHowUndecodedRepliesArePaired(t *testing.T) {
 			[]string{"unknown unknown", "unknown late", "acknowledged assumed"}},
 		"log line": {[]string{">status\n", "<status\nup\n", ">set mtu 9000\n", "<link down\n"},
 			[]string{"acknowledged assumed", "unknown unknown"}},
+		"late reply": {[]string{">measure 1\n", "!", ">measure 2\n", "<one\n", ">measure 3\n", "<two\n"},
+			[]string{"acknowledged unverified", "acknowledged unverified"}},
 		"event loop": {[]string{">set mtu 9000\n", "+", "<ready\n", "-"}, []string{"acknowledged greeting"}},
 		"password": {[]string{">admin\n", "<admin\nPassword: ", ">hunter2\n", "<welcome\n"},
 			[]string{"acknowledged assumed", "acknowledged assumed"}},
@@ -36,6 +38,8 @@ func TestHistoryStatesHowUndecodedRepliesArePaired(t *testing.T) {
 					script.SendPayload(console, transfer[1:])
 				case '<':
 					script.ReceivePayload(console, transfer[1:])
+				case '!':
+					script.ReceivePayload(console, "").SetErrno(unix.EAGAIN).SetInterval(time.Second, 2*time.Second)
 				case '+': // an event loop allows 10 s for an event, and gets one
 					script.EnterAccess(unix.SYS_EPOLL_WAIT, nil, 5, 0, 1, 10000).ExitAccess(1, nil).SetInterval(time.Second, time.Second+1)
 				default: // it then waits for 1 s without an event

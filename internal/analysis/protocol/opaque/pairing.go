@@ -23,6 +23,8 @@ type pairingTracker struct {
 	awaitedLines [][]byte
 	// hasOwnOutput means that the peer has sent something that answered no request, and hasEchoed that it has echoed a line.
 	hasOwnOutput, hasEchoed bool
+	// hasTimedOut means that a reply was late once, after which every reply may belong to an earlier request.
+	hasTimedOut bool
 	// followsQuestion means that the last output ended in a colon, as a prompt does after which a terminal turns its echo off.
 	followsQuestion bool
 }
@@ -40,6 +42,7 @@ func (t *pairingTracker) gradePairing(request *protocol.Request, conversation *p
 
 	t.hasEchoed = t.hasEchoed || hasOwnEcho || hasEarlierEcho
 	t.hasOwnOutput = t.hasOwnOutput || request.IsNotification && request.Reply.Start == 0
+	t.hasTimedOut = t.hasTimedOut || len(reply) > 0 && slices.Contains(conversation.TimeoutOffsets, request.Reply.Start)
 	t.followsQuestion = bytes.HasSuffix(bytes.TrimRight(reply, " "), []byte(":"))
 	// Only the first line of a request is certainly a command. A later one may be a value, which a read returns.
 	t.awaitedLines = slices.DeleteFunc(append(t.awaitedLines, lines[:min(1, len(lines))]...), isEchoed)
@@ -53,7 +56,7 @@ func (t *pairingTracker) gradePairing(request *protocol.Request, conversation *p
 		return protocol.PairingUnknown
 	case hasPauseBetweenLines(&request.Reply), hasPauseBetweenLines(&request.Send):
 		return protocol.PairingUnverified
-	case !hasOwnEcho && (t.hasOwnOutput || slices.Contains(conversation.TimeoutOffsets, request.Reply.Start)):
+	case !hasOwnEcho && (t.hasOwnOutput || t.hasTimedOut):
 		return protocol.PairingUnverified
 	default:
 		return protocol.PairingAssumed
