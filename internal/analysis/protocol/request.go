@@ -131,6 +131,8 @@ type Request struct {
 	// Action is what the request asks for, and ErrorClass the type of the error in its reply.
 	Action     Action
 	ErrorClass ErrorClass
+	// TrialConstraints is set for SQL statements.
+	TrialConstraints TrialConstraints
 	// IsNotification marks a further reply: a published message, a watch event or
 	// unsolicited bytes. Send has only the Tags of the subscribing request, if it is known.
 	IsNotification bool

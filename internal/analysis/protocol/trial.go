@@ -23,8 +23,6 @@ type Trials struct {
 	TakeSnapshot string
 	// DisableSerializationChecks, before the first query of a serializable transaction, leaves it a snapshot. It may be empty.
 	DisableSerializationChecks string
-	// RowCountFunction names, in lower case, a function whose result any statement of a trial replaces. It may be empty.
-	RowCountFunction string
 
 	// CountWaiters returns a row for each session that waits for a lock, and CountRows counts them. They go with WaitAtLock.
 	CountWaiters string
@@ -60,6 +58,23 @@ type Trials struct {
 	IsCatalogConflict func(reply []byte) bool
 	IsError           func(reply []byte) bool
 }
+
+// TrialConstraints is the set of the properties of a request that the statements of a trial must respect.
+type TrialConstraints uint8
+
+// The elements of TrialConstraints.
+const (
+	// ObservesLocks means that the reply may depend on other sessions' locks although the Action has no lock: the
+	// request reads a view or a function of locks, fetches from a cursor, or runs a block with a lock function.
+	ObservesLocks TrialConstraints = 1 << iota
+	ReadsRowCount                  // of the previous statement
+	ReadsIsolationLevel
+	UsesSavepoint
+	SurvivesRollback // it changes a sequence, or builds an index in several transactions
+)
+
+// HasAny reports whether c and others have an element in common.
+func (c TrialConstraints) HasAny(others TrialConstraints) bool { return c&others != 0 }
 
 // TrialSteps are the statements around a request.
 type TrialSteps struct {

@@ -9,6 +9,7 @@ import (
 
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event/eventtest"
+	"reprise/testbed/knownissue"
 )
 
 // addSQLExchange takes the text of a statement and, after " => ", its command tag.
@@ -107,4 +108,20 @@ func TestRacesIncludeCountsAndListingsOfCollections(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAggregateDoesNotRaceWithAnUpdateOfAnotherColumn(t *testing.T) {
+	log := eventtest.NewLog()
+	for index, exchange := range []string{"SELECT count(*) FROM shifts => SELECT 1", "UPDATE shifts SET hours = 9 WHERE id = 1 => UPDATE 1"} {
+		client := log.AddScript(fmt.Sprint("client", index), "10.0.0.1").
+			ConnectSocket(inspecttest.StoreDescriptor, fmt.Sprint("10.0.0.1:500", index), "10.0.0.9:5432").
+			SendPayload(inspecttest.StoreDescriptor, "\x00\x00\x00\x14\x00\x03\x00\x00user\x00fleet\x00\x00").
+			ReceivePayload(inspecttest.StoreDescriptor, "R\x00\x00\x00\x08\x00\x00\x00\x00Z\x00\x00\x00\x05I")
+		addSQLExchange(client, exchange, 'I')
+	}
+	var err error
+	if races := inspecttest.RequireValue(newTestExplainer(t, log).ListRaces(t.Context(), nil, 0)).Races; len(races) > 0 {
+		err = fmt.Errorf("a race on %s is listed", races[0].Key)
+	}
+	knownissue.ExpectFailure(t, "races-lists-unused-column", "[hours] is listed", err)
 }

@@ -56,10 +56,28 @@ func lacksAssignedValue(write, witness *effect) bool {
 func isUnchanged(reader *effect, earlier []*effect) bool {
 	for _, other := range slices.Backward(earlier) {
 		if bytes.Equal(other.Sent, reader.Sent) {
+			if !reader.isOpaque && !other.isOpaque {
+				return reader.connection.protocol.CompareReplies(slices.Concat(reader.Queued, reader.Sent), reader.Reply, other.Reply)
+			}
 			return bytes.HasSuffix(other.Reply, reader.Reply) || bytes.HasSuffix(reader.Reply, other.Reply)
 		}
 	}
 	return false
+}
+
+// showsOnlyOtherValue reports whether the next write among later is the same device command with another value, which a
+// later read shows, while none shows that of write. If the command adds to a list, write was dropped. Otherwise it has left nothing.
+func showsOnlyOtherValue(write *effect, later []*effect) bool {
+	_, value := parseAssignment(write)
+	index := slices.IndexFunc(later, isNoRead)
+	if value == "" || index < 0 || !write.connection.protocol.Traits.HasAny(protocol.TraitConfiguration) {
+		return false
+	}
+	getCommand := func(line []byte) string { return string(line[:bytes.LastIndexByte(line, ' ')+1]) }
+	isShown := func(shown *effect) bool {
+		return slices.ContainsFunc(later, func(reader *effect) bool { return reader.isReadOnly && mayShowWrite(reader, shown) })
+	}
+	return getCommand(write.Sent) == getCommand(later[index].Sent) && isShown(later[index]) && !isShown(write)
 }
 
 // mayShowWrite is false if write is a command line that assigns a value which the reply of reader lacks.

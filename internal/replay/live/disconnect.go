@@ -37,30 +37,22 @@ func (s *StandIn) delayDisconnects(effects []*effect) {
 
 // mayObserveLock reports whether the reply may depend on another session's lock, as with NOWAIT, SKIP LOCKED, pg_locks or a lock function.
 func (e *effect) mayObserveLock() bool {
-	info, text := &e.statement, bytes.ToLower(slices.Concat(e.Sent, []byte(e.summary)))
-	switch {
-	case e.hasUnknownEffects, info.isFailed && info.rejection != protocol.RejectionDuplicate && info.rejection != protocol.RejectionConstraint:
-		return true
-	case info.isUndoable && info.usesSequence: // it calls no lock function
-		return hasSkipLocked(text)
-	default: // the summary has only the start of a prepared statement
-		return bytes.Contains(text, []byte("lock")) || bytes.Contains(text, []byte("fetch")) || !info.usesSequence && len(e.summary) >= protocol.MaxSummaryPartSize
-	}
+	const lockActions = protocol.ActionLock | protocol.ActionUnlock | protocol.ActionLockTable | protocol.ActionSkipLocked
+	info := &e.statement
+	return e.hasUnknownEffects || info.action.HasAny(lockActions) || info.constraints.HasAny(protocol.ObservesLocks) ||
+		info.isFailed && info.rejection != protocol.RejectionDuplicate && info.rejection != protocol.RejectionConstraint ||
+		info.action.HasAny(protocol.ActionScript) && !info.isUndoable
 }
 
 // takesReleasedLock counts a write outside a transaction, whose lock is not among its operations. A possible overlap
 // is enough only for a request that has no trial, and would wait.
 func takesReleasedLock(taker, closing *effect) bool {
-	needsSameKey := taker.statement.isUndoable || hasSkipLocked(bytes.ToLower(taker.Sent))
+	needsSameKey := taker.statement.isUndoable || taker.statement.action.HasAny(protocol.ActionSkipLocked)
 	return slices.ContainsFunc(taker.statement.footprints, func(taken protocol.Operation) bool {
 		return taken.Kind.IsMutation() && taken.Kind != protocol.KindUnlock && !taken.IsIndirect && slices.ContainsFunc(closing.statement.footprints, func(released protocol.Operation) bool {
 			return protocol.MayOverlap(&taken, &released) && (!needsSameKey || !taken.IsWide() && bytes.Equal(taken.Key, released.Key))
 		})
 	})
-}
-
-func hasSkipLocked(text []byte) bool {
-	return bytes.Contains(text, []byte("skip")) && bytes.Contains(text, []byte("locked"))
 }
 
 // findKilledSession returns the first open session that may have ended before the reply of waiter, whose trial has failed.

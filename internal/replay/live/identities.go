@@ -1,7 +1,6 @@
 package live
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -149,7 +148,8 @@ func (s *step) mayReserveIDs() bool {
 	callsFunction := slices.ContainsFunc(info.footprints, func(read protocol.Operation) bool { return read.Extent == protocol.ExtentComponent })
 	mayDraw := info.isUndoable && info.usesSequence || info.isCanceled && (info.isUndoable && s.isBlocking || callsFunction)
 	// No rollback releases an advisory lock.
-	return mayDraw && (info.isUndoable || !bytes.Contains(bytes.ToLower(slices.Concat(s.Sent, []byte(s.summary))), []byte("lock"))) && (info.isCanceled || !s.invertsReservation) &&
+	mayKeepLock := !info.isUndoable && (info.action.HasAny(protocol.ActionLock|protocol.ActionUnlock) || info.constraints.HasAny(protocol.ObservesLocks))
+	return mayDraw && !mayKeepLock && (info.isCanceled || !s.invertsReservation) &&
 		s.hasReply && s.previous != nil && s.previous.isDone &&
 		!s.isDone && !s.isWaiting && !s.isUncommitted && s.reservations == nil
 }

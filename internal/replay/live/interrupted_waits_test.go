@@ -112,7 +112,8 @@ func TestOnlyObserversOfLocksDelayAKilledSession(t *testing.T) {
 		"INSERT INTO ip_blocks (vlan) VALUES (7)":                   {statementInfo{isUndoable: true, usesSequence: true}, false},
 		"INSERT INTO ports (vlan) VALUES (7)":                       {statementInfo{isUndoable: true, usesSequence: true, isFailed: true, rejection: protocol.RejectionDuplicate}, false},
 		"INSERT INTO ports (vlan) VALUES (8)":                       {statementInfo{isUndoable: true, usesSequence: true, isFailed: true, rejection: protocol.RejectionLocked}, true},
-		"INSERT INTO done SELECT * FROM jobs FOR SHARE SKIP LOCKED": {statementInfo{isUndoable: true, usesSequence: true}, true},
+		"INSERT INTO done SELECT * FROM jobs FOR SHARE SKIP LOCKED": {statementInfo{isUndoable: true, usesSequence: true, action: protocol.ActionSkipLocked}, true},
+		"UPDATE clocks SET drift = 0":                               {statementInfo{isUndoable: true}, false},
 	} {
 		if actual := (&effect{summary: text, statement: test.statement}).mayObserveLock(); actual != test.expected {
 			t.Errorf("mayObserveLock of %s is %t, expected %t", text, actual, test.expected)

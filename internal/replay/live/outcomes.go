@@ -3,6 +3,7 @@ package live
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
@@ -26,6 +27,14 @@ type unknownWrite struct {
 	previous *unknownWrite
 	// The write is withheld if there are readers, and the scratch service answers all of them as recorded without it.
 	readers []*effect
+	// predecessor is the last witness that shows that the write had not taken effect yet, or nil. followers are the next witnesses.
+	predecessor *effect
+	followers   []*effect
+	// isDeferred means that the write is withheld until one of its readers needs it. probedCount of them have started without it.
+	// mutex guards both.
+	mayBeDeferred, isDeferred bool
+	probedCount               int
+	mutex                     sync.Mutex
 	// isContradicted means that the recorded values show the write to have had no effect, and isConfirmed that one of them is its own.
 	isContradicted, isConfirmed bool
 	// mayBeModified means that another unknown write to the console may compute a value from this one.
@@ -81,6 +90,8 @@ func completeUnknownWrites(effects []*effect, ending decode.Ending) {
 			current.unknown = nil
 		case hasLaterReply && current.isOpaque && !isIndependent: // the peer has read it, and its output is part of a later reply
 			current.unknown = nil
+		case current.isMultiplexed: // its client may give up without waiting on the connection
+			current.unknown.ending = cmp.Or(current.unknown.ending, ending, decode.EndingTimeout)
 		default:
 			current.unknown.ending = cmp.Or(current.unknown.ending, ending)
 		}

@@ -157,6 +157,9 @@ func Prepare(ctx context.Context, options Options) (*StandIn, error) {
 	}
 	s.delayDisconnects(effects)
 	decideUnknownWrites(effects)
+	if options.UseInferred {
+		further = append(further, orderUnknownWrites(effects)...)
+	}
 	s.mutations = indexMutations(effects)
 	concurrent := slices.DeleteFunc(slices.Clone(effects), func(current *effect) bool { return current.connection.protocol.Trials != nil })
 	effects = slices.DeleteFunc(effects, func(current *effect) bool {
@@ -345,12 +348,13 @@ func (s *StandIn) satisfyPrerequisite(waiting *effect) {
 func (s *StandIn) applyEffect(current *effect) error {
 	if current.unknown != nil {
 		s.probeUnknownWrite(current)
+		if current.unknown.deferWrite() {
+			return s.completeEffect(current, errNotCompared)
+		}
 	}
-	err := s.checkWatches(current)
-	if err == nil && current.canPollForEffect() {
-		err = s.forwardAndPoll(current)
-	} else if err == nil {
-		err = current.connection.forwardRequest(s.lifetime, current, s.options.ReplyTimeout)
+	err := cmp.Or(s.forwardDeferredWrites(current), s.checkWatches(current))
+	if err == nil {
+		err = s.forwardEffect(current)
 	}
 	if mismatch, isMismatch := errors.AsType[*mismatchError](err); isMismatch && mismatch.hasReply && s.mutations.explainsFurtherStreams(current) {
 		err = nil

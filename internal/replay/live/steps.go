@@ -1,7 +1,6 @@
 package live
 
 import (
-	"bytes"
 	"maps"
 	"net/netip"
 	"slices"
@@ -191,17 +190,16 @@ func (q *sequencer) addCatalogWait(waiter *step) {
 // preserveSessionState keeps the replay's own statements from changing what a later one of the connection asks for.
 func (q *sequencer) preserveSessionState(ofConnection []*step) {
 	for _, current := range ofConnection[1:] {
-		text := bytes.ToLower(slices.Concat(current.Sent, []byte(current.summary))) // only the summary has the text of a prepared statement
-		if name := q.statements.RowCountFunction; name != "" && bytes.Contains(text, []byte(name+"()")) {
+		if current.statement.constraints.HasAny(protocol.ReadsRowCount) {
 			for _, direct := range []*step{current.previous, current} {
 				direct.statement.isUndoable, direct.statement.isObserver = false, false
 			}
 		}
 		// The level cannot be set after a savepoint.
 		for earlier := current.previous; current.statement.transaction.TakesSnapshot && earlier != nil && earlier.statement.transaction.ID == current.statement.transaction.ID; earlier = earlier.previous {
-			current.statement.keepsIsolation = current.statement.keepsIsolation || bytes.Contains(bytes.ToLower(earlier.Sent), []byte("savepoint"))
+			current.statement.keepsIsolation = current.statement.keepsIsolation || earlier.statement.constraints.HasAny(protocol.UsesSavepoint)
 		}
-		if id := current.statement.transaction.ID; id != 0 && (bytes.Contains(text, []byte("transaction_isolation")) || bytes.Contains(text, []byte("show transaction isolation"))) {
+		if id := current.statement.transaction.ID; id != 0 && current.statement.constraints.HasAny(protocol.ReadsIsolationLevel) {
 			for earlier := current; earlier != nil && earlier.statement.transaction.ID == id && !earlier.statement.keepsIsolation; earlier = earlier.previous {
 				earlier.statement.keepsIsolation = true
 			}

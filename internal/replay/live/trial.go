@@ -15,6 +15,8 @@ import (
 // statementInfo is what a sequencer needs to know of a request to a database.
 type statementInfo struct {
 	transaction protocol.Transaction
+	action      protocol.Action
+	constraints protocol.TrialConstraints
 	isUndoable  bool
 	isFailed    bool
 	// isObserver marks a request that changes nothing that others can see, and takes no lock.
@@ -42,12 +44,11 @@ type statementInfo struct {
 
 func newStatementInfo(request *protocol.Request) statementInfo {
 	info := statementInfo{transaction: request.Transaction, isUndoable: request.IsUndoable, isFailed: request.Outcome == protocol.OutcomeFailed, isObserver: request.IsUndoable}
+	info.action, info.constraints = request.Action, request.TrialConstraints
 	info.isInterrupted = request.ErrorClass == protocol.ErrorCanceled && request.Outcome != protocol.OutcomeUnknown
 	info.isCancellation = request.Role == protocol.RoleCancellation
 	if info.isInterrupted && len(request.PossibleOperations) > 0 {
-		text := bytes.ToLower(slices.Concat(request.Send.Bytes, []byte(request.GetSummary())))
-		info.mayLeaveEffect = request.MayHaveCommitted ||
-			slices.ContainsFunc([]string{"concurrently", "nextval", "setval"}, func(word string) bool { return bytes.Contains(text, []byte(word)) })
+		info.mayLeaveEffect = request.MayHaveCommitted || info.constraints.HasAny(protocol.SurvivesRollback)
 	}
 	var hasAbsentRow, hasUnknownRow, hasUncertainRow bool
 	for index := range request.Operations {

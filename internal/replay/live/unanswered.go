@@ -30,6 +30,71 @@ func (s *StandIn) orderUnansweredWrites(effects []*effect) (dependencies []*depe
 	return dependencies
 }
 
+// orderUnknownWrites puts each unknown write between its witnesses. Nothing else orders it before the later requests of its own
+// process, which did not wait for it.
+func orderUnknownWrites(effects []*effect) (dependencies []*dependency) {
+	for _, write := range effects {
+		if write.unknown == nil || write.hasReply || write.unknown.isContradicted {
+			continue
+		}
+		isStatement := write.connection.protocol.Trials != nil
+		if predecessor := write.unknown.predecessor; predecessor != nil {
+			dependencies = append(dependencies, &dependency{from: predecessor, to: write, strength: strengthDeduction})
+			if isStatement { // a sequencer orders by time
+				write.SendTime = predecessor.getReplyTime().Add(time.Nanosecond)
+			}
+		} else if isStatement {
+			continue
+		}
+		for _, follower := range write.unknown.followers {
+			dependencies = append(dependencies, &dependency{from: write, to: follower, strength: strengthTieBreak})
+		}
+		if !isStatement && write.canProbe() && write.closesConnection && !write.unknown.isConfirmed && write.unknown.previous == nil {
+			for _, reader := range write.unknown.readers {
+				reader.deferredWrites = append(reader.deferredWrites, write)
+			}
+			write.unknown.mayBeDeferred = len(write.unknown.readers) > 0
+		}
+	}
+	return dependencies
+}
+
+// forwardDeferredWrites precedes reader. It forwards withheld writes until the scratch service gives reader its recorded reply.
+// A probe at the time of the write cannot decide that if other requests change the reply in between.
+func (s *StandIn) forwardDeferredWrites(reader *effect) (err error) {
+	for _, write := range reader.deferredWrites {
+		unknown := write.unknown
+		unknown.mutex.Lock()
+		if unknown.isDeferred && (reader.isOpaque || !s.probeReader(write, reader)) {
+			unknown.isDeferred, unknown.isWithheld = false, false
+			if forwardErr := s.forwardEffect(write); !errors.Is(forwardErr, errNotCompared) {
+				err = errors.Join(err, forwardErr)
+			}
+		} else if unknown.probedCount++; unknown.isDeferred && unknown.probedCount == len(unknown.readers) {
+			write.connection.closeSocket()
+		}
+		unknown.mutex.Unlock()
+	}
+	return err
+}
+
+// deferWrite reports whether the decision on write is left to its readers, none of which may have started.
+func (w *unknownWrite) deferWrite() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.mayBeDeferred && !w.isWithheld && w.probedCount == 0 {
+		w.isDeferred, w.isWithheld = true, true
+	}
+	return w.isDeferred
+}
+
+func (s *StandIn) forwardEffect(current *effect) error {
+	if current.canPollForEffect() {
+		return s.forwardAndPoll(current)
+	}
+	return current.connection.forwardRequest(s.lifetime, current, s.options.ReplyTimeout)
+}
+
 // canProbe reports whether a read gets its reply also outside its recorded session, and apart from any other output.
 func (e *effect) canProbe() bool {
 	return !e.connection.protocol.Traits.HasAny(protocol.TraitConfiguration | protocol.TraitUndecoded)

@@ -153,6 +153,14 @@ func (x witnessIndex) examineWrite(write *effect) {
 			hasEvidence[evidenceAbsent] = false
 		}
 		hasEvidence[found] = true
+		if !hasEvidence[evidencePresent] && (found == evidenceAbsent || found == evidencePossible && isRead && changesLater(witness, earlier, later)) {
+			unknown.predecessor, unknown.followers = witness, nil
+		} else if len(unknown.followers) < maxNeighborCount && witness.SendTime.After(write.SendTime) {
+			unknown.followers = append(unknown.followers, witness)
+		}
+		if found == evidenceAbsent && findNumbering(witness) != nil { // it has created another object
+			continue
+		}
 		if !isRead {
 			isOverwritten = true
 			break
@@ -165,10 +173,52 @@ func (x witnessIndex) examineWrite(write *effect) {
 	}
 	isUnchanged := areReadersFinal && hasEvidence[evidenceUnchanged] && !hasEvidence[evidencePossible]
 	unknown.isConfirmed = hasEvidence[evidencePresent]
-	unknown.isContradicted = !unknown.isConfirmed && (hasEvidence[evidenceAbsent] || isUnchanged)
+	unknown.isContradicted = !unknown.isConfirmed && (hasEvidence[evidenceAbsent] || isUnchanged || isOverwritten && showsOnlyOtherValue(write, later))
 	if areReadersFinal && hasEvidence[evidencePossible] {
 		unknown.readers = readers
 	}
+}
+
+// changesLater reports whether reader repeats the reply of the same request among earlier, and a later one gets another.
+func changesLater(reader *effect, earlier, later []*effect) bool {
+	if !isUnchanged(reader, earlier[max(len(earlier)-maxNeighborCount, 0):]) {
+		return false
+	}
+	later = later[slices.Index(later, reader)+1:]
+	next := slices.IndexFunc(later[:min(len(later), maxNeighborCount)], func(other *effect) bool {
+		return !other.isReadOnly || bytes.Equal(other.Sent, reader.Sent)
+	})
+	return next >= 0 && later[next].isReadOnly && !isUnchanged(later[next], []*effect{reader})
+}
+
+// findNumbering returns the counter from which request has drawn the ID of a new object, or nil.
+func findNumbering(request *effect) *protocol.Operation {
+	for index := range request.statement.footprints {
+		operation := &request.statement.footprints[index]
+		if operation.Kind == protocol.KindCounter && operation.Value.State == protocol.StateKnown && (request.isCreation() || isSequence(operation)) {
+			return operation
+		}
+	}
+	return nil
+}
+
+// skipsNoID reports whether write would have drawn an ID, and witness has drawn the one that follows the last among earlier.
+func skipsNoID(write, witness *effect, earlier []*effect) bool {
+	drawn := findNumbering(witness)
+	if drawn == nil {
+		return false
+	}
+	requestLine, _, _ := bytes.Cut(write.Sent, []byte("\n"))
+	isSameCounter := func(operation protocol.Operation) bool { return getKeyName(&operation) == getKeyName(drawn) }
+	if write.isHTTP() && !bytes.HasPrefix(witness.Sent, requestLine) || !write.isHTTP() && !slices.ContainsFunc(write.statement.footprints, isSameCounter) {
+		return false
+	}
+	for _, other := range slices.Backward(earlier) {
+		if last := findNumbering(other); last != nil && isSameCounter(*last) {
+			return isSameState(last.Value, drawn.Previous)
+		}
+	}
+	return false
 }
 
 func isNoRead(witness *effect) bool { return !witness.isReadOnly }
@@ -207,6 +257,8 @@ func findEvidence(write, witness *effect, earlier []*effect) evidence {
 	switch {
 	case found == evidencePresent, found == evidenceAbsent && isCurrent:
 		return found
+	case isCurrent && skipsNoID(write, witness, earlier):
+		return evidenceAbsent
 	case !isCurrent, !isRead, !isRelated:
 		return evidenceNone
 	case write.isOpaque && lacksAssignedValue(write, witness):

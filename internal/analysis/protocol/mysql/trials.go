@@ -23,7 +23,7 @@ var trials = protocol.Trials{
 		Start: []string{"SAVEPOINT reprise", saveLockTimeout}, Undo: []string{"ROLLBACK TO reprise", resetLockTimeout},
 		Keep: []string{resetLockTimeout}, KeepFailure: []string{resetLockTimeout}, Abort: []string{"ROLLBACK", resetLockTimeout},
 	},
-	CreateCheckpoint: createCheckpoint, FormatRestore: formatRestore, ParseStartup: parseStartup, RowCountFunction: "row_count",
+	CreateCheckpoint: createCheckpoint, FormatRestore: formatRestore, ParseStartup: parseStartup,
 	FailAtLock: "SET innodb_lock_wait_timeout = 0, lock_wait_timeout = 0", Rollback: "ROLLBACK",
 	FormatSequenceQuery: formatSequenceQuery, FormatSequenceUpdate: formatSequenceUpdate, ParseInsertID: parseInsertID,
 	EncodeStatement: encodeStatement, IsLockFailure: isLockFailure, IsError: isErrorReply,

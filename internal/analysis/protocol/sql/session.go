@@ -148,6 +148,7 @@ func (s *Session) Execute(e *Execution) {
 		s.resolvePrepared(e)
 	}
 	s.request.Action |= e.RequestAction
+	s.request.TrialConstraints |= e.GetTrialConstraints()
 	// In MySQL, the start of a trial would release the locks of LOCK TABLES.
 	isUndoable := e.Kind == syntax.KindData && !e.CallsUnknownFunction && len(e.Calls) == 0 && e.TemporaryTable == "" && len(e.Tables) > 0 &&
 		(!s.Dialect.IsMySQL || len(s.sessionLocks) == 0) && (e.Failure == nil || !e.Failure.IsUnexecuted)

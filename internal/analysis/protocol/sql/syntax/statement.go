@@ -43,7 +43,9 @@ const (
 type Statement struct {
 	Kind Kind
 	// RequestAction is what the statement adds to protocol.Request.Action.
-	RequestAction protocol.Action
+	RequestAction    protocol.Action
+	isBlock          bool // DO with a string
+	trialConstraints protocol.TrialConstraints
 	// Name is that of a savepoint, channel, database or prepared statement.
 	Name string
 	// Tables has an element for each reference to a table, at any depth.

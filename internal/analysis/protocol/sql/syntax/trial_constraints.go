@@ -1,0 +1,56 @@
+package syntax
+
+import (
+	"strings"
+
+	"reprise/internal/analysis/protocol"
+)
+
+// GetTrialConstraints adds to the constraints of the statement those of a setting or a block, which a literal holds.
+func (i *Instance) GetTrialConstraints() protocol.TrialConstraints {
+	found := i.trialConstraints
+	if !i.RequestAction.HasAny(protocol.ActionStatus | protocol.ActionScript) {
+		return found
+	}
+	for _, literal := range i.Literals {
+		text := strings.ToLower(literal.Text)
+		if text == "transaction_isolation" || text == "tx_isolation" {
+			found |= protocol.ReadsIsolationLevel
+		}
+		if i.isBlock && strings.Contains(text, "_advisory_") { // the language of a block is not parsed
+			found |= protocol.ObservesLocks
+		}
+		if i.isBlock && (strings.Contains(text, "nextval") || strings.Contains(text, "setval")) {
+			found |= protocol.SurvivesRollback
+		}
+	}
+	return found
+}
+
+// findTrialConstraints compares whole identifiers, so that a table "blocks" or a literal 'nextval' has none.
+func findTrialConstraints(t tokens) (found protocol.TrialConstraints) {
+	if t.getAt(0).isWord("fetch") {
+		found = protocol.ObservesLocks
+	}
+	for index, current := range t {
+		found |= findTrialConstraints(current.children)
+		switch current.text[strings.LastIndexAny(current.text, "@.")+1:] {
+		case "pg_locks", "pg_blocking_pids", "pg_stat_activity", "is_free_lock", "is_used_lock", "data_locks", "data_lock_waits",
+			"metadata_locks", "metadata_lock_info", "innodb_locks", "innodb_lock_waits", "innodb_trx":
+			found |= protocol.ObservesLocks
+		case "row_count":
+			if t.getAt(index+1).kind == tokenGroup {
+				found |= protocol.ReadsRowCount
+			}
+		case "transaction_isolation", "tx_isolation", "isolation":
+			if current.text != "isolation" || t[0].isWord("show") {
+				found |= protocol.ReadsIsolationLevel
+			}
+		case "savepoint":
+			found |= protocol.UsesSavepoint
+		case "concurrently", "nextval", "setval":
+			found |= protocol.SurvivesRollback
+		}
+	}
+	return found
+}

@@ -1,0 +1,31 @@
+package syntax
+
+import (
+	"testing"
+
+	"reprise/internal/analysis/protocol"
+)
+
+func TestTrialConstraintsComeFromTheGrammar(t *testing.T) {
+	for _, test := range []struct {
+		text     string
+		isMySQL  bool
+		expected protocol.TrialConstraints
+	}{
+		{"UPDATE blocks SET note = 'nextval concurrently row_count()' /* savepoint */", false, 0},
+		{"SELECT row_count, current_setting('app.tenant') FROM clocks", false, 0},
+		{"SELECT (SELECT count(*) FROM pg_catalog.pg_locks)", false, protocol.ObservesLocks},
+		{"DO $$ BEGIN PERFORM pg_advisory_lock(1); END $$", false, protocol.ObservesLocks},
+		{"SELECT current_setting('transaction_isolation')", false, protocol.ReadsIsolationLevel},
+		{"SHOW TRANSACTION ISOLATION LEVEL", false, protocol.ReadsIsolationLevel},
+		{"SELECT @@session.transaction_isolation", true, protocol.ReadsIsolationLevel},
+		{"SELECT ROW_COUNT( )", true, protocol.ReadsRowCount},
+		{"SAVEPOINT a", false, protocol.UsesSavepoint},
+		{"CREATE INDEX CONCURRENTLY i ON ports (vlan)", false, protocol.SurvivesRollback},
+		{"INSERT INTO ports VALUES (nextval('s'))", false, protocol.SurvivesRollback},
+	} {
+		if actual := Parse(test.text, Dialect{IsMySQL: test.isMySQL})[0].GetTrialConstraints(); actual != test.expected {
+			t.Errorf("%q has the constraints %b, expected %b", test.text, actual, test.expected)
+		}
+	}
+}
