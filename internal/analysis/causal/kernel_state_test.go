@@ -66,6 +66,7 @@ func newNamespacedPair() (s *scenario, first, second *eventtest.Process) {
 func TestKernelStateOrdersItsUsers(t *testing.T) {
 	const nftablesGetRule, genericFamily = unix.NFNL_SUBSYS_NFTABLES<<8 | unix.NFT_MSG_GETRULE, 30
 	addRoute, changeFilter := sendRouting(unix.RTM_NEWROUTE), sendNetlink(unix.NETLINK_NETFILTER, unix.NFNL_MSG_BATCH_BEGIN, 0)
+	changeGeneric := sendNetlink(unix.NETLINK_GENERIC, genericFamily, 0)
 	const overwrite = unix.O_WRONLY | unix.O_TRUNC
 	for name, actions := range map[string][2]kernelAction{
 		"route":            {addRoute, sendRouting(unix.RTM_GETROUTE)},
@@ -80,7 +81,7 @@ func TestKernelStateOrdersItsUsers(t *testing.T) {
 		"qdisc":            {sendRouting(unix.RTM_DELQDISC), sendRouting(unix.RTM_GETTFILTER)},
 		"nftables":         {changeFilter, sendNetlink(unix.NETLINK_NETFILTER, nftablesGetRule, 0)},
 		"nftables-connect": {changeFilter, connectRemotely},
-		"generic":          {sendNetlink(unix.NETLINK_GENERIC, genericFamily, 0), sendNetlink(unix.NETLINK_GENERIC, genericFamily, unix.NLM_F_DUMP)},
+		"generic":          {changeGeneric, sendNetlink(unix.NETLINK_GENERIC, genericFamily, unix.NLM_F_DUMP)},
 		"network-sysctl":   {openPath("/proc/sys/net/ipv4/ip_forward", overwrite), sendRouting(unix.RTM_GETNETCONF)},
 		"host-name":        {callInput(unix.SYS_SETHOSTNAME), callInput(unix.SYS_UNAME)},
 		"sysctl":           {openPath("/proc/sys/vm/swappiness", overwrite), openPath("/proc/sys/vm/swappiness", unix.O_RDONLY)},
@@ -91,7 +92,8 @@ func TestKernelStateOrdersItsUsers(t *testing.T) {
 			s.nameAccess("write", actions[0](writer))
 			s.nameAccess("later", actions[1](reader))
 			edges := s.describeEdges(t)
-			if !slices.Contains(edges, "earlier -> write read_write likely") || !slices.Contains(edges, "write -> later write_read likely") {
+			if !slices.Contains(edges, "earlier -> write read_write likely") ||
+				!slices.Contains(edges, "write -> later write_read likely") {
 				t.Errorf("the edges are %q, expected one to the write and one from it", edges)
 			}
 		})

@@ -61,8 +61,8 @@ func (s *State) AllUnansweredSends() iter.Seq2[int, int64] {
 		}
 		for index, scan := range s.scans {
 			for _, kept := range scan.keptEndpoints {
-				isOpen := scan.scanner != nil && kept.release.access == 0
-				if isOpen && kept.unansweredTime != 0 && !isServed[hashPort(kept.description.Remote)] && !yield(index, kept.unansweredTime) {
+				isUnanswered := scan.scanner != nil && kept.release.access == 0 && kept.unansweredTime != 0
+				if isUnanswered && !isServed[hashPort(kept.description.Remote)] && !yield(index, kept.unansweredTime) {
 					return
 				}
 			}

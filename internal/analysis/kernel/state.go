@@ -67,7 +67,8 @@ func (s *State) BeginStep(stage Stage) {
 // Flush completes the records of one worker, after the scanners of a step.
 func (s *State) Flush(worker int) { s.datagrams.Flush(worker) }
 
-// Retain follows Scanner.Retain and Flush if more steps may follow. Without it, the only Pass takes the step's Stage and consumes its records.
+// Retain follows Scanner.Retain and Flush if more steps may follow.
+// Without it, the only Pass takes the step's Stage and consumes its records.
 func (s *State) Retain() {
 	s.isRetained = true
 	for partition := range s.PartitionCount {

@@ -18,7 +18,9 @@ import (
 // of one network namespace, since a dump, a lookup and the validation of a change all depend on many entries.
 
 // routingErrors are those that a change of links, addresses, routes or filters can cause.
-var routingErrors = []unix.Errno{unix.ENETUNREACH, unix.EHOSTUNREACH, unix.ENETDOWN, unix.EADDRNOTAVAIL, unix.ENODEV, unix.EPERM, unix.EACCES}
+var routingErrors = []unix.Errno{
+	unix.ENETUNREACH, unix.EHOSTUNREACH, unix.ENETDOWN, unix.EADDRNOTAVAIL, unix.ENODEV, unix.EPERM, unix.EACCES,
+}
 
 // kernelUse is what one call, or the inputs between two accesses, did to the kernel's configuration.
 type kernelUse struct {

@@ -84,7 +84,8 @@ func (c *clockProber) measureClosingSamples(ctx context.Context, stores *quorum.
 func (c *clockProber) listNearestStores(maxCount int) []string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(c.results)), func(name string) bool { return c.results[name].sample.Reference == "" })
+	names := slices.Collect(maps.Keys(c.results))
+	names = slices.DeleteFunc(names, func(name string) bool { return c.results[name].sample.Reference == "" })
 	slices.SortFunc(names, func(first, second string) int {
 		return cmp.Compare(c.results[first].sample.ErrorBound, c.results[second].sample.ErrorBound)
 	})

@@ -150,7 +150,7 @@ func (e *Event) GetEffects() *Effects {
 			return effects
 		}
 	}
-	if e.Call == unix.SYS_MOUNT && e.Arguments[3]&^(unix.MS_REC|unix.MS_SILENT|propagationFlags) == 0 && e.Arguments[3]&propagationFlags != 0 {
+	if e.Call == unix.SYS_MOUNT && isPropagationChange(e.Arguments[3]) {
 		return &propagationEffects
 	}
 	return e.Call.GetEffects()

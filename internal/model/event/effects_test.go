@@ -76,7 +76,8 @@ func TestGetTimeout(t *testing.T) {
 		{event.Event{Call: unix.SYS_EPOLL_PWAIT2, Arguments: arguments{3, 1, 1, 1}}, event.NoTimeout, false},
 	} {
 		if timeout, isKnown := test.entry.GetTimeout(); timeout != test.expected || isKnown != test.isKnown {
-			t.Errorf("%v%v gives %v and %t, expected %v and %t", test.entry.Call, test.entry.Arguments, timeout, isKnown, test.expected, test.isKnown)
+			t.Errorf("%v%v gives %v and %t, expected %v and %t",
+				test.entry.Call, test.entry.Arguments, timeout, isKnown, test.expected, test.isKnown)
 		}
 	}
 }
@@ -108,10 +109,12 @@ func TestStatAndStatxGiveTheSameStatus(t *testing.T) {
 // FuzzEffects checks that no damaged event makes a reader of the table panic.
 func FuzzEffects(f *testing.F) {
 	for _, call := range []uint16{unix.SYS_STATX, unix.SYS_RENAMEAT, unix.SYS_FCNTL, unix.SYS_PPOLL, unix.SYS_CHDIR} {
-		f.Add(call, uint64(unix.F_SETLK), []byte(eventtest.NewBuffers(event.RolePath, "a").Append(event.RolePath, nil).Append(event.RolePath, nil)))
+		buffers := eventtest.NewBuffers(event.RolePath, "a").Append(event.RolePath, nil).Append(event.RolePath, nil)
+		f.Add(call, uint64(unix.F_SETLK), []byte(buffers))
 	}
 	f.Fuzz(func(t *testing.T, call uint16, argument uint64, buffers []byte) {
-		e := event.Event{Call: event.Call(call), Buffers: buffers, Arguments: [...]uint64{argument, argument, argument, argument, argument, 0}}
+		e := event.Event{Call: event.Call(call), Buffers: buffers}
+		e.Arguments = [...]uint64{argument, argument, argument, argument, argument, 0}
 		e.GetTimeout()
 		e.GetFileStatus()
 		e.GetLockRequest()

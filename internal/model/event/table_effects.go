@@ -194,8 +194,11 @@ var callEffects = [CallCount]Effects{
 	CallSemaphoreWait:        {Wait: WaitSemaphore, Timeout: TimeoutSpec{2, time.Nanosecond}},
 }
 
-// propagationFlags select a mount that changes no path, as each `ip netns exec` and `unshare` makes of "/".
-const propagationFlags = unix.MS_SHARED | unix.MS_PRIVATE | unix.MS_SLAVE | unix.MS_UNBINDABLE
+// isPropagationChange reports whether flags select a mount that changes no path, as each `ip netns exec` and `unshare` makes of "/".
+func isPropagationChange(flags uint64) bool {
+	const propagationFlags = unix.MS_SHARED | unix.MS_PRIVATE | unix.MS_SLAVE | unix.MS_UNBINDABLE
+	return flags&propagationFlags != 0 && flags&^(unix.MS_REC|unix.MS_SILENT|propagationFlags) == 0
+}
 
 var propagationEffects = Effects{Paths: paths{FileLookup}}
 

@@ -21,7 +21,8 @@ const (
 
 // Tracker follows the descriptors of one process. The zero value knows none.
 type Tracker struct {
-	// files has the read of each descriptor that was opened for reading, or 0. A close leaves it, since a stale use only keeps a run longer.
+	// files has the read of each descriptor that was opened for reading, or 0.
+	// A close leaves it, since a stale use only keeps a run longer.
 	files []Use
 	// netlinkProtocols is indexed by descriptor.
 	netlinkProtocols map[int]int
@@ -120,7 +121,9 @@ func (t *Tracker) addCreation(entry *event.Event, added creation) {
 }
 
 func (t *Tracker) applyExit(exit *event.Event) {
-	index := slices.IndexFunc(t.creations, func(pending creation) bool { return pending.access == exit.Access && pending.call == exit.Call })
+	index := slices.IndexFunc(t.creations, func(pending creation) bool {
+		return pending.access == exit.Access && pending.call == exit.Call
+	})
 	if index < 0 {
 		return
 	}

@@ -35,7 +35,8 @@ func TestEachCallWithAPathUsesIt(t *testing.T) {
 		for index, effect := range call.GetEffects().Paths {
 			names := [event.MaxPathCount]string{"/a/b", "/c/d"}
 			names[index] = path
-			uses := collectUses(newProcess().EnterAccess(call, eventtest.NewBuffers(event.RolePath, names[0]).Append(event.RolePath, []byte(names[1]))))
+			buffers := eventtest.NewBuffers(event.RolePath, names[0]).Append(event.RolePath, []byte(names[1]))
+			uses := collectUses(newProcess().EnterAccess(call, buffers))
 			isUse, isWrite := hasConflict(write, uses), hasConflict(read, uses)
 			mayChange := effect.IsChange() || effect == event.FileLink || call == unix.SYS_CREAT
 			if isUse != (effect > event.FileText) || isWrite != (isUse && mayChange) {
@@ -57,7 +58,8 @@ func TestChangeThroughAReadOnlyDescriptorIsAWrite(t *testing.T) {
 			t.Errorf("%s does not conflict with a read", name)
 		}
 	}
-	reused := openFile().CloseDescriptor(3).CreatePipe(4, 3).WritePayload(3, "x").OpenFile(3, "/srv/other", unix.O_RDONLY).LockFile(3, unix.LOCK_EX)
+	reused := openFile().CloseDescriptor(3).CreatePipe(4, 3).WritePayload(3, "x")
+	reused.OpenFile(3, "/srv/other", unix.O_RDONLY).LockFile(3, unix.LOCK_EX)
 	if hasConflict(read, collectUses(reused)) {
 		t.Error("a change through a reused descriptor number conflicts with a read of its earlier file")
 	}
@@ -69,17 +71,18 @@ func TestKernelStateIsAResource(t *testing.T) {
 		return collectUses(newProcess().OpenSocket(3, unix.AF_NETLINK, unix.SOCK_RAW).SendPayload(3, string(header)))
 	}
 	openFile := func(path string, flags int) []Use { return collectUses(newProcess().OpenFile(3, path, flags)) }
+	setFlags := collectUses(newProcess().AddInput(unix.SYS_IOCTL, 0, nil, 3, unix.SIOCSIFFLAGS))
 	for name, test := range map[string]struct {
 		first, second []Use
 		expected      bool
 	}{
 		"route and dump":    {sendRouting(unix.RTM_NEWROUTE), sendRouting(unix.RTM_GETROUTE), true},
 		"route and file":    {sendRouting(unix.RTM_NEWROUTE), openFile("/proc/net/route", unix.O_RDONLY), true},
-		"ioctl and dump":    {collectUses(newProcess().AddInput(unix.SYS_IOCTL, 0, nil, 3, unix.SIOCSIFFLAGS)), sendRouting(unix.RTM_GETADDR), true},
+		"ioctl and dump":    {setFlags, sendRouting(unix.RTM_GETADDR), true},
 		"sysctl":            {openFile("/proc/sys/vm/swappiness", unix.O_WRONLY), openFile("/proc/sys/vm/swappiness", unix.O_RDONLY), true},
 		"two dumps":         {sendRouting(unix.RTM_GETROUTE), sendRouting(unix.RTM_GETROUTE), false},
 		"route and address": {sendRouting(unix.RTM_NEWROUTE), sendRouting(unix.RTM_GETADDR), false},
-		"own process":       {openFile("/proc/self/oom_score_adj", unix.O_WRONLY), openFile("/proc/self/oom_score_adj", unix.O_WRONLY), false},
+		"own process":       {openFile("/proc/self/comm", unix.O_WRONLY), openFile("/proc/self/comm", unix.O_WRONLY), false},
 	} {
 		if actual := hasConflict(test.first, test.second); actual != test.expected {
 			t.Errorf("%s: hasConflict is %t, expected %t", name, actual, test.expected)
@@ -89,9 +92,10 @@ func TestKernelStateIsAResource(t *testing.T) {
 
 func TestSignalsAndIPCObjectsAreResources(t *testing.T) {
 	log := eventtest.NewLog()
-	victim, bystander, killer := log.AddScript("victim", "10.0.0.1"), log.AddScript("bystander", "10.0.0.1"), log.AddScript("killer", "10.0.0.1")
-	kill := collectUses(killer.SendSignal(victim, unix.SIGTERM))
-	if !hasConflict(collectUses(victim.EndProcess(int64(unix.SIGTERM))), kill) || hasConflict(collectUses(bystander.EndProcess(int64(unix.SIGTERM))), kill) {
+	victim, bystander := log.AddScript("victim", "10.0.0.1"), log.AddScript("bystander", "10.0.0.1")
+	kill := collectUses(log.AddScript("killer", "10.0.0.1").SendSignal(victim, unix.SIGTERM))
+	if !hasConflict(collectUses(victim.EndProcess(int64(unix.SIGTERM))), kill) ||
+		hasConflict(collectUses(bystander.EndProcess(int64(unix.SIGTERM))), kill) {
 		t.Error("a kill conflicts with other processes than its target")
 	}
 	getSemaphore := func(key int) []Use { return collectUses(newProcess().AddInput(unix.SYS_SEMGET, 0, nil, key)) }
