@@ -28,8 +28,11 @@ tables whose changes alter it: routes depend on addresses, and those on links.
 - **Implicit readers.** Every packet depends on the routes. A request for each `connect` would add five operations to it, so only the first of a process
   counts, and those around a routing error.
 
+Four scripts that added the same 60 routes at the same instants got 180 `write_read` edges, as many as there were refusals. Half of them overlapped their source, and none was rejected.
+
 ## Left open
 
+- `mount` and `umount` are set-user-ID programs, which are not recorded. Only a script that makes the calls itself writes the table of mounts.
 - Generic netlink does not mark queries, except dumps. The others count as changes.
 - A `connect` that succeeds after an earlier one of its process did is not ordered.
 - The requests only order scripts. `why`, `races` and `history` do not show them.

@@ -10,4 +10,6 @@
 
 **Cost.** 3 s of test time.
 
+**Later.** One more failure was reported without its output. It did not recur in 206 generated runs on three loaded cores, 32 of them with scripts, agents and stores stopped at random for up to 1 s.
+
 **Test.** `TestGeneratedFleetReplaysInItsOrder` in `test/workers`.

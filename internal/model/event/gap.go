@@ -184,7 +184,10 @@ func checkMapping(e *Event) string {
 }
 
 // The replay shim and its channels occupy the addresses from ReservedStart to ReservedEnd.
-const ReservedStart, ReservedEnd = 0x6000_0000_0000, 0x6100_0000_0000
+const (
+	ReservedStart = 0x6000_0000_0000
+	ReservedEnd   = 0x6100_0000_0000
+)
 
 func isReservedMapping(e *Event) bool {
 	return e.Result < ReservedEnd && uint64(e.Result)+e.Arguments[1] > ReservedStart
