@@ -184,6 +184,7 @@ func (a *Agent) applySavedRead(p *process, e *event.Event, rest event.Buffers, r
 	switch {
 	case saved.reference != nil:
 		s.run.addBlockBlobs(saved.blobs)
+		a.prefetchBlock(read, s)
 		e.Buffers = event.Buffers(nil).Append(event.RolePayload|event.RoleReference, saved.reference)
 	case saved.payload != nil:
 		e.Buffers = event.Buffers(nil).Append(event.RolePayload, saved.payload)
@@ -196,4 +197,30 @@ func (a *Agent) applySavedRead(p *process, e *event.Event, rest event.Buffers, r
 	if read.isSequential && saved.reference == nil {
 		s.transfer.restartSeries(read) // so that a changing file is not hashed for each read
 	}
+}
+
+// prefetchBlock hashes a later block while the drain loop is busy with the one that read has entered.
+func (a *Agent) prefetchBlock(read fileRead, s *script) {
+	const distance, maxConcurrentCount = 4, 8
+	index := (read.Offset + read.size) / fileBlockSize
+	if index == read.Offset/fileBlockSize || a.prefetchCount == maxConcurrentCount || a.blocks.findBlock(read.source, index+distance) != nil {
+		return
+	}
+	source := a.sources.findSource(read.source)
+	if source == nil {
+		return
+	}
+	a.prefetchCount++
+	go func() {
+		var block *fileBlock
+		if file, err := source.open(s.Credentials); err == nil {
+			block, _ = readBlock(source, s.Credentials, file, index+distance) // a read of the block reports a failure
+			_ = file.Close()
+		}
+		a.submitTask(func() {
+			if a.prefetchCount--; block != nil && block.inMemory.size > 0 {
+				a.blocks.addBlock(block)
+			}
+		})
+	}()
 }
