@@ -13,6 +13,9 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Threads and signals](threads.md)
 - [Instructions that make no system call, and Go programs](instructions.md)
 - [Mapped memory, chroots and the executable link](mappings.md)
+- [Containers on the host's agent](containers.md)
+- [Large files and transfers](large-files.md)
+- [Calls outside the table](probed-calls.md)
 - [Replay on another processor](processor.md)
 - [What ordinary tools broke](fidelity.md)
 - [What recording costs a script](recording-cost.md)

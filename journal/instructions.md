@@ -55,6 +55,10 @@ On 3,565 programs and libraries of Debian 12, conda-forge and the Google Cloud S
 
 Execute-only pages would tell data from code exactly, but need protection keys, which this processor lacks. Hardware breakpoints need `perf_event_open`, which Debian forbids to users, and there are four.
 
+Bun's two `rdrand` were left alone, and its HTTPS diverged on Intel processors; BoringSSL does not use them on AMD's unless `OPENSSL_ia32cap='|0x40000000'`. The file has `.eh_frame_hdr` but no `.eh_frame`,
+and the only call has the `addr32` prefix with which a linker pads a relaxed call. The scanner now reads both, and takes a read of the carry flag as proof of an `rdrand` amid valid code.
+On 1,527 files with 2,676 sites, that changed only those two. One `rdtsc` and 11 `cpuid` or `xgetbv` of Bun remain listed as unrecorded.
+
 ### Generated code
 
 `rdrand` cannot be made to fault. Calling every divergence of a program with generated code a gap would hide faults of Reprise in all of Node and Java. So after a divergence replay searches that code in the

@@ -39,6 +39,18 @@ Two recorded writers, a recorded reader, an unrecorded writer and reader, and 40
 
 A packet ring is refreshed only at waits and at calls on its socket, since `tcpdump -l` writes once for each packet.
 
+### Caches that a daemon rewrites
+
+libnss_sss maps 9 MB that sssd rewrites during a lookup. `ssh` and `id` replayed 0 of 12 times once the entry had expired, and `ls` showed no gap.
+
+| Option | Result |
+|---|---|
+| A default for `SSS_NSS_USE_MEMCACHE` | Kept for SSSD. It is exact, copies nothing, and the lookups become visible |
+| A private view of every read-only shared mapping | Rejected. It is exact, but LMDB's readers would see new lock-table entries beside old pages |
+| Copy a recently written file of up to 16 MiB, and compare it after each receive or wait | Kept for other daemons. A pure budget of 5% would skip the comparison after the second reply, so each mapping starts with a credit of about 70 ms |
+
+The first change that a comparison finds is a listed gap. Listing every such mapping would have marked each script that maps a file it has just written.
+
 ### PowerShell and GDBM
 
 PowerShell took 26 s instead of 0.4 s when recorded. It maps its libraries shared and read-only, and the shim compared 32 of them at each of 14,000 writes. Exempting more paths than `/usr` would only move the problem.
@@ -57,7 +69,7 @@ an `MADV_DONTNEED` that fails halfway, replay follows `mlock` to know where the 
 
 An exec needs the ring and the shim by path. A descriptor of their directory would let the script leave its chroot, so the shim keeps the two files open
 instead, and only from the first call that may hide them. The agent could look for mapped files under `/proc/PID/root`, but a short process has ended by then. The shim
-compares its root directory with the agent's, and copies the files into the ring if they differ. Comparing mount namespaces would do that for every script, as soon as systemd gives the agent one of its own.
+compares its root directory with the agent's, and [sends it the descriptors](containers.md) if they differ. Comparing mount namespaces would do that for every script, as soon as systemd gives the agent one of its own.
 
 ## PID namespaces
 
