@@ -51,7 +51,8 @@ func TestRecordedErrorIsInjected(t *testing.T) {
 
 func TestGapHaltsAfterEarlierOutput(t *testing.T) {
 	forEachMode(t, func(t *testing.T, options replay.Options) {
-		for _, statement := range []string{`ctypes.CDLL(None).syscall(329, 0, 0, 0, -1)`, `os.sendfile(1, os.open("/proc/version", os.O_RDONLY), 0, 4)`} {
+		for _, statement := range []string{`ctypes.CDLL(None).syscall(329, 0, 0, 0, -1)`,
+			`os.sendfile(1, os.open("/proc/version", os.O_RDONLY), 0, 4)`} {
 			log, _ := shimtest.Record(t, python, "-uc", "import ctypes, os; print('before'); "+statement+"; print('after')")
 			session := startReplay(t, log, options)
 			result := session.requireStatus(t, replay.StatusGap)

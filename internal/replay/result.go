@@ -32,7 +32,8 @@ type Divergence struct {
 	ExpectedText string
 	// Gap, if not nil, is something that replay had only approximated, and so the likely cause. The result is then StatusGap.
 	Gap *event.Gap
-	// TouchedFile is a library that had a new modification time but the same content. Rewriting it in place would have reset its relocations.
+	// TouchedFile is a library that had a new modification time but the same content.
+	// Rewriting it in place would have reset its relocations.
 	TouchedFile string
 }
 

@@ -57,8 +57,8 @@ func reopenSentFile(sent *os.File) (*os.File, error) {
 	return os.NewFile(uintptr(descriptor), "a file that a script sent"), nil
 }
 
-// getSentBlob is getBlob for a mapping with event.RoleSentFile. If an earlier agent received the descriptor, the file may have the same path on
-// the host, or be under the root directory of the process rootPID.
+// getSentBlob is getBlob for a mapping with event.RoleSentFile. If an earlier agent received the descriptor,
+// the file may have the same path on the host, or be under the root directory of the process rootPID.
 func (c *fileCache) getSentBlob(path string, expected fileVersion, reader credentials, rootPID uint32) (*blob, error) {
 	if expected.size < 0 || expected.size > maxBlobSize {
 		return c.getBlob(path, expected, reader) // which fails

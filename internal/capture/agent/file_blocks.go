@@ -62,7 +62,8 @@ func readBlock(source *fileSource, reader credentials, file *os.File, index int6
 	location := &blockLocation{Path: []byte(source.path), Offset: index * fileBlockSize, Size: size, Reader: reader, handle: source.handle}
 	hash := event.Hash(sha256.Sum256(content[:size]))
 	return &fileBlock{source: source.key, index: index,
-		inMemory: &blob{hash: hash, size: size, content: content[:size]}, inFile: &blob{hash: hash, size: size, location: location}}, nil
+		inMemory: &blob{hash: hash, size: size, content: content[:size]},
+		inFile:   &blob{hash: hash, size: size, location: location}}, nil
 }
 
 func (b *fileBlock) getBlob() *blob {
@@ -146,7 +147,8 @@ func (c *blockCache) matchPayload(payload []byte, sources []sourceKey) (referenc
 			start, offset = start-1, offset-1
 		}
 		if size := measureCommonPrefix(payload[start:], content[offset:]); size >= minMatchSize {
-			reference = reference.AppendPiece(payload[:start], event.Extent{Blob: block.inFile.hash, Offset: uint32(offset), Size: uint32(size)})
+			extent := event.Extent{Blob: block.inFile.hash, Offset: uint32(offset), Size: uint32(size)}
+			reference = reference.AppendPiece(payload[:start], extent)
 			blobs, payload, position = append(blobs, block.getBlob()), payload[start+size:], -1
 		}
 	}

@@ -35,7 +35,8 @@ func TestPayloadMatchesOnlyBlocksOfItsOwnSources(t *testing.T) {
 		reference, _ := cache.matchPayload(payload, []sourceKey{source})
 		resolved, err := (&event.Resolver{Log: blobs}).ReadReference(t.Context(), reference)
 		if err != nil || !bytes.Equal(resolved, payload) || len(reference) > len(payload)/10 {
-			t.Fatalf("a reference of %d bytes gives %d bytes and error %v, expected the %d of the payload", len(reference), len(resolved), err, len(payload))
+			t.Fatalf("a reference of %d bytes gives %d bytes and error %v, expected the %d of the payload",
+				len(reference), len(resolved), err, len(payload))
 		}
 		if foreign, _ := cache.matchPayload(payload, []sourceKey{{uid: 2}}); foreign != nil {
 			t.Fatal("a payload refers to the block of another user")

@@ -203,7 +203,8 @@ func (a *Agent) applySavedRead(p *process, e *event.Event, rest event.Buffers, r
 func (a *Agent) prefetchBlock(read fileRead, s *script) {
 	const distance, maxConcurrentCount = 4, 8
 	index := (read.Offset + read.size) / fileBlockSize
-	if index == read.Offset/fileBlockSize || a.prefetchCount == maxConcurrentCount || a.blocks.findBlock(read.source, index+distance) != nil {
+	if index == read.Offset/fileBlockSize || a.prefetchCount == maxConcurrentCount ||
+		a.blocks.findBlock(read.source, index+distance) != nil {
 		return
 	}
 	source := a.sources.findSource(read.source)

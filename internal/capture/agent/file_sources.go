@@ -84,7 +84,8 @@ func (t *sourceTable) addSource(sent *os.File, uid uint32) error {
 
 func identifySource(descriptor int, path string, uid uint32) (sourceKey, error) {
 	var status unix.Statx_t
-	err := unix.Statx(descriptor, path, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_INO|unix.STATX_TYPE, &status)
+	const flags = unix.AT_EMPTY_PATH | unix.AT_STATX_DONT_SYNC | unix.AT_NO_AUTOMOUNT
+	err := unix.Statx(descriptor, path, flags, unix.STATX_INO|unix.STATX_TYPE, &status)
 	if err == nil && status.Mode&unix.S_IFMT != unix.S_IFREG {
 		err = errors.New("it is not a regular file")
 	}

@@ -16,7 +16,8 @@ import (
 	"reprise/internal/model/event"
 )
 
-// readProcessIDs returns the IDs of a process from the agent's namespace inwards, and that of its parent. A process that has ended has none.
+// readProcessIDs returns the IDs of a process from the agent's namespace inwards, and that of its parent.
+// A process that has ended has none.
 func readProcessIDs(directory string) (ids []uint32, parentID string) {
 	status, _ := os.ReadFile(filepath.Join(directory, "status"))
 	for line := range strings.Lines(string(status)) {

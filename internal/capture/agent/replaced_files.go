@@ -54,7 +54,8 @@ func (c *fileCache) findEntry(expected fileVersion, reader credentials) *fileCac
 	return entry
 }
 
-// findReplacedFile returns the entry of a version that path no longer names, or nil. The cache may have it, or it may have another name in that directory.
+// findReplacedFile returns the entry of a version that path no longer names, or nil.
+// The cache may have it, or it may have another name in that directory.
 func (c *fileCache) findReplacedFile(path string, expected fileVersion, reader credentials) *fileCacheEntry {
 	const maxNameCount = 1 << 14
 	if entry := c.findEntry(expected, reader); entry != nil {

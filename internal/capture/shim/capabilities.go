@@ -43,7 +43,8 @@ const (
 	// or are those of any dynamic loader.
 	PersistentlyFilteredCapabilities = CapabilityHelpers | CapabilityUnfiltered
 	FilteredCapabilities             = CapabilityQueries | CapabilityRemapping | CapabilityLimits |
-		CapabilityAgent | PersistentlyFilteredCapabilities
+		CapabilityAgent |
+		PersistentlyFilteredCapabilities
 )
 
 // optionalCalls has the calls that the shim makes only with a capability.

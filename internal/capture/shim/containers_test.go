@@ -18,13 +18,15 @@ func buildImage(t *testing.T, cluster *testcluster.Cluster) string {
 	const source = `__asm__(".section .rodata; .incbin \"padding\"; .text"); int main() { printf("%llu\n", __builtin_ia32_rdtsc()); }`
 	directory := t.TempDir()
 	testcluster.RequireOutput(t, cluster.NewProgramCommand("sh", "-ec",
-		`cd "$0"; head -c 5M /dev/urandom >padding; printf %s "$1" | cc -w -include stdio.h -xc -o tool -; touch -d yesterday tool`, directory, source))
+		`cd "$0"; head -c 5M /dev/urandom >padding
+printf %s "$1" | cc -w -include stdio.h -xc -o tool -; touch -d yesterday tool`, directory, source))
 	return directory
 }
 
 // getContainerCommand hides the agent's socket, the network and /proc, and mounts image at a path that the host lacks.
 func getContainerCommand(image string) []string {
-	return []string{"bwrap", "--unshare-all", "--ro-bind", "/usr", "/usr", "--symlink", "usr/lib", "/lib", "--symlink", "usr/lib64", "/lib64",
+	return []string{"bwrap", "--unshare-all", "--ro-bind", "/usr", "/usr", "--symlink", "usr/lib", "/lib",
+		"--symlink", "usr/lib64", "/lib64",
 		"--ro-bind", image, "/image", "--chdir", "/image"}
 }
 
@@ -45,14 +47,16 @@ func TestContainerTakesLittleMoreSpaceThanHost(t *testing.T) {
 		}
 		return status.Size()
 	}
-	if inside, outside := measureRun("inside", getContainerCommand(image)...), measureRun("outside", "env", "-C", image); inside > 2*outside {
+	inside, outside := measureRun("inside", getContainerCommand(image)...), measureRun("outside", "env", "-C", image)
+	if inside > 2*outside {
 		t.Errorf("the run takes %d bytes in a container and %d outside, expected at most twice as many", inside, outside)
 	}
 }
 
 func TestContainerStaysRecordedWhenAgentIsKilled(t *testing.T) {
 	cluster := testcluster.Start(t)
-	command := cluster.NewCommand(slices.Concat([]string{"record", "--required", "--run", "job", "--"}, getContainerCommand(buildImage(t, cluster)),
+	command := cluster.NewCommand(slices.Concat([]string{"record", "--required", "--run", "job", "--"},
+		getContainerCommand(buildImage(t, cluster)),
 		[]string{"--proc", "/proc", "/usr/bin/bash", "-c", "while read; do ./tool; done"})...)
 	stdin, _ := command.StdinPipe()
 	stdout, _ := command.StdoutPipe()

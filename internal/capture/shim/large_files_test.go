@@ -64,7 +64,7 @@ func TestReadsOfFileLargerThanRingReplay(t *testing.T) {
 		"scattered": formatPythonCommand(`print(sum(zlib.crc32(os.pread(image, 9999, index * 10007)) for index in range(1000)))`),
 	} {
 		recorded := recordWithPausedAgent(t, cluster, run, script, createImage(t, 12<<20+5))
-		if replayed := cluster.RunCommand("replay", run); replayed.ExitStatus != 0 || replayed.Stdout != recorded {
+		if replayed := cluster.RunCommand("replay", "--reveal", run); replayed.ExitStatus != 0 || replayed.Stdout != recorded {
 			t.Errorf("%s replayed as %+v, expected the output %q", run, replayed, recorded)
 		}
 	}
@@ -81,8 +81,9 @@ func TestFileThatChangesBeforeItIsSavedGivesNoWrongBytes(t *testing.T) {
 		"stored":      formatPythonCommand(storeAfterRead),
 	} {
 		recordWithPausedAgent(t, cluster, name, script, createImage(t, 12<<20))
-		replayed := cluster.RunCommand("replay", name)
-		if replayed.ExitStatus != 3 || replayed.Stdout != "\n" || !strings.Contains(replayed.Stderr, `image": it changed before it was saved`) {
+		replayed := cluster.RunCommand("replay", "--reveal", name)
+		if replayed.ExitStatus != 3 || replayed.Stdout != "\n" ||
+			!strings.Contains(replayed.Stderr, `image": it changed before it was saved`) {
 			t.Errorf("%s replayed as %+v, expected a halt at a gap that names the file", name, replayed)
 		}
 		if listing := cluster.RequireSuccess("ps", name); !strings.Contains(listing, "data_loss") {
@@ -94,7 +95,7 @@ func TestFileThatChangesBeforeItIsSavedGivesNoWrongBytes(t *testing.T) {
 func TestFileThatFitsInRingMayChangeAtOnce(t *testing.T) {
 	cluster := testcluster.Start(t)
 	recorded := recordWithPausedAgent(t, cluster, "job", `md5sum "$0"; : >"$0"`, createImage(t, 20<<20))
-	if replayed := cluster.RequireSuccess("replay", "job"); replayed != recorded {
+	if replayed := cluster.RequireSuccess("replay", "--reveal", "job"); replayed != recorded {
 		t.Errorf("replayed %q, recorded %q", replayed, recorded)
 	}
 }
@@ -114,7 +115,7 @@ func TestFileIsSavedOnceForAllRunsAndPayloads(t *testing.T) {
 	for index, script := range []string{`md5sum "$0"`, `cat "$0" | md5sum`, `dd if="$0" bs=70001 status=none | md5sum`} {
 		run := fmt.Sprint("job", index)
 		recorded := recordWithPausedAgent(t, cluster, run, script, image)
-		if replayed := cluster.RequireSuccess("replay", run); replayed != recorded {
+		if replayed := cluster.RequireSuccess("replay", "--reveal", run); replayed != recorded {
 			t.Errorf("%s replayed %q, recorded %q", script, replayed, recorded)
 		}
 	}
@@ -132,11 +133,13 @@ func TestNextAgentSavesTheBlocksOfSpooledReadsUnlessTheyChanged(t *testing.T) {
 		expectedOutput, expectedStatus := recordWithPausedAgent(t, cluster, run, script, image), 0
 		cluster.StopNode("agent")
 		if isOverwritten {
-			testcluster.RequireOutput(t, cluster.NewProgramCommand("dd", "if=/dev/zero", "of="+image, "bs=1M", "seek=7", "count=1", "conv=notrunc"))
+			testcluster.RequireOutput(t, cluster.NewProgramCommand("dd",
+				"if=/dev/zero", "of="+image, "bs=1M", "seek=7", "count=1", "conv=notrunc"))
 			expectedOutput, expectedStatus = "\n", 3
 		}
 		cluster.StartNodes()
-		if replayed := cluster.RunCommand("replay", run); replayed.Stdout != expectedOutput || replayed.ExitStatus != expectedStatus {
+		if replayed := cluster.RunCommand("replay", "--reveal", run); replayed.Stdout != expectedOutput ||
+			replayed.ExitStatus != expectedStatus {
 			t.Errorf("%s replayed as %+v, expected the output %q and the status %d", run, replayed, expectedOutput, expectedStatus)
 		}
 	}

@@ -44,7 +44,8 @@ func (s *Server) SetMessageHandler(serve func(message []byte, files []*os.File) 
 	s.serveMessage.Store(&serve)
 }
 
-// SetFileHandler makes handle see each file that a user sends, after any scan and while the shim waits for that. The server closes the file.
+// SetFileHandler makes handle see each file that a user sends, after any scan and while the shim waits for that.
+// The server closes the file.
 func (s *Server) SetFileHandler(handle func(request Request, file *os.File, uid uint32)) {
 	s.handleFile.Store(&handle)
 }

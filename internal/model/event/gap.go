@@ -143,7 +143,8 @@ func classifyInput(e *Event) (GapKind, string) {
 	case e.Call == CallUnsupported && e.Arguments[0] == unix.SYS_CLONE:
 		return GapUnsupportedCall, "the process entered a PID namespace in which the agent cannot watch it"
 	case isProbed(e):
-		return GapUnsupportedCall, fmt.Sprintf("the output of %s(%#x, %#x) may be incomplete", Call(e.Arguments[0]), e.Arguments[1], e.Arguments[2])
+		return GapUnsupportedCall, fmt.Sprintf("the output of %s(%#x, %#x) may be incomplete",
+			Call(e.Arguments[0]), e.Arguments[1], e.Arguments[2])
 	case e.Call == CallMappedChange && e.Buffers.Find(RoleChangedFile) != nil:
 		return GapUnsupportedCall, "a large mapped file is being modified, and not every change may be recorded"
 	case e.Call == CallUnsupported:

@@ -13,7 +13,8 @@ func (alphabetLog) ReadBlob(context.Context, Hash) ([]byte, error) { return []by
 
 func TestReferenceJoinsLiteralsAndExtents(t *testing.T) {
 	first, second := Hash{1}, Hash{2}
-	reference := Reference(nil).AppendPiece([]byte("<"), Extent{first, 6, 2}).AppendPiece(nil, Extent{second, 0, 3}).AppendLastPiece([]byte(">"))
+	reference := Reference(nil).AppendPiece([]byte("<"), Extent{first, 6, 2}).AppendPiece(nil, Extent{second, 0, 3}).
+		AppendLastPiece([]byte(">"))
 	resolver := Resolver{Log: alphabetLog{}}
 	if content, err := resolver.ReadReference(t.Context(), reference); err != nil || string(content) != "<ghabc>" {
 		t.Errorf("the content is %q with error %v, expected <ghabc>", content, err)

@@ -157,7 +157,8 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 // Shared memory is the only one of them past which a process is replayed.
 func hasMappedSharedMemory(processes []event.Process, index int, access uint64) bool {
 	for ; index != event.NoParent; index, access = processes[index].Parent, processes[index].ForkAccess {
-		if slices.ContainsFunc(processes[index].Gaps, func(gap event.Gap) bool { return gap.IsSharedMemory() && gap.FirstAccess <= access }) {
+		isPassed := func(gap event.Gap) bool { return gap.IsSharedMemory() && gap.FirstAccess <= access }
+		if slices.ContainsFunc(processes[index].Gaps, isPassed) {
 			return true
 		}
 	}
@@ -265,7 +266,8 @@ func (s *Summary) WriteText(output io.Writer) error {
 		headline := map[replay.Status]string{replay.StatusDiverged: "diverged", replay.StatusGap: "halted: after a gap, the replay differs"}[s.Status]
 		fmt.Fprintf(&text, "reprise: %s at %s:%d\n  expected: %s\n  actual:   %s\n", headline, display.Escape(divergence.Process), divergence.Access, divergence.Expected, divergence.Actual)
 		if divergence.TouchedFile != "" {
-			fmt.Fprintf(&text, "  The library %q has a new modification time and the same content. If it was rewritten in place, that may be the cause.\n",
+			fmt.Fprintf(&text, "  The library %q has a new modification time and the same content. "+
+				"If it was rewritten in place, that may be the cause.\n",
 				divergence.TouchedFile)
 		}
 		if divergence.HasSharedMemory {

@@ -24,7 +24,8 @@ func (l processLog) ListProcesses() []event.Process { return l.processes }
 
 func TestDivergenceNamesEarlierSharedMemory(t *testing.T) {
 	log := processLog{processes: []event.Process{
-		{Parent: event.NoParent, Gaps: []event.Gap{{Kind: event.GapUnsupportedCall, FirstAccess: 5, Detail: "mmap of 8 bytes of shared writable memory"}}}, {Parent: 0, ForkAccess: 4}, {Parent: 0, ForkAccess: 5},
+		{Parent: event.NoParent, Gaps: []event.Gap{{Kind: event.GapUnsupportedCall, FirstAccess: 5, Detail: "mmap of 8 bytes of shared writable memory"}}},
+		{Parent: 0, ForkAccess: 4}, {Parent: 0, ForkAccess: 5},
 	}}
 	for _, testCase := range []struct {
 		process  int

@@ -24,7 +24,8 @@ type annotation struct {
 type argumentTest struct{ index, mask, value int }
 
 var annotations = []annotation{
-	{function: "add_pair_inodes", parameters: "get_created_pair(call)", calls: []event.Call{unix.SYS_PIPE, unix.SYS_PIPE2, unix.SYS_SOCKETPAIR}},
+	{function: "add_pair_inodes", parameters: "get_created_pair(call)",
+		calls: []event.Call{unix.SYS_PIPE, unix.SYS_PIPE2, unix.SYS_SOCKETPAIR}},
 	{function: "add_connection", parameters: "call->result", flag: event.FlagAddConnection},
 	{function: "add_opened_file", parameters: "call", flag: event.FlagAddFileStatus},
 	{function: "write_buffer", parameters: "ROLE_WATCHED_NAMESPACE, NULL, 0", calls: []event.Call{unix.SYS_UNSHARE, unix.SYS_SETNS},
@@ -33,7 +34,8 @@ var annotations = []annotation{
 	{function: "add_probed_writes", calls: []event.Call{event.CallUnsupported}, feature: event.FeatureProbedCalls},
 	{function: "add_received_files", parameters: "(void *)call->arguments[1], 1", calls: []event.Call{unix.SYS_RECVMSG}},
 	{function: "add_received_files", parameters: "(void *)call->arguments[1], call->result", calls: []event.Call{unix.SYS_RECVMMSG}},
-	{function: "add_mapped_file", parameters: "call", calls: []event.Call{unix.SYS_MMAP}, test: argumentTest{operandFlags, unix.MAP_ANONYMOUS, 0}},
+	{function: "add_mapped_file", parameters: "call", calls: []event.Call{unix.SYS_MMAP},
+		test: argumentTest{operandFlags, unix.MAP_ANONYMOUS, 0}},
 	{function: "watch_mapping", parameters: "call, &(struct stat){0}, call->arguments[1], 0", calls: []event.Call{unix.SYS_MMAP},
 		test: argumentTest{operandFlags, unix.MAP_ANONYMOUS | unix.MAP_SHARED, unix.MAP_ANONYMOUS | unix.MAP_SHARED}},
 }
