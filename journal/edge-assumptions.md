@@ -37,6 +37,9 @@ Each uses three to eight templates, so that rare pairs meet. A quarter break one
 | A `DEL` of a lock before the next `SET NX` | `FLUSHDB` or another delete had removed it | Any other possible removal is a rival |
 | A `PUT` before a `GET` | An unanswered `PUT` had stored the same document, with a member that the server added | Its value is unknown |
 | A snapshot before a commit | The isolation level was only assumed | Such a value is evidence in neither direction |
+| A shorter `APPEND` before a longer one; 1 in the first 90,000 histories of new seeds | A `FLUSHDB` lay between them | Lengths then give only guesses |
 | An unanswered etcd put, with an unrecorded writer | Its revision comes from a value, and the edge stated no assumption | It states one |
 
 **Wrong guess.** The 10 s after which an unanswered write stops being a rival were counted up to the read. A prompt but unanswered write is still the last one however late the read comes, so they now count up to the candidate write.
+
+**Cost.** On the same 50 recordings of the order check, which has no faults, the rules before and after find the same 280,426 of 280,840 orderings, with equally many `proven`, `likely` and wrong edges.
