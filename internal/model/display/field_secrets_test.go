@@ -102,3 +102,8 @@ func FuzzSiblingSecrets(f *testing.F) {
 		}
 	})
 }
+
+func TestPathWithTheLengthOfAKeyLineIsShown(t *testing.T) {
+	requireMaskedAndLearned(t, "/srv/firmware/"+strings.Repeat("Core1", 10)+"/image", "")
+	requireMaskedAndLearned(t, "§", "/q"+strings.Repeat("Zx9/k", 12)+"Aa")
+}

@@ -282,8 +282,11 @@ func isKeyFileLine(line []byte) bool {
 	const pemLineLength, openSSHLineLength = 64, 70
 	const lowercase, uppercase = "abcdefghijklmnopqrstuvwxyz", "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
 	return (len(line) == pemLineLength || len(line) == openSSHLineLength) && bytes.ContainsAny(line, lowercase) && bytes.ContainsAny(line, uppercase) &&
-		len(bytes.Trim(line, lowercase+uppercase+"0123456789+/=")) == 0
+		len(bytes.Trim(line, lowercase+uppercase+"0123456789+/=")) == 0 && !getAbsolutePathPattern().Match(line)
 }
+
+// getAbsolutePathPattern matches the start of a path such as /srv/images, and of fewer than 1 in 30,000 lines of base64.
+var getAbsolutePathPattern = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`\A/[a-z]{3,}/`) })
 
 var getPromptPattern = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`(?i)(?:pass(?:word|phrase|code)|secret)[^\r\n]{0,80}: *\z`)
