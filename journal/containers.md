@@ -30,3 +30,4 @@ The cache of files used to be emptied when it was full. That would have lost a f
 
 The agent refused them because it could not watch their children. Translating each inner PID needs Linux 6.11 or a scan of `/proc` for each child. Instead it watches the namespace's first process, as for
 [namespaces that a script creates](mappings.md#pid-namespaces). In a container that runs for weeks, a killed child would then have kept its script running, so the parent's recorded `wait4` now ends it.
+That missed the child of `timeout -s KILL`, which dies with its parent. For an orphan the agent does scan `/proc`, once.

@@ -105,7 +105,7 @@ func (a *Agent) drainProcess(p *process) (hasBacklog bool) {
 		hasBacklog = hasBacklog || p.hasExited
 		isDrained = isDrained && p.watchedPID == 0 && !p.hasExited // only the next pass sees whether it is a zombie
 	}
-	if isDrained {
+	if isDrained && (p.hasEnded() || a.watchOrphan(p)) {
 		p.drainedPass = a.pass
 		a.requestCheckpoint(p)
 	}

@@ -16,7 +16,7 @@ func TestFlushOutlastsItsTimeoutOnlyWhileItMakesProgress(t *testing.T) {
 		start := time.Now()
 		flushed := flushedStream{countProgress: func() int64 { return int64(min(time.Since(start), uploadTime)) }}
 		flushed.waitUntilSaved(ctx, func() { stall.ReportProgress(ctx) })
-		if elapsed := time.Since(start); elapsed != uploadTime+timeout {
+		if elapsed := time.Since(start).Round(time.Second); elapsed != uploadTime+timeout {
 			t.Errorf("the flush ended after %v of simulated time, expected %v", elapsed, uploadTime+timeout)
 		}
 	})

@@ -2,6 +2,7 @@ package agent
 
 // In a container's PID namespace a process knows only its inner ID. The agent watches the first process of the
 // namespace in its place, whose end kills all others, and learns of an earlier end from the wait of the parent.
+// Only for an orphan does it search /proc for the outer ID.
 
 import (
 	"encoding/binary"
@@ -9,9 +10,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
+	"reprise/internal/capture/ring"
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
 )
@@ -90,4 +93,76 @@ func (p *process) markReapedChild(e *event.Event) {
 		}
 	}
 	delete(p.childNumbers, wait.PID)
+}
+
+// orphanSearch is the state of watchOrphan for one process.
+type orphanSearch struct {
+	parent    *ring.Process
+	task      *heldTask[[]uint32]
+	isApplied bool
+}
+
+// watchOrphan follows a visit of a drained process that has not ended. It returns false while it is finding out whether p is alive.
+func (a *Agent) watchOrphan(p *process) (isSettled bool) {
+	source, search := p.source, &p.orphanSearch
+	if source.InitPID == 0 || source.PID <= 1 || source.Number == event.RootProcess || search.isApplied {
+		return true
+	}
+	if search.task == nil {
+		if search.hasRunningParent(p) {
+			return true
+		}
+		innerPID, initPID := source.PID, source.InitPID
+		search.task = startHeldTask(a, p, func() []uint32 { return listOuterPIDs(innerPID, initPID) })
+	}
+	search.isApplied = search.task.isDone
+	switch candidates := search.task.result; {
+	case candidates == nil: // the search is running or has timed out
+	case len(candidates) == 0:
+		p.markExited(event.UnknownStatus)
+	case len(candidates) == 1:
+		a.exits.forgetProcess(p)
+		a.logIfFailed("cannot watch an orphan in a container", a.exits.watchProcess(p, int(candidates[0]), 0))
+	}
+	return false
+}
+
+func (s *orphanSearch) hasRunningParent(p *process) bool {
+	if s.parent == nil {
+		for source := range p.script.processes {
+			if source.Number == p.source.Parent {
+				s.parent = source
+			}
+		}
+	}
+	return s.parent != nil && !s.parent.HasEnded()
+}
+
+// listOuterPIDs returns the processes with the ID innerPID, except those that descend from the first process of another container.
+// It returns nil unless it could read every process.
+func listOuterPIDs(innerPID, initPID uint32) []uint32 {
+	directories, _ := filepath.Glob("/proc/[1-9]*") // the pattern is valid
+	if !slices.Contains(directories, fmt.Sprint("/proc/", initPID)) {
+		return nil // the container has ended, or /proc hides it
+	}
+	candidates := []uint32{}
+	for _, directory := range directories {
+		ids, parentID := readProcessIDs(directory)
+		if _, err := os.Stat(directory); ids == nil && err == nil {
+			return nil // as at the limit of descriptors
+		}
+		if len(ids) < 2 || ids[len(ids)-1] != innerPID {
+			continue
+		}
+		outerPID, initPIDs := ids[0], []uint32{}
+		for ; len(ids) >= 2; ids, parentID = readProcessIDs("/proc/" + parentID) {
+			if ids[len(ids)-1] == 1 {
+				initPIDs = append(initPIDs, ids[0])
+			}
+		}
+		if len(initPIDs) == 0 || slices.Contains(initPIDs, initPID) {
+			candidates = append(candidates, outerPID)
+		}
+	}
+	return candidates
 }

@@ -88,6 +88,7 @@ type process struct {
 	drainedPass uint64
 
 	childNumbers map[uint32]uint32 // in a PID namespace, by PID, until the wait
+	orphanSearch orphanSearch
 
 	pidfd, watchedPID int // watchedPID is 0 unless pidfd is open
 	hasExited         bool

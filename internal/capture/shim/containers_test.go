@@ -106,7 +106,8 @@ os.execvp("bwrap", ["bwrap", "--seccomp", str(source), *sys.argv[2:]])`
 }
 
 func TestHostAgentAdmitsScriptsOfContainer(t *testing.T) {
-	const script = "./tool; sleep 100 & sleep 0.1; kill -KILL $!; wait $!; echo $?"
+	// timeout kills itself with its child, for which no recorded process waits.
+	const script = "./tool; timeout -s KILL 0.1 sleep 100; sleep 100 & sleep 0.1; kill -KILL $!; wait $!; echo $?"
 	cluster := testcluster.Start(t)
 	binary, ringDirectory := testcluster.GetBinary(t), cluster.LoadConfig().Agent.RingDirectory
 	container := append(getContainerCommand(buildImage(t, cluster))[1:], "--proc", "/proc", "--dev", "/dev", "--as-pid-1",
