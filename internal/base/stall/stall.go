@@ -25,6 +25,7 @@ type Timer struct {
 	mutex          sync.Mutex
 	timer          *time.Timer // nil before the first Reset
 	remainingCount int         // of slices; 0 while the timer is stopped
+	sliceEndTime   time.Time   // of the first slice after the last Reset
 	lastSize       uint64      // the previous result of getProgress
 }
 
@@ -48,7 +49,8 @@ func NewTimer(timeout time.Duration, onTimeout func()) *Timer {
 func (t *Timer) Reset() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.remainingCount, t.lastSize = sliceCount, 0; t.timer == nil {
+	t.remainingCount, t.lastSize, t.sliceEndTime = sliceCount, 0, time.Now().Add(t.sliceDuration)
+	if t.timer == nil {
 		t.timer = time.AfterFunc(t.sliceDuration, t.endSlice)
 	} else {
 		t.timer.Reset(t.sliceDuration)
@@ -70,6 +72,10 @@ func (t *Timer) endSlice() {
 		size = t.getProgress()
 	}
 	t.mutex.Lock()
+	if time.Now().Before(t.sliceEndTime) { // this call had started before a Reset, which scheduled another
+		t.mutex.Unlock()
+		return
+	}
 	if t.remainingCount > 0 && t.lastSize > 0 && size >= t.lastSize+minProgressSize {
 		t.remainingCount = sliceCount + 1
 	}

@@ -76,3 +76,23 @@ func TestPauseOfThisProcessDoesNotCount(t *testing.T) {
 		t.Errorf("child printed %q after %v and ended with %v, expected a timeout after about %v", line, elapsed, err, timeout)
 	}
 }
+
+func TestResetAtTheEndOfASliceKeepsTheWholeTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var timer *Timer
+		var resetTime time.Time
+		resetOnce := func() uint64 { // it runs after the slice has ended, and before that is counted
+			if resetTime.IsZero() {
+				resetTime = time.Now()
+				timer.Reset()
+			}
+			return 0
+		}
+		elapsedTimes := make(chan time.Duration)
+		timer = NewTransferTimer(time.Minute, resetOnce, func() { elapsedTimes <- time.Since(resetTime) })
+		timer.Reset()
+		if elapsed := <-elapsedTimes; elapsed != time.Minute {
+			t.Errorf("the timeout passed %v after the last Reset, expected %v", elapsed, time.Minute)
+		}
+	})
+}
