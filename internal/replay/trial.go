@@ -144,7 +144,7 @@ func (s *Session) runCopy(ctx context.Context, processIndex int, kernel *counter
 			}
 		}
 		if !kernel.IsFinished() && (callCount == maxTrialCallCount || callCount == previousCount && !kernel.AdvanceTime()) {
-			kernel.StopTrial("it waited for something that the recording lacks")
+			kernel.StopBlockedTrial()
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"path"
 	"slices"
@@ -32,7 +33,7 @@ func (n *NextStep) FormatCommand(run string) string {
 }
 
 // addBlindSpots names the scripts of an explanation and their gaps. It also says what could not be seen or was not searched, if that can change the explanation.
-func (s *search) addBlindSpots(explanation *Explanation) {
+func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
 	s.addScripts(explanation)
 	isConfirmed := explanation.Cause != nil && explanation.Cause.Confidence == finding.Confirmed
 	if isConfirmed && explanation.finding.IsCycle {
@@ -90,7 +91,11 @@ func (s *search) addBlindSpots(explanation *Explanation) {
 			}
 		}
 		if explanation.Cause == nil && !last.IsFile && !last.HasIndependentKeys() {
-			if statements := s.DescribeOtherClients(last); len(statements) > 0 {
+			statements := s.DescribeOtherClients(last)
+			if len(statements) == 0 && last.IsOpaque {
+				statements, _ = s.DescribePredecessors(ctx, s.Failure.GetOrigin().ID)
+			}
+			if len(statements) > 0 {
 				addCaveat("The last reply to %s came from %s. %s", display.Escape(name), display.Escape(last.Channel), joinStatements(statements))
 			}
 		}

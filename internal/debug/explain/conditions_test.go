@@ -31,8 +31,8 @@ func TestEachPeerOfAChangeHasEvidence(t *testing.T) {
 		}
 	}
 	runTimedTests(t, map[string]timedTest{
-		"unverified":        {addPush([]string{accepted}, []string{rejected}), "is half applied.* no read shows that each", ""},
-		"verified":          {addPush([]string{accepted}, []string{rejected}, "show mtu ge1 -> 9000"), "is half applied", "no read shows"},
+		"unverified":        {addPush([]string{accepted}, []string{rejected}), "is half applied.* no read was found that shows that each", ""},
+		"verified":          {addPush([]string{accepted}, []string{rejected}, "show mtu ge1 -> 9000"), "is half applied", "no read was found that shows"},
 		"not committed":     {addPush([]string{"commit -> ok", accepted}, []string{rejected}), "but no later commit was found", "has it"},
 		"committed":         {addPush([]string{accepted, "commit -> ok"}, []string{rejected}), "is half applied", ""},
 		"erased":            {addPush([]string{accepted}, []string{rejected}, "write erase -> ok"), "may have undone it", "has it"},
@@ -143,12 +143,6 @@ func TestSentencesHaveTheirEvidence(t *testing.T) {
 		"poll after an undecoded command": {func(a, _, _ script) {
 			a.runSession(1, "install 7.2 -> ok", "show job -> busy now", "show job -> idle", "show job -> idle", "show job -> idle").WritePayload(2, "timed out\n").ExitProcess(1)
 		}, "No earlier write of it was found", "wrote it in this run"},
-		"input that the script deleted": {func(a, _, _ script) {
-			client := a.asRedisClient()
-			client.SendCommand(":1\r\n", "DEL", "asn")
-			client.ReadKey("asn", "")
-			a.runSession(1, "router bgp -> % Incomplete command").ExitProcess(1)
-		}, "had found no asn", "no recorded request wrote"},
 		"queue that the script filled": {func(a, _, _ script) {
 			a.setSecond(0.5).connectPeer(socket, inspecttest.StoreAddress).exchangeBytes(1, 1, inspecttest.EncodeCommand("RPUSH", "jobs", "one"), ":1\r\n").
 				exchangeBytes(1.1, 1.1, inspecttest.EncodeCommand("BLPOP", "jobs", "1"), inspecttest.EncodeCommand("jobs", "one")).

@@ -81,6 +81,24 @@ func TestIdleWaitIsNoTimeout(t *testing.T) {
 			}
 			a.WritePayload(2, "unknown host\n").ExitProcess(1)
 		}, "", timeout + "|polled"},
+		"interval before a message with the word": {func(a, _, _ script) {
+			a.setSecond(0.5).connectPeer(socket, deviceAddress).exchangeBytes(1, 1, "fetch devices\n", "none\n> ").expirePoll(socket, 2)
+			a.WritePayload(2, "missing setting idle_timeout\n").ExitProcess(1)
+		}, "", "cause: timeout"},
+		"event loop after an HTTP response": {func(a, _, _ script) {
+			a.setSecond(0.5).connectPeer(socket, "10.1.0.1:80").getURL(1, 1, "/port", 200).expirePoll(socket, 2).ExitProcess(1)
+		}, "", timeout},
+		"thread in a blocking pop": {addIdleThread(inspecttest.EncodeCommand("BLPOP", "jobs", "0"), ""), "", timeout},
+		"thread of a heartbeat": {func(a, _, _ script) {
+			a.setSecond(0.5).SetThread(1)
+			client := a.asRedisClient()
+			for second := range 4 {
+				a.sleepUntil(float64(1 + second))
+				client.ReadKey("shutdown", "")
+			}
+			a.EnterAccess(unix.SYS_NANOSLEEP, nil).SetThread(0)
+			a.WritePayload(2, "invalid argument\n").ExitProcess(1)
+		}, "", timeout + "|polled"},
 		"lookups of a key": {func(a, _, _ script) {
 			client := a.asRedisClient()
 			for range 4 {
@@ -170,6 +188,8 @@ func TestStatementWithAnArrowIsQuotedWhole(t *testing.T) {
 func TestPrintedReplyDecidesNothing(t *testing.T) {
 	log := eventtest.NewLog()
 	a := inspecttest.AddClient(log, "a")
+	a.WriteKey("uptime", "4700")
+	inspecttest.AddClient(log, "b").WriteKey("uptime", "4711")
 	a.ReadKey("uptime", "4711")
 	a.WritePayload(2, "the audit failed at uptime 4711\n").ExitProcess(1)
 	explainer := newTestExplainer(t, log)
@@ -182,7 +202,7 @@ func TestPrintedReplyDecidesNothing(t *testing.T) {
 			return counterfactual.Result{HasExited: true, ExitCode: 1, Stderr: []byte("the audit failed at uptime " + uptime), AppliedCount: 1}
 		})
 	}
-	requireStatements(t, explainer, "not identified", "decides the failure|failure depends on")
+	requireStatements(t, explainer, `not identified.* Ruled out \(overwritten write`, "decides the failure|failure depends on")
 }
 
 func TestIgnoredErrorOfAQueryIsOnlyALead(t *testing.T) {
@@ -210,4 +230,56 @@ func TestTrialOfAnEmptiedHashHasAllItsNewFields(t *testing.T) {
 	requireStatements(t, passOnReply(newTestExplainer(t, log), func(change counterfactual.StreamChange) bool {
 		return strings.Count(string(change.New), "192.0.2.") == 2
 	}), `cause: intermediate read \(confirmed`, "")
+}
+
+func TestTrialChangesOnlyWhatTheWriteChanged(t *testing.T) {
+	for name, test := range map[string]struct {
+		reply, command string
+		isAccepted     func(reply string) bool
+	}{
+		"another member": {inspecttest.EncodeCommand("known", "invalid"), "SMEMBERS", func(reply string) bool {
+			return !strings.Contains(reply, "invalid")
+		}},
+		"count": {":40\r\n", "SCARD", func(reply string) bool { return reply != ":40\r\n" }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := eventtest.NewLog()
+			a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
+			b.SendCommand(":1\r\n", "SADD", "peers", "known")
+			a.SendCommand(test.reply, test.command, "peers")
+			a.ExitProcess(1)
+			requireStatements(t, passOnReply(newTestExplainer(t, log), func(change counterfactual.StreamChange) bool {
+				return test.isAccepted(string(change.New))
+			}), "", "Probable cause: another script's write")
+		})
+	}
+}
+
+func TestScriptThatHangsOnAChangedReplyHasNotAvoidedItsFailure(t *testing.T) {
+	log := eventtest.NewLog()
+	a := inspecttest.AddClient(log, "a")
+	a.ReadKey("uptime", "4711")
+	a.WritePayload(2, "invalid argument\n").ExitProcess(1)
+	explainer := newTestExplainer(t, log)
+	explainer.Tools.NewTrialRunner = func(*inspect.Analyzer) experiment.TrialRunner {
+		return trialFunction(func(trial *counterfactual.Trial) counterfactual.Result {
+			if len(trial.Streams) > 0 {
+				return counterfactual.Result{IsBlocked: true, AppliedCount: 1}
+			}
+			return counterfactual.Result{HasExited: true, ExitCode: 1, Stderr: []byte("invalid argument")}
+		})
+	}
+	requireStatements(t, explainer, "not identified", "")
+}
+
+func TestImportOfPythonIsNoCheck(t *testing.T) {
+	log := eventtest.NewLog()
+	a, b := addScript(log, "a"), addScript(log, "b")
+	a.Argv = []string{"python3", "/work/a.py"}
+	a.OpenFile(3, "/work", unix.O_RDONLY|unix.O_DIRECTORY).AddInput(unix.SYS_GETDENTS64, 0, nil, 3).CloseDescriptor(3)
+	b.OpenFile(3, "/work/state", unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
+	a.OpenFile(3, "/work/state", unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL).SetErrno(unix.EEXIST).ExitProcess(1)
+	requireStatements(t, newTestExplainer(t, log), "b changed /work/state first", "a checked")
+	a.Argv[1] = "/opt/a.py"
+	requireStatements(t, newTestExplainer(t, log), "a checked /work/", "")
 }

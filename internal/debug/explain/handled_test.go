@@ -221,7 +221,7 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			writer.WriteKey("job", "running")
 			addPolls(a, 4, 0.5)
 			writer.WriteKey("job", "running")
-		}, "did not change it in time", "did not write it again"},
+		}, "no later change was found", "did not write it again"},
 		"retry after many reads": {func(a, _, _ script) {
 			a.setSecond(1).connectPeer(socket, inspecttest.StoreAddress).SendPayload(socket, inspecttest.EncodeCommand("INCR", "used"))
 			a.expirePoll(socket, 2).CloseDescriptor(socket)

@@ -2,7 +2,6 @@ package explain
 
 import (
 	"context"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
-	"reprise/internal/model/event"
 )
 
 // StackMode says when LocateCode replays scripts to read their stacks.
@@ -32,7 +30,7 @@ func (e *Explainer) LocateCode(ctx context.Context, explanation *Explanation, mo
 	var processIndexes []int
 	var eventCount uint64
 	for _, step := range explanation.Steps {
-		if process := &e.Processes[step.ID.Process]; isPython(process) {
+		if process := &e.Processes[step.ID.Process]; graph.IsPython(process) {
 			if steps = append(steps, step); !slices.Contains(processIndexes, step.ID.Process) {
 				processIndexes, eventCount = append(processIndexes, step.ID.Process), eventCount+process.EventCount
 			}
@@ -50,12 +48,6 @@ func (e *Explainer) LocateCode(ctx context.Context, explanation *Explanation, mo
 		}
 	}
 	return e.guessCode(ctx, explanation.Steps)
-}
-
-func isPython(process *event.Process) bool {
-	return slices.ContainsFunc(process.Argv[:min(len(process.Argv), 2)], func(argument string) bool {
-		return strings.HasPrefix(path.Base(argument), "python") || path.Ext(argument) == ".py"
-	})
 }
 
 func (e *Explainer) readStepStacks(ctx context.Context, steps []*graph.Step) error {

@@ -13,7 +13,7 @@ import (
 var basisTemplates = map[finding.Basis]string{
 	finding.BasisUnlinked:              "It precedes {failure}, but {failure} was not shown to depend on it.",
 	finding.BasisAbortedTransaction:    "That aborted the transaction, so the peer also refused the statement at which the script failed.",
-	finding.BasisSentInFailedRequest:   "The request that failed was made from that value.",
+	finding.BasisSentInFailedRequest:   "That request has the value, or changes with it in a replay.",
 	finding.BasisPrecedesFailedRequest: "That request followed others to the same peer, which differ in a replay with another reply.",
 	finding.BasisFeedsLaterRequests:    "Replayed with another reply there, the script no longer fails in this way.",
 	finding.BasisDefect:                "Such an error comes from the code, and no other order of the requests was found to avoid it.",
@@ -42,7 +42,7 @@ var basisTemplates = map[finding.Basis]string{
 
 // symptomLinks has the sentence that leads from a finding to the symptom which it feeds.
 var symptomLinks = map[finding.Basis]string{
-	finding.BasisSentInFailedRequest:   "The value went into a request that failed.",
+	finding.BasisSentInFailedRequest:   "A later request failed.",
 	finding.BasisPrecedesFailedRequest: "A later request failed.",
 	finding.BasisFeedsLaterRequests:    "The script's later requests were made from that value.",
 }

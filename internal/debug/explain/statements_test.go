@@ -182,7 +182,7 @@ func TestProcessWithoutRecordedEndHasNotEnded(t *testing.T) {
 		check.WritePayload(2, "port7 is down\n").ExitProcess(1)
 		return log
 	}
-	requireStatements(t, newTestExplainer(t, addCheck(func(writer *eventtest.Process) { writer.ExitProcess(0) })), "writer had ended before check started, so this is no race", "")
+	requireStatements(t, newTestExplainer(t, addCheck(func(writer *eventtest.Process) { writer.ExitProcess(0) })), "writer had ended before check started, so those two did not race", "")
 	for _, endWriter := range []func(*eventtest.Process){
 		func(writer *eventtest.Process) { writer.AddGap(event.GapStillRunning, -1) },
 		func(writer *eventtest.Process) { writer.AddGap(event.GapLostTail, -1) },
@@ -191,7 +191,7 @@ func TestProcessWithoutRecordedEndHasNotEnded(t *testing.T) {
 			writer.ExitProcess(0)
 		},
 	} {
-		requireStatements(t, newTestExplainer(t, addCheck(endWriter)), "writer wrote port7", "had ended|no race")
+		requireStatements(t, newTestExplainer(t, addCheck(endWriter)), "writer wrote port7", "had ended|not race")
 	}
 	runStatementTests(t, map[string]statementTest{"lock holder": {func(a, b, _ inspecttest.Client) {
 		b.SendCommand("+OK\r\n", "SET", "mutex", "b", "NX")
@@ -264,11 +264,11 @@ func TestOrderThroughAHiddenComponent(t *testing.T) {
 		"queue": {addHandoff(func(a, b inspecttest.Client) {
 			b.SendCommand(":1\r\n", "RPUSH", "jobs", "job-1")
 			a.SendCommand("*2\r\n$4\r\njobs\r\n$5\r\njob-1\r\n", "BLPOP", "jobs", "0")
-		}), "received with BLPOP jobs 0 orders the two, so this is no race", ""},
+		}), "received with BLPOP jobs 0 orders the two, so those two did not race", ""},
 		"flag": {addHandoff(func(a, b inspecttest.Client) {
 			b.WriteKey("ready", "job-1")
 			a.ReadKey("ready", "job-1")
-		}), "a may have waited for the result of GET ready", "no race"},
+		}), "a may have waited for the result of GET ready", "not race"},
 	})
 }
 

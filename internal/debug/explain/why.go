@@ -149,7 +149,7 @@ func (s *search) explainFindings(ctx context.Context, findings []*finding.Findin
 	if err := s.addSteps(ctx, explanation); err != nil {
 		return nil, err
 	}
-	s.addBlindSpots(explanation)
+	s.addBlindSpots(ctx, explanation)
 	return explanation, nil
 }
 

@@ -123,6 +123,12 @@ func (k *Kernel) StopTrial(format string, arguments ...any) Answer {
 	return Answer{IsBlocked: true}
 }
 
+// StopBlockedTrial ends a trial in which no thread can go on.
+func (k *Kernel) StopBlockedTrial() {
+	k.result.IsBlocked = true
+	k.StopTrial("it waited for something that the recording lacks")
+}
+
 // GetResult returns what the copy has done.
 func (k *Kernel) GetResult() *Result {
 	result := k.result

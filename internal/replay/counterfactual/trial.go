@@ -67,6 +67,8 @@ type Result struct {
 	HasExited  bool
 	ExitCode   int
 	StopReason string
+	// IsBlocked means that it was stopped because all its threads waited.
+	IsBlocked bool
 	// Stdout and Stderr are what it wrote to the streams of its script.
 	Stdout, Stderr []byte
 	// Writes has an element for each changed request, and one for each pipe or file with changed content.

@@ -169,7 +169,7 @@ func (d *Detector) describePeerStates(found *finding.Finding, peers map[string]*
 			continue
 		}
 		if peer.state == changePresent && peer.acknowledged.IsOpaque && !peer.isVerified {
-			found.AddAssumption(finding.Consistent, "The traffic was not decoded, and no read shows that each acknowledged command took effect.")
+			found.AddAssumption(finding.Consistent, "The traffic was not decoded, and no read was found that shows that each acknowledged command took effect.")
 		}
 		if notes[peer.acknowledged] = "acknowledged"; peer.mayHaveExpired {
 			reversals = append(reversals, finding.NewStatement("%s had acknowledged the change, but its time to live may have ended since.", display.Escape(channel)))
@@ -224,28 +224,4 @@ func (d *FailureDetector) addPartialChange(found *finding.Finding, failed *graph
 		}
 		return
 	}
-}
-
-// addEarlierTarget says that the script had just written the value of a change to another footprint of the same peer, which still has it.
-func (d *Detector) addEarlierTarget(found *finding.Finding, change *graph.Operation) {
-	earlier, later := d.ListActorRequests(change.Request, 1)
-	if len(earlier) == 0 || len(later) > 0 || earlier[0].ChannelID != change.ChannelID {
-		return
-	}
-	first := graph.GetMainOperation(earlier[0])
-	if !first.IsApplied() || len(change.Value.Bytes) == 0 || first.Target == change.Target || !bytes.Equal(first.Value.Bytes, change.Value.Bytes) ||
-		d.listPeerStates(first, change.Request)[first.Channel].state != changePresent {
-		return
-	}
-	verb := "is"
-	switch d.listPeerStates(change, change.Request)[change.Channel].state {
-	case changePresent:
-		found.AddStatement("%s had also made the change to %s, and sent no further change, so other targets may lack it.", d.GetScriptName(change.Request), d.FormatTarget(first))
-		return
-	case changeUnknown:
-		verb = "may be"
-		found.AddAssumption(finding.Consistent, "The recording does not show whether the last part of the change took effect.")
-	}
-	found.Kind, found.Notes[first.Request] = finding.HalfApplied, "acknowledged"
-	found.AddStatement("The change %s half applied: %s had made it to %s, and sent no further change.", verb, d.GetScriptName(change.Request), d.FormatTarget(first))
 }

@@ -2,10 +2,12 @@ package detect
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 	"time"
 
+	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
@@ -172,4 +174,28 @@ func (d *Detector) DescribeOtherClients(shown *graph.Request) []finding.Statemen
 	var listing finding.Finding
 	d.addEarlierRequests(&listing, shown)
 	return listing.Statements
+}
+
+// DescribePredecessors names the last calls of other scripts that inferred edges put before the end of a process, and returns their steps.
+// That covers the state which no request of the graph shows, such as the kernel's routes or the queues of an undecoded broker.
+func (d *FailureDetector) DescribePredecessors(ctx context.Context, end causal.AccessID) (statements []finding.Statement, steps []*graph.Step) {
+	edges, _ := d.ListRecentEdges(end, end.Number, func(edge *causal.Edge) bool {
+		return edge.IsInferred() && !d.IsOwn(edge.From.Process)
+	}) // the commands report an unreadable index when they read its edges
+	isListed := map[int]bool{}
+	for _, edge := range edges {
+		script := d.GetScriptIndex(edge.From.Process)
+		if isListed[script] || len(steps) == maxContextCount {
+			continue
+		}
+		step, err := d.ReadAccessStep(ctx, edge.From)
+		if err != nil {
+			break
+		}
+		isListed[script], step.Note = true, "precedes it"
+		steps = append(steps, step)
+		statements = append(statements, finding.NewStatement("%s (%s) came before %s (%s).", step.FormatLocation(),
+			d.FormatCommand(edge.From.Process), d.FormatAccess(edge.To.Process, edge.To.Number), new(d.NewLink(&edge)).FormatReason()))
+	}
+	return statements, steps
 }

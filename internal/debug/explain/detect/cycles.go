@@ -20,7 +20,7 @@ import (
 func (d *Detector) FindOwnPrevious(last *graph.Operation, before []*graph.Operation) (own *graph.Operation, isForeign func(*graph.Operation) bool) {
 	findRelated := func(limit graph.Relation) *graph.Operation {
 		isRelated := func(other *graph.Operation) bool {
-			return (other.IsWrite() || other.IsRead() && !other.IsImplicitRead()) && !other.IsOnLock() && d.GetRelation(other.Request, last.Request) <= limit &&
+			return (other.IsWrite() || other.IsRead() && !other.IsImplicitRead() && !other.MayBeImport) && !other.IsOnLock() && d.GetRelation(other.Request, last.Request) <= limit &&
 				(!d.isAbandonedAttempt(other.Request, last.Request) || !last.IsRejected())
 		}
 		// A check that a file exists, which mv makes, does not refresh its content.
@@ -258,7 +258,7 @@ func (d *Detector) listCyclesAcrossFootprints(last *graph.Operation) (cycles []*
 			break // the previous unit of work
 		}
 		for _, first := range ownRequest.Operations {
-			if first.IsOnLock() || first.IsBookkeeping() || first.IsImplicitRead() || first.Target == last.Target && first.ChannelID == last.ChannelID {
+			if first.IsOnLock() || first.IsBookkeeping() || first.IsImplicitRead() || first.MayBeImport || first.Target == last.Target && first.ChannelID == last.ChannelID {
 				continue
 			}
 			_, afterFirst := d.ListNeighbors(first)
@@ -299,8 +299,8 @@ func (d *Detector) newCrossCycle(first, other, second, last *graph.Operation) *f
 	switch {
 	case first.IsRead() && last.IsWrite() && other.Position < last.Position && (isCopiedInto(first, last) ||
 		second != nil && second.IsWrite() && second != other && !last.IsCumulative() && d.areAdjacent(first, last) && d.areAdjacent(other, second)):
-		found = finding.NewCycle(finding.StaleWrite, last, "%s read %s before %s changed it, and then wrote %s from the old value.", name, d.FormatKey(first), otherName, d.FormatKey(last))
-		found.AddNote(first, "stale read").AddNote(other, "changes it").AddNote(last, "writes the old value")
+		found = finding.NewCycle(finding.StaleWrite, last, "%s read %s before %s changed it, and then wrote %s.", name, d.FormatKey(first), otherName, d.FormatKey(last))
+		found.AddNote(first, "stale read").AddNote(other, "changes it").AddNote(last, "writes afterwards")
 	case second == nil:
 		return nil
 	case first.IsRead() && last.IsWrite() && second.IsRead() && (first.ChannelID == last.ChannelID || !d.IsReadModifyWrite(other)):

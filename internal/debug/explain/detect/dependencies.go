@@ -152,7 +152,7 @@ func (d *Detector) findObservedWrite(ctx context.Context, read *graph.Operation)
 	}
 	found := d.newObservedWrite(write, read)
 	// A fixed order of these two requests excludes a race only if no other write could have come between them.
-	conclusion := ", so this is no race"
+	conclusion := ", so those two did not race"
 	if hasRival || next != nil && !d.IsSameActor(next.Request, read.Request) && d.mayHaveRaced(ctx, read, next) {
 		conclusion = ""
 	}
@@ -177,6 +177,9 @@ func (d *Detector) newObservedWrite(write, read *graph.Operation) *finding.Findi
 	found := finding.NewFinding(finding.ObservedWrite, write, "%s %s %s, and %s read that state.", writer, verb, d.FormatKey(write), reader)
 	found.AddAlternative(read, finding.Alternative{Undone: write, IsExact: true}).Lost = write
 	found.RequireCertainWrite(write, read)
+	if read.IsAggregate() {
+		found.AddAssumption(finding.Unconfirmed, "The reply is computed from many elements, and that write's share in it is not known.")
+	}
 	if !write.IsCertainWriteOf(read) {
 		found.SetStatement("%s sent %s to %s, which may have changed what %s then read.", writer, write.Text.Sent, display.Escape(write.Channel), reader)
 		return found.AddNote(write, "may change it").AddNote(read, "reads afterwards")

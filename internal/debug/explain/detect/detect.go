@@ -60,9 +60,6 @@ func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Findin
 			found.SetEvidence(finding.QuotedInMessage, !d.Failure.IsKilled)
 			found.AddEvidence(finding.FollowedByWork)
 		}
-		if found.Kind == finding.KindError && found.Fault.Request != nil && len(found.Notes) == 1 {
-			d.addMissingInput(found, found.Fault.Request)
-		}
 	}
 	findings := slices.Concat(faults, d.listValueFindings(ctx, faults), d.ListInputFindings(ctx))
 	if graph.GetDefectPattern().MatchString(d.Failure.Summary) {
@@ -71,7 +68,7 @@ func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Findin
 		found.AddEvidence(finding.QuotedInMessage)
 		findings = append(findings, found)
 	}
-	if found := d.explainFailedProgram(); found != nil && !slices.ContainsFunc(faults, (*finding.Finding).IsSymptom) {
+	if found := d.explainFailedProgram(ctx); found != nil && !slices.ContainsFunc(faults, (*finding.Finding).IsSymptom) {
 		findings = append(findings, found)
 	}
 	d.RankFindings(findings)

@@ -46,7 +46,7 @@ func (d *FailureDetector) ListInputFindings(ctx context.Context) (findings []*fi
 // findPoll matches a loop that repeated read, with pauses. isLast means that it is the script's last input.
 func (d *FailureDetector) findPoll(read *graph.Operation, isLast bool) *finding.Finding {
 	attempts := d.DescribeAttempts(read.Request)
-	if attempts == "" || read.IsFile && read.ID.Process != d.Failure.ID.Process {
+	if attempts == "" || read.IsFile && read.ID.Process != d.Failure.ID.Process || d.isBackgroundLoop(read.Request) {
 		return nil
 	}
 	repetitions, _ := d.ListRepetitions(read.Request)

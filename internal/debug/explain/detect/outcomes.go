@@ -88,7 +88,7 @@ func listsElementOnce(o *graph.Operation, insert *graph.Operation) bool {
 
 // newRetryCycle describes two attempts of change.
 func (d *Detector) newRetryCycle(change *graph.Operation, attempt, retry *graph.Request) *finding.Finding {
-	format, note := "%s got no conclusive reply to %s from %s, and sent it again after %s. The request is not idempotent, so it may have been applied twice.", "retry, may apply it again"
+	format, note := "%s got no conclusive reply to %s from %s, and sent it again after %s. It may have been applied twice.", "retry, may apply it again"
 	if retry.IsRefused() && retry.Outcome != protocol.OutcomeUnknown {
 		format, note = "%s got no conclusive reply to %s from %s, and sent it again after %s. The retry was rejected, and no other request that explains that was found, so the first attempt had probably taken effect.", "retry, rejected"
 	}
@@ -129,9 +129,7 @@ func (d *Detector) findUnknownOutcome(change *graph.Operation, waited ...finding
 		last.HasOtherValue(change) && last.SendTime.After(change.SendTime) && outcome != changeAbsent {
 		found.AddStatement("The peer later acknowledged %s's %s.", d.GetScriptName(last.Request), last.Text.Sent)
 	}
-	if d.describePeerStates(found, d.listPeerStates(change, change.Request), change.Channel); found.Kind != finding.HalfApplied {
-		d.addEarlierTarget(found, change)
-	}
+	d.describePeerStates(found, d.listPeerStates(change, change.Request), change.Channel)
 	if change.ReplyAccess != 0 && len(waited) > 0 && found.Kind != finding.HalfApplied && outcome != changePresent {
 		return nil // an error reply, which says more than that its outcome is unknown
 	}
@@ -141,7 +139,7 @@ func (d *Detector) findUnknownOutcome(change *graph.Operation, waited ...finding
 // findMisattributedReply matches a request that took the reply of an abandoned one on its connection for its own.
 // A console has no such pairs: its client reads until a pattern matches, and polls in between.
 func (d *FailureDetector) findMisattributedReply(last *graph.Request) *finding.Finding {
-	if last.IsNotification || last.IsUndecoded || last.IsVerbatim {
+	if last.IsNotification || last.IsUndecoded || last.ReplyEnd == protocol.EndPrompt {
 		return nil
 	}
 	requests := d.ByScript[d.GetScriptIndex(last.ID.Process)]

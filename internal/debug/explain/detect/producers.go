@@ -60,13 +60,8 @@ func (d *Detector) listProducers(waited *graph.Wait) []*blocker {
 		} else if isForeign && graph.FindFirst(operations, func(other *graph.Operation) bool {
 			return isProduction(other) && !d.IsSameActor(other.Request, last.Request)
 		}) == nil { // several writers may have raced
-			ending := "write it again"
-			if graph.FindLast(operations, func(other *graph.Operation) bool {
-				return other.IsWrite() && d.IsSameActor(other.Request, last.Request)
-			}).Request != last.Request {
-				ending = "change it in time"
-			}
-			return []*blocker{newRequestBlocker(last.Request, finding.Timeout, strengthRelated, "last write", "had last written %s, with %s, and did not %s", d.FormatKey(last), last.Text.Sent, ending)}
+			return []*blocker{newRequestBlocker(last.Request, finding.Timeout, strengthRelated, "last write",
+				"had written %s with %s, and no later change was found", d.FormatKey(last), last.Text.Sent)}
 		}
 	}
 	return workers

@@ -180,20 +180,8 @@ func (d *Detector) FindUncommittedChange(read *graph.Operation) *finding.Finding
 	return nil
 }
 
-// addMissingInput says that a request which failed directly follows a read that found nothing.
-func (d *FailureDetector) addMissingInput(found *finding.Finding, failed *graph.Request) {
-	earlier, _ := d.ListActorRequests(failed, graph.MaxSpanLength)
-	if index := slices.IndexFunc(earlier, func(own *graph.Request) bool { return !own.IsFile }); index >= 0 && !earlier[index].HasMutation() && !earlier[index].IsFailed() && earlier[index].ChannelID != failed.ChannelID {
-		if read := graph.GetMainOperation(earlier[index]); read.Value.State == protocol.StateAbsent && !d.HasOtherWriter(read) && !bytes.HasPrefix(read.Received, []byte("HTTP/")) && failed.SendTime.Sub(read.ReplyTime) < graph.MaxPollInterval/10 {
-			found.AddStatement("Just before, it had found no %s%s.", d.FormatKey(read),
-				map[bool]string{false: ", of which no write was found"}[slices.ContainsFunc(d.ListOverlapping(read), (*graph.Operation).IsWrite)])
-			found.AddNote(read, "finds nothing")
-		}
-	}
-}
-
 // explainFailedProgram matches the last child that ended with an error message, whether or not the script passed that on. It may return nil.
-func (d *FailureDetector) explainFailedProgram() *finding.Finding {
+func (d *FailureDetector) explainFailedProgram(ctx context.Context) *finding.Finding {
 	var last *graph.Trace
 	for _, source := range d.Traces {
 		if process := &d.Processes[source.ID.Process]; source.ID != d.Failure.ID && process.WaitStatus > 0 && !graph.IsSignaled(process) && len(source.Lines)+len(source.Diagnostics) > 0 &&
@@ -218,6 +206,8 @@ func (d *FailureDetector) explainFailedProgram() *finding.Finding {
 	})
 	found := finding.NewKeylessFinding(finding.KindError, "", "%s (%s) %s: %s", d.Formatter.FormatText(path.Base(process.Argv[0])),
 		d.GetProcessName(last.ID.Process), inspect.FormatEnd(process.WaitStatus), strings.Join(said.Output, " "))
+	predecessors, steps := d.DescribePredecessors(ctx, last.ID)
+	found.Statements, found.ContextSteps = append(found.Statements, predecessors...), steps
 	isRetried := slices.ContainsFunc(d.ListProcessIndexes()[last.ID.Process:], func(later int) bool {
 		return d.IsOwn(later) && d.Processes[later].WaitStatus == 0 && slices.Equal(d.Processes[later].Argv, process.Argv) && !d.IsInChain(last.ID.Process)
 	})

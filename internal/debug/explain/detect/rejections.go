@@ -127,7 +127,7 @@ func (d *Detector) findRejectingWrite(ctx context.Context, rejected *graph.Opera
 		map[bool]string{true: "so", false: "which may be why"}[isEstablished && write.IsCertainWriteOf(write)], name, rejected.Summary)
 	earlier, _ := d.ListActorRequests(rejected.Request, graph.MaxSpanLength)
 	checkIndex := slices.IndexFunc(earlier, func(own *graph.Request) bool {
-		return !own.HasMutation() && !own.IsFailed() && own.Position < write.Position && (slices.ContainsFunc(own.Operations, func(read *graph.Operation) bool { return graph.MayOverlap(read, write) }) ||
+		return !own.HasMutation() && !own.IsFailed() && !own.MayBeImport && own.Position < write.Position && (slices.ContainsFunc(own.Operations, func(read *graph.Operation) bool { return graph.MayOverlap(read, write) }) ||
 			slices.ContainsFunc(values, func(value string) bool {
 				return graph.ContainsWord(string(graph.GetBody(own.Received)), value) && countTokens(write.Request, []string{value}) > 0
 			}))

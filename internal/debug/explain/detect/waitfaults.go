@@ -62,6 +62,9 @@ func (d *FailureDetector) explainMissingReply(ctx context.Context, subject *grap
 		return nil
 	}
 	if d.isIdleThread(waited) {
+		if !isPartial && !subject.IsBinary() {
+			d.UnclearWait = cmp.Or(d.UnclearWait, waited)
+		}
 		return nil
 	}
 	// An event loop also watches the connections that have had their replies.
@@ -251,7 +254,7 @@ func (d *FailureDetector) addWaitFault(known []*finding.Finding, waited *graph.W
 	// Unless a reply was due, only the script's message or its end tells a timeout from a polling interval.
 	isOnIdleThreads := waited.HasBlock(inspect.BlockOnThread) && found.HasEvidence(finding.UnnamedByPeer)
 	isAnswered := waited.IsIdle && graph.FindSubscription(waited.Request) == nil && !hasBlocker &&
-		(waited.Request.IsOpaque || waited.Request.Outcome != protocol.OutcomeUnknown && !waited.Request.IsHTTP())
+		(waited.Request.IsOpaque || waited.Request.Outcome != protocol.OutcomeUnknown && waited.Request.ReplyEnd <= protocol.EndPrompt)
 	if (isVague || isOnIdleThreads || isAnswered) && !d.hasGivenUp(waited) {
 		d.UnclearWait = cmp.Or(d.UnclearWait, waited)
 		return known
@@ -375,6 +378,9 @@ func (d *FailureDetector) findLastLoop() *graph.Wait {
 		if !d.IsOwn(last.ID.Process) || last.ReplyAccess == 0 || last.IsNotification || last.HasMutation() && !last.IsRefused() && !isSubscription {
 			continue
 		}
+		if !isSubscription && d.isBackgroundLoop(last) {
+			continue
+		}
 		loop := d.NewRequestWait(last, last.GetEndTime())
 		if isSubscription {
 			_, loop.End = d.GetTimeSpan(last.ID.Process)
@@ -410,16 +416,22 @@ func (d *FailureDetector) isIdleThread(waited *graph.Wait) bool {
 		}
 		return !d.ReportsTimeout() || waited.Block.IsUnfinished && slices.ContainsFunc(d.ListProcessRequests(waited.Process, waited.End), isLater)
 	}
-	if !waited.Block.IsUnfinished || d.Failure.IsKilled || d.ReportsTimeout() {
-		return false
-	}
-	return !slices.ContainsFunc(d.GetTimeline(waited.Process).Blocks, func(block *inspect.Block) bool {
-		return block.Thread == 0 && !block.IsSatisfied && !block.IsUnfinished && block.End.After(sent.SendTime)
-	})
+	return waited.Block.IsUnfinished && !d.Failure.IsKilled && !d.ReportsTimeout()
 }
 
 // hasGivenUp reports whether the script's message, a signal or the end of its process shows that a wait took too long.
 func (d *FailureDetector) hasGivenUp(waited *graph.Wait) bool {
 	sender, _ := d.FindSignalSender(waited.Process) // the commands report an unreadable index when they read its edges
-	return d.SaysTimeout() || d.wasEndedDuring(waited) || sender != nil
+	return d.ReportsTimeout() || d.wasEndedDuring(waited) || sender != nil
+}
+
+// isBackgroundLoop reports whether last belongs to a thread, such as that of a heartbeat, that was still in its loop when the script failed
+// without reporting a timeout.
+func (d *FailureDetector) isBackgroundLoop(last *graph.Request) bool {
+	if last.Thread == 0 || d.Failure.IsKilled || d.SaysTimeout() {
+		return false
+	}
+	return slices.ContainsFunc(d.GetTimeline(last.ID.Process).Blocks, func(block *inspect.Block) bool {
+		return block.Thread == last.Thread && block.Kind != inspect.BlockWithoutCall && !block.End.Before(d.Failure.GetMessageTime())
+	})
 }

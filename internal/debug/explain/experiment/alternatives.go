@@ -154,6 +154,8 @@ func (t *Tester) listReplies(subject *graph.Operation, other finding.Alternative
 	case subject.IsWide() || len(subject.Field) == 0 && len(write.Field) > 0 && write.KeyColumns == "" || write.Kind == protocol.KindPush:
 		values := slices.Collect(maps.Values(listFieldValues(write, write.Value)))
 		replies = append(replies, format.RemoveValue(subject.Received, append(values, write.Key)...))
+	case subject.ReadsSeveralItems():
+		replies = append(replies, format.RemoveValue(subject.Received, listItemValues(write)...))
 	default:
 		replies = append(replies, format.RemoveValue(subject.Received))
 	}
@@ -322,4 +324,13 @@ func (t *Tester) isKnown(subject *graph.Operation, other finding.Alternative) bo
 		return false // nothing shows where the reply has the value
 	}
 	return graph.IsFaithful(subject) && subject.KeyColumns == write.KeyColumns && (t.getAlternativeValue(other).State != protocol.StateUnknown || write.Kind == protocol.KindCounter || write.IsInsert())
+}
+
+// listItemValues returns the values by which a reply shows the row, field or member of write.
+func listItemValues(write *graph.Operation) [][]byte {
+	values := slices.Collect(maps.Values(listFieldValues(write, write.Value)))
+	if len(write.Field) > 0 {
+		values = append(values, write.Field)
+	}
+	return values
 }

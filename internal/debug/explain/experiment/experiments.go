@@ -139,7 +139,7 @@ func (t *findingTest) tryChanges(ctx context.Context, other finding.Alternative,
 	switch {
 	case found.GetEffect() > finding.EffectLine:
 		found.RemoveEvidence(finding.RefutedByTrial)
-	case !isExact || result != finding.EffectNone:
+	case !isExact || result != finding.EffectNone && (result != finding.EffectMessage || found.Fault != nil):
 	case t.isUnsimulated(&outcome):
 		found.AddEvidence(finding.UnsimulatedRequests)
 	default:

@@ -132,7 +132,7 @@ func mayExplainMutation(f *finding.Finding, found *dependence) bool {
 		return write.IsWrite() && !write.IsBookkeeping() && (len(write.Field) == 0 || string(write.Field) == found.Field)
 	}
 	// Of the rows of a result, the mutation has to have changed the one that was written.
-	if f.Kind == finding.ObservedWrite && f.Lost != nil && f.Subject.IsWide() && !f.Subject.IsAggregate() && f.Lost.IsInsert() {
+	if f.Kind == finding.ObservedWrite && f.Lost != nil && f.Subject.ReadsSeveralItems() && !f.Subject.IsAggregate() && f.Lost.IsInsert() {
 		return graph.ContainsWord(string(f.Lost.Sent), found.Old)
 	}
 	writers := slices.DeleteFunc(f.ListRequests(), func(part *graph.Request) bool { return !part.HasMutation() })
@@ -174,6 +174,11 @@ func (t *Tester) searchDependence(ctx context.Context, read *graph.Operation) *d
 		if outcome.effect == finding.EffectPassed && slices.ContainsFunc(t.Observations, func(later *graph.Request) bool {
 			return slices.Contains(outcome.skipped, later.GetAccessID()) && !later.IsFile && later.ChannelID != read.ChannelID && !later.HasMutation() && (later.ReplyAccess == 0 || t.IsSubstantial(later))
 		}) {
+			outcome.effect = finding.EffectUnknown
+		}
+		// A script that cannot parse a reply may wait for the rest of it, or ask again.
+		isNewWork := func(added newRequest) bool { return !bytes.Equal(added.sent, read.Sent) }
+		if outcome.effect == finding.EffectAvoided && !read.IsFile && outcome.isBlocked && !slices.ContainsFunc(outcome.newRequests, isNewWork) {
 			outcome.effect = finding.EffectUnknown
 		}
 		// A tool such as git reads many files of its own, and takes another path if any of them is garbled.

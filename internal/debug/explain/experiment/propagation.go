@@ -135,6 +135,7 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 		isErrorGone := len(message) > 0 && !compared.hasPrinted(message) || p.effects[p.Failure.GetOrigin().ID.Process] == finding.EffectPassed
 		p.isErrorIgnored = isErrorGone && compared.failsWithoutNewOutput()
 	}
+	p.isBlocked = p.isBlocked || result.IsBlocked && p.IsInChain(processIndex)
 	if result.NewSendCount > control.NewSendCount {
 		p.hasTakenNewPath, p.newRequests = true, append(p.newRequests, newRequests...)
 	}

@@ -32,6 +32,8 @@ type trialOutcome struct {
 	hasUnfollowedInput bool
 	// hasTakenNewPath means that a process made a new request or failed anew, as it may on a reply that was rewritten badly.
 	hasTakenNewPath bool
+	// isBlocked means that a process of the failure waited for input that the recording lacks.
+	isBlocked bool
 	// isErrorIgnored means that the reported error was gone, and the script failed with the same status and no new output.
 	isErrorIgnored bool
 	// skipped holds the recorded accesses that were not made, and writes those that were made with other bytes.

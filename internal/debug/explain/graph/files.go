@@ -274,3 +274,23 @@ func isPause(record *inspect.Record) bool {
 	kind := record.Access.Entry.GetWaitKind()
 	return kind != event.WaitNone && kind != event.WaitFileLock
 }
+
+// IsPython reports whether the command line of a process names a Python interpreter or script.
+func IsPython(process *event.Process) bool {
+	return slices.ContainsFunc(process.Argv[:min(len(process.Argv), 2)], func(argument string) bool {
+		return strings.HasPrefix(path.Base(argument), "python") || path.Ext(argument) == ".py"
+	})
+}
+
+// getImportDirectory returns the directory of a Python script, which the interpreter lists to find modules, or "".
+func getImportDirectory(process *event.Process) string {
+	index := slices.IndexFunc(process.Argv, func(argument string) bool { return path.Ext(argument) == ".py" })
+	switch {
+	case index < 0 || !IsPython(process):
+		return ""
+	case path.IsAbs(process.Argv[index]):
+		return path.Dir(process.Argv[index])
+	default:
+		return path.Dir(path.Join(process.Script.WorkingDirectory, process.Argv[index]))
+	}
+}

@@ -296,3 +296,11 @@ func HasReadWriteOf(reader, writer *Request) bool {
 		return write.IsWrite() && !write.IsBookkeeping() && slices.ContainsFunc(reader.Operations, func(read *Operation) bool { return read.IsRead() && MayOverlap(read, write) })
 	})
 }
+
+// ReadsSeveralItems reports whether the reply of the operation, a read, also has other keys, rows or members than its own.
+func (o *Operation) ReadsSeveralItems() bool {
+	return o.IsWide() || o.HasIndependentKeys() && slices.ContainsFunc(o.Operations, func(other *Operation) bool {
+		isOtherItem := !bytes.Equal(other.Key, o.Key) || o.KeyColumns == "" && len(other.Field) > 0 && !bytes.Equal(other.Field, o.Field)
+		return other.IsRead() && !other.IsWide() && other.KeyColumns == o.KeyColumns && other.Value.State != protocol.StateAbsent && isOtherItem
+	})
+}

@@ -40,7 +40,8 @@ type Request struct {
 	Transaction      protocol.Transaction
 	Server           protocol.Server
 
-	IsBlocking, IsOpaque, IsFile, IsEncrypted, IsNotification, IsVerbatim bool
+	IsBlocking, IsOpaque, IsFile, IsEncrypted, IsNotification bool
+	ReplyEnd                                                  protocol.ReplyEnd
 	// Sent and Received are raw. They are nil in a multiplexed protocol and above MaxMessageSize.
 	Sent, Received []byte
 	// firstReplyAccess received the first byte of the reply, which had receivedSize bytes.
@@ -49,6 +50,8 @@ type Request struct {
 	Operations       []*Operation
 	// Opening is the access that opened the file, or zero.
 	Opening causal.AccessID
+	// MayBeImport marks a listing that the interpreter may have made, and that is therefore no check by the script.
+	MayBeImport bool
 	// FollowsFile means that the process met the end of the file or returned to its start several times through opening, as a poll does.
 	FollowsFile bool
 	// Inode holds traffic.FileUse.Device and Inode.
@@ -172,8 +175,12 @@ func (r *Reader) keepRequest(decoded *inspect.DecodedRequest) *Request {
 		IsFile: connection.Channel.IsFile, IsEncrypted: connection.IsTLS || connection.IsSSH, IsNotification: decoded.IsNotification,
 		Sent: cloneMessage(decoded.Send.Bytes), Received: cloneMessage(decoded.Reply.Bytes), Text: r.DescribeRequest(decoded), linkPath: decoded.File.LinkPath,
 		Inode: [2]uint64{decoded.File.Device, decoded.File.Inode}, Call: decoded.File.Call,
-		IsVerbatim: decoded.ReplyEnd == protocol.EndPrompt, Action: decoded.Action, errorClass: decoded.ErrorClass, IsUndecoded: decoded.IsOpaque && !decoded.IsParsed}
+		ReplyEnd: decoded.ReplyEnd, Action: decoded.Action, errorClass: decoded.ErrorClass, IsUndecoded: decoded.IsOpaque && !decoded.IsParsed}
 	kept.Summary = kept.Text.String()
+	kept.MayBeImport = decoded.File.IsListing && string(decoded.Operations[0].Key) == getImportDirectory(&r.Processes[decoded.ID.Process])
+	if decoded.IsEventStream {
+		kept.ReplyEnd = protocol.EndUnread
+	}
 	if !kept.IsFile {
 		kept.ProtocolName = r.findProtocolName(kept)
 		kept.Traits = decode.GetTraits(kept.ProtocolName)

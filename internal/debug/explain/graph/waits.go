@@ -294,7 +294,7 @@ func (g *Graph) isIdlePoll(waited *Wait) bool {
 		return false
 	case sent != nil:
 		// The outcome of an HTTP request or a command is known before its output is complete.
-		return waited.IsIdle && !sent.IsOpaque && sent.Outcome != protocol.OutcomeUnknown && FindSubscription(sent) == nil && (sent.IsDatabaseRequest() || sent.Traits.HasAny(protocol.TraitConfiguration) && !sent.IsVerbatim)
+		return waited.IsIdle && !sent.IsOpaque && sent.Outcome != protocol.OutcomeUnknown && FindSubscription(sent) == nil && (sent.IsDatabaseRequest() || sent.Traits.HasAny(protocol.TraitConfiguration) && sent.ReplyEnd != protocol.EndPrompt)
 	default:
 		return awaited == nil || awaited.Description.IsPair && len(g.ListOtherEnds(awaited.Handle, waited.GetMiddle())) == 0
 	}
