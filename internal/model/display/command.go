@@ -37,7 +37,7 @@ func listPasswordOptions(program string) []string {
 // getCommandPattern matches the passwords of commands that are text, as when a script sends them to a remote shell.
 func getCommandPattern() secretPattern {
 	const (
-		arguments = `(?:[ \t]+[^\s|;&]+){0,16}?[ \t]+`
+		arguments = `(?:[ \t]+[^\s|;&]+)*?[ \t]+`
 		password  = `(?:"([^"$\r\n][^"\r\n]*)"|'([^'\r\n]*)'|([^\s"'\\$<{%|;&-][^\s"'\\|;&]*))`
 	)
 	hints := "docker login|podman login|smbclient|rpcclient|htpasswd"

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"regexp"
+	"regexp/syntax"
 	"slices"
 	"strings"
 	"sync"
@@ -122,6 +123,7 @@ type patternSet uint64
 type secretMatcher struct {
 	// expressions are compiled on first use, because most commands need few of them.
 	expressions []func() *regexp.Regexp
+	syntaxTrees []func() *syntax.Regexp
 	// hintsByPrefix is indexed by hashPrefix. hasPrefix says which of its elements are not empty, and fits the first-level cache.
 	hintsByPrefix [prefixHashCount][]secretHint
 	hasPrefix     [prefixHashCount]bool
@@ -147,6 +149,10 @@ var getSecretMatcher = sync.OnceValue(func() *secretMatcher {
 	matcher, patternsByHint := &secretMatcher{}, map[string]patternSet{}
 	for index, pattern := range listSecretPatterns() {
 		matcher.expressions = append(matcher.expressions, sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)` + pattern.expression) }))
+		matcher.syntaxTrees = append(matcher.syntaxTrees, sync.OnceValue(func() *syntax.Regexp {
+			tree, _ := syntax.Parse(`(?i)`+pattern.expression, syntax.Perl) // the patterns are constants
+			return tree
+		}))
 		for hint := range strings.SplitSeq(pattern.hints, "|") {
 			patternsByHint[hint] |= 1 << index
 		}
@@ -218,8 +224,9 @@ func matchSecretPatterns(content []byte) (spans [][2]int) {
 				end = skipLines(content, lineEnd, followingLineCount)
 			}
 		}
+		characters := collectCharacters(content[start:end])
 		for index, getExpression := range matcher.expressions {
-			if patterns&^finished&(1<<index) == 0 {
+			if patterns&^finished&(1<<index) == 0 || characters.lacksCharacters(matcher.syntaxTrees[index]()) {
 				continue
 			}
 			matches := getExpression().FindAllSubmatchIndex(content[start:end], -1)
