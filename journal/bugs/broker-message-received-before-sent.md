@@ -18,4 +18,7 @@ With ZeroMQ's `REQ` and `REP` through a proxy and binary payloads, the earlier r
 **Rejected.** A list of handshake words or a ZeroMQ decoder would fix one protocol. Ordering every undecoded transfer by time would override the order that
 read-back values give to overlapping commands, and would link all devices behind one address.
 
+**Cost.** 100 scripts that saturate a binary protocol with 200,000 requests get 1.3 times the edges on one port and 1.6 times on four, and their index takes 1.8 to 2.2 times as long (three alternating runs).
+Linking each receive to up to 16 senders gave 2.0 and 2.9 times the edges, and missed the others. Chaining after any four sends, concurrent or not, added 217,000 edges to the mixed run, which now has 8,200 of these.
+
 **Tests.** `asynchronous_test.go` in `analysis/causal`.

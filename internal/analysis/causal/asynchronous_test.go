@@ -229,3 +229,18 @@ func TestDeliveryAfterAnAcknowledgementFollowsItsPublish(t *testing.T) {
 		s.requireGated(t, [2]string{"publish", "delivery"}, [2]string{"queued", "dequeued"})
 	}
 }
+
+func TestDeliveryFollowsThePublishesOfManyScripts(t *testing.T) {
+	const publisherCount = 40
+	s := newScenario()
+	var pairs [][2]string
+	for index := range publisherCount {
+		name := fmt.Sprint("publisher", index)
+		s.addClient(name, "10.0.0.1", brokerHost+":7000").addExchange(name, 2*index, 200, "\xff\x02", "\xff\x03")
+		pairs = append(pairs, [2]string{name, "delivery"})
+	}
+	consumer := s.addClient("consumer", "10.0.0.1", brokerHost+":7001")
+	consumer.addSend("", 0, storeSocket, "\xff\x01")
+	consumer.addReceive("delivery", 100, storeSocket, "\xff\x04")
+	s.requireGated(t, pairs...)
+}

@@ -57,6 +57,10 @@ func (t *Transfer) ConvertTime(clock *ClockCursor) {
 	t.Host = clock.Host
 }
 
+// maxUnchainedCount is the number of concurrent sends from which an undecoded send counts as asynchronous. One edge
+// from it then implies those from all earlier sends, so a receive needs few edges however many scripts there are.
+const maxUnchainedCount = 4
+
 // transferSweep holds the sends before the current transfer of a group.
 type transferSweep struct {
 	*Orderer
@@ -82,6 +86,9 @@ func (o *Orderer) OrderTransfers(transfers []Transfer) {
 }
 
 func (s *transferSweep) addTransfer(current *Transfer) {
+	if current.IsSend && !current.IsCommand && current.WaitDuration > 0 && s.countConcurrentSends(current) >= maxUnchainedCount {
+		current.IsAsynchronous = true
+	}
 	if current.MayHaveEdges() {
 		s.linkLaterSends(current)
 	}
@@ -98,6 +105,17 @@ func (s *transferSweep) addTransfer(current *Transfer) {
 		})
 		s.later = append(s.later[max(len(s.later)-maxScanCount, 0):], current)
 	}
+}
+
+// countConcurrentSends counts the earlier sends that the reply to send will have to follow.
+func (s *transferSweep) countConcurrentSends(send *Transfer) (count int) {
+	reply := Transfer{Time: send.Time, Address: send.Address}
+	for _, earlier := range s.later {
+		if reply.mayAwait(earlier) {
+			count++
+		}
+	}
+	return count
 }
 
 // linkLaterSends adds edges from the latest sends that current may have awaited, of at most maxTimingEdgeCount processes.
