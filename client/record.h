@@ -145,6 +145,7 @@ void write_event(struct record_thread *thread, int kind, int call, int argument_
 _Noreturn void run_script(struct record_thread *thread);
 
 // record_loader.c
+extern uint64_t *initial_stack; // the argument count, followed by argv
 _Noreturn void start_program(int descriptor, const char *path);
 
 // record_execute.c

@@ -61,7 +61,8 @@ static OUT_OF_LINE bool is_script_excluded(int descriptor, const char *path) {
   return (match_query(QUERY_FILE, path, 0) || match_query(QUERY_FILE, resolved_path, 0)) &&
          !INVOKE(SYS_fstat, descriptor, &status) && S_ISREG(status.st_mode) &&
          (status.st_mode & (S_IXUSR | S_IXGRP | S_IXOTH) ||
-          match_query(QUERY_EXTENSION, *resolved_path ? resolved_path : path, 0));
+          match_query(QUERY_EXTENSION, *resolved_path ? resolved_path : path,
+                      (uint64_t)(initial_stack + 1)));
 }
 
 // An interpreter is not named after itself, and may read its script from the standard input.

@@ -93,7 +93,7 @@ static Elf64_auxv_t *find_auxiliary(Elf64_auxv_t *entry, uint64_t type) {
 }
 
 // What the kernel gave the shim.
-static uint64_t *initial_stack;
+uint64_t *initial_stack;
 static Elf64_auxv_t *auxiliary;
 static const char *parameter_variable;
 

@@ -32,10 +32,16 @@ func BuildInterpreterExpression() string {
 	return AnyDirectory + buildNameExpression(program.isInterpreter)
 }
 
-// BuildScriptFileExpression matches a path with the extension of a script.
+// BuildScriptFileExpression matches a path with the extension of a script, followed by the arguments of the program that opens it.
+// Only to Ansible is a YAML file a script.
 func BuildScriptFileExpression() string {
-	return `[^\x00]*\.` + JoinAlternatives(strings.Fields(scriptExtensions)...) + `\x00`
+	const anyArguments = "(?:" + AnyArgument + ")*"
+	playbook := `ya?ml\x00` + anyArguments + AnyDirectory + "ansible-playbook"
+	return `[^\x00]*\.` + JoinAlternatives(append(strings.Fields(scriptExtensions), playbook)...) + `\x00` + anyArguments
 }
+
+// VariableFileExpression matches the path of a YAML file with variables for Ansible, which is often named after a playbook.
+const VariableFileExpression = AnyDirectory + `(?:group_vars|host_vars|vars|defaults)/[^\x00]*\.ya?ml\x00`
 
 // LibraryExpression matches the path of a module that is installed for an interpreter. A glob such as "token*" is not meant for those.
 const LibraryExpression = `[^\x00]*/(?:(?:lib|lib64|share)/` + AnyDirectory +

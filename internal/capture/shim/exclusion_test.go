@@ -20,7 +20,7 @@ func startClusterWithExclusion(t *testing.T) (cluster *testcluster.Cluster, dire
 	directory = t.TempDir()
 	for name, content := range map[string]string{
 		"rotate_keys.sh": "#!/bin/sh\n" + shellCode, "rotate_keys_plain": shellCode, "rotate_keys.py": pythonCode,
-		"rotate_keys.txt": shellCode,
+		"rotate_keys.txt": shellCode, "rotate_keys.yml": pythonCode, "ansible-playbook": "exec(open('rotate_keys.yml').read())",
 		"rotate_keys.awk": `BEGIN { print "KEY-" 6 * 7 }`, "rotate_keys.log": "logged\n", "renew é.sh": "#!/usr/bin/env sh\n" + shellCode,
 		"vault.py": pythonCode, "sign.py": pythonCode, "tool.py": pythonCode, "wrapper": "#!/bin/sh\n\"$@\"\n",
 	} {
@@ -45,6 +45,7 @@ func TestExcludedScriptIsNotRecordedHoweverItStarts(t *testing.T) {
 		"(. ./rotate_keys.sh)", "sh <rotate_keys.sh", "./renew*", python + " vault.py", python + " tool.py --unseal é",
 		`perl -e 'open STDIN, "rotate_keys.sh"; exec "sh"'`, `perl -e 'exec {"./rotate_keys.sh"} "other"'`, "env -i ./rotate_keys.sh",
 		python + ` -c 'import runpy; runpy.run_path("rotate_keys.py")'`, python + " -c 'import sign; pass'",
+		python + " ansible-playbook site.yml",
 	} {
 		t.Run(code, func(t *testing.T) {
 			run := fmt.Sprint("run", index)

@@ -15,7 +15,7 @@ const (
 	QueryCommand = 'c'
 	// QueryFile asks whether a path is that of an excluded script.
 	QueryFile = 'f'
-	// QueryInterpreter, QueryExtension and QueryLibrary classify a path.
+	// QueryInterpreter, QueryExtension and QueryLibrary classify a path. QueryExtension also has the arguments of the process.
 	QueryInterpreter = 'i'
 	QueryExtension   = 'e'
 	QueryLibrary     = 'l'
@@ -55,7 +55,7 @@ func (p *Policy) BuildExclusionExpression() string {
 		join(file, command+anyArguments)+join(paths...)+`\x00`+anyArguments,
 		command+cmdline.AnyArgument+join(commands...)+`\x00`,
 		string(QueryInterpreter)+cmdline.BuildInterpreterExpression(),
-		string(QueryLibrary)+cmdline.LibraryExpression,
+		string(QueryLibrary)+join(cmdline.LibraryExpression, cmdline.VariableFileExpression),
 		string(QueryExtension)+cmdline.BuildScriptFileExpression(),
 	) + string(rune(QueryEnd))
 }
