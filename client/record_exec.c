@@ -105,6 +105,12 @@ static bool parse_interpreter_line(char *line, const char **interpreter, const c
   return **interpreter;
 }
 
+// The filters of old container runtimes deny faccessat2.
+static bool may_execute(const char *path) {
+  long result = INVOKE(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS);
+  return !(result == -EPERM || result == -ENOSYS ? INVOKE(SYS_access, path, X_OK) : result);
+}
+
 // A policy such as Landlock's may deny the exec of a file that access allows. Since Linux 6.8 the
 // kernel checks that before it fails at the invalid argv.
 static bool is_exec_denied(const char *path, struct exec_plan *plan) {
@@ -123,8 +129,7 @@ static long open_program(const char *path, struct exec_plan *plan) {
     long result = INVOKE(SYS_stat, path, &status);
     if (result)
       return result == -ENOSYS ? report_gap(plan, result) : result;
-    if (!S_ISREG(status.st_mode) || INVOKE(SYS_faccessat2, AT_FDCWD, path, X_OK, AT_EACCESS) ||
-        is_exec_denied(path, plan))
+    if (!S_ISREG(status.st_mode) || !may_execute(path) || is_exec_denied(path, plan))
       break;
     long descriptor = INVOKE(SYS_open, path, O_RDONLY | O_NONBLOCK);
     if (descriptor < 0 && descriptor != -EACCES)

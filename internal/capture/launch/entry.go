@@ -80,13 +80,17 @@ func (s *initialStack) prependVariable(variable *byte) *initialStack {
 	return moved
 }
 
-// prepareRecord lets `reprise record` start under any resource limits and later restore the state that it inherited.
+// prepareRecord lets `reprise record` start under any resource limits or seccomp filter, and later restore the inherited state.
 func prepareRecord(stack *initialStack, runtimeCallHandler uintptr) {
+	const tooLow = " is too low"
 	inherited.save(stack.getEnvironment())
 	mask := discardedSignals
 	exchangeMask(unix.SIG_BLOCK, &mask, nil)
 	if lowLimit := inherited.raiseLimits(); lowLimit != "" {
-		execWithoutRuntime(stack, lowLimit)
+		execWithoutRuntime(stack, lowLimit, tooLow)
+	}
+	if reason, call := findForbiddenCall(); call != "" {
+		execWithoutRuntime(stack, reason, call)
 	}
 	// A relay must leave tasks for the script, also while it is a zombie.
 	const runtimeThreadCount, relayTaskCount = 5, 24
@@ -95,10 +99,10 @@ func prepareRecord(stack *initialStack, runtimeCallHandler uintptr) {
 		threadCount = relayTaskCount
 	}
 	if !canStartThreads(threadCount) {
-		execWithoutRuntime(stack, "the process limit (ulimit -u or pids.max)")
+		execWithoutRuntime(stack, "the process limit (ulimit -u or pids.max)", tooLow)
 	}
 	if inherited.limits[addressSpaceIndex].Max < reservedAddressSpace && !simulateReservations(runtimeCallHandler) {
-		execWithoutRuntime(stack, runtimeLimits[addressSpaceIndex].name)
+		execWithoutRuntime(stack, runtimeLimits[addressSpaceIndex].name, tooLow)
 	}
 }
 
@@ -162,7 +166,7 @@ const ChildFlag = "--child"
 const childPathIndex = 4
 
 // execWithoutRuntime runs the command of `reprise record` unrecorded. It returns only if there is none.
-func execWithoutRuntime(stack *initialStack, lowLimit string) {
+func execWithoutRuntime(stack *initialStack, reason, reasonEnd string) {
 	if stack.getArgumentCount() > childPathIndex && stack.getArgument(2) == ChildFlag {
 		_ = inherited.exec(stack[1+childPathIndex], &stack[2+childPathIndex], unsafe.SliceData(inherited.environment))
 		writeMessage(standardError, messagePrefix, "cannot execute ", stack.getArgument(childPathIndex))
@@ -173,14 +177,14 @@ func execWithoutRuntime(stack *initialStack, lowLimit string) {
 		return
 	}
 	warning := ""
-	if !admission.RefuseWithoutRuntime(stack[3:1+stack.getArgumentCount()], inherited.environment, lowLimit, " is too low") {
+	if !admission.RefuseWithoutRuntime(stack[3:1+stack.getArgumentCount()], inherited.environment, reason, reasonEnd) {
 		warning = admission.VolatileWarning
 	}
 	if isRequired {
-		writeMessage(standardError, messagePrefix, "cannot record ", stack.getArgument(index), ": ", lowLimit, " is too low")
+		writeMessage(standardError, messagePrefix, "cannot record ", stack.getArgument(index), ": ", reason, reasonEnd)
 		unix.RawSyscallNoError(unix.SYS_EXIT_GROUP, ExitNotRecorded, 0, 0)
 	}
-	ReportRefusal(stack.getArgument(index), " runs unrecorded: ", lowLimit, " is too low", warning)
+	ReportRefusal(stack.getArgument(index), " runs unrecorded: ", reason, reasonEnd, warning)
 	argv := stack[index-2:]
 	argv[0], argv[1], argv[2] = &nicePath[0], &niceAdjustment[0], &endOfOptions[0]
 	_ = inherited.exec(argv[0], &argv[0], unsafe.SliceData(inherited.environment))

@@ -27,6 +27,9 @@ func ReportRefusal(parts ...string) {
 
 func writeSyslog(parts []string) (isWritten bool) {
 	const userWarning = "<12>"
+	if ProbeCalls(unix.SYS_SOCKET, unix.SYS_CONNECT) == CallFatal {
+		return false
+	}
 	address := unix.RawSockaddrUnix{Family: unix.AF_UNIX}
 	for index, character := range "/dev/log" {
 		address.Path[index] = int8(character)

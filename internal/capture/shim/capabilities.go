@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/capture/admission"
+	"reprise/internal/capture/launch"
 	"reprise/internal/model/event"
 )
 
@@ -67,7 +68,7 @@ var requiredCalls = []event.Call{
 // FindDeniedCapabilities examines the kernel and the sandbox of the calling process.
 // It returns an error if recording would get the process killed, or would bypass that sandbox.
 func FindDeniedCapabilities() (denied Capabilities, err error) {
-	if mode, _ := unix.PrctlRetInt(unix.PR_GET_SECCOMP, 0, 0, 0, 0); mode > 0 {
+	if launch.HasSeccompFilter() {
 		if denied, err = probeSeccompFilter(); err != nil {
 			return 0, err
 		}
@@ -105,32 +106,13 @@ func probeSeccompFilter() (denied Capabilities, err error) {
 	return denied | CapabilityUnfiltered, nil
 }
 
-// isAnyCallFatal makes calls with invalid arguments in a child process. It returns false if it cannot start one.
-func isAnyCallFatal(calls ...event.Call) bool {
-	var pid int
-	admission.RunWithoutSignals(func() { pid = forkAndCall(calls) })
-	var status unix.WaitStatus
-	for err := error(unix.EINTR); pid > 0 && errors.Is(err, unix.EINTR); {
-		_, err = unix.Wait4(pid, &status, unix.WALL, nil)
-	}
-	return status.Signaled() && status.Signal() == unix.SIGSYS
-}
-
-// forkAndCall returns only in the parent. The child has no exit signal, and must not allocate or grow the stack.
-//
-//go:nosplit
-//go:norace
-func forkAndCall(calls []event.Call) (pid int) {
-	const invalid = ^uintptr(0)
-	if result, _ := unix.RawSyscallNoError(unix.SYS_CLONE, 0, 0, 0); result != 0 {
-		return int(result)
-	}
-	unix.RawSyscallNoError(unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0, 0)
+func isAnyCallFatal(calls ...event.Call) (isFatal bool) {
+	var numbers []uintptr
 	for _, call := range calls {
-		unix.RawSyscallNoError(uintptr(call), invalid, invalid, invalid)
+		numbers = append(numbers, uintptr(call))
 	}
-	unix.RawSyscallNoError(unix.SYS_EXIT_GROUP, 0, 0, 0)
-	return 0
+	admission.RunWithoutSignals(func() { isFatal = launch.ProbeCalls(numbers...) == launch.CallFatal })
+	return isFatal
 }
 
 // hasLandlockDomain has no call of its own in the kernel. So a thread that then ends adds as many rulesets as an unconfined one can.

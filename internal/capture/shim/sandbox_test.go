@@ -19,6 +19,7 @@ func TestFilterThatPrecedesRecordKillsNoProcess(t *testing.T) {
 	for call, isRecorded := range map[event.Call]bool{
 		unix.SYS_EXECVEAT: true, unix.SYS_STATX: true, unix.SYS_SENDMSG: true,
 		unix.SYS_OPEN: false, unix.SYS_FGETXATTR: false, unix.SYS_TIMER_CREATE: false,
+		unix.SYS_MEMFD_CREATE: false, unix.SYS_SOCKET: false, unix.SYS_CONNECT: false, unix.SYS_EPOLL_CREATE1: false,
 	} {
 		for index, launcher := range [][]string{{"env"}, getUnprivilegedLauncher(t)} {
 			run := fmt.Sprint(call, "-", index)
@@ -28,12 +29,29 @@ func TestFilterThatPrecedesRecordKillsNoProcess(t *testing.T) {
 			if recorded.Stdout != "child\n0\n" {
 				t.Errorf("%s: the result is %+v, expected the native output", run, recorded)
 			}
+			testcluster.WaitUntil(t, run+" is saved", func() bool { return cluster.RunCommand("dump", run).Stdout != "" })
 			replayed := cluster.RunCommand("replay", run)
 			isRefused := strings.Contains(cluster.RunCommand("dump", run).Stdout, "kills the process at "+call.String())
 			if isRefused == isRecorded || (replayed.Stdout == recorded.Stdout) != isRecorded {
 				t.Errorf("%s: refused: %t, and the replay is %+v", run, isRefused, replayed)
 			}
 		}
+	}
+}
+
+func TestFilterThatFailsCallDoesNotChangeScript(t *testing.T) {
+	cluster := testcluster.Start(t)
+	wrapper := strings.Replace(filterWrapper, "0x80000000", fmt.Sprint(unix.SECCOMP_RET_ERRNO|int(unix.EPERM)), 1)
+	for call, expectedReplay := range map[event.Call]string{unix.SYS_FACCESSAT2: "child\n0\n", unix.SYS_EVENTFD2: "denies eventfd2"} {
+		recorded := testcluster.CaptureResult(t, cluster.NewProgramCommand(python, "-c", wrapper, fmt.Sprint(int(call)),
+			cluster.Binary, "record", "--run", call.String(), "sh", "-c", "/bin/echo child; echo $?"))
+		if recorded.Stdout != "child\n0\n" {
+			t.Fatalf("%v: the result is %.300v, expected the native output", call, recorded)
+		}
+		testcluster.WaitUntil(t, "the replay has "+expectedReplay, func() bool {
+			replayed := cluster.RunCommand("replay", call.String())
+			return strings.Contains(replayed.Stdout+replayed.Stderr, expectedReplay)
+		})
 	}
 }
 
