@@ -24,6 +24,19 @@ A relay's threads count against `ulimit -u`, so one starts only if there is room
 but the previous release has them too, while many programs of an ordinary user start at once.
 
 The first plan was to skip the relay if the arguments name an excluded script. But `sudo ./maintain.sh` can start one unseen. So any exclusion turns the relay off.
+That includes `run=`, since the command may start `reprise record` with an excluded run, which then runs unrecorded on the same streams.
+
+## Faults of the relay
+
+The relay was the only reader of the pipes. Killing it raised `SIGPIPE` in the program, or in a daemon that it had left, and stopping it blocked them.
+
+| Option | Result |
+|---|---|
+| The program keeps a read end | It blocks instead of dying, and has one more descriptor. Not built |
+| The agent restarts the relay | `killall reprise` ends both. Not built |
+| **For each stream a shell waits for the relay's end, and becomes `cat`. A kernel timer sends the relay `SIGCONT`** | Chosen. Bytes that the relay has read and not written are still lost |
+
+Only a wait for the program makes the script wait for the relay, so another write can overtake it: `script-overtakes-relayed-output`.
 
 ## Commands
 

@@ -2,11 +2,13 @@ package relay_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
 )
 
 const absentOutput = "ran an unrecorded program"
@@ -68,9 +70,50 @@ func TestOutputOfPrivilegedChildReplays(t *testing.T) {
 	}
 }
 
+// formatRelayKill returns shell code that sends a signal to the relay of the shell's standard output.
+func formatRelayKill(signal string) string {
+	return `for link in /proc/[0-9]*/fd/5; do [ $link -ef /proc/$$/fd/1 ] && pid=${link%/fd/5} && kill -` + signal + ` ${pid#/proc/}; done`
+}
+
+func TestFaultOfRelayDoesNotAffectProgram(t *testing.T) {
+	f := newFixture(t)
+	for _, signal := range []string{"KILL", "STOP"} {
+		script := `./setuid-sh -c '` + formatRelayKill(signal) + `; timeout 20 seq 100000; echo $? >&2; kill -CONT ${pid#/proc/} 2>&-'; :`
+		result := f.recordScript(t, `"$@" | wc -l`, signal, script)
+		if result.Stdout != "100000\n" || result.Stderr != "0\n" {
+			t.Errorf("after SIG%s the result is %+v, expected 100000 lines and the status 0", signal, result)
+		}
+	}
+}
+
+func TestOtherUserReopensOutputAsNatively(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("a change of user needs root")
+	}
+	f := newFixture(t)
+	const script = `./setuid-sh -c 'setpriv --reuid=1 --regid=1 --clear-groups sh -c "echo line >>/dev/stdout"'; :`
+	for index, permission := range []string{"chmod 666", "chown 1", "chmod 644"} {
+		outer := `rm -f log; touch log; ` + permission + ` log; "$@" >>log; cat log`
+		native := f.runShell(t, outer, "bash", "-c", script)
+		if recorded := f.recordScript(t, outer, fmt.Sprint("run", index), script); recorded != native {
+			t.Errorf("after %s: recorded %+v, native %+v", permission, recorded, native)
+		}
+	}
+}
+
+func TestOutputOfRunningPrivilegedChildKeepsItsOrder(t *testing.T) {
+	script := `mkfifo written; for index in 1 2 3; do ./setuid-sh -c '` + formatRelayKill("STOP") + `; echo first; echo >written' &
+		read line <written; echo second; wait; done`
+	var err error
+	if result := newFixture(t).recordScript(t, `"$@"`, "run", script); result.Stdout != strings.Repeat("first\nsecond\n", 3) {
+		err = fmt.Errorf("the output is %s", result.Stdout)
+	}
+	knownissue.ExpectFailure(t, "script-overtakes-relayed-output", "second\nfirst", err)
+}
+
 func TestReplayReportsOutputThatNoRelayRecorded(t *testing.T) {
 	f := newFixture(t)
-	const killRelay = `for link in /proc/[0-9]*/fd/5; do [ $link -ef /proc/$$/fd/1 ] && pid=${link%/fd/5} && kill -9 ${pid#/proc/}; done`
+	killRelay := formatRelayKill("KILL")
 	for run, test := range map[string]struct{ outer, script, recorded, replayed string }{
 		"daemon": {`"$@"`, `mkfifo go; ./setuid-sh -c 'echo early; (read line <go; echo late) &'; echo >go`, "early\nlate\n", "early\n"},
 		"killed": {`"$@"`, `./setuid-sh -c '` + killRelay + `'; echo end`, "end\n", "end\n"},

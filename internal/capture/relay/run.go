@@ -27,6 +27,7 @@ type stream struct {
 	// descriptors are the numbers that the stream has in the program.
 	descriptors []int
 	shared      *ring.OutputStream
+	standbyPID  int
 }
 
 type relay struct {
@@ -89,7 +90,14 @@ func newRelay(argument string) (*relay, error) {
 		if streamIndex < 0 || len(descriptors) == 0 {
 			return nil, fmt.Errorf("descriptor %d is no stream of the script", source+1)
 		}
-		r.streams = append(r.streams, stream{source, source + 1, descriptors, &mapping.GetHeader().OutputStreams[streamIndex]})
+		standbyPID, err := startStandby(source, source+1)
+		if err != nil {
+			return nil, err
+		}
+		r.streams = append(r.streams, stream{source, source + 1, descriptors, &mapping.GetHeader().OutputStreams[streamIndex], standbyPID})
+	}
+	if err := startResumeTimer(); err != nil {
+		return nil, err
 	}
 	r.writer, err = ring.FindWriter(mapping, decoded.ProgramPID)
 	if err != nil {
@@ -103,7 +111,11 @@ func newRelay(argument string) (*relay, error) {
 }
 
 // closeOtherDescriptors closes the inherited descriptors from limit on, which may hold a lock or the end of a pipe.
+// No child inherits the others.
 func closeOtherDescriptors(limit int) {
+	for descriptor := controlDescriptor; descriptor < limit; descriptor++ {
+		unix.CloseOnExec(descriptor)
+	}
 	for hasClosed := true; hasClosed; { // the list is bounded
 		hasClosed = false
 		for _, inherited := range launch.ListInherited() {
@@ -131,6 +143,7 @@ func (r *relay) copyAvailable(current stream) (isClosed bool) {
 	for _, descriptor := range current.descriptors {
 		r.recordOutput(descriptor, nil, ring.GetMonotonicTime())
 	}
+	stopStandby(current.standbyPID)
 	_, _ = unix.Close(current.source), unix.Close(current.target)
 	return true
 }

@@ -66,6 +66,9 @@ func Start(ringPath string, command []string) error {
 		if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC); err != nil {
 			return err
 		}
+		if err := copyWritePermission(pipe[1], descriptors[0]); err != nil {
+			return err
+		}
 		files = append(files, uintptr(pipe[0]), uintptr(descriptors[0]))
 		for _, descriptor := range descriptors {
 			replacements[descriptor] = pipe[1]
@@ -81,6 +84,20 @@ func Start(ringPath string, command []string) error {
 		_ = unix.Dup3(pipe, descriptor, 0) // both are open
 	}
 	return nil
+}
+
+// copyWritePermission lets a command of another user open pipe as /dev/stdout if such a user may open target.
+// Only a process that has the pipe, or may trace one that has, can name it.
+func copyWritePermission(pipe, target int) error {
+	const otherWriters = unix.S_IWGRP | unix.S_IWOTH
+	var status unix.Stat_t
+	if err := unix.Fstat(target, &status); err != nil {
+		return err
+	}
+	if status.Mode&otherWriters == 0 && (status.Uid == 0 || int(status.Uid) == os.Geteuid()) {
+		return nil
+	}
+	return unix.Fchmod(pipe, unix.S_IRUSR|unix.S_IWUSR|otherWriters)
 }
 
 // listStreams returns the descriptors of each stream that a pipe can replace. A terminal is no such stream.
@@ -131,10 +148,7 @@ func startDetached(command []string, files []uintptr) error {
 	if err != nil {
 		return err
 	}
-	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		_, err = unix.Wait4(pid, nil, 0, nil)
-	}
-	return err
+	return waitForChild(pid)
 }
 
 // confirmStart waits for the relay's byte and answers it. A relay that gets no answer records nothing.
