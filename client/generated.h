@@ -1519,123 +1519,124 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
 #define GET_URGENT_SIGNALS(has_threads, is_retried) ((has_threads) ? (is_retried) ? 0x6002ul : 0x6002ul : (is_retried) ? 0x6002ul : 0xfffffffff9fffffful)
 
 #define CALL_HANDLERS \
-  call_handler execute_clock; \
-  call_handler execute_with_path; \
-  call_handler execute_write; \
-  call_handler execute_sendfile; \
-  call_handler execute_splice; \
-  call_handler execute_close; \
-  call_handler execute_removal; \
-  call_handler execute_unmount; \
-  call_handler execute_isolation; \
-  call_handler execute_file_lock; \
-  call_handler execute_header_read; \
-  call_handler execute_shared_mmap; \
-  call_handler execute_memfd_create; \
-  call_handler execute_lazy_free; \
-  call_handler execute_futex; \
-  call_handler read_auxiliary_vector; \
-  call_handler forbid_checkpoints; \
-  call_handler enter_strict_mode; \
-  call_handler install_filter; \
-  call_handler install_landlock_rules; \
-  call_handler execute_address_space_limit; \
-  call_handler execute_limit_variant; \
-  call_handler execute_file_limit; \
-  call_handler execute_memory_lock; \
-  call_handler execute_sigaction; \
-  call_handler execute_sigprocmask; \
-  call_handler execute_sigreturn; \
-  call_handler execute_sigaltstack; \
-  call_handler execute_masked_wait; \
-  call_handler execute_clone; \
-  call_handler execute_thread_setting; \
-  call_handler execute_child_wait; \
-  call_handler execute_exit; \
-  call_handler get_reported_result; \
-  call_handler execute_probed_call; \
-  call_handler execute_instruction; \
-  call_handler execute_semaphore;
+  long execute_clock(struct record_thread *, struct call *); \
+  long execute_with_path(struct record_thread *, struct call *); \
+  long execute_write(struct record_thread *, struct call *); \
+  long execute_sendfile(struct record_thread *, struct call *); \
+  long execute_splice(struct record_thread *, struct call *); \
+  long execute_close(struct record_thread *, struct call *); \
+  void copy_unsaved_file(struct record_thread *, uint64_t, uint64_t); \
+  long execute_unmount(struct record_thread *, struct call *); \
+  long execute_isolation(struct record_thread *, uint64_t); \
+  void detect_sqlite_lock(struct record_thread *, struct call *); \
+  long execute_header_read(struct record_thread *, struct call *); \
+  long execute_shared_mmap(struct record_thread *, struct call *); \
+  long execute_memfd_create(struct record_thread *, uint64_t, uint64_t); \
+  long execute_lazy_free(struct record_thread *, struct call *); \
+  long execute_futex(struct record_thread *, struct call *); \
+  long read_auxiliary_vector(struct record_thread *, struct call *); \
+  void forbid_checkpoints(struct record_thread *, struct call *); \
+  long enter_strict_mode(struct record_thread *, struct call *); \
+  long install_filter(struct record_thread *, struct call *); \
+  void prepare_landlock_rules(struct record_thread *, struct call *); \
+  long exchange_address_space_limit(struct record_thread *, uint64_t, uint64_t); \
+  long execute_limit_variant(struct record_thread *, uint64_t, uint64_t, uint64_t); \
+  void prepare_file_limit(struct record_thread *, uint64_t, uint64_t); \
+  long execute_memory_lock(struct record_thread *, uint64_t); \
+  long execute_sigaction(struct record_thread *, struct call *); \
+  long execute_sigprocmask(struct record_thread *, struct call *); \
+  long execute_sigreturn(struct record_thread *, struct call *); \
+  long execute_sigaltstack(struct record_thread *, struct call *); \
+  long execute_masked_wait(struct record_thread *, uint64_t); \
+  long execute_clone(struct record_thread *, struct call *); \
+  long execute_thread_setting(struct record_thread *, struct call *); \
+  long execute_child_wait(struct record_thread *, struct call *); \
+  void exit_thread(struct record_thread *, uint64_t); \
+  void exit_process(struct record_thread *, uint64_t); \
+  long get_reported_result(struct record_thread *, struct call *); \
+  void copy_probed_memory(struct record_thread *, struct call *); \
+  long execute_instruction(struct record_thread *, struct call *); \
+  long execute_semaphore(struct record_thread *, struct call *);
 
 #define PROBED_ARGUMENTS(number) (number == 16 ? 0x4 : number == 72 ? 0x4 : number == 163 ? 0x3f : number == 321 ? 0x3f : number == 451 ? 0x3f : number == 300 ? 0x3f : number == 301 ? 0x3f : number == 320 ? 0x3f : number == 246 ? 0x3f : number == 470 ? 0x3f : number == 459 ? 0x3f : number == 461 ? 0x3f : number == 460 ? 0x3f : number == 256 ? 0x3f : number == 27 ? 0x3f : number == 279 ? 0x3f : number == 298 ? 0x3f : number == 310 ? 0x3f : number == 179 ? 0x3f : number == 443 ? 0x3f : number == 169 ? 0x3f : number == 139 ? 0x3f : number == 136 ? 0x3f : number == 153 ? 0x3f : 0)
 
 #define HANDLER_CASES \
-  case 1: /* write */ if (HAS_FEATURE(0x0)) return execute_write(thread, call); break; \
-  case 2: /* open */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
-  case 3: /* close */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
-  case 4: /* stat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
-  case 9: /* mmap */ if (HAS_FEATURE(0x0) && (int)call->arguments[2] == 1 && (int)call->arguments[3] == 1) return execute_shared_mmap(thread, call); break; \
-  case 13: /* rt_sigaction */ if (HAS_FEATURE(0x0)) return execute_sigaction(thread, call); break; \
-  case 14: /* rt_sigprocmask */ if (HAS_FEATURE(0x0)) return execute_sigprocmask(thread, call); break; \
-  case 15: /* rt_sigreturn */ if (HAS_FEATURE(0x0)) return execute_sigreturn(thread, call); break; \
-  case 17: /* pread64 */ if (HAS_FEATURE(0x0) && (int)call->arguments[2] == 100 && (int)call->arguments[3] == 0) return execute_header_read(thread, call); break; \
-  case 20: /* writev */ if (HAS_FEATURE(0x0)) return execute_write(thread, call); break; \
-  case 28: /* madvise */ if (HAS_FEATURE(0x8) && (int)call->arguments[2] == 8) return execute_lazy_free(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[2] == 10) return forbid_checkpoints(thread, call); break; \
-  case 33: /* dup2 */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
-  case 40: /* sendfile */ if (HAS_FEATURE(0x0)) return execute_sendfile(thread, call); break; \
-  case 56: /* clone */ if (HAS_FEATURE(0x0)) return execute_clone(thread, call); break; \
-  case 57: /* fork */ if (HAS_FEATURE(0x0)) return execute_clone(thread, call); break; \
-  case 58: /* vfork */ if (HAS_FEATURE(0x0)) return execute_clone(thread, call); break; \
-  case 59: /* execve */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
-  case 60: /* exit */ if (HAS_FEATURE(0x0)) return execute_exit(thread, call); break; \
-  case 61: /* wait4 */ if (HAS_FEATURE(0x0)) return execute_child_wait(thread, call); break; \
-  case 72: /* fcntl */ if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 6) return execute_file_lock(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 37) return execute_file_lock(thread, call); break; \
-  case 82: /* rename */ if (HAS_FEATURE(0x0)) return execute_removal(thread, call); break; \
-  case 87: /* unlink */ if (HAS_FEATURE(0x0)) return execute_removal(thread, call); break; \
-  case 89: /* readlink */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
-  case 96: /* gettimeofday */ if (HAS_FEATURE(0x0)) return execute_clock(thread, call); break; \
-  case 97: /* getrlimit */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 9) return execute_limit_variant(thread, call); break; \
-  case 130: /* rt_sigsuspend */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
-  case 131: /* sigaltstack */ if (HAS_FEATURE(0x0)) return execute_sigaltstack(thread, call); break; \
-  case 151: /* mlockall */ if (HAS_FEATURE(0x0)) return execute_memory_lock(thread, call); break; \
-  case 155: /* pivot_root */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
-  case 157: /* prctl */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1096112214) return read_auxiliary_vector(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 36) return forbid_checkpoints(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 1) return enter_strict_mode(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 2) return install_filter(thread, call); break; \
-  case 160: /* setrlimit */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 9) return execute_limit_variant(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1) return execute_file_limit(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 7) return execute_file_limit(thread, call); break; \
-  case 161: /* chroot */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
-  case 166: /* umount2 */ if (HAS_FEATURE(0x0)) return execute_unmount(thread, call); break; \
-  case 201: /* time */ if (HAS_FEATURE(0x0)) return execute_clock(thread, call); break; \
-  case 202: /* futex */ if (HAS_FEATURE(0x0)) return execute_futex(thread, call); break; \
-  case 218: /* set_tid_address */ if (HAS_FEATURE(0x0)) return execute_thread_setting(thread, call); break; \
-  case 228: /* clock_gettime */ if (HAS_FEATURE(0x0)) return execute_clock(thread, call); break; \
-  case 231: /* exit_group */ if (HAS_FEATURE(0x0)) return execute_exit(thread, call); break; \
-  case 247: /* waitid */ if (HAS_FEATURE(0x0)) return execute_child_wait(thread, call); break; \
-  case 257: /* openat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
-  case 262: /* newfstatat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
-  case 263: /* unlinkat */ if (HAS_FEATURE(0x0)) return execute_removal(thread, call); break; \
-  case 264: /* renameat */ if (HAS_FEATURE(0x0)) return execute_removal(thread, call); break; \
-  case 267: /* readlinkat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
-  case 270: /* pselect6 */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
-  case 271: /* ppoll */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
-  case 272: /* unshare */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
-  case 273: /* set_robust_list */ if (HAS_FEATURE(0x0)) return execute_thread_setting(thread, call); break; \
-  case 275: /* splice */ if (HAS_FEATURE(0x0)) return execute_splice(thread, call); break; \
-  case 276: /* tee */ if (HAS_FEATURE(0x0)) return execute_splice(thread, call); break; \
-  case 278: /* vmsplice */ if (HAS_FEATURE(0x0)) return execute_write(thread, call); break; \
-  case 281: /* epoll_pwait */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
-  case 292: /* dup3 */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
-  case 302: /* prlimit64 */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 9) return execute_address_space_limit(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 9) return execute_limit_variant(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 1) return execute_file_limit(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 7) return execute_file_limit(thread, call); break; \
-  case 308: /* setns */ if (HAS_FEATURE(0x0)) return execute_isolation(thread, call); break; \
-  case 316: /* renameat2 */ if (HAS_FEATURE(0x0)) return execute_removal(thread, call); break; \
-  case 317: /* seccomp */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 0 && (int)call->arguments[2] == 0) return enter_strict_mode(thread, call); if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1) return install_filter(thread, call); break; \
-  case 319: /* memfd_create */ if (HAS_FEATURE(0x0)) return execute_memfd_create(thread, call); break; \
-  case 322: /* execveat */ if (HAS_FEATURE(0x0)) return execute_with_path(thread, call); break; \
-  case 436: /* close_range */ if (HAS_FEATURE(0x0)) return execute_close(thread, call); break; \
-  case 441: /* epoll_pwait2 */ if (HAS_FEATURE(0x0)) return execute_masked_wait(thread, call); break; \
-  case 446: /* landlock_restrict_self */ if (HAS_FEATURE(0x0)) return install_landlock_rules(thread, call); break; \
-  case 515: /* thread_create */ if (HAS_FEATURE(0x0)) return execute_clone(thread, call); break; \
-  case 517: /* preempt */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
-  case 518: /* fault */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
-  case 519: /* unsupported */ if (HAS_FEATURE(0x20000)) return execute_probed_call(thread, call); break; \
-  case 520: /* tls_read */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
-  case 521: /* tls_write */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
-  case 522: /* random_bytes */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
-  case 523: /* sem_wait */ if (HAS_FEATURE(0x0)) return execute_semaphore(thread, call); break; \
-  case 524: /* sem_post */ if (HAS_FEATURE(0x0)) return execute_semaphore(thread, call); break; \
-  case 525: /* sem_getvalue */ if (HAS_FEATURE(0x0)) return execute_semaphore(thread, call); break; \
-  case 527: /* resume */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
-  case 528: /* instruction */ if (HAS_FEATURE(0x0)) return execute_instruction(thread, call); break; \
-  case 529: /* cipher_key */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break; \
-  case 533: /* parallel */ if (HAS_FEATURE(0x0)) return get_reported_result(thread, call); break;
+  case 1: /* write */ if (HAS_FEATURE(0x0)) { return execute_write(thread, call); } break; \
+  case 2: /* open */ if (HAS_FEATURE(0x0)) { return execute_with_path(thread, call); } break; \
+  case 3: /* close */ if (HAS_FEATURE(0x0)) { return execute_close(thread, call); } break; \
+  case 4: /* stat */ if (HAS_FEATURE(0x0)) { return execute_with_path(thread, call); } break; \
+  case 9: /* mmap */ if (HAS_FEATURE(0x0) && (int)call->arguments[2] == 1 && (int)call->arguments[3] == 1) { return execute_shared_mmap(thread, call); } break; \
+  case 13: /* rt_sigaction */ if (HAS_FEATURE(0x0)) { return execute_sigaction(thread, call); } break; \
+  case 14: /* rt_sigprocmask */ if (HAS_FEATURE(0x0)) { return execute_sigprocmask(thread, call); } break; \
+  case 15: /* rt_sigreturn */ if (HAS_FEATURE(0x0)) { return execute_sigreturn(thread, call); } break; \
+  case 17: /* pread64 */ if (HAS_FEATURE(0x0) && (int)call->arguments[2] == 100 && (int)call->arguments[3] == 0) { return execute_header_read(thread, call); } break; \
+  case 20: /* writev */ if (HAS_FEATURE(0x0)) { return execute_write(thread, call); } break; \
+  case 28: /* madvise */ if (HAS_FEATURE(0x8) && (int)call->arguments[2] == 8) { return execute_lazy_free(thread, call); } if (HAS_FEATURE(0x0) && (int)call->arguments[2] == 10) { forbid_checkpoints(thread, call); } break; \
+  case 33: /* dup2 */ if (HAS_FEATURE(0x0)) { return execute_close(thread, call); } break; \
+  case 40: /* sendfile */ if (HAS_FEATURE(0x0)) { return execute_sendfile(thread, call); } break; \
+  case 56: /* clone */ if (HAS_FEATURE(0x0)) { return execute_clone(thread, call); } break; \
+  case 57: /* fork */ if (HAS_FEATURE(0x0)) { return execute_clone(thread, call); } break; \
+  case 58: /* vfork */ if (HAS_FEATURE(0x0)) { return execute_clone(thread, call); } break; \
+  case 59: /* execve */ if (HAS_FEATURE(0x0)) { return execute_with_path(thread, call); } break; \
+  case 60: /* exit */ if (HAS_FEATURE(0x0)) { exit_thread(thread, call->arguments[0]); } break; \
+  case 61: /* wait4 */ if (HAS_FEATURE(0x0)) { return execute_child_wait(thread, call); } break; \
+  case 72: /* fcntl */ if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 6) { detect_sqlite_lock(thread, call); } if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 37) { detect_sqlite_lock(thread, call); } break; \
+  case 82: /* rename */ if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x10)) { copy_unsaved_file(thread, AT_FDCWD, call->arguments[0]); } if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x10)) { copy_unsaved_file(thread, AT_FDCWD, call->arguments[1]); } break; \
+  case 87: /* unlink */ if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x10)) { copy_unsaved_file(thread, AT_FDCWD, call->arguments[0]); } break; \
+  case 89: /* readlink */ if (HAS_FEATURE(0x0)) { return execute_with_path(thread, call); } break; \
+  case 96: /* gettimeofday */ if (HAS_FEATURE(0x0)) { return execute_clock(thread, call); } break; \
+  case 97: /* getrlimit */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 9 && HAS_CAPABILITIES(0x4)) { return execute_limit_variant(thread, thread->process->chunk->pid, 0, call->arguments[1]); } break; \
+  case 130: /* rt_sigsuspend */ if (HAS_FEATURE(0x0)) { return execute_masked_wait(thread, call->arguments[0]); } break; \
+  case 131: /* sigaltstack */ if (HAS_FEATURE(0x0)) { return execute_sigaltstack(thread, call); } break; \
+  case 151: /* mlockall */ if (HAS_FEATURE(0x0) && (call->arguments[0] & 1) == 1) { return execute_memory_lock(thread, call->arguments[0]); } break; \
+  case 155: /* pivot_root */ if (HAS_FEATURE(0x0)) { return execute_isolation(thread, 0); } break; \
+  case 157: /* prctl */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1096112214) { return read_auxiliary_vector(thread, call); } if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 36) { forbid_checkpoints(thread, call); } if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 1) { return enter_strict_mode(thread, call); } if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 22 && (int)call->arguments[1] == 2) { return install_filter(thread, call); } break; \
+  case 160: /* setrlimit */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 9 && HAS_CAPABILITIES(0x4)) { return execute_limit_variant(thread, thread->process->chunk->pid, call->arguments[1], 0); } if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1 && HAS_CAPABILITIES(0x4)) { prepare_file_limit(thread, call->arguments[0], call->arguments[1]); } if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 7 && HAS_CAPABILITIES(0x4)) { prepare_file_limit(thread, call->arguments[0], call->arguments[1]); } break; \
+  case 161: /* chroot */ if (HAS_FEATURE(0x0)) { return execute_isolation(thread, 0); } break; \
+  case 166: /* umount2 */ if (HAS_FEATURE(0x0)) { return execute_unmount(thread, call); } break; \
+  case 201: /* time */ if (HAS_FEATURE(0x0)) { return execute_clock(thread, call); } break; \
+  case 202: /* futex */ if (HAS_FEATURE(0x0)) { return execute_futex(thread, call); } break; \
+  case 218: /* set_tid_address */ if (HAS_FEATURE(0x0)) { return execute_thread_setting(thread, call); } break; \
+  case 228: /* clock_gettime */ if (HAS_FEATURE(0x0)) { return execute_clock(thread, call); } break; \
+  case 231: /* exit_group */ if (HAS_FEATURE(0x0)) { exit_process(thread, call->arguments[0]); } break; \
+  case 247: /* waitid */ if (HAS_FEATURE(0x0)) { return execute_child_wait(thread, call); } break; \
+  case 257: /* openat */ if (HAS_FEATURE(0x0)) { return execute_with_path(thread, call); } break; \
+  case 262: /* newfstatat */ if (HAS_FEATURE(0x0)) { return execute_with_path(thread, call); } break; \
+  case 263: /* unlinkat */ if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x10)) { copy_unsaved_file(thread, call->arguments[0], call->arguments[1]); } break; \
+  case 264: /* renameat */ if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x10)) { copy_unsaved_file(thread, call->arguments[0], call->arguments[1]); } if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x10)) { copy_unsaved_file(thread, call->arguments[2], call->arguments[3]); } break; \
+  case 267: /* readlinkat */ if (HAS_FEATURE(0x0)) { return execute_with_path(thread, call); } break; \
+  case 270: /* pselect6 */ if (HAS_FEATURE(0x0)) { return execute_masked_wait(thread, read_integer(call->arguments[5], sizeof(void *))); } break; \
+  case 271: /* ppoll */ if (HAS_FEATURE(0x0)) { return execute_masked_wait(thread, call->arguments[3]); } break; \
+  case 272: /* unshare */ if (HAS_FEATURE(0x0)) { return execute_isolation(thread, call->arguments[0]); } break; \
+  case 273: /* set_robust_list */ if (HAS_FEATURE(0x0)) { return execute_thread_setting(thread, call); } break; \
+  case 275: /* splice */ if (HAS_FEATURE(0x0)) { return execute_splice(thread, call); } break; \
+  case 276: /* tee */ if (HAS_FEATURE(0x0)) { return execute_splice(thread, call); } break; \
+  case 278: /* vmsplice */ if (HAS_FEATURE(0x0)) { return execute_write(thread, call); } break; \
+  case 281: /* epoll_pwait */ if (HAS_FEATURE(0x0)) { return execute_masked_wait(thread, call->arguments[4]); } break; \
+  case 292: /* dup3 */ if (HAS_FEATURE(0x0)) { return execute_close(thread, call); } break; \
+  case 302: /* prlimit64 */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 9) { return exchange_address_space_limit(thread, call->arguments[2], call->arguments[3]); } if (HAS_FEATURE(0x0) && (int)call->arguments[1] == 9 && HAS_CAPABILITIES(0x4)) { return execute_limit_variant(thread, call->arguments[0], call->arguments[2], call->arguments[3]); } if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 1 && HAS_CAPABILITIES(0x4)) { prepare_file_limit(thread, call->arguments[1], call->arguments[2]); } if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 7 && HAS_CAPABILITIES(0x4)) { prepare_file_limit(thread, call->arguments[1], call->arguments[2]); } break; \
+  case 308: /* setns */ if (HAS_FEATURE(0x0)) { return execute_isolation(thread, call->arguments[1]); } break; \
+  case 316: /* renameat2 */ if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x10)) { copy_unsaved_file(thread, call->arguments[0], call->arguments[1]); } if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x10)) { copy_unsaved_file(thread, call->arguments[2], call->arguments[3]); } break; \
+  case 317: /* seccomp */ if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 0 && (int)call->arguments[1] == 0 && (int)call->arguments[2] == 0) { return enter_strict_mode(thread, call); } if (HAS_FEATURE(0x0) && (int)call->arguments[0] == 1) { return install_filter(thread, call); } break; \
+  case 319: /* memfd_create */ if (HAS_FEATURE(0x0) && HAS_CAPABILITIES(0x1)) { return execute_memfd_create(thread, call->arguments[0], call->arguments[1]); } break; \
+  case 322: /* execveat */ if (HAS_FEATURE(0x0)) { return execute_with_path(thread, call); } break; \
+  case 436: /* close_range */ if (HAS_FEATURE(0x0)) { return execute_close(thread, call); } break; \
+  case 441: /* epoll_pwait2 */ if (HAS_FEATURE(0x0)) { return execute_masked_wait(thread, call->arguments[4]); } break; \
+  case 446: /* landlock_restrict_self */ if (HAS_FEATURE(0x0)) { prepare_landlock_rules(thread, call); } break; \
+  case 515: /* thread_create */ if (HAS_FEATURE(0x0)) { return execute_clone(thread, call); } break; \
+  case 517: /* preempt */ if (HAS_FEATURE(0x0)) { return get_reported_result(thread, call); } break; \
+  case 518: /* fault */ if (HAS_FEATURE(0x0)) { return get_reported_result(thread, call); } break; \
+  case 519: /* unsupported */ if (HAS_FEATURE(0x20000)) { copy_probed_memory(thread, call); } break; \
+  case 520: /* tls_read */ if (HAS_FEATURE(0x0)) { return get_reported_result(thread, call); } break; \
+  case 521: /* tls_write */ if (HAS_FEATURE(0x0)) { return get_reported_result(thread, call); } break; \
+  case 522: /* random_bytes */ if (HAS_FEATURE(0x0)) { return get_reported_result(thread, call); } break; \
+  case 523: /* sem_wait */ if (HAS_FEATURE(0x0)) { return execute_semaphore(thread, call); } break; \
+  case 524: /* sem_post */ if (HAS_FEATURE(0x0)) { return execute_semaphore(thread, call); } break; \
+  case 525: /* sem_getvalue */ if (HAS_FEATURE(0x0)) { return execute_semaphore(thread, call); } break; \
+  case 527: /* resume */ if (HAS_FEATURE(0x0)) { return get_reported_result(thread, call); } break; \
+  case 528: /* instruction */ if (HAS_FEATURE(0x0)) { return execute_instruction(thread, call); } break; \
+  case 529: /* cipher_key */ if (HAS_FEATURE(0x0)) { return get_reported_result(thread, call); } break; \
+  case 533: /* parallel */ if (HAS_FEATURE(0x0)) { return get_reported_result(thread, call); } break;
 
 #define ANNOTATION_CASES \
   case 2: /* open */ if (HAS_FEATURE(0x0) && (call->arguments[0] & 0) == 0) { add_opened_file(&thread->base, call); } break; \
@@ -1664,6 +1665,12 @@ _Static_assert(sizeof(struct table_entry) == 40, "layout differs from Go");
   {4, 0xc7, 0xf8, true, false, true, 0x0}, \
   {3, 0xc7, 0xf0, true, false, true, 0x0}, \
   {0}}
+#define INSTRUCTION_CASES \
+  case 1: __asm__ volatile("rdtsc" : "=a"(results[0]), "=d"(results[3])); break; \
+  case 2: __asm__ volatile("rdtscp" : "=a"(results[0]), "=c"(results[2]), "=d"(results[3])); break; \
+  case 5: __asm__ volatile("rdpid %0" : "=r"(*(uint64_t *)results)); break; \
+  case 4: __asm__ volatile("rdseed %0" : "=r"(*(uint64_t *)results), "=@ccc"(*(uint8_t *)&results[2])); break; \
+  case 3: __asm__ volatile("rdrand %0" : "=r"(*(uint64_t *)results), "=@ccc"(*(uint8_t *)&results[2])); break;
 #define RESULT_REGISTERS {REG_RAX, REG_RBX, REG_RCX, REG_RDX}
 #define ENCODED_REGISTERS {REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP, REG_RSI, REG_RDI, REG_R8, REG_R9, REG_R10, REG_R11, REG_R12, REG_R13, REG_R14, REG_R15}
 #define FRAME_REGISTERS {REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9, REG_RAX, REG_RIP, REG_RSP, REG_RBX, REG_RBP, REG_R12, REG_R13, REG_R14, REG_R15}

@@ -92,12 +92,8 @@ static int find_go_descriptor(uint64_t object) {
 // The session is odd; see event.PrecedesCiphertext.
 static _Noreturn void report_plaintext(struct signal_frame *context, int call, uint64_t connection,
                                        uint64_t buffer, uint64_t size) {
-  struct thread *thread = get_thread();
-  suspend_script(context, thread->instruction_top, call);
-  memcpy(thread->frame.arguments,
-         ARGUMENTS(connection | 1, find_go_descriptor(connection), buffer, size),
-         sizeof thread->frame.arguments);
-  handle_frame();
+  suspend_script(context, get_thread()->instruction_top, call);
+  handle_suspension(ARGUMENTS(connection | 1, find_go_descriptor(connection), buffer, size));
 }
 
 // Go passes arguments in rax, rbx, rcx and rdi. internal/capture/sites/golang.go places the two
@@ -142,15 +138,11 @@ bool handle_instruction(struct signal_frame *context) {
   if (kind == INSTRUCTION_STEP && is_recorded) { // as preempt_step in hooks.c
     registers[REG_RIP] += decoded.size;
     suspend_script(context, thread->instruction_top, CALL_PREEMPT);
-    thread->frame.arguments[0] = true;
-    handle_frame();
+    handle_suspension(ARGUMENTS(true));
   }
   if (kind && is_recorded) {
     struct signal_frame *saved = suspend_script(context, thread->instruction_top, CALL_INSTRUCTION);
-    memcpy(thread->frame.arguments,
-           ARGUMENTS(kind, is_cpuid ? leaf : 0, is_cpuid ? subleaf : 0, saved->results),
-           sizeof thread->frame.arguments);
-    handle_frame();
+    handle_suspension(ARGUMENTS(kind, is_cpuid ? leaf : 0, is_cpuid ? subleaf : 0, saved->results));
   }
   if (processor && (is_cpuid || kind == INSTRUCTION_XGETBV)) {
     find_leaf(is_cpuid ? leaf : XCR0_LEAF, subleaf, context->results);

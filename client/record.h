@@ -4,7 +4,10 @@
 #include "shim.h"
 
 #define SIGNAL_BIT(number) (1ul << ((number)-1))
+#define FOR_EACH_SIGNAL(number, set)                                                               \
+  for (uint64_t rest = (set), number; (number = __builtin_ffsl(rest)); rest &= rest - 1)
 #define NANOSECONDS 1000000000l
+#define TO_NANOSECONDS(time) ((time).tv_sec * NANOSECONDS + (time).tv_nsec)
 #define TIMESPEC(nanoseconds)                                                                      \
   ((struct timespec){(nanoseconds) / NANOSECONDS, (nanoseconds) % NANOSECONDS})
 #define RING_MAPPING_SIZE (RING_HEADER_SIZE + (size_t)mapped_chunk_count * CHUNK_SIZE)
@@ -183,6 +186,7 @@ bool add_file_range(struct record_thread *thread, const struct call *call);
 // record_annotate.c
 char *format_descriptor_link(char *link, int descriptor);
 long read_descriptor_path(int descriptor, char *path);
+socklen_t add_socket_address(struct thread *thread, int role, int descriptor);
 void remember_file(int descriptor, const char *path);
 void annotate_call(struct record_thread *thread, const struct call *call);
 
@@ -233,7 +237,8 @@ void check_opened_script(struct record_thread *thread, const struct call *call);
 
 // record_seccomp.c
 extern uint32_t denials, persistent_denials; // shim.Capabilities; an exec keeps only the latter
-#define IS_PERMITTED(capability) (!((denials | persistent_denials) & CAPABILITY_##capability))
+#define HAS_CAPABILITIES(mask) (!((denials | persistent_denials) & (mask)))
+#define IS_PERMITTED(capability) HAS_CAPABILITIES(CAPABILITY_##capability)
 void kill_strict_thread(struct record_thread *thread);
 
 // record_identity.c
@@ -295,8 +300,7 @@ extern struct record_thread *allocated_threads;
 void initialize_process(struct record_thread *thread, struct process *process,
                         struct chunk_header *chunk);
 void run_helper(long flags, struct thread *helper, void (*start)(struct thread *));
-_Noreturn void exit_thread(struct record_thread *thread, int status);
-_Noreturn void exit_process(struct record_thread *thread, int status);
+_Noreturn void exit_process(struct record_thread *thread, uint64_t status);
 
 // record_exec.c
 struct program {
@@ -304,6 +308,10 @@ struct program {
   Elf64_Phdr segments[32];
   char interpreter[256];
 };
+#define FOR_EACH_SEGMENT(segment, program, type)                                                   \
+  for (const Elf64_Phdr *segment = (program)->segments;                                            \
+       segment < (program)->segments + (program)->header.e_phnum; segment++)                       \
+    if (segment->p_type == (type))
 bool read_program(int descriptor, struct program *program);
 int find_obstacle(int descriptor, struct program *program);
 bool reserve_scratch(struct record_thread *thread, size_t size);

@@ -15,19 +15,22 @@ long read_descriptor_path(int descriptor, char *path) {
   return size;
 }
 
-static OUT_OF_LINE void add_socket_address(struct thread *thread, int role, long number,
-                                           int descriptor) {
+// Returns the size of the address, or 0 if the socket has none.
+OUT_OF_LINE socklen_t add_socket_address(struct thread *thread, int role, int descriptor) {
   struct sockaddr_storage address;
   socklen_t size = sizeof address;
-  if (!INVOKE(number, descriptor, &address, &size))
-    write_buffer(thread, role, &address, MIN(size, sizeof address));
+  long number = role == ROLE_LOCAL_ADDRESS ? SYS_getsockname : SYS_getpeername;
+  if (INVOKE(number, descriptor, &address, &size))
+    return 0;
+  write_buffer(thread, role, &address, MIN(size, sizeof address));
+  return size;
 }
 
 static OUT_OF_LINE void add_connection(struct thread *thread, int descriptor) {
   struct ucred credentials;
   socklen_t size = sizeof credentials;
-  add_socket_address(thread, ROLE_LOCAL_ADDRESS, SYS_getsockname, descriptor);
-  add_socket_address(thread, ROLE_REMOTE_ADDRESS, SYS_getpeername, descriptor);
+  add_socket_address(thread, ROLE_LOCAL_ADDRESS, descriptor);
+  add_socket_address(thread, ROLE_REMOTE_ADDRESS, descriptor);
   if (!INVOKE(SYS_getsockopt, descriptor, SOL_SOCKET, SO_PEERCRED, &credentials, &size))
     write_buffer(thread, ROLE_CREDENTIALS, &credentials, size);
 }
@@ -170,7 +173,7 @@ void annotate_call(struct record_thread *thread, const struct call *call) {
   // A send without a destination uses a socket that already has its address.
   if (call->spec->flags & FLAG_ADD_LOCAL_ADDRESS &&
       (call->number != SYS_sendto || call->arguments[4]))
-    add_socket_address(&thread->base, ROLE_LOCAL_ADDRESS, SYS_getsockname, call->arguments[0]);
+    add_socket_address(&thread->base, ROLE_LOCAL_ADDRESS, call->arguments[0]);
   if (thread->output_interval[0])
     write_buffer(&thread->base, ROLE_OUTPUT_INTERVAL, thread->output_interval,
                  sizeof thread->output_interval);

@@ -8,9 +8,8 @@ static struct statx files[CHECKPOINT_FILE_COUNT] SPARSE;
 static uint32_t has_omitted_pages;
 
 // A copy would lack the pages of MADV_DONTFORK, and would become the child of a subreaper.
-long forbid_checkpoints(struct record_thread *thread, struct call *call) {
+void forbid_checkpoints(UNUSED struct record_thread *thread, struct call *call) {
   STORE(*(call->number == SYS_madvise ? &has_omitted_pages : &ring->has_subreaper), true);
-  return invoke_call(thread);
 }
 
 // Runs in the copy. The frames of the other threads are current, since they wait for the run lock.

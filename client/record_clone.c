@@ -199,7 +199,7 @@ OUT_OF_LINE void run_helper(long flags, struct thread *helper, void (*start)(str
   set_kernel_mask(mask, NULL);
 }
 
-OUT_OF_LINE void exit_process(struct record_thread *thread, int status) {
+OUT_OF_LINE void exit_process(struct record_thread *thread, uint64_t status) {
   set_kernel_mask(~0ul, NULL);
   STORE(thread->process->chunk->exit_status, (status & 0xff) << 8);
   write_event(thread, KIND_END, 0, 0, NULL,
@@ -228,9 +228,9 @@ static void abandon_mutexes(struct record_thread *thread) {
   }
 }
 
-OUT_OF_LINE void exit_thread(struct record_thread *thread, int status) {
+OUT_OF_LINE void exit_thread(struct record_thread *thread, uint64_t status) {
   set_kernel_mask(~FAULT_SIGNALS, NULL);
-  begin_record(thread, KIND_INPUT, SYS_exit, 1, ARGUMENTS(status), 0, false);
+  begin_record(thread, KIND_INPUT, SYS_exit, 1, ARGUMENTS((int)status), 0, false);
   abandon_mutexes(thread);
   end_record(thread);
   if (!--thread->process->thread_count)
@@ -248,11 +248,6 @@ OUT_OF_LINE void exit_thread(struct record_thread *thread, int status) {
   release_run_lock(thread->process);
   for (;;)
     INVOKE(SYS_exit, status);
-}
-
-long execute_exit(struct record_thread *thread, struct call *call) {
-  (call->number == SYS_exit ? exit_thread : exit_process)(thread, call->arguments[0]);
-  __builtin_unreachable();
 }
 
 long execute_thread_setting(struct record_thread *thread, struct call *call) {

@@ -45,14 +45,10 @@ OUT_OF_LINE void note_dropped_call(struct process *process, const struct call *c
 // getpeername fails while a connect is in progress, and SO_PEERNAME does not.
 static void add_socket_state(struct thread *thread, int descriptor) {
   struct sockaddr_storage address;
-  socklen_t local_size = sizeof address, size = sizeof address;
-  if (!INVOKE(SYS_getsockname, descriptor, &address, &local_size))
-    write_buffer(thread, ROLE_LOCAL_ADDRESS, &address, local_size);
-  if (!INVOKE(SYS_getpeername, descriptor, &address, &size))
+  socklen_t size = add_socket_address(thread, ROLE_LOCAL_ADDRESS, descriptor) ?: sizeof address;
+  if (!add_socket_address(thread, ROLE_REMOTE_ADDRESS, descriptor) && IS_PERMITTED(QUERIES) &&
+      !INVOKE(SYS_getsockopt, descriptor, SOL_SOCKET, SO_PEERNAME, &address, &size))
     write_buffer(thread, ROLE_REMOTE_ADDRESS, &address, size);
-  else if (IS_PERMITTED(QUERIES) &&
-           !INVOKE(SYS_getsockopt, descriptor, SOL_SOCKET, SO_PEERNAME, &address, &local_size))
-    write_buffer(thread, ROLE_REMOTE_ADDRESS, &address, local_size);
 }
 
 static void write_descriptor_state(struct record_thread *thread, int descriptor, int flags) {

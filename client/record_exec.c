@@ -38,12 +38,10 @@ bool read_program(int descriptor, struct program *program) {
       !read_exactly(descriptor, program->segments, header->e_phnum * sizeof(Elf64_Phdr),
                     header->e_phoff))
     return false;
-  for (const Elf64_Phdr *segment = program->segments; segment < program->segments + header->e_phnum;
-       segment++)
-    if (segment->p_type == PT_INTERP)
-      return segment->p_filesz && segment->p_filesz <= sizeof program->interpreter &&
-             read_exactly(descriptor, program->interpreter, segment->p_filesz, segment->p_offset) &&
-             !program->interpreter[segment->p_filesz - 1];
+  FOR_EACH_SEGMENT (segment, program, PT_INTERP)
+    return segment->p_filesz && segment->p_filesz <= sizeof program->interpreter &&
+           read_exactly(descriptor, program->interpreter, segment->p_filesz, segment->p_offset) &&
+           !program->interpreter[segment->p_filesz - 1];
   return true;
 }
 
@@ -75,10 +73,9 @@ int find_obstacle(int descriptor, struct program *program) {
     return OBSTACLE_FORMAT;
   if (program->interpreter[0] && INVOKE(SYS_access, program->interpreter, R_OK | X_OK))
     return OBSTACLE_LOADER;
-  for (const Elf64_Phdr *segment = program->segments;
-       segment < program->segments + program->header.e_phnum; segment++)
-    if (segment->p_type == PT_LOAD && segment->p_flags & PF_W &&
-        program->header.e_type == ET_EXEC && is_reprise(descriptor, segment))
+  FOR_EACH_SEGMENT (segment, program, PT_LOAD)
+    if (segment->p_flags & PF_W && program->header.e_type == ET_EXEC &&
+        is_reprise(descriptor, segment))
       return OBSTACLE_REPRISE;
   return 0;
 }

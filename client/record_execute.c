@@ -27,9 +27,7 @@ long execute_clock(UNUSED struct record_thread *thread, struct call *call) {
 
 int64_t read_clock(clockid_t clock) {
   struct timespec time;
-  return invoke_clock(SYS_clock_gettime, clock, (long)&time)
-             ? 0
-             : time.tv_sec * NANOSECONDS + time.tv_nsec;
+  return invoke_clock(SYS_clock_gettime, clock, (long)&time) ? 0 : TO_NANOSECONDS(time);
 }
 
 // Makes a call that the script's signals interrupt and those that it would not notice do not.
@@ -105,12 +103,11 @@ long execute_with_path(struct record_thread *thread, struct call *call) {
 
 // The kernel counts the shim's mappings against RLIMIT_AS, so its limit is higher than the
 // script's if the hard limit allows that. A limit that was raised is odd.
-OUT_OF_LINE long execute_address_space_limit(UNUSED struct record_thread *thread,
-                                             struct call *call) {
-  const uint64_t *arguments = call->arguments;
+OUT_OF_LINE long exchange_address_space_limit(UNUSED struct record_thread *thread,
+                                              uint64_t new_limit, uint64_t old_limit) {
   const uint64_t reserved_size = RING_MAPPING_SIZE + (1 << 20);
   uint64_t limits[2] = {0}, raised[2], previous[2];
-  if (arguments[2] && copy_checked(limits, (void *)arguments[2], sizeof limits) < 0)
+  if (new_limit && copy_checked(limits, (void *)new_limit, sizeof limits) < 0)
     return -EFAULT;
   if (limits[0] > limits[1])
     return -EINVAL;
@@ -120,31 +117,24 @@ OUT_OF_LINE long execute_address_space_limit(UNUSED struct record_thread *thread
     if (limits[index] <= previous[1] && raised[index] > previous[1] && !(previous[1] & 1))
       raised[index] = limits[index];
   }
-  long result = arguments[2] ? INVOKE(SYS_prlimit64, 0, RLIMIT_AS, raised, 0) : 0;
+  long result = new_limit ? INVOKE(SYS_prlimit64, 0, RLIMIT_AS, raised, 0) : 0;
   for (int index = 0; index < 2; index++)
     if (previous[index] != RLIM_INFINITY && previous[index] & 1 && previous[index] > reserved_size)
       previous[index] -= reserved_size + 1;
-  return result ?: copy_result(arguments[3], previous, sizeof previous);
+  return result ?: copy_result(old_limit, previous, sizeof previous);
 }
 
 // Makes a getrlimit or setrlimit of RLIMIT_AS, or such a prlimit64 with a process ID.
-OUT_OF_LINE long execute_limit_variant(struct record_thread *thread, struct call *call) {
-  struct call equivalent = {0};
-  if (call->number != SYS_prlimit64)
-    equivalent.arguments[call->number == SYS_setrlimit ? 2 : 3] = call->arguments[1];
-  else if ((uint32_t)call->arguments[0] == thread->process->chunk->pid)
-    equivalent = *call;
-  if (!IS_PERMITTED(LIMITS) || !(equivalent.arguments[2] | equivalent.arguments[3]))
+OUT_OF_LINE long execute_limit_variant(struct record_thread *thread, uint64_t pid,
+                                       uint64_t new_limit, uint64_t old_limit) {
+  if ((uint32_t)pid != thread->process->chunk->pid || !(new_limit | old_limit))
     return invoke_call(thread);
-  return execute_address_space_limit(thread, &equivalent);
+  return exchange_address_space_limit(thread, new_limit, old_limit);
 }
 
 // Locking the current mappings would allocate the whole ring, so their pages are locked as they are
 // used.
-OUT_OF_LINE long execute_memory_lock(struct record_thread *thread, struct call *call) {
-  int flags = call->arguments[0];
-  if (!(flags & MCL_CURRENT))
-    return invoke_call(thread);
+OUT_OF_LINE long execute_memory_lock(UNUSED struct record_thread *thread, uint64_t flags) {
   long result = INVOKE(SYS_mlockall, flags | MCL_ONFAULT);
   return result || !(flags & MCL_FUTURE) ? result : INVOKE(SYS_mlockall, flags & ~MCL_CURRENT);
 }

@@ -174,13 +174,9 @@ void protect_program(int program) {
     link_program_in_child(program);
 }
 
-// Sets RLIMIT_FSIZE or RLIMIT_NOFILE. Under a low limit an exec could not copy the shim, so that is
-// done first.
-OUT_OF_LINE long execute_file_limit(struct record_thread *thread, struct call *call) {
-  const uint64_t *arguments = call->arguments + (call->number == SYS_prlimit64);
-  if (arguments[1] && IS_PERMITTED(LIMITS) &&
-      prevents_shim_copy(arguments[0], READ_FIELD(struct rlimit, arguments[1], rlim_cur)) &&
+// Under a low RLIMIT_FSIZE or RLIMIT_NOFILE an exec could not copy the shim, so that is done first.
+OUT_OF_LINE void prepare_file_limit(struct record_thread *thread, uint64_t kind, uint64_t limit) {
+  if (limit && prevents_shim_copy(kind, READ_FIELD(struct rlimit, limit, rlim_cur)) &&
       !get_shim_path())
     keep_descriptors(thread->process);
-  return invoke_call(thread);
 }

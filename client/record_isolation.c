@@ -66,11 +66,8 @@ long execute_close(struct record_thread *thread, struct call *call) {
 }
 
 // Makes a call that may change the root directory or the mounts.
-OUT_OF_LINE long execute_isolation(struct record_thread *thread, struct call *call) {
-  int namespaces = call->number == SYS_unshare ? call->arguments[0]
-                   : call->number == SYS_setns ? call->arguments[1]
-                                               : 0;
-  if (!namespaces || namespaces & (CLONE_NEWNS | CLONE_NEWUSER))
+OUT_OF_LINE long execute_isolation(struct record_thread *thread, uint64_t namespaces) {
+  if (!(int)namespaces || namespaces & (CLONE_NEWNS | CLONE_NEWUSER))
     keep_descriptors(thread->process);
   long result = invoke_call(thread);
   check_root();

@@ -56,11 +56,7 @@ static uint64_t map_program(int descriptor, const char *path, struct program *pr
   exit_on_error(read_program(descriptor, program) ? 0 : -ENOEXEC);
   remember_file(descriptor, path);
   bool is_fixed = program->header.e_type == ET_EXEC;
-  const Elf64_Phdr *segments = program->segments,
-                   *segments_end = segments + program->header.e_phnum;
-  for (const Elf64_Phdr *segment = segments; segment < segments_end; segment++) {
-    if (segment->p_type != PT_LOAD)
-      continue;
+  FOR_EACH_SEGMENT (segment, program, PT_LOAD) {
     start = MIN(start, ROUND_DOWN(segment->p_vaddr, PAGE_SIZE));
     end = segment->p_vaddr + segment->p_memsz;
     if (!is_fixed && !(segment->p_align & (segment->p_align - 1)))
@@ -71,9 +67,7 @@ static uint64_t map_program(int descriptor, const char *path, struct program *pr
   uint64_t area = map_memory(is_fixed ? start : 0, end - start + alignment - PAGE_SIZE, PROT_NONE,
                              MAP_ANONYMOUS | (is_fixed ? MAP_FIXED_NOREPLACE : 0), -1, 0);
   uint64_t bias = ROUND_UP(area - start, alignment);
-  for (const Elf64_Phdr *segment = segments; segment < segments_end; segment++) {
-    if (segment->p_type != PT_LOAD)
-      continue;
+  FOR_EACH_SEGMENT (segment, program, PT_LOAD) {
     map_segment(descriptor, segment, bias, path == executable_path && !is_link_replaced);
     if (path == executable_path)
       program_variables = bias + segment->p_vaddr + segment->p_filesz;
@@ -138,8 +132,8 @@ void start_program(int descriptor, const char *path) {
   INVOKE(SYS_prctl, PR_SET_NAME, get_file_name(path));
 
   int stack_permission = 0;
-  for (int index = 0; index < program.header.e_phnum; index++)
-    if (program.segments[index].p_type == PT_GNU_STACK && program.segments[index].p_flags & PF_X)
+  FOR_EACH_SEGMENT (segment, &program, PT_GNU_STACK)
+    if (segment->p_flags & PF_X)
       stack_permission = PROT_EXEC;
   if (stack_permission)
     INVOKE(SYS_mprotect, ROUND_DOWN((uint64_t)stack, PAGE_SIZE), PAGE_SIZE,
@@ -201,7 +195,7 @@ __attribute__((used)) void start_shim(uint64_t *stack) {
   }
   struct rlimit limit;
   if (program == NO_PROGRAM && !INVOKE(SYS_getrlimit, RLIMIT_AS, &limit))
-    execute_address_space_limit(NULL, &(struct call){.arguments[2] = (uint64_t)&limit});
+    exchange_address_space_limit(NULL, (uint64_t)&limit, 0);
 
   // Remove the parameters from the environment by moving its terminator and the auxiliary vector
   // down.

@@ -80,22 +80,20 @@ OUT_OF_LINE long execute_shared_mmap(struct record_thread *thread, struct call *
 }
 
 // .NET maps each page of its code twice, unless it cannot extend the file that holds them.
-OUT_OF_LINE long execute_memfd_create(struct record_thread *thread, struct call *call) {
+OUT_OF_LINE long execute_memfd_create(struct record_thread *thread, uint64_t text, uint64_t flags) {
   char name[sizeof DOUBLE_MAPPED_FILE];
-  if (!IS_PERMITTED(QUERIES) || copy_checked(name, (void *)call->arguments[0], sizeof name) < 0 ||
-      !is_equal(name, DOUBLE_MAPPED_FILE))
+  if (copy_checked(name, (void *)text, sizeof name) < 0 || !is_equal(name, DOUBLE_MAPPED_FILE))
     return invoke_call(thread);
-  long descriptor = INVOKE(SYS_memfd_create, name, call->arguments[1] | MFD_ALLOW_SEALING);
+  long descriptor = INVOKE(SYS_memfd_create, name, flags | MFD_ALLOW_SEALING);
   INVOKE(SYS_fcntl, descriptor, F_ADD_SEALS, F_SEAL_GROW);
   return descriptor;
 }
 
-long execute_file_lock(struct record_thread *thread, struct call *call) {
+void detect_sqlite_lock(struct record_thread *thread, struct call *call) {
   if (READ_FIELD(struct flock, call->arguments[2], l_start) == SQLITE_LOCK_OFFSET) {
     has_sqlite_lock = true;
     add_descriptor_flag(thread->process, call->arguments[0], DESCRIPTOR_SQLITE);
   }
-  return invoke_call(thread);
 }
 
 // A second connection takes no lock of its own. Each opens the database with O_NOFOLLOW and reads

@@ -16,7 +16,7 @@ static const struct record_thread *sampled_thread;
 static int64_t read_cpu_time(void) {
   struct timespec time = {0};
   INVOKE(SYS_clock_gettime, CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * NANOSECONDS + time.tv_nsec;
+  return TO_NANOSECONDS(time);
 }
 
 // Returns whether address may be that of memory which replay repeats.

@@ -35,7 +35,7 @@ static void follow_pointer(struct record_thread *thread, uint64_t pointer, int w
 }
 
 // A request of userfaultfd names pages whose faults wait for that very request.
-OUT_OF_LINE long execute_probed_call(struct record_thread *thread, struct call *call) {
+OUT_OF_LINE void copy_probed_memory(struct record_thread *thread, struct call *call) {
   const uint64_t number = call->arguments[0], *arguments = thread->base.frame.arguments;
   thread->probed_page_count = 0;
   thread->is_probing = PROBED_ARGUMENTS(number) && IS_PERMITTED(QUERIES) &&
@@ -44,7 +44,6 @@ OUT_OF_LINE long execute_probed_call(struct record_thread *thread, struct call *
   for (int index = 0; thread->is_probing && index < 6; index++)
     if (PROBED_ARGUMENTS(number) >> index & 1)
       follow_pointer(thread, arguments[index], PROBED_WORD_COUNT);
-  return invoke_call(thread);
 }
 
 // The stores of other threads are included. Replay has repeated those by then.

@@ -60,9 +60,10 @@ static void start_copier(struct thread *base) {
 }
 
 // A child makes the copy, because closing the file would release the POSIX locks of this process.
-static void copy_unsaved_file(uint64_t directory, uint64_t path) {
+OUT_OF_LINE void copy_unsaved_file(UNUSED struct record_thread *thread, uint64_t directory,
+                                   uint64_t path) {
   struct stat status;
-  if (LOAD(ring->saved_reference_count) == LOAD(ring->reference_count) ||
+  if (!ring->may_copy_files || LOAD(ring->saved_reference_count) == LOAD(ring->reference_count) ||
       INVOKE(SYS_newfstatat, directory, path, &status, AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT) ||
       !S_ISREG(status.st_mode))
     return;
@@ -71,16 +72,4 @@ static void copy_unsaved_file(uint64_t directory, uint64_t path) {
     return;
   run_helper(0, &(struct copier){.directory = directory, .path = path}.base, start_copier);
   __sync_bool_compare_and_swap(entry, get_reference_tag(&status), 0);
-}
-
-// Makes an unlink, unlinkat, rename, renameat or renameat2.
-OUT_OF_LINE long execute_removal(struct record_thread *thread, struct call *call) {
-  bool is_relative = call->number != SYS_unlink && call->number != SYS_rename;
-  int path_count = call->number == SYS_unlink || call->number == SYS_unlinkat ? 1 : 2;
-  for (int index = 0; index < path_count && ring->may_copy_files && IS_PERMITTED(HELPERS);
-       index++) {
-    const uint64_t *path = &call->arguments[call->spec->buffers[index].argument];
-    copy_unsaved_file(is_relative ? path[-1] : (uint64_t)AT_FDCWD, *path);
-  }
-  return invoke_call(thread);
 }

@@ -71,8 +71,7 @@ OUT_OF_LINE void kill_strict_thread(struct record_thread *thread) {
   INVOKE(SYS_tkill, thread->id, SIGKILL);
 }
 
-OUT_OF_LINE long install_landlock_rules(struct record_thread *thread, UNUSED struct call *call) {
+void prepare_landlock_rules(UNUSED struct record_thread *thread, UNUSED struct call *call) {
   if (!IS_PERMITTED(EXEC_CHECK))
     persistent_denials |= CAPABILITY_RECORDED_EXEC;
-  return invoke_call(thread);
 }

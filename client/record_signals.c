@@ -113,9 +113,8 @@ static uint64_t get_deferred_signals(const struct record_thread *thread, uint64_
 }
 
 bool should_restart_call(const struct record_thread *thread) {
-  uint64_t signals = get_deferred_signals(thread, thread->mask);
-  for (int number = 1; number < SIGNAL_COUNT; number++)
-    if (signals & SIGNAL_BIT(number) && !(thread->process->actions[number].flags & SA_RESTART))
+  FOR_EACH_SIGNAL (number, get_deferred_signals(thread, thread->mask))
+    if (!(thread->process->actions[number].flags & SA_RESTART))
       return false;
   return true;
 }
@@ -321,9 +320,8 @@ static void apply_action(struct process *process, int number) {
 
 static OUT_OF_LINE void apply_termination_actions(struct process *process) {
   STORE(process->chunk->has_default_actions, true);
-  for (int number = 1; number < SIGNAL_COUNT; number++)
-    if (SIGNAL_BIT(number) & TERMINATION_SIGNALS &&
-        process->actions[number].handler == DEFAULT_ACTION)
+  FOR_EACH_SIGNAL (number, TERMINATION_SIGNALS)
+    if (process->actions[number].handler == DEFAULT_ACTION)
       apply_action(process, number);
   STORE(process->chunk->has_default_actions, !process->catches_termination);
 }
@@ -382,16 +380,14 @@ OUT_OF_LINE long set_signal_mask(struct record_thread *thread, uint64_t mask) {
 // An exec preserves whether the script ignores or blocks the RESERVED_SIGNALS, so the kernel has to
 // know.
 long invoke_exec(struct record_thread *thread, long number, const uint64_t *arguments) {
-  for (int index = 1; index < SIGNAL_COUNT; index++)
-    if (SIGNAL_BIT(index) & RESERVED_SIGNALS &&
-        thread->process->actions[index].handler == IGNORE_ACTION)
+  FOR_EACH_SIGNAL (index, RESERVED_SIGNALS)
+    if (thread->process->actions[index].handler == IGNORE_ACTION)
       INVOKE(SYS_rt_sigaction, index, &thread->process->actions[index], 0, 8);
   if (thread->mask & RESERVED_SIGNALS)
     INVOKE(SYS_rt_sigprocmask, SIG_BLOCK, &thread->mask, 0, 8);
   long result = invoke_for_script(thread, number, arguments);
-  for (int index = 1; index < SIGNAL_COUNT; index++)
-    if (SIGNAL_BIT(index) & RESERVED_SIGNALS)
-      apply_action(thread->process, index);
+  FOR_EACH_SIGNAL (index, RESERVED_SIGNALS)
+    apply_action(thread->process, index);
   set_signal_mask(thread, thread->mask);
   return result;
 }
@@ -490,12 +486,7 @@ long execute_sigreturn(struct record_thread *thread, UNUSED struct call *call) {
 }
 
 // The temporary mask of a call such as sigsuspend also applies to the handler that interrupts it.
-OUT_OF_LINE long execute_masked_wait(struct record_thread *thread, struct call *call) {
-  uint64_t mask_address = call->number == SYS_rt_sigsuspend ? call->arguments[0]
-                          : call->number == SYS_ppoll       ? call->arguments[3]
-                          : call->number == SYS_pselect6
-                              ? read_integer(call->arguments[5], sizeof(void *))
-                              : call->arguments[4];
+OUT_OF_LINE long execute_masked_wait(struct record_thread *thread, uint64_t mask_address) {
   uint64_t mask = read_integer(mask_address, sizeof mask);
   thread->interrupting_signals &= ~mask;
   long result = invoke_call(thread);

@@ -25,7 +25,7 @@ void map_site_table(int kept_descriptor) {
 
 static const struct table_entry *find_entry(const struct stat *status) {
   struct file_version version = {status->st_dev, status->st_ino, status->st_size,
-                                 status->st_ctim.tv_sec * NANOSECONDS + status->st_ctim.tv_nsec};
+                                 TO_NANOSECONDS(status->st_ctim)};
   for (size_t offset = sizeof *table, size = table ? LOAD(table->size) : 0; offset < size;) {
     const struct table_entry *entry = (void *)table + offset;
     if (entry->version.inode == version.inode && !memcmp(&entry->version, &version, sizeof version))
@@ -95,24 +95,8 @@ OUT_OF_LINE void add_sites(struct thread *thread, const struct call *call,
 OUT_OF_LINE long execute_instruction(UNUSED struct record_thread *thread, struct call *call) {
   const uint64_t *arguments = call->arguments;
   uint32_t *results = memset((void *)arguments[3], 0, 4 * sizeof *results);
-  uint64_t *operand = (uint64_t *)results;
-  uint8_t *has_carry = (uint8_t *)&results[2];
   switch (arguments[0]) {
-  case INSTRUCTION_RDTSC:
-    __asm__ volatile("rdtsc" : "=a"(results[0]), "=d"(results[3]));
-    break;
-  case INSTRUCTION_RDTSCP:
-    __asm__ volatile("rdtscp" : "=a"(results[0]), "=c"(results[2]), "=d"(results[3]));
-    break;
-  case INSTRUCTION_RDRAND:
-    __asm__ volatile("rdrand %0" : "=r"(*operand), "=@ccc"(*has_carry));
-    break;
-  case INSTRUCTION_RDSEED:
-    __asm__ volatile("rdseed %0" : "=r"(*operand), "=@ccc"(*has_carry));
-    break;
-  case INSTRUCTION_RDPID:
-    __asm__ volatile("rdpid %0" : "=r"(*operand));
-    break;
+    INSTRUCTION_CASES
   default:
     if (processor)
       find_leaf(arguments[1], arguments[2], results);

@@ -16,7 +16,7 @@ int get_target(const struct call *call) {
 static long read_change_time(int descriptor) {
   struct stat status = {0};
   INVOKE(SYS_fstat, descriptor, &status);
-  return status.st_ctim.tv_sec * NANOSECONDS + status.st_ctim.tv_nsec;
+  return TO_NANOSECONDS(status.st_ctim);
 }
 
 // Another process may move the source's position, so this reads and sets it, as the kernel would.

@@ -232,6 +232,7 @@ void finish_instruction(struct signal_frame *context);
 size_t measure_extended_state(size_t stack_size);
 struct signal_frame *suspend_script(const struct signal_frame *context, uint64_t alternate_top,
                                     int call);
+_Noreturn void handle_suspension(const uint64_t *arguments); // those of suspend_script's call
 void push_signal_frame(struct frame *frame, uint64_t handler, uint64_t restorer,
                        uint64_t alternate_top, const siginfo_t *info, uint64_t mask,
                        const struct handler_setup *setup);

@@ -131,12 +131,15 @@ struct signal_frame *suspend_script(const struct signal_frame *context, uint64_t
   return saved;
 }
 
+void handle_suspension(const uint64_t *arguments) {
+  memcpy(get_thread()->frame.arguments, arguments, sizeof get_thread()->frame.arguments);
+  handle_frame();
+}
+
 void interrupt_script(const struct signal_frame *context, uint64_t alternate_top, int call,
                       int signal_number) {
   uint64_t address = suspend_script(context, alternate_top, call)->registers[REG_CR2];
-  memcpy(get_thread()->frame.arguments, ARGUMENTS(signal_number, alternate_top, address),
-         sizeof get_thread()->frame.arguments);
-  handle_frame();
+  handle_suspension(ARGUMENTS(signal_number, alternate_top, address));
 }
 
 // rt_sigreturn also sets the mask and the alternate stack, which must not change.

@@ -39,6 +39,31 @@ var instructions = []instructionSpec{
 	{Kind: event.InstructionRDRAND, Opcode: 0xc7, ModRM: 0xf0, HasOperand: true, SetsCarry: true},
 }
 
+// mnemonics has the instructions without an input, which the recording shim executes for the script.
+var mnemonics = map[event.Instruction]string{
+	event.InstructionRDTSC: "rdtsc", event.InstructionRDTSCP: "rdtscp", event.InstructionRDPID: "rdpid",
+	event.InstructionRDSEED: "rdseed", event.InstructionRDRAND: "rdrand",
+}
+
+// formatAssembly returns the operands of an asm statement that executes the instruction and fills the array results.
+func (i instructionSpec) formatAssembly() string {
+	template := mnemonics[i.Kind]
+	var outputs []string
+	if i.HasOperand {
+		template += " %0"
+		outputs = append(outputs, `"=r"(*(uint64_t *)results)`)
+	}
+	if i.SetsCarry {
+		outputs = append(outputs, `"=@ccc"(*(uint8_t *)&results[2])`)
+	}
+	for index, constraint := range "abcd" {
+		if i.Registers>>index&1 != 0 {
+			outputs = append(outputs, fmt.Sprintf(`"=%c"(results[%d])`, constraint, index))
+		}
+	}
+	return fmt.Sprintf("%q : %s", template, strings.Join(outputs, ", "))
+}
+
 // registerLists order the registers of a signal frame.
 var registerLists = []struct{ name, registers string }{
 	{"RESULT_REGISTERS", "RAX RBX RCX RDX"},
@@ -51,7 +76,13 @@ func writeInstructions(output *bytes.Buffer) {
 	for _, i := range instructions {
 		fmt.Fprintf(output, "  {%d, %#x, %#x, %v, %v, %v, %#x}, \\\n", i.Kind, i.Opcode, i.ModRM, i.HasOperand, i.HasRepeatPrefix, i.SetsCarry, i.Registers)
 	}
-	output.WriteString("  {0}}\n")
+	output.WriteString("  {0}}\n#define INSTRUCTION_CASES")
+	for _, i := range instructions {
+		if mnemonics[i.Kind] != "" {
+			fmt.Fprintf(output, " \\\n  case %d: __asm__ volatile(%s); break;", i.Kind, i.formatAssembly())
+		}
+	}
+	output.WriteString("\n")
 	for _, list := range registerLists {
 		fmt.Fprintf(output, "#define %s {REG_%s}\n", list.name, strings.ReplaceAll(list.registers, " ", ", REG_"))
 	}
