@@ -106,7 +106,6 @@ func (l *List[T]) CopyRecords(store *Store, records []T, first int) bool {
 	return true
 }
 
-// findBlock returns the index of the block that has a record, or the number of blocks.
 // MoveRecords appends all records to records, and empties the list. The store keeps an error.
 func (l *List[T]) MoveRecords(store *Store, records []T) []T {
 	if count := l.GetCount(); count > 0 {
@@ -117,6 +116,7 @@ func (l *List[T]) MoveRecords(store *Store, records []T) []T {
 	return records
 }
 
+// findBlock returns the index of the block that has a record, or the number of blocks.
 func (l *List[T]) findBlock(record int) int {
 	return sort.Search(len(l.blocks), func(index int) bool { return l.blocks[index].first+int(l.blocks[index].count) > record })
 }
