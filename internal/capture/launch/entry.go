@@ -160,6 +160,9 @@ func simulateReservations(handler uintptr) (isActive bool) {
 // With an adjustment of 0, nice is execvp(3) and the exit statuses of env(1). The linker initializes these.
 var nicePath, niceAdjustment, endOfOptions = []byte("/usr/bin/nice\x00"), []byte("-n0\x00"), []byte("--\x00")
 
+// env replaces nice if a filter forbids setpriority. It would take a command with "=" in its name for a variable.
+var envPath = []byte("/usr/bin/env\x00")
+
 // ChildFlag starts `reprise record --child RING PATH ARGV...`, which the shim executes in place of a privileged program.
 const ChildFlag = "--child"
 
@@ -187,6 +190,10 @@ func execWithoutRuntime(stack *initialStack, reason, reasonEnd string) {
 	ReportRefusal(stack.getArgument(index), " runs unrecorded: ", reason, reasonEnd, warning)
 	argv := stack[index-2:]
 	argv[0], argv[1], argv[2] = &nicePath[0], &niceAdjustment[0], &endOfOptions[0]
+	if ProbeCalls(unix.SYS_SETPRIORITY) != CallAllowed {
+		argv = argv[1:]
+		argv[0] = &envPath[0]
+	}
 	_ = inherited.exec(argv[0], &argv[0], unsafe.SliceData(inherited.environment))
 	writeMessage(standardError, messagePrefix, "cannot execute ", admission.GetCString(argv[0]))
 	unix.RawSyscallNoError(unix.SYS_EXIT_GROUP, ExitNotRecorded, 0, 0)

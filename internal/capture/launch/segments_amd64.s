@@ -9,9 +9,8 @@
 #define SYS_rt_sigaction 13
 #define SYS_rt_sigreturn 15
 #define SYS_mremap 25
-#define SYS_getrlimit 97
-#define SYS_setrlimit 160
 #define SYS_exit_group 231
+#define SYS_prlimit64 302
 #define RLIMIT_AS 9
 #define SIGSEGV 11
 #define ACTION_FLAGS 0x04000004 // SA_RESTORER and SA_SIGINFO
@@ -23,19 +22,23 @@
 
 #define INVOKE(number) MOVL $number, AX; SYSCALL
 
+// Sets the limits at DX and stores the previous ones at R10. systemd's SystemCallFilter=~@resources kills at setrlimit.
+#define EXCHANGE_LIMITS XORL DI, DI; MOVL $RLIMIT_AS, SI; INVOKE(SYS_prlimit64)
+
 TEXT ·loadSegments(SB), NOSPLIT|NOFRAME, $0-0
 	MOVL $const_LoadParametersAddress, BX
 	LEAQ -32(SP), R12 // the inherited limits, and then the raised ones
-	MOVL $RLIMIT_AS, DI
-	MOVQ R12, SI
-	INVOKE(SYS_getrlimit)
+	XORL DX, DX
+	MOVQ R12, R10
+	EXCHANGE_LIMITS
 	MOVQ 8(R12), CX
 	CMPQ CX, $const_minLoadedAddressSpace
 	JCS  mapOnDemand
 	MOVQ CX, 16(R12)
 	MOVQ CX, 24(R12)
-	LEAQ 16(R12), SI
-	INVOKE(SYS_setrlimit)
+	LEAQ 16(R12), DX
+	XORL R10, R10
+	EXCHANGE_LIMITS
 
 	MOVL $const_TextAddress, DI
 	MOVL $PAGE_SIZE, SI
@@ -66,9 +69,9 @@ TEXT ·loadSegments(SB), NOSPLIT|NOFRAME, $0-0
 	INVOKE(SYS_close)
 
 restoreLimit:
-	MOVL $RLIMIT_AS, DI
-	MOVQ R12, SI
-	INVOKE(SYS_setrlimit)
+	MOVQ R12, DX
+	XORL R10, R10
+	EXCHANGE_LIMITS
 	JMP  start
 
 mapOnDemand:

@@ -17,7 +17,7 @@ import (
 func TestFilterThatPrecedesRecordKillsNoProcess(t *testing.T) {
 	cluster := testcluster.Start(t)
 	for call, isRecorded := range map[event.Call]bool{
-		unix.SYS_EXECVEAT: true, unix.SYS_STATX: true, unix.SYS_SENDMSG: true,
+		unix.SYS_EXECVEAT: true, unix.SYS_STATX: true, unix.SYS_SENDMSG: true, unix.SYS_SETRLIMIT: true,
 		unix.SYS_OPEN: false, unix.SYS_FGETXATTR: false, unix.SYS_TIMER_CREATE: false,
 		unix.SYS_MEMFD_CREATE: false, unix.SYS_SOCKET: false, unix.SYS_CONNECT: false, unix.SYS_EPOLL_CREATE1: false,
 	} {
@@ -36,6 +36,15 @@ func TestFilterThatPrecedesRecordKillsNoProcess(t *testing.T) {
 				t.Errorf("%s: refused: %t, and the replay is %+v", run, isRefused, replayed)
 			}
 		}
+	}
+}
+
+func TestRefusedScriptStartsUnderFilterAgainstSetpriority(t *testing.T) {
+	cluster := testcluster.Start(t)
+	command := cluster.NewProgramCommand(python, "-c", filterWrapper, fmt.Sprint(unix.SYS_SETPRIORITY),
+		python, "-c", filterWrapper, fmt.Sprint(unix.SYS_MEMFD_CREATE), cluster.Binary, "record", "echo", "started")
+	if output := testcluster.RequireOutput(t, command); output != "started\n" {
+		t.Errorf("the output is %q", output)
 	}
 }
 
