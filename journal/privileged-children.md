@@ -45,6 +45,8 @@ Only a wait for the program makes the script wait for the relay, so another writ
 `sudo -l` alone is not enough. With `ALL, NOPASSWD: /usr/bin/id` it permits the linked command, which would then ask for a password. So a no-op is run too, which also shows that the target user reaches the same agent.
 With `ALL, !/usr/bin/id` linking would run a denied command, so the original is listed too. The setting is off by default: it changes what sudo logs, `SUDO_COMMAND`, and which `Defaults!` lines apply.
 
-Not built: linking `su -c`, and recorded edges between the caller and the linked script, which are ordered like any two scripts of a host.
+Without edges, `echo a; sudo echo b; echo c` replayed as a, c, b. A script now registers its parent's ID, which identifies the `sudo` process. That misses the monitor process of `use_pty`.
+
+Not built: linking `su -c`.
 
 Tests: `internal/capture/relay`, `TestSudoInsideScriptReplays`.

@@ -2,6 +2,7 @@ package recipes
 
 import (
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -64,5 +65,20 @@ func TestSudoInsideScriptReplays(t *testing.T) {
 				t.Errorf("the run replays %q, expected a linked script: %t", whole, test.isLinked)
 			}
 		})
+	}
+}
+
+func TestNestedScriptReplaysBetweenExecAndWait(t *testing.T) {
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
+		t.Skipf("a private sudoers file needs root and a mount namespace: %v", err)
+	}
+	const script = "echo 1; sudo echo 2; echo 3; reprise record --run case echo 4; echo 5; runuser -u daemon echo 6; exec sudo echo 7"
+	home := startSharedCluster(t, "[recording]\nlink_sudo = true\n")
+	command := home.NewProgramCommand("unshare", "--mount", "--propagation", "private", "sh", "-ec", setUpScript+privateSudoScript)
+	command.Env = append(command.Env, "REPRISE="+home.Binary, "CALLER=root", "RULES=ALL", "SCRIPT="+script)
+	recorded := testcluster.RequireOutput(t, command)
+	replayed := home.RequireSuccess("replay", "case")
+	if regexp.MustCompile(`\[.*\] *`).ReplaceAllString(replayed, "") != recorded || recorded != "1\n2\n3\n4\n5\n6\n7\n" {
+		t.Errorf("recorded %q and replayed %q, expected the numbers 1 to 7 in order", recorded, replayed)
 	}
 }

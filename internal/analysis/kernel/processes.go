@@ -71,6 +71,8 @@ type lifecycle struct {
 	vforkTimes map[uint64]int64
 	// firstExec is the first exec that succeeded. Its process is not set.
 	firstExec accessTime
+	// unrecordedExec is the access number of the last exec of a program that is not recorded, or 0.
+	unrecordedExec uint32
 }
 
 type processMatcher struct{}
@@ -88,6 +90,8 @@ func (processMatcher) ScanInput(s *Scanner, input *event.Event) {
 	switch {
 	case input.GetErrno() == unix.ENOENT:
 		s.lifecycle.noteMissingPath(input.Buffers.Find(event.RolePath))
+	case input.Call == event.CallUnrecordedExec:
+		s.lifecycle.unrecordedExec = s.lastEntry.access
 	case input.Call == unix.SYS_SETPGID || input.Call == unix.SYS_SETSID:
 		s.lifecycle.noteGroup(input, int32(s.Processes[s.process].PID), s.span.lastTime)
 	case input.Call.GetEffects().File == event.FileList:
@@ -244,11 +248,12 @@ type processPass struct {
 	kills map[uint32][]processMessage
 	// groupMembers is indexed by the leader. listTargets fills it.
 	groupMembers map[uint32][]uint32
+	nested       nestedScripts
 }
 
 // Match implements Matcher.
 func (processMatcher) Match(ctx context.Context, p *Pass) error {
-	m := processPass{p, p.AddChannelLabel("process"), map[scopedPID][]uint32{}, nil, map[uint32][]processMessage{}, nil}
+	m := processPass{Pass: p, label: p.AddChannelLabel("process"), byPID: map[scopedPID][]uint32{}, kills: map[uint32][]processMessage{}}
 	for index, process := range p.Processes {
 		m.addPIDs(index)
 		if process.Parent >= 0 && p.scans[index].lastEntry.access > 0 && process.ForkAccess <= uint64(p.scans[process.Parent].lastEntry.access) {
@@ -264,6 +269,7 @@ func (processMatcher) Match(ctx context.Context, p *Pass) error {
 			}
 		}
 	}
+	m.matchNestedScripts()
 	m.assignGroups()
 	m.findDeaths()
 	for index := range p.scans {
@@ -336,10 +342,14 @@ func (m *processPass) isDescendant(process, ancestor int) bool {
 func (m *processPass) matchWaits(parent int) {
 	for _, wait := range m.scans[parent].lifecycle.waits {
 		child, isFound := m.findProcess(wait)
+		if launcher, isReplaced := m.nested.replaced[child]; isReplaced {
+			child = launcher
+		}
 		if !isFound || !m.isDescendant(int(child), parent) || m.isImpossible(m.scans[child].lastEntry, wait.accessTime) {
 			continue
 		}
 		m.addMatch(infer.RuleExitWait, m.scans[child].lastEntry, wait.accessTime, 1)
+		m.matchNestedExits(child, wait.accessTime)
 		// A signal that ends a process runs no handler, so only the wait shows it.
 		status := syscall.WaitStatus(m.Processes[child].WaitStatus)
 		fatal := slices.DeleteFunc(slices.Clone(m.kills[child]), func(kill processMessage) bool {

@@ -91,6 +91,7 @@ func IdentifyScript(script *event.Script) {
 	}
 	if script.PID == 0 {
 		script.PID = uint32(os.Getpid()) // the agent compares it with the PID in its own namespace
+		script.ParentPID = uint32(os.Getppid())
 	}
 	var namespace unix.Stat_t
 	if script.NetworkNamespace == 0 {
