@@ -5,15 +5,19 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"strings"
+	"slices"
 	"time"
 
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
 
-// holdPrefix and the hash of its data name a Hold, in the run that it keeps.
-const holdPrefix = "hold1/"
+const (
+	// holdPrefix and the hash of its data name a JSON array of Hold, in the run that those keep.
+	holdPrefix = "hold1/"
+	// maxHoldsPerRecord keeps a record far below the size limit of an object.
+	maxHoldsPerRecord = 512
+)
 
 // Hold is the saved promise that a run stays for as long as a failed run does. Which runs a failure would select changes
 // whenever a run arrives, grows or expires, so a listing shows a run as kept only once it has a hold.
@@ -40,27 +44,36 @@ func (h *Hold) IsActive(owner *RunStatus) bool {
 	return owner.MayHaveFailed() && (owner.IsIncomplete || !owner.StartTime.After(h.OwnerEndTime))
 }
 
-// ListHolds returns the holds of run, and the record of each.
-func ListHolds(run *quorum.Run) (holds []Hold, records []quorum.Object) {
-	for _, record := range run.Records {
-		var hold Hold
-		if strings.HasPrefix(record.Name, holdPrefix) && json.Unmarshal(record.Data, &hold) == nil && hold.isValid() {
-			holds, records = append(holds, hold), append(records, record)
-		}
-	}
-	return holds, records
+// HoldRecord is the holds that one client has saved in a run at once.
+type HoldRecord struct {
+	Object quorum.Object
+	Holds  []Hold
 }
 
-// SaveHold saves hold in the run runName. isConfirmed is false if an expiry that has not seen the hold may remove the run, or has done so.
-func (c *Catalog) SaveHold(ctx context.Context, runName string, hold Hold) (isConfirmed bool, err error) {
-	encoded, err := json.Marshal(hold)
-	if err != nil {
-		return false, err
+// ListHoldRecords returns the valid hold records of run.
+func ListHoldRecords(run *quorum.Run) (records []HoldRecord) {
+	isInvalid := func(hold Hold) bool { return !hold.isValid() }
+	for _, listed := range listRecords(run, holdPrefix) {
+		var holds []Hold
+		if json.Unmarshal(listed.Data, &holds) == nil && !slices.ContainsFunc(holds, isInvalid) {
+			records = append(records, HoldRecord{listed, holds})
+		}
 	}
+	return records
+}
+
+// SaveHolds saves holds in the run runName. isConfirmed is false if an expiry that has not seen them may remove the run, or has done so.
+func (c *Catalog) SaveHolds(ctx context.Context, runName string, holds []Hold) (isConfirmed bool, err error) {
 	writeContext, cancel := c.cancelIfUnwritable(ctx)
 	defer cancel()
-	if err := c.client.PutRecord(writeContext, runName, fmt.Sprintf("%s%x", holdPrefix, sha256.Sum256(encoded)), encoded); err != nil {
-		return false, err
+	for chunk := range slices.Chunk(holds, maxHoldsPerRecord) {
+		encoded, err := json.Marshal(chunk)
+		if err == nil {
+			err = c.client.PutRecord(writeContext, runName, fmt.Sprintf("%s%x", holdPrefix, sha256.Sum256(encoded)), encoded)
+		}
+		if err != nil {
+			return false, err
+		}
 	}
 	// An expiry saves its intent and then looks for new records. A listing is not atomic: the first may show
 	// that an intent was withdrawn and miss the removal before that, but the second cannot.

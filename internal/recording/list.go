@@ -278,7 +278,9 @@ func (c *Catalog) completeSummary(ctx context.Context, summary *Summary) error {
 func DescribeRun(run *quorum.Run) RunStatus {
 	status, summaries := RunStatus{Name: run.Name, IsMarked: hasRecord(run, markRecord), IsPinned: run.IsPinned}, listSummaries(run, summaryPrefix)
 	status.Summary, status.IsSealed = findFinalSummary(summaries, HashRun(run), hasLossEvidence(run, summaries))
-	status.Holds, _ = ListHolds(run)
+	for _, record := range ListHoldRecords(run) {
+		status.Holds = append(status.Holds, record.Holds...)
+	}
 	for _, summary := range summaries {
 		if len(summary.Runs) > 1 {
 			status.Combinations = append(status.Combinations, summary)

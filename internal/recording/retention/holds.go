@@ -6,6 +6,7 @@ package retention
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"reprise/internal/base/parallel"
@@ -32,60 +33,89 @@ func isRedundantHold(hold *recording.Hold, active []recording.Hold, run *recordi
 }
 
 // saveRelatedHolds precedes the expiry of a run. It saves the selection of each failure for which that run was ranked.
-func (m *Maintainer) saveRelatedHolds(ctx context.Context, current *index, expiring *entry) (err error) {
+func (m *Maintainer) saveRelatedHolds(ctx context.Context, current *index, expiring *entry) error {
+	var unsaved []*rankedFailure
 	current.visitRelatedFailures(expiring, func(f *rankedFailure, _ []string) {
-		if err == nil && !f.isProvisional() {
-			err = m.saveHolds(ctx, current, f)
+		if !f.isProvisional() && !f.areHoldsSaved.Load() {
+			unsaved = append(unsaved, f)
 		}
 	})
-	return cmp.Or(err, current.getError())
+	if len(unsaved) == 0 {
+		return current.getError()
+	}
+	return cmp.Or(m.saveHolds(ctx, current, unsaved), current.getError())
 }
 
-func (m *Maintainer) saveHolds(ctx context.Context, current *index, f *rankedFailure) error {
-	f.holdMutex.Lock()
-	defer f.holdMutex.Unlock()
-	if f.areHoldsSaved {
-		return nil
+// saveHolds writes one record to each neighbor of failures. After an outage, hundreds of failures select the same runs.
+func (m *Maintainer) saveHolds(ctx context.Context, current *index, failures []*rankedFailure) error {
+	if err := m.holdSemaphore.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	hold := f.newHold()
-	var names []string
-	for name, mayHold := range f.getNeighbors() {
-		known := current.findEntry(name)
-		if !mayHold || known == nil {
-			continue
-		}
-		active := slices.DeleteFunc(known.Status.Holds, func(saved recording.Hold) bool { return !saved.IsActive(f.owner) })
-		if !isRedundantHold(&hold, active, &known.Status.Summary) {
-			names = append(names, name)
+	defer m.holdSemaphore.Release(1)
+	failures = slices.DeleteFunc(failures, func(f *rankedFailure) bool { return f.areHoldsSaved.Load() })
+	failuresByNeighbor := map[string][]*rankedFailure{}
+	for _, f := range failures {
+		for name, mayHold := range f.getNeighbors() {
+			if mayHold {
+				failuresByNeighbor[name] = append(failuresByNeighbor[name], f)
+			}
 		}
 	}
-	err := parallel.RunWithLimit(ctx, len(names), runConcurrency, func(ctx context.Context, index int) error {
-		_, err := m.catalog.SaveHold(ctx, names[index], hold)
+	names := slices.Sorted(maps.Keys(failuresByNeighbor))
+	err := parallel.RunWithLimit(ctx, len(names), runConcurrency, func(ctx context.Context, index int) (err error) {
+		name := names[index]
+		if holds := listMissingHolds(current.findEntry(name), failuresByNeighbor[name]); len(holds) > 0 {
+			_, err = m.catalog.SaveHolds(ctx, name, holds)
+		}
 		return err
 	})
 	// Only an expiry helps full stores, and no listing has promised what they cannot save.
-	if err != nil && m.client.CheckWritable(ctx) != nil {
-		err = nil
+	if err != nil && m.client.CheckWritable(ctx) == nil {
+		return err
 	}
-	f.areHoldsSaved = err == nil
-	return err
+	for _, f := range failures {
+		f.areHoldsSaved.Store(true)
+	}
+	return nil
 }
 
-// checkHolds returns the failures of the active holds of run, and the records of those that are no longer active.
+// listMissingHolds returns the holds of failures that neighbor lacks, or none if it is nil.
+func listMissingHolds(neighbor *entry, failures []*rankedFailure) (missing []recording.Hold) {
+	if neighbor == nil {
+		return nil
+	}
+	holdsByOwner := map[string][]recording.Hold{}
+	for _, saved := range neighbor.Status.Holds {
+		holdsByOwner[saved.GetOwnerName()] = append(holdsByOwner[saved.GetOwnerName()], saved)
+	}
+	for _, f := range failures {
+		active := slices.DeleteFunc(holdsByOwner[f.owner.Name], func(saved recording.Hold) bool { return !saved.IsActive(f.owner) })
+		if hold := f.newHold(); !isRedundantHold(&hold, active, &neighbor.Status.Summary) {
+			active, missing = append(active, hold), append(missing, hold)
+		}
+		holdsByOwner[f.owner.Name] = active
+	}
+	return missing
+}
+
+// checkHolds returns the failures of the active holds of run, and the records that have no active hold.
 // It lists their owners, since a listing may have saved a hold for a failure or a mark that the index has not seen.
 func (m *Maintainer) checkHolds(ctx context.Context, current *index, run *quorum.Run) ([]*failure, []quorum.Object, error) {
 	var active []*failure
 	var released []quorum.Object
-	holds, records := recording.ListHolds(run)
-	for index := range holds {
-		isActive, err := m.isHoldActive(ctx, current, &holds[index])
-		if err != nil {
-			return nil, nil, err
+	for _, record := range recording.ListHoldRecords(run) {
+		previousCount := len(active)
+		for _, hold := range record.Holds {
+			isActive, err := m.isHoldActive(ctx, current, &hold)
+			if err != nil {
+				return nil, nil, err
+			}
+			if isActive {
+				active = append(active, m.newHeldFailure(&hold))
+			}
 		}
-		if isActive {
-			active = append(active, m.newHeldFailure(&holds[index]))
-		} else {
-			released = append(released, records[index])
+		if len(active) == previousCount {
+			released = append(released, record.Object)
 		}
 	}
 	return active, released, nil

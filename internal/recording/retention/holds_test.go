@@ -3,12 +3,14 @@ package retention
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/store"
 )
 
@@ -83,6 +85,34 @@ func TestRepeatedListingsHoldABoundedNumberOfRuns(t *testing.T) {
 	for round, expectedCount := range []int{maxNeighborCount, maxHoldCount, maxHoldCount} { // each round is closer to the failure
 		f.savePassingRuns(fmt.Sprint("round", round, "-"), maxNeighborCount, time.Duration(round-3)*time.Second, databasePeer)
 		requireEqual(t, "number of kept runs", len(f.listKeptRuns(recording.Filter{})), expectedCount)
+	}
+}
+
+func TestManyFailuresCostEachNeighborOneWrite(t *testing.T) {
+	const failureCount = 12
+	for name, saveHolds := range map[string]func(*fixture){
+		"listing": func(f *fixture) { f.listKeptRuns(recording.Filter{}) },
+		"expiry":  (*fixture).expireRuns,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startWithoutArchive(t)
+			neighbors := f.savePassingRuns("near", maxNeighborCount, 0, databasePeer)
+			f.savePassingRuns("far", 1, -20*time.Second, databasePeer)
+			for index := range failureCount {
+				f.saveScript(fmt.Sprint("failed", index), "job", 1, 0, databasePeer)
+			}
+			saveHolds(f)
+			run, err := f.client.GetRun(f.ctx, neighbors[0])
+			requireNoError(t, err)
+			requireEqual(t, "number of holds", len(recording.DescribeRun(run).Holds), failureCount)
+			isOther := func(record quorum.Object) bool { return !strings.HasPrefix(record.Name, "hold1/") }
+			requireEqual(t, "number of hold records", len(slices.DeleteFunc(run.Records, isOther)), 1)
+			for index := range failureCount - 1 {
+				requireNoError(t, f.newCatalog().RemoveRun(f.ctx, fmt.Sprint("failed", index), false))
+			}
+			f.expireRuns()
+			f.requireMatchingRuns("near*", neighbors)
+		})
 	}
 }
 

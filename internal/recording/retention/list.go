@@ -164,21 +164,27 @@ func (l *listing) confirmHolds(ctx context.Context, run *recording.RunStatus) []
 		owner := l.byName[hold.GetOwnerName()]
 		return owner == nil || !hold.IsActive(owner)
 	})
+	savedCount := len(active)
 	for _, hold := range l.relations[run.Name].Holds {
 		if !isRedundantHold(&hold, active, &run.Summary) {
-			if isConfirmed := l.saveHold(ctx, run.Name, hold); isConfirmed {
-				active = append(active, hold)
-			}
+			active = append(active, hold)
 		}
+	}
+	if len(active) == savedCount {
+		return active
+	}
+	isConfirmed := l.saveHolds(ctx, run.Name, active[savedCount:])
+	if !isConfirmed {
+		return active[:savedCount]
 	}
 	return active
 }
 
-func (l *listing) saveHold(ctx context.Context, runName string, hold recording.Hold) (isConfirmed bool) {
+func (l *listing) saveHolds(ctx context.Context, runName string, holds []recording.Hold) (isConfirmed bool) {
 	if l.saveErr.Load() != nil {
 		return false
 	}
-	isConfirmed, err := l.catalog.SaveHold(ctx, runName, hold)
+	isConfirmed, err := l.catalog.SaveHolds(ctx, runName, holds)
 	if err != nil {
 		l.saveErr.Store(&err)
 	}

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/recording"
@@ -58,6 +60,8 @@ type Maintainer struct {
 	probeTimeout    time.Duration
 	minIndexedCount int
 	index           atomic.Pointer[index]
+	// holdSemaphore keeps concurrent expiries from saving the same holds.
+	holdSemaphore *semaphore.Weighted
 
 	mutex     sync.Mutex
 	scans     map[string]*scanResult
@@ -98,7 +102,7 @@ func NewMaintainer(catalog *recording.Catalog, options Options) *Maintainer {
 		policy: policy{catalog.GetOptions().Retention}, catalog: catalog, client: catalog.GetOptions().Client,
 		publisher: recording.NewPublisher(catalog, options.Deriver, options.Logger), storeName: options.StoreName, logger: options.Logger,
 		getTime: options.GetTime, probeTimeout: time.Second, scans: map[string]*scanResult{}, notes: map[string]runNotes{},
-		runFollower: options.RunFollower, followers: followerTable{runs: map[string]*followedRun{}},
+		runFollower: options.RunFollower, followers: followerTable{runs: map[string]*followedRun{}}, holdSemaphore: semaphore.NewWeighted(1),
 		scanTimes: map[string]time.Time{}, minIndexedCount: cmp.Or(options.MinIndexedCount, defaultMinIndexedCount),
 	}
 	m.index.Store(openIndex(options.Disk, m.policy))

@@ -6,6 +6,7 @@ package retention
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/recording"
@@ -119,8 +120,7 @@ type rankedFailure struct {
 	// getNeighbors maps the name of each neighbor to whether the failure holds it, or may do so within its limit.
 	getNeighbors func() map[string]bool
 
-	holdMutex     sync.Mutex
-	areHoldsSaved bool
+	areHoldsSaved atomic.Bool
 }
 
 // rankFailures returns the failures of run. A source must record its own read errors.
