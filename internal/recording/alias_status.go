@@ -54,7 +54,7 @@ func (c *Catalog) updateAlias(ctx context.Context, alias *RunStatus, members map
 		}
 	}
 	if !hasAllRuns { // the name can no longer be opened, and the absent run may have failed since the seal
-		alias.HasSucceeded = false
+		alias.HasSucceeded, alias.GapCount = false, merged.GapCount+1
 		return
 	}
 	sealed := append([]Summary{alias.Summary}, members[alias.Runs[0]].Combinations...)

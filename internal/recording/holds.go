@@ -75,6 +75,11 @@ func (c *Catalog) SaveHolds(ctx context.Context, runName string, holds []Hold) (
 			return false, err
 		}
 	}
+	return c.ConfirmNoExpiry(ctx, runName)
+}
+
+// ConfirmNoExpiry reports whether the run runName exists, and no expiry that began before the call can remove it.
+func (c *Catalog) ConfirmNoExpiry(ctx context.Context, runName string) (isConfirmed bool, err error) {
 	// An expiry saves its intent and then looks for new records. A listing is not atomic: the first may show
 	// that an intent was withdrawn and miss the removal before that, but the second cannot.
 	for range 2 {

@@ -192,7 +192,8 @@ func (c *Catalog) GetMemberRuns(ctx context.Context, name string, runNames []str
 		return nil, err
 	}
 	if index := slices.IndexFunc(runs, func(run *quorum.Run) bool { return run.IsVerified && len(run.Streams) == 0 }); index >= 0 {
-		return nil, fmt.Errorf("%w is named %q any longer: its run %q has expired or been removed", ErrNotFound, name, runNames[index])
+		return nil, fmt.Errorf("%w is named %q any longer: its run %q has expired or been removed, or is lost",
+			ErrNotFound, name, runNames[index])
 	}
 	return runs, nil
 }

@@ -2,6 +2,7 @@ package recording
 
 // A script may be entirely in one group, together with all that refers to it. After the loss of that group, the other or later scripts of
 // its run would look like a complete run. The stores therefore name a stream of a sealed run's failed scripts in a second group.
+// They do the same for the first script of a run that a user has marked, pinned or combined.
 
 import (
 	"context"
@@ -35,13 +36,14 @@ func listAbsentWitnessedStreams(run *quorum.Run) (names []string) {
 	return names
 }
 
-// SaveWitnesses saves the witnesses that a run lacks. A run that has passed needs none, so most runs cost nothing.
+// SaveWitnesses saves the witnesses that a run lacks. A run that has simply passed needs none, so most runs cost nothing.
 func (c *Catalog) SaveWitnesses(ctx context.Context, run *quorum.Run) error {
 	if !c.hasSeveralGroups() {
 		return nil
 	}
 	status := DescribeRun(run)
-	if !status.IsSealed || status.HasSucceeded {
+	isKeptByUser := status.IsMarked || status.IsPinned || len(status.Combinations) > 0
+	if !status.IsSealed || status.HasSucceeded && !isKeptByUser {
 		return nil
 	}
 	manifest, err := c.fetchManifest(ctx, event.Hash(status.Recording))
@@ -50,17 +52,17 @@ func (c *Catalog) SaveWitnesses(ctx context.Context, run *quorum.Run) error {
 	} else if err != nil {
 		return err
 	}
-	isOfFailure := map[string]bool{}
+	needsWitness := map[string]bool{}
 	for _, process := range manifest.Processes {
-		if process.Parent == event.NoParent && process.WaitStatus != 0 && len(process.Spans) > 0 {
-			isOfFailure[manifest.Streams[process.Spans[0].Stream].Name] = true
+		if process.Parent == event.NoParent && len(process.Spans) > 0 && (process.WaitStatus != 0 || isKeptByUser && len(needsWitness) == 0) {
+			needsWitness[manifest.Streams[process.Spans[0].Stream].Name] = true
 		}
 	}
 	hasWitness := map[string]bool{}
 	for _, record := range listRecords(run, witnessPrefix) {
 		hasWitness[getWitnessedStream(record)] = true
 	}
-	streams := slices.DeleteFunc(slices.Clone(run.Streams), func(stream quorum.Object) bool { return !isOfFailure[stream.Name] })
+	streams := slices.DeleteFunc(slices.Clone(run.Streams), func(stream quorum.Object) bool { return !needsWitness[stream.Name] })
 	return c.client.SaveWitnesses(ctx, streams, witnessPrefix, func(name string) bool { return hasWitness[name] })
 }
 

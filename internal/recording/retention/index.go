@@ -360,8 +360,14 @@ func (i *index) getCombinationState(name string, combination *recording.Summary)
 		}
 		state.MayBeRemoved = state.MayBeRemoved || !hasCombination(member) || member.Status.StartTime.After(combination.EndTime)
 		state.KeepsRuns = state.KeepsRuns || hasCombination(member) && (member.Status.KeepsCombination(combination.Recording) || i.getSummaryTime(member).Before(own.CombinationTime))
+		state.KeepsRuns = state.KeepsRuns || mayHaveLostData(member)
 	}
 	return state
+}
+
+// mayHaveLostData reports whether a lost group may have had the failure of a run, or its summary of a combination. known may be nil.
+func mayHaveLostData(known *entry) bool {
+	return known != nil && isOwner(known.HasStreams, known.IsAlias) && (!known.HasStreams || known.Status.HasLostData)
 }
 
 // extendToFirstFailure returns the latest of keptUntil, the end of the marked starts and that of the first failure of run. Zero means that it is unknown.

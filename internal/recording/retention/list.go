@@ -78,6 +78,7 @@ func newListing(ctx context.Context, catalog *recording.Catalog, all []recording
 			l.addRun(status)
 		}
 	}
+	l.addOwnersWithLostData()
 	if len(l.subjects) > 0 {
 		l.retention = catalog.FetchRetention(ctx)
 	}
@@ -100,6 +101,25 @@ func (l *listing) addRun(status *recording.RunStatus) {
 	}
 }
 
+// addOwnersWithLostData adds to combinationOwners the runs whose own summary of a combination was in a lost group.
+func (l *listing) addOwnersWithLostData() {
+	isSeen := map[recording.Hash]bool{}
+	for _, run := range l.subjects {
+		for _, combination := range run.Combinations {
+			id := combination.Recording
+			if isSeen[id] {
+				continue
+			}
+			isSeen[id] = true
+			for _, name := range combination.Runs {
+				if member := l.byName[name]; member != nil && member.HasLostData {
+					l.combinationOwners[id] = append(l.combinationOwners[id], name)
+				}
+			}
+		}
+	}
+}
+
 func (l *listing) listHeldRuns(ownerName string) map[string]bool { return l.heldRuns[ownerName] }
 
 func (l *listing) isExpirable(status *recording.RunStatus) bool {
@@ -108,7 +128,7 @@ func (l *listing) isExpirable(status *recording.RunStatus) bool {
 
 // findRelations sets savedTimes and relations. A store has ranked the runs that it has indexed, of which only some are in the listing.
 func (l *listing) findRelations(ctx context.Context, listed []recording.RunStatus, search *recording.SearchResult) {
-	l.savedTimes = l.fetchSavedTimes(ctx, l.catalog.GetOptions().Client, l.subjects)
+	l.savedTimes = l.fetchSavedTimes(ctx, l.catalog, l.subjects)
 	l.completeSubjects(ctx, l.catalog, l.subjects)
 	l.MemoryIndex, l.relations = related.NewMemoryIndex(l.subjects), map[string]recording.Relations{}
 	isExpirable := map[string]bool{}
@@ -220,10 +240,10 @@ func (p policy) completeSubjects(ctx context.Context, catalog *recording.Catalog
 
 // fetchSavedTimes sets the ClockOffset of each run. It returns, by name, the times from which the stores count the retention
 // period, where those differ from the runs' EndTime. Only the stores can tell that the clock of a host was ahead.
-func (p policy) fetchSavedTimes(ctx context.Context, client *quorum.Client, runs []related.Entry) map[string]time.Time {
+func (p policy) fetchSavedTimes(ctx context.Context, catalog *recording.Catalog, runs []related.Entry) map[string]time.Time {
 	const ageResolution = time.Second
 	var mutex sync.Mutex
-	savedTimes := map[string]time.Time{}
+	client, savedTimes := catalog.GetOptions().Client, map[string]time.Time{}
 	_ = parallel.RunWithLimit(ctx, len(runs), runConcurrency, func(ctx context.Context, index int) error {
 		run, snapshot := &runs[index], &quorum.Run{Name: runs[index].Name}
 		getDelay := func(ages map[string]time.Duration) time.Duration {
@@ -236,13 +256,25 @@ func (p policy) fetchSavedTimes(ctx context.Context, client *quorum.Client, runs
 		if isEndTimeUsable(client.GetStreamAgesWithin(ctx, snapshot, 0)) { // a frozen store must not delay each row
 			return nil
 		}
-		if ages, err := client.GetStreamAges(ctx, snapshot); !isEndTimeUsable(ages, err) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			if savedTimes[run.Name] = run.EndTime.Add(getDelay(getMaxSavedAges(ages))); p.needsTimes(run.RunStatus, time.Now()) {
-				run.ClockOffset = computeClockOffset(ages, run.EndTime, time.Now())
+		ages, err := client.GetStreamAges(ctx, snapshot)
+		if isEndTimeUsable(ages, err) {
+			return nil
+		}
+		now, savedTime := time.Now(), run.EndTime.Add(getDelay(getMaxSavedAges(ages)))
+		// An expiry removes one copy after another, and the remaining ones then look like a run that was only just saved.
+		earliestTime := getEarlier(run.EndTime, run.EndTime.Add(getDelay(ages.Highest)))
+		if now.Sub(earliestTime) >= p.retention && now.Sub(savedTime) < p.retention && !run.IsKept() {
+			isConfirmed, _ := catalog.ConfirmNoExpiry(ctx, run.Name) // false after an error
+			if !isConfirmed {
+				savedTime = earliestTime
 			}
 		}
+		if p.needsTimes(run.RunStatus, now) {
+			run.ClockOffset = computeClockOffset(ages, run.EndTime, now)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		savedTimes[run.Name] = savedTime
 		return nil
 	})
 	return savedTimes

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -130,6 +131,71 @@ func TestLaterScriptHidesNoFailureThatWasEntirelyInTheLostGroup(t *testing.T) {
 		f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "later", 0, 0, true)
 	}
 	f.requireNoPassingRun()
+}
+
+func TestLaterScriptHidesNoLossOfAPassingRunThatAUserHasKept(t *testing.T) {
+	for name, keepRun := range map[string]func(f *fixture, run string){
+		"marked": func(f *fixture, run string) { requireNoError(f.t, f.newCatalog().MarkFailed(f.ctx, run)) },
+		"pinned": func(f *fixture, run string) { requireNoError(f.t, f.newCatalog().PinRun(f.ctx, run)) },
+		"combined": func(f *fixture, run string) {
+			if run == "run0" {
+				f.combineRuns("incident", "run*")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startGroups(t, 2, disableArchive)
+			for index := range lossRunCount {
+				f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "first", 0, 0, true)
+			}
+			f.runMaintenance()
+			for index := range lossRunCount {
+				keepRun(f, fmt.Sprint("run", index))
+			}
+			f.runMaintenance()
+			f.loseSecondGroup()
+			if len(f.listRunNames(f.newCatalog(), recording.Filter{RunPattern: "run*"})) == lossRunCount {
+				t.Fatal("no run has lost all its streams")
+			}
+			for index := range lossRunCount {
+				f.saveStartAsAgent(f.client, fmt.Sprint("run", index), "later", 0, 0, true)
+				if status := f.getListedStatus(fmt.Sprint("run", index)); status.ScriptCount < 2 && status.GapCount == 0 {
+					t.Errorf("run %s lacks a script, and has no gap", status.Name)
+				}
+			}
+		})
+	}
+}
+
+func TestLossOfAFailedRunReleasesNoRunThatWasCombinedWithIt(t *testing.T) {
+	f := startGroups(t, 2, disableArchive)
+	for index := range lossRunCount {
+		for exitCode, suffix := range []string{"passed", "failed"} {
+			f.saveStartAsAgent(f.client, fmt.Sprintf("run%d-%s", index, suffix), "first", exitCode, time.Duration(exitCode)*time.Hour, true)
+		}
+		f.combineRuns(fmt.Sprint("incident", index), fmt.Sprintf("run%d-*", index))
+	}
+	f.runMaintenance()
+	f.loseSecondGroup()
+	expected := f.listRunNames(f.newCatalog(), recording.Filter{RunPattern: "*-passed"})
+	incidents, err := f.newCatalog().ListRuns(f.ctx, recording.Filter{RunPattern: "incident*"})
+	requireNoError(t, err)
+	listed := f.listRunNames(f.newCatalog(), recording.Filter{})
+	for _, incident := range incidents {
+		isAbsent := func(name string) bool { return !slices.Contains(listed, name) }
+		if slices.ContainsFunc(incident.Runs, isAbsent) && incident.GapCount == 0 {
+			t.Errorf("combination %s lacks a run, and has no gap", incident.Name)
+		}
+	}
+	f.advanceClocks(time.Hour)
+	f.expireRuns()
+	f.requireMatchingRuns("*-passed", expected)
+
+	for index := range lossRunCount {
+		requireNoError(t, f.newCatalog().RemoveRun(f.ctx, fmt.Sprintf("run%d-failed", index), true))
+	}
+	f.expireRuns()
+	f.requireMatchingRuns("*-passed", f.listRunNames(f.newCatalog(), recording.Filter{RunPattern: "*-passed", OnlyFailed: true}))
 }
 
 func TestWitnessThatRacedWithARemovalIsNoLoss(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -97,4 +98,46 @@ func TestListedExpiryTimeDoesNotDependOnWhichStoresAnswerFirst(t *testing.T) {
 	statuses, err := ListRuns(f.ctx, recording.NewCatalog(recording.Options{Client: client, CacheDirectory: t.TempDir(), Retention: testRetention}), recording.Filter{})
 	requireNoError(t, err)
 	requireEqual(t, "time until the expiry", time.Until(statuses[0].ExpiryTime).Round(time.Hour), testRetention)
+}
+
+// laggingConnection answers each request for ages with an old answer, as a store does that has not yet seen a removal.
+type laggingConnection struct {
+	storerpc.Connection
+	ages *storerpc.Response
+}
+
+func (c laggingConnection) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
+	if request.Method == storerpc.MethodGetStreamAges {
+		onResponse(c.ages, nil)
+		return
+	}
+	c.Connection.Send(request, onResponse)
+}
+
+func TestRunThatExpiresDuringAListingGetsNoLaterExpiryTime(t *testing.T) {
+	f := startFixture(t)
+	f.saveScript("run", "job", 0, time.Since(recordingtest.EndTime)-testRetention-time.Hour)
+	f.advanceClocks(testRetention + time.Hour)
+	dial, expireOnce := storerpc.NewDialer(f.IssueIdentity("lister", pki.RoleReader), nil), sync.OnceFunc(f.runMaintenance)
+	connection := dial(f.Groups[0].Stores[0])
+	defer connection.Close()
+	ages, err := storerpc.Call(f.ctx, connection, &storerpc.Request{Method: storerpc.MethodGetStreamAges, Run: "run"})
+	requireNoError(t, err)
+	dialer := func(endpoint quorum.Endpoint) storerpc.Connection {
+		if endpoint.Name == f.Groups[0].Stores[0].Name {
+			return laggingConnection{dial(endpoint), ages}
+		}
+		return requestFilter{dial(endpoint), func(request *storerpc.Request) bool {
+			if request.Method == storerpc.MethodGetStreamAges {
+				expireOnce()
+			}
+			return false
+		}}
+	}
+	client := f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Timeout: storetest.Timeout, Dialer: dialer})
+	catalog := recording.NewCatalog(recording.Options{Client: client, CacheDirectory: t.TempDir(), Retention: testRetention})
+	statuses, err := ListRuns(f.ctx, catalog, recording.Filter{})
+	requireNoError(t, err)
+	f.requireRuns()
+	requireEqual(t, "time since the listed expiry", time.Since(statuses[0].ExpiryTime).Round(time.Hour), time.Hour)
 }
