@@ -42,7 +42,8 @@ type Start struct {
 	StreamNames []string
 	Blobs       []Hash
 	Scripts     []ScriptKey
-	ScriptIDs   []event.ScriptID
+	// ScriptIDs omits the script that stands for lost ones, which no removal can have named.
+	ScriptIDs []event.ScriptID
 }
 
 // ScriptKey is the same for two starts of one command.
@@ -121,7 +122,9 @@ func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *s
 			start.StreamNames = append(start.StreamNames, stream.Name)
 		}
 		for _, script := range manifest.Scripts {
-			start.ScriptIDs = append(start.ScriptIDs, script.ID)
+			if script.ID != (event.ScriptID{}) { // see newMissingScripts
+				start.ScriptIDs = append(start.ScriptIDs, script.ID)
+			}
 			start.Scripts = append(start.Scripts, newScriptKey(&script))
 		}
 		starts = append(starts, start)

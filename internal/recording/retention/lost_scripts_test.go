@@ -211,6 +211,27 @@ func TestWitnessThatRacedWithARemovalIsNoLoss(t *testing.T) {
 	requireEqual(t, "whether the run is sealed and has succeeded", status.IsSealed && status.IsClean(), true)
 }
 
+// The removal deletes the link of a stream whose first segment is still in transit, which looks like the loss of a group.
+func TestRemainderWhoseLinkWasRemovedIsRemovedToo(t *testing.T) {
+	f := startGroups(t, 2)
+	log := eventtest.NewLog()
+	script := recordingtest.MapFile(log, log.AddScript("job", "10.0.0.1"), []byte(recordingtest.Code)).ExitProcess(0)
+	f.SaveStream("run", (&recordingtest.StreamBuilder{Name: "registration"}).AddScript(script))
+	requireNoError(t, f.newCatalog().RemoveRun(f.ctx, "run", false))
+	stream := (&recordingtest.StreamBuilder{Name: "events"}).AddScript(script).AddEvents(script, 0, len(script.Events), len(script.Events))
+	writer, err := f.client.OpenStream("run", stream.Name, quorum.Position{})
+	requireNoError(t, err)
+	defer writer.Close()
+	for _, segment := range stream.Segments {
+		_, err = writer.Append(segment)
+		requireNoError(t, err)
+	}
+	requireNoError(t, writer.WaitUntilSaved(f.ctx, uint64(len(stream.Segments))))
+	f.advanceClocks(10 * time.Second)
+	f.runMaintenance()
+	f.requireRuns()
+}
+
 func TestRestoreOfAGroupEndsTheLoss(t *testing.T) {
 	f := startGroups(t, 2)
 	for index := range 2 * lossRunCount {
