@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"reprise/internal/recording"
+	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/testbed/knownissue"
 )
@@ -190,13 +191,22 @@ func TestCodeOfALostPassingRunExpires(t *testing.T) {
 	}
 	f.WaitUntilReplicated()
 	f.replaceSecondGroup(nil)
+	runs, _, err := f.client.ListRuns(f.ctx)
+	requireNoError(t, err)
+	var withoutHomeGroup []string // these may have had another script; all others must expire
+	isLink := func(listed quorum.Object) bool { return listed.Kind == object.KindLink }
+	for _, run := range runs {
+		if len(run.Streams) > 0 && !slices.ContainsFunc(run.ListObjects(), isLink) {
+			withoutHomeGroup = append(withoutHomeGroup, run.Name)
+		}
+	}
 	f.expireRuns()
-	f.requireNoPassingRun() // one whose home group is lost may have had another script
+	f.requireRuns(withoutHomeGroup...)
+	f.requireNoPassingRun()
 	counts := f.countObjects()
 	for _, name := range f.listRunNames(f.newCatalog(), recording.Filter{}) {
 		delete(counts, name)
 	}
-	var err error
 	if len(counts) > 0 {
 		err = fmt.Errorf("%d runs still have objects", len(counts))
 	}

@@ -100,6 +100,29 @@ func TestOnlyCopyOnADiskWithoutLineageCanBeRestored(t *testing.T) {
 	}
 }
 
+// Only the file times, which a store ignores, tell these disks from an old backup.
+func TestLaterBackupsLoseNothingOfARecentDiskWithoutLineage(t *testing.T) {
+	t.Parallel()
+	for name, indexes := range map[string][]int{"one disk with an old history": {2}, "all disks": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkSecondRestore(newRestoreFixture(t, 1), func(f *restoreFixture, backups []string) {
+				f.stopGroup()
+				f.restoreBackups(backups)
+				for _, index := range indexes {
+					f.removeLineage(f.GetDirectory(index))
+				}
+				if len(indexes) == 1 {
+					f.backdateFiles(filepath.Join(f.GetDirectory(2), "histories"))
+				}
+				f.restartGroup(time.Hour)
+				f.waitUntilQuarantined("store3/third")
+				requireSuccess(t, f.client.RestoreQuarantined(t.Context(), "store3", "third"))
+			})
+		})
+	}
+}
+
 func TestQuarantineKeepsNothingOfARunThatIsRemovedLater(t *testing.T) {
 	t.Parallel()
 	f := newRestoreFixture(t, 1)
