@@ -88,7 +88,8 @@ func writeBackups(ctx context.Context, client *quorum.Client, outputDirectory, s
 func printBackups(output io.Writer, rows []backupRow, isJSON bool) error {
 	for _, row := range rows {
 		if !row.IsVerified {
-			printNotice(fmt.Sprintf("no peer of %s is up and caught up, so its backup lacks what only they have saved", row.StoreName))
+			printNotice(fmt.Sprintf("no peer of %s is up, caught up and upgraded, so its backup lacks what only they have saved",
+				row.StoreName))
 		}
 	}
 	if isJSON {

@@ -216,6 +216,11 @@ func TestStoreWarnsOfACopyThatMayBeIncomplete(t *testing.T) {
 	paths, _ := filepath.Glob(filepath.Join(truncated, "objects-*", "*"))
 	requireSuccess(t, errors.Join(err, os.Remove(paths[0])))
 	warnings := map[string]string{stopped: "", running: "not been stopped", interrupted: "not finished", truncated: "missing"}
+	whole, _, err := f.writeBackup(nil)
+	requireSuccess(t, err)
+	parent := t.TempDir()
+	f.copyDirectory(whole, filepath.Join(parent, "group1"))
+	warnings[parent] = `subdirectory "group1"`
 	for directory, expected := range warnings {
 		f.restoreBackups([]string{directory})
 		f.StartStore(0)
@@ -223,5 +228,19 @@ func TestStoreWarnsOfACopyThatMayBeIncomplete(t *testing.T) {
 			t.Errorf("the warning is %q, expected %q", actual, expected)
 		}
 		requireRunNames(t, f.Cluster, f.client, "run")
+	}
+}
+
+func TestStoreRefusesTheBackupOfAnotherGroup(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t, 2)
+	directory, _, err := f.writeBackup(nil)
+	requireSuccess(t, err)
+	stores := f.Groups[1].Stores
+	options := store.Options{Name: stores[0].Name, Directory: directory, Groups: f.Groups, Peers: stores[1:]}
+	options.Identity = f.IssueIdentity(options.Name, pki.RoleStore)
+	for range 2 { // a service manager starts it again
+		_, err = store.Open(options)
+		requireErrorText(t, err, `is a backup of group "group1"`)
 	}
 }

@@ -9,11 +9,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/base/atomicfile"
+	"reprise/internal/storage/storerpc"
 )
 
 const (
@@ -62,6 +64,20 @@ func writeBackupManifest(directory string, manifest BackupManifest) error {
 	return atomicfile.WriteFile(filepath.Join(directory, manifestName), append(content, '\n'), 0o600)
 }
 
+// checkBackupGroup refuses the backup of another group of the fleet, whose objects and history the peers would copy for good.
+func checkBackupGroup(options Options) error {
+	var manifest BackupManifest
+	content, _ := os.ReadFile(filepath.Join(options.Directory, manifestName))
+	_ = json.Unmarshal(content, &manifest) // checkCopy reports an absent or damaged manifest
+	own, isFound := storerpc.FindGroupOfStore(options.Groups, options.Name)
+	isSource := func(group storerpc.Group) bool { return group.Name == manifest.GroupName }
+	if !isFound || isSource(own) || !slices.ContainsFunc(options.Groups, isSource) {
+		return nil
+	}
+	return fmt.Errorf("directory %s is a backup of group %q, but store %s is in group %q: replace it by that group's backup",
+		options.Directory, manifest.GroupName, options.Name, own.Name)
+}
+
 // checkCopy returns an error if directory is a copy that may lack a part of its original. It precedes the recovery.
 func checkCopy(directory string) error {
 	content, err := os.ReadFile(filepath.Join(directory, manifestName))
@@ -70,6 +86,10 @@ func checkCopy(directory string) error {
 	}
 	if _, err := os.Stat(filepath.Join(directory, backupMarkerName)); err == nil {
 		return errors.New("the backup has no manifest, so it was not finished or not copied in full")
+	}
+	if nested, _ := fs.Glob(os.DirFS(directory), "*/"+manifestName); len(nested) > 0 {
+		return fmt.Errorf("its subdirectory %q is a backup, whose content a store reads only in the data directory itself",
+			filepath.Dir(nested[0]))
 	}
 	path := filepath.Join(directory, runningMarkerName)
 	if identity, _ := os.ReadFile(path); len(identity) > 0 && string(identity) != getFileIdentity(path) {

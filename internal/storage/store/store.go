@@ -182,7 +182,10 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	if s.disk == nil {
-		var err error
+		err := checkBackupGroup(options)
+		if err != nil {
+			return nil, err
+		}
 		if s.disk, err = disk.Lock(options.Directory); err != nil {
 			return nil, err
 		}
