@@ -21,6 +21,9 @@ Only the last was built. No ranking without saved state can both prefer a rare k
 The computed selection still protects a run, so a store keeps at least what it kept before, and full stores, which can save no hold, still expire runs.
 Saving every selection would ratchet: each expiry makes another key the rarest, and a polled `ls` would hold nearly everything. A failure therefore holds at most 128 runs, 64 of them while it runs.
 
+At first each hold was a record of its own. After 300 failures and 300 passing runs on one file, that is about 19,000 writes with two listings each, and the first `ls` took 98 s
+instead of 4 s, on three shared cores. A record now has all the holds that one listing or expiry adds to a run. One hold for each run would be cheaper still, but `ls` could then name only one of the failures that keep it.
+
 The released code and the new one were compared once on random input. Without holds they select the same neighbors for all 60,000 runs in 40 fleets. Of 20,000 plans for the starts of one run,
 19,234 are equal, and the other 766 keep more.
 
