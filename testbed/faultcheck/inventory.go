@@ -65,7 +65,7 @@ func (v *inventory) fill(ctx context.Context) error {
 	v.payloadMarkers = map[string][]byte{}
 	for index := range archivedPayloadCount {
 		run, marker := fmt.Sprint("archived-payload", index), newMarker()
-		if err := v.recordPayload(ctx, run, readPayload, marker, smallPayloadSize); err != nil {
+		if err := v.recordPayload(ctx, run, readPayload, marker, smallPayloadSize, smallPayloadSize); err != nil {
 			return err
 		}
 		v.payloadMarkers[run] = marker

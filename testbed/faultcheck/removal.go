@@ -22,6 +22,8 @@ import (
 const (
 	smallPayloadSize = 256 << 10
 	largePayloadSize = 34 << 20 // a store publishes the pack of a run of over 32 MiB
+	// The reads of a file of smallPayloadSize are saved in the run's events, and those of a larger one in blocks that runs share.
+	sharedPayloadSize = 2 << 20
 	// markerInterval puts a marker in every compressed block. The rest of a payload is random, so the first one is stored as it is.
 	markerInterval = 4096
 )
@@ -52,8 +54,11 @@ func (l *removalLoad) raceWriters(ctx context.Context, suffix string, delay time
 	var races errgroup.Group
 	for index := range 4 {
 		races.Go(func() error { return l.raceScript(ctx, fmt.Sprint("script-", suffix, index)) })
-		races.Go(func() error { return l.raceSeal(ctx, fmt.Sprint("seal-", suffix, index), time.Duration(index)*delay/4) })
+		races.Go(func() error {
+			return l.raceSeal(ctx, fmt.Sprint("seal-", suffix, index), time.Duration(index)*delay/4, smallPayloadSize)
+		})
 	}
+	races.Go(func() error { return l.raceSeal(ctx, "blocks-"+suffix, delay, sharedPayloadSize) })
 	races.Go(func() error {
 		run := "pack-" + suffix
 		return l.racePublication(ctx, run, delay, func(store *node, recording string) bool {
@@ -73,28 +78,33 @@ func hasPublishedPack(store *node, recording string) bool {
 	})
 }
 
-// recordPayload records script, which gets as $0 the path of a file of size bytes that contains marker.
-func (l *removalLoad) recordPayload(ctx context.Context, run, script string, marker []byte, size int) error {
+// recordPayload records script, which gets as $0 a directory with size bytes, in files of fileSize bytes that contain marker.
+func (l *removalLoad) recordPayload(ctx context.Context, run, script string, marker []byte, size, fileSize int) error {
 	payload, path := make([]byte, size), l.getPayloadPath(run)
 	_, _ = rand.Read(payload) // it never fails
 	for block := range slices.Chunk(payload, markerInterval) {
 		copy(block[markerInterval/2:], marker)
 	}
-	if err := os.WriteFile(path, payload, 0o600); err != nil {
+	if err := os.Mkdir(path, 0o700); err != nil {
 		return err
+	}
+	for offset := 0; offset < size; offset += fileSize {
+		if err := os.WriteFile(filepath.Join(path, fmt.Sprint(offset)), payload[offset:offset+fileSize], 0o600); err != nil {
+			return err
+		}
 	}
 	result, err := l.GetHost().NewRecordCommand(run, "script", driver.Command{Arguments: []string{"sh", "-c", script + "; exit 1", path}}).Run(ctx)
 	if err == nil && result.ExitStatus != 1 {
 		err = fmt.Errorf("run %s exited with %d, expected 1: %s", run, result.ExitStatus, result.Stderr)
 	}
-	return errors.Join(err, os.Remove(path))
+	return errors.Join(err, os.RemoveAll(path))
 }
 
 func (l *removalLoad) getPayloadPath(run string) string {
 	return filepath.Join(l.options.Directory, run+".payload")
 }
 
-const readPayload = `dd if="$0" of=/dev/null bs=32k status=none`
+const readPayload = `for file in "$0"/*; do dd if="$file" of=/dev/null bs=32k status=none; done`
 
 func newMarker() []byte { return []byte(rand.Text()) }
 
@@ -113,7 +123,8 @@ func (l *removalLoad) raceScript(ctx context.Context, run string) error {
 	marker := newMarker()
 	var script errgroup.Group
 	script.Go(func() error {
-		return l.recordPayload(ctx, run, readPayload+`; until [ -e "$0.stop" ]; do sleep 0.2; done; `+readPayload, marker, smallPayloadSize)
+		return l.recordPayload(ctx, run, readPayload+`; until [ -e "$0.stop" ]; do sleep 0.2; done; `+readPayload,
+			marker, smallPayloadSize, smallPayloadSize)
 	})
 	err := l.waitUntilStored(ctx, run, marker)
 	if err == nil {
@@ -122,9 +133,9 @@ func (l *removalLoad) raceScript(ctx context.Context, run string) error {
 	return errors.Join(err, os.WriteFile(l.getPayloadPath(run)+".stop", nil, 0o600), script.Wait())
 }
 
-func (l *removalLoad) raceSeal(ctx context.Context, run string, delay time.Duration) error {
+func (l *removalLoad) raceSeal(ctx context.Context, run string, delay time.Duration, size int) error {
 	marker := newMarker()
-	if err := l.recordPayload(ctx, run, readPayload, marker, smallPayloadSize); err != nil {
+	if err := l.recordPayload(ctx, run, readPayload, marker, size, size); err != nil {
 		return err
 	}
 	// A listing on the host returns once the agent has saved the script's end.
@@ -145,7 +156,7 @@ func (l *removalLoad) raceSeal(ctx context.Context, run string, delay time.Durat
 // racePublication removes a large run delay after hasStarted is true of some store.
 func (l *removalLoad) racePublication(ctx context.Context, run string, delay time.Duration, hasStarted func(store *node, recording string) bool) error {
 	marker := newMarker()
-	if err := l.recordPayload(ctx, run, readPayload, marker, largePayloadSize); err != nil {
+	if err := l.recordPayload(ctx, run, readPayload, marker, largePayloadSize, smallPayloadSize); err != nil {
 		return err
 	}
 	var recording driver.Recording
