@@ -34,7 +34,7 @@ The relay was the only reader of the pipes. Killing it raised `SIGPIPE` in the p
 |---|---|
 | The program keeps a read end | It blocks instead of dying, and has one more descriptor. Not built |
 | The agent restarts the relay | `killall reprise` ends both. Not built |
-| **For each stream a shell waits for the relay's end, and becomes `cat`. A kernel timer sends the relay `SIGCONT`** | Chosen. Bytes that the relay has read and not written are still lost |
+| **For each stream a shell waits for the relay's end, and becomes `cat`. A kernel timer sends the relay `SIGCONT`** | Chosen. Bytes that the relay has read and not written are still lost. 100 runs of `sudo true` took 1.72 to 1.86 s instead of 1.54 to 1.83 s |
 
 Only a wait for the program makes the script wait for the relay, so another write can overtake it: `script-overtakes-relayed-output`.
 
@@ -43,7 +43,8 @@ Only a wait for the program makes the script wait for the relay, so another writ
 `link_sudo` puts `reprise record` before the command. The caller gains nothing, because sudo checks the new command line as it would if the script had it.
 
 `sudo -l` alone is not enough. With `ALL, NOPASSWD: /usr/bin/id` it permits the linked command, which would then ask for a password. So a no-op is run too, which also shows that the target user reaches the same agent.
-With `ALL, !/usr/bin/id` linking would run a denied command, so the original is listed too. The setting is off by default: it changes what sudo logs, `SUDO_COMMAND`, and which `Defaults!` lines apply.
+With `ALL, !/usr/bin/id` linking would run a denied command, so the original is listed too. With `ALL, NOEXEC: /usr/bin/env` the linked command lost that restriction,
+so a caller whose listing has any setting for single commands is not linked. The setting is off by default: it changes what sudo logs, and `SUDO_COMMAND`.
 
 Without edges, `echo a; sudo echo b; echo c` replayed as a, c, b. A script now registers its parent's ID, which identifies the `sudo` process. That misses the monitor process of `use_pty`.
 

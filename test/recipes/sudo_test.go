@@ -37,6 +37,9 @@ func TestSudoInsideScriptReplays(t *testing.T) {
 		"linked-runuser": {policy: link, caller: "root", rules: anyCommand, step: rootStep, output: "daemon\n", isLinked: true},
 		"one-command":    {policy: link, caller: "nobody", rules: "NOPASSWD: /usr/bin/id", step: step, output: "daemon\n"},
 		"password":       {policy: link, caller: "nobody", rules: "ALL, NOPASSWD: /usr/bin/id", step: step, output: "daemon\n"},
+		"noexec":         {policy: link, caller: "nobody", rules: anyCommand + ", NOEXEC: /usr/bin/env", step: "! sudo env id -un"},
+		"command-defaults": {policy: link, caller: "nobody", rules: anyCommand + "\nDefaults!/usr/bin/sh umask=077",
+			step: "sudo sh -c umask", output: "0077\n"},
 		"denied-command": {policy: link, caller: "nobody", rules: anyCommand + ", !/usr/bin/id", step: "! " + step},
 		"excluded":       {policy: link + exclusion, caller: "nobody", rules: anyCommand, step: step, output: "daemon\n", isAbsent: true},
 	} {

@@ -36,7 +36,7 @@ func stopStandby(pid int) {
 
 func waitForChild(pid int) error {
 	for {
-		if _, err := unix.Wait4(pid, nil, 0, nil); err != unix.EINTR { //nolint:errorlint // an Errno is not wrapped
+		if _, err := unix.Wait4(pid, nil, 0, nil); err != unix.EINTR {
 			return err
 		}
 	}

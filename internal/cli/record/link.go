@@ -4,8 +4,10 @@ import (
 	"context"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"reprise/internal/capture/launch"
@@ -13,6 +15,11 @@ import (
 
 // linkTimeout bounds all checks that precede one command.
 const linkTimeout = 2 * time.Second
+
+// commandSetting matches what the listing of `sudo -l` says about single commands. It would not apply to a linked one.
+var commandSetting = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`Defaults!|(?:EXEC|INTERCEPT|LOG_INPUT|LOG_OUTPUT|MAIL):|\b(?:CHROOT|CWD|TIMEOUT|ROLE|TYPE|APPARMOR_PROFILE)=`)
+})
 
 // findUserCommand returns the index of the command in the arguments of sudo or `runuser -u`. It returns 0 for any other program,
 // and for options with which a check could prompt, or would not stand for the command.
@@ -59,7 +66,7 @@ func linkCommand(path string, argv, recordCommand []string, run, ringDirectory s
 	if filepath.Base(path) == "sudo" { // a listing precedes the attempt, whose denial sudo would report as an incident
 		list := []string{"-n", "-l"}
 		checks = [][]string{
-			slices.Concat(list, linked), slices.Concat(list, options, command),
+			list, slices.Concat(list, linked), slices.Concat(list, options, command),
 			slices.Concat(list, checks[0]), slices.Concat(list[:1], checks[0]),
 		}
 	} else if _, err := launch.FindExecutable(command[0]); err != nil {
@@ -71,7 +78,8 @@ func linkCommand(path string, argv, recordCommand []string, run, ringDirectory s
 	return slices.Concat(argv[:1], linked)
 }
 
-// runChecks reports whether path succeeds with each list of arguments. It does not wait for one that the caller may not kill.
+// runChecks reports whether path succeeds with each list of arguments, and prints no commandSetting.
+// It does not wait for one that the caller may not kill.
 func runChecks(path string, checks [][]string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), linkTimeout)
 	defer cancel()
@@ -79,7 +87,8 @@ func runChecks(path string, checks [][]string) bool {
 	result := make(chan bool, 1)
 	go func() {
 		result <- !slices.ContainsFunc(checks, func(arguments []string) bool {
-			return exec.CommandContext(ctx, path, arguments...).Run() != nil
+			output, err := exec.CommandContext(ctx, path, arguments...).Output()
+			return err != nil || commandSetting().Match(output)
 		})
 	}()
 	select {
