@@ -33,6 +33,9 @@ var recordCalls = [...]struct {
 	{unix.SYS_GETSOCKNAME, "getsockname", false}, {unix.SYS_GETPEERNAME, "getpeername", false},
 	{unix.SYS_MEMFD_CREATE, "memfd_create", false}, {unix.SYS_PWRITE64, "pwrite64", false}, {unix.SYS_UNAME, "uname", false},
 	{unix.SYS_GETCWD, "getcwd", false}, {unix.SYS_GETDENTS64, "getdents64", false}, {unix.SYS_READLINKAT, "readlinkat", false},
+	{unix.SYS_GETPID, "getpid", false}, {unix.SYS_GETPPID, "getppid", false}, {unix.SYS_FACCESSAT2, "faccessat2", false},
+	{unix.SYS_FSTAT, "fstat", false}, {unix.SYS_GETRLIMIT, "getrlimit", false}, {unix.SYS_GETRANDOM, "getrandom", true},
+	{unix.SYS_STAT, "stat", true}, // the shim would take its error for that of an exec
 }
 
 // HasSeccompFilter reports whether the calling process has one.

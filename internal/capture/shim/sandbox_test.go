@@ -20,6 +20,7 @@ func TestFilterThatPrecedesRecordKillsNoProcess(t *testing.T) {
 		unix.SYS_EXECVEAT: true, unix.SYS_STATX: true, unix.SYS_SENDMSG: true, unix.SYS_SETRLIMIT: true,
 		unix.SYS_OPEN: false, unix.SYS_FGETXATTR: false, unix.SYS_TIMER_CREATE: false,
 		unix.SYS_MEMFD_CREATE: false, unix.SYS_SOCKET: false, unix.SYS_CONNECT: false, unix.SYS_EPOLL_CREATE1: false,
+		unix.SYS_FACCESSAT2: false,
 	} {
 		for index, launcher := range [][]string{{"env"}, getUnprivilegedLauncher(t)} {
 			run := fmt.Sprint(call, "-", index)
@@ -51,7 +52,9 @@ func TestRefusedScriptStartsUnderFilterAgainstSetpriority(t *testing.T) {
 func TestFilterThatFailsCallDoesNotChangeScript(t *testing.T) {
 	cluster := testcluster.Start(t)
 	wrapper := strings.Replace(filterWrapper, "0x80000000", fmt.Sprint(unix.SECCOMP_RET_ERRNO|int(unix.EPERM)), 1)
-	for call, expectedReplay := range map[event.Call]string{unix.SYS_FACCESSAT2: "child\n0\n", unix.SYS_EVENTFD2: "denies eventfd2"} {
+	for call, expectedReplay := range map[event.Call]string{
+		unix.SYS_FACCESSAT2: "child\n0\n", unix.SYS_EVENTFD2: "denies eventfd2", unix.SYS_STAT: "denies stat",
+	} {
 		recorded := testcluster.CaptureResult(t, cluster.NewProgramCommand(python, "-c", wrapper, fmt.Sprint(int(call)),
 			cluster.Binary, "record", "--run", call.String(), "sh", "-c", "/bin/echo child; echo $?"))
 		if recorded.Stdout != "child\n0\n" {
