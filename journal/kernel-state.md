@@ -25,14 +25,19 @@ tables whose changes alter it: routes depend on addresses, and those on links.
 - **Namespaces.** A script's registration has the inode of its network namespace, and `setns` gives that of its descriptor. The inode after
   `unshare` is not recorded, so such a namespace counts as its creator's, and one that is entered through `/proc/PID` counts as both. Links are one table for
   the host, since a veth pair spans two namespaces.
-- **Implicit readers.** Every packet depends on the routes. A request for each `connect` would add five operations to it, so only the first of a process
-  counts, and those around a routing error.
+- **Implicit readers.** Every packet depends on the routes. A request for each `connect` would add five operations to it. Counting only the first
+  of a process missed every poll through a firewall, and all of loopback. Each such access is now a signal of 32 bytes, which a binary search places
+  between the changes of each table. The mixed run changes none, and its index took 12.7 s with the signals and 12.6 s without (one run each).
+- **The reads of a change.** A change of a route also reads the links. Reads count at their exit, which moved the whole request there, so a
+  notification that arrived before the `sendmsg` had returned preceded it. Those reads now count at the entry.
+- **Unrecorded tools.** `mount` is set-user-ID, and `sudo` hides `ip`. Their `execve` counts as the change, by the words of the command line.
+- **Hard links.** `unlink` records no inode. Matching the `st_ctime` of a later `stat` with the time of the call seemed to suffice, but `stat -c %h`
+  asks `statx` for no time. So the inode also comes from the check that `rm` and `mv` make first.
 
 Four scripts that added the same 60 routes at the same instants got 180 `write_read` edges, as many as there were refusals. Half of them overlapped their source, and none was rejected.
 
 ## Left open
 
-- `mount` and `umount` are set-user-ID programs, which are not recorded. Only a script that makes the calls itself writes the table of mounts.
 - Generic netlink does not mark queries, except dumps. The others count as changes.
-- A `connect` that succeeds after an earlier one of its process did is not ordered.
+- An `unlink` without a check is not ordered against a `statx` of another name without `STATX_CTIME`.
 - The requests only order scripts. `why`, `races` and `history` do not show them.

@@ -51,3 +51,16 @@ func TestEndOfAScriptIsFollowedByAClockSample(t *testing.T) {
 		t.Errorf("the script ends at %d, after its last clock sample: %+v", endTime, samples)
 	}
 }
+
+// The check has no number, and the access that follows it has no Exit.
+func TestCheckBeforeTheExitOfAProcessWaitsForItsCause(t *testing.T) {
+	t.Parallel()
+	const script = `cd "$1"
+"$0" record --required --run job --name writer -- python3 -c 'sum(range(20_000_000)); print("cause")' >log
+"$0" record --required --run job --name checker -- sh -c 'python3 -c "import os; os.stat(\"log\"); os._exit(0)"; echo effect'`
+	cluster := testcluster.Start(t)
+	testcluster.RequireOutput(t, cluster.NewProgramCommand("sh", "-ec", script, cluster.Binary, t.TempDir()))
+	if output := cluster.RunCommand("replay", "job").Stdout; !regexp.MustCompile(`(?s)cause.*effect`).MatchString(output) {
+		t.Errorf("the replay printed %q, expected the cause before the effect", output)
+	}
+}

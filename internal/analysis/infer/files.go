@@ -32,8 +32,11 @@ func (o *Operation) ConvertToShared(conflict FileConflict, key uint64) Operation
 
 // PlaceFileEffect sets the estimated effect of a call to a file system. Its caller can lose the core on either side of the
 // effect, so the duration says nothing. A change or a release is at its start and a read at its end, and so follows whatever it may have observed.
-func (o *Operation) PlaceFileEffect(isLock bool) {
+// isPartOfChange says that the call changes other keys, and that its reads take effect with those.
+func (o *Operation) PlaceFileEffect(isLock, isPartOfChange bool) {
 	switch {
+	case !isLock && !o.IsMutation() && isPartOfChange:
+		o.flags |= flagImmediate
 	case !isLock && !o.IsMutation():
 		o.flags |= flagWaits
 	case !o.hasFlag(flagBlocking) && (o.IsMutation() || o.Observed == digestAbsent):

@@ -74,7 +74,7 @@ func (streamMatcher) Match(ctx context.Context, p *Pass) error {
 	p.matchReceivedMessageSockets(0, sides, connections, originals)
 	p.collectListeners()
 	p.addUnrecordedServers(sides, connections)
-	p.matchProxiedConnections(0, sides, connections)
+	p.collectCallbacks(p.matchProxiedConnections(0, sides, connections))
 	p.matchListeners(0, sides, connections)
 	// Several processes that accept from one socket can each see it ready for another's connection.
 	acceptors := map[descriptor.ID]uint32{}

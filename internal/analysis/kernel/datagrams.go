@@ -41,6 +41,8 @@ type datagram struct {
 	isSend, isSemaphore, isCreation, isValueRead bool
 	// isByPath marks a Unix socket. Its key has the host and the file name, and its destinationHost the directory.
 	isByPath bool
+	// isUnsolicited marks a receive on a socket whose first transfer was one.
+	isUnsolicited bool
 	// mayBeTruncated marks a receive that filled its buffer.
 	mayBeTruncated bool
 	// queueKey hashes the destination of a message. The next fields are those of a transfer, if a send can wait there.
@@ -127,6 +129,10 @@ func (s *Scanner) addFinalPoll(polled *endpoint) {
 
 func (s *Scanner) addMessages(made *access.Access, messages []access.Message, added transfer, ready accessTime) {
 	description, isSend := made.Description, added.kind == transferSend
+	socket := s.getEndpoint(description)
+	if !socket.hasDatagram {
+		socket.hasDatagram, socket.isDatagramServer = true, !isSend
+	}
 	for _, message := range messages {
 		peer := description.Remote
 		if len(message.Address) > 0 {
@@ -141,7 +147,7 @@ func (s *Scanner) addMessages(made *access.Access, messages []access.Message, ad
 		}
 		record.accessTime, record.readyTime, record.readyAccess = accessTime{added.time, s.process, added.access}, ready.time, ready.access
 		if !isSend {
-			record.bindTime = s.getEndpoint(description).listening.time
+			record.bindTime, record.isUnsolicited = socket.listening.time, socket.isDatagramServer
 		}
 		if description.IsPair || record.isByPath {
 			record.microseconds = added.microseconds
@@ -182,7 +188,7 @@ func (s *Scanner) newDatagram(description *descriptor.Description, peer descript
 		record.destinationHost, record.isByPath = hashName(path.Dir(destination.Path)), true
 	default:
 		record.key, record.destinationHost = hashPort(destination), hashName(host)
-		s.identifySource(&record, source)
+		s.hosts.identifySource(s.script, &record, source)
 	}
 	if isSend {
 		record.label = s.AddChannelLabel(nameSocketChannel(destination))
@@ -237,7 +243,7 @@ func hashName(name string) uint32 {
 }
 
 // identifySource sets sourceIP and sourceHost of an Internet datagram.
-func (s *Scanner) identifySource(record *datagram, source descriptor.Address) {
+func (t hostTable) identifySource(script *event.Script, record *datagram, source descriptor.Address) {
 	address := source.IP.Addr()
 	if !address.IsValid() {
 		return
@@ -246,9 +252,9 @@ func (s *Scanner) identifySource(record *datagram, source descriptor.Address) {
 		record.sourceIP = hashName(string(encoded[:]))
 	}
 	if record.isSend {
-		record.sourceHost = hashName(traffic.GetHostScope(s.script))
+		record.sourceHost = hashName(traffic.GetHostScope(script))
 	} else {
-		record.sourceHost = hashName(s.hosts.findHost(s.script, traffic.NewEndpoint(s.script, source, true)))
+		record.sourceHost = hashName(t.findHost(script, traffic.NewEndpoint(script, source, true)))
 	}
 }
 

@@ -28,6 +28,8 @@ func (s *Scanner) AddFileOperation(request *traffic.Request, source *protocol.Op
 		s.addNamedSignal(string(name), kind, instant, request.GetAccess())
 	}
 	s.addStatusSignals(request, source)
+	s.addChangeTimeSignal(request, source)
+	s.addTableSignal(request, source)
 	if s.source.HasSeveralHosts {
 		s.addNetworkSignals(request, source)
 	}

@@ -52,6 +52,10 @@ const (
 	signalStatusCheck
 	signalSharedSend // this and the next kind are described in shared_sockets.go
 	signalSharedReceive
+	signalTableChange // this and the next kind are described in packets.go
+	signalPacket
+	signalPathChange // this and the next kind are described in change_times.go
+	signalChangeTimeCheck
 )
 
 // fileSignal has the time of the Entry of a write or release, and otherwise that of the Exit.
@@ -104,6 +108,7 @@ type fileScanner struct {
 	// checkedOutputs has the keys of the output files that were checked before the access checkAccess.
 	checkedOutputs []uint64
 	checkAccess    uint64
+	hasSentPacket  bool
 }
 
 // Scan implements Matcher.
@@ -111,6 +116,7 @@ func (fileMatcher) Scan(_ context.Context, s *Scanner, scanned *access.Access) e
 	if !mayHavePeer(scanned.Description) || scanned.Entry.Call.IsKernelTransfer() {
 		s.addFileSignals(scanned)
 	}
+	s.addPacketSignal(scanned)
 	return nil
 }
 
@@ -122,6 +128,8 @@ func (fileMatcher) Match(_ context.Context, p *Pass) error {
 	p.matchFileSignals(0)
 	p.matchStatusChecks(0)
 	p.matchSharedSockets(0)
+	p.matchPackets(0)
+	p.matchChangeTimes(0)
 	return nil
 }
 

@@ -9,6 +9,7 @@
 //	streamMatcher    pipes, connections, terminals and eventfds
 //	fileMatcher      the uses of files and addresses that are no requests of package traffic
 //	messageMatcher   datagrams, message queues and semaphores
+//	callbackMatcher  what hidden components send to recorded servers
 package kernel
 
 import (
@@ -37,5 +38,5 @@ type Matcher interface {
 }
 
 // matchers is ordered: processMatcher finds the fatal kills that the edges of the others imply, and
-// streamMatcher reads the datagrams of passed sockets, which messageMatcher then consumes.
-var matchers = [...]Matcher{processMatcher{}, fileMatcher{}, streamMatcher{}, messageMatcher{}}
+// streamMatcher reads the datagrams of passed sockets, which messageMatcher then consumes. callbackMatcher takes what both leave.
+var matchers = [...]Matcher{processMatcher{}, fileMatcher{}, streamMatcher{}, messageMatcher{}, callbackMatcher{}}

@@ -40,6 +40,8 @@ type Pass struct {
 	// endpoints maps the copies of the endpoints to their originals, and connections pairs the copies.
 	endpoints   map[*endpoint]*keptEndpoint
 	connections []connection
+	// callbacks are the receives that the other matchers found no recorded sender for.
+	callbacks []peerTransfer
 	// settledTimes is the argument of Carry.
 	settledTimes []int64
 }

@@ -39,7 +39,8 @@ type proxiedSide struct {
 	requestTime, endTime int64
 }
 
-func (p *Pass) matchProxiedConnections(worker int, sides map[descriptor.ID]side, connections []connection) {
+// matchProxiedConnections returns the accepted sides that remain without a client.
+func (p *Pass) matchProxiedConnections(worker int, sides map[descriptor.ID]side, connections []connection) (unpaired []side) {
 	isPaired := map[descriptor.ID]bool{}
 	for _, paired := range connections {
 		if paired.isPaired() && !paired.isPipe {
@@ -70,10 +71,16 @@ func (p *Pass) matchProxiedConnections(worker int, sides map[descriptor.ID]side,
 				label := p.AddChannelLabel(nameSocketChannel(waiting[0].opener.description.Remote))
 				p.matchByTime(worker, waiting[0].events, server.events, label)
 				p.matchByTime(worker, server.events, waiting[0].events, label)
-				waiting = waiting[1:]
+				waiting, isPaired[server.opener.description.ID] = waiting[1:], true
 			}
 		}
 	}
+	for id, users := range sides {
+		if users[0].description.IsAccepted && !isPaired[id] && users.getOpener() != nil {
+			unpaired = append(unpaired, users)
+		}
+	}
+	return unpaired
 }
 
 // loadProxiedSides sorts by the first transfer of requestKind.

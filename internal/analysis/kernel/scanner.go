@@ -39,6 +39,7 @@ type Scanner struct {
 	lastForkAccess uint64
 
 	fileScanner
+	callbackScanner
 	transfers transferScanner
 	semaphoreScanner
 }
@@ -138,6 +139,7 @@ func (s *Scanner) Close() {
 		closed.templateIndexes = nil
 	}
 	s.fileSignals.Flush(s.Store)
+	s.peerSends.Flush(s.Store)
 	s.scanner = nil
 }
 

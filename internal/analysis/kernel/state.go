@@ -50,6 +50,7 @@ type processScan struct {
 	lifecycle lifecycle
 	fileEvidence
 	streamEvidence
+	callbackEvidence
 }
 
 // span is the CLOCK_MONOTONIC of the first and the last timed event of a process.

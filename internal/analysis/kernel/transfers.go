@@ -80,6 +80,8 @@ type endpoint struct {
 	// sentCount and receivedCount are in bytes, or in messages unless the socket is a stream.
 	sentCount, receivedCount int64
 	hasSlowPoll              bool // since the last send
+	// isDatagramServer says that the first datagram was received.
+	hasDatagram, isDatagramServer bool
 	// addressKey is that of this process's bind, or 0.
 	addressKey uint64
 	// requestHash is that of the first bytes from the client, or 0.

@@ -61,14 +61,21 @@ func (messageMatcher) Match(ctx context.Context, p *Pass) error {
 	p.matchFullQueues(0)
 	p.matchFinalPolls(0)
 	byPartition := make([][]datagram, p.datagrams.GetPartitionCount())
+	unsolicited := make([][]datagram, len(byPartition))
 	err := p.RunParallel(ctx, len(byPartition), func(worker, partition int) error {
 		p.matchDatagrams(worker, partition, func(message *datagram) {
+			if message.isUnsolicited && message.sourceIP != 0 && !message.mayBeTruncated {
+				unsolicited[partition] = append(unsolicited[partition], *message)
+			}
 			if minSize := minSizes[message.prefixKey]; message.mayBeTruncated || message.isSend && minSize != 0 && message.amount > minSize {
 				byPartition[partition] = append(byPartition[partition], *message)
 			}
 		})
 		return nil
 	})
+	for _, message := range slices.Concat(unsolicited...) {
+		p.addCallback(message.getSourceKey(), accessTime{message.readyTime, message.process, message.readyAccess}, message.accessTime)
+	}
 	unmatched := slices.Concat(byPartition...)
 	for index := range unmatched {
 		message := &unmatched[index]

@@ -248,6 +248,9 @@ func (d *Decoder) disconnectSocket(connection *Connection, lastEntry *event.Even
 // Close ends the process. pending are the accesses that have no Exit.
 func (d *Decoder) Close(ctx context.Context, pending []*access.Access, table *descriptor.Table) error {
 	for _, unfinished := range pending {
+		if unfinished.Entry.Call.IsExec() {
+			d.addUnrecordedCommand(unfinished.Entry, table)
+		}
 		if d.markTimeouts(unfinished, table); unfinished.IsSend() {
 			if err := d.addAccess(ctx, unfinished, table); err != nil {
 				return err
@@ -273,7 +276,7 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	if isNetlinkSocket(made.Description) {
 		return d.addNetlinkTransfer(ctx, made)
 	}
-	d.addRouteLookup(made)
+	d.addRoutingError(made)
 	isUnrecordedSend := made.Entry.Call == unix.SYS_SENDFILE && hasUnrecordedPayload(made)
 	isSend := made.IsSend() || isUnrecordedSend
 	if hasUnrecordedPayload(made) {

@@ -24,6 +24,8 @@ type FileUse struct {
 	Call event.Call
 	// Device and Inode are those of the file whose content or locks the request used, or 0.
 	Device, Inode uint64
+	// StatusAge is the nanoseconds since the st_ctime that a check returned, or 0 if a write of the content set that.
+	StatusAge int64
 	// LinkPath is the path that an open named, if it led through a symbolic link.
 	LinkPath string
 	// IsByName is true if the request looked its paths up, and did not use a descriptor of a file.
@@ -36,6 +38,8 @@ type FileUse struct {
 	MayCreate bool
 	// ChangesNames is true if each operation adds, replaces or removes a directory entry.
 	ChangesNames bool
+	// ChangesPackets is true for a request to the kernel that changes one of kernelstate.PacketTables.
+	ChangesPackets bool
 	// IsOrderOnly is true for a request that orders scripts and says nothing about a file's content, such as a chmod.
 	IsOrderOnly bool
 	// HasCloseEvent is true for a read of inotify events of which one is IN_CLOSE_WRITE.
@@ -60,6 +64,7 @@ type fileState struct {
 	checkedStates map[string]protocol.State
 	statuses      map[descriptor.ID]event.FileStatus // of the open files, as last seen
 	watchedPaths  map[watchID]string
+	linkedFiles   map[string]event.FileStatus // by path, the checked files that have several names
 }
 
 // watchID identifies a watch of an inotify instance.
@@ -89,6 +94,9 @@ func hasSharedStatus(description *descriptor.Description) bool {
 func (d *Decoder) addFileAccess(exited *access.Access, table *descriptor.Table) {
 	if exited.Exit == nil {
 		return
+	}
+	if len(d.files.linkedFiles) > 0 && exited.GetErrno() == 0 {
+		d.addLinkedChanges(exited, table)
 	}
 	files, description, effects := &d.files, exited.Description, exited.Entry.GetEffects()
 	files.use.IsByName, files.kernelUse = true, kernelUse{TableUse: effects.Tables, network: table.GetNetworkNamespace()}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -20,6 +22,15 @@ import (
 // routingErrors are those that a change of links, addresses, routes or filters can cause.
 var routingErrors = []unix.Errno{
 	unix.ENETUNREACH, unix.EHOSTUNREACH, unix.ENETDOWN, unix.EADDRNOTAVAIL, unix.ENODEV, unix.EPERM, unix.EACCES,
+}
+
+// IsRoutingError reports whether an access to a network socket that fails with errno is a request to the kernel.
+func IsRoutingError(errno unix.Errno) bool { return slices.Contains(routingErrors, errno) }
+
+// IsNetworkSocket reports whether description, which may be nil, sends packets.
+func IsNetworkSocket(description *descriptor.Description) bool {
+	return description.IsSocket() &&
+		(description.Family == unix.AF_INET || description.Family == unix.AF_INET6 || description.Family == unix.AF_PACKET)
 }
 
 // kernelUse is what one call, or the inputs between two accesses, did to the kernel's configuration.
@@ -48,8 +59,6 @@ type kernelState struct {
 	change *netlinkChange
 	// awaitsReply is true if the last netlink transfer was a send.
 	awaitsReply bool
-	// hasRoute is true if the last use of an Internet socket had no routing error.
-	hasRoute bool
 }
 
 func isNetlinkSocket(description *descriptor.Description) bool {
@@ -146,24 +155,33 @@ func (d *Decoder) addNetlinkTransfer(ctx context.Context, transfer *access.Acces
 	return nil
 }
 
-// addRouteLookup takes an access to a socket. Each connect, bind and send depends on the routes and filters, but
-// only the first of a process, those that fail and the first after a failure count as reads: they can end a poll.
-func (d *Decoder) addRouteLookup(used *access.Access) {
-	socket, errno := used.Description, used.GetErrno()
-	if d.kernel.hasRoute && errno == 0 || used.Exit == nil || socket.Family != unix.AF_INET && socket.Family != unix.AF_INET6 {
-		return
+// addRoutingError takes an access to a socket. Package kernel orders those that have no such error.
+func (d *Decoder) addRoutingError(used *access.Access) {
+	if errno := used.GetErrno(); errno != 0 && IsRoutingError(errno) && IsNetworkSocket(used.Description) {
+		use := kernelUse{TableUse: event.TableUse{Read: event.TableRoutes | event.TableNetfilter}, network: used.Description.Network}
+		d.emitKernelRequest(use, getAccessSpan(used))
 	}
-	hasFailed := slices.Contains(routingErrors, errno)
-	if !hasFailed {
-		address := descriptor.ParseAddress(used.Entry.Buffers.Find(event.RolePeerAddress)).IP.Addr()
-		// Without its namespace, a script that did nothing but connect would follow the changes of all namespaces.
-		if d.kernel.hasRoute || d.script.NetworkNamespace == 0 || !address.IsValid() || address.IsLoopback() || address.IsUnspecified() {
-			return
+}
+
+// addUnrecordedCommand takes an exec that has no Exit. Its program ran unrecorded until the end of the process.
+func (d *Decoder) addUnrecordedCommand(entry *event.Event, table *descriptor.Table) {
+	var words []string
+	for role, argument := range entry.Buffers.All() {
+		if role == event.RoleArgument {
+			words = append(words, strings.Fields(string(argument))...) // it may be the command of a shell
 		}
 	}
-	d.kernel.hasRoute = !hasFailed
-	use := kernelUse{TableUse: event.TableUse{Read: event.TableRoutes | event.TableNetfilter}, network: socket.Network}
-	d.emitKernelRequest(use, getAccessSpan(used))
+	use, arguments := kernelstate.ClassifyCommand(words)
+	span := callSpan{entry.Call, entry.Thread, entry.Access, entry.Time, d.lastTime}
+	d.emitKernelRequest(kernelUse{TableUse: use, network: table.GetNetworkNamespace()}, span)
+	for _, argument := range slices.Compact(slices.Sorted(slices.Values(arguments))) {
+		name := table.ResolvePath(unix.AT_FDCWD, argument)
+		if use.Written == event.TableMounts && !strings.HasPrefix(argument, "-") { // it may be the mount point
+			d.files.use = FileUse{IsByName: true, ChangesNames: true, IsOrderOnly: true}
+			d.files.addOperation(protocol.KindWrite, "", name, protocol.StateUnknown)
+			d.emitFileRequest(span)
+		}
+	}
 }
 
 func (d *Decoder) emitKernelRequest(use kernelUse, span callSpan) {
@@ -181,7 +199,8 @@ func (d *Decoder) emitKernelRequest(use kernelUse, span callSpan) {
 		kernel.addOperation(use.setting, use.isSettingWritten)
 	}
 	if len(kernel.request.Operations) > 0 {
-		d.emitLocalRequest(&kernel.localRequest, KernelChannelName, FileUse{IsOrderOnly: true}, span)
+		changesPackets := use.Written&kernelstate.PacketTables != 0
+		d.emitLocalRequest(&kernel.localRequest, KernelChannelName, FileUse{IsOrderOnly: true, ChangesPackets: changesPackets}, span)
 	}
 }
 
@@ -190,6 +209,13 @@ func formatTableKey(table kernelstate.Table, namespaceInode uint32) string {
 		return table.Name
 	}
 	return fmt.Sprintf("%s of net:[%d]", table.Name, namespaceInode)
+}
+
+// ParseTableNamespace returns the inode of the network namespace in the key of a table, or 0.
+func ParseTableNamespace(key []byte) uint32 {
+	_, digits, _ := strings.Cut(strings.TrimSuffix(string(key), "]"), "[")
+	inode, _ := strconv.ParseUint(digits, 10, 32)
+	return uint32(inode)
 }
 
 func (k *kernelState) addOperation(key string, isWritten bool) {

@@ -40,6 +40,16 @@ type checkCall struct {
 	call          event.Call
 	ordinal       int
 	device, inode uint64
+	// changeTime is the result of getStatusChangeTime.
+	changeTime int64
+}
+
+// getStatusChangeTime returns the st_ctime of a regular file whose status was changed after its content, or 0.
+func getStatusChangeTime(status event.FileStatus) int64 {
+	if !status.IsRegular() || status.ChangeTime == status.ModificationTime {
+		return 0
+	}
+	return status.ChangeTime
 }
 
 func (f *fileState) addInput(input *event.Event, table *descriptor.Table) {
@@ -72,13 +82,17 @@ func (f *fileState) addPathCheck(input *event.Event, effect event.FileEffect, ta
 	if !showsExistence && !showsStatus {
 		return
 	}
-	last := checkCall{call: input.Call}
-	if status, _ := input.GetFileStatus(); status.IsRegular() {
-		last.device, last.inode = status.Device, status.Inode
+	last, path := checkCall{call: input.Call}, table.ResolvePaths(input)[0]
+	status, hasStatus := input.GetFileStatus()
+	if hasStatus {
+		f.noteLinkCount(path, status)
+	}
+	if status.IsRegular() {
+		last.device, last.inode, last.changeTime = status.Device, status.Inode, getStatusChangeTime(status)
 	}
 	isSecondary := !showsExistence || effect != event.FileCheck && effect != event.FileReadLink
 	f.keepStatusCheck(statusCheck{
-		path: table.ResolvePaths(input)[0], state: protocol.NewExistence(errno != unix.ENOENT && errno != unix.ENOTDIR).State,
+		path: path, state: protocol.NewExistence(errno != unix.ENOENT && errno != unix.ENOTDIR).State,
 		isOrderOnly: isSecondary || effect != event.FileCheck, isSecondary: isSecondary,
 	}, last)
 }
@@ -107,7 +121,8 @@ func (f *fileState) addDescriptorCheck(input *event.Event, effect event.FileEffe
 // another size that way, and the holder of a lock file another link count. A removal writes the path, so that is the key.
 func (f *fileState) compareStatus(description *descriptor.Description, status event.FileStatus, call event.Call) {
 	if status != f.statuses[description.ID] {
-		f.keepDescriptorCheck(statusCheck{}, description, call)
+		last := checkCall{call: call, device: description.Device, inode: description.Inode, changeTime: getStatusChangeTime(status)}
+		f.keepStatusCheck(statusCheck{path: description.Path, isOrderOnly: true}, last)
 		f.setStatus(description, status)
 	}
 }
@@ -164,6 +179,9 @@ func (d *Decoder) emitStatusChecks(entry *event.Event, made *access.Access) {
 		files.use = FileUse{
 			Device: last.device, Inode: last.inode, IsCheck: true, IsByName: isByName, IsListing: check.isListing,
 			IsOrderOnly: check.isOrderOnly, ShowsChange: isByName && files.updateState(check),
+		}
+		if last.changeTime != 0 && made != nil {
+			files.use.StatusAge = made.GetEntryTime().UnixNano() - last.changeTime
 		}
 		files.request.IsBlocking = check.namespace != "" // so that it follows a release during the interval
 		if check.isChange {

@@ -95,7 +95,7 @@ func TestStatAndStatxGiveTheSameStatus(t *testing.T) {
 		}
 	}
 	expected := event.FileStatus{
-		Device: basic.Dev, Inode: basic.Ino, Size: 5, ChangeTime: basic.Ctim.Nano(),
+		Device: basic.Dev, Inode: basic.Ino, Size: 5, ChangeTime: basic.Ctim.Nano(), ModificationTime: basic.Mtim.Nano(),
 		LinkCount: 2, Mode: unix.S_IFREG | 0o600, UID: basic.Uid, GID: basic.Gid,
 	}
 	for call, encoded := range map[event.Call][]byte{unix.SYS_STAT: encodeStruct(basic), unix.SYS_STATX: encodeStruct(extended)} {

@@ -11,11 +11,11 @@ import (
 type FileStatus struct {
 	Device, Inode uint64
 	Size          int64
-	// ChangeTime is st_ctime in nanoseconds.
-	ChangeTime int64
-	LinkCount  uint32
-	Mode       uint32
-	UID, GID   uint32
+	// ChangeTime and ModificationTime are st_ctime and st_mtime in nanoseconds.
+	ChangeTime, ModificationTime int64
+	LinkCount                    uint32
+	Mode                         uint32
+	UID, GID                     uint32
 }
 
 // IsRegular reports whether the status is that of a regular file.
@@ -28,7 +28,7 @@ func ParseFileStatus(encoded []byte) (status FileStatus, isValid bool) {
 		return status, false
 	}
 	copyToStruct(&raw, encoded)
-	return FileStatus{raw.Dev, raw.Ino, raw.Size, raw.Ctim.Nano(), uint32(raw.Nlink), raw.Mode, raw.Uid, raw.Gid}, true
+	return FileStatus{raw.Dev, raw.Ino, raw.Size, raw.Ctim.Nano(), raw.Mtim.Nano(), uint32(raw.Nlink), raw.Mode, raw.Uid, raw.Gid}, true
 }
 
 func parseExtendedStatus(encoded []byte) (status FileStatus, isValid bool) {
@@ -38,8 +38,11 @@ func parseExtendedStatus(encoded []byte) (status FileStatus, isValid bool) {
 	}
 	copyToStruct(&raw, encoded)
 	changeTime := unix.Timespec{Sec: raw.Ctime.Sec, Nsec: int64(raw.Ctime.Nsec)}
+	modificationTime := unix.Timespec{Sec: raw.Mtime.Sec, Nsec: int64(raw.Mtime.Nsec)}
 	device := unix.Mkdev(raw.Dev_major, raw.Dev_minor)
-	return FileStatus{device, raw.Ino, int64(raw.Size), changeTime.Nano(), raw.Nlink, uint32(raw.Mode), raw.Uid, raw.Gid}, true
+	return FileStatus{
+		device, raw.Ino, int64(raw.Size), changeTime.Nano(), modificationTime.Nano(), raw.Nlink, uint32(raw.Mode), raw.Uid, raw.Gid,
+	}, true
 }
 
 // copyToStruct replaces binary.Decode, whose reflection is too slow for a call that every import makes. The structs have no pointers.

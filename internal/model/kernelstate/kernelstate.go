@@ -22,6 +22,9 @@ type Table struct {
 
 const addressTables = event.TableLinks | event.TableNetworkSettings | event.TableAddresses
 
+// PacketTables are those that decide whether and when a packet arrives.
+const PacketTables = allRoutingTables | event.TableNetfilter | event.TableIPsec
+
 var tables = [...]Table{
 	{event.TableMounts, "mounts", 0},
 	{event.TableModules, "modules", 0},
@@ -64,6 +67,8 @@ func ClassifyCall(e *event.Event) event.TableUse {
 		return event.TableUse{Written: event.TableNetfilter}
 	case e.Call == unix.SYS_GETSOCKOPT && isNetfilterOption(e):
 		return event.TableUse{Read: event.TableNetfilter}
+	case e.Call == unix.SYS_SETSOCKOPT && e.Arguments[1] == unix.SOL_SOCKET && e.Arguments[2] == unix.SO_BINDTODEVICE:
+		return event.TableUse{Read: event.TableLinks}
 	default:
 		return e.GetEffects().Tables
 	}

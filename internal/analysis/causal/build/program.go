@@ -228,6 +228,10 @@ func (w *programWriter) addEdge(edge *indexfile.StoredEdge, ordinal uint32) {
 	if !isToEffect && !rule.HoldsEntry() {
 		if wait := w.addExitStep(stepWaitExit, edge.ToAccess); wait != nil {
 			wait.setWait(edge, ordinal, flags)
+		} else if rule == infer.RuleWriteRead || rule == infer.RuleTiming { // it ends at a check before exit_group
+			wait = w.addStep(stepWaitEntry, edge.ToAccess)
+			wait.setWait(edge, ordinal, flags)
+			w.cuts.addWait(wait)
 		}
 	}
 }

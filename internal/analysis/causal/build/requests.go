@@ -250,7 +250,8 @@ func (s *scanner) addOperation(request *traffic.Request, source *protocol.Operat
 		operation.SetQueryResult(request.Request)
 	}
 	if connection.Channel.IsFile {
-		operation.PlaceFileEffect(len(source.Namespace) > 0)
+		isChange := func(other protocol.Operation) bool { return other.Kind.IsMutation() }
+		operation.PlaceFileEffect(len(source.Namespace) > 0, slices.ContainsFunc(request.Operations, isChange))
 	}
 	if s.hasWideRead && source.Kind == protocol.KindRead && !source.IsWide() {
 		operation.MarkListed()
