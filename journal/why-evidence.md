@@ -35,6 +35,7 @@ The answer is now the error or the timeout, followed by the calls of the other s
 
 `graph` states what was recorded, `detect` returns findings, `experiment` adds the results of trials, the table in `finding/rank.go` gives each a tier and a confidence, and `explain` renders.
 A new detector returns findings. New evidence is one `Source` and one row of the table. The table changed 2 of the 505 answers: one by a slip that was fixed, and one because an early read that only recency links to the failure is now `unconfirmed`.
+The code has 5% fewer tokens and 9% fewer conditions than before, but more lines, since long ones were wrapped. Most of it is still detectors.
 
 ## What failed
 

@@ -32,7 +32,8 @@ func (n *NextStep) FormatCommand(run string) string {
 	return strings.Join(words, " ")
 }
 
-// addBlindSpots names the scripts of an explanation and their gaps. It also says what could not be seen or was not searched, if that can change the explanation.
+// addBlindSpots names the scripts of an explanation and their gaps. It also says what could not be seen or was not searched, if that can
+// change the explanation.
 func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
 	s.addScripts(explanation)
 	isConfirmed := explanation.Cause != nil && explanation.Cause.Confidence == finding.Confirmed
@@ -46,7 +47,8 @@ func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
 		explanation.Caveats = append(explanation.Caveats, fmt.Sprintf(format, arguments...))
 	}
 	if s.ReadCount < len(s.Processes) {
-		addCaveat("Only %d of %d processes were read, those that edges or peers connect to the failure; history --key reads all.", s.ReadCount, len(s.Processes))
+		addCaveat("Only %d of %d processes were read, those that edges or peers connect to the failure; history --key reads all.",
+			s.ReadCount, len(s.Processes))
 	}
 	// A confirmed wait leaves open who caused it.
 	if isConfirmed && explanation.Cause.Kind != finding.Timeout && explanation.Cause.Kind != finding.LockWait {
@@ -65,15 +67,18 @@ func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
 		}) {
 			reason := cmp.Or(statistics.FallbackReason, "no decoder knows it")
 			addCaveat("%d%% of the traffic with %s was not decoded (%s), so conflicts in it may be missed. %s used that peer.",
-				(100*statistics.UndecodedSize-1)/(statistics.UndecodedSize+statistics.DecodedSize)+1, display.Escape(component.Name), reason, s.listScriptNames(component.Processes))
+				(100*statistics.UndecodedSize-1)/(statistics.UndecodedSize+statistics.DecodedSize)+1, display.Escape(component.Name),
+				reason, s.listScriptNames(component.Processes))
 		}
 	}
-	if index := slices.IndexFunc(s.Traces, func(source *graph.Trace) bool { return source.ThreadCount > 0 }); index >= 0 && (explanation.Cause == nil || explanation.Cause.Confidence == finding.Unconfirmed) {
+	if index := slices.IndexFunc(s.Traces, func(source *graph.Trace) bool { return source.ThreadCount > 0 }); index >= 0 &&
+		(explanation.Cause == nil || explanation.Cause.Confidence == finding.Unconfirmed) {
 		addCaveat("%s created %s. Accesses to memory are not recorded, so a data race between its threads cannot be seen.",
 			s.GetProcessName(s.Traces[index].ID.Process), display.FormatCount(s.Traces[index].ThreadCount, "thread", "threads"))
 	}
 	if waited := s.UnclearWait; waited != nil && (explanation.Cause == nil || explanation.Cause.Confidence == finding.Unconfirmed) {
-		addCaveat("%s %s. The recording does not show whether it expected anything.", s.GetProcessName(waited.Process), s.DescribeWait(waited))
+		addCaveat("%s %s. The recording does not show whether it expected anything.", s.GetProcessName(waited.Process),
+			s.DescribeWait(waited))
 	}
 	if s.TrialProblem != "" {
 		addCaveat("An experiment could not run: %s.", s.TrialProblem)
@@ -87,7 +92,8 @@ func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
 			return own.IsRead() && own.Extent != protocol.ExtentDescendants && !own.IsOnLock()
 		}); read != nil && explanation.Cause == nil {
 			if before, _ := s.ListNeighbors(read); !slices.ContainsFunc(before, (*graph.Operation).IsWrite) {
-				addCaveat("No write was found of the state of %s that %s read last, so its writer is unknown.", s.FormatKey(read), display.Escape(name))
+				addCaveat("No write was found of the state of %s that %s read last, so its writer is unknown.", s.FormatKey(read),
+					display.Escape(name))
 			}
 		}
 		if explanation.Cause == nil && !last.IsFile && !last.HasIndependentKeys() {
@@ -96,14 +102,17 @@ func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
 				statements, _ = s.DescribePredecessors(ctx, s.Failure.GetOrigin().ID)
 			}
 			if len(statements) > 0 {
-				addCaveat("The last reply to %s came from %s. %s", display.Escape(name), display.Escape(last.Channel), joinStatements(statements))
+				addCaveat("The last reply to %s came from %s. %s", display.Escape(name), display.Escape(last.Channel),
+					joinStatements(statements))
 			}
 		}
 		if !last.IsFile {
-			explanation.NextSteps = append(explanation.NextSteps, NextStep{"See who else used the peer", "history", []string{"--peer", last.Channel}})
+			explanation.NextSteps = append(explanation.NextSteps,
+				NextStep{"See who else used the peer", "history", []string{"--peer", last.Channel}})
 		}
 	}
-	explanation.NextSteps = append(explanation.NextSteps, NextStep{"See the script's failed calls", "dump", []string{"-p", name, "--errors"}})
+	explanation.NextSteps = append(explanation.NextSteps,
+		NextStep{"See the script's failed calls", "dump", []string{"-p", name, "--errors"}})
 }
 
 func (s *search) listScriptNames(processIndexes []int) string {
@@ -126,8 +135,10 @@ func (s *search) listUnrecordedPrograms() (names []string) {
 	var programs []string
 	for _, isOwn := range []bool{true, false} {
 		for index, process := range s.Processes {
-			if program := path.Base(append(process.Argv[:len(process.Argv):len(process.Argv)], "?")[0]); !process.Recorded && s.IsOwn(index) == isOwn && !slices.Contains(programs, program) && len(names) < maxNameCount {
-				programs, names = append(programs, program), append(names, fmt.Sprintf("%s (%s)", s.Formatter.FormatText(program), s.GetProcessName(index)))
+			if program := path.Base(append(process.Argv[:len(process.Argv):len(process.Argv)], "?")[0]); !process.Recorded &&
+				s.IsOwn(index) == isOwn && !slices.Contains(programs, program) && len(names) < maxNameCount {
+				programs, names = append(programs, program),
+					append(names, fmt.Sprintf("%s (%s)", s.Formatter.FormatText(program), s.GetProcessName(index)))
 			}
 		}
 	}
@@ -164,6 +175,7 @@ func (s *search) addScripts(explanation *Explanation) {
 	slices.Sort(explanation.Scripts)
 	explanation.isHaltedByGap = isHalted[failing]
 	if unlistedCount > 0 {
-		explanation.Caveats = append(explanation.Caveats, display.FormatCount(unlistedCount, "other gap", "other gaps")+" may hide requests; see dump --errors.")
+		explanation.Caveats = append(explanation.Caveats,
+			display.FormatCount(unlistedCount, "other gap", "other gaps")+" may hide requests; see dump --errors.")
 	}
 }

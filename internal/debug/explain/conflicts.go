@@ -39,7 +39,8 @@ func (c *conflict) isBetter(other *conflict) bool {
 	if c.toAccess != other.toAccess {
 		return c.toAccess > other.toAccess
 	}
-	return cmp.Or(cmp.Compare(c.toProcess, other.toProcess), cmp.Compare(c.fromProcess, other.fromProcess), cmp.Compare(other.fromAccess, c.fromAccess)) < 0
+	return cmp.Or(cmp.Compare(c.toProcess, other.toProcess), cmp.Compare(c.fromProcess, other.fromProcess),
+		cmp.Compare(other.fromAccess, c.fromAccess)) < 0
 }
 
 const maxCandidateCount = 4
@@ -96,7 +97,8 @@ func (e *Explainer) newConflictRanker(ctx context.Context) (*conflictRanker, err
 	}
 	for processIndex := range e.Processes {
 		script := e.GetScriptIndex(processIndex)
-		ranker.scripts, ranker.ranks = append(ranker.scripts, script), append(ranker.ranks, getRank(cmp.Or(relevanceByScript[script], RelevanceNone)))
+		ranker.scripts, ranker.ranks = append(ranker.scripts, script),
+			append(ranker.ranks, getRank(cmp.Or(relevanceByScript[script], RelevanceNone)))
 	}
 	return ranker, nil
 }
@@ -116,7 +118,8 @@ func (r *conflictRanker) selectProcesses() []int {
 // IsConflict excludes the edges of queues, locks and atomic updates, whose order is meant to vary.
 func (r *conflictRanker) isConflict(edge *causal.Edge) bool {
 	return edge.FromRequest.Number != 0 && edge.ToRequest.Number != 0 && !edge.IsRejected &&
-		edge.Rule != infer.RuleChain && edge.Rule != infer.RuleReleaseAcquire && edge.Rule != infer.RuleMessage && edge.Rule != infer.RuleConfigured
+		edge.Rule != infer.RuleChain && edge.Rule != infer.RuleReleaseAcquire && edge.Rule != infer.RuleMessage &&
+		edge.Rule != infer.RuleConfigured
 }
 
 func (r *conflictRanker) newConflict(edge *causal.Edge) conflict {
@@ -164,7 +167,8 @@ func (r *conflictRanker) rankKeys(ctx context.Context, processIndexes []int) ([]
 	}
 	return slices.SortedFunc(maps.Values(merged), func(first, second *keyConflicts) int {
 		a, b := &first.candidates[0], &second.candidates[0]
-		if order := cmp.Or(cmp.Compare(b.getScore(), a.getScore()), cmp.Compare(second.count, first.count), cmp.Compare(a.rule, b.rule)); order != 0 {
+		if order := cmp.Or(cmp.Compare(b.getScore(), a.getScore()), cmp.Compare(second.count, first.count),
+			cmp.Compare(a.rule, b.rule)); order != 0 {
 			return order
 		}
 		return cmp.Or(cmp.Compare(first.channel, second.channel), cmp.Compare(first.key, second.key))
@@ -175,7 +179,8 @@ func (r *conflictRanker) collectConflicts(processIndex int, table conflictTable)
 	return r.visitConflicts(processIndex, func(edge *causal.Edge, labelNumber uint32) (bool, error) {
 		conflicts := table[labelNumber]
 		if conflicts == nil {
-			conflicts = &keyConflicts{channel: edge.Channel, key: edge.Key, labelNumber: labelNumber, candidates: make([]conflict, 0, maxCandidateCount)}
+			conflicts = &keyConflicts{channel: edge.Channel, key: edge.Key, labelNumber: labelNumber,
+				candidates: make([]conflict, 0, maxCandidateCount)}
 			table[labelNumber] = conflicts
 		}
 		conflicts.count++
@@ -185,10 +190,11 @@ func (r *conflictRanker) collectConflicts(processIndex int, table conflictTable)
 }
 
 func (r *conflictRanker) visitConflicts(processIndex int, visit causal.EdgeVisitor) error {
-	return r.Index.VisitEdgesTo(processIndex, 0, math.MaxUint64, causal.EdgeFilter{}, func(edge *causal.Edge, labelNumber uint32) (bool, error) {
-		if !r.isConflict(edge) {
-			return true, nil
-		}
-		return visit(edge, labelNumber)
-	})
+	return r.Index.VisitEdgesTo(processIndex, 0, math.MaxUint64, causal.EdgeFilter{},
+		func(edge *causal.Edge, labelNumber uint32) (bool, error) {
+			if !r.isConflict(edge) {
+				return true, nil
+			}
+			return visit(edge, labelNumber)
+		})
 }

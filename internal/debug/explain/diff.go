@@ -83,21 +83,27 @@ func CompareRuns(ctx context.Context, first, second *Explainer, scripts []string
 		}
 	}
 	if isRestricted && len(scripts) == 0 {
-		return nil, fmt.Errorf("the runs have over %d events and neither failed: select the scripts to compare with -p", graph.MaxScanEventCount)
+		return nil, fmt.Errorf("the runs have over %d events and neither failed: select the scripts to compare with -p",
+			graph.MaxScanEventCount)
 	} else if isRestricted {
 		comparison.Caveats = append(comparison.Caveats, "Only the scripts that explain the failure were compared; -p selects others.")
 	}
-	if err := forEachSide(ctx, sides, func(side *diffSide, ctx context.Context) error { return side.loadGroups(ctx, scripts) }); err != nil {
+	if err := forEachSide(ctx, sides, func(side *diffSide, ctx context.Context) error {
+		return side.loadGroups(ctx, scripts)
+	}); err != nil {
 		return nil, err
 	}
 	for index, ordinal := range []string{"first", "second"} {
 		if sides[index].hasGap {
-			comparison.Caveats = append(comparison.Caveats, "The "+ordinal+" run has gaps or unrecorded programs, which may hide requests; see ps.")
+			comparison.Caveats = append(comparison.Caveats,
+				"The "+ordinal+" run has gaps or unrecorded programs, which may hide requests; see ps.")
 		}
 	}
 	if sides[0].keylessCount+sides[1].keylessCount > 0 {
-		comparison.Caveats = append(comparison.Caveats, fmt.Sprintf("Undecoded requests that name no key were not compared: %d in the first run and %d in the second; see history --peer.",
-			sides[0].keylessCount, sides[1].keylessCount))
+		comparison.Caveats = append(comparison.Caveats,
+			fmt.Sprintf(
+				"Undecoded requests that name no key were not compared: %d in the first run and %d in the second; see history --peer.",
+				sides[0].keylessCount, sides[1].keylessCount))
 	}
 	firstSteps, secondSteps := sides[0].groupSteps(sides[1]), sides[1].groupSteps(sides[0])
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(firstSteps)), maps.Keys(secondSteps))
@@ -116,7 +122,8 @@ func CompareRuns(ctx context.Context, first, second *Explainer, scripts []string
 }
 
 func forEachSide(ctx context.Context, sides [2]*diffSide, load func(*diffSide, context.Context) error) error {
-	_, err := parallel.MapSlice(ctx, sides[:], func(ctx context.Context, side *diffSide) (struct{}, error) { return struct{}{}, load(side, ctx) })
+	_, err := parallel.MapSlice(ctx, sides[:],
+		func(ctx context.Context, side *diffSide) (struct{}, error) { return struct{}{}, load(side, ctx) })
 	return err
 }
 
@@ -170,7 +177,8 @@ func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 	for index, process := range s.Processes {
 		if len(scripts) == 0 || slices.Contains(scripts, s.Processes[s.GetScriptIndex(index)].Name) {
 			processIndexes = append(processIndexes, index)
-			s.hasGap = s.hasGap || !process.Recorded || slices.ContainsFunc(process.Gaps, func(gap event.Gap) bool { return gap.Kind != event.GapConcurrentThreads })
+			s.hasGap = s.hasGap || !process.Recorded ||
+				slices.ContainsFunc(process.Gaps, func(gap event.Gap) bool { return gap.Kind != event.GapConcurrentThreads })
 		}
 	}
 	requests, err := s.LoadRequests(ctx, processIndexes, 0, func(*inspect.DecodedRequest) bool { return true })
@@ -198,8 +206,8 @@ func (s *diffSide) loadGroups(ctx context.Context, scripts []string) error {
 	return nil
 }
 
-// groupOperations returns the keys under which a request is compared, each with its operation. A read of a key that another component copies
-// belongs to the original, and a failed request without a key to its component.
+// groupOperations returns the keys under which a request is compared, each with its operation. A read of a key that another component
+// copies belongs to the original, and a failed request without a key to its component.
 func groupOperations(g *graph.Graph, subject *graph.Request) map[groupKey]*graph.Operation {
 	if !subject.IsFile && !g.IsHidden[subject.ChannelID] {
 		return nil
@@ -214,7 +222,8 @@ func groupOperations(g *graph.Graph, subject *graph.Request) map[groupKey]*graph
 				key = groupKey{source.Target, source.Channel}
 			}
 		}
-		if own.Extent != protocol.ExtentDescendants && !own.IsIndirect && !own.IsBookkeeping() && (operations[key] == nil || own.Kind.IsMutation()) {
+		if own.Extent != protocol.ExtentDescendants && !own.IsIndirect && !own.IsBookkeeping() &&
+			(operations[key] == nil || own.Kind.IsMutation()) {
 			operations[key] = own
 		}
 	}
@@ -232,7 +241,8 @@ func describeChanges(subject *graph.Request) map[string]string {
 	changesByTarget := map[string]string{}
 	for _, own := range subject.Operations {
 		if (own.Kind.IsMutation() || isAbsentRead(own)) && !own.IsIndirect && !own.IsBookkeeping() {
-			if change := fmt.Sprintf("(%d %d %t)", own.Kind, cmp.Compare(own.Delta, 0), own.Expires); !strings.HasSuffix(changesByTarget[own.Target], change) {
+			if change := fmt.Sprintf("(%d %d %t)", own.Kind, cmp.Compare(own.Delta, 0),
+				own.Expires); !strings.HasSuffix(changesByTarget[own.Target], change) {
 				changesByTarget[own.Target] += change
 			}
 		}
@@ -277,13 +287,14 @@ type requestLabel struct {
 	inversionCount int
 }
 
-// countInversions counts the last mutations among earlier that were made by children or threads of the script of subject which started after its
-// own and ran at the same time. That describes their order without their numbers, which differ between runs.
+// countInversions counts the last mutations among earlier that were made by children or threads of the script of subject which started
+// after its own and ran at the same time. That describes their order without their numbers, which differ between runs.
 func (e *Explainer) countInversions(earlier []*graph.Request, subject *graph.Request) (count int) {
 	for _, other := range earlier[max(len(earlier)-graph.MaxSpanLength, 0):] {
 		process, otherProcess := graph.GetProcesses(subject, other)
 		if e.GetScriptIndex(process) == e.GetScriptIndex(otherProcess) && !e.IsSameActor(subject, other) &&
-			cmp.Or(slices.Compare(e.listForkAccesses(otherProcess), e.listForkAccesses(process)), cmp.Compare(other.Thread, subject.Thread)) > 0 {
+			cmp.Or(slices.Compare(e.listForkAccesses(otherProcess), e.listForkAccesses(process)),
+				cmp.Compare(other.Thread, subject.Thread)) > 0 {
 			count++
 		}
 	}
@@ -314,7 +325,8 @@ func (s *diffSide) splitPhases(requests []*graph.Operation) []phase {
 		}
 		labels := map[requestLabel]bool{}
 		for _, own := range requests[start:end] {
-			label := requestLabel{script: s.Processes[s.GetScriptIndex(own.ID.Process)].Name, outcome: own.Outcome, isMutation: own.HasMutation(), isRefused: own.IsRefused() || own.IsNotFound(),
+			label := requestLabel{script: s.Processes[s.GetScriptIndex(own.ID.Process)].Name, outcome: own.Outcome,
+				isMutation: own.HasMutation(), isRefused: own.IsRefused() || own.IsNotFound(),
 				isAbsent: isAbsentRead(own), inversionCount: s.countInversions(mutations, own.Request)}
 			if own.Kind.IsMutation() {
 				if label.changes = s.changes[own]; own.IsGuessed || own.Kind == protocol.KindPush || own.Kind == protocol.KindPop {
@@ -373,7 +385,8 @@ func (e *Explainer) WriteComparison(output io.Writer, comparison *Comparison, ru
 	}
 	for index, difference := range comparison.Differences {
 		if index == limit && limit > 0 {
-			fmt.Fprintf(output, "\n%s; --limit 0 shows all.\n", display.FormatCount(len(comparison.Differences)-limit, "more key differs", "more keys differ"))
+			fmt.Fprintf(output, "\n%s; --limit 0 shows all.\n",
+				display.FormatCount(len(comparison.Differences)-limit, "more key differs", "more keys differ"))
 			break
 		}
 		suffix := map[bool]string{true: " (probable cause of the failure)"}[difference.IsCause]

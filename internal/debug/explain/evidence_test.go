@@ -149,7 +149,8 @@ func TestWriteMustExplainTheValue(t *testing.T) {
 	addAudit := func(names ...string) func(a, b, c script) {
 		return func(a, b, _ script) {
 			b.connectPostgres().runStatement("INSERT INTO orders (name) VALUES ('new')", "INSERT 0 1", "I")
-			a.connectPostgres().runStatement("SELECT name FROM orders WHERE created < now()", fmt.Sprint("SELECT ", len(names)), "I", names...)
+			a.connectPostgres().runStatement("SELECT name FROM orders WHERE created < now()", fmt.Sprint("SELECT ", len(names)), "I",
+				names...)
 			a.ExitProcess(1)
 		}
 	}
@@ -199,7 +200,8 @@ func TestPrintedReplyDecidesNothing(t *testing.T) {
 			for _, change := range trial.Streams {
 				uptime = strings.Split(string(change.New), "\r\n")[1]
 			}
-			return counterfactual.Result{HasExited: true, ExitCode: 1, Stderr: []byte("the audit failed at uptime " + uptime), AppliedCount: 1}
+			return counterfactual.Result{HasExited: true, ExitCode: 1, Stderr: []byte("the audit failed at uptime " + uptime),
+				AppliedCount: 1}
 		})
 	}
 	requireStatements(t, explainer, `not identified.* Ruled out \(overwritten write`, "decides the failure|failure depends on")

@@ -59,7 +59,8 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 	if len(options.Peers) == 0 {
 		clients = options.Processes // the file system is not a component
 	} else {
-		clients = slices.DeleteFunc(clients, func(index int) bool { _, isFound := slices.BinarySearch(options.Processes, index); return !isFound })
+		clients = slices.DeleteFunc(clients,
+			func(index int) bool { _, isFound := slices.BinarySearch(options.Processes, index); return !isFound })
 	}
 	var pairings pairingCollector
 	requests, isIndirect, err := e.loadHistory(ctx, clients, options, func(decoded *inspect.DecodedRequest) bool {
@@ -80,7 +81,8 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 	entries := make([]HistoryEntry, len(listed))
 	for index, current := range listed {
 		entries[index] = HistoryEntry{Process: e.Processes[current.ID.Process].Name, Access: current.Access, Time: current.SendTime.UTC(),
-			Channel: current.Channel, Outcome: current.Outcome.String(), Request: current.Summary, After: []inspect.Link{}, Note: notes[current]}
+			Channel: current.Channel, Outcome: current.Outcome.String(), Request: current.Summary, After: []inspect.Link{},
+			Note: notes[current]}
 		if current.Transaction.IsAborted && current.Action.HasAny(protocol.ActionCommit) { // PostgreSQL answers it with ROLLBACK
 			entries[index].Outcome = protocol.OutcomeFailed.String()
 		}
@@ -97,7 +99,8 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 
 // loadHistory returns the requests to the selected peers that name options.Key. A second pass adds those that may have changed
 // the same rows or keys under another name, such as an UPDATE with another predicate, and marks them in isIndirect.
-func (e *Explainer) loadHistory(ctx context.Context, clients []int, options HistoryOptions, isSelectedPeer graph.RequestSelector) (requests []*graph.Request, isIndirect map[traffic.RequestID]bool, err error) {
+func (e *Explainer) loadHistory(ctx context.Context, clients []int, options HistoryOptions,
+	isSelectedPeer graph.RequestSelector) (requests []*graph.Request, isIndirect map[traffic.RequestID]bool, err error) {
 	// The order of effects differs a little from that of the sends, so twice the limit are ordered.
 	limit, isSelectedKey := 2*min(options.Limit, math.MaxInt32), inspect.NewKeyMatcher(options.Key)
 	isNamed := func(decoded *inspect.DecodedRequest) bool {
@@ -130,9 +133,10 @@ func (e *Explainer) loadHistory(ctx context.Context, clients []int, options Hist
 		if isNamed(decoded) {
 			return isSelectedPeer(decoded)
 		} else if !slices.ContainsFunc(decoded.Operations, func(write protocol.Operation) bool {
-			return mayWriteUnnamedKey(&write) && slices.ContainsFunc(footprints[getKeyScheme(decoded.Connection.Channel.ID, &write)], func(own *graph.Operation) bool {
-				return protocol.MayOverlap(&own.Operation, &write)
-			})
+			return mayWriteUnnamedKey(&write) &&
+				slices.ContainsFunc(footprints[getKeyScheme(decoded.Connection.Channel.ID, &write)], func(own *graph.Operation) bool {
+					return protocol.MayOverlap(&own.Operation, &write)
+				})
 		}) {
 			return false
 		}
@@ -152,17 +156,21 @@ type keyScheme struct {
 }
 
 func getKeyScheme(channelID uint64, own *protocol.Operation) keyScheme {
-	return keyScheme{graph.NamespaceID{ChannelID: channelID, Name: string(own.Namespace), IsComponent: own.Extent == protocol.ExtentComponent}, own.KeyColumns, own.IsWide()}
+	return keyScheme{graph.NamespaceID{ChannelID: channelID, Name: string(own.Namespace),
+		IsComponent: own.Extent == protocol.ExtentComponent}, own.KeyColumns, own.IsWide()}
 }
 
 // mayWriteUnnamedKey reports whether an operation may change a key that its target does not spell.
 func mayWriteUnnamedKey(own *protocol.Operation) bool {
 	isData := own.Kind.IsMutation() && own.Kind != protocol.KindSubscribe && own.Kind != protocol.KindUnsubscribe
-	return isData && (own.IsWide() || own.KeyColumns != "") && !own.IsIndirect && (!own.IsUncertain || own.Extent != protocol.ExtentDescendants)
+	return isData && (own.IsWide() || own.KeyColumns != "") && !own.IsIndirect &&
+		(!own.IsUncertain || own.Extent != protocol.ExtentDescendants)
 }
 
-// groupAliasedFootprints returns, for each scheme of otherWrites, the selected footprints of requests that a write of that scheme may overlap.
-func groupAliasedFootprints(requests []*graph.Request, isSelectedKey func(string) bool, otherWrites []map[keyScheme]bool) map[keyScheme][]*graph.Operation {
+// groupAliasedFootprints returns, for each scheme of otherWrites, the selected footprints of requests that a write of that scheme may
+// overlap.
+func groupAliasedFootprints(requests []*graph.Request, isSelectedKey func(string) bool,
+	otherWrites []map[keyScheme]bool) map[keyScheme][]*graph.Operation {
 	schemes, footprints, isSeen := map[keyScheme]bool{}, map[keyScheme][]*graph.Operation{}, map[graph.FootprintID]bool{}
 	for _, own := range otherWrites {
 		maps.Copy(schemes, own)

@@ -39,7 +39,8 @@ func (e *Explainer) LocateCode(ctx context.Context, explanation *Explanation, mo
 	switch {
 	case len(steps) == 0 || mode == StacksNever || e.Tools.ReadStacks == nil:
 	case mode == StacksIfQuick && eventCount > graph.MaxQuickEventCount:
-		explanation.Caveats = append(explanation.Caveats, "The scripts are long, so their stacks were not read; why --stacks replays them to do so.")
+		explanation.Caveats = append(explanation.Caveats,
+			"The scripts are long, so their stacks were not read; why --stacks replays them to do so.")
 	default:
 		if err := e.readStepStacks(ctx, steps); ctx.Err() != nil {
 			return ctx.Err()
@@ -79,7 +80,9 @@ func chooseFrame(frames []inspect.Frame, request *graph.Request) *inspect.Frame 
 		keyWords = graph.SplitLetterWords(request.Operations[0].Target)
 	}
 	index := slices.IndexFunc(frames, func(frame inspect.Frame) bool {
-		return slices.ContainsFunc(graph.SplitLetterWords(frame.Text), func(word string) bool { return len(word) > 2 && slices.Contains(keyWords, word) })
+		return slices.ContainsFunc(graph.SplitLetterWords(frame.Text), func(word string) bool {
+			return len(word) > 2 && slices.Contains(keyWords, word)
+		})
 	})
 	if index < 0 {
 		index = inspect.FindMainFrame(frames)
@@ -139,7 +142,8 @@ func (e *Explainer) guessFrame(files []*inspect.CodeFile, request *graph.Request
 				best, bestScore = nil, score
 			}
 			if score == bestScore && score > 0 {
-				best = append(best, inspect.Frame{Path: e.Formatter.FormatText(file.Path), Line: index + 1, Text: e.FormatSourceLine(line), IsGuess: true})
+				best = append(best,
+					inspect.Frame{Path: e.Formatter.FormatText(file.Path), Line: index + 1, Text: e.FormatSourceLine(line), IsGuess: true})
 			}
 		}
 	}

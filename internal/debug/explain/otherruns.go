@@ -31,7 +31,8 @@ func (s *search) explainWithOtherRuns(ctx context.Context, own *Explanation) (*E
 	}
 	// Only the runs that used the peer during a wait can have had a request in flight, and the number of searched runs is bounded.
 	if own.Cause != nil && own.Cause.Kind == finding.Timeout && own.finding.UnblockedWait != nil {
-		if waited := own.finding.UnblockedWait; waited.Request != nil && !waited.Request.IsFile && waited.AttemptCount == 1 && !waited.Request.WaitsForMessage() {
+		if waited := own.finding.UnblockedWait; waited.Request != nil && !waited.Request.IsFile && waited.AttemptCount == 1 &&
+			!waited.Request.WaitsForMessage() {
 			overlap.Start, overlap.End = waited.Start.Add(-time.Second), waited.End
 			overlap.Peers, overlap.Host = []string{waited.Request.Address}, ""
 		}
@@ -46,11 +47,13 @@ func (s *search) explainWithOtherRuns(ctx context.Context, own *Explanation) (*E
 		return own, ctx.Err()
 	}
 	if len(combined.SkippedRuns) > 0 {
-		own.Caveats = append(own.Caveats, "These runs used the same peers or host at the time, and were too many or too large to search: "+display.Escape(strings.Join(combined.SkippedRuns, ", "))+
-			". seal --runs combines them with this one.")
+		own.Caveats = append(own.Caveats,
+			"These runs used the same peers or host at the time, and were too many or too large to search: "+display.Escape(strings.Join(combined.SkippedRuns, ", "))+
+				". seal --runs combines them with this one.")
 	}
 	if !combined.IsComplete() {
-		own.Caveats = append(own.Caveats, "The search of other runs is incomplete: "+s.Formatter.FormatText(strings.Join(combined.Omissions, "; "))+".")
+		own.Caveats = append(own.Caveats,
+			"The search of other runs is incomplete: "+s.Formatter.FormatText(strings.Join(combined.Omissions, "; "))+".")
 	}
 	if combined.Analyzer == nil {
 		return own, nil
@@ -75,7 +78,10 @@ func (s *search) explainWithOtherRuns(ctx context.Context, own *Explanation) (*E
 	wider.Caveats = slices.DeleteFunc(wider.Caveats, func(caveat string) bool {
 		return strings.Contains(caveat, " may hide requests") && !slices.Contains(own.Caveats, caveat)
 	})
-	wider.Caveats = append(wider.Caveats, fmt.Sprintf("The cause involves another run, found among %s. NAME@RUN is a script of that run, and seal --runs combines the runs for a replay of both.", runs))
+	wider.Caveats = append(wider.Caveats,
+		fmt.Sprintf(
+			"The cause involves another run, found among %s. NAME@RUN is a script of that run, and seal --runs combines the "+
+				"runs for a replay of both.", runs))
 	return wider, nil
 }
 
@@ -84,11 +90,15 @@ func (s *search) explainWithOtherRuns(ctx context.Context, own *Explanation) (*E
 func isBetterExplanation(wider, own *Explanation) bool {
 	if tier := wider.finding.GetTier(); tier >= finding.TierLast {
 		// That some other value of a constant input ends the failure says less than a cycle on a later one.
-		isUnexplained := own.Cause == nil || own.Cause.Confidence == finding.Unconfirmed || own.Cause.Kind == finding.UnexpectedValue && wider.finding.IsCycle
-		isSameRead := own.Cause != nil && own.finding.Subject != nil && wider.finding.Subject != nil && own.finding.Subject.ID == wider.finding.Subject.ID
-		return isSameRead && own.Cause.Kind == finding.ExternalWrite && tier <= finding.TierPreceding || tier == finding.TierLast && isUnexplained && wider.finding.Subject != nil
+		isUnexplained := own.Cause == nil || own.Cause.Confidence == finding.Unconfirmed ||
+			own.Cause.Kind == finding.UnexpectedValue && wider.finding.IsCycle
+		isSameRead := own.Cause != nil && own.finding.Subject != nil && wider.finding.Subject != nil &&
+			own.finding.Subject.ID == wider.finding.Subject.ID
+		return isSameRead && own.Cause.Kind == finding.ExternalWrite && tier <= finding.TierPreceding ||
+			tier == finding.TierLast && isUnexplained && wider.finding.Subject != nil
 	}
-	return own.Cause == nil || wider.finding.GetTier() <= own.finding.GetTier() || wider.finding.Fault != nil || own.Cause.Kind == finding.ExternalWrite
+	return own.Cause == nil || wider.finding.GetTier() <= own.finding.GetTier() || wider.finding.Fault != nil ||
+		own.Cause.Kind == finding.ExternalWrite
 }
 
 // explainInCombination returns nil unless a finding has a request of another run.
@@ -107,16 +117,19 @@ func (s *search) explainInCombination(ctx context.Context, combined *inspect.Ana
 		} else {
 			found.ContextSteps = nil
 		}
-		// A reply on which the failure does not depend stays irrelevant, whoever influenced it. After mutations alone, a trial must show otherwise.
+		// A reply on which the failure does not depend stays irrelevant, whoever influenced it. After mutations alone, a trial must show
+		// otherwise.
 		index := slices.IndexFunc(s.Observations, func(own *graph.Request) bool {
 			return found.Fault == nil && found.Subject != nil && own.ID == found.Subject.ID && s.Effects[own] == finding.EffectNone
 		})
 		isIrrelevant := index >= 0 && s.HasOtherWriter(graph.GetMainOperation(s.Observations[index]))
-		found.SetEvidence(finding.LastObservation, found.HasEvidence(finding.LastObservation) && (index < 0 || !graph.IsFaithful(found.Subject) || found.Subject.Received == nil || found.Subject.HasEmptyResult()))
+		found.SetEvidence(finding.LastObservation, found.HasEvidence(finding.LastObservation) &&
+			(index < 0 || !graph.IsFaithful(found.Subject) || found.Subject.Received == nil || found.Subject.HasEmptyResult()))
 		// Among the requests of many runs, some request always has unknown effects.
 		return isIrrelevant || found.Lost != nil && search.MayWriteAnyKey(found.Lost) ||
 			!slices.ContainsFunc(found.ListRequests(), func(part *graph.Request) bool { return part.ID.Process >= len(s.Processes) }) &&
-				!slices.ContainsFunc(slices.Concat(found.AccessSteps, found.ContextSteps), func(step *graph.Step) bool { return step.ID.Process >= len(s.Processes) })
+				!slices.ContainsFunc(slices.Concat(found.AccessSteps, found.ContextSteps),
+					func(step *graph.Step) bool { return step.ID.Process >= len(s.Processes) })
 	})
 	if err != nil || len(findings) == 0 {
 		return nil, err

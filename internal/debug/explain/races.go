@@ -74,7 +74,8 @@ func (e *Explainer) ListRaces(ctx context.Context, processIndexes []int, limit i
 	var limits graph.SearchLimits
 	holderScanCount := 0 // the graphs share MaxHolderScanCount
 	list := &RaceList{ProcessCount: len(processIndexes)}
-	if race := ranker.explanation.newCauseRace(ctx); race != nil && (slices.Contains(processIndexes, race.First.ID.Process) || slices.Contains(processIndexes, race.Second.ID.Process)) {
+	if race := ranker.explanation.newCauseRace(ctx); race != nil &&
+		(slices.Contains(processIndexes, race.First.ID.Process) || slices.Contains(processIndexes, race.Second.ID.Process)) {
 		list.Races = append(list.Races, *race)
 	}
 	for isFull := func() bool { return limit > 0 && len(list.Races) >= limit }; len(ranked) > 0 && !isFull(); {
@@ -100,7 +101,9 @@ func (e *Explainer) ListRaces(ctx context.Context, processIndexes []int, limit i
 
 // newCauseRace returns the last pair of different actors among the requests of the cause, or nil. x may be nil.
 func (x *Explanation) newCauseRace(ctx context.Context) *Race {
-	if x == nil || x.Cause == nil || !x.finding.IsCycle && !slices.Contains([]finding.Kind{finding.EarlyRead, finding.CheckThenAct, finding.WriteConflict, finding.Reordering, finding.MissedMessage, finding.ObservedWrite}, x.Cause.Kind) || x.finding.IsOrdered {
+	if x == nil || x.Cause == nil || !x.finding.IsCycle &&
+		!slices.Contains([]finding.Kind{finding.EarlyRead, finding.CheckThenAct, finding.WriteConflict, finding.Reordering,
+			finding.MissedMessage, finding.ObservedWrite}, x.Cause.Kind) || x.finding.IsOrdered {
 		return nil
 	}
 	race := x.graph.newAnomalyRace(ctx, x.finding)
@@ -128,7 +131,8 @@ func (g *raceGraph) newAnomalyRace(ctx context.Context, found *finding.Finding) 
 }
 
 func (g *raceGraph) newRace(ctx context.Context, key string, first, second *graph.Request) *Race {
-	race := &Race{Channel: second.Channel, Key: key, ConflictCount: 1, First: g.NewRequestStep(first, ""), Second: g.NewRequestStep(second, "")}
+	race := &Race{Channel: second.Channel, Key: key, ConflictCount: 1, First: g.NewRequestStep(first, ""),
+		Second: g.NewRequestStep(second, "")}
 	race.Second.After = []inspect.Link{g.LinkRequests(ctx, first, second)}
 	return race
 }
@@ -221,7 +225,8 @@ func appendOverlapping(group []*graph.Operation, current *graph.Request) []*grap
 }
 
 // addRace adds the race on one key, unless it is listed under another name of the same footprint.
-func (r *conflictRanker) addRace(ctx context.Context, list *RaceList, loaded *raceGraph, conflicts *keyConflicts, operations []*graph.Operation) {
+func (r *conflictRanker) addRace(ctx context.Context, list *RaceList, loaded *raceGraph, conflicts *keyConflicts,
+	operations []*graph.Operation) {
 	race, isProtected := r.findRace(ctx, loaded, operations)
 	if race == nil {
 		if isProtected {
@@ -232,7 +237,8 @@ func (r *conflictRanker) addRace(ctx context.Context, list *RaceList, loaded *ra
 	race.ConflictCount = conflicts.count
 	for index := range list.Races {
 		listed := &list.Races[index]
-		if listed.Channel == race.Channel && (listed.Key == race.Key || listed.First.ID == race.First.ID && listed.Second.ID == race.Second.ID) {
+		if listed.Channel == race.Channel && (listed.Key == race.Key ||
+			listed.First.ID == race.First.ID && listed.Second.ID == race.Second.ID) {
 			listed.ConflictCount = max(listed.ConflictCount, race.ConflictCount)
 			return
 		}
@@ -240,13 +246,15 @@ func (r *conflictRanker) addRace(ctx context.Context, list *RaceList, loaded *ra
 	list.Races = append(list.Races, *race)
 }
 
-// findRace returns the last anomaly among the operations or else the last unordered conflict, of those that are most relevant to the failure.
+// findRace returns the last anomaly among the operations or else the last unordered conflict, of those that are most relevant to the
+// failure.
 func (r *conflictRanker) findRace(ctx context.Context, loaded *raceGraph, operations []*graph.Operation) (best *Race, isProtected bool) {
 	// Each conflict may ask the index for a recorded order. A key has minExaminedCount, and the keys without a race share maxExaminedCount.
 	const minExaminedCount, maxExaminedCount = 256, 65536
 	bestRank, examinedCount := uint8(len(relevanceOrder)), 0
 	addRace := func(race *Race) {
-		if rank := min(r.ranks[race.First.ID.Process], r.ranks[race.Second.ID.Process]); rank < bestRank || rank == bestRank && best.Anomaly == "" && race.Anomaly != "" {
+		if rank := min(r.ranks[race.First.ID.Process], r.ranks[race.Second.ID.Process]); rank < bestRank ||
+			rank == bestRank && best.Anomaly == "" && race.Anomaly != "" {
 			best, bestRank, race.Relevance = race, rank, relevanceOrder[rank]
 		}
 	}
@@ -295,7 +303,8 @@ func (g *raceGraph) listConflicts(operations []*graph.Operation, second *graph.O
 		isListed := func(known *graph.Operation) bool {
 			return known.ID.Process == other.ID.Process && known.Thread == other.Thread
 		}
-		isCandidate := other.IsWrite() || second.IsWrite() && other.IsRead() && len(conflicts) < maxReaderCount && !slices.ContainsFunc(conflicts, isListed)
+		isCandidate := other.IsWrite() || second.IsWrite() && other.IsRead() && len(conflicts) < maxReaderCount &&
+			!slices.ContainsFunc(conflicts, isListed)
 		if isCandidate && !g.IsSameActor(other.Request, second.Request) {
 			if conflicts = append(conflicts, other); other.IsWrite() {
 				break
@@ -308,7 +317,8 @@ func (g *raceGraph) listConflicts(operations []*graph.Operation, second *graph.O
 // isRacePossible leaves out locks, queues and atomic updates, whose order is meant to vary.
 func isRacePossible(first, second *graph.Operation) bool {
 	isLockUse := func(own *graph.Operation) bool {
-		return own.IsOnLock() || own.Kind == protocol.KindLock || slices.ContainsFunc(own.Locks, func(held *graph.LockInterval) bool { return held.Release == own })
+		return own.IsOnLock() || own.Kind == protocol.KindLock ||
+			slices.ContainsFunc(own.Locks, func(held *graph.LockInterval) bool { return held.Release == own })
 	}
 	isAtomic := func(own *graph.Operation) bool { return own.IsCumulative() && !own.IsUncertain }
 	areAtomic := isAtomic(first) && (isAtomic(second) || second.IsImplicitRead())
@@ -339,7 +349,8 @@ func (e *Explainer) WriteRaces(output io.Writer, races []Race) {
 		if race.Anomaly != "" {
 			subject += ": " + race.Anomaly.FormatTitle()
 		}
-		fmt.Fprintf(output, "%d. %s: %s; %s\n", index+1, subject, descriptions[race.Relevance], display.FormatCount(race.ConflictCount, "conflict", "conflicts"))
+		fmt.Fprintf(output, "%d. %s: %s; %s\n", index+1, subject, descriptions[race.Relevance],
+			display.FormatCount(race.ConflictCount, "conflict", "conflicts"))
 		width := max(len(race.First.FormatLocation()), len(race.Second.FormatLocation()))
 		for _, step := range []*graph.Step{race.First, race.Second} {
 			fmt.Fprintf(output, "     %s  %-*s  %s\n", display.FormatTimeOfDay(step.Time), width, step.FormatLocation(), step.FormatText())

@@ -20,24 +20,27 @@ var basisTemplates = map[finding.Basis]string{
 	finding.BasisPassesDespite:         "{script} exits with 0 in a replay in which this error occurs too.",
 	finding.BasisRefuted:               "Replayed with {change}, {script} fails in the same way.",
 	finding.BasisStaleReadUnused:       "Replayed with a fresh read, the script that made it does the same.",
-	finding.BasisTolerated:             "{script} exits with 0 despite it in a replay with another input, but may have used a default in its place.",
-	finding.BasisLaterConflict:         "The script also read a shared value after it, which no replay could test.",
-	finding.BasisChildError:            "It is not known why that program failed.",
-	finding.BasisAlternativePasses:     "Replayed with {change}, {script} exits with 0. With the recorded reply it fails as before.",
-	finding.BasisJointPasses:           "{script} exits with 0 only in a replay in which the other suspects do not happen either.",
-	finding.BasisMutationPasses:        "Replayed with another value in that reply, {script} exits with 0.",
-	finding.BasisDeadline:              "That wait took more of the script's time than what followed it. No replay confirmed it.",
-	finding.BasisLateWrite:             "The failure shows the wait, but no replay showed that the later write would have ended it.",
-	finding.BasisEndedInWait:           "The process ended while it waited for this.",
-	finding.BasisQuotedThenContinued:   "The script's message reports this error, but the script went on after it. No replay confirmed it.",
-	finding.BasisQuotedError:           "The script's message reports this error.",
-	finding.BasisLastThenContinued:     "It is the last error that the script met, but the script went on and may have ignored it. No replay confirmed it.",
-	finding.BasisLast:                  "It is {recency} that the script learned before {failure}. No replay confirmed it.",
-	finding.BasisAvoided:               "Replayed with {change}, {script} gets past the failure, to work that the recording lacks.",
-	finding.BasisMissingValue:          "Replayed with a value in place of the missing one, the script no longer raises this error.",
-	finding.BasisPrinted:               "The script's message shows that reply, but the script also failed with the other values that were tried.",
-	finding.BasisReportedTimeout:       "The script's message reports a timeout. No replay confirmed it.",
-	finding.BasisNamed:                 "The script's message names the key or the value. No replay confirmed it.",
+	finding.BasisTolerated: "{script} exits with 0 despite it in a replay with another input, but may have " +
+		"used a default in its place.",
+	finding.BasisLaterConflict:       "The script also read a shared value after it, which no replay could test.",
+	finding.BasisChildError:          "It is not known why that program failed.",
+	finding.BasisAlternativePasses:   "Replayed with {change}, {script} exits with 0. With the recorded reply it fails as before.",
+	finding.BasisJointPasses:         "{script} exits with 0 only in a replay in which the other suspects do not happen either.",
+	finding.BasisMutationPasses:      "Replayed with another value in that reply, {script} exits with 0.",
+	finding.BasisDeadline:            "That wait took more of the script's time than what followed it. No replay confirmed it.",
+	finding.BasisLateWrite:           "The failure shows the wait, but no replay showed that the later write would have ended it.",
+	finding.BasisEndedInWait:         "The process ended while it waited for this.",
+	finding.BasisQuotedThenContinued: "The script's message reports this error, but the script went on after it. No replay confirmed it.",
+	finding.BasisQuotedError:         "The script's message reports this error.",
+	finding.BasisLastThenContinued: "It is the last error that the script met, but the script went on and may have " +
+		"ignored it. No replay confirmed it.",
+	finding.BasisLast:         "It is {recency} that the script learned before {failure}. No replay confirmed it.",
+	finding.BasisAvoided:      "Replayed with {change}, {script} gets past the failure, to work that the recording lacks.",
+	finding.BasisMissingValue: "Replayed with a value in place of the missing one, the script no longer raises this error.",
+	finding.BasisPrinted: "The script's message shows that reply, but the script also failed with the " +
+		"other values that were tried.",
+	finding.BasisReportedTimeout: "The script's message reports a timeout. No replay confirmed it.",
+	finding.BasisNamed:           "The script's message names the key or the value. No replay confirmed it.",
 }
 
 // symptomLinks has the sentence that leads from a finding to the symptom which it feeds.
@@ -102,8 +105,10 @@ func (s *search) renderBasis(found *finding.Finding, reason finding.Basis) strin
 // describeTrial names what the trials of a finding changed.
 func describeTrial(found *finding.Finding) string {
 	hasNoOtherOrder := found.IsOrdered ||
-		slices.Contains([]finding.Kind{finding.UnexpectedValue, finding.ExternalWrite, finding.Timeout, finding.UnknownOutcome, finding.HalfApplied, finding.DuplicateRetry, finding.KindError}, found.Kind)
-	isUncertain := found.Kind == finding.ObservedWrite && found.Lost != nil && found.Subject != nil && !found.Lost.IsCertainWriteOf(found.Subject)
+		slices.Contains([]finding.Kind{finding.UnexpectedValue, finding.ExternalWrite, finding.Timeout, finding.UnknownOutcome,
+			finding.HalfApplied, finding.DuplicateRetry, finding.KindError}, found.Kind)
+	isUncertain := found.Kind == finding.ObservedWrite && found.Lost != nil && found.Subject != nil &&
+		!found.Lost.IsCertainWriteOf(found.Subject)
 	switch {
 	case found.Fault != nil && (found.Subject == nil || len(found.Alternatives) == 0 || found.Alternatives[0].IsSuccess):
 		return "a success in place of this error"
@@ -128,7 +133,8 @@ func (s *search) describeRecency(found *finding.Finding) string {
 		}
 	}
 	if slices.ContainsFunc(s.Observations, func(later *graph.Request) bool {
-		return s.IsOwn(later.ID.Process) && later.ReplyTime.After(end) && (later.IsFile && len(later.Received) > 0 || !later.IsFile && !later.IsSessionEnd())
+		return s.IsOwn(later.ID.Process) && later.ReplyTime.After(end) &&
+			(later.IsFile && len(later.Received) > 0 || !later.IsFile && !later.IsSessionEnd())
 	}) {
 		return "among the last things"
 	}

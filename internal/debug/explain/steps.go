@@ -28,7 +28,9 @@ func (s *search) addSteps(ctx context.Context, explanation *Explanation) error {
 	var err error
 	if found.Subject == nil {
 		err = s.addRecentSteps(ctx, explanation)
-	} else if index := slices.IndexFunc(s.Ancestors, func(source *graph.Ancestor) bool { return source.ID.Process == found.Subject.ID.Process }); index >= 0 {
+	} else if index := slices.IndexFunc(s.Ancestors, func(source *graph.Ancestor) bool {
+		return source.ID.Process == found.Subject.ID.Process
+	}); index >= 0 {
 		// How a value passes between the processes of one script says little.
 		err = s.addPathSteps(ctx, explanation, slices.DeleteFunc(slices.Clone(s.Ancestors[index].Path), func(edge causal.Edge) bool {
 			return s.GetScriptIndex(edge.From.Process) == s.GetScriptIndex(edge.To.Process)
@@ -55,7 +57,8 @@ func (s *search) linkStep(ctx context.Context, earlier []*graph.Step, step *grap
 		} else if from.ID.Process == step.ID.Process {
 			return
 		}
-		if link := s.LinkRequests(ctx, from, step.Request); link.Origin != inspect.OriginUnordered || from.ChannelID == step.Request.ChannelID {
+		if link := s.LinkRequests(ctx, from, step.Request); link.Origin != inspect.OriginUnordered ||
+			from.ChannelID == step.Request.ChannelID {
 			step.After = append(step.After, link)
 		}
 		return
@@ -89,7 +92,8 @@ func (s *search) addRecentSteps(ctx context.Context, explanation *Explanation) e
 	var path []causal.Edge
 	for id := s.Failure.ID; len(path) < maxEdgeCount; id = path[0].From {
 		edges, err := s.ListRecentEdges(id, maxAccessDistance, func(edge *causal.Edge) bool {
-			return s.IsInChain(edge.From.Process) && (edge.Rule == infer.RuleExitWait || edge.Rule == infer.RuleForkStart) || explanation.Cause == nil && edge.Rule == infer.RuleSendReceive && !s.IsOwn(edge.From.Process)
+			return s.IsInChain(edge.From.Process) && (edge.Rule == infer.RuleExitWait || edge.Rule == infer.RuleForkStart) ||
+				explanation.Cause == nil && edge.Rule == infer.RuleSendReceive && !s.IsOwn(edge.From.Process)
 		})
 		if err != nil {
 			return err
@@ -99,12 +103,14 @@ func (s *search) addRecentSteps(ctx context.Context, explanation *Explanation) e
 		}
 		path = append([]causal.Edge{edges[0]}, path...)
 	}
-	if explanation.Cause == nil || explanation.finding.HasEvidence(finding.ChildError) && !explanation.finding.HasEvidence(finding.LastObservation) {
+	if explanation.Cause == nil || explanation.finding.HasEvidence(finding.ChildError) &&
+		!explanation.finding.HasEvidence(finding.LastObservation) {
 		for _, read := range slices.Backward(s.ListInputs(maxShownCount)) {
 			before, _ := s.ListNeighbors(read)
 			step := s.NewRequestStep(read.Request, map[bool]string{true: "finds nothing"}[read.Value.State == protocol.StateAbsent])
 			if write := graph.FindLast(before, (*graph.Operation).IsWrite); write != nil && !s.IsSameActor(write.Request, read.Request) {
-				explanation.Steps, step.After = append(explanation.Steps, s.NewRequestStep(write.Request, "")), []inspect.Link{s.LinkRequests(ctx, write.Request, read.Request)}
+				explanation.Steps, step.After = append(explanation.Steps, s.NewRequestStep(write.Request, "")),
+					[]inspect.Link{s.LinkRequests(ctx, write.Request, read.Request)}
 			}
 			explanation.Steps = append(explanation.Steps, step)
 		}

@@ -83,7 +83,8 @@ func (x *Explanation) WriteText(output io.Writer, run string) {
 func (x *Explanation) ListRemarks(run string) []string {
 	remarks := []string{}
 	for _, step := range x.OtherRunSteps {
-		remarks = append(remarks, fmt.Sprintf("In another run, at %s: %s %s", display.FormatTimeOfDay(step.Time), step.FormatLocation(), step.FormatText()))
+		remarks = append(remarks, fmt.Sprintf("In another run, at %s: %s %s", display.FormatTimeOfDay(step.Time), step.FormatLocation(),
+			step.FormatText()))
 	}
 	for _, suspect := range x.Suspects {
 		remarks = append(remarks, suspect.formatSuspect())
@@ -100,7 +101,8 @@ func (x *Explanation) ListRemarks(run string) []string {
 // WriteCommands writes the commands that replay the failure.
 func (x *Explanation) WriteCommands(output io.Writer, run string) {
 	if x.isHaltedByGap {
-		fmt.Fprintf(output, "\nA replay halts at the first gap of %s, which may come before the failure. Its recorded accesses:  %s\n", display.Escape(x.Failure.Process),
+		fmt.Fprintf(output, "\nA replay halts at the first gap of %s, which may come before the failure. Its recorded accesses:  %s\n",
+			display.Escape(x.Failure.Process),
 			(&NextStep{Verb: "dump", Arguments: []string{"-p", x.Failure.Process}}).FormatCommand(run))
 		return
 	}
@@ -114,7 +116,8 @@ func writeCaveats(output io.Writer, caveats []string) {
 }
 
 func writeFailure(output io.Writer, title string, failure *graph.Failure) {
-	fmt.Fprintf(output, "%s: %s:%d %s at %s\n", title, display.Escape(failure.Process), failure.Access, failure.Description, display.FormatTime(failure.Time))
+	fmt.Fprintf(output, "%s: %s:%d %s at %s\n", title, display.Escape(failure.Process), failure.Access, failure.Description,
+		display.FormatTime(failure.Time))
 	for _, line := range failure.Output {
 		fmt.Fprintf(output, "  | %s\n", line)
 	}

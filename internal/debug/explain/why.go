@@ -102,7 +102,8 @@ func (e *Explainer) ExplainFailure(ctx context.Context) (*Explanation, error) {
 		return nil, err
 	}
 	if unlistedCount := len(failures) - 1 - maxOtherCount; unlistedCount > 0 {
-		explanation.Caveats = append(explanation.Caveats, display.FormatCount(unlistedCount, "more script", "more scripts")+" failed; see ps.")
+		explanation.Caveats = append(explanation.Caveats,
+			display.FormatCount(unlistedCount, "more script", "more scripts")+" failed; see ps.")
 	}
 	return explanation, nil
 }
@@ -131,7 +132,8 @@ func (s *search) explainFindings(ctx context.Context, findings []*finding.Findin
 	if err != nil {
 		return nil, err
 	}
-	explanation := &Explanation{Failure: s.Failure, Steps: []*graph.Step{}, Suspects: []*Cause{}, OtherFailures: []*graph.Failure{}, Caveats: []string{},
+	explanation := &Explanation{Failure: s.Failure, Steps: []*graph.Step{}, Suspects: []*Cause{}, OtherFailures: []*graph.Failure{},
+		Caveats:   []string{},
 		NextSteps: []NextStep{}, graph: &raceGraph{s.Detector}}
 	for _, found := range findings {
 		s.addAssumptions(found)
@@ -157,10 +159,12 @@ func (s *search) explainFindings(ctx context.Context, findings []*finding.Findin
 func (s *search) addAssumptions(found *finding.Finding) {
 	hasPassed := found.HasEvidence(finding.AlternativeTrial) && found.GetEffect() == finding.EffectPassed
 	if found.Kind == finding.UnexpectedValue && found.Subject != nil && !hasPassed && s.MayComeFromRecordedWrite(found.Subject) {
-		found.AddAssumption(finding.Unconfirmed, "Recorded requests may have changed that peer, so a race or a retry may have produced the value.")
+		found.AddAssumption(finding.Unconfirmed,
+			"Recorded requests may have changed that peer, so a race or a retry may have produced the value.")
 	}
 	if found.Kind == finding.ExternalWrite { // a replay shows only that the value matters
-		found.AddAssumption(finding.Unconfirmed, "The writer may be an unrecorded client, a run that was not searched, an undecoded request or the peer itself.")
+		found.AddAssumption(finding.Unconfirmed,
+			"The writer may be an unrecorded client, a run that was not searched, an undecoded request or the peer itself.")
 	}
 	if s.HasTimedOut && found.GetTier() == finding.TierLast && found.Subject != nil && !found.Subject.IsEncrypted {
 		found.AddAssumption(finding.Unconfirmed, "A longer --experiment-timeout may test it.")
@@ -181,7 +185,8 @@ func (x *Explanation) involvesOtherActor() bool {
 	requests := x.finding.ListRequests()
 	return slices.ContainsFunc(x.finding.AccessSteps, func(step *graph.Step) bool {
 		return x.graph.GetScriptIndex(step.ID.Process) != x.graph.GetScriptIndex(x.Failure.ID.Process)
-	}) || x.finding.IsCycle || x.Cause.Kind == finding.ScriptError && x.finding.HasEvidence(finding.QuotedInMessage) || slices.ContainsFunc(requests, func(other *graph.Request) bool { return !x.graph.IsSameActor(other, requests[0]) })
+	}) || x.finding.IsCycle || x.Cause.Kind == finding.ScriptError && x.finding.HasEvidence(finding.QuotedInMessage) ||
+		slices.ContainsFunc(requests, func(other *graph.Request) bool { return !x.graph.IsSameActor(other, requests[0]) })
 }
 
 // DefaultExperimentTimeout bounds the replays of one explanation.

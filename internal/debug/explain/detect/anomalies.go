@@ -24,7 +24,8 @@ func (d *Detector) FindAnomaly(ctx context.Context, last *graph.Operation) *find
 	}
 	found := cmp.Or(d.findLostLock(last), d.findDuplicateRetry(last), d.findUnknownOutcome(last))
 	if found == nil && !last.IsOnLock() {
-		if found = d.FindCycleOnOneFootprint(ctx, last); found == nil || found.Kind == finding.NonRepeatableRead || found.Kind == finding.PhantomRead || found.IsAwaited {
+		if found = d.FindCycleOnOneFootprint(ctx, last); found == nil || found.Kind == finding.NonRepeatableRead ||
+			found.Kind == finding.PhantomRead || found.IsAwaited {
 			return nil
 		}
 		d.blameBrokenLock(found)
@@ -32,7 +33,8 @@ func (d *Detector) FindAnomaly(ctx context.Context, last *graph.Operation) *find
 	return found
 }
 
-// MaxHolderScanCount bounds the requests that FindAnomaly reads in its searches for lock holders. Each step of a search reads the whole graph.
+// MaxHolderScanCount bounds the requests that FindAnomaly reads in its searches for lock holders. Each step of a search reads the whole
+// graph.
 const MaxHolderScanCount = 1 << 22
 
 // admitHolderSearch reports whether MaxHolderScanCount allows another search. A deadlock that the service reported is always examined.

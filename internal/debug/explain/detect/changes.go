@@ -79,15 +79,18 @@ func (d *Detector) applyRequest(peer *peerState, change *graph.Operation, next *
 	local := *change
 	local.Request = next
 	exact := graph.FindLast(next.Operations, func(own *graph.Operation) bool { return own.Target == change.Target && own.IsWrite() })
-	replacesParent := next.IsHTTP() && (next.Action == protocol.ActionDelete || next.Action == protocol.ActionInsert|protocol.ActionUpdate) && slices.ContainsFunc(next.Operations, func(own *graph.Operation) bool {
-		return own.IsWrite() && !own.IsWide() && strings.HasPrefix(change.Target, strings.TrimSuffix(own.Target, "/")+"/")
-	})
+	replacesParent := next.IsHTTP() && (next.Action == protocol.ActionDelete ||
+		next.Action == protocol.ActionInsert|protocol.ActionUpdate) &&
+		slices.ContainsFunc(next.Operations, func(own *graph.Operation) bool {
+			return own.IsWrite() && !own.IsWide() && strings.HasPrefix(change.Target, strings.TrimSuffix(own.Target, "/")+"/")
+		})
 	if exact == nil && (replacesParent || next.MayUndoChanges(next.Position > peer.failurePosition)) {
 		setState(changeUnknown)
 	}
 	for _, own := range next.Operations {
 		switch {
-		case exact != nil && own != exact || !graph.MayOverlap(&local, own) || own.IsBookkeeping() && (own.Target != change.Target || own.IsIndirect) || own.IsUncertain && own.Extent == protocol.ExtentDescendants:
+		case exact != nil && own != exact || !graph.MayOverlap(&local, own) || own.IsBookkeeping() &&
+			(own.Target != change.Target || own.IsIndirect) || own.IsUncertain && own.Extent == protocol.ExtentDescendants:
 		case own.IsRead() && own.Outcome == protocol.OutcomeAcknowledged && !own.MayBeStale:
 			if own.HasMissed(change) {
 				setState(changeAbsent)
@@ -106,7 +109,8 @@ func (d *Detector) applyRequest(peer *peerState, change *graph.Operation, next *
 			}
 		case own.IsApplied() && own.HasOtherValue(change):
 			setState(changeAbsent)
-		case own.Kind != change.Kind || (own.Delta < 0) != (change.Delta < 0) || !own.IsInsert() && (!change.IsCumulative() || change.IsUncertain): // one addition does not undo another
+		case own.Kind != change.Kind || (own.Delta < 0) != (change.Delta < 0) ||
+			!own.IsInsert() && (!change.IsCumulative() || change.IsUncertain): // one addition does not undo another
 			setState(changeUnknown)
 		}
 	}
@@ -118,7 +122,8 @@ func (d *Detector) listPeerStates(change *graph.Operation, failed *graph.Request
 	script := d.GetScriptIndex(change.ID.Process)
 	peers := map[string]*peerState{}
 	for _, other := range d.Requests {
-		if peers[other.Channel] == nil && (d.GetScriptIndex(other.ID.Process) == script || slices.Contains(d.Processes[script].Argv, other.Address)) {
+		if peers[other.Channel] == nil && (d.GetScriptIndex(other.ID.Process) == script ||
+			slices.Contains(d.Processes[script].Argv, other.Address)) {
 			peers[other.Channel] = &peerState{failurePosition: failed.Position}
 		}
 	}
@@ -143,12 +148,14 @@ func (d *Detector) listPeerStates(change *graph.Operation, failed *graph.Request
 	return peers
 }
 
-// lacksCommit reports whether the peer of an undecoded change uses a commit command, and neither one nor a read of the value followed the change.
+// lacksCommit reports whether the peer of an undecoded change uses a commit command, and neither one nor a read of the value followed the
+// change.
 func (d *Detector) lacksCommit(change *graph.Operation) bool {
 	usesCommit := false
 	for _, other := range d.Requests {
 		isCommit, isSamePeer := other.IsOpaque && graph.GetCommitPattern().Match(other.Sent), other.ChannelID == change.ChannelID
-		if isSamePeer && other.Position >= change.Position && !other.IsFailed() && (isCommit || graph.GetMainOperation(other).IsRead() && graph.GetMainOperation(other).ShowsChangeOf(change.Request)) {
+		if isSamePeer && other.Position >= change.Position && !other.IsFailed() &&
+			(isCommit || graph.GetMainOperation(other).IsRead() && graph.GetMainOperation(other).ShowsChangeOf(change.Request)) {
 			return false
 		}
 		usesCommit = usesCommit || isCommit && isSamePeer
@@ -156,25 +163,30 @@ func (d *Detector) lacksCommit(change *graph.Operation) bool {
 	return change.IsOpaque && usesCommit
 }
 
-// describePeerStates makes a finding a half-applied change if some peers have the change and others do not. It also names the peers that lost it again.
+// describePeerStates makes a finding a half-applied change if some peers have the change and others do not. It also names the peers that
+// lost it again.
 func (d *Detector) describePeerStates(found *finding.Finding, peers map[string]*peerState, failedChannel string) {
 	names, notes := map[changeState][]string{}, map[*graph.Request]string{}
 	var summary, reversals []finding.Statement
 	for _, channel := range slices.Sorted(maps.Keys(peers)) {
 		peer := peers[channel]
 		if names[peer.state] = append(names[peer.state], display.Escape(channel)); peer.source != nil && peer.state != changeUnknown {
-			notes[peer.source] = map[changeState]string{changePresent: finding.NoteHasChange, changeAbsent: finding.NoteLacksChange}[peer.state]
+			notes[peer.source] = map[changeState]string{changePresent: finding.NoteHasChange,
+				changeAbsent: finding.NoteLacksChange}[peer.state]
 		}
 		if peer.acknowledged == nil {
 			continue
 		}
 		if peer.state == changePresent && peer.acknowledged.IsOpaque && !peer.isVerified {
-			found.AddAssumption(finding.Consistent, "The traffic was not decoded, and no read was found that shows that each acknowledged command took effect.")
+			found.AddAssumption(finding.Consistent,
+				"The traffic was not decoded, and no read was found that shows that each acknowledged command took effect.")
 		}
 		if notes[peer.acknowledged] = "acknowledged"; peer.mayHaveExpired {
-			reversals = append(reversals, finding.NewStatement("%s had acknowledged the change, but its time to live may have ended since.", display.Escape(channel)))
+			reversals = append(reversals, finding.NewStatement("%s had acknowledged the change, but its time to live may have ended since.",
+				display.Escape(channel)))
 		} else if peer.mayBeStaged {
-			reversals = append(reversals, finding.NewStatement("%s had acknowledged the change, but no later commit was found.", display.Escape(channel)))
+			reversals = append(reversals,
+				finding.NewStatement("%s had acknowledged the change, but no later commit was found.", display.Escape(channel)))
 		} else if peer.state != changePresent {
 			verb, note := "showed that it was gone", finding.NoteLacksChange
 			if peer.state == changeUnknown {
@@ -183,11 +195,14 @@ func (d *Detector) describePeerStates(found *finding.Finding, peers map[string]*
 				verb, note = "replaced it", "replaces it"
 			}
 			notes[peer.source] = note
-			reversals = append(reversals, finding.NewStatement("%s had acknowledged the change, but %s's later %s %s.", display.Escape(channel), d.GetScriptName(peer.source), peer.source.Text.Sent, verb))
+			reversals = append(reversals, finding.NewStatement("%s had acknowledged the change, but %s's later %s %s.",
+				display.Escape(channel), d.GetScriptName(peer.source), peer.source.Text.Sent, verb))
 		}
 	}
 	if applied := strings.Join(names[changePresent], ", "); applied != "" && len(names[changeAbsent]) > 0 {
-		found.Kind, summary = finding.HalfApplied, append(summary, finding.NewStatement("The change is half applied: %s has it and %s does not.", applied, strings.Join(names[changeAbsent], ", ")))
+		found.Kind, summary = finding.HalfApplied,
+			append(summary, finding.NewStatement("The change is half applied: %s has it and %s does not.", applied,
+				strings.Join(names[changeAbsent], ", ")))
 	} else if applied != "" && peers[failedChannel].state != changePresent {
 		summary = append(summary, finding.NewStatement("The change may be half applied: %s has it.", applied))
 	}
@@ -201,17 +216,20 @@ func (d *Detector) describePeerStates(found *finding.Finding, peers map[string]*
 func (d *FailureDetector) addPartialChange(found *finding.Finding, failed *graph.Operation) {
 	for _, earlier := range d.Observations {
 		change := graph.GetMainOperation(earlier)
-		if earlier.ChannelID == failed.ChannelID || !change.IsApplied() || earlier.Text.Sent != failed.Text.Sent || !d.IsOwn(earlier.ID.Process) || !d.IsOwn(failed.ID.Process) {
+		if earlier.ChannelID == failed.ChannelID || !change.IsApplied() || earlier.Text.Sent != failed.Text.Sent ||
+			!d.IsOwn(earlier.ID.Process) || !d.IsOwn(failed.ID.Process) {
 			continue
 		}
 		peers, rejecting := d.listPeerStates(change, failed.Request), &peerState{state: changeAbsent, failurePosition: failed.Position}
 		// An undecoded error does not say why the peer refused the change, but an assignment is never refused as a repetition.
-		if failed.HasError(protocol.ErrorDuplicate, protocol.ErrorConflict) || failed.HasError(protocol.ErrorNone) && !failed.IsAssignment() ||
+		if failed.HasError(protocol.ErrorDuplicate, protocol.ErrorConflict) ||
+			failed.HasError(protocol.ErrorNone) && !failed.IsAssignment() ||
 			failed.Action.HasAny(protocol.ActionDelete) && failed.HasError(protocol.ErrorNotFound, protocol.ErrorOther) {
 			rejecting.state = changeUnknown // the peer may have had it already
 		}
 		for _, other := range d.Requests {
-			if other.ChannelID == failed.ChannelID && (other.Position >= failed.Position || len(other.Operations) > 0 && !other.HasMutation() || rejecting.state != changeAbsent ||
+			if other.ChannelID == failed.ChannelID && (other.Position >= failed.Position ||
+				len(other.Operations) > 0 && !other.HasMutation() || rejecting.state != changeAbsent ||
 				slices.ContainsFunc(other.Operations, func(own *graph.Operation) bool {
 					return own.HasEqualValue(change) && !own.IsCumulative() && !own.IsInsert()
 				})) {

@@ -16,7 +16,8 @@ import (
 
 // These functions explain connections that a peer refused or dropped.
 
-// countRefusedAttempts returns the start and the length of the loop of refused connects that ends with last. It begins after the last reply from that address.
+// countRefusedAttempts returns the start and the length of the loop of refused connects that ends with last. It begins after the last
+// reply from that address.
 func (d *FailureDetector) countRefusedAttempts(last graph.FailedCall) (start time.Time, count int) {
 	var replyTime time.Time
 	for _, own := range d.ByScript[d.GetScriptIndex(last.Process)] {
@@ -27,7 +28,8 @@ func (d *FailureDetector) countRefusedAttempts(last graph.FailedCall) (start tim
 	start = last.GetTime()
 	for _, source := range d.Traces {
 		for _, call := range source.Errors {
-			if call.Errno == last.Errno && call.GetTarget() == last.GetTarget() && !call.GetTime().After(last.GetTime()) && call.GetTime().After(replyTime) {
+			if call.Errno == last.Errno && call.GetTarget() == last.GetTarget() && !call.GetTime().After(last.GetTime()) &&
+				call.GetTime().After(replyTime) {
 				if count++; call.GetTime().Before(start) {
 					start = call.GetTime()
 				}
@@ -43,7 +45,8 @@ func (d *FailureDetector) addRefusedAttempts(found *finding.Finding, last graph.
 	if count < graph.MinPollCount || last.GetTime().Sub(start) < inspect.MaxLoopWork {
 		return
 	}
-	found.PrependStatement("%s gave up: it tried to connect to %s at least %d times in %s, and each attempt was refused.", d.GetProcessName(d.Failure.ID.Process),
+	found.PrependStatement("%s gave up: it tried to connect to %s at least %d times in %s, and each attempt was refused.",
+		d.GetProcessName(d.Failure.ID.Process),
 		display.Escape(last.GetTarget()), count, d.DescribeDuration(start, last.GetTime()))
 	if found.Kind == finding.KindError {
 		found.Kind = finding.Timeout
@@ -59,14 +62,16 @@ func (d *FailureDetector) findDroppedConnection(processIndex int) *finding.Findi
 		return nil
 	}
 	last := sockets[len(sockets)-1]
-	if last.Disconnect.IsZero() || !last.FirstReceive.IsZero() || slices.ContainsFunc(d.Observations, func(own *graph.Request) bool { return own.IsSentOn(last) }) ||
+	if last.Disconnect.IsZero() || !last.FirstReceive.IsZero() ||
+		slices.ContainsFunc(d.Observations, func(own *graph.Request) bool { return own.IsSentOn(last) }) ||
 		slices.ContainsFunc(d.FindTrace(processIndex).Errors, func(call graph.FailedCall) bool {
 			return call.Description != nil && call.Description.ID == last.Description.ID
 		}) {
 		return nil
 	}
 	step := d.NewNotedStep(last.Setup, "is closed by the peer")
-	found := finding.NewKeylessFinding(finding.KindError, last.Peer.String(), "%s closed the connection of %s after %s, without sending anything.",
+	found := finding.NewKeylessFinding(finding.KindError, last.Peer.String(),
+		"%s closed the connection of %s after %s, without sending anything.",
 		display.Escape(last.Peer.String()), d.GetProcessName(processIndex), d.DescribeDuration(last.Start, last.Disconnect))
 	found.AccessSteps = []*graph.Step{step}
 	found.Fault = &finding.Fault{ID: step.ID, Time: last.Disconnect, Text: found.Channel}
@@ -80,7 +85,8 @@ func (d *FailureDetector) addOccupants(found *finding.Finding, processIndex int,
 	isSocket := func(handle *inspect.Handle) bool { return handle.Description.ID == id && !handle.Peer.IsZero() }
 	for _, socket := range d.ListHandles([]int{processIndex}, isSocket) {
 		d.addIdleTime(found, socket, instant)
-		waited := &graph.Wait{Process: processIndex, Thread: socket.GetThread(), Start: instant, End: instant, Awaited: &inspect.Awaited{Handle: socket}}
+		waited := &graph.Wait{Process: processIndex, Thread: socket.GetThread(), Start: instant, End: instant,
+			Awaited: &inspect.Awaited{Handle: socket}}
 		d.newPeerActivity(waited).addActivity(found)
 	}
 }

@@ -49,7 +49,8 @@ func (a *peerActivity) addActivity(found *finding.Finding) {
 	stepCount := len(found.ContextSteps)
 	a.addOutstandingRequests(found)
 	a.addOpenTransactions(found)
-	if len(found.ContextSteps) == stepCount && (isSilent && (isLong || !own.Disconnect.IsZero()) || a.isRefusal && (a.sent.IsNotification || a.sent.IsSessionSetup())) {
+	if len(found.ContextSteps) == stepCount &&
+		(isSilent && (isLong || !own.Disconnect.IsZero()) || a.isRefusal && (a.sent.IsNotification || a.sent.IsSessionSetup())) {
 		a.addOpenConnections(found)
 	}
 	a.addEarlierRequests(found, a.sent)
@@ -93,7 +94,8 @@ func (a *peerActivity) addOpenTransactions(found *finding.Finding) {
 		if index >= 0 && count < maxContextCount && a.mayHaveWaitedForLock() {
 			count++
 			statement := open.statements[index]
-			found.AddContext(a.NewRequestStep(statement, "runs in an open transaction"), "%s had run %s in a transaction that was still open.",
+			found.AddContext(a.NewRequestStep(statement, "runs in an open transaction"),
+				"%s had run %s in a transaction that was still open.",
 				a.GetActorName(statement, a.sent), statement.Text.Sent)
 		}
 	}
@@ -112,14 +114,16 @@ func (a *peerActivity) addOpenConnections(found *finding.Finding) {
 // addEarlierRequests lists, for a peer whose keys may depend on each other, what other actors had sent it that was no known read.
 func (d *Detector) addEarlierRequests(found *finding.Finding, shown *graph.Request) {
 	isCandidate := func(other *graph.Request) bool {
-		if other.Channel != shown.Channel && other.Address != shown.Address || other.IsNotification || other.IsFile || other.IsSessionSetup() || other.IsSessionEnd() {
+		if other.Channel != shown.Channel && other.Address != shown.Address || other.IsNotification || other.IsFile ||
+			other.IsSessionSetup() || other.IsSessionEnd() {
 			return false
 		}
 		hasUnknownEffect := other.MayHaveWritten() && (!other.HasIndependentKeys() || other.Action == 0) ||
 			other.Action.HasAny(protocol.ActionDefine|protocol.ActionTerminate)
 		isListed := slices.ContainsFunc(found.ContextSteps, func(step *graph.Step) bool { return step.Request == other })
 		return hasUnknownEffect && !isListed && other.SendTime.Before(shown.GetEndTime()) && !other.IsFailed() &&
-			(!d.IsSameActor(other, shown) || found.Kind == finding.ExternalWrite && found.Notes[other] == "") && !isSameLibrary(other, shown)
+			(!d.IsSameActor(other, shown) || found.Kind == finding.ExternalWrite && found.Notes[other] == "") &&
+			!isSameLibrary(other, shown)
 	}
 	var earlier []*graph.Request // latest first
 	for _, other := range slices.Backward(d.Requests) {
@@ -178,7 +182,8 @@ func (d *Detector) DescribeOtherClients(shown *graph.Request) []finding.Statemen
 
 // DescribePredecessors names the last calls of other scripts that inferred edges put before the end of a process, and returns their steps.
 // That covers the state which no request of the graph shows, such as the kernel's routes or the queues of an undecoded broker.
-func (d *FailureDetector) DescribePredecessors(ctx context.Context, end causal.AccessID) (statements []finding.Statement, steps []*graph.Step) {
+func (d *FailureDetector) DescribePredecessors(ctx context.Context, end causal.AccessID) (statements []finding.Statement,
+	steps []*graph.Step) {
 	edges, _ := d.ListRecentEdges(end, end.Number, func(edge *causal.Edge) bool {
 		return edge.IsInferred() && !d.IsOwn(edge.From.Process)
 	}) // the commands report an unreadable index when they read its edges

@@ -17,10 +17,12 @@ import (
 // history. The kinds of the operations give the cycle its name.
 
 // FindOwnPrevious returns the previous operation of the same actor on the footprint, and the test for the operations of other actors.
-func (d *Detector) FindOwnPrevious(last *graph.Operation, before []*graph.Operation) (own *graph.Operation, isForeign func(*graph.Operation) bool) {
+func (d *Detector) FindOwnPrevious(last *graph.Operation, before []*graph.Operation) (own *graph.Operation,
+	isForeign func(*graph.Operation) bool) {
 	findRelated := func(limit graph.Relation) *graph.Operation {
 		isRelated := func(other *graph.Operation) bool {
-			return (other.IsWrite() || other.IsRead() && !other.IsImplicitRead() && !other.MayBeImport) && !other.IsOnLock() && d.GetRelation(other.Request, last.Request) <= limit &&
+			return (other.IsWrite() || other.IsRead() && !other.IsImplicitRead() && !other.MayBeImport) && !other.IsOnLock() &&
+				d.GetRelation(other.Request, last.Request) <= limit &&
 				(!d.isAbandonedAttempt(other.Request, last.Request) || !last.IsRejected())
 		}
 		// A check that a file exists, which mv makes, does not refresh its content.
@@ -31,7 +33,8 @@ func (d *Detector) FindOwnPrevious(last *graph.Operation, before []*graph.Operat
 	}
 	limit := graph.SequentialProcesses
 	// The tasks of an event loop share a thread, and each has its connection.
-	if own = findRelated(limit); own != nil && own.IsWrite() && last.IsWrite() && d.GetRelation(own.Request, last.Request) == graph.SameThread {
+	if own = findRelated(limit); own != nil && own.IsWrite() && last.IsWrite() &&
+		d.GetRelation(own.Request, last.Request) == graph.SameThread {
 		if read := findRelated(graph.SameConnection); read != nil && read.IsRead() {
 			own, limit = read, graph.SameConnection
 		}
@@ -40,15 +43,18 @@ func (d *Detector) FindOwnPrevious(last *graph.Operation, before []*graph.Operat
 		return read, func(other *graph.Operation) bool { return other.Request == previous.Request }
 	}
 	if own == nil {
-		own = graph.FindLast(before, func(other *graph.Operation) bool { return other.IsRead() && d.IsPipedInto(other.Request, last.Request) })
+		own = graph.FindLast(before, func(other *graph.Operation) bool {
+			return other.IsRead() && d.IsPipedInto(other.Request, last.Request)
+		})
 	}
 	return own, func(other *graph.Operation) bool { return d.GetRelation(other.Request, last.Request) > limit }
 }
 
-// findPooledRead returns the second of two reads that a thread made on different connections just before its writes previous and last, or nil.
-// With a connection pool, nothing else shows that they belong to two tasks.
+// findPooledRead returns the second of two reads that a thread made on different connections just before its writes previous and last, or
+// nil. With a connection pool, nothing else shows that they belong to two tasks.
 func (d *Detector) findPooledRead(previous, last *graph.Operation, before []*graph.Operation) *graph.Operation {
-	if previous == nil || last.IsFile || !previous.HasMutation() || !last.IsBlindWrite() || previous.Request == last.Request || d.GetRelation(previous.Request, last.Request) > graph.SameThread {
+	if previous == nil || last.IsFile || !previous.HasMutation() || !last.IsBlindWrite() || previous.Request == last.Request ||
+		d.GetRelation(previous.Request, last.Request) > graph.SameThread {
 		return nil
 	}
 	second := graph.FindLast(before, func(other *graph.Operation) bool { return other.Position < previous.Position })
@@ -95,7 +101,8 @@ func (d *Detector) FindCycleOnOneFootprint(ctx context.Context, last *graph.Oper
 		return d.newRereadCycle(first, other, last)
 	case first.IsRead():
 		return d.NewUpdateCycle(first, other, last)
-	case last.IsRead() && first.Outcome == protocol.OutcomeAcknowledged && !first.IsCumulative() && (other.Kind != protocol.KindLock || !first.IsRelease()) && !last.HasObserved(first) && !d.IsRecordedBefore(ctx, first.Request, other.Request):
+	case last.IsRead() && first.Outcome == protocol.OutcomeAcknowledged && !first.IsCumulative() && (other.Kind != protocol.KindLock ||
+		!first.IsRelease()) && !last.HasObserved(first) && !d.IsRecordedBefore(ctx, first.Request, other.Request):
 		return d.newOverwriteCycle(first, other, last)
 	default:
 		return nil
@@ -105,7 +112,8 @@ func (d *Detector) FindCycleOnOneFootprint(ctx context.Context, last *graph.Oper
 // findDiscardedAddition matches: A reads, B adds to the value, A reads again, and A writes an addition to what it had read first.
 // The second read, which a tool such as Ansible makes by itself, is then not the basis of the write.
 // A repetition of the first read is a poll, whose result the script uses. It returns the first read and B's write, or nil.
-func (d *Detector) findDiscardedAddition(reread, write *graph.Operation, before []*graph.Operation, isForeign func(*graph.Operation) bool) (base, lost *graph.Operation) {
+func (d *Detector) findDiscardedAddition(reread, write *graph.Operation, before []*graph.Operation,
+	isForeign func(*graph.Operation) bool) (base, lost *graph.Operation) {
 	if !reread.IsRead() || !write.IsBlindWrite() || write.Value.State != protocol.StateKnown {
 		return nil, nil
 	}
@@ -119,7 +127,8 @@ func (d *Detector) findDiscardedAddition(reread, write *graph.Operation, before 
 		return nil, nil
 	}
 	isExtendedByBoth := func(value []byte) bool {
-		return len(graph.ListTokens(value)) > 0 && hasAllTokens(slices.Concat(lost.Key, []byte(" "), lost.Value.Bytes), value) && hasAllTokens(slices.Concat(write.Key, []byte(" "), write.Value.Bytes), value)
+		return len(graph.ListTokens(value)) > 0 && hasAllTokens(slices.Concat(lost.Key, []byte(" "), lost.Value.Bytes), value) &&
+			hasAllTokens(slices.Concat(write.Key, []byte(" "), write.Value.Bytes), value)
 	}
 	if base.Value.State == protocol.StateKnown && !base.IsGuessed {
 		if isExtendedByBoth(base.Value.Bytes) {
@@ -153,21 +162,26 @@ func (d *Detector) NewUpdateCycle(read, other, write *graph.Operation) *finding.
 		row := cmp.Or(graph.FindFirst(other.Operations, func(own *graph.Operation) bool {
 			return own.IsWrite() && len(own.Field) == 0 && graph.MayOverlap(own, other)
 		}), other)
-		found = finding.NewCycle(finding.CheckThenInsert, row, "%s checked %s and then inserted, but %s inserted %s in between.", name, d.FormatTarget(read), otherName, d.FormatKey(row))
+		found = finding.NewCycle(finding.CheckThenInsert, row, "%s checked %s and then inserted, but %s inserted %s in between.", name,
+			d.FormatTarget(read), otherName, d.FormatKey(row))
 		found.AddNote(other, "inserts first").AddNote(write, "inserts too")
 	case write.IsRejected() && other.Kind != protocol.KindDelete:
-		found = finding.NewCycle(finding.WriteConflict, other, "%s %s %s after %s had read it, so %s's write was rejected.", otherName, graph.DescribeChange(other, read, "changed"), d.FormatKey(other), name, name)
+		found = finding.NewCycle(finding.WriteConflict, other, "%s %s %s after %s had read it, so %s's write was rejected.", otherName,
+			graph.DescribeChange(other, read, "changed"), d.FormatKey(other), name, name)
 		found.AddNote(other, "changes it").AddNote(write, "is rejected")
 	case write.Kind == protocol.KindWrite && !write.IsUncertain && (!read.IsWide() || write.IsGuessed):
 		if other.Outcome != protocol.OutcomeAcknowledged {
 			return nil
 		}
-		found = finding.NewCycle(finding.LostUpdate, write, "%s %s %s's %s after a stale read.", name, graph.DescribeChange(other, write, "overwrote"), otherName, d.FormatKey(write))
+		found = finding.NewCycle(finding.LostUpdate, write, "%s %s %s's %s after a stale read.", name,
+			graph.DescribeChange(other, write, "overwrote"), otherName, d.FormatKey(write))
 		found.AddNote(other, "lost write").AddNote(write, "overwrites it")
-	case write.IsUncertain || write.Kind == protocol.KindCompareAndSet || write.Kind == protocol.KindLock: // the peer may have checked the condition again
+	// The peer may have checked the condition again.
+	case write.IsUncertain || write.Kind == protocol.KindCompareAndSet || write.Kind == protocol.KindLock:
 		return nil
 	default:
-		found = finding.NewCycle(finding.CheckThenAct, other, "%s read %s, %s then %s it, and %s acted on the old state.", name, d.FormatReadKey(read, other), otherName, graph.DescribeChange(other, read, "changed"), name)
+		found = finding.NewCycle(finding.CheckThenAct, other, "%s read %s, %s then %s it, and %s acted on the old state.", name,
+			d.FormatReadKey(read, other), otherName, graph.DescribeChange(other, read, "changed"), name)
 		found.AddNote(other, "changes it").AddNote(write, "acts on the old state")
 	}
 	found.Stale, found.Lost, found.Final = read, other, write
@@ -193,23 +207,28 @@ func (d *Detector) newRereadCycle(first, other, last *graph.Operation) *finding.
 	if first.IsWide() && last.IsWide() {
 		kind = finding.PhantomRead
 	}
-	found := finding.NewCycle(kind, other, "%s %s %s between two reads by %s.", otherName, graph.DescribeChange(other, last, "changed"), d.FormatKey(other), name)
+	found := finding.NewCycle(kind, other, "%s %s %s between two reads by %s.", otherName, graph.DescribeChange(other, last, "changed"),
+		d.FormatKey(other), name)
 	if last.Value.State == protocol.StateAbsent && other.Kind == protocol.KindDelete {
-		found = finding.NewCycle(finding.CheckThenAct, other, "%s found %s, but %s %s it before %s used it.", name, d.FormatReadKey(first, other), otherName, graph.DescribeChange(other, last, "deleted"), name)
+		found = finding.NewCycle(finding.CheckThenAct, other, "%s found %s, but %s %s it before %s used it.", name,
+			d.FormatReadKey(first, other), otherName, graph.DescribeChange(other, last, "deleted"), name)
 	}
 	later, _ := d.ListActorRequests(last.Request, graph.MaxSpanLength)
 	if index := slices.IndexFunc(later, func(own *graph.Request) bool {
 		return own.Position > other.Position && !own.IsFile && slices.ContainsFunc(own.Operations, func(action *graph.Operation) bool {
-			return action.IsWrite() && action.ChannelID == last.ChannelID && (graph.MayOverlap(action, last) || strings.HasPrefix(action.Target, strings.TrimSuffix(last.Target, "*")))
+			return action.IsWrite() && action.ChannelID == last.ChannelID &&
+				(graph.MayOverlap(action, last) || strings.HasPrefix(action.Target, strings.TrimSuffix(last.Target, "*")))
 		})
 	}); index >= 0 {
 		found.Kind, found.Notes[later[index]] = finding.CheckThenAct, "acts on the old state"
-		found.SetStatement("%s read %s, %s then %s it, and %s acted on the old state with %s.", name, d.FormatReadKey(first, other), otherName, graph.DescribeChange(other, last, "changed"), name, later[index].Text.Sent)
+		found.SetStatement("%s read %s, %s then %s it, and %s acted on the old state with %s.", name, d.FormatReadKey(first, other),
+			otherName, graph.DescribeChange(other, last, "changed"), name, later[index].Text.Sent)
 	}
 	// SQLite repeats its reads of a file without waiting for anything.
 	if found.Kind == kind && !first.IsFile && first.IsSameAttempt(last.Request) && d.DescribeAttempts(first.Request) != "" {
 		found.Kind, found.IsCycle, found.IsAwaited = finding.ObservedWrite, false, true
-		found.SetStatement("%s %s %s while %s polled it, and %s read that state.", otherName, graph.DescribeChange(other, last, "changed"), d.FormatKey(other), name, name)
+		found.SetStatement("%s %s %s while %s polled it, and %s read that state.", otherName, graph.DescribeChange(other, last, "changed"),
+			d.FormatKey(other), name, name)
 	}
 	found.AddAlternative(last, d.newRereadAlternative(last, other))
 	return found.AddNote(first, "first read").AddNote(other, "changes it").AddNote(last, "second read")
@@ -224,7 +243,8 @@ func (d *Detector) newRereadAlternative(read, write *graph.Operation) finding.Al
 			break
 		} else if !d.isRetryOf(later.Request, read.Request) || slices.Contains(other.Repetitions, later.Request) {
 			continue
-		} else if other.IsExact = later.ID.Process == read.ID.Process && len(other.Repetitions) < graph.MaxObservationCount; !other.IsExact {
+		} else if other.IsExact = later.ID.Process == read.ID.Process &&
+			len(other.Repetitions) < graph.MaxObservationCount; !other.IsExact {
 			break
 		}
 		other.Repetitions = append(other.Repetitions, later.Request)
@@ -235,9 +255,11 @@ func (d *Detector) newRereadAlternative(read, write *graph.Operation) finding.Al
 // newOverwriteCycle names: A writes, B writes, A reads.
 func (d *Detector) newOverwriteCycle(own, other, read *graph.Operation) *finding.Finding {
 	name, otherName := d.GetActorName(read.Request, other.Request), d.GetActorName(other.Request, read.Request)
-	found := finding.NewCycle(finding.OverwrittenWrite, own, "%s %s %s's %s before %s read it back.", otherName, graph.DescribeChange(other, read, "overwrote"), name, d.FormatKey(own), name)
+	found := finding.NewCycle(finding.OverwrittenWrite, own, "%s %s %s's %s before %s read it back.", otherName,
+		graph.DescribeChange(other, read, "overwrote"), name, d.FormatKey(own), name)
 	if other.Kind == protocol.KindDelete {
-		found.SetStatement("%s %s %s's %s before %s used it again.", otherName, graph.DescribeChange(other, read, "deleted"), name, d.FormatKey(own), name)
+		found.SetStatement("%s %s %s's %s before %s used it again.", otherName, graph.DescribeChange(other, read, "deleted"), name,
+			d.FormatKey(own), name)
 	}
 	if found.RequireCertainWrite(other, read); read.ChannelID != own.ChannelID {
 		found.AddStatement("The value reached %s through two hidden components, as %s.", name, d.FormatKey(read))
@@ -254,11 +276,14 @@ func (d *Detector) listCyclesAcrossFootprints(last *graph.Operation) (cycles []*
 	earlier, _ := d.ListActorRequests(last.Request, graph.MaxSpanLength)
 	beforeLast, _ := d.ListNeighbors(last)
 	for _, ownRequest := range earlier {
-		if last.IsWrite() && slices.ContainsFunc(ownRequest.Operations, func(own *graph.Operation) bool { return own.IsWrite() && own.Target == last.Target && !own.IsFile }) {
+		if last.IsWrite() && slices.ContainsFunc(ownRequest.Operations, func(own *graph.Operation) bool {
+			return own.IsWrite() && own.Target == last.Target && !own.IsFile
+		}) {
 			break // the previous unit of work
 		}
 		for _, first := range ownRequest.Operations {
-			if first.IsOnLock() || first.IsBookkeeping() || first.IsImplicitRead() || first.MayBeImport || first.Target == last.Target && first.ChannelID == last.ChannelID {
+			if first.IsOnLock() || first.IsBookkeeping() || first.IsImplicitRead() || first.MayBeImport ||
+				first.Target == last.Target && first.ChannelID == last.ChannelID {
 				continue
 			}
 			_, afterFirst := d.ListNeighbors(first)
@@ -269,7 +294,8 @@ func (d *Detector) listCyclesAcrossFootprints(last *graph.Operation) (cycles []*
 			spanBefore, spanAfter := d.ListActorRequests(other.Request, graph.MaxSpanLength)
 			span := slices.Concat(spanBefore, spanAfter, []*graph.Request{other.Request})
 			second := graph.FindLast(beforeLast, func(candidate *graph.Operation) bool {
-				return (candidate.IsWrite() || last.IsWrite() && candidate.IsRead() && !candidate.IsImplicitRead() && candidate.Position < other.Position) && slices.Contains(span, candidate.Request)
+				return (candidate.IsWrite() || last.IsWrite() && candidate.IsRead() && !candidate.IsImplicitRead() &&
+					candidate.Position < other.Position) && slices.Contains(span, candidate.Request)
 			})
 			if found := d.newCrossCycle(first, other, second, last); found != nil && !slices.ContainsFunc(cycles, found.HasSameStatements) {
 				cycles, distances[found] = append(cycles, found), getFootprintDistance(first, last)
@@ -298,24 +324,33 @@ func (d *Detector) newCrossCycle(first, other, second, last *graph.Operation) *f
 	var found *finding.Finding
 	switch {
 	case first.IsRead() && last.IsWrite() && other.Position < last.Position && (isCopiedInto(first, last) ||
-		second != nil && second.IsWrite() && second != other && !last.IsCumulative() && d.areAdjacent(first, last) && d.areAdjacent(other, second)):
-		found = finding.NewCycle(finding.StaleWrite, last, "%s read %s before %s changed it, and then wrote %s.", name, d.FormatKey(first), otherName, d.FormatKey(last))
+		second != nil && second.IsWrite() && second != other && !last.IsCumulative() && d.areAdjacent(first, last) &&
+			d.areAdjacent(other, second)):
+		found = finding.NewCycle(finding.StaleWrite, last, "%s read %s before %s changed it, and then wrote %s.", name, d.FormatKey(first),
+			otherName, d.FormatKey(last))
 		found.AddNote(first, "stale read").AddNote(other, "changes it").AddNote(last, "writes afterwards")
 	case second == nil:
 		return nil
 	case first.IsRead() && last.IsWrite() && second.IsRead() && (first.ChannelID == last.ChannelID || !d.IsReadModifyWrite(other)):
-		found = finding.NewCycle(finding.WriteSkew, last, "%s read %s and wrote %s, while %s read %s and wrote %s. Neither saw the other's write.",
+		found = finding.NewCycle(finding.WriteSkew, last,
+			"%s read %s and wrote %s, while %s read %s and wrote %s. Neither saw the other's write.",
 			name, d.FormatTarget(first), d.FormatKey(last), otherName, d.FormatTarget(second), d.FormatTarget(other))
 		if last.IsInsert() && other.IsInsert() && bytes.Equal(last.Namespace, other.Namespace) {
-			found = finding.NewCycle(finding.CheckThenInsert, last, "%s and %s each checked %s and then inserted. Neither saw the other's insert.", name, otherName, d.FormatKey(first))
+			found = finding.NewCycle(finding.CheckThenInsert, last,
+				"%s and %s each checked %s and then inserted. Neither saw the other's insert.", name, otherName, d.FormatKey(first))
 		}
-		found.AddNote(first, "misses "+otherName+"'s write").AddNote(second, "misses "+name+"'s write").AddNote(other, "writes").AddNote(last, "writes")
-	case first.IsRead() && last.IsRead() && !last.IsRejected() && !last.IsCumulative() && (second != other || other.IsWide()) && !graph.MayOverlap(first, last) && d.areConsecutive(first, last) && d.areConsecutive(other, second) &&
+		found.AddNote(first, "misses "+otherName+"'s write").AddNote(second, "misses "+name+"'s write").AddNote(other,
+			"writes").AddNote(last, "writes")
+	case first.IsRead() && last.IsRead() && !last.IsRejected() && !last.IsCumulative() && (second != other || other.IsWide()) &&
+		!graph.MayOverlap(first, last) && d.areConsecutive(first, last) && d.areConsecutive(other, second) &&
 		(first.ChannelID == last.ChannelID || d.IsReadModifyWrite(other) == d.IsReadModifyWrite(second)):
-		found = finding.NewCycle(finding.ReadSkew, last, "%s read %s before %s changed it, and %s after that change.", name, d.FormatKey(first), otherName, d.FormatTarget(last))
+		found = finding.NewCycle(finding.ReadSkew, last, "%s read %s before %s changed it, and %s after that change.", name,
+			d.FormatKey(first), otherName, d.FormatTarget(last))
 		found.AddAlternative(last, finding.Alternative{Undone: second, IsExact: true})
-		found.AddNote(first, "reads the old state").AddNote(other, "changes it").AddNote(second, "changes it").AddNote(last, "reads the new state")
-	case first.IsBlindWrite() && last.IsBlindWrite() && other.IsBlindWrite() && second.IsBlindWrite() && second != other && d.areConsecutive(first, last) && d.areConsecutive(other, second) &&
+		found.AddNote(first, "reads the old state").AddNote(other, "changes it").AddNote(second, "changes it").AddNote(last,
+			"reads the new state")
+	case first.IsBlindWrite() && last.IsBlindWrite() && other.IsBlindWrite() && second.IsBlindWrite() && second != other &&
+		d.areConsecutive(first, last) && d.areConsecutive(other, second) &&
 		(first.ChannelID == last.ChannelID || d.IsReadModifyWrite(first) == d.IsReadModifyWrite(last)):
 		found = finding.NewCycle(finding.WriteCycle, last, "The writes of %s and %s interleaved: %s has %s's value, and %s has %s's.",
 			name, otherName, d.FormatKey(last), name, d.FormatKey(other), otherName)
@@ -346,18 +381,22 @@ func (d *Detector) IsReadModifyWrite(write *graph.Operation) bool {
 func (d *Detector) areAdjacent(first, second *graph.Operation) bool {
 	const maxDistance = 2
 	before, after := d.ListActorRequests(first.Request, maxDistance)
-	return first.IsFile == second.IsFile && (first.Request == second.Request || slices.Contains(before, second.Request) || slices.Contains(after, second.Request))
+	return first.IsFile == second.IsFile && (first.Request == second.Request || slices.Contains(before, second.Request) ||
+		slices.Contains(after, second.Request))
 }
 
 // areConsecutive is areAdjacent, and also true if the actor sent the component of both operations nothing between them.
 func (d *Detector) areConsecutive(first, second *graph.Operation) bool {
 	before, after := d.ListActorRequests(first.Request, graph.MaxSpanLength)
 	span := slices.Concat(before, after)
-	return d.areAdjacent(first, second) || first.ChannelID == second.ChannelID && slices.Contains(span, second.Request) && !slices.ContainsFunc(span, func(other *graph.Request) bool {
-		main := graph.GetMainOperation(other)
-		isPart := other.IsFile && (main.Target == first.Target || main.Target == second.Target || main.IsRead() && main.Value.State != protocol.StateKnown)
-		return other.ChannelID == first.ChannelID && !isPart && min(first.Position, second.Position) < other.Position && other.Position < max(first.Position, second.Position)
-	})
+	return d.areAdjacent(first, second) || first.ChannelID == second.ChannelID && slices.Contains(span, second.Request) &&
+		!slices.ContainsFunc(span, func(other *graph.Request) bool {
+			main := graph.GetMainOperation(other)
+			isPart := other.IsFile && (main.Target == first.Target || main.Target == second.Target ||
+				main.IsRead() && main.Value.State != protocol.StateKnown)
+			return other.ChannelID == first.ChannelID && !isPart && min(first.Position, second.Position) < other.Position &&
+				other.Position < max(first.Position, second.Position)
+		})
 }
 
 // isCopiedInto reports whether the value of a write contains the one that was read, which is long enough to be no accident.
@@ -370,16 +409,20 @@ func isCopiedInto(read, write *graph.Operation) bool {
 	return len(value) >= minValueSize && graph.ContainsWord(string(written), string(value))
 }
 
-// findRacingChildren matches two concurrent children of a script that both replaced a value, which the script read after they had ended. It may return nil.
+// findRacingChildren matches two concurrent children of a script that both replaced a value, which the script read after they had ended.
+// It may return nil.
 func (d *Detector) findRacingChildren(ctx context.Context, read, write *graph.Operation, before []*graph.Operation) *finding.Finding {
 	rival := graph.FindLast(before, func(other *graph.Operation) bool {
 		return other.IsWrite() && !d.IsSameActor(other.Request, write.Request)
 	})
-	if rival == nil || !write.IsBlindWrite() || rival.Target != write.Target || !read.HasMissed(rival) || d.GetRelation(rival.Request, read.Request) != graph.SequentialProcesses ||
+	if rival == nil || !write.IsBlindWrite() || rival.Target != write.Target || !read.HasMissed(rival) ||
+		d.GetRelation(rival.Request, read.Request) != graph.SequentialProcesses ||
 		d.IsSynchronized(ctx, rival.Request, write.Request) {
 		return nil
 	}
-	found := finding.NewFinding(finding.OverwrittenWrite, write, "%s overwrote %s's %s, and no message that orders those two writes was found.", d.GetActorName(write.Request, rival.Request),
+	found := finding.NewFinding(finding.OverwrittenWrite, write,
+		"%s overwrote %s's %s, and no message that orders those two writes was found.", d.GetActorName(write.Request, rival.Request),
 		d.GetActorName(rival.Request, write.Request), d.FormatKey(write))
-	return found.AddAlternative(read, finding.Alternative{Restored: rival, Undone: write, IsExact: true}).AddNote(rival, "lost write").AddNote(write, "overwrites it")
+	return found.AddAlternative(read, finding.Alternative{Restored: rival, Undone: write, IsExact: true}).AddNote(rival,
+		"lost write").AddNote(write, "overwrites it")
 }

@@ -18,7 +18,8 @@ import (
 // the key that another component copies there, as when a device agent saves its setting NAME as device:NAME.
 func (d *Detector) ListVersions(subject *graph.Operation) []*graph.Operation {
 	versions := d.ListOverlapping(subject)
-	if !subject.IsRead() || subject.IsFile || subject.Value.State != protocol.StateKnown || slices.ContainsFunc(versions, (*graph.Operation).IsWrite) {
+	if !subject.IsRead() || subject.IsFile || subject.Value.State != protocol.StateKnown ||
+		slices.ContainsFunc(versions, (*graph.Operation).IsWrite) {
 		return versions
 	}
 	if source := graph.FindLast(d.ListCopies(subject), subject.HasObserved); source != nil && source.Target != subject.Target {
@@ -36,8 +37,10 @@ func (d *Detector) listFindings(ctx context.Context, observed *graph.Operation) 
 		}
 		return nil
 	}
-	findings := []*finding.Finding{d.findLostLock(observed), d.findMessageRace(ctx, observed), d.findSkippedRow(observed), d.findUndecodedLock(observed)}
-	if !observed.IsOnLock() && (observed.IsRead() || observed.Kind == protocol.KindCounter) && observed.Outcome == protocol.OutcomeAcknowledged {
+	findings := []*finding.Finding{d.findLostLock(observed), d.findMessageRace(ctx, observed), d.findSkippedRow(observed),
+		d.findUndecodedLock(observed)}
+	if !observed.IsOnLock() && (observed.IsRead() || observed.Kind == protocol.KindCounter) &&
+		observed.Outcome == protocol.OutcomeAcknowledged {
 		findings = append(findings, d.listVisibleAnomalies(ctx, observed)...)
 		if cycle := d.FindCycleOnOneFootprint(ctx, observed); cycle != nil && observed.IsRead() {
 			findings = append(findings, cycle)
@@ -63,7 +66,8 @@ func (d *Detector) listVisibleAnomalies(ctx context.Context, read *graph.Operati
 	writeCount := 0
 	for _, write := range slices.Backward(before) {
 		// Nothing ties a missing key to another actor's request whose footprint is unknown.
-		if !write.IsWrite() || write.HasUnknownFootprint() && read.Value.State == protocol.StateAbsent && !d.IsSameActor(write.Request, read.Request) {
+		if !write.IsWrite() || write.HasUnknownFootprint() && read.Value.State == protocol.StateAbsent &&
+			!d.IsSameActor(write.Request, read.Request) {
 			continue
 		}
 		if read.LacksRowOf(write) && d.OnlyAddsRows(write) {
@@ -77,7 +81,8 @@ func (d *Detector) listVisibleAnomalies(ctx context.Context, read *graph.Operati
 			return append(anomalies, found.AddAlternative(read, finding.Alternative{Undone: write, IsExact: true}))
 		}
 		if found := d.findUnknownOutcome(write); found != nil {
-			return append(anomalies, found.AddAlternative(read, finding.Alternative{Undone: write}).AddAlternative(read, finding.Alternative{Restored: write}))
+			return append(anomalies, found.AddAlternative(read, finding.Alternative{Undone: write}).AddAlternative(read,
+				finding.Alternative{Restored: write}))
 		}
 		if found := d.FindCycleOnOneFootprint(ctx, write); found != nil {
 			return append(anomalies, d.AddSerialAlternatives(found, read, write))
@@ -91,21 +96,24 @@ func (d *Detector) listVisibleAnomalies(ctx context.Context, read *graph.Operati
 			}
 		}
 		earlier, _ := d.ListNeighbors(write)
-		if own, _ := d.FindOwnPrevious(write, earlier); write.IsBlindWrite() && read.Target == write.Target && (own == nil || !own.IsRead() && !write.IsContinuationOf(own)) {
+		if own, _ := d.FindOwnPrevious(write, earlier); write.IsBlindWrite() && read.Target == write.Target &&
+			(own == nil || !own.IsRead() && !write.IsContinuationOf(own)) {
 			break
 		}
 	}
 	return anomalies
 }
 
-// findRepeatedAction matches two actors that both won a race on another footprint, and then both made the same addition: action, and one of earlier.
+// findRepeatedAction matches two actors that both won a race on another footprint, and then both made the same addition: action, and one
+// of earlier.
 func (d *Detector) findRepeatedAction(ctx context.Context, action *graph.Operation, earlier []*graph.Operation) *finding.Finding {
 	const maxDistance = 3
 	if action.IsFile || !action.IsCumulative() && !action.IsInsert() {
 		return nil
 	}
 	twin := graph.FindLast(earlier, func(other *graph.Operation) bool {
-		return other.Position < action.Position && !d.IsSameActor(other.Request, action.Request) && other.Text.Sent == action.Text.Sent && bytes.Equal(graph.GetBody(other.Sent), graph.GetBody(action.Sent))
+		return other.Position < action.Position && !d.IsSameActor(other.Request, action.Request) && other.Text.Sent == action.Text.Sent &&
+			bytes.Equal(graph.GetBody(other.Sent), graph.GetBody(action.Sent))
 	})
 	if twin == nil {
 		return nil
@@ -114,7 +122,8 @@ func (d *Detector) findRepeatedAction(ctx context.Context, action *graph.Operati
 	previous = slices.DeleteFunc(slices.Clone(previous), func(own *graph.Request) bool { return !own.HasMutation() })
 	for _, own := range previous[:min(len(previous), maxDistance)] {
 		claim := graph.GetMainOperation(own)
-		if found := d.FindCycleOnOneFootprint(ctx, claim); found != nil && found.Lost != nil && d.IsSameActor(found.Lost.Request, twin.Request) && d.haveCommonToken(own, action.Request) {
+		if found := d.FindCycleOnOneFootprint(ctx, claim); found != nil && found.Lost != nil &&
+			d.IsSameActor(found.Lost.Request, twin.Request) && d.haveCommonToken(own, action.Request) {
 			found.AddStatement("Both then sent %s.", action.Text.Sent)
 			found.Final = nil
 			return found.AddNote(twin, "acts on it").AddNote(action, "acts on it again")
@@ -181,7 +190,8 @@ func (d *Detector) newObservedWrite(write, read *graph.Operation) *finding.Findi
 		found.AddAssumption(finding.Unconfirmed, "The reply is computed from many elements, and that write's share in it is not known.")
 	}
 	if !write.IsCertainWriteOf(read) {
-		found.SetStatement("%s sent %s to %s, which may have changed what %s then read.", writer, write.Text.Sent, display.Escape(write.Channel), reader)
+		found.SetStatement("%s sent %s to %s, which may have changed what %s then read.", writer, write.Text.Sent,
+			display.Escape(write.Channel), reader)
 		return found.AddNote(write, "may change it").AddNote(read, "reads afterwards")
 	}
 	return found.AddNote(write, "sets the value").AddNote(read, "reads "+writer+"'s value")
@@ -192,7 +202,8 @@ func (d *Detector) newIntermediateRead(write, read *graph.Operation, after []*gr
 	next := graph.FindFirst(after, (*graph.Operation).IsWrite)
 	found := finding.NewCycle(finding.IntermediateRead, write, "%s read %s in the middle of %s's update.",
 		d.GetActorName(read.Request, write.Request), d.FormatKey(write), d.GetActorName(write.Request, read.Request))
-	found.AddAlternative(read, finding.Alternative{Restored: d.FindFinalWrite(next), IsExact: true}).AddAlternative(read, finding.Alternative{Undone: write})
+	found.AddAlternative(read, finding.Alternative{Restored: d.FindFinalWrite(next), IsExact: true}).AddAlternative(read,
+		finding.Alternative{Undone: write})
 	if additions := d.listRefill(write, after); len(additions) > 1 && !read.IsFile {
 		found.AddAlternative(read, finding.Alternative{Restored: next, Additions: additions})
 	}
@@ -244,7 +255,8 @@ func (d *Detector) addFailureOfWriter(found *finding.Finding, write, read *graph
 		}
 		hasFailed := own.IsFailed() || own.ReplyAccess == 0 && own.HasMutation()
 		if !own.IsFile && own.Position < read.Position && hasFailed && !slices.ContainsFunc(later, isSuccessfulRetry) {
-			found.AddStatement("%s's change may be incomplete: no further one was found there after %s.", d.GetActorName(write.Request, read.Request), own.Summary)
+			found.AddStatement("%s's change may be incomplete: no further one was found there after %s.",
+				d.GetActorName(write.Request, read.Request), own.Summary)
 			found.Notes[own] = "fails"
 			return
 		}
@@ -275,7 +287,8 @@ func (d *Detector) OnlyAddsRows(write *graph.Operation) bool {
 		return false
 	}
 	statements, _ := d.SelectActorRequests(write.Request, graph.MaxSearchDistance, func(other *graph.Request) bool {
-		return write.Transaction.ID != 0 && other.ID.Process == write.ID.Process && other.Connection == write.Connection && other.Transaction.ID == write.Transaction.ID
+		return write.Transaction.ID != 0 && other.ID.Process == write.ID.Process && other.Connection == write.Connection &&
+			other.Transaction.ID == write.Transaction.ID
 	})
 	insertCount := 0
 	for _, statement := range append(slices.Clip(statements), write.Request) {
@@ -310,7 +323,8 @@ func (d *Detector) findMissedWrite(read *graph.Operation) *finding.Finding {
 	}
 	before, _ := d.SplitAt(d.ListOverlapping(read), read.Position)
 	previous := graph.FindLast(before, func(other *graph.Operation) bool {
-		return other.IsWrite() || other.IsRead() && other.Target == read.Target && !other.IsRejected() && !read.IsGuessed && (!other.HasEqualValue(read) || other.MayBeStale)
+		return other.IsWrite() || other.IsRead() && other.Target == read.Target && !other.IsRejected() && !read.IsGuessed &&
+			(!other.HasEqualValue(read) || other.MayBeStale)
 	})
 	if !slices.ContainsFunc(before, (*graph.Operation).IsWrite) && !read.IsGuessed && !read.IsFile && !d.IsWritten[read.ChannelID] {
 		if source := graph.FindLast(d.ListCopies(read), func(write *graph.Operation) bool {
@@ -324,16 +338,19 @@ func (d *Detector) findMissedWrite(read *graph.Operation) *finding.Finding {
 		previous = graph.GetMainOperation(read.MissedWrite)
 	}
 	// An insert without column names has no key, but its text has the one that was not found.
-	isAfterSnapshot := previous != nil && read.IsSnapshotRead && previous.Position >= read.GetStatePosition() && previous.IsInsert() && !d.IsSameActor(previous.Request, read.Request) &&
+	isAfterSnapshot := previous != nil && read.IsSnapshotRead && previous.Position >= read.GetStatePosition() && previous.IsInsert() &&
+		!d.IsSameActor(previous.Request, read.Request) &&
 		read.Value.State == protocol.StateAbsent && countTokens(previous.Request, graph.ListTokens(read.Key)) > 0
-	if previous == nil || previous.Outcome != protocol.OutcomeAcknowledged || !read.HasMissed(previous) && !isAfterSnapshot && !isStale || previous.IsRead() && (read.IsGuessed || read.IsFile) {
+	if previous == nil || previous.Outcome != protocol.OutcomeAcknowledged || !read.HasMissed(previous) && !isAfterSnapshot && !isStale ||
+		previous.IsRead() && (read.IsGuessed || read.IsFile) {
 		return nil
 	} else if previous.HasPathEffect(event.FileText) { // the target of a symbolic link may not exist
 		return nil
 	}
 	reader := d.GetActorName(read.Request, previous.Request)
 	var found *finding.Finding
-	isOutsideSnapshot := read.IsSnapshotRead && (previous.Position >= read.GetStatePosition() || previous.ReplyTime.After(d.Requests[read.GetStatePosition()].SendTime))
+	isOutsideSnapshot := read.IsSnapshotRead &&
+		(previous.Position >= read.GetStatePosition() || previous.ReplyTime.After(d.Requests[read.GetStatePosition()].SendTime))
 	switch state, setter := d.FindExpiry(read, read.Position, read.GetEndTime()); {
 	case previous.ChannelID != read.ChannelID && !isStale && !d.isCopyOf(read, previous):
 		// Devices of one kind have the same keys and share no state. Two databases with one key more often do.
@@ -341,8 +358,10 @@ func (d *Detector) findMissedWrite(read *graph.Operation) *finding.Finding {
 		if read.IsDatabaseRequest() && (read.Server.ID == "" || previous.Server.ID == "") {
 			kind = finding.StaleRead
 		}
-		found = finding.NewFinding(kind, read, "%s read %s, but %s had written it to %s. Either %s never got that change, or it is a replica or cache that lagged.",
-			reader, d.FormatKey(read), d.GetActorName(previous.Request, read.Request), display.Escape(previous.Channel), display.Escape(read.Channel))
+		found = finding.NewFinding(kind, read,
+			"%s read %s, but %s had written it to %s. Either %s never got that change, or it is a replica or cache that lagged.",
+			reader, d.FormatKey(read), d.GetActorName(previous.Request, read.Request), display.Escape(previous.Channel),
+			display.Escape(read.Channel))
 		found.AddNote(previous, "writes to another peer").AddNote(read, finding.NoteLacksChange)
 		found.AddAssumption(finding.Consistent, "The recording does not show whether the two peers share state.")
 	case previous.IsWrite() && (previous.ChannelID != read.ChannelID || read.MayBeStale || isOutsideSnapshot || isStale):
@@ -350,7 +369,8 @@ func (d *Detector) findMissedWrite(read *graph.Operation) *finding.Finding {
 			reader, d.FormatKey(read), d.GetActorName(previous.Request, read.Request), display.Escape(previous.Channel))
 		found.AddNote(previous, "acknowledged write").AddNote(read, "stale read")
 	case read.Value.State == protocol.StateAbsent && state != graph.ExpiryImpossible:
-		found = finding.NewFinding(finding.UnexpectedValue, read, "%s had a time to live, and had expired when %s read it.", d.FormatKey(read), reader)
+		found = finding.NewFinding(finding.UnexpectedValue, read, "%s had a time to live, and had expired when %s read it.",
+			d.FormatKey(read), reader)
 		if state == graph.ExpiryPossible {
 			found.SetStatement("%s had a time to live, and may have expired when %s read it.", d.FormatKey(read), reader)
 			found.AddAssumption(finding.Consistent, "The recording does not show when it was to expire.")
@@ -358,13 +378,15 @@ func (d *Detector) findMissedWrite(read *graph.Operation) *finding.Finding {
 		d.addForeignTimeToLive(found, setter, previous)
 		found.AddNote(previous, "last value").AddNote(read, "finds nothing")
 	default:
-		found = finding.NewFinding(finding.ExternalWrite, read, "%s did not have its last known value when %s used it. No write that explains the difference was found.",
+		found = finding.NewFinding(finding.ExternalWrite, read,
+			"%s did not have its last known value when %s used it. No write that explains the difference was found.",
 			d.FormatKey(read), reader)
 		found.AddNote(previous, "last known value").AddNote(read, "reads another value")
 	}
 	if read.Kind == protocol.KindCounter {
 		base, _ := strconv.ParseInt(string(previous.Value.Bytes), 10, 64) // an absent key counts as 0
-		return found.AddAlternative(read, finding.Alternative{Restored: previous, Value: strconv.AppendInt(nil, base+read.Delta, 10), IsExact: true})
+		return found.AddAlternative(read,
+			finding.Alternative{Restored: previous, Value: strconv.AppendInt(nil, base+read.Delta, 10), IsExact: true})
 	}
 	return found.AddAlternative(read, finding.Alternative{Restored: previous, IsExact: true})
 }
@@ -380,7 +402,8 @@ func (d *Detector) isCopyOf(read, write *graph.Operation) bool {
 			return true
 		}
 		for _, own := range other.Operations {
-			if last := lastReads[own.Target]; last != nil && own.HasMissed(last) && slices.ContainsFunc(d.WritesByTarget[own.Target][write.ChannelID], own.HasObserved) {
+			if last := lastReads[own.Target]; last != nil && own.HasMissed(last) &&
+				slices.ContainsFunc(d.WritesByTarget[own.Target][write.ChannelID], own.HasObserved) {
 				return true
 			}
 			lastReads[own.Target] = own
@@ -393,12 +416,14 @@ func (d *Detector) isCopyOf(read, write *graph.Operation) bool {
 func (d *Detector) findLaterWrite(ctx context.Context, read *graph.Operation) *finding.Finding {
 	_, after := d.ListNeighbors(read)
 	write := graph.FindFirst(after, func(other *graph.Operation) bool { return other.IsWrite() && !read.IgnoresUpdate(other) })
-	if !read.IsRead() || write == nil || d.IsSameActor(write.Request, read.Request) || read.HasObserved(write) || read.IsBlocking && write.GetEndTime().Before(read.ReplyTime) ||
+	if !read.IsRead() || write == nil || d.IsSameActor(write.Request, read.Request) || read.HasObserved(write) ||
+		read.IsBlocking && write.GetEndTime().Before(read.ReplyTime) ||
 		write.HasUnknownFootprint() && write.Outcome != protocol.OutcomeAcknowledged || d.IsSynchronized(ctx, read.Request, write.Request) {
 		return nil
 	}
 	reader, writer := d.GetActorName(read.Request, write.Request), d.GetActorName(write.Request, read.Request)
-	found := finding.NewFinding(finding.EarlyRead, read, "%s read %s%s before %s %s it.", reader, d.FormatKey(read), d.DescribeAttempts(read.Request), writer, graph.DescribeChange(write, write, "wrote"))
+	found := finding.NewFinding(finding.EarlyRead, read, "%s read %s%s before %s %s it.", reader, d.FormatKey(read),
+		d.DescribeAttempts(read.Request), writer, graph.DescribeChange(write, write, "wrote"))
 	found.AddNote(read, "early read").AddNote(write, "late write").Lost = write
 	if next := graph.FindFirst(after, func(other *graph.Operation) bool {
 		return d.IsSameActor(other.Request, read.Request) && !other.IsImplicitRead()
@@ -411,7 +436,8 @@ func (d *Detector) findLaterWrite(ctx context.Context, read *graph.Operation) *f
 		} else if next.IsUncertain {
 			return nil // a server-side script has read the key again
 		}
-	} else if _, later := d.ListActorRequests(read.Request, graph.MaxSpanLength); read.Value.State == protocol.StateKnown && d.DescribeAttempts(read.Request) == "" &&
+	} else if _, later := d.ListActorRequests(read.Request, graph.MaxSpanLength); read.Value.State == protocol.StateKnown &&
+		d.DescribeAttempts(read.Request) == "" &&
 		slices.ContainsFunc(later, func(action *graph.Request) bool {
 			return action.Position > write.Position && isCopiedInto(read, graph.GetMainOperation(action))
 		}) {
@@ -431,7 +457,8 @@ func (d *Detector) findLaterWrite(ctx context.Context, read *graph.Operation) *f
 func (d *Detector) markAsActedOn(found *finding.Finding, read, write *graph.Operation) {
 	reader := d.GetActorName(read.Request, write.Request)
 	found.Kind, found.Notes[read.Request], found.Notes[write.Request] = finding.CheckThenAct, "stale read", "changes it"
-	found.SetStatement("%s read %s, %s then changed it, and %s went on with the old value.", reader, d.FormatKey(read), d.GetActorName(write.Request, read.Request), reader)
+	found.SetStatement("%s read %s, %s then changed it, and %s went on with the old value.", reader, d.FormatKey(read),
+		d.GetActorName(write.Request, read.Request), reader)
 }
 
 // MayHaveAffected reports whether an earlier write can have changed the reply of read. A new row that the reply lacks has not.

@@ -53,10 +53,12 @@ func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Findin
 	}
 	faults = slices.DeleteFunc(faults, func(found *finding.Finding) bool { return d.isSuperseded(found) || isSystemProbe(found) })
 	for _, found := range faults {
-		found.SetEvidence(finding.LastObservation, found.HasEvidence(finding.LastObservation) && (found.Fault.IsWait || !d.ReadsSharedFileAfter(found.Fault.Time)))
+		found.SetEvidence(finding.LastObservation,
+			found.HasEvidence(finding.LastObservation) && (found.Fault.IsWait || !d.ReadsSharedFileAfter(found.Fault.Time)))
 		d.discountHandledFault(found)
 		// A script that went on after an error did not die of it, and may not have failed because of it.
-		if found.HasEvidence(finding.QuotedInMessage) && !found.HasEvidence(finding.EndedInWait) && len(d.Failure.TracebackAccesses) == 0 && d.IsFollowedByWork(found.Fault.ID.Process, d.Failure.GetMessageTime()) {
+		if found.HasEvidence(finding.QuotedInMessage) && !found.HasEvidence(finding.EndedInWait) && len(d.Failure.TracebackAccesses) == 0 &&
+			d.IsFollowedByWork(found.Fault.ID.Process, d.Failure.GetMessageTime()) {
 			found.SetEvidence(finding.QuotedInMessage, !d.Failure.IsKilled)
 			found.AddEvidence(finding.FollowedByWork)
 		}
@@ -64,7 +66,8 @@ func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Findin
 	findings := slices.Concat(faults, d.listValueFindings(ctx, faults), d.ListInputFindings(ctx))
 	if graph.GetDefectPattern().MatchString(d.Failure.Summary) {
 		exception, _, _ := strings.Cut(d.Failure.Summary, "\n")
-		found := finding.NewKeylessFinding(finding.ScriptError, "", "%s ended with %s", d.GetProcessName(d.Failure.GetOrigin().ID.Process), d.Formatter.FormatText(exception))
+		found := finding.NewKeylessFinding(finding.ScriptError, "", "%s ended with %s", d.GetProcessName(d.Failure.GetOrigin().ID.Process),
+			d.Formatter.FormatText(exception))
 		found.AddEvidence(finding.QuotedInMessage)
 		findings = append(findings, found)
 	}
@@ -81,7 +84,8 @@ func (d *FailureDetector) listValueFindings(ctx context.Context, faults []*findi
 	isShared := func(found *finding.Finding) bool { return !found.HasEvidence(finding.PrivateFileConflict) }
 	for _, observed := range d.Observations {
 		if slices.ContainsFunc(faults, func(found *finding.Finding) bool {
-			return found.Subject != nil && (found.Subject.Request == observed || found.Subject.Summary == observed.Summary && d.isRetryOf(found.Subject.Request, observed))
+			return found.Subject != nil && (found.Subject.Request == observed ||
+				found.Subject.Summary == observed.Summary && d.isRetryOf(found.Subject.Request, observed))
 		}) {
 			continue
 		}
@@ -94,11 +98,13 @@ func (d *FailureDetector) listValueFindings(ctx context.Context, faults []*findi
 				if found.Kind == finding.WriteCycle && !d.hasReadAllWrites(found) {
 					continue
 				}
-				found.SetEvidence(finding.QuotedInMessage, words[string(subject.Key)] || words[string(subject.Value.Bytes)] || words[found.Key])
+				found.SetEvidence(finding.QuotedInMessage,
+					words[string(subject.Key)] || words[string(subject.Value.Bytes)] || words[found.Key])
 				own = append(own, found)
 			}
 		}
-		if read := graph.FindLast(observed.Operations, (*graph.Operation).IsRead); read != nil && !observed.HasMutation() && !observed.IsFailed() && !observed.IsFile {
+		if read := graph.FindLast(observed.Operations, (*graph.Operation).IsRead); read != nil && !observed.HasMutation() &&
+			!observed.IsFailed() && !observed.IsFile {
 			if found := d.findIgnoredError(ctx, read); found != nil {
 				own = append([]*finding.Finding{found}, own...)
 			}
@@ -111,9 +117,11 @@ func (d *FailureDetector) listValueFindings(ctx context.Context, faults []*findi
 				findings = append(findings, found)
 			}
 		}
-		isLast = isLast && !(d.IsSubstantial(observed) && (observed.IsOpaque && !observed.HasMutation() || slices.ContainsFunc(observed.Operations, func(subject *graph.Operation) bool {
-			return subject.IsRead() && !subject.IsImplicitRead() && (!subject.IsFile || subject.Value.State == protocol.StateKnown && len(own) == 0 || slices.ContainsFunc(own, isShared)) || subject.Kind == protocol.KindPop
-		})))
+		isLast = isLast && !(d.IsSubstantial(observed) && (observed.IsOpaque && !observed.HasMutation() ||
+			slices.ContainsFunc(observed.Operations, func(subject *graph.Operation) bool {
+				return subject.IsRead() && !subject.IsImplicitRead() && (!subject.IsFile || subject.Value.State == protocol.StateKnown &&
+					len(own) == 0 || slices.ContainsFunc(own, isShared)) || subject.Kind == protocol.KindPop
+			})))
 	}
 	return findings
 }
@@ -137,7 +145,8 @@ func (d *FailureDetector) isPrivateFileConflict(found *finding.Finding) bool {
 		!slices.ContainsFunc(found.ListRequests(), func(part *graph.Request) bool { return !d.IsOwn(part.ID.Process) })
 }
 
-// startsChildAfter reports whether the child of the failing process that is or contains processIndex exited with 0, and another child started after that.
+// startsChildAfter reports whether the child of the failing process that is or contains processIndex exited with 0, and another child
+// started after that.
 func (d *FailureDetector) startsChildAfter(processIndex int) bool {
 	parent := d.Failure.ID.Process
 	for processIndex > parent && d.Processes[processIndex].Parent != parent {

@@ -31,11 +31,13 @@ func (d *FailureDetector) listFaults(ctx context.Context) []*finding.Finding {
 		if !observed.IsFile {
 			distance++
 		}
-		if !d.IsOwn(observed.ID.Process) || distance > maxRequestDistance && (!observed.IsFailed() || !graph.QuotesReply(d.Failure.Full, observed)) {
+		if !d.IsOwn(observed.ID.Process) ||
+			distance > maxRequestDistance && (!observed.IsFailed() || !graph.QuotesReply(d.Failure.Full, observed)) {
 			continue
 		}
 		if found := d.explainRequestFault(ctx, observed); found != nil {
-			found.Fault = &finding.Fault{ID: observed.GetAccessID(), Time: observed.SendTime, Request: observed, Text: string(observed.Sent)}
+			found.Fault = &finding.Fault{ID: observed.GetAccessID(), Time: observed.SendTime, Request: observed,
+				Text: string(observed.Sent)}
 			found.Fault.IsWait = found.Kind == finding.LockWait && d.NewRequestWait(observed, observed.GetEndTime()).AttemptCount > 2
 			found.SetEvidence(finding.LastObservation, !d.IsFollowedByWork(observed.ID.Process, observed.GetEndTime()))
 			findings = append(findings, found)
@@ -56,7 +58,8 @@ func (d *FailureDetector) listFaults(ctx context.Context) []*finding.Finding {
 		isRepeated := slices.ContainsFunc(distinct, func(later *finding.Finding) bool {
 			return later.Fault.Text == found.Fault.Text && later.Kind == found.Kind
 		})
-		found.SetEvidence(finding.LastObservation, found.HasEvidence(finding.LastObservation) && !slices.ContainsFunc(distinct, func(later *finding.Finding) bool { return !later.Fault.IsIdleWait }))
+		found.SetEvidence(finding.LastObservation, found.HasEvidence(finding.LastObservation) &&
+			!slices.ContainsFunc(distinct, func(later *finding.Finding) bool { return !later.Fault.IsIdleWait }))
 		if !isRepeated && (len(distinct) < maxFaultCount || found.HasEvidence(finding.QuotedInMessage)) {
 			distinct = append(distinct, found)
 		}
@@ -88,13 +91,16 @@ func (d *FailureDetector) explainRequestFault(ctx context.Context, subject *grap
 	if subject.IsRefused() {
 		return d.explainFailedReply(ctx, subject, name)
 	}
-	if isMissing := bytes.HasPrefix(subject.Received, []byte("HTTP/")) && graph.GetMainOperation(subject).Value.State == protocol.StateAbsent && !subject.HasMutation(); isMissing && graph.QuotesReply(d.Failure.Full, subject) {
+	if isMissing := bytes.HasPrefix(subject.Received, []byte("HTTP/")) &&
+		graph.GetMainOperation(subject).Value.State == protocol.StateAbsent && !subject.HasMutation(); isMissing &&
+		graph.QuotesReply(d.Failure.Full, subject) {
 		if findings := d.listFindings(ctx, graph.GetMainOperation(subject)); len(findings) > 0 {
 			findings[0].AddEvidence(finding.QuotedInMessage)
 			return findings[0]
 		}
 		return d.explainFailedReply(ctx, subject, name)
-	} else if process := subject.ID.Process; isMissing && process != d.Failure.ID.Process && d.Processes[process].WaitStatus > 0 && !d.HasOtherWriter(graph.GetMainOperation(subject)) && d.DescribeAttempts(subject) == "" {
+	} else if process := subject.ID.Process; isMissing && process != d.Failure.ID.Process && d.Processes[process].WaitStatus > 0 &&
+		!d.HasOtherWriter(graph.GetMainOperation(subject)) && d.DescribeAttempts(subject) == "" {
 		found := d.explainFailedReply(ctx, subject, name) // a child such as curl -sf failed silently
 		found.AddEvidence(finding.ProbablyHandled)
 		return found
@@ -106,13 +112,18 @@ func (d *FailureDetector) explainRequestFault(ctx context.Context, subject *grap
 // connection and read a reply. The fallback decoder takes the two for one request.
 func (d *FailureDetector) findMergedRequests(subject *graph.Request) *finding.Finding {
 	abandoned, next, _ := bytes.Cut(bytes.TrimSpace(subject.Sent), []byte("\n"))
-	if !subject.IsOpaque || subject.IsBinary() || subject.ReplyAccess == 0 || len(next) == 0 || bytes.Equal(bytes.TrimSpace(abandoned), next) {
+	if !subject.IsOpaque || subject.IsBinary() || subject.ReplyAccess == 0 || len(next) == 0 ||
+		bytes.Equal(bytes.TrimSpace(abandoned), next) {
 		return nil
 	}
 	for _, call := range d.FindTrace(subject.ID.Process).Errors {
-		if call.AccessNumber > subject.FirstAccess && call.AccessNumber < subject.LastSendAccess && call.Thread == subject.Thread && (call.Errno == 0 || call.Errno == unix.EAGAIN) {
-			found := finding.NewCycle(finding.MisattributedReply, graph.GetMainOperation(subject), "%s sent %s to %s, waited without getting a reply, and sent %s on that connection. What it then read may be the reply to the first.",
-				d.GetScriptName(subject), d.Formatter.FormatText(string(bytes.TrimSpace(abandoned))), display.Escape(subject.Channel), d.Formatter.FormatText(string(next)))
+		if call.AccessNumber > subject.FirstAccess && call.AccessNumber < subject.LastSendAccess && call.Thread == subject.Thread &&
+			(call.Errno == 0 || call.Errno == unix.EAGAIN) {
+			found := finding.NewCycle(finding.MisattributedReply, graph.GetMainOperation(subject),
+				"%s sent %s to %s, waited without getting a reply, and sent %s on that connection. What it then read may be the "+
+					"reply to the first.",
+				d.GetScriptName(subject), d.Formatter.FormatText(string(bytes.TrimSpace(abandoned))), display.Escape(subject.Channel),
+				d.Formatter.FormatText(string(next)))
 			found.Notes[subject], found.AccessSteps = "two requests before any reply", []*graph.Step{d.newErrorStep(call)}
 			found.AddAssumption(finding.Consistent, "The traffic was not decoded, so it is not known which request that output answers.")
 			return found
@@ -129,8 +140,10 @@ func (d *FailureDetector) explainFailedReply(ctx context.Context, subject *graph
 	}
 	var found *finding.Finding
 	isLong := subject.ReplyTime.Sub(subject.SendTime) >= graph.TimeTolerance
-	if isLong && (subject.HasError(protocol.ErrorTimeout, protocol.ErrorCanceled) || subject.IsSQL() && subject.HasError(protocol.ErrorLocked)) {
-		opening := finding.NewStatement("%s waited %s at %s: %s.", name, d.DescribeDuration(subject.SendTime, subject.ReplyTime), display.Escape(subject.Channel), subject.Summary)
+	if isLong && (subject.HasError(protocol.ErrorTimeout, protocol.ErrorCanceled) ||
+		subject.IsSQL() && subject.HasError(protocol.ErrorLocked)) {
+		opening := finding.NewStatement("%s waited %s at %s: %s.", name, d.DescribeDuration(subject.SendTime, subject.ReplyTime),
+			display.Escape(subject.Channel), subject.Summary)
 		found = d.explainTimeout(ctx, d.NewRequestWait(subject, subject.ReplyTime), opening)
 	}
 	// A request that is refused for a lock, or again and again, is a wait whatever its footprint conflicts with.
@@ -142,11 +155,13 @@ func (d *FailureDetector) explainFailedReply(ctx context.Context, subject *graph
 			found = d.explainRejection(ctx, own)
 		}
 	}
-	isOccupied := subject.IsRefusedForLock() || subject.HasError(protocol.ErrorConnectionLimit, protocol.ErrorRateLimit, protocol.ErrorUnavailable)
+	isOccupied := subject.IsRefusedForLock() ||
+		subject.HasError(protocol.ErrorConnectionLimit, protocol.ErrorRateLimit, protocol.ErrorUnavailable)
 	if found == nil && isOccupied {
 		found = d.findLockWait(subject)
 	}
-	if loop := d.NewRequestWait(subject, subject.GetEndTime()); found == nil && loop.AttemptCount > 2 && loop.GetDuration() > inspect.MaxLoopWork && !subject.IsFile &&
+	if loop := d.NewRequestWait(subject, subject.GetEndTime()); found == nil && loop.AttemptCount > 2 &&
+		loop.GetDuration() > inspect.MaxLoopWork && !subject.IsFile &&
 		(subject.IsRefusedForLock() || rejected.Rejection == protocol.RejectionDuplicate && rejected.KeyColumns == "") {
 		found, _ = d.explainWait(loop, finding.NewStatement("%s gave up: it %s. No holder was found.", name, d.DescribeWait(loop)))
 	}
@@ -154,17 +169,21 @@ func (d *FailureDetector) explainFailedReply(ctx context.Context, subject *graph
 		found = d.findUnknownOutcome(rejected, finding.NewStatement("The reply was %s.", subject.Summary))
 	}
 	if found == nil {
-		found = finding.NewKeylessFinding(finding.KindError, subject.Channel, "%s answered %s with an error: %s", display.Escape(subject.Channel), name, subject.Summary)
+		found = finding.NewKeylessFinding(finding.KindError, subject.Channel, "%s answered %s with an error: %s",
+			display.Escape(subject.Channel), name, subject.Summary)
 		found.Notes[subject] = "is rejected"
 		d.addPartialChange(found, rejected)
 		if subject.HasError(protocol.ErrorTerminated, protocol.ErrorCanceled) {
 			d.addBusyRequests(found, subject, subject.ReplyTime)
 		}
 	}
-	found.Subject, found.Alternatives = rejected, []finding.Alternative{{IsSuccess: true, IsExact: !subject.IsQuery() && !subject.IsOpaque && !isOccupied}}
-	found.SetEvidence(finding.QuotedInMessage, (subject.IsFailed() || graph.GetStatusPattern().Match(subject.Received)) && graph.QuotesReply(d.Failure.Full, subject) || subject.IsFile && slices.ContainsFunc(d.FindTrace(subject.ID.Process).Errors, func(call graph.FailedCall) bool {
-		return call.AccessNumber == subject.Access && graph.QuotesErrno(d.Failure.Full, call.Errno)
-	}))
+	found.Subject, found.Alternatives = rejected,
+		[]finding.Alternative{{IsSuccess: true, IsExact: !subject.IsQuery() && !subject.IsOpaque && !isOccupied}}
+	found.SetEvidence(finding.QuotedInMessage,
+		(subject.IsFailed() || graph.GetStatusPattern().Match(subject.Received)) && graph.QuotesReply(d.Failure.Full, subject) ||
+			subject.IsFile && slices.ContainsFunc(d.FindTrace(subject.ID.Process).Errors, func(call graph.FailedCall) bool {
+				return call.AccessNumber == subject.Access && graph.QuotesErrno(d.Failure.Full, call.Errno)
+			}))
 	return found
 }
 
@@ -175,7 +194,8 @@ func (d *FailureDetector) newErrorStep(call graph.FailedCall) *graph.Step {
 }
 
 // explainFailedCall returns the finding for a failed system call, unless a request explains it or the script got over it.
-func (d *FailureDetector) explainFailedCall(ctx context.Context, source *graph.Trace, call graph.FailedCall, known []*finding.Finding) *finding.Finding {
+func (d *FailureDetector) explainFailedCall(ctx context.Context, source *graph.Trace, call graph.FailedCall,
+	known []*finding.Finding) *finding.Finding {
 	// An error that this many further accesses follow was handled. Programs look for many optional files.
 	const maxErrorDistance, maxMissingFileDistance = 24, 4
 	target, distance := call.GetTarget(), source.ActivityCount-call.ActivityCount
@@ -184,9 +204,11 @@ func (d *FailureDetector) explainFailedCall(ctx context.Context, source *graph.T
 	}
 	isOnPath := !call.Description.IsSocket() && target != ""
 	isQuotedIn := func(text string) bool {
-		return graph.QuotesErrno(text, call.Errno) && (!isOnPath || strings.Contains(text, path.Base(target)) || call.Errno != unix.ENOENT && call.Errno != unix.EEXIST)
+		return graph.QuotesErrno(text, call.Errno) &&
+			(!isOnPath || strings.Contains(text, path.Base(target)) || call.Errno != unix.ENOENT && call.Errno != unix.EEXIST)
 	}
-	isRoutine := slices.Contains([]unix.Errno{unix.EBADF, unix.ENOTCONN, unix.ENOTTY, unix.ESPIPE, unix.EEXIST, unix.EINTR, unix.ESRCH, unix.ENOSYS, unix.EINVAL}, call.Errno) ||
+	isRoutine := slices.Contains([]unix.Errno{unix.EBADF, unix.ENOTCONN, unix.ENOTTY, unix.ESPIPE, unix.EEXIST, unix.EINTR, unix.ESRCH,
+		unix.ENOSYS, unix.EINVAL}, call.Errno) ||
 		call.GetCall() == unix.SYS_EXECVE && distance > 0 // a search along PATH
 	isInChain := slices.Contains(d.Failure.Chain, source) || d.Processes[call.Process].WaitStatus > 0
 	isRecent := distance <= maxErrorDistance && (call.Errno != unix.ENOENT || distance <= maxMissingFileDistance)
@@ -194,10 +216,12 @@ func (d *FailureDetector) explainFailedCall(ctx context.Context, source *graph.T
 	isCandidate := isNamed || !isRoutine && (isInChain && isRecent || !isFollowed && isQuotedIn(d.Failure.Recent))
 	isExplained := slices.ContainsFunc(known, func(found *finding.Finding) bool {
 		// A child loses its terminal or its pipe when its parent gives up waiting for it.
-		if found.Fault.IsWait && found.Fault.ID.Process != call.Process && d.IsInSubtree(call.Process, found.Fault.ID.Process) && call.GetTime().After(found.Fault.Time) && (call.Errno == unix.EIO || call.Errno == unix.EPIPE) {
+		if found.Fault.IsWait && found.Fault.ID.Process != call.Process && d.IsInSubtree(call.Process, found.Fault.ID.Process) &&
+			call.GetTime().After(found.Fault.Time) && (call.Errno == unix.EIO || call.Errno == unix.EPIPE) {
 			return true
 		}
-		return found.Fault.ID.Process == call.Process && (found.Fault.ID.Number == call.AccessNumber || found.Fault.Request != nil && found.Fault.ID.Number < call.AccessNumber && call.Errno == unix.ECONNRESET)
+		return found.Fault.ID.Process == call.Process && (found.Fault.ID.Number == call.AccessNumber ||
+			found.Fault.Request != nil && found.Fault.ID.Number < call.AccessNumber && call.Errno == unix.ECONNRESET)
 	})
 	isInTraceback := call.AccessNumber > cmp.Or(d.Failure.TracebackAccesses[call.Process], call.AccessNumber)
 	if isWait := call.Errno == 0 || call.Errno == unix.EAGAIN; call.Gap != nil || isWait || isInTraceback || !isCandidate || isExplained {
@@ -222,7 +246,8 @@ func (d *FailureDetector) explainFailedCall(ctx context.Context, source *graph.T
 	if call.Errno == unix.ECONNREFUSED || call.Errno == unix.EADDRINUSE || call.Errno == unix.ENOENT && call.Description.IsSocket() {
 		d.addListener(found, call)
 	}
-	if found.Kind == finding.KindError && (call.Errno == unix.ECONNREFUSED || call.Errno == unix.ECONNRESET || call.Errno == unix.EPIPE) && call.Description.IsSocket() {
+	if found.Kind == finding.KindError && (call.Errno == unix.ECONNREFUSED || call.Errno == unix.ECONNRESET || call.Errno == unix.EPIPE) &&
+		call.Description.IsSocket() {
 		d.addOccupants(found, call.Process, call.Description.ID, call.GetTime())
 	}
 	if call.Errno == unix.ECONNREFUSED {
@@ -236,7 +261,8 @@ func (d *FailureDetector) explainFailedCall(ctx context.Context, source *graph.T
 // explainFileError returns the race that made a call find a file missing or present, or nil.
 func (d *FailureDetector) explainFileError(ctx context.Context, call graph.FailedCall) *finding.Finding {
 	for _, observed := range d.Observations {
-		if observed.IsFile && observed.ID.Process == call.Process && observed.Access == call.AccessNumber && observed.Call == call.GetCall() {
+		if observed.IsFile && observed.ID.Process == call.Process && observed.Access == call.AccessNumber &&
+			observed.Call == call.GetCall() {
 			if findings := d.listFindings(ctx, observed.Operations[0]); len(findings) > 0 {
 				findings[0].Alternatives = append(findings[0].Alternatives, findings[len(findings)-1].Alternatives...)
 				return findings[0]
@@ -255,12 +281,16 @@ func (d *Detector) findRemovedDirectory(missing *graph.Operation) *finding.Findi
 		parent := *missing
 		parent.Key, parent.Target = []byte(directory), directory
 		before, after := d.ListNeighbors(&parent)
-		if removal := graph.FindLast(before, (*graph.Operation).IsWrite); removal != nil && removal.Kind == protocol.KindDelete && !d.IsSameActor(removal.Request, missing.Request) {
-			found := finding.NewCycle(finding.CheckThenAct, removal, "%s removed the directory %s before %s used %s.", d.GetActorName(removal.Request, missing.Request), d.FormatKey(removal),
+		if removal := graph.FindLast(before, (*graph.Operation).IsWrite); removal != nil && removal.Kind == protocol.KindDelete &&
+			!d.IsSameActor(removal.Request, missing.Request) {
+			found := finding.NewCycle(finding.CheckThenAct, removal, "%s removed the directory %s before %s used %s.",
+				d.GetActorName(removal.Request, missing.Request), d.FormatKey(removal),
 				d.GetActorName(missing.Request, removal.Request), d.FormatKey(missing))
 			return found.AddNote(removal, "removes it").AddNote(missing, "finds nothing")
-		} else if creation := graph.FindFirst(after, (*graph.Operation).IsWrite); removal == nil && creation != nil && creation.Kind != protocol.KindDelete && !d.IsSameActor(creation.Request, missing.Request) {
-			found := finding.NewFinding(finding.EarlyRead, creation, "%s used %s before %s created its directory.", d.GetActorName(missing.Request, creation.Request),
+		} else if creation := graph.FindFirst(after, (*graph.Operation).IsWrite); removal == nil && creation != nil &&
+			creation.Kind != protocol.KindDelete && !d.IsSameActor(creation.Request, missing.Request) {
+			found := finding.NewFinding(finding.EarlyRead, creation, "%s used %s before %s created its directory.",
+				d.GetActorName(missing.Request, creation.Request),
 				d.FormatKey(missing), d.GetActorName(creation.Request, missing.Request))
 			return found.AddNote(missing, "finds nothing").AddNote(creation, "creates it")
 		}

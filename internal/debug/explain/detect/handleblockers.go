@@ -24,15 +24,18 @@ func (d *Detector) isSamePeer(first, second int, address descriptor.Address) boo
 	return traffic.NewEndpoint(d.Processes[first].Script, address, false) == traffic.NewEndpoint(d.Processes[second].Script, address, false)
 }
 
-func (d *Detector) newHandleBlocker(held *inspect.Handle, kind finding.Kind, evidence strength, note, format string, arguments ...any) *blocker {
-	found := &blocker{process: held.Process, thread: held.GetThread(), kind: kind, strength: evidence, start: held.Start, end: held.End, text: fmt.Sprintf(format, arguments...)}
+func (d *Detector) newHandleBlocker(held *inspect.Handle, kind finding.Kind, evidence strength, note, format string,
+	arguments ...any) *blocker {
+	found := &blocker{process: held.Process, thread: held.GetThread(), kind: kind, strength: evidence, start: held.Start, end: held.End,
+		text: fmt.Sprintf(format, arguments...)}
 	if held.Setup != nil {
 		found.steps = []*graph.Step{d.NewNotedStep(held.Setup, note)}
 	}
 	return found
 }
 
-// listScannableProcesses returns every process of a small run, and the shortest ones of a large run. No index says who listens or opens a FIFO.
+// listScannableProcesses returns every process of a small run, and the shortest ones of a large run. No index says who listens or opens a
+// FIFO.
 func (d *Detector) listScannableProcesses() []int {
 	const maxEventCount = graph.MaxScanEventCount / 10
 	processIndexes := d.ListProcessIndexes()
@@ -53,42 +56,56 @@ func (d *Detector) listScannableProcesses() []int {
 // isListeningOn reports whether a socket is bound to an address that client used.
 func (d *Detector) isListeningOn(socket *inspect.Handle, client int, address descriptor.Address) bool {
 	local := socket.Description.Local
-	isWildcard := local.IP.Port() == address.IP.Port() && address.Path == "" && (local.IP.Addr().IsUnspecified() || address.IP.Addr().IsUnspecified()) && d.IsOnSameHost(socket.Process, client)
-	return !address.IsZero() && socket.Setup != nil && socket.Setup.GetCall() != unix.SYS_CONNECT && (isWildcard || (local == address || address.Path != "" && strings.HasSuffix(local.Path, "/"+address.Path)) && d.isSamePeer(socket.Process, client, address))
+	isWildcard := local.IP.Port() == address.IP.Port() && address.Path == "" &&
+		(local.IP.Addr().IsUnspecified() || address.IP.Addr().IsUnspecified()) && d.IsOnSameHost(socket.Process, client)
+	return !address.IsZero() && socket.Setup != nil && socket.Setup.GetCall() != unix.SYS_CONNECT &&
+		(isWildcard || (local == address || address.Path != "" && strings.HasSuffix(local.Path, "/"+address.Path)) &&
+			d.isSamePeer(socket.Process, client, address))
 }
 
 // listListeners returns the sockets by which recorded processes served an address that client used, in order of time.
 func (d *Detector) listListeners(client int, address descriptor.Address) []*inspect.Handle {
-	listeners := d.ListHandles(d.listScannableProcesses(), func(handle *inspect.Handle) bool { return d.isListeningOn(handle, client, address) })
-	slices.SortStableFunc(listeners, func(first, second *inspect.Handle) int { return first.Setup.GetTime().Compare(second.Setup.GetTime()) })
+	listeners := d.ListHandles(d.listScannableProcesses(), func(handle *inspect.Handle) bool {
+		return d.isListeningOn(handle, client, address)
+	})
+	slices.SortStableFunc(listeners, func(first, second *inspect.Handle) int {
+		return first.Setup.GetTime().Compare(second.Setup.GetTime())
+	})
 	return listeners
 }
 
-// findListener returns the recorded process that listened on an address: during a wait, too late, or no longer. It returns nil if there is none.
+// findListener returns the recorded process that listened on an address: during a wait, too late, or no longer. It returns nil if there is
+// none.
 func (d *Detector) findListener(waited *graph.Wait, address descriptor.Address) (found *blocker) {
 	for _, handle := range d.listListeners(waited.Process, address) {
 		switch listenTime := handle.Setup.GetTime(); {
 		case listenTime.After(waited.End):
-			return d.newHandleBlocker(handle, finding.EarlyRead, strengthExact, "listens too late", "came too late: %s connected %s before %s listened there",
+			return d.newHandleBlocker(handle, finding.EarlyRead, strengthExact, "listens too late",
+				"came too late: %s connected %s before %s listened there",
 				d.GetProcessName(waited.Process), d.DescribeDuration(waited.End, listenTime), d.GetProcessName(handle.Process))
 		case handle.End.After(waited.GetMiddle()):
-			return d.newHandleBlocker(handle, finding.Timeout, strengthExact, "listens there", "listened on that address%s", d.describeServedClient(handle, waited))
+			return d.newHandleBlocker(handle, finding.Timeout, strengthExact, "listens there", "listened on that address%s",
+				d.describeServedClient(handle, waited))
 		default:
-			found = d.newHandleBlocker(handle, finding.KindError, strengthExact, "listened until it closed the socket or ended", "had listened there until %s earlier", d.DescribeDuration(handle.End, waited.End))
+			found = d.newHandleBlocker(handle, finding.KindError, strengthExact, "listened until it closed the socket or ended",
+				"had listened there until %s earlier", d.DescribeDuration(handle.End, waited.End))
 		}
 	}
 	return found
 }
 
-// describeServedClient names the other client whose connection a recorded server had accepted last before the middle of a wait, and still had open.
+// describeServedClient names the other client whose connection a recorded server had accepted last before the middle of a wait, and still
+// had open.
 func (d *Detector) describeServedClient(listener *inspect.Handle, waited *graph.Wait) string {
 	accepted := d.ListHandles([]int{listener.Process}, func(handle *inspect.Handle) bool {
 		return handle.Description.IsAccepted && handle.IsOpenAt(waited.GetMiddle())
 	})
 	for _, server := range slices.Backward(accepted) {
-		for _, client := range d.ListHandles(d.ListRunningProcesses(server.Start, func(index int) bool { return index != waited.Process }), func(handle *inspect.Handle) bool {
-			return handle.Description.IsSocket() && handle.Description.Local == server.Description.Remote && handle.Peer == server.Description.Local
-		}) {
+		for _, client := range d.ListHandles(d.ListRunningProcesses(server.Start, func(index int) bool { return index != waited.Process }),
+			func(handle *inspect.Handle) bool {
+				return handle.Description.IsSocket() && handle.Description.Local == server.Description.Remote &&
+					handle.Peer == server.Description.Local
+			}) {
 			return ", and was serving a connection of " + d.getHolderName(client.Process, client.GetThread(), waited)
 		}
 	}
@@ -126,7 +143,8 @@ func (d *Detector) listFileLockHolders(waited *graph.Wait) (blockers []*blocker)
 	}
 	for position, taken := range calls {
 		lock, _ := taken.ParseFileLock()
-		if taken.GetTime().After(instant) || lock.Mode == unix.LOCK_UN || lock.Mode != unix.LOCK_EX && needed.Mode != unix.LOCK_EX || hasSameOwner(taken, waited.Block.Record) {
+		if taken.GetTime().After(instant) || lock.Mode == unix.LOCK_UN || lock.Mode != unix.LOCK_EX && needed.Mode != unix.LOCK_EX ||
+			hasSameOwner(taken, waited.Block.Record) {
 			continue
 		}
 		owners := slices.DeleteFunc(slices.Clone(handles), func(handle *inspect.Handle) bool {
@@ -149,9 +167,11 @@ func (d *Detector) listFileLockHolders(waited *graph.Wait) (blockers []*blocker)
 		if next >= 0 {
 			found.end = calls[position+1+next].GetTime()
 		}
-		found.text = fmt.Sprintf("held the lock of %s for %s", d.Formatter.FormatText(needed.Path), d.DescribeDuration(found.start, found.end))
+		found.text = fmt.Sprintf("held the lock of %s for %s", d.Formatter.FormatText(needed.Path),
+			d.DescribeDuration(found.start, found.end))
 		if opener := int(taken.Description.ID.Process); opener != found.process && !d.IsRunningAt(opener, instant) {
-			found.text += fmt.Sprintf(": %s had exited, but %s had inherited the descriptor", d.GetProcessName(opener), d.DescribeProcess(found.process))
+			found.text += fmt.Sprintf(": %s had exited, but %s had inherited the descriptor", d.GetProcessName(opener),
+				d.DescribeProcess(found.process))
 		}
 		blockers = append(blockers, found)
 	}
@@ -181,7 +201,8 @@ func (d *Detector) listPipeBlockers(waited *graph.Wait) (blockers []*blocker) {
 func (d *Detector) listLateOpeners(waited *graph.Wait) []*blocker {
 	name, verb := graph.GetOpenedPath(waited.Block), "opened it"
 	isOpener := func(handle *inspect.Handle) bool {
-		return handle.Description.Kind == descriptor.KindPipe && path.Base(handle.Description.Path) == path.Base(name) && d.IsOnSameHost(handle.Process, waited.Process)
+		return handle.Description.Kind == descriptor.KindPipe && path.Base(handle.Description.Path) == path.Base(name) &&
+			d.IsOnSameHost(handle.Process, waited.Process)
 	}
 	if listener := waited.Awaited; listener != nil && listener.Setup != nil && listener.Setup.GetCall() == unix.SYS_LISTEN {
 		verb, isOpener = "connected", func(handle *inspect.Handle) bool {
@@ -190,12 +211,15 @@ func (d *Detector) listLateOpeners(waited *graph.Wait) []*blocker {
 	} else if name == "" {
 		return nil
 	}
-	ends := d.ListHandles(d.listScannableProcesses(), func(handle *inspect.Handle) bool { return handle.Start.After(waited.End) && isOpener(handle) })
+	ends := d.ListHandles(d.listScannableProcesses(), func(handle *inspect.Handle) bool {
+		return handle.Start.After(waited.End) && isOpener(handle)
+	})
 	if len(ends) == 0 {
 		return nil
 	}
 	end := slices.MinFunc(ends, func(first, second *inspect.Handle) int { return first.Start.Compare(second.Start) })
-	return []*blocker{d.newHandleBlocker(end, finding.EarlyRead, strengthExact, "comes too late", "%s only %s after that", verb, d.DescribeDuration(waited.End, end.Start))}
+	return []*blocker{d.newHandleBlocker(end, finding.EarlyRead, strengthExact, "comes too late", "%s only %s after that", verb,
+		d.DescribeDuration(waited.End, end.Start))}
 }
 
 // listSemaphoreBlockers returns the other processes of a script that were busy while one waited for a semaphore which they share.
@@ -203,8 +227,10 @@ func (d *Detector) listSemaphoreBlockers(waited *graph.Wait) (blockers []*blocke
 	for _, index := range d.ListRunningProcesses(waited.GetMiddle(), func(index int) bool {
 		return index != waited.Process && d.GetScriptIndex(index) == d.GetScriptIndex(waited.Process)
 	}) {
-		if inner := d.FindThreadWait(index, 0, waited); inner != nil && (inner.Request != nil && !inner.IsIdle || inner.HasBlock(inspect.BlockOnFileLock, inspect.BlockInSleep)) {
-			blockers = append(blockers, &blocker{process: index, kind: finding.LockWait, strength: strengthCircumstantial, text: "was busy, and can have held it"})
+		if inner := d.FindThreadWait(index, 0, waited); inner != nil &&
+			(inner.Request != nil && !inner.IsIdle || inner.HasBlock(inspect.BlockOnFileLock, inspect.BlockInSleep)) {
+			blockers = append(blockers, &blocker{process: index, kind: finding.LockWait, strength: strengthCircumstantial,
+				text: "was busy, and can have held it"})
 		}
 	}
 	return blockers
@@ -221,7 +247,8 @@ func (d *Detector) listThreadBlockers(waited *graph.Wait) (blockers []*blocker) 
 		}
 		isListed[block.Thread] = true
 		inner := d.FindThreadWait(waited.Process, block.Thread, waited)
-		found := &blocker{process: waited.Process, thread: block.Thread, kind: finding.LockWait, strength: strengthRelated, text: "was busy, and can have held what it needed"}
+		found := &blocker{process: waited.Process, thread: block.Thread, kind: finding.LockWait, strength: strengthRelated,
+			text: "was busy, and can have held what it needed"}
 		switch {
 		case inner == nil:
 		case inner.HasBlock(inspect.BlockOnThread, inspect.BlockWithoutCall) && inner.Request == nil:
@@ -230,7 +257,8 @@ func (d *Detector) listThreadBlockers(waited *graph.Wait) (blockers []*blocker) 
 		case inner.HasBlock(inspect.BlockInSleep), inner.Request != nil && !inner.IsIdle && inner.Request.WaitsForMessage():
 			found.strength = strengthCircumstantial
 			blockers = append(blockers, found)
-		case inner.Request != nil && !inner.IsIdle, inner.HasBlock(inspect.BlockOnFileLock, inspect.BlockOnChild), inner.Awaited != nil && inner.Awaited.IsOutput:
+		case inner.Request != nil && !inner.IsIdle, inner.HasBlock(inspect.BlockOnFileLock, inspect.BlockOnChild),
+			inner.Awaited != nil && inner.Awaited.IsOutput:
 			blockers = append(blockers, found)
 		}
 	}
@@ -239,7 +267,8 @@ func (d *Detector) listThreadBlockers(waited *graph.Wait) (blockers []*blocker) 
 	}
 	isSeen := map[uint32]bool{}
 	for _, last := range d.ListProcessRequests(waited.Process, waited.GetMiddle()) {
-		if isOpen := last.Transaction.ID != 0 && !last.Transaction.IsCommitted && !last.Transaction.IsAborted; !isSeen[last.Connection] && isOpen &&
+		if isOpen := last.Transaction.ID != 0 && !last.Transaction.IsCommitted && !last.Transaction.IsAborted; !isSeen[last.Connection] &&
+			isOpen &&
 			!last.IsOutstandingAt(waited.GetMiddle()) && d.getSessionEnd(last).After(waited.GetMiddle()) {
 			blockers = append(blockers, newRequestBlocker(last, finding.LockWait, strengthRelated, "leaves its transaction open",
 				"held a connection to %s, in a transaction that it had left open after %s", display.Escape(last.Channel), last.Text.Sent))

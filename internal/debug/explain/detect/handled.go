@@ -23,17 +23,21 @@ func (d *FailureDetector) discountHandledFault(found *finding.Finding) {
 		case isQuery && d.hasNoResult(failed), !isQuery && d.startsChildAfter(processIndex):
 			found.AddEvidence(finding.ProbablyHandled)
 		default: // a later child may consume the reply, and a later request may report the failure
-			found.SetEvidence(finding.FollowedByWork, d.startsChildAfter(processIndex) || slices.ContainsFunc(d.Observations, func(later *graph.Request) bool {
-				return d.IsOwn(later.ID.Process) && !later.IsFile && later.SendTime.After(found.Fault.Time) && later.HasMutation() && !later.IsRefused() && d.IsSubstantial(later)
-			}))
+			found.SetEvidence(finding.FollowedByWork,
+				d.startsChildAfter(processIndex) || slices.ContainsFunc(d.Observations, func(later *graph.Request) bool {
+					return d.IsOwn(later.ID.Process) && !later.IsFile && later.SendTime.After(found.Fault.Time) && later.HasMutation() &&
+						!later.IsRefused() && d.IsSubstantial(later)
+				}))
 		}
 	}
 	// The attempts before a success can still use up a time limit.
 	isDeadline := d.Failure.IsKilled || found.Kind == finding.LockWait && getExpiryPattern().MatchString(d.Failure.Summary)
-	if failed != nil && (found.Kind == finding.Timeout || found.Kind == finding.LockWait) && (failed.ReplyAccess == 0 || failed.IsRefused()) && !isDeadline {
+	if failed != nil && (found.Kind == finding.Timeout || found.Kind == finding.LockWait) &&
+		(failed.ReplyAccess == 0 || failed.IsRefused()) && !isDeadline {
 		if retry := d.findSuccessfulRetry(failed); retry != nil {
 			found.AddStatement("A later attempt succeeded.")
-			if found.HasEvidence(finding.QuotedInMessage) && graph.GetTimeoutReportPattern().MatchString(d.Failure.Summary) && d.Failure.GetMessageTime().After(retry.ReplyTime) {
+			if found.HasEvidence(finding.QuotedInMessage) && graph.GetTimeoutReportPattern().MatchString(d.Failure.Summary) &&
+				d.Failure.GetMessageTime().After(retry.ReplyTime) {
 				found.AddAssumption(finding.Consistent, "The message may also be about another time limit.")
 			} else {
 				found.AddEvidence(finding.ProbablyHandled)
@@ -42,13 +46,16 @@ func (d *FailureDetector) discountHandledFault(found *finding.Finding) {
 		}
 	}
 	// The word "timeout" in the message is about the last wait.
-	if found.Kind == finding.Timeout && found.HasEvidence(finding.QuotedInMessage) && !found.HasEvidence(finding.LastObservation) && !found.HasEvidence(finding.EndedInWait) && slices.ContainsFunc(d.ListInputs(1), func(poll *graph.Operation) bool {
+	if found.Kind == finding.Timeout && found.HasEvidence(finding.QuotedInMessage) && !found.HasEvidence(finding.LastObservation) &&
+		!found.HasEvidence(finding.EndedInWait) && slices.ContainsFunc(d.ListInputs(1), func(poll *graph.Operation) bool {
 		return poll.SendTime.After(found.Fault.Time) && d.DescribeAttempts(poll.Request) != ""
 	}) {
 		found.RemoveEvidence(finding.QuotedInMessage)
 	}
-	isUnmentionedWait := failed == nil && found.Fault.IsWait || failed != nil && !failed.IsRefused() && !graph.ContainsWord(d.Failure.Summary, failed.GetFirstWord())
-	if isUnmentionedWait && found.HasEvidence(finding.QuotedInMessage) && !found.HasEvidence(finding.LastObservation) && !found.HasEvidence(finding.EndedInWait) && d.SaysTimeout() && !d.ReportsTimeout() {
+	isUnmentionedWait := failed == nil && found.Fault.IsWait ||
+		failed != nil && !failed.IsRefused() && !graph.ContainsWord(d.Failure.Summary, failed.GetFirstWord())
+	if isUnmentionedWait && found.HasEvidence(finding.QuotedInMessage) && !found.HasEvidence(finding.LastObservation) &&
+		!found.HasEvidence(finding.EndedInWait) && d.SaysTimeout() && !d.ReportsTimeout() {
 		found.AddEvidence(finding.MentionedInMessage)
 		found.AddAssumption(finding.Consistent, "The script went on after that wait, and its message may be about something else.")
 	}
@@ -58,16 +65,20 @@ func (d *FailureDetector) discountHandledFault(found *finding.Finding) {
 // new change, such as a rollback, an equal request like COMMIT is no repetition.
 func (d *FailureDetector) findSuccessfulRetry(failed *graph.Request) *graph.Request {
 	index := slices.IndexFunc(d.Observations, func(retry *graph.Request) bool {
-		return d.isRetryOf(retry, failed) && (!failed.IsFile || retry.Operations[0].Kind != protocol.KindUnlock && retry.Operations[0].Target == failed.Operations[0].Target)
+		return d.isRetryOf(retry, failed) && (!failed.IsFile ||
+			retry.Operations[0].Kind != protocol.KindUnlock && retry.Operations[0].Target == failed.Operations[0].Target)
 	})
 	// A database locks one range of its file for several purposes.
-	if index < 0 || failed.IsFile && (len(failed.Operations[0].Field) > 0 || !d.Observations[index].HasMutation()) || d.Observations[index].ReplyAccess == 0 || d.Observations[index].IsRefused() {
+	if index < 0 || failed.IsFile && (len(failed.Operations[0].Field) > 0 || !d.Observations[index].HasMutation()) ||
+		d.Observations[index].ReplyAccess == 0 || d.Observations[index].IsRefused() {
 		return nil
 	}
 	retry := d.Observations[index]
-	earlier, later := d.SelectActorRequests(failed, graph.MaxObservationCount, func(other *graph.Request) bool { return !other.IsFile && other.MayHaveWritten() })
+	earlier, later := d.SelectActorRequests(failed, graph.MaxObservationCount,
+		func(other *graph.Request) bool { return !other.IsFile && other.MayHaveWritten() })
 	if slices.ContainsFunc(later, func(change *graph.Request) bool {
-		return change.SendTime.Before(retry.SendTime) && !d.isRetryOf(change, failed) && !slices.ContainsFunc(earlier, func(first *graph.Request) bool { return d.isRetryOf(change, first) })
+		return change.SendTime.Before(retry.SendTime) && !d.isRetryOf(change, failed) &&
+			!slices.ContainsFunc(earlier, func(first *graph.Request) bool { return d.isRetryOf(change, first) })
 	}) {
 		return nil
 	}
@@ -80,7 +91,8 @@ func (d *FailureDetector) hasNoResult(sent *graph.Request) bool {
 	processIndex := sent.ID.Process
 	if d.Processes[processIndex].WaitStatus != 0 || d.IsInChain(processIndex) ||
 		slices.ContainsFunc(d.ListProcessIndexes(), func(child int) bool { return d.Processes[child].Parent == processIndex }) ||
-		slices.ContainsFunc(d.ListProcessRequests(processIndex, d.Failure.Time), func(own *graph.Request) bool { return own.IsFile && own.HasMutation() }) {
+		slices.ContainsFunc(d.ListProcessRequests(processIndex, d.Failure.Time),
+			func(own *graph.Request) bool { return own.IsFile && own.HasMutation() }) {
 		return false
 	}
 	return !slices.ContainsFunc(d.GetTimeline(processIndex).Handles, func(handle *inspect.Handle) bool {
@@ -88,11 +100,13 @@ func (d *FailureDetector) hasNoResult(sent *graph.Request) bool {
 		case description.Stream != descriptor.NoStream || handle.End.Before(sent.SendTime):
 			return false
 		case description.IsPair:
-			return int(description.ID.Process) != processIndex && (description.IsSocket() || description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY)
+			return int(description.ID.Process) != processIndex &&
+				(description.IsSocket() || description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY)
 		case description.IsSocket():
 			return description.IsAccepted || description.Family == unix.AF_UNIX && !handle.FirstReceive.IsZero()
 		default:
-			return description.Terminal != "" || (description.Kind == descriptor.KindFile || description.Kind == descriptor.KindPipe) && description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY
+			return description.Terminal != "" || (description.Kind == descriptor.KindFile || description.Kind == descriptor.KindPipe) &&
+				description.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY
 		}
 	})
 }

@@ -57,17 +57,21 @@ func (d *FailureDetector) findPoll(read *graph.Operation, isLast bool) *finding.
 	} else if different != nil || len(failures) > 0 {
 		result = "the reply did not change in that time"
 	}
-	found := finding.NewFinding(finding.Timeout, read, "%s polled %s%s, and %s: %s.", d.GetScriptName(read.Request), display.Escape(read.Channel), attempts, result, read.Summary)
+	found := finding.NewFinding(finding.Timeout, read, "%s polled %s%s, and %s: %s.", d.GetScriptName(read.Request),
+		display.Escape(read.Channel), attempts, result, read.Summary)
 	d.AddWriter(found, read, "")
 	failures = slices.DeleteFunc(failures, func(other *graph.Request) bool { return !other.SendTime.After(read.SendTime) })
 	if len(failures) > 0 {
-		found.AddStatement("After that reply, %s failed. The last was %s.", display.FormatCount(len(failures), "attempt", "attempts"), failures[0].Summary)
+		found.AddStatement("After that reply, %s failed. The last was %s.", display.FormatCount(len(failures), "attempt", "attempts"),
+			failures[0].Summary)
 		found.Notes[failures[0]], found.Notes[read.Request] = "last attempt", "last successful attempt"
 	}
 	// Checks that pass, at long intervals and with their replies discarded, are no wait, unless a signal ended their loop.
-	isWait := d.NewRequestWait(read.Request, read.GetEndTime()).AttemptCount > 1 || !d.hasNoResult(read.Request) || d.ListInterruptedAttempts() != nil
+	isWait := d.NewRequestWait(read.Request, read.GetEndTime()).AttemptCount > 1 || !d.hasNoResult(read.Request) ||
+		d.ListInterruptedAttempts() != nil
 	found.SetEvidence(finding.QuotedInMessage, d.SaysTimeout())
-	found.SetEvidence(finding.LastObservation, isLast && isWait && (different == nil || d.SaysTimeout() || !d.hadResultBefore(read.Request, different)))
+	found.SetEvidence(finding.LastObservation,
+		isLast && isWait && (different == nil || d.SaysTimeout() || !d.hadResultBefore(read.Request, different)))
 	return found.AddNote(read, "last attempt")
 }
 
@@ -89,8 +93,10 @@ func (d *FailureDetector) findRememberedReply(read *graph.Operation) *finding.Fi
 	if different == nil || len(repetitions) < graph.MinPollCount {
 		return nil
 	}
-	earlier := cmp.Or(graph.FindLast(different.Operations, func(own *graph.Operation) bool { return own.Target == read.Target }), graph.GetMainOperation(different))
-	found := finding.NewFinding(finding.UnexpectedValue, earlier, "%s repeated a request to %s, and one reply differed from the later ones: %s.",
+	earlier := cmp.Or(graph.FindLast(different.Operations, func(own *graph.Operation) bool { return own.Target == read.Target }),
+		graph.GetMainOperation(different))
+	found := finding.NewFinding(finding.UnexpectedValue, earlier,
+		"%s repeated a request to %s, and one reply differed from the later ones: %s.",
 		d.GetScriptName(different), display.Escape(read.Channel), different.Summary)
 	d.AddWriter(found, earlier, "")
 	return found.AddAlternative(earlier, finding.Alternative{Restored: read}).AddNote(earlier, "differs")
@@ -101,7 +107,8 @@ func (d *FailureDetector) findNullValue(ctx context.Context, read *graph.Operati
 	if field == "" {
 		return nil
 	}
-	found := finding.NewFinding(finding.UnexpectedValue, read, "The field %s is null in %s.", d.Formatter.FormatText(field), d.DescribeInput(read))
+	found := finding.NewFinding(finding.UnexpectedValue, read, "The field %s is null in %s.", d.Formatter.FormatText(field),
+		d.DescribeInput(read))
 	d.AddWriter(found, read, field)
 	found.AddEvidence(finding.QuotedInMessage)
 	return found.AddNote(read, "has the value")
@@ -109,8 +116,10 @@ func (d *FailureDetector) findNullValue(ctx context.Context, read *graph.Operati
 
 func (d *FailureDetector) findQuotedValue(read *graph.Operation) *finding.Finding {
 	for _, quoted := range d.Failure.ListQuotations() {
-		if len(d.Failure.TracebackAccesses) > 0 && graph.ContainsWord(string(graph.GetBody(read.Received)), quoted) && !graph.ContainsWord(string(read.Sent), quoted) {
-			found := finding.NewFinding(finding.UnexpectedValue, read, "The text %s that the exception quotes is in %s.", d.Formatter.FormatText(quoted), d.DescribeInput(read))
+		if len(d.Failure.TracebackAccesses) > 0 && graph.ContainsWord(string(graph.GetBody(read.Received)), quoted) &&
+			!graph.ContainsWord(string(read.Sent), quoted) {
+			found := finding.NewFinding(finding.UnexpectedValue, read, "The text %s that the exception quotes is in %s.",
+				d.Formatter.FormatText(quoted), d.DescribeInput(read))
 			d.AddWriter(found, read, "")
 			found.AddEvidence(finding.QuotedInMessage)
 			return found.AddNote(read, "has that text")
@@ -122,7 +131,8 @@ func (d *FailureDetector) findQuotedValue(read *graph.Operation) *finding.Findin
 // findDifferentReply returns the last earlier observation that equals last, and succeeded with another result, or nil.
 func (d *FailureDetector) findDifferentReply(last *graph.Request) *graph.Request {
 	for _, other := range d.Observations {
-		if other.Position < last.Position && other.IsSameAttempt(last) && !other.IsFile && other.ReplyAccess != 0 && !other.IsFailed() && !other.HasSameResult(last) {
+		if other.Position < last.Position && other.IsSameAttempt(last) && !other.IsFile && other.ReplyAccess != 0 && !other.IsFailed() &&
+			!other.HasSameResult(last) {
 			return other
 		}
 	}
@@ -137,15 +147,17 @@ func (d *Detector) hadResultBefore(last, different *graph.Request) bool {
 
 var getNullPattern = graph.CompileLazily(`\b(null|nil|None|NoneType)\b`)
 
-// findNullField returns a field of a reply that is null and that the script's code names, if the message is about a null. Otherwise it returns "".
+// findNullField returns a field of a reply that is null and that the script's code names, if the message is about a null. Otherwise it
+// returns "".
 func (d *FailureDetector) findNullField(ctx context.Context, read *graph.Operation) string {
 	if !getNullPattern().MatchString(d.Failure.Summary) {
 		return ""
 	}
 	for _, mutation := range reply.FindFormat(read.ProtocolName).ListMutations(read.Received, nil) {
-		if mutation.Old == "null" && mutation.Field != "" && (graph.ContainsWord(d.Failure.Recent, mutation.Field) || slices.ContainsFunc(d.LoadFailingCode(ctx), func(file *graph.CodeFile) bool {
-			return slices.ContainsFunc(file.Lines, func(line string) bool { return graph.ContainsWord(line, mutation.Field) })
-		})) {
+		if mutation.Old == "null" && mutation.Field != "" && (graph.ContainsWord(d.Failure.Recent, mutation.Field) ||
+			slices.ContainsFunc(d.LoadFailingCode(ctx), func(file *graph.CodeFile) bool {
+				return slices.ContainsFunc(file.Lines, func(line string) bool { return graph.ContainsWord(line, mutation.Field) })
+			})) {
 			return mutation.Field
 		}
 	}
@@ -163,7 +175,8 @@ func (d *Detector) AddWriter(found *finding.Finding, read *graph.Operation, fiel
 	case field != "" && !graph.ContainsWord(string(write.Sent), field):
 		found.AddStatement("The last write that was found, %s, does not name that field.", d.FormatAccess(write.ID.Process, write.Access))
 	default:
-		found.AddStatement("The last write that was found before it is %s: %s.", d.FormatAccess(write.ID.Process, write.Access), write.Text.Sent)
+		found.AddStatement("The last write that was found before it is %s: %s.", d.FormatAccess(write.ID.Process, write.Access),
+			write.Text.Sent)
 	}
 }
 
@@ -179,7 +192,8 @@ func (d *Detector) MayComeFromRecordedWrite(read *graph.Operation) bool {
 		}
 		return slices.ContainsFunc(other.Operations, func(own *graph.Operation) bool {
 			isOtherTask := d.GetRelation(other, read.Request) == graph.SameThread // of one event loop
-			return own.IsWrite() && (isOtherTask && graph.MayOverlap(own, read) || read.KeyColumns != "" && bytes.Equal(own.Namespace, read.Namespace) && !d.IsSameActor(other, read.Request))
+			return own.IsWrite() && (isOtherTask && graph.MayOverlap(own, read) ||
+				read.KeyColumns != "" && bytes.Equal(own.Namespace, read.Namespace) && !d.IsSameActor(other, read.Request))
 		})
 	})
 }

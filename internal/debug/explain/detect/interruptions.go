@@ -10,9 +10,11 @@ import (
 	"reprise/internal/model/event"
 )
 
-// A script that makes many requests is nearly always waiting for one. That a signal ended it in such a wait does not make the wait its cause.
+// A script that makes many requests is nearly always waiting for one. That a signal ended it in such a wait does not make the wait its
+// cause.
 
-// getUsualDuration returns the median duration of the script's earlier waits for requests of the same shape. It is 0 if there were fewer than two.
+// getUsualDuration returns the median duration of the script's earlier waits for requests of the same shape. It is 0 if there were fewer
+// than two.
 func (d *Detector) getUsualDuration(waited *graph.Wait) time.Duration {
 	var durations []time.Duration
 	script := d.GetScriptIndex(waited.Process)
@@ -38,20 +40,24 @@ func (d *FailureDetector) reviseUsualWait(found *finding.Finding) {
 	}
 	duration, usual := waited.GetDuration(), d.getUsualDuration(waited)
 	if victim := d.FindTerminatedAncestor(waited.Process); found.HasEvidence(finding.EndedInWait) && victim != event.NoParent {
-		if start, end := d.GetLifetime(victim); duration < 2*usual && 2*duration < end.Sub(start) || duration < graph.TimeTolerance && 8*duration < end.Sub(start) {
+		if start, end := d.GetLifetime(victim); duration < 2*usual && 2*duration < end.Sub(start) ||
+			duration < graph.TimeTolerance && 8*duration < end.Sub(start) {
 			d.describeTermination(found, victim)
 		}
 	} else if duration < usual {
-		found.AddAssumption(finding.Consistent, "Earlier requests like it had taken longer, so a time limit of the whole job may have ended the wait.")
+		found.AddAssumption(finding.Consistent,
+			"Earlier requests like it had taken longer, so a time limit of the whole job may have ended the wait.")
 	}
 }
 
-// describeTermination replaces the sentences on the wait of found by one on the end of the process victim. Those on the outcome of a change stay.
+// describeTermination replaces the sentences on the wait of found by one on the end of the process victim. Those on the outcome of a
+// change stay.
 func (d *FailureDetector) describeTermination(found *finding.Finding, victim int) {
 	waited := found.UnblockedWait
 	start, end := d.GetLifetime(victim)
 	found.Fault.IsIdleWait = true
-	found.SetStatement("%s was %s after %s. At that time %s had only %s.", d.GetProcessName(victim), inspect.FormatEnd(d.Processes[victim].WaitStatus),
+	found.SetStatement("%s was %s after %s. At that time %s had only %s.", d.GetProcessName(victim),
+		inspect.FormatEnd(d.Processes[victim].WaitStatus),
 		d.DescribeDuration(start, end), d.GetProcessName(waited.Process), d.DescribeWait(waited))
 	if waited.Request != nil {
 		if change := d.findUnknownOutcome(graph.GetMainOperation(waited.Request)); change != nil {

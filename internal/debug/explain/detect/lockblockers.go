@@ -11,7 +11,8 @@ import (
 
 // These blockers hold something: a decoded lock, an open transaction, or a claim that only the words of a request show.
 
-// listNeededLocks returns the footprints of the locks for which a request may have waited: those that it names, and those of the rows that it changes.
+// listNeededLocks returns the footprints of the locks for which a request may have waited: those that it names, and those of the rows that
+// it changes.
 func listNeededLocks(waiter *graph.Request) (needed []*graph.Operation) {
 	for _, own := range waiter.Operations {
 		switch {
@@ -30,19 +31,23 @@ func listNeededLocks(waiter *graph.Request) (needed []*graph.Operation) {
 
 // listLockHolders returns the decoded locks whose footprints overlap those that the request needs, latest first.
 func (a *peerActivity) listLockHolders() (blockers []*blocker) {
-	neededLocks, isPlainRead, end := listNeededLocks(a.sent), a.sent.IsPlainRead() && !a.sent.Action.HasAny(protocol.ActionSkipLocked), a.waited.GetMiddle()
+	neededLocks, isPlainRead, end := listNeededLocks(a.sent), a.sent.IsPlainRead() && !a.sent.Action.HasAny(protocol.ActionSkipLocked),
+		a.waited.GetMiddle()
 	isSuperseded := map[string]bool{}
 	for _, interval := range slices.Backward(a.LockHolds) {
 		held := interval.Acquisition
 		needed := graph.FindFirst(neededLocks, func(needed *graph.Operation) bool { return graph.MayOverlap(needed, held) })
-		if needed == nil && graph.FindSubscription(a.sent) != nil && held.Expires && graph.MayOverlap(graph.FindSubscription(a.sent), held) {
+		if needed == nil && graph.FindSubscription(a.sent) != nil && held.Expires &&
+			graph.MayOverlap(graph.FindSubscription(a.sent), held) {
 			needed = held // a lock that is built from a watch, as that of etcd is
 		}
-		if needed == nil || held.Request == a.sent || !held.SendTime.Before(a.waited.End) || held.ReplyTime.After(a.waited.End.Add(-a.waited.GetDuration()/8)) && a.waited.AttemptCount == 1 || isSuperseded[held.Target] {
+		if needed == nil || held.Request == a.sent || !held.SendTime.Before(a.waited.End) ||
+			held.ReplyTime.After(a.waited.End.Add(-a.waited.GetDuration()/8)) && a.waited.AttemptCount == 1 || isSuperseded[held.Target] {
 			continue
 		}
 		isSuperseded[held.Target] = !held.IsOnLock()
-		if interval.Release != nil && interval.Release.GetEndTime().Before(end) || a.GetRelation(held.Request, a.sent) == graph.SameConnection && (held.IsOnLock() || !held.Expires) ||
+		if interval.Release != nil && interval.Release.GetEndTime().Before(end) ||
+			a.GetRelation(held.Request, a.sent) == graph.SameConnection && (held.IsOnLock() || !held.Expires) ||
 			isPlainRead && (!held.IsWide() || len(held.Constraints) > 0 || !held.LocksTable()) {
 			continue
 		}
@@ -59,13 +64,17 @@ func (a *peerActivity) listLockHolders() (blockers []*blocker) {
 			if found.end = a.getSessionEnd(held.Request); found.end.Before(end) {
 				continue
 			}
-			found.text += " for " + a.DescribeDuration(held.SendTime, found.end) + map[bool]string{false: ", until its connection closed"}[a.IsOpenEnd(found.end)]
+			found.text += " for " + a.DescribeDuration(held.SendTime, found.end) +
+				map[bool]string{false: ", until its connection closed"}[a.IsOpenEnd(found.end)]
 		}
-		if graph.FindFirst(neededLocks, func(needed *graph.Operation) bool { return needed.Target == held.Target && !held.IsWide() }) != nil || held.IsWide() && haveCommonRow(held.Request, a.sent) {
+		if graph.FindFirst(neededLocks, func(needed *graph.Operation) bool {
+			return needed.Target == held.Target && !held.IsWide()
+		}) != nil || held.IsWide() && haveCommonRow(held.Request, a.sent) {
 			found.strength = strengthExact
 		} else if len(held.Constraints) > 0 && len(needed.Constraints) > 0 && !haveCommonRow(held.Request, a.sent) {
 			found.text += ", which may cover a row that the request needed"
-			found.doubt = "The two statements select rows by different conditions, so the recording does not show that they use the same row."
+			found.doubt = "The two statements select rows by different conditions, so the recording does not show that they " +
+				"use the same row."
 		}
 		if read := a.findReadOfOtherOwner(held); read != nil {
 			found.isPossibility, found.notes[read.Request] = true, "shows another value"
@@ -76,11 +85,13 @@ func (a *peerActivity) listLockHolders() (blockers []*blocker) {
 	return blockers
 }
 
-// findReadOfOtherOwner returns a read that found another value in the key of acquisition before any recorded request had changed it, or nil.
+// findReadOfOtherOwner returns a read that found another value in the key of acquisition before any recorded request had changed it, or
+// nil.
 func (d *Detector) findReadOfOtherOwner(acquisition *graph.Operation) *graph.Operation {
 	_, after := d.ListNeighbors(acquisition)
 	next := graph.FindFirst(after, func(other *graph.Operation) bool {
-		return other.IsWrite() || other.Value.State == protocol.StateKnown && !other.MayBeStale && !other.IsRejected() && other.HasMissed(acquisition)
+		return other.IsWrite() || other.Value.State == protocol.StateKnown && !other.MayBeStale && !other.IsRejected() &&
+			other.HasMissed(acquisition)
 	})
 	if next == nil || next.IsWrite() {
 		return nil
@@ -174,11 +185,13 @@ func (a *peerActivity) findConflictingUse(statement *graph.Request) (use *graph.
 			return false
 		}
 		// A statement that failed may have no operation.
-		return locksTable && graph.ContainsWord(string(a.sent.Sent), table) || slices.ContainsFunc(a.sent.Operations, func(needed *graph.Operation) bool {
-			row := *own
-			row.Namespace, row.Field = needed.Namespace, nil
-			return !needed.IsIndirect && getQualifiedTableName(own) == getQualifiedTableName(needed) && (locksTable || graph.MayOverlap(&row, needed))
-		})
+		return locksTable && graph.ContainsWord(string(a.sent.Sent), table) ||
+			slices.ContainsFunc(a.sent.Operations, func(needed *graph.Operation) bool {
+				row := *own
+				row.Namespace, row.Field = needed.Namespace, nil
+				return !needed.IsIndirect && getQualifiedTableName(own) == getQualifiedTableName(needed) &&
+					(locksTable || graph.MayOverlap(&row, needed))
+			})
 	})
 	if locksTable {
 		return use, "that table"
@@ -212,7 +225,9 @@ func listRowConditions(statement *graph.Request) (conditions [][3]string) {
 func (a *peerActivity) listSessionLocks() (blockers []*blocker) {
 	needsNamedLock := a.sent.Action.HasAny(protocol.ActionLock) || !a.sent.IsSQL() && a.sent.IsRefusedForLock()
 	for index, claim := range slices.Backward(a.others) {
-		namesTable := slices.ContainsFunc(claim.Operations, func(own *graph.Operation) bool { return !own.IsIndirect && graph.GetTableName(own) != "" })
+		namesTable := slices.ContainsFunc(claim.Operations, func(own *graph.Operation) bool {
+			return !own.IsIndirect && graph.GetTableName(own) != ""
+		})
 		locksAllTables := claim.LocksTable() && !namesTable && !claim.Action.HasAny(protocol.ActionDefine) && !a.sent.IsPlainRead()
 		if !locksAllTables && (!needsNamedLock || !claim.Action.HasAny(protocol.ActionLock)) {
 			continue
@@ -225,7 +240,8 @@ func (a *peerActivity) listSessionLocks() (blockers []*blocker) {
 		if locksAllTables && release == nil {
 			continue // such as VACUUM, whose locks end with it
 		}
-		found := newRequestBlocker(claim, finding.LockWait, strengthRelated, "asks for a lock", "held a lock there: it had sent %s", claim.Text.Sent)
+		found := newRequestBlocker(claim, finding.LockWait, strengthRelated, "asks for a lock", "held a lock there: it had sent %s",
+			claim.Text.Sent)
 		if found.isPossibility = true; !claim.IsHTTP() {
 			found.end = a.getSessionEnd(claim)
 		}
@@ -245,7 +261,8 @@ func (d *Detector) findUnlock(later []*graph.Request, claim *graph.Request) *gra
 		}
 	}
 	for _, other := range later {
-		if other.Action.HasAny(protocol.ActionUnlock) && !other.IsRefused() && d.GetScriptIndex(other.ID.Process) == d.GetScriptIndex(claim.ID.Process) {
+		if other.Action.HasAny(protocol.ActionUnlock) && !other.IsRefused() &&
+			d.GetScriptIndex(other.ID.Process) == d.GetScriptIndex(claim.ID.Process) {
 			if heldCount--; heldCount <= 0 {
 				return other
 			}
@@ -254,7 +271,8 @@ func (d *Detector) findUnlock(later []*graph.Request, claim *graph.Request) *gra
 	return nil
 }
 
-// listKeyHolders returns the actor that had written the key which the waiter could not create, or which it watched, if that key is used as a lock.
+// listKeyHolders returns the actor that had written the key which the waiter could not create, or which it watched, if that key is used as
+// a lock.
 func (a *peerActivity) listKeyHolders() []*blocker {
 	needed := graph.FindFirst(a.sent.Operations, func(own *graph.Operation) bool {
 		isTaken := own.Rejection == protocol.RejectionDuplicate || own.Rejection == protocol.RejectionLocked
@@ -265,7 +283,8 @@ func (a *peerActivity) listKeyHolders() []*blocker {
 	}
 	middle, operations := a.waited.GetMiddle(), a.ListOverlapping(needed)
 	write := graph.FindLast(operations, func(other *graph.Operation) bool {
-		return other.IsWrite() && !other.IsBookkeeping() && !other.HasUnknownFootprint() && other.ReplyAccess != 0 && other.ReplyTime.Before(middle)
+		return other.IsWrite() && !other.IsBookkeeping() && !other.HasUnknownFootprint() && other.ReplyAccess != 0 &&
+			other.ReplyTime.Before(middle)
 	})
 	if write == nil || write.Kind == protocol.KindDelete || a.IsSameActor(write.Request, a.sent) || a.HasLostKey(write, middle) {
 		return nil
@@ -276,9 +295,11 @@ func (a *peerActivity) listKeyHolders() []*blocker {
 	if !write.Expires && (needed.Kind == protocol.KindSubscribe || removal == nil && a.waited.AttemptCount == 1) {
 		return nil
 	}
-	found := newRequestBlocker(write.Request, finding.LockWait, strengthRelated, "writes it first", "held %s: it had written it", a.FormatKey(write))
+	found := newRequestBlocker(write.Request, finding.LockWait, strengthRelated, "writes it first", "held %s: it had written it",
+		a.FormatKey(write))
 	if found.key = write.Target; removal != nil {
-		found.setRelease(removal.Request, "removes it").text += ", and it was removed after " + a.DescribeDuration(write.SendTime, removal.SendTime)
+		found.setRelease(removal.Request, "removes it").text += ", and it was removed after " +
+			a.DescribeDuration(write.SendTime, removal.SendTime)
 	}
 	return []*blocker{found}
 }

@@ -22,25 +22,30 @@ func (d *Detector) findBrokenLock(first, second *graph.LockInterval) *finding.Fi
 		return nil
 	}
 	holder, successor := d.GetActorName(own.Request, other.Request), d.GetActorName(other.Request, own.Request)
-	lock, ending := fmt.Sprintf("%s's lock %s", holder, d.FormatKey(own)), fmt.Sprintf("%s took it before %s released it.", successor, holder)
+	lock, ending := fmt.Sprintf("%s's lock %s", holder, d.FormatKey(own)),
+		fmt.Sprintf("%s took it before %s released it.", successor, holder)
 	// What ended the hold precedes the next acquisition, which may be that of a third actor.
 	_, after := d.ListNeighbors(own)
 	next := cmp.Or(graph.FindFirst(after, func(later *graph.Operation) bool {
 		return later.IsDecodedLock() && later.Outcome == protocol.OutcomeAcknowledged
 	}), other)
 	isRemoval := func(later *graph.Operation) bool { return later.IsRelease() && later.Position < next.Position }
-	removal, possibleRemoval := graph.FindFirst(after, func(later *graph.Operation) bool { return isRemoval(later) && later.IsCertainWriteOf(own) }), graph.FindLast(after, isRemoval)
+	removal, possibleRemoval := graph.FindFirst(after, func(later *graph.Operation) bool {
+		return isRemoval(later) && later.IsCertainWriteOf(own)
+	}), graph.FindLast(after, isRemoval)
 	state, setter := d.FindExpiry(own, next.Position, next.GetEndTime())
 	var found *finding.Finding
 	switch {
 	case removal != nil || possibleRemoval != nil && state == graph.ExpiryImpossible:
 		note := map[bool]string{true: "removes the lock", false: "may remove the lock"}[removal != nil]
 		removal = cmp.Or(removal, possibleRemoval)
-		found = finding.NewCycle(finding.BrokenLock, own, "%s %s %s, and %s", d.GetActorName(removal.Request, own.Request), graph.DescribeChange(removal, own, "removed"), lock, ending).AddNote(removal, note)
+		found = finding.NewCycle(finding.BrokenLock, own, "%s %s %s, and %s", d.GetActorName(removal.Request, own.Request),
+			graph.DescribeChange(removal, own, "removed"), lock, ending).AddNote(removal, note)
 	case state == graph.ExpiryImpossible:
 		found = finding.NewCycle(finding.BrokenLock, own, "%s was gone, and %s No removal or expiry of it was found.", lock, ending)
 	default:
-		found = finding.NewCycle(finding.ExpiredLock, own, "%s %s, and %s", lock, map[graph.Expiry]string{graph.ExpiryCertain: "expired", graph.ExpiryPossible: "may have expired"}[state], ending)
+		found = finding.NewCycle(finding.ExpiredLock, own, "%s %s, and %s", lock,
+			map[graph.Expiry]string{graph.ExpiryCertain: "expired", graph.ExpiryPossible: "may have expired"}[state], ending)
 		d.addForeignTimeToLive(found, setter, own)
 	}
 	return found.AddNote(own, "takes the lock").AddNote(other, "takes it again")
@@ -53,7 +58,8 @@ func (d *Detector) findLostLock(use *graph.Operation) *finding.Finding {
 			continue
 		}
 		for _, other := range d.LockHolds {
-			if position := other.Acquisition.Position; position > own.Acquisition.Position && position < use.Position && graph.MayOverlap(other.Acquisition, own.Acquisition) {
+			if position := other.Acquisition.Position; position > own.Acquisition.Position && position < use.Position &&
+				graph.MayOverlap(other.Acquisition, own.Acquisition) {
 				if found := d.findBrokenLock(own, other); found != nil {
 					found.AddAlternative(use, finding.Alternative{Restored: own.Acquisition})
 					return found.AddNote(use, "no longer holds it")
@@ -116,8 +122,10 @@ func (d *Detector) findSkippedRow(read *graph.Operation) *finding.Finding {
 		return nil
 	}
 	held := graph.FindFirst(holders[0].request.Operations, func(own *graph.Operation) bool { return own.Target == holders[0].key })
-	found := finding.NewFinding(finding.LockWait, held, "%s's query skipped locked rows, and %s held %s.", d.GetActorName(read.Request, held.Request), d.GetActorName(held.Request, read.Request), d.FormatKey(held))
-	return found.AddAlternative(read, finding.Alternative{IsSuccess: true, Restored: held}).AddNote(held, "takes the lock").AddNote(read, "skips the row")
+	found := finding.NewFinding(finding.LockWait, held, "%s's query skipped locked rows, and %s held %s.",
+		d.GetActorName(read.Request, held.Request), d.GetActorName(held.Request, read.Request), d.FormatKey(held))
+	return found.AddAlternative(read, finding.Alternative{IsSuccess: true, Restored: held}).AddNote(held, "takes the lock").AddNote(read,
+		"skips the row")
 }
 
 // findUndecodedLock matches a request for a lock whose name or result the decoder does not know, while another session held one.
@@ -126,20 +134,24 @@ func (d *Detector) findUndecodedLock(attempt *graph.Operation) *finding.Finding 
 		return nil
 	}
 	holders := d.newPeerActivity(d.NewRequestWait(attempt.Request, attempt.GetEndTime())).listSessionLocks()
-	if len(holders) == 0 || d.IsSameActor(holders[0].request, attempt.Request) || bytes.Equal(holders[0].request.Received, attempt.Received) {
+	if len(holders) == 0 || d.IsSameActor(holders[0].request, attempt.Request) ||
+		bytes.Equal(holders[0].request.Received, attempt.Received) {
 		return nil
 	}
 	held := graph.GetMainOperation(holders[0].request)
-	found := finding.NewFinding(finding.LockWait, attempt, "%s asked for a lock with %s. %s had taken one there with %s, and no release was found before that.",
+	found := finding.NewFinding(finding.LockWait, attempt,
+		"%s asked for a lock with %s. %s had taken one there with %s, and no release was found before that.",
 		d.GetActorName(attempt.Request, held.Request), attempt.Summary, d.GetActorName(held.Request, attempt.Request), held.Summary)
 	found.AddAssumption(finding.Consistent, "This assumes that both asked for the same lock, whose name is not in the requests.")
-	return found.AddAlternative(attempt, finding.Alternative{IsSuccess: true, Restored: held}).AddNote(held, "asks for a lock").AddNote(attempt, "gets another reply")
+	return found.AddAlternative(attempt, finding.Alternative{IsSuccess: true, Restored: held}).AddNote(held,
+		"asks for a lock").AddNote(attempt, "gets another reply")
 }
 
 // addForeignTimeToLive names the actor of setter, which may be nil, unless it is that of owner.
 func (d *Detector) addForeignTimeToLive(found *finding.Finding, setter, owner *graph.Operation) {
 	if setter != nil && setter.Kind == protocol.KindExpire && !d.IsSameActor(setter.Request, owner.Request) {
-		found.AddStatement("%s %s that time to live, with %s.", d.GetActorName(setter.Request, owner.Request), graph.DescribeChange(setter, owner, "set"), setter.Text.Sent)
+		found.AddStatement("%s %s that time to live, with %s.", d.GetActorName(setter.Request, owner.Request),
+			graph.DescribeChange(setter, owner, "set"), setter.Text.Sent)
 		found.AddNote(setter, "sets the time to live")
 	}
 }

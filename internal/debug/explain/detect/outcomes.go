@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"strings"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/explain/finding"
@@ -14,8 +13,10 @@ import (
 
 // isRetryOf reports whether a request repeats an earlier one of the same actor.
 func (d *Detector) isRetryOf(retry, attempt *graph.Request) bool {
-	return retry != attempt && retry.ChannelID == attempt.ChannelID && d.IsSameActor(retry, attempt) && retry.SendTime.After(attempt.SendTime) &&
-		(retry.Sent != nil && bytes.Equal(retry.Sent, attempt.Sent) || retry.HasSameText(attempt) && bytes.Equal(graph.GetBody(retry.Sent), graph.GetBody(attempt.Sent)))
+	return retry != attempt && retry.ChannelID == attempt.ChannelID && d.IsSameActor(retry, attempt) &&
+		retry.SendTime.After(attempt.SendTime) &&
+		(retry.Sent != nil && bytes.Equal(retry.Sent, attempt.Sent) ||
+			retry.HasSameText(attempt) && bytes.Equal(graph.GetBody(retry.Sent), graph.GetBody(attempt.Sent)))
 }
 
 // isAbandonedAttempt reports whether attempt has an unknown outcome, and retry repeats it.
@@ -38,7 +39,8 @@ func (d *Detector) hasRivalWrite(attempt, retry *graph.Request) bool {
 			if other.Target == rejected.Target {
 				return false
 			}
-		case !rejected.IsWide() && other.Target == rejected.Target && !strings.HasPrefix(retry.Summary, "POST ") || d.haveCommonValue(retry, other.Request):
+		case !rejected.IsWide() && other.Target == rejected.Target && (!retry.IsHTTP() || retry.Action != 0) ||
+			d.haveCommonValue(retry, other.Request):
 			return true
 		}
 	}
@@ -52,7 +54,8 @@ func (d *Detector) findDuplicateRetry(change *graph.Operation) *finding.Finding 
 	}
 	// A script may poll and log for any length of time before it retries.
 	before, after := d.SelectActorRequests(change.Request, graph.MaxSpanLength, func(other *graph.Request) bool {
-		return other.ChannelID == change.ChannelID && len(other.Operations) > 0 && (other.HasMutation() || other.Outcome != protocol.OutcomeAcknowledged || other.IsRefused())
+		return other.ChannelID == change.ChannelID && len(other.Operations) > 0 &&
+			(other.HasMutation() || other.Outcome != protocol.OutcomeAcknowledged || other.IsRefused())
 	})
 	requests := slices.Concat(before, after)
 	attempt, retry := change.Request, change.Request
@@ -60,12 +63,15 @@ func (d *Detector) findDuplicateRetry(change *graph.Operation) *finding.Finding 
 		return d.isAbandonedAttempt(other, change.Request)
 	}); index >= 0 {
 		attempt = requests[index]
-	} else if index := slices.IndexFunc(requests, func(other *graph.Request) bool { return d.isRetryOf(other, change.Request) }); index >= 0 && change.Outcome == protocol.OutcomeUnknown {
+	} else if index := slices.IndexFunc(requests, func(other *graph.Request) bool {
+		return d.isRetryOf(other, change.Request)
+	}); index >= 0 && change.Outcome == protocol.OutcomeUnknown {
 		retry = requests[index]
 	} else {
 		return nil
 	}
-	if retry.IsRefused() && retry.Outcome != protocol.OutcomeUnknown && (!retry.MayBeRefusedAsRepetition() || d.hasRivalWrite(attempt, retry)) {
+	if retry.IsRefused() && retry.Outcome != protocol.OutcomeUnknown &&
+		(!retry.MayBeRefusedAsRepetition() || d.hasRivalWrite(attempt, retry)) {
 		return nil
 	}
 	if insert := graph.GetMainOperation(retry); !retry.IsRefused() {
@@ -79,7 +85,8 @@ func (d *Detector) findDuplicateRetry(change *graph.Operation) *finding.Finding 
 	return d.newRetryCycle(change, attempt, retry)
 }
 
-// listsElementOnce reports whether the read, which selects no page by a query string, returned a JSON array that has the element of insert, and has one of its tokens only once.
+// listsElementOnce reports whether the read, which selects no page by a query string, returned a JSON array that has the element of
+// insert, and has one of its tokens only once.
 func listsElementOnce(o *graph.Operation, insert *graph.Operation) bool {
 	list, element := graph.GetBody(o.Received), graph.GetBody(insert.Sent)
 	return insert.IsInsert() && !bytes.Contains(o.Sent, []byte("?")) && bytes.HasPrefix(list, []byte("[")) && hasAllTokens(list, element) &&
@@ -88,12 +95,20 @@ func listsElementOnce(o *graph.Operation, insert *graph.Operation) bool {
 
 // newRetryCycle describes two attempts of change.
 func (d *Detector) newRetryCycle(change *graph.Operation, attempt, retry *graph.Request) *finding.Finding {
-	format, note := "%s got no conclusive reply to %s from %s, and sent it again after %s. It may have been applied twice.", "retry, may apply it again"
-	if retry.IsRefused() && retry.Outcome != protocol.OutcomeUnknown {
-		format, note = "%s got no conclusive reply to %s from %s, and sent it again after %s. The retry was rejected, and no other request that explains that was found, so the first attempt had probably taken effect.", "retry, rejected"
+	found := finding.NewCycle(finding.DuplicateRetry, change, "%s got no conclusive reply to %s from %s, and sent it again after %s.",
+		d.GetScriptName(attempt), attempt.Text.Sent, display.Escape(attempt.Channel), d.DescribeDuration(attempt.SendTime, retry.SendTime))
+	found.Notes[attempt] = "outcome unknown"
+	if attempt.ReplyAccess == 0 {
+		found.Notes[attempt] = "times out, outcome unknown"
 	}
-	found := finding.NewCycle(finding.DuplicateRetry, change, format, d.GetScriptName(attempt), attempt.Text.Sent, display.Escape(attempt.Channel), display.FormatDuration(retry.SendTime.Sub(attempt.SendTime)))
-	found.Notes[attempt], found.Notes[retry] = map[bool]string{true: "times out, "}[attempt.ReplyAccess == 0]+"outcome unknown", note
+	if retry.IsRefused() && retry.Outcome != protocol.OutcomeUnknown {
+		found.Notes[retry] = "retry, rejected"
+		found.AddStatement("The retry was rejected, and no other request that explains that was found, " +
+			"so the first attempt had probably taken effect.")
+	} else {
+		found.Notes[retry] = "retry, may apply it again"
+		found.AddStatement("It may have been applied twice.")
+	}
 	d.addBusyRequests(found, attempt, retry.SendTime)
 	return found
 }
@@ -101,7 +116,8 @@ func (d *Detector) newRetryCycle(change *graph.Operation, attempt, retry *graph.
 // findUnknownOutcome matches a change whose result the script did not learn, and adds what later reads
 // at each component saw, and where the same change was acknowledged. waited describes the wait, and may be empty.
 func (d *Detector) findUnknownOutcome(change *graph.Operation, waited ...finding.Statement) *finding.Finding {
-	if !change.IsWrite() || change.Outcome != protocol.OutcomeUnknown || change.IsAccepted() || change.Kind == protocol.KindPop || change.Kind == protocol.KindLock && change.IsBlocking {
+	if !change.IsWrite() || change.Outcome != protocol.OutcomeUnknown || change.IsAccepted() || change.Kind == protocol.KindPop ||
+		change.Kind == protocol.KindLock && change.IsBlocking {
 		return nil
 	}
 	if !change.IsCumulative() && slices.ContainsFunc(d.ListOverlapping(change), func(other *graph.Operation) bool {
@@ -125,7 +141,8 @@ func (d *Detector) findUnknownOutcome(change *graph.Operation, waited ...finding
 	case changeAbsent:
 		found.AddStatement("A later read did not see it.")
 	}
-	if last := graph.FindLast(d.ListOverlapping(change), (*graph.Operation).IsWrite); last != nil && d.IsSameActor(last.Request, change.Request) && last.IsApplied() &&
+	if last := graph.FindLast(d.ListOverlapping(change), (*graph.Operation).IsWrite); last != nil &&
+		d.IsSameActor(last.Request, change.Request) && last.IsApplied() &&
 		last.HasOtherValue(change) && last.SendTime.After(change.SendTime) && outcome != changeAbsent {
 		found.AddStatement("The peer later acknowledged %s's %s.", d.GetScriptName(last.Request), last.Text.Sent)
 	}
@@ -150,7 +167,8 @@ func (d *FailureDetector) findMisattributedReply(last *graph.Request) *finding.F
 		if earlier.Sent == nil || earlier.ReplyAccess < last.Access || earlier.Access == last.Access || !d.hasExpiredBlock(earlier, last) {
 			return nil
 		}
-		found := finding.NewCycle(finding.MisattributedReply, graph.GetMainOperation(last), "%s stopped waiting for the reply to %s and used the connection again. It then took that reply for the reply to %s.",
+		found := finding.NewCycle(finding.MisattributedReply, graph.GetMainOperation(last),
+			"%s stopped waiting for the reply to %s and used the connection again. It then took that reply for the reply to %s.",
 			d.GetScriptName(last), earlier.Text.Sent, last.Text.Sent)
 		found.Notes[earlier], found.Notes[last] = "abandoned", "reads the earlier reply"
 		return found

@@ -41,7 +41,8 @@ func (d *Detector) newPeerActivity(waited *graph.Wait) *peerActivity {
 		activity.others = append(activity.others, other)
 		if activity.isOutstanding(other) {
 			activity.outstanding = append(activity.outstanding, other)
-		} else if other.SendTime.After(waited.Start) && other.ReplyAccess != 0 && other.ReplyTime.Before(waited.End) && !other.IsSessionSetup() {
+		} else if other.SendTime.After(waited.Start) && other.ReplyAccess != 0 && other.ReplyTime.Before(waited.End) &&
+			!other.IsSessionSetup() {
 			activity.answered = append(activity.answered, other)
 		}
 	}

@@ -14,7 +14,8 @@ import (
 
 // These blockers were to produce what a wait was for: a key, a file, a message or the result of a job.
 
-// listProducers returns the actor that wrote, after a wait, the key or the message that it was for. If none did, it is the last one that had.
+// listProducers returns the actor that wrote, after a wait, the key or the message that it was for. If none did, it is the last one that
+// had.
 func (d *Detector) listProducers(waited *graph.Wait) []*blocker {
 	sent := waited.Request
 	if sent == nil || !sent.WaitsForMessage() && (waited.AttemptCount < 2 || sent.HasMutation() || sent.IsRefused() && !sent.IsNotFound()) {
@@ -29,34 +30,47 @@ func (d *Detector) listProducers(waited *graph.Wait) []*blocker {
 			continue
 		}
 		isProduction := func(other *graph.Operation) bool {
-			return other.IsWrite() && other.Kind != protocol.KindPop && !other.HasUnknownFootprint() && string(other.Field) != "(etag)" && !d.IsSameActor(other.Request, sent) && !needed.HasObserved(other)
+			return other.IsWrite() && other.Kind != protocol.KindPop && !other.HasUnknownFootprint() && string(other.Field) != "(etag)" &&
+				!d.IsSameActor(other.Request, sent) && !needed.HasObserved(other)
 		}
 		operations := d.ListOverlapping(needed)
 		last := graph.FindLast(operations, func(other *graph.Operation) bool {
-			return other.IsWrite() && other.Kind != protocol.KindPop && !other.HasUnknownFootprint() && other.SendTime.Before(waited.GetMiddle())
+			return other.IsWrite() && other.Kind != protocol.KindPop && !other.HasUnknownFootprint() &&
+				other.SendTime.Before(waited.GetMiddle())
 		})
-		late := graph.FindFirst(operations, func(other *graph.Operation) bool { return isProduction(other) && other.GetEndTime().After(waited.End) })
+		late := graph.FindFirst(operations, func(other *graph.Operation) bool {
+			return isProduction(other) && other.GetEndTime().After(waited.End)
+		})
 		isForeign := last != nil && !d.IsSameActor(last.Request, sent)
 		isLock := isForeign && (last.IsDecodedLock() || last.Expires)
 		// A key that an actor created, and whose removal another polls for, is a lock.
 		if isForeign && !sent.WaitsForMessage() && last.Kind != protocol.KindDelete && needed.Value.State != protocol.StateAbsent &&
-			(late != nil && late.Kind == protocol.KindDelete && (needed.Value.State != protocol.StateKnown || isLock || d.IsSameActor(late.Request, last.Request)) ||
+			(late != nil && late.Kind == protocol.KindDelete &&
+				(needed.Value.State != protocol.StateKnown || isLock || d.IsSameActor(late.Request, last.Request)) ||
 				late == nil && (needed.Value.State == protocol.StateExists || needed.Value.State == protocol.StateUnknown && isLock)) {
-			found := newRequestBlocker(last.Request, finding.LockWait, strengthRelated, "creates it", "had written %s, which still existed at the end of the wait", d.FormatKey(last))
+			found := newRequestBlocker(last.Request, finding.LockWait, strengthRelated, "creates it",
+				"had written %s, which still existed at the end of the wait", d.FormatKey(last))
 			if late != nil {
 				found.setRelease(late.Request, "removes it")
 			}
 			return []*blocker{found}
 		} else if late != nil {
-			found := newRequestBlocker(late.Request, finding.EarlyRead, strengthOverlapping, "late write", "wrote %s only %s after that, with %s", d.FormatKey(late), d.DescribeDuration(waited.End, late.GetEndTime()), late.Text.Sent)
+			found := newRequestBlocker(late.Request, finding.EarlyRead, strengthOverlapping, "late write",
+				"wrote %s only %s after that, with %s", d.FormatKey(late), d.DescribeDuration(waited.End, late.GetEndTime()),
+				late.Text.Sent)
 			found.start, found.key = waited.Start, late.Target
 			return []*blocker{found}
-		} else if created := graph.FindLast(operations, func(other *graph.Operation) bool { return isProduction(other) && other.Kind != protocol.KindDelete }); isForeign && last.Kind == protocol.KindDelete && created != nil {
-			found := newRequestBlocker(last.Request, finding.ObservedWrite, strengthRelated, "deletes it", "had deleted %s, after %s wrote it with %s", d.FormatKey(last), d.GetActorName(created.Request, sent), created.Text.Sent)
+		} else if created := graph.FindLast(operations, func(other *graph.Operation) bool {
+			return isProduction(other) && other.Kind != protocol.KindDelete
+		}); isForeign && last.Kind == protocol.KindDelete && created != nil {
+			found := newRequestBlocker(last.Request, finding.ObservedWrite, strengthRelated, "deletes it",
+				"had deleted %s, after %s wrote it with %s", d.FormatKey(last), d.GetActorName(created.Request, sent), created.Text.Sent)
 			found.notes[created.Request], found.end = "writes it", last.SendTime
 			return []*blocker{found}
 		} else if isForeign && needed.Kind == protocol.KindSubscribe && last.SendTime.Before(sent.SendTime) {
-			return []*blocker{newRequestBlocker(last.Request, finding.MissedMessage, strengthRelated, "comes too early", "had written %s %s before the subscription began, with %s", d.FormatKey(last), d.DescribeDuration(last.SendTime, sent.SendTime), last.Text.Sent)}
+			return []*blocker{newRequestBlocker(last.Request, finding.MissedMessage, strengthRelated, "comes too early",
+				"had written %s %s before the subscription began, with %s", d.FormatKey(last),
+				d.DescribeDuration(last.SendTime, sent.SendTime), last.Text.Sent)}
 		} else if isForeign && graph.FindFirst(operations, func(other *graph.Operation) bool {
 			return isProduction(other) && !d.IsSameActor(other.Request, last.Request)
 		}) == nil { // several writers may have raced
@@ -71,7 +85,8 @@ func (d *Detector) listProducers(waited *graph.Wait) []*blocker {
 func (d *Detector) findOwnPush(waited *graph.Wait) (push *graph.Operation) {
 	earlier, _ := d.ListActorRequests(waited.Request, waited.AttemptCount+graph.MaxSpanLength)
 	for _, own := range earlier {
-		push = cmp.Or(push, graph.FindFirst(own.Operations, func(candidate *graph.Operation) bool { return candidate.Kind == protocol.KindPush }))
+		push = cmp.Or(push,
+			graph.FindFirst(own.Operations, func(candidate *graph.Operation) bool { return candidate.Kind == protocol.KindPush }))
 	}
 	return push
 }
@@ -105,7 +120,8 @@ func (d *Detector) listWorkers(waited *graph.Wait) []*blocker {
 	if taken != nil && d.IsSameActor(taken.Request, waited.Request) {
 		return nil
 	} else if taken != nil && taken.ReplyTime.Before(waited.End) {
-		found := newRequestBlocker(taken.Request, finding.Timeout, strengthRelated, "takes the job", "had taken the element of %s, and no write of the awaited result was found", push.Text.Sent)
+		found := newRequestBlocker(taken.Request, finding.Timeout, strengthRelated, "takes the job",
+			"had taken the element of %s, and no write of the awaited result was found", push.Text.Sent)
 		found.notes[push.Request] = "adds the job"
 		return []*blocker{found}
 	}
@@ -119,24 +135,30 @@ func (d *Detector) listWorkers(waited *graph.Wait) []*blocker {
 	if len(ahead) == 0 {
 		return nil
 	}
-	found := newRequestBlocker(ahead[0].Request, finding.Timeout, strengthExact, "is ahead in the queue", "had filled the queue: %s ahead of %s in %s, and no consumer was found that reached it in time",
+	found := newRequestBlocker(ahead[0].Request, finding.Timeout, strengthExact, "is ahead in the queue",
+		"had filled the queue: %s ahead of %s in %s, and no consumer was found that reached it in time",
 		display.FormatCount(len(ahead), "element was", "elements were"), push.Text.Sent, d.FormatKey(push))
 	found.notes[push.Request], found.end = "adds the job", waited.End
 	return []*blocker{found}
 }
 
-// listLateAppenders returns the actor that wrote to the file which a process had read last, after that process stopped watching it as tail -f does.
+// listLateAppenders returns the actor that wrote to the file which a process had read last, after that process stopped watching it as tail
+// -f does.
 func (d *Detector) listLateAppenders(waited *graph.Wait) []*blocker {
 	requests := d.ListProcessRequests(waited.Process, waited.Start)
 	isWatch := slices.ContainsFunc(waited.Block.Awaited, func(awaited inspect.Awaited) bool {
-		return awaited.Description.Kind == descriptor.KindOther && awaited.Description.Path != descriptor.EventCounterPath && awaited.Description.Path != descriptor.SignalQueuePath
+		return awaited.Description.Kind == descriptor.KindOther && awaited.Description.Path != descriptor.EventCounterPath &&
+			awaited.Description.Path != descriptor.SignalQueuePath
 	})
 	if !isWatch || len(requests) == 0 || !requests[0].IsFile || requests[0].HasMutation() || requests[0].IsRefused() {
 		return nil
 	}
-	late := graph.FindFirst(d.ListOverlapping(requests[0].Operations[0]), func(other *graph.Operation) bool { return other.IsWrite() && other.SendTime.After(waited.End) })
+	late := graph.FindFirst(d.ListOverlapping(requests[0].Operations[0]), func(other *graph.Operation) bool {
+		return other.IsWrite() && other.SendTime.After(waited.End)
+	})
 	if late == nil {
 		return nil
 	}
-	return []*blocker{newRequestBlocker(late.Request, finding.EarlyRead, strengthCircumstantial, "late write", "wrote %s, which it had read last, only %s after that", d.FormatKey(late), d.DescribeDuration(waited.End, late.SendTime))}
+	return []*blocker{newRequestBlocker(late.Request, finding.EarlyRead, strengthCircumstantial, "late write",
+		"wrote %s, which it had read last, only %s after that", d.FormatKey(late), d.DescribeDuration(waited.End, late.SendTime))}
 }

@@ -21,10 +21,13 @@ func (d *Detector) findMessageRace(ctx context.Context, receive *graph.Operation
 	}
 	name := d.GetScriptName(receive.Request)
 	if receive.Kind == protocol.KindSubscribe {
-		if publish := graph.FindLast(before, isForeign(protocol.KindPublish)); publish != nil && !slices.ContainsFunc(after, func(other *graph.Operation) bool {
-			return other.Kind == protocol.KindDeliver && other.ID.Process == receive.ID.Process
-		}) {
-			found := finding.NewFinding(finding.MissedMessage, receive, "%s published to %s before %s subscribed, so it did not get that message.", d.GetActorName(publish.Request, receive.Request), d.FormatKey(receive), name)
+		if publish := graph.FindLast(before, isForeign(protocol.KindPublish)); publish != nil &&
+			!slices.ContainsFunc(after, func(other *graph.Operation) bool {
+				return other.Kind == protocol.KindDeliver && other.ID.Process == receive.ID.Process
+			}) {
+			found := finding.NewFinding(finding.MissedMessage, receive,
+				"%s published to %s before %s subscribed, so it did not get that message.",
+				d.GetActorName(publish.Request, receive.Request), d.FormatKey(receive), name)
 			return found.AddNote(publish, "publishes").AddNote(receive, "subscribes too late")
 		}
 	}
@@ -34,15 +37,18 @@ func (d *Detector) findMessageRace(ctx context.Context, receive *graph.Operation
 		}
 	}
 	isAddition := func(own *graph.Operation) bool {
-		return (own.Kind == protocol.KindPush || own.Kind == protocol.KindAppend) && len(own.Value.Bytes) > 0 && bytes.Contains(receive.Received, own.Value.Bytes)
+		return (own.Kind == protocol.KindPush || own.Kind == protocol.KindAppend) && len(own.Value.Bytes) > 0 &&
+			bytes.Contains(receive.Received, own.Value.Bytes)
 	}
 	if second := graph.FindLast(before, isAddition); second != nil && receive.IsRead() {
 		if first := graph.FindLast(before, func(other *graph.Operation) bool {
 			return isAddition(other) && !d.IsSameActor(other.Request, second.Request) && !bytes.Equal(other.Value.Bytes, second.Value.Bytes)
 		}); first != nil && d.HaveOverlapped(first.Request, second.Request) && !d.IsSynchronized(ctx, first.Request, second.Request) {
-			found := finding.NewFinding(finding.Reordering, receive, "%s added to %s before %s did, and no message that orders the two was found.",
+			found := finding.NewFinding(finding.Reordering, receive,
+				"%s added to %s before %s did, and no message that orders the two was found.",
 				d.GetActorName(first.Request, second.Request), d.FormatKey(receive), d.GetActorName(second.Request, first.Request))
-			return found.AddAlternative(receive, finding.Alternative{Restored: second, Undone: first, IsSwap: true, IsExact: true}).AddNote(first, "arrives first").AddNote(second, "arrives second")
+			return found.AddAlternative(receive, finding.Alternative{Restored: second, Undone: first, IsSwap: true,
+				IsExact: true}).AddNote(first, "arrives first").AddNote(second, "arrives second")
 		}
 	}
 	if receive.Kind != protocol.KindPop && !receive.IsRead() {
@@ -50,14 +56,16 @@ func (d *Detector) findMessageRace(ctx context.Context, receive *graph.Operation
 	}
 	pops := d.listUnreturnedPops(receive, slices.Concat(before, after))
 	if taken := graph.FindLast(pops, isForeign(protocol.KindPop)); taken != nil && d.HaveOverlapped(taken.Request, receive.Request) {
-		found := finding.NewFinding(finding.MissedMessage, receive, "%s took an element of %s before %s could.", d.GetActorName(taken.Request, receive.Request), d.FormatKey(receive), name)
+		found := finding.NewFinding(finding.MissedMessage, receive, "%s took an element of %s before %s could.",
+			d.GetActorName(taken.Request, receive.Request), d.FormatKey(receive), name)
 		if push := graph.FindLast(slices.Concat(before, after), func(other *graph.Operation) bool {
 			return other.Kind == protocol.KindPush && bytes.Equal(other.Value.Bytes, taken.Value.Bytes)
 		}); push != nil {
 			found.AddNote(push, "adds the element")
 		}
 		d.addOtherConsumers(found, receive, taken, pops)
-		return found.AddAlternative(receive, finding.Alternative{Restored: taken, IsExact: !receive.IsBlocking}).AddNote(taken, "takes the element")
+		return found.AddAlternative(receive, finding.Alternative{Restored: taken, IsExact: !receive.IsBlocking}).AddNote(taken,
+			"takes the element")
 	}
 	return nil
 }
@@ -72,7 +80,8 @@ func (d *Detector) findReordering(ctx context.Context, pop *graph.Operation, ope
 	}
 	before, after := d.SplitAt(operations, push.Position)
 	isRival := func(other *graph.Operation) bool {
-		return other.Kind == protocol.KindPush && !d.IsSameActor(other.Request, push.Request) && !bytes.Equal(other.Value.Bytes, pop.Value.Bytes)
+		return other.Kind == protocol.KindPush && !d.IsSameActor(other.Request, push.Request) &&
+			!bytes.Equal(other.Value.Bytes, pop.Value.Bytes)
 	}
 	first, second := push, graph.FindFirst(after, isRival)
 	rival := second
@@ -83,22 +92,30 @@ func (d *Detector) findReordering(ctx context.Context, pop *graph.Operation, ope
 	if rival == nil || !d.HaveOverlapped(first.Request, second.Request) || d.IsSynchronized(ctx, first.Request, second.Request) {
 		return nil
 	}
-	found := finding.NewFinding(finding.Reordering, pop, "%s pushed to %s before %s did, and no message that orders the two was found. %s received %s's element.", d.GetActorName(first.Request, second.Request),
-		d.FormatKey(pop), d.GetActorName(second.Request, first.Request), d.GetScriptName(pop.Request), d.GetActorName(push.Request, rival.Request))
-	return found.AddAlternative(pop, finding.Alternative{Restored: rival, IsExact: true}).AddNote(first, "arrives first").AddNote(second, "arrives second")
+	found := finding.NewFinding(finding.Reordering, pop,
+		"%s pushed to %s before %s did, and no message that orders the two was found. %s received %s's element.",
+		d.GetActorName(first.Request, second.Request),
+		d.FormatKey(pop), d.GetActorName(second.Request, first.Request), d.GetScriptName(pop.Request),
+		d.GetActorName(push.Request, rival.Request))
+	return found.AddAlternative(pop, finding.Alternative{Restored: rival, IsExact: true}).AddNote(first, "arrives first").AddNote(second,
+		"arrives second")
 }
 
-// listUnreturnedPops returns the pops before the end of receive whose actors had not pushed the element back by then, as to a list that serves as a semaphore.
+// listUnreturnedPops returns the pops before the end of receive whose actors had not pushed the element back by then, as to a list that
+// serves as a semaphore.
 func (d *Detector) listUnreturnedPops(receive *graph.Operation, operations []*graph.Operation) (pops []*graph.Operation) {
 	lastPops, isReturned := map[string][]*graph.Operation{}, map[*graph.Operation]bool{}
 	for _, other := range operations {
-		if other.ReplyAccess == 0 || other.Position > receive.Position && (!receive.IsBlocking || receive.ReplyAccess != 0 && !other.ReplyTime.Before(receive.ReplyTime)) {
+		if other.ReplyAccess == 0 || other.Position > receive.Position &&
+			(!receive.IsBlocking || receive.ReplyAccess != 0 && !other.ReplyTime.Before(receive.ReplyTime)) {
 			continue
 		}
 		if other.Kind == protocol.KindPop {
 			pops, lastPops[string(other.Value.Bytes)] = append(pops, other), append(lastPops[string(other.Value.Bytes)], other)
 		} else if held := lastPops[string(other.Value.Bytes)]; other.Kind == protocol.KindPush {
-			if index := slices.IndexFunc(held, func(pop *graph.Operation) bool { return d.IsSameActor(pop.Request, other.Request) }); index >= 0 {
+			if index := slices.IndexFunc(held, func(pop *graph.Operation) bool {
+				return d.IsSameActor(pop.Request, other.Request)
+			}); index >= 0 {
 				isReturned[held[index]] = true
 				lastPops[string(other.Value.Bytes)] = slices.Delete(held, index, index+1)
 			}
@@ -112,7 +129,8 @@ func (d *Detector) addOtherConsumers(found *finding.Finding, receive, taken *gra
 	var names []string
 	for _, other := range pops[max(len(pops)-graph.MaxSpanLength, 0):] {
 		name := d.GetActorName(other.Request, receive.Request)
-		if !d.IsSameActor(other.Request, receive.Request) && name != d.GetActorName(taken.Request, receive.Request) && !slices.Contains(names, name) && d.HaveOverlapped(other.Request, receive.Request) {
+		if !d.IsSameActor(other.Request, receive.Request) && name != d.GetActorName(taken.Request, receive.Request) &&
+			!slices.Contains(names, name) && d.HaveOverlapped(other.Request, receive.Request) {
 			names, found.Notes[other.Request] = append(names, name), "takes an element"
 		}
 	}

@@ -16,8 +16,10 @@ func (d *Detector) explainRejection(ctx context.Context, rejected *graph.Operati
 	return d.findRejectionCause(ctx, rejected, func(*graph.Operation) bool { return true })
 }
 
-// findRejectionCause is explainRejection. It returns nil if the cause may be the holder of a lock, and admitSearch does not allow the search for it.
-func (d *Detector) findRejectionCause(ctx context.Context, rejected *graph.Operation, admitSearch func(*graph.Operation) bool) *finding.Finding {
+// findRejectionCause is explainRejection. It returns nil if the cause may be the holder of a lock, and admitSearch does not allow the
+// search for it.
+func (d *Detector) findRejectionCause(ctx context.Context, rejected *graph.Operation,
+	admitSearch func(*graph.Operation) bool) *finding.Finding {
 	if rejected.ViolatesCheckByItself() {
 		return nil
 	} else if !rejected.IsConflict() {
@@ -29,7 +31,8 @@ func (d *Detector) findRejectionCause(ctx context.Context, rejected *graph.Opera
 			found = d.preferCommonValue(ctx, found, rejected)
 		}
 	}
-	if found == nil && (rejected.Rejection != protocol.RejectionDuplicate && rejected.Rejection != protocol.RejectionSerialization || rejected.KeyColumns == "") && !d.isPlainCreation(rejected) {
+	if found == nil && (rejected.Rejection != protocol.RejectionDuplicate && rejected.Rejection != protocol.RejectionSerialization ||
+		rejected.KeyColumns == "") && !d.isPlainCreation(rejected) {
 		if !admitSearch(rejected) {
 			return nil
 		}
@@ -44,7 +47,8 @@ func (d *Detector) findRejectionCause(ctx context.Context, rejected *graph.Opera
 			found.Kind = finding.Deadlock
 			found.AddStatement("The service found a deadlock, and aborted this transaction.")
 		}
-		found.SetEvidence(finding.UnnamedByPeer, (found.Kind == finding.WriteConflict || found.Kind == finding.CheckThenAct) && (rejected.Rejection == protocol.RejectionConstraint || rejected.IsWide() && !found.IsCycle))
+		found.SetEvidence(finding.UnnamedByPeer, (found.Kind == finding.WriteConflict || found.Kind == finding.CheckThenAct) &&
+			(rejected.Rejection == protocol.RejectionConstraint || rejected.IsWide() && !found.IsCycle))
 		d.blameBrokenLock(found)
 	}
 	return found
@@ -58,14 +62,16 @@ func (d *Detector) isPlainCreation(rejected *graph.Operation) bool {
 		d.NewRequestWait(rejected.Request, rejected.GetEndTime()).AttemptCount == 1 && !slices.ContainsFunc(operations, isLockUse)
 }
 
-// findUnstatedConflict matches an error that gives no reason, if the script had read the refused value and another actor then sent the same one.
+// findUnstatedConflict matches an error that gives no reason, if the script had read the refused value and another actor then sent the
+// same one.
 func (d *Detector) findUnstatedConflict(ctx context.Context, rejected *graph.Operation) *finding.Finding {
 	if !rejected.IsHTTP() || !rejected.HasError(protocol.ErrorInvalidRequest, protocol.ErrorInternal) {
 		return nil
 	}
 	found := d.findRejectingWrite(ctx, rejected)
 	if found == nil || !found.IsCycle || !slices.ContainsFunc(found.ListRequests(), func(other *graph.Request) bool {
-		return !d.IsSameActor(other, rejected.Request) && other.GetFirstWord() == rejected.GetFirstWord() && d.haveCommonValue(rejected.Request, other)
+		return !d.IsSameActor(other, rejected.Request) && other.GetFirstWord() == rejected.GetFirstWord() &&
+			d.haveCommonValue(rejected.Request, other)
 	}) {
 		return nil
 	}
@@ -85,73 +91,122 @@ func (d *Detector) preferCommonValue(ctx context.Context, cycle *finding.Finding
 // findRejectingWrite picks, among the earlier writes of other actors to the component, the one that shares
 // most values with the refused request, or else the last on its footprint.
 func (d *Detector) findRejectingWrite(ctx context.Context, rejected *graph.Operation) *finding.Finding {
-	before, _ := d.SplitAt(d.ListOverlapping(rejected), rejected.Position)
-	write, bestCount := graph.FindLast(before, func(other *graph.Operation) bool {
-		// An update of a row by its key shows that the key was in use before.
-		isUpdate := other.KeyColumns != "" && other.KeyColumns == rejected.KeyColumns && other.Action&(protocol.ActionInsert|protocol.ActionUpdate) == protocol.ActionUpdate && len(other.Field) > 0
-		return other.IsWrite() && !d.isAbandonedAttempt(other.Request, rejected.Request) && (!isUpdate || rejected.Rejection != protocol.RejectionDuplicate || graph.ContainsWord(string(rejected.Received), string(other.Field)))
-	}), 0
-	// A decoded key says which write it was. A collection, a command line or a foreign key does not.
-	isVague := rejected.IsGuessed || rejected.IsWide() && len(rejected.Constraints) == 0 || bytes.HasPrefix(rejected.Received, []byte("HTTP/")) && rejected.IsInsert()
-	isVague = isVague && (write == nil || !write.IsDecodedLock() || write.Target != rejected.Target)
-	// A key that was deleted or had expired does not explain why it existed.
-	isGone := write != nil && rejected.Rejection == protocol.RejectionDuplicate && write.Target == rejected.Target && (write.Kind == protocol.KindDelete || d.HasLostKey(write, rejected.SendTime))
-	if write != nil && (d.IsSameActor(write.Request, rejected.Request) || isVague && rejected.IsInsert() || isGone) {
-		write = nil
-	}
-	values := d.listRareTokens(rejected.Request)
+	write, isVague := d.findLastRivalWrite(rejected)
+	values, sharedCount := d.listRareTokens(rejected.Request), 0
 	if rejected.Rejection == protocol.RejectionConstraint { // the error names the other table
 		values, isVague = append(values, slices.DeleteFunc(graph.ListTokens(rejected.Received), isSQLKeyword)...), true
 	}
-	for _, earlier := range slices.Backward(d.Requests[max(rejected.Position-graph.MaxSearchDistance, 0):rejected.Position]) {
-		if !isVague || earlier.ChannelID != rejected.ChannelID || d.isAbandonedAttempt(earlier, rejected.Request) || earlier.IsFailed() || !earlier.MayHaveWritten() || d.IsSameActor(earlier, rejected.Request) && !bytes.Equal(earlier.Sent, rejected.Sent) {
-			continue
-		}
-		// The request for a lock names what it protects, and changes none of that.
-		if rejected.Rejection == protocol.RejectionConstraint && len(earlier.Operations) > 0 && !slices.ContainsFunc(earlier.Operations, func(own *graph.Operation) bool { return !own.IsOnLock() }) {
-			continue
-		}
-		if count := countTokens(earlier, values); count > bestCount && !earlier.IsOpaque {
-			write, bestCount = graph.GetMainOperation(earlier), count
-		}
+	if isVague {
+		similar, count := d.findWriteOfValues(rejected, values)
+		write, sharedCount = cmp.Or(similar, write), count
 	}
 	if write == nil || d.IsSameActor(write.Request, rejected.Request) {
 		return nil
 	}
-	name, writer := d.GetActorName(rejected.Request, write.Request), d.GetActorName(write.Request, rejected.Request)
 	// A value that two requests share need not be the one that the peer refused, unless they share all or the error quotes it.
-	isEstablished := !isVague || bestCount > 0 && bestCount == len(values) || slices.ContainsFunc(values, func(value string) bool {
-		return graph.ContainsWord(string(graph.GetBody(rejected.Received)), value) && countTokens(write.Request, []string{value}) > 0
-	})
-	found := finding.NewFinding(finding.WriteConflict, write, "%s %s %s first, %s %s's request was rejected: %s.", writer, graph.DescribeChange(write, write, "changed"), d.FormatKey(write),
-		map[bool]string{true: "so", false: "which may be why"}[isEstablished && write.IsCertainWriteOf(write)], name, rejected.Summary)
-	earlier, _ := d.ListActorRequests(rejected.Request, graph.MaxSpanLength)
-	checkIndex := slices.IndexFunc(earlier, func(own *graph.Request) bool {
-		return !own.HasMutation() && !own.IsFailed() && !own.MayBeImport && own.Position < write.Position && (slices.ContainsFunc(own.Operations, func(read *graph.Operation) bool { return graph.MayOverlap(read, write) }) ||
-			slices.ContainsFunc(values, func(value string) bool {
-				return graph.ContainsWord(string(graph.GetBody(own.Received)), value) && countTokens(write.Request, []string{value}) > 0
-			}))
-	})
-	if !isEstablished {
-		found.AddAssumption(finding.Consistent, "The error does not say what the request conflicted with.")
-	}
-	switch {
-	case checkIndex >= 0:
-		found.Kind, found.IsCycle = finding.CheckThenAct, true
-		if rejected.IsInsert() && write.Kind != protocol.KindDelete {
-			found.Kind = finding.CheckThenInsert
-		}
-		found.SetStatement("%s checked with %s, but %s %s %s before %s acted. Its request was rejected: %s.",
-			name, earlier[checkIndex].Text.Sent, writer, graph.DescribeChange(write, write, "changed"), d.FormatKey(write), name, rejected.Summary)
-		found.Notes[earlier[checkIndex]] = "stale read"
-	case !d.HaveOverlapped(write.Request, rejected.Request) || d.IsSynchronized(ctx, write.Request, rejected.Request):
+	isEstablished := !isVague || sharedCount > 0 && sharedCount == len(values) || hasWrittenValue(rejected.Request, write, values)
+	found := d.newWriteConflict(write, rejected, isEstablished)
+	if check := d.findCheck(rejected, write, values); check != nil {
+		d.addCheck(found, check, write, rejected)
+	} else if !d.mayHaveRaced(ctx, write, rejected) {
 		found.Kind = finding.KindError
 		found.AddStatement("The end of that script, or a message, precedes the request.")
 	}
-	if bestCount > 0 && !found.IsCycle {
+	if sharedCount > 0 && !found.IsCycle {
 		found.AddAssumption(finding.Consistent, "The two requests were matched by the values that they share.")
 	}
 	return found.AddNote(write, "comes first").AddNote(rejected, "is rejected")
+}
+
+// findLastRivalWrite returns the last write on the footprint of rejected if another actor made it and it can explain the refusal, or nil.
+// isVague means that the footprint does not say which write it was, as with a collection or a command line.
+func (d *Detector) findLastRivalWrite(rejected *graph.Operation) (write *graph.Operation, isVague bool) {
+	isDuplicate := rejected.Rejection == protocol.RejectionDuplicate
+	before, _ := d.SplitAt(d.ListOverlapping(rejected), rejected.Position)
+	write = graph.FindLast(before, func(other *graph.Operation) bool {
+		// An update of a row by its key shows that the key was in use before.
+		isUpdate := other.KeyColumns != "" && other.KeyColumns == rejected.KeyColumns && len(other.Field) > 0 &&
+			other.Action&(protocol.ActionInsert|protocol.ActionUpdate) == protocol.ActionUpdate
+		return other.IsWrite() && !d.isAbandonedAttempt(other.Request, rejected.Request) &&
+			(!isUpdate || !isDuplicate || graph.ContainsWord(string(rejected.Received), string(other.Field)))
+	})
+	isVague = rejected.IsGuessed || rejected.IsWide() && len(rejected.Constraints) == 0 || rejected.IsHTTP() && rejected.IsInsert()
+	if write == nil {
+		return nil, isVague
+	}
+	isSameKey := write.Target == rejected.Target
+	isVague = isVague && (!write.IsDecodedLock() || !isSameKey)
+	// A key that was deleted or had expired does not explain why it existed.
+	isGone := isDuplicate && isSameKey && (write.Kind == protocol.KindDelete || d.HasLostKey(write, rejected.SendTime))
+	if isGone || isVague && rejected.IsInsert() || d.IsSameActor(write.Request, rejected.Request) {
+		return nil, isVague
+	}
+	return write, isVague
+}
+
+// findWriteOfValues returns the last decoded change before rejected that has most of values, and their number. It may return nil.
+func (d *Detector) findWriteOfValues(rejected *graph.Operation, values []string) (write *graph.Operation, bestCount int) {
+	for _, earlier := range slices.Backward(d.Requests[max(rejected.Position-graph.MaxSearchDistance, 0):rejected.Position]) {
+		switch {
+		case earlier.ChannelID != rejected.ChannelID || earlier.IsOpaque || earlier.IsFailed() || !earlier.HasMutation():
+		case d.isAbandonedAttempt(earlier, rejected.Request):
+		case d.IsSameActor(earlier, rejected.Request) && !bytes.Equal(earlier.Sent, rejected.Sent):
+		case rejected.Rejection == protocol.RejectionConstraint &&
+			!slices.ContainsFunc(earlier.Operations, func(own *graph.Operation) bool { return !own.IsOnLock() }):
+			// The request for a lock names what it protects, and changes none of that.
+		default:
+			if count := countTokens(earlier, values); count > bestCount {
+				write, bestCount = graph.GetMainOperation(earlier), count
+			}
+		}
+	}
+	return write, bestCount
+}
+
+// hasWrittenValue reports whether the reply to subject has one of values that write has too.
+func hasWrittenValue(subject *graph.Request, write *graph.Operation, values []string) bool {
+	return slices.ContainsFunc(values, func(value string) bool {
+		return graph.ContainsWord(string(graph.GetBody(subject.Received)), value) && countTokens(write.Request, []string{value}) > 0
+	})
+}
+
+func (d *Detector) newWriteConflict(write, rejected *graph.Operation, isEstablished bool) *finding.Finding {
+	link := "which may be why"
+	if isEstablished && write.IsCertainWriteOf(write) {
+		link = "so"
+	}
+	found := finding.NewFinding(finding.WriteConflict, write, "%s %s %s first, %s %s's request was rejected: %s.",
+		d.GetActorName(write.Request, rejected.Request), graph.DescribeChange(write, write, "changed"), d.FormatKey(write), link,
+		d.GetActorName(rejected.Request, write.Request), rejected.Summary)
+	if !isEstablished {
+		found.AddAssumption(finding.Consistent, "The error does not say what the request conflicted with.")
+	}
+	return found
+}
+
+// findCheck returns the read by which the actor of rejected had seen the state before write, or nil.
+func (d *Detector) findCheck(rejected, write *graph.Operation, values []string) *graph.Request {
+	earlier, _ := d.ListActorRequests(rejected.Request, graph.MaxSpanLength)
+	overlapsWrite := func(read *graph.Operation) bool { return graph.MayOverlap(read, write) }
+	for _, own := range earlier {
+		isRead := !own.HasMutation() && !own.IsFailed() && !own.MayBeImport && own.Position < write.Position
+		if isRead && (slices.ContainsFunc(own.Operations, overlapsWrite) || hasWrittenValue(own, write, values)) {
+			return own
+		}
+	}
+	return nil
+}
+
+// addCheck turns a write conflict into the cycle that began with check.
+func (d *Detector) addCheck(found *finding.Finding, check *graph.Request, write, rejected *graph.Operation) {
+	found.Kind, found.IsCycle, found.Notes[check] = finding.CheckThenAct, true, "stale read"
+	if rejected.IsInsert() && write.Kind != protocol.KindDelete {
+		found.Kind = finding.CheckThenInsert
+	}
+	name, writer := d.GetActorName(rejected.Request, write.Request), d.GetActorName(write.Request, rejected.Request)
+	found.SetStatement("%s checked with %s, but %s %s %s before %s acted.", name, check.Text.Sent, writer,
+		graph.DescribeChange(write, write, "changed"), d.FormatKey(write), name)
+	found.AddStatement("Its request was rejected: %s.", rejected.Summary)
 }
 
 // listRareTokens returns the tokens of a request that are values rather than syntax: those that have a digit,

@@ -16,7 +16,9 @@ import (
 func (d *Detector) AddSerialAlternatives(found *finding.Finding, read, write *graph.Operation) *finding.Finding {
 	if found.Kind == finding.LostUpdate {
 		before, _ := d.SplitAtState(d.ListVersions(read), read)
-		writes := slices.DeleteFunc(slices.Clone(before), func(other *graph.Operation) bool { return !other.IsWrite() || other.Target != write.Target })
+		writes := slices.DeleteFunc(slices.Clone(before), func(other *graph.Operation) bool {
+			return !other.IsWrite() || other.Target != write.Target
+		})
 		if sum := d.sumIncrements(writes); sum != nil {
 			found.AddAlternative(read, finding.Alternative{Value: sum, Restored: write})
 		}
@@ -26,7 +28,8 @@ func (d *Detector) AddSerialAlternatives(found *finding.Finding, read, write *gr
 		// The lost write may have appended to a text, which later writes have extended too.
 		base := d.FindPreviousValue(found.Lost).Bytes
 		if suffix, isExtension := bytes.CutPrefix(found.Lost.Value.Bytes, base); isExtension && len(base) > 0 && len(writes) > 0 {
-			found.AddAlternative(read, finding.Alternative{Value: slices.Concat(writes[len(writes)-1].Value.Bytes, suffix), Restored: write})
+			found.AddAlternative(read,
+				finding.Alternative{Value: slices.Concat(writes[len(writes)-1].Value.Bytes, suffix), Restored: write})
 		}
 	}
 	found.AddAlternative(read, finding.Alternative{Undone: write, IsExact: found.Kind == finding.WriteCycle})
@@ -101,7 +104,8 @@ func (d *Detector) FindPreviousValue(write *graph.Operation) protocol.Value {
 	before, _ := d.ListNeighbors(write)
 	previous := graph.FindLast(before, func(other *graph.Operation) bool {
 		isOwnTruncation := write.IsContinuationOf(other) && d.IsSameActor(other.Request, write.Request)
-		return other.Target == write.Target && (other.IsWrite() || other.IsRead()) && !isOwnTruncation && (other.Value.State == protocol.StateKnown || other.Value.State == protocol.StateAbsent)
+		return other.Target == write.Target && (other.IsWrite() || other.IsRead()) && !isOwnTruncation &&
+			(other.Value.State == protocol.StateKnown || other.Value.State == protocol.StateAbsent)
 	})
 	if previous == nil {
 		return protocol.Value{}

@@ -23,9 +23,11 @@ type waitChain struct {
 	hasBlocker bool
 }
 
-// explainWait returns a finding whose description continues opening, which states the wait. Its kind is Timeout unless a blocker gives it another.
+// explainWait returns a finding whose description continues opening, which states the wait. Its kind is Timeout unless a blocker gives it
+// another.
 func (d *Detector) explainWait(waited *graph.Wait, opening ...finding.Statement) (found *finding.Finding, hasBlocker bool) {
-	chain := &waitChain{Detector: d, found: &finding.Finding{Kind: finding.Timeout, Statements: opening, Notes: map[*graph.Request]string{}}}
+	chain := &waitChain{Detector: d,
+		found: &finding.Finding{Kind: finding.Timeout, Statements: opening, Notes: map[*graph.Request]string{}}}
 	if sent := waited.Request; sent != nil {
 		chain.found.Key, chain.found.Channel = graph.GetMainOperation(sent).Target, sent.Channel
 	} else if waited.Awaited != nil {
@@ -134,15 +136,18 @@ func (c *waitChain) followWait(waited *graph.Wait) {
 	if c.found.Kind == finding.Timeout {
 		c.found.Kind, c.found.Key = held.kind, cmp.Or(held.key, c.found.Key)
 	}
-	c.found.SetEvidence(finding.UnnamedByPeer, c.found.HasEvidence(finding.UnnamedByPeer) || isFirst && held.strength == strengthCircumstantial && held.kind != finding.Timeout)
+	c.found.SetEvidence(finding.UnnamedByPeer, c.found.HasEvidence(finding.UnnamedByPeer) ||
+		isFirst && held.strength == strengthCircumstantial && held.kind != finding.Timeout)
 	// The message or a replay confirms only the wait. A blocker is certain if decoded footprints or descriptors show it.
 	switch {
 	case held.doubt != "":
 		c.found.AddAssumption(finding.Consistent, "%s", held.doubt)
 	case held.strength == strengthCircumstantial:
-		c.found.AddAssumption(finding.Consistent, "The recording does not show the role of %s, so it may be a bystander.", c.getBlockerName(held, waited))
+		c.found.AddAssumption(finding.Consistent, "The recording does not show the role of %s, so it may be a bystander.",
+			c.getBlockerName(held, waited))
 	case held.strength == strengthRelated:
-		c.found.AddAssumption(finding.Consistent, "The role of %s is inferred from what it did at the time.", c.getBlockerName(held, waited))
+		c.found.AddAssumption(finding.Consistent, "The role of %s is inferred from what it did at the time.",
+			c.getBlockerName(held, waited))
 	}
 	if held.kind == finding.Deadlock {
 		return
@@ -150,7 +155,8 @@ func (c *waitChain) followWait(waited *graph.Wait) {
 	// Of several holders, the one that closes a cycle matters.
 	var next *graph.Wait
 	for _, holder := range append([]*blocker{held}, rivals...) {
-		if inner := c.findHolderWait(holder, waited); holder == held || inner != nil && slices.ContainsFunc(c.waits, inner.IsSame) && !slices.ContainsFunc(c.waits, cmp.Or(next, &graph.Wait{}).IsSame) {
+		if inner := c.findHolderWait(holder, waited); holder == held || inner != nil && slices.ContainsFunc(c.waits, inner.IsSame) &&
+			!slices.ContainsFunc(c.waits, cmp.Or(next, &graph.Wait{}).IsSame) {
 			next, held = inner, holder
 		}
 	}
@@ -201,11 +207,13 @@ func (c *waitChain) findHolderWait(held *blocker, waited *graph.Wait) *graph.Wai
 	}
 	inner := c.FindActiveWait(held.process, held.thread, waited)
 	// One short sleep says nothing of what an actor did during a long wait.
-	if inner != nil && (held.isCapacity && slices.ContainsFunc(c.waits, inner.IsSame) || inner.HasBlock(inspect.BlockInSleep) && inner.GetDuration() < c.waits[0].GetDuration()/2) {
+	if inner != nil && (held.isCapacity && slices.ContainsFunc(c.waits, inner.IsSame) ||
+		inner.HasBlock(inspect.BlockInSleep) && inner.GetDuration() < c.waits[0].GetDuration()/2) {
 		return nil
 	}
 	// The tasks of an event loop share its thread, and do not wait for each other.
-	if inner != nil && held.process == waited.Process && held.thread == waited.Thread && (inner.Block != nil && len(inner.Block.Awaited) > 1 || waited.Request != nil && waited.AttemptCount > 1 && inner.Request == nil) {
+	if inner != nil && held.process == waited.Process && held.thread == waited.Thread && (inner.Block != nil &&
+		len(inner.Block.Awaited) > 1 || waited.Request != nil && waited.AttemptCount > 1 && inner.Request == nil) {
 		return nil
 	}
 	return inner
@@ -227,11 +235,14 @@ func (c *waitChain) followActor(next *graph.Wait, name string) {
 		if first := c.waits[0].Awaited; first == nil || !first.Description.IsTerminalMaster {
 			c.found.Kind, c.found.IsCycle = finding.Deadlock, true
 		}
-		c.found.AddStatement("None of them could go on, since that leads back to the wait of %s", c.getHolderName(c.waits[index].Process, c.waits[index].Thread, c.waits[len(c.waits)-1]))
+		c.found.AddStatement("None of them could go on, since that leads back to the wait of %s",
+			c.getHolderName(c.waits[index].Process, c.waits[index].Thread, c.waits[len(c.waits)-1]))
 		return
 	}
-	if parent := c.Processes[next.Process].Parent; parent >= 0 && next.Request == nil && !next.HasBlock(inspect.BlockInSleep) && !c.hasNamedCommand() {
-		c.found.AddStatement("Meanwhile %s ran %s, which %s", c.GetProcessName(c.GetScriptIndex(next.Process)), c.FormatCommand(next.Process), c.DescribeWait(next))
+	if parent := c.Processes[next.Process].Parent; parent >= 0 && next.Request == nil && !next.HasBlock(inspect.BlockInSleep) &&
+		!c.hasNamedCommand() {
+		c.found.AddStatement("Meanwhile %s ran %s, which %s", c.GetProcessName(c.GetScriptIndex(next.Process)),
+			c.FormatCommand(next.Process), c.DescribeWait(next))
 	} else {
 		c.found.AddStatement("Meanwhile %s %s", name, c.DescribeWait(next))
 	}
@@ -246,7 +257,8 @@ func (c *waitChain) addActorEnd(held *blocker, waited *graph.Wait) {
 	if c.Processes[held.process].WaitStatus > 0 || c.Processes[held.process].WaitStatus == event.UnknownStatus {
 		script = held.process
 	}
-	if graph.HasRecordedEnd(&c.Processes[script]) && c.HasEndedBefore(script, waited.End) && c.HasEndedBefore(held.process, waited.End) && (held.end.IsZero() || held.kind == finding.KindError) {
+	if graph.HasRecordedEnd(&c.Processes[script]) && c.HasEndedBefore(script, waited.End) && c.HasEndedBefore(held.process, waited.End) &&
+		(held.end.IsZero() || held.kind == finding.KindError) {
 		c.found.AddStatement("%s was gone by then (%s)", c.GetProcessName(script), inspect.FormatEnd(c.Processes[script].WaitStatus))
 	}
 }
@@ -254,5 +266,6 @@ func (c *waitChain) addActorEnd(held *blocker, waited *graph.Wait) {
 // hasNamedCommand reports whether the last wait was for a child or its output, whose sentence has the command line.
 func (c *waitChain) hasNamedCommand() bool {
 	last := c.waits[len(c.waits)-1]
-	return last.HasBlock(inspect.BlockOnChild) || last.Request == nil && last.Awaited != nil && last.Awaited.Peer.IsZero() && !last.Awaited.IsOutput
+	return last.HasBlock(inspect.BlockOnChild) ||
+		last.Request == nil && last.Awaited != nil && last.Awaited.Peer.IsZero() && !last.Awaited.IsOutput
 }

@@ -29,7 +29,8 @@ func (t *Tester) listChanges(subject *graph.Operation, other finding.Alternative
 		}
 	}
 	for _, rewritten := range replies {
-		if len(rewritten) > 0 && !bytes.Equal(rewritten, subject.Received) && (other.IsSuccess || len(rewritten) == len(subject.Received) || !t.hasUnknownFraming(subject.Request)) &&
+		if len(rewritten) > 0 && !bytes.Equal(rewritten, subject.Received) &&
+			(other.IsSuccess || len(rewritten) == len(subject.Received) || !t.hasUnknownFraming(subject.Request)) &&
 			!subject.IsEncrypted && (subject.Received != nil || subject.ReplyAccess == 0) {
 			change := newReplyChange(subject.Request, subject.Received, rewritten)
 			for _, repetition := range other.Repetitions {
@@ -39,7 +40,8 @@ func (t *Tester) listChanges(subject *graph.Operation, other finding.Alternative
 		}
 	}
 	// Any framing allows a value of the same size.
-	if value := t.getAlternativeValue(other); subject.Received == nil && !subject.IsEncrypted && len(value.Bytes) > 0 && len(value.Bytes) == len(subject.Value.Bytes) {
+	if value := t.getAlternativeValue(other); subject.Received == nil && !subject.IsEncrypted && len(value.Bytes) > 0 &&
+		len(value.Bytes) == len(subject.Value.Bytes) {
 		changes = append(changes, newReplyChange(subject.Request, subject.Value.Bytes, value.Bytes))
 	}
 	return changes
@@ -47,7 +49,8 @@ func (t *Tester) listChanges(subject *graph.Operation, other finding.Alternative
 
 // hasUnknownFraming reports whether a reply is binary and has no format, so that one of another size would be invalid.
 func (t *Tester) hasUnknownFraming(subject *graph.Request) bool {
-	return !reply.HasFormat(subject.ProtocolName) && bytes.IndexByte(subject.Received, 0) >= 0 && !bytes.Contains(subject.Received, []byte("\r\x00"))
+	return !reply.HasFormat(subject.ProtocolName) && bytes.IndexByte(subject.Received, 0) >= 0 &&
+		!bytes.Contains(subject.Received, []byte("\r\x00"))
 }
 
 func newReplyChange(subject *graph.Request, old, replacement []byte) counterfactual.Changes {
@@ -76,9 +79,11 @@ func (t *Tester) listFileChanges(subject *graph.Operation, other finding.Alterna
 		return []counterfactual.Changes{{SucceededAccesses: []uint64{subject.Access}}}
 	case subject.IsWide(): // a listing
 		write := cmp.Or(other.Restored, other.Undone)
-		return []counterfactual.Changes{{Files: []counterfactual.FileChange{{Path: write.Target, Content: value.Bytes, IsAbsent: (other.Restored == nil) != (write.Kind == protocol.KindDelete)}}}}
+		return []counterfactual.Changes{{Files: []counterfactual.FileChange{{Path: write.Target, Content: value.Bytes,
+			IsAbsent: (other.Restored == nil) != (write.Kind == protocol.KindDelete)}}}}
 	case other.IsSwap:
-		value = protocol.NewValue(reply.FindFormat("").SwapValues(subject.Value.Bytes, other.Restored.Value.Bytes, other.Undone.Value.Bytes))
+		value = protocol.NewValue(reply.FindFormat("").SwapValues(subject.Value.Bytes, other.Restored.Value.Bytes,
+			other.Undone.Value.Bytes))
 	case subject.Value.State == protocol.StateAbsent && subject.HasPathEffect(event.FileRemove):
 		return []counterfactual.Changes{{SucceededAccesses: []uint64{subject.Access}}}
 	case other.Value != nil:
@@ -91,7 +96,8 @@ func (t *Tester) listFileChanges(subject *graph.Operation, other finding.Alterna
 	case value.State != protocol.StateKnown && value.State != protocol.StateAbsent && subject.Value.State != protocol.StateAbsent:
 		return nil
 	}
-	return []counterfactual.Changes{{Files: []counterfactual.FileChange{{Path: subject.Target, Content: value.Bytes, IsAbsent: value.State == protocol.StateAbsent}}}}
+	return []counterfactual.Changes{{Files: []counterfactual.FileChange{{Path: subject.Target, Content: value.Bytes,
+		IsAbsent: value.State == protocol.StateAbsent}}}}
 }
 
 // listReplies returns candidates for the bytes of the reply with an alternative. Some may be nil.
@@ -103,7 +109,8 @@ func (t *Tester) listReplies(subject *graph.Operation, other finding.Alternative
 		}
 		replies := [][]byte{t.findReply(subject.ChannelID, subject.Sent), format.NewSuccess(subject.Sent, subject.Received)}
 		if !subject.IsFailed() && subject.ReplyAccess != 0 { // a function such as pg_try_advisory_lock
-			replies = append(replies, format.ReplaceValue(subject.Received, "", []byte("f"), []byte("t")), format.ReplaceValue(subject.Received, "", []byte("0"), []byte("1")))
+			replies = append(replies, format.ReplaceValue(subject.Received, "", []byte("f"), []byte("t")),
+				format.ReplaceValue(subject.Received, "", []byte("0"), []byte("1")))
 		}
 		return append(replies, t.findSimilarReply(subject.Request))
 	}
@@ -129,11 +136,14 @@ func (t *Tester) listReplies(subject *graph.Operation, other finding.Alternative
 	}
 	// The value that the reply has: that of the operation, of its field, or of the write that it saw.
 	old := subject.Value
-	if keyed := graph.FindFirst(subject.Operations, func(own *graph.Operation) bool { return own.Target == write.Target && !own.IsGuessed }); keyed != nil {
+	if keyed := graph.FindFirst(subject.Operations, func(own *graph.Operation) bool {
+		return own.Target == write.Target && !own.IsGuessed
+	}); keyed != nil {
 		old = keyed.Value
 	} else if other.Undone != nil && old.State != protocol.StateAbsent {
 		old = other.Undone.Value
-	} else if previous := t.FindPreviousValue(write); previous.State == protocol.StateKnown && subject.IsGuessed && !bytes.Equal(previous.Bytes, value.Bytes) {
+	} else if previous := t.FindPreviousValue(write); previous.State == protocol.StateKnown && subject.IsGuessed &&
+		!bytes.Equal(previous.Bytes, value.Bytes) {
 		old = previous
 	}
 	if old.State == protocol.StateUnknown && !subject.IsWide() { // a value that the decoder does not compare, such as jsonb
@@ -172,7 +182,8 @@ func (t *Tester) listReplies(subject *graph.Operation, other finding.Alternative
 	return replies
 }
 
-// replaceValue returns the reply to read with replacement for the value old of the footprint of write. It returns nil if that value occurs several times and nothing identifies one.
+// replaceValue returns the reply to read with replacement for the value old of the footprint of write. It returns nil if that value occurs
+// several times and nothing identifies one.
 func replaceValue(format reply.Format, read, write *graph.Operation, old, replacement []byte) (edited []byte) {
 	candidates := format.ListReplacements(read.Received, string(write.Field), old, replacement)
 	equalReads := slices.DeleteFunc(slices.Clone(read.Operations), func(own *graph.Operation) bool {
@@ -180,11 +191,14 @@ func replaceValue(format reply.Format, read, write *graph.Operation, old, replac
 	})
 	if len(candidates) == 1 {
 		return candidates[0].Encode()
-	} else if index := slices.IndexFunc(equalReads, func(own *graph.Operation) bool { return own.Target == write.Target }); index >= 0 && len(equalReads) == len(candidates) && (len(write.Field) == 0 || write.KeyColumns != "") {
+	} else if index := slices.IndexFunc(equalReads, func(own *graph.Operation) bool { return own.Target == write.Target }); index >= 0 &&
+		len(equalReads) == len(candidates) && (len(write.Field) == 0 || write.KeyColumns != "") {
 		return candidates[index].Encode()
 	}
 	// Otherwise it is the value that most closely follows every word of its name that the reply has.
-	names := slices.DeleteFunc(graph.ListTokens(slices.Concat(write.Key, []byte(" "), write.Field)), func(name string) bool { return findLastWord(graph.GetBody(read.Received), name) < 0 })
+	names := slices.DeleteFunc(graph.ListTokens(slices.Concat(write.Key, []byte(" "), write.Field)), func(name string) bool {
+		return findLastWord(graph.GetBody(read.Received), name) < 0
+	})
 	bestDistance := math.MaxInt
 	for _, candidate := range candidates {
 		distance := 0
@@ -206,7 +220,8 @@ func replaceValue(format reply.Format, read, write *graph.Operation, old, replac
 func findLastWord(text []byte, word string) int {
 	for offset := len(text); ; {
 		offset = bytes.LastIndex(text[:offset], []byte(word))
-		if end := offset + len(word); offset < 0 || (offset == 0 || !graph.IsWordByte(text[offset-1])) && (end == len(text) || !graph.IsWordByte(text[end])) {
+		if end := offset + len(word); offset < 0 ||
+			(offset == 0 || !graph.IsWordByte(text[offset-1])) && (end == len(text) || !graph.IsWordByte(text[end])) {
 			return offset
 		}
 	}
@@ -258,7 +273,8 @@ func (t *Tester) findRecordedReply(subject *graph.Operation, other finding.Alter
 // findReply returns the last successful reply of a component to a request with exactly these bytes, or nil.
 func (t *Tester) findReply(channelID uint64, sent []byte) []byte {
 	for _, donor := range slices.Backward(t.Requests) {
-		if donor.ChannelID == channelID && len(sent) > 0 && bytes.Equal(donor.Sent, sent) && donor.Outcome == protocol.OutcomeAcknowledged && !donor.IsFailed() &&
+		if donor.ChannelID == channelID && len(sent) > 0 && bytes.Equal(donor.Sent, sent) &&
+			donor.Outcome == protocol.OutcomeAcknowledged && !donor.IsFailed() &&
 			!slices.ContainsFunc(donor.Operations, (*graph.Operation).IsRejected) {
 			return donor.Received
 		}
@@ -271,7 +287,8 @@ func (t *Tester) findSimilarReply(subject *graph.Request) []byte {
 	var toOtherChange []byte // a command line answers most changes alike
 	for _, donor := range slices.Backward(t.Requests) {
 		switch {
-		case donor.ChannelID != subject.ChannelID || donor.Outcome != protocol.OutcomeAcknowledged || donor.IsFailed() || slices.ContainsFunc(donor.Operations, (*graph.Operation).IsRejected):
+		case donor.ChannelID != subject.ChannelID || donor.Outcome != protocol.OutcomeAcknowledged || donor.IsFailed() ||
+			slices.ContainsFunc(donor.Operations, (*graph.Operation).IsRejected):
 		case donor != subject && len(subject.Sent) > 0 && counterfactual.IsSimilar(donor.Sent, subject.Sent):
 			return donor.Received
 		case donor.IsOpaque && donor.HasMutation() && toOtherChange == nil:
@@ -317,13 +334,17 @@ func (t *Tester) isKnown(subject *graph.Operation, other finding.Alternative) bo
 	if len(subject.Field) == 0 && len(write.Field) > 0 && t.countWritesOfActor(subject, write) > 1 {
 		return false // the other order moves all of those writes, and a reply is rewritten for one
 	}
-	if undone := other.Undone; undone != nil && subject.IsOpaque && len(undone.Value.Bytes) > 0 && bytes.Count(subject.Received, undone.Value.Bytes) > 1 {
+	if undone := other.Undone; undone != nil && subject.IsOpaque && len(undone.Value.Bytes) > 0 &&
+		bytes.Count(subject.Received, undone.Value.Bytes) > 1 {
 		return false // the position of the value is a guess
 	}
-	if subject.IsGuessed && !slices.ContainsFunc(t.ListOverlapping(subject), func(other *graph.Operation) bool { return other.IsWrite() && subject.HasObserved(other) }) {
+	if subject.IsGuessed && !slices.ContainsFunc(t.ListOverlapping(subject), func(other *graph.Operation) bool {
+		return other.IsWrite() && subject.HasObserved(other)
+	}) {
 		return false // nothing shows where the reply has the value
 	}
-	return graph.IsFaithful(subject) && subject.KeyColumns == write.KeyColumns && (t.getAlternativeValue(other).State != protocol.StateUnknown || write.Kind == protocol.KindCounter || write.IsInsert())
+	return graph.IsFaithful(subject) && subject.KeyColumns == write.KeyColumns &&
+		(t.getAlternativeValue(other).State != protocol.StateUnknown || write.Kind == protocol.KindCounter || write.IsInsert())
 }
 
 // listItemValues returns the values by which a reply shows the row, field or member of write.

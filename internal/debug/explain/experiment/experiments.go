@@ -49,9 +49,10 @@ func (t *Tester) runExperiments(ctx context.Context, findings []*finding.Finding
 	})
 	// A cycle is tested at its stale read and at the read of its result. The second sees what a stand-in hides from the first.
 	for _, found := range findings {
-		found.SetEvidence(finding.RefutedByTrial, found.HasEvidence(finding.RefutedByTrial) || found.GetEffect() == finding.EffectUnknown && slices.ContainsFunc(findings, func(other *finding.Finding) bool {
-			return other.HasEvidence(finding.RefutedByTrial) && other.HasSameStatements(found)
-		}))
+		found.SetEvidence(finding.RefutedByTrial, found.HasEvidence(finding.RefutedByTrial) ||
+			found.GetEffect() == finding.EffectUnknown && slices.ContainsFunc(findings, func(other *finding.Finding) bool {
+				return other.HasEvidence(finding.RefutedByTrial) && other.HasSameStatements(found)
+			}))
 	}
 	if !slices.ContainsFunc(findings, func(found *finding.Finding) bool { return found.GetEffect() == finding.EffectPassed }) {
 		t.testFaultsJointly(ctx, findings)
@@ -73,7 +74,8 @@ func (t *Tester) testFinding(ctx context.Context, found *finding.Finding) {
 	test := &findingTest{t, found, found.Fault != nil || !found.IsCycle || graph.IsFaithful(found.Subject) || found.Subject.IsAggregate()}
 	switch {
 	case found.Subject == nil:
-		test.tryChanges(ctx, finding.Alternative{IsSuccess: true}, counterfactual.Changes{SucceededAccesses: []uint64{found.Fault.SocketAccess}}, true)
+		test.tryChanges(ctx, finding.Alternative{IsSuccess: true},
+			counterfactual.Changes{SucceededAccesses: []uint64{found.Fault.SocketAccess}}, true)
 	case found.Kind == finding.ReadSkew && !t.dependsOnFirstRead(ctx, found):
 		found.AddEvidence(finding.StaleReadUnused, finding.RefutedByTrial)
 	case found.Final != nil && found.Fault == nil:
@@ -114,7 +116,8 @@ func (t *findingTest) tryAlternatives(ctx context.Context, alternatives []findin
 }
 
 // tryChanges runs one trial and adds its evidence. IsExact means that changes are the true result of the other order.
-func (t *findingTest) tryChanges(ctx context.Context, other finding.Alternative, changes counterfactual.Changes, isExact bool) (isDecided bool) {
+func (t *findingTest) tryChanges(ctx context.Context, other finding.Alternative, changes counterfactual.Changes,
+	isExact bool) (isDecided bool) {
 	found, outcome := t.found, t.runChange(ctx, t.found.GetTrialStart(), changes)
 	if outcome.isErrorIgnored && isExact && t.isFinalError() {
 		found.SetTrial(finding.AlternativeTrial, finding.EffectNone)
@@ -123,7 +126,8 @@ func (t *findingTest) tryChanges(ctx context.Context, other finding.Alternative,
 		return true
 	}
 	// A made-up reply to a query may lack what the script needs, so the same failure does not refute the error. Nor does it link the two.
-	isUnquotedError := found.Fault != nil && found.Kind == finding.KindError && !found.HasEvidence(finding.QuotedInMessage) && len(t.Failure.TracebackAccesses) > 0
+	isUnquotedError := found.Fault != nil && found.Kind == finding.KindError && !found.HasEvidence(finding.QuotedInMessage) &&
+		len(t.Failure.TracebackAccesses) > 0
 	if isUnquotedError && outcome.effect == finding.EffectNone && !isExact && len(outcome.writes) == 0 {
 		found.SetEvidence(finding.ProbablyHandled, !t.usesReply(ctx, found.Subject, changes))
 	}
@@ -195,20 +199,23 @@ func (t *Tester) usesReply(ctx context.Context, subject *graph.Operation, change
 	return t.runChange(ctx, subject.GetStart(), newReplyChange(subject.Request, subject.Received, garbled)).effect != finding.EffectNone
 }
 
-// isMissedByLaterRead reports whether a success in place of an error would have changed a later reply, which a stand-in gives as recorded. failed may be nil.
+// isMissedByLaterRead reports whether a success in place of an error would have changed a later reply, which a stand-in gives as recorded.
+// failed may be nil.
 func (t *Tester) isMissedByLaterRead(failed *graph.Request) bool {
 	return failed != nil && !failed.IsFile && slices.ContainsFunc(t.Observations, func(later *graph.Request) bool {
 		read := graph.FindLast(later.Operations, (*graph.Operation).IsRead)
-		return later.ChannelID == failed.ChannelID && later.Position > failed.Position && read != nil && !read.IsImplicitRead() && len(t.ListLostChanges(failed, read)) > 0
+		return later.ChannelID == failed.ChannelID && later.Position > failed.Position && read != nil && !read.IsImplicitRead() &&
+			len(t.ListLostChanges(failed, read)) > 0
 	})
 }
 
 // runChange is followChange, in which a script that stops short of the failure has not avoided it.
 func (t *Tester) runChange(ctx context.Context, start causal.AccessID, changes counterfactual.Changes) trialOutcome {
 	outcome := t.followChange(ctx, start, changes)
-	if (outcome.effect == finding.EffectAvoided || outcome.effect == finding.EffectLine) && slices.ContainsFunc(t.Observations, func(later *graph.Request) bool {
-		return slices.Contains(outcome.skipped, later.GetAccessID()) && t.IsSubstantial(later)
-	}) {
+	if (outcome.effect == finding.EffectAvoided || outcome.effect == finding.EffectLine) &&
+		slices.ContainsFunc(t.Observations, func(later *graph.Request) bool {
+			return slices.Contains(outcome.skipped, later.GetAccessID()) && t.IsSubstantial(later)
+		}) {
 		outcome.effect = finding.EffectUnknown
 	}
 	return outcome
@@ -217,12 +224,14 @@ func (t *Tester) runChange(ctx context.Context, start causal.AccessID, changes c
 // dependsOnFirstRead reports whether the earlier of the two reads of a read skew may matter too.
 func (t *Tester) dependsOnFirstRead(ctx context.Context, found *finding.Finding) bool {
 	changes := t.listChanges(found.Stale, finding.Alternative{Restored: t.FindFinalWrite(found.Lost)})
-	return len(changes) == 0 || !graph.IsFaithful(found.Stale) || t.followChange(ctx, found.Stale.GetStart(), changes[0]).effect > finding.EffectNone
+	return len(changes) == 0 || !graph.IsFaithful(found.Stale) ||
+		t.followChange(ctx, found.Stale.GetStart(), changes[0]).effect > finding.EffectNone
 }
 
 // findSerialResult replays the writer of a cycle with the write that it missed. What it then writes is the result of the serial order.
 // If it does exactly the same, its read was not the basis of its write, and the cycle is dissolved.
-func (t *Tester) findSerialResult(ctx context.Context, found *finding.Finding) (alternatives []finding.Alternative, isStaleReadUnused bool) {
+func (t *Tester) findSerialResult(ctx context.Context, found *finding.Finding) (alternatives []finding.Alternative,
+	isStaleReadUnused bool) {
 	stale, final := found.Stale, found.Final
 	changes := t.listChanges(stale, finding.Alternative{Restored: t.FindFinalWrite(found.Lost)})
 	if len(changes) == 0 {
@@ -232,14 +241,17 @@ func (t *Tester) findSerialResult(ctx context.Context, found *finding.Finding) (
 	// After another write, or another cycle, the read would have seen more than this one's result.
 	before, _ := t.SplitAtState(t.ListVersions(found.Subject), found.Subject)
 	isExact := !slices.ContainsFunc(before, func(other *graph.Operation) bool {
-		return other.IsWrite() && other.Request != final.Request && (other.Position > final.Position && !other.IsFile || t.FindCycleOnOneFootprint(ctx, other) != nil)
+		return other.IsWrite() && other.Request != final.Request &&
+			(other.Position > final.Position && !other.IsFile || t.FindCycleOnOneFootprint(ctx, other) != nil)
 	})
 	written := t.FindFinalWrite(final)
 	// The write was sent by its own request, or by an earlier one of its transaction.
 	isPart := func(id causal.AccessID) bool {
 		return slices.ContainsFunc(t.ByScript[t.GetScriptIndex(id.Process)], func(sent *graph.Request) bool {
-			isInTransaction := written.Transaction.ID != 0 && sent.ID.Process == written.ID.Process && sent.Connection == written.Connection && sent.Transaction.ID == written.Transaction.ID
-			return sent.ID.Process == id.Process && id.Number >= sent.FirstAccess && id.Number <= sent.LastSendAccess && (sent == written.Request || sent == final.Request || isInTransaction)
+			isInTransaction := written.Transaction.ID != 0 && sent.ID.Process == written.ID.Process &&
+				sent.Connection == written.Connection && sent.Transaction.ID == written.Transaction.ID
+			return sent.ID.Process == id.Process && id.Number >= sent.FirstAccess && id.Number <= sent.LastSendAccess &&
+				(sent == written.Request || sent == final.Request || isInTransaction)
 		})
 	}
 	isChanged := outcome.hasTakenNewPath
@@ -251,7 +263,8 @@ func (t *Tester) findSerialResult(ctx context.Context, found *finding.Finding) (
 		isChanged = isChanged || isSource
 	}
 	if slices.ContainsFunc(outcome.skipped, isPart) {
-		return []finding.Alternative{{Undone: final, IsExact: isExact && graph.IsFaithful(stale) && outcome.isComplete && !outcome.hasTakenNewPath}}, false
+		return []finding.Alternative{{Undone: final,
+			IsExact: isExact && graph.IsFaithful(stale) && outcome.isComplete && !outcome.hasTakenNewPath}}, false
 	}
 	return nil, !isChanged && outcome.isComplete && graph.IsFaithful(stale)
 }
@@ -266,13 +279,16 @@ func rewriteValue(value []byte, write counterfactual.Write) []byte {
 	} else if body := graph.GetBody(write.New); len(body) < len(write.New) || write.Old[0] == '{' && value[0] == '{' {
 		return bytes.TrimSpace(body) // a decoder has normalized the JSON
 	}
-	if number, err := strconv.ParseInt(string(value), 10, 32); err == nil && len(write.Old) == len(write.New) && !bytes.Contains(write.Old, value) {
-		if index := bytes.LastIndex(write.Old, binary.BigEndian.AppendUint32(nil, uint32(number))); index >= 0 { // a parameter in binary format
+	if number, err := strconv.ParseInt(string(value), 10, 32); err == nil && len(write.Old) == len(write.New) &&
+		!bytes.Contains(write.Old, value) {
+		// A parameter in binary format.
+		if index := bytes.LastIndex(write.Old, binary.BigEndian.AppendUint32(nil, uint32(number))); index >= 0 {
 			return strconv.AppendInt(nil, int64(int32(binary.BigEndian.Uint32(write.New[index:]))), 10)
 		}
 	}
 	suffixSize := 0
-	for suffixSize < min(len(write.Old), len(write.New)) && write.Old[len(write.Old)-1-suffixSize] == write.New[len(write.New)-1-suffixSize] {
+	for suffixSize < min(len(write.Old), len(write.New)) &&
+		write.Old[len(write.Old)-1-suffixSize] == write.New[len(write.New)-1-suffixSize] {
 		suffixSize++
 	}
 	lastDifference := len(write.Old) - suffixSize

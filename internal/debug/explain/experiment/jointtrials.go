@@ -15,7 +15,8 @@ import (
 	"reprise/internal/replay/counterfactual"
 )
 
-// If two devices reject a change, the script still fails when one of them accepts it. That trial refutes neither error. The same holds for two races.
+// If two devices reject a change, the script still fails when one of them accepts it. That trial refutes neither error. The same holds for
+// two races.
 
 // inputChange changes inputs of one process from the access start on.
 type inputChange struct {
@@ -28,7 +29,8 @@ func (t *Tester) listSimilarRequestErrors(failed *graph.Request) (others []*grap
 	var successes []*graph.Request
 	for _, other := range slices.Backward(t.ByScript[t.GetScriptIndex(failed.ID.Process)]) {
 		switch {
-		case other.IsFile || len(others) == graph.MaxObservationCount || other.SendTime.After(t.Failure.Time) || !other.HasSameAction(failed) || other.IsSameAttempt(failed):
+		case other.IsFile || len(others) == graph.MaxObservationCount || other.SendTime.After(t.Failure.Time) ||
+			!other.HasSameAction(failed) || other.IsSameAttempt(failed):
 		case other.ReplyAccess != 0 && !other.IsRefused():
 			successes = graph.AppendBounded(successes, other, graph.MaxObservationCount)
 		case !slices.ContainsFunc(successes, other.IsSameAttempt) && !slices.ContainsFunc(others, other.IsSameAttempt):
@@ -38,7 +40,8 @@ func (t *Tester) listSimilarRequestErrors(failed *graph.Request) (others []*grap
 	return others
 }
 
-// listSimilarFaults returns the changes that remove the errors like that of found at other peers or keys. isComplete is false if one cannot be replaced.
+// listSimilarFaults returns the changes that remove the errors like that of found at other peers or keys. isComplete is false if one
+// cannot be replaced.
 func (t *Tester) listSimilarFaults(found *finding.Finding) (successes []inputChange, isComplete bool) {
 	if failed := found.Fault.Request; failed != nil && !failed.IsFile {
 		others := t.listSimilarRequestErrors(failed)
@@ -59,8 +62,10 @@ func (t *Tester) listOtherConnectFaults(failed *finding.Fault) (successes []inpu
 	lastAttempts := map[string]graph.FailedCall{}
 	for _, source := range t.Traces {
 		for _, call := range source.Errors {
-			isConnect := call.Gap == nil && call.Errno != 0 && call.Description.IsSocket() && call.Description.Family != unix.AF_UNIX && (call.Access == nil || call.Access.Entry.Call == unix.SYS_CONNECT)
-			if last, isKnown := lastAttempts[call.GetTarget()]; isConnect && call.GetTarget() != failed.Text && (!isKnown || call.GetTime().After(last.GetTime())) {
+			isConnect := call.Gap == nil && call.Errno != 0 && call.Description.IsSocket() && call.Description.Family != unix.AF_UNIX &&
+				(call.Access == nil || call.Access.Entry.Call == unix.SYS_CONNECT)
+			if last, isKnown := lastAttempts[call.GetTarget()]; isConnect && call.GetTarget() != failed.Text &&
+				(!isKnown || call.GetTime().After(last.GetTime())) {
 				lastAttempts[call.GetTarget()] = call
 			}
 		}
@@ -71,7 +76,8 @@ func (t *Tester) listOtherConnectFaults(failed *finding.Fault) (successes []inpu
 			return later.Address == target && later.SendTime.After(call.GetTime())
 		}) {
 			creation := call.Description.ID.Access
-			successes = append(successes, inputChange{causal.AccessID{Process: call.Process, Number: creation}, counterfactual.Changes{SucceededAccesses: []uint64{creation}}})
+			successes = append(successes, inputChange{causal.AccessID{Process: call.Process, Number: creation},
+				counterfactual.Changes{SucceededAccesses: []uint64{creation}}})
 		}
 	}
 	return successes
@@ -92,7 +98,8 @@ func (t *Tester) testFaultsJointly(ctx context.Context, findings []*finding.Find
 				return
 			}
 			outcome := t.followChange(ctx, found.GetTrialStart(), *found.BestChanges, successes...)
-			if joint = outcome.effect; joint == finding.EffectNone || found.HasEvidence(finding.ExitIndependent) && joint != finding.EffectPassed {
+			if joint = outcome.effect; joint == finding.EffectNone ||
+				found.HasEvidence(finding.ExitIndependent) && joint != finding.EffectPassed {
 				return
 			}
 		}
@@ -105,14 +112,16 @@ func (t *Tester) passesWith(ctx context.Context, changes []inputChange) bool {
 	return t.followChange(ctx, changes[0].start, changes[0].Changes, changes[1:]...).effect == finding.EffectPassed
 }
 
-// combineChanges returns the best changes of races, with one change for each reply. It omits, and returns in omitted, the races that do not fit into a changed reply.
+// combineChanges returns the best changes of races, with one change for each reply. It omits, and returns in omitted, the races that do
+// not fit into a changed reply.
 func (t *Tester) combineChanges(races []*finding.Finding) (changes []inputChange, omitted []*finding.Finding) {
 	indexes := map[*graph.Request]int{}
 	for _, found := range races {
 		if index, isKnown := indexes[found.Subject.Request]; !isKnown || found.Subject.IsFile {
 			indexes[found.Subject.Request], changes = len(changes), append(changes, inputChange{found.GetTrialStart(), *found.BestChanges})
 		} else if edited := t.editReplyAgain(found, changes[index].Streams[0]); edited != nil {
-			changes[index].Streams = slices.Concat(newReplyChange(found.Subject.Request, found.Subject.Received, edited).Streams, changes[index].Streams[1:])
+			changes[index].Streams = slices.Concat(newReplyChange(found.Subject.Request, found.Subject.Received, edited).Streams,
+				changes[index].Streams[1:])
 		} else {
 			omitted = append(omitted, found)
 		}
@@ -134,10 +143,12 @@ func (t *Tester) editReplyAgain(found *finding.Finding, earlier counterfactual.S
 	return nil
 }
 
-// testRacesJointly changes the replies of all races at once, if none ended the failure alone. It credits those without which the script does not pass.
+// testRacesJointly changes the replies of all races at once, if none ended the failure alone. It credits those without which the script
+// does not pass.
 func (t *Tester) testRacesJointly(ctx context.Context, findings []*finding.Finding) {
 	races := slices.DeleteFunc(slices.Clone(findings), func(found *finding.Finding) bool {
-		return found.Fault != nil || !found.IsCycle && found.Kind != finding.ObservedWrite || found.BestChanges == nil || found.HasEvidence(finding.StaleReadUnused)
+		return found.Fault != nil || !found.IsCycle && found.Kind != finding.ObservedWrite || found.BestChanges == nil ||
+			found.HasEvidence(finding.StaleReadUnused)
 	})
 	slices.SortStableFunc(races, func(first, second *finding.Finding) int {
 		return cmp.Or(first.Subject.SendTime.Compare(second.Subject.SendTime), first.GetGenerality()-second.GetGenerality())

@@ -69,8 +69,10 @@ func (t *Tester) probeInputs(ctx context.Context, findings []*finding.Finding) (
 		isCredited := false
 		for _, open := range findings {
 			isPoll := open.Kind == finding.Timeout && open.Notes[found.read.Request] != ""
-			isPart := isOpen(open) && (open.Subject.Request == found.read.Request || open.Notes[found.read.Request] != "" && open.IsCycle && !open.IsAcrossFootprints && open.GetEffect() == finding.EffectUnknown)
-			if isPoll || isPart && (!open.HasEvidence(finding.RefutedByTrial) || found.effect >= finding.EffectAvoided) && mayExplainMutation(open, found) {
+			isPart := isOpen(open) && (open.Subject.Request == found.read.Request || open.Notes[found.read.Request] != "" && open.IsCycle &&
+				!open.IsAcrossFootprints && open.GetEffect() == finding.EffectUnknown)
+			if isPoll || isPart && (!open.HasEvidence(finding.RefutedByTrial) || found.effect >= finding.EffectAvoided) &&
+				mayExplainMutation(open, found) {
 				isCredited, open.Writes = true, append(open.Writes, found.writes...)
 				if found.effect > open.GetEffect() {
 					open.SetTrial(finding.MutationTrial, found.effect)
@@ -81,9 +83,11 @@ func (t *Tester) probeInputs(ctx context.Context, findings []*finding.Finding) (
 		}
 		if !isCredited {
 			explained := t.explainInput(found, findings)
-			explained.SetEvidence(finding.LaterConflictUntested, explained.Kind == finding.UnexpectedValue && slices.ContainsFunc(t.ListInputs(maxInputCount), func(later *graph.Operation) bool {
-				return later.SendTime.After(found.read.SendTime) && t.Effects[later.Request] == finding.EffectUnknown && t.HasOtherWriter(later)
-			}))
+			explained.SetEvidence(finding.LaterConflictUntested, explained.Kind == finding.UnexpectedValue &&
+				slices.ContainsFunc(t.ListInputs(maxInputCount), func(later *graph.Operation) bool {
+					return later.SendTime.After(found.read.SendTime) && t.Effects[later.Request] == finding.EffectUnknown &&
+						t.HasOtherWriter(later)
+				}))
 			explained.SetTrial(finding.MutationTrial, found.effect)
 			explained.Skipped, explained.Writes = found.skipped, found.writes
 			added = append(added, explained)
@@ -92,15 +96,17 @@ func (t *Tester) probeInputs(ctx context.Context, findings []*finding.Finding) (
 	return added
 }
 
-// markToleratedErrors unlinks each error or timeout of a query that the script did not report and went on after, if it exits with 0 in the trial of decisive despite that error.
-// The error is not refuted, since the decisive input may be a fallback.
+// markToleratedErrors unlinks each error or timeout of a query that the script did not report and went on after, if it exits with 0 in the
+// trial of decisive despite that error. The error is not refuted, since the decisive input may be a fallback.
 func markToleratedErrors(findings []*finding.Finding, decisive *dependence) {
 	for _, found := range findings {
-		isUnreported := found.Kind == finding.KindError && found.HasEvidence(finding.FollowedByWork) && !found.HasEvidence(finding.QuotedInMessage) || found.HasEvidence(finding.MentionedInMessage)
+		isUnreported := found.Kind == finding.KindError && found.HasEvidence(finding.FollowedByWork) &&
+			!found.HasEvidence(finding.QuotedInMessage) || found.HasEvidence(finding.MentionedInMessage)
 		if decisive.effect != finding.EffectPassed || !isUnreported || found.GetEffect() > finding.EffectNone {
 			continue
 		}
-		if failed := found.Fault.Request; found.HasEvidence(finding.MentionedInMessage) && decisive.read.SendTime.After(found.Fault.Time) && decisive.read.ChannelID != found.Fault.GetChannelID() ||
+		if failed := found.Fault.Request; found.HasEvidence(finding.MentionedInMessage) && decisive.read.SendTime.After(found.Fault.Time) &&
+			decisive.read.ChannelID != found.Fault.GetChannelID() ||
 			failed != nil && failed.IsQuery() && !slices.Contains(decisive.skipped, failed.GetAccessID()) {
 			found.AddEvidence(finding.ProbablyHandled, finding.ToleratedInTrial)
 		}
@@ -111,7 +117,8 @@ func markToleratedErrors(findings []*finding.Finding, decisive *dependence) {
 func (t *Tester) findMissingFile() *graph.Operation {
 	for _, observed := range t.Observations {
 		read := graph.GetMainOperation(observed)
-		if observed.IsFile && read.IsRead() && read.Value.State == protocol.StateAbsent && observed.ID.Process == t.Failure.ID.Process && !detect.GetSystemPathPattern().MatchString(read.Target) {
+		if observed.IsFile && read.IsRead() && read.Value.State == protocol.StateAbsent && observed.ID.Process == t.Failure.ID.Process &&
+			!detect.GetSystemPathPattern().MatchString(read.Target) {
 			return read
 		} else if !observed.IsFile && !observed.HasMutation() && t.IsSubstantial(observed) {
 			break
@@ -123,7 +130,8 @@ func (t *Tester) findMissingFile() *graph.Operation {
 // isOpen reports whether a finding explains a value, and no exact trial has decided it.
 func isOpen(f *finding.Finding) bool {
 	isVague := !f.IsCycle && f.Lost != nil && f.Lost.HasUnknownFootprint() && len(f.Lost.Namespace) == 0
-	return !isVague && f.Fault == nil && f.Subject != nil && !f.HasEvidence(finding.StaleReadUnused) && (!f.HasEvidence(finding.RefutedByTrial) || f.Final != nil)
+	return !isVague && f.Fault == nil && f.Subject != nil && !f.HasEvidence(finding.StaleReadUnused) &&
+		(!f.HasEvidence(finding.RefutedByTrial) || f.Final != nil)
 }
 
 // MayHaveWritten is false if the failure depends on a named field, and the writes of the finding are all to other fields.
@@ -138,8 +146,9 @@ func mayExplainMutation(f *finding.Finding, found *dependence) bool {
 	writers := slices.DeleteFunc(f.ListRequests(), func(part *graph.Request) bool { return !part.HasMutation() })
 	return found.Field == "" || len(writers) == 0 || slices.ContainsFunc(writers, func(writer *graph.Request) bool {
 		isPatch := writer.IsHTTP() && writer.Action == protocol.ActionUpdate // its reply has the whole document
-		return graph.ContainsWord(string(writer.Sent), found.Field) || !isPatch && (len(f.Subject.KeyColumns) == 0 || slices.ContainsFunc(writer.Operations, isRelevant) ||
-			!slices.ContainsFunc(f.Subject.Operations, func(own *graph.Operation) bool { return string(own.Field) == found.Field }))
+		return graph.ContainsWord(string(writer.Sent), found.Field) ||
+			!isPatch && (len(f.Subject.KeyColumns) == 0 || slices.ContainsFunc(writer.Operations, isRelevant) ||
+				!slices.ContainsFunc(f.Subject.Operations, func(own *graph.Operation) bool { return string(own.Field) == found.Field }))
 	})
 }
 
@@ -147,11 +156,13 @@ func mayExplainMutation(f *finding.Finding, found *dependence) bool {
 func (t *Tester) searchDependence(ctx context.Context, read *graph.Operation) *dependence {
 	const maxTrialCount, maxFurtherCount = 64, 8
 	best := &dependence{read: read}
-	if read.IsEncrypted || read.IsFile && !slices.Contains([]protocol.State{protocol.StateKnown, protocol.StateAbsent}, read.Operations[0].Value.State) || !read.IsRead() && read.Kind != protocol.KindPop && read.Kind != protocol.KindCounter {
+	if read.IsEncrypted || read.IsFile && !slices.Contains([]protocol.State{protocol.StateKnown, protocol.StateAbsent},
+		read.Operations[0].Value.State) || !read.IsRead() && read.Kind != protocol.KindPop && read.Kind != protocol.KindCounter {
 		return best
 	}
 	mutations := reply.FindFormat(read.ProtocolName).ListMutations(read.Received, t.listExpectedValues(ctx, read))
-	for index, limit := 0, min(len(mutations), maxTrialCount); index < limit && best.effect != finding.EffectPassed && ctx.Err() == nil; index++ {
+	for index, limit := 0, min(len(mutations), maxTrialCount); index < limit && best.effect != finding.EffectPassed &&
+		ctx.Err() == nil; index++ {
 		mutation := mutations[index]
 		changes := newReplyChange(read.Request, read.Received, mutation.Reply)
 		if read.IsFile {
@@ -172,13 +183,15 @@ func (t *Tester) searchDependence(ctx context.Context, read *graph.Operation) *d
 		}
 		// A value that makes the script end early avoids any failure.
 		if outcome.effect == finding.EffectPassed && slices.ContainsFunc(t.Observations, func(later *graph.Request) bool {
-			return slices.Contains(outcome.skipped, later.GetAccessID()) && !later.IsFile && later.ChannelID != read.ChannelID && !later.HasMutation() && (later.ReplyAccess == 0 || t.IsSubstantial(later))
+			return slices.Contains(outcome.skipped, later.GetAccessID()) && !later.IsFile && later.ChannelID != read.ChannelID &&
+				!later.HasMutation() && (later.ReplyAccess == 0 || t.IsSubstantial(later))
 		}) {
 			outcome.effect = finding.EffectUnknown
 		}
 		// A script that cannot parse a reply may wait for the rest of it, or ask again.
 		isNewWork := func(added newRequest) bool { return !bytes.Equal(added.sent, read.Sent) }
-		if outcome.effect == finding.EffectAvoided && !read.IsFile && outcome.isBlocked && !slices.ContainsFunc(outcome.newRequests, isNewWork) {
+		if outcome.effect == finding.EffectAvoided && !read.IsFile && outcome.isBlocked &&
+			!slices.ContainsFunc(outcome.newRequests, isNewWork) {
 			outcome.effect = finding.EffectUnknown
 		}
 		// A tool such as git reads many files of its own, and takes another path if any of them is garbled.
@@ -196,7 +209,9 @@ func (t *Tester) searchDependence(ctx context.Context, read *graph.Operation) *d
 }
 
 // getLiteralPattern matches a literal, with the operator before it if that compares.
-var getLiteralPattern = graph.CompileLazily(`((?:[=!<>]=|[<>]|\b(?:eq|ne|in|ge|le|gt|lt))\s*[(\[]*\s*)?b?(?:"([^"\\$]{1,64})"|'([^'\\]{1,64})'|\b([0-9]{1,15})\b|([[:alpha:]][\w-]*) \]\]?)`)
+var getLiteralPattern = graph.CompileLazily(
+	`((?:[=!<>]=|[<>]|\b(?:eq|ne|in|ge|le|gt|lt))\s*[(\[]*\s*)?b?(?:"([^"\\$]{1,64})"|'([^'\\]{1,64})'|\b([0-9]{1,15})\b|` +
+		`([[:alpha:]][\w-]*) \]\]?)`)
 
 // listExpectedValues returns what the script may have expected of a read: the values that it had written there, the words of a
 // message that quotes the read, and the literals of its code, nearest first to the line that failed or to one that names the key.
@@ -255,23 +270,29 @@ func (t *Tester) listExpectedValues(ctx context.Context, read *graph.Operation) 
 	return values[:min(len(values), maxValueCount)]
 }
 
-// findForeignWrite matches the last write of another actor to a decisive input, whatever the script itself did after that. It may return nil.
+// findForeignWrite matches the last write of another actor to a decisive input, whatever the script itself did after that. It may return
+// nil.
 func (t *Tester) findForeignWrite(decisive *dependence) *finding.Finding {
 	read := decisive.read
 	before, _ := t.ListNeighbors(read)
 	write := graph.FindLast(before, func(other *graph.Operation) bool {
-		return t.MayHaveAffected(other, read) && !t.IsSameActor(other.Request, read.Request) && (!other.HasUnknownFootprint() || len(other.Namespace) > 0)
+		return t.MayHaveAffected(other, read) && !t.IsSameActor(other.Request, read.Request) &&
+			(!other.HasUnknownFootprint() || len(other.Namespace) > 0)
 	})
 	if write == nil || write == graph.FindLast(before, (*graph.Operation).IsWrite) && read.HasMissed(write) {
 		return nil
 	}
 	reader, writer := t.GetActorName(read.Request, write.Request), t.GetActorName(write.Request, read.Request)
-	found := finding.NewFinding(finding.ObservedWrite, write, "%s %s %s before %s read it.", writer, graph.DescribeChange(write, read, "wrote"), t.FormatKey(write), reader)
+	found := finding.NewFinding(finding.ObservedWrite, write, "%s %s %s before %s read it.", writer,
+		graph.DescribeChange(write, read, "wrote"), t.FormatKey(write), reader)
 	if first := graph.FindLast(before, func(own *graph.Operation) bool {
 		return own.Position < write.Position && t.IsSameActor(own.Request, read.Request)
 	}); first != nil {
-		found = finding.NewCycle(finding.CheckThenAct, write, "%s %s %s while %s was working with it.", writer, graph.DescribeChange(write, read, "changed"), t.FormatKey(write), reader).AddNote(first, "starts from the old state")
-		if action := graph.FindLast(before, func(own *graph.Operation) bool { return own.Position > write.Position && own.IsWrite() }); action != nil {
+		found = finding.NewCycle(finding.CheckThenAct, write, "%s %s %s while %s was working with it.", writer,
+			graph.DescribeChange(write, read, "changed"), t.FormatKey(write), reader).AddNote(first, "starts from the old state")
+		if action := graph.FindLast(before, func(own *graph.Operation) bool {
+			return own.Position > write.Position && own.IsWrite()
+		}); action != nil {
 			found.AddNote(action, "acts on the old state")
 		}
 	}
@@ -294,7 +315,8 @@ func (t *Tester) explainInput(decisive *dependence, findings []*finding.Finding)
 		return found
 	}
 	value := t.DescribeInput(read)
-	if field := t.Formatter.FormatText(decisive.Field); field != "" && (len(graph.ListTokens([]byte(field))) == 1 || bytes.Contains(read.Received, []byte(decisive.Field))) {
+	if field := t.Formatter.FormatText(decisive.Field); field != "" &&
+		(len(graph.ListTokens([]byte(field))) == 1 || bytes.Contains(read.Received, []byte(decisive.Field))) {
 		value = "the field " + field + " of " + value
 	}
 	found := finding.NewFinding(finding.UnexpectedValue, read, "The failure depends on %s.", value)

@@ -20,7 +20,8 @@ import (
 	"reprise/internal/replay/counterfactual"
 )
 
-// propagation follows one change from process to process: through pipes, sockets and files, exit statuses, and the memory that a child inherits.
+// propagation follows one change from process to process: through pipes, sockets and files, exit statuses, and the memory that a child
+// inherits.
 type propagation struct {
 	*Tester
 	trialOutcome
@@ -34,15 +35,19 @@ type propagation struct {
 	trialCount int
 }
 
-// followChange runs a process with changes, and then each process to which something different is passed. It makes the changes of others too.
-func (t *Tester) followChange(ctx context.Context, start causal.AccessID, changes counterfactual.Changes, others ...inputChange) trialOutcome {
+// followChange runs a process with changes, and then each process to which something different is passed. It makes the changes of others
+// too.
+func (t *Tester) followChange(ctx context.Context, start causal.AccessID, changes counterfactual.Changes,
+	others ...inputChange) trialOutcome {
 	const maxTrialCount = 48
-	p := &propagation{Tester: t, trialOutcome: trialOutcome{isComplete: true}, isPending: map[int]bool{start.Process: true}, effects: map[int]finding.Effect{},
-		trials: map[int]*counterfactual.Trial{start.Process: {Process: start.Process, StartAccess: start.Number, Changes: changes}}}
+	p := &propagation{Tester: t, trialOutcome: trialOutcome{isComplete: true}, isPending: map[int]bool{start.Process: true},
+		effects: map[int]finding.Effect{},
+		trials:  map[int]*counterfactual.Trial{start.Process: {Process: start.Process, StartAccess: start.Number, Changes: changes}}}
 	for _, change := range changes.Streams {
 		p.injected = append(append(p.injected, ' '), change.New...)
 		for _, made := range t.ByScript[t.GetScriptIndex(start.Process)] {
-			if made.GetAccessID() == (causal.AccessID{Process: start.Process, Number: change.Access}) && bytes.Equal(made.Received, change.Old) && !made.HasMutation() {
+			if made.GetAccessID() == (causal.AccessID{Process: start.Process, Number: change.Access}) &&
+				bytes.Equal(made.Received, change.Old) && !made.HasMutation() {
 				p.trials[start.Process].Respond = t.newRepeatingResponder(made, change.New)
 			}
 		}
@@ -65,7 +70,8 @@ func (t *Tester) followChange(ctx context.Context, start causal.AccessID, change
 	p.hasUnfollowedInput = p.hasUnfollowedInput && p.isComplete
 	p.isComplete, p.effect = p.isComplete && len(p.isPending) == 0 && !p.hasUnfollowedInput, finding.EffectNone
 	for _, link := range t.Failure.Chain {
-		if found, hasRun := p.effects[link.ID.Process]; hasRun && found != finding.EffectNone && (found != finding.EffectPassed || link.ID == t.Failure.ID) {
+		if found, hasRun := p.effects[link.ID.Process]; hasRun && found != finding.EffectNone &&
+			(found != finding.EffectPassed || link.ID == t.Failure.ID) {
 			p.effect = found
 			return p.trialOutcome
 		}
@@ -124,7 +130,8 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 	p.isComplete = p.isComplete && len(control.Skipped) == 0 && control.NewSendCount == 0
 	if control.Arguments != nil {
 		p.compareArguments(processIndex, control.Arguments, result.Arguments)
-		p.hasUnfollowedInput = p.hasUnfollowedInput || !slices.Equal(control.Environment, result.Environment) && !p.isResultUnused(processIndex)
+		p.hasUnfollowedInput = p.hasUnfollowedInput ||
+			!slices.Equal(control.Environment, result.Environment) && !p.isResultUnused(processIndex)
 	} else if p.effects[processIndex] = compared.getEffect(p.injected); control.HasExited != result.HasExited {
 		p.isComplete = false
 	} else if !control.HasExited && p.IsOwn(processIndex) && len(trial.Descendants) == 0 {
@@ -132,7 +139,8 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 	}
 	if processIndex == p.Failure.ID.Process {
 		message := getLastLine(control)
-		isErrorGone := len(message) > 0 && !compared.hasPrinted(message) || p.effects[p.Failure.GetOrigin().ID.Process] == finding.EffectPassed
+		isErrorGone := len(message) > 0 && !compared.hasPrinted(message) ||
+			p.effects[p.Failure.GetOrigin().ID.Process] == finding.EffectPassed
 		p.isErrorIgnored = isErrorGone && compared.failsWithoutNewOutput()
 	}
 	p.isBlocked = p.isBlocked || result.IsBlocked && p.IsInChain(processIndex)
@@ -186,7 +194,8 @@ func (p *propagation) compareArguments(processIndex int, expected, actual []stri
 	}
 	for index := range min(len(expected), len(actual)) {
 		if expected[index] != actual[index] {
-			p.writes = append(p.writes, finding.ChangedWrite{Write: counterfactual.Write{Old: []byte(expected[index]), New: []byte(actual[index])}, Process: processIndex})
+			p.writes = append(p.writes, finding.ChangedWrite{Write: counterfactual.Write{Old: []byte(expected[index]),
+				New: []byte(actual[index])}, Process: processIndex})
 		}
 	}
 	p.isComplete = p.isComplete && p.isResultUnused(processIndex)
@@ -196,7 +205,8 @@ func (p *propagation) compareArguments(processIndex int, expected, actual []stri
 // Any other may be a test, whose exit status depends on that input.
 func (p *propagation) isResultUnused(processIndex int) bool {
 	hasOwnEffect := len(p.FindTrace(processIndex).Lines) > 0 ||
-		slices.ContainsFunc(p.GetTimeline(processIndex).Blocks, func(block *inspect.Block) bool { return block.Kind == inspect.BlockInSleep })
+		slices.ContainsFunc(p.GetTimeline(processIndex).Blocks,
+			func(block *inspect.Block) bool { return block.Kind == inspect.BlockInSleep })
 	for _, made := range p.ByScript[p.GetScriptIndex(processIndex)] {
 		if p.IsInSubtree(made.ID.Process, processIndex) && made.MayHaveWritten() {
 			if hasOwnEffect = true; p.isFileChangeObserved(made) {
@@ -204,31 +214,37 @@ func (p *propagation) isResultUnused(processIndex int) bool {
 			}
 		}
 	}
-	return hasOwnEffect && p.Processes[processIndex].WaitStatus == 0 && len(p.listEdgesFrom(processIndex, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleSendReceive })) == 0 &&
+	return hasOwnEffect && p.Processes[processIndex].WaitStatus == 0 &&
+		len(p.listEdgesFrom(processIndex, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleSendReceive })) == 0 &&
 		len(p.listReadsBack(processIndex, nil)) == 0
 }
 
-// isFileChangeObserved reports whether made changed a file whose state, or the listing of whose directory, a process on the way to the failure then read.
+// isFileChangeObserved reports whether made changed a file whose state, or the listing of whose directory, a process on the way to the
+// failure then read.
 func (p *propagation) isFileChangeObserved(made *graph.Request) bool {
 	return made.IsFile && made.HasMutation() && slices.ContainsFunc(p.Observations, func(later *graph.Request) bool {
-		return later.IsFile && later.Position > made.Position && !later.HasMutation() && later.Opening != made.GetAccessID() && slices.ContainsFunc(made.Operations, func(change *graph.Operation) bool {
-			return !change.IsOnLock() && graph.MayOverlap(change, later.Operations[0])
-		})
+		return later.IsFile && later.Position > made.Position && !later.HasMutation() && later.Opening != made.GetAccessID() &&
+			slices.ContainsFunc(made.Operations, func(change *graph.Operation) bool {
+				return !change.IsOnLock() && graph.MayOverlap(change, later.Operations[0])
+			})
 	})
 }
 
-// listEdgesFrom returns the recorded edges from a process to the others of its script and to the ancestors of the failure, in order of access.
+// listEdgesFrom returns the recorded edges from a process to the others of its script and to the ancestors of the failure, in order of
+// access.
 func (p *propagation) listEdgesFrom(sender int, isSelected func(*causal.Edge) bool) (edges []causal.Edge) {
 	const maxAccessDistance = 100_000
 	start, _ := p.GetTimeSpan(sender)
 	for index := range p.Processes {
 		isAncestor := slices.ContainsFunc(p.Ancestors, func(known *graph.Ancestor) bool { return known.ID.Process == index })
-		if index == sender || !isAncestor && p.GetScriptIndex(index) != p.GetScriptIndex(sender) || p.HasEndedBefore(index, start) || p.Index.CountEdgesTo(index)[sender] == 0 {
+		if index == sender || !isAncestor && p.GetScriptIndex(index) != p.GetScriptIndex(sender) || p.HasEndedBefore(index, start) ||
+			p.Index.CountEdgesTo(index)[sender] == 0 {
 			continue
 		}
-		found, err := p.ListRecentEdges(causal.AccessID{Process: index, Number: recording.GetLastAccess(&p.Processes[index])}, maxAccessDistance, func(edge *causal.Edge) bool {
-			return edge.From.Process == sender && isSelected(edge)
-		})
+		found, err := p.ListRecentEdges(causal.AccessID{Process: index, Number: recording.GetLastAccess(&p.Processes[index])},
+			maxAccessDistance, func(edge *causal.Edge) bool {
+				return edge.From.Process == sender && isSelected(edge)
+			})
 		slices.Reverse(found)
 		edges, p.isComplete = append(edges, found...), p.isComplete && err == nil
 	}
@@ -263,11 +279,13 @@ func (p *propagation) passWrite(sender int, write counterfactual.Write) {
 		return
 	}
 	edges := p.listEdgesFrom(sender, func(edge *causal.Edge) bool {
-		return edge.Rule == infer.RuleSendReceive && slices.Contains(write.Accesses, edge.From.Number) || edge.Rule == infer.RuleCloseEOF && len(write.Old) == 0
+		return edge.Rule == infer.RuleSendReceive && slices.Contains(write.Accesses, edge.From.Number) ||
+			edge.Rule == infer.RuleCloseEOF && len(write.Old) == 0
 	})
 	if len(edges) == 0 {
 		p.isComplete = p.passThroughService(sender, write) && p.isComplete && len(write.Old) > 0
-		// A process reads the recorded bytes from its own pipe, as for a here-string. Those by which an event loop wakes itself are all equal.
+		// A process reads the recorded bytes from its own pipe, as for a here-string. Those by which an event loop wakes itself are all
+		// equal.
 		if content := slices.Concat(write.Old, write.New); write.IsPipe && len(slices.Compact(content)) > 1 {
 			p.hasUnfollowedInput = true
 		}
@@ -280,9 +298,10 @@ func (p *propagation) passWrite(sender int, write counterfactual.Write) {
 func (p *propagation) passThroughService(sender int, write counterfactual.Write) (isPassed bool) {
 	// A stand-in gives a changed query its recorded reply, and does not know what a changed command does to later ones.
 	changed := p.FindRequest(finding.ChangedWrite{Write: write, Process: sender})
-	isPassed = changed == nil || changed.HasMutation() && !changed.IsRefused() && !(changed.IsOpaque && slices.ContainsFunc(p.Observations, func(later *graph.Request) bool {
-		return later.ChannelID == changed.ChannelID && later.Position > changed.Position && !later.HasMutation()
-	})) || changed.Transaction.ID != 0 && !changed.IsRefused() && !changed.IsQuery()
+	isPassed = changed == nil || changed.HasMutation() && !changed.IsRefused() &&
+		!(changed.IsOpaque && slices.ContainsFunc(p.Observations, func(later *graph.Request) bool {
+			return later.ChannelID == changed.ChannelID && later.Position > changed.Position && !later.HasMutation()
+		})) || changed.Transaction.ID != 0 && !changed.IsRefused() && !changed.IsQuery()
 	for _, pair := range p.listReadsBack(sender, write.Accesses) {
 		written, read := pair[0], pair[1]
 		var changes []counterfactual.Changes
@@ -299,7 +318,8 @@ func (p *propagation) passThroughService(sender int, write counterfactual.Write)
 func (p *propagation) changeStream(id causal.AccessID, old, replacement []byte) {
 	p.changeTrial(id, func(trial *counterfactual.Trial) {
 		added := counterfactual.StreamChange{Access: id.Number, Old: old, New: replacement}
-		if index := slices.IndexFunc(trial.Streams, func(known counterfactual.StreamChange) bool { return known.Access == added.Access }); index >= 0 {
+		if index := slices.IndexFunc(trial.Streams,
+			func(known counterfactual.StreamChange) bool { return known.Access == added.Access }); index >= 0 {
 			trial.Streams = slices.Replace(slices.Clone(trial.Streams), index, index+1, added)
 		} else {
 			trial.Streams = append(slices.Clip(trial.Streams), added)
@@ -322,7 +342,8 @@ func (p *propagation) passFile(sender int, write counterfactual.Write) {
 			return own.IsFile && own.IsRead() && (own.Target == write.Path || isSameFile && !own.IsLink && !own.IsOnLock()) &&
 				(own.Value.State != protocol.StateExists || isSizeVisible && observed.ID.Process != sender)
 		})
-		if read == nil || observed.SendTime.Before(start) || observed.ID.Process == sender && (len(write.Accesses) == 0 || observed.Access < write.Accesses[0]) {
+		if read == nil || observed.SendTime.Before(start) ||
+			observed.ID.Process == sender && (len(write.Accesses) == 0 || observed.Access < write.Accesses[0]) {
 			continue
 		}
 		if read.Target != write.Path && reuse != nil && reuse.Position < observed.Position {
@@ -331,7 +352,8 @@ func (p *propagation) passFile(sender int, write counterfactual.Write) {
 		}
 		// A process that reads through the descriptor by which it wrote has an offset that a changed file does not follow.
 		isOwn := observed.ID.Process == sender
-		if isOwn && (observed.Opening.Process != sender || observed.Opening.Number < write.Accesses[0]) || !bytes.Contains(read.Value.Bytes, write.Old) {
+		if isOwn && (observed.Opening.Process != sender || observed.Opening.Number < write.Accesses[0]) ||
+			!bytes.Contains(read.Value.Bytes, write.Old) {
 			p.isComplete = false
 			return
 		}
@@ -370,7 +392,8 @@ func (p *propagation) findWrittenInode(sender int, name string) (inode [2]uint64
 // isRenamedAfter reports whether a rename on the way to the failure moved the file name, or a directory above it, after instant.
 func (p *propagation) isRenamedAfter(name string, instant time.Time) bool {
 	return slices.ContainsFunc(p.ByScript[p.GetScriptIndex(p.Failure.ID.Process)], func(made *graph.Request) bool {
-		return made.IsFile && made.SendTime.After(instant) && made.Call.IsRename() && strings.HasPrefix(name+"/", made.Operations[0].Target+"/")
+		return made.IsFile && made.SendTime.After(instant) && made.Call.IsRename() &&
+			strings.HasPrefix(name+"/", made.Operations[0].Target+"/")
 	})
 }
 
@@ -380,7 +403,8 @@ func (p *propagation) listReadsBack(sender int, accesses []uint64) (pairs [][2]*
 	for _, made := range p.ByScript[p.GetScriptIndex(sender)] {
 		isSent := func(number uint64) bool {
 			// The writes of a transaction belong to its commit.
-			return made.ID.Process == sender && number <= made.LastSendAccess && (number >= made.FirstAccess || made.Transaction.IsCommitted)
+			return made.ID.Process == sender && number <= made.LastSendAccess &&
+				(number >= made.FirstAccess || made.Transaction.IsCommitted)
 		}
 		if !p.IsInSubtree(made.ID.Process, sender) || accesses != nil && !slices.ContainsFunc(accesses, isSent) {
 			continue

@@ -20,14 +20,16 @@ func (t *Tester) listRereadUpdates(ctx context.Context) (candidates []*finding.F
 			earlier, _ := t.ListNeighbors(write)
 			reread, isForeign := t.FindOwnPrevious(write, earlier)
 			lost := graph.FindLast(earlier, (*graph.Operation).IsWrite)
-			if len(candidates) == maxCandidateCount || reread == nil || !reread.IsRead() || lost == nil || !isForeign(lost) || lost.Position > reread.Position ||
+			if len(candidates) == maxCandidateCount || reread == nil || !reread.IsRead() || lost == nil || !isForeign(lost) ||
+				lost.Position > reread.Position ||
 				t.Processes[write.ID.Process].EventCount > graph.MaxQuickEventCount || t.FindCycleOnOneFootprint(ctx, write) != nil {
 				continue
 			}
 			earlier, _ = t.SplitAt(earlier, lost.Position)
 			if base, _ := t.FindOwnPrevious(write, earlier); base != nil && base.IsRead() && base.HasMissed(lost) {
 				if found := t.NewUpdateCycle(base, lost, write); found != nil && found.Kind == finding.LostUpdate {
-					t.AddSerialAlternatives(found, read, write).AddNote(reread, "is not used for the write").AddNote(read, "sees the result")
+					t.AddSerialAlternatives(found, read, write).AddNote(reread, "is not used for the write").AddNote(read,
+						"sees the result")
 					candidates, rereads = append(candidates, found), append(rereads, reread)
 				}
 			}
@@ -36,14 +38,16 @@ func (t *Tester) listRereadUpdates(ctx context.Context) (candidates []*finding.F
 	return candidates, rereads
 }
 
-// findUpdatesBehindRereads returns the results of listRereadUpdates whose written value changes with the first read, and not with the second.
+// findUpdatesBehindRereads returns the results of listRereadUpdates whose written value changes with the first read, and not with the
+// second.
 func (t *Tester) findUpdatesBehindRereads(ctx context.Context) []*finding.Finding {
 	candidates, rereads := t.listRereadUpdates(ctx)
 	isEstablished := map[*finding.Finding]bool{}
 	t.runSeries(ctx, len(candidates), func(ctx context.Context, index int) {
 		found := candidates[index]
 		if serial, _ := t.findSerialResult(ctx, found); len(serial) > 0 && serial[0].Value != nil {
-			_, isUnused := t.findSerialResult(ctx, &finding.Finding{Subject: found.Subject, Stale: rereads[index], Lost: found.Stale, Final: found.Final})
+			_, isUnused := t.findSerialResult(ctx,
+				&finding.Finding{Subject: found.Subject, Stale: rereads[index], Lost: found.Stale, Final: found.Final})
 			isEstablished[found] = isUnused
 		}
 	})

@@ -19,12 +19,14 @@ type newRequest struct {
 
 // namesKeyOf reports whether the request differs from reader, and names a key or a table that reader read at the same peer.
 func (n newRequest) namesKeyOf(reader *graph.Request) bool {
-	return n.address == reader.Address && !bytes.Equal(n.sent, reader.Sent) && slices.ContainsFunc(reader.Operations, func(read *graph.Operation) bool {
-		return graph.ContainsWord(string(n.sent), string(read.Key)) || graph.ContainsWord(string(n.sent), graph.GetTableName(read))
-	})
+	return n.address == reader.Address && !bytes.Equal(n.sent, reader.Sent) &&
+		slices.ContainsFunc(reader.Operations, func(read *graph.Operation) bool {
+			return graph.ContainsWord(string(n.sent), string(read.Key)) || graph.ContainsWord(string(n.sent), graph.GetTableName(read))
+		})
 }
 
-// hasUnsimulatedEffect reports whether a trial that changed the reply to source altered, omitted or added a request on which a later reply may depend.
+// hasUnsimulatedEffect reports whether a trial that changed the reply to source altered, omitted or added a request on which a later reply
+// may depend.
 func (t *Tester) hasUnsimulatedEffect(source *graph.Request, outcome *trialOutcome) bool {
 	var altered, omitted []*graph.Request
 	for _, made := range t.ByScript[t.GetScriptIndex(source.ID.Process)] {
@@ -41,7 +43,8 @@ func (t *Tester) hasUnsimulatedEffect(source *graph.Request, outcome *trialOutco
 	}
 	changes := slices.Concat(altered, omitted)
 	return slices.ContainsFunc(t.Observations, func(later *graph.Request) bool {
-		if later.IsFile || !later.SendTime.After(source.SendTime) || !t.IsSubstantial(later) || later.HasMutation() && !later.IsRefused() || slices.Contains(outcome.skipped, later.GetAccessID()) {
+		if later.IsFile || !later.SendTime.After(source.SendTime) || !t.IsSubstantial(later) || later.HasMutation() && !later.IsRefused() ||
+			slices.Contains(outcome.skipped, later.GetAccessID()) {
 			return false
 		}
 		isDerived := !later.HasIndependentKeys()
@@ -53,7 +56,8 @@ func (t *Tester) hasUnsimulatedEffect(source *graph.Request, outcome *trialOutco
 	})
 }
 
-// hasNewRequestAfter reports whether the trial sent the peer of failed a request that the recording lacks, such as a check of the change. Its reply was made up. failed may be nil.
+// hasNewRequestAfter reports whether the trial sent the peer of failed a request that the recording lacks, such as a check of the change.
+// Its reply was made up. failed may be nil.
 func (o *trialOutcome) hasNewRequestAfter(failed *graph.Request) bool {
 	return failed != nil && slices.ContainsFunc(o.newRequests, func(added newRequest) bool { return added.address == failed.Address })
 }

@@ -39,8 +39,9 @@ type Tester struct {
 
 // NewTester returns a tester for the findings of origin. If newRunner is nil, it runs no trial.
 func NewTester(origin *detect.FailureDetector, newRunner func(*inspect.Analyzer) TrialRunner) *Tester {
-	return &Tester{FailureDetector: origin, newRunner: newRunner, Effects: map[*graph.Request]finding.Effect{}, commonStarts: map[int]uint64{},
-		controls: map[string]*counterfactual.Result{}}
+	return &Tester{FailureDetector: origin, newRunner: newRunner, Effects: map[*graph.Request]finding.Effect{},
+		commonStarts: map[int]uint64{},
+		controls:     map[string]*counterfactual.Result{}}
 }
 
 // TestCandidates runs the experiments, and returns the findings with the best supported first. timeout applies unless there is a deadline.
@@ -91,27 +92,33 @@ func (t *Tester) isInconclusive(best *finding.Finding) bool {
 	return best.GetTier() >= finding.TierAvoided && (best.GetTier() != finding.TierLastError || best.Kind == finding.KindError)
 }
 
-// followsErrorMessage reports whether a finding is an untested fault that the script handled, and met only after it had written to its standard error.
-// The script may then have failed already, and only been reporting that.
+// followsErrorMessage reports whether a finding is an untested fault that the script handled, and met only after it had written to its
+// standard error. The script may then have failed already, and only been reporting that.
 func (t *Tester) followsErrorMessage(found *finding.Finding) bool {
 	start := found.GetTrialStart()
 	return found.Fault != nil && found.GetEffect() == finding.EffectUnknown && len(t.Failure.TracebackAccesses) == 0 &&
-		slices.ContainsFunc(t.FindTrace(start.Process).Lines, func(line inspect.OutputLine) bool { return graph.IsOnStderr(line) && line.Access < start.Number })
+		slices.ContainsFunc(t.FindTrace(start.Process).Lines, func(line inspect.OutputLine) bool {
+			return graph.IsOnStderr(line) && line.Access < start.Number
+		})
 }
 
 // discountIrrelevantReplies lets an untested finding count as the last if no change of any later reply had an effect.
 func (t *Tester) discountIrrelevantReplies(findings []*finding.Finding) {
 	for _, found := range findings {
-		if found.GetEffect() != finding.EffectUnknown || found.HasEvidence(finding.LastObservation) || found.Fault == nil && (found.Subject == nil || !found.IsCycle || found.IsAcrossFootprints) {
+		if found.GetEffect() != finding.EffectUnknown || found.HasEvidence(finding.LastObservation) ||
+			found.Fault == nil && (found.Subject == nil || !found.IsCycle || found.IsAcrossFootprints) {
 			continue
 		}
 		isLater := func(other *graph.Request) bool {
-			return found.Fault != nil && other.SendTime.After(found.Fault.Time) || found.Fault == nil && other.SendTime.After(found.Subject.SendTime)
+			return found.Fault != nil && other.SendTime.After(found.Fault.Time) ||
+				found.Fault == nil && other.SendTime.After(found.Subject.SendTime)
 		}
 		found.SetEvidence(finding.LastObservation, !slices.ContainsFunc(t.Observations, func(other *graph.Request) bool {
-			return isLater(other) && !other.IsFile && t.IsSubstantial(other) && (other.IsFailed() || !other.HasMutation()) && t.Effects[other] != finding.EffectNone
-		}) && (found.Fault == nil || !t.ReadsSharedFileAfter(found.Fault.Time)) && (found.IsCycle || !slices.ContainsFunc(t.Observations, func(other *graph.Request) bool {
-			return isLater(other) && other.ChannelID == found.Fault.GetChannelID()
-		})))
+			return isLater(other) && !other.IsFile && t.IsSubstantial(other) && (other.IsFailed() || !other.HasMutation()) &&
+				t.Effects[other] != finding.EffectNone
+		}) && (found.Fault == nil || !t.ReadsSharedFileAfter(found.Fault.Time)) &&
+			(found.IsCycle || !slices.ContainsFunc(t.Observations, func(other *graph.Request) bool {
+				return isLater(other) && other.ChannelID == found.Fault.GetChannelID()
+			})))
 	}
 }

@@ -28,7 +28,8 @@ type trialOutcome struct {
 	effect finding.Effect
 	// isComplete means that every consequence was followed, so that what is not listed stayed as recorded.
 	isComplete bool
-	// hasUnfollowedInput means that an environment, a pipe or the state of a file kept its recorded content, although the change reached it.
+	// hasUnfollowedInput means that an environment, a pipe or the state of a file kept its recorded content, although the change reached
+	// it.
 	hasUnfollowedInput bool
 	// hasTakenNewPath means that a process made a new request or failed anew, as it may on a reply that was rewritten badly.
 	hasTakenNewPath bool
@@ -58,9 +59,11 @@ func (t *Tester) runWithControl(ctx context.Context, trial counterfactual.Trial)
 	}
 	control, isKnown := t.controls[key]
 	if !isKnown {
-		control = t.runTrial(ctx, counterfactual.Trial{Process: trial.Process, StartAccess: trial.StartAccess, Descendants: trial.Descendants, Respond: t.answerRequest})
+		control = t.runTrial(ctx, counterfactual.Trial{Process: trial.Process, StartAccess: trial.StartAccess,
+			Descendants: trial.Descendants, Respond: t.answerRequest})
 		status := unix.WaitStatus(t.Processes[processIndex].WaitStatus)
-		if control != nil && (control.HasExited && control.ExitCode != status.ExitStatus() || t.IsInChain(processIndex) && !control.HasExited && control.Arguments == nil) {
+		if control != nil && (control.HasExited && control.ExitCode != status.ExitStatus() ||
+			t.IsInChain(processIndex) && !control.HasExited && control.Arguments == nil) {
 			t.TrialProblem, control = "a replay without any change did not end as recorded, so none with a change could be trusted", nil
 		}
 		t.controls[key] = control
@@ -100,7 +103,8 @@ func (t *Tester) runTrial(ctx context.Context, trial counterfactual.Trial) *coun
 // runnerKey is the context key of the TrialRunner of a series.
 type runnerKey struct{}
 
-// runSeries calls runTrials for the indexes [0, count) in parallel. Each call has a runner of its own, and so should go forward through each process.
+// runSeries calls runTrials for the indexes [0, count) in parallel. Each call has a runner of its own, and so should go forward through
+// each process.
 func (t *Tester) runSeries(ctx context.Context, count int, runTrials func(ctx context.Context, index int)) {
 	const maxRunnerCount = 8
 	_ = parallel.RunWithLimit(ctx, count, min(maxRunnerCount, runtime.GOMAXPROCS(0)), func(ctx context.Context, index int) error {
@@ -152,7 +156,8 @@ func findFailingFrame(result *counterfactual.Result) (frame []byte) {
 	return frame
 }
 
-// hasPrinted reports whether the trial printed a line that resembles the given one. An empty one is a silent failure, which any other resembles.
+// hasPrinted reports whether the trial printed a line that resembles the given one. An empty one is a silent failure, which any other
+// resembles.
 func (c *comparison) hasPrinted(expected []byte) bool {
 	for line := range bytes.Lines(slices.Concat(c.result.Stderr, c.result.Stdout)) {
 		if len(expected) > 0 && counterfactual.IsSimilar(expected, line) {
@@ -162,7 +167,8 @@ func (c *comparison) hasPrinted(expected []byte) bool {
 	return len(expected) == 0 && c.result.HasExited
 }
 
-// failsWithoutNewOutput reports whether the trial failed with the exit code of the control, and printed only lines that the control printed too.
+// failsWithoutNewOutput reports whether the trial failed with the exit code of the control, and printed only lines that the control
+// printed too.
 func (c *comparison) failsWithoutNewOutput() bool {
 	known := slices.Concat(c.control.Stderr, c.control.Stdout)
 	for line := range bytes.Lines(c.result.Stderr) {
@@ -170,7 +176,8 @@ func (c *comparison) failsWithoutNewOutput() bool {
 			return false
 		}
 	}
-	return c.control.HasExited && c.result.HasExited && c.result.ExitCode == c.control.ExitCode && c.result.NewSendCount <= c.control.NewSendCount+1
+	return c.control.HasExited && c.result.HasExited && c.result.ExitCode == c.control.ExitCode &&
+		c.result.NewSendCount <= c.control.NewSendCount+1
 }
 
 // GetEffect compares the ends of a process that failed. injected holds the bytes that the change introduced.

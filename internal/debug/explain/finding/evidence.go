@@ -74,9 +74,9 @@ const (
 
 // Evidence is one fact for or against a finding.
 type Evidence struct {
-	source Source
-	// effect is that of a trial.
-	effect Effect
+	Source Source
+	// Effect is that of a trial.
+	Effect Effect
 	// Limit, if not empty, is the highest confidence that the finding can have, and reason says why.
 	Limit  Confidence
 	Reason Statement
@@ -84,16 +84,16 @@ type Evidence struct {
 
 // HasEvidence reports whether the finding has evidence from origin.
 func (f *Finding) HasEvidence(origin Source) bool {
-	return slices.ContainsFunc(f.Evidence, func(known Evidence) bool { return known.source == origin })
+	return slices.ContainsFunc(f.Evidence, func(known Evidence) bool { return known.Source == origin })
 }
 
 // SetEvidence adds the evidence from origin, or withdraws it.
 func (f *Finding) SetEvidence(origin Source, isPresent bool) {
-	f.Evidence = slices.DeleteFunc(f.Evidence, func(known Evidence) bool { return known.source == origin })
+	f.Evidence = slices.DeleteFunc(f.Evidence, func(known Evidence) bool { return known.Source == origin })
 	if !isPresent {
 		return
 	}
-	added := Evidence{source: origin}
+	added := Evidence{Source: origin}
 	if origin == UnnamedByPeer {
 		added.Limit, added.Reason = Consistent, NewStatement("The peer's answer does not say that the other request caused it.")
 	}
@@ -117,13 +117,13 @@ func (f *Finding) RemoveEvidence(origins ...Source) {
 // SetTrial replaces the result of the finding's trials.
 func (f *Finding) SetTrial(origin Source, result Effect) {
 	f.RemoveEvidence(AlternativeTrial, MutationTrial, JointTrial)
-	f.Evidence = append(f.Evidence, Evidence{source: origin, effect: result})
+	f.Evidence = append(f.Evidence, Evidence{Source: origin, Effect: result})
 }
 
 // GetEffect returns the effect of the finding's trials.
 func (f *Finding) GetEffect() (strongest Effect) {
 	for _, known := range f.Evidence {
-		strongest = max(strongest, known.effect)
+		strongest = max(strongest, known.Effect)
 	}
 	return strongest
 }
@@ -131,14 +131,14 @@ func (f *Finding) GetEffect() (strongest Effect) {
 // AddAssumption keeps the confidence at or below limit, for the reason that the sentence gives.
 func (f *Finding) AddAssumption(limit Confidence, format string, arguments ...any) {
 	if !slices.ContainsFunc(f.Evidence, func(known Evidence) bool { return known.Reason.format == format }) {
-		f.Evidence = append(f.Evidence, Evidence{source: assumption, Limit: limit, Reason: NewStatement(format, arguments...)})
+		f.Evidence = append(f.Evidence, Evidence{Source: assumption, Limit: limit, Reason: NewStatement(format, arguments...)})
 	}
 }
 
 // CopyAssumptions adds the assumptions of part, whose statements the finding has taken over.
 func (f *Finding) CopyAssumptions(part *Finding) {
 	for _, known := range part.Evidence {
-		if known.source == assumption {
+		if known.Source == assumption {
 			f.AddAssumption(known.Limit, known.Reason.format, known.Reason.arguments...)
 		}
 	}

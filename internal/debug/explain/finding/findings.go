@@ -62,8 +62,9 @@ const (
 
 // FormatTitle returns the kind as a heading, such as "lost update".
 func (k Kind) FormatTitle() string {
-	titles := map[Kind]string{HalfApplied: "half-applied change", ObservedWrite: "another script's write", NonRepeatableRead: "non-repeatable read",
-		ExternalWrite: "a change with no known writer", ScriptError: "an error in the script"}
+	titles := map[Kind]string{HalfApplied: "half-applied change", ObservedWrite: "another script's write",
+		NonRepeatableRead: "non-repeatable read",
+		ExternalWrite:     "a change with no known writer", ScriptError: "an error in the script"}
 	if title, isSpecial := titles[k]; isSpecial {
 		return title
 	}
@@ -121,7 +122,8 @@ func NewFinding(kind Kind, subject *graph.Operation, format string, arguments ..
 
 // NewKeylessFinding returns a finding on a component, or on none if channel is empty.
 func NewKeylessFinding(kind Kind, channel, format string, arguments ...any) *Finding {
-	return &Finding{Kind: kind, Channel: channel, Statements: []Statement{NewStatement(format, arguments...)}, Notes: map[*graph.Request]string{}}
+	return &Finding{Kind: kind, Channel: channel, Statements: []Statement{NewStatement(format, arguments...)},
+		Notes: map[*graph.Request]string{}}
 }
 
 // NewCycle is NewFinding for a cycle of the conflict graph.
@@ -181,7 +183,8 @@ type Alternative struct {
 	IsSwap bool
 	// Repetitions are later requests of the same process that would have had the same reply.
 	Repetitions []*graph.Request
-	// IsExact means that it is the result of the other order, and not merely a value that occurred. Only then does an unchanged failure refute the finding.
+	// IsExact means that it is the result of the other order, and not merely a value that occurred. Only then does an unchanged failure
+	// refute the finding.
 	IsExact bool
 }
 

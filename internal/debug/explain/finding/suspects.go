@@ -82,7 +82,9 @@ func (f *Finding) isPartOf(cause *Finding) bool {
 
 // mattersAtOtherRead reports whether a refuted finding is an anomaly that was tested at another read too, and is not refuted there.
 func (f *Finding) mattersAtOtherRead(all []*Finding) bool {
-	return f.HasEvidence(RefutedByTrial) && slices.ContainsFunc(all, func(other *Finding) bool { return !other.HasEvidence(RefutedByTrial) && other.HasSameStatements(f) })
+	return f.HasEvidence(RefutedByTrial) && slices.ContainsFunc(all, func(other *Finding) bool {
+		return !other.HasEvidence(RefutedByTrial) && other.HasSameStatements(f)
+	})
 }
 
 // isRelevantBeside reports whether the reader needs to know of the finding, given cause, which may be nil.
@@ -95,11 +97,13 @@ func (f *Finding) isRelevantBeside(cause *Finding) bool {
 	// A reply that is only consistent with the failure leaves open whether a race led to it.
 	isSymptom := confidence == Consistent && (isValue || cause.GetUnexplainedRequest() != nil)
 	switch {
-	case f.HasEvidence(ExitIndependent), f.HasEvidence(ToleratedInTrial), f.HasPassedJointly(), f.isUndecided(), isValue && f.isUnrefutedQueryError():
+	case f.HasEvidence(ExitIndependent), f.HasEvidence(ToleratedInTrial), f.HasPassedJointly(), f.isUndecided(),
+		isValue && f.isUnrefutedQueryError():
 		return true
 	case f.Kind == HalfApplied && !f.HasEvidence(RefutedByTrial):
 		return true
-	case f.IsCycle && f.GetGenerality() <= 1 && (f.HasEvidence(RefutedByTrial) || confidence == Unconfirmed || isSymptom && !f.HasEvidence(PrivateFileConflict)):
+	case f.IsCycle && f.GetGenerality() <= 1 &&
+		(f.HasEvidence(RefutedByTrial) || confidence == Unconfirmed || isSymptom && !f.HasEvidence(PrivateFileConflict)):
 		return true
 	case f.Fault != nil:
 		return false
@@ -110,7 +114,8 @@ func (f *Finding) isRelevantBeside(cause *Finding) bool {
 
 // isUndecided reports whether a trial of the finding ran, and could not simulate a consequence of its change.
 func (f *Finding) isUndecided() bool {
-	return !f.HasEvidence(RefutedByTrial) && (f.HasEvidence(UnsimulatedRequests) || f.HasEvidence(UnfollowedChange) && f.IsCycle && f.GetEffect() == EffectUnknown && !f.HasEvidence(PrivateFileConflict))
+	return !f.HasEvidence(RefutedByTrial) && (f.HasEvidence(UnsimulatedRequests) ||
+		f.HasEvidence(UnfollowedChange) && f.IsCycle && f.GetEffect() == EffectUnknown && !f.HasEvidence(PrivateFileConflict))
 }
 
 // isUnrefutedQueryError reports whether the finding is a failed query, in whose place the script may have used a default.

@@ -79,7 +79,8 @@ func (r *Reader) IsInSubtree(processIndex, root int) bool {
 	return processIndex == root
 }
 
-// IsPipedInto reports whether a request was made by a sibling that only read, and had ended when the other was sent, as in `get | edit | put`.
+// IsPipedInto reports whether a request was made by a sibling that only read, and had ended when the other was sent, as in `get | edit |
+// put`.
 func (g *Graph) IsPipedInto(source, target *Request) bool {
 	parent := g.Processes[source.ID.Process].Parent
 	if source.ID.Process == target.ID.Process || parent == event.NoParent || parent != g.Processes[target.ID.Process].Parent {
@@ -93,7 +94,8 @@ func (g *Graph) IsPipedInto(source, target *Request) bool {
 
 // SplitRequests returns the requests before and after one of them. They are in order of effect.
 func SplitRequests(requests []*Request, subject *Request) (before, after []*Request) {
-	index, _ := slices.BinarySearchFunc(requests, subject.Position, func(other *Request, position int) int { return other.Position - position })
+	index, _ := slices.BinarySearchFunc(requests, subject.Position,
+		func(other *Request, position int) int { return other.Position - position })
 	return requests[:index], requests[min(index+1, len(requests)):]
 }
 
@@ -115,7 +117,8 @@ func (g *Graph) SelectActorRequests(subject *Request, count int, isSelected func
 		}
 		return found
 	}
-	return collect(slices.Backward(earlier[max(len(earlier)-MaxSearchDistance, 0):])), collect(slices.All(later[:min(len(later), MaxSearchDistance)]))
+	return collect(slices.Backward(earlier[max(len(earlier)-MaxSearchDistance, 0):])),
+		collect(slices.All(later[:min(len(later), MaxSearchDistance)]))
 }
 
 // GetActorName returns the shortest name that tells the maker of a request from that of other.

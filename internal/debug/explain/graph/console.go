@@ -19,8 +19,9 @@ var (
 	getTextErrorPattern = CompileLazily(
 		`(?im)^\s*(%+ ?\w|-?err(or)?\b|fail(ed|ure)?\b|denied\b|busy\b|conflict\b|locked\b|nak\b|[45]\d\d[ -][[:alpha:]])`)
 	// getExplicitErrorPattern matches the lines of getTextErrorPattern that are no counter or table row.
-	getExplicitErrorPattern = CompileLazily(`(?im)^\s*(%+ ?[[:alpha:]]+([^-[:alpha:]]|$)|failed to |(-err|error|failed)( \d+)?:\s*[[:alpha:]])`)
-	getRefusalPattern       = CompileLazily(
+	getExplicitErrorPattern = CompileLazily(
+		`(?im)^\s*(%+ ?[[:alpha:]]+([^-[:alpha:]]|$)|failed to |(-err|error|failed)( \d+)?:\s*[[:alpha:]])`)
+	getRefusalPattern = CompileLazily(
 		`(?i)^\s*(invalid|unknown command|unrecognized|incomplete|syntax error|cannot|unable to|permission denied|rejected)\b[^\n]*\s*$`)
 	// getNeutralCommandPattern matches the commands and HTTP actions that keep what a session has changed.
 	getNeutralCommandPattern = CompileLazily(`(?i)^\W*(exit|quit|logout|end|commit|save|write|show|display|ping|terminal)\b`)

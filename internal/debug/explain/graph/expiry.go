@@ -22,13 +22,14 @@ const (
 	ExpiryCertain
 )
 
-// FindExpiry reports whether the key of subject had expired at instant, and returns the operation that had last set its time to live, or nil.
-// It considers the operations before position.
+// FindExpiry reports whether the key of subject had expired at instant, and returns the operation that had last set its time to live, or
+// nil. It considers the operations before position.
 func (g *Graph) FindExpiry(subject *Operation, position int, instant time.Time) (Expiry, *Operation) {
 	before, _ := g.SplitAt(g.ListOverlapping(subject), position)
 	setter := FindLast(before, func(other *Operation) bool {
 		isReplacement := len(other.Field) == 0 && (other.IsBlindWrite() || other.Kind == protocol.KindLock)
-		return other.Outcome != protocol.OutcomeFailed && (isReplacement || other.Kind == protocol.KindExpire || other.Expires && other.Kind.IsMutation())
+		return other.Outcome != protocol.OutcomeFailed &&
+			(isReplacement || other.Kind == protocol.KindExpire || other.Expires && other.Kind.IsMutation())
 	})
 	if setter == nil && slices.ContainsFunc(before, func(read *Operation) bool { return read.Expires }) {
 		return ExpiryPossible, nil

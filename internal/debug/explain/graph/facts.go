@@ -52,7 +52,8 @@ func (r *Request) IsQuery() bool {
 	case r.Action.HasAny(protocol.ActionInsert | protocol.ActionUpdate), r.IsSQL() && r.Action.HasAny(protocol.ActionDelete):
 		return false
 	default:
-		return r.Action.HasAny(protocol.ActionQuery|protocol.ActionStatus) || r.IsSQL() && r.Action.HasAny(protocol.ActionLock|protocol.ActionScript)
+		return r.Action.HasAny(protocol.ActionQuery|protocol.ActionStatus) ||
+			r.IsSQL() && r.Action.HasAny(protocol.ActionLock|protocol.ActionScript)
 	}
 }
 
@@ -138,12 +139,14 @@ func (r *Request) HasEmptyResult() bool {
 
 // IsFailed reports whether the peer answered with an error.
 func (r *Request) IsFailed() bool {
-	return r.Outcome == protocol.OutcomeFailed || r.Outcome == protocol.OutcomeUnknown && r.ReplyAccess != 0 && !r.IsOpaque && !r.IsAccepted() || r.IsOpaque && r.hasTextError()
+	return r.Outcome == protocol.OutcomeFailed || r.Outcome == protocol.OutcomeUnknown && r.ReplyAccess != 0 && !r.IsOpaque &&
+		!r.IsAccepted() || r.IsOpaque && r.hasTextError()
 }
 
 // IsConflict reports whether the peer refused a request because of its state, which another actor can have changed.
 func (r *Request) IsConflict() bool {
-	if r.HasError(protocol.ErrorNotFound, protocol.ErrorDuplicate, protocol.ErrorConflict, protocol.ErrorSerialization, protocol.ErrorDeadlock,
+	if r.HasError(protocol.ErrorNotFound, protocol.ErrorDuplicate, protocol.ErrorConflict, protocol.ErrorSerialization,
+		protocol.ErrorDeadlock,
 		protocol.ErrorLocked, protocol.ErrorForeignKey, protocol.ErrorConstraint, protocol.ErrorExpired) {
 		return r.IsRefused() && !r.isScript()
 	}
@@ -168,8 +171,10 @@ func (r *Request) MayBeRefusedAsRepetition() bool {
 
 // WaitsForMessage reports whether a request is a blocking pop or a watch, which takes long without loading its peer.
 func (r *Request) WaitsForMessage() bool {
-	return FindSubscription(r) != nil || !r.HasMutation() && len(r.Operations) > 0 && r.HasUsedOwnTimeout() && !r.Operations[0].IsOnLock() || r.IsBlocking && slices.ContainsFunc(r.Operations, func(own *Operation) bool {
-		return own.Kind == protocol.KindPop || !own.IsOnLock() && own.IsRead() && own.Value.State == protocol.StateAbsent && own.KeyColumns == ""
+	return FindSubscription(r) != nil || !r.HasMutation() && len(r.Operations) > 0 && r.HasUsedOwnTimeout() &&
+		!r.Operations[0].IsOnLock() || r.IsBlocking && slices.ContainsFunc(r.Operations, func(own *Operation) bool {
+		return own.Kind == protocol.KindPop ||
+			!own.IsOnLock() && own.IsRead() && own.Value.State == protocol.StateAbsent && own.KeyColumns == ""
 	})
 }
 

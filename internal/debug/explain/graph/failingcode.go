@@ -24,10 +24,13 @@ func (i *Investigation) LoadFailingCode(ctx context.Context) []*CodeFile {
 	for _, file := range files {
 		loaded := &CodeFile{Lines: strings.Split(string(file.Content), "\n")}
 		for index, line := range loaded.Lines {
-			isQuoted := slices.ContainsFunc(strings.FieldsFunc(line, func(character rune) bool { return strings.ContainsRune(`"'{}$%`, character) }), func(part string) bool {
+			isQuoted := slices.ContainsFunc(strings.FieldsFunc(line, func(character rune) bool {
+				return strings.ContainsRune(`"'{}$%`, character)
+			}), func(part string) bool {
 				return len(strings.TrimSpace(part)) >= minLiteralSize && strings.Contains(i.Failure.Summary, strings.TrimSpace(part))
 			})
-			if isQuoted || strings.Contains(i.Failure.Recent, fmt.Sprintf("%s\", line %d,", file.Path[strings.LastIndexByte(file.Path, '/')+1:], index+1)) {
+			if isQuoted || strings.Contains(i.Failure.Recent,
+				fmt.Sprintf("%s\", line %d,", file.Path[strings.LastIndexByte(file.Path, '/')+1:], index+1)) {
 				loaded.failureLines = append(loaded.failureLines, index)
 			}
 		}

@@ -125,13 +125,15 @@ func (r *Reader) readTrace(ctx context.Context, id causal.AccessID) (*Trace, err
 		if made == nil && record.GetErrno() == 0 || record.AccessNumber > id.Number {
 			return true, nil
 		}
-		if made != nil && record.AccessNumber+maxLastDistance >= id.Number && (found.Last == nil || found.Last.AccessNumber < record.AccessNumber) {
+		if made != nil && record.AccessNumber+maxLastDistance >= id.Number &&
+			(found.Last == nil || found.Last.AccessNumber < record.AccessNumber) {
 			found.Last = record.CloneRecord()
 		}
 		if made != nil && record.IsUnfinished() {
 			found.Unfinished = append(found.Unfinished, record.CloneRecord())
 		}
-		if made != nil && made.Exit != nil && made.IsReceive() && made.Exit.Result > 0 && record.Description != nil && record.Description.Kind != descriptor.KindFile {
+		if made != nil && made.Exit != nil && made.IsReceive() && made.Exit.Result > 0 && record.Description != nil &&
+			record.Description.Kind != descriptor.KindFile {
 			found.ReceiveTimes[record.Description.ID] = record.GetTime()
 		}
 		if record.IsError() {
@@ -139,7 +141,8 @@ func (r *Reader) readTrace(ctx context.Context, id causal.AccessID) (*Trace, err
 			if made != nil {
 				thread = made.Entry.Thread
 			}
-			found.Errors = AppendBounded(found.Errors, FailedCall{record.CloneRecord(), record.GetErrno(), thread, found.ActivityCount}, maxErrorCount)
+			found.Errors = AppendBounded(found.Errors, FailedCall{record.CloneRecord(), record.GetErrno(), thread, found.ActivityCount},
+				maxErrorCount)
 		} else if !record.IsCodeLoading() && record.GetStreamName() == "" {
 			found.ActivityCount++
 		}
@@ -168,7 +171,8 @@ func (r *Reader) isChosen(id causal.AccessID) bool {
 // ReadFailure reads a process up to an access. The message of a child whose failure it passed on is part of the failure.
 func (r *Reader) ReadFailure(ctx context.Context, id causal.AccessID) (*Failure, error) {
 	process := &r.Processes[id.Process]
-	failure := &Failure{ID: id, Process: process.Name, Access: id.Number, Output: []string{}, Description: inspect.FormatEnd(process.WaitStatus), IsChosen: r.isChosen(id)}
+	failure := &Failure{ID: id, Process: process.Name, Access: id.Number, Output: []string{},
+		Description: inspect.FormatEnd(process.WaitStatus), IsChosen: r.isChosen(id)}
 	failure.IsKilled = !failure.IsChosen && IsSignaled(process)
 	_, failure.Time = r.GetTimeSpan(id.Process)
 	for isFound := true; isFound; {
@@ -196,7 +200,8 @@ func (r *Reader) findFailedChild(parent *Trace) (end causal.AccessID, isFound bo
 	id := parent.ID
 	_, parentEnd := r.GetTimeSpan(id.Process)
 	for index := len(r.Processes) - 1; index >= 0 && !r.isChosen(id) && IsSignaled(&r.Processes[id.Process]); index-- {
-		if child := &r.Processes[index]; child.Parent == id.Process && child.Recorded && (child.WaitStatus == event.UnknownStatus || IsSignaled(child)) {
+		if child := &r.Processes[index]; child.Parent == id.Process && child.Recorded &&
+			(child.WaitStatus == event.UnknownStatus || IsSignaled(child)) {
 			if _, endTime := r.GetTimeSpan(index); endTime.Sub(parentEnd).Abs() < maxKillInterval {
 				return causal.AccessID{Process: index, Number: recording.GetLastAccess(child)}, true, nil
 			}
@@ -208,19 +213,24 @@ func (r *Reader) findFailedChild(parent *Trace) (end causal.AccessID, isFound bo
 	if err != nil || len(waits) == 0 || waits[0].To.Number+maxWaitDistance < id.Number {
 		return end, false, err
 	}
-	hasOwnError := slices.ContainsFunc(parent.Errors, func(call FailedCall) bool { return call.AccessNumber > waits[0].To.Number && call.Errno != 0 })
+	hasOwnError := slices.ContainsFunc(parent.Errors, func(call FailedCall) bool {
+		return call.AccessNumber > waits[0].To.Number && call.Errno != 0
+	})
 	child := waits[0].From.Process
 	// The commands of a pipeline end in any order. With pipefail, its status is that of the last one that failed.
 	for _, wait := range waits {
 		other := wait.From.Process
 		isInPipeline := wait.To.Number > r.Processes[waits[0].From.Process].ForkAccess
-		if isInPipeline && r.Processes[other].WaitStatus == r.Processes[id.Process].WaitStatus && (r.Processes[child].WaitStatus <= 0 || other > child) {
+		if isInPipeline && r.Processes[other].WaitStatus == r.Processes[id.Process].WaitStatus &&
+			(r.Processes[child].WaitStatus <= 0 || other > child) {
 			child = other
 		}
 	}
 	// Clean-up may run after the child that failed. An exit code other than 1 identifies that child.
 	if status := r.Processes[id.Process].WaitStatus; unix.WaitStatus(status).ExitStatus() > 1 {
-		if index := slices.IndexFunc(waits, func(edge causal.Edge) bool { return r.Processes[edge.From.Process].WaitStatus == status }); index >= 0 {
+		if index := slices.IndexFunc(waits, func(edge causal.Edge) bool {
+			return r.Processes[edge.From.Process].WaitStatus == status
+		}); index >= 0 {
 			child = waits[index].From.Process
 		}
 	}

@@ -70,7 +70,8 @@ func (r *Reader) loadFileContents(ctx context.Context, requests []*Request, limi
 					transfer.followsRewind = isRewound[record.Description.ID]
 					delete(isRewound, record.Description.ID)
 				}
-			} else if record.Access == nil && record.Description != nil && record.GetCall() == unix.SYS_LSEEK && record.Event.Arguments[2] == io.SeekStart {
+			} else if record.Access == nil && record.Description != nil && record.GetCall() == unix.SYS_LSEEK &&
+				record.Event.Arguments[2] == io.SeekStart {
 				isRewound[record.Description.ID] = record.Event.Result == 0
 			}
 			return true, err
@@ -107,7 +108,8 @@ func markFollowedFiles(requests []*Request, getTransfer func(*Request) *fileTran
 	}
 	endCounts, rewindCounts := map[reader]int{}, map[reader]int{}
 	for _, current := range requests {
-		if transfer, id := getTransfer(current), (reader{current.ID.Process, current.Opening}); transfer.isSequential && !current.HasMutation() {
+		if transfer, id := getTransfer(current),
+			(reader{current.ID.Process, current.Opening}); transfer.isSequential && !current.HasMutation() {
 			if transfer.followsRewind {
 				rewindCounts[id]++
 			} else if len(transfer.payload) == 0 {
@@ -144,7 +146,8 @@ func addLinkReads(requests []*Request) {
 	}
 }
 
-// markReadsOfReplacedFiles makes a read a snapshot read if a rename replaced its file after the open. Its descriptor still has the old content.
+// markReadsOfReplacedFiles makes a read a snapshot read if a rename replaced its file after the open. Its descriptor still has the old
+// content.
 func (g *Graph) markReadsOfReplacedFiles() {
 	openPositions, renamePositions := map[causal.AccessID]int{}, map[FootprintID][]int{}
 	for _, current := range g.Requests {
@@ -165,21 +168,26 @@ func (g *Graph) markReadsOfReplacedFiles() {
 	}
 }
 
-// IsDatabaseFile reports whether the file of an operation, or the one whose journal it is, is written in pages. A trial cannot give it another consistent content.
+// IsDatabaseFile reports whether the file of an operation, or the one whose journal it is, is written in pages. A trial cannot give it
+// another consistent content.
 func (g *Graph) IsDatabaseFile(subject *Operation) bool {
 	database := *subject
 	database.Target = strings.TrimSuffix(strings.TrimSuffix(subject.Target, "-journal"), "-wal")
 	database.Key = []byte(database.Target)
-	return !subject.IsOnLock() && !subject.IsWide() && slices.ContainsFunc(g.ListOverlapping(&database), func(other *Operation) bool { return other.Call == unix.SYS_PWRITE64 || other.Call == unix.SYS_PWRITEV })
+	return !subject.IsOnLock() && !subject.IsWide() && slices.ContainsFunc(g.ListOverlapping(&database), func(other *Operation) bool {
+		return other.Call == unix.SYS_PWRITE64 || other.Call == unix.SYS_PWRITEV
+	})
 }
 
 func (t *fileTransfer) readRecord(ctx context.Context, record *inspect.Record) error {
 	made, flags := record.Access, 0
 	if record.Description != nil {
-		flags, t.opening = record.Description.OpenFlags, causal.AccessID{Process: int(record.Description.ID.Process), Number: record.Description.ID.Access}
+		flags, t.opening = record.Description.OpenFlags,
+			causal.AccessID{Process: int(record.Description.ID.Process), Number: record.Description.ID.Access}
 	}
 	t.call, t.errno = made.Entry.Call, made.GetErrno()
-	t.isTruncation = t.call.IsOpen() && flags&(unix.O_TRUNC|unix.O_EXCL) != 0 || t.call == unix.SYS_FTRUNCATE && made.Entry.Arguments[1] == 0
+	t.isTruncation = t.call.IsOpen() && flags&(unix.O_TRUNC|unix.O_EXCL) != 0 ||
+		t.call == unix.SYS_FTRUNCATE && made.Entry.Arguments[1] == 0
 	t.isSequential = t.call == unix.SYS_READ || t.call == unix.SYS_WRITE || t.call == unix.SYS_WRITEV
 	t.isAppended = flags&unix.O_APPEND != 0
 	payload, err := made.ReadPayload(ctx)
@@ -236,7 +244,8 @@ func joinFileReads(requests []*Request, getTransfer func(*Request) *fileTransfer
 	var open *Operation // the read that the next calls continue
 	openIndex, isAtEnd := 0, false
 	for _, current := range requests {
-		if !current.IsFile || len(current.Operations) != 1 || !current.Operations[0].IsRead() || current.Operations[0].IsOnLock() || current.Operations[0].IsRejected() {
+		if !current.IsFile || len(current.Operations) != 1 || !current.Operations[0].IsRead() || current.Operations[0].IsOnLock() ||
+			current.Operations[0].IsRejected() {
 			current.FirstAccess = current.Access
 			if joined = append(joined, current); current.IsFile {
 				open = nil
@@ -245,8 +254,10 @@ func joinFileReads(requests []*Request, getTransfer func(*Request) *fileTransfer
 		}
 		read, transfer := current.Operations[0], getTransfer(current)
 		isRead := transfer.isSequential || transfer.payload != nil
-		isContinued := open != nil && open.ID.Process == read.ID.Process && open.Thread == read.Thread && open.Target == read.Target && open.Value.State != protocol.StateAbsent &&
-			read.Value.State != protocol.StateAbsent && (isRead || open.Received == nil && !isAtEnd) && current.SendTime.Sub(open.SendTime) < maxFileReadDuration
+		isContinued := open != nil && open.ID.Process == read.ID.Process && open.Thread == read.Thread && open.Target == read.Target &&
+			open.Value.State != protocol.StateAbsent &&
+			read.Value.State != protocol.StateAbsent && (isRead || open.Received == nil && !isAtEnd) &&
+			current.SendTime.Sub(open.SendTime) < maxFileReadDuration
 		if !isContinued {
 			if read.Value.State != protocol.StateUnknown || !isRead {
 				current.FirstAccess = max(current.Access, 2) - 1 // a status check precedes its access

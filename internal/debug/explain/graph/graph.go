@@ -123,7 +123,8 @@ func (g *Graph) resolveSchemas() {
 			if schema := own.KeyColumns[:strings.IndexByte(own.KeyColumns, '.')+1]; schema != "" {
 				table := FootprintID{channelID: own.ChannelID, schema: schema, target: GetTableName(own)}
 				operationsByTable[table] = append(operationsByTable[table], own)
-				isNamed[table] = isNamed[table] || !current.IsFailed() && ContainsWord(strings.ReplaceAll(string(current.Sent), `"`, ""), schema+table.target)
+				isNamed[table] = isNamed[table] ||
+					!current.IsFailed() && ContainsWord(strings.ReplaceAll(string(current.Sent), `"`, ""), schema+table.target)
 			}
 		}
 	}
@@ -145,14 +146,16 @@ func (g *Graph) findSnapshotPosition(position int) int {
 		start = start.Add(TimeTolerance)
 	}
 	for index := position - 1; index >= 0 && g.Requests[index].GetEndTime().After(start); index-- {
-		if other := g.Requests[index]; other.ChannelID == statement.ChannelID && other.SendTime.After(start) && slices.ContainsFunc(other.Operations, (*Operation).IsWrite) {
+		if other := g.Requests[index]; other.ChannelID == statement.ChannelID && other.SendTime.After(start) &&
+			slices.ContainsFunc(other.Operations, (*Operation).IsWrite) {
 			position = index
 		}
 	}
 	return position
 }
 
-// orderRequests sorts the requests so that every edge among them and the order within each process hold. The estimated times decide the rest.
+// orderRequests sorts the requests so that every edge among them and the order within each process hold. The estimated times decide the
+// rest.
 func (g *Graph) orderRequests(ctx context.Context, requests []*Request) error {
 	byID, byProcess := map[traffic.RequestID]*Request{}, map[int][]*Request{}
 	for _, current := range requests {
@@ -164,18 +167,20 @@ func (g *Graph) orderRequests(ctx context.Context, requests []*Request) error {
 		}
 		byID[current.ID], byProcess[current.ID.Process] = current, append(earlier, current)
 	}
-	edgesByProcess, err := parallel.MapSlice(ctx, slices.Sorted(maps.Keys(byProcess)), func(_ context.Context, processIndex int) (edges []causal.Edge, _ error) {
-		own := byProcess[processIndex]
-		for edge, err := range g.ReadEdgesToAccesses(processIndex, len(own), func(index int) uint64 { return own[index].Access }) {
-			if err != nil {
-				return nil, err
+	edgesByProcess, err := parallel.MapSlice(ctx, slices.Sorted(maps.Keys(byProcess)),
+		func(_ context.Context, processIndex int) (edges []causal.Edge, _ error) {
+			own := byProcess[processIndex]
+			for edge, err := range g.ReadEdgesToAccesses(processIndex, len(own), func(index int) uint64 { return own[index].Access }) {
+				if err != nil {
+					return nil, err
+				}
+				if (!edge.IsRejected || edge.Rule == infer.RuleStaleRead) && edge.Rule != infer.RuleUnseenConflict &&
+					byID[edge.ToRequest] != nil && byID[edge.FromRequest] != nil {
+					edges = append(edges, edge)
+				}
 			}
-			if (!edge.IsRejected || edge.Rule == infer.RuleStaleRead) && edge.Rule != infer.RuleUnseenConflict && byID[edge.ToRequest] != nil && byID[edge.FromRequest] != nil {
-				edges = append(edges, edge)
-			}
-		}
-		return edges, nil
-	})
+			return edges, nil
+		})
 	if err != nil {
 		return err
 	}
@@ -207,7 +212,8 @@ func (g *Graph) orderRequests(ctx context.Context, requests []*Request) error {
 
 // indexOperation leaves out what a trigger or a cascade only may have done, which would conflict with nearly everything.
 func (g *Graph) indexOperation(added *Operation) {
-	if added.FindWhole() != nil || added.IsMaintained || added.IsUncertain && added.Extent == protocol.ExtentDescendants || added.IsIndirect && (added.IsUncertain || added.IsWide()) {
+	if added.FindWhole() != nil || added.IsMaintained || added.IsUncertain && added.Extent == protocol.ExtentDescendants ||
+		added.IsIndirect && (added.IsUncertain || added.IsWide()) {
 		return
 	}
 	if added.IsWrite() && !added.IsFile {
@@ -245,7 +251,8 @@ func MayOverlap(first, second *Operation) bool {
 		rest, hasPrefix := bytes.CutPrefix(longer, shorter)
 		return first.ChannelID == second.ChannelID && hasPrefix && (len(rest) == 0 || rest[0] == ' ')
 	}
-	return first.ChannelID == second.ChannelID && (first.schema == second.schema || first.schema == "" || second.schema == "") && protocol.MayOverlap(&first.Operation, &second.Operation)
+	return first.ChannelID == second.ChannelID && (first.schema == second.schema || first.schema == "" || second.schema == "") &&
+		protocol.MayOverlap(&first.Operation, &second.Operation)
 }
 
 // ListOverlapping returns, in order of effect, the operations whose footprints may overlap that of subject.
@@ -255,7 +262,8 @@ func (g *Graph) ListOverlapping(subject *Operation) []*Operation {
 		return found
 	}
 	var candidates []*Operation
-	for _, id := range []NamespaceID{{ChannelID: subject.ChannelID, Name: string(subject.Namespace)}, {ChannelID: subject.ChannelID, IsComponent: true}} {
+	for _, id := range []NamespaceID{{ChannelID: subject.ChannelID, Name: string(subject.Namespace)},
+		{ChannelID: subject.ChannelID, IsComponent: true}} {
 		index := cmp.Or(g.namespaces[id], &namespaceIndex{})
 		candidates = append(candidates, index.wide...)
 		for _, keyColumns := range slices.Sorted(maps.Keys(index.byKey)) {
@@ -287,7 +295,8 @@ func SortOperations(operations []*Operation) {
 		return 1 + min(len(own.Field), 1)
 	}
 	slices.SortStableFunc(operations, func(first, second *Operation) int {
-		if order := cmp.Or(cmp.Compare(first.Position, second.Position), cmp.Compare(getNarrowness(first), getNarrowness(second))); order != 0 {
+		if order := cmp.Or(cmp.Compare(first.Position, second.Position),
+			cmp.Compare(getNarrowness(first), getNarrowness(second))); order != 0 {
 			return order
 		}
 		return strings.Compare(first.Target, second.Target)
@@ -374,7 +383,8 @@ func (g *Graph) IsRecordedBefore(ctx context.Context, before, after *Request) bo
 	if before.ReplyAccess == 0 || before.ID.Process == after.ID.Process || !before.IsFile && !g.IsHidden[before.ChannelID] {
 		return false
 	}
-	isOrdered, err := g.recorded.IsOrdered(ctx, causal.AccessID{Process: before.ID.Process, Number: before.ReplyAccess}, after.GetAccessID())
+	isOrdered, err := g.recorded.IsOrdered(ctx, causal.AccessID{Process: before.ID.Process, Number: before.ReplyAccess},
+		after.GetAccessID())
 	return isOrdered && err == nil
 }
 
@@ -383,12 +393,13 @@ func (g *Graph) IsSynchronized(ctx context.Context, before, after *Request) bool
 	return g.IsRecordedBefore(ctx, before, after) || g.FindHandoff(before, after, infer.RuleMessage) != nil
 }
 
-// FindHandoff follows the edges of a rule, other than guesses that no blocked pop supports, from what the actor of before did after that request.
-// It returns the request by which they reached the actor of after before that one was sent, or nil.
+// FindHandoff follows the edges of a rule, other than guesses that no blocked pop supports, from what the actor of before did after that
+// request. It returns the request by which they reached the actor of after before that one was sent, or nil.
 func (g *Graph) FindHandoff(before, after *Request, rule infer.Rule) *Request {
 	const maxActorCount = 16
 	precedes := func(first, second *Request) bool {
-		return first.ReplyAccess != 0 && first.Position < second.Position && (g.GetRelation(first, second) == SameConnection || g.IsSameActor(first, second) && !first.ReplyTime.After(second.SendTime))
+		return first.ReplyAccess != 0 && first.Position < second.Position && (g.GetRelation(first, second) == SameConnection ||
+			g.IsSameActor(first, second) && !first.ReplyTime.After(second.SendTime))
 	}
 	reached := []*Request{before}
 	isReached := func(subject *Request) bool {
@@ -415,7 +426,8 @@ func (g *Graph) LinkRequests(ctx context.Context, from, to *Request) inspect.Lin
 	if edge := g.findEdge(from, to); edge != nil {
 		return g.NewLink(edge)
 	}
-	link := inspect.Link{From: g.FormatAccess(from.ID.Process, from.Access), Origin: inspect.OriginUnordered, Evidence: "no edge; shown in order of time"}
+	link := inspect.Link{From: g.FormatAccess(from.ID.Process, from.Access), Origin: inspect.OriginUnordered,
+		Evidence: "no edge; shown in order of time"}
 	if g.IsRecordedBefore(ctx, from, to) {
 		link.Origin, link.Evidence = inspect.OriginRecorded, "through the scripts' own messages"
 	} else if g.hasPath(from, to) {

@@ -79,8 +79,8 @@ func (r *Reader) StartInvestigation(ctx context.Context, id causal.AccessID) (i 
 	return i, nil
 }
 
-// listEarlierSharedReads returns the last few reads of the failing script that are not observations, and whose footprints another script wrote.
-// Of the requests that differ only in their numbers, as those of a loop do, one counts.
+// listEarlierSharedReads returns the last few reads of the failing script that are not observations, and whose footprints another script
+// wrote. Of the requests that differ only in their numbers, as those of a loop do, one counts.
 func (i *Investigation) listEarlierSharedReads() (reads []*Request) {
 	const maxReadCount = 4
 	if i.Processes[i.Failure.ID.Process].EventCount > MaxQuickEventCount { // a trial from there would take the time of all others
@@ -91,7 +91,8 @@ func (i *Investigation) listEarlierSharedReads() (reads []*Request) {
 		isSeen[RemoveDigits(observed.Text.Sent)] = true
 	}
 	for _, own := range slices.Backward(i.ByScript[i.GetScriptIndex(i.Failure.ID.Process)]) {
-		if len(reads) == maxReadCount || own.HasMutation() || own.IsFailed() || own.ReplyAccess == 0 || own.ReplyTime.After(i.Failure.GetMessageTime()) ||
+		if len(reads) == maxReadCount || own.HasMutation() || own.IsFailed() || own.ReplyAccess == 0 ||
+			own.ReplyTime.After(i.Failure.GetMessageTime()) ||
 			i.Processes[own.ID.Process].EventCount > MaxQuickEventCount || isSeen[RemoveDigits(own.Text.Sent)] {
 			continue
 		}
@@ -150,12 +151,14 @@ func (i *Investigation) IsSubstantial(subject *Request) bool {
 	})
 }
 
-// IsFollowedByWork reports whether the script went on after a time: it read something, or made more changes than the report of a failure takes.
+// IsFollowedByWork reports whether the script went on after a time: it read something, or made more changes than the report of a failure
+// takes.
 func (i *Investigation) IsFollowedByWork(processIndex int, instant time.Time) bool {
 	const maxReportCount = 2
 	changeCount := 0
 	return slices.ContainsFunc(i.Observations, func(later *Request) bool {
-		if !later.GetEndTime().After(instant) || i.GetScriptIndex(later.ID.Process) != i.GetScriptIndex(processIndex) || later.IsFile || later.IsFailed() || !i.IsSubstantial(later) {
+		if !later.GetEndTime().After(instant) || i.GetScriptIndex(later.ID.Process) != i.GetScriptIndex(processIndex) || later.IsFile ||
+			later.IsFailed() || !i.IsSubstantial(later) {
 			return false
 		}
 		changeCount++
@@ -173,9 +176,14 @@ func (i *Investigation) ListInputs(count int) (reads []*Operation) {
 		if observed.IsOpaque && !observed.HasMutation() || observed.isStateQuery() {
 			read = GetMainOperation(observed)
 		}
-		if read == nil || !i.IsSubstantial(observed) || observed.IsFailed() || read.IsImplicitRead() || read.IsOnLock() || observed.IsFile && (read.Value.State != protocol.StateKnown && (read.Value.State != protocol.StateUnknown || !i.HasOtherWriter(read)) || strings.HasPrefix(read.Target, "/etc/") && (len(reads) > 0 || observed.ID.Process != i.Failure.ID.Process)) ||
+		if read == nil || !i.IsSubstantial(observed) || observed.IsFailed() || read.IsImplicitRead() || read.IsOnLock() ||
+			observed.IsFile &&
+				(read.Value.State != protocol.StateKnown && (read.Value.State != protocol.StateUnknown || !i.HasOtherWriter(read)) ||
+					strings.HasPrefix(read.Target, "/etc/") && (len(reads) > 0 || observed.ID.Process != i.Failure.ID.Process)) ||
 			slices.ContainsFunc(reads, func(later *Operation) bool {
-				return later.ChannelID == read.ChannelID && (later.Target == read.Target && (!read.IsStateRead() || later.IsSameAttempt(observed)) || len(observed.Operations) == 0 && bytes.Equal(later.Received, observed.Received))
+				return later.ChannelID == read.ChannelID &&
+					(later.Target == read.Target && (!read.IsStateRead() || later.IsSameAttempt(observed)) ||
+						len(observed.Operations) == 0 && bytes.Equal(later.Received, observed.Received))
 			}) {
 			continue
 		}
@@ -188,13 +196,16 @@ func (i *Investigation) ListInputs(count int) (reads []*Operation) {
 
 // HasOtherWriter reports whether another actor wrote the footprint of a read at any time.
 func (g *Graph) HasOtherWriter(read *Operation) bool {
-	return slices.ContainsFunc(g.ListOverlapping(read), func(other *Operation) bool { return other.IsWrite() && !g.IsSameActor(other.Request, read.Request) })
+	return slices.ContainsFunc(g.ListOverlapping(read), func(other *Operation) bool {
+		return other.IsWrite() && !g.IsSameActor(other.Request, read.Request)
+	})
 }
 
 // ReadsSharedFileAfter reports whether the script went on to read a file that another actor writes, such as an SQLite database.
 func (i *Investigation) ReadsSharedFileAfter(instant time.Time) bool {
 	return slices.ContainsFunc(i.Observations, func(later *Request) bool {
 		read := GetMainOperation(later)
-		return later.IsFile && later.SendTime.After(instant) && i.IsOwn(later.ID.Process) && read.IsRead() && !read.IsOnLock() && !read.IsRejected() && i.HasOtherWriter(read)
+		return later.IsFile && later.SendTime.After(instant) && i.IsOwn(later.ID.Process) && read.IsRead() && !read.IsOnLock() &&
+			!read.IsRejected() && i.HasOtherWriter(read)
 	})
 }

@@ -28,7 +28,8 @@ func hasGap(process *event.Process, kinds ...event.GapKind) bool {
 
 // HasRecordedEnd reports whether the recording shows that a process ended.
 func HasRecordedEnd(process *event.Process) bool {
-	return process.WaitStatus != event.UnknownStatus || !hasGap(process, event.GapStillRunning, event.GapLostTail, event.GapUnverified, event.GapDataLoss)
+	return process.WaitStatus != event.UnknownStatus ||
+		!hasGap(process, event.GapStillRunning, event.GapLostTail, event.GapUnverified, event.GapDataLoss)
 }
 
 // GetLifetimes computes the lifetimes at its first call.
@@ -63,9 +64,10 @@ func (r *Reader) limitEndByWait(processIndex int, end time.Time) time.Time {
 	if process.Parent == event.NoParent {
 		return end
 	}
-	waits, _ := r.ListRecentEdges(causal.AccessID{Process: process.Parent, Number: process.ForkAccess + maxAccessDistance}, maxAccessDistance, func(edge *causal.Edge) bool {
-		return edge.Rule == infer.RuleExitWait && edge.From.Process == processIndex
-	}) // the commands report an unreadable index when they read its edges
+	waits, _ := r.ListRecentEdges(causal.AccessID{Process: process.Parent, Number: process.ForkAccess + maxAccessDistance},
+		maxAccessDistance, func(edge *causal.Edge) bool {
+			return edge.Rule == infer.RuleExitWait && edge.From.Process == processIndex
+		}) // the commands report an unreadable index when they read its edges
 	if len(waits) == 0 {
 		return end
 	}
@@ -124,7 +126,8 @@ func (r *Reader) DescribeDuration(start, end time.Time) string {
 // WasTerminated reports whether a process ended by a signal that a timer or a supervisor sends.
 func (r *Reader) WasTerminated(processIndex int) bool {
 	process := &r.Processes[processIndex]
-	return IsSignaled(process) && slices.Contains([]unix.Signal{unix.SIGTERM, unix.SIGKILL, unix.SIGALRM, unix.SIGINT}, unix.WaitStatus(process.WaitStatus).Signal())
+	return IsSignaled(process) && slices.Contains([]unix.Signal{unix.SIGTERM, unix.SIGKILL, unix.SIGALRM, unix.SIGINT},
+		unix.WaitStatus(process.WaitStatus).Signal())
 }
 
 // FindTerminatedAncestor returns the outermost of a process and its ancestors for which WasTerminated is true, or event.NoParent.

@@ -18,15 +18,19 @@ const (
 
 // limitCaveats is indexed by the bit number of a limit.
 var limitCaveats = [...]string{
-	"On the busiest keys, only the 1,000 operations on either side of a request were searched, so an anomaly that spans more may be missed.",
-	"Some scripts made so many requests on the keys in question that only those nearest to the failure or the end were examined; history --key --limit 0 lists all.",
+	"On the busiest keys, only the 1,000 operations on either side of a request were searched, so an anomaly that spans " +
+		"more may be missed.",
+	"Some scripts made so many requests on the keys in question that only those nearest to the failure or the end were " +
+		"examined; history --key --limit 0 lists all.",
 	"The file contents of processes with over 200,000 events were not read, so anomalies on their files may be missed.",
 	"Some keys have more conflicts than were examined, so a race on them may be missed; edges lists all.",
-	"Only the last 256 requests before the failure, those that its message names and at most a few other shared reads were considered as its cause.",
+	"Only the last 256 requests before the failure, those that its message names and at most a few other shared reads " +
+		"were considered as its cause.",
 	"Only the nearest of the processes that led to the failure were searched for errors and inputs.",
 	"The open files and sockets of some processes were not read, so a lock holder, a listener or the other end of a FIFO may be missed.",
 	"Not every suspect was tested by replay.",
-	"So many requests were refused that not all were examined, so an anomaly that ends in a refusal may be missed; history --key lists fewer requests.",
+	"So many requests were refused that not all were examined, so an anomaly that ends in a refusal may be missed; " +
+		"history --key lists fewer requests.",
 }
 
 // AddSearchLimit records that a search reached the bounds in added.

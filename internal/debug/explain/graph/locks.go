@@ -37,11 +37,15 @@ func (g *Graph) findLockIntervals() {
 			}
 			held = slices.DeleteFunc(slices.Clone(held), func(interval *LockInterval) bool {
 				// A lock of the kernel or of a transaction is released by its owner, whichever process or thread does that.
-				isOwner := g.IsSameActor(interval.Acquisition.Request, current) || current.Sent == nil && interval.Acquisition.ID.Process == current.ID.Process && interval.Acquisition.Connection == current.Connection && !current.IsFile
+				isOwner := g.IsSameActor(interval.Acquisition.Request, current) ||
+					current.Sent == nil && interval.Acquisition.ID.Process == current.ID.Process &&
+						interval.Acquisition.Connection == current.Connection && !current.IsFile
 				if own.Kind == protocol.KindUnlock {
-					isOwner = own.IsFile || interval.Acquisition.ID.Process == current.ID.Process && interval.Acquisition.Connection == current.Connection
+					isOwner = own.IsFile || interval.Acquisition.ID.Process == current.ID.Process &&
+						interval.Acquisition.Connection == current.Connection
 				}
-				if isOwner && own.ChannelID == interval.Acquisition.ChannelID && (own.Target == interval.Acquisition.Target || !isAcquisition && !own.IsOnLock() && MayOverlap(own, interval.Acquisition)) {
+				if isOwner && own.ChannelID == interval.Acquisition.ChannelID && (own.Target == interval.Acquisition.Target ||
+					!isAcquisition && !own.IsOnLock() && MayOverlap(own, interval.Acquisition)) {
 					interval.Release = own
 				}
 				return interval.Release != nil

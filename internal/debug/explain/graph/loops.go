@@ -21,7 +21,9 @@ const MinPollCount = 3
 // ListRepetitions is listAttempts for the attempts that have the summary of last.
 func (g *Graph) ListRepetitions(last *Request) (attempts []*Request, isComplete bool) {
 	attempts, isComplete = g.listAttempts(last)
-	if index := slices.IndexFunc(attempts, func(other *Request) bool { return other.Summary != last.Summary || other.readsOtherPartOfFile(last) }); index >= 0 {
+	if index := slices.IndexFunc(attempts, func(other *Request) bool {
+		return other.Summary != last.Summary || other.readsOtherPartOfFile(last)
+	}); index >= 0 {
 		return attempts[:index], true
 	}
 	return attempts, isComplete
@@ -33,7 +35,8 @@ func (g *Graph) listAttempts(last *Request) (attempts []*Request, isComplete boo
 	attempts = []*Request{last}
 	isConsecutive := true // a pause of any length belongs to a loop that does no other work
 	for _, previous := range slices.Backward(earlier[max(len(earlier)-MaxSearchDistance, 0):]) {
-		if previous.ChannelID != last.ChannelID || len(previous.Operations) == 0 || !previous.HasSameText(last) || !g.IsSameActor(previous, last) {
+		if previous.ChannelID != last.ChannelID || len(previous.Operations) == 0 || !previous.HasSameText(last) ||
+			!g.IsSameActor(previous, last) {
 			isConsecutive = isConsecutive && (previous.IsFile || len(previous.Operations) == 0)
 			continue
 		} else if attempts[len(attempts)-1].SendTime.Sub(previous.SendTime) > MaxPollInterval && (!isConsecutive || last.IsFile) {
@@ -44,7 +47,8 @@ func (g *Graph) listAttempts(last *Request) (attempts []*Request, isComplete boo
 	return attempts, len(earlier) <= MaxSearchDistance
 }
 
-// isBatchLoop reports whether attempts, which are latest first, succeeded, and their actor used between every two of them a key or peer that it used between no others.
+// isBatchLoop reports whether attempts, which are latest first, succeeded, and their actor used between every two of them a key or peer
+// that it used between no others.
 func (g *Graph) isBatchLoop(attempts []*Request) bool {
 	last := attempts[0]
 	if len(attempts) < MinPollCount || last.IsRefused() || g.hasReportedTimeout {
@@ -71,7 +75,8 @@ func (g *Graph) isBatchLoop(attempts []*Request) bool {
 	return len(hasOwnWork) == len(attempts)
 }
 
-// getWorkItemID returns the peer and key of subject. It omits what the log entries of a poll differ in: a query string, or the key of a new row.
+// getWorkItemID returns the peer and key of subject. It omits what the log entries of a poll differ in: a query string, or the key of a
+// new row.
 func getWorkItemID(subject *Request) FootprintID {
 	id, main := FootprintID{channelID: subject.ChannelID}, GetMainOperation(subject)
 	if len(subject.Operations) > 0 && (len(main.Namespace) == 0 || !main.IsInsert()) {
@@ -90,10 +95,12 @@ func (g *Graph) describePoll(attempts []*Request, isComplete bool) string {
 	if len(attempts) < MinPollCount || g.isBatchLoop(attempts) || !g.hasPauses(attempts) {
 		return ""
 	}
-	return fmt.Sprintf(" %s%d times in %s", map[bool]string{false: "at least "}[isComplete], len(attempts), display.FormatDuration(attempts[0].GetEndTime().Sub(attempts[len(attempts)-1].SendTime)))
+	return fmt.Sprintf(" %s%d times in %s", map[bool]string{false: "at least "}[isComplete], len(attempts),
+		display.FormatDuration(attempts[0].GetEndTime().Sub(attempts[len(attempts)-1].SendTime)))
 }
 
-// listBatchLoopStarts returns, for each batch loop among the observations, the first read that returned its last value, unless that is an observation too.
+// listBatchLoopStarts returns, for each batch loop among the observations, the first read that returned its last value, unless that is an
+// observation too.
 func (i *Investigation) listBatchLoopStarts() (reads []*Request) {
 	isSeen := map[string]bool{}
 	for _, observed := range i.Observations {
@@ -101,18 +108,21 @@ func (i *Investigation) listBatchLoopStarts() (reads []*Request) {
 			continue
 		}
 		isSeen[observed.Summary] = true
-		if attempts, _ := i.ListRepetitions(observed); i.isBatchLoop(attempts) && !slices.Contains(i.Observations, attempts[len(attempts)-1]) {
+		if attempts, _ := i.ListRepetitions(observed); i.isBatchLoop(attempts) &&
+			!slices.Contains(i.Observations, attempts[len(attempts)-1]) {
 			reads = append(reads, attempts[len(attempts)-1])
 		}
 	}
 	return reads
 }
 
-// ListPollAttemptsUntil returns the attempts, latest first, of the poll that is the script's last input, if no further one was overdue at end. Otherwise it returns nil.
+// ListPollAttemptsUntil returns the attempts, latest first, of the poll that is the script's last input, if no further one was overdue at
+// end. Otherwise it returns nil.
 func (i *Investigation) ListPollAttemptsUntil(end time.Time) []*Request {
 	for _, poll := range i.ListInputs(1) {
 		attempts, isComplete := i.ListRepetitions(poll.Request)
-		if i.describePoll(attempts, isComplete) != "" && end.Sub(poll.SendTime) < max(MaxPollInterval, 2*poll.SendTime.Sub(attempts[1].SendTime)) {
+		if i.describePoll(attempts, isComplete) != "" &&
+			end.Sub(poll.SendTime) < max(MaxPollInterval, 2*poll.SendTime.Sub(attempts[1].SendTime)) {
 			return attempts
 		}
 	}
@@ -122,7 +132,8 @@ func (i *Investigation) ListPollAttemptsUntil(end time.Time) []*Request {
 // ListInterruptedAttempts is ListPollAttemptsUntil for the signal by which a timer or a supervisor ended the script.
 func (i *Investigation) ListInterruptedAttempts() []*Request {
 	attempts := i.ListPollAttemptsUntil(i.Failure.Time)
-	if attempts == nil || !i.WasTerminated(i.Failure.GetOrigin().ID.Process) && i.FindTerminatedAncestor(attempts[0].ID.Process) == event.NoParent {
+	if attempts == nil || !i.WasTerminated(i.Failure.GetOrigin().ID.Process) &&
+		i.FindTerminatedAncestor(attempts[0].ID.Process) == event.NoParent {
 		return nil
 	}
 	return attempts

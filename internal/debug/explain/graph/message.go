@@ -29,16 +29,20 @@ type message struct {
 var (
 	// GetTimeoutPattern matches the words by which a script's message may report a timeout.
 	GetTimeoutPattern   = CompileLazily(`(?i)time[d ]?[ -]?out|deadline|never detected|no response|not respond|no reply|gave up|giving up`)
-	GetLockErrorPattern = CompileLazily(`(?i)is locked|lock wait|lock timeout|(get|acquire|obtain)\w* (the |a )?lock|temporarily unavailable`)
-	getWarningPattern   = CompileLazily(`(?i)warning`)
-	getErrorPattern     = CompileLazily(`(?i)error|fail(ed|ure)?\b([^=]|$)|fatal`)
+	GetLockErrorPattern = CompileLazily(
+		`(?i)is locked|lock wait|lock timeout|(get|acquire|obtain)\w* (the |a )?lock|temporarily unavailable`)
+	getWarningPattern = CompileLazily(`(?i)warning`)
+	getErrorPattern   = CompileLazily(`(?i)error|fail(ed|ure)?\b([^=]|$)|fatal`)
 	// GetDefectPattern matches the exceptions that no input should cause.
-	GetDefectPattern = CompileLazily(`(?m)^(NameError|SyntaxError|IndentationError|ImportError|ModuleNotFoundError|ReferenceError|AttributeError: module|` +
-		`TypeError: [\w.<>]+\(\) (takes|missing|got an))\b|: command not found$|: unbound variable$|: syntax error|^Undefined subroutine|^invalid command name`)
+	GetDefectPattern = CompileLazily(
+		`(?m)^(NameError|SyntaxError|IndentationError|ImportError|ModuleNotFoundError|ReferenceError|AttributeError: module|` +
+			`TypeError: [\w.<>]+\(\) (takes|missing|got an))\b|: command not found$|: unbound variable$|: syntax error|` +
+			`^Undefined subroutine|^invalid command name`)
 	// getTrailerPattern matches the lines that follow an error message: the frames of Node, Java and Ruby, and the advice of git.
 	getTrailerPattern = CompileLazily(`^(\s+(at|from) |hint: |Node\.js v|\s*[}\]]\s*$)`)
 	// getSecondaryPattern matches the line before a traceback that did not end the script.
-	getSecondaryPattern = CompileLazily(`^(Exception ignored|Exception in thread|Error in atexit|Task was destroyed|Fatal error on|future: )`)
+	getSecondaryPattern = CompileLazily(
+		`^(Exception ignored|Exception in thread|Error in atexit|Task was destroyed|Fatal error on|future: )`)
 )
 
 // isDiagnostic reports whether a record writes to a log, or to a standard error that is not the script's.
@@ -46,7 +50,8 @@ func isDiagnostic(record *inspect.Record) bool {
 	if record.Access == nil || record.Description == nil || !record.Access.IsSend() || record.GetStreamName() != "" {
 		return false
 	}
-	return record.Access.Entry.Arguments[0] == uint64(syscall.Stderr) || path.Ext(record.Description.Path) == ".log" || record.Description.Remote.Path == "/dev/log"
+	return record.Access.Entry.Arguments[0] == uint64(syscall.Stderr) || path.Ext(record.Description.Path) == ".log" ||
+		record.Description.Remote.Path == "/dev/log"
 }
 
 // AddMessages adds the output of a process, and the error that it last logged or that its parent captured or discarded.
@@ -56,7 +61,8 @@ func (r *Reader) AddMessages(failure *Failure, source *Trace) {
 	_, _, tracebackEnd := findTraceback(slices.DeleteFunc(slices.Clone(lines), isBlank))
 	last := lines[max(len(lines)-MaxMessageLineCount, 0):]
 	isOnlyMessage := len(source.Lines) == 0 && r.Processes[source.ID.Process].Parent != event.NoParent
-	if _, hasTraceback := failure.TracebackAccesses[source.ID.Process]; !hasTraceback && (tracebackEnd > 0 || isOnlyMessage || getErrorPattern().MatchString(joinLines(last))) &&
+	if _, hasTraceback := failure.TracebackAccesses[source.ID.Process]; !hasTraceback &&
+		(tracebackEnd > 0 || isOnlyMessage || getErrorPattern().MatchString(joinLines(last))) &&
 		!strings.Contains(failure.Recent, joinLines(last)) {
 		r.AddMessage(failure, source.ID.Process, lines)
 	}
@@ -74,7 +80,8 @@ func (r *Reader) AddMessage(failure *Failure, processIndex int, lines []inspect.
 	isError := func(line inspect.OutputLine) bool { return getErrorPattern().Match(line.Payload) }
 	isWarning := func(line inspect.OutputLine) bool { return IsOnStderr(line) && getWarningPattern().Match(line.Payload) }
 	isReportedOnStdout := slices.ContainsFunc(lines, isWarning) && len(recent) > 0 && !IsOnStderr(recent[len(recent)-1]) &&
-		slices.ContainsFunc(recent, isError) && !slices.ContainsFunc(recent, func(line inspect.OutputLine) bool { return IsOnStderr(line) && isError(line) })
+		slices.ContainsFunc(recent, isError) &&
+		!slices.ContainsFunc(recent, func(line inspect.OutputLine) bool { return IsOnStderr(line) && isError(line) })
 	if isReportedOnStdout {
 		lines = slices.DeleteFunc(lines, IsOnStderr)
 	} else if slices.ContainsFunc(recent, IsOnStderr) {
@@ -101,7 +108,8 @@ func (r *Reader) AddMessage(failure *Failure, processIndex int, lines []inspect.
 		}
 		// A tool such as Ansible ends with a report, of which the last line says little.
 		if recent := lines[max(end-2*maxRecentCount, 0):]; !IsOnStderr(lines[0]) || end-start > MaxMessageLineCount {
-			if errors := slices.DeleteFunc(slices.Clone(recent), func(line inspect.OutputLine) bool { return !isError(line) }); len(errors) > 0 {
+			if errors := slices.DeleteFunc(slices.Clone(recent),
+				func(line inspect.OutputLine) bool { return !isError(line) }); len(errors) > 0 {
 				shown = errors[max(len(errors)-MaxMessageLineCount, 0):]
 			}
 		}
@@ -113,7 +121,9 @@ func (r *Reader) AddMessage(failure *Failure, processIndex int, lines []inspect.
 	failure.Output = append(texts, failure.Output...)
 	failure.Summary = joinLines(lines[exception:end]) + failure.Summary
 	// The lines of code in a traceback are no evidence.
-	failure.Full = joinLines(slices.DeleteFunc(lines[start:end], func(line inspect.OutputLine) bool { return start != exception && line.Payload[0] == ' ' })) + failure.Full
+	failure.Full = joinLines(slices.DeleteFunc(lines[start:end], func(line inspect.OutputLine) bool {
+		return start != exception && line.Payload[0] == ' '
+	})) + failure.Full
 }
 
 // IsOnStderr reports whether a line was written to standard error.
@@ -139,7 +149,8 @@ func findTraceback(lines []inspect.OutputLine) (start, exception, end int) {
 		case getSecondaryPattern().MatchString(text):
 			isSecondary, isInFrames = true, false
 		case strings.HasPrefix(text, "Traceback"):
-			isChained := index > 0 && bytes.HasSuffix(bytes.TrimSpace(lines[index-1].Payload), []byte(":")) && bytes.Contains(lines[index-1].Payload, []byte("above exception"))
+			isChained := index > 0 && bytes.HasSuffix(bytes.TrimSpace(lines[index-1].Payload), []byte(":")) &&
+				bytes.Contains(lines[index-1].Payload, []byte("above exception"))
 			if isInFrames = true; !isChained {
 				chainStart, isSecondary = index, index > 0 && getSecondaryPattern().Match(lines[index-1].Payload)
 			}
@@ -164,7 +175,8 @@ func QuotesErrno(text string, errno syscall.Errno) bool {
 	if name := display.GetErrnoName(errno); name != "" && ContainsWord(text, name) {
 		return true
 	}
-	aliases := map[syscall.Errno]string{syscall.ECONNREFUSED: "connect call failed|could not connect|couldn't connect|failed to connect|can't connect", syscall.ECONNRESET: "connection reset"}
+	aliases := map[syscall.Errno]string{syscall.ECONNREFUSED: "connect call failed|could not connect|couldn't connect|" +
+		"failed to connect|can't connect", syscall.ECONNRESET: "connection reset"}
 	for _, phrase := range strings.Split(errno.Error()+"|"+aliases[errno], "|") {
 		if phrase != "" && strings.Contains(strings.ToLower(text), phrase) {
 			return true
@@ -183,7 +195,7 @@ func QuotesReply(text string, rejected *Request) bool {
 	}
 	const phraseLength = 3
 	text = " " + strings.Join(ListTokens([]byte(text)), " ") + " "
-	for _, reply := range [][]byte{GetBody(rejected.Received), []byte(rejected.Summary[len(rejected.Text.Sent):])} {
+	for _, reply := range [][]byte{GetBody(rejected.Received), []byte(rejected.Text.Received)} {
 		words := ListTokens(reply)
 		for index := 0; index+min(phraseLength, len(words)) <= len(words) && len(words) > 1; index++ {
 			if strings.Contains(text, " "+strings.Join(words[index:index+min(phraseLength, len(words))], " ")+" ") {
@@ -198,7 +210,9 @@ func QuotesReply(text string, rejected *Request) bool {
 func ListMessageWords(text string) map[string]bool {
 	const minWordLength = 4
 	words := map[string]bool{}
-	for _, word := range strings.FieldsFunc(text, func(character rune) bool { return character <= ' ' || strings.ContainsRune(`"'(),;={}`, character) }) {
+	for _, word := range strings.FieldsFunc(text, func(character rune) bool {
+		return character <= ' ' || strings.ContainsRune(`"'(),;={}`, character)
+	}) {
 		if word = strings.TrimRight(word, ".:"); len(word) >= minWordLength {
 			words[word] = true
 		}

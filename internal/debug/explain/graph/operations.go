@@ -34,7 +34,8 @@ func (o *Operation) IsOnLock() bool {
 
 // IsBookkeeping reports whether the footprint only serves inference, as a version tag, a sequence or a trigger does.
 func (o *Operation) IsBookkeeping() bool {
-	return o.FindWhole() != nil || o.IsMaintained || o.IsIndirect && o.Rejection == protocol.RejectionNone || string(o.Field) == "(etag)" || bytes.HasPrefix(o.Namespace, []byte("sequence:"))
+	return o.FindWhole() != nil || o.IsMaintained || o.IsIndirect && o.Rejection == protocol.RejectionNone || string(o.Field) == "(etag)" ||
+		bytes.HasPrefix(o.Namespace, []byte("sequence:"))
 }
 
 // FindWhole returns, for an operation on a field, that of the same request on the whole document, or nil.
@@ -43,7 +44,8 @@ func (o *Operation) FindWhole() *Operation {
 		return nil
 	}
 	return FindFirst(o.ListKeyCandidates(o.Key), func(whole *Operation) bool {
-		return len(whole.Field) == 0 && whole.Value.State == protocol.StateKnown && whole.IsRead() == o.IsRead() && bytes.Equal(whole.Key, o.Key) && bytes.Equal(whole.Namespace, o.Namespace)
+		return len(whole.Field) == 0 && whole.Value.State == protocol.StateKnown && whole.IsRead() == o.IsRead() &&
+			bytes.Equal(whole.Key, o.Key) && bytes.Equal(whole.Namespace, o.Namespace)
 	})
 }
 
@@ -53,7 +55,8 @@ func (o *Operation) IsWrite() bool {
 	case protocol.KindExpire, protocol.KindSubscribe, protocol.KindUnsubscribe, protocol.KindUnlock:
 		return false
 	default:
-		return o.Kind.IsMutation() && o.Outcome != protocol.OutcomeFailed && (!o.IsOpaque || !o.IsFailed()) && !o.IsOnLock() && !o.IsIndirect
+		return o.Kind.IsMutation() && o.Outcome != protocol.OutcomeFailed && (!o.IsOpaque || !o.IsFailed()) && !o.IsOnLock() &&
+			!o.IsIndirect
 	}
 }
 
@@ -69,14 +72,17 @@ func (o *Operation) IsCertainWriteOf(subject *Operation) bool {
 		return true
 	case o.Outcome != protocol.OutcomeAcknowledged, o.Position < subject.Position && subject.LacksRowOf(o):
 		return false
-	case subject.IsWide() && len(o.Namespace) > 0 && !o.isScript() && !GetStatusPattern().Match(o.Received): // a statement that matched no row is no write
+	// A statement that matched no row is no write.
+	case subject.IsWide() && len(o.Namespace) > 0 && !o.isScript() && !GetStatusPattern().Match(o.Received):
 		return true
 	default:
-		return (!o.IsUncertain || !o.IsWide() && !o.isScript()) && (o.KeyColumns == subject.KeyColumns || o.IsWide() && len(o.Constraints) == 0)
+		return (!o.IsUncertain || !o.IsWide() && !o.isScript()) &&
+			(o.KeyColumns == subject.KeyColumns || o.IsWide() && len(o.Constraints) == 0)
 	}
 }
 
-// DescribeChange returns verb, which is in the past tense, if write certainly changed the footprint of subject, and otherwise a possibility.
+// DescribeChange returns verb, which is in the past tense, if write certainly changed the footprint of subject, and otherwise a
+// possibility.
 func DescribeChange(write, subject *Operation, verb string) string {
 	if write.IsCertainWriteOf(subject) {
 		return verb
@@ -91,12 +97,14 @@ func (o *Operation) IsBlindWrite() bool {
 
 // IsContinuationOf reports whether the operation writes more of the file that an earlier one began.
 func (o *Operation) IsContinuationOf(earlier *Operation) bool {
-	return o.IsFile && o.IsWrite() && earlier.IsWrite() && o.Kind == earlier.Kind && o.Call.GetEffects().File == event.FileWrite && o.Call != unix.SYS_FTRUNCATE && bytes.HasPrefix(o.Value.Bytes, earlier.Value.Bytes)
+	return o.IsFile && o.IsWrite() && earlier.IsWrite() && o.Kind == earlier.Kind && o.Call.GetEffects().File == event.FileWrite &&
+		o.Call != unix.SYS_FTRUNCATE && bytes.HasPrefix(o.Value.Bytes, earlier.Value.Bytes)
 }
 
 // IsCumulative reports whether applying the operation twice may differ from applying it once.
 func (o *Operation) IsCumulative() bool {
-	return o.IsUncertain || slices.Contains([]protocol.Kind{protocol.KindCounter, protocol.KindAppend, protocol.KindPush, protocol.KindPop, protocol.KindPublish}, o.Kind)
+	return o.IsUncertain || slices.Contains([]protocol.Kind{protocol.KindCounter, protocol.KindAppend, protocol.KindPush, protocol.KindPop,
+		protocol.KindPublish}, o.Kind)
 }
 
 // IsInsert reports whether the operation creates a row or a resource, or tried to.
@@ -113,7 +121,8 @@ func (o *Operation) IsInsert() bool {
 
 // isRowCreation reports whether row writes the whole row of which the operation may write one column. An update writes only columns.
 func (o *Operation) isRowCreation(row *Operation) bool {
-	return row.IsBlindWrite() && row.Kind == protocol.KindWrite && len(row.Field) == 0 && bytes.Equal(row.Key, o.Key) && bytes.Equal(row.Namespace, o.Namespace)
+	return row.IsBlindWrite() && row.Kind == protocol.KindWrite && len(row.Field) == 0 && bytes.Equal(row.Key, o.Key) &&
+		bytes.Equal(row.Namespace, o.Namespace)
 }
 
 // IsImplicitRead reports whether the operation is the read that a statement makes of the row which it changes.
@@ -146,7 +155,8 @@ func (o *Operation) HasObserved(write *Operation) bool {
 	case o.IsGuessed:
 		return len(written.Bytes) > 0 && ContainsWord(string(read.Bytes), string(written.Bytes))
 	default:
-		return bytes.Equal(o.Field, write.Field) && (bytes.Equal(read.Bytes, written.Bytes) || bytes.HasPrefix(o.Received, []byte("HTTP/")) && hasMembers(read.Bytes, written.Bytes))
+		return bytes.Equal(o.Field, write.Field) && (bytes.Equal(read.Bytes, written.Bytes) ||
+			bytes.HasPrefix(o.Received, []byte("HTTP/")) && hasMembers(read.Bytes, written.Bytes))
 	}
 }
 
@@ -172,10 +182,12 @@ func (o *Operation) HasMissed(write *Operation) bool {
 			(seen.State == protocol.StateAbsent || seen.State == protocol.StateKnown && !bytes.Equal(seen.Bytes, write.Value.Bytes))
 	}
 	if write.Kind == protocol.KindAppend && write.Length > 0 && o.IsRead() && o.Target == write.Target {
-		return o.Value.State == protocol.StateAbsent || o.Value.State == protocol.StateKnown && !bytes.HasSuffix(o.Value.Bytes, write.Value.Bytes)
+		return o.Value.State == protocol.StateAbsent ||
+			o.Value.State == protocol.StateKnown && !bytes.HasSuffix(o.Value.Bytes, write.Value.Bytes)
 	}
 	read, written := o.Value.State, write.Value.State
-	if !o.IsRead() || o.KeyColumns != write.KeyColumns || write.IsCumulative() || read == protocol.StateUnknown || written == protocol.StateUnknown ||
+	if !o.IsRead() || o.KeyColumns != write.KeyColumns || write.IsCumulative() || read == protocol.StateUnknown ||
+		written == protocol.StateUnknown ||
 		write.IsGuessed && len(write.Value.Bytes) == 0 { // such as "delete KEY"
 		return false
 	}
@@ -260,9 +272,12 @@ func (o *Operation) IsRejected() bool {
 	return o.Rejection != protocol.RejectionNone || o.Outcome == protocol.OutcomeFailed || o.IsOpaque && o.IsFailed()
 }
 
-// ShowsChangeOf reports whether the read returned a value of attempt. A peer may apply a change and still answer with an error or a warning.
+// ShowsChangeOf reports whether the read returned a value of attempt. A peer may apply a change and still answer with an error or a
+// warning.
 func (o *Operation) ShowsChangeOf(attempt *Request) bool {
-	return slices.ContainsFunc(attempt.Operations, func(own *Operation) bool { return own.Kind.IsMutation() && MayOverlap(o, own) && o.HasObserved(own) })
+	return slices.ContainsFunc(attempt.Operations, func(own *Operation) bool {
+		return own.Kind.IsMutation() && MayOverlap(o, own) && o.HasObserved(own)
+	})
 }
 
 // GetMainOperation returns the first write of a request. One without any gets an operation that is named by its text.
@@ -273,7 +288,8 @@ func GetMainOperation(subject *Request) *Operation {
 		return subject.Operations[0]
 	}
 	target := subject.Text.Sent
-	return &Operation{Operation: protocol.Operation{Kind: protocol.KindRead, Key: []byte(target)}, Request: subject, Target: target, IsGuessed: true}
+	return &Operation{Operation: protocol.Operation{Kind: protocol.KindRead, Key: []byte(target)}, Request: subject, Target: target,
+		IsGuessed: true}
 }
 
 // GetTableName returns the table of an SQL operation without its database, or "".
@@ -284,8 +300,8 @@ func GetTableName(own *Operation) string {
 	return string(own.Namespace[bytes.LastIndexAny(own.Namespace, ".:")+1:])
 }
 
-// IsFaithful reports whether a reply can be rewritten to just what the peer would have sent. Where a row goes in a list, how it changes a sum,
-// or which bytes hold a value that was not decoded, is not known.
+// IsFaithful reports whether a reply can be rewritten to just what the peer would have sent. Where a row goes in a list, how it changes a
+// sum, or which bytes hold a value that was not decoded, is not known.
 func IsFaithful(read *Operation) bool {
 	return !read.IsWide() && !read.IsAggregate() && (!read.IsRead() || read.Value.State != protocol.StateUnknown)
 }
@@ -293,7 +309,8 @@ func IsFaithful(read *Operation) bool {
 // HasReadWriteOf reports whether reader has a read whose footprint may overlap that of a write of writer.
 func HasReadWriteOf(reader, writer *Request) bool {
 	return slices.ContainsFunc(writer.Operations, func(write *Operation) bool {
-		return write.IsWrite() && !write.IsBookkeeping() && slices.ContainsFunc(reader.Operations, func(read *Operation) bool { return read.IsRead() && MayOverlap(read, write) })
+		return write.IsWrite() && !write.IsBookkeeping() &&
+			slices.ContainsFunc(reader.Operations, func(read *Operation) bool { return read.IsRead() && MayOverlap(read, write) })
 	})
 }
 
@@ -301,6 +318,7 @@ func HasReadWriteOf(reader, writer *Request) bool {
 func (o *Operation) ReadsSeveralItems() bool {
 	return o.IsWide() || o.HasIndependentKeys() && slices.ContainsFunc(o.Operations, func(other *Operation) bool {
 		isOtherItem := !bytes.Equal(other.Key, o.Key) || o.KeyColumns == "" && len(other.Field) > 0 && !bytes.Equal(other.Field, o.Field)
-		return other.IsRead() && !other.IsWide() && other.KeyColumns == o.KeyColumns && other.Value.State != protocol.StateAbsent && isOtherItem
+		return other.IsRead() && !other.IsWide() && other.KeyColumns == o.KeyColumns && other.Value.State != protocol.StateAbsent &&
+			isOtherItem
 	})
 }

@@ -81,7 +81,8 @@ type Request struct {
 	MissedWrite *Request
 	// Locks are those that its script held. See listHeldLocks.
 	Locks []*LockInterval
-	// operationsByKey and firstMutation index the operations of a large request, such as the commit of an import. The map is nil for others.
+	// operationsByKey and firstMutation index the operations of a large request, such as the commit of an import. The map is nil for
+	// others.
 	operationsByKey map[string][]*Operation
 	firstMutation   *Operation
 }
@@ -169,13 +170,17 @@ func cloneMessage(content []byte) []byte {
 // keepRequest copies a request out of its visit.
 func (r *Reader) keepRequest(decoded *inspect.DecodedRequest) *Request {
 	connection := decoded.Connection
-	kept := &Request{ID: decoded.ID, Access: decoded.GetAccess(), FirstAccess: decoded.Send.First.Access, LastSendAccess: decoded.Send.Last.Access, SendTime: decoded.GetSendTime(),
-		Thread: decoded.Send.First.Thread, Connection: connection.Number, clientProcess: connection.ClientProcess, ChannelID: connection.Channel.ID, Channel: connection.Channel.Name,
+	kept := &Request{ID: decoded.ID, Access: decoded.GetAccess(), FirstAccess: decoded.Send.First.Access,
+		LastSendAccess: decoded.Send.Last.Access, SendTime: decoded.GetSendTime(),
+		Thread: decoded.Send.First.Thread, Connection: connection.Number, clientProcess: connection.ClientProcess,
+		ChannelID: connection.Channel.ID, Channel: connection.Channel.Name,
 		Outcome: decoded.Outcome, Transaction: decoded.Transaction, IsBlocking: decoded.IsBlocking, IsOpaque: decoded.IsOpaque,
 		IsFile: connection.Channel.IsFile, IsEncrypted: connection.IsTLS || connection.IsSSH, IsNotification: decoded.IsNotification,
-		Sent: cloneMessage(decoded.Send.Bytes), Received: cloneMessage(decoded.Reply.Bytes), Text: r.DescribeRequest(decoded), linkPath: decoded.File.LinkPath,
-		Inode: [2]uint64{decoded.File.Device, decoded.File.Inode}, Call: decoded.File.Call,
-		ReplyEnd: decoded.ReplyEnd, Action: decoded.Action, errorClass: decoded.ErrorClass, IsUndecoded: decoded.IsOpaque && !decoded.IsParsed}
+		Sent: cloneMessage(decoded.Send.Bytes), Received: cloneMessage(decoded.Reply.Bytes), Text: r.DescribeRequest(decoded),
+		linkPath: decoded.File.LinkPath,
+		Inode:    [2]uint64{decoded.File.Device, decoded.File.Inode}, Call: decoded.File.Call,
+		ReplyEnd: decoded.ReplyEnd, Action: decoded.Action, errorClass: decoded.ErrorClass,
+		IsUndecoded: decoded.IsOpaque && !decoded.IsParsed}
 	kept.Summary = kept.Text.String()
 	kept.MayBeImport = decoded.File.IsListing && string(decoded.Operations[0].Key) == getImportDirectory(&r.Processes[decoded.ID.Process])
 	if decoded.IsEventStream {
@@ -190,7 +195,8 @@ func (r *Reader) keepRequest(decoded *inspect.DecodedRequest) *Request {
 		kept.Server = *decoded.Server
 	}
 	if decoded.Reply.IsPresent() {
-		kept.ReplyAccess, kept.ReplyTime, kept.receivedSize = decoded.GetReplyAccess(), decoded.GetReplyTime(), decoded.Reply.End-decoded.Reply.Start
+		kept.ReplyAccess, kept.ReplyTime, kept.receivedSize = decoded.GetReplyAccess(), decoded.GetReplyTime(),
+			decoded.Reply.End-decoded.Reply.Start
 		kept.firstReplyAccess = decoded.Reply.First.Access
 	}
 	for index := range decoded.Operations {
@@ -199,9 +205,11 @@ func (r *Reader) keepRequest(decoded *inspect.DecodedRequest) *Request {
 			shortened.Value.Bytes = shortened.Value.Bytes[:inspect.MaxValueSize]
 		}
 		if decoded.File.IsListing {
-			shortened = protocol.Operation{Kind: protocol.KindRead, Key: append(slices.Clip(shortened.Key), '/'), Extent: protocol.ExtentPrefix}
+			shortened = protocol.Operation{Kind: protocol.KindRead, Key: append(slices.Clip(shortened.Key), '/'),
+				Extent: protocol.ExtentPrefix}
 		}
-		kept.Operations = append(kept.Operations, &Operation{Operation: shortened.Clone(), Request: kept, Target: shortened.FormatTarget(), IsGuessed: len(decoded.Request.Operations) == 0})
+		kept.Operations = append(kept.Operations, &Operation{Operation: shortened.Clone(), Request: kept, Target: shortened.FormatTarget(),
+			IsGuessed: len(decoded.Request.Operations) == 0})
 	}
 	kept.indexOperations()
 	return kept
@@ -213,18 +221,19 @@ type RequestSelector func(*inspect.DecodedRequest) bool
 // LoadRequests returns the requests of the processes that isSelected accepts, by process and
 // access. If limit is positive it keeps only the last limit of each process.
 func (r *Reader) LoadRequests(ctx context.Context, processIndexes []int, limit int, isSelected RequestSelector) ([]*Request, error) {
-	requestsByProcess, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) (requests []*Request, err error) {
-		err = r.VisitAllRequests(ctx, processIndex, func(decoded *inspect.DecodedRequest) {
-			if !isSelected(decoded) {
-				return
-			}
-			if requests = append(requests, r.keepRequest(decoded)); limit > 0 && len(requests) > limit {
-				requests = requests[1:]
-			}
+	requestsByProcess, err := parallel.MapSlice(ctx, processIndexes,
+		func(ctx context.Context, processIndex int) (requests []*Request, err error) {
+			err = r.VisitAllRequests(ctx, processIndex, func(decoded *inspect.DecodedRequest) {
+				if !isSelected(decoded) {
+					return
+				}
+				if requests = append(requests, r.keepRequest(decoded)); limit > 0 && len(requests) > limit {
+					requests = requests[1:]
+				}
+			})
+			slices.SortStableFunc(requests, func(first, second *Request) int { return cmp.Compare(first.Access, second.Access) })
+			return requests, err
 		})
-		slices.SortStableFunc(requests, func(first, second *Request) int { return cmp.Compare(first.Access, second.Access) })
-		return requests, err
-	})
 	return slices.Concat(requestsByProcess...), err
 }
 
@@ -250,7 +259,8 @@ func (r *Reader) LoadLatestRequests(ctx context.Context, processIndexes []int, l
 	var latest []*Request
 	var minSendTime atomic.Int64
 	compareSendTimes := func(first, second *Request) int {
-		return cmp.Or(first.SendTime.Compare(second.SendTime), cmp.Compare(first.ID.Process, second.ID.Process), cmp.Compare(first.ID.Number, second.ID.Number))
+		return cmp.Or(first.SendTime.Compare(second.SendTime), cmp.Compare(first.ID.Process, second.ID.Process),
+			cmp.Compare(first.ID.Number, second.ID.Number))
 	}
 	keepLatest := func() {
 		if slices.SortFunc(latest, compareSendTimes); len(latest) >= limit {
@@ -273,7 +283,8 @@ func (r *Reader) LoadLatestRequests(ctx context.Context, processIndexes []int, l
 	})
 	keepLatest()
 	slices.SortFunc(latest, func(first, second *Request) int {
-		return cmp.Or(cmp.Compare(first.ID.Process, second.ID.Process), cmp.Compare(first.Access, second.Access), cmp.Compare(first.ID.Number, second.ID.Number))
+		return cmp.Or(cmp.Compare(first.ID.Process, second.ID.Process), cmp.Compare(first.Access, second.Access),
+			cmp.Compare(first.ID.Number, second.ID.Number))
 	})
 	return latest, err
 }

@@ -65,7 +65,8 @@ func (r *Reader) ListAncestors(failure *Failure) ([]*Ancestor, error) {
 		}
 	}
 	for index := 0; index < len(ancestors) && len(ancestors) < maxAncestorCount; index++ {
-		edges, err := r.ListRecentEdges(ancestors[index].ID, maxAccessDistance, func(edge *causal.Edge) bool { return edge.FromRequest.Number == 0 })
+		edges, err := r.ListRecentEdges(ancestors[index].ID, maxAccessDistance,
+			func(edge *causal.Edge) bool { return edge.FromRequest.Number == 0 })
 		if err != nil {
 			return nil, err
 		}
@@ -99,14 +100,15 @@ func (r *Reader) loadObservations(ctx context.Context, failure *Failure, ancesto
 	}
 	isNamed := func(own protocol.Operation) bool { return words[string(own.Key)] || words[string(own.Value.Bytes)] }
 	var hasSkipped atomic.Bool
-	requests, err := r.LoadRequests(ctx, slices.Sorted(maps.Keys(lastAccesses)), recentAccessCount, func(decoded *inspect.DecodedRequest) bool {
-		last := lastAccesses[decoded.ID.Process]
-		isSelected := decoded.GetAccess()+recentAccessCount >= last || slices.ContainsFunc(decoded.Operations, isNamed)
-		if !isSelected && !decoded.Connection.Channel.IsFile {
-			hasSkipped.Store(true)
-		}
-		return decoded.GetAccess() <= last && isSelected
-	})
+	requests, err := r.LoadRequests(ctx, slices.Sorted(maps.Keys(lastAccesses)), recentAccessCount,
+		func(decoded *inspect.DecodedRequest) bool {
+			last := lastAccesses[decoded.ID.Process]
+			isSelected := decoded.GetAccess()+recentAccessCount >= last || slices.ContainsFunc(decoded.Operations, isNamed)
+			if !isSelected && !decoded.Connection.Channel.IsFile {
+				hasSkipped.Store(true)
+			}
+			return decoded.GetAccess() <= last && isSelected
+		})
 	if hasSkipped.Load() {
 		limits.AddSearchLimit(LimitObservations)
 	}
@@ -121,7 +123,8 @@ func (r *Reader) loadObservations(ctx context.Context, failure *Failure, ancesto
 		if !observed.IsFile || observed.Operations[0].Value.State != protocol.StateAbsent { // a search along PATH
 			keptCount++
 		}
-		isDropped := keptCount > MaxObservationCount && (keptCount > 16*MaxObservationCount || !slices.ContainsFunc(observed.Operations, func(own *Operation) bool { return isNamed(own.Operation) }))
+		isDropped := keptCount > MaxObservationCount && (keptCount > 16*MaxObservationCount ||
+			!slices.ContainsFunc(observed.Operations, func(own *Operation) bool { return isNamed(own.Operation) }))
 		if isDropped {
 			limits.AddSearchLimit(LimitObservations)
 		}
@@ -148,7 +151,8 @@ func (r *Reader) selectProcesses(observations []*Request) ([]int, error) {
 	var selected []int
 	var eventCount uint64
 	addProcess := func(index int) bool {
-		if size := r.Processes[index].EventCount; !slices.Contains(selected, index) && (eventCount+size <= MaxScanEventCount || len(selected) == 0) {
+		if size := r.Processes[index].EventCount; !slices.Contains(selected, index) &&
+			(eventCount+size <= MaxScanEventCount || len(selected) == 0) {
 			selected, eventCount = append(selected, index), eventCount+size
 		}
 		return slices.Contains(selected, index)
@@ -184,7 +188,8 @@ func (r *Reader) selectProcesses(observations []*Request) ([]int, error) {
 	for _, component := range components {
 		for _, index := range component.Processes {
 			// A few of very many long clients would be an arbitrary choice.
-			if len(component.Processes) <= maxAncestorCount || r.Processes[index].EventCount < MaxScanEventCount/uint64(len(component.Processes)) {
+			if len(component.Processes) <= maxAncestorCount ||
+				r.Processes[index].EventCount < MaxScanEventCount/uint64(len(component.Processes)) {
 				addProcess(index)
 			}
 		}
@@ -216,7 +221,8 @@ func newFootprintSelector(requests []*Request) RequestSelector {
 	return func(decoded *inspect.DecodedRequest) bool {
 		for index := range decoded.Operations {
 			candidate := &decoded.Operations[index]
-			if isKey[string(candidate.Key)] || slices.ContainsFunc(others, func(own *Operation) bool { return protocol.MayOverlap(&own.Operation, candidate) }) {
+			if isKey[string(candidate.Key)] ||
+				slices.ContainsFunc(others, func(own *Operation) bool { return protocol.MayOverlap(&own.Operation, candidate) }) {
 				return true
 			}
 		}
@@ -237,13 +243,16 @@ func (r *Reader) LoadGraph(ctx context.Context, scope GraphScope) (*Graph, error
 	}
 	for _, index := range scope.Processes {
 		start, end := r.GetTimeSpan(index)
-		if windows[index], lockKeys[index] = -1, map[string]bool{}; r.Processes[index].AccessCount > accessCount && totalCount > maxGraphAccessCount {
-			windows[index] = time.Duration(float64(end.Sub(start)) * float64(min(accessCount, 4*minAccessCount)) / float64(r.Processes[index].AccessCount))
+		if windows[index], lockKeys[index] = -1,
+			map[string]bool{}; r.Processes[index].AccessCount > accessCount && totalCount > maxGraphAccessCount {
+			windows[index] = time.Duration(float64(end.Sub(start)) * float64(min(accessCount,
+				4*minAccessCount)) / float64(r.Processes[index].AccessCount))
 		}
 	}
 	requests, err := r.LoadRequests(ctx, scope.Processes, 0, func(decoded *inspect.DecodedRequest) bool {
 		window, sendTime := windows[decoded.ID.Process], decoded.GetSendTime()
-		isLong := !decoded.Reply.IsPresent() || decoded.Reply.Last.Time-decoded.Send.Last.Time > int64(minLongDuration) && !decoded.IsNotification
+		isLong := !decoded.Reply.IsPresent() ||
+			decoded.Reply.Last.Time-decoded.Send.Last.Time > int64(minLongDuration) && !decoded.IsNotification
 		// The requests after a long one show how long such a request usually takes.
 		isKept := window < 0 || sendTime.Sub(scope.Focus).Abs() < window || isLong || followerCounts[decoded.ID.Process] > 0
 		if rate := &rates[decoded.ID.Process]; scope.IsRelevant(decoded) {
@@ -256,7 +265,8 @@ func (r *Reader) LoadGraph(ctx context.Context, scope GraphScope) (*Graph, error
 			followerCounts[decoded.ID.Process] = followerCount
 		}
 		for index := range decoded.Operations {
-			if own, held := &decoded.Operations[index], lockKeys[decoded.ID.Process]; own.Kind == protocol.KindLock && (isKept || own.KeyColumns == "") {
+			if own, held := &decoded.Operations[index],
+				lockKeys[decoded.ID.Process]; own.Kind == protocol.KindLock && (isKept || own.KeyColumns == "") {
 				held[string(own.Key)], isKept = true, true
 			} else if len(held) > 0 && own.Kind.IsMutation() && held[string(own.Key)] {
 				isKept = true
@@ -320,17 +330,20 @@ func (r *keyedRate) addRequest(decoded *inspect.DecodedRequest, focus time.Time)
 		r.countsByKey[string(key)]++
 		return false
 	}
-	return r.count > MaxKeyedCount && float64(r.count)*float64(focus.Sub(sendTime)) > margin*MaxKeyedCount*float64(sendTime.Sub(r.firstTime))
+	return r.count > MaxKeyedCount &&
+		float64(r.count)*float64(focus.Sub(sendTime)) > margin*MaxKeyedCount*float64(sendTime.Sub(r.firstTime))
 }
 
-// trimRequests keeps, of each process and on either side of focus, the nearest MaxKeyedCount requests and as many further ones that are relevant or use a lock.
+// trimRequests keeps, of each process and on either side of focus, the nearest MaxKeyedCount requests and as many further ones that are
+// relevant or use a lock.
 func trimRequests(requests []*Request, focus time.Time, isRelevant map[traffic.RequestID]bool, limits *SearchLimits) (kept []*Request) {
 	for len(requests) > 0 {
 		end := slices.IndexFunc(requests, func(other *Request) bool { return other.ID.Process != requests[0].ID.Process })
 		if end < 0 {
 			end = len(requests)
 		}
-		middle, _ := slices.BinarySearchFunc(requests[:end], focus, func(other *Request, focus time.Time) int { return other.SendTime.Compare(focus) })
+		middle, _ := slices.BinarySearchFunc(requests[:end], focus,
+			func(other *Request, focus time.Time) int { return other.SendTime.Compare(focus) })
 		first, last, isLockKey := max(middle-MaxKeyedCount, 0), min(middle+MaxKeyedCount, end), map[string]bool{}
 		isExpendable := func(other *Request) bool {
 			return !slices.ContainsFunc(other.Operations, func(own *Operation) bool {
@@ -344,7 +357,8 @@ func trimRequests(requests []*Request, focus time.Time, isRelevant map[traffic.R
 		if max(len(earlier), len(later)) > MaxKeyedCount {
 			limits.AddSearchLimit(limitRequests)
 		}
-		kept = append(kept, slices.Concat(earlier[max(len(earlier)-MaxKeyedCount, 0):], requests[first:last], later[:min(len(later), MaxKeyedCount)])...)
+		kept = append(kept, slices.Concat(earlier[max(len(earlier)-MaxKeyedCount, 0):], requests[first:last],
+			later[:min(len(later), MaxKeyedCount)])...)
 		requests = requests[end:]
 	}
 	return kept

@@ -65,14 +65,16 @@ func (r *Reader) NewNotedStep(record *inspect.Record, note string) *Step {
 // NewRequestStep returns the step of a request with its role.
 func (r *Reader) NewRequestStep(subject *Request, note string) *Step {
 	return &Step{ID: subject.GetAccessID(), Process: r.Processes[subject.ID.Process].Name, Access: subject.Access,
-		Time: subject.SendTime.UTC(), Channel: subject.Channel, Text: subject.Summary, Note: note, After: []inspect.Link{}, Request: subject}
+		Time: subject.SendTime.UTC(), Channel: subject.Channel, Text: subject.Summary, Note: note, After: []inspect.Link{},
+		Request: subject}
 }
 
 // ReadAccessStep reads one access. Its text says so if it lies in a gap.
 func (r *Reader) ReadAccessStep(ctx context.Context, id causal.AccessID) (*Step, error) {
 	record, err := r.ReadAccess(ctx, id)
 	if record == nil {
-		return &Step{ID: id, Process: r.Processes[id.Process].Name, Access: id.Number, Text: r.FormatRecord(nil), After: []inspect.Link{}}, err
+		return &Step{ID: id, Process: r.Processes[id.Process].Name, Access: id.Number, Text: r.FormatRecord(nil), After: []inspect.Link{}},
+			err
 	}
 	return r.NewAccessStep(record), err
 }

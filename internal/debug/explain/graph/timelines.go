@@ -38,7 +38,8 @@ func (g *Graph) loadTimelines(processIndexes []int) {
 	cache := &g.timelines
 	var missing []int
 	for _, index := range processIndexes {
-		if size := g.Processes[index].EventCount; cache.read != nil && cache.byProcess[index] == nil && (cache.eventCount+size <= MaxScanEventCount || len(processIndexes) == 1) {
+		if size := g.Processes[index].EventCount; cache.read != nil && cache.byProcess[index] == nil &&
+			(cache.eventCount+size <= MaxScanEventCount || len(processIndexes) == 1) {
 			missing, cache.eventCount = append(missing, index), cache.eventCount+size
 		} else if cache.read != nil && cache.byProcess[index] == nil {
 			g.AddSearchLimit(LimitTimelines)
@@ -83,7 +84,8 @@ func (r *Reader) ListRunningProcesses(instant time.Time, isSelected func(process
 
 // IsSentOn reports whether a request used the socket of a handle.
 func (r *Request) IsSentOn(handle *inspect.Handle) bool {
-	return !r.IsFile && r.ID.Process == handle.Process && (r.local == handle.Description.Local || r.local.IsZero()) && handle.IsOpenAt(r.SendTime) && r.Address == handle.Peer.String()
+	return !r.IsFile && r.ID.Process == handle.Process && (r.local == handle.Description.Local || r.local.IsZero()) &&
+		handle.IsOpenAt(r.SendTime) && r.Address == handle.Peer.String()
 }
 
 // FindSocket returns the handle on which a request was sent, or nil.

@@ -59,7 +59,8 @@ func (w *Wait) HasBlock(kinds ...inspect.BlockKind) bool {
 
 // IsOnSemaphore reports whether the wait is for a POSIX or System V semaphore.
 func (w *Wait) IsOnSemaphore() bool {
-	return w.HasBlock(inspect.BlockInCall) && slices.Contains([]event.Call{event.CallSemaphoreWait, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP}, w.Block.Record.GetCall())
+	return w.HasBlock(inspect.BlockInCall) &&
+		slices.Contains([]event.Call{event.CallSemaphoreWait, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP}, w.Block.Record.GetCall())
 }
 
 // IsCompletedOutput reports whether the block of a wait was a send or a poll for buffer space that succeeded, however slowly.
@@ -73,7 +74,8 @@ func (w *Wait) IsCompletedOutput() bool {
 	if hasSizeArgument {
 		return uint64(made.Exit.Result) >= made.Entry.Arguments[2]
 	}
-	return !made.IsSend() || made.Entry.Call == unix.SYS_SENDMMSG || made.Exit.Result >= int64(len(made.Entry.Buffers.Find(event.RolePayload)))
+	return !made.IsSend() || made.Entry.Call == unix.SYS_SENDMMSG ||
+		made.Exit.Result >= int64(len(made.Entry.Buffers.Find(event.RolePayload)))
 }
 
 // IsSame reports whether two waits are for the same request, loop or block.
@@ -108,7 +110,8 @@ func (g *Graph) NewRequestWait(last *Request, end time.Time) *Wait {
 	for _, previous := range slices.Backward(earlier[max(len(earlier)-4*MaxSearchDistance, 0):]) {
 		if !previous.IsSameAttempt(last) || !g.IsSameActor(previous, last) {
 			continue
-		} else if last.ReplyAccess == 0 || previous.IsRefused() != isRefused || !isRefused && !previous.HasSameResult(last) || waited.Start.Sub(previous.SendTime) > MaxPollInterval {
+		} else if last.ReplyAccess == 0 || previous.IsRefused() != isRefused || !isRefused && !previous.HasSameResult(last) ||
+			waited.Start.Sub(previous.SendTime) > MaxPollInterval {
 			break
 		}
 		waited.Start, attempts = previous.SendTime, append(attempts, previous)
@@ -126,18 +129,22 @@ func (r *Request) IsSameAttempt(other *Request) bool {
 	}
 	hasSameTarget := len(r.Operations) > 0 && len(other.Operations) > 0 && r.Operations[0].Target == other.Operations[0].Target
 	return r.HasSameText(other) && (hasSameTarget || !r.IsFile) ||
-		hasSameTarget && !r.IsFile && !r.Operations[0].IsWide() && r.Operations[0].Rejection != protocol.RejectionNone && r.Operations[0].Rejection == other.Operations[0].Rejection
+		hasSameTarget && !r.IsFile && !r.Operations[0].IsWide() && r.Operations[0].Rejection != protocol.RejectionNone &&
+			r.Operations[0].Rejection == other.Operations[0].Rejection
 }
 
 // HasSameResult reports whether two reads saw the same, although their replies may differ in a revision or a date.
 func (r *Request) HasSameResult(other *Request) bool {
 	return !r.readsOtherPartOfFile(other) &&
-		(r.Summary == other.Summary || len(r.Operations) > 0 && !r.HasMutation() && slices.EqualFunc(r.Operations, other.Operations, (*Operation).HasEqualValue))
+		(r.Summary == other.Summary || len(r.Operations) > 0 && !r.HasMutation() &&
+			slices.EqualFunc(r.Operations, other.Operations, (*Operation).HasEqualValue))
 }
 
-// readsOtherPartOfFile reports whether two reads through one open file description returned different bytes, as those of a loop over its lines do.
+// readsOtherPartOfFile reports whether two reads through one open file description returned different bytes, as those of a loop over its
+// lines do.
 func (r *Request) readsOtherPartOfFile(other *Request) bool {
-	return r.IsFile && !r.FollowsFile && !other.FollowsFile && r.Opening.Number != 0 && r.Opening == other.Opening && !bytes.Equal(r.Received, other.Received)
+	return r.IsFile && !r.FollowsFile && !other.FollowsFile && r.Opening.Number != 0 && r.Opening == other.Opening &&
+		!bytes.Equal(r.Received, other.Received)
 }
 
 // NewBlockWait attributes a block to the descriptor on which most was outstanding. focus may be zero.
@@ -152,7 +159,8 @@ func (g *Graph) NewBlockWait(processIndex int, block *inspect.Block, focus time.
 	for _, reading := range g.GetTimeline(processIndex).Blocks {
 		if len(block.Awaited) == 0 && !reading.Start.After(waited.GetMiddle()) && reading.End.After(waited.GetMiddle()) {
 			for _, awaited := range reading.Awaited {
-				if index := slices.IndexFunc(requests, func(own *Request) bool { return own.Thread == block.Thread }); index >= 0 && requests[index].IsSentOn(awaited.Handle) &&
+				if index := slices.IndexFunc(requests, func(own *Request) bool { return own.Thread == block.Thread }); index >= 0 &&
+					requests[index].IsSentOn(awaited.Handle) &&
 					block.Start.Sub(requests[index].GetEndTime()) < inspect.MaxLoopWork {
 					candidates = append(slices.Clip(candidates), awaited)
 				}
@@ -164,7 +172,8 @@ func (g *Graph) NewBlockWait(processIndex int, block *inspect.Block, focus time.
 		awaited := &candidates[index]
 		var last *Request
 		for _, own := range requests {
-			if own.IsSentOn(awaited.Handle) && (last == nil || rankRequest(own, waited.GetMiddle()) > rankRequest(last, waited.GetMiddle())) {
+			if own.IsSentOn(awaited.Handle) &&
+				(last == nil || rankRequest(own, waited.GetMiddle()) > rankRequest(last, waited.GetMiddle())) {
 				last = own
 			}
 		}
@@ -217,15 +226,18 @@ func rankDescriptor(awaited *inspect.Awaited, last *Request, instant time.Time) 
 }
 
 // FindReplyWait returns the wait of a process for the reply to a request, or nil if it did not wait.
-// The blocks of other threads count only if isAnyThread or the sender sleeps in a loop, since a library's reader thread also polls when idle.
+// The blocks of other threads count only if isAnyThread or the sender sleeps in a loop, since a library's reader thread also polls when
+// idle.
 func (g *Graph) FindReplyWait(sent *Request, isAnyThread bool) *Wait {
 	const minSleepCount = 5
 	isAnyThread = isAnyThread || slices.ContainsFunc(g.GetTimeline(sent.ID.Process).Blocks, func(block *inspect.Block) bool {
-		return block.Kind == inspect.BlockInSleep && block.Thread == sent.Thread && block.CallCount >= minSleepCount && block.Start.Sub(sent.SendTime).Abs() < inspect.MaxLoopWork && block.End.Sub(sent.GetEndTime()) > inspect.MaxLoopWork
+		return block.Kind == inspect.BlockInSleep && block.Thread == sent.Thread && block.CallCount >= minSleepCount &&
+			block.Start.Sub(sent.SendTime).Abs() < inspect.MaxLoopWork && block.End.Sub(sent.GetEndTime()) > inspect.MaxLoopWork
 	})
 	limit := time.Time{}
 	for _, later := range g.ByScript[g.GetScriptIndex(sent.ID.Process)] {
-		if later.ID.Process == sent.ID.Process && later.Connection == sent.Connection && later.Access > sent.Access && !later.IsNotification && sent.Sent != nil && (limit.IsZero() || later.SendTime.Before(limit)) {
+		if later.ID.Process == sent.ID.Process && later.Connection == sent.Connection && later.Access > sent.Access &&
+			!later.IsNotification && sent.Sent != nil && (limit.IsZero() || later.SendTime.Before(limit)) {
 			limit = later.SendTime
 		}
 	}
@@ -233,8 +245,11 @@ func (g *Graph) FindReplyWait(sent *Request, isAnyThread bool) *Wait {
 		if !block.End.After(sent.GetEndTime()) || !limit.IsZero() && !block.Start.Before(limit) {
 			continue
 		}
-		waited := &Wait{Process: sent.ID.Process, Thread: sent.Thread, Start: sent.SendTime, End: block.End, Request: sent, AttemptCount: 1, Block: block, IsIdle: !sent.IsOutstandingAt(block.End)}
-		if index := slices.IndexFunc(block.Awaited, func(awaited inspect.Awaited) bool { return sent.IsSentOn(awaited.Handle) }); index >= 0 && (isAnyThread || block.Thread == sent.Thread) {
+		waited := &Wait{Process: sent.ID.Process, Thread: sent.Thread, Start: sent.SendTime, End: block.End, Request: sent, AttemptCount: 1,
+			Block: block, IsIdle: !sent.IsOutstandingAt(block.End)}
+		if index := slices.IndexFunc(block.Awaited, func(awaited inspect.Awaited) bool {
+			return sent.IsSentOn(awaited.Handle)
+		}); index >= 0 && (isAnyThread || block.Thread == sent.Thread) {
 			waited.Awaited = &block.Awaited[index]
 		} else if block.Thread == sent.Thread && block.Kind == inspect.BlockOnThread && !block.IsSatisfied {
 			if reading := g.NewBlockWait(sent.ID.Process, block, time.Time{}); reading.Request == sent {
@@ -265,7 +280,9 @@ func (g *Graph) FindActiveWait(processIndex int, thread uint32, outer *Wait) *Wa
 	}
 	// In a runtime that moves its tasks between threads, the one that made a request is idle afterwards.
 	for _, block := range g.GetTimeline(processIndex).Blocks {
-		if isIdle := waited == nil || waited.IsIdle && !waited.Request.IsOpaque || waited.Request == nil && waited.HasBlock(inspect.BlockWithoutCall); isIdle && block.Kind == inspect.BlockOnChild && block.Start.Before(outer.GetMiddle()) && block.End.After(outer.GetMiddle()) {
+		if isIdle := waited == nil || waited.IsIdle && !waited.Request.IsOpaque ||
+			waited.Request == nil && waited.HasBlock(inspect.BlockWithoutCall); isIdle && block.Kind == inspect.BlockOnChild &&
+			block.Start.Before(outer.GetMiddle()) && block.End.After(outer.GetMiddle()) {
 			waited = g.NewBlockWait(processIndex, block, outer.GetMiddle())
 		}
 	}
@@ -294,7 +311,8 @@ func (g *Graph) isIdlePoll(waited *Wait) bool {
 		return false
 	case sent != nil:
 		// The outcome of an HTTP request or a command is known before its output is complete.
-		return waited.IsIdle && !sent.IsOpaque && sent.Outcome != protocol.OutcomeUnknown && FindSubscription(sent) == nil && (sent.IsDatabaseRequest() || sent.Traits.HasAny(protocol.TraitConfiguration) && sent.ReplyEnd != protocol.EndPrompt)
+		return waited.IsIdle && !sent.IsOpaque && sent.Outcome != protocol.OutcomeUnknown && FindSubscription(sent) == nil &&
+			(sent.IsDatabaseRequest() || sent.Traits.HasAny(protocol.TraitConfiguration) && sent.ReplyEnd != protocol.EndPrompt)
 	default:
 		return awaited == nil || awaited.Description.IsPair && len(g.ListOtherEnds(awaited.Handle, waited.GetMiddle())) == 0
 	}
@@ -305,7 +323,8 @@ func (g *Graph) FindThreadWait(processIndex int, thread uint32, outer *Wait) *Wa
 	var best *inspect.Block
 	middle := outer.GetMiddle()
 	for _, block := range g.GetTimeline(processIndex).Blocks {
-		if block.Thread == thread && !block.Start.After(middle) && !block.End.Before(middle) && (best == nil || best.Kind == inspect.BlockInSleep) {
+		if block.Thread == thread && !block.Start.After(middle) && !block.End.Before(middle) &&
+			(best == nil || best.Kind == inspect.BlockInSleep) {
 			best = block
 		}
 	}
@@ -326,7 +345,8 @@ func (g *Graph) FindThreadWait(processIndex int, thread uint32, outer *Wait) *Wa
 // findRetryLoop returns the loop of refused attempts that a process or its children made during outer, or nil.
 func (g *Graph) findRetryLoop(processIndex int, outer *Wait) *Wait {
 	for _, own := range slices.Backward(g.ByScript[g.GetScriptIndex(processIndex)]) {
-		if own.SendTime.After(outer.Start) && own.SendTime.Before(outer.End) && own.IsRefused() && g.IsInSubtree(own.ID.Process, processIndex) {
+		if own.SendTime.After(outer.Start) && own.SendTime.Before(outer.End) && own.IsRefused() &&
+			g.IsInSubtree(own.ID.Process, processIndex) {
 			if loop := g.NewRequestWait(own, own.GetEndTime()); loop.AttemptCount > 1 {
 				return loop
 			}
@@ -346,7 +366,8 @@ func (g *Graph) FindSourceProcess(waited *Wait, instant time.Time) int {
 		}); index >= 0 {
 			return sources[index]
 		}
-	case waited.Awaited != nil && !waited.Awaited.IsOutput && (len(waited.Awaited.LastPayload) == 0 || !waited.Awaited.Description.IsTerminalMaster):
+	case waited.Awaited != nil && !waited.Awaited.IsOutput &&
+		(len(waited.Awaited.LastPayload) == 0 || !waited.Awaited.Description.IsTerminalMaster):
 		for _, end := range g.ListOtherEnds(waited.Awaited.Handle, instant) {
 			sources = append(sources, end.Process)
 		}
@@ -370,12 +391,15 @@ func (g *Graph) ListOtherEnds(end *inspect.Handle, instant time.Time) []*inspect
 		return nil
 	}
 	processIndexes := g.ListRunningProcesses(instant, func(index int) bool {
-		return index != end.Process && (g.GetScriptIndex(index) == g.GetScriptIndex(end.Process) || isFIFO && g.IsOnSameHost(index, end.Process))
+		return index != end.Process && (g.GetScriptIndex(index) == g.GetScriptIndex(end.Process) ||
+			isFIFO && g.IsOnSameHost(index, end.Process))
 	})
 	return g.ListHandles(processIndexes, func(handle *inspect.Handle) bool {
 		other := handle.Description
-		return handle.IsOpenAt(instant) && (own.IsPair && other.ID.Process == own.ID.Process && other.ID.Access == own.ID.Access && other.ID.Ordinal != own.ID.Ordinal ||
-			own.Terminal != "" && other.Terminal == own.Terminal && other.IsTerminalMaster != own.IsTerminalMaster || isFIFO && other.Path == own.Path && other.OpenFlags&unix.O_ACCMODE != own.OpenFlags&unix.O_ACCMODE)
+		return handle.IsOpenAt(instant) && (own.IsPair && other.ID.Process == own.ID.Process && other.ID.Access == own.ID.Access &&
+			other.ID.Ordinal != own.ID.Ordinal ||
+			own.Terminal != "" && other.Terminal == own.Terminal && other.IsTerminalMaster != own.IsTerminalMaster ||
+			isFIFO && other.Path == own.Path && other.OpenFlags&unix.O_ACCMODE != own.OpenFlags&unix.O_ACCMODE)
 	})
 }
 

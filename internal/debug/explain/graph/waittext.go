@@ -29,14 +29,19 @@ func (g *Graph) DescribeWait(waited *Wait) string {
 	case sent != nil && FindSubscription(sent) != nil:
 		return fmt.Sprintf("waited %s for a notification from %s after %s", duration, display.Escape(sent.Channel), sent.Text.Sent)
 	case sent != nil && waited.IsIdle && !sent.IsOpaque && sent.Outcome == protocol.OutcomeUnknown:
-		return fmt.Sprintf("waited %s for the rest of the reply from %s to %s, of which %s had arrived", g.DescribeDuration(sent.ReplyTime, waited.End), display.Escape(sent.Channel),
+		return fmt.Sprintf("waited %s for the rest of the reply from %s to %s, of which %s had arrived",
+			g.DescribeDuration(sent.ReplyTime, waited.End), display.Escape(sent.Channel),
 			sent.Text.Sent, display.FormatByteCount(sent.receivedSize))
 	case sent != nil && g.isIdlePoll(waited) && len(waited.Block.Awaited) > 1:
 		return "waited " + duration + " in an event loop"
 	case sent != nil && waited.IsIdle:
-		return fmt.Sprintf("waited %s for more output from %s after %s%s", g.DescribeDuration(sent.ReplyTime, waited.End), display.Escape(sent.Channel), sent.Text.Sent, cmp.Or(g.describeLastOutput(sent.Received), "; "+display.FormatByteCount(sent.receivedSize)+" had arrived"))
-	case sent != nil && waited.Awaited != nil && sent.ReplyAccess == 0 && !sent.IsEncrypted && !sent.IsFile && g.describeLastOutput(waited.Awaited.LastPayload) != "":
-		return fmt.Sprintf("waited %s for more output from %s after %s%s", duration, display.Escape(sent.Channel), sent.Text.Sent, g.describeLastOutput(waited.Awaited.LastPayload))
+		return fmt.Sprintf("waited %s for more output from %s after %s%s", g.DescribeDuration(sent.ReplyTime, waited.End),
+			display.Escape(sent.Channel), sent.Text.Sent,
+			cmp.Or(g.describeLastOutput(sent.Received), "; "+display.FormatByteCount(sent.receivedSize)+" had arrived"))
+	case sent != nil && waited.Awaited != nil && sent.ReplyAccess == 0 && !sent.IsEncrypted && !sent.IsFile &&
+		g.describeLastOutput(waited.Awaited.LastPayload) != "":
+		return fmt.Sprintf("waited %s for more output from %s after %s%s", duration, display.Escape(sent.Channel), sent.Text.Sent,
+			g.describeLastOutput(waited.Awaited.LastPayload))
 	case sent != nil && bytes.HasPrefix(sent.Sent, []byte{tlsHandshakeType, tlsMajorVersion}):
 		return fmt.Sprintf("waited %s for a reply from %s to its TLS handshake", duration, display.Escape(sent.Channel))
 	case sent != nil:
@@ -64,7 +69,8 @@ func (g *Graph) DescribeWait(waited *Wait) string {
 		if waited.IsOnSemaphore() {
 			return "waited " + duration + " for a semaphore"
 		} else if name := GetOpenedPath(waited.Block); name != "" {
-			return fmt.Sprintf("waited %s to open %s, as for a FIFO whose other end nobody has open", duration, g.Formatter.FormatText(name))
+			return fmt.Sprintf("waited %s to open %s, as for a FIFO whose other end nobody has open", duration,
+				g.Formatter.FormatText(name))
 		}
 		return fmt.Sprintf("waited %s in %s", duration, g.FormatRecord(record))
 	}
