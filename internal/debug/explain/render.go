@@ -9,38 +9,41 @@ import (
 	"reprise/internal/debug/explain/graph"
 )
 
-// basisTemplates has the sentence for each basis of a verdict. renderBasis replaces the words in braces.
-var basisTemplates = map[finding.Basis]string{
-	finding.BasisUnlinked:              "It precedes {failure}, but {failure} was not shown to depend on it.",
-	finding.BasisAbortedTransaction:    "That aborted the transaction, so the peer also refused the statement at which the script failed.",
-	finding.BasisSentInFailedRequest:   "That request has the value, or changes with it in a replay.",
-	finding.BasisPrecedesFailedRequest: "That request followed others to the same peer, which differ in a replay with another reply.",
-	finding.BasisFeedsLaterRequests:    "Replayed with another reply there, the script no longer fails in this way.",
-	finding.BasisDefect:                "Such an error comes from the code, and no other order of the requests was found to avoid it.",
-	finding.BasisPassesDespite:         "{script} exits with 0 in a replay in which this error occurs too.",
-	finding.BasisRefuted:               "Replayed with {change}, {script} fails in the same way.",
-	finding.BasisStaleReadUnused:       "Replayed with a fresh read, the script that made it does the same.",
-	finding.BasisTolerated: "{script} exits with 0 despite it in a replay with another input, but may have " +
-		"used a default in its place.",
-	finding.BasisLaterConflict:       "The script also read a shared value after it, which no replay could test.",
-	finding.BasisChildError:          "It is not known why that program failed.",
-	finding.BasisAlternativePasses:   "Replayed with {change}, {script} exits with 0. With the recorded reply it fails as before.",
-	finding.BasisJointPasses:         "{script} exits with 0 only in a replay in which the other suspects do not happen either.",
-	finding.BasisMutationPasses:      "Replayed with another value in that reply, {script} exits with 0.",
-	finding.BasisDeadline:            "That wait took more of the script's time than what followed it. No replay confirmed it.",
-	finding.BasisLateWrite:           "The failure shows the wait, but no replay showed that the later write would have ended it.",
-	finding.BasisEndedInWait:         "The process ended while it waited for this.",
-	finding.BasisQuotedThenContinued: "The script's message reports this error, but the script went on after it. No replay confirmed it.",
-	finding.BasisQuotedError:         "The script's message reports this error.",
-	finding.BasisLastThenContinued: "It is the last error that the script met, but the script went on and may have " +
-		"ignored it. No replay confirmed it.",
-	finding.BasisLast:         "It is {recency} that the script learned before {failure}. No replay confirmed it.",
-	finding.BasisAvoided:      "Replayed with {change}, {script} gets past the failure, to work that the recording lacks.",
-	finding.BasisMissingValue: "Replayed with a value in place of the missing one, the script no longer raises this error.",
-	finding.BasisPrinted: "The script's message shows that reply, but the script also failed with the " +
-		"other values that were tried.",
-	finding.BasisReportedTimeout: "The script's message reports a timeout. No replay confirmed it.",
-	finding.BasisNamed:           "The script's message names the key or the value. No replay confirmed it.",
+const noReplay = "No replay confirmed it."
+
+// basisTemplates has the sentences for each basis of a verdict. renderBasis replaces the words in braces.
+var basisTemplates = map[finding.Basis][]string{
+	finding.BasisUnlinked: {"It precedes {failure}, but {failure} was not shown to depend on it."},
+	finding.BasisAbortedTransaction: {
+		"That aborted the transaction, so the peer also refused the statement at which the script failed."},
+	finding.BasisSentInFailedRequest:   {"That request has the value, or changes with it in a replay."},
+	finding.BasisPrecedesFailedRequest: {"That request followed others to the same peer, which differ in a replay with another reply."},
+	finding.BasisFeedsLaterRequests:    {"Replayed with another reply there, the script no longer fails in this way."},
+	finding.BasisDefect:                {"Such an error comes from the code, and no other order of the requests was found to avoid it."},
+	finding.BasisPassesDespite:         {"{script} exits with 0 in a replay in which this error occurs too."},
+	finding.BasisRefuted:               {"Replayed with {change}, {script} fails in the same way."},
+	finding.BasisStaleReadUnused:       {"Replayed with a fresh read, the script that made it does the same."},
+	finding.BasisTolerated: {
+		"{script} exits with 0 despite it in a replay with another input, but may have used a default in its place."},
+	finding.BasisLaterConflict:       {"The script also read a shared value after it, which no replay could test."},
+	finding.BasisChildError:          {"It is not known why that program failed."},
+	finding.BasisAlternativePasses:   {"Replayed with {change}, {script} exits with 0.", "With the recorded reply it fails as before."},
+	finding.BasisJointPasses:         {"{script} exits with 0 only in a replay in which the other suspects do not happen either."},
+	finding.BasisMutationPasses:      {"Replayed with another value in that reply, {script} exits with 0."},
+	finding.BasisDeadline:            {"That wait took more of the script's time than what followed it.", noReplay},
+	finding.BasisLateWrite:           {"The failure shows the wait, but no replay showed that the later write would have ended it."},
+	finding.BasisEndedInWait:         {"The process ended while it waited for this."},
+	finding.BasisQuotedThenContinued: {"The script's message reports this error, but the script went on after it.", noReplay},
+	finding.BasisQuotedError:         {"The script's message reports this error."},
+	finding.BasisLastThenContinued: {
+		"It is the last error that the script met, but the script went on and may have ignored it.", noReplay},
+	finding.BasisLast:         {"It is {recency} that the script learned before {failure}.", noReplay},
+	finding.BasisAvoided:      {"Replayed with {change}, {script} gets past the failure, to work that the recording lacks."},
+	finding.BasisMissingValue: {"Replayed with a value in place of the missing one, the script no longer raises this error."},
+	finding.BasisPrinted: {
+		"The script's message shows that reply, but the script also failed with the other values that were tried."},
+	finding.BasisReportedTimeout: {"The script's message reports a timeout.", noReplay},
+	finding.BasisNamed:           {"The script's message names the key or the value.", noReplay},
 }
 
 // symptomLinks has the sentence that leads from a finding to the symptom which it feeds.
@@ -64,7 +67,7 @@ func joinStatements(statements []finding.Statement) string {
 // renderFinding returns the text of a finding and of the grounds for its grade.
 func (s *search) renderFinding(found *finding.Finding) *Cause {
 	decided := found.GetVerdict()
-	description, grounds := renderStatements(found.Statements), []string{s.renderBasis(found, decided.Basis)}
+	description, grounds := renderStatements(found.Statements), s.renderBasis(found, decided.Basis)
 	if link := symptomLinks[decided.Basis]; link != "" {
 		description = slices.Concat(description, []string{link}, renderStatements(found.Feeds.Statements))
 	}
@@ -88,18 +91,24 @@ func (s *search) renderSuspect(found *finding.Finding) *Cause {
 	return suspect
 }
 
-func (s *search) renderBasis(found *finding.Finding, reason finding.Basis) string {
-	template, failure := basisTemplates[reason], "the failure"
-	if reason == finding.BasisUnlinked && found.HasEvidence(finding.UnsimulatedRequests) {
-		template = "Replayed with {change}, {script} sends other requests, and no replay can show how its peers would then have answered."
-	} else if reason == finding.BasisUnlinked && found.GetEffect() == finding.EffectNone {
-		template = "The other replies that were tried did not end the failure, but the result of the other order could not be computed."
+func (s *search) renderBasis(found *finding.Finding, basis finding.Basis) (sentences []string) {
+	templates, failure := basisTemplates[basis], "the failure"
+	if basis == finding.BasisUnlinked && found.HasEvidence(finding.UnsimulatedRequests) {
+		templates = []string{
+			"Replayed with {change}, {script} sends other requests, and no replay can show how its peers would then have answered."}
+	} else if basis == finding.BasisUnlinked && found.GetEffect() == finding.EffectNone {
+		templates = []string{
+			"The other replies that were tried did not end the failure, but the result of the other order could not be computed."}
 	}
 	if s.Failure.IsChosen {
 		failure = "this access"
 	}
-	return strings.NewReplacer("{script}", s.GetProcessName(s.Failure.ID.Process), "{change}", describeTrial(found),
-		"{recency}", s.describeRecency(found), "{failure}", failure).Replace(template)
+	replacer := strings.NewReplacer("{script}", s.GetProcessName(s.Failure.ID.Process), "{change}", describeTrial(found),
+		"{recency}", s.describeRecency(found), "{failure}", failure)
+	for _, template := range templates {
+		sentences = append(sentences, replacer.Replace(template))
+	}
+	return sentences
 }
 
 // describeTrial names what the trials of a finding changed.

@@ -28,7 +28,8 @@ type message struct {
 
 var (
 	// GetTimeoutPattern matches the words by which a script's message may report a timeout.
-	GetTimeoutPattern   = CompileLazily(`(?i)time[d ]?[ -]?out|deadline|never detected|no response|not respond|no reply|gave up|giving up`)
+	GetTimeoutPattern = CompileLazily(`(?i)time[d ]?[ -]?out|deadline|never detected|no response|not respond|no reply|gave up|giving up`)
+	// GetLockErrorPattern matches the words by which a script's message reports a lock that it did not get.
 	GetLockErrorPattern = CompileLazily(
 		`(?i)is locked|lock wait|lock timeout|(get|acquire|obtain)\w* (the |a )?lock|temporarily unavailable`)
 	getWarningPattern = CompileLazily(`(?i)warning`)
