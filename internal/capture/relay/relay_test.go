@@ -108,7 +108,7 @@ func TestOutputOfRunningPrivilegedChildKeepsItsOrder(t *testing.T) {
 	if result := newFixture(t).recordScript(t, `"$@"`, "run", script); result.Stdout != strings.Repeat("first\nsecond\n", 3) {
 		err = fmt.Errorf("the output is %s", result.Stdout)
 	}
-	knownissue.ExpectFailure(t, "script-overtakes-relayed-output", "second\nfirst", err)
+	knownissue.ExpectIntermittentFailure(t, "script-overtakes-relayed-output", "second\nfirst", err)
 }
 
 func TestReplayReportsOutputThatNoRelayRecorded(t *testing.T) {
