@@ -10,6 +10,8 @@
 
 **Wrong guess.** One sample did not suffice at first: the paused host could be the one that related this store to the others, and the jump was then blamed on the store.
 
+Asking the stores in turn held the End for 0.2 to 0.4 s if the nearest had just stopped, although a lost tail may be only 250 ms. Three are asked at once.
+
 **Limit.** Recordings of earlier releases, and the last 3 s of a host that is lost or still running, assume that there was no pause.
 
 **Tests.** `TestBoundCoversAPauseAfterTheLastSample` and `TestEndOfAScriptIsFollowedByAClockSample`.

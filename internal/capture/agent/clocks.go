@@ -37,8 +37,9 @@ type clockProber struct {
 	quorumRoundTrip atomic.Int64
 	lastSlewTime    time.Time // when a sample last exceeded the assumed drift
 	// closingRequests and closingSample are described in closing_sample.go.
-	closingRequests chan struct{}
-	closingSample   atomic.Pointer[event.ClockSample]
+	closingRequests    chan struct{}
+	closingSample      atomic.Pointer[event.ClockSample]
+	closingRequestTime int64 // of the last request; only the loop that drains the rings uses it
 }
 
 type probeResult struct {
@@ -55,7 +56,8 @@ type probeResult struct {
 func (c *clockProber) probeStores(ctx context.Context, stores *quorum.Client) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	probes.Go(func() { c.measureClosingSamples(ctx, stores) })
+	measureOnce := func(ctx context.Context, name string) probeResult { return c.measureClock(ctx, stores, name, 1) }
+	probes.Go(func() { c.measureClosingSamples(ctx, measureOnce) })
 	for probedCount, delay := 0, time.Duration(0); retry.SleepFor(ctx, delay) == nil; delay = probeInterval {
 		for _, name := range stores.GetStoreNames()[probedCount:] {
 			probes.Go(func() { c.probeStore(ctx, stores, name) })

@@ -5,11 +5,11 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise/internal/capture/ring"
 	"reprise/internal/model/event"
-	"reprise/internal/storage/quorum"
 )
 
 // No clock of a virtual machine shows that it was paused; only the next sample does. So the last End of a
@@ -49,34 +49,51 @@ func (s *script) hasRunningProcess() bool {
 
 // requestClosingSample returns a sample whose round trip began after startTime, or starts to measure one.
 func (c *clockProber) requestClosingSample(startTime int64) (sample event.ClockSample, isMeasured bool) {
-	if latest := c.closingSample.Load(); latest != nil && latest.Monotonic-2*latest.ErrorBound >= startTime {
+	if latest := c.closingSample.Load(); latest != nil && getProbeStartTime(latest) >= startTime {
 		return *latest, true
 	}
-	select {
-	case c.closingRequests <- struct{}{}:
-	default:
+	if c.closingRequestTime < startTime {
+		c.closingRequestTime = ring.GetMonotonicTime()
+		select {
+		case c.closingRequests <- struct{}{}:
+		default:
+		}
 	}
 	return sample, false
 }
 
-// measureClosingSamples serves requestClosingSample until ctx ends. Scripts that end together share a round trip.
-func (c *clockProber) measureClosingSamples(ctx context.Context, stores *quorum.Client) {
-	const attemptCount = 2
+// measureClosingSamples serves requestClosingSample until ctx ends. A held End is lost with its host, so a request waits
+// neither for an earlier one nor for a store that has just stopped: it goes to several, and the first answer counts.
+func (c *clockProber) measureClosingSamples(ctx context.Context, measureClock func(ctx context.Context, name string) probeResult) {
+	const storeCount = 3
+	var probes sync.WaitGroup
+	defer probes.Wait()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-c.closingRequests:
 		}
-		for _, name := range c.listNearestStores(attemptCount) {
-			attempt, cancel := context.WithTimeout(ctx, closingSampleTimeout/attemptCount)
-			result := c.measureClock(attempt, stores, name, 1)
-			cancel()
-			if result.sample.Reference != "" {
-				c.closingSample.Store(&result.sample)
-				break
-			}
+		for _, name := range c.listNearestStores(storeCount) {
+			probes.Go(func() {
+				attempt, cancel := context.WithTimeout(ctx, closingSampleTimeout)
+				defer cancel()
+				c.keepClosingSample(measureClock(attempt, name).sample)
+			})
 		}
+	}
+}
+
+func getProbeStartTime(sample *event.ClockSample) int64 {
+	return sample.Monotonic - 2*sample.ErrorBound
+}
+
+func (c *clockProber) keepClosingSample(sample event.ClockSample) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	latest := c.closingSample.Load()
+	if sample.Reference != "" && (latest == nil || getProbeStartTime(&sample) > getProbeStartTime(latest)) {
+		c.closingSample.Store(&sample)
 	}
 }
 
