@@ -40,4 +40,4 @@ Four scripts that added the same 60 routes at the same instants got 180 `write_r
 
 - Generic netlink does not mark queries, except dumps. The others count as changes.
 - An `unlink` without a check is not ordered against a `statx` of another name without `STATX_CTIME`.
-- The requests only order scripts. `why`, `races` and `history` do not show them.
+- `races` and `history` show the requests, but `why` does not. Given them, it took two different sysctls for one value and reported a false non-repeatable read.

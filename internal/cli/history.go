@@ -43,6 +43,10 @@ A request of unknown outcome got no reply, and may have taken effect at any late
 			} else if options.Peers, err = expandPeer(command.Context(), analyzer, *peer); err != nil {
 				return newUsageError("--peer %q: %w", *peer, err)
 			}
+			analyzer, err = analyzer.IncludeKernelRequests()
+			if err != nil {
+				return err
+			}
 			entries, err := explain.New(analyzer).ListHistory(command.Context(), options)
 			switch {
 			case err != nil:

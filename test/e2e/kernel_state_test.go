@@ -28,6 +28,12 @@ record reader cat /proc/net/route`
 			t.Errorf("no edge leads from %s to %s:\n%s", pair[0], pair[1], edges)
 		}
 	}
+	race := regexp.MustCompile(`winner:\d+ .*changes routes .*\n.* loser:\d+ .*fails to change routes .*EEXIST`)
+	for _, arguments := range [][]string{{"races", "change"}, {"history", "change", "--key", "routes*"}} {
+		if output := cluster.RunCommand(arguments...).Stdout; !race.MatchString(output) {
+			t.Errorf("%s lacks the race of winner and loser:\n%s", arguments[0], output)
+		}
+	}
 }
 
 // Only that sample can show that the machine was paused during the script's last second.

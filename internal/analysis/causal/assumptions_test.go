@@ -46,6 +46,8 @@ func TestUniqueValueAssumesNoUnrecordedWriter(t *testing.T) {
 	p.addCommand("write", 10, 50, "SET state up", okReply)
 	q.addCommand("read", 20, 25, "GET state", encodeBulk("up"))
 	s.requireAssumption(t, "no_unrecorded_writer", "no unrecorded writer")
+	s.config.Triggers = []infer.KeyConfig{{Channel: "*", Key: "state"}}
+	s.requireConfidence(t, "write", "read", infer.Guess)
 }
 
 // A trigger of the table jobs stores 5 in the row of ports, and the reader gets its reply late.

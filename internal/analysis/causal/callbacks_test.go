@@ -2,6 +2,7 @@ package causal_test
 
 import (
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,4 +18,15 @@ func TestCallbackFollowsTheRequestsToItsSender(t *testing.T) {
 	s.nameAccess("second", requester.OpenSocket(5, unix.AF_INET, unix.SOCK_DGRAM).SendDatagram(5, "10.0.9.9:7000", "c"))
 	s.nameAccess("trap", receiver.ReceiveDatagram(4, "10.0.9.9:5001", "d"))
 	s.requireEdges(t, "first -> webhook send_delivery guess", "second -> trap send_delivery guess")
+}
+
+// The last word of the reply shows no value, and the setter reads its own reply much later.
+func TestReplyOfSeveralLinesFollowsAnOverlappingCommand(t *testing.T) {
+	s, setter, getter := newScriptPair()
+	setter.ConnectSocket(3, "10.0.0.1:4000", "10.0.9.9:11211")
+	getter.ConnectSocket(3, "10.0.0.1:4001", "10.0.9.9:11211")
+	s.nameAccess("set", setter.SendPayload(3, "set k 0 0 1\r\nx\r\n"))
+	s.nameAccess("value", getter.SendPayload(3, "get k\r\n").ReceivePayload(3, "VALUE k 0 1\r\nx\r\nEND\r\n"))
+	setter.SetTime(time.Second).ReceivePayload(3, "STORED\r\n")
+	s.findEdge(t, "set", "value")
 }

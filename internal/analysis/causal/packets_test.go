@@ -1,6 +1,7 @@
 package causal_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"reprise/internal/model/access"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
+	"reprise/testbed/knownissue"
 )
 
 func TestPacketsLieBetweenTheChangesOfAFilter(t *testing.T) {
@@ -104,4 +106,18 @@ func TestLinkCountIsOrderedAgainstTheRemovalOfACheckedName(t *testing.T) {
 	s.nameAccess("unlink", remover.ExitAccess(0, nil))
 	s.nameAccess("later", checkFile(checker, "/d/f", 1))
 	s.requireEdges(t, "earlier -> unlink read_write likely", "unlink -> later write_read likely")
+}
+
+// The unlink shows no inode, and the check no time, as with `stat -c %h`.
+func TestLinkCountWithoutATimeFollowsAnUncheckedRemoval(t *testing.T) {
+	s, remover, checker := newScriptPair()
+	remover.EnterAccess(unix.SYS_UNLINK, eventtest.NewBuffers(event.RolePath, "/e/link")).ExitAccess(0, nil)
+	status := encodeFields(unix.Statx_t{Mask: unix.STATX_NLINK, Ino: 7, Mode: unix.S_IFREG, Nlink: 1})
+	checker.AddInput(unix.SYS_STATX, 0, eventtest.NewBuffers(event.RolePath, "/d/f").Append(event.RoleStruct, status))
+	checker.PollDescriptor(0, unix.POLLIN, 0)
+	var err error
+	if len(s.describeEdges(t)) == 0 {
+		err = errors.New("the check has no edge from the unlink")
+	}
+	knownissue.ExpectFailure(t, "unchecked-hard-link-is-unordered", "no edge", err)
 }

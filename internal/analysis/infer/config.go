@@ -41,7 +41,8 @@ func (c *Config) ListRefuted(channel, key string) (refuted Assumptions) {
 	isMatch := func(entry KeyConfig) bool {
 		return match.Match(channel, entry.Channel) && (entry.Key == "" || match.Match(key, entry.Key) || match.Match(key, entry.Key+"[*]"))
 	}
-	refuted.addIf(NoTrigger, slices.ContainsFunc(c.Triggers, isMatch))
+	// On a server without a schema, edges assume no trigger only in that they assume no unrecorded writer.
+	refuted.addIf(NoTrigger|NoUnrecordedWriter, slices.ContainsFunc(c.Triggers, isMatch))
 	refuted.addIf(NoCache, slices.ContainsFunc(c.Caches, isMatch))
 	return refuted
 }

@@ -257,7 +257,7 @@ func (d *Decoder) Close(ctx context.Context, pending []*access.Access, table *de
 			}
 		}
 	}
-	d.finishNetlinkChange(false)
+	d.finishNetlinkChange(0)
 	table.CloseAll()
 	d.closeConnections(d.listConnections())
 	return d.scriptError

@@ -38,6 +38,8 @@ type FileUse struct {
 	MayCreate bool
 	// ChangesNames is true if each operation adds, replaces or removes a directory entry.
 	ChangesNames bool
+	// IsKernel is true for a request to the tables and settings of the kernel, and IsRefused if it is a netlink change that failed.
+	IsKernel, IsRefused bool
 	// ChangesPackets is true for a request to the kernel that changes one of kernelstate.PacketTables.
 	ChangesPackets bool
 	// IsOrderOnly is true for a request that orders scripts and says nothing about a file's content, such as a chmod.

@@ -40,6 +40,8 @@ type kernelUse struct {
 	// setting is the path of a file in /proc/sys or /sys that is in no table, or "".
 	setting          string
 	isSettingWritten bool
+	// refusal is the error of a netlink change, which is then a read.
+	refusal unix.Errno
 }
 
 // netlinkChange is a change whose acknowledgment may follow.
@@ -59,6 +61,8 @@ type kernelState struct {
 	change *netlinkChange
 	// awaitsReply is true if the last netlink transfer was a send.
 	awaitsReply bool
+	// refusal is that of the request being emitted.
+	refusal unix.Errno
 }
 
 func isNetlinkSocket(description *descriptor.Description) bool {
@@ -101,7 +105,7 @@ func (k *kernelState) addInput(input *event.Event, table *descriptor.Table) {
 func (d *Decoder) flushKernelUses(entered *access.Access) {
 	kernel := &d.kernel
 	if kernel.change != nil && (!entered.IsReceive() || entered.Description == nil || entered.Description.ID != kernel.change.socket) {
-		d.finishNetlinkChange(false)
+		d.finishNetlinkChange(0)
 	}
 	for _, use := range kernel.inputUses {
 		d.emitKernelRequest(use, d.getInputSpan(kernel.inputCall, entered.Entry))
@@ -111,13 +115,13 @@ func (d *Decoder) flushKernelUses(entered *access.Access) {
 
 // finishNetlinkChange emits the pending change, if there is one. The kernel serializes changes with one lock, so the sends of
 // a race overlap, and only the refusal shows which came second: as a read, it follows every change that began before its end.
-func (d *Decoder) finishNetlinkChange(isRefused bool) {
+func (d *Decoder) finishNetlinkChange(errno unix.Errno) {
 	change := d.kernel.change
 	if change == nil {
 		return
 	}
-	if isRefused {
-		change.use.TableUse = change.use.ConvertToRead()
+	if errno != 0 {
+		change.use.TableUse, change.use.refusal = change.use.ConvertToRead(), errno
 	}
 	d.kernel.change = nil
 	d.emitKernelRequest(change.use, change.span)
@@ -137,12 +141,12 @@ func (d *Decoder) addNetlinkTransfer(ctx context.Context, transfer *access.Acces
 	isPipelined := d.kernel.awaitsReply // the next error may then belong to an earlier request
 	d.kernel.awaitsReply = transfer.IsSend()
 	if transfer.IsReceive() {
-		var isRefusal bool
-		use.Read, isRefusal = kernelstate.ClassifyReplies(socket.Protocol, datagram)
-		if isRefusal && d.kernel.change != nil {
+		var errno unix.Errno
+		use.Read, errno = kernelstate.ClassifyReplies(socket.Protocol, datagram)
+		if errno != 0 && d.kernel.change != nil {
 			use.Read = 0 // the send is the read
 		}
-		d.finishNetlinkChange(isRefusal)
+		d.finishNetlinkChange(errno)
 	} else {
 		var messageCount int
 		use.TableUse, messageCount = kernelstate.ClassifyRequests(socket.Protocol, datagram)
@@ -165,13 +169,7 @@ func (d *Decoder) addRoutingError(used *access.Access) {
 
 // addUnrecordedCommand takes an exec that has no Exit. Its program ran unrecorded until the end of the process.
 func (d *Decoder) addUnrecordedCommand(entry *event.Event, table *descriptor.Table) {
-	var words []string
-	for role, argument := range entry.Buffers.All() {
-		if role == event.RoleArgument {
-			words = append(words, strings.Fields(string(argument))...) // it may be the command of a shell
-		}
-	}
-	use, arguments := kernelstate.ClassifyCommand(words)
+	use, arguments := kernelstate.ClassifyCommand(entry)
 	span := callSpan{entry.Call, entry.Thread, entry.Access, entry.Time, d.lastTime}
 	d.emitKernelRequest(kernelUse{TableUse: use, network: table.GetNetworkNamespace()}, span)
 	for _, argument := range slices.Compact(slices.Sorted(slices.Values(arguments))) {
@@ -199,9 +197,29 @@ func (d *Decoder) emitKernelRequest(use kernelUse, span callSpan) {
 		kernel.addOperation(use.setting, use.isSettingWritten)
 	}
 	if len(kernel.request.Operations) > 0 {
-		changesPackets := use.Written&kernelstate.PacketTables != 0
-		d.emitLocalRequest(&kernel.localRequest, KernelChannelName, FileUse{IsOrderOnly: true, ChangesPackets: changesPackets}, span)
+		kernel.refusal = use.refusal
+		if kernel.request.Summarize == nil {
+			kernel.request.Summarize = kernel.summarizeRequest
+		}
+		shown := FileUse{IsKernel: true, IsRefused: use.refusal != 0, ChangesPackets: use.Written&kernelstate.PacketTables != 0}
+		d.emitLocalRequest(&kernel.localRequest, KernelChannelName, shown, span)
 	}
+}
+
+// summarizeRequest names the last changed table, or else the last table. Those before it are its dependencies.
+func (k *kernelState) summarizeRequest(request *protocol.Request) protocol.Summary {
+	verb, key := "reads", request.Operations[len(request.Operations)-1].Key
+	for index := range request.Operations {
+		if request.Operations[index].Kind.IsMutation() {
+			verb, key = "changes", request.Operations[index].Key
+		}
+	}
+	if k.refusal != 0 {
+		return protocol.Summary{Sent: fmt.Sprintf("fails to change %s (%v, %s)", key, k.call, unix.ErrnoName(k.refusal))}
+	} else if k.call.IsExec() || strings.HasPrefix(string(key), "generic netlink") { // neither shows whether it changed anything
+		verb = "uses"
+	}
+	return protocol.Summary{Sent: fmt.Sprintf("%s %s (%v)", verb, key, k.call)}
 }
 
 func formatTableKey(table kernelstate.Table, namespaceInode uint32) string {

@@ -36,6 +36,8 @@ func (d *Decoder) emitLocalRequest(local *localRequest, channelName string, use 
 	request := &local.request
 	if local.connection == nil {
 		local.connection = &Connection{Channel: d.resolver.resolveLocalChannel(d.script, channelName)}
+	}
+	if request.Summarize == nil {
 		request.Summarize = func(request *protocol.Request) protocol.Summary {
 			return protocol.Summary{Sent: local.call.String() + " " + string(request.Operations[len(request.Operations)-1].Key)}
 		}

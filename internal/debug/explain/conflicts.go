@@ -100,7 +100,11 @@ func (e *Explainer) newConflictRanker(ctx context.Context) (*conflictRanker, err
 		ranker.scripts, ranker.ranks = append(ranker.scripts, script),
 			append(ranker.ranks, getRank(cmp.Or(relevanceByScript[script], RelevanceNone)))
 	}
-	return ranker, nil
+	// The explanation must not see these requests, since it would take a whole table for one value.
+	analyzer, err := e.IncludeKernelRequests()
+	ranker.Explainer = New(analyzer)
+	ranker.OnProgress = e.OnProgress
+	return ranker, err
 }
 
 // selectProcesses returns every process or, in a large run that failed, those of the scripts

@@ -19,6 +19,8 @@ type Analyzer struct {
 	OpenOverlappingRuns func(context.Context, Overlap) (*CombinedRuns, error)
 
 	getSharedCodePaths func() (map[string]bool, error)
+	// isKernelKeyShown is nil except in the result of IncludeKernelRequests.
+	isKernelKeyShown map[string]bool
 }
 
 // NewAnalyzer returns an analyzer. The caller closes index after the last use.

@@ -93,6 +93,10 @@ func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit
 	}
 	return a.Index.ReadRequests(ctx, processIndex, func(request *traffic.Request) {
 		decoded.Request, decoded.Operations = request, request.Operations
+		if request.File.IsKernel {
+			a.visitKernelRequest(decoded, visit)
+			return
+		}
 		if request.File.IsOrderOnly || isCodeLoad(request) {
 			return
 		}

@@ -5,6 +5,7 @@ package kernelstate
 import (
 	"iter"
 	"path"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -38,6 +39,11 @@ var tables = [...]Table{
 	{event.TableNetfilter, "netfilter", 0},
 	{event.TableIPsec, "ipsec", 0},
 	{event.TableGenericNetlink, "generic netlink", event.TableLinks},
+}
+
+// HasTablePrefix reports whether key starts with the name of a table.
+func HasTablePrefix(key string) bool {
+	return slices.ContainsFunc(tables[:], func(table Table) bool { return strings.HasPrefix(key, table.Name) })
 }
 
 // IsPerNamespace reports whether each network namespace has its own copy of the table.

@@ -94,16 +94,16 @@ func ClassifyRequests(protocol int, datagram []byte) (use event.TableUse, messag
 }
 
 // ClassifyReplies returns the tables whose state a datagram from the kernel shows, as a reply, an error or a notification.
-// isRefusal is true if it has an error.
-func ClassifyReplies(protocol int, datagram []byte) (shown event.KernelTables, isRefusal bool) {
+// errno is that of its last error, or 0.
+func ClassifyReplies(protocol int, datagram []byte) (shown event.KernelTables, errno unix.Errno) {
 	const errnoSize = 4 // in struct nlmsgerr, before the header of the request
 	for reply := range allMessages(datagram) {
 		if reply.messageType == unix.NLMSG_ERROR && len(reply.body) >= errnoSize && binary.LittleEndian.Uint32(reply.body) != 0 {
 			refused, _ := ClassifyRequests(protocol, reply.body[errnoSize:min(len(reply.body), unix.SizeofNlMsgerr)])
-			shown, isRefusal = shown|refused.Read|refused.Written, true
+			shown, errno = shown|refused.Read|refused.Written, unix.Errno(-binary.LittleEndian.Uint32(reply.body))
 		}
 		used, _ := classifyMessage(protocol, reply)
 		shown |= used
 	}
-	return shown, isRefusal
+	return shown, errno
 }

@@ -16,8 +16,8 @@ func TestDumpOfTheKernelShowsItsTable(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, size := range []int{len(dump), unix.NLMSG_HDRLEN + 1} {
-		if shown, isRefusal := kernelstate.ClassifyReplies(unix.NETLINK_ROUTE, dump[:size]); shown != event.TableLinks || isRefusal {
-			t.Errorf("%d bytes show the tables %#x with isRefusal %t, expected only the links", size, shown, isRefusal)
+		if shown, errno := kernelstate.ClassifyReplies(unix.NETLINK_ROUTE, dump[:size]); shown != event.TableLinks || errno != 0 {
+			t.Errorf("%d bytes show the tables %#x with errno %v, expected only the links", size, shown, errno)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package kernelstate
 import (
 	"path"
 	"slices"
+	"strings"
 
 	"reprise/internal/model/event"
 )
@@ -32,9 +33,15 @@ var tools = map[string]tool{
 	"iptables": {event.TableNetfilter, iptablesQueries}, "ip6tables": {event.TableNetfilter, iptablesQueries},
 }
 
-// ClassifyCommand returns the tables that a command line may use, and the arguments of its tool. Only that line is recorded
+// ClassifyCommand returns the tables that the command line of an exec may use, and the arguments of its tool. Only that line is recorded
 // of a set-user-ID program such as mount, and of one that sudo runs.
-func ClassifyCommand(words []string) (use event.TableUse, arguments []string) {
+func ClassifyCommand(entry *event.Event) (use event.TableUse, arguments []string) {
+	var words []string
+	for role, argument := range entry.Buffers.All() {
+		if role == event.RoleArgument {
+			words = append(words, strings.Fields(string(argument))...) // it may be the command of a shell
+		}
+	}
 	for index, word := range words {
 		found, isKnown := tools[path.Base(word)]
 		if !isKnown {

@@ -182,8 +182,15 @@ func appendUses(uses []Use, e *event.Event) []Use {
 			uses = appendPathUses(uses, string(listed.Name), getFlags(e, listed.Effect))
 		}
 	}
+	if e.Call.IsExec() && slices.Contains(privilegedPrograms, path.Base(string(e.Buffers.Find(event.RolePath)))) {
+		tables, _ := kernelstate.ClassifyCommand(e)
+		return appendTableUses(uses, tables)
+	}
 	return appendTableUses(uses, kernelstate.ClassifyCall(e))
 }
+
+// privilegedPrograms are not recorded, so only their command lines show which tables they use.
+var privilegedPrograms = []string{"sudo", "su", "doas", "mount", "umount", "fusermount", "fusermount3"}
 
 // ListUses returns the uses of an Entry or an Input. A call that fails counts too, since a race may be why it did.
 func ListUses(e *event.Event) iter.Seq[Use] {

@@ -50,10 +50,23 @@ func (t *Tracker) ApplyEvent(e *event.Event, addUse func(Use)) {
 	switch {
 	case e.Kind == event.KindExit:
 		t.applyExit(e)
+		for _, use := range appendTableUses(nil, classifyError(e)) {
+			addUse(use)
+		}
 	case t.pid != 0 && mayBeKilled(e): // listing every process would exceed MaxCount
 		addUse(newProcessUse(t.pid, 0))
 	case e.Kind == event.KindEntry || e.Kind == event.KindInput:
 		t.applyCall(e, addUse)
+	}
+}
+
+// classifyError returns the tables whose change may have caused the error of an Exit.
+func classifyError(exit *event.Event) event.TableUse {
+	switch exit.GetErrno() {
+	case unix.ENETUNREACH, unix.EHOSTUNREACH, unix.ENETDOWN, unix.EADDRNOTAVAIL, unix.ECONNREFUSED:
+		return event.TableUse{Read: event.TableRoutes | event.TableNetfilter}
+	default:
+		return event.TableUse{}
 	}
 }
 

@@ -105,3 +105,14 @@ func TestSignalsAndIPCObjectsAreResources(t *testing.T) {
 		}
 	}
 }
+
+func TestNetworkErrorConflictsWithAChangeUnderSudo(t *testing.T) {
+	change := collectUses(newProcess().ExecProgram("/usr/bin/sudo", "nft", "flush", "ruleset"))
+	connect := func() *eventtest.Process { return newProcess().ConnectSocket(3, "10.0.0.1:4000", "10.0.9.9:22") }
+	if !hasConflict(collectUses(connect().SetErrno(unix.EHOSTUNREACH)), change) {
+		t.Error("a connect that fails with EHOSTUNREACH does not conflict with the change of the filter")
+	}
+	if hasConflict(collectUses(connect()), change) {
+		t.Error("a connect that succeeds conflicts with the change of the filter")
+	}
+}

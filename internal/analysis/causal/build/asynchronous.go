@@ -1,6 +1,7 @@
 package build
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -82,6 +83,8 @@ func (s *scanner) addOpaqueTransfers(request *traffic.Request) {
 			s.addTransfer(send, part.last)
 		}
 	}
+	// Overlapping commands are ordered by the last word of each reply, which in several lines may not be the value.
+	common.IsCommand = common.IsCommand && !bytes.Contains(bytes.TrimSpace(request.Reply.Bytes), []byte("\n"))
 	s.receivedParts = splitMessage(s.receivedParts[:0], &request.Reply, 0)
 	for _, part := range s.receivedParts {
 		receive := common
