@@ -40,6 +40,9 @@ of DIRECTORY/GROUP, and start them.`,
 			if outputDirectory == "" {
 				return newUsageError("-o DIRECTORY is required")
 			}
+			if outputDirectory == "-" {
+				return newUsageError("a backup is a directory, and cannot be written to standard output")
+			}
 			return nil
 		}),
 		RunE: runWithQuorum(func(command *cobra.Command, client *quorum.Client, _ []string) error {

@@ -83,6 +83,9 @@ func TestOnlyAnAdministratorBacksUpAFleet(t *testing.T) {
 	if result.ExitStatus != 4 || !strings.Contains(result.Stderr, "admin") {
 		t.Errorf("the backup of a reader gave %+v", result)
 	}
+	if result := admin.RunCommand("cluster", "backup", "-o", "-"); result.ExitStatus != 2 {
+		t.Errorf("a backup to standard output gave %+v, expected a usage error", result)
+	}
 	restored := testcluster.Start(t)
 	restoreFirstStore(t, restored, writeBackup(t, admin))
 	if actual := restored.RequireSuccess("replay", "run"); actual != expected {
