@@ -56,7 +56,7 @@ func TestValidConfig(t *testing.T) {
 		}
 	}
 	for label, expected := range map[[2]string]infer.Assumptions{
-		{"10.0.0.1:5432", "db.audit:id=1[state]"}: infer.NoTrigger, {"10.0.0.1:5432", "db.audit:id=12"}: 0, {"api", "/ports"}: infer.NoCache,
+		{"10.0.0.1:5432", "db.audit:id=1[state]"}: infer.NoTrigger | infer.NoUnrecordedWriter, {"10.0.0.1:5432", "db.audit:id=12"}: 0, {"api", "/ports"}: infer.NoCache,
 	} {
 		if actual := config.ListRefuted(label[0], label[1]); actual != expected {
 			t.Errorf("the configuration denies %q for %s, expected %q", actual, label, expected)
