@@ -66,7 +66,8 @@ static bool patch_sites(const struct site *first, const struct site *limit, uint
     return false;
   for (const struct site *site = first; site < limit; site++)
     if (!site->is_identity || processor)
-      *(uint8_t *)(base + site->offset) = site->value;
+      *(uint8_t *)(base + site->offset) =
+          site->is_key_schedule && HAS_FEATURE(FEATURE_AES_KEYS) ? RECORDED_OPCODE : site->value;
   INVOKE(SYS_mprotect, start, end - start, protection);
   return true;
 }

@@ -17,3 +17,5 @@ install_program powershell powershell/pwsh
 install_program python=3.13 bin/python3.13
 install_program python=3.14 bin/python3.14
 install_program python-freethreading=3.14 bin/python3.14t
+install_program uv bin/uv
+install_program bun bin/bun

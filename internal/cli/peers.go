@@ -20,18 +20,19 @@ func init() { registerCommand(newPeersCommand) }
 
 // peerRow is the JSON form of a hidden component.
 type peerRow struct {
-	Peer            string   `json:"peer"`
-	Addresses       []string `json:"addresses"`
-	Decoder         string   `json:"decoder"`
-	ProcessCount    int      `json:"process_count"`
-	ConnectionCount int64    `json:"connection_count"`
-	RequestCount    int64    `json:"request_count"`
-	DecodedBytes    int64    `json:"decoded_bytes"`
-	UndecodedBytes  int64    `json:"undecoded_bytes"`
-	UndecodedShare  float64  `json:"undecoded_share"`
-	IsEncrypted     bool     `json:"encrypted"`
-	HasHiddenSchema bool     `json:"hidden_schema"`
-	FallbackReason  string   `json:"fallback_reason,omitempty"`
+	Peer             string   `json:"peer"`
+	Addresses        []string `json:"addresses"`
+	Decoder          string   `json:"decoder"`
+	ProcessCount     int      `json:"process_count"`
+	ConnectionCount  int64    `json:"connection_count"`
+	RequestCount     int64    `json:"request_count"`
+	DecodedBytes     int64    `json:"decoded_bytes"`
+	UndecodedBytes   int64    `json:"undecoded_bytes"`
+	UndecodedShare   float64  `json:"undecoded_share"`
+	IsEncrypted      bool     `json:"encrypted"`
+	HasHiddenSchema  bool     `json:"hidden_schema"`
+	FallbackReason   string   `json:"fallback_reason,omitempty"`
+	UnreadableReason string   `json:"unreadable_reason,omitempty"`
 }
 
 func newPeersCommand() *cobra.Command {
@@ -71,6 +72,7 @@ func listPeerRows(components []causal.Component, formatter *display.Formatter) [
 			HasHiddenSchema: component.HasHiddenSchema,
 			UndecodedShare:  float64(statistics.UndecodedSize) / float64(max(statistics.DecodedSize+statistics.UndecodedSize, 1)),
 			IsEncrypted:     statistics.IsEncrypted, FallbackReason: string(formatter.MaskBytes([]byte(statistics.FallbackReason))),
+			UnreadableReason: string(formatter.MaskBytes([]byte(statistics.UnreadableReason))),
 		})
 	}
 	return rows
@@ -79,17 +81,28 @@ func listPeerRows(components []causal.Component, formatter *display.Formatter) [
 // formatShare rounds up, so that only a share of zero is shown as 0%.
 func formatShare(share float64) string { return fmt.Sprintf("%g%%", math.Ceil(share*1000)/10) }
 
+func describeEncryption(row peerRow) string {
+	switch {
+	case row.UnreadableReason == "":
+		return "encrypted, readable"
+	case row.DecodedBytes > 0:
+		return "encrypted, partly not readable: " + row.UnreadableReason
+	default:
+		return "encrypted, not readable: " + row.UnreadableReason
+	}
+}
+
 func writePeerTable(output io.Writer, rows []peerRow) error {
 	table := display.NewTable(output, "PEER", "DECODER", "PROCESSES", "CONNECTIONS", "REQUESTS", "BYTES", "UNDECODED", "NOTES")
 	for _, row := range rows {
 		var notes []string
 		if row.IsEncrypted {
-			notes = append(notes, "encrypted")
+			notes = append(notes, describeEncryption(row))
 		}
 		if !slices.Equal(row.Addresses, []string{row.Peer}) {
 			notes = append(notes, "at "+strings.Join(row.Addresses, ", "))
 		}
-		if row.FallbackReason != "" {
+		if row.FallbackReason != "" && row.FallbackReason != row.UnreadableReason {
 			notes = append(notes, "fell back: "+row.FallbackReason)
 		}
 		table.AddRow(row.Peer, row.Decoder, row.ProcessCount, row.ConnectionCount, row.RequestCount,

@@ -264,7 +264,8 @@ func (p *process) getAnswer(e *event.Event) event.Buffers {
 	if e.Call == event.CallInstruction {
 		return p.getInstructionAnswer(e)
 	}
-	if e.Call == event.CallTLSRead || e.Call == event.CallTLSWrite || e.Call == event.CallCipherKey || e.Call == unix.SYS_MMAP {
+	isKey := e.Call == event.CallCipherKey || e.Call == event.CallAESKey
+	if e.Call == event.CallTLSRead || e.Call == event.CallTLSWrite || isKey || e.Call == unix.SYS_MMAP {
 		return nil
 	}
 	_, answer := splitPaths(e.Buffers)

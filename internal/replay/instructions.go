@@ -33,6 +33,10 @@ func (p *process) patchSites(e *event.Event, address, length, protection, offset
 			return p.describeDamage(e, fmt.Sprintf("the site at offset %#x is outside the mapping", site.Offset))
 		}
 		target := address + uint64(site.Offset) - offset
+		if site.IsKeySchedule {
+			p.memory.keySites = append(p.memory.keySites, keySite{target, protection})
+			continue
+		}
 		if page := target &^ (pageSize - 1); page != patchedPage {
 			protectPage(protection)
 			patchedPage = page
@@ -41,7 +45,28 @@ func (p *process) patchSites(e *event.Event, address, length, protection, offset
 		p.channel.Send(shm.CommandWrite, []byte{site.Value}, target)
 	}
 	protectPage(protection)
+	if !p.isLoading {
+		p.patchKeySites(e)
+	}
 	return nil
+}
+
+// keySite is a mapped site with IsKeySchedule.
+type keySite struct{ address, protection uint64 }
+
+// patchKeySites needs the features of the program, whose CallImage follows the mappings of its own segments.
+func (p *process) patchKeySites(e *event.Event) {
+	pending := p.memory.keySites
+	p.memory.keySites = nil
+	if !p.memory.features.Has(event.FeatureAESKeys) {
+		return
+	}
+	for _, site := range pending {
+		page := site.address &^ (pageSize - 1)
+		p.sendSystemCall(e, 0, unix.SYS_MPROTECT, page, pageSize, readWrite)
+		p.channel.Send(shm.CommandWrite, []byte{event.RecordedOpcode}, site.address)
+		p.sendSystemCall(e, 0, unix.SYS_MPROTECT, page, pageSize, site.protection)
+	}
 }
 
 func encodeResults(results processor.Registers) event.Buffers {

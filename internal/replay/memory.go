@@ -27,6 +27,7 @@ func roundUpToPage(size uint64) uint64 { return (size + pageSize - 1) &^ (pageSi
 // addressSpace is what replay must remember of a process's memory layout.
 type addressSpace struct {
 	features                           event.Features // of the shim that recorded the program
+	keySites                           []keySite      // that await patchKeySites
 	hasGeneratedCode, lacksCPUIDFaults bool
 	glibcFeatures                      uint64 // the address of what withholdFeatures has yet to change, or 0
 	programBreak                       uint64
@@ -160,6 +161,7 @@ func (p *process) startImage(image *event.Event) error {
 	if unknown := p.memory.features &^ event.AllFeatures; unknown != 0 {
 		return fmt.Errorf("%s was recorded by a later release of Reprise, with the shim features %#x; upgrade Reprise to replay it", p.summary.Name, unknown)
 	}
+	p.patchKeySites(image)
 	entry, stackPointer, programBreak, stackLimit, stubArea := image.Arguments[0], image.Arguments[1], image.Arguments[2], image.Arguments[3], image.Arguments[4]
 	content := image.Buffers.Find(event.RoleStruct)
 	stackEnd, stackSize := roundUpToPage(stackPointer+uint64(len(content))), roundUpToPage(min(max(stackLimit, minStackSize), maxStackSize))

@@ -208,6 +208,7 @@ func (d *Decoder) dispatchEvent(ctx context.Context, current *event.Event, made 
 	case current.Kind == event.KindInput && (current.Call == event.CallTLSRead || current.Call == event.CallTLSWrite):
 		d.addPlaintext(current, table)
 	case current.Kind == event.KindInput:
+		d.sessions.addInput(current)
 		d.files.addInput(current, table)
 		d.kernel.addInput(current, table)
 	case current.Kind == event.KindGap && current.GetNextIndex() > current.Index:
@@ -384,7 +385,7 @@ func (d *Decoder) closeConnections(connections []*Connection) {
 		} else {
 			connection.Statistics = connection.decoder.Close()
 		}
-		connection.Statistics.IsEncrypted = connection.Statistics.IsEncrypted || connection.IsTLS
+		connection.Statistics = d.addEncryption(connection, connection.Statistics)
 		if d.handler.OnClose != nil {
 			d.handler.OnClose(connection)
 		}

@@ -41,8 +41,8 @@ func IsSharedUse(made *access.Access) bool {
 // VisitOpenConnections passes each connection for which Handler.OnClose has not been called, with its Statistics so far.
 func (d *Decoder) VisitOpenConnections(visit func(*Connection, decode.Statistics)) {
 	for _, connection := range d.listConnections() {
-		statistics := connection.decoder.GetStatistics()
-		if statistics.IsEncrypted = statistics.IsEncrypted || connection.IsTLS; connection.ssh != nil {
+		statistics := d.addEncryption(connection, connection.decoder.GetStatistics())
+		if connection.ssh != nil {
 			statistics.Protocol, statistics.IsEncrypted = ssh.Name, true
 			for _, channel := range sortConnections(slices.Collect(maps.Values(connection.ssh.channels))) {
 				visit(channel, channel.decoder.GetStatistics())

@@ -10,8 +10,10 @@ import (
 	"sync"
 
 	"reprise/internal/analysis/protocol/redis"
+	"reprise/internal/analysis/protocol/tlsrecord"
 	"reprise/internal/base/parallel"
 	"reprise/internal/model/access"
+	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 )
 
@@ -62,6 +64,18 @@ func searchScripts(ctx context.Context, source *access.Source, processIndex int)
 	defer reader.Close()
 	scripts := map[string][]byte{}
 	var sent []byte // starts with the end of the previous send, since a long argument has a send of its own
+	searchPayload := func(payload []byte) {
+		sent = append(append(sent[:0], sent[max(len(sent)-maxHeaderSize, 0):]...), payload...)
+		for script := range redis.FindScripts(sent) {
+			scripts[redis.HashScript(script)] = bytes.Clone(script)
+		}
+	}
+	tlsReader := NewTLSReader(func(_ *descriptor.Description, message tlsrecord.Message) {
+		if message.IsSent {
+			searchPayload(message.Content)
+		}
+	})
+	reader.GetTable().OnRelease = tlsReader.Release
 	for count := 0; count < maxSearchedEventCount && len(scripts) < maxScriptCount; count++ {
 		current, made, err := reader.ReadEvent()
 		var payload []byte
@@ -74,14 +88,14 @@ func searchScripts(ctx context.Context, source *access.Source, processIndex int)
 		case current.Kind == event.KindExit && made != nil && made.IsSend() && made.Description.IsSocket():
 			payload, err = made.ReadPayload(ctx)
 		}
+		if err == nil {
+			err = tlsReader.AddEvent(ctx, current, made)
+		}
 		if err != nil {
 			return nil, err
 		}
 		if len(payload) > 0 {
-			sent = append(append(sent[:0], sent[max(len(sent)-maxHeaderSize, 0):]...), payload...)
-			for script := range redis.FindScripts(sent) {
-				scripts[redis.HashScript(script)] = bytes.Clone(script)
-			}
+			searchPayload(payload)
 		}
 	}
 	return scripts, nil

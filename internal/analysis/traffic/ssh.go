@@ -64,6 +64,7 @@ func (d *Decoder) closeSSH(connection *Connection) {
 	}
 	if socket.err != nil {
 		connection.Statistics.FallbackReason = socket.err.Error()
+		connection.Statistics.UnreadableReason = socket.err.Error()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/protocol/tlsrecord"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 )
@@ -32,9 +33,16 @@ type tlsState struct {
 	unclaimedSize int
 	// unsent is plaintext that was written to a memory BIO, or by Go, and awaits the next send.
 	unsent [][]byte
+
+	// decryption is nil before the ClientHello. It stops within the handshake if the library's keys are not recorded.
+	decryption *tlsrecord.Session
+	// isDecrypted says that the plaintext comes from decryption, and not from hooks.
+	isDecrypted  bool
+	hasSentData  bool
+	libraryNames string
 }
 
-// tlsSessions finds the connection of a session that has no descriptor.
+// tlsSessions holds what the sessions of a process share. The maps find the connection of a session that has no descriptor.
 type tlsSessions struct {
 	bySession    map[uint64]*Connection
 	lastByThread map[uint32]*Connection
@@ -42,6 +50,9 @@ type tlsSessions struct {
 	byHello map[int64]*Connection
 	// unattributed holds the first writes of sessions without such an ID, oldest first, until their ciphertext is sent.
 	unattributed []event.Event
+
+	decryptor tlsDecryptor
+	libraries tlsLibraries
 }
 
 // isTLSHandshake recognizes a ClientHello, and the request by which PostgreSQL starts TLS.
@@ -50,10 +61,54 @@ func isTLSHandshake(content []byte) bool {
 	return bytes.HasPrefix(content, []byte("\x16\x03")) || string(content) == postgresSSLRequest
 }
 
+func (s *tlsSessions) addInput(input *event.Event) {
+	s.decryptor.addInput(input)
+	s.libraries.addInput(input)
+}
+
+// decryptChunk reports whether the connection is decrypted, so that no recorded plaintext has to be attributed to it.
+func (d *Decoder) decryptChunk(connection *Connection, added chunk) bool {
+	const alertSize = 2 + 1 + 16 // in TLS 1.3, where it resembles data
+	state := connection.tls
+	state.hasSentData = state.hasSentData || added.isSent && measureFirstData(added.content) > alertSize
+	if state.decryption == nil && added.isSent && tlsrecord.IsClientHello(added.content) {
+		state.libraryNames = d.sessions.libraries.formatNames()
+		state.decryption = tlsrecord.NewSession(&d.sessions.decryptor.keys, func(message tlsrecord.Message) {
+			d.startPlaintext(connection)
+			state.isDecrypted = true
+			connection.addChunk(chunk{message.Content, message.Tag, message.IsSent})
+		})
+	}
+	if state.decryption == nil {
+		return false
+	}
+	wasDecrypting := state.decryption.GetError() == nil
+	d.sessions.decryptor.addChunk(state.decryption, added)
+	if state.isDecrypted && state.decryption.GetError() != nil { // the rest is opaque, so that it is still ordered
+		if wasDecrypting {
+			connection.decoder.MarkGap()
+		}
+		connection.addChunk(added)
+	}
+	return state.isDecrypted
+}
+
+// startPlaintext discards the handshake, unless the connection already has plaintext.
+func (d *Decoder) startPlaintext(connection *Connection) {
+	if !connection.IsTLS && connection.tls.isOpaque {
+		d.startDecoder(connection, connection.Channel.protocol)
+	}
+	connection.IsTLS, connection.tls.handshake = true, nil
+}
+
 func (d *Decoder) addCiphertext(connection *Connection, added chunk) {
+	if d.decryptChunk(connection, added) {
+		return
+	}
 	state := connection.tls
 	if d.sessions.lastByThread == nil {
-		d.sessions = tlsSessions{bySession: map[uint64]*Connection{}, lastByThread: map[uint32]*Connection{}, byHello: map[int64]*Connection{}}
+		d.sessions.bySession, d.sessions.byHello = map[uint64]*Connection{}, map[int64]*Connection{}
+		d.sessions.lastByThread = map[uint32]*Connection{}
 	}
 	d.sessions.lastByThread[added.tag.Thread] = connection
 	if added.isSent && !connection.IsTLS {
@@ -140,11 +195,12 @@ func (d *Decoder) attributeWrites(connection *Connection, ciphertext []byte) {
 
 func (d *Decoder) addSessionPlaintext(connection *Connection, input *event.Event) {
 	state, plaintext := connection.tls, input.Buffers.Find(event.RolePayload)
+	if state.decryption != nil && state.decryption.HasKey() { // a hooked libssl can use the AES of a provider, which has a site
+		return
+	}
 	if !connection.IsTLS {
-		if state.isOpaque {
-			d.startDecoder(connection, connection.Channel.protocol)
-		}
-		connection.IsTLS, state.handshake, state.session = true, nil, input.Arguments[0]
+		d.startPlaintext(connection)
+		state.session = input.Arguments[0]
 		d.sessions.bySession[state.session] = connection
 	}
 	hasDescriptor := int64(input.Arguments[1]) >= 0

@@ -24,6 +24,7 @@ func (r addressRange) getEnd() uint64 { return r.start + r.size }
 type candidate struct {
 	site        event.Site
 	isDecodable bool // the bytes around it are valid code
+	isOptional  bool // replay does not depend on the site
 }
 
 // selectSites turns the candidates of a section into sites. Bytes that decode may still be a table or a template for
@@ -32,6 +33,7 @@ type candidate struct {
 func (s *scanner) selectSites(file *elf.File, content io.ReaderAt, section *elf.Section) error {
 	candidates := s.candidates
 	s.candidates = nil
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.site.Offset, b.site.Offset) })
 	if file.Section(".noptrdata") != nil && file.Section(".eh_frame") == nil { // Go's own linker puts neither data nor zeros among the code
 		for _, c := range candidates {
 			if c.isDecodable {
@@ -58,7 +60,9 @@ func (s *scanner) selectSites(file *elf.File, content io.ReaderAt, section *elf.
 		case provenCode:
 			s.sites = append(s.sites, c.site)
 		case possibleCode:
-			s.sites = append(s.sites, event.NewUnrecordedSite(c.site.Offset))
+			if !c.isOptional {
+				s.sites = append(s.sites, event.NewUnrecordedSite(c.site.Offset))
+			}
 		case notCode:
 		}
 	}

@@ -6,6 +6,7 @@
 // overwrites one byte of each site so that the instruction faults (client/instruction.c), and lists
 // the sites in the event of the mapping, from which replay patches the same ones. Go programs
 // have further sites, at which their threads can be preempted and their TLS plaintext is recorded (golang.go).
+// Other TLS libraries have a site at which their AES keys are recorded (aes.go).
 //
 // Patching data would corrupt a script, and libraries such as OpenSSL keep tables among their code. So
 // bytes are patched only if control flow leads to them from a function; see data.go and flow.go.
@@ -38,6 +39,7 @@ const selfTestMessage = "FIPS integrity test"
 // scanner finds the sites of one file.
 type scanner struct {
 	isLoader, isLibc, isRecentLibc bool
+	needsKeySites                  bool
 	scannedSize                    uint64
 	buffer                         []byte
 	sites                          []event.Site
@@ -60,7 +62,7 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 	}
 	names, _ := file.DynString(elf.DT_SONAME) // a static program has no dynamic section
 	s := &scanner{isLoader: slices.Contains(names, "ld-linux-x86-64.so.2"), isLibc: slices.Contains(names, "libc.so.6"),
-		buffer: make([]byte, precedingSize+blockSize+followingSize+maxInstructionSize)}
+		needsKeySites: needsKeySites(names), buffer: make([]byte, precedingSize+blockSize+followingSize+maxInstructionSize)}
 	if s.isLibc {
 		versions, _ := file.DynamicVersions() // without them it counts as old
 		s.isRecentLibc = slices.ContainsFunc(versions, func(version elf.DynamicVersion) bool { return version.Name == "GLIBC_2.30" })
@@ -172,10 +174,13 @@ func (s *scanner) findInstructions(b block) {
 	b.findAll("\x0f", func(index int) {
 		if site, isSite := s.classifySite(b, index); isSite {
 			if isFound, isDecodable := decodeAround(b.content, index); isFound || !isDecodable {
-				s.candidates = append(s.candidates, candidate{site, isFound})
+				s.candidates = append(s.candidates, candidate{site: site, isDecodable: isFound})
 			}
 		}
 	})
+	if s.needsKeySites {
+		s.findKeySchedules(b)
+	}
 	// C libraries before glibc 2.23 load the address with a mov, and static ones call it at once.
 	b.findAll("\x60\xff", func(index int) {
 		const moveSize, addressOffset = 7, 3

@@ -65,7 +65,7 @@ func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
 		if statistics.UndecodedSize > 0 && slices.ContainsFunc(s.Observations, func(observed *graph.Request) bool {
 			return observed.ChannelID == component.ChannelID && observed.IsOpaque
 		}) {
-			reason := cmp.Or(statistics.FallbackReason, "no decoder knows it")
+			reason := cmp.Or(statistics.UnreadableReason, statistics.FallbackReason, "no decoder knows it")
 			addCaveat("%d%% of the traffic with %s was not decoded (%s), so conflicts in it may be missed. %s used that peer.",
 				(100*statistics.UndecodedSize-1)/(statistics.UndecodedSize+statistics.DecodedSize)+1, display.Escape(component.Name),
 				reason, s.listScriptNames(component.Processes))

@@ -11,6 +11,7 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol/ssh"
+	"reprise/internal/analysis/protocol/tlsrecord"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
@@ -92,6 +93,7 @@ type recordReader struct {
 	queueOffset  int
 	exchanges    exchangeTable
 	ssh          *traffic.SSHReader
+	tls          *traffic.TLSReader
 	// classified is the last description for which isCodeFile was computed.
 	classified         *descriptor.Description
 	isCodeFile         bool
@@ -112,8 +114,25 @@ func (e *Engine) newRecordReader(reader *access.Reader, processIndex int) *recor
 	records := &recordReader{source: e.source, reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.Log, script)}
 	records.mappedSecrets = e.mappedSecrets
 	records.ssh = e.sshSource.NewReader(processIndex, records.enqueueChannelData)
-	reader.GetTable().OnRelease = records.ssh.Release
+	records.tls = traffic.NewTLSReader(records.enqueueDecryptedData)
+	reader.GetTable().OnRelease = records.releaseDescription
 	return records
+}
+
+func (r *recordReader) releaseDescription(description *descriptor.Description) {
+	r.ssh.Release(description)
+	r.tls.Release(description)
+}
+
+// enqueueDecryptedData adds the record that a hook of the TLS library would have produced.
+func (r *recordReader) enqueueDecryptedData(description *descriptor.Description, message tlsrecord.Message) {
+	input := &event.Event{Kind: event.KindInput, Call: event.CallTLSRead, Thread: message.Tag.Thread,
+		Buffers: event.Buffers{}.Append(event.RolePayload, message.Content)}
+	if message.IsSent {
+		input.Call = event.CallTLSWrite
+	}
+	r.queue = append(r.queue, Record{Process: r.processIndex, AccessNumber: message.Tag.Access, Event: input,
+		Description: description, monotonic: r.monotonic, reader: r})
 }
 
 // enqueueChannelData adds a record for decrypted data. It follows the access that completed the packet.
@@ -137,7 +156,7 @@ func (r *recordReader) readRecord(ctx context.Context) (*Record, error) {
 		switch {
 		case err == nil:
 			r.applyEvent(current, currentAccess)
-			if err := r.ssh.AddEvent(ctx, current, currentAccess); err != nil {
+			if err := errors.Join(r.ssh.AddEvent(ctx, current, currentAccess), r.tls.AddEvent(ctx, current, currentAccess)); err != nil {
 				return nil, err
 			}
 		case errors.Is(err, io.EOF) && len(r.pending) > 0:

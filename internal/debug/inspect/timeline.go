@@ -115,7 +115,7 @@ func (a *Analyzer) ReadTimeline(ctx context.Context, processIndex int, until tim
 	start, end := a.GetTimeSpan(processIndex)
 	builder := &timelineBuilder{records: records, until: until, end: end, open: map[descriptor.ID]*Handle{}, byNumber: map[int]*Handle{}, threads: map[uint32]*threadState{}}
 	records.reader.GetTable().OnRelease = func(description *descriptor.Description) {
-		records.ssh.Release(description)
+		records.releaseDescription(description)
 		builder.released = append(builder.released, description.ID)
 	}
 	builder.addOpenDescriptions(start)

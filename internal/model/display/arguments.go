@@ -94,7 +94,7 @@ func formatStruct(call event.Call, spec event.BufferSpec, content []byte) string
 	hasTimeval := call == unix.SYS_SELECT || call == unix.SYS_GETTIMEOFDAY
 	hasTimespec := call.GetEffects().Timeout.Unit == time.Nanosecond || call == unix.SYS_CLOCK_GETTIME
 	switch {
-	case call == event.CallCipherKey:
+	case call == event.CallCipherKey, call == event.CallAESKey:
 		return Mask
 	case spec.Shape == event.ShapeDescriptorSet:
 		return formatDescriptorSet(content)

@@ -80,6 +80,9 @@ const (
 	// standard stream of the script. Argument: a descriptor of that stream before the exec. The result is the size,
 	// and 0 says that all output to that descriptor has preceded.
 	CallRelayedOutput
+	// CallAESKey is an input: the thread expands an AES key in a library without hooks. Arguments: the key and its size.
+	// RoleStruct is the key, which decrypts TLS and is never displayed.
+	CallAESKey
 
 	// CallCount bounds the call numbers.
 	CallCount

@@ -55,6 +55,8 @@ const (
 	FeatureRelayedOutput
 	// FeatureFileRanges says that the shim adds RoleFileRange to the reads of large files.
 	FeatureFileRanges
+	// FeatureAESKeys says that the shim records CallAESKey.
+	FeatureAESKeys
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

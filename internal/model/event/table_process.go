@@ -265,6 +265,7 @@ func defineLibraryCalls() {
 	defineInput(CallSSHWrite, "ssh_write", "")
 	defineInput(CallCipherKey, "cipher_key", "plpl",
 		describeArray(DirectionOut, ShapeCounted, RoleStruct, 0, 1, 1), describeArray(DirectionOut, ShapeCounted, RoleStruct, 2, 3, 1))
+	defineInput(CallAESKey, "aes_key", "pl", describeArray(DirectionOut, ShapeCounted, RoleStruct, 0, 1, 1))
 	defineInput(CallInstruction, "instruction", "iiap", describeOutput(3, 4*sizeInt))
 	setSelector(CallInstruction, 0, ^uint32(0))
 	for index, name := range []string{"rdtsc", "rdtscp", "rdrand", "rdseed", "rdpid", "cpuid"} {

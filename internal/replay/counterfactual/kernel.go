@@ -206,7 +206,7 @@ func (k *Kernel) dispatchCall(call *event.Event) Answer {
 		return k.StopTrial("it called %s", number)
 	case call.GetSpec().Flags&event.FlagDisabled != 0:
 		return newFailure(unix.Errno(call.GetSpec().Errno))
-	case number == event.CallTLSRead, number == event.CallTLSWrite:
+	case number == event.CallTLSRead, number == event.CallTLSWrite, number == event.CallAESKey:
 		return Answer{}
 	case number.IsFork():
 		return k.serveFork(call)

@@ -45,7 +45,7 @@ func addStatistics(total, added decode.Statistics) decode.Statistics {
 	return decode.Statistics{
 		Protocol: cmp.Or(total.Protocol, added.Protocol), FallbackReason: cmp.Or(total.FallbackReason, added.FallbackReason),
 		DecodedSize: total.DecodedSize + added.DecodedSize, UndecodedSize: total.UndecodedSize + added.UndecodedSize,
-		IsEncrypted: total.IsEncrypted || added.IsEncrypted,
+		IsEncrypted: total.IsEncrypted || added.IsEncrypted, UnreadableReason: cmp.Or(total.UnreadableReason, added.UnreadableReason),
 	}
 }
 

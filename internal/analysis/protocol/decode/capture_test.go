@@ -99,7 +99,7 @@ func decodeCapture(input capture, split func(index int, content []byte) [][]byte
 	}
 	connection.MarkEndOfStream()
 	statistics := connection.Close()
-	return fmt.Sprintf("%s%+v\n", text.String(), statistics)
+	return text.String() + strings.Replace(fmt.Sprintf("%+v\n", statistics), " UnreadableReason:}", "}", 1) // package traffic sets that
 }
 
 func keepWhole(_ int, content []byte) [][]byte { return [][]byte{content} }

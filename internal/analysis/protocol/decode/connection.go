@@ -31,6 +31,8 @@ type Statistics struct {
 	// FallbackReason says why the decoder stopped. It is printable, and empty if it did not stop.
 	FallbackReason string
 	IsEncrypted    bool
+	// UnreadableReason says why some ciphertext has no plaintext. Package traffic sets it.
+	UnreadableReason string
 }
 
 // Connection decodes one connection from the client's side. It is not safe for concurrent use.

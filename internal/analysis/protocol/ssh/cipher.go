@@ -5,7 +5,6 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/des" //nolint:gosec // it only decrypts what a recorded client negotiated
-	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"math/big"
@@ -13,13 +12,15 @@ import (
 
 	"golang.org/x/crypto/chacha20"
 	"golang.org/x/crypto/poly1305" //nolint:staticcheck // OpenSSH's construction is not the AEAD of RFC 8439
+
+	"reprise/internal/base/gcmnonce"
 )
 
 const (
 	lengthSize, aeadTagSize          = 4, 16
 	minPaddingSize                   = 4
 	minPacketLength, maxPacketLength = 1 + 1 + minPaddingSize, 1 << 18
-	gcmNonceSize                     = 12
+	gcmNonceSize                     = gcmnonce.Size
 )
 
 var (
@@ -155,8 +156,8 @@ func (c *packetCipher) decryptBody(packet, tag []byte, sequence uint32) (body, n
 		return applyChaCha(key, sequence, 1, packet[lengthSize:]), nil
 	case modeGCM:
 		nonce := bytes.Clone(c.iv)
-		if nonce == nil {
-			nonce = c.recoverNonce(packet, tag)
+		if nonce == nil { // OpenSSH passes it to libcrypto by no hooked function
+			nonce = gcmnonce.RecoverNonce(c.block, c.gcm, packet[:lengthSize], packet[lengthSize:], tag)
 		}
 		body, _ = c.gcm.Open(nil, nonce, packet[lengthSize:len(packet)+len(tag)], packet[:lengthSize]) // nil after an error
 		binary.BigEndian.PutUint64(nonce[4:], binary.BigEndian.Uint64(nonce[4:])+1)
@@ -176,21 +177,6 @@ func (c *packetCipher) decryptBlocks(ciphertext []byte) (plaintext, nextIV []byt
 	cipher.NewCTR(c.block, c.iv).XORKeyStream(plaintext, ciphertext)
 	counter := new(big.Int).SetBytes(c.iv)
 	return plaintext, counter.Add(counter, big.NewInt(int64(len(ciphertext)/c.ivSize))).FillBytes(make([]byte, 1+c.ivSize))[1:]
-}
-
-// recoverNonce computes the nonce of a packet, which OpenSSH passes to libcrypto by no hooked function.
-// A tag is GHASH(packet) xor E(nonce, 1), so the tag of the same ciphertext under the zero nonce cancels
-// GHASH. A wrong key gives a nonce that fails authentication.
-func (c *packetCipher) recoverNonce(packet, tag []byte) []byte {
-	zeroNonce, header, ciphertext := make([]byte, gcmNonceSize), packet[:lengthSize], packet[lengthSize:]
-	plaintext := c.gcm.Seal(nil, zeroNonce, ciphertext, nil)[:len(ciphertext)]
-	zeroTag := c.gcm.Seal(nil, zeroNonce, plaintext, header)[len(ciphertext):]
-	block := binary.BigEndian.AppendUint32(zeroNonce, 1)
-	c.block.Encrypt(block, block)
-	subtle.XORBytes(block, block, zeroTag)
-	subtle.XORBytes(block, block, tag)
-	c.block.Decrypt(block, block)
-	return block[:gcmNonceSize]
 }
 
 // applyChaCha returns content xor the key stream that starts at the block with blockIndex.

@@ -121,7 +121,7 @@ var handlers = []handler{
 	{function: "exit_process", calls: []event.Call{unix.SYS_EXIT_GROUP}, isPrologue: true, operands: []operand{argument0}},
 
 	{function: "get_reported_result", calls: []event.Call{event.CallPreempt, event.CallResume, event.CallFault, event.CallParallel,
-		event.CallTLSRead, event.CallTLSWrite, event.CallRandomBytes, event.CallCipherKey}},
+		event.CallTLSRead, event.CallTLSWrite, event.CallRandomBytes, event.CallCipherKey, event.CallAESKey}},
 	{function: "copy_probed_memory", calls: []event.Call{event.CallUnsupported}, isPrologue: true, feature: event.FeatureProbedCalls},
 	{function: "execute_instruction", calls: []event.Call{event.CallInstruction}},
 	{function: "execute_semaphore", calls: []event.Call{event.CallSemaphoreWait, event.CallSemaphorePost, event.CallSemaphoreValue}},
