@@ -258,8 +258,8 @@
 #define UNMOUNT_RETRY_INTERVAL 0x989680
 #define MIN_LARGE_FILE_SIZE 0x100000
 #define MIN_FILE_RANGE_SIZE 0x200
-#define FITTING_FILE_RING_PERCENT 0x4b
-#define OVERSIZED_FILE_RING_PERCENT 0xa
+#define FILE_RING_PERCENT 0x5f
+#define OMITTED_FILE_RING_PERCENT 0xa
 #define SENT_SOURCE_COUNT 0x8
 #define PROBED_WORD_COUNT 0x10
 #define PROBED_PAGES_PER_POINTER 0x11
@@ -439,7 +439,7 @@ struct ring_header {
   uint32_t reference_count;
   uint32_t saved_reference_count;
   uint32_t exclusion_state_count;
-  uint32_t padding_3788;
+  uint32_t omitted_inode;
 };
 _Static_assert(sizeof(struct ring_header) == 3792, "layout differs from Go");
 

@@ -32,7 +32,8 @@ static uint64_t compute_checksum(const char *content, size_t size) {
 }
 
 // Starts the buffers of a read's Exit, and returns whether the payload is omitted. A file may
-// change before the agent reads it, so the payload stays while the ring has room.
+// change before the agent reads it, so the payload stays while the ring has room. Once the file
+// has filled the ring, its reads leave most of it to the script's next calls.
 OUT_OF_LINE bool add_file_range(struct record_thread *thread, const struct call *call) {
   struct stat status;
   int descriptor = call->arguments[0];
@@ -41,10 +42,11 @@ OUT_OF_LINE bool add_file_range(struct record_thread *thread, const struct call 
       !IS_PERMITTED(AGENT) || !identify_descriptor(descriptor, &status) ||
       !send_source(thread->process, descriptor, &status))
     return false;
-  bool may_fit = (size_t)status.st_size < get_ring_size() / 100 * FITTING_FILE_RING_PERCENT;
-  bool is_omitted =
-      !has_ring_room(thread->process, call->result,
-                     may_fit ? FITTING_FILE_RING_PERCENT : OVERSIZED_FILE_RING_PERCENT);
+  bool has_filled_ring = LOAD(ring->omitted_inode) == (uint32_t)status.st_ino;
+  bool is_omitted = !has_ring_room(thread->process, call->result,
+                                   has_filled_ring ? OMITTED_FILE_RING_PERCENT : FILE_RING_PERCENT);
+  if (is_omitted)
+    STORE(ring->omitted_inode, status.st_ino);
   long offset = call->number == SYS_read ? INVOKE(SYS_lseek, descriptor, 0, SEEK_CUR) - call->result
                                          : (long)call->arguments[3];
   uint64_t checksum = compute_checksum((char *)call->arguments[1], is_omitted ? call->result : 0);

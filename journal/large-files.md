@@ -11,7 +11,7 @@ The figures are from four shared cores that also ran the stores and the servers,
 |---|---|
 | A larger ring, or a longer stall | Rejected. Any size is exceeded, and the bound on delay is a promise |
 | Always omit the payload | Rejected. A script that reads a file and then overwrites it replays today, and would get a gap |
-| Omit it only while the ring is short of room | Kept. One threshold of a half would leave `scp` too little after a checksum, and lose files that used to fit, so there are two |
+| Omit it only while the ring is short of room | Kept; see [the thresholds](#when-to-omit) |
 | Trust the file's times | Rejected. A store to a dirty mapped page changes neither; a test does that |
 | A checksum of 64 bits for each omitted read | Kept. `md5sum` of 1 GiB took 2.1 s against 1.7 s natively |
 | One blob for the file | Rejected. Readers hold a blob in memory, and an appended log would be saved again |
@@ -34,6 +34,22 @@ The copies in pipes and TLS plaintext are found through the word at each KiB of 
 | Spool at once for any script above 50 MB/s | An HTTPS download at 1 Gbit/s had 62 to 83 gaps instead of 137 to 164, and at 90 MiB/s no clear difference. Not kept |
 
 1 GiB was checksummed, sent over HTTP and replayed. With encryption, 1 GiB was recorded without a gap on two stores, and replay was checked at 400 MiB, for lack of disk space.
+
+## When to omit
+
+The first thresholds lost reads that 0.2.0 recorded: of ten scripts that read a part or all of a file of 150 MiB which then changed, all had a gap, and none with 0.2.0.
+They included `tail` of a log before its truncation, and a query of a database before an update. The transfers are a checksum of 300 MiB that SCP or HTTPS follows at once.
+
+| Rule | Of those ten, with a gap | Transfers with a gap |
+|---|---|---|
+| From 75%, or from 10% if the file is larger than that | 10 | 0 of 4 |
+| From 95%, and then from 10% for that process and file | Not run | 4 of 4 |
+| Also no `fsync` of blocks in the spool, with the location as the fallback | Not run | 2 of 2, and 0 of 2 without the checksum |
+| Also no copies of blocks once the agent sees a full ring | 2 of the 9 that were run | 2 of 4 |
+| The 10% holds for all processes of the script. Kept | 2 | 1 of 4 |
+
+The two that remain put more than 120 MiB into the ring at once, which 0.2.0 survived by its last 5% and by stalling.
+A send that starts while a checksum's payloads still fill the ring overflows under either rule: with the first at 90 MiB, and with the last at 140 MiB.
 
 ## What remains
 

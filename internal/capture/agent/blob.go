@@ -32,14 +32,20 @@ type blob struct {
 	changeTime unix.Timespec // of a mapped file when it was hashed
 	spoolPath  string
 	isHashOnly bool
+	// A block of a large file has a location, also beside content or spoolPath. isCopyLost means that spoolPath failed verify.
 	location   *blockLocation
+	isCopyLost atomic.Bool
 	// firstAttempt is closed once some run has tried to save the blob.
 	firstAttempt atomic.Pointer[chan struct{}]
 }
 
+func (b *blob) isOnlyInFile() bool {
+	return b.location != nil && b.content == nil && (b.spoolPath == "" || b.isCopyLost.Load())
+}
+
 func (b *blob) open() (io.ReadCloser, error) {
 	switch {
-	case b.location != nil:
+	case b.isOnlyInFile():
 		return b.location.open()
 	case b.file != nil:
 		return io.NopCloser(io.NewSectionReader(b.file, 0, int64(b.size))), nil
@@ -118,6 +124,10 @@ func (u *uploader) saveBlobsWithRetry(ctx context.Context, run, owner string, bl
 		if !errors.Is(err, quorum.ErrNoQuorum) && !errors.Is(err, quorum.ErrDenied) {
 			blobs = slices.DeleteFunc(blobs, func(b *blob) bool {
 				err := retryRead(ctx, b.verify)
+				if err != nil && b.location != nil && !b.isOnlyInFile() {
+					b.isCopyLost.Store(true)
+					err = retryRead(ctx, b.verify)
+				}
 				if err != nil {
 					unreadable = append(unreadable, b)
 					u.logger.Warn("cannot read a blob", "run", run, "hash", b.hash.String(), "error", err)

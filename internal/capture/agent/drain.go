@@ -62,7 +62,7 @@ func (a *Agent) drainScript(s *script) (hasBacklog bool) {
 		hasBacklog = a.drainProcess(p) || hasBacklog
 	}
 	a.advanceReferences(s)
-	s.transfer.endIfIdle()
+	s.endIdleTransfer()
 	if len(sources) == 0 && !s.hasUnsavedCounters {
 		a.removeScript(s)
 	}

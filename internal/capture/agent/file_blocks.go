@@ -29,10 +29,9 @@ type fileBlock struct {
 	index  int64
 	// The two blobs have the same hash. inMemory is for events whose bytes were in the ring, so that no later change of the file loses them.
 	inMemory, inFile *blob
-	isOmitted        bool // the shim has omitted a part, so the recording depends on the file anyway
 }
 
-// blockLocation is where the content of a blob is in a large file. The spool has it instead of a copy, and an upload verifies the hash.
+// blockLocation is where the content of a blob is in a large file. An upload verifies the hash.
 type blockLocation struct {
 	Path      []byte      `json:"path"`
 	Offset    int64       `json:"offset"`
@@ -62,12 +61,13 @@ func readBlock(source *fileSource, reader credentials, file *os.File, index int6
 	location := &blockLocation{Path: []byte(source.path), Offset: index * fileBlockSize, Size: size, Reader: reader, handle: source.handle}
 	hash := event.Hash(sha256.Sum256(content[:size]))
 	return &fileBlock{source: source.key, index: index,
-		inMemory: &blob{hash: hash, size: size, content: content[:size]},
+		inMemory: &blob{hash: hash, size: size, content: content[:size], location: location},
 		inFile:   &blob{hash: hash, size: size, location: location}}, nil
 }
 
-func (b *fileBlock) getBlob() *blob {
-	if b.isOmitted {
+// getBlob depends on the script, since several share the block; see transferState.omittedSources.
+func (b *fileBlock) getBlob(hasFilledRing bool) *blob {
+	if hasFilledRing {
 		return b.inFile
 	}
 	return b.inMemory
@@ -128,9 +128,9 @@ func (c *blockCache) removeBlocks(isObsolete func(*fileBlock) bool) {
 	}
 }
 
-// matchPayload returns a reference for payload, or nil if it repeats nothing of the blocks of sources. Framing such as that of SFTP becomes
+// matchPayload returns a reference for payload, or nil if it repeats nothing of the blocks of transfer. Framing such as that of SFTP becomes
 // literals. The search ends after maxLiteralSize bytes without a match, so ciphertext costs the same at any size.
-func (c *blockCache) matchPayload(payload []byte, sources []sourceKey) (reference event.Reference, blobs []*blob) {
+func (c *blockCache) matchPayload(payload []byte, transfer *transferState) (reference event.Reference, blobs []*blob) {
 	const maxLiteralSize = 3 * anchorSpacing / 2
 	for position := 0; c.anchors != nil && position+wordSize <= min(len(payload), maxLiteralSize); position++ {
 		found, tag := c.getAnchor(payload[position:])
@@ -139,7 +139,7 @@ func (c *blockCache) matchPayload(payload []byte, sources []sourceKey) (referenc
 		}
 		distance := int(found.position) * anchorSpacing
 		block, offset := c.slots[distance/fileBlockSize], distance%fileBlockSize
-		if block == nil || offset > block.inMemory.size || !slices.Contains(sources, block.source) {
+		if block == nil || offset > block.inMemory.size || !slices.Contains(transfer.sources, block.source) {
 			continue
 		}
 		start, content := position, block.inMemory.content
@@ -149,7 +149,8 @@ func (c *blockCache) matchPayload(payload []byte, sources []sourceKey) (referenc
 		if size := measureCommonPrefix(payload[start:], content[offset:]); size >= minMatchSize {
 			extent := event.Extent{Blob: block.inFile.hash, Offset: uint32(offset), Size: uint32(size)}
 			reference = reference.AppendPiece(payload[:start], extent)
-			blobs, payload, position = append(blobs, block.getBlob()), payload[start+size:], -1
+			blobs = append(blobs, block.getBlob(slices.Contains(transfer.omittedSources, block.source)))
+			payload, position = payload[start+size:], -1
 		}
 	}
 	if reference != nil && len(payload) > 0 {

@@ -32,13 +32,13 @@ func TestPayloadMatchesOnlyBlocksOfItsOwnSources(t *testing.T) {
 		const size = 30000
 		part := content[random.IntN(len(content)-2*size):]
 		payload := slices.Concat([]byte("header"), part[:size], []byte("frame"), part[size:2*size], []byte("trailer"))
-		reference, _ := cache.matchPayload(payload, []sourceKey{source})
+		reference, _ := cache.matchPayload(payload, &transferState{sources: []sourceKey{source}})
 		resolved, err := (&event.Resolver{Log: blobs}).ReadReference(t.Context(), reference)
 		if err != nil || !bytes.Equal(resolved, payload) || len(reference) > len(payload)/10 {
 			t.Fatalf("a reference of %d bytes gives %d bytes and error %v, expected the %d of the payload",
 				len(reference), len(resolved), err, len(payload))
 		}
-		if foreign, _ := cache.matchPayload(payload, []sourceKey{{uid: 2}}); foreign != nil {
+		if foreign, _ := cache.matchPayload(payload, &transferState{sources: []sourceKey{{uid: 2}}}); foreign != nil {
 			t.Fatal("a payload refers to the block of another user")
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
+	"time"
 
 	"reprise/internal/capture/ring"
 	"reprise/internal/model/event"
@@ -29,6 +31,8 @@ type fileRead struct {
 	size         int64
 	payload      []byte // nil if the shim has omitted it
 	isSequential bool
+	// hasFilledRing means that source is one of the script's omittedSources.
+	hasFilledRing bool
 }
 
 // savedRead has a payload, a reference with its blobs, or an error. It has none of them after a timeout.
@@ -59,6 +63,10 @@ func (a *Agent) referenceFileRead(p *process, e *event.Event, location ring.File
 	read := fileRead{FileRange: location, source: sourceKey{s.Credentials.UID, location.Device, location.Inode},
 		size: e.Result, payload: rest.Find(event.RolePayload)}
 	read.isSequential = s.transfer.addRead(p, read)
+	if read.payload == nil || s.reader.HasOmittedInode(location.Inode) {
+		s.transfer.omittedSources, s.transfer.readTime = addRecent(s.transfer.omittedSources, read.source), time.Now()
+	}
+	read.hasFilledRing = slices.Contains(s.transfer.omittedSources, read.source)
 	saved := savedRead{err: errors.New("its position is unknown")}
 	if read.isValid() && (read.isSequential || read.payload == nil) {
 		saved = read.composeReference(func(index int64) (*fileBlock, error) { return a.findCachedBlock(read, index) })
@@ -101,12 +109,11 @@ func (r fileRead) composeReference(getBlock func(index int64) (*fileBlock, error
 		content := block.inMemory.content[offset : offset+size]
 		if r.payload == nil {
 			checksum, unaligned = addToChecksum(checksum, unaligned, content)
-			block.isOmitted = true
 		} else if !bytes.HasPrefix(r.payload[position-r.Offset:], content) {
 			return savedRead{err: errChangedFile}
 		}
 		saved.reference = saved.reference.AppendPiece(nil, event.Extent{Blob: block.inFile.hash, Offset: uint32(offset), Size: uint32(size)})
-		saved.blobs, position = append(saved.blobs, block.getBlob()), position+size
+		saved.blobs, position = append(saved.blobs, block.getBlob(r.hasFilledRing)), position+size
 	}
 	if r.payload == nil && ring.UpdateChecksum(checksum, unaligned) != r.Checksum {
 		return savedRead{err: errChangedFile}

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,6 +34,8 @@ const (
 	diskBlockSize  = 4096
 	// highWaterPercent of the quota is the size above which new scripts are refused.
 	highWaterPercent = 75
+	// Above blockCopyPercent of the quota, the spool gets only the locations of a large file's blocks.
+	blockCopyPercent = 70
 	// maxIOErrorCount is the number of attempts after which an I/O error counts as damage.
 	maxIOErrorCount = 30
 )
@@ -66,7 +70,7 @@ type spoolFile struct {
 	action      spoolAction
 	size        int64
 	blobs       []*spooledBlob
-	fileBlocks  []*blob
+	fileBlocks  map[event.Hash]*blob // those that are in blobs too have a spoolPath
 }
 
 type spooledBlob struct {
@@ -139,10 +143,14 @@ func readSpoolHeader(path string) (*spoolContent, int64, error) {
 func (f *spoolFile) setContent(content *spoolContent, size int64) {
 	f.run, f.origin, f.ownerPrefix, f.segmentCount = content.Run, content.Origin, content.OwnerPrefix, content.SegmentCount
 	f.writeTime, f.epochs, f.size = time.Unix(0, content.Time), content.Epochs, roundToBlocks(size)
-	f.fileBlocks = nil
+	f.fileBlocks = map[event.Hash]*blob{}
 	for name, location := range content.FileBlocks {
 		if hash, err := object.ParseHash(name); err == nil && location != nil {
-			f.fileBlocks = append(f.fileBlocks, &blob{hash: event.Hash(hash), size: location.Size, location: location})
+			block := &blob{hash: event.Hash(hash), size: location.Size, location: location}
+			if slices.Contains(content.Blobs, name) {
+				block.spoolPath = filepath.Join(filepath.Dir(f.path), name+blobSuffix)
+			}
+			f.fileBlocks[block.hash] = block
 		}
 	}
 }
@@ -172,11 +180,13 @@ func (s *spool) referenceBlob(hash event.Hash, size int) *spooledBlob {
 }
 
 func (s *spool) listBlobs(file *spoolFile) []*blob {
-	blobs := make([]*blob, len(file.blobs))
-	for index, spooled := range file.blobs {
-		blobs[index] = spooled.blob
+	blobs := slices.Collect(maps.Values(file.fileBlocks))
+	for _, spooled := range file.blobs {
+		if file.fileBlocks[spooled.blob.hash] == nil {
+			blobs = append(blobs, spooled.blob)
+		}
 	}
-	return append(blobs, file.fileBlocks...)
+	return blobs
 }
 
 // writeFile makes content and blobs durable, or returns nil if the disk or the quota is full.
@@ -189,6 +199,8 @@ func (s *spool) writeFile(content *spoolContent, blobs []*blob) *spoolFile {
 	for _, source := range blobs {
 		if source.location != nil {
 			content.FileBlocks[source.hash.String()] = source.location
+		}
+		if source.isOnlyInFile() || source.location != nil && s.usedSize.Load() > s.quota/100*blockCopyPercent {
 			continue
 		}
 		spooled := s.referenceBlob(source.hash, source.size)
@@ -197,7 +209,7 @@ func (s *spool) writeFile(content *spoolContent, blobs []*blob) *spoolFile {
 	}
 	parts, size, err := content.encode()
 	if err = errors.Join(err, writers.Wait()); err == nil {
-		err = s.writeWithinQuota(file.path, size, &parts)
+		err = s.writeWithinQuota(file.path, size, &parts, atomicfile.WriteFrom)
 	}
 	if wasFailing := s.isFailing.Swap(err != nil); err != nil {
 		if s.metrics.spoolErrors.Inc(); !wasFailing {
@@ -221,16 +233,21 @@ func (s *spool) writeBlob(spooled *spooledBlob, source *blob) error {
 		return err
 	}
 	defer content.Close()
-	err = s.writeWithinQuota(spooled.blob.spoolPath, int64(source.size), content)
+	write := atomicfile.WriteFrom
+	if source.location != nil {
+		// A script may send a large file faster than a disk syncs it. If a power loss damages the copy, the upload reads that file.
+		write = atomicfile.WriteUnsyncedFrom
+	}
+	err = s.writeWithinQuota(spooled.blob.spoolPath, int64(source.size), content, write)
 	spooled.blob.size, spooled.isWritten = source.size, err == nil
 	return err
 }
 
-func (s *spool) writeWithinQuota(path string, size int64, content io.Reader) (err error) {
+func (s *spool) writeWithinQuota(path string, size int64, content io.Reader, write func(string, io.Reader, os.FileMode) error) (err error) {
 	if s.addUsedSize(roundToBlocks(size)) > s.quota {
 		err = fmt.Errorf("%d more bytes exceed the spool quota of %d", size, s.quota)
 	} else {
-		err = atomicfile.WriteFrom(path, content, 0o600)
+		err = write(path, content, 0o600)
 	}
 	if err != nil {
 		s.addUsedSize(-roundToBlocks(size))

@@ -32,6 +32,8 @@ type transferState struct {
 	sources  []sourceKey
 	readers  []*process
 	readTime time.Time
+	// omittedSources have filled the ring. The recording depends on those files anyway, so their blocks are not copied.
+	omittedSources []sourceKey
 	// hasLostSource is set once a descriptor has failed to arrive, so that further reads do not wait for it.
 	hasLostSource atomic.Bool
 }
@@ -65,9 +67,11 @@ func addRecent[Element comparable](recent []Element, added Element) []Element {
 
 func (t *transferState) isActive() bool { return t.sources != nil }
 
-func (t *transferState) endIfIdle() {
-	if t.isActive() && time.Since(t.readTime) > transferLinger {
-		t.sources, t.readers = nil, nil
+func (s *script) endIdleTransfer() {
+	t := &s.transfer
+	if (t.isActive() || t.omittedSources != nil) && time.Since(t.readTime) > transferLinger {
+		s.reader.ResetOmittedInode()
+		t.sources, t.readers, t.omittedSources = nil, nil, nil
 	}
 }
 
@@ -89,7 +93,7 @@ func (a *Agent) referenceRepeatedBlocks(p *process, e *event.Event) (isReady boo
 		a.needsPass = a.needsPass || !slices.ContainsFunc(transfer.readers, (*process).isAwaitingFile)
 		return false
 	}
-	if reference, blobs := a.blocks.matchPayload(payload, transfer.sources); reference != nil {
+	if reference, blobs := a.blocks.matchPayload(payload, transfer); reference != nil {
 		p.script.run.addBlockBlobs(blobs)
 		e.Buffers = append(event.Buffers(nil).Append(role|event.RoleReference, reference), rest...)
 	}

@@ -3,6 +3,7 @@ package ring
 import (
 	"encoding/binary"
 	"math/bits"
+	"sync/atomic"
 	"unsafe"
 
 	"reprise/internal/model/event"
@@ -14,6 +15,17 @@ type FileRange struct {
 	Device, Inode uint64
 	Offset        int64
 	Checksum      uint64
+}
+
+// HasOmittedInode reports whether the shim has omitted a read of inode, possibly in an event that r has not reached.
+func (r *Reader) HasOmittedInode(inode uint64) (isOmitted bool) {
+	r.mapping.catchFault(func() { isOmitted = atomic.LoadUint32(&r.mapping.GetHeader().OmittedInode) == uint32(inode) })
+	return isOmitted
+}
+
+// ResetOmittedInode makes the shim keep all payloads again, until the ring is nearly full.
+func (r *Reader) ResetOmittedInode() {
+	r.mapping.catchFault(func() { atomic.StoreUint32(&r.mapping.GetHeader().OmittedInode, 0) })
 }
 
 // CutFileRange splits the buffers of an Exit into its FileRange, if it has one, and the others.

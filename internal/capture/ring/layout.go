@@ -103,7 +103,8 @@ type Header struct {
 	ReferenceCount, SavedReferenceCount uint32
 	// ExclusionStateCount is the number of AutomatonStates that SetExclusion has written at the offset FileSize.
 	ExclusionStateCount uint32
-	_                   uint32
+	// OmittedInode has the low bits of the inode whose reads last filled the ring, until ResetOmittedInode.
+	OmittedInode uint32
 }
 
 // OutputStream is a file whose writes the shim orders. See client/record_output.c.

@@ -2,6 +2,7 @@ package shim_test
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
 )
 
 // smallRing makes an image of a few MiB too large for the ring.
@@ -77,7 +79,7 @@ func TestFileThatChangesBeforeItIsSavedGivesNoWrongBytes(t *testing.T) {
 	cluster := testcluster.Start(t, smallRing)
 	for name, script := range map[string]string{
 		"truncated":   `md5sum "$0"; : >"$0"`,
-		"overwritten": `md5sum "$0"; echo new | dd of="$0" bs=1M seek=1 conv=notrunc status=none`,
+		"overwritten": `md5sum "$0"; echo new | dd of="$0" bs=1M seek=7 conv=notrunc status=none`,
 		"stored":      formatPythonCommand(storeAfterRead),
 	} {
 		recordWithPausedAgent(t, cluster, name, script, createImage(t, 12<<20))
@@ -97,6 +99,44 @@ func TestFileThatFitsInRingMayChangeAtOnce(t *testing.T) {
 	recorded := recordWithPausedAgent(t, cluster, "job", `md5sum "$0"; : >"$0"`, createImage(t, 20<<20))
 	if replayed := cluster.RequireSuccess("replay", "--reveal", "job"); replayed != recorded {
 		t.Errorf("replayed %q, recorded %q", replayed, recorded)
+	}
+}
+
+func TestReadsThatFitInRingSurviveChangeOfAnyFile(t *testing.T) {
+	cluster := testcluster.Start(t, "[agent]\nring_quota = \"16MiB\"")
+	for _, fileSize := range []int{13 << 20, 24 << 20} {
+		run, script := fmt.Sprint("job", fileSize), formatPythonCommand(`print(sum(zlib.crc32(os.read(image, 1 << 16)) for _ in range(208)))`)
+		recorded := recordWithPausedAgent(t, cluster, run, script+`; : >"$0"`, createImage(t, fileSize))
+		if replayed := cluster.RunCommand("replay", "--reveal", run); replayed.ExitStatus != 0 || replayed.Stdout != recorded {
+			t.Errorf("%s replayed as %+v, expected the output %q", run, replayed, recorded)
+		}
+	}
+}
+
+func TestReadsThatNearlyFillRingSurviveTruncation(t *testing.T) {
+	cluster := testcluster.Start(t, "[agent]\nring_quota = \"32MiB\"")
+	recordWithPausedAgent(t, cluster, "job", `md5sum "$0"; : >"$0"`, createImage(t, 31<<20))
+	var err error
+	if replayed := cluster.RunCommand("replay", "job"); replayed.ExitStatus != 0 {
+		err = errors.New(replayed.Stderr)
+	}
+	knownissue.ExpectFailure(t, "changed-large-file-loses-reads", "it changed before it was saved", err)
+}
+
+// The copies in the spool are not synced, so a power loss may empty them.
+func TestSpooledBlockSurvivesLossOfItsFileOrOfItsCopy(t *testing.T) {
+	cluster := testcluster.Start(t)
+	for run, damage := range map[string]string{"file": `: >"$0"`, "copy": `find "$1" -name '*.blob' -size 1048576c | xargs truncate -s 0`} {
+		image := createImage(t, 4<<20)
+		script := fmt.Sprintf(`yes %s | head -c 4M >"$0"; kill -KILL %d %d %d; md5sum "$0"`,
+			run, cluster.GetNode("store1").PID, cluster.GetNode("store2").PID, cluster.GetNode("store3").PID)
+		recorded := recordWithPausedAgent(t, cluster, run, script, image)
+		cluster.StopNode("agent")
+		testcluster.RequireOutput(t, cluster.NewProgramCommand("sh", "-c", damage, image, cluster.GetNode("agent").DataDirectory))
+		cluster.StartNodes()
+		if replayed := cluster.RunCommand("replay", "--reveal", run); replayed.ExitStatus != 0 || replayed.Stdout != recorded {
+			t.Errorf("%s replayed as %+v, expected the output %q", run, replayed, recorded)
+		}
 	}
 }
 

@@ -83,8 +83,8 @@ var limits = []constant{
 	{"MIN_LARGE_FILE_SIZE", 1 << 20},
 	{"MIN_FILE_RANGE_SIZE", 512},
 	// The usage of the ring from which payloads are omitted, for a file that fits below the first share and for one that does not.
-	{"FITTING_FILE_RING_PERCENT", 75},
-	{"OVERSIZED_FILE_RING_PERCENT", 10},
+	{"FILE_RING_PERCENT", 95},
+	{"OMITTED_FILE_RING_PERCENT", 10},
 	{"SENT_SOURCE_COUNT", 8},
 
 	// See client/record_probe.c.
