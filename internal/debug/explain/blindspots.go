@@ -90,7 +90,7 @@ func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
 	if last := s.findLastRequest(); last != nil {
 		if read := graph.FindLast(last.Operations, func(own *graph.Operation) bool {
 			return own.IsRead() && own.Extent != protocol.ExtentDescendants && !own.IsOnLock()
-		}); read != nil && explanation.Cause == nil {
+		}); read != nil && !read.IsOpaque && explanation.Cause == nil {
 			if before, _ := s.ListNeighbors(read); !slices.ContainsFunc(before, (*graph.Operation).IsWrite) {
 				addCaveat("No write was found of the state of %s that %s read last, so its writer is unknown.", s.FormatKey(read),
 					display.Escape(name))

@@ -142,7 +142,7 @@ func TestSentencesHaveTheirEvidence(t *testing.T) {
 		}, "No earlier write of it was found", "wrote it in this run"},
 		"poll after an undecoded command": {func(a, _, _ script) {
 			a.runSession(1, "install 7.2 -> ok", "show job -> busy now", "show job -> idle", "show job -> idle", "show job -> idle").WritePayload(2, "timed out\n").ExitProcess(1)
-		}, "No earlier write of it was found", "wrote it in this run"},
+		}, "a polled .* show job -> idle", "No earlier write|wrote it in this run"},
 		"queue that the script filled": {func(a, _, _ script) {
 			a.setSecond(0.5).connectPeer(socket, inspecttest.StoreAddress).exchangeBytes(1, 1, inspecttest.EncodeCommand("RPUSH", "jobs", "one"), ":1\r\n").
 				exchangeBytes(1.1, 1.1, inspecttest.EncodeCommand("BLPOP", "jobs", "1"), inspecttest.EncodeCommand("jobs", "one")).

@@ -62,28 +62,38 @@ func (s *search) explainWithOtherRuns(ctx context.Context, own *Explanation) (*E
 	if err = errors.Join(err, combined.Close()); err != nil {
 		return nil, err
 	}
-	isForeign := func(step *graph.Step) bool { return step.ID.Process >= len(s.Processes) }
 	runs := display.Escape(strings.Join(combined.Runs, ", "))
-	if wider == nil || wider.Cause == nil || !slices.ContainsFunc(wider.Steps, isForeign) || !isBetterExplanation(wider, own) {
+	if wider == nil || wider.Cause == nil || !slices.ContainsFunc(wider.Steps, s.isInOtherRun) || !isBetterExplanation(wider, own) {
 		if own.Cause == nil || own.Cause.Confidence != finding.Confirmed {
 			own.Caveats = append(own.Caveats, "These overlapping runs were also searched: "+runs+".")
 		}
 		return own, nil
 	}
-	wider.OtherRunSteps = slices.DeleteFunc(slices.Clone(wider.Steps), func(step *graph.Step) bool { return !isForeign(step) })
-	wider.Steps = slices.DeleteFunc(wider.Steps, isForeign)
+	wider.OtherRunSteps = slices.DeleteFunc(slices.Clone(wider.Steps), func(step *graph.Step) bool { return !s.isInOtherRun(step) })
+	wider.Steps = slices.DeleteFunc(wider.Steps, s.isInOtherRun)
 	wider.Scripts = slices.DeleteFunc(wider.Scripts, func(name string) bool {
 		return !slices.ContainsFunc(s.ListProcessIndexes(), func(index int) bool { return s.Processes[index].Name == name })
 	})
 	wider.Caveats = slices.DeleteFunc(wider.Caveats, func(caveat string) bool {
 		return strings.Contains(caveat, " may hide requests") && !slices.Contains(own.Caveats, caveat)
 	})
-	wider.Caveats = append(wider.Caveats,
-		fmt.Sprintf(
-			"The cause involves another run, found among %s. NAME@RUN is a script of that run, and seal --runs combines the "+
-				"runs for a replay of both.", runs))
+	role := "A listed call is from"
+	if s.involvesOtherRun(wider.finding) {
+		role = "The cause involves"
+	}
+	wider.Caveats = append(wider.Caveats, fmt.Sprintf(
+		"%s another run, found among %s. NAME@RUN is a script of that run, and seal --runs combines the runs for a replay of both.",
+		role, runs))
 	return wider, nil
 }
+
+// involvesOtherRun reports whether a finding in combined runs gives a role to a call of another run. Its ContextSteps have none.
+func (s *search) involvesOtherRun(found *finding.Finding) bool {
+	return slices.ContainsFunc(found.ListRequests(), func(part *graph.Request) bool { return part.ID.Process >= len(s.Processes) }) ||
+		slices.ContainsFunc(found.AccessSteps, s.isInOtherRun)
+}
+
+func (s *search) isInOtherRun(step *graph.Step) bool { return step.ID.Process >= len(s.Processes) }
 
 // isBetterExplanation reports whether the cause in other runs has stronger evidence. On a busy peer something
 // always precedes the failure there, so that alone counts only if experiments were impossible and the run itself has no cause.
@@ -127,9 +137,7 @@ func (s *search) explainInCombination(ctx context.Context, combined *inspect.Ana
 			(index < 0 || !graph.IsFaithful(found.Subject) || found.Subject.Received == nil || found.Subject.HasEmptyResult()))
 		// Among the requests of many runs, some request always has unknown effects.
 		return isIrrelevant || found.Lost != nil && search.MayWriteAnyKey(found.Lost) ||
-			!slices.ContainsFunc(found.ListRequests(), func(part *graph.Request) bool { return part.ID.Process >= len(s.Processes) }) &&
-				!slices.ContainsFunc(slices.Concat(found.AccessSteps, found.ContextSteps),
-					func(step *graph.Step) bool { return step.ID.Process >= len(s.Processes) })
+			!s.involvesOtherRun(found) && !slices.ContainsFunc(found.ContextSteps, s.isInOtherRun)
 	})
 	if err != nil || len(findings) == 0 {
 		return nil, err

@@ -61,6 +61,18 @@ func (b *blocker) setRelease(release *graph.Request, note string) *blocker {
 	return b
 }
 
+// getWaiterNote returns the role of the call that the hold delayed. isFirst marks the wait of the failing script.
+func (b *blocker) getWaiterNote(isFirst bool) string {
+	switch {
+	case isFirst && b.kind == finding.Timeout:
+		return "times out"
+	case b.isPossibility || b.doubt != "":
+		return "possibly waits for it"
+	default:
+		return "waits for it"
+	}
+}
+
 // coversWait reports whether the hold lasted from before the middle of a wait until after it.
 func (b *blocker) coversWait(waited *graph.Wait) bool {
 	return b.start.Before(waited.GetMiddle()) && (b.end.IsZero() || b.end.After(waited.GetMiddle()))

@@ -95,7 +95,7 @@ func (d *Detector) FindCycleOnOneFootprint(ctx context.Context, last *graph.Oper
 		first, other = base, lost
 	}
 	switch {
-	case other == nil:
+	case other == nil, last.IsRead() && !last.IsRejected() && hasUnexplainedValue(last, append([]*graph.Operation{first}, between...)):
 		return nil
 	case first.IsRead() && last.IsRead() && !last.IsRejected():
 		return d.newRereadCycle(first, other, last)

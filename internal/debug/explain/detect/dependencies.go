@@ -140,7 +140,7 @@ func (d *Detector) haveCommonToken(claim, action *graph.Request) bool {
 // findObservedWrite matches a write-read dependency: B writes, and A reads that state.
 func (d *Detector) findObservedWrite(ctx context.Context, read *graph.Operation) *finding.Finding {
 	before, after := d.SplitAtState(d.ListVersions(read), read)
-	write := graph.FindLast(before, func(other *graph.Operation) bool {
+	write := graph.FindLast(ListPossibleSources(read, before), func(other *graph.Operation) bool {
 		return d.MayHaveAffected(other, read) && (read.Value.State != protocol.StateAbsent || !d.MayWriteAnyKey(other))
 	})
 	if write == nil || read.HasMissed(write) || write.Kind == protocol.KindPush && read.Value.State == protocol.StateAbsent {

@@ -58,7 +58,7 @@ func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Findin
 		d.discountHandledFault(found)
 		// A script that went on after an error did not die of it, and may not have failed because of it.
 		if found.HasEvidence(finding.QuotedInMessage) && !found.HasEvidence(finding.EndedInWait) && len(d.Failure.TracebackAccesses) == 0 &&
-			d.IsFollowedByWork(found.Fault.ID.Process, d.Failure.GetMessageTime()) {
+			d.continuesAfterMessage() {
 			found.SetEvidence(finding.QuotedInMessage, !d.Failure.IsKilled)
 			found.AddEvidence(finding.FollowedByWork)
 		}

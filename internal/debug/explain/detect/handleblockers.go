@@ -251,6 +251,9 @@ func (d *Detector) listThreadBlockers(waited *graph.Wait) (blockers []*blocker) 
 			text: "was busy, and can have held what it needed"}
 		switch {
 		case inner == nil:
+		case inner.Request != nil && inner.Request.IsBinary() && inner.HasBlock(inspect.BlockOnDescriptors) &&
+			(inner.Request.Thread != block.Thread || len(inner.Block.Awaited) > 1):
+			// A library's I/O thread watches its socket whether or not a reply is due.
 		case inner.HasBlock(inspect.BlockOnThread, inspect.BlockWithoutCall) && inner.Request == nil:
 			found.kind, found.text = finding.Deadlock, "was blocked in the same way, and no thread was left to wake them"
 			parked = append(parked, found)

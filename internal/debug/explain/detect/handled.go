@@ -61,6 +61,22 @@ func (d *FailureDetector) discountHandledFault(found *finding.Finding) {
 	}
 }
 
+// continuesAfterMessage reports whether the script slept or did work after its message. One change by the main thread counts:
+// the recording does not show whether it reports the failure or follows an error that was only logged.
+func (d *FailureDetector) continuesAfterMessage() bool {
+	messageTime := d.Failure.GetMessageTime()
+	isLaterSleep := func(block *inspect.Block) bool {
+		return block.Kind == inspect.BlockInSleep && block.Thread == 0 && !block.Start.Before(messageTime)
+	}
+	if slices.ContainsFunc(d.GetTimeline(d.Failure.GetOrigin().ID.Process).Blocks, isLaterSleep) {
+		return true
+	}
+	return d.IsFollowedByWork(d.Failure.ID.Process, messageTime) || slices.ContainsFunc(d.Observations, func(later *graph.Request) bool {
+		return d.IsOwn(later.ID.Process) && later.Thread == 0 && later.SendTime.After(messageTime) && !later.IsFile && !later.IsFailed() &&
+			!later.IsSessionEnd() && d.IsSubstantial(later)
+	})
+}
+
 // findSuccessfulRetry returns the last repetition of failed if the peer accepted it, or nil. After a
 // new change, such as a rollback, an equal request like COMMIT is no repetition.
 func (d *FailureDetector) findSuccessfulRetry(failed *graph.Request) *graph.Request {

@@ -169,7 +169,7 @@ func (d *Detector) AddWriter(found *finding.Finding, read *graph.Operation, fiel
 	before, _ := d.ListNeighbors(read)
 	write := graph.FindLast(before, (*graph.Operation).IsWrite)
 	switch {
-	case len(read.Operations) == 0 || read.IsStateRead(): // it has no footprint to search for
+	case len(read.Operations) == 0 || read.IsStateRead() || read.IsOpaque: // it has no decoded footprint to search for
 	case write == nil:
 		found.AddStatement("No earlier write of it was found.")
 	case field != "" && !graph.ContainsWord(string(write.Sent), field):

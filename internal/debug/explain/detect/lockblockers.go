@@ -3,6 +3,7 @@ package detect
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/explain/finding"
@@ -57,14 +58,14 @@ func (a *peerActivity) listLockHolders() (blockers []*blocker) {
 		found := newRequestBlocker(held.Request, finding.LockWait, strengthOverlapping, "takes the lock", "held %s", a.FormatKey(held))
 		switch found.key = held.Target; {
 		case interval.Release != nil:
-			found.setRelease(interval.Release.Request, "releases it").text += " for " + a.DescribeDuration(held.SendTime, found.end)
+			found.setRelease(interval.Release.Request, "releases it").text += a.describeHoldTime(held.Request, found.end)
 		case !held.IsOnLock() || held.IsFile:
 			found.text += ", and no release was found"
 		default:
 			if found.end = a.getSessionEnd(held.Request); found.end.Before(end) {
 				continue
 			}
-			found.text += " for " + a.DescribeDuration(held.SendTime, found.end) +
+			found.text += a.describeHoldTime(held.Request, found.end) +
 				map[bool]string{false: ", until its connection closed"}[a.IsOpenEnd(found.end)]
 		}
 		if graph.FindFirst(neededLocks, func(needed *graph.Operation) bool {
@@ -83,6 +84,18 @@ func (a *peerActivity) listLockHolders() (blockers []*blocker) {
 		blockers = append(blockers, found)
 	}
 	return blockers
+}
+
+// describeHoldTime returns a text such as " for 2s". A slow acquisition may itself have waited for the lock, until its reply at the latest.
+func (d *Detector) describeHoldTime(acquisition *graph.Request, end time.Time) string {
+	switch granted := acquisition.GetEndTime(); {
+	case granted.Sub(acquisition.SendTime) < graph.TimeTolerance:
+		return " for " + d.DescribeDuration(acquisition.SendTime, end)
+	case granted.Before(end):
+		return " for at least " + strings.TrimPrefix(d.DescribeDuration(granted, end), "at least ")
+	default:
+		return ""
+	}
 }
 
 // findReadOfOtherOwner returns a read that found another value in the key of acquisition before any recorded request had changed it, or
@@ -105,6 +118,8 @@ type openTransaction struct {
 	statements []*graph.Request
 	// end is nil if the recording has no commit or rollback.
 	end *graph.Request
+	// isPartlyRolledBack means that a rollback to a savepoint may have released the locks of the statements before it, which are omitted.
+	isPartlyRolledBack bool
 }
 
 func (a *peerActivity) listOpenTransactions() (transactions []*openTransaction) {
@@ -124,7 +139,9 @@ func (a *peerActivity) listOpenTransactions() (transactions []*openTransaction) 
 		}
 		if other.Transaction.IsCommitted || other.Transaction.IsAborted {
 			byID[id].end = other
-		} else if !other.IsOutstandingAt(middle) && other.SendTime.Before(middle) && !other.IsFailed() {
+		} else if other.SendTime.Before(middle) && other.Action.HasAny(protocol.ActionRollback) {
+			byID[id].isPartlyRolledBack = true
+		} else if !other.IsOutstandingAt(middle) && other.SendTime.Before(middle) && !other.IsFailed() && !byID[id].isPartlyRolledBack {
 			byID[id].statements = append(byID[id].statements, other)
 		}
 	}

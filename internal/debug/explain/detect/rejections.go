@@ -138,10 +138,22 @@ func (d *Detector) findLastRivalWrite(rejected *graph.Operation) (write *graph.O
 	isVague = isVague && (!write.IsDecodedLock() || !isSameKey)
 	// A key that was deleted or had expired does not explain why it existed.
 	isGone := isDuplicate && isSameKey && (write.Kind == protocol.KindDelete || d.HasLostKey(write, rejected.SendTime))
-	if isGone || isVague && rejected.IsInsert() || d.IsSameActor(write.Request, rejected.Request) {
+	if isGone || d.hasSeenWrite(rejected, write, before) || isVague && rejected.IsInsert() || d.IsSameActor(write.Request, rejected.Request) {
 		return nil, isVague
 	}
 	return write, isVague
+}
+
+// hasSeenWrite reports whether the peer refused rejected because its key had changed, and its actor had read that key after write.
+// The change is then a later one. before holds the earlier operations on the footprint.
+func (d *Detector) hasSeenWrite(rejected, write *graph.Operation, before []*graph.Operation) bool {
+	if rejected.Rejection != protocol.RejectionCondition && rejected.Rejection != protocol.RejectionSerialization {
+		return false
+	}
+	return slices.ContainsFunc(before, func(read *graph.Operation) bool {
+		return read.IsRead() && !read.IsRejected() && read.GetStatePosition() > write.Position && read.HasObserved(write) &&
+			d.IsSameActor(read.Request, rejected.Request)
+	})
 }
 
 // findWriteOfValues returns the last decoded change before rejected that has most of values, and their number. It may return nil.

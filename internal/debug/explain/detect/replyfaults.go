@@ -122,14 +122,12 @@ func (d *FailureDetector) isIdleThread(waited *graph.Wait) bool {
 		return false
 	}
 	if sent.IsOpaque && (sent.ReplyAccess != 0 || sent.IsBinary()) {
-		// Of the requests that such a thread has sent, the timeout that the script reports is about the last.
-		isLater := func(other *graph.Request) bool {
-			return !other.IsFile && other.SendTime.After(sent.SendTime) && other.Connection != sent.Connection
-		}
-		return !d.ReportsTimeout() || waited.Block.IsUnfinished &&
-			slices.ContainsFunc(d.ListProcessRequests(waited.Process, waited.End), isLater)
+		// The timeout that the script reports may be any other, unless one call expired before it and the thread then stopped waiting.
+		block := waited.Block
+		hasStopped := !block.IsUnfinished && !block.IsSatisfied && block.CallCount <= 1 && block.End.Before(d.Failure.GetMessageTime())
+		return !d.ReportsTimeout() || !hasStopped || sent.IsBinary() && sent.ReplyAccess != 0
 	}
-	return waited.Block.IsUnfinished && !d.Failure.IsKilled && !d.ReportsTimeout()
+	return waited.Block.IsUnfinished && (sent.WaitsForMessage() || !d.Failure.IsKilled && !d.ReportsTimeout())
 }
 
 // hasGivenUp reports whether the script's message, a signal or the end of its process shows that a wait took too long.
@@ -202,7 +200,7 @@ func (d *FailureDetector) explainTimeout(ctx context.Context, waited *graph.Wait
 		maps.Copy(found.Notes, change.Notes)
 		change.Notes, found = found.Notes, change
 	}
-	if !hasBlocker && waited.Request.IsRefusedForLock() {
+	if !hasBlocker && waited.Request.HasError(protocol.ErrorLocked, protocol.ErrorDeadlock) {
 		found.AddStatement("No holder of that lock was found.")
 	}
 	return found

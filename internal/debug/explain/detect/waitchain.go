@@ -126,7 +126,7 @@ func (c *waitChain) followWait(waited *graph.Wait) {
 	rivals := slices.DeleteFunc(slices.Clone(blockers[1:]), func(other *blocker) bool {
 		return other.strength < held.strength || other.isOutstanding != held.isOutstanding
 	})
-	c.addWaitStep(waited, map[bool]string{true: "times out", false: "waits for it"}[isFirst && held.kind == finding.Timeout])
+	c.addWaitStep(waited, held.getWaiterNote(isFirst))
 	c.found.AddStatement("%s%s %s", map[bool]string{true: "Possibly "}[held.isPossibility], c.getBlockerName(held, waited), held.text)
 	c.addBlocker(held)
 	c.addCandidates("At the same time,", slices.DeleteFunc(slices.Clone(rivals), func(other *blocker) bool {
@@ -141,7 +141,7 @@ func (c *waitChain) followWait(waited *graph.Wait) {
 	// The message or a replay confirms only the wait. A blocker is certain if decoded footprints or descriptors show it.
 	switch {
 	case held.doubt != "":
-		c.found.AddAssumption(finding.Consistent, "%s", held.doubt)
+		c.found.AddAssumption(finding.Unconfirmed, "%s", held.doubt)
 	case held.strength == strengthCircumstantial:
 		c.found.AddAssumption(finding.Consistent, "The recording does not show the role of %s, so it may be a bystander.",
 			c.getBlockerName(held, waited))

@@ -169,7 +169,7 @@ func sharesFault(found *finding.Finding, waited *graph.Wait, known []*finding.Fi
 func (d *FailureDetector) isPause(waited *graph.Wait, hasBlocker bool) bool {
 	process := &d.Processes[waited.Process]
 	isIdleThread := isUnfinished(waited) && !hasBlocker && waited.Request == nil && process.WaitStatus > 0 && !graph.IsSignaled(process)
-	return isIdleThread || waited.HasBlock(inspect.BlockOnChild) && d.isPauseOfPoll(waited)
+	return isIdleThread || waited.HasBlock(inspect.BlockOnChild) && d.isPauseOfLoop(waited)
 }
 
 // hasBetterFault reports whether the attempt before a wait, the signal that ended it or a later error says more than the wait.
@@ -210,13 +210,18 @@ func (d *FailureDetector) isPartOfPoll(subject *graph.Request) bool {
 	})
 }
 
-// isPauseOfPoll reports whether a wait was for a child that slept after an attempt of a poll.
-func (d *FailureDetector) isPauseOfPoll(waited *graph.Wait) bool {
-	attempts, middle := d.ListPollAttemptsUntil(waited.End), waited.GetMiddle()
-	if attempts == nil {
+// isPauseOfLoop reports whether a wait was for a child that slept after an attempt of a poll, or not much longer than an earlier
+// child with the same command had run.
+func (d *FailureDetector) isPauseOfLoop(waited *graph.Wait) bool {
+	child := d.FindSourceProcess(waited, waited.GetMiddle())
+	isEarlierPause := func(index int) bool {
+		start, end := d.GetLifetime(index)
+		return d.Processes[index].Parent == waited.Process && slices.Equal(d.Processes[index].Argv, d.Processes[child].Argv) &&
+			end.Before(waited.Start) && waited.GetDuration() < 2*end.Sub(start)
+	}
+	if child < 0 || d.ListPollAttemptsUntil(waited.End) == nil && !slices.ContainsFunc(d.ListProcessIndexes()[:child], isEarlierPause) {
 		return false
 	}
-	child := d.FindSourceProcess(waited, middle)
 	inner := d.FindActiveWait(child, 0, waited)
 	return inner != nil && inner.HasBlock(inspect.BlockInSleep)
 }
@@ -323,7 +328,7 @@ func (d *FailureDetector) findLastLoop() *graph.Wait {
 			last.HasMutation() && !last.IsRefused() && !isSubscription {
 			continue
 		}
-		if !isSubscription && d.isBackgroundLoop(last) {
+		if !isSubscription && d.isBackgroundLoop(last) || isSubscription && d.isBackgroundSubscription(last) {
 			continue
 		}
 		loop := d.NewRequestWait(last, last.GetEndTime())
@@ -349,13 +354,25 @@ func (d *FailureDetector) findLastLoop() *graph.Wait {
 	return nil
 }
 
-// isBackgroundLoop reports whether last belongs to a thread, such as that of a heartbeat, that was still in its loop when the script failed
-// without reporting a timeout.
+// isBackgroundLoop reports whether last belongs to a thread, such as that of a heartbeat, that was still in its loop when the script failed.
+// The recording does not show whether the main thread waited for it, even if the message reports a timeout.
 func (d *FailureDetector) isBackgroundLoop(last *graph.Request) bool {
-	if last.Thread == 0 || d.Failure.IsKilled || d.SaysTimeout() {
+	if last.Thread == 0 {
 		return false
 	}
 	return slices.ContainsFunc(d.GetTimeline(last.ID.Process).Blocks, func(block *inspect.Block) bool {
 		return block.Thread == last.Thread && block.Kind != inspect.BlockWithoutCall && !block.End.Before(d.Failure.GetMessageTime())
 	})
+}
+
+// isBackgroundSubscription reports whether only other threads listened to a subscription, while the main thread went on to wait for
+// something else than them.
+func (d *FailureDetector) isBackgroundSubscription(subscription *graph.Request) bool {
+	listening := d.FindReplyWait(subscription, true)
+	if listening == nil || listening.Block.Thread == 0 {
+		return false
+	}
+	_, end := d.GetTimeSpan(listening.Process)
+	main := d.FindThreadWait(listening.Process, 0, d.NewRequestWait(subscription, end))
+	return main == nil || main.Request != subscription && !main.HasBlock(inspect.BlockOnThread, inspect.BlockWithoutCall)
 }

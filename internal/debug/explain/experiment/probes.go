@@ -143,6 +143,14 @@ func mayExplainMutation(f *finding.Finding, found *dependence) bool {
 	if f.Kind == finding.ObservedWrite && f.Lost != nil && f.Subject.ReadsSeveralItems() && !f.Subject.IsAggregate() && f.Lost.IsInsert() {
 		return graph.ContainsWord(string(f.Lost.Sent), found.Old)
 	}
+	// The same holds for an updated row and an element of a list, unless the write may have emptied the result.
+	if f.Kind == finding.ObservedWrite && f.Lost != nil && isOneOfSeveralItems(f.Lost, f.Subject) &&
+		!slices.ContainsFunc(f.Lost.Operations, func(write *graph.Operation) bool {
+			return write.IsWrite() && (string(write.Value.Bytes) == found.Old && write.Value.State == protocol.StateKnown ||
+				found.Old != "" && graph.ContainsWord(string(write.Value.Bytes), found.Old))
+		}) {
+		return false
+	}
 	writers := slices.DeleteFunc(f.ListRequests(), func(part *graph.Request) bool { return !part.HasMutation() })
 	return found.Field == "" || len(writers) == 0 || slices.ContainsFunc(writers, func(writer *graph.Request) bool {
 		isPatch := writer.IsHTTP() && writer.Action == protocol.ActionUpdate // its reply has the whole document
@@ -150,6 +158,12 @@ func mayExplainMutation(f *finding.Finding, found *dependence) bool {
 			!isPatch && (len(f.Subject.KeyColumns) == 0 || slices.ContainsFunc(writer.Operations, isRelevant) ||
 				!slices.ContainsFunc(f.Subject.Operations, func(own *graph.Operation) bool { return string(own.Field) == found.Field }))
 	})
+}
+
+// isOneOfSeveralItems reports whether write stored a known value that can be only a part of the result of read.
+func isOneOfSeveralItems(write, read *graph.Operation) bool {
+	return (write.Kind == protocol.KindPush || write.Kind == protocol.KindWrite && read.ReadsSeveralItems()) &&
+		write.Value.State == protocol.StateKnown && read.IsDatabaseRequest() && !read.IsAggregate() && !read.HasEmptyResult()
 }
 
 // searchDependence tries mutations of an input until the script passes.
@@ -275,7 +289,7 @@ func (t *Tester) listExpectedValues(ctx context.Context, read *graph.Operation) 
 func (t *Tester) findForeignWrite(decisive *dependence) *finding.Finding {
 	read := decisive.read
 	before, _ := t.ListNeighbors(read)
-	write := graph.FindLast(before, func(other *graph.Operation) bool {
+	write := graph.FindLast(detect.ListPossibleSources(read, before), func(other *graph.Operation) bool {
 		return t.MayHaveAffected(other, read) && !t.IsSameActor(other.Request, read.Request) &&
 			(!other.HasUnknownFootprint() || len(other.Namespace) > 0)
 	})

@@ -103,6 +103,7 @@ func (t *Tester) followsErrorMessage(found *finding.Finding) bool {
 }
 
 // discountIrrelevantReplies lets an untested finding count as the last if no change of any later reply had an effect.
+// Unless it is a cycle, that makes it only a lead, since a value that was not tried may have one.
 func (t *Tester) discountIrrelevantReplies(findings []*finding.Finding) {
 	for _, found := range findings {
 		if found.GetEffect() != finding.EffectUnknown || found.HasEvidence(finding.LastObservation) ||
@@ -120,5 +121,8 @@ func (t *Tester) discountIrrelevantReplies(findings []*finding.Finding) {
 			(found.IsCycle || !slices.ContainsFunc(t.Observations, func(other *graph.Request) bool {
 				return isLater(other) && other.ChannelID == found.Fault.GetChannelID()
 			})))
+		if !found.IsCycle && found.HasEvidence(finding.LastObservation) && !found.HasEvidence(finding.QuotedInMessage) {
+			found.AddAssumption(finding.Unconfirmed, "The failure may also depend on a later reply.")
+		}
 	}
 }

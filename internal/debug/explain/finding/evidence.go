@@ -95,7 +95,7 @@ func (f *Finding) SetEvidence(origin Source, isPresent bool) {
 	}
 	added := Evidence{Source: origin}
 	if origin == UnnamedByPeer {
-		added.Limit, added.Reason = Consistent, NewStatement("The peer's answer does not say that the other request caused it.")
+		added.Limit, added.Reason = Consistent, NewStatement("The error itself does not say who caused it.")
 	}
 	f.Evidence = append(f.Evidence, added)
 }

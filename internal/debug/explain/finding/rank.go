@@ -100,7 +100,7 @@ var rules = []rule{
 		grade(has(EndedByDeadline), TierQuotedError, Consistent, BasisDeadline),
 		grade(isWaitForOtherValue, TierQuotedError, Consistent, BasisLateWrite),
 		grade(has(EndedInWait), TierQuotedError, Confirmed, BasisEndedInWait),
-		grade(has(FollowedByWork), TierQuotedError, Consistent, BasisQuotedThenContinued),
+		grade(has(FollowedByWork), TierQuotedError, Unconfirmed, BasisQuotedThenContinued),
 		grade(matchAll(), TierQuotedError, Confirmed, BasisQuotedError)),
 	group(has(RefutedByTrial),
 		grade(has(StaleReadUnused), tierRefuted, Refuted, BasisStaleReadUnused),

@@ -49,7 +49,7 @@ type Graph struct {
 	// distantCount is the part of maxDistantCount that is used, and SearchLimits has the bounds that a search reached.
 	distantCount int
 	SearchLimits
-	// hasReportedTimeout means that the message of the failure reports one, so that every loop may be a wait.
+	// hasReportedTimeout means that the message of the failure reports one, so that a loop without pauses may be a wait.
 	hasReportedTimeout bool
 }
 

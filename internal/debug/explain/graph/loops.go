@@ -51,7 +51,7 @@ func (g *Graph) listAttempts(last *Request) (attempts []*Request, isComplete boo
 // that it used between no others.
 func (g *Graph) isBatchLoop(attempts []*Request) bool {
 	last := attempts[0]
-	if len(attempts) < MinPollCount || last.IsRefused() || g.hasReportedTimeout {
+	if len(attempts) < MinPollCount || last.IsRefused() {
 		return false
 	}
 	const severalIntervals = -1

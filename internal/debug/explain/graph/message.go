@@ -93,12 +93,12 @@ func (r *Reader) AddMessage(failure *Failure, processIndex int, lines []inspect.
 	}
 	start, exception, end := findTraceback(lines)
 	shown := lines[exception:min(exception+MaxMessageLineCount, end)]
-	if end > 0 {
+	if end > 0 && !isLoggedTraceback(lines, start) {
 		if failure.TracebackAccesses == nil {
 			failure.TracebackAccesses = map[int]uint64{}
 		}
 		failure.TracebackAccesses[processIndex] = lines[start].Access
-	} else {
+	} else if end == 0 {
 		for end = len(lines); end > 1 && getTrailerPattern().Match(lines[end-1].Payload); {
 			end--
 		}
@@ -125,6 +125,12 @@ func (r *Reader) AddMessage(failure *Failure, processIndex int, lines []inspect.
 	failure.Full = joinLines(slices.DeleteFunc(lines[start:end], func(line inspect.OutputLine) bool {
 		return start != exception && line.Payload[0] == ' '
 	})) + failure.Full
+}
+
+// isLoggedTraceback reports whether the write that began the traceback at start has an earlier line, as a log record does.
+// The script then caught the exception, so what follows need not be clean-up.
+func isLoggedTraceback(lines []inspect.OutputLine, start int) bool {
+	return start > 0 && lines[start-1].Access == lines[start].Access
 }
 
 // IsOnStderr reports whether a line was written to standard error.

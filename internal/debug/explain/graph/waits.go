@@ -155,12 +155,12 @@ func (g *Graph) NewBlockWait(processIndex int, block *inspect.Block, focus time.
 		requests = g.ListProcessRequests(processIndex, waited.GetMiddle())
 	}
 	candidates := block.Awaited
-	// A library's reader thread waits on the socket for the thread that sent the request.
+	// A library's reader thread waits on the socket for the thread that sent the request. A binary request does not show that a reply is due.
 	for _, reading := range g.GetTimeline(processIndex).Blocks {
 		if len(block.Awaited) == 0 && !reading.Start.After(waited.GetMiddle()) && reading.End.After(waited.GetMiddle()) {
 			for _, awaited := range reading.Awaited {
 				if index := slices.IndexFunc(requests, func(own *Request) bool { return own.Thread == block.Thread }); index >= 0 &&
-					requests[index].IsSentOn(awaited.Handle) &&
+					requests[index].IsSentOn(awaited.Handle) && !requests[index].IsBinary() &&
 					block.Start.Sub(requests[index].GetEndTime()) < inspect.MaxLoopWork {
 					candidates = append(slices.Clip(candidates), awaited)
 				}
