@@ -30,7 +30,8 @@ void add_reference(const struct stat *status) {
 bool send_mapped_file(int descriptor, struct stat status) {
   bool is_usable =
       HAS_FEATURE(FEATURE_SENT_FILES) && IS_PERMITTED(AGENT) && request_entry(descriptor, &status);
-  status.st_dev = ~status.st_dev; // for another tag than that of a reference by path
+  // The tag differs from that of a reference by path, and of an earlier file with this inode.
+  status.st_dev = ~(status.st_dev + status.st_ctim.tv_nsec);
   if (!is_usable ||
       !send_to_agent(descriptor, REQUEST_KEEP_MAPPED, find_unsaved_reference(&status)))
     return false;

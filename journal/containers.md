@@ -31,3 +31,14 @@ The cache of files used to be emptied when it was full. That would have lost a f
 The agent refused them because it could not watch their children. Translating each inner PID needs Linux 6.11 or a scan of `/proc` for each child. Instead it watches the namespace's first process, as for
 [namespaces that a script creates](mappings.md#pid-namespaces). In a container that runs for weeks, a killed child would then have kept its script running, so the parent's recorded `wait4` now ends it.
 That missed the child of `timeout -s KILL`, which dies with its parent. For an orphan the agent does scan `/proc`, once.
+
+## Mounts that a script removes
+
+`umount` failed after a program had run from a private mount, or a large file was read there, because the agent held the descriptor. A new tmpfs also repeats the device and inode
+numbers of the last one, so an unpacked program was taken for its predecessor. The change time now tells those apart, and a sent file is copied at once.
+
+| Option for large files | Result |
+|---|---|
+| Close the descriptor when the ring shows an `umount2`, which the shim retries | Failed. Debian's `umount` is setuid, so it is not recorded, even for root |
+| Hold it only once payloads are omitted | Rejected. It would avoid a gap by making the script fail |
+| Reopen it by file handle on the host's mount, and leave other new mounts alone | Kept. The price is that an image on a fresh automount overflows as it used to |

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -35,10 +36,20 @@ func (c *fileCache) addSentFile(sent *os.File, uid uint32) error {
 		return nil // the lookup reports it
 	}
 	file, err := reopenSentFile(sent)
-	if err == nil {
-		_, err = c.addFile(file, getFileVersion(&status), uid)
+	if err != nil {
+		return err
 	}
-	return err
+	version := getFileVersion(&status)
+	entry, err := c.addFile(file, version, uid)
+	if err != nil {
+		return err
+	}
+	go func() { // the file keeps its mount busy until it is copied, and no lookup may ever ask for this version
+		if hashed, err := entry.getBlob(); err == nil {
+			c.sentHashes.addHash(version, uid, hashed.hash)
+		}
+	}()
+	return nil
 }
 
 // reopenSentFile fails unless the sender could read the regular file through sent.
@@ -58,12 +69,13 @@ func reopenSentFile(sent *os.File) (*os.File, error) {
 }
 
 // getSentBlob is getBlob for a mapping with event.RoleSentFile. If an earlier agent received the descriptor,
-// the file may have the same path on the host, or be under the root directory of the process rootPID.
+// the file may have the same path on the host, be under the root directory of the process rootPID, or be in the stores.
 func (c *fileCache) getSentBlob(path string, expected fileVersion, reader credentials, rootPID uint32) (*blob, error) {
 	if expected.size < 0 || expected.size > maxBlobSize {
 		return c.getBlob(path, expected, reader) // which fails
 	}
-	entry := c.findEntry(expected, reader)
+	minChangeTime := expected.changed.Nano() // an earlier entry may be of another file with the same inode
+	entry := c.findEntry(expected, minChangeTime, reader)
 	for _, root := range []string{"/", fmt.Sprintf("/proc/%d/root", rootPID)} {
 		if entry != nil {
 			break
@@ -74,14 +86,17 @@ func (c *fileCache) getSentBlob(path string, expected fileVersion, reader creden
 	}
 	waitForSentFile(func() bool {
 		if entry == nil {
-			entry = c.findEntry(expected, reader)
+			entry = c.findEntry(expected, minChangeTime, reader)
 		}
 		return entry != nil
 	})
-	if entry == nil {
-		return nil, errors.New("its descriptor did not reach this agent")
+	if entry != nil {
+		return entry.getBlob()
 	}
-	return entry.getBlob()
+	if hash, exists := c.sentHashes.findHash(expected, reader.UID); exists {
+		return &blob{hash: hash, size: int(expected.size), changeTime: expected.changed, isHashOnly: true}, nil
+	}
+	return nil, errors.New("its descriptor did not reach this agent")
 }
 
 func openUnderRoot(root, path string) (*os.File, error) {
@@ -91,4 +106,13 @@ func openUnderRoot(root, path string) (*os.File, error) {
 	}
 	defer unix.Close(directory)
 	return openRegularFileAt(directory, path, unix.RESOLVE_IN_ROOT)
+}
+
+// hasOtherSystemFiles reports whether bind mounts, as of a systemd unit, give the process pid other files to map than the agent sees.
+func hasOtherSystemFiles(pid uint32) bool {
+	return slices.ContainsFunc([]string{"/etc/ld.so.cache", "/usr/bin", "/usr/lib", "/usr/local", "/opt"}, func(path string) bool {
+		own, _ := identifySource(unix.AT_FDCWD, path, 0)
+		other, _ := identifySource(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/root%s", pid, path), 0)
+		return other.inode != 0 && other != own
+	})
 }

@@ -57,7 +57,7 @@ func TestSourceNeedsReadPermission(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer handle.Close()
-	source, err := newSource(handle, sourceKey{uid: 1234})
+	source, err := new(sourceTable).newSource(handle, sourceKey{uid: 1234})
 	if err != nil {
 		t.Fatal(err)
 	}

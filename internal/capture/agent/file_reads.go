@@ -142,7 +142,7 @@ func (a *Agent) loadRead(read fileRead, s *script) savedRead {
 	})
 	if source == nil {
 		s.transfer.hasLostSource.CompareAndSwap(false, read.payload == nil)
-		return savedRead{err: errors.New("its descriptor did not reach this agent")}
+		return savedRead{err: errors.New("it is on a temporary mount, or its descriptor did not reach this agent")}
 	}
 	file, err := source.open(s.Credentials)
 	saved := savedRead{err: err}

@@ -22,6 +22,8 @@ const (
 // dataDirectories are on mounts that no script unmounts.
 var dataDirectories = []string{"/", "/usr", "/var", "/var/tmp", "/tmp", "/home", "/opt", "/srv"}
 
+var errTemporaryMount = errors.New("the file is on a mount that the script may unmount")
+
 type sourceKey struct {
 	uid           uint32
 	device, inode uint64
@@ -51,6 +53,7 @@ func (s *fileSource) open(reader credentials) (*os.File, error) {
 type sourceTable struct {
 	mutex   sync.Mutex
 	sources map[sourceKey]*fileSource
+	mounts  settledMounts
 }
 
 func (t *sourceTable) findSource(key sourceKey) *fileSource {
@@ -64,7 +67,10 @@ func (t *sourceTable) addSource(sent *os.File, uid uint32) error {
 	key, err := identifySource(int(sent.Fd()), "", uid)
 	source := t.findSource(key)
 	if err == nil && (source == nil || source.handle == nil) { // without a handle, the inode may have been reused
-		source, err = newSource(sent, key)
+		source, err = t.newSource(sent, key)
+	}
+	if errors.Is(err, errTemporaryMount) {
+		return nil // its reads keep their payloads
 	}
 	if err != nil {
 		return err
@@ -92,19 +98,26 @@ func identifySource(descriptor int, path string, uid uint32) (sourceKey, error) 
 	return sourceKey{uid, unix.Mkdev(status.Dev_major, status.Dev_minor), status.Ino}, err
 }
 
-func newSource(sent *os.File, key sourceKey) (*fileSource, error) {
+func (t *sourceTable) newSource(sent *os.File, key sourceKey) (*fileSource, error) {
 	link := fmt.Sprintf("/proc/self/fd/%d", sent.Fd())
 	path, err := os.Readlink(link)
 	if err != nil {
 		return nil, err
 	}
 	source := &fileSource{key: key, path: path}
-	if !isOnMountOf(sent, dataDirectories...) {
-		if found, _ := identifySource(unix.AT_FDCWD, path, key.uid); found == key {
-			return source, nil
-		}
+	if isOnMountOf(sent, dataDirectories...) {
+		source.handle, err = os.OpenFile(link, unix.O_PATH, 0)
+		return source, err
 	}
-	source.handle, err = os.OpenFile(link, unix.O_PATH, 0)
+	source.handle = reopenOnDataMount(sent, key)
+	found, _ := identifySource(unix.AT_FDCWD, path, key.uid)
+	switch {
+	case source.handle != nil, found == key && t.mounts.containsMount(getMountID(unix.AT_FDCWD, path)):
+	case found != key && isOnOverlay(sent):
+		source.handle, err = os.OpenFile(link, unix.O_PATH, 0)
+	default:
+		err = errTemporaryMount
+	}
 	return source, err
 }
 

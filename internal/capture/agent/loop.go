@@ -134,6 +134,7 @@ func (a *Agent) cleanUp(now time.Time) {
 	a.removeIdleRuns(now)
 	a.removeOldMappedFiles(now)
 	a.removeIdleSources(now)
+	a.sources.mounts.updateIfDue(now)
 	a.files.removeUnused(now)
 }
 

@@ -62,6 +62,7 @@ type fileCache struct {
 	copiedSize atomic.Int64
 	checkTime  time.Time // of the latest removeDeleted
 	isChecking atomic.Bool
+	sentHashes sentHashLog
 	// ringCopyMutex keeps a copy in a ring file from being freed while it is read.
 	ringCopyMutex sync.RWMutex
 }
@@ -241,12 +242,13 @@ func copyToMemory(content io.Reader, size int64) (*os.File, error) {
 // isOnPermanentMount reports whether file is on the mount of / or /usr, which an open file keeps nobody from unmounting.
 func isOnPermanentMount(file *os.File) bool { return isOnMountOf(file, "/usr", "/") }
 
+func getMountID(descriptor int, path string) uint64 {
+	var status unix.Statx_t
+	_ = unix.Statx(descriptor, path, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_MNT_ID, &status)
+	return status.Mnt_id // 0 after a failure
+}
+
 func isOnMountOf(file *os.File, directories ...string) bool {
-	getMountID := func(descriptor int, path string) uint64 {
-		var status unix.Statx_t
-		_ = unix.Statx(descriptor, path, unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_MNT_ID, &status)
-		return status.Mnt_id // 0 after a failure
-	}
 	mountID := getMountID(int(file.Fd()), "")
 	return mountID != 0 && slices.ContainsFunc(directories, func(path string) bool { return mountID == getMountID(unix.AT_FDCWD, path) })
 }

@@ -4,6 +4,7 @@ package agent
 
 import (
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -19,13 +20,13 @@ const maxEagerFileSize = 4 << 20
 
 // addScannedFile takes the file that a script of the user uid has sent for a scan, as the first on this host to map it. The caller closes sent.
 func (c *fileCache) addScannedFile(sent *os.File, uid uint32) {
-	const minCopiedAge = 5 * time.Second // the shim copies a younger file, which is often temporary
+	const minCopiedAge = 5 * time.Second // the shim copies a younger file, which is often temporary, unless it was unpacked
 	var status unix.Stat_t
 	if unix.Fstat(int(sent.Fd()), &status) != nil || status.Size > maxBlobSize {
 		return
 	}
 	isSmall := status.Size <= maxEagerFileSize
-	isEager := isSmall && time.Since(time.Unix(status.Ctim.Unix())) >= minCopiedAge
+	isEager := isSmall && time.Since(time.Unix(min(status.Ctim.Sec, status.Mtim.Sec), 0)) >= minCopiedAge
 	if !isEager && !isOnPermanentMount(sent) {
 		return
 	}
@@ -38,14 +39,18 @@ func (c *fileCache) addScannedFile(sent *os.File, uid uint32) {
 	}
 }
 
-// findEntry returns the entry of a version, with any change time, or nil unless reader has shown that it may read the file.
-func (c *fileCache) findEntry(expected fileVersion, reader credentials) *fileCacheEntry {
+// findEntry returns the entry of a version, or nil unless reader has shown that it may read the file.
+// Without the expected change time, it takes the earliest one from minChangeTime on, in nanoseconds.
+func (c *fileCache) findEntry(expected fileVersion, minChangeTime int64, reader credentials) *fileCacheEntry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entry := c.entries[expected]
+	entry, isExact := c.entries[expected]
+	earliestTime := int64(math.MaxInt64)
 	for version, candidate := range c.entries {
-		if version.changed = expected.changed; entry == nil && version == expected {
-			entry = candidate
+		changeTime := version.changed.Nano()
+		version.changed = expected.changed
+		if !isExact && version == expected && minChangeTime <= changeTime && changeTime < earliestTime {
+			entry, earliestTime = candidate, changeTime
 		}
 	}
 	if entry == nil || reader.UID != 0 && !entry.isReader[reader.UID] {
@@ -58,7 +63,7 @@ func (c *fileCache) findEntry(expected fileVersion, reader credentials) *fileCac
 // The cache may have it, or it may have another name in that directory.
 func (c *fileCache) findReplacedFile(path string, expected fileVersion, reader credentials) *fileCacheEntry {
 	const maxNameCount = 1 << 14
-	if entry := c.findEntry(expected, reader); entry != nil {
+	if entry := c.findEntry(expected, math.MinInt64, reader); entry != nil {
 		return entry
 	}
 	directory, err := os.OpenFile(filepath.Dir(path), os.O_RDONLY|unix.O_DIRECTORY, 0)

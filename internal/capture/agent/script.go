@@ -121,6 +121,7 @@ func createScript(directory string, description *event.Script, owner peer, siteS
 	// The ring comes first because its creation fails if the ID is in use.
 	parameters := ring.DefaultParameters
 	parameters.ChunkLimit, parameters.SiteTablePath, parameters.ScannerPath = minChunkLimit, siteServer.TablePath, siteServer.SocketPath
+	parameters.HasHiddenFiles = hasOtherSystemFiles(owner.pid)
 	s.mapping, err = ring.Create(s.pathPrefix+ringSuffix, ring.Owner{PID: description.PID, InitPID: description.InitPID, UID: owner.UID},
 		parameters)
 	if err != nil {

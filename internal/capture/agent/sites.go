@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"reprise/internal/capture/sites"
 	"reprise/internal/model/processor"
@@ -16,6 +17,9 @@ func (a *Agent) startSiteServer() (err error) {
 		identity = processor.GetHost()
 	}
 	a.encodedProcessor = identity.Encode()
+	a.sources.mounts.updateIfDue(time.Now())
+	a.logIfFailed("cannot load the hashes of sent files",
+		a.files.sentHashes.loadRecords(filepath.Join(a.options.RingDirectory, sentHashesName)))
 	socketPath := strings.TrimSuffix(a.options.SocketPath, ".sock") + ".scan"
 	if a.sites, err = sites.StartServer(a.options.RingDirectory, socketPath, a.options.Processor, a.logger); err == nil {
 		a.sites.SetMessageHandler(a.saveCheckpoint)
@@ -44,8 +48,8 @@ func (a *Agent) closeSiteServer() {
 	a.logIfFailed("cannot close the table of instruction sites", a.sites.Close())
 	if rings, _ := filepath.Glob(filepath.Join(a.options.RingDirectory, "*"+ringSuffix)); len(rings) == 0 { // the patterns are valid
 		tables, _ := filepath.Glob(filepath.Join(a.options.RingDirectory, sites.TablePattern))
-		for _, path := range tables {
-			a.logIfFailed("cannot remove a table of instruction sites", os.Remove(path))
+		for _, path := range append(tables, filepath.Join(a.options.RingDirectory, sentHashesName)) {
+			a.logIfFailed("cannot remove a table from the ring directory", os.RemoveAll(path))
 		}
 	}
 }

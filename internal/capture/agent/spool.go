@@ -200,7 +200,7 @@ func (s *spool) writeFile(content *spoolContent, blobs []*blob) *spoolFile {
 		if source.location != nil {
 			content.FileBlocks[source.hash.String()] = source.location
 		}
-		if source.isOnlyInFile() || source.location != nil && s.usedSize.Load() > s.quota/100*blockCopyPercent {
+		if source.isHashOnly || source.isOnlyInFile() || source.location != nil && s.usedSize.Load() > s.quota/100*blockCopyPercent {
 			continue
 		}
 		spooled := s.referenceBlob(source.hash, source.size)

@@ -16,6 +16,8 @@ import (
 
 // Parameters are the fields of Header that set the shim's policy.
 type Parameters struct {
+	// HasHiddenFiles makes the shim treat every root directory as that of a container.
+	HasHiddenFiles             bool
 	ChunkLimit                 int
 	MaxStall                   time.Duration
 	MaxStallPerSecond          time.Duration
@@ -92,6 +94,9 @@ func initializeFile(file *os.File, owner Owner, parameters Parameters) (Mapping,
 	var root unix.Stat_t
 	if err := unix.Stat("/", &root); err != nil {
 		return nil, fmt.Errorf("identify the root directory: %w", err)
+	}
+	if parameters.HasHiddenFiles {
+		root.Ino = ^root.Ino
 	}
 	mapping, err := mapFile(file)
 	if err != nil {

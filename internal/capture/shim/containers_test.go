@@ -2,6 +2,7 @@ package shim_test
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -84,6 +85,30 @@ func TestContainerStaysRecordedWhenAgentIsKilled(t *testing.T) {
 	}
 	if replayed := cluster.RequireSuccess("replay", "job"); replayed != recorded {
 		t.Errorf("replayed %q, recorded %q", replayed, recorded)
+	}
+}
+
+// Without /proc, no path leads the next agent to the file of a process that has ended.
+func TestNextAgentFindsSavedFilesOfEndedContainer(t *testing.T) {
+	cluster := testcluster.Start(t)
+	command := cluster.NewCommand(slices.Concat([]string{"record", "--required", "--run", "job", "--"},
+		getContainerCommand(buildImage(t, cluster)), []string{"/usr/bin/bash", "-c", "./tool; read; ./tool"})...)
+	stdin, _ := command.StdinPipe()
+	var recorded strings.Builder
+	command.Stdout, command.Stderr = &recorded, nil
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer stdin.Close()
+	testcluster.WaitUntil(t, "the first run of the tool is saved", func() bool { return cluster.RunCommand("replay", "job").Stdout != "" })
+	cluster.PauseNode("agent")
+	if err := errors.Join(stdin.Close(), command.Wait()); err != nil {
+		t.Fatal(err)
+	}
+	cluster.KillNode("agent")
+	cluster.StartNodes()
+	if replayed := cluster.RequireSuccess("replay", "job"); replayed != recorded.String() {
+		t.Errorf("replayed %q, recorded %q", replayed, recorded.String())
 	}
 }
 

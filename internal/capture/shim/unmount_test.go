@@ -1,0 +1,63 @@
+package shim_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"reprise/internal/fleet/testcluster"
+)
+
+// Each new tmpfs has the device and inode numbers of the previous one, so only the change time tells the programs apart.
+func TestScriptMayReplaceItsPrivateMount(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("the mount needs root")
+	}
+	cluster, directory := testcluster.Start(t), t.TempDir()
+	for _, name := range []string{"1", "2"} {
+		compileProgram(t, cluster, directory, name, `int puts(const char *); int main(void) { return puts("`+name+`") < 0; }`)
+	}
+	for run, use := range map[string]string{"program": `cp -p $name volume/tool; volume/tool`, "image": `cp "$1" volume; cksum volume/*`} {
+		recorded := cluster.RunCommand("record", "--required", "--run", run, "--", "unshare", "--mount", "sh", "-ec",
+			`cd "$0"; touch -d 2020-01-01 1 2; mkdir -p volume
+for name in 1 2 1 2; do mount -t tmpfs none volume; `+use+`; umount volume; done`, directory, createImage(t, 2<<20))
+		replayed := cluster.RunCommand("replay", run)
+		if recorded.ExitStatus != 0 || replayed.ExitStatus != 0 || replayed.Stdout != recorded.Stdout {
+			t.Errorf("%s was recorded as %+v and replayed as %+v, expected success and equal output", run, recorded, replayed)
+		}
+	}
+}
+
+// umount(8) is not recorded, and does not retry.
+func TestAgentLeavesLargeFileOfNewMountClosed(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("the mount needs root")
+	}
+	cluster := testcluster.New(t)
+	cluster.CreateConfig()
+	output := testcluster.RequireOutput(t, cluster.NewProgramCommand("unshare", "--mount", "sh", "-ec", `
+"$0" cluster up >&2; mount -t tmpfs -o strictatime none "$2"; cp "$1" "$2"; touch -a -d @1 "$2/image"
+"$0" record --required --run job -- dd if="$2/image" iflag=noatime of=/dev/null bs=64k status=none
+"$0" replay job; stat -c %X "$2/image"`, cluster.Binary, createImage(t, 4<<20), t.TempDir()))
+	if strings.TrimSpace(output) != "1" {
+		t.Errorf("the access time is %q, expected 1", output)
+	}
+}
+
+func TestFilesBehindBindMountsReplay(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("the mount needs root")
+	}
+	cluster, image := testcluster.Start(t, smallRing), createImage(t, 12<<20)
+	for run, script := range map[string]string{
+		// The loader maps this old file before it rejects it.
+		"cache": `mount --bind /usr/bin/sort /etc/ld.so.cache; $record date +%N`,
+		"image": `mount --bind "${1%/*}" "$2"; $record cksum "$2/image"; umount "$2"`,
+	} {
+		recorded := testcluster.RequireOutput(t, cluster.NewProgramCommand("unshare", "--mount", "sh", "-ec",
+			`record="$0 record --required --run `+run+` --"; `+script, cluster.Binary, image, t.TempDir()))
+		if replayed := cluster.RunCommand("replay", "--reveal", run); replayed.ExitStatus != 0 || replayed.Stdout != recorded {
+			t.Errorf("%s replayed as %+v, expected the output %q", run, replayed, recorded)
+		}
+	}
+}
