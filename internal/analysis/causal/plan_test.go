@@ -134,16 +134,19 @@ type checker struct {
 	edges  []causal.Edge
 	// effects has the arcs between each effect and its send, its reply and its connection.
 	effects graph
+	times   map[vertex]int64  // of each Entry and Exit
+	replies map[vertex]vertex // the Exit that completes the reply, by effect
 }
 
 func newChecker(t *testing.T, log event.Log, index *causal.Index) *checker {
 	t.Helper()
-	c := &checker{t: t, edges: listEdges(t, index), effects: graph{}}
+	c := &checker{t: t, edges: listEdges(t, index), effects: graph{}, times: map[vertex]int64{}, replies: map[vertex]vertex{}}
 	for process := range log.ListProcesses() {
 		var sequence []vertex
 		for _, current := range readAllEvents(t, log, process) {
 			if current.Kind == event.KindEntry || current.Kind == event.KindExit {
 				sequence = append(sequence, vertex{process, current.Access, causal.Phase(current.Kind - event.KindEntry)})
+				c.times[sequence[len(sequence)-1]] = current.Time
 			}
 		}
 		c.events = append(c.events, sequence)
@@ -152,7 +155,8 @@ func newChecker(t *testing.T, log event.Log, index *causal.Index) *checker {
 			effect := vertex{process, uint64(request.ID.Number), effectPhase}
 			c.effects.addArc(vertex{process, request.GetAccess(), causal.PhaseEntry}, effect)
 			if request.Reply.IsPresent() {
-				c.effects.addArc(effect, vertex{process, request.Reply.Last.Access, causal.PhaseExit})
+				c.replies[effect] = vertex{process, request.Reply.Last.Access, causal.PhaseExit}
+				c.effects.addArc(effect, c.replies[effect])
 			}
 			if earlier, hasEarlier := previous[request.Connection.Number]; hasEarlier {
 				c.effects.addArc(earlier, effect)
@@ -201,6 +205,21 @@ func getStrength(edge *causal.Edge) int {
 		return 2*int(infer.Likely) + 1
 	}
 	return 2 * int(edge.Confidence)
+}
+
+// checkTimeOrders compares IsTimeOrdered, on which checkRejections relies, with the recorded times.
+func (c *checker) checkTimeOrders() {
+	for _, edge := range c.edges {
+		earlier, _ := getEnds(&edge)
+		if earlier.phase == effectPhase {
+			earlier = c.replies[earlier]
+		}
+		earlierTime, exists := c.times[earlier]
+		laterTime := c.times[vertex{edge.To.Process, edge.To.Number, causal.PhaseEntry}]
+		if edge.IsTimeOrdered && (!exists || earlierTime > laterTime) {
+			c.t.Fatalf("%+v is marked as ordered by time, but its times are %d and %d", edge, earlierTime, laterTime)
+		}
+	}
 }
 
 // checkRejections requires a real cycle for each rejected edge, in which it is the weakest.
@@ -361,6 +380,7 @@ func TestPlansWithWrongEdges(t *testing.T) {
 			// Most cases have many windows, so that cycles and open effects meet their cuts.
 			index := openIndexWithOptions(t, log, causal.Options{Config: config, Runs: []string{testRun}, WindowEventCount: []int{0, 2, 8, 32}[seed%4]})
 			c := newChecker(t, log, index)
+			c.checkTimeOrders()
 			rejectedCount, edgeCount = rejectedCount+c.checkRejections(), edgeCount+len(c.edges)
 			c.checkPlan(random, index, random.Perm(processCount), true)
 			c.checkPlan(random, index, random.Perm(processCount)[:2+random.IntN(processCount-1)], true)
