@@ -144,7 +144,10 @@ static OUT_OF_LINE void add_mapped_file(struct thread *thread, const struct call
   int actions = decide_mapping(((struct record_thread *)thread)->process, call, size);
   if (length == SEMAPHORE_SIZE && has_prefix(last_path, SEMAPHORE_PATH_PREFIX))
     actions &= ~ACTION_WATCH;
-  if (actions & ACTION_CREATE_VIEW && create_view(call, &status, last_path))
+  bool is_view = actions & ACTION_CREATE_VIEW && create_view(call, &status, last_path);
+  if (is_view && S_ISSOCK(status.st_mode)) // the view of a WAL index may be removed again
+    write_buffer(thread, ROLE_EXACT_MAPPING, NULL, 0);
+  if (is_view)
     write_buffer(thread, ROLE_FILE_CONTENT, NULL, 0);
   else if (actions & ACTION_WATCH && watch_mapping(thread, call, &status, size, actions))
     actions |= ACTION_INLINE_CONTENT;

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -65,7 +66,16 @@ func (a *Agent) addReferences(p *process, e *event.Event) (isReady bool) {
 		detail := fmt.Sprintf("%s has %d bytes of buffers, and the limit is %d", e.Call, len(e.Buffers), maxEventSize)
 		*e = replaceByGap(e, p.source.GetPosition().AccessCount, event.GapUnsupportedCall, detail)
 	}
+	if isJavaCounterMapping(e) && e.Buffers.Find(event.RoleExactMapping) == nil {
+		e.Buffers = slices.Clip(e.Buffers).Append(event.RoleExactMapping, nil)
+	}
 	return e.Call != unix.SYS_MMAP || a.referenceMappedFile(p, e)
+}
+
+// isJavaCounterMapping recognizes the performance counters of a JVM, which other processes only read.
+func isJavaCounterMapping(e *event.Event) bool {
+	return e.Call == unix.SYS_MMAP && e.Arguments[2]&unix.PROT_WRITE != 0 &&
+		bytes.HasPrefix(e.Buffers.Find(event.RoleFilePath), []byte("/tmp/hsperfdata_"))
 }
 
 // isLargeMapping reports whether e has the copy of a cache, which many processes map with the same content.

@@ -115,3 +115,18 @@ func TestChildInTimeNamespaceIsRecordedToItsEnd(t *testing.T) {
 		t.Errorf("replayed %q, recorded %q", replayed, recorded)
 	}
 }
+
+func TestSharedMemoryWithoutUnrecordedWriterIsNoGap(t *testing.T) {
+	cluster := testcluster.Start(t)
+	commands := map[string][]string{"java": {"java", "-version"}}
+	if os.Getuid() == 0 {
+		commands["capture"] = []string{"unshare", "--net", "sh", "-ec", "ip link set lo up; tcpdump -i lo -d udp"}
+	}
+	for run, command := range commands {
+		cluster.RequireSuccess(append([]string{"record", "--required", "--run", run, "--"}, command...)...)
+		if accesses := cluster.RequireSuccess("dump", run); strings.Contains(accesses, "shared writable memory") {
+			t.Errorf("%s has a gap of shared memory", run)
+		}
+		cluster.RequireSuccess("replay", run)
+	}
+}

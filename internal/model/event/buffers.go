@@ -85,6 +85,8 @@ const (
 	RoleSentFile
 	// RoleFileRange is a ring.FileRange. It occurs only in a ring, as the first buffer of an Exit.
 	RoleFileRange
+	// RoleExactMapping is empty, and says that the shared writable memory of an mmap has no unrecorded writer.
+	RoleExactMapping
 
 	// RoleReference is a flag: the buffer holds a Reference to the bytes.
 	RoleReference Role = 0x80

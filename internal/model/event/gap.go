@@ -178,7 +178,7 @@ func checkMapping(e *Event) string {
 		return fmt.Sprintf("any TLS plaintext, random bytes or semaphores of %q are not recorded", e.Buffers.Find(RoleFilePath))
 	}
 	isSemaphore := length == SemaphoreSize && bytes.HasPrefix(e.Buffers.Find(RoleFilePath), []byte(SemaphorePathPrefix))
-	if flags&unix.MAP_SHARED != 0 && protection&unix.PROT_WRITE != 0 && !isSemaphore {
+	if flags&unix.MAP_SHARED != 0 && protection&unix.PROT_WRITE != 0 && !isSemaphore && e.Buffers.Find(RoleExactMapping) == nil {
 		return fmt.Sprintf("mmap of %d bytes of %s", length, sharedMemoryDetail)
 	}
 	return ""

@@ -110,6 +110,7 @@ var constants = []constant{
 	{"FEATURE_PROBED_CALLS", uint64(event.FeatureProbedCalls)},
 	{"FEATURE_MAPPED_CACHES", uint64(event.FeatureMappedCaches)},
 	{"FEATURE_SENT_FILES", uint64(event.FeatureSentFiles)},
+	{"ROLE_EXACT_MAPPING", uint64(event.RoleExactMapping)},
 	{"ROLE_SENT_FILE", uint64(event.RoleSentFile)},
 	{"REQUEST_SCAN", uint64(sites.RequestScan)},
 	{"REQUEST_SCAN_WITH_PIPE", uint64(sites.RequestScanWithPipe)},
