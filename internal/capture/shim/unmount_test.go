@@ -1,11 +1,13 @@
 package shim_test
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
 
 	"reprise/internal/fleet/testcluster"
+	"reprise/testbed/knownissue"
 )
 
 // Each new tmpfs has the device and inode numbers of the previous one, so only the change time tells the programs apart.
@@ -60,4 +62,17 @@ func TestFilesBehindBindMountsReplay(t *testing.T) {
 			t.Errorf("%s replayed as %+v, expected the output %q", run, replayed, recorded)
 		}
 	}
+}
+
+func TestScriptMayUnmountWhileAgentIsPaused(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("the mount needs root")
+	}
+	const script = `unshare --mount sh -c 'volume=$0.volume; mkdir "$volume"; mount -t tmpfs none "$volume"
+cat "$0" >"$volume/image"; md5sum "$volume/image"; umount "$volume" 2>&1 || :' "$0"`
+	var err error
+	if output := recordWithPausedAgent(t, testcluster.Start(t), "job", script, createImage(t, 2<<20)); strings.Contains(output, "umount:") {
+		err = errors.New(output)
+	}
+	knownissue.ExpectFailure(t, "paused-agent-keeps-mount-busy", "target is busy", err)
 }
