@@ -64,6 +64,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [The packages of the causal index](index-packages.md)
 - [Files that share state under different paths](file-identity.md)
 - [Reading SSH, device command lines and NETCONF](ssh.md)
+- [Reading the TLS of libraries without hooks](tls-libraries.md)
 - [Inferring order when values repeat](inference.md)
 - [Rival sources, assumptions and the fault fuzzer](edge-assumptions.md)
 - [Ordering footprints in one search](footprints.md)

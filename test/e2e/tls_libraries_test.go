@@ -139,3 +139,22 @@ func TestPeersNamesUnreadableLibrary(t *testing.T) {
 	f.recordScript("chacha", newClient(wgetCommand))
 	f.requireOutputText("not readable: TLS of GnuTLS: the cipher suite TLS_ECDHE_ECDSA_WITH_CHACHA20", "peers", "chacha")
 }
+
+func TestJavaTLSIsDecrypted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+		for _, curve := range []tls.CurveID{tls.X25519, tls.CurveP384} { // the second needs a HelloRetryRequest
+			run := fmt.Sprintf("java-%x-%d", version, curve)
+			f.runSubtest(run, func(f fixture) {
+				newClient := f.startTLSServer(&tls.Config{MinVersion: tls.VersionTLS12, MaxVersion: version, CurvePreferences: []tls.CurveID{curve}})
+				f.requireSuccess(newClient(`keytool -importcert -noprompt -file "$CA" -keystore "$CA.jks" -storetype jks -storepass unused`))
+				f.recordScript(run, newClient(`java -Djavax.net.ssl.trustStore="$CA.jks" -Dhttp.keepAlive=false `+
+					`-XX:TieredStopAtLevel=1 `+f.getTestdataPath("TLSClient.java")+` "$URL" 6`))
+				if history := f.cluster.RequireSuccess("history", run, "--peer", "127.0.0.1"); strings.Count(history, "-> 200") != 6 {
+					f.Errorf("history prints %s, expected 6 replies", history)
+				}
+			})
+		}
+	}
+}

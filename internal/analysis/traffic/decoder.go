@@ -272,7 +272,7 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	}
 	if d.addIndirectFileUse(made, table); !made.Description.IsSocket() {
 		d.addFileAccess(made, table)
-		return nil
+		return d.sessions.decryptor.addDeviceRead(ctx, made)
 	}
 	if isNetlinkSocket(made.Description) {
 		return d.addNetlinkTransfer(ctx, made)

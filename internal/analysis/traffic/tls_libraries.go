@@ -62,9 +62,10 @@ func (d *Decoder) addEncryption(connection *Connection, statistics decode.Statis
 		if !connection.IsTLS {
 			statistics.UnreadableReason = "the handshake was not recognized"
 		}
-	case !connection.IsTLS && (!state.hasSentData || state.decryption.HasKey() && state.decryption.GetError() == nil):
+	case state.decryption.HasKey() && state.decryption.GetError() == nil && !state.decryption.AwaitsKey():
+	case !connection.IsTLS && !state.hasSentData:
 		statistics.UnreadableReason = "a TLS session has only a handshake"
-	case !connection.IsTLS || state.isDecrypted && (state.decryption.GetError() != nil || state.decryption.AwaitsKey()):
+	case !connection.IsTLS || state.isDecrypted:
 		cause := cmp.Or(state.decryption.GetError(), tlsrecord.ErrNoKey)
 		statistics.UnreadableReason = fmt.Sprintf("TLS of %s: %v", state.libraryNames, cause)
 	}

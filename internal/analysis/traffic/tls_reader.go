@@ -18,6 +18,9 @@ type tlsDecryptor struct {
 }
 
 func (t *tlsDecryptor) addInput(input *event.Event) {
+	if input.Call == event.CallImage {
+		t.keys.ResetGenerator()
+	}
 	if input.Call != event.CallAESKey || !t.keys.AddKey(input.Buffers.Find(event.RoleStruct)) {
 		return
 	}
@@ -25,6 +28,16 @@ func (t *tlsDecryptor) addInput(input *event.Event) {
 		session.DecryptPending()
 	}
 	t.waiting = slices.DeleteFunc(t.waiting, func(session *tlsrecord.Session) bool { return !session.AwaitsKey() })
+}
+
+// addDeviceRead takes any access that has exited.
+func (t *tlsDecryptor) addDeviceRead(ctx context.Context, read *access.Access) error {
+	if read == nil || read.Description == nil || read.Description.Path != "/dev/urandom" || !read.IsReceive() {
+		return nil
+	}
+	content, err := read.ReadPayload(ctx)
+	t.keys.AddDeviceRead(content)
+	return err
 }
 
 func (t *tlsDecryptor) addChunk(session *tlsrecord.Session, added chunk) {
@@ -59,8 +72,11 @@ func (r *TLSReader) AddEvent(ctx context.Context, current *event.Event, transfer
 	if current.Kind == event.KindInput {
 		r.decryptor.addInput(current)
 	}
-	if current.Kind != event.KindExit || !isStreamTransfer(transfer) {
+	if current.Kind != event.KindExit {
 		return nil
+	}
+	if !isStreamTransfer(transfer) {
+		return r.decryptor.addDeviceRead(ctx, transfer)
 	}
 	description := transfer.Description
 	session := r.sessions[description.ID]

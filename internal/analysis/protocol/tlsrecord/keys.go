@@ -3,21 +3,28 @@ package tlsrecord
 import (
 	"bytes"
 	"iter"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // maxKeyCount bounds Keys. A random generator sets a key for each call, so most keys belong to no session.
 const maxKeyCount = 1 << 16
+
+const aes128Size, aes256Size = 16, 32
 
 // Keys holds the recent AES keys of one process, which all its sessions search. The zero Keys is empty.
 type Keys struct {
 	recent [][]byte
 	// count is the number of the next key. The last element of recent has the number count-1.
 	count int
+
+	java javaRandom
+	// secrets and olderSecrets are two generations of saveSecret, by the hash of the identity.
+	secrets, olderSecrets map[uint64][]byte
 }
 
 // AddKey takes the key of one key schedule, and reports whether it is a new one that TLS can use.
 func (k *Keys) AddKey(key []byte) bool {
-	const aes128Size, aes256Size = 16, 32
 	if len(key) != aes128Size && len(key) != aes256Size || k.count > 0 && bytes.Equal(k.getKey(k.count-1), key) {
 		return false
 	}
@@ -38,4 +45,29 @@ func (k *Keys) listKeys(firstNumber int) iter.Seq2[int, []byte] {
 			}
 		}
 	}
+}
+
+// AddDeviceRead takes the result of one read of /dev/urandom.
+func (k *Keys) AddDeviceRead(content []byte) { k.java.addRead(content) }
+
+// ResetGenerator says that the process has started another program.
+func (k *Keys) ResetGenerator() { k.java = javaRandom{} }
+
+// saveSecret keeps the secret with which a ticket or a session ID resumes a session.
+func (k *Keys) saveSecret(identity, secret []byte) {
+	const maxSecretCount = 1 << 14
+	if len(identity) == 0 {
+		return
+	}
+	if k.secrets == nil || len(k.secrets) == maxSecretCount {
+		k.olderSecrets, k.secrets = k.secrets, map[uint64][]byte{}
+	}
+	k.secrets[xxhash.Sum64(identity)] = secret
+}
+
+func (k *Keys) findSecret(identity []byte) []byte {
+	if secret, isFound := k.secrets[xxhash.Sum64(identity)]; isFound {
+		return secret
+	}
+	return k.olderSecrets[xxhash.Sum64(identity)]
 }

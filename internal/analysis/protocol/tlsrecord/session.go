@@ -1,7 +1,8 @@
 // Package tlsrecord decrypts the AES-GCM records of TLS 1.2 and 1.3 with the keys that a process has expanded.
 //
-// It follows no key exchange. Whenever a record fails authentication, it searches the process's Keys for one under
+// A Session follows no key exchange. Whenever a record fails authentication, it searches the process's Keys for one under
 // which that record is the first. So resumption, key updates, renegotiation and new groups need no code of their own.
+// Only for Java, whose keys are not recorded, does a handshake derive them from the recorded random bytes.
 package tlsrecord
 
 import (
@@ -11,8 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-
-	"golang.org/x/crypto/cryptobyte"
 
 	"reprise/internal/analysis/protocol"
 )
@@ -61,7 +60,8 @@ type Session struct {
 	keys           *Keys
 	emit           func(Message)
 	sent, received direction
-	suite          uint16 // 0 before the ServerHello
+	suite          uint16     // 0 before the ServerHello
+	handshake      *handshake // nil unless the process may use Java's generator
 	// earlyData is held until the client shows that the server has accepted it. Otherwise the client sends it again.
 	earlyData        []Message
 	earlyDataSize    int
@@ -83,7 +83,11 @@ func hasValidHeader(record []byte) bool {
 // NewSession returns a Session that is before its ClientHello, and passes application data to emit.
 func NewSession(keys *Keys, emit func(Message)) *Session {
 	start := direction{firstKeyNumber: keys.count - keyLookbackCount}
-	return &Session{keys: keys, emit: emit, sent: start, received: start}
+	session := &Session{keys: keys, emit: emit, sent: start, received: start}
+	if keys.java.state != nil {
+		session.handshake = &handshake{keys: keys}
+	}
+	return session
 }
 
 // GetError returns why decryption has stopped, or nil.
@@ -145,10 +149,10 @@ func (s *Session) explainMissingKey() error {
 	return ErrNoKey
 }
 
-// isTLS12 is false before the ServerHello, when only early data can be encrypted.
-func (s *Session) isTLS12() bool {
+// isTLS12Suite is false before the ServerHello, when only early data can be encrypted.
+func isTLS12Suite(suite uint16) bool {
 	const tls13SuitePrefix = 0x13
-	return s.suite != 0 && s.suite>>8 != tls13SuitePrefix
+	return suite != 0 && suite>>8 != tls13SuitePrefix
 }
 
 func (s *Session) decryptRecords(source *direction) {
@@ -163,24 +167,23 @@ func (s *Session) decryptRecords(source *direction) {
 				return
 			}
 			s.handleContent(contentType, message)
-		} else if contentType == typeHandshake && s.suite == 0 {
-			s.suite = parseSelectedSuite(record[headerSize:])
+		} else if contentType == typeHandshake {
+			s.addHandshakeFragment(record[headerSize:], message.IsSent)
 		}
-		if contentType == typeChangeCipherSpec && s.isTLS12() {
+		if contentType == typeChangeCipherSpec && isTLS12Suite(s.suite) {
 			source.hasChangedCipher, source.cipher = true, nil
 		}
 		source.pending, source.pendingSize = source.pending[1:], source.pendingSize-len(record)
 	}
 }
 
-// parseSelectedSuite returns 0 unless message starts with a ServerHello.
-func parseSelectedSuite(message cryptobyte.String) (suite uint16) {
-	const sessionIDOffset = 1 + 3 + 2 + 32
-	var sessionID cryptobyte.String
-	if bytes.HasPrefix(message, []byte{serverHello}) && message.Skip(sessionIDOffset) && message.ReadUint8LengthPrefixed(&sessionID) {
-		message.ReadUint16(&suite)
+func (s *Session) addHandshakeFragment(fragment []byte, isSent bool) {
+	if s.suite == 0 {
+		s.suite = parseHello(fragment).suite
 	}
-	return suite
+	if s.handshake != nil {
+		s.handshake.addFragment(fragment, isSent)
+	}
 }
 
 // openRecord tries the current key of source, and then each that has not been tried for record.
@@ -195,7 +198,7 @@ func (s *Session) openRecord(source *direction, record []byte) (contentType byte
 		if source.cipher != nil && bytes.Equal(key, source.cipher.key) { // its recovered nonce would hide that records are missing
 			continue
 		}
-		candidate := newRecordCipher(key, record, s.isTLS12())
+		candidate := newRecordCipher(key, record, isTLS12Suite(s.suite))
 		contentType, content, isAuthentic = candidate.openRecord(record)
 		if isAuthentic {
 			source.cipher, source.firstKeyNumber = candidate, number-keyLookbackCount
@@ -207,6 +210,9 @@ func (s *Session) openRecord(source *direction, record []byte) (contentType byte
 }
 
 func (s *Session) handleContent(contentType byte, message Message) {
+	if contentType == typeHandshake {
+		s.addHandshakeFragment(message.Content, message.IsSent)
+	}
 	isEarly := message.IsSent && !s.hasSentHandshake
 	switch {
 	case len(message.Content) == 0:

@@ -123,11 +123,29 @@ func FuzzSession(f *testing.F) {
 		if isTLS12 {
 			c.suite = 0xc02f
 		}
-		parseSelectedSuite(received)
 		c.addAccess(true, sent)
 		c.addAccess(false, received)
 		if slices.ContainsFunc(c.messages, func(message string) bool { return message != "4 reply" }) {
 			t.Errorf("the messages are %q, expected only the sealed one", c.messages)
+		}
+	})
+}
+
+func FuzzHandshake(f *testing.F) {
+	newMessage := func(messageType byte, suffix string) []byte {
+		return slices.Concat([]byte{messageType, 0, 0, byte(35 + len(suffix))}, make([]byte, 35), []byte(suffix))
+	}
+	f.Add(newMessage(clientHello, ""), newMessage(serverHello, "\x13\x01\x00\x00\x06\x00\x33\x00\x02\x00\x1d"), newMessage(finished, ""))
+	f.Add(newMessage(clientHello, ""), newMessage(serverHello, "\xc0\x2f"), newMessage(clientKeyExchange, ""))
+	f.Fuzz(func(t *testing.T, first, reply, second []byte) {
+		follower := handshake{keys: &Keys{}}
+		follower.keys.AddDeviceRead(make([]byte, 20))
+		follower.keys.AddDeviceRead(second)
+		follower.addFragment(first, true)
+		follower.addFragment(reply, false)
+		follower.addFragment(second, true)
+		if follower.keys.count > 0 {
+			t.Errorf("derived %d keys without a private key", follower.keys.count)
 		}
 	})
 }
