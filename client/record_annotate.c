@@ -86,6 +86,16 @@ static bool is_hooked_library(const char *path) {
   return HOOKED_LIBRARIES(MATCH_LIBRARY) false;
 }
 
+// A bind mount has the device number of its source.
+static bool is_on_root_mount(int descriptor) {
+  struct statx file, root;
+  return last_status.st_dev == ring->root_device &&
+         (!HAS_FEATURE(FEATURE_SENT_FILES) || !IS_PERMITTED(QUERIES) ||
+          INVOKE(SYS_statx, descriptor, "", AT_EMPTY_PATH, STATX_MNT_ID, &file) ||
+          INVOKE(SYS_statx, AT_FDCWD, "/", 0, STATX_MNT_ID, &root) ||
+          file.stx_mnt_id == root.stx_mnt_id);
+}
+
 // Returns the actions for size bytes of the file at last_path. The rules are in
 // internal/capture/shim/header/mappings.go.
 static int decide_mapping(const struct process *process, const struct call *call, size_t size) {
@@ -106,7 +116,7 @@ static int decide_mapping(const struct process *process, const struct call *call
       [FACT_IS_DELETED] = !last_status.st_nlink,
       [FACT_IS_UNPACKED] = last_status.st_mtime + NEW_FILE_AGE_SECONDS < last_status.st_ctime,
       [FACT_IS_HIDDEN] =
-          has_foreign_root || (process->kept_descriptor && last_status.st_dev != ring->root_device),
+          has_foreign_root || (process->kept_descriptor && !is_on_root_mount(call->arguments[4])),
       [FACT_IS_RECENT] = age < NEW_FILE_AGE_SECONDS,
       [FACT_IS_UPDATED_IN_PLACE] = HAS_FEATURE(FEATURE_MAPPED_CACHES) && age < CACHE_AGE_SECONDS &&
                                    last_status.st_mtime == last_status.st_ctime &&

@@ -76,3 +76,20 @@ cat "$0" >"$volume/image"; md5sum "$volume/image"; umount "$volume" 2>&1 || :' "
 	}
 	knownissue.ExpectFailure(t, "paused-agent-keeps-mount-busy", "target is busy", err)
 }
+
+// The table of sites outlives the first agent, so the second gets no descriptor for a scan.
+func TestScriptMayBindScannedProgramOverAnother(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("the mount needs root")
+	}
+	cluster := testcluster.Start(t)
+	cluster.RequireSuccess("record", "--required", "--run", "first", "date")
+	cluster.RequireSuccess("replay", "first")
+	cluster.KillNode("agent")
+	cluster.StartNodes()
+	recorded := cluster.RequireSuccess("record", "--required", "--run", "job", "--",
+		"unshare", "--mount", "sh", "-ec", "mount --bind /usr/bin/date /usr/sbin/chroot; /usr/sbin/chroot +%N")
+	if replayed := cluster.RequireSuccess("replay", "job"); replayed != recorded {
+		t.Errorf("replayed %q, recorded %q", replayed, recorded)
+	}
+}
