@@ -109,6 +109,7 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [An independent check of inferred order](order-check.md)
 - [Checking why on failures that it was not built around](why-check.md)
 - [Causes from evidence, and one table that ranks them](why-evidence.md)
+- [False statements of why that the evidence table left](why-false-statements.md)
 
 ## Bugs
 

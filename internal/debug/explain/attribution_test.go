@@ -163,7 +163,7 @@ func TestReportedTimeoutIsNotGivenToAnUnrelatedWait(t *testing.T) {
 			a.EnterAccess(unix.SYS_WAIT4, nil, -1)
 			pause.setSecond(5.5).EndProcess(int64(unix.SIGTERM))
 			a.EndProcess(int64(unix.SIGTERM))
-		}, "", "timed out|polled"},
+		}, "a was killed by SIGTERM .* had only waited", "timed out|polled"},
 		"thread of a heartbeat": {func(a, _, _ script) {
 			a.setSecond(0.5).SetThread(1)
 			client := a.asRedisClient()
@@ -249,4 +249,15 @@ func TestBystanderInAnotherRunIsNoPartOfTheCause(t *testing.T) {
 			Close: func() error { return nil }}, nil
 	}
 	requireStatements(t, explainer, "sent show tech before it.* A listed call is from another run", "cause involves")
+}
+
+func TestGuessedOrderOfSendsCarriesNoCause(t *testing.T) {
+	runTimedTests(t, map[string]timedTest{"earlier client of the device": {func(a, b, c script) {
+		first, second := b.setSecond(0.1).asRedisClient(), c.asRedisClient()
+		addLostUpdate(first, second, "hits")
+		first.ReadKey("hits", "from-b")
+		b.setSecond(1).connectPeer(socket, deviceAddress).runCommand(1, 1, "show uptime", "4711").SendPayload(socket, "\x00\x01log")
+		a.setSecond(2).connectPeer(socket, deviceAddress).ReceivePayload(socket, "\x00\x02event")
+		a.runCommand(3, 3, "show mtu", "1500").ExitProcess(1)
+	}, "", "hits"}})
 }

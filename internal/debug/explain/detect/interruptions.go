@@ -42,7 +42,8 @@ func (d *FailureDetector) reviseUsualWait(found *finding.Finding) {
 	if victim := d.FindTerminatedAncestor(waited.Process); found.HasEvidence(finding.EndedInWait) && victim != event.NoParent {
 		if start, end := d.GetLifetime(victim); duration < 2*usual && 2*duration < end.Sub(start) ||
 			duration < graph.TimeTolerance && 8*duration < end.Sub(start) {
-			d.describeTermination(found, victim)
+			found.Fault.IsIdleWait = true
+			d.describeTermination(found, waited, victim)
 		}
 	} else if duration < usual {
 		found.AddAssumption(finding.Consistent,
@@ -50,12 +51,28 @@ func (d *FailureDetector) reviseUsualWait(found *finding.Finding) {
 	}
 }
 
+// reviseUsualPause corrects the finding of a wait for a child that slept, and not much longer than an earlier child with the same
+// command had run. The time limit was then that of the whole loop.
+func (d *FailureDetector) reviseUsualPause(found *finding.Finding, waited *graph.Wait) {
+	victim := d.FindTerminatedAncestor(waited.Process)
+	if victim == event.NoParent || !waited.HasBlock(inspect.BlockOnChild) || !d.isForSleepingChild(waited) {
+		return
+	}
+	child := d.FindSourceProcess(waited, waited.GetMiddle())
+	isEarlierPause := func(index int) bool {
+		start, end := d.GetLifetime(index)
+		return d.Processes[index].Parent == waited.Process && slices.Equal(d.Processes[index].Argv, d.Processes[child].Argv) &&
+			end.Before(waited.Start) && waited.GetDuration() < 2*end.Sub(start)
+	}
+	if slices.ContainsFunc(d.ListProcessIndexes()[:child], isEarlierPause) {
+		d.describeTermination(found, waited, victim)
+	}
+}
+
 // describeTermination replaces the sentences on the wait of found by one on the end of the process victim. Those on the outcome of a
 // change stay.
-func (d *FailureDetector) describeTermination(found *finding.Finding, victim int) {
-	waited := found.UnblockedWait
+func (d *FailureDetector) describeTermination(found *finding.Finding, waited *graph.Wait, victim int) {
 	start, end := d.GetLifetime(victim)
-	found.Fault.IsIdleWait = true
 	found.SetStatement("%s was %s after %s. At that time %s had only %s.", d.GetProcessName(victim),
 		inspect.FormatEnd(d.Processes[victim].WaitStatus),
 		d.DescribeDuration(start, end), d.GetProcessName(waited.Process), d.DescribeWait(waited))

@@ -118,6 +118,7 @@ func (d *FailureDetector) addWaitFault(known []*finding.Finding, waited *graph.W
 	}
 	found.Fault.IsWait, found.Fault.IsIdleWait = !isVague, isVague
 	d.addWaitEvidence(found, waited)
+	d.reviseUsualPause(found, waited)
 	return append(known, found)
 }
 
@@ -169,7 +170,7 @@ func sharesFault(found *finding.Finding, waited *graph.Wait, known []*finding.Fi
 func (d *FailureDetector) isPause(waited *graph.Wait, hasBlocker bool) bool {
 	process := &d.Processes[waited.Process]
 	isIdleThread := isUnfinished(waited) && !hasBlocker && waited.Request == nil && process.WaitStatus > 0 && !graph.IsSignaled(process)
-	return isIdleThread || waited.HasBlock(inspect.BlockOnChild) && d.isPauseOfLoop(waited)
+	return isIdleThread || waited.HasBlock(inspect.BlockOnChild) && d.isPauseOfPoll(waited)
 }
 
 // hasBetterFault reports whether the attempt before a wait, the signal that ended it or a later error says more than the wait.
@@ -210,19 +211,13 @@ func (d *FailureDetector) isPartOfPoll(subject *graph.Request) bool {
 	})
 }
 
-// isPauseOfLoop reports whether a wait was for a child that slept after an attempt of a poll, or not much longer than an earlier
-// child with the same command had run.
-func (d *FailureDetector) isPauseOfLoop(waited *graph.Wait) bool {
-	child := d.FindSourceProcess(waited, waited.GetMiddle())
-	isEarlierPause := func(index int) bool {
-		start, end := d.GetLifetime(index)
-		return d.Processes[index].Parent == waited.Process && slices.Equal(d.Processes[index].Argv, d.Processes[child].Argv) &&
-			end.Before(waited.Start) && waited.GetDuration() < 2*end.Sub(start)
-	}
-	if child < 0 || d.ListPollAttemptsUntil(waited.End) == nil && !slices.ContainsFunc(d.ListProcessIndexes()[:child], isEarlierPause) {
-		return false
-	}
-	inner := d.FindActiveWait(child, 0, waited)
+// isPauseOfPoll reports whether a wait was for a child that slept after an attempt of a poll.
+func (d *FailureDetector) isPauseOfPoll(waited *graph.Wait) bool {
+	return d.ListPollAttemptsUntil(waited.End) != nil && d.isForSleepingChild(waited)
+}
+
+func (d *Detector) isForSleepingChild(waited *graph.Wait) bool {
+	inner := d.FindActiveWait(d.FindSourceProcess(waited, waited.GetMiddle()), 0, waited)
 	return inner != nil && inner.HasBlock(inspect.BlockInSleep)
 }
 

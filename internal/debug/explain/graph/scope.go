@@ -44,7 +44,8 @@ func (r *Reader) ListRecentEdges(id causal.AccessID, accessCount uint64, isSelec
 		if err != nil {
 			return nil, err
 		}
-		if !edge.IsRejected && edge.Rule != infer.RuleUnseenConflict && edge.From.Process != id.Process && isSelected(&edge) {
+		isGuessedOrder := edge.Rule == infer.RuleUnseenConflict || edge.Rule.OrdersTransfers() // it shows no flow of data
+		if !edge.IsRejected && !isGuessedOrder && edge.From.Process != id.Process && isSelected(&edge) {
 			edges = append(edges[max(len(edges)-maxRecentEdgeCount+1, 0):], edge)
 		}
 	}
