@@ -26,6 +26,7 @@ The rate hardly fell with the first fixes, so more false statements should be ex
 | A lock was "held for 10 s", of which 5 s were the holder's own wait; or held after `ROLLBACK TO` | The time counts from the reply, and statements before a partial rollback imply no lock |
 | "No holder of that lock" without a lock; "no earlier write" at an undecoded peer; "the cause involves another run" for a bystander | Each sentence needs its premise |
 | A fault of an unrelated run was the cause, reached over guessed `send_order` edges | Only recorded edges lead to other scripts' reads |
+| A Go program "timed out", since another thread exited while its main thread made no call | That needs a signal or a message about a timeout |
 
 ## What failed
 

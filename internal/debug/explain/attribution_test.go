@@ -261,3 +261,10 @@ func TestGuessedOrderOfSendsCarriesNoCause(t *testing.T) {
 		a.runCommand(3, 3, "show mtu", "1500").ExitProcess(1)
 	}, "", "hits"}})
 }
+
+func TestParkedMainThreadIsNoTimeout(t *testing.T) {
+	runTimedTests(t, map[string]timedTest{"exit by another thread": {func(a, _, _ script) {
+		a.setSecond(1).WritePayload(1, "planning\n").SetThread(1).EnterAccess(unix.SYS_NANOSLEEP, nil).SetThread(2)
+		a.setSecond(2).WritePayload(2, "invalid workspace\n").ExitProcess(1)
+	}, "", "timed out"}})
+}

@@ -257,6 +257,8 @@ func (d *FailureDetector) findLastWait(source *graph.Trace) *graph.Wait {
 	if source.Last != nil {
 		threads = append(threads, source.Last.Access.Entry.Thread)
 	}
+	// In a runtime that moves its tasks between threads, any of them exits while the main thread is parked.
+	hasWatchdog := len(threads) > 1 && d.SaysTimeout()
 	for _, thread := range slices.Compact(threads) {
 		var attempt *graph.Wait
 		for _, block := range slices.Backward(timeline.Blocks) {
@@ -267,7 +269,7 @@ func (d *FailureDetector) findLastWait(source *graph.Trace) *graph.Wait {
 			waited := d.NewBlockWait(processIndex, block, time.Time{})
 			if block.Kind == inspect.BlockOnFileLock && d.isLockTakenLater(waited) ||
 				d.isWaitFollowedByWork(waited) && !d.SaysTimeout() && block.Kind != inspect.BlockOnFileLock ||
-				block.Kind == inspect.BlockWithoutCall && !graph.IsSignaled(&d.Processes[processIndex]) && len(threads) == 1 {
+				block.Kind == inspect.BlockWithoutCall && !graph.IsSignaled(&d.Processes[processIndex]) && !hasWatchdog {
 				break
 			}
 			// A single attempt at a lock may be clean-up after the wait that failed, as when SQLite closes a database.
