@@ -22,6 +22,9 @@ All on five cores of a busy machine.
 | Cron, 1,440 starts at 8 a second on 1,000 keys | 1 failure. 50 starts were refused while their agent was down, and each was listed with a gap |
 | Cron, 1,440 starts at 12 a second on 3 keys | 6 failures of 4 bugs, all of which replayed |
 
+Later, on 13 cores, a mixed run of 27.1 million accesses and 9,096 processes (`--duration 360 --rate 60 --seed 2`) passed every check, with 7.6 million edges.
+With an empty cache `why` took 19.6 s, and a replay of ten scripts 8.3 s. 1,800 cron starts on 2 keys gave 16 failures of all six bugs, and each replayed.
+
 The bugs of the cron fleet have no barrier that makes two starts meet, so they are as rare as the load and the keys make them.
 
 ## Threads in the trace checker
