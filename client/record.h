@@ -254,7 +254,7 @@ bool has_new_pid_namespace(void);
 bool has_argument_suffix(const char *suffix);
 
 // record_isolation.c
-extern bool has_foreign_root;
+extern bool has_foreign_root, has_hidden_files;
 void check_root(void);
 void keep_descriptors(struct process *process);
 void set_kept_descriptor_flags(const struct process *process, int flags);

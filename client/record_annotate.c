@@ -116,7 +116,7 @@ static int decide_mapping(const struct process *process, const struct call *call
       [FACT_IS_DELETED] = !last_status.st_nlink,
       [FACT_IS_UNPACKED] = last_status.st_mtime + NEW_FILE_AGE_SECONDS < last_status.st_ctime,
       [FACT_IS_HIDDEN] =
-          has_foreign_root || (process->kept_descriptor && !is_on_root_mount(call->arguments[4])),
+          has_hidden_files || (process->kept_descriptor && !is_on_root_mount(call->arguments[4])),
       [FACT_IS_RECENT] = age < NEW_FILE_AGE_SECONDS,
       [FACT_IS_UPDATED_IN_PLACE] = HAS_FEATURE(FEATURE_MAPPED_CACHES) && age < CACHE_AGE_SECONDS &&
                                    last_status.st_mtime == last_status.st_ctime &&

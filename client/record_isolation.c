@@ -5,13 +5,16 @@
 // descriptors, which the script cannot close. None is a directory, so none leads out of a chroot.
 #include "record.h"
 
-bool has_foreign_root;
+bool has_foreign_root, has_hidden_files;
 
-// The agent cannot open the mapped files of a process with another root directory.
+// The agent cannot open the mapped files of a process with another root directory, or of one
+// with bind mounts over them, for which root_inode is the complement of the inode.
 OUT_OF_LINE void check_root(void) {
   struct stat status;
-  has_foreign_root = ring->root_inode && !INVOKE(SYS_stat, "/", &status) &&
+  has_hidden_files = ring->root_inode && !INVOKE(SYS_stat, "/", &status) &&
                      (status.st_dev != ring->root_device || status.st_ino != ring->root_inode);
+  has_foreign_root = has_hidden_files &&
+                     (status.st_dev != ring->root_device || status.st_ino != ~ring->root_inode);
 }
 
 OUT_OF_LINE void keep_descriptors(struct process *process) {
