@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -82,9 +81,7 @@ func (i *inspection) analyzeRun(command *cobra.Command, run string, analyze func
 		}
 		defer progress.Clear()
 		analyzer := inspect.NewAnalyzer(run.Engine, index)
-		analyzer.OpenOverlappingRuns = func(ctx context.Context, overlap inspect.Overlap) (*inspect.CombinedRuns, error) {
-			return openOverlappingRuns(ctx, run.opened, i.formatter, overlap)
-		}
+		connectOtherRuns(analyzer, run.opened, i.formatter)
 		return errors.Join(analyze(run, analyzer), index.Close())
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,7 @@ func init() { registerCommand(newWorkerCommand) }
 
 func newWorkerCommand() *cobra.Command {
 	var listenAddress, metricsAddress string
+	var isCheckpointJob bool
 	command := &cobra.Command{
 		Use:   "worker",
 		Short: "Run a replay worker in the foreground",
@@ -31,7 +33,10 @@ func newWorkerCommand() *cobra.Command {
 
 'reprise replay --workers' spreads scripts over workers. A worker reads recordings from
 the stores, keeps nothing but a cache, and serves only readers and admins whose
-certificates have not been revoked.`,
+certificates have not been revoked.
+
+At low priority it also saves the checkpoints of failures and of long scripts, from which
+'reprise replay --from' starts.`,
 		Example: "  reprise worker --listen :7410",
 		GroupID: groupOperate,
 		Args:    cobra.NoArgs,
@@ -40,7 +45,10 @@ certificates have not been revoked.`,
 			if err != nil {
 				return err
 			}
-			listener, err := net.Listen("tcp", listenAddress)
+			if isCheckpointJob {
+				return serveCheckpointJob(command.Context(), configuration, command.InOrStdin(), command.OutOrStdout())
+			}
+			listener, err := node.ListenTCP(listenAddress)
 			if err != nil {
 				return fmt.Errorf("worker: %w", err)
 			}
@@ -55,6 +63,8 @@ certificates have not been revoked.`,
 	}
 	command.Flags().StringVar(&listenAddress, "listen", ":7410", "the `ADDRESS` to listen on")
 	command.Flags().StringVar(&metricsAddress, "metrics", "", "serve /metrics and /health on `ADDRESS`")
+	command.Flags().BoolVar(&isCheckpointJob, checkpointJobFlag, false, "run the job on standard input and exit")
+	cobra.CheckErr(command.Flags().MarkHidden(checkpointJobFlag))
 	return command
 }
 
@@ -99,6 +109,9 @@ func serveWorker(ctx context.Context, configuration *config.Config, running *nod
 	}
 	running.SetHealthCheck(func() error { return nil })
 	running.Logger.Info("listening", "address", listener.Addr().String())
+	var checkpoints sync.WaitGroup
+	defer checkpoints.Wait()
+	checkpoints.Go(func() { serveCheckpoints(ctx, configuration, stores, running.Logger) })
 	server.Serve(ctx, listener)
 	return nil
 }

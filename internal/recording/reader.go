@@ -35,7 +35,15 @@ func (r *Recording) OpenEventsAt(ctx context.Context, processIndex int, access u
 	if err != nil {
 		return nil, err
 	}
-	for _, block := range r.pack.Load().Blocks[processIndex] {
+	var blocks []pack.StoredBlock
+	err = cursor.usePack(ctx, func(source *pack.Pack) (err error) {
+		blocks, err = cursor.listBlocks(ctx, source)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, block := range blocks {
 		if block.FirstAccess > access {
 			break
 		}
@@ -48,6 +56,10 @@ func (r *Recording) OpenEventsAt(ctx context.Context, processIndex int, access u
 func (r *Recording) newCursor(processIndex int) (*eventCursor, error) {
 	if processIndex < 0 || processIndex >= len(r.processes) {
 		return nil, fmt.Errorf("process index %d is outside [0, %d)", processIndex, len(r.processes))
+	}
+	if r.parts != nil && (r.processes[processIndex].EventCount > 0 || len(r.processes[processIndex].Gaps) > 0) {
+		origin := r.parts.origins[processIndex]
+		return origin.recording.newCursor(origin.processIndex)
 	}
 	return &eventCursor{recording: r, processIndex: processIndex, gaps: r.manifest.Processes[processIndex].Gaps}, nil
 }
@@ -117,12 +129,17 @@ type blockDecoder func(stored *pack.StoredBlock, skippedCount uint64) error
 
 // readStoredBlock reads the block with the next event into memory, and moves past it.
 func (c *eventCursor) readStoredBlock(ctx context.Context, memory *blockMemory, decode blockDecoder) error {
+	return c.usePack(ctx, func(source *pack.Pack) error { return c.readFromPack(ctx, source, memory, decode) })
+}
+
+// usePack calls read again with a new pack if it fails: the segments can replace one that is damaged or gone.
+func (c *eventCursor) usePack(ctx context.Context, read func(source *pack.Pack) error) error {
 	current := c.recording.pack.Load()
-	err := c.readFromPack(ctx, current, memory, decode)
+	err := read(current)
 	if err != nil && ctx.Err() == nil {
-		// A pack is derived data, so the segments can replace one that is damaged or gone.
-		if current, err = c.recording.replacePack(ctx, current); err == nil {
-			err = c.readFromPack(ctx, current, memory, decode)
+		current, err = c.recording.replacePack(ctx, current)
+		if err == nil {
+			err = read(current)
 		}
 	}
 	if err != nil {
@@ -131,14 +148,21 @@ func (c *eventCursor) readStoredBlock(ctx context.Context, memory *blockMemory, 
 	return nil
 }
 
+func (c *eventCursor) listBlocks(ctx context.Context, source *pack.Pack) ([]pack.StoredBlock, error) {
+	return source.ListBlocks(c.processIndex, func(hash event.Hash) ([]byte, error) { return c.recording.catalog.fetchBlob(ctx, hash) })
+}
+
 func (c *eventCursor) readFromPack(ctx context.Context, source *pack.Pack, memory *blockMemory, decode blockDecoder) error {
-	blocks := source.Blocks[c.processIndex]
+	blocks, err := c.listBlocks(ctx, source)
+	if err != nil {
+		return err
+	}
 	index := sort.Search(len(blocks), func(index int) bool { return blocks[index].NextIndex > c.index })
 	if index == len(blocks) || blocks[index].FirstIndex > c.index {
 		return fmt.Errorf("the pack has no block for event %d", c.index)
 	}
 	stored := &blocks[index]
-	c.prefetchBlocks(ctx, source, index)
+	c.prefetchBlocks(ctx, source, blocks, index)
 	memory.encoded = slices.Grow(memory.encoded[:0], stored.Size)[:stored.Size]
 	if err := c.recording.readEncodedBlock(ctx, source, stored, memory.encoded); err != nil {
 		return err
@@ -211,7 +235,7 @@ type blockMemory struct {
 // readEncodedBlock fills encoded, which has the size of the block.
 func (r *Recording) readEncodedBlock(ctx context.Context, source *pack.Pack, block *pack.StoredBlock, encoded []byte) error {
 	if source.File != nil {
-		return pack.FillVerified(encoded, source.File, block.Offset, block.Hash)
+		return source.ReadLocalBlock(encoded, block)
 	}
 	if len(source.Windows) > 0 {
 		return r.readWindowBlock(ctx, source, block, encoded)

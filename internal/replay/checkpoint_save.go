@@ -12,11 +12,14 @@ import (
 	"reprise/internal/capture/checkpoint"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
+	"reprise/internal/model/processor"
+	"reprise/internal/replay/region"
+	"reprise/internal/replay/sandbox"
 	"reprise/internal/replay/shm"
 )
 
-// errNotSaveable says that a process is in a passing state that a checkpoint cannot describe.
-var errNotSaveable = errors.New("a process is inside an exec, a vfork or the delivery of a signal")
+// ErrNotSaveable says that a process is in a passing state that a checkpoint cannot describe.
+var ErrNotSaveable = errors.New("a process is inside an exec, a vfork or the delivery of a signal")
 
 // nextCallTimeout bounds the wait for the call that follows the last recorded one.
 const nextCallTimeout = 10 * time.Second
@@ -33,9 +36,15 @@ func (p *process) isAtEndOfRecording() bool {
 	return p.state == StateAtGap && p.gap.Kind == event.GapStillRunning
 }
 
-// saveScript returns the checkpoint of a script between two runs. It lacks the processes that have halted at lost events.
-func (s *Session) saveScript() (*checkpoint.Script, error) {
-	saved := &checkpoint.Script{}
+// isRelaying reports whether all further events of the process are the output and the end of an unrecorded program.
+func (p *process) isRelaying() bool {
+	return !p.summary.Recorded && (p.isAtEndOfRecording() || p.isStopped() && p.batch[0].Call == event.CallRelayedOutput)
+}
+
+// SaveScript returns the checkpoint of the session's only script between two runs, with deltas if base is not nil.
+// It lacks the processes that have halted at lost events.
+func (s *Session) SaveScript(base *checkpoint.Script) (*checkpoint.Script, error) {
+	saved := &checkpoint.Script{Processor: processor.GetHost().Encode()}
 	var live []*process
 	for _, index := range s.options.Selected {
 		p := s.processes[index]
@@ -48,15 +57,15 @@ func (s *Session) saveScript() (*checkpoint.Script, error) {
 		switch {
 		case p.state == StateEnded:
 			saved.EndedNumbers = append(saved.EndedNumbers, p.summary.Key.Number)
-		case p.state == StateNotStarted || p.state == StateAtGap && (!p.isAtEndOfRecording() || !p.summary.Recorded):
-		case !p.isSaveable():
-			return nil, errNotSaveable
+		case p.state == StateNotStarted || p.state == StateAtGap && !p.isAtEndOfRecording():
+		case !p.isSaveable() && !p.isRelaying():
+			return nil, ErrNotSaveable
 		default:
 			live = append(live, p)
 		}
 	}
 	for _, p := range live {
-		process, err := p.saveProcess()
+		process, err := p.saveProcess(base.FindProcess(p.summary.Key.Number))
 		if err != nil {
 			return nil, fmt.Errorf("save %s: %w", p.summary.Name, err)
 		}
@@ -65,7 +74,7 @@ func (s *Session) saveScript() (*checkpoint.Script, error) {
 	return saved, nil
 }
 
-func (p *process) saveProcess() (*checkpoint.Process, error) {
+func (p *process) saveProcess(base *checkpoint.Process) (*checkpoint.Process, error) {
 	memory, nextIndex := &p.memory, p.gap.EventIndex
 	if !p.isAtEndOfRecording() {
 		nextIndex = p.batch[0].Index
@@ -77,13 +86,21 @@ func (p *process) saveProcess() (*checkpoint.Process, error) {
 		Layout: checkpoint.Layout{
 			Features: memory.features, ProgramBreak: memory.programBreak, StackStart: memory.stackStart, StackEnd: memory.stackEnd,
 			HasGeneratedCode: memory.hasGeneratedCode, HasDiscardedCode: memory.hasDiscardedCode,
-			Special: memory.regions.export(), Locked: memory.locked.export(), Patched: memory.patched.export(), Generated: memory.generated.export(),
+			Special: exportRegions(memory.regions), Locked: exportRegions(memory.locked),
+			Patched: exportRegions(memory.patched), Generated: exportRegions(memory.generated),
 		},
 	}
 	for number, description := range p.table.All() {
 		if stream := description.GetOutput(); stream != descriptor.NoStream {
 			saved.Streams[number] = stream
 		}
+	}
+	if p.isRelaying() {
+		saved.IsUnrecorded, saved.Layout = true, checkpoint.Layout{}
+		return saved, nil
+	}
+	for _, object := range memory.objects {
+		saved.Layout.Objects = append(saved.Layout.Objects, checkpoint.FileRange{Start: object.address, Hash: object.hash})
 	}
 	context := getContextAddress(p.thread)
 	p.channel.Send(shm.CommandSwitch, nil, context, context, getInstructionTop(p.thread))
@@ -95,7 +112,8 @@ func (p *process) saveProcess() (*checkpoint.Process, error) {
 		return nil, err
 	}
 	return saved, p.session.sandbox.ReadMemory(p.channel.GetProcessID(), func(reader *checkpoint.MemoryReader) error {
-		return errors.Join(p.saveThreads(saved, reader), saveMemory(saved, reader, mappings))
+		reader.Base = base
+		return errors.Join(p.saveThreads(saved, reader), p.saveMemory(saved, reader, mappings))
 	})
 }
 
@@ -114,7 +132,7 @@ func (p *process) saveThreads(saved *checkpoint.Process, reader *checkpoint.Memo
 		if live.hasExited {
 			continue
 		}
-		added := checkpoint.Thread{Number: live.number, Access: live.fedEntry.Access, ExitFutex: live.exitFutex}
+		added := checkpoint.Thread{Number: live.number, Access: live.fedEntry.Access, IsInAccess: live.isInAccess, ExitFutex: live.exitFutex}
 		added.IsSending = slices.ContainsFunc(p.streamWrites, func(write streamWrite) bool { return write.access == added.Access })
 		if _, err := reader.Memory.ReadAt(getContextBytes(&added.Context), int64(getContextAddress(live))); err != nil {
 			return fmt.Errorf("read the registers of thread %d: %w", live.number, err)
@@ -125,7 +143,7 @@ func (p *process) saveThreads(saved *checkpoint.Process, reader *checkpoint.Memo
 }
 
 // saveMemory includes the shim's variables and the pages from shm.ProcessorAddress on, which every process of a sandbox maps.
-func saveMemory(saved *checkpoint.Process, reader *checkpoint.MemoryReader, mappings []checkpoint.ListedMapping) error {
+func (p *process) saveMemory(saved *checkpoint.Process, reader *checkpoint.MemoryReader, mappings []checkpoint.ListedMapping) error {
 	for _, mapping := range mappings {
 		switch isReserved := mapping.Start >= shm.ShimAddress && mapping.Start < shm.ReservedEnd; {
 		case mapping.Path == "[vsyscall]":
@@ -134,6 +152,9 @@ func saveMemory(saved *checkpoint.Process, reader *checkpoint.MemoryReader, mapp
 			saved.Mappings = append(saved.Mappings, mapping.Mapping)
 		case mapping.Protection&unix.PROT_WRITE == 0 || mapping.Start >= shm.ArenaAddress && mapping.Start < shm.ProcessorAddress:
 			continue
+		}
+		if err := p.saveFileRange(saved, reader, &mapping); err != nil {
+			return err
 		}
 		chunks, err := reader.ReadChunks(&mapping)
 		if err != nil {
@@ -144,10 +165,25 @@ func saveMemory(saved *checkpoint.Process, reader *checkpoint.MemoryReader, mapp
 	return nil
 }
 
-func (list regions) export() (exported []checkpoint.Region) {
+// saveFileRange saves the part of a mapping that lies in a blob as its hash and its written pages, and removes that part from mapping.
+func (p *process) saveFileRange(saved *checkpoint.Process, reader *checkpoint.MemoryReader, mapping *checkpoint.ListedMapping) error {
+	blob, isFound := p.session.sandbox.Code.FindBlob(mapping.Offset)
+	if !isFound || mapping.Path != sandbox.CodePath {
+		return nil
+	}
+	part, offset := *mapping, mapping.Offset-blob.Offset
+	part.End = min(part.End, part.Start+roundUpToPage(blob.Size)-offset)
+	mapping.Start = part.End
+	chunks, err := reader.ReadWrittenChunks(&part)
+	saved.Files = append(saved.Files, checkpoint.FileRange{Start: part.Start, End: part.End, Offset: offset, Hash: blob.Hash})
+	saved.Chunks = append(saved.Chunks, chunks...)
+	return err
+}
+
+func exportRegions(list region.List) (exported []checkpoint.Region) {
 	for _, r := range list {
-		exported = append(exported, checkpoint.Region{Content: r.content,
-			Mapping: checkpoint.Mapping{Start: r.start, End: r.end, Protection: r.protection, IsShared: r.isShared, IsFile: r.isFile}})
+		exported = append(exported, checkpoint.Region{Content: r.Content,
+			Mapping: checkpoint.Mapping{Start: r.Start, End: r.End, Protection: r.Protection, IsShared: r.IsShared, IsFile: r.IsFile}})
 	}
 	return exported
 }

@@ -7,7 +7,9 @@ import (
 
 	"reprise/internal/model/access"
 	"reprise/internal/model/event"
+	"reprise/internal/replay/compare"
 	"reprise/internal/replay/edit"
+	"reprise/internal/replay/output"
 	"reprise/internal/replay/shm"
 )
 
@@ -38,13 +40,16 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		}
 		actualTolerance = edit.Required
 	}
+	isImport, err := p.emulateImport(owner)
 	switch {
+	case isImport || err != nil:
+		return true, false, err
 	case actualTolerance == edit.Replaced || p.editor.IsRedirected(actual):
 		return true, false, p.emulateCall(owner)
 	case recordedTolerance == edit.Replaced:
 		p.skipEvent(owner, e)
 		return true, true, nil
-	case isEqualCall(e, actual, !isMemoryCall(e)):
+	case compare.IsEqualCall(e, actual, !isMemoryCall(e)):
 		if recordedTolerance == edit.Required {
 			if isCompared, err := p.compareSetting(owner, e); !isCompared {
 				p.alignment.stall = stallTimer{} // the script is waiting for the reference
@@ -60,7 +65,7 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 			p.rememberNextQuery(actual)
 		}
 		return true, false, p.emulateCall(owner)
-	case recordedTolerance == edit.Optional:
+	case recordedTolerance == edit.Optional, p.editor.IsRepeatedImport(e, p.table):
 		p.skipEvent(owner, e)
 		return true, true, nil
 	}
@@ -82,7 +87,7 @@ func (p *process) rememberNextQuery(query *event.Event) {
 		case e.Thread != query.Thread:
 			return
 		case e.Kind == event.KindExit || e.Call == event.CallMappedChange:
-		case e.Kind == event.KindInput && e.Index > p.alignment.answeredIndexes[key] && isEqualCall(e, query, true):
+		case e.Kind == event.KindInput && e.Index > p.alignment.answeredIndexes[key] && compare.IsEqualCall(e, query, true):
 			p.alignment.answeredIndexes[key] = e.Index
 			p.editor.Remember(e)
 			return
@@ -216,5 +221,5 @@ func (p *process) emulateCall(owner *thread) error {
 	if len(answer.Output) == 0 {
 		return nil
 	}
-	return p.output.addChunk(outputChunk{time: p.recordedTime, stream: answer.Stream, content: answer.Output})
+	return p.script.output.AddChunk(output.Chunk{Time: p.recordedTime, Stream: answer.Stream, Content: answer.Output})
 }

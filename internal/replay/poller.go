@@ -32,10 +32,11 @@ type poller struct {
 	round        uint64
 	isContended  bool // as of the last pass
 	isArmed      bool
+	searchBudget time.Duration // see searchCredit
 
-	_      [cacheLineSize]byte // other threads use the rest
+	_      [cpu.CacheLineSize]byte // other threads use the rest
 	pinned pinnedRun
-	_      [cacheLineSize]byte
+	_      [cpu.CacheLineSize]byte
 
 	isIdle       bool        // guarded by session.mutex
 	hasProcesses atomic.Bool // while it sleeps
@@ -72,7 +73,7 @@ func (p *poller) run(ctx context.Context) {
 		if now = session.getTime(); now >= nextRound {
 			nextRound, p.round = now+roundInterval, p.round+1
 		}
-		p.isContended = session.scheduler.contention.isContended(now)
+		p.isContended = session.scheduler.contention.IsContended(now)
 		if interval := now - lastWatchdog; interval >= watchdogInterval {
 			lastWatchdog = now
 			p.runWatchdog(ctx, interval)
@@ -94,6 +95,7 @@ func (p *poller) takeReady() bool {
 	if taken == nil {
 		return false
 	}
+	p.searchBudget = min(p.searchBudget+searchCredit, maxSearchBudget)
 	taken.setPoller(p)
 	p.swapMemory(taken)
 	if _, isKept := p.stepProcess(taken); isKept {
@@ -117,7 +119,7 @@ func (p *poller) stepAll() (hasProgress bool) {
 		}
 	}
 	p.processes = kept
-	return p.session.options.RunsAhead && p.session.committer.commitAvailable() || hasProgress
+	return p.session.runsAhead && p.session.committer.commitAvailable() || hasProgress
 }
 
 // stepProcess also reports whether the process still belongs to the poller.

@@ -83,7 +83,8 @@ type Result struct {
 }
 
 // ListStatuses returns the states of the selected processes, also after an interrupted Run.
-func (s *Session) ListStatuses() (statuses []ProcessStatus) {
+func (s *Session) ListStatuses() []ProcessStatus {
+	statuses := make([]ProcessStatus, 0, len(s.options.Selected))
 	for _, index := range s.options.Selected {
 		statuses = append(statuses, s.processes[index].getStatus())
 	}
@@ -100,7 +101,11 @@ func (s *Session) buildResult() (*Result, error) {
 	if s.options.IsPartial && divergence == nil {
 		return &Result{Status: StatusStopped, Processes: statuses}, nil
 	}
-	return NewResult(s.options.Log.ListProcesses(), statuses, divergence)
+	result, err := NewResult(s.options.Log.ListProcesses(), statuses, divergence)
+	if cut := s.getCut(); err == nil && divergence == nil && cut != nil && cut.EndTimes != nil {
+		result.Status = s.getStatusAfterFailures(result)
+	}
+	return result, err
 }
 
 // NewResult derives the outcome of a replay in which no process advances any more, or

@@ -17,6 +17,7 @@ import (
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
+	"reprise/internal/model/growing"
 )
 
 // RequestID identifies a request within a recording.
@@ -102,9 +103,11 @@ type Connection struct {
 	replyDeadline int64
 
 	decoder *decode.Connection
-	tls     *tlsState // set if the connection began with a TLS handshake
-	ssh     *sshState
-	proxy   *proxyState // set while the connection may become a tunnel
+	// shared is that of the last request, if processes share the socket.
+	shared *sharedConnection `snapshot:"-"`
+	tls    *tlsState         // set if the connection began with a TLS handshake
+	ssh    *sshState
+	proxy  *proxyState // set while the connection may become a tunnel
 }
 
 // Handler receives the output of a Decoder. OnClose and OnServerClose may be nil.
@@ -125,30 +128,30 @@ type socket struct {
 
 // Decoder decodes the traffic of one process.
 type Decoder struct {
-	processIndex int
-	script       *event.Script
-	resolver     *Resolver
-	handler      Handler
+	processIndex int           `snapshot:"-"`
+	script       *event.Script `snapshot:"-"`
+	resolver     *Resolver     `snapshot:"-"`
+	handler      Handler       `snapshot:"-"`
 
+	sessions        tlsSessions
 	sockets         map[descriptor.ID]*socket
 	connectionCount uint32
 	request         Request
-	messages        []access.Message
+	messages        []access.Message `snapshot:"-"`
 	// lastDescription and lastConnection cache the look-up of a stream socket.
 	lastDescription *descriptor.Description
 	lastConnection  *Connection
 
-	// family is nil for a script without children. It is loaded at the first event.
-	family        *family
-	sharedCursors map[descriptor.ID]*sharedCursor
+	// family is loaded at the first event.
+	family        *family `snapshot:"-"`
+	sharedCursors []*sharedCursor
 	// lastTime is the time of the last event that has one, and thread the thread of the last event.
 	lastTime int64
 	thread   uint32
 	// findScript is set at the first event. scriptError is its failure.
-	findScript  func(hash string) []byte
+	findScript  func(hash string) []byte `snapshot:"-"`
 	scriptError error
 
-	sessions  tlsSessions
 	sshReader *SSHReader
 	// nestedMessages await decodeNestedMessages, and tunnelCount numbers their channels.
 	nestedMessages []nestedMessage
@@ -162,7 +165,7 @@ func NewDecoder(processIndex int, script *event.Script, resolver *Resolver, hand
 	decoder := &Decoder{
 		processIndex: processIndex, script: script, resolver: resolver, handler: handler,
 		sockets: map[descriptor.ID]*socket{}, request: Request{ID: RequestID{Process: processIndex}},
-		family: resolver.families[processIndex], sharedCursors: map[descriptor.ID]*sharedCursor{},
+		family: resolver.families[processIndex],
 	}
 	decoder.sshReader = resolver.sshSource.NewReader(processIndex, decoder.addSSHMessage)
 	return decoder
@@ -171,10 +174,8 @@ func NewDecoder(processIndex int, script *event.Script, resolver *Resolver, hand
 // AddEvent decodes one result of access.Reader.ReadEvent. table is the reader's table.
 func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *access.Access, table *descriptor.Table) error {
 	if d.findScript == nil {
-		if d.findScript = d.resolver.newScriptFinder(ctx, &d.scriptError); d.family != nil {
-			if err := d.family.loadShared(ctx, d.resolver); err != nil {
-				return err
-			}
+		if err := d.loadFamily(ctx); err != nil {
+			return err
 		}
 	}
 	d.thread = current.Thread
@@ -192,7 +193,15 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 	if err == nil && len(d.nestedMessages) > 0 {
 		err = d.decodeNestedMessages(ctx)
 	}
+	if len(d.sharedCursors) > 0 && current.Kind == event.KindExit {
+		d.emitShared(d.lastTime)
+	}
 	return err
+}
+
+func (d *Decoder) loadFamily(ctx context.Context) error {
+	d.findScript = d.resolver.newScriptFinder(ctx, &d.scriptError)
+	return d.family.loadShared(ctx, d.resolver)
 }
 
 func (d *Decoder) dispatchEvent(ctx context.Context, current *event.Event, made *access.Access, table *descriptor.Table) error {
@@ -222,8 +231,11 @@ func (d *Decoder) dispatchEvent(ctx context.Context, current *event.Event, made 
 // Release ends the connections and locks of a description. Call it from Table.OnRelease,
 // with the reader's last Entry.
 func (d *Decoder) Release(description *descriptor.Description, lastEntry *event.Event) {
+	previousTime := d.lastTime
+	d.lastTime = max(d.lastTime, lastEntry.Time) // AddEvent gets that Entry only afterwards
 	d.releaseLocks(description, lastEntry)
-	d.closeShared(description.ID)
+	d.releaseShared(description)
+	d.lastTime = previousTime
 	description = d.sshReader.resolveRelease(description)
 	if released := d.sockets[description.ID]; released != nil {
 		d.sshReader.Release(description)
@@ -258,9 +270,17 @@ func (d *Decoder) Close(ctx context.Context, pending []*access.Access, table *de
 			}
 		}
 	}
+	if growing.IsRunning(&d.resolver.source.ListProcesses()[d.processIndex]) { // in the order of VisitOpenRequests
+		d.closeConnections(d.listConnections())
+		clear(d.sockets)
+		d.sshReader.stopSockets(errSSHGap)
+		d.EmitLateRequests()
+	}
 	d.finishNetlinkChange(0)
 	table.CloseAll()
 	d.closeConnections(d.listConnections())
+	clear(d.sockets)
+	d.EmitLateRequests()
 	return d.scriptError
 }
 
@@ -286,7 +306,7 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	if made.Description.IsAccepted || made.Description.IsPair || !isSend && (!made.IsReceive() || made.IsPeek()) {
 		return nil
 	}
-	if d.emitShared(made.Description, made.GetNumber()) {
+	if d.joinShared(made.Description) {
 		return nil
 	}
 	if isEndOfStream(made) {

@@ -15,6 +15,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"reprise/internal/capture/ring"
 	"reprise/internal/model/event"
 )
@@ -24,10 +26,12 @@ const minSequentialSize = 128 << 10
 
 var errChangedFile, errUncachedBlock = errors.New("it changed before it was saved"), errors.New("the block is not cached")
 
-// fileRead is the Exit of a read with a ring.FileRange.
+// fileRead is an event with a ring.FileRange: the Exit of a read, or one of a write that copies its bytes.
 type fileRead struct {
 	ring.FileRange
 	source       sourceKey
+	role         event.Role // of the payload
+	isCopy       bool
 	size         int64
 	payload      []byte // nil if the shim has omitted it
 	isSequential bool
@@ -60,8 +64,7 @@ func (a *Agent) referenceFileRead(p *process, e *event.Event, location ring.File
 		return pending.isDone
 	}
 	s := p.script
-	read := fileRead{FileRange: location, source: sourceKey{s.Credentials.UID, location.Device, location.Inode},
-		size: e.Result, payload: rest.Find(event.RolePayload)}
+	read := newFileRead(e, location, s.Credentials.UID)
 	read.isSequential = s.transfer.addRead(p, read)
 	if read.payload == nil || s.reader.HasOmittedInode(location.Inode) {
 		s.transfer.omittedSources, s.transfer.readTime = addRecent(s.transfer.omittedSources, read.source), time.Now()
@@ -78,6 +81,17 @@ func (a *Agent) referenceFileRead(p *process, e *event.Event, location ring.File
 	}
 	a.applySavedRead(p, e, rest, read, saved)
 	return true
+}
+
+func newFileRead(e *event.Event, location ring.FileRange, uid uint32) fileRead {
+	read := fileRead{FileRange: location, source: sourceKey{uid, location.Device, location.Inode}, role: event.RolePayload,
+		size: e.Result, payload: e.Buffers.Find(event.RolePayload), isCopy: e.Call == unix.SYS_WRITE || e.Call == unix.SYS_PWRITE64}
+	if e.Kind == event.KindEntry {
+		read.size = int64(min(e.Arguments[2], event.MaxEntryPayload))
+	} else if read.isCopy {
+		read.role, read.size = event.RolePayloadRest, e.Result-event.MaxEntryPayload
+	}
+	return read
 }
 
 // isValid checks values that a script may have overwritten in its ring.
@@ -188,17 +202,21 @@ func (a *Agent) applySavedRead(p *process, e *event.Event, rest event.Buffers, r
 	if read.payload == nil && read.isValid() {
 		a.chargeScriptQuota(s, read.size)
 	}
+	others := rest
+	if read.payload != nil {
+		_, _, others, _ = rest.Cut()
+	}
 	switch {
 	case saved.reference != nil:
 		s.run.addBlockBlobs(saved.blobs)
 		a.prefetchBlock(read, s)
-		e.Buffers = event.Buffers(nil).Append(event.RolePayload|event.RoleReference, saved.reference)
+		e.Buffers = append(event.Buffers(nil).Append(read.role|event.RoleReference, saved.reference), others...)
 	case saved.payload != nil:
-		e.Buffers = event.Buffers(nil).Append(event.RolePayload, saved.payload)
+		e.Buffers = append(event.Buffers(nil).Append(read.role, saved.payload), others...)
 	case read.payload != nil:
 		e.Buffers = rest
 	default:
-		detail := fmt.Sprintf("the bytes that %v read from a large file are lost: %v", e.Call, cmp.Or(saved.err, os.ErrDeadlineExceeded))
+		detail := fmt.Sprintf("the bytes that %v took from a large file are lost: %v", e.Call, cmp.Or(saved.err, os.ErrDeadlineExceeded))
 		*e = replaceByGap(e, p.source.GetPosition().AccessCount, event.GapDataLoss, detail)
 	}
 	if read.isSequential && saved.reference == nil {

@@ -23,6 +23,7 @@ const (
 type filePosition struct {
 	source sourceKey
 	offset int64
+	isCopy bool
 }
 
 // transferState follows the reads of large files by one script.
@@ -43,10 +44,10 @@ func (t *transferState) addRead(p *process, read fileRead) (isSequential bool) {
 	if t.seriesSizes == nil || len(t.seriesSizes) >= maxSeriesCount {
 		t.seriesSizes = map[filePosition]int64{}
 	}
-	start := filePosition{read.source, read.Offset}
+	start := filePosition{read.source, read.Offset, read.isCopy}
 	size := t.seriesSizes[start] + read.size
 	delete(t.seriesSizes, start)
-	t.seriesSizes[filePosition{read.source, read.Offset + read.size}] = size
+	t.seriesSizes[filePosition{read.source, read.Offset + read.size, read.isCopy}] = size
 	if size < minSequentialSize {
 		return false
 	}
@@ -55,7 +56,7 @@ func (t *transferState) addRead(p *process, read fileRead) (isSequential bool) {
 }
 
 func (t *transferState) restartSeries(last fileRead) {
-	delete(t.seriesSizes, filePosition{last.source, last.Offset + last.size})
+	delete(t.seriesSizes, filePosition{last.source, last.Offset + last.size, last.isCopy})
 }
 
 func addRecent[Element comparable](recent []Element, added Element) []Element {
@@ -70,7 +71,7 @@ func (t *transferState) isActive() bool { return t.sources != nil }
 func (s *script) endIdleTransfer() {
 	t := &s.transfer
 	if (t.isActive() || t.omittedSources != nil) && time.Since(t.readTime) > transferLinger {
-		s.reader.ResetOmittedInode()
+		s.reader.SetOmittedInode(0)
 		t.sources, t.readers, t.omittedSources = nil, nil, nil
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"embed"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -34,7 +35,7 @@ const (
 // Open returns a sealed, executable in-memory file with the image, so that nothing has
 // to be installed and no other process can alter it.
 func (image Image) Open() (*os.File, error) {
-	content, err := images.ReadFile("image/" + string(image))
+	content, err := images.Open("image/" + string(image))
 	if err != nil {
 		return nil, errors.New("this binary was built without the shim; build it with 'make build'")
 	}
@@ -50,7 +51,9 @@ func (image Image) Open() (*os.File, error) {
 		return nil, fmt.Errorf("create the shim's executable: %w", err)
 	}
 	file := os.NewFile(uintptr(descriptor), name)
-	if _, err = file.Write(content); err == nil {
+	// A copy of the whole image would cost the start of each script a page fault for each page.
+	_, err = io.CopyBuffer(struct{ io.Writer }{file}, content, make([]byte, 16<<10))
+	if err == nil {
 		_, err = unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_WRITE|unix.F_SEAL_GROW|unix.F_SEAL_SHRINK)
 	}
 	if err != nil {

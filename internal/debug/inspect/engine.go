@@ -9,6 +9,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"reprise/internal/analysis/traffic"
@@ -29,7 +30,7 @@ type Engine struct {
 	source    *access.Source
 	sshSource *traffic.SSHSource
 
-	mappedSecrets *mappedFileSearch[[]string]
+	mappedSecrets, moduleSecrets *mappedFileSearch[[]string]
 }
 
 // NewEngine returns an engine that formats recorded data as formatter does.
@@ -43,8 +44,10 @@ func NewEngine(ctx context.Context, log event.Log, formatter display.Formatter) 
 
 func newEngine(log event.Log) *Engine {
 	source := access.NewSource(log)
-	mappedSecrets := &mappedFileSearch[[]string]{log: log, search: listMappedSecrets}
-	return &Engine{Log: log, Processes: log.ListProcesses(), source: source, sshSource: traffic.NewSSHSource(source), mappedSecrets: mappedSecrets}
+	mappedSecrets := &mappedFileSearch[[]string]{log: log, search: listMappedSecrets, results: new(sync.Map)}
+	moduleSecrets := &mappedFileSearch[[]string]{log: log, search: listCodeSecrets, results: new(sync.Map)}
+	return &Engine{Log: log, Processes: log.ListProcesses(), source: source, sshSource: traffic.NewSSHSource(source),
+		mappedSecrets: mappedSecrets, moduleSecrets: moduleSecrets}
 }
 
 // ListProcessIndexes returns the index of every process.

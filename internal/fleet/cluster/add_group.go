@@ -47,8 +47,14 @@ func PrepareGroup(ctx context.Context, admin *config.Config, stores []config.Mem
 	}
 	defer client.Close()
 	// A group in the file that has not started yet fails the fetch, and may be the one to add.
-	if err := client.RefreshGroups(ctx); err != nil && !slices.ContainsFunc(quorum.ConvertGroups(admin.Groups), added.getDefinition().IsSameGroup) {
+	list, _, err := client.FetchGroupList(ctx)
+	if err != nil && !slices.ContainsFunc(quorum.ConvertGroups(admin.Groups), added.getDefinition().IsSameGroup) {
 		return nil, fmt.Errorf("every group must answer before one is added: %w", err)
+	}
+	for _, member := range stores {
+		if former, _ := storerpc.FindGroupOfStore(list.Groups, member.Name); former.IsDraining {
+			return nil, fmt.Errorf("store %s was in the removed group %q: give the new store another name", member.Name, former.Name)
+		}
 	}
 	added.known = client.GetGroups()
 	if err := added.checkDefinition(added.known); err != nil {
@@ -60,7 +66,7 @@ func PrepareGroup(ctx context.Context, admin *config.Config, stores []config.Mem
 	if !slices.ContainsFunc(added.known, added.getDefinition().IsSameGroup) {
 		added.known = append(added.known, added.getDefinition())
 	}
-	_, _, err = appendGroups(admin.Home, added.known)
+	_, _, err = added.appendGroups(admin.Home)
 	return added, err
 }
 
@@ -79,8 +85,8 @@ func (g *NewGroup) checkDefinition(groups []quorum.Group) error {
 	return nil
 }
 
-// appendGroups returns the file of home with those of groups that it lacks. It writes nothing.
-func appendGroups(home string, groups []quorum.Group) ([]byte, *config.Config, error) {
+// appendGroups returns the file of home with the known groups that it lacks. It writes nothing.
+func (g *NewGroup) appendGroups(home string) ([]byte, *config.Config, error) {
 	content, err := os.ReadFile(filepath.Join(home, config.FileName))
 	if err != nil {
 		return nil, nil, err
@@ -89,11 +95,14 @@ func appendGroups(home string, groups []quorum.Group) ([]byte, *config.Config, e
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, group := range groups {
+	for _, group := range g.known {
 		if !slices.ContainsFunc(quorum.ConvertGroups(current.Groups), group.IsSameGroup) {
 			table := config.Group{Name: group.Name}
 			for _, store := range group.Stores {
 				table.Stores = append(table.Stores, config.Member{Name: store.Name, Address: store.Address})
+			}
+			if group.IsSameGroup(g.getDefinition()) {
+				table.Stores = g.group.Stores // with their sites
 			}
 			content = append(content, formatGroup(table)...)
 		}
@@ -128,7 +137,7 @@ func (g *NewGroup) IssueHomes(ctx context.Context, outputDirectory string) error
 		if _, err := pki.LoadIdentity(path); err == nil {
 			continue
 		}
-		if _, err := issueIdentity(authority, member.Name, pki.RoleStore, path); err != nil {
+		if _, err := issueIdentity(authority, pki.Principal{Name: member.Name, Role: pki.RoleStore}, path); err != nil {
 			return err
 		}
 	}
@@ -137,11 +146,16 @@ func (g *NewGroup) IssueHomes(ctx context.Context, outputDirectory string) error
 
 // extendFile adds the known groups to the file of home.
 func (g *NewGroup) extendFile(home string) error {
-	content, extended, err := appendGroups(home, g.known)
+	content, extended, err := g.appendGroups(home)
 	if err != nil {
 		return err
 	}
-	path, err := filepath.EvalSymlinks(extended.GetFilePath())
+	return replaceFile(extended.GetFilePath(), content)
+}
+
+// replaceFile keeps the mode of the file, and a symbolic link to it.
+func replaceFile(path string, content []byte) error {
+	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return err
 	}
@@ -154,7 +168,7 @@ func (g *NewGroup) extendFile(home string) error {
 
 // WaitUntilJoined returns the fleet's list once the group is active, and adds the group to the administrator's file.
 func (g *NewGroup) WaitUntilJoined(ctx context.Context) (storerpc.GroupList, error) {
-	_, extended, err := appendGroups(g.admin.Home, g.known)
+	_, extended, err := g.appendGroups(g.admin.Home)
 	if err != nil {
 		return storerpc.GroupList{}, err
 	}

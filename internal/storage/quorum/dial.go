@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,7 +20,14 @@ func DialCluster(configuration *config.Config, identityName string) (*Client, er
 	if err != nil {
 		return nil, err
 	}
-	return NewClient(Config{Identity: identity, Groups: ConvertGroups(configuration.Groups)})
+	sites := map[string]string{}
+	for _, group := range configuration.Groups {
+		for _, member := range group.Stores {
+			sites[member.Name] = member.Site
+		}
+	}
+	site := cmp.Or(sites[identityName], configuration.Site)
+	return NewClient(Config{Identity: identity, Groups: ConvertGroups(configuration.Groups), Site: site, StoreSites: sites})
 }
 
 // ConvertGroups returns the groups of a configuration as stores exchange them.

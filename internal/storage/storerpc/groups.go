@@ -23,6 +23,9 @@ type Group struct {
 	Revision uint64 `json:"revision,omitempty"`
 	// IsActive is set once the group may receive data. It is never cleared.
 	IsActive bool `json:"active,omitempty"`
+	// IsDraining is set once the group refuses new data, and IsRemoved once no listing needs it. Neither is ever cleared.
+	IsDraining bool `json:"draining,omitempty"`
+	IsRemoved  bool `json:"removed,omitempty"`
 }
 
 // HasStore reports whether the group has a store with the given name.
@@ -77,11 +80,12 @@ func (l GroupList) Merge(other GroupList) GroupList {
 			continue
 		}
 		existing := &merged.Groups[index]
-		isActive := existing.IsActive || group.IsActive
+		group.IsActive, group.IsDraining = existing.IsActive || group.IsActive, existing.IsDraining || group.IsDraining
+		group.IsRemoved = existing.IsRemoved || group.IsRemoved
 		if cmp.Or(cmp.Compare(group.Revision, existing.Revision), compareDefinitions(group, *existing)) > 0 {
 			*existing = group
 		}
-		existing.IsActive = isActive
+		existing.IsActive, existing.IsDraining, existing.IsRemoved = group.IsActive, group.IsDraining, group.IsRemoved
 	}
 	slices.SortFunc(merged.Groups, compareDefinitions)
 	return merged
@@ -100,11 +104,19 @@ func (l GroupList) FindGroup(group Group) Group {
 	return Group{}
 }
 
-// GetVersion returns a number that rises with each added, moved or activated group.
+// ListCurrentGroups returns the groups that are not removed.
+func (l GroupList) ListCurrentGroups() []Group {
+	return slices.DeleteFunc(slices.Clone(l.Groups), func(group Group) bool { return group.IsRemoved })
+}
+
+// GetVersion returns a number that rises with each added, moved, activated, drained or removed group.
 func (l GroupList) GetVersion() (version uint64) {
 	for _, group := range l.Groups {
-		if version += group.Revision; group.IsActive {
-			version++
+		version += group.Revision
+		for _, isSet := range []bool{group.IsActive, group.IsDraining, group.IsRemoved} {
+			if isSet {
+				version++
+			}
 		}
 	}
 	return version
@@ -153,6 +165,8 @@ type GroupReport struct {
 	FormerGroups []Group `json:"former_groups,omitempty"`
 	// GroupError is set if the store may hold a list that SavedGroups lacks.
 	GroupError string `json:"group_error,omitempty"`
+	// Site is the store's own, or "".
+	Site string `json:"site,omitempty"`
 }
 
 // ListGroups returns every group that the report names.

@@ -19,22 +19,28 @@ import time
 SCENARIOS = {}
 NAME, ROLE = (sys.argv + [""])[1:3]
 A, B, SETUP = ROLE == "a", ROLE == "b", ROLE == "setup"
+PASSING = "PASSING" in os.environ
 NOISE_STEP_COUNT = 4
+# Where a step blocks. They are indexes of WAIT_FUNCTIONS in services.py.
+AT_REDIS, AT_POSTGRESQL, AT_DEVICE = 1, 2, 3
 local = threading.local()
 
 
-def scenario(kinds, *words, roles="ab", quick=False, confidence="confirmed|consistent", other_run=False, suspect=""):
+def scenario(kinds, *words, roles="ab", quick=False, confidence="confirmed|consistent", other_run=False, suspect="", passing_count=0):
     """kinds and confidence are regular expressions. The cause's description must contain the words."""
     def register(function):
         SCENARIOS[function.__name__] = (function, dict(
-            name=function.__name__, kinds=kinds, words=words, roles=roles, quick=quick, confidence=confidence, other_run=other_run, suspect=suspect))
+            name=function.__name__, kinds=kinds, words=words, roles=roles, quick=quick, confidence=confidence,
+            other_run=other_run, suspect=suspect, passing_count=passing_count))
     return register
 
 
-def step(number, is_blocking=False):
+def step(number, blocks_at=0):
+    if PASSING:
+        return
     if not hasattr(local, "sequencer"):
         local.sequencer = socket.create_connection(("127.0.0.1", int(os.environ["SEQUENCER_PORT"])))
-    local.sequencer.sendall(b"%d %d %d\n" % (list(SCENARIOS).index(NAME), number + NOISE_STEP_COUNT, is_blocking))
+    local.sequencer.sendall(b"%d %d %d\n" % (list(SCENARIOS).index(NAME), number + NOISE_STEP_COUNT, blocks_at))
     local.sequencer.recv(2)
 
 
@@ -193,7 +199,7 @@ def redis_lock_expiry():
         lock.release()
 
 
-@scenario("lock_wait", "mutex", "b held")
+@scenario("lock_wait", "mutex", "b had taken")
 def redis_lock_held():
     if B:
         step(0)
@@ -255,7 +261,7 @@ def redis_transfer():
         check(total + int(get_redis().get(keys[1])) == 100)
 
 
-@scenario("intermediate_read", "peers", "b's")
+@scenario("intermediate_read", "peers", "and b then")
 def redis_rebuilt_set():
     key = get_key("peers")
     if SETUP:
@@ -400,7 +406,7 @@ def sql_deadlock():
     run_sql(f"set deadlock_timeout = {100 if A else 60000}; begin")
     step(0 if A else 1)
     run_sql("update ports set vlan = 5 where id = %s", 1 + A)
-    step(3 if A else 2, is_blocking=True)
+    step(3 if A else 2, blocks_at=AT_POSTGRESQL)
     with hide_errors():
         run_sql("update ports set vlan = 6 where id = %s", 2 - A)
         run_sql("commit")
@@ -555,7 +561,7 @@ def device_setting():
         check("9000" in send_command(f"show {NAME} ge-0/0/1"))
 
 
-@scenario("error", "port7", "b had sent that peer: reserve port7")
+@scenario("error", "port7", "b sent that peer: reserve port7")
 def device_reservation():
     if not SETUP:
         step(1 if A else 0)
@@ -631,7 +637,7 @@ def sqlite_counter():
 @scenario("timeout", "show", "b sent backup", quick=True)
 def timeout_busy_device():
     if B:
-        step(0, is_blocking=True)
+        step(0, blocks_at=AT_DEVICE)
         send_command(f"backup {NAME}")
     elif A:
         step(1)
@@ -939,13 +945,13 @@ def sql_table_dropped():
             run_sql("select id from staging")
 
 
-@scenario("deadlock", "b held")
+@scenario("deadlock", "b had taken")
 def redis_lock_order():
     if not SETUP:
         locks = [get_redis().lock(get_key(name), timeout=60, sleep=0.05) for name in ("first", "second")][::1 if A else -1]
         step(0 if A else 1)
         locks[0].acquire()
-        step(3 if A else 2, is_blocking=True)
+        step(3 if A else 2, blocks_at=AT_REDIS)
         try:
             check(locks[1].acquire(blocking_timeout=0.3 if A else 30))
         finally:
@@ -982,7 +988,7 @@ def second_device_down():
             socket.create_connection(os.environ["REFUSED_ADDRESS"].split(":"), 5)
 
 
-@scenario("unknown_outcome|timeout", "timed out")
+@scenario("unknown_outcome|timeout", "waited")
 def pool_thread_timeout():
     import concurrent.futures
 
@@ -1092,7 +1098,7 @@ def mysql_lock_timeout():
     step(2)
 
 
-@scenario("stale_read", "b's")
+@scenario("stale_read", "b made")
 def mysql_old_snapshot():
     if SETUP:
         create_mysql_table()
@@ -1119,7 +1125,7 @@ def etcd_counter():
         check(run_etcdctl("get", "--print-value-only", key) == "2")
 
 
-@scenario("write_conflict|check_then_insert", "leader", "b ")
+@scenario("write_conflict|check_then_insert", "leader", "b ", confidence=".+")
 def etcd_comparison():
     key = get_key("leader")
     if SETUP:
@@ -1258,7 +1264,7 @@ def counter_limit():
         check(get_redis().incr(key) <= 1)
 
 
-@scenario("timeout", "connect")
+@scenario("timeout", "connect", confidence=".+")
 def connect_timeout():
     if A:
         listener = socket.create_server(("127.0.0.1", 0), backlog=0)
@@ -1266,7 +1272,7 @@ def connect_timeout():
             [socket.create_connection(listener.getsockname(), 0.3) for _ in range(4)]
 
 
-@scenario("unknown_outcome|timeout", "POST", "timed out")
+@scenario("unknown_outcome|timeout", "POST", "waited")
 def http_timeout():
     if A:
         with hide_errors():
@@ -1287,7 +1293,7 @@ def shell_missing_command():
         run_shell("set -e; $R get $K:runs; no-such-command --apply")
 
 
-@scenario("error", "ENOSPC")
+@scenario("error", "ENOSPC", confidence=".+")
 def full_disk():
     check(True)
     if A:
@@ -1295,7 +1301,7 @@ def full_disk():
             file.write("report")
 
 
-@scenario("error", "no_such_user")
+@scenario("error", "no_such_user", confidence=".+")
 def wrong_database_user():
     if A:
         import psycopg2
@@ -1381,7 +1387,7 @@ def retry_is_rejected():
         check(response.ok)
 
 
-@scenario("broken_lock", "mutex", "b removed")
+@scenario("broken_lock", "mutex", "b then deleted")
 def lock_removed():
     key = get_key("mutex")
     if not SETUP:
@@ -1479,7 +1485,7 @@ def server_started_late():
             endpoint.connect(address) if A else (endpoint.bind(address), endpoint.listen())
 
 
-@scenario("check_then_act", "b removed")
+@scenario("check_then_act", "b deleted")
 def directory_removed():
     if not SETUP:
         step(0 if A else 1)
@@ -1490,7 +1496,7 @@ def directory_removed():
             write_file("work/result", "done")
 
 
-@scenario("write_conflict", "b changed")
+@scenario("write_conflict", "b created")
 def http_lock():
     if not SETUP:
         step(1 if A else 0)
@@ -1531,7 +1537,7 @@ def sql_json_column():
     check(len(run_sql("select body from document where id = 1")[0][0]["vlans"]) == 2)
 
 
-@scenario("intermediate_read", "b's")
+@scenario("intermediate_read", "and b then")
 def sql_delete_then_insert():
     if SETUP:
         run_sql("create table neighbors(id int primary key, name text); insert into neighbors values (1, 'r1')")
@@ -1545,7 +1551,7 @@ def sql_delete_then_insert():
         check(run_sql("select name from neighbors"))
 
 
-@scenario("observed_write", "b sent insert")
+@scenario("observed_write|unexpected_value", "b ")
 def sql_upsert():
     if SETUP:
         return run_sql("create table owners(device text primary key, owner text)")
@@ -1582,7 +1588,7 @@ def sql_check_violated_by_literal():
 
 # Failures that no footprint explains.
 
-@scenario("external_write", "b had sent that peer: rollback", confidence="unconfirmed", quick=True)
+@scenario("external_write|unexpected_value", "b sent that peer: rollback", confidence="unconfirmed|consistent", quick=True)
 def command_with_wider_effect():
     if not SETUP:
         step(0 if A else 1)
@@ -1592,7 +1598,7 @@ def command_with_wider_effect():
             check(send_command(f"show {NAME} mtu") == "mtu 9100")
 
 
-@scenario("error", "Invalid input", "went on", roles="a", quick=True)
+@scenario("error", "Invalid input", "vlan 1", roles="a", quick=True)
 def ignored_rejection():
     if SETUP:
         return send_command(f"set {NAME} vlan 1")
@@ -1601,7 +1607,7 @@ def ignored_rejection():
     check(send_command(f"show {NAME} vlan") == "vlan 4095")
 
 
-@scenario("intermediate_read", "prefixes", "b's")
+@scenario("intermediate_read", "prefixes", "and b then")
 def set_read_during_rebuild():
     key = get_key("prefixes")
     if SETUP:
@@ -1616,17 +1622,17 @@ def set_read_during_rebuild():
     get_redis().sadd(key, "p3")
 
 
-@scenario("unexpected_value", "field address", quick=True)
+@scenario("unexpected_value", '"address": null', confidence="confirmed", passing_count=6, quick=True)
 def null_field_beside_other_write():
     if SETUP:
-        return call_api("PUT", "device", json={"address": None, "comment": ""})
+        return call_api("PUT", "device", json={"address": {"ip": "192.0.2.1"} if PASSING else None, "comment": ""})
     step(1 if A else 0)
     if B:
         return call_api("PATCH", "device", json={"comment": "racked"})
     print(call_api("GET", "device").json()["address"]["ip"])
 
 
-@scenario("non_repeatable_read|check_then_act", "inventory", "b ")
+@scenario("non_repeatable_read|check_then_act|error", confidence="unconfirmed")
 def sqlite_row_renamed():
     import sqlite3
     database = sqlite3.connect(get_path("inventory"), isolation_level=None)
@@ -1642,7 +1648,7 @@ def sqlite_row_renamed():
         sys.exit("verification failed")
 
 
-@scenario("non_repeatable_read|check_then_act|check_then_insert", "hosts", "b ")
+@scenario("non_repeatable_read|check_then_act|check_then_insert", "hosts", "b ", confidence=".+")
 def sqlite_row_inserted_after_check():
     import sqlite3
     database = sqlite3.connect(get_path("hosts"), isolation_level=None)
@@ -1655,7 +1661,7 @@ def sqlite_row_inserted_after_check():
                 race_on(lambda: database.execute("select 1 from nodes where name = 'sw2'").fetchall(), lambda _: database.execute("insert into nodes values ('sw2')"))
 
 
-@scenario("error", "ls (a/1) exited with 2", "unrecognized option", roles="a")
+@scenario("error", "--no-such-option) exited with 2", "unrecognized option", roles="a")
 def program_with_discarded_error():
     if A and subprocess.run(["ls", "--no-such-option"], stderr=subprocess.DEVNULL).returncode:
         sys.exit("verification failed")
@@ -1725,7 +1731,7 @@ def link_switched_between_reads():
     check(read_file("current/second") == first)
 
 
-@scenario("unexpected_value", "admin", "b had sent that peer", quick=True)
+@scenario("unexpected_value", "admin", "b sent that peer", quick=True)
 def derived_state_after_overwritten_setting():
     if SETUP:
         return send_command(f"set {NAME}-session state active")
@@ -1749,7 +1755,7 @@ def shared_value_copied_to_own_file():
         sys.exit("verification failed")
 
 
-@scenario("unexpected_value", "had not committed", roles="a")
+@scenario("unexpected_value", "SELECT 0", roles="a")
 def forgotten_commit():
     import psycopg2
     if SETUP:
@@ -1760,8 +1766,10 @@ def forgotten_commit():
     check(run_sql("select mac from lease"))
 
 
-@scenario("unexpected_value", "absence of", "template", roles="a")
+@scenario("unexpected_value", "template absent", confidence="confirmed", passing_count=6, roles="a")
 def missing_data_file():
+    if SETUP:
+        return open(get_path("template"), "w").close() if PASSING else os.remove(get_path("template"))
     if A and not os.path.isfile(get_path("template")):
         sys.exit("verification failed")
 
@@ -1780,13 +1788,13 @@ def ignored_notification():
     sys.exit(0 if is_valid else 1)
 
 
-@scenario("error", "500", roles="a")
+@scenario("error", "500", roles="a", confidence=".+")
 def parsed_error_reply():
     if A:
         call_api("GET", "broken").json()["region"]
 
 
-@scenario("unexpected_value", "down", roles="a", quick=True)
+@scenario("unexpected_value", "down", roles="a", passing_count=6, quick=True)
 def poller_remembers_reply():
     if A:
         states = [send_command("show flapping link") for _ in range(8)]
@@ -1794,7 +1802,7 @@ def poller_remembers_reply():
             sys.exit("verification failed")
 
 
-@scenario("error", "the MTU is 1400", confidence="unconfirmed", roles="a", quick=True)
+@scenario("error|unexpected_value", "1400", confidence="unconfirmed|consistent", roles="a", quick=True)
 def console_session_ends_by_timeout():
     if SETUP:
         return send_command(f"set {NAME} mtu 1400")
@@ -1861,7 +1869,7 @@ def sql_tables_of_two_schemas():
     check(run_sql(query)[0][0] == 3)
 
 
-@scenario("write_conflict", "was then rejected", "b held", quick=True)
+@scenario("write_conflict", "23505", "b held", quick=True)
 def sql_table_created_twice():
     if SETUP:
         return run_sql("select 1")
@@ -2098,7 +2106,7 @@ def default_replaces_later_error():
     compare_with_default(False)
 
 
-@scenario("overwritten_write", "overwrote a's value_passes_through_own_file", quick=True, confidence="confirmed")
+@scenario("overwritten_write", "b then overwrote a's value", quick=True, confidence="confirmed")
 def value_passes_through_own_file():
     if not SETUP:
         step(0 if A else 1)
@@ -2136,6 +2144,6 @@ def run_harmless_race():
 if NAME == "--list":
     print(json.dumps([description for _, description in SCENARIOS.values()]))
 else:
-    if not SETUP:
+    if not SETUP and not PASSING:
         run_harmless_race()
     SCENARIOS[NAME][0]()

@@ -18,6 +18,7 @@ import (
 type runner struct {
 	clients                 map[string]driver.Client // by the path of the binary
 	directory, redisAddress string
+	deviceURL               string
 	runCount                int
 }
 
@@ -39,7 +40,7 @@ func (r *runner) run(ctx context.Context, recorder string, arguments []string) (
 		return "", 0, err
 	}
 	defer stop()
-	command := driver.Command{Arguments: arguments, Directory: r.directory, Environment: []string{"REDIS=" + address}}
+	command := driver.Command{Arguments: arguments, Directory: r.directory, Environment: []string{"REDIS=" + address, "DEVICE=" + r.deviceURL}}
 	client, isRecorded := r.clients[recorder]
 	if isRecorded {
 		command = client.NewRecordCommand(run, "script", command)

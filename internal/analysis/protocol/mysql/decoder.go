@@ -22,7 +22,8 @@ var Protocol = protocol.Protocol{
 	Name: "mysql", Traits: protocol.TraitDataStore | protocol.TraitSQL | protocol.TraitSessions | protocol.TraitOptionalTLS |
 		protocol.TraitUntransactedTables,
 	Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, NewAdapter: newAdapter, Trials: &trials,
-	ReplyCodec: &replyCodec,
+	ReplyCodec: &replyCodec, ShiftClock: shiftClock, ShortenWait: shortenWait, LimitWaitSettings: sql.LimitWaitSettings,
+	ConfiguredWaits: &protocol.ConfiguredWaits{FormatLimit: formatWaitLimit, ParseReply: parseWaitLimitReply},
 }
 
 // The commands that the decoder frames.

@@ -51,5 +51,7 @@ func (t *Tester) findUpdatesBehindRereads(ctx context.Context) []*finding.Findin
 			isEstablished[found] = isUnused
 		}
 	})
-	return slices.DeleteFunc(candidates, func(found *finding.Finding) bool { return !isEstablished[found] })
+	candidates = slices.DeleteFunc(candidates, func(found *finding.Finding) bool { return !isEstablished[found] })
+	t.runExperiments(ctx, candidates)
+	return candidates
 }

@@ -1,0 +1,31 @@
+package scenario
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// getThreadPattern matches the names under which languages and libraries run a function in another thread.
+var getThreadPattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)thread|concurrent|executor|multiprocessing|parallel`)
+})
+
+// mentionsThreads searches the commands, the edited files, and the other files that belong to no installed package.
+func (e *Edit) mentionsThreads() bool {
+	for _, script := range e.Scripts {
+		if getThreadPattern().MatchString(strings.Join(script.Argv, " ")) || getThreadPattern().Match(script.Input) {
+			return true
+		}
+	}
+	for _, host := range e.Hosts {
+		for _, file := range host.Files {
+			isOwn := slices.Contains(e.ChangedPaths, file.Path) || !getInstalledPattern().MatchString(file.Path)
+			if isOwn && getThreadPattern().Match(file.Content[:min(len(file.Content), maxSearchedSize)]) {
+				return true
+			}
+		}
+	}
+	return false
+}

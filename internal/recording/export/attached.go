@@ -1,0 +1,130 @@
+package export
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"reprise/internal/model/event"
+	"reprise/internal/recording"
+	"reprise/internal/recording/archive"
+)
+
+// contentList is the recordings of one export file. The file's name stands for the first.
+type contentList []*recording.Content
+
+func (l contentList) writeArchive(ctx context.Context, output io.Writer) (totalSize int64, _ error) {
+	isWritten := map[event.Hash]bool{}
+	for index, content := range l {
+		contents := content.ListContents()
+		contents.IsContinued = index+1 < len(l)
+		contents.Blobs = slices.DeleteFunc(contents.Blobs, func(hash event.Hash) bool { return isWritten[hash] })
+		for _, hash := range contents.Blobs {
+			isWritten[hash] = true
+		}
+		size, err := archive.Write(ctx, output, contents, content)
+		if err != nil {
+			return 0, err
+		}
+		totalSize += size
+		if file, isFile := output.(archive.EmptyFile); isFile { // it is no longer empty
+			output = file.File
+		}
+	}
+	return totalSize, nil
+}
+
+func (l contentList) listRuns() (runs []string) {
+	for _, content := range l {
+		runs = append(runs, content.Manifest.Runs...)
+	}
+	return runs
+}
+
+// attachments are the recordings that follow the exported one, and what has to stay open for them.
+type attachments struct {
+	catalog  *recording.Catalog
+	contents contentList
+	cleanups []func()
+}
+
+func (a *attachments) closeAll() {
+	for _, cleanup := range slices.Backward(a.cleanups) {
+		cleanup()
+	}
+}
+
+// collectContents also calls options.Inspect.
+func (a *attachments) collectContents(ctx context.Context, exported *recording.Content, options *Options) error {
+	a.contents = exported.ListAttached()
+	if options.Inspect == nil && options.OpenRelated == nil {
+		return nil
+	}
+	opened, openErr := openContents(ctx, append(contentList{exported}, a.contents...))
+	a.cleanups = append(a.cleanups, func() { recording.CloseParts(opened) })
+	parts := slices.Clone(opened)
+	if openErr == nil && options.OpenRelated != nil && !exported.IsInFile() {
+		parts = append(parts, options.OpenRelated(parts[0].Recording)...)
+		for _, part := range recording.MergeParts(parts)[1:] {
+			if err := a.addPart(ctx, part); err != nil {
+				return err
+			}
+		}
+	}
+	if options.Inspect != nil {
+		a.inspectParts(parts, openErr, options.Inspect)
+	}
+	return nil
+}
+
+func openContents(ctx context.Context, contents contentList) (parts []recording.Part, _ error) {
+	for _, content := range contents {
+		opened, err := content.OpenRecording(ctx)
+		if err != nil {
+			return parts, err
+		}
+		parts = append(parts, recording.Part{Recording: opened})
+	}
+	return parts, nil
+}
+
+func (a *attachments) inspectParts(parts []recording.Part, openErr error, inspect func(*recording.Recording, error)) {
+	switch {
+	case openErr != nil:
+		inspect(nil, openErr)
+	case len(parts) == 1:
+		inspect(parts[0].Recording, nil)
+	default:
+		combined, err := a.catalog.CombineParts(recording.MergeParts(parts), 1)
+		if inspect(combined, err); err == nil {
+			_ = combined.Close() // it was only read
+		}
+	}
+}
+
+// addPart attaches a whole recording as it is, and of any other only the part's scripts.
+func (a *attachments) addPart(ctx context.Context, part recording.Part) error {
+	if len(a.contents) == archive.MaxAttachedCount {
+		return nil
+	}
+	var names []string
+	for _, process := range part.Recording.ListProcesses() {
+		if process.Parent == event.NoParent && slices.Contains(part.Scripts, process.Key.Script) {
+			names = append(names, process.Name)
+		}
+	}
+	content := part.Recording.GetContent()
+	if len(names) < len(content.Manifest.Scripts) {
+		streams, err := a.catalog.CreateScratchFile()
+		if err != nil {
+			return err
+		}
+		a.cleanups = append(a.cleanups, func() { _ = streams.Close() })
+		if content, err = selectScripts(ctx, content, names, streams); err != nil {
+			return err
+		}
+		a.cleanups = append(a.cleanups, content.Close)
+	}
+	a.contents = append(a.contents, content)
+	return nil
+}

@@ -1,0 +1,99 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"reprise/internal/model/event"
+)
+
+// lastCall is the last call that a process entered before some time.
+type lastCall struct {
+	call      event.Call
+	access    uint64
+	entryTime int64
+	// exitTime is 0 if the call did not return, or if another one was entered first.
+	exitTime, result int64
+}
+
+// mayAwaitChild is false for a call that timed out or failed, unless it can only wait for a child or a signal.
+func (c *lastCall) mayAwaitChild() bool {
+	switch wait := c.call.GetEffects().Wait; {
+	case wait == event.WaitChild || wait == event.WaitSignal:
+		return true
+	case c.call == unix.SYS_READ || c.call == unix.SYS_READV:
+		return c.exitTime != 0 && c.result >= 0
+	case c.call.IsPoll():
+		return c.result > 0
+	default:
+		return false
+	}
+}
+
+// readLastCall returns the zero value if the process entered no call before maxTime. It reads a multiple of the later events at most.
+func readLastCall(ctx context.Context, log event.Log, processIndex int, maxTime int64) (last lastCall, err error) {
+	const firstDistance, growthFactor = 4096, 4
+	eventCount := log.ListProcesses()[processIndex].EventCount
+	for distance := uint64(firstDistance); ; distance *= growthFactor {
+		err = event.ScanEvents(ctx, log, processIndex, eventCount-min(eventCount, distance), func(e *event.Event) bool {
+			switch {
+			case e.Kind == event.KindEntry && e.Time < maxTime:
+				last = lastCall{call: e.Call, access: e.Access, entryTime: e.Time}
+			case e.Kind == event.KindEntry:
+				return e.Call == event.CallSignal && last.access != 0
+			case e.Kind == event.KindExit && e.Access == last.access:
+				last.exitTime, last.result = e.Time, e.Result
+			}
+			return true
+		})
+		if err != nil || last.access != 0 || distance >= eventCount {
+			return last, err
+		}
+	}
+}
+
+// findLastEntryTime returns when a process that ended at endTime last entered a call before maxTime, or maxTime if it entered none.
+// A wrapper such as sh, flock or timeout is in one call for the whole life of its child, so the calls of an awaited child count too.
+func (f *Finder) findLastEntryTime(ctx context.Context, processIndex int, maxTime, endTime int64) (int64, error) {
+	last, err := readLastCall(ctx, f.Log, processIndex, maxTime)
+	if err != nil || !last.mayAwaitChild() || maxTime-last.entryTime < int64(CutTolerance) {
+		return cmp.Or(last.entryTime, maxTime), err
+	}
+	child, err := f.findFirstChildEnd(ctx, processIndex, last.access, maxTime)
+	// A child can close its pipe, or get the signal of a timeout, shortly before it ends.
+	if err != nil || child.Time > cmp.Or(last.exitTime, endTime)+int64(causeMargin) {
+		return last.entryTime, err
+	}
+	childTime, err := f.findLastEntryTime(ctx, child.Process, maxTime, child.Time)
+	return max(last.entryTime, childTime), err
+}
+
+// findFirstChildEnd returns the first end from minTime on among the last children that parent forked before an access.
+// Without one, its Time is math.MaxInt64.
+func (f *Finder) findFirstChildEnd(ctx context.Context, parent int, access uint64, minTime int64) (Instant, error) {
+	const maxChildCount = 8 // the stages of a pipeline
+	processes, first := f.Log.ListProcesses(), Instant{Time: math.MaxInt64}
+	var children []int
+	for index := range processes {
+		if processes[index].Parent == parent && processes[index].ForkAccess < access {
+			children = append(children, index)
+		}
+	}
+	slices.SortFunc(children, func(first, second int) int {
+		return cmp.Compare(processes[second].ForkAccess, processes[first].ForkAccess)
+	})
+	for _, child := range children[:min(len(children), maxChildCount)] {
+		endTime, err := readEndTime(ctx, f.Log, child, processes[child].EventCount)
+		if err != nil {
+			return first, err
+		}
+		if processes[child].AccessCount > 0 && endTime >= minTime && endTime < first.Time {
+			first = Instant{child, endTime}
+		}
+	}
+	return first, nil
+}

@@ -1,0 +1,100 @@
+package output
+
+import (
+	"reprise/internal/analysis/causal"
+	"reprise/internal/model/descriptor"
+)
+
+// WriteNotice describes a write that has been verified, and whose output may still wait for another process of its script.
+type WriteNotice struct {
+	Script, Process, Access uint32
+	// Time is on the clock of the host. CommonTime is within ClockError nanoseconds of that instant.
+	Time, CommonTime int64
+	ClockError       uint32
+	Host             uint16
+}
+
+// OpenWriteNotice says that a write has been entered, or with IsCancelled that it gives up its turn.
+type OpenWriteNotice struct {
+	Script, Process, Access uint32
+	IsCancelled             bool
+}
+
+// Queue orders the output of scripts that run in different sessions, as one session does. It is not safe for concurrent use.
+type Queue struct {
+	WriteOutput func(scriptIndex int, stream descriptor.Stream, content []byte) error
+
+	merger  Merger
+	scripts map[int]*queuedScript
+}
+
+// queuedScript has the contents of its first pending chunks in released.
+type queuedScript struct {
+	Script
+	released []Write
+}
+
+// SetOrder sets Options.IsOrdered.
+func (q *Queue) SetOrder(isOrdered func(before, after causal.AccessID) bool) {
+	q.merger.IsOrdered = isOrdered
+}
+
+func (q *Queue) getScript(scriptIndex int) *queuedScript {
+	if q.scripts == nil {
+		q.scripts = map[int]*queuedScript{}
+	}
+	if q.scripts[scriptIndex] == nil {
+		q.scripts[scriptIndex] = &queuedScript{Script: Script{scriptIndex: scriptIndex, Merger: &q.merger}}
+	}
+	return q.scripts[scriptIndex]
+}
+
+// AddOpenWrite gives a write its turn, before any event that its Entry allows.
+func (q *Queue) AddOpenWrite(notice OpenWriteNotice) error {
+	id := causal.AccessID{Process: int(notice.Process), Number: uint64(notice.Access)}
+	if notice.IsCancelled {
+		q.merger.takeArrival(id)
+		return q.writeReleased()
+	}
+	q.getScript(int(notice.Script)).addOpenWrite(nil, id)
+	return nil
+}
+
+// AddNotice takes the writes in an order that honors the gates.
+func (q *Queue) AddNotice(notice WriteNotice) {
+	q.getScript(int(notice.Script)).insertChunk(Chunk{Time: notice.Time, Process: int(notice.Process), Access: uint64(notice.Access)}, notice)
+}
+
+// AddOutput takes the output of each script in its order, and writes what nothing can still precede. A notice may be missing.
+func (q *Queue) AddOutput(scriptIndex int, stream descriptor.Stream, content []byte) error {
+	script := q.getScript(scriptIndex)
+	if script.released = append(script.released, Write{Stream: stream, Content: content}); len(script.released) > len(script.pending) {
+		q.AddNotice(WriteNotice{Script: uint32(scriptIndex)})
+	}
+	return q.writeReleased()
+}
+
+func (q *Queue) writeReleased() error {
+	for len(q.merger.waiting) > 0 {
+		script := q.scripts[q.merger.selectEarliest().scriptIndex]
+		if len(script.released) == 0 || script.followsOpenWrite() {
+			break
+		}
+		next := script.released[0]
+		script.released[0], script.released = Write{}, script.released[1:]
+		script.setPending(script.pending[1:])
+		if err := q.WriteOutput(script.scriptIndex, next.Stream, next.Content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FlushOutput drops the notices whose output has not arrived, and writes the rest.
+func (q *Queue) FlushOutput() error {
+	q.merger.openWrites = nil
+	for _, script := range q.scripts {
+		script.setPending(script.pending[:len(script.released)])
+	}
+	return q.writeReleased()
+}
