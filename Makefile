@@ -10,9 +10,7 @@ BUILD_PACKAGES := gcc libc6-dev
 DEMO_PACKAGES := python3
 LINT_PACKAGES := flake8 mypy shellcheck
 
-# These record real programs or simulate days of faults.
-SLOW_PACKAGES = capture/shim|recording/retention|replay|storage/quorum|debug/player
-SHELL_SCRIPTS = .ci/run packaging/cron/reprise-shell packaging/systemd/reprise-generator $(shell find $(wildcard examples packaging scripts test/formats test/reproducers testbed/workloads) -name '*.sh')
+SHELL_SCRIPTS = .ci/run $(shell find $(wildcard examples packaging scripts test/formats test/reproducers testbed/workloads) -name '*.sh')
 PYTHON_SCRIPTS = $(shell find examples testbed/ordercheck testbed/whycheck testbed/workloads -name '*.py')
 
 VERSION := $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/base/version/version.go)
@@ -22,7 +20,7 @@ DIST_DIRECTORY ?= dist
 export SOURCE_DATE_EPOCH := $(shell git log -1 --format=%ct 2>/dev/null || date +%s)
 export CGO_ENABLED := 0
 
-.PHONY: build shim demo bench mixed-run cron-fleet workload-tools test test-short lint lint-go lint-c lint-scripts docs install dist clean help
+.PHONY: build shim demo bench mixed-run cron-fleet workload-tools test lint lint-go lint-c lint-scripts docs install dist clean help
 
 # The entry point saves the process state that the Go runtime changes, so that record can restore it.
 build: shim ## Build bin/reprise
@@ -57,14 +55,9 @@ workload-tools: build
 # Most packages start several clusters at once, so six packages keep 32 cores busy.
 test: build lint ## Run the linters, then every test with the race detector
 	@scripts/install-packages.sh
-	@command -v npm >/dev/null || scripts/install-packages.sh npm
 	REPRISE_TEST_BINARY="$(CURDIR)/bin/reprise" CGO_ENABLED=1 go test -race -count=1 -p=6 -timeout=30m $(TEST_FLAGS) ./...
 	REPRISE_TEST_BINARY="$(CURDIR)/bin/reprise" go test -count=1 -parallel=4 -timeout=30m $(TEST_FLAGS) ./test/reproducers -reproducers
 	REPRISE_TEST_BINARY="$(CURDIR)/bin/reprise" go test -count=1 -timeout=30m $(TEST_FLAGS) ./test/workloads -workloads
-
-test-short: shim ## Run the unit tests of all but the slowest packages, without the race detector
-	@scripts/install-packages.sh
-	go test $(TEST_FLAGS) ./test/architecture $$(go list ./internal/... | grep -Ev '/($(SLOW_PACKAGES))$$')
 
 lint: lint-go lint-c lint-scripts ## Check the Go, C, Python and shell code
 
@@ -94,25 +87,16 @@ install: build ## Install under PREFIX (and DESTDIR)
 	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/doc/reprise/docs/internals" docs/internals/*.md
 	install -D -m 644 -t "$(INSTALL_DIRECTORY)/lib/systemd/system" packaging/systemd/*.service
 	sed -i 's|/usr/bin/reprise|$(PREFIX)/bin/reprise|' "$(INSTALL_DIRECTORY)"/lib/systemd/system/reprise-*.service
-	install -D -m 755 -t "$(INSTALL_DIRECTORY)/bin" packaging/cron/reprise-shell
-	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/reprise" packaging/systemd/record.conf
-	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/reprise/editors/vscode" editors/vscode/*
-	install -D -m 644 -t "$(INSTALL_DIRECTORY)/share/reprise/editors/neovim" editors/neovim/*
-	install -D -m 755 -t "$(INSTALL_DIRECTORY)/lib/systemd/system-generators" packaging/systemd/reprise-generator
-	sed -i 's|/usr/bin/reprise|$(PREFIX)/bin/reprise|' "$(INSTALL_DIRECTORY)/lib/systemd/system-generators/reprise-generator"
 	install -D -m 644 packaging/systemd/sysusers.conf "$(INSTALL_DIRECTORY)/lib/sysusers.d/reprise.conf"
 	install -D -m 644 packaging/systemd/tmpfiles.conf "$(INSTALL_DIRECTORY)/lib/tmpfiles.d/reprise.conf"
 
-dist: build ## Build a tarball for /usr/local, a Debian package and an RPM
+dist: build ## Build a tarball for /usr/local and a Debian package
 	rm -rf build/package build/tarball
 	$(MAKE) --assume-old=build install DESTDIR=build/package PREFIX=/usr
 	$(MAKE) --assume-old=build install DESTDIR=build/tarball PREFIX=/usr/local
 	gzip -9nr build/package/usr/share/man
 	mkdir -p "$(DIST_DIRECTORY)"
-	for format in deb rpm; do \
-		VERSION=$(VERSION) go tool -modfile=tools/nfpm/go.mod nfpm package --config packaging/nfpm/nfpm.yaml \
-			--packager $$format --target "$(DIST_DIRECTORY)" || exit; \
-	done
+	VERSION=$(VERSION) go tool -modfile=tools/nfpm/go.mod nfpm package --config packaging/deb/nfpm.yaml --packager deb --target "$(DIST_DIRECTORY)"
 	tar --create --gzip --file "$(DIST_DIRECTORY)/reprise-$(VERSION)-linux-amd64.tar.gz" --directory build/tarball/usr \
 		--sort=name --owner=0 --group=0 --numeric-owner --mtime=@$(SOURCE_DATE_EPOCH) --transform 's|^local|reprise-$(VERSION)|' local
 

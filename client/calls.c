@@ -253,10 +253,8 @@ void write_bytes(struct thread *thread, const void *source, size_t size) {
   struct output *output = thread->output;
   while (size && (output->cursor < output->limit || extend_output(thread))) {
     size_t part = MIN(size, (size_t)(output->limit - output->cursor));
-    if (copy_checked(output->cursor, source, part) < 0) {
+    if (copy_checked(output->cursor, source, part) < 0)
       copy_checked(memset(output->cursor, 0, part), source, part);
-      source = (void *)(~0ul << 47); // unreadable, so the bytes do not depend on where parts end
-    }
     output->cursor += part;
     source += part;
     size -= part;

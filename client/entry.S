@@ -52,18 +52,6 @@ LABEL(resume_script)
   movb $1, %gs:THREAD_IS_IN_SCRIPT
   jmp *%rcx
 
-// Replaces its last two instructions in the expansion of an AES key; see internal/capture/sites/aes.go.
-LABEL(report_key_schedule)
-  push %rsi
-  shr $3, %esi
-  mov %r10, %rcx // which keeps r10
-  mov $CALL_AES_KEY, %r8d
-  call issue_pseudo_call
-  pop %rsi
-  lea 16(%rdx), %rax
-  cmp $256, %esi
-  ret
-
 // Takes the place of enter_shim in a process that has left the recording, whose new threads share
 // one frame. A stub that ends with a jump leads to just after an intact syscall instruction.
 LABEL(bypass_shim)

@@ -140,6 +140,15 @@ bool handle_instruction(struct signal_frame *context) {
     suspend_script(context, thread->instruction_top, CALL_PREEMPT);
     handle_suspension(ARGUMENTS(true));
   }
+  if (kind == INSTRUCTION_KEY_SCHEDULE && is_recorded) { // see internal/capture/sites/aes.go
+    registers[REG_RAX] = registers[REG_RDX] + 16;
+    registers[REG_RIP] += decoded.size;
+    uint32_t bit_count = registers[REG_RSI];
+    if (bit_count != 128 && bit_count != 256)
+      return true;
+    struct signal_frame *saved = suspend_script(context, thread->instruction_top, CALL_AES_KEY);
+    handle_suspension(ARGUMENTS(saved->registers[REG_RDI], bit_count / 8));
+  }
   if (kind && is_recorded) {
     struct signal_frame *saved = suspend_script(context, thread->instruction_top, CALL_INSTRUCTION);
     handle_suspension(ARGUMENTS(kind, is_cpuid ? leaf : 0, is_cpuid ? subleaf : 0, saved->results));

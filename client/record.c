@@ -38,22 +38,15 @@ static bool record_call(struct record_thread *thread) {
   bool is_access = spec->flags & FLAG_ACCESS;
   // A child can undo the script's stores before the fork has returned.
   bool is_synchronizing = spec->flags & (FLAG_MEMORY | FLAG_ACCESS | FLAG_BLOCKING);
-  if (spec->flags & FLAG_FORK && (call.number == SYS_fork || !(call.arguments[0] & CLONE_VM)) &&
-      has_exclusive_mapping && EXCHANGE(has_exclusive_mapping, false))
-    write_event(thread, KIND_INPUT, CALL_MAPPED_CHANGE, 2, ARGUMENTS(0, 0), 0); // a gap
   if (mapping_count && is_synchronizing)
     record_changes(thread, &call, false);
   classify_call(thread, &call);
   thread->has_dropped_record = false;
   thread->is_sending = spec->flags & FLAG_SEND;
   thread->interrupting_signals = precedes_handler(&call) ? ~(uint64_t)SAMPLING_SIGNALS : 0;
-  bool is_copy = thread->omitted_range.omitted_size && is_file_copy(thread, &call);
   if (is_access) {
     begin_record(thread, KIND_ENTRY, call.number, spec->argument_count, call.arguments, 0, true);
-    if (is_copy)
-      add_copied_range(thread, &call, 0, MIN(call.arguments[2], MAX_ENTRY_PAYLOAD));
-    else
-      visit_buffers(&thread->base, &call, DIRECTION_IN, write_piece);
+    visit_buffers(&thread->base, &call, DIRECTION_IN, write_piece);
     end_record(thread);
   }
 
@@ -73,9 +66,7 @@ static bool record_call(struct record_thread *thread) {
   }
   if (!(thread->descriptor_flags & DESCRIPTOR_LARGE && add_file_range(thread, &call)))
     visit_buffers(&thread->base, &call, get_output_directions(&call), write_piece);
-  if (has_payload_rest(&call) && is_copy)
-    add_copied_range(thread, &call, MAX_ENTRY_PAYLOAD, call.result);
-  else if (has_payload_rest(&call))
+  if (has_payload_rest(&call))
     write_payload_rest(&thread->base, &call);
   if (mapping_count && spec->flags & FLAG_MEMORY && !is_error(call.result))
     update_mappings(&call);
@@ -128,7 +119,7 @@ __attribute__((used, flatten)) void handle_call(struct thread *base) {
     // The call of a patched instruction could not be restarted after a handler.
     bool is_at_site = base->frame.state & FRAME_INTERRUPTED && number != CALL_RESUME;
     bool may_prepare_wait = false;
-    if (thread->process->handoff_request && !is_interruption)
+    if (thread->process->is_handoff_requested && !is_interruption)
       yield_run_lock(thread);
     if (thread->pending_signal && !is_interruption && !is_at_site &&
         is_handler_next(&base->frame)) {

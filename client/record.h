@@ -34,11 +34,10 @@ struct process {
   uint64_t base_ticks, base_time; // the last reading of the clock for an event
 
   uint32_t run_lock; // a futex; see record_run_lock.c
-  uint32_t acquire_count, waiter_count, handoff_request;
+  uint32_t acquire_count, waiter_count, is_handoff_requested;
   struct record_thread *running_thread;
   struct woken_futex woken_futexes[TRACKED_FUTEX_COUNT];
-  uint32_t thread_count, last_thread_number; // checkpoint.ThreadCounts
-  bool is_observed;                          // the agent may read its threads while they wait
+  uint32_t thread_count, last_thread_number;
   int64_t vfork_time; // when the holder of the run lock began to wait for its child, or 0
   int64_t query_time; // when it began a file query, or 0
 
@@ -52,7 +51,7 @@ struct process {
   struct action actions[SIGNAL_COUNT]; // as the script set them
   int kept_descriptor;                 // the first of them, or 0; see record_isolation.c
   bool catches_termination; // whether the shim handles the TERMINATION_SIGNALS that kill the script
-  bool has_changed_directory, has_omitted_pages;
+  bool has_changed_directory;
   bool is_excluded;             // see check_opened_script
   int changed_descriptor_limit; // exceeds each descriptor with DESCRIPTOR_CHANGED
   uint16_t descriptor_flags[CACHED_DESCRIPTOR_COUNT];
@@ -71,30 +70,34 @@ struct transfer {
 };
 
 struct record_thread {
-  struct recorded_thread; // the fields that the agent reads for a checkpoint
+  struct thread base;
   struct process *process;
+  uint32_t number;
   int id;
+  uint32_t *exit_futex;                           // cleared when the thread exits
   uint32_t *start_id;                             // receives the thread ID when the thread starts
   volatile uint64_t mask;                         // as the script set it
   stack_t alternate_stack;                        // as the script set it
   uint64_t start_arguments[START_ARGUMENT_COUNT]; // of the process that is being created
   siginfo_t pending_info;
 
-  // A child clears the fields from descriptor_flags to is_in_use.
-  int descriptor_flags;            // of argument 0 of the call in progress; a path counts as remote
-  uint32_t child_number;           // of the process that the access in progress created
-  int64_t output_interval[2];      // of the write in progress, if it is to a standard stream
-  struct transfer transfer;        // the call in progress, if its bytes are recorded
-  struct file_range omitted_range; // of the last read of a large file
-  uint64_t robust_list;            // the address of its head
-  uint64_t mask_change;            // what the temporary mask of the interrupted call inverted
-  volatile int pending_signal;     // deferred until the next call boundary
-  volatile bool has_caught_signal;
+  // A child clears the fields from access to next.
+  uint64_t access;             // the number of the access in progress
+  int descriptor_flags;        // of argument 0 of the call in progress; a path counts as remote
+  uint32_t child_number;       // of the process that the access in progress created
+  int64_t output_interval[2];  // of the write in progress, if it is to a standard stream
+  struct transfer transfer;    // the call in progress, if its bytes are recorded
+  uint64_t robust_list;        // the address of its head
+  uint64_t mask_change;        // what the temporary mask of the interrupted call inverted
+  volatile int pending_signal; // deferred until the next call boundary
+  volatile bool is_sending;    // a fatal signal is deferred, so that the Exit says what was sent
+  volatile bool has_caught_signal, is_in_script_call;
   uint64_t postponed_signals, exposed_signals; // see postpone_signal
   bool has_dropped_record;                     // of the call in progress
   bool has_released_run_lock;                  // for that call
   bool is_at_barrier;                          // see observe_mutex
   bool has_overrun;                            // it has had a PREEMPT_SIGNAL since its last call
+  bool is_parallel;                            // it executes the script without the run lock
   bool is_strict;                              // in seccomp's strict mode
   int preempt_timer; // its ID plus 1 while a signal is deferred or a view is polled
   uint64_t
@@ -105,18 +108,20 @@ struct record_thread {
   bool has_prompted; // see is_first_prompt
   int skipped_count; // the valid elements of skipped_boundaries
 
+  struct record_thread *next;
   volatile uint32_t is_in_use; // the kernel clears it when the thread no longer runs in this memory
   struct boundary skipped_boundaries[MAX_SKIPPED_BOUNDARY_COUNT];
   siginfo_t postponed_infos[__builtin_popcountl(RESERVED_SIGNALS)];
   char *scratch;
   size_t scratch_size;
   struct process own_process; // used by the first thread of a process
-} __attribute__((aligned(16)));
+  struct recorded_thread saved __attribute__((aligned(16))); // see record_checkpoint.c
+};
 
 // The shim leaves these registers as the script had them.
 static inline void save_floating_point(struct record_thread *thread, struct process *process) {
-  __asm__ volatile("fxsave64 %0" : "=m"(thread->context.floating_point));
-  thread->process_number = process->chunk->process;
+  __asm__ volatile("fxsave64 %0" : "=m"(thread->saved.context.floating_point));
+  thread->saved.process = process->chunk->process;
 }
 
 // Some versions of glibc implement fstat like this.
@@ -177,9 +182,6 @@ void add_transfer(struct record_thread *thread, const struct call *call);
 
 // record_file_ranges.c
 bool add_file_range(struct record_thread *thread, const struct call *call);
-bool is_file_copy(const struct record_thread *thread, const struct call *call);
-void add_copied_range(struct record_thread *thread, const struct call *call, size_t start,
-                      size_t end);
 
 // record_annotate.c
 char *format_descriptor_link(char *link, int descriptor);
@@ -216,7 +218,7 @@ bool send_mapped_file(int descriptor, struct stat status);
 
 // record_mappings.c
 extern int mapping_count;
-extern bool has_polled_view, has_sqlite_lock, has_exclusive_mapping;
+extern bool has_polled_view, has_sqlite_lock;
 void count_wal_open(const char *path);
 bool request_view_refresh(void);
 void refresh_polled_views(struct record_thread *thread, const struct call *call);

@@ -102,8 +102,7 @@ static void prepare_child(struct record_thread *parent, struct record_thread *ch
     child->base.frame.stack_pointer = arguments[1];
   child->start_id = arguments[0] & CLONE_CHILD_SETTID ? (uint32_t *)arguments[3] : NULL;
   child->exit_futex = arguments[0] & CLONE_CHILD_CLEARTID ? (uint32_t *)arguments[3] : NULL;
-  child->access = child->is_sending = child->is_parallel = child->is_in_script_call = 0;
-  memset(&child->descriptor_flags, 0, (char *)&child->is_in_use - (char *)&child->descriptor_flags);
+  memset(&child->access, 0, (char *)&child->next - (char *)&child->access);
   child->base.has_data_races = parent->base.has_data_races;
   child->mask = parent->mask;
   child->alternate_stack = (arguments[0] & (CLONE_VM | CLONE_VFORK)) == CLONE_VM
@@ -111,14 +110,14 @@ static void prepare_child(struct record_thread *parent, struct record_thread *ch
                                : parent->alternate_stack;
   child->number = arguments[0] & CLONE_THREAD ? process->last_thread_number + 1 : 0;
   if (child->number) {
-    INVOKE(SYS_arch_prctl, ARCH_GET_FS, &parent->context.thread_pointer);
-    child->context.thread_pointer =
-        arguments[0] & CLONE_SETTLS ? arguments[4] : parent->context.thread_pointer;
+    INVOKE(SYS_arch_prctl, ARCH_GET_FS, &parent->saved.context.thread_pointer);
+    child->saved.context.thread_pointer =
+        arguments[0] & CLONE_SETTLS ? arguments[4] : parent->saved.context.thread_pointer;
     save_floating_point(child, process);
   } else {
     if (child != parent) {
       process = memcpy(&child->own_process, process, sizeof *process);
-      child->process_number = 0;
+      child->saved.process = 0;
     }
     memcpy(child->start_arguments, parent->start_arguments, sizeof child->start_arguments);
     initialize_process(child, process, chunk);
@@ -249,4 +248,13 @@ OUT_OF_LINE void exit_thread(struct record_thread *thread, uint64_t status) {
   release_run_lock(thread->process);
   for (;;)
     INVOKE(SYS_exit, status);
+}
+
+long execute_thread_setting(struct record_thread *thread, struct call *call) {
+  if (call->number == SYS_set_tid_address) {
+    thread->exit_futex = (uint32_t *)call->arguments[0];
+    return thread->id;
+  }
+  thread->robust_list = call->arguments[0];
+  return invoke_call(thread);
 }

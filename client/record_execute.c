@@ -139,6 +139,11 @@ OUT_OF_LINE long execute_memory_lock(UNUSED struct record_thread *thread, uint64
   return result || !(flags & MCL_FUTURE) ? result : INVOKE(SYS_mlockall, flags & ~MCL_CURRENT);
 }
 
+// These pseudo-calls only report. The hooks pass their result.
+long get_reported_result(struct record_thread *thread, struct call *call) {
+  return call->number == CALL_PREEMPT ? thread->base.step_count & INT64_MAX : call->arguments[3];
+}
+
 long execute_call(struct record_thread *thread, struct call *call) {
   if (thread->is_strict && !(call->spec->flags & FLAG_STRICT) &&
       !(thread->base.frame.accumulator >> PSEUDO_CALL_BIT))

@@ -16,12 +16,12 @@ static bool send_source(struct process *process, int descriptor, const struct st
   return *sent == tag;
 }
 
-// This is ring.UpdateChecksum, of the bytes [start, end) of a read or a write.
-static uint64_t compute_checksum(const struct call *call, size_t start, size_t end) {
+// This is ring.UpdateChecksum.
+static uint64_t compute_checksum(const char *content, size_t size) {
   uint64_t checksum = CHECKSUM_SEED, words[PAGE_SIZE / 8];
-  for (size_t part; (part = MIN(end - start, PAGE_SIZE)); start += part) {
+  for (size_t part; (part = MIN(size, PAGE_SIZE)); content += part, size -= part) {
     words[(part - 1) / 8] = 0;
-    copy_checked(words, (char *)call->arguments[1] + start, part);
+    copy_checked(words, content, part);
     for (size_t index = 0; index * 8 < part; index++) {
       uint64_t word = words[index] * CHECKSUM_MULTIPLIER;
       checksum += (word ^ word >> 32) * CHECKSUM_SEED;
@@ -49,25 +49,8 @@ OUT_OF_LINE bool add_file_range(struct record_thread *thread, const struct call 
     STORE(ring->omitted_inode, status.st_ino);
   long offset = call->number == SYS_read ? INVOKE(SYS_lseek, descriptor, 0, SEEK_CUR) - call->result
                                          : (long)call->arguments[3];
-  uint64_t size = is_omitted ? call->result : 0, checksum = compute_checksum(call, 0, size);
-  struct file_range range = {status.st_dev, status.st_ino, offset, size, checksum};
+  uint64_t checksum = compute_checksum((char *)call->arguments[1], is_omitted ? call->result : 0);
+  struct file_range range = {status.st_dev, status.st_ino, offset, checksum};
   write_buffer(&thread->base, ROLE_FILE_RANGE, &range, sizeof range);
-  thread->omitted_range = range;
   return is_omitted;
-}
-
-// Returns whether call writes the bytes of the last omitted read, as cp and dd do.
-OUT_OF_LINE bool is_file_copy(const struct record_thread *thread, const struct call *call) {
-  return (call->number == SYS_write || call->number == SYS_pwrite64) &&
-         call->arguments[2] == thread->omitted_range.omitted_size &&
-         compute_checksum(call, 0, call->arguments[2]) == thread->omitted_range.checksum;
-}
-
-// Takes the place of the bytes [start, end) of such a write.
-OUT_OF_LINE void add_copied_range(struct record_thread *thread, const struct call *call,
-                                  size_t start, size_t end) {
-  struct file_range range = thread->omitted_range;
-  range.offset += start;
-  range.checksum = compute_checksum(call, start, end);
-  write_buffer(&thread->base, ROLE_FILE_RANGE, &range, sizeof range);
 }

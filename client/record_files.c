@@ -112,7 +112,7 @@ long execute_classified_call(struct record_thread *thread, struct call *call) {
   struct process *process = thread->process;
   bool has_threads = process->thread_count > 1,
        is_remote = thread->descriptor_flags & DESCRIPTOR_REMOTE;
-  bool lets_others_run = (has_threads || process->is_observed) && call->spec->flags & FLAG_BLOCKING;
+  bool lets_others_run = has_threads && call->spec->flags & FLAG_BLOCKING;
   bool is_writer = has_threads && call->spec->effects & EFFECT_WRITES;
   int64_t start = 0;
   thread->has_released_run_lock = lets_others_run;

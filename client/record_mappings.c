@@ -32,13 +32,12 @@ struct mapping {
   bool is_stale;   // what replay holds is unknown
   bool is_settled; // its file is old and not open for writing, and it has not changed
   bool is_cache, has_changed;
-  bool is_exclusive; // anonymous, with no fork since its mmap, and so exact without comparisons
 };
 
 static struct mapping mappings[WATCHED_MAPPING_COUNT] SPARSE;
 int mapping_count;
 static bool is_refresh_requested, needs_barriers;
-bool has_polled_view, has_sqlite_lock, has_exclusive_mapping;
+bool has_polled_view, has_sqlite_lock;
 
 // Returns how often the log of a database was opened since its index was last unmapped, up to 2.
 // path is that of either file. A hash collision only makes a view polled.
@@ -80,14 +79,10 @@ OUT_OF_LINE long execute_shared_mmap(struct record_thread *thread, struct call *
   return invoke_call(thread);
 }
 
-// .NET and Erlang map each page of their code twice, unless they cannot extend the file that holds
-// them. They then need memory that is writable and executable, which a host may forbid.
+// .NET maps each page of its code twice, unless it cannot extend the file that holds them.
 OUT_OF_LINE long execute_memfd_create(struct record_thread *thread, uint64_t text, uint64_t flags) {
-  char name[DOUBLE_MAPPED_NAME_SIZE];
-  if (copy_checked(name, (void *)text, sizeof name) < 0 || !IS_DOUBLE_MAPPED(name, executable_path))
-    return invoke_call(thread);
-  long page = INVOKE(SYS_mmap, 0, 1, PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (is_error(page) || INVOKE(SYS_munmap, page, 1))
+  char name[sizeof DOUBLE_MAPPED_FILE];
+  if (copy_checked(name, (void *)text, sizeof name) < 0 || !is_equal(name, DOUBLE_MAPPED_FILE))
     return invoke_call(thread);
   long descriptor = INVOKE(SYS_memfd_create, name, flags | MFD_ALLOW_SEALING);
   INVOKE(SYS_fcntl, descriptor, F_ADD_SEALS, F_SEAL_GROW);
@@ -159,7 +154,6 @@ OUT_OF_LINE bool watch_mapping(struct thread *thread, const struct call *call,
   bool is_cache = actions & ACTION_WATCH_CACHE && content_size > MAX_WATCHED_SIZE;
   struct mapping model = {.is_settled = actions & ACTION_WATCH_SETTLED,
                           .is_cache = is_cache,
-                          .is_exclusive = call->arguments[3] & MAP_ANONYMOUS,
                           .device = status->st_dev,
                           .inode = status->st_ino,
                           .file_start = call->result - call->arguments[5],
@@ -262,16 +256,12 @@ static bool record_page(struct record_thread *thread, struct mapping *mapping, s
     return true;
   while (!mapping->is_stale && page[end - 1] == shadow[end - 1])
     end--;
-  // The script may already have seen a change that did not happen during this call.
-  bool is_late =
-      mapping->is_cache || (mapping->comparison_count && !mapping->is_stale &&
-                            !mapping->is_writable && (mapping->is_settled || !is_after_call));
   mapping->is_settled &= !mapping->comparison_count;
   memcpy(shadow, page, PAGE_SIZE);
   if (mapping->source)
     memcpy((char *)mapping->address + offset, page, PAGE_SIZE);
   write_change(thread, mapping->address + offset + first * 8, page + first, (end - first) * 8,
-               is_after_call, is_late && !EXCHANGE(mapping->has_changed, true));
+               is_after_call, mapping->is_cache && !EXCHANGE(mapping->has_changed, true));
   return true;
 }
 
@@ -366,20 +356,17 @@ OUT_OF_LINE void refresh_polled_views(struct record_thread *thread, const struct
 }
 
 // The comparison before a call takes in the script's own stores, which another process may undo
-// during the call. In read-only memory it finds the changes that are a gap. Other threads may have
-// stored to a view meanwhile.
+// during the call. Other threads may have stored to a view meanwhile.
 OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call *call,
                                 bool is_after_call) {
   bool has_child_ended = is_after_call && call->number == SYS_wait4 && call->result > 0;
-  bool may_wait = call->spec->flags & (FLAG_BLOCKING | FLAG_FORK);
+  bool is_compared = is_after_call || call->spec->flags & (FLAG_BLOCKING | FLAG_FORK);
   bool may_have_reply = call->spec->flags & (FLAG_RECEIVE | FLAG_DAEMON) &&
                         !(thread->descriptor_flags & DESCRIPTOR_LOCAL) &&
                         has_ring_room(thread->process, 0, CACHE_RING_PERCENT);
   has_polled_view = false;
   needs_barriers &= !is_after_call;
   for (struct mapping *mapping = mappings; mapping < mappings + mapping_count; mapping++) {
-    if ((mapping->is_exclusive &= has_exclusive_mapping && !mapping->is_stale))
-      continue; // mremap may have mapped a stale one twice
     if (!is_after_call && mapping->creator == &thread->base)
       mapping->creator = NULL;
     if (is_after_call && is_polled(mapping) && !mapping->socket)
@@ -393,9 +380,7 @@ OUT_OF_LINE void record_changes(struct record_thread *thread, const struct call 
       publish_stores(mapping);
     if (!(mapping->source || is_small(mapping) || has_child_ended ||
           (mapping->is_cache && may_have_reply)) ||
-        (!is_after_call &&
-         (mapping->is_writable ? !may_wait
-                               : mapping->source || mapping->is_cache || mapping->is_settled)))
+        !is_compared || (!is_after_call && !mapping->is_writable))
       continue;
     uint64_t ticks = __builtin_ia32_rdtsc();
     if ((mapping->is_settled || mapping->is_cache) && !mapping->is_stale && !has_child_ended &&
@@ -433,4 +418,12 @@ OUT_OF_LINE void record_file_write(struct record_thread *thread, const struct ca
     for (start = MAX(start, mapping->address); start < end; start += MAX_WATCHED_SIZE)
       write_change(thread, start, (void *)start, MIN(end - start, MAX_WATCHED_SIZE), true, false);
   }
+}
+
+// The kernel may discard the pages of MADV_FREE at any time. Doing so at once is repeatable.
+OUT_OF_LINE long execute_lazy_free(struct record_thread *thread, struct call *call) {
+  long result = invoke_call(thread);
+  if (!result || result == -ENOMEM)
+    INVOKE(SYS_madvise, call->arguments[0], call->arguments[1], MADV_DONTNEED);
+  return result;
 }

@@ -5,26 +5,10 @@
 // output_timeout goes on and then frees the lock: the recorded intervals show that overlap.
 #include "record.h"
 
-// Waits for what privileged children have written so far; see package relay. After a timeout,
-// later requests count as served until that relay answers again.
-OUT_OF_LINE void flush_relays(UNUSED struct record_thread *thread) {
-  for (struct relay *relay = ring->relays; relay < ring->relays + RELAY_COUNT; relay++) {
-    if (!LOAD(relay->program_pid))
-      continue;
-    uint32_t request = ADD(relay->request_count, 1), served;
-    INVOKE(SYS_futex, &relay->request_count, FUTEX_WAKE, INT32_MAX);
-    while ((int)(request - (served = LOAD(relay->flush_count))) > 0 && LOAD(relay->program_pid))
-      if (INVOKE(SYS_futex, &relay->flush_count, FUTEX_WAIT, served, &TIMESPEC(RELAY_TIMEOUT)) ==
-          -ETIMEDOUT)
-        __sync_bool_compare_and_swap(&relay->flush_count, served, request + INT32_MAX);
-  }
-}
-
 // Runs execute under the lock of the call's stream.
 long write_output(struct record_thread *thread, struct call *call, call_handler *execute) {
   struct output_stream *stream =
       &ring->output_streams[!(thread->descriptor_flags & DESCRIPTOR_STDOUT)];
-  flush_relays(thread);
   if (!__sync_bool_compare_and_swap(&stream->lock, OUTPUT_FREE, OUTPUT_HELD))
     while (EXCHANGE(stream->lock, OUTPUT_CONTENDED) != OUTPUT_FREE) {
       long result = invoke_for_script(
@@ -56,4 +40,16 @@ long execute_write(struct record_thread *thread, struct call *call) {
   return !(thread->descriptor_flags & DESCRIPTOR_STREAM) || is_only_writer
              ? invoke_write(thread, call)
              : write_output(thread, call, invoke_write);
+}
+
+// What a child has written must reach the streams before its parent continues. See package relay.
+OUT_OF_LINE long execute_child_wait(struct record_thread *thread, struct call *call) {
+  long result = invoke_call(thread);
+  long child =
+      call->number == SYS_waitid ? (long)READ_FIELD(siginfo_t, call->arguments[2], si_pid) : result;
+  for (struct relay *relay = ring->relays; child > 0 && relay < ring->relays + RELAY_COUNT; relay++)
+    if (LOAD(relay->program_pid) == child)
+      while (INVOKE(SYS_futex, relay, FUTEX_WAIT, child, &TIMESPEC(RELAY_TIMEOUT)) == -EINTR)
+        continue;
+  return result;
 }

@@ -22,7 +22,7 @@ static long send_request(int server, const int *descriptors, size_t count, void 
                          size_t size) {
   struct {
     struct cmsghdr header;
-    int descriptors[5];
+    int descriptors[4];
   } control = {.header = {CMSG_LEN(count * sizeof(int)), SOL_SOCKET, SCM_RIGHTS}};
   struct msghdr message = {.msg_iov = &(struct iovec){request, size},
                            .msg_iovlen = 1,

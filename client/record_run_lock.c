@@ -8,7 +8,6 @@
 #include "record.h"
 
 enum { LOCK_FREE, LOCK_HELD, LOCK_CONTENDED };
-enum { HANDOFF_NONE, HANDOFF_REQUESTED, HANDOFF_AFTER_WHOLE_SLICE };
 
 // The kernel's encoding of another thread's CPU clock.
 static int64_t read_thread_clock(int thread_id) {
@@ -34,12 +33,7 @@ static OUT_OF_LINE void wait_for_run_lock(struct process *process) {
   uint32_t observed_acquire_count = LOAD(process->acquire_count) - 1;
   int64_t observed_cpu_time = 0;
   ADD(process->waiter_count, 1);
-  // Most turns are shorter than the time in which a sleeping thread would wake.
-  for (uint64_t start = __builtin_ia32_rdtsc();
-       LOAD(process->run_lock) && __builtin_ia32_rdtsc() - start < SPIN_TICKS;)
-    __builtin_ia32_pause();
   while (EXCHANGE(process->run_lock, LOCK_CONTENDED) != LOCK_FREE) {
-    uint32_t initial_acquire_count = LOAD(process->acquire_count);
     bool has_data_races = LOAD(process->running_thread)->base.has_data_races;
     int64_t timeout = has_data_races
                           ? MIN(RACE_TIME_SLICE * LOAD(process->waiter_count), ring->time_slice)
@@ -49,9 +43,8 @@ static OUT_OF_LINE void wait_for_run_lock(struct process *process) {
       continue;
     if (take_lock_from_vfork(process) || take_lock_from_call(&process->query_time))
       break;
+    STORE(process->is_handoff_requested, true);
     uint32_t acquire_count = LOAD(process->acquire_count);
-    bool is_computing = acquire_count == initial_acquire_count && !has_data_races;
-    STORE(process->handoff_request, is_computing ? HANDOFF_AFTER_WHOLE_SLICE : HANDOFF_REQUESTED);
     struct record_thread *running = LOAD(process->running_thread);
     int64_t cpu_time = read_thread_clock(running->id);
     if (acquire_count != observed_acquire_count) {
@@ -80,19 +73,11 @@ void release_run_lock(struct process *process) {
     INVOKE(SYS_futex, &process->run_lock, FUTEX_WAKE_PRIVATE, 1);
 }
 
-// Threads that block often would get only microseconds between two slices of one that computes. So
-// that one stays away for as long as they pass the lock around, up to MAX_YIELD_COUNT intervals.
 OUT_OF_LINE void yield_run_lock(struct record_thread *thread) {
   struct process *process = thread->process;
   uint32_t acquire_count = process->acquire_count;
-  bool is_yielding = EXCHANGE(process->handoff_request, HANDOFF_NONE) == HANDOFF_AFTER_WHOLE_SLICE;
+  STORE(process->is_handoff_requested, false);
   release_run_lock(process);
-  for (int count = 0; is_yielding && count < MAX_YIELD_COUNT && !thread->pending_signal; count++) {
-    uint32_t initial_count = LOAD(process->acquire_count);
-    INVOKE(SYS_nanosleep, &TIMESPEC(count ? YIELD_INTERVAL : FIRST_YIELD_INTERVAL));
-    is_yielding =
-        count ? LOAD(process->acquire_count) - initial_count > 1 : LOAD(process->run_lock);
-  }
   while (LOAD(process->acquire_count) == acquire_count && LOAD(process->waiter_count))
     INVOKE(SYS_sched_yield, 0);
   acquire_run_lock(thread);

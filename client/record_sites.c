@@ -38,10 +38,10 @@ static const struct table_entry *find_entry(const struct stat *status) {
 }
 
 // Returns the entry of a file, which the agent scans if need be, or NULL. After one timeout no
-// process of the script waits again, but its requests still serve later mappings.
+// process of the script waits again.
 const struct table_entry *request_entry(int descriptor, const struct stat *status) {
   const struct table_entry *entry = find_entry(status);
-  if (entry || !HAS_FEATURE(FEATURE_INSTRUCTIONS) || !IS_PERMITTED(AGENT))
+  if (entry || !HAS_FEATURE(FEATURE_INSTRUCTIONS) || !ring->scan_timeout || !IS_PERMITTED(AGENT))
     return entry;
   if (!request_scan(descriptor))
     STORE(ring->scan_timeout, 0);
@@ -67,7 +67,7 @@ static bool patch_sites(const struct site *first, const struct site *limit, uint
   for (const struct site *site = first; site < limit; site++)
     if (!site->is_identity || processor)
       *(uint8_t *)(base + site->offset) =
-          site->is_key_schedule && HAS_FEATURE(FEATURE_AES_KEYS) ? site->key_value : site->value;
+          site->is_key_schedule && HAS_FEATURE(FEATURE_AES_KEYS) ? RECORDED_OPCODE : site->value;
   INVOKE(SYS_mprotect, start, end - start, protection);
   return true;
 }

@@ -68,7 +68,6 @@ bool is_shim_address(uint64_t address) {
 // and exec.
 void activate_thread(struct thread *thread) {
   thread->entry = enter_shim;
-  thread->key_schedule_entry = report_key_schedule;
   thread->self = thread;
   if (!thread->instruction_top)
     thread->instruction_top = (uint64_t)thread->stack_top - STACK_SIZE + MIN_PREEMPT_STACK_SIZE;

@@ -160,7 +160,7 @@ bool extend_output(struct thread *thread);        // returns false to discard th
 // entry.S
 extern char __ehdr_start[], __etext[], _end[], initial_stack_top[], checked_failure[],
     invoke_list[], invoke_list_end[];
-void enter_shim(void), bypass_shim(void), return_from_signal(void), report_key_schedule(void);
+void enter_shim(void), bypass_shim(void), return_from_signal(void);
 _Noreturn void handle_frame(void);
 #define RESUME_SCRIPT()                                                                            \
   ({                                                                                               \

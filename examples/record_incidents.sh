@@ -35,11 +35,9 @@ start_services() {
     start_service DEVICE device -listen 127.0.0.13:0 -store "$STORE"
 }
 
-# record_run RUN EXAMPLE CHANGE PATTERN [RUN...] repeats EXAMPLE until its whole output matches PATTERN.
-# The last arguments are the runs of an example that has several.
+# record_run RUN EXAMPLE CHANGE PATTERN repeats EXAMPLE until its whole output matches PATTERN.
 record_run() {
-    local run=$1 example=$2 change=$3 pattern=$4 attempt removed
-    shift 4
+    local run=$1 example=$2 change=$3 pattern=$4 attempt
     for ((attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++)); do
         start_services
         REPRISE_RUN=$run CHANGE=$change "$example/run.sh" >"$work_directory/output" 2>&1 || true
@@ -48,10 +46,8 @@ record_run() {
             echo "recorded $run at attempt $attempt"
             return
         fi
-        for removed in "${@:-$run}"; do
-            reprise seal "$removed" >/dev/null
-            reprise rm "$removed" >/dev/null
-        done
+        reprise seal "$run" >/dev/null
+        reprise rm "$run" >/dev/null
     done
     echo "$example did not print \"$pattern\" in $MAX_ATTEMPT_COUNT attempts" >&2
     cat "$work_directory/output" >&2
@@ -66,4 +62,3 @@ record_run vlans-tuesday lost_update CHG-4711 "audit failed"
 # On a busy host, the far device can time out too.
 record_run mtu-tuesday half_applied CHG-4712 "^127.0.0.11:[0-9]*: timed out.*half configured: MTU 9000"
 record_run drain-tuesday two_hop CHG-4713 "aborting maintenance"
-record_run cron cron_jobs "" "lacks VLAN 120" cron-{1..5}

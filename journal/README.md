@@ -10,23 +10,16 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Changing the shim without breaking recordings](shim-features.md)
 - [The call table, the descriptor model and the sandbox against the kernel](call-table-assumptions.md)
 - [One table of what each call does](call-effects.md)
-- [The cost of recording against release 0.2.0](cost-against-0.2.0.md)
-- [The mixed run against release 0.2.0](mixed-run-against-0.2.0.md)
 - [Threads and signals](threads.md)
 - [Instructions that make no system call, and Go programs](instructions.md)
 - [Mapped memory, chroots and the executable link](mappings.md)
-- [Third-party programs on the first try](third-party-programs.md)
 - [Containers on the host's agent](containers.md)
 - [Large files and transfers](large-files.md)
-- [Spilling the ring to disk](spill.md)
 - [Calls outside the table](probed-calls.md)
 - [Replay on another processor](processor.md)
 - [What ordinary tools broke](fidelity.md)
 - [What recording costs a script](recording-cost.md)
 - [Excluding a script however it starts](exclusion.md)
-- [Recording a host's jobs without editing them](rollout.md)
-- [Limited readers and a new authority](access.md)
-- [Grouping and reporting failures](triage.md)
 - [The output and the commands of sudo](privileged-children.md)
 - [Starting under a low address space limit](low-limits.md)
 
@@ -48,23 +41,17 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Timeouts on an overloaded host](store-timeouts.md)
 - [Our own RPC layer, or gRPC](rpc.md)
 - [The list of groups as replicated state](group-list.md)
-- [Failover: any object may be in any group](failover.md)
-- [Maintenance that scales with the number of groups](fleet-scale.md)
-- [A cost cap that keeps recording](cost-cap.md)
 - [Removal: signed tombstones, garbage by ownership, and epochs](removal.md)
 - [Old disks: a quarantine of objects](quarantine.md)
 - [Backups follow the changes](backup.md)
 - [Retention: what is kept, and in which units](retention.md)
 - [One relation between runs, and holds](related-runs.md)
-- [A summary of each start, and one index over them](start-index.md)
-- [Selecting, keeping and exporting a causal set](causal-sets.md)
 - [Noticing that a run has lost scripts](lost-groups.md)
 
 ## Recordings
 
 - [Sealing from segment headers](sealing.md)
 - [Packs: regrouping events by process](packs.md)
-- [The bytes that a kept run takes](derived-bytes.md)
 - [Masking secrets, and exporting part of a run](secrets.md)
 
 ## Decoding and order
@@ -88,7 +75,6 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [What the causal index and the Redis decoder assume](index-assumptions.md)
 - [Speeding up and publishing the causal index](index-speed.md)
 - [Packing and indexing while a run goes on](following.md)
-- [One index, in periods, with saved state and a key index](one-index.md)
 
 ## Replay
 
@@ -97,11 +83,6 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [Replay on a busy machine](replay-load.md)
 - [The replay engine without reserved cores](replay-engine.md)
 - [Workers](workers.md)
-- [Replaying scripts with many children, from an empty cache](replay-children.md)
-- [The first replay after a failure](shared-seal.md)
-- [Replay from a cut before the failure](failure-cuts.md)
-- [The order of a few scripts, from ranks](ranks.md)
-- [Checking a fix](fix-check.md)
 - [Live replay](live-replay.md)
 - [Live replay of a SQL database](sql-live-replay.md)
 - [Writes with an unknown outcome in a live replay](live-unknown-outcomes.md)
@@ -114,9 +95,6 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [One wait-for graph for timeouts](waits.md)
 - [Finding the input that decides a failure](decisive-inputs.md)
 - [Stopping and going back](going-back.md)
-- [Stopping at lines and exceptions](line-stepping.md)
-- [Sources of modules, and added imports](module-sources.md)
-- [The editor adapter](editor-adapter.md)
 - [Checkpoints of daemons](checkpoints.md)
 - [The timeline](timeline.md)
 - [Timing every command](inspection-speed.md)
@@ -128,14 +106,10 @@ code moves on, so where one disagrees with [the manual](../README.md#documentati
 - [How to test a replay from outside](testbed.md)
 - [The two workloads that define every figure](workloads.md)
 - [The independent fault check](fault-check.md)
-- [Checking the promises on the two workloads](workload-promises.md)
 - [An independent check of inferred order](order-check.md)
 - [Checking why on failures that it was not built around](why-check.md)
 - [Causes from evidence, and one table that ranks them](why-evidence.md)
 - [False statements of why that the evidence table left](why-false-statements.md)
-- [Sentences from typed facts](why-facts.md)
-- [Comparing a failure with passing starts](passing-starts.md)
-- [A search that widens from the failure](widening-search.md)
 
 ## Bugs
 

@@ -31,8 +31,8 @@ them on stacks and in registers. Instead the recording shim stays in the restore
 | Way to get the memory | Result |
 |---|---|
 | The process writes it to the ring | Holds the process for the whole copy, and overflows the ring again |
-| The agent copies while the process runs, and then only the dirty pages | No fork and no PID. It needs soft-dirty bits, which the test machine's kernel lacks, or a userfaultfd in the script. [Built later](#without-a-fork) |
-| The agent copies while every thread is blocked, and discards the copy if an event followed | No delay at all, but a busy daemon is never idle for 0.1 s. [Built later](#without-a-fork), for the large, idle daemons that the fork's bound excludes |
+| The agent copies while the process runs, and then only the dirty pages | No fork and no PID. It needs soft-dirty bits, which the test machine's kernel lacks, or a userfaultfd in the script. Not built |
+| The agent copies while every thread is blocked, and discards the copy if an event followed | No delay at all, but a busy daemon is never idle for 0.1 s. Not built; it would suit the large, idle daemons that the fork's bound excludes |
 | A fork as the script's child | `SIGCHLD` can be avoided, but `/proc/PID/task/*/children` and `psutil` show it |
 | **A fork from an intermediate process, which passes its own `smaps`, `pagemap` and `mem` to the agent** | Chosen. The agent needs no privilege, and a process that is not dumpable stays unread. All parsing is in Go; the C is 118 lines |
 
@@ -53,24 +53,6 @@ Daemons in bash, Python (three busy threads, asyncio and subprocesses), Ruby, Go
 V8 marks its heap with `MADV_DONTFORK`, so the fork had none. Such a process now gets no checkpoint. Checkpoints from a replay and snapshots are not affected, since they can lift the advice.
 
 A test expected the output after a checkpoint to be a suffix of the whole, and failed under load. A write that another thread had begun before the checkpoint returned after it, and rightly came first.
-
-## Without a fork
-
-By default a Celery worker got no checkpoint after an overflow, since a fork of its 68 MiB exceeds the bound of 1 ms. Raising the default would break that promise.
-A worker is idle between tasks, though. So the shim passes the descriptors of its own `mem`, `pagemap` and `smaps`, and the agent reads the running process. It keeps the result
-if the process has written no event meanwhile.
-
-| Change | Result |
-|---|---|
-| Read all memory in one idle period | Celery with 8 threads replayed the last 44 of its 50 tasks after an overflow, and Node.js got a checkpoint, also in a PID namespace. Java got none: reading up to 100 MB took 15 to 49 ms, and its periodic threads woke first |
-| Copy while the process runs, then read only the pages written since. Skip unwritten pages of files | Java got one. The two were not measured apart |
-
-Writes are tracked by a userfaultfd with asynchronous write protection, from Linux 6.7, and otherwise by soft-dirty bits. `TestSecondRoundReadsExactlyThePagesThatChanged` passed with each, the latter on Linux 6.1 under QEMU.
-`TestLargeDaemonGetsACheckpointByDefault` failed there: its replay found the agent's events still unsaved after the timeout of 10 s. A Python daemon of 26 MiB did get a checkpoint there, and its replay printed the same last 70 lines.
-
-A Python process of 233 MiB that woke every 15 ms got no checkpoint in 22 s on a busy machine. That was not profiled; each round still reads its whole `smaps` and `pagemap`.
-
-A process that is never idle still needs a fork: `busy-daemon-lacks-checkpoint`. The two tests of that at first started their busy thread before the daemon's fork, so the daemon was idle, and they failed intermittently.
 
 ## Expiry of a running script: designed, not built
 

@@ -18,7 +18,7 @@ Each observed value has a set of rivals: the kinds of sources that evidence does
 | Eight bits in each edge header | Chosen. As a varint the header would take up to 5 bytes instead of 2, so a block now keeps a table of recent headers. The index of 6 million generated events fell from 54.1 to 52.1 MB |
 
 The bits also suit inference in periods. Later requests add rivals or refute an assumption, and both only lower a grade. So a period could amend earlier ones with a refuted set for each label, applied when an edge is read,
-as withdrawn proofs already are. [One index](one-index.md) does that.
+as withdrawn proofs already are. That is not built.
 
 `Operation.Revision` held ten kinds of numbers. Separate fields would have grown each operation from 96 bytes, so it is one operand with a kind. The edges of 50 recordings of the order check were byte for byte the same afterwards.
 

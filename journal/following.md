@@ -71,8 +71,6 @@ The next step is to compute a subset's plan on the store, so that only the plan 
 
 ## Not done
 
-[One index](one-index.md) has since removed the undivided build, and added saved state.
-
 - Large components that need one search (SQL, HTTP, pipelines) and undecoded ones. Their windows exist, but their aliases and isolation levels are voted on by the whole run.
 - Queues keep their whole history, and a key is never forgotten.
 - A recording that ends within the streams' lag of a step's horizon completes that step without the slowest host. The next one then starts the index again. That is about 2% of commands on a running run (estimated).

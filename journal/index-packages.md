@@ -27,4 +27,4 @@ Retained datagrams now count against the limit of a million repeated records by 
 
 ## Left for periods as the only algorithm
 
-[One index](one-index.md) has since bounded what each matcher carries. `streamMatcher` adds some evidence of the others: binds, inherited eventfds, shared sockets, datagrams and the poll of a pidfd.
+`processMatcher` and `messageMatcher` carry everything. `streamMatcher` adds some evidence of the others: binds, inherited eventfds, shared sockets, datagrams and the poll of a pidfd.

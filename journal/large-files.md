@@ -53,8 +53,6 @@ A send that starts while a checksum's payloads still fill the ring overflows und
 
 ## What remains
 
-[Spilling](spill.md) has since addressed the first two.
-
 - `cp` and `dd` of 400 MiB, at 0.6 to 0.9 GB/s, have 2 to 6 gaps. Their writes still pass through the ring.
 - New bytes cost the agent about 10 ms of CPU for each MiB, far from the speed of memory. The profile is flat: TLS to three stores 25%, compression 15%, the spool 15%, the drain loop 12%, hashing 8%.
 - Ciphertext is saved for each run, in its stream and again in its pack. A digest would suffice for replay, but the SSH decoder would lose every later command of a shared connection.

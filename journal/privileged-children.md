@@ -36,7 +36,7 @@ The relay was the only reader of the pipes. Killing it raised `SIGPIPE` in the p
 | The agent restarts the relay | `killall reprise` ends both. Not built |
 | **For each stream a shell waits for the relay's end, and becomes `cat`. A kernel timer sends the relay `SIGCONT`** | Chosen. Bytes that the relay has read and not written are still lost. 100 runs of `sudo true` took 1.72 to 1.86 s instead of 1.54 to 1.83 s |
 
-Only a wait for the program makes the script wait for the relay, so another write can overtake it. That and the lost bytes were [fixed later](bugs/script-overtakes-relayed-output.md).
+Only a wait for the program makes the script wait for the relay, so another write can overtake it: `script-overtakes-relayed-output`.
 
 ## Commands
 

@@ -279,77 +279,3 @@ On that machine the single processor's gain was not resolved. The intervals of t
 | Added to the start of `/bin/true` | 7.7, 8.4, 6.7 ms | 7.0, 6.2, 6.9 ms |
 
 Only the cost of forks differs in every run. The 95% intervals of the socket call are hundreds of nanoseconds wide.
-
-## Threads, keys and starts
-
-These figures are from three shared cores that also ran the stores and the polled server.
-
-### Pollers
-
-With eight threads and a server that answers at once, Java's `HttpClient` ran at 7.9% of its native rate, `HttpURLConnection` at 10.8%, Node's workers at 21.7% and Python at 99.9%.
-
-Threads take turns, so the roofline is the native program on one core: 24%, 52% and 25% for the first three. The target of 70% cannot be reached while such a poller is bound by the processor.
-Java was far below even that because its compiler threads compute without a call. They held the run lock 42 to 52% of the time, and each poller that woke waited for the end of a slice.
-
-The cells are µs per request, with a server that answers at once and, in parentheses, after 5 ms.
-
-| Run lock | `HttpURLConnection` | `HttpClient` | Node's workers |
-|---|---|---|---|
-| Native | 46 (764) | 126 (926) | 130 (823) |
-| Before | 356 (1,000) | 2,152 (3,141) | 716 (1,053) |
-| Slices of 1 ms | 315 | 1,996 | 650 |
-| Slices of 0.3 ms | 263 | 3,095 | 1,578 |
-| A preempted thread yields to others for up to 20 ms, and two waiters spin briefly | 229 (928) | 1,745 (2,354) | 683 (961) |
-| **The same, and all waiters spin.** Kept | 157 (942) | 1,241 (2,300) | 771 (937) |
-
-An earlier and noisier run separated the two parts for Java: 453 and 6,113 with the yield alone, 331 and 4,062 with a yield of 80 ms, and 241 and 3,874 with spinning added.
-A pool of computing Python threads took 0.54 to 0.64 s before and 0.53 to 0.66 s after.
-
-### Keys, forks and starts
-
-| Workload | Change | Before | After | Note |
-|---|---|---|---|---|
-| Node's `randomBytes`, share of the native rate, 5 rounds | The site of the AES key schedule is a call, not a trap | 22.6% | 68.1% | 86.8% without recorded keys |
-| Fork-heavy bash, share of the native rate, 5 rounds with wide intervals | An exec no longer [sends the C library to the agent](bugs/exec-sends-libc-to-agent.md) | 61.1% | 71.9% | The roofline is 91%, and the target of 80% was missed |
-| Added to a start, 41 rounds | The shim's image is not copied, and the cgroup is read during the admission; not measured apart | 9.3 ms | 8.5 ms | The target of 3 ms was missed |
-
-The rest of the profile of bash is flat: 136 more page faults per iteration, and about 8% for lookups in `/proc` and the probes before an exec.
-A start has 674 page faults against 49. Reaching 3 ms still needs a `record` that runs before the Go runtime.
-
-### The final code
-
-Each row alternates its binaries in the same rounds. Release 0.2.0 has a gap with Java, so the pollers were not run with it.
-
-| Share of the native rate | Rounds | 0.2.0 | Before | After |
-|---|---|---|---|---|
-| `HttpClient` | 3 | | 7.2% | 10.0% |
-| `HttpURLConnection` | 3 | | 9.8% | 17.2% |
-| Python's threads | 3 | | 112% | 116% |
-| Node's workers | 3 | | 27.8% | 26.7% |
-| Node's event loop | 3 | | 69% (41 to 76) | 58% (48 to 65) |
-| `randomBytes` | 3 | | 22.8% | 71.9% |
-| bash | 9 | 61.2% | | 61.3% |
-| bash | 21 | 66.1% | 64.8% | 66.6% |
-| Added to a start | 101 | 9.2 ms | | 9.3 ms |
-| Added to a start | 101 | 7.7 ms | 8.1 ms | 7.6 ms |
-
-So the ten points that bash seemed to gain in five rounds were mostly noise. Forks and starts cost what they did in 0.2.0.
-
-Six handlers became rows of the generated call table, which made room in the shim for these changes.
-
-## One spinning waiter
-
-All waiters for the run lock spin, and each marks it as contended, so most releases make a futex call. The guess was that those wakeups dominate.
-A variant let one waiter spin, and woke no other meanwhile. Shares of the native rate, in two rounds on an overloaded machine:
-
-| Workload | All spin (kept) | One spins |
-|---|---|---|
-| `HttpClient` | 7.6, 13.5% | 8.1, 14.8% |
-| `HttpURLConnection` | 14.5, 21.1% | 17.8, 18.1% |
-| Node's workers | 22.2, 23.7% | 21.7, 22.9% |
-
-That resolves no gain. It was not repeated on an idle machine.
-
-A start of `/bin/true` took 9.2 ms against 1.2 ms natively, in 100 starts: 5.4 ms of CPU time with 525 page faults, and 3.8 ms off the processor. Each part alone exceeds the target of 3 ms.
-`GODEBUG=inittrace=1` shows 2.8 ms until the initializer of `record`, of which no package takes over 0.3 ms.
-In bash, of about 12,500 samples the shim's instructions took 840, its page faults 750, further `mprotect` calls 440, signals 200, and `access`, `open` and `readlink` 350.

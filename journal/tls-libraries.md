@@ -34,8 +34,8 @@ Wall seconds of `record`, as the median and range of five alternating runs on a 
 | Node.js, 300 concurrent connections | 2.06 (1.96 to 2.32) | not readable | 2.31 (1.83 to 2.62), +227 kB |
 | Node.js, 100,000 `randomBytes(16)` | 0.26 (0.25 to 0.75) | 0.27 (0.21 to 0.32) | 1.03 (0.93 to 1.26), +3.5 MB |
 
-The last row is the cost of this design: OpenSSL's generator is AES and sets keys in each call, which adds 7.6 µs. A hooked libcrypto therefore gets no site. The trap later [became a call](recording-cost.md#threads-keys-and-starts).
-ChaCha20 has no key schedule to patch, so it is decrypted only for Java, whose keys are derived. CBC is not decrypted. Every client above negotiated AES-GCM with the servers of Go and OpenSSL.
+The last row is the cost of this design: OpenSSL's generator is AES and sets keys in each call, which adds 7.6 µs. A hooked libcrypto therefore gets no site.
+ChaCha20 and CBC are not decrypted. Every client above negotiated AES-GCM with the servers of Go and OpenSSL.
 
 ## Java
 
@@ -64,17 +64,3 @@ Recording the key inside the JVM would be exact, and is untried.
 - Nonce recovery succeeds for any record, so after a lost record the current key was "found" again, and the loss was hidden. The search skips that key.
 - An older `reprise record` gets its sites from a newer agent, and would not have known the fault. The site's value is the original byte, and only a shim with the feature bit replaces it.
 - A program's segments are mapped before the event with its features. Replay at first patched the site in libraries but not in Node.js.
-
-## A scan that takes too long
-
-On a loaded host the first scan of Node.js exceeded the script's wait of 2 s. The process ran without its key site, and `peers` did not say why its TLS was unreadable.
-The figures are ms for `go test -bench Scan ./internal/capture/sites`, in one run each on a busy machine. The sites are identical in all rows.
-
-| Change | Node.js | Bun | uv |
-|---|---|---|---|
-| Before | 303 | 300 | 259 |
-| One pass with a table of byte pairs, symbols without their names, and a clamped table of the windows | 110 | 160 | 160 |
-| That table is indexed without a clamp, four displacements at a time | 77 | 87 | 82 |
-
-After a timeout the shim now still requests the scans of other files, without waiting, and `peers` names the file. A host that is slow enough can still lose those keys.
-Patching a running process once the scan ends was not built: in the failure, the handshake followed the timeout by 150 ms.

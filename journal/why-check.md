@@ -13,7 +13,7 @@ user documentation, without reading the code of `why`. Each docstring states the
 
 ```sh
 make build
-/usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'lost_*'       # a few minutes, as root; DIR/report.txt has the answers
+/usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'eighth_*'     # a few minutes, as root; DIR/report.txt has the answers
 ```
 
 It needs the Debian packages of those clients and servers, and it is not part of CI.
@@ -168,7 +168,7 @@ With 60 cases, the 95% interval of 90% reaches from about 80% to 95%, and that o
 | `OperatorOverwritesSnmpLocation` | An error in the script, unconfirmed. The writer was not recorded |
 | `NeighborRegisteredBetweenCheckAndInsert`, `WorkOrderClaimedByTwoDispatchers` | The other script, without the check that had gone stale |
 
-`testbed/whycheck/waits_*.py` (at `999f05b9`) holds 139 more failures, which the author of the wait-for graph wrote in batches to find its gaps. 72% of them were right on the first try; see [waits.md](waits.md).
+`testbed/whycheck/waits_*.py` holds 139 more failures, which the author of the wait-for graph wrote in batches to find its gaps. 72% of them were right on the first try; see [waits.md](waits.md).
 
 ## All scenarios, scored again
 
@@ -195,5 +195,3 @@ Both builds explained the same 633 recordings with `--experiment-timeout 40s`, o
 
 No answer lost its expected kind. `OptionalProbeTimesOutBeforeCheck` gained it. `GitPushBehindRemote` and `GitPushBehindOtherBackup` now name the other push, under another kind than they expect.
 Every text that changed was read, and about half of those with an unexpected kind. The others were not checked sentence by sentence.
-
-The modules of `testbed/whycheck` now group the scenarios by kind and peer. Up to `999f05b9`, each set had its own.

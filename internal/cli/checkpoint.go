@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,8 +11,6 @@ import (
 	"reprise/internal/model/display"
 	"reprise/internal/recording"
 	"reprise/internal/replay"
-	"reprise/internal/replay/checkpointer"
-	"reprise/internal/replay/origin"
 )
 
 func init() { registerCommand(newCheckpointCommand) }
@@ -28,7 +25,7 @@ type checkpointLine struct {
 	Process      string    `json:"process"`
 	Time         time.Time `json:"time"`
 	ProcessCount int       `json:"process_count"`
-	StoredBytes  int64     `json:"stored_bytes"`
+	StoredBytes  int       `json:"stored_bytes"`
 }
 
 func newCheckpointCommand() *cobra.Command {
@@ -39,13 +36,13 @@ func newCheckpointCommand() *cobra.Command {
 		GroupID: groupReplay,
 		Long: `Checkpoint replays each script from its last checkpoint on, and saves the memory of its
 processes in the stores, for 'reprise replay --from'. The running script is not involved.
-Workers and the local cluster do that by themselves for failures and for long scripts.`,
+Run it every few minutes for a daemon, so that its last minutes can be replayed at once.`,
 		Example: "  reprise checkpoint poller\n  reprise replay poller --from 2m",
 		Args:    cobra.ExactArgs(1),
 		RunE:    flags.saveCheckpoints,
 	}
 	flags.inspection = newInspection(command).addJSONFlag(command).addProcessFlag(command)
-	command.Flags().Uint64Var(&flags.interval, "interval", checkpointer.DefaultInterval, "save the last checkpoint `COUNT` accesses before the end, and the earlier ones at growing intervals")
+	command.Flags().Uint64Var(&flags.interval, "interval", replay.DefaultCheckpointInterval, "save the last checkpoint `COUNT` accesses before the end, and the earlier ones at growing intervals")
 	return command
 }
 
@@ -63,9 +60,7 @@ func (f *checkpointFlags) saveCheckpoints(command *cobra.Command, arguments []st
 func (f *checkpointFlags) saveSelection(ctx context.Context, command *cobra.Command, opened *recording.Recording, selected []int) error {
 	progress.Clear()
 	processes, savedCount := opened.ListProcesses(), 0
-	hostName, _ := os.Hostname() // without one, the name is only shorter
-	saver := checkpointer.Saver{Finder: origin.NewFinder(opened), Verifier: "'reprise checkpoint' on " + hostName}
-	saver.Report = func(saved checkpointer.Saved) error {
+	err := replay.SaveCheckpoints(ctx, opened, opened, replay.ExpandSelection(processes, selected), f.interval, func(saved replay.SavedCheckpoint) error {
 		root := &processes[saved.Script]
 		line := checkpointLine{root.Name, access.NewClock(opened, root.Script).GetWallTime(saved.Time), saved.ProcessCount, saved.Size}
 		if savedCount++; f.isJSON {
@@ -74,10 +69,27 @@ func (f *checkpointFlags) saveSelection(ctx context.Context, command *cobra.Comm
 		_, err := fmt.Fprintf(command.OutOrStdout(), "%s at %s: %s, %d bytes\n", display.Escape(line.Process), line.Time.Format(time.RFC3339Nano),
 			display.FormatCount(line.ProcessCount, "process", "processes"), line.StoredBytes)
 		return err
-	}
-	err := saver.SaveSpaced(ctx, replay.ExpandSelection(processes, selected), f.interval)
+	})
 	if err == nil && savedCount == 0 {
 		_, err = fmt.Fprintf(command.ErrOrStderr(), "reprise: nothing was saved, since no script has run on for %d accesses after its last checkpoint\n", 2*f.interval)
 	}
 	return err
+}
+
+// findOrigin resolves --from, and says where each script starts.
+func findOrigin(ctx context.Context, command *cobra.Command, opened *recording.Recording, selected []int, instant time.Time) (*replay.Origin, error) {
+	origin, err := replay.FindOrigin(ctx, opened, opened, selected, instant)
+	if err != nil {
+		return nil, err
+	}
+	notes := origin.Warnings
+	if len(origin.Times) == 0 {
+		notes = append(notes, fmt.Errorf("no checkpoint precedes %s, so the replay starts at the beginning; see 'reprise checkpoint'", instant.Format(time.RFC3339)))
+	}
+	return origin, progress.Suspend(func() (err error) {
+		for _, note := range notes {
+			_, err = fmt.Fprintf(command.ErrOrStderr(), "reprise: %s\n", display.Escape(note.Error()))
+		}
+		return err
+	})
 }

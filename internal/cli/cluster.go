@@ -25,9 +25,7 @@ func newClusterCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newClusterUpCommand(), newClusterDownCommand(), newClusterStatusCommand())
-	command.AddCommand(newClusterRotateCommand())
 	command.AddCommand(newClusterInitCommand(), newClusterIssueCommand(), newClusterAddGroupCommand(), newClusterRevokeCommand())
-	command.AddCommand(newClusterRemoveGroupCommand())
 	command.AddCommand(newClusterBackupCommand(), newClusterQuarantineCommand(), newClusterSpoolCommand())
 	return command
 }

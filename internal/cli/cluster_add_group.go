@@ -19,7 +19,7 @@ func newClusterAddGroupCommand() *cobra.Command {
 	var outputDirectory string
 	var timeout time.Duration
 	command := &cobra.Command{
-		Use:   "add-group NAME=HOST:PORT[@SITE]... -o DIRECTORY",
+		Use:   "add-group NAME=HOST:PORT NAME=HOST:PORT NAME=HOST:PORT -o DIRECTORY",
 		Short: "Add three stores to a running fleet",
 		Long: `Write a home for each new store to DIRECTORY/NAME, and wait until you have started the
 three stores and their group has joined the fleet. Every other node learns of the group
@@ -72,7 +72,6 @@ func addGroup(command *cobra.Command, stores []config.Member, outputDirectory st
 	if err != nil {
 		return fmt.Errorf("start the three stores if they do not run, and repeat the command: %w", err)
 	}
-	fmt.Fprintf(command.OutOrStdout(), "The group has joined, and is in %s. The fleet has %d groups (version %d).\n",
-		configuration.GetFilePath(), len(list.ListCurrentGroups()), list.GetVersion())
+	fmt.Fprintf(command.OutOrStdout(), "The group has joined, and is in %s. The fleet has %d groups (version %d).\n", configuration.GetFilePath(), len(list.Groups), list.GetVersion())
 	return nil
 }

@@ -18,7 +18,7 @@ import (
 
 func newClusterInitCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "init NAME=HOST:PORT[@SITE]...",
+		Use:   "init NAME=HOST:PORT...",
 		Short: "Create a fleet's configuration and certificate authority",
 		Long: `Create the configuration, the certificate authority and an admin identity in the home.
 Each argument is a store, and every three form a group. Keep this home on an
@@ -56,15 +56,13 @@ func parseStores(arguments []string) ([]config.Member, error) {
 		if !hasName {
 			return nil, newUsageError("invalid store %q: expected NAME=HOST:PORT", argument)
 		}
-		address, site, _ := strings.Cut(address, "@")
-		stores = append(stores, config.Member{Name: name, Address: address, Site: site})
+		stores = append(stores, config.Member{Name: name, Address: address})
 	}
 	return stores, nil
 }
 
 func newClusterIssueCommand() *cobra.Command {
 	var outputDirectory string
-	var hostPatterns, labels []string
 	command := &cobra.Command{
 		Use:   "issue ROLE NAME -o DIRECTORY",
 		Short: "Issue a certificate, in a home for its holder",
@@ -75,15 +73,12 @@ home: install it as /etc/reprise, or point REPRISE_HOME at it. The roles are:
     agent    a host that records; may append, and never read a recording
     reader   a user; may read, seal, mark and pin
     admin    a user who may also unpin, remove and revoke
-    worker   a replay worker
-
-With --host or --label, a reader sees only the runs of which every script matches.`,
+    worker   a replay worker`,
 		Example: "  reprise cluster issue agent edge-17 -o homes/edge-17",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			role, roleError := pki.ParseRole(arguments[0])
-			scope, scopeError := pki.NewScope(hostPatterns, labels)
-			if err := cmp.Or(roleError, scopeError, config.ValidateName(arguments[1])); err != nil {
+			if err := cmp.Or(roleError, config.ValidateName(arguments[1])); err != nil {
 				return newUsageError("%w", err)
 			}
 			if outputDirectory == "" {
@@ -93,7 +88,7 @@ With --host or --label, a reader sees only the runs of which every script matche
 			if err != nil {
 				return err
 			}
-			identity, path, err := cluster.IssueHome(configuration, pki.Principal{Name: arguments[1], Role: role, Scope: scope}, outputDirectory)
+			identity, path, err := cluster.IssueHome(configuration, arguments[1], role, outputDirectory)
 			if err != nil {
 				return err
 			}
@@ -102,8 +97,6 @@ With --host or --label, a reader sees only the runs of which every script matche
 		},
 	}
 	command.Flags().StringVarP(&outputDirectory, "output-directory", "o", "", "the home to write")
-	command.Flags().StringArrayVar(&hostPatterns, "host", nil, "limit a reader to scripts on hosts that match `GLOB`; repeat it for more hosts")
-	command.Flags().StringArrayVar(&labels, "label", nil, "limit a reader to scripts that have the label `KEY[=VALUE]`; repeat it to require several")
 	return command
 }
 

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -19,16 +18,14 @@ import (
 	"reprise/internal/debug/timeline"
 	"reprise/internal/fleet/config"
 	"reprise/internal/model/display"
-	"reprise/internal/recording"
 	"reprise/internal/replay"
-	"reprise/internal/replay/origin"
 )
 
 func init() { registerCommand(newDebugCommand) }
 
 type debugFlags struct {
 	*inspection
-	until, from     string
+	until           string
 	files, commands []string
 	isBatch         bool
 }
@@ -40,24 +37,18 @@ func newDebugCommand() *cobra.Command {
 		Long: `Replay the scripts under a prompt that has the commands of gdb and dlv. Every stop is a causally
 consistent cut of the fleet. Type help at the prompt for the commands.
 
-At a terminal, a failure that has checkpoints opens at the cut of 'replay --from failure'. Earlier events stay reachable.
-
---from and --until run first, then each --command file, then each --eval. Further commands come from standard input.
+--until runs first, then each --command file, then each --eval. Further commands come from standard input.
 Unless that is a terminal, the first command that fails ends the debugger with status 4.`,
 		Example: "  reprise debug nightly -p 'allocator-*'\n  reprise debug nightly --batch -e 'watch vlan/12' -e continue -e backtrace",
 		GroupID: groupReplay,
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := &debugFlags{inspection: newInspection(command).addProcessFlag(command)}
-	command.Flags().StringVar(&flags.from, "from", "", "open at `POINT`: \"failure\" for a cut before the cause, or \"start\"")
 	command.Flags().StringVar(&flags.until, "until", "", "first run up to `PROCESS:NUMBER`")
 	command.Flags().StringArrayVarP(&flags.files, "command", "x", nil, "run the commands in `FILE` (repeatable)")
 	command.Flags().StringArrayVarP(&flags.commands, "eval", "e", nil, "run `COMMAND` (repeatable)")
 	command.Flags().BoolVar(&flags.isBatch, "batch", false, "exit instead of reading commands from standard input")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if flags.from != "" && flags.from != fromFailure && flags.from != fromStart {
-			return newUsageError("--from is %q, expected %q or %q", flags.from, fromFailure, fromStart)
-		}
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
 			if flags.until != "" {
 				if processIndex, _, err := parseAccess(run.opened, flags.until); err != nil {
@@ -71,9 +62,6 @@ Unless that is a terminal, the first command that fails ends the debugger with s
 				return err
 			}
 			replayer.EnableSnapshots()
-			if err := flags.seekCut(command.Context(), run.opened, replayer); err != nil {
-				return errors.Join(err, replayer.Close())
-			}
 			if err = flags.runCommands(command, replayer); errors.Is(err, prompt.ErrQuit) {
 				err = nil
 			}
@@ -81,27 +69,6 @@ Unless that is a terminal, the first command that fails ends the debugger with s
 		})
 	}
 	return command
-}
-
-// seekCut applies --from. Its default leaves scripted commands at the start, so that their results do not depend on checkpoints.
-func (f *debugFlags) seekCut(ctx context.Context, opened *recording.Recording, replayer *player.Player) error {
-	selected := replayer.ListSelected()
-	isScripted := f.isBatch || f.until != "" || len(f.files)+len(f.commands) > 0 || !term.IsTerminal(int(os.Stdin.Fd()))
-	hasCheckpoint := slices.ContainsFunc(origin.ListFailedScripts(opened.ListProcesses(), selected), origin.NewFinder(opened).HasCheckpoint)
-	if f.from == fromStart || f.from == "" && (isScripted || !hasCheckpoint) {
-		return nil
-	}
-	start := replayStart{isFailure: true}
-	if err := start.prepareFinder(ctx, opened, replayer.Index, selected); err != nil {
-		return err
-	}
-	failure := start.finder.SelectFirstCut(start.failures)
-	if len(start.finder.ListTimes(selected, failure.GetCut())) == 0 {
-		return nil
-	}
-	printNotice(fmt.Sprintf("starting %s before the end of %s; 'restart' goes to the beginning",
-		display.FormatDuration(time.Duration(failure.Time-failure.GetCut().Time)), opened.ListProcesses()[failure.Process].Name))
-	return replayer.SeekInstant(ctx, failure.GetCut())
 }
 
 func (f *debugFlags) runCommands(command *cobra.Command, replayer *player.Player) error {
@@ -117,7 +84,7 @@ func (f *debugFlags) runCommands(command *cobra.Command, replayer *player.Player
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(output, "Replaying %s. Try why, postmortem, goto 1, next or help.\n", display.FormatCount(len(replayer.ListSelected()), "process", "processes"))
+	fmt.Fprintf(output, "Replaying %s. Try why, goto 1, next or help.\n", display.FormatCount(len(replayer.ListSelected()), "process", "processes"))
 	terminal := prompt.NewTerminal(os.Stdin, output, filepath.Join(home, "debug_history"), interpreter.ListCompletions)
 	err = interpreter.RunInteractively(ctx, terminal.ReadLine)
 	_ = terminal.SaveHistory() // a fleet's home is read-only for its users

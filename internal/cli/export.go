@@ -12,14 +12,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"reprise/internal/debug/crossrun"
-	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
 	"reprise/internal/recording"
-	"reprise/internal/recording/activity"
 	"reprise/internal/recording/export"
-	"reprise/internal/replay/origin"
+	"reprise/internal/replay"
 )
 
 func init() { registerCommand(newExportCommand) }
@@ -29,12 +26,8 @@ func newExportCommand() *cobra.Command {
 		Use:   "export RUN -o FILE",
 		Short: "Write a recording and its code to one self-contained file",
 		Long: `Export writes a file that 'reprise import' accepts, and that any command accepts as RUN
-without a cluster, except 'replay --workers'.
-
-The file of a failed run also has the scripts of other runs that may have caused the failure,
-so that 'why' and the replay that it prints work wherever the file is. Those change as the
-fleet goes on. Given a recording ID, the file has that recording alone, and the same
-bytes at any time, whichever store supplies them.
+without a cluster, except 'replay --workers'. Its bytes depend only on the recording,
+whichever store supplies them.
 
 Nothing in the file is masked: it holds every password and key that its scripts handled.
 Export lists those that it recognizes. With -p the file has only the selected scripts, and
@@ -48,20 +41,8 @@ nothing that the others sent, received or were started with.`,
 	path := command.Flags().StringP("output", "o", "", "write to `FILE`, or to standard output if it is -")
 	command.Flags().StringVar(&options.StoreName, "store", "", "read segments and code only from the store `NAME`")
 	command.Flags().StringArrayVarP(&options.Patterns, "process", "p", nil, "export only the script `NAME` and its descendants (a glob; repeatable)")
-	includesCauses := command.Flags().Bool("causes", false,
-		"include the scripts of other runs that may have caused a failure (default: true unless RUN is a recording ID)")
 	isJSON := addJSONFlag(command)
 	command.RunE = runWithCatalog(func(ctx context.Context, catalog *recording.Catalog, arguments []string) (err error) {
-		finder := &crossrun.Finder{Catalog: catalog}
-		defer finder.Close()
-		if *includesCauses || !command.Flags().Changed("causes") {
-			options.OpenRelated = func(own *recording.Recording) []recording.Part {
-				if !*includesCauses && isRecordingID(own, arguments[0]) {
-					return nil
-				}
-				return openExportedCauses(ctx, finder, own)
-			}
-		}
 		var record exportRecord
 		var wholeSecrets []inspect.Secret
 		var wholeError error
@@ -102,7 +83,6 @@ nothing that the others sent, received or were started with.`,
 		if result, err = export.WriteFile(ctx, catalog, arguments[0], options, *path); err != nil {
 			return err
 		}
-		record.OtherRuns = result.AttachedRuns
 		if record.recordingRecord, record.FileBytes = newRecordingRecord(&result.Summary), result.FileSize; *isJSON {
 			return display.WriteJSONLines(command.OutOrStdout(), record)
 		}
@@ -111,35 +91,10 @@ nothing that the others sent, received or were started with.`,
 	return command
 }
 
-// isRecordingID reports whether name stands for the immutable content of opened, and not for its run.
-func isRecordingID(opened *recording.Recording, name string) bool {
-	return !slices.Contains(opened.Runs, name) && strings.HasPrefix(opened.ID.String(), strings.ToLower(name))
-}
-
-// openExportedCauses only warns of a failure, since the run itself can still be exported.
-func openExportedCauses(ctx context.Context, finder *crossrun.Finder, own *recording.Recording) []recording.Part {
-	finder.Own = own
-	finder.Config, _ = loadInferenceConfig() // without a valid one, protocols are detected
-	parts, err := finder.OpenExportedParts(ctx, graph.MaxScanEventCount)
-	omissions := finder.GetOmissions().Without(activity.OmissionExpired, activity.OmissionUnrecorded, activity.OmissionLimit)
-	if err != nil {
-		printNotice(fmt.Sprintf("the file may lack scripts of other runs: %v", err))
-	} else if len(omissions) > 0 {
-		printNotice("the file may lack scripts of other runs: " + omissions.String())
-	}
-	if len(parts) > 0 {
-		printNotice(fmt.Sprintf("including %s of other runs that may explain the failure; --causes=false omits them",
-			display.FormatCount(len(parts), "script", "scripts")))
-	}
-	return parts
-}
-
 // exportRecord is the JSON output of export.
 type exportRecord struct {
 	recordingRecord
 	FileBytes int64 `json:"file_bytes"`
-	// OtherRuns are those of which the file has scripts besides the recording.
-	OtherRuns []string `json:"other_runs,omitempty"`
 	// Secrets is null if they could not be listed.
 	Secrets []secretSource `json:"secrets"`
 	// CheckpointedProcesses names those whose whole memory is in the file.
@@ -176,7 +131,7 @@ func listSecretSources(ctx context.Context, opened *recording.Recording, wholeSe
 }
 
 func listCheckpointedNames(ctx context.Context, opened *recording.Recording) (names []string, err error) {
-	indexes, err := origin.ListCheckpointedProcesses(ctx, opened)
+	indexes, err := replay.ListCheckpointedProcesses(ctx, opened)
 	for _, index := range indexes {
 		names = append(names, opened.ListProcesses()[index].Name)
 	}

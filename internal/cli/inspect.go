@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -81,7 +82,9 @@ func (i *inspection) analyzeRun(command *cobra.Command, run string, analyze func
 		}
 		defer progress.Clear()
 		analyzer := inspect.NewAnalyzer(run.Engine, index)
-		connectOtherRuns(analyzer, run.opened, i.formatter)
+		analyzer.OpenOverlappingRuns = func(ctx context.Context, overlap inspect.Overlap) (*inspect.CombinedRuns, error) {
+			return openOverlappingRuns(ctx, run.opened, i.formatter, overlap)
+		}
 		return errors.Join(analyze(run, analyzer), index.Close())
 	})
 }

@@ -1,21 +1,16 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"math"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"reprise/internal/debug/triage"
 	"reprise/internal/model/display"
 	"reprise/internal/recording"
-	"reprise/internal/recording/causes"
 	"reprise/internal/recording/retention"
 )
 
@@ -29,8 +24,7 @@ func newLsCommand() *cobra.Command {
 if a script exited nonzero or was killed, or if someone marked it. It is lost, which --failed
 also lists, if a script's host stopped before the script ended, or if the stores have lost a
 part of it. A run that succeeded expires, unless the column EXPIRES says what keeps it. The
-column PROCESSES also counts those that ran unrecorded. --failed adds the status and the
-message of the last failure.
+column PROCESSES also counts those that ran unrecorded.
 
 ` + timeFormsHelp,
 		Example: "  reprise ls --failed --since 12h\n  reprise ls --peer switch-17 --label ticket=CHG-4711 --json",
@@ -39,62 +33,21 @@ message of the last failure.
 	}
 	filterFlags, isJSON := addRunFilterFlags(command), addJSONFlag(command)
 	filterFlags.addFailedFlag(command)
-	limit := command.Flags().UintP("limit", "n", 0, "list only the newest `COUNT` runs")
-	ignoresIndex := command.Flags().Bool("no-index", false, "read all runs, which is slow, instead of asking the stores' indexes")
 	command.RunE = runWithCatalog(func(ctx context.Context, catalog *recording.Catalog, _ []string) error {
 		filter, err := filterFlags.parseFilter(ctx)
 		if err != nil {
 			return err
 		}
-		if !filter.OnlyFailed {
-			waitForHolds(ctx, catalog)
-		}
-		filter.IgnoresIndex = *ignoresIndex
-		printer := runPrinter{catalog: catalog, output: command.OutOrStdout(),
-			hasFailures: filter.OnlyFailed, remainingCount: cmp.Or(*limit, math.MaxUint)}
-		if !*isJSON {
-			printer.table = newRunTable(printer.output, filter.OnlyFailed)
-		}
-		err = retention.ScanRuns(ctx, catalog, filter, func(page []retention.Status) error { return printer.printPage(ctx, page) })
-		if err != nil && !errors.Is(err, errLimitReached) {
+		statuses, err := retention.ListRuns(ctx, catalog, filter)
+		if err != nil {
 			return err
-		} else if printer.table == nil {
-			return nil
 		}
-		return printer.table.Flush()
+		if *isJSON {
+			return writeRunRecords(command.OutOrStdout(), statuses)
+		}
+		return writeRunTable(command.OutOrStdout(), statuses)
 	})
 	return command
-}
-
-var errLimitReached = errors.New("the listing has its limit of runs")
-
-// runPrinter prints each page of a listing as it arrives.
-type runPrinter struct {
-	catalog        *recording.Catalog
-	output         io.Writer
-	table          *display.Table // nil for JSON
-	hasFailures    bool
-	remainingCount uint
-}
-
-func (p *runPrinter) printPage(ctx context.Context, page []retention.Status) (err error) {
-	page = page[:min(uint(len(page)), p.remainingCount)]
-	p.remainingCount -= uint(len(page))
-	var failures [][]triage.Failure
-	if p.hasFailures {
-		if failures, err = listRunFailures(ctx, p.catalog, page); err != nil {
-			return err
-		}
-	}
-	if p.table == nil {
-		err = writeRunRecords(p.output, page, failures)
-	} else {
-		err = writeRunRows(p.table, page, failures)
-	}
-	if err == nil && p.remainingCount == 0 {
-		return errLimitReached
-	}
-	return err
 }
 
 // runRecord is the JSON output of ls.
@@ -110,6 +63,8 @@ type runRecord struct {
 	Expires *time.Time `json:"expires"`
 	// KeptFor names the failed or running runs without which this one would expire.
 	KeptFor []string `json:"kept_for"`
+	// NotKeptFor names the failed runs that this one overlapped, but that keep their limit of other runs.
+	NotKeptFor []string `json:"not_kept_for,omitempty"`
 	// HasRepetitions says that starts which repeat others may expire earlier than the run.
 	HasRepetitions  bool     `json:"has_repetitions"`
 	State           string   `json:"state"`
@@ -122,12 +77,9 @@ type runRecord struct {
 	UnrecordedCount int      `json:"unrecorded_count"`
 	AccessCount     uint64   `json:"access_count"`
 	StoredBytes     uint64   `json:"stored_bytes"`
-	DerivedBytes    uint64   `json:"derived_bytes"`
-	// Failures are listed only with --failed.
-	Failures []triage.Failure `json:"failures,omitempty"`
 }
 
-func writeRunRecords(output io.Writer, statuses []retention.Status, failures [][]triage.Failure) error {
+func writeRunRecords(output io.Writer, statuses []retention.Status) error {
 	records := make([]runRecord, len(statuses))
 	for index := range statuses {
 		status, record := &statuses[index], &records[index]
@@ -135,16 +87,12 @@ func writeRunRecords(output io.Writer, statuses []retention.Status, failures [][
 			Run: status.Name, StartTime: status.StartTime, Failed: status.IsFailed(), GapCount: status.GapCount, State: getRunState(status),
 			Pinned: status.IsPinned, Imported: status.IsImported, Runs: status.Runs,
 			Hosts: append([]string{}, status.Hosts...), Labels: append([]string{}, status.Labels...),
-			KeptFor: append([]string{}, status.KeptFor...), HasRepetitions: status.HasRepetitions,
+			KeptFor: append([]string{}, status.KeptFor...), NotKeptFor: status.NotKeptFor, HasRepetitions: status.HasRepetitions,
 			UnrecordedCount: status.UnrecordedCount,
 			ProcessCount:    status.ProcessCount, AccessCount: status.AccessCount, StoredBytes: status.StoredBytes,
-			DerivedBytes: status.DerivedBytes,
 		}
 		if status.IsSealed {
 			record.Recording = &status.Recording
-		}
-		if failures != nil {
-			record.Failures = failures[index]
 		}
 		if !status.IsRunning {
 			record.EndTime = &status.EndTime
@@ -171,28 +119,16 @@ func getRunState(status *retention.Status) string {
 	}
 }
 
-func newRunTable(output io.Writer, hasFailures bool) *display.Table {
-	columnNames := []string{"RUN", "RECORDING", "STARTED", "DURATION", "STATE", "PROCESSES", "GAPS", "SIZE", "EXPIRES", "HOSTS"}
-	if hasFailures {
-		columnNames = append(columnNames, "FAILURE")
-	}
-	return display.NewTable(output, columnNames...)
-}
-
-func writeRunRows(table *display.Table, statuses []retention.Status, failures [][]triage.Failure) error {
+func writeRunTable(output io.Writer, statuses []retention.Status) error {
+	table := display.NewTable(output, "RUN", "RECORDING", "STARTED", "DURATION", "STATE", "PROCESSES", "GAPS", "SIZE", "EXPIRES", "HOSTS")
 	for index := range statuses {
 		status, id := &statuses[index], "-"
 		if status.IsSealed {
 			id = recording.FormatID(status.Recording)
 		}
-		var lastFailure string
-		if failures != nil && len(failures[index]) > 0 {
-			lastFailure = formatFailure(&failures[index][len(failures[index])-1])
-		}
 		table.AddRow(status.Name, id, display.FormatTime(status.StartTime), display.FormatDuration(status.EndTime.Sub(status.StartTime)),
-			getRunState(status), fmt.Sprint(status.ProcessCount)+formatUnrecorded(&status.Summary), status.GapCount,
-			display.FormatByteCount(int64(status.StoredBytes+status.DerivedBytes)),
-			formatExpiry(status), formatNames(status.Hosts), lastFailure)
+			getRunState(status), fmt.Sprint(status.ProcessCount)+formatUnrecorded(&status.Summary), status.GapCount, display.FormatByteCount(int64(status.StoredBytes)),
+			formatExpiry(status), formatNames(status.Hosts))
 	}
 	return table.Flush()
 }
@@ -213,16 +149,12 @@ func formatExpiry(status *retention.Status) string {
 		return "with its runs"
 	case len(status.KeptFor) > 0:
 		return "with " + formatNames(status.KeptFor) + note
-	case status.ExpiryTime.IsZero() && status.IsRunning && !status.IsFailed():
-		return "after its end" + note
 	case status.ExpiryTime.IsZero() && status.HasRepeatedScript:
 		return "never (old repetitions do)"
 	case status.ExpiryTime.IsZero():
 		return "never"
-	case status.HasFailed:
-		return display.FormatTime(status.ExpiryTime) + " or later, once its failure group is over the limit" + note
-	case status.MayStayLonger || status.IsUnverified:
-		return display.FormatTime(status.ExpiryTime) + " or later" + note
+	case len(status.NotKeptFor) > 0:
+		return display.FormatTime(status.ExpiryTime) + note + " (overlapped " + formatNames(status.NotKeptFor) + ")"
 	default:
 		return display.FormatTime(status.ExpiryTime) + note
 	}
@@ -242,29 +174,4 @@ func formatUnrecorded(summary *recording.Summary) string {
 		return ""
 	}
 	return fmt.Sprintf(" (%d unrecorded)", summary.UnrecordedCount)
-}
-
-// waitForHolds lets a listing show what a failure keeps as soon as its script has ended.
-func waitForHolds(ctx context.Context, catalog *recording.Catalog) {
-	const maxWait, maxObjectCount = 2 * time.Second, 20_000
-	if client := catalog.GetOptions().Client; client != nil {
-		if objectCount, _ := client.MeasureGroups(ctx, nil); objectCount > maxObjectCount {
-			return // a busy fleet always has a run that is not examined yet, and without its holds a listing only promises less
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, maxWait)
-	defer cancel()
-	if flush := catalog.GetOptions().Flush; flush != nil {
-		_ = flush(ctx, "*") // the listing flushes again, and reports a failure
-	}
-	causes.Stores{Client: catalog.GetOptions().Client}.WaitForHolds(ctx, maxWait)
-}
-
-func listRunFailures(ctx context.Context, catalog *recording.Catalog, statuses []retention.Status) ([][]triage.Failure, error) {
-	const readTimeout = 3 * time.Second
-	runs := make([]recording.RunStatus, len(statuses))
-	for index := range statuses {
-		runs[index] = statuses[index].RunStatus
-	}
-	return (&triage.Lister{Catalog: catalog, ReadTimeout: readTimeout, Notify: func(string) {}}).ListFailures(ctx, runs)
 }

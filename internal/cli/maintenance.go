@@ -20,12 +20,10 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/debug/inspect"
-	"reprise/internal/debug/triage"
 	"reprise/internal/fleet/config"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
 	"reprise/internal/recording/cache"
-	"reprise/internal/recording/causes"
 	"reprise/internal/recording/retention"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/quorum"
@@ -43,10 +41,7 @@ func newStoreCatalog(configuration *config.Config, storeName string, client *quo
 }
 
 // newStoreMaintainer returns what seals, repacks, indexes and expires runs beside one store.
-func newStoreMaintainer(
-	configuration *config.Config, storeName string, client *quorum.Client, indexDisk disk.Disk, monitor *triage.Monitor,
-	getDiskUsage func() float64, logger *slog.Logger,
-) *retention.Maintainer {
+func newStoreMaintainer(configuration *config.Config, storeName string, client *quorum.Client, indexDisk disk.Disk, logger *slog.Logger) *retention.Maintainer {
 	deriver := &recording.Deriver{
 		ListNames: func(runs []string) []string {
 			inference, _ := loadInferenceConfig() // the child process reports an invalid file
@@ -59,10 +54,7 @@ func newStoreMaintainer(
 	catalog := newStoreCatalog(configuration, storeName, client)
 	cache.New(catalog.GetOptions().CacheDirectory, 0).RemoveEntries() // what a crash or an earlier release has left
 	return retention.NewMaintainer(catalog, retention.Options{
-		StoreName: storeName, Logger: logger, Deriver: deriver, Disk: indexDisk, ObserveRun: monitor.ObserveRun,
-		MinimumRetention: configuration.Store.MinimumRetention.Duration, GetDiskUsage: getDiskUsage,
-		FailureLimit: configuration.Store.MaxFailuresPerGroup,
-		GetHoldTime:  (&causes.HoldClock{Stores: causes.Stores{Client: client}}).GetHoldTime,
+		StoreName: storeName, Logger: logger, Deriver: deriver, Disk: indexDisk,
 		RunFollower: func(ctx context.Context, runName string) error {
 			return runChildProcess(ctx, storeName, followFlag, runName, os.Stderr)
 		},
@@ -83,20 +75,14 @@ func runChildProcess(ctx context.Context, storeName, flag, value string, logs io
 	return nil
 }
 
-// lowerPriority is for a child process that leads its own session.
-func lowerPriority(niceness int) {
-	// The child also works where these are denied. Only a process group names all threads. Linux first divides
+// runAsChildProcess calls run in the child of runChildProcess.
+func runAsChildProcess(storeName string, run func(*recording.Catalog) error) error {
+	// A build also works where these are denied. Only a process group names all threads. Linux first divides
 	// the CPU between sessions, so the child has its own, and not the share of the store.
-	const maxOOMScore = "1000"
+	const niceness, maxOOMScore = 10, "1000"
 	_ = unix.Setpriority(unix.PRIO_PGRP, os.Getpid(), niceness)
 	_ = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(niceness)), 0)
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte(maxOOMScore), 0)
-}
-
-// runAsChildProcess calls run in the child of runChildProcess.
-func runAsChildProcess(storeName string, run func(*recording.Catalog) error) error {
-	const niceness = 10
-	lowerPriority(niceness)
 	configuration, err := loadConfig()
 	if err != nil {
 		return err
@@ -112,8 +98,7 @@ func runAsChildProcess(storeName string, run func(*recording.Catalog) error) err
 // followRun extends the pack, the list of secrets and the index of a run until that has ended.
 func followRun(ctx context.Context, catalog *recording.Catalog, runName string) error {
 	// Without a limit the heap grows to twice its live size, which has some kilobytes for each process of the run.
-	const heapLimit, gcPercent = 3 << 30, 50
-	debug.SetGCPercent(gcPercent)
+	const heapLimit = 3 << 30
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), heapLimit))
 	inference, err := loadInferenceConfig()
 	if err != nil {
@@ -121,6 +106,9 @@ func followRun(ctx context.Context, catalog *recording.Catalog, runName string) 
 	}
 	options := causal.Options{CacheDirectory: catalog.GetOptions().CacheDirectory, Config: inference, Runs: []string{runName}}
 	logger := slog.New(slog.NewJSONHandler(os.Stdout, nil)).With("role", "follower")
+	options.OnWholeRun = func(reason error) {
+		logger.Info("the index is left until the run has ended", "run", runName, "reason", reason)
+	}
 	files := []recording.FollowedFile{
 		{Name: options.GetFileName(), NewBuilder: func(file *os.File) (recording.FileBuilder, error) { return causal.NewPeriodBuilder(options, file) }},
 		{Name: inspect.GetSecretsFileName(), NewBuilder: func(file *os.File) (recording.FileBuilder, error) { return inspect.NewSecretsBuilder(file), nil }},

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +32,6 @@ type replayFlags struct {
 	omitsInferred, runsAhead                bool
 	usesAllWorkers                          bool
 
-	start       replayStart
 	untilAccess *replay.Until
 	live        liveReplay
 }
@@ -48,7 +48,7 @@ and in an order that honors the recorded and inferred edges.
 
 It exits with 0 if it reproduced the recording (also if a script failed as recorded),
 1 on a divergence, 2 on bad usage, 3 at a gap and 4 on any other error.`,
-		Example: "  reprise replay change-4711 -p 'push-*' --from failure\n  reprise replay change-4711 --source /opt/net/push.py=./push.py",
+		Example: "  reprise replay change-4711 -p 'push-*'\n  reprise replay change-4711 --source /opt/net/push.py=./push.py",
 		Args:    cobra.ExactArgs(1),
 		RunE:    flags.replayRun,
 	}
@@ -56,8 +56,7 @@ It exits with 0 if it reproduced the recording (also if a script failed as recor
 	command.Flags().StringVar(&flags.outputDirectory, "output-directory", "", "write each script's output to `DIR`/NAME.stdout and DIR/NAME.stderr")
 	command.Flags().StringVar(&flags.tracePath, "trace", "", "write a JSON line to `FILE` for each entry and exit, in the order in which they ran")
 	command.Flags().StringVar(&flags.until, "until", "", "stop when `PROCESS:NUMBER` has completed")
-	command.Flags().StringVar(&flags.from, "from", "",
-		"start at `POINT`: \"failure\" for a cut before the cause, or the last checkpoint before a time such as \"2m\" (ago) or \"02:10\"")
+	command.Flags().StringVar(&flags.from, "from", "", "start each script at its last checkpoint before `TIME`, such as \"2m\" (ago) or \"02:10\"")
 	command.Flags().StringArrayVar(&flags.sources, "source", nil, "use an edited file or directory: `RECORDED_PATH=LOCAL_PATH` (repeatable)")
 	command.Flags().BoolVar(&flags.omitsInferred, "no-inferred", false, "leave out the inferred edges")
 	command.Flags().StringArrayVar(&flags.live.routes, "live", nil, "forward a peer's requests to a scratch copy and compare the replies: `RECORDED_ADDRESS=SCRATCH_ADDRESS` (repeatable)")
@@ -83,37 +82,35 @@ func (f *replayFlags) replayRun(command *cobra.Command, arguments []string) erro
 	if err := validateWorkerAddresses(f.workerAddresses); err != nil {
 		return err
 	}
-	var err error
-	if f.start, err = parseReplayStart(f.from); err != nil {
-		return err
+	fromTime, _, err := parseTime(f.from, time.Now())
+	if err != nil {
+		return newUsageError("--from: %w", err)
 	}
 	ctx, stop := newInterruptContext(command)
 	defer stop()
-	if f.start.isFailure && f.until == "" {
-		ctx = recording.WithSharedSeal(ctx)
-	}
 	return visitSelection(ctx, arguments[0], f.processPatterns, func(opened *recording.Recording, selected []int) error {
-		return f.replaySelection(ctx, command, opened, selected)
+		return f.replaySelection(ctx, command, opened, selected, fromTime)
 	})
 }
 
-func (f *replayFlags) replaySelection(ctx context.Context, command *cobra.Command, opened *recording.Recording, selected []int) (err error) {
-	stopPrefetch := f.start.startPrefetch(ctx, opened, selected)
-	defer stopPrefetch()
+func (f *replayFlags) replaySelection(ctx context.Context, command *cobra.Command, opened *recording.Recording, selected []int, fromTime time.Time) (err error) {
 	// One process has no gates, and the index of a daemon may take far longer to build than its last minutes take to replay.
 	var index *causal.Index
-	if f.start.isBeginning() || len(replay.ExpandSelection(opened.ListProcesses(), selected)) > 1 {
+	if fromTime.IsZero() || len(replay.ExpandSelection(opened.ListProcesses(), selected)) > 1 {
 		if index, err = openIndex(ctx, opened); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, index.Close()) }()
 	}
 	options, err := f.buildOptions(ctx, opened, index, selected)
-	if err == nil && !f.start.isBeginning() {
-		err = f.addOrigin(ctx, opened, index, options)
+	if err == nil && !fromTime.IsZero() {
+		options.Origin, err = findOrigin(ctx, command, opened, options.Selected, fromTime)
 	}
 	if err != nil {
 		return err
+	}
+	if until := f.untilAccess; until != nil && options.Origin != nil && options.Origin.IsSkipped(until.Process, until.Access) {
+		return newUsageError("--until %s precedes the checkpoint of --from %s", f.until, f.from)
 	}
 	// Learning the secrets may read the whole recording, so a replay that shows no recorded data does without.
 	showsData := f.outputDirectory == "" && !f.isJSON || len(f.live.routes) > 0
@@ -123,15 +120,6 @@ func (f *replayFlags) replaySelection(ctx context.Context, command *cobra.Comman
 		}
 	}
 	result, err := f.runWithReports(ctx, command, opened, index, options)
-	hasFailed := errors.Is(err, replay.ErrRestore) || err == nil && result.Divergence != nil
-	if hasFailed && f.start.isFailure && options.Origin.HasStoredCheckpoint() && ctx.Err() == nil {
-		// A checkpoint is derived data, and must not decide the result.
-		printNotice("the replay from the checkpoints failed, and is repeated without them")
-		f.start.finder.Store = nil
-		if options.Origin, err = f.start.findOrigin(ctx, options.Selected); err == nil {
-			result, err = f.runWithReports(ctx, command, opened, index, options)
-		}
-	}
 	if err == nil && !showsData && result.Divergence != nil {
 		err = inspect.AddRecordedSecrets(ctx, &f.formatter, opened)
 	}
@@ -144,9 +132,6 @@ func (f *replayFlags) replaySelection(ctx context.Context, command *cobra.Comman
 		}
 	}
 	summary := report.NewSummary(opened, options, result, &f.formatter)
-	if f.start.isFailure {
-		summary.AddCut(f.start.finder, f.start.finder.SelectFirstCut(f.start.failures))
-	}
 	if !f.omitsInferred && index != nil {
 		if err := summary.AddRejectedEdges(opened.ListProcesses(), index); err != nil {
 			return err
@@ -162,31 +147,6 @@ func (f *replayFlags) replaySelection(ctx context.Context, command *cobra.Comman
 		return &exitError{status: status}
 	}
 	return err
-}
-
-func (f *replayFlags) addOrigin(ctx context.Context, opened *recording.Recording, index *causal.Index, options *replay.Options) (err error) {
-	if err := f.start.prepareFinder(ctx, opened, index, options.Selected); err != nil {
-		return err
-	}
-	options.Origin, err = f.start.findOrigin(ctx, options.Selected)
-	if err != nil || f.untilAccess == nil {
-		return err
-	}
-	isSkipped := options.Origin.IsSkipped(f.untilAccess.Process, f.untilAccess.Access)
-	if cut := options.Origin.Cut; cut != nil && !isSkipped {
-		instant, err := f.start.finder.ReadEntryInstant(ctx, f.untilAccess.Process, f.untilAccess.Access)
-		if err != nil {
-			return err
-		}
-		isSkipped = instant.Time < f.start.finder.ConvertInstant(cut.Instant, instant.Process)
-	}
-	if isSkipped {
-		return newUsageError("--until %s precedes the checkpoint or cut of --from %s", f.until, f.from)
-	}
-	if cut := options.Origin.Cut; cut != nil {
-		cut.EndTimes = nil
-	}
-	return nil
 }
 
 func (f *replayFlags) buildOptions(ctx context.Context, opened *recording.Recording, index *causal.Index, selected []int) (_ *replay.Options, err error) {
@@ -221,27 +181,11 @@ func (f *replayFlags) addGates(ctx context.Context, options *replay.Options, ind
 		return err
 	}
 	options.StreamGates = func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
-		if f.canUseRanks(options) {
-			return plan.StreamRankedGates(ctx, index, options.Selected, plan.DefaultRankThreshold, deliver)
-		}
 		return plan.StreamGates(ctx, index, options.Selected, !f.omitsInferred, deliver)
-	}
-	options.StreamGatesAfter = func(ctx context.Context, skippedCounts []uint64, deliver func([]plan.GateUpdate) error) error {
-		return plan.StreamGatesAfter(ctx, index, options.Selected, !f.omitsInferred, skippedCounts, deliver)
 	}
 	order := plan.NewEnforcedOrder(index, !f.omitsInferred)
 	options.IsOrdered = func(before, after causal.AccessID) bool { return order.IsOrdered(ctx, before, after) }
 	return f.live.prepareStandIn(ctx, options, index, !f.omitsInferred)
-}
-
-// canUseRanks reports whether gates between concurrent events are harmless: each process runs to its last event, on this machine.
-func (f *replayFlags) canUseRanks(options *replay.Options) bool {
-	canHalt := func(gap event.Gap) bool {
-		return gap.Kind != event.GapStillRunning && gap.Kind != event.GapLostTail && gap.Kind != event.GapUnverified
-	}
-	processes := options.Log.ListProcesses()
-	return !f.omitsInferred && f.until == "" && len(f.sources)+len(f.live.routes)+len(f.workerAddresses) == 0 &&
-		!slices.ContainsFunc(options.Selected, func(process int) bool { return slices.ContainsFunc(processes[process].Gaps, canHalt) })
 }
 
 func listWorkingDirectories(processes []event.Process) []string {

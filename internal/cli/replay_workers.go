@@ -27,9 +27,6 @@ func validateWorkerAddresses(addresses []string) error {
 }
 
 func (f *replayFlags) newCoordinator(opened *recording.Recording, index *causal.Index, options *replay.Options) (*worker.Coordinator, error) {
-	if opened.HasParts() {
-		return nil, newUsageError("--workers takes no script of another run; replay on this host, or combine the runs with 'reprise seal'")
-	}
 	configuration, err := loadConfig()
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"path/filepath"
 	"sync"
 
@@ -12,7 +13,6 @@ import (
 	"reprise/internal/fleet/node"
 	"reprise/internal/fleet/pki"
 	"reprise/internal/recording"
-	"reprise/internal/recording/visibility"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/membership"
 	"reprise/internal/storage/quorum"
@@ -25,8 +25,7 @@ const storeReserveFileCount = 8
 func init() { registerCommand(newStoreCommand) }
 
 func newStoreCommand() *cobra.Command {
-	var name, indexedRecording, followedRun, failedRuns string
-	var isSummarizer bool
+	var name, indexedRecording, followedRun string
 	command := &cobra.Command{
 		Use:   "store --name NAME",
 		Short: "Run a log store in the foreground",
@@ -43,10 +42,6 @@ group has joined the others, which it does by itself.`,
 				return runAsChildProcess(name, func(catalog *recording.Catalog) error { return buildStoreIndex(ctx, catalog, indexedRecording) })
 			case followedRun != "":
 				return runAsChildProcess(name, func(catalog *recording.Catalog) error { return followRun(ctx, catalog, followedRun) })
-			case failedRuns != "":
-				return runAsChildProcess(name, func(catalog *recording.Catalog) error { return describeFailures(ctx, catalog, failedRuns) })
-			case isSummarizer:
-				return runAsChildProcess(name, func(catalog *recording.Catalog) error { return serveSummaries(ctx, name, catalog) })
 			default:
 				return runStore(command, name)
 			}
@@ -57,10 +52,6 @@ group has joined the others, which it does by itself.`,
 	cobra.CheckErr(command.Flags().MarkHidden(buildIndexFlag))
 	command.Flags().StringVar(&followedRun, followFlag, "", "extend the pack and the causal index of `RUN` until it has ended")
 	cobra.CheckErr(command.Flags().MarkHidden(followFlag))
-	command.Flags().StringVar(&failedRuns, describeFailuresFlag, "", "save the messages of the failed scripts of `RUNS` and exit")
-	cobra.CheckErr(command.Flags().MarkHidden(describeFailuresFlag))
-	command.Flags().BoolVar(&isSummarizer, summarizeFlag, false, "summarize the runs that standard input names")
-	cobra.CheckErr(command.Flags().MarkHidden(summarizeFlag))
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	return command
 }
@@ -76,9 +67,6 @@ func runStore(command *cobra.Command, name string) error {
 	}
 	options := store.Options{
 		Name:             name,
-		Site:             member.Site,
-		MinimumRetention: configuration.Store.MinimumRetention.Duration,
-		FailureLimit:     configuration.Store.MaxFailuresPerGroup,
 		Directory:        configuration.GetNodeDirectory(name),
 		RevocationPath:   pki.GetRevocationPath(configuration.GetAuthorityDirectory()),
 		ReserveFileCount: storeReserveFileCount,
@@ -90,7 +78,7 @@ func runStore(command *cobra.Command, name string) error {
 	if options.Identity, err = loadIdentity(configuration, name); err != nil {
 		return err
 	}
-	cacheSuffix := name + "-" + options.Identity.GetFleetID()
+	cacheSuffix := name + "-" + options.Identity.GetAuthorityID()
 	options.RevocationCachePath = filepath.Join(configuration.CacheDirectory, "revocations-"+cacheSuffix)
 	listPathPrefix := filepath.Join(configuration.CacheDirectory, "group-list-"+cacheSuffix)
 	options.FormerGroups = membership.ListCachedGroups(listPathPrefix)
@@ -115,21 +103,14 @@ func runStore(command *cobra.Command, name string) error {
 		} else if !disk.IsFull(err) { // the index then stays in memory
 			return err
 		}
-		monitor := newFailureMonitor(ctx, configuration, name, client, running)
-		defer monitor.Wait()
-		var opened *store.Store
-		getDiskUsage := func() float64 { return opened.GetDiskUsage() }
-		maintainer := newStoreMaintainer(configuration, name, client, indexDisk, monitor, getDiskUsage, running.Logger)
-		options.CheckRemovals, options.SearchRuns = maintainer.CheckRemovals, maintainer.SearchRuns
+		maintainer := newStoreMaintainer(configuration, name, client, indexDisk, running.Logger)
+		options.CheckRemoval, options.SearchRuns = maintainer.CheckRemoval, maintainer.SearchRuns
 		options.ListLostRuns = maintainer.ListLostRuns
-		options.Visibility = visibility.NewChecker(newStoreCatalog(configuration, name, client))
-		indexer, runIndexer := newStartIndexer(configuration, name, client, indexDisk, running)
-		options.SearchStarts = newStartSearch(indexer, options.Visibility)
-		opened, err = store.Open(options)
+		opened, err := store.Open(options)
 		if err != nil {
 			return err
 		}
-		listener, err := node.ListenTCP(cmp.Or(member.ListenAddress, member.Address))
+		listener, err := net.Listen("tcp", cmp.Or(member.ListenAddress, member.Address))
 		if err != nil {
 			return fmt.Errorf("store %s: %w", name, err)
 		}
@@ -139,13 +120,9 @@ func runStore(command *cobra.Command, name string) error {
 		maintenance.Go(func() {
 			membership.RestoreCachedList(ctx, opened, client, listPathPrefix)
 			maintenance.Go(func() { maintainer.RunPasses(ctx) })
-			maintenance.Go(func() { runIndexer(ctx) })
 			membership.UpdateCachedList(ctx, opened, client, listPathPrefix, running.Logger)
 		})
 		maintenance.Go(func() { membership.RunPasses(ctx, opened, client, running.Logger) })
-		if configuration.Local != nil { // it has no worker
-			maintenance.Go(func() { serveCheckpoints(ctx, configuration, client, running.Logger) })
-		}
 		opened.Serve(ctx, listener)
 		return nil
 	})

@@ -23,7 +23,6 @@ func init() { registerCommand(newViewCommand) }
 
 type viewFlags struct {
 	*inspection
-	runFilter    *runFilterFlags
 	port         uint16
 	perfettoPath string
 	from, to     time.Duration
@@ -31,19 +30,17 @@ type viewFlags struct {
 
 func newViewCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "view [RUN]",
-		Short: "Show the timeline of a run, or the fleet's failures, in a browser",
+		Use:   "view RUN",
+		Short: "Show the timeline of a run in a browser",
 		Long: `Serve a space-time diagram of the run until interrupted, and print its address. The server listens only on
 loopback and the address holds a random token. From another machine, forward the port with ssh -L.
 
-Without a RUN, serve the groups of 'reprise failures', with a link to each run's timeline.
 With --perfetto, write a window of the run for ui.perfetto.dev instead.`,
 		Example: "  reprise view nightly\n  reprise view nightly -p 'push-*' --perfetto trace.json --from 10m --to 10m5s",
 		GroupID: groupReplay,
-		Args:    cobra.MaximumNArgs(1),
+		Args:    cobra.ExactArgs(1),
 	}
 	flags := &viewFlags{inspection: newInspection(command).addJSONFlag(command).addProcessFlag(command)}
-	flags.runFilter = addRunFilterFlags(command)
 	command.Flags().Uint16Var(&flags.port, "port", 0, "listen on `PORT` (default: any free port)")
 	command.Flags().StringVar(&flags.perfettoPath, "perfetto", "", "write a trace to `FILE` and exit")
 	command.Flags().DurationVar(&flags.from, "from", 0, "start the trace this `DURATION` after the start of the run")
@@ -52,28 +49,18 @@ With --perfetto, write a window of the run for ui.perfetto.dev instead.`,
 		if flags.from < 0 || flags.to != 0 && flags.to <= flags.from || flags.perfettoPath == "" && (flags.from != 0 || flags.to != 0) {
 			return newUsageError("--from %s and --to %s must be increasing offsets, and need --perfetto", flags.from, flags.to)
 		}
-		if len(arguments) == 0 {
-			return flags.serveFailures(command)
-		}
-		if !flags.runFilter.isEmpty() {
-			return newUsageError("expected either a RUN or filters")
-		}
-		return flags.viewRun(command, arguments[0], func(page *web.Server) error { return flags.servePage(command, page, page.GetPath()) })
+		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
+			if flags.perfettoPath != "" {
+				return flags.writeTrace(command.Context(), analyzer, run.selected)
+			}
+			page, err := web.NewServer(command.Context(), analyzer, arguments[0], run.selected)
+			if err != nil {
+				return err
+			}
+			return errors.Join(flags.servePage(command, page), page.Close())
+		})
 	}
 	return command
-}
-
-func (f *viewFlags) viewRun(command *cobra.Command, runName string, serve func(*web.Server) error) error {
-	return f.analyzeRun(command, runName, func(run *inspectedRun, analyzer *inspect.Analyzer) error {
-		if f.perfettoPath != "" {
-			return f.writeTrace(command.Context(), analyzer, run.selected)
-		}
-		page, err := web.NewServer(command.Context(), analyzer, runName, run.selected)
-		if err != nil {
-			return err
-		}
-		return errors.Join(serve(page), page.Close())
-	})
 }
 
 func (f *viewFlags) writeTrace(ctx context.Context, analyzer *inspect.Analyzer, selected []int) error {
@@ -91,7 +78,7 @@ func (f *viewFlags) writeTrace(ctx context.Context, analyzer *inspect.Analyzer, 
 	return os.WriteFile(f.perfettoPath, trace.Bytes(), 0o600)
 }
 
-func (f *viewFlags) servePage(command *cobra.Command, page http.Handler, path string) error {
+func (f *viewFlags) servePage(command *cobra.Command, page *web.Server) error {
 	const readHeaderTimeout = 10 * time.Second
 	ctx, stop := newInterruptContext(command)
 	defer stop()
@@ -100,7 +87,7 @@ func (f *viewFlags) servePage(command *cobra.Command, page http.Handler, path st
 		return err
 	}
 	server := &http.Server{Handler: page, ReadHeaderTimeout: readHeaderTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
-	if url := "http://" + listener.Addr().String() + path; f.isJSON {
+	if url := "http://" + listener.Addr().String() + page.GetPath(); f.isJSON {
 		err = display.WriteJSONLines(command.OutOrStdout(), map[string]string{"url": url})
 	} else {
 		_, err = fmt.Fprintln(command.OutOrStdout(), url)

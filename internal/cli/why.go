@@ -22,9 +22,9 @@ func newWhyCommand() *cobra.Command {
 		Short: "Explain a failure",
 		Long: `Explain the script that failed first, or how a process came to ACCESS (PROCESS:NUMBER).
 
-The explanation names the cause and lists the requests behind it with their lines of code. It compares the script
-with its passing starts, tests each suspect by a replay with another reply, and labels the cause as confirmed,
-consistent or unconfirmed. It also says what it could not see, and which replay shows the failure.`,
+The explanation names the cause and lists the requests behind it with their lines of code. It tests each
+suspect by replaying the script with the reply that the other order would have given, and labels the cause
+as confirmed, consistent or unconfirmed. It also says what it could not see, and which replay shows the failure.`,
 		Example: "  reprise why nightly\n  reprise why nightly check:212",
 		GroupID: groupInspect,
 		Args:    cobra.RangeArgs(1, 2),
@@ -35,7 +35,6 @@ consistent or unconfirmed. It also says what it could not see, and which replay 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return flags.analyzeRun(command, arguments[0], func(run *inspectedRun, analyzer *inspect.Analyzer) error {
 			explainer := newExplainer(analyzer)
-			explainer.PrefetchesStacks = *readsStacks || !command.Flags().Changed("stacks")
 			explanation, err := explainRun(command.Context(), run, explainer, arguments[1:])
 			if progress.Clear(); errors.Is(err, explain.ErrNoFailure) {
 				fmt.Fprintf(command.ErrOrStderr(), "%s Name an access from 'reprise logs %[2]s', or try 'reprise races %[2]s'.\n%[3]s\n", describeNoFailure(run), display.QuoteShellWord(arguments[0]), threadsNotice)

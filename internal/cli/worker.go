@@ -8,7 +8,6 @@ import (
 	"os"
 	"runtime"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +24,6 @@ func init() { registerCommand(newWorkerCommand) }
 
 func newWorkerCommand() *cobra.Command {
 	var listenAddress, metricsAddress string
-	var isCheckpointJob bool
 	command := &cobra.Command{
 		Use:   "worker",
 		Short: "Run a replay worker in the foreground",
@@ -33,10 +31,7 @@ func newWorkerCommand() *cobra.Command {
 
 'reprise replay --workers' spreads scripts over workers. A worker reads recordings from
 the stores, keeps nothing but a cache, and serves only readers and admins whose
-certificates have not been revoked.
-
-At low priority it also saves the checkpoints of failures and of long scripts, from which
-'reprise replay --from' starts.`,
+certificates have not been revoked.`,
 		Example: "  reprise worker --listen :7410",
 		GroupID: groupOperate,
 		Args:    cobra.NoArgs,
@@ -45,10 +40,7 @@ At low priority it also saves the checkpoints of failures and of long scripts, f
 			if err != nil {
 				return err
 			}
-			if isCheckpointJob {
-				return serveCheckpointJob(command.Context(), configuration, command.InOrStdin(), command.OutOrStdout())
-			}
-			listener, err := node.ListenTCP(listenAddress)
+			listener, err := net.Listen("tcp", listenAddress)
 			if err != nil {
 				return fmt.Errorf("worker: %w", err)
 			}
@@ -63,8 +55,6 @@ At low priority it also saves the checkpoints of failures and of long scripts, f
 	}
 	command.Flags().StringVar(&listenAddress, "listen", ":7410", "the `ADDRESS` to listen on")
 	command.Flags().StringVar(&metricsAddress, "metrics", "", "serve /metrics and /health on `ADDRESS`")
-	command.Flags().BoolVar(&isCheckpointJob, checkpointJobFlag, false, "run the job on standard input and exit")
-	cobra.CheckErr(command.Flags().MarkHidden(checkpointJobFlag))
 	return command
 }
 
@@ -109,9 +99,6 @@ func serveWorker(ctx context.Context, configuration *config.Config, running *nod
 	}
 	running.SetHealthCheck(func() error { return nil })
 	running.Logger.Info("listening", "address", listener.Addr().String())
-	var checkpoints sync.WaitGroup
-	defer checkpoints.Wait()
-	checkpoints.Go(func() { serveCheckpoints(ctx, configuration, stores, running.Logger) })
 	server.Serve(ctx, listener)
 	return nil
 }

@@ -33,20 +33,10 @@ type runState struct {
 	isVerified bool
 	// loss, unless it is empty, describes saved segments that no store has any longer.
 	loss string
-	// absence, unless it is empty, names the groups that have not answered.
-	absence string
 }
 
 // buildManifest is deterministic: it reads no clock, and iterates over no map in map order.
 func buildManifest(set *scanSet) *Manifest {
-	for {
-		if manifest := assembleManifest(set); !set.attributeGapsToAbsence(manifest) {
-			return manifest
-		}
-	}
-}
-
-func assembleManifest(set *scanSet) *Manifest {
 	manifest := &Manifest{Version: manifestVersion}
 	for _, scan := range set.scans {
 		manifest.Streams = append(manifest.Streams, scan.Stream)
@@ -55,10 +45,7 @@ func assembleManifest(set *scanSet) *Manifest {
 	trees := collectTrees(set)
 	for _, run := range set.runs {
 		manifest.Runs = append(manifest.Runs, run.name)
-		if !run.isVerified && run.absence != "" {
-			trees = append(trees, newMissingScripts(run.name, event.GapUnverified,
-				run.absence+", and may have scripts or events of this run"))
-		} else if !run.isVerified {
+		if !run.isVerified {
 			trees = append(trees, newMissingScripts(run.name, event.GapUnverified, "too few caught-up stores answered to exclude further scripts or events"))
 		}
 		if run.loss != "" {
@@ -146,22 +133,10 @@ func newStillRunningGap(lastTime int64) event.Gap {
 	return event.Gap{Kind: event.GapStillRunning, Detail: "no end was saved as of " + moment}
 }
 
-// findRun returns nil if a registration names another run than its stream does.
-func (s *scanSet) findRun(name string) *runState {
-	index, isFound := slices.BinarySearchFunc(s.runs, name, func(state runState, name string) int {
-		return strings.Compare(state.name, name)
-	})
-	if !isFound {
-		return nil
-	}
-	return &s.runs[index]
-}
-
 // getTailGap explains a process of run that has no end, and none of whose streams is live.
 func (s *scanSet) getTailGap(run string) event.Gap {
-	switch state := s.findRun(run); {
-	case state.absence != "":
-		return event.Gap{Kind: event.GapUnverified, Detail: state.absence + ", and may have more events"}
+	index, _ := slices.BinarySearchFunc(s.runs, run, func(state runState, name string) int { return strings.Compare(state.name, name) })
+	switch state := s.runs[index]; {
 	case !state.isVerified:
 		return event.Gap{Kind: event.GapUnverified, Detail: "a store that did not answer may have more events"}
 	case state.loss != "":

@@ -45,8 +45,6 @@ type Options struct {
 	CacheSize      int64
 	// CachesNoBlobs keeps manifests, code and chunks out of the cache. A store sets it, since no removal reaches its cache.
 	CachesNoBlobs bool
-	// RequestsOnlyPack spares the follower of a run the derived files, for a reader that is unlikely to open one.
-	RequestsOnlyPack bool
 	// ImportDirectory holds imported recordings. It may be empty.
 	ImportDirectory string
 	// Retention is how long package retention keeps a successful run. 0 means forever.
@@ -69,8 +67,6 @@ type timeouts struct {
 	lag     time.Duration // for one store to catch up with the other two
 	// follower is how long a run's Follower may take to show that it has seen a request.
 	follower time.Duration
-	// publication is how long a Follower that shows progress may take to publish a file, apart from publicationTimePerEvent.
-	publication time.Duration
 }
 
 // Catalog finds, seals and manages recordings. It is safe for concurrent use.
@@ -83,7 +79,6 @@ type Catalog struct {
 	downloadSlots chan struct{} // a semaphore
 	// repackedSize of repackTotalSize bytes of segments have been read to build packs.
 	repackedSize, repackTotalSize atomic.Uint64
-	absenceWarning                atomic.Pointer[string]
 
 	timeouts           timeouts
 	silentStreamAge    time.Duration
@@ -101,7 +96,7 @@ func NewCatalog(options Options) *Catalog {
 		cache: blobCache,
 		timeouts: timeouts{
 			flush: 10 * time.Second, settle: segment.HeartbeatInterval, silence: 4 * segment.HeartbeatInterval, lag: 10 * time.Second,
-			follower: 3 * time.Second, publication: time.Minute,
+			follower: 3 * time.Second,
 		},
 		silentStreamAge:    silentStreamAge,
 		downloadSlots:      make(chan struct{}, maxDownloadCount),
@@ -132,8 +127,6 @@ type resolved struct {
 	source   archive.Source
 	runs     []*quorum.Run // nil for an export file
 	file     *archive.File // nil unless it is an export file
-	// attached are the recordings that follow it in the export file.
-	attached []*resolved
 	// saveErr says why the stores lack a manifest that has just been sealed.
 	saveErr error
 }
@@ -152,7 +145,7 @@ func (c *Catalog) resolveTarget(ctx context.Context, found *target) (*resolved, 
 			return nil, err
 		}
 		if !found.isImported {
-			if err := opened.file.Verify(ctx); err != nil {
+			if err := archive.Verify(ctx, opened.file.Contents, opened.file); err != nil {
 				opened.close()
 				return nil, err
 			}

@@ -209,7 +209,7 @@ func (c *Catalog) findNamedCombinations(ctx context.Context, run *quorum.Run) (m
 // listAliasRuns returns verified snapshots of all names of combinations.
 func (c *Catalog) listAliasRuns(ctx context.Context) (aliasRuns []*quorum.Run, err error) {
 	isComplete := true
-	err = c.scanMatches(ctx, Search{OnlyAliases: true}, []string{aliasPrefix}, func(runs []*quorum.Run, isVerified bool) {
+	err = c.scanResult(ctx, c.searchRuns(ctx, Search{OnlyAliases: true}), []string{aliasPrefix}, func(runs []*quorum.Run, isVerified bool) {
 		isComplete = isComplete && isVerified
 		for _, run := range runs {
 			if _, isAlias := FindAlias(run); isAlias {

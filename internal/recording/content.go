@@ -55,7 +55,7 @@ func (c *Catalog) prepareStoreExport(ctx context.Context, found *target, name st
 		return fmt.Errorf("recording %q is in a file on this host, not in a store", name)
 	}
 	summary, exists := findFinalSummary(listSummaries(found.runs[0], summaryPrefix), hashSnapshot(found.runs), false)
-	if found.manifest == nil && exists && !areReadable(found.runs) {
+	if found.manifest == nil && exists && !areVerified(found.runs) {
 		c.notify("too few stores answered to verify that recording %s is the latest of %q", FormatID(summary.Recording), name)
 		found.manifest, err = c.fetchManifest(ctx, event.Hash(summary.Recording))
 	}
@@ -129,25 +129,17 @@ func (m *sealedManifest) listContents() *archive.Contents {
 	return contents
 }
 
-// openArchive opens an export file, and verifies only its manifests.
-func openArchive(path string) (*resolved, error) {
-	var manifests []*sealedManifest
-	file, err := archive.Open(path, func(encoded []byte) (*archive.Contents, error) {
-		manifest, err := parseManifest(encoded)
-		if err != nil {
+// openArchive opens an export file, and verifies only its manifest.
+func openArchive(path string) (_ *resolved, err error) {
+	opened := &resolved{}
+	opened.file, err = archive.Open(path, func(encoded []byte) (_ *archive.Contents, err error) {
+		if opened.manifest, err = parseManifest(encoded); err != nil {
 			return nil, err
 		}
-		manifests = append(manifests, manifest)
-		return manifest.listContents(), nil
+		return opened.manifest.listContents(), nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	opened := &resolved{manifest: manifests[0], source: file, file: file}
-	for index, attached := range file.Attached {
-		opened.attached = append(opened.attached, &resolved{manifest: manifests[1+index], source: attached})
-	}
-	return opened, nil
+	opened.source = opened.file
+	return opened, err
 }
 
 // CopyReport is the result of verifying one copy of a recording.
@@ -172,7 +164,7 @@ func (c *Catalog) VerifyRecording(ctx context.Context, name string) (Summary, []
 	defer found.close()
 	summary := found.manifest.computeSummary()
 	if file := found.file; file != nil {
-		return summary, []CopyReport{{file.Name, file.Verify(ctx)}}, nil
+		return summary, []CopyReport{{file.Name, archive.Verify(ctx, file.Contents, file)}}, nil
 	}
 	storeNames := c.client.GetStoreNames()
 	reports := make([]CopyReport, len(storeNames))

@@ -204,7 +204,7 @@ func (c *Catalog) rebuildManifest(ctx context.Context, run *quorum.Run, deltas m
 // findSuperseded returns a manifest that the stores hold as a delta. The error matches quorum.ErrNotFound if they do not.
 func (c *Catalog) findSuperseded(ctx context.Context, id Hash) (*sealedManifest, error) {
 	var name string
-	err := c.scanMatches(ctx, Search{IDPrefix: id.String()}, nil, func(runs []*quorum.Run, _ bool) {
+	err := c.scanResult(ctx, c.searchRuns(ctx, Search{IDPrefix: id.String()}), nil, func(runs []*quorum.Run, _ bool) {
 		for _, run := range runs {
 			if hasRecord(run, deltaPrefix+id.String()) {
 				name = run.Name

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"sync"
 	"testing"
 	"time"
 
@@ -25,8 +24,6 @@ import (
 type countingBuilder struct {
 	file *os.File
 	size int64
-	// restoredSize is the size in the state from which the builder continues.
-	restoredSize int64
 }
 
 const countedBlockSize = followedChunkSize / 50
@@ -53,14 +50,6 @@ func (b *countingBuilder) Finish(ctx context.Context, log event.Log) (int64, err
 	return b.size, err
 }
 
-func (b *countingBuilder) SaveState() ([]byte, error) { return binary.AppendVarint(nil, b.size), nil }
-
-func (b *countingBuilder) RestoreState(_ context.Context, _ event.Log, state []byte) error {
-	b.size, _ = binary.Varint(state)
-	b.restoredSize = b.size
-	return nil
-}
-
 func (b *countingBuilder) GetStableSize() int64 { return b.size }
 func (b *countingBuilder) Close()               {}
 
@@ -74,10 +63,8 @@ type growingRun struct {
 
 const growingRunName = "growing"
 
-func newGrowingRun(t *testing.T) *growingRun { return startFixture(t).addGrowingRun() }
-
-func (f *fixture) addGrowingRun() *growingRun {
-	run, log := &growingRun{fixture: f}, eventtest.NewLog()
+func newGrowingRun(t *testing.T) *growingRun {
+	run, log := &growingRun{fixture: startFixture(t)}, eventtest.NewLog()
 	for index := range 3 {
 		script := recordingtest.NewScript(log, fmt.Sprint("script", index), 30, 1)
 		run.scripts, run.savedCounts = append(run.scripts, script), append(run.savedCounts, 0)
@@ -156,7 +143,7 @@ func TestFollowerPublishesWhatAReaderWouldBuild(t *testing.T) {
 		case 5: // another store takes over
 			follower = run.newFollower()
 		}
-		requireNoError(t, follower.publishRecording(run.ctx, id, follower.files))
+		requireNoError(t, follower.publishRecording(run.ctx, id))
 		catalog := run.newCatalog()
 		opened := run.openRecording(catalog, id.String())
 		run.requireEvents(opened, savedCounts)
@@ -183,7 +170,7 @@ func TestReaderAsksTheFollowerAndBuildsWhatIsLost(t *testing.T) {
 	go func() { result <- follower.FollowRun(ctx) }()
 	run.saveEvents(func() int { return 10 })
 	catalog := run.newCatalog()
-	catalog.timeouts.follower, catalog.timeouts.publication = time.Hour, time.Hour
+	catalog.timeouts.follower = time.Hour
 	opened := run.openRecording(catalog, growingRunName)
 	requireEqual(t, "whether the pack is local", opened.pack.Load().File != nil, false)
 	published, err := opened.OpenPublishedFile(run.ctx, "counted")
@@ -245,44 +232,5 @@ func TestWindowThatIsSavedAfterRemovalIsGarbageUnderAReusedName(t *testing.T) {
 	for _, selected := range garbage {
 		names = append(names, selected.Name)
 	}
-	requireEqual(t, "garbage", names, follower.packWindows.names)
-}
-
-// After a failover two streams have the same events, and the longer one supplies them.
-func TestFollowerKeepsEventsWhoseSupplyingStreamChanges(t *testing.T) {
-	t.Parallel()
-	run := newGrowingRun(t)
-	run.scripts = run.scripts[:1]
-	follower, script := run.newFollower(), run.scripts[0]
-	resent := (&recordingtest.StreamBuilder{Name: "resent"}).AddScript(script)
-	run.saveEvents(func() int { return 20 })
-	run.SaveStream(growingRunName, resent.AddEvents(script, 0, 10, 3))
-	run.extendWindows(follower)
-	run.SaveStream(growingRunName, resent.AddEvents(script, 10, 30, 3))
-	id := run.sealRun()
-	requireNoError(t, follower.publishRecording(run.ctx, id, follower.files))
-	catalog := run.newCatalog()
-	run.requireEvents(run.openRecording(catalog, id.String()), []int{30})
-	readSize, _ := catalog.GetRepackProgress()
-	requireEqual(t, "bytes of segments that the reader repacked", readSize, 0)
-}
-
-func TestReaderOfThePackAloneCostsTheFollowerNoFile(t *testing.T) {
-	t.Parallel()
-	run := newGrowingRun(t)
-	follower, catalog := run.startFollower(), run.newCatalog()
-	catalog.timeouts.follower, catalog.options.RequestsOnlyPack = time.Hour, true
-	catalog.timeouts.publication = time.Hour
-	id := run.sealRun()
-	run.saveEvents(func() int { return 5 }) // the last recording of a run that may have failed is published unasked
-	ctx, cancel := context.WithCancel(run.ctx)
-	var following sync.WaitGroup
-	defer following.Wait()
-	defer cancel()
-	following.Go(func() { _ = follower.FollowRun(ctx) })
-	opened := run.openRecording(catalog, id.String())
-	requireEqual(t, "whether the pack is local", opened.pack.Load().File != nil, false)
-	requireEqual(t, "whether the files were requested", hasRecordNamed(run.listRun(), repackPrefix+opened.ID.String()), false)
-	requireEqual(t, "whether a file is published", hasRecord(run.listRun(), derivedPrefix), false)
-	requireCountedFile(t, run.openRecording(catalog, growingRunName))
+	requireEqual(t, "garbage", names, follower.packWindows)
 }

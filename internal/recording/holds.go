@@ -19,15 +19,17 @@ const (
 	maxHoldsPerRecord = 512
 )
 
-// Hold is the saved promise that a run stays for as long as a failed run does. The stores save one in each
-// run of a failure's causal set, and a listing shows a run as kept only once it has a hold.
+// Hold is the saved promise that a run stays for as long as a failed run does. Which runs a failure would select changes
+// whenever a run arrives, grows or expires, so a listing shows a run as kept only once it has a hold.
 type Hold struct {
 	// Owner is the name of the failed run. It is not a string, since JSON would replace bytes that are not UTF-8.
 	Owner []byte `json:"owner"`
-	// OwnerEndTime is a time at which the owner was active. It excludes a later run with the same name.
+	// OwnerEndTime is the owner's Summary.EndTime at the time of the hold. It excludes a later run with the same name.
 	OwnerEndTime time.Time `json:"owner_end_time"`
-	// Intervals select, of a reused name, the starts that stay: those that overlap one.
+	// Intervals are the period of the failure, by each clock that may be right. Of a reused name, the starts that overlap one stay.
 	Intervals []Interval `json:"intervals"`
+	// IsProvisional says that the period had not ended.
+	IsProvisional bool `json:"provisional,omitempty"`
 }
 
 // GetOwnerName returns Owner.
@@ -60,34 +62,20 @@ func ListHoldRecords(run *quorum.Run) (records []HoldRecord) {
 	return records
 }
 
-// AddHolds saves holds in the run runName, unless that is gone. An expiry that has already decided may still remove it.
-func (c *Catalog) AddHolds(ctx context.Context, runName string, holds []Hold) error {
-	run, err := c.getVerifiedRun(ctx, runName)
-	if err != nil || len(run.Streams) == 0 {
-		return err
-	}
-	for _, record := range ListHoldRecords(run) {
-		holds = slices.DeleteFunc(slices.Clone(holds), func(hold Hold) bool { return slices.ContainsFunc(record.Holds, hold.isImpliedBy) })
-	}
-	if err := c.client.Repair(ctx, run); err != nil { // a listed hold may be on one store only
-		return err
-	}
+// SaveHolds saves holds in the run runName. isConfirmed is false if an expiry that has not seen them may remove the run, or has done so.
+func (c *Catalog) SaveHolds(ctx context.Context, runName string, holds []Hold) (isConfirmed bool, err error) {
+	writeContext, cancel := c.cancelIfUnwritable(ctx)
+	defer cancel()
 	for chunk := range slices.Chunk(holds, maxHoldsPerRecord) {
 		encoded, err := json.Marshal(chunk)
 		if err == nil {
-			err = c.client.PutRecord(ctx, runName, fmt.Sprintf("%s%x", holdPrefix, sha256.Sum256(encoded)), encoded)
+			err = c.client.PutRecord(writeContext, runName, fmt.Sprintf("%s%x", holdPrefix, sha256.Sum256(encoded)), encoded)
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
-}
-
-func (h *Hold) isImpliedBy(other Hold) bool {
-	isEqual := func(a, b Interval) bool { return a.Start.Equal(b.Start) && a.End.Equal(b.End) }
-	return h.GetOwnerName() == other.GetOwnerName() && !other.OwnerEndTime.Before(h.OwnerEndTime) &&
-		slices.EqualFunc(h.Intervals, other.Intervals, isEqual)
+	return c.ConfirmNoExpiry(ctx, runName)
 }
 
 // ConfirmNoExpiry reports whether the run runName exists, and no expiry that began before the call can remove it.

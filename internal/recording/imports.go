@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"reprise/internal/base/atomicfile"
-	"reprise/internal/model/event"
 )
 
 // Recordings hold secrets, so only their owner may read their files.
@@ -69,10 +68,6 @@ func (d importDirectory) listSummaries() ([]Summary, error) {
 	return summaries, nil
 }
 
-func compareImports(a, b Summary) int {
-	return cmp.Or(cmp.Compare(len(a.Runs), len(b.Runs)), b.EndTime.Compare(a.EndTime), cmp.Compare(b.SegmentCount, a.SegmentCount))
-}
-
 // findArchive returns the imported recording that has the ID prefix or, of those that
 // include the named run, the latest of those with the fewest runs. It may return "".
 func (d importDirectory) findArchive(name string, notify func(string, ...any)) (string, error) {
@@ -80,7 +75,9 @@ func (d importDirectory) findArchive(name string, notify func(string, ...any)) (
 	if err != nil {
 		return "", err
 	}
-	slices.SortStableFunc(summaries, compareImports)
+	slices.SortStableFunc(summaries, func(a, b Summary) int {
+		return cmp.Or(cmp.Compare(len(a.Runs), len(b.Runs)), b.EndTime.Compare(a.EndTime), cmp.Compare(b.SegmentCount, a.SegmentCount))
+	})
 	var ids []Hash
 	hasRun := func(summary Summary) bool { return slices.Contains(summary.Runs, name) }
 	for index, summary := range summaries {
@@ -141,12 +138,6 @@ func (d importDirectory) checkRemovable(found *target, name string, force bool) 
 		return fmt.Errorf("recording %q combines %d runs; --force removes all of them", name, len(summaries[index].Runs))
 	}
 	return nil
-}
-
-// RemoveImport removes an imported recording from this host, also if it is pinned. It never changes the stores.
-func (c *Catalog) RemoveImport(id Hash) error {
-	c.cache.RemoveRecording(event.Hash(id))
-	return removeImport(c.imports.getPath(id, archiveExtension))
 }
 
 func removeImport(archivePath string) error {

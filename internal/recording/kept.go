@@ -7,14 +7,6 @@ import "slices"
 // IsClean reports whether nothing in a recording is a reason to keep it: every script has exited with 0, and no gap may hide a failure.
 func (s *Summary) IsClean() bool { return s.HasSucceeded && !s.IsIncomplete }
 
-// IsRefused reports whether a recording has only scripts that ran unrecorded. It is false for the seal of a release that
-// promised to keep those.
-func (s *Summary) IsRefused() bool {
-	const firstExpiringVersion = 5
-	hasOtherGap := s.HasFailed || s.HasLostHost || s.HasLostData || s.IsRunning
-	return s.Version >= firstExpiringVersion && s.AccessCount == 0 && s.IsIncomplete && s.GapCount == s.ScriptCount && !hasOtherGap
-}
-
 // IsFailed reports whether a script failed, lost its host or may be lost itself, or someone marked the run.
 func (s *RunStatus) IsFailed() bool {
 	return s.HasFailed || s.HasLostHost || s.HasLostData || s.IsMarked
@@ -33,8 +25,3 @@ func (s *RunStatus) HasCombination(id Hash) bool {
 
 // KeepsCombination reports whether the run, in its present state, keeps the other runs of the combination with the recording id.
 func (s *RunStatus) KeepsCombination(id Hash) bool { return s.MayHaveFailed() && s.HasCombination(id) }
-
-// NeedsMarkTimes reports whether a marked run may grow without bound, so that its lifetime does not say when it was marked.
-func (s *RunStatus) NeedsMarkTimes() bool {
-	return s.IsMarked && (s.HasRepeatedScript || s.SimilarScriptSpan > 0)
-}

@@ -15,7 +15,6 @@ import (
 	"reprise/internal/base/glob"
 	"reprise/internal/model/event"
 	"reprise/internal/storage/quorum"
-	"reprise/internal/storage/storerpc"
 )
 
 // ListedPrefixes select the records whose data a listing needs.
@@ -33,8 +32,6 @@ type RunStatus struct {
 	IsSealed bool
 	IsMarked bool
 	IsPinned bool
-	// DerivedBytes is the size of one copy of the windows and checkpoints.
-	DerivedBytes uint64 `json:",omitempty"`
 	// MarkTimes is the result of GetMarkTimes, for a caller that has asked for it.
 	MarkTimes
 	// IsImported says that the recording is in the import directory, not in the stores.
@@ -45,8 +42,6 @@ type RunStatus struct {
 	Combinations []Summary
 	// Holds are those that are saved in the run, active or not.
 	Holds []Hold `json:",omitempty"`
-	// ListedAges are those of the run's streams in a listing, or zero.
-	ListedAges quorum.StreamAges `json:"-"`
 }
 
 // Filter selects runs. Zero fields select all; the others must all match.
@@ -62,8 +57,34 @@ type Filter struct {
 	// Labels are each KEY=VALUE, or KEY for any value.
 	Labels     []string
 	OnlyFailed bool
-	// IgnoresIndex makes a listing read all runs, and not ask the indexes of the stores.
-	IgnoresIndex bool `json:"-"`
+}
+
+// ListRuns returns the runs in the stores and the imported recordings that match filter,
+// newest first. Runs that have ended and that nobody has sealed are sealed on the way.
+func (c *Catalog) ListRuns(ctx context.Context, filter Filter) ([]RunStatus, error) {
+	statuses, err := c.listWithImports(ctx, func() ([]RunStatus, error) { return c.listStoredRuns(ctx, &filter) })
+	if err != nil {
+		return nil, err
+	}
+	return c.FilterRuns(ctx, statuses, filter)
+}
+
+// listWithImports adds the imported recordings to the result of listStored, which is called only if there is a client.
+func (c *Catalog) listWithImports(ctx context.Context, listStored func() ([]RunStatus, error)) ([]RunStatus, error) {
+	statuses, err := c.listImports()
+	if err != nil {
+		return nil, err
+	}
+	var stored []RunStatus
+	if err = c.options.ClientError; c.client != nil {
+		stored, err = listStored()
+	}
+	if err != nil && (len(statuses) == 0 || ctx.Err() != nil) {
+		return nil, err
+	} else if err != nil && c.client != nil {
+		c.notify("only imported recordings are listed: %v", err)
+	}
+	return append(stored, statuses...), nil
 }
 
 // FilterRuns returns those of statuses that match filter, newest first. It reuses their memory.
@@ -86,7 +107,7 @@ func (c *Catalog) FilterRuns(ctx context.Context, statuses []RunStatus, filter F
 		}
 		statuses = matches
 	}
-	sortNewestFirst(statuses)
+	slices.SortFunc(statuses, func(a, b RunStatus) int { return cmp.Or(b.StartTime.Compare(a.StartTime), cmp.Compare(a.Name, b.Name)) })
 	return statuses, nil
 }
 
@@ -105,11 +126,7 @@ func (c *Catalog) listStoredRuns(ctx context.Context, filter *Filter) ([]RunStat
 		return nil, c.options.ClientError
 	}
 	c.flushAgent(ctx, cmp.Or(filter.RunPattern, "*"))
-	result, err := c.searchRuns(ctx, Search{Filter: *filter})
-	if err != nil {
-		return nil, err
-	}
-	return c.listResult(ctx, result, filter)
+	return c.listResult(ctx, c.searchRuns(ctx, Search{Filter: *filter}), filter)
 }
 
 // listResult describes the runs of a search that match filter, except for its peers.
@@ -129,14 +146,9 @@ func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filte
 	err := c.scanResult(ctx, result, ListedPrefixes, func(runs []*quorum.Run, isVerified bool) {
 		if !isVerified {
 			hasOmission.Store(true)
-		}
-		if isAnyAbsent := c.warnOfAbsentGroups(); !isVerified && !isAnyAbsent {
 			warnOnce()
 		}
 		runs = slices.DeleteFunc(runs, func(run *quorum.Run) bool { return !matchesGlob(filter.RunPattern, run.Name) })
-		if result.IsIndexed && countUnsealedJobs(runs) > runConcurrency/4 {
-			hasSaveFailed.Store(true) // the stores seal the last seconds of a busy fleet, which would only delay the listing
-		}
 		batch := make([]RunStatus, len(runs))
 		for _, run := range runs {
 			if alias, isAlias := FindAlias(run); isAlias {
@@ -161,15 +173,6 @@ func (c *Catalog) describeResult(ctx context.Context, result SearchResult, filte
 	return statuses, !hasOmission.Load(), nil
 }
 
-func countUnsealedJobs(runs []*quorum.Run) (count int) {
-	for _, run := range runs {
-		if len(run.Streams) > 0 && len(run.Records) == 0 && event.IsGeneratedRunName(run.Name) {
-			count++
-		}
-	}
-	return count
-}
-
 // getCurrentStatus is getRunStatus, but lists run again if one of its objects has expired meanwhile.
 func (c *Catalog) getCurrentStatus(ctx context.Context, run *quorum.Run, hasSaveFailed *atomic.Bool) (RunStatus, error) {
 	status, err := c.getRunStatus(ctx, run, hasSaveFailed)
@@ -187,9 +190,6 @@ func (c *Catalog) getRunStatus(ctx context.Context, run *quorum.Run, hasSaveFail
 		return RunStatus{}, nil
 	}
 	status := DescribeRun(run)
-	if ages, isKnown := run.GetListedAges(); isKnown {
-		status.ListedAges = ages
-	}
 	if len(status.Holds) > 0 && !c.areHoldsConfirmed(ctx, run) {
 		status.Holds = nil
 	}
@@ -212,7 +212,7 @@ func (s *Summary) needsMigration() bool {
 func (c *Catalog) SummarizeRun(ctx context.Context, run *quorum.Run) (status RunStatus, err error) {
 	if status = DescribeRun(run); !status.IsSealed {
 		err = c.summarizeSegments(ctx, run, &status)
-	} else if len(status.Peers) < status.PeerCount || len(status.Failures) == maxFailureCount || status.Version < LastNeighborSummaryVersion {
+	} else if status.IsTruncated() || status.MayLackResources() {
 		err = c.CompleteStatus(ctx, &status)
 	}
 	return status, err
@@ -278,9 +278,6 @@ func (c *Catalog) completeSummary(ctx context.Context, summary *Summary) error {
 func DescribeRun(run *quorum.Run) RunStatus {
 	status, summaries := RunStatus{Name: run.Name, IsMarked: hasRecord(run, markRecord), IsPinned: run.IsPinned}, listSummaries(run, summaryPrefix)
 	status.Summary, status.IsSealed = findFinalSummary(summaries, HashRun(run), hasLossEvidence(run, summaries))
-	for _, derived := range run.Derived {
-		status.DerivedBytes += derived.Size
-	}
 	for _, record := range ListHoldRecords(run) {
 		status.Holds = append(status.Holds, record.Holds...)
 	}
@@ -302,7 +299,7 @@ func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status
 	manifest := sealer.buildManifest(isAlwaysLive)
 	hasOpenProcess := manifest.countGaps(event.GapStillRunning) > 0
 	switch {
-	case hasSaveFailed.Load() || manifest.countGaps(event.GapUnverified) > 0:
+	case hasSaveFailed.Load() || !run.IsVerified:
 	case hasOpenProcess:
 		if sealer.scanners[0].saveCheckpoint(ctx, c.checkpointInterval) != nil {
 			hasSaveFailed.Store(true)
@@ -314,16 +311,13 @@ func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status
 		}
 		hasSaveFailed.Store(true)
 	}
-	if hasOpenProcess && run.IsReadable() {
+	if hasOpenProcess && run.IsVerified {
 		var err error
 		if manifest, err = sealer.markLostHosts(ctx, run, manifest); err != nil {
 			return nil, err
 		}
 	}
 	status.Summary = manifest.summarizeFully()
-	if status.IsRunning && HasLease(run) { // it has no heartbeats that would say so
-		status.EndTime = status.EndTime.Add(getIdleTime(run))
-	}
 	return manifest, nil
 }
 
@@ -332,16 +326,16 @@ func (c *Catalog) summarizeUnsealed(ctx context.Context, run *quorum.Run, status
 // The ages are read after the snapshot, so an old stream may as well have ended since. A host is
 // therefore lost only if a listing that follows the ages has neither more of its streams nor its scripts' ends.
 func (s *sealer) markLostHosts(ctx context.Context, run *quorum.Run, ifAllLive *Manifest) (*Manifest, error) {
-	ages, err := s.catalog.client.FindStreamAges(ctx, run)
+	ages, err := s.catalog.client.GetStreamAges(ctx, run)
 	if err != nil {
 		return ifAllLive, ctx.Err()
 	}
-	isRecent := s.catalog.newLivenessTest(ages)
+	isRecent := s.catalog.newLivenessTest(ages.Saved)
 	if s.buildManifest(isRecent).countGaps(event.GapStillRunning) == ifAllLive.countGaps(event.GapStillRunning) {
 		return ifAllLive, nil
 	}
-	current, err := s.catalog.client.GetRun(ctx, run.Name)
-	if err != nil || !current.IsReadable() {
+	current, err := s.catalog.getVerifiedRun(ctx, run.Name)
+	if err != nil {
 		return ifAllLive, ctx.Err()
 	}
 	lengths := map[string]uint64{}
@@ -358,11 +352,8 @@ func (s *sealer) markLostHosts(ctx context.Context, run *quorum.Run, ifAllLive *
 }
 
 // newLivenessTest goes by the stores' clocks, since that of a stream's host may be wrong.
-func (c *Catalog) newLivenessTest(ages quorum.StreamAges) func(*Stream) bool {
-	return func(stream *Stream) bool {
-		leaseAge, hasLease := ages.Lease[stream.Name]
-		return ages.Saved[stream.Name] < c.silentStreamAge || hasLease && leaseAge < storerpc.LeaseDuration
-	}
+func (c *Catalog) newLivenessTest(ages map[string]time.Duration) func(*Stream) bool {
+	return func(stream *Stream) bool { return ages[stream.Name] < c.silentStreamAge }
 }
 
 // summarizeFully returns a summary with all peers and failures, and no Recording.

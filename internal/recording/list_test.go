@@ -114,7 +114,6 @@ func TestListingCompletesASummaryOfVersion0(t *testing.T) {
 	requireNoError(t, f.client.PutRecord(f.ctx, "run", summaryPrefix+old.Recording.String(), encoded))
 	statuses, err := f.newCatalog().ListRuns(f.ctx, Filter{})
 	requireNoError(t, err)
-	statuses[0].Resources = nil // only a manifest has them
 	requireEqual(t, "summary", statuses[0].Summary, current)
 }
 

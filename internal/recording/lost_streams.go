@@ -16,7 +16,7 @@ import (
 	"reprise/internal/storage/quorum"
 )
 
-func (c *Catalog) hasSeveralGroups() bool { return c.client.HasHadSeveralGroups() }
+func (c *Catalog) hasSeveralGroups() bool { return len(c.client.GetGroups()) > 1 }
 
 // listLostStreams returns those of names, which are absent streams of the run runName, that have no tombstone.
 func (c *Catalog) listLostStreams(ctx context.Context, runName string, names []string) ([]string, error) {
@@ -93,12 +93,7 @@ func (c *Catalog) selectOfLostStreams(ctx context.Context, run *quorum.Run) ([]q
 // HasLostStreams reports whether SelectGarbage keeps objects of a run without streams because those may return.
 func (c *Catalog) HasLostStreams(ctx context.Context, run *quorum.Run) (bool, error) {
 	kept, err := c.selectOfLostStreams(ctx, run)
-	if err != nil || len(kept) == 0 {
-		return false, err
-	}
-	// An agent's link can overtake the registration, which may have arrived since the listing, or be on only one store.
-	ages, err := c.client.GetStreamAges(ctx, run)
-	return err == nil && len(ages.Saved) == 0, err
+	return len(kept) > 0 && err == nil, err
 }
 
 // areMembersLost reports whether each run of the combination alias that has no streams has lost them without a removal.

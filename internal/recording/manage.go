@@ -50,7 +50,7 @@ func (t *target) changeRuns(ctx context.Context, change func(ctx context.Context
 func (c *Catalog) getVerifiedRun(ctx context.Context, name string) (*quorum.Run, error) {
 	run, err := c.client.GetRun(ctx, name)
 	if err == nil && !run.IsVerified {
-		return nil, run.CheckVerified()
+		return nil, fmt.Errorf("list run %q: %w", name, quorum.ErrNoQuorum)
 	}
 	return run, err
 }
@@ -190,7 +190,8 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 		if err := c.imports.checkRemovable(found, name, force); err != nil {
 			return err
 		}
-		return c.RemoveImport(found.getID())
+		c.cache.RemoveRecording(event.Hash(found.getID()))
+		return removeImport(found.archivePath)
 	}
 	if len(found.runs) > 1 && !force {
 		return fmt.Errorf("recording %q combines %d runs; --force removes all of them", name, len(found.runs))

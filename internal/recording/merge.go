@@ -54,18 +54,12 @@ type eventMerger struct {
 	gapEvents  []segment.Gap // those that the position has not passed
 }
 
-// The details of a gap between saved events are part of the manifest format.
-const (
-	lostEventsDetail        = "no store has these events"
-	unreachableEventsDetail = "no store that answered has these events"
-)
-
 // mergeEvents sets the spans, gaps and counts of process. A process without an end gets
 // tailGap, unless an agent has recorded why the tail is missing.
 func mergeEvents(process *ProcessEntry, scan *processScan, tailGap event.Gap) {
-	merger := eventMerger{process: process, gapEvents: scan.GapEvents, lossDetail: lostEventsDetail}
+	merger := eventMerger{process: process, gapEvents: scan.GapEvents, lossDetail: "no store has these events"}
 	if tailGap.Kind == event.GapUnverified {
-		merger.lossDetail = unreachableEventsDetail
+		merger.lossDetail = "no store that answered has these events"
 	}
 	for _, candidate := range scan.Extents {
 		if candidate.Next.Index > merger.position.Index {

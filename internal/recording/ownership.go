@@ -164,10 +164,6 @@ func (c *Catalog) SelectGarbage(ctx context.Context, run *quorum.Run, getState f
 	derived, derivedErr := c.excludeLostCheckpoints(ctx, run, selectStrayDerived(run))
 	witnesses, witnessErr := c.selectStrayWitnesses(ctx, run)
 	garbage = slices.Concat(garbage, checkpoints[:max(len(checkpoints)-1, 0)], stray, superseded, derived, witnesses)
-	garbage = append(garbage, selectThinnedCheckpoints(run)...)
-	if len(garbage) == 0 && HasExpiredWindows(run) {
-		garbage = ListWindows(run)
-	}
 	return garbage, cmp.Or(strayErr, err, derivedErr, witnessErr)
 }
 

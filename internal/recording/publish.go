@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"reprise/internal/model/event"
+	"reprise/internal/recording/archive"
 	"reprise/internal/recording/pack"
 	"reprise/internal/storage/quorum"
 )
@@ -30,8 +31,7 @@ func (c *Catalog) needsPublishedPack(summary *Summary, run *quorum.Run) bool {
 // build their own.
 func (r *Recording) requestPublishedPack(ctx context.Context) {
 	summary, name := r.GetSummary(), repackPrefix+r.ID.String()
-	if r.runs != nil && len(r.pack.Load().Windows) == 0 && r.saveErr == nil && areReadable(r.runs) &&
-		r.catalog.needsPublishedPack(&summary, r.runs[0]) && !hasRecord(r.runs[0], name) {
+	if r.runs != nil && len(r.pack.Load().Windows) == 0 && r.saveErr == nil && areVerified(r.runs) && r.catalog.needsPublishedPack(&summary, r.runs[0]) && !hasRecord(r.runs[0], name) {
 		_ = r.catalog.client.PutRecord(ctx, r.Runs[0], name, nil)
 	}
 }
@@ -42,23 +42,18 @@ func (r *Recording) fetchPublishedPack(ctx context.Context) (*pack.Pack, error) 
 	if err := r.fetchAnnouncedValue(ctx, getPackRecordPrefix(r.ID), &published.Index); err != nil {
 		return nil, err
 	}
-	return &published, errors.Join(published.UnpackSamples(), published.Validate(len(r.processes)))
+	return &published, errors.Join(published.UnpackSamples(), validatePack(&published.Index, len(r.processes)))
 }
 
-// announcePack saves the index of a published pack, and the record that names it.
-func (r *Recording) announcePack(ctx context.Context, index *pack.Index) error {
-	pages, err := index.SplitPages(pack.MinPageBlockCount)
-	if err != nil {
-		return err
+// validatePack checks the bounds on which readers rely.
+func validatePack(p *pack.Index, processCount int) error {
+	isInvalid := func(block pack.StoredBlock) bool {
+		return block.Chunk < 0 || block.Chunk >= max(len(p.Chunks), len(p.Windows)) || len(p.Windows) > 0 && len(p.Chunks) > 0 || block.Offset < 0 || block.Size < 0 || block.Size > archive.MaxBlobSize
 	}
-	hashes, err := r.saveChunks(ctx, len(pages), func(page int) ([]byte, error) { return pages[page], nil })
-	if err != nil {
-		return err
+	if len(p.Blocks) != processCount || slices.ContainsFunc(p.Blocks, func(blocks []pack.StoredBlock) bool { return slices.ContainsFunc(blocks, isInvalid) }) {
+		return errors.New("the published pack does not match the manifest")
 	}
-	for page, hash := range hashes {
-		index.Pages[page].Hash = hash
-	}
-	return r.announceValue(ctx, getPackRecordPrefix(r.ID), index)
+	return nil
 }
 
 // publishPack saves the recording's pack in the stores, and last the record that announces it.
@@ -78,7 +73,7 @@ func (r *Recording) publishPack(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return r.announcePack(ctx, &index)
+	return r.announceValue(ctx, getPackRecordPrefix(r.ID), &index)
 }
 
 // divideIntoChunks returns the index of the published pack, and the local blocks of each chunk.

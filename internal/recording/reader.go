@@ -35,15 +35,7 @@ func (r *Recording) OpenEventsAt(ctx context.Context, processIndex int, access u
 	if err != nil {
 		return nil, err
 	}
-	var blocks []pack.StoredBlock
-	err = cursor.usePack(ctx, func(source *pack.Pack) (err error) {
-		blocks, err = cursor.listBlocks(ctx, source)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	for _, block := range blocks {
+	for _, block := range r.pack.Load().Blocks[processIndex] {
 		if block.FirstAccess > access {
 			break
 		}
@@ -56,10 +48,6 @@ func (r *Recording) OpenEventsAt(ctx context.Context, processIndex int, access u
 func (r *Recording) newCursor(processIndex int) (*eventCursor, error) {
 	if processIndex < 0 || processIndex >= len(r.processes) {
 		return nil, fmt.Errorf("process index %d is outside [0, %d)", processIndex, len(r.processes))
-	}
-	if r.parts != nil && (r.processes[processIndex].EventCount > 0 || len(r.processes[processIndex].Gaps) > 0) {
-		origin := r.parts.origins[processIndex]
-		return origin.recording.newCursor(origin.processIndex)
 	}
 	return &eventCursor{recording: r, processIndex: processIndex, gaps: r.manifest.Processes[processIndex].Gaps}, nil
 }
@@ -129,17 +117,12 @@ type blockDecoder func(stored *pack.StoredBlock, skippedCount uint64) error
 
 // readStoredBlock reads the block with the next event into memory, and moves past it.
 func (c *eventCursor) readStoredBlock(ctx context.Context, memory *blockMemory, decode blockDecoder) error {
-	return c.usePack(ctx, func(source *pack.Pack) error { return c.readFromPack(ctx, source, memory, decode) })
-}
-
-// usePack calls read again with a new pack if it fails: the segments can replace one that is damaged or gone.
-func (c *eventCursor) usePack(ctx context.Context, read func(source *pack.Pack) error) error {
 	current := c.recording.pack.Load()
-	err := read(current)
+	err := c.readFromPack(ctx, current, memory, decode)
 	if err != nil && ctx.Err() == nil {
-		current, err = c.recording.replacePack(ctx, current)
-		if err == nil {
-			err = read(current)
+		// A pack is derived data, so the segments can replace one that is damaged or gone.
+		if current, err = c.recording.replacePack(ctx, current); err == nil {
+			err = c.readFromPack(ctx, current, memory, decode)
 		}
 	}
 	if err != nil {
@@ -148,21 +131,14 @@ func (c *eventCursor) usePack(ctx context.Context, read func(source *pack.Pack) 
 	return nil
 }
 
-func (c *eventCursor) listBlocks(ctx context.Context, source *pack.Pack) ([]pack.StoredBlock, error) {
-	return source.ListBlocks(c.processIndex, func(hash event.Hash) ([]byte, error) { return c.recording.catalog.fetchBlob(ctx, hash) })
-}
-
 func (c *eventCursor) readFromPack(ctx context.Context, source *pack.Pack, memory *blockMemory, decode blockDecoder) error {
-	blocks, err := c.listBlocks(ctx, source)
-	if err != nil {
-		return err
-	}
+	blocks := source.Blocks[c.processIndex]
 	index := sort.Search(len(blocks), func(index int) bool { return blocks[index].NextIndex > c.index })
 	if index == len(blocks) || blocks[index].FirstIndex > c.index {
 		return fmt.Errorf("the pack has no block for event %d", c.index)
 	}
 	stored := &blocks[index]
-	c.prefetchBlocks(ctx, source, blocks, index)
+	c.prefetchBlocks(ctx, source, index)
 	memory.encoded = slices.Grow(memory.encoded[:0], stored.Size)[:stored.Size]
 	if err := c.recording.readEncodedBlock(ctx, source, stored, memory.encoded); err != nil {
 		return err
@@ -235,7 +211,7 @@ type blockMemory struct {
 // readEncodedBlock fills encoded, which has the size of the block.
 func (r *Recording) readEncodedBlock(ctx context.Context, source *pack.Pack, block *pack.StoredBlock, encoded []byte) error {
 	if source.File != nil {
-		return source.ReadLocalBlock(encoded, block)
+		return pack.FillVerified(encoded, source.File, block.Offset, block.Hash)
 	}
 	if len(source.Windows) > 0 {
 		return r.readWindowBlock(ctx, source, block, encoded)

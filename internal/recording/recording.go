@@ -50,16 +50,12 @@ type Recording struct {
 	// directory is the recording's locked directory in the cache.
 	directory *os.File
 	pack      atomic.Pointer[pack.Pack]
-	// parts is nil unless the recording is a result of CombineParts. Its pack then has only the clock samples.
-	parts *combinedParts
 	// listing has the latest snapshot of the first run. isAbandoned means that its follower does not answer.
 	listing struct {
 		sync.Mutex
 		run         *quorum.Run
 		isAbandoned bool
 	}
-
-	checkpoints checkpointListing
 
 	mutex sync.Mutex
 	// cleanups run in Close. They close every pack, since a reader may still use a replaced one.
@@ -238,11 +234,6 @@ func (r *Recording) ReadBlob(ctx context.Context, hash event.Hash) ([]byte, erro
 
 // GetSummary returns the counts and times of the recording.
 func (r *Recording) GetSummary() Summary { return r.manifest.computeSummary() }
-
-// IsMarkedFailed reports whether someone had marked one of the runs as failed when the recording was opened.
-func (r *Recording) IsMarkedFailed() bool {
-	return slices.ContainsFunc(r.runs, func(run *quorum.Run) bool { return hasRecord(run, markRecord) })
-}
 
 // GetCacheDirectory creates and returns a private directory for data derived from the
 // recording. It may be evicted when no command has the recording open.

@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -45,8 +46,8 @@ func (c *Catalog) removeStoredRun(ctx context.Context, run *quorum.Run) error {
 
 // listUnfinishedScripts returns the record names of the scripts that have a process without an end, or without events that a spool may still hold.
 func (c *Catalog) listUnfinishedScripts(ctx context.Context, run *quorum.Run) (names []string, err error) {
-	if err := run.CheckVerified(); err != nil {
-		return nil, err
+	if !run.IsVerified {
+		return nil, fmt.Errorf("list run %q: %w: two caught-up stores or all three must answer", run.Name, quorum.ErrNoQuorum)
 	}
 	if status := DescribeRun(run); status.IsSealed && status.GapCount == 0 {
 		return nil, nil
@@ -88,7 +89,7 @@ func (c *Catalog) SelectRemainders(ctx context.Context, run *quorum.Run, keepsRu
 		return isGrowing
 	}
 	// A scan from the checkpoint is cheap enough for every pass, but cannot justify a deletion.
-	starts, err := c.scanStartsWith(ctx, run, c.newSealer(1))
+	starts, err := c.scanStartsWith(ctx, run, c.newSealer(1), false)
 	if err != nil || len(slices.DeleteFunc(starts, isKept)) == 0 {
 		return nil, isPending, err
 	}

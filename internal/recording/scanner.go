@@ -37,8 +37,6 @@ type runScanner struct {
 	// loss is the result of findLoss for run, and sealed what that has read.
 	loss   runLoss
 	sealed sealedLengths
-	// isComplete says that run is verified, or that nothing suggests a part of it in an absent group.
-	isComplete bool
 }
 
 // scanRun brings the scans up to a snapshot of the run.

@@ -18,13 +18,10 @@ import (
 const (
 	pollInterval = 20 * time.Millisecond
 	// runConcurrency bounds the runs that are listed, scanned or sealed at once.
-	runConcurrency = 128
+	runConcurrency = 32
 )
 
-var (
-	errNotSaved      = errors.New("the recording is not saved in the stores")
-	errUnverifiedGap = errors.New("too few of them are up and caught up, so it has an unverified gap")
-)
+var errNotSaved = errors.New("the recording is not saved in the stores")
 
 // sealer derives the manifest of one or more runs.
 type sealer struct {
@@ -66,8 +63,8 @@ func getRunNames(runs []*quorum.Run) (names []string) {
 	return names
 }
 
-func areReadable(runs []*quorum.Run) bool {
-	return !slices.ContainsFunc(runs, func(run *quorum.Run) bool { return !run.IsReadable() })
+func areVerified(runs []*quorum.Run) bool {
+	return !slices.ContainsFunc(runs, func(run *quorum.Run) bool { return !run.IsVerified })
 }
 
 // sealRuns returns the recording of everything that is saved of runs, which are sorted. It
@@ -77,22 +74,16 @@ func (c *Catalog) sealRuns(ctx context.Context, runs []*quorum.Run) (*sealedMani
 	expectsLoss := slices.ContainsFunc(runs, func(run *quorum.Run) bool { return hasLossEvidence(run, listSummaries(run, summaryPrefix)) })
 	summary, exists := findFinalSummary(listSummaries(runs[0], summaryPrefix), hashSnapshot(runs), expectsLoss)
 	lacksSummary := func(run *quorum.Run) bool { return !hasRecord(run, summaryPrefix+summary.Recording.String()) } // after an interrupted seal
-	if exists && areReadable(runs) && !slices.ContainsFunc(runs, lacksSummary) {
+	if exists && areVerified(runs) && !slices.ContainsFunc(runs, lacksSummary) {
 		// If the manifest is unreadable, sealing again restores it.
 		if manifest, err := c.fetchManifest(ctx, event.Hash(summary.Recording)); err == nil && hashInput(manifest.Streams) == summary.Input {
 			return manifest, nil
 		}
 	}
 	sealer := c.newSealer(len(runs))
-	if shared, err := sealer.findSharedManifest(ctx, runs); shared != nil || err != nil {
-		return shared, err
-	}
 	manifest, err := sealer.waitForEnds(ctx, runs)
 	if err != nil {
 		return nil, err
-	}
-	if shared, err := sealer.findSharedManifest(ctx, sealer.listScannedRuns()); shared != nil || err != nil { // sealed during the wait
-		return shared, err
 	}
 	return sealer.saveManifest(ctx, manifest)
 }
@@ -115,20 +106,10 @@ func (s *sealer) waitForEnds(ctx context.Context, runs []*quorum.Run) (*Manifest
 			firstLengths[StreamKey{run.Name, stream.Name}] = stream.Length
 		}
 	}
-	isRenewed := map[StreamKey]bool{} // the lease of a sleeping script stands for its heartbeats
-	hasGrown := func(stream *Stream) bool {
-		return stream.SegmentCount > firstLengths[stream.StreamKey] || isRenewed[stream.StreamKey]
-	}
+	hasGrown := func(stream *Stream) bool { return stream.SegmentCount > firstLengths[stream.StreamKey] }
 	for elapsed, backlogTime := time.Duration(0), time.Duration(0); ; {
 		if err := s.scanRuns(ctx, runs); err != nil {
 			return nil, err
-		}
-		for _, run := range runs {
-			for _, stream := range run.Streams {
-				if stream.HasLease(elapsed) {
-					isRenewed[StreamKey{run.Name, stream.Name}] = true
-				}
-			}
 		}
 		ifAllLive := s.buildManifest(isAlwaysLive)
 		openCount := ifAllLive.countGaps(event.GapStillRunning)
@@ -140,7 +121,7 @@ func (s *sealer) waitForEnds(ctx context.Context, runs []*quorum.Run) (*Manifest
 			backlogTime = elapsed
 		}
 		isSettled := elapsed-backlogTime >= timeouts.settle && manifest.countGaps(event.GapStillRunning) == openCount
-		if isSettled || elapsed-backlogTime >= timeouts.silence || !areReadable(runs) {
+		if isSettled || elapsed-backlogTime >= timeouts.silence || !areVerified(runs) {
 			return manifest, nil
 		}
 		err := retry.SleepFor(ctx, pollInterval)
@@ -170,7 +151,7 @@ func (s *sealer) scanRuns(ctx context.Context, runs []*quorum.Run) error {
 	exclusions, repairErrs := make([]string, len(runs)), make([]error, len(runs))
 	err := forEach(ctx, len(runs), func(ctx context.Context, index int) (err error) {
 		run, scanner := runs[index], s.scanners[index]
-		if run.IsReadable() && s.repairErr == nil {
+		if run.IsVerified && s.repairErr == nil {
 			repairErrs[index] = s.catalog.client.Repair(ctx, run)
 		}
 		var included *quorum.Run
@@ -178,19 +159,11 @@ func (s *sealer) scanRuns(ctx context.Context, runs []*quorum.Run) error {
 		if err := scanner.scanRun(ctx, included); err != nil {
 			return err
 		}
-		scanner.isComplete = run.IsVerified || run.IsReadable() && !s.catalog.hasAbsentPart(ctx, scanner, run)
 		scanner.loss, err = s.catalog.findLoss(ctx, scanner, run)
 		return err
 	})
 	s.exclusions, s.repairErr = exclusions, cmp.Or(s.repairErr, cmp.Or(repairErrs...))
 	return err
-}
-
-func (s *sealer) listScannedRuns() (runs []*quorum.Run) {
-	for _, scanner := range s.scanners {
-		runs = append(runs, scanner.run)
-	}
-	return runs
 }
 
 func isAlwaysLive(*Stream) bool { return true }
@@ -200,10 +173,7 @@ func (s *sealer) buildManifest(isLive func(*Stream) bool) *Manifest {
 	set := scanSet{isLive: isLive}
 	for index, scanner := range s.scanners {
 		set.scans = append(set.scans, scanner.listScans()...)
-		state := runState{name: scanner.run.Name, isVerified: scanner.isComplete, loss: s.exclusions[index]}
-		if groups := scanner.run.AbsentGroups; len(groups) > 0 {
-			state.absence = quorum.DescribeAbsentGroups(groups)
-		}
+		state := runState{name: scanner.run.Name, isVerified: scanner.run.IsVerified, loss: s.exclusions[index]}
 		if scanner.loss.affectsRun() {
 			state.loss = storeLossDetail
 		}
@@ -220,7 +190,7 @@ func (s *sealer) saveManifest(ctx context.Context, manifest *Manifest) (*sealedM
 	}
 	s.catalog.cache.AddBlob(sealed.id, sealed.encoded) // saves the next command a fetch
 	if err = s.repairErr; manifest.countGaps(event.GapUnverified) > 0 {
-		err = errUnverifiedGap
+		err = errors.New("too few of them are up and caught up, so it has an unverified gap")
 	}
 	if err == nil {
 		err = forEach(ctx, len(s.scanners), func(ctx context.Context, index int) error { return s.scanners[index].saveLossRecord(ctx) })

@@ -1,78 +1,45 @@
 package recording
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
+	"errors"
 	"slices"
 	"strings"
-	"time"
-	"unicode/utf8"
 
 	"reprise/internal/storage/quorum"
-	"reprise/internal/storage/storerpc"
 )
 
-// Search asks the index that each store keeps of the runs in its group. The answer only selects the runs to list, so what a
-// reader shows comes from a quorum.
+// Search asks the index that each store keeps of the runs. The answer only selects the runs to list, so what a reader shows comes from a quorum.
 type Search struct {
 	Filter Filter
 	// IDPrefix, unless it is empty, selects the runs that have a recording with that prefix instead.
 	IDPrefix string
 	// OnlyAliases selects the names of combinations instead.
 	OnlyAliases bool
-	// Limit is about the number of matches in one answer. Before is 0, or the Next of the previous answer.
-	Limit  int
-	Before uint64
+	// NeedsRelations asks for SearchResult.Relations.
+	NeedsRelations bool
 }
 
 // SearchResult is the answer to a Search.
 type SearchResult struct {
-	// IsIndexed is false if all runs are to be listed. The other fields are then empty.
+	// IsIndexed is false if listing all runs is as good. The other fields are then empty.
 	IsIndexed bool
-	// Names are sorted. They include every run that matches and whose GetSortTime is from Next up to Before.
-	// Those of the first answer also include all combinations and all of Unindexed.
-	Names runNames
-	Next  uint64
+	// Names are sorted. They include every run that matches, all of Unindexed, and the failed runs that may keep one of those.
+	Names []string
 	// Unindexed are the runs that have changed since they were indexed, sorted.
-	Unindexed runNames
+	Unindexed []string
+	// Relations has an element for each other run that matches and is related to a failed or running one.
+	Relations map[string]Relations `json:",omitempty"`
 }
 
-// runNames is a list of names in JSON. One that is not UTF-8, which JSON would alter, is an object with its bytes.
-type runNames []string
-
-type rawName struct{ Bytes []byte }
-
-// MarshalJSON implements json.Marshaler.
-func (n runNames) MarshalJSON() ([]byte, error) {
-	values := make([]any, len(n))
-	for index, name := range n {
-		values[index] = name
-		if !utf8.ValidString(name) {
-			values[index] = rawName{[]byte(name)}
-		}
-	}
-	return json.Marshal(values)
+// Relations is what the failed and running runs that are related to one run mean for it.
+type Relations struct {
+	// Holds are those of the failures that select the run. They need not be saved yet.
+	Holds []Hold `json:",omitempty"`
+	// Failures are the names of all related runs that have failed.
+	Failures []string `json:",omitempty"`
 }
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (n *runNames) UnmarshalJSON(encoded []byte) error {
-	var values []json.RawMessage
-	err := json.Unmarshal(encoded, &values)
-	*n = make([]string, len(values))
-	for index := 0; index < len(values) && err == nil; index++ {
-		if json.Unmarshal(values[index], &(*n)[index]) != nil {
-			var raw rawName
-			err = json.Unmarshal(values[index], &raw)
-			(*n)[index] = string(raw.Bytes)
-		}
-	}
-	return err
-}
-
-// GetSortTime returns the microseconds since the epoch, or 0 for an earlier time.
-func GetSortTime(moment time.Time) uint64 { return uint64(max(moment.UnixMicro(), 0)) }
 
 // IsRunIndexed reports whether the result reflects the present state of the run name.
 func (r *SearchResult) IsRunIndexed(name string) bool {
@@ -80,68 +47,34 @@ func (r *SearchResult) IsRunIndexed(name string) bool {
 	return r.IsIndexed && !isUnindexed
 }
 
-func (r *SearchResult) addNames(other *SearchResult) {
-	r.Names = slices.Compact(slices.Sorted(slices.Values(append(r.Names, other.Names...))))
-	r.Unindexed = slices.Compact(slices.Sorted(slices.Values(append(r.Unindexed, other.Unindexed...))))
+// GetIndexedRelations returns the Relations of the run name that no unindexed run is a part of.
+func (r *SearchResult) GetIndexedRelations(name string) Relations {
+	if !r.IsRunIndexed(name) {
+		return Relations{}
+	}
+	found := r.Relations[name]
+	isUnusable := func(hold Hold) bool { return !r.IsRunIndexed(hold.GetOwnerName()) || !hold.isValid() }
+	return Relations{
+		Holds:    slices.DeleteFunc(slices.Clone(found.Holds), isUnusable),
+		Failures: slices.DeleteFunc(slices.Clone(found.Failures), func(name string) bool { return !r.IsRunIndexed(name) }),
+	}
 }
 
-// searchPage merges the answers of one store of each group. It omits a group that is absent, which the listing that follows reports.
-func (c *Catalog) searchPage(ctx context.Context, search Search) (SearchResult, error) {
+// searchRuns returns the zero result if no store has an index, as during an upgrade.
+func (c *Catalog) searchRuns(ctx context.Context, search Search) (result SearchResult) {
 	query, err := json.Marshal(search)
-	if err != nil || search.Filter.IgnoresIndex || c.client.GetScope() != "" || !utf8.ValidString(search.Filter.RunPattern) {
-		return SearchResult{}, nil //nolint:nilerr // JSON has no form for a time beyond the year 9999, and a listing needs none
+	if err != nil || search.IDPrefix == "" && !search.OnlyAliases && search.Filter.isEmpty() {
+		return SearchResult{}
 	}
-	answers, failures := c.client.AskEachGroup(ctx, storerpc.Request{Method: storerpc.MethodSearchRuns, Payload: [][]byte{query}})
-	merged := SearchResult{IsIndexed: true}
-	for _, answer := range answers {
-		var result SearchResult
-		if err := json.Unmarshal(answer, &result); err != nil || !result.IsIndexed {
-			return SearchResult{}, err
-		}
-		merged.addNames(&result)
-		merged.Next = max(merged.Next, result.Next)
+	answer, err := c.client.SearchRuns(ctx, query)
+	if err != nil || json.Unmarshal(answer, &result) != nil || !slices.IsSorted(result.Names) {
+		return SearchResult{}
 	}
-	if len(failures) == 0 {
-		return merged, nil
-	}
-	// A search needs a quorum of its group. A listing shows what even one store has, and says that it is incomplete.
-	const maxScannedObjectCount = 100_000
-	objectCount, hasQuorum := c.client.MeasureGroups(ctx, failures)
-	switch {
-	case objectCount > maxScannedObjectCount && (hasQuorum || len(answers) == 0):
-		return SearchResult{}, fmt.Errorf("search the runs of group %q: %w; 'reprise ls --no-index' reads all runs instead",
-			failures[0].Name, failures[0].Cause)
-	case objectCount > maxScannedObjectCount:
-		return merged, nil
-	default:
-		return SearchResult{}, nil
-	}
+	return result
 }
 
-// searchRuns returns all pages of a search as one.
-func (c *Catalog) searchRuns(ctx context.Context, search Search) (SearchResult, error) {
-	merged := SearchResult{IsIndexed: true}
-	for search.Limit = maxPageLength; ; {
-		page, err := c.searchPage(ctx, search)
-		if err != nil || !page.IsIndexed {
-			return page, err
-		}
-		merged.addNames(&page)
-		if page.Next == 0 {
-			return merged, nil
-		}
-		search.Before = page.Next
-	}
-}
-
-// scanMatches is scanResult for all pages of a search.
-func (c *Catalog) scanMatches(ctx context.Context, search Search, recordPrefixes []string,
-	visit func(runs []*quorum.Run, isVerified bool)) error {
-	result, err := c.searchRuns(ctx, search)
-	if err != nil {
-		return err
-	}
-	return c.scanResult(ctx, result, recordPrefixes, visit)
+func (f *Filter) isEmpty() bool {
+	return f.RunPattern == "" && f.Since.IsZero() && f.Until.IsZero() && f.HostPattern == "" && len(f.Peers)+len(f.Labels) == 0 && !f.OnlyFailed
 }
 
 // scanResult is quorum.Client.ScanRuns for the runs of a search.
@@ -154,47 +87,97 @@ func (c *Catalog) scanResult(ctx context.Context, result SearchResult, recordPre
 	if !result.IsIndexed {
 		return c.client.ScanRuns(ctx, recordPrefixes, visit)
 	}
-	if len(result.Names) == 0 { // the caller has to learn of an absent group all the same
-		visit(nil, c.client.HasAllGroups(ctx))
-	}
 	return c.client.ScanNamedRuns(ctx, result.Names, recordPrefixes, visit)
 }
 
-// FindMemberNames returns the sorted runs of a combination whose summary omits some: all of them, or if its first run is
-// gone, those that still have it.
-func (c *Catalog) FindMemberNames(ctx context.Context, combination *Summary) ([]string, error) {
-	prefix := summaryPrefix + combination.Recording.String()
-	first, err := c.client.GetRun(ctx, combination.Runs[0])
-	if err != nil {
-		return nil, err
-	}
-	if summaries := listSummaries(first, prefix); len(summaries) > 0 && summaries[0].OmittedRunCount == 0 {
-		return summaries[0].Runs, nil
-	}
-	names, isComplete := slices.Clone(combination.Runs), true
-	err = c.scanMatches(ctx, Search{IDPrefix: combination.Recording.String()}, nil, func(runs []*quorum.Run, isVerified bool) {
-		isComplete = isComplete && isVerified
-		for _, run := range runs {
-			if hasRecord(run, prefix) {
-				names = append(names, run.Name)
-			}
+// ListRunsWithContext returns the result of ListRuns, and all runs that decide whether those expire unless result.Relations does.
+func (c *Catalog) ListRunsWithContext(ctx context.Context, filter Filter) (listed, all []RunStatus, result SearchResult, err error) {
+	all, err = c.listWithImports(ctx, func() ([]RunStatus, error) {
+		c.flushAgent(ctx, "*")
+		result = c.searchRuns(ctx, Search{Filter: filter, NeedsRelations: !filter.OnlyFailed})
+		statuses, err := c.listResult(ctx, result, &Filter{})
+		if err != nil || !result.IsIndexed {
+			return statuses, err
 		}
+		names, isComplete := c.listOtherMembers(ctx, statuses, result.Names)
+		if !isComplete {
+			result = SearchResult{}
+			return c.listResult(ctx, result, &Filter{})
+		}
+		members, err := c.listResult(ctx, SearchResult{IsIndexed: true, Names: names}, &Filter{})
+		return append(statuses, members...), err
 	})
-	if err != nil || !isComplete {
-		return nil, cmp.Or(err, quorum.ErrNoQuorum)
+	if err == nil {
+		listed, err = c.FilterRuns(ctx, slices.Clone(all), filter)
+	}
+	return listed, all, result, err
+}
+
+// ListActiveRuns returns, for each of filters, the runs of one listing that match it and were active during period. It omits combinations.
+// isComplete says that the stores have verified the listing, and that each run could be read. Without a client it lists the imports.
+func (c *Catalog) ListActiveRuns(ctx context.Context, period Interval, filters []Filter) (matches [][]RunStatus, isComplete bool, _ error) {
+	filters = slices.Clone(filters)
+	for index := range filters {
+		filters[index].Since, filters[index].Until = period.Start, period.End
+	}
+	all, err := c.listWithImports(ctx, func() (stored []RunStatus, err error) {
+		c.flushAgent(ctx, "*")
+		stored, isComplete, err = c.describeResult(ctx, c.searchUnion(ctx, filters), &Filter{Since: period.Start, Until: period.End})
+		return stored, err
+	})
+	if err != nil && (c.client != nil || !errors.Is(err, c.options.ClientError)) {
+		return nil, false, err
+	}
+	all = slices.DeleteFunc(all, func(run RunStatus) bool { return run.IsAlias || len(run.Runs) > 1 })
+	for _, filter := range filters {
+		runs, err := c.FilterRuns(ctx, slices.Clone(all), filter)
+		if err != nil {
+			return nil, false, err
+		}
+		matches = append(matches, runs)
+	}
+	return matches, isComplete, nil
+}
+
+// searchUnion returns the Names of the runs that may match any of filters.
+func (c *Catalog) searchUnion(ctx context.Context, filters []Filter) SearchResult {
+	var names []string
+	for _, filter := range filters {
+		result := c.searchRuns(ctx, Search{Filter: filter})
+		if !result.IsIndexed {
+			return SearchResult{}
+		}
+		names = append(names, result.Names...)
 	}
 	slices.Sort(names)
-	return slices.Compact(names), nil
+	return SearchResult{IsIndexed: true, Names: slices.Compact(names)}
 }
 
-// MatchesRun reports whether the filter selects a run whose status has all its peers.
-func (f *Filter) MatchesRun(status *RunStatus) bool {
-	return f.matchesSummary(status) && (len(f.Peers) == 0 || slices.ContainsFunc(status.Peers, f.MatchesPeer))
-}
-
-// MatchesPeer reports whether one of the filter's Peers selects a peer.
-func (f *Filter) MatchesPeer(peer string) bool {
-	return slices.ContainsFunc(f.Peers, func(pattern string) bool { return MatchPeer(pattern, peer) })
+// listOtherMembers returns the sorted runs, besides names, that are combined with one of statuses or own one of its holds.
+// isComplete is false if only a listing of all runs can find them.
+func (c *Catalog) listOtherMembers(ctx context.Context, statuses []RunStatus, names []string) (others []string, isComplete bool) {
+	isSeen := map[Hash]bool{}
+	for index := range statuses {
+		for _, hold := range statuses[index].Holds {
+			others = append(others, hold.GetOwnerName())
+		}
+		for _, combination := range statuses[index].Combinations {
+			if isSeen[combination.Recording] || statuses[index].IsKept() {
+				continue
+			}
+			if isSeen[combination.Recording], others = true, append(others, combination.Runs...); combination.OmittedRunCount > 0 {
+				members := c.searchRuns(ctx, Search{IDPrefix: combination.Recording.String()})
+				if others = append(others, members.Names...); !members.IsIndexed {
+					return nil, false
+				}
+			}
+		}
+	}
+	slices.Sort(others)
+	return slices.DeleteFunc(slices.Compact(others), func(name string) bool {
+		_, isListed := slices.BinarySearch(names, name)
+		return isListed
+	}), true
 }
 
 // MatchesName reports whether the filter's RunPattern selects a run.

@@ -6,9 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -42,12 +40,8 @@ const (
 
 const (
 	// summaryVersion changes with the data that a manifest gives. Version 2 bounds Runs, and has working directories among Resources. Version 3 has Steps, DatedSteps, NearbyStarts and UseSpan.
-	// Version 4 has HasLegacyStreams. Version 5 omits Resources.
-	summaryVersion = 5
-	// LastNeighborSummaryVersion is that of the last release that kept the neighbors of a failure.
-	LastNeighborSummaryVersion = 4
-	// NoSummaryVersion exceeds every version.
-	NoSummaryVersion = math.MaxInt32
+	// Version 4 has HasLegacyStreams.
+	summaryVersion = 4
 	// maxSummaryRunCount bounds Summary.Runs in all runs of a combination but the first.
 	maxSummaryRunCount = 16
 	// maxSummaryPeerCount keeps listings small. Beyond it a filter by peer reads the manifest.
@@ -105,8 +99,6 @@ type Summary struct {
 	HasLostData bool `json:"lost_data,omitempty"`
 	// IsIncomplete says that a gap may hide a failure, or shows that saved events are lost.
 	IsIncomplete bool `json:"incomplete,omitempty"`
-	// IsUnverified says that stores which do not answer may have more of it. Such a summary is never saved.
-	IsUnverified bool `json:"-"`
 	// UnrecordedCount is the number of processes that ran a program whose calls are not recorded.
 	UnrecordedCount int `json:"unrecorded_count,omitempty"`
 	// HasRepeatedScript says that one host started two scripts with the same name, as cron does.
@@ -123,7 +115,7 @@ type Summary struct {
 	SimilarScriptSpan time.Duration `json:"similar_span,omitempty"`
 	// Failures are, if a script is repeated, perhaps with another date, the lifetimes of the latest scripts that failed or have no end.
 	Failures []Interval `json:"failures,omitempty"`
-	// Resources are the ResourceCount files and bound addresses that the scripts used or inherited. A saved summary lacks some or all.
+	// Resources are the first of the ResourceCount files and bound addresses that the scripts used or inherited.
 	Resources     []resource.Use `json:"resources,omitempty"`
 	ResourceCount int            `json:"resource_count,omitempty"`
 	// HasLegacyStreams says that Resources and ResourceCount lack what scripts under an agent of release 0.1.0 used.
@@ -165,14 +157,14 @@ func (m *sealedManifest) computeMemberSummary() Summary {
 // IsTruncated reports whether the manifest may have more peers, resources or failures than the summary.
 func (s *Summary) IsTruncated() bool {
 	return len(s.Peers) < s.PeerCount || len(s.Resources) < s.ResourceCount || len(s.Failures) == maxFailureCount ||
-		len(s.NearbyStarts) == maxFailureCount || len(s.Failures) > 0 && s.Version < LastNeighborSummaryVersion
+		len(s.NearbyStarts) == maxFailureCount || len(s.Failures) > 0 && s.Version < summaryVersion
 }
 
 // computeSummary returns the summary that is saved, whose size is bounded.
 func (m *sealedManifest) computeSummary() Summary {
 	summary := m.computeFullSummary()
 	summary.Peers = summary.Peers[:min(len(summary.Peers), maxSummaryPeerCount)]
-	summary.Resources = nil
+	summary.Resources = summary.Resources[:min(len(summary.Resources), maxSummaryPeerCount)]
 	summary.Failures = summary.Failures[max(len(summary.Failures)-maxFailureCount, 0):]
 	summary.NearbyStarts = summary.NearbyStarts[max(len(summary.NearbyStarts)-maxFailureCount, 0):]
 	return summary
@@ -203,7 +195,10 @@ func (m *sealedManifest) computeFullSummary() Summary {
 			summary.StartTime = script.StartTime.UTC()
 		}
 		hosts[script.Host] = true
-		for _, key := range ListLabels(&script) {
+		for key, value := range script.Labels {
+			if !strings.Contains(key, "=") { // otherwise it is a whole label, whose key a later label has too
+				key += "=" + value
+			}
 			labels[key] = true
 		}
 	}
@@ -225,7 +220,6 @@ func (m *sealedManifest) computeFullSummary() Summary {
 		}
 		for _, gap := range process.Gaps {
 			summary.IsIncomplete = summary.IsIncomplete || !isHarmless(gap.Kind)
-			summary.IsUnverified = summary.IsUnverified || gap.Kind == event.GapUnverified
 			summary.HasLostData = summary.HasLostData || gap.Kind == event.GapDataLoss && gap.Detail == storeLossDetail
 			summary.HasLostHost = summary.HasLostHost || gap.Kind == event.GapLostTail && process.Parent == event.NoParent
 		}
@@ -274,13 +268,13 @@ func (m *Manifest) listLifetimes(processes []event.Process, isSelected func(root
 		if process.Parent != event.NoParent || !isSelected(&processes[index]) || len(m.Processes[index].Spans) == 0 {
 			continue
 		}
-		lifetimes = append(lifetimes, m.GetLifetime(processes, index))
+		lifetimes = append(lifetimes, m.getLifetime(processes, index))
 	}
 	return lifetimes
 }
 
-// GetLifetime returns that of the script whose root is processes[index]. It ends with the last segment of its streams, at the latest.
-func (m *Manifest) GetLifetime(processes []event.Process, index int) Interval {
+// getLifetime returns that of the script whose root is processes[index]. It ends with the last segment of its streams, at the latest.
+func (m *Manifest) getLifetime(processes []event.Process, index int) Interval {
 	startTime := processes[index].Script.StartTime
 	lastTime := startTime.UnixNano()
 	for _, span := range m.Processes[index].Spans {
@@ -324,20 +318,6 @@ func listSummaries(run *quorum.Run, prefix string) (summaries []Summary) {
 		}
 	}
 	return summaries
-}
-
-// GetOldestSummaryVersion returns the lowest version of the run's summaries, or NoSummaryVersion. It needs no data of records.
-func GetOldestSummaryVersion(run *quorum.Run) int {
-	oldest := NoSummaryVersion
-	for _, record := range run.Records {
-		if rest, isSummary := strings.CutPrefix(record.Name, summaryPrefix); isSummary {
-			_, suffix, _ := strings.Cut(rest, "/")
-			if version, err := strconv.Atoi(cmp.Or(suffix, "0")); err == nil {
-				oldest = min(oldest, version)
-			}
-		}
-	}
-	return oldest
 }
 
 // findFinalSummary returns the saved recording that covers exactly the input. One of a

@@ -123,9 +123,6 @@ func (c *Catalog) findInStores(ctx context.Context, name string) (*target, error
 	if err != nil {
 		return nil, err
 	}
-	if len(run.Streams) > 0 && !event.IsGeneratedRunName(name) {
-		c.warnOfAbsentGroups()
-	}
 	// Any host can record under any name, so a run that is recorded later does not take that of a combination.
 	if alias, isAlias := FindAlias(run); isAlias {
 		c.flushAgent(ctx, "*")
@@ -145,14 +142,8 @@ func (c *Catalog) findInStores(ctx context.Context, name string) (*target, error
 			return found, err
 		}
 	}
-	if len(run.AbsentGroups) > 0 {
-		return nil, fmt.Errorf("run %q is not on the stores that answered: %w", name, run.AbsentGroups[0])
-	}
 	if !run.IsVerified {
 		return nil, fmt.Errorf("run %q is not on the stores that answered, but too few of them are up and caught up to be sure that it does not exist", name)
-	}
-	if scope := c.client.GetScope(); scope != "" {
-		return nil, fmt.Errorf("%w is named %q among those of this certificate, which is limited to %s", ErrNotFound, name, scope)
 	}
 	return nil, fmt.Errorf("%w is named %q; 'reprise ls' lists the runs", ErrNotFound, name)
 }
@@ -249,7 +240,7 @@ func (c *Catalog) findRecording(ctx context.Context, prefix string) (*target, er
 }
 
 func (c *Catalog) listIDs(ctx context.Context, prefix string) (ids []Hash, err error) {
-	err = c.scanMatches(ctx, Search{IDPrefix: prefix}, []string{summaryPrefix + prefix}, func(runs []*quorum.Run, _ bool) {
+	err = c.scanResult(ctx, c.searchRuns(ctx, Search{IDPrefix: prefix}), []string{summaryPrefix + prefix}, func(runs []*quorum.Run, _ bool) {
 		for _, run := range runs {
 			for _, summary := range listSummaries(run, summaryPrefix+prefix) {
 				ids = append(ids, summary.Recording)

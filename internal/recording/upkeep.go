@@ -2,7 +2,6 @@ package recording
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"regexp"
 	"slices"
@@ -12,9 +11,7 @@ import (
 	"time"
 
 	"reprise/internal/model/event"
-	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
-	"reprise/internal/storage/storerpc"
 )
 
 // This file has the steps of a store's maintenance that need the sealer. Package retention schedules them.
@@ -32,83 +29,10 @@ func (c *Catalog) AdvanceRun(ctx context.Context, run *quorum.Run, isUnchanged b
 		return sealer.scanners[0].saveCheckpoint(ctx, c.checkpointInterval)
 	}
 	sealed, err := sealer.saveManifest(ctx, sealer.buildManifest(isNeverLive))
-	if err == nil || errors.Is(err, errUnverifiedGap) { // it is sealed once the absent group has returned
+	if err == nil {
 		c.cache.RemoveRecording(sealed.id)
-		return nil
 	}
 	return err
-}
-
-// SealIfEnded seals a small readable run if each of its processes has ended, and nothing suggests a part in another group.
-func (c *Catalog) SealIfEnded(ctx context.Context, run *quorum.Run) error {
-	if len(run.Streams) == 0 || !run.IsReadable() || needsCheckpoint(run, c.checkpointInterval) {
-		return nil
-	}
-	sealer := c.newSealer(1)
-	if err := sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
-		return err
-	}
-	manifest := sealer.buildManifest(isAlwaysLive)
-	if manifest.countGaps(event.GapStillRunning)+manifest.countGaps(event.GapDataLoss)+manifest.countGaps(event.GapUnverified) > 0 {
-		return nil
-	}
-	_, err := sealer.saveManifest(ctx, manifest)
-	return err
-}
-
-// FindPlainRuns returns the names of those of runs, which are sealed and clean, that have one recording and nothing
-// that SelectGarbage, SelectRemainders or SaveWitnesses would find. It makes one request for all, and returns none if that fails.
-func (c *Catalog) FindPlainRuns(ctx context.Context, runs []*quorum.Run) map[string]bool {
-	isPlain := map[string]bool{}
-	var markers []object.Info
-	for _, run := range runs {
-		if run.IsReadable() && c.hasOnlyPlainObjects(run) {
-			isPlain[run.Name] = true
-			markers = append(markers, object.Info{Key: object.Key{Run: run.Name, Kind: object.KindRecord, Name: scriptPrefix}})
-		}
-	}
-	removed, err := c.client.SelectRemoved(ctx, markers)
-	if err != nil {
-		return nil
-	}
-	for _, marker := range removed {
-		delete(isPlain, marker.Run)
-	}
-	return isPlain
-}
-
-func (c *Catalog) hasOnlyPlainObjects(run *quorum.Run) bool {
-	ids, needsWitness := ListRecordingIDs(run), c.hasSeveralGroups() && !event.IsGeneratedRunName(run.Name)
-	for _, listed := range run.ListObjects() {
-		id, isOfRecording := getRecordingID(listed)
-		switch {
-		case listed.Kind == object.KindStream, listed.Kind == object.KindRecord && strings.HasPrefix(listed.Name, holdPrefix):
-		case isOfRecording && len(ids) == 1 && id == ids[0], isStreamLink(listed) && hasStream(run, listed.GetLabel()):
-		case isWitness(listed) && hasStream(run, getWitnessedStream(listed)):
-			needsWitness = false
-		default:
-			return false
-		}
-	}
-	return !needsWitness
-}
-
-// HasLease reports whether an agent vouches for a stream of run that it has nothing to append to.
-func HasLease(run *quorum.Run) bool {
-	return slices.ContainsFunc(run.Streams, func(stream quorum.Object) bool { return stream.HasLease(storerpc.LeaseDuration) })
-}
-
-// getIdleTime returns the time since the last append to any stream of run.
-func getIdleTime(run *quorum.Run) time.Duration {
-	ages, _ := run.GetListedAges() // it has an element for each stream
-	return slices.Min(slices.Collect(maps.Values(ages.Highest)))
-}
-
-// ForGroupOfStore returns a catalog like c, with the quorum.Client.ForGroupOfStore of its client.
-func (c *Catalog) ForGroupOfStore(storeName string) *Catalog {
-	options := c.options
-	options.Client = c.client.ForGroupOfStore(storeName)
-	return NewCatalog(options)
 }
 
 // Start is a part of a run that can expire by itself: the streams of scripts that share no stream with any other script.
@@ -120,10 +44,6 @@ type Start struct {
 	Scripts     []ScriptKey
 	// ScriptIDs omits the script that stands for lost ones, which no removal can have named.
 	ScriptIDs []event.ScriptID
-	// FailedScriptIDs are those of the scripts that have not exited with status 0.
-	FailedScriptIDs []event.ScriptID
-	// HasOnlyRefusals says that none of the scripts was recorded, since each was refused.
-	HasOnlyRefusals bool
 }
 
 // ScriptKey is the same for two starts of one command.
@@ -173,14 +93,14 @@ func (k ScriptKey) GetCommandPattern() ScriptKey {
 func (c *Catalog) ScanStarts(ctx context.Context, run *quorum.Run) ([]Start, error) {
 	sealer := c.newSealer(1)
 	sealer.scanners[0].scans = map[string]*streamScan{}
-	return c.scanStartsWith(ctx, run, sealer)
+	return c.scanStartsWith(ctx, run, sealer, true)
 }
 
-func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *sealer) (starts []Start, err error) {
+func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *sealer, needsResources bool) (starts []Start, err error) {
 	if err := sealer.scanRuns(ctx, []*quorum.Run{run}); err != nil {
 		return nil, err
 	}
-	ages, err := c.client.FindStreamAges(ctx, run)
+	ages, err := c.client.GetStreamAges(ctx, run)
 	if err != nil {
 		return nil, err
 	}
@@ -190,15 +110,14 @@ func (c *Catalog) scanStartsWith(ctx context.Context, run *quorum.Run, sealer *s
 		if sealer.scanners[0].loss.affectsStart(scans) {
 			state.loss = storeLossDetail
 		}
-		manifest := buildManifest(&scanSet{scans: scans, runs: []runState{state}, isLive: c.newLivenessTest(ages)})
+		manifest := buildManifest(&scanSet{scans: scans, runs: []runState{state}, isLive: c.newLivenessTest(ages.Saved)})
 		start := Start{Summary: manifest.summarizeFully(), Blobs: manifest.Blobs}
-		start.HasSucceeded = start.HasSucceeded || start.ProcessCount == 0 // it has only heartbeats
-		start.HasOnlyRefusals = start.AccessCount == 0 && manifest.countGaps(event.GapRefused) == start.ProcessCount
-		for _, process := range manifest.Processes {
-			if process.Parent == event.NoParent && process.WaitStatus != 0 {
-				start.FailedScriptIDs = append(start.FailedScriptIDs, manifest.Scripts[process.Script].ID)
+		if needsResources && len(groups) > 1 { // a single start has the fate of its run
+			if err := c.addLegacyResources(ctx, manifest, &start.Summary); err != nil {
+				return nil, err
 			}
 		}
+		start.HasSucceeded = start.HasSucceeded || start.ProcessCount == 0 // it has only heartbeats
 		for _, stream := range manifest.Streams {
 			start.StreamNames = append(start.StreamNames, stream.Name)
 		}

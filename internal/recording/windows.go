@@ -23,19 +23,15 @@ import (
 //
 // A reader asks for a recording with the record repack/ID. The follower saves repack/ID/NUMBER at once and then at
 // every progressInterval, and repack/ID/done/FOLLOWER when it has published all that it will.
-// With repack/ID/pack a reader asks for the pack alone.
 const (
-	packOnlySuffix   = "/pack"
 	windowPrefix     = "window1/"
 	doneSuffix       = "/done/"
 	progressInterval = 2 * time.Second
 	// A store syncs a window at once, and the segments of all runs wait behind that. maxWindowSize keeps it short.
 	maxWindowSize                     = 8 << 20
 	windowPauseFactor, maxWindowPause = 2, 200 * time.Millisecond
-	// The windows that follow maxUnspreadSize bytes of the pack go to all groups. A smaller run depends only on its own group.
-	maxUnspreadSize = 512 << 20
-	// requestPollInterval is how often a waiting reader lists the run at first. It grows to one part in pollBackoffFactor of the wait.
-	requestPollInterval, maxRequestPollInterval, pollBackoffFactor = 40 * time.Millisecond, 500 * time.Millisecond, 20
+	// requestPollInterval is how often a waiting reader lists the run.
+	requestPollInterval = 40 * time.Millisecond
 )
 
 // ListWindows returns the windows of a run.
@@ -53,21 +49,15 @@ func (c *Catalog) NeedsFollower(run *quorum.Run) bool {
 }
 
 // saveWindow returns the name of a new window. It is random, since a removed name cannot be saved again.
-// stateTag is empty unless it holds a part of a followerState.
 // Unless a reader waits, it then pauses, to leave the stores' disks to the agents.
-func (f *Follower) saveWindow(ctx context.Context, stateTag string, content quorum.Content) (string, error) {
-	name := windowPrefix + f.name + "/" + f.streamTag + "-" + stateTag + rand.Text()
-	if f.pack.GetSize() > f.maxUnspreadSize {
-		name += quorum.SpreadSuffix
-	}
+func (f *Follower) saveWindow(ctx context.Context, content quorum.Content) (string, error) {
+	name := windowPrefix + f.name + "/" + f.streamTag + "-" + rand.Text()
 	startTime := time.Now()
 	err := f.catalog.client.PutDerived(ctx, f.runName, name, content)
 	if err != nil {
 		return "", err
 	}
-	if stateTag == "" {
-		f.savedWindowCount.Add(1)
-	}
+	f.savedWindowCount.Add(1)
 	if len(f.listPending()) == 0 {
 		err = retry.SleepFor(ctx, min(windowPauseFactor*time.Since(startTime), maxWindowPause))
 	}
@@ -99,9 +89,9 @@ func (r *Recording) fetchWindowBlock(ctx context.Context, source *pack.Pack, blo
 
 // prefetchBlocks fetches the blocks after the one with index, further ahead the more the cursor has read. Each is in another
 // window and costs a round trip, for which all scripts of a replay would wait.
-func (c *eventCursor) prefetchBlocks(ctx context.Context, source *pack.Pack, blocks []pack.StoredBlock, index int) {
+func (c *eventCursor) prefetchBlocks(ctx context.Context, source *pack.Pack, index int) {
 	const maxPrefetchCount = 16
-	end := index + min(2*c.readCount, maxPrefetchCount)
+	blocks, end := source.Blocks[c.processIndex], index+min(2*c.readCount, maxPrefetchCount)
 	c.readCount++
 	for c.prefetchedIndex = max(c.prefetchedIndex, index+1); len(source.Windows) > 0 && c.prefetchedIndex < min(end+1, len(blocks)); c.prefetchedIndex++ {
 		block := &blocks[c.prefetchedIndex]
@@ -143,21 +133,10 @@ func (r *Recording) OpenTransientEventsAt(ctx context.Context, processIndex int,
 	return reader, err
 }
 
-// publicationTimePerEvent exceeds the time in which a reader builds the pack and the index itself.
-const publicationTimePerEvent = 5 * time.Microsecond
-
-func (r *Recording) getPublicationTimeout() time.Duration {
-	timeout := r.catalog.timeouts.publication
-	for index := range r.processes {
-		timeout += time.Duration(r.processes[index].EventCount) * publicationTimePerEvent
-	}
-	return timeout
-}
-
 // awaitRecord returns the rest of the name of the first run's record that starts with prefix. If the run has a
-// follower, it asks for the recording to be published, and waits while the follower shows progress, up to getPublicationTimeout.
+// follower, it asks for the recording to be published, and waits for as long as the follower shows progress.
 func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix string, err error) {
-	if r.runs == nil || r.HasParts() {
+	if r.runs == nil {
 		return "", errNotPublished
 	}
 	r.listing.Lock()
@@ -166,10 +145,6 @@ func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix stri
 		r.listing.run = r.runs[0]
 	}
 	request, progressTime, progressCount := repackPrefix+r.ID.String(), time.Now(), 0
-	record, startTime, totalTimeout := request, time.Now(), r.getPublicationTimeout()
-	if r.catalog.options.RequestsOnlyPack && prefix == getPackRecordPrefix(r.ID) {
-		record += packOnlySuffix
-	}
 	for run := r.listing.run; ; run = r.listing.run {
 		if suffix, isPresent := findRecord(run, prefix); isPresent {
 			return suffix, nil
@@ -180,14 +155,14 @@ func (r *Recording) awaitRecord(ctx context.Context, prefix string) (suffix stri
 		} else if count > 0 {
 			timeout += 2 * progressInterval
 		}
-		r.listing.isAbandoned = r.listing.isAbandoned || time.Since(progressTime) > timeout || time.Since(startTime) > totalTimeout
+		r.listing.isAbandoned = r.listing.isAbandoned || time.Since(progressTime) > timeout
 		if r.listing.isAbandoned || len(r.runs) > 1 || r.saveErr != nil || hasRecord(run, request+doneSuffix) || len(ListWindows(run)) == 0 {
 			return "", errNotPublished
 		}
-		if hasRecordNamed(run, record) {
-			err = retry.SleepFor(ctx, min(max(time.Since(startTime)/pollBackoffFactor, requestPollInterval), maxRequestPollInterval))
+		if hasRecord(run, request) {
+			err = retry.SleepFor(ctx, requestPollInterval)
 		} else {
-			err = r.catalog.client.PutRecord(ctx, run.Name, record, nil)
+			err = r.catalog.client.PutRecord(ctx, run.Name, request, nil)
 		}
 		if err == nil {
 			run, err = r.catalog.client.GetRun(ctx, run.Name)
@@ -207,8 +182,4 @@ func countRecords(run *quorum.Run, prefix string) (count int) {
 		}
 	}
 	return count
-}
-
-func hasRecordNamed(run *quorum.Run, name string) bool {
-	return slices.ContainsFunc(run.Records, func(record quorum.Object) bool { return record.Name == name })
 }

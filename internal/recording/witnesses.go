@@ -1,5 +1,9 @@
 package recording
 
+// A script may be entirely in one group, together with all that refers to it. After the loss of that group, the other or later scripts of
+// its run would look like a complete run. The stores therefore name a stream of a sealed run's failed scripts in a second group.
+// They do the same for the first script of a run that a user has marked, pinned or combined.
+
 import (
 	"context"
 	"errors"
@@ -9,14 +13,10 @@ import (
 	"reprise/internal/model/event"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
-	"reprise/internal/storage/storerpc"
 )
 
-// A script is usually in one group, together with all that refers to it. After the loss of that group, the other or later scripts of
-// its run would look like a complete run. An agent therefore names each stream of registrations in a second group, unless the run has a
-// generated name. The stores add what an agent could not save, and the witnesses of failed scripts and of runs that a user keeps.
-
-const witnessPrefix = storerpc.WitnessPrefix
+// witnessPrefix and the name of a stream name an empty record, which says that the stream has existed.
+const witnessPrefix = "witness1/"
 
 func getWitnessedStream(record quorum.Object) string {
 	return strings.TrimPrefix(record.Name, witnessPrefix)
@@ -36,24 +36,15 @@ func listAbsentWitnessedStreams(run *quorum.Run) (names []string) {
 	return names
 }
 
-// SaveWitnesses saves the witnesses that a run lacks. One with a generated name that has simply passed needs none, so most
-// runs cost nothing.
+// SaveWitnesses saves the witnesses that a run lacks. A run that has simply passed needs none, so most runs cost nothing.
 func (c *Catalog) SaveWitnesses(ctx context.Context, run *quorum.Run) error {
 	if !c.hasSeveralGroups() {
 		return nil
 	}
 	status := DescribeRun(run)
-	needsAnyWitness := status.IsMarked || status.IsPinned || len(status.Combinations) > 0 || !event.IsGeneratedRunName(run.Name)
-	hasSealedFailure := status.IsSealed && !status.HasSucceeded
-	if !hasSealedFailure && !needsAnyWitness {
+	isKeptByUser := status.IsMarked || status.IsPinned || len(status.Combinations) > 0
+	if !status.IsSealed || status.HasSucceeded && !isKeptByUser {
 		return nil
-	}
-	hasWitness := map[string]bool{}
-	for _, record := range listRecords(run, witnessPrefix) {
-		hasWitness[getWitnessedStream(record)] = true
-	}
-	if !hasSealedFailure {
-		return c.client.SaveWitnesses(ctx, run.Streams, func(name string) bool { return hasWitness[name] })
 	}
 	manifest, err := c.fetchManifest(ctx, event.Hash(status.Recording))
 	if errors.Is(err, quorum.ErrNotFound) { // see CompleteStatus; the seal of that recording had witnesses
@@ -63,13 +54,16 @@ func (c *Catalog) SaveWitnesses(ctx context.Context, run *quorum.Run) error {
 	}
 	needsWitness := map[string]bool{}
 	for _, process := range manifest.Processes {
-		if process.Parent == event.NoParent && len(process.Spans) > 0 &&
-			(process.WaitStatus != 0 || needsAnyWitness && len(needsWitness) == 0) {
+		if process.Parent == event.NoParent && len(process.Spans) > 0 && (process.WaitStatus != 0 || isKeptByUser && len(needsWitness) == 0) {
 			needsWitness[manifest.Streams[process.Spans[0].Stream].Name] = true
 		}
 	}
+	hasWitness := map[string]bool{}
+	for _, record := range listRecords(run, witnessPrefix) {
+		hasWitness[getWitnessedStream(record)] = true
+	}
 	streams := slices.DeleteFunc(slices.Clone(run.Streams), func(stream quorum.Object) bool { return !needsWitness[stream.Name] })
-	return c.client.SaveWitnesses(ctx, streams, func(name string) bool { return hasWitness[name] })
+	return c.client.SaveWitnesses(ctx, streams, witnessPrefix, func(name string) bool { return hasWitness[name] })
 }
 
 // selectStrayWitnesses returns the witnesses whose stream has been removed on purpose.

@@ -12,15 +12,14 @@ import (
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
-	"reprise/internal/replay/origin"
 )
 
 // recordWithCheckpoint returns a script, and an origin that restores process 0 after at least 900 accesses.
-func recordWithCheckpoint(t *testing.T) (*shimtest.Log, *origin.Origin) {
+func recordWithCheckpoint(t *testing.T) (*shimtest.Log, *replay.Origin) {
 	recorded, _ := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null"; syswrite $null, "x" for 1 .. 3000`)
 	store := memoryStore{}
 	saveCheckpoints(t, recorded, store, countAccesses(recorded)/3)
-	return recorded, findOrigin(t, recorded, store, slices.Min(store.listTimes()))
+	return recorded, findOrigin(t, recorded, store, slices.Min(store.ListCheckpoints(nil, "")))
 }
 
 func requireStates(t *testing.T, options replay.Options, expected ...replay.State) {
@@ -36,9 +35,9 @@ func requireStates(t *testing.T, options replay.Options, expected ...replay.Stat
 
 func TestOrderPassesThroughASkippedPart(t *testing.T) {
 	t.Parallel()
-	recorded, start := recordWithCheckpoint(t)
+	recorded, origin := recordWithCheckpoint(t)
 	forEachMode(t, func(t *testing.T, options replay.Options) {
-		options.Log, options.Selected, options.Origin = repeatedLog{recorded, slices.Repeat(recorded.ListProcesses(), 3)}, []int{0, 1, 2}, start
+		options.Log, options.Selected, options.Origin = repeatedLog{recorded, slices.Repeat(recorded.ListProcesses(), 3)}, []int{0, 1, 2}, origin
 		options.Control = func(process int, e *event.Event) replay.Decision {
 			if process == 1 && e.Access == 9 {
 				return replay.Hold
@@ -57,7 +56,7 @@ func TestOrderPassesThroughASkippedPart(t *testing.T) {
 
 func TestGapOpensOnlyTheIndirectGatesThatWaitForIt(t *testing.T) {
 	t.Parallel()
-	recorded, start := recordWithCheckpoint(t)
+	recorded, origin := recordWithCheckpoint(t)
 	eventCount := len(recorded.Events[0]) - 100
 	gap := event.Gap{Kind: event.GapOverflow, EventIndex: uint64(eventCount), FirstAccess: countAccesses(recorded) - 40, AccessCount: 40}
 	recorded.Events[0] = append(recorded.Events[0][:eventCount], event.NewGapEvent(gap, 100))
@@ -66,7 +65,7 @@ func TestGapOpensOnlyTheIndirectGatesThatWaitForIt(t *testing.T) {
 		processes[index].Gaps, processes[index].EventCount = []event.Gap{gap}, uint64(eventCount+100)
 	}
 	forEachMode(t, func(t *testing.T, options replay.Options) {
-		options.Log, options.Selected, options.Origin = repeatedLog{recorded, processes}, []int{0, 1, 2}, start
+		options.Log, options.Selected, options.Origin = repeatedLog{recorded, processes}, []int{0, 1, 2}, origin
 		options.Plan = &plan.Plan{Gates: [][]plan.Gate{{{Access: 5, Process: 1, EnteredAccess: 1 << 20}, {Access: 6, Process: 2, EnteredAccess: 9}}, nil, nil}}
 		requireStates(t, options, replay.StateAtGap, replay.StateAtGap, replay.StateAtGap)
 		options.Control = func(process int, e *event.Event) replay.Decision {
@@ -91,7 +90,7 @@ func TestCheckpointWithoutAProcessThatWentOnIsNotUsed(t *testing.T) {
 	store := memoryStore{}
 	saveCheckpoints(t, loseTail(findEvent(t, log.Events[0], event.KindEntry, unix.SYS_WAIT4)+1), store, countAccesses(log)/3)
 	later := loseTail(findEvent(t, log.Events[0], event.KindExit, unix.SYS_WRITE) + 1)
-	if findOrigin(t, later, store, slices.Max(store.listTimes())).IsSkipped(0, log.Events[0][findEvent(t, log.Events[0], event.KindExit, unix.SYS_WRITE)].Access) {
+	if findOrigin(t, later, store, slices.Max(store.ListCheckpoints(nil, ""))).IsSkipped(0, log.Events[0][findEvent(t, log.Events[0], event.KindExit, unix.SYS_WRITE)].Access) {
 		t.Error("the origin skips the last write of the parent")
 	}
 }

@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,73 +9,39 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"reprise/internal/base/parallel"
 	"reprise/internal/capture/checkpoint"
 	"reprise/internal/capture/shim"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
-	"reprise/internal/replay/region"
-	"reprise/internal/replay/sandbox"
 	"reprise/internal/replay/shm"
 )
 
-// ErrRestore is wrapped by the error of Start for a checkpoint that cannot be restored.
-var ErrRestore = errors.New("restore the checkpoint")
-
-// restoreConcurrency bounds the processes that are restored at once. Each uses a doorbell after those of the pollers.
-const restoreConcurrency = 16
-
-// applyOrigin restores or skips the processes that Options.Origin names.
+// applyOrigin restores or skips the processes that Options.Origin names, and replaces the gates that they have passed.
 func (s *Session) applyOrigin() error {
-	start := s.options.Origin
-	if start == nil {
+	origin := s.options.Origin
+	if origin == nil {
 		return nil
 	}
-	var restored []*process
 	for _, index := range s.options.Selected {
 		p := s.processes[index]
-		saved := start.Checkpoints[index]
-		gap, isSkipped := start.Skipped[index]
+		saved := origin.checkpoints[index]
+		gap, isSkipped := origin.skipped[index]
 		if saved == nil && !isSkipped {
 			continue
 		}
-		p.table = descriptor.NewTable(index, p.summary.Script).Fork(index, p.summary.PID)
+		if p.table = descriptor.NewTable(index, p.summary.Script).Fork(index, p.summary.PID); p.summary.Parent != event.NoParent {
+			delete(s.processes[p.summary.Parent].children, p.summary.ForkAccess)
+		}
 		if isSkipped {
 			p.skipProcess(gap)
-		} else {
-			p.enteredCount, restored = saved.EnteredCount, append(restored, p)
+		} else if err := p.restoreProcess(saved); err != nil {
+			return fmt.Errorf("restore the checkpoint of %s: %w", p.summary.Name, err)
 		}
-		p.skippedCount, p.precedesOrigin = p.enteredCount, true
+		p.skippedCount = p.enteredCount
 		p.counter.enteredCount.Store(p.enteredCount)
 	}
-	return s.restoreProcesses(restored)
-}
-
-// findForkedChild returns the process that an access has to create, or nil.
-func (p *process) findForkedChild(access uint64) *process {
-	if child := p.children[access]; child != nil && !child.precedesOrigin {
-		return child
-	}
+	s.bridgeSkippedGates()
 	return nil
-}
-
-func (s *Session) restoreProcesses(restored []*process) error {
-	idlePollers := make(chan *poller, restoreConcurrency)
-	for index := range restoreConcurrency {
-		idlePollers <- &poller{doorbell: s.sandbox.Arena.GetDoorbell(maxPollerCount + index)}
-	}
-	return parallel.RunWithLimit(s.lifetime, len(restored), restoreConcurrency, func(ctx context.Context, index int) error {
-		p, borrowed := restored[index], <-idlePollers
-		defer func() { idlePollers <- borrowed }()
-		saved, owner := s.options.Origin.Checkpoints[p.index], p.poller
-		p.setPoller(borrowed)
-		if err := p.restoreProcess(ctx, saved); err != nil {
-			return fmt.Errorf("%w of %s: %w", ErrRestore, p.summary.Name, err)
-		}
-		p.setPoller(owner)
-		p.activate(saved.Time)
-		return nil
-	})
 }
 
 // skipProcess opens every gate that waits for p. gap is nil if p had ended before the origin.
@@ -91,7 +56,7 @@ func (p *process) skipProcess(gap *event.Gap) {
 }
 
 // restoreProcess runs only commands that recorded code could run as well, so the sandbox confines an untrusted checkpoint.
-func (p *process) restoreProcess(ctx context.Context, saved *checkpoint.Process) error {
+func (p *process) restoreProcess(saved *checkpoint.Process) error {
 	layout := &saved.Layout
 	if unknown := layout.Features &^ event.AllFeatures; unknown != 0 {
 		return fmt.Errorf("it has the shim features %#x of a later release; upgrade Reprise", unknown)
@@ -103,20 +68,14 @@ func (p *process) restoreProcess(ctx context.Context, saved *checkpoint.Process)
 	}
 	p.fedCount, p.enteredCount, p.passedGaps, p.isLoading = saved.EnteredCount, saved.EnteredCount, saved.PassedGaps, false
 	p.hasCompetingThreads, p.hasParallelThreads = saved.HasCompetingThreads || len(saved.Threads) > 1, saved.HasParallelThreads
-	p.firstIndex = saved.NextIndex
-	p.hasLeftImage.Store(true) // no checkpoint is taken during a vfork
 	p.table.ResetToStreams(saved.Streams)
-	if saved.IsUnrecorded {
-		p.isLoading = true
-		return nil
-	}
 	if err := p.openChannel(copyOrigin); err != nil {
 		return err
 	}
 	if err := p.session.sandbox.StartProcess(p.channel); err != nil {
 		return err
 	}
-	if err := p.restoreMemory(ctx, saved); err != nil {
+	if err := p.restoreMemory(saved); err != nil {
 		return err
 	}
 	if layout.HasGeneratedCode {
@@ -125,63 +84,39 @@ func (p *process) restoreProcess(ctx context.Context, saved *checkpoint.Process)
 	if err := errors.Join(p.startEmulation(copyOrigin), p.adoptRecordShim(saved), p.restoreThreads(saved)); err != nil {
 		return err
 	}
-	for _, object := range layout.Objects { // after startEmulation, which would take the last for a loader that has yet to run
-		p.memory.objects = append(p.memory.objects, mappedObject{object.Hash, object.Start})
-	}
+	p.firstIndex = saved.NextIndex
+	p.activate(saved.Time)
 	return nil
 }
 
-func importRegions(exported []checkpoint.Region) (list region.List) {
+func importRegions(exported []checkpoint.Region) (list regions) {
 	for _, r := range exported {
-		list = append(list, region.Region{Start: r.Start, End: r.End, Protection: r.Protection, IsShared: r.IsShared, IsFile: r.IsFile, Content: r.Content}.Clip(0, math.MaxUint64))
+		list = append(list, region{start: r.Start, end: r.End, protection: r.Protection, isShared: r.IsShared, isFile: r.IsFile, content: r.Content}.clip(0, math.MaxUint64))
 	}
 	return list
 }
 
-// restoreMappings creates the mappings of a checkpoint, writable and without their chunks.
-func (p *process) restoreMappings(ctx context.Context, saved *checkpoint.Process) error {
-	const codeReadConcurrency = 64 // a library has about four ranges
-	extents := make([]sandbox.Extent, len(saved.Files))
-	err := parallel.RunWithLimit(ctx, len(saved.Files), codeReadConcurrency, func(_ context.Context, index int) (err error) {
-		extents[index], err = p.session.loader.LoadCode(p.session.lifetime, saved.Files[index].Hash)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	hasFile := map[uint64]bool{}
-	for _, file := range saved.Files {
-		hasFile[file.Start] = true
-	}
+// restoreMemory makes every mapping anonymous, so that it needs no file.
+func (p *process) restoreMemory(saved *checkpoint.Process) (err error) {
 	if saved.ThreadCount > 1 {
 		p.mapAnonymous(copyOrigin, shm.InstructionAreaAddress+pageSize, uint64(saved.ThreadCount-1)*pageSize, readWrite, unix.MAP_FIXED_NOREPLACE)
 	}
 	for _, mapping := range saved.Mappings {
 		p.mapAnonymous(copyOrigin, mapping.Start, mapping.End-mapping.Start, readWrite, unix.MAP_FIXED_NOREPLACE)
-		if mapping.IsFile && !mapping.IsShared && !hasFile[mapping.Start] { // madvise cannot revert it to its file
-			p.memory.patched = p.memory.patched.Replace(mapping.Start, mapping.End, region.Region{Start: mapping.Start, End: mapping.End})
+		if mapping.IsFile && !mapping.IsShared { // madvise cannot revert it to its file
+			p.memory.patched = p.memory.patched.replace(mapping.Start, mapping.End, region{start: mapping.Start, end: mapping.End})
 		}
 	}
-	for index, file := range saved.Files {
-		p.sendSystemCall(copyOrigin, file.Start, unix.SYS_MMAP, file.Start, file.End-file.Start, readWrite,
-			unix.MAP_PRIVATE|unix.MAP_FIXED, sandbox.CodeDescriptor, extents[index].Offset+file.Offset)
-	}
-	return nil
-}
-
-func (p *process) restoreMemory(ctx context.Context, saved *checkpoint.Process) error {
-	if err := p.restoreMappings(ctx, saved); err != nil {
-		return err
-	}
-	err := saved.VisitMemory(func(address uint64, content []byte) error {
-		p.channel.Send(shm.CommandWrite, content, address)
-		if p.channel.GetUnsentSize() > shm.RingSize {
-			return p.awaitCommands()
+	var content []byte
+	for _, chunk := range saved.Chunks {
+		if content, err = chunk.Decompress(content); err != nil {
+			return err
 		}
-		return nil
-	})
-	if err != nil {
-		return err
+		if p.channel.Send(shm.CommandWrite, content, chunk.Address); p.channel.GetUnsentSize() > shm.RingSize {
+			if err := p.awaitCommands(); err != nil {
+				return err
+			}
+		}
 	}
 	if saved.RecordShim != nil {
 		if err := p.redirectHooks(saved.RecordShim); err != nil {
@@ -221,7 +156,7 @@ func (p *process) restoreThreads(saved *checkpoint.Process) error {
 	p.thread = &thread{number: saved.ThreadCount} // it receives the registers of the empty process
 	p.threads = slices.Repeat([]*thread{{hasExited: true}}, int(saved.ThreadCount))
 	for _, live := range saved.Threads {
-		restored := &thread{number: live.Number, exitFutex: live.ExitFutex, isInAccess: live.IsInAccess}
+		restored := &thread{number: live.Number, exitFutex: live.ExitFutex}
 		p.threads[live.Number] = restored
 		p.channel.Send(shm.CommandWrite, getContextBytes(&live.Context), getContextAddress(restored))
 		p.switchTo(restored)

@@ -12,14 +12,11 @@ import (
 	"reprise/internal/capture/checkpoint"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
-	"reprise/internal/model/processor"
-	"reprise/internal/replay/region"
-	"reprise/internal/replay/sandbox"
 	"reprise/internal/replay/shm"
 )
 
-// ErrNotSaveable says that a process is in a passing state that a checkpoint cannot describe.
-var ErrNotSaveable = errors.New("a process is inside an exec, a vfork or the delivery of a signal")
+// errNotSaveable says that a process is in a passing state that a checkpoint cannot describe.
+var errNotSaveable = errors.New("a process is inside an exec, a vfork or the delivery of a signal")
 
 // nextCallTimeout bounds the wait for the call that follows the last recorded one.
 const nextCallTimeout = 10 * time.Second
@@ -36,15 +33,9 @@ func (p *process) isAtEndOfRecording() bool {
 	return p.state == StateAtGap && p.gap.Kind == event.GapStillRunning
 }
 
-// isRelaying reports whether all further events of the process are the output and the end of an unrecorded program.
-func (p *process) isRelaying() bool {
-	return !p.summary.Recorded && (p.isAtEndOfRecording() || p.isStopped() && p.batch[0].Call == event.CallRelayedOutput)
-}
-
-// SaveScript returns the checkpoint of the session's only script between two runs, with deltas if base is not nil.
-// It lacks the processes that have halted at lost events.
-func (s *Session) SaveScript(base *checkpoint.Script) (*checkpoint.Script, error) {
-	saved := &checkpoint.Script{Processor: processor.GetHost().Encode()}
+// saveScript returns the checkpoint of a script between two runs. It lacks the processes that have halted at lost events.
+func (s *Session) saveScript() (*checkpoint.Script, error) {
+	saved := &checkpoint.Script{}
 	var live []*process
 	for _, index := range s.options.Selected {
 		p := s.processes[index]
@@ -57,15 +48,15 @@ func (s *Session) SaveScript(base *checkpoint.Script) (*checkpoint.Script, error
 		switch {
 		case p.state == StateEnded:
 			saved.EndedNumbers = append(saved.EndedNumbers, p.summary.Key.Number)
-		case p.state == StateNotStarted || p.state == StateAtGap && !p.isAtEndOfRecording():
-		case !p.isSaveable() && !p.isRelaying():
-			return nil, ErrNotSaveable
+		case p.state == StateNotStarted || p.state == StateAtGap && (!p.isAtEndOfRecording() || !p.summary.Recorded):
+		case !p.isSaveable():
+			return nil, errNotSaveable
 		default:
 			live = append(live, p)
 		}
 	}
 	for _, p := range live {
-		process, err := p.saveProcess(base.FindProcess(p.summary.Key.Number))
+		process, err := p.saveProcess()
 		if err != nil {
 			return nil, fmt.Errorf("save %s: %w", p.summary.Name, err)
 		}
@@ -74,7 +65,7 @@ func (s *Session) SaveScript(base *checkpoint.Script) (*checkpoint.Script, error
 	return saved, nil
 }
 
-func (p *process) saveProcess(base *checkpoint.Process) (*checkpoint.Process, error) {
+func (p *process) saveProcess() (*checkpoint.Process, error) {
 	memory, nextIndex := &p.memory, p.gap.EventIndex
 	if !p.isAtEndOfRecording() {
 		nextIndex = p.batch[0].Index
@@ -86,21 +77,13 @@ func (p *process) saveProcess(base *checkpoint.Process) (*checkpoint.Process, er
 		Layout: checkpoint.Layout{
 			Features: memory.features, ProgramBreak: memory.programBreak, StackStart: memory.stackStart, StackEnd: memory.stackEnd,
 			HasGeneratedCode: memory.hasGeneratedCode, HasDiscardedCode: memory.hasDiscardedCode,
-			Special: exportRegions(memory.regions), Locked: exportRegions(memory.locked),
-			Patched: exportRegions(memory.patched), Generated: exportRegions(memory.generated),
+			Special: memory.regions.export(), Locked: memory.locked.export(), Patched: memory.patched.export(), Generated: memory.generated.export(),
 		},
 	}
 	for number, description := range p.table.All() {
 		if stream := description.GetOutput(); stream != descriptor.NoStream {
 			saved.Streams[number] = stream
 		}
-	}
-	if p.isRelaying() {
-		saved.IsUnrecorded, saved.Layout = true, checkpoint.Layout{}
-		return saved, nil
-	}
-	for _, object := range memory.objects {
-		saved.Layout.Objects = append(saved.Layout.Objects, checkpoint.FileRange{Start: object.address, Hash: object.hash})
 	}
 	context := getContextAddress(p.thread)
 	p.channel.Send(shm.CommandSwitch, nil, context, context, getInstructionTop(p.thread))
@@ -112,8 +95,7 @@ func (p *process) saveProcess(base *checkpoint.Process) (*checkpoint.Process, er
 		return nil, err
 	}
 	return saved, p.session.sandbox.ReadMemory(p.channel.GetProcessID(), func(reader *checkpoint.MemoryReader) error {
-		reader.Base = base
-		return errors.Join(p.saveThreads(saved, reader), p.saveMemory(saved, reader, mappings))
+		return errors.Join(p.saveThreads(saved, reader), saveMemory(saved, reader, mappings))
 	})
 }
 
@@ -132,7 +114,7 @@ func (p *process) saveThreads(saved *checkpoint.Process, reader *checkpoint.Memo
 		if live.hasExited {
 			continue
 		}
-		added := checkpoint.Thread{Number: live.number, Access: live.fedEntry.Access, IsInAccess: live.isInAccess, ExitFutex: live.exitFutex}
+		added := checkpoint.Thread{Number: live.number, Access: live.fedEntry.Access, ExitFutex: live.exitFutex}
 		added.IsSending = slices.ContainsFunc(p.streamWrites, func(write streamWrite) bool { return write.access == added.Access })
 		if _, err := reader.Memory.ReadAt(getContextBytes(&added.Context), int64(getContextAddress(live))); err != nil {
 			return fmt.Errorf("read the registers of thread %d: %w", live.number, err)
@@ -143,7 +125,7 @@ func (p *process) saveThreads(saved *checkpoint.Process, reader *checkpoint.Memo
 }
 
 // saveMemory includes the shim's variables and the pages from shm.ProcessorAddress on, which every process of a sandbox maps.
-func (p *process) saveMemory(saved *checkpoint.Process, reader *checkpoint.MemoryReader, mappings []checkpoint.ListedMapping) error {
+func saveMemory(saved *checkpoint.Process, reader *checkpoint.MemoryReader, mappings []checkpoint.ListedMapping) error {
 	for _, mapping := range mappings {
 		switch isReserved := mapping.Start >= shm.ShimAddress && mapping.Start < shm.ReservedEnd; {
 		case mapping.Path == "[vsyscall]":
@@ -152,9 +134,6 @@ func (p *process) saveMemory(saved *checkpoint.Process, reader *checkpoint.Memor
 			saved.Mappings = append(saved.Mappings, mapping.Mapping)
 		case mapping.Protection&unix.PROT_WRITE == 0 || mapping.Start >= shm.ArenaAddress && mapping.Start < shm.ProcessorAddress:
 			continue
-		}
-		if err := p.saveFileRange(saved, reader, &mapping); err != nil {
-			return err
 		}
 		chunks, err := reader.ReadChunks(&mapping)
 		if err != nil {
@@ -165,25 +144,10 @@ func (p *process) saveMemory(saved *checkpoint.Process, reader *checkpoint.Memor
 	return nil
 }
 
-// saveFileRange saves the part of a mapping that lies in a blob as its hash and its written pages, and removes that part from mapping.
-func (p *process) saveFileRange(saved *checkpoint.Process, reader *checkpoint.MemoryReader, mapping *checkpoint.ListedMapping) error {
-	blob, isFound := p.session.sandbox.Code.FindBlob(mapping.Offset)
-	if !isFound || mapping.Path != sandbox.CodePath {
-		return nil
-	}
-	part, offset := *mapping, mapping.Offset-blob.Offset
-	part.End = min(part.End, part.Start+roundUpToPage(blob.Size)-offset)
-	mapping.Start = part.End
-	chunks, err := reader.ReadWrittenChunks(&part)
-	saved.Files = append(saved.Files, checkpoint.FileRange{Start: part.Start, End: part.End, Offset: offset, Hash: blob.Hash})
-	saved.Chunks = append(saved.Chunks, chunks...)
-	return err
-}
-
-func exportRegions(list region.List) (exported []checkpoint.Region) {
+func (list regions) export() (exported []checkpoint.Region) {
 	for _, r := range list {
-		exported = append(exported, checkpoint.Region{Content: r.Content,
-			Mapping: checkpoint.Mapping{Start: r.Start, End: r.End, Protection: r.Protection, IsShared: r.IsShared, IsFile: r.IsFile}})
+		exported = append(exported, checkpoint.Region{Content: r.content,
+			Mapping: checkpoint.Mapping{Start: r.start, End: r.end, Protection: r.protection, IsShared: r.isShared, IsFile: r.isFile}})
 	}
 	return exported
 }

@@ -17,50 +17,36 @@ import (
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
-	"reprise/internal/replay/checkpointer"
-	"reprise/internal/replay/origin"
 )
 
-// memoryStore is a checkpoint.Store for one script.
+// memoryStore is a CheckpointStore for one script.
 type memoryStore map[int64][]byte
 
-func (s memoryStore) listTimes() []int64 { return slices.Sorted(maps.Keys(s)) }
-
-func (s memoryStore) ListCheckpoints(*event.Script, string) (entries []checkpoint.Entry) {
-	for _, savedTime := range s.listTimes() {
-		entries = append(entries, checkpoint.NewEntry(savedTime, s[savedTime]))
-	}
-	return entries
+func (s memoryStore) ListCheckpoints(*event.Script, string) []int64 {
+	return slices.Sorted(maps.Keys(s))
 }
 
-func (s memoryStore) ReadCheckpoint(_ context.Context, _ *event.Script, _ string, entry checkpoint.Entry) ([]byte, error) {
-	return s[entry.Time], nil
+func (s memoryStore) ReadCheckpoint(_ context.Context, _ *event.Script, _ string, time int64) ([]byte, error) {
+	return s[time], nil
 }
 
-func (s memoryStore) SaveCheckpoint(_ context.Context, _ *event.Script, _ string, entry checkpoint.Entry, content []byte) error {
-	s[entry.Time] = content
+func (s memoryStore) SaveCheckpoint(_ context.Context, _ *event.Script, _ string, time int64, content []byte) error {
+	s[time] = content
 	return nil
-}
-
-func newFinder(log event.Log, store memoryStore) *origin.Finder {
-	finder := origin.NewFinder(log)
-	finder.Store = store
-	return finder
 }
 
 func saveCheckpoints(t *testing.T, log event.Log, store memoryStore, interval uint64) {
 	t.Helper()
-	saver := checkpointer.Saver{Finder: newFinder(log, store), Report: func(checkpointer.Saved) error { return nil }}
-	requireNoError(t, saver.SaveSpaced(t.Context(), replay.ExpandSelection(log.ListProcesses(), []int{0}), interval))
+	selected := replay.ExpandSelection(log.ListProcesses(), []int{0})
+	requireNoError(t, replay.SaveCheckpoints(t.Context(), log, store, selected, interval, func(replay.SavedCheckpoint) error { return nil }))
 }
 
 // findOrigin takes a recorded time, which the log of a test also has as its wall time.
-func findOrigin(t *testing.T, log event.Log, store memoryStore, recordedTime int64) *origin.Origin {
+func findOrigin(t *testing.T, log event.Log, store memoryStore, recordedTime int64) *replay.Origin {
 	t.Helper()
-	selected := replay.ExpandSelection(log.ListProcesses(), []int{0})
-	start, err := newFinder(log, store).FindByWallTime(t.Context(), selected, time.Unix(0, recordedTime))
+	origin, err := replay.FindOrigin(t.Context(), log, store, replay.ExpandSelection(log.ListProcesses(), []int{0}), time.Unix(0, recordedTime))
 	requireNoError(t, err)
-	return start
+	return origin
 }
 
 func countAccesses(log event.Log) (count uint64) {
@@ -97,21 +83,16 @@ func TestEachCheckpointReplaysToTheEnd(t *testing.T) {
 			dense := memoryStore{}
 			saveCheckpoints(t, log, dense, 8)
 			saveCheckpoints(t, log, dense, 2)
-			sparse := maps.Clone(store) // a dense checkpoint may replace its base, which has the same time
 			if maps.Copy(store, dense); len(store) < 4 {
 				t.Fatalf("%d checkpoints were saved, expected at least 4", len(store))
 			}
 			previous := recorded
-			for ordinal, savedTime := range store.listTimes() {
-				source := sparse
-				if dense[savedTime] != nil {
-					source = dense
-				}
-				start := findOrigin(t, log, source, savedTime)
-				session := startReplay(t, log, replay.Options{Origin: start, RunsAhead: ordinal%2 == 1})
+			for ordinal, savedTime := range store.ListCheckpoints(nil, "") {
+				origin := findOrigin(t, log, store, savedTime)
+				session := startReplay(t, log, replay.Options{Origin: origin, RunsAhead: ordinal%2 == 1})
 				result := session.requireStatus(t, replay.StatusReproduced)
 				replayed := session.getOutcome(result)
-				if start.Scripts[0].CheckpointTime != savedTime || result.Processes[0].SkippedCount == 0 || replayed.WaitStatus != recorded.WaitStatus ||
+				if origin.Times[0] != savedTime || result.Processes[0].SkippedCount == 0 || replayed.WaitStatus != recorded.WaitStatus ||
 					!isEndOf(previous.Stdout, replayed.Stdout) || !isEndOf(previous.Stderr, replayed.Stderr) || ordinal == 0 && replayed.Stdout == "" {
 					t.Fatalf("checkpoint %d skipped %d accesses and replayed %+v, expected the end of %+v", ordinal, result.Processes[0].SkippedCount, replayed, previous)
 				}
@@ -133,7 +114,7 @@ func TestAlteredCheckpointDiverges(t *testing.T) {
 	log, _ := shimtest.Record(t, python, "-I", "-S", "-c", markedScript)
 	store := memoryStore{}
 	saveCheckpoints(t, log, store, countAccesses(log)/2)
-	savedTime := slices.Max(store.listTimes())
+	savedTime := slices.Max(store.ListCheckpoints(nil, ""))
 	saved, err := checkpoint.Decode(store[savedTime])
 	requireNoError(t, err)
 	process := saved.Processes[0]
@@ -157,14 +138,14 @@ func TestDamagedCheckpointFallsBackToAnEarlierOne(t *testing.T) {
 	log, _ := shimtest.Record(t, python, "-I", "-S", "-c", markedScript)
 	store := memoryStore{}
 	saveCheckpoints(t, log, store, countAccesses(log)/4)
-	times := store.listTimes()
+	times := store.ListCheckpoints(nil, "")
 	last := times[len(times)-1]
 	store[last] = store[last][:len(store[last])/2]
-	start := findOrigin(t, log, store, last)
-	if start.Scripts[0].CheckpointTime != times[len(times)-2] || len(start.Warnings) != 1 {
-		t.Fatalf("the origin is at %d of %v, with the warnings %v", start.Scripts[0].CheckpointTime, times, start.Warnings)
+	origin := findOrigin(t, log, store, last)
+	if origin.Times[0] != times[len(times)-2] || len(origin.Warnings) != 1 {
+		t.Fatalf("the origin is at %d of %v, with the warnings %v", origin.Times[0], times, origin.Warnings)
 	}
-	startReplay(t, log, replay.Options{Origin: start}).requireStatus(t, replay.StatusReproduced)
+	startReplay(t, log, replay.Options{Origin: origin}).requireStatus(t, replay.StatusReproduced)
 }
 
 // The parent is inside its read at the checkpoint, so the Exit is replayed although the Entry is not.
@@ -184,11 +165,11 @@ func TestCallInProgressAtACheckpointWaitsForItsGate(t *testing.T) {
 	}
 	store := memoryStore{}
 	saveCheckpoints(t, log, store, countAccesses(log)/3)
-	start := findOrigin(t, log, store, slices.Max(store.listTimes()))
+	origin := findOrigin(t, log, store, slices.Max(store.ListCheckpoints(nil, "")))
 	gate := plan.Gate{Access: findLastAccess(0, unix.SYS_READ), Phase: causal.PhaseExit, Process: 1, EnteredAccess: findLastAccess(1, unix.SYS_WRITE)}
 	passedGate := plan.Gate{Access: gate.Access - 1, Phase: causal.PhaseExit, Process: 1}
 	forEachMode(t, func(t *testing.T, options replay.Options) {
-		options.Origin, options.Plan = start, &plan.Plan{Gates: [][]plan.Gate{{passedGate, gate}, nil}}
+		options.Origin, options.Plan = origin, &plan.Plan{Gates: [][]plan.Gate{{passedGate, gate}, nil}}
 		options.Control = func(process int, e *event.Event) replay.Decision {
 			if process == 1 && e.Access == uint64(gate.EnteredAccess) {
 				return replay.Hold
@@ -213,8 +194,8 @@ func TestCompetingThreadsAreReportedAfterACheckpoint(t *testing.T) {
 	log, _ := shimtest.Record(t, python, "-I", "-S", "-c", joinedThreadScript)
 	store := memoryStore{}
 	saveCheckpoints(t, log, store, countAccesses(log)/3)
-	start := findOrigin(t, log, store, slices.Max(store.listTimes()))
-	if !startReplay(t, log, replay.Options{Origin: start}).requireStatus(t, replay.StatusReproduced).Processes[0].HasCompetingThreads {
+	origin := findOrigin(t, log, store, slices.Max(store.ListCheckpoints(nil, "")))
+	if !startReplay(t, log, replay.Options{Origin: origin}).requireStatus(t, replay.StatusReproduced).Processes[0].HasCompetingThreads {
 		t.Error("HasCompetingThreads is false after a restore, expected true")
 	}
 	position := findEvent(t, log.Events[0], event.KindEntry, unix.SYS_WRITE)
@@ -253,7 +234,7 @@ func TestCheckpointOfRunningScriptHasItsBlockedProcess(t *testing.T) {
 	for _, parentEventCount := range []int{waitIndex + 1, waitIndex} { // inside the call, and before it
 		store := memoryStore{}
 		saveCheckpoints(t, truncateLog(log, parentEventCount, len(log.Events[1])-100), store, countAccesses(log)/3)
-		savedTime := slices.Max(store.listTimes())
+		savedTime := slices.Max(store.ListCheckpoints(nil, ""))
 		session := startReplay(t, log, replay.Options{Origin: findOrigin(t, log, store, savedTime)})
 		if result := session.requireStatus(t, replay.StatusReproduced); result.Processes[0].SkippedCount == 0 || session.getOutcome(result) != recorded {
 			t.Errorf("the replay skipped %d accesses and gave %+v, expected a checkpoint and %+v", result.Processes[0].SkippedCount, session.getOutcome(result), recorded)
@@ -286,10 +267,10 @@ func TestRestoredProcessWaitsForThePredecessorsOfItsSkippedPart(t *testing.T) {
 	recorded, _ := shimtest.Record(t, "perl", "-e", `open my $null, ">", "/dev/null"; syswrite $null, "x" for 1 .. 3000`)
 	store := memoryStore{}
 	saveCheckpoints(t, recorded, store, countAccesses(recorded)/3)
-	start := findOrigin(t, recorded, store, slices.Min(store.listTimes()))
+	origin := findOrigin(t, recorded, store, slices.Min(store.ListCheckpoints(nil, "")))
 	forEachMode(t, func(t *testing.T, options replay.Options) {
 		options.Log, options.Selected = repeatedLog{recorded, slices.Repeat(recorded.ListProcesses(), 2)}, []int{0, 1}
-		options.Origin, options.Plan = start, &plan.Plan{Gates: [][]plan.Gate{{{Access: 5, Process: 1, EnteredAccess: 9}}, nil}}
+		options.Origin, options.Plan = origin, &plan.Plan{Gates: [][]plan.Gate{{{Access: 5, Process: 1, EnteredAccess: 9}}, nil}}
 		options.Control = func(process int, e *event.Event) replay.Decision {
 			if process == 1 && e.Access == 9 {
 				return replay.Hold

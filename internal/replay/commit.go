@@ -9,8 +9,6 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/model/event"
-	"reprise/internal/replay/cpu"
-	"reprise/internal/replay/output"
 )
 
 const (
@@ -41,12 +39,9 @@ func (v *verifiedEvent) describeEvent() event.Event {
 
 // outcome is what an event shows to the user: output or, in place of the event, a divergence.
 type outcome struct {
-	chunk      output.Chunk
+	chunk      outputChunk
 	divergence *Divergence
 }
-
-// writeEntryOutcome is that of the Entry of a write to a standard stream.
-var writeEntryOutcome = &outcome{}
 
 // commitQueue leads from the verifier of a process that runs ahead to the committer.
 type commitQueue struct {
@@ -55,7 +50,7 @@ type commitQueue struct {
 
 	verifiedCount, releasedCount atomic.Uint64
 
-	_ [cpu.CacheLineSize]byte // the rest is the committer's
+	_ [cacheLineSize]byte // the rest is the committer's
 
 	committedCount uint64
 	awaitsFork     bool
@@ -222,9 +217,6 @@ func (c *committer) commitProcess(p *process) {
 			queue.state = state
 			break
 		}
-		if next.outcome != nil {
-			p.postponeWrite(next.access, next.phase)
-		}
 		if err := p.applyOutcome(&c.described, next.outcome); err != nil {
 			queue.state = StateFailed
 			if forward := c.session.options.ForwardDivergence; forward != nil && next.outcome != nil && next.outcome.divergence != nil {
@@ -260,23 +252,18 @@ func (c *committer) commitProcess(p *process) {
 
 // applyOutcome shows an event whose gates are open.
 func (p *process) applyOutcome(e *event.Event, result *outcome) error {
-	if result == writeEntryOutcome {
-		p.script.output.BeginWrite(&p.writer, causal.AccessID{Process: p.index, Number: e.Access})
-	} else if result != nil {
+	if result != nil {
 		if result.divergence != nil {
 			return result.divergence
 		}
-		if intercept := p.session.options.InterceptOutput; intercept != nil && intercept(p.index, result.chunk.Stream, result.chunk.Content) {
-			result.chunk.Content = nil
-		}
-		if err := p.script.output.AddChunk(result.chunk); err != nil || e.Call == event.CallRelayedOutput {
+		if err := p.output.addChunk(result.chunk); err != nil || e.Call == event.CallRelayedOutput {
 			return err
 		}
 	}
 	if p.isLastOutputEvent(e) { // before the gates that wait for the end open
-		p.script.output.TerminateLines(&p.writer)
+		p.output.terminateLines(p)
 	}
-	if observe := p.session.options.Observe; observe != nil && !p.session.isBeforeCut {
+	if observe := p.session.options.Observe; observe != nil {
 		return observe(p.index, e)
 	}
 	return nil

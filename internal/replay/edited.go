@@ -7,9 +7,7 @@ import (
 
 	"reprise/internal/model/access"
 	"reprise/internal/model/event"
-	"reprise/internal/replay/compare"
 	"reprise/internal/replay/edit"
-	"reprise/internal/replay/output"
 	"reprise/internal/replay/shm"
 )
 
@@ -40,16 +38,13 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 		}
 		actualTolerance = edit.Required
 	}
-	isImport, err := p.emulateImport(owner)
 	switch {
-	case isImport || err != nil:
-		return true, false, err
 	case actualTolerance == edit.Replaced || p.editor.IsRedirected(actual):
 		return true, false, p.emulateCall(owner)
 	case recordedTolerance == edit.Replaced:
 		p.skipEvent(owner, e)
 		return true, true, nil
-	case compare.IsEqualCall(e, actual, !isMemoryCall(e)):
+	case isEqualCall(e, actual, !isMemoryCall(e)):
 		if recordedTolerance == edit.Required {
 			if isCompared, err := p.compareSetting(owner, e); !isCompared {
 				p.alignment.stall = stallTimer{} // the script is waiting for the reference
@@ -65,7 +60,7 @@ func (p *process) feedEdited(owner *thread, e *event.Event) (isHandled, isFed bo
 			p.rememberNextQuery(actual)
 		}
 		return true, false, p.emulateCall(owner)
-	case recordedTolerance == edit.Optional, p.editor.IsRepeatedImport(e, p.table):
+	case recordedTolerance == edit.Optional:
 		p.skipEvent(owner, e)
 		return true, true, nil
 	}
@@ -87,7 +82,7 @@ func (p *process) rememberNextQuery(query *event.Event) {
 		case e.Thread != query.Thread:
 			return
 		case e.Kind == event.KindExit || e.Call == event.CallMappedChange:
-		case e.Kind == event.KindInput && e.Index > p.alignment.answeredIndexes[key] && compare.IsEqualCall(e, query, true):
+		case e.Kind == event.KindInput && e.Index > p.alignment.answeredIndexes[key] && isEqualCall(e, query, true):
 			p.alignment.answeredIndexes[key] = e.Index
 			p.editor.Remember(e)
 			return
@@ -221,5 +216,5 @@ func (p *process) emulateCall(owner *thread) error {
 	if len(answer.Output) == 0 {
 		return nil
 	}
-	return p.script.output.AddChunk(output.Chunk{Time: p.recordedTime, Stream: answer.Stream, Content: answer.Output})
+	return p.output.addChunk(outputChunk{time: p.recordedTime, stream: answer.Stream, content: answer.Output})
 }

@@ -1,14 +1,13 @@
 package replay
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
-	"sort"
 	"sync"
 
 	"reprise/internal/model/event"
-	"reprise/internal/replay/prefetch"
 )
 
 // eventChunk is the memory into which the feeder decodes a few events at a time. It is reused
@@ -22,52 +21,15 @@ type eventChunk struct {
 
 var idleChunks = sync.Pool{New: func() any { return new(eventChunk) }}
 
-// eventSource is the feeder's side of a prefetch.Stream.
+// eventSource is the feeder's side of a prefetcher.
 type eventSource struct {
-	stream      *prefetch.Stream
-	block       event.Block // nil before the first
-	first, last *eventChunk // the list of those in use
+	blocks      <-chan prefetchedBlock
+	isTaken     chan<- struct{} // lets the prefetcher read another, so that two are in memory
+	block       event.Block     // nil before the first
+	first, last *eventChunk     // the list of those in use
+	cancel      context.CancelFunc
 
 	hasLargePayload bool // that of block
-}
-
-// Reading a child takes several round trips, for which the gates would make all scripts wait. So up to
-// maxEarlyChildCount children of a script, and maxEarlyStreamCount of all, are read before their forks.
-const maxEarlyChildCount, maxEarlyStreamCount = 8, 128
-
-// isLongChild reports whether reading ahead ends at p. What follows would be held in memory for long, to save a small part of p's time.
-func (p *process) isLongChild() bool {
-	const minAccessCount = 4096
-	return p != p.script.root && p.summary.AccessCount >= minAccessCount
-}
-
-func (p *process) openStream(firstIndex uint64) *prefetch.Stream {
-	return p.session.loader.OpenStream(p.session.lifetime, p.index, firstIndex, func() { p.doorbell.Load().Ring() })
-}
-
-// startReading gives a process that starts its events, and reads ahead in the processes that follow it.
-func (p *process) startReading() {
-	p.script.mutex.Lock()
-	defer p.script.mutex.Unlock()
-	p.events, p.earlyStream, p.hasStartedReading = eventSource{stream: p.earlyStream}, nil, true
-	if p.events.stream == nil {
-		p.events.stream = p.openStream(p.firstIndex)
-	}
-	if p == p.script.root && p.session.options.StreamGates == nil { // it may run alone, and only up to some access
-		return
-	}
-	children, remainingCount := p.script.children, p.session.earlyChildCount
-	position := sort.Search(len(children), func(position int) bool { return children[position].index > p.index })
-	for previous := p; position < len(children) && remainingCount > 0 && !previous.isLongChild(); position++ {
-		next := children[position]
-		if next.precedesOrigin {
-			continue
-		}
-		previous, remainingCount = next, remainingCount-1
-		if !next.hasStartedReading && next.summary.AccessCount > 0 {
-			next.earlyStream, next.hasStartedReading = next.openStream(0), true
-		}
-	}
 }
 
 // peekEvent returns the next event, or nil if the prefetcher has not delivered it yet.
@@ -86,13 +48,18 @@ func (p *process) decodeBatch() error {
 		if source.hasLargePayload && !p.checks.isEmpty() {
 			return nil
 		}
-		next, isReady := source.stream.TakeBlock()
-		if !isReady || next.Err != nil {
-			return next.Err
-		}
-		source.block, source.hasLargePayload = next.Block, next.HasLargePayload
-		if next.Block == nil {
-			source.block = &event.DecodedBlock{event.NewGapEvent(p.findTrailingGap(), 0)}
+		select {
+		case next, isOpen := <-source.blocks:
+			if next.err != nil {
+				return next.err
+			}
+			if source.block, source.hasLargePayload = next.block, next.hasLargePayload; !isOpen {
+				source.block = &event.DecodedBlock{event.NewGapEvent(p.findTrailingGap(), 0)}
+			} else {
+				source.isTaken <- struct{}{}
+			}
+		default:
+			return nil
 		}
 	}
 	events := source.addChunk(&p.checks).events[:]
@@ -134,8 +101,8 @@ func (s *eventSource) releaseVerified(checks *checkQueue) {
 
 // releaseEvents follows the end of the process.
 func (s *eventSource) releaseEvents() {
-	if s.stream != nil {
-		s.stream.Close()
+	if s.cancel != nil {
+		s.cancel()
 	}
 	s.releaseVerified(&checkQueue{poppedCount: math.MaxUint64})
 	*s = eventSource{}

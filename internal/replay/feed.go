@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
-	"reprise/internal/replay/compare"
 	"reprise/internal/replay/shm"
 )
 
@@ -80,9 +79,6 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 	if e.Call == event.CallMappedChange {
 		return p.feedMappedChange(e)
 	}
-	if e.Call == event.CallRelayedOutput && p.holdIfLate(e) {
-		return false, nil
-	}
 	if e.Call == event.CallDescriptorState || e.Call == event.CallRelayedOutput {
 		p.checks.push(check{thread: owner, event: e, kind: checkRecorded})
 		return true, nil
@@ -105,13 +101,10 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 		p.resume()
 	}
 	// The kernel releases the parent of a vfork during the exec, so the gates of that Exit may wait for the parent.
-	if p.isVforkChild && e.IsExecExit() && !p.hasLeftImage.Load() && !p.closeChannel() {
+	if p.isVforkChild && isExecExit(e) && !p.hasLeftImage.Load() && !p.closeChannel() {
 		return false, nil
 	}
-	if e.Kind != event.KindInput && p.holdIfLate(e) {
-		return false, nil
-	}
-	if e.Kind != event.KindInput && !p.session.runsAhead {
+	if e.Kind != event.KindInput && !p.session.options.RunsAhead {
 		var isPermitted bool
 		if isPermitted, p.state = p.checkGates(uint32(e.Access), getPhase(e), p.fedCount); isPermitted {
 			isPermitted, p.state = p.askControl(e)
@@ -121,9 +114,6 @@ func (p *process) feedEvent(e *event.Event) (isFed bool, err error) {
 				p.advanceOutputTime(e.Time)
 			}
 			return false, nil
-		}
-		if len(p.streamWrites) > 0 {
-			p.postponeWrite(uint32(e.Access), getPhase(e))
 		}
 	}
 	if p.editor != nil && !p.isLoading {
@@ -199,15 +189,15 @@ func (p *process) queueComparison(owner *thread, e *event.Event) {
 
 // feedEntry creates a child at the Entry, because the Exit of a vfork follows the child's exec.
 func (p *process) feedEntry(owner *thread, e *event.Event) bool {
-	child := p.findForkedChild(e.Access)
+	child := p.children[e.Access]
 	if child != nil && !p.checks.isEmpty() {
 		return false
 	}
-	if child != nil && p.session.deferFork(p.script) {
+	if child != nil && p.output.deferFork() {
 		p.state = StateHeld
 		return false
 	}
-	owner.fedEntry, owner.isInAccess, p.fedCount = *e, true, e.Access
+	owner.fedEntry, p.fedCount = *e, e.Access
 	p.queueComparison(owner, e)
 	if child != nil {
 		p.isForking = true
@@ -216,8 +206,13 @@ func (p *process) feedEntry(owner *thread, e *event.Event) bool {
 	return true
 }
 
+// isExecExit reports whether e is the Exit of an exec that succeeded.
+func isExecExit(e *event.Event) bool {
+	return e.Kind == event.KindExit && e.Call.IsExec() && e.Result == 0
+}
+
 func (p *process) feedExit(owner *thread, e *event.Event) (isFed bool, err error) {
-	isExec := e.IsExecExit()
+	isExec := isExecExit(e)
 	if isExec { // thread 0 of the new program records the Exit, whichever thread made the call
 		owner = p.threads[max(0, slices.IndexFunc(p.threads, func(other *thread) bool { return other.fedEntry.Access == e.Access }))]
 	}
@@ -225,7 +220,7 @@ func (p *process) feedExit(owner *thread, e *event.Event) (isFed bool, err error
 	switch {
 	case entry.Kind == 0 || entry.Access != e.Access || entry.Call != e.Call && (!isExec || entry.Call != unix.SYS_EXECVEAT): // the new program says execve
 		return false, p.describeDamage(e, "it has no Entry")
-	case p.findForkedChild(e.Access) != nil && !p.isForkComplete(owner, e):
+	case p.children[e.Access] != nil && !p.isForkComplete(owner, e):
 		return false, nil
 	case isExec:
 		return p.feedExec(owner, e)
@@ -239,7 +234,6 @@ func (p *process) feedExit(owner *thread, e *event.Event) (isFed bool, err error
 		p.finishCall(owner, e.Result, e.Buffers)
 		p.writeSmallSharedMappings(e)
 	}
-	owner.isInAccess = false
 	p.checks.push(check{kind: checkRecorded, thread: owner, event: e})
 	return true, nil
 }
@@ -274,7 +268,7 @@ func (p *process) getAnswer(e *event.Event) event.Buffers {
 	if e.Call == event.CallTLSRead || e.Call == event.CallTLSWrite || isKey || e.Call == unix.SYS_MMAP {
 		return nil
 	}
-	_, answer := compare.SplitPaths(e.Buffers)
+	_, answer := splitPaths(e.Buffers)
 	return answer
 }
 

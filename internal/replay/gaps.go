@@ -2,12 +2,12 @@ package replay
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
-	"reprise/internal/replay/overwrite"
 )
 
 // passGap notes a gap past which the process is replayed approximately. Most such gaps have no effect.
@@ -25,12 +25,14 @@ func (p *process) passUnscannedCode(e *event.Event) {
 	}
 }
 
+var memoryFile = regexp.MustCompile(`^/proc/[^/]+/(task/\d+/)?mem$`)
+
 // passMemoryFile notes an open through which the process can write memory without a store.
 func (p *process) passMemoryFile(exit *event.Event) {
 	if !exit.Call.IsOpen() {
 		return
 	}
-	if opened := p.table.Get(int(exit.Result)); opened != nil && opened.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY && overwrite.IsMemoryFile(opened.Path) {
+	if opened := p.table.Get(int(exit.Result)); opened != nil && opened.OpenFlags&unix.O_ACCMODE != unix.O_RDONLY && memoryFile.MatchString(opened.Path) {
 		p.passGap(event.Gap{Kind: event.GapUnsupportedCall, EventIndex: exit.Index, FirstAccess: exit.Access, Detail: "writes to " + opened.Path + " are not repeated"})
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"reprise/internal/replay/cpu"
 )
 
+const cacheLineSize = 64
+
 // counter is what the gates of other processes read. Each fills one cache line.
 type counter struct {
 	enteredCount atomic.Uint64
@@ -20,7 +22,7 @@ type counter struct {
 	leastAwaitedCount atomic.Uint64
 	waiters           []waiter
 	lock              cpu.SpinLock
-	_                 [cpu.CacheLineSize - 44]byte
+	_                 [cacheLineSize - 44]byte
 }
 
 // isAwaitedUpTo reports whether enteredCount may release a waiter.
@@ -51,7 +53,7 @@ func (s *Session) SetCounter(processIndex int, enteredCount uint64) {
 			s.scheduler.wakeSleeper(0)
 		}
 	}
-	if s.runsAhead {
+	if s.options.RunsAhead {
 		s.committer.enqueueProcess(processIndex)
 		s.wakeOnePoller()
 	}
@@ -71,7 +73,6 @@ type gateList struct {
 	coveredCount uint64      // as plan.GateUpdate.CoveredCount, for current
 	closed       plan.Gate   // where the process last waited
 	history      []plan.Gate // with Options.KeepsGates, the passed gates and then current
-	gatedExit    uint32      // the access of the last Exit that had a gate
 	isHalted     bool        // by a gap; see openIndirectGates
 
 	mutex      sync.Mutex
@@ -100,9 +101,6 @@ func (l *gateList) takeUpdate() bool {
 }
 
 func (s *Session) startGateStream() {
-	if s.options.Origin != nil {
-		s.bridgeSkippedGates()
-	}
 	if s.options.StreamGates == nil {
 		s.isGateListComplete.Store(true)
 		return
@@ -126,16 +124,9 @@ func (s *Session) startGateStream() {
 	})
 }
 
-// throttleGateStream keeps the plan from running ahead of the replay: it waits until a process needs more gates.
-// A partial session shares the stream with others, which may need them, so it waits only while its processes take gates.
+// throttleGateStream keeps the plan from running gigabytes ahead of the replay. It waits only while
+// the processes take gates, because one that takes none may need those that follow.
 func (s *Session) throttleGateStream() {
-	if !s.options.IsPartial {
-		select {
-		case <-s.gateDemand:
-		case <-s.lifetime.Done():
-		}
-		return
-	}
 	const maxQueuedGateCount, checkInterval = 4 << 20, 100 * time.Millisecond
 	for previous := int64(math.MaxInt64); s.lifetime.Err() == nil; time.Sleep(checkInterval) {
 		queuedCount := s.queuedGateCount.Load()
@@ -146,17 +137,10 @@ func (s *Session) throttleGateStream() {
 	}
 }
 
-func (s *Session) demandGates() {
-	select {
-	case s.gateDemand <- struct{}{}:
-	default:
-	}
-}
-
 // checkGates reports whether the gates of an Entry or Exit are open. enteredCount is the number of
 // entries before the event. A process that is not permitted but StateRunning waits for its gates to be planned.
 func (p *process) checkGates(access uint32, phase causal.Phase, enteredCount uint64) (isPermitted bool, state State) {
-	for gates := &p.gates; !p.session.isBeforeCut; {
+	for gates := &p.gates; ; {
 		if len(gates.current) == 0 {
 			if enteredCount < gates.coveredCount {
 				break
@@ -170,7 +154,6 @@ func (p *process) checkGates(access uint32, phase causal.Phase, enteredCount uin
 				continue
 			}
 			if !isComplete {
-				p.session.demandGates()
 				return false, StateRunning
 			}
 			gates.coveredCount = plan.AllCovered
@@ -185,24 +168,13 @@ func (p *process) checkGates(access uint32, phase causal.Phase, enteredCount uin
 			return false, StateWaiting
 		}
 		gates.current = gates.current[1:]
-		if phase == causal.PhaseExit {
-			gates.gatedExit = access
-		}
 	}
 	return true, StateRunning
 }
 
-// postponeWrite follows the gates of an event that may be the Exit of a write. An edge into an input ends at the next Exit,
-// so a write with such a gate may follow from output that came after its Entry.
-func (p *process) postponeWrite(access uint32, phase causal.Phase) {
-	if phase == causal.PhaseExit && p.gates.gatedExit == access {
-		p.script.output.PostponeWrite(causal.AccessID{Process: p.index, Number: uint64(access)})
-	}
-}
-
 // askControl reports whether Options.Control proceeds. A process that is not permitted but StateRunning waits for Session.Wake.
 func (p *process) askControl(e *event.Event) (isPermitted bool, state State) {
-	if control := p.session.options.Control; control != nil && !p.session.isBeforeCut {
+	if control := p.session.options.Control; control != nil {
 		if decision := control(p.index, e); decision == Hold {
 			return false, StateHeld
 		} else if decision == Wait {

@@ -5,7 +5,6 @@ import (
 
 	"reprise/internal/capture/sites"
 	"reprise/internal/model/event"
-	"reprise/internal/replay/region"
 )
 
 // maxExaminedCodeSize bounds the generated code that is searched after a divergence.
@@ -18,15 +17,15 @@ func (p *process) watchGeneratedCode(call, e *event.Event) {
 	if e.Call == unix.SYS_MMAP {
 		start, end = uint64(e.Result), uint64(e.Result)+roundUpToPage(call.Arguments[1])
 	}
-	if (e.Call == unix.SYS_MMAP || e.Call == unix.SYS_MUNMAP) && p.memory.generated.Clip(start, end) != nil {
+	if (e.Call == unix.SYS_MMAP || e.Call == unix.SYS_MUNMAP) && p.memory.generated.clip(start, end) != nil {
 		p.memory.hasDiscardedCode = true
 	}
 	isGenerated := e.Call == unix.SYS_MPROTECT || e.Call == unix.SYS_MMAP && call.Arguments[3]&(unix.MAP_ANONYMOUS|unix.MAP_SHARED) != 0
 	if !isGenerated || call.Arguments[2]&unix.PROT_EXEC == 0 || !p.memory.features.Has(event.FeatureInstructions) {
 		return
 	}
-	if parts := p.memory.generated.Clip(start, end); len(parts) != 1 || parts[0].Start != start || parts[0].End != end {
-		p.memory.generated = p.memory.generated.Replace(start, end, region.Region{Start: start, End: end})
+	if parts := p.memory.generated.clip(start, end); len(parts) != 1 || parts[0].start != start || parts[0].end != end {
+		p.memory.generated = p.memory.generated.replace(start, end, region{start: start, end: end})
 	}
 	if !p.memory.hasGeneratedCode {
 		p.memory.hasGeneratedCode = true
@@ -41,11 +40,11 @@ func (p *process) hasGeneratedUnrecordedInstruction() bool {
 	}
 	hostID, examinedSize := p.findHostID(), uint64(0)
 	for _, part := range p.memory.generated {
-		if examinedSize += part.End - part.Start; examinedSize > maxExaminedCodeSize {
+		if examinedSize += part.end - part.start; examinedSize > maxExaminedCodeSize {
 			return true
 		}
-		code := make([]byte, part.End-part.Start)
-		size, err := unix.ProcessVMReadv(hostID, []unix.Iovec{{Base: &code[0], Len: uint64(len(code))}}, []unix.RemoteIovec{{Base: uintptr(part.Start), Len: len(code)}}, 0)
+		code := make([]byte, part.end-part.start)
+		size, err := unix.ProcessVMReadv(hostID, []unix.Iovec{{Base: &code[0], Len: uint64(len(code))}}, []unix.RemoteIovec{{Base: uintptr(part.start), Len: len(code)}}, 0)
 		if err != nil || size < len(code) || sites.HasUnrecordedInstruction(code) {
 			return true
 		}

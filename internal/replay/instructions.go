@@ -34,7 +34,7 @@ func (p *process) patchSites(e *event.Event, address, length, protection, offset
 		}
 		target := address + uint64(site.Offset) - offset
 		if site.IsKeySchedule {
-			p.memory.keySites = append(p.memory.keySites, keySite{target, protection, site.KeyValue})
+			p.memory.keySites = append(p.memory.keySites, keySite{target, protection})
 			continue
 		}
 		if page := target &^ (pageSize - 1); page != patchedPage {
@@ -52,10 +52,7 @@ func (p *process) patchSites(e *event.Event, address, length, protection, offset
 }
 
 // keySite is a mapped site with IsKeySchedule.
-type keySite struct {
-	address, protection uint64
-	value               byte
-}
+type keySite struct{ address, protection uint64 }
 
 // patchKeySites needs the features of the program, whose CallImage follows the mappings of its own segments.
 func (p *process) patchKeySites(e *event.Event) {
@@ -67,7 +64,7 @@ func (p *process) patchKeySites(e *event.Event) {
 	for _, site := range pending {
 		page := site.address &^ (pageSize - 1)
 		p.sendSystemCall(e, 0, unix.SYS_MPROTECT, page, pageSize, readWrite)
-		p.channel.Send(shm.CommandWrite, []byte{site.value}, site.address)
+		p.channel.Send(shm.CommandWrite, []byte{event.RecordedOpcode}, site.address)
 		p.sendSystemCall(e, 0, unix.SYS_MPROTECT, page, pageSize, site.protection)
 	}
 }

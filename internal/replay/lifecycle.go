@@ -162,5 +162,5 @@ func (p *process) feedEnd(end *event.Event) (isFed bool, err error) {
 	if p.events.releaseEvents(); p.summary.Parent == event.NoParent {
 		p.session.startScripts(1)
 	}
-	return true, p.script.output.RemoveWriter(&p.writer)
+	return true, p.output.removeProcess(p)
 }

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
-	"reprise/internal/replay/region"
 )
 
 // A store to a shared mapping is no call, and a recorded change does not say which process made it. The reference replay
@@ -33,8 +32,8 @@ type mappedStores struct {
 	smallDigest, largeDigest uint64
 }
 
-func (s *mappedStores) addDigest(part region.Region, digest uint64) {
-	if part.IsLarge {
+func (s *mappedStores) addDigest(part region, digest uint64) {
+	if part.isLarge {
 		s.largeDigest += digest
 	} else {
 		s.smallDigest += digest
@@ -42,13 +41,13 @@ func (s *mappedStores) addDigest(part region.Region, digest uint64) {
 }
 
 // computeDigest takes the content of part at address.
-func computeDigest(part region.Region, address uint64, content []byte) (digest uint64) {
+func computeDigest(part region, address uint64, content []byte) (digest uint64) {
 	const wordSize = 4
-	offset := address - part.Origin
+	offset := address - part.origin
 	if offset%wordSize != 0 || len(content)%wordSize != 0 {
 		content = slices.Concat(make([]byte, offset%wordSize), content, make([]byte, wordSize-1))
 	}
-	for position := part.MappingNumber<<40 + offset/wordSize; len(content) >= wordSize; content, position = content[wordSize:], position+1 {
+	for position := part.mappingNumber<<40 + offset/wordSize; len(content) >= wordSize; content, position = content[wordSize:], position+1 {
 		if word := binary.LittleEndian.Uint32(content); word != 0 {
 			weight := (position ^ position>>30) * 0xbf58476d1ce4e5b9 // the finalizer of SplitMix64
 			weight = (weight ^ weight>>27) * 0x94d049bb133111eb
@@ -59,17 +58,17 @@ func computeDigest(part region.Region, address uint64, content []byte) (digest u
 }
 
 // addRegionDigests needs the process to be waiting for a command.
-func (p *process) addRegionDigests(stores *mappedStores, parts region.List, includesLarge bool) error {
+func (p *process) addRegionDigests(stores *mappedStores, parts regions, includesLarge bool) error {
 	var buffer []byte
 	for _, part := range parts {
-		if !part.IsCompared() || part.IsLarge && !includesLarge {
+		if !part.isCompared() || part.isLarge && !includesLarge {
 			continue
 		}
-		if part.End-part.Start > maxComparedMappingSize {
-			return fmt.Errorf("--source cannot compare the stores of %s to a shared mapping of %d GiB; the limit is %d GiB", p.summary.Name, (part.End-part.Start)>>30, maxComparedMappingSize>>30)
+		if part.end-part.start > maxComparedMappingSize {
+			return fmt.Errorf("--source cannot compare the stores of %s to a shared mapping of %d GiB; the limit is %d GiB", p.summary.Name, (part.end-part.start)>>30, maxComparedMappingSize>>30)
 		}
-		for address := part.Start; address < part.End; address += uint64(len(buffer)) {
-			buffer = append(buffer[:0], make([]byte, min(part.End-address, maxSmallMappingSize))...)
+		for address := part.start; address < part.end; address += uint64(len(buffer)) {
+			buffer = append(buffer[:0], make([]byte, min(part.end-address, maxSmallMappingSize))...)
 			if err := p.readScriptMemory(address, buffer); err != nil {
 				return err
 			}
@@ -92,7 +91,7 @@ func (p *process) retainStores(call *event.Event) error {
 	} else if !mayUnmap(call) {
 		return nil
 	}
-	return p.addRegionDigests(&p.memory.stores, p.memory.regions.Clip(start, end), true)
+	return p.addRegionDigests(&p.memory.stores, p.memory.regions.clip(start, end), true)
 }
 
 func mayUnmap(call *event.Event) bool {
@@ -152,9 +151,9 @@ func (p *process) feedForeignBytes(e *event.Event) (isHandled, isFed bool, err e
 	const headerSize = 16
 	address, recorded := e.Arguments[0], e.Buffers.Find(event.RoleStruct)
 	var published []byte
-	var parts region.List
+	var parts regions
 	if p.editor == nil {
-		parts = slices.DeleteFunc(p.memory.regions.Clip(address, address+1), func(part region.Region) bool { return !part.IsCompared() })
+		parts = slices.DeleteFunc(p.memory.regions.clip(address, address+1), func(part region) bool { return !part.isCompared() })
 		if len(parts) == 0 {
 			p.publishValue(e, valuePreviousBytes, nil)
 			return false, false, nil
@@ -164,13 +163,13 @@ func (p *process) feedForeignBytes(e *event.Event) (isHandled, isFed bool, err e
 			return !isFed, false, nil
 		}
 		number, offset := binary.LittleEndian.Uint64(published), binary.LittleEndian.Uint64(published[8:])
-		parts = slices.DeleteFunc(slices.Clone(p.memory.regions), func(part region.Region) bool {
-			return part.MappingNumber != number || part.Origin+offset-part.Start >= part.End-part.Start
+		parts = slices.DeleteFunc(slices.Clone(p.memory.regions), func(part region) bool {
+			return part.mappingNumber != number || part.origin+offset-part.start >= part.end-part.start
 		})
 		if len(parts) == 0 { // the edited script has unmapped it
 			return true, true, nil
 		}
-		address = parts[0].Origin + offset
+		address = parts[0].origin + offset
 	}
 	if p.barrierEvent != e {
 		p.barrierEvent = e
@@ -185,12 +184,12 @@ func (p *process) feedForeignBytes(e *event.Event) (isHandled, isFed bool, err e
 		return true, false, err
 	}
 	if p.editor == nil {
-		published = append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, part.MappingNumber), address-part.Origin), content...)
+		published = append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, part.mappingNumber), address-part.origin), content...)
 		p.publishValue(e, valuePreviousBytes, published)
 	}
 	// A store through another mapping of the file counts as foreign. If the edited script has since stored to that byte, it stays.
-	isAliased := part.Inode != [2]uint64{} && slices.ContainsFunc(p.memory.regions, func(other region.Region) bool {
-		return other.Inode == part.Inode && other.MappingNumber != part.MappingNumber && other.IsCompared()
+	isAliased := part.inode != [2]uint64{} && slices.ContainsFunc(p.memory.regions, func(other region) bool {
+		return other.inode == part.inode && other.mappingNumber != part.mappingNumber && other.isCompared()
 	})
 	replaced, written := make([]byte, len(content)), make([]byte, len(content))
 	for index, previous := range published[headerSize:] {

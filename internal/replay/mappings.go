@@ -8,8 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
-	"reprise/internal/replay/overwrite"
-	"reprise/internal/replay/region"
 	"reprise/internal/replay/sandbox"
 	"reprise/internal/replay/shm"
 )
@@ -20,32 +18,32 @@ var replacedFiles = regexp.MustCompile(`^/etc/ld\.so\.cache$|^/usr/(lib|share)/l
 // trackMapping notes what later calls need to know of the mapping that call made in e.
 func (p *process) trackMapping(call, e *event.Event) {
 	flags := call.Arguments[3]
-	mapped := region.Region{Start: uint64(e.Result), End: uint64(e.Result) + roundUpToPage(call.Arguments[1]), Protection: call.Arguments[2],
-		IsShared: flags&unix.MAP_SHARED != 0, IsFile: flags&unix.MAP_ANONYMOUS == 0, Content: e.Buffers.Find(event.RoleFileContent)}
-	p.forgetRange(mapped.Start, mapped.End)
-	if stores := &p.memory.stores; mapped.IsShared && call.Arguments[1] != event.SemaphoreSize {
+	mapped := region{start: uint64(e.Result), end: uint64(e.Result) + roundUpToPage(call.Arguments[1]), protection: call.Arguments[2],
+		isShared: flags&unix.MAP_SHARED != 0, isFile: flags&unix.MAP_ANONYMOUS == 0, content: e.Buffers.Find(event.RoleFileContent)}
+	p.forgetRange(mapped.start, mapped.end)
+	if stores := &p.memory.stores; mapped.isShared && call.Arguments[1] != event.SemaphoreSize {
 		stores.mappingCount++
-		mapped.MappingNumber, mapped.Origin, mapped.Inode = stores.mappingCount, mapped.Start, overwrite.GetInode(e)
-		mapped.IsLarge, mapped.WasWritable = call.Arguments[1] > maxSmallMappingSize, mapped.Protection&unix.PROT_WRITE != 0
-		stores.hasWritableMapping = stores.hasWritableMapping || mapped.WasWritable
+		mapped.mappingNumber, mapped.origin, mapped.inode = stores.mappingCount, mapped.start, getInode(e)
+		mapped.isLarge, mapped.wasWritable = call.Arguments[1] > maxSmallMappingSize, mapped.protection&unix.PROT_WRITE != 0
+		stores.hasWritableMapping = stores.hasWritableMapping || mapped.wasWritable
 	}
-	if mapped.IsShared || mapped.Content != nil {
-		p.memory.regions = p.memory.regions.Replace(mapped.Start, mapped.End, mapped)
+	if mapped.isShared || mapped.content != nil {
+		p.memory.regions = p.memory.regions.replace(mapped.start, mapped.end, mapped)
 	}
 	if e.Buffers.Find(event.RoleSites) != nil {
-		p.memory.patched = p.memory.patched.Replace(mapped.Start, mapped.End, mapped)
+		p.memory.patched = p.memory.patched.replace(mapped.start, mapped.end, mapped)
 	}
 	if flags&unix.MAP_LOCKED != 0 {
-		p.memory.locked = p.memory.locked.Replace(mapped.Start, mapped.End, mapped)
+		p.memory.locked = p.memory.locked.replace(mapped.start, mapped.end, mapped)
 	}
 	if flags&unix.MAP_TYPE == unix.MAP_DROPPABLE {
 		p.memory.hasForkAdvice = true
-		p.sendSystemCall(e, 0, unix.SYS_MADVISE, mapped.Start, mapped.End-mapped.Start, unix.MADV_WIPEONFORK)
+		p.sendSystemCall(e, 0, unix.SYS_MADVISE, mapped.start, mapped.end-mapped.start, unix.MADV_WIPEONFORK)
 	}
 	// The shim compares small mappings at calls only, and large ones never. Shared writable memory is a gap already.
 	path := string(e.Buffers.Find(event.RoleFilePath))
-	isConstant := !mapped.IsShared && flags&(unix.MAP_DENYWRITE|unix.MAP_FIXED) != 0 || replacedFiles.MatchString(path)
-	if mapped.IsFile && !isConstant && (!mapped.IsShared || mapped.Protection&unix.PROT_WRITE == 0) {
+	isConstant := !mapped.isShared && flags&(unix.MAP_DENYWRITE|unix.MAP_FIXED) != 0 || replacedFiles.MatchString(path)
+	if mapped.isFile && !isConstant && (!mapped.isShared || mapped.protection&unix.PROT_WRITE == 0) {
 		p.passMemoryGap(e, fmt.Sprintf("the mapped file %q may have changed between two calls", path))
 	}
 }
@@ -55,8 +53,8 @@ func (p *process) passMemoryGap(e *event.Event, detail string) {
 }
 
 func (p *process) forgetRange(start, end uint64) {
-	p.memory.regions, p.memory.locked = p.memory.regions.Replace(start, end), p.memory.locked.Replace(start, end)
-	p.memory.patched = p.memory.patched.Replace(start, end)
+	p.memory.regions, p.memory.locked = p.memory.regions.replace(start, end), p.memory.locked.replace(start, end)
+	p.memory.patched = p.memory.patched.replace(start, end)
 }
 
 func (p *process) remapMemory(call, e *event.Event) {
@@ -67,23 +65,23 @@ func (p *process) remapMemory(call, e *event.Event) {
 		flags |= unix.MREMAP_MAYMOVE | unix.MREMAP_FIXED
 	}
 	p.sendSystemCall(e, target, unix.SYS_MREMAP, source, sourceSize, targetSize, flags, target)
-	for _, part := range p.memory.regions.Clip(source, source+sourceSize) {
-		if part.IsFile && targetSize > sourceSize || part.IsShared && keepsSource {
+	for _, part := range p.memory.regions.clip(source, source+sourceSize) {
+		if part.isFile && targetSize > sourceSize || part.isShared && keepsSource {
 			p.passMemoryGap(e, "mremap mapped further pages of a file or of shared memory")
 		} else if keepsSource {
-			p.writeMapped(e, part.Start, part.Content)
+			p.writeMapped(e, part.start, part.content)
 		}
 	}
-	p.memory.regions = p.memory.regions.Move(source, sourceSize, target, targetSize, keepsSource)
-	p.memory.locked = p.memory.locked.Move(source, sourceSize, target, targetSize, false)
+	p.memory.regions = p.memory.regions.move(source, sourceSize, target, targetSize, keepsSource)
+	p.memory.locked = p.memory.locked.move(source, sourceSize, target, targetSize, false)
 }
 
 // adviseMemory repeats an madvise, also one that failed: the kernel skips unmapped
 // ranges before it returns ENOMEM, and stops with EINVAL at a locked one.
 func (p *process) adviseMemory(call, e *event.Event) {
 	start, end, advice := call.Arguments[0], call.Arguments[0]+roundUpToPage(call.Arguments[1]), call.Arguments[2]
-	if locked := p.memory.locked.Clip(start, end); e.GetErrno() == unix.EINVAL && advice == unix.MADV_DONTNEED && start%pageSize == 0 && locked != nil {
-		end = locked[0].Start
+	if locked := p.memory.locked.clip(start, end); e.GetErrno() == unix.EINVAL && advice == unix.MADV_DONTNEED && start%pageSize == 0 && locked != nil {
+		end = locked[0].start
 	} else if e.GetErrno() != 0 && e.GetErrno() != unix.ENOMEM {
 		return
 	}
@@ -91,8 +89,8 @@ func (p *process) adviseMemory(call, e *event.Event) {
 	case advice == unix.MADV_DONTNEED, advice == unix.MADV_DONTNEED_LOCKED, advice == unix.MADV_FREE && p.memory.features.Has(event.FeatureMappedChanges):
 		p.discardPages(e, start, end)
 	case advice == unix.MADV_REMOVE:
-		for _, part := range p.memory.regions.Clip(start, end) {
-			p.mapAnonymous(e, part.Start, part.End-part.Start, part.Protection, unix.MAP_FIXED)
+		for _, part := range p.memory.regions.clip(start, end) {
+			p.mapAnonymous(e, part.start, part.end-part.start, part.protection, unix.MAP_FIXED)
 		}
 	case slices.Contains(sandbox.AllowedAdvice, uint32(advice)):
 		p.memory.hasForkAdvice = true
@@ -102,20 +100,20 @@ func (p *process) adviseMemory(call, e *event.Event) {
 
 // discardPages keeps the content of shared memory, and reverts a private mapping to its file.
 func (p *process) discardPages(e *event.Event, start, end uint64) {
-	if p.memory.patched.Clip(start, end) != nil {
+	if p.memory.patched.clip(start, end) != nil {
 		p.passMemoryGap(e, "madvise discarded code, whose rdtsc, rdrand and cpuid are no longer recorded")
 	}
-	parts := p.memory.regions.Clip(start, end)
+	parts := p.memory.regions.clip(start, end)
 	for _, part := range parts {
-		if part.IsShared {
-			p.attemptSystemCall(e, unix.SYS_MADVISE, start, part.Start-start, unix.MADV_DONTNEED)
-			start = part.End
+		if part.isShared {
+			p.attemptSystemCall(e, unix.SYS_MADVISE, start, part.start-start, unix.MADV_DONTNEED)
+			start = part.end
 		}
 	}
 	p.attemptSystemCall(e, unix.SYS_MADVISE, start, end-start, unix.MADV_DONTNEED)
 	for _, part := range parts {
-		if !part.IsShared {
-			p.writeMapped(e, part.Start, part.Content)
+		if !part.isShared {
+			p.writeMapped(e, part.start, part.content)
 		}
 	}
 }
@@ -128,14 +126,14 @@ func (p *process) attemptSystemCall(e *event.Event, number uint64, arguments ...
 
 // writeMapped writes the bytes of content that fall in a region, whatever its protection.
 func (p *process) writeMapped(e *event.Event, address uint64, content []byte) {
-	for _, part := range p.memory.regions.Clip(address, address+uint64(len(content))) {
-		page, isWritable := part.Start&^(pageSize-1), part.Protection&unix.PROT_WRITE != 0
+	for _, part := range p.memory.regions.clip(address, address+uint64(len(content))) {
+		page, isWritable := part.start&^(pageSize-1), part.protection&unix.PROT_WRITE != 0
 		if !isWritable {
-			p.sendSystemCall(e, 0, unix.SYS_MPROTECT, page, part.End-page, readWrite)
+			p.sendSystemCall(e, 0, unix.SYS_MPROTECT, page, part.end-page, readWrite)
 		}
-		p.channel.Send(shm.CommandWrite, content[part.Start-address:part.End-address], part.Start)
+		p.channel.Send(shm.CommandWrite, content[part.start-address:part.end-address], part.start)
 		if !isWritable {
-			p.sendSystemCall(e, 0, unix.SYS_MPROTECT, page, part.End-page, part.Protection)
+			p.sendSystemCall(e, 0, unix.SYS_MPROTECT, page, part.end-page, part.protection)
 		}
 	}
 }
@@ -145,8 +143,8 @@ func (p *process) writeMapped(e *event.Event, address uint64, content []byte) {
 func (p *process) raiseBusError(fault *event.Event, address uint64) {
 	const beyondCodeFile = 1 << 60
 	page, protection := address&^(pageSize-1), uint64(readWrite|unix.PROT_EXEC)
-	for _, part := range p.memory.regions.Clip(page, page+pageSize) {
-		protection = part.Protection
+	for _, part := range p.memory.regions.clip(page, page+pageSize) {
+		protection = part.protection
 	}
 	p.sendSystemCall(fault, page, unix.SYS_MMAP, page, pageSize, protection, unix.MAP_PRIVATE|unix.MAP_FIXED, sandbox.CodeDescriptor, beyondCodeFile)
 	p.resume()

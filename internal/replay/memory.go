@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/model/event"
-	"reprise/internal/replay/region"
 	"reprise/internal/replay/sandbox"
 	"reprise/internal/replay/shm"
 )
@@ -37,17 +36,15 @@ type addressSpace struct {
 	// isLayoutChanged is set once an edited script has kept memory that the recorded one released.
 	isLayoutChanged  bool
 	objects          []mappedObject // shared with forked children, so never appended to in place
-	regions          region.List    // shared mappings, and files whose content is inline
-	locked           region.List
-	patched          region.List // mappings with sites
-	generated        region.List // executable memory without a file
+	regions          regions        // shared mappings, and files whose content is inline
+	locked           regions
+	patched          regions // mappings with sites
+	generated        regions // executable memory without a file
 	smallShared      smallSharedMappings
 	stores           mappedStores
 	hasDiscardedCode bool // some of generated was unmapped
 	isRestored       bool // from a checkpoint, which may have mappings that the recording shim has since removed
 	hasForkAdvice    bool // a fork may not copy every mapping
-	// replacedPointers are the old values of those that Replica.ReplacePointers has changed. The slice is shared with copies.
-	replacedPointers []uint64
 }
 
 // mappedObject is the start of a mapped file, which may be a program or a library.
@@ -76,16 +73,16 @@ func (p *process) applyMemoryCall(call, e *event.Event) error {
 		p.forgetRange(address, end)
 	case unix.SYS_MPROTECT:
 		p.sendSystemCall(e, 0, unix.SYS_MPROTECT, address, length, call.Arguments[2]&^unix.PROT_GROWSDOWN)
-		p.memory.regions = p.memory.regions.Protect(address, end, call.Arguments[2])
-		p.memory.stores.hasWritableMapping = p.memory.stores.hasWritableMapping || slices.ContainsFunc(p.memory.regions, region.Region.IsCompared)
+		p.memory.regions = p.memory.regions.protect(address, end, call.Arguments[2])
+		p.memory.stores.hasWritableMapping = p.memory.stores.hasWritableMapping || slices.ContainsFunc(p.memory.regions, region.isCompared)
 	case unix.SYS_MREMAP:
 		p.remapMemory(call, e)
 	case unix.SYS_MADVISE:
 		p.adviseMemory(call, e)
 	case unix.SYS_MLOCK, unix.SYS_MLOCK2:
-		p.memory.locked = p.memory.locked.Replace(address&^(pageSize-1), end, region.Region{Start: address &^ (pageSize - 1), End: end})
+		p.memory.locked = p.memory.locked.replace(address&^(pageSize-1), end, region{start: address &^ (pageSize - 1), end: end})
 	case unix.SYS_MUNLOCK:
-		p.memory.locked = p.memory.locked.Replace(address&^(pageSize-1), end)
+		p.memory.locked = p.memory.locked.replace(address&^(pageSize-1), end)
 	case unix.SYS_MLOCKALL, unix.SYS_MUNLOCKALL: // an madvise that then fails has discarded nothing
 		p.memory.locked = nil
 	case unix.SYS_BRK:
@@ -115,7 +112,7 @@ func (p *process) mapMemory(call, e *event.Event) error {
 	}
 	if reference := e.Buffers.Find(event.RoleFileContent | event.RoleReference); len(reference) == len(event.Hash{}) {
 		hash := event.Hash(reference)
-		extent, err := p.session.loader.LoadCode(p.session.lifetime, hash)
+		extent, err := p.session.loadCode(p.session.lifetime, hash)
 		if err != nil {
 			return err
 		}

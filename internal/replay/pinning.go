@@ -24,9 +24,6 @@ const (
 	pinnedRunTimeout = 5 * time.Millisecond
 	// searchTime is how long a poller that has run a pinned script polls for more work before it sleeps.
 	searchTime = time.Millisecond
-	// A poller earns searchCredit for each hand-off, about what a wake-up would cost, and saves at most maxSearchBudget.
-	// Between scripts that compute for long it thus sleeps.
-	searchCredit, maxSearchBudget = 60 * time.Microsecond, 4 * searchTime
 	// On contended cores a pinned script waits for whole time slices. That pays only with this many scripts per core to run meanwhile.
 	minContendedScriptsPerCore = 4
 )
@@ -145,15 +142,14 @@ func (p *poller) search(isCounted bool) (hasWork bool) {
 	}
 	startTime := p.session.getTime()
 	now, lostTime := startTime, time.Duration(0)
-	for !hasWork && now-startTime <= min(searchTime, p.searchBudget) && !p.session.isStopping.Load() {
+	for !hasWork && now-startTime < searchTime && !p.session.isStopping.Load() {
 		p.session.verifyPinned()
 		previous := now
-		if now, hasWork = p.session.getTime(), scheduler.readyCount.Load() > 0 || p.hasArrivals.Load(); now-previous >= cpu.MinPreemptionTime {
+		if now, hasWork = p.session.getTime(), scheduler.readyCount.Load() > 0 || p.hasArrivals.Load(); now-previous >= minPreemptionTime {
 			lostTime += now - previous
 		}
 	}
-	p.searchBudget = max(0, p.searchBudget-(now-startTime))
-	scheduler.contention.AddSearch(now, now-startTime, lostTime)
+	scheduler.contention.addSearch(now, now-startTime, lostTime)
 	return hasWork
 }
 

@@ -32,11 +32,10 @@ type poller struct {
 	round        uint64
 	isContended  bool // as of the last pass
 	isArmed      bool
-	searchBudget time.Duration // see searchCredit
 
-	_      [cpu.CacheLineSize]byte // other threads use the rest
+	_      [cacheLineSize]byte // other threads use the rest
 	pinned pinnedRun
-	_      [cpu.CacheLineSize]byte
+	_      [cacheLineSize]byte
 
 	isIdle       bool        // guarded by session.mutex
 	hasProcesses atomic.Bool // while it sleeps
@@ -73,7 +72,7 @@ func (p *poller) run(ctx context.Context) {
 		if now = session.getTime(); now >= nextRound {
 			nextRound, p.round = now+roundInterval, p.round+1
 		}
-		p.isContended = session.scheduler.contention.IsContended(now)
+		p.isContended = session.scheduler.contention.isContended(now)
 		if interval := now - lastWatchdog; interval >= watchdogInterval {
 			lastWatchdog = now
 			p.runWatchdog(ctx, interval)
@@ -95,7 +94,6 @@ func (p *poller) takeReady() bool {
 	if taken == nil {
 		return false
 	}
-	p.searchBudget = min(p.searchBudget+searchCredit, maxSearchBudget)
 	taken.setPoller(p)
 	p.swapMemory(taken)
 	if _, isKept := p.stepProcess(taken); isKept {
@@ -119,7 +117,7 @@ func (p *poller) stepAll() (hasProgress bool) {
 		}
 	}
 	p.processes = kept
-	return p.session.runsAhead && p.session.committer.commitAvailable() || hasProgress
+	return p.session.options.RunsAhead && p.session.committer.commitAvailable() || hasProgress
 }
 
 // stepProcess also reports whether the process still belongs to the poller.

@@ -35,8 +35,7 @@ func (p *process) newPreemptionSearch(preemption *event.Event) *preemptionSearch
 	}
 	registers := map[uint8]uint32{}
 	for number, value := range position.Registers {
-		isInShim := value >= position.ShimStart && value < position.ShimEnd // the shim of a replay is elsewhere
-		if !isInShim && !slices.Contains(p.memory.replacedPointers, value) {
+		if value < position.ShimStart || value >= position.ShimEnd { // the shim of a replay is elsewhere
 			registers[uint8(number)] = uint32(value)
 		}
 	}
@@ -96,7 +95,7 @@ func (p *process) runToBreakpoint(owner *thread, preemption *event.Event) {
 		start, length := getPages(breakpoint.Address, len(code))
 		p.attemptSystemCall(preemption, unix.SYS_MPROTECT, start, length, readWrite|unix.PROT_EXEC)
 		p.channel.Send(shm.CommandWrite, code, breakpoint.Address)
-		if p.memory.generated.Clip(start, start+length) == nil {
+		if p.memory.generated.clip(start, start+length) == nil {
 			p.attemptSystemCall(preemption, unix.SYS_MPROTECT, start, length, unix.PROT_READ|unix.PROT_EXEC)
 		}
 	}

@@ -1,9 +1,7 @@
 package replay
 
 import (
-	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"reprise/internal/model/descriptor"
@@ -11,9 +9,6 @@ import (
 	"reprise/internal/model/processor"
 	"reprise/internal/replay/cpu"
 	"reprise/internal/replay/edit"
-	"reprise/internal/replay/output"
-	"reprise/internal/replay/overwrite"
-	"reprise/internal/replay/prefetch"
 	"reprise/internal/replay/shm"
 )
 
@@ -25,15 +20,17 @@ type process struct {
 	index     int
 	summary   *event.Process
 	children  map[uint64]*process // by the access that creates them
-	script    *script
+	output    *scriptOutput
 	emulation *processor.Emulation // nil if this processor is like the recorded one
 
 	doorbell     atomic.Pointer[shm.Doorbell] // that of poller
 	counter      *counter
-	hasLeftImage atomic.Bool // it has ended or executed a program, which releases a vfork parent
-	writer       output.Writer
+	hasLeftImage atomic.Bool  // it has ended or executed a program, which releases a vfork parent
+	outputTime   atomic.Int64 // no later output of this process is older
 	// isPausedAtExec holds a script that is still in Session.unstarted; see startAwaitedScripts.
 	isPausedAtExec atomic.Bool
+	// hasFinishedOutput is guarded by the mutex of output; see terminateLines.
+	hasFinishedOutput bool
 
 	state   State
 	gap     event.Gap
@@ -42,11 +39,7 @@ type process struct {
 
 	// firstIndex is the event at which the process starts, after skippedCount accesses. Both are 0 without Options.Origin.
 	firstIndex, skippedCount uint64
-	precedesOrigin           bool              // Options.Origin has restored or skipped it, so its parent does not fork it
 	suspended                *suspendedProcess // its copy in the last Snapshot, or nil
-
-	// holdTime holds the process before its first Entry or Exit from that time on.
-	holdTime int64
 
 	commits commitQueue // used only if the script runs ahead
 	gates   gateList    // then the committer's, and otherwise the feeder's
@@ -56,15 +49,13 @@ type process struct {
 
 	// The feeder.
 	events              eventSource
-	earlyStream         *prefetch.Stream // that startReading has opened before the fork
-	hasStartedReading   bool             // it needs no earlyStream
-	batch               []event.Event    // decoded and not yet fed; see eventChunk
-	fedCount            uint64           // entries
-	needsResume         bool             // the running thread's call is finished
-	isLoading           bool             // between an exec and its image
-	passedGaps          []event.Gap      // of the current program
-	rawClockRead        *event.Event     // the finished call, if it read CLOCK_MONOTONIC_RAW
-	thread              *thread          // the one whose registers are in the shim's frame
+	batch               []event.Event // decoded and not yet fed; see eventChunk
+	fedCount            uint64        // entries
+	needsResume         bool          // the running thread's call is finished
+	isLoading           bool          // between an exec and its image
+	passedGaps          []event.Gap   // of the current program
+	rawClockRead        *event.Event  // the finished call, if it read CLOCK_MONOTONIC_RAW
+	thread              *thread       // the one whose registers are in the shim's frame
 	threads             []*thread
 	memory              addressSpace
 	isForking           bool                 // the Entry of a fork is fed and not yet verified
@@ -94,19 +85,7 @@ type process struct {
 	outputLimits OutputLimits
 	// isOutputRelayed says, by stream, that all output of the unrecorded program that the process became is recorded.
 	isOutputRelayed [descriptor.Stderr + 1]bool
-	files           overwrite.FileHistory
-}
-
-// script is what the processes of one script share.
-type script struct {
-	root   *process
-	output *output.Script
-	// maxProcessCount is guarded by Session.mutex; see deferFork.
-	maxProcessCount int
-
-	// children are all other processes, by index. mutex guards their earlyStream.
-	children []*process
-	mutex    sync.Mutex
+	files           fileHistory
 }
 
 // thread is one thread of the current program.
@@ -118,7 +97,6 @@ type thread struct {
 	fedEntry, verifiedEntry event.Event
 	exitFutex               uint64
 	hasExited               bool
-	isInAccess              bool              // the Exit of fedEntry has not been fed
 	followsCPUID            bool              // its last recorded call was cpuid, and the processor is emulated
 	isSkipping              bool              // an edited script did not make the access in progress
 	isCountingSteps         bool              // towards the preemption that is being fed
@@ -129,7 +107,7 @@ type thread struct {
 
 func newProcess(session *Session, index int, summary *event.Process) *process {
 	created := &process{
-		session: session, index: index, summary: summary, children: map[uint64]*process{}, holdTime: math.MaxInt64,
+		session: session, index: index, summary: summary, children: map[uint64]*process{},
 		counter: &session.counters[index], core: cpu.NoCore, waitStatus: event.UnknownStatus, isLoading: summary.Parent == event.NoParent,
 	}
 	if summary.Parent == event.NoParent && session.options.Sources != nil {
@@ -160,13 +138,13 @@ func (p *process) setPoller(owner *poller) {
 // activate hands the process to its poller. startTime is the recorded time of its fork.
 func (p *process) activate(startTime int64) {
 	p.state, p.recordedTime, p.hasProgress = StateRunning, startTime, true
-	if p.session.runsAhead {
+	if p.session.options.RunsAhead {
 		p.commits.allocate(p.summary.EventCount)
 	}
-	p.startReading()
-	p.addWriter(startTime)
+	p.startPrefetcher(p.firstIndex)
+	p.output.addProcess(p, startTime)
 	p.session.liveCount.Add(1)
-	if p.session.runsAhead && p.summary.Parent != event.NoParent {
+	if p.session.options.RunsAhead && p.summary.Parent != event.NoParent {
 		p.awaitFork()
 	}
 	p.poller.addProcess(p)
@@ -203,7 +181,7 @@ func (p *process) isStoppedAtGate() bool {
 // fail halts the replay, and discards the checks that follow the failed one.
 func (p *process) fail(err error) {
 	p.state, p.checks = StateFailed, checkQueue{}
-	if !p.session.runsAhead || !p.deferDivergence(err) {
+	if !p.session.options.RunsAhead || !p.deferDivergence(err) {
 		p.session.recordFailure(err)
 	}
 }

@@ -141,7 +141,7 @@ func (p *process) readScriptMemory(address uint64, content []byte) error {
 	}
 	_, err := unix.ProcessVMReadv(p.hostID, []unix.Iovec{{Base: &content[0], Len: uint64(len(content))}}, []unix.RemoteIovec{{Base: uintptr(address), Len: len(content)}}, 0)
 	if err != nil && !errors.Is(err, unix.EFAULT) {
-		return fmt.Errorf("read the memory of %s: %w", p.summary.Name, err)
+		return fmt.Errorf("--source needs to read the memory of %s: %w", p.summary.Name, err)
 	}
 	return nil
 }

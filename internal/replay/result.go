@@ -83,8 +83,7 @@ type Result struct {
 }
 
 // ListStatuses returns the states of the selected processes, also after an interrupted Run.
-func (s *Session) ListStatuses() []ProcessStatus {
-	statuses := make([]ProcessStatus, 0, len(s.options.Selected))
+func (s *Session) ListStatuses() (statuses []ProcessStatus) {
 	for _, index := range s.options.Selected {
 		statuses = append(statuses, s.processes[index].getStatus())
 	}
@@ -101,11 +100,7 @@ func (s *Session) buildResult() (*Result, error) {
 	if s.options.IsPartial && divergence == nil {
 		return &Result{Status: StatusStopped, Processes: statuses}, nil
 	}
-	result, err := NewResult(s.options.Log.ListProcesses(), statuses, divergence)
-	if cut := s.getCut(); err == nil && divergence == nil && cut != nil && cut.EndTimes != nil {
-		result.Status = s.getStatusAfterFailures(result)
-	}
-	return result, err
+	return NewResult(s.options.Log.ListProcesses(), statuses, divergence)
 }
 
 // NewResult derives the outcome of a replay in which no process advances any more, or

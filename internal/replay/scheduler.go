@@ -33,8 +33,8 @@ type scheduler struct {
 	// readyCount is len(ready), and searchingCount the number of pollers that poll it or have been woken to do so.
 	readyCount, searchingCount, sleeperCount atomic.Int32
 
-	_          [cpu.CacheLineSize]byte
-	contention cpu.ContentionMeter
+	_          [cacheLineSize]byte
+	contention contentionMeter
 	cores      cpu.CoreSet // those to which a poller is pinned
 }
 

@@ -34,10 +34,6 @@ import (
 	"reprise/internal/model/event"
 	"reprise/internal/model/processor"
 	"reprise/internal/replay/edit"
-	"reprise/internal/replay/origin"
-	"reprise/internal/replay/output"
-	"reprise/internal/replay/overwrite"
-	"reprise/internal/replay/prefetch"
 	"reprise/internal/replay/sandbox"
 )
 
@@ -66,12 +62,10 @@ type Options struct {
 	Plan     *plan.Plan
 	// StreamGates, if not nil, supplies the gates during the replay, like causal.Index.StreamGates.
 	StreamGates func(ctx context.Context, deliver func([]plan.GateUpdate) error) error
-	// StreamGatesAfter, if not nil, replaces StreamGates if there is an Origin. skippedCounts has the accesses before that, by process.
-	StreamGatesAfter func(ctx context.Context, skippedCounts []uint64, deliver func([]plan.GateUpdate) error) error
 	// IsOrdered, if not nil, decides between two writes that the clocks cannot order. It may block, and is not called concurrently.
 	IsOrdered func(before, after causal.AccessID) bool
-	// Origin, if not nil, starts processes from checkpoints or at a cut. It excludes Sources.
-	Origin *origin.Origin
+	// Origin, if not nil, starts processes from checkpoints. It excludes Sources and snapshots.
+	Origin *Origin
 	// KeepsGates keeps the gates that processes have passed, which a Snapshot needs.
 	KeepsGates bool
 	// RunsAhead lets a script compute past a closed gate or a Hold. Its calls still take effect
@@ -91,8 +85,6 @@ type Options struct {
 	// for one that cannot make cpuid fault. Tests use them to replay as on another machine.
 	Processor         processor.Identity
 	AvoidsCPUIDFaults bool
-	// AlwaysEmulates emulates the recorded processor even on an equal one, so that a checkpoint can be restored on another.
-	AlwaysEmulates bool
 	// StallTimeout is how long a script may run without making a call, in addition to ten
 	// times as long as it did when it was recorded. Time in which it waits for a core does not count.
 	StallTimeout time.Duration
@@ -108,19 +100,23 @@ type Options struct {
 	// WriteOutput receives what a script and its descendants wrote to its standard
 	// output and error, in the recorded order. scriptIndex is the script's first process.
 	WriteOutput func(scriptIndex int, stream descriptor.Stream, content []byte) error
-	// InterceptOutput, if set, sees each write first. If it returns true, WriteOutput does not get that.
-	InterceptOutput func(processIndex int, stream descriptor.Stream, content []byte) bool
 	// TerminatesLines passes a line feed to WriteOutput if a script ends within a line.
 	TerminatesLines bool
 
 	// The next two are for scripts that run ahead of gates that are evaluated elsewhere. ForwardOutput replaces
 	// WriteOutput. With ForwardDivergence, a divergence stops only its own process.
-	ForwardOutput     func(output.Write)
+	ForwardOutput     func(Output)
 	ForwardDivergence func(*Divergence) error
-	// ForwardNotice receives each write before Observe receives its Exit, for an output.Queue.
-	ForwardNotice func(output.WriteNotice)
-	// ForwardOpenWrite likewise receives each write before its Entry.
-	ForwardOpenWrite func(output.OpenWriteNotice)
+	// ForwardNotice receives each write before Observe receives its Exit, for an OutputQueue.
+	ForwardNotice func(WriteNotice)
+}
+
+// Output is what one access wrote to a standard stream of the script whose first process is Script.
+type Output struct {
+	Script, Process int
+	Access          uint64
+	Stream          descriptor.Stream
+	Content         []byte
 }
 
 // Session is one replay. Its methods, except Wake, SetCounter and GetProgress,
@@ -134,24 +130,16 @@ type Session struct {
 	startTime time.Time
 	scheduler scheduler
 	committer committer
-	merger    output.Merger
-	loader    *prefetch.Loader
-	// earlyChildCount is how many children of each script are read before their forks.
-	earlyChildCount int
+	merger    outputMerger
 	// reference is shared by a session with Options.Sources and by its replay of the unedited scripts.
 	reference *referenceReplay
 	// isGateListComplete is set once Options.StreamGates has delivered every gate.
 	isGateListComplete atomic.Bool
 	queuedGateCount    atomic.Int64 // in the updates of all gate lists
-	// gateDemand has an element if a process has run out of planned gates.
-	gateDemand chan struct{}
-	// isBeforeCut is set until Run has reached the cut of Options.Origin.
-	isBeforeCut bool
-	// runsAhead is Options.RunsAhead, except before the cut.
-	runsAhead bool
 
-	symbolTables   map[event.Hash]*symbolTable // that probes have searched
-	omittedWriters overwrite.OmittedWriters
+	symbolTables map[event.Hash]*symbolTable // that probes have searched
+	// omittedOverwrites is indexed by boot ID.
+	omittedOverwrites map[string]*omittedOverwrites
 
 	// lifetime ends the prefetchers at Close.
 	lifetime    context.Context
@@ -166,8 +154,7 @@ type Session struct {
 	hasDelayed, hasRun atomic.Bool
 	delay              delayMeter
 
-	mutex     sync.Mutex // guards failure, unstarted, deferring and each poller's isIdle
-	deferring []*script  // those with a deferred fork
+	mutex     sync.Mutex // guards failure, unstarted and each poller's isIdle
 	unstarted []*process
 	failure   error
 }
@@ -201,11 +188,7 @@ func Start(options Options) (*Session, error) {
 	}
 	session := &Session{options: options, sandbox: started, startTime: time.Now(), processes: make([]*process, len(options.Log.ListProcesses()))}
 	session.lifetime, session.cancel = context.WithCancel(context.Background())
-	session.gateDemand, session.isBeforeCut = make(chan struct{}, 1), session.getCut() != nil
-	session.runsAhead = options.RunsAhead && !session.isBeforeCut
-	session.merger.Options = output.Options{IsOrdered: options.IsOrdered, WriteOutput: options.WriteOutput, TerminatesLines: options.TerminatesLines,
-		ForwardOutput: options.ForwardOutput, ForwardNotice: options.ForwardNotice, ForwardOpenWrite: options.ForwardOpenWrite}
-	session.loader = prefetch.NewLoader(options.Log, started.Code)
+	session.merger.isOrdered = options.IsOrdered
 	session.counters = make([]counter, len(session.processes))
 	session.committer.session, session.committer.waiters = session, make([][]*process, len(session.processes))
 	pollerCount, initialCount := countPollers(&options)
@@ -220,9 +203,7 @@ func Start(options Options) (*Session, error) {
 			return nil, errors.Join(err, session.Close())
 		}
 	}
-	if !session.isBeforeCut {
-		session.startGateStream()
-	}
+	session.startGateStream()
 	return session, nil
 }
 
@@ -235,21 +216,19 @@ func (s *Session) createProcesses(pollers []*poller) error {
 		created.setPoller(pollers[ordinal%len(pollers)])
 		s.processes[index] = created
 		if summary.Parent == event.NoParent {
-			created.script = &script{root: created, output: s.merger.NewScript(index, clocks[summary.Script.BootID])}
+			created.output = &scriptOutput{scriptIndex: index, options: &s.options, clock: clocks[summary.Script.BootID], outputMerger: &s.merger}
 			created.table = descriptor.NewTable(index, summary.Script)
 			scripts = append(scripts, created)
 		} else {
 			parent := s.processes[summary.Parent]
 			parent.children[summary.ForkAccess] = created
-			created.script = parent.script
-			created.script.children = append(created.script.children, created)
+			created.output = parent.output
 			if summary.ForkAccess == 0 && summary.AccessCount == 0 && len(summary.Gaps) == 0 {
 				// It was killed before its first instruction, and its parent before the Exit of the fork.
 				created.state, created.waitStatus = StateEnded, summary.WaitStatus
 			}
 		}
 	}
-	s.earlyChildCount = min(maxEarlyChildCount, maxEarlyStreamCount/max(1, len(scripts)))
 	if err := s.prepareEmulations(); err != nil {
 		return err
 	}
@@ -271,13 +250,8 @@ func (s *Session) createProcesses(pollers []*poller) error {
 // Run replays until every process has ended or is held, or until the first divergence.
 // After StatusStopped it may be called again.
 func (s *Session) Run(ctx context.Context) (*Result, error) {
-	if s.getCut() != nil {
-		s.runAcrossCut(ctx)
-	} else {
-		s.runPollers(ctx)
-	}
-	if s.options.KeepsGates {
-		s.merger.ReleaseScripts()
+	if s.runPollers(ctx); s.options.KeepsGates {
+		s.merger.releaseScripts()
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("replay interrupted: %w", err)
@@ -287,7 +261,7 @@ func (s *Session) Run(ctx context.Context) (*Result, error) {
 
 // Wake makes processes that Options.Control told to Wait ask again.
 func (s *Session) Wake() {
-	if s.runsAhead {
+	if s.options.RunsAhead {
 		s.committer.shouldRetry.Store(true)
 		s.wakeOnePoller()
 		return
@@ -337,11 +311,10 @@ func (s *Session) getFailure() error {
 func (s *Session) Close() error {
 	s.cancel()
 	s.prefetchers.Wait()
-	s.loader.Wait()
 	var err error
 	for _, process := range s.processes {
 		if process != nil && process.summary.Parent == event.NoParent {
-			err = errors.Join(err, process.script.output.FlushAll())
+			err = errors.Join(err, process.output.flushAll())
 		}
 	}
 	return errors.Join(err, s.sandbox.Close())

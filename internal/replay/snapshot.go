@@ -2,13 +2,11 @@ package replay
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
 	"reprise/internal/analysis/plan"
 	"reprise/internal/model/descriptor"
-	"reprise/internal/replay/output"
 	"reprise/internal/replay/sandbox"
 )
 
@@ -18,7 +16,7 @@ import (
 type Snapshot struct {
 	// processes lacks those that have not started.
 	processes map[int]savedProcess
-	output    output.State
+	output    *scriptOutput
 }
 
 type savedProcess struct {
@@ -72,7 +70,8 @@ func (s *Session) TakeSnapshots(scriptIndexes []int) []*Snapshot {
 		if s.hasFailed.Load() || slices.ContainsFunc(processes, func(p *process) bool { return !p.isCopyable() }) {
 			continue
 		}
-		snapshot := &Snapshot{processes: make(map[int]savedProcess, len(processes)), output: processes[0].script.output.SaveState()}
+		snapshot := &Snapshot{processes: make(map[int]savedProcess, len(processes)), output: &scriptOutput{outputMerger: &outputMerger{}}}
+		snapshot.output.copyState(processes[0].output)
 		for _, p := range processes {
 			if p.suspended == nil || p.suspended.referenceCount == 0 || !p.isAtSamePosition(p.suspended.process) {
 				p.suspended = &suspendedProcess{process: p.newDetachedProcess()}
@@ -149,14 +148,10 @@ func (s *Session) RestoreSnapshots(snapshots map[int]*Snapshot) error {
 	var restarted []*process
 	for scriptIndex, snapshot := range snapshots {
 		root := s.processes[scriptIndex]
-		precedesOrigin := func(p *process) bool { return p.precedesOrigin || p.skippedCount > 0 }
-		if snapshot == nil && (precedesOrigin(root) || slices.ContainsFunc(root.script.children, precedesOrigin)) {
-			return fmt.Errorf("the start of %s precedes the origin of the session", root.summary.Name)
-		}
 		if snapshot == nil {
-			snapshot, restarted = &Snapshot{}, append(restarted, root)
+			snapshot, restarted = &Snapshot{output: &scriptOutput{outputMerger: &outputMerger{}}}, append(restarted, root)
 		}
-		root.script.output.RestoreState(snapshot.output)
+		root.output.copyState(snapshot.output)
 		copies = append(copies, root.restoreTree(snapshot)...)
 	}
 	if err := finishCopies(copies); err != nil {
@@ -205,13 +200,13 @@ func (p *process) restoreTree(snapshot *Snapshot) (copies []*processCopy) {
 		}
 		if p.isStopped() {
 			p.state = StateRunning
-			p.events.stream = p.openStream(saved.batch[0].Index)
+			p.startPrefetcher(saved.batch[0].Index)
 		}
 	}
 	p.suspended, p.gates.current, p.gates.closed = saved.suspendedProcess, p.gates.history[saved.gateCount:], saved.closedGate
 	p.counter.enteredCount.Store(p.enteredCount)
 	if p.state != StateNotStarted && p.state != StateEnded {
-		p.addWriter(saved.writer.Time.Load())
+		p.output.addProcess(p, saved.outputTime.Load())
 	}
 	for _, child := range p.children {
 		copies = append(copies, child.restoreTree(snapshot)...)
@@ -223,4 +218,10 @@ func (p *process) restoreTree(snapshot *Snapshot) (copies []*processCopy) {
 func (s *Session) ListPassedGates(processIndex int) []plan.Gate {
 	gates := &s.processes[processIndex].gates
 	return gates.history[:max(0, len(gates.history)-len(gates.current))]
+}
+
+// copyState copies all but the list of live processes, which it clears.
+func (o *scriptOutput) copyState(source *scriptOutput) {
+	o.processes, o.endTimes, o.overlapCount = nil, source.endTimes, source.overlapCount
+	o.setPending(slices.Clone(source.pending))
 }

@@ -50,7 +50,7 @@ func (s *Session) startAwaitedScripts(statuses []ProcessStatus) (hasChanged bool
 		if status.State != StateWaiting || s.processes[status.Gate.Process] == nil {
 			continue
 		}
-		if root := s.processes[status.Gate.Process].script.root; root.index == int(status.Gate.Process) && status.Gate.EnteredAccess == 1 {
+		if root := s.processes[s.processes[status.Gate.Process].output.scriptIndex]; root.index == int(status.Gate.Process) && status.Gate.EnteredAccess == 1 {
 			isStartAwaited[root] = true
 		} else {
 			waiterCounts[root]++
@@ -113,26 +113,26 @@ func (s *Session) checkDelay() {
 }
 
 // deferFork reports whether the script has too many processes for another. A replay skips the sleeps between the forks of a parent that never waits.
-func (s *Session) deferFork(forking *script) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	isFull := forking.output.CountWriters() >= max(forking.maxProcessCount, initialProcessCount)
-	if isFull && !slices.Contains(s.deferring, forking) {
-		s.deferring = append(s.deferring, forking)
+func (o *scriptOutput) deferFork() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	isFull := len(o.processes) >= max(o.maxProcessCount, initialProcessCount)
+	if isFull && !slices.Contains(o.deferring, o) {
+		o.deferring = append(o.deferring, o)
 	}
 	return isFull
 }
 
 // permitForks raises the limits that hold a fork, and reports whether any fork has been deferred.
 func (s *Session) permitForks() (hasDeferred bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, forking := range s.deferring {
-		if count := forking.output.CountWriters(); count >= max(forking.maxProcessCount, initialProcessCount) {
-			forking.maxProcessCount = count + count/2
+	s.merger.mutex.Lock()
+	defer s.merger.mutex.Unlock()
+	for _, script := range s.merger.deferring {
+		if count := len(script.processes); count >= max(script.maxProcessCount, initialProcessCount) {
+			script.maxProcessCount = count + count/2
 		}
 	}
-	hasDeferred, s.deferring = len(s.deferring) > 0, nil
+	hasDeferred, s.merger.deferring = len(s.merger.deferring) > 0, nil
 	return hasDeferred
 }
 

@@ -8,8 +8,6 @@ import (
 
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
-	"reprise/internal/replay/output"
-	"reprise/internal/replay/overwrite"
 )
 
 // OutputLimits says how the replayed output may differ from what the script's caller received.
@@ -35,7 +33,9 @@ func (p *process) getOutputLimits() OutputLimits {
 	limits := p.outputLimits
 	limits.HasUnfinishedWrite = p.state == StateEnded && len(p.streamWrites) > 0
 	if p.summary.Parent == event.NoParent {
-		limits.OverlapCount = p.script.output.CountOverlaps()
+		p.output.mutex.Lock()
+		limits.OverlapCount = p.output.overlapCount
+		p.output.mutex.Unlock()
 	}
 	if p.state == StateEnded && !p.summary.Recorded {
 		limits.HasUnrecordedStdout = p.table.IsStreamInherited(descriptor.Stdout) && !p.isOutputRelayed[descriptor.Stdout]
@@ -61,22 +61,16 @@ func (p *process) findOutputGap(entry, exit *event.Event) (event.Gap, bool) {
 	return event.Gap{Kind: event.GapUnsupportedCall, EventIndex: exit.Index, FirstAccess: exit.Access, Detail: detail}, true
 }
 
-func (p *process) beginOutput(entry *event.Event, isReplaced bool) *outcome {
+func (p *process) beginOutput(entry *event.Event, isReplaced bool) {
 	if entry.Call.GetSpec().Flags&event.FlagSend == 0 && !entry.Call.IsKernelTransfer() {
-		return nil
+		return
 	}
 	if entry.Call == unix.SYS_SENDMSG && slices.ContainsFunc(descriptor.ListPassed(entry), func(number int) bool { return p.table.Get(number).GetOutput() != descriptor.NoStream }) {
 		p.outputLimits.HasPassedStream = true
 	}
-	stream := p.table.Get(entry.GetTargetDescriptor()).GetOutput()
-	if stream == descriptor.NoStream || isReplaced {
-		return nil
+	if stream := p.table.Get(entry.GetTargetDescriptor()).GetOutput(); stream != descriptor.NoStream && !isReplaced {
+		p.streamWrites = append(p.streamWrites, streamWrite{entry.Access, entry.Time, stream})
 	}
-	p.streamWrites = append(p.streamWrites, streamWrite{entry.Access, entry.Time, stream})
-	if p.session.isBeforeCut {
-		return nil
-	}
-	return writeEntryOutcome
 }
 
 // endOutput returns the recorded payload, which has been verified to be what the script wrote, or nil.
@@ -87,20 +81,16 @@ func (p *process) endOutput(entry, exit *event.Event) *outcome {
 	}
 	stream := p.streamWrites[index].stream
 	p.streamWrites = slices.Delete(p.streamWrites, index, index+1)
-	if p.session.isBeforeCut {
-		return nil
-	}
 	if exit.Result <= 0 {
-		return &outcome{chunk: output.Chunk{Process: p.index, Access: exit.Access}}
+		return nil
 	}
 	if exit.HasChangedSource() || entry.Call == unix.SYS_VMSPLICE { // the pipe refers to memory that any store may change
 		p.outputLimits.HasChangedSource = true
 	}
 	content := slices.Concat(entry.Buffers.Find(event.RolePayload), exit.Buffers.Find(event.RolePayloadRest))
-	chunk := output.Chunk{Time: entry.Time, EndTime: exit.Time, Stream: stream, Process: p.index, Access: exit.Access,
-		Content: content[:min(int64(len(content)), exit.Result)]}
+	chunk := outputChunk{entry.Time, exit.Time, stream, content[:min(int64(len(content)), exit.Result)], p.index, exit.Access}
 	if start, end, hasInterval := exit.GetOutputInterval(); hasInterval {
-		chunk.Time, chunk.EndTime = start, end
+		chunk.time, chunk.endTime = start, end
 	}
 	return &outcome{chunk: chunk}
 }
@@ -112,13 +102,9 @@ func (p *process) acceptRelayedOutput(e *event.Event, outputTime int64) error {
 		p.isOutputRelayed[stream] = e.Result == 0
 		return nil
 	}
-	if p.session.isBeforeCut {
-		return nil
-	}
-	chunk := output.Chunk{Time: e.Time, EndTime: e.Time, Stream: stream, Process: p.index, Access: p.enteredCount,
-		Content: slices.Clone(e.Buffers.Find(event.RolePayload))}
-	if !p.session.runsAhead {
-		return p.script.output.AddChunk(chunk)
+	chunk := outputChunk{e.Time, e.Time, stream, slices.Clone(e.Buffers.Find(event.RolePayload)), p.index, p.enteredCount}
+	if !p.session.options.RunsAhead {
+		return p.output.addChunk(chunk)
 	}
 	p.commits.addEvent(&event.Event{Kind: event.KindEntry, Call: e.Call}, outputTime, &outcome{chunk: chunk}) // no gate names access 0
 	return nil
@@ -167,41 +153,11 @@ func (p *process) limitOutputTime(time int64) int64 {
 // advanceOutputTime says that the process enters no further write before time.
 func (p *process) advanceOutputTime(time int64) { p.setOutputTime(p.limitOutputTime(time)) }
 
-func (p *process) setOutputTime(time int64) { p.script.output.AdvanceWriter(&p.writer, time) }
-
-func (p *process) addWriter(startTime int64) {
-	p.script.output.AddWriter(&p.writer, startTime, p.summary.AccessCount > 0)
-}
-
-// isLastOutputEvent reports whether the process writes and forks no more after an Entry or Exit. A signal may have ended it.
-func (p *process) isLastOutputEvent(e *event.Event) bool {
-	if e.Call == unix.SYS_EXIT_GROUP || e.Access != p.summary.AccessCount {
-		return e.Call == unix.SYS_EXIT_GROUP
+func (p *process) setOutputTime(time int64) {
+	if time > p.outputTime.Load() {
+		p.outputTime.Store(time)
 	}
-	mayWrite := !p.summary.Recorded || e.Call.GetSpec().Flags&event.FlagSend != 0 || e.Call.IsKernelTransfer()
-	return (e.Kind == event.KindExit || !mayWrite && p.findForkedChild(e.Access) == nil) &&
-		!slices.ContainsFunc(p.summary.Gaps, func(gap event.Gap) bool { return gap.AccessCount != 0 })
-}
-
-// noteFileUse updates p.files. entry and exit are the same for an input.
-func (p *process) noteFileUse(entry, exit *event.Event) {
-	overwrite.FileUser{Files: &p.files, Table: p.table, BootID: p.summary.Script.BootID, RecordedTime: p.recordedTime}.AddCall(entry, exit)
-}
-
-// markOverwrittenSources sets HasChangedSource for each process whose output came from a file that may then have been overwritten.
-func (s *Session) markOverwrittenSources(statuses []ProcessStatus) {
-	if !slices.ContainsFunc(statuses, func(status ProcessStatus) bool { return s.processes[status.Process].files.HasQueuedOutput() }) {
-		return
-	}
-	replayed, options := &overwrite.FileHistory{}, &s.options
-	for _, writer := range options.Selected {
-		replayed.AddOverwrites(&s.processes[writer].files)
-	}
-	for index := range statuses {
-		sender := s.processes[statuses[index].Process]
-		if sender.files.HasQueuedOutput() && (sender.files.IsOverwrittenBy(replayed) ||
-			s.omittedWriters.MayHaveOverwritten(s.lifetime, options.Log, options.Selected, sender.summary.Script.BootID, &sender.files)) {
-			statuses[index].Output.HasChangedSource = true
-		}
+	if p.output.hasPending.Load() {
+		_ = p.output.flush() // addChunk and removeProcess return the error
 	}
 }

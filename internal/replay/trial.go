@@ -2,12 +2,9 @@ package replay
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +13,6 @@ import (
 	"reprise/internal/model/access"
 	"reprise/internal/model/event"
 	"reprise/internal/replay/counterfactual"
-	"reprise/internal/replay/origin"
 	"reprise/internal/replay/shm"
 )
 
@@ -60,28 +56,6 @@ func (r *TrialRunner) RunTrial(ctx context.Context, trial *counterfactual.Trial)
 	return nil, errors.Join(err, r.closeStop(trial.Process))
 }
 
-// PrepareTrials replays, in parallel, each process of startAccesses up to its access. RunTrial reports any error again.
-func (r *TrialRunner) PrepareTrials(ctx context.Context, startAccesses map[int]uint64) {
-	var running sync.WaitGroup
-	var runners []*TrialRunner
-	for processIndex, number := range startAccesses {
-		if r.stops[processIndex] != nil {
-			continue
-		}
-		runner := NewTrialRunner(r.log)
-		runners = append(runners, runner)
-		running.Go(func() {
-			if _, err := runner.runToAccess(ctx, processIndex, number); err != nil {
-				_ = runner.Close()
-			}
-		})
-	}
-	running.Wait()
-	for _, runner := range runners {
-		maps.Copy(r.stops, runner.stops)
-	}
-}
-
 // Close ends the replays.
 func (r *TrialRunner) Close() (err error) {
 	for processIndex := range r.stops {
@@ -106,7 +80,7 @@ func (r *TrialRunner) runToAccess(ctx context.Context, processIndex int, number 
 		if err := r.closeStop(processIndex); err != nil {
 			return nil, err
 		}
-		if stop, err = r.startStop(ctx, processIndex, number); err != nil {
+		if stop, err = r.startStop(processIndex); err != nil {
 			return nil, err
 		}
 		r.stops[processIndex] = stop
@@ -130,14 +104,13 @@ func (r *TrialRunner) runToAccess(ctx context.Context, processIndex int, number 
 
 // startStop starts a replay without gates, since what a process computes depends only on its own
 // log. Its ancestors run up to the forks that lead to it, and no other process runs.
-func (r *TrialRunner) startStop(ctx context.Context, processIndex int, number uint64) (stop *trialStop, err error) {
+func (r *TrialRunner) startStop(processIndex int) (stop *trialStop, err error) {
 	processes := r.log.ListProcesses()
 	stop = &trialStop{limits: map[int]uint64{processIndex: 0}}
 	for child := &processes[processIndex]; child.Parent != event.NoParent; child = &processes[child.Parent] {
 		stop.limits[child.Parent] = child.ForkAccess + 1
 	}
-	selected := ExpandSelection(processes, []int{processIndex})
-	stop.session, err = Start(Options{Log: r.log, Selected: selected, Origin: r.findOrigin(ctx, selected, processIndex, number), CoreCount: 2,
+	stop.session, err = Start(Options{Log: r.log, Selected: ExpandSelection(processes, []int{processIndex}), CoreCount: 2,
 		Plan: &plan.Plan{Gates: make([][]plan.Gate, len(processes))},
 		Control: func(index int, next *event.Event) Decision {
 			// Any other child runs until its exec, which releases the parent of a vfork.
@@ -151,20 +124,6 @@ func (r *TrialRunner) startStop(ctx context.Context, processIndex int, number ui
 	return stop, err
 }
 
-// findOrigin returns the last checkpoint before an access, or nil. The replay from the start reports any error in the events.
-func (r *TrialRunner) findOrigin(ctx context.Context, selected []int, processIndex int, number uint64) *origin.Origin {
-	finder := origin.NewFinder(r.log)
-	instant, err := finder.ReadEntryInstant(ctx, processIndex, number)
-	if err != nil {
-		return nil
-	}
-	found, err := finder.FindBefore(ctx, selected, instant)
-	if err != nil || len(found.Checkpoints) == 0 || found.IsSkipped(processIndex, number) {
-		return nil
-	}
-	return found
-}
-
 // runCopy copies a held process with all its threads, and runs each of them until it blocks.
 func (s *Session) runCopy(ctx context.Context, processIndex int, kernel *counterfactual.Kernel) error {
 	probe, err := s.OpenProbe(processIndex)
@@ -173,7 +132,6 @@ func (s *Session) runCopy(ctx context.Context, processIndex int, kernel *counter
 	}
 	defer probe.Close()
 	copied := probe.process
-	kernel.ReadFutexTimeout = copied.readFutexTimeout
 	for callCount := 0; !kernel.IsFinished(); {
 		previousCount := callCount
 		for _, owner := range slices.Concat([]*thread{copied.thread}, copied.threads) {
@@ -244,13 +202,4 @@ func (p *Probe) serveThread(ctx context.Context, owner *thread, kernel *counterf
 	}
 	copied.resume()
 	return true, copied.awaitChecks()
-}
-
-// readFutexTimeout implements counterfactual.Kernel.ReadFutexTimeout.
-func (p *process) readFutexTimeout(timespec []byte) (hasTimeout bool) {
-	const timeoutArgument = 3
-	var pointer [8]byte
-	err := p.readScriptMemory(p.channel.GetFrameAddress()+timeoutArgument*uint64(len(pointer)), pointer[:])
-	address := binary.LittleEndian.Uint64(pointer[:])
-	return err == nil && address != 0 && p.readScriptMemory(address, timespec) == nil
 }

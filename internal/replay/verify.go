@@ -7,8 +7,6 @@ import (
 	"slices"
 
 	"reprise/internal/model/event"
-	"reprise/internal/replay/compare"
-	"reprise/internal/replay/overwrite"
 )
 
 type checkKind uint8
@@ -84,7 +82,7 @@ func (p *process) verifyAvailable() (hasProgress bool, err error) {
 	}
 	switch {
 	case checkCount == 0:
-	case p.session.runsAhead:
+	case p.session.options.RunsAhead:
 		p.submitVerified()
 	default:
 		p.advanceOutputTime(p.recordedTime)
@@ -95,7 +93,7 @@ func (p *process) verifyAvailable() (hasProgress bool, err error) {
 
 // prepareCheck reports whether a check can run, and receives its record.
 func (p *process) prepareCheck(next *check) (isReady bool, err error) {
-	switch runsAhead := p.session.runsAhead; {
+	switch runsAhead := p.session.options.RunsAhead; {
 	case next.kind == checkFork:
 		return p.mayFork(), nil
 	case next.kind >= checkEqual:
@@ -137,7 +135,7 @@ func (p *process) runCheck(next *check) error {
 			return p.newDivergence(appendPayloadRest(&next.thread.verifiedEntry, next.event), appendPayloadRest(&next.thread.call, &p.record), "the call differs")
 		}
 	case checkEqual:
-		if !compare.IsEqualCall(next.event, &next.thread.call, p.editor != nil) {
+		if !isEqualCall(next.event, &next.thread.call, p.editor != nil) {
 			return p.newDivergence(next.event, &next.thread.call, "the call differs")
 		}
 		return p.acceptEvent(next)
@@ -168,7 +166,7 @@ func (p *process) acceptEvent(verified *check) error {
 	switch e.Kind {
 	case event.KindEntry:
 		*entry = *e
-		result = p.beginOutput(e, verified.kind == checkSkipped)
+		p.beginOutput(e, verified.kind == checkSkipped)
 		p.table.ApplyEntry(e)
 	case event.KindExit:
 		if gap, isGap := p.findOutputGap(entry, e); isGap {
@@ -186,7 +184,7 @@ func (p *process) acceptEvent(verified *check) error {
 		p.noteFileUse(e, e)
 		return nil
 	}
-	if p.session.runsAhead {
+	if p.session.options.RunsAhead {
 		p.commits.addEvent(e, outputTime, result)
 	} else if err := p.applyOutcome(e, result); err != nil {
 		return err
@@ -200,7 +198,7 @@ func (p *process) acceptEvent(verified *check) error {
 func (p *process) newDivergence(expected, actual *event.Event, reason string) *Divergence {
 	divergence := &Divergence{Process: p.index, Access: p.enteredCount + 1, Reason: reason, Gap: p.findLikelyCause(expected)}
 	if divergence.Gap == nil && p.session.reference == nil {
-		divergence.Gap, divergence.TouchedFile = overwrite.FindForeignWrite(p.session.lifetime, p.session.options.Log, p.index, expected)
+		divergence.Gap, divergence.TouchedFile = p.findForeignWrite(expected)
 	}
 	if expected != nil {
 		divergence.Expected, divergence.Access = new(*expected), cmp.Or(expected.Access, divergence.Access)

@@ -155,7 +155,7 @@ func (p *process) findNextTime() (nextTime int64) {
 		}
 	}
 	if nextIndex < p.summary.EventCount {
-		if err := event.ScanEvents(p.session.lifetime, p.session.options.Log, p.index, nextIndex, func(e *event.Event) bool {
+		if err := scanEvents(p.session.lifetime, p.session.options.Log, p.index, nextIndex, func(e *event.Event) bool {
 			nextTime = e.Time
 			return nextTime == 0
 		}); err != nil {

@@ -1,8 +1,8 @@
-# Open: a process of 2³⁰ accesses cannot be indexed in one period
+# Open: a process of 2³⁰ accesses cannot be indexed as a whole
 
 **Found by** a review of the documented limits.
 
-**Symptom.** Every command that needs the index fails for such a run, if those accesses lie in one period. Since every long run is divided, that takes a gap of that size. The recording itself is intact.
+**Symptom.** Every command that needs the index fails for such a run, if one of the [conditions](../../docs/internals/periods.md#when-a-run-is-not-divided) prevents periods. The recording itself is intact.
 
 **Cause.** The sweep keeps two flags in each 32-bit counter.
 

@@ -1,6 +1,6 @@
 # More sentences of `why` lacked their evidence
 
-A developer compared each sentence with its condition, and then wrote the 69 failures of `testbed/whycheck/fleet_changes.py`, `loops_and_deadlines.py` and `multiple_faults.py`, many of them against the gaps that this had shown.
+A developer compared each sentence with its condition, and then wrote the 69 failures of `testbed/whycheck/ninth_*.py` and `tenth_failures.py`, many of them against the gaps that this had shown.
 They are therefore no sample of ordinary failures. An independent test of NETCONF locks found the last row.
 
 | False statement | Now required |

@@ -17,7 +17,7 @@ var familyMember = regexp.MustCompile(`unix\.SYS_(CREAT|ACCEPT4|PSELECT6|EPOLL_P
 // Lists of calls drift apart, so code that classifies recorded calls reads event.Effects.
 func TestCallFamiliesAreListedOnlyInTheCallTable(t *testing.T) {
 	// These define the table, or make and filter calls themselves.
-	exemptPrefixes := []string{"model/event/", "capture/", "replay/sandbox/", "check/tracer/"}
+	exemptPrefixes := []string{"model/event/", "capture/", "replay/sandbox/"}
 	internal := os.DirFS(testcluster.GetRepositoryRoot(t) + "/internal")
 	err := fs.WalkDir(internal, ".", func(path string, _ fs.DirEntry, err error) error {
 		isExempt := slices.ContainsFunc(exemptPrefixes, func(prefix string) bool { return strings.HasPrefix(path, prefix) })

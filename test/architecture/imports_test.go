@@ -27,7 +27,6 @@ var layers = [][]string{
 	{"debug"},
 	{"debug/web"},
 	{"fleet"},
-	{"check"},
 	{"cli"},
 }
 

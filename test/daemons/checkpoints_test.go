@@ -55,14 +55,6 @@ while command := (os.read(requests[0], 16) if is_worker else sys.stdin.buffer.re
         os.write(output, b"%s %s\n" % (answer, " ".join(observations).encode()))
 `
 
-// busyThread keeps the forked daemon of wrappedDaemonScript from being idle. Without requests, it never waits for the GIL.
-const busyThread = `
-import os, threading
-def spin():
-    while True: os.access("/", os.F_OK); sum(range(10000))
-os.register_at_fork(after_in_child=lambda: threading.Thread(target=spin, daemon=True).start())
-`
-
 const memoryNotice = "a checkpoint with the whole memory of "
 
 type daemon struct {
@@ -192,9 +184,10 @@ func TestReplayStartsAtTheCheckpointAfterAGap(t *testing.T) {
 
 func TestForkThatWouldExceedTheDelayIsNotRequested(t *testing.T) {
 	t.Parallel()
-	d := startScript(t, busyThread+wrappedDaemonScript, "plain", `max_checkpoint_delay = "1us"`)
+	d := startDaemon(t, "single", `max_checkpoint_delay = "1us"`)
 	d.causeOverflow()
 	testcluster.WaitUntil(t, "the agent has logged the reason", func() bool {
+		d.sendRequests("work", 1)
 		content, _ := os.ReadFile(cluster.GetLogPath(d.cluster.Home, "agent"))
 		return strings.Contains(string(content), "agent.max_checkpoint_delay is 1µs")
 	})

@@ -81,39 +81,16 @@ func TestNextAgentTakesTheCheckpointAfterAGap(t *testing.T) {
 
 func TestLargeDaemonGetsACheckpointByDefault(t *testing.T) {
 	t.Parallel()
-	for mode, preamble := range map[string]string{
-		"single": `table = b"x" * (64 << 20)`,
-		// It keeps changing and discarding memory between the agent's first copy and its last.
-		"changing": `
-import mmap, os, threading, time
-table = mmap.mmap(-1, 32 << 20, mmap.MAP_PRIVATE); table.write(b"x" * len(table))
-def change_table(null=os.open(os.devnull, os.O_WRONLY)):
-    for index in range(1 << 30):
-        table[index % 8 << 12] = index % 256; table.madvise(mmap.MADV_DONTNEED, index % 7 << 12, 4096)
-        os.write(null, b"%d" % sum(table[:1 << 15])); time.sleep(0.04)
-threading.Thread(target=change_table, daemon=True).start()`,
-		// A fork would lack this page, and would become a child of this subreaper.
-		"high": `import ctypes, mmap; table = b"x" * (16 << 20); page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE); ` +
-			`page.madvise(mmap.MADV_DONTFORK); ctypes.CDLL(None).prctl(36, 1)`,
-	} {
-		d := startScript(t, preamble+daemonScript, mode, "")
-		d.causeOverflow()
-		d.stopAfterCheckpoint()
-		d.requireReplay("poller", "now", 0, 3, len(d.answers))
-	}
-}
-
-func TestLargeDaemonThatIsNeverIdleGetsACheckpoint(t *testing.T) {
-	t.Parallel()
-	d := startScript(t, `table = b"x" * (16 << 20)`+busyThread+wrappedDaemonScript, "plain", "")
+	d := startScript(t, `table = b"x" * (16 << 20)`+wrappedDaemonScript, "plain", "")
 	d.causeOverflow()
 	var err error
 	testcluster.WaitUntil(t, "the agent has taken or refused the checkpoint", func() bool {
+		d.sendRequests("work", 1)
 		if content, _ := os.ReadFile(cluster.GetLogPath(d.cluster.Home, "agent")); strings.Contains(string(content), "agent.max_checkpoint_delay is") {
 			err = errors.New("the fork would take too long")
 		}
 		return err != nil || d.hasMetric("reprise_agent_checkpoints_total 1")
 	})
 	d.stop()
-	knownissue.ExpectFailure(t, "busy-daemon-lacks-checkpoint", "too long", err)
+	knownissue.ExpectFailure(t, "large-daemon-lacks-checkpoint", "too long", err)
 }

@@ -117,25 +117,13 @@ func (b *browser) requireText(selector string, expectedTexts ...string) {
 // countPixels returns the number of pixels of the diagram that have a color of style.css.
 func (b *browser) countPixels(colorName string) int {
 	b.t.Helper()
-	return b.findPixels(colorName).Count
-}
-
-type pixelSet struct {
-	Count int
-	MeanX float64
-}
-
-func (b *browser) findPixels(colorName string) pixelSet {
-	b.t.Helper()
-	return evaluate[pixelSet](b, `(() => {
+	return evaluate[int](b, `(() => {
 		const canvas = document.getElementById("diagram");
 		const color = parseInt(getComputedStyle(canvas).getPropertyValue("--`+colorName+`").slice(1), 16);
 		const pixels = new DataView(canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data.buffer);
-		let count = 0, sum = 0;
-		for (let offset = 0; offset < pixels.byteLength; offset += 4) {
-			if (pixels.getUint32(offset) >>> 8 === color) [count, sum] = [count + 1, sum + offset / 4 % canvas.width];
-		}
-		return { Count: count, MeanX: count && sum / count };
+		let count = 0;
+		for (let offset = 0; offset < pixels.byteLength; offset += 4) count += pixels.getUint32(offset) >>> 8 === color;
+		return count;
 	})()`)
 }
 

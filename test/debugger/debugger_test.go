@@ -43,17 +43,14 @@ func TestIncidents(t *testing.T) {
 	record := newLongCommand(t, cluster, filepath.Join(testcluster.GetRepositoryRoot(t), "examples", "record_incidents.sh"))
 	record.Env = append(record.Env, "PYTHON=/usr/bin/python3") // python3 on the PATH may be a wrapper that forks
 	t.Log(testcluster.RequireOutput(t, record))
-	t.Run("Tutorial", func(t *testing.T) { testTutorial(t, cluster) }) // the others add failures
 	for name, test := range map[string]func(*testing.T, *testcluster.Cluster){
+		"Tutorial":                                  testTutorial,
 		"Page":                                      testPage,
 		"PageKeepsOneReplayForEachTab":              testPageKeepsOneReplayForEachTab,
 		"PageSearchKeyboardAndReload":               testPageSearchKeyboardAndReload,
 		"PageShowsWhatItOmits":                      testPageShowsWhatItOmits,
 		"PageWithManyLongNames":                     testPageWithManyLongNames,
-		"EditorDebugsARace":                         testEditorDebugsARace,
-		"PageDetails":                               testPageDetails,
 		"LineBreakpoints":                           testLineBreakpoints,
-		"FleetFollowsLineSteps":                     testFleetFollowsLineSteps,
 		"GoingBackRestoresTheCut":                   testGoingBackRestoresTheCut,
 		"Breakpoints":                               testBreakpoints,
 		"EdgeHoldsASteppedProcess":                  testEdgeHoldsASteppedProcess,

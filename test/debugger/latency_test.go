@@ -19,8 +19,6 @@ var debugCommand = flag.String("debug", "", "measure the latency of stepping at 
 
 var debugStepCount = flag.Int("steps", 200, "with -debug, the `number` of steps back of each kind")
 
-var debugMoves = flag.String("moves", "reverse-next,reverse-step", "with -debug, the `commands` to repeat, separated by commas")
-
 var pageAddress = flag.String("page", "", "measure the latency of the running `reprise view` at this `address`")
 
 // TestPageLatency is a measurement. It times, inside the page, each action up to the drawing of its result.
@@ -83,7 +81,7 @@ func TestStepLatency(t *testing.T) {
 	}
 	t.Logf("first stop: %v", measureCommand(""))
 	t.Logf("step forward: %v", measureCommand("next"))
-	for _, line := range strings.Split(*debugMoves, ",") {
+	for _, line := range []string{"reverse-next", "reverse-step"} {
 		var latencies []time.Duration
 		for range stepCount {
 			latencies = append(latencies, measureCommand(line))

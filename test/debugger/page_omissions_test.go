@@ -23,7 +23,7 @@ func testPageShowsWhatItOmits(t *testing.T, cluster *testcluster.Cluster) {
 
 	evaluate[bool](page, `!!import(new URL("panels.js", document.querySelector("script").src)).then((panels) => {
 		const indexes = [...Array(50).keys()];
-		panels.showMatches({matches: indexes.map((index) => ({location: "a:" + index, text: "x"})), isTruncated: true}, "x", "all processes");
+		panels.showMatches(indexes.map((index) => ({location: "a:" + index, text: "x"})), "x", "all processes");
 		panels.showReplayStop({current: 40, stack: [], positions: indexes.map((process) => ({process, time: 1, description: "script" + process}))});
 		window.hasPanels = true;
 	})`)

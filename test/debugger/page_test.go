@@ -12,7 +12,7 @@ import (
 func testPage(t *testing.T, cluster *testcluster.Cluster) {
 	page := openPage(t, startView(t, cluster, "vlans-tuesday"))
 	page.saveScreenshot("timeline")
-	page.requireText("#banner", "lost update", "then overwrote")
+	page.requireText("#banner", "lost update", "after a stale read")
 	page.requireText("#explanation-panel", "audit failed", "allocate_vlan.py:31", "inferred")
 	if page.countPixels("inferred") == 0 || page.countPixels("write") == 0 {
 		t.Error("the diagram shows no inferred edge or no write")
@@ -37,7 +37,9 @@ func testPage(t *testing.T, cluster *testcluster.Cluster) {
 	page.runSteps(chromedp.SendKeys(chromedp.CSS("#search"), "AUDIT\r"))
 	page.requireText("#search-panel", "rollout:", "audit failed")
 	page.runSteps(chromedp.SetValue(chromedp.CSS("#search"), ""), chromedp.SendKeys(chromedp.CSS("#search"), "rollout\r"))
-	page.requireText("#search-panel", "rollout.py") // although a lane has that name
+	if text := page.getText("#search-panel"); strings.Contains(text, "rollout.py") {
+		t.Errorf("the name of a lane was searched for in the payloads: %q", text)
+	}
 	page.clickElement("#show-all")
 	page.saveScreenshot("whole-run")
 	page.clickElement("#play")
@@ -47,7 +49,7 @@ func testPage(t *testing.T, cluster *testcluster.Cluster) {
 	}
 	page.requireText("#replay-panel", "rollout exited with 1")
 
-	for run, expected := range map[string]string{"mtu-tuesday": "half-applied change", "drain-tuesday": "then read device:link-", "vlans-monday": ""} {
+	for run, expected := range map[string]string{"mtu-tuesday": "half-applied change", "drain-tuesday": "two hidden components", "vlans-monday": ""} {
 		page.runSteps(chromedp.Navigate(startView(t, cluster, run)))
 		page.saveScreenshot(run)
 		page.requireText("#banner", expected)

@@ -19,12 +19,10 @@ var normalizations = []struct {
 	{regexp.MustCompile(`\((inferred), .*\)$`), "($1)"},
 	{regexp.MustCompile(`sent first, but took effect after`), "after"},
 	{regexp.MustCompile(`(allocator-[ab]|rollout):1 +execve .* (CHG-\d+).*`), "execve $2"},
-	{regexp.MustCompile(`^[0-9a-f]{10} `), "GROUP "},
 	{regexp.MustCompile(`allocator-[ab]`), "allocator"},
 	{regexp.MustCompile(`acme|globex`), "tenant"},
 	{regexp.MustCompile(`(active|drained)-[0-9a-f]+`), "$1"},
-	{regexp.MustCompile(`\b(?:\d+(?:\.\d+)?(?:[nµm]?s|m|h))+\b`), "DURATION"},
-	{regexp.MustCompile(`(\.(?:py|pl|tcl):\d+)|\d+(?:\.\d+)?`), "#$1"},
+	{regexp.MustCompile(`(\.(?:py|pl|tcl):\d+)|\d+(?:\.\d+)?(?:m?s>)?`), "#$1"},
 	{regexp.MustCompile(`\s+`), " "},
 }
 
@@ -36,37 +34,17 @@ func normalizeLine(line string) string {
 	return line
 }
 
-func TestTutorialComparisonIgnoresTheUnitOfADuration(t *testing.T) {
-	t.Parallel()
-	for _, duration := range []string{"800ns", "347µs", "490ms", "1.04s", "1m2.5s"} {
-		if actual := normalizeLine(duration + " later, at push.py:17"); actual != "DURATION later, at push#.py:17" {
-			t.Errorf("the line with %s becomes %q", duration, actual)
-		}
-	}
-}
-
-// shellPrelude keeps the speed of the machine from deciding whether a cause is confirmed.
-const shellPrelude = `exec 2>&1
-reprise() { [[ $1 != why ]] || set -- "$@" --experiment-timeout=10m; command reprise "$@"; }
-`
-
 // testTutorial runs each command of the console blocks, and checks that it prints each line shown.
 func testTutorial(t *testing.T, cluster *testcluster.Cluster) {
 	text, err := os.ReadFile(filepath.Join(testcluster.GetRepositoryRoot(t), "docs", "tutorial.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	testcluster.WaitUntil(t, "the stores have indexed the cron jobs", func() bool {
-		history := cluster.RunCommand("history", "--key", "trunk:uplink", "--since", "12h", "--json").Stdout
-		isMissing := func(number rune) bool { return !strings.Contains(history, "cron-"+string(number)) }
-		return !strings.ContainsFunc("12345", isMissing) &&
-			regexp.MustCompile(`audit_trunk +1 +50%`).MatchString(cluster.RequireSuccess("failures", "--since", "12h"))
-	})
 	checkedCount := 0
 	for _, block := range regexp.MustCompile("(?s)```console(\n.*?)```").FindAllStringSubmatch(string(text), -1) {
 		for _, example := range strings.Split(block[1], "\n$ ")[1:] {
 			command, expectedOutput, _ := strings.Cut(example, "\n")
-			output := testcluster.RequireOutput(t, newLongCommand(t, cluster, "bash", "-c", shellPrelude+command))
+			output := testcluster.RequireOutput(t, cluster.NewProgramCommand("bash", "-c", "exec 2>&1; "+command))
 			var lines []string
 			for line := range strings.Lines(output) {
 				lines = append(lines, normalizeLine(line))

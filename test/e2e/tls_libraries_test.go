@@ -143,16 +143,14 @@ func TestPeersNamesUnreadableLibrary(t *testing.T) {
 func TestJavaTLSIsDecrypted(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	const chaChaOption = "-Djdk.tls.client.cipherSuites=TLS_CHACHA20_POLY1305_SHA256,TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256 "
 	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
-		// CurveP384 needs a HelloRetryRequest.
-		for curve, option := range map[tls.CurveID]string{tls.X25519: "", tls.CurveP384: "", tls.CurveP256: chaChaOption} {
+		for _, curve := range []tls.CurveID{tls.X25519, tls.CurveP384} { // the second needs a HelloRetryRequest
 			run := fmt.Sprintf("java-%x-%d", version, curve)
 			f.runSubtest(run, func(f fixture) {
 				newClient := f.startTLSServer(&tls.Config{MinVersion: tls.VersionTLS12, MaxVersion: version, CurvePreferences: []tls.CurveID{curve}})
 				f.requireSuccess(newClient(`keytool -importcert -noprompt -file "$CA" -keystore "$CA.jks" -storetype jks -storepass unused`))
 				f.recordScript(run, newClient(`java -Djavax.net.ssl.trustStore="$CA.jks" -Dhttp.keepAlive=false `+
-					`-XX:TieredStopAtLevel=1 `+option+f.getTestdataPath("TLSClient.java")+` "$URL" 6`))
+					`-XX:TieredStopAtLevel=1 `+f.getTestdataPath("TLSClient.java")+` "$URL" 6`))
 				if history := f.cluster.RequireSuccess("history", run, "--peer", "127.0.0.1"); strings.Count(history, "-> 200") != 6 {
 					f.Errorf("history prints %s, expected 6 replies", history)
 				}

@@ -53,11 +53,7 @@ func runScenario(t *testing.T, checkPath, binary, scenario string, faultCount in
 }
 
 // longScenarioFaultCounts limits the scenarios of which one fault takes 10 s or more. The upgrades need an earlier release.
-var longScenarioFaultCounts = map[string]int{
-	"failover": 2, "lost-site": 1, "failover-retention": 0, "drain-group": 0,
-	"add-group": 1, "archive": 0, "removal": 1, "early-expiry": 0, "edit-groups": 0,
-	"upgrade": 0, "upgrade-archive": 0, "upgrade-expiring": 0,
-}
+var longScenarioFaultCounts = map[string]int{"add-group": 1, "archive": 0, "removal": 1, "early-expiry": 0, "edit-groups": 0, "upgrade": 0, "upgrade-archive": 0, "upgrade-expiring": 0}
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()

@@ -130,29 +130,3 @@ func TestArchiveAndSpoolOutlastAnUpgrade(t *testing.T) {
 		}
 	}
 }
-
-func TestNeighborsAndCheckpointedRunsOutlastAnUpgrade(t *testing.T) {
-	t.Parallel()
-	type row struct {
-		Run, State, Recording string
-		KeptFor               []string `json:"kept_for"`
-	}
-	directory := filepath.Join(testcluster.GetRepositoryRoot(t), "test/formats/testdata/version3")
-	cluster := startWithStores(t, filepath.Join(directory, "neighbors.tar.gz"), "[store]\nretention = '3s'")
-	isUnrelated := func(listed row) bool { return listed.Run == "unrelated" }
-	expected := slices.DeleteFunc(testcluster.DecodeJSONLines[row](t, readFixture(t, directory, "neighbors.json")), isUnrelated)
-	var actual []row
-	testcluster.WaitUntil(t, "the unrelated run has expired", func() bool {
-		actual = testcluster.DecodeJSONLines[row](t, cluster.RequireSuccess("ls", "--json"))
-		return !slices.ContainsFunc(actual, isUnrelated)
-	})
-	if !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("the runs are %v, expected %v", actual, expected)
-	}
-	for _, kept := range expected {
-		cluster.RequireSuccess("verify", kept.Recording)
-		cluster.RequireSuccess("replay", kept.Run)
-	}
-	cluster.RequireSuccess("replay", "writer", "--from", "failure")
-	cluster.RequireSuccess("why", "writer")
-}

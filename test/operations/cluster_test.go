@@ -178,22 +178,3 @@ func sealRun(t *testing.T, home *testcluster.Cluster, run string) sealSummary {
 	t.Helper()
 	return testcluster.DecodeJSONLines[sealSummary](t, home.RequireSuccess("seal", run, "--json"))[0]
 }
-
-func TestRestartedStoreDeletesTheEventsThatItsChildrenCached(t *testing.T) {
-	home := testcluster.Start(t)
-	dataDirectory := home.GetNode("store1").DataDirectory
-	home.KillNode("store1")
-	var paths []string
-	for _, cacheName := range []string{"repack", "summarize", "triage"} {
-		path := filepath.Join(dataDirectory, cacheName, "recordings", strings.Repeat("a", 64), "pack1")
-		requireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
-		requireNoError(t, os.WriteFile(path, []byte("payload"), 0o600))
-		paths = append(paths, path)
-	}
-	home.StartNodes()
-	for _, path := range paths {
-		if _, err := os.Stat(path); !os.IsNotExist(err) {
-			t.Errorf("stat of %s returned %v after a restart, expected no file", path, err)
-		}
-	}
-}

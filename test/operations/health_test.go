@@ -14,12 +14,16 @@ import (
 	"reprise/internal/fleet/testcluster"
 )
 
-// revokeCertificate revokes that of a running node, and waits until the node reports it.
-func revokeCertificate(t *testing.T, home *testcluster.Cluster, nodeName string) {
+// replaceCertificate issues a new certificate for a running node and revokes the one that it uses.
+func replaceCertificate(t *testing.T, home *testcluster.Cluster, nodeName string) {
 	t.Helper()
 	configuration := home.LoadConfig()
 	path := configuration.GetIdentityPath(nodeName)
 	identity, err := pki.LoadIdentity(path)
+	requireNoError(t, err)
+	authority, err := pki.LoadAuthority(configuration.GetAuthorityDirectory())
+	requireNoError(t, err)
+	_, err = authority.Issue(identity.Name, identity.Role, path)
 	requireNoError(t, err)
 	home.RequireSuccess("cluster", "revoke", identity.Serial)
 	waitUntilNotReady(t, home.GetNode(nodeName).MetricsAddress, "revoked")
@@ -35,14 +39,14 @@ func waitUntilNotReady(t *testing.T, address, expectedReason string) {
 
 func TestDoctorFailsWhileTheAgentRefusesScripts(t *testing.T) {
 	home := testcluster.Start(t)
-	revokeCertificate(t, home, config.AgentName)
+	replaceCertificate(t, home, config.AgentName)
 	if result := home.RunCommand("doctor"); result.ExitStatus != 4 {
 		t.Errorf("doctor gave %+v, expected exit status 4", result)
 	}
 }
 
 func TestRevokedStoreIsNotReady(t *testing.T) {
-	revokeCertificate(t, testcluster.Start(t), "store1")
+	replaceCertificate(t, testcluster.Start(t), "store1")
 }
 
 func TestAgentIsNotReadyOnAFullDisk(t *testing.T) {

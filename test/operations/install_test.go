@@ -33,7 +33,6 @@ func TestPackagesWorkForAnUnprivilegedUser(t *testing.T) {
 
 	for name, unpackScript := range map[string]string{
 		"deb":     `dpkg-deb --extract reprise_*.deb deb`,
-		"rpm":     `rpm2cpio reprise-*.rpm >rpm.cpio && mkdir rpm && cd rpm && cpio --extract --make-directories <../rpm.cpio`,
 		"tarball": `mkdir -p tarball/usr && tar --extract --file reprise-*.tar.gz --strip-components 1 --directory tarball/usr`,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -68,7 +68,7 @@ func TestRestoredGroupStillKnowsLaterGroupsAndRevocations(t *testing.T) {
 		requireNoError(t, os.Rename(issueHome(t, admin, "store", name).LoadConfig().GetIdentityPath(name), homes[name].LoadConfig().GetIdentityPath(name)))
 		stopFunctions[name] = startForegroundNode(t, homes[name], "store", "--name", name)
 	}
-	isAddedGroupRequired := func() bool { return strings.Contains(reader.RunCommand("ls").Stderr, `"group-store4" does not answer`) }
+	isAddedGroupRequired := func() bool { return strings.Contains(reader.RunCommand("ls").Stderr, `"group-store4" may hold data`) }
 	testcluster.WaitUntil(t, "a listing requires the added group", isAddedGroupRequired)
 	if result := revoked.RunCommand("ls"); !strings.Contains(result.Stderr, "is revoked") {
 		t.Errorf("result for a revoked reader is %+v", result)

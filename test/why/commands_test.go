@@ -12,7 +12,8 @@ import (
 
 // TestCommandsListEveryRequest records a scenario, and checks that history, races and grep each print the expected parts.
 func TestCommandsListEveryRequest(t *testing.T) {
-	sharedVariables := startSharedServices(t)
+	cluster := testcluster.Start(t)
+	environment := startServices(t, cluster)
 	for name, partsByCommand := range map[string]map[string][]string{
 		"sql_row_changed_by_predicates": {
 			"history --key *uplinks:id=1*": {"WHERE name = 'uplink'", "DELETE FROM uplinks"},
@@ -26,7 +27,6 @@ func TestCommandsListEveryRequest(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster, environment := isolateScenario(t, sharedVariables)
 			recordScenario(t, cluster, environment, scenario{Name: name, Roles: "ab"})
 			for command, parts := range partsByCommand {
 				output := testcluster.RequireOutput(t, cluster.NewCommand(append(strings.Fields(command), name)...))
@@ -46,16 +46,15 @@ func TestDiffSelectsScriptsInBothRuns(t *testing.T) {
 	for _, names := range [][2]string{{"first", "push-a"}, {"second", "push-a"}, {"second", "push-b"}} {
 		cluster.RequireSuccess("record", "--required", "--run", names[0], "--name", names[1], "--", "/bin/sh", "-c", `echo 12 >"$0"`, path)
 	}
-	waitUntilSaved(t, cluster)
 	if output := cluster.RequireSuccess("diff", "first", "second", "-p", "push-*", "--limit=0"); !strings.Contains(output, path+" differ") {
 		t.Errorf("diff omits the write of push-b:\n%s", output)
 	}
 }
 
-func TestWhySaysThatItHasLeftOutWritersOfItsFile(t *testing.T) {
-	const otherRunCount = 65 // one more than why reads
-	cluster, path := testcluster.Start(t), filepath.Join(t.TempDir(), "missing")
-	failing := cluster.NewCommand("record", "--required", "--run", "failing", "--", "/bin/sh", "-c", `echo started; read -r line; cat "$0"`, path)
+func TestWhyNamesSkippedRunsOfTheSameHost(t *testing.T) {
+	const otherRunCount = 33 // one more than why reads
+	cluster := testcluster.Start(t)
+	failing := cluster.NewCommand("record", "--required", "--run", "failing", "--", "/bin/sh", "-c", `echo started; read -r line; cat "$0"`, filepath.Join(t.TempDir(), "missing"))
 	input, _ := failing.StdinPipe() // it fails only after Start
 	output, _ := failing.StdoutPipe()
 	if err := failing.Start(); err != nil {
@@ -65,33 +64,12 @@ func TestWhySaysThatItHasLeftOutWritersOfItsFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	for index := range otherRunCount {
-		cluster.RequireSuccess("record", "--required", "--run", fmt.Sprint("other-", index), "--", "/bin/sh", "-c", `: >"$0"; rm "$0"`, path)
+		cluster.RequireSuccess("record", "--required", "--run", fmt.Sprint("other-", index), "--", "/bin/true")
 	}
 	if err := errors.Join(input.Close(), failing.Wait()); failing.ProcessState.ExitCode() != 1 {
 		t.Fatalf("the error is %v, expected exit status 1", err)
 	}
-	waitUntilIndexed(t, cluster)
-	if text := cluster.RequireSuccess("why", "failing", "--experiments=false"); !strings.Contains(text, "too many or too large") {
-		t.Errorf("why does not mention its limit:\n%s", text)
-	}
-}
-
-func TestExportHasEnoughPassingStartsToConfirmAReply(t *testing.T) {
-	cluster := testcluster.Start(t)
-	directory := t.TempDir()
-	path, archive := filepath.Join(directory, "state"), filepath.Join(directory, "failure.reprise")
-	for index, state := range strings.Fields("up up up up up down") {
-		testcluster.RequireOutput(t, cluster.NewProgramCommand("sh", "-c", `echo "$0" >"$1"`, state, path))
-		cluster.RunCommand("record", "--required", "--run", fmt.Sprint("check-", index), "--", "grep", "-q", "up", path)
-	}
-	waitUntilIndexed(t, cluster)
-	cluster.RequireSuccess("export", "check-5", "-o", archive)
-	command := cluster.NewCommand("why", archive, experimentTimeoutFlag)
-	command.Env = append(cluster.GetEnvironment(), "REPRISE_HOME="+filepath.Join(directory, "home"))
-	output := testcluster.RequireOutput(t, command)
-	for _, expected := range []string{"no access to the stores", "0 of 5 passing starts"} {
-		if !strings.Contains(output, expected) {
-			t.Errorf("the explanation of the export lacks %q:\n%s", expected, output)
-		}
+	if text := cluster.RequireSuccess("why", "failing", "--experiments=false"); !strings.Contains(text, "too many or too large to search: other-") {
+		t.Errorf("why names no skipped run:\n%s", text)
 	}
 }

@@ -4,21 +4,15 @@ import (
 	"bufio"
 	"encoding/json"
 	"flag"
-	"fmt"
 	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"reprise/internal/analysis/protocol/sql/sqltest"
-	"reprise/internal/fleet/config"
 	"reprise/internal/fleet/testcluster"
-	"reprise/internal/recording/activity"
-	"reprise/internal/storage/quorum"
-	"reprise/internal/storage/storerpc"
 	"reprise/testbed/services"
 )
 
@@ -34,8 +28,6 @@ type scenario struct {
 	Suspect  string
 	Quick    bool
 	OtherRun bool `json:"other_run"`
-	// PassingCount starts of a precede the failure. They and their setup have the variable PASSING.
-	PassingCount int `json:"passing_count"`
 }
 
 type cause struct{ Kind, Key, Description, Confidence string }
@@ -47,10 +39,9 @@ type explanation struct {
 	Command  string
 }
 
-// startSharedServices starts those in which each scenario has keys or a schema of its own, and returns their variables.
-func startSharedServices(t *testing.T) []string {
-	names := []string{services.Redis, services.PostgreSQL, services.Faults, services.Store}
-	variables := []string{"PYTHONDONTWRITEBYTECODE=1"}
+// startServices returns the variables by which the scenarios find the services.
+func startServices(t *testing.T, cluster *testcluster.Cluster) []string {
+	names, variables := []string{services.Redis, services.PostgreSQL, services.Faults, services.Store}, []string{"WORK_DIRECTORY=" + t.TempDir(), "PYTHONDONTWRITEBYTECODE=1"}
 	if *runsAll {
 		names, variables = append(names, services.Etcd), append(variables, "MYSQL_URL=mysql://fleet@"+sqltest.StartServer(t, sqltest.MySQL).Address+"/fleet")
 	}
@@ -59,20 +50,7 @@ func startSharedServices(t *testing.T) []string {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = set.Stop() })
-	return append(variables, set.GetEnvironment()...)
-}
-
-// clusterSemaphore bounds the number of clusters that run at once.
-var clusterSemaphore = make(chan struct{}, 6)
-
-// isolateScenario returns a new cluster, and an environment with a new directory, sequencer, API and device.
-// why reads the other runs of a cluster, so in a shared one its answer would depend on the scenarios that ran before.
-func isolateScenario(t *testing.T, sharedVariables []string) (*testcluster.Cluster, []string) {
-	clusterSemaphore <- struct{}{}
-	t.Cleanup(func() { <-clusterSemaphore })
-	cluster := testcluster.Start(t)
 	server := exec.CommandContext(t.Context(), python, "testdata/services.py")
-	server.Env = append(cluster.GetEnvironment(), sharedVariables...)
 	_, _ = server.StdinPipe() // it fails only after Start
 	output, _ := server.StdoutPipe()
 	if err := server.Start(); err != nil {
@@ -83,23 +61,13 @@ func isolateScenario(t *testing.T, sharedVariables []string) (*testcluster.Clust
 	if err := json.NewDecoder(bufio.NewReader(output)).Decode(&ports); err != nil {
 		t.Fatal(err)
 	}
-	return cluster, slices.Concat(cluster.GetEnvironment(), sharedVariables, ports, []string{"WORK_DIRECTORY=" + t.TempDir()})
+	return slices.Concat(cluster.GetEnvironment(), variables, ports, set.GetEnvironment())
 }
 
 // experimentTimeoutFlag keeps the results independent of the machine's load.
 const experimentTimeoutFlag = "--experiment-timeout=5m"
 
 func recordScenario(t *testing.T, cluster *testcluster.Cluster, environment []string, current scenario) {
-	for index := range current.PassingCount {
-		for _, command := range []*exec.Cmd{
-			cluster.NewProgramCommand(python, "testdata/scenarios.py", current.Name, "setup"),
-			cluster.NewCommand("record", "--required", "--run", fmt.Sprint(current.Name, "-passed-", index), "--name", "a", "--",
-				python, "testdata/scenarios.py", current.Name, "a"),
-		} {
-			command.Env = append(slices.Clip(environment), "PASSING=1")
-			testcluster.RequireOutput(t, command)
-		}
-	}
 	setup := cluster.NewProgramCommand(python, "testdata/scenarios.py", current.Name, "setup")
 	setup.Env = environment
 	testcluster.RequireOutput(t, setup)
@@ -118,60 +86,19 @@ func recordScenario(t *testing.T, cluster *testcluster.Cluster, environment []st
 		})
 	}
 	running.Wait()
-	waitUntilSaved(t, cluster)
-	if current.OtherRun || current.PassingCount > 0 {
-		waitUntilIndexed(t, cluster)
-	}
-}
-
-// waitUntilSaved returns when the agent has saved every event. A command stops waiting for that if the disk stalls.
-func waitUntilSaved(t *testing.T, cluster *testcluster.Cluster) {
-	testcluster.WaitUntil(t, "the agent has saved every event", func() bool {
-		result := cluster.RunCommand("ls", "--json")
-		return result.ExitStatus == 0 && !strings.Contains(result.Stderr, "unsaved events") && !strings.Contains(result.Stdout, `:"running"`)
-	})
-}
-
-// waitUntilIndexed returns when each store has indexed every start. A command waits only 3 s for that.
-func waitUntilIndexed(t *testing.T, cluster *testcluster.Cluster) {
-	waitUntilSaved(t, cluster)
-	client, err := quorum.DialCluster(cluster.LoadConfig(), config.ClientName)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer client.Close()
-	query, err := activity.EncodeMessage(&activity.Query{MaxWait: 10 * time.Second})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, storeName := range client.GetStoreNames() {
-		testcluster.WaitUntil(t, storeName+" has indexed every start", func() bool {
-			payload, err := client.AskStore(t.Context(), storeName, storerpc.Request{Method: storerpc.MethodSearchStarts, Payload: [][]byte{query}})
-			if err != nil {
-				return false
-			}
-			result, err := activity.DecodeMessage[activity.Result](payload)
-			return err == nil && len(result.Omissions) == 0
-		})
-	}
 }
 
 func TestScenarios(t *testing.T) {
-	sharedVariables := startSharedServices(t)
-	listing := testcluster.RequireOutput(t, exec.CommandContext(t.Context(), python, "testdata/scenarios.py", "--list"))
-	for _, current := range testcluster.DecodeJSONLines[[]scenario](t, listing)[0] {
+	cluster := testcluster.Start(t)
+	environment := startServices(t, cluster)
+	for _, current := range testcluster.DecodeJSONLines[[]scenario](t, testcluster.RequireOutput(t, cluster.NewProgramCommand(python, "testdata/scenarios.py", "--list")))[0] {
 		if !current.Quick && !*runsAll {
 			continue
 		}
 		t.Run(current.Name, func(t *testing.T) {
 			t.Parallel()
-			cluster, environment := isolateScenario(t, sharedVariables)
 			recordScenario(t, cluster, environment, current)
-			answer := cluster.RunCommand("why", current.Name, "--json", "--stacks=false", experimentTimeoutFlag)
-			if answer.ExitStatus != 0 || answer.Stdout == "" {
-				t.Fatalf("why exited with %d and no explanation:\n%s", answer.ExitStatus, answer.Stderr)
-			}
-			found := testcluster.DecodeJSONLines[explanation](t, answer.Stdout)[0]
+			found := testcluster.DecodeJSONLines[explanation](t, cluster.RequireSuccess("why", current.Name, "--json", "--stacks=false", experimentTimeoutFlag))[0]
 			t.Logf("%s (%s): %s", found.Cause.Kind, found.Cause.Confidence, found.Cause.Description)
 			matchWhole := func(pattern, text string) bool { return regexp.MustCompile("^(" + pattern + ")$").MatchString(text) }
 			if !matchWhole(current.Kinds, found.Cause.Kind) || !matchWhole(current.Confidence, found.Cause.Confidence) ||

@@ -5,7 +5,7 @@
 // Reader.Observe seals and exports the run again and again, and faults are injected: by a
 // Scenario on one machine, or by the caller on several. After the nodes have recovered,
 // Reader.Judge compares the recording with the access logs and the snapshots.
-// docs/internals/fault-check.md lists the promises.
+// docs/promises.md lists the promises.
 package faultcheck
 
 import (
@@ -15,7 +15,7 @@ import (
 	"sync"
 )
 
-// Promise names a section of docs/internals/fault-check.md.
+// Promise names a section of docs/promises.md.
 type Promise string
 
 // The promises that a Verdict covers.

@@ -4,7 +4,7 @@
 // Every edge that is not rejected, and every path of edges whose inner processes are not in
 // the trace, must lead from an earlier entry to a later exit. So must an edge to the gate that
 // it names, which alone counts for a request that overtook an earlier one of its own process.
-// Scripts must be replayed from their start to their end, except for CheckPartialTrace.
+// Scripts must be replayed to their end.
 //
 // A process enters its accesses in the order of their numbers, but with threads they can exit in any order. A path
 // passes through a process only from an exit to a later entry. A second trace, of the threaded processes, gives
@@ -76,22 +76,6 @@ type process struct {
 	edges []edge
 	// latestLines has, for each evaluated edge, the last traced entry with a path to it or to an earlier edge.
 	latestLines []uint32
-	// firstLine is that of the first traced event, and firstPosition its getPosition.
-	firstLine, firstPosition uint32
-	hasTracedEntry           bool
-}
-
-// skipAccesses lets a partial trace start at any access. Until its first entry it may have the exits of earlier ones.
-func (p *process) skipAccesses(access uint32, isExit bool) {
-	for !p.hasTracedEntry && len(p.lineNumbers) < getEventIndex(access, isExit) {
-		p.lineNumbers = append(p.lineNumbers, missingLine, missingLine)
-	}
-	p.hasTracedEntry = p.hasTracedEntry || !isExit
-}
-
-// isUntraced reports whether an event is of a process that is not traced, or precedes the start of a partial trace.
-func (p *process) isUntraced(access uint32, isExit bool) bool {
-	return len(p.lineNumbers) == 0 || p.getPosition(access, isExit) < p.firstPosition
 }
 
 type edge struct{ fromProcess, fromAccess, toAccess uint32 }
@@ -110,22 +94,12 @@ type checker struct {
 	processes []*process
 
 	orderLineCount uint32
-	isPartial      bool
 }
 
 // CheckTrace returns an error only for unreadable input. orderTraces are traces of the threaded
 // processes. No process may be in two of them.
 func CheckTrace(trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, error) {
-	return (&checker{indexes: map[string]uint32{}}).checkInputs(trace, edges, orderTraces)
-}
-
-// CheckPartialTrace is CheckTrace for `replay --from`, where each process has one contiguous part of its events.
-// A path also passes through the skipped events of a process, and one that ends among them must precede its first traced event.
-func CheckPartialTrace(trace, edges io.Reader, orderTraces ...io.Reader) (Verdict, error) {
-	return (&checker{indexes: map[string]uint32{}, isPartial: true}).checkInputs(trace, edges, orderTraces)
-}
-
-func (c *checker) checkInputs(trace, edges io.Reader, orderTraces []io.Reader) (Verdict, error) {
+	c := &checker{indexes: map[string]uint32{}}
 	if err := forEachLine(io.MultiReader(orderTraces...), c.addOrderLine); err != nil {
 		return Verdict{}, fmt.Errorf("trace of threaded processes: %w", err)
 	}
@@ -195,12 +169,6 @@ func (c *checker) parseTraceLine(line []byte) (owner *process, access uint32, is
 func (c *checker) addTraceLine(line []byte) error {
 	c.LineCount++
 	owner, access, isExit, err := c.parseTraceLine(line)
-	if c.isPartial && err == nil {
-		if owner.firstLine == 0 {
-			owner.firstLine, owner.firstPosition = uint32(c.LineCount), owner.getPosition(access, isExit)
-		}
-		owner.skipAccesses(access, isExit)
-	}
 	if !owner.lineNumbers.addLine(access, isExit, uint32(c.LineCount)) {
 		c.addViolation("line %d, %s, is out of order after %d entries of its process", c.LineCount, line, len(owner.lineNumbers)/2)
 	}
@@ -229,12 +197,8 @@ func (l accessLines) listEvents() (indexes []int) {
 
 // checkProcessOrder requires that the events of a process are a prefix of those in the second trace, or else that they alternate.
 func (c *checker) checkProcessOrder(current *process) {
-	expected, skippedCount := current.orderLines.listEvents(), int(current.firstPosition)
-	if len(expected) > 0 { // firstPosition is then a line of the second trace
-		skippedCount = sort.Search(len(expected), func(index int) bool { return current.orderLines[expected[index]] >= current.firstPosition })
-	}
+	expected := current.orderLines.listEvents()
 	for position, index := range current.lineNumbers.listEvents() {
-		position += skippedCount
 		if len(expected) == 0 && index != position || len(expected) > 0 && (position >= len(expected) || index != expected[position]) {
 			c.addViolation("line %d is not event %d of %s", current.lineNumbers[index], position+1, current.name)
 			return
@@ -243,7 +207,7 @@ func (c *checker) checkProcessOrder(current *process) {
 }
 
 func (c *checker) requireOrder(earlierLine uint32, later *process, access uint32, isExit bool) {
-	if laterLine := later.lineNumbers.findLine(access, isExit); laterLine == missingLine && !c.isPartial || earlierLine > laterLine {
+	if laterLine := later.lineNumbers.findLine(access, isExit); laterLine == missingLine || earlierLine > laterLine {
 		c.addViolation("line %d does not precede line %d, of %s:%d", earlierLine, laterLine, later.name, access)
 	}
 }
@@ -263,7 +227,7 @@ func (c *checker) addEdge(line []byte) error {
 	if hasOvertaken := fromIndex == toIndex && fromAccess > toAccess; hasOvertaken {
 		toAccess = gateAccess
 	}
-	if from.isUntraced(fromAccess, false) || to.isUntraced(toAccess, true) {
+	if len(from.lineNumbers) == 0 || len(to.lineNumbers) == 0 {
 		if len(to.orderLines) > 0 && to.getPosition(toAccess, true) == missingLine { // no path would continue from it
 			c.addViolation("the second trace lacks the exit of %s:%d", to.name, toAccess)
 		}
@@ -282,7 +246,7 @@ func (c *checker) addEdge(line []byte) error {
 // findLatestLine returns the last traced entry with a path to the start of an edge, if that is known yet.
 func (c *checker) findLatestLine(start edge) (line uint32, isKnown bool) {
 	from := c.processes[start.fromProcess]
-	if !from.isUntraced(start.fromAccess, false) {
+	if len(from.lineNumbers) > 0 {
 		return from.lineNumbers.findLine(start.fromAccess, false), true
 	}
 	evaluatedCount := len(from.latestLines)
@@ -338,10 +302,6 @@ func (c *checker) evaluateEdges(current *process) (hasProgress bool) {
 		}
 		if len(current.lineNumbers) > 0 && line > 0 {
 			c.IndirectCount++
-			if current.isUntraced(current.edges[count].toAccess, true) && line > current.firstLine {
-				c.addViolation("line %d does not precede line %d, which follows %s:%d",
-					line, current.firstLine, current.name, current.edges[count].toAccess)
-			}
 			c.requireOrder(line, current, current.edges[count].toAccess, true)
 		}
 		if count > 0 {

@@ -1,6 +1,6 @@
 """Record planted failures, run `reprise why` on each, and compare its answer with the true cause.
 
-    /usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'lost_*'
+    /usr/bin/python3 testbed/whycheck/check.py --output-directory DIR 'first_*'
 
 DIR receives a cluster home, and for each scenario NAME.run with the name of its run and NAME.txt with the text of
 `why`. report.txt has the true cause and the complete text of `why` for every selected scenario. A scenario that has a

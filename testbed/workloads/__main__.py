@@ -1,7 +1,5 @@
 """Records a workload on an emulated fleet, and checks the recordings against what the scripts did."""
 import argparse
-import contextlib
-import functools
 import os
 import subprocess
 import sys
@@ -9,9 +7,7 @@ import tempfile
 from pathlib import Path
 
 from . import cron, cron_checks, faults, measure, mixed, mixed_checks, services
-from . import cron_expiry, cron_promises, mixed_promises, outages
-from .clients import CommandLog
-from .fleet import READERS, Fleet
+from .fleet import Fleet
 from .report import Report
 
 # Names the fleet's directory, and tells the process in the namespaces from the one that creates them.
@@ -27,7 +23,6 @@ def parse_options() -> argparse.Namespace:
     common.add_argument("--faults", choices=faults.SCHEDULES, default="crashes", help="faults of stores and agents")
     common.add_argument("--seed", type=int, default=1, help="of the faults and of the cron fleet's starts")
     common.add_argument("--agent-setting", action="append", default=[], metavar="LINE", help="a line of [agent]")
-    common.add_argument("--store-setting", action="append", default=[], metavar="LINE", help="a line of [store]")
     common.add_argument("--no-checks", action="store_true", help="skip the checks")
     common.add_argument("--then", metavar="COMMAND", help="a shell command to run last, as a reader of the fleet")
     parser = argparse.ArgumentParser(prog="workloads", description=__doc__)
@@ -39,26 +34,13 @@ def parse_options() -> argparse.Namespace:
         added.add_argument("--rate", type=float, default=rate, help=rate_help)
         return added
 
-    cron_parser = add_workload("cron", 300, 20, "starts per second in the fleet")
-    cron_parser.add_argument("--retention", type=int, metavar="SECONDS", help="with --faults outages, check the expiry")
-    cron_parser.add_argument(
+    add_workload("cron", 300, 20, "starts per second in the fleet").add_argument(
         "--keys", type=int, choices=range(2, 1001), metavar="2..1000", default=1000, help="fewer give more failures")
-    mixed_parser = add_workload("mixed", 300, 45, "requests per second of the busiest scripts")
-    mixed_parser.add_argument("--measure", nargs="+", default=[], choices=measure.COMMANDS,
-                              help="commands to time before the checks")
-    mixed_parser.add_argument("--measure-after-failure", nargs="+", default=[], choices=measure.COMMANDS,
-                              help="commands to time from 10 s after the failure on, while the other scripts run")
-    mixed_parser.add_argument("--readers", type=int, choices=range(1, len(READERS) + 1), default=1,
-                              help="readers that run each timed command at once")
+    add_workload("mixed", 300, 45, "requests per second of the busiest scripts").add_argument(
+        "--measure", nargs="+", default=[], choices=measure.COMMANDS, help="commands to time before the checks")
     options = parser.parse_args()
-    if options.workload == "cron" and options.retention:
-        if options.faults != outages.SCHEDULE:
-            parser.error(f"--retention {options.retention} needs --faults {outages.SCHEDULE}")
-        options.store_setting.append(f'retention = "{options.retention}s"')
     if options.duration <= 0 or options.rate <= 0:
         parser.error(f"--duration {options.duration} and --rate {options.rate} must be positive")
-    if options.faults == outages.SCHEDULE and options.groups < 2:
-        parser.error(f"--faults {options.faults} needs --groups 2 or more")
     if os.geteuid() != 0:
         parser.error("the emulated hosts are network namespaces, which need root")
     return options
@@ -75,35 +57,21 @@ def run_in_namespaces() -> int:
 
 
 def run_workload(fleet: Fleet, options: argparse.Namespace) -> int:
-    fleet.start_nodes(options.store_setting, options.agent_setting)
+    fleet.start_nodes(options.agent_setting)
     services.start_services(fleet)
     report = Report()
-    has_clients, log = options.faults == outages.SCHEDULE, CommandLog(fleet)
-    create_injector = outages.OutageInjector if has_clients else faults.Injector
-    injector = create_injector(fleet, options.faults, options.duration, options.seed, report)
+    injector = faults.Injector(fleet, options.faults, options.duration, options.seed, report)
     if options.workload == "mixed":
-        labels = options.measure_after_failure
-        measure_running = functools.partial(measure.measure_commands, fleet, labels, options.readers, True, report)
-        with mixed_promises.run_readers(log, options.duration) if has_clients else contextlib.nullcontext():
-            exit_statuses = mixed.record_run(fleet, injector, options.duration, options.rate,
-                                             measure_running if labels else None)
-        measure.measure_commands(fleet, options.measure, options.readers, False, report)
+        exit_statuses = mixed.record_run(fleet, injector, options.duration, options.rate)
+        for label in options.measure:
+            measure.measure_command(fleet, label, report)
         if not options.no_checks:
             mixed_checks.check_run(fleet, exit_statuses, report)
-            if options.duration * options.rate >= mixed_checks.MIN_CHECKPOINTED_REQUEST_COUNT:
-                mixed_checks.check_checkpoints(fleet, report)
-            if has_clients:
-                mixed_promises.check_promises(log, list(exit_statuses), report)
     else:
         starts = cron.plan_starts(fleet.hosts, options.duration, options.rate, options.keys, options.seed)
-        with cron_promises.run_operators(log) if has_clients else contextlib.nullcontext():
-            cron.record_starts(fleet, injector, options.duration, starts)
-        if options.retention and not options.no_checks:
-            cron_expiry.check_expiry(log, starts, options.retention, report)
-        elif not options.no_checks:
+        cron.record_starts(fleet, injector, options.duration, starts)
+        if not options.no_checks:
             cron_checks.check_starts(fleet, starts, injector, report)
-            if has_clients:
-                cron_promises.check_promises(log, starts, report)
     if options.then:
         status = subprocess.call(["bash", "-c", options.then], env=fleet.get_environment("admin"), cwd=fleet.directory)
         report.add_result(status == 0, f"--then exited with {status}")

@@ -61,62 +61,6 @@ def check_failures(fleet: Fleet, starts: list[Start], report: Report) -> None:
     print(f"{counts.total()} failures by bug: {dict(counts)}", flush=True)
 
 
-def read_failures(fleet: Fleet) -> list[dict[str, Any]]:
-    """Follows check_failures. It omits a failure if that or its other side was refused."""
-    failures = map(json.loads, (fleet.directory / "results" / "failures.jsonl").read_text().splitlines())
-    return [failure for failure in failures if failure["run"] and all(failure["other_runs"])]
-
-
-def check_explanations(fleet: Fleet, starts: list[Start], report: Report) -> None:
-    """A cause is false if `why` does not call it unconfirmed, and it names other starts but none of the other side.
-
-    The share of right causes is only printed. Each output is kept as results/RUN.why.
-    """
-    missed_counts: collections.Counter[str] = collections.Counter()
-    failures, false_runs = read_failures(fleet), []
-    for failure in failures:
-        output = fleet.run_reprise("why", failure["run"], "--json").stdout
-        (fleet.directory / "results" / f"{failure['run']}.why").write_text(output)
-        cause = json.loads(output).get("cause") or {}
-        text = json.dumps(cause)
-        named_runs = {start.run for start in starts if start.run and start.run in text} - {failure["run"]}
-        if named_runs.isdisjoint(failure["other_runs"]):
-            missed_counts[failure["bug"]] += 1
-            if named_runs and cause["confidence"] != "unconfirmed":
-                false_runs.append(failure["run"])
-    report.add_result(not false_runs, f"why names the other side of {len(failures) - missed_counts.total()} of"
-                                      f" {len(failures)} failures, misses {dict(missed_counts)},"
-                                      f" and gives {len(false_runs)} false causes {false_runs[:3]}")
-
-
-def check_groups(fleet: Fleet, report: Report) -> None:
-    """Follows check_failures. Each failure must be in a group, and no group may have those of two bugs."""
-    bugs_by_run = {failure["run"]: failure["bug"] for failure in read_failures(fleet)}
-    bugs_by_group = collections.defaultdict(set)
-    for group in map(json.loads, fleet.run_reprise("failures", "--json").stdout.splitlines()):
-        for failure in map(json.loads, fleet.run_reprise("failures", group["group"], "--json").stdout.splitlines()):
-            if failure["run"] in bugs_by_run:
-                bugs_by_group[group["group"]].add(bugs_by_run.pop(failure["run"]))
-    group_counts = collections.Counter(bug for bugs in bugs_by_group.values() for bug in bugs)
-    report.add_result(not bugs_by_run and group_counts.total() == len(bugs_by_group),
-                      f"{len(group_counts)} bugs give {len(bugs_by_group)} groups {dict(group_counts)},"
-                      f" and {len(bugs_by_run)} failures have none")
-
-
-def check_causal_sets(fleet: Fleet, report: Report) -> None:
-    """Follows check_failures. The export of each failure must have a start of its other side, which must not expire."""
-    failures = read_failures(fleet)
-    listing = map(json.loads, fleet.run_reprise("ls", "--json").stdout.splitlines())
-    kept_runs = {row["run"] for row in listing if row["expires"] is None}
-    missed_runs = []
-    for failure in failures:
-        exported = json.loads(fleet.run_reprise("export", failure["run"], "--json", "-o", "/dev/null").stdout or "{}")
-        if not kept_runs.intersection(exported.get("other_runs", []), failure["other_runs"]):
-            missed_runs.append(failure["run"])
-    report.add_result(not missed_runs, f"{len(failures) - len(missed_runs)} of {len(failures)} failures"
-                                       f" keep and export their other side {missed_runs[:3]}")
-
-
 def replay_start(fleet: Fleet, start: Start) -> str | None:
     """Returns an error, or None if the replay had the same output and exit status."""
     output_directory = fleet.directory / "results" / start.job
@@ -151,6 +95,3 @@ def check_starts(fleet: Fleet, starts: list[Start], injector: Injector, report: 
     check_listing(fleet, starts, injector, report)
     check_failures(fleet, starts, report)
     check_replays(fleet, starts, report)
-    check_causal_sets(fleet, report)
-    check_explanations(fleet, starts, report)
-    check_groups(fleet, report)

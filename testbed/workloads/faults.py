@@ -10,10 +10,10 @@ from typing import Callable, ContextManager, Iterator
 
 from .fleet import Fleet, get_address, wait_until_ready
 from .metrics import Phase, Sampler
-from .processes import has_follower
+from .processes import read_descendant_memory_mib
 from .report import Report
 
-SCHEDULES = ("none", "crashes", "degradation", "outages", "follower")
+SCHEDULES = ("none", "crashes", "degradation")
 RECOVERY_TIMEOUT = 300
 
 
@@ -73,19 +73,15 @@ class Injector:
         # For each host, the intervals of time.time() in which it may refuse a script.
         self.outages: dict[str, list[tuple[float, float]]] = {host: [] for host in fleet.hosts}
 
-    def list_injections(self) -> list[Callable[[], None]]:
-        schedules: dict[str, list[Callable[[], None]]] = {
-            "none": [], "crashes": [self.crash_stores, self.crash_agents], "degradation": [self.degrade_stores],
-            "follower": [self.kill_follower]}
-        return schedules[self.schedule]
-
     @contextlib.contextmanager
     def run_schedule(self) -> Iterator[None]:
         """Injects the faults while the body runs, and then waits until every node has recovered."""
+        schedules: dict[str, list[Callable[[], None]]] = {
+            "none": [], "crashes": [self.crash_stores, self.crash_agents], "degradation": [self.degrade_stores]}
         self.start_time, is_finished = time.monotonic(), threading.Event()
         with concurrent.futures.ThreadPoolExecutor() as executor:
             sampling = executor.submit(self.sampler.sample_until, is_finished)
-            injections = [executor.submit(inject) for inject in self.list_injections()]
+            injections = [executor.submit(inject) for inject in schedules[self.schedule]]
             try:
                 yield
                 for injection in injections:
@@ -116,19 +112,11 @@ class Injector:
                 (0.38, wipe_store, False), (0.5, wipe_store, True), (0.64, pause_store, True),
                 (0.77, wipe_store, False), (0.98, kill_store, False)]:
             self.sleep_until(fraction)
-            is_following = {store: has_follower(fleet.daemons[store].pid) for store in fleet.stores}
-            candidates = [store for store in fleet.stores if is_following[store] == targets_follower]
+            follower_mib = {store: read_descendant_memory_mib(fleet.daemons[store].pid) for store in fleet.stores}
+            candidates = [store for store in fleet.stores if bool(follower_mib[store]) == targets_follower]
             store = generator.choice(candidates or fleet.stores)
-            label = create_fault.__name__.replace("_store", f" {store}") + " (follower)" * is_following[store]
+            label = create_fault.__name__.replace("_store", f" {store}") + " (follower)" * bool(follower_mib[store])
             self.inject_fault(label, self.duration / 20, create_fault(fleet, store))
-
-    def kill_follower(self) -> None:
-        """Keeps the follower's store down from a minute before --measure-after-failure until the run has ended."""
-        self.sleep_until(1 - 40 / self.duration)
-        stores = [store for store in self.fleet.stores if has_follower(self.fleet.daemons[store].pid)]
-        self.report.add_result(bool(stores), f"stores with a follower: {stores}")
-        for store in stores[:1]:
-            self.inject_fault(f"kill {store} (follower)", 85, kill_store(self.fleet, store))
 
     def crash_agents(self) -> None:
         generator = random.Random(self.seed)

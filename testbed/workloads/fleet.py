@@ -16,7 +16,7 @@ from typing import Any, Iterator
 from .processes import list_child_pids, wait_until
 
 STORE_PORT, METRICS_PORT, WORKER_PORT = 7400, 7401, 7410
-SUBNETS = {"store": 1, "host": 2, "worker": 4, "reader": 5}
+SUBNETS = {"store": 1, "host": 2, "worker": 4}
 GATEWAY = "10.88.0.1"
 READERS = [f"reader{number}" for number in range(1, 6)]
 
@@ -112,26 +112,25 @@ class Fleet:
             return subprocess.Popen(self.get_namespace_prefix(host) + command, env=self.get_environment(host),
                                     stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr, start_new_session=True)
 
-    def write_configuration(self, store_settings: list[str], agent_settings: list[str]) -> None:
+    def write_configuration(self, agent_settings: list[str]) -> None:
         addresses = {store: f"{get_address(store)}:{STORE_PORT}" for store in self.stores}
         self.run_reprise("cluster", "init", *map("=".join, addresses.items())).check_returncode()
         text = "version = 1\n"
         for index in range(0, len(self.stores), 3):
             stores = [f'{{name = "{name}", address = "{addresses[name]}"}}' for name in self.stores[index:index + 3]]
             text += f'[[groups]]\nname = "group{index // 3 + 1}"\nstores = [{", ".join(stores)}]\n'
-        for table, settings in (("store", store_settings), ("agent", agent_settings)):
-            text += f'[{table}]\nmetrics_address = ":{METRICS_PORT}"\n'
-            text += "".join(f"{setting}\n" for setting in settings)
+        text += f'[store]\nmetrics_address = ":{METRICS_PORT}"\n[agent]\nmetrics_address = ":{METRICS_PORT}"\n'
+        text += "".join(f"{setting}\n" for setting in agent_settings)
         (self.directory / "admin" / "reprise.toml").write_text(text)
         roles = {"store": self.stores, "agent": self.hosts, "worker": self.workers, "reader": READERS}
         for role, names in roles.items():
             for name in names:
                 self.run_reprise("cluster", "issue", role, name, "-o", name).check_returncode()
 
-    def start_nodes(self, store_settings: list[str], agent_settings: list[str]) -> None:
+    def start_nodes(self, agent_settings: list[str]) -> None:
         self.run_shell("mount -t tmpfs tmpfs /dev/shm; mount -t tmpfs -o mode=755 tmpfs /run; mkdir /run/{lock,sshd};"
                        "ip link set lo up; echo 1 > /proc/sys/net/ipv4/ip_forward")
-        self.write_configuration(store_settings, agent_settings)
+        self.write_configuration(agent_settings)
         for nodes in (self.stores, self.hosts + self.workers):
             for node in nodes:
                 self.create_namespace(node)

@@ -1,18 +1,15 @@
 """Measures the time and memory of commands on the mixed run."""
-import concurrent.futures
-import json
 import os
 import shutil
 import subprocess
 import time
 
 from .fleet import READERS, Fleet
-from .mixed import FINAL_SCRIPTS, RUN
-from .outputs import list_different_endings, list_different_outputs
+from .mixed import RUN
+from .outputs import list_different_outputs
 from .processes import read_descendant_memory_mib, read_memory_mib
 from .report import Report
 
-LINK_RATE = "800mbit"
 TWO_SCRIPTS = ["race_loser", "race_winner"]
 TEN_SCRIPTS = [*TWO_SCRIPTS, "lock_holder", "lock_waiter",
                "relay_2_0", "console_2_0", "inventory_2_0", "poller_2_0", "shell_2_0", "perl_2_0"]
@@ -20,40 +17,23 @@ WARM_COMMANDS = {
     "ls": ["ls"], "ps": ["ps", RUN], "why": ["why", RUN], "races": ["races", RUN],
     "replay2": ["replay", RUN, *[f"-p{name}" for name in TWO_SCRIPTS]],
     "replay10": ["replay", RUN, *[f"-p{name}" for name in TEN_SCRIPTS]],
-    "failure10": ["replay", RUN, "--from", "failure", *[f"-p{name}" for name in TEN_SCRIPTS]],
     "history": ["history", RUN, "--key", "*trunks*"], "history_hot": ["history", RUN, "--key", "counter:1"],
     "grep": ["grep", "100,130", RUN], "export": ["export", RUN, "-o", f"{RUN}.reprise"]}
 COMMANDS = {label + suffix: command for label, command in WARM_COMMANDS.items() for suffix in ("_cold", "")}
 
 
-def get_reader_prefix(fleet: Fleet, reader: str) -> list[str]:
-    """Returns the command that enters the namespaces of reader, whose link has LINK_RATE."""
-    if f"{reader}.namespace" not in fleet.daemons:
-        fleet.create_namespace(reader)
-        fleet.run_shell(f"tc qdisc add dev {reader} root tbf rate {LINK_RATE} burst 256k latency 50ms")
-    return fleet.get_namespace_prefix(reader)
-
-
-def read_fetched_size(reader: str) -> int:
-    """Returns the bytes that have been sent to reader."""
-    links = json.loads(subprocess.check_output(["ip", "-json", "-stats", "link", "show", reader]))
-    return int(links[0]["stats64"]["tx"]["bytes"])
-
-
-def measure_command(fleet: Fleet, label: str, reader: str, is_running: bool, report: Report) -> None:
+def measure_command(fleet: Fleet, label: str, report: Report) -> None:
     """Runs COMMANDS[label], with an empty cache if label ends with _cold. Memory includes the descendants."""
-    command, prefix = ["reprise", *COMMANDS[label]], fleet.directory / "results" / f"{label}.{reader}"
+    command, prefix = ["reprise", *COMMANDS[label]], fleet.directory / "results" / label
     replayed_names = [argument.removeprefix("-p") for argument in command if argument.startswith("-p")]
     if label.endswith("_cold"):
-        shutil.rmtree(fleet.directory / reader / "cache", ignore_errors=True)
+        shutil.rmtree(fleet.directory / READERS[0] / "cache", ignore_errors=True)
     if replayed_names:
         shutil.rmtree(prefix, ignore_errors=True)
         command += ["--output-directory", str(prefix)]
-    command = get_reader_prefix(fleet, reader) + command
-    initial_size = read_fetched_size(reader)
     start_time, next_sample_time, peak_mib = time.monotonic(), 0.0, 0.0
     with open(f"{prefix}.log", "wb") as log:
-        process = subprocess.Popen(command, env=fleet.get_environment(reader), cwd=fleet.directory,
+        process = subprocess.Popen(command, env=fleet.get_environment(READERS[0]), cwd=fleet.directory,
                                    stdin=subprocess.DEVNULL, stdout=log, stderr=log)
     while not (result := os.wait4(process.pid, os.WNOHANG))[0]:
         if time.monotonic() > next_sample_time:
@@ -62,22 +42,7 @@ def measure_command(fleet: Fleet, label: str, reader: str, is_running: bool, rep
         time.sleep(0.01)
     duration, usage = time.monotonic() - start_time, result[2]
     process.returncode = os.waitstatus_to_exitcode(result[1])
-    if "--from" in command or is_running:
-        running_names = set(replayed_names) - FINAL_SCRIPTS if is_running else set()
-        different = list_different_endings(fleet, prefix, replayed_names, running_names)
-    else:
-        different = list_different_outputs(fleet, prefix, replayed_names)
+    different = list_different_outputs(fleet, prefix, replayed_names)
     report.add_result(process.returncode == 0 and not different,
                       f"{label}: {duration:.1f} s, {usage.ru_utime + usage.ru_stime:.0f} core-seconds,"
-                      f" {peak_mib:.0f} MiB, {(read_fetched_size(reader) - initial_size) / 1e6:.0f} MB fetched,"
-                      f" exit status {process.returncode}, different outputs {different}")
-
-
-def measure_commands(fleet: Fleet, labels: list[str], reader_count: int, is_running: bool, report: Report) -> None:
-    """Runs each command on reader_count readers at once. is_running says that the run has not ended."""
-    with concurrent.futures.ThreadPoolExecutor(reader_count) as executor:
-        for label in labels:
-            futures = [executor.submit(measure_command, fleet, label, reader, is_running, report)
-                       for reader in READERS[:reader_count]]
-            for future in futures:
-                future.result()
+                      f" {peak_mib:.0f} MiB, exit status {process.returncode}, different outputs {different}")

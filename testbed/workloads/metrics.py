@@ -57,7 +57,7 @@ class Sampler:
                 previous.update(metrics)
         store_pids = [self.fleet.daemons[store].pid for store in self.fleet.stores]
         sizes_by_role = {"agent": map(read_memory_mib, agent_pids.values()), "store": map(read_memory_mib, store_pids),
-                         "store children": map(read_descendant_memory_mib, store_pids)}
+                         "follower": map(read_descendant_memory_mib, store_pids)}
         for role, sizes in sizes_by_role.items():
             phase.peak_mib[role] = max(phase.peak_mib[role], *sizes)
 

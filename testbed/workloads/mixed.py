@@ -2,7 +2,6 @@
 import shutil
 import time
 from pathlib import Path
-from typing import Callable
 
 from .faults import Injector
 from .fleet import Fleet
@@ -10,10 +9,7 @@ from .fleet import Fleet
 RUN = "mixed"
 SCRIPT_COUNTS = {"relay": 1, "configure": 4, "inventory": 7, "console": 1, "poller": 3, "shell": 2, "perl": 2}
 FAILING_SCRIPTS = {"race_loser", "lock_waiter"}
-FINAL_SCRIPTS = FAILING_SCRIPTS | {"race_winner", "lock_holder"}
 START_INTERVAL = 0.06
-# In seconds. Commands start MEASUREMENT_DELAY after the last failure. The other scripts then run for OVERRUN longer.
-MEASUREMENT_DELAY, OVERRUN = 10, 45
 
 
 def list_scripts(hosts: list[str]) -> list[tuple[str, str, str]]:
@@ -34,23 +30,15 @@ def get_command(role: str, name: str, end_time: int, rate: float) -> list[str]:
     return [*programs.get(role, ["python3", "scripts/job.py", role]), name, str(end_time), str(rate)]
 
 
-def record_run(fleet: Fleet, injector: Injector, duration: int, rate: float,
-               measure_after_failure: Callable[[], None] | None) -> dict[str, int]:
+def record_run(fleet: Fleet, injector: Injector, duration: int, rate: float) -> dict[str, int]:
     """Returns the exit status of each script. The duration and the faults begin once all have started."""
-    overrun = OVERRUN if measure_after_failure else 0
     shutil.copytree(Path(__file__).parent / "mixed_scripts", fleet.directory / "scripts")
     scripts, processes = list_scripts(fleet.hosts), {}
     end_time = int(time.time() + len(scripts) * START_INTERVAL + duration)
-    fleet.start_daemon("unrecorded", get_command("configure", "unrecorded", end_time + overrun, rate))
+    fleet.start_daemon("unrecorded", get_command("configure", "unrecorded", end_time, rate))
     for host, name, role in scripts:
         record_command = ["reprise", "record", "--run", RUN, "--name", name, "--"]
-        command = get_command(role, name, end_time if name in FINAL_SCRIPTS else end_time + overrun, rate)
-        processes[name] = fleet.start_command(host, name, record_command + command)
+        processes[name] = fleet.start_command(host, name, record_command + get_command(role, name, end_time, rate))
         time.sleep(START_INTERVAL)
     with injector.run_schedule():
-        if measure_after_failure:
-            for name in FAILING_SCRIPTS:
-                processes[name].wait()
-            time.sleep(MEASUREMENT_DELAY)
-            measure_after_failure()
         return {name: process.wait() for name, process in processes.items()}

@@ -2,19 +2,15 @@
 import base64
 import collections
 import fnmatch
-import json
 import re
 import subprocess
-from typing import Callable
 
 from .fleet import Fleet
 from .mixed import FAILING_SCRIPTS, RUN
-from .outputs import STREAMS, list_different_endings, list_different_outputs
+from .outputs import STREAMS, list_different_outputs
 from .report import Report
 
 AUDITED_KEYS = ("counter:1", "counter:40")
-# Requests of the busiest scripts. A shorter run replays fast without checkpoints.
-MIN_CHECKPOINTED_REQUEST_COUNT = 10_000
 THREADED_SCRIPTS = ["relay_*", "console_*", "poller_*"]
 TRACED_SCRIPTS = ["race_*", "lock_*", "inventory_?_0", "*_1_?"]
 
@@ -66,10 +62,7 @@ def check_replay(fleet: Fleet, label: str, names: list[str], flags: list[str], r
     output_directory = fleet.directory / "results" / label
     selection = [f"-p{name}" for name in names]
     result = fleet.run_reprise("replay", RUN, *selection, *flags, "--output-directory", str(output_directory))
-    list_different: Callable[..., list[str]] = list_different_outputs
-    if "--from" in flags:
-        list_different = list_different_endings
-    different = list_different(fleet, output_directory, names)
+    different = list_different_outputs(fleet, output_directory, names)
     error = f"; exit status {result.returncode}: {result.stderr[-1500:]}" if result.returncode else ""
     report.add_result(not error and not different,
                       f"replay of {label}: {len(names)} scripts, different outputs {different[:5]}{error}")
@@ -77,22 +70,14 @@ def check_replay(fleet: Fleet, label: str, names: list[str], flags: list[str], r
 
 def check_traces(fleet: Fleet, names: list[str], report: Report) -> None:
     """The trace of the threaded scripts gives the order within those that the subset omits."""
-    for label, patterns in (("threaded", THREADED_SCRIPTS), ("subset", TRACED_SCRIPTS), ("failure", TRACED_SCRIPTS)):
+    for label, patterns in (("threaded", THREADED_SCRIPTS), ("subset", TRACED_SCRIPTS)):
         selected = [name for name in names if any(fnmatch.fnmatch(name, pattern) for pattern in patterns)]
-        flags = ["--from", "failure"] if label == "failure" else []
-        check_replay(fleet, label, selected, [*flags, "--trace", f"{label}.trace"], report)
-        command = f"reprise edges {RUN} --json | checktrace -from={bool(flags)} -order threaded.trace {label}.trace"
+        check_replay(fleet, label, selected, ["--trace", f"{label}.trace"], report)
+        command = f"reprise edges {RUN} --json | checktrace -order threaded.trace {label}.trace"
         result = subprocess.run(["bash", "-o", "pipefail", "-c", command], env=fleet.get_environment("admin"),
                                 cwd=fleet.directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         report.add_result(result.returncode == 0, f"trace of {label}: {result.stdout.strip()[:500]}")
-    fleet.run_shell("rm -f threaded.trace subset.trace failure.trace")
-
-
-def check_checkpoints(fleet: Fleet, report: Report) -> None:
-    lines = [line for name in fleet.workers for line in (fleet.directory / "logs" / f"{name}.log").open()]
-    saved_count = sum(json.loads(line)["checkpoint_count"] for line in lines if '"run checkpointed"' in line)
-    errors = [line for line in lines if "gets no checkpoint" in line]
-    report.add_result(saved_count > 0, f"the workers saved {saved_count} checkpoints; errors: {errors[:3]}")
+    fleet.run_shell("rm -f threaded.trace subset.trace")
 
 
 def check_run(fleet: Fleet, exit_statuses: dict[str, int], report: Report) -> None:

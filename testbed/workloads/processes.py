@@ -34,12 +34,3 @@ def read_memory_mib(pid: int) -> float:
 
 def read_descendant_memory_mib(pid: int) -> float:
     return sum(read_memory_mib(child) + read_descendant_memory_mib(child) for child in list_child_pids(pid))
-
-
-def has_follower(store_pid: int) -> bool:
-    """Ignores the child that summarizes starts, which every store has."""
-    for child in list_child_pids(store_pid):
-        with contextlib.suppress(OSError):
-            if b"--summarize" not in Path(f"/proc/{child}/cmdline").read_bytes() and read_memory_mib(child):
-                return True
-    return False

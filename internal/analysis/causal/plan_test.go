@@ -291,27 +291,16 @@ func (c *checker) checkPlan(random *rand.Rand, index *causal.Index, selected []i
 		c.requireListedGates(gatePlan)
 	}
 
-	gatePlan.Gates = c.collectGates(func(deliver func([]plan.GateUpdate) error) error {
-		return plan.StreamGates(c.t.Context(), index, selected, useInferred, deliver)
-	})
-	c.checkGates(random, gatePlan, selected, useInferred)
-	if useInferred {
-		c.checkRankedGates(index, *gatePlan, selected)
-	}
-}
-
-func (c *checker) collectGates(stream func(deliver func([]plan.GateUpdate) error) error) [][]plan.Gate {
-	gates := make([][]plan.Gate, len(c.events))
-	err := stream(func(updates []plan.GateUpdate) error {
+	gatePlan.Gates = make([][]plan.Gate, len(gatePlan.Gates))
+	if err := plan.StreamGates(c.t.Context(), index, selected, useInferred, func(updates []plan.GateUpdate) error {
 		for _, update := range updates {
-			gates[update.Process] = append(gates[update.Process], update.Gates...)
+			gatePlan.Gates[update.Process] = append(gatePlan.Gates[update.Process], update.Gates...)
 		}
 		return nil
-	})
-	if err != nil {
+	}); err != nil {
 		c.t.Fatal(err)
 	}
-	return gates
+	c.checkGates(random, gatePlan, selected, useInferred)
 }
 
 // requireListedGates requires a path of listed edges for each gate. A rejected edge contributes only its own gate.

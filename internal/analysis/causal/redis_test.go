@@ -2,7 +2,6 @@ package causal_test
 
 import (
 	"testing"
-	"time"
 
 	"reprise/internal/analysis/infer"
 )
@@ -64,14 +63,4 @@ func TestRenamedQueueMayHoldThePushedElement(t *testing.T) {
 	if edge := s.findEdge(t, "push", "pop"); edge.Confidence != infer.Guess {
 		t.Errorf("the element's edge is %s, expected guess", edge.Confidence)
 	}
-}
-
-// Hosts have no common clock after a restart of all stores. A consumer that is not in the recording has emptied the queue.
-func TestQueueLengthsDoNotReverseDistantPushesOfUnmeasuredHosts(t *testing.T) {
-	s := newScenario()
-	p, q := s.addClient("p", "10.0.0.1", storeAddress), s.addClient("q", "10.0.0.2", storeAddress)
-	s.SetClockOffset("10.0.0.2", 28*time.Second, infer.UnknownError)
-	p.addCommand("earlier", 10, 20, "RPUSH jobs first", ":3\r\n")
-	q.addCommand("later", 30, 40, "RPUSH jobs second", ":1\r\n")
-	s.requireEdges(t, "earlier -> later write_write guess")
 }

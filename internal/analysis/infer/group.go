@@ -117,12 +117,7 @@ func (o *Orderer) OrderComponent(operations []Operation, hints *Hints) {
 		return
 	}
 	found := o.reviewChanges()
-	for _, address := range found.stale {
-		o.context.addFindings(address, FindingStale)
-	}
-	if found.foreignCount > 0 {
-		o.context.addFindings(own, FindingUnknownWriter)
-	}
+	o.context.reportStaleReads(found.stale)
 	for index := 0; len(found.stale) > 0 && index < len(operations); index++ {
 		if operation := &operations[index]; slices.Contains(found.stale, o.context.getAddress(operation)) {
 			operation.markStale()

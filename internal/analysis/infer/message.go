@@ -61,7 +61,7 @@ func (o *Orderer) matchMessages() {
 			}
 		case hasUnknownProducer && !isBefore(producer, operation) && o.mayHaveEarlierProducer(operation):
 			graded = grade{RuleMessage, Guess, BasisRepeatedValue, 0}
-		case hasUnknownProducer || operation.hasFinding(findingContested|findingRepeated):
+		case hasUnknownProducer || operation.hasFinding(findingContested):
 			graded.confidence = Likely
 		}
 		o.addEdge(producer, operation, graded)

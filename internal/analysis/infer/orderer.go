@@ -121,7 +121,7 @@ func (o *Orderer) addLabeledEdge(from, to, labeled *Operation, graded grade) {
 	o.gradeEdge(edge, from, to, graded)
 	switch edge.Basis {
 	case BasisUniqueValue:
-		if edge.Confidence == Proven { // a later period may write the value again
+		if o.context.HashesProofs && edge.Confidence == Proven {
 			edge.Detail, _ = from.HashWrittenValue()
 		}
 	case BasisToken, BasisClosing:

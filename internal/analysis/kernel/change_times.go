@@ -28,7 +28,7 @@ const (
 func (s *Scanner) addChangeTimeSignal(request *traffic.Request, source *protocol.Operation) {
 	addSignal := func(kind fileSignalKind, instant, duration int64) {
 		made := accessTime{time: instant, access: uint32(request.GetAccess())}
-		s.fileSignals = append(s.fileSignals, fileSignal{s.hashStatusOfPath(source.Key), made, uint32(duration / changeTimeUnit), kind})
+		s.fileSignals.Append(s.Store, fileSignal{s.hashStatusOfPath(source.Key), made, uint32(duration / changeTimeUnit), kind})
 	}
 	switch use := &request.File; {
 	case use.StatusAge > 0 && use.StatusAge/changeTimeUnit <= math.MaxUint32:

@@ -52,7 +52,7 @@ func (p *Pass) listRenamedKeys(hasTarget map[uint64]bool) map[[2]uint64][2]uint6
 	newKeys := map[[2]uint64][2]uint64{}
 	for process := 0; process < len(p.scans) && len(hasTarget) > 0; process++ {
 		var oldKey [2]uint64
-		for _, signal := range p.scans[process].fileSignals {
+		for signal := range p.scans[process].fileSignals.All(p.Store) {
 			if key := [2]uint64{signal.key, uint64(signal.pathHash)}; signal.kind == signalOldName {
 				oldKey = key
 			} else if signal.kind == signalNewName && hasTarget[signal.key] && key != oldKey {
@@ -98,7 +98,7 @@ func (p *Pass) matchSignalsOfName(worker int, signals []fileSignal) {
 func (p *Pass) listNameChangeTimes() map[uint64][]int64 {
 	byKey := map[uint64][]int64{}
 	for process := range p.scans {
-		for _, signal := range p.scans[process].fileSignals {
+		for signal := range p.scans[process].fileSignals.All(p.Store) {
 			if signal.kind == signalNameChange {
 				byKey[signal.key] = append(byKey[signal.key], signal.time)
 			}

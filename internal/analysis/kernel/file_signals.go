@@ -13,6 +13,7 @@ import (
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
+	"reprise/internal/base/spill"
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
@@ -95,6 +96,12 @@ func listOutputFiles(processes []event.Process) map[uint64]bool {
 
 type fileMatcher struct{}
 
+// fileEvidence has the signals of the current step, and those that earlier steps have retained.
+type fileEvidence struct {
+	fileSignals     spill.List[fileSignal]
+	retainedSignals []fileSignal
+}
+
 // fileScanner is the part of a Scanner that follows files.
 type fileScanner struct {
 	hasRecordLock map[uint64]bool // by inode
@@ -126,16 +133,28 @@ func (fileMatcher) Match(_ context.Context, p *Pass) error {
 	return nil
 }
 
-// Load implements Matcher. A signal gets its process when it is read.
-func (fileMatcher) Load(*Pass) {}
+// Retain implements Matcher.
+func (fileMatcher) Retain(s *Scanner) {
+	s.retainedSignals = s.fileSignals.MoveRecords(s.Store, s.retainedSignals)
+}
+
+// Load implements Matcher.
+func (fileMatcher) Load(p *Pass) {
+	for index, retained := range p.allRetained() {
+		for _, signal := range retained.retainedSignals {
+			p.scans[index].fileSignals.Append(p.Store, signal)
+		}
+		p.scans[index].fileSignals.Flush(p.Store)
+	}
+}
 
 // Carry implements Matcher. Times decide all of these edges, so one from a settled signal is implied.
-func (fileMatcher) Carry(p *Pass) {
+func (fileMatcher) Carry(p *Pass) int {
 	for index, retained := range p.allRetained() {
-		retained.fileSignals = deleteRecords(retained.fileSignals, func(signal fileSignal) bool {
-			return signal.time < p.settledTimes[index]
-		})
+		isSettled := func(signal fileSignal) bool { return signal.time < p.settledTimes[index] }
+		retained.retainedSignals = slices.Clone(slices.DeleteFunc(retained.retainedSignals, isSettled))
 	}
+	return 0
 }
 
 func (s *Scanner) releaseFile(description *descriptor.Description, lastEntry *event.Event) {
@@ -188,7 +207,7 @@ func (s *Scanner) addFileSignal(description *descriptor.Description, kind fileSi
 	} else if !s.isOutputFile[key] {
 		return
 	}
-	s.fileSignals = append(s.fileSignals, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, 0, kind})
+	s.fileSignals.Append(s.Store, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, 0, kind})
 }
 
 // addAbandonedLocks notes the locks of a process that ends without an exit.
@@ -205,13 +224,12 @@ func (s *Scanner) addNamedSignal(name string, kind fileSignalKind, instant int64
 	if kind >= signalNameChange && kind <= signalLookup {
 		key = infer.CombineHashes(key, stateName)
 	}
-	s.fileSignals = append(s.fileSignals, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, hashName(name), kind})
+	s.fileSignals.Append(s.Store, fileSignal{key, accessTime{time: instant, access: uint32(accessNumber)}, hashName(name), kind})
 }
 
 // addAddressSignal takes the state of the address that a change makes, or that a bind finds. Scripts bind one as a lock.
 func (s *Scanner) addAddressSignal(addressKey uint64, state protocol.State, kind fileSignalKind, instant int64, accessNumber uint64) {
-	s.fileSignals = append(s.fileSignals, fileSignal{addressKey + uint64(state),
-		accessTime{time: instant, access: uint32(accessNumber)}, uint32(state), kind})
+	s.fileSignals.Append(s.Store, fileSignal{addressKey + uint64(state), accessTime{time: instant, access: uint32(accessNumber)}, uint32(state), kind})
 }
 
 func (s *Scanner) addBindSignals(bound *endpoint, made *access.Access) {
@@ -247,7 +265,7 @@ func (p *Pass) matchFileSignals(worker int) {
 	changeTimes := p.listNameChangeTimes()
 	hasSource, hasTarget, byKey := map[uint64]bool{}, map[uint64]bool{}, map[uint64][]fileSignal{}
 	for process := range p.scans {
-		for _, signal := range p.scans[process].fileSignals {
+		for signal := range p.scans[process].fileSignals.All(p.Store) {
 			switch {
 			case signal.kind >= signalOldName || signal.kind == signalLookup && changeTimes[signal.key] == nil:
 			case !signal.isSource():
@@ -260,7 +278,7 @@ func (p *Pass) matchFileSignals(worker int) {
 	newKeys := p.listRenamedKeys(hasTarget)
 	for process := 0; process < len(p.scans) && len(hasTarget) > 0; process++ {
 		followedCounts := map[[2]uint64]int{} // of changeTimes, by key and pathHash
-		for _, signal := range p.scans[process].fileSignals {
+		for signal := range p.scans[process].fileSignals.All(p.Store) {
 			if name := [2]uint64{signal.key, uint64(signal.pathHash)}; signal.kind == signalLookup {
 				count, _ := slices.BinarySearch(changeTimes[signal.key], signal.time+1)
 				if count == followedCounts[name] {

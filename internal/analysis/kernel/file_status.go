@@ -25,8 +25,7 @@ func (s *Scanner) hashStatusOfPath(path []byte) uint64 {
 }
 
 func (s *Scanner) addStatusSignal(key uint64, kind fileSignalKind, instant int64, accessNumber uint64) {
-	s.fileSignals = append(s.fileSignals, fileSignal{key: key, accessTime: accessTime{time: instant, access: uint32(accessNumber)},
-		kind: kind})
+	s.fileSignals.Append(s.Store, fileSignal{key: key, accessTime: accessTime{time: instant, access: uint32(accessNumber)}, kind: kind})
 }
 
 // addStatusSignals takes an operation of a request to the file system.
@@ -46,7 +45,7 @@ func (s *Scanner) addStatusSignals(request *traffic.Request, source *protocol.Op
 func (p *Pass) allSignals(firstKind, lastKind fileSignalKind) iter.Seq[fileSignal] {
 	return func(yield func(fileSignal) bool) {
 		for process := range p.scans {
-			for _, stored := range p.scans[process].fileSignals {
+			for stored := range p.scans[process].fileSignals.All(p.Store) {
 				signal := fileSignal{stored.key, accessTime{stored.time, uint32(process), stored.access}, stored.pathHash, stored.kind}
 				if firstKind <= signal.kind && signal.kind <= lastKind && !yield(signal) {
 					return

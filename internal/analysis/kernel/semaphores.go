@@ -69,7 +69,7 @@ func (s *Scanner) addSemaphorePost(key semaphoreKey, entry accessTime, amount in
 
 func (s *Scanner) addSemaphoreRecord(key semaphoreKey, record datagram) {
 	record.key, record.source, record.isSemaphore = key.set, key.number, true
-	s.datagrams = append(s.datagrams, record)
+	s.datagrams.Append(s.Worker, uint32(key.set>>32), &record)
 }
 
 // hashSemaphoreFile ignores the path, since the creator maps a temporary name.

@@ -31,10 +31,13 @@ type GateUpdate struct {
 }
 
 // CountEdges returns the Plan of the selected processes without its gates.
-func CountEdges(index *causal.Index, selected []int, useInferred bool) (plan *Plan, err error) {
-	plan = &Plan{Gates: make([][]Gate, index.CountProcesses())}
-	plan.RecordedEdgeCount, plan.InferredEdgeCount, err = index.CountEdges(markProcesses(index.CountProcesses(), selected))
-	if !useInferred {
+func CountEdges(index *causal.Index, selected []int, useInferred bool) (*Plan, error) {
+	return orderLog{index.GetOrderLog()}.countEdges(selected, useInferred)
+}
+
+func (l orderLog) countEdges(selected []int, useInferred bool) (plan *Plan, err error) {
+	plan = &Plan{Gates: make([][]Gate, len(l.HasOutgoing))}
+	if plan.RecordedEdgeCount, plan.InferredEdgeCount, err = l.CountEdges(l.markProcesses(selected)); !useInferred {
 		plan.InferredEdgeCount = 0
 	}
 	return plan, err
@@ -43,15 +46,16 @@ func CountEdges(index *causal.Index, selected []int, useInferred bool) (plan *Pl
 // StreamGates passes gates that enforce the order of BuildPlan to deliver while it reads the
 // order log, so that a replay can start at once. When it returns nil, every gate has been delivered.
 func StreamGates(ctx context.Context, index *causal.Index, selected []int, useInferred bool, deliver func([]GateUpdate) error) error {
-	if len(selected) < 2 {
-		return nil
+	log := orderLog{index.GetOrderLog()}
+	if periods := index.ListPeriods(); periods != nil && len(selected) > 1 {
+		return streamPeriods(ctx, periods, log.markProcesses(selected), useInferred, deliver)
 	}
-	return streamPeriods(ctx, index.ListPeriods(), markProcesses(index.CountProcesses(), selected), useInferred, deliver)
+	return log.streamGates(ctx, selected, useInferred, deliver)
 }
 
 func (l orderLog) streamGates(ctx context.Context, selected []int, useInferred bool, deliver func([]GateUpdate) error) error {
 	passes := l.newPlanPasses(selected, useInferred)
-	switch isSelected := markProcesses(len(l.HasOutgoing), selected); {
+	switch isSelected := l.markProcesses(selected); {
 	case len(passes) == 0:
 		return nil
 	case l.isClosed(isSelected):
@@ -98,13 +102,13 @@ func (l orderLog) streamParts(ctx context.Context, project func(blocks [][]byte)
 }
 
 func (l orderLog) deliverWholePlan(ctx context.Context, selected []int, useInferred bool, deliver func([]GateUpdate) error) error {
-	gates, err := l.listGates(ctx, selected, useInferred)
+	plan, err := l.buildPlan(ctx, selected, useInferred)
 	if err != nil {
 		return err
 	}
 	var updates []GateUpdate
 	for _, process := range selected {
-		updates = append(updates, GateUpdate{process, gates[process], AllCovered})
+		updates = append(updates, GateUpdate{process, plan.Gates[process], AllCovered})
 	}
 	return deliver(updates)
 }

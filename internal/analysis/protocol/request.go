@@ -11,7 +11,7 @@ package protocol
 type Tag struct {
 	Access  uint64
 	Time    int64  // of the entry for a send, of the exit for a receive
-	Process int32  `snapshot:"process"` // a connection can be shared across fork
+	Process int32  // a connection can be shared across fork
 	Thread  uint32 // event.Event.Thread
 }
 
@@ -158,9 +158,9 @@ type Request struct {
 	// as a transaction with one unknown command. Like an opaque request, it may conflict with every other.
 	HasUnknownEffects bool
 	// FormatStandalone is set in HTTP/2. It returns the request and its reply, if any, as HTTP/1.1 messages.
-	FormatStandalone func() (sent, reply []byte) `snapshot:"-"`
+	FormatStandalone func() (sent, reply []byte)
 	// Summarize returns the text for GetRawSummary, which may exceed MaxSummaryPartSize.
-	Summarize func(*Request) Summary `snapshot:"-"`
+	Summarize func(*Request) Summary
 }
 
 // Watch is a key that a client has watched, with the times of the request that began that.

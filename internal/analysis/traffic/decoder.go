@@ -17,7 +17,6 @@ import (
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
-	"reprise/internal/model/growing"
 )
 
 // RequestID identifies a request within a recording.
@@ -103,11 +102,9 @@ type Connection struct {
 	replyDeadline int64
 
 	decoder *decode.Connection
-	// shared is that of the last request, if processes share the socket.
-	shared *sharedConnection `snapshot:"-"`
-	tls    *tlsState         // set if the connection began with a TLS handshake
-	ssh    *sshState
-	proxy  *proxyState // set while the connection may become a tunnel
+	tls     *tlsState // set if the connection began with a TLS handshake
+	ssh     *sshState
+	proxy   *proxyState // set while the connection may become a tunnel
 }
 
 // Handler receives the output of a Decoder. OnClose and OnServerClose may be nil.
@@ -128,30 +125,30 @@ type socket struct {
 
 // Decoder decodes the traffic of one process.
 type Decoder struct {
-	processIndex int           `snapshot:"-"`
-	script       *event.Script `snapshot:"-"`
-	resolver     *Resolver     `snapshot:"-"`
-	handler      Handler       `snapshot:"-"`
+	processIndex int
+	script       *event.Script
+	resolver     *Resolver
+	handler      Handler
 
-	sessions        tlsSessions
 	sockets         map[descriptor.ID]*socket
 	connectionCount uint32
 	request         Request
-	messages        []access.Message `snapshot:"-"`
+	messages        []access.Message
 	// lastDescription and lastConnection cache the look-up of a stream socket.
 	lastDescription *descriptor.Description
 	lastConnection  *Connection
 
-	// family is loaded at the first event.
-	family        *family `snapshot:"-"`
-	sharedCursors []*sharedCursor
+	// family is nil for a script without children. It is loaded at the first event.
+	family        *family
+	sharedCursors map[descriptor.ID]*sharedCursor
 	// lastTime is the time of the last event that has one, and thread the thread of the last event.
 	lastTime int64
 	thread   uint32
 	// findScript is set at the first event. scriptError is its failure.
-	findScript  func(hash string) []byte `snapshot:"-"`
+	findScript  func(hash string) []byte
 	scriptError error
 
+	sessions  tlsSessions
 	sshReader *SSHReader
 	// nestedMessages await decodeNestedMessages, and tunnelCount numbers their channels.
 	nestedMessages []nestedMessage
@@ -165,7 +162,7 @@ func NewDecoder(processIndex int, script *event.Script, resolver *Resolver, hand
 	decoder := &Decoder{
 		processIndex: processIndex, script: script, resolver: resolver, handler: handler,
 		sockets: map[descriptor.ID]*socket{}, request: Request{ID: RequestID{Process: processIndex}},
-		family: resolver.families[processIndex],
+		family: resolver.families[processIndex], sharedCursors: map[descriptor.ID]*sharedCursor{},
 	}
 	decoder.sshReader = resolver.sshSource.NewReader(processIndex, decoder.addSSHMessage)
 	return decoder
@@ -174,8 +171,10 @@ func NewDecoder(processIndex int, script *event.Script, resolver *Resolver, hand
 // AddEvent decodes one result of access.Reader.ReadEvent. table is the reader's table.
 func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *access.Access, table *descriptor.Table) error {
 	if d.findScript == nil {
-		if err := d.loadFamily(ctx); err != nil {
-			return err
+		if d.findScript = d.resolver.newScriptFinder(ctx, &d.scriptError); d.family != nil {
+			if err := d.family.loadShared(ctx, d.resolver); err != nil {
+				return err
+			}
 		}
 	}
 	d.thread = current.Thread
@@ -193,15 +192,7 @@ func (d *Decoder) AddEvent(ctx context.Context, current *event.Event, made *acce
 	if err == nil && len(d.nestedMessages) > 0 {
 		err = d.decodeNestedMessages(ctx)
 	}
-	if len(d.sharedCursors) > 0 && current.Kind == event.KindExit {
-		d.emitShared(d.lastTime)
-	}
 	return err
-}
-
-func (d *Decoder) loadFamily(ctx context.Context) error {
-	d.findScript = d.resolver.newScriptFinder(ctx, &d.scriptError)
-	return d.family.loadShared(ctx, d.resolver)
 }
 
 func (d *Decoder) dispatchEvent(ctx context.Context, current *event.Event, made *access.Access, table *descriptor.Table) error {
@@ -231,11 +222,8 @@ func (d *Decoder) dispatchEvent(ctx context.Context, current *event.Event, made 
 // Release ends the connections and locks of a description. Call it from Table.OnRelease,
 // with the reader's last Entry.
 func (d *Decoder) Release(description *descriptor.Description, lastEntry *event.Event) {
-	previousTime := d.lastTime
-	d.lastTime = max(d.lastTime, lastEntry.Time) // AddEvent gets that Entry only afterwards
 	d.releaseLocks(description, lastEntry)
-	d.releaseShared(description)
-	d.lastTime = previousTime
+	d.closeShared(description.ID)
 	description = d.sshReader.resolveRelease(description)
 	if released := d.sockets[description.ID]; released != nil {
 		d.sshReader.Release(description)
@@ -270,17 +258,9 @@ func (d *Decoder) Close(ctx context.Context, pending []*access.Access, table *de
 			}
 		}
 	}
-	if growing.IsRunning(&d.resolver.source.ListProcesses()[d.processIndex]) { // in the order of VisitOpenRequests
-		d.closeConnections(d.listConnections())
-		clear(d.sockets)
-		d.sshReader.stopSockets(errSSHGap)
-		d.EmitLateRequests()
-	}
 	d.finishNetlinkChange(0)
 	table.CloseAll()
 	d.closeConnections(d.listConnections())
-	clear(d.sockets)
-	d.EmitLateRequests()
 	return d.scriptError
 }
 
@@ -306,7 +286,7 @@ func (d *Decoder) addAccess(ctx context.Context, made *access.Access, table *des
 	if made.Description.IsAccepted || made.Description.IsPair || !isSend && (!made.IsReceive() || made.IsPeek()) {
 		return nil
 	}
-	if d.joinShared(made.Description) {
+	if d.emitShared(made.Description, made.GetNumber()) {
 		return nil
 	}
 	if isEndOfStream(made) {

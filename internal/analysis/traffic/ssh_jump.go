@@ -21,9 +21,7 @@ import (
 
 // pipeTunnel is an SSH connection on pipes to a child process.
 type pipeTunnel struct {
-	// receiveID is sendID unless hasReceived. The first receive may lie beyond what a growing log has.
 	sendID, receiveID descriptor.ID
-	hasReceived       bool
 	relayIndex        int
 	socket            *descriptor.Description // has sendID
 }
@@ -55,15 +53,12 @@ func (s *SSHSource) listPipeTunnels(ctx context.Context, processIndex int) ([]*p
 		id := transfer.Description.ID
 		switch {
 		case startsPipeTunnel(transfer):
-			pending = &pipeTunnel{sendID: id, receiveID: id, relayIndex: findChild(processes, processIndex, id.Access)}
-			if pending.relayIndex >= 0 {
-				target, relay := describeRelay(processes[pending.relayIndex].Argv)
-				pending.socket, tunnels = newTunnelSocket(id, target, relay), append(tunnels, pending)
-			}
+			pending = &pipeTunnel{sendID: id, relayIndex: findChild(processes, processIndex, id.Access)}
 		case pending == nil || pending.relayIndex < 0 || !transfer.IsReceive():
 		case findChild(processes, processIndex, id.Access) == pending.relayIndex:
-			pending.receiveID, pending.hasReceived = id, true
-			pending = nil
+			target, relay := describeRelay(processes[pending.relayIndex].Argv)
+			pending.receiveID, pending.socket = id, newTunnelSocket(pending.sendID, target, relay)
+			tunnels, pending = append(tunnels, pending), nil
 		}
 		return nil
 	})
@@ -119,15 +114,13 @@ func (r *SSHReader) resolvePipe(ctx context.Context, transfer *access.Access) (*
 		return transfer, nil
 	}
 	id := transfer.Description.ID
-	if r.pipeSockets[id] == nil && (startsPipeTunnel(transfer) || r.awaitsRelay && isOwnPipe(transfer) ||
-		r.isForkOfClient(int(id.Process))) {
+	if r.pipeSockets[id] == nil && (startsPipeTunnel(transfer) || r.isForkOfClient(int(id.Process))) {
 		tunnels, err := r.source.listPipeTunnels(ctx, int(id.Process))
 		if err != nil {
 			return nil, err
 		}
 		for _, tunnel := range tunnels {
 			r.pipeSockets[tunnel.sendID], r.pipeSockets[tunnel.receiveID] = tunnel.socket, tunnel.socket
-			r.awaitsRelay = !tunnel.hasReceived
 		}
 	}
 	if r.pipeSockets[id] == nil {

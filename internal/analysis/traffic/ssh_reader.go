@@ -41,16 +41,14 @@ func (s *SSHSource) ForgetProcesses() {
 // SSHReader decrypts the SSH connections of which one process is the client. A connection can continue in
 // a forked descendant, as that of OpenSSH's ControlPersist does. The reader then first decrypts the ancestors' part.
 type SSHReader struct {
-	source       *SSHSource `snapshot:"-"`
-	processIndex int        `snapshot:"-"`
+	source       *SSHSource
+	processIndex int
 	keys         ssh.Keys
-	emit         func(*descriptor.Description, *ssh.Message) `snapshot:"-"`
+	emit         func(*descriptor.Description, *ssh.Message)
 	// sockets has a nil element for a description that does not carry SSH.
 	sockets map[descriptor.ID]*sshSocket
 	// pipeSockets has the socket of each pipe of a pipeTunnel.
 	pipeSockets map[descriptor.ID]*descriptor.Description
-	// awaitsRelay means that the last pipeTunnel lacks its receiveID.
-	awaitsRelay bool
 	// released has the SSH connections that the process has closed. Another thread's transfer can still end after that.
 	released map[descriptor.ID]bool
 	// sessionRequests are those that clients of a ControlMaster have sent it, and that have no channel yet.
@@ -132,7 +130,10 @@ func (r *SSHReader) noteEvent(current *event.Event, made *access.Access) {
 	case made != nil && current.Kind == event.KindExit && made.Description != nil && made.Description.IsAccepted:
 		r.noteSessionRequest(made)
 	case current.Kind == event.KindGap && current.GetNextIndex() > current.Index:
-		r.stopSockets(errSSHGap)
+		for _, socket := range r.active {
+			socket.err = errSSHGap
+		}
+		r.active = nil
 	case current.Kind != event.KindInput:
 	case current.Call == event.CallRandomBytes || current.Call == unix.SYS_GETRANDOM:
 		r.keys.AddRandomInput(current.Buffers.Find(event.RoleStruct))
@@ -144,13 +145,6 @@ func (r *SSHReader) noteEvent(current *event.Event, made *access.Access) {
 			}
 		}
 	}
-}
-
-func (r *SSHReader) stopSockets(cause error) {
-	for _, socket := range r.active {
-		socket.err = cause
-	}
-	r.active = nil
 }
 
 func (s *sshSocket) addChunk(added chunk) {

@@ -25,23 +25,16 @@ var unhookedLibraries = []struct{ pathPart, name string }{
 type tlsLibraries struct {
 	programPath string
 	names       []string
-	// unscannedPaths are the files that ran without their sites, and so without one for their keys.
-	unscannedPaths []string
 }
 
 func (l *tlsLibraries) addInput(input *event.Event) {
 	if input.Call == event.CallImage {
-		l.programPath, l.names = string(input.Buffers.Find(event.RolePath)), nil
-		// The mappings of a program precede its image.
-		l.unscannedPaths = slices.DeleteFunc(slices.Clone(l.unscannedPaths), func(other string) bool { return other != l.programPath })
+		*l = tlsLibraries{programPath: string(input.Buffers.Find(event.RolePath))}
 	}
 	if input.Call != unix.SYS_MMAP {
 		return
 	}
 	mappedPath := input.Buffers.Find(event.RoleFilePath)
-	if input.Buffers.Find(event.RoleUnscanned) != nil && !slices.Contains(l.unscannedPaths, string(mappedPath)) {
-		l.unscannedPaths = append(l.unscannedPaths, string(mappedPath))
-	}
 	for _, library := range unhookedLibraries {
 		if bytes.Contains(mappedPath, []byte(library.pathPart)) && !slices.Contains(l.names, library.name) {
 			l.names = append(l.names, library.name)
@@ -50,13 +43,6 @@ func (l *tlsLibraries) addInput(input *event.Event) {
 }
 
 func (l *tlsLibraries) formatNames() string {
-	if len(l.unscannedPaths) == 0 {
-		return l.formatLibraries()
-	}
-	return fmt.Sprintf("%s (%q was not scanned for keys in time, or cannot be)", l.formatLibraries(), path.Base(l.unscannedPaths[0]))
-}
-
-func (l *tlsLibraries) formatLibraries() string {
 	if len(l.names) > 0 {
 		return strings.Join(l.names, " or ")
 	}

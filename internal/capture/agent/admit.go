@@ -34,7 +34,6 @@ func validateScript(script *event.Script) error {
 func (a *Agent) admitScript(ctx context.Context, description *event.Script, client peer, respond func(ringPath string) error) error {
 	ctx, cancel := context.WithTimeout(ctx, a.options.AdmissionTimeout)
 	defer cancel()
-	a.clocks.noteActivity()
 	description.PID, description.InitPID = cmp.Or(description.PID, client.pid), 0
 	if client.pid == 0 || description.PID != client.pid {
 		initPID, err := findInitPID(client, description.PID)
@@ -55,7 +54,7 @@ func (a *Agent) admitScript(ctx context.Context, description *event.Script, clie
 	if err := validateScript(description); err != nil {
 		return err
 	}
-	s, err := createScript(&a.options, description, client, a.sites)
+	s, err := createScript(a.options.RingDirectory, description, client, a.sites)
 	if err != nil {
 		return err
 	}
@@ -121,7 +120,7 @@ func (a *Agent) waitForRegistration(ctx context.Context, saved <-chan struct{}) 
 	}
 }
 
-// registerScript returns a channel that is closed once the script may start.
+// registerScript returns a channel that is closed once the registration is saved.
 func (a *Agent) registerScript(s *script) (saved <-chan struct{}, err error) {
 	if err := a.checkCapacity(); err != nil {
 		return nil, err
@@ -129,7 +128,7 @@ func (a *Agent) registerScript(s *script) (saved <-chan struct{}, err error) {
 	s.isPending = true
 	a.addScript(s)
 	a.drainScript(s) // opens a pidfd, which has the exit status however soon the script ends
-	return a.saveRegistration(s), nil
+	return s.saveRegistration(), nil
 }
 
 // moveScript registers a pending script again, in the streams that its run's new scripts get.
@@ -139,7 +138,12 @@ func (a *Agent) moveScript(s *script) (saved <-chan struct{}) {
 		s.run = a.getRun(s.Script.Run)
 		s.run.scripts[s] = true
 	}
-	return a.saveRegistration(s)
+	return s.saveRegistration()
+}
+
+func (s *script) saveRegistration() (saved <-chan struct{}) {
+	s.run.admissions.addUpload(&upload{isRegistrationOnly: true, scripts: []*event.Script{&s.Script}})
+	return s.run.admissions.notifyWhenSaved()
 }
 
 func listHostAddresses() (texts []string) {

@@ -65,8 +65,6 @@ type Options struct {
 	// ScriptQuota bounds the uncompressed events of one script. 0 means no bound.
 	ScriptQuota      int64
 	AdmissionTimeout time.Duration
-	// ScanTimeout replaces that of ring.DefaultParameters, unless it is 0.
-	ScanTimeout time.Duration
 	// MaxCheckpointDelay bounds the estimated time of the fork for a checkpoint after a gap. 0 means no checkpoints.
 	MaxCheckpointDelay time.Duration
 	// DescribeScript completes the Script of a refusal from its RecordArguments, or says why that script is not to be recorded.
@@ -91,14 +89,12 @@ type Agent struct {
 	uploader         *uploader
 	stopUploads      context.CancelFunc
 	clocks           clockProber
-	earlyAdmissions  earlyAdmissions
 	files            fileCache
 	sources          sourceTable
 	sites            *sites.Server
 	encodedProcessor string
 	checkpoints      checkpointTaker
 	goroutines       sync.WaitGroup
-	loadCount        atomic.Int64 // of the reads of spill files
 
 	refusalDirectories   [4]refusalDirectory // the configured ones, and then any other default ones
 	refusalSubmitMutex   sync.Mutex          // makes an addition to pendingRefusals and the submission of its task atomic
@@ -117,14 +113,11 @@ type Agent struct {
 	runs           map[string]*run
 	exits          *exitWatcher
 	contents       *contentCache
-	modules        moduleCache
 	blocks         blockCache
-	spiller        spiller
 	mappedFiles    map[mappedFileKey]*mappedFile
 	prefetchCount  int // of the blocks that are being read
 	transcoder     segment.Transcoder
 	flushRequests  []*flushRequest
-	leaseTime      time.Time // of the last renewal
 	pass           uint64
 	usedChunkCount int
 	// pendingRuns have a batch, unless it was flushed early. pendingSize is what was added to them since flushDueRuns.
@@ -198,13 +191,9 @@ func (a *Agent) takeOver() error {
 	for _, file := range files {
 		a.resendSpoolFile(file)
 	}
-	if err := a.uploader.recoverWitnesses(); err != nil {
-		return err
-	}
 	if err := a.resumeScripts(); err != nil {
 		return err
 	}
-	a.removeOrphanedSpillFiles()
 	if err := a.startSiteServer(); err != nil {
 		return err
 	}
@@ -271,7 +260,6 @@ func (a *Agent) close() {
 	a.closeSiteServer()
 	for _, s := range a.scripts {
 		if s.processes != nil {
-			s.reader.Close()
 			a.logIfFailed("cannot unmap a ring", s.mapping.Unmap())
 		}
 	}

@@ -35,8 +35,6 @@ type blob struct {
 	// A block of a large file has a location, also beside content or spoolPath. isCopyLost means that spoolPath failed verify.
 	location   *blockLocation
 	isCopyLost atomic.Bool
-	// readUnitCount is how far any upload has read the blob, in units of progressUnitSize.
-	readUnitCount atomic.Int64
 	// firstAttempt is closed once some run has tried to save the blob.
 	firstAttempt atomic.Pointer[chan struct{}]
 }
@@ -75,18 +73,9 @@ func (b *blob) verify() error {
 	return nil
 }
 
-// blobTarget is the stream whose segments name some blobs.
-type blobTarget struct {
-	run, streamName string
-	writer          *quorum.StreamWriter
-	owner           string // of the links
-	// isInEarlierStream has the blobs that a stream of the same scripts has linked before a failover.
-	isInEarlierStream map[event.Hash]bool
-}
-
 // saveBlobs returns once blobs are saved and linked to run, or lost, or ctx is done. When many
 // runs start with the same new code, one uploads each blob and the others then only link it.
-func (u *uploader) saveBlobs(ctx context.Context, target blobTarget, blobs []*blob) (lost []*blob) {
+func (u *uploader) saveBlobs(ctx context.Context, run, streamName string, blobs []*blob) (lost []*blob) {
 	attempt := make(chan struct{})
 	var now, later, unreadable []*blob
 	for _, b := range blobs {
@@ -99,45 +88,39 @@ func (u *uploader) saveBlobs(ctx context.Context, target blobTarget, blobs []*bl
 			later = append(later, b)
 		}
 	}
-	target.owner = target.streamName + "/" + rand.Text() // the links expire with that stream
-	unreadable = append(unreadable, u.saveBlobsWithRetry(ctx, target, now, func() { close(attempt) })...)
+	owner := streamName + "/" + rand.Text() // the links expire with that stream
+	unreadable = append(unreadable, u.saveBlobsWithRetry(ctx, run, owner, now, func() { close(attempt) })...)
 	for _, b := range later {
 		<-*b.firstAttempt.Load()
 	}
-	return u.linkStoredBlobs(ctx, target, append(unreadable, u.saveBlobsWithRetry(ctx, target, later, func() {})...))
+	return u.linkStoredBlobs(ctx, run, owner, append(unreadable, u.saveBlobsWithRetry(ctx, run, owner, later, func() {})...))
 }
 
 // linkStoredBlobs links those of blobs that the stores have, and returns the others.
-func (u *uploader) linkStoredBlobs(ctx context.Context, target blobTarget, blobs []*blob) (lost []*blob) {
+func (u *uploader) linkStoredBlobs(ctx context.Context, run, owner string, blobs []*blob) (lost []*blob) {
 	hashes := make([]quorum.Hash, len(blobs))
 	for index, b := range blobs {
 		hashes[index] = quorum.Hash(b.hash)
 	}
-	isUnsaved := func(hash quorum.Hash) bool { return !target.isInEarlierStream[event.Hash(hash)] }
-	absent, err := u.stores.LinkStoredBlobs(ctx, target.run, target.owner, hashes)
-	for err != nil {
-		if errors.Is(err, quorum.ErrGroupAbsent) && !slices.ContainsFunc(absent, isUnsaved) || retry.SleepFor(ctx, retry.MaxDelay) != nil {
-			return nil
-		}
-		u.logger.Debug("cannot link blobs", "run", target.run, "error", err)
-		absent, err = u.stores.LinkStoredBlobs(ctx, target.run, target.owner, hashes)
+	absent, err := u.stores.LinkStoredBlobs(ctx, run, owner, hashes)
+	for ; err != nil && retry.SleepFor(ctx, retry.MaxDelay) == nil; absent, err = u.stores.LinkStoredBlobs(ctx, run, owner, hashes) {
+		u.logger.Debug("cannot link blobs", "run", run, "error", err)
 	}
 	for _, b := range blobs {
 		if slices.Contains(absent, quorum.Hash(b.hash)) {
 			lost = append(lost, b)
 			u.metrics.lostBlobs.Inc()
-			u.logger.Error("a blob is lost; the events that refer to it become gaps", "run", target.run, "hash", b.hash.String())
+			u.logger.Error("a blob is lost; the events that refer to it become gaps", "run", run, "hash", b.hash.String())
 		}
 	}
 	return lost
 }
 
-func (u *uploader) saveBlobsWithRetry(ctx context.Context, target blobTarget,
-	blobs []*blob, afterFirstAttempt func()) (unreadable []*blob) {
-	err := u.trySaveBlobs(ctx, target, blobs)
+func (u *uploader) saveBlobsWithRetry(ctx context.Context, run, owner string, blobs []*blob, afterFirstAttempt func()) (unreadable []*blob) {
+	err := u.trySaveBlobs(ctx, run, owner, blobs)
 	afterFirstAttempt()
-	for ; err != nil && retry.SleepFor(ctx, retry.MaxDelay) == nil; err = u.trySaveBlobs(ctx, target, blobs) {
-		u.logger.Debug("cannot save blobs", "run", target.run, "error", err)
+	for ; err != nil && retry.SleepFor(ctx, retry.MaxDelay) == nil; err = u.trySaveBlobs(ctx, run, owner, blobs) {
+		u.logger.Debug("cannot save blobs", "run", run, "error", err)
 		if !errors.Is(err, quorum.ErrNoQuorum) && !errors.Is(err, quorum.ErrDenied) {
 			blobs = slices.DeleteFunc(blobs, func(b *blob) bool {
 				err := retryRead(ctx, b.verify)
@@ -147,7 +130,7 @@ func (u *uploader) saveBlobsWithRetry(ctx context.Context, target blobTarget,
 				}
 				if err != nil {
 					unreadable = append(unreadable, b)
-					u.logger.Warn("cannot read a blob", "run", target.run, "hash", b.hash.String(), "error", err)
+					u.logger.Warn("cannot read a blob", "run", run, "hash", b.hash.String(), "error", err)
 				}
 				return err != nil
 			})
@@ -156,17 +139,15 @@ func (u *uploader) saveBlobsWithRetry(ctx context.Context, target blobTarget,
 	return unreadable
 }
 
-func (u *uploader) trySaveBlobs(ctx context.Context, target blobTarget, blobs []*blob) error {
+func (u *uploader) trySaveBlobs(ctx context.Context, run, owner string, blobs []*blob) error {
 	sources := make([]quorum.Blob, len(blobs))
 	for index, b := range blobs {
 		sources[index] = quorum.Blob{Hash: quorum.Hash(b.hash), Open: b.open}
 		if b.location != nil {
 			sources[index].Open = func() (io.ReadCloser, error) { return u.openSourceBlob(b) }
-		} else if b.size > progressUnitSize {
-			sources[index].Open = func() (io.ReadCloser, error) { return u.openLargeBlob(b) }
 		}
 	}
-	return target.writer.SaveBlobs(ctx, target.owner, sources)
+	return u.stores.SaveBlobs(ctx, run, owner, sources)
 }
 
 // openSourceBlob paces the uploads of large files while a script is reading or sending one. Its events need
@@ -180,35 +161,6 @@ func (u *uploader) openSourceBlob(b *blob) (io.ReadCloser, error) {
 	u.pacingMutex.Unlock()
 	b.location.firstOpen.Do(func() { u.openedBlockCount.Add(1) })
 	return b.open()
-}
-
-const progressUnitSize = 1 << 20
-
-// openLargeBlob makes the upload of b count as progress of a flush. On a busy host or a slow link, that of a program such as
-// Node.js takes longer than a command waits for an agent without progress. A retry counts only beyond the earlier attempts.
-func (u *uploader) openLargeBlob(b *blob) (io.ReadCloser, error) {
-	content, err := b.open()
-	if err != nil {
-		return nil, err
-	}
-	return &progressReader{ReadCloser: content, blob: b, progressCount: &u.openedBlockCount}, nil
-}
-
-type progressReader struct {
-	io.ReadCloser
-	blob          *blob
-	progressCount *atomic.Int64
-	offset        int64
-}
-
-func (r *progressReader) Read(buffer []byte) (int, error) {
-	size, err := r.ReadCloser.Read(buffer)
-	r.offset += int64(size)
-	previous, current := r.blob.readUnitCount.Load(), r.offset/progressUnitSize
-	if current > previous && r.blob.readUnitCount.CompareAndSwap(previous, current) {
-		r.progressCount.Add(1)
-	}
-	return size, err
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -1,15 +1,15 @@
 package agent
 
 import (
-	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,8 +20,8 @@ import (
 
 // A replay cannot pass an overflow, so once a process has recovered from one, the agent saves a checkpoint of it:
 //
-//  1. It puts a random token in the ring. At its next call the process, or if that is quick a fork of it, sends the token back.
-//  2. A goroutine reads the sender's memory into a blob. Without a fork it waits for a time in which the process is idle.
+//  1. It puts a random token in the ring. At its next call the process forks, and the fork sends the token back.
+//  2. A goroutine reads the fork's memory into a blob.
 //  3. It asks for an event.CallCheckpoint, and adds the blob's hash to that event.
 //
 // See journal/checkpoints.md.
@@ -32,8 +32,6 @@ const (
 	// minCheckpointInterval bounds the checkpoints of one process, and checkpointSpacing those of the host.
 	minCheckpointInterval = 10 * time.Second
 	checkpointSpacing     = 250 * time.Millisecond
-	// idleTimeout is how long one attempt waits for a process to be idle. Such attempts go on for as long as it runs.
-	idleTimeout = 10 * time.Second
 
 	// These estimate how long a fork holds up a process. Time in which it waits for a core adds to that.
 	forkBaseTime, forkTimePerMiB, forkTimePerThread = 500 * time.Microsecond, 70 * time.Microsecond, 5 * time.Microsecond
@@ -45,12 +43,9 @@ type checkpointState struct {
 	dueTime, savedTime time.Time
 	attemptCount       int
 	token              uint64 // of the attempt in progress, or 0
-	claimedToken       uint64 // the last one that came back
 	blob               *blob  // that waits for its event
-	isWaiting          bool   // for the process to be idle
 	isResumed          bool   // resumeCheckpoint has run
-	isBusyReported     bool
-	isDisplaced        bool // its last request was withdrawn
+	isDisplaced        bool   // its last request was withdrawn
 	// activeTime is when the process was seen to reach eventCount, and idleTime the length of its last pause of over checkpointSpacing.
 	activeTime time.Time
 	idleTime   time.Duration
@@ -74,6 +69,8 @@ func (s *checkpointState) isCallExpected(now time.Time) bool {
 // checkpointTaker is the state that the processes of a host share.
 type checkpointTaker struct {
 	requestTime time.Time // owned by the drain loop
+	// mutex is held while a fork is saved, so that the agent's memory has one checkpoint at a time.
+	mutex sync.Mutex
 }
 
 // applyCheckpointEvent handles the events that concern checkpoints.
@@ -87,8 +84,6 @@ func (a *Agent) applyCheckpointEvent(p *process, e *event.Event) {
 		a.metrics.checkpoints.Inc()
 		*state = checkpointState{savedTime: time.Now()}
 		p.script.reader.SetCheckpointDue(p.source.Number, false)
-	} else if (e.Call == unix.SYS_DUP2 || e.Call == unix.SYS_DUP3 || e.Call == event.CallImage) && state.isWaiting {
-		state.token = 0 // its message describes the descriptors and the program
 	} else if e.Kind == event.KindEnd {
 		p.script.reader.SetCheckpointDue(p.source.Number, false)
 	} else if e.Kind == event.KindGap && a.options.MaxCheckpointDelay > 0 {
@@ -132,8 +127,8 @@ func (a *Agent) requestCheckpoint(p *process) {
 	}
 	state.token, state.isDisplaced = 0, false
 	if state.blob == nil {
-		if state.attemptCount >= maxCheckpointAttemptCount {
-			a.reportMissingCheckpoint(p, "each attempt failed; the process may not be dumpable, or have installed a seccomp filter")
+		if err := a.checkCheckpointAttempt(p); err != nil {
+			a.logger.Warn("a process gets no checkpoint after its gap, so what follows cannot be replayed", "run", p.script.Script.Run, "script", p.script.Script.Name, "pid", p.watchedPID, "reason", err)
 			state.dueTime = time.Time{}
 			return
 		}
@@ -142,7 +137,7 @@ func (a *Agent) requestCheckpoint(p *process) {
 		state.token, state.attemptCount = binary.LittleEndian.Uint64(token[:])|1, max(0, state.attemptCount)+1
 	}
 	state.dueTime, a.checkpoints.requestTime = now.Add(checkpointCalmTime<<state.attemptCount), now
-	reader.RequestCheckpoint(p.source.Number, state.token, state.token != 0 && a.findForkObstacle(p) == nil)
+	reader.RequestCheckpoint(p.source.Number, state.token)
 }
 
 // mayRequestCheckpoint prefers a process that is about to make a call. requested is the one that has the ring's request, or 0.
@@ -163,15 +158,10 @@ func (a *Agent) mayRequestCheckpoint(p *process, requested uint32, now time.Time
 	return now.Sub(a.checkpoints.requestTime) >= checkpointSpacing
 }
 
-func (a *Agent) reportMissingCheckpoint(p *process, reason string) {
-	a.logger.Warn("a process has no checkpoint after its gap, so what follows cannot be replayed",
-		"run", p.script.Script.Run, "script", p.script.Script.Name, "pid", p.watchedPID, "reason", reason)
-}
-
-// findForkObstacle returns the reason why a fork could harm the process, or is of no use.
-func (a *Agent) findForkObstacle(p *process) error {
-	if p.checkpoint.attemptCount > maxCheckpointAttemptCount/2 {
-		return errors.New("its forks could not be saved")
+// checkCheckpointAttempt returns the reason why a fork could harm the process, or is of no use.
+func (a *Agent) checkCheckpointAttempt(p *process) error {
+	if p.checkpoint.attemptCount >= maxCheckpointAttemptCount {
+		return fmt.Errorf("%d attempts failed; the process may have a subreaper or MADV_DONTFORK pages, or not be dumpable", p.checkpoint.attemptCount)
 	}
 	if p.source.InitPID != 0 {
 		return errors.New("it is in a PID namespace of its script, whose first process would see the fork")
@@ -199,94 +189,51 @@ func (a *Agent) findForkObstacle(p *process) error {
 	return nil
 }
 
-// saveCheckpoint serves the message of a process or its fork, which any user may send. It runs outside the drain loop.
+// saveCheckpoint serves the message of a fork, which any user may send. It runs outside the drain loop.
 func (a *Agent) saveCheckpoint(message []byte, files []*os.File) error {
-	source := &checkpoint.Source{OwnDirectory: a.options.RingDirectory}
-	_, err := binary.Decode(message, binary.LittleEndian, &source.RecordedProcess)
-	if err != nil || !areCheckpointFiles(files) {
-		return errors.Join(errors.New("the message is not that of a checkpoint"), err)
+	fork := &checkpoint.Fork{}
+	if _, err := binary.Decode(message, binary.LittleEndian, &fork.RecordedProcess); err != nil || len(files) != 3 || slices.ContainsFunc(files, isOutsideProcfs) {
+		return errors.Join(errors.New("the message is not that of a fork"), err)
 	}
+	fork.Mappings, fork.PageMap, fork.Memory = files[0], files[1], files[2]
+	owners := make(chan *process, 1)
+	a.submitTask(func() { owners <- a.findCheckpointOwner(fork.Token) })
 	var owner *process
-	if !a.runTask(func() { owner = a.claimCheckpointToken(source) }) || owner == nil {
-		return errors.New("the token is unknown")
+	select {
+	case owner = <-owners:
+	case <-a.stopped:
 	}
-	if source.IsRunning == 0 {
-		a.readCheckpoint(owner, source, files)
-		return nil
+	if owner == nil || !a.checkpoints.mutex.TryLock() {
+		return errors.New("the token is unknown, or another checkpoint is being saved")
 	}
-	// The wait must not occupy one of the user's requests, which scans need.
-	kept := make([]*os.File, len(files))
-	for index, file := range files {
-		descriptor, _ := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0) // after an error the first read fails
-		kept[index] = os.NewFile(uintptr(descriptor), file.Name())
+	defer a.checkpoints.mutex.Unlock()
+	defer time.AfterFunc(checkpoint.Timeout, func() { _ = files[1].Close() }).Stop() // which ends the reading
+	saved, err := fork.SaveProcess(&owner.script.Script, owner.source.Number, a.options.RingDirectory)
+	if err != nil {
+		a.logger.Info("cannot save a checkpoint", "run", owner.script.Script.Run, "script", owner.script.Script.Name, "error", err)
+		return err
 	}
-	go func() {
-		a.readCheckpoint(owner, source, kept)
-		for _, file := range kept {
-			_ = file.Close() // nothing was written
+	content := (&checkpoint.Script{Processes: []*checkpoint.Process{saved}}).Encode()
+	encoded := &blob{hash: sha256.Sum256(content), size: len(content), content: content}
+	a.submitTask(func() {
+		if state := &owner.checkpoint; state.token == fork.Token { // and so no gap has followed
+			state.blob, state.dueTime = encoded, time.Now()
 		}
-	}()
+	})
 	return nil
 }
 
-func (a *Agent) readCheckpoint(owner *process, source *checkpoint.Source, files []*os.File) {
-	ctx, cancel := context.WithTimeout(a.uploader.ctx, idleTimeout)
-	defer cancel()
-	defer time.AfterFunc(checkpoint.Timeout, func() { _ = files[1].Close() }).Stop() // which ends the reading
-	source.Mappings, source.PageMap, source.Memory = files[0], files[1], files[2]
-	if source.IsRunning != 0 {
-		source.Tracker = checkpoint.NewWriteTracker(files[3], append(files, nil)[4])
-	}
-	saved, err := source.SaveProcess(ctx, &owner.script.Script, owner.source.Number)
-	var encoded *blob
-	if err == nil {
-		content := (&checkpoint.Script{Processes: []*checkpoint.Process{saved}}).Encode()
-		encoded = &blob{hash: sha256.Sum256(content), size: len(content), content: content}
-	}
-	a.submitTask(func() { a.finishCheckpointAttempt(owner, source, encoded, err) })
+func isOutsideProcfs(file *os.File) bool {
+	var status unix.Statfs_t
+	return unix.Fstatfs(int(file.Fd()), &status) != nil || status.Type != unix.PROC_SUPER_MAGIC
 }
 
-func (a *Agent) finishCheckpointAttempt(p *process, source *checkpoint.Source, encoded *blob, err error) {
-	state := &p.checkpoint
-	switch {
-	case state.claimedToken != source.Token: // another gap has followed
-		return
-	case err == nil && state.token == source.Token:
-		state.blob, state.dueTime = encoded, time.Now()
-	case err == nil, errors.Is(err, checkpoint.ErrBusy) && state.isWaiting:
-		state.attemptCount, state.dueTime = state.attemptCount-1, time.Now()
-		if err != nil && !state.isBusyReported {
-			state.isBusyReported = true
-			a.reportMissingCheckpoint(p, fmt.Sprint(errors.Join(err, a.findForkObstacle(p))))
-		}
-	default:
-		a.logger.Info("cannot save a checkpoint", "run", p.script.Script.Run, "script", p.script.Script.Name, "error", err)
-		state.dueTime = time.Now().Add(checkpointCalmTime << state.attemptCount)
-	}
-	state.isWaiting = false
-}
-
-// areCheckpointFiles keeps a user from having the agent, with its privileges, read or write any other file.
-func areCheckpointFiles(files []*os.File) bool {
-	const faultsName = "anon_inode:[userfaultfd]"
-	names := []string{"smaps", "pagemap", "mem", "clear_refs", faultsName}
-	for index, file := range files[:min(len(files), len(names))] {
-		var status unix.Statfs_t
-		path, _ := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
-		isInProcfs := unix.Fstatfs(int(file.Fd()), &status) == nil && status.Type == unix.PROC_SUPER_MAGIC
-		if filepath.Base(path) != names[index] || !isInProcfs && path != faultsName {
-			return false
-		}
-	}
-	return len(files) >= len(names)-1
-}
-
-// claimCheckpointToken returns the process that was given the token of source, once. It postpones that process's next attempt.
-func (a *Agent) claimCheckpointToken(source *checkpoint.Source) *process {
+// findCheckpointOwner also postpones the owner's next attempt.
+func (a *Agent) findCheckpointOwner(token uint64) *process {
 	for _, s := range a.scripts {
 		for _, p := range s.processes {
-			if state := &p.checkpoint; source.Token != 0 && state.token == source.Token && state.claimedToken != source.Token {
-				state.claimedToken, state.isWaiting, state.dueTime = source.Token, source.IsRunning != 0, time.Now().Add(checkpoint.Timeout)
+			if token != 0 && p.checkpoint.token == token {
+				p.checkpoint.dueTime = time.Now().Add(checkpointCalmTime << p.checkpoint.attemptCount)
 				return p
 			}
 		}

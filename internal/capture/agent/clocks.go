@@ -1,10 +1,8 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,11 +19,9 @@ import (
 
 const (
 	probeInterval = time.Second
-	// idleProbeInterval replaces it while no script does anything, and the store is healthy.
-	idleProbeInterval = 5 * time.Second
 	// slewProbeInterval replaces probeInterval while a clock is slewed.
 	slewProbeInterval = 100 * time.Millisecond
-	// probeCount is the number of round trips of which the shortest gives a sample. One that is as short as the previous sample's suffices.
+	// probeCount is the number of round trips of which the shortest gives a sample.
 	probeCount = 3
 )
 
@@ -36,9 +32,7 @@ type clockProber struct {
 	configuredCount int
 	mutex           sync.Mutex
 	results         map[string]probeResult // by store name
-	// activity, unless it is nil, is closed when a script starts or has events. mutex protects it.
-	activity  chan struct{}
-	hasQuorum atomic.Bool // checkQuorum succeeded after the latest probe
+	hasQuorum       atomic.Bool            // checkQuorum succeeded after the latest probe
 	// quorumRoundTrip is the time in nanoseconds in which two stores of every group answered their latest probes.
 	quorumRoundTrip atomic.Int64
 	lastSlewTime    time.Time // when a sample last exceeded the assumed drift
@@ -64,84 +58,28 @@ func (c *clockProber) probeStores(ctx context.Context, stores *quorum.Client) {
 	defer probes.Wait()
 	measureOnce := func(ctx context.Context, name string) probeResult { return c.measureClock(ctx, stores, name, 1) }
 	probes.Go(func() { c.measureClosingSamples(ctx, measureOnce) })
-	isProbed := map[string]bool{}
-	for delay := time.Duration(0); retry.SleepFor(ctx, delay) == nil; delay = probeInterval {
-		for _, name := range stores.GetStoreNames() {
-			if !isProbed[name] {
-				isProbed[name] = true
-				probes.Go(func() { c.probeStore(ctx, stores, name) })
-			}
+	for probedCount, delay := 0, time.Duration(0); retry.SleepFor(ctx, delay) == nil; delay = probeInterval {
+		for _, name := range stores.GetStoreNames()[probedCount:] {
+			probes.Go(func() { c.probeStore(ctx, stores, name) })
+			probedCount++
 		}
 	}
 }
 
 func (c *clockProber) probeStore(ctx context.Context, stores *quorum.Client, name string) {
-	// A sample of a distant store is too coarse to gain from being repeated or prompt, and each host of a herd would ask at once.
-	var isNear, isDistant bool
 	for delay := time.Duration(0); retry.SleepFor(ctx, delay) == nil; {
-		if !slices.Contains(stores.GetStoreNames(), name) {
-			c.addResult(name, probeResult{err: fmt.Errorf("the group of store %s is removed", name)})
-			return
-		}
-		activity := c.watchActivity()
-		roundTripCount := probeCount
-		if isDistant {
-			roundTripCount = 1
-		}
-		result := c.measureClock(ctx, stores, name, roundTripCount)
-		if result.sample.Reference != "" {
-			isNear = isNear || 2*result.sample.ErrorBound < int64(minDistantRoundTrip)
-			isDistant = !isNear && !slices.Contains(c.listNearestStores(1), name)
-		}
+		result := c.measureClock(ctx, stores, name, probeCount)
 		isSlewed := c.addResult(name, result)
 		c.hasQuorum.Store(c.checkQuorum(stores.ListStoresForNewData()) == nil)
 		c.quorumRoundTrip.Store(c.getQuorumRoundTrip(stores.GetStoreNames()))
 		if isSlewed {
 			delay = slewProbeInterval
 		} else if result.err == nil && !slices.Contains(result.status.View.Peers[:], 0) {
-			delay = 0
-			if isDistant {
-				delay = rand.N(probeInterval)
-			}
-			waitForActivity(ctx, activity, probeInterval-delay)
+			delay = probeInterval
 		} else { // a starting cluster is noticed quickly, and a dead store costs little
 			delay = min(delay+delay/4+5*time.Millisecond, probeInterval)
 		}
 	}
-}
-
-// noteActivity has each store probed, at once or a probeInterval after its last probe.
-func (c *clockProber) noteActivity() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.activity != nil {
-		close(c.activity)
-		c.activity = nil
-	}
-}
-
-func (c *clockProber) watchActivity() <-chan struct{} {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.activity == nil {
-		c.activity = make(chan struct{})
-	}
-	return c.activity
-}
-
-func waitForActivity(ctx context.Context, activity <-chan struct{}, minDelay time.Duration) {
-	_ = retry.SleepFor(ctx, minDelay) // the caller checks ctx
-	select {
-	case <-activity:
-	case <-time.After(idleProbeInterval - probeInterval):
-	case <-ctx.Done():
-	}
-}
-
-func (c *clockProber) getErrorBound(name string) int64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.results[name].sample.ErrorBound
 }
 
 func (c *clockProber) addResult(name string, result probeResult) (isSlewed bool) {
@@ -183,8 +121,7 @@ func (c *clockProber) correctForSuspension(bootTime int64) {
 }
 
 func (c *clockProber) measureClock(ctx context.Context, stores *quorum.Client, name string, roundTripCount int) (result probeResult) {
-	previousBound := c.getErrorBound(name)
-	for count := 0; count == 0 || count < roundTripCount && result.sample.ErrorBound > previousBound+previousBound/16; count++ {
+	for range roundTripCount {
 		ctx, cancel := stall.WithTimeout(ctx, c.timeout)
 		before := ring.GetMonotonicTime()
 		status, err := stores.GetStatus(ctx, name)
@@ -249,23 +186,11 @@ func (c *clockProber) getQuorumRoundTrip(storeNames []string) (slowest int64) {
 	return slowest
 }
 
-// checkAnyGroup returns nil if check accepts the stores of some group, and otherwise its first error.
-func (c *clockProber) checkAnyGroup(storeNames []string, check func(groupStoreNames []string) error) (firstErr error) {
+// checkQuorum fails unless two stores of each group accepted writes when they were last probed.
+func (c *clockProber) checkQuorum(storeNames []string) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for group := range slices.Chunk(storeNames, quorum.GroupSize) {
-		err := check(group)
-		if err == nil {
-			return nil
-		}
-		firstErr = cmp.Or(firstErr, err)
-	}
-	return firstErr
-}
-
-// checkQuorum fails unless two stores of some group accepted writes when they were last probed.
-func (c *clockProber) checkQuorum(storeNames []string) error {
-	return c.checkAnyGroup(storeNames, func(group []string) error {
 		var failures []error
 		for _, name := range group {
 			if result, exists := c.results[name]; !exists && slices.Index(storeNames, name) < c.configuredCount {
@@ -277,13 +202,15 @@ func (c *clockProber) checkQuorum(storeNames []string) error {
 		if len(failures) > 1 {
 			return fmt.Errorf("%w: %w; %w", quorum.ErrNoQuorum, failures[0], failures[1])
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
-// checkViews fails if in no group two stores knew each other when they were last probed, so that their confirmations do not count.
+// checkViews fails if no two stores of a group knew each other when they were last probed, so that their confirmations do not count.
 func (c *clockProber) checkViews(storeNames []string) error {
-	return c.checkAnyGroup(storeNames, func(group []string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for group := range slices.Chunk(storeNames, quorum.GroupSize) {
 		var writable []quorum.Status
 		for _, name := range group {
 			if status := c.results[name].status; status.IsWritable {
@@ -293,6 +220,6 @@ func (c *clockProber) checkViews(storeNames []string) error {
 		if len(writable) >= 2 && quorum.CountSavingStores(writable) == 0 {
 			return fmt.Errorf("%w: stores %s and %s have not reached each other", quorum.ErrNoQuorum, writable[0].Name, writable[1].Name)
 		}
-		return nil
-	})
+	}
+	return nil
 }

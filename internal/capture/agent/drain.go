@@ -37,7 +37,7 @@ func (a *Agent) drainRings(isFullPass bool) (hasBacklog bool) {
 			continue
 		}
 		hasEvents := a.drainScript(s)
-		s.isBusy = hasEvents || s.transfer.isActive() || s.spill.chargedSize != 0 || s.countClosedChunks() >= min(busyChunkCount, s.chunkLimit/4)
+		s.isBusy = hasEvents || s.transfer.isActive() || s.reader.GetUsedChunkCount()-len(s.processes) >= min(busyChunkCount, s.chunkLimit/4)
 		hasBacklog, a.hasBusyScript = hasBacklog || hasEvents, a.hasBusyScript || s.isBusy
 		if a.pendingSize >= maxBatchSize { // a long pass does not delay what it has read
 			a.flushDueRuns()
@@ -53,7 +53,6 @@ func (a *Agent) drainScript(s *script) (hasBacklog bool) {
 	sources := s.reader.ListProcesses()
 	s.visitedPass = a.pass
 	a.reportCounters(s)
-	a.startSpills(s)
 	for _, source := range sources {
 		p := s.processes[source]
 		if p == nil {
@@ -91,12 +90,9 @@ func (a *Agent) drainProcess(p *process) (hasBacklog bool) {
 		return false
 	}
 	isDrained := p.hasEnded()
-	if freeSize := a.getFreeMemory(s.run); !isDrained && !a.isPaused && freeSize > 0 && !s.isSpillUrgent() {
+	if freeSize := a.getFreeMemory(s.run); !isDrained && !a.isPaused && freeSize > 0 {
 		isDrained = a.readEvents(p, min(freeSize, maxVisitSize))
-		hasBacklog = !isDrained && p.heldEvent == nil && !p.source.NeedsLoad()
-		if p.source.NeedsLoad() {
-			a.startLoad(p)
-		}
+		hasBacklog = !isDrained && p.heldEvent == nil
 	}
 	switch {
 	case p.hasEnded():
@@ -131,7 +127,7 @@ func (a *Agent) readEvents(p *process, maxSize int64) (isDrained bool) {
 		e := p.heldEvent
 		if e == nil {
 			if e = p.source.ReadEvent(); e == nil {
-				isDrained = !p.source.NeedsLoad()
+				isDrained = true
 				break
 			}
 		}

@@ -15,8 +15,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/capture/ring"
 	"reprise/internal/model/event"
 )
@@ -26,12 +24,10 @@ const minSequentialSize = 128 << 10
 
 var errChangedFile, errUncachedBlock = errors.New("it changed before it was saved"), errors.New("the block is not cached")
 
-// fileRead is an event with a ring.FileRange: the Exit of a read, or one of a write that copies its bytes.
+// fileRead is the Exit of a read with a ring.FileRange.
 type fileRead struct {
 	ring.FileRange
 	source       sourceKey
-	role         event.Role // of the payload
-	isCopy       bool
 	size         int64
 	payload      []byte // nil if the shim has omitted it
 	isSequential bool
@@ -64,7 +60,8 @@ func (a *Agent) referenceFileRead(p *process, e *event.Event, location ring.File
 		return pending.isDone
 	}
 	s := p.script
-	read := newFileRead(e, location, s.Credentials.UID)
+	read := fileRead{FileRange: location, source: sourceKey{s.Credentials.UID, location.Device, location.Inode},
+		size: e.Result, payload: rest.Find(event.RolePayload)}
 	read.isSequential = s.transfer.addRead(p, read)
 	if read.payload == nil || s.reader.HasOmittedInode(location.Inode) {
 		s.transfer.omittedSources, s.transfer.readTime = addRecent(s.transfer.omittedSources, read.source), time.Now()
@@ -81,17 +78,6 @@ func (a *Agent) referenceFileRead(p *process, e *event.Event, location ring.File
 	}
 	a.applySavedRead(p, e, rest, read, saved)
 	return true
-}
-
-func newFileRead(e *event.Event, location ring.FileRange, uid uint32) fileRead {
-	read := fileRead{FileRange: location, source: sourceKey{uid, location.Device, location.Inode}, role: event.RolePayload,
-		size: e.Result, payload: e.Buffers.Find(event.RolePayload), isCopy: e.Call == unix.SYS_WRITE || e.Call == unix.SYS_PWRITE64}
-	if e.Kind == event.KindEntry {
-		read.size = int64(min(e.Arguments[2], event.MaxEntryPayload))
-	} else if read.isCopy {
-		read.role, read.size = event.RolePayloadRest, e.Result-event.MaxEntryPayload
-	}
-	return read
 }
 
 // isValid checks values that a script may have overwritten in its ring.
@@ -202,21 +188,17 @@ func (a *Agent) applySavedRead(p *process, e *event.Event, rest event.Buffers, r
 	if read.payload == nil && read.isValid() {
 		a.chargeScriptQuota(s, read.size)
 	}
-	others := rest
-	if read.payload != nil {
-		_, _, others, _ = rest.Cut()
-	}
 	switch {
 	case saved.reference != nil:
 		s.run.addBlockBlobs(saved.blobs)
 		a.prefetchBlock(read, s)
-		e.Buffers = append(event.Buffers(nil).Append(read.role|event.RoleReference, saved.reference), others...)
+		e.Buffers = event.Buffers(nil).Append(event.RolePayload|event.RoleReference, saved.reference)
 	case saved.payload != nil:
-		e.Buffers = append(event.Buffers(nil).Append(read.role, saved.payload), others...)
+		e.Buffers = event.Buffers(nil).Append(event.RolePayload, saved.payload)
 	case read.payload != nil:
 		e.Buffers = rest
 	default:
-		detail := fmt.Sprintf("the bytes that %v took from a large file are lost: %v", e.Call, cmp.Or(saved.err, os.ErrDeadlineExceeded))
+		detail := fmt.Sprintf("the bytes that %v read from a large file are lost: %v", e.Call, cmp.Or(saved.err, os.ErrDeadlineExceeded))
 		*e = replaceByGap(e, p.source.GetPosition().AccessCount, event.GapDataLoss, detail)
 	}
 	if read.isSequential && saved.reference == nil {

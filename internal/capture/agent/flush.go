@@ -32,27 +32,15 @@ func (a *Agent) flushRuns(ctx context.Context, pattern string, onProgress func()
 		request.pass = a.pass
 		a.flushRequests = append(a.flushRequests, request)
 	})
-	for _, flushed := range a.waitUntilDrained(request, onProgress) {
+	var streams []flushedStream
+	select {
+	case streams = <-request.saved:
+	case <-ctx.Done():
+	}
+	for _, flushed := range streams {
 		flushed.waitUntilSaved(ctx, onProgress)
 	}
 	return ctx.Err()
-}
-
-// waitUntilDrained counts the reading of spill files as progress.
-func (a *Agent) waitUntilDrained(request *flushRequest, onProgress func()) []flushedStream {
-	for ticks, previous := time.Tick(flushProgressInterval), a.loadCount.Load(); ; {
-		select {
-		case streams := <-request.saved:
-			return streams
-		case <-request.ctx.Done():
-			return nil
-		case <-ticks:
-		}
-		if current := a.loadCount.Load(); current != previous {
-			previous = current
-			onProgress()
-		}
-	}
 }
 
 const flushProgressInterval = time.Second
@@ -78,7 +66,7 @@ func (f flushedStream) waitUntilSaved(ctx context.Context, onProgress func()) {
 	}
 }
 
-// countProgress grows with each saved upload of s, and with the first attempt to upload each block of a large file or program.
+// countProgress grows with each saved upload of s, and with the first attempt to upload each block of a large file.
 func (s *stream) countProgress() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -158,7 +158,7 @@ func (s *testScript) writeEnd() { s.writeEvent(event.Event{Kind: event.KindEnd})
 // waitUntilDurable returns once the ring's checkpoint covers all that s has written.
 func (h *harness) waitUntilDurable(s *testScript) {
 	testcluster.WaitUntil(h.t, "the ring is released", func() bool {
-		reader, err := ring.NewReader(s.mapping, ring.SpillDirectories{})
+		reader, err := ring.NewReader(s.mapping)
 		h.requireNoError(err)
 		return reader.ListProcesses()[0].GetPosition() == s.writer.GetPosition()
 	})

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"reprise/internal/base/atomicfile"
 	"reprise/internal/base/retry"
@@ -55,7 +56,7 @@ func syncAncestors(path string) error {
 // ownFilePatterns match the rings, the spool, and what the agent keeps beside its socket. Temporary files start with a dot.
 var ownFilePatterns = []string{
 	"*" + ringSuffix, "*" + registrationSuffix, "*" + sizeSuffix, sites.TablePattern, "*" + segmentsSuffix, "*" + blobSuffix, "*" + damagedSuffix,
-	"*" + spillSuffix, "*.sock", "*.scan", "*.refusals", "agent", "agent.*", ".*", "lost+found",
+	"*.sock", "*.scan", "*.refusals", "agent", "agent.*", ".*", "lost+found",
 }
 
 // checkDedicated fails if changing the mode of the directory at path to mode could deny other programs access.
@@ -84,11 +85,18 @@ func claimDirectory(directory *os.File, mode fs.FileMode) error {
 	if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() {
 		return fmt.Errorf("the directory belongs to user %d, and the agent runs as user %d", owner, os.Geteuid())
 	}
-	err = retry.AcquireReleased(func() error { return unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB) })
-	if err != nil {
-		return fmt.Errorf("another agent uses the directory: %w", err)
+	// An agent that was killed keeps its locks until the kernel has torn down its process.
+	const attemptCount = 50
+	for attempt := 1; ; attempt++ {
+		err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if err == nil {
+			return directory.Chmod(mode)
+		}
+		if attempt == attemptCount {
+			return fmt.Errorf("another agent uses the directory: %w", err)
+		}
+		time.Sleep(retry.MaxDelay)
 	}
-	return directory.Chmod(mode)
 }
 
 // unlockDirectory does not rely on the close, since a child between its fork and its exec shares the lock.

@@ -20,8 +20,6 @@ const maxKnownBlobCount = 1 << 16
 // linker is the part of a stream that saves blobs.
 type linker struct {
 	isLinked map[event.Hash]bool
-	// isInEarlierStream is that of a blobTarget. It is replaced and never modified.
-	isInEarlierStream map[event.Hash]bool
 	// sources has the blobs of earlier batches for as long as a cache does, since the spool omits those that were linked.
 	sources map[event.Hash]weak.Pointer[blob]
 	// savingBlobs are the uploads whose blobs are being saved; blobsSaved then ends that.
@@ -89,13 +87,8 @@ func (s *stream) startSavingBlobs(ctx context.Context, candidates []*upload) {
 	s.savingBlobs = slices.Clone(candidates[:min(len(candidates), maxUploadCount)])
 	s.heartbeats = time.Tick(segment.HeartbeatInterval / 2)
 	result := linkResult{streamName: s.name, blobs: s.listUnlinked(s.savingBlobs)}
-	target := blobTarget{run: s.run, streamName: s.name, writer: s.writer, isInEarlierStream: s.isInEarlierStream}
 	s.goroutines.Go(func() {
-		result.lost = s.saveBlobs(target.writer.GetContext(), target, result.blobs)
-		if target.writer.GetContext().Err() != nil {
-			result.streamName = "" // finishBlobs then takes nothing for linked
-		}
-		if ctx.Err() == nil {
+		if result.lost = s.saveBlobs(ctx, s.run, result.streamName, result.blobs); ctx.Err() == nil {
 			s.blobsSaved <- result
 		}
 	})

@@ -12,7 +12,6 @@ type metrics struct {
 	events, accesses, droppedAccesses, stallSeconds prometheus.Counter
 	admissions, refusals, segmentBytes              prometheus.Counter
 	eventBytes, spoolErrors, lostBlobs, checkpoints prometheus.Counter
-	failovers                                       prometheus.Counter
 	chainedSegments                                 prometheus.Counter
 	gaps                                            *prometheus.CounterVec
 	scripts, ringBytes, spoolBytes, heldFiles       prometheus.Gauge
@@ -40,7 +39,6 @@ func newMetrics(registerer prometheus.Registerer, spoolQuota int64) *metrics {
 		segmentBytes:    newCounter("segment_bytes_total", "Compressed bytes appended to streams."),
 		chainedSegments: newCounter("chained_segments_total", "Segments that were compressed against the earlier ones of their stream."),
 		spoolErrors:     newCounter("spool_errors_total", "Spool files that could not be written or read."),
-		failovers:       newCounter("failovers_total", "Streams that went on in another group of stores."),
 		lostBlobs:       newCounter("lost_blobs_total", "Blobs that changed or disappeared before they were saved."),
 		checkpoints:     newCounter("checkpoints_total", "Checkpoints that were taken after gaps."),
 		gaps:            factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "gaps_total", Help: "Gaps recorded."}, []string{"kind"}),

@@ -20,9 +20,6 @@ import (
 // heldFileInterval is the time between two checks for an operator's decision.
 const heldFileInterval = time.Second
 
-// absentGroupTimeout is how long a file waits for a group that may have its tombstone, while the events of its running scripts wait for it.
-const absentGroupTimeout = 15 * time.Second
-
 // spoolAction is what an agent does with a spool file.
 type spoolAction int
 
@@ -54,15 +51,12 @@ func (s *stream) waitForSpoolAction(ctx context.Context, file *spoolFile) spoolA
 		ctx, cancel = stall.WithTimeout(ctx, spoolDelay) // the stream spools nothing of its running scripts meanwhile
 		defer cancel()
 	}
-	for startTime := time.Now(); file.origin != ""; {
+	for file.origin != "" {
 		switch action, err := s.selectSpoolAction(ctx, file); {
 		case action == spoolDiscard && !file.isRecovered:
 			return spoolSend // the stores remove the rest of a script that they know as removed, once it has ended
 		case err == nil:
 			return action
-		case errors.Is(err, quorum.ErrGroupAbsent) && time.Since(startTime) > absentGroupTimeout &&
-			time.Since(file.writeTime) < quorum.MinTombstoneLifetime && s.stores.CheckWritable(ctx) == nil:
-			return spoolSend // likewise, once that group has returned
 		case retry.SleepFor(ctx, retry.MaxDelay) != nil:
 			return spoolSend
 		}
@@ -75,10 +69,8 @@ func (s *stream) selectSpoolAction(ctx context.Context, file *spoolFile) (spoolA
 	switch {
 	case state == quorum.StreamRemoved:
 		return spoolDiscard, nil
-	case state == quorum.StreamPresent && (err == nil || errors.Is(err, quorum.ErrGroupAbsent)): // its tombstone would be in the same group
-		return spoolSend, nil
-		// The origin of a refusal is its own stream, which is absent until the file is sent. It marks a gap and has no events.
-	case err != nil || isRefusalStream(file.origin) || file.isReleased():
+	// The origin of a refusal is its own stream, which is absent until the file is sent. It marks a gap and has no events.
+	case err != nil || state == quorum.StreamPresent || isRefusalStream(file.origin) || file.isReleased():
 		return spoolSend, err
 	}
 	mayBeRemoved, err := s.stores.MayHaveForgotten(ctx, file.writeTime, file.epochs)

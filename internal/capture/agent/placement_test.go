@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"testing"
 
 	"reprise/internal/fleet/pki"
@@ -45,8 +44,7 @@ func TestRegistrationsAndRefusalsAreInTheGroupOfTheRunsRecords(t *testing.T) {
 		t.Fatalf("%d runs are listed, with error %v", len(runs), err)
 	}
 	for _, listed := range runs {
-		listed.Records = slices.DeleteFunc(listed.Records, func(record quorum.Object) bool { return record.Name != "record" }) // witnesses
-		if len(listed.Streams) != 2*len(listed.Records) {
+		if len(listed.Streams) != 2 || len(listed.Records) != 1 {
 			t.Errorf("run %s has %d streams and %d records left, expected all or none", listed.Name, len(listed.Streams), len(listed.Records))
 		}
 	}

@@ -1,12 +1,12 @@
 package agent
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"time"
 
@@ -52,10 +52,6 @@ func (a *Agent) addReferences(p *process, e *event.Event) (isReady bool) {
 	if e.Kind == event.KindEnd && !a.markOverwrittenCode(p, e) {
 		return false
 	}
-	moduleSource, isReady := a.findModuleSource(p, e)
-	if !isReady {
-		return false
-	}
 	location, rest, hasFileRange := ring.CutFileRange(e)
 	if hasFileRange && !a.referenceFileRead(p, e, location, rest) {
 		return false
@@ -70,19 +66,16 @@ func (a *Agent) addReferences(p *process, e *event.Event) (isReady bool) {
 		detail := fmt.Sprintf("%s has %d bytes of buffers, and the limit is %d", e.Call, len(e.Buffers), maxEventSize)
 		*e = replaceByGap(e, p.source.GetPosition().AccessCount, event.GapUnsupportedCall, detail)
 	}
-	p.script.run.addModuleSource(e, moduleSource)
-	if isCounterMapping(e) && e.Buffers.Find(event.RoleExactMapping) == nil {
+	if isJavaCounterMapping(e) && e.Buffers.Find(event.RoleExactMapping) == nil {
 		e.Buffers = slices.Clip(e.Buffers).Append(event.RoleExactMapping, nil)
 	}
 	return e.Call != unix.SYS_MMAP || a.referenceMappedFile(p, e)
 }
 
-// counterPaths matches the files that hold the performance counters of a JVM and of Mono, which other processes only read.
-var counterPaths = regexp.MustCompile(`^/tmp/hsperfdata_|^/dev/shm/mono\.[0-9]+$`)
-
-func isCounterMapping(e *event.Event) bool {
-	return e.Call == unix.SYS_MMAP && e.Arguments[2]&unix.PROT_WRITE != 0 && e.Arguments[3]&unix.MAP_SHARED != 0 &&
-		counterPaths.Match(e.Buffers.Find(event.RoleFilePath))
+// isJavaCounterMapping recognizes the performance counters of a JVM, which other processes only read.
+func isJavaCounterMapping(e *event.Event) bool {
+	return e.Call == unix.SYS_MMAP && e.Arguments[2]&unix.PROT_WRITE != 0 &&
+		bytes.HasPrefix(e.Buffers.Find(event.RoleFilePath), []byte("/tmp/hsperfdata_"))
 }
 
 // isLargeMapping reports whether e has the copy of a cache, which many processes map with the same content.

@@ -167,7 +167,7 @@ func isRefusalStream(name string) bool { return strings.HasPrefix(name, refusalS
 func (a *Agent) saveRefusal(runName, streamName string, refusal *upload) {
 	r, origin := a.getRun(runName), new(atomic.Pointer[string])
 	origin.Store(&streamName)
-	added := a.uploader.serveStream(&stream{run: runName, name: streamName, origin: origin, onReset: func(bool) {}})
+	added := a.uploader.serveStream(&stream{run: runName, name: streamName, origin: origin, onReset: func() {}})
 	added.addUpload(refusal)
 	r.refusals = append(r.refusals, added)
 }

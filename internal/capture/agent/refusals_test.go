@@ -103,12 +103,8 @@ func TestRemovedRefusalDoesNotReturnInAnAddedGroup(t *testing.T) {
 			<-a.runs[runName].refusals[0].notifyWhenSaved()
 			cancel()
 			a.uploader.goroutines.Wait()
-			listed, err := admin.GetRun(t.Context(), runName)
-			if err == nil && groupCount == 1 {
-				err = admin.Remove(t.Context(), runName)
-			}
-			if err != nil || len(listed.Streams) != 2-groupCount {
-				t.Fatalf("%s is %+v after a refusal with %d groups, with error %v", runName, listed, groupCount, err)
+			if err := admin.Remove(t.Context(), runName); (groupCount == 2) != errors.Is(err, quorum.ErrNotFound) {
+				t.Fatalf("the removal of %s after a refusal with %d groups returned %v", runName, groupCount, err)
 			}
 		}
 	}

@@ -50,9 +50,7 @@ type run struct {
 	isPending          bool                // it is in Agent.pendingRuns
 	blobs              map[event.Hash]bool // those of batch
 
-	lastFlushTime, lastEventTime, lastSampleTime, creationTime time.Time
-	// heartbeatTime is when the heartbeat after a lapse of the lease is due, or zero.
-	heartbeatTime time.Time
+	lastFlushTime, lastSampleTime, creationTime time.Time
 }
 
 // batch is the content of a run's next segment.
@@ -88,10 +86,8 @@ func (a *Agent) getRun(name string) *run {
 	}
 	if r == nil || len(r.scripts) == 0 && len(r.refusals) == 0 && r.closeIfIdle(time.Now()) {
 		r = &run{name: name, scripts: map[*script]bool{}, blobs: map[event.Hash]bool{}, lastFlushTime: time.Now(), creationTime: time.Now()}
-		origin, onReset := new(atomic.Pointer[string]), func(isRejected bool) {
-			if isRejected {
-				r.wasReset.Store(true) // before the stream confirms another registration
-			}
+		origin, onReset := new(atomic.Pointer[string]), func() {
+			r.wasReset.Store(true) // before the stream confirms another registration
 			a.submitTask(func() { r.hasUnlistedScripts = true })
 		}
 		r.events, a.runs[name] = a.uploader.startStream(name, origin, onReset), r
@@ -116,7 +112,7 @@ func (a *Agent) resendSpoolFile(file *spoolFile) {
 	}
 	r := a.getRun(file.run)
 	if r.recovered == nil {
-		r.recovered = a.uploader.startStream(r.name, new(atomic.Pointer[string]), func(bool) {})
+		r.recovered = a.uploader.startStream(r.name, new(atomic.Pointer[string]), func() {})
 	}
 	r.recovered.addUpload(&upload{file: file, blobs: a.uploader.spool.listBlobs(file)})
 }
@@ -204,10 +200,8 @@ func getHoldTime(unsavedAge, roundTrip time.Duration) time.Duration {
 }
 
 func (a *Agent) writeHeartbeats(now time.Time) {
-	a.renewLeasesIfDue(now)
 	for _, r := range a.runs {
-		if len(r.scripts) != 0 && now.Sub(r.lastFlushTime) >= segment.HeartbeatInterval-flushInterval &&
-			!r.isLeased(now, a.clocks.hasQuorum.Load()) && r.events.isIdle() {
+		if len(r.scripts) != 0 && now.Sub(r.lastFlushTime) >= segment.HeartbeatInterval-flushInterval && r.events.isIdle() {
 			a.flushRun(r)
 		}
 	}
@@ -233,11 +227,7 @@ func (r *run) closeIfIdle(now time.Time) (isClosed bool) {
 // flushRun hands the run's batch, which is a heartbeat if it is empty, to its event stream.
 func (a *Agent) flushRun(r *run) {
 	flushed, now := r.batch, time.Now()
-	r.batch, r.lastFlushTime, r.heartbeatTime = batch{}, now, time.Time{}
-	if len(flushed.processes) > 0 || r.hasUnlistedScripts {
-		r.lastEventTime = now
-		a.clocks.noteActivity()
-	}
+	r.batch, r.lastFlushTime = batch{}, now
 	clear(r.blobs)
 	a.openBatchSize -= flushed.eventSize
 	next := &upload{blobs: flushed.blobs, needsNewLinks: flushed.needsNewLinks, memorySize: flushed.size + flushed.blobSize, blobSize: flushed.blobSize, accessTimes: flushed.accessTimes}

@@ -66,9 +66,6 @@ type script struct {
 	trackers           resource.ScriptTrackers
 	references         referenceState
 	transfer           transferState
-	// hasModuleTimeout ends the lookups of sources; see moduleTimeout.
-	hasModuleTimeout bool
-	spill            spillState
 }
 
 // process is the agent's state for a process of a script.
@@ -78,7 +75,6 @@ type process struct {
 	position   ring.Position         // after the last event that entered a batch
 	encoder    *segment.RangeEncoder // nil unless the run's open batch has a range of this process
 	code       codeTracker
-	modules    moduleTracker
 	checkpoint checkpointState
 	mappedCode []mappedCode
 	codeCheck  *heldTask[event.Buffers]
@@ -86,7 +82,6 @@ type process struct {
 	heldEvent   *event.Event
 	endReadTime int64
 	pendingRead *pendingRead
-	isLoading   bool // see startLoad
 	// eventTime is the latest Time of an event that was read. Those with an earlier Time than drainedTime have entered a batch.
 	eventTime, drainedTime int64
 	// drainedPass is the latest pass that left none of the process's events in the ring.
@@ -115,8 +110,8 @@ func getBootTime() int64 {
 }
 
 // createScript makes the files of a new script.
-func createScript(options *Options, description *event.Script, owner peer, siteServer *sites.Server) (*script, error) {
-	s := &script{pathPrefix: filepath.Join(options.RingDirectory, description.ID.String()),
+func createScript(directory string, description *event.Script, owner peer, siteServer *sites.Server) (*script, error) {
+	s := &script{pathPrefix: filepath.Join(directory, description.ID.String()),
 		registration: registration{Version: registrationVersion, Script: *description, Credentials: owner.credentials,
 			AdmissionTime: getBootTime(), HostPID: owner.pid}}
 	content, err := json.Marshal(&s.registration)
@@ -126,7 +121,6 @@ func createScript(options *Options, description *event.Script, owner peer, siteS
 	// The ring comes first because its creation fails if the ID is in use.
 	parameters := ring.DefaultParameters
 	parameters.ChunkLimit, parameters.SiteTablePath, parameters.ScannerPath = minChunkLimit, siteServer.TablePath, siteServer.SocketPath
-	parameters.ScanTimeout = cmp.Or(options.ScanTimeout, parameters.ScanTimeout)
 	parameters.HasHiddenFiles = hasOtherSystemFiles(owner.pid)
 	s.mapping, err = ring.Create(s.pathPrefix+ringSuffix, ring.Owner{PID: description.PID, InitPID: description.InitPID, UID: owner.UID},
 		parameters)
@@ -134,7 +128,7 @@ func createScript(options *Options, description *event.Script, owner peer, siteS
 		return nil, err
 	}
 	if err = os.WriteFile(s.pathPrefix+registrationSuffix, content, 0o600); err == nil {
-		err = s.openReader(options.SpoolDirectory)
+		err = s.openReader()
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.remove())
@@ -143,7 +137,7 @@ func createScript(options *Options, description *event.Script, owner peer, siteS
 }
 
 // openScript resumes a script that an earlier agent admitted.
-func openScript(pathPrefix, spoolDirectory string) (*script, error) {
+func openScript(pathPrefix string) (*script, error) {
 	s := &script{pathPrefix: pathPrefix}
 	content, err := os.ReadFile(pathPrefix + registrationSuffix)
 	if err != nil {
@@ -162,7 +156,7 @@ func openScript(pathPrefix, spoolDirectory string) (*script, error) {
 	if s.mapping, err = ring.Map(pathPrefix + ringSuffix); err != nil {
 		return nil, err
 	}
-	if err := s.openReader(spoolDirectory); err != nil {
+	if err := s.openReader(); err != nil {
 		return nil, errors.Join(err, s.mapping.Unmap())
 	}
 	s.reader.RecoverFromTrim()
@@ -179,9 +173,9 @@ func (s *script) saveOrigin(origin string) error {
 	return errors.Join(err, file.Close())
 }
 
-func (s *script) openReader(spoolDirectory string) (err error) {
+func (s *script) openReader() (err error) {
 	s.processes = map[*ring.Process]*process{}
-	s.reader, err = ring.NewReader(s.mapping, getSpillDirectories(s.pathPrefix, spoolDirectory))
+	s.reader, err = ring.NewReader(s.mapping)
 	return err
 }
 
@@ -204,7 +198,7 @@ func (a *Agent) resumeScripts() error {
 		if !isRing {
 			continue
 		}
-		s, err := openScript(pathPrefix, a.options.SpoolDirectory)
+		s, err := openScript(pathPrefix)
 		switch {
 		case err == nil:
 			a.addScript(s)
@@ -243,10 +237,5 @@ func (a *Agent) removeScript(s *script) {
 	}
 	s.run.removeScript(s)
 	s.processes = nil
-	s.reader.Close()
-	a.chargeSpillFiles(s, 0)
-	if s.spill.hasDirectories { // other scripts need no access to the disk
-		go a.removeSpillFiles(s.pathPrefix)
-	}
 	a.goroutines.Go(func() { a.logIfFailed("cannot remove a ring", s.remove()) }) // freeing its pages takes milliseconds
 }

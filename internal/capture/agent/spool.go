@@ -51,9 +51,6 @@ type spool struct {
 	usedSize  atomic.Int64
 	lastName  atomic.Int64
 	isFailing atomic.Bool
-	// writeSlots is a semaphore, which the first write creates.
-	writeSlots       chan struct{}
-	createWriteSlots sync.Once
 
 	mutex     sync.Mutex
 	blobs     map[event.Hash]*spooledBlob
@@ -246,13 +243,7 @@ func (s *spool) writeBlob(spooled *spooledBlob, source *blob) error {
 	return err
 }
 
-// maxConcurrentWriteCount bounds the threads that a stalled disk blocks. The Go runtime ends a process at 10,000.
-const maxConcurrentWriteCount = 256
-
 func (s *spool) writeWithinQuota(path string, size int64, content io.Reader, write func(string, io.Reader, os.FileMode) error) (err error) {
-	s.createWriteSlots.Do(func() { s.writeSlots = make(chan struct{}, maxConcurrentWriteCount) })
-	s.writeSlots <- struct{}{}
-	defer func() { <-s.writeSlots }()
 	if s.addUsedSize(roundToBlocks(size)) > s.quota {
 		err = fmt.Errorf("%d more bytes exceed the spool quota of %d", size, s.quota)
 	} else {

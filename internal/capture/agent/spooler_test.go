@@ -3,7 +3,6 @@ package agent
 import (
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"sync/atomic"
@@ -108,27 +107,5 @@ func TestStreamSendsHeartbeatsDuringTheUploadOfCode(t *testing.T) {
 	cluster.WaitUntil("the stream grows", func() bool {
 		run, err := stores.GetRun(t.Context(), "run")
 		return err == nil && len(run.Streams) == 1 && run.Streams[0].Length >= 3
-	})
-}
-
-func TestStalledDiskBlocksABoundedNumberOfSpoolWrites(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		files, resumed := &spool{quota: 1 << 30, metrics: newMetrics(nil, 0)}, make(chan struct{})
-		var writeCount atomic.Int64
-		write := func(string, io.Reader, os.FileMode) error {
-			writeCount.Add(1)
-			<-resumed
-			return nil
-		}
-		for range 2 * maxConcurrentWriteCount {
-			go func() { _ = files.writeWithinQuota("file", 1, nil, write) }()
-		}
-		synctest.Wait()
-		blockedCount := writeCount.Load()
-		close(resumed)
-		synctest.Wait()
-		if blockedCount != maxConcurrentWriteCount || writeCount.Load() != 2*maxConcurrentWriteCount {
-			t.Errorf("%d of %d writes were blocked at once, expected half of %d", blockedCount, writeCount.Load(), 2*maxConcurrentWriteCount)
-		}
 	})
 }

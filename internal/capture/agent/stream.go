@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,9 +32,8 @@ const (
 type stream struct {
 	*uploader
 	run string
-	// onReset is called when the stream gets a new name, which lacks the earlier registrations. After a rejection the run
-	// may lack them too.
-	onReset func(isRejected bool)
+	// onReset is called when registrations that the stream was given may be missing from the run.
+	onReset func()
 	// origin, which the streams of a run share, is the spoolContent.Origin of their next file.
 	origin       *atomic.Pointer[string]
 	isAdmissions bool
@@ -58,9 +56,6 @@ type stream struct {
 	chain               *segment.ChainEncoder // of the writer's stream, or nil
 	largeLength         uint64                // the length before the latest segment that was too large to chain
 	registered          map[event.ScriptID]bool
-	needsWitness        bool
-	isWitnessStarted    bool
-	lease
 	linker
 	spooler
 }
@@ -70,7 +65,7 @@ type savedWaiter struct {
 	saved chan struct{}
 }
 
-func (u *uploader) startStream(run string, origin *atomic.Pointer[string], onReset func(isRejected bool)) *stream {
+func (u *uploader) startStream(run string, origin *atomic.Pointer[string], onReset func()) *stream {
 	return u.serveStream(&stream{run: run, origin: origin, onReset: onReset})
 }
 
@@ -79,7 +74,7 @@ func (u *uploader) serveStream(s *stream) *stream {
 	ctx, cancel := context.WithCancel(u.ctx)
 	s.uploader, s.stop, s.wakeup = u, cancel, make(chan struct{}, 1)
 	s.blobsSaved, s.spoolResults = make(chan linkResult, 1), make(chan *spoolFile, 1)
-	s.sources, s.originActions = map[event.Hash]weak.Pointer[blob]{}, map[string]spoolAction{}
+	s.sources = map[event.Hash]weak.Pointer[blob]{}
 	s.openWriter()
 	u.goroutines.Go(func() { s.serve(ctx) })
 	return s
@@ -170,9 +165,6 @@ func (s *stream) serve(ctx context.Context) {
 		if s.appendUploads(ctx); len(s.queue) != 0 && s.queue[0].isAppended && s.queue[0].endLength <= s.savedLength {
 			s.wake() // it has no segment, so no confirmation follows
 		}
-		if s.isAdmissions {
-			s.reportFirstCopies()
-		}
 		// The timer stays set while uploads are saved in time, and then fires once for nothing.
 		if dueTime, isPending := s.startSpoolingIfDue(); isPending && (spoolTime.IsZero() || dueTime.Before(spoolTime)) {
 			spoolTime = dueTime
@@ -211,15 +203,16 @@ func (s *stream) openWriter() {
 	if !isRefusalStream(s.name) {
 		s.name = rand.Text()
 	}
-	writer, err := s.stores.OpenFailoverStream(s.run, s.name)
+	openStream := s.stores.OpenUniqueStream
+	if s.isAdmissions || isRefusalStream(s.name) {
+		openStream = s.stores.OpenRegistrationStream
+	}
+	writer, err := openStream(s.run, s.name)
 	if err != nil {
 		panic(err) // validateRun has accepted the run's name
 	}
 	s.releaseChain()
-	s.currentWriter.Store(writer)
-	s.length, s.savedLength, s.largeLength = 0, 0, 0
-	s.needsWitness = (s.isAdmissions || isRefusalStream(s.name)) && !event.IsGeneratedRunName(s.run)
-	s.isWitnessStarted = false
+	s.originActions = map[string]spoolAction{}
 	s.writer, s.registered, s.isLinked = writer, map[event.ScriptID]bool{}, map[event.Hash]bool{}
 }
 
@@ -273,7 +266,6 @@ func (s *stream) appendUpload(next *upload) error {
 	for _, script := range next.scripts {
 		if !s.registered[script.ID] {
 			s.registered[script.ID] = true
-			s.needsWitness = s.needsWitness || s.isAdmissions && !script.HasGeneratedRun()
 			encoded, err := segment.Encode(&segment.Metadata{Time: next.metadata.Time, Scripts: []event.Script{*script}}, nil)
 			if err != nil {
 				s.logger.Error("cannot encode a registration", "run", s.run, "error", err)
@@ -311,43 +303,22 @@ func (s *stream) removeSaved(ctx context.Context) {
 		saved.Length, err = 1, nil
 	}
 	s.savedLength = saved.Length
-	// The group in which a stream continues has to know of its earlier part, whatever the name of the run.
-	isMoving := errors.Is(err, quorum.ErrGroupUnavailable)
-	if !s.isWitnessStarted && saved.Length > 0 && (s.needsWitness && err == nil || isMoving) {
-		s.startSavingWitness()
-	}
 	for len(s.queue) != 0 && s.queue[0].isAppended && s.queue[0].endLength <= saved.Length {
 		s.finishUpload(s.queue[0])
 		s.queue[0], s.queue = nil, s.queue[1:]
 	}
-	if err != nil {
-		s.replaceWriter(ctx, err)
+	if err == nil {
+		return
 	}
-}
-
-// replaceWriter sends all that is not saved again, in a new stream.
-func (s *stream) replaceWriter(ctx context.Context, cause error) {
-	isRejected := !errors.Is(cause, quorum.ErrGroupUnavailable)
-	s.onReset(isRejected)
-	if isRejected {
-		s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", cause)
-		s.originActions, s.isInEarlierStream = map[string]spoolAction{}, nil
-	} else {
-		s.logger.Warn("continuing a stream in another group", "run", s.run, "error", cause)
-		s.metrics.failovers.Inc()
-		maps.Copy(s.isLinked, s.isInEarlierStream)
-		s.isInEarlierStream = s.isLinked
-	}
-	if isRejected && s.savedLength == 0 {
+	s.logger.Warn("the stores rejected a stream; continuing in a new one", "run", s.run, "error", err)
+	s.onReset()
+	if saved.Length == 0 {
 		_ = retry.SleepFor(ctx, time.Second) // the new one will probably be rejected too
 	}
 	s.openWriter()
+	s.length, s.savedLength, s.largeLength = 0, 0, 0
 	for _, unsaved := range s.queue {
-		isSkipped := unsaved.file != nil && unsaved.file.action != spoolSend
-		if isRejected && unsaved.file != nil {
-			isSkipped = s.isSkipped(ctx, unsaved.file)
-		}
-		unsaved.isAppended, unsaved.appendedCount, unsaved.endLength = isSkipped, 0, 0
+		unsaved.isAppended, unsaved.appendedCount, unsaved.endLength = unsaved.file != nil && s.isSkipped(ctx, unsaved.file), 0, 0
 	}
 	s.wake()
 }

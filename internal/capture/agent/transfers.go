@@ -23,7 +23,6 @@ const (
 type filePosition struct {
 	source sourceKey
 	offset int64
-	isCopy bool
 }
 
 // transferState follows the reads of large files by one script.
@@ -44,10 +43,10 @@ func (t *transferState) addRead(p *process, read fileRead) (isSequential bool) {
 	if t.seriesSizes == nil || len(t.seriesSizes) >= maxSeriesCount {
 		t.seriesSizes = map[filePosition]int64{}
 	}
-	start := filePosition{read.source, read.Offset, read.isCopy}
+	start := filePosition{read.source, read.Offset}
 	size := t.seriesSizes[start] + read.size
 	delete(t.seriesSizes, start)
-	t.seriesSizes[filePosition{read.source, read.Offset + read.size, read.isCopy}] = size
+	t.seriesSizes[filePosition{read.source, read.Offset + read.size}] = size
 	if size < minSequentialSize {
 		return false
 	}
@@ -56,7 +55,7 @@ func (t *transferState) addRead(p *process, read fileRead) (isSequential bool) {
 }
 
 func (t *transferState) restartSeries(last fileRead) {
-	delete(t.seriesSizes, filePosition{last.source, last.Offset + last.size, last.isCopy})
+	delete(t.seriesSizes, filePosition{last.source, last.Offset + last.size})
 }
 
 func addRecent[Element comparable](recent []Element, added Element) []Element {
@@ -71,7 +70,7 @@ func (t *transferState) isActive() bool { return t.sources != nil }
 func (s *script) endIdleTransfer() {
 	t := &s.transfer
 	if (t.isActive() || t.omittedSources != nil) && time.Since(t.readTime) > transferLinger {
-		s.reader.SetOmittedInode(0)
+		s.reader.ResetOmittedInode()
 		t.sources, t.readers, t.omittedSources = nil, nil, nil
 	}
 }

@@ -33,8 +33,6 @@ type uploader struct {
 	hasAnyTransfer   atomic.Bool
 	openedBlockCount atomic.Int64
 	pacingMutex      sync.Mutex
-
-	witnesses witnessQueue
 }
 
 // upload is one element of a stream's queue: a batch, or a spool file of several.
@@ -53,8 +51,6 @@ type upload struct {
 	accessTimes        accessTimes // empty in a recovered file
 	// onDurable is called once the upload is saved or spooled, in the order of the queue.
 	onDurable func()
-	// onFirstCopy, if not nil, is called by the stream once one store has the upload, and perhaps again.
-	onFirstCopy func()
 	// onFinished are called once the upload is saved, or was lost with its spool file.
 	onFinished []func(isSaved bool)
 

@@ -35,21 +35,13 @@ type Process struct {
 	// Streams has the descriptors that lead to the script's standard output or error.
 	Streams map[int]descriptor.Stream
 
-	// IsUnrecorded says that the process has become a program of which only the output is recorded. It has no threads and no memory.
-	IsUnrecorded bool
-
-	// The content of Mappings is that of Chunks, else that of Files, and else zero.
 	Mappings []Mapping
-	Files    []FileRange
 	Chunks   []Chunk
 	Layout   Layout
 	// PassedGaps are those of the current program past which the process was replayed approximately.
 	PassedGaps []event.Gap
 	// RecordShim is nil unless the memory is that of the recorded process itself.
 	RecordShim *RecordShim
-
-	// base is the process to whose memory the chunks with IsDelta refer.
-	base *Process
 }
 
 // Thread is a thread whose frame has a pending call.
@@ -59,9 +51,7 @@ type Thread struct {
 	// Access is the last access that the thread entered, and IsSending says that it is a send that has not returned.
 	Access    uint64
 	IsSending bool
-	// IsInAccess says that the Exit of Access follows the checkpoint. An agent does not set it.
-	IsInAccess bool
-	ExitFutex  uint64
+	ExitFutex uint64
 }
 
 // Layout is what a replay has to know of the memory, beyond its mappings.
@@ -71,8 +61,6 @@ type Layout struct {
 	// Special has the shared mappings, and those of files whose content the recording holds inline.
 	Special, Locked, Patched, Generated []Region
 	HasGeneratedCode, HasDiscardedCode  bool
-	// Objects has the Start and the Hash of the program and of each library.
-	Objects []FileRange
 }
 
 // Region is a range of addresses. Content is what a private mapping reverts to, or nil.
@@ -92,33 +80,6 @@ type Script struct {
 	Processes []*Process
 	// EndedNumbers are the processes that had ended.
 	EndedNumbers []uint32
-	// BaseID, unless it is 0, is the Entry.ID of the checkpoint that SetBase needs.
-	BaseID uint64
-	// Verifiers names those who compared the calls before the checkpoint. FollowsGap says that they had to skip a gap.
-	Verifiers  []string
-	FollowsGap bool
-	// Processor is the encoded processor.Identity of the machine that saved the checkpoint.
-	Processor string
-}
-
-// FindProcess returns the process with the number, or nil. s may be nil.
-func (s *Script) FindProcess(number uint32) *Process {
-	if s == nil {
-		return nil
-	}
-	for _, process := range s.Processes {
-		if process.Number == number {
-			return process
-		}
-	}
-	return nil
-}
-
-// SetBase supplies the checkpoint of BaseID.
-func (s *Script) SetBase(base *Script) {
-	for _, process := range s.Processes {
-		process.base = base.FindProcess(process.Number)
-	}
 }
 
 // Encode returns the stored form.
@@ -156,7 +117,7 @@ func decodeValue(encoded []byte, value any) error {
 }
 
 func (p *Process) validate() error {
-	if (len(p.Threads) == 0) != p.IsUnrecorded || p.ThreadCount > MaxThreadCount {
+	if len(p.Threads) == 0 || p.ThreadCount > MaxThreadCount {
 		return fmt.Errorf("it has %d of %d threads", len(p.Threads), p.ThreadCount)
 	}
 	for _, thread := range p.Threads {

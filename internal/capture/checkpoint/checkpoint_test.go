@@ -46,7 +46,7 @@ func listPathsOfLists(structType reflect.Type) (paths [][]reflect.StructField) {
 		for inner.Kind() == reflect.Slice || inner.Kind() == reflect.Pointer {
 			inner = inner.Elem()
 		}
-		if inner.Kind() != reflect.Struct || !field.IsExported() { // gob decodes no unexported field
+		if inner.Kind() != reflect.Struct {
 			continue
 		}
 		if field.Type.Kind() == reflect.Slice {
@@ -144,8 +144,8 @@ func FuzzDecode(f *testing.F) {
 func FuzzSaveProcess(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{1, 0, 0, 0}, 8*pageSize), "1000-2000 r--p 0 0:0 1 /file\n2000-3000 rw-p 0 0:0 0 [stack]\nRss: 4 kB\n", uint64(8))
 	f.Fuzz(func(t *testing.T, memory []byte, mappings string, threads uint64) {
-		source := &Source{RecordedProcess{FirstThread: threads}, strings.NewReader(mappings), bytes.NewReader(memory), bytes.NewReader(memory), nil, "/own"}
-		if saved, err := source.SaveProcess(t.Context(), &event.Script{}, 1); err == nil {
+		fork := &Fork{RecordedProcess{Threads: threads, ThreadCount: 1, LastThreadNumber: 1}, strings.NewReader(mappings), bytes.NewReader(memory), bytes.NewReader(memory)}
+		if saved, err := fork.SaveProcess(&event.Script{}, 1, "/own"); err == nil {
 			if _, err := Decode((&Script{Processes: []*Process{saved}}).Encode()); err != nil {
 				t.Error(err)
 			}

@@ -1,7 +1,7 @@
 package checkpoint
 
 import (
-	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -18,13 +17,12 @@ import (
 	"reprise/internal/replay/shm"
 )
 
-// After a gap no replay can reach a process, so the agent saves the process itself. The process, or a fork of it, sends a
-// RecordedProcess with its own smaps, pagemap, mem and clear_refs, and if it can a userfaultfd.
-// A fork ends when the agent closes the connection.
+// After a gap no replay can reach a process, so the agent saves a fork of the process itself. The fork sends
+// a RecordedProcess with its own smaps, pagemap and mem, and ends when the agent closes the connection.
 // All of that comes from the script, and is not trusted. client/record_checkpoint.c is the other end.
 const (
-	// FileCount is the number of descriptors, from 0, that the shim identifies.
-	FileCount = 1024
+	// FileCount is the number of descriptors, from 0, of which the shim saves the status.
+	FileCount = 64
 	// Timeout is how long the fork waits for the agent.
 	Timeout = time.Minute
 
@@ -36,129 +34,71 @@ const (
 	stackSize = 64 << 20
 )
 
-// RecordedProcess is the shim's message.
+// RecordedProcess is the fork's message. Chunk, Threads and Files are the addresses of the ring's open
+// chunk, of the first RecordedThread, and of FileCount struct statx.
 type RecordedProcess struct {
-	Token uint64
-	// These are the addresses of a pointer to the ring's open chunk, of a RecordedThread, of a pointer to a list of more,
-	// of the ThreadCounts, of the number of stubs, and of FileCount FileIdentities.
-	Chunk, FirstThread, OtherThreads, ThreadCounts, StubCount, Files uint64 `c:"void *"`
-	EventCount, AccessCount                                          uint64
-	Time                                                             int64
-	Features, ProgramBreak, PseudoCall                               uint64
-	StubArea                                                         uint64 `c:"void *"`
-	// IsRunning is 0 if a fork has sent the message.
-	IsRunning uint64
+	Token                           uint64
+	Chunk, Threads, Files           uint64
+	EventCount, AccessCount         uint64
+	Time                            int64
+	Features, ProgramBreak          uint64
+	PseudoCall, StubArea, StubCount uint64
+	ThreadCount, LastThreadNumber   uint32
 }
 
-// ThreadCounts are those of a recorded process.
-type ThreadCounts struct{ LiveCount, LastNumber uint32 }
-
-// FileIdentity is zero for a closed descriptor.
-type FileIdentity struct{ Device, Inode uint64 }
-
-// RecordedThread starts the shim's state of a thread. The list also has the threads of the process's ancestors, and those that have exited.
+// RecordedThread is an element of a list that also has the threads of the process's ancestors, and those that have exited.
 type RecordedThread struct {
-	Base shm.Thread
-	// Context has the floating-point registers as of the last release of the run lock. Its Frame is not used.
-	Context               shm.Context
-	Next                  uint64 `c:"struct record_thread *"`
-	Access                uint64 // the number of the access in progress
-	ExitFutex             uint64 `c:"uint32_t *"` // cleared when the thread exits
-	ProcessNumber, Number uint32
-	// While IsSending, a fatal signal is deferred, so that the Exit says what was sent.
-	IsSending, IsInScriptCall uint8 `c:"volatile _Bool"`
-	IsParallel                uint8 `c:"_Bool"` // it executes the script without the run lock
-	_                         [5]byte
+	Context                 shm.Context
+	Next, Access, ExitFutex uint64
+	Process, Number         uint32
+	IsSending, IsParallel   uint32
 }
 
-// Source is a recorded process, or a fork of one that waits to be saved.
-type Source struct {
+// Fork is a recorded process's copy, which waits to be saved.
+type Fork struct {
 	RecordedProcess
-	Mappings, PageMap, Memory io.ReaderAt
-	// Tracker may be nil.
-	Tracker WriteTracker
-	// OwnDirectory has the files that the shim maps, which a checkpoint leaves out.
-	OwnDirectory string
+	Mappings        io.Reader
+	PageMap, Memory io.ReaderAt
 }
 
-// readValue takes a type without pointers.
-func readValue[T any](memory io.ReaderAt, address uint64, value *T) error {
-	_, err := memory.ReadAt(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)), int64(address&math.MaxInt64))
-	return err
+func (f *Fork) readValue(address uint64, value any) error {
+	return binary.Read(io.NewSectionReader(f.Memory, int64(address&math.MaxInt64), int64(binary.Size(value))), binary.LittleEndian, value)
 }
 
-// SaveProcess returns the checkpoint of the process of script that has the number. ctx ends the wait for a running one to be idle.
-func (s *Source) SaveProcess(ctx context.Context, script *event.Script, number uint32) (*Process, error) {
-	if s.IsRunning != 0 {
-		return s.saveWhenIdle(ctx, script, number)
-	}
-	saved, stateErr := s.saveState(script, number, s.Memory)
-	mappings, err := s.listMappings(s.Memory)
-	if err := errors.Join(stateErr, err); err != nil {
-		return nil, err
-	}
-	saveMutex.Lock()
-	defer saveMutex.Unlock()
-	return saved, s.saveMemory(saved, mappings, s.Memory, s.PageMap)
-}
-
-// saveState returns the process without its memory.
-func (s *Source) saveState(script *event.Script, number uint32, frozen io.ReaderAt) (*Process, error) {
+// SaveProcess returns the checkpoint of the process of script that has the number. It leaves out the files below ownDirectory.
+func (f *Fork) SaveProcess(script *event.Script, number uint32, ownDirectory string) (*Process, error) {
 	saved := &Process{
-		Number: number, NextIndex: s.EventCount, EnteredCount: s.AccessCount, Time: s.Time, Streams: map[int]descriptor.Stream{},
-		Layout:     Layout{Features: event.Features(s.Features), ProgramBreak: s.ProgramBreak},
-		RecordShim: &RecordShim{PseudoCallAddress: s.PseudoCall, StubArea: s.StubArea},
+		Number: number, NextIndex: f.EventCount, EnteredCount: f.AccessCount, Time: f.Time, ThreadCount: f.LastThreadNumber + 1, Streams: map[int]descriptor.Stream{},
+		Layout:     Layout{Features: event.Features(f.Features), ProgramBreak: f.ProgramBreak},
+		RecordShim: &RecordShim{PseudoCallAddress: f.PseudoCall, StubArea: f.StubArea, StubCount: f.StubCount},
 	}
-	var files [FileCount]FileIdentity
-	err := errors.Join(readValue(frozen, s.Files, &files), readValue(frozen, s.StubCount, &saved.RecordShim.StubCount))
-	if err := errors.Join(err, s.saveThreads(saved, frozen)); err != nil {
+	var files [FileCount]unix.Statx_t
+	if err := errors.Join(f.readValue(f.Files, &files), f.saveThreads(saved)); err != nil {
 		return nil, err
 	}
 	table := descriptor.NewTable(0, script)
 	for index, file := range files {
-		if stream := table.FindStream(index, file.Device, file.Inode); file.Inode != 0 && stream != descriptor.NoStream {
+		if stream := table.FindStream(index, unix.Mkdev(file.Dev_major, file.Dev_minor), file.Ino); file.Mask != 0 && stream != descriptor.NoStream {
 			saved.Streams[index] = stream
 		}
 	}
-	return saved, nil
-}
-
-func (s *Source) listThreads(memory io.ReaderAt) (threads []RecordedThread, err error) {
-	for address := s.FirstThread; address != 0 && len(threads) < maxRecordedThreadCount; {
-		var listed RecordedThread
-		err := readValue(memory, address, &listed)
-		if err == nil && threads == nil {
-			err = readValue(memory, s.OtherThreads, &listed.Next)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read a thread at %#x: %w", address, err)
-		}
-		threads, address = append(threads, listed), listed.Next
+	if err := f.saveMemory(saved, ownDirectory); err != nil {
+		return nil, err
 	}
-	return threads, nil
-}
-
-// isWaiting reports whether the thread is inside a call that changes no mapping.
-func (t *RecordedThread) isWaiting() bool {
-	call := event.Event{Call: event.Call(t.Base.Frame.Accumulator), Arguments: t.Base.Frame.Arguments}
-	return t.IsInScriptCall != 0 && call.GetSpec().Flags&event.FlagBlocking != 0
+	return saved, saved.validate()
 }
 
 // saveThreads fails if a thread is in a state that a later attempt is unlikely to meet again.
-func (s *Source) saveThreads(saved *Process, frozen io.ReaderAt) error {
+func (f *Fork) saveThreads(saved *Process) error {
 	const pseudoCall = 1 << shm.PseudoCallBit
-	var counts ThreadCounts
-	threads, err := s.listThreads(frozen)
-	if err := errors.Join(err, readValue(frozen, s.ThreadCounts, &counts)); err != nil {
-		return err
-	}
-	for _, listed := range threads {
-		listed.Context.Frame = listed.Base.Frame
+	var listed RecordedThread
+	for address, count := f.Threads, 0; address != 0 && count < maxRecordedThreadCount; address, count = listed.Next, count+1 {
+		if err := f.readValue(address, &listed); err != nil {
+			return fmt.Errorf("read a thread at %#x: %w", address, err)
+		}
 		switch frame := &listed.Context.Frame; {
-		case listed.ProcessNumber != saved.Number || frame.Accumulator == unix.SYS_EXIT:
+		case listed.Process != saved.Number || frame.Accumulator == unix.SYS_EXIT:
 			continue
-		case s.IsRunning != 0 && !listed.isWaiting():
-			return ErrBusy
 		case listed.IsParallel != 0:
 			return fmt.Errorf("thread %d was running in parallel", listed.Number)
 		case frame.Accumulator == unix.SYS_VFORK || frame.Accumulator == unix.SYS_CLONE && frame.Arguments[0]&unix.CLONE_VFORK != 0:
@@ -168,77 +108,40 @@ func (s *Source) saveThreads(saved *Process, frozen io.ReaderAt) error {
 		case frame.Accumulator == pseudoCall|uint64(event.CallResume): // in a replay it stays inside its preemption
 			frame.Accumulator = pseudoCall | uint64(event.CallPreempt)
 		}
-		saved.Threads = append(saved.Threads, Thread{
-			Number: listed.Number, Context: listed.Context, Access: listed.Access, IsSending: listed.IsSending != 0, ExitFutex: listed.ExitFutex,
-		})
+		saved.Threads = append(saved.Threads, Thread{listed.Number, listed.Context, listed.Access, listed.IsSending != 0, listed.ExitFutex})
 	}
-	saved.ThreadCount = counts.LastNumber + 1
-	if len(saved.Threads) != int(counts.LiveCount) {
-		return fmt.Errorf("%w: %d of %d threads were not about to exit", ErrBusy, len(saved.Threads), counts.LiveCount)
+	if len(saved.Threads) != int(f.ThreadCount) {
+		return fmt.Errorf("%d of %d threads were not about to exit", len(saved.Threads), f.ThreadCount)
 	}
 	return nil
 }
 
-// listMappings omits those of the kernel and the shim's files.
-func (s *Source) listMappings(frozen io.ReaderAt) ([]ListedMapping, error) {
-	var chunk uint64
-	listing, err := io.ReadAll(io.NewSectionReader(s.Mappings, 0, maxMappingListSize))
-	if err := errors.Join(err, readValue(frozen, s.Chunk, &chunk)); err != nil {
-		return nil, fmt.Errorf("list the mappings: %w", err)
+func (f *Fork) saveMemory(saved *Process, ownDirectory string) error {
+	listing, err := io.ReadAll(io.LimitReader(f.Mappings, maxMappingListSize))
+	if err != nil {
+		return fmt.Errorf("list the mappings: %w", err)
 	}
-	mappings := slices.DeleteFunc(ParseMappings(string(listing)), func(mapping ListedMapping) bool {
-		isRing, isKernels := mapping.Start <= chunk && chunk < mapping.End, strings.HasPrefix(mapping.Path, "[v") // [vdso], [vvar], [vsyscall]
-		return isRing || isKernels || strings.HasPrefix(mapping.Path, s.OwnDirectory+"/")
-	})
-	for _, mapping := range mappings {
-		if mapping.IsWiped && s.IsRunning == 0 || slices.Contains(mapping.Flags, "io") || slices.Contains(mapping.Flags, "pf") {
-			return nil, fmt.Errorf("the mapping at %#x is of a device, or a fork clears it", mapping.Start)
+	reader, layout, previousEnd := &MemoryReader{Memory: f.Memory, PageMap: f.PageMap, MaxSize: maxRecordedSize}, &saved.Layout, uint64(0)
+	for _, mapping := range ParseMappings(string(listing)) {
+		isRing := mapping.Start <= f.Chunk && f.Chunk < mapping.End
+		if isRing || strings.HasPrefix(mapping.Path, "[v") || strings.HasPrefix(mapping.Path, ownDirectory+"/") { // [vdso], [vvar], [vsyscall]
+			continue
 		}
-	}
-	return mappings, nil
-}
-
-// isConstant also takes a large shared mapping, such as the JVM's modules, whose changes no recording follows either.
-func isConstant(mapping *ListedMapping) bool {
-	const maxComparedSize = 16 << 20
-	return mapping.IsFile && mapping.Protection&unix.PROT_WRITE == 0 && (!mapping.IsShared || mapping.End-mapping.Start > maxComparedSize)
-}
-
-// saveMemory takes the mappings that are not constant from memory and pageMap.
-func (s *Source) saveMemory(saved *Process, mappings []ListedMapping, memory, pageMap io.ReaderAt) error {
-	reader := &MemoryReader{MaxSize: maxRecordedSize}
-	for _, mapping := range mappings {
-		reader.Memory, reader.PageMap = memory, pageMap
-		if isConstant(&mapping) {
-			reader.Memory, reader.PageMap = s.Memory, s.PageMap
+		if mapping.IsWiped || slices.Contains(mapping.Flags, "io") || slices.Contains(mapping.Flags, "pf") {
+			return fmt.Errorf("the mapping at %#x is of a device, or a fork clears it", mapping.Start)
 		}
 		chunks, err := reader.ReadChunks(&mapping)
 		if err != nil {
 			return err
 		}
-		saved.Chunks = append(saved.Chunks, chunks...)
-		saved.addRecordedMapping(mapping)
-	}
-	return saved.validate()
-}
-
-// addRecordedMapping takes the mappings in the order of their addresses.
-func (p *Process) addRecordedMapping(mapping ListedMapping) {
-	layout := &p.Layout
-	switch mapping.Path {
-	case "[stack]":
-		mapping.Start = min(mapping.Start, mapping.End-stackSize)
-		if len(p.Mappings) > 0 {
-			mapping.Start = max(mapping.Start, p.Mappings[len(p.Mappings)-1].End)
+		if mapping.Path == "[stack]" {
+			mapping.Start = max(previousEnd, min(mapping.Start, mapping.End-stackSize))
+			layout.StackStart, layout.StackEnd = mapping.Start, mapping.End
 		}
-		layout.StackStart, layout.StackEnd = mapping.Start, mapping.End
-	case "[heap]": // a running process may have moved the break since its message
-		if mapping.End-layout.ProgramBreak >= pageSize {
-			layout.ProgramBreak = mapping.End
+		if mapping.IsShared || mapping.IsFile && mapping.Protection&unix.PROT_EXEC == 0 {
+			layout.Special = append(layout.Special, Region{Mapping: mapping.Mapping})
 		}
+		saved.Mappings, saved.Chunks, previousEnd = append(saved.Mappings, mapping.Mapping), append(saved.Chunks, chunks...), mapping.End
 	}
-	if mapping.IsShared || mapping.IsFile && mapping.Protection&unix.PROT_EXEC == 0 {
-		layout.Special = append(layout.Special, Region{Mapping: mapping.Mapping})
-	}
-	p.Mappings = append(p.Mappings, mapping.Mapping)
+	return nil
 }

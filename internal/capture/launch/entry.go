@@ -83,7 +83,6 @@ func (s *initialStack) prependVariable(variable *byte) *initialStack {
 // prepareRecord lets `reprise record` start under any resource limits or seccomp filter, and later restore the inherited state.
 func prepareRecord(stack *initialStack, runtimeCallHandler uintptr) {
 	const tooLow = " is too low"
-	probeOwnCalls()
 	inherited.save(stack.getEnvironment())
 	mask := discardedSignals
 	exchangeMask(unix.SIG_BLOCK, &mask, nil)

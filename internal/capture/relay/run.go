@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,17 +20,14 @@ const (
 	maxRecordedSize = 16 << 20
 	// bufferSize is the default capacity of a pipe, so that the program's atomic writes are not split.
 	bufferSize = 64 << 10
-	// pipeBufferSize is what a writable pipe takes without blocking.
-	pipeBufferSize = 4096
 )
 
 type stream struct {
 	source, target int
 	// descriptors are the numbers that the stream has in the program.
-	descriptors  []int
-	shared       *ring.OutputStream
-	standbyPID   int
-	isTargetPipe bool
+	descriptors []int
+	shared      *ring.OutputStream
+	standbyPID  int
 }
 
 type relay struct {
@@ -39,8 +35,6 @@ type relay struct {
 	// slot is nil once the recording has ended.
 	slot         *ring.Relay
 	streams      []stream
-	requests     int    // an eventfd
-	copyPipe     [2]int // see moveBuffers
 	recordedSize int
 	buffer       [bufferSize]byte
 }
@@ -60,43 +54,21 @@ func Run(argument string) error {
 	if answerSize != 1 { // an answer also proves that the process outlived the claim of the slot
 		return errors.New("the program does not use the relay")
 	}
-	go forwardFlushRequests(r.slot, r.requests)
 	for len(r.streams) > 0 {
-		r.copyStreams()
+		polled := []unix.PollFd{{Fd: -1, Events: unix.POLLIN}}
+		if r.slot != nil {
+			polled[0].Fd = programDescriptor
+		}
+		for _, current := range r.streams {
+			polled = append(polled, unix.PollFd{Fd: int32(current.source), Events: unix.POLLIN})
+		}
+		_, _ = unix.Poll(polled, -1) // after EINTR the pipes are found empty
+		r.streams = slices.DeleteFunc(r.streams, r.copyAvailable)
+		if polled[0].Revents != 0 {
+			r.stopRecording()
+		}
 	}
 	return nil
-}
-
-// forwardFlushRequests makes an eventfd readable after each request.
-func forwardFlushRequests(slot *ring.Relay, eventDescriptor int) {
-	for {
-		requestCount := slot.GetRequestCount()
-		_, _ = unix.Write(eventDescriptor, binary.NativeEndian.AppendUint64(nil, 1)) // it fails only if the counter is full
-		slot.WaitForRequest(requestCount)
-	}
-}
-
-// copyStreams waits for output, for a request of the shim or for the end of the program.
-func (r *relay) copyStreams() {
-	polled := []unix.PollFd{{Fd: programDescriptor, Events: unix.POLLIN}, {Fd: int32(r.requests), Events: unix.POLLIN}}
-	if r.slot == nil {
-		polled = nil
-	}
-	for _, current := range r.streams {
-		polled = append(polled, unix.PollFd{Fd: int32(current.source), Events: unix.POLLIN})
-	}
-	_, _ = unix.Poll(polled, -1) // after EINTR the pipes are found empty
-	if r.slot == nil {
-		r.streams = slices.DeleteFunc(r.streams, r.copyAvailable)
-		return
-	}
-	_, _ = unix.Read(r.requests, r.buffer[:])
-	requestCount := r.slot.GetRequestCount()
-	r.streams = slices.DeleteFunc(r.streams, r.copyAvailable)
-	r.slot.ConfirmFlush(requestCount)
-	if polled[0].Revents != 0 {
-		r.stopRecording()
-	}
 }
 
 func newRelay(argument string) (*relay, error) {
@@ -110,10 +82,6 @@ func newRelay(argument string) (*relay, error) {
 		return nil, err
 	}
 	r := &relay{}
-	r.requests, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	if err := errors.Join(err, unix.Pipe2(r.copyPipe[:], unix.O_CLOEXEC)); err != nil {
-		return nil, err
-	}
 	for index, descriptors := range decoded.Streams {
 		var status unix.Stat_t
 		source := firstStreamDescriptor + 2*index
@@ -126,8 +94,7 @@ func newRelay(argument string) (*relay, error) {
 		if err != nil {
 			return nil, err
 		}
-		r.streams = append(r.streams, stream{source: source, target: source + 1, descriptors: descriptors, standbyPID: standbyPID,
-			shared: &mapping.GetHeader().OutputStreams[streamIndex], isTargetPipe: status.Mode&unix.S_IFMT == unix.S_IFIFO})
+		r.streams = append(r.streams, stream{source, source + 1, descriptors, &mapping.GetHeader().OutputStreams[streamIndex], standbyPID})
 	}
 	if err := startResumeTimer(); err != nil {
 		return nil, err
@@ -164,8 +131,9 @@ func closeOtherDescriptors(limit int) {
 func (r *relay) copyAvailable(current stream) (isClosed bool) {
 	remainingSize, _ := unix.IoctlGetUint32(current.source, unix.TIOCINQ) // cannot fail for a pipe
 	for remainingSize > 0 && !isClosed {
-		size, err := r.copyBytes(current, int(min(remainingSize, bufferSize)))
-		isClosed, remainingSize = err != nil, remainingSize-uint32(size)
+		size, err := unix.Read(current.source, r.buffer[:min(remainingSize, bufferSize)])
+		isClosed = err != nil || r.writeTarget(current, r.buffer[:size]) != nil
+		remainingSize -= uint32(size)
 	}
 	polled := []unix.PollFd{{Fd: int32(current.source), Events: unix.POLLIN}}
 	_, _ = unix.Poll(polled, 0)
@@ -180,51 +148,10 @@ func (r *relay) copyAvailable(current stream) (isClosed bool) {
 	return true
 }
 
-// copyBytes leaves the bytes in the source for as long as the target is full, so that the standby finds them if the relay is killed.
-func (r *relay) copyBytes(current stream, maxSize int) (size int, err error) {
-	if _, err := unix.Poll([]unix.PollFd{{Fd: int32(current.target), Events: unix.POLLOUT}}, -1); errors.Is(err, unix.EINTR) {
-		return 0, nil
-	}
-	// A pipe merges no moved buffers, so sixteen short ones would fill it.
-	if current.isTargetPipe && maxSize > pipeBufferSize {
-		return r.moveBuffers(current, maxSize)
-	}
-	size, err = unix.Read(current.source, r.buffer[:maxSize])
-	if err != nil {
-		return 0, err
-	}
-	return size, r.writeTarget(current, r.buffer[:size])
-}
-
-// moveBuffers moves as much as the target takes at once, and records a copy of it.
-func (r *relay) moveBuffers(current stream, maxSize int) (int, error) {
-	size, err := unix.Tee(current.source, r.copyPipe[1], maxSize, unix.SPLICE_F_NONBLOCK)
-	if err == nil {
-		_, err = unix.Read(r.copyPipe[0], r.buffer[:size])
-	}
-	if err != nil {
-		return 0, err
-	}
-	startTime := r.lockStream(current)
-	size, err = unix.Splice(current.source, nil, current.target, nil, int(size), unix.SPLICE_F_NONBLOCK)
-	current.shared.ReleaseLock()
-	if errors.Is(err, unix.EAGAIN) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	r.recordOutput(current.descriptors[0], r.buffer[:size], startTime)
-	return int(size), nil
-}
-
-func (r *relay) lockStream(current stream) (lockTime int64) {
-	current.shared.AcquireLock(time.Duration(r.writer.Mapping.GetHeader().OutputTimeout))
-	return ring.GetMonotonicTime()
-}
-
 func (r *relay) writeTarget(current stream, content []byte) error {
 	for len(content) > 0 {
-		startTime := r.lockStream(current)
+		current.shared.AcquireLock(time.Duration(r.writer.Mapping.GetHeader().OutputTimeout))
+		startTime := ring.GetMonotonicTime()
 		size, err := unix.Write(current.target, content)
 		current.shared.ReleaseLock()
 		switch {

@@ -6,15 +6,9 @@ import (
 	"unsafe"
 )
 
-// WithoutFork is a flag of Header.CheckpointProcess. The process then lends its own memory, and not that of a fork.
-const WithoutFork = 1 << 31
-
-// RequestCheckpoint makes a process serve a request at its next call: to send the token and its memory to
+// RequestCheckpoint makes a process serve a request at its next call: for a fork that sends the token to
 // the agent or, if that is 0, for an event.CallCheckpoint. No other request may be pending.
-func (r *Reader) RequestCheckpoint(processNumber uint32, token uint64, mayFork bool) {
-	if token != 0 && !mayFork {
-		processNumber |= WithoutFork
-	}
+func (r *Reader) RequestCheckpoint(processNumber uint32, token uint64) {
 	r.mapping.catchFault(func() {
 		atomic.StoreUint64(&r.mapping.GetHeader().CheckpointToken, token)
 		atomic.StoreUint32(&r.mapping.GetHeader().CheckpointProcess, processNumber)
@@ -24,20 +18,20 @@ func (r *Reader) RequestCheckpoint(processNumber uint32, token uint64, mayFork b
 // GetCheckpointRequest returns the process that has yet to take a request, or 0.
 func (r *Reader) GetCheckpointRequest() (processNumber uint32) {
 	r.mapping.catchFault(func() { processNumber = atomic.LoadUint32(&r.mapping.GetHeader().CheckpointProcess) })
-	return processNumber &^ WithoutFork
+	return processNumber
 }
 
 // WithdrawCheckpointRequest returns the process whose request it has withdrawn, or 0.
 func (r *Reader) WithdrawCheckpointRequest() (processNumber uint32) {
 	r.mapping.catchFault(func() { processNumber = atomic.SwapUint32(&r.mapping.GetHeader().CheckpointProcess, 0) })
-	return processNumber &^ WithoutFork
+	return processNumber
 }
 
 // dueList has the numbers of the processes that lack a checkpoint after their last overflow, and zeros.
-// It precedes the heldChunks. Only the agent uses it, so that the next agent can take those checkpoints.
-type dueList [60]uint32
+// It ends the control page. Only the agent uses it, so that the next agent can take those checkpoints.
+type dueList [64]uint32
 
-const dueListOffset = heldChunksOffset - unsafe.Sizeof(dueList{})
+const dueListOffset = HeaderSize - unsafe.Sizeof(dueList{})
 
 var _ [dueListOffset - unsafe.Sizeof(Header{})]struct{} // the two do not overlap
 

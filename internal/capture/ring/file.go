@@ -175,6 +175,46 @@ func (m Mapping) catchFault(access func()) (hasFaulted bool) {
 	return false
 }
 
+// Position is a point in the events of one process.
+type Position struct {
+	EventCount  uint64 // the Index of the next event
+	AccessCount uint64 // the entries before it
+}
+
+// The padding of a ChunkHeader ends with a checkpoint: the Position up to which the
+// process's events are durable. Only the agent uses it, to resume after a restart.
+// Process.StartTime precedes it.
+const (
+	checkpointOffset = ChunkHeaderSize - unsafe.Sizeof(Position{})
+	startTimeOffset  = checkpointOffset - unsafe.Sizeof(int64(0))
+)
+
+var _ [startTimeOffset - unsafe.Sizeof(ChunkHeader{})]byte // the two do not overlap
+
+func (m Mapping) getStartTime(chunk int) *int64 {
+	return (*int64)(unsafe.Add(unsafe.Pointer(m.GetChunkHeader(chunk)), startTimeOffset))
+}
+
+func (m Mapping) getCheckpoint(chunk int) *Position {
+	return (*Position)(unsafe.Add(unsafe.Pointer(m.GetChunkHeader(chunk)), checkpointOffset))
+}
+
+// storeCheckpoint leaves either position or, if the agent is killed meanwhile, an
+// EventCount of 0, which stands for no checkpoint.
+func (m Mapping) storeCheckpoint(chunk int, position Position) {
+	checkpoint := m.getCheckpoint(chunk)
+	atomic.StoreUint64(&checkpoint.EventCount, 0)
+	atomic.StoreUint64(&checkpoint.AccessCount, position.AccessCount)
+	atomic.StoreUint64(&checkpoint.EventCount, position.EventCount)
+}
+
+func (m Mapping) freeChunk(chunk int) {
+	atomic.StoreUint32(&m.GetChunkHeader(chunk).State, ChunkFree)
+	*m.getStartTime(chunk) = 0
+	m.storeCheckpoint(chunk, Position{})
+	atomic.AndUint64(&m.GetHeader().Claimed[chunk/64], ^(uint64(1) << (chunk % 64)))
+}
+
 // heldChunks are the bits of Header.Claimed that Trim has set. They end the padding of the Header, and only the agent uses them.
 type heldChunks struct{ word, mask uint64 }
 

@@ -9,14 +9,12 @@ import (
 	"reprise/internal/model/event"
 )
 
-// FileRange says where in a large file the bytes of a read are, or of a write that repeats an omitted read.
-// The shim sends that file to the agent.
+// FileRange says where in a large file the bytes of a read are. The shim sends that file to the agent.
 // While the ring is short of room it omits the payload, and sets Checksum. See client/record_file_ranges.c.
 type FileRange struct {
 	Device, Inode uint64
 	Offset        int64
-	// OmittedSize is that of the read if its payload is omitted, and otherwise 0.
-	OmittedSize, Checksum uint64
+	Checksum      uint64
 }
 
 // HasOmittedInode reports whether the shim has omitted a read of inode, possibly in an event that r has not reached.
@@ -25,15 +23,15 @@ func (r *Reader) HasOmittedInode(inode uint64) (isOmitted bool) {
 	return isOmitted
 }
 
-// SetOmittedInode makes the shim omit the reads of inode early. After 0 it keeps all payloads until the ring is nearly full.
-func (r *Reader) SetOmittedInode(inode uint64) {
-	r.mapping.catchFault(func() { atomic.StoreUint32(&r.mapping.GetHeader().OmittedInode, uint32(inode)) })
+// ResetOmittedInode makes the shim keep all payloads again, until the ring is nearly full.
+func (r *Reader) ResetOmittedInode() {
+	r.mapping.catchFault(func() { atomic.StoreUint32(&r.mapping.GetHeader().OmittedInode, 0) })
 }
 
-// CutFileRange splits the buffers of an Entry or Exit into its FileRange, if it has one, and the others.
+// CutFileRange splits the buffers of an Exit into its FileRange, if it has one, and the others.
 func CutFileRange(e *event.Event) (found FileRange, rest event.Buffers, exists bool) {
 	role, content, rest, _ := e.Buffers.Cut()
-	if role != event.RoleFileRange || e.Kind != event.KindEntry && e.Kind != event.KindExit {
+	if role != event.RoleFileRange || e.Kind != event.KindExit {
 		return FileRange{}, e.Buffers, false
 	}
 	copy(unsafe.Slice((*byte)(unsafe.Pointer(&found)), unsafe.Sizeof(found)), content)

@@ -38,7 +38,7 @@ const (
 )
 
 // RelayCount bounds the relays that one script has at a time.
-const RelayCount = 32
+const RelayCount = 64
 
 // Header is the control page. The agent allocates and initializes it, and allocates
 // chunk 0, which it prepares as the claimed, open and empty first chunk of
@@ -77,7 +77,7 @@ type Header struct {
 	// Features are the event.Features that the agent supports. The shim uses those that it also has,
 	// so the two may be of different releases.
 	Features uint64
-	// ScanTimeout bounds a wait for the sites of a file. The shim sets it to 0 to wait for no more.
+	// ScanTimeout bounds a wait for the sites of a file. The shim sets it to 0 to ask for no more.
 	ScanTimeout int64
 	// SiteTablePath and ScannerPath locate the table and the socket of a sites.Server. A zero byte ends each.
 	SiteTablePath [512]byte
@@ -103,7 +103,7 @@ type Header struct {
 	ReferenceCount, SavedReferenceCount uint32
 	// ExclusionStateCount is the number of AutomatonStates that SetExclusion has written at the offset FileSize.
 	ExclusionStateCount uint32
-	// OmittedInode has the low bits of the inode whose reads last filled the ring, or that of SetOmittedInode.
+	// OmittedInode has the low bits of the inode whose reads last filled the ring, until ResetOmittedInode.
 	OmittedInode uint32
 }
 

@@ -36,13 +36,13 @@ type Process struct {
 	isReleased       bool
 }
 
-func newProcess(reader *Reader, key chunkKey, chunk *knownChunk) *Process {
+func newProcess(reader *Reader, key chunkKey, chunk int) *Process {
 	p := &Process{Number: key.process, reader: reader, stream: stream{chunk: chunk, sequence: key.sequence, isSeeking: true}}
 	reader.mapping.catchFault(func() {
-		header := chunk.header
-		p.Parent, p.PID, p.StartTime = header.ParentProcess, header.PID, header.startTime
+		header := reader.mapping.GetChunkHeader(chunk)
+		p.Parent, p.PID, p.StartTime = header.ParentProcess, header.PID, *reader.mapping.getStartTime(chunk)
 		p.InitPID = header.InitPID
-		if checkpoint := header.checkpoint; checkpoint.EventCount != 0 {
+		if checkpoint := *reader.mapping.getCheckpoint(chunk); checkpoint.EventCount != 0 {
 			p.delivered = checkpoint
 		} else if key.sequence != 0 && header.FirstRecordOffset != NoRecord {
 			p.delivered = Position{header.FirstEventIndex, header.FirstAccessCount}
@@ -160,7 +160,7 @@ func (p *Process) acceptRecord(size int) bool {
 }
 
 func (p *Process) markDamaged(detail string) {
-	p.damage, p.needsLoad = "the ring is damaged: "+detail, false
+	p.damage = "the ring is damaged: " + detail
 	p.discardBuffer()
 	p.reader.StopRecording()
 }
@@ -187,7 +187,6 @@ func (p *Process) deliverOverflow(next Position) *event.Event {
 // readTail returns the event, if any, that follows the last complete record.
 func (p *Process) readTail() *event.Event {
 	switch {
-	case p.needsLoad:
 	case p.hasExited:
 		return p.readExitedTail()
 	case p.live.state == ChunkClosed && p.sequence == 0 && p.live.committed == 0 && p.PID == 0:

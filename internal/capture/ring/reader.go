@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,20 +18,14 @@ type chunkKey struct{ process, sequence uint32 }
 type Reader struct {
 	mapping   Mapping
 	processes []*Process
-	known     [ChunkCount / 64]uint64  // the initialized chunks that scan has seen
-	inRing    []*knownChunk            // the same, by index
-	unread    map[chunkKey]*knownChunk // the known chunks that no Process has reached
+	known     [ChunkCount / 64]uint64 // the initialized chunks that scan has seen
+	unread    map[chunkKey]int        // the known chunks that no Process has reached
 	usedCount int
 	isStopped bool
 	// No chunk from allocatedCount on has pages, and none from peakCount on was used since the last Trim.
 	allocatedCount, peakCount int
 	// scanCount is the highest allocatedCount so far. While Trim holds chunks below it, the shim claims higher ones.
 	scanCount int
-
-	spillDirectories SpillDirectories
-	spillFiles       map[*spillFile]bool // false while the file is being written
-	spillChunkCount  int                 // the sum of their chunkCounts
-	obsoletePaths    []string
 }
 
 // Counters are the totals that the shim keeps in the Header.
@@ -43,22 +36,18 @@ type Counters struct {
 
 // NewReader reads a ring from the positions that an earlier Reader released, if any.
 // The caller keeps ownership of mapping.
-func NewReader(mapping Mapping, spillDirectories SpillDirectories) (*Reader, error) {
+func NewReader(mapping Mapping) (*Reader, error) {
 	var magic uint64
 	var version uint32
 	mapping.catchFault(func() { magic, version = mapping.GetHeader().Magic, mapping.GetHeader().Version })
 	if err := checkVersion(magic, version); err != nil {
 		return nil, err
 	}
-	r := &Reader{mapping: mapping, unread: map[chunkKey]*knownChunk{}, spillDirectories: spillDirectories, spillFiles: map[*spillFile]bool{}}
+	r := &Reader{mapping: mapping, unread: map[chunkKey]int{}}
 	mapping.catchFault(func() { r.isStopped = mapping.GetHeader().ChunkLimit == 0 })
 	// One scan can see a chunk and miss its predecessor, which was claimed behind the scan.
 	r.scan(ChunkCount)
 	r.scan(ChunkCount)
-	if err := r.recoverSpillFiles(); err != nil {
-		r.Close()
-		return nil, err
-	}
 	firstSequences := map[uint32]uint32{}
 	for key := range r.unread {
 		if sequence, exists := firstSequences[key.process]; !exists || key.sequence < sequence {
@@ -99,47 +88,36 @@ func (r *Reader) scan(minCount int) {
 	})
 	for word, remaining := range added[:wordCount] {
 		for ; remaining != 0; remaining &= remaining - 1 {
-			r.addRingChunk(word*64 + bits.TrailingZeros64(remaining))
+			r.addChunk(word*64 + bits.TrailingZeros64(remaining))
 		}
 	}
 }
 
-func (r *Reader) addRingChunk(index int) {
-	var chunk *knownChunk
+func (r *Reader) addChunk(chunk int) {
+	var key chunkKey
+	isInitialized := false
 	r.mapping.catchFault(func() {
-		if header := r.mapping.getPaddedHeader(index); atomic.LoadUint32(&header.State) != ChunkFree {
-			data := (*[ChunkSize]byte)(unsafe.Pointer(header))
-			chunk = &knownChunk{key: chunkKey{header.Process, header.Sequence}, header: header, data: data, index: index}
+		header := r.mapping.GetChunkHeader(chunk)
+		if atomic.LoadUint32(&header.State) != ChunkFree {
+			key, isInitialized = chunkKey{header.Process, header.Sequence}, true
 		}
 	})
-	if chunk == nil {
+	if !isInitialized {
 		return
 	}
-	r.known[index/64] |= 1 << (index % 64)
-	r.inRing = append(r.inRing, make([]*knownChunk, max(index+1-len(r.inRing), 0))...)
-	r.inRing[index] = chunk
+	r.known[chunk/64] |= 1 << (chunk % 64)
 	r.usedCount++
-	r.allocatedCount, r.peakCount, r.scanCount = max(r.allocatedCount, index+1), max(r.peakCount, index+1), max(r.scanCount, index+1)
-	r.addChunk(chunk)
-}
-
-// addChunk ignores a chunk whose key another one has.
-func (r *Reader) addChunk(chunk *knownChunk) (isAdded bool) {
-	key := chunk.key
+	r.allocatedCount, r.peakCount, r.scanCount = max(r.allocatedCount, chunk+1), max(r.peakCount, chunk+1), max(r.scanCount, chunk+1)
 	isDuplicate := func(process *Process) bool { return process.Number == key.process }
-	switch {
-	case key.sequence != 0 && r.unread[key] == nil:
+	if key.sequence != 0 {
 		r.unread[key] = chunk
-	case key.sequence == 0 && !slices.ContainsFunc(r.processes, isDuplicate):
+	} else if !slices.ContainsFunc(r.processes, isDuplicate) {
 		r.processes = append(r.processes, newProcess(r, key, chunk))
-	default:
-		return false
 	}
-	return true
 }
 
 // takeChunk hands an unread chunk to its process.
-func (r *Reader) takeChunk(key chunkKey) (chunk *knownChunk, exists bool) {
+func (r *Reader) takeChunk(key chunkKey) (chunk int, exists bool) {
 	if _, exists := r.unread[key]; !exists {
 		r.scan(r.scanCount)
 	}
@@ -148,19 +126,9 @@ func (r *Reader) takeChunk(key chunkKey) (chunk *knownChunk, exists bool) {
 	return chunk, exists
 }
 
-func (r *Reader) freeChunk(chunk *knownChunk) {
-	chunk.isFreed = true
-	if chunk.file != nil {
-		r.freeSpilledChunk(chunk)
-	} else {
-		r.freeRingChunk(chunk.index)
-	}
-}
-
-func (r *Reader) freeRingChunk(index int) {
-	r.mapping.catchFault(func() { r.mapping.freeChunk(index) })
-	r.known[index/64] &^= 1 << (index % 64)
-	r.inRing[index] = nil
+func (r *Reader) freeChunk(chunk int) {
+	r.mapping.catchFault(func() { r.mapping.freeChunk(chunk) })
+	r.known[chunk/64] &^= 1 << (chunk % 64)
 	r.usedCount--
 }
 
@@ -168,7 +136,7 @@ func (r *Reader) removeProcess(process *Process) {
 	r.processes = slices.DeleteFunc(slices.Clone(r.processes), func(other *Process) bool { return other == process })
 }
 
-// GetUsedChunkCount returns how many chunks of the ring hold events that are not yet released, or are open.
+// GetUsedChunkCount returns how many chunks hold events that are not yet released, or are open.
 func (r *Reader) GetUsedChunkCount() int { return r.usedCount }
 
 // CountResidentChunks returns how many chunks have pages. A free one keeps them until Trim.

@@ -25,7 +25,6 @@ type fixture struct {
 	root          *ring.Process
 	written, read []event.Event
 	isDropped     map[uint64]bool
-	spills        []*ring.Spill // written and not finished
 }
 
 func newFixture(t rapid.TB, chunkLimit int) (f *fixture, cleanup func()) {
@@ -55,10 +54,10 @@ func startFixture(t *testing.T, chunkLimit int) *fixture {
 
 func (f *fixture) openReader() {
 	var err error
-	if f.reader, err = ring.NewReader(f.mapping, ring.SpillDirectories{Headers: f.path + ".headers", Data: f.path + ".data"}); err != nil {
+	if f.reader, err = ring.NewReader(f.mapping); err != nil {
 		f.t.Fatal(err)
 	}
-	f.root, f.spills = f.reader.ListProcesses()[0], nil
+	f.root = f.reader.ListProcesses()[0]
 }
 
 func (f *fixture) writeEvent(e event.Event) bool {
@@ -72,34 +71,8 @@ func (f *fixture) writePayload(kind event.Kind, size int) bool {
 	return f.writeEvent(event.Event{Kind: kind, Call: unix.SYS_WRITE, Buffers: event.Buffers(nil).Append(event.RolePayload, payload)})
 }
 
-// readEvent also loads spilled chunks.
-func (f *fixture) readEvent() *event.Event {
-	for {
-		if e := f.root.ReadEvent(); e != nil || !f.root.NeedsLoad() {
-			return e
-		}
-		load := f.root.BeginLoad(3)
-		f.root.FinishLoad(load, load.ReadFiles())
-	}
-}
-
-func (f *fixture) beginSpill(isDirect bool) {
-	if spill := f.reader.BeginSpill(1); spill != nil {
-		if err := spill.WriteFile(isDirect); err != nil {
-			f.t.Fatal(err)
-		}
-		f.spills = append(f.spills, spill)
-	}
-}
-
-func (f *fixture) finishSpills() {
-	for ; len(f.spills) > 0; f.spills = f.spills[1:] {
-		f.reader.FinishSpill(f.spills[0])
-	}
-}
-
 func (f *fixture) readEvents() {
-	for e := f.readEvent(); e != nil; e = f.readEvent() {
+	for e := f.root.ReadEvent(); e != nil; e = f.root.ReadEvent() {
 		f.read = append(f.read, e.Clone())
 	}
 }
@@ -145,7 +118,7 @@ func TestEveryEventIsReadOnceOrInExactGap(t *testing.T) {
 				f.writePayload(rapid.SampledFrom([]event.Kind{event.KindEntry, event.KindExit}).Draw(t, "kind"), sizes.Draw(t, "size"))
 			},
 			"read": func(*rapid.T) {
-				for e := f.readEvent(); e != nil; e = f.readEvent() {
+				for e := f.root.ReadEvent(); e != nil; e = f.root.ReadEvent() {
 					f.read, positions = append(f.read, e.Clone()), append(positions, f.root.GetPosition())
 				}
 			},
@@ -158,11 +131,8 @@ func TestEveryEventIsReadOnceOrInExactGap(t *testing.T) {
 				f.read, positions = f.read[:releasedCount], positions[:releasedCount]
 				f.openReader()
 			},
-			"trim":          func(*rapid.T) { f.reader.Trim() },
-			"begin spill":   func(t *rapid.T) { f.beginSpill(rapid.Bool().Draw(t, "is direct")) },
-			"finish spills": func(*rapid.T) { f.finishSpills() },
+			"trim": func(*rapid.T) { f.reader.Trim() },
 		})
-		f.finishSpills()
 		f.root.MarkExited(0)
 		f.readEvents()
 		f.checkEvents()
@@ -170,23 +140,7 @@ func TestEveryEventIsReadOnceOrInExactGap(t *testing.T) {
 		if len(f.reader.ListProcesses()) != 0 || f.mapping.GetHeader().Claimed[0] != 0 {
 			t.Fatalf("chunks %b are still claimed", f.mapping.GetHeader().Claimed[0])
 		}
-		if size := f.reader.GetSpillSize(); size != 0 {
-			t.Fatalf("spill files of %d bytes are still in use", size)
-		}
 	})
-}
-
-func TestLostSpillFileIsGap(t *testing.T) {
-	f := startFixture(t, 8)
-	f.writePayload(event.KindEntry, 3*ring.ChunkSize)
-	f.beginSpill(false)
-	f.finishSpills()
-	if err := os.RemoveAll(f.path + ".data"); err != nil {
-		t.Fatal(err)
-	}
-	if gap, _ := event.FindGap(f.readEvent(), 0); gap.Kind != event.GapDataLoss {
-		t.Errorf("the first event is the gap %+v, expected a loss", gap)
-	}
 }
 
 func TestConcurrentWriterIsReadExactly(t *testing.T) {
@@ -367,20 +321,4 @@ func FuzzReader(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestCorruptedSpillFileIsGap(t *testing.T) {
-	f := startFixture(t, 8)
-	f.writePayload(event.KindEntry, 3*ring.ChunkSize)
-	f.beginSpill(false)
-	f.finishSpills()
-	paths, _ := filepath.Glob(f.path + ".data/*")
-	content, _ := os.ReadFile(paths[0])
-	content[ring.ChunkSize/2] ^= 1
-	if err := os.WriteFile(paths[0], content, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if gap, _ := event.FindGap(f.readEvent(), 0); gap.Kind != event.GapDataLoss {
-		t.Errorf("the first event is the gap %+v, expected a loss", gap)
-	}
 }

@@ -30,8 +30,6 @@ type Launcher struct {
 // Relay is a slot of Header.Relays, which is free while RelayPID is 0. ProgramPID is a futex.
 type Relay struct {
 	ProgramPID, RelayPID uint32
-	// Before a write to a standard stream, the shim increments RequestCount and waits for FlushCount to reach that. Both are futexes.
-	RequestCount, FlushCount uint32
 }
 
 // SetLauncher writes launcher to the open ring file, unless its agent lacks event.FeatureRelayedOutput.
@@ -88,24 +86,7 @@ func (m Mapping) ClaimRelay(programPID int) *Relay {
 func (r *Relay) Release() {
 	atomic.StoreUint32(&r.ProgramPID, 0)
 	wakeFutex(&r.ProgramPID)
-	r.ConfirmFlush(r.GetRequestCount())
 	atomic.StoreUint32(&r.RelayPID, 0)
-}
-
-// GetRequestCount precedes the copying that ConfirmFlush reports.
-func (r *Relay) GetRequestCount() uint32 { return atomic.LoadUint32(&r.RequestCount) }
-
-// WaitForRequest returns, at the latest, once GetRequestCount is no longer requestCount.
-func (r *Relay) WaitForRequest(requestCount uint32) {
-	const futexWait = 0
-	_, _, _ = unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&r.RequestCount)), futexWait, uintptr(requestCount), 0, 0, 0)
-}
-
-// ConfirmFlush says that the streams have all that the program wrote before GetRequestCount returned requestCount.
-func (r *Relay) ConfirmFlush(requestCount uint32) {
-	if atomic.SwapUint32(&r.FlushCount, requestCount) != requestCount {
-		wakeFutex(&r.FlushCount)
-	}
 }
 
 func wakeFutex(futex *uint32) {

@@ -11,19 +11,15 @@ import (
 // maxEventIndex keeps arithmetic on the counts of a damaged ring from overflowing.
 const maxEventIndex = 1 << 56
 
-// maxBufferedSize bounds the memory for one record. A longer one, which only spill files can hold, becomes an overflow.
-const maxBufferedSize = ChunkCount * ChunkCapacity
-
 // stream is the read position of a Process in its sequence of chunks. Committed bytes are
 // copied before they are parsed, so the script cannot change a record after its validation.
 type stream struct {
-	chunk       *knownChunk
+	chunk       int
 	sequence    uint32
 	copiedCount int        // the bytes of chunk that were copied or skipped
 	live        chunkState // as last read from chunk
 	// isSeeking says that the next record is found through FirstRecordOffset.
 	isSeeking bool
-	needsLoad bool
 	retired   []retiredChunk
 
 	buffer       *[]byte // nil if no bytes await parsing
@@ -33,7 +29,7 @@ type stream struct {
 
 // retiredChunk is a chunk that was read to its end.
 type retiredChunk struct {
-	chunk *knownChunk
+	chunk int
 	// lastIndex is the last event whose record, or whose gap, may start in the chunk.
 	lastIndex uint64
 }
@@ -106,16 +102,13 @@ func (p *Process) isRecordHoldingChunks() bool {
 // copyCommitted extends the buffer or moves to the next chunk, and reports whether it did.
 func (p *Process) copyCommitted() (hasAdvanced bool) {
 	p.compactBuffer()
-	p.needsLoad = false
 	hasFaulted := p.reader.mapping.catchFault(func() {
 		p.loadChunkState()
 		switch committed := int(p.live.committed); {
 		case committed > ChunkCapacity || committed < p.copiedCount:
-			p.markDamaged(fmt.Sprintf("chunk %d has %d committed bytes, expected %d to %d", p.chunk.index, committed, p.copiedCount, ChunkCapacity))
+			p.markDamaged(fmt.Sprintf("chunk %d has %d committed bytes, expected %d to %d", p.chunk, committed, p.copiedCount, ChunkCapacity))
 		case p.live.state != ChunkOpen && p.live.state != ChunkClosed:
-			p.markDamaged(fmt.Sprintf("chunk %d has state %d", p.chunk.index, p.live.state))
-		case committed > p.copiedCount && p.chunk.data == nil:
-			p.needsLoad = true
+			p.markDamaged(fmt.Sprintf("chunk %d has state %d", p.chunk, p.live.state))
 		case committed > p.copiedCount:
 			p.copyBytes(committed)
 			hasAdvanced = true
@@ -131,7 +124,7 @@ func (p *Process) copyCommitted() (hasAdvanced bool) {
 
 func (p *Process) loadChunkState() {
 	// State and DroppedCount make Committed final, and Committed publishes the fields after it.
-	header, live := p.chunk.header, &p.live
+	header, live := p.reader.mapping.GetChunkHeader(p.chunk), &p.live
 	live.state = atomic.LoadUint32(&header.State)
 	live.droppedCount = atomic.LoadUint64(&header.DroppedCount)
 	live.committed = atomic.LoadUint32(&header.Committed)
@@ -155,7 +148,7 @@ func (p *Process) copyBytes(committed int) {
 			return
 		}
 		if start > int(p.live.firstRecordOffset) || p.live.first.EventCount < p.parsed.EventCount {
-			p.markDamaged(fmt.Sprintf("chunk %d repeats event %d", p.chunk.index, p.live.first.EventCount))
+			p.markDamaged(fmt.Sprintf("chunk %d repeats event %d", p.chunk, p.live.first.EventCount))
 			return
 		}
 		start, p.parsed, p.isSeeking = int(p.live.firstRecordOffset), p.live.first, false
@@ -163,7 +156,7 @@ func (p *Process) copyBytes(committed int) {
 	if p.buffer == nil {
 		p.buffer = bufferPool.Get().(*[]byte)
 	}
-	*p.buffer = append(*p.buffer, p.chunk.data[ChunkHeaderSize:][start:committed]...)
+	*p.buffer = append(*p.buffer, p.reader.mapping.GetChunkData(p.chunk)[start:committed]...)
 }
 
 func (p *Process) enterNextChunk() bool {
@@ -171,10 +164,9 @@ func (p *Process) enterNextChunk() bool {
 	if !exists {
 		return false
 	}
-	p.chunk.unloadData()
 	p.retired = append(p.retired, retiredChunk{chunk: p.chunk, lastIndex: p.parsed.EventCount})
 	p.chunk, p.sequence, p.copiedCount = next, p.sequence+1, 0
-	if next.header.AfterOverflow != 0 || len(p.getUnparsed()) > maxBufferedSize {
+	if p.reader.mapping.GetChunkHeader(next).AfterOverflow != 0 {
 		p.discardBuffer()
 	}
 	return true
@@ -198,8 +190,8 @@ func (p *Process) Release(position Position) {
 		freeCount = len(p.retired)
 	} else {
 		p.reader.mapping.catchFault(func() {
-			firstRetained.header.startTime = p.StartTime
-			firstRetained.header.storeCheckpoint(position)
+			*p.reader.mapping.getStartTime(firstRetained) = p.StartTime
+			p.reader.mapping.storeCheckpoint(firstRetained, position)
 		})
 	}
 	for _, retired := range p.retired[:freeCount] {

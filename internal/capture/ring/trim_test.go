@@ -21,7 +21,7 @@ func TestTrimUnmarksAllocatedChunks(t *testing.T) {
 	header.Claimed[0] |= 1 << chunk
 	header.Allocated[0] |= 1 << chunk
 	*mapping.GetChunkHeader(chunk) = ring.ChunkHeader{State: ring.ChunkClosed, Process: 2, FirstRecordOffset: ring.NoRecord} // of a failed fork
-	reader, err := ring.NewReader(mapping, ring.SpillDirectories{})
+	reader, err := ring.NewReader(mapping)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -55,7 +55,6 @@ var optionalCalls = map[event.Call]Capabilities{
 	unix.SYS_SENDMSG: CapabilityAgent, unix.SYS_PPOLL: CapabilityAgent | CapabilityHelpers, unix.SYS_SENDFILE: CapabilityHelpers,
 	unix.SYS_PIPE2: CapabilityHelpers, unix.SYS_PIDFD_OPEN: CapabilityHelpers, unix.SYS_SOCKETPAIR: CapabilityHelpers,
 	unix.SYS_SETSID: CapabilityHelpers, unix.SYS_DUP3: CapabilityHelpers, unix.SYS_EXECVEAT: CapabilityExecveat,
-	unix.SYS_TEE: CapabilityHelpers, unix.SYS_SPLICE: CapabilityHelpers,
 }
 
 // requiredCalls are the other calls of the shim that the Go runtime and record may not have made before it starts.

@@ -41,8 +41,6 @@ const ThreadsVariable = "REPRISE_THREADS"
 type Restrictions struct {
 	Exclusion []ring.AutomatonState
 	Denied    Capabilities
-	// MappedChunkCount is the result of GetMappedChunkCount.
-	MappedChunkCount uint32
 	// Launcher is nil if nothing of a privileged program may be recorded.
 	Launcher *ring.Launcher
 }
@@ -71,22 +69,21 @@ func ExecRecorded(image *os.File, ringPath string, restrictions Restrictions, pa
 	}
 	parameters := Parameters{
 		RingDescriptor: int32(ringDescriptor), Program: NoProgram,
-		MappedChunkCount: restrictions.MappedChunkCount, Denials: restrictions.Denied,
+		MappedChunkCount: uint32(getMappedChunkCount()), Denials: restrictions.Denied,
 	}
 	encoded := unsafe.Slice((*byte)(unsafe.Pointer(&parameters)), unsafe.Sizeof(parameters))
 	err = launch.Exec(GetDescriptorPath(image), argv, fmt.Sprintf("%s%x%s", ParameterPrefix, encoded, path))
 	return errors.Join(fmt.Errorf("execute the shim: %w", err), unix.Close(ringDescriptor))
 }
 
-// GetMappedChunkCount returns how many chunks of the ring the script's processes map. The shim
+// getMappedChunkCount returns how many chunks of the ring the script's processes map. The shim
 // raises RLIMIT_AS by that size, which a hard limit prevents. The script then loses at most 1/64 of it.
 // The pages that a script allocates also count against its control group's memory limit, of which they take at most half.
-func GetMappedChunkCount() uint32 {
+func getMappedChunkCount() uint64 {
 	const limitDivisor, memoryDivisor = 64, 2
 	limit := unix.Rlimit{Max: unix.RLIM_INFINITY}
 	_ = unix.Getrlimit(unix.RLIMIT_AS, &limit) // cannot fail for this resource
-	size := min(limit.Max/limitDivisor, cgroup.ReadMemoryLimit(os.DirFS("/"))/memoryDivisor)
-	return uint32(min(ring.ChunkCount, size/ring.ChunkSize))
+	return min(ring.ChunkCount, limit.Max/limitDivisor/ring.ChunkSize, cgroup.ReadMemoryLimit(os.DirFS("/"))/memoryDivisor/ring.ChunkSize)
 }
 
 // CheckKernel returns an error if the kernel lacks a feature that the shim needs.

@@ -40,7 +40,7 @@ umount "$2"`, cluster.Binary, directory, t.TempDir()))
 
 func TestFileThatChangedBeforeItWasSavedIsGap(t *testing.T) {
 	const gapStatus = 3
-	cluster := testcluster.Start(t, testcluster.DefaultScanTimeout)
+	cluster := testcluster.Start(t)
 	for change, expectedStatus := range map[string]int{"cp -p new tool": gapStatus, "chmod 700 tool": 0} {
 		directory, run := t.TempDir(), strings.Fields(change)[0]
 		compileProgram(t, cluster, directory, "tool", largeProgram, `-DTEXT="1"`)
@@ -118,10 +118,7 @@ func TestChildInTimeNamespaceIsRecordedToItsEnd(t *testing.T) {
 
 func TestSharedMemoryWithoutUnrecordedWriterIsNoGap(t *testing.T) {
 	cluster := testcluster.Start(t)
-	commands := map[string][]string{"java": {"java", "-version"}, "mono": {python, "-c", `
-import mmap, os
-with open(f"/dev/shm/mono.{os.getpid()}", "w+b") as counters:
-    counters.truncate(4096), mmap.mmap(counters.fileno(), 4096), os.unlink(counters.name)`}}
+	commands := map[string][]string{"java": {"java", "-version"}}
 	if os.Getuid() == 0 {
 		commands["capture"] = []string{"unshare", "--net", "sh", "-ec", "ip link set lo up; tcpdump -i lo -d udp"}
 	}

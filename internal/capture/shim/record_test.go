@@ -149,10 +149,8 @@ func TestOverflowIsCountedExactly(t *testing.T) {
 
 func TestUncapturedEffectsAreGaps(t *testing.T) {
 	for detail, script := range map[string]string{
-		"fork with shared writable memory": `import mmap, os; memory = mmap.mmap(-1, 4096); os.fork() and os.wait()`,
-		"of shared writable memory":        `import mmap, os; file = os.memfd_create("name"); os.ftruncate(file, 9); mmap.mmap(file, 9)`,
-
-		"vmsplice(": `import ctypes, os; source, sink = os.pipe(); os.write(sink, b"x"); byte = ctypes.c_char(); assert ctypes.CDLL(None).vmsplice(source, (ctypes.c_long * 2)(ctypes.addressof(byte), 1), 1, 0) == 1`,
+		"shared writable memory": `import mmap; mmap.mmap(-1, 4096)`,
+		"vmsplice(":              `import ctypes, os; source, sink = os.pipe(); os.write(sink, b"x"); byte = ctypes.c_char(); assert ctypes.CDLL(None).vmsplice(source, (ctypes.c_long * 2)(ctypes.addressof(byte), 1), 1, 0) == 1`,
 		"pkey_mprotect(0x0, 0x0) is not supported": `import ctypes; ctypes.CDLL(None).syscall(329, 0, 0, 0, -1)`,
 	} {
 		log, _ := shimtest.Record(t, python, "-c", script)

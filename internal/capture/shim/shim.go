@@ -11,7 +11,6 @@ import (
 	"embed"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -35,7 +34,7 @@ const (
 // Open returns a sealed, executable in-memory file with the image, so that nothing has
 // to be installed and no other process can alter it.
 func (image Image) Open() (*os.File, error) {
-	content, err := images.Open("image/" + string(image))
+	content, err := images.ReadFile("image/" + string(image))
 	if err != nil {
 		return nil, errors.New("this binary was built without the shim; build it with 'make build'")
 	}
@@ -51,9 +50,7 @@ func (image Image) Open() (*os.File, error) {
 		return nil, fmt.Errorf("create the shim's executable: %w", err)
 	}
 	file := os.NewFile(uintptr(descriptor), name)
-	// A copy of the whole image would cost the start of each script a page fault for each page.
-	_, err = io.CopyBuffer(struct{ io.Writer }{file}, content, make([]byte, 16<<10))
-	if err == nil {
+	if _, err = file.Write(content); err == nil {
 		_, err = unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_WRITE|unix.F_SEAL_GROW|unix.F_SEAL_SHRINK)
 	}
 	if err != nil {

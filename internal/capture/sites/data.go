@@ -50,7 +50,6 @@ func (s *scanner) selectSites(file *elf.File, content io.ReaderAt, section *elf.
 	for _, c := range candidates {
 		flow.addWindow(getAddress(c))
 	}
-	flow.filter.addWindows(flow.windows)
 	flow.addSymbols(file)
 	if err := s.visitBlocks(content, section, flow.addReferences); err != nil {
 		return err

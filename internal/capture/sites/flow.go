@@ -54,7 +54,6 @@ type controlFlow struct {
 	windows []addressRange
 	code    [][]byte
 	states  [][]byteState
-	filter  windowFilter
 }
 
 // addWindow must be called with ascending addresses.
@@ -76,9 +75,6 @@ func (f *controlFlow) readCode(r addressRange) []byte {
 }
 
 func (f *controlFlow) addReference(target uint64, added reference) {
-	if !*f.filter.getElement(uint32(target)) {
-		return
-	}
 	if _, isFound := findRange(f.windows, target); !isFound {
 		return
 	}
@@ -103,84 +99,31 @@ func (f *controlFlow) addSymbols(file *elf.File) {
 	if file.Entry != 0 {
 		f.addReference(file.Entry, reference{kind: codeReference})
 	}
-	symbols, exported := readSymbols(file, f.content, elf.SHT_SYMTAB), readSymbols(file, f.content, elf.SHT_DYNSYM)
+	symbols, _ := file.Symbols() // either table may be missing
+	exported, _ := file.DynamicSymbols()
 	// Assembly functions often have no type. Only calls go through the procedure linkage table.
 	if section := file.Section(".rela.plt"); section != nil {
 		const maxSectionSize, relocationSize, symbolOffset = 16 << 20, 24, 12
 		table := readBytes(f.content, section.Offset, int(min(section.FileSize, maxSectionSize)))
 		for ; len(table) >= relocationSize; table = table[relocationSize:] {
-			if offset := int(order.Uint32(table[symbolOffset:])) * elf.Sym64Size; offset > 0 && offset < len(exported) {
-				f.addReference(order.Uint64(exported[offset+symbolValueOffset:]), reference{kind: codeReference})
+			if index := order.Uint32(table[symbolOffset:]) - 1; uint64(index) < uint64(len(exported)) { // exported omits the null symbol
+				f.addReference(exported[index].Value, reference{kind: codeReference})
 			}
 		}
 	}
-	for _, table := range [][]byte{symbols, exported} {
-		for symbol := range slices.Chunk(table, elf.Sym64Size) {
-			kind, value := elf.ST_TYPE(symbol[symbolInfoOffset]), order.Uint64(symbol[symbolValueOffset:])
-			switch kind {
-			case elf.STT_FUNC, elf.STT_GNU_IFUNC:
-				f.addReference(value, reference{kind: codeReference})
-			case elf.STT_OBJECT:
-				f.addReference(value, reference{kind: dataReference})
-			}
+	for _, symbol := range slices.Concat(symbols, exported) {
+		if kind := elf.ST_TYPE(symbol.Info); kind == elf.STT_FUNC || kind == elf.STT_GNU_IFUNC {
+			f.addReference(symbol.Value, reference{kind: codeReference})
+		} else if kind == elf.STT_OBJECT {
+			f.addReference(symbol.Value, reference{kind: dataReference})
 		}
 	}
-}
-
-const symbolInfoOffset, symbolValueOffset = 4, 8 // in an elf.Sym64
-
-// readSymbols returns a table of elf.Sym64, or nil. debug/elf would also load each name.
-func readSymbols(file *elf.File, content io.ReaderAt, kind elf.SectionType) []byte {
-	const maxTableSize = 64 << 20
-	section := file.SectionByType(kind)
-	if section == nil {
-		return nil
-	}
-	return readBytes(content, section.Offset, int(min(section.FileSize, maxTableSize))/elf.Sym64Size*elf.Sym64Size)
-}
-
-// windowFilter is true for each address in a window, and for few others. Its size needs no bounds check.
-type windowFilter [1 << 16]bool
-
-const filterGranuleSize = 8192
-
-func (w *windowFilter) getElement(address uint32) *bool { return &w[uint16(address/filterGranuleSize)] }
-
-func (w *windowFilter) addWindows(windows []addressRange) {
-	for _, window := range windows {
-		for distance := uint64(0); distance < min(window.size, maxScannedSize)+filterGranuleSize; distance += filterGranuleSize {
-			*w.getElement(uint32(window.start + min(distance, window.size))) = true
-		}
-	}
-}
-
-// findDisplacement returns the first index from start on at which four bytes of code may lead into a window, or one beyond len(code)-4.
-// origin is the address of code[4]. Inlining would move the loop's variables out of registers.
-//
-//go:noinline
-func (w *windowFilter) findDisplacement(code []byte, start int, origin uint32) (index int) {
-	for index = start; index+8 <= len(code); index += 4 {
-		word, base := order.Uint64(code[index:index+8]), origin+uint32(index)
-		if *w.getElement(uint32(word) + base) || *w.getElement(uint32(word>>8) + base + 1) ||
-			*w.getElement(uint32(word>>16) + base + 2) || *w.getElement(uint32(word>>24) + base + 3) {
-			break
-		}
-	}
-	for index+4 <= len(code) && !*w.getElement(order.Uint32(code[index:]) + origin + uint32(index)) {
-		index++
-	}
-	return index
 }
 
 // addReferences adds what may be the calls, jumps and relative operands of b.
 func (f *controlFlow) addReferences(b block) {
 	const loadAddressOpcode, operandMask, relativeOperand = 0x8d, 0xc7, 0x05
-	origin := uint32(b.offset-f.section.Offset+f.section.Addr) + 4
-	for index := max(b.start, 1); ; index++ {
-		index = f.filter.findDisplacement(b.content, index+1, origin) - 1
-		if index >= min(b.end, len(b.content)-4) {
-			return
-		}
+	for index := max(b.start, 1); index < min(b.end, len(b.content)-4); index++ {
 		var kind referenceKind
 		switch value, previous := b.content[index], b.content[index-1]; {
 		case value == callOpcode, value == jumpOpcode, previous == escapeOpcode && isLongConditionalJump(value):

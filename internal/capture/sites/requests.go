@@ -141,7 +141,7 @@ func readPeerUID(connection *net.UnixConn) (uid uint32, err error) {
 }
 
 func receiveRequest(connection *net.UnixConn) (message []byte, files []*os.File, err error) {
-	const maxMessageSize, maxDescriptorCount = 256, 5
+	const maxMessageSize, maxDescriptorCount = 256, 3
 	// The kernel discards the descriptors for which there is no room.
 	message, control := make([]byte, maxMessageSize), make([]byte, unix.CmsgLen(4*maxDescriptorCount))
 	size, controlSize, _, _, err := connection.ReadMsgUnix(message, control)

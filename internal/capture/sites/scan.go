@@ -21,7 +21,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 
 	"reprise/internal/model/event"
 )
@@ -96,7 +95,7 @@ func Scan(content io.ReaderAt) (_ []event.Site, err error) {
 			return nil, errors.New("the file verifies its own code")
 		}
 	}
-	s.sites = slices.Concat(expandKeySites(s.sites), findGoSites(file, content), findPythonSteps(file, content), findPerlSteps(file, content))
+	s.sites = slices.Concat(s.sites, findGoSites(file, content), findPythonSteps(file, content), findPerlSteps(file, content))
 	slices.SortFunc(s.sites, func(a, b event.Site) int { return cmp.Compare(a.Offset, b.Offset) })
 	return s.sites, nil
 }
@@ -171,82 +170,31 @@ func (b block) newSite(index int, isIdentity bool) event.Site {
 	return site
 }
 
-// getAnchorKinds classifies each pair of bytes. The script waits for the scan, so one pass with one lookup for each byte finds all patterns.
-var getAnchorKinds = sync.OnceValue(func() *[1 << 16]anchorKind {
-	kinds := new([1 << 16]anchorKind)
-	for opcode := range 256 {
-		for modRM := range 256 {
-			if _, isSite := new(scanner).classifySite(block{content: []byte{escapeOpcode, byte(opcode), byte(modRM)}}, 0); isSite {
-				kinds[opcode<<8|escapeOpcode] = opcodeAnchor
+func (s *scanner) findInstructions(b block) {
+	b.findAll("\x0f", func(index int) {
+		if site, isSite := s.classifySite(b, index); isSite {
+			if isFound, isDecodable := decodeAround(b.content, index); isFound || !isDecodable {
+				s.candidates = append(s.candidates, candidate{site: site, isDecodable: isFound})
 			}
 		}
+	})
+	if s.needsKeySites {
+		s.findKeySchedules(b)
 	}
-	kinds[order.Uint16([]byte("\x60\xff"))] = vsyscallAnchor
-	kinds[order.Uint16([]byte(keySizeCheckCode[keyAnchorOffset:]))] = keyAnchor
-	return kinds
-})
-
-type anchorKind uint8
-
-const (
-	noAnchor anchorKind = iota
-	opcodeAnchor
-	vsyscallAnchor
-	keyAnchor
-)
-
-// findAnchor returns the first index from start on at which code has an anchor, or one that is at least len(code)-1.
-func findAnchor(kinds *[1 << 16]anchorKind, code []byte, start int) (index int) {
-	for index = start; index+8 <= len(code); index += 6 {
-		word := order.Uint64(code[index : index+8])
-		if kinds[uint16(word)]|kinds[uint16(word>>8)]|kinds[uint16(word>>16)]|
-			kinds[uint16(word>>24)]|kinds[uint16(word>>32)]|kinds[uint16(word>>40)] != noAnchor {
-			break
+	// C libraries before glibc 2.23 load the address with a mov, and static ones call it at once.
+	b.findAll("\x60\xff", func(index int) {
+		const moveSize, addressOffset = 7, 3
+		start := index - 2 - addressOffset
+		if start < 0 || start+moveSize+2 > len(b.content) {
+			return
 		}
-	}
-	for index+1 < len(code) && kinds[order.Uint16(code[index:])] == noAnchor {
-		index++
-	}
-	return index
-}
-
-func (s *scanner) findInstructions(b block) {
-	kinds, end := getAnchorKinds(), min(b.end, len(b.content)-1)
-	for index := findAnchor(kinds, b.content, b.start); index < end; index = findAnchor(kinds, b.content, index+1) {
-		switch kinds[order.Uint16(b.content[index:])] {
-		case opcodeAnchor:
-			s.addInstruction(b, index)
-		case vsyscallAnchor:
-			s.addVsyscallMove(b, index)
-		case keyAnchor:
-			s.addKeySchedule(b, index-keyAnchorOffset)
-		case noAnchor:
+		code := b.content[start:]
+		isMove := code[0] == 0x48 && code[1] == 0xc7 && code[2]&0xf8 == 0xc0
+		isCalled := code[moveSize] == 0xff && code[moveSize+1] == 0xd0|code[2]&7
+		if address := int32(binary.LittleEndian.Uint32(code[addressOffset:])); isMove && (isCalled || s.isLibc) && isVsyscall(uint64(address)) && isInstruction(b.content, start+1) {
+			s.sites = append(s.sites, b.newSite(index, false))
 		}
-	}
-}
-
-func (s *scanner) addInstruction(b block, index int) {
-	if site, isSite := s.classifySite(b, index); isSite {
-		if isFound, isDecodable := decodeAround(b.content, index); isFound || !isDecodable {
-			s.candidates = append(s.candidates, candidate{site: site, isDecodable: isFound})
-		}
-	}
-}
-
-// addVsyscallMove is for C libraries before glibc 2.23, which load the address with a mov. Static ones call it at once.
-func (s *scanner) addVsyscallMove(b block, index int) {
-	const moveSize, addressOffset = 7, 3
-	start := index - 2 - addressOffset
-	if start < 0 || start+moveSize+2 > len(b.content) {
-		return
-	}
-	code := b.content[start:]
-	isMove := code[0] == 0x48 && code[1] == 0xc7 && code[2]&0xf8 == 0xc0
-	isCalled := code[moveSize] == 0xff && code[moveSize+1] == 0xd0|code[2]&7
-	address := int32(binary.LittleEndian.Uint32(code[addressOffset:]))
-	if isMove && (isCalled || s.isLibc) && isVsyscall(uint64(address)) && isInstruction(b.content, start+1) {
-		s.sites = append(s.sites, b.newSite(index, false))
-	}
+	})
 }
 
 // findVsyscallPointers finds the variables through which Go before 1.16 reads the clock when there is no vDSO.

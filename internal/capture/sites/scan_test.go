@@ -216,12 +216,10 @@ func TestKeyScheduleSiteChangesNothingInOlderShim(t *testing.T) {
 	const schedule = "movups (%rdi), %xmm0\nxorps %xmm4, %xmm4\n" + sizeCheck
 	content := assemble(t, schedule, sizeCheck, "ret\n"+schedule) // no control flow reaches the last
 	sites, err := Scan(bytes.NewReader(content))
-	if err != nil || len(sites) != len(keySizeCheckCode) {
-		t.Fatalf("found %v with error %v, expected the sites of one schedule", sites, err)
+	if err != nil || len(sites) != 1 {
+		t.Fatalf("found %v with error %v, expected one site", sites, err)
 	}
-	for _, site := range sites {
-		if !site.IsKeySchedule || site.Value != content[site.Offset] {
-			t.Errorf("the site is %+v, expected a key schedule with the original byte", site)
-		}
+	if site := sites[0]; !site.IsKeySchedule || site.Value != content[site.Offset] {
+		t.Errorf("the site is %+v, expected a key schedule with the original byte", site)
 	}
 }

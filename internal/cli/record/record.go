@@ -8,6 +8,7 @@ package record
 
 import (
 	"cmp"
+	"encoding/base32"
 	"errors"
 	"fmt"
 	"io"
@@ -125,8 +126,10 @@ func (f *Flags) describeScript(script *event.Script, argv []string, defaultRun s
 	if len(argv) == 0 {
 		return errors.New("record needs a command: reprise record [flags] -- COMMAND [ARGUMENT...]")
 	}
+	const suffixLength = 6
+	suffix := strings.ToLower(base32.StdEncoding.EncodeToString(script.ID[:])[:suffixLength])
 	script.Argv, script.Name = argv, cmp.Or(f.name, cmdline.FindScript(argv).DeriveName())
-	script.Run = cmp.Or(f.run, defaultRun, script.GenerateRunName())
+	script.Run = cmp.Or(f.run, defaultRun, fmt.Sprintf("%s-%s-%s", script.Name, script.StartTime.UTC().Format("20060102-150405"), suffix))
 	for _, label := range f.labels {
 		key, value, hasValue := strings.Cut(label, "=")
 		if !hasValue || key == "" {
@@ -188,7 +191,7 @@ func findRestrictions(policy *config.Policy, run string) (restrictions shim.Rest
 	if err != nil {
 		return restrictions, fmt.Errorf("recording.exclude is too long: %w", err)
 	}
-	restrictions.Launcher, restrictions.MappedChunkCount = describeLauncher(policy, run), shim.GetMappedChunkCount()
+	restrictions.Launcher = describeLauncher(policy, run)
 	restrictions.Denied, err = shim.FindDeniedCapabilities()
 	return restrictions, err
 }

@@ -66,7 +66,7 @@ func TestTrialHasTheReplyOfTheOtherOrder(t *testing.T) {
 			requireStatements(t, passOnReply(newTestExplainer(t, log), func(change counterfactual.StreamChange) bool {
 				return strings.HasSuffix(string(change.New), test.expected)
 			}),
-				"cause: overwritten write .* in place of .*, a exits with 0", "")
+				"cause: overwritten write .* the other order would have given, a exits with 0", "")
 		})
 	}
 }
@@ -77,7 +77,7 @@ func TestInvalidBinaryReplyDecidesNothing(t *testing.T) {
 	a.exchangeBytes(1, 1, "\x00\x08location\x07rack-12", "\x00")
 	b.exchangeBytes(2, 2, "\x00\x08location\x06rack-7", "\x00")
 	a.exchangeBytes(3, 3, "\x01\x08location", "\x00\x06rack-7").ExitProcess(1)
-	requireStatements(t, passOnReply(newTestExplainer(t, log), func(change counterfactual.StreamChange) bool { return len(change.New) != len(change.Old) }), "not identified.* b sent that peer: .[0-9]+ bytes", "Replayed|overwr")
+	requireStatements(t, passOnReply(newTestExplainer(t, log), func(change counterfactual.StreamChange) bool { return len(change.New) != len(change.Old) }), "not identified.* b had sent that peer 1 request of unknown effect", "Replayed|overwr")
 }
 
 func TestQuotedCodeIsNoField(t *testing.T) {
@@ -87,7 +87,7 @@ func TestQuotedCodeIsNoField(t *testing.T) {
 	sendHTTP(a, firstDevice, getPort, oldReply)
 	a.WritePayload(2, "failed: ' | grep -q jumbo'\n").ExitProcess(1)
 	requireStatements(t, passOnReply(newTestExplainer(t, log), func(change counterfactual.StreamChange) bool { return strings.Contains(string(change.New), "jumbo") }),
-		"cause: unexpected value", "the field")
+		"The failure depends on the reply", "the field")
 }
 
 func TestMadeUpReplyRefutesNoError(t *testing.T) {
@@ -109,5 +109,5 @@ func TestMadeUpReplyRefutesNoError(t *testing.T) {
 			return result
 		})
 	}
-	requireStatements(t, explainer, "cause: half-applied change", "Ruled out")
+	requireStatements(t, explainer, `cause: half-applied change \(consistent`, "")
 }

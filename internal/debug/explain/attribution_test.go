@@ -23,7 +23,7 @@ func (s script) failStatement(statement, code string) {
 }
 
 func TestRecordedWriteIsNotBlamedForAnotherValue(t *testing.T) {
-	const blame = "b (then )?(overwrote|changed|wrote)|b's value"
+	const blame = "b (overwrote|changed|wrote)|b's value"
 	addOverwrite := func(result string) func(a, b, c inspecttest.Client) {
 		return func(a, b, _ inspecttest.Client) {
 			a.WriteKey("mtu", "1500")
@@ -71,7 +71,7 @@ func TestRecordedWriteIsNotBlamedForAnotherValue(t *testing.T) {
 }
 
 func TestWriteIsNotBlamedForAnotherElement(t *testing.T) {
-	for element, expected := range map[string]string{"second": "cause: .* b sent that peer: RPUSH", "first": "cause: unexpected value"} {
+	for element, expected := range map[string]string{"second": "cause: another script's write", "first": "cause: unexpected value"} {
 		log := eventtest.NewLog()
 		a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
 		b.SendCommand(":2\r\n", "RPUSH", "vlans", "second")
@@ -107,14 +107,14 @@ func TestErrorBeforeFurtherWorkIsOnlyALead(t *testing.T) {
 		}
 	}
 	runTimedTests(t, map[string]timedTest{
-		"no work": {addLoggedTimeout(func(inspecttest.Client) {}), `timeout \(consistent`, ""},
-		"read":    {addLoggedTimeout(func(a inspecttest.Client) { a.ReadKey("step", "1") }), "Possible cause: timeout", "Probable cause"},
-		"write":   {addLoggedTimeout(func(a inspecttest.Client) { a.WriteKey("step", "1") }), "Possible cause: timeout", "Probable cause"},
-		"sleep":   {addLoggedTimeout(func(a inspecttest.Client) { script{a.Process}.sleepUntil(4) }), "Possible cause: timeout", "Probable cause"},
+		"no work": {addLoggedTimeout(func(inspecttest.Client) {}), `timeout \(confirmed`, ""},
+		"read":    {addLoggedTimeout(func(a inspecttest.Client) { a.ReadKey("step", "1") }), "went on after it", "Probable cause"},
+		"write":   {addLoggedTimeout(func(a inspecttest.Client) { a.WriteKey("step", "1") }), "went on after it", "Probable cause"},
+		"sleep":   {addLoggedTimeout(func(a inspecttest.Client) { script{a.Process}.sleepUntil(4) }), "went on after it", "Probable cause"},
 		"logged traceback": {addLoggedTimeout(func(a inspecttest.Client) {
 			a.WritePayload(2, "skipped\nTraceback (most recent call last):\n  File \"a.py\", line 1\nTimeoutError: timed out\n")
 			a.ReadKey("step", "1")
-		}), "Possible cause: timeout", "Probable cause"},
+		}), "went on after it", "Probable cause"},
 	})
 	t.Run("read whose mutations have no effect", func(t *testing.T) {
 		log := eventtest.NewLog()
@@ -150,7 +150,7 @@ func TestReportedTimeoutIsNotGivenToAnUnrelatedWait(t *testing.T) {
 				addWorkItem(client, index)
 			}
 			a.WritePayload(2, "the sweep timed out\n").ExitProcess(1)
-		}, "", "like this one"},
+		}, "", "polled"},
 		"pause of a batch loop": {func(a, _, _ script) {
 			client := a.setSecond(0).asRedisClient()
 			for index := range 5 {
@@ -163,7 +163,7 @@ func TestReportedTimeoutIsNotGivenToAnUnrelatedWait(t *testing.T) {
 			a.EnterAccess(unix.SYS_WAIT4, nil, -1)
 			pause.setSecond(5.5).EndProcess(int64(unix.SIGTERM))
 			a.EndProcess(int64(unix.SIGTERM))
-		}, "cause: killed .* was killed by SIGTERM", "cause: timeout|like this one"},
+		}, "a was killed by SIGTERM .* had only waited", "timed out|polled"},
 		"thread of a heartbeat": {func(a, _, _ script) {
 			a.setSecond(0.5).SetThread(1)
 			client := a.asRedisClient()
@@ -173,36 +173,36 @@ func TestReportedTimeoutIsNotGivenToAnUnrelatedWait(t *testing.T) {
 			}
 			a.EnterAccess(unix.SYS_NANOSLEEP, nil).SetThread(0)
 			a.WritePayload(2, "the computation timed out\n").ExitProcess(1)
-		}, "", "like this one"},
+		}, "", "polled"},
 		"reader thread after a binary message": {func(a, _, _ script) {
 			a.setSecond(1).connectPeer(socket, deviceAddress).SendPayload(socket, message).SetThread(1)
 			a.EnterAccess(unix.SYS_RECVFROM, nil, socket, 0, 100).SetThread(0)
 			a.WritePayload(1, "waiting\n").AddInput(unix.SYS_FUTEX, -int(unix.ETIMEDOUT), nil, 4096, 0)
 			a.setSecond(3).WritePayload(2, "TimeoutError\n").ExitProcess(1)
-		}, "", "for (a reply|input)"},
+		}, "", "for a reply"},
 		"monitor thread after a binary reply": {func(a, _, _ script) {
 			a.setSecond(0.5).SetThread(1)
 			a.connectPeer(socket, deviceAddress).exchangeBytes(1, 1, message, message).expirePoll(socket, 2).SetThread(0)
 			a.WritePayload(2, "the child timed out\n").ExitProcess(1)
-		}, "", "cause: timeout"},
+		}, "", "a timed out"},
 		"thread in a blocking pop": {func(a, _, _ script) {
 			a.setSecond(1).SetThread(1)
 			a.asRedisClient().SendPayload(inspecttest.StoreDescriptor, inspecttest.EncodeCommand("BLPOP", "control", "0"))
 			a.EnterAccess(unix.SYS_RECVFROM, nil, inspecttest.StoreDescriptor, 0, 100).SetThread(0)
 			a.sleepUntil(3).WritePayload(2, "the child timed out\n").ExitProcess(1)
-		}, "", "cause: timeout"},
+		}, "", "a timed out"},
 		"thread of a subscription": {func(a, b, _ script) {
 			a.setSecond(1).asRedisClient().SendCommand("*3\r\n$9\r\nsubscribe\r\n$6\r\nreload\r\n:1\r\n", "SUBSCRIBE", "reload")
 			a.SetThread(1).EnterAccess(unix.SYS_RECVFROM, nil, inspecttest.StoreDescriptor, 0, 100).SetThread(0)
 			a.sleepUntil(3).WritePayload(2, "the child timed out\n").ExitProcess(1)
 			b.setSecond(4).asRedisClient().SendCommand(":0\r\n", "PUBLISH", "reload", "all")
-		}, "", "cause: timeout"},
+		}, "", "a timed out"},
 		"worker thread that gives up": {func(a, _, _ script) {
 			a.setSecond(0.5).SetThread(1)
 			a.connectPeer(socket, deviceAddress).SendPayload(socket, message)
 			a.expirePoll(socket, 2).SetThread(0)
 			a.setSecond(2.1).WritePayload(2, "timed out\n").ExitProcess(1)
-		}, "cause: timeout .* waited .* for input", ""},
+		}, "a timed out: it waited .* for a reply", ""},
 	})
 }
 
@@ -221,13 +221,13 @@ func TestLockIsStatedOnlyAsFarAsItWasHeld(t *testing.T) {
 			beginTransaction(b).runStatement("UPDATE sites SET state = 'b' WHERE name = 'fra'", "UPDATE 1", "T")
 			a.failStatement(update, "55P03")
 			b.setSecond(5).runStatement("COMMIT", "COMMIT", "I")
-		}, "Possible cause: lock wait .* assumes that the two statements select a common row", ""},
+		}, "Possible cause: lock wait .* possibly waits for it", ""},
 		"rollback to a savepoint": {func(a, b, _ script) {
 			beginTransaction(b).runStatement("SAVEPOINT s", "SAVEPOINT", "T").runStatement(update, "UPDATE 1", "T").
 				runStatement("ROLLBACK TO s", "ROLLBACK", "T")
 			a.failStatement(update, "55P03")
 			b.setSecond(5).runStatement("COMMIT", "COMMIT", "I")
-		}, "No holder of that lock was found", "b held|b had taken"},
+		}, "No holder of that lock was found", "b held"},
 	})
 }
 
@@ -245,10 +245,10 @@ func TestBystanderInAnotherRunIsNoPartOfTheCause(t *testing.T) {
 	script{own.AddScript("a", "10.0.0.2")}.timeOutOnDevice("show clock")
 	explainer := newTestExplainer(t, own)
 	explainer.OpenOverlappingRuns = func(context.Context, inspect.Overlap) (*inspect.CombinedRuns, error) {
-		return &inspect.CombinedRuns{Analyzer: inspecttest.NewAnalyzer(t, inspecttest.CombineLogs(own, other)), Runs: []string{"other"},
+		return &inspect.CombinedRuns{Analyzer: inspecttest.NewAnalyzer(t, inspect.CombineLogs(own, other)), Runs: []string{"other"},
 			Close: func() error { return nil }}, nil
 	}
-	requireStatements(t, explainer, "sent show tech before it.* had an effect on it", "Probable cause")
+	requireStatements(t, explainer, "sent show tech before it.* A listed call is from another run", "cause involves")
 }
 
 func TestGuessedOrderOfSendsCarriesNoCause(t *testing.T) {

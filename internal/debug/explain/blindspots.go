@@ -7,9 +7,8 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 
-	"reprise/internal/debug/explain/fact"
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/model/display"
@@ -22,17 +21,12 @@ type NextStep struct {
 	// Verb and Arguments are the words of a reprise command before and after its run.
 	Verb      string   `json:"verb"`
 	Arguments []string `json:"arguments"`
-	// SearchesAllRuns means that the command takes no run.
-	SearchesAllRuns bool `json:"searches_all_runs,omitempty"`
 }
 
 // FormatCommand returns the command for a run.
 func (n *NextStep) FormatCommand(run string) string {
 	words := []string{"reprise", n.Verb}
-	if !n.SearchesAllRuns {
-		words = append(words, display.QuoteShellWord(run))
-	}
-	for _, word := range n.Arguments {
+	for _, word := range append([]string{run}, n.Arguments...) {
 		words = append(words, display.QuoteShellWord(word))
 	}
 	return strings.Join(words, " ")
@@ -55,9 +49,6 @@ func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
 	if s.ReadCount < len(s.Processes) {
 		addCaveat("Only %d of %d processes were read, those that edges or peers connect to the failure; history --key reads all.",
 			s.ReadCount, len(s.Processes))
-	}
-	if isConfirmed && explanation.Cause.Kind == finding.UnexpectedValue && !s.HasOtherActor(explanation.finding) {
-		s.addPeerHistory(explanation, explanation.finding.GetShownRequest())
 	}
 	// A confirmed wait leaves open who caused it.
 	if isConfirmed && explanation.Cause.Kind != finding.Timeout && explanation.Cause.Kind != finding.LockWait {
@@ -85,46 +76,43 @@ func (s *search) addBlindSpots(ctx context.Context, explanation *Explanation) {
 		addCaveat("%s created %s. Accesses to memory are not recorded, so a data race between its threads cannot be seen.",
 			s.GetProcessName(s.Traces[index].ID.Process), display.FormatCount(s.Traces[index].ThreadCount, "thread", "threads"))
 	}
+	if waited := s.UnclearWait; waited != nil && (explanation.Cause == nil || explanation.Cause.Confidence == finding.Unconfirmed) {
+		addCaveat("%s %s. The recording does not show whether it expected anything.", s.GetProcessName(waited.Process),
+			s.DescribeWait(waited))
+	}
 	if s.TrialProblem != "" {
 		addCaveat("An experiment could not run: %s.", s.TrialProblem)
 	}
-	if explanation.Cause == nil || explanation.Cause.Confidence == finding.Unconfirmed || !s.HasOtherActor(explanation.finding) {
-		s.addNextSteps(ctx, explanation)
-	}
-}
-
-// addNextSteps suggests commands. Without a cause, it also quotes the script's last request and those of others around it.
-func (s *search) addNextSteps(ctx context.Context, explanation *Explanation) {
-	name := s.Processes[s.Failure.ID.Process].Name
-	if last := s.findLastRequest(); last != nil {
-		if explanation.Cause == nil {
-			input := s.NewInputFinding(graph.GetMainOperation(last))
-			s.AddContext(ctx, input)
-			explanation.Caveats = append(explanation.Caveats, fact.JoinFacts(slices.Concat(input.Facts, input.Context)))
-		}
-		s.addPeerHistory(explanation, last)
-	}
-	explanation.NextSteps = append(explanation.NextSteps,
-		NextStep{Purpose: "See the script's failed calls", Verb: "dump", Arguments: []string{"-p", name, "--errors"}})
-}
-
-// addPeerHistory suggests the history of the peer of subject, which may be nil. For a script that is alone in its run, that is the
-// history of all runs since a passing start made the same request, or else of the last hour.
-func (s *search) addPeerHistory(explanation *Explanation, subject *graph.Request) {
-	if subject == nil || subject.IsFile {
+	if explanation.involvesOtherActor() && explanation.Cause.Confidence != finding.Unconfirmed {
 		return
 	}
-	next := NextStep{Purpose: "See who else used the peer", Verb: "history", Arguments: []string{"--peer", subject.Channel},
-		SearchesAllRuns: s.isAloneInRun}
-	if next.SearchesAllRuns {
-		since := s.Baseline.FindLastPassingTime(subject)
-		if since.IsZero() || s.Baseline.IsVariable(string(subject.GetSentContent())) {
-			since = subject.SendTime.Add(-time.Hour)
+	name := s.Processes[s.Failure.ID.Process].Name
+	if last := s.findLastRequest(); last != nil {
+		if read := graph.FindLast(last.Operations, func(own *graph.Operation) bool {
+			return own.IsRead() && own.Extent != protocol.ExtentDescendants && !own.IsOnLock()
+		}); read != nil && !read.IsOpaque && explanation.Cause == nil {
+			if before, _ := s.ListNeighbors(read); !slices.ContainsFunc(before, (*graph.Operation).IsWrite) {
+				addCaveat("No write was found of the state of %s that %s read last, so its writer is unknown.", s.FormatKey(read),
+					display.Escape(name))
+			}
 		}
-		next.Arguments = append(next.Arguments, "--since", since.UTC().Format(time.RFC3339),
-			"--until", subject.GetEndTime().Add(time.Second).UTC().Format(time.RFC3339))
+		if explanation.Cause == nil && !last.IsFile && !last.HasIndependentKeys() {
+			statements := s.DescribeOtherClients(last)
+			if len(statements) == 0 && last.IsOpaque {
+				statements, _ = s.DescribePredecessors(ctx, s.Failure.GetOrigin().ID)
+			}
+			if len(statements) > 0 {
+				addCaveat("The last reply to %s came from %s. %s", display.Escape(name), display.Escape(last.Channel),
+					joinStatements(statements))
+			}
+		}
+		if !last.IsFile {
+			explanation.NextSteps = append(explanation.NextSteps,
+				NextStep{"See who else used the peer", "history", []string{"--peer", last.Channel}})
+		}
 	}
-	explanation.NextSteps = append(explanation.NextSteps, next)
+	explanation.NextSteps = append(explanation.NextSteps,
+		NextStep{"See the script's failed calls", "dump", []string{"-p", name, "--errors"}})
 }
 
 func (s *search) listScriptNames(processIndexes []int) string {

@@ -54,9 +54,9 @@ func TestWordInDataIsNoClaim(t *testing.T) {
 		}
 	}
 	runTimedTests(t, map[string]timedTest{
-		"claim":             {addCommand("reserve ge1"), "cause: timeout .* b sent that peer: reserve ge1", "held"},
-		"operand of a read": {addCommand("show dhcp lease ge1"), "cause: timeout", "b held|b had taken"},
-		"description":       {addCommand("set description ge1 reserved"), "cause: timeout", "b held|b had taken"},
+		"claim":             {addCommand("reserve ge1"), "cause: timeout .* b had sent that peer: reserve ge1", "held"},
+		"operand of a read": {addCommand("show dhcp lease ge1"), "cause: timeout", "b held"},
+		"description":       {addCommand("set description ge1 reserved"), "cause: timeout", "b held"},
 		"read of a restart": {addCommand("show reload reason"), "cause: timeout", "b had sent"},
 		"value of a key": {func(a, b, _ script) {
 			b.setSecond(1).asRedisClient().WriteKey("mode", "pause")
@@ -72,18 +72,18 @@ func TestWordInDataIsNoClaim(t *testing.T) {
 			b.setSecond(1).connectPeer(socket, "10.1.0.1:80").getURL(1.1, 1.1, "/cgi-bin/reboot", 200).ExitProcess(0)
 			a.setSecond(2).connectPeer(socket, "10.1.0.1:80").SendPayload(socket, "GET /config HTTP/1.1\r\nHost: api\r\n\r\n")
 			a.expirePoll(socket, 3).ExitProcess(1)
-		}, "b sent that peer: GET /cgi-bin/reboot", "interrupts|nobody"},
+		}, "b had sent that peer: GET /cgi-bin/reboot", "interrupts|nobody"},
 		"service that recovers": {func(a, b, c script) {
 			addCommand("reload")(a, b, c)
 			c.setSecond(5).connectPeer(socket, deviceAddress).runCommand(5.1, 5.1, "show clock", "noon")
-		}, "b sent that peer: reload", "interrupts|nobody"},
+		}, "b had sent that peer: reload", "interrupts|nobody"},
 	})
 }
 
 func TestPeerWithSpareCapacityHasNoBlocker(t *testing.T) {
 	const apiAddress = "10.1.0.1:80"
 	runTimedTests(t, map[string]timedTest{
-		"it had served beside the like this one": {func(a, b, c script) {
+		"it had served beside the same request": {func(a, b, c script) {
 			b.setSecond(0.1).connectPeer(socket, deviceAddress).runCommand(0.2, 1, "show tech", "done").runCommand(1.1, 4, "show tech", "done")
 			c.setSecond(0.3).connectPeer(socket, deviceAddress).runCommand(0.4, 0.4, "show users", "none").ExitProcess(0)
 			a.timeOutOnDevice("show clock")
@@ -130,17 +130,17 @@ func TestOpenTransactionIsNoHolderOfAnUnrelatedRow(t *testing.T) {
 		}
 	}
 	runTimedTests(t, map[string]timedTest{
-		"the same row":          {addStatement("UPDATE sites SET state = 'down' WHERE id = 7", "UPDATE 1"), `cause: lock wait \(consistent`, "a common row"},
-		"another condition":     {addStatement("UPDATE sites SET state = 'down' WHERE name = 'fra'", "UPDATE 1"), "a common row", "Probable cause"},
+		"the same row":          {addStatement("UPDATE sites SET state = 'down' WHERE id = 7", "UPDATE 1"), `cause: lock wait \(confirmed`, "may cover"},
+		"another condition":     {addStatement("UPDATE sites SET state = 'down' WHERE name = 'fra'", "UPDATE 1"), "may cover a row", `\(confirmed`},
 		"another table":         {addStatement("INSERT INTO notes VALUES ('hello')", "INSERT 0 1"), "cause: timeout .*" + unknownEffect, ""},
 		"an equal new value":    {addStatement("INSERT INTO notes VALUES ('up')", "INSERT 0 1"), "cause: timeout .*" + unknownEffect, ""},
 		"the table in a string": {addStatement("INSERT INTO notes VALUES ('all sites checked')", "INSERT 0 1"), "cause: timeout .*" + unknownEffect, ""},
-		"the key as a value":    {addStatement("INSERT INTO notes VALUES (7)", "INSERT 0 1"), "cause: timeout .* b had run INSERT.*" + unknownEffect, "b held|b had taken"},
+		"the key as a value":    {addStatement("INSERT INTO notes VALUES (7)", "INSERT 0 1"), "cause: timeout .* b had run INSERT.*" + unknownEffect, "b held"},
 	})
 }
 
 func TestRefusalNeedsEvidenceOfAnotherScript(t *testing.T) {
-	const listedOnly = "cause: error .* b sent that peer: .*" + unknownEffect
+	const listedOnly = "cause: error .* b had sent that peer: .*" + unknownEffect
 	addRefusals := func(count int, line, refusal string, otherLines ...string) func(a, b, c script) {
 		return func(a, b, _ script) {
 			b.setSecond(0.5).connectPeer(socket, deviceAddress)
@@ -157,11 +157,11 @@ func TestRefusalNeedsEvidenceOfAnotherScript(t *testing.T) {
 	runTimedTests(t, map[string]timedTest{
 		"retried lock":             {addRefusals(3, "lock config", "% configuration is locked", "lock config"), listedOnly, "held"},
 		"retried invalid value":    {addRefusals(3, "set mtu ge1 99999", "% value out of range", "set mtu ge1 1400"), "cause: error", "lock|held"},
-		"released lock":            {addRefusals(1, "lock config", "% configuration is locked", "lock config", "unlock config"), "cause: error", "b (held|had taken|changed|created)"},
+		"released lock":            {addRefusals(1, "lock config", "% configuration is locked", "lock config", "unlock config"), "cause: error", "b held|b changed"},
 		"holder deletes a setting": {addRefusals(1, "lock config", "% configuration is locked", "lock config", "delete vlan 7"), listedOnly, "held"},
 		"holder leaves a mode":     {addRefusals(1, "lock config", "% configuration is locked", "lock config", "exit"), listedOnly, "held"},
 		"retried creation":         {addRefusals(3, "create vlan 30", "% vlan already exists", "create vlan 30"), listedOnly, "held"},
-		"busy device":              {addRefusals(3, "set mtu ge1 9000", "% system busy", "set mtu ge2 1400"), "", "b held|b had taken"},
+		"busy device":              {addRefusals(3, "set mtu ge1 9000", "% system busy", "set mtu ge2 1400"), "", "b held"},
 		"cleared lock": {func(a, b, c script) {
 			c.setSecond(1.4).connectPeer(socket, deviceAddress).runCommand(1.5, 1.5, "clear lock config", "ok")
 			addRefusals(1, "lock config", "% configuration is locked", "lock config")(a, b, c)
@@ -170,14 +170,14 @@ func TestRefusalNeedsEvidenceOfAnotherScript(t *testing.T) {
 			b.setSecond(1).asRedisClient().SendCommand("+OK\r\n", "SET", "lock", "b", "NX", "PX", "200")
 			a.setSecond(1.8).asRedisClient().SendCommand("$-1\r\n", "SET", "lock", "a", "NX")
 			a.ExitProcess(1)
-		}, "", "b held|b had taken"},
+		}, "", "b held"},
 		"lock with another owner": {func(a, b, _ script) {
 			b.asRedisClient().SendCommand("+OK\r\n", "SET", "lock", "b", "NX", "PX", "90000")
 			client := a.asRedisClient()
 			client.ReadKey("lock", "operator")
 			client.SendCommand("$-1\r\n", "SET", "lock", "a", "NX")
 			a.ExitProcess(1)
-		}, "Possible cause: lock wait .* may have taken it over", ""},
+		}, "Possibly b held", ""},
 		"release of another lock":       {addRefusals(3, "lock running", "% locked", "lock running", "lock candidate", "unlock candidate"), listedOnly, "held"},
 		"setting with the word release": {addRefusals(3, "lock", "% locked", "lock", "no login lockout", "set firmware release-4.2"), listedOnly, "held"},
 		"configuration session": {func(a, b, c script) {
@@ -194,7 +194,7 @@ func TestRefusalNeedsEvidenceOfAnotherScript(t *testing.T) {
 			sendHTTP(first, firstDevice, `POST /hosts {"name":"sw9","site":"ams"}`, `201 {"id":2}`)
 			sendHTTP(second, firstDevice, `POST /hosts {"name":"sw1","site":"ams"}`, `409 {"error":"duplicate"}`)
 			a.ExitProcess(1)
-		}, "cause: error .* b sent that peer: POST /hosts", "write conflict"},
+		}, "which may be why a's request was rejected", ""},
 		"poll of a count": {func(a, b, _ script) {
 			b.setSecond(1).asRedisClient().SendCommand(":1\r\n", "SADD", "acknowledgments", "b")
 			client := a.setSecond(1.5).asRedisClient()

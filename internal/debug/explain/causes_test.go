@@ -3,7 +3,6 @@ package explain
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -13,8 +12,8 @@ import (
 )
 
 func TestWhyNamesTheCause(t *testing.T) {
-	const noReply = "unknown_outcome: a waited 3ms for a reply from 10.0.0.9:6379 to SET k from-a. "
-	const undecided = "timeout: a waited 3ms for a reply from 10.0.0.9:6379 to SET k from-a. No reply said whether that request took effect."
+	const noReply = "unknown_outcome: a got no reply to its change of k on 10.0.0.9:6379. a timed out: it waited 3ms for a reply from 10.0.0.9:6379 to SET k from-a. "
+	const undecided = "timeout: a timed out: it waited 3ms for a reply from 10.0.0.9:6379 to SET k from-a. It may have taken effect: no read was found that shows whether it did."
 	for name, test := range map[string]struct {
 		addEvents func(a, b inspecttest.Client)
 		expected  string
@@ -25,7 +24,7 @@ func TestWhyNamesTheCause(t *testing.T) {
 			b.SendCommand(":0\r\n", "HSET", "k", "vlan", "from-b")
 			a.SendCommand("$6\r\nfrom-b\r\n", "HGET", "k", "vlan")
 			a.ExitProcess(1)
-		}, "lost_update: b found k on 10.0.0.9:6379 absent, a then wrote k[vlan], and b then overwrote a's value."},
+		}, "lost_update: b overwrote a's k[vlan] on 10.0.0.9:6379 after a stale read."},
 		"server-side script after a stale read": {func(a, b inspecttest.Client) {
 			b.ReadKey("k", "")
 			a.WriteKey("k", "from-a")
@@ -35,13 +34,13 @@ func TestWhyNamesTheCause(t *testing.T) {
 		"command without a value or a reply": {func(a, b inspecttest.Client) {
 			a.ConnectSocket(4, "10.0.0.1:5000", "10.1.0.1:23").SendPayload(4, "delete k\n").PollDescriptor(4, unix.POLLIN, 0).ExitProcess(1)
 			b.ConnectSocket(4, "10.0.0.1:5001", "10.1.0.1:23").SendPayload(4, "show k\n").ReceivePayload(4, "unset\n")
-		}, strings.NewReplacer(inspecttest.StoreAddress, "10.1.0.1:23", "a reply", "input", "to SET k from-a", "after delete k").Replace(undecided)},
+		}, strings.NewReplacer(inspecttest.StoreAddress, "10.1.0.1:23", "SET k from-a", "delete k").Replace(undecided)},
 		"expired lock": {func(a, b inspecttest.Client) {
 			a.SendCommand("+OK\r\n", "SET", "k", "from-a", "NX", "PX", "9")
 			b.SendCommand("+OK\r\n", "SET", "k", "from-b", "NX", "PX", "9")
 			a.ReadKey("k", "from-b")
 			a.ExitProcess(1)
-		}, "expired_lock: a created k on 10.0.0.9:6379, and b then created it. a had asked for a time to live of 9ms 4ms before that, with SET k from-a NX PX 9."},
+		}, "expired_lock: a's lock k on 10.0.0.9:6379 expired, and b took it before a released it."},
 		"released lock": {func(a, b inspecttest.Client) {
 			a.SendCommand("+OK\r\n", "SET", "k", "from-a", "NX", "PX", "9")
 			a.SendCommand(":1\r\n", "DEL", "k")
@@ -52,17 +51,17 @@ func TestWhyNamesTheCause(t *testing.T) {
 		"increment without a reply": {func(a, b inspecttest.Client) {
 			a.AbandonCommand("INCR", "k")
 			b.ReadKey("k", "7")
-		}, strings.Replace(undecided, "SET k from-a", "INCR k", 1) + " b had 1 connection open to that peer. " + unknownEffect},
+		}, strings.Replace(undecided, "SET k from-a", "INCR k", 1)},
 		"write without a reply that another replaces": {func(a, b inspecttest.Client) {
 			a.AbandonCommand("SET", "k", "from-a")
 			b.WriteKey("k", "from-b")
 			b.ReadKey("k", "from-b")
-		}, undecided + " b had 1 connection open to that peer. " + unknownEffect},
+		}, undecided},
 		"write without a reply that lands between two reads": {func(a, b inspecttest.Client) {
 			a.AbandonCommand("SET", "k", "from-a")
 			b.ReadKey("k", "")
 			b.ReadKey("k", "from-a")
-		}, noReply + `No reply said whether that request took effect. 10ms later, b sent that peer: GET k -> "from-a".`},
+		}, noReply + "A later read shows that it took effect anyway."},
 		"traceback that reads many files": {func(a, _ inspecttest.Client) {
 			a.SendPayload(inspecttest.StoreDescriptor, inspecttest.EncodeCommand("SET", "k", "from-a")).PollDescriptor(inspecttest.StoreDescriptor, unix.POLLIN, 0)
 			for range 256 {
@@ -77,12 +76,12 @@ func TestWhyNamesTheCause(t *testing.T) {
 		}, "error: 10.0.0.9:6379 answered a with an error: SET k v -> READONLY."},
 		"child that timeout(1) kills with itself": {func(a, _ inspecttest.Client) {
 			child := a.ForkChild().ConnectSocket(4, "10.0.0.1:5000", inspecttest.StoreAddress).SendPayload(4, inspecttest.EncodeCommand("BLPOP", "k", "0"))
-			child.EnterAccess(unix.SYS_RECVFROM, nil, 4, 0, 100).SetTime(500 * time.Millisecond).EndProcess(event.UnknownStatus)
+			child.EnterAccess(unix.SYS_RECVFROM, nil, 4, 0, 100).EndProcess(event.UnknownStatus)
 			a.EnterAccess(unix.SYS_RT_SIGSUSPEND, nil).ExitAccess(-int(unix.EINTR), nil).EndProcess(int64(unix.SIGKILL))
-		}, "timeout: a/1 waited 481ms for a reply from 10.0.0.9:6379 to BLPOP k 0."},
+		}, "timeout: a/1 timed out: it waited 6ms for a reply from 10.0.0.9:6379 to BLPOP k 0."},
 		"process that is killed inside a call": {func(a, _ inspecttest.Client) {
 			a.EnterAccess(unix.SYS_PAUSE, nil).EndProcess(int64(unix.SIGTERM))
-		}, "killed: a was killed by SIGTERM after 15ms. a:4: pause() = ?."},
+		}, "killed: a ended inside pause() = ?."},
 	} {
 		t.Run(name, func(t *testing.T) {
 			log := eventtest.NewLog()

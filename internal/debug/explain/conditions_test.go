@@ -31,13 +31,13 @@ func TestEachPeerOfAChangeHasEvidence(t *testing.T) {
 		}
 	}
 	runTimedTests(t, map[string]timedTest{
-		"unverified":        {addPush([]string{accepted}, []string{rejected}), "half-applied change .* do what their verbs say", ""},
-		"verified":          {addPush([]string{accepted}, []string{rejected}, "show mtu ge1 -> 9000"), "half-applied change", ""},
-		"not committed":     {addPush([]string{"commit -> ok", accepted}, []string{rejected}), "cause: error", "half.applied"},
-		"committed":         {addPush([]string{accepted, "commit -> ok"}, []string{rejected}), "9000 -> ok; then commit -> ok", ""},
-		"erased":            {addPush([]string{accepted}, []string{rejected}, "write erase -> ok"), "earlier, a sent .*; then ", "half.applied"},
+		"unverified":        {addPush([]string{accepted}, []string{rejected}), "is half applied.* no read was found that shows that each", ""},
+		"verified":          {addPush([]string{accepted}, []string{rejected}, "show mtu ge1 -> 9000"), "is half applied", "no read was found that shows"},
+		"not committed":     {addPush([]string{"commit -> ok", accepted}, []string{rejected}), "but no later commit was found", "has it"},
+		"committed":         {addPush([]string{accepted, "commit -> ok"}, []string{rejected}), "is half applied", ""},
+		"erased":            {addPush([]string{accepted}, []string{rejected}, "write erase -> ok"), "may have undone it", "has it"},
 		"accepted at first": {addPush([]string{accepted}, []string{accepted, rejected}), "cause: error", "half.applied"},
-		"nothing to delete": {addPush([]string{"delete vlan 30 -> ok"}, []string{"delete vlan 30 -> % vlan does not exist"}), "cause: error", "half-applied change"},
+		"nothing to delete": {addPush([]string{"delete vlan 30 -> ok"}, []string{"delete vlan 30 -> % vlan does not exist"}), "cause: error", "is half applied"},
 		"refused in words":  {addPush([]string{"set mtu ge1 9000 -> Invalid input"}, []string{rejected}), "cause: error", "has it"},
 		"rollback that fails too": {func(a, _, _ script) {
 			a.runSession(1, accepted).runSession(2, rejected).runSession(1, "set mtu ge1 1500 -> % configuration is frozen").WritePayload(2, "configuration is frozen\n").ExitProcess(1)
@@ -49,7 +49,7 @@ func TestEachPeerOfAChangeHasEvidence(t *testing.T) {
 			sendHTTP(client, secondDevice, `PATCH /port {"mtu":9000}`, "422")
 			sendHTTP(client, firstDevice, putOld, oldReply)
 			a.ExitProcess(1)
-		}, "; then PUT /port", "half.applied"},
+		}, "replaced it", "has it"},
 	})
 }
 
@@ -66,9 +66,9 @@ func TestShortenedSummariesAreNotCompared(t *testing.T) {
 		}
 	}
 	runStatementTests(t, map[string]statementTest{
-		"equal":                  {addRequests("GET /"+padding, `200 {"`+padding+`":1}`), "4 requests like this one", ""},
-		"different requests":     {addRequests("GET /"+padding+"#", "200 {}"), "", "like this one"},
-		"different long replies": {addRequests("GET /job", `200 {"`+padding+`":#}`), "4 requests like this one", "never changed"},
+		"equal":                  {addRequests("GET /"+padding, `200 {"`+padding+`":1}`), "4 times.* never changed", ""},
+		"different requests":     {addRequests("GET /"+padding+"#", "200 {}"), "", "polled"},
+		"different long replies": {addRequests("GET /job", `200 {"`+padding+`":#}`), "4 times.* the last reply was", "never changed"},
 	})
 }
 
@@ -89,14 +89,10 @@ func TestUsualWaitIsNoCause(t *testing.T) {
 	}
 	runTimedTests(t, map[string]timedTest{
 		"signal in a usual wait": {addKill(9.5), "cause: killed .* a was killed by SIGKILL after", "timed out"},
-		"signal in a long wait":  {addKill(12), `cause: timeout \(consistent.*No call that sent it was found`, ""},
-		"signal of another script": {func(a, b, c script) {
-			b.setSecond(11.9).SendSignal(a.Process, unix.SIGKILL)
-			addKill(12)(a, b, c)
-		}, `cause: killed .* b:\d+ sent it a signal`, ""},
+		"signal in a long wait":  {addKill(12), `cause: timeout \(confirmed`, ""},
 		"deadline of the job": {func(a, _, _ script) {
 			addBatch(a).expirePoll(socket, 9.5).WritePayload(2, "timed out\n").ExitProcess(1)
-		}, "cause: timeout", `\(confirmed`},
+		}, "a time limit of the whole job", `\(confirmed`},
 	})
 }
 
@@ -119,10 +115,10 @@ func TestSentencesHaveTheirEvidence(t *testing.T) {
 		return func(a, _, _ script) { a.runSession(1, "show interface ge1 -> "+reply).ExitProcess(1) }
 	}
 	runTimedTests(t, map[string]timedTest{
-		"retry finds a duplicate": {addRetry(`409 {"error":"exists"}`), "duplicate retry", ""},
-		"retry is invalid":        {addRetry(`400 {"error":"site not found"}`), "cause: error", "duplicate retry"},
-		"counter in an output":    {addQuery("ge1 is down\n 512 packets input"), "", "cause: error"},
-		"error after a banner":    {addQuery("Welcome\n% Invalid input"), "cause: error", ""},
+		"retry finds a duplicate": {addRetry(`409 {"error":"exists"}`), "had probably taken effect", ""},
+		"retry is invalid":        {addRetry(`400 {"error":"site not found"}`), "cause: error", "had probably taken effect"},
+		"counter in an output":    {addQuery("ge1 is down\n 512 packets input"), "", "with an error"},
+		"error after a banner":    {addQuery("Welcome\n% Invalid input"), "with an error", ""},
 		"refusals before a reply": {func(a, _, _ script) {
 			addRefusals(a, 1, 2, 3)
 			addRefusals(a.runSession(1, "show clock -> noon"), 5)
@@ -134,7 +130,7 @@ func TestSentencesHaveTheirEvidence(t *testing.T) {
 			}
 			a.ExitProcess(1)
 			b.setSecond(4).ListenSocket(3, "10.0.0.1:80")
-		}, "before b listened there", "nothing makes it wait"},
+		}, "b came too late", "nothing makes it wait"},
 		"write after a poll": {func(a, _, _ script) {
 			client := a.asRedisClient()
 			for second := range 3 {
@@ -146,12 +142,12 @@ func TestSentencesHaveTheirEvidence(t *testing.T) {
 		}, "No earlier write of it was found", "wrote it in this run"},
 		"poll after an undecoded command": {func(a, _, _ script) {
 			a.runSession(1, "install 7.2 -> ok", "show job -> busy now", "show job -> idle", "show job -> idle", "show job -> idle").WritePayload(2, "timed out\n").ExitProcess(1)
-		}, "a made at least .* show job -> idle", "No earlier write|wrote it in this run"},
+		}, "a polled .* show job -> idle", "No earlier write|wrote it in this run"},
 		"queue that the script filled": {func(a, _, _ script) {
 			a.setSecond(0.5).connectPeer(socket, inspecttest.StoreAddress).exchangeBytes(1, 1, inspecttest.EncodeCommand("RPUSH", "jobs", "one"), ":1\r\n").
 				exchangeBytes(1.1, 1.1, inspecttest.EncodeCommand("BLPOP", "jobs", "1"), inspecttest.EncodeCommand("jobs", "one")).
 				exchangeBytes(2, 3.01, inspecttest.EncodeCommand("BLPOP", "jobs", "1"), "*-1\r\n").ExitProcess(1)
-		}, "cause: timeout .* BLPOP jobs 1 -> nil", "deadlock"},
+		}, "cause: timeout .* No write to it by another script was found", "deadlock"},
 		"possible blocker of a change": {func(a, b, _ script) {
 			b.setSecond(1).connectPeer(socket, deviceAddress).runCommand(1.1, 4, "show tech", "done")
 			a.setSecond(2).connectPeer(socket, deviceAddress).SendPayload(socket, "set mtu ge1 9000\n")
@@ -170,12 +166,12 @@ func TestSentencesHaveTheirEvidence(t *testing.T) {
 		}, "cause: error", "it was accepted"},
 		"immediate error about a timeout": {func(a, _, _ script) {
 			a.runSession(1, "commit -> % session ended by idle timeout").ExitProcess(1)
-		}, "cause: error", "cause: timeout"},
+		}, "answered a with an error", "a timed out"},
 		"file lock that a retry got": {func(a, b, _ script) {
 			b.setSecond(1).takeFileLock(3, "/var/job.lock").sleepUntil(3).ExitProcess(0)
 			a.WaitChild(script{a.setSecond(2).ForkChild()}.awaitFileLock(3, "/var/job.lock", 2.01, unix.EAGAIN).ExitProcess(1))
 			a.WaitChild(script{a.setSecond(4).ForkChild()}.takeFileLock(3, "/var/job.lock").ExitProcess(0)).ExitProcess(1)
-		}, "a repeated its request", "Probable cause"},
+		}, "A later attempt succeeded", "Probable cause"},
 	})
 }
 

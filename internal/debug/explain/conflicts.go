@@ -72,9 +72,6 @@ type conflictRanker struct {
 	ranks   []uint8
 	// explanation is nil if the run passed.
 	explanation *Explanation
-	// reach and window bound the current step of the search.
-	reach  graph.Reach
-	window graph.Window
 	// examinedCount is the part of the shared budget of findRace that is used.
 	examinedCount int
 }
@@ -114,7 +111,7 @@ func (e *Explainer) newConflictRanker(ctx context.Context) (*conflictRanker, err
 // that are relevant to the failure.
 func (r *conflictRanker) selectProcesses() []int {
 	processIndexes := r.ListProcessIndexes()
-	if r.readsAllProcesses() || r.explanation == nil {
+	if r.IsSmall() || r.explanation == nil {
 		return processIndexes
 	}
 	return slices.DeleteFunc(processIndexes, func(index int) bool {
@@ -197,17 +194,7 @@ func (r *conflictRanker) collectConflicts(processIndex int, table conflictTable)
 }
 
 func (r *conflictRanker) visitConflicts(processIndex int, visit causal.EdgeVisitor) error {
-	firstAccess, lastAccess := uint64(0), uint64(math.MaxUint64)
-	if !r.reach.IsComplete {
-		sections := slices.DeleteFunc(slices.Clone(r.Index.ListSections(processIndex)), func(section causal.Section) bool {
-			return !r.window.HasSection(section)
-		})
-		if len(sections) == 0 {
-			return nil
-		}
-		firstAccess, lastAccess = sections[0].FirstAccess, sections[len(sections)-1].LastAccess
-	}
-	return r.Index.VisitEdgesTo(processIndex, firstAccess, lastAccess, causal.EdgeFilter{},
+	return r.Index.VisitEdgesTo(processIndex, 0, math.MaxUint64, causal.EdgeFilter{},
 		func(edge *causal.Edge, labelNumber uint32) (bool, error) {
 			if !r.isConflict(edge) {
 				return true, nil
@@ -215,5 +202,3 @@ func (r *conflictRanker) visitConflicts(processIndex int, visit causal.EdgeVisit
 			return visit(edge, labelNumber)
 		})
 }
-
-func (r *conflictRanker) readsAllProcesses() bool { return r.reach.IsComplete && r.IsSmall() }

@@ -16,7 +16,7 @@ import (
 )
 
 func TestTrialThatChangesLaterRepliesRefutesNothing(t *testing.T) {
-	const unsimulated = "its peers might have answered them otherwise"
+	const unsimulated = "no replay can show how its peers would then have answered"
 	for name, test := range map[string]struct {
 		changeResult        func(trial *counterfactual.Trial, result *counterfactual.Result, putAccess uint64)
 		expected, forbidden string
@@ -85,7 +85,7 @@ func TestRaceBeforeTheLastRequestsIsFound(t *testing.T) {
 			a.WriteKey(fmt.Sprint("port/", index), "up")
 		}
 		a.ExitProcess(1)
-	}, "a wrote mode .* b then overwrote a's value", ""}})
+	}, "b overwrote a's mode", ""}})
 }
 
 // newLargeExplainer makes the last process of log too long to read.
@@ -114,7 +114,7 @@ func TestLargeRunFindsAShortLateListener(t *testing.T) {
 	addScript(log, "long").ExitProcess(0)
 	a.setSecond(1).connectPeer(socket, "10.0.0.1:8080").SetErrno(unix.ECONNREFUSED).ExitProcess(1)
 	b.setSecond(2).ListenSocket(3, "10.0.0.1:8080").ExitProcess(0)
-	requireStatements(t, newLargeExplainer(t, log), "before b listened there", "")
+	requireStatements(t, newLargeExplainer(t, log), "b came too late", "")
 }
 
 func TestMutationKeepsSizeOfBinaryReply(t *testing.T) {
@@ -156,7 +156,7 @@ func TestLockRequestDoesNotModifyTheCandidate(t *testing.T) {
 	sendCall(connect(a), 6, lock, "<rpc-error><error-tag>lock-denied</error-tag><error-message>configuration database modified</error-message></rpc-error>")
 	a.ExitProcess(1)
 	explainer := newTestExplainer(t, log)
-	requireStatements(t, explainer, "b sent that peer: .*edit-config", "changed the lock|write conflict")
+	requireStatements(t, explainer, "b changed candidate:", `changed the lock|\bc\b`)
 	const editor, bystander = 1, 2
 	for edge, err := range explainer.Index.ReadEdgesTo(bystander, 0, unansweredAccess) {
 		if err != nil || edge.From.Process == editor && edge.From.Number >= unlockAccess && edge.Confidence != infer.Guess {

@@ -40,9 +40,7 @@ type Comparison struct {
 	Statuses []string `json:"statuses"`
 	// Differences has the cause of a failure first, and the others in order of time.
 	Differences []Difference `json:"differences"`
-	// Reply is the cause of a failure if that is a reply which no key of Differences explains, or nil.
-	Reply   *Cause   `json:"reply,omitempty"`
-	Caveats []string `json:"caveats"`
+	Caveats     []string     `json:"caveats"`
 }
 
 // diffSide is one run of a comparison.
@@ -73,7 +71,7 @@ func compareGroupKeys(a, b groupKey) int {
 // CompareRuns compares the order and outcome of the requests on each key, and ignores
 // values, identifiers and times. If scripts is not empty, only the scripts with those names are read.
 func CompareRuns(ctx context.Context, first, second *Explainer, scripts []string) (*Comparison, error) {
-	sides := [2]*diffSide{{Explainer: first.contrastWith(second)}, {Explainer: second.contrastWith(first)}}
+	sides := [2]*diffSide{{Explainer: first}, {Explainer: second}}
 	comparison := &Comparison{Statuses: compareStatuses(first.Engine, second.Engine), Differences: []Difference{}, Caveats: []string{}}
 	isRestricted := len(scripts) == 0 && (!first.IsSmall() || !second.IsSmall())
 	if err := forEachSide(ctx, sides, (*diffSide).loadExplanation); err != nil {
@@ -95,7 +93,18 @@ func CompareRuns(ctx context.Context, first, second *Explainer, scripts []string
 	}); err != nil {
 		return nil, err
 	}
-	comparison.Caveats = append(comparison.Caveats, listOmissions(sides)...)
+	for index, ordinal := range []string{"first", "second"} {
+		if sides[index].hasGap {
+			comparison.Caveats = append(comparison.Caveats,
+				"The "+ordinal+" run has gaps or unrecorded programs, which may hide requests; see ps.")
+		}
+	}
+	if sides[0].keylessCount+sides[1].keylessCount > 0 {
+		comparison.Caveats = append(comparison.Caveats,
+			fmt.Sprintf(
+				"Undecoded requests that name no key were not compared: %d in the first run and %d in the second; see history --peer.",
+				sides[0].keylessCount, sides[1].keylessCount))
+	}
 	firstSteps, secondSteps := sides[0].groupSteps(sides[1]), sides[1].groupSteps(sides[0])
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(firstSteps)), maps.Keys(secondSteps))
 	slices.SortFunc(keys, compareGroupKeys)
@@ -109,7 +118,6 @@ func CompareRuns(ctx context.Context, first, second *Explainer, scripts []string
 		}
 	}
 	slices.SortStableFunc(comparison.Differences, compareRelevance)
-	comparison.Reply = cmp.Or(sides[0].getDecisiveReply(), sides[1].getDecisiveReply())
 	return comparison, nil
 }
 
@@ -370,9 +378,6 @@ func (e *Explainer) WriteComparison(output io.Writer, comparison *Comparison, ru
 	for _, status := range comparison.Statuses {
 		fmt.Fprintln(output, status)
 	}
-	if cause := comparison.Reply; cause != nil {
-		fmt.Fprintf(output, "\nA reply decides the failure (%s): %s %s\n\n", cause.Confidence, cause.Description, cause.Evidence)
-	}
 	if len(comparison.Differences) == 0 && len(comparison.Caveats) > 0 {
 		fmt.Fprintln(output, "The requests that were compared have the same order and outcomes.")
 	} else if len(comparison.Differences) == 0 {
@@ -403,41 +408,4 @@ func (e *Explainer) WriteComparison(output io.Writer, comparison *Comparison, ru
 	}
 	writeCaveats(output, comparison.Caveats)
 	return nil
-}
-
-func listOmissions(sides [2]*diffSide) (caveats []string) {
-	for index, ordinal := range []string{"first", "second"} {
-		if sides[index].hasGap {
-			caveats = append(caveats, "The "+ordinal+" run has gaps or unrecorded programs, which may hide requests; see ps.")
-		}
-	}
-	if sides[0].keylessCount+sides[1].keylessCount > 0 {
-		caveats = append(caveats, fmt.Sprintf("The order of undecoded requests that name no key was not compared: "+
-			"%d in the first run and %d in the second; see history --peer.", sides[0].keylessCount, sides[1].keylessCount))
-	}
-	return caveats
-}
-
-// contrastWith returns a copy of the explainer whose only passing starts are the scripts of other with the same name.
-func (e *Explainer) contrastWith(other *Explainer) *Explainer {
-	copied, analyzer := *e, *e.Analyzer
-	copied.Reader = &graph.Reader{Analyzer: &analyzer, OnProgress: e.OnProgress}
-	analyzer.OpenPassingStarts = func(_ context.Context, script, _ int) (*inspect.PassingStarts, error) {
-		opened := &inspect.PassingStarts{Close: func() error { return nil }}
-		for index := range other.Processes {
-			if process := &other.Processes[index]; process.Name == e.Processes[script].Name && process.WaitStatus == 0 {
-				opened.Starts = append(opened.Starts, inspect.PassingStart{Analyzer: other.Analyzer, ProcessIndex: index,
-					Run: process.Script.Run})
-			}
-		}
-		return opened, nil
-	}
-	return &copied
-}
-
-func (s *diffSide) getDecisiveReply() *Cause {
-	if s.notes == nil || s.explanation.Cause.Kind != finding.UnexpectedValue {
-		return nil
-	}
-	return s.explanation.Cause
 }

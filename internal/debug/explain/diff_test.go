@@ -150,14 +150,3 @@ func TestDiffSaysWhatItDidNotCompare(t *testing.T) {
 		}
 	}
 }
-
-func TestDiffTestsTheRepliesOfThePassingRun(t *testing.T) {
-	failed, passed := eventtest.NewLog(), eventtest.NewLog()
-	addScript(failed, "a").exchangeLines("SEIZE port777 -> NO 17", "UPTIME -> 4711").ExitProcess(1)
-	addScript(passed, "a").exchangeLines("SEIZE port100 -> GRANTED port100", "UPTIME -> 12").ExitProcess(0)
-	explainer := passOnReply(newTestExplainer(t, failed), isGranted)
-	cause := inspecttest.RequireValue(CompareRuns(t.Context(), explainer, newTestExplainer(t, passed), nil)).Reply
-	if cause == nil || !strings.Contains(cause.Description, "NO 17") {
-		t.Errorf("the decisive reply is %+v, expected that to SEIZE", cause)
-	}
-}

@@ -80,7 +80,7 @@ func TestIdleWaitIsNoTimeout(t *testing.T) {
 				a.setSecond(float64(second)).AddInput(unix.SYS_LSEEK, 0, nil, 3, 0, io.SeekStart).ReadPayload(3, "sw1\nsw2\n")
 			}
 			a.WritePayload(2, "unknown host\n").ExitProcess(1)
-		}, "", timeout + "|like this one"},
+		}, "", timeout + "|polled"},
 		"interval before a message with the word": {func(a, _, _ script) {
 			a.setSecond(0.5).connectPeer(socket, deviceAddress).exchangeBytes(1, 1, "fetch devices\n", "none\n> ").expirePoll(socket, 2)
 			a.WritePayload(2, "missing setting idle_timeout\n").ExitProcess(1)
@@ -98,14 +98,14 @@ func TestIdleWaitIsNoTimeout(t *testing.T) {
 			}
 			a.EnterAccess(unix.SYS_NANOSLEEP, nil).SetThread(0)
 			a.WritePayload(2, "invalid argument\n").ExitProcess(1)
-		}, "", timeout + "|like this one"},
+		}, "", timeout + "|polled"},
 		"lookups of a key": {func(a, _, _ script) {
 			client := a.asRedisClient()
 			for range 4 {
 				client.ReadKey("site", "fra")
 			}
 			a.ExitProcess(1)
-		}, "", timeout + "|like this one"},
+		}, "", timeout + "|polled"},
 		"poll of a growing log": {func(a, b, _ script) {
 			b.setSecond(0.5).OpenFile(3, "/work/app.log", unix.O_WRONLY|unix.O_CREAT|unix.O_APPEND)
 			a.setSecond(0.6).OpenFile(3, "/work/app.log", unix.O_RDONLY)
@@ -116,7 +116,7 @@ func TestIdleWaitIsNoTimeout(t *testing.T) {
 			}
 			b.ExitProcess(0)
 			a.WritePayload(2, "timed out waiting for READY\n").ExitProcess(1)
-		}, "", "non-repeatable"},
+		}, "cause: timeout", "non-repeatable"},
 	})
 }
 
@@ -126,7 +126,7 @@ func TestWordsGiveNoRole(t *testing.T) {
 			a.setSecond(0.5).connectPeer(socket, deviceAddress).exchangeBytes(1, 1, "\x00hello 3.11.0 a", "\x00ok")
 			b.connectPeer(socket, deviceAddress).exchangeBytes(2, 2, "\x00hello 3.11.0 b", "\x00ok")
 			a.exchangeBytes(3, 3, "\x00insert netops", "\x00E11000").ExitProcess(1)
-		}, "b sent that peer: .[0-9]+ bytes", "overwr"},
+		}, "b had sent that peer 1 request of unknown effect", "overwr"},
 		"text of a close": {func(a, b, _ script) {
 			b.setSecond(0.5).connectPeer(socket, deviceAddress).exchangeBytes(1, 1, "\x00\x0fNormal shutdown", "\x00").ExitProcess(0)
 			a.timeOutOnDevice("show clock")
@@ -155,15 +155,15 @@ func TestWriteMustExplainTheValue(t *testing.T) {
 		}
 	}
 	runTimedTests(t, map[string]timedTest{
-		"increment after an unknown write": {addCounter(":102\r\n", "INCR", "sessions"), "no known writer", "b (wrote|changed)"},
-		"read after an unknown write":      {addCounter("$3\r\n101\r\n", "GET", "sessions"), "no known writer", "b (wrote|changed)"},
-		"explained increment":              {addCounter(":2\r\n", "INCR", "sessions"), "b changed sessions", "no known writer"},
-		"returned row":                     {addAudit("old", "new"), "b created", ""},
-		"row that was not returned":        {addAudit("old"), "", "b (wrote|created|sent)"},
+		"increment after an unknown write": {addCounter(":102\r\n", "INCR", "sessions"), "no known writer", "b wrote"},
+		"read after an unknown write":      {addCounter("$3\r\n101\r\n", "GET", "sessions"), "no known writer", "b wrote"},
+		"explained increment":              {addCounter(":2\r\n", "INCR", "sessions"), "b wrote sessions", "no known writer"},
+		"returned row":                     {addAudit("old", "new"), "b wrote", ""},
+		"row that was not returned":        {addAudit("old"), "", "b wrote|b sent"},
 		"deletion by another condition": {func(a, b, _ script) {
 			b.connectPostgres().runStatement("DELETE FROM orders WHERE site = 'fra'", "DELETE 1", "I")
 			a.connectPostgres().runStatement("SELECT name FROM orders WHERE id = 7", "SELECT 0", "I").ExitProcess(1)
-		}, "This assumes that the two statements select a common row", "Probable cause"},
+		}, "may have changed.* This assumes that the two statements select a common row", "b deleted"},
 		"field that the server maintains": {func(a, b, _ script) {
 			first, second := inspecttest.Client{Process: a.Process}, inspecttest.Client{Process: b.Process}
 			connectDevices(first, 5000)
@@ -173,7 +173,7 @@ func TestWriteMustExplainTheValue(t *testing.T) {
 			sendHTTP(first, firstDevice, `PATCH /map {"data":"1,3"}`, `200 {"data":"1,3","metadata":{"version":3}}`)
 			sendHTTP(first, firstDevice, "GET /map", `200 {"data":"1,3","metadata":{"version":3}}`)
 			a.ExitProcess(1)
-		}, `b then wrote device:/map\[data\], and a then overwrote`, `\[metadata\]`},
+		}, `a overwrote b's device:/map\[data\]`, `\[metadata\]`},
 	})
 }
 
@@ -183,7 +183,7 @@ func TestStatementWithAnArrowIsQuotedWhole(t *testing.T) {
 			runStatement("SELECT config -> 'mtu' FROM ports", "SELECT 0", "T").sleepUntil(5).ExitProcess(0)
 		a.setSecond(1.5).connectPostgres().exchangeBytes(2, 3, encodePostgresMessage("Q", "ALTER TABLE ports ADD note text\x00"),
 			encodePostgresMessage("E", "SERROR\x00C55P03\x00Mlock timeout\x00\x00")+encodePostgresMessage("Z", "I")).ExitProcess(1)
-	}, "cause: lock wait .* b had run SELECT config -> 'mtu' FROM ports in a transaction", ""}})
+	}, "cause: lock wait .* it had run SELECT config -> 'mtu' FROM ports in a transaction", ""}})
 }
 
 func TestPrintedReplyDecidesNothing(t *testing.T) {
@@ -211,7 +211,7 @@ func TestIgnoredErrorOfAQueryIsOnlyALead(t *testing.T) {
 	runStatementTests(t, map[string]statementTest{"captured output": {func(a, _, _ inspecttest.Client) {
 		addFailedQuery(a, true)
 		a.WaitChild(a.ForkChild().ExitProcess(0)).WritePayload(2, "assertion failed\n").ExitProcess(2)
-	}, `cause: error \(unconfirmed`, ""}})
+	}, `cause: error \(unconfirmed.* may have ignored it`, ""}})
 }
 
 func TestFailureOfAPipelineHasTheMessageOfItsFailedCommand(t *testing.T) {
@@ -281,7 +281,7 @@ func TestImportOfPythonIsNoCheck(t *testing.T) {
 	a.OpenFile(3, "/work", unix.O_RDONLY|unix.O_DIRECTORY).AddInput(unix.SYS_GETDENTS64, 0, nil, 3).CloseDescriptor(3)
 	b.OpenFile(3, "/work/state", unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL)
 	a.OpenFile(3, "/work/state", unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL).SetErrno(unix.EEXIST).ExitProcess(1)
-	requireStatements(t, newTestExplainer(t, log), "cause: write conflict .* b wrote /work/state", "a read")
+	requireStatements(t, newTestExplainer(t, log), "b changed /work/state first", "a checked")
 	a.Argv[1] = "/opt/a.py"
-	requireStatements(t, newTestExplainer(t, log), "a read /work/", "")
+	requireStatements(t, newTestExplainer(t, log), "a checked /work/", "")
 }

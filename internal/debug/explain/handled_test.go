@@ -36,7 +36,7 @@ func TestErrorThatTheScriptCannotHaveSeenIsOnlyALead(t *testing.T) {
 	}
 	runStatementTests(t, map[string]statementTest{
 		"discarded output": {addScript(false), `cause: error \(unconfirmed`, ""},
-		"captured output":  {addScript(true), `cause: error \(unconfirmed`, ""},
+		"captured output":  {addScript(true), "may have ignored it", "last thing"},
 	})
 }
 
@@ -59,7 +59,7 @@ func TestEndOfAPipelineIsNoTimeout(t *testing.T) {
 	}
 	runTimedTests(t, map[string]timedTest{
 		"discarded output": {addPipeline(false), `\(unconfirmed`, ""},
-		"captured output":  {addPipeline(true), "Possible cause: timeout", ""},
+		"captured output":  {addPipeline(true), `cause: timeout \(consistent`, ""},
 	})
 }
 
@@ -75,7 +75,7 @@ func TestQueryOfASettingIsLaterWork(t *testing.T) {
 	}
 	runTimedTests(t, map[string]timedTest{
 		"SHOW":     {addQuery("SHOW wal_level"), `\(unconfirmed`, ""},
-		"constant": {addQuery("SELECT 1"), "Possible cause: error", "No later reply"},
+		"constant": {addQuery("SELECT 1"), `cause: error \(consistent`, "the last thing that"},
 		"CONFIG GET": {func(a, _, _ script) {
 			client := a.asRedisClient()
 			client.SendCommand("-READONLY this is a replica\r\n", "SET", "statistics", "1")
@@ -108,12 +108,12 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			a.setSecond(1).connectPeer(6, deviceAddress).SendPayload(6, "show settings\n")
 			a.expirePoll(6, 2).CloseDescriptor(6)
 			a.connectPeer(socket, deviceAddress).runCommand(3, 3, "show settings", "retries 3").WritePayload(2, "the setting timeout is missing\n").ExitProcess(1)
-		}, `\(unconfirmed.* a repeated its request`, ""},
+		}, `\(unconfirmed.* A later attempt succeeded`, ""},
 		"equal request after a rollback": {func(a, _, _ script) {
 			a.setSecond(1).connectPeer(6, deviceAddress).SendPayload(6, "commit\n")
 			a.expirePoll(6, 2).CloseDescriptor(6)
 			a.connectPeer(socket, deviceAddress).runCommand(3, 3, "rollback", "ok").runCommand(4, 4, "commit", "ok").WritePayload(2, "commit timeout\n").ExitProcess(1)
-		}, "cause: timeout", "repeated its request"},
+		}, `cause: timeout \(confirmed`, "later attempt"},
 		"timeout before a message that merely has that word": {func(a, _, _ script) {
 			a.setSecond(1).connectPeer(socket, deviceAddress).SendPayload(socket, "show health\n")
 			a.expirePoll(socket, 2).CloseDescriptor(socket)
@@ -124,7 +124,7 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			a.setSecond(1).connectPeer(6, deviceAddress).SendPayload(6, "show health\n")
 			a.expirePoll(6, 2).CloseDescriptor(6)
 			a.connectPeer(socket, deviceAddress).runCommand(3, 3, "show health", "ok").WritePayload(2, "the check timed out\n").ExitProcess(1)
-		}, "Possible cause: timeout .* repeated its request", ""},
+		}, `cause: timeout \(consistent`, ""},
 		"lock that a retry got": {func(a, b, _ script) {
 			holder, waiter := b.asRedisClient(), a.asRedisClient()
 			holder.SendCommand("+OK\r\n", "SET", "lock", "b", "NX")
@@ -132,16 +132,16 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			holder.SendCommand(":1\r\n", "DEL", "lock")
 			waiter.SendCommand("+OK\r\n", "SET", "lock", "a", "NX")
 			a.ExitProcess(1)
-		}, `\(unconfirmed.* a repeated its request`, ""},
+		}, `\(unconfirmed.* A later attempt succeeded`, ""},
 		"handled timeout before a poll": {func(a, _, _ script) {
 			a.setSecond(1).connectPeer(socket, deviceAddress).SendPayload(socket, "show banner\n")
 			addPolls(a.expirePoll(socket, 2), 4, 0.5)
-		}, "a made at least", ""},
-		"slow poll": {func(a, _, _ script) { addPolls(a, 4, 5) }, "4 requests like this one", ""},
+		}, "a polled", ""},
+		"slow poll": {func(a, _, _ script) { addPolls(a, 4, 5) }, "polled \\S+ 4 times", ""},
 		"output of a child stops after a line": {func(a, _, _ script) {
 			child := script{a.setSecond(1).CreatePipe(8, 9).ForkChild()}.connectPeer(socket, deviceAddress).runCommand(2, 2, "copy tftp flash", "Copying").expirePoll(socket, 3)
 			a.WaitChild(child.ExitProcess(0)).WritePayload(2, "timed out\n").ExitProcess(1)
-		}, `cause: timeout \(consistent`, ""},
+		}, `cause: timeout \(confirmed`, ""},
 		"retry that one page shows once": {func(a, _, _ script) {
 			client := inspecttest.Client{Process: a.Process}
 			connectDevices(client, 5000)
@@ -149,7 +149,7 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			sendHTTP(client, firstDevice, `POST /orders {"item":"sfp"}`, `201 {"id":2}`)
 			sendHTTP(client, firstDevice, "GET /orders?limit=1", `200 [{"item":"sfp"}]`)
 			a.ExitProcess(1)
-		}, "duplicate retry", ""},
+		}, "applied twice", ""},
 		"poll that reads its result": {func(a, b, _ script) {
 			poller, worker := a.asRedisClient(), b.asRedisClient()
 			for second := range 3 {
@@ -159,7 +159,7 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			worker.WriteKey("job", "failed")
 			poller.ReadKey("job", "failed")
 			a.ExitProcess(1)
-		}, `another script's write \(consistent.* b then wrote it`, "non-repeatable"},
+		}, `another script's write \(consistent.* while a polled it`, "non-repeatable"},
 		"rollback by deleting the parent": {func(a, _, _ script) {
 			client := inspecttest.Client{Process: a.Process}
 			connectDevices(client, 5000)
@@ -167,7 +167,7 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			sendHTTP(client, secondDevice, `PUT /vlans/30/name "voice"`, "422")
 			sendHTTP(client, firstDevice, "DELETE /vlans/30", "200")
 			a.ExitProcess(1)
-		}, "earlier, a sent .*; then ", "half.applied"},
+		}, "may have undone it", "has it"},
 		"slow checks that pass": {func(a, _, _ script) {
 			for _, second := range []float64{1, 4, 7} {
 				check := script{a.setSecond(second).ForkChild()}.connectPeer(socket, "10.1.0.1:80").getURL(second+0.1, second+0.1, "/health", 200)
@@ -179,18 +179,18 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			child := script{a.setSecond(1).CreatePipe(8, 9).ForkChild()}.connectPeer(socket, deviceAddress).runCommand(2, 2, "show status", "OK").expirePoll(socket, 3)
 			a.WaitChild(child.ExitProcess(0))
 			a.WaitChild(a.ForkChild().ExitProcess(0)).WritePayload(2, "timed out\n").ExitProcess(1)
-		}, `the last line received was "OK"`, `\(confirmed`},
-		"change that expired":         {addExpiringChange("1"), "cause: error", "half.applied"},
-		"change that has not expired": {addExpiringChange("3600"), "half-applied change", ""},
-		"long poll":                   {func(a, _, _ script) { addPolls(a, 400, 0.01) }, "400 requests like this one", ""},
+		}, "That reply may have been complete", `\(confirmed`},
+		"change that expired":         {addExpiringChange("1"), "its time to live may have ended", "has it"},
+		"change that has not expired": {addExpiringChange("3600"), "is half applied", ""},
+		"long poll":                   {func(a, _, _ script) { addPolls(a, 400, 0.01) }, "polled \\S+ 400 times", ""},
 		"poll before a late write": {func(a, b, _ script) {
 			addPolls(a, 2, 5)
 			b.setSecond(12).asRedisClient().WriteKey("job", "done")
-		}, "cause: early read .* b then wrote it", "nothing makes it wait"},
+		}, "cause: early read .* before b wrote it", "nothing makes it wait"},
 		"late write of another value": {func(a, b, _ script) {
 			addPolls(a, 4, 0.5)
 			b.setSecond(12).asRedisClient().WriteKey("job", "failed")
-		}, "No replay confirmed it", `\(confirmed`},
+		}, "no replay showed that the later write would have ended it", `\(confirmed`},
 		"clean-up after a poll": {func(a, b, c script) {
 			b.setSecond(1).asRedisClient().WriteKey("job", "running")
 			addPolls(a, 4, 0.5)
@@ -207,7 +207,7 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			sleeper.EnterAccess(unix.SYS_NANOSLEEP, nil)
 			sleeper.setSecond(3.3).EndProcess(int64(unix.SIGTERM))
 			a.EndProcess(int64(unix.SIGTERM))
-		}, "a made at least", ""},
+		}, "a polled", ""},
 		"retry that a list shows once": {func(a, _, _ script) {
 			client := inspecttest.Client{Process: a.Process}
 			connectDevices(client, 5000)
@@ -215,13 +215,13 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 			sendHTTP(client, firstDevice, `POST /orders {"item":"sfp"}`, `201 {"id":1}`)
 			sendHTTP(client, firstDevice, "GET /orders", `200 [{"item":"sfp"}]`)
 			a.ExitProcess(1)
-		}, "", "duplicate retry"},
+		}, "", "applied twice"},
 		"writer that repeats its value": {func(a, b, _ script) {
 			writer := b.setSecond(1).asRedisClient()
 			writer.WriteKey("job", "running")
 			addPolls(a, 4, 0.5)
 			writer.WriteKey("job", "running")
-		}, "b sent that peer: SET job running", "did not write it again"},
+		}, "no later change was found", "did not write it again"},
 		"retry after many reads": {func(a, _, _ script) {
 			a.setSecond(1).connectPeer(socket, inspecttest.StoreAddress).SendPayload(socket, inspecttest.EncodeCommand("INCR", "used"))
 			a.expirePoll(socket, 2).CloseDescriptor(socket)
@@ -238,7 +238,7 @@ func TestStatementsOnRetriesAndPolls(t *testing.T) {
 		}, "", "without that change"},
 		"rollback by the script": {func(a, _, _ script) {
 			a.setSecond(1).connectPeer(socket, deviceAddress).runCommand(2, 2, "set mtu ge1 9000", "ok").runCommand(3, 3, "rollback", "ok").runCommand(4, 4, "show mtu ge1", "1500").ExitProcess(1)
-		}, "a sent that peer: rollback", ""},
+		}, "a had sent that peer: rollback", ""},
 		"command that changes no setting": {func(a, b, _ script) {
 			a.setSecond(1).connectPeer(socket, deviceAddress).runCommand(2, 2, "set mtu ge1 9000", "ok").runCommand(4, 4, "show mtu ge1", "1500").ExitProcess(1)
 			b.setSecond(2.5).connectPeer(socket, deviceAddress).runCommand(3, 3, "terminal length 0", "ok")
@@ -256,11 +256,4 @@ func TestKilledChildPrecedesTheNextOne(t *testing.T) {
 	reader.asRedisClient().ReadKey("port7", "down")
 	parent.WaitChild(reader.WritePayload(2, "port7 is down\n").ExitProcess(1)).ExitProcess(1)
 	requireStatements(t, newTestExplainer(t, log), "", "another script's write")
-}
-
-func TestLoggedErrorBeforeAnUnrelatedExitIsOnlyALead(t *testing.T) {
-	runTimedTests(t, map[string]timedTest{"usage error": {func(a, _, _ script) {
-		a.setSecond(1).connectPeer(socket, "10.1.0.1:80").SendPayload(socket, "GET /metrics HTTP/1.1\r\nHost: api\r\n\r\n")
-		a.expirePoll(socket, 2).WritePayload(2, "metrics skipped: timed out\n").WritePayload(1, "usage: a DEVICE\n").ExitProcess(2)
-	}, "Possible cause: timeout", ""}})
 }

@@ -5,11 +5,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
+	"reprise/internal/analysis/traffic"
 	"reprise/internal/debug/explain/detect"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
@@ -53,14 +57,16 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 		return isSelectedChannel[component.ChannelID]
 	})
 	if len(options.Peers) == 0 {
-		clients, isSelectedChannel = options.Processes, nil // the file system is not a component
+		clients = options.Processes // the file system is not a component
 	} else {
 		clients = slices.DeleteFunc(clients,
 			func(index int) bool { _, isFound := slices.BinarySearch(options.Processes, index); return !isFound })
 	}
 	var pairings pairingCollector
-	loader := historyLoader{e, options, clients, isSelectedChannel, inspect.NewKeyMatcher(options.Key), pairings.addRequest}
-	requests, isIndirect, err := loader.loadHistory(ctx)
+	requests, isIndirect, err := e.loadHistory(ctx, clients, options, func(decoded *inspect.DecodedRequest) bool {
+		pairings.addRequest(decoded)
+		return len(options.Peers) == 0 || isSelectedChannel[decoded.Connection.Channel.ID]
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -77,8 +83,7 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 		entries[index] = HistoryEntry{Process: e.Processes[current.ID.Process].Name, Access: current.Access, Time: current.SendTime.UTC(),
 			Channel: current.Channel, Outcome: current.Outcome.String(), Request: current.Summary, After: []inspect.Link{},
 			Note: notes[current]}
-		// PostgreSQL answers the commit of an aborted transaction with ROLLBACK, and the text of a call on a file has no result.
-		if current.Transaction.IsAborted && current.Action.HasAny(protocol.ActionCommit) || current.IsFile && current.IsRefused() {
+		if current.Transaction.IsAborted && current.Action.HasAny(protocol.ActionCommit) { // PostgreSQL answers it with ROLLBACK
 			entries[index].Outcome = protocol.OutcomeFailed.String()
 		}
 		pairings.completeEntry(&entries[index], current)
@@ -90,6 +95,57 @@ func (e *Explainer) ListHistory(ctx context.Context, options HistoryOptions) ([]
 		}
 	}
 	return entries, nil
+}
+
+// loadHistory returns the requests to the selected peers that name options.Key. A second pass adds those that may have changed
+// the same rows or keys under another name, such as an UPDATE with another predicate, and marks them in isIndirect.
+func (e *Explainer) loadHistory(ctx context.Context, clients []int, options HistoryOptions,
+	isSelectedPeer graph.RequestSelector) (requests []*graph.Request, isIndirect map[traffic.RequestID]bool, err error) {
+	// The order of effects differs a little from that of the sends, so twice the limit are ordered.
+	limit, isSelectedKey := 2*min(options.Limit, math.MaxInt32), inspect.NewKeyMatcher(options.Key)
+	isNamed := func(decoded *inspect.DecodedRequest) bool {
+		return options.Key == "" || decoded.FindOperation(isSelectedKey) != nil || decoded.ChangesRangeOf(options.Key)
+	}
+	otherWrites := make([]map[keyScheme]bool, len(e.Processes))
+	requests, err = e.LoadLatestRequests(ctx, clients, limit, func(decoded *inspect.DecodedRequest) bool {
+		if !isSelectedPeer(decoded) {
+			return false
+		} else if isNamed(decoded) {
+			return true
+		}
+		for index := range decoded.Operations {
+			if write := &decoded.Operations[index]; mayWriteUnnamedKey(write) {
+				if otherWrites[decoded.ID.Process] == nil {
+					otherWrites[decoded.ID.Process] = map[keyScheme]bool{}
+				}
+				otherWrites[decoded.ID.Process][getKeyScheme(decoded.Connection.Channel.ID, write)] = true
+			}
+		}
+		return false
+	})
+	footprints := groupAliasedFootprints(requests, isSelectedKey, otherWrites)
+	if err != nil || len(footprints) == 0 {
+		return requests, nil, err
+	}
+	var mutex sync.Mutex
+	isIndirect = map[traffic.RequestID]bool{}
+	requests, err = e.LoadLatestRequests(ctx, clients, limit, func(decoded *inspect.DecodedRequest) bool {
+		if isNamed(decoded) {
+			return isSelectedPeer(decoded)
+		} else if !slices.ContainsFunc(decoded.Operations, func(write protocol.Operation) bool {
+			return mayWriteUnnamedKey(&write) &&
+				slices.ContainsFunc(footprints[getKeyScheme(decoded.Connection.Channel.ID, &write)], func(own *graph.Operation) bool {
+					return protocol.MayOverlap(&own.Operation, &write)
+				})
+		}) {
+			return false
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		isIndirect[decoded.ID] = true
+		return true
+	})
+	return requests, isIndirect, err
 }
 
 // keyScheme is a way to name the keys of a namespace. Within one that is not wide, different keys are different state.
@@ -114,8 +170,11 @@ func mayWriteUnnamedKey(own *protocol.Operation) bool {
 // groupAliasedFootprints returns, for each scheme of otherWrites, the selected footprints of requests that a write of that scheme may
 // overlap.
 func groupAliasedFootprints(requests []*graph.Request, isSelectedKey func(string) bool,
-	schemes map[keyScheme]bool) map[keyScheme][]*graph.Operation {
-	footprints, isSeen := map[keyScheme][]*graph.Operation{}, map[graph.FootprintID]bool{}
+	otherWrites []map[keyScheme]bool) map[keyScheme][]*graph.Operation {
+	schemes, footprints, isSeen := map[keyScheme]bool{}, map[keyScheme][]*graph.Operation{}, map[graph.FootprintID]bool{}
+	for _, own := range otherWrites {
+		maps.Copy(schemes, own)
+	}
 	for _, current := range requests {
 		for _, own := range current.Operations {
 			if len(schemes) == 0 || own.IsWide() || !isSelectedKey(own.Target) || isSeen[own.GetFootprintID()] {

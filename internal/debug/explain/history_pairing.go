@@ -19,7 +19,7 @@ var pairingNotes = map[string]string{
 }
 
 const pairingCaveat = "Where the protocol is not decoded, a row shows what arrived before the next send. " +
-	"Whether that answers the request is unknown.\n--key finds such a request only if it is one line with a common verb; --peer lists all.\n"
+	"Whether that answers the request is unknown.\n"
 
 // pairingCollector keeps the protocol.Pairing of the requests to undecoded peers. It is safe for concurrent use.
 type pairingCollector struct {

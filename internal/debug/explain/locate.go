@@ -5,14 +5,11 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/base/parallel"
-	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
-	"reprise/internal/debug/message"
 )
 
 // StackMode says when LocateCode replays scripts to read their stacks.
@@ -29,9 +26,6 @@ const (
 // LocateCode sets the Code of the steps. For Python it replays the scripts up to each step and
 // reads the stack. For other languages, and when that is too slow or fails, it guesses from the text.
 func (e *Explainer) LocateCode(ctx context.Context, explanation *Explanation, mode StackMode) error {
-	if failure := explanation.Failure; !failure.IsChosen && len(failure.Chain) > 0 {
-		failure.Code = message.LocateException(&e.Formatter, failure.GetOrigin().Lines)
-	}
 	var steps []*graph.Step
 	var processIndexes []int
 	var eventCount uint64
@@ -48,7 +42,7 @@ func (e *Explainer) LocateCode(ctx context.Context, explanation *Explanation, mo
 		explanation.Caveats = append(explanation.Caveats,
 			"The scripts are long, so their stacks were not read; why --stacks replays them to do so.")
 	default:
-		if err := e.readStepStacks(ctx, steps, explanation.stacks); ctx.Err() != nil {
+		if err := e.readStepStacks(ctx, steps); ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
 			explanation.Caveats = append(explanation.Caveats, "Stacks are missing: "+e.Formatter.FormatText(err.Error())+".")
@@ -57,54 +51,13 @@ func (e *Explainer) LocateCode(ctx context.Context, explanation *Explanation, mo
 	return e.guessCode(ctx, explanation.Steps)
 }
 
-// prefetchStacks starts to read the stacks of the first of findings, if that is a race on one footprint. The result waits for them
-// if that finding is still the first of ranked, and otherwise cancels the replay.
-func (s *search) prefetchStacks(ctx context.Context, findings []*finding.Finding) func(ranked []*finding.Finding) stackMap {
-	if !s.explainer.PrefetchesStacks || s.explainer.Tools.ReadStacks == nil || len(s.ListReaches()) == 1 || len(findings) == 0 ||
-		!findings[0].IsCycle || findings[0].IsAcrossFootprints {
-		return func([]*finding.Finding) stackMap { return nil }
-	}
+func (e *Explainer) readStepStacks(ctx context.Context, steps []*graph.Step) error {
 	var accesses []causal.AccessID
-	for _, part := range findings[0].ListRequests() {
-		if process := &s.Processes[part.ID.Process]; graph.IsPython(process) && process.EventCount <= graph.MaxQuickEventCount/2 {
-			accesses = append(accesses, part.GetAccessID())
-		}
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	best, stacks := findings[0], stackMap{}
-	var reading sync.WaitGroup
-	reading.Go(func() {
-		frames, err := s.explainer.Tools.ReadStacks(ctx, s.explainer.Analyzer, accesses)
-		for index := 0; index < len(frames) && err == nil; index++ { // LocateCode meets an error again, and reports it
-			stacks[accesses[index]] = frames[index]
-		}
-	})
-	return func(ranked []*finding.Finding) stackMap {
-		defer cancel()
-		if ranked[0] != best {
-			cancel()
-		}
-		reading.Wait()
-		return stacks
-	}
-}
-
-// stackMap holds the Python stack before each of some accesses.
-type stackMap map[causal.AccessID][]inspect.Frame
-
-func (e *Explainer) readStepStacks(ctx context.Context, steps []*graph.Step, prefetched stackMap) (err error) {
-	var accesses []causal.AccessID
-	var stacks [][]inspect.Frame
 	for _, step := range steps {
 		accesses = append(accesses, step.ID)
-		if frames, isPrefetched := prefetched[step.ID]; isPrefetched {
-			stacks = append(stacks, frames)
-		}
 	}
-	if len(stacks) < len(steps) {
-		e.ReportProgress("reading the stacks by replay")
-		stacks, err = e.Tools.ReadStacks(ctx, e.Analyzer, accesses)
-	}
+	e.ReportProgress("reading the stacks by replay")
+	stacks, err := e.Tools.ReadStacks(ctx, accesses)
 	for index, frames := range stacks {
 		steps[index].Stack, steps[index].Code = frames, chooseFrame(inspect.SelectScriptFrames(frames), steps[index].Request)
 	}

@@ -3,6 +3,7 @@ package explain
 import (
 	"fmt"
 	"io"
+	"regexp"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -34,13 +35,13 @@ func TestSignalThatEndsAPollIsATimeout(t *testing.T) {
 			child.setSecond(end)
 		}
 	}
-	const poll = `cause: timeout \(consistent\) a made at least 3 requests`
+	const poll = `cause: timeout \(consistent\) a polled \S+ 3 times`
 	runTimedTests(t, map[string]timedTest{
 		"in a pause":              {addPoll(addSleep(8)), poll, ""},
 		"between two calls":       {addPoll(func(child script) { child.CloseDescriptor(9) }), poll, ""},
 		"in an attempt":           {addPoll(addAttempt(10.01)), poll, "for a reply"},
-		"in an attempt that hung": {addPoll(addAttempt(12.5)), "cause: timeout .* for a reply", "like this one"},
-		"long after the loop":     {addPoll(addSleep(60)), "cause: killed", `\) a made at least`},
+		"in an attempt that hung": {addPoll(addAttempt(12.5)), "cause: timeout .* for a reply", "polled"},
+		"long after the loop":     {addPoll(addSleep(60)), "slept for", `\) a polled`},
 	})
 }
 
@@ -61,11 +62,33 @@ func TestLoopOverDevicesIsNoPoll(t *testing.T) {
 	}
 	getDeviceKey := func(index int) string { return fmt.Sprint("device:", index) }
 	runTimedTests(t, map[string]timedTest{
-		"early change": {addLoop(1, getDeviceKey), "a read version .*, b then wrote it, and a then read", "timeout|like this one|gave up"},
-		"late change":  {addLoop(9, getDeviceKey), "a read version .*, b then wrote it, and a then read", "timeout|like this one|gave up"},
-		"no change":    {addLoop(-1, getDeviceKey), "", "timeout|like this one|gave up"},
-		"heartbeat":    {addLoop(-1, func(int) string { return "heartbeat" }), "a made at least 10 requests", ""},
+		"early change": {addLoop(1, getDeviceKey), "b changed version .* between two reads by a", "timeout|polled|gave up"},
+		"late change":  {addLoop(9, getDeviceKey), "b changed version .* between two reads by a", "timeout|polled|gave up"},
+		"no change":    {addLoop(-1, getDeviceKey), "", "timeout|polled|gave up"},
+		"heartbeat":    {addLoop(-1, func(int) string { return "heartbeat" }), "a polled " + inspecttest.StoreAddress + " 10 times", ""},
 	})
+}
+
+func TestPollReportsItsFailedAttempts(t *testing.T) {
+	const running, expired = `200 {"state":"running"}`, `401 {"error":"session expired"}`
+	for expected, replies := range map[string][]string{
+		`3 times.* never changed: .* was found\.$`:                                                        {running, running, running},
+		`3 times.* did not change in that time: .* was found\.$`:                                          {expired, running, running, running},
+		`did not change in that time.* After that reply, 2 attempts failed. The last was GET /job -> 401`: {running, running, running, expired, expired},
+	} {
+		log := eventtest.NewLog()
+		a := inspecttest.AddClient(log, "a")
+		connectDevices(a, 5000)
+		for _, reply := range replies {
+			sendHTTP(a, firstDevice, "GET /job", reply)
+		}
+		a.WritePayload(2, "timed out waiting for job\n").ExitProcess(1)
+		explainer := newTestExplainer(t, log)
+		search := inspecttest.RequireValue(explainer.startSearch(t.Context(), explainer.ListFailures()[0]))
+		if description := search.renderFinding(search.ListInputFindings(t.Context())[0]).Description; !regexp.MustCompile(expected).MatchString(description) {
+			t.Errorf("%q does not match %q", description, expected)
+		}
+	}
 }
 
 func TestReadLoopIsNoPoll(t *testing.T) {
@@ -79,15 +102,15 @@ func TestReadLoopIsNoPoll(t *testing.T) {
 		}
 	}
 	runTimedTests(t, map[string]timedTest{
-		"lines":           {addReads("sw1\n", "sw2\n", "sw3\n", ""), "", "like this one"},
-		"end of the file": {addReads("", "", ""), "", "Probable cause"},
+		"lines":           {addReads("sw1\n", "sw2\n", "sw3\n", ""), "", "polled"},
+		"end of the file": {addReads("", "", ""), "polled files 3 times.* never changed", ""},
 		"rewound file": {func(a, _, _ script) {
 			a.OpenFile(3, "/work/temperature", unix.O_RDONLY)
 			for index := range 3 {
 				a.sleepUntil(float64(1+index)).AddInput(unix.SYS_LSEEK, 0, nil, 3, 0, io.SeekStart).ReadPayload(3, fmt.Sprint(50-index))
 			}
 			a.WritePayload(2, "timed out\n").ExitProcess(1)
-		}, "", "like this one"},
+		}, "polled files 3 times", "never changed"},
 		"two passes": {func(a, _, _ script) {
 			a.OpenFile(3, "/work/hosts", unix.O_RDONLY).AddInput(unix.SYS_LSEEK, 0, nil, 3, 0, io.SeekCurrent)
 			for index, content := range []string{"sw1\n", "sw2\n", "", "sw1\n", "sw2\n", ""} {
@@ -96,21 +119,7 @@ func TestReadLoopIsNoPoll(t *testing.T) {
 				}
 			}
 			a.WritePayload(2, "failed\n").ExitProcess(1)
-		}, "", "like this one"},
-		"growing file": {addReads("first\n", "", "second\n", "", "", "third\n"), "", "like this one"},
+		}, "", "polled"},
+		"growing file": {addReads("first\n", "", "second\n", "", "", "third\n"), "polled files 6 times", "never changed"},
 	})
-}
-
-func TestPollCountsOnlyItsEqualAttempts(t *testing.T) {
-	const running, expired = `200 {"state":"running"}`, `401 {"error":"session expired"}`
-	for _, replies := range [][]string{{running, running, running}, {expired, running, running, running}} {
-		log := eventtest.NewLog()
-		a := inspecttest.AddClient(log, "a")
-		connectDevices(a, 5000)
-		for _, reply := range replies {
-			sendHTTP(a, firstDevice, "GET /job", reply)
-		}
-		a.WritePayload(2, "timed out waiting for job\n").ExitProcess(1)
-		requireStatements(t, newTestExplainer(t, log), `cause: timeout .* at least 3 requests .*: GET /job -> 200`, "")
-	}
 }

@@ -6,152 +6,142 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
-	"reprise/internal/analysis/causal"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
-	"reprise/internal/recording/activity"
 )
 
-// explainWithOtherRuns repeats a search together with the other runs that may have influenced the script.
-// own is the explanation within the script's run, or nil if it has not been made. suspectPeer is that of inspect.Overlap.
-func (s *search) explainWithOtherRuns(ctx context.Context, own *Explanation, suspectPeer string) (*Explanation, error) {
-	s.ReportProgress("looking in other runs")
-	overlap := inspect.Overlap{ProcessIndex: s.Failure.ID.Process, End: s.Failure.Time, MaxEventCount: graph.MaxScanEventCount,
-		SuspectPeer: suspectPeer}
+// explainWithOtherRuns repeats an investigation together with the runs that used the same peers while the
+// script ran. It returns that explanation if its cause involves one of them, and otherwise adds a caveat to own.
+func (s *search) explainWithOtherRuns(ctx context.Context, own *Explanation) (*Explanation, error) {
+	overlap := inspect.Overlap{End: s.Failure.Time, MaxEventCount: graph.MaxScanEventCount}
+	overlap.Start, _ = s.GetTimeSpan(s.GetScriptIndex(s.Failure.ID.Process))
+	for _, observed := range s.Observations {
+		if observed.IsFile {
+			overlap.Host = s.Processes[s.Failure.ID.Process].Script.Host
+		} else if !slices.Contains(overlap.Peers, observed.Address) {
+			overlap.Peers = append(overlap.Peers, observed.Address)
+		}
+	}
+	if own.Cause != nil && own.Cause.Channel != "" && own.finding.Subject == nil && !slices.Contains(overlap.Peers, own.Cause.Channel) {
+		overlap.Peers = append(overlap.Peers, own.Cause.Channel) // of a connect
+	}
+	// Only the runs that used the peer during a wait can have had a request in flight, and the number of searched runs is bounded.
+	if own.Cause != nil && own.Cause.Kind == finding.Timeout && own.finding.UnblockedWait != nil {
+		if waited := own.finding.UnblockedWait; waited.Request != nil && !waited.Request.IsFile && waited.AttemptCount == 1 &&
+			!waited.Request.WaitsForMessage() {
+			overlap.Start, overlap.End = waited.Start.Add(-time.Second), waited.End
+			overlap.Peers, overlap.Host = []string{waited.Request.Address}, ""
+		}
+	}
+	if len(overlap.Peers) == 0 && overlap.Host == "" {
+		return own, nil
+	}
+	s.ReportProgress("looking in overlapping runs")
 	combined, err := s.OpenOverlappingRuns(ctx, overlap)
 	if err != nil {
-		combined = &inspect.CombinedRuns{Omissions: []string{err.Error()}}
+		own.Caveats = append(own.Caveats, "Other runs could not be searched: "+s.Formatter.FormatText(err.Error())+".")
+		return own, ctx.Err()
 	}
-	if combined.Analyzer != nil {
-		wider, err := s.explainInCombination(ctx, combined)
-		if err = errors.Join(err, combined.Close()); err != nil {
-			return nil, err
-		}
-		if own == nil || s.isImprovement(wider, own) {
-			own = wider
-		}
-	}
-	if own == nil {
-		if own, err = s.explainFailure(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if peer := findSuspectPeer(own); peer != "" && suspectPeer == "" {
-		return s.explainWithOtherRuns(ctx, own, peer)
-	}
-	s.addSearchedRuns(own, combined)
-	return own, ctx.Err()
-}
-
-// findSuspectPeer returns the address of a decoded peer whose unusual reply no writer of its keys explains, or "".
-// A trigger, a view or the logic of an application may then have carried the change from another key.
-func findSuspectPeer(explanation *Explanation) string {
-	found := explanation.finding
-	if found == nil || !found.HasEvidence(finding.DeviatesFromPassing) || len(found.Notes) > 1 {
-		return ""
-	} else if shown := found.GetShownRequest(); shown != nil && !shown.IsOpaque && (shown.IsSQL() || !shown.HasIndependentKeys()) {
-		return shown.Address
-	}
-	return ""
-}
-
-// isImprovement reports whether wider, which includes other runs, says more than own. Quoted calls of another run are no evidence,
-// so they displace neither a finding nor the quoted calls of the script's own run.
-func (s *search) isImprovement(wider, own *Explanation) bool {
-	if wider.Cause == nil || len(wider.OtherRunSteps) == 0 {
-		return false
-	} else if own.Cause == nil {
-		return true
-	}
-	isInOtherRun := func(step *graph.Step) bool { return step.ID.Process >= len(s.Processes) }
-	hasRole := wider.RemoteFailure != nil || slices.ContainsFunc(wider.finding.AccessSteps, isInOtherRun) ||
-		slices.ContainsFunc(wider.OtherRunSteps, func(step *graph.Step) bool { return wider.finding.Notes[step.Request] != "" })
-	if !hasRole && slices.ContainsFunc(own.Steps, func(step *graph.Step) bool { return !s.IsOwn(step.ID.Process) }) {
-		return false
-	}
-	return own.Cause.Confidence == finding.Unconfirmed || wider.finding.GetTier() <= own.finding.GetTier()
-}
-
-// explainRemoteFailure returns runner, the explanation of a script that has started others over SSH. If one of those has failed, and
-// nothing but that connection explains the script's own failure, it returns the explanation of the first such failure instead.
-func (e *Explainer) explainRemoteFailure(ctx context.Context, runner *Explanation, remoteStarts []inspect.RemoteStart) (*Explanation,
-	error) {
-	failures := slices.DeleteFunc(e.ListFailures(), func(id causal.AccessID) bool {
-		_, endTime := e.GetTimeSpan(id.Process)
-		return endTime.After(runner.Failure.Time.Add(activity.LaterMargin)) ||
-			!slices.ContainsFunc(remoteStarts, func(remote inspect.RemoteStart) bool {
-				isExplained := runner.Cause != nil && runner.Cause.Confidence != finding.Unconfirmed && runner.Cause.Channel != "" &&
-					!inspect.MatchPeer(remote.Peer, runner.Cause.Channel)
-				return remote.ProcessIndex == e.GetScriptIndex(id.Process) && !isExplained
-			})
-	})
-	if len(failures) == 0 || runner.Failure.IsChosen {
-		return runner, nil
-	}
-	failure, err := e.ReadFailure(ctx, failures[0])
-	if err != nil {
-		return nil, err
-	}
-	subject, err := e.StartInvestigation(ctx, failure, graph.CompleteReach)
-	if err != nil {
-		return nil, err
-	}
-	remote, err := e.newSearch(subject, nil).explainFailure(ctx)
-	if err != nil {
-		return nil, err
-	}
-	remote.Failure, remote.RemoteFailure = runner.Failure, failure
-	if name := e.Processes[e.GetScriptIndex(runner.Failure.ID.Process)].Name; !slices.Contains(remote.Scripts, name) {
-		remote.Scripts = append(remote.Scripts, name)
-	}
-	return remote, nil
-}
-
-func (s *search) explainInCombination(ctx context.Context, combined *inspect.CombinedRuns) (*Explanation, error) {
-	explainer := *s.explainer
-	explainer.Reader = &graph.Reader{Analyzer: combined.Analyzer, OnProgress: s.OnProgress}
-	subject, err := explainer.StartInvestigation(ctx, s.Failure, graph.CompleteReach)
-	if err != nil {
-		return nil, err
-	}
-	combinedSearch := explainer.newSearch(subject, s.passingStarts)
-	combinedSearch.isAloneInRun = s.isAloneInRun
-	wider, err := combinedSearch.explainFailure(ctx)
-	if err == nil {
-		wider, err = explainer.explainRemoteFailure(ctx, wider, combined.RemoteStarts)
-	}
-	if err != nil {
-		return nil, err
-	}
-	isInOwnRun := func(step *graph.Step) bool { return step.ID.Process < len(s.Processes) }
-	wider.OtherRunSteps = slices.DeleteFunc(slices.Clone(wider.Steps), isInOwnRun)
-	wider.Steps = slices.DeleteFunc(wider.Steps, func(step *graph.Step) bool { return !isInOwnRun(step) })
-	if len(wider.OtherRunSteps) == 0 || explainer.Tools.NewTrialRunner == nil {
-		return wider, nil
-	}
-	// The caller locates the other steps, after the combination has been closed.
-	return wider, explainer.LocateCode(ctx, &Explanation{Failure: new(*wider.Failure), Steps: wider.OtherRunSteps}, StacksIfQuick)
-}
-
-// addSearchedRuns says what the search of other runs covered and what it left out.
-func (s *search) addSearchedRuns(explanation *Explanation, combined *inspect.CombinedRuns) {
-	const maxNameCount = 5
-	addCaveat := func(format string, arguments ...any) {
-		explanation.Caveats = append(explanation.Caveats, fmt.Sprintf(format, arguments...))
-	}
-	if skipped := combined.SkippedRuns; len(skipped) > 0 {
-		addCaveat("%s may be related, and were too many or too large to search: %s. seal --runs combines them with this one.",
-			display.FormatCount(len(skipped), "more run",
-				"more runs"), display.Escape(strings.Join(skipped[:min(len(skipped), maxNameCount)], ", ")))
+	if len(combined.SkippedRuns) > 0 {
+		own.Caveats = append(own.Caveats,
+			"These runs used the same peers or host at the time, and were too many or too large to search: "+display.Escape(strings.Join(combined.SkippedRuns, ", "))+
+				". seal --runs combines them with this one.")
 	}
 	if !combined.IsComplete() {
-		addCaveat("The search of other runs is incomplete: %s.", s.Formatter.FormatText(strings.Join(combined.Omissions, "; ")))
+		own.Caveats = append(own.Caveats,
+			"The search of other runs is incomplete: "+s.Formatter.FormatText(strings.Join(combined.Omissions, "; "))+".")
 	}
-	if len(combined.Runs) > 0 {
-		addCaveat("%s searched too. NAME@RUN is a script of another run.",
-			display.FormatCount(len(combined.Runs), "other run was", "other runs were"))
+	if combined.Analyzer == nil {
+		return own, nil
 	}
+	wider, err := s.explainInCombination(ctx, combined.Analyzer, own)
+	if err = errors.Join(err, combined.Close()); err != nil {
+		return nil, err
+	}
+	runs := display.Escape(strings.Join(combined.Runs, ", "))
+	if wider == nil || wider.Cause == nil || !slices.ContainsFunc(wider.Steps, s.isInOtherRun) || !isBetterExplanation(wider, own) {
+		if own.Cause == nil || own.Cause.Confidence != finding.Confirmed {
+			own.Caveats = append(own.Caveats, "These overlapping runs were also searched: "+runs+".")
+		}
+		return own, nil
+	}
+	wider.OtherRunSteps = slices.DeleteFunc(slices.Clone(wider.Steps), func(step *graph.Step) bool { return !s.isInOtherRun(step) })
+	wider.Steps = slices.DeleteFunc(wider.Steps, s.isInOtherRun)
+	wider.Scripts = slices.DeleteFunc(wider.Scripts, func(name string) bool {
+		return !slices.ContainsFunc(s.ListProcessIndexes(), func(index int) bool { return s.Processes[index].Name == name })
+	})
+	wider.Caveats = slices.DeleteFunc(wider.Caveats, func(caveat string) bool {
+		return strings.Contains(caveat, " may hide requests") && !slices.Contains(own.Caveats, caveat)
+	})
+	role := "A listed call is from"
+	if s.involvesOtherRun(wider.finding) {
+		role = "The cause involves"
+	}
+	wider.Caveats = append(wider.Caveats, fmt.Sprintf(
+		"%s another run, found among %s. NAME@RUN is a script of that run, and seal --runs combines the runs for a replay of both.",
+		role, runs))
+	return wider, nil
+}
+
+// involvesOtherRun reports whether a finding in combined runs gives a role to a call of another run. Its ContextSteps have none.
+func (s *search) involvesOtherRun(found *finding.Finding) bool {
+	return slices.ContainsFunc(found.ListRequests(), func(part *graph.Request) bool { return part.ID.Process >= len(s.Processes) }) ||
+		slices.ContainsFunc(found.AccessSteps, s.isInOtherRun)
+}
+
+func (s *search) isInOtherRun(step *graph.Step) bool { return step.ID.Process >= len(s.Processes) }
+
+// isBetterExplanation reports whether the cause in other runs has stronger evidence. On a busy peer something
+// always precedes the failure there, so that alone counts only if experiments were impossible and the run itself has no cause.
+func isBetterExplanation(wider, own *Explanation) bool {
+	if tier := wider.finding.GetTier(); tier >= finding.TierLast {
+		// That some other value of a constant input ends the failure says less than a cycle on a later one.
+		isUnexplained := own.Cause == nil || own.Cause.Confidence == finding.Unconfirmed ||
+			own.Cause.Kind == finding.UnexpectedValue && wider.finding.IsCycle
+		isSameRead := own.Cause != nil && own.finding.Subject != nil && wider.finding.Subject != nil &&
+			own.finding.Subject.ID == wider.finding.Subject.ID
+		return isSameRead && own.Cause.Kind == finding.ExternalWrite && tier <= finding.TierPreceding ||
+			tier == finding.TierLast && isUnexplained && wider.finding.Subject != nil
+	}
+	return own.Cause == nil || wider.finding.GetTier() <= own.finding.GetTier() || wider.finding.Fault != nil ||
+		own.Cause.Kind == finding.ExternalWrite
+}
+
+// explainInCombination returns nil unless a finding has a request of another run.
+func (s *search) explainInCombination(ctx context.Context, combined *inspect.Analyzer, own *Explanation) (*Explanation, error) {
+	wider := *s.explainer
+	wider.Reader = &graph.Reader{Analyzer: combined, OnProgress: s.OnProgress}
+	search, err := wider.startSearch(ctx, s.Failure.ID)
+	if err != nil {
+		return nil, err
+	}
+	findings, err := search.ListCandidates(ctx)
+	findings = slices.DeleteFunc(findings, func(found *finding.Finding) bool {
+		// The calls of other runs beside a fault matter only if that fault is the cause.
+		if own.Cause != nil && own.finding.Fault != nil && found.Fault != nil && own.finding.Fault.ID == found.Fault.ID {
+			search.AddPeerContext(found)
+		} else {
+			found.ContextSteps = nil
+		}
+		// A reply on which the failure does not depend stays irrelevant, whoever influenced it. After mutations alone, a trial must show
+		// otherwise.
+		index := slices.IndexFunc(s.Observations, func(own *graph.Request) bool {
+			return found.Fault == nil && found.Subject != nil && own.ID == found.Subject.ID && s.Effects[own] == finding.EffectNone
+		})
+		isIrrelevant := index >= 0 && s.HasOtherWriter(graph.GetMainOperation(s.Observations[index]))
+		found.SetEvidence(finding.LastObservation, found.HasEvidence(finding.LastObservation) &&
+			(index < 0 || !graph.IsFaithful(found.Subject) || found.Subject.Received == nil || found.Subject.HasEmptyResult()))
+		// Among the requests of many runs, some request always has unknown effects.
+		return isIrrelevant || found.Lost != nil && search.MayWriteAnyKey(found.Lost) ||
+			!s.involvesOtherRun(found) && !slices.ContainsFunc(found.ContextSteps, s.isInOtherRun)
+	})
+	if err != nil || len(findings) == 0 {
+		return nil, err
+	}
+	search.Deadline, search.IsCombined = s.Deadline, true
+	return search.explainFindings(ctx, findings)
 }

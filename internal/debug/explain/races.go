@@ -57,65 +57,40 @@ type RaceList struct {
 }
 
 // ListRaces returns at most limit races that end in the processes. If processIndexes is nil
-// it reads all, or in a large run that failed only those that are relevant to the failure, ever further back until it has limit races.
+// it reads all, or in a large run that failed only those that are relevant to the failure.
 // The edges of the causal index nominate the keys, and the conflict graph decides.
 func (e *Explainer) ListRaces(ctx context.Context, processIndexes []int, limit int) (*RaceList, error) {
 	ranker, err := e.newConflictRanker(ctx)
 	if err != nil {
 		return nil, err
 	}
-	reaches := e.ListReaches()
-	if processIndexes != nil || limit == 0 || ranker.explanation == nil {
-		reaches = []graph.Reach{graph.CompleteReach}
-	}
-	whole := ranker.Reader
-	for step := 0; ; step++ {
-		ranker.reach, ranker.window = reaches[step], graph.Window{LastPeriod: e.Index.CountPeriods() - 1}
-		if ranker.explanation != nil {
-			ranker.window = e.FindWindow(ranker.explanation.Failure.ID, ranker.reach)
-		}
-		ranker.Reader = whole.SelectWindow(ranker.window)
-		list, err := ranker.listRaces(ctx, processIndexes, limit)
-		if err != nil || ranker.reach.IsComplete {
-			return list, err
-		} else if len(list.Races) >= limit {
-			list.Caveats = append(list.Caveats, "Only the time around the failure was searched, and the counts are for that; -p '*' searches all.")
-			return list, nil
-		}
-	}
-}
-
-// listRaces is ListRaces within the reach of the ranker.
-func (r *conflictRanker) listRaces(ctx context.Context, processIndexes []int, limit int) (*RaceList, error) {
 	if processIndexes == nil {
-		processIndexes = r.selectProcesses()
+		processIndexes = ranker.selectProcesses()
 	}
-	r.ReportProgress(fmt.Sprintf("reading the conflicts of %d processes", len(processIndexes)))
-	ranked, err := r.rankKeys(ctx, processIndexes)
+	ranked, err := ranker.rankKeys(ctx, processIndexes)
 	if err != nil {
 		return nil, err
 	}
 	var limits graph.SearchLimits
 	holderScanCount := 0 // the graphs share MaxHolderScanCount
 	list := &RaceList{ProcessCount: len(processIndexes)}
-	if race := r.explanation.newCauseRace(ctx); race != nil &&
+	if race := ranker.explanation.newCauseRace(ctx); race != nil &&
 		(slices.Contains(processIndexes, race.First.ID.Process) || slices.Contains(processIndexes, race.Second.ID.Process)) {
 		list.Races = append(list.Races, *race)
 	}
 	for isFull := func() bool { return limit > 0 && len(list.Races) >= limit }; len(ranked) > 0 && !isFull(); {
 		batch := ranked
-		if limit > 0 && !r.readsAllProcesses() {
+		if limit > 0 && !e.IsSmall() {
 			batch = ranked[:min(len(ranked), limit)]
 		}
-		r.ReportProgress("reading the requests on " + display.FormatCount(len(batch), "key", "keys"))
-		loaded, err := r.loadKeyGraph(ctx, batch)
+		loaded, err := ranker.loadKeyGraph(ctx, batch)
 		if err != nil {
 			return nil, err
 		}
 		operations := loaded.groupByTarget()
 		loaded.HolderScanCount = holderScanCount
 		for ; len(batch) > 0 && !isFull(); batch, ranked = batch[1:], ranked[1:] {
-			r.addRace(ctx, list, loaded, batch[0], operations[[2]string{batch[0].channel, batch[0].key}])
+			ranker.addRace(ctx, list, loaded, batch[0], operations[[2]string{batch[0].channel, batch[0].key}])
 		}
 		limits.AddSearchLimit(loaded.SearchLimits)
 		holderScanCount = loaded.HolderScanCount
@@ -172,7 +147,7 @@ func (r *conflictRanker) loadKeyGraph(ctx context.Context, batch []*keyConflicts
 			scope.Processes = append(scope.Processes, int(candidate.fromProcess), int(candidate.toProcess))
 		}
 	}
-	if scope.Processes = slices.Compact(slices.Sorted(slices.Values(scope.Processes))); r.readsAllProcesses() {
+	if scope.Processes = slices.Compact(slices.Sorted(slices.Values(scope.Processes))); r.IsSmall() {
 		scope.Processes = r.ListProcessIndexes()
 	}
 	if _, scope.Focus = r.GetRunSpan(); r.explanation != nil {
@@ -283,14 +258,7 @@ func (r *conflictRanker) findRace(ctx context.Context, loaded *raceGraph, operat
 			best, bestRank, race.Relevance = race, rank, relevanceOrder[rank]
 		}
 	}
-	minRank := bestRank
-	for _, own := range operations {
-		minRank = min(minRank, r.ranks[own.ID.Process])
-	}
 	for _, second := range slices.Backward(operations) {
-		if best != nil && best.Anomaly != "" && bestRank <= minRank {
-			break // no earlier race can be more relevant
-		}
 		if found := loaded.FindAnomaly(ctx, second); found != nil && found.IsCycle {
 			if race := loaded.newAnomalyRace(ctx, found); race != nil {
 				addRace(race)

@@ -41,7 +41,7 @@ func TestTimeoutOfChildDependsOnWhatEndedItsPoll(t *testing.T) {
 		stdinEvents byte
 		expected    string
 	}{
-		"the parent closes stdin": {unix.POLLHUP, "Possible cause: timeout"},
+		"the parent closes stdin": {unix.POLLHUP, `cause: timeout \(consistent`},
 		"the poll expires":        {0, `\(unconfirmed`},
 	} {
 		t.Run(name, func(t *testing.T) {

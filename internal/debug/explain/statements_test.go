@@ -61,7 +61,7 @@ func TestLostUpdateSurvivesAnUnusedReread(t *testing.T) {
 		}
 	}
 	runStatementTests(t, map[string]statementTest{
-		"the write extends the first read":  {addUpdates("1", "1,10", "1,20"), "cause: lost update .* a then overwrote b's value", ""},
+		"the write extends the first read":  {addUpdates("1", "1,10", "1,20"), "cause: lost update .* a overwrote b's k", ""},
 		"the write extends the second read": {addUpdates("1", "1,10", "1,10,20"), "", "lost update"},
 		"the write replaces a field":        {addUpdates(`{"count":1}`, `{"count":2}`, `{"count":3}`), "", "lost update"},
 	})
@@ -100,16 +100,16 @@ func TestHalfAppliedChangeFollowsLaterRequests(t *testing.T) {
 	}
 	addNothing, addRollback := func(inspecttest.Client) {}, func(a inspecttest.Client) { sendHTTP(a, firstDevice, putOld, oldReply) }
 	runStatementTests(t, map[string]statementTest{
-		"rejection":              {addPush("422", addNothing), "half-applied change .* 10.1.0.2:80 answered .* a sent 10.1.0.1:80", ""},
-		"rejection and rollback": {addPush("422", addRollback), "a sent 10.1.0.1:80: .*; then PUT /port .*1500", "half.applied"},
-		"timeout and rollback":   {addPush("", addRollback), "; then PUT /port", "half.applied"},
-		"gateway timeout":        {addPush("504", addNothing), "earlier, a sent 10.1.0.1:80: PUT", "half.applied"},
+		"rejection":              {addPush("422", addNothing), "is half applied: 10.1.0.1:80 has it and 10.1.0.2:80 does not", ""},
+		"rejection and rollback": {addPush("422", addRollback), "10.1.0.1:80 had acknowledged the change, but .*1500.* replaced it", "half.applied"},
+		"timeout and rollback":   {addPush("", addRollback), "replaced it", "half.applied"},
+		"gateway timeout":        {addPush("504", addNothing), "may be half applied: 10.1.0.1:80 has it", "does not"},
 		"successful retry":       {addPush("422", func(a inspecttest.Client) { sendHTTP(a, secondDevice, putNew, newReply) }), "", "half.applied"},
 		"both keys have the value": {func(a, b, _ inspecttest.Client) {
 			a.WriteKey("near", "9000")
 			a.AbandonCommand("SET", "far", "9000")
 			b.ReadKey("far", "9000")
-		}, `later, b sent that peer: GET far -> "9000"`, "half.applied"},
+		}, "took effect anyway", "half.applied"},
 	})
 }
 
@@ -142,13 +142,13 @@ func TestOutcomeOfAnAbandonedWriteNeedsEvidence(t *testing.T) {
 			b.ReadKey("k", "old")
 			b.WriteKey("k", "new")
 			b.ReadKey("k", "new")
-		}, `GET k -> "old"`, `GET k -> "new"`},
+		}, "A later read did not see it", "took effect anyway"},
 		"the key had the value before": {func(a, b, _ inspecttest.Client) {
 			a.ReadKey("k", "new")
 			a.AbandonCommand("SET", "k", "new")
 			b.ReadKey("k", "new")
-		}, "No reply said whether that request took effect", ""},
-		"a rival explains the rejected retry": {addReservation(true), "cause: write conflict .* b (created|wrote|changed) device:/addresses/7", "duplicate retry|overwrote|held"},
+		}, "It may have taken effect", "took effect anyway"},
+		"a rival explains the rejected retry": {addReservation(true), "cause: write conflict .* b changed device:/addresses/7", "duplicate retry|overwrote|held"},
 		"only the first attempt explains it":  {addReservation(false), "cause: duplicate retry", ""},
 	})
 }
@@ -166,8 +166,8 @@ func TestReplicaNeedsEvidence(t *testing.T) {
 		}
 	}
 	runStatementTests(t, map[string]statementTest{
-		"independent devices":     {addCheck(false), "whether the two peers share state", "stale read"},
-		"the value arrives later": {addCheck(true), "cause: stale read", "share state"},
+		"independent devices":     {addCheck(false), "Either 10.1.0.2:80 never got that change", "stale read"},
+		"the value arrives later": {addCheck(true), "cause: stale read", "never got"},
 	})
 }
 
@@ -182,7 +182,7 @@ func TestProcessWithoutRecordedEndHasNotEnded(t *testing.T) {
 		check.WritePayload(2, "port7 is down\n").ExitProcess(1)
 		return log
 	}
-	requireStatements(t, newTestExplainer(t, addCheck(func(writer *eventtest.Process) { writer.ExitProcess(0) })), "writer had ended before check started", "")
+	requireStatements(t, newTestExplainer(t, addCheck(func(writer *eventtest.Process) { writer.ExitProcess(0) })), "writer had ended before check started, so those two did not race", "")
 	for _, endWriter := range []func(*eventtest.Process){
 		func(writer *eventtest.Process) { writer.AddGap(event.GapStillRunning, -1) },
 		func(writer *eventtest.Process) { writer.AddGap(event.GapLostTail, -1) },
@@ -198,7 +198,7 @@ func TestProcessWithoutRecordedEndHasNotEnded(t *testing.T) {
 		b.AddGap(event.GapStillRunning, -1)
 		a.SendCommand("$-1\r\n", "SET", "mutex", "a", "NX")
 		a.ExitProcess(1)
-	}, "b created mutex", "was gone"}})
+	}, "b changed mutex", "was gone"}})
 }
 
 func TestExpiryNeedsAnElapsedTimeToLive(t *testing.T) {
@@ -213,10 +213,10 @@ func TestExpiryNeedsAnElapsedTimeToLive(t *testing.T) {
 	}
 	addNothing := func(inspecttest.Client) {}
 	runStatementTests(t, map[string]statementTest{
-		"elapsed":     {addLease("1", addNothing), "a time to live of 1s", ""},
-		"not elapsed": {addLease("86400", addNothing), "no known writer", "time to live"},
-		"persisted":   {addLease("1", func(b inspecttest.Client) { b.SendCommand(":1\r\n", "PERSIST", "k") }), "", "time to live"},
-		"shortened":   {addLease("86400", func(b inspecttest.Client) { b.SendCommand(":1\r\n", "PEXPIRE", "k", "5") }), "b had asked for a time to live of 5ms", ""},
+		"elapsed":     {addLease("1", addNothing), "had expired", ""},
+		"not elapsed": {addLease("86400", addNothing), "no known writer", "had expired"},
+		"persisted":   {addLease("1", func(b inspecttest.Client) { b.SendCommand(":1\r\n", "PERSIST", "k") }), "", "expired"},
+		"shortened":   {addLease("86400", func(b inspecttest.Client) { b.SendCommand(":1\r\n", "PEXPIRE", "k", "5") }), "had expired .* b set that time to live", ""},
 		"lock without a time to live": {func(a, b, _ inspecttest.Client) {
 			a.SendCommand("+OK\r\n", "SET", "k", "from-a", "NX")
 			b.SendCommand("+OK\r\n", "SET", "k", "from-b", "NX")
@@ -228,7 +228,7 @@ func TestExpiryNeedsAnElapsedTimeToLive(t *testing.T) {
 			a.SetTime(time.Minute)
 			a.SendCommand("$-1\r\n", "SET", "mutex", "a", "NX", "EX", "1")
 			a.ExitProcess(1)
-		}, "", "b (held|had taken|changed|created)"},
+		}, "", "b held|b changed"},
 		"revocation of another lease": {func(a, b, _ inspecttest.Client) {
 			takeLock := func(client inspecttest.Client, lease, revision int) {
 				sendHTTP(client, firstDevice, fmt.Sprintf(`POST /v3/kv/txn {"compare":[{"key":"bXV0ZXg=","target":"CREATE","create_revision":0}],`+
@@ -246,7 +246,7 @@ func TestExpiryNeedsAnElapsedTimeToLive(t *testing.T) {
 			takeLock(b, 3, 4)
 			sendHTTP(a, firstDevice, `POST /v3/lease/revoke {"ID":"1"}`, `404 {"error":"etcdserver: requested lease not found"}`)
 			a.ExitProcess(1)
-		}, "cause: expired lock .* a time to live of 2s", "deleted"},
+		}, "cause: expired lock .* a's lock mutex on 10.1.0.1:80 expired", "removed"},
 	})
 }
 
@@ -264,11 +264,11 @@ func TestOrderThroughAHiddenComponent(t *testing.T) {
 		"queue": {addHandoff(func(a, b inspecttest.Client) {
 			b.SendCommand(":1\r\n", "RPUSH", "jobs", "job-1")
 			a.SendCommand("*2\r\n$4\r\njobs\r\n$5\r\njob-1\r\n", "BLPOP", "jobs", "0")
-		}), "received with BLPOP jobs 0 orders the two", ""},
+		}), "received with BLPOP jobs 0 orders the two, so those two did not race", ""},
 		"flag": {addHandoff(func(a, b inspecttest.Client) {
 			b.WriteKey("ready", "job-1")
 			a.ReadKey("ready", "job-1")
-		}), "No message that orders the two", ""},
+		}), "a may have waited for the result of GET ready", "not race"},
 	})
 }
 
@@ -277,7 +277,7 @@ func TestPossibleWriteIsNotStatedAsAFact(t *testing.T) {
 		b.SendCommand(":0\r\n", "EVALSHA", "2f31ba2bb6d6a0f42cc159d2e2dad55440778de3", "1", "vlan")
 		a.ReadKey("vlan", "5000")
 		a.WritePayload(2, "5000 is out of range\n").ExitProcess(1)
-	}, "b may have changed vlan", "b wrote"}, "unanswered request to another URL": {func(a, b, _ inspecttest.Client) {
+	}, "which may have changed what a then read", "b wrote"}, "unanswered request to another URL": {func(a, b, _ inspecttest.Client) {
 		connectDevices(a, 5000)
 		connectDevices(b, 5002)
 		sendHTTP(b, firstDevice, `POST /jobs/ {"size":5}`, "")
@@ -320,7 +320,7 @@ func TestSearchesReachDistantRequestsOrSaySo(t *testing.T) {
 			sendHTTP(a, firstDevice, `PUT /port/set_mtu {"mtu":9000}`, "200 {}")
 			sendHTTP(a, firstDevice, "GET /port/get_mtu", newReply)
 			a.ExitProcess(1)
-		}, "a sent that peer: PUT /port/set_mtu", "no recorded request (is known to have )?changed it"},
+		}, "a had sent that peer: PUT /port/set_mtu", "no recorded request (is known to have )?changed it"},
 	})
 }
 
@@ -373,8 +373,8 @@ func TestConsumersOfAListAreThoseThatKeptAnElement(t *testing.T) {
 		}
 	}
 	runStatementTests(t, map[string]statementTest{
-		"two holders":    {addPops(false), "c took an element", ""},
-		"returned token": {addPops(true), "b took an element", "c took"},
+		"two holders":    {addPops(false), "c took an element .* So did b", ""},
+		"returned token": {addPops(true), "b took an element", "c took|So did"},
 	})
 }
 
@@ -388,7 +388,7 @@ func TestErrorBeforeFurtherWorkIsNotConfirmed(t *testing.T) {
 		}
 	}
 	runStatementTests(t, map[string]statementTest{
-		"exit":   {addHandledError(1 << 8), "After that a got at least 1 reply", "Probable cause"},
+		"exit":   {addHandledError(1 << 8), "but the script went on after it", `\(confirmed`},
 		"signal": {addHandledError(int64(unix.SIGKILL)), "cause: killed", ""},
 	})
 }
@@ -412,6 +412,6 @@ func TestKeywordOfAnotherCommandIsNoCopiedValue(t *testing.T) {
 	}
 	runStatementTests(t, map[string]statementTest{
 		"keyword": {addQuery("duplex full\n"), "", "only b had sent"},
-		"value":   {addQuery("duplex half\n"), "b sent that peer: set port1 duplex half", "only b|another script's write"},
+		"value":   {addQuery("duplex half\n"), "b had sent that peer: set port1 duplex half", "only b|another script's write"},
 	})
 }

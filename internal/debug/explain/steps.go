@@ -39,7 +39,7 @@ func (s *search) addSteps(ctx context.Context, explanation *Explanation) error {
 	steps := slices.Concat(found.ContextSteps, found.AccessSteps)
 	if fed := found.Feeds; fed != nil {
 		if steps = slices.Concat(steps, fed.AccessSteps); fed.GetSymptomAccess().Request != nil {
-			steps = append(steps, s.NewRequestStep(fed.GetSymptomAccess().Request, "follows"))
+			steps = append(steps, s.NewRequestStep(fed.GetSymptomAccess().Request, "decides the failure"))
 		}
 	}
 	for _, step := range steps {

@@ -19,8 +19,6 @@ func (x *Explanation) FormatCommand(verb, run string) string {
 	}
 	if x.Failure.IsChosen {
 		command.Arguments = append(command.Arguments, "--until", fmt.Sprintf("%s:%d", x.Failure.Process, x.Failure.Access))
-	} else if x.followsCut {
-		command.Arguments = append(command.Arguments, "--from", "failure")
 	}
 	return command.FormatCommand(run)
 }
@@ -43,11 +41,7 @@ func (x *Explanation) FormatDescription() string { return strings.Join(x.listSen
 func (x *Explanation) listSentences() []string {
 	switch {
 	case x.Cause != nil:
-		var texts []string
-		for _, sentence := range x.Cause.Sentences {
-			texts = append(texts, sentence.Text)
-		}
-		return texts
+		return x.Cause.sentences
 	case x.Failure.IsChosen:
 		return []string{"No error and no race was shown to lead to this access."}
 	case x.Failure.IsKilled:
@@ -64,7 +58,7 @@ func (c *Cause) formatSuspect() string {
 	if c.Confidence == finding.Refuted {
 		prefix = "Ruled out"
 	}
-	return strings.TrimSpace(fmt.Sprintf("%s (%s): %s %s", prefix, c.Kind.FormatTitle(), c.Description, c.Evidence))
+	return fmt.Sprintf("%s (%s): %s %s", prefix, c.Kind.FormatTitle(), c.Description, c.Evidence)
 }
 
 // WriteText writes the explanation as human-readable text. run names the recording in commands.
@@ -74,13 +68,6 @@ func (x *Explanation) WriteText(output io.Writer, run string) {
 		title = "Access"
 	}
 	writeFailure(output, title, x.Failure)
-	if x.Failure.Code != nil {
-		fmt.Fprintf(output, "  at %s\n", x.Failure.Code.FormatLine())
-	}
-	if x.RemoteFailure != nil {
-		fmt.Fprintln(output)
-		writeFailure(output, "Started by it over SSH", x.RemoteFailure)
-	}
 	fmt.Fprintf(output, "\n%s\n  %s\n", x.FormatHeading(), strings.Join(x.listSentences(), "\n  "))
 	x.writeSteps(output)
 	for _, other := range x.OtherFailures {
@@ -120,9 +107,6 @@ func (x *Explanation) WriteCommands(output io.Writer, run string) {
 		return
 	}
 	fmt.Fprintf(output, "\nReplay it:        %s\nStep through it:  %s\n", x.FormatCommand("replay", run), x.FormatCommand("debug", run))
-	if x.Failure.Code != nil {
-		fmt.Fprintf(output, "See its values:   %s -e postmortem\n", x.FormatCommand("debug", run))
-	}
 }
 
 func writeCaveats(output io.Writer, caveats []string) {

@@ -75,7 +75,7 @@ func TestWhyInventsNoRaceInDeviceTraffic(t *testing.T) {
 		monitor := log.AddScript("monitor", "10.0.0.1")
 		monitor.ConnectSocket(3, "10.0.0.1:5002", "10.1.0.1:23").SendPayload(3, "show hostname\n").ReceivePayload(3, "value core-1\n")
 		monitor.ConnectSocket(4, "10.0.0.1:5003", "10.1.0.9:23").SendPayload(4, "show hostname\n").ReceivePayload(4, "value edge-9\n").ExitProcess(0)
-		if cause := summarizeExplanation(t, log)[0]; !strings.HasPrefix(cause, "unknown_outcome") || !strings.HasSuffix(cause, "show hostname -> value core-1.") {
+		if cause := summarizeExplanation(t, log)[0]; !strings.HasPrefix(cause, "unknown_outcome") || !strings.HasSuffix(cause, "took effect anyway.") {
 			t.Error(cause)
 		}
 	})

@@ -1,18 +1,20 @@
 // Package explain analyzes the requests of a recording: the cause of a failure, races, the history
 // of a key, and how two runs differ. Its text is masked and escaped, as in package inspect.
 //
-// All four read the conflict graph of package graph. Package detect nominates findings, also by the comparison of package contrast
-// with passing starts. Package experiment tests them by replay, the table of package finding ranks and grades them, and package
-// fact has every sentence that can be said about them.
+// All four read the conflict graph of package graph. An explanation has four stages: package detect returns findings,
+// package experiment tests them by replay, the table of package finding ranks and grades them, and render.go writes the text.
 package explain
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/base/parallel"
+	"reprise/internal/debug/explain/detect"
 	"reprise/internal/debug/explain/experiment"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
@@ -25,7 +27,7 @@ type Tools struct {
 	// NewTrialRunner returns a runner for the recording of analyzer.
 	NewTrialRunner func(analyzer *inspect.Analyzer) experiment.TrialRunner
 	// ReadStacks returns the Python stack before each access, innermost frame first.
-	ReadStacks func(ctx context.Context, analyzer *inspect.Analyzer, accesses []causal.AccessID) ([][]inspect.Frame, error)
+	ReadStacks func(ctx context.Context, accesses []causal.AccessID) ([][]inspect.Frame, error)
 }
 
 // Explainer analyzes the requests of one recording. It is safe for concurrent use.
@@ -34,11 +36,6 @@ type Explainer struct {
 	Tools Tools
 	// ExperimentTimeout bounds the replays of one explanation. Zero means DefaultExperimentTimeout.
 	ExperimentTimeout time.Duration
-	// AcceptsProbableCause ends the search at the first conflict that is consistent with the recording.
-	// SkipsCompleteReach keeps it near the failure in a large run, even if it finds nothing there.
-	AcceptsProbableCause, SkipsCompleteReach bool
-	// PrefetchesStacks reads the stacks of the best candidate in a large run during its experiments, for a later LocateCode.
-	PrefetchesStacks bool
 }
 
 // New returns an explainer that replays nothing. See player.NewExplainer.
@@ -52,8 +49,6 @@ var ErrNoFailure = errors.New("no script failed")
 // Explanation says what led to a failure.
 type Explanation struct {
 	Failure *graph.Failure `json:"failure"`
-	// RemoteFailure, unless it is nil, is that of a script which the failed one has started over SSH. Cause explains it.
-	RemoteFailure *graph.Failure `json:"remote_failure,omitempty"`
 	// Cause is nil if none was identified. Caveats then say what could not be seen.
 	Cause *Cause `json:"cause"`
 	// Steps are in causal order.
@@ -74,12 +69,8 @@ type Explanation struct {
 	// finding is that of Cause, in graph.
 	finding *finding.Finding
 	graph   *raceGraph
-	// stacks holds those that were prefetched.
-	stacks stackMap
 	// isHaltedByGap means that a replay of the failing script halts at a gap.
 	isHaltedByGap bool
-	// followsCut means that `--from failure` is faster, and shows every step.
-	followsCut bool
 }
 
 // Cause is an anomaly or a fault, with the evidence that links it to a failure.
@@ -92,8 +83,8 @@ type Cause struct {
 	Confidence  finding.Confidence `json:"confidence"`
 	Evidence    string             `json:"evidence"`
 
-	// Sentences are those of Description and Evidence.
-	Sentences []Sentence `json:"sentences"`
+	// sentences are those of Description and Evidence.
+	sentences []string
 }
 
 // ExplainFailure explains the script that failed first.
@@ -110,7 +101,6 @@ func (e *Explainer) ExplainFailure(ctx context.Context) (*Explanation, error) {
 	if explanation.OtherFailures, err = parallel.MapSlice(ctx, failures[1:min(len(failures), 1+maxOtherCount)], e.ReadFailure); err != nil {
 		return nil, err
 	}
-	explanation.followsCut = e.isShownByCut(ctx, explanation)
 	if unlistedCount := len(failures) - 1 - maxOtherCount; unlistedCount > 0 {
 		explanation.Caveats = append(explanation.Caveats,
 			display.FormatCount(unlistedCount, "more script", "more scripts")+" failed; see ps.")
@@ -118,5 +108,100 @@ func (e *Explainer) ExplainFailure(ctx context.Context) (*Explanation, error) {
 	return explanation, nil
 }
 
+// ExplainAccess explains how a process came to an access. Unless the cause lies between recorded
+// actors, it also looks in the other runs that used the same peers at the time.
+func (e *Explainer) ExplainAccess(ctx context.Context, id causal.AccessID) (*Explanation, error) {
+	search, err := e.startSearch(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	findings, err := search.ListCandidates(ctx)
+	if err != nil {
+		return nil, err
+	}
+	explanation, err := search.explainFindings(ctx, findings)
+	if err != nil || e.OpenOverlappingRuns == nil || explanation.involvesOtherActor() {
+		return explanation, err
+	}
+	return search.explainWithOtherRuns(ctx, explanation)
+}
+
+// explainFindings tests and ranks the findings, and renders the best as the cause.
+func (s *search) explainFindings(ctx context.Context, findings []*finding.Finding) (*Explanation, error) {
+	findings, err := s.TestCandidates(ctx, findings, cmp.Or(s.explainer.ExperimentTimeout, DefaultExperimentTimeout))
+	if err != nil {
+		return nil, err
+	}
+	explanation := &Explanation{Failure: s.Failure, Steps: []*graph.Step{}, Suspects: []*Cause{}, OtherFailures: []*graph.Failure{},
+		Caveats:   []string{},
+		NextSteps: []NextStep{}, graph: &raceGraph{s.Detector}}
+	for _, found := range findings {
+		s.addAssumptions(found)
+	}
+	if len(findings) > 0 && findings[0].GetTier() <= finding.TierPreceding {
+		explanation.finding, findings = findings[0], findings[1:]
+		explanation.finding.AddRivalAssumptions(findings)
+		s.AddPeerContext(explanation.finding)
+		explanation.finding.AddLateWrites(findings)
+		explanation.Cause = s.renderFinding(explanation.finding)
+	}
+	for _, found := range finding.SelectSuspects(explanation.finding, findings) {
+		explanation.Suspects = append(explanation.Suspects, s.renderSuspect(found))
+	}
+	if err := s.addSteps(ctx, explanation); err != nil {
+		return nil, err
+	}
+	s.addBlindSpots(ctx, explanation)
+	return explanation, nil
+}
+
+// addAssumptions adds the limits that hold for a finding whichever detector made it.
+func (s *search) addAssumptions(found *finding.Finding) {
+	hasPassed := found.HasEvidence(finding.AlternativeTrial) && found.GetEffect() == finding.EffectPassed
+	if found.Kind == finding.UnexpectedValue && found.Subject != nil && !hasPassed && s.MayComeFromRecordedWrite(found.Subject) {
+		found.AddAssumption(finding.Unconfirmed,
+			"Recorded requests may have changed that peer, so a race or a retry may have produced the value.")
+	}
+	if found.Kind == finding.ExternalWrite { // a replay shows only that the value matters
+		found.AddAssumption(finding.Unconfirmed,
+			"The writer may be an unrecorded client, a run that was not searched, an undecoded request or the peer itself.")
+	}
+	if s.HasTimedOut && found.GetTier() == finding.TierLast && found.Subject != nil && !found.Subject.IsEncrypted {
+		found.AddAssumption(finding.Unconfirmed, "A longer --experiment-timeout may test it.")
+	}
+	isGuessedWrite := func(part *graph.Request) bool {
+		return part.IsOpaque && part.HasMutation() && !s.IsOwn(part.ID.Process)
+	}
+	if slices.ContainsFunc(found.ListRequests(), isGuessedWrite) {
+		found.AddAssumption(finding.Confirmed, "This assumes that the undecoded commands do what their verbs say.")
+	}
+}
+
+// involvesOtherActor reports whether the cause is supported, and is a defect or has requests of several actors.
+func (x *Explanation) involvesOtherActor() bool {
+	if x.Cause == nil || x.Cause.Confidence == finding.Unconfirmed {
+		return false
+	}
+	requests := x.finding.ListRequests()
+	return slices.ContainsFunc(x.finding.AccessSteps, func(step *graph.Step) bool {
+		return x.graph.GetScriptIndex(step.ID.Process) != x.graph.GetScriptIndex(x.Failure.ID.Process)
+	}) || x.finding.IsCycle || x.Cause.Kind == finding.ScriptError && x.finding.HasEvidence(finding.QuotedInMessage) ||
+		slices.ContainsFunc(requests, func(other *graph.Request) bool { return !x.graph.IsSameActor(other, requests[0]) })
+}
+
 // DefaultExperimentTimeout bounds the replays of one explanation.
 const DefaultExperimentTimeout = 10 * time.Second
+
+// search is the explanation of one failure in one recording.
+type search struct {
+	*experiment.Tester
+	explainer *Explainer
+}
+
+func (e *Explainer) startSearch(ctx context.Context, id causal.AccessID) (*search, error) {
+	subject, err := e.StartInvestigation(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return &search{experiment.NewTester(detect.NewFailureDetector(subject), e.Tools.NewTrialRunner), e}, nil
+}

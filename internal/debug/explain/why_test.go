@@ -12,7 +12,6 @@ import (
 	"reprise/internal/debug/inspecttest"
 	"reprise/internal/model/event"
 	"reprise/internal/model/event/eventtest"
-	"reprise/internal/replay/counterfactual"
 )
 
 func newTestExplainer(t *testing.T, log event.Log) *Explainer {
@@ -53,7 +52,7 @@ func TestWhyFindsLostUpdate(t *testing.T) {
 	audit.ReadKey("vlan/12", "from-b")
 	audit.ExitProcess(1)
 	inspecttest.RequireLines(t, summarizeExplanation(t, log),
-		"lost_update: b found vlan/12 on 10.0.0.9:6379 absent, a then wrote it, and b then overwrote a's value.",
+		"lost_update: b overwrote a's vlan/12 on 10.0.0.9:6379 after a stale read.",
 		"a:4",
 		"b:4 stale read",
 		"a:6 lost write (inferred after b:4)",
@@ -70,7 +69,7 @@ func TestWhyPrefersTheKeyThatTheMessageNames(t *testing.T) {
 		audit.ReadKey(fmt.Sprint("port/", index), "")
 	}
 	audit.WritePayload(2, "mismatch in vlan/12.\n").ExitProcess(1)
-	inspecttest.RequireLines(t, summarizeExplanation(t, log)[:1], "lost_update: b found vlan/12 on 10.0.0.9:6379 absent, a then wrote it, and b then overwrote a's value.")
+	inspecttest.RequireLines(t, summarizeExplanation(t, log)[:1], "lost_update: b overwrote a's vlan/12 on 10.0.0.9:6379 after a stale read.")
 }
 
 func TestWhyPrefersTheNamedWriteToAnUnrelatedRace(t *testing.T) {
@@ -81,8 +80,8 @@ func TestWhyPrefersTheNamedWriteToAnUnrelatedRace(t *testing.T) {
 	a.WriteKey("lease", "a")
 	holder.ReadKey("lease", "a")
 	holder.WritePayload(2, "lost the lease\n").ExitProcess(1)
-	inspecttest.RequireLines(t, summarizeExplanation(t, log), "observed_write: a wrote lease on 10.0.0.9:6379, and holder then read a's value. No message that orders the two was found in the 3 scripts that were searched.",
-		"a:8 last write", "holder:6 sees the result (inferred after a:8)")
+	inspecttest.RequireLines(t, summarizeExplanation(t, log), "observed_write: a wrote lease on 10.0.0.9:6379, and holder read that state. No message that orders the two was found.",
+		"a:8 sets the value", "holder:6 reads a's value (inferred after a:8)")
 }
 
 func TestWhyFollowsRecordedMessages(t *testing.T) {
@@ -112,7 +111,7 @@ func TestWhyJoinsTheChildrenOfAScript(t *testing.T) {
 	runChild(5002, func(child inspecttest.Client) { child.WriteKey("k", "from-shell") })
 	a.ReadKey("k", "from-shell")
 	a.ExitProcess(1)
-	inspecttest.RequireLines(t, summarizeExplanation(t, log)[:1], "lost_update: shell found k on 10.0.0.9:6379 absent, a then wrote it, and shell then overwrote a's value.")
+	inspecttest.RequireLines(t, summarizeExplanation(t, log)[:1], "lost_update: shell overwrote a's k on 10.0.0.9:6379 after a stale read.")
 }
 
 func TestWhyBlamesNoRaceThatDidNotHappenOrWasErased(t *testing.T) {
@@ -151,7 +150,7 @@ func TestWhyOrdersOverlappingWritesByTheValueRead(t *testing.T) {
 	drain.ReadKey("device:link.state", "active-767bceb9")
 	drain.ExitProcess(1)
 	inspecttest.RequireLines(t, summarizeExplanation(t, log)[1:],
-		"drain:6 lost write", "restore:4 overwrites it (inferred after drain:6)", "drain:8 sees the result (inferred after restore:4)")
+		"drain:6 lost write", "restore:4 overwrites it (inferred after drain:6)", "drain:8 reads restore's value (inferred after restore:4)")
 }
 
 func TestWhyFindsEarlyRead(t *testing.T) {
@@ -161,7 +160,7 @@ func TestWhyFindsEarlyRead(t *testing.T) {
 	consumer.ExitProcess(1)
 	producer.WriteKey("plan", "ready")
 	inspecttest.RequireLines(t, summarizeExplanation(t, log),
-		"early_read: consumer found plan on 10.0.0.9:6379 absent, and producer then wrote it.",
+		"early_read: consumer read plan on 10.0.0.9:6379 before producer wrote it.",
 		"consumer:4 early read", "producer:4 late write (inferred after consumer:4)")
 }
 
@@ -172,8 +171,8 @@ func TestWhyNamesHalfAppliedChange(t *testing.T) {
 	log.AddScript("check", "10.0.0.1").ConnectSocket(3, "10.0.0.1:5002", "10.1.0.2:23").SendPayload(3, "show mtu\n").ReceivePayload(3, "mtu is 1500\n").ExitProcess(0)
 	lines := summarizeExplanation(t, log)
 	inspecttest.RequireLines(t, lines[:4],
-		"half_applied: push waited 3ms for input from 10.1.0.2:23 after set mtu 9000. No reply said whether that request took effect. 13ms later, check sent that peer: show mtu -> mtu is 1500. 8ms earlier, push sent 10.1.0.1:23: set mtu 9000 -> ok.",
-		"push:4 acknowledged", "push:8 waits", "push:9 timeout")
+		"half_applied: push got no reply to its change of mtu on 10.1.0.2:23. push timed out: it waited 3ms for a reply from 10.1.0.2:23 to set mtu 9000. A later read did not see it. The change is half applied: 10.1.0.1:23 has it and 10.1.0.2:23 does not.",
+		"push:4 acknowledged", "push:8 outcome unknown", "push:9 timeout")
 }
 
 func TestWhyReportsTheLastError(t *testing.T) {
@@ -221,36 +220,5 @@ func TestUnrecordedWriterIsOnlyAPossibleCause(t *testing.T) {
 	cause := inspecttest.RequireValue(newTestExplainer(t, log).ExplainFailure(t.Context())).Cause
 	if cause == nil || cause.Kind != finding.ExternalWrite || cause.Confidence != finding.Unconfirmed {
 		t.Errorf("the cause is %+v, expected an unconfirmed %s", cause, finding.ExternalWrite)
-	}
-}
-
-func TestAuditIsMatchedWithTheUpdateThatItMisses(t *testing.T) {
-	runStatementTests(t, map[string]statementTest{"two lost updates": {func(a, b, c inspecttest.Client) {
-		for _, values := range [][3]string{{"1", "1,110", "1,111"}, {"1,111", "1,111,120", "1,111,121"}} {
-			b.ReadKey("vlans", values[0])
-			c.ReadKey("vlans", values[0])
-			b.WriteKey("vlans", values[1])
-			c.WriteKey("vlans", values[2])
-		}
-		a.ReadKey("vlans", "1,111,121")
-		a.WritePayload(2, "110 is missing\n").ExitProcess(1)
-	}, "SET vlans 1,110 -> OK <== lost write", ""}})
-}
-
-func TestSearchStopsWideningAtAConfirmedCycle(t *testing.T) {
-	for isConfirmed, expectedCount := range map[bool]int{true: 1, false: 3} {
-		log := eventtest.NewLog()
-		a, b := inspecttest.AddClient(log, "a"), inspecttest.AddClient(log, "b")
-		inspecttest.AddClient(log, "long").ReadKey("other", "")
-		a.WriteKey("owner", "from-a")
-		b.WriteKey("owner", "from-b")
-		a.ReadKey("owner", "from-b")
-		a.ExitProcess(1)
-		explainer, stepCount := passOnReply(newLargeExplainer(t, log), func(counterfactual.StreamChange) bool { return isConfirmed }), 0
-		explainer.OnProgress = func(stage string) { stepCount += strings.Count(stage, "reading the requests") }
-		requireStatements(t, explainer, "overwritten write", "")
-		if stepCount != expectedCount {
-			t.Errorf("with isConfirmed = %t the search has %d steps, expected %d", isConfirmed, stepCount, expectedCount)
-		}
 	}
 }

@@ -17,15 +17,10 @@ type Analyzer struct {
 	IsHidden map[uint64]bool
 	// OpenOverlappingRuns, if not nil, opens the recording together with other runs. The caller closes the result.
 	OpenOverlappingRuns func(context.Context, Overlap) (*CombinedRuns, error)
-	// OpenPassingStarts, if not nil, opens at most maxCount other starts of the script of a process that have passed,
-	// from this run and others. The caller closes the result.
-	OpenPassingStarts func(ctx context.Context, processIndex, maxCount int) (*PassingStarts, error)
 
 	getSharedCodePaths func() (map[string]bool, error)
 	// isKernelKeyShown is nil except in the result of IncludeKernelRequests.
 	isKernelKeyShown map[string]bool
-	// isSelectedSection limits the requests that are visited.
-	isSelectedSection func(causal.Section) bool
 }
 
 // NewAnalyzer returns an analyzer. The caller closes index after the last use.
@@ -35,15 +30,7 @@ func NewAnalyzer(engine *Engine, index *causal.Index) *Analyzer {
 		analyzer.IsHidden[component.ChannelID] = true
 	}
 	analyzer.getSharedCodePaths = sync.OnceValues(analyzer.readSharedCodePaths)
-	return analyzer.SelectSections(func(causal.Section) bool { return true })
-}
-
-// SelectSections returns a copy that decodes and visits only the requests of the sections that isSelected accepts.
-// isSelected is called concurrently.
-func (a *Analyzer) SelectSections(isSelected func(causal.Section) bool) *Analyzer {
-	selecting := *a
-	selecting.isSelectedSection = isSelected
-	return &selecting
+	return analyzer
 }
 
 // GetTimeSpan returns the wall-clock times of the first and last event of a process.

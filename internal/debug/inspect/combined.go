@@ -1,15 +1,24 @@
 package inspect
 
-import "time"
+import (
+	"context"
+	"errors"
+	"slices"
+	"sort"
+	"strings"
+	"time"
 
-// Overlap asks for the starts of other runs that may have influenced a process until some time.
+	"reprise/internal/model/event"
+)
+
+// Overlap selects the runs that were active between two times, and that used one of some peers or ran on a host.
 type Overlap struct {
-	ProcessIndex int
-	End          time.Time
+	Start, End time.Time
+	// Peers are addresses. Host may be empty.
+	Peers []string
+	Host  string
 	// MaxEventCount bounds the size of all runs together.
 	MaxEventCount uint64
-	// SuspectPeer, unless it is empty, is the address of a peer whose last users are needed whatever keys they used.
-	SuspectPeer string
 }
 
 // CombinedRuns is a recording together with other runs. Its own processes keep their indexes.
@@ -18,19 +27,62 @@ type CombinedRuns struct {
 	Analyzer *Analyzer
 	// Runs names the other runs, and SkippedRuns those that were too large.
 	Runs, SkippedRuns []string
-	// RemoteStarts are the scripts that the process has started over SSH, or that those have, and that have not passed.
-	RemoteStarts []RemoteStart
 	// Omissions are the reasons, each a clause, for which requests of other runs may be missing.
 	Omissions []string
 	Close     func() error
 }
 
-// RemoteStart is a script that an SSH connection has started.
-type RemoteStart struct {
-	ProcessIndex int
-	// Peer is the address of the SSH server.
-	Peer string
-}
-
 // IsComplete reports whether no request of another run that Overlap selects is missing, by the clocks of the hosts.
 func (c *CombinedRuns) IsComplete() bool { return len(c.Omissions) == 0 }
+
+// combinedLog presents several logs as one, without writing a recording.
+type combinedLog struct {
+	logs      []event.Log
+	offsets   []int // of the first process of each log
+	processes []event.Process
+}
+
+// CombineLogs returns a log with the processes of own, and then those of the others under the names NAME@RUN.
+func CombineLogs(own event.Log, others ...event.Log) event.Log {
+	combined := &combinedLog{logs: append([]event.Log{own}, others...)}
+	for position, log := range combined.logs {
+		offset := len(combined.processes)
+		combined.offsets = append(combined.offsets, offset)
+		for _, process := range log.ListProcesses() {
+			if process.Parent != event.NoParent {
+				process.Parent += offset
+			}
+			if script, _, _ := strings.Cut(process.Name, "/"); position > 0 {
+				process.Name = script + "@" + process.Script.Run + process.Name[len(script):]
+			}
+			combined.processes = append(combined.processes, process)
+		}
+	}
+	return combined
+}
+
+func (c *combinedLog) ListProcesses() []event.Process { return c.processes }
+
+func (c *combinedLog) OpenEvents(ctx context.Context, processIndex int) (event.Reader, error) {
+	position := sort.SearchInts(c.offsets, processIndex+1) - 1
+	return c.logs[position].OpenEvents(ctx, processIndex-c.offsets[position])
+}
+
+func (c *combinedLog) ReadBlob(ctx context.Context, hash event.Hash) (content []byte, joined error) {
+	for _, log := range c.logs {
+		content, err := log.ReadBlob(ctx, hash)
+		if err == nil {
+			return content, nil
+		}
+		joined = errors.Join(joined, err)
+	}
+	return nil, joined
+}
+
+func (c *combinedLog) ListClockSamples(bootID string) (samples []event.ClockSample) {
+	for _, log := range c.logs {
+		samples = append(samples, log.ListClockSamples(bootID)...)
+	}
+	sort.SliceStable(samples, func(first, second int) bool { return samples[first].Monotonic < samples[second].Monotonic })
+	return slices.Compact(samples)
+}

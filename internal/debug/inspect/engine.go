@@ -9,7 +9,6 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"reprise/internal/analysis/traffic"
@@ -30,7 +29,7 @@ type Engine struct {
 	source    *access.Source
 	sshSource *traffic.SSHSource
 
-	mappedSecrets, moduleSecrets *mappedFileSearch[[]string]
+	mappedSecrets *mappedFileSearch[[]string]
 }
 
 // NewEngine returns an engine that formats recorded data as formatter does.
@@ -44,10 +43,8 @@ func NewEngine(ctx context.Context, log event.Log, formatter display.Formatter) 
 
 func newEngine(log event.Log) *Engine {
 	source := access.NewSource(log)
-	mappedSecrets := &mappedFileSearch[[]string]{log: log, search: listMappedSecrets, results: new(sync.Map)}
-	moduleSecrets := &mappedFileSearch[[]string]{log: log, search: listCodeSecrets, results: new(sync.Map)}
-	return &Engine{Log: log, Processes: log.ListProcesses(), source: source, sshSource: traffic.NewSSHSource(source),
-		mappedSecrets: mappedSecrets, moduleSecrets: moduleSecrets}
+	mappedSecrets := &mappedFileSearch[[]string]{log: log, search: listMappedSecrets}
+	return &Engine{Log: log, Processes: log.ListProcesses(), source: source, sshSource: traffic.NewSSHSource(source), mappedSecrets: mappedSecrets}
 }
 
 // ListProcessIndexes returns the index of every process.

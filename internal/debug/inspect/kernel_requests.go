@@ -1,6 +1,8 @@
 package inspect
 
 import (
+	"strings"
+
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/protocol"
@@ -13,12 +15,12 @@ import (
 func (a *Analyzer) IncludeKernelRequests() (*Analyzer, error) {
 	including := *a
 	including.isKernelKeyShown = map[string]bool{}
-	keys, err := a.Index.ListLocalKeys()
-	for _, key := range keys {
+	_, err := a.Index.NewEdgeFilter(func(key string) bool {
 		if kernelstate.IsKernelPath(key) || kernelstate.HasTablePrefix(key) {
-			including.isKernelKeyShown[key] = true
+			including.isKernelKeyShown[strings.Clone(key)] = true
 		}
-	}
+		return false
+	}, nil)
 	return &including, err
 }
 

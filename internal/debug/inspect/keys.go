@@ -10,9 +10,7 @@ import (
 
 // MatchKey reports whether a glob selects a key, one of its fields, the key of a field, or a copy under a prefix.
 func MatchKey(pattern, key string) bool {
-	isCopy := func(target string) bool { return len(target) > len(pattern) && IsRelatedKey(target, pattern) }
-	wholeKey, _, _ := strings.Cut(key, "[")
-	return matchKeyOrField(pattern, key) || IsFieldOf(pattern, key) || isCopy(key) || isCopy(wholeKey)
+	return matchKeyOrField(pattern, key) || IsFieldOf(pattern, key) || len(key) > len(pattern) && IsRelatedKey(key, pattern)
 }
 
 // IsFieldOf reports whether target is key[FIELD].

@@ -95,10 +95,10 @@ type recordReader struct {
 	ssh          *traffic.SSHReader
 	tls          *traffic.TLSReader
 	// classified is the last description for which isCodeFile was computed.
-	classified                   *descriptor.Description
-	isCodeFile                   bool
-	socketsWithTimeout           map[descriptor.ID]bool
-	mappedSecrets, moduleSecrets *mappedFileSearch[[]string]
+	classified         *descriptor.Description
+	isCodeFile         bool
+	socketsWithTimeout map[descriptor.ID]bool
+	mappedSecrets      *mappedFileSearch[[]string]
 }
 
 func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordReader, error) {
@@ -112,7 +112,7 @@ func (e *Engine) openRecords(ctx context.Context, processIndex int) (*recordRead
 func (e *Engine) newRecordReader(reader *access.Reader, processIndex int) *recordReader {
 	script := e.Processes[processIndex].Script
 	records := &recordReader{source: e.source, reader: reader, processIndex: processIndex, script: script, clock: access.NewClock(e.Log, script)}
-	records.mappedSecrets, records.moduleSecrets = e.mappedSecrets, e.moduleSecrets
+	records.mappedSecrets = e.mappedSecrets
 	records.ssh = e.sshSource.NewReader(processIndex, records.enqueueChannelData)
 	records.tls = traffic.NewTLSReader(records.enqueueDecryptedData)
 	reader.GetTable().OnRelease = records.releaseDescription

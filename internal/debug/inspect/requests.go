@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 	"unsafe"
 
 	"reprise/internal/analysis/protocol"
@@ -51,7 +49,7 @@ func (d *DecodedRequest) GetReplyTime() time.Time {
 // FindOperation returns the first operation whose raw key isMatch accepts, or nil. The key is valid only during that call.
 func (d *DecodedRequest) FindOperation(isMatch func(key string) bool) *protocol.Operation {
 	for index := range d.Operations {
-		if d.target = d.Operations[index].AppendTarget(d.target[:0]); isMatch(unsafe.String(unsafe.SliceData(d.target), len(d.target))) {
+		if d.target = d.Operations[index].AppendTarget(d.target[:0]); isMatch(unsafe.String(&d.target[0], len(d.target))) {
 			return &d.Operations[index]
 		}
 	}
@@ -93,7 +91,7 @@ func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit
 	if err != nil {
 		return err
 	}
-	return a.Index.ReadSections(ctx, processIndex, a.isSelectedSection, func(request *traffic.Request) {
+	return a.Index.ReadRequests(ctx, processIndex, func(request *traffic.Request) {
 		decoded.Request, decoded.Operations = request, request.Operations
 		if request.File.IsKernel {
 			a.visitKernelRequest(decoded, visit)
@@ -102,8 +100,7 @@ func (a *Analyzer) VisitAllRequests(ctx context.Context, processIndex int, visit
 		if request.File.IsOrderOnly || isCodeLoad(request) {
 			return
 		}
-		if request.IsOpaque && opaque.GuessCommand(request.Request, &guessed[0]) ||
-			opaque.GuessRefusedKey(request.Request, a.Formatter.MaskBytes, &guessed[0]) {
+		if request.IsOpaque && guessCommand(request.Request, &guessed[0]) || a.guessRefusedKey(request.Request, &guessed[0]) {
 			decoded.Operations = guessed[:]
 		}
 		lastEnd := promptEnds[request.Connection.Number]
@@ -128,6 +125,35 @@ func findPromptEnd(reply *protocol.Message) int64 {
 	return 0
 }
 
+// guessCommand is opaque.GuessOperation with every operand in the key but the value of a write, so
+// that `set interfaces ge-0/0/1 mtu 9000` and `set interfaces ge-0/0/2 mtu 9000` share none.
+func guessCommand(request *protocol.Request, operation *protocol.Operation) bool {
+	if !opaque.GuessOperation(request, operation) {
+		return false
+	}
+	_, operands, _ := bytes.Cut(bytes.TrimSpace(request.Send.Bytes), []byte(" "))
+	if operation.Kind == protocol.KindRead {
+		operation.Key = operands
+	} else if end := bytes.LastIndexByte(operands, ' '); end > 0 && !bytes.ContainsAny(operands, `"{`) {
+		operation.Key, operation.Value = operands[:end], protocol.NewValue(operands[end+1:])
+	}
+	return true
+}
+
+// guessRefusedKey takes the first operand of a refused request as its key. Decoders give such
+// a request no operation, since it had no effect, but it belongs in the history of the key.
+func (a *Analyzer) guessRefusedKey(request *protocol.Request, operation *protocol.Operation) bool {
+	if request.Outcome != protocol.OutcomeFailed || len(request.Operations) > 0 {
+		return false
+	}
+	words := bytes.Fields(a.Formatter.MaskBytes([]byte(request.GetRawSummary().Sent)))
+	if len(words) > 1 {
+		key, _, _ := bytes.Cut(words[1], []byte(`="`)) // the value of an SNMP variable
+		*operation = protocol.Operation{Kind: protocol.KindRead, Key: key}
+	}
+	return len(words) > 1
+}
+
 func isSecretKey(key string) bool { return display.IsSecretName(strings.TrimSuffix(key, "]")) }
 
 // SummarizeRequest returns one line, such as `GET vlan/12 -> "7"`.
@@ -141,7 +167,7 @@ func (a *Analyzer) DescribeRequest(decoded *DecodedRequest) protocol.Summary {
 		return protocol.Summary{Sent: secret.Kind.String() + " " + a.Formatter.FormatText(secret.FormatTarget()) + " " + display.Mask}
 	}
 	if decoded.IsOpaque && !decoded.IsParsed {
-		formatMessage := func(content []byte) string { return string(trimText(a.Formatter.MaskBytes(content))) }
+		formatMessage := func(content []byte) string { return string(bytes.TrimSpace(a.Formatter.MaskBytes(content))) }
 		sent, received := formatMessage(decoded.Send.Bytes), formatMessage(decoded.Reply.Bytes)
 		if !a.Formatter.Reveal && decoded.followsPrompt {
 			sent = display.Mask
@@ -159,22 +185,6 @@ func (a *Analyzer) DescribeRequest(decoded *DecodedRequest) protocol.Summary {
 		summary.Sent += describeWrites(decoded.Operations)
 	}
 	return summary.MapParts(a.Formatter.FormatSummary)
-}
-
-// trimText removes the white space around a text. In a binary message such a byte is a value.
-func trimText(content []byte) []byte {
-	if !IsText(content) {
-		return content
-	}
-	return bytes.TrimSpace(content)
-}
-
-// IsText reports whether content is what a person could type or read on a terminal. Telnet sends NUL after a carriage return.
-func IsText(content []byte) bool {
-	content = bytes.ReplaceAll(content, []byte("\r\x00"), nil)
-	return utf8.Valid(content) && !bytes.ContainsFunc(content, func(character rune) bool {
-		return unicode.IsControl(character) && !strings.ContainsRune("\t\r\n\x1b", character)
-	})
 }
 
 // describeWrites returns a raw text such as ` (write vlan 7, ...)`, or "".

@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -26,7 +24,7 @@ import (
 // stores publish the list beside the pack of a large recording, and otherwise it is cached.
 
 // secretRulesVersion must increase when the code finds other secrets in the same recording, unless a pattern has changed too.
-const secretRulesVersion = 9
+const secretRulesVersion = 8
 
 // Secret is a confidential value and its first occurrence in a process.
 type Secret struct {
@@ -117,7 +115,7 @@ func (e *Engine) LocateSecrets(ctx context.Context, candidates []Secret) ([]Secr
 	}
 	var foreign display.Formatter
 	foreign.AddSecrets(slices.Collect(maps.Keys(values)))
-	mapped := mappedFileSearch[bool]{log: e.Log, search: foreign.HasKnownSecret, results: new(sync.Map)}
+	mapped := mappedFileSearch[bool]{log: e.Log, search: foreign.HasKnownSecret}
 	secretsByProcess, err := parallel.MapSlice(ctx, e.ListProcessIndexes(), func(ctx context.Context, processIndex int) (secrets []Secret, err error) {
 		isListed := map[string]bool{}
 		err = e.VisitRecords(ctx, processIndex, func(record *Record) (_ bool, err error) {
@@ -200,7 +198,6 @@ func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err er
 		if isCode = record.IsCodeLoading(); !isCode || !IsLibraryPath(record.GetTarget()) && isSourcePath(record.GetTarget()) {
 			payload, err = record.Access.ReadPayload(ctx)
 		}
-		err = errors.Join(err, c.addModuleSource(ctx, record))
 	}
 	if len(payload) == 0 {
 		return err
@@ -220,21 +217,6 @@ func (c *secretCollector) addRecord(ctx context.Context, record *Record) (err er
 		c.addValues(record.AccessNumber, describeSource(record), values)
 	}
 	c.addEncodedPayload(record, payload)
-	return err
-}
-
-// addModuleSource searches the source of the bytecode that record reads, as it would be searched if Python had compiled it.
-func (c *secretCollector) addModuleSource(ctx context.Context, record *Record) error {
-	exit := record.Access.Exit
-	if exit == nil || record.Description == nil || !strings.HasSuffix(record.Description.Path, ".pyc") {
-		return nil
-	}
-	sourcePath, hash := exit.FindModuleSource(record.Description.Path)
-	if hash == nil || IsLibraryPath(sourcePath) {
-		return nil
-	}
-	values, err := record.reader.moduleSecrets.searchBlob(ctx, *hash)
-	c.addValues(record.AccessNumber, "read from "+sourcePath, values)
 	return err
 }
 

@@ -28,8 +28,6 @@ type CodeFile struct {
 	IsComplete bool
 	// IsRuntime marks a file of the interpreter or system rather than of the script.
 	IsRuntime bool
-	// Blob has the content of a module that LoadSourceFiles has not read. It is nil if the recording has only the bytecode.
-	Blob *event.Hash
 }
 
 // openCodeFile is the state of one open of a code file.
@@ -42,8 +40,6 @@ type openCodeFile struct {
 type codeCollector struct {
 	engine         *Engine
 	includeRuntime bool
-	// hasOnlySources leaves out compiled code, and reads no blob of a module's source.
-	hasOnlySources bool
 	programPaths   []string
 	opened         map[descriptor.ID]*openCodeFile
 	files          map[string]*CodeFile
@@ -52,19 +48,9 @@ type codeCollector struct {
 // ListCodeFiles returns the code that a process read, sorted by path: the script and its
 // own modules and, if includeRuntime is true, the interpreter, libraries and system modules.
 func (e *Engine) ListCodeFiles(ctx context.Context, processIndex int, includeRuntime bool) ([]*CodeFile, error) {
-	return (&codeCollector{engine: e, includeRuntime: includeRuntime}).collectFiles(ctx, processIndex)
-}
-
-// LoadSourceFiles returns the source files of a process, with those of its libraries, sorted by path.
-func (e *Engine) LoadSourceFiles(ctx context.Context, processIndex int) ([]*CodeFile, error) {
-	collector := &codeCollector{engine: e, includeRuntime: true, hasOnlySources: true}
-	return LoadCachedForProcess(ctx, e, "sources", processIndex, collector.collectFiles)
-}
-
-func (c *codeCollector) collectFiles(ctx context.Context, processIndex int) ([]*CodeFile, error) {
-	c.opened, c.files = map[descriptor.ID]*openCodeFile{}, map[string]*CodeFile{}
-	err := c.engine.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) { return true, c.addRecord(ctx, record) })
-	files := slices.SortedFunc(maps.Values(c.files), func(a, b *CodeFile) int { return strings.Compare(a.Path, b.Path) })
+	collector := &codeCollector{engine: e, includeRuntime: includeRuntime, opened: map[descriptor.ID]*openCodeFile{}, files: map[string]*CodeFile{}}
+	err := e.VisitRecords(ctx, processIndex, func(record *Record) (bool, error) { return true, collector.addRecord(ctx, record) })
+	files := slices.SortedFunc(maps.Values(collector.files), func(a, b *CodeFile) int { return strings.Compare(a.Path, b.Path) })
 	return files, err
 }
 
@@ -83,32 +69,9 @@ func (c *codeCollector) addRecord(ctx context.Context, record *Record) error {
 	case record.Access.IsReceive() && c.opened[record.Description.ID] != nil:
 		payload, err := record.Access.ReadPayload(ctx)
 		c.addRead(c.opened[record.Description.ID], entry, payload)
-		return errors.Join(err, c.addModuleSource(ctx, record.Description.Path, exit))
-	case record.Access.IsReceive():
-		return c.addModuleSource(ctx, record.Description.Path, exit)
+		return err
 	}
 	return nil
-}
-
-// addModuleSource keeps the source that the agent has saved with a read of bytecode.
-func (c *codeCollector) addModuleSource(ctx context.Context, bytecodePath string, exit *event.Event) (err error) {
-	sourcePath, hash := exit.FindModuleSource(bytecodePath)
-	if sourcePath == "" {
-		return nil
-	}
-	file := c.newCodeFile(sourcePath)
-	switch {
-	case file == nil, hash == nil && !c.hasOnlySources:
-		return nil
-	case hash == nil:
-	case c.hasOnlySources:
-		file.Blob, file.IsComplete = hash, true
-	default:
-		file.Content, err = c.engine.Log.ReadBlob(ctx, *hash)
-		file.IsComplete = true
-	}
-	c.keepFile(file)
-	return err
 }
 
 // findProgramNames returns the base names of an execve's program and first operand, either
@@ -132,7 +95,7 @@ func (c *codeCollector) newCodeFile(filePath string) *CodeFile {
 	filePath = path.Clean("/" + filePath)
 	isProgram := slices.Contains(c.programPaths, path.Base(filePath))
 	file := &CodeFile{Path: filePath, IsRuntime: !isProgram && (IsLibraryPath(filePath) || !isSourcePath(filePath))}
-	if !isProgram && !isCodePath(filePath) || file.IsRuntime && !c.includeRuntime || c.hasOnlySources && !isProgram && !isSourcePath(filePath) {
+	if !isProgram && !isCodePath(filePath) || file.IsRuntime && !c.includeRuntime {
 		return nil
 	}
 	return file
@@ -180,7 +143,7 @@ func (c *codeCollector) addInput(ctx context.Context, record *Record) error {
 		c.opened[record.Description.ID].offset = input.Result
 	}
 	hash := input.Buffers.Find(event.RoleFileContent | event.RoleReference)
-	if !c.includeRuntime || c.hasOnlySources || len(hash) != sha256.Size {
+	if !c.includeRuntime || len(hash) != sha256.Size {
 		return nil
 	}
 	filePath := path.Clean("/" + string(input.Buffers.Find(event.RoleFilePath)))

@@ -7,13 +7,13 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 	"reprise/internal/recording"
 )
 
@@ -21,7 +21,7 @@ import (
 const maxConditionLength = 4096
 
 // ConditionKinds are the words that start a condition. A condition may also be PROCESS:NUMBER or FILE:LINE.
-var ConditionKinds = []string{"key", "write", "peer", "payload", "errno", "call", "error", exceptionKind}
+var ConditionKinds = []string{"key", "write", "peer", "payload", "errno", "call", "error"}
 
 // Breakpoint stops the replay where all of its conditions hold at once, each in another process.
 //
@@ -33,13 +33,9 @@ type Breakpoint struct {
 	Text string
 	// hits holds, for each condition, the matching accesses in order of time.
 	hits [][]target
-	// line is set instead of hits for a breakpoint on a line, or on uncaught exceptions. Its hits are searched for by each continue.
-	line *lineCondition
-	// Note says why the last stop was made although the condition may not hold, or is empty.
-	Note string
 }
 
-// GetHitCounts returns the number of matching accesses of each condition. A breakpoint on a line has none.
+// GetHitCounts returns the number of matching accesses of each condition.
 func (b *Breakpoint) GetHitCounts() []int {
 	counts := make([]int, len(b.hits))
 	for index, hits := range b.hits {
@@ -48,35 +44,17 @@ func (b *Breakpoint) GetHitCounts() []int {
 	return counts
 }
 
-// getSingleHits returns the accesses of a breakpoint that has one condition.
-func (b *Breakpoint) getSingleHits() []target {
-	if len(b.hits) != 1 {
-		return nil
-	}
-	return b.hits[0]
-}
-
 // condition is KIND [OPERAND] [in PROCESS], or an access or a line if kind is empty.
-type condition struct {
-	kind, operand, processPattern string
-	// expression is the Python that follows "if".
-	expression string
-}
+type condition struct{ kind, operand, processPattern string }
 
-var conditionalLine = regexp.MustCompile(`^(\S+:\d+(?: +in +\S+)?) +if +(.+)$`)
-
-// parseConditions parses CONDITION [and CONDITION]..., or FILE:LINE [in PROCESS] if EXPRESSION.
+// parseConditions parses CONDITION [and CONDITION]...
 func parseConditions(text string) ([]condition, error) {
 	if len(text) > maxConditionLength {
 		return nil, fmt.Errorf("the breakpoint has %d bytes and the limit is %d", len(text), maxConditionLength)
 	}
 	var conditions []condition
-	var expression string
-	if match := conditionalLine.FindStringSubmatch(strings.TrimSpace(text)); match != nil {
-		text, expression = match[1], match[2]
-	}
 	for _, part := range regexp.MustCompile(`\s+(?:and|&&)\s+`).Split(strings.TrimSpace(text), -1) {
-		parsed := condition{expression: expression}
+		var parsed condition
 		if index := strings.LastIndex(part, " in "); index >= 0 {
 			part, parsed.processPattern = part[:index], strings.TrimSpace(part[index+len(" in "):])
 		}
@@ -89,9 +67,7 @@ func parseConditions(text string) ([]condition, error) {
 			return nil, fmt.Errorf("condition %q is not PROCESS:NUMBER or FILE:LINE, and does not start with one of %s", part, strings.Join(ConditionKinds, ", "))
 		case kind == "error" && parsed.operand != "":
 			return nil, fmt.Errorf("condition %q: error takes no operand; use errno NAME", part)
-		case kind == exceptionKind && parsed.operand != "":
-			return nil, fmt.Errorf("condition %q: exception takes no operand", part)
-		case kind != "error" && kind != exceptionKind && parsed.operand == "":
+		case kind != "error" && parsed.operand == "":
 			return nil, fmt.Errorf("condition %q needs an operand", part)
 		}
 		conditions = append(conditions, parsed)
@@ -105,13 +81,7 @@ func (p *Player) AddBreakpoint(ctx context.Context, text string) (*Breakpoint, e
 	if err != nil {
 		return nil, err
 	}
-	breakpoint := &Breakpoint{Text: display.Escape(strings.TrimSpace(text))}
-	if len(conditions) == 1 && p.isLineCondition(conditions[0]) {
-		if breakpoint.line, err = p.resolveLineCondition(ctx, conditions[0]); err != nil {
-			return nil, err
-		}
-		return p.appendBreakpoint(breakpoint), nil
-	}
+	breakpoint := &Breakpoint{Number: p.lastBreakpoint + 1, Text: display.Escape(strings.TrimSpace(text))}
 	for _, parsed := range conditions {
 		hits, note, err := p.findHits(ctx, parsed)
 		if breakpoint.Text += note; err != nil {
@@ -123,13 +93,8 @@ func (p *Player) AddBreakpoint(ctx context.Context, text string) (*Breakpoint, e
 		slices.SortStableFunc(hits, compareTargetTimes)
 		breakpoint.hits = append(breakpoint.hits, slices.Compact(hits))
 	}
-	return p.appendBreakpoint(breakpoint), nil
-}
-
-func (p *Player) appendBreakpoint(breakpoint *Breakpoint) *Breakpoint {
-	p.lastBreakpoint++
-	breakpoint.Number, p.breakpoints, p.lineSearches = p.lastBreakpoint, append(p.breakpoints, breakpoint), nil
-	return breakpoint
+	p.lastBreakpoint, p.breakpoints = breakpoint.Number, append(p.breakpoints, breakpoint)
+	return breakpoint, nil
 }
 
 // ListBreakpoints returns the breakpoints in order of number.
@@ -141,30 +106,26 @@ func (p *Player) DeleteBreakpoint(number int) error {
 	if number != 0 && len(remaining) == len(p.breakpoints) {
 		return fmt.Errorf("there is no breakpoint %d", number)
 	}
-	p.breakpoints, p.lineSearches = remaining, nil
+	p.breakpoints = remaining
 	return nil
-}
-
-// selectProcesses returns the replayed processes that match a glob, or all for an empty one.
-func (p *Player) selectProcesses(pattern string) ([]int, error) {
-	if pattern == "" {
-		return p.selected, nil
-	}
-	matches, err := recording.SelectProcesses(p.Processes, []string{pattern})
-	return slices.DeleteFunc(matches, func(index int) bool { return p.checkSelected(index) != nil }), err
 }
 
 // findHits returns a note for the user if it did not search everything.
 func (p *Player) findHits(ctx context.Context, parsed condition) (hits []target, note string, err error) {
-	processIndexes, err := p.selectProcesses(parsed.processPattern)
+	processIndexes := p.selected
+	if parsed.processPattern != "" {
+		matches, err := recording.SelectProcesses(p.Processes, []string{parsed.processPattern})
+		if err != nil {
+			return nil, "", err
+		}
+		processIndexes = slices.DeleteFunc(matches, func(index int) bool { return !slices.Contains(p.selected, index) })
+	}
+	name := parsed.operand[:max(strings.LastIndexByte(parsed.operand, ':'), 0)]
 	switch {
-	case err != nil:
-	case p.isLineCondition(parsed):
-		return p.findAccessesAfterLine(ctx, parsed)
-	case parsed.expression != "":
-		err = fmt.Errorf("%q is an access, and only FILE:LINE takes \"if\"", parsed.operand)
 	case parsed.kind != "":
 		hits, err = p.findMatchingHits(ctx, processIndexes, parsed)
+	case !slices.ContainsFunc(p.Processes, func(process event.Process) bool { return process.Name == name }):
+		return p.findLineHits(ctx, processIndexes, parsed.operand)
 	default:
 		hits, err = p.findAccessHit(ctx, processIndexes, parsed.operand)
 	}
@@ -277,9 +238,9 @@ func compareTargetTimes(first, second target) int { return first.time.Compare(se
 func (p *Player) limitToNextHits() map[int]*Breakpoint {
 	breakpoints := map[int]*Breakpoint{}
 	for _, breakpoint := range p.breakpoints {
-		for _, hit := range breakpoint.getSingleHits() {
+		for _, hit := range breakpoint.hits[0] {
 			limit := &p.limits[hit.Process]
-			if (limit.nextHit == 0 || hit.Number < limit.nextHit) && !p.isPassed(hit.AccessID) && !p.isReported[hit.AccessID] {
+			if len(breakpoint.hits) == 1 && (limit.nextHit == 0 || hit.Number < limit.nextHit) && !p.isPassed(hit.AccessID) && !p.isReported[hit.AccessID] {
 				limit.nextHit, breakpoints[hit.Process] = hit.Number, breakpoint
 			}
 		}
@@ -289,9 +250,6 @@ func (p *Player) limitToNextHits() map[int]*Breakpoint {
 
 // ContinueForward runs to the next breakpoint and returns it, or runs to the end and returns nil.
 func (p *Player) ContinueForward(ctx context.Context) (*Breakpoint, error) {
-	if err := p.CompleteMove(ctx); err != nil {
-		return nil, err
-	}
 	for {
 		var best *Breakpoint
 		var bestTargets []target
@@ -301,23 +259,12 @@ func (p *Player) ContinueForward(ctx context.Context) (*Breakpoint, error) {
 				best, bestTargets = breakpoint, targets
 			}
 		}
-		var accessTime time.Time
-		if best != nil {
-			accessTime = slices.MaxFunc(bestTargets, compareTargetTimes).time
-		}
-		line, err := p.findLineHit(ctx, false, accessTime)
-		run := func() error { return p.runToTargets(ctx, bestTargets, targetsAhead) }
-		switch {
-		case err != nil:
-			return nil, err
-		case line != nil:
-			best, run = line.breakpoint, func() error { return p.runToLineHit(ctx, line) }
-		case best == nil:
+		if best == nil {
 			return nil, p.RunToEnd(ctx)
 		}
-		err = p.continuePlayer(func() error {
+		err := p.movePlayer(func() error {
 			breakpoints := p.limitToNextHits()
-			err := run()
+			err := p.runToTargets(ctx, bestTargets, targetsAhead)
 			earlier, isEarlier := errors.AsType[*earlierHitError](err)
 			if !isEarlier {
 				return err
@@ -337,28 +284,19 @@ func (p *Player) ContinueForward(ctx context.Context) (*Breakpoint, error) {
 
 // ContinueBack returns to the previous hit of a breakpoint that has one condition, or to the start.
 func (p *Player) ContinueBack(ctx context.Context) (*Breakpoint, error) {
-	if err := p.CompleteMove(ctx); err != nil {
-		return nil, err
-	}
 	var best *Breakpoint
 	var bestHit target
 	for _, breakpoint := range p.breakpoints {
-		for _, hit := range breakpoint.getSingleHits() {
-			if p.isPassed(hit.AccessID) && hit.time.After(bestHit.time) {
+		for _, hit := range breakpoint.hits[0] {
+			if len(breakpoint.hits) == 1 && p.isPassed(hit.AccessID) && hit.time.After(bestHit.time) {
 				best, bestHit = breakpoint, hit
 			}
 		}
 	}
-	switch line, err := p.findLineHit(ctx, true, bestHit.time); {
-	case err != nil:
-		return nil, err
-	case line != nil:
-		return line.breakpoint, p.continuePlayer(func() error { return p.rewindToLineHit(ctx, line) })
-	case best == nil:
+	if best == nil {
 		return nil, p.RestartReplay(ctx)
-	default:
-		return best, p.continuePlayer(func() error { return p.runToTargets(ctx, []target{bestHit}, targetsAtTheirTime) })
 	}
+	return best, p.movePlayer(func() error { return p.runToTargets(ctx, []target{bestHit}, targetsAtTheirTime) })
 }
 
 // ListTargets returns the accesses that the last move was to stop before.

@@ -26,8 +26,6 @@ type processLimit struct {
 	pin uint64
 	// nextHit, unless 0, is an access that a process without a pin must not enter, because a breakpoint matches it.
 	nextHit uint64
-	// lineEvent, unless 0, lets it pass exactly the events before this one, whatever the other limits are.
-	lineEvent uint64
 }
 
 // processPosition describes the entries and exits that a process has been permitted to pass.
@@ -54,16 +52,11 @@ func (p *Player) restartSession(ctx context.Context) (err error) {
 		} else {
 			limit.script = p.limits[summary.Parent].script
 		}
-		limit.processPosition = p.getOriginPosition(processIndex)
 		limit.clock, limit.script.processes = access.NewClock(p.Log, summary.Script), append(limit.script.processes, processIndex)
 	}
-	p.earlierCuts = nil
 	p.rankScripts()
 	streamGates := func(ctx context.Context, deliver func([]plan.GateUpdate) error) error {
 		return plan.StreamGates(ctx, p.Index, p.selected, true, deliver)
-	}
-	streamGatesAfter := func(ctx context.Context, skippedCounts []uint64, deliver func([]plan.GateUpdate) error) error {
-		return plan.StreamGatesAfter(ctx, p.Index, p.selected, true, skippedCounts, deliver)
 	}
 	writeOutput := func(scriptIndex int, stream descriptor.Stream, content []byte) error {
 		if p.isOutputSuppressed || p.OnOutput == nil {
@@ -72,12 +65,7 @@ func (p *Player) restartSession(ctx context.Context) (err error) {
 		return p.OnOutput(scriptIndex, stream, content)
 	}
 	p.session, err = replay.Start(replay.Options{Log: p.Log, Selected: p.selected, Plan: p.plan, StreamGates: streamGates, KeepsGates: true,
-		Control: p.controlEvent, WriteOutput: writeOutput, InterceptOutput: p.hasShownOutput,
-		Origin: p.origin, StreamGatesAfter: streamGatesAfter})
-	if errors.Is(err, replay.ErrRestore) { // checkpoints only save time
-		p.origin, p.finder.Store = nil, nil
-		return p.restartSession(ctx)
-	}
+		Control: p.controlEvent, WriteOutput: writeOutput})
 	if err != nil {
 		return err
 	}
@@ -91,9 +79,7 @@ func (p *Player) controlEvent(processIndex int, next *event.Event) replay.Decisi
 		return replay.Proceed
 	}
 	isPermitted := next.Kind == event.KindExit || next.Access < limit.pin
-	if limit.lineEvent != 0 {
-		isPermitted = next.Index < limit.lineEvent
-	} else if limit.pin == 0 {
+	if limit.pin == 0 {
 		isPermitted = next.Index < limit.eventIndex || limit.enteredAccess < limit.requiredAccess || limit.clock.GetWallTime(next.Time).Before(p.timeLimit)
 		isPermitted = isPermitted && (limit.nextHit == 0 || next.Access < limit.nextHit)
 	}
@@ -121,6 +107,7 @@ func (p *Player) runSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	p.statuses = make(map[int]replay.ProcessStatus, len(result.Processes))
 	for _, status := range result.Processes {
 		p.statuses[status.Process] = status
 	}
@@ -139,7 +126,7 @@ func (p *Player) runWithSnapshots(ctx context.Context) (*replay.Result, error) {
 		case err != nil || result.Divergence != nil || !isPaused && p.starts.deferredRank == 0:
 			return result, err
 		case isPaused:
-			p.takeSnapshots(result.Processes)
+			p.takeSnapshots()
 		default:
 			p.starts.permitBatch(p.starts.deferredRank)
 		}
@@ -147,10 +134,6 @@ func (p *Player) runWithSnapshots(ctx context.Context) (*replay.Result, error) {
 }
 
 func (p *Player) closeSession() error {
-	if p.tracer != nil {
-		p.tracer.Close()
-	}
-	p.tracer, p.lineSearches = nil, nil
 	session := p.session
 	if p.session, p.isOutputSuppressed = nil, true; session == nil {
 		return nil

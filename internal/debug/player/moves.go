@@ -23,9 +23,6 @@ var ErrNoEarlierStop = errors.New("the replay is at its start")
 
 // SeekAccess stops the fleet just before an access, forward or backward.
 func (p *Player) SeekAccess(ctx context.Context, id causal.AccessID) error {
-	if err := p.CompleteMove(ctx); err != nil {
-		return err
-	}
 	if err := p.checkSelected(id.Process); err != nil {
 		return err
 	}
@@ -33,25 +30,14 @@ func (p *Player) SeekAccess(ctx context.Context, id causal.AccessID) error {
 	if err != nil {
 		return err
 	}
-	return p.movePlayer(func() error {
-		if err := p.jumpToAccess(ctx, id); err != nil {
-			return err
-		}
-		return p.runToTargets(ctx, []target{{id, instant}}, targetsWithGatesOpen)
-	})
+	return p.movePlayer(func() error { return p.runToTargets(ctx, []target{{id, instant}}, targetsWithGatesOpen) })
 }
 
 // readEntryTime returns the time of an access, or of the next one if it lies in a gap.
 func (p *Player) readEntryTime(ctx context.Context, id causal.AccessID) (time.Time, error) {
-	entry, err := p.readEntry(ctx, id)
-	return access.NewClock(p.Log, p.Processes[id.Process].Script).GetWallTime(entry.Time), err
-}
-
-// readEntry returns the Index and Time of the Entry that readEntryTime means.
-func (p *Player) readEntry(ctx context.Context, id causal.AccessID) (event.Event, error) {
 	events, err := p.openEventsNear(ctx, id)
 	if err != nil {
-		return event.Event{}, err
+		return time.Time{}, err
 	}
 	defer events.Close()
 	for {
@@ -60,11 +46,11 @@ func (p *Player) readEntry(ctx context.Context, id causal.AccessID) (event.Event
 			err = fmt.Errorf("%s lies in a gap", p.FormatAccess(id.Process, id.Number))
 		}
 		if err != nil {
-			return event.Event{}, err
+			return time.Time{}, err
 		}
 		for index := range batch {
 			if entry := &batch[index]; entry.Kind == event.KindEntry && entry.Access >= id.Number {
-				return event.Event{Index: entry.Index, Time: entry.Time}, nil
+				return access.NewClock(p.Log, p.Processes[id.Process].Script).GetWallTime(entry.Time), nil
 			}
 		}
 	}
@@ -94,9 +80,6 @@ func (p *Player) getStepOrigin(processIndex int) uint64 {
 // StepProcess runs only the current process, up to its next access that does not load code.
 // It stops early at a gate that another process has yet to open.
 func (p *Player) StepProcess(ctx context.Context) error {
-	if err := p.CompleteMove(ctx); err != nil {
-		return err
-	}
 	current := p.stop.current
 	mark, err := p.FindMark(ctx, causal.AccessID{Process: current, Number: p.getStepOrigin(current) + 1}, false)
 	if err != nil {
@@ -116,9 +99,6 @@ func (p *Player) StepProcess(ctx context.Context) error {
 // StepProcessBack returns the fleet to just before the current process's previous access, count times.
 // Like StepFleetBack it goes back once, since each time restores a snapshot.
 func (p *Player) StepProcessBack(ctx context.Context, count int) error {
-	if err := p.CompleteMove(ctx); err != nil {
-		return err
-	}
 	id := causal.AccessID{Process: p.stop.current, Number: p.statuses[p.stop.current].EnteredCount}
 	return p.stepBack(ctx, count, targetsWithGatesOpen, func() (*target, error) {
 		mark, err := p.FindMark(ctx, id, true)
@@ -132,9 +112,6 @@ func (p *Player) StepProcessBack(ctx context.Context, count int) error {
 
 // StepFleetBack returns to the previous access of any process in order of recorded time, count times.
 func (p *Player) StepFleetBack(ctx context.Context, count int) error {
-	if err := p.CompleteMove(ctx); err != nil {
-		return err
-	}
 	instant := p.stop.time
 	return p.stepBack(ctx, count, targetsAtTheirTime, func() (*target, error) {
 		previous, err := p.findAdjacentTarget(ctx, instant, true)
@@ -174,9 +151,6 @@ func newTarget(processIndex int, mark *timeline.Mark) target {
 
 // StepFleet moves to the next access of any process in order of recorded time.
 func (p *Player) StepFleet(ctx context.Context) error {
-	if err := p.CompleteMove(ctx); err != nil {
-		return err
-	}
 	next, err := p.findAdjacentTarget(ctx, p.stop.time, false)
 	if err != nil {
 		return err
@@ -257,12 +231,9 @@ func (p *Player) findAdjacentMark(ctx context.Context, processIndex int, instant
 
 // RunToEnd runs every process to its end or to a gap.
 func (p *Player) RunToEnd(ctx context.Context) error {
-	if err := p.CompleteMove(ctx); err != nil {
-		return err
-	}
 	return p.movePlayer(func() error {
 		_, end := p.GetRunSpan()
-		p.stop.time, p.stop.targets, p.stop.lines = end.Add(time.Nanosecond), nil, nil
+		p.stop.time, p.stop.targets = end.Add(time.Nanosecond), nil
 		for _, processIndex := range p.selected {
 			p.limits[processIndex].eventIndex = math.MaxUint64
 		}
@@ -273,7 +244,7 @@ func (p *Player) RunToEnd(ctx context.Context) error {
 // RestartReplay returns to the start.
 func (p *Player) RestartReplay(ctx context.Context) error {
 	return p.movePlayer(func() error {
-		p.stop.time, p.stop.targets, p.stop.deferred = time.Time{}, nil, nil
+		p.stop.time, p.stop.targets = time.Time{}, nil
 		return p.rewindSession(ctx, make([]uint64, len(p.Processes)), func(_ int, position processPosition) bool { return position.nextIndex > 0 })
 	})
 }
@@ -300,7 +271,7 @@ func (p *Player) UndoMove(ctx context.Context) error {
 			p.limits[processIndex].eventIndex = eventIndexes[processIndex]
 		}
 		for _, id := range previous.targets {
-			p.isReported[id] = id.Process == previous.current && previous.lines[id.Process] == nil
+			p.isReported[id] = id.Process == previous.current
 		}
 		return p.runSession(ctx)
 	})

@@ -4,17 +4,14 @@
 // that could have existed (player.go). A move sets new limits and runs until all processes are held
 // (moves.go). Breakpoints are resolved to accesses before the replay reaches them (breakpoints.go), which
 // makes them work in both directions. Going back restores the scripts that have run too far (rewind.go)
-// from the snapshots that a move forward leaves behind (snapshots.go), or from stored checkpoints (origin.go).
+// from the snapshots that a move forward leaves behind (snapshots.go).
 // Python is inspected in a copy of the process, so an expression cannot disturb the replay (python.go).
-// A stop at a line is a cut that holds the process around it, and a position in such a copy (line_steps.go).
-// A line step moves only the copy, and the cut follows when it is needed (deferred_moves.go).
 package player
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -23,12 +20,10 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/plan"
 	"reprise/internal/debug/inspect"
-	"reprise/internal/debug/lines"
 	"reprise/internal/debug/timeline"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
-	"reprise/internal/replay/origin"
 )
 
 // Player drives a real replay from one stop to another. Every stop is a causally consistent
@@ -52,37 +47,24 @@ type Player struct {
 	cancel     context.CancelFunc
 
 	session *replay.Session
-	// origin is where the session starts, or nil for the beginning.
-	origin *origin.Origin
-	finder *origin.Finder
 	// isOutputSuppressed is true while the session repeats what it has shown.
 	isOutputSuppressed bool
 	limits             []processLimit // by process
 	// timeLimit lets every process without a pin pass the events that were recorded before it.
 	timeLimit time.Time
-	statuses  []replay.ProcessStatus // by process
+	statuses  map[int]replay.ProcessStatus
 	scripts   []*script
 	schedule  snapshotSchedule
 	starts    startLimit
-	// earlierCuts has the newest last.
-	earlierCuts []earlierCut
 
-	stop      stop
-	history   []stop
-	moveCount int
+	stop    stop
+	history []stop
 
 	breakpoints    []*Breakpoint
 	lastBreakpoint int
 	// isReported holds the accesses before which this replay has already stopped.
 	isReported     map[causal.AccessID]bool
 	filesByProcess map[int][]*inspect.CodeFile
-
-	// tracer is nil until a line is needed.
-	tracer *lines.Tracer
-	// lineSearches is kept from one continue to the next, and is otherwise nil.
-	lineSearches *lineSearches
-	exceptions   map[int]*Exception  // by process; nil if it reported none
-	forks        map[int]event.Event // by child
 }
 
 // stop is a state to which the player can return.
@@ -95,10 +77,6 @@ type stop struct {
 	time    time.Time
 	targets []causal.AccessID
 	current int
-	// lines has the processes that stand at a line. It is never modified, only replaced.
-	lines map[int]*lines.Stop
-	// deferred is one of lines that the cut is not around yet, or nil.
-	deferred *lineTarget
 }
 
 // target is an access before which a process is to stop, with its recorded time.
@@ -136,11 +114,8 @@ func New(ctx context.Context, lanes *timeline.Timeline, processIndexes []int) (*
 		return nil, errors.New("the recording has no process to replay")
 	}
 	created := &Player{Timeline: lanes, selected: replay.ExpandSelection(lanes.Processes, processIndexes)}
-	created.statuses = make([]replay.ProcessStatus, len(lanes.Processes))
-	created.finder = origin.NewFinder(lanes.Log)
 	created.stop.enteredCounts = make([]uint64, len(lanes.Processes))
 	created.stop.current, created.filesByProcess = created.selected[0], map[int][]*inspect.CodeFile{}
-	created.exceptions, created.forks = map[int]*Exception{}, map[int]event.Event{}
 	var err error
 	if created.plan, err = plan.CountEdges(lanes.Index, created.selected, true); err != nil {
 		return nil, err
@@ -164,9 +139,6 @@ func (p *Player) ListSelected() []int { return p.selected }
 
 // GetCurrent returns the process that Step and the Python commands act on.
 func (p *Player) GetCurrent() int { return p.stop.current }
-
-// GetMoveCount returns the number of moves that have been made.
-func (p *Player) GetMoveCount() int { return p.moveCount }
 
 // GetTime returns the recorded time of the stop, which is zero at the start.
 func (p *Player) GetTime() time.Time { return p.stop.time }
@@ -201,30 +173,15 @@ func (p *Player) clearLimits() {
 	p.timeLimit = time.Time{}
 	for _, processIndex := range p.selected {
 		limit := &p.limits[processIndex]
-		limit.eventIndex, limit.requiredAccess, limit.pin, limit.nextHit, limit.lineEvent = 0, 0, 0, 0, 0
+		limit.eventIndex, limit.requiredAccess, limit.pin, limit.nextHit = 0, 0, 0, 0
 	}
 }
 
 // movePlayer records the present stop for UndoMove and calls move, which sets limits and runs.
 func (p *Player) movePlayer(move func() error) error {
 	previous := p.stop
-	p.isOutputSuppressed, p.lineSearches = false, nil
-	p.moveCount++
+	p.isOutputSuppressed = false
 	err := move()
-	p.updateStop()
-	hasMoved := !slices.Equal(previous.cut, p.stop.cut)
-	if hasMoved || !maps.Equal(previous.lines, p.stop.lines) {
-		p.history = append(p.history, previous)
-	}
-	if hasMoved && p.GetLine(p.stop.current) == nil {
-		p.preloadSteps()
-	}
-	return err
-}
-
-// updateStop follows each run of the replay.
-func (p *Player) updateStop() {
-	p.removeLines(func(line *lines.Stop) bool { return !p.isAround(line) && p.getDeferredLine(line.Process) == nil })
 	p.clearLimits()
 	p.stop.cut, p.stop.enteredCounts = make([]uint64, len(p.selected)), p.listEnteredCounts()
 	for position, processIndex := range p.selected {
@@ -235,6 +192,11 @@ func (p *Player) updateStop() {
 			p.stop.cut[position] = math.MaxUint64
 		}
 	}
+	if !slices.Equal(previous.cut, p.stop.cut) {
+		p.history = append(p.history, previous)
+		p.preloadSteps()
+	}
+	return err
 }
 
 // isPassed reports whether a process has entered an access.
@@ -262,7 +224,6 @@ func (p *Player) runToTargets(ctx context.Context, targets []target, mode target
 	p.timeLimit, p.stop.current, p.stop.targets = p.stop.time, earliest.Process, nil
 	for _, current := range targets {
 		p.limits[current.Process].pin, p.stop.targets = current.Number, append(p.stop.targets, current.AccessID)
-		p.removeLines(func(line *lines.Stop) bool { return line.Process == current.Process })
 	}
 	for {
 		if err := p.runSession(ctx); err != nil {
@@ -295,9 +256,6 @@ func (p *Player) releaseBlocker(unreached causal.AccessID) error {
 			limit := &p.limits[awaited.Process]
 			if limit.pin != 0 {
 				return &pinConflictError{causal.AccessID{Process: awaited.Process, Number: limit.pin}}
-			}
-			if limit.lineEvent != 0 {
-				return errLineNotReached
 			}
 			if limit.nextHit != 0 && p.isReached(causal.AccessID{Process: awaited.Process, Number: limit.nextHit}) {
 				return &earlierHitError{awaited.Process}

@@ -2,7 +2,6 @@ package player
 
 import (
 	"fmt"
-	"path"
 	"slices"
 	"time"
 
@@ -18,9 +17,7 @@ type Position struct {
 	Process int
 	// Access is the access that the process is about to enter or is inside of, or else 0.
 	Access uint64
-	// EnteredCount is the last access that it has entered.
-	EnteredCount uint64
-	// Time is the recorded time of the next event or, at a line, of the last one. It is zero unless the process is live.
+	// Time is the recorded time of the next event. It is zero unless the process is live.
 	Time time.Time
 	// Description completes a sentence that starts with the name of the process.
 	Description string
@@ -37,11 +34,8 @@ func (p *Player) HasLiveProcess() bool {
 // GetPosition returns where a replayed process stands.
 func (p *Player) GetPosition(processIndex int) Position {
 	status := p.statuses[processIndex]
-	position := Position{Process: processIndex, EnteredCount: status.EnteredCount}
-	deferred := p.getDeferredLine(processIndex)
+	position := Position{Process: processIndex}
 	switch {
-	case deferred != nil:
-		position.EnteredCount, position.Time = deferred.enteredCount, deferred.time.Add(-time.Nanosecond)
 	case status.State == replay.StateNotStarted:
 		position.Description = "has not started"
 	case status.State == replay.StateAtGap:
@@ -57,12 +51,7 @@ func (p *Player) GetPosition(processIndex int) Position {
 			position.Description = fmt.Sprintf("is inside access %d (%s)", position.Access, status.Next.Call)
 		}
 	}
-	if line := p.GetLine(processIndex); line != nil && line.Line != 0 {
-		position.Description = fmt.Sprintf("is at %s:%d", p.Formatter.FormatText(path.Base(line.Path)), line.Line)
-		if status.EnteredCount > 0 && deferred == nil {
-			position.Time = p.getLatestTime(processIndex)
-		}
-	} else if status.State == replay.StateWaiting {
+	if status.State == replay.StateWaiting {
 		position.Awaited = &causal.AccessID{Process: int(status.Gate.Process), Number: uint64(status.Gate.EnteredAccess)}
 	}
 	return position

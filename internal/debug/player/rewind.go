@@ -9,7 +9,6 @@ import (
 	"reprise/internal/analysis/plan"
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/timeline"
-	"reprise/internal/model/event"
 	"reprise/internal/replay"
 )
 
@@ -22,10 +21,7 @@ func (p *Player) rewindSession(ctx context.Context, enteredCounts []uint64, isTo
 	if p.session != nil {
 		cut, err = p.restoreSnapshots(enteredCounts, isTooFar)
 	}
-	if p.session == nil || err != nil { // as after a divergence, or before the first snapshot of a restored script
-		if err := p.rewindOrigin(ctx, cut, isTooFar); err != nil {
-			return errors.Join(err, p.closeSession())
-		}
+	if p.session == nil || err != nil { // as after a divergence
 		if err := p.restartSession(ctx); err != nil {
 			return err
 		}
@@ -46,9 +42,10 @@ func (p *Player) rewindSession(ctx context.Context, enteredCounts []uint64, isTo
 func (p *Player) restoreSnapshots(enteredCounts []uint64, isTooFar func(int, processPosition) bool) (cut []uint64, err error) {
 	gates := make([][]plan.Gate, len(p.Processes))
 	for _, processIndex := range p.selected {
-		gates[processIndex] = p.listPassedGates(processIndex)
+		gates[processIndex] = p.session.ListPassedGates(processIndex)
 	}
-	cut, openCounts := p.lowerCut(gates, enteredCounts)
+	cut = findConsistentCut(gates, p.selected, enteredCounts)
+	openCounts := make([]int, len(p.Processes))
 	for _, processIndex := range p.selected {
 		passed := gates[processIndex]
 		for openCounts[processIndex] < len(passed) && isGateOpen(passed[openCounts[processIndex]], cut) {
@@ -87,27 +84,13 @@ func (p *Player) restoreSnapshots(enteredCounts []uint64, isTooFar func(int, pro
 	return cut, err
 }
 
-// removeUnbornChildren returns each child whose fork is past a cut to its start, and reports whether there was one.
-func (p *Player) removeUnbornChildren(cut []uint64) (isLowered bool) {
-	for _, processIndex := range p.selected {
-		child := &p.Processes[processIndex]
-		if child.Parent != event.NoParent && cut[child.Parent] < child.ForkAccess && cut[processIndex] != 0 {
-			cut[processIndex], isLowered = 0, true
-		}
-	}
-	return isLowered
-}
-
 func isGateOpen(gate plan.Gate, enteredCounts []uint64) bool {
 	return uint64(gate.EnteredAccess) <= enteredCounts[gate.Process]
 }
 
-// countEntriesBefore returns the last access that a process enters before a gate. Other threads enter theirs while one waits for an Exit.
-func countEntriesBefore(gate plan.Gate) uint64 {
-	if gate.Phase == causal.PhaseEntry {
-		return uint64(max(gate.Access, 1) - 1)
-	}
-	return uint64(gate.Access) + uint64(gate.LaterEntryCount)
+// isGatePassed reports whether a gate may precede the Entry of the access enteredCount.
+func isGatePassed(gate plan.Gate, enteredCount uint64) bool {
+	return uint64(gate.Access) < enteredCount || uint64(gate.Access) == enteredCount && gate.Phase == causal.PhaseEntry
 }
 
 // findConsistentCut lowers enteredCounts until every gate before the cut is open within it.
@@ -117,8 +100,11 @@ func findConsistentCut(gates [][]plan.Gate, selected []int, enteredCounts []uint
 		isLowered = false
 		for _, processIndex := range selected {
 			for _, gate := range gates[processIndex] {
-				if !isGateOpen(gate, cut) && countEntriesBefore(gate) < cut[processIndex] {
-					cut[processIndex], isLowered = countEntriesBefore(gate), true
+				if isGateOpen(gate, cut) || !isGatePassed(gate, cut[processIndex]) {
+					continue
+				}
+				if cut[processIndex], isLowered = uint64(gate.Access), true; gate.Phase == causal.PhaseEntry {
+					cut[processIndex]--
 				}
 			}
 		}

@@ -73,7 +73,6 @@ type explanationResponse struct {
 	Process     int            `json:"process"`
 	Time        float64        `json:"time"`
 	Output      []string       `json:"output"`
-	Code        string         `json:"code"`
 	Title       string         `json:"title"`
 	Description string         `json:"description"`
 	Steps       []stepResponse `json:"steps"`
@@ -123,9 +122,6 @@ func (s *Server) buildExplanation(ctx context.Context, compute func(context.Cont
 		Failure: s.timeline.FormatAccess(failure.ID.Process, failure.Access) + " " + failure.Description, Process: failure.ID.Process,
 		Time: s.getOffset(failure.Time), Output: failure.Output, Steps: []stepResponse{}, Caveats: explanation.ListRemarks(s.runName),
 		Title: explanation.FormatHeading(), Description: explanation.FormatDescription(), Command: explanation.FormatCommand("replay", s.runName),
-	}
-	if failure.Code != nil {
-		response.Code = failure.Code.FormatLine()
 	}
 	for _, step := range explanation.Steps {
 		code := ""

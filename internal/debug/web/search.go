@@ -24,23 +24,6 @@ type matchResponse struct {
 	Text     string  `json:"text"`
 }
 
-type searchResponse struct {
-	Matches []matchResponse `json:"matches"`
-	// IsTruncated says that a limit has ended the search of some process, or the list.
-	IsTruncated bool `json:"isTruncated"`
-}
-
-// requestMatch is a request that matches, with the first and the last access of each of its messages.
-type requestMatch struct {
-	matchResponse
-	send, reply [2]uint64
-}
-
-// includesAccess reports whether an access of the same process transferred the request or its reply.
-func (m *requestMatch) includesAccess(number uint64) bool {
-	return number >= m.send[0] && number <= m.send[1] || number >= m.reply[0] && number <= m.reply[1]
-}
-
 func (s *Server) newMatchResponse(processIndex int, accessNumber uint64, instant time.Time, text string) matchResponse {
 	return matchResponse{processIndex, accessNumber, s.timeline.FormatAccess(processIndex, accessNumber), s.getOffset(instant), text}
 }
@@ -48,7 +31,7 @@ func (s *Server) newMatchResponse(processIndex int, accessNumber uint64, instant
 // getMatches searches the given processes, or else all, for literal text, ignoring case. It looks
 // at requests as the page shows them, such as `GET vlan`, and at the bytes of payloads.
 func (s *Server) getMatches(ctx context.Context, parameters *query) (any, error) {
-	const maxTextLength = 1024
+	const maxMatchCount, maxTextLength = 200, 1024
 	text := parameters.getText("text")
 	pattern, err := inspect.CompilePattern("(?i)" + regexp.QuoteMeta(text))
 	if err != nil || text == "" || len(text) > maxTextLength {
@@ -58,46 +41,34 @@ func (s *Server) getMatches(ctx context.Context, parameters *query) (any, error)
 	if parameters.err != nil {
 		return nil, parameters.err
 	}
-	requests, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]requestMatch, error) {
+	requestMatches, err := parallel.MapSlice(ctx, processIndexes, func(ctx context.Context, processIndex int) ([]matchResponse, error) {
 		return s.searchRequests(ctx, processIndex, pattern)
 	})
 	if err != nil {
 		return nil, err
 	}
-	options := inspect.SearchOptions{Pattern: pattern, Processes: processIndexes, MaxCount: maxMatchCountPerProcess}
-	payloads, err := s.timeline.SearchPayloads(ctx, options)
-	return s.mergeMatches(slices.Concat(requests...), payloads), err
-}
-
-// mergeMatches leaves out the payloads of the requests that it lists.
-func (s *Server) mergeMatches(requests []requestMatch, payloads []inspect.Match) searchResponse {
-	const maxMatchCount = 200
-	matches, isTruncated := []matchResponse{}, false
-	requestsByProcess, payloadCounts := map[int][]requestMatch{}, map[int]int{}
-	for _, request := range requests {
-		requestsByProcess[request.Process] = append(requestsByProcess[request.Process], request)
-		isTruncated = isTruncated || len(requestsByProcess[request.Process]) == maxMatchCountPerProcess
-		matches = append(matches, request.matchResponse)
+	matches := append([]matchResponse{}, slices.Concat(requestMatches...)...)
+	isListed := map[string]bool{}
+	for _, match := range matches {
+		isListed[match.Location] = true
 	}
-	for _, payload := range payloads {
-		payloadCounts[payload.ProcessIndex]++
-		isTruncated = isTruncated || payloadCounts[payload.ProcessIndex] == maxMatchCountPerProcess
-		if !slices.ContainsFunc(requestsByProcess[payload.ProcessIndex], func(m requestMatch) bool { return m.includesAccess(payload.Access) }) {
-			matches = append(matches, s.newMatchResponse(payload.ProcessIndex, payload.Access, payload.Time, payload.FormatText()))
+	payloadMatches, err := s.timeline.SearchPayloads(ctx, inspect.SearchOptions{Pattern: pattern, Processes: processIndexes, MaxCount: maxMatchCountPerProcess})
+	for _, match := range payloadMatches {
+		if converted := s.newMatchResponse(match.ProcessIndex, match.Access, match.Time, match.FormatText()); !isListed[converted.Location] {
+			matches = append(matches, converted)
 		}
 	}
 	slices.SortStableFunc(matches, func(first, second matchResponse) int { return cmp.Compare(first.Time, second.Time) })
-	return searchResponse{matches[:min(len(matches), maxMatchCount)], isTruncated || len(matches) > maxMatchCount}
+	return matches[:min(len(matches), maxMatchCount)], err
 }
 
-func (s *Server) searchRequests(ctx context.Context, processIndex int, pattern *inspect.Pattern) (matches []requestMatch, err error) {
+func (s *Server) searchRequests(ctx context.Context, processIndex int, pattern *inspect.Pattern) (matches []matchResponse, err error) {
 	err = s.timeline.VisitRequests(ctx, processIndex, func(request *inspect.DecodedRequest) {
 		if len(matches) == maxMatchCountPerProcess {
 			return
 		}
 		if summary := s.timeline.SummarizeRequest(request); pattern.Match([]byte(summary)) {
-			matches = append(matches, requestMatch{s.newMatchResponse(processIndex, request.GetAccess(), request.GetSendTime(), summary),
-				[2]uint64{request.Send.First.Access, request.Send.Last.Access}, [2]uint64{request.Reply.First.Access, request.Reply.Last.Access}})
+			matches = append(matches, s.newMatchResponse(processIndex, request.GetAccess(), request.GetSendTime(), summary))
 		}
 	})
 	return matches, err

@@ -47,14 +47,8 @@ func PrepareGroup(ctx context.Context, admin *config.Config, stores []config.Mem
 	}
 	defer client.Close()
 	// A group in the file that has not started yet fails the fetch, and may be the one to add.
-	list, _, err := client.FetchGroupList(ctx)
-	if err != nil && !slices.ContainsFunc(quorum.ConvertGroups(admin.Groups), added.getDefinition().IsSameGroup) {
+	if err := client.RefreshGroups(ctx); err != nil && !slices.ContainsFunc(quorum.ConvertGroups(admin.Groups), added.getDefinition().IsSameGroup) {
 		return nil, fmt.Errorf("every group must answer before one is added: %w", err)
-	}
-	for _, member := range stores {
-		if former, _ := storerpc.FindGroupOfStore(list.Groups, member.Name); former.IsDraining {
-			return nil, fmt.Errorf("store %s was in the removed group %q: give the new store another name", member.Name, former.Name)
-		}
 	}
 	added.known = client.GetGroups()
 	if err := added.checkDefinition(added.known); err != nil {
@@ -66,7 +60,7 @@ func PrepareGroup(ctx context.Context, admin *config.Config, stores []config.Mem
 	if !slices.ContainsFunc(added.known, added.getDefinition().IsSameGroup) {
 		added.known = append(added.known, added.getDefinition())
 	}
-	_, _, err = added.appendGroups(admin.Home)
+	_, _, err = appendGroups(admin.Home, added.known)
 	return added, err
 }
 
@@ -85,8 +79,8 @@ func (g *NewGroup) checkDefinition(groups []quorum.Group) error {
 	return nil
 }
 
-// appendGroups returns the file of home with the known groups that it lacks. It writes nothing.
-func (g *NewGroup) appendGroups(home string) ([]byte, *config.Config, error) {
+// appendGroups returns the file of home with those of groups that it lacks. It writes nothing.
+func appendGroups(home string, groups []quorum.Group) ([]byte, *config.Config, error) {
 	content, err := os.ReadFile(filepath.Join(home, config.FileName))
 	if err != nil {
 		return nil, nil, err
@@ -95,14 +89,11 @@ func (g *NewGroup) appendGroups(home string) ([]byte, *config.Config, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, group := range g.known {
+	for _, group := range groups {
 		if !slices.ContainsFunc(quorum.ConvertGroups(current.Groups), group.IsSameGroup) {
 			table := config.Group{Name: group.Name}
 			for _, store := range group.Stores {
 				table.Stores = append(table.Stores, config.Member{Name: store.Name, Address: store.Address})
-			}
-			if group.IsSameGroup(g.getDefinition()) {
-				table.Stores = g.group.Stores // with their sites
 			}
 			content = append(content, formatGroup(table)...)
 		}
@@ -137,7 +128,7 @@ func (g *NewGroup) IssueHomes(ctx context.Context, outputDirectory string) error
 		if _, err := pki.LoadIdentity(path); err == nil {
 			continue
 		}
-		if _, err := issueIdentity(authority, pki.Principal{Name: member.Name, Role: pki.RoleStore}, path); err != nil {
+		if _, err := issueIdentity(authority, member.Name, pki.RoleStore, path); err != nil {
 			return err
 		}
 	}
@@ -146,16 +137,11 @@ func (g *NewGroup) IssueHomes(ctx context.Context, outputDirectory string) error
 
 // extendFile adds the known groups to the file of home.
 func (g *NewGroup) extendFile(home string) error {
-	content, extended, err := g.appendGroups(home)
+	content, extended, err := appendGroups(home, g.known)
 	if err != nil {
 		return err
 	}
-	return replaceFile(extended.GetFilePath(), content)
-}
-
-// replaceFile keeps the mode of the file, and a symbolic link to it.
-func replaceFile(path string, content []byte) error {
-	path, err := filepath.EvalSymlinks(path)
+	path, err := filepath.EvalSymlinks(extended.GetFilePath())
 	if err != nil {
 		return err
 	}
@@ -168,7 +154,7 @@ func replaceFile(path string, content []byte) error {
 
 // WaitUntilJoined returns the fleet's list once the group is active, and adds the group to the administrator's file.
 func (g *NewGroup) WaitUntilJoined(ctx context.Context) (storerpc.GroupList, error) {
-	_, extended, err := g.appendGroups(g.admin.Home)
+	_, extended, err := appendGroups(g.admin.Home, g.known)
 	if err != nil {
 		return storerpc.GroupList{}, err
 	}

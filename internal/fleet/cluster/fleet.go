@@ -34,7 +34,7 @@ func InitializeFleet(home string, stores []config.Member) (*config.Config, error
 	if err != nil {
 		return nil, err
 	}
-	if _, err := issueIdentity(authority, pki.Principal{Name: "admin", Role: pki.RoleAdmin}, configuration.GetIdentityPath(config.ClientName)); err != nil {
+	if _, err := issueIdentity(authority, "admin", pki.RoleAdmin, configuration.GetIdentityPath(config.ClientName)); err != nil {
 		return nil, err
 	}
 	return configuration, atomicfile.WriteFile(path, content, 0o644)
@@ -53,11 +53,7 @@ func formatGroup(group config.Group) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "\n[[groups]]\nname = %q\nstores = [\n", group.Name)
 	for _, member := range group.Stores {
-		fmt.Fprintf(&text, "  {name = %q, address = %q", member.Name, member.Address)
-		if member.Site != "" {
-			fmt.Fprintf(&text, ", site = %q", member.Site)
-		}
-		text.WriteString("},\n")
+		fmt.Fprintf(&text, "  {name = %q, address = %q},\n", member.Name, member.Address)
 	}
 	return text.String() + "]\n"
 }
@@ -65,13 +61,21 @@ func formatGroup(group config.Group) string {
 // IssueHome makes outputDirectory the home of a node or a user: it writes a new identity
 // there, and a copy of the configuration unless there is one. One home may hold an
 // identity of each kind. IssueHome returns the identity and its path.
-func IssueHome(configuration *config.Config, holder pki.Principal, outputDirectory string) (*pki.Identity, string, error) {
+func IssueHome(configuration *config.Config, name string, role pki.Role, outputDirectory string) (*pki.Identity, string, error) {
 	if configuration.Local != nil {
 		return nil, "", fmt.Errorf("%s describes a local cluster, which other homes cannot reach: create a fleet with 'reprise cluster init'", configuration.GetFilePath())
 	}
-	name, role := holder.Name, holder.Role
-	if _, _, err := configuration.FindStore(name); err != nil && role == pki.RoleStore {
-		return nil, "", err
+	fileName := config.ClientName
+	switch role {
+	case pki.RoleStore:
+		if _, _, err := configuration.FindStore(name); err != nil {
+			return nil, "", err
+		}
+		fileName = name
+	case pki.RoleAgent:
+		fileName = config.AgentName
+	case pki.RoleWorker:
+		fileName = config.WorkerName
 	}
 	authority, err := LoadAuthority(configuration)
 	if err != nil {
@@ -81,29 +85,15 @@ func IssueHome(configuration *config.Config, holder pki.Principal, outputDirecto
 	if err != nil {
 		return nil, "", err
 	}
-	path := output.GetIdentityPath(getIdentityName(holder))
+	path := output.GetIdentityPath(fileName)
 	if path == configuration.GetIdentityPath(config.ClientName) && role != pki.RoleAdmin {
 		return nil, "", fmt.Errorf("a %s identity would replace the admin identity %s: choose another output directory", role, path)
 	}
 	if existing, err := pki.LoadIdentity(path); err == nil && existing.Name != name && output.Home != configuration.Home && !isInHome(output, path) {
 		return nil, "", fmt.Errorf("%s is the identity of %s, and other homes may use it: remove certificate_directory from %s, or delete that identity", path, existing.Name, output.GetFilePath())
 	}
-	identity, err := issueIdentity(authority, holder, path)
+	identity, err := issueIdentity(authority, name, role, path)
 	return identity, path, err
-}
-
-// getIdentityName returns the argument of Config.GetIdentityPath.
-func getIdentityName(holder pki.Principal) string {
-	switch holder.Role {
-	case pki.RoleStore:
-		return holder.Name
-	case pki.RoleAgent:
-		return config.AgentName
-	case pki.RoleWorker:
-		return config.WorkerName
-	default:
-		return config.ClientName
-	}
 }
 
 // LoadAuthority opens the certificate authority of the home.
@@ -144,9 +134,9 @@ func loadOrCopyConfig(source *config.Config, directory string) (*config.Config, 
 	return config.LoadHome(home)
 }
 
-func issueIdentity(authority *pki.Authority, holder pki.Principal, path string) (*pki.Identity, error) {
+func issueIdentity(authority *pki.Authority, name string, role pki.Role, path string) (*pki.Identity, error) {
 	if err := atomicfile.MakeTraversableDirectory(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	return authority.IssueWithScope(holder.Name, holder.Role, holder.Scope, path)
+	return authority.Issue(name, role, path)
 }

@@ -28,7 +28,7 @@ func TestIssuedHomesShareNoCertificateDirectory(t *testing.T) {
 		admin, err = config.LoadHome(admin.Home)
 		requireNoError(err)
 		issueAgent := func(name string) error {
-			_, _, err := IssueHome(admin, pki.Principal{Name: name, Role: pki.RoleAgent}, filepath.Join(root, name))
+			_, _, err := IssueHome(admin, name, pki.RoleAgent, filepath.Join(root, name))
 			return err
 		}
 		requireNoError(errors.Join(issueAgent("admin"), issueAgent("first"), issueAgent("second")))

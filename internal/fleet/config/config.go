@@ -42,8 +42,6 @@ type Config struct {
 	CacheSize Size `toml:"cache_size"`
 	// LogLevel is debug, info, warn or error.
 	LogLevel string `toml:"log_level"`
-	// Site is that of this host. Reads prefer the stores that have the same.
-	Site string `toml:"site"`
 
 	Local     *Local  `toml:"local"` // nil in a fleet
 	Groups    []Group `toml:"groups"`
@@ -63,8 +61,6 @@ type Group struct {
 type Member struct {
 	Name    string `toml:"name"`
 	Address string `toml:"address"`
-	// Site names the stores that can fail together, and that are near the hosts with the same Config.Site.
-	Site string `toml:"site"`
 	// ListenAddress defaults to Address, and MetricsAddress to Store.MetricsAddress.
 	ListenAddress  string `toml:"listen_address"`
 	MetricsAddress string `toml:"metrics_address"`
@@ -74,19 +70,11 @@ type Member struct {
 type Store struct {
 	// Retention is how long a successful run is kept.
 	Retention Duration `toml:"retention"`
-	// MinimumRetention is the age from which a successful run may expire early if the disks are nearly full. That keeps the stores
-	// recording. It is off (0) because ls then promises only this period. Turn it on with a disk quota (journal/cost-cap.md).
-	MinimumRetention Duration `toml:"minimum_retention"`
-	// MaxFailuresPerGroup bounds the failures with one fingerprint that outlast Retention. It is off (0) because a
-	// fingerprint can hide two causes. Turn it on if a known failure keeps filling the disks (journal/cost-cap.md).
-	MaxFailuresPerGroup int `toml:"max_failures_per_group"`
 	// DiskQuota bounds the data of one store. 0 means no bound.
 	DiskQuota Size `toml:"disk_quota"`
 	// ReadsNeedPeer keeps a store that has missed a revocation from serving that certificate. It is off because the last running store
 	// of a group then serves nobody. Turn it on if access control matters more (journal/bugs/isolated-store-misses-revocation.md).
-	ReadsNeedPeer bool `toml:"reads_need_peer"`
-	// FailureWebhook is a URL to which each new or reopened group of failures is posted.
-	FailureWebhook string `toml:"failure_webhook"`
+	ReadsNeedPeer  bool   `toml:"reads_need_peer"`
 	MetricsAddress string `toml:"metrics_address"`
 }
 
@@ -108,12 +96,9 @@ type Agent struct {
 	// AdmissionTimeout is how long a new script waits for a quorum before it is refused.
 	// 0 means the default.
 	AdmissionTimeout Duration `toml:"admission_timeout"`
-	// ScanTimeout is how long a script waits for the scan of a program or library that is new to its host.
-	// 0 means the default.
-	ScanTimeout    Duration `toml:"scan_timeout"`
-	MetricsAddress string   `toml:"metrics_address"`
-	// MaxCheckpointDelay is how long the fork for a checkpoint after a gap may be expected to hold up a process. A larger value gives
-	// a checkpoint to large processes that are never idle. The default keeps the bound on the delay of one event. Raise it on hosts whose
+	MetricsAddress   string   `toml:"metrics_address"`
+	// MaxCheckpointDelay is how long the fork for a checkpoint after a gap may be expected to hold up a process. A larger value makes
+	// what follows a gap replayable for larger processes. The default keeps the bound on the delay of one event. Raise it on hosts whose
 	// daemons tolerate one such pause after a gap. 0 turns these checkpoints off. See journal/checkpoints.md.
 	MaxCheckpointDelay Duration `toml:"max_checkpoint_delay"`
 	// CPUBaseline hides the processor's features beyond a baseline from scripts, so that their recordings replay
@@ -129,8 +114,6 @@ type Replay struct {
 	// LiveAllowlist holds the hosts, HOST:PORT addresses and CIDR prefixes that live
 	// replay may connect to besides loopback.
 	LiveAllowlist []string `toml:"live_allowlist"`
-	// CheckpointCores is how many scripts a worker or the local cluster replays at once for checkpoints. nil selects the default.
-	CheckpointCores *int `toml:"checkpoint_cores"`
 }
 
 func newDefaultConfig(home string) *Config {

@@ -48,11 +48,6 @@ func validateListenAddress(address string) error {
 	return nil
 }
 
-func isHTTPURL(text string) bool {
-	scheme, rest, _ := strings.Cut(strings.ToLower(text), "//")
-	return (scheme == "http:" || scheme == "https:") && rest != "" && !strings.ContainsAny(rest, " \t\n")
-}
-
 // validator keeps the first error that it finds.
 type validator struct {
 	document *tomlfile.Document
@@ -86,24 +81,14 @@ func (c *Config) validate(document *tomlfile.Document) error {
 	}
 	v.require(c.CacheSize >= 0, "cache_size", "expected a size of at least 0, found %d", c.CacheSize)
 	v.require(c.Store.Retention.Duration > 0, "store.retention", "expected a positive duration")
-	minimum := c.Store.MinimumRetention.Duration
-	v.require(minimum >= 0 && minimum <= c.Store.Retention.Duration, "store.minimum_retention",
-		"expected a duration from 0 to store.retention, which is %v, found %v", c.Store.Retention.Duration, minimum)
-	v.require(c.Store.MaxFailuresPerGroup >= 0, "store.max_failures_per_group",
-		"expected at least 0, found %d", c.Store.MaxFailuresPerGroup)
 	v.require(c.Store.DiskQuota >= 0, "store.disk_quota", "expected a size of at least 0, found %d", c.Store.DiskQuota)
 	v.checkListenAddress("store.metrics_address", c.Store.MetricsAddress)
-	v.require(c.Store.FailureWebhook == "" || isHTTPURL(c.Store.FailureWebhook), "store.failure_webhook", "expected an http or https URL")
-	v.checkSite("site", c.Site)
 	v.checkAgent(&c.Agent)
 	if path := c.resolvePath(cmp.Or(c.Agent.SocketPath, "/")); len(path) > maxSocketPathLength {
 		v.require(false, "agent.socket_path", "%s has %d bytes, and the kernel's limit is %d", path, len(path), maxSocketPathLength)
 	}
 	percentage := c.Recording.Percentage
 	v.require(percentage >= 0 && percentage <= 100, "recording.percentage", "expected a number from 0 to 100, found %v", percentage)
-	if coreCount := c.Replay.CheckpointCores; coreCount != nil {
-		v.require(*coreCount >= 0, "replay.checkpoint_cores", "expected 0 or a positive number, found %d", *coreCount)
-	}
 	for index, entry := range c.Replay.LiveAllowlist {
 		_, prefixError := netip.ParsePrefix(entry)
 		_, addressError := netip.ParseAddr(entry)
@@ -142,15 +127,8 @@ func (v *validator) checkGroups(groups []Group) {
 			requireUnique(key+".name", "store name", member.Name)
 			v.requireNoError(key+".address", ValidateAddress(member.Address))
 			requireUnique(key+".address", "address", member.Address)
-			v.checkSite(key+".site", member.Site)
 			v.checkListenAddress(key+".listen_address", member.ListenAddress)
 			v.checkListenAddress(key+".metrics_address", member.MetricsAddress)
 		}
-	}
-}
-
-func (v *validator) checkSite(key, site string) {
-	if site != "" {
-		v.requireNoError(key, ValidateName(site))
 	}
 }

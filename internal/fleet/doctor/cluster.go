@@ -1,7 +1,6 @@
 package doctor
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -20,14 +19,12 @@ import (
 const (
 	probeTimeout        = 3 * time.Second
 	expiryWarningPeriod = 30 * 24 * time.Hour
-	// authorityWarningPeriod is longer, since a rotation changes every host.
-	authorityWarningPeriod = 180 * 24 * time.Hour
 )
 
 // CheckIdentities checks each identity file that the user can read, and returns the name
 // of a valid one, or "". The user's own identity is preferred.
 func CheckIdentities(configuration *config.Config, now time.Time) (findings []Finding, validName string) {
-	const check, rotationAdvice = "certificate", "run 'reprise cluster rotate-authority'"
+	const check = "certificate"
 	entries, _ := os.ReadDir(configuration.CertificateDirectory)
 	var validNames []string
 	for _, entry := range entries {
@@ -38,21 +35,14 @@ func CheckIdentities(configuration *config.Config, now time.Time) (findings []Fi
 			continue
 		}
 		information, statError := os.Stat(path)
-		identity, loadError := pki.LoadIdentity(path)
-		switch leaf, err := certificate.Leaf, cmp.Or(err, statError, loadError); {
-		case err != nil:
-			findings = append(findings, NewFinding(check, StatusFailed, "%s: %v", path, err))
+		switch leaf := certificate.Leaf; {
+		case err != nil || statError != nil:
+			findings = append(findings, NewFinding(check, StatusFailed, "%s: %v", path, errors.Join(err, statError)))
 			continue
 		case now.Before(leaf.NotBefore) || now.After(leaf.NotAfter):
 			findings = append(findings, NewFinding(check, StatusFailed, "%s is valid only from %s to %s: check the clock, or issue a new identity",
 				path, leaf.NotBefore.Format(time.DateOnly), leaf.NotAfter.Format(time.DateOnly)))
 			continue
-		case now.After(identity.GetAuthorityExpiryTime()):
-			findings = append(findings, NewFinding(check, StatusFailed, "the authority of %s has expired: %s", path, rotationAdvice))
-			continue
-		case identity.GetAuthorityExpiryTime().Sub(now) < authorityWarningPeriod:
-			findings = append(findings, NewFinding(check, StatusWarning, "the authority of %s expires on %s: %s",
-				path, identity.GetAuthorityExpiryTime().Format(time.DateOnly), rotationAdvice))
 		case leaf.NotAfter.Sub(now) < expiryWarningPeriod:
 			findings = append(findings, NewFinding(check, StatusWarning, "%s expires on %s: issue a new identity", path, leaf.NotAfter.Format(time.DateOnly)))
 		case information.Mode()&0o004 != 0:

@@ -29,29 +29,25 @@ type storeProbe struct {
 // retention settings that differ. It also checks the groups that only the stores know.
 func CheckStores(ctx context.Context, configuration *config.Config, client *quorum.Client) (findings []Finding) {
 	var answers []storeProbe
-	probesByGroup := map[string][]storeProbe{} // by the name of a store
-	for isComplete := false; !isComplete; {    // the answers add and remove groups
-		isComplete = true
-		for _, group := range client.GetGroups() {
-			if key := group.Stores[0].Name; probesByGroup[key] == nil && slices.ContainsFunc(client.GetGroups(), group.IsSameGroup) {
-				probesByGroup[key], isComplete = probeStores(ctx, group, client), false
-			}
-		}
+	var probesByGroup [][]storeProbe
+	for probedCount := 0; probedCount < len(client.GetGroups()); { // the answers add groups
+		group := client.GetGroups()[probedCount]
+		probedCount++
+		probes := probeStores(ctx, group, client)
+		probesByGroup = append(probesByGroup, slices.Clone(probes))
+		answers = append(answers, slices.DeleteFunc(probes, func(probe storeProbe) bool { return probe.err != nil })...)
 	}
-	for _, group := range client.GetGroups() {
-		probes := probesByGroup[group.Stores[0].Name]
-		answers = append(answers, slices.DeleteFunc(slices.Clone(probes), func(probe storeProbe) bool { return probe.err != nil })...)
-		findings = append(findings, checkGroup(group.Name, probes)...)
-		if slices.Contains(client.GetStoreNames(), group.Stores[0].Name) &&
-			!slices.Contains(client.ListStoresForNewData(), group.Stores[0].Name) {
-			findings[len(findings)-1] = describeAvoidedGroup(group, probes)
+	for index, probes := range probesByGroup {
+		isAvoided := slices.Contains(client.GetStoreNames(), probes[0].Name) && !slices.Contains(client.ListStoresForNewData(), probes[0].Name)
+		findings = append(findings, checkGroup(client.GetGroups()[index].Name, probes)...)
+		if last := &findings[len(findings)-1]; isAvoided {
+			*last = NewFinding("quorum", StatusWarning, "group %s is full: new scripts are saved in the others, and the events of those that use it wait for space", client.GetGroups()[index].Name)
 		}
 	}
 	if len(answers) == 0 {
 		return findings
 	}
-	findings = slices.Concat(findings, checkSites(configuration, client.GetGroups(), answers),
-		checkSpace(answers), checkRestoredDisks(answers))
+	findings = append(findings, checkRestoredDisks(answers)...)
 	return slices.Concat(findings, checkGroupLists(configuration, client.GetGroups(), answers), checkClocks(answers), checkRetention(configuration, answers))
 }
 
@@ -89,23 +85,6 @@ func checkGroup(name string, probes []storeProbe) (findings []Finding) {
 		consequence += "; stores that answer have not reached each other: check their addresses, and restart those with a stale file"
 	}
 	return append(findings, NewFinding("quorum", status, "%d of %d stores of group %s can save%s", writableCount, config.GroupSize, name, consequence))
-}
-
-// describeAvoidedGroup replaces the last finding of checkGroup if another group can save.
-func describeAvoidedGroup(group quorum.Group, probes []storeProbe) Finding {
-	answers := slices.DeleteFunc(slices.Clone(probes), func(probe storeProbe) bool { return probe.err != nil })
-	switch {
-	case len(answers) < config.GroupSize-1:
-		return NewFinding("quorum", StatusFailed,
-			"%d of %d stores of group %s answer: scripts are saved in the other groups, but its runs "+
-				"cannot be read and nothing expires; if it is lost for good, run 'reprise cluster remove-group --lost %[3]s'",
-			len(answers), config.GroupSize, group.Name)
-	case answers[0].status.SavedGroups.FindGroup(group).IsDraining:
-		return NewFinding("quorum", StatusWarning,
-			"group %s is being drained: 'reprise cluster remove-group %[1]s' finishes that", group.Name)
-	default:
-		return NewFinding("quorum", StatusWarning, "group %s is full: scripts are saved in the others", group.Name)
-	}
 }
 
 func checkStore(probe storeProbe) Finding {
@@ -157,15 +136,6 @@ func checkGroupLists(configuration *config.Config, known []quorum.Group, answers
 	for _, answer := range answers {
 		saved = saved.Merge(answer.status.SavedGroups)
 	}
-	known = slices.Clone(known)
-	for _, removed := range slices.DeleteFunc(slices.Clone(saved.Groups), func(group quorum.Group) bool { return !group.IsRemoved }) {
-		known = append(known, removed)
-		if slices.ContainsFunc(quorum.ConvertGroups(configuration.Groups), removed.IsSameGroup) {
-			findings = append(findings, NewFinding(check, StatusWarning,
-				"%s lists group %s, which has been removed: delete it from the file",
-				configuration.GetFilePath(), removed.Name))
-		}
-	}
 	if names := listMissingGroups(quorum.ConvertGroups(configuration.Groups), saved.Groups); names != "" {
 		findings = append(findings, NewFinding(check, StatusWarning, "%s is stale: it lacks %s, which this host learns from the stores; copy the administrator's file",
 			configuration.GetFilePath(), names))
@@ -196,7 +166,7 @@ func checkGroupLists(configuration *config.Config, known []quorum.Group, answers
 func listMissingGroups(actual, expected []quorum.Group) string {
 	var names []string
 	for _, group := range expected {
-		if !group.IsRemoved && !slices.ContainsFunc(actual, group.IsSameGroup) {
+		if !slices.ContainsFunc(actual, group.IsSameGroup) {
 			names = append(names, "group "+group.Name)
 		}
 	}

@@ -8,15 +8,14 @@ import (
 	"slices"
 )
 
-// Sign returns an Ed25519 signature of message, followed by the signer's certificate and any endorsement of its authority.
+// Sign returns an Ed25519 signature of message, followed by the signer's certificate.
 // message must start with a text that no other use of the key starts with.
 func (i *Identity) Sign(message []byte) []byte {
-	certificate := &i.credentials.Load().certificate
-	key, isEd25519 := certificate.PrivateKey.(ed25519.PrivateKey)
+	key, isEd25519 := i.certificate.PrivateKey.(ed25519.PrivateKey)
 	if !isEd25519 {
 		return nil // Authority.Issue makes no other keys, and VerifySignature rejects this
 	}
-	return slices.Concat(ed25519.Sign(key, message), slices.Concat(certificate.Certificate...))
+	return slices.Concat(ed25519.Sign(key, message), i.certificate.Leaf.Raw)
 }
 
 // VerifySignature returns who made a signature of Sign. It reads no clock and no revocation,
@@ -25,13 +24,12 @@ func (i *Identity) VerifySignature(message, signature []byte) (Principal, error)
 	if len(signature) <= ed25519.SignatureSize {
 		return Principal{}, fmt.Errorf("signature has %d bytes, expected more than %d", len(signature), ed25519.SignatureSize)
 	}
-	chain, err := x509.ParseCertificates(signature[ed25519.SignatureSize:])
+	certificate, err := x509.ParseCertificate(signature[ed25519.SignatureSize:])
 	if err != nil {
 		return Principal{}, err
 	}
-	certificate, trusted := chain[0], i.credentials.Load()
-	options := x509.VerifyOptions{CurrentTime: certificate.NotBefore.Add(clockTolerance), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
-	if err := trusted.verifyChain(chain, trusted.retired, options); err != nil {
+	options := x509.VerifyOptions{Roots: i.authority, CurrentTime: certificate.NotBefore.Add(clockTolerance), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	if _, err := certificate.Verify(options); err != nil {
 		return Principal{}, err
 	}
 	if key, isEd25519 := certificate.PublicKey.(ed25519.PublicKey); !isEd25519 || !ed25519.Verify(key, message, signature[:ed25519.SignatureSize]) {

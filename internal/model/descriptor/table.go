@@ -36,7 +36,7 @@ type Table struct {
 	// is closed. Fork does not copy it.
 	OnRelease func(*Description)
 
-	processIndex     int32 `snapshot:"process"`
+	processIndex     int32
 	pid              uint32
 	workingDirectory string
 	slots            []slot

@@ -124,8 +124,6 @@ type secretMatcher struct {
 	// expressions are compiled on first use, because most commands need few of them.
 	expressions []func() *regexp.Regexp
 	syntaxTrees []func() *syntax.Regexp
-	// namePatterns are those with secretName, which cost about 1 µs for each byte.
-	namePatterns patternSet
 	// hintsByPrefix is indexed by hashPrefix. hasPrefix says which of its elements are not empty, and fits the first-level cache.
 	hintsByPrefix [prefixHashCount][]secretHint
 	hasPrefix     [prefixHashCount]bool
@@ -155,9 +153,6 @@ var getSecretMatcher = sync.OnceValue(func() *secretMatcher {
 			tree, _ := syntax.Parse(`(?i)`+pattern.expression, syntax.Perl) // the patterns are constants
 			return tree
 		}))
-		if strings.Contains(pattern.expression, secretName) {
-			matcher.namePatterns |= 1 << index
-		}
 		for hint := range strings.SplitSeq(pattern.hints, "|") {
 			patternsByHint[hint] |= 1 << index
 		}
@@ -214,17 +209,6 @@ func skipLines(content []byte, offset, lineCount int) int {
 	return offset
 }
 
-// findTextEnd returns the end of the first line from offset on that has binary data. Only text lies between a name and its value.
-func findTextEnd(content []byte, offset int) int {
-	const escape = 0x1b
-	isBinary := func(character byte) bool { return character < '\t' || character > '\r' && character < escape }
-	index := slices.IndexFunc(content[offset:], isBinary)
-	if index < 0 {
-		return len(content)
-	}
-	return skipLines(content, offset+index, 1)
-}
-
 // matchSecretPatterns returns the spans of content that their context identifies as secrets.
 func matchSecretPatterns(content []byte) (spans [][2]int) {
 	const followingLineCount = 6
@@ -233,22 +217,17 @@ func matchSecretPatterns(content []byte) (spans [][2]int) {
 	}
 	matcher, finished := getSecretMatcher(), patternSet(0)
 	for offset, next := matcher.findHint(content, 0); next != 0; {
-		start, end, lineEnd, lastHintOffset, patterns := findWindowStart(content, offset), offset+1, 0, 0, patternSet(0)
+		start, end, lineEnd, patterns := findWindowStart(content, offset), offset+1, 0, patternSet(0)
 		for ; next != 0 && offset < end; offset, next = matcher.findHint(content, offset+1) {
-			lastHintOffset = offset
 			if patterns |= next; offset >= lineEnd {
 				lineEnd = skipLines(content, offset, 1)
 				end = skipLines(content, lineEnd, followingLineCount)
 			}
 		}
-		characters, textEnd := collectCharacters(content[start:end]), findTextEnd(content[:end], lastHintOffset)
+		characters := collectCharacters(content[start:end])
 		for index, getExpression := range matcher.expressions {
 			if patterns&^finished&(1<<index) == 0 || characters.lacksCharacters(matcher.syntaxTrees[index]()) {
 				continue
-			}
-			end := end
-			if matcher.namePatterns&(1<<index) != 0 {
-				end = textEnd
 			}
 			matches := getExpression().FindAllSubmatchIndex(content[start:end], -1)
 			if len(matches) > 0 && start+matches[len(matches)-1][1] == end && end < len(content) { // a secret of many lines
@@ -278,11 +257,10 @@ func appendSecretSpans(spans [][2]int, content []byte, start int, matches [][]in
 }
 
 // getOrdinaryLinePattern matches the lines of common tools that look like a login or an assignment: nsswitch.conf,
-// the messages of passwd(1), an error with a path that ends in a secret name, the result of a test file, and a failed login.
+// the messages of passwd(1), an error with a path that ends in a secret name, and the result of a test file.
 var getOrdinaryLinePattern = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`\A(?:passwd:[ \t]+(?:files|compat|sss|password (?:updated|unchanged|changed|expiry)|all authentication)\s|` +
-		`[\w -]+: /[\w./-]+: (?:Permission denied|No such file)|PASS +[\w./-]+\.(?:py|sh|[jt]sx?)\s|` +
-		`(?:[Ll]ogin|[Aa]uth)(?: (?:to|on|at|for|from) \S+)*(?: was| has)? (?:failed|refused|rejected|denied|timed out)\b)`)
+		`[\w -]+: /[\w./-]+: (?:Permission denied|No such file)|PASS +[\w./-]+\.(?:py|sh|[jt]sx?)\s)`)
 })
 
 // isOrdinaryLine examines the line of content that has offset.

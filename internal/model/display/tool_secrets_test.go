@@ -45,7 +45,6 @@ func TestOutputOfOperationsToolsStaysReadable(t *testing.T) {
 		"PASS src/vlan.test.js", "passwd:         files systemd", "passwd: password updated successfully", "cat: /etc/passwd: Permission denied",
 		"sshpass -e ssh -p 2222 r1", "mysql -p inventory", "docker run -p 8080:80 nginx", `curl -u "$CREDENTIALS" host`,
 		"curl host | sort -u names", `("password", "username")`, `["--password", "--verbose"]`, "snmpwalk -c $COMMUNITY r1",
-		"Login to sw1 failed: no prompt", "login timed out after 30 s", "auth for admin on sw1 was rejected",
 	} {
 		if masked := new(Formatter).FormatText(text); masked != text {
 			t.Errorf("%q is masked as %q", text, masked)

@@ -86,11 +86,7 @@ const (
 	// RoleFileRange is a ring.FileRange. It occurs only in a ring, as the first buffer of an Exit.
 	RoleFileRange
 	// RoleExactMapping is empty, and says that the shared writable memory of an mmap has no unrecorded writer.
-	// For anonymous memory that holds until a CallMappedChange with the address 0.
 	RoleExactMapping
-	// RoleModuleSource is a reference to the source of the Python bytecode whose first bytes a read returned. Without
-	// RoleReference it is the path of that, where ListModulePaths has several. See Event.FindModuleSource.
-	RoleModuleSource
 
 	// RoleReference is a flag: the buffer holds a Reference to the bytes.
 	RoleReference Role = 0x80

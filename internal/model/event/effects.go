@@ -168,9 +168,6 @@ func (c Call) IsFork() bool { return c.GetEffects().Process == ProcessFork }
 // IsExec reports whether the call replaces the program of its process.
 func (c Call) IsExec() bool { return c.GetEffects().Process == ProcessExec }
 
-// IsExecExit reports whether e is the Exit of an exec that succeeded.
-func (e *Event) IsExecExit() bool { return e.Kind == KindExit && e.Call.IsExec() && e.Result == 0 }
-
 // IsRename reports whether the call moves a file from its first path to its second.
 func (c Call) IsRename() bool { return c.GetEffects().Paths == paths{FileRemove, FileReplace} }
 

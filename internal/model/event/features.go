@@ -57,10 +57,6 @@ const (
 	FeatureFileRanges
 	// FeatureAESKeys says that the shim records CallAESKey.
 	FeatureAESKeys
-	// FeatureFileAttributes says that the shim records IoctlSetFileAttributes.
-	FeatureFileAttributes
-	// FeatureExclusiveMappings says that anonymous shared memory is a gap only from the next fork on; see CallMappedChange.
-	FeatureExclusiveMappings
 
 	// AllFeatures are those of this release.
 	AllFeatures Features = 1<<iota - 1

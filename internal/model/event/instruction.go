@@ -21,6 +21,8 @@ const (
 	// These are never the argument. xgetbv depends on the processor's identity alone.
 	InstructionXGETBV
 	InstructionStep
+	// InstructionKeySchedule is lea 16(%rdx), %rax in the expansion of an AES key, and stands for a CallAESKey.
+	InstructionKeySchedule
 )
 
 // The privileged opcodes that replace the first opcode byte of a site, so that it faults.
@@ -59,10 +61,10 @@ type Site struct {
 	Value  uint8
 	// IsIdentity restricts the patch to processes that see another processor than the real one.
 	IsIdentity bool `c:"uint8_t"`
-	// IsKeySchedule makes a shim with FeatureAESKeys write KeyValue. Value is then the original
+	// IsKeySchedule makes a shim with FeatureAESKeys write RecordedOpcode. Value is then the original
 	// byte, so an older shim that gets its sites from this agent changes nothing.
 	IsKeySchedule bool `c:"uint8_t"`
-	KeyValue      uint8
+	_             uint8
 }
 
 // EscapeOpcode is the first opcode byte of the instructions that have sites.

@@ -139,12 +139,6 @@ type TransientLog interface {
 	OpenTransientEvents(ctx context.Context, processIndex int) (Reader, error)
 }
 
-// SeekableLog is a Log that can be read from the middle of a process.
-type SeekableLog interface {
-	// OpenTransientEventsAt is TransientLog.OpenTransientEvents from the Entry of an access, or from an earlier event.
-	OpenTransientEventsAt(ctx context.Context, processIndex int, access uint64) (Reader, error)
-}
-
 // Reader iterates over the events of one process.
 type Reader interface {
 	// ReadBatch returns at least one event, or io.EOF after the last. The events and

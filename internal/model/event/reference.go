@@ -65,9 +65,9 @@ func (r Reference) ListBlobs(yield func(Hash) bool) {
 	}
 }
 
-// IsPayloadReference reports whether a buffer with the role is a Reference to anything but a mapped file, a checkpoint or a source.
+// IsPayloadReference reports whether a buffer with the role is a Reference to anything but a mapped file or a checkpoint.
 func (r Role) IsPayloadReference() bool {
-	return r&RoleReference != 0 && r != RoleFileContent|RoleReference && r != RoleModuleSource|RoleReference
+	return r&RoleReference != 0 && r != RoleFileContent|RoleReference
 }
 
 // Resolver reads the bytes that references stand for. Consecutive payloads of a process are mostly parts of one

@@ -209,19 +209,18 @@ type variantKey struct {
 }
 
 var variantEffects = map[variantKey]*Effects{
-	{unix.SYS_FCNTL, unix.F_DUPFD}:           {Descriptor: DescriptorDuplicate},
-	{unix.SYS_FCNTL, unix.F_DUPFD_CLOEXEC}:   {Descriptor: DescriptorDuplicate, CloseOnExec: alwaysCloseOnExec},
-	{unix.SYS_FCNTL, unix.F_SETLK}:           {File: FileLock, Wait: WaitFileLock},
-	{unix.SYS_FCNTL, unix.F_SETLKW}:          {File: FileLock, Wait: WaitFileLock},
-	{unix.SYS_FCNTL, unix.F_OFD_SETLK}:       {File: FileLock, Wait: WaitFileLock},
-	{unix.SYS_FCNTL, unix.F_OFD_SETLKW}:      {File: FileLock, Wait: WaitFileLock},
-	{unix.SYS_FCNTL, unix.F_GETLK}:           {File: FileQueryLock},
-	{unix.SYS_FCNTL, unix.F_OFD_GETLK}:       {File: FileQueryLock},
-	{unix.SYS_IOCTL, unix.FS_IOC_GETFLAGS}:   {File: FileReadAttributes},
-	{unix.SYS_IOCTL, unix.FS_IOC_SETFLAGS}:   {File: FileChangeStatus},
-	{unix.SYS_IOCTL, IoctlSetFileAttributes}: {File: FileChangeStatus},
-	{unix.SYS_IOCTL, unix.FICLONE}:           {File: FileWrite},
-	{unix.SYS_IOCTL, unix.FICLONERANGE}:      {File: FileWrite},
+	{unix.SYS_FCNTL, unix.F_DUPFD}:         {Descriptor: DescriptorDuplicate},
+	{unix.SYS_FCNTL, unix.F_DUPFD_CLOEXEC}: {Descriptor: DescriptorDuplicate, CloseOnExec: alwaysCloseOnExec},
+	{unix.SYS_FCNTL, unix.F_SETLK}:         {File: FileLock, Wait: WaitFileLock},
+	{unix.SYS_FCNTL, unix.F_SETLKW}:        {File: FileLock, Wait: WaitFileLock},
+	{unix.SYS_FCNTL, unix.F_OFD_SETLK}:     {File: FileLock, Wait: WaitFileLock},
+	{unix.SYS_FCNTL, unix.F_OFD_SETLKW}:    {File: FileLock, Wait: WaitFileLock},
+	{unix.SYS_FCNTL, unix.F_GETLK}:         {File: FileQueryLock},
+	{unix.SYS_FCNTL, unix.F_OFD_GETLK}:     {File: FileQueryLock},
+	{unix.SYS_IOCTL, unix.FS_IOC_GETFLAGS}: {File: FileReadAttributes},
+	{unix.SYS_IOCTL, unix.FS_IOC_SETFLAGS}: {File: FileChangeStatus},
+	{unix.SYS_IOCTL, unix.FICLONE}:         {File: FileWrite},
+	{unix.SYS_IOCTL, unix.FICLONERANGE}:    {File: FileWrite},
 }
 
 func init() {

@@ -8,8 +8,6 @@ const (
 	IoctlClearCloseOnExec = 0x5450 // FIONCLEX
 	IoctlSetCloseOnExec   = 0x5451 // FIOCLEX
 	IoctlSetAsync         = 0x5452 // FIOASYNC
-
-	IoctlSetFileAttributes = 0x401c5820 // FS_IOC_FSSETXATTR
 )
 
 func init() {
@@ -52,7 +50,6 @@ func defineFileControls() {
 	defineQueries(sizeInt, unix.FS_IOC_GETFLAGS, getVersion, getBlockSize, unix.BLKSSZGET, unix.BLKPBSZGET, unix.BLKROGET, unix.RNDGETENTCNT)
 	defineQueries(sizeLong, unix.BLKGETSIZE, unix.BLKGETSIZE64)
 	defineQueries(sizeExtendedAttributes, getExtendedAttributes)
-	defineCommands(0, IoctlSetFileAttributes)
 	const mapExtents = 0xc020660b // FS_IOC_FIEMAP, which cp and apt try and many file systems lack
 	disableVariants(unix.SYS_IOCTL, []uint32{mapExtents}, "di", unix.EOPNOTSUPP)
 }

@@ -6,7 +6,7 @@
 //
 // Nothing is synced, so a crash or a failing disk can leave any bytes. Every read is therefore
 // verified: a blob against its name, a value against its checksum (value.go), and a block of a pack
-// or a causal index against the checksum in its table. A mismatch counts as a miss. Files are replaced by
+// or a causal index against the checksum in its table. A mismatch counts as a miss. Files appear by
 // rename, so commands share the cache without coordination. A command holds a shared flock on the
 // directory of each open recording, which eviction skips.
 package cache
@@ -84,18 +84,9 @@ func (c *Cache) ReadBlob(hash event.Hash, fetch func() ([]byte, error)) ([]byte,
 
 // AddBlob saves content, which has the hash. A full or read-only cache only makes the next read slower.
 func (c *Cache) AddBlob(hash event.Hash, content []byte) {
-	if c.HoldsNoBlobs {
-		return
-	}
-	// A partial blob fails its hash, so a new one needs no temporary file, which would double the cost of a small one.
-	file, err := os.OpenFile(c.GetBlobPath(hash), os.O_WRONLY|os.O_CREATE|os.O_EXCL, privateFileMode)
-	if err != nil {
+	if !c.HoldsNoBlobs {
 		_ = c.writeFile(c.GetBlobPath(hash), content)
-		return
 	}
-	c.CountAddedBytes(int64(len(content)))
-	_, _ = file.Write(content)
-	_ = file.Close()
 }
 
 // CountAddedBytes accounts for a file that the caller wrote to the directory of a recording.

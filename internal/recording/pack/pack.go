@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"sync"
 
 	"reprise/internal/capture/segment"
 	"reprise/internal/model/event"
@@ -50,8 +49,6 @@ type Index struct {
 	Chunks []event.Hash
 	// Windows replaces Chunks in a pack that was published while the run went on. It names derived objects of the run.
 	Windows []string
-	// Pages replaces Blocks in a large published pack.
-	Pages []Page
 	// PackedSamples replaces ClockSamples in the published form of such a pack.
 	PackedSamples map[string]PackedSamples
 }
@@ -64,10 +61,6 @@ type Index struct {
 type Pack struct {
 	Index
 	File *os.File // nil if the pack is published
-	// reader, if set, replaces File for reading blocks.
-	reader io.ReaderAt
-
-	loadedPages sync.Map // the Blocks of each page, by its index
 }
 
 // TrailerSize is the number of bytes that follow the index in a file.
@@ -115,14 +108,6 @@ func (p *Pack) readIndex() error {
 		return err
 	}
 	return gob.NewDecoder(bytes.NewReader(encoded)).Decode(&p.Index)
-}
-
-// ReadLocalBlock fills encoded with a block of a pack that has a File.
-func (p *Pack) ReadLocalBlock(encoded []byte, block *StoredBlock) error {
-	if p.reader != nil {
-		return FillVerified(encoded, p.reader, block.Offset, block.Hash)
-	}
-	return FillVerified(encoded, p.File, block.Offset, block.Hash)
 }
 
 // ReadVerified returns size bytes of file, which must have the hash.

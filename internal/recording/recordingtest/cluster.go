@@ -20,14 +20,7 @@ type Cluster struct {
 
 // NewCluster returns a Cluster of stores.
 func NewCluster(test testing.TB, stores *storetest.Cluster) *Cluster {
-	return &Cluster{Cluster: stores, Client: newClient(stores, string(pki.RoleAdmin), pki.RoleAdmin), test: test}
-}
-
-// newClient returns a client that takes no group for absent because the machine is busy.
-func newClient(stores *storetest.Cluster, name string, role pki.Role) *quorum.Client {
-	return stores.NewConfiguredClient(quorum.Config{
-		Groups: stores.Groups, Identity: stores.IssueIdentity(name, role), Timeout: storetest.Timeout, ProbeTimeout: storetest.Timeout,
-	})
+	return &Cluster{Cluster: stores, Client: stores.NewClient(pki.RoleAdmin), test: test}
 }
 
 // Save links Code to run, and saves the stream. It may be called again after the stream has grown.
@@ -70,7 +63,7 @@ func (c *Cluster) SaveAsAgent(agent, run string, stream *StreamBuilder) {
 
 // NewAgentClient returns a client with the certificate of the named agent.
 func (c *Cluster) NewAgentClient(agent string) *quorum.Client {
-	return newClient(c.Cluster, agent, pki.RoleAgent)
+	return c.NewConfiguredClient(quorum.Config{Groups: c.Groups, Identity: c.IssueIdentity(agent, pki.RoleAgent), Timeout: storetest.Timeout})
 }
 
 // SaveRun saves a run of one script that is named like the run.

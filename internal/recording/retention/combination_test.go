@@ -14,7 +14,6 @@ import (
 
 func (f *fixture) getListedStatus(name string) Status {
 	f.t.Helper()
-	f.saveNeighborHolds()
 	statuses, err := ListRuns(f.ctx, f.newCatalog(), recording.Filter{RunPattern: name})
 	requireNoError(f.t, err)
 	requireEqual(f.t, "row count of "+name, len(statuses), 1)

@@ -5,9 +5,9 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -19,8 +19,8 @@ import (
 
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
-	"reprise/internal/recording/neighbors"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
@@ -64,8 +64,6 @@ type fixture struct {
 	maintainers []*Maintainer
 	// indexDisks, where they are not nil, keep the maintainers' indexes across restarts.
 	indexDisks [2 * quorum.GroupSize]disk.Disk
-	// heldStates is nil unless failures keep their neighbors.
-	heldStates map[string]bool
 	// listedCount counts the objects in the listings that the maintainers have got.
 	listedCount atomic.Int64
 	// areBlobsUnreadable makes the maintainers' reads of blobs fail.
@@ -123,22 +121,19 @@ func startGroups(t *testing.T, groupCount int, optionChanges ...func(*store.Opti
 	f := &fixture{t: t, ctx: t.Context(), retentions: slices.Repeat([]time.Duration{testRetention}, storeCount), maintainers: make([]*Maintainer, storeCount)}
 	cacheDirectory := t.TempDir()
 	f.Cluster = recordingtest.NewCluster(t, storetest.StartGroups(t, groupCount, func(index int, options *store.Options) {
-		dialer := func(endpoint quorum.Endpoint) storerpc.Connection {
+		client, err := quorum.NewClient(quorum.Config{Groups: options.Groups, Identity: options.Identity, Timeout: storetest.Timeout, Dialer: func(endpoint quorum.Endpoint) storerpc.Connection {
 			return requestFilter{blobReadBlocker{storerpc.NewDialer(options.Identity, nil)(endpoint), &f.areBlobsUnreadable, &f.listedCount}, func(request *storerpc.Request) bool {
 				isDropped := f.isRequestDropped.Load()
 				return isDropped != nil && (*isDropped)(endpoint.Name, request)
 			}}
-		}
-		client, err := quorum.NewClient(quorum.Config{
-			Groups: options.Groups, Identity: options.Identity, Timeout: storetest.Timeout, ProbeTimeout: storetest.Timeout, Dialer: dialer,
-		})
+		}})
 		requireNoError(t, err)
 		t.Cleanup(client.Close)
 		catalog := recording.NewCatalog(recording.Options{Client: client, CacheDirectory: filepath.Join(cacheDirectory, rand.Text()), Retention: f.retentions[index]})
 		f.maintainers[index] = NewMaintainer(catalog, Options{StoreName: options.Name, Logger: slog.New(slog.DiscardHandler), Disk: f.indexDisks[index], MinIndexedCount: 1})
 		f.maintainers[index].probeTimeout = storetest.Timeout
 		options.SearchRuns = f.maintainers[index].SearchRuns
-		options.CheckRemovals, options.MaxStoredBytes = f.maintainers[index].CheckRemovals, f.quota
+		options.CheckRemoval, options.MaxStoredBytes = f.maintainers[index].CheckRemoval, f.quota
 		for _, changeOptions := range optionChanges {
 			changeOptions(options)
 		}
@@ -252,7 +247,6 @@ func (f *fixture) runPasses(maintainers []*Maintainer) (failures error) {
 
 func (f *fixture) runMaintenance() {
 	f.t.Helper()
-	f.saveNeighborHolds()
 	f.WaitUntilReplicated()
 	requireNoError(f.t, f.runPasses(f.maintainers))
 }
@@ -264,37 +258,15 @@ func (f *fixture) expireRuns() {
 	f.runMaintenance()
 }
 
-// maxNeighborCount is the limit of package neighbors.
-const maxNeighborCount = 64
-
-// saveNeighborHolds does what package startindex does for the failures of an earlier release, once for each state of each.
-func (f *fixture) saveNeighborHolds() {
-	f.t.Helper()
-	if f.heldStates == nil {
-		return
-	}
-	catalog, holdsByRun := f.newCatalog(), map[string][]recording.Hold{}
-	listing, err := neighbors.ListRuns(f.ctx, catalog)
-	requireNoError(f.t, err)
-	runs, _, err := f.client.ListRuns(f.ctx)
-	requireNoError(f.t, err)
+// findNeighbors returns the names of the runs that a failure among runs selects.
+func (p policy) findNeighbors(runs []related.Entry) map[string]bool {
+	neighbors, source := map[string]bool{}, related.NewMemoryIndex(runs)
 	for _, run := range runs {
-		if state := fmt.Sprint(recording.HashRun(run), recording.CountMarks(run)); !f.heldStates[state] {
-			selected, err := listing.ListHolds(f.ctx, run.Name)
-			requireNoError(f.t, err)
-			for name, holds := range selected {
-				holdsByRun[name] = append(holdsByRun[name], holds...)
+		for _, f := range p.listFailures(run) {
+			if hasFailures(run.RunStatus) {
+				maps.Copy(neighbors, f.selectNeighbors(source, nil))
 			}
-			f.heldStates[state] = true
 		}
 	}
-	for name, holds := range holdsByRun {
-		requireNoError(f.t, catalog.AddHolds(f.ctx, name, holds))
-	}
-}
-
-// withNeighbors makes each listing and each maintenance begin with saveNeighborHolds.
-func (f *fixture) withNeighbors() *fixture {
-	f.heldStates = map[string]bool{}
-	return f
+	return neighbors
 }

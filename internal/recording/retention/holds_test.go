@@ -1,7 +1,6 @@
 package retention
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,7 +31,6 @@ func (f *fixture) savePassingRuns(prefix string, runCount int, clockOffset time.
 // listKeptRuns returns the sorted names of the runs that a listing shows as kept for another.
 func (f *fixture) listKeptRuns(filter recording.Filter) (names []string) {
 	f.t.Helper()
-	f.saveNeighborHolds()
 	statuses, err := ListRuns(f.ctx, f.newCatalog(), filter)
 	requireNoError(f.t, err)
 	for _, status := range statuses {
@@ -51,7 +49,7 @@ func (f *fixture) requireMatchingRuns(pattern string, expected []string) {
 
 // No listing precedes the expiry, so the stores have to save the selection themselves.
 func TestExpiryOfOtherRunsDisplacesNoNeighbor(t *testing.T) {
-	f := startWithoutArchive(t).withNeighbors()
+	f := startWithoutArchive(t)
 	expected := f.savePassingRuns("device", 60, -20*time.Second, devicePeer)
 	f.savePassingRuns("early", 55, -20*time.Second, databasePeer)
 	for _, name := range f.savePassingRuns("pinned", 45, 0, databasePeer) { // these make the database the rarer peer afterwards
@@ -67,18 +65,26 @@ func TestExpiryOfOtherRunsDisplacesNoNeighbor(t *testing.T) {
 func TestLateRunsDisplaceNoListedNeighbor(t *testing.T) {
 	for name, filter := range map[string]recording.Filter{"all runs": {}, "index of a store": {RunPattern: "database*"}} {
 		t.Run(name, func(t *testing.T) {
-			f := startWithoutArchive(t).withNeighbors()
+			f := startWithoutArchive(t)
 			f.savePassingRuns("database", maxNeighborCount+2, 0, databasePeer)
 			f.saveScript("failed", "job", 1, 0, devicePeer, databasePeer)
 			f.runMaintenance()
 			listed := f.listKeptRuns(filter)
 			requireEqual(t, "number of kept runs", len(listed), maxNeighborCount)
 			late := f.savePassingRuns("device", 3, 0, devicePeer)
-			clear(f.heldStates) // the failure selects again
 			f.expireRuns()
 			f.requireRuns(slices.Concat(listed, late, []string{"failed"})...)
 			requireEqual(t, "kept runs", f.listKeptRuns(recording.Filter{RunPattern: "d*"}), slices.Concat(listed, late))
 		})
+	}
+}
+
+func TestRepeatedListingsHoldABoundedNumberOfRuns(t *testing.T) {
+	f := startWithoutArchive(t)
+	f.saveScript("failed", "job", 1, 0, databasePeer)
+	for round, expectedCount := range []int{maxNeighborCount, maxHoldCount, maxHoldCount} { // each round is closer to the failure
+		f.savePassingRuns(fmt.Sprint("round", round, "-"), maxNeighborCount, time.Duration(round-3)*time.Second, databasePeer)
+		requireEqual(t, "number of kept runs", len(f.listKeptRuns(recording.Filter{})), expectedCount)
 	}
 }
 
@@ -89,7 +95,7 @@ func TestManyFailuresCostEachNeighborOneWrite(t *testing.T) {
 		"expiry":  (*fixture).expireRuns,
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startWithoutArchive(t).withNeighbors()
+			f := startWithoutArchive(t)
 			neighbors := f.savePassingRuns("near", maxNeighborCount, 0, databasePeer)
 			f.savePassingRuns("far", 1, -20*time.Second, databasePeer)
 			for index := range failureCount {
@@ -111,7 +117,7 @@ func TestManyFailuresCostEachNeighborOneWrite(t *testing.T) {
 }
 
 func TestHoldOfARunningScriptOutlastsItsFailure(t *testing.T) {
-	f := startWithoutArchive(t).withNeighbors()
+	f := startWithoutArchive(t)
 	listed := f.savePassingRuns("listed", 2, 0, databasePeer)
 	script := eventtest.NewLog().AddScript("daemon", "10.0.0.1").ConnectSocket(3, "10.0.0.1:40000", databasePeer).ExitProcess(1)
 	eventCount := len(script.Events)
@@ -127,7 +133,7 @@ func TestHoldOfARunningScriptOutlastsItsFailure(t *testing.T) {
 }
 
 func TestHoldDoesNotPassToALaterRunWithItsOwnersName(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	f.saveScript("neighbor", "job", 0, 0, databasePeer)
 	f.saveScript("failed", "job", 1, 0, databasePeer)
 	requireEqual(t, "kept runs", f.listKeptRuns(recording.Filter{}), []string{"neighbor"})
@@ -140,7 +146,7 @@ func TestHoldDoesNotPassToALaterRunWithItsOwnersName(t *testing.T) {
 }
 
 func TestHoldOfAMarkThatTheIndexLacksStopsAnExpiry(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	for _, name := range []string{"marked", "neighbor"} {
 		f.saveScript(name, "job", 0, 0, databasePeer)
 		requireNoError(t, f.client.Pin(f.ctx, name))
@@ -150,10 +156,7 @@ func TestHoldOfAMarkThatTheIndexLacksStopsAnExpiry(t *testing.T) {
 	isExpirable := func() bool {
 		run, err := f.client.GetRun(f.ctx, "neighbor")
 		requireNoError(t, err)
-		v := f.maintainers[0].newView(f.ctx, f.maintainers[0].index.Load(), f.maintainers[0].getApprovalDeadline())
-		known, err := v.describeRun(f.ctx, run)
-		requireNoError(t, err)
-		objects, err := v.planExpiry(f.ctx, run, known, new(recording.DescribeRun(run)))
+		objects, err := f.maintainers[0].planExpiry(f.ctx, f.maintainers[0].index.Load(), run)
 		requireNoError(t, err)
 		return len(objects) > 0
 	}
@@ -164,7 +167,7 @@ func TestHoldOfAMarkThatTheIndexLacksStopsAnExpiry(t *testing.T) {
 }
 
 func TestReusedNameThatIsListedAsKeptKeepsAStart(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	for index, name := range []string{"cron", "failed", "cron"} {
 		f.saveScript(name, "job", index%2, time.Duration(index)*3*time.Hour, databasePeer)
 		f.advanceClocks(3 * time.Hour)
@@ -175,7 +178,7 @@ func TestReusedNameThatIsListedAsKeptKeepsAStart(t *testing.T) {
 }
 
 func TestRerunReleasesNoStepOfAJobThatWasListedAsKept(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	for index, step := range []string{"prepare", "apply", "prepare", "apply"} {
 		exitCode := 0
 		if index == 1 {
@@ -198,18 +201,4 @@ func TestListedExpiryTimeFollowsTheSettingOfTheStores(t *testing.T) {
 	f.WaitUntilReplicated()
 	f.StopStore(1)
 	requireEqual(t, "period if the setting of one store is unknown", getPeriod(), time.Hour)
-}
-
-func TestNothingExpiresWhileAFailureMayLackItsHolds(t *testing.T) {
-	f := startFixture(t)
-	f.saveScript("passed", "job", 0, 0)
-	f.advanceClocks(testRetention + time.Hour)
-	for _, delay := range []time.Duration{100 * testRetention, 2 * time.Hour, time.Minute} {
-		f.requireRuns("passed")
-		for _, maintainer := range f.maintainers {
-			maintainer.getHoldTime = func(context.Context) time.Time { return time.Now().Add(-delay) }
-		}
-		f.runMaintenance()
-	}
-	f.requireRuns()
 }

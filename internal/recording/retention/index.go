@@ -3,6 +3,7 @@ package retention
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"hash/fnv"
 	"io"
 	"maps"
@@ -12,15 +13,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"reprise/internal/model/resource"
 	"reprise/internal/recording"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/lsm"
 	"reprise/internal/storage/quorum"
 )
 
-// index is one store's reading of the runs that have a part in its group. It answers searches and says when a run needs a look.
-// It is on disk (storage.go), and passes keep it current (queue.go).
+// index is one store's reading of all runs, each from a verified listing. It is on disk (storage.go), and passes keep it current (queue.go).
 type index struct {
+	policy
 	tree    *lsm.Tree
 	disk    disk.Disk     // may be nil
 	reading chan struct{} // a semaphore for readChanges
@@ -31,22 +34,26 @@ type index struct {
 	// Only the running pass uses these.
 	savedState []byte // nil until the index is on disk
 	saveTime   time.Time
-	pollCursor string
 
 	// mutex protects the remaining fields, and makes the change of an entry atomic.
 	mutex     sync.Mutex
 	state     indexState
 	markCount uint64
 	err       error // of the first failed read
-	// notices are the topics that have fired in this pass. The slow scan makes up for those that a crash loses.
-	notices map[string]bool
-	// recent has the queued runs that the quick passes watch. It is nil if there are none of those.
-	recent map[string]recentChange
+	// completeTime is the start of the latest pass that left no change unread, or zero.
+	completeTime time.Time
+	// isIncomplete says that a run which could not be read may have failed, so that its neighbors are unknown.
+	isIncomplete bool
+	failures     map[string]loadedFailures
+	members      map[string]*entry // those that findMember has read in this pass
+	memberNames  map[recording.Hash][]string
 }
 
-func newIndex(tree *lsm.Tree, state indexState, source disk.Disk) *index {
-	return &index{tree: tree, disk: source, reading: make(chan struct{}, 1),
-		state: state, markCount: rand.Uint64(), notices: map[string]bool{}}
+func newIndex(tree *lsm.Tree, state indexState, source disk.Disk, rules policy) *index {
+	return &index{
+		policy: rules, tree: tree, disk: source, reading: make(chan struct{}, 1), state: state, markCount: rand.Uint64(),
+		failures: map[string]loadedFailures{}, members: map[string]*entry{}, memberNames: map[recording.Hash][]string{},
+	}
 }
 
 func (i *index) noteError(err error) {
@@ -72,35 +79,80 @@ func (i *index) changeState(change func(*indexState)) indexState {
 	return i.state
 }
 
+func (i *index) getCompleteTime() time.Time {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.completeTime
+}
+
+// isUsable reports whether an expiry may rest on the index.
+func (i *index) isUsable() bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.err == nil && !i.completeTime.IsZero() && !i.isIncomplete
+}
+
+func (i *index) finishPass(startTime time.Time, isComplete, hasUnreadableRun bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if isComplete {
+		i.completeTime, i.isIncomplete = startTime, hasUnreadableRun
+	}
+	clear(i.members)
+	clear(i.memberNames)
+	maps.DeleteFunc(i.failures, func(_ string, loaded loadedFailures) bool { return time.Since(loaded.loadTime) > i.getStep() })
+}
+
 // entry is what a store knows of one run.
 type entry struct {
 	// Status has the latest summary, which may predate Input. Of its Combinations only the IDs are kept.
 	Status     recording.RunStatus
 	HasSummary bool `json:",omitzero"`
-	// SummaryTime is when the summary was computed from the segments. It is zero for that of a seal.
+	// IsCurrent says that the summary is final and covers Input. It then lacks nothing as of index.completeTime.
+	IsCurrent bool `json:",omitzero"`
+	// SummaryTime is otherwise the time before which the run has done nothing that Status lacks.
 	SummaryTime time.Time `json:",omitzero"`
-	HasStreams  bool      `json:",omitzero"`
-	Input       recording.Hash
+	// SubjectTime is when getSubject last changed.
+	SubjectTime time.Time `json:",omitzero"`
+	// ErrorTime is the start of the first pass in a row in which the run could not be summarized, or zero.
+	ErrorTime  time.Time `json:",omitzero"`
+	HasStreams bool      `json:",omitzero"`
+	Input      recording.Hash
 	// Objects changes with the names of the run's objects.
-	Objects       uint64
-	IDs           []string `json:",omitzero"` // the first digits of those of its recordings
-	IsAlias       bool     `json:",omitzero"`
-	FailureGroups []string `json:",omitzero"`
-	// SavedTime is the earliest time from which the stores may count the retention period of a start, or zero if it is unknown.
-	SavedTime time.Time `json:",omitzero"`
-	// IsWaiting says that the run needs a look once that period has passed, and RecheckTime, unless it is zero, that it needs one then.
-	IsWaiting   bool      `json:",omitzero"`
-	RecheckTime time.Time `json:",omitzero"`
+	Objects uint64
+	// CombinationTime is the start of the pass that first showed Status.Combinations and KeptCombinations.
+	CombinationTime  time.Time        `json:",omitzero"`
+	KeptCombinations []recording.Hash `json:",omitzero"`
+	IDs              []string         `json:",omitzero"` // the first digits of those of its recordings
+	IsAlias          bool             `json:",omitzero"`
+	// DueTime is when it next needs a look, or zero.
+	DueTime time.Time `json:",omitzero"`
 
-	encoded string // as it was read from the index
+	// HasTimes says that the stores have been asked since when they have the streams that Status covers.
+	HasTimes    bool          `json:",omitzero"`
+	NeedsTimes  bool          `json:",omitzero"` // they have not answered
+	OldestTime  time.Time     `json:",omitzero"`
+	ClockOffset time.Duration `json:",omitzero"` // 0 within related.MaxClockError
+	// HasPartialTimes says that a store has not answered. OldestTime may then be too early, and the next look asks again.
+	HasPartialTimes bool `json:",omitzero"`
 }
 
+func (e *entry) getSubject() related.Entry {
+	return related.Entry{RunStatus: &e.Status, ClockOffset: e.ClockOffset}
+}
+
+func (e *entry) isFailure() bool { return e.HasSummary && hasFailures(&e.Status) }
+
 // getFacts returns a value that changes with all that the fate of other runs depends on. e may be nil.
-func (e *entry) getFacts() uint64 {
+func (e *entry) getFacts() string {
 	if e == nil {
-		return hashObjects(&quorum.Run{})
+		return ""
 	}
-	return e.Objects
+	input := e.Input
+	if !e.IsCurrent && e.HasStreams { // it changes in each pass
+		input = recording.Hash{}
+	}
+	return fmt.Sprint(input, e.Status.Input, e.SummaryTime.UnixNano(), e.SubjectTime.UnixNano(), e.HasStreams, e.isFailure(), e.Status.IsMarked, e.Status.MarkTimes, e.Status.MayHaveFailed(), e.listTopics())
 }
 
 // listTopics returns what the watchers of a run watch. e may be nil.
@@ -114,84 +166,140 @@ func (e *entry) listTopics() (topics []string) {
 	return append(topics, getRunTopic(e.Status.Name))
 }
 
-// updateEntry returns the entry that follows known, which may be nil. It is valid even with an error.
-// Unless needsSummary is set, a run that is being written is scanned only once a start of it may be due, and then once in each step.
-func (m *Maintainer) updateEntry(
-	ctx context.Context, known *entry, run *quorum.Run, described *recording.RunStatus, needsSummary bool,
-) (_ *entry, err error) {
-	next := &entry{HasStreams: len(run.Streams) > 0, Objects: hashObjects(run)}
+// getSummaryTime returns the time before which the run has done nothing that its summary lacks.
+func (i *index) getSummaryTime(known *entry) time.Time {
+	if known.IsCurrent {
+		return i.getCompleteTime()
+	}
+	return known.SummaryTime
+}
+
+// findMember is findEntry for a run that many others ask for: a member of a combination, or the owner of a hold.
+func (i *index) findMember(name string) *entry {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	known, isRead := i.members[name]
+	if !isRead {
+		var err error
+		known, err = i.readEntry(name)
+		i.members[name], i.err = known, cmp.Or(i.err, err)
+	}
+	return known
+}
+
+// updateEntry returns the entry that follows known, which may be nil, for a listing after startTime. It is valid even with an error.
+//
+// An expiry depends only on what happened a retention period ago. A run that is being written is therefore
+// scanned four times in that period, and the stores are asked for the age only of a run that may be due or has failed.
+func (m *Maintainer) updateEntry(ctx context.Context, current *index, known *entry, run *quorum.Run, startTime time.Time) (*entry, error) {
+	next := &entry{SummaryTime: current.getCompleteTime()}
+	if known != nil && known.HasStreams {
+		*next = *known
+		next.SummaryTime, next.IsCurrent, next.DueTime = current.getSummaryTime(known), false, time.Time{}
+	}
+	described := recording.DescribeRun(run)
+	var combinations []recording.Summary
+	for _, combination := range described.Combinations {
+		combinations = append(combinations, recording.Summary{Recording: combination.Recording})
+	}
+	keptIDs := recording.ListKeptCombinations(run)
+	if !slices.Equal(keptIDs, next.KeptCombinations) || !slices.EqualFunc(combinations, next.Status.Combinations, func(a, b recording.Summary) bool { return a.Recording == b.Recording }) {
+		next.CombinationTime, next.KeptCombinations = startTime, keptIDs
+	}
+	next.HasStreams, next.Input, next.Objects, next.IDs = len(run.Streams) > 0, recording.HashRun(run), hashObjects(run), nil
 	for _, id := range recording.ListRecordingIDs(run) {
 		next.IDs = append(next.IDs, id.String()[:indexedIDLength])
 	}
 	_, next.IsAlias = recording.FindAlias(run)
-	known = cmp.Or(known, &entry{})
+	var err error
 	if next.HasStreams {
-		next.Input, next.FailureGroups = recording.HashRun(run),
-			slices.Compact(slices.Sorted(maps.Values(recording.ListFailureGroups(run))))
-		next.Status, next.HasSummary, next.SummaryTime = known.Status, known.HasSummary, known.SummaryTime
-		oldestTime, newestTime := m.getSavedTimes(ctx, run)
-		mayBeDue := m.retention > 0 && !oldestTime.IsZero() && oldestTime.Before(m.getTime().Add(-m.minimumRetention))
-		if !m.isSummaryUsable(next, described, mayBeDue, needsSummary) {
-			err = m.updateSummary(ctx, next, run, described)
+		err = m.updateSummary(ctx, next, run, &described, startTime)
+	} else {
+		*next = entry{Objects: next.Objects, IDs: next.IDs, IsAlias: next.IsAlias}
+	}
+	next.Status.Name, next.Status.IsMarked, next.Status.IsPinned, next.Status.Combinations = run.Name, described.IsMarked, described.IsPinned, combinations
+	next.Status.Holds = described.Holds
+	if err == nil {
+		err = m.updateTimes(ctx, next, run, startTime)
+	}
+	if len(next.Status.MarkedEnds) != recording.CountMarks(run) { // a new summary has none
+		next.Status.MarkTimes = recording.MarkTimes{}
+		if err == nil && needsMarkedEnds(&next.Status) {
+			next.Status.MarkTimes, err = m.catalog.GetMarkTimes(ctx, run)
 		}
-		if next.SavedTime = newestTime; m.hasRepetitions(&next.Status.Summary) {
-			next.SavedTime = oldestTime
+		if err != nil && known != nil && len(known.Status.MarkedEnds) == recording.CountMarks(run) {
+			next.Status.MarkTimes = known.Status.MarkTimes
 		}
 	}
-	status := &next.Status
-	status.Name, status.IsMarked, status.IsPinned, status.Holds, status.Combinations = run.Name,
-		described.IsMarked, described.IsPinned, nil, nil
-	for _, combination := range described.Combinations {
-		status.Combinations = append(status.Combinations, recording.Summary{Recording: combination.Recording})
-	}
-	if len(status.MarkedEnds) != recording.CountMarks(run) { // a new summary has none
-		status.MarkTimes = recording.MarkTimes{}
-		if err == nil && status.NeedsMarkTimes() {
-			status.MarkTimes, err = m.catalog.GetMarkTimes(ctx, run)
-		}
+	if next.HasSummary && (known == nil || known.getSubject().Encode() != next.getSubject().Encode()) {
+		next.SubjectTime = time.Now()
 	}
 	return next, err
 }
 
-// isSummaryUsable reports whether next may keep the summary of an earlier look.
-func (m *Maintainer) isSummaryUsable(next *entry, described *recording.RunStatus, mayBeDue, needsSummary bool) bool {
-	isCurrent := next.HasSummary && next.Status.Input == next.Input && !next.Status.IsRunning
-	isRecent := next.HasSummary && m.getTime().Sub(next.SummaryTime).Abs() < m.getStep()
-	switch {
-	case described.IsSealed: // a loss can come and go while the streams do not change
-		return isCurrent && next.Status.Recording == described.Recording
-	case needsSummary: // one that keeps more than the present one would is good enough
-		return isRecent && (isCurrent || next.Status.IsRunning)
-	default:
-		return isRecent || !mayBeDue
+func (m *Maintainer) updateSummary(
+	ctx context.Context, next *entry, run *quorum.Run, described *recording.RunStatus, startTime time.Time,
+) error {
+	isSealed := described.IsSealed
+	isCurrent := func() bool {
+		hasSameLoss := !isSealed || next.Status.HasLostData == described.HasLostData // which can change while the streams do not
+		return next.HasSummary && next.Status.Input == next.Input && !next.Status.IsRunning && hasSameLoss
 	}
+	if !isCurrent() && (isSealed || startTime.Sub(next.SummaryTime) > m.retention/4) {
+		status, err := m.catalog.SummarizeRun(ctx, run)
+		if err != nil {
+			if next.ErrorTime = cmp.Or(next.ErrorTime, startTime); isSealed && status.IsFailed() {
+				// Without the manifest, it may have shared something with any run, at any time. The zero Input makes each pass try again.
+				status.Input, status.Runs, status.Failures, status.Resources = recording.Hash{}, nil, nil, []resource.Use{resource.Any}
+				next.Status, next.HasSummary = status, true
+			}
+			return err
+		}
+		next.HasTimes = next.HasTimes && status.StartTime.Equal(next.Status.StartTime) && !next.Status.IsRunning
+		next.Status, next.HasSummary, next.SummaryTime, next.ErrorTime = status, true, startTime, time.Time{}
+		if next.Status.Runs = nil; !next.HasTimes {
+			next.OldestTime = time.Time{}
+		}
+	}
+	if next.IsCurrent = isCurrent(); next.IsCurrent {
+		next.SummaryTime = time.Time{}
+	}
+	return nil
 }
 
-func (m *Maintainer) updateSummary(ctx context.Context, next *entry, run *quorum.Run, described *recording.RunStatus) error {
-	status, err := *described, error(nil)
-	if !status.IsSealed || status.IsTruncated() || status.Version == 0 {
-		status, err = m.catalog.SummarizeRun(ctx, run)
-	}
-	next.Status, next.HasSummary, next.SummaryTime = status, err == nil, time.Time{}
-	next.Status.Runs, next.Status.Resources = nil, nil
-	if !described.IsSealed {
-		next.SummaryTime = m.getTime()
-	}
-	if err != nil { // searches still find it, it counts as a possible failure, and the next look tries again
-		next.Status.IsIncomplete, next.Status.Failures = true, nil
-	}
-	return err
+// needsTimes reports whether the age and the clock offset of a run matter yet.
+func (p policy) needsTimes(status *recording.RunStatus, now time.Time) bool {
+	mayBeDue := p.retention > 0 && status.StartTime.Before(now.Add(-p.retention))
+	return mayBeDue || status.EndTime.After(now.Add(related.MaxClockError)) || status.IsFailed()
 }
 
-// getSavedTimes returns the earliest times since which two stores may have had the oldest and the newest stream of run. Both
-// are zero if unknown.
-func (m *Maintainer) getSavedTimes(ctx context.Context, run *quorum.Run) (oldestTime, newestTime time.Time) {
-	ages, _ := m.client.FindStreamAges(ctx, run) // there are none after an error
-	values := slices.DeleteFunc(slices.Collect(maps.Values(getMaxSavedAges(ages))), func(age time.Duration) bool { return age == 0 })
-	if len(values) == 0 {
-		return time.Time{}, time.Time{}
+func (m *Maintainer) updateTimes(ctx context.Context, next *entry, run *quorum.Run, startTime time.Time) error {
+	status := &next.Status
+	next.NeedsTimes = false
+	if !next.HasSummary || next.HasTimes && !next.HasPartialTimes || !m.needsTimes(status, startTime) {
+		return nil
 	}
-	return m.getTime().Add(-slices.Max(values)), m.getTime().Add(-slices.Min(values))
+	ages, err := m.client.GetStreamAges(ctx, run)
+	values, now := slices.DeleteFunc(slices.Collect(maps.Values(getMaxSavedAges(ages))), func(age time.Duration) bool { return age == 0 }), m.getTime()
+	if err != nil || len(values) == 0 {
+		next.NeedsTimes = true
+		return err
+	}
+	next.HasTimes, next.HasPartialTimes, next.OldestTime = true, !ages.IsComplete, now.Add(-slices.Max(values))
+	if status.Input == next.Input {
+		next.ClockOffset = computeClockOffset(ages, status.EndTime, now)
+	}
+	return nil
+}
+
+// computeClockOffset returns subject.clockOffset from ages that are not empty. It goes by the oldest
+// copy, since one that a store has fetched from a peer, as after the loss of its disk, is younger than the run.
+func computeClockOffset(ages quorum.StreamAges, endTime, now time.Time) time.Duration {
+	offset := now.Add(-slices.Min(slices.Collect(maps.Values(ages.Highest)))).Sub(endTime)
+	if offset.Abs() <= related.MaxClockError {
+		return 0
+	}
+	return offset
 }
 
 // getMaxSavedAges returns the highest values that ages.Saved can have once all stores answer.
@@ -209,4 +317,85 @@ func hashObjects(run *quorum.Run) uint64 {
 		_, _ = digest.Write([]byte{byte(listed.Kind), byte(listed.Generation)})
 	}
 	return digest.Sum64()
+}
+
+// listMembers returns the names of the runs of a combination. If its summary omits some, those are the ones that still have it.
+func (i *index) listMembers(combination *recording.Summary) []string {
+	if combination.OmittedRunCount == 0 {
+		return combination.Runs
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	id := combination.Recording
+	if i.memberNames[id] == nil {
+		names := slices.Clone(combination.Runs)
+		err := scanTerms(i.tree, idPrefix, id.String()[:indexedIDLength], matchesAll, getInterval(&recording.Filter{}), func(name string) { names = append(names, name) })
+		slices.Sort(names)
+		i.memberNames[id], i.err = slices.Compact(names), cmp.Or(i.err, err)
+	}
+	return i.memberNames[id]
+}
+
+// getCombinationState describes a combination that includes the run name. It keeps its runs for as long as any of them may have
+// failed. That can be excluded only if an earlier pass showed the combination: the last one may have passed the failed run before the failure.
+func (i *index) getCombinationState(name string, combination *recording.Summary) (state recording.CombinationState) {
+	hasCombination := func(known *entry) bool {
+		return known != nil && known.HasStreams && known.Status.HasCombination(combination.Recording)
+	}
+	own := i.findMember(name)
+	if len(combination.Runs) == 1 {
+		return recording.CombinationState{KeepsRuns: own == nil || own.Status.MayHaveFailed()}
+	}
+	if !hasCombination(own) || !own.CombinationTime.Before(i.getCompleteTime()) {
+		return recording.CombinationState{KeepsRuns: true}
+	}
+	names := i.listMembers(combination)
+	state.MayBeRemoved = len(names) < len(combination.Runs)+combination.OmittedRunCount
+	state.HasAllRuns, state.KeptUntil = !state.MayBeRemoved, combination.EndTime
+	for _, memberName := range names {
+		member := i.findMember(memberName)
+		state.HasAllRuns = state.HasAllRuns && hasCombination(member)
+		if hasCombination(member) && member.Status.MayHaveFailed() {
+			state.KeptUntil = extendToFirstFailure(state.KeptUntil, &member.Status)
+		}
+		state.MayBeRemoved = state.MayBeRemoved || !hasCombination(member) || member.Status.StartTime.After(combination.EndTime)
+		state.KeepsRuns = state.KeepsRuns || hasCombination(member) && (member.Status.KeepsCombination(combination.Recording) || i.getSummaryTime(member).Before(own.CombinationTime))
+		state.KeepsRuns = state.KeepsRuns || mayHaveLostData(member)
+	}
+	return state
+}
+
+// mayHaveLostData reports whether a lost group may have had the failure of a run, or its summary of a combination. known may be nil.
+func mayHaveLostData(known *entry) bool {
+	return known != nil && isOwner(known.HasStreams, known.IsAlias) && (!known.HasStreams || known.Status.HasLostData)
+}
+
+// extendToFirstFailure returns the latest of keptUntil, the end of the marked starts and that of the first failure of run. Zero means that it is unknown.
+func extendToFirstFailure(keptUntil time.Time, run *recording.RunStatus) time.Time {
+	markedUntil := slices.MaxFunc(append([]time.Time{{}}, run.MarkedEnds...), time.Time.Compare)
+	switch {
+	case keptUntil.IsZero() || run.EndTime.IsZero() || run.HasRepeatedScript && run.IsMarked && markedUntil.IsZero():
+		return time.Time{}
+	case !run.HasRepeatedScript:
+		return getLater(keptUntil, run.EndTime)
+	case len(run.Failures) > 0:
+		return getLater(getLater(keptUntil, markedUntil), run.Failures[0].End)
+	default: // it has only a gap or a mark
+		return getLater(keptUntil, markedUntil)
+	}
+}
+
+func (i *index) newKeepsRunsTest(name string) func(*recording.Summary) bool {
+	return func(combination *recording.Summary) bool { return i.getCombinationState(name, combination).KeepsRuns }
+}
+
+// hashInputs returns whether one of the named runs has no streams, and a hash that changes with their streams.
+func (i *index) hashInputs(names []string) (isAnyAbsent bool, hash uint64) {
+	digest := fnv.New64a()
+	for _, name := range names {
+		known := cmp.Or(i.findMember(name), &entry{})
+		_, _ = digest.Write(known.Input[:])
+		isAnyAbsent = isAnyAbsent || !known.HasStreams
+	}
+	return isAnyAbsent, digest.Sum64()
 }

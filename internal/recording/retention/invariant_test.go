@@ -10,9 +10,8 @@ import (
 
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
-	"reprise/internal/recording/lifetimes"
-	"reprise/internal/recording/neighbors"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/recording/related"
 )
 
 var jobCount = flag.Int("jobs", 120, "number of seeds in TestEveryStartThatStaysWithAFailureKeepsNeighbors")
@@ -60,9 +59,9 @@ func (f *fixture) saveRandomJob(run string, random *rand.Rand) (failureTimes []t
 	return failureTimes
 }
 
-// The expiry of a run reads its segments, and that of its neighbors only its summary. This compares the two.
+// The expiry of a run reads its segments, and that of its neighbors only its index entry. This compares the two.
 func TestEveryStartThatStaysWithAFailureKeepsNeighbors(t *testing.T) {
-	f := startWithoutArchive(t).withNeighbors()
+	f := startWithoutArchive(t)
 	maintainer := f.maintainers[0]
 	for seed := range *jobCount {
 		name := fmt.Sprint("job", seed)
@@ -71,24 +70,26 @@ func TestEveryStartThatStaysWithAFailureKeepsNeighbors(t *testing.T) {
 		requireNoError(t, err)
 		run, err := f.client.GetRun(f.ctx, name)
 		requireNoError(t, err)
-		starts, err := maintainer.getStarts(f.ctx, run, time.Time{})
+		known, err := maintainer.updateEntry(f.ctx, maintainer.index.Load(), nil, run, time.Now())
 		requireNoError(t, err)
-		coverage, err := maintainer.newView(f.ctx, maintainer.index.Load(), time.Time{}).getCoverage(f.ctx, run, starts)
+		starts, err := maintainer.getStarts(f.ctx, run)
+		requireNoError(t, err)
+		coverage, err := maintainer.getCoverage(f.ctx, maintainer.index.Load(), run, starts)
 		requireNoError(t, err)
 		for index, next := range starts {
 			starts[index].savedTime, starts[index].isCovered = next.EndTime, coverage.Includes(next.StreamNames[0])
 		}
 		expired := maintainer.selectExpired(starts, eventtest.StartTime.AddDate(1, 0, 0), nil)
-		listing, err := neighbors.ListRuns(f.ctx, f.newCatalog())
-		requireNoError(t, err)
-		windows, err := listing.ListPeriods(f.ctx, name)
-		requireNoError(t, err)
+		var windows []recording.Interval
+		for _, listed := range maintainer.listFailures(related.Entry{RunStatus: &known.Status}) {
+			windows = append(windows, listed.Intervals...)
+		}
 		for _, next := range starts {
 			isKept := !slices.ContainsFunc(expired, func(other recording.Start) bool { return other.StreamNames[0] == next.StreamNames[0] })
 			for part := range 9 {
 				moment := next.StartTime.Add(next.EndTime.Sub(next.StartTime) / 8 * time.Duration(part))
 				isInPeriod := slices.ContainsFunc(failureTimes, func(failureTime time.Time) bool { return moment.Sub(failureTime).Abs() <= testRetention })
-				if isKept && isInPeriod && !lifetimes.HasOverlap([]recording.Interval{{Start: moment, End: moment}}, windows, 0) {
+				if isKept && isInPeriod && !related.HasOverlap([]recording.Interval{{Start: moment, End: moment}}, windows, 0) {
 					t.Errorf("seed %d: start %s stays, but a run that overlaps it at %v does not", seed, next.StreamNames[0], moment.Sub(eventtest.StartTime))
 					break
 				}
@@ -98,7 +99,7 @@ func TestEveryStartThatStaysWithAFailureKeepsNeighbors(t *testing.T) {
 }
 
 func TestRepeatedScriptInAStepKeepsItsNeighbor(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	step, failed := &recordingtest.StreamBuilder{Name: "step"}, &recordingtest.StreamBuilder{Name: "failed"}
 	addStep(step, recording.ScriptKey{Name: "sync"}, 0, 0, 5*time.Minute)
 	addStep(step, recording.ScriptKey{Name: "prepare"}, 0, 5*time.Minute, 6*time.Minute)

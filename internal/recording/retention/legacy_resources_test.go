@@ -52,7 +52,7 @@ func (f *fixture) saveFileScript(options fileScript) {
 func TestFileNeighborIsKeptWhicheverReleaseRecordedIt(t *testing.T) {
 	for name, isFailureLegacy := range map[string]bool{"legacy failure": true, "current failure": false} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t).withNeighbors()
+			f := startFixture(t)
 			f.saveFileScript(fileScript{run: "failed", path: "/site/vlans", exitCode: 1, isLegacy: isFailureLegacy})
 			f.saveFileScript(fileScript{run: "legacy-writer", path: "/site/vlans", openFlags: unix.O_WRONLY, isLegacy: true})
 			f.saveFileScript(fileScript{run: "current-writer", path: "/site/vlans", openFlags: unix.O_WRONLY})
@@ -71,7 +71,7 @@ func TestFileNeighborIsKeptWhicheverReleaseRecordedIt(t *testing.T) {
 }
 
 func TestLegacyRepetitionThatSharedAFileIsKept(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	f.saveFileScript(fileScript{run: "cron", path: "/site/vlans", openFlags: unix.O_WRONLY, offset: -3 * time.Hour, isLegacy: true})
 	f.advanceClocks(3 * time.Hour)
 	f.saveFileScript(fileScript{run: "cron", path: "/site/vlans", openFlags: unix.O_WRONLY, isLegacy: true})
@@ -85,7 +85,7 @@ func TestLegacyRepetitionThatSharedAFileIsKept(t *testing.T) {
 // The manifest of the first starts is a delta of one that goes with the later starts.
 func TestSummaryThatOutlivesItsManifestIsCompleted(t *testing.T) {
 	const keptCount, laterCount = 6, 10
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	for index := range keptCount + laterCount {
 		if index == keptCount {
 			f.saveScript("cron-check", "check", 1, 0)

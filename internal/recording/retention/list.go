@@ -1,15 +1,18 @@
 package retention
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"reprise/internal/base/parallel"
 	"reprise/internal/recording"
-	"reprise/internal/recording/lifetimes"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/quorum"
 )
 
@@ -18,92 +21,141 @@ type Status struct {
 	recording.RunStatus
 	// ExpiryTime is the earliest time at which the last start of the run expires. It is zero if some start is kept.
 	ExpiryTime time.Time
-	// MayStayLonger says that the run expires then only if the disks are nearly full, or, if it has failed, only beyond the
-	// limit of its failure group.
-	MayStayLonger bool
 	// KeptFor names the failed or running runs without which this one would expire, sorted. Each has a saved hold or combination.
 	KeptFor []string
+	// NotKeptFor names, if the run expires, the failed runs that it is related to, sorted.
+	NotKeptFor []string
 	// HasRepetitions says that some starts may expire before ExpiryTime.
 	HasRepetitions bool
 }
 
-// listing is the runs that decide whether those of one page expire.
+// listing is the runs that decide whether the listed ones expire. It implements runSource.
 type listing struct {
-	recording.RetentionSettings
-	catalog *recording.Catalog
-	byName  map[string]*recording.RunStatus
+	policy
+	related.MemoryIndex
+	catalog  *recording.Catalog
+	subjects []related.Entry
+	byName   map[string]*recording.RunStatus
+	// heldRuns has, by the name of each owner, the runs with one of its holds.
+	heldRuns map[string]map[string]bool
 	// combinationOwners has, for each combination, the runs because of which it keeps the others.
 	combinationOwners map[recording.Hash][]string
+	savedTimes        map[string]time.Time
+	relations         map[string]recording.Relations
+	// saveErr stops all writes after the first failure. Full stores would otherwise delay each row.
+	saveErr atomic.Pointer[error]
 }
 
-// ListRuns returns all pages of ScanRuns.
-func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.Filter) (statuses []Status, err error) {
-	statuses = []Status{}
-	err = ScanRuns(ctx, catalog, filter, func(page []Status) error {
-		statuses = append(statuses, page...)
+// ListRuns is recording.Catalog.ListRuns with what keeps each run, or the time at which it expires.
+// No expiry removes a run earlier than that, whatever runs arrive or expire afterwards.
+func ListRuns(ctx context.Context, catalog *recording.Catalog, filter recording.Filter) ([]Status, error) {
+	listed, all, search, err := catalog.ListRunsWithContext(ctx, filter)
+	if err != nil {
+		return nil, err
+	}
+	current := newListing(ctx, catalog, all)
+	if slices.ContainsFunc(listed, func(status recording.RunStatus) bool { return current.isExpirable(&status) }) {
+		current.findRelations(ctx, listed, &search)
+	}
+	statuses := make([]Status, len(listed))
+	err = parallel.RunWithLimit(ctx, len(listed), runConcurrency, func(ctx context.Context, index int) error {
+		statuses[index] = current.describeRun(ctx, &listed[index])
 		return nil
 	})
+	if saveErr, notify := current.saveErr.Load(), catalog.GetOptions().Notify; saveErr != nil && notify != nil && ctx.Err() == nil {
+		notify(fmt.Sprintf("runs that overlapped a failure may stay longer than is shown: %v", *saveErr))
+	}
 	return statuses, err
 }
 
-// ScanRuns is recording.Catalog.ScanRuns with what keeps each run, or the time at which it expires.
-// No expiry removes a run earlier than that, whatever runs arrive or expire afterwards.
-func ScanRuns(ctx context.Context, catalog *recording.Catalog, filter recording.Filter, visit func(page []Status) error) error {
-	getSettings := sync.OnceValue(func() recording.RetentionSettings { return catalog.FetchRetentionSettings(ctx) })
-	return catalog.ScanRuns(ctx, filter, func(page []recording.RunStatus) error {
-		l := &listing{catalog: catalog, byName: map[string]*recording.RunStatus{}, combinationOwners: map[recording.Hash][]string{}}
-		if slices.ContainsFunc(page, func(run recording.RunStatus) bool { return !run.IsImported }) {
-			l.RetentionSettings = getSettings()
+func newListing(ctx context.Context, catalog *recording.Catalog, all []recording.RunStatus) *listing {
+	l := &listing{
+		catalog: catalog,
+		byName:  map[string]*recording.RunStatus{}, heldRuns: map[string]map[string]bool{}, combinationOwners: map[recording.Hash][]string{},
+	}
+	for index := range all {
+		if status := &all[index]; !status.IsAlias && !status.IsImported {
+			l.addRun(status)
 		}
-		others, err := catalog.ListDecidingRuns(ctx, page, l.isExpirable)
-		if err != nil {
-			return err
-		}
-		l.addRuns(slices.Concat(page, others))
-		statuses := make([]Status, len(page))
-		err = parallel.RunWithLimit(ctx, len(page), runConcurrency, func(ctx context.Context, index int) error {
-			statuses[index] = l.describeRun(ctx, &page[index])
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		return visit(statuses)
-	})
+	}
+	l.addOwnersWithLostData()
+	if len(l.subjects) > 0 {
+		l.retention = catalog.FetchRetention(ctx)
+	}
+	return l
 }
 
-func (l *listing) addRuns(runs []recording.RunStatus) {
-	members := map[recording.Hash][]string{}
-	for index := range runs {
-		run := &runs[index]
-		if run.IsAlias || run.IsImported {
-			continue
+func (l *listing) addRun(status *recording.RunStatus) {
+	l.subjects, l.byName[status.Name] = append(l.subjects, related.Entry{RunStatus: status}), status
+	for _, combination := range status.Combinations {
+		if id := combination.Recording; status.KeepsCombination(id) {
+			l.combinationOwners[id] = append(l.combinationOwners[id], status.Name)
 		}
-		l.byName[run.Name] = run
+	}
+	for _, hold := range status.Holds {
+		ownerName := hold.GetOwnerName()
+		if l.heldRuns[ownerName] == nil {
+			l.heldRuns[ownerName] = map[string]bool{}
+		}
+		l.heldRuns[ownerName][status.Name] = true
+	}
+}
+
+// addOwnersWithLostData adds to combinationOwners the runs whose own summary of a combination was in a lost group.
+func (l *listing) addOwnersWithLostData() {
+	isSeen := map[recording.Hash]bool{}
+	for _, run := range l.subjects {
 		for _, combination := range run.Combinations {
 			id := combination.Recording
-			if len(combination.Runs) > len(members[id]) {
-				members[id] = combination.Runs
+			if isSeen[id] {
+				continue
 			}
-			if run.KeepsCombination(id) {
-				l.combinationOwners[id] = append(l.combinationOwners[id], run.Name)
-			}
-		}
-	}
-	for id, names := range members {
-		for _, name := range names {
-			if member := l.byName[name]; member != nil && member.HasLostData { // its own summary of the combination may be lost
-				l.combinationOwners[id] = append(l.combinationOwners[id], name)
+			isSeen[id] = true
+			for _, name := range combination.Runs {
+				if member := l.byName[name]; member != nil && member.HasLostData {
+					l.combinationOwners[id] = append(l.combinationOwners[id], name)
+				}
 			}
 		}
 	}
 }
 
-// isExpirable includes a run whose gaps may all close: one with a part in an absent group, or under a limit a failed one that goes on.
-func (l *listing) isExpirable(run *recording.RunStatus) bool {
-	isKept := run.IsAlias || run.IsImported || run.IsPinned || run.IsMarked
-	mayLoseGaps := run.IsUnverified || l.FailureLimit > 0 && run.HasFailed && run.IsRunning
-	return l.Retention > 0 && !isKept && (mayLoseGaps || (&costCap{failureLimit: l.FailureLimit}).hasExpirableOutcome(run))
+func (l *listing) listHeldRuns(ownerName string) map[string]bool { return l.heldRuns[ownerName] }
+
+func (l *listing) isExpirable(status *recording.RunStatus) bool {
+	return l.retention > 0 && !status.IsAlias && !status.IsImported && !status.IsKept()
+}
+
+// findRelations sets savedTimes and relations. A store has ranked the runs that it has indexed, of which only some are in the listing.
+func (l *listing) findRelations(ctx context.Context, listed []recording.RunStatus, search *recording.SearchResult) {
+	l.savedTimes = l.fetchSavedTimes(ctx, l.catalog, l.subjects)
+	l.completeSubjects(ctx, l.catalog, l.subjects)
+	l.MemoryIndex, l.relations = related.NewMemoryIndex(l.subjects), map[string]recording.Relations{}
+	isExpirable := map[string]bool{}
+	for index := range listed {
+		isExpirable[listed[index].Name] = isExpirable[listed[index].Name] || l.isExpirable(&listed[index])
+	}
+	expirable := slices.DeleteFunc(slices.Clone(l.subjects), func(run related.Entry) bool { return !isExpirable[run.Name] })
+	unindexed := slices.DeleteFunc(slices.Clone(expirable), func(run related.Entry) bool { return search.IsRunIndexed(run.Name) })
+	for _, run := range expirable {
+		l.relations[run.Name] = search.GetIndexedRelations(run.Name)
+	}
+	allRuns, unindexedRuns := related.NewMemoryIndex(expirable), related.NewMemoryIndex(unindexed)
+	hasClockOffsets := slices.ContainsFunc(l.subjects, func(run related.Entry) bool { return run.ClockOffset != 0 })
+	for _, run := range l.subjects {
+		if !hasFailures(run.RunStatus) {
+			continue
+		}
+		runs := allRuns
+		if search.IsRunIndexed(run.Name) {
+			runs = unindexedRuns
+		}
+		for _, f := range l.rankFailures(l, run) {
+			if hasClockOffsets || !f.IgnoresClockOffsets {
+				f.addRelations(l.relations, runs)
+			}
+		}
+	}
 }
 
 func (l *listing) describeRun(ctx context.Context, run *recording.RunStatus) Status {
@@ -111,11 +163,8 @@ func (l *listing) describeRun(ctx context.Context, run *recording.RunStatus) Sta
 	if !l.isExpirable(run) {
 		return status
 	}
-	for _, hold := range run.Holds {
-		// The hold on a failed run can end before its owner does (surplus_holds.go).
-		if owner := l.byName[hold.GetOwnerName()]; owner != nil && hold.IsActive(owner) && !run.HasFailed {
-			status.KeptFor = append(status.KeptFor, hold.GetOwnerName())
-		}
+	for _, hold := range l.confirmHolds(ctx, run) {
+		status.KeptFor = append(status.KeptFor, hold.GetOwnerName())
 	}
 	for _, combination := range run.Combinations {
 		status.KeptFor = append(status.KeptFor, l.combinationOwners[combination.Recording]...)
@@ -123,46 +172,110 @@ func (l *listing) describeRun(ctx context.Context, run *recording.RunStatus) Sta
 	slices.Sort(status.KeptFor)
 	status.KeptFor = slices.Compact(status.KeptFor)
 	if len(status.KeptFor) == 0 {
-		status.ExpiryTime, status.MayStayLonger = l.getSavedTime(ctx, run).Add(l.MinimumRetention),
-			l.MinimumRetention < l.Retention || run.HasFailed
+		status.ExpiryTime = cmp.Or(l.savedTimes[run.Name], run.EndTime).Add(l.retention)
+		status.NotKeptFor = slices.Compact(slices.Sorted(slices.Values(l.relations[run.Name].Failures)))
 	}
 	return status
 }
 
-// getSavedTime returns the time from which the stores count the retention period. Only they can tell that the clock of a host was ahead.
-func (l *listing) getSavedTime(ctx context.Context, run *recording.RunStatus) time.Time {
+// confirmHolds saves the holds that run lacks, and returns all that are active.
+func (l *listing) confirmHolds(ctx context.Context, run *recording.RunStatus) []recording.Hold {
+	active := slices.DeleteFunc(slices.Clone(run.Holds), func(hold recording.Hold) bool {
+		owner := l.byName[hold.GetOwnerName()]
+		return owner == nil || !hold.IsActive(owner)
+	})
+	savedCount := len(active)
+	for _, hold := range l.relations[run.Name].Holds {
+		if !isRedundantHold(&hold, active, &run.Summary) {
+			active = append(active, hold)
+		}
+	}
+	if len(active) == savedCount {
+		return active
+	}
+	isConfirmed := l.saveHolds(ctx, run.Name, active[savedCount:])
+	if !isConfirmed {
+		return active[:savedCount]
+	}
+	return active
+}
+
+func (l *listing) saveHolds(ctx context.Context, runName string, holds []recording.Hold) (isConfirmed bool) {
+	if l.saveErr.Load() != nil {
+		return false
+	}
+	isConfirmed, err := l.catalog.SaveHolds(ctx, runName, holds)
+	if err != nil {
+		l.saveErr.Store(&err)
+	}
+	return isConfirmed
+}
+
+// completeSubjects reads the manifests that the stores read to find neighbors: those of failed runs, and of the runs that overlap one.
+func (p policy) completeSubjects(ctx context.Context, catalog *recording.Catalog, subjects []related.Entry) {
+	var lifetimes, expirableLifetimes []recording.Interval
+	for _, run := range subjects {
+		if hasFailures(run.RunStatus) {
+			lifetimes = append(lifetimes, run.ListLifetimes()...)
+		}
+		if !isRetainedUnconditionally(run) {
+			expirableLifetimes = append(expirableLifetimes, run.ListLifetimes()...)
+		}
+	}
+	isIncomplete := func(run related.Entry) bool {
+		return run.IsTruncated() || run.MayLackResources() && related.HasOverlap(run.ListLifetimes(), expirableLifetimes, p.getOverlapMargin())
+	}
+	_ = parallel.RunWithLimit(ctx, len(subjects), runConcurrency, func(ctx context.Context, index int) error {
+		if run := subjects[index]; isIncomplete(run) && related.HasOverlap(run.ListLifetimes(), lifetimes, p.getOverlapMargin()) {
+			_ = catalog.CompleteStatus(ctx, run.RunStatus) // one unreadable manifest must not hide the listing
+		}
+		if status := subjects[index].RunStatus; needsMarkedEnds(status) && status.MarkedEnds == nil {
+			if run, err := catalog.GetOptions().Client.GetRun(ctx, status.Name); err == nil {
+				status.MarkTimes, _ = catalog.GetMarkTimes(ctx, run) // likewise
+			}
+		}
+		return nil
+	})
+}
+
+// fetchSavedTimes sets the ClockOffset of each run. It returns, by name, the times from which the stores count the retention
+// period, where those differ from the runs' EndTime. Only the stores can tell that the clock of a host was ahead.
+func (p policy) fetchSavedTimes(ctx context.Context, catalog *recording.Catalog, runs []related.Entry) map[string]time.Time {
 	const ageResolution = time.Second
-	getDelay := func(ages map[string]time.Duration, now time.Time) time.Duration {
-		return now.Sub(run.EndTime) - slices.Min(slices.Collect(maps.Values(ages)))
-	}
-	isEndTimeUsable := func(ages quorum.StreamAges) bool { // whatever a missing store would answer
-		return len(ages.Saved) > 0 &&
-			getDelay(getMaxSavedAges(ages), ages.Time) >= -ageResolution && getDelay(ages.Saved, ages.Time) <= lifetimes.MaxClockError
-	}
-	client, snapshot, ages := l.catalog.GetOptions().Client, &quorum.Run{Name: run.Name}, run.ListedAges
-	if ages.Saved == nil {
-		ages, _ = client.GetStreamAgesWithin(ctx, snapshot, 0) // a frozen store must not delay each row, and a failure leaves no ages
-	}
-	if !isEndTimeUsable(ages) && !ages.IsComplete {
-		if complete, err := client.GetStreamAges(ctx, snapshot); err == nil {
-			ages = complete
+	var mutex sync.Mutex
+	client, savedTimes := catalog.GetOptions().Client, map[string]time.Time{}
+	_ = parallel.RunWithLimit(ctx, len(runs), runConcurrency, func(ctx context.Context, index int) error {
+		run, snapshot := &runs[index], &quorum.Run{Name: runs[index].Name}
+		getDelay := func(ages map[string]time.Duration) time.Duration {
+			return time.Since(run.EndTime) - slices.Min(slices.Collect(maps.Values(ages)))
 		}
-	}
-	if isEndTimeUsable(ages) {
-		return run.EndTime
-	} else if len(ages.Saved) == 0 { // it may have expired during the listing, whatever the clock of its host said
-		return getEarlier(run.EndTime, time.Now().Add(-l.MinimumRetention))
-	}
-	savedTime := run.EndTime.Add(getDelay(getMaxSavedAges(ages), ages.Time))
-	// An expiry removes one copy after another, and the remaining ones then look like a run that was only just saved.
-	earliestTime := getEarlier(run.EndTime, run.EndTime.Add(getDelay(ages.Highest, ages.Time)))
-	if slices.Contains(slices.Collect(maps.Values(ages.Saved)), 0) { // the only copy may be one that a store has fetched lately
-		earliestTime = getEarlier(earliestTime, time.Now().Add(-l.MinimumRetention))
-	}
-	if time.Since(earliestTime) >= l.MinimumRetention && time.Since(savedTime) < l.MinimumRetention {
-		if isConfirmed, _ := l.catalog.ConfirmNoExpiry(ctx, run.Name); !isConfirmed { // false after an error
-			return earliestTime
+		isEndTimeUsable := func(ages quorum.StreamAges, err error) bool { // whatever a missing store would answer
+			return err != nil || len(ages.Saved) == 0 ||
+				getDelay(getMaxSavedAges(ages)) >= -ageResolution && getDelay(ages.Saved) <= related.MaxClockError
 		}
-	}
-	return savedTime
+		if isEndTimeUsable(client.GetStreamAgesWithin(ctx, snapshot, 0)) { // a frozen store must not delay each row
+			return nil
+		}
+		ages, err := client.GetStreamAges(ctx, snapshot)
+		if isEndTimeUsable(ages, err) {
+			return nil
+		}
+		now, savedTime := time.Now(), run.EndTime.Add(getDelay(getMaxSavedAges(ages)))
+		// An expiry removes one copy after another, and the remaining ones then look like a run that was only just saved.
+		earliestTime := getEarlier(run.EndTime, run.EndTime.Add(getDelay(ages.Highest)))
+		if now.Sub(earliestTime) >= p.retention && now.Sub(savedTime) < p.retention && !run.IsKept() {
+			isConfirmed, _ := catalog.ConfirmNoExpiry(ctx, run.Name) // false after an error
+			if !isConfirmed {
+				savedTime = earliestTime
+			}
+		}
+		if p.needsTimes(run.RunStatus, now) {
+			run.ClockOffset = computeClockOffset(ages, run.EndTime, now)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		savedTimes[run.Name] = savedTime
+		return nil
+	})
+	return savedTimes
 }

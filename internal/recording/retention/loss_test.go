@@ -17,6 +17,7 @@ import (
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 	"reprise/internal/storage/storerpc"
@@ -58,7 +59,7 @@ func (f *fixture) saveWrongTombstone(data []byte) {
 }
 
 func TestWrongTombstoneOfOneStoreReleasesNothing(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
 	f.saveScript("neighbor", "job", 0, 0, "10.0.0.9:6379")
 	f.saveScript("pinned", "job", 0, 0)
@@ -86,7 +87,7 @@ func TestWrongTombstoneOfOneStoreReleasesNothing(t *testing.T) {
 }
 
 func TestEveryFailedStartOfAReusedNameKeepsItsNeighbors(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	f.saveScript("writer", "job", 0, 0, "10.0.0.9:6379")
 	f.saveScript("cron", "job", 1, 0, "10.0.0.9:6379")
 	f.advanceClocks(time.Hour)
@@ -101,8 +102,25 @@ func TestEveryFailedStartOfAReusedNameKeepsItsNeighbors(t *testing.T) {
 	requireEqual(t, "what keeps the writer", statuses[0].KeptFor, []string{"cron"})
 }
 
+func TestNeighborLimitAppliesToEachFailedStartAndSparesReusedNames(t *testing.T) {
+	newRun := func(name string, startHour, endHour int) related.Entry {
+		return related.Entry{RunStatus: &recording.RunStatus{Name: name, Summary: recording.Summary{
+			StartTime: eventtest.StartTime.Add(time.Duration(startHour) * time.Hour), EndTime: eventtest.StartTime.Add(time.Duration(endHour) * time.Hour),
+			HasSucceeded: true, HasRepeatedScript: startHour != endHour, Peers: []string{"10.0.0.9:5432"},
+		}}}
+	}
+	failed := newRun("failed", 0, 10)
+	failed.HasSucceeded, failed.HasFailed = false, true
+	failed.Failures = []recording.Interval{{Start: failed.StartTime, End: failed.StartTime}, {Start: failed.EndTime, End: failed.EndTime}}
+	runs := []related.Entry{failed, newRun("cron", -100, 100)}
+	for index := range maxNeighborCount {
+		runs = append(runs, newRun(fmt.Sprint("early", index), 0, 0), newRun(fmt.Sprint("late", index), 10, 10))
+	}
+	requireEqual(t, "neighbor count", len(policy{testRetention}.findNeighbors(runs)), len(runs)-1)
+}
+
 func TestServerAndClientScriptsAreNeighbors(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	for index, name := range []string{"passed-server", "failed-server", "unrelated-server"} {
 		address := fmt.Sprint("127.0.0.1:", 8000+index)
 		server := eventtest.NewLog().AddScript("server", "10.0.0.1").ListenSocket(3, fmt.Sprint("0.0.0.0:", 8000+index))
@@ -115,7 +133,7 @@ func TestServerAndClientScriptsAreNeighbors(t *testing.T) {
 }
 
 func TestUnreadableFailedRunDelaysExpiry(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	peers := []string{"10.9.0.1:22"} // it sorts last, so the summary lacks it
 	for index := range 100 {
 		peers = append(peers, fmt.Sprintf("10.1.0.%d:22", index))
@@ -157,7 +175,7 @@ func TestPinnedCombinationIsRemovedOnlyByForce(t *testing.T) {
 func TestNoDiskIsEmptiedAfterLongOutagesOrClockJumps(t *testing.T) {
 	for name, indexes := range map[string][]int{"one store": {0}, "two stores": {0, 1}, "all stores": {0, 1, 2}} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t).withNeighbors()
+			f := startFixture(t)
 			f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
 			f.saveScript("neighbor", "job", 0, 0, "10.0.0.9:6379")
 			// Catch-up would restore the objects of an emptied disk, but not this file.
@@ -179,7 +197,7 @@ func TestNoDiskIsEmptiedAfterLongOutagesOrClockJumps(t *testing.T) {
 }
 
 func TestWrongTombstoneReleasesNothingWhileASecondStoreIsDown(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
 	f.saveScript("neighbor", "job", 0, 0, "10.0.0.9:6379")
 	f.runMaintenance()
@@ -202,7 +220,7 @@ func TestWrongTombstoneReleasesNothingWhileASecondStoreIsDown(t *testing.T) {
 }
 
 func TestRunsThatShareAFileOrDatagramsAreNeighbors(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	newScript := func() *eventtest.Process {
 		return eventtest.NewLog().AddScript("job", "10.0.0.1").OpenFile(9, "/etc/hosts", 0).OpenFile(8, "/dev/null", unix.O_WRONLY)
 	}
@@ -232,7 +250,7 @@ func TestRunsThatShareAFileOrDatagramsAreNeighbors(t *testing.T) {
 }
 
 func TestRedirectedOutputIsAWriteThatConflictsWithNoOtherRedirection(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	newScript := func(outputPath string) *eventtest.Process {
 		script := eventtest.NewLog().AddScript("job", "10.0.0.1")
 		script.Script.Descriptors = []event.Inherited{{Descriptor: 1, Mode: unix.S_IFREG, Path: outputPath}}

@@ -29,7 +29,7 @@ func (f *fixture) saveStartAsAgent(
 	script.Key.Script, script.Script.StartTime = script.Script.ID, script.Script.StartTime.Add(clockOffset)
 	stream := (&recordingtest.StreamBuilder{Name: streamName, Time: recordingtest.EndTime.Add(clockOffset)}).AddScript(script)
 	if isRegistered {
-		writer, err := client.OpenUniqueStream(run, streamName+"-registration")
+		writer, err := client.OpenRegistrationStream(run, streamName+"-registration")
 		requireNoError(f.t, err)
 		defer writer.Close()
 		_, err = writer.Append(stream.Segments[0])
@@ -285,17 +285,4 @@ func TestLinkOfAStreamThatWasNeverWrittenIsNoLoss(t *testing.T) {
 	requireNoError(t, agent.SaveBlobs(f.ctx, "run", "before-restart/", blobs))
 	f.saveStartAsAgent(agent, "run", "after-restart", 0, 0, true)
 	requireEqual(t, "gap count", f.getListedStatus("run").GapCount, 0)
-}
-
-func TestLinkThatOvertookTheRegistrationIsNoLoss(t *testing.T) {
-	f := startGroups(t, 2)
-	agent, code := f.NewAgentClient("host1"), []byte(recordingtest.Code)
-	blobs := []quorum.Blob{{Hash: sha256.Sum256(code), Open: quorum.NewBytesContent(code)}}
-	requireNoError(t, agent.SaveBlobs(f.ctx, "run", "before-failover/", blobs))
-	run, err := f.client.GetRun(f.ctx, "run")
-	requireNoError(t, err)
-	f.saveStartAsAgent(agent, "run", "after-failover", 0, 0, true)
-	isLost, err := f.newCatalog().HasLostStreams(f.ctx, run)
-	requireNoError(t, err)
-	requireEqual(t, "whether the run has lost its streams", isLost, false)
 }

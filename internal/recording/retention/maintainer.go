@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -12,10 +14,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"reprise/internal/base/retry"
 	"reprise/internal/base/stall"
 	"reprise/internal/recording"
 	"reprise/internal/storage/disk"
+	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
 
@@ -23,8 +28,7 @@ const (
 	// maintenanceInterval exceeds the time for which a seal waits for a heartbeat, so a run that has
 	// not changed between two passes has no live host.
 	maintenanceInterval = 5 * time.Second
-	// runConcurrency bounds the runs that wait for distant stores at once.
-	runConcurrency = 128
+	runConcurrency      = 32
 	// takeoverDelay is how long after its time a second store proposes an expiry. The first may have a slow clock or a longer retention.
 	takeoverDelay = 30 * time.Second
 	// refusalWarningDelay is how long proposals must be refused before that is logged. Stores that agree still differ for a pass or two.
@@ -37,9 +41,8 @@ const (
 // growing, checkpoints the scans of those that have not, publishes the packs and derived files
 // of large ones that are kept, and removes what has expired or has become garbage.
 //
-// One runs beside each store, and sees only the runs that have a part in its group. The stores of that
-// group that are up divide them by rendezvous hashing.
-// Every task is idempotent and decided from a verified listing, so stores that
+// One runs beside each store, and the stores that are up divide the runs by rendezvous
+// hashing. Every task is idempotent and decided from a verified listing, so stores that
 // disagree about who is up only repeat or delay work.
 type Maintainer struct {
 	policy
@@ -48,22 +51,17 @@ type Maintainer struct {
 	publisher *recording.Publisher
 	// runFollower is Options.RunFollower.
 	runFollower func(ctx context.Context, runName string) error
-	// observeRun is Options.ObserveRun.
-	observeRun func(ctx context.Context, run *quorum.Run, isResponsible bool) bool
-	followers  followerTable
-	lostRuns   lostRunSet
-	storeName  string
-	logger     *slog.Logger
-	getTime    func() time.Time
+	followers   followerTable
+	lostRuns    lostRunSet
+	storeName   string
+	logger      *slog.Logger
+	getTime     func() time.Time
 	// probeTimeout bounds the wait for the status of a store, after which the others maintain its runs.
 	probeTimeout    time.Duration
 	minIndexedCount int
 	index           atomic.Pointer[index]
-	// getHoldTime is Options.GetHoldTime.
-	getHoldTime func(ctx context.Context) time.Time
-	costCap
-	// availableStores is the result of listAvailableStores in the last pass.
-	availableStores atomic.Pointer[[]string]
+	// holdSemaphore keeps concurrent expiries from saving the same holds.
+	holdSemaphore *semaphore.Weighted
 
 	mutex     sync.Mutex
 	scans     map[string]*scanResult
@@ -76,7 +74,6 @@ type runNotes struct {
 	// cleanState is the garbageState at which the run had no garbage.
 	cleanState  string
 	refusalTime time.Time // of the first refusal in a row
-	waitTime    time.Time // of the first look at which another group had work to do
 	orphanTime  time.Time // of the first look at which it had no streams and no garbage
 }
 
@@ -88,16 +85,6 @@ type Options struct {
 	Deriver *recording.Deriver
 	// RunFollower, if not nil, runs a recording.Follower of a large run that is growing, and returns when that has ended.
 	RunFollower func(ctx context.Context, runName string) error
-	// ObserveRun, if not nil, sees each run that a pass looks at, and again in each pass until it returns true or the run changes.
-	// isResponsible is true on one store.
-	ObserveRun func(ctx context.Context, run *quorum.Run, isResponsible bool) (isFinished bool)
-	// GetHoldTime, if not nil, returns the time before which every failure that was saved has its holds. Expiries go by that clock.
-	GetHoldTime func(ctx context.Context) time.Time
-	// MinimumRetention, unless it is 0, is the age from which passing runs give way if GetDiskUsage, a fraction of 1, is high.
-	MinimumRetention time.Duration
-	GetDiskUsage     func() float64
-	// FailureLimit, unless it is 0, is the number of failures of one failure group that outlast the retention period.
-	FailureLimit int
 	// Disk, if not nil, holds the index of the runs, which otherwise stays in memory.
 	Disk disk.Disk
 	// MinIndexedCount replaces defaultMinIndexedCount, for tests.
@@ -111,16 +98,14 @@ func NewMaintainer(catalog *recording.Catalog, options Options) *Maintainer {
 	if options.GetTime == nil {
 		options.GetTime = time.Now
 	}
-	catalog = catalog.ForGroupOfStore(options.StoreName)
 	m := &Maintainer{
-		costCap: newCostCap(&options, catalog.GetOptions().Retention),
-		policy:  policy{catalog.GetOptions().Retention}, catalog: catalog, client: catalog.GetOptions().Client,
+		policy: policy{catalog.GetOptions().Retention}, catalog: catalog, client: catalog.GetOptions().Client,
 		publisher: recording.NewPublisher(catalog, options.Deriver, options.Logger), storeName: options.StoreName, logger: options.Logger,
 		getTime: options.GetTime, probeTimeout: time.Second, scans: map[string]*scanResult{}, notes: map[string]runNotes{},
-		runFollower: options.RunFollower, followers: followerTable{runs: map[string]*followedRun{}}, getHoldTime: options.GetHoldTime,
-		observeRun: options.ObserveRun, scanTimes: map[string]time.Time{}, minIndexedCount: cmp.Or(options.MinIndexedCount, defaultMinIndexedCount),
+		runFollower: options.RunFollower, followers: followerTable{runs: map[string]*followedRun{}}, holdSemaphore: semaphore.NewWeighted(1),
+		scanTimes: map[string]time.Time{}, minIndexedCount: cmp.Or(options.MinIndexedCount, defaultMinIndexedCount),
 	}
-	m.index.Store(openIndex(options.Disk))
+	m.index.Store(openIndex(options.Disk, m.policy))
 	return m
 }
 
@@ -142,18 +127,11 @@ func (m *Maintainer) RunPasses(ctx context.Context) {
 			m.index.Load().mergeTables(ctx)
 		}
 	})
-	tasks.Go(func() {
-		for startTime := time.Now(); retry.SleepFor(ctx, max(quickPassInterval-time.Since(startTime), time.Millisecond)) == nil; {
-			startTime = time.Now()
-			m.runQuickPass(ctx)
-		}
-	})
 	var isPublishing atomic.Bool
 	for retry.SleepFor(ctx, maintenanceInterval) == nil {
 		// A listing that starts while something is being published may lack its record.
 		wasPublishing := isPublishing.Load()
 		publications, err := m.runPass(ctx)
-
 		if reportFailure(err); !wasPublishing && len(publications) > 0 {
 			isPublishing.Store(true)
 			tasks.Go(func() {
@@ -180,12 +158,12 @@ func (m *Maintainer) forgetScans() {
 	}
 }
 
-// listAvailableStores returns the stores of the group that are caught up and accept data. If all are full, they still have to expire runs,
+// listAvailableStores returns the stores that are caught up and accept data. If all are full, they still have to expire runs,
 // also if that keeps them from catching up.
 func (m *Maintainer) listAvailableStores(ctx context.Context) []string {
 	ctx, cancel := stall.WithTimeout(ctx, m.probeTimeout)
 	defer cancel()
-	names := m.client.GetOwnStoreNames()
+	names := m.client.GetStoreNames()
 	statuses := make([]quorum.Status, len(names))
 	var probes sync.WaitGroup
 	for index, name := range names {
@@ -212,17 +190,155 @@ func (m *Maintainer) listAvailableStores(ctx context.Context) []string {
 	return writable
 }
 
-// getRank returns the position of a store in the order in which storeNames are responsible for run, or -1 if it is not one of them.
-func getRank(storeNames []string, storeName, run string) (rank int) {
-	if !slices.Contains(storeNames, storeName) {
-		return -1
-	}
+// rankStores returns storeNames in the order in which they are responsible for run.
+func rankStores(storeNames []string, run string) []string {
 	getScore := func(name string) []byte { return new(sha256.Sum256([]byte(name + "\x00" + run)))[:] }
-	ownScore := getScore(storeName)
-	for _, other := range storeNames {
-		if other != storeName && bytes.Compare(getScore(other), ownScore) > 0 {
-			rank++
+	return slices.SortedFunc(slices.Values(storeNames), func(a, b string) int { return bytes.Compare(getScore(b), getScore(a)) })
+}
+
+// runLook is a run in one pass.
+type runLook struct {
+	run *quorum.Run
+	// known is its entry before the pass, which is empty for a new run, and next the one for this listing.
+	known, next *entry
+	notes       *runNotes
+	rank        int // of this store
+}
+
+// maintainRun does the work of the store with the look's rank. It returns the recordings of the run that lack a published pack
+// or derived file, and whether no store has anything else left to do but an expiry. Each store watches for that, since any may have to take over.
+func (m *Maintainer) maintainRun(ctx context.Context, current *index, look runLook) (_ []recording.Publication, isFinished bool, _ error) {
+	run := look.run
+	var firstErr error
+	if look.rank == 0 && run.HasExpiryIntent() {
+		if firstErr = m.classifyError(look.notes, m.client.ResolveIntents(ctx, run)); run.IsPinned {
+			return nil, false, firstErr
 		}
 	}
-	return rank
+	isExpired, isPending, expiryErr := m.expireRun(ctx, current, look)
+	if firstErr = cmp.Or(firstErr, expiryErr); isExpired {
+		return nil, false, firstErr
+	}
+	status := recording.DescribeRun(run)
+	isUnsealed := look.next.HasStreams && !status.IsSealed
+	if isUnsealed && look.rank != 0 {
+		return nil, false, firstErr
+	}
+	isClean, garbageErr := m.collectGarbage(ctx, current, look)
+	isFollowed := look.rank == 0 && m.followRun(run, isUnsealed && look.known.HasStreams && look.known.Input != look.next.Input)
+	if firstErr = cmp.Or(firstErr, garbageErr); isUnsealed {
+		return nil, false, cmp.Or(m.catalog.AdvanceRun(ctx, run, look.known.Input == look.next.Input), firstErr)
+	}
+	if isFollowed {
+		return nil, false, firstErr
+	}
+	return m.publisher.ListPublications(run, &status), isClean && !isPending && !run.HasExpiryIntent(), firstErr
+}
+
+// expireRun sets isPending if this store has proposed an expiry in vain. It scans a run that keeps changing, as one that cron starts does, only once in each step.
+func (m *Maintainer) expireRun(ctx context.Context, current *index, look runLook) (isExpired, isPending bool, err error) {
+	run, notes, now := look.run, look.notes, m.getTime()
+	if look.rank != 0 && look.rank != 1 || !m.mayExpire(current, look.next, run, now.Add(-m.retention-time.Duration(look.rank)*takeoverDelay)) {
+		return false, false, nil
+	}
+	m.mutex.Lock()
+	scan, scanTime := m.scans[run.Name], m.scanTimes[run.Name]
+	if scan == nil || scan.input != recording.HashRun(run) {
+		if now.Sub(scanTime).Abs() < m.getStep() {
+			m.mutex.Unlock()
+			return false, false, nil
+		}
+		m.scanTimes[run.Name] = now
+	}
+	m.mutex.Unlock()
+	objects, err := m.planExpiry(ctx, current, run)
+	if err == nil && len(objects) == 0 {
+		return false, false, nil
+	}
+	if err == nil {
+		err = m.saveRelatedHolds(ctx, current, look.next)
+	}
+	if err == nil {
+		err = m.client.Expire(ctx, run, objects)
+	}
+	streamCount := len(slices.DeleteFunc(objects, func(listed quorum.Object) bool { return listed.Kind != object.KindStream }))
+	if err != nil || streamCount == len(run.Streams) {
+		m.mutex.Lock()
+		delete(m.scanTimes, run.Name)
+		m.mutex.Unlock()
+	}
+	if err != nil {
+		return false, true, m.classifyError(notes, err)
+	}
+	notes.refusalTime = time.Time{}
+	m.logger.Info("run expired", "run", run.Name, "streams", streamCount, "of", len(run.Streams))
+	return true, false, nil
+}
+
+// collectGarbage examines a run whenever its objects or combinations have changed, and reports whether it has none. Only the store
+// of rank 0 removes any. A writer gets one pass to save the stream for a link that it has saved first.
+func (m *Maintainer) collectGarbage(ctx context.Context, current *index, look runLook) (isClean bool, err error) {
+	run, notes, state := look.run, look.notes, fmt.Sprint(look.next.Objects)
+	for _, combination := range recording.DescribeRun(run).Combinations {
+		if known := current.getCombinationState(run.Name, &combination); known.MayBeRemoved {
+			_, inputs := current.hashInputs(current.listMembers(&combination))
+			state += fmt.Sprint(known, inputs)
+		}
+	}
+	alias, isAlias := recording.FindAlias(run)
+	if isAnyAbsent, inputs := current.hashInputs(alias.Runs); isAnyAbsent {
+		state += fmt.Sprint(isAnyAbsent, inputs)
+	}
+	if !look.next.HasStreams && look.known.Objects != look.next.Objects || state == notes.cleanState {
+		return state == notes.cleanState, nil
+	}
+	if len(run.Records) > 1 { // a listing of many runs lacks the data of deltas
+		if run, err = m.client.GetRun(ctx, run.Name); err != nil || !run.IsVerified {
+			return false, err
+		}
+	}
+	garbage, err := m.planGarbage(ctx, current, run)
+	var remainders []quorum.Object
+	var isPending bool
+	if err == nil && len(garbage) == 0 {
+		remainders, isPending, err = m.catalog.SelectRemainders(ctx, run, current.newKeepsRunsTest(run.Name))
+	}
+	switch {
+	case err != nil || look.rank != 0 && len(garbage)+len(remainders) > 0:
+		return false, err
+	case len(garbage) > 0:
+		return false, m.classifyError(notes, m.client.RemoveGarbage(ctx, run.Name, garbage))
+	case len(remainders) > 0:
+		return false, m.classifyError(notes, m.client.Expire(ctx, run, remainders))
+	case look.rank == 0:
+		err = cmp.Or(m.catalog.SaveWitnesses(ctx, run), m.catalog.SaveDeltas(ctx, run))
+	}
+	var isLost bool
+	if err == nil && len(run.Streams) == 0 && !isAlias {
+		if notes.orphanTime = cmp.Or(notes.orphanTime, m.getTime()); m.getTime().Sub(notes.orphanTime) > lossDelay {
+			isLost, err = m.catalog.HasLostStreams(ctx, run)
+			if isLost && look.rank == 0 { // no listing shows it
+				m.lostRuns.addName(run.Name)
+				m.logger.Warn("no group has the events of a run; its code is kept until a restore or 'reprise rm --force'", "run", run.Name)
+			}
+		}
+	}
+	if isClean = err == nil && !isPending && (len(run.Streams) > 0 || isAlias || isLost); isClean {
+		notes.cleanState = state
+	}
+	return isClean, err
+}
+
+// classifyError returns nil for the failure of a removal that is no fault: a pin, new data, or a brief disagreement.
+func (m *Maintainer) classifyError(notes *runNotes, err error) error {
+	switch now := time.Now(); {
+	case errors.Is(err, quorum.ErrPinned) || errors.Is(err, quorum.ErrRunChanged):
+	case !errors.Is(err, quorum.ErrNotApproved):
+		return err
+	case notes.refusalTime.IsZero():
+		notes.refusalTime = now
+	case now.Sub(notes.refusalTime) > refusalWarningDelay:
+		return fmt.Errorf("this store's clock or store.retention may be wrong; 'reprise doctor' compares them: %w", err)
+	}
+	return nil
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestMarkKeepsTheNeighborsOfWhatFollowsInItsJob(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	f.saveScript("job", "push", 0, -time.Minute)
 	script := eventtest.NewLog().AddScript("push", "10.0.0.1")
 	script.ConnectSocket(3, "10.0.0.1:40000", "10.0.0.9:22")
@@ -30,7 +30,7 @@ func TestMarkKeepsTheNeighborsOfWhatFollowsInItsJob(t *testing.T) {
 }
 
 func TestDatedStartsLongAfterAFailureKeepNoNeighbor(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	f.saveScript("cron", "sync-2027-01-01", 1, 0, "10.0.0.9:22")
 	f.advanceClocks(2 * testRetention)
 	for _, run := range []string{"cron", "unrelated"} {

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -14,11 +15,12 @@ import (
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/recording/related"
 	"reprise/testbed/knownissue"
 )
 
 func TestRunThatOverlappedAFailureIsKeptAndReleasedWithIt(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	catalog := f.newCatalog()
 	f.saveScript("earlier", "job", 0, -3*time.Hour, "10.0.0.9:6379")
 	f.advanceClocks(3 * time.Hour)
@@ -26,7 +28,6 @@ func TestRunThatOverlappedAFailureIsKeptAndReleasedWithIt(t *testing.T) {
 	f.saveScript("writer", "job", 0, 0, "10.0.0.9:6379")
 	f.saveScript("slow-clock", "job", 0, -100*time.Hour, "10.0.0.9:6379")
 	f.saveScript("unrelated", "job", 0, 0, "10.0.0.8:6379", "10.0.0.53:53")
-	f.saveNeighborHolds()
 	statuses, err := ListRuns(f.ctx, catalog, recording.Filter{RunPattern: "writer"})
 	requireNoError(t, err)
 	requireEqual(t, "what keeps the run, and its expiry time", []any{statuses[0].KeptFor, statuses[0].ExpiryTime}, []any{[]string{"failed"}, time.Time{}})
@@ -38,9 +39,30 @@ func TestRunThatOverlappedAFailureIsKeptAndReleasedWithIt(t *testing.T) {
 	f.requireRuns()
 }
 
+func TestNeighborsAreBoundedAndPreferARarePeer(t *testing.T) {
+	newRun := func(name string, endOffset time.Duration, peers ...string) related.Entry {
+		summary := recording.Summary{StartTime: eventtest.StartTime, EndTime: recordingtest.EndTime.Add(endOffset), HasSucceeded: true, Peers: peers}
+		return related.Entry{RunStatus: &recording.RunStatus{Name: name, Summary: summary}}
+	}
+	failed := newRun("failed", 0, "10.0.0.9:5432", "10.1.0.1:22", "127.0.0.1:6379", "/var/run/nscd/socket")
+	failed.HasSucceeded, failed.HasFailed = false, true
+	runs := []related.Entry{failed, newRun("device", time.Hour, "10.1.0.1:161"),
+		newRun("other service", 0, "127.0.0.1:6380", "/var/run/nscd/socket")}
+	expected := []string{"device"}
+	for index := range 3 * maxNeighborCount {
+		if runs = append(runs, newRun(fmt.Sprintf("run%03d", index), time.Duration(index)*time.Second, "10.0.0.9:5432")); index < maxNeighborCount-1 {
+			expected = append(expected, runs[len(runs)-1].Name)
+		}
+	}
+	requireEqual(t, "neighbors", slices.Sorted(maps.Keys(policy{testRetention}.findNeighbors(runs))), expected)
+
+	failed.HasFailed, failed.IsRunning = false, true
+	requireEqual(t, "neighbors of a run that may still fail", slices.Sorted(maps.Keys(policy{testRetention}.findNeighbors(runs[:3]))), expected[:1])
+}
+
 // All streams have about the same age, as after the replacement of all disks.
 func TestCopiedRunsDisplaceNoNeighbor(t *testing.T) {
-	f := startWithoutArchive(t).withNeighbors()
+	f := startWithoutArchive(t)
 	f.saveScript("writer", "job", 0, -30*time.Second, "10.0.0.9:6379")
 	f.advanceClocks(30 * time.Second)
 	f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
@@ -55,7 +77,7 @@ func TestCopiedRunsDisplaceNoNeighbor(t *testing.T) {
 }
 
 func TestOldestCopyGivesTheClockOffset(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	f.saveScript("unrelated", "job", 0, -10*time.Hour, "10.0.0.9:6379")
 	f.advanceClocks(10*time.Hour, 2) // the other two stores have new disks
 	f.saveScript("failed", "job", 1, 0, "10.0.0.9:6379")
@@ -64,7 +86,7 @@ func TestOldestCopyGivesTheClockOffset(t *testing.T) {
 }
 
 func TestRunsThatShareADirectoryThroughRelativePathsAreNeighbors(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	newScript := func(directory string) *eventtest.Process {
 		script := eventtest.NewLog().AddScript(strings.ReplaceAll(directory, "/", "job-"), "10.0.0.1")
 		script.Script.WorkingDirectory = directory
@@ -90,7 +112,7 @@ func TestRunsThatShareADirectoryThroughRelativePathsAreNeighbors(t *testing.T) {
 }
 
 func TestRunsThatNameOnePeerDifferentlyAreNeighbors(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	f.saveScript("failed", "job", 1, 0, "/run/redis.sock", "127.0.0.1:5432")
 	for name, peer := range map[string]string{
 		"passed-link": "/var/run/redis.sock", "passed-ipv6": "[::1]:5432", "unrelated-socket": "/run/other.sock", "unrelated-port": "[::1]:5433", "unrelated-address": "127.0.0.2:5432",
@@ -102,7 +124,7 @@ func TestRunsThatNameOnePeerDifferentlyAreNeighbors(t *testing.T) {
 }
 
 func TestRunThatChangedAParentDirectoryIsANeighborAndDisplacesNone(t *testing.T) {
-	f := startWithoutArchive(t).withNeighbors()
+	f := startWithoutArchive(t)
 	saveRun := func(name string, exitCode int, addCalls func(*eventtest.Process) *eventtest.Process) {
 		f.SaveStream(name, recordingtest.NewStream("first", addCalls(eventtest.NewLog().AddScript(name, "10.0.0.1")).ExitProcess(exitCode)))
 	}
@@ -124,14 +146,20 @@ func TestRunThatChangedAParentDirectoryIsANeighborAndDisplacesNone(t *testing.T)
 			return script.EnterAccess(unix.SYS_UNLINKAT, eventtest.NewBuffers(event.RolePath, directory)).ExitAccess(0, nil)
 		})
 	}
+	for range 2 { // the second listing uses the index
+		for name, expected := range map[string][]string{"remover00": nil, "remover01": nil, "remover64": {"failed"}} {
+			requireEqual(t, "what does not keep "+name, f.getListedStatus(name).NotKeptFor, expected)
+		}
+		f.runMaintenance()
+	}
 	f.expireRuns()
 	f.requireRuns(slices.Sorted(slices.Values(expected))...)
 }
 
 func TestMarkKeepsTheNeighborsThatAreDueInTheSamePass(t *testing.T) {
-	f := startWithoutArchive(t).withNeighbors()
+	f := startWithoutArchive(t)
 	var names []string
-	for index := range 40 {
+	for index := range runConcurrency + 8 { // so that a pass reaches the last run after it has finished others
 		names = append(names, fmt.Sprintf("run%02d", index))
 		f.saveScript(names[index], "job", 0, 0, "10.0.0.9:6379")
 		requireNoError(t, f.client.Pin(f.ctx, names[index]))
@@ -147,7 +175,7 @@ func TestMarkKeepsTheNeighborsThatAreDueInTheSamePass(t *testing.T) {
 
 // Without an original copy, the stores cannot tell an earlier run from one whose host had a slow clock.
 func TestThreeNewDisksKeepNoUnrelatedRun(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	f.saveScript("unrelated", "job", 0, -10*time.Hour, "10.0.0.9:6379")
 	f.saveScript("passed", "job", 0, -10*time.Hour)
 	f.advanceClocks(10 * time.Hour)
@@ -167,7 +195,7 @@ func TestThreeNewDisksKeepNoUnrelatedRun(t *testing.T) {
 }
 
 func TestOtherSocketsOfOneFileNameDisplaceNoNeighbor(t *testing.T) {
-	f := startWithoutArchive(t).withNeighbors()
+	f := startWithoutArchive(t)
 	f.saveScript("failed", "job", 1, 0, "/run/router/bird.ctl")
 	f.saveScript("writer", "job", 0, -30*time.Second, "/run/router/bird.ctl")
 	for index := range maxNeighborCount {

@@ -23,9 +23,7 @@ func TestAgesFromTwoStoresAreNotCached(t *testing.T) {
 	names := f.saveRuns(4, 0)
 	f.advanceClocks(2*testRetention, 0, 2)
 	f.isRequestDropped.Store(new(func(storeName string, request *storerpc.Request) bool {
-		hasAges := slices.Contains([]storerpc.Method{storerpc.MethodGetStreamAges, storerpc.MethodList, storerpc.MethodListRuns},
-			request.Method)
-		return storeName == f.Groups[0].Stores[2].Name && hasAges
+		return storeName == f.Groups[0].Stores[2].Name && request.Method == storerpc.MethodGetStreamAges
 	}))
 	f.runMaintenance()
 	f.requireRuns(names...)
@@ -58,8 +56,8 @@ func TestListedExpiryTimeIgnoresAHostClockThatWasAhead(t *testing.T) {
 	requireEqual(t, "time until the expiry", time.Until(f.getListedStatus("run").ExpiryTime).Round(time.Hour), testRetention-11*time.Hour)
 }
 
-func TestFailedRunThatStaysUnreadableKeepsItsHoldsAndStopsNoExpiry(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+func TestFailedRunThatStaysUnreadableKeepsAllThatOverlappedIt(t *testing.T) {
+	f := startFixture(t)
 	f.saveScript("earlier", "job", 0, -3*time.Hour, "10.9.0.1:22")
 	f.advanceClocks(3 * time.Hour)
 	peers := []string{"10.9.0.1:22"} // it sorts last, so the summary lacks it
@@ -132,9 +130,6 @@ func TestRunThatExpiresDuringAListingGetsNoLaterExpiryTime(t *testing.T) {
 		return requestFilter{dial(endpoint), func(request *storerpc.Request) bool {
 			if request.Method == storerpc.MethodGetStreamAges {
 				expireOnce()
-			}
-			if request.Method == storerpc.MethodList {
-				request.Limit = 0 // the listing has no ages, as from release 0.2.0
 			}
 			return false
 		}}

@@ -11,13 +11,13 @@ import (
 
 	"reprise/internal/base/parallel"
 	"reprise/internal/recording"
-	"reprise/internal/recording/lifetimes"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/quorum"
 )
 
 const (
 	// queueBatchLength is the number of names that are read from the queue at once.
-	queueBatchLength = 1024
+	queueBatchLength = 4096
 	// maxScanDuration is the part of a pass that building the index may take.
 	maxScanDuration = 20 * time.Second
 	// maxScanPeriod is the longest time in which the slow scan covers all runs.
@@ -32,10 +32,12 @@ type pass struct {
 	current    *index
 	storeNames []string
 	startTime  time.Time
-	deadline   time.Time // that of a view
 
+	resultMutex  sync.Mutex
 	publications []recording.Publication
 	firstErr     error
+	// isUnverified says that some run could not be looked at, and isIncomplete that one may have failed without the index knowing.
+	isUnverified, isIncomplete bool
 }
 
 // runPass returns the recordings that should be published. It goes on after the failure of one
@@ -43,7 +45,7 @@ type pass struct {
 func (m *Maintainer) runPass(ctx context.Context) ([]recording.Publication, error) {
 	if err := cmp.Or(m.index.Load().getError(), m.checkClock()); err != nil {
 		m.logger.Warn("rebuilding the index of the runs", "reason", err)
-		m.index.Store(newEmptyIndex(m.index.Load().disk))
+		m.index.Store(newEmptyIndex(m.index.Load().disk, m.policy))
 	}
 	p := &pass{Maintainer: m, current: m.index.Load(), storeNames: m.listAvailableStores(ctx), startTime: m.getTime()}
 	if err := p.current.readChanges(ctx, m.client, feedGraceTime); errors.Is(err, quorum.ErrNoQuorum) {
@@ -51,17 +53,14 @@ func (m *Maintainer) runPass(ctx context.Context) ([]recording.Publication, erro
 	} else if err != nil {
 		return nil, err
 	}
-	m.availableStores.Store(&p.storeNames)
-	hasAllGroups := sync.OnceValue(func() bool { return m.client.HasAllGroups(ctx) })
-	p.deadline = m.subtractHoldDelay(ctx, p.getProposalDeadline(hasAllGroups))
+	p.current.queueDueRuns(p.startTime)
 	err := p.visitQueue(ctx)
+	var isScanned bool
 	if err == nil {
-		err = cmp.Or(p.visitDueRuns(ctx, hasAllGroups), p.continueScan(ctx), p.current.pollWatchedRuns(ctx, m.client))
-	}
-	if p.current.hasWatchers(absenceTopic) && hasAllGroups() {
-		p.current.fireTopic(absenceTopic)
+		isScanned, err = p.continueScan(ctx)
 	}
 	p.current.queueWatchers()
+	p.current.finishPass(p.startTime, cmp.Or(err, ctx.Err()) == nil && isScanned && !p.isUnverified, p.isIncomplete)
 	m.forgetScans()
 	m.followers.forgetRuns(p.current)
 	return p.publications, cmp.Or(p.firstErr, err, ctx.Err(), p.current.saveIfDue(m.minIndexedCount, false))
@@ -74,7 +73,7 @@ func (p policy) getScanPeriod() time.Duration {
 
 // checkClock fails if the store's clock has been set back. The times in the index would then delay expiries by as much, also after a restart.
 func (m *Maintainer) checkClock() error {
-	if step := m.index.Load().getState().ScanTime.Round(0).Sub(m.getTime()); step > lifetimes.MaxClockError {
+	if step := m.index.Load().getState().NextScanTime.Round(0).Sub(m.getTime().Add(m.getScanPeriod())); step > related.MaxClockError {
 		return fmt.Errorf("the store's clock has gone back by at least %v", step.Round(time.Second))
 	}
 	return nil
@@ -87,147 +86,148 @@ func (p *pass) visitQueue(ctx context.Context) error {
 			return nil
 		}
 		after = names[len(names)-1]
-		if err := p.visitNames(ctx, p.current.excludeRecent(names), marks); err != nil {
+		var runs []*quorum.Run
+		err := p.client.ScanNamedRuns(ctx, names, recording.ListedPrefixes, func(listed []*quorum.Run, _ bool) { runs = append(runs, listed...) })
+		if p.visitRuns(ctx, runs, marks); err != nil {
 			return err
 		}
 	}
 }
 
-func (p *pass) visitNames(ctx context.Context, names []string, marks map[string]string) error {
-	var runs []*quorum.Run
-	err := p.client.ScanNamedRuns(ctx, names, recording.ListedPrefixes,
-		func(listed []*quorum.Run, _ bool) { runs = append(runs, listed...) })
-	p.visitRuns(ctx, runs, marks)
-	return err
-}
-
-// visitDueRuns looks at the runs whose time has come. A store lists those of its peers only if they are overdue, which is rare.
-func (p *pass) visitDueRuns(ctx context.Context, hasAllGroups func() bool) error {
-	var names []string
-	addName := func(_ time.Time, name string) bool {
-		if p.current.getMark(name) == "" {
-			names = append(names, name)
-		}
-		return len(names) < maxDueCount
-	}
-	p.current.scanTimes(recheckPrefix, time.Time{}, p.startTime, addName)
-	p.current.scanTimes(duePrefix, time.Time{}, p.deadline, func(savedTime time.Time, name string) bool {
-		rank := getRank(p.storeNames, p.storeName, name)
-		isOverdue := rank >= 0 && savedTime.Before(p.deadline.Add(-time.Duration(rank)*takeoverDelay))
-		return hasAllGroups() && (!isOverdue || addName(savedTime, name))
-	})
-	slices.Sort(names)
-	for batch := range slices.Chunk(slices.Compact(names), queueBatchLength) {
-		if err := p.visitNames(ctx, batch, nil); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (p *pass) continueScan(ctx context.Context) error {
-	otherCursors, isGroupLost := p.client.HasLostAnotherGroup(ctx, p.current.getState().OtherCursors)
+// continueScan reports whether the index now lacks no run, as of the start of the pass.
+func (p *pass) continueScan(ctx context.Context) (isScanned bool, err error) {
 	state := p.current.changeState(func(state *indexState) {
-		state.OtherCursors = otherCursors
-		if isGroupLost || state.FailureLimit != p.failureLimit {
-			state.IsRescanning, state.ScanCursor, state.FailureLimit = true, "", p.failureLimit
-		}
 		if state.NeedsScan && !state.IsScanning {
 			state.NeedsScan, state.IsScanning, state.ScanCursor = false, true, ""
 		}
 	})
-	if len(p.storeNames) == quorum.GroupSize-1 && !slices.Contains(p.storeNames, p.storeName) && !p.isCaughtUp(ctx) {
-		return nil // its peers do the work, and the scan would delay its catch-up
-	}
 	period := p.getScanPeriod()
-	if wait := state.NextScanTime.Sub(p.startTime); !state.IsScanning && !state.IsRescanning && wait > 0 && wait <= period {
-		return nil
+	if wait := state.NextScanTime.Sub(p.startTime); !state.IsScanning && wait > 0 && wait <= period {
+		return !state.NeedsScan, nil
 	}
 	for deadline := time.Now().Add(maxScanDuration); ; {
-		runs, next, err := p.client.ListOwnPartsFrom(ctx, state.ScanCursor, nil)
+		runs, next, err := p.client.ListRunsFrom(ctx, state.ScanCursor, recording.ListedPrefixes)
 		if err != nil {
-			return err
+			return false, err
 		}
 		p.current.queueVanished(state.ScanCursor, next, runs)
 		runCount := len(runs)
-		if err := p.visitNames(ctx, p.selectScannedNames(runs, state.IsRescanning), nil); err != nil || ctx.Err() != nil {
-			return err
+		// A second look within one pass would take a running script's host for lost.
+		p.visitRuns(ctx, slices.DeleteFunc(runs, func(run *quorum.Run) bool { return p.current.getMark(run.Name) != "" }), nil)
+		if ctx.Err() != nil {
+			return false, nil
 		}
 		state = p.current.changeState(func(state *indexState) {
 			state.ScanCursor, state.IsScanning = next, state.IsScanning && next != ""
-			state.IsRescanning, state.ScanTime = state.IsRescanning && next != "", p.startTime
 			state.NextScanTime = p.startTime.Add(time.Duration(float64(period) * float64(runCount+1) / float64(max(state.RunCount, runCount)+1)))
 		})
 		if !state.IsScanning || time.Now().After(deadline) {
-			return nil
+			return !state.IsScanning && !state.NeedsScan, nil
 		}
 	}
 }
 
-func (m *Maintainer) isCaughtUp(ctx context.Context) bool {
-	status, _ := m.client.GetStatus(ctx, m.storeName) // it is zero after an error
-	return status.IsCaughtUp
-}
-
-// selectScannedNames returns those of the own group's parts of runs that need a look.
-func (p *pass) selectScannedNames(parts []*quorum.Run, needsAll bool) (names []string) {
-	for _, part := range parts {
-		if p.current.getMark(part.Name) != "" { // a second look within one pass would take a running script's host for lost
-			continue
-		}
-		known := p.current.findEntry(part.Name)
-		if needsAll || known == nil || !known.IsWaiting || known.Objects != hashObjects(part) || known.Input != recording.HashRun(part) {
-			names = append(names, part.Name)
-		}
-	}
-	return names
-}
-
-// visitRuns looks at runs, which are sorted and had marks in the queue when they were listed.
+// visitRuns looks at runs, which had marks in the queue when they were listed. It indexes all before it maintains any, since a new mark or failure of one keeps others.
 func (p *pass) visitRuns(ctx context.Context, runs []*quorum.Run, marks map[string]string) {
-	v := p.newView(ctx, p.current, p.deadline)
-	var looks []*runLook
-	for _, run := range runs {
-		if run.IsReadable() || p.client.LacksAnyPartOf(run) {
-			looks = append(looks, &runLook{run: run, status: recording.DescribeRun(run),
-				rank: getRank(p.storeNames, p.storeName, run.Name)})
+	known, next, indexErrs := make([]*entry, len(runs)), make([]*entry, len(runs)), make([]error, len(runs))
+	_ = parallel.RunWithLimit(ctx, len(runs), runConcurrency, func(ctx context.Context, index int) error {
+		if run := runs[index]; run.IsVerified {
+			if known[index] = p.current.findEntry(run.Name); len(run.ListObjects()) > 0 {
+				next[index], indexErrs[index] = p.updateEntry(ctx, p.current, known[index], run, p.startTime)
+			}
+			p.current.replaceEntry(run.Name, known[index], next[index])
+		}
+		return nil
+	})
+	_ = parallel.RunWithLimit(ctx, len(runs), runConcurrency, func(ctx context.Context, index int) error {
+		if run := runs[index]; run.IsVerified && ctx.Err() == nil && p.visitRun(ctx, run, known[index], next[index], indexErrs[index]) {
+			p.current.removeFromQueue(run.Name, marks[run.Name])
 		} else if marks[run.Name] == "" {
 			p.current.addToQueue(run.Name)
 		}
-	}
-	v.prepareLooks(ctx, looks)
-	forEachLook(looks, func(look *runLook) {
-		v.updateLook(ctx, look)
-		if look.next != nil {
-			v.maintainRun(ctx, look)
-		}
-	})
-	v.expireRuns(ctx, looks)
-	forEachLook(looks, func(look *runLook) {
-		v.finishLook(look, marks[look.run.Name])
-		if errors.Is(look.err, quorum.ErrNotFound) && p.hasChanged(ctx, look.run) {
-			look.err = nil // the run stays in the queue
-		}
-	})
-	for _, look := range looks {
-		p.firstErr = cmp.Or(p.firstErr, look.err)
-		if look.isResponsible(p.startTime) {
-			p.publications = append(p.publications, look.publications...)
-		}
-	}
-	p.firstErr = cmp.Or(p.firstErr, p.current.saveIfDue(p.minIndexedCount, false))
-}
-
-// forEachLook omits none if the context ends, since each has to leave its run in the queue.
-func forEachLook(looks []*runLook, visit func(*runLook)) {
-	_ = parallel.RunWithLimit(context.Background(), len(looks), runConcurrency, func(_ context.Context, index int) error {
-		visit(looks[index])
 		return nil
 	})
+	saveErr := p.current.saveIfDue(p.minIndexedCount, false)
+	p.resultMutex.Lock()
+	defer p.resultMutex.Unlock()
+	p.isUnverified = p.isUnverified || slices.ContainsFunc(runs, func(run *quorum.Run) bool { return !run.IsVerified })
+	p.firstErr = cmp.Or(p.firstErr, saveErr)
+}
+
+// visitRun maintains a run whose entry has changed from known to next, and reports whether it needs no other look before its due time.
+func (p *pass) visitRun(ctx context.Context, run *quorum.Run, known, next *entry, indexErr error) (isSettled bool) {
+	p.mutex.Lock()
+	notes := p.notes[run.Name]
+	p.mutex.Unlock()
+	defer func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.notes[run.Name] = notes; isSettled {
+			delete(p.notes, run.Name)
+		}
+	}()
+	if next == nil || next.HasStreams {
+		p.lostRuns.removeName(run.Name)
+	}
+	if next == nil {
+		return true
+	}
+	look := runLook{run: run, known: cmp.Or(known, &entry{}), next: next, notes: &notes, rank: slices.Index(rankStores(p.storeNames, run.Name), p.storeName)}
+	publications, isFinished, err := p.maintainRun(ctx, p.current, look)
+	if isSettled = isFinished && cmp.Or(err, indexErr) == nil && len(publications) == 0; isSettled {
+		isSettled = p.scheduleRun(run, next)
+	}
+	if err = cmp.Or(err, indexErr); errors.Is(err, quorum.ErrNotFound) && p.hasChanged(ctx, run) {
+		err = nil // the run stays in the queue
+	}
+	// A run that stays unreadable delays expiry for only one step, or it would fill the disks.
+	isBehind := next.HasStreams && !next.IsCurrent && p.startTime.Sub(next.SummaryTime) > p.retention/2
+	p.resultMutex.Lock()
+	defer p.resultMutex.Unlock()
+	p.isIncomplete, p.firstErr = p.isIncomplete || isBehind && p.startTime.Sub(next.ErrorTime) <= p.getStep(), cmp.Or(p.firstErr, err)
+	if look.rank == 0 {
+		p.publications = append(p.publications, publications...)
+	}
+	return isSettled
 }
 
 // hasChanged reports whether run has other objects by now, as after a removal by this pass or another store.
 func (p *pass) hasChanged(ctx context.Context, run *quorum.Run) bool {
 	current, err := p.client.GetRun(ctx, run.Name)
 	return err == nil && (!current.IsVerified || hashObjects(current) != hashObjects(run))
+}
+
+// scheduleRun arranges for the next look at a run with which nothing is left to do now. It returns false if that has to be in the next pass.
+func (p *pass) scheduleRun(run *quorum.Run, next *entry) bool {
+	status := recording.DescribeRun(run)
+	if next.NeedsTimes || len(status.Combinations) > 0 && !next.CombinationTime.Before(p.current.getCompleteTime()) {
+		return false
+	}
+	for _, combination := range status.Combinations {
+		p.current.addWatcher(getCombinationTopic(combination.Recording), run.Name)
+	}
+	alias, _ := recording.FindAlias(run)
+	for _, name := range alias.Runs {
+		p.current.addWatcher(getRunTopic(name), run.Name)
+	}
+	scheduled := *next
+	switch oldestTime := cmp.Or(next.OldestTime, next.Status.StartTime); {
+	case p.retention == 0 || !next.HasStreams || !next.Status.HasRepeatedScript && !next.Status.IsClean():
+	case !oldestTime.Before(p.startTime.Add(-p.retention)):
+		scheduled.DueTime = oldestTime.Add(p.retention)
+	case !p.current.isUsable():
+		return false
+	case next.Status.HasRepeatedScript:
+		scheduled.DueTime = p.startTime.Add(p.getStep())
+	default:
+		failures, isKept := p.findReasonsToKeep(p.current, next, &status)
+		for _, f := range failures {
+			p.current.addWatcher(getRunTopic(f.owner.Name), run.Name)
+		}
+		if !isKept { // it is another store's turn, or a later stream is not due yet
+			return false
+		}
+	}
+	p.current.replaceEntry(run.Name, next, &scheduled)
+	return true
 }

@@ -3,17 +3,15 @@ package retention
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"reprise/internal/base/parallel"
 	"reprise/internal/recording"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
-	"reprise/internal/storage/storerpc"
 )
 
 // scanResult is the starts of a run at one input. Reading the headers of a large run takes longer
@@ -26,8 +24,8 @@ type scanResult struct {
 	err    error
 }
 
-// getStarts returns the starts of run. It scans the run once for each input, but takes the ages each time.
-func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run, deadline time.Time) ([]start, error) {
+// getStarts returns the starts of run. It scans the run once for each input, but asks for the ages each time, since a reply may lack a store.
+func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run) ([]start, error) {
 	m.mutex.Lock()
 	result, input := m.scans[run.Name], recording.HashRun(run)
 	isNew := result == nil || result.input != input
@@ -47,13 +45,9 @@ func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run, deadline ti
 	if <-result.done; result.err != nil {
 		return nil, result.err
 	}
-	ages, isKnown := run.GetListedAges()
-	// The store that a listing lacks matters only if one of the others has a new copy.
-	if !isKnown || !m.getTime().Add(-slices.Min(slices.Collect(maps.Values(ages.Saved)))).Before(deadline) {
-		var err error
-		if ages, err = m.client.GetStreamAges(ctx, run); err != nil {
-			return nil, err
-		}
+	ages, err := m.client.GetStreamAges(ctx, run)
+	if err != nil {
+		return nil, err
 	}
 	starts, now := make([]start, len(result.starts)), m.getTime()
 	for index, scanned := range result.starts {
@@ -66,49 +60,48 @@ func (m *Maintainer) getStarts(ctx context.Context, run *quorum.Run, deadline ti
 	return starts, nil
 }
 
-// findReasonsToKeep returns the active holds of a run, and whether those or anything else keeps it, unless its name is reused.
-func (v *view) findReasonsToKeep(known *entry, status *recording.RunStatus) (holds []recording.Hold, isKept bool) {
+// findReasonsToKeep returns the failures whose neighbor a run is, and whether those or anything else keeps it, unless its name is reused.
+func (m *Maintainer) findReasonsToKeep(current *index, known *entry, status *recording.RunStatus) (failures []*failure, isKept bool) {
 	keepsRun := func(combination recording.Summary) bool {
-		return v.getCombinationState(status.Name, &combination).KeepsRuns
+		return current.getCombinationState(status.Name, &combination).KeepsRuns
 	}
-	if status.IsPinned || status.IsMarked || !v.hasExpirableOutcome(&known.Status) || slices.ContainsFunc(status.Combinations, keepsRun) {
-		return nil, true
+	own := recording.RunStatus{Summary: known.Status.Summary, IsPinned: status.IsPinned, IsMarked: status.IsMarked}
+	isKept = own.IsKept() || slices.ContainsFunc(status.Combinations, keepsRun)
+	if !isKept || known.Status.HasRepeatedScript {
+		failures = current.findRetainingFailures(known)
 	}
-	holds = v.selectKeepingHolds(known, status.Holds)
-	return holds, len(holds) > 0
+	return failures, isKept || len(failures) > 0
 }
 
-// subtractHoldDelay moves a deadline back, since a failure that has no holds yet may need any start that had not expired when it was saved.
-func (m *Maintainer) subtractHoldDelay(ctx context.Context, deadline time.Time) time.Time {
-	if m.getHoldTime == nil {
-		return deadline
-	}
-	now := m.getTime()
-	return deadline.Add(-max(now.Sub(m.getHoldTime(ctx)), 0))
-}
-
-// mayExpire reports, without reading the run, whether a start of it may have been saved before deadline and be expirable.
-func (v *view) mayExpire(known *entry, status *recording.RunStatus, deadline time.Time) bool {
-	if v.retention == 0 || !known.HasSummary || known.SavedTime.IsZero() || !known.SavedTime.Before(deadline) {
+// mayExpire reports, without asking a store, whether a start of run may have been saved before deadline and be expirable. known may be nil.
+func (m *Maintainer) mayExpire(current *index, known *entry, run *quorum.Run, deadline time.Time) bool {
+	if m.retention == 0 || known == nil || !known.HasTimes || !known.OldestTime.Before(deadline) || !current.isUsable() {
 		return false
 	}
 	if known.Status.HasRepeatedScript {
 		return true
 	}
-	_, isKept := v.findReasonsToKeep(known, status)
+	_, isKept := m.findReasonsToKeep(current, known, new(recording.DescribeRun(run)))
 	return !isKept
 }
 
-// planExpiry returns the objects of run that have expired by this store's clock and settings, or nil. known is its present entry.
-func (v *view) planExpiry(ctx context.Context, run *quorum.Run, known *entry, status *recording.RunStatus) ([]quorum.Object, error) {
-	if !v.mayExpire(known, status, v.deadline) {
+// planExpiry returns the objects of run that have expired by this store's clock and setting, or nil.
+func (m *Maintainer) planExpiry(ctx context.Context, current *index, run *quorum.Run) ([]quorum.Object, error) {
+	deadline, known := m.getTime().Add(-m.retention), current.findEntry(run.Name)
+	if !m.mayExpire(current, known, run, deadline) {
 		return nil, nil
 	}
-	starts, err := v.getStarts(ctx, run, v.deadline)
+	// The index covers a start, and whatever overlapped it, only some time after its end.
+	for _, coveredTime := range []time.Time{current.getSummaryTime(known), current.getCompleteTime()} {
+		if coveredTime = coveredTime.Add(-m.retention / 2); coveredTime.Before(deadline) {
+			deadline = coveredTime
+		}
+	}
+	starts, err := m.getStarts(ctx, run)
 	if err != nil {
 		return nil, err
 	}
-	coverage, err := v.getCoverage(ctx, run, starts)
+	coverage, err := m.getCoverage(ctx, current, run, starts)
 	if err != nil {
 		return nil, err
 	}
@@ -119,42 +112,36 @@ func (v *view) planExpiry(ctx context.Context, run *quorum.Run, known *entry, st
 	if !coverage.IsEmpty() && !slices.ContainsFunc(starts, func(next start) bool { return next.isCovered }) {
 		return nil, nil // what was pinned is missing, so the listing is no basis for a removal
 	}
-	if known.Status.Input == known.Input && known.Status.IsClean() &&
+	if known.Status.Input == recording.HashRun(run) && known.Status.IsClean() &&
 		slices.ContainsFunc(all, func(next recording.Start) bool { return !next.IsClean() }) {
 		return nil, fmt.Errorf("run %q is kept: its summary says that it has succeeded, but its segments do not", run.Name)
 	}
-	v.releaseOutcomes(run, starts, known)
-	expired := v.selectExpired(starts, v.deadline, v.selectKeepingHolds(known, status.Holds))
-	if len(expired) < len(starts) && !v.hasRepetitions(&known.Status.Summary) { // a listing shows one time for all
+	held, releasedHolds, err := m.checkHolds(ctx, current, run)
+	if err != nil {
+		return nil, err
+	}
+	expired := m.selectExpired(starts, deadline, append(held, current.findRetainingFailures(known)...))
+	if err := current.getError(); err != nil { // a failure or a combination may have been missed
+		return nil, err
+	}
+	if len(expired) < len(starts) && !m.hasRepetitions(&known.Status.Summary) { // a listing shows one time for all
 		return nil, nil
 	}
-	expired = expired[:min(len(expired), maxExpiredStartCount)]
-	objects, err := v.catalog.SelectStarts(ctx, run, all, expired, coverage)
-	for _, record := range recording.ListHoldRecords(run) {
-		if len(objects) > 0 && len(expired) < len(starts) && len(v.selectActiveHolds(record.Holds)) == 0 {
-			objects = append(objects, record.Object)
-		}
+	if len(expired) > maxExpiredStartCount {
+		expired = expired[:maxExpiredStartCount]
+	}
+	objects, err := m.catalog.SelectStarts(ctx, run, all, expired, coverage)
+	if len(objects) > 0 && len(expired) < len(starts) {
+		objects = append(objects, releasedHolds...)
 	}
 	return objects, err
 }
 
-// releaseOutcomes makes the starts count as successful whose failure or refusal is no reason to keep them.
-// A refusal beside a recorded script stays, since it is the gap of their run.
-func (v *view) releaseOutcomes(run *quorum.Run, starts []start, known *entry) {
-	isRefused := known.Status.IsRefused() && !slices.ContainsFunc(starts, func(next start) bool { return !next.HasOnlyRefusals })
-	surplus := v.listSurplusFailures(run, starts)
-	for index := range starts {
-		if _, isSurplus := slices.BinarySearch(surplus, index); isSurplus || isRefused {
-			starts[index].HasSucceeded, starts[index].IsIncomplete = true, false
-		}
-	}
-}
-
 // getCoverage returns what pins, marks and combinations keep of the starts of run. A combination without a manifest keeps them by their time.
-func (v *view) getCoverage(ctx context.Context, run *quorum.Run, starts []start) (quorum.Coverage, error) {
+func (m *Maintainer) getCoverage(ctx context.Context, current *index, run *quorum.Run, starts []start) (quorum.Coverage, error) {
 	var keptUntil time.Time
-	coverage, err := v.catalog.GetCoverage(ctx, run, func(combination *recording.Summary) bool {
-		state := v.getCombinationState(run.Name, combination)
+	coverage, err := m.catalog.GetCoverage(ctx, run, func(combination *recording.Summary) bool {
+		state := current.getCombinationState(run.Name, combination)
 		if state.KeepsRuns && !state.KeptUntil.IsZero() && combination.IsManifestRemoved(run) {
 			keptUntil = getLater(keptUntil, state.KeptUntil)
 			return false
@@ -178,50 +165,33 @@ func (v *view) getCoverage(ctx context.Context, run *quorum.Run, starts []start)
 // maxExpiredStartCount keeps the tombstone of one expiry within the size of an object.
 const maxExpiredStartCount = 10000
 
-func (v *view) planGarbage(ctx context.Context, run *quorum.Run) ([]quorum.Object, error) {
-	return v.catalog.SelectGarbage(ctx, run, func(combination *recording.Summary) recording.CombinationState {
-		return v.getCombinationState(run.Name, combination)
+func (m *Maintainer) planGarbage(ctx context.Context, current *index, run *quorum.Run) ([]quorum.Object, error) {
+	garbage, err := m.catalog.SelectGarbage(ctx, run, func(combination *recording.Summary) recording.CombinationState {
+		return current.getCombinationState(run.Name, combination)
 	})
+	return garbage, cmp.Or(err, current.getError())
 }
 
-// CheckRemovals returns, for each proposal of another store, nil if this store would itself remove the same.
-// It is the store.Options.CheckRemovals.
-func (m *Maintainer) CheckRemovals(ctx context.Context, proposals []storerpc.Proposal) []error {
-	names := make([]string, len(proposals))
-	for index, proposal := range proposals {
-		names[index] = proposal.Run
-	}
-	var runs []*quorum.Run
-	err := m.client.ScanNamedRuns(ctx, names, []string{""}, func(listed []*quorum.Run, _ bool) { runs = append(runs, listed...) })
-	results, v := slices.Repeat([]error{err}, len(proposals)),
-		m.newView(ctx, m.index.Load(), m.subtractHoldDelay(ctx, m.getApprovalDeadline()))
-	_ = parallel.RunWithLimit(context.Background(), len(runs), runConcurrency, func(_ context.Context, index int) error {
-		results[index] = v.checkRemoval(ctx, runs[index], proposals[index].Removals)
-		return nil
-	})
-	return results
-}
-
-func (v *view) checkRemoval(ctx context.Context, run *quorum.Run, encoded []byte) error {
-	removals, err := object.DecodeRemovals(encoded)
-	if err = cmp.Or(err, run.CheckVerified()); err != nil {
+// CheckRemoval returns nil if this store would itself remove what another store proposes to remove from the run name.
+// It is the store.Options.CheckRemoval.
+func (m *Maintainer) CheckRemoval(ctx context.Context, name string, removals []object.Removal) error {
+	current := m.index.Load()
+	run, err := m.client.GetRun(ctx, name)
+	if err != nil {
 		return err
 	}
+	if !run.IsVerified {
+		return errors.New("it has no verified listing of the run")
+	}
 	for _, plan := range []func() ([]quorum.Object, error){
+		func() ([]quorum.Object, error) { return m.planExpiry(ctx, current, run) },
+		func() ([]quorum.Object, error) { return m.planGarbage(ctx, current, run) },
 		func() ([]quorum.Object, error) {
-			known, err := v.describeRun(ctx, run)
-			if err != nil {
-				return nil, err
-			}
-			return v.planExpiry(ctx, run, known, new(recording.DescribeRun(run)))
-		},
-		func() ([]quorum.Object, error) { return v.planGarbage(ctx, run) },
-		func() ([]quorum.Object, error) {
-			remainders, _, err := v.catalog.SelectRemainders(ctx, run, v.newKeepsRunsTest(run.Name))
-			return remainders, err
+			remainders, _, err := m.catalog.SelectRemainders(ctx, run, current.newKeepsRunsTest(run.Name))
+			return remainders, cmp.Or(err, current.getError())
 		},
 		func() ([]quorum.Object, error) {
-			remains, _, err := v.client.SelectRemains(ctx, run)
+			remains, _, err := m.client.SelectRemains(ctx, run)
 			return remains, err
 		},
 	} {
@@ -236,5 +206,5 @@ func (v *view) checkRemoval(ctx context.Context, run *quorum.Run, encoded []byte
 		}
 		err = cmp.Or(err, planErr)
 	}
-	return cmp.Or(err, fmt.Errorf("it keeps the run, with a retention of %v at %s", v.retention, v.getTime().UTC().Format(time.RFC3339)))
+	return cmp.Or(err, fmt.Errorf("it keeps the run, with a retention of %v at %s", m.retention, m.getTime().UTC().Format(time.RFC3339)))
 }

@@ -2,7 +2,7 @@
 //
 // The unit of expiry is a recording.Start, so a name that cron uses again loses its old repetitions one by one.
 // A start expires only if there is proof that nobody needs it (selectExpired): it succeeded, two stores
-// have had it for the retention period, and no pin, mark, combination or hold of a failure (holds.go) keeps it.
+// have had it for the retention period, and no pin, mark, combination or related failure (marks.go) keeps it.
 //
 // Each store keeps an index of all runs (index.go), which also answers searches (search.go). Every few seconds it looks at the
 // runs that have changed or are due (queue.go), and maintains its share of them (maintainer.go).
@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"reprise/internal/recording"
-	"reprise/internal/recording/lifetimes"
+	"reprise/internal/recording/related"
 )
 
 // The periods that follow the retention period, so that a short one scales them too.
@@ -47,7 +47,7 @@ type start struct {
 }
 
 func (s *start) listLifetimes() []recording.Interval {
-	return lifetimes.ListClockReadings(recording.Interval{Start: s.StartTime, End: s.EndTime}, s.savedTime.Sub(s.EndTime))
+	return related.ListClockReadings(recording.Interval{Start: s.StartTime, End: s.EndTime}, s.savedTime.Sub(s.EndTime))
 }
 
 // isWithin reports whether two starts were at most margin apart. Those of one host share its clock, which then needs no correction.
@@ -56,33 +56,31 @@ func (s *start) isWithin(other *start, margin time.Duration) bool {
 	if len(s.Hosts) == 1 && slices.Equal(s.Hosts, other.Hosts) {
 		own, others = own[:1], others[:1]
 	}
-	return lifetimes.HasOverlap(own, others, margin)
+	return related.HasOverlap(own, others, margin)
 }
 
-// isHeld reports whether one of holds selects the start.
-func (p policy) isHeld(s *start, holds []recording.Hold) bool {
-	return slices.ContainsFunc(holds, func(hold recording.Hold) bool {
-		return lifetimes.HasOverlap(s.listLifetimes(), hold.Intervals, p.getOverlapMargin())
-	})
+// isNeededBy reports whether the start may have raced with f.
+func (s *start) isNeededBy(f *failure) bool {
+	return related.HasOverlap(s.listLifetimes(), f.Intervals, f.Margin) && len(f.ListSharedKeys(&s.Summary)) > 0
 }
 
-// selectExpired returns those of a run's starts that expire, of the ones saved before deadline. holds are the active ones of the run.
+// selectExpired returns those of a run's starts that expire, of the ones saved before deadline. failures are those that retain the run.
 // It is a mark and sweep without I/O: each rule only marks starts, and what no rule has marked expires.
-func (p policy) selectExpired(starts []start, deadline time.Time, holds []recording.Hold) (expired []recording.Start) {
+func (p policy) selectExpired(starts []start, deadline time.Time, failures []*failure) (expired []recording.Start) {
 	var roots []start
 	isMarked := make([]bool, len(starts))
 	for index, next := range starts {
-		isRoot := !next.IsClean() || next.isCovered || p.isHeld(&next, holds)
+		isRoot := !next.IsClean() || next.isCovered || slices.ContainsFunc(failures, next.isNeededBy)
 		isMarked[index] = isRoot || !next.savedTime.Before(deadline)
 		if isRoot {
 			roots = append(roots, next)
 		}
 	}
-	if len(holds) > 0 || slices.Contains(isMarked, true) {
+	if len(failures) > 0 || slices.Contains(isMarked, true) {
 		p.markFirstAttempt(starts, isMarked)
 		p.markSteps(starts, roots, isMarked)
 	}
-	if len(holds) > 0 && len(starts) > 0 && !slices.Contains(isMarked, true) { // the failure fell between two repetitions
+	if len(failures) > 0 && len(starts) > 0 && !slices.Contains(isMarked, true) { // the failure fell between two repetitions
 		isMarked[sortByStartTime(starts)[len(starts)-1]] = true
 	}
 	for index, next := range starts {

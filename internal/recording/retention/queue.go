@@ -6,16 +6,16 @@ package retention
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"strings"
 	"time"
 
-	"reprise/internal/recording"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/disk"
 	"reprise/internal/storage/lsm"
 	"reprise/internal/storage/quorum"
@@ -24,50 +24,45 @@ import (
 const (
 	indexDirectory = "index"
 	// indexVersion changes with the keys, or with the rules that decide when a run needs a look.
-	indexVersion = 6
+	indexVersion = 4
 	// maxDueCount bounds the runs that become due in one pass, so that a backlog of expiries delays no seal.
-	maxDueCount    = 8192
+	maxDueCount    = 4096
 	commitInterval = 30 * time.Second
 	maxChangeSize  = 16 << 20
 )
 
 // indexState is committed with the index.
 type indexState struct {
-	Version  int
-	RunCount int
-	Cursors  quorum.ChangeCursors
-	// OtherCursors are those of quorum.Client.HasLostAnotherGroup.
-	OtherCursors quorum.ChangeCursors
+	Version   int
+	Retention time.Duration
+	RunCount  int
+	Cursors   quorum.ChangeCursors
 	// NeedsScan says that changes have been missed. IsScanning says that the scan which makes up for that has begun.
 	NeedsScan, IsScanning bool
-	// IsRescanning says that the slow scan is hurried, to find the runs that had a part in a lost group, or that exceed a new FailureLimit.
-	IsRescanning bool
-	FailureLimit int
 	// ScanCursor is the name at which the scan goes on.
 	ScanCursor string
-	// NextScanTime is when a slow scan does, and ScanTime when it last did.
-	NextScanTime, ScanTime time.Time
+	// NextScanTime is when a slow scan does.
+	NextScanTime time.Time
 }
 
 // openIndex starts anew if the index on source, which may be nil, is unusable.
-func openIndex(source disk.Disk) *index {
+func openIndex(source disk.Disk, rules policy) *index {
 	options := lsm.Options{Disk: source, Directory: indexDirectory, FilteredPrefixes: entryPrefix + queuePrefix}
 	if source != nil {
 		tree, encoded, err := lsm.Open(options)
 		var state indexState
-		if err == nil && json.Unmarshal(encoded, &state) == nil && state.Version == indexVersion {
-			opened := newIndex(tree, state, source)
+		if err == nil && json.Unmarshal(encoded, &state) == nil && state.Version == indexVersion && state.Retention == rules.retention {
+			opened := newIndex(tree, state, source, rules)
 			opened.savedState = encoded
-			opened.queueRunningRuns()
 			return opened
 		}
 	}
-	return newEmptyIndex(source)
+	return newEmptyIndex(source, rules)
 }
 
-func newEmptyIndex(source disk.Disk) *index {
+func newEmptyIndex(source disk.Disk, rules policy) *index {
 	tree := lsm.New(lsm.Options{Disk: source, Directory: indexDirectory, FilteredPrefixes: entryPrefix + queuePrefix})
-	return newIndex(tree, indexState{Version: indexVersion, Cursors: quorum.ChangeCursors{}, NeedsScan: true}, source)
+	return newIndex(tree, indexState{Version: indexVersion, Retention: rules.retention, Cursors: quorum.ChangeCursors{}, NeedsScan: true}, source, rules)
 }
 
 // saveIfDue commits the index and merges its tables. An index of fewer than minRunCount runs stays in memory.
@@ -129,7 +124,6 @@ func (i *index) readChanges(ctx context.Context, client *quorum.Client, graceTim
 	i.addToQueue(names...)
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.noteRecentChangesLocked(names)
 	i.state.Cursors, i.state.NeedsScan = cursors, i.state.NeedsScan || err == nil && !isComplete
 	return err
 }
@@ -139,7 +133,7 @@ func (i *index) addToQueue(names ...string) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.markCount++
-	mark := encodeNumber(i.markCount)
+	mark := related.EncodeSeconds(i.markCount)
 	for _, name := range names {
 		i.tree.Set(queuePrefix+name, mark)
 	}
@@ -172,65 +166,13 @@ func (i *index) listQueue(after string, limit int) (names []string, marks map[st
 	return names, marks
 }
 
-// queueRunningRuns follows a start, since the leases that ended meanwhile were not reported.
-func (i *index) queueRunningRuns() {
-	page, err := scanTerms(i.tree, termQuery{prefix: runningPrefix}, &recording.Search{})
-	i.noteError(err)
-	i.addToQueue(page.listNames()...)
-}
-
-// scanTimes visits the keys of duePrefix or recheckPrefix from one time up to another, in order.
-func (i *index) scanTimes(prefix string, from, until time.Time, visit func(moment time.Time, name string) bool) {
-	i.noteError(i.tree.Scan(prefix+encodeTime(from), prefix+encodeTime(until), func(key, _ string) bool {
-		return visit(time.UnixMicro(int64(decodeNumber(key[len(prefix):]))), strings.Clone(key[len(prefix)+timeSize:]))
+func (i *index) queueDueRuns(now time.Time) {
+	var names []string
+	i.noteError(i.tree.Scan(duePrefix, duePrefix+related.EncodeSeconds(related.GetSeconds(now)+1), func(_, name string) bool {
+		names = append(names, strings.Clone(name))
+		return len(names) < maxDueCount
 	}))
-}
-
-// absenceTopic fires once all groups answer.
-const absenceTopic = "a"
-
-func (i *index) fireTopic(topic string) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	i.notices[topic] = true
-}
-
-func (i *index) hasWatchers(topic string) (hasAny bool) {
-	i.noteError(scanPrefix(i.tree, watchPrefix+topic, func(_, _ string) bool {
-		hasAny = true
-		return false
-	}))
-	return hasAny
-}
-
-// addPoll has topic fired once the run name has other facts. The changes of the own group do not show that for a run in another.
-func (i *index) addPoll(name, topic string, facts uint64) {
-	i.tree.Set(pollPrefix+name+"\x00"+topic, encodeNumber(facts)+name)
-}
-
-// pollWatchedRuns lists the next runs of addPoll in turn.
-func (i *index) pollWatchedRuns(ctx context.Context, client *quorum.Client) error {
-	const maxPollCount = 256
-	keysByName, facts, from := map[string][]string{}, map[string]uint64{}, pollPrefix+i.pollCursor
-	i.pollCursor = ""
-	i.noteError(i.tree.Scan(from, lsm.GetPrefixEnd(pollPrefix), func(key, value string) bool {
-		if len(facts) == maxPollCount {
-			i.pollCursor = key[len(pollPrefix):]
-			return false
-		}
-		keysByName[value[timeSize:]], facts[key] = append(keysByName[value[timeSize:]], key), decodeNumber(value)
-		return true
-	}))
-	return client.ScanNamedRuns(ctx, slices.Sorted(maps.Keys(keysByName)), nil, func(runs []*quorum.Run, _ bool) {
-		for _, run := range runs {
-			for _, key := range keysByName[run.Name] {
-				if run.IsVerified && hashObjects(run) != facts[key] {
-					i.fireTopic(key[len(pollPrefix)+len(run.Name)+1:])
-					i.tree.Set(key, "")
-				}
-			}
-		}
-	})
+	i.addToQueue(names...)
 }
 
 func getRunTopic(name string) string { return "r" + name + "\x00" }
@@ -242,17 +184,17 @@ func (i *index) addWatcher(topic, name string) { i.tree.Set(watchPrefix+topic+na
 
 // queueWatchers ends a pass, so that a run which began to watch after the change is queued too.
 func (i *index) queueWatchers() {
-	i.mutex.Lock()
-	topics := slices.Sorted(maps.Keys(i.notices))
-	clear(i.notices)
-	i.mutex.Unlock()
-	for _, topic := range topics {
-		i.noteError(scanPrefix(i.tree, watchPrefix+topic, func(rest, name string) bool {
+	var watcherErr error
+	err := scanPrefix(i.tree, noticePrefix, func(topic, _ string) bool {
+		watcherErr = scanPrefix(i.tree, watchPrefix+topic, func(rest, name string) bool {
 			i.addToQueue(strings.Clone(name))
 			i.tree.Set(watchPrefix+topic+rest, "")
 			return true
-		}))
-	}
+		})
+		i.tree.Set(noticePrefix+topic, "")
+		return watcherErr == nil
+	})
+	i.noteError(cmp.Or(err, watcherErr))
 }
 
 // queueVanished queues the indexed runs from the name first up to next, or to the end, that a verified listing of those lacks.

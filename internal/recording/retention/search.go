@@ -1,27 +1,27 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"net/netip"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"reprise/internal/recording"
+	"reprise/internal/recording/related"
 )
 
 const (
-	// An index of fewer than defaultMinIndexedCount runs stays in memory, since it is built again within a pass.
+	// Listing all runs is as fast as a search below defaultMinIndexedCount runs, and if more than a share of them match.
 	defaultMinIndexedCount = 2000
-	// maxMatchCount keeps an answer within the size of a message.
-	maxMatchCount = 50_000
-	// maxSearchDuration is the time after which a search returns a page that is not full.
-	maxSearchDuration = 300 * time.Millisecond
+	maxMatchShare          = 4
+	maxMatchCount          = 200_000
 )
 
-var errIndexIncomplete = errors.New("the store is still building its index of the runs")
+var errIndexIncomplete = errors.New("the store's index of the runs is not complete yet")
 
 // SearchRuns answers a recording.Search, with everything that was saved before the call. It is the store.Options.SearchRuns.
 func (m *Maintainer) SearchRuns(ctx context.Context, query []byte) ([]byte, error) {
@@ -30,147 +30,160 @@ func (m *Maintainer) SearchRuns(ctx context.Context, query []byte) ([]byte, erro
 		return nil, err
 	}
 	current := m.index.Load()
-	// A client of release 0.2.0 sends no limit, and would take the runs of this group for all.
-	if search.Limit <= 0 {
-		return json.Marshal(recording.SearchResult{})
-	} else if !current.getState().isComplete() {
+	state := current.getState()
+	if state.NeedsScan || state.IsScanning {
 		return nil, errIndexIncomplete
+	} else if state.RunCount < m.minIndexedCount {
+		return json.Marshal(recording.SearchResult{})
 	}
 	if err := current.readChanges(ctx, m.client, 0); err != nil {
 		return nil, err
 	}
-	search.Limit = min(search.Limit, maxMatchCount)
-	result, err := current.searchRuns(&search)
+	result, err := current.searchRuns(&search, max(min(state.RunCount/maxMatchShare, maxMatchCount), defaultMinIndexedCount))
 	if err != nil {
 		return nil, err
 	}
 	return json.Marshal(result)
 }
 
-func (s indexState) isComplete() bool { return !s.NeedsScan && !s.IsScanning }
-
-func (i *index) searchRuns(search *recording.Search) (recording.SearchResult, error) {
+func (i *index) searchRuns(search *recording.Search, limit int) (result recording.SearchResult, err error) {
 	i.mutex.Lock()
-	snapshot, isComplete := i.tree.NewSnapshot(), i.state.isComplete()
+	snapshot, isScanning := i.tree.NewSnapshot(), i.state.NeedsScan || i.state.IsScanning
 	i.mutex.Unlock()
 	defer snapshot.Release()
-	if !isComplete {
-		return recording.SearchResult{}, errIndexIncomplete
+	if isScanning {
+		return result, errIndexIncomplete
 	}
-	result := recording.SearchResult{IsIndexed: true}
-	if search.Before == 0 {
-		i.noteError(scanPrefix(snapshot, queuePrefix, func(name, _ string) bool {
-			if search.Filter.MatchesName(name) {
-				result.Unindexed = append(result.Unindexed, name)
-			}
-			return true
-		}))
-		aliases, err := scanTerms(snapshot, termQuery{prefix: aliasPrefix}, &recording.Search{})
-		i.noteError(err)
-		result.Names = append(aliases.listNames(), result.Unindexed...)
+	matches, isSelective, matchErr := findMatches(snapshot, search, limit)
+	addName := func(names *[]string) func(string) {
+		return func(name string) { *names = append(*names, strings.Clone(name)) }
 	}
-	for matchCount, deadline := 0, time.Now().Add(maxSearchDuration); !search.OnlyAliases; search.Before = result.Next {
-		page := i.findPage(snapshot, search)
-		result.Names, result.Next, matchCount = append(result.Names, page.listNames()...), page.floor, matchCount+len(page.runs)
-		if page.floor == 0 || 2*matchCount >= search.Limit || time.Now().After(deadline) {
-			break
-		}
+	queueErr := scanPrefix(snapshot, queuePrefix, func(name, _ string) bool {
+		addName(&result.Unindexed)(name)
+		return len(result.Unindexed) <= limit
+	})
+	aliasErr := scanTerms(snapshot, aliasPrefix, "", matchesAll, getInterval(&recording.Filter{}), addName(&result.Names))
+	if i.noteError(cmp.Or(matchErr, queueErr, aliasErr)); !isSelective || len(result.Unindexed) > limit {
+		return recording.SearchResult{}, i.getError()
 	}
-	slices.Sort(result.Names)
-	result.Names = slices.Compact(result.Names)
+	if search.NeedsRelations {
+		result.Relations = i.listRelations(matches)
+		result.Names = append(result.Names, i.listFailuresBeside(result.Unindexed)...)
+	}
+	result.IsIndexed, result.Names = true, slices.Compact(slices.Sorted(slices.Values(slices.Concat(result.Names, result.Unindexed, matches))))
 	return result, i.getError()
 }
 
-// findPage returns the next runs that match. It reads a page for each criterion, and takes the one that reaches back
-// furthest, which is the most selective. A pattern may cover many terms, so those are read only if the others match little.
-func (i *index) findPage(source sortedKeys, search *recording.Search) termPage {
-	const minMatchShare = 8
-	var best termPage
-	for index, query := range listTermQueries(search) {
-		if index > 0 && (best.floor == 0 || minMatchShare*len(best.runs) >= search.Limit) {
-			break
-		}
-		page, err := scanTerms(source, query, search)
-		i.noteError(err)
-		if index == 0 || page.floor < best.floor {
-			best = i.filterPage(page, &search.Filter)
-		}
-	}
-	return best
+func matchesAll(string) bool { return true }
+
+func getInterval(filter *recording.Filter) recording.Interval {
+	return recording.Interval{Start: filter.Since, End: cmp.Or(filter.Until, time.Unix(related.MaxSeconds, 0))}
 }
 
-// filterPage applies the criteria that scanTerms does not. It keeps a run that has changed since the snapshot.
-func (i *index) filterPage(page termPage, filter *recording.Filter) termPage {
-	if filter.OnlyFailed || filter.HostPattern != "" || len(filter.Labels)+len(filter.Peers) > 0 {
-		page.runs = slices.DeleteFunc(page.runs, func(run indexedRun) bool {
-			known := i.findEntry(run.name)
-			return known != nil && !filter.MatchesRun(&known.Status)
+// findMatches returns a superset of the indexed runs that search selects. isSelective is false if no criterion has narrowed them to limit.
+func findMatches(source related.Tree, search *recording.Search, limit int) (matches []string, isSelective bool, err error) {
+	var selected map[string]bool // nil stands for all runs
+	narrow := func(scan func(visit func(name string)) error) {
+		next := map[string]bool{}
+		err = cmp.Or(err, scan(func(name string) {
+			if len(next) <= limit && (selected == nil || selected[name]) && search.Filter.MatchesName(name) {
+				next[name] = true
+			}
+		}))
+		if len(next) <= limit {
+			selected = next
+		}
+	}
+	filter, interval := &search.Filter, getInterval(&search.Filter)
+	narrowByTerm := func(prefix, termPrefix string, matches func(string) bool) {
+		narrow(func(visit func(string)) error { return scanTerms(source, prefix, termPrefix, matches, interval, visit) })
+	}
+	narrowByTime := func(prefix string) {
+		narrow(func(visit func(string)) error {
+			return related.TreeIndex{Tree: source, Prefix: prefix}.ScanInterval(interval, func(run related.Entry) {
+				if related.HasOverlap(run.ListLifetimes(), []recording.Interval{interval}, time.Second) {
+					visit(run.Name)
+				}
+			})
 		})
 	}
-	return page
-}
-
-// termQuery selects the terms of one kind that start with one of starts, or with anything, and that match, unless that is nil.
-type termQuery struct {
-	prefix  string
-	starts  []string
-	matches func(term string) bool
-}
-
-func getLiteralPrefix(pattern string) string { return pattern[:strings.IndexAny(pattern+"*", `*?[\`)] }
-
-// getPeerPrefix returns what each peer starts with that matches an element of Filter.Peers.
-func getPeerPrefix(pattern string) string {
-	_, prefixErr := netip.ParsePrefix(pattern)
-	if address, err := netip.ParseAddr(pattern); err == nil {
-		return strings.TrimSuffix(netip.AddrPortFrom(address, 0).String(), "0")
-	} else if prefixErr == nil || strings.HasPrefix(pattern, ":") {
-		return ""
-	}
-	return pattern
-}
-
-// listTermQueries returns queries of which each selects every match of search, the cheapest first.
-func listTermQueries(search *recording.Search) (queries []termQuery) {
-	filter := &search.Filter
-	if search.IDPrefix != "" {
-		return []termQuery{{prefix: idPrefix, starts: []string{search.IDPrefix[:min(len(search.IDPrefix), indexedIDLength)]}}}
-	}
-	if filter.OnlyFailed {
-		queries = append(queries, termQuery{prefix: failurePrefix})
-	}
-	if len(filter.Peers) > 0 {
-		query := termQuery{prefix: peerPrefix, matches: filter.MatchesPeer}
-		for _, pattern := range filter.Peers {
-			query.starts = append(query.starts, getPeerPrefix(pattern))
-		}
-		queries = append(queries, query)
+	isNarrow := func() bool { return selected != nil && len(selected) <= defaultMinIndexedCount }
+	switch {
+	case search.OnlyAliases:
+		return nil, true, nil
+	case search.IDPrefix != "":
+		narrowByTerm(idPrefix, search.IDPrefix[:min(len(search.IDPrefix), indexedIDLength)], matchesAll)
+	case filter.OnlyFailed:
+		narrowByTime(failurePrefix)
+	case len(filter.RunPattern) > 0 && strings.IndexAny(filter.RunPattern, `*?[\`) != 0:
+		literal := filter.RunPattern[:strings.IndexAny(filter.RunPattern+"*", `*?[\`)]
+		narrow(func(visit func(string)) error {
+			return scanPrefix(source, entryPrefix+literal, func(rest, _ string) bool {
+				visit(literal + rest)
+				return true
+			})
+		})
 	}
 	for _, label := range filter.Labels {
-		queries = append(queries, termQuery{labelPrefix, []string{label}, func(term string) bool {
-			return recording.MatchLabel(label, term)
-		}})
-	}
-	if filter.HostPattern != "" {
-		queries = append(queries, termQuery{hostPrefix,
-			[]string{getLiteralPrefix(strings.ToLower(filter.HostPattern))}, filter.MatchesHost})
-	}
-	if literal := getLiteralPrefix(filter.RunPattern); literal != "" {
-		queries = append(queries, termQuery{prefix: namePrefix, starts: []string{literal}})
-	}
-	var narrow, wide []termQuery
-	for _, query := range queries {
-		if slices.Contains(query.starts, "") {
-			wide = append(wide, query)
-		} else {
-			narrow = append(narrow, query)
+		if !isNarrow() {
+			narrowByTerm(labelPrefix, label, func(term string) bool { return recording.MatchLabel(label, term) })
 		}
 	}
-	return slices.Concat(narrow, []termQuery{{prefix: durationPrefix}}, wide)
+	if len(filter.Peers) > 0 && !isNarrow() {
+		narrowByTerm(peerPrefix, "", func(term string) bool {
+			return slices.ContainsFunc(filter.Peers, func(pattern string) bool { return recording.MatchPeer(pattern, term) })
+		})
+	}
+	if filter.HostPattern != "" && !isNarrow() {
+		narrowByTerm(hostPrefix, "", filter.MatchesHost)
+	}
+	if !isNarrow() && (selected == nil || !filter.Since.IsZero() || !filter.Until.IsZero()) {
+		narrowByTime(timePrefix)
+	}
+	return slices.Sorted(maps.Keys(selected)), selected != nil, err
+}
+
+// listRelations returns recording.SearchResult.Relations.
+func (i *index) listRelations(names []string) map[string]recording.Relations {
+	var runs []related.Entry
+	var hull recording.Interval
+	var subjectTime time.Time
+	for _, name := range names {
+		if known := i.findEntry(name); known != nil && known.HasSummary && known.Status.IsClean() {
+			runs, subjectTime = append(runs, known.getSubject()), getLater(subjectTime, known.SubjectTime)
+			for _, lifetime := range known.getSubject().ListLifetimes() {
+				if hull.End = getLater(hull.End, lifetime.End); hull.Start.IsZero() || lifetime.Start.Before(hull.Start) {
+					hull.Start = lifetime.Start
+				}
+			}
+		}
+	}
+	if len(runs) == 0 {
+		return nil
+	}
+	relations, matches := map[string]recording.Relations{}, related.NewMemoryIndex(runs)
+	for _, name := range i.listOverlappingFailures(hull) {
+		for _, f := range i.loadFailures(name, subjectTime) {
+			f.addRelations(relations, matches)
+		}
+	}
+	return relations
 }
 
 func getLater(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
-func getEarlier(a, b time.Time) time.Time {
-	return slices.MinFunc([]time.Time{a, b}, time.Time.Compare)
+// listFailuresBeside returns the failed runs that may overlap what the named runs have done since they were indexed.
+func (i *index) listFailuresBeside(names []string) []string {
+	if len(names) == 0 {
+		return nil
+	}
+	since := i.getCompleteTime()
+	for _, name := range names {
+		if known := i.findEntry(name); known != nil && known.HasStreams {
+			if start := cmp.Or(known.Status.StartTime, known.SummaryTime); start.Before(since) {
+				since = start
+			}
+		}
+	}
+	return i.listOverlappingFailures(getInterval(&recording.Filter{Since: since.Add(-related.MaxClockError)}))
 }

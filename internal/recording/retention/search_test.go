@@ -3,6 +3,7 @@ package retention
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,12 +12,12 @@ import (
 	"reprise/internal/model/event/eventtest"
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/store/storetest"
 )
 
 func (f *fixture) searchRuns(search recording.Search) (result recording.SearchResult) {
 	f.t.Helper()
-	search.Limit = maxMatchCount
 	query, err := json.Marshal(search)
 	requireNoError(f.t, err)
 	answer, err := f.maintainers[0].SearchRuns(f.ctx, query)
@@ -111,6 +112,34 @@ func TestIdleMaintainersListNothingAlsoAfterARestart(t *testing.T) {
 	f.StartStore(0)
 	f.runMaintenance()
 	requireEqual(t, "failed runs", f.searchRuns(recording.Search{Filter: recording.Filter{OnlyFailed: true}}).Names, []string{"failed"})
+}
+
+func TestIndexFindsTheNeighborsThatRankingAllRunsFinds(t *testing.T) {
+	random, rules := rand.New(rand.NewPCG(1, 1)), policy{testRetention}
+	current := newEmptyIndex(nil, rules)
+	var entries []*entry
+	var subjects []related.Entry
+	for index := range 1500 {
+		endTime := recordingtest.EndTime.Add(time.Duration(index) * 2 * time.Second)
+		known := &entry{HasSummary: true, Status: recording.RunStatus{Name: fmt.Sprint("run", index), Summary: recording.Summary{
+			StartTime: endTime.Add(-time.Second << random.IntN(5)), EndTime: endTime, HasSucceeded: true, Peers: []string{"10.0.0.9:5432", fmt.Sprintf("10.1.0.%d:22", random.IntN(200))},
+		}}}
+		if index%300 == 299 {
+			known.Status.HasSucceeded, known.Status.HasFailed, known.Status.StartTime = false, true, endTime.Add(-time.Duration(index)*time.Second)
+		}
+		current.replaceEntry(known.Status.Name, nil, known)
+		entries, subjects = append(entries, known), append(subjects, known.getSubject())
+	}
+	var actual []string
+	for _, known := range entries {
+		if len(current.findRetainingFailures(known)) > 0 {
+			actual = append(actual, known.Status.Name)
+		}
+	}
+	requireEqual(t, "neighbors", slices.Sorted(slices.Values(actual)), slices.Sorted(maps.Keys(rules.findNeighbors(subjects))))
+	if len(actual) <= 4*maxNeighborCount {
+		t.Errorf("5 failures keep %d runs, expected nearly %d each", len(actual), maxNeighborCount)
+	}
 }
 
 func TestSavedIndexDoesNotOutlastACorrectionOfTheClock(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"reprise/internal/recording"
 	"reprise/internal/recording/recordingtest"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/quorum"
 )
@@ -71,7 +72,7 @@ func TestWhichStartsOfARunExpire(t *testing.T) {
 	long.StartTime, restored.savedTime = long.EndTime.Add(-80*time.Hour), long.savedTime
 	for name, testCase := range map[string]struct {
 		starts   []start
-		failures []recording.Hold
+		failures []*failure
 		expected []string
 	}{
 		"steps of a job that fails": {starts: []start{newStart("backup", "", 0, true), newStart("push", "", 3, true), newStart("check", "", 6, false)}},
@@ -105,7 +106,7 @@ func TestWhichStartsOfARunExpire(t *testing.T) {
 		"loop whose last step has a new age": {starts: []start{newStart("push", "1", 0, true), restored}},
 		"neighbor of a failure": {
 			starts:   []start{newStart("job", "", 0, true), newStart("job", "", 3, true), newStart("job", "", 6, true)},
-			failures: newHolds(&neighbor.Summary),
+			failures: policy{testRetention}.listFailures(related.Entry{RunStatus: &recording.RunStatus{Summary: neighbor.Summary}}),
 			expected: []string{"0", "6"},
 		},
 	} {
@@ -254,7 +255,7 @@ func TestOnlyTheDateMayDifferBetweenRepetitions(t *testing.T) {
 }
 
 func TestJobThatRunsOneScriptTwiceKeepsTheNeighborsOfAllItsSteps(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	f.saveScript("change", "push", 0, 0, "10.0.0.8:22")
 	f.saveScript("change", "push", 0, 0, "10.0.0.9:22")
 	f.saveScript("neighbor", "reset", 0, 0, "10.0.0.9:22")
@@ -276,7 +277,7 @@ func TestLaterRunsDoNotDisplaceTheNeighborOfAReusedName(t *testing.T) {
 		"beyond a retention period": {testRetention + 5*time.Hour, []string{"10.0.0.8:22", "10.0.0.9:22"}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startWithoutArchive(t).withNeighbors()
+			f := startWithoutArchive(t)
 			for index := range 2 {
 				clockOffset := time.Duration(index) * testCase.interval
 				f.saveScript("marked", "job", 0, clockOffset, "10.0.0.8:22")
@@ -310,13 +311,13 @@ func TestJobStaysWithAFailureBetweenTwoStepsOfOneName(t *testing.T) {
 		}}
 	}
 	probe := recording.RunStatus{Summary: newStart("probe", 10*time.Minute).Summary}
-	failures := newHolds(&probe.Summary)
+	failures := policy{testRetention}.listFailures(related.Entry{RunStatus: &probe})
 	expired := policy{testRetention}.selectExpired([]start{newStart("down", 0), newStart("up", 20*time.Minute)}, recordingtest.EndTime.Add(time.Hour), failures)
 	requireEqual(t, "number of expired starts", len(expired), 0)
 }
 
 func TestNeighborOfAPassingRepetitionIsNotListedAsKept(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	f.saveScript("cron", "check", 1, 0)
 	f.saveScript("cron", "job", 0, 0, "10.0.0.9:22")
 	f.advanceClocks(5 * time.Hour)
@@ -327,7 +328,7 @@ func TestNeighborOfAPassingRepetitionIsNotListedAsKept(t *testing.T) {
 }
 
 func TestDatedStepsKeepTheirNeighbors(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	f.saveScript("backfill", "load-2027-01-04", 0, 0, "10.0.0.9:22")
 	f.saveScript("neighbor", "reset", 0, 0, "10.0.0.9:22")
 	f.advanceClocks(10 * time.Minute)
@@ -337,7 +338,7 @@ func TestDatedStepsKeepTheirNeighbors(t *testing.T) {
 }
 
 func TestStepsLongAfterAFailureKeepNoNeighbor(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	for exitCode := range 2 {
 		f.saveScript("cron", "sync", exitCode, 0, "10.0.0.9:22")
 	}
@@ -347,8 +348,4 @@ func TestStepsLongAfterAFailureKeepNoNeighbor(t *testing.T) {
 	}
 	f.expireRuns()
 	f.requireRuns("cron")
-}
-
-func newHolds(failed *recording.Summary) []recording.Hold {
-	return []recording.Hold{{Intervals: []recording.Interval{{Start: failed.StartTime, End: failed.EndTime}}}}
 }

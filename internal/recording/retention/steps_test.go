@@ -10,7 +10,7 @@ import (
 )
 
 func TestStepsOfALaterFailureKeepTheirNeighbors(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	f.saveScript("job", "apply", 1, 0)
 	f.advanceClocks(2 * testRetention)
 	f.saveScript("job", "prepare", 0, 2*testRetention, "10.0.0.9:22")
@@ -30,7 +30,7 @@ func TestRerunKeepsTheNeighborsOfTheFailedAttempt(t *testing.T) {
 		"dated step": {[]string{"load-2027-01-04", "load-2027-01-05", "load-2027-01-06"}, []string{"load-2027-01-05"}, 5 * time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t).withNeighbors()
+			f := startFixture(t)
 			var clockOffset time.Duration
 			for index, step := range testCase.steps { // the second step fails
 				f.saveScript("job", step, index%2, clockOffset, "10.0.0.9:22")
@@ -53,7 +53,7 @@ func TestRerunKeepsTheNeighborsOfTheFailedAttempt(t *testing.T) {
 }
 
 func TestNeighborsOfARerunDisplaceNoneOfTheFailedAttempt(t *testing.T) {
-	f := startWithoutArchive(t).withNeighbors()
+	f := startWithoutArchive(t)
 	steps := []string{"prepare", "apply", "report"}
 	for index, step := range steps { // the second step fails
 		clockOffset := time.Duration(index) * 10 * time.Minute
@@ -72,7 +72,7 @@ func TestNeighborsOfARerunDisplaceNoneOfTheFailedAttempt(t *testing.T) {
 }
 
 func TestRerunKeepsTheNeighborOfAStepAfterAMark(t *testing.T) {
-	f := startFixture(t).withNeighbors()
+	f := startFixture(t)
 	f.saveScript("job", "apply", 0, 0)
 	requireNoError(t, f.newCatalog().MarkFailed(f.ctx, "job"))
 	f.advanceClocks(10 * time.Minute)

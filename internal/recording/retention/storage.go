@@ -1,145 +1,105 @@
 package retention
 
+// A store's index of the runs is an lsm.Tree with these keys:
+//
+//	e NAME                    its entry, as JSON
+//	q NAME                    the run needs a look in each pass, since it has changed or is not finished with
+//	d TIME NAME               it needs one at that time
+//	t CLASS END NAME          its related.Entry, in a related.TreeIndex
+//	f CLASS END NAME          the same, if it has failed or is running
+//	p KIND TERM 0 NAME        it has that peer, host, label, recording ID or owner of a hold, or is the name of a combination
+//	w TOPIC NAME              it needs a look once that run or combination changes
+//	n TOPIC                   which has happened in this pass
+
 import (
-	"cmp"
-	"encoding/binary"
 	"encoding/json"
-	"math"
-	"math/bits"
+	"maps"
 	"strings"
-	"time"
 
 	"reprise/internal/recording"
+	"reprise/internal/recording/related"
 	"reprise/internal/storage/lsm"
 )
 
-// A store's index of the runs is an lsm.Tree with these keys:
-//
-//	e NAME                      its entry, as JSON
-//	q NAME                      the run needs a look in each pass, since it has changed or is not finished with
-//	d TIME NAME                 it needs one a retention period after that time, so the setting may change
-//	r TIME NAME                 it needs one at that time
-//	p KIND TERM 0 ^START NAME   it has that term, and the value is its end. Runs with one term are in the order of a listing
-//	w TOPIC NAME                it needs a look once that run or combination changes
-//	x NAME 0 TOPIC              the topic is fired when that run, which may be in another group, has other facts than the value
 const (
 	entryPrefix   = "e"
 	queuePrefix   = "q"
 	duePrefix     = "d"
-	recheckPrefix = "r"
+	timePrefix    = "t"
+	failurePrefix = "f"
 	watchPrefix   = "w"
-	pollPrefix    = "x"
+	noticePrefix  = "n"
 
-	// Each run has one term of durationPrefix and one of namePrefix. The last three kinds have only the empty term.
-	durationPrefix     = "pd"
-	namePrefix         = "pn"
-	peerPrefix         = "pp"
-	hostPrefix         = "ph"
-	labelPrefix        = "pl"
-	idPrefix           = "pi"
-	failureGroupPrefix = "pg"
-	failurePrefix      = "pf"
-	runningPrefix      = "pr"
-	aliasPrefix        = "pa"
+	peerPrefix  = "pp"
+	hostPrefix  = "ph"
+	labelPrefix = "pl"
+	idPrefix    = "pi"
+	aliasPrefix = "pa"
+	holdPrefix  = "po"
 
 	// indexedIDLength is the number of digits of a recording's ID that are indexed.
 	indexedIDLength = 12
-	timeSize        = 8
 )
 
-// sortedKeys is an lsm.Tree or a snapshot of one.
-type sortedKeys interface {
-	Scan(start, end string, visit func(key, value string) bool) error
-}
-
-func encodeNumber(number uint64) string { return string(binary.BigEndian.AppendUint64(nil, number)) }
-
-func decodeNumber(encoded string) uint64 { return binary.BigEndian.Uint64([]byte(encoded[:timeSize])) }
-
-func encodeTime(moment time.Time) string { return encodeNumber(recording.GetSortTime(moment)) }
-
-// getDurationTerm classifies runs by length, so that a search by time need not visit the short runs that began much earlier.
-func getDurationTerm(microseconds uint64) string {
-	return string(rune('a' + max(bits.Len64(microseconds)-24, 0)/3))
-}
-
-// getMaxDuration returns an upper bound for the runs with a result of getDurationTerm.
-func getMaxDuration(term string) uint64 { return 1 << min(3*int(term[0]-'a')+26, 63) }
-
-// listKeys returns all keys and values that describe e, which may be nil, except for the entry itself.
+// listKeys returns all keys and values that describe e, which may be nil.
 func (e *entry) listKeys() map[string]string {
 	if e == nil {
 		return nil
 	}
-	run, keys := &e.Status, map[string]string{}
-	if e.IsWaiting {
-		keys[duePrefix+encodeTime(e.SavedTime)+run.Name] = "1"
+	encoded, _ := json.Marshal(e) // its times have been JSON before, or are this store's
+	name, run := e.Status.Name, e.getSubject()
+	keys := map[string]string{entryPrefix + name: string(encoded)}
+	if !e.DueTime.IsZero() {
+		keys[duePrefix+related.EncodeSeconds(related.GetSeconds(e.DueTime))+name] = name
 	}
-	if !e.RecheckTime.IsZero() {
-		keys[recheckPrefix+encodeTime(e.RecheckTime)+run.Name] = "1"
-	}
-	start, end := recording.GetSortTime(run.StartTime), recording.GetSortTime(run.EndTime)
-	if run.IsRunning {
-		end = math.MaxInt64
-	}
-	suffix := "\x00" + encodeNumber(^start) + run.Name
-	value := encodeNumber(end) + string([]byte{byte(len(run.Name))})
-	addTerms := func(hasTerms bool, prefix string, terms ...string) {
-		for index := 0; hasTerms && index < len(terms); index++ {
-			keys[prefix+terms[index]+suffix] = value
+	termValue := related.EncodeSeconds(related.GetSeconds(run.StartTime)) + related.EncodeSeconds(related.GetSeconds(run.EndTime)) + name
+	for prefix, terms := range map[string][]string{peerPrefix: run.Peers, hostPrefix: run.Hosts, labelPrefix: run.Labels, idPrefix: e.IDs, aliasPrefix: map[bool][]string{true: {""}}[e.IsAlias]} {
+		for _, term := range terms {
+			keys[prefix+term+"\x00"+name] = termValue
 		}
 	}
-	addTerms(e.HasStreams, durationPrefix, getDurationTerm(max(end, start)-start))
-	addTerms(e.HasStreams, namePrefix, run.Name)
-	addTerms(true, peerPrefix, run.Peers...)
-	addTerms(true, hostPrefix, listHostTerms(run.Hosts)...)
-	addTerms(true, labelPrefix, run.Labels...)
-	addTerms(true, idPrefix, e.IDs...)
-	addTerms(true, failureGroupPrefix, e.FailureGroups...)
-	addTerms(e.HasStreams && run.IsFailed(), failurePrefix, "")
-	addTerms(run.IsRunning, runningPrefix, "")
-	addTerms(e.IsAlias, aliasPrefix, "")
+	if e.HasSummary {
+		treeKeys := run.ListTreeKeys(timePrefix)
+		if e.isFailure() {
+			treeKeys = append(treeKeys, run.ListTreeKeys(failurePrefix)...)
+		}
+		for _, key := range treeKeys {
+			keys[key] = run.Encode()
+		}
+	}
+	for _, hold := range run.Holds {
+		keys[holdPrefix+hold.GetOwnerName()+"\x00"+name] = termValue
+	}
 	return keys
 }
 
-// findEntry returns nil if the index lacks the run. After a failure the index is rebuilt.
+// readEntry returns nil if the index lacks the run.
+func (i *index) readEntry(name string) (*entry, error) {
+	value, err := i.tree.Get(entryPrefix + name)
+	if value == "" {
+		return nil, err
+	}
+	var known entry
+	err = json.Unmarshal([]byte(value), &known)
+	known.Status.Name = name // JSON replaces what is not UTF-8
+	return &known, err
+}
+
+// findEntry is readEntry, after whose failure the index is no longer usable.
 func (i *index) findEntry(name string) *entry {
-	known, err := i.readEntry(name, nil)
+	known, err := i.readEntry(name)
 	i.noteError(err)
 	return known
 }
 
-// readEntry returns expected, which may be nil, if the index still has that.
-func (i *index) readEntry(name string, expected *entry) (*entry, error) {
-	value, err := i.tree.Get(entryPrefix + name)
-	if value == "" {
-		return nil, err
-	} else if expected != nil && expected.encoded == value {
-		return expected, nil
+// replaceEntry changes the keys of a run from those of previous to those of next. Either may be nil.
+func (i *index) replaceEntry(name string, previous, next *entry) {
+	previousKeys, nextKeys := previous.listKeys(), next.listKeys()
+	if maps.Equal(previousKeys, nextKeys) {
+		return
 	}
-	known := &entry{encoded: value}
-	err = json.Unmarshal([]byte(value), known)
-	known.Status.Name = name // JSON replaces what is not UTF-8
-	return known, err
-}
-
-// replaceEntry changes the keys of a run to those of next, which may be nil. It reports whether they were
-// those of expected. Otherwise a concurrent look has changed them, and may have had the later listing.
-func (i *index) replaceEntry(name string, expected, next *entry) (wasExpected bool) {
-	var encoded []byte
-	if next != nil {
-		encoded, _ = json.Marshal(next) // its times have been JSON before, or are this store's
-	}
-	nextKeys := next.listKeys()
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	previous, err := i.readEntry(name, expected)
-	i.err = cmp.Or(i.err, err)
-	if cmp.Or(previous, &entry{}).encoded == string(encoded) {
-		return true
-	}
-	previousKeys := previous.listKeys()
-	i.tree.Set(entryPrefix+name, string(encoded))
 	for key := range previousKeys {
 		if nextKeys[key] == "" {
 			i.tree.Set(key, "")
@@ -150,27 +110,44 @@ func (i *index) replaceEntry(name string, expected, next *entry) (wasExpected bo
 			i.tree.Set(key, value)
 		}
 	}
-	if previous == nil {
-		i.state.RunCount++
-	} else if next == nil {
-		i.state.RunCount--
-	}
+	i.state.RunCount += min(len(nextKeys), 1) - min(len(previousKeys), 1)
+	delete(i.members, name)
 	if previous.getFacts() != next.getFacts() {
+		delete(i.failures, name)
 		for _, topic := range append(previous.listTopics(), next.listTopics()...) {
-			i.notices[topic] = true
+			i.tree.Set(noticePrefix+topic, "1")
 		}
 	}
-	return previous == expected
 }
 
-func scanPrefix(source sortedKeys, prefix string, visit func(rest, value string) bool) error {
+func scanPrefix(source related.Tree, prefix string, visit func(rest, value string) bool) error {
 	return source.Scan(prefix, lsm.GetPrefixEnd(prefix), func(key, value string) bool { return visit(key[len(prefix):], value) })
 }
 
-// listHostTerms ignores the letter case, as a filter does.
-func listHostTerms(hosts []string) (terms []string) {
-	for _, host := range hosts {
-		terms = append(terms, strings.ToLower(host))
+// scanTerms visits the runs that have a term which starts with termPrefix and matches, and that were active within a second of interval.
+func scanTerms(
+	source related.Tree, prefix, termPrefix string, matches func(term string) bool, interval recording.Interval, visit func(name string),
+) error {
+	const timesSize, maxSkippedCount = 16, 256
+	since, until := related.EncodeSeconds(related.GetSeconds(interval.Start)), related.EncodeSeconds(related.GetSeconds(interval.End))
+	for start := prefix + termPrefix; start != ""; {
+		from, lastTerm, isMatch, skippedCount := start, "\x00", false, 0
+		start = ""
+		err := source.Scan(from, lsm.GetPrefixEnd(prefix+termPrefix), func(key, value string) bool {
+			name := value[timesSize:]
+			if term := key[len(prefix) : len(key)-len(name)-1]; term != lastTerm {
+				lastTerm, isMatch, skippedCount = term, matches(term), 0
+			}
+			if isMatch && value[:timesSize/2] <= until && value[timesSize/2:timesSize] >= since {
+				visit(strings.Clone(name))
+			} else if skippedCount++; !isMatch && skippedCount > maxSkippedCount && !strings.Contains(lastTerm, "\x00") {
+				start = prefix + lastTerm + "\x01"
+			}
+			return start == ""
+		})
+		if err != nil {
+			return err
+		}
 	}
-	return terms
+	return nil
 }

@@ -65,9 +65,21 @@ func (s *scheduler) AdvanceTime() bool {
 func (s *scheduler) WakeFutex(address uint64) {
 	for thread, awaited := range s.futexes {
 		if awaited == address {
-			delete(s.futexes, thread)
+			s.deadlines[thread] = s.now
 		}
 	}
+}
+
+func (s *scheduler) serveFutex(call *event.Event) Answer {
+	if call.GetSpec().Flags&event.FlagBlocking == 0 {
+		s.WakeFutex(call.Arguments[0])
+		return Answer{}
+	}
+	if !s.hasRun[call.Thread] {
+		return Answer{}
+	}
+	s.futexes[call.Thread] = call.Arguments[0]
+	return s.blockThread(call.Thread, event.NoTimeout, Answer{})
 }
 
 func listBuffers(call *event.Event) (buffers [][]byte) {
@@ -117,13 +129,13 @@ func (k *Kernel) getSleepOrigin(call *event.Event) time.Duration {
 	}
 }
 
-// getReadyEvents returns those of POLLIN and POLLOUT that are requested and hold. Every connected descriptor is writable.
+// getReadyEvents returns those of POLLIN and POLLOUT that are requested and hold. Every descriptor is writable.
 func (k *Kernel) getReadyEvents(number int, requested uint32) uint32 {
 	file := k.files[number]
 	switch {
-	case file == nil || file.isConnecting():
+	case file == nil:
 		return 0
-	case requested&unix.POLLIN != 0 && k.isReadable(file) && !k.awaitsKill(file):
+	case requested&unix.POLLIN != 0 && k.isReadable(file):
 		return requested & (unix.POLLIN | unix.POLLOUT)
 	default:
 		return requested & unix.POLLOUT
@@ -180,47 +192,4 @@ func (k *Kernel) collectEpollEvents(call *event.Event) (answer Answer) {
 	}
 	answer.Buffers = answer.Buffers.Append(event.RoleStruct, events)
 	return answer
-}
-
-func (k *Kernel) serveFutex(call *event.Event) Answer {
-	if call.GetSpec().Flags&event.FlagBlocking == 0 {
-		k.WakeFutex(call.Arguments[0])
-		return Answer{}
-	}
-	_, isBlocked := k.deadlines[call.Thread]
-	if _, isWaiting := k.futexes[call.Thread]; !k.hasRun[call.Thread] || isBlocked && !isWaiting {
-		return Answer{}
-	}
-	k.futexes[call.Thread] = call.Arguments[0]
-	timeout := event.NoTimeout
-	if !isBlocked {
-		timeout = k.readFutexTimeout(call)
-	}
-	return k.blockThread(call.Thread, timeout, newFailure(unix.ETIMEDOUT))
-}
-
-// readFutexTimeout returns the time for which a futex wait may block. That of FUTEX_WAIT_BITSET is absolute; see futex(2).
-func (k *Kernel) readFutexTimeout(call *event.Event) time.Duration {
-	const commandMask, waitBitset, clockRealtime = 0x7f, 9, 0x100
-	var timespec [16]byte
-	if k.ReadFutexTimeout == nil || !k.ReadFutexTimeout(timespec[:]) {
-		return event.NoTimeout
-	}
-	timeout := time.Duration(binary.LittleEndian.Uint64(timespec[:]))*time.Second + time.Duration(binary.LittleEndian.Uint64(timespec[8:]))
-	switch {
-	case call.Arguments[1]&commandMask != waitBitset:
-		return timeout
-	case call.Arguments[1]&clockRealtime != 0:
-		return max(timeout-time.Duration(k.clock.GetWallTime(k.now).UnixNano()), 0)
-	default:
-		return max(timeout-time.Duration(k.now), 0)
-	}
-}
-
-// isConnecting reports whether the recording left a non-blocking connect of the socket without learning its result.
-func (f *openFile) isConnecting() bool {
-	isConnect := func(call *recordedCall) bool { return call.entry.Call == unix.SYS_CONNECT }
-	index := slices.IndexFunc(f.calls, isConnect)
-	return index >= 0 && f.calls[index].exit.GetErrno() == unix.EINPROGRESS && len(f.transfers) == 0 &&
-		!slices.ContainsFunc(f.calls[index+1:], func(call *recordedCall) bool { return isConnect(call) || call.entry.Call == unix.SYS_GETSOCKOPT })
 }

@@ -59,7 +59,7 @@ func newReadAnswer(content []byte, offset int64, count uint64) Answer {
 func (p *Process) emulateFileCall(call *event.Event, target target, content []byte) Answer {
 	switch {
 	case call.Call == unix.SYS_OPEN || call.Call == unix.SYS_OPENAT:
-		return p.addDescriptor(&descriptor.Description{ID: descriptor.ID{Process: addedProcess, Ordinal: int32(p.addedCount)}, Kind: descriptor.KindFile, Path: target.path})
+		return p.addDescriptor(&descriptor.Description{ID: descriptor.ID{Process: -1, Ordinal: int32(p.addedCount)}, Kind: descriptor.KindFile, Path: target.path})
 	case call.Call == unix.SYS_FCNTL:
 		return p.emulateControl(call, target)
 	case target.description == nil:

@@ -38,9 +38,6 @@ func newFailure(errno unix.Errno) Answer { return Answer{Result: -int64(errno)} 
 // firstAddedDescriptor lies above any recorded descriptor.
 const firstAddedDescriptor = 1 << 20
 
-// addedProcess is the descriptor.ID.Process of a file that only the edited script has opened.
-const addedProcess = -1
-
 // Process is the state of one process of an edited script.
 type Process struct {
 	sources *Sources
@@ -53,28 +50,17 @@ type Process struct {
 	// links has the absolute target of each known symbolic link. The content of uneditedPaths has been read as recorded, so no later link may change it.
 	links         map[string]string
 	uneditedPaths map[string]bool
-
-	// RecordedFiles must be set before IsImport is called.
-	RecordedFiles *RecordedFiles
-	// importedFiles has each path that an added import has used, with nil if there is no such file. missingPath is the last of those.
-	importedFiles map[string]*importedFile
-	missingPath   string
-	// bytecodeDirectory is that of the last cache that was not found. Python checks that it exists before it writes the cache.
-	bytecodeDirectory string
-	epollProbe        epollProbe
 }
 
 // NewProcess returns the state of a script's first process.
 func (s *Sources) NewProcess(pid uint32) *Process {
 	return &Process{sources: s, pid: pid, added: map[int]*descriptor.Description{}, offsets: map[descriptor.ID]int64{}, recordedAnswers: map[query]Answer{},
-		links: map[string]string{}, uneditedPaths: map[string]bool{}, importedFiles: map[string]*importedFile{}}
+		links: map[string]string{}, uneditedPaths: map[string]bool{}}
 }
 
 // Fork returns the state of a child.
 func (p *Process) Fork(pid uint32) *Process {
-	return &Process{sources: p.sources, pid: pid, added: maps.Clone(p.added), addedCount: p.addedCount, offsets: maps.Clone(p.offsets),
-		recordedAnswers: maps.Clone(p.recordedAnswers), links: maps.Clone(p.links), uneditedPaths: maps.Clone(p.uneditedPaths),
-		importedFiles: maps.Clone(p.importedFiles), epollProbe: p.epollProbe}
+	return &Process{p.sources, pid, maps.Clone(p.added), p.addedCount, maps.Clone(p.offsets), maps.Clone(p.recordedAnswers), maps.Clone(p.links), maps.Clone(p.uneditedPaths)}
 }
 
 // target is what a call operates on.
@@ -124,7 +110,7 @@ func (p *Process) Classify(call *event.Event, table *descriptor.Table) Tolerance
 		return Required
 	case p.isStaleBytecode(target.path):
 		return Replaced
-	case filepath.Base(target.path) == event.BytecodeDirectory || isTimeZoneFile(target.path):
+	case filepath.Base(target.path) == bytecodeDirectory || isTimeZoneFile(target.path):
 		return Optional
 	case !isWritable(call, target) && p.findContent(target.path) != nil:
 		return classifyFileCall(call)
@@ -157,9 +143,6 @@ func (p *Process) Emulate(call *event.Event, table *descriptor.Table, now Instan
 			source.isUsed.Store(true)
 		}
 		return p.emulateFileCall(call, target, content)
-	}
-	if p.isStaleBytecode(target.path) {
-		p.bytecodeDirectory = filepath.Dir(target.path)
 	}
 	return newFailure(unix.ENOENT)
 }

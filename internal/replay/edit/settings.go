@@ -156,8 +156,6 @@ func findControlReader(request uint32) SettingReader {
 	case event.IoctlSetNonblocking, event.IoctlSetAsync, unix.FS_IOC_SETFLAGS, unix.TIOCSWINSZ, unix.TIOCSPGRP, unix.TIOCSPTLCK, unix.TIOCPKT,
 		unix.TIOCMSET, unix.TIOCMBIS, unix.TIOCMBIC, unix.TIOCSETD:
 		return selectFields(argument, 0, 4)
-	case event.IoctlSetFileAttributes: // the kernel ignores fsx_nextents and the padding
-		return joinSettings(selectFields(argument, 0, 8), selectFields(argument, 12, 8))
 	case unix.TIOCSTI:
 		return selectFields(argument, 0, 1)
 	case unix.TCSETS, unix.TCSETSW, unix.TCSETSF:

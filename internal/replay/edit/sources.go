@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -140,7 +139,11 @@ func (s *Sources) readFile(localPath string) []byte {
 	return read.(func() []byte)() //nolint:forcetypeassert // the map holds nothing else
 }
 
+const bytecodeDirectory = "__pycache__"
+
 // isStaleBytecode reports whether path is Python's cache of an edited module.
 func (p *Process) isStaleBytecode(path string) bool {
-	return slices.ContainsFunc(event.ListModulePaths(path), func(sourcePath string) bool { return p.findContent(sourcePath) != nil })
+	directory, name := filepath.Split(path)
+	module, _, _ := strings.Cut(name, ".")
+	return filepath.Base(directory) == bytecodeDirectory && p.findContent(filepath.Join(directory, "..", module+".py")) != nil
 }

@@ -18,7 +18,6 @@ import (
 	"reprise/internal/model/access"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
-	"reprise/internal/replay/scratch"
 )
 
 const (
@@ -187,10 +186,10 @@ func mergeSharedLoaders(loaders []*connectionLoader) (merged []*connectionLoader
 func (l *connectionLoader) linkEffects(target *route, processes []*process, findScript func(hash string) []byte) error {
 	recorded := l.recorded
 	if recorded.Statistics.IsEncrypted && !recorded.IsTLS {
-		return scratch.NewRefusal("some traffic with %q is encrypted, so it cannot be sent to another server", target.component.Name)
+		return newRefusal("some traffic with %q is encrypted, so it cannot be sent to another server", target.component.Name)
 	}
 	if recorded.HasUnrecordedSend {
-		return scratch.NewRefusal("the recording lacks the bytes that sendfile sent to %q", target.component.Name)
+		return newRefusal("the recording lacks the bytes that sendfile sent to %q", target.component.Name)
 	}
 	selected, err := decode.FindProtocol(recorded.Statistics.Protocol)
 	if err != nil {
@@ -263,7 +262,7 @@ func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) err
 				loaders[request.Connection].addRequest(request)
 			})
 			if heldSize.Load() > maxHeldSize {
-				return scratch.NewRefusal("the requests and replies exceed %d bytes", maxHeldSize)
+				return newRefusal("the requests and replies exceed %d bytes", maxHeldSize)
 			}
 			return err
 		})
@@ -288,7 +287,7 @@ func (s *StandIn) loadEffects(ctx context.Context, routes map[uint64]*route) err
 func checkGaps(summary *event.Process) error {
 	for _, gap := range summary.Gaps {
 		if gap.Kind != event.GapConcurrentThreads {
-			return scratch.NewRefusal("%q has a gap (%s) at access %d, so requests may be missing", summary.Name, gap.Kind, gap.FirstAccess)
+			return newRefusal("%q has a gap (%s) at access %d, so requests may be missing", summary.Name, gap.Kind, gap.FirstAccess)
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/model/access"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
@@ -19,14 +20,12 @@ const maxListedCount = 10
 // Summary is the last line of `replay --json`.
 type Summary struct {
 	Status            replay.Status    `json:"status"`
-	IsStopped         bool             `json:"stopped,omitempty"` // --until or --from failure ended the replay early
+	IsStopped         bool             `json:"stopped,omitempty"` // --until ended the replay early
 	IsOutputExact     bool             `json:"output_exact"`      // the unedited scripts ran to their end, and no process has OutputLimits
 	RecordedEdgeCount int              `json:"recorded_edge_count"`
 	InferredEdgeCount int              `json:"inferred_edge_count"`
 	Processes         []ProcessSummary `json:"processes"`
 	Divergence        *Divergence      `json:"divergence"`
-	// Cut is set by AddCut.
-	Cut *Cut `json:"cut,omitempty"`
 	// Gaps lists every gap of the recording, in replayed processes and elsewhere.
 	Gaps []Gap `json:"gaps"`
 	// UnrecordedProcesses names the processes of the replayed scripts that were not recorded.
@@ -60,21 +59,15 @@ type ProcessSummary struct {
 	Process     string `json:"process"`
 	ExitStatus  *int   `json:"exit_status"` // nil unless the process ended
 	AccessCount uint64 `json:"access_count"`
-	// SkippedCount is the number of accesses before the start of --from, which AccessCount leaves out.
+	// SkippedCount is the number of accesses before the checkpoint of --from, which AccessCount leaves out.
 	SkippedCount uint64 `json:"skipped_count,omitempty"`
 	// CheckpointTime is, for a script, the time of the latest checkpoint from which one of its processes started.
 	CheckpointTime time.Time `json:"checkpoint_time,omitzero"`
-	// VerifiedBy names, for a script, those who compared the calls that SkippedCount counts. LocalVerifier is this replay.
-	VerifiedBy []string `json:"verified_by,omitempty"`
-	// IsPartlyUnverified says that nobody compared some of those calls: a gap was in the way, or the script ended before the cut.
-	IsPartlyUnverified bool `json:"unverified,omitempty"`
 	// OutputLimits say how the replayed output may differ from the original, although every call is as recorded.
 	OutputLimits []string `json:"output_limits,omitempty"`
 
 	isScript bool
 	outcome  string
-	// hasHaltedEarly says that a process of the script met a gap before it made any call after the start of --from.
-	hasHaltedEarly bool
 }
 
 // Divergence is a replay.Divergence in words.
@@ -116,6 +109,9 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 		process := &processes[status.Process]
 		added := ProcessSummary{Process: process.Name, AccessCount: status.EnteredCount - status.SkippedCount, SkippedCount: status.SkippedCount,
 			isScript: process.Parent == event.NoParent, outcome: "did not finish"}
+		if options.Origin != nil && options.Origin.Times[status.Process] != 0 {
+			added.CheckpointTime, summary.IsOutputExact = access.NewClock(log, process.Script).GetWallTime(options.Origin.Times[status.Process]), false
+		}
 		switch status.State {
 		case replay.StateEnded:
 			added.ExitStatus, added.outcome = display.GetExitStatus(status.WaitStatus), display.FormatWaitStatus(status.WaitStatus)
@@ -133,9 +129,6 @@ func NewSummary(log event.Log, options *replay.Options, result *replay.Result, f
 		added.OutputLimits = describeOutputLimits(status.Output)
 		summary.IsOutputExact = summary.IsOutputExact && len(added.OutputLimits) == 0
 		summary.Processes = append(summary.Processes, added)
-	}
-	if options.Origin != nil {
-		summary.addOrigin(log, options.Origin, result.Processes)
 	}
 	if divergence := result.Divergence; divergence != nil && divergence.Gap != nil {
 		haltingGaps[divergence.Process] = *divergence.Gap
@@ -212,10 +205,12 @@ func describeDivergence(processName string, divergence *replay.Divergence, forma
 // WriteText writes the summary for people.
 func (s *Summary) WriteText(output io.Writer) error {
 	var text strings.Builder
-	s.writeOrigin(&text)
 	accessCount := uint64(0)
 	for _, process := range s.Processes {
 		accessCount += process.AccessCount
+		if !process.CheckpointTime.IsZero() {
+			fmt.Fprintf(&text, "reprise: %s started from its checkpoint of %s\n", display.Escape(process.Process), process.CheckpointTime.Format(time.RFC3339Nano))
+		}
 		if process.isScript {
 			fmt.Fprintf(&text, "reprise: %s: %s\n", display.Escape(process.Process), process.outcome)
 		}

@@ -3,7 +3,6 @@ package sandbox
 import (
 	"fmt"
 	"os"
-	"sort"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -15,20 +14,9 @@ import (
 // CodeDescriptor is the read-only descriptor of the CodeFile in every replayed process.
 const CodeDescriptor = shm.ArenaDescriptor + 1
 
-// CodePath is the path of the CodeFile in a listing of mappings.
-const CodePath = "/memfd:" + codeFileName
-
-const codeFileName = "reprise-code"
-
 // Extent locates one blob in a CodeFile.
 type Extent struct {
 	Offset, Size uint64
-}
-
-// Blob is one blob of a CodeFile.
-type Blob struct {
-	Extent
-	Hash event.Hash
 }
 
 // CodeFile holds the recorded executables and libraries, each once and at a page
@@ -36,66 +24,41 @@ type Blob struct {
 type CodeFile struct {
 	file *os.File
 
-	mutex sync.Mutex
-	size  uint64
-	loads map[event.Hash]*blobLoad
-	blobs []Blob // by ascending Offset
-}
-
-type blobLoad struct {
-	mutex  sync.Mutex
-	extent Extent
-	isDone bool
+	mutex   sync.Mutex
+	size    uint64
+	extents map[event.Hash]func() (Extent, error)
 }
 
 func newCodeFile() (*CodeFile, error) {
-	descriptor, err := unix.MemfdCreate(codeFileName, unix.MFD_CLOEXEC)
+	descriptor, err := unix.MemfdCreate("reprise-code", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create the code file: %w", err)
 	}
-	return &CodeFile{file: os.NewFile(uintptr(descriptor), codeFileName), loads: map[event.Hash]*blobLoad{}}, nil
+	return &CodeFile{file: os.NewFile(uintptr(descriptor), "reprise-code"), extents: map[event.Hash]func() (Extent, error){}}, nil
 }
 
-// Add returns the extent of the blob with the hash. It calls read until that has succeeded once,
-// since a failure, such as a canceled context, may be that of one caller only.
+// Add returns the extent of the blob with the hash. It calls read the first time only.
 func (c *CodeFile) Add(hash event.Hash, read func() ([]byte, error)) (Extent, error) {
 	c.mutex.Lock()
-	load := c.loads[hash]
-	if load == nil {
-		load = &blobLoad{}
-		c.loads[hash] = load
+	getExtent := c.extents[hash]
+	if getExtent == nil {
+		getExtent = sync.OnceValues(func() (Extent, error) {
+			content, err := read()
+			if err != nil {
+				return Extent{}, err
+			}
+			return c.appendBlob(content)
+		})
+		c.extents[hash] = getExtent
 	}
 	c.mutex.Unlock()
-
-	load.mutex.Lock()
-	defer load.mutex.Unlock()
-	if load.isDone {
-		return load.extent, nil
-	}
-	content, err := read()
-	if err == nil {
-		load.extent, err = c.appendBlob(hash, content)
-	}
-	load.isDone = err == nil
-	return load.extent, err
+	return getExtent()
 }
 
-// FindBlob returns the blob that has the byte at offset.
-func (c *CodeFile) FindBlob(offset uint64) (blob Blob, isFound bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	index := sort.Search(len(c.blobs), func(index int) bool { return c.blobs[index].Offset+c.blobs[index].Size > offset })
-	if index == len(c.blobs) || c.blobs[index].Offset > offset {
-		return Blob{}, false
-	}
-	return c.blobs[index], true
-}
-
-func (c *CodeFile) appendBlob(hash event.Hash, content []byte) (Extent, error) {
+func (c *CodeFile) appendBlob(content []byte) (Extent, error) {
 	pageSize := uint64(os.Getpagesize())
 	c.mutex.Lock()
 	extent := Extent{Offset: c.size, Size: uint64(len(content))}
-	c.blobs = append(c.blobs, Blob{extent, hash})
 	c.size += (extent.Size + pageSize - 1) / pageSize * pageSize
 	c.mutex.Unlock()
 	if _, err := c.file.WriteAt(content, int64(extent.Offset)); err != nil {

@@ -18,7 +18,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -118,20 +117,10 @@ func (s *Sandbox) startTemplate() error {
 			s.command = command
 			// A hard limit of 0 defeats encodeCoreLimit. A dump then has only the registers.
 			_ = os.WriteFile(fmt.Sprintf("/proc/%d/coredump_filter", command.Process.Pid), []byte("0"), 0)
-			inheritSessionPriority(command.Process.Pid)
 			break
 		}
 	}
 	return err
-}
-
-// inheritSessionPriority gives the session of the template the niceness of this process. Linux first divides the CPU between sessions.
-func inheritSessionPriority(templateID int) {
-	const zeroNicenessPriority = 20
-	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
-	if niceness := zeroNicenessPriority - priority; err == nil && niceness > 0 {
-		_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", templateID), []byte(strconv.Itoa(niceness)), 0) // some kernels lack the file
-	}
 }
 
 func (s *Sandbox) confineTemplate() error {
@@ -205,7 +194,6 @@ func (s *Sandbox) StartProcess(process *shm.Channel) error {
 func (s *Sandbox) Close() error {
 	var err error
 	if s.command != nil {
-		s.waitUntilReaped()
 		if killErr := unix.Kill(-s.command.Process.Pid, unix.SIGKILL); !errors.Is(killErr, unix.ESRCH) {
 			err = killErr
 		}

@@ -154,9 +154,6 @@ type Thread struct {
 	InstructionTop uint64
 	// Breakpoint is the address of a sites.Breakpoint during replay, or 0. The next two are its stub and its scratch memory.
 	Breakpoint, BreakpointStub, BreakpointScratch uint64
-	// KeyScheduleEntry is what a site with IsKeySchedule calls.
-	KeyScheduleEntry uint64 `c:"void *"`
-	_                uint64 // a Context that follows is aligned
 }
 
 // Offsets in a Thread, and so from its Frame.

@@ -221,8 +221,6 @@ static void probe_waits(void) {
   PROBE(select, 64, INPUT(0, descriptor_set, 1l << 63), NULL, NULL, LONG_TIMEOUT(3));
   // The kernel reads only as many bits as its descriptor table has.
   PROBE(select, 100000, NULL, LAST_INPUT(fd_set, {both.bits}), NULL, NULL);
-  for (int index = 0; index < 200; index++) // in some, a chunk of the ring ends beyond the inaccessible page
-    REQUIRE(syscall(SYS_select, 100000, NULL, LAST_INPUT(fd_set, {both.bits}), NULL, NULL));
   PROBE(epoll_ctl, epoll, EPOLL_CTL_ADD, pipes[1], INPUT(0, struct epoll_event, EPOLLOUT));
   PROBE(epoll_wait, epoll, OUTPUT(0), 9, 0);
   PROBE(epoll_pwait, epoll, OUTPUT(0), 9, 0, NULL);
@@ -339,9 +337,9 @@ static void probe_queues(void) {
 int main(int argc, char **argv) {
   REQUIRE(chdir(argv[argc - 1]));
   REQUIRE(unshare(CLONE_NEWNET | CLONE_NEWIPC));
-  arena = mmap(NULL, (SLOT_COUNT + 4) * SLOT_SIZE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  memset(arena, POISON, (SLOT_COUNT + 4) * SLOT_SIZE);
+  arena = mmap(NULL, (SLOT_COUNT + 1) * SLOT_SIZE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   REQUIRE(mprotect(OUTPUT(SLOT_COUNT), SLOT_SIZE, PROT_NONE));
+  memset(arena, POISON, SLOT_COUNT * SLOT_SIZE);
   probe_waits(); // first, while descriptors are below 64
   probe_files();
   probe_terminal();

@@ -17,7 +17,6 @@ import (
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
-	"reprise/internal/replay/output"
 )
 
 // attempt is a replay on a fixed set of workers.
@@ -42,7 +41,7 @@ type attempt struct {
 	divergence     *replay.Divergence // the first that was merged
 	isUntilReached bool
 	blocked        []int // as pollRequest.Blocked
-	output         *output.Queue
+	output         *replay.OutputQueue
 	startRound     int64
 }
 
@@ -65,11 +64,11 @@ func (c *Coordinator) newAttempt(local replay.Options) *attempt {
 		}
 	}
 	a.messageInterval, a.merger = messageInterval, reportMerger{streams: make([]mergedStream, len(shares)), handle: a.handleRecord}
-	if a.output = (&output.Queue{WriteOutput: local.WriteOutput}); local.RunsAhead {
+	if a.output = (&replay.OutputQueue{WriteOutput: local.WriteOutput}); local.RunsAhead {
 		a.committer = newEpochCommitter(&a.options.Replay, processes)
 		a.output = &a.committer.output
 	}
-	a.output.SetOrder(local.IsOrdered)
+	a.output.SetOrder(&local)
 	c.accessCount.Store(0)
 	return a
 }
@@ -137,8 +136,7 @@ func (a *attempt) startWorker(ctx context.Context, ordinal int) error {
 	local := &a.options.Replay
 	spec := jobSpec{
 		Recording: a.options.RecordingID, Ordinal: ordinal, Selected: a.workers[ordinal].share, MessageInterval: a.messageInterval,
-		RunsAhead: local.RunsAhead, ReportsEvents: local.Observe != nil, ReportsOutput: local.WriteOutput != nil,
-		ReportsNotices: true, ReportsOpenWrites: true, SendsStartRounds: true,
+		RunsAhead: local.RunsAhead, ReportsEvents: local.Observe != nil, ReportsOutput: local.WriteOutput != nil, ReportsNotices: true, SendsStartRounds: true,
 		TerminatesLines: local.TerminatesLines,
 	}
 	for _, remote := range a.workers {
@@ -218,8 +216,6 @@ func (a *attempt) handleRecord(ordinal int, merged *record) error {
 	case process >= len(a.ordinals) || a.ordinals[process] != ordinal || merged.kind == recordHeldOutput && local.WriteOutput == nil:
 	case merged.kind == recordWriteNotice:
 		return a.addNotice(process, merged.content)
-	case merged.kind == recordOpenWrite:
-		return a.addOpenWrite(process, merged.content)
 	case a.committer != nil:
 		return a.committer.addRecord(merged)
 	case isEvent && local.Observe != nil:
@@ -237,7 +233,7 @@ func (a *attempt) handleRecord(ordinal int, merged *record) error {
 }
 
 func (a *attempt) addNotice(process int, content []byte) error {
-	var notice output.WriteNotice
+	var notice replay.WriteNotice
 	if _, err := binary.Decode(content, binary.LittleEndian, &notice); err != nil {
 		return fmt.Errorf("decode a write notice of process %d: %w", process, err)
 	}
@@ -246,18 +242,6 @@ func (a *attempt) addNotice(process int, content []byte) error {
 	} else {
 		a.output.AddNotice(notice)
 	}
-	return nil
-}
-
-func (a *attempt) addOpenWrite(process int, content []byte) error {
-	var notice output.OpenWriteNotice
-	if _, err := binary.Decode(content, binary.LittleEndian, &notice); err != nil {
-		return fmt.Errorf("decode an open write of process %d: %w", process, err)
-	}
-	if a.committer == nil {
-		return a.output.AddOpenWrite(notice)
-	}
-	a.committer.addOpenWrite(process, notice)
 	return nil
 }
 

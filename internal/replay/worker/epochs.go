@@ -12,7 +12,6 @@ import (
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
-	"reprise/internal/replay/output"
 )
 
 const (
@@ -35,7 +34,7 @@ type epochCommitter struct {
 	summaries []event.Process
 	processes []committedProcess
 	ready     []int
-	output    output.Queue
+	output    replay.OutputQueue
 
 	queuedGateCount, backlogSize int
 	isPlanComplete               bool
@@ -59,16 +58,12 @@ type committedProcess struct {
 
 	script int
 	// outputs is, for the first process of a script, what its worker has merged and what has not been written.
-	outputs []output.Write
+	outputs []replay.Output
 	// notices are those of the writes whose Exit is not committed.
-	notices []output.WriteNotice
-	// openWrites are those of the writes whose Entry is not committed.
-	openWrites []output.OpenWriteNotice
-	// postponedWrites must not wait behind openWrites, which also has later writes.
-	postponedWrites []output.OpenWriteNotice
+	notices []replay.WriteNotice
 	// For the first process of a script, endNotices are those of the line feeds that complete its output, which have the
 	// access 0. They wait for unfinishedCount processes to enter their last accesses.
-	endNotices      []output.WriteNotice
+	endNotices      []replay.WriteNotice
 	unfinishedCount int
 
 	isWaiting bool
@@ -95,51 +90,13 @@ func newEpochCommitter(options *replay.Options, summaries []event.Process) *epoc
 	return created
 }
 
-func (c *epochCommitter) addNotice(process int, notice output.WriteNotice) {
+func (c *epochCommitter) addNotice(process int, notice replay.WriteNotice) {
 	if target := &c.processes[process]; notice.Access != 0 {
 		target.notices = append(target.notices, notice)
 	} else {
 		script := &c.processes[target.script]
 		script.endNotices = append(script.endNotices, notice)
 	}
-}
-
-func (c *epochCommitter) addOpenWrite(process int, notice output.OpenWriteNotice) {
-	c.processes[process].openWrites = append(c.processes[process].openWrites, notice)
-	if notice.IsCancelled { // no further record need follow
-		c.ready = append(c.ready, process)
-	}
-}
-
-// postponeWrite takes an access whose Exit has passed a gate. If it is a write, it follows the output of the awaited process.
-func (p *committedProcess) postponeWrite(access uint32) {
-	for _, notice := range p.notices { // they are in the order of their exits
-		if notice.Access == access {
-			p.postponedWrites = append(p.postponedWrites,
-				output.OpenWriteNotice{Process: notice.Process, Access: access, IsCancelled: true})
-		}
-		if !p.hasExited(uint64(notice.Access)) {
-			return
-		}
-	}
-}
-
-// announceWrites passes the committed entries and exits of writes to the output.
-func (c *epochCommitter) announceWrites(current *committedProcess) error {
-	for ; len(current.openWrites) > 0 && current.openWrites[0].Access <= current.enteredCount; current.openWrites = current.openWrites[1:] {
-		if err := c.output.AddOpenWrite(current.openWrites[0]); err != nil {
-			return err
-		}
-	}
-	for ; len(current.postponedWrites) > 0; current.postponedWrites = current.postponedWrites[1:] {
-		if err := c.output.AddOpenWrite(current.postponedWrites[0]); err != nil {
-			return err
-		}
-	}
-	for ; len(current.notices) > 0 && current.hasExited(uint64(current.notices[0].Access)); current.notices = current.notices[1:] {
-		c.output.AddNotice(current.notices[0])
-	}
-	return nil
 }
 
 func (c *epochCommitter) isHalted() bool { return c.divergence != nil || c.isUntilReached }
@@ -172,7 +129,7 @@ func (c *epochCommitter) addRecord(added *record) error {
 		if len(added.content) < heldOutputHeaderSize {
 			return fmt.Errorf("the output of process %d has %d bytes, expected at least %d", process, len(added.content), heldOutputHeaderSize)
 		}
-		held := output.Write{Process: process, Access: uint64(binary.LittleEndian.Uint32(added.content)),
+		held := replay.Output{Process: process, Access: uint64(binary.LittleEndian.Uint32(added.content)),
 			Stream: descriptor.Stdout, Content: slices.Clone(added.content[heldOutputHeaderSize:])}
 		if descriptor.Stream(added.content[4]) == descriptor.Stderr {
 			held.Stream = descriptor.Stderr
@@ -196,8 +153,8 @@ func (c *epochCommitter) commitAvailable() error {
 		if err := c.commitProcess(process, current); err != nil {
 			return err
 		}
-		if err := c.announceWrites(current); err != nil {
-			return err
+		for ; len(current.notices) > 0 && current.hasExited(uint64(current.notices[0].Access)); current.notices = current.notices[1:] {
+			c.output.AddNotice(current.notices[0])
 		}
 		script := &c.processes[current.script]
 		if lastAccess := c.summaries[process].AccessCount; uint64(previousCount) < lastAccess && uint64(current.enteredCount) >= lastAccess {
@@ -278,9 +235,6 @@ func (c *epochCommitter) passGates(process int, current *committedProcess, next 
 		if key > next.firstKey { // the events before it precede this gate, and so the uncovered ones
 			return key
 		}
-		if gate.Phase == causal.PhaseExit {
-			current.postponeWrite(gate.Access)
-		}
 	}
 	switch {
 	case c.isPlanComplete:
@@ -316,7 +270,7 @@ func (p *committedProcess) hasExited(access uint64) bool {
 
 // releaseOutput writes the output of committed calls. Until isFinal, one that is not holds back the later output of its script.
 func (c *epochCommitter) releaseOutput(script int, isFinal bool) error {
-	for outputs := &c.processes[script].outputs; len(*outputs) > 0; (*outputs)[0], *outputs = (output.Write{}), (*outputs)[1:] {
+	for outputs := &c.processes[script].outputs; len(*outputs) > 0; (*outputs)[0], *outputs = (replay.Output{}), (*outputs)[1:] {
 		next := &(*outputs)[0]
 		if c.processes[next.Process].hasExited(next.Access) && (next.Access != 0 || c.processes[script].unfinishedCount == 0) {
 			if err := c.output.AddOutput(script, next.Stream, next.Content); err != nil {

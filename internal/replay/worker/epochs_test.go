@@ -11,7 +11,6 @@ import (
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
-	"reprise/internal/replay/output"
 )
 
 const historyProcessCount = 5
@@ -152,7 +151,7 @@ func commitHistory(t *testing.T, random *rand.Rand, history []historyEvent, dive
 				break
 			}
 			if phase == causal.PhaseExit {
-				options.ForwardOutput(output.Write{Process: process, Access: verified.Access, Content: []byte(history[index].String())})
+				options.ForwardOutput(replay.Output{Process: process, Access: verified.Access, Content: []byte(history[index].String())})
 			}
 			requireNoError(t, options.Observe(process, verified))
 		}
@@ -186,36 +185,5 @@ func TestOnlyProcessesAheadOfTheirGatesArePaused(t *testing.T) {
 	committer.backlogSize += maxBacklogSize
 	if paused := committer.listPaused([]int{0, 1}); !slices.Equal(paused, []int{1}) {
 		t.Errorf("with a full backlog %v are paused, expected [1]", paused)
-	}
-}
-
-// The Exit of the first write of process 1 waits for process 0, and its worker has already reported the second, whose gate stays closed.
-func TestPostponedWriteFollowsItsGateAlthoughLaterWritesAreReported(t *testing.T) {
-	var written []byte
-	options := &replay.Options{Selected: []int{0, 1}, WriteOutput: func(_ int, _ descriptor.Stream, content []byte) error {
-		written = append(written, content...)
-		return nil
-	}}
-	committer := newEpochCommitter(options, slices.Repeat([]event.Process{{Parent: event.NoParent, AccessCount: 2}}, 3))
-	committer.addEpoch([]plan.GateUpdate{{Process: 1, Gates: []plan.Gate{
-		{Access: 1, Phase: causal.PhaseExit, EnteredAccess: 2}, {Access: 2, Process: 2, EnteredAccess: 1},
-	}}})
-	committer.completePlan()
-	reportWrites := func(process int, letters string) {
-		target := &committer.processes[process]
-		for index, letter := range []byte(letters) {
-			id, access := uint32(process), uint32(index+1)
-			committer.addOpenWrite(process, output.OpenWriteNotice{Script: id, Process: id, Access: access})
-			committer.addNotice(process, output.WriteNotice{Script: id, Process: id, Access: access, Time: int64(letter), CommonTime: int64(letter)})
-			target.outputs = append(target.outputs, output.Write{Process: process, Access: uint64(access), Content: []byte{letter}})
-		}
-		target.ranges = []eventRange{{firstKey: getEventKey(1, causal.PhaseEntry), endKey: getEventKey(3, causal.PhaseEntry)}}
-		committer.ready = append(committer.ready, process)
-		requireNoError(t, committer.commitAvailable())
-	}
-	reportWrites(1, "cd")
-	reportWrites(0, "ab")
-	if string(written) != "abc" {
-		t.Errorf("the output is %q, expected abc", written)
 	}
 }

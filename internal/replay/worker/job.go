@@ -16,7 +16,6 @@ import (
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
-	"reprise/internal/replay/output"
 )
 
 // errFinished is the cause with which a coordinator stops a job.
@@ -116,15 +115,9 @@ func (j *job) newOptions(log event.Log, coreCount int) replay.Options {
 	options := replay.Options{Log: log, Selected: j.spec.Selected, Plan: &plan.Plan{Gates: make([][]plan.Gate, j.processCount)},
 		RunsAhead: j.spec.RunsAhead, IsPartial: true, CoreCount: coreCount, StartsAllScripts: !j.spec.SendsStartRounds}
 	if j.spec.ReportsNotices {
-		options.ForwardNotice = func(notice output.WriteNotice) {
+		options.ForwardNotice = func(notice replay.WriteNotice) {
 			content, _ := binary.Append(nil, binary.LittleEndian, notice) // it has a fixed size
 			j.report.addRecord(record{kind: recordWriteNotice, subject: notice.Process, content: content})
-		}
-	}
-	if j.spec.ReportsOpenWrites {
-		options.ForwardOpenWrite = func(notice output.OpenWriteNotice) {
-			content, _ := binary.Append(nil, binary.LittleEndian, notice) // it has a fixed size
-			j.report.addRecord(record{kind: recordOpenWrite, subject: notice.Process, content: content})
 		}
 	}
 	if options.TerminatesLines = j.spec.TerminatesLines; j.spec.RunsAhead {

@@ -9,7 +9,6 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/model/event"
 	"reprise/internal/replay"
-	"reprise/internal/replay/output"
 )
 
 // The content of a recordHeldOutput is the u32 access, the stream byte and the output.
@@ -72,7 +71,7 @@ func (r *rangeReporter) configure(options *replay.Options, reportsOutput bool) {
 		return replay.Proceed
 	}
 	if reportsOutput {
-		options.ForwardOutput = func(output output.Write) {
+		options.ForwardOutput = func(output replay.Output) {
 			header := append(binary.LittleEndian.AppendUint32(nil, uint32(output.Access)), byte(output.Stream))
 			r.report.addRecord(record{kind: recordHeldOutput, subject: uint32(output.Process), content: append(header, output.Content...)})
 		}

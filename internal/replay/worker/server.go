@@ -115,12 +115,9 @@ func (s *Server) handleRequest(ctx context.Context, caller pki.Principal, reques
 }
 
 func (s *Server) authorizeReader(ctx context.Context, caller pki.Principal) (err error) {
-	switch {
-	case caller.Scope != "":
-		err = fmt.Errorf("the certificate of %q is limited to %s, and a worker reads all runs", caller.Name, caller.Scope)
-	case caller.Role == pki.RoleReader || caller.Role == pki.RoleAdmin:
+	if caller.Role == pki.RoleReader || caller.Role == pki.RoleAdmin {
 		err = checkRevocation(ctx, caller, s.IsRevoked)
-	default:
+	} else {
 		err = fmt.Errorf("role %q of %q may not start a replay", caller.Role, caller.Name)
 	}
 	if err != nil {

@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"reprise/internal/base/retry"
 )
 
 // Disk is a directory tree, addressed by relative paths. Nothing is durable
@@ -56,8 +54,7 @@ func Lock(root string) (*Directory, error) {
 		return nil, err
 	}
 	d := &Directory{root: root, lock: lock}
-	err = retry.AcquireReleased(func() error { return unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) })
-	if err != nil {
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		d.Unlock()
 		return nil, fmt.Errorf("data directory %s is in use by another store: %w", root, err)
 	}

@@ -28,8 +28,6 @@ const (
 	formatVersion  = 1
 	// mergeWidth is the least number of tables that are merged. Each byte is rewritten about once for each such factor of growth.
 	mergeWidth = 4
-	// bulkMergeWidth replaces it during a bulk load, which trades slower lookups for half as many rewrites.
-	bulkMergeWidth = 16
 	// entryOverhead is about the memory of a change besides its key and value.
 	entryOverhead = 64
 )
@@ -62,12 +60,11 @@ type Tree struct {
 	active     *memoryTable
 	activeSize int
 	// frozen and tables are ordered from the newest to the oldest, and are replaced instead of modified.
-	frozen        []*memoryTable
-	tables        []*table
-	obsolete      []*table // in no manifest, and possibly in a snapshot
-	lastNumber    uint64
-	manifestPath  string
-	isBulkLoading bool
+	frozen       []*memoryTable
+	tables       []*table
+	obsolete     []*table // in no manifest, and possibly in a snapshot
+	lastNumber   uint64
+	manifestPath string
 }
 
 // New returns an empty tree. Its directory must be empty by the first Commit.
@@ -265,13 +262,13 @@ func (t *Tree) writeManifest() error {
 }
 
 // selectMerge returns consecutive tables, none of which is much larger than the newer ones together, or nil.
-func selectMerge(tables []*table, minCount int, maxSize uint64) []*table {
+func selectMerge(tables []*table, maxSize uint64) []*table {
 	for first := range tables {
 		next, size := first+1, tables[first].Size
 		for ; next < len(tables) && tables[next].Size <= size*3/2 && uint64(size+tables[next].Size) <= maxSize; next++ {
 			size += tables[next].Size
 		}
-		if next-first >= minCount {
+		if next-first >= mergeWidth {
 			return tables[first:next]
 		}
 	}
@@ -279,22 +276,11 @@ func selectMerge(tables []*table, minCount int, maxSize uint64) []*table {
 	return nil
 }
 
-// SetBulkLoading says whether many large commits are about to follow.
-func (t *Tree) SetBulkLoading(isBulkLoading bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.isBulkLoading = isBulkLoading
-}
-
 // Compact makes one merge if any is due, and reports whether it did. It stops if pace, which may be nil, returns an error.
 func (t *Tree) Compact(pace func(size int) error) (isMerged bool, err error) {
 	freeBytes, err := t.options.Disk.GetFreeBytes()
 	t.mutex.Lock()
-	minCount := mergeWidth
-	if t.isBulkLoading {
-		minCount = bulkMergeWidth
-	}
-	inputs := t.newSnapshotLocked(nil, selectMerge(t.tables, minCount, freeBytes/2))
+	inputs := t.newSnapshotLocked(nil, selectMerge(t.tables, freeBytes/2))
 	hasOldest := len(inputs.tables) > 0 && inputs.tables[len(inputs.tables)-1] == t.tables[len(t.tables)-1]
 	t.mutex.Unlock()
 	var merged *table

@@ -17,7 +17,6 @@ import (
 	"sort"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/snappy"
@@ -52,13 +51,6 @@ type table struct {
 	blocks []blockInfo
 	// Tree.mutex protects userCount, the number of snapshots that have the table.
 	userCount int
-	// recentBlocks is a direct-mapped cache, since the lookups of a batch are sorted.
-	recentBlocks [32]atomic.Pointer[cachedBlock]
-}
-
-type cachedBlock struct {
-	index   int
-	content string
 }
 
 type blockInfo struct {
@@ -163,22 +155,6 @@ func (t *table) mayHave(key string, hash uint64) bool {
 	return visitFilterBits(hash, len(filter), func(index uint64, mask byte) bool { return filter[index]&mask != 0 })
 }
 
-func (t *table) loadBlock(index int) (string, error) {
-	slot := &t.recentBlocks[index%len(t.recentBlocks)]
-	if cached := slot.Load(); cached != nil && cached.index == index {
-		return cached.content, nil
-	}
-	var offset int64
-	if index > 0 {
-		offset = t.blocks[index-1].endOffset
-	}
-	content, err := readBlock(t.disk, t.path, offset, t.blocks[index].endOffset)
-	if err == nil && len(content) <= 4*blockSize {
-		slot.Store(&cachedBlock{index, content})
-	}
-	return content, err
-}
-
 // tableCursor is a cursor on a table.
 type tableCursor struct {
 	table     *table
@@ -197,7 +173,11 @@ func (c *tableCursor) readNext() (key, value string, err error) {
 			if c.nextBlock == len(t.blocks) {
 				return "", "", nil
 			}
-			if c.content, err = t.loadBlock(c.nextBlock); err != nil {
+			var offset int64
+			if c.nextBlock > 0 {
+				offset = t.blocks[c.nextBlock-1].endOffset
+			}
+			if c.content, err = readBlock(t.disk, t.path, offset, t.blocks[c.nextBlock].endOffset); err != nil {
 				return "", "", err
 			}
 			c.nextBlock++

@@ -78,9 +78,6 @@ func runPass(ctx context.Context, local *store.Store, client *quorum.Client) err
 	}
 	configured, _ := storerpc.FindGroupOfStore(status.ConfiguredGroups, status.Name)
 	own := updateOwnAddress(list.FindGroup(configured), configured, status.Name)
-	if own.IsRemoved && !status.SavedGroups.Includes(list) { // it was given up while it was down, and must accept no more data
-		return client.SaveGroupList(ctx, list, status.Name)
-	}
 	revocationErr := copyRevocations(ctx, local, client)
 	if !own.IsActive && !local.HasRuns() {
 		if err := cmp.Or(revocationErr, CheckRetention(ctx, client, configured, status.Retention)); err != nil {

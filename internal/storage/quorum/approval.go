@@ -6,13 +6,11 @@ package quorum
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"reprise/internal/storage/object"
@@ -41,11 +39,18 @@ func (c *Client) approveRemoval(ctx context.Context, run string, objects []Objec
 	if len(tombstone.Signatures) == 0 || storerpc.IsApproved(c.signer, tombstone) {
 		return tombstone.Encode(), nil
 	}
-	members, err := c.listApprovers(run)
+	own, err := c.signer.VerifySignature(nil, c.signer.Sign(nil))
 	if err != nil {
 		return nil, err
 	}
+	isOwn := func(member *member) bool { return member.name == own.Name }
+	groups := c.getGroups()
+	index := slices.IndexFunc(groups, func(group *group) bool { return slices.ContainsFunc(group.members[:], isOwn) })
+	if index < 0 {
+		return nil, fmt.Errorf("remove objects of run %q: %w for %s %q", run, ErrDenied, own.Role, own.Name)
+	}
 	var failures []error
+	members := slices.DeleteFunc(c.getReadMembers(groups[index], object.Key{Name: run}), isOwn)
 	for _, member := range members {
 		response, err := c.callMember(ctx, member, &storerpc.Request{Method: storerpc.MethodApproveRemoval, Run: run, Payload: [][]byte{tombstone.Removals}})
 		if err == nil {
@@ -55,19 +60,6 @@ func (c *Client) approveRemoval(ctx context.Context, run string, objects []Objec
 		failures = append(failures, member.wrapError(err))
 	}
 	return nil, fmt.Errorf("run %q: %w: %w", run, ErrNotApproved, joinErrors(failures))
-}
-
-// listApprovers returns the peers of the store whose identity the client has.
-func (c *Client) listApprovers(run string) ([]*member, error) {
-	own, err := c.signer.VerifySignature(nil, c.signer.Sign(nil))
-	if err != nil {
-		return nil, err
-	}
-	store, err := c.findMember(own.Name)
-	if err != nil {
-		return nil, fmt.Errorf("remove objects of run %q: %w for %s %q", run, ErrDenied, own.Role, own.Name)
-	}
-	return slices.DeleteFunc(c.getReadMembers(store.group, object.Key{Name: run}), func(other *member) bool { return other == store }), nil
 }
 
 // RemoveGarbage removes objects of run that no pin can protect, because nothing can read them any longer.
@@ -85,61 +77,48 @@ func (c *Client) RemoveGarbage(ctx context.Context, run string, objects []Object
 	return nil
 }
 
-// askGroups returns the payloads of at least two stores of each of groups, and whether all stores have answered. It waits for
+// askEveryGroup returns the payloads of at least two stores of each group, and whether all stores have answered. It waits for
 // graceTime for the third, unless needsMajority is set and the first two payloads differ: without the third it then fails.
-func (c *Client) askGroups(
-	ctx context.Context, groups []*group, request storerpc.Request, graceTime time.Duration, needsMajority bool,
-) (payloads [][]byte, isComplete bool, err error) {
-	var mutex sync.Mutex
-	err = joinErrors(c.visitConcurrently(ctx, groups, func(ctx context.Context, group *group) error {
-		answers, err := c.askGroup(ctx, group, request, graceTime, needsMajority)
-		mutex.Lock()
-		defer mutex.Unlock()
-		payloads = append(payloads, answers...)
-		return err
-	}))
-	return payloads, len(payloads) == GroupSize*len(groups), err
-}
-
-func (c *Client) askGroup(
-	ctx context.Context, group *group, request storerpc.Request, graceTime time.Duration, needsMajority bool,
-) (payloads [][]byte, err error) {
+func (c *Client) askEveryGroup(ctx context.Context, request storerpc.Request, graceTime time.Duration, needsMajority bool) (payloads [][]byte, isComplete bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
 		response *storerpc.Response
 		err      error
 	}
-	outcomes := make(chan outcome, GroupSize)
-	for _, member := range group.members {
-		go func() {
-			response, err := c.callMember(ctx, member, new(request))
-			outcomes <- outcome{response, member.wrapError(err)}
-		}()
-	}
-	var failures []error
-	var deadline <-chan time.Time
-	var needsThird bool
-	for len(payloads)+len(failures) < GroupSize {
-		select {
-		case next := <-outcomes:
-			if next.err != nil {
-				failures = append(failures, next.err)
-				continue
+	groups := c.getGroups()
+	for _, group := range groups {
+		outcomes := make(chan outcome, GroupSize)
+		for _, member := range group.members {
+			go func() {
+				response, err := c.callMember(ctx, member, new(request))
+				outcomes <- outcome{response, member.wrapError(err)}
+			}()
+		}
+		var failures []error
+		var deadline <-chan time.Time
+		var needsThird bool
+		for answerCount := 0; answerCount+len(failures) < GroupSize; {
+			select {
+			case next := <-outcomes:
+				if next.err != nil {
+					failures = append(failures, next.err)
+					continue
+				}
+				if payloads, answerCount = append(payloads, next.response.Payload), answerCount+1; answerCount == 2 {
+					if needsThird = needsMajority && !bytes.Equal(payloads[len(payloads)-2], next.response.Payload); !needsThird {
+						deadline = time.After(graceTime)
+					}
+				}
+			case <-deadline:
+				answerCount = GroupSize
 			}
-			payloads = append(payloads, next.response.Payload)
-			needsThird = len(payloads) == 2 && needsMajority && !bytes.Equal(payloads[0], payloads[1])
-			if len(payloads) == 2 && !needsThird {
-				deadline = time.After(graceTime)
-			}
-		case <-deadline:
-			return payloads, nil
+		}
+		if len(failures) >= 2 || needsThird && len(failures) > 0 {
+			return nil, false, fmt.Errorf("group %q: %w: %w", group.name, ErrNoQuorum, joinErrors(failures))
 		}
 	}
-	if len(failures) >= 2 || needsThird {
-		return nil, fmt.Errorf("group %q: %w: %w", group.name, ErrNoQuorum, joinErrors(failures))
-	}
-	return payloads, nil
+	return payloads, len(payloads) == GroupSize*len(groups), nil
 }
 
 // StreamAges says, by name, for how long the stores have had each stream of a run as it was listed, each by its own clock.
@@ -148,32 +127,22 @@ type StreamAges struct {
 	Saved map[string]time.Duration
 	// Highest is the age of the oldest copy. It is an upper bound of Saved even if a store has not answered.
 	Highest map[string]time.Duration
-	// Lease is the time since the latest renewal, for the streams that have a lease.
-	Lease map[string]time.Duration
 	// IsComplete says that every store has answered.
 	IsComplete bool
-	// Time is when the answers had arrived.
-	Time time.Time
 }
 
-// GetStreamAges returns the ages of the streams of run, including those that the listing lacked in their groups.
-// For a run without streams it asks all groups.
+// GetStreamAges returns the ages of the streams of run, including those that the listing lacked.
 func (c *Client) GetStreamAges(ctx context.Context, run *Run) (StreamAges, error) {
 	return c.GetStreamAgesWithin(ctx, run, hedgeDelay)
 }
 
 // GetStreamAgesWithin is GetStreamAges that waits for graceTime for the third store of each group.
 func (c *Client) GetStreamAgesWithin(ctx context.Context, run *Run, graceTime time.Duration) (StreamAges, error) {
-	groups := listGroupsOf(run.selectObjects(object.KindStream))
-	if len(groups) == 0 {
-		groups = c.getGroups()
-	}
-	payloads, isComplete, err := c.askGroups(ctx, groups,
-		storerpc.Request{Method: storerpc.MethodGetStreamAges, Run: run.Name}, graceTime, false)
+	payloads, isComplete, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodGetStreamAges, Run: run.Name}, graceTime, false)
 	if err != nil {
 		return StreamAges{}, fmt.Errorf("get the age of run %q: %w", run.Name, err)
 	}
-	lengths, ages := map[string]uint64{}, newStreamAges(isComplete)
+	lengths, ages := map[string]uint64{}, StreamAges{map[string]time.Duration{}, map[string]time.Duration{}, isComplete}
 	for _, stream := range run.Streams {
 		lengths[stream.Name] = stream.Length
 	}
@@ -185,9 +154,6 @@ func (c *Client) GetStreamAgesWithin(ctx context.Context, run *Run, graceTime ti
 		for _, report := range reports {
 			if report.Length < lengths[report.Name] {
 				continue
-			}
-			if report.LeaseAge > 0 {
-				ages.Lease[report.Name] = min(cmp.Or(ages.Lease[report.Name], report.LeaseAge), report.LeaseAge)
 			}
 			highest := ages.Highest[report.Name]
 			ages.Highest[report.Name] = max(highest, report.Age)
@@ -205,8 +171,7 @@ func (c *Client) SelectRemoved(ctx context.Context, objects []object.Info) ([]ob
 		for _, info := range batch {
 			candidates = object.AppendRemoval(candidates, object.NewRemoval(info))
 		}
-		payloads, _, err := c.askGroups(ctx, c.getGroups(),
-			storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{candidates}}, hedgeDelay, true)
+		payloads, _, err := c.askEveryGroup(ctx, storerpc.Request{Method: storerpc.MethodFindRemoved, Payload: [][]byte{candidates}}, hedgeDelay, true)
 		if err != nil {
 			return nil, err
 		}

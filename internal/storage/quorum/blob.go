@@ -58,17 +58,13 @@ func (e sourceError) Unwrap() error { return e.error }
 // data that needs the blobs: a link of older data can be removed by an expiry in progress.
 // What precedes the last "/" in owner becomes the label of the links, by which they can be removed with that data.
 func (c *Client) SaveBlobs(ctx context.Context, run, owner string, blobs []Blob) error {
-	return c.saveBlobs(run, owner, blobs, func(key object.Key, write writeFunc) error { return c.putInHealthyGroup(ctx, key, write) })
-}
-
-func (c *Client) saveBlobs(run, owner string, blobs []Blob, putLink func(object.Key, writeFunc) error) error {
 	contents := make(map[Hash]Content, len(blobs))
 	for _, blob := range blobs {
 		contents[blob.Hash] = blob.Open
 	}
 	for batch := range slices.Chunk(slices.SortedFunc(maps.Keys(contents), compareHashes), maxLinkHashCount) {
 		key, link := c.encodeLink(run, owner, batch)
-		err := putLink(key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
+		err := c.putInGroupWithRoom(ctx, key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
 			return c.writeLink(ctx, member, *newAppendRequest(key, Position{}, link), contents)
 		})
 		if err != nil {
@@ -85,27 +81,20 @@ func (c *Client) encodeLink(run, owner string, hashes []Hash) (key object.Key, e
 	return object.Key{Run: run, Kind: object.KindLink, Name: c.ownerPrefix + GetLinkName(owner, hashes)}, entry
 }
 
-// LinkStoredBlobs is SaveBlobs for a caller that has no content. It returns the hashes of the blobs that no reachable store has,
-// also with ErrGroupAbsent, which says that a group that is down may have them.
+// LinkStoredBlobs is SaveBlobs for a caller that has no content. It returns the hashes of the blobs that no reachable store has.
 func (c *Client) LinkStoredBlobs(ctx context.Context, run, owner string, hashes []Hash) (absent []Hash, err error) {
-	var absenceErr error
 	for batch := range slices.Chunk(slices.SortedFunc(slices.Values(hashes), compareHashes), maxLinkHashCount) {
-		for _, group := range c.listGroupsForRead(object.Key{Run: run}) { // a full one may have the only copy
+		for _, group := range c.listFullGroupsLast(object.Key{Run: run, Kind: object.KindLink}) { // a full one may have the only copy
 			if len(batch) == 0 || !slices.Contains(*c.groupSet.writable.Load(), group) {
 				continue
 			}
-			if isSkipped := group.isDraining.Load() || group.isDown() && !group.isFull(); isSkipped && len(c.getGroups()) > 1 {
-				absenceErr = AbsentGroup{group.name, ErrNoQuorum}
-			} else if batch, err = c.linkInGroup(ctx, group, run, owner, batch); err != nil {
+			if batch, err = c.linkInGroup(ctx, group, run, owner, batch); err != nil {
 				return nil, err
 			}
 		}
 		absent = append(absent, batch...)
 	}
-	if len(absent) == 0 {
-		return nil, nil
-	}
-	return absent, absenceErr
+	return absent, nil
 }
 
 // linkInGroup saves a link, and returns those of its sorted hashes that all answering stores lack, once two stores have the others.
@@ -171,7 +160,6 @@ func (c *Client) writeLink(ctx context.Context, member *member, link storerpc.Re
 	var pollDelay, waitTime time.Duration
 	for link.Limit = uploadConcurrency; ; {
 		response, err := c.callMember(ctx, member, new(link))
-		member.noteUpload(err == nil && len(response.Payload) > 0)
 		if err != nil || len(response.Payload) == 0 {
 			return response, err
 		}
@@ -211,7 +199,7 @@ func (c *Client) writeLink(ctx context.Context, member *member, link storerpc.Re
 // that has several writers must determine its content.
 func (c *Client) PutDerived(ctx context.Context, run, name string, content Content) error {
 	key := object.Key{Run: run, Kind: object.KindDerived, Name: name}
-	return c.putInHealthyGroup(ctx, key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
+	return c.putInGroupWithRoom(ctx, key, func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
 		return c.uploadContent(ctx, member, key, content)
 	})
 }
@@ -249,18 +237,10 @@ func (c *Client) uploadContent(ctx context.Context, member *member, key object.K
 		}
 		if position.IsFinal || position.Size-request.Position.Size >= uploadBatchSize {
 			response, err := c.callConnection(ctx, member.uploadConnection, request)
-			member.noteUpload(err == nil)
 			if err != nil || position.IsFinal {
 				return response, err
 			}
 			request = newAppendRequest(key, position)
 		}
-	}
-}
-
-// noteUpload counts a step of an upload as progress. One store suffices, since the others may have finished.
-func (m *member) noteUpload(hasAdvanced bool) {
-	if hasAdvanced && !m.group.isDown() {
-		m.group.health.progressCount.Add(1)
 	}
 }

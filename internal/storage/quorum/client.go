@@ -6,9 +6,10 @@
 // two caught-up stores or all three gave one. Every read is checked against its
 // hash, so any store returns the same bytes or an error.
 //
-// An object lives in the first group for its run that could save it (placement.go).
-// Reads and listings ask all groups, so adding a group moves nothing and hides nothing.
-// A listing names the groups that have not answered, and is then not verified.
+// A stream lives in the group that rendezvous hashing of its run and name
+// selects, but one of registrations and every other object in the group that
+// its run selects. Reads and
+// listings ask all groups, so adding a group moves nothing and hides nothing.
 // The stores' answers name the groups that the client's configuration lacks,
 // and it asks those too before it returns (group_list.go).
 //
@@ -17,7 +18,6 @@
 package quorum
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,6 +25,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/object"
@@ -59,13 +61,9 @@ var (
 	ErrDenied     error = storerpc.CodeDenied
 	ErrNoQuorum         = errors.New("no quorum of stores")
 	ErrStreamLost       = errors.New("no store has the saved segments of the stream any longer")
-	// ErrGroupUnavailable ends a stream that can go on, under a new name, in another group.
-	ErrGroupUnavailable = errors.New("the group saves nothing")
-	// ErrGroupAbsent matches each AbsentGroup.
-	ErrGroupAbsent = errors.New("a group does not answer")
-	ErrPinned      = errors.New("run is pinned")
-	ErrRunChanged  = errors.New("run changed since it was listed")
-	ErrExpiring    = errors.New("run is being expired")
+	ErrPinned           = errors.New("run is pinned")
+	ErrRunChanged       = errors.New("run changed since it was listed")
+	ErrExpiring         = errors.New("run is being expired")
 )
 
 // Config configures a Client.
@@ -73,15 +71,9 @@ type Config struct {
 	// Groups must include one that is in use. The client learns the others from it.
 	Groups   []Group
 	Identity *pki.Identity
-	// Site is that of this host, and StoreSites are those of the stores, by name. Both may be empty.
-	Site       string
-	StoreSites map[string]string
 	// Timeout bounds the wait for a quorum on one small write and for one
 	// response, as a stall.Timer. The default is 10 s. Stream writers retry without limit.
 	Timeout time.Duration
-	// ProbeTimeout is how long a store may take to report its status. After it, listings name its group as absent,
-	// and new data avoids the group. The default is 2 s. Tests that must not depend on the machine's speed raise it.
-	ProbeTimeout time.Duration
 	// Dialer replaces TLS connections as Identity, for tests.
 	Dialer storerpc.Dialer
 	// Signer replaces Identity as the signer of tombstones, for tests.
@@ -92,15 +84,11 @@ type Config struct {
 type Client struct {
 	groupSet       *groupSet
 	timeout        time.Duration
-	probeTimeout   time.Duration
 	disputeTimeout time.Duration   // of a listing
 	signer         storerpc.Signer // may be nil
 	ownerPrefix    string          // of the names of streams and links
 	isQuorum       func(first, second storerpc.View) bool
 	onlyStore      *member // restricts reads and listings, if not nil
-	ownStore       *member // see ForGroupOfStore
-	sourceGroup    *group  // restricts reads, if not nil
-	site           string
 	// retainedBytes counts saved segments that writers keep for a lagging store.
 	retainedBytes *atomic.Int64
 }
@@ -112,11 +100,10 @@ func NewClient(config Config) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{groupSet: groups, timeout: config.Timeout, disputeTimeout: disputeTimeout, isQuorum: isQuorum, retainedBytes: new(atomic.Int64)}
-	client.signer, client.site = storerpc.SelectSigner(config.Signer, config.Identity), config.Site
+	client.signer = storerpc.SelectSigner(config.Signer, config.Identity)
 	if identity := config.Identity; identity != nil && identity.Role == pki.RoleAgent {
 		client.ownerPrefix = storerpc.GetOwnerPrefix(identity.Name)
 	}
-	client.probeTimeout = cmp.Or(config.ProbeTimeout, defaultProbeTimeout)
 	if client.timeout == 0 {
 		client.timeout = 10 * time.Second
 	}
@@ -149,14 +136,11 @@ func (c *Client) WithStore(name string) (*Client, error) {
 // store answers at once, with its monotonic time and incarnation. Any role may call it.
 // The client learns the groups that the store has saved.
 func (c *Client) GetStatus(ctx context.Context, storeName string) (Status, error) {
+	var status Status
 	member, err := c.findMember(storeName)
 	if err != nil {
-		return Status{}, err
+		return status, err
 	}
-	return c.getMemberStatus(ctx, member)
-}
-
-func (c *Client) getMemberStatus(ctx context.Context, member *member) (status Status, _ error) {
 	response, err := c.callMember(ctx, member, &storerpc.Request{Method: storerpc.MethodGetStatus})
 	if err == nil {
 		status.View = response.View
@@ -165,7 +149,14 @@ func (c *Client) getMemberStatus(ctx context.Context, member *member) (status St
 	if err == nil && status.Validate() == nil {
 		c.groupSet.learnGroups(status.SavedGroups.Groups)
 	}
-	member.noteStatus(ctx, &status, err)
+	if err == nil {
+		member.isFull.Store(!status.IsWritable && !status.IsJoining)
+		member.statusTime.Store(new(time.Now()))
+		member.epoch.Store(status.Epoch)
+	} else if ctx.Err() == nil {
+		member.statusTime.Store(nil)
+		member.isFull.Store(false)
+	}
 	return status, member.wrapError(err)
 }
 
@@ -179,32 +170,22 @@ func CountSavingStores(statuses []Status) (count int) {
 	return count
 }
 
-// CheckWritable returns ErrNoQuorum as soon as two stores of each group have failed to answer or refuse new data.
+// CheckWritable returns ErrNoQuorum as soon as two stores of a group have failed to answer or refuse new data.
+// It omits a group that new data already avoids.
 func (c *Client) CheckWritable(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	groups := *c.groupSet.writable.Load()
-	results := make(chan error, len(groups))
-	for _, group := range groups {
-		var failureCount, writableCount atomic.Int32
+	probes, ctx := errgroup.WithContext(ctx)
+	for _, group := range c.listGroupsWithRoom() {
+		var failureCount atomic.Int32
 		for _, member := range group.members {
-			go func() {
-				status, _ := c.getMemberStatus(ctx, member) // it is not writable after an error
-				if status.IsWritable && writableCount.Add(1) == 2 {
-					results <- nil
-				} else if !status.IsWritable && failureCount.Add(1) == 2 {
-					results <- fmt.Errorf("group %q: %w", group.name, ErrNoQuorum)
+			probes.Go(func() error {
+				if status, err := c.GetStatus(ctx, member.name); (err != nil || !status.IsWritable) && failureCount.Add(1) == 2 {
+					return fmt.Errorf("group %q: %w", group.name, ErrNoQuorum)
 				}
-			}()
+				return nil
+			})
 		}
 	}
-	failures := make([]error, len(groups))
-	for index := range groups {
-		if failures[index] = <-results; failures[index] == nil {
-			return nil
-		}
-	}
-	return joinErrors(failures)
+	return probes.Wait()
 }
 
 func (c *Client) callMember(ctx context.Context, member *member, request *storerpc.Request) (*storerpc.Response, error) {
@@ -227,6 +208,15 @@ func (m *member) wrapError(err error) error {
 		return nil
 	}
 	return fmt.Errorf("store %s: %w", m.name, err)
+}
+
+// getReadMembers returns the members of group that may be read, the one preferred for key first.
+func (c *Client) getReadMembers(group *group, key object.Key) []*member {
+	if slices.Contains(group.members[:], c.onlyStore) {
+		return []*member{c.onlyStore}
+	}
+	first := group.getPreference(key).Load()
+	return slices.Concat(group.members[first:], group.members[:first])
 }
 
 // isQuorum reports whether two confirmations make a write saved: each store

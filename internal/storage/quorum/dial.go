@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,14 +19,7 @@ func DialCluster(configuration *config.Config, identityName string) (*Client, er
 	if err != nil {
 		return nil, err
 	}
-	sites := map[string]string{}
-	for _, group := range configuration.Groups {
-		for _, member := range group.Stores {
-			sites[member.Name] = member.Site
-		}
-	}
-	site := cmp.Or(sites[identityName], configuration.Site)
-	return NewClient(Config{Identity: identity, Groups: ConvertGroups(configuration.Groups), Site: site, StoreSites: sites})
+	return NewClient(Config{Identity: identity, Groups: ConvertGroups(configuration.Groups)})
 }
 
 // ConvertGroups returns the groups of a configuration as stores exchange them.

@@ -38,8 +38,3 @@ func (r *Run) SelectData() []Object {
 func (c *Client) ExpireRun(ctx context.Context, run *Run) error {
 	return c.Expire(ctx, run, run.SelectData())
 }
-
-// GetStreamGroup returns the group of a stream of OpenStream.
-func (c *Client) GetStreamGroup(run, name string) Group {
-	return *c.selectGroup(object.Key{Run: run, Kind: object.KindStream, Name: name}).definition.Load()
-}

@@ -2,7 +2,6 @@ package quorum_test
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,18 +25,14 @@ func requireErrorText(t *testing.T, err error, expected string) {
 	}
 }
 
-func TestStaleClientNamesALearnedGroupThatIsDown(t *testing.T) {
+func TestStaleClientFailsIfALearnedGroupIsDown(t *testing.T) {
 	t.Parallel()
 	cluster := storetest.StartGroups(t, 2, nil)
 	for index := range quorum.GroupSize {
 		cluster.StopStore(index)
 	}
-	const expected = `group "group1" may hold data and does not answer`
-	requireErrorText(t, getRun(t, newClientOfGroups(cluster, cluster.Groups[1]), "run").CheckVerified(), expected)
-	_, err := newClientOfGroups(cluster, cluster.Groups[1]).GetRecord(t.Context(), "run", "record")
-	if requireErrorText(t, err, expected); errors.Is(err, quorum.ErrNotFound) {
-		t.Fatalf("the error %v says that the record does not exist", err)
-	}
+	_, err := newClientOfGroups(cluster, cluster.Groups[1]).GetRun(t.Context(), "run")
+	requireErrorText(t, err, `group "group1" may hold data and does not answer`)
 }
 
 func TestStoreOfAnotherGroupDoesNotCount(t *testing.T) {

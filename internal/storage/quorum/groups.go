@@ -2,6 +2,8 @@ package quorum
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -20,21 +22,18 @@ import (
 type groupSet struct {
 	identity *pki.Identity
 	dialer   storerpc.Dialer // nil for TLS
-	// existing has the groups that are configured, are in a saved list, or have answered, and are not removed.
+	// existing has the groups that are configured, are in a saved list, or have answered. It grows at its end.
 	existing atomic.Pointer[[]*group]
 	// writable has the groups that are configured or active.
 	writable atomic.Pointer[[]*group]
 	// formerNames is the result of GetFormerGroupNames, or nil.
-	formerNames   atomic.Pointer[[]string]
-	absentGroups  atomic.Pointer[[]AbsentGroup]
-	lastReadGroup atomic.Pointer[group]
+	formerNames atomic.Pointer[[]string]
 
 	mutex sync.Mutex
 	// all also has the groups that only a store's file names. Such a group may be a mistake in that
 	// file, so it is asked only for as long as that store reports it.
-	all          []*group
-	removedCount int // of all
-	isClosed     bool
+	all      []*group
+	isClosed bool
 }
 
 type group struct {
@@ -47,9 +46,8 @@ type group struct {
 	// isConfigured keeps the addresses of the client's file, which may lead through a tunnel.
 	isConfigured bool
 	definition   atomic.Pointer[Group] // its Stores are in the order of members
-	// isDraining and isRemoved are those of any definition that a store has reported.
-	isDraining, isRemoved atomic.Bool
-	health                groupHealth
+	probeMutex   sync.Mutex            // lets concurrent writes share one probeRoom
+	probeEndTime time.Time             // protected by probeMutex
 }
 
 func (g *group) getPreference(key object.Key) *atomic.Int32 {
@@ -63,11 +61,11 @@ type member struct {
 	uploadConnection *memberConnection
 	// dialUnchecked also reaches a store whose certificate is revoked.
 	dialUnchecked func() storerpc.Connection
-	group         *group
-	status        atomic.Pointer[memberStatus]
-	readSize      atomic.Uint64             // of all responses to reads
-	lagTime       atomic.Pointer[time.Time] // see isLagging
-	site          atomic.Pointer[string]    // as configured, or as the store has reported it
+	// isFull says that the store answered the latest GetStatus, and had no room.
+	isFull atomic.Bool
+	// statusTime is when the store answered the latest GetStatus, or nil if it did not.
+	statusTime atomic.Pointer[time.Time]
+	epoch      atomic.Uint64 // in its latest status
 }
 
 // memberConnection follows a store to a new address, and adds the client's group count to each request.
@@ -110,11 +108,7 @@ func newGroupSet(config Config) (*groupSet, error) {
 			}
 			isSeen[store.Name] = true
 		}
-		added := s.addGroupLocked(configured)
-		added.isConfigured = true
-		for _, member := range added.members {
-			member.noteSite(config.StoreSites[member.name])
-		}
+		s.addGroupLocked(configured).isConfigured = true
 	}
 	s.existing.Store(new(slices.Clone(s.all)))
 	s.writable.Store(new(slices.Clone(s.all)))
@@ -131,8 +125,7 @@ func (s *groupSet) addGroupLocked(definition Group) *group {
 			dialer, uncheckedDialer = newCheckingDialer(s.identity, added, index), storerpc.NewDialer(s.identity, nil)
 		}
 		added.members[index] = &member{
-			name: endpoint.Name, group: added,
-			connection: &memberConnection{groups: s, dialer: dialer}, uploadConnection: &memberConnection{groups: s, dialer: dialer},
+			name: endpoint.Name, connection: &memberConnection{groups: s, dialer: dialer}, uploadConnection: &memberConnection{groups: s, dialer: dialer},
 			dialUnchecked: func() storerpc.Connection { return uncheckedDialer(added.definition.Load().Stores[index]) },
 		}
 		added.members[index].setEndpoint(endpoint)
@@ -149,7 +142,7 @@ func (m *member) setEndpoint(endpoint Endpoint) {
 	m.uploadConnection.setEndpoint(endpoint)
 }
 
-// learnGroups adds the groups that a store has reported, and returns them, including the removed ones.
+// learnGroups adds the groups that a store has reported, and returns them.
 func (s *groupSet) learnGroups(definitions []Group) (groups []*group) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -169,43 +162,9 @@ func (s *groupSet) learnGroups(definitions []Group) (groups []*group) {
 		if definition.IsActive {
 			insertGroup(&s.writable, learned)
 		}
-		if definition.IsDraining {
-			learned.isDraining.Store(true)
-		}
 		groups = append(groups, learned)
 	}
-	for index, definition := range definitions {
-		if definition.IsRemoved {
-			s.removeGroupLocked(groups[index])
-		}
-	}
 	return groups
-}
-
-// removeGroupLocked keeps the last writable group, which only a list from two concurrent removals lacks.
-func (s *groupSet) removeGroupLocked(removed *group) {
-	if writable := *s.writable.Load(); len(writable) == 1 && writable[0] == removed || removed.isRemoved.Swap(true) {
-		return
-	}
-	for _, groups := range []*atomic.Pointer[[]*group]{&s.existing, &s.writable} {
-		groups.Store(new(slices.DeleteFunc(slices.Clone(*groups.Load()), func(other *group) bool { return other == removed })))
-	}
-	s.removedCount++
-}
-
-func (s *groupSet) getRemovedCount() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.removedCount
-}
-
-// repeatAfterRemoval calls lookUp again if the client has learned of the removal of a group during the call. A drain may have
-// moved an object to a group that had already answered, so only answers to later requests stand for the removed group.
-func (s *groupSet) repeatAfterRemoval(lookUp func()) {
-	for removedCount := -1; removedCount != s.getRemovedCount(); {
-		removedCount = s.getRemovedCount()
-		lookUp()
-	}
 }
 
 // updateAddresses takes the addresses of definition, unless the group has a later revision.
@@ -233,7 +192,7 @@ func (s *groupSet) markExisting(answered *group) {
 }
 
 func insertGroup(groups *atomic.Pointer[[]*group], added *group) {
-	if current := *groups.Load(); !slices.Contains(current, added) && !added.isRemoved.Load() {
+	if current := *groups.Load(); !slices.Contains(current, added) {
 		groups.Store(new(slices.Concat(current, []*group{added})))
 	}
 }
@@ -250,8 +209,8 @@ func (s *groupSet) closeConnections() {
 	}
 }
 
-// getGroups returns the groups that are known to exist, which the caller must not modify. Only a verified listing
-// shows that none is missing.
+// getGroups returns the groups that are known to exist, which the caller must not modify. An earlier
+// result is a prefix of a later one. Only a verified listing shows that none is missing.
 func (c *Client) getGroups() []*group { return slices.Clip(*c.groupSet.existing.Load()) }
 
 // GetGroups returns the groups that are configured or have been learned so far.
@@ -262,16 +221,10 @@ func (c *Client) GetGroups() (definitions []Group) {
 	return definitions
 }
 
-// HasHadSeveralGroups reports whether a part of a run may be, or may have been, in another group than the rest.
-func (c *Client) HasHadSeveralGroups() bool {
-	return len(c.getGroups()) > 1 || c.groupSet.getRemovedCount() > 0
-}
-
-// GetStoreNames returns the names of the stores of the groups that are configured or active, group by group.
-func (c *Client) GetStoreNames() []string { return listStoreNames(*c.groupSet.writable.Load()) }
-
-func listStoreNames(groups []*group) (names []string) {
-	for _, group := range groups {
+// GetStoreNames returns the names of the stores to which the client writes, group by group.
+// An earlier result is a prefix of a later one.
+func (c *Client) GetStoreNames() (names []string) {
+	for _, group := range *c.groupSet.writable.Load() {
 		for _, member := range group.members {
 			names = append(names, member.name)
 		}
@@ -279,12 +232,8 @@ func listStoreNames(groups []*group) (names []string) {
 	return names
 }
 
-// findMember also finds the stores of a removed group.
 func (c *Client) findMember(name string) (*member, error) {
-	c.groupSet.mutex.Lock()
-	groups := c.groupSet.all
-	c.groupSet.mutex.Unlock()
-	for _, group := range slices.Concat(c.getGroups(), groups) {
+	for _, group := range c.getGroups() {
 		for _, member := range group.members {
 			if member.name == name {
 				return member, nil
@@ -294,55 +243,46 @@ func (c *Client) findMember(name string) (*member, error) {
 	return nil, fmt.Errorf("unknown store %q, expected one of %q", name, c.GetStoreNames())
 }
 
+// listGroupsFrom returns all groups, starting with first.
+func (c *Client) listGroupsFrom(first *group) []*group { return rotateGroups(c.getGroups(), first) }
+
 func rotateGroups(groups []*group, first *group) []*group {
 	index := max(slices.Index(groups, first), 0)
 	return slices.Concat(groups[index:], groups[:index])
 }
 
-// visitGroups calls visit for each group, also for those that the visited ones then report, and goes on after a failure.
-// Unlike a listing it needs no store that is caught up, so visit must itself require a quorum.
-func (c *Client) visitGroups(ctx context.Context, visit func(context.Context, *group) error) (err error) {
-	c.groupSet.repeatAfterRemoval(func() { err = c.visitGroupsOnce(ctx, visit) })
-	return err
+// selectGroup returns the group in which key is written now, by rendezvous hashing. An earlier
+// writer, or one that knows other groups, may have selected another, so no lookup may rely on it.
+func (c *Client) selectGroup(key object.Key) *group {
+	return selectGroupAmong(*c.groupSet.writable.Load(), key)
 }
 
-func (c *Client) visitGroupsOnce(ctx context.Context, visit func(context.Context, *group) error) error {
-	var visited []*group
-	var failures []error
-	for {
-		pending := slices.DeleteFunc(slices.Clone(c.getGroups()), func(g *group) bool { return slices.Contains(visited, g) })
-		if len(pending) == 0 {
-			break
+func selectGroupAmong(groups []*group, key object.Key) *group {
+	if key.Kind != object.KindStream {
+		key.Name = ""
+	}
+	var selected *group
+	var highestScore uint64
+	for _, group := range groups {
+		digest := sha256.Sum256([]byte(group.name + "\x00" + key.Run + "\x00" + key.Name))
+		if score := binary.BigEndian.Uint64(digest[:]); score >= highestScore {
+			selected, highestScore = group, score
 		}
-		visited, failures = append(visited, pending...), append(failures, c.visitConcurrently(ctx, pending, visit)...)
+	}
+	return selected
+}
+
+// visitGroups calls visit for each group, also for those that the visited ones then report.
+// Unlike a listing it needs no store that is caught up, so visit must itself require a quorum.
+func (c *Client) visitGroups(ctx context.Context, visit func(*group) error) error {
+	for visitedCount := 0; visitedCount < len(c.getGroups()); {
+		for _, group := range c.getGroups()[visitedCount:] {
+			if err := visit(group); err != nil {
+				return err
+			}
+			visitedCount++
+		}
 		_, _ = c.listGroups(ctx, newStatusRequest()) // a saved group that fails is visited too
 	}
-	for index, group := range visited {
-		if group.isRemoved.Load() {
-			failures[index] = nil
-		}
-	}
-	return joinErrors(failures)
-}
-
-// visitConcurrently returns the error of visit for each of groups. That of a group without a quorum is an AbsentGroup, if there are others.
-func (c *Client) visitConcurrently(ctx context.Context, groups []*group, visit func(context.Context, *group) error) []error {
-	failures := make([]error, len(groups))
-	visitGroup := func(index int) {
-		groupContext, cancel := c.cancelIfSilent(ctx, groups[index])
-		defer cancel()
-		failures[index] = visit(groupContext, groups[index])
-		if errors.Is(failures[index], ErrNoQuorum) && len(c.getGroups()) > 1 {
-			failures[index] = AbsentGroup{groups[index].name, failures[index]}
-		}
-	}
-	var visits sync.WaitGroup
-	for index := 1; index < len(groups); index++ {
-		visits.Go(func() { visitGroup(index) })
-	}
-	if len(groups) > 0 {
-		visitGroup(0)
-	}
-	visits.Wait()
-	return failures
+	return nil
 }

@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,10 +25,8 @@ type Object struct {
 	hasData bool
 	isSaved bool // two stores reported this copy, with views that form a quorum
 	// isDisputed says that one store has removed the object, and that it cannot be told whether rightly.
-	isDisputed      bool
-	group           *group
-	isGroupVerified bool
-	ages            streamAges
+	isDisputed bool
+	group      *group
 }
 
 // GetContentSize returns the size of the content of a record or derived object.
@@ -50,56 +47,28 @@ type Run struct {
 	// IsVerified is set if the snapshot provably includes everything that was
 	// saved before it was requested, in any group.
 	IsVerified bool
-	// AbsentGroups are those that keep the snapshot from being verified, in a fleet that has others.
-	AbsentGroups []AbsentGroup
 
-	objects     []Object // of every kind, in every generation
-	listingTime time.Time
+	objects []Object // of every kind, in every generation
 }
 
 // IsEmpty reports whether the run has no stream, record or derived object.
 func (r *Run) IsEmpty() bool { return len(r.Streams)+len(r.Records)+len(r.Derived) == 0 }
 
-// HasObjects reports whether the run has an object of any kind.
-func (r *Run) HasObjects() bool { return len(r.objects) > 0 }
-
-// IsReadable reports whether the snapshot is verified, or would be without AbsentGroups, in which none of its objects is.
-// A reader may then show it, and must look for evidence of an absent part. Nothing may be removed on its basis.
-func (r *Run) IsReadable() bool {
-	isDoubtful := func(listed Object) bool {
-		return (listed.isDisputed || !listed.isGroupVerified) && !isSpread(listed.Key)
-	}
-	return r.IsVerified || len(r.objects) > 0 && !slices.ContainsFunc(r.objects, isDoubtful)
-}
-
-// CheckVerified returns an error that matches ErrNoQuorum unless the snapshot is verified.
-func (r *Run) CheckVerified() error {
-	switch {
-	case r.IsVerified:
-		return nil
-	case len(r.AbsentGroups) > 0:
-		return fmt.Errorf("list run %q: %w: %w", r.Name, ErrNoQuorum, r.AbsentGroups[0])
-	default:
-		return fmt.Errorf("list run %q: %w", r.Name, errUnverified)
-	}
-}
-
 // GetRun lists one run, with the data of all its records. An unknown run is empty, not an error.
 func (c *Client) GetRun(ctx context.Context, name string) (*Run, error) {
-	return c.getRun(ctx, listRequest{Request: storerpc.Request{Run: name, Prefixes: []string{""}}})
+	return c.getRun(ctx, name, "")
 }
 
-func (c *Client) getRun(ctx context.Context, request listRequest) (*Run, error) {
-	name := request.Run
+func (c *Client) getRun(ctx context.Context, name string, recordPrefixes ...string) (*Run, error) {
 	if name == "" || len(name) > object.MaxNameSize {
 		return nil, fmt.Errorf("run name has %d bytes, expected 1 to %d", len(name), object.MaxNameSize)
 	}
-	batch, err := c.listRuns(ctx, request)
+	batch, err := c.listRuns(ctx, listRequest{Request: storerpc.Request{Run: name, Prefixes: recordPrefixes}})
 	if err != nil {
 		return nil, err
 	}
 	if len(batch.runs) == 0 {
-		return &Run{Name: name, IsVerified: batch.isVerified, AbsentGroups: batch.absentGroups}, nil
+		return &Run{Name: name, IsVerified: batch.isVerified}, nil
 	}
 	return batch.runs[0], nil
 }
@@ -116,7 +85,7 @@ func (c *Client) ScanRuns(ctx context.Context, recordPrefixes []string, visit fu
 			return nil
 		}
 		// A batch that is not verified may have waited for a frozen store, so the next is the last.
-		request.Key, request.isPartial = object.Key{Run: batch.nextRun}, batch.isVerified || len(batch.absentGroups) > 0
+		request.Key, request.isPartial = object.Key{Run: batch.nextRun}, batch.isVerified
 	}
 }
 
@@ -163,8 +132,6 @@ type listBatch struct {
 	runs []*Run
 	// isAnswered says that enough stores have answered, and isVerified also that they dispute no removal.
 	isAnswered, isVerified bool
-	hasAllGroups           bool // every group was asked
-	absentGroups           []AbsentGroup
 	nextRun                string // the first name that it does not cover, or ""
 }
 
@@ -173,22 +140,17 @@ type listRequest struct {
 	storerpc.Request
 	isPartial bool
 	names     []string // the runs of a MethodListRuns, or nil
-	// needsAllGroups gives a silent group the whole timeout, for a caller that can do nothing without it.
-	needsAllGroups bool
-	// onlyGroup, unless it is nil, is the only group to ask. The runs are then not verified, unless there is no other.
-	onlyGroup *group
 }
 
 func (c *Client) listRuns(ctx context.Context, request listRequest) (listBatch, error) {
 	if request.Method = storerpc.MethodList; request.names != nil {
 		request.Method, request.Payload = storerpc.MethodListRuns, [][]byte{storerpc.EncodeRunNames(request.names)}
 	}
-	request.Limit = storerpc.IncludeAges
 	answers, err := c.listGroups(ctx, request)
 	if err != nil {
 		return listBatch{}, fmt.Errorf("list runs: %w", err)
 	}
-	batch, listings := listBatch{isVerified: true, absentGroups: listAbsentGroups(answers)}, make([][]listing, len(answers))
+	batch, listings := listBatch{isVerified: true}, make([][]listing, len(answers))
 	for index, answer := range answers {
 		listings[index], batch.isVerified = answer.listings, batch.isVerified && answer.isVerified
 	}
@@ -199,8 +161,7 @@ func (c *Client) listRuns(ctx context.Context, request listRequest) (listBatch, 
 		objects = mergeListings(objects, answer.listings, c.isQuorum)
 		for index := firstIndex; index < len(objects); index++ {
 			merged := &objects[index]
-			merged.group, merged.isGroupVerified = answer.group, answer.isVerified
-			if !merged.hasData && storerpc.NeedsData(merged.Key, request.Prefixes) { // damaged where it was listed
+			if merged.group = answer.group; !merged.hasData && storerpc.NeedsData(merged.Key, request.Prefixes) { // damaged where it was listed
 				if merged.Data, err = c.readData(ctx, merged.Key); err != nil {
 					return listBatch{}, err
 				}
@@ -208,14 +169,7 @@ func (c *Client) listRuns(ctx context.Context, request listRequest) (listBatch, 
 		}
 	}
 	objects = c.dropExpiring(ctx, objects)
-	batch.hasAllGroups = request.onlyGroup == nil || slices.Equal(c.getGroups(), []*group{request.onlyGroup})
-	batch.runs, batch.isAnswered = buildRuns(objects, batch.isVerified && batch.hasAllGroups), batch.isVerified
-	for _, run := range batch.runs {
-		run.AbsentGroups, run.listingTime = batch.absentGroups, time.Now()
-	}
-	if request.onlyGroup == nil {
-		c.groupSet.absentGroups.Store(&batch.absentGroups)
-	}
+	batch.runs, batch.isAnswered = buildRuns(objects, batch.isVerified), batch.isVerified
 	batch.isVerified = batch.isVerified && !slices.ContainsFunc(objects, func(listed Object) bool { return listed.isDisputed })
 	return batch, nil
 }
@@ -319,9 +273,4 @@ func (c *Client) listMember(ctx context.Context, group *group, member *member, r
 			return result, nil
 		}
 	}
-}
-
-// GetAbsentGroups returns the Run.AbsentGroups of the latest listing.
-func (c *Client) GetAbsentGroups() []AbsentGroup {
-	return *cmp.Or(c.groupSet.absentGroups.Load(), new([]AbsentGroup))
 }

@@ -70,9 +70,6 @@ type reportedCopy struct {
 
 // mergeListings appends to merged the union of the listings of one group, sorted by key, without removed objects.
 func mergeListings(merged []Object, listings []listing, isQuorum func(first, second storerpc.View) bool) []Object {
-	if len(listings) == 0 {
-		return merged
-	}
 	confirmed, disputed := mergeRemovals(listings)
 	merged = slices.Grow(merged, len(listings[0].objects))
 	offsets := make([]int, len(listings))
@@ -127,9 +124,6 @@ func mergeCopies(copies []reportedCopy, isQuorum func(first, second storerpc.Vie
 	for index, holder := range copies {
 		if !merged.hasData && holder.HasData && (Position{}).Advance(object.Entry{Data: holder.Data, IsFinal: true}) == merged.Position {
 			merged.Data, merged.hasData = holder.Data, true
-		}
-		if holder.Kind == object.KindStream {
-			merged.ages.addCopy(holder.Data)
 		}
 		for _, other := range copies[:index] {
 			merged.isSaved = merged.isSaved || isQuorum(holder.source.view, other.source.view)

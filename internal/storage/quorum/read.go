@@ -82,16 +82,12 @@ func (c *Client) ReadDerived(ctx context.Context, run, name string, buffer []byt
 		chunkCount := (skipCount + len(buffer) - count + object.ChunkSize - 1) / object.ChunkSize
 		batch, err := c.fetchBatch(ctx, &storerpc.Request{
 			Method: storerpc.MethodRead, Key: key, Position: Position{Size: start / object.ChunkSize * stride},
-			Limit:   uint64(min(chunkCount*stride, readBatchSize)),
-			Payload: storerpc.Slice{Offset: uint64(skipCount), Size: uint64(len(buffer) - count)}.Encode(),
+			Limit: uint64(min(chunkCount*stride, readBatchSize)),
 		})
 		if err != nil {
 			return count, err
 		}
 		for _, chunk := range batch {
-			if len(chunk.Metadata) > 0 { // the store has applied the slice
-				skipCount = 0
-			}
 			count += copy(buffer[count:], chunk.Data[min(skipCount, len(chunk.Data)):])
 			skipCount = 0
 		}
@@ -168,25 +164,16 @@ func (c *Client) readEntries(ctx context.Context, method storerpc.Method, key ob
 
 // fetchBatch returns the first valid answer of any store. It asks the next store when one fails or is
 // slow, starting in the group that key selects, and ending with the groups that only the answers name.
-func (c *Client) fetchBatch(ctx context.Context, request *storerpc.Request) (batch []fetchedEntry, err error) {
-	c.groupSet.repeatAfterRemoval(func() {
-		if len(batch) == 0 {
-			batch, err = c.fetchBatchOnce(ctx, request)
-		}
-	})
-	return batch, err
-}
-
-func (c *Client) fetchBatchOnce(ctx context.Context, request *storerpc.Request) ([]fetchedEntry, error) {
-	for groups := c.listGroupsForRead(request.Key); ; {
+func (c *Client) fetchBatch(ctx context.Context, request *storerpc.Request) ([]fetchedEntry, error) {
+	for groups := c.listGroupsFrom(c.selectGroup(request.Key)); ; {
 		answers := absence{}
 		batch, err := c.askStores(ctx, groups, request, answers, nil)
 		if first := answers; err != nil && !errors.Is(err, ErrNotFound) && c.isAbsent(groups, first, first) { // see isVerified
 			answers = absence{}
 			batch, err = c.askStores(ctx, groups, request, answers, first)
 		}
-		if err == nil || c.sourceGroup != nil {
-			return batch, err
+		if err == nil {
+			return batch, nil
 		}
 		listings, askedCount := slices.Concat(slices.Collect(maps.Values(answers))...), len(groups)
 		if groups = c.addReportedGroups(groups, listings); len(groups) == askedCount {
@@ -201,140 +188,69 @@ type absence map[*group][]listing
 
 func (c *Client) isAbsent(groups []*group, answers, earlier absence) bool {
 	return !slices.ContainsFunc(groups, func(group *group) bool {
-		if group.isRemoved.Load() && group != c.sourceGroup {
-			return false
-		}
 		caughtUpCount := countCaughtUp(answers[group])
 		return caughtUpCount < len(c.getReadMembers(group, object.Key{})) && !isVerified(caughtUpCount, getIncarnations(answers[group]), getIncarnations(earlier[group]))
 	})
 }
 
-// readAttempt is the request of askStores to one store.
-type readAttempt struct {
-	member   *member
-	response *storerpc.Response
-	batch    []fetchedEntry
-	err      error
-}
-
-// listReadCandidates returns the nearest store of each group before the second of any, since most objects are on all three.
-func (c *Client) listReadCandidates(groups []*group, key object.Key) []*member {
-	var ranks [2][GroupSize][]*member // the second for the groups that do not answer
-	for _, group := range groups {
-		byRank := &ranks[0]
-		if group.isSilent() {
-			byRank = &ranks[1]
-		}
-		for rank, member := range c.getReadMembers(group, key) {
-			byRank[rank] = append(byRank[rank], member)
-		}
-	}
-	return slices.Concat(slices.Concat(ranks[0][:]...), slices.Concat(ranks[1][:]...))
-}
-
-func (c *Client) readFromMember(ctx context.Context, member *member, request *storerpc.Request) readAttempt {
-	ctx, cancel := c.cancelIfSilent(ctx, member.group)
-	defer cancel()
-	attempt := readAttempt{member: member}
-	if attempt.response, attempt.err = c.callMember(ctx, member, request); attempt.err == nil {
-		member.readSize.Add(uint64(len(attempt.response.Payload)))
-		attempt.batch, attempt.err = decodeBatch(request, attempt.response.Payload)
-	}
-	return attempt
-}
-
 // askStores is one attempt of fetchBatch. It fills answers.
-func (c *Client) askStores(ctx context.Context, groups []*group, request *storerpc.Request,
-	answers, earlier absence) ([]fetchedEntry, error) {
-	candidates := c.listReadCandidates(groups, request.Key)
+func (c *Client) askStores(ctx context.Context, groups []*group, request *storerpc.Request, answers, earlier absence) ([]fetchedEntry, error) {
+	type outcome struct {
+		response *storerpc.Response
+		group    *group
+		member   *member
+		batch    []fetchedEntry
+		err      error
+	}
+	var candidates []outcome
+	for _, group := range groups {
+		for _, member := range c.getReadMembers(group, request.Key) {
+			candidates = append(candidates, outcome{group: group, member: member})
+		}
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outcomes := make(chan readAttempt, len(candidates))
+	outcomes := make(chan outcome, len(candidates))
 	var failures []error
-	var pending []*member
 	for startedCount := 0; len(failures) < len(candidates); {
 		if startedCount < len(candidates) {
-			next := candidates[startedCount]
-			go func() { outcomes <- c.readFromMember(ctx, next, request) }()
-			pending, startedCount = append(pending, next), startedCount+1
+			go func(candidate outcome) {
+				if candidate.response, candidate.err = c.callMember(ctx, candidate.member, request); candidate.err == nil {
+					candidate.batch, candidate.err = decodeBatch(request, candidate.response.Payload)
+				}
+				outcomes <- candidate
+			}(candidates[startedCount])
+			startedCount++
 		}
 		select {
-		case <-startHedgeTimer(ctx, pending[len(pending)-1]):
+		case <-time.After(hedgeDelay):
 			// The remaining stores, which could hold an unsaved copy, had their chance.
 			if startedCount == len(candidates) && c.isAbsent(groups, answers, earlier) {
 				return nil, fmt.Errorf("read %s: %w", request.Key, ErrNotFound)
 			}
 		case next := <-outcomes:
-			index := slices.Index(pending, next.member)
 			if next.err == nil {
-				c.noteRead(next.member, pending[:index], request.Key)
+				next.group.getPreference(request.Key).Store(int32(slices.Index(next.group.members[:], next.member)))
 				return next.batch, nil
 			}
-			pending, failures = slices.Delete(pending, index, index+1), append(failures, answers.addFailure(next))
-			c.addReportedGroups(nil, answers[next.member.group]) // one of groups may be removed
+			isNotFound := errors.Is(next.err, ErrNotFound)
+			if isNotFound || errors.Is(next.err, storerpc.CodeUnknown) {
+				if report, err := decodeReport(next.group, next.member, next.response); err != nil {
+					next.err = err
+				} else {
+					answers[next.group] = append(answers[next.group], listing{member: next.member, view: next.response.View, isCaughtUp: isNotFound, report: report})
+				}
+			}
+			if errors.Is(next.err, ErrNotFound) {
+				next.err = errors.New("not found") // one store's answer must not match ErrNotFound
+			}
+			failures = append(failures, next.member.wrapError(next.err))
 		}
 	}
-	return nil, fmt.Errorf("read %s: %w", request.Key, c.explainFailedRead(groups, answers, earlier, joinErrors(failures)))
-}
-
-// startHedgeTimer returns a channel that is closed when another store should be asked. A store that keeps sending
-// much for other reads gets longer: the read is then queued behind those, and a second copy would only load the link.
-func startHedgeTimer(ctx context.Context, asked *member) <-chan struct{} {
-	const minBusySize, maxIntervalCount = 1 << 20, 10
-	isDue, previousSize, intervalCount := make(chan struct{}), asked.readSize.Load(), 0
-	var checkStore func()
-	checkStore = func() {
-		size := asked.readSize.Load()
-		intervalCount++
-		if size-previousSize < minBusySize || intervalCount == maxIntervalCount || ctx.Err() != nil {
-			close(isDue)
-			return
-		}
-		previousSize = size
-		time.AfterFunc(hedgeDelay, checkStore)
+	if c.isAbsent(groups, answers, earlier) {
+		return nil, fmt.Errorf("read %s: %w", request.Key, ErrNotFound)
 	}
-	time.AfterFunc(hedgeDelay, checkStore)
-	return isDue
-}
-
-// noteRead follows the answer of source, which was asked after the stores overtaken.
-func (c *Client) noteRead(source *member, overtaken []*member, key object.Key) {
-	source.group.getPreference(key).Store(int32(slices.Index(source.group.members[:], source)))
-	c.groupSet.lastReadGroup.Store(source.group)
-	for _, member := range overtaken {
-		member.lagTime.Store(new(time.Now()))
-	}
-}
-
-// addFailure returns the error of a failed attempt, and adds it if it says that the store lacks the object.
-func (a absence) addFailure(failed readAttempt) error {
-	source, isNotFound := failed.member, errors.Is(failed.err, ErrNotFound)
-	if isNotFound || errors.Is(failed.err, storerpc.CodeUnknown) {
-		report, err := decodeReport(source.group, source, failed.response)
-		if err != nil {
-			return source.wrapError(err)
-		}
-		a[source.group] = append(a[source.group],
-			listing{member: source, view: failed.response.View, isCaughtUp: isNotFound, report: report})
-	}
-	if isNotFound {
-		return source.wrapError(errors.New("not found")) // one store's answer must not match ErrNotFound
-	}
-	return source.wrapError(failed.err)
-}
-
-// explainFailedRead returns ErrNotFound if all groups lack an object, an AbsentGroup if some do, and otherwise cause.
-func (c *Client) explainFailedRead(groups []*group, answers, earlier absence, cause error) error {
-	undecided := slices.DeleteFunc(slices.Clone(groups), func(g *group) bool { return c.isAbsent([]*group{g}, answers, earlier) })
-	switch len(undecided) {
-	case 0:
-		return ErrNotFound
-	case len(groups):
-		return cause
-	default:
-		<-c.startProbe(undecided[0]) // the next read starts elsewhere
-		return AbsentGroup{undecided[0].name, cause}
-	}
+	return nil, fmt.Errorf("read %s: %w", request.Key, joinErrors(failures))
 }
 
 // decodeBatch checks the entries of a response. A ranged read of a derived

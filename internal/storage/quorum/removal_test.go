@@ -36,11 +36,11 @@ func TestStoreNeedsASecondOneToRemoveData(t *testing.T) {
 	var isApproving atomic.Bool
 	identities := make([]*pki.Identity, quorum.GroupSize)
 	cluster := storetest.StartGroups(t, 1, func(index int, options *store.Options) {
-		identities[index], options.CheckRemovals = options.Identity, func(context.Context, []storerpc.Proposal) []error {
+		identities[index], options.CheckRemoval = options.Identity, func(context.Context, string, []object.Removal) error {
 			if index != 0 && !isApproving.Load() {
-				return []error{errors.New("the run has not expired")}
+				return errors.New("the run has not expired")
 			}
-			return []error{nil}
+			return nil
 		}
 	})
 	admin := cluster.NewClient(pki.RoleAdmin)

@@ -211,9 +211,9 @@ func (c *Client) putIntent(ctx context.Context, run string, kind object.Kind, na
 }
 
 func (c *Client) getVerifiedRun(ctx context.Context, name string) (*Run, error) {
-	run, err := c.getRun(ctx, listRequest{Request: storerpc.Request{Run: name}, needsAllGroups: true})
-	if err == nil {
-		err = run.CheckVerified()
+	run, err := c.getRun(ctx, name)
+	if err == nil && !run.IsVerified {
+		err = fmt.Errorf("list run %q: %w: two caught-up stores or all three must answer", name, ErrNoQuorum)
 	}
 	return run, err
 }

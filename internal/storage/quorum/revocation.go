@@ -24,7 +24,7 @@ const (
 
 // Revoke saves, on a quorum of each group, a revocation of package pki, such as a serial.
 func (c *Client) Revoke(ctx context.Context, serial string) error {
-	return c.visitGroups(ctx, func(ctx context.Context, group *group) error {
+	return c.visitGroups(ctx, func(group *group) error {
 		return c.putEntry(ctx, group, object.Key{Kind: object.KindRevocation, Name: serial}, nil)
 	})
 }
@@ -55,22 +55,19 @@ func (c *Client) DistributeRevocation(ctx context.Context, serial string) error 
 }
 
 func newRevocationQuery(holder pki.Principal) *storerpc.Request {
-	return &storerpc.Request{
-		Method: storerpc.MethodFindRevocation, Key: object.Key{Kind: object.KindRevocation, Name: holder.Serial},
-		Payload: [][]byte{[]byte(holder.Issuance)}, Run: holder.Authority,
-	}
+	return &storerpc.Request{Method: storerpc.MethodFindRevocation, Key: object.Key{Kind: object.KindRevocation, Name: holder.Serial}, Payload: [][]byte{[]byte(holder.Issuance)}}
 }
 
 // IsRevoked reports whether Revoke has succeeded for a revocation that applies to holder. It is false once two caught-up stores of a group know of none.
 func (c *Client) IsRevoked(ctx context.Context, holder pki.Principal) (bool, error) {
 	request := newRevocationQuery(holder)
-	if _, err := c.readData(ctx, request.Key); !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrGroupAbsent) {
+	if _, err := c.readData(ctx, request.Key); !errors.Is(err, ErrNotFound) {
 		return err == nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan error, GroupSize)
-	for _, member := range c.listGroupsForRead(request.Key)[0].members {
+	for _, member := range c.getGroups()[0].members {
 		go func() {
 			_, err := c.callMember(ctx, member, new(*request))
 			results <- member.wrapError(err)

@@ -3,7 +3,6 @@ package quorum_test
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -16,9 +15,6 @@ import (
 	"reprise/internal/storage/quorum"
 )
 
-// generatedSuffix gives a run to the quick passes.
-const generatedSuffix = "-20270101-000000-abcdef"
-
 // saveClientRun saves a run of one script that connects to peers.
 func saveClientRun(a actor, run string, exitCode int, peers ...string) {
 	script := eventtest.NewLog().AddScript(run, "10.0.0.1")
@@ -27,18 +23,6 @@ func saveClientRun(a actor, run string, exitCode int, peers ...string) {
 	}
 	script.Script.Processor = "processor" // an agent of release 0.1.0 set none
 	saveEvents(a, run, &recordingtest.StreamBuilder{Name: "first"}, script.ExitProcess(exitCode), 0, len(script.Events), "job")
-}
-
-// holdRuns saves runs, and then does what package startindex does for the failure owner: it holds back the expiries until they have holds.
-func (s *retentionSimulation) holdRuns(a actor, owner string, saveRun func(name string) bool, names ...string) bool {
-	s.pendingHoldCount.Add(1)
-	defer s.pendingHoldCount.Add(-1)
-	catalog := s.newCatalog(pki.Principal{Name: "holder-" + owner, Role: pki.RoleReader}, simulatedRetention)
-	hold := recording.Hold{Owner: []byte(owner), OwnerEndTime: recordingtest.EndTime,
-		Intervals: []recording.Interval{{End: recordingtest.EndTime}}}
-	return !slices.ContainsFunc(names, func(name string) bool {
-		return !saveRun(name) || !a.retry(func() error { return catalog.AddHolds(a.ctx, name, []recording.Hold{hold}) })
-	})
 }
 
 // recordListing adds what a listing shows to listedDeadlines, and returns the number of runs that it shows as kept for another.
@@ -61,7 +45,8 @@ func (s *retentionSimulation) recordListing(a actor, catalog *recording.Catalog)
 	return keptCount
 }
 
-// listWhileRunsArrive lists the runs repeatedly. A failure holds some, and others expire beside those.
+// listWhileRunsArrive lists the runs repeatedly. A failure has as many neighbors as it can select,
+// and then gets others that rank before those.
 func (s *retentionSimulation) listWhileRunsArrive(a actor) {
 	const database, device, neighborCount, lateCount = "10.0.1.1:5432", "10.0.1.2:22", 64, 4
 	s.mutex.Lock()
@@ -69,14 +54,9 @@ func (s *retentionSimulation) listWhileRunsArrive(a actor) {
 	s.mutex.Unlock()
 	catalog := s.newCatalog(pki.Principal{Name: "lister", Role: pki.RoleReader}, simulatedRetention)
 	saveClientRun(a, "incident", 1, database, device)
-	var names []string
 	for index := range neighborCount {
-		names = append(names, fmt.Sprint("database", index, generatedSuffix))
+		saveClientRun(a, fmt.Sprint("database", index), 0, database)
 	}
-	s.holdRuns(a, "incident", func(name string) bool {
-		saveClientRun(a, name, 0, database)
-		return true
-	}, names...)
 	a.retry(func() error {
 		if s.recordListing(a, catalog) < neighborCount {
 			return errors.New("the listing is not verified")
@@ -85,7 +65,7 @@ func (s *retentionSimulation) listWhileRunsArrive(a actor) {
 	})
 	for index := range lateCount {
 		saveClientRun(a, fmt.Sprint("device", index), 0, device)
-		saveClientRun(a, fmt.Sprint("surplus", index, generatedSuffix), 0, database)
+		saveClientRun(a, fmt.Sprint("surplus", index), 0, database)
 		s.recordListing(a, catalog)
 		_ = retry.SleepFor(a.ctx, time.Duration(a.random.Int64N(int64(simulatedRetention/2)))) // the next operation ends with the context too
 	}

@@ -6,6 +6,7 @@ package quorum_test
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -17,7 +18,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,21 +81,16 @@ const (
 
 type retentionSimulation struct {
 	*simulation
-	pendingHoldCount atomic.Int32 // of the running calls of holdRuns, which only listWhileRunsArrive makes
-	directory        string
-	fault            storeFault
-	faulty           *simulatedStore
-	jumpTime         time.Time
-	racingWrite      string
-	sequel           sequel
-	oldDisk          *storetest.MemoryDisk // of the first store, before rm
+	directory   string
+	fault       storeFault
+	faulty      *simulatedStore
+	jumpTime    time.Time
+	racingWrite string
+	sequel      sequel
+	oldDisk     *storetest.MemoryDisk // of the first store, before rm
 	// writeStarted is closed by the racing write, which then waits for removalEnded.
 	writeStarted, removalEnded chan struct{}
 	markWriteStarted           func()
-
-	// expiryStarted is closed when a store first checks a proposal for a run with generatedSuffix.
-	expiryStarted     chan struct{}
-	markExpiryStarted func()
 
 	// simulation.mutex protects the remaining fields.
 	startTimes map[string]time.Time // of the first write to each run that has been saved
@@ -104,6 +99,45 @@ type retentionSimulation struct {
 	checkNames func(*quorum.Client) error
 	// listedDeadlines has, for each run that a listing has shown, the time before which it must not be removed.
 	listedDeadlines map[string]time.Time
+}
+
+func (s *retentionSimulation) getClockOffset(storeName string) time.Duration {
+	if storeName != s.faulty.name || time.Now().Before(s.jumpTime) {
+		return 0
+	}
+	return map[storeFault]time.Duration{faultClockAhead: clockJump, faultClockBehind: -clockJump}[s.fault]
+}
+
+// faultyConnection holds back the racing write, and shows ages as the store's clock would.
+type faultyConnection struct {
+	storerpc.Connection
+	simulation *retentionSimulation
+	storeName  string
+}
+
+func (c faultyConnection) Send(request *storerpc.Request, onResponse func(*storerpc.Response, error)) {
+	s := c.simulation
+	switch {
+	case request.Method == storerpc.MethodAppend && request.Key.Run == removedRun && strings.Contains(request.Key.Name, s.racingWrite):
+		s.markWriteStarted()
+		go func() {
+			<-s.removalEnded
+			c.Connection.Send(request, onResponse)
+		}()
+	case request.Method == storerpc.MethodGetStreamAges:
+		c.Connection.Send(request, func(response *storerpc.Response, err error) {
+			var ages []storerpc.StreamAge
+			if err == nil && json.Unmarshal(response.Payload, &ages) == nil {
+				for index := range ages {
+					ages[index].Age = max(ages[index].Age+s.getClockOffset(c.storeName), 0)
+				}
+				response.Payload, _ = json.Marshal(ages)
+			}
+			onResponse(response, err)
+		})
+	default:
+		c.Connection.Send(request, onResponse)
+	}
 }
 
 func (s *retentionSimulation) newCatalog(caller pki.Principal, retentionPeriod time.Duration) *recording.Catalog {
@@ -121,15 +155,8 @@ func (s *retentionSimulation) startMaintainer(ctx context.Context, options *stor
 		retentionPeriod = cmp.Or(map[storeFault]time.Duration{faultShortRetention: time.Millisecond, faultLongRetention: clockJump}[s.fault], retentionPeriod)
 	}
 	catalog := s.newCatalog(pki.Principal{Name: name, Role: pki.RoleStore}, retentionPeriod)
-	getHoldTime := s.startIndexer(ctx, options, catalog)
 	maintainer := retention.NewMaintainer(catalog, retention.Options{
 		StoreName: name, Logger: slog.New(slog.DiscardHandler), GetTime: func() time.Time { return time.Now().Add(s.getClockOffset(name)) },
-		GetHoldTime: func(ctx context.Context) time.Time {
-			if s.pendingHoldCount.Load() > 0 {
-				return time.Time{}
-			}
-			return getHoldTime(ctx)
-		},
 		Deriver: &recording.Deriver{ListNames: func([]string) []string { return []string{"index"} }, BuildFiles: func(_ context.Context, id event.Hash) error {
 			directory := cache.New(catalog.GetOptions().CacheDirectory, 0).GetRecordingDirectory(id)
 			return os.WriteFile(filepath.Join(directory, "derived", "index"), id[:], 0o600)
@@ -142,16 +169,10 @@ func (s *retentionSimulation) startMaintainer(ctx context.Context, options *stor
 	if isFaulty && s.fault == faultClockAhead {
 		options.EpochLength = time.Second
 	}
-	options.ScrubInterval = 20 * time.Second
-	options.CheckRemovals = func(ctx context.Context, proposals []storerpc.Proposal) []error {
-		if slices.ContainsFunc(proposals, func(proposal storerpc.Proposal) bool { return strings.HasSuffix(proposal.Run, generatedSuffix) }) {
-			s.markExpiryStarted()
-		}
-		return maintainer.CheckRemovals(ctx, proposals)
-	}
+	options.CheckRemoval, options.ScrubInterval = maintainer.CheckRemoval, 20*time.Second
 	s.tasks.Go(func() { maintainer.RunPasses(ctx) })
 	if isFaulty && s.fault == faultProposesAnything {
-		options.CheckRemovals = func(_ context.Context, proposals []storerpc.Proposal) []error { return make([]error, len(proposals)) }
+		options.CheckRemoval = func(context.Context, string, []object.Removal) error { return nil }
 		s.tasks.Go(func() { removeEverything(ctx, catalog.GetOptions().Client) })
 	}
 }
@@ -201,7 +222,7 @@ func (s *retentionSimulation) saveRun(a actor, name string, exitCode int, peer s
 }
 
 func (s *retentionSimulation) saveKeptRuns(a actor) {
-	if !s.saveFailureAndWriter(a) || !s.saveRun(a, passedRun, 0, "10.0.0.8:22") || s.fault != faultHasWrongTombstone {
+	if !s.saveRun(a, failedRun, 1, "10.0.0.9:22") || !s.saveRun(a, neighborRun, 0, "10.0.0.9:22") || !s.saveRun(a, passedRun, 0, "10.0.0.8:22") || s.fault != faultHasWrongTombstone {
 		return
 	}
 	// Only an administrator's connection can put a tombstone without signatures on one store.
@@ -366,8 +387,6 @@ func runRetentionSchedule(seed int, directory string, lastActor func(*retentionS
 		sequel: sequel(base.random.IntN(int(sequelCount))), writeStarted: make(chan struct{}), removalEnded: make(chan struct{}), startTimes: map[string]time.Time{},
 	}
 	s.markWriteStarted, s.configureStore, s.isIsolating = sync.OnceFunc(func() { close(s.writeStarted) }), s.startMaintainer, false
-	s.expiryStarted = make(chan struct{})
-	s.markExpiryStarted = sync.OnceFunc(func() { close(s.expiryStarted) })
 	if s.fault == faultHasWrongTombstone { // it has lost a copy, so no other store may
 		s.lossyStore, s.isCorrupted = s.faulty, true
 	}

@@ -269,7 +269,7 @@ func (s *simulation) waitForTasks() {
 	for !isDone.Load() {
 		s.runStep(false)
 	}
-	time.Sleep(time.Hour) // virtual; ends the backoff of abandoned retries, and downloads that outlive their caller
+	time.Sleep(time.Minute) // virtual; ends the backoff of abandoned retries, and downloads that outlive their caller
 }
 
 // findViolation runs schedules concurrently until one breaks a promise. A weakened protocol

@@ -26,24 +26,22 @@ var errWriterClosed = errors.New("stream writer is closed")
 // writer. It retries without limit and is safe for concurrent use.
 type StreamWriter struct {
 	client *Client
-	run    string
 	saved  chan struct{}
-	ctx    context.Context // ends with err
-	cancel context.CancelCauseFunc
 
 	appendMutex sync.Mutex // lets Append hash a segment without holding mutex
 	end         Position
 
 	mutex sync.Mutex
 	group *group // changes only before the first request
-	placement
-	window        window
-	retryDelays   [GroupSize]time.Duration
-	isScheduled   bool // with the group's sender
-	isCopyAwaited bool // GetCopiedLength has been called
-	retainedBytes int64
-	changed       chan struct{} // if not nil, closed when the saved position or err changes
-	err           error
+	// needsRoomCheck holds back all requests until the group is known not to be full.
+	needsRoomCheck bool
+	placementKey   object.Key // selects the group at that check
+	window         window
+	retryDelays    [GroupSize]time.Duration
+	isScheduled    bool // with the group's sender
+	retainedBytes  int64
+	changed        chan struct{} // if not nil, closed when the saved position or err changes
+	err            error
 }
 
 // OpenStream returns a writer that continues a stream at start: the zero
@@ -59,9 +57,8 @@ func (c *Client) OpenStream(run, name string, start Position) (*StreamWriter, er
 }
 
 func (c *Client) newStreamWriter(group *group, key object.Key, start Position) *StreamWriter {
-	ctx, cancel := context.WithCancelCause(context.Background())
 	return &StreamWriter{
-		client: c, run: key.Run, group: group, end: start, ctx: ctx, cancel: cancel,
+		client: c, group: group, end: start,
 		saved:  make(chan struct{}, 1),
 		window: window{key: key, isQuorum: c.isQuorum, base: start, saved: start},
 	}
@@ -69,18 +66,29 @@ func (c *Client) newStreamWriter(group *group, key object.Key, start Position) *
 
 // OpenUniqueStream is OpenStream at the zero Position, for a name that determines the
 // stream's content. If that stream has been removed the writer fails with ErrRemoved,
-// where one from OpenStream would write it again. It goes to the run's first group that can save it.
+// where one from OpenStream would write it again.
 func (c *Client) OpenUniqueStream(run, name string) (*StreamWriter, error) {
 	writer, err := c.OpenStream(run, name, Position{})
 	if err == nil {
-		writer.groupSelected, writer.window.isRemovalFinal = make(chan struct{}), true
+		writer.group, writer.window.isRemovalFinal = selectGroupAmong(c.listGroupsWithRoom(), writer.window.key), true
+		writer.placementKey, writer.needsRoomCheck = writer.window.key, true
+	}
+	return writer, err
+}
+
+// OpenRegistrationStream is OpenUniqueStream in the group that has the run's links and records. The loss of any
+// other group then leaves the registration of each script, and the loss of that one leaves events without their links.
+func (c *Client) OpenRegistrationStream(run, name string) (*StreamWriter, error) {
+	writer, err := c.OpenUniqueStream(run, name)
+	if err == nil {
+		writer.placementKey = object.Key{Run: run, Kind: object.KindRecord}
 	}
 	return writer, err
 }
 
 // Append copies a segment, starts to send it and returns the position after
 // it. It never blocks, and holds the copy until it is saved, so the caller must
-// bound GetUnsavedBytes. After ErrRemoved, ErrConflict, ErrDenied, ErrStreamLost or ErrGroupUnavailable
+// bound GetUnsavedBytes. After ErrRemoved, ErrConflict, ErrDenied or ErrStreamLost
 // the writer is unusable, and the unsaved segments need a new stream.
 func (w *StreamWriter) Append(segment Segment) (Position, error) {
 	if err := segment.Validate(); err != nil {
@@ -97,8 +105,9 @@ func (w *StreamWriter) Append(segment Segment) (Position, error) {
 	}
 	w.end = end
 	w.window.entries = append(w.window.entries, windowEntry{encoded: encoded, end: end})
-	w.startSelection()
-	w.startWatchdog()
+	if w.needsRoomCheck && len(w.window.entries) == 1 && !w.trySelectGroup() {
+		go w.waitForGroupWithRoom()
+	}
 	w.scheduleRequests()
 	return end, nil
 }
@@ -108,15 +117,6 @@ func (w *StreamWriter) GetSaved() (Position, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.window.saved, w.err
-}
-
-// GetCopiedLength returns the number of segments that at least one store has synced. Those reach the
-// others without the writer, unless that store is lost first. After a call, a change of the result is a notification too.
-func (w *StreamWriter) GetCopiedLength() uint64 {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.isCopyAwaited = true
-	return w.window.getCopiedLength()
 }
 
 // GetNotifications returns a channel that is ready whenever the result of
@@ -169,7 +169,6 @@ func (w *StreamWriter) Close() {
 func (w *StreamWriter) stopWithError(err error) {
 	if w.err == nil {
 		w.err = err
-		w.cancel(err)
 		w.client.retainedBytes.Add(-w.retainedBytes)
 		w.notifyWaiters()
 	}
@@ -187,7 +186,7 @@ func (w *StreamWriter) notifyWaiters() {
 }
 
 func (w *StreamWriter) scheduleRequests() {
-	if w.hasGroup() && (w.window.hasRequest(0) || w.window.hasRequest(1) || w.window.hasRequest(2)) {
+	if !w.needsRoomCheck && (w.window.hasRequest(0) || w.window.hasRequest(1) || w.window.hasRequest(2)) {
 		w.group.sender.scheduleWriter(w)
 	}
 }
@@ -198,7 +197,7 @@ func (w *StreamWriter) handleOutcome(sent attempt, response *storerpc.Response, 
 	if w.err != nil {
 		return
 	}
-	savedLength, copiedLength := w.window.saved.Length, w.window.getCopiedLength()
+	savedLength := w.window.saved.Length
 	paused, fatal := w.window.handleOutcome(sent, response, err)
 	if fatal != nil {
 		w.stopWithError(fmt.Errorf("append to %s: %w", w.window.key, fatal))
@@ -216,9 +215,6 @@ func (w *StreamWriter) handleOutcome(sent attempt, response *storerpc.Response, 
 	w.client.retainedBytes.Add(retained - w.retainedBytes)
 	w.retainedBytes = retained
 	if w.window.saved.Length > savedLength {
-		w.group.health.progressCount.Add(1)
-		w.notifyWaiters()
-	} else if w.isCopyAwaited && w.window.getCopiedLength() > copiedLength {
 		w.notifyWaiters()
 	}
 	w.scheduleRequests()

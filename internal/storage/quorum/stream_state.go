@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,7 +39,7 @@ func (c *Client) GetEpochs() Epochs {
 	epochs := Epochs{}
 	for _, group := range c.getGroups() {
 		for _, member := range group.members {
-			if epoch := member.getStatus().epoch; epoch > epochs[group.name] {
+			if epoch := member.epoch.Load(); epoch > epochs[group.name] {
 				epochs[group.name] = epoch
 			}
 		}
@@ -52,7 +51,7 @@ func (c *Client) GetEpochs() Epochs {
 // at which GetEpochs returned epochs. It also uses the clocks of the stores, since a host that was off may have lost its time.
 func (c *Client) MayHaveForgotten(ctx context.Context, since time.Time, epochs Epochs) (bool, error) {
 	var mayHaveForgotten atomic.Bool
-	err := c.visitGroups(ctx, func(ctx context.Context, group *group) error {
+	err := c.visitGroups(ctx, func(group *group) error {
 		status, err := c.getAnyStatus(ctx, group)
 		epoch, isKnown := epochs[group.name]
 		if time.Unix(0, status.WallTime).Sub(since) > MinTombstoneLifetime || isKnown && status.Epoch >= epoch+minTombstoneEpochCount {
@@ -97,24 +96,17 @@ func (c *Client) GetStreamState(ctx context.Context, run, name string) (StreamSt
 		return StreamAbsent, err
 	}
 	var isPresent atomic.Bool
-	var holders sync.Map // of the groups in which some store has it
 	askStore := func(ctx context.Context, member *member, key object.Key) (*storerpc.Response, error) {
 		response, err := c.callMember(ctx, member, newAppendRequest(key, Position{}))
 		if errors.Is(err, storerpc.CodeBehind) { // the store has neither the stream nor a tombstone
 			return response, nil
 		}
 		if err == nil {
-			holders.Store(member.group, true)
+			isPresent.Store(true)
 		}
 		return response, err
 	}
-	err := c.visitGroups(ctx, func(ctx context.Context, group *group) error {
-		err := c.writeToQuorum(ctx, group, key, askStore)
-		if _, isHolder := holders.Load(group); isHolder && err == nil {
-			isPresent.Store(true)
-		}
-		return err
-	})
+	err := c.visitGroups(ctx, func(group *group) error { return c.writeToQuorum(ctx, group, key, askStore) })
 	switch {
 	case errors.Is(err, ErrRemoved):
 		return StreamRemoved, nil

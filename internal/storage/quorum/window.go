@@ -66,10 +66,6 @@ func (w *window) getLengthAt(size uint64) uint64 {
 
 func (w *window) getEnd() Position { return w.getPosition(w.base.Length + uint64(len(w.entries))) }
 
-func (w *window) getCopiedLength() uint64 {
-	return max(w.replicas[0].confirmedLength, w.replicas[1].confirmedLength, w.replicas[2].confirmedLength)
-}
-
 // hasRequest reports whether something is to be sent to a store.
 func (w *window) hasRequest(index int) bool {
 	switch replica := &w.replicas[index]; {

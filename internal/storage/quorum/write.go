@@ -30,7 +30,7 @@ func (c *Client) PutRecord(ctx context.Context, run, name string, data []byte) e
 	if err := (object.Entry{Data: data}).Validate(); err != nil {
 		return fmt.Errorf("save %s: %w", key, err)
 	}
-	return c.putInHealthyGroup(ctx, key, c.newEntryWriter(data, object.Key{}))
+	return c.putInGroupWithRoom(ctx, key, c.newEntryWriter(data, object.Key{}))
 }
 
 // putEntry saves an object that consists of one entry.

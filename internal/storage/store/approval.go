@@ -52,7 +52,7 @@ func (e *engine) findUnapproved(data []byte) (unapproved []byte) {
 // intent stops a store of version 0.1.0, which expires runs by itself, before it deletes its own copy.
 func (e *engine) checkApproval(caller pki.Principal, operation appendOperation) error {
 	key := operation.key
-	isIntent := key.Kind == object.KindExpiry && !strings.HasSuffix(key.Name, storerpc.IntentCopySuffix) && !isBatchIntent(key)
+	isIntent := key.Kind == object.KindExpiry && !strings.HasSuffix(key.Name, storerpc.IntentCopySuffix)
 	if caller.Role == pki.RoleAdmin || key.Kind != object.KindTombstone && !isIntent {
 		return nil
 	}
@@ -140,54 +140,28 @@ func selectUncovered(removed object.Removals, encoded []byte) []object.Removal {
 	return slices.DeleteFunc(removals, func(removal object.Removal) bool { return removed.Covers(removal.Fingerprint, uint64(removal.Length)) })
 }
 
-func isBatchIntent(key object.Key) bool {
-	return key.Kind == object.KindExpiry && strings.HasSuffix(key.Name, storerpc.BatchIntentSuffix)
-}
-
 // approveRemoval serves MethodApproveRemoval.
 func (e *engine) approveRemoval(request *storerpc.Request, response *storerpc.Response) error {
-	signature, outcomes := e.signProposals([]storerpc.Proposal{{Run: request.Run, Removals: joinParts(request.Payload)}})
-	if outcomes[0].Code != storerpc.CodeOK {
-		return outcomes[0].Code.Errorf("%s", outcomes[0].Message)
-	}
-	response.Payload = signature
-	return nil
-}
-
-// approveRemovals serves MethodApproveRemovals.
-func (e *engine) approveRemovals(request *storerpc.Request, response *storerpc.Response) error {
-	proposals, err := storerpc.DecodeProposals(joinParts(request.Payload))
+	encoded := joinParts(request.Payload)
+	removals, err := object.DecodeRemovals(encoded)
 	if err != nil {
 		return storerpc.CodeInvalid.Errorf("%v", err)
 	}
-	response.Payload = storerpc.EncodeApprovals(e.signProposals(proposals))
+	if e.options.CheckRemoval == nil || e.options.Signer == nil {
+		return storerpc.CodeFenced.Errorf("this store has no retention policy")
+	}
+	if err := e.options.CheckRemoval(e.ctx, request.Run, removals); err != nil {
+		return storerpc.CodeFenced.Errorf("%v", err)
+	}
+	response.Payload = e.options.Signer.Sign(storerpc.GetApprovalMessage(encoded))
 	return nil
 }
 
-// signProposals returns the signature of the concatenated removals of those proposals that this store's policy allows.
-func (e *engine) signProposals(proposals []storerpc.Proposal) (signature []byte, outcomes []storerpc.Outcome) {
-	if e.options.CheckRemovals == nil || e.options.Signer == nil {
-		return nil, slices.Repeat([]storerpc.Outcome{{Code: storerpc.CodeFenced, Message: "this store has no retention policy"}},
-			len(proposals))
-	}
-	var approved []byte
-	outcomes = make([]storerpc.Outcome, len(proposals))
-	for index, err := range e.options.CheckRemovals(e.ctx, proposals) {
-		if err != nil {
-			outcomes[index] = storerpc.Outcome{Code: storerpc.CodeFenced, Message: err.Error()}
-		} else {
-			approved = append(approved, proposals[index].Removals...)
-		}
-	}
-	return e.options.Signer.Sign(storerpc.GetApprovalMessage(approved)), outcomes
-}
-
-// getStreamAges serves MethodGetStreamAges.
+// getStreamAges serves MethodGetStreamAges. The age of a stream that this process has written is measured on the monotonic clock.
 func (e *engine) getStreamAges(request *storerpc.Request, response *storerpc.Response) (err error) {
 	oldest := map[string]storerpc.StreamAge{} // of the generations
 	for _, stream := range e.listKind(request.Run, object.KindStream) {
-		listed := e.getListedAge(stream.file)
-		age := storerpc.StreamAge{Name: stream.file.key.Name, Length: stream.end.Length, Age: listed.Age, LeaseAge: listed.LeaseAge}
+		age := storerpc.StreamAge{Name: stream.file.key.Name, Length: stream.end.Length, Age: max(time.Since(e.getModificationTime(stream.file)), 0)}
 		if other := oldest[age.Name]; age.Length > other.Length || age.Length == other.Length && age.Age > other.Age {
 			oldest[age.Name] = age
 		}

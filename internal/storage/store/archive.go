@@ -45,8 +45,6 @@ type archive struct {
 	indexErr atomic.Pointer[error]
 	// lastSequence is at least the highest sequence in the index.
 	lastSequence atomic.Uint64
-	// ingestion is the batch whose objects may be in the index without being committed, or nil.
-	ingestion atomic.Pointer[ingestion]
 
 	// mutex serializes changes of the index and of state. It is taken before objectFile.mutex, and is never held during a sync.
 	mutex sync.Mutex
@@ -267,9 +265,6 @@ func (r *repository) newArchivedFile(archived *archivedObject) *objectFile {
 func (r *repository) openArchived(fingerprint object.Fingerprint) {
 	for {
 		version := r.getClosedCount()
-		if !r.waitUntilIngested(fingerprint) {
-			return
-		}
 		archived := r.findArchived(fingerprint)
 		if archived == nil {
 			return
@@ -279,9 +274,6 @@ func (r *repository) openArchived(fingerprint object.Fingerprint) {
 		_, err := archived.readAt(r.disk, content[file.dataOffset:], 0)
 		file.bufferBytes(content, 0)
 		file.written, file.durable, file.writeTime, file.archived, file.hasReadError = archived.Position, archived.Position, r.decodeTime(archived.writeTime), archived, isIOError(err)
-		if err == nil { // a small append then needs no file and no sync of its own
-			file.journaledSize = archived.Size
-		}
 		r.mutex.Lock()
 		isCurrent := r.closedCount == version
 		if isCurrent && r.filesByFingerprint[fingerprint] == nil {

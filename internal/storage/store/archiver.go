@@ -99,8 +99,16 @@ func (r *repository) archiveObjects() error {
 	if r.archive.deferralTime = (time.Time{}); !isDue && len(candidates) == 0 {
 		return r.commitIndex()
 	}
-	if err := r.prepareArchive(); err != nil {
-		return cmp.Or(r.commitIndex(), err)
+	// Release 0.1.0 cannot see archived links, so three such stores would delete the blobs that are still files.
+	if directory, isReal := r.disk.(*disk.Directory); isReal {
+		if err := directory.ExcludeFirstRelease(); err != nil {
+			return cmp.Or(r.commitIndex(), err)
+		}
+	}
+	if r.archive.savedState == nil { // so that a bundle without an index means damage
+		if err := r.saveIndex(); err != nil {
+			return err
+		}
 	}
 	for roundSize := uint64(0); len(candidates) > 0; {
 		count, size := 0, uint64(0)
@@ -125,20 +133,6 @@ func (r *repository) archiveObjects() error {
 	}
 	for _, file := range files {
 		r.closeFile(file)
-	}
-	return nil
-}
-
-// prepareArchive precedes a write to a bundle.
-func (r *repository) prepareArchive() error {
-	// Release 0.1.0 cannot see archived links, so three such stores would delete the blobs that are still files.
-	if directory, isReal := r.disk.(*disk.Directory); isReal {
-		if err := directory.ExcludeFirstRelease(); err != nil {
-			return err
-		}
-	}
-	if r.archive.savedState == nil { // so that a bundle without an index means damage
-		return r.saveIndex()
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ var writableKinds = map[pki.Role][]object.Kind{
 		object.KindExpiry, object.KindTombstone, object.KindGroupList},
 	pki.RoleAdmin: {object.KindStream, object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink,
 		object.KindPin, object.KindExpiry, object.KindRevocation, object.KindTombstone, object.KindGroupList},
-	pki.RoleWorker: {object.KindRecord, object.KindDerived, object.KindBlob, object.KindLink},
+	pki.RoleWorker: {},
 }
 
 // publishedPrefixes begin the names of the packs, indexes and windows that stores publish. Commands show
@@ -26,14 +26,6 @@ var publishedPrefixes = map[object.Kind][]string{object.KindRecord: {"pack", "de
 
 func isPublished(key object.Key) bool {
 	return slices.ContainsFunc(publishedPrefixes[key.Kind], func(prefix string) bool { return strings.HasPrefix(key.Name, prefix) })
-}
-
-// workerPrefixes begin the only records and derived objects that a worker needs, to seal a run and to save its checkpoints.
-var workerPrefixes = map[object.Kind][]string{object.KindRecord: {"seal", "loss", "repack"}, object.KindDerived: {"scan", "memory"}}
-
-func isNeededByWorker(key object.Key) bool {
-	prefixes, isRestricted := workerPrefixes[key.Kind]
-	return !isRestricted || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key.Name, prefix) })
 }
 
 func mayRead(role pki.Role) bool {
@@ -45,16 +37,10 @@ func mayRead(role pki.Role) bool {
 func mayFollowChanges(role pki.Role) bool { return role == pki.RoleStore || role == pki.RoleAdmin }
 
 func mayAppend(caller pki.Principal, key object.Key, hasEntries bool) bool {
-	if caller.Role == pki.RoleAgent && key.Kind == object.KindRecord {
-		return strings.HasPrefix(key.Name, storerpc.WitnessPrefix+storerpc.GetOwnerPrefix(caller.Name))
-	}
 	if caller.Role == pki.RoleAgent && key.Kind != object.KindBlob && !strings.HasPrefix(key.Name, storerpc.GetOwnerPrefix(caller.Name)) {
 		return false
 	}
 	if caller.Role == pki.RoleReader && hasEntries && isPublished(key) {
-		return false
-	}
-	if caller.Role == pki.RoleWorker && hasEntries && !isNeededByWorker(key) {
 		return false
 	}
 	// An append without entries only asks for a confirmation, as a repair does.
@@ -63,8 +49,7 @@ func mayAppend(caller pki.Principal, key object.Key, hasEntries bool) bool {
 
 func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bool) bool {
 	switch request.Method {
-	case storerpc.MethodGetStatus, storerpc.MethodFindRevocation, storerpc.MethodAppendBatch, storerpc.MethodRenewLeases:
-		// A list of objects is checked by element.
+	case storerpc.MethodGetStatus, storerpc.MethodFindRevocation, storerpc.MethodAppendBatch: // a batch is checked by element
 		_, isKnown := writableKinds[caller.Role]
 		return isKnown
 	case storerpc.MethodAppend:
@@ -73,7 +58,7 @@ func isAuthorized(caller pki.Principal, request *storerpc.Request, hasEntries bo
 		return isRemovalCheck || mayAppend(caller, request.Key, hasEntries)
 	case storerpc.MethodListChanges:
 		return mayFollowChanges(caller.Role)
-	case storerpc.MethodFindUnlinked, storerpc.MethodApproveRemoval, storerpc.MethodApproveRemovals, storerpc.MethodListRevocations:
+	case storerpc.MethodFindUnlinked, storerpc.MethodApproveRemoval, storerpc.MethodListRevocations:
 		return caller.Role == pki.RoleStore
 	case storerpc.MethodRestoreQuarantined, storerpc.MethodDiscardQuarantined:
 		return caller.Role == pki.RoleAdmin
@@ -88,6 +73,5 @@ func newDenial(caller pki.Principal) error {
 
 func (e *engine) isRevoked(holder pki.Principal) bool {
 	saved, loaded := *e.savedRevocations.Load(), *e.store.loadedRevocations.Load()
-	isListed := func(id string) bool { return saved.Includes(id) || loaded.Includes(id) }
-	return isListed(holder.Serial) || isListed(holder.Issuance) || isListed(holder.Authority)
+	return saved.Includes(holder.Serial) || saved.Includes(holder.Issuance) || loaded.Includes(holder.Serial) || loaded.Includes(holder.Issuance)
 }

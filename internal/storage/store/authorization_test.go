@@ -51,11 +51,9 @@ func TestRolesAllowOnlyTheirOperations(t *testing.T) {
 			allowed []pki.Role
 		}{
 			{appendKind("run", object.KindStream), []pki.Role{pki.RoleAgent, pki.RoleStore, pki.RoleAdmin}},
-			{appendKind("run", object.KindLink), append([]pki.Role{pki.RoleAgent}, readers...)},
+			{appendKind("run", object.KindLink), []pki.Role{pki.RoleAgent, pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
 			{appendAsOther(object.KindStream), []pki.Role{pki.RoleStore, pki.RoleAdmin}},
-			{appendAsOther(object.KindLink), readers},
-			{newAppendRequest(object.Key{Run: "run", Kind: object.KindDerived, Name: "memory1/name"}, nil), readers},
-			{newAppendRequest(object.Key{Run: "run", Kind: object.KindDerived, Name: "window1/name"}, nil), []pki.Role{pki.RoleStore, pki.RoleAdmin}},
+			{appendAsOther(object.KindLink), []pki.Role{pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
 			{appendKind("run", object.KindRecord), []pki.Role{pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
 			{appendKind("run", object.KindPin), []pki.Role{pki.RoleReader, pki.RoleStore, pki.RoleAdmin}},
 			{appendKind("run", object.KindExpiry), []pki.Role{pki.RoleStore, pki.RoleAdmin}},
@@ -142,8 +140,6 @@ func TestHandshakeRequiresTheRightCertificatesAndVersion(t *testing.T) {
 	requireSuccess(t, err)
 	foreign, err := otherAuthority.Issue("admin", pki.RoleAdmin, filepath.Join(t.TempDir(), "admin.pem"))
 	requireSuccess(t, err)
-	foreignCertificate, err := foreign.NewServerConfig().GetCertificate(nil)
-	requireSuccess(t, err)
 	presentCertificate := func(certificate *tls.Certificate) *tls.Config {
 		config := admin.NewClientConfig(pki.RoleStore, endpoint.Name)
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil }
@@ -155,7 +151,7 @@ func TestHandshakeRequiresTheRightCertificatesAndVersion(t *testing.T) {
 	}{
 		"valid":               {admin.NewClientConfig(pki.RoleStore, endpoint.Name), storerpc.Protocol},
 		"no certificate":      {presentCertificate(&tls.Certificate{}), storerpc.Protocol},
-		"other authority":     {presentCertificate(foreignCertificate), storerpc.Protocol},
+		"other authority":     {presentCertificate(&foreign.NewServerConfig().Certificates[0]), storerpc.Protocol},
 		"other store's name":  {admin.NewClientConfig(pki.RoleStore, "store2"), storerpc.Protocol},
 		"other server's role": {admin.NewClientConfig(pki.RoleWorker, ""), storerpc.Protocol},
 		"other version":       {admin.NewClientConfig(pki.RoleStore, endpoint.Name), "reprise-store/0"},

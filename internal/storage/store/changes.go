@@ -69,25 +69,6 @@ func (l *changeLog) findChunk(cursor uint64) int {
 	return sort.Search(len(l.chunks), func(index int) bool { return l.chunks[index].lastSequence > cursor })
 }
 
-// listPage is listFiles that ends at lastSequence, if that is after cursor, or else at the end of the log.
-// It may return files beyond nextCursor.
-func (l *changeLog) listPage(cursor, lastSequence uint64, limit int) (files []*objectFile, nextCursor uint64, hasMore bool) {
-	if lastSequence <= cursor || lastSequence >= l.lastSequence {
-		if files, nextCursor, hasMore = l.listFiles(cursor, limit); hasMore {
-			return files, nextCursor, true
-		}
-		return files, l.takeEnd(), false
-	}
-	l.listedSequence = max(l.listedSequence, lastSequence)
-	if first, firstSequence, _ := l.listFiles(cursor, 1); len(first) == 0 || firstSequence > lastSequence {
-		return nil, lastSequence, true
-	}
-	if files, nextCursor, hasMore = l.listFiles(cursor, limit); hasMore {
-		return files, min(nextCursor, lastSequence), true
-	}
-	return files, lastSequence, true
-}
-
 // listFiles returns up to limit objects that changed after cursor, and the cursor that follows them.
 func (l *changeLog) listFiles(cursor uint64, limit int) (files []*objectFile, nextCursor uint64, hasMore bool) {
 	defer func() { l.listedSequence = max(l.listedSequence, nextCursor) }()

@@ -30,15 +30,13 @@ type engine struct {
 	epoch              epochState
 	lineage            lineageState
 	quarantineRequests singleflight.Group
-	bulkSource         atomic.Pointer[peer] // see bulk_copy.go
-	ingestions         chan *ingestion
 	pulling            map[object.Key]chan struct{} // protected by mutex
 }
 
 func newEngine(store *Store) *engine {
 	e := &engine{repository: newRepository(&store.environment), store: store, pulling: map[object.Key]chan struct{}{}}
 	e.view.Store(&storerpc.View{Own: e.incarnation})
-	e.lineage.saveWakeup, e.ingestions = newSignal(), make(chan *ingestion)
+	e.lineage.saveWakeup = newSignal()
 	for index := range e.peers {
 		e.peers[index] = newPeer(e, index)
 	}
@@ -82,8 +80,6 @@ func (e *engine) runTasks(ctx context.Context) {
 			if e.checkFreeBytes() == nil {
 				e.fillReserve()
 			}
-			e.sampleSize()
-			e.sweepLeases()
 			e.sweepUploads()
 			e.sweepBlobs()
 			return true
@@ -106,9 +102,6 @@ func (e *engine) runTasks(ctx context.Context) {
 			continue
 		case <-e.archiveWakeup:
 			_ = e.archiveObjects() // the next checkpoint reports a failure
-			continue
-		case batch := <-e.ingestions:
-			e.ingestObjects(batch)
 			continue
 		case <-e.lineage.saveWakeup:
 			_ = e.saveLineage() // the next checkpoint reports a failure

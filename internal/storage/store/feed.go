@@ -14,8 +14,12 @@ import (
 	"reprise/internal/storage/storerpc"
 )
 
-// maxRemovalEventCount bounds repository.removalEvents.
-const maxRemovalEventCount = 1 << 16
+const (
+	// changePageLength is the number of open objects, and that of archived ones, in one page of changes.
+	changePageLength = 8192
+	// maxRemovalEventCount bounds repository.removalEvents.
+	maxRemovalEventCount = 1 << 16
+)
 
 type changeCursor = storerpc.ChangeCursor
 
@@ -48,11 +52,13 @@ func (r *repository) translateCursor(request *storerpc.Request, response *storer
 	return 0
 }
 
-// listChanges fills response with the objects that changed after cursor, and up to lastSequence if that is later.
-// bulk is nil unless it is to have the small ones' bytes.
-func (r *repository) listChanges(cursor, lastSequence uint64, response *storerpc.Response, bulk *bulkReader) {
+// listChanges fills response with the objects that changed after cursor.
+func (r *repository) listChanges(cursor uint64, response *storerpc.Response) {
 	r.mutex.Lock()
-	files, end, hasMore := r.changes.listPage(cursor, lastSequence, r.options.ChangePageLength)
+	files, end, hasMore := r.changes.listFiles(cursor, changePageLength)
+	if !hasMore {
+		end = r.changes.takeEnd()
+	}
 	open := make([]archivedObject, len(files))
 	for index, file := range files {
 		open[index].Info, open[index].sequence = object.Info{Key: file.key, Position: file.durable}, file.changeSequence
@@ -66,23 +72,16 @@ func (r *repository) listChanges(cursor, lastSequence uint64, response *storerpc
 	if index != nil {
 		r.checkIndexError(index.Scan(changePrefix+encodeSequence(cursor+1), changePrefix+encodeSequence(end+1), func(_, value string) bool {
 			archived := decodeArchived(value)
-			response.Objects = append(response.Objects, storerpc.Listed{Info: archived.Info})
-			hasRoom := bulk.addArchived(archived, len(response.Objects)-1) && len(response.Objects) < r.options.ChangePageLength
-			if !hasRoom {
+			if response.Objects = append(response.Objects, storerpc.Listed{Info: archived.Info}); len(response.Objects) == changePageLength {
 				end, hasMore = archived.sequence, true
 			}
-			return hasRoom
+			return len(response.Objects) < changePageLength
 		}))
 	}
 	for _, next := range open { // after an archived prefix of the same object
 		if next.sequence <= end {
 			response.Objects = append(response.Objects, storerpc.Listed{Info: next.Info})
 		}
-	}
-	if bulk != nil {
-		bulk.readArchived(r.disk, response.Objects)
-		r.metrics.readBytes.Add(float64(bulk.size))
-		_ = r.pacer.wait(r.ctx, int(bulk.size/bulkPacingDivisor)) // the page is valid even if the incarnation ends
 	}
 	response.Cursor, response.HasMore = end, hasMore
 }
@@ -96,7 +95,7 @@ func (r *repository) listChangedRuns(request *storerpc.Request, response *storer
 		response.Generation, response.Cursor = storerpc.CursorReset, r.changes.takeEnd()
 		return
 	}
-	r.listChanges(cursor, 0, response, nil)
+	r.listChanges(cursor, response)
 	var runs []string
 	for _, listed := range response.Objects {
 		runs = append(runs, listed.Run)

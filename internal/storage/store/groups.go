@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"reprise/internal/fleet/pki"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -16,8 +15,6 @@ import (
 type groupState struct {
 	// hasJoined is set once the group is known to be active or to hold data.
 	hasJoined atomic.Bool
-	// isDraining is set before any report says so.
-	isDraining atomic.Bool
 	// hasPeerWithOtherGroups is set if the latest status of that peer names several groups.
 	hasPeerWithOtherGroups [2]atomic.Bool
 
@@ -33,7 +30,7 @@ func (e *engine) getGroupReport() storerpc.GroupReport {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	report := storerpc.GroupReport{SavedGroups: e.groups.saved, ConfiguredGroups: e.options.Groups, Site: e.options.Site}
+	report := storerpc.GroupReport{SavedGroups: e.groups.saved, ConfiguredGroups: e.options.Groups}
 	for _, former := range e.options.FormerGroups {
 		if report.SavedGroups.FindGroup(former).Revision == 0 && !slices.ContainsFunc(report.ConfiguredGroups, former.IsSameGroup) {
 			report.FormerGroups = append(report.FormerGroups, former)
@@ -60,8 +57,6 @@ func (e *engine) mergeGroupList(file *objectFile) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.groups.saved = e.groups.saved.Merge(list)
-	own, _ := storerpc.FindGroupOfStore(e.groups.saved.Groups, e.options.Name)
-	e.groups.isDraining.Store(own.IsDraining)
 	delete(e.unmergedLists, file)
 	return nil
 }
@@ -100,22 +95,12 @@ func (e *engine) checkJoined(writerGroupCount uint64) error {
 	return nil
 }
 
-// checkMembership refuses an append before the group has joined and once it is draining. It
-// allows what changes of the list and removals need, and requests for a confirmation.
-func (e *engine) checkMembership(caller pki.Principal, operation appendOperation, writerGroupCount uint64) error {
-	kind := operation.key.Kind
-	// An agent would take a segment for saved that this store has copied from a peer after the drain.
-	addsData := len(operation.entries) > 0 || caller.Role == pki.RoleAgent && operation.from.Size > 0
-	switch {
-	case kind == object.KindGroupList || kind == object.KindRevocation:
+// checkAppendJoined is checkJoined for one append. It allows what joining needs, and requests for a confirmation.
+func (e *engine) checkAppendJoined(operation appendOperation, writerGroupCount uint64) error {
+	if kind := operation.key.Kind; len(operation.entries) == 0 || kind == object.KindGroupList || kind == object.KindRevocation {
 		return nil
-	case e.groups.isDraining.Load() && addsData && kind != object.KindTombstone && kind != object.KindExpiry:
-		return storerpc.CodeFull.Errorf("the group is being removed")
-	case len(operation.entries) == 0:
-		return nil
-	default:
-		return e.checkJoined(writerGroupCount)
 	}
+	return e.checkJoined(writerGroupCount)
 }
 
 // notePeerGroups takes the status of a peer, before the view names its incarnation.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,35 +46,16 @@ func (s *Store) HandleRequest(caller pki.Principal, request *storerpc.Request, r
 		finish(&storerpc.Response{}, errors.New("no peer has confirmed that the store's data directory is recent enough"))
 	case revocationErr != nil:
 		finish(&storerpc.Response{}, revocationErr)
-	default:
-		e.auditRequest(caller, request)
-		s.dispatchRequest(e, caller, request, entries, finish)
-	}
-}
-
-func (s *Store) dispatchRequest(
-	e *engine, caller pki.Principal, request *storerpc.Request, entries []byte, finish func(*storerpc.Response, error),
-) {
-	switch request.Method {
-	case storerpc.MethodAppend:
+	case request.Method == storerpc.MethodAppend:
 		e.handleAppend(caller, request, entries, finish)
-	case storerpc.MethodAppendBatch:
+	case request.Method == storerpc.MethodAppendBatch:
 		e.handleAppendBatch(caller, request.GetGroupCount(), entries, finish)
-	case storerpc.MethodRenewLeases:
-		err := e.leases.renewLeases(caller, entries)
-		finish(&storerpc.Response{Payload: binary.AppendUvarint(nil, e.leases.getCount())}, err)
-	case storerpc.MethodGetStatus:
+	case request.Method == storerpc.MethodGetStatus:
 		response, status := e.newResponse(), e.getStatus()
-		if mayRead(caller.Role) {
-			status.Space = e.getSpace()
-		}
 		if mayFollowChanges(caller.Role) && request.Limit == storerpc.IncludeLineage {
 			status.Lineage = e.getLineage()
 		}
-		if caller.Role == pki.RoleAdmin {
-			status.Authority, status.OtherAuthorityUsers = s.getAuthority(), s.listOtherAuthorityUsers()
-		}
-		if mayRead(caller.Role) && caller.Scope == "" && s.options.ListLostRuns != nil {
+		if mayRead(caller.Role) && s.options.ListLostRuns != nil {
 			status.LostRunNames, status.LostRunCount = s.options.ListLostRuns()
 		}
 		var err error
@@ -84,8 +64,7 @@ func (s *Store) dispatchRequest(
 	default:
 		e.tasks.running.Go(func() {
 			response := e.newResponse()
-			err := e.handleScopedQuery(caller, request, response)
-			e.waitForIngestion()
+			err := e.handleQuery(caller, request, response)
 			finish(response, cmp.Or(e.getIndexError(), err))
 		})
 	}
@@ -101,10 +80,7 @@ func joinParts(parts [][]byte) []byte {
 func (e *engine) handleAppend(caller pki.Principal, request *storerpc.Request, entries []byte, finish func(*storerpc.Response, error)) {
 	operation, err := parseAppend(request.Key, request.Position, entries)
 	if err == nil {
-		err = e.checkMembership(caller, operation, request.GetGroupCount())
-	}
-	if err == nil {
-		err = e.checkScopedAppend(caller, request.Key, len(entries) > 0)
+		err = e.checkAppendJoined(operation, request.GetGroupCount())
 	}
 	if err == nil {
 		err = e.checkApproval(caller, operation)
@@ -174,11 +150,11 @@ func (e *engine) handleAppendBatch(caller pki.Principal, groupCount uint64, payl
 				finish(response, nil)
 			}
 		}
-		if next.Key.Kind != object.KindStream && !isBatchIntent(next.Key) || !mayAppend(caller, next.Key, len(next.Entries) > 0) {
+		if next.Key.Kind != object.KindStream || !mayAppend(caller, next.Key, len(next.Entries) > 0) {
 			onDurable(0, newDenial(caller))
 		} else if operation, err := parseAppend(next.Key, next.From, next.Entries); err != nil {
 			onDurable(0, err)
-		} else if err := e.checkMembership(caller, operation, groupCount); err != nil {
+		} else if err := e.checkAppendJoined(operation, groupCount); err != nil {
 			onDurable(0, err)
 		} else {
 			e.appendEntries(operation, onDurable)
@@ -201,8 +177,6 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 		return e.recoveryErr
 	case storerpc.MethodApproveRemoval:
 		return e.approveRemoval(request, response)
-	case storerpc.MethodApproveRemovals:
-		return e.approveRemovals(request, response)
 	case storerpc.MethodListQuarantined:
 		return e.quarantine.readObjects(func(replica *repository) error { return replica.listObjects(request, response) })
 	case storerpc.MethodRestoreQuarantined, storerpc.MethodDiscardQuarantined:
@@ -212,13 +186,10 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 	case storerpc.MethodGetStreamAges:
 		return e.getStreamAges(request, response)
 	case storerpc.MethodFindRevocation:
-		holder := pki.Principal{Serial: request.Key.Name, Issuance: string(joinParts(request.Payload)), Authority: request.Run}
-		if e.isRevoked(holder) {
+		if e.isRevoked(pki.Principal{Serial: request.Key.Name, Issuance: string(slices.Concat(request.Payload...))}) {
 			return nil
 		}
 		return newAbsenceError(request.Key, response)
-	case storerpc.MethodSearchStarts:
-		return e.searchStarts(caller, request, response)
 	case storerpc.MethodSearchRuns:
 		return e.searchRuns(request, response)
 	case storerpc.MethodListChangedRuns:
@@ -243,11 +214,7 @@ func (e *engine) handleQuery(caller pki.Principal, request *storerpc.Request, re
 			}
 			return nil
 		}
-		var bulk *bulkReader
-		if len(request.Prefixes) > 0 { // see WithSmallObjects
-			bulk = &bulkReader{}
-		}
-		e.listChanges(e.translateCursor(request, response), request.GetLastSequence(), response, bulk)
+		e.listChanges(e.translateCursor(request, response), response)
 		return e.recoveryErr
 	default:
 		return storerpc.CodeInvalid.Errorf("unknown method %d", request.Method)
@@ -268,7 +235,7 @@ func (e *engine) searchRuns(request *storerpc.Request, response *storerpc.Respon
 
 func (e *engine) getStatus() storerpc.Status {
 	isJoining, report, histories := e.checkJoined(0) != nil, e.getGroupReport(), e.getHistories()
-	isWritable := e.ctx.Err() == nil && !isJoining && !e.groups.isDraining.Load() && e.checkFreeSpace(object.KindStream) == nil
+	isWritable := e.ctx.Err() == nil && !isJoining && e.checkFreeSpace(object.KindStream) == nil
 	var diskError string
 	if err := e.store.diskProbe.getError(); err != nil {
 		diskError = err.Error()
@@ -281,9 +248,7 @@ func (e *engine) getStatus() storerpc.Status {
 		Name: e.options.Name, Incarnation: e.incarnation, IsCaughtUp: e.isCaughtUp(), IsWritable: isWritable,
 		ObjectCount: e.objectCount, DamagedCount: e.damagedCount, StoredBytes: e.storedBytes, MonotonicTime: now.Nano(),
 		Epoch: e.epoch.number.Load(), Histories: histories, WallTime: time.Now().UnixNano(), Retention: e.options.Retention, IsJoining: isJoining, GroupReport: report,
-		MinimumRetention: e.options.MinimumRetention, FailureLimit: e.options.FailureLimit,
-		ProtocolLevel: storerpc.ProtocolLevel, SegmentVersion: segment.ChainedVersion,
-		DiskError: diskError, CopyWarning: e.store.copyWarning,
+		SegmentVersion: segment.ChainedVersion, DiskError: diskError, CopyWarning: e.store.copyWarning,
 		HasQuarantine: e.quarantine.isPresent.Load(), QuarantinedBytes: e.quarantine.storedBytes.Load(),
 	}
 }

@@ -98,7 +98,6 @@ func (r *repository) listObjects(request *storerpc.Request, response *storerpc.R
 	}
 	defer release()
 	page := listPage{repository: r, prefixes: request.Prefixes, response: response, remainingSize: maxListPageSize}
-	page.needsAges = request.Limit == storerpc.IncludeAges
 	for _, run := range runs {
 		switch after := request.Key; {
 		case response.HasMore:
@@ -119,7 +118,6 @@ type listPage struct {
 	prefixes      []string
 	response      *storerpc.Response
 	remainingSize int
-	needsAges     bool
 }
 
 // addRuns starts a run again if one of its objects is removed meanwhile, because the page would otherwise show a part of a removed run.
@@ -158,9 +156,6 @@ func (p *listPage) addRun(files []*objectFile) (isCurrent bool) {
 				return false
 			}
 			listed.HasData = err == nil
-		}
-		if p.needsAges && listed.Kind == object.KindStream {
-			listed.Data = p.repository.getListedAge(next.file).Encode()
 		}
 		objects = append(objects, listed)
 		if remainingSize -= listedSize + len(listed.Run) + len(listed.Name) + len(listed.Data); remainingSize <= 0 {

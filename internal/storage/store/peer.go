@@ -54,8 +54,6 @@ type peer struct {
 	// Only runAntiEntropy uses the remaining fields.
 	backlog backlog
 	isStuck bool // the last pass completed no item
-	// bulk is nil unless this store is far behind the peer (bulk_copy.go).
-	bulk *pagePrefetcher
 }
 
 func newPeer(e *engine, index int) *peer {
@@ -111,7 +109,6 @@ func (p *peer) requestObject(key object.Key) {
 func (p *peer) runAntiEntropy() {
 	e, name := p.engine, p.engine.options.Peers[p.index].Name
 	var lastWarning time.Time
-	defer p.stopBulkCopy()
 	e.repeatStep(antiEntropyInterval, p.pullWakeup, func() bool {
 		err := p.readChanges()
 		if err == nil {
@@ -120,7 +117,6 @@ func (p *peer) runAntiEntropy() {
 		safeCursor := p.backlog.getSafeCursor()
 		e.setPeerCursor(p.index, safeCursor)
 		if err == nil && p.backlog.isComplete() {
-			e.waitForIngestion() // the other peer's batch may have completed it
 			e.lineage.addCopiedLineage(p.index, safeCursor)
 			if e.notePeerCopied(p.index, p.backlog.incarnation); !p.isCaughtUp.Swap(true) {
 				e.logger.Info("caught up", "peer", name)
@@ -147,10 +143,6 @@ func (p *peer) readChanges() error {
 			p.pullWakeup.notify()
 			return nil
 		}
-		if p.bulk != nil {
-			p.pullWakeup.notify()
-			return p.readChangesInBulk(own)
-		}
 		request := &storerpc.Request{Method: storerpc.MethodListChanges, Incarnation: own.Own}
 		response, err := p.callPeer(request.WithChangeCursor(changeCursor{Incarnation: p.backlog.incarnation, Sequence: p.backlog.cursor}))
 		if err != nil {
@@ -163,12 +155,7 @@ func (p *peer) readChanges() error {
 		if !response.View.Recognizes(own) && !slices.Contains(response.View.Peers[:], 0) && p.isCaughtUp.Swap(false) {
 			p.backlog.resumeAt(p.backlog.getSafeCursor()) // the peer saves data with another process of this store's name
 		}
-		if p.shouldStartBulkCopy(response) {
-			response.Objects, response.Cursor = nil, p.backlog.cursor // the prefetcher asks for this page again
-			p.bulk = newPagePrefetcher(p)
-		}
 		if !p.backlog.acceptPage(own, response, e.isLacking) {
-			p.stopBulkCopy()
 			return errPeerChanged
 		}
 		if !response.HasMore {
@@ -198,7 +185,7 @@ func (p *peer) pullBacklog() error {
 	itemCount := len(p.backlog.items)
 	defer func() { p.isStuck = len(p.backlog.items) >= itemCount }()
 	for phase := range phaseCount {
-		if phase == phaseBlobs && p.bulk == nil { // the next pages of a bulk copy bring most of them
+		if phase == phaseBlobs {
 			p.backlog.checkBlobs = p.hasRepairedLink.Swap(false) || p.backlog.checkBlobs
 			p.backlog.addMissingBlobs(e.listMissingBlobs, !p.isCaughtUp.Load())
 		}
@@ -225,15 +212,13 @@ func (p *peer) pullItems(items []*backlogItem) (canContinue bool, err error) {
 		}
 		pulls.Go(func() error {
 			defer p.engine.lockPull(item.Key)()
-			transfer := &transferSlot{slots: transfers}
-			defer transfer.release()
-			if item.Size > maxSmallPullSize {
-				transfer.acquire()
-			}
+			transfers <- struct{}{}
+			endTransfer := sync.OnceFunc(func() { <-transfers })
+			defer endTransfer()
 			if isOver() {
 				return nil
 			}
-			err := p.pullObject(item, transfer)
+			err := p.pullObject(item, endTransfer)
 			if _, hasCode := errors.AsType[storerpc.Code](err); err != nil && !hasCode || errors.Is(err, storerpc.CodeFull) {
 				isBlocked.Store(true)
 			}
@@ -245,26 +230,6 @@ func (p *peer) pullItems(items []*backlogItem) (canContinue bool, err error) {
 	}
 	p.backlog.dropSatisfied(items, p.engine.isLacking)
 	return !isBlocked.Load(), err
-}
-
-// transferSlot is one pull's use of a semaphore of transferConcurrency slots.
-type transferSlot struct {
-	slots  chan struct{}
-	isHeld bool
-}
-
-func (s *transferSlot) acquire() {
-	if !s.isHeld {
-		s.slots <- struct{}{}
-	}
-	s.isHeld = true
-}
-
-func (s *transferSlot) release() {
-	if s.isHeld {
-		<-s.slots
-	}
-	s.isHeld = false
 }
 
 // lockPull keeps the two peers from sending the same bytes.
@@ -292,20 +257,15 @@ func isAbsence(err error) bool {
 	return errors.Is(err, storerpc.CodeAbsent) || errors.Is(err, storerpc.CodeUnknown)
 }
 
-// pullObject copies an object up to the peer's present end. It may release transfer before it waits for the last sync.
-func (p *peer) pullObject(item *backlogItem, transfer *transferSlot) error {
+// pullObject copies an object up to the peer's present end. It may call endTransfer before it waits for the last sync.
+func (p *peer) pullObject(item *backlogItem, endTransfer func()) error {
 	e := p.engine
 	if !e.isLacking(item.getTarget()) {
 		return nil
 	}
 	_, from := e.findFile(item.Key)
 	for startSize := from.Size; item.Kind != object.KindStream || from.Size-startSize < maxPullSize; {
-		limit := uint64(maxSmallPullSize) // the size of a blob is unknown, and a stream may have grown
-		if item.Size > from.Size+limit || from.Size > startSize {
-			transfer.acquire()
-			limit = maxReadSize
-		}
-		response, err := p.callPeer(&storerpc.Request{Method: storerpc.MethodRead, Key: item.Key, Position: from, Limit: limit})
+		response, err := p.callPeer(&storerpc.Request{Method: storerpc.MethodRead, Key: item.Key, Position: from, Limit: maxReadSize})
 		if response != nil && response.View.Own != p.backlog.incarnation {
 			return errPeerChanged
 		}
@@ -324,7 +284,7 @@ func (p *peer) pullObject(item *backlogItem, transfer *transferSlot) error {
 		}
 		if err == nil {
 			if operation.sourceLength = item.Length; !response.HasMore && len(response.Payload) <= maxSmallPullSize {
-				transfer.release()
+				endTransfer()
 			}
 			err = cmp.Or(e.appendAndWait(operation), e.pacer.wait(e.ctx, len(response.Payload)))
 		}

@@ -32,8 +32,8 @@ func (e *engine) readObject(request *storerpc.Request, response *storerpc.Respon
 	response.Size, response.Generation = end.Size, file.key.Generation
 	response.HasMore = offset+uint64(len(entries)) < end.Size
 	if request.Method == storerpc.MethodRead {
-		response.Payload, err = storerpc.SliceEntries(request, entries)
-		return err
+		response.Payload = entries
+		return nil
 	}
 	var summary object.Encoder
 	for len(entries) > 0 {

@@ -62,9 +62,6 @@ func (r *repository) readData(file *objectFile, end object.Position) ([]byte, er
 func (r *repository) classifyReadError(file *objectFile, err error) error {
 	for file.isClosed() {
 		r.openArchived(file.fingerprint)
-		if err := r.getIndexError(); err != nil {
-			return err
-		}
 		opened, _ := r.findByFingerprint(file.fingerprint)
 		if opened == nil {
 			return storerpc.CodeRemoved.Errorf("%s was removed", file.key)

@@ -19,7 +19,6 @@ import (
 
 // environment is what the repositories of one data directory share.
 type environment struct {
-	leases     leaseTable
 	options    Options
 	disk       Disk
 	startTime  time.Time

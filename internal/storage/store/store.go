@@ -82,11 +82,8 @@ type Options struct {
 	Peers []storerpc.Endpoint
 	// Groups are those of the store's configuration, with its own. Without them it accepts data without joining.
 	Groups []storerpc.Group
-	// Site is the one that the store reports.
-	Site string
-	// Retention, MinimumRetention and FailureLimit are the settings that the store reports in its status.
-	Retention, MinimumRetention time.Duration
-	FailureLimit                int
+	// Retention is the setting that the store reports in its status.
+	Retention time.Duration
 	// RevocationPath names a revocation file of package pki, which is read again every second.
 	RevocationPath string
 	// RevocationCachePath names such a file outside Directory, to which the store copies its revocations, so that a restore undoes none.
@@ -116,23 +113,17 @@ type Options struct {
 	// ArchiveDelay is the time after which fewer are archived too. The default is 10 minutes. A file-by-file copy of the
 	// directory can miss an object that moves meanwhile, so objects should move while they are recent.
 	ArchiveDelay time.Duration
-	// ChangePageLength is the number of open objects, and that of archived ones, in one page of changes. The default is 8,192.
-	ChangePageLength int
 	// CheckpointInterval is the longest time between two checkpoints. The default is 30 s.
 	CheckpointInterval time.Duration
 	// ExpiryLease is how long after its intent an expiry may still remove a run. The default is 5 s.
 	ExpiryLease time.Duration
 	// EpochLength is the least length of an epoch, four to five of which a tombstone lasts. The default is 7 days.
 	EpochLength time.Duration
-	// SearchStarts, if not nil, serves storerpc.MethodSearchStarts, within the scope of the caller.
-	SearchStarts func(ctx context.Context, caller pki.Principal, query []byte) ([]byte, error)
-	// CheckRemovals returns, for each proposal of another store, nil if this store's retention policy allows it.
-	// Without it, the store approves nothing.
-	CheckRemovals func(ctx context.Context, proposals []storerpc.Proposal) []error
+	// CheckRemoval returns nil if this store's retention policy allows the removals from a run, which another
+	// store has proposed. Without it, the store approves nothing.
+	CheckRemoval func(ctx context.Context, run string, removals []object.Removal) error
 	// SearchRuns, if not nil, serves storerpc.MethodSearchRuns.
 	SearchRuns func(ctx context.Context, query []byte) ([]byte, error)
-	// Visibility, if not nil, lets the store serve certificates that have a pki.Scope.
-	Visibility Visibility
 	// ListLostRuns, if not nil, returns the LostRunNames and the LostRunCount of the status.
 	ListLostRuns func() (names []string, count int)
 	Logger       *slog.Logger
@@ -153,7 +144,6 @@ func (o Options) withDefaults() Options {
 	o.LargeTombstoneSize = cmp.Or(o.LargeTombstoneSize, 64<<10)
 	o.ArchiveCount = cmp.Or(o.ArchiveCount, 256)
 	o.ArchiveDelay = cmp.Or(o.ArchiveDelay, 10*time.Minute)
-	o.ChangePageLength = cmp.Or(o.ChangePageLength, 8192)
 	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 30*time.Second)
 	o.ExpiryLease = cmp.Or(o.ExpiryLease, 5*time.Second)
 	o.EpochLength = cmp.Or(o.EpochLength, 7*24*time.Hour)
@@ -167,8 +157,6 @@ type Store struct {
 	loadedRevocations atomic.Pointer[pki.Revocations]
 	engine            atomic.Pointer[engine]
 	diskProbe         diskProbe
-	sizeHistory       sizeHistory
-	auditor           auditor
 	copyWarning       string // see storerpc.Status
 }
 
@@ -328,8 +316,8 @@ func (s *Store) CheckHealth() error {
 	if err := context.Cause(e.ctx); err != nil {
 		return err
 	}
-	if identity := s.options.Identity; identity != nil && e.isRevoked(*identity.GetCurrentPrincipal()) {
-		return fmt.Errorf("the store's certificate %s is revoked", identity.GetCurrentPrincipal().Serial)
+	if identity := s.options.Identity; identity != nil && e.isRevoked(identity.Principal) {
+		return fmt.Errorf("the store's certificate %s is revoked", identity.Serial)
 	}
 	for index, peer := range e.peers {
 		if !peer.isCaughtUp.Load() {

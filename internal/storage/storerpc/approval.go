@@ -27,8 +27,6 @@ type StreamAge struct {
 	Name   string        `json:"name"`
 	Length uint64        `json:"length"`
 	Age    time.Duration `json:"age"`
-	// LeaseAge is that of a ListedAge.
-	LeaseAge time.Duration `json:"lease_age,omitempty"`
 }
 
 // Signer is implemented by *pki.Identity.

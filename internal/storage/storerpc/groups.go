@@ -23,9 +23,6 @@ type Group struct {
 	Revision uint64 `json:"revision,omitempty"`
 	// IsActive is set once the group may receive data. It is never cleared.
 	IsActive bool `json:"active,omitempty"`
-	// IsDraining is set once the group refuses new data, and IsRemoved once no listing needs it. Neither is ever cleared.
-	IsDraining bool `json:"draining,omitempty"`
-	IsRemoved  bool `json:"removed,omitempty"`
 }
 
 // HasStore reports whether the group has a store with the given name.
@@ -80,12 +77,11 @@ func (l GroupList) Merge(other GroupList) GroupList {
 			continue
 		}
 		existing := &merged.Groups[index]
-		group.IsActive, group.IsDraining = existing.IsActive || group.IsActive, existing.IsDraining || group.IsDraining
-		group.IsRemoved = existing.IsRemoved || group.IsRemoved
+		isActive := existing.IsActive || group.IsActive
 		if cmp.Or(cmp.Compare(group.Revision, existing.Revision), compareDefinitions(group, *existing)) > 0 {
 			*existing = group
 		}
-		existing.IsActive, existing.IsDraining, existing.IsRemoved = group.IsActive, group.IsDraining, group.IsRemoved
+		existing.IsActive = isActive
 	}
 	slices.SortFunc(merged.Groups, compareDefinitions)
 	return merged
@@ -104,19 +100,11 @@ func (l GroupList) FindGroup(group Group) Group {
 	return Group{}
 }
 
-// ListCurrentGroups returns the groups that are not removed.
-func (l GroupList) ListCurrentGroups() []Group {
-	return slices.DeleteFunc(slices.Clone(l.Groups), func(group Group) bool { return group.IsRemoved })
-}
-
-// GetVersion returns a number that rises with each added, moved, activated, drained or removed group.
+// GetVersion returns a number that rises with each added, moved or activated group.
 func (l GroupList) GetVersion() (version uint64) {
 	for _, group := range l.Groups {
-		version += group.Revision
-		for _, isSet := range []bool{group.IsActive, group.IsDraining, group.IsRemoved} {
-			if isSet {
-				version++
-			}
+		if version += group.Revision; group.IsActive {
+			version++
 		}
 	}
 	return version
@@ -165,8 +153,6 @@ type GroupReport struct {
 	FormerGroups []Group `json:"former_groups,omitempty"`
 	// GroupError is set if the store may hold a list that SavedGroups lacks.
 	GroupError string `json:"group_error,omitempty"`
-	// Site is the store's own, or "".
-	Site string `json:"site,omitempty"`
 }
 
 // ListGroups returns every group that the report names.

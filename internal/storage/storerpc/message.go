@@ -17,9 +17,6 @@ import (
 // Protocol is the ALPN name of this version of the messages.
 const Protocol = "reprise-store/1"
 
-// ProtocolLevel rises with each release whose stores a client has to tell from earlier ones.
-const ProtocolLevel = 1
-
 // Method selects an operation.
 type Method uint8
 
@@ -44,8 +41,7 @@ const (
 	MethodListChanges
 	// MethodGetStatus returns a JSON Status as the Payload.
 	MethodGetStatus
-	// MethodFindRevocation succeeds if the certificate with the serial Key.Name is revoked.
-	// Payload is its pki.Principal.Issuance, and Run its Authority.
+	// MethodFindRevocation succeeds if the certificate with the serial Key.Name, and the pki.Principal.Issuance in Payload, is revoked.
 	MethodFindRevocation
 	// MethodFindRemoved returns those of the removals in Payload that the store's tombstones cover.
 	MethodFindRemoved
@@ -58,15 +54,9 @@ const (
 
 const maxPrefixCount = 64
 
-// MaxBlobOwnerCount bounds the runs that a caller with a pki.Scope names in the Payload of a MethodRead of a blob.
-const MaxBlobOwnerCount = 256
-
 // GetOwnerPrefix returns how the names of an agent's streams and links must start, so that it
 // cannot append to those of another. Names of certificates have no spaces.
 func GetOwnerPrefix(agentName string) string { return agentName + " " }
-
-// WitnessPrefix and the name of a stream name an empty record in another group, which says that the stream has existed.
-const WitnessPrefix = "witness1/"
 
 // GetOwner returns the agent whose GetOwnerPrefix starts name, or "".
 func GetOwner(name string) string { return name[:max(strings.IndexByte(name, ' '), 0)] }
@@ -137,19 +127,12 @@ type Status struct {
 	WallTime int64 `json:"wall_time"`
 	// Retention is the store's retention setting.
 	Retention time.Duration `json:"retention"`
-	// MinimumRetention and FailureLimit are its settings minimum_retention and max_failures_per_group, or 0.
-	MinimumRetention time.Duration `json:"minimum_retention,omitempty"`
-	FailureLimit     int           `json:"failure_limit,omitempty"`
-	// Space is not set for an agent.
-	Space *Space `json:"space,omitempty"`
 	// Epoch numbers the periods after which tombstones are forgotten. It is 0 from a store that is empty.
 	Epoch uint64 `json:"epoch"`
 	// Histories name the sequences of epochs whose data the store has copied in full. Epochs compare only within one.
 	Histories []uint64 `json:"histories,omitempty"`
 	// SegmentVersion is the latest format of segments that the store can seal. Agents of release 0.2.0 chain none without it.
 	SegmentVersion int `json:"segment_version"`
-	// ProtocolLevel is the constant of that name in the store's release. It is 0 up to release 0.2.0.
-	ProtocolLevel int `json:"protocol_level,omitempty"`
 	// IsJoining is set while the store refuses data because its group has not joined the others.
 	IsJoining bool `json:"joining"`
 	// DiskError says why the latest test write has failed. Writers ignore it, since their own writes may succeed.
@@ -162,24 +145,11 @@ type Status struct {
 	// LostRunNames are the first of LostRunCount runs whose code is kept although no group has their events. An agent gets neither.
 	LostRunNames []string `json:"lost_run_names,omitempty"`
 	LostRunCount int      `json:"lost_run_count,omitempty"`
-	// Authority is the pki.Principal.Authority of the store. Only an administrator gets it.
-	Authority string `json:"authority,omitempty"`
-	// OtherAuthorityUsers are some holders whose latest request had a certificate of another authority.
-	OtherAuthorityUsers []string `json:"other_authority_users,omitempty"`
 	// View is that of the response, and is set by the client.
 	View View `json:"-"`
 	// Lineage is set only for a peer or an administrator that requests it.
 	Lineage *Lineage `json:"lineage,omitempty"`
 	GroupReport
-}
-
-// Space says how much more a store can save, and how fast that shrinks.
-type Space struct {
-	// RemainingBytes is what the quota and the disk allow.
-	RemainingBytes uint64 `json:"remaining_bytes"`
-	// Growth is the change of the stored bytes within the last Period, which is at most a day and began after the store had caught up.
-	Growth int64         `json:"growth"`
-	Period time.Duration `json:"period"`
 }
 
 // IncludeLineage is the Limit with which MethodGetStatus sets Status.Lineage.

@@ -16,10 +16,6 @@ echo 'void _start(void) { __asm__("syscall" : : "a"(231), "D"(0)); }' | cc "${fl
 cc "${flags[@]}" -pie "-Wl,--dynamic-linker=$work_directory/quiet-interpreter" -o succeed "$source"
 cc "${flags[@]}" -DWAIT_FOR_INPUT -static-pie -o waiting-interpreter "$source"
 cc "${flags[@]}" -pie "-Wl,--dynamic-linker=$work_directory/waiting-interpreter" -o wait "$source"
-for role in reader:0 writer:1; do
-  cc "${flags[@]}" "-DIS_WRITER=${role#*:}" -static-pie -o "${role%:*}-interpreter" "$(dirname "$source")/shared_file.c"
-  cc "${flags[@]}" -pie "-Wl,--dynamic-linker=$work_directory/${role%:*}-interpreter" -o "${role%:*}" "$source"
-done
 sleep 11 # the agent stores files by hash only once they are no longer new
 
 # The namespaces keep this machine's name and addresses out of the recording.
@@ -62,16 +58,5 @@ exec 3>&-
 sleep 4
 ./reprise cluster down
 tar --create --gzip --file spool.tar.gz --directory home/data --exclude reserve store1 store2 store3 agent
-
-rm -r home
-./reprise record --required --run unrelated -- ./succeed </dev/null
-sleep 2 | ./reprise record --required --run reader -- ./reader &
-sleep 1
-./reprise record --required --run writer -- ./writer </dev/null || true
-sleep 30 # until the stores have sealed the runs
-./reprise checkpoint writer --interval 100
-./reprise ls --json >neighbors.json
-./reprise cluster down
-tar --create --gzip --mtime 2024-01-01 --file neighbors.tar.gz --directory home/data --exclude reserve store1 store2 store3
 END
-cp stdout seal.json dump.json export.reprise stores.tar.gz kept.json kept.tar.gz spool.tar.gz {archived,spooled}.stdout neighbors.{json,tar.gz} "$output_directory"
+cp stdout seal.json dump.json export.reprise stores.tar.gz kept.json kept.tar.gz spool.tar.gz {archived,spooled}.stdout "$output_directory"

@@ -19,28 +19,22 @@ import time
 SCENARIOS = {}
 NAME, ROLE = (sys.argv + [""])[1:3]
 A, B, SETUP = ROLE == "a", ROLE == "b", ROLE == "setup"
-PASSING = "PASSING" in os.environ
 NOISE_STEP_COUNT = 4
-# Where a step blocks. They are indexes of WAIT_FUNCTIONS in services.py.
-AT_REDIS, AT_POSTGRESQL, AT_DEVICE = 1, 2, 3
 local = threading.local()
 
 
-def scenario(kinds, *words, roles="ab", quick=False, confidence="confirmed|consistent", other_run=False, suspect="", passing_count=0):
+def scenario(kinds, *words, roles="ab", quick=False, confidence="confirmed|consistent", other_run=False, suspect=""):
     """kinds and confidence are regular expressions. The cause's description must contain the words."""
     def register(function):
         SCENARIOS[function.__name__] = (function, dict(
-            name=function.__name__, kinds=kinds, words=words, roles=roles, quick=quick, confidence=confidence,
-            other_run=other_run, suspect=suspect, passing_count=passing_count))
+            name=function.__name__, kinds=kinds, words=words, roles=roles, quick=quick, confidence=confidence, other_run=other_run, suspect=suspect))
     return register
 
 
-def step(number, blocks_at=0):
-    if PASSING:
-        return
+def step(number, is_blocking=False):
     if not hasattr(local, "sequencer"):
         local.sequencer = socket.create_connection(("127.0.0.1", int(os.environ["SEQUENCER_PORT"])))
-    local.sequencer.sendall(b"%d %d %d\n" % (list(SCENARIOS).index(NAME), number + NOISE_STEP_COUNT, blocks_at))
+    local.sequencer.sendall(b"%d %d %d\n" % (list(SCENARIOS).index(NAME), number + NOISE_STEP_COUNT, is_blocking))
     local.sequencer.recv(2)
 
 
@@ -199,7 +193,7 @@ def redis_lock_expiry():
         lock.release()
 
 
-@scenario("lock_wait", "mutex", "b had taken")
+@scenario("lock_wait", "mutex", "b held")
 def redis_lock_held():
     if B:
         step(0)
@@ -261,7 +255,7 @@ def redis_transfer():
         check(total + int(get_redis().get(keys[1])) == 100)
 
 
-@scenario("intermediate_read", "peers", "and b then")
+@scenario("intermediate_read", "peers", "b's")
 def redis_rebuilt_set():
     key = get_key("peers")
     if SETUP:
@@ -406,7 +400,7 @@ def sql_deadlock():
     run_sql(f"set deadlock_timeout = {100 if A else 60000}; begin")
     step(0 if A else 1)
     run_sql("update ports set vlan = 5 where id = %s", 1 + A)
-    step(3 if A else 2, blocks_at=AT_POSTGRESQL)
+    step(3 if A else 2, is_blocking=True)
     with hide_errors():
         run_sql("update ports set vlan = 6 where id = %s", 2 - A)
         run_sql("commit")
@@ -561,7 +555,7 @@ def device_setting():
         check("9000" in send_command(f"show {NAME} ge-0/0/1"))
 
 
-@scenario("error", "port7", "b sent that peer: reserve port7")
+@scenario("error", "port7", "b had sent that peer: reserve port7")
 def device_reservation():
     if not SETUP:
         step(1 if A else 0)
@@ -637,7 +631,7 @@ def sqlite_counter():
 @scenario("timeout", "show", "b sent backup", quick=True)
 def timeout_busy_device():
     if B:
-        step(0, blocks_at=AT_DEVICE)
+        step(0, is_blocking=True)
         send_command(f"backup {NAME}")
     elif A:
         step(1)
@@ -945,13 +939,13 @@ def sql_table_dropped():
             run_sql("select id from staging")
 
 
-@scenario("deadlock", "b had taken")
+@scenario("deadlock", "b held")
 def redis_lock_order():
     if not SETUP:
         locks = [get_redis().lock(get_key(name), timeout=60, sleep=0.05) for name in ("first", "second")][::1 if A else -1]
         step(0 if A else 1)
         locks[0].acquire()
-        step(3 if A else 2, blocks_at=AT_REDIS)
+        step(3 if A else 2, is_blocking=True)
         try:
             check(locks[1].acquire(blocking_timeout=0.3 if A else 30))
         finally:
@@ -988,7 +982,7 @@ def second_device_down():
             socket.create_connection(os.environ["REFUSED_ADDRESS"].split(":"), 5)
 
 
-@scenario("unknown_outcome|timeout", "waited")
+@scenario("unknown_outcome|timeout", "timed out")
 def pool_thread_timeout():
     import concurrent.futures
 
@@ -1098,7 +1092,7 @@ def mysql_lock_timeout():
     step(2)
 
 
-@scenario("stale_read", "b made")
+@scenario("stale_read", "b's")
 def mysql_old_snapshot():
     if SETUP:
         create_mysql_table()
@@ -1125,7 +1119,7 @@ def etcd_counter():
         check(run_etcdctl("get", "--print-value-only", key) == "2")
 
 
-@scenario("write_conflict|check_then_insert", "leader", "b ", confidence=".+")
+@scenario("write_conflict|check_then_insert", "leader", "b ")
 def etcd_comparison():
     key = get_key("leader")
     if SETUP:
@@ -1264,7 +1258,7 @@ def counter_limit():
         check(get_redis().incr(key) <= 1)
 
 
-@scenario("timeout", "connect", confidence=".+")
+@scenario("timeout", "connect")
 def connect_timeout():
     if A:
         listener = socket.create_server(("127.0.0.1", 0), backlog=0)
@@ -1272,7 +1266,7 @@ def connect_timeout():
             [socket.create_connection(listener.getsockname(), 0.3) for _ in range(4)]
 
 
-@scenario("unknown_outcome|timeout", "POST", "waited")
+@scenario("unknown_outcome|timeout", "POST", "timed out")
 def http_timeout():
     if A:
         with hide_errors():
@@ -1293,7 +1287,7 @@ def shell_missing_command():
         run_shell("set -e; $R get $K:runs; no-such-command --apply")
 
 
-@scenario("error", "ENOSPC", confidence=".+")
+@scenario("error", "ENOSPC")
 def full_disk():
     check(True)
     if A:
@@ -1301,7 +1295,7 @@ def full_disk():
             file.write("report")
 
 
-@scenario("error", "no_such_user", confidence=".+")
+@scenario("error", "no_such_user")
 def wrong_database_user():
     if A:
         import psycopg2
@@ -1387,7 +1381,7 @@ def retry_is_rejected():
         check(response.ok)
 
 
-@scenario("broken_lock", "mutex", "b then deleted")
+@scenario("broken_lock", "mutex", "b removed")
 def lock_removed():
     key = get_key("mutex")
     if not SETUP:
@@ -1485,7 +1479,7 @@ def server_started_late():
             endpoint.connect(address) if A else (endpoint.bind(address), endpoint.listen())
 
 
-@scenario("check_then_act", "b deleted")
+@scenario("check_then_act", "b removed")
 def directory_removed():
     if not SETUP:
         step(0 if A else 1)
@@ -1496,7 +1490,7 @@ def directory_removed():
             write_file("work/result", "done")
 
 
-@scenario("write_conflict", "b created")
+@scenario("write_conflict", "b changed")
 def http_lock():
     if not SETUP:
         step(1 if A else 0)
@@ -1537,7 +1531,7 @@ def sql_json_column():
     check(len(run_sql("select body from document where id = 1")[0][0]["vlans"]) == 2)
 
 
-@scenario("intermediate_read", "and b then")
+@scenario("intermediate_read", "b's")
 def sql_delete_then_insert():
     if SETUP:
         run_sql("create table neighbors(id int primary key, name text); insert into neighbors values (1, 'r1')")
@@ -1551,7 +1545,7 @@ def sql_delete_then_insert():
         check(run_sql("select name from neighbors"))
 
 
-@scenario("observed_write|unexpected_value", "b ")
+@scenario("observed_write", "b sent insert")
 def sql_upsert():
     if SETUP:
         return run_sql("create table owners(device text primary key, owner text)")
@@ -1588,7 +1582,7 @@ def sql_check_violated_by_literal():
 
 # Failures that no footprint explains.
 
-@scenario("external_write|unexpected_value", "b sent that peer: rollback", confidence="unconfirmed|consistent", quick=True)
+@scenario("external_write", "b had sent that peer: rollback", confidence="unconfirmed", quick=True)
 def command_with_wider_effect():
     if not SETUP:
         step(0 if A else 1)
@@ -1598,7 +1592,7 @@ def command_with_wider_effect():
             check(send_command(f"show {NAME} mtu") == "mtu 9100")
 
 
-@scenario("error", "Invalid input", "vlan 1", roles="a", quick=True)
+@scenario("error", "Invalid input", "went on", roles="a", quick=True)
 def ignored_rejection():
     if SETUP:
         return send_command(f"set {NAME} vlan 1")
@@ -1607,7 +1601,7 @@ def ignored_rejection():
     check(send_command(f"show {NAME} vlan") == "vlan 4095")
 
 
-@scenario("intermediate_read", "prefixes", "and b then")
+@scenario("intermediate_read", "prefixes", "b's")
 def set_read_during_rebuild():
     key = get_key("prefixes")
     if SETUP:
@@ -1622,17 +1616,17 @@ def set_read_during_rebuild():
     get_redis().sadd(key, "p3")
 
 
-@scenario("unexpected_value", '"address": null', confidence="confirmed", passing_count=6, quick=True)
+@scenario("unexpected_value", "field address", quick=True)
 def null_field_beside_other_write():
     if SETUP:
-        return call_api("PUT", "device", json={"address": {"ip": "192.0.2.1"} if PASSING else None, "comment": ""})
+        return call_api("PUT", "device", json={"address": None, "comment": ""})
     step(1 if A else 0)
     if B:
         return call_api("PATCH", "device", json={"comment": "racked"})
     print(call_api("GET", "device").json()["address"]["ip"])
 
 
-@scenario("non_repeatable_read|check_then_act|error", confidence="unconfirmed")
+@scenario("non_repeatable_read|check_then_act", "inventory", "b ")
 def sqlite_row_renamed():
     import sqlite3
     database = sqlite3.connect(get_path("inventory"), isolation_level=None)
@@ -1648,7 +1642,7 @@ def sqlite_row_renamed():
         sys.exit("verification failed")
 
 
-@scenario("non_repeatable_read|check_then_act|check_then_insert", "hosts", "b ", confidence=".+")
+@scenario("non_repeatable_read|check_then_act|check_then_insert", "hosts", "b ")
 def sqlite_row_inserted_after_check():
     import sqlite3
     database = sqlite3.connect(get_path("hosts"), isolation_level=None)
@@ -1661,7 +1655,7 @@ def sqlite_row_inserted_after_check():
                 race_on(lambda: database.execute("select 1 from nodes where name = 'sw2'").fetchall(), lambda _: database.execute("insert into nodes values ('sw2')"))
 
 
-@scenario("error", "--no-such-option) exited with 2", "unrecognized option", roles="a")
+@scenario("error", "ls (a/1) exited with 2", "unrecognized option", roles="a")
 def program_with_discarded_error():
     if A and subprocess.run(["ls", "--no-such-option"], stderr=subprocess.DEVNULL).returncode:
         sys.exit("verification failed")
@@ -1731,7 +1725,7 @@ def link_switched_between_reads():
     check(read_file("current/second") == first)
 
 
-@scenario("unexpected_value", "admin", "b sent that peer", quick=True)
+@scenario("unexpected_value", "admin", "b had sent that peer", quick=True)
 def derived_state_after_overwritten_setting():
     if SETUP:
         return send_command(f"set {NAME}-session state active")
@@ -1755,7 +1749,7 @@ def shared_value_copied_to_own_file():
         sys.exit("verification failed")
 
 
-@scenario("unexpected_value", "SELECT 0", roles="a")
+@scenario("unexpected_value", "had not committed", roles="a")
 def forgotten_commit():
     import psycopg2
     if SETUP:
@@ -1766,10 +1760,8 @@ def forgotten_commit():
     check(run_sql("select mac from lease"))
 
 
-@scenario("unexpected_value", "template absent", confidence="confirmed", passing_count=6, roles="a")
+@scenario("unexpected_value", "absence of", "template", roles="a")
 def missing_data_file():
-    if SETUP:
-        return open(get_path("template"), "w").close() if PASSING else os.remove(get_path("template"))
     if A and not os.path.isfile(get_path("template")):
         sys.exit("verification failed")
 
@@ -1788,13 +1780,13 @@ def ignored_notification():
     sys.exit(0 if is_valid else 1)
 
 
-@scenario("error", "500", roles="a", confidence=".+")
+@scenario("error", "500", roles="a")
 def parsed_error_reply():
     if A:
         call_api("GET", "broken").json()["region"]
 
 
-@scenario("unexpected_value", "down", roles="a", passing_count=6, quick=True)
+@scenario("unexpected_value", "down", roles="a", quick=True)
 def poller_remembers_reply():
     if A:
         states = [send_command("show flapping link") for _ in range(8)]
@@ -1802,7 +1794,7 @@ def poller_remembers_reply():
             sys.exit("verification failed")
 
 
-@scenario("error|unexpected_value", "1400", confidence="unconfirmed|consistent", roles="a", quick=True)
+@scenario("error", "the MTU is 1400", confidence="unconfirmed", roles="a", quick=True)
 def console_session_ends_by_timeout():
     if SETUP:
         return send_command(f"set {NAME} mtu 1400")
@@ -1869,7 +1861,7 @@ def sql_tables_of_two_schemas():
     check(run_sql(query)[0][0] == 3)
 
 
-@scenario("write_conflict", "23505", "b held", quick=True)
+@scenario("write_conflict", "was then rejected", "b held", quick=True)
 def sql_table_created_twice():
     if SETUP:
         return run_sql("select 1")
@@ -2106,7 +2098,7 @@ def default_replaces_later_error():
     compare_with_default(False)
 
 
-@scenario("overwritten_write", "b then overwrote a's value", quick=True, confidence="confirmed")
+@scenario("overwritten_write", "overwrote a's value_passes_through_own_file", quick=True, confidence="confirmed")
 def value_passes_through_own_file():
     if not SETUP:
         step(0 if A else 1)
@@ -2144,6 +2136,6 @@ def run_harmless_race():
 if NAME == "--list":
     print(json.dumps([description for _, description in SCENARIOS.values()]))
 else:
-    if not SETUP and not PASSING:
+    if not SETUP:
         run_harmless_race()
     SCENARIOS[NAME][0]()

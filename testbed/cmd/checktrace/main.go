@@ -1,6 +1,6 @@
 // Command checktrace checks a `replay --trace` file of any size against `edges --json`:
 //
-//	reprise edges RUN --json | checktrace [-from] [-order THREADED_TRACE] TRACE
+//	reprise edges RUN --json | checktrace [-order THREADED_TRACE] TRACE
 //
 // THREADED_TRACE is that of a replay of all scripts with threads. Package tracecheck says what is checked.
 package main
@@ -14,7 +14,7 @@ import (
 	"reprise/testbed/tracecheck"
 )
 
-func checkFiles(tracePath, orderPath string, isPartial bool) (tracecheck.Verdict, error) {
+func checkFiles(tracePath, orderPath string) (tracecheck.Verdict, error) {
 	trace, err := os.Open(tracePath)
 	if err != nil {
 		return tracecheck.Verdict{}, err
@@ -29,21 +29,17 @@ func checkFiles(tracePath, orderPath string, isPartial bool) (tracecheck.Verdict
 		defer orderTrace.Close()
 		orderTraces = append(orderTraces, orderTrace)
 	}
-	if isPartial {
-		return tracecheck.CheckPartialTrace(trace, os.Stdin, orderTraces...)
-	}
 	return tracecheck.CheckTrace(trace, os.Stdin, orderTraces...)
 }
 
 func main() {
 	orderPath := flag.String("order", "", "the `trace` of a replay of all scripts with threads")
-	isPartial := flag.Bool("from", false, "TRACE is that of replay --from")
 	flag.Parse()
 	if flag.NArg() != 1 {
-		fmt.Fprintln(os.Stderr, "usage: reprise edges RUN --json | checktrace [-from] [-order THREADED_TRACE] TRACE")
+		fmt.Fprintln(os.Stderr, "usage: reprise edges RUN --json | checktrace [-order THREADED_TRACE] TRACE")
 		os.Exit(2)
 	}
-	verdict, err := checkFiles(flag.Arg(0), *orderPath, *isPartial)
+	verdict, err := checkFiles(flag.Arg(0), *orderPath)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "checktrace:", err)
 		os.Exit(2)

@@ -11,8 +11,6 @@ import (
 	"io/fs"
 	"math"
 	"math/rand/v2"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -46,12 +44,6 @@ var workloads = []workload{
 	{name: "call-p99.9", arguments: []string{"./calls", "tail"}},
 	{name: "redis-py", arguments: []string{python, "redis_requests.py", "1"}, peers: []string{"strace", "tcpdump", "proxy"}},
 	{name: "thread-pool", arguments: []string{python, "redis_requests.py", "8"}},
-	{name: "poller-java", arguments: []string{"java", "Poller.java", "client"}},
-	{name: "poller-java-url", arguments: []string{"java", "Poller.java", "url"}},
-	{name: "poller-python", arguments: []string{python, "poller.py"}},
-	{name: "poller-node", arguments: []string{"node", "poller.js", "workers"}},
-	{name: "poller-node-async", arguments: []string{"node", "poller.js"}},
-	{name: "node-random", arguments: []string{"node", "random.js"}},
 	{name: "bash-forks", arguments: []string{"bash", "forks.sh"}, peers: []string{"strace"}},
 	{name: "start-true", arguments: []string{"/bin/true"}, isTimed: true},
 	{name: "start-netmiko", arguments: []string{python, "-c", "import netmiko"}, isTimed: true},
@@ -92,11 +84,6 @@ func measureAll(binaries []string, filter string, roundCount int, hasPeers bool)
 	}
 	defer func() { err = errors.Join(err, servers.Stop()) }()
 	runner := &runner{clients: map[string]driver.Client{}, directory: directory, redisAddress: servers.GetVariable("REDIS")}
-	device := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-		_, _ = response.Write([]byte(`{"name": "Ethernet1", "state": "up"}`))
-	}))
-	defer device.Close()
-	runner.deviceURL = device.URL
 	for _, binary := range binaries {
 		client, startError := driver.StartCluster(ctx, binary)
 		if startError != nil {

@@ -18,7 +18,6 @@ import (
 type runner struct {
 	clients                 map[string]driver.Client // by the path of the binary
 	directory, redisAddress string
-	deviceURL               string
 	runCount                int
 }
 
@@ -40,7 +39,7 @@ func (r *runner) run(ctx context.Context, recorder string, arguments []string) (
 		return "", 0, err
 	}
 	defer stop()
-	command := driver.Command{Arguments: arguments, Directory: r.directory, Environment: []string{"REDIS=" + address, "DEVICE=" + r.deviceURL}}
+	command := driver.Command{Arguments: arguments, Directory: r.directory, Environment: []string{"REDIS=" + address}}
 	client, isRecorded := r.clients[recorder]
 	if isRecorded {
 		command = client.NewRecordCommand(run, "script", command)

@@ -1,4 +1,4 @@
-// Command faultcheck checks Reprise's promises while its nodes fail; see docs/internals/fault-check.md.
+// Command faultcheck checks Reprise's promises while its nodes fail; see docs/promises.md.
 //
 //	faultcheck local     injects seeded faults into nodes on this machine, and judges each scenario
 //	faultcheck reference-server   keeps the scripts' access logs and seals the run, on a machine that stays up

@@ -24,7 +24,7 @@ type address struct {
 
 // addressTable numbers the addresses. It is safe for concurrent use.
 type addressTable struct {
-	mutex     sync.Mutex `snapshot:"-"`
+	mutex     sync.Mutex
 	byID      map[uint64]*address
 	addresses []*address
 }
@@ -91,8 +91,6 @@ func (i *inference) describeAddresses() {
 		if !current.channel.IsFile && !i.isRecorded[current.channel] {
 			described.Protocol, described.Traits = current.usage.protocol, decode.GetTraits(current.usage.protocol)
 		}
-		earlier := i.period.owner.history.conclusions[current.id]
-		described.Findings, described.EarlierComponentID = earlier.findings, earlier.componentID
 		i.labels.addLabel(current.channel.ID, func() indexfile.Label { return indexfile.Label{Channel: current.channel.Name} })
 		i.context.Addresses = append(i.context.Addresses, described)
 	}

@@ -84,8 +84,6 @@ type pass struct {
 	isSurvey bool
 	// emitsTokens makes tokens of the reads outside those groups, whose values may have arrived through another component.
 	emitsTokens bool
-	// includesDistant selects the operations that no search may have too; see infer.Operation.IsDistant.
-	includesDistant bool
 	// parts is indexed by partition, or is nil if the groups are no components.
 	parts []infer.Part
 }
@@ -97,7 +95,7 @@ type route struct {
 
 func (p *pass) getGroup(operation *infer.Operation) (group uint64, isSelected bool) {
 	selected := &p.routes[operation.Address]
-	return operation.Key&p.keyMask + selected.salt, selected.isSelected && (p.includesDistant || !operation.IsDistant())
+	return operation.Key&p.keyMask + selected.salt, selected.isSelected
 }
 
 func (i *inference) runPass(ctx context.Context, current *pass) error {

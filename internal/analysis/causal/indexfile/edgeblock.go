@@ -47,8 +47,6 @@ const (
 	// EdgeLateExitFlag marks a recorded edge of a period if further entries precede the Exit of its target. ToRequest counts them.
 	EdgeLateExitFlag    EdgeHeader = 1 << 19
 	EdgeTimeOrderedFlag EdgeHeader = 1 << 20
-	// EdgeBackwardFlag marks an edge that is rejected because it leads into an earlier period.
-	EdgeBackwardFlag EdgeHeader = 1 << 21
 )
 
 // GetRule returns the rule that added the edge.
@@ -65,11 +63,6 @@ func (h EdgeHeader) GetBasis() infer.Basis { return infer.Basis(h % EdgeToEffect
 // GetAssumptions returns those on which the confidence rests.
 func (h EdgeHeader) GetAssumptions() infer.Assumptions {
 	return infer.Assumptions(h >> assumptionsShift)
-}
-
-// IsRefuted reports whether the edge is listed, but rejected without a cycle.
-func (h EdgeHeader) IsRefuted() bool {
-	return h.GetRule() == infer.RuleStaleRead || h&EdgeBackwardFlag != 0
 }
 
 // getSlot is Fibonacci hashing.

@@ -16,16 +16,9 @@ import (
 // answers the exchange, which was sent at send, in that protocol.
 type Upgrader func(conversation *protocol.Conversation, exchange rest.Exchange, send protocol.Message) protocol.Decoder
 
-// Options are what all decoders of a program share.
-type Options struct {
-	// APIs take precedence over REST.
-	APIs    rest.APIList
-	Upgrade Upgrader
-}
-
-// NewDecoder returns a decoder at the start of a conversation.
-func NewDecoder(conversation *protocol.Conversation, options *Options) protocol.Decoder {
-	return &decoder{conversation: conversation, options: options}
+// NewDecoder returns a decoder that prefers api to REST.
+func NewDecoder(conversation *protocol.Conversation, api rest.API, upgrade Upgrader) protocol.Decoder {
+	return &decoder{conversation: conversation, api: api, upgrade: upgrade}
 }
 
 // MatchRequestLine reports whether content starts with a request.
@@ -76,7 +69,8 @@ func ComparePartialReply(request, recorded, actual []byte) bool {
 type decoder struct {
 	operations   []protocol.Operation // of the last request
 	conversation *protocol.Conversation
-	options      *Options
+	api          rest.API
+	upgrade      Upgrader
 	upgraded     protocol.Decoder
 	progress
 	// refusedBody frames the rest of a request that has been emitted with its early response.
@@ -139,7 +133,7 @@ func (d *decoder) ResumeAfterGap(conversation *protocol.Conversation) protocol.D
 	if d.upgraded != nil {
 		return nil
 	}
-	return NewDecoder(conversation, d.options)
+	return NewDecoder(conversation, d.api, d.upgrade)
 }
 
 func (d *decoder) scanRequest() error {
@@ -177,7 +171,7 @@ func (d *decoder) skipRefusedBody() error {
 // emitLines emits the complete lines of a streamed response as one reply or notification.
 func (d *decoder) emitLines() {
 	scanner := &d.responseScanner
-	if _, isStreaming := rest.SelectAPI(d.options.APIs, d.exchange.Request); !isStreaming {
+	if _, isStreaming := rest.SelectAPI(d.api, d.exchange.Request); !isStreaming {
 		return
 	}
 	if size := bytes.LastIndexByte(scanner.body, '\n') + 1; size > 0 && scanner.state != stateComplete {
@@ -198,8 +192,7 @@ func (d *decoder) finishExchange() {
 		var send protocol.Message
 		d.consumeRequest(&send)
 		d.conversation.Received.Consume(d.responseScanner.offset, new(protocol.Message))
-		d.upgraded = d.options.Upgrade(d.conversation,
-			rest.Exchange{Request: d.exchange.Request, RequestBody: d.exchange.RequestBody}, send)
+		d.upgraded = d.upgrade(d.conversation, rest.Exchange{Request: d.exchange.Request, RequestBody: d.exchange.RequestBody}, send)
 	case d.streamingSend == nil || len(d.exchange.ResponseBody) > 0:
 		d.emitRequest()
 	default:
@@ -231,7 +224,7 @@ func (d *decoder) emitRequest() {
 	if d.responseScanner.state != stateComplete && !d.conversation.HasServerClosed {
 		request.ReplyEnd = protocol.EndUnread
 	}
-	rest.InterpretExchange(d.options.APIs, &d.exchange, &request)
+	rest.InterpretExchange(d.api, &d.exchange, &request)
 	if d.operations = request.Operations; request.IsOpaque {
 		d.conversation.EmitOpaque(&request)
 	} else {

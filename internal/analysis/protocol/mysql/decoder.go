@@ -22,8 +22,7 @@ var Protocol = protocol.Protocol{
 	Name: "mysql", Traits: protocol.TraitDataStore | protocol.TraitSQL | protocol.TraitSessions | protocol.TraitOptionalTLS |
 		protocol.TraitUntransactedTables,
 	Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, NewAdapter: newAdapter, Trials: &trials,
-	ReplyCodec: &replyCodec, ShiftClock: shiftClock, ShortenWait: shortenWait, LimitWaitSettings: sql.LimitWaitSettings,
-	ConfiguredWaits: &protocol.ConfiguredWaits{FormatLimit: formatWaitLimit, ParseReply: parseWaitLimitReply},
+	ReplyCodec: &replyCodec,
 }
 
 // The commands that the decoder frames.

@@ -24,8 +24,7 @@ import (
 var Protocol = protocol.Protocol{
 	Name: "postgres", Traits: protocol.TraitDataStore | protocol.TraitSQL | protocol.TraitSessions | protocol.TraitOptionalTLS,
 	Detect: detectProtocol, NewDecoder: newDecoder, CompareReplies: compareReplies, Trials: &trials,
-	ReplyCodec: &replyCodec, ShiftClock: shiftClock, SplitCommit: splitCommit, LimitWaitSettings: sql.LimitWaitSettings,
-	ConfiguredWaits: &protocol.ConfiguredWaits{FormatLimit: formatWaitLimit, ParseReply: parseWaitLimitReply},
+	ReplyCodec: &replyCodec,
 }
 
 func detectProtocol(conversation *protocol.Conversation) protocol.Match {

@@ -24,7 +24,7 @@ type session struct {
 	fieldType          protocol.FieldType // of the current command
 	server             *protocol.Server
 	scripts            map[string]*lua.Script // by hash
-	scriptSource       *protocol.Conversation // for its FindScript; it may be nil
+	findScript         func(hash string) []byte
 }
 
 func (s *session) resetOperations() {

@@ -1,18 +1,15 @@
 package ssh_test
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"io"
 	"net"
 	"slices"
 	"testing"
-	"time"
 
 	"golang.org/x/crypto/ssh"
 
-	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/traffic"
 	"reprise/internal/capture/shim/shimtest"
 	"reprise/internal/model/access"
@@ -81,28 +78,6 @@ func addArguments(log *shimtest.Log) {
 	}
 }
 
-func collectSSHRequests(summaries *[]string) func(*traffic.Request) {
-	return func(request *traffic.Request) {
-		if request.Connection.IsSSH {
-			*summaries = append(*summaries, request.Connection.Channel.Name+" "+request.GetSummary())
-		}
-	}
-}
-
-// openDividedIndex makes the periods shorter than a session.
-func openDividedIndex(t *testing.T, log event.Log) *causal.Index {
-	periods := causal.PeriodOptions{Step: time.Millisecond, Margin: time.Millisecond, MinEventCount: 1, MinRunEventCount: 1}
-	index, err := causal.Open(t.Context(), log, causal.Options{CacheDirectory: t.TempDir(), Periods: periods})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = index.Close() })
-	if index.CountPeriods() < 2 {
-		t.Errorf("the index has %d periods, expected several", index.CountPeriods())
-	}
-	return index
-}
-
 func TestSessionsThroughAJumpHostAreDecrypted(t *testing.T) {
 	t.Parallel()
 	port := startJumpHost(t, startRouter(t))
@@ -123,11 +98,14 @@ func TestSessionsThroughAJumpHostAreDecrypted(t *testing.T) {
 			log := recordScript(t, test.script, port, isNotRandom)
 			addArguments(log)
 			resolver := traffic.NewResolver(access.NewSource(log), nil)
-			var actual, indexed, expected []string
-			divided := openDividedIndex(t, log)
+			var actual, expected []string
 			for index := range log.ListProcesses() {
-				err := resolver.ReadRequests(t.Context(), index, traffic.Handler{OnRequest: collectSSHRequests(&actual)})
-				if err = cmp.Or(err, divided.ReadRequests(t.Context(), index, collectSSHRequests(&indexed))); err != nil {
+				err := resolver.ReadRequests(t.Context(), index, traffic.Handler{OnRequest: func(request *traffic.Request) {
+					if request.Connection.IsSSH {
+						actual = append(actual, request.Connection.Channel.Name+" "+request.GetSummary())
+					}
+				}})
+				if err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -135,8 +113,8 @@ func TestSessionsThroughAJumpHostAreDecrypted(t *testing.T) {
 				const format = "edge.invalid:22@%s show running-config interface Gi0/%d -> interface GigabitEthernet0/%[2]d"
 				expected = append(expected, fmt.Sprintf(format, test.relay, number))
 			}
-			if !slices.Equal(actual, expected) || !slices.Equal(indexed, expected) {
-				t.Errorf("decoded %q and indexed %q, expected %q", actual, indexed, expected)
+			if !slices.Equal(actual, expected) {
+				t.Errorf("decoded %q, expected %q", actual, expected)
 			}
 		})
 	}

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/crypto/chacha20poly1305"
 	"golang.org/x/crypto/cryptobyte"
 )
 
@@ -32,7 +31,6 @@ type handshake struct {
 	transcript     []byte
 	newHash        func() hash.Hash // nil before the ServerHello
 	keySize        int
-	ivSize         int // 0 for AES-GCM, whose IV newRecordCipher recovers
 	masterSecret   []byte
 	// serverExchange is the body of the ServerKeyExchange of TLS 1.2.
 	serverExchange cryptobyte.String
@@ -77,7 +75,10 @@ func (h *handshake) addMessage(side *handshakeSide, message []byte) {
 		h.helloDraw = h.keys.java.findDraw(side.random)
 	case message[0] == serverHello && side == &h.server:
 		side.hello = parseHello(message)
-		h.selectSuite(tls.CipherSuiteName(side.suite))
+		h.newHash, h.keySize = sha256.New, aes128Size
+		if strings.HasSuffix(tls.CipherSuiteName(side.suite), "AES_256_GCM_SHA384") {
+			h.newHash, h.keySize = sha512.New384, aes256Size
+		}
 	}
 	switch {
 	case h.client.random == nil || h.server.suite == 0:
@@ -85,17 +86,6 @@ func (h *handshake) addMessage(side *handshakeSide, message []byte) {
 		h.deriveTLS12Keys(message)
 	default:
 		h.deriveTLS13Keys(side, message)
-	}
-}
-
-func (h *handshake) selectSuite(name string) {
-	switch {
-	case strings.HasSuffix(name, "AES_256_GCM_SHA384"):
-		h.newHash, h.keySize, h.ivSize = sha512.New384, aes256Size, 0
-	case strings.Contains(name, "CHACHA20"):
-		h.newHash, h.keySize, h.ivSize = sha256.New, chacha20poly1305.KeySize, chacha20poly1305.NonceSize
-	default:
-		h.newHash, h.keySize, h.ivSize = sha256.New, aes128Size, 0
 	}
 }
 
@@ -181,7 +171,7 @@ func (h *handshake) deriveSecret(secret []byte, label string, messages []byte) [
 
 func (h *handshake) setTrafficSecret(side *handshakeSide, secret []byte) {
 	side.trafficSecret = secret
-	h.keys.AddKey(append(h.expandLabel(secret, "key", nil, h.keySize), h.expandLabel(secret, "iv", nil, h.ivSize)...))
+	h.keys.AddKey(h.expandLabel(secret, "key", nil, h.keySize))
 }
 
 // deriveTLS12Keys follows RFC 5246, sections 6.3 and 8.1, with the tickets of RFC 5077.
@@ -226,10 +216,9 @@ func (h *handshake) setMasterSecret(secret []byte) {
 		return
 	}
 	h.masterSecret = secret
-	block := h.computePRF(secret, "key expansion", slices.Concat(h.server.random, h.client.random), 2*(h.keySize+h.ivSize))
-	keys, ivs := block[:2*h.keySize], block[2*h.keySize:]
-	h.keys.AddKey(slices.Concat(keys[:h.keySize], ivs[:h.ivSize]))
-	h.keys.AddKey(slices.Concat(keys[h.keySize:], ivs[h.ivSize:]))
+	block := h.computePRF(secret, "key expansion", slices.Concat(h.server.random, h.client.random), 2*h.keySize)
+	h.keys.AddKey(block[:h.keySize])
+	h.keys.AddKey(block[h.keySize:])
 }
 
 func (h *handshake) computePRF(secret []byte, label string, seed []byte, size int) (output []byte) {

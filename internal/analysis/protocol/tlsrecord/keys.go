@@ -3,10 +3,8 @@ package tlsrecord
 import (
 	"bytes"
 	"iter"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/crypto/chacha20poly1305"
 )
 
 // maxKeyCount bounds Keys. A random generator sets a key for each call, so most keys belong to no session.
@@ -14,10 +12,7 @@ const maxKeyCount = 1 << 16
 
 const aes128Size, aes256Size = 16, 32
 
-// A key of ChaCha20-Poly1305 is followed by its IV, which a record's tag does not reveal.
-const chaChaSize = chacha20poly1305.KeySize + chacha20poly1305.NonceSize
-
-// Keys holds the recent keys of one process, which all its sessions search. The zero Keys is empty.
+// Keys holds the recent AES keys of one process, which all its sessions search. The zero Keys is empty.
 type Keys struct {
 	recent [][]byte
 	// count is the number of the next key. The last element of recent has the number count-1.
@@ -30,18 +25,12 @@ type Keys struct {
 
 // AddKey takes the key of one key schedule, and reports whether it is a new one that TLS can use.
 func (k *Keys) AddKey(key []byte) bool {
-	isValid := len(key) == aes128Size || len(key) == aes256Size || len(key) == chaChaSize
-	if !isValid || k.count > 0 && bytes.Equal(k.getKey(k.count-1), key) {
+	if len(key) != aes128Size && len(key) != aes256Size || k.count > 0 && bytes.Equal(k.getKey(k.count-1), key) {
 		return false
 	}
 	k.recent = append(k.recent[max(len(k.recent)+1-maxKeyCount, 0):], bytes.Clone(key))
 	k.count++
 	return true
-}
-
-// DropOldKeys keeps those that a new session would search. No session may be decrypting.
-func (k *Keys) DropOldKeys() {
-	k.recent = slices.Clone(k.recent[max(len(k.recent)-keyLookbackCount, 0):])
 }
 
 func (k *Keys) getKey(number int) []byte { return k.recent[len(k.recent)-k.count+number] }

@@ -3,7 +3,6 @@
 // A Session follows no key exchange. Whenever a record fails authentication, it searches the process's Keys for one under
 // which that record is the first. So resumption, key updates, renegotiation and new groups need no code of their own.
 // Only for Java, whose keys are not recorded, does a handshake derive them from the recorded random bytes.
-// That also covers ChaCha20-Poly1305, whose keys no other library reveals.
 package tlsrecord
 
 import (
@@ -59,7 +58,7 @@ type direction struct {
 // Session decrypts one connection, of which the process is the client or the server.
 type Session struct {
 	keys           *Keys
-	emit           func(Message) `snapshot:"-"`
+	emit           func(Message)
 	sent, received direction
 	suite          uint16     // 0 before the ServerHello
 	handshake      *handshake // nil unless the process may use Java's generator
@@ -90,9 +89,6 @@ func NewSession(keys *Keys, emit func(Message)) *Session {
 	}
 	return session
 }
-
-// Attach completes a Session that package snapshot has restored.
-func (s *Session) Attach(emit func(Message)) { s.emit = emit }
 
 // GetError returns why decryption has stopped, or nil.
 func (s *Session) GetError() error { return s.err }

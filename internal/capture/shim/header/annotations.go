@@ -23,8 +23,6 @@ type annotation struct {
 // argumentTest requires value in the bits mask of an argument. The zero value always passes.
 type argumentTest struct{ index, mask, value int }
 
-var isAnonymousShared = argumentTest{operandFlags, unix.MAP_ANONYMOUS | unix.MAP_SHARED, unix.MAP_ANONYMOUS | unix.MAP_SHARED}
-
 var annotations = []annotation{
 	{function: "add_pair_inodes", parameters: "get_created_pair(call)",
 		calls: []event.Call{unix.SYS_PIPE, unix.SYS_PIPE2, unix.SYS_SOCKETPAIR}},
@@ -39,9 +37,7 @@ var annotations = []annotation{
 	{function: "add_mapped_file", parameters: "call", calls: []event.Call{unix.SYS_MMAP},
 		test: argumentTest{operandFlags, unix.MAP_ANONYMOUS, 0}},
 	{function: "watch_mapping", parameters: "call, &(struct stat){0}, call->arguments[1], 0", calls: []event.Call{unix.SYS_MMAP},
-		test: isAnonymousShared},
-	{function: "write_buffer", parameters: "ROLE_EXACT_MAPPING, NULL, 0", calls: []event.Call{unix.SYS_MMAP},
-		test: isAnonymousShared, feature: event.FeatureExclusiveMappings},
+		test: argumentTest{operandFlags, unix.MAP_ANONYMOUS | unix.MAP_SHARED, unix.MAP_ANONYMOUS | unix.MAP_SHARED}},
 }
 
 // writeAnnotations defines ANNOTATION_CASES, the body of a switch over call->number.

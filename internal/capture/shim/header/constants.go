@@ -87,6 +87,7 @@ var constants = []constant{
 	{"INSTRUCTION_CPUID", uint64(event.InstructionCPUID)},
 	{"INSTRUCTION_XGETBV", uint64(event.InstructionXGETBV)},
 	{"INSTRUCTION_STEP", uint64(event.InstructionStep)},
+	{"INSTRUCTION_KEY_SCHEDULE", uint64(event.InstructionKeySchedule)},
 	{"HELLO_ID_MASK", event.HelloIDMask},
 	{"TLS_READ_OPCODE", event.TLSReadOpcode},
 	{"TLS_WRITE_OPCODE", event.TLSWriteOpcode},
@@ -199,8 +200,6 @@ var constants = []constant{
 	{"OUTPUT_FREE", ring.OutputFree},
 	{"OUTPUT_HELD", ring.OutputHeld},
 	{"OUTPUT_CONTENDED", ring.OutputContended},
-	{"USER_FAULTS_ONLY", 1}, // UFFD_USER_MODE_ONLY, which needs no privilege
-	{"WITHOUT_FORK", ring.WithoutFork},
 	{"RELAY_COUNT", ring.RelayCount},
 	{"RING_FILE_SIZE", ring.FileSize},
 	{"DESCRIPTOR_STREAM", uint64(encodeBits(descriptorFlags{Stdout: true, Stderr: true}))},

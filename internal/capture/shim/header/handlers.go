@@ -25,16 +25,6 @@ type handler struct {
 	operands []operand
 	// isPrologue says that the function has no result, and precedes the call instead of replacing it.
 	isPrologue bool
-	// isEpilogue says that it has no result, and follows the call.
-	isEpilogue bool
-
-	// A row without a function has some of the following. store copies its only operand to a variable before the call.
-	store operand
-	// result is returned without the call.
-	result operand
-	// followUp is a call with the operands, which the shim makes if the script's has succeeded or failed with partialError.
-	followUp     event.Call
-	partialError unix.Errno
 }
 
 // operand is a C expression of type uint64_t.
@@ -45,10 +35,6 @@ const (
 	argument3, argument4            operand = "call->arguments[3]", "call->arguments[4]"
 	workingDirectory, anyNamespace  operand = "AT_FDCWD", "0"
 	ownPID, null                    operand = "thread->process->chunk->pid", "0"
-	one, threadID, stepCount        operand = "1", "thread->id", "thread->base.step_count & INT64_MAX"
-	exitFutex, robustList           operand = "thread->exit_futex", "thread->robust_list"
-	hasSubreaper, hasOmittedPages   operand = "ring->has_subreaper", "thread->process->has_omitted_pages"
-	hasExclusiveMapping             operand = "has_exclusive_mapping"
 	pselectMask                     operand = "read_integer(call->arguments[5], sizeof(void *))"
 )
 
@@ -80,21 +66,17 @@ var handlers = []handler{
 	{function: "detect_sqlite_lock", calls: []event.Call{unix.SYS_FCNTL},
 		isPrologue: true, arguments: map[int]int{1: unix.F_OFD_SETLK}},
 	{function: "execute_header_read", calls: []event.Call{unix.SYS_PREAD64}, arguments: map[int]int{2: sqliteHeaderSize, 3: 0}},
-	{calls: []event.Call{unix.SYS_MMAP}, test: isAnonymousShared, feature: event.FeatureExclusiveMappings,
-		store: hasExclusiveMapping, operands: []operand{one}},
 	{function: "execute_shared_mmap", calls: []event.Call{unix.SYS_MMAP}, arguments: map[int]int{2: unix.PROT_READ, 3: unix.MAP_SHARED}},
 	{function: "execute_memfd_create", calls: []event.Call{unix.SYS_MEMFD_CREATE},
 		capability: shim.CapabilityQueries, operands: []operand{argument0, argument1}},
-	// The kernel may discard the pages of MADV_FREE at any time. Doing so at once is repeatable.
-	{calls: []event.Call{unix.SYS_MADVISE}, arguments: map[int]int{2: unix.MADV_FREE}, feature: event.FeatureMappedChanges,
-		followUp: unix.SYS_MADVISE, operands: []operand{argument0, argument1, "MADV_DONTNEED"}, partialError: unix.ENOMEM},
+	{function: "execute_lazy_free", calls: []event.Call{unix.SYS_MADVISE}, arguments: map[int]int{2: unix.MADV_FREE}, feature: event.FeatureMappedChanges},
 	{function: "execute_futex", calls: []event.Call{unix.SYS_FUTEX}},
 
 	{function: "read_auxiliary_vector", calls: []event.Call{unix.SYS_PRCTL}, arguments: map[int]int{0: unix.PR_GET_AUXV}},
-	// A fork for a checkpoint would lack the pages of MADV_DONTFORK, and would become the child of a subreaper.
-	{calls: []event.Call{unix.SYS_MADVISE}, arguments: map[int]int{2: unix.MADV_DONTFORK}, store: hasOmittedPages, operands: []operand{one}},
-	{calls: []event.Call{unix.SYS_PRCTL}, arguments: map[int]int{0: unix.PR_SET_CHILD_SUBREAPER},
-		store: hasSubreaper, operands: []operand{one}},
+	{function: "forbid_checkpoints", calls: []event.Call{unix.SYS_MADVISE},
+		isPrologue: true, arguments: map[int]int{2: unix.MADV_DONTFORK}},
+	{function: "forbid_checkpoints", calls: []event.Call{unix.SYS_PRCTL},
+		isPrologue: true, arguments: map[int]int{0: unix.PR_SET_CHILD_SUBREAPER}},
 	{function: "enter_strict_mode", calls: []event.Call{unix.SYS_PRCTL}, arguments: map[int]int{0: unix.PR_SET_SECCOMP, 1: unix.SECCOMP_MODE_STRICT}},
 	{function: "enter_strict_mode", calls: []event.Call{unix.SYS_SECCOMP}, arguments: map[int]int{0: unix.SECCOMP_SET_MODE_STRICT, 1: 0, 2: 0}},
 	{function: "install_filter", calls: []event.Call{unix.SYS_PRCTL}, arguments: map[int]int{0: unix.PR_SET_SECCOMP, 1: unix.SECCOMP_MODE_FILTER}},
@@ -133,18 +115,13 @@ var handlers = []handler{
 	{function: "execute_masked_wait", calls: []event.Call{unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2}, operands: []operand{argument4}},
 
 	{function: "execute_clone", calls: []event.Call{unix.SYS_CLONE, event.CallThreadCreate, unix.SYS_FORK, unix.SYS_VFORK}},
-	{calls: []event.Call{unix.SYS_SET_TID_ADDRESS}, store: exitFutex, operands: []operand{argument0}, result: threadID},
-	{calls: []event.Call{unix.SYS_SET_ROBUST_LIST}, store: robustList, operands: []operand{argument0}},
-	// The parent may next read a file that is the output of a privileged child.
-	{function: "flush_relays", calls: []event.Call{unix.SYS_WAIT4, unix.SYS_WAITID}, isEpilogue: true, operands: []operand{}},
+	{function: "execute_thread_setting", calls: []event.Call{unix.SYS_SET_TID_ADDRESS, unix.SYS_SET_ROBUST_LIST}},
+	{function: "execute_child_wait", calls: []event.Call{unix.SYS_WAIT4, unix.SYS_WAITID}},
 	{function: "exit_thread", calls: []event.Call{unix.SYS_EXIT}, isPrologue: true, operands: []operand{argument0}},
 	{function: "exit_process", calls: []event.Call{unix.SYS_EXIT_GROUP}, isPrologue: true, operands: []operand{argument0}},
 
-	// These pseudo-calls only report. The hooks pass their result.
-	{calls: []event.Call{event.CallPreempt}, result: stepCount},
-	{calls: []event.Call{event.CallAESKey}, result: null},
-	{calls: []event.Call{event.CallResume, event.CallFault, event.CallParallel,
-		event.CallTLSRead, event.CallTLSWrite, event.CallRandomBytes, event.CallCipherKey}, result: argument3},
+	{function: "get_reported_result", calls: []event.Call{event.CallPreempt, event.CallResume, event.CallFault, event.CallParallel,
+		event.CallTLSRead, event.CallTLSWrite, event.CallRandomBytes, event.CallCipherKey, event.CallAESKey}},
 	{function: "copy_probed_memory", calls: []event.Call{event.CallUnsupported}, isPrologue: true, feature: event.FeatureProbedCalls},
 	{function: "execute_instruction", calls: []event.Call{event.CallInstruction}},
 	{function: "execute_semaphore", calls: []event.Call{event.CallSemaphoreWait, event.CallSemaphorePost, event.CallSemaphoreValue}},
@@ -152,7 +129,7 @@ var handlers = []handler{
 
 func (h *handler) formatDeclaration() string {
 	result, parameters := "long", ", struct call *"
-	if h.isPrologue || h.isEpilogue {
+	if h.isPrologue {
 		result = "void"
 	}
 	if h.operands != nil {
@@ -177,32 +154,18 @@ func (h *handler) formatCondition() string {
 	return condition
 }
 
-func (h *handler) formatStatement() (statement string) {
-	var operands string
+func (h *handler) formatStatement() string {
+	parameters := "thread"
 	if h.operands == nil {
-		operands = ", call"
+		parameters += ", call"
 	}
 	for _, current := range h.operands {
-		operands += ", " + string(current)
+		parameters += ", " + string(current)
 	}
-	if h.store != "" {
-		statement = fmt.Sprintf("%s = (typeof(%[1]s))%s; ", h.store, h.operands[0])
+	if h.isPrologue {
+		return fmt.Sprintf("%s(%s)", h.function, parameters)
 	}
-	switch {
-	case h.result != "":
-		return statement + "return " + string(h.result)
-	case h.followUp != 0:
-		return fmt.Sprintf("long result = invoke_call(thread); if (!result || result == -%d) { INVOKE(%d%s); } return result",
-			h.partialError, h.followUp, operands)
-	case h.function == "":
-		return statement
-	case h.isPrologue:
-		return fmt.Sprintf("%s(thread%s)", h.function, operands)
-	case h.isEpilogue:
-		return fmt.Sprintf("long result = invoke_call(thread); %s(thread%s); return result", h.function, operands)
-	default:
-		return fmt.Sprintf("return %s(thread%s)", h.function, operands)
-	}
+	return fmt.Sprintf("return %s(%s)", h.function, parameters)
 }
 
 // writeHandlers defines CALL_HANDLERS, which declares the functions, and HANDLER_CASES, the body of a switch over call->number.
@@ -210,7 +173,7 @@ func writeHandlers(output *bytes.Buffer) {
 	statements, isDeclared := map[event.Call]string{}, map[string]bool{}
 	output.WriteString("\n#define CALL_HANDLERS")
 	for _, h := range handlers {
-		if h.function != "" && !isDeclared[h.function] {
+		if !isDeclared[h.function] {
 			fmt.Fprintf(output, " \\\n  %s;", h.formatDeclaration())
 		}
 		isDeclared[h.function] = true

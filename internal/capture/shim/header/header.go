@@ -35,13 +35,6 @@ func Generate() []byte {
 	for _, text := range texts {
 		fmt.Fprintf(output, "#define %s %q\n", text.name, text.value)
 	}
-	output.WriteString("#define IS_DOUBLE_MAPPED(name, program) (")
-	nameSize := 0
-	for _, file := range doubleMappedFiles {
-		fmt.Fprintf(output, "(is_equal(name, %q) && has_suffix(program, %q)) || ", file.name, file.programSuffix)
-		nameSize = max(nameSize, len(file.name)+1)
-	}
-	fmt.Fprintf(output, "false)\n#define DOUBLE_MAPPED_NAME_SIZE %d\n", nameSize)
 	fmt.Fprintf(output, "#define COMMON_FUNCTIONS \"%s\"\n#define COMMON_FUNCTION_COUNT %d\n", strings.Join(commonFunctions, `\0`), len(commonFunctions))
 
 	output.WriteString("\n#ifndef __ASSEMBLER__\n#include <stdint.h>\n")
@@ -61,7 +54,6 @@ func Generate() []byte {
 	writeStruct[shm.Frame](output, "frame")
 	writeStruct[shm.Thread](output, "thread")
 	writeStruct[shm.Context](output, "context")
-	writeStruct[checkpoint.FileIdentity](output, "file_identity")
 	writeStruct[checkpoint.RecordedProcess](output, "recorded_process")
 	writeStruct[checkpoint.RecordedThread](output, "recorded_thread")
 	writeStruct[event.BufferSpec](output, "buffer_spec")

@@ -30,6 +30,7 @@ type instructionSpec struct {
 // The first instruction that matches applies.
 var instructions = []instructionSpec{
 	{Kind: event.InstructionStep, Opcode: event.StepOpcode},
+	{Kind: event.InstructionKeySchedule, Opcode: 0x42, ModRM: 0x10}, // the two bytes that follow the opcode of the lea
 	{Kind: event.InstructionRDTSC, Opcode: 0x31, Registers: writesEAX | writesEDX},
 	{Kind: event.InstructionRDTSCP, Opcode: 0x01, ModRM: 0xf9, Registers: writesEAX | writesECX | writesEDX},
 	{Kind: event.InstructionCPUID, Opcode: 0xa2, Registers: writesEAX | writesEBX | writesECX | writesEDX},

@@ -25,13 +25,10 @@ var texts = []struct{ name, value string }{
 	{"INSTALLED_FILE_PREFIX", "/usr/"},
 	{"SEMAPHORE_PATH_PREFIX", event.SemaphorePathPrefix},
 	{"SQLITE_HEADER", "SQLite format 3"},
+	{"DOUBLE_MAPPED_FILE", "doublemapper"},
 	{"WAL_INDEX_SUFFIX", "-shm"},
 	{"WAL_SUFFIX", "-wal"},
 }
-
-// doubleMappedFiles are the memory files that a runtime maps twice, to write and to execute its code. Each of these runtimes uses one
-// mapping if it cannot extend the file. "vmem" is AsmJit's name, whose other users may lack Erlang's fallback.
-var doubleMappedFiles = []struct{ name, programSuffix string }{{"doublemapper", ""}, {"vmem", "/beam.smp"}}
 
 // limits are the shim's limits and policies that do not depend on the configuration.
 var limits = []constant{
@@ -67,13 +64,9 @@ var limits = []constant{
 	{"SQLITE_LOCK_OFFSET", 0x40000000}, // PENDING_BYTE, which SQLite locks before it reads a database
 	{"WAL_REGION_SIZE", 32 << 10},
 	{"WAL_HEADER_COPY_SIZE", 48},
-	{"WAL_HEADER_SIZE", 136},        // two copies of the index header, and the checkpoint information
-	{"NSCD_HEADER", 120<<32 | 2},    // the version and the header size of a database
-	{"MIN_PARALLEL_SIZE", 64 << 10}, // of an input that takes longer to process than a thread takes to wake
-	{"SPIN_TICKS", 50_000},
-	{"FIRST_YIELD_INTERVAL", uint64(50 * time.Microsecond)}, // the others may only wait for a lock of the yielding thread
-	{"YIELD_INTERVAL", uint64(time.Millisecond)},
-	{"MAX_YIELD_COUNT", 20},
+	{"WAL_HEADER_SIZE", 136},                            // two copies of the index header, and the checkpoint information
+	{"NSCD_HEADER", 120<<32 | 2},                        // the version and the header size of a database
+	{"MIN_PARALLEL_SIZE", 64 << 10},                     // of an input that takes longer to process than a thread takes to wake
 	{"RACE_TIME_SLICE", uint64(100 * time.Microsecond)}, // for each waiting thread, if the running one has data races
 	{"KEPT_DESCRIPTOR_LIMIT", 1024},                     // a higher number would enlarge the descriptor table that each fork copies
 
@@ -82,13 +75,13 @@ var limits = []constant{
 	{"MAX_DESCRIBED_DESCRIPTOR_COUNT", 16 << 10},
 	{"LOW_DESCRIPTOR_LIMIT", 16},
 	{"MAX_SHIM_SIZE", 256 << 10},
-	{"RELAY_TIMEOUT", uint64(2 * time.Second)}, // for the output of a privileged child
+	{"RELAY_TIMEOUT", uint64(2 * time.Second)}, // for the output of a child that has ended
 	{"UNMOUNT_RETRY_COUNT", 25},
 	{"UNMOUNT_RETRY_INTERVAL", uint64(10 * time.Millisecond)},
 
 	// See client/record_file_ranges.c.
 	{"MIN_LARGE_FILE_SIZE", 1 << 20},
-	{"MIN_FILE_RANGE_SIZE", 1024}, // exceeds the headers that the dynamic loader reads of each library
+	{"MIN_FILE_RANGE_SIZE", 512},
 	// The usage of the ring from which payloads are omitted, for a file that fits below the first share and for one that does not.
 	{"FILE_RING_PERCENT", 95},
 	{"OMITTED_FILE_RING_PERCENT", 10},

@@ -80,10 +80,9 @@ func writeCallTable(output *bytes.Buffer) {
 	output.WriteString("}\n")
 }
 
-func getRequiredFeatures(example *event.Event, spec *event.Spec) event.Features {
+// writeSpec takes an example of the call, which selects the variant.
+func getRequiredFeatures(spec *event.Spec) event.Features {
 	switch {
-	case example.Call == unix.SYS_IOCTL && example.Arguments[1] == event.IoctlSetFileAttributes:
-		return event.FeatureFileAttributes
 	case spec.Flags&event.FlagFutexWrite != 0:
 		return event.FeatureFutexWrites
 	case spec.Flags&event.FlagAdded != 0:
@@ -93,14 +92,13 @@ func getRequiredFeatures(example *event.Event, spec *event.Spec) event.Features 
 	}
 }
 
-// writeSpec takes an example of the call, which selects the variant.
 func writeSpec(output *bytes.Buffer, index int, example *event.Event, spec *event.Spec, firstVariant int, selector uint32) {
 	if len(spec.Variants) == 0 {
 		firstVariant = 0
 	}
 	effects, created := describeDescriptorEffects(example, spec)
 	fmt.Fprintf(output, "  [%d] = {%#x, %#x, %d, %d, %d, %d, %d, %d, %#x, %#x, %#x, {",
-		index, getRequiredFeatures(example, spec), spec.Flags, len(spec.Arguments), spec.Errno,
+		index, getRequiredFeatures(spec), spec.Flags, len(spec.Arguments), spec.Errno,
 		len(spec.Buffers), spec.SelectorArgument, len(spec.Variants), firstVariant, selector, encodeBits(effects), encodeBits(created))
 	for _, buffer := range spec.Buffers {
 		fmt.Fprintf(output, "{%d, %d, %d, %d, %d, %d, %d},", buffer.Direction, buffer.Shape, buffer.Role, buffer.Argument, buffer.CountArgument, buffer.Offset, buffer.Size)

@@ -50,7 +50,7 @@ func execRecorded(ringPath string, argv []string) error {
 		return err
 	}
 	simulated, _ := strconv.Atoi(os.Getenv(deniedVariable)) // RecordWith has set it
-	restrictions := shim.Restrictions{Denied: denied | shim.Capabilities(simulated), MappedChunkCount: shim.GetMappedChunkCount()}
+	restrictions := shim.Restrictions{Denied: denied | shim.Capabilities(simulated)}
 	return errors.Join(os.Unsetenv(ringVariable), os.Unsetenv(deniedVariable), shim.ExecRecorded(image, ringPath, restrictions, path, argv))
 }
 
@@ -123,7 +123,7 @@ func RecordWith(t testing.TB, options Options, argv ...string) (*Log, Outcome) {
 	if log.script.Processor = processor.GetHost().Encode(); options.Processor != nil {
 		log.script.Processor = options.Processor.Encode()
 	}
-	reader, err := ring.NewReader(mapping, ring.SpillDirectories{})
+	reader, err := ring.NewReader(mapping)
 	requireSuccess(t, err)
 	drainRing(reader, log)
 	<-exited

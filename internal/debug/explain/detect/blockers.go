@@ -1,9 +1,9 @@
 package detect
 
 import (
+	"fmt"
 	"time"
 
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 )
@@ -12,8 +12,10 @@ import (
 type strength int
 
 const (
+	// strengthCircumstantial means that a count or the state of a thread makes the hold a candidate.
+	strengthCircumstantial strength = iota
 	// strengthRelated means that decoded requests concern what the waiter needed, and do not show the hold itself.
-	strengthRelated strength = iota
+	strengthRelated
 	// strengthOverlapping means that decoded footprints may overlap, and strengthExact that they are equal.
 	strengthOverlapping
 	strengthExact
@@ -27,9 +29,9 @@ type blocker struct {
 	kind     finding.Kind
 	strength strength
 	// end is zero if the hold was not released.
-	end time.Time
-	// fact states the hold.
-	fact *fact.Fact
+	start, end time.Time
+	// text follows the actor's name in a sentence.
+	text string
 	// request began the hold, or is nil. notes and steps have the roles of its requests and calls.
 	request *graph.Request
 	notes   map[*graph.Request]string
@@ -38,13 +40,17 @@ type blocker struct {
 	key string
 	// isOutstanding means that the hold is request itself, which had no reply yet.
 	isOutstanding bool
-	// doubt, if not nil, says why the hold may not have delayed the wait.
-	doubt *fact.Fact
+	// isCapacity means that the hold is one of several interchangeable ones, so that it closes no cycle.
+	isCapacity bool
+	// isPossibility means that text states a hold which the requests suggest and do not show.
+	isPossibility bool
+	// doubt, if not empty, is a sentence on why a hold that certainly existed may not have delayed the wait.
+	doubt string
 }
 
-func newRequestBlocker(held *graph.Request, kind finding.Kind, evidence strength, note string, stated *fact.Fact) *blocker {
-	return &blocker{process: held.ID.Process, thread: held.Thread, kind: kind, strength: evidence, fact: stated, request: held,
-		notes: map[*graph.Request]string{held: note}}
+func newRequestBlocker(held *graph.Request, kind finding.Kind, evidence strength, note, format string, arguments ...any) *blocker {
+	return &blocker{process: held.ID.Process, thread: held.Thread, kind: kind, strength: evidence, start: held.SendTime,
+		text: fmt.Sprintf(format, arguments...), request: held, notes: map[*graph.Request]string{held: note}}
 }
 
 // setRelease notes the end of a hold. release may be nil.
@@ -53,6 +59,23 @@ func (b *blocker) setRelease(release *graph.Request, note string) *blocker {
 		b.end, b.notes[release] = release.SendTime, note
 	}
 	return b
+}
+
+// getWaiterNote returns the role of the call that the hold delayed. isFirst marks the wait of the failing script.
+func (b *blocker) getWaiterNote(isFirst bool) string {
+	switch {
+	case isFirst && b.kind == finding.Timeout:
+		return "times out"
+	case b.isPossibility || b.doubt != "":
+		return "possibly waits for it"
+	default:
+		return "waits for it"
+	}
+}
+
+// coversWait reports whether the hold lasted from before the middle of a wait until after it.
+func (b *blocker) coversWait(waited *graph.Wait) bool {
+	return b.start.Before(waited.GetMiddle()) && (b.end.IsZero() || b.end.After(waited.GetMiddle()))
 }
 
 // getSessionEnd returns when the connection of a request was closed.

@@ -3,161 +3,60 @@ package detect
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"reprise/internal/analysis/causal"
-	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
-	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 )
 
-// Where no evidence gives another script a role, a finding quotes that script's recorded calls and says that their effect is unknown.
+// Where no evidence gives another script a role, a finding lists that script's recorded calls and says that their effect is unknown.
 // They never change the kind, the rank or the confidence of the finding.
 
 // maxContextCount bounds the calls of each kind that a finding lists.
 const maxContextCount = 3
 
-// AddContext quotes what other actors did around the request in which a finding shows.
-func (d *FailureDetector) AddContext(ctx context.Context, found *finding.Finding) {
-	shown := found.GetShownRequest()
-	if !d.HasOtherActor(found) && (shown == nil || !shown.ViolatesCheckByItself()) {
-		if shown != nil && shown.IsRefused() && found.UnblockedWait == nil {
-			found.UnblockedWait = d.NewRequestWait(shown, shown.GetEndTime())
-		}
-		switch {
-		case shown == nil:
-			d.addPeerActivity(found)
-			d.addPredecessors(ctx, found)
-		case shown.IsFile:
-			d.addLastWrites(found, shown)
-		default:
-			d.addOtherSide(found, shown)
-		}
+// describeSent returns the text of a request. That of a binary one is unreadable, and is left to its step.
+func describeSent(subject *graph.Request) string {
+	if subject.IsBinary() {
+		return "an undecoded message"
 	}
-	if found.Kind == finding.ExpiredLock || found.Fault != nil && !d.HasOtherActor(found) {
-		d.addEarlierDelay(found, shown)
-	}
-	if len(found.ContextSteps) > 0 {
-		found.AddContext(fact.UnknownEffect)
-	}
-	d.addFailedScripts(found)
+	return subject.Text.Sent
 }
 
-// HasOtherActor reports whether a finding gives a role to more than one actor.
-func (d *FailureDetector) HasOtherActor(found *finding.Finding) bool {
-	requests := found.ListRequests()
-	return found.Kind != finding.ExternalWrite &&
-		(slices.ContainsFunc(found.AccessSteps, func(step *graph.Step) bool { return !d.IsOwn(step.ID.Process) }) ||
-			slices.ContainsFunc(requests, func(other *graph.Request) bool { return !d.IsSameActor(other, requests[0]) }))
-}
-
-// addFailedScripts says how the other scripts of a finding ended, if they did not exit with 0. Their work may be incomplete.
-func (d *FailureDetector) addFailedScripts(found *finding.Finding) {
-	isInvolved := map[int]bool{}
-	for part := range found.Notes {
-		isInvolved[d.GetScriptIndex(part.ID.Process)] = true
-		isInvolved[part.ID.Process] = isInvolved[part.ID.Process] || graph.IsSignaled(&d.Processes[part.ID.Process])
+// addActivity says what else happened at the peer during a wait that has no blocker.
+func (a *peerActivity) addActivity(found *finding.Finding) {
+	const minDuration = 100 * time.Millisecond
+	isLong := a.waited.GetDuration() >= minDuration
+	if a.sent.WaitsForMessage() && isLong {
+		a.addMissingProducer(found, a.waited)
 	}
-	for _, step := range slices.Concat(found.AccessSteps, found.ContextSteps) {
-		isInvolved[d.GetScriptIndex(step.ID.Process)] = true
-	}
-	for _, index := range slices.Sorted(maps.Keys(isInvolved)) {
-		if isInvolved[index] && !d.IsOwn(index) && d.Processes[index].WaitStatus > 0 && d.HasEndedBefore(index, d.Failure.Time) {
-			found.AddContext(fact.NewProcessEnd(d.Graph, index))
-		}
-	}
-}
-
-// addLastWrites quotes the last decoded write of each of a few programs to the footprint of shown.
-func (d *Detector) addLastWrites(found *finding.Finding, shown *graph.Request) {
-	subject := graph.FindLast(shown.Operations, func(own *graph.Operation) bool {
-		return (own.IsRead() || own.Kind == protocol.KindCounter) && !own.IsBookkeeping() && own.Extent != protocol.ExtentDescendants
-	})
-	if subject == nil || shown.IsOpaque || !shown.HasReply() || subject.IsStateRead() || found.Kind == finding.ExternalWrite {
+	if a.sent.IsFile || a.sent.WaitsForMessage() || a.waited.AttemptCount > 1 && !a.isRefusal {
 		return
 	}
-	if !shown.IsRefused() && !slices.ContainsFunc(shown.Operations, func(own *graph.Operation) bool {
-		earlier, _ := d.ListNeighbors(own)
-		return !own.IsBookkeeping() && slices.ContainsFunc(earlier, (*graph.Operation).IsWrite)
-	}) {
-		found.AddContext(fact.NewEmptySearch(d.Graph, fact.EarlierWrite))
+	own := a.findOwnSocket()
+	isSilent := own != nil && !own.Description.IsDatagram() && own.FirstReceive.IsZero()
+	if isSilent && isLong && a.waited.Awaited != nil && !a.waited.Awaited.IsConnecting {
+		found.AddStatement("The connection was established, and no byte arrived on it.")
 	}
-	before, _ := d.ListNeighbors(subject)
-	isListed := map[string]bool{}
-	for _, write := range slices.Backward(before) {
-		program := d.getProgramName(write.Request)
-		if len(isListed) < maxContextCount && !isListed[program] && d.MayHaveAffected(write, subject) && write.Kind != protocol.KindPop &&
-			found.Notes[write.Request] == "" {
-			isListed[program] = true
-			d.addCalls(found, fact.NewNearbyCalls(d.Graph, shown, "", write.Request), write.Request)
-		}
-		if write.IsBlindWrite() && write.Target == subject.Target {
-			break
-		}
+	if len(a.answered) > 0 && isLong {
+		found.AddStatement("The service answered %s meanwhile.", display.FormatCount(len(a.answered), "other request", "other requests"))
 	}
-}
-
-func (d *Detector) addCalls(found *finding.Finding, stated *fact.Fact, requests ...*graph.Request) {
-	found.AddContext(stated)
-	for _, other := range requests {
-		found.ContextSteps = append(found.ContextSteps, d.NewRequestStep(other, ""))
+	stepCount := len(found.ContextSteps)
+	a.addOutstandingRequests(found)
+	a.addOpenTransactions(found)
+	if len(found.ContextSteps) == stepCount &&
+		(isSilent && (isLong || !own.Disconnect.IsZero()) || a.isRefusal && (a.sent.IsNotification || a.sent.IsSessionSetup())) {
+		a.addOpenConnections(found)
 	}
-}
-
-// addPeerActivity says what else happened at the peer, or in the process, during a wait that has no blocker.
-func (d *Detector) addPeerActivity(found *finding.Finding) {
-	waited := found.UnblockedWait
-	if waited == nil || waited.Request != nil && (waited.Request.IsFile || waited.Request.WaitsForMessage()) {
-		return
-	} else if waited.Request == nil && (waited.Awaited == nil || waited.Awaited.Peer.IsZero()) {
-		d.addBusyThreads(found, waited)
-		return
+	a.addEarlierRequests(found, a.sent)
+	if len(found.ContextSteps) > stepCount {
+		found.AddStatement("The recording does not show whether that had an effect on it.")
 	}
-	activity := d.newPeerActivity(waited)
-	if waited.AttemptCount > 1 && !activity.isRefusal {
-		return
-	}
-	activity.addOutstandingRequests(found)
-	activity.addOpenTransactions(found)
-	activity.addRequestCounts(found)
-	own, sent := activity.findOwnSocket(), activity.sent
-	isSessionRefused := activity.isRefusal && (sent.IsNotification || sent.IsSessionSetup())
-	if sent.HasError(protocol.ErrorConnectionLimit) || len(found.Context) == 0 &&
-		(isSessionRefused || own != nil && own.FirstReceive.IsZero()) {
-		activity.addOpenConnections(found)
-	}
-}
-
-// addBusyThreads quotes the waits of the other threads of a process. The recording does not show which of them owns a lock.
-func (d *Detector) addBusyThreads(found *finding.Finding, waited *graph.Wait) {
-	isListed := map[uint32]bool{waited.Thread: true}
-	for _, block := range d.GetTimeline(waited.Process).Blocks {
-		if isListed[block.Thread] || len(found.Context) >= maxContextCount {
-			continue
-		}
-		isListed[block.Thread] = true
-		inner := d.FindThreadWait(waited.Process, block.Thread, waited)
-		if inner != nil && (inner.Request != nil && !inner.IsIdle && !inner.Request.IsBinary() || inner.HasBlock(inspect.BlockOnFileLock)) {
-			d.addDelay(found, inner, fact.NewConcurrentWait(d.Graph, inner))
-		}
-	}
-}
-
-// addDelay quotes a wait, which opening states, with its chain.
-func (d *Detector) addDelay(found *finding.Finding, waited *graph.Wait, opening *fact.Fact) {
-	delay, _ := d.explainWait(waited)
-	if waited.Request != nil {
-		d.addPeerActivity(delay)
-	}
-	found.ContextSteps = slices.Concat(found.ContextSteps, delay.AccessSteps, delay.ContextSteps)
-	d.addCalls(found, opening, delay.ListRequests()...)
-	found.Context = slices.Concat(found.Context, delay.Facts[1:], delay.Context)
 }
 
 // addOutstandingRequests lists the slowest requests that were in flight during the wait.
@@ -168,7 +67,19 @@ func (a *peerActivity) addOutstandingRequests(found *finding.Finding) {
 	slowest := slices.DeleteFunc(slices.Clone(a.outstanding), func(other *graph.Request) bool { return isSameLibrary(other, a.sent) })
 	slices.SortStableFunc(slowest, func(first, second *graph.Request) int { return cmp.Compare(getDuration(second), getDuration(first)) })
 	for _, other := range slowest[:min(len(slowest), maxContextCount)] {
-		found.AddContext(fact.NewOutstandingCall(a.Graph, other, a.sent), a.NewRequestStep(other, "has no reply at that time"))
+		result := "got no reply"
+		if other.ReplyAccess != 0 {
+			result = "took " + a.DescribeDuration(other.SendTime, other.ReplyTime)
+		}
+		order := "before"
+		if other.SendTime.After(a.sent.SendTime) {
+			order = "after"
+		}
+		found.AddContext(a.NewRequestStep(other, "has no reply at that time"), "%s sent %s %s it, which %s.",
+			a.GetActorName(other, a.sent), describeSent(other), order, result)
+	}
+	if count := len(slowest) - maxContextCount; count > 0 {
+		found.AddStatement("%s no reply at that time.", display.FormatCount(count, "more request had", "more requests had"))
 	}
 }
 
@@ -182,33 +93,79 @@ func (a *peerActivity) addOpenTransactions(found *finding.Finding) {
 		})
 		if index >= 0 && count < maxContextCount && a.mayHaveWaitedForLock() {
 			count++
-			a.addCalls(found, fact.NewOpenTransaction(a.Graph, open.statements[index], a.sent), open.statements[index])
+			statement := open.statements[index]
+			found.AddContext(a.NewRequestStep(statement, "runs in an open transaction"),
+				"%s had run %s in a transaction that was still open.",
+				a.GetActorName(statement, a.sent), statement.Text.Sent)
 		}
-	}
-}
-
-// addRequestCounts lists the scripts with most requests in the minute before a rate limit refused one.
-func (a *peerActivity) addRequestCounts(found *finding.Finding) {
-	if !a.sent.HasError(protocol.ErrorRateLimit) {
-		return
-	}
-	recent := slices.DeleteFunc(slices.Clone(a.Requests), func(other *graph.Request) bool {
-		age := a.sent.SendTime.Sub(other.SendTime)
-		return other.ChannelID != a.sent.ChannelID || other.IsNotification || age <= 0 || age >= time.Minute
-	})
-	groups := groupByScript(a.Reader, recent, func(other *graph.Request) int { return other.ID.Process })
-	for _, group := range groups[:min(len(groups), maxContextCount)] {
-		a.addCalls(found, fact.NewRequestCount(a.Graph, group, a.sent), group[len(group)-1])
 	}
 }
 
 func (a *peerActivity) addOpenConnections(found *finding.Finding) {
 	groups := a.groupOpenConnections()
 	for _, handles := range groups[:min(len(groups), maxContextCount)] {
-		if setup := handles[0].Setup; setup != nil {
-			found.AddContext(fact.NewOpenConnections(a.Graph, handles), a.NewNotedStep(setup, "is open at that time"))
+		if first := handles[0]; first.Setup != nil {
+			found.AddContext(a.NewNotedStep(first.Setup, "is open at that time"), "%s had %s open to that peer.",
+				a.getHolderName(first.Process, first.GetThread(), a.waited), display.FormatCount(len(handles), "connection", "connections"))
 		}
 	}
+}
+
+// addEarlierRequests lists, for a peer whose keys may depend on each other, what other actors had sent it that was no known read.
+func (d *Detector) addEarlierRequests(found *finding.Finding, shown *graph.Request) {
+	isCandidate := func(other *graph.Request) bool {
+		if other.Channel != shown.Channel && other.Address != shown.Address || other.IsNotification || other.IsFile ||
+			other.IsSessionSetup() || other.IsSessionEnd() {
+			return false
+		}
+		hasUnknownEffect := other.MayHaveWritten() && (!other.HasIndependentKeys() || other.Action == 0) ||
+			other.Action.HasAny(protocol.ActionDefine|protocol.ActionTerminate)
+		isListed := slices.ContainsFunc(found.ContextSteps, func(step *graph.Step) bool { return step.Request == other })
+		return hasUnknownEffect && !isListed && other.SendTime.Before(shown.GetEndTime()) && !other.IsFailed() &&
+			(!d.IsSameActor(other, shown) || found.Kind == finding.ExternalWrite && found.Notes[other] == "") &&
+			!isSameLibrary(other, shown)
+	}
+	var earlier []*graph.Request // latest first
+	for _, other := range slices.Backward(d.Requests) {
+		if isCandidate(other) {
+			earlier = append(earlier, other)
+		}
+	}
+	groups := groupByScript(d.Reader, earlier, func(other *graph.Request) int { return other.ID.Process })
+	slices.SortFunc(groups, func(first, second []*graph.Request) int { return second[0].Position - first[0].Position })
+	for _, group := range groups[:min(len(groups), maxContextCount)] {
+		d.addRequestsOfScript(found, group, shown)
+	}
+}
+
+// addRequestsOfScript takes requests that are latest first.
+func (d *Detector) addRequestsOfScript(found *finding.Finding, requests []*graph.Request, shown *graph.Request) {
+	var texts []string
+	for _, other := range slices.Backward(requests[:min(len(requests), maxContextCount)]) {
+		found.ContextSteps = append(found.ContextSteps, d.NewRequestStep(other, "precedes it"))
+		if !other.IsBinary() && other.Text.Sent != "" {
+			texts = append(texts, other.Text.Sent)
+		}
+	}
+	name, count := d.GetActorName(requests[0], shown), display.FormatCount(len(requests), "request", "requests")
+	switch len(texts) {
+	case 0:
+		found.AddStatement("%s had sent that peer %s of unknown effect.", name, count)
+	case len(requests):
+		found.AddStatement("%s had sent that peer: %s.", name, strings.Join(texts, "; "))
+	default:
+		found.AddStatement("%s had sent that peer %s that may have changed it, among them: %s.", name, count, strings.Join(texts, "; "))
+	}
+}
+
+// AddPeerContext lists what other actors did at the peer of a reply that the finding leaves unexplained.
+func (d *Detector) AddPeerContext(found *finding.Finding) {
+	shown := found.GetUnexplainedRequest()
+	if shown == nil || len(found.ContextSteps) > 0 || shown.HasIndependentKeys() && !shown.IsRefused() {
+		return
+	}
+	d.newPeerActivity(&graph.Wait{Process: shown.ID.Process, Thread: shown.Thread, Start: shown.SendTime, End: shown.ReplyTime,
+		Request: shown, AttemptCount: 1}).addActivity(found)
 }
 
 // isSameLibrary reports whether other may be a message of the client library that sent shown, such as a heartbeat.
@@ -216,33 +173,34 @@ func isSameLibrary(other, shown *graph.Request) bool {
 	return other.IsBinary() && other.ID.Process == shown.ID.Process
 }
 
-// addPredecessors quotes the last calls of other scripts that inferred edges put before the end of the failed processes.
-// That covers the state which no request of the graph shows, such as the kernel's routes.
-func (d *FailureDetector) addPredecessors(ctx context.Context, found *finding.Finding) {
-	if !found.HasEvidence(finding.ChildError) && (found.Fault == nil || found.Fault.Call == nil || len(found.Context) > 0) {
-		return
-	}
-	isListed := map[int]bool{}
-	for _, source := range slices.Backward(d.Traces) {
-		edges, _ := d.ListRecentEdges(source.ID, graph.MaxSearchDistance, func(edge *causal.Edge) bool {
-			isOnPeer := slices.ContainsFunc(d.Observations, func(own *graph.Request) bool {
-				return own.ID == edge.ToRequest && !own.IsFile
-			})
-			return !isOnPeer && edge.IsInferred() && edge.Confidence != infer.Guess && !d.IsOwn(edge.From.Process) &&
-				d.Processes[source.ID.Process].WaitStatus > 0
-		}) // the commands report an unreadable index when they read its edges
-		for _, edge := range edges {
-			if script := d.GetScriptIndex(edge.From.Process); !isListed[script] && len(isListed) < maxContextCount {
-				step, _ := d.ReadAccessStep(ctx, edge.From) // its text says so if it cannot be read
-				isListed[script] = true
-				found.AddContext(fact.NewPredecessor(d.Graph, &edge), step)
-			}
-		}
-	}
+// DescribeOtherClients says what other actors had sent to the peer of shown. It returns nil if they had sent only reads.
+func (d *Detector) DescribeOtherClients(shown *graph.Request) []finding.Statement {
+	var listing finding.Finding
+	d.addEarlierRequests(&listing, shown)
+	return listing.Statements
 }
 
-// getProgramName returns the name of the script of subject without its run.
-func (d *Detector) getProgramName(subject *graph.Request) string {
-	program, _, _ := strings.Cut(d.GetScriptName(subject), "@")
-	return program
+// DescribePredecessors names the last calls of other scripts that inferred edges put before the end of a process, and returns their steps.
+// That covers the state which no request of the graph shows, such as the kernel's routes or the queues of an undecoded broker.
+func (d *FailureDetector) DescribePredecessors(ctx context.Context, end causal.AccessID) (statements []finding.Statement,
+	steps []*graph.Step) {
+	edges, _ := d.ListRecentEdges(end, end.Number, func(edge *causal.Edge) bool {
+		return edge.IsInferred() && !d.IsOwn(edge.From.Process)
+	}) // the commands report an unreadable index when they read its edges
+	isListed := map[int]bool{}
+	for _, edge := range edges {
+		script := d.GetScriptIndex(edge.From.Process)
+		if isListed[script] || len(steps) == maxContextCount {
+			continue
+		}
+		step, err := d.ReadAccessStep(ctx, edge.From)
+		if err != nil {
+			break
+		}
+		isListed[script], step.Note = true, "precedes it"
+		steps = append(steps, step)
+		statements = append(statements, finding.NewStatement("%s (%s) came before %s (%s).", step.FormatLocation(),
+			d.FormatCommand(edge.From.Process), d.FormatAccess(edge.To.Process, edge.To.Number), new(d.NewLink(&edge)).FormatReason()))
+	}
+	return statements, steps
 }

@@ -7,10 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 )
@@ -94,8 +91,8 @@ func (d *Detector) FindCycleOnOneFootprint(ctx context.Context, last *graph.Oper
 	})
 	if other != nil {
 		first = findMissing(other)
-	} else if found := d.findDiscardedAddition(first, last, before); found != nil {
-		return found
+	} else if base, lost := d.findDiscardedAddition(first, last, before, isForeign); lost != nil {
+		first, other = base, lost
 	}
 	switch {
 	case other == nil, last.IsRead() && !last.IsRejected() && hasUnexplainedValue(last, append([]*graph.Operation{first}, between...)):
@@ -112,30 +109,80 @@ func (d *Detector) FindCycleOnOneFootprint(ctx context.Context, last *graph.Oper
 	}
 }
 
-// NewUpdateCycle names: A reads, B writes, A writes or tries to. It returns nil if that is no anomaly.
+// findDiscardedAddition matches: A reads, B adds to the value, A reads again, and A writes an addition to what it had read first.
+// The second read, which a tool such as Ansible makes by itself, is then not the basis of the write.
+// A repetition of the first read is a poll, whose result the script uses. It returns the first read and B's write, or nil.
+func (d *Detector) findDiscardedAddition(reread, write *graph.Operation, before []*graph.Operation,
+	isForeign func(*graph.Operation) bool) (base, lost *graph.Operation) {
+	if !reread.IsRead() || !write.IsBlindWrite() || write.Value.State != protocol.StateKnown {
+		return nil, nil
+	}
+	lost = graph.FindLast(before, (*graph.Operation).IsWrite)
+	if lost == nil || !isForeign(lost) || lost.Target != write.Target || lost.Value.State != protocol.StateKnown {
+		return nil, nil
+	}
+	earlier, _ := d.SplitAt(before, lost.Position)
+	if base, _ = d.FindOwnPrevious(write, earlier); base == nil || !base.IsRead() || base.IsSameAttempt(reread.Request) ||
+		hasAllTokens(write.Value.Bytes, lost.Value.Bytes) || hasAllTokens(lost.Value.Bytes, write.Value.Bytes) {
+		return nil, nil
+	}
+	isExtendedByBoth := func(value []byte) bool {
+		return len(graph.ListTokens(value)) > 0 && hasAllTokens(slices.Concat(lost.Key, []byte(" "), lost.Value.Bytes), value) &&
+			hasAllTokens(slices.Concat(write.Key, []byte(" "), write.Value.Bytes), value)
+	}
+	if base.Value.State == protocol.StateKnown && !base.IsGuessed {
+		if isExtendedByBoth(base.Value.Bytes) {
+			return base, lost
+		}
+		return nil, nil
+	}
+	for line := range bytes.Lines(base.Received) { // a configuration, of which one line has the value
+		if !hasAllTokens(write.Key, line) && isExtendedByBoth(line) {
+			return base, lost
+		}
+	}
+	return nil, nil
+}
+
+// hasAllTokens reports whether text contains every token of part.
+func hasAllTokens(text, part []byte) bool {
+	whole := string(text)
+	return !slices.ContainsFunc(graph.ListTokens(part), func(token string) bool { return !graph.ContainsWord(whole, token) })
+}
+
+// NewUpdateCycle names: A reads, B writes, A writes or tries to.
 func (d *Detector) NewUpdateCycle(read, other, write *graph.Operation) *finding.Finding {
+	name, otherName := d.GetActorName(write.Request, other.Request), d.GetActorName(other.Request, write.Request)
 	var found *finding.Finding
 	switch {
 	case write.IsInsert() && other.Kind != protocol.KindDelete && (read.IsWide() || read.Value.State == protocol.StateAbsent):
-		if !write.IsRejected() && write.KeyColumns == "" && !d.haveCommonValue(write.Request, other.Request) {
+		if !write.IsRejected() && !d.haveCommonValue(write.Request, other.Request) && write.KeyColumns == "" {
 			return nil
 		}
 		row := cmp.Or(graph.FindFirst(other.Operations, func(own *graph.Operation) bool {
 			return own.IsWrite() && len(own.Field) == 0 && graph.MayOverlap(own, other)
 		}), other)
-		found = d.newCycle(finding.CheckThenInsert, row, read, row, write).AddNote(other, "inserts first").AddNote(write, "comes second")
+		found = finding.NewCycle(finding.CheckThenInsert, row, "%s checked %s and then inserted, but %s inserted %s in between.", name,
+			d.FormatTarget(read), otherName, d.FormatKey(row))
+		found.AddNote(other, "inserts first").AddNote(write, "inserts too")
 	case write.IsRejected() && other.Kind != protocol.KindDelete:
-		found = d.newCycle(finding.WriteConflict, other, read, other, write).AddNote(other, "changes it").AddNote(write, "is rejected")
+		found = finding.NewCycle(finding.WriteConflict, other, "%s %s %s after %s had read it, so %s's write was rejected.", otherName,
+			graph.DescribeChange(other, read, "changed"), d.FormatKey(other), name, name)
+		found.AddNote(other, "changes it").AddNote(write, "is rejected")
 	case write.Kind == protocol.KindWrite && !write.IsUncertain && (!read.IsWide() || write.IsGuessed):
 		if other.Outcome != protocol.OutcomeAcknowledged {
 			return nil
 		}
-		found = d.newCycle(finding.LostUpdate, write, read, other, write).AddNote(other, "lost write").AddNote(write, "overwrites it")
+		found = finding.NewCycle(finding.LostUpdate, write, "%s %s %s's %s after a stale read.", name,
+			graph.DescribeChange(other, write, "overwrote"), otherName, d.FormatKey(write))
+		found.AddNote(other, "lost write").AddNote(write, "overwrites it")
 	// The peer may have checked the condition again.
 	case write.IsUncertain || write.Kind == protocol.KindCompareAndSet || write.Kind == protocol.KindLock:
 		return nil
 	default:
-		found = d.newCycle(finding.CheckThenAct, other, read, other, write).AddNote(other, "changes it").AddNote(write, "comes afterwards")
+		found = finding.NewCycle(finding.CheckThenAct, other, "%s read %s, %s then %s it, and %s acted on the old state.", name,
+			d.FormatReadKey(read, other), otherName, graph.DescribeChange(other, read, "changed"), name)
+		found.AddNote(other, "changes it").AddNote(write, "acts on the old state")
 	}
 	found.Stale, found.Lost, found.Final = read, other, write
 	found.RequireCertainWrite(other, read)
@@ -149,21 +196,39 @@ func (d *Detector) NewUpdateCycle(read, other, write *graph.Operation) *finding.
 // newRereadCycle names: A reads, B writes, A reads.
 func (d *Detector) newRereadCycle(first, other, last *graph.Operation) *finding.Finding {
 	// A process that follows a file expects each read to return other bytes.
-	isFollowed := last.IsFile && last.Call == unix.SYS_READ && first.Opening == last.Opening
-	if isFollowed || first.HasEqualValue(last) || first.Received != nil && bytes.Equal(first.Received, last.Received) {
+	if last.FollowsFile && first.Opening == last.Opening && d.DescribeAttempts(last.Request) != "" {
 		return nil
 	}
-	found := d.newCycle(finding.NonRepeatableRead, other, first, other, last)
-	switch action := d.findActionBetween(other, last); {
-	case action != nil:
-		found = d.newCycle(finding.CheckThenAct, other, first, other, action, last).AddNote(action, "comes afterwards")
-	case last.Value.State == protocol.StateAbsent && other.Kind == protocol.KindDelete:
-		found.Kind = finding.CheckThenAct
+	if first.HasEqualValue(last) || first.Received != nil && bytes.Equal(first.Received, last.Received) {
+		return nil
+	}
+	name, otherName := d.GetActorName(last.Request, other.Request), d.GetActorName(other.Request, last.Request)
+	kind := finding.NonRepeatableRead
+	if first.IsWide() && last.IsWide() {
+		kind = finding.PhantomRead
+	}
+	found := finding.NewCycle(kind, other, "%s %s %s between two reads by %s.", otherName, graph.DescribeChange(other, last, "changed"),
+		d.FormatKey(other), name)
+	if last.Value.State == protocol.StateAbsent && other.Kind == protocol.KindDelete {
+		found = finding.NewCycle(finding.CheckThenAct, other, "%s found %s, but %s %s it before %s used it.", name,
+			d.FormatReadKey(first, other), otherName, graph.DescribeChange(other, last, "deleted"), name)
+	}
+	later, _ := d.ListActorRequests(last.Request, graph.MaxSpanLength)
+	if index := slices.IndexFunc(later, func(own *graph.Request) bool {
+		return own.Position > other.Position && !own.IsFile && slices.ContainsFunc(own.Operations, func(action *graph.Operation) bool {
+			return action.IsWrite() && action.ChannelID == last.ChannelID &&
+				(graph.MayOverlap(action, last) || strings.HasPrefix(action.Target, strings.TrimSuffix(last.Target, "*")))
+		})
+	}); index >= 0 {
+		found.Kind, found.Notes[later[index]] = finding.CheckThenAct, "acts on the old state"
+		found.SetStatement("%s read %s, %s then %s it, and %s acted on the old state with %s.", name, d.FormatReadKey(first, other),
+			otherName, graph.DescribeChange(other, last, "changed"), name, later[index].Text.Sent)
+	}
 	// SQLite repeats its reads of a file without waiting for anything.
-	case !first.IsFile && first.IsSameAttempt(last.Request) && d.IsEndOfPoll(first.Request):
+	if found.Kind == kind && !first.IsFile && first.IsSameAttempt(last.Request) && d.DescribeAttempts(first.Request) != "" {
 		found.Kind, found.IsCycle, found.IsAwaited = finding.ObservedWrite, false, true
-	case first.IsWide() && last.IsWide():
-		found.Kind = finding.PhantomRead
+		found.SetStatement("%s %s %s while %s polled it, and %s read that state.", otherName, graph.DescribeChange(other, last, "changed"),
+			d.FormatKey(other), name, name)
 	}
 	found.AddAlternative(last, d.newRereadAlternative(last, other))
 	return found.AddNote(first, "first read").AddNote(other, "changes it").AddNote(last, "second read")
@@ -189,10 +254,18 @@ func (d *Detector) newRereadAlternative(read, write *graph.Operation) finding.Al
 
 // newOverwriteCycle names: A writes, B writes, A reads.
 func (d *Detector) newOverwriteCycle(own, other, read *graph.Operation) *finding.Finding {
-	found := d.newCycle(finding.OverwrittenWrite, own, own, other, read)
-	found.RequireCertainWrite(other, read)
+	name, otherName := d.GetActorName(read.Request, other.Request), d.GetActorName(other.Request, read.Request)
+	found := finding.NewCycle(finding.OverwrittenWrite, own, "%s %s %s's %s before %s read it back.", otherName,
+		graph.DescribeChange(other, read, "overwrote"), name, d.FormatKey(own), name)
+	if other.Kind == protocol.KindDelete {
+		found.SetStatement("%s %s %s's %s before %s used it again.", otherName, graph.DescribeChange(other, read, "deleted"), name,
+			d.FormatKey(own), name)
+	}
+	if found.RequireCertainWrite(other, read); read.ChannelID != own.ChannelID {
+		found.AddStatement("The value reached %s through two hidden components, as %s.", name, d.FormatKey(read))
+	}
 	found.AddAlternative(read, finding.Alternative{Restored: own, Undone: other, IsExact: true})
-	return found.AddNote(own, "lost write").AddNote(other, "overwrites it").AddNote(read, "sees the result")
+	return found.AddNote(own, "lost write").AddNote(other, "overwrites it").AddNote(read, "reads "+otherName+"'s value")
 }
 
 // listCyclesAcrossFootprints matches: A uses y, B then writes y, and B uses x before A's last operation on x.
@@ -224,7 +297,7 @@ func (d *Detector) listCyclesAcrossFootprints(last *graph.Operation) (cycles []*
 				return (candidate.IsWrite() || last.IsWrite() && candidate.IsRead() && !candidate.IsImplicitRead() &&
 					candidate.Position < other.Position) && slices.Contains(span, candidate.Request)
 			})
-			if found := d.newCrossCycle(first, other, second, last); found != nil && !slices.ContainsFunc(cycles, found.HasSameFacts) {
+			if found := d.newCrossCycle(first, other, second, last); found != nil && !slices.ContainsFunc(cycles, found.HasSameStatements) {
 				cycles, distances[found] = append(cycles, found), getFootprintDistance(first, last)
 			}
 		}
@@ -247,31 +320,45 @@ func getFootprintDistance(first, second *graph.Operation) int {
 
 // newCrossCycle takes A's operations first and last, B's write after first, and B's operation before last or nil.
 func (d *Detector) newCrossCycle(first, other, second, last *graph.Operation) *finding.Finding {
+	name, otherName := d.GetActorName(last.Request, other.Request), d.GetActorName(other.Request, last.Request)
 	var found *finding.Finding
-	switch isUpdate := first.IsRead() && last.IsWrite(); {
-	case isUpdate && d.isStaleWrite(first, other, second, last):
-		found = d.newCycle(finding.StaleWrite, last, first, other, last)
+	switch {
+	case first.IsRead() && last.IsWrite() && other.Position < last.Position && (isCopiedInto(first, last) ||
+		second != nil && second.IsWrite() && second != other && !last.IsCumulative() && d.areAdjacent(first, last) &&
+			d.areAdjacent(other, second)):
+		found = finding.NewCycle(finding.StaleWrite, last, "%s read %s before %s changed it, and then wrote %s.", name, d.FormatKey(first),
+			otherName, d.FormatKey(last))
 		found.AddNote(first, "stale read").AddNote(other, "changes it").AddNote(last, "writes afterwards")
 	case second == nil:
 		return nil
-	case isUpdate && second.IsRead() && (first.ChannelID == last.ChannelID || !d.IsReadModifyWrite(other)):
-		found = d.newCycle(finding.WriteSkew, last, first, second, other, last)
+	case first.IsRead() && last.IsWrite() && second.IsRead() && (first.ChannelID == last.ChannelID || !d.IsReadModifyWrite(other)):
+		found = finding.NewCycle(finding.WriteSkew, last,
+			"%s read %s and wrote %s, while %s read %s and wrote %s. Neither saw the other's write.",
+			name, d.FormatTarget(first), d.FormatKey(last), otherName, d.FormatTarget(second), d.FormatTarget(other))
 		if last.IsInsert() && other.IsInsert() && bytes.Equal(last.Namespace, other.Namespace) {
-			found.Kind = finding.CheckThenInsert
+			found = finding.NewCycle(finding.CheckThenInsert, last,
+				"%s and %s each checked %s and then inserted. Neither saw the other's insert.", name, otherName, d.FormatKey(first))
 		}
-		found.AddNote(first, "stale read").AddNote(second, "stale read").AddNote(other, "writes").AddNote(last, "writes")
-	case d.isReadSkew(first, other, second, last):
-		found = d.newCycle(finding.ReadSkew, last, first, other, second, last)
+		found.AddNote(first, "misses "+otherName+"'s write").AddNote(second, "misses "+name+"'s write").AddNote(other,
+			"writes").AddNote(last, "writes")
+	case first.IsRead() && last.IsRead() && !last.IsRejected() && !last.IsCumulative() && (second != other || other.IsWide()) &&
+		!graph.MayOverlap(first, last) && d.areConsecutive(first, last) && d.areConsecutive(other, second) &&
+		(first.ChannelID == last.ChannelID || d.IsReadModifyWrite(other) == d.IsReadModifyWrite(second)):
+		found = finding.NewCycle(finding.ReadSkew, last, "%s read %s before %s changed it, and %s after that change.", name,
+			d.FormatKey(first), otherName, d.FormatTarget(last))
 		found.AddAlternative(last, finding.Alternative{Undone: second, IsExact: true})
-		found.AddNote(first, "first read").AddNote(other, "changes it").AddNote(second, "changes it").AddNote(last, "second read")
-	case d.isWriteCycle(first, other, second, last):
-		found = d.newCycle(finding.WriteCycle, last, first, other, second, last)
+		found.AddNote(first, "reads the old state").AddNote(other, "changes it").AddNote(second, "changes it").AddNote(last,
+			"reads the new state")
+	case first.IsBlindWrite() && last.IsBlindWrite() && other.IsBlindWrite() && second.IsBlindWrite() && second != other &&
+		d.areConsecutive(first, last) && d.areConsecutive(other, second) &&
+		(first.ChannelID == last.ChannelID || d.IsReadModifyWrite(first) == d.IsReadModifyWrite(last)):
+		found = finding.NewCycle(finding.WriteCycle, last, "The writes of %s and %s interleaved: %s has %s's value, and %s has %s's.",
+			name, otherName, d.FormatKey(last), name, d.FormatKey(other), otherName)
 		found.AddNote(first, "lost write").AddNote(other, "overwrites it").AddNote(second, "lost write").AddNote(last, "overwrites it")
 	default:
 		return nil
 	}
-	found.IsAcrossFootprints = true
-	if first.IsRead() {
+	if found.IsAcrossFootprints = true; first.IsRead() {
 		found.Stale, found.Lost = first, other
 	}
 	if first.IsRead() && last.IsWrite() {
@@ -333,89 +420,9 @@ func (d *Detector) findRacingChildren(ctx context.Context, read, write *graph.Op
 		d.IsSynchronized(ctx, rival.Request, write.Request) {
 		return nil
 	}
-	found := d.newDependency(finding.OverwrittenWrite, write, rival, write).AddFacts(fact.NewEmptySearch(d.Graph, fact.OrderingMessage))
+	found := finding.NewFinding(finding.OverwrittenWrite, write,
+		"%s overwrote %s's %s, and no message that orders those two writes was found.", d.GetActorName(write.Request, rival.Request),
+		d.GetActorName(rival.Request, write.Request), d.FormatKey(write))
 	return found.AddAlternative(read, finding.Alternative{Restored: rival, Undone: write, IsExact: true}).AddNote(rival,
 		"lost write").AddNote(write, "overwrites it")
-}
-
-// newDependency returns a finding on the footprint of subject that states operations, one of which is subject.
-func (d *Detector) newDependency(kind finding.Kind, subject *graph.Operation, operations ...*graph.Operation) *finding.Finding {
-	return finding.NewFinding(kind, subject, fact.NewSequence(d.Graph, operations...))
-}
-
-// newCycle is newDependency for a cycle of the conflict graph.
-func (d *Detector) newCycle(kind finding.Kind, subject *graph.Operation, operations ...*graph.Operation) *finding.Finding {
-	found := d.newDependency(kind, subject, operations...)
-	found.IsCycle = true
-	return found
-}
-
-// findActionBetween returns a write by which the actor of read changed its footprint after other, or nil.
-func (d *Detector) findActionBetween(other, read *graph.Operation) *graph.Operation {
-	earlier, _ := d.ListActorRequests(read.Request, graph.MaxSpanLength)
-	for _, own := range earlier {
-		action := graph.FindFirst(own.Operations, func(action *graph.Operation) bool {
-			return action.IsWrite() && action.ChannelID == read.ChannelID &&
-				(graph.MayOverlap(action, read) || strings.HasPrefix(action.Target, strings.TrimSuffix(read.Target, "*")))
-		})
-		if action != nil && own.Position > other.Position && !own.IsFile {
-			return action
-		}
-	}
-	return nil
-}
-
-func (d *Detector) isStaleWrite(first, other, second, last *graph.Operation) bool {
-	isInvalidation := second != nil && second.IsWrite() && second != other && !last.IsCumulative()
-	return other.Position < last.Position &&
-		(isCopiedInto(first, last) || isInvalidation && d.areAdjacent(first, last) && d.areAdjacent(other, second))
-}
-
-func (d *Detector) isReadSkew(first, other, second, last *graph.Operation) bool {
-	return first.IsRead() && last.IsRead() && !last.IsRejected() && !last.IsCumulative() && (second != other || other.IsWide()) &&
-		!graph.MayOverlap(first, last) && d.areConsecutive(first, last) && d.areConsecutive(other, second) &&
-		(first.ChannelID == last.ChannelID || d.IsReadModifyWrite(other) == d.IsReadModifyWrite(second))
-}
-
-func (d *Detector) isWriteCycle(first, other, second, last *graph.Operation) bool {
-	return first.IsBlindWrite() && last.IsBlindWrite() && other.IsBlindWrite() && second.IsBlindWrite() && second != other &&
-		d.areConsecutive(first, last) && d.areConsecutive(other, second) &&
-		(first.ChannelID == last.ChannelID || d.IsReadModifyWrite(first) == d.IsReadModifyWrite(last))
-}
-
-// findDiscardedAddition matches: A reads, B adds to the value, A reads again, and A writes an addition to what it had read first.
-// A tool such as Ansible makes that second read by itself. A repetition of the first one is a poll. It may return nil.
-func (d *Detector) findDiscardedAddition(reread, write *graph.Operation, before []*graph.Operation) *finding.Finding {
-	if !reread.IsRead() || !write.IsBlindWrite() {
-		return nil
-	}
-	lost := graph.FindLast(before, (*graph.Operation).IsWrite)
-	if lost == nil || lost.Target != write.Target || d.IsSameActor(lost.Request, write.Request) {
-		return nil
-	}
-	earlier, _ := d.SplitAt(before, lost.Position)
-	base, _ := d.FindOwnPrevious(write, earlier)
-	if base == nil || !base.IsRead() || base.IsSameAttempt(reread.Request) ||
-		hasAllTokens(write.Value.Bytes, lost.Value.Bytes) || hasAllTokens(lost.Value.Bytes, write.Value.Bytes) {
-		return nil
-	}
-	values := [][]byte{base.Value.Bytes}
-	if base.Value.State != protocol.StateKnown || base.IsGuessed { // a configuration, of which one line has the value
-		values = slices.Collect(bytes.Lines(base.Received))
-	}
-	found := d.NewUpdateCycle(base, lost, write)
-	if found == nil || !slices.ContainsFunc(values, func(value []byte) bool {
-		return !hasAllTokens(write.Key, value) && hasAllTokens(slices.Concat(lost.Key, []byte(" "), lost.Value.Bytes), value) &&
-			hasAllTokens(slices.Concat(write.Key, []byte(" "), write.Value.Bytes), value)
-	}) {
-		return nil
-	}
-	found.Facts[0] = fact.NewSequence(d.Graph, base, lost, reread, write)
-	return found.AddNote(reread, "second read")
-}
-
-// hasAllTokens reports whether text contains every token of part.
-func hasAllTokens(text, part []byte) bool {
-	whole := string(text)
-	return !slices.ContainsFunc(graph.ListTokens(part), func(token string) bool { return !graph.ContainsWord(whole, token) })
 }

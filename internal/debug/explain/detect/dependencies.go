@@ -2,15 +2,15 @@ package detect
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"strconv"
 
+	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
+	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 )
 
@@ -61,7 +61,7 @@ func (d *Detector) listFindings(ctx context.Context, observed *graph.Operation) 
 // listVisibleAnomalies returns the latest anomalies among the writes that made the state which a read saw.
 // A write that replaces the value without having read it erases whatever came before.
 func (d *Detector) listVisibleAnomalies(ctx context.Context, read *graph.Operation) (anomalies []*finding.Finding) {
-	const maxWriteCount, maxLostUpdateCount = 200, 8
+	const maxWriteCount = 200
 	before, _ := d.SplitAtState(d.ListVersions(read), read)
 	writeCount := 0
 	for _, write := range slices.Backward(before) {
@@ -85,11 +85,7 @@ func (d *Detector) listVisibleAnomalies(ctx context.Context, read *graph.Operati
 				finding.Alternative{Restored: write}))
 		}
 		if found := d.FindCycleOnOneFootprint(ctx, write); found != nil {
-			anomalies = append(anomalies, d.AddSerialAlternatives(found, read, write))
-			if found.Kind != finding.LostUpdate || len(anomalies) >= maxLostUpdateCount {
-				break
-			}
-			continue
+			return append(anomalies, d.AddSerialAlternatives(found, read, write))
 		}
 		if found := d.findRepeatedAction(ctx, write, before); found != nil && writeCount <= graph.MaxSpanLength {
 			anomalies = append(anomalies, found.AddAlternative(read, finding.Alternative{Undone: write}))
@@ -127,19 +123,26 @@ func (d *Detector) findRepeatedAction(ctx context.Context, action *graph.Operati
 	for _, own := range previous[:min(len(previous), maxDistance)] {
 		claim := graph.GetMainOperation(own)
 		if found := d.FindCycleOnOneFootprint(ctx, claim); found != nil && found.Lost != nil &&
-			d.IsSameActor(found.Lost.Request, twin.Request) && d.haveCommonValue(action.Request, own) {
-			found.AddFacts(fact.NewCall(d.Graph, twin.Request, action.Request), fact.NewCall(d.Graph, action.Request, twin.Request))
+			d.IsSameActor(found.Lost.Request, twin.Request) && d.haveCommonToken(own, action.Request) {
+			found.AddStatement("Both then sent %s.", action.Text.Sent)
 			found.Final = nil
-			return found.AddNote(twin, "follows it").AddNote(action, "is the same request")
+			return found.AddNote(twin, "acts on it").AddNote(action, "acts on it again")
 		}
 	}
 	return nil
 }
 
+// haveCommonToken reports whether the body of action has a token that claim sent.
+func (d *Detector) haveCommonToken(claim, action *graph.Request) bool {
+	return countTokens(claim, slices.DeleteFunc(graph.ListTokens(graph.GetBody(action.Sent)), isSQLKeyword)) > 0
+}
+
 // findObservedWrite matches a write-read dependency: B writes, and A reads that state.
 func (d *Detector) findObservedWrite(ctx context.Context, read *graph.Operation) *finding.Finding {
 	before, after := d.SplitAtState(d.ListVersions(read), read)
-	write := graph.FindLast(ListPossibleSources(read, before), func(other *graph.Operation) bool { return d.MayHaveAffected(other, read) })
+	write := graph.FindLast(ListPossibleSources(read, before), func(other *graph.Operation) bool {
+		return d.MayHaveAffected(other, read) && (read.Value.State != protocol.StateAbsent || !d.MayWriteAnyKey(other))
+	})
 	if write == nil || read.HasMissed(write) || write.Kind == protocol.KindPush && read.Value.State == protocol.StateAbsent {
 		return nil
 	}
@@ -156,17 +159,16 @@ func (d *Detector) findObservedWrite(ctx context.Context, read *graph.Operation)
 	if !isDirectlyOrdered && isContinued && !d.IsProtected(write.Request, read.Request) {
 		return d.newIntermediateRead(write, read, after)
 	}
-	found := d.NewObservedWrite(write, read).AddFacts(fact.NewOrder(ctx, d.Graph, write.Request, read.Request))
-	found.IsOrdered = isDirectlyOrdered
-	if hasRival && write.Kind == protocol.KindDelete && rival.Kind != protocol.KindDelete && graph.MayOverlap(rival, write) {
-		found.Kind = finding.OverwrittenWrite
+	found := d.newObservedWrite(write, read)
+	// A fixed order of these two requests excludes a race only if no other write could have come between them.
+	conclusion := ", so those two did not race"
+	if hasRival || next != nil && !d.IsSameActor(next.Request, read.Request) && d.mayHaveRaced(ctx, read, next) {
+		conclusion = ""
 	}
+	d.addOrder(ctx, found, conclusion)
+	d.addFailureOfWriter(found, write, read)
 	if hasRival {
-		found.AddNote(rival, "writes first").Facts[0] = fact.NewSequence(d.Graph, rival, write, read)
-	}
-	d.addCycleOfWriters(ctx, found, write, read)
-	if !isDirectlyOrdered {
-		d.addPendingWrite(found, write, read)
+		d.addRivalWrite(found, rival, write)
 	}
 	return found
 }
@@ -175,16 +177,107 @@ func (d *Detector) mayHaveRaced(ctx context.Context, first, second *graph.Operat
 	return d.HaveOverlapped(first.Request, second.Request) && !d.IsSynchronized(ctx, first.Request, second.Request)
 }
 
+func (d *Detector) newObservedWrite(write, read *graph.Operation) *finding.Finding {
+	reader, writer := d.GetActorName(read.Request, write.Request), d.GetActorName(write.Request, read.Request)
+	verb := "wrote"
+	if write.Kind == protocol.KindDelete {
+		verb = "deleted"
+	}
+	found := finding.NewFinding(finding.ObservedWrite, write, "%s %s %s, and %s read that state.", writer, verb, d.FormatKey(write), reader)
+	found.AddAlternative(read, finding.Alternative{Undone: write, IsExact: true}).Lost = write
+	found.RequireCertainWrite(write, read)
+	if read.IsAggregate() {
+		found.AddAssumption(finding.Unconfirmed, "The reply is computed from many elements, and that write's share in it is not known.")
+	}
+	if !write.IsCertainWriteOf(read) {
+		found.SetStatement("%s sent %s to %s, which may have changed what %s then read.", writer, write.Text.Sent,
+			display.Escape(write.Channel), reader)
+		return found.AddNote(write, "may change it").AddNote(read, "reads afterwards")
+	}
+	return found.AddNote(write, "sets the value").AddNote(read, "reads "+writer+"'s value")
+}
+
 // newIntermediateRead names: B writes, A reads, B writes. after holds the operations that follow read.
 func (d *Detector) newIntermediateRead(write, read *graph.Operation, after []*graph.Operation) *finding.Finding {
 	next := graph.FindFirst(after, (*graph.Operation).IsWrite)
-	found := d.newCycle(finding.IntermediateRead, write, write, read, next)
+	found := finding.NewCycle(finding.IntermediateRead, write, "%s read %s in the middle of %s's update.",
+		d.GetActorName(read.Request, write.Request), d.FormatKey(write), d.GetActorName(write.Request, read.Request))
 	found.AddAlternative(read, finding.Alternative{Restored: d.FindFinalWrite(next), IsExact: true}).AddAlternative(read,
 		finding.Alternative{Undone: write})
 	if additions := d.listRefill(write, after); len(additions) > 1 && !read.IsFile {
 		found.AddAlternative(read, finding.Alternative{Restored: next, Additions: additions})
 	}
-	return found.AddNote(write, "first write").AddNote(read, "reads the intermediate state").AddNote(next, "next write")
+	return found.AddNote(write, "begins the update").AddNote(read, "reads the intermediate state").AddNote(next, "continues the update")
+}
+
+// addOrder says what orders the write and the read of an ObservedWrite. conclusion ends that sentence if something does.
+func (d *Detector) addOrder(ctx context.Context, found *finding.Finding, conclusion string) {
+	write, read := found.Lost.Request, found.Subject.Request
+	reader := d.GetActorName(read, write)
+	found.IsOrdered = true
+	if !d.HaveOverlapped(write, read) {
+		found.AddStatement("%s had ended before %s started%s.", d.GetActorName(write, read), reader, conclusion)
+		return
+	}
+	if d.IsRecordedBefore(ctx, write, read) {
+		found.AddStatement("The scripts' own messages order the two%s.", conclusion)
+		return
+	}
+	if message := d.FindHandoff(write, read, infer.RuleMessage); message != nil {
+		found.Notes[message] = "waits for the message"
+		found.AddStatement("The message that %s received with %s orders the two%s.", reader, message.Text.Sent, conclusion)
+		return
+	}
+	found.IsOrdered = false
+	writerProcess, readerProcess := graph.GetProcesses(write, read)
+	switch flag := d.FindHandoff(write, read, infer.RuleWriteRead); {
+	case flag != nil:
+		found.AddStatement("No message that orders the two was found, but %s may have waited for the result of %s.", reader, flag.Text.Sent)
+	case writerProcess == readerProcess:
+		found.AddStatement("No message that orders the two was found, but the threads may synchronize in memory.")
+	default:
+		found.AddStatement("No message that orders the two was found.")
+	}
+}
+
+// addFailureOfWriter names a request that failed soon after write, if its actor then made no further change at that peer.
+func (d *Detector) addFailureOfWriter(found *finding.Finding, write, read *graph.Operation) {
+	const maxDistance = 3
+	if slices.ContainsFunc(d.Requests[write.Position+1:], func(own *graph.Request) bool {
+		return own.ChannelID == write.ChannelID && own.HasMutation() && d.IsSameActor(own, write.Request)
+	}) {
+		return
+	}
+	_, later := d.ListActorRequests(write.Request, graph.MaxSpanLength)
+	for _, own := range later[:min(len(later), maxDistance)] {
+		isSuccessfulRetry := func(retry *graph.Request) bool {
+			return d.isRetryOf(retry, own) && !retry.IsFailed() && retry.ReplyAccess != 0
+		}
+		hasFailed := own.IsFailed() || own.ReplyAccess == 0 && own.HasMutation()
+		if !own.IsFile && own.Position < read.Position && hasFailed && !slices.ContainsFunc(later, isSuccessfulRetry) {
+			found.AddStatement("%s's change may be incomplete: no further one was found there after %s.",
+				d.GetActorName(write.Request, read.Request), own.Summary)
+			found.Notes[own] = "fails"
+			return
+		}
+	}
+}
+
+func (d *Detector) addRivalWrite(found *finding.Finding, rival, write *graph.Operation) {
+	written := "it before " + d.GetActorName(write.Request, found.Subject.Request) + " did"
+	if rival.Target != write.Target && (!write.IsWide() || write.IsUncertain) {
+		written = d.FormatTarget(rival) + " before that"
+	}
+	found.AddNote(rival, "writes first").AddStatement("%s had written %s, and no message that orders those two writes was found.",
+		d.GetActorName(rival.Request, write.Request), written)
+	if write.Kind == protocol.KindDelete && rival.Kind != protocol.KindDelete && graph.MayOverlap(rival, write) {
+		found.Kind = finding.OverwrittenWrite
+	}
+}
+
+// MayWriteAnyKey reports whether nothing, not even a table, limits the footprint of write.
+func (d *Detector) MayWriteAnyKey(write *graph.Operation) bool {
+	return write.HasUnknownFootprint() && (len(write.Namespace) == 0 || !write.IsDatabaseRequest())
 }
 
 // OnlyAddsRows reports whether every statement behind an SQL write is a plain INSERT, which makes no row of its table absent.
@@ -225,29 +318,77 @@ func (d *Detector) FindFinalWrite(write *graph.Operation) *graph.Operation {
 
 // findMissedWrite matches a read that does not return the last acknowledged state of its key.
 func (d *Detector) findMissedWrite(read *graph.Operation) *finding.Finding {
-	if read.IsWide() {
+	if !read.IsRead() && read.Kind != protocol.KindCounter || read.IsWide() {
 		return nil
 	}
-	previous := d.findLastKnownState(read)
+	before, _ := d.SplitAt(d.ListOverlapping(read), read.Position)
+	previous := graph.FindLast(before, func(other *graph.Operation) bool {
+		return other.IsWrite() || other.IsRead() && other.Target == read.Target && !other.IsRejected() && !read.IsGuessed &&
+			(!other.HasEqualValue(read) || other.MayBeStale)
+	})
+	if !slices.ContainsFunc(before, (*graph.Operation).IsWrite) && !read.IsGuessed && !read.IsFile && !d.IsWritten[read.ChannelID] {
+		if source := graph.FindLast(d.ListCopies(read), func(write *graph.Operation) bool {
+			return write.Target == read.Target && write.ProtocolName == read.ProtocolName
+		}); source != nil {
+			previous = source
+		}
+	}
 	isStale := read.MissedWrite != nil && graph.GetMainOperation(read.MissedWrite).IsWrite() && read == graph.GetMainOperation(read.Request)
 	if isStale {
 		previous = graph.GetMainOperation(read.MissedWrite)
 	}
-	if previous == nil || previous.Outcome != protocol.OutcomeAcknowledged {
+	// An insert without column names has no key, but its text has the one that was not found.
+	isAfterSnapshot := previous != nil && read.IsSnapshotRead && previous.Position >= read.GetStatePosition() && previous.IsInsert() &&
+		!d.IsSameActor(previous.Request, read.Request) &&
+		read.Value.State == protocol.StateAbsent && countTokens(previous.Request, graph.ListTokens(read.Key)) > 0
+	if previous == nil || previous.Outcome != protocol.OutcomeAcknowledged || !read.HasMissed(previous) && !isAfterSnapshot && !isStale ||
+		previous.IsRead() && (read.IsGuessed || read.IsFile) {
+		return nil
+	} else if previous.HasPathEffect(event.FileText) { // the target of a symbolic link may not exist
 		return nil
 	}
-	found := finding.NewFinding(finding.StaleRead, read, fact.NewCall(d.Graph, previous.Request, read.Request),
-		fact.NewCall(d.Graph, read.Request, previous.Request))
-	found.AddNote(previous, "last known value").AddNote(read, "reads another value")
-	if !isStale {
-		d.classifyMissedWrite(found, read, previous)
+	reader := d.GetActorName(read.Request, previous.Request)
+	var found *finding.Finding
+	isOutsideSnapshot := read.IsSnapshotRead &&
+		(previous.Position >= read.GetStatePosition() || previous.ReplyTime.After(d.Requests[read.GetStatePosition()].SendTime))
+	switch state, setter := d.FindExpiry(read, read.Position, read.GetEndTime()); {
+	case previous.ChannelID != read.ChannelID && !isStale && !d.isCopyOf(read, previous):
+		// Devices of one kind have the same keys and share no state. Two databases with one key more often do.
+		kind := finding.UnexpectedValue
+		if read.IsDatabaseRequest() && (read.Server.ID == "" || previous.Server.ID == "") {
+			kind = finding.StaleRead
+		}
+		found = finding.NewFinding(kind, read,
+			"%s read %s, but %s had written it to %s. Either %s never got that change, or it is a replica or cache that lagged.",
+			reader, d.FormatKey(read), d.GetActorName(previous.Request, read.Request), display.Escape(previous.Channel),
+			display.Escape(read.Channel))
+		found.AddNote(previous, "writes to another peer").AddNote(read, finding.NoteLacksChange)
+		found.AddAssumption(finding.Consistent, "The recording does not show whether the two peers share state.")
+	case previous.IsWrite() && (previous.ChannelID != read.ChannelID || read.MayBeStale || isOutsideSnapshot || isStale):
+		found = finding.NewFinding(finding.StaleRead, read, "%s read %s from a replica, cache or snapshot that lacked %s's write to %s.",
+			reader, d.FormatKey(read), d.GetActorName(previous.Request, read.Request), display.Escape(previous.Channel))
+		found.AddNote(previous, "acknowledged write").AddNote(read, "stale read")
+	case read.Value.State == protocol.StateAbsent && state != graph.ExpiryImpossible:
+		found = finding.NewFinding(finding.UnexpectedValue, read, "%s had a time to live, and had expired when %s read it.",
+			d.FormatKey(read), reader)
+		if state == graph.ExpiryPossible {
+			found.SetStatement("%s had a time to live, and may have expired when %s read it.", d.FormatKey(read), reader)
+			found.AddAssumption(finding.Consistent, "The recording does not show when it was to expire.")
+		}
+		d.addForeignTimeToLive(found, setter, previous)
+		found.AddNote(previous, "last value").AddNote(read, "finds nothing")
+	default:
+		found = finding.NewFinding(finding.ExternalWrite, read,
+			"%s did not have its last known value when %s used it. No write that explains the difference was found.",
+			d.FormatKey(read), reader)
+		found.AddNote(previous, "last known value").AddNote(read, "reads another value")
 	}
-	restored := finding.Alternative{Restored: previous, IsExact: true}
 	if read.Kind == protocol.KindCounter {
 		base, _ := strconv.ParseInt(string(previous.Value.Bytes), 10, 64) // an absent key counts as 0
-		restored.Value = strconv.AppendInt(nil, base+read.Delta, 10)
+		return found.AddAlternative(read,
+			finding.Alternative{Restored: previous, Value: strconv.AppendInt(nil, base+read.Delta, 10), IsExact: true})
 	}
-	return found.AddAlternative(read, restored)
+	return found.AddAlternative(read, finding.Alternative{Restored: previous, IsExact: true})
 }
 
 // isCopyOf reports whether the recording shows that the peer of read copies the state of the peer of write:
@@ -274,50 +415,55 @@ func (d *Detector) isCopyOf(read, write *graph.Operation) bool {
 // findLaterWrite matches a read-write dependency: A reads, and B then writes with nothing recorded between them.
 func (d *Detector) findLaterWrite(ctx context.Context, read *graph.Operation) *finding.Finding {
 	_, after := d.ListNeighbors(read)
-	write := graph.FindFirst(after, func(other *graph.Operation) bool {
-		return other.IsWrite() && !read.IgnoresUpdate(other) && namesKeyOf(other, read)
-	})
-	if !read.IsRead() || write == nil || !d.mayHaveComeEarlier(ctx, write, read) {
+	write := graph.FindFirst(after, func(other *graph.Operation) bool { return other.IsWrite() && !read.IgnoresUpdate(other) })
+	if !read.IsRead() || write == nil || d.IsSameActor(write.Request, read.Request) || read.HasObserved(write) ||
+		read.IsBlocking && write.GetEndTime().Before(read.ReplyTime) ||
+		write.HasUnknownFootprint() && write.Outcome != protocol.OutcomeAcknowledged || d.IsSynchronized(ctx, read.Request, write.Request) {
 		return nil
 	}
-	found := d.newDependency(finding.EarlyRead, read, read, write)
+	reader, writer := d.GetActorName(read.Request, write.Request), d.GetActorName(write.Request, read.Request)
+	found := finding.NewFinding(finding.EarlyRead, read, "%s read %s%s before %s %s it.", reader, d.FormatKey(read),
+		d.DescribeAttempts(read.Request), writer, graph.DescribeChange(write, write, "wrote"))
 	found.AddNote(read, "early read").AddNote(write, "late write").Lost = write
-	found.RequireCertainWrite(write, read)
-	found.IsOrdered = !d.HaveOverlapped(read.Request, write.Request)
-	next := graph.FindFirst(after, func(other *graph.Operation) bool {
+	if next := graph.FindFirst(after, func(other *graph.Operation) bool {
 		return d.IsSameActor(other.Request, read.Request) && !other.IsImplicitRead()
-	})
-	_, later := d.ListActorRequests(read.Request, graph.MaxSpanLength)
-	useIndex := slices.IndexFunc(later, func(action *graph.Request) bool {
-		return action.Position > write.Position && isCopiedInto(read, graph.GetMainOperation(action))
-	})
-	switch {
-	case next != nil && next.IsRead():
+	}); next != nil && next.IsRead() {
 		return nil // the later read tells what the actor went on with
-	case next != nil:
+	} else if next != nil {
 		if cycle := d.FindCycleOnOneFootprint(ctx, next); cycle != nil {
-			found, cycle.Final = cycle, nil
+			found = cycle
+			found.Final = nil
 		} else if next.IsUncertain {
 			return nil // a server-side script has read the key again
 		}
-	case useIndex >= 0 && read.Value.State == protocol.StateKnown && !d.IsEndOfPoll(read.Request):
-		found.Kind, found.Notes[later[useIndex]] = finding.CheckThenAct, "has the old value"
-		found.AddFacts(fact.NewCall(d.Graph, later[useIndex], write.Request))
+	} else if _, later := d.ListActorRequests(read.Request, graph.MaxSpanLength); read.Value.State == protocol.StateKnown &&
+		d.DescribeAttempts(read.Request) == "" &&
+		slices.ContainsFunc(later, func(action *graph.Request) bool {
+			return action.Position > write.Position && isCopiedInto(read, graph.GetMainOperation(action))
+		}) {
+		d.markAsActedOn(found, read, write)
 	}
 	found.AddAlternative(read, finding.Alternative{Restored: d.FindFinalWrite(write), IsExact: true})
 	// The awaited state may be the last of several that the writer passes through.
-	final := graph.FindLast(after, func(other *graph.Operation) bool {
+	if final := graph.FindLast(after, func(other *graph.Operation) bool {
 		return other.IsWrite() && d.IsSameActor(other.Request, write.Request)
-	})
-	if final != write {
+	}); final != write {
 		found.AddAlternative(read, finding.Alternative{Restored: final})
 	}
 	return found
 }
 
+// markAsActedOn turns an early read into a check-then-act race, since its value was used after the write.
+func (d *Detector) markAsActedOn(found *finding.Finding, read, write *graph.Operation) {
+	reader := d.GetActorName(read.Request, write.Request)
+	found.Kind, found.Notes[read.Request], found.Notes[write.Request] = finding.CheckThenAct, "stale read", "changes it"
+	found.SetStatement("%s read %s, %s then changed it, and %s went on with the old value.", reader, d.FormatKey(read),
+		d.GetActorName(write.Request, read.Request), reader)
+}
+
 // MayHaveAffected reports whether an earlier write can have changed the reply of read. A new row that the reply lacks has not.
 func (d *Detector) MayHaveAffected(write, read *graph.Operation) bool {
-	if !write.IsWrite() || read.IgnoresUpdate(write) || !namesKeyOf(write, read) && d.OnlyAddsRows(write) {
+	if !write.IsWrite() || read.IgnoresUpdate(write) {
 		return false
 	}
 	return read.Value.State != protocol.StateAbsent && !read.LacksRowOf(write) || !d.OnlyAddsRows(write)
@@ -336,79 +482,4 @@ func (d *Detector) listRefill(removal *graph.Operation, later []*graph.Operation
 		}
 	}
 	return additions
-}
-
-// NewObservedWrite names: B writes, A reads.
-func (d *Detector) NewObservedWrite(write, read *graph.Operation) *finding.Finding {
-	found := d.newDependency(finding.ObservedWrite, write, write, read)
-	found.AddAlternative(read, finding.Alternative{Undone: write, IsExact: true}).Lost = write
-	found.RequireCertainWrite(write, read)
-	if read.IsAggregate() { // the share of write in the reply is not known
-		found.AddAssumption(finding.Unconfirmed, fact.UnknownChange)
-	}
-	return found.AddNote(write, "last write").AddNote(read, "sees the result")
-}
-
-// findLastKnownState returns the operation that gives the state which read should have returned, or nil.
-func (d *Detector) findLastKnownState(read *graph.Operation) *graph.Operation {
-	before, _ := d.SplitAt(d.ListOverlapping(read), read.Position)
-	previous := graph.FindLast(before, func(other *graph.Operation) bool {
-		return other.IsWrite() || other.IsRead() && other.Target == read.Target && !other.IsRejected() && !read.IsGuessed &&
-			(!other.HasEqualValue(read) || other.MayBeStale)
-	})
-	if !slices.ContainsFunc(before, (*graph.Operation).IsWrite) && !read.IsGuessed && !read.IsFile && !d.IsWritten[read.ChannelID] {
-		previous = cmp.Or(graph.FindLast(d.ListCopies(read), func(write *graph.Operation) bool {
-			return write.Target == read.Target && write.ProtocolName == read.ProtocolName
-		}), previous)
-	}
-	// The target of a symbolic link may not exist.
-	if previous == nil || previous.IsRead() && read.IsFile || previous.HasPathEffect(event.FileText) {
-		return nil
-	}
-	// An insert without column names has no key, but its text has the one that was not found.
-	isAfterSnapshot := read.IsSnapshotRead && previous.Position >= read.GetStatePosition() && previous.IsInsert() &&
-		!d.IsSameActor(previous.Request, read.Request) &&
-		read.Value.State == protocol.StateAbsent && countTokens(previous.Request, graph.ListTokens(read.Key)) > 0
-	if !read.HasMissed(previous) && !isAfterSnapshot {
-		return nil
-	}
-	return previous
-}
-
-// classifyMissedWrite leaves a finding a stale read if read went to a replica, a cache or a snapshot.
-func (d *Detector) classifyMissedWrite(found *finding.Finding, read, previous *graph.Operation) {
-	isOutsideSnapshot := read.IsSnapshotRead &&
-		(previous.Position >= read.GetStatePosition() || previous.ReplyTime.After(d.Requests[read.GetStatePosition()].SendTime))
-	switch state, setter := d.FindExpiry(read, read.Position, read.GetEndTime()); {
-	case previous.ChannelID != read.ChannelID && !d.isCopyOf(read, previous):
-		// Devices of one kind have the same keys and share no state. Two databases with one key more often do.
-		if !read.IsDatabaseRequest() || read.Server.ID != "" && previous.Server.ID != "" {
-			found.Kind = finding.UnexpectedValue
-		}
-		found.AddAssumption(finding.Consistent, fact.SharedState)
-	case previous.IsWrite() && (previous.ChannelID != read.ChannelID || read.MayBeStale || isOutsideSnapshot):
-	case read.Value.State == protocol.StateAbsent && state != graph.ExpiryImpossible:
-		found.Kind = finding.UnexpectedValue
-		d.addTimeToLive(found, state, setter, read)
-	default:
-		found.Kind = finding.ExternalWrite
-		found.AddFacts(fact.NewEmptySearch(d.Graph, fact.ExplainingWrite)).AddAssumption(finding.Unconfirmed, fact.UnknownWriter)
-	}
-}
-
-// mayHaveComeEarlier reports whether write, which follows read, could have preceded it and changed its reply.
-func (d *Detector) mayHaveComeEarlier(ctx context.Context, write, read *graph.Operation) bool {
-	isVague := write.HasUnknownFootprint() && write.Outcome != protocol.OutcomeAcknowledged
-	wasAwaited := read.IsBlocking && write.GetEndTime().Before(read.ReplyTime)
-	return !isVague && !wasAwaited && !d.IsSameActor(write.Request, read.Request) && !read.HasObserved(write) &&
-		!d.IsSynchronized(ctx, read.Request, write.Request)
-}
-
-// namesKeyOf reports whether anything but its table ties write to read. A write with an unknown footprint must have a value of the key.
-func namesKeyOf(write, read *graph.Operation) bool {
-	if !write.HasUnknownFootprint() || read.IsWide() {
-		return true
-	}
-	_, values, _ := bytes.Cut(read.Key, []byte("="))
-	return countTokens(write.Request, graph.ListTokens(values)) > 0
 }

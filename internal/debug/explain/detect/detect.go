@@ -1,17 +1,17 @@
 // Package detect finds the candidates for the cause of a failure: cycles and single dependencies of the conflict graph,
 // errors, and waits with their blockers. A detector returns findings with the evidence that the recording gives, and grades none.
 //
-// A detector writes no text: it selects facts of package fact. Its heuristics only nominate candidates, so a wrong one costs a
-// replay, and makes no sentence false. Calls that no decoded conflict links to a finding are only quoted (context.go).
+// A request gets a role only from what its decoder states, from a descriptor or from a count. Words in a payload and nearness
+// in time give none: such calls are only listed (context.go). A search says what it found, and never that nothing else exists.
 package detect
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/debug/explain/contrast"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 )
@@ -31,8 +31,8 @@ func NewDetector(requests *graph.Graph) *Detector { return &Detector{Graph: requ
 type FailureDetector struct {
 	*graph.Investigation
 	anomalies
-	// Baseline has the passing starts of the failing script, or is nil.
-	Baseline *contrast.Baseline
+	// UnclearWait is the last expired wait that may have been a polling interval, or nil.
+	UnclearWait *graph.Wait
 }
 
 // anomalies embeds a detector one level deeper than an investigation, so that the methods of their common graph are not ambiguous.
@@ -45,61 +45,85 @@ func NewFailureDetector(subject *graph.Investigation) *FailureDetector {
 
 // ListCandidates returns the findings of a failure, ranked without experiments.
 func (d *FailureDetector) ListCandidates(ctx context.Context) ([]*finding.Finding, error) {
-	faults := slices.DeleteFunc(d.listFaults(ctx), func(found *finding.Finding) bool {
-		return d.isSuperseded(found) || isSystemProbe(found)
-	})
-	for _, found := range faults {
-		d.addFaultEvidence(found)
-	}
-	findings := slices.Concat(faults, d.listValueFindings(ctx, faults), d.listUndecodedRaces(), d.listPolls(), d.listQuotedReplies())
-	signal, err := d.explainSignal(ctx, findings)
-	if err != nil {
+	faults := d.listFaults(ctx)
+	if signal, err := d.explainSignal(); err != nil {
 		return nil, err
+	} else if signal != nil {
+		faults = append(faults, signal)
 	}
-	if signal != nil {
-		findings = append(findings, signal)
+	faults = slices.DeleteFunc(faults, func(found *finding.Finding) bool { return d.isSuperseded(found) || isSystemProbe(found) })
+	for _, found := range faults {
+		found.SetEvidence(finding.LastObservation,
+			found.HasEvidence(finding.LastObservation) && (found.Fault.IsWait || !d.ReadsSharedFileAfter(found.Fault.Time)))
+		d.discountHandledFault(found)
+		// A script that went on after an error did not die of it, and may not have failed because of it.
+		if found.HasEvidence(finding.QuotedInMessage) && !found.HasEvidence(finding.EndedInWait) && len(d.Failure.TracebackAccesses) == 0 &&
+			d.continuesAfterMessage() {
+			found.SetEvidence(finding.QuotedInMessage, !d.Failure.IsKilled)
+			found.AddEvidence(finding.FollowedByWork)
+		}
 	}
+	findings := slices.Concat(faults, d.listValueFindings(ctx, faults), d.ListInputFindings(ctx))
 	if graph.GetDefectPattern().MatchString(d.Failure.Summary) {
-		found := finding.NewKeylessFinding(finding.ScriptError, "", fact.NewProcessEnd(d.Graph, d.Failure.ID.Process, d.Failure.Output...))
+		exception, _, _ := strings.Cut(d.Failure.Summary, "\n")
+		found := finding.NewKeylessFinding(finding.ScriptError, "", "%s ended with %s", d.GetProcessName(d.Failure.GetOrigin().ID.Process),
+			d.Formatter.FormatText(exception))
+		found.AddEvidence(finding.QuotedInMessage)
 		findings = append(findings, found)
 	}
-	if found := d.explainFailedProgram(); found != nil && !slices.ContainsFunc(faults, (*finding.Finding).IsSymptom) {
+	if found := d.explainFailedProgram(ctx); found != nil && !slices.ContainsFunc(faults, (*finding.Finding).IsSymptom) {
 		findings = append(findings, found)
 	}
-	for _, found := range findings {
-		d.addCounts(found)
-	}
-	findings = append(findings, d.listDeviations(findings)...)
-	if found := d.findEarlyDisconnect(); found != nil && !slices.ContainsFunc(faults, (*finding.Finding).IsSymptom) {
-		findings = append(findings, found)
-	}
-	markLastDeviation(findings)
 	d.RankFindings(findings)
 	return findings, nil
 }
 
 // listValueFindings returns the findings for the values that the failing script and its sources read, latest first.
 func (d *FailureDetector) listValueFindings(ctx context.Context, faults []*finding.Finding) (findings []*finding.Finding) {
-	words, isLast := graph.ListMessageWords(d.Failure.Summary), !d.Failure.IsKilled
+	words, isSeen, isLast := graph.ListMessageWords(d.Failure.Summary), map[string]bool{}, !d.Failure.IsKilled
+	isShared := func(found *finding.Finding) bool { return !found.HasEvidence(finding.PrivateFileConflict) }
 	for _, observed := range d.Observations {
 		if slices.ContainsFunc(faults, func(found *finding.Finding) bool {
-			return found.Subject != nil && d.isEqualAttempt(found.Subject.Request, observed)
+			return found.Subject != nil && (found.Subject.Request == observed ||
+				found.Subject.Summary == observed.Summary && d.isRetryOf(found.Subject.Request, observed))
 		}) {
 			continue
 		}
-		own := d.listRequestFindings(ctx, observed, words)
-		for _, found := range own {
-			found.SetEvidence(finding.LastObservation, isLast)
-			found.SetEvidence(finding.PrivateFileConflict, d.isPrivateFileConflict(found))
+		var own []*finding.Finding
+		for _, subject := range slices.Backward(observed.Operations[:min(len(observed.Operations), graph.MaxObservationCount)]) {
+			if subject.IsBookkeeping() || subject.IsImplicitRead() {
+				continue
+			}
+			for _, found := range d.listFindings(ctx, subject) {
+				if found.Kind == finding.WriteCycle && !d.hasReadAllWrites(found) {
+					continue
+				}
+				found.SetEvidence(finding.QuotedInMessage,
+					words[string(subject.Key)] || words[string(subject.Value.Bytes)] || words[found.Key])
+				own = append(own, found)
+			}
 		}
-		findings, isLast = append(findings, own...), isLast && !d.isInput(observed, own)
+		if read := graph.FindLast(observed.Operations, (*graph.Operation).IsRead); read != nil && !observed.HasMutation() &&
+			!observed.IsFailed() && !observed.IsFile {
+			if found := d.findIgnoredError(ctx, read); found != nil {
+				own = append([]*finding.Finding{found}, own...)
+			}
+		}
+		for _, found := range own {
+			if identity := fmt.Sprintf("%v %#v %v", found.Kind, found.Statements, observed.ID); !isSeen[identity] {
+				isSeen[identity] = true
+				found.SetEvidence(finding.LastObservation, isLast)
+				found.SetEvidence(finding.PrivateFileConflict, d.isPrivateFileConflict(found))
+				findings = append(findings, found)
+			}
+		}
+		isLast = isLast && !(d.IsSubstantial(observed) && (observed.IsOpaque && !observed.HasMutation() ||
+			slices.ContainsFunc(observed.Operations, func(subject *graph.Operation) bool {
+				return subject.IsRead() && !subject.IsImplicitRead() && (!subject.IsFile || subject.Value.State == protocol.StateKnown &&
+					len(own) == 0 || slices.ContainsFunc(own, isShared)) || subject.Kind == protocol.KindPop
+			})))
 	}
 	return findings
-}
-
-// isEqualAttempt reports whether attempt is last, or an earlier attempt of it with the same reply.
-func (d *Detector) isEqualAttempt(last, attempt *graph.Request) bool {
-	return last == attempt || last.Summary == attempt.Summary && d.isRetryOf(last, attempt)
 }
 
 // hasReadAllWrites reports whether the failure may depend on every footprint that the requests of a finding wrote.
@@ -121,57 +145,18 @@ func (d *FailureDetector) isPrivateFileConflict(found *finding.Finding) bool {
 		!slices.ContainsFunc(found.ListRequests(), func(part *graph.Request) bool { return !d.IsOwn(part.ID.Process) })
 }
 
-// listRequestFindings returns the distinct findings for the operations of observed. words are those of the script's message.
-func (d *FailureDetector) listRequestFindings(ctx context.Context, observed *graph.Request,
-	words map[string]bool) (own []*finding.Finding) {
-	if found := d.findIgnoredError(ctx, observed); found != nil {
-		own = append(own, found)
+// startsChildAfter reports whether the child of the failing process that is or contains processIndex exited with 0, and another child
+// started after that.
+func (d *FailureDetector) startsChildAfter(processIndex int) bool {
+	parent := d.Failure.ID.Process
+	for processIndex > parent && d.Processes[processIndex].Parent != parent {
+		processIndex = d.Processes[processIndex].Parent
 	}
-	for _, subject := range slices.Backward(observed.Operations[:min(len(observed.Operations), graph.MaxObservationCount)]) {
-		if subject.IsBookkeeping() || subject.IsImplicitRead() {
-			continue
-		}
-		for _, found := range d.selectLostUpdate(d.listFindings(ctx, subject)) {
-			isAccident := found.Kind == finding.WriteCycle && !d.hasReadAllWrites(found)
-			if !isAccident && !slices.ContainsFunc(own, found.HasSameFacts) && d.checkGuessedWrites(found) {
-				if words[string(subject.Key)] || words[string(subject.Value.Bytes)] || words[found.Key] {
-					found.AddEvidence(finding.QuotedInMessage)
-				}
-				own = append(own, found)
-			}
-		}
+	if processIndex <= parent || d.Processes[processIndex].WaitStatus != 0 {
+		return false
 	}
-	return own
-}
-
-// checkGuessedWrites reports whether a finding may rest on undecoded commands that were taken for writes by their verbs.
-// That needs a read which returned the value of such a command on the same key. It adds the assumption.
-func (d *Detector) checkGuessedWrites(found *finding.Finding) bool {
-	for part := range found.Notes {
-		if !part.IsOpaque || !part.HasMutation() || d.IsSameActor(part, found.Subject.Request) {
-			continue
-		}
-		found.AddAssumption(finding.Confirmed, fact.GuessedVerbs)
-		before, after := d.ListNeighbors(graph.GetMainOperation(part))
-		operations := slices.Concat(before[max(len(before)-graph.MaxSpanLength, 0):], after[:min(len(after), graph.MaxSpanLength)],
-			[]*graph.Operation{graph.GetMainOperation(part), found.Subject})
-		if !slices.ContainsFunc(operations, func(read *graph.Operation) bool {
-			return read.IsRead() && slices.ContainsFunc(operations, func(write *graph.Operation) bool {
-				return write.IsWrite() && read.HasObserved(write)
-			})
-		}) {
-			return false
-		}
-	}
-	return true
-}
-
-// isInput reports whether the script may have acted on the reply to observed, whose findings are own.
-func (d *FailureDetector) isInput(observed *graph.Request, own []*finding.Finding) bool {
-	isShared := slices.ContainsFunc(own, func(found *finding.Finding) bool { return !found.HasEvidence(finding.PrivateFileConflict) })
-	hasValue := slices.ContainsFunc(observed.Operations, func(subject *graph.Operation) bool {
-		isData := !subject.IsFile || subject.Value.State == protocol.StateKnown && len(own) == 0 || isShared
-		return subject.IsRead() && !subject.IsImplicitRead() && isData || subject.Kind == protocol.KindPop
+	return slices.ContainsFunc(d.ListProcessIndexes(), func(later int) bool {
+		start, _ := d.GetLifetime(later)
+		return d.Processes[later].Parent == parent && d.HasEndedBefore(processIndex, start)
 	})
-	return d.IsSubstantial(observed) && (observed.IsOpaque && !observed.HasMutation() || hasValue)
 }

@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"path"
@@ -10,10 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 )
 
@@ -53,10 +54,12 @@ func (d *FailureDetector) listFaults(ctx context.Context) []*finding.Finding {
 	slices.SortStableFunc(findings, func(first, second *finding.Finding) int { return second.Fault.Time.Compare(first.Fault.Time) })
 	var distinct []*finding.Finding
 	for _, found := range findings {
+		d.reviseUsualWait(found)
 		isRepeated := slices.ContainsFunc(distinct, func(later *finding.Finding) bool {
 			return later.Fault.Text == found.Fault.Text && later.Kind == found.Kind
 		})
-		found.SetEvidence(finding.LastObservation, found.HasEvidence(finding.LastObservation) && len(distinct) == 0)
+		found.SetEvidence(finding.LastObservation, found.HasEvidence(finding.LastObservation) &&
+			!slices.ContainsFunc(distinct, func(later *finding.Finding) bool { return !later.Fault.IsIdleWait }))
 		if !isRepeated && (len(distinct) < maxFaultCount || found.HasEvidence(finding.QuotedInMessage)) {
 			distinct = append(distinct, found)
 		}
@@ -66,78 +69,192 @@ func (d *FailureDetector) listFaults(ctx context.Context) []*finding.Finding {
 
 // explainRequestFault returns the finding for a request that was rejected or timed out, or nil.
 func (d *FailureDetector) explainRequestFault(ctx context.Context, subject *graph.Request) *finding.Finding {
-	main := graph.GetMainOperation(subject)
-	if found := cmp.Or(d.findMisattributedReply(subject), d.explainMissingReply(ctx, subject)); found != nil {
+	name := d.GetProcessName(subject.ID.Process)
+	if d.GetScriptIndex(subject.ID.Process) == d.Failure.ID.Process && len(d.Failure.Chain) == 1 {
+		name = d.GetScriptName(subject)
+	}
+	if found := d.findMisattributedReply(subject); found != nil {
+		return found
+	}
+	if found := d.findMergedRequests(subject); found != nil {
+		return found
+	}
+	if found := d.explainMissingReply(ctx, subject, name); found != nil {
 		return found
 	}
 	// The reply may be missing without a wait, as when the peer closes one channel of an SSH connection.
-	if !subject.HasReply() && !subject.IsOpaque && subject.Action.HasAny(protocol.ActionsThatWrite) && d.hasUnknownOutcome(main) {
-		return setSuccessAlternative(d.findUnknownOutcome(main), subject)
+	if subject.ReplyAccess == 0 && !subject.IsOpaque && !subject.IsFile && subject.Action.HasAny(protocol.ActionsThatWrite) {
+		if found := d.findUnknownOutcome(graph.GetMainOperation(subject)); found != nil {
+			return found.AddAlternative(graph.GetMainOperation(subject), finding.Alternative{IsSuccess: true, IsExact: true})
+		}
 	}
-	process := subject.ID.Process
-	switch isMissing := subject.IsNotFound() && !subject.HasMutation(); {
-	case subject.IsRefused():
-	case isMissing && graph.QuotesReply(d.Failure.Full, subject):
-		if findings := d.listFindings(ctx, main); len(findings) > 0 {
+	if subject.IsRefused() {
+		return d.explainFailedReply(ctx, subject, name)
+	}
+	if isMissing := bytes.HasPrefix(subject.Received, []byte("HTTP/")) &&
+		graph.GetMainOperation(subject).Value.State == protocol.StateAbsent && !subject.HasMutation(); isMissing &&
+		graph.QuotesReply(d.Failure.Full, subject) {
+		if findings := d.listFindings(ctx, graph.GetMainOperation(subject)); len(findings) > 0 {
 			findings[0].AddEvidence(finding.QuotedInMessage)
 			return findings[0]
 		}
-	// A child such as curl -sf fails silently.
-	case !isMissing || process == d.Failure.ID.Process || d.Processes[process].WaitStatus <= 0,
-		d.HasOtherWriter(main), d.IsEndOfPoll(subject):
+		return d.explainFailedReply(ctx, subject, name)
+	} else if process := subject.ID.Process; isMissing && process != d.Failure.ID.Process && d.Processes[process].WaitStatus > 0 &&
+		!d.HasOtherWriter(graph.GetMainOperation(subject)) && d.DescribeAttempts(subject) == "" {
+		found := d.explainFailedReply(ctx, subject, name) // a child such as curl -sf failed silently
+		found.AddEvidence(finding.ProbablyHandled)
+		return found
+	}
+	return nil
+}
+
+// findMergedRequests matches a command without a decoder that timed out, after which the script sent another on the
+// connection and read a reply. The fallback decoder takes the two for one request.
+func (d *FailureDetector) findMergedRequests(subject *graph.Request) *finding.Finding {
+	abandoned, next, _ := bytes.Cut(bytes.TrimSpace(subject.Sent), []byte("\n"))
+	if !subject.IsOpaque || subject.IsBinary() || subject.ReplyAccess == 0 || len(next) == 0 ||
+		bytes.Equal(bytes.TrimSpace(abandoned), next) {
 		return nil
 	}
-	return d.explainFailedReply(ctx, subject)
+	for _, call := range d.FindTrace(subject.ID.Process).Errors {
+		if call.AccessNumber > subject.FirstAccess && call.AccessNumber < subject.LastSendAccess && call.Thread == subject.Thread &&
+			(call.Errno == 0 || call.Errno == unix.EAGAIN) {
+			found := finding.NewCycle(finding.MisattributedReply, graph.GetMainOperation(subject),
+				"%s sent %s to %s, waited without getting a reply, and sent %s on that connection. What it then read may be the "+
+					"reply to the first.",
+				d.GetScriptName(subject), d.Formatter.FormatText(string(bytes.TrimSpace(abandoned))), display.Escape(subject.Channel),
+				d.Formatter.FormatText(string(next)))
+			found.Notes[subject], found.AccessSteps = "two requests before any reply", []*graph.Step{d.newErrorStep(call)}
+			found.AddAssumption(finding.Consistent, "The traffic was not decoded, so it is not known which request that output answers.")
+			return found
+		}
+	}
+	return nil
 }
 
 // explainFailedReply returns the finding for a request that its peer refused.
-func (d *FailureDetector) explainFailedReply(ctx context.Context, subject *graph.Request) *finding.Finding {
-	isRejected := func(own *graph.Operation) bool { return own.IsRejected() && !own.IsBookkeeping() }
-	rejected := cmp.Or(graph.FindFirst(subject.Operations, isRejected), graph.GetMainOperation(subject))
-	isOccupied := subject.IsRefusedForLock() ||
-		subject.HasError(protocol.ErrorConnectionLimit, protocol.ErrorRateLimit, protocol.ErrorUnavailable)
-	found := d.findRefusedWait(ctx, subject)
+func (d *FailureDetector) explainFailedReply(ctx context.Context, subject *graph.Request, name string) *finding.Finding {
+	rejected := graph.FindFirst(subject.Operations, func(own *graph.Operation) bool { return own.IsRejected() && !own.IsBookkeeping() })
+	if rejected == nil {
+		rejected = graph.GetMainOperation(subject)
+	}
+	var found *finding.Finding
+	isLong := subject.ReplyTime.Sub(subject.SendTime) >= graph.TimeTolerance
+	if isLong && (subject.HasError(protocol.ErrorTimeout, protocol.ErrorCanceled) ||
+		subject.IsSQL() && subject.HasError(protocol.ErrorLocked)) {
+		opening := finding.NewStatement("%s waited %s at %s: %s.", name, d.DescribeDuration(subject.SendTime, subject.ReplyTime),
+			display.Escape(subject.Channel), subject.Summary)
+		found = d.explainTimeout(ctx, d.NewRequestWait(subject, subject.ReplyTime), opening)
+	}
+	// A request that is refused for a lock, or again and again, is a wait whatever its footprint conflicts with.
+	if found == nil && (subject.IsHTTP() && subject.IsRefusedForLock() || d.NewRequestWait(subject, subject.ReplyTime).AttemptCount > 2) {
+		found = d.findLockWait(subject)
+	}
 	for _, own := range append([]*graph.Operation{rejected}, subject.Operations...) {
-		if found == nil && !subject.IsOpaque && (own == rejected || isRejected(own)) {
+		if found == nil && (own == rejected || own.IsRejected() && !own.IsBookkeeping()) {
 			found = d.explainRejection(ctx, own)
 		}
 	}
+	isOccupied := subject.IsRefusedForLock() ||
+		subject.HasError(protocol.ErrorConnectionLimit, protocol.ErrorRateLimit, protocol.ErrorUnavailable)
 	if found == nil && isOccupied {
 		found = d.findLockWait(subject)
 	}
-	if found == nil {
-		found = d.newErrorReply(rejected)
-	} else if found.Facts[0].GetSource() == fact.SourceConflict {
-		found.AddFacts(fact.NewCall(d.Graph, subject, subject))
+	if loop := d.NewRequestWait(subject, subject.GetEndTime()); found == nil && loop.AttemptCount > 2 &&
+		loop.GetDuration() > inspect.MaxLoopWork && !subject.IsFile &&
+		(subject.IsRefusedForLock() || rejected.Rejection == protocol.RejectionDuplicate && rejected.KeyColumns == "") {
+		found, _ = d.explainWait(loop, finding.NewStatement("%s gave up: it %s. No holder was found.", name, d.DescribeWait(loop)))
 	}
-	found.Subject = rejected
-	found.Alternatives = []finding.Alternative{{IsSuccess: true, IsExact: !subject.IsQuery() && !subject.IsOpaque && !isOccupied}}
-	found.SetEvidence(finding.QuotedInMessage, d.isErrorQuoted(subject))
+	if found == nil {
+		found = d.findUnknownOutcome(rejected, finding.NewStatement("The reply was %s.", subject.Summary))
+	}
+	if found == nil {
+		found = finding.NewKeylessFinding(finding.KindError, subject.Channel, "%s answered %s with an error: %s",
+			display.Escape(subject.Channel), name, subject.Summary)
+		found.Notes[subject] = "is rejected"
+		d.addPartialChange(found, rejected)
+		if subject.HasError(protocol.ErrorTerminated, protocol.ErrorCanceled) {
+			d.addBusyRequests(found, subject, subject.ReplyTime)
+		}
+	}
+	found.Subject, found.Alternatives = rejected,
+		[]finding.Alternative{{IsSuccess: true, IsExact: !subject.IsQuery() && !subject.IsOpaque && !isOccupied}}
+	found.SetEvidence(finding.QuotedInMessage,
+		(subject.IsFailed() || graph.GetStatusPattern().Match(subject.Received)) && graph.QuotesReply(d.Failure.Full, subject) ||
+			subject.IsFile && slices.ContainsFunc(d.FindTrace(subject.ID.Process).Errors, func(call graph.FailedCall) bool {
+				return call.AccessNumber == subject.Access && graph.QuotesErrno(d.Failure.Full, call.Errno)
+			}))
 	return found
+}
+
+func (d *FailureDetector) newErrorStep(call graph.FailedCall) *graph.Step {
+	step := d.NewAccessStep(call.Record)
+	step.Note = call.GetErrorName()
+	return step
 }
 
 // explainFailedCall returns the finding for a failed system call, unless a request explains it or the script got over it.
 func (d *FailureDetector) explainFailedCall(ctx context.Context, source *graph.Trace, call graph.FailedCall,
 	known []*finding.Finding) *finding.Finding {
-	isExplained := slices.ContainsFunc(known, func(found *finding.Finding) bool { return d.isPartOfFault(call, found.Fault) })
-	if isExplained || !d.mayHaveEndedScript(source, call) {
+	// An error that this many further accesses follow was handled. Programs look for many optional files.
+	const maxErrorDistance, maxMissingFileDistance = 24, 4
+	target, distance := call.GetTarget(), source.ActivityCount-call.ActivityCount
+	if call.Access != nil && target == "" {
+		target = string(call.Access.Entry.Buffers.Find(event.RolePath))
+	}
+	isOnPath := !call.Description.IsSocket() && target != ""
+	isQuotedIn := func(text string) bool {
+		return graph.QuotesErrno(text, call.Errno) &&
+			(!isOnPath || strings.Contains(text, path.Base(target)) || call.Errno != unix.ENOENT && call.Errno != unix.EEXIST)
+	}
+	isRoutine := slices.Contains([]unix.Errno{unix.EBADF, unix.ENOTCONN, unix.ENOTTY, unix.ESPIPE, unix.EEXIST, unix.EINTR, unix.ESRCH,
+		unix.ENOSYS, unix.EINVAL}, call.Errno) ||
+		call.GetCall() == unix.SYS_EXECVE && distance > 0 // a search along PATH
+	isInChain := slices.Contains(d.Failure.Chain, source) || d.Processes[call.Process].WaitStatus > 0
+	isRecent := distance <= maxErrorDistance && (call.Errno != unix.ENOENT || distance <= maxMissingFileDistance)
+	isNamed, isFollowed := isQuotedIn(d.Failure.Full), d.IsFollowedByWork(call.Process, call.GetTime())
+	isCandidate := isNamed || !isRoutine && (isInChain && isRecent || !isFollowed && isQuotedIn(d.Failure.Recent))
+	isExplained := slices.ContainsFunc(known, func(found *finding.Finding) bool {
+		// A child loses its terminal or its pipe when its parent gives up waiting for it.
+		if found.Fault.IsWait && found.Fault.ID.Process != call.Process && d.IsInSubtree(call.Process, found.Fault.ID.Process) &&
+			call.GetTime().After(found.Fault.Time) && (call.Errno == unix.EIO || call.Errno == unix.EPIPE) {
+			return true
+		}
+		return found.Fault.ID.Process == call.Process && (found.Fault.ID.Number == call.AccessNumber ||
+			found.Fault.Request != nil && found.Fault.ID.Number < call.AccessNumber && call.Errno == unix.ECONNRESET)
+	})
+	isInTraceback := call.AccessNumber > cmp.Or(d.Failure.TracebackAccesses[call.Process], call.AccessNumber)
+	if isWait := call.Errno == 0 || call.Errno == unix.EAGAIN; call.Gap != nil || isWait || isInTraceback || !isCandidate || isExplained {
 		return nil
 	}
-	step := d.NewNotedStep(call.Record, call.GetErrorName())
+	step := d.newErrorStep(call)
 	found := d.explainFileError(ctx, call)
 	if found == nil {
-		found = finding.NewKeylessFinding(finding.KindError, "", fact.NewSystemCall(step))
+		found = finding.NewKeylessFinding(finding.KindError, "", "%s: %s", step.FormatLocation(), step.Text)
 		found.AccessSteps = []*graph.Step{step}
 	}
-	found.Fault = &finding.Fault{ID: step.ID, Time: call.GetTime(), Call: &call, Text: getCallTarget(call)}
+	found.Fault = &finding.Fault{ID: step.ID, Time: call.GetTime(), Text: target, IsIdleWait: call.Errno == unix.EINTR && !isNamed}
 	if call.Errno == unix.ETIMEDOUT {
 		found.Kind = finding.Timeout
+		found.SetStatement("%s timed out: %s", d.GetProcessName(call.Process), step.Text)
 	}
 	if call.Description.IsSocket() {
-		d.addSocketFacts(found, call)
+		if found.Channel = target; call.Access == nil || call.Access.Entry.Call == unix.SYS_CONNECT {
+			found.Fault.SocketAccess = call.Description.ID.Access
+		}
 	}
-	found.SetEvidence(finding.QuotedInMessage, isCallQuoted(call, d.Failure.Full))
-	found.SetEvidence(finding.LastObservation, !d.IsFollowedByWork(call.Process, call.GetTime()))
+	if call.Errno == unix.ECONNREFUSED || call.Errno == unix.EADDRINUSE || call.Errno == unix.ENOENT && call.Description.IsSocket() {
+		d.addListener(found, call)
+	}
+	if found.Kind == finding.KindError && (call.Errno == unix.ECONNREFUSED || call.Errno == unix.ECONNRESET || call.Errno == unix.EPIPE) &&
+		call.Description.IsSocket() {
+		d.addOccupants(found, call.Process, call.Description.ID, call.GetTime())
+	}
+	if call.Errno == unix.ECONNREFUSED {
+		d.addRefusedAttempts(found, call)
+	}
+	found.SetEvidence(finding.QuotedInMessage, isNamed)
+	found.SetEvidence(finding.LastObservation, !isFollowed)
 	return found
 }
 
@@ -166,143 +283,44 @@ func (d *Detector) findRemovedDirectory(missing *graph.Operation) *finding.Findi
 		before, after := d.ListNeighbors(&parent)
 		if removal := graph.FindLast(before, (*graph.Operation).IsWrite); removal != nil && removal.Kind == protocol.KindDelete &&
 			!d.IsSameActor(removal.Request, missing.Request) {
-			found := d.newCycle(finding.CheckThenAct, removal, removal, missing)
+			found := finding.NewCycle(finding.CheckThenAct, removal, "%s removed the directory %s before %s used %s.",
+				d.GetActorName(removal.Request, missing.Request), d.FormatKey(removal),
+				d.GetActorName(missing.Request, removal.Request), d.FormatKey(missing))
 			return found.AddNote(removal, "removes it").AddNote(missing, "finds nothing")
 		} else if creation := graph.FindFirst(after, (*graph.Operation).IsWrite); removal == nil && creation != nil &&
 			creation.Kind != protocol.KindDelete && !d.IsSameActor(creation.Request, missing.Request) {
-			found := d.newDependency(finding.EarlyRead, creation, missing, creation)
+			found := finding.NewFinding(finding.EarlyRead, creation, "%s used %s before %s created its directory.",
+				d.GetActorName(missing.Request, creation.Request),
+				d.FormatKey(missing), d.GetActorName(creation.Request, missing.Request))
 			return found.AddNote(missing, "finds nothing").AddNote(creation, "creates it")
 		}
 	}
 	return nil
 }
 
-// explainSignal returns the finding for a process that ended inside a call or by a signal. It returns nil if the signal came from
-// no other script and ended one of the polls among known.
-func (d *FailureDetector) explainSignal(ctx context.Context, known []*finding.Finding) (*finding.Finding, error) {
+// explainSignal returns the finding for a process that ended inside a call or by a signal, or nil.
+func (d *FailureDetector) explainSignal() (*finding.Finding, error) {
 	origin := d.Failure.GetOrigin()
 	process := &d.Processes[origin.ID.Process]
-	if d.Failure.IsChosen || !graph.IsSignaled(process) && (process.WaitStatus != event.UnknownStatus || len(origin.Unfinished) == 0) {
+	if d.Failure.IsChosen || !graph.IsSignaled(process) && process.WaitStatus != event.UnknownStatus {
 		return nil, nil
 	}
-	found := finding.NewKeylessFinding(finding.Killed, "", fact.NewProcessEnd(d.Graph, origin.ID.Process))
+	name := d.GetProcessName(origin.ID.Process)
+	found := finding.NewKeylessFinding(finding.Killed, "", "%s %s.", name, inspect.FormatEnd(process.WaitStatus))
 	found.Fault = &finding.Fault{ID: origin.ID, Time: d.Failure.Time}
+	found.AddEvidence(finding.LastObservation)
 	if len(origin.Unfinished) > 0 {
-		step := d.NewNotedStep(origin.Unfinished[0], noteUnfinished)
-		found.AddFacts(fact.NewSystemCall(step)).AccessSteps = []*graph.Step{step}
+		step := d.NewAccessStep(origin.Unfinished[0])
+		step.Note, found.AccessSteps = noteUnfinished, []*graph.Step{step}
+		found.SetStatement("%s ended inside %s", name, step.Text)
+	} else if process.WaitStatus == event.UnknownStatus {
+		return nil, nil
 	}
+	// A process that crashes was not waiting for anything.
+	found.Fault.IsIdleWait = len(origin.Unfinished) > 0 || d.ListInterruptedAttempts() != nil
 	sender, err := d.FindSignalSender(origin.ID.Process)
 	if sender != nil {
-		found.AddFacts(fact.NewSignal(d.Graph, *sender))
-	}
-	if sender != nil && !d.IsOwn(sender.Process) {
-		step, _ := d.ReadAccessStep(ctx, *sender) // its text says so if it cannot be read
-		found.AccessSteps = append(found.AccessSteps, step)
-	}
-	if (sender == nil || d.IsOwn(sender.Process)) && slices.ContainsFunc(known, func(poll *finding.Finding) bool {
-		return poll.Kind == finding.Timeout && poll.Fault == nil && poll.HasEvidence(finding.QuotedInMessage)
-	}) {
-		return nil, err
+		found.AddStatement("%s sent it a signal.", d.FormatAccess(sender.Process, sender.Number))
 	}
 	return found, err
-}
-
-// findRefusedWait matches a request that the peer ended after a wait, or refused again and again. It may return nil.
-func (d *FailureDetector) findRefusedWait(ctx context.Context, subject *graph.Request) *finding.Finding {
-	waited := d.NewRequestWait(subject, subject.GetEndTime())
-	hasExpired := subject.HasError(protocol.ErrorTimeout, protocol.ErrorCanceled) || subject.IsSQL() &&
-		subject.HasError(protocol.ErrorLocked)
-	switch {
-	case hasExpired && subject.GetDuration() >= graph.TimeTolerance:
-		return d.explainTimeout(ctx, waited)
-	case subject.IsHTTP() && subject.IsRefusedForLock() || waited.AttemptCount > 2:
-		return d.findLockWait(subject)
-	default:
-		return nil
-	}
-}
-
-// newErrorReply returns the finding for a refusal that no other request explains.
-func (d *FailureDetector) newErrorReply(rejected *graph.Operation) *finding.Finding {
-	found := finding.NewKeylessFinding(finding.KindError, rejected.Channel, fact.NewCall(d.Graph, rejected.Request, rejected.Request))
-	if loop := d.NewRequestWait(rejected.Request, rejected.GetEndTime()); loop.AttemptCount >= graph.MinPollCount {
-		found.Facts[0] = fact.NewWait(d.Graph, loop)
-	}
-	if d.hasUnknownOutcome(rejected) {
-		d.addOutcome(found, rejected)
-	} else {
-		// The peer may have had the change already. An undecoded error does not say so.
-		mayBePresent := rejected.HasError(protocol.ErrorDuplicate, protocol.ErrorConflict) ||
-			rejected.Action.HasAny(protocol.ActionDelete) ||
-			rejected.IsOpaque && !strings.EqualFold(rejected.GetFirstWord(), "set")
-		d.addOtherTargets(found, rejected, !mayBePresent)
-	}
-	return found.AddNote(rejected, "has the result")
-}
-
-func (d *FailureDetector) isErrorQuoted(subject *graph.Request) bool {
-	if subject.IsFile {
-		return slices.ContainsFunc(d.FindTrace(subject.ID.Process).Errors, func(call graph.FailedCall) bool {
-			return call.AccessNumber == subject.Access && graph.QuotesErrno(d.Failure.Full, call.Errno)
-		})
-	}
-	return (subject.IsFailed() || graph.GetStatusPattern().Match(subject.Received)) && graph.QuotesReply(d.Failure.Full, subject)
-}
-
-func (d *FailureDetector) addSocketFacts(found *finding.Finding, call graph.FailedCall) {
-	found.Channel = found.Fault.Text
-	if call.Access == nil || call.Access.Entry.Call == unix.SYS_CONNECT {
-		found.Fault.TrialAccess = call.Description.ID.Access
-	}
-	if call.Errno == unix.ECONNREFUSED || call.Errno == unix.EADDRINUSE || call.Errno == unix.ENOENT {
-		d.addListener(found, call)
-	}
-	isSocket := func(handle *inspect.Handle) bool {
-		return handle.Description.ID == call.Description.ID && !handle.Peer.IsZero()
-	}
-	for _, socket := range d.ListHandles([]int{call.Process}, isSocket) {
-		d.addIdleTime(found, socket, call.GetTime())
-		found.UnblockedWait = &graph.Wait{Process: call.Process, Thread: socket.GetThread(), Start: call.GetTime(), End: call.GetTime(),
-			Awaited: &inspect.Awaited{Handle: socket}}
-	}
-}
-
-func getCallTarget(call graph.FailedCall) string {
-	if call.Access != nil && call.GetTarget() == "" {
-		return string(call.Access.Entry.Buffers.Find(event.RolePath))
-	}
-	return call.GetTarget()
-}
-
-// isCallQuoted reports whether text has the error of call and, if that is about the existence of a file, its name.
-func isCallQuoted(call graph.FailedCall, text string) bool {
-	needsName := !call.Description.IsSocket() && getCallTarget(call) != "" && (call.Errno == unix.ENOENT || call.Errno == unix.EEXIST)
-	return graph.QuotesErrno(text, call.Errno) && (!needsName || strings.Contains(text, path.Base(getCallTarget(call))))
-}
-
-// mayHaveEndedScript reports whether the script's output quotes a failed call of source, or little followed it.
-func (d *FailureDetector) mayHaveEndedScript(source *graph.Trace, call graph.FailedCall) bool {
-	// An error that this many further accesses follow was handled. Programs look for many optional files.
-	const maxErrorDistance, maxMissingFileDistance = 24, 4
-	isInTraceback := call.AccessNumber > cmp.Or(d.Failure.TracebackAccesses[call.Process], call.AccessNumber)
-	if call.Gap != nil || call.Errno == 0 || call.Errno == unix.EAGAIN || isInTraceback {
-		return false
-	}
-	distance := source.ActivityCount - call.ActivityCount
-	isRoutine := call.GetCall() == unix.SYS_EXECVE && distance > 0 || slices.Contains([]unix.Errno{unix.EBADF, unix.ENOTCONN, unix.ENOTTY,
-		unix.ESPIPE, unix.EEXIST, unix.EINTR, unix.ESRCH, unix.ENOSYS, unix.EINVAL}, call.Errno)
-	hasFailed := slices.Contains(d.Failure.Chain, source) || d.Processes[call.Process].WaitStatus > 0
-	isRecent := distance <= maxErrorDistance && (call.Errno != unix.ENOENT || distance <= maxMissingFileDistance)
-	return isCallQuoted(call, d.Failure.Full) ||
-		!isRoutine && (hasFailed && isRecent || isCallQuoted(call, d.Failure.Recent) && !d.IsFollowedByWork(call.Process, call.GetTime()))
-}
-
-func (d *FailureDetector) isPartOfFault(call graph.FailedCall, known *finding.Fault) bool {
-	if known.ID.Process != call.Process {
-		// A child loses its terminal or its pipe when its parent gives up waiting for it.
-		return known.IsWait && d.IsInSubtree(call.Process, known.ID.Process) && call.GetTime().After(known.Time) &&
-			(call.Errno == unix.EIO || call.Errno == unix.EPIPE)
-	}
-	return known.ID.Number == call.AccessNumber || known.Request != nil && known.ID.Number < call.AccessNumber &&
-		call.Errno == unix.ECONNRESET
 }

@@ -2,36 +2,40 @@ package detect
 
 import (
 	"cmp"
+	"fmt"
+	"path"
 	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/traffic"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/model/descriptor"
-	"reprise/internal/model/event"
+	"reprise/internal/model/display"
 )
 
-// These blockers come from what processes had open: connections, listeners, file locks and pipes.
+// These blockers come from what processes had open: connections, listeners, file locks, pipes and threads.
 
 // isSamePeer reports whether two processes reach one peer at an address.
 func (d *Detector) isSamePeer(first, second int, address descriptor.Address) bool {
 	return traffic.NewEndpoint(d.Processes[first].Script, address, false) == traffic.NewEndpoint(d.Processes[second].Script, address, false)
 }
 
-func (d *Detector) newHandleBlocker(held *inspect.Handle, kind finding.Kind, note string, stated *fact.Fact) *blocker {
-	found := &blocker{process: held.Process, thread: held.GetThread(), kind: kind, strength: strengthExact, end: held.End, fact: stated}
+func (d *Detector) newHandleBlocker(held *inspect.Handle, kind finding.Kind, evidence strength, note, format string,
+	arguments ...any) *blocker {
+	found := &blocker{process: held.Process, thread: held.GetThread(), kind: kind, strength: evidence, start: held.Start, end: held.End,
+		text: fmt.Sprintf(format, arguments...)}
 	if held.Setup != nil {
 		found.steps = []*graph.Step{d.NewNotedStep(held.Setup, note)}
 	}
 	return found
 }
 
-// listScannableProcesses returns every process of a small run, and the shortest ones of a large run. No index says who listens.
+// listScannableProcesses returns every process of a small run, and the shortest ones of a large run. No index says who listens or opens a
+// FIFO.
 func (d *Detector) listScannableProcesses() []int {
 	const maxEventCount = graph.MaxScanEventCount / 10
 	processIndexes := d.ListProcessIndexes()
@@ -70,19 +74,42 @@ func (d *Detector) listListeners(client int, address descriptor.Address) []*insp
 	return listeners
 }
 
-// findListener returns the recorded process that listened on an address: during a wait, too late, or no longer. It may return nil.
+// findListener returns the recorded process that listened on an address: during a wait, too late, or no longer. It returns nil if there is
+// none.
 func (d *Detector) findListener(waited *graph.Wait, address descriptor.Address) (found *blocker) {
 	for _, handle := range d.listListeners(waited.Process, address) {
-		found = d.newHandleBlocker(handle, finding.KindError, "listens there", fact.NewListener(d.Graph, handle, waited.End))
-		if handle.Setup.GetTime().After(waited.End) {
-			found.kind = finding.EarlyRead
-			break
-		} else if handle.End.After(waited.GetMiddle()) {
-			found.kind = finding.Timeout
-			break
+		switch listenTime := handle.Setup.GetTime(); {
+		case listenTime.After(waited.End):
+			return d.newHandleBlocker(handle, finding.EarlyRead, strengthExact, "listens too late",
+				"came too late: %s connected %s before %s listened there",
+				d.GetProcessName(waited.Process), d.DescribeDuration(waited.End, listenTime), d.GetProcessName(handle.Process))
+		case handle.End.After(waited.GetMiddle()):
+			return d.newHandleBlocker(handle, finding.Timeout, strengthExact, "listens there", "listened on that address%s",
+				d.describeServedClient(handle, waited))
+		default:
+			found = d.newHandleBlocker(handle, finding.KindError, strengthExact, "listened until it closed the socket or ended",
+				"had listened there until %s earlier", d.DescribeDuration(handle.End, waited.End))
 		}
 	}
 	return found
+}
+
+// describeServedClient names the other client whose connection a recorded server had accepted last before the middle of a wait, and still
+// had open.
+func (d *Detector) describeServedClient(listener *inspect.Handle, waited *graph.Wait) string {
+	accepted := d.ListHandles([]int{listener.Process}, func(handle *inspect.Handle) bool {
+		return handle.Description.IsAccepted && handle.IsOpenAt(waited.GetMiddle())
+	})
+	for _, server := range slices.Backward(accepted) {
+		for _, client := range d.ListHandles(d.ListRunningProcesses(server.Start, func(index int) bool { return index != waited.Process }),
+			func(handle *inspect.Handle) bool {
+				return handle.Description.IsSocket() && handle.Description.Local == server.Description.Remote &&
+					handle.Peer == server.Description.Local
+			}) {
+			return ", and was serving a connection of " + d.getHolderName(client.Process, client.GetThread(), waited)
+		}
+	}
+	return ""
 }
 
 // listFileLockHolders returns the processes that had a lock which excluded the one that a wait was for.
@@ -127,8 +154,8 @@ func (d *Detector) listFileLockHolders(waited *graph.Wait) (blockers []*blocker)
 		if len(owners) == 0 || next >= 0 && calls[position+1+next].GetTime().Before(instant) {
 			continue
 		}
-		found := d.newHandleBlocker(owners[0], finding.LockWait, "", nil)
-		found.key, found.steps = needed.Path, []*graph.Step{d.NewNotedStep(taken, "takes the lock")}
+		found := d.newHandleBlocker(owners[0], finding.LockWait, strengthExact, "", "")
+		found.start, found.key, found.steps = taken.GetTime(), needed.Path, []*graph.Step{d.NewNotedStep(taken, "takes the lock")}
 		if found.process == taken.Process {
 			found.thread = taken.Access.Entry.Thread
 		}
@@ -140,33 +167,116 @@ func (d *Detector) listFileLockHolders(waited *graph.Wait) (blockers []*blocker)
 		if next >= 0 {
 			found.end = calls[position+1+next].GetTime()
 		}
-		found.fact = fact.NewFileLockHold(d.Graph, taken, owners[0], found.end)
+		found.text = fmt.Sprintf("held the lock of %s for %s", d.Formatter.FormatText(needed.Path),
+			d.DescribeDuration(found.start, found.end))
+		if opener := int(taken.Description.ID.Process); opener != found.process && !d.IsRunningAt(opener, instant) {
+			found.text += fmt.Sprintf(": %s had exited, but %s had inherited the descriptor", d.GetProcessName(opener),
+				d.DescribeProcess(found.process))
+		}
 		blockers = append(blockers, found)
 	}
 	return blockers
 }
 
-// listPipeBlockers returns the processes that had the other end of a pipe or a terminal open.
+// listPipeBlockers returns the processes that had the other end of a pipe or a terminal open, and did not use it.
 func (d *Detector) listPipeBlockers(waited *graph.Wait) (blockers []*blocker) {
+	text := "had the other end open and wrote nothing more"
+	if waited.Awaited.IsOutput {
+		text = "had the other end open and did not read it"
+	}
 	for _, end := range d.ListOtherEnds(waited.Awaited.Handle, waited.GetMiddle()) {
-		blockers = append(blockers, d.newHandleBlocker(end, finding.Timeout, "", fact.NewOtherEnd(d.Graph, end)))
+		found := d.newHandleBlocker(end, finding.Timeout, strengthExact, "", "%s", text)
+		if parent := d.Processes[end.Process].Parent; parent >= 0 && !waited.Awaited.IsOutput {
+			found.text = fmt.Sprintf("(%s) %s", d.FormatCommand(end.Process), text)
+			if parent != waited.Process && !d.IsRunningAt(parent, waited.GetMiddle()) {
+				found.text += fmt.Sprintf(": it had inherited it from %s, which had exited", d.GetProcessName(parent))
+			}
+		}
+		blockers = append(blockers, found)
 	}
 	return blockers
 }
 
-// addListener names the recorded process that listened on the address of a refused connect or bind.
-func (d *Detector) addListener(found *finding.Finding, call graph.FailedCall) {
-	address := cmp.Or(call.Description, &descriptor.Description{}).Remote
-	if address.IsZero() && call.Access != nil {
-		address = descriptor.ParseAddress(call.Access.Entry.Buffers.Find(event.RolePeerAddress))
+// listLateOpeners returns the first process that opened a FIFO, or connected to a listener, after another had given up waiting for that.
+func (d *Detector) listLateOpeners(waited *graph.Wait) []*blocker {
+	name, verb := graph.GetOpenedPath(waited.Block), "opened it"
+	isOpener := func(handle *inspect.Handle) bool {
+		return handle.Description.Kind == descriptor.KindPipe && path.Base(handle.Description.Path) == path.Base(name) &&
+			d.IsOnSameHost(handle.Process, waited.Process)
 	}
-	server := d.findListener(&graph.Wait{Process: call.Process, Start: call.GetTime(), End: call.GetTime()}, address)
-	if server == nil || (call.Errno == unix.EADDRINUSE) != (server.kind == finding.Timeout) {
-		return
+	if listener := waited.Awaited; listener != nil && listener.Setup != nil && listener.Setup.GetCall() == unix.SYS_LISTEN {
+		verb, isOpener = "connected", func(handle *inspect.Handle) bool {
+			return d.isListeningOn(listener.Handle, handle.Process, handle.Peer)
+		}
+	} else if name == "" {
+		return nil
 	}
-	found.Kind, found.AccessSteps = server.kind, append(found.AccessSteps, server.steps...)
-	if call.Errno == unix.EADDRINUSE {
-		found.Kind = finding.WriteConflict
+	ends := d.ListHandles(d.listScannableProcesses(), func(handle *inspect.Handle) bool {
+		return handle.Start.After(waited.End) && isOpener(handle)
+	})
+	if len(ends) == 0 {
+		return nil
 	}
-	found.AddFacts(server.fact)
+	end := slices.MinFunc(ends, func(first, second *inspect.Handle) int { return first.Start.Compare(second.Start) })
+	return []*blocker{d.newHandleBlocker(end, finding.EarlyRead, strengthExact, "comes too late", "%s only %s after that", verb,
+		d.DescribeDuration(waited.End, end.Start))}
+}
+
+// listSemaphoreBlockers returns the other processes of a script that were busy while one waited for a semaphore which they share.
+func (d *Detector) listSemaphoreBlockers(waited *graph.Wait) (blockers []*blocker) {
+	for _, index := range d.ListRunningProcesses(waited.GetMiddle(), func(index int) bool {
+		return index != waited.Process && d.GetScriptIndex(index) == d.GetScriptIndex(waited.Process)
+	}) {
+		if inner := d.FindThreadWait(index, 0, waited); inner != nil &&
+			(inner.Request != nil && !inner.IsIdle || inner.HasBlock(inspect.BlockOnFileLock, inspect.BlockInSleep)) {
+			blockers = append(blockers, &blocker{process: index, kind: finding.LockWait, strength: strengthCircumstantial,
+				text: "was busy, and can have held it"})
+		}
+	}
+	return blockers
+}
+
+// listThreadBlockers returns the other threads of a process that waits for one, and its connections that were left in a transaction.
+// The recording does not show which thread owns a lock or a pooled connection, so an idle thread ranks below one that has work outstanding.
+func (d *Detector) listThreadBlockers(waited *graph.Wait) (blockers []*blocker) {
+	isListed := map[uint32]bool{waited.Thread: true}
+	var parked []*blocker
+	for _, block := range d.GetTimeline(waited.Process).Blocks {
+		if isListed[block.Thread] {
+			continue
+		}
+		isListed[block.Thread] = true
+		inner := d.FindThreadWait(waited.Process, block.Thread, waited)
+		found := &blocker{process: waited.Process, thread: block.Thread, kind: finding.LockWait, strength: strengthRelated,
+			text: "was busy, and can have held what it needed"}
+		switch {
+		case inner == nil:
+		case inner.Request != nil && inner.Request.IsBinary() && inner.HasBlock(inspect.BlockOnDescriptors) &&
+			(inner.Request.Thread != block.Thread || len(inner.Block.Awaited) > 1):
+			// A library's I/O thread watches its socket whether or not a reply is due.
+		case inner.HasBlock(inspect.BlockOnThread, inspect.BlockWithoutCall) && inner.Request == nil:
+			found.kind, found.text = finding.Deadlock, "was blocked in the same way, and no thread was left to wake them"
+			parked = append(parked, found)
+		case inner.HasBlock(inspect.BlockInSleep), inner.Request != nil && !inner.IsIdle && inner.Request.WaitsForMessage():
+			found.strength = strengthCircumstantial
+			blockers = append(blockers, found)
+		case inner.Request != nil && !inner.IsIdle, inner.HasBlock(inspect.BlockOnFileLock, inspect.BlockOnChild),
+			inner.Awaited != nil && inner.Awaited.IsOutput:
+			blockers = append(blockers, found)
+		}
+	}
+	if len(parked) == len(isListed)-1 { // no thread was left to wake the others
+		blockers = parked
+	}
+	isSeen := map[uint32]bool{}
+	for _, last := range d.ListProcessRequests(waited.Process, waited.GetMiddle()) {
+		if isOpen := last.Transaction.ID != 0 && !last.Transaction.IsCommitted && !last.Transaction.IsAborted; !isSeen[last.Connection] &&
+			isOpen &&
+			!last.IsOutstandingAt(waited.GetMiddle()) && d.getSessionEnd(last).After(waited.GetMiddle()) {
+			blockers = append(blockers, newRequestBlocker(last, finding.LockWait, strengthRelated, "leaves its transaction open",
+				"held a connection to %s, in a transaction that it had left open after %s", display.Escape(last.Channel), last.Text.Sent))
+		}
+		isSeen[last.Connection] = true
+	}
+	return blockers
 }

@@ -1,52 +1,199 @@
 package detect
 
 import (
-	"reprise/internal/debug/explain/fact"
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
-	"reprise/internal/model/event"
+	"reprise/internal/model/display"
+	"reprise/internal/replay/counterfactual/reply"
 )
 
-// NewInputFinding returns a finding that only quotes the request of read.
-func (d *Detector) NewInputFinding(read *graph.Operation) *finding.Finding {
-	found := finding.NewFinding(finding.UnexpectedValue, read, fact.NewCall(d.Graph, read.Request, read.Request))
-	found.Subject = read
-	return found.AddNote(read, "has the result")
+// DescribeInput names what read returned, such as "the content of /etc/hosts".
+func (d *FailureDetector) DescribeInput(read *graph.Operation) string {
+	if read.IsFile && read.Value.State == protocol.StateAbsent {
+		return "the absence of " + d.FormatTarget(read)
+	} else if read.IsFile {
+		return "the content of " + d.FormatTarget(read)
+	}
+	if read.IsBinary() {
+		return "an undecoded reply from " + display.Escape(read.Channel)
+	}
+	return fmt.Sprintf("the reply %s from %s", read.Summary, display.Escape(read.Channel))
 }
 
-// listPolls returns the last inputs that ended a series of equal requests with equal replies.
-func (d *FailureDetector) listPolls() (findings []*finding.Finding) {
+// ListInputFindings returns the inputs that no other actor wrote, and that were polled in vain or hold what an exception quotes.
+func (d *FailureDetector) ListInputFindings(ctx context.Context) (findings []*finding.Finding) {
 	const maxReadCount = 8
 	for index, read := range d.ListInputs(maxReadCount) {
-		if d.HasOtherWriter(read) || !d.IsEndOfPoll(read.Request) || d.isBackgroundLoop(read.Request) ||
-			read.IsFile && (read.ID.Process != d.Failure.ID.Process || !d.SaysTimeout()) {
+		if d.HasOtherWriter(read) && !read.FollowsFile {
 			continue
 		}
-		attempts := d.ListRepetitions(read.Request)
-		found := finding.NewFinding(finding.Timeout, read, fact.NewWait(d.Graph, &graph.Wait{Process: read.ID.Process, Thread: read.Thread,
-			Start: attempts[len(attempts)-1].SendTime, End: read.GetEndTime(), Request: read.Request, AttemptCount: len(attempts)}))
-		isLast := index == 0 && d.Failure.Time.Sub(read.SendTime) < max(graph.MaxPollInterval, 2*read.SendTime.Sub(attempts[1].SendTime))
-		found.SetEvidence(finding.QuotedInMessage, d.ReportsTimeout() || isLast && (d.SaysTimeout() || d.isEndedByTimer()))
-		found.SetEvidence(finding.LastObservation, isLast)
-		found.Subject = read
-		findings = append(findings, found.AddNote(read, "last attempt"))
+		findings = append(findings, d.findPoll(read, index == 0), d.findRememberedReply(read))
+		if index == 0 {
+			findings = append(findings, d.findNullValue(ctx, read))
+		}
+		findings = append(findings, d.findQuotedValue(read))
 	}
-	return findings
+	return slices.DeleteFunc(findings, func(found *finding.Finding) bool { return found == nil })
 }
 
-// isEndedByTimer reports whether the script ended by a signal that a timer or a supervisor sends.
-func (d *FailureDetector) isEndedByTimer() bool {
-	return d.FindTerminatedAncestor(d.Failure.GetOrigin().ID.Process) != event.NoParent
+// findPoll matches a loop that repeated read, with pauses. isLast means that it is the script's last input.
+func (d *FailureDetector) findPoll(read *graph.Operation, isLast bool) *finding.Finding {
+	attempts := d.DescribeAttempts(read.Request)
+	if attempts == "" || read.IsFile && read.ID.Process != d.Failure.ID.Process || d.isBackgroundLoop(read.Request) {
+		return nil
+	}
+	repetitions, _ := d.ListRepetitions(read.Request)
+	different, failures := d.findDifferentReply(read.Request), d.listFailedAttempts(read.Request)
+	result := "the reply never changed"
+	if slices.ContainsFunc(repetitions, func(other *graph.Request) bool { return !other.HasSameContent(read.Request) }) {
+		result = "the last reply was"
+	} else if different != nil || len(failures) > 0 {
+		result = "the reply did not change in that time"
+	}
+	found := finding.NewFinding(finding.Timeout, read, "%s polled %s%s, and %s: %s.", d.GetScriptName(read.Request),
+		display.Escape(read.Channel), attempts, result, read.Summary)
+	d.AddWriter(found, read, "")
+	failures = slices.DeleteFunc(failures, func(other *graph.Request) bool { return !other.SendTime.After(read.SendTime) })
+	if len(failures) > 0 {
+		found.AddStatement("After that reply, %s failed. The last was %s.", display.FormatCount(len(failures), "attempt", "attempts"),
+			failures[0].Summary)
+		found.Notes[failures[0]], found.Notes[read.Request] = "last attempt", "last successful attempt"
+	}
+	// Checks that pass, at long intervals and with their replies discarded, are no wait, unless a signal ended their loop.
+	isWait := d.NewRequestWait(read.Request, read.GetEndTime()).AttemptCount > 1 || !d.hasNoResult(read.Request) ||
+		d.ListInterruptedAttempts() != nil
+	found.SetEvidence(finding.QuotedInMessage, d.SaysTimeout())
+	found.SetEvidence(finding.LastObservation,
+		isLast && isWait && (different == nil || d.SaysTimeout() || !d.hadResultBefore(read.Request, different)))
+	return found.AddNote(read, "last attempt")
 }
 
-// listQuotedReplies returns the last undecoded reply of which the script's message has three consecutive words, as it has of an error.
-func (d *FailureDetector) listQuotedReplies() []*finding.Finding {
-	for _, read := range d.ListInputs(graph.MaxSpanLength) {
-		if read.IsUndecoded && graph.QuotesReply(d.Failure.Full, read.Request) && d.Baseline.FindDeviation(read.Request) == nil {
-			found := d.NewInputFinding(read)
+// listFailedAttempts returns the repetitions of last that got an error or no reply, latest first.
+func (d *FailureDetector) listFailedAttempts(last *graph.Request) (failures []*graph.Request) {
+	for _, other := range slices.Backward(d.ByScript[d.GetScriptIndex(last.ID.Process)]) {
+		hasFailed := !other.IsFile && (other.IsFailed() || other.ReplyAccess == 0)
+		if hasFailed && !other.SendTime.After(d.Failure.Time) && other.IsSameAttempt(last) && d.IsSameActor(other, last) {
+			failures = append(failures, other)
+		}
+	}
+	return failures
+}
+
+// findRememberedReply matches a reply that differed from the later ones to the same request, and that the script may have remembered.
+func (d *FailureDetector) findRememberedReply(read *graph.Operation) *finding.Finding {
+	repetitions, _ := d.ListRepetitions(read.Request)
+	different := d.findDifferentReply(read.Request)
+	if different == nil || len(repetitions) < graph.MinPollCount {
+		return nil
+	}
+	earlier := cmp.Or(graph.FindLast(different.Operations, func(own *graph.Operation) bool { return own.Target == read.Target }),
+		graph.GetMainOperation(different))
+	found := finding.NewFinding(finding.UnexpectedValue, earlier,
+		"%s repeated a request to %s, and one reply differed from the later ones: %s.",
+		d.GetScriptName(different), display.Escape(read.Channel), different.Summary)
+	d.AddWriter(found, earlier, "")
+	return found.AddAlternative(earlier, finding.Alternative{Restored: read}).AddNote(earlier, "differs")
+}
+
+func (d *FailureDetector) findNullValue(ctx context.Context, read *graph.Operation) *finding.Finding {
+	field := d.findNullField(ctx, read)
+	if field == "" {
+		return nil
+	}
+	found := finding.NewFinding(finding.UnexpectedValue, read, "The field %s is null in %s.", d.Formatter.FormatText(field),
+		d.DescribeInput(read))
+	d.AddWriter(found, read, field)
+	found.AddEvidence(finding.QuotedInMessage)
+	return found.AddNote(read, "has the value")
+}
+
+func (d *FailureDetector) findQuotedValue(read *graph.Operation) *finding.Finding {
+	for _, quoted := range d.Failure.ListQuotations() {
+		if len(d.Failure.TracebackAccesses) > 0 && graph.ContainsWord(string(graph.GetBody(read.Received)), quoted) &&
+			!graph.ContainsWord(string(read.Sent), quoted) {
+			found := finding.NewFinding(finding.UnexpectedValue, read, "The text %s that the exception quotes is in %s.",
+				d.Formatter.FormatText(quoted), d.DescribeInput(read))
+			d.AddWriter(found, read, "")
 			found.AddEvidence(finding.QuotedInMessage)
-			return []*finding.Finding{found}
+			return found.AddNote(read, "has that text")
 		}
 	}
 	return nil
+}
+
+// findDifferentReply returns the last earlier observation that equals last, and succeeded with another result, or nil.
+func (d *FailureDetector) findDifferentReply(last *graph.Request) *graph.Request {
+	for _, other := range d.Observations {
+		if other.Position < last.Position && other.IsSameAttempt(last) && !other.IsFile && other.ReplyAccess != 0 && !other.IsFailed() &&
+			!other.HasSameResult(last) {
+			return other
+		}
+	}
+	return nil
+}
+
+// hadResultBefore reports whether the result of last had also been returned before different, which then was no step of progress.
+func (d *Detector) hadResultBefore(last, different *graph.Request) bool {
+	earlier, _ := d.ListActorRequests(different, graph.MaxObservationCount)
+	return slices.ContainsFunc(earlier, func(other *graph.Request) bool { return other.IsSameAttempt(last) && other.HasSameResult(last) })
+}
+
+var getNullPattern = graph.CompileLazily(`\b(null|nil|None|NoneType)\b`)
+
+// findNullField returns a field of a reply that is null and that the script's code names, if the message is about a null. Otherwise it
+// returns "".
+func (d *FailureDetector) findNullField(ctx context.Context, read *graph.Operation) string {
+	if !getNullPattern().MatchString(d.Failure.Summary) {
+		return ""
+	}
+	for _, mutation := range reply.FindFormat(read.ProtocolName).ListMutations(read.Received, nil) {
+		if mutation.Old == "null" && mutation.Field != "" && (graph.ContainsWord(d.Failure.Recent, mutation.Field) ||
+			slices.ContainsFunc(d.LoadFailingCode(ctx), func(file *graph.CodeFile) bool {
+				return slices.ContainsFunc(file.Lines, func(line string) bool { return graph.ContainsWord(line, mutation.Field) })
+			})) {
+			return mutation.Field
+		}
+	}
+	return ""
+}
+
+// AddWriter says which write made the value of a read. field, if not empty, is the part that matters.
+func (d *Detector) AddWriter(found *finding.Finding, read *graph.Operation, field string) {
+	before, _ := d.ListNeighbors(read)
+	write := graph.FindLast(before, (*graph.Operation).IsWrite)
+	switch {
+	case len(read.Operations) == 0 || read.IsStateRead() || read.IsOpaque: // it has no decoded footprint to search for
+	case write == nil:
+		found.AddStatement("No earlier write of it was found.")
+	case field != "" && !graph.ContainsWord(string(write.Sent), field):
+		found.AddStatement("The last write that was found, %s, does not name that field.", d.FormatAccess(write.ID.Process, write.Access))
+	default:
+		found.AddStatement("The last write that was found before it is %s: %s.", d.FormatAccess(write.ID.Process, write.Access),
+			write.Text.Sent)
+	}
+}
+
+// MayComeFromRecordedWrite reports whether a recorded request can have produced the value of a read, in a way that the graph does not show.
+func (d *Detector) MayComeFromRecordedWrite(read *graph.Operation) bool {
+	tokens := d.listRareTokens(read.Request)
+	return !read.IsFile && slices.ContainsFunc(d.Requests[:read.Position], func(other *graph.Request) bool {
+		switch {
+		case other.ChannelID != read.ChannelID || !other.MayHaveWritten() || other.IsFailed():
+			return false
+		case read.IsOpaque:
+			return len(other.Operations) == 0 || countTokens(other, tokens) > 0
+		}
+		return slices.ContainsFunc(other.Operations, func(own *graph.Operation) bool {
+			isOtherTask := d.GetRelation(other, read.Request) == graph.SameThread // of one event loop
+			return own.IsWrite() && (isOtherTask && graph.MayOverlap(own, read) ||
+				read.KeyColumns != "" && bytes.Equal(own.Namespace, read.Namespace) && !d.IsSameActor(other, read.Request))
+		})
+	})
 }

@@ -3,9 +3,9 @@ package detect
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 )
@@ -32,25 +32,70 @@ func listNeededLocks(waiter *graph.Request) (needed []*graph.Operation) {
 
 // listLockHolders returns the decoded locks whose footprints overlap those that the request needs, latest first.
 func (a *peerActivity) listLockHolders() (blockers []*blocker) {
-	neededLocks, isSuperseded := listNeededLocks(a.sent), map[string]bool{}
+	neededLocks, isPlainRead, end := listNeededLocks(a.sent), a.sent.IsPlainRead() && !a.sent.Action.HasAny(protocol.ActionSkipLocked),
+		a.waited.GetMiddle()
+	isSuperseded := map[string]bool{}
 	for _, interval := range slices.Backward(a.LockHolds) {
 		held := interval.Acquisition
 		needed := graph.FindFirst(neededLocks, func(needed *graph.Operation) bool { return graph.MayOverlap(needed, held) })
-		if watch := graph.FindSubscription(a.sent); needed == nil && watch != nil && held.Expires && graph.MayOverlap(watch, held) {
+		if needed == nil && graph.FindSubscription(a.sent) != nil && held.Expires &&
+			graph.MayOverlap(graph.FindSubscription(a.sent), held) {
 			needed = held // a lock that is built from a watch, as that of etcd is
 		}
-		isTooLate := !held.SendTime.Before(a.waited.End) ||
-			held.ReplyTime.After(a.waited.End.Add(-a.waited.GetDuration()/8)) && a.waited.AttemptCount == 1
-		if needed == nil || held.Request == a.sent || isTooLate || isSuperseded[held.Target] {
+		if needed == nil || held.Request == a.sent || !held.SendTime.Before(a.waited.End) ||
+			held.ReplyTime.After(a.waited.End.Add(-a.waited.GetDuration()/8)) && a.waited.AttemptCount == 1 || isSuperseded[held.Target] {
 			continue
 		}
 		isSuperseded[held.Target] = !held.IsOnLock()
-		if found := a.newLockBlocker(interval); found != nil {
-			a.gradeLockBlocker(found, held, needed, neededLocks)
-			blockers = append(blockers, found)
+		if interval.Release != nil && interval.Release.GetEndTime().Before(end) ||
+			a.GetRelation(held.Request, a.sent) == graph.SameConnection && (held.IsOnLock() || !held.Expires) ||
+			isPlainRead && (!held.IsWide() || len(held.Constraints) > 0 || !held.LocksTable()) {
+			continue
 		}
+		if !held.IsOnLock() && a.HasLostKey(held, end) {
+			continue
+		}
+		found := newRequestBlocker(held.Request, finding.LockWait, strengthOverlapping, "takes the lock", "held %s", a.FormatKey(held))
+		switch found.key = held.Target; {
+		case interval.Release != nil:
+			found.setRelease(interval.Release.Request, "releases it").text += a.describeHoldTime(held.Request, found.end)
+		case !held.IsOnLock() || held.IsFile:
+			found.text += ", and no release was found"
+		default:
+			if found.end = a.getSessionEnd(held.Request); found.end.Before(end) {
+				continue
+			}
+			found.text += a.describeHoldTime(held.Request, found.end) +
+				map[bool]string{false: ", until its connection closed"}[a.IsOpenEnd(found.end)]
+		}
+		if graph.FindFirst(neededLocks, func(needed *graph.Operation) bool {
+			return needed.Target == held.Target && !held.IsWide()
+		}) != nil || held.IsWide() && haveCommonRow(held.Request, a.sent) {
+			found.strength = strengthExact
+		} else if len(held.Constraints) > 0 && len(needed.Constraints) > 0 && !haveCommonRow(held.Request, a.sent) {
+			found.text += ", which may cover a row that the request needed"
+			found.doubt = "The two statements select rows by different conditions, so the recording does not show that they " +
+				"use the same row."
+		}
+		if read := a.findReadOfOtherOwner(held); read != nil {
+			found.isPossibility, found.notes[read.Request] = true, "shows another value"
+			found.doubt = "A read of the lock returned another value, so an unrecorded client may have taken it over."
+		}
+		blockers = append(blockers, found)
 	}
 	return blockers
+}
+
+// describeHoldTime returns a text such as " for 2s". A slow acquisition may itself have waited for the lock, until its reply at the latest.
+func (d *Detector) describeHoldTime(acquisition *graph.Request, end time.Time) string {
+	switch granted := acquisition.GetEndTime(); {
+	case granted.Sub(acquisition.SendTime) < graph.TimeTolerance:
+		return " for " + d.DescribeDuration(acquisition.SendTime, end)
+	case granted.Before(end):
+		return " for at least " + strings.TrimPrefix(d.DescribeDuration(granted, end), "at least ")
+	default:
+		return ""
+	}
 }
 
 // findReadOfOtherOwner returns a read that found another value in the key of acquisition before any recorded request had changed it, or
@@ -113,16 +158,14 @@ func (a *peerActivity) listOpenTransactions() (transactions []*openTransaction) 
 func (a *peerActivity) listConflictingTransactions() (blockers []*blocker) {
 	for _, open := range a.listOpenTransactions() {
 		for _, statement := range slices.Backward(open.statements) {
-			use := a.findConflictingUse(statement)
+			use, lock := a.findConflictingUse(statement)
 			if use == nil {
 				continue
 			}
 			found := newRequestBlocker(statement, finding.LockWait, strengthRelated, "runs in the open transaction",
-				fact.NewOpenTransaction(a.Graph, statement, a.sent))
+				"held a lock on %s: it had run %s in a transaction that was still open", lock, statement.Text.Sent)
 			found.key, found.end = use.Target, a.getSessionEnd(statement)
-			if !a.sent.LocksTable() && !statement.LocksTable() && !haveCommonRow(statement, a.sent) {
-				found.doubt = fact.CommonRow
-			}
+			found.isPossibility = !a.sent.LocksTable() && !statement.LocksTable() && !haveCommonRow(statement, a.sent)
 			blockers = append(blockers, found.setRelease(open.end, "ends the transaction"))
 			break
 		}
@@ -133,9 +176,9 @@ func (a *peerActivity) listConflictingTransactions() (blockers []*blocker) {
 // listConflictingStatements returns the earlier statements on the waiter's table or rows that the server had not answered.
 func (a *peerActivity) listConflictingStatements() (blockers []*blocker) {
 	for _, other := range a.outstanding {
-		if a.findConflictingUse(other) != nil && !other.SendTime.After(a.sent.SendTime) {
+		if use, lock := a.findConflictingUse(other); use != nil && !other.SendTime.After(a.sent.SendTime) {
 			found := newRequestBlocker(other, finding.LockWait, strengthRelated, "comes first",
-				fact.NewOutstandingCall(a.Graph, other, a.sent))
+				"was ahead of it on %s: its earlier %s had no reply at that time", lock, other.Text.Sent)
 			found.end, found.isOutstanding = other.ReplyTime, true
 			blockers = append(blockers, found)
 		}
@@ -143,17 +186,17 @@ func (a *peerActivity) listConflictingStatements() (blockers []*blocker) {
 	return blockers
 }
 
-// findConflictingUse returns the operation by which an SQL statement can lock what the waiter needs, or nil.
-func (a *peerActivity) findConflictingUse(statement *graph.Request) *graph.Operation {
+// findConflictingUse returns the operation by which an SQL statement can lock what the waiter needs, and names that. It may return nil.
+func (a *peerActivity) findConflictingUse(statement *graph.Request) (use *graph.Operation, lock string) {
 	if !statement.IsSQL() {
-		return nil
+		return nil, ""
 	}
 	locksTable := a.sent.LocksTable() || statement.LocksTable()
 	locksRows := !statement.IsPlainRead() || statement.Transaction.Isolation == protocol.IsolationSerializable
 	if !locksTable && (a.sent.IsPlainRead() || !locksRows) {
-		return nil
+		return nil, ""
 	}
-	return graph.FindFirst(statement.Operations, func(own *graph.Operation) bool {
+	use = graph.FindFirst(statement.Operations, func(own *graph.Operation) bool {
 		table := graph.GetTableName(own)
 		if own.IsIndirect || table == "" {
 			return false
@@ -167,6 +210,10 @@ func (a *peerActivity) findConflictingUse(statement *graph.Request) *graph.Opera
 					(locksTable || graph.MayOverlap(&row, needed))
 			})
 	})
+	if locksTable {
+		return use, "that table"
+	}
+	return use, "those rows"
 }
 
 func getQualifiedTableName(own *graph.Operation) string {
@@ -210,13 +257,12 @@ func (a *peerActivity) listSessionLocks() (blockers []*blocker) {
 		if locksAllTables && release == nil {
 			continue // such as VACUUM, whose locks end with it
 		}
-		found := newRequestBlocker(claim, finding.LockWait, strengthRelated, "asks for a lock",
-			fact.NewNearbyCalls(a.Graph, a.sent, "", claim))
-		if !claim.IsHTTP() {
+		found := newRequestBlocker(claim, finding.LockWait, strengthRelated, "asks for a lock", "held a lock there: it had sent %s",
+			claim.Text.Sent)
+		if found.isPossibility = true; !claim.IsHTTP() {
 			found.end = a.getSessionEnd(claim)
 		}
-		found.setRelease(release, "releases a lock")
-		if found.end.IsZero() || found.end.After(a.waited.GetMiddle()) {
+		if found.setRelease(release, "releases a lock").coversWait(a.waited) {
 			blockers = append(blockers, found)
 		}
 	}
@@ -266,46 +312,11 @@ func (a *peerActivity) listKeyHolders() []*blocker {
 	if !write.Expires && (needed.Kind == protocol.KindSubscribe || removal == nil && a.waited.AttemptCount == 1) {
 		return nil
 	}
-	found := newRequestBlocker(write.Request, finding.LockWait, strengthRelated, "writes it first",
-		fact.NewNearbyCalls(a.Graph, a.sent, "", write.Request))
-	found.key = write.Target
-	if removal != nil {
-		found.setRelease(removal.Request, "removes it")
+	found := newRequestBlocker(write.Request, finding.LockWait, strengthRelated, "writes it first", "held %s: it had written it",
+		a.FormatKey(write))
+	if found.key = write.Target; removal != nil {
+		found.setRelease(removal.Request, "removes it").text += ", and it was removed after " +
+			a.DescribeDuration(write.SendTime, removal.SendTime)
 	}
 	return []*blocker{found}
-}
-
-// newLockBlocker returns nil unless the lock excluded the request in the middle of its wait.
-func (a *peerActivity) newLockBlocker(interval *graph.LockInterval) *blocker {
-	held, middle := interval.Acquisition, a.waited.GetMiddle()
-	isOwn := a.GetRelation(held.Request, a.sent) == graph.SameConnection && (held.IsOnLock() || !held.Expires)
-	isCompatible := a.sent.IsPlainRead() && !a.sent.Action.HasAny(protocol.ActionSkipLocked) &&
-		(!held.IsWide() || len(held.Constraints) > 0 || !held.LocksTable())
-	isReleased := interval.Release != nil && interval.Release.GetEndTime().Before(middle)
-	if isOwn || isCompatible || isReleased || !held.IsOnLock() && a.HasLostKey(held, middle) {
-		return nil
-	}
-	found := newRequestBlocker(held.Request, finding.LockWait, strengthOverlapping, "takes the lock", nil)
-	if interval.Release != nil {
-		found.setRelease(interval.Release.Request, "releases it")
-	} else if held.IsOnLock() && !held.IsFile {
-		found.end = a.getSessionEnd(held.Request)
-		if found.end.Before(middle) {
-			return nil
-		}
-	}
-	found.key, found.fact = held.Target, fact.NewLockHold(a.Graph, held, found.end, a.sent)
-	return found
-}
-
-func (a *peerActivity) gradeLockBlocker(found *blocker, held, needed *graph.Operation, neededLocks []*graph.Operation) {
-	isSameKey := slices.ContainsFunc(neededLocks, func(own *graph.Operation) bool { return own.Target == held.Target && !held.IsWide() })
-	if isSameKey || held.IsWide() && haveCommonRow(held.Request, a.sent) {
-		found.strength = strengthExact
-	} else if len(held.Constraints) > 0 && len(needed.Constraints) > 0 && !haveCommonRow(held.Request, a.sent) {
-		found.doubt = fact.CommonRow
-	}
-	if read := a.findReadOfOtherOwner(held); read != nil {
-		found.doubt, found.notes[read.Request] = fact.OtherOwner, "shows another value"
-	}
 }

@@ -3,12 +3,13 @@ package detect
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
+	"reprise/internal/model/display"
 )
 
 // findBrokenLock returns the finding of two intervals of one lock that overlap, or nil.
@@ -20,6 +21,9 @@ func (d *Detector) findBrokenLock(first, second *graph.LockInterval) *finding.Fi
 	if first.GetEndPosition() <= other.Position || own.IsOnLock() {
 		return nil
 	}
+	holder, successor := d.GetActorName(own.Request, other.Request), d.GetActorName(other.Request, own.Request)
+	lock, ending := fmt.Sprintf("%s's lock %s", holder, d.FormatKey(own)),
+		fmt.Sprintf("%s took it before %s released it.", successor, holder)
 	// What ended the hold precedes the next acquisition, which may be that of a third actor.
 	_, after := d.ListNeighbors(own)
 	next := cmp.Or(graph.FindFirst(after, func(later *graph.Operation) bool {
@@ -30,17 +34,19 @@ func (d *Detector) findBrokenLock(first, second *graph.LockInterval) *finding.Fi
 		return isRemoval(later) && later.IsCertainWriteOf(own)
 	}), graph.FindLast(after, isRemoval)
 	state, setter := d.FindExpiry(own, next.Position, next.GetEndTime())
-	found := d.newCycle(finding.BrokenLock, own, own, other)
+	var found *finding.Finding
 	switch {
 	case removal != nil || possibleRemoval != nil && state == graph.ExpiryImpossible:
+		note := map[bool]string{true: "removes the lock", false: "may remove the lock"}[removal != nil]
 		removal = cmp.Or(removal, possibleRemoval)
-		found = d.newCycle(finding.BrokenLock, own, own, removal, other).AddNote(removal, "comes between")
-		found.RequireCertainWrite(removal, own)
+		found = finding.NewCycle(finding.BrokenLock, own, "%s %s %s, and %s", d.GetActorName(removal.Request, own.Request),
+			graph.DescribeChange(removal, own, "removed"), lock, ending).AddNote(removal, note)
 	case state == graph.ExpiryImpossible:
-		found.AddFacts(fact.NewEmptySearch(d.Graph, fact.Removal))
+		found = finding.NewCycle(finding.BrokenLock, own, "%s was gone, and %s No removal or expiry of it was found.", lock, ending)
 	default:
-		found.Kind = finding.ExpiredLock
-		d.addTimeToLive(found, state, setter, other)
+		found = finding.NewCycle(finding.ExpiredLock, own, "%s %s, and %s", lock,
+			map[graph.Expiry]string{graph.ExpiryCertain: "expired", graph.ExpiryPossible: "may have expired"}[state], ending)
+		d.addForeignTimeToLive(found, setter, own)
 	}
 	return found.AddNote(own, "takes the lock").AddNote(other, "takes it again")
 }
@@ -74,7 +80,8 @@ func (d *Detector) blameBrokenLock(found *finding.Finding) {
 				continue
 			}
 			if broken := d.findBrokenLock(firstHold, secondHold); broken != nil {
-				found.Facts = slices.Concat(broken.Facts, found.Facts)
+				broken.AddStatement("The result: %s.", found.Kind.FormatTitle())
+				found.Statements = slices.Concat(broken.Statements, found.Statements)
 				found.Kind, found.IsCycle = broken.Kind, true
 				for part, note := range broken.Notes {
 					found.Notes[part] = note
@@ -87,13 +94,21 @@ func (d *Detector) blameBrokenLock(found *finding.Finding) {
 // findLockWait names the holder of what a refused request needed, or returns nil.
 func (d *Detector) findLockWait(refused *graph.Request) *finding.Finding {
 	waited := d.NewRequestWait(refused, refused.GetEndTime())
+	attempts := ""
+	if waited.AttemptCount > 1 {
+		attempts = fmt.Sprintf(" %d times in %s", waited.AttemptCount, display.FormatDuration(waited.GetDuration()))
+	}
 	found, hasBlocker := d.explainWait(waited)
 	if !hasBlocker || found.Kind == finding.Timeout {
 		return nil
 	}
+	format := "%s did not get a lock%s: %s."
 	if waited.AttemptCount == 1 && refused.HasError(protocol.ErrorDuplicate) && refused.IsSQL() {
-		found.Kind = finding.WriteConflict
+		found.Kind, format = finding.WriteConflict, "%s waited for a lock%s, and was then rejected: %s."
+	} else if !refused.IsRefusedForLock() {
+		format = "%s was refused%s: %s."
 	}
+	found.PrependStatement(format, d.GetScriptName(refused), attempts, refused.Summary)
 	return found
 }
 
@@ -107,7 +122,8 @@ func (d *Detector) findSkippedRow(read *graph.Operation) *finding.Finding {
 		return nil
 	}
 	held := graph.FindFirst(holders[0].request.Operations, func(own *graph.Operation) bool { return own.Target == holders[0].key })
-	found := finding.NewFinding(finding.LockWait, held, fact.NewCall(d.Graph, read.Request, held.Request), holders[0].fact)
+	found := finding.NewFinding(finding.LockWait, held, "%s's query skipped locked rows, and %s held %s.",
+		d.GetActorName(read.Request, held.Request), d.GetActorName(held.Request, read.Request), d.FormatKey(held))
 	return found.AddAlternative(read, finding.Alternative{IsSuccess: true, Restored: held}).AddNote(held, "takes the lock").AddNote(read,
 		"skips the row")
 }
@@ -123,24 +139,19 @@ func (d *Detector) findUndecodedLock(attempt *graph.Operation) *finding.Finding 
 		return nil
 	}
 	held := graph.GetMainOperation(holders[0].request)
-	found := finding.NewFinding(finding.LockWait, attempt, fact.NewCall(d.Graph, attempt.Request, held.Request), holders[0].fact)
-	if attempt.IsSQL() {
-		found.AddFacts(fact.NewOpenSession(d.Graph, held.Request, attempt.Request))
-	}
-	found.AddAssumption(finding.Consistent, fact.CommonLock)
+	found := finding.NewFinding(finding.LockWait, attempt,
+		"%s asked for a lock with %s. %s had taken one there with %s, and no release was found before that.",
+		d.GetActorName(attempt.Request, held.Request), attempt.Summary, d.GetActorName(held.Request, attempt.Request), held.Summary)
+	found.AddAssumption(finding.Consistent, "This assumes that both asked for the same lock, whose name is not in the requests.")
 	return found.AddAlternative(attempt, finding.Alternative{IsSuccess: true, Restored: held}).AddNote(held,
 		"asks for a lock").AddNote(attempt, "gets another reply")
 }
 
-// addTimeToLive states the time to live that may have ended before use. setter may be nil.
-func (d *Detector) addTimeToLive(found *finding.Finding, state graph.Expiry, setter, use *graph.Operation) {
-	if setter != nil {
-		found.AddFacts(fact.NewTimeToLive(d.Graph, setter, use.SendTime))
-	}
-	if setter != nil && setter.Kind == protocol.KindExpire {
+// addForeignTimeToLive names the actor of setter, which may be nil, unless it is that of owner.
+func (d *Detector) addForeignTimeToLive(found *finding.Finding, setter, owner *graph.Operation) {
+	if setter != nil && setter.Kind == protocol.KindExpire && !d.IsSameActor(setter.Request, owner.Request) {
+		found.AddStatement("%s %s that time to live, with %s.", d.GetActorName(setter.Request, owner.Request),
+			graph.DescribeChange(setter, owner, "set"), setter.Text.Sent)
 		found.AddNote(setter, "sets the time to live")
-	}
-	if state == graph.ExpiryPossible {
-		found.AddAssumption(finding.Consistent, fact.UnknownExpiry)
 	}
 }

@@ -2,11 +2,15 @@ package detect
 
 import (
 	"slices"
+	"time"
 
 	"reprise/internal/analysis/causal"
+	"reprise/internal/analysis/protocol"
 	"reprise/internal/analysis/traffic"
+	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
 )
 
 // peerActivity is what the other connections of a peer did around a wait.
@@ -17,8 +21,8 @@ type peerActivity struct {
 	sent *graph.Request
 	// isRefusal means that the wait ended with a refusal of sent.
 	isRefusal bool
-	// others are in order of effect. outstanding had no reply in the middle of the wait.
-	others, outstanding []*graph.Request
+	// others are in order of effect. answered were sent and answered during the wait, and outstanding had no reply in its middle.
+	others, answered, outstanding []*graph.Request
 }
 
 func (d *Detector) newPeerActivity(waited *graph.Wait) *peerActivity {
@@ -37,6 +41,9 @@ func (d *Detector) newPeerActivity(waited *graph.Wait) *peerActivity {
 		activity.others = append(activity.others, other)
 		if activity.isOutstanding(other) {
 			activity.outstanding = append(activity.outstanding, other)
+		} else if other.SendTime.After(waited.Start) && other.ReplyAccess != 0 && other.ReplyTime.Before(waited.End) &&
+			!other.IsSessionSetup() {
+			activity.answered = append(activity.answered, other)
 		}
 	}
 	slices.SortStableFunc(activity.outstanding, func(first, second *graph.Request) int { return first.SendTime.Compare(second.SendTime) })
@@ -57,7 +64,7 @@ func (a *peerActivity) isOtherConnection(other *graph.Request) bool {
 // isOutstanding reports whether other awaited its reply in the middle of the wait.
 // A request that its client abandoned may still be running, but one that needs no reply is not.
 func (a *peerActivity) isOutstanding(other *graph.Request) bool {
-	if !other.IsOutstandingAt(a.waited.GetMiddle()) || other.WaitsForMessage() || other.IsSessionEnd() {
+	if !other.IsOutstandingAt(a.waited.GetMiddle()) || other.WaitsForMessage() {
 		return false
 	}
 	if other.ReplyAccess == 0 {
@@ -80,6 +87,53 @@ func (a *peerActivity) listBlockers() []*blocker {
 	if a.mayHaveWaitedForLock() {
 		blockers = slices.Concat(blockers, a.listConflictingTransactions(), a.listSessionLocks(), a.listConflictingStatements())
 	}
+	if len(blockers) > 0 {
+		return blockers
+	}
+	return slices.Concat(a.listTerminations(), a.listQuotaUsers(), a.listConnectionUsers())
+}
+
+// listTerminations returns the last request by which another actor asked the peer to end a statement, a session or itself,
+// unless the peer answered a later one before the end of the wait.
+func (a *peerActivity) listTerminations() []*blocker {
+	if a.isRefusal && !a.sent.HasError(protocol.ErrorTerminated, protocol.ErrorCanceled, protocol.ErrorUnavailable) {
+		return nil
+	}
+	for _, last := range slices.Backward(a.others) {
+		isCancellation := last.Action.HasAny(protocol.ActionCancel) && last.SendTime.After(a.waited.Start)
+		switch {
+		case last.SendTime.After(a.waited.End) || last.IsFailed() || last.IsSessionSetup():
+		case (last.Action.HasAny(protocol.ActionTerminate) || isCancellation) && !a.IsSameActor(last, a.sent):
+			kind := finding.Timeout
+			if a.isRefusal {
+				kind = finding.KindError
+			}
+			return []*blocker{newRequestBlocker(last, kind, strengthCircumstantial, "precedes it", "had sent %s", last.Text.Sent)}
+		case last.ReplyAccess != 0 && last.ReplyTime.Before(a.waited.End):
+			return nil
+		}
+	}
+	return nil
+}
+
+// listQuotaUsers returns the scripts that made more than their share of the requests before a rate limit refused one.
+func (a *peerActivity) listQuotaUsers() (blockers []*blocker) {
+	const window, minRequestCount = time.Minute, 3
+	if !a.sent.HasError(protocol.ErrorRateLimit) {
+		return nil
+	}
+	accepted := slices.DeleteFunc(slices.Clone(a.Requests), func(other *graph.Request) bool {
+		age := a.sent.SendTime.Sub(other.SendTime)
+		return other.ChannelID != a.sent.ChannelID || other.IsNotification || age <= 0 || age >= window || other.IsFailed()
+	})
+	groups := groupByScript(a.Reader, accepted, func(other *graph.Request) int { return other.ID.Process })
+	for _, group := range groups {
+		last := group[len(group)-1]
+		if len(group) >= minRequestCount && len(group)*(len(groups)+1) > len(accepted) && slices.Contains(a.others, last) {
+			blockers = append(blockers, newRequestBlocker(last, finding.LockWait, strengthCircumstantial, "precedes it",
+				"had made %d of the %d accepted requests that were found in the minute before", len(group), len(accepted)))
+		}
+	}
 	return blockers
 }
 
@@ -95,6 +149,23 @@ func groupByScript[T any](e *graph.Reader, elements []T, getProcess func(T) int)
 	}
 	slices.SortStableFunc(groups, func(first, second []T) int { return len(second) - len(first) })
 	return groups
+}
+
+// listConnectionUsers returns the scripts with most connections to a peer that says that it has too many.
+func (a *peerActivity) listConnectionUsers() (blockers []*blocker) {
+	if !a.sent.HasError(protocol.ErrorConnectionLimit) {
+		return nil
+	}
+	groups := a.groupOpenConnections()
+	for _, handles := range groups {
+		if 2*len(handles) >= len(groups[0]) {
+			found := a.newHandleBlocker(handles[0], finding.LockWait, strengthCircumstantial, "opens a connection", "held %s to %s for %s",
+				display.FormatCount(len(handles), "connection", "connections"), display.Escape(a.sent.Channel),
+				a.DescribeDuration(handles[0].Start, handles[0].End))
+			found.isCapacity, blockers = true, append(blockers, found)
+		}
+	}
+	return blockers
 }
 
 // findOwnSocket returns the socket of the wait, or nil.

@@ -3,16 +3,16 @@ package detect
 import (
 	"bytes"
 	"context"
+	"path"
 	"slices"
 	"strings"
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/base/cmdline"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
+	"reprise/internal/debug/inspect"
 )
 
 // The error or the value at which a script fails is often a symptom. The script built that request from an earlier input, or the
@@ -32,16 +32,13 @@ func (d *FailureDetector) linkSymptom(found *finding.Finding, symptoms []*findin
 			}
 		case d.flowsInto(found, symptom):
 			found.Feeds = symptom
+			found.SetEvidence(finding.SentInFailedRequest, symptom.Fault != nil && d.isSentIn(found, shown))
 			if found.Kind == finding.EarlyRead {
-				found.Kind = finding.CheckThenAct
+				d.markAsActedOn(found, found.Subject, found.Lost)
 			}
 		case symptom.Fault != nil && (slices.Contains(found.Skipped, shown.ID) ||
-			slices.Contains(found.Skipped, causal.AccessID{Process: shown.ID.Process, Number: shown.TrialAccess})):
-			if found.HasEvidence(finding.DeviatesFromPassing) && found.GetEffect() == finding.EffectPassed {
-				found.Feeds = symptom // no passing start took the path on which the request failed
-			} else {
-				found.SetTrial(finding.AlternativeTrial, finding.EffectNone, nil)
-			}
+			slices.Contains(found.Skipped, causal.AccessID{Process: shown.ID.Process, Number: shown.SocketAccess})):
+			found.SetTrial(finding.AlternativeTrial, finding.EffectNone)
 		}
 	}
 }
@@ -54,13 +51,20 @@ func (d *FailureDetector) flowsInto(found, symptom *finding.Finding) bool {
 	isCollision := symptom.Kind == finding.WriteConflict && found.IsCycle && found.Lost != nil &&
 		slices.ContainsFunc(symptom.ListRequests(), func(part *graph.Request) bool { return d.IsSameActor(part, found.Lost.Request) })
 	if symptom.Fault != nil && symptom.Kind != finding.KindError && !isCollision || found.IsOrdered ||
-		found.HasEvidence(finding.StaleReadUnused, finding.UsualInPassing) || !found.Subject.SendTime.Before(shown.Time) ||
+		found.HasEvidence(finding.StaleReadUnused) || !found.Subject.SendTime.Before(shown.Time) ||
 		found.Kind == finding.EarlyRead && (found.Lost == nil || !found.Lost.SendTime.Before(shown.Time)) ||
-		found.Kind == finding.UnexpectedValue && (!found.HasEvidence(finding.AlternativeTrial) ||
-			found.GetEffect() < finding.EffectAvoided) {
+		found.Kind == finding.UnexpectedValue && found.HasEvidence(finding.MutationTrial) {
 		return false
 	}
-	return d.isSentIn(found, shown) || symptom.Fault == nil && d.skipsChangeOf(found, shown.Request) ||
+	// In the other order the script would not have made a change that the reply of the symptom can show.
+	isCommandSkipped := symptom.Fault == nil && found.GetEffect() == finding.EffectNone &&
+		slices.ContainsFunc(d.Observations, func(command *graph.Request) bool {
+			return command.ChannelID == shown.Request.ChannelID && command.HasMutation() &&
+				slices.Contains(found.Skipped, command.GetAccessID()) &&
+				(shown.Request.IsOpaque || found.HasEvidence(finding.UnsimulatedRequests) && command.Position < shown.Request.Position &&
+					graph.HasReadWriteOf(shown.Request, command))
+		})
+	return d.isSentIn(found, shown) || isCommandSkipped ||
 		!d.isToolFileOf(found, shown) && slices.ContainsFunc(found.Writes, func(write finding.ChangedWrite) bool {
 			changed := d.FindRequest(write)
 			return changed != nil && shown.Request != nil && changed.ChannelID == shown.Request.ChannelID &&
@@ -152,11 +156,7 @@ func (d *Detector) ListLostChanges(failed *graph.Request, read *graph.Operation)
 }
 
 // findIgnoredError matches a read of a state that the script had tried to change, in a request that the peer refused. It may return nil.
-func (d *FailureDetector) findIgnoredError(ctx context.Context, observed *graph.Request) *finding.Finding {
-	read := graph.FindLast(observed.Operations, (*graph.Operation).IsRead)
-	if read == nil || observed.HasMutation() || observed.IsFailed() || observed.IsFile {
-		return nil
-	}
+func (d *FailureDetector) findIgnoredError(ctx context.Context, read *graph.Operation) *finding.Finding {
 	earlier, _ := d.ListActorRequests(read.Request, graph.MaxObservationCount)
 	for _, failed := range earlier {
 		if failed.ChannelID != read.ChannelID || failed.IsFile || !failed.IsRefused() {
@@ -166,26 +166,54 @@ func (d *FailureDetector) findIgnoredError(ctx context.Context, observed *graph.
 		if len(lost) == 0 {
 			continue
 		}
-		found := d.explainFailedReply(ctx, failed).AddFacts(fact.NewNearbyCalls(d.Graph, failed, "", observed))
+		found := d.explainFailedReply(ctx, failed, d.GetScriptName(failed))
+		found.AddStatement("%s went on without repeating %s, and then read the state without that change: %s",
+			d.GetScriptName(failed), lost[0].Text.Sent, read.Summary)
 		found.Subject, found.Lost, found.Final, found.Alternatives = read, nil, nil, nil
 		found.RemoveEvidence(finding.QuotedInMessage)
 		if attempt := graph.GetMainOperation(lost[0]); attempt.Kind != protocol.KindRead {
 			found.Alternatives = []finding.Alternative{{Restored: attempt}}
 		}
-		return found.AddNote(graph.GetMainOperation(lost[0]), "is in that transaction").AddNote(read, "later read")
+		return found.AddNote(graph.GetMainOperation(lost[0]), "is rolled back").AddNote(read, finding.NoteLacksChange)
+	}
+	return nil
+}
+
+// FindUncommittedChange matches a read of a table that the script had changed on another connection, in a transaction that it never
+// committed. It may return nil.
+func (d *Detector) FindUncommittedChange(read *graph.Operation) *finding.Finding {
+	earlier, later := d.ListActorRequests(read.Request, graph.MaxObservationCount)
+	for _, change := range earlier {
+		isSameTransaction := func(other *graph.Request) bool {
+			return d.GetRelation(other, change) == graph.SameConnection && other.Transaction.ID == change.Transaction.ID
+		}
+		if change.ChannelID != read.ChannelID || change.Transaction.ID == 0 || len(read.Namespace) == 0 || change.IsQuery() ||
+			isSameTransaction(read.Request) ||
+			!slices.ContainsFunc(change.Operations, func(own *graph.Operation) bool {
+				return own.Kind == protocol.KindLock && bytes.HasSuffix(own.Namespace, read.Namespace)
+			}) ||
+			slices.ContainsFunc(slices.Concat(earlier, later), func(other *graph.Request) bool {
+				return isSameTransaction(other) && (other.Transaction.IsCommitted && other.Position < read.Position || other.IsFailed())
+			}) {
+			continue
+		}
+		found := finding.NewFinding(finding.UnexpectedValue, read,
+			"%s had not committed %s, and then read the table on another connection: %s.", d.GetScriptName(change), change.Text.Sent,
+			read.Summary)
+		found.Subject = read
+		return found.AddNote(graph.GetMainOperation(change), "is not committed").AddNote(read, finding.NoteLacksChange)
 	}
 	return nil
 }
 
 // explainFailedProgram matches the last child that ended with an error message, whether or not the script passed that on. It may return
 // nil.
-func (d *FailureDetector) explainFailedProgram() *finding.Finding {
+func (d *FailureDetector) explainFailedProgram(ctx context.Context) *finding.Finding {
 	var last *graph.Trace
 	for _, source := range d.Traces {
 		if process := &d.Processes[source.ID.Process]; source.ID != d.Failure.ID && process.WaitStatus > 0 && !graph.IsSignaled(process) &&
 			len(source.Lines)+len(source.Diagnostics) > 0 &&
-			len(process.Argv) > 0 && (last == nil || source.ID.Process > last.ID.Process) && !d.isCleanUp(source.ID.Process) &&
-			!d.isScriptItself(source.ID.Process) {
+			len(process.Argv) > 0 && (last == nil || source.ID.Process > last.ID.Process) && !d.isCleanUp(source.ID.Process) {
 			last = source
 		}
 	}
@@ -205,17 +233,17 @@ func (d *FailureDetector) explainFailedProgram() *finding.Finding {
 		return read.ID.Process == last.ID.Process && (!read.IsFile || d.HasOtherWriter(read)) || len(read.Value.Bytes) > 1 &&
 			graph.ContainsWord(strings.Join(process.Argv, " "), strings.TrimSpace(string(read.Value.Bytes)))
 	})
-	found := finding.NewKeylessFinding(finding.KindError, "", fact.NewProcessEnd(d.Graph, last.ID.Process, said.Output...))
+	found := finding.NewKeylessFinding(finding.KindError, "", "%s (%s) %s: %s", d.Formatter.FormatText(path.Base(process.Argv[0])),
+		d.GetProcessName(last.ID.Process), inspect.FormatEnd(process.WaitStatus), strings.Join(said.Output, " "))
+	predecessors, steps := d.DescribePredecessors(ctx, last.ID)
+	found.Statements, found.ContextSteps = append(found.Statements, predecessors...), steps
+	isRetried := slices.ContainsFunc(d.ListProcessIndexes()[last.ID.Process:], func(later int) bool {
+		return d.IsOwn(later) && d.Processes[later].WaitStatus == 0 && slices.Equal(d.Processes[later].Argv, process.Argv) &&
+			!d.IsInChain(last.ID.Process)
+	})
 	found.AddEvidence(finding.ChildError)
-	found.SetEvidence(finding.LastObservation, !hasInput && d.IsInChain(last.ID.Process) && !d.IsFollowedByWork(last.ID.Process, end))
+	found.SetEvidence(finding.LastObservation, !hasInput && !isRetried && !d.IsFollowedByWork(last.ID.Process, end))
 	return found
-}
-
-// isScriptItself reports whether a child runs the script that the first process only wraps, as sh -c, flock and timeout do.
-// Its error is the failure, and no cause of it.
-func (d *FailureDetector) isScriptItself(processIndex int) bool {
-	argv := d.Processes[d.GetScriptIndex(processIndex)].Argv
-	return len(argv) > 0 && cmdline.FindScript(argv).DeriveName() == cmdline.FindScript(d.Processes[processIndex].Argv).DeriveName()
 }
 
 // isCleanUp reports whether a process started after the end of the child whose failure the script passed on.
@@ -224,68 +252,37 @@ func (d *FailureDetector) isCleanUp(processIndex int) bool {
 	return d.HasEndedBefore(d.Failure.GetOrigin().ID.Process, start)
 }
 
-// RankFindings adds the evidence that findings give about each other, and sorts them.
-func (d *FailureDetector) RankFindings(findings []*finding.Finding) {
-	markToleratedFaults(findings)
-	d.markLastCycles(findings)
-	symptoms := slices.DeleteFunc(slices.Clone(findings), func(found *finding.Finding) bool { return !found.IsSymptom() })
+// markIgnoredFaults refutes each fault that a passing trial of an earlier finding at another peer had met too.
+func markIgnoredFaults(findings []*finding.Finding) {
 	for _, found := range findings {
-		d.linkSymptom(found, symptoms)
-		found.SetEvidence(finding.EndedEarly, !found.IsCycle && found.Fault == nil && !found.HasEvidence(finding.DeviatesFromPassing) &&
-			slices.ContainsFunc(findings, func(later *finding.Finding) bool {
-				isSupported := later.GetEffect() == finding.EffectPassed ||
-					len(later.Notes) > 1 && later.HasEvidence(finding.LastObservation) && later.GetTier() < finding.TierLead
-				return later.Subject != nil && later.Fault == nil && isSupported &&
-					slices.Contains(found.Skipped, later.Subject.GetAccessID())
-			}))
-	}
-	finding.SortFindings(findings)
-}
-
-// markToleratedFaults marks each fault that the script also met in a trial of an earlier input, in which it exited with 0.
-// A trial of a later input shows that too. The fault is not refuted, since the script may have used a default in its place.
-func markToleratedFaults(findings []*finding.Finding) {
-	for _, found := range findings {
-		fault := found.Fault
-		if fault == nil || found.GetEffect() >= finding.EffectAvoided || found.GetTrialStart().Number == 0 {
+		met := found.Fault
+		if met == nil || met.IsWait || found.GetEffect() >= finding.EffectAvoided ||
+			met.SocketAccess == 0 && (met.Request == nil || met.Request.IsFile) {
 			continue
 		}
 		for _, other := range findings {
-			if other.GetEffect() != finding.EffectPassed || other.Subject == nil || other.Channel == found.Channel ||
-				!other.Subject.SendTime.After(fault.Time) && (len(other.Skipped)+len(other.Writes) > 0 || fault.IsWait) {
+			start := other.GetTrialStart()
+			if other.GetEffect() != finding.EffectPassed || other.HasPassedJointly() || other.Channel == found.Channel ||
+				len(other.Skipped)+len(other.Writes) > 0 ||
+				start.Process != met.ID.Process || start.Number >= found.GetTrialStart().Number {
 				continue
 			}
-			found.AddEvidence(finding.ToleratedInTrial)
-			if fault.Request != nil && fault.Request.IsQuery() && other.HasEvidence(finding.MutationTrial) &&
-				!found.HasEvidence(finding.UsualInPassing) {
-				other.AddAssumption(finding.Unconfirmed, fact.DefaultValue)
+			// An arbitrary value may also agree with the default that the script used in place of a failed query.
+			if other.HasEvidence(finding.MutationTrial) && met.Request != nil && met.Request.IsQuery() {
+				found.AddEvidence(finding.ToleratedInTrial)
+			} else {
+				found.AddEvidence(finding.ExitIndependent, finding.RefutedByTrial)
 			}
 		}
 	}
 }
 
-// markLastCycles lets a cycle count as the last observation if trials have shown that no later reply matters.
-func (d *FailureDetector) markLastCycles(findings []*finding.Finding) {
-	isRefuted := map[*graph.Request]bool{}
+// RankFindings adds the evidence that findings give about each other, and sorts them.
+func (d *FailureDetector) RankFindings(findings []*finding.Finding) {
+	markIgnoredFaults(findings)
+	symptoms := slices.DeleteFunc(slices.Clone(findings), func(found *finding.Finding) bool { return !found.IsSymptom() })
 	for _, found := range findings {
-		if found.Subject != nil && found.HasEvidence(finding.RefutedByTrial) {
-			isRefuted[found.Subject.Request] = true
-		}
+		d.linkSymptom(found, symptoms)
 	}
-	inputs := slices.DeleteFunc(d.ListInputs(graph.MaxSpanLength), func(read *graph.Operation) bool { return isRefuted[read.Request] })
-	for _, found := range findings {
-		if len(isRefuted) > 0 && found.IsCycle && !found.IsAcrossFootprints && found.Subject != nil &&
-			(len(inputs) == 0 || !inputs[0].SendTime.After(found.Subject.SendTime)) {
-			found.AddEvidence(finding.LastObservation)
-		}
-	}
-}
-
-// skipsChangeOf reports whether, in the other order, the script would not have made a change that the reply of shown can show.
-func (d *FailureDetector) skipsChangeOf(found *finding.Finding, shown *graph.Request) bool {
-	return found.GetEffect() == finding.EffectNone && slices.ContainsFunc(d.Observations, func(command *graph.Request) bool {
-		return command.ChannelID == shown.ChannelID && command.HasMutation() && slices.Contains(found.Skipped, command.GetAccessID()) &&
-			(shown.IsOpaque || found.HasEvidence(finding.UnsimulatedRequests) && command.Position < shown.Position &&
-				graph.HasReadWriteOf(shown, command))
-	})
+	finding.SortFindings(findings)
 }

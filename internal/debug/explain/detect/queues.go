@@ -2,30 +2,72 @@ package detect
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 )
 
 // findMessageRace matches the races of a queue or a channel, as its consumer sees them.
 func (d *Detector) findMessageRace(ctx context.Context, receive *graph.Operation) *finding.Finding {
-	switch {
-	case receive.Kind == protocol.KindSubscribe:
-		return d.findLateSubscription(receive)
-	case receive.Kind == protocol.KindPop && receive.Value.State == protocol.StateKnown:
-		return cmp.Or(d.findReordering(ctx, receive, slices.Concat(d.ListNeighbors(receive))), d.findTakenElement(receive))
-	case receive.Kind == protocol.KindPop:
-		return d.findTakenElement(receive)
-	case receive.IsRead():
-		return cmp.Or(d.findReorderedList(ctx, receive), d.findTakenElement(receive))
-	default:
+	before, after := d.ListNeighbors(receive)
+	isForeign := func(kind protocol.Kind) func(*graph.Operation) bool {
+		return func(other *graph.Operation) bool {
+			return other.Kind == kind && !d.IsSameActor(other.Request, receive.Request)
+		}
+	}
+	name := d.GetScriptName(receive.Request)
+	if receive.Kind == protocol.KindSubscribe {
+		if publish := graph.FindLast(before, isForeign(protocol.KindPublish)); publish != nil &&
+			!slices.ContainsFunc(after, func(other *graph.Operation) bool {
+				return other.Kind == protocol.KindDeliver && other.ID.Process == receive.ID.Process
+			}) {
+			found := finding.NewFinding(finding.MissedMessage, receive,
+				"%s published to %s before %s subscribed, so it did not get that message.",
+				d.GetActorName(publish.Request, receive.Request), d.FormatKey(receive), name)
+			return found.AddNote(publish, "publishes").AddNote(receive, "subscribes too late")
+		}
+	}
+	if receive.Kind == protocol.KindPop && receive.Value.State == protocol.StateKnown {
+		if found := d.findReordering(ctx, receive, slices.Concat(before, after)); found != nil {
+			return found
+		}
+	}
+	isAddition := func(own *graph.Operation) bool {
+		return (own.Kind == protocol.KindPush || own.Kind == protocol.KindAppend) && len(own.Value.Bytes) > 0 &&
+			bytes.Contains(receive.Received, own.Value.Bytes)
+	}
+	if second := graph.FindLast(before, isAddition); second != nil && receive.IsRead() {
+		if first := graph.FindLast(before, func(other *graph.Operation) bool {
+			return isAddition(other) && !d.IsSameActor(other.Request, second.Request) && !bytes.Equal(other.Value.Bytes, second.Value.Bytes)
+		}); first != nil && d.HaveOverlapped(first.Request, second.Request) && !d.IsSynchronized(ctx, first.Request, second.Request) {
+			found := finding.NewFinding(finding.Reordering, receive,
+				"%s added to %s before %s did, and no message that orders the two was found.",
+				d.GetActorName(first.Request, second.Request), d.FormatKey(receive), d.GetActorName(second.Request, first.Request))
+			return found.AddAlternative(receive, finding.Alternative{Restored: second, Undone: first, IsSwap: true,
+				IsExact: true}).AddNote(first, "arrives first").AddNote(second, "arrives second")
+		}
+	}
+	if receive.Kind != protocol.KindPop && !receive.IsRead() {
 		return nil
 	}
+	pops := d.listUnreturnedPops(receive, slices.Concat(before, after))
+	if taken := graph.FindLast(pops, isForeign(protocol.KindPop)); taken != nil && d.HaveOverlapped(taken.Request, receive.Request) {
+		found := finding.NewFinding(finding.MissedMessage, receive, "%s took an element of %s before %s could.",
+			d.GetActorName(taken.Request, receive.Request), d.FormatKey(receive), name)
+		if push := graph.FindLast(slices.Concat(before, after), func(other *graph.Operation) bool {
+			return other.Kind == protocol.KindPush && bytes.Equal(other.Value.Bytes, taken.Value.Bytes)
+		}); push != nil {
+			found.AddNote(push, "adds the element")
+		}
+		d.addOtherConsumers(found, receive, taken, pops)
+		return found.AddAlternative(receive, finding.Alternative{Restored: taken, IsExact: !receive.IsBlocking}).AddNote(taken,
+			"takes the element")
+	}
+	return nil
 }
 
 // findReordering matches a pop whose element raced with the next one of another sender.
@@ -47,10 +89,16 @@ func (d *Detector) findReordering(ctx context.Context, pop *graph.Operation, ope
 		rival = graph.FindLast(before, isRival)
 		first, second = rival, push
 	}
-	if rival == nil || !d.mayHaveRaced(ctx, first, second) {
+	if rival == nil || !d.HaveOverlapped(first.Request, second.Request) || d.IsSynchronized(ctx, first.Request, second.Request) {
 		return nil
 	}
-	return d.newReordering(pop, first, second, finding.Alternative{Restored: rival, IsExact: true})
+	found := finding.NewFinding(finding.Reordering, pop,
+		"%s pushed to %s before %s did, and no message that orders the two was found. %s received %s's element.",
+		d.GetActorName(first.Request, second.Request),
+		d.FormatKey(pop), d.GetActorName(second.Request, first.Request), d.GetScriptName(pop.Request),
+		d.GetActorName(push.Request, rival.Request))
+	return found.AddAlternative(pop, finding.Alternative{Restored: rival, IsExact: true}).AddNote(first, "arrives first").AddNote(second,
+		"arrives second")
 }
 
 // listUnreturnedPops returns the pops before the end of receive whose actors had not pushed the element back by then, as to a list that
@@ -76,65 +124,17 @@ func (d *Detector) listUnreturnedPops(receive *graph.Operation, operations []*gr
 	return slices.DeleteFunc(pops, func(pop *graph.Operation) bool { return isReturned[pop] })
 }
 
-func (d *Detector) findLateSubscription(subscription *graph.Operation) *finding.Finding {
-	before, after := d.ListNeighbors(subscription)
-	publish := graph.FindLast(before, func(other *graph.Operation) bool {
-		return other.Kind == protocol.KindPublish && !d.IsSameActor(other.Request, subscription.Request)
-	})
-	if publish == nil || slices.ContainsFunc(after, func(other *graph.Operation) bool {
-		return other.Kind == protocol.KindDeliver && other.ID.Process == subscription.ID.Process
-	}) {
-		return nil
+// addOtherConsumers names the actors of the last of pops, other than those of receive and taken.
+func (d *Detector) addOtherConsumers(found *finding.Finding, receive, taken *graph.Operation, pops []*graph.Operation) {
+	var names []string
+	for _, other := range pops[max(len(pops)-graph.MaxSpanLength, 0):] {
+		name := d.GetActorName(other.Request, receive.Request)
+		if !d.IsSameActor(other.Request, receive.Request) && name != d.GetActorName(taken.Request, receive.Request) &&
+			!slices.Contains(names, name) && d.HaveOverlapped(other.Request, receive.Request) {
+			names, found.Notes[other.Request] = append(names, name), "takes an element"
+		}
 	}
-	found := d.newDependency(finding.MissedMessage, subscription, publish, subscription)
-	return found.AddNote(publish, "publishes").AddNote(subscription, "subscribes afterwards")
-}
-
-// findReorderedList matches a read that returns elements of two senders whose order nothing fixes.
-func (d *Detector) findReorderedList(ctx context.Context, read *graph.Operation) *finding.Finding {
-	isAddition := func(own *graph.Operation) bool {
-		return (own.Kind == protocol.KindPush || own.Kind == protocol.KindAppend) && len(own.Value.Bytes) > 0 &&
-			bytes.Contains(read.Received, own.Value.Bytes)
+	if len(names) > 0 {
+		found.AddStatement("So did %s.", strings.Join(names, ", "))
 	}
-	before, _ := d.ListNeighbors(read)
-	second := graph.FindLast(before, isAddition)
-	if second == nil {
-		return nil
-	}
-	first := graph.FindLast(before, func(other *graph.Operation) bool {
-		return isAddition(other) && !d.IsSameActor(other.Request, second.Request) && !bytes.Equal(other.Value.Bytes, second.Value.Bytes)
-	})
-	if first == nil || !d.mayHaveRaced(ctx, first, second) {
-		return nil
-	}
-	return d.newReordering(read, first, second, finding.Alternative{Restored: second, Undone: first, IsSwap: true, IsExact: true})
-}
-
-func (d *Detector) newReordering(receive, first, second *graph.Operation, other finding.Alternative) *finding.Finding {
-	found := d.newDependency(finding.Reordering, receive, first, second).AddFacts(fact.NewEmptySearch(d.Graph, fact.OrderingMessage),
-		fact.NewCall(d.Graph, receive.Request, receive.Request))
-	return found.AddAlternative(receive, other).AddNote(first, "arrives first").AddNote(second, "arrives second")
-}
-
-// findTakenElement matches an element that another consumer removed before receive ended.
-func (d *Detector) findTakenElement(receive *graph.Operation) *finding.Finding {
-	if !slices.ContainsFunc(d.ListOverlapping(receive), func(other *graph.Operation) bool { return other.Kind == protocol.KindPop }) {
-		return nil
-	}
-	operations := slices.Concat(d.ListNeighbors(receive))
-	taken := graph.FindLast(d.listUnreturnedPops(receive, operations), func(pop *graph.Operation) bool {
-		return !d.IsSameActor(pop.Request, receive.Request)
-	})
-	if taken == nil || !d.HaveOverlapped(taken.Request, receive.Request) {
-		return nil
-	}
-	found := d.newDependency(finding.MissedMessage, receive, taken).AddFacts(fact.NewCall(d.Graph, receive.Request, taken.Request))
-	push := graph.FindLast(operations, func(other *graph.Operation) bool {
-		return other.Kind == protocol.KindPush && bytes.Equal(other.Value.Bytes, taken.Value.Bytes)
-	})
-	if push != nil {
-		found.AddNote(push, "adds the element")
-	}
-	found.AddAlternative(receive, finding.Alternative{Restored: taken, IsExact: !receive.IsBlocking})
-	return found.AddNote(taken, "takes the element")
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 )
@@ -46,11 +45,10 @@ func (d *Detector) findRejectionCause(ctx context.Context, rejected *graph.Opera
 		found.Subject, found.Alternatives = rejected, []finding.Alternative{{IsSuccess: true, IsExact: true}}
 		if found.Kind == finding.LockWait && rejected.Rejection == protocol.RejectionDeadlock {
 			found.Kind = finding.Deadlock
+			found.AddStatement("The service found a deadlock, and aborted this transaction.")
 		}
-		isUnnamed := rejected.Rejection == protocol.RejectionConstraint || rejected.IsWide() && !found.IsCycle
-		if isUnnamed && (found.Kind == finding.WriteConflict || found.Kind == finding.CheckThenAct) {
-			found.AddAssumption(finding.Consistent, fact.UnnamedByPeer)
-		}
+		found.SetEvidence(finding.UnnamedByPeer, (found.Kind == finding.WriteConflict || found.Kind == finding.CheckThenAct) &&
+			(rejected.Rejection == protocol.RejectionConstraint || rejected.IsWide() && !found.IsCycle))
 		d.blameBrokenLock(found)
 	}
 	return found
@@ -78,7 +76,7 @@ func (d *Detector) findUnstatedConflict(ctx context.Context, rejected *graph.Ope
 		return nil
 	}
 	found.Subject, found.Alternatives = rejected, []finding.Alternative{{IsSuccess: true, IsExact: true}}
-	found.AddAssumption(finding.Consistent, fact.UnnamedByPeer)
+	found.AddEvidence(finding.UnnamedByPeer)
 	return found
 }
 
@@ -107,22 +105,15 @@ func (d *Detector) findRejectingWrite(ctx context.Context, rejected *graph.Opera
 	}
 	// A value that two requests share need not be the one that the peer refused, unless they share all or the error quotes it.
 	isEstablished := !isVague || sharedCount > 0 && sharedCount == len(values) || hasWrittenValue(rejected.Request, write, values)
-	check := d.findCheck(rejected, write, values)
-	if !isEstablished && check == nil {
-		return nil
-	}
-	found := d.newDependency(finding.WriteConflict, write, write, rejected)
-	if check != nil {
-		found = d.newCycle(finding.CheckThenAct, write, check, write, rejected).AddNote(check, "earlier read")
-		if rejected.IsInsert() && write.Kind != protocol.KindDelete {
-			found.Kind = finding.CheckThenInsert
-		}
+	found := d.newWriteConflict(write, rejected, isEstablished)
+	if check := d.findCheck(rejected, write, values); check != nil {
+		d.addCheck(found, check, write, rejected)
 	} else if !d.mayHaveRaced(ctx, write, rejected) {
 		found.Kind = finding.KindError
-		found.AddFacts(fact.NewOrder(ctx, d.Graph, write.Request, rejected.Request))
+		found.AddStatement("The end of that script, or a message, precedes the request.")
 	}
-	if sharedCount > 0 && (check == nil || !isEstablished) {
-		found.AddAssumption(finding.Consistent, fact.CommonValues)
+	if sharedCount > 0 && !found.IsCycle {
+		found.AddAssumption(finding.Consistent, "The two requests were matched by the values that they share.")
 	}
 	return found.AddNote(write, "comes first").AddNote(rejected, "is rejected")
 }
@@ -147,8 +138,7 @@ func (d *Detector) findLastRivalWrite(rejected *graph.Operation) (write *graph.O
 	isVague = isVague && (!write.IsDecodedLock() || !isSameKey)
 	// A key that was deleted or had expired does not explain why it existed.
 	isGone := isDuplicate && isSameKey && (write.Kind == protocol.KindDelete || d.HasLostKey(write, rejected.SendTime))
-	if isGone || d.hasSeenWrite(rejected, write, before) || isVague && rejected.IsInsert() ||
-		d.IsSameActor(write.Request, rejected.Request) {
+	if isGone || d.hasSeenWrite(rejected, write, before) || isVague && rejected.IsInsert() || d.IsSameActor(write.Request, rejected.Request) {
 		return nil, isVague
 	}
 	return write, isVague
@@ -192,17 +182,43 @@ func hasWrittenValue(subject *graph.Request, write *graph.Operation, values []st
 	})
 }
 
+func (d *Detector) newWriteConflict(write, rejected *graph.Operation, isEstablished bool) *finding.Finding {
+	link := "which may be why"
+	if isEstablished && write.IsCertainWriteOf(write) {
+		link = "so"
+	}
+	found := finding.NewFinding(finding.WriteConflict, write, "%s %s %s first, %s %s's request was rejected: %s.",
+		d.GetActorName(write.Request, rejected.Request), graph.DescribeChange(write, write, "changed"), d.FormatKey(write), link,
+		d.GetActorName(rejected.Request, write.Request), rejected.Summary)
+	if !isEstablished {
+		found.AddAssumption(finding.Consistent, "The error does not say what the request conflicted with.")
+	}
+	return found
+}
+
 // findCheck returns the read by which the actor of rejected had seen the state before write, or nil.
-func (d *Detector) findCheck(rejected, write *graph.Operation, values []string) *graph.Operation {
+func (d *Detector) findCheck(rejected, write *graph.Operation, values []string) *graph.Request {
 	earlier, _ := d.ListActorRequests(rejected.Request, graph.MaxSpanLength)
 	overlapsWrite := func(read *graph.Operation) bool { return graph.MayOverlap(read, write) }
 	for _, own := range earlier {
 		isRead := !own.HasMutation() && !own.IsFailed() && !own.MayBeImport && own.Position < write.Position
 		if isRead && (slices.ContainsFunc(own.Operations, overlapsWrite) || hasWrittenValue(own, write, values)) {
-			return graph.GetMainOperation(own)
+			return own
 		}
 	}
 	return nil
+}
+
+// addCheck turns a write conflict into the cycle that began with check.
+func (d *Detector) addCheck(found *finding.Finding, check *graph.Request, write, rejected *graph.Operation) {
+	found.Kind, found.IsCycle, found.Notes[check] = finding.CheckThenAct, true, "stale read"
+	if rejected.IsInsert() && write.Kind != protocol.KindDelete {
+		found.Kind = finding.CheckThenInsert
+	}
+	name, writer := d.GetActorName(rejected.Request, write.Request), d.GetActorName(write.Request, rejected.Request)
+	found.SetStatement("%s checked with %s, but %s %s %s before %s acted.", name, check.Text.Sent, writer,
+		graph.DescribeChange(write, write, "changed"), d.FormatKey(write), name)
+	found.AddStatement("Its request was rejected: %s.", rejected.Summary)
 }
 
 // listRareTokens returns the tokens of a request that are values rather than syntax: those that have a digit,

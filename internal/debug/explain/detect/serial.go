@@ -2,12 +2,10 @@ package detect
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"reflect"
 	"slices"
 	"strconv"
-	"strings"
 
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/debug/explain/finding"
@@ -27,8 +25,11 @@ func (d *Detector) AddSerialAlternatives(found *finding.Finding, read, write *gr
 		if merged := mergeValues(writes); merged != nil {
 			found.AddAlternative(read, finding.Alternative{Value: merged, Restored: write})
 		}
-		if list := d.restoreAdditions(writes); list != nil {
-			found.AddAlternative(read, finding.Alternative{Value: list, Restored: write})
+		// The lost write may have appended to a text, which later writes have extended too.
+		base := d.FindPreviousValue(found.Lost).Bytes
+		if suffix, isExtension := bytes.CutPrefix(found.Lost.Value.Bytes, base); isExtension && len(base) > 0 && len(writes) > 0 {
+			found.AddAlternative(read,
+				finding.Alternative{Value: slices.Concat(writes[len(writes)-1].Value.Bytes, suffix), Restored: write})
 		}
 	}
 	found.AddAlternative(read, finding.Alternative{Undone: write, IsExact: found.Kind == finding.WriteCycle})
@@ -110,63 +111,4 @@ func (d *Detector) FindPreviousValue(write *graph.Operation) protocol.Value {
 		return protocol.Value{}
 	}
 	return previous.Value
-}
-
-// listAdditions returns the tokens that write added to the value which its actor had read, each with the character before it.
-func (d *Detector) listAdditions(write *graph.Operation) (additions []string) {
-	before, _ := d.ListNeighbors(write)
-	read, _ := d.FindOwnPrevious(write, before)
-	if read == nil || !read.IsRead() {
-		return nil
-	}
-	value := "," + string(write.Value.Bytes)
-	for _, token := range graph.ListTokens(write.Value.Bytes) {
-		if !graph.ContainsWord(string(read.Value.Bytes), token) {
-			offset := strings.LastIndex(value, token)
-			additions = append(additions, value[offset-1:offset+len(token)])
-		}
-	}
-	return additions
-}
-
-// restoreAdditions returns the text of the last of writes with the additions of the others that it lacks, or nil if it lacks none.
-func (d *Detector) restoreAdditions(writes []*graph.Operation) []byte {
-	if len(writes) == 0 {
-		return nil
-	}
-	last := string(writes[len(writes)-1].Value.Bytes)
-	restored := last
-	for _, write := range writes[max(len(writes)-graph.MaxObservationCount, 0):] {
-		for _, addition := range d.listAdditions(write) {
-			if !graph.ContainsWord(restored, addition[1:]) {
-				restored += addition
-			}
-		}
-	}
-	if restored == last {
-		return nil
-	}
-	return []byte(restored)
-}
-
-// selectLostUpdate keeps one of the lost updates among the findings of a read: one that lost a word of the script's message, or else
-// the latest.
-func (d *FailureDetector) selectLostUpdate(findings []*finding.Finding) []*finding.Finding {
-	var selected *finding.Finding
-	for _, found := range findings {
-		if found.Kind != finding.LostUpdate || found.Final == nil {
-			continue
-		}
-		selected = cmp.Or(selected, found)
-		if slices.ContainsFunc(d.listAdditions(found.Lost), func(addition string) bool {
-			return graph.ContainsWord(d.Failure.Summary, addition[1:]) && !graph.ContainsWord(string(found.Final.Value.Bytes), addition[1:])
-		}) {
-			selected = found
-			found.AddEvidence(finding.QuotedInMessage)
-			break
-		}
-	}
-	return slices.DeleteFunc(findings, func(found *finding.Finding) bool {
-		return found.Kind == finding.LostUpdate && found.Final != nil && found != selected
-	})
 }

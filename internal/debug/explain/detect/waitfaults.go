@@ -1,30 +1,34 @@
 package detect
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
-	"reprise/internal/model/event"
 )
 
 // These functions select the waits of the failing script that may have ended it, and make faults of them.
 
-// wasEndedDuring reports whether a signal ended a process in a wait, or right after one of its attempts.
+var (
+	// getExpiryPattern matches the words by which a script says that a time limit has passed.
+	getExpiryPattern = graph.CompileLazily(
+		`(?i)expire|time[d ]?[ -]?out|deadline|too (late|old|slow|long)|rolled back|reverted|\blease|\bidle|overr[au]n|` +
+			`no longer|gone away|not owned|no (pending|such session)|\b(401|408|410|419|440)\b`)
+)
+
+// wasEndedDuring reports whether a process ended in a wait, or by a signal right after one of its attempts.
 func (d *FailureDetector) wasEndedDuring(waited *graph.Wait) bool {
 	_, end := d.GetTimeSpan(waited.Process)
-	process := &d.Processes[waited.Process]
-	isKilled := d.Failure.IsKilled || graph.IsSignaled(process) || process.WaitStatus == event.UnknownStatus
-	return isKilled && (isUnfinished(waited) || end.Sub(waited.End) < graph.MaxPollInterval)
+	isKilled := d.Failure.IsKilled || graph.IsSignaled(&d.Processes[waited.Process])
+	return waited.Block != nil && waited.Block.IsUnfinished && (isKilled || !d.SaysTimeout()) ||
+		isKilled && end.Sub(waited.End) < graph.MaxPollInterval
 }
 
 // hasExpiredBlock reports whether a thread gave up waiting between two of its requests.
@@ -34,16 +38,26 @@ func (d *FailureDetector) hasExpiredBlock(first, second *graph.Request) bool {
 	})
 }
 
-// addWaitFaults adds, to the faults of requests, the last unsatisfied wait of each process that failed and the last loop of the script.
+// addBusyRequests adds to a finding who kept a request waiting until end.
+func (d *Detector) addBusyRequests(found *finding.Finding, waiter *graph.Request, end time.Time) {
+	if delay, hasBlocker := d.explainWait(d.NewRequestWait(waiter, end)); hasBlocker {
+		found.AddDelay(delay)
+	}
+}
+
+// addWaitFaults adds, to the faults of requests, the last unsatisfied wait of each process that failed and the loop with which the script
+// gave up.
 func (d *FailureDetector) addWaitFaults(ctx context.Context, known []*finding.Finding) []*finding.Finding {
 	for _, source := range slices.Backward(d.Traces) {
 		if !d.IsInChain(source.ID.Process) && d.Processes[source.ID.Process].WaitStatus <= 0 {
 			continue
 		}
-		if waited := d.findLastWait(source); waited != nil {
+		// A message that came before its subscription has a finding of its own.
+		if waited := d.findLastWait(source); waited != nil && (waited.Request == nil || graph.FindSubscription(waited.Request) == nil ||
+			d.findMessageRace(ctx, graph.FindSubscription(waited.Request)) == nil) {
 			known = d.addWaitFault(known, waited)
 		}
-		if found := d.findDroppedConnection(source); found != nil {
+		if found := d.findDroppedConnection(source.ID.Process); found != nil {
 			known = append(known, found)
 		}
 	}
@@ -51,47 +65,60 @@ func (d *FailureDetector) addWaitFaults(ctx context.Context, known []*finding.Fi
 	isLockKnown := slices.ContainsFunc(known, func(found *finding.Finding) bool {
 		return found.HasEvidence(finding.LastObservation) && (found.Kind == finding.LockWait || found.Kind == finding.Deadlock)
 	})
-	loop, count := d.findLastLoop(), len(known)
-	if loop == nil || isLockKnown {
-		return known
-	}
-	// The replies of the other order are those of the dependency that the last attempt is part of.
-	dependencies := d.listRequestFindings(ctx, loop.Request, nil)
-	if slices.ContainsFunc(dependencies, func(found *finding.Finding) bool {
-		return found.IsCycle && found.Kind != finding.IntermediateRead
-	}) {
-		return known
-	}
-	known = d.addWaitFault(known, loop)
-	for _, dependency := range slices.Backward(dependencies) {
-		if len(known) > count && dependency.Subject == dependencies[0].Subject {
-			known[count].Subject, known[count].Alternatives = dependency.Subject,
-				append(known[count].Alternatives, dependency.Alternatives...)
+	if waited := d.findLastLoop(); waited != nil && !isLockKnown {
+		// The replies of the other order are those of the dependency that the last attempt is part of.
+		var read *graph.Operation
+		var dependencies []*finding.Finding
+		for _, own := range slices.Backward(waited.Request.Operations) {
+			if len(dependencies) == 0 && !own.IsBookkeeping() {
+				read, dependencies = own, d.listFindings(ctx, own)
+			}
+		}
+		if !slices.ContainsFunc(dependencies, func(found *finding.Finding) bool {
+			return !slices.Contains([]finding.Kind{finding.EarlyRead, finding.ObservedWrite, finding.IntermediateRead, finding.LockWait},
+				found.Kind)
+		}) {
+			count := len(known)
+			if known = d.addWaitFault(known, waited); len(known) > count && len(dependencies) > 0 {
+				known[count].Subject = read
+				for _, dependency := range slices.Backward(dependencies) {
+					known[count].Alternatives = append(known[count].Alternatives, dependency.Alternatives...)
+				}
+			}
 		}
 	}
-	return known
+	return d.addEarlierDelay(known)
 }
 
 // addWaitFault leaves out a wait whose chain ends at a request or a call that has its own fault, unless it finds more.
 func (d *FailureDetector) addWaitFault(known []*finding.Finding, waited *graph.Wait) []*finding.Finding {
-	found, hasBlocker := d.explainWait(waited)
+	found, hasBlocker := d.explainWait(waited, d.describeEndOfWait(waited))
+	found.Fault = newWaitFault(waited)
 	known = slices.DeleteFunc(known, func(other *finding.Finding) bool { return d.isAnsweredAfter(other.Fault.Request, waited) })
-	switch isLock := waited.HasBlock(inspect.BlockOnFileLock); {
+	isLock := waited.HasBlock(inspect.BlockOnFileLock)
+	switch {
 	case isLock && hasBlocker:
 		known = slices.DeleteFunc(known, func(other *finding.Finding) bool {
 			return other.Fault.Request != nil && other.Fault.Request.IsFile && other.Fault.Request.Operations[0].IsOnLock()
 		})
-	case sharesFault(found, waited, known), isLockAttempt(waited), !hasBlocker && d.mayBePause(waited, known):
+	case sharesFault(found, waited, known), isLockAttempt(waited),
+		waited.Block == nil && !hasBlocker && !waited.Request.HasUsedOwnTimeout():
 		return known
-	case isLock:
-		found.AddFacts(fact.NewEmptySearch(d.Graph, fact.LockHolder))
 	}
-	found.Fault = newWaitFault(waited)
-	if waited.HasBlock(inspect.BlockOnFileLock) {
-		found.Fault.TrialAccess = found.Fault.ID.Number
+	// A timed wait for an event, or in an event loop, is also a way to sleep.
+	isVague := !hasBlocker && waited.Request == nil && waited.Awaited == nil && !isLock && graph.GetOpenedPath(waited.Block) == ""
+	if d.isPause(waited, hasBlocker) || isVague && d.hasBetterFault(waited, known) {
+		return known
 	}
-	found.SetEvidence(finding.LastObservation, !d.isWaitFollowedByWork(waited))
+	// Unless a reply was due, only the script's message or its end tells a timeout from a polling interval.
+	isOnIdleThreads := waited.HasBlock(inspect.BlockOnThread) && found.HasEvidence(finding.UnnamedByPeer)
+	if (isVague || isOnIdleThreads || !hasBlocker && followsWholeReply(waited)) && !d.hasGivenUp(waited) {
+		d.UnclearWait = cmp.Or(d.UnclearWait, waited)
+		return known
+	}
+	found.Fault.IsWait, found.Fault.IsIdleWait = !isVague, isVague
 	d.addWaitEvidence(found, waited)
+	d.reviseUsualPause(found, waited)
 	return append(known, found)
 }
 
@@ -101,6 +128,17 @@ func isLockAttempt(waited *graph.Wait) bool {
 
 func isUnfinished(waited *graph.Wait) bool { return waited.Block != nil && waited.Block.IsUnfinished }
 
+func (d *FailureDetector) describeEndOfWait(waited *graph.Wait) finding.Statement {
+	switch name := d.GetProcessName(waited.Process); {
+	case isLockAttempt(waited):
+		return finding.NewStatement("%s did not get the lock of %s.", name, d.Formatter.FormatText(waited.Block.Record.Description.Path))
+	case waited.AttemptCount > 1:
+		return finding.NewStatement("%s gave up: it %s.", name, d.DescribeWait(waited))
+	default:
+		return finding.NewStatement("%s timed out: it %s.", name, d.DescribeWait(waited))
+	}
+}
+
 func newWaitFault(waited *graph.Wait) *finding.Fault {
 	id := causal.AccessID{Process: waited.Process}
 	if waited.Block != nil && waited.Block.Record != nil {
@@ -108,7 +146,7 @@ func newWaitFault(waited *graph.Wait) *finding.Fault {
 	} else if waited.Request != nil {
 		id = waited.Request.GetAccessID()
 	}
-	return &finding.Fault{ID: id, Time: waited.End, IsWait: true, Text: fmt.Sprint("wait ", waited.Process, waited.Start.UnixNano())}
+	return &finding.Fault{ID: id, Time: waited.End, Text: fmt.Sprint("wait ", waited.Process, waited.Start.UnixNano())}
 }
 
 // isAnsweredAfter reports whether late, which may be nil, is a request of another thread or a child whose reply came after
@@ -128,6 +166,25 @@ func sharesFault(found *finding.Finding, waited *graph.Wait, known []*finding.Fi
 	})
 }
 
+// isPause reports whether a wait is the pause of a poll, or that of an idle thread in a process which exited by itself.
+func (d *FailureDetector) isPause(waited *graph.Wait, hasBlocker bool) bool {
+	process := &d.Processes[waited.Process]
+	isIdleThread := isUnfinished(waited) && !hasBlocker && waited.Request == nil && process.WaitStatus > 0 && !graph.IsSignaled(process)
+	return isIdleThread || waited.HasBlock(inspect.BlockOnChild) && d.isPauseOfPoll(waited)
+}
+
+// hasBetterFault reports whether the attempt before a wait, the signal that ended it or a later error says more than the wait.
+func (d *FailureDetector) hasBetterFault(waited *graph.Wait, known []*finding.Finding) bool {
+	isAttempt := func(other *finding.Finding) bool {
+		return other.HasEvidence(finding.LastObservation) && waited.Start.Sub(other.Fault.Time).Abs() < inspect.MaxLoopWork
+	}
+	isLaterError := func(call graph.FailedCall) bool {
+		return call.Errno != 0 && call.Description.IsSocket() && call.GetTime().After(waited.Start)
+	}
+	return isUnfinished(waited) && waited.Block.Record != nil || slices.ContainsFunc(known, isAttempt) ||
+		slices.ContainsFunc(d.FindTrace(waited.Process).Errors, isLaterError)
+}
+
 // followsWholeReply reports whether a wait was on a connection whose last reply may have been complete.
 func followsWholeReply(waited *graph.Wait) bool {
 	sent := waited.Request
@@ -137,23 +194,41 @@ func followsWholeReply(waited *graph.Wait) bool {
 
 // addWaitEvidence adds what links a wait to the failure.
 func (d *FailureDetector) addWaitEvidence(found *finding.Finding, waited *graph.Wait) {
-	if isUnfinished(waited) && d.wasEndedDuring(waited) && !d.isUnusuallyLong(waited) {
-		return
-	}
-	isLockError := waited.HasBlock(inspect.BlockOnFileLock) && graph.GetLockErrorPattern().MatchString(d.Failure.Full)
-	// The word "timeout" in the message is about the last wait, or about one that no passing start had.
-	isUnusual := d.ReportsTimeout() && d.Baseline.FindDeviation(waited.Request).IsSignificant()
-	found.SetEvidence(finding.QuotedInMessage, isLockError || isUnusual || d.SaysTimeout() && !d.isWaitFollowedByWork(waited))
-	sender, _ := d.FindSignalSender(waited.Process) // the commands report an unreadable index when they read its edges
-	found.SetEvidence(finding.EndedInWait, d.wasEndedDuring(waited) && d.isUnusuallyLong(waited) &&
-		(sender == nil || d.IsOwn(sender.Process)))
-	if found.HasEvidence(finding.EndedInWait) && sender == nil && d.WasTerminated(d.Failure.ID.Process) {
-		found.AddAssumption(finding.Consistent, fact.UnknownSender)
-	}
+	isReported := d.SaysTimeout() || isUnfinished(waited) && found.Fault.IsWait ||
+		waited.HasBlock(inspect.BlockOnFileLock) && graph.GetLockErrorPattern().MatchString(d.Failure.Full)
+	isFollowed := d.isWaitFollowedByWork(waited) || slices.ContainsFunc(d.ListInputs(1), func(read *graph.Operation) bool {
+		return read.IsFile && read.ID.Process == d.Failure.ID.Process && read.SendTime.After(waited.End)
+	})
+	found.SetEvidence(finding.QuotedInMessage, isReported)
+	found.SetEvidence(finding.EndedInWait, d.wasEndedDuring(waited))
+	found.SetEvidence(finding.LastObservation, !isFollowed && (found.Fault.IsWait || isReported || isUnfinished(waited)))
+}
+
+// isPartOfPoll reports whether the last input of the script ended a loop of requests like subject.
+func (d *FailureDetector) isPartOfPoll(subject *graph.Request) bool {
+	return slices.ContainsFunc(d.ListInputs(1), func(poll *graph.Operation) bool {
+		return poll.IsSameAttempt(subject) && d.DescribeAttempts(poll.Request) != ""
+	})
+}
+
+// isPauseOfPoll reports whether a wait was for a child that slept after an attempt of a poll.
+func (d *FailureDetector) isPauseOfPoll(waited *graph.Wait) bool {
+	return d.ListPollAttemptsUntil(waited.End) != nil && d.isForSleepingChild(waited)
+}
+
+func (d *Detector) isForSleepingChild(waited *graph.Wait) bool {
+	inner := d.FindActiveWait(d.FindSourceProcess(waited, waited.GetMiddle()), 0, waited)
+	return inner != nil && inner.HasBlock(inspect.BlockInSleep)
 }
 
 // isWaitFollowedByWork ignores the replies that other threads and children were still waiting for when a wait ended.
 func (d *FailureDetector) isWaitFollowedByWork(waited *graph.Wait) bool {
+	// A parent reads the rest of a child's output after it has killed the child, so a pipe or a terminal shows nothing.
+	if awaited := waited.Awaited; awaited != nil && (waited.Request == nil || waited.IsIdle) && !awaited.IsOutput &&
+		!awaited.Description.IsPair && !awaited.Description.IsTerminalMaster && !d.SaysTimeout() &&
+		d.hasReceivedAfter(awaited.Handle, waited.End) {
+		return true
+	}
 	settled := waited.End
 	for _, other := range d.Observations {
 		if (other.ID.Process != waited.Process || other.Thread != waited.Thread) && other.SendTime.Before(waited.End) &&
@@ -162,6 +237,15 @@ func (d *FailureDetector) isWaitFollowedByWork(waited *graph.Wait) bool {
 		}
 	}
 	return d.IsFollowedByWork(waited.Process, settled)
+}
+
+// hasReceivedAfter reports whether a process got data on a handle after instant, or accepted a connection from it.
+func (d *FailureDetector) hasReceivedAfter(handle *inspect.Handle, instant time.Time) bool {
+	return d.FindTrace(handle.Process).ReceiveTimes[handle.Description.ID].After(instant) ||
+		len(d.ListHandles([]int{handle.Process}, func(accepted *inspect.Handle) bool {
+			return accepted.Description.IsAccepted && accepted.Start.After(instant) &&
+				d.isListeningOn(handle, handle.Process, accepted.Description.Local)
+		})) > 0
 }
 
 // findLastWait returns the last wait of a process that did not get what it was for, or nil if the script went on after it.
@@ -231,21 +315,35 @@ func (d *FailureDetector) isFilePolling(loop *graph.Wait, held *blocker) bool {
 		(!d.IsOwn(held.process) || graph.GetTimeoutPattern().MatchString(d.Failure.Summary))
 }
 
-// findLastLoop returns the last loop of equal requests if it has a blocker, or a request that waited in its peer in vain, or nil.
+// findLastLoop returns the last loop of equal requests or the last subscription without a delivery, if it has a blocker. Otherwise it
+// returns nil.
 func (d *FailureDetector) findLastLoop() *graph.Wait {
-	const minDuration, maxDistance = 200 * time.Millisecond, 64
-	for _, last := range d.Observations[:min(len(d.Observations), maxDistance)] {
-		isChange := last.HasMutation() && !last.IsRefused()
-		if !d.IsOwn(last.ID.Process) || last.ReplyAccess == 0 || last.IsNotification || isChange || d.isBackgroundLoop(last) ||
-			d.IsFollowedByWork(last.ID.Process, last.GetEndTime()) {
+	const minAttemptCount, minDuration, maxDistance = 3, 200 * time.Millisecond, 64
+	for index, last := range d.Observations[:min(len(d.Observations), maxDistance)] {
+		isSubscription := graph.FindSubscription(last) != nil
+		if !d.IsOwn(last.ID.Process) || last.ReplyAccess == 0 || last.IsNotification ||
+			last.HasMutation() && !last.IsRefused() && !isSubscription {
+			continue
+		}
+		if !isSubscription && d.isBackgroundLoop(last) || isSubscription && d.isBackgroundSubscription(last) {
 			continue
 		}
 		loop := d.NewRequestWait(last, last.GetEndTime())
-		if loop.AttemptCount == 1 && last.HasUsedOwnTimeout() {
+		if isSubscription {
+			_, loop.End = d.GetTimeSpan(last.ID.Process)
+			if slices.ContainsFunc(d.Observations[:index], func(later *graph.Request) bool {
+				return later.IsNotification && later.ChannelID == last.ChannelID && len(later.Operations) > 0
+			}) {
+				continue
+			}
+		}
+		if loop.AttemptCount == 1 && last.HasUsedOwnTimeout() && !d.IsFollowedByWork(last.ID.Process, loop.End) {
 			return loop
 		}
-		if (loop.AttemptCount >= graph.MinPollCount || last.WaitsForMessage()) && loop.GetDuration() >= minDuration {
-			if blockers := d.listBlockers(loop); len(blockers) > 0 && (!last.IsFile || d.isFilePolling(loop, blockers[0])) {
+		if (isSubscription || loop.AttemptCount >= minAttemptCount || last.WaitsForMessage()) && loop.GetDuration() >= minDuration &&
+			!d.IsFollowedByWork(last.ID.Process, loop.End) {
+			if blockers, _ := d.listBlockers(loop); len(blockers) > 0 && (!last.IsFile || d.isFilePolling(loop, blockers[0])) &&
+				(!isSubscription || d.IsInChain(last.ID.Process) || !d.IsFollowedByWork(last.ID.Process, last.GetEndTime())) {
 				return loop
 			}
 		}
@@ -253,8 +351,7 @@ func (d *FailureDetector) findLastLoop() *graph.Wait {
 	return nil
 }
 
-// isBackgroundLoop reports whether last belongs to a thread, such as that of a heartbeat, that was still in its loop when the script
-// failed.
+// isBackgroundLoop reports whether last belongs to a thread, such as that of a heartbeat, that was still in its loop when the script failed.
 // The recording does not show whether the main thread waited for it, even if the message reports a timeout.
 func (d *FailureDetector) isBackgroundLoop(last *graph.Request) bool {
 	if last.Thread == 0 {
@@ -265,66 +362,14 @@ func (d *FailureDetector) isBackgroundLoop(last *graph.Request) bool {
 	})
 }
 
-// findDroppedConnection returns the fault of a last connection that its peer closed before either side had sent anything, or nil.
-func (d *FailureDetector) findDroppedConnection(source *graph.Trace) *finding.Finding {
-	sockets := d.ListHandles([]int{source.ID.Process}, func(handle *inspect.Handle) bool {
-		return handle.Setup != nil && handle.Setup.GetCall() == unix.SYS_CONNECT
-	})
-	if len(sockets) == 0 {
-		return nil
-	}
-	last := sockets[len(sockets)-1]
-	isUsed := slices.ContainsFunc(d.Observations, func(own *graph.Request) bool { return own.IsSentOn(last) }) ||
-		slices.ContainsFunc(source.Errors, func(call graph.FailedCall) bool {
-			return call.Description != nil && call.Description.ID == last.Description.ID
-		})
-	if last.Disconnect.IsZero() || !last.FirstReceive.IsZero() || isUsed {
-		return nil
-	}
-	found := finding.NewKeylessFinding(finding.KindError, last.Peer.String(), fact.NewDisconnect(d.Graph, last))
-	found.AccessSteps = []*graph.Step{d.NewNotedStep(last.Setup, "is closed by the peer")}
-	found.Fault = &finding.Fault{ID: found.AccessSteps[0].ID, Time: last.Disconnect, Text: found.Channel}
-	found.UnblockedWait = &graph.Wait{Process: last.Process, Start: last.Disconnect, End: last.Disconnect,
-		Awaited: &inspect.Awaited{Handle: last}}
-	found.SetEvidence(finding.LastObservation, !d.IsFollowedByWork(last.Process, last.Disconnect))
-	return found
-}
-
-// mayBePause reports whether a wait without a blocker may have been a way to sleep or a polling interval.
-// Unless something was due on a descriptor, only the script's message or its end tells a timeout from those.
-func (d *FailureDetector) mayBePause(waited *graph.Wait, known []*finding.Finding) bool {
-	switch {
-	case waited.Block == nil:
-		return !waited.Request.HasUsedOwnTimeout()
-	case waited.Request == nil && waited.Awaited != nil && !waited.Awaited.IsConnecting && !waited.Awaited.IsOutput:
-		return !d.hasGivenUp(waited)
-	case waited.Request != nil || waited.Awaited != nil:
-		return followsWholeReply(waited) && !d.hasGivenUp(waited) || isUnfinished(waited) && !d.wasEndedDuring(waited) && !d.SaysTimeout()
-	case waited.HasBlock(inspect.BlockOnFileLock) || graph.GetOpenedPath(waited.Block) != "":
+// isBackgroundSubscription reports whether only other threads listened to a subscription, while the main thread went on to wait for
+// something else than them.
+func (d *FailureDetector) isBackgroundSubscription(subscription *graph.Request) bool {
+	listening := d.FindReplyWait(subscription, true)
+	if listening == nil || listening.Block.Thread == 0 {
 		return false
-	case waited.HasBlock(inspect.BlockOnThread) && !isUnfinished(waited) && d.hasBusyThread(waited):
-		return false
-	default: // the attempt before it, or the signal that ended it, says more
-		isLast := func(other *finding.Finding) bool { return other.HasEvidence(finding.LastObservation) }
-		return !d.hasGivenUp(waited) || isUnfinished(waited) && waited.Block.Record != nil || slices.ContainsFunc(known, isLast)
 	}
-}
-
-// isUnusuallyLong reports whether a wait took half of the script's time, or more than twice as long as any earlier request to its peer.
-// A script that makes many requests is nearly always waiting for one, so a signal in a usual wait says nothing about that wait.
-func (d *FailureDetector) isUnusuallyLong(waited *graph.Wait) bool {
-	start, _ := d.GetLifetime(d.GetScriptIndex(waited.Process))
-	if 2*waited.GetDuration() > waited.End.Sub(start) {
-		return true
-	}
-	return waited.Request != nil && waited.GetDuration() > graph.TimeTolerance &&
-		!slices.ContainsFunc(d.Observations, func(other *graph.Request) bool {
-			return other != waited.Request && other.ChannelID == waited.Request.ChannelID && 2*other.GetDuration() > waited.GetDuration()
-		})
-}
-
-func (d *Detector) hasBusyThread(waited *graph.Wait) bool {
-	var listing finding.Finding
-	d.addBusyThreads(&listing, waited)
-	return len(listing.Context) > 0
+	_, end := d.GetTimeSpan(listening.Process)
+	main := d.FindThreadWait(listening.Process, 0, d.NewRequestWait(subscription, end))
+	return main == nil || main.Request != subscription && !main.HasBlock(inspect.BlockOnThread, inspect.BlockWithoutCall)
 }

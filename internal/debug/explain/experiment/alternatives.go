@@ -9,7 +9,6 @@ import (
 	"strconv"
 
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/model/event"
@@ -105,7 +104,15 @@ func (t *Tester) listFileChanges(subject *graph.Operation, other finding.Alterna
 func (t *Tester) listReplies(subject *graph.Operation, other finding.Alternative) [][]byte {
 	format := reply.FindFormat(subject.ProtocolName)
 	if other.IsSuccess {
-		return t.listSuccesses(subject, other)
+		if other.Restored != nil { // what the holder of a lock got
+			return [][]byte{other.Restored.Received}
+		}
+		replies := [][]byte{t.findReply(subject.ChannelID, subject.Sent), format.NewSuccess(subject.Sent, subject.Received)}
+		if !subject.IsFailed() && subject.ReplyAccess != 0 { // a function such as pg_try_advisory_lock
+			replies = append(replies, format.ReplaceValue(subject.Received, "", []byte("f"), []byte("t")),
+				format.ReplaceValue(subject.Received, "", []byte("0"), []byte("1")))
+		}
+		return append(replies, t.findSimilarReply(subject.Request))
 	}
 	if edited := subject.Received; len(other.Additions) > 0 {
 		for _, write := range other.Additions {
@@ -123,25 +130,26 @@ func (t *Tester) listReplies(subject *graph.Operation, other finding.Alternative
 	if subject.IsAggregate() {
 		return append(replies, format.ListNumberChanges(subject.Received)...)
 	}
-	write := cmp.Or(other.Restored, other.Undone)
-	replies = append(replies, t.editValue(subject, other)...)
-	if subject.KeyColumns != write.KeyColumns || subject.IsWide() { // a row may enter or leave the result of a condition
-		values := listFieldValues(write, write.Value)
-		if other.Restored != nil || !write.IsInsert() && !t.OnlyAddsRows(write) {
-			replies = append(replies, format.AddValue(subject.Received, values))
-		}
-		replies = append(replies, format.RemoveValue(subject.Received, slices.Collect(maps.Values(values))...))
+	write, value := other.Restored, t.getAlternativeValue(other)
+	if write == nil {
+		write = other.Undone
 	}
-	if subject.IsBlocking && other.Restored != nil && other.Restored.Kind == protocol.KindPop {
-		replies = append(replies, other.Restored.Received)
+	// The value that the reply has: that of the operation, of its field, or of the write that it saw.
+	old := subject.Value
+	if keyed := graph.FindFirst(subject.Operations, func(own *graph.Operation) bool {
+		return own.Target == write.Target && !own.IsGuessed
+	}); keyed != nil {
+		old = keyed.Value
+	} else if other.Undone != nil && old.State != protocol.StateAbsent {
+		old = other.Undone.Value
+	} else if previous := t.FindPreviousValue(write); previous.State == protocol.StateKnown && subject.IsGuessed &&
+		!bytes.Equal(previous.Bytes, value.Bytes) {
+		old = previous
 	}
-	return replies
-}
-
-// editValue returns the reply to subject with the value of an alternative, if it can be written down.
-func (t *Tester) editValue(subject *graph.Operation, other finding.Alternative) (replies [][]byte) {
-	format, write, value := reply.FindFormat(subject.ProtocolName), cmp.Or(other.Restored, other.Undone), t.getAlternativeValue(other)
-	switch old := t.findReturnedValue(subject, other); {
+	if old.State == protocol.StateUnknown && !subject.IsWide() { // a value that the decoder does not compare, such as jsonb
+		old = t.FindPreviousValue(subject)
+	}
+	switch {
 	case write.Kind == protocol.KindCounter && other.Value == nil:
 		if number, err := strconv.ParseInt(string(old.Bytes), 10, 64); err == nil && write.Delta != 0 {
 			number += map[bool]int64{true: write.Delta, false: -write.Delta}[other.Restored != nil]
@@ -160,6 +168,16 @@ func (t *Tester) editValue(subject *graph.Operation, other finding.Alternative) 
 		replies = append(replies, format.RemoveValue(subject.Received, listItemValues(write)...))
 	default:
 		replies = append(replies, format.RemoveValue(subject.Received))
+	}
+	if subject.KeyColumns != write.KeyColumns || subject.IsWide() { // a row may enter or leave the result of a condition
+		values := listFieldValues(write, write.Value)
+		if other.Restored != nil || !write.IsInsert() && !t.OnlyAddsRows(write) {
+			replies = append(replies, format.AddValue(subject.Received, values))
+		}
+		replies = append(replies, format.RemoveValue(subject.Received, slices.Collect(maps.Values(values))...))
+	}
+	if subject.IsBlocking && other.Restored != nil && other.Restored.Kind == protocol.KindPop {
+		replies = append(replies, other.Restored.Received)
 	}
 	return replies
 }
@@ -282,9 +300,6 @@ func (t *Tester) findSimilarReply(subject *graph.Request) []byte {
 
 // answerRequest is the counterfactual.Trial.Respond of a graph.
 func (t *Tester) answerRequest(peerAddress string, sent []byte) []byte {
-	if passing := t.Baseline.FindReply(sent); passing != nil {
-		return passing
-	}
 	index := slices.IndexFunc(t.Requests, func(known *graph.Request) bool { return known.Address == peerAddress && known.ReplyAccess != 0 })
 	if index < 0 {
 		return reply.FindFormat("").NewSuccess(sent, nil)
@@ -292,8 +307,9 @@ func (t *Tester) answerRequest(peerAddress string, sent []byte) []byte {
 	known := t.Requests[index]
 	if recorded := t.findReply(known.ChannelID, sent); recorded != nil {
 		return recorded
-	} else if !known.IsOpaque || !known.Traits.HasAny(protocol.TraitUndecoded) {
-		return reply.FindFormat(known.ProtocolName).NewSuccess(sent, nil)
+	}
+	if protocolName := known.ProtocolName; !known.IsOpaque || !known.Traits.HasAny(protocol.TraitUndecoded) {
+		return reply.FindFormat(protocolName).NewSuccess(sent, nil)
 	}
 	return t.findSimilarReply(&graph.Request{ChannelID: known.ChannelID, Sent: sent})
 }
@@ -338,40 +354,4 @@ func listItemValues(write *graph.Operation) [][]byte {
 		values = append(values, write.Field)
 	}
 	return values
-}
-
-func newChange(subject *graph.Request, changes counterfactual.Changes) fact.Change {
-	return fact.Change{Request: subject, Start: subject.GetStart(), Changes: changes}
-}
-
-// listSuccesses returns replies that accept subject.
-func (t *Tester) listSuccesses(subject *graph.Operation, other finding.Alternative) [][]byte {
-	if other.Restored != nil { // what the holder of a lock got
-		return [][]byte{other.Restored.Received}
-	}
-	format := reply.FindFormat(subject.ProtocolName)
-	replies := [][]byte{t.findReply(subject.ChannelID, subject.Sent), format.NewSuccess(subject.Sent, subject.Received)}
-	if !subject.IsFailed() && subject.ReplyAccess != 0 { // a function such as pg_try_advisory_lock
-		replies = append(replies, format.ReplaceValue(subject.Received, "", []byte("f"), []byte("t")),
-			format.ReplaceValue(subject.Received, "", []byte("0"), []byte("1")))
-	}
-	return append(replies, t.findSimilarReply(subject.Request))
-}
-
-// findReturnedValue returns the value that the reply to subject has: that of the operation, of its field, or of the write that it saw.
-func (t *Tester) findReturnedValue(subject *graph.Operation, other finding.Alternative) protocol.Value {
-	write, old := cmp.Or(other.Restored, other.Undone), subject.Value
-	keyed := graph.FindFirst(subject.Operations, func(own *graph.Operation) bool { return own.Target == write.Target && !own.IsGuessed })
-	switch previous := t.FindPreviousValue(write); {
-	case keyed != nil:
-		old = keyed.Value
-	case other.Undone != nil && old.State != protocol.StateAbsent:
-		old = other.Undone.Value
-	case previous.State == protocol.StateKnown && subject.IsGuessed && !bytes.Equal(previous.Bytes, t.getAlternativeValue(other).Bytes):
-		old = previous
-	}
-	if old.State == protocol.StateUnknown && !subject.IsWide() { // a value that the decoder does not compare, such as jsonb
-		return t.FindPreviousValue(subject)
-	}
-	return old
 }

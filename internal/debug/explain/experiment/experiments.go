@@ -10,7 +10,6 @@ import (
 	"strconv"
 
 	"reprise/internal/analysis/causal"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/replay/counterfactual"
@@ -21,7 +20,6 @@ import (
 func (t *Tester) runExperiments(ctx context.Context, findings []*finding.Finding) {
 	const maxSeriesLength = 4
 	findings = slices.DeleteFunc(slices.Clone(findings), func(found *finding.Finding) bool { return found.GetTrialStart().Number == 0 })
-	ranked := slices.Clone(findings)
 	isLong := slices.ContainsFunc(findings, func(found *finding.Finding) bool {
 		return t.Processes[found.GetTrialStart().Process].EventCount > graph.MaxQuickEventCount
 	})
@@ -44,11 +42,7 @@ func (t *Tester) runExperiments(ctx context.Context, findings []*finding.Finding
 		for _, found := range series[index] {
 			testedCount++
 			t.ReportProgress(fmt.Sprintf("testing suspect %d of %d by replay", testedCount, len(findings)))
-			t.testFinding(ctx, found)
-			// No later finding can rank above that one, and a large run has many.
-			isFinal := len(t.ListReaches()) > 1 && found == ranked[0] && found.Final != nil && !found.IsAcrossFootprints &&
-				found.GetEffect() == finding.EffectPassed
-			if isFinal || isLong && found.GetEffect() >= finding.EffectAvoided {
+			if t.testFinding(ctx, found); isLong && found.GetEffect() >= finding.EffectAvoided {
 				return
 			}
 		}
@@ -57,12 +51,13 @@ func (t *Tester) runExperiments(ctx context.Context, findings []*finding.Finding
 	for _, found := range findings {
 		found.SetEvidence(finding.RefutedByTrial, found.HasEvidence(finding.RefutedByTrial) ||
 			found.GetEffect() == finding.EffectUnknown && slices.ContainsFunc(findings, func(other *finding.Finding) bool {
-				return other.HasEvidence(finding.RefutedByTrial) && other.HasSameFacts(found)
+				return other.HasEvidence(finding.RefutedByTrial) && other.HasSameStatements(found)
 			}))
 	}
 	if !slices.ContainsFunc(findings, func(found *finding.Finding) bool { return found.GetEffect() == finding.EffectPassed }) {
-		t.testJointly(ctx, ranked)
+		t.testFaultsJointly(ctx, findings)
 	}
+	t.testRacesJointly(ctx, findings)
 }
 
 // findingTest is the series of trials of one finding.
@@ -79,12 +74,10 @@ func (t *Tester) testFinding(ctx context.Context, found *finding.Finding) {
 	test := &findingTest{t, found, found.Fault != nil || !found.IsCycle || graph.IsFaithful(found.Subject) || found.Subject.IsAggregate()}
 	switch {
 	case found.Subject == nil:
-		success := counterfactual.Changes{SucceededAccesses: []uint64{found.Fault.TrialAccess}}
-		test.tryChanges(ctx, finding.Alternative{IsSuccess: true}, fact.Change{Start: found.GetTrialStart(), Changes: success}, true)
-	// A conflict is tested with the result of the other order. The reply of a passing start shows only that the reply matters.
-	case (found.Fault != nil || len(found.Notes) == 1) && test.tryPassingReplies(ctx):
+		test.tryChanges(ctx, finding.Alternative{IsSuccess: true},
+			counterfactual.Changes{SucceededAccesses: []uint64{found.Fault.SocketAccess}}, true)
 	case found.Kind == finding.ReadSkew && !t.dependsOnFirstRead(ctx, found):
-		test.refuteStaleRead()
+		found.AddEvidence(finding.StaleReadUnused, finding.RefutedByTrial)
 	case found.Final != nil && found.Fault == nil:
 		test.trySerialOrder(ctx)
 	default:
@@ -94,7 +87,6 @@ func (t *Tester) testFinding(ctx context.Context, found *finding.Finding) {
 
 // trySerialOrder tests a cycle with what its last write would have been after a fresh read.
 func (t *findingTest) trySerialOrder(ctx context.Context) {
-	t.prepareTrials(ctx, t.found.Stale.GetStart(), t.found.GetTrialStart())
 	serial, isUnused := t.findSerialResult(ctx, t.found)
 	if !isUnused {
 		t.tryAlternatives(ctx, slices.Concat(serial, t.found.Alternatives))
@@ -103,11 +95,11 @@ func (t *findingTest) trySerialOrder(ctx context.Context) {
 	// The sum or the union of the writes can still show that an update was lost.
 	for _, other := range t.found.Alternatives {
 		changes := t.listChanges(t.found.Subject, other)
-		if other.Value != nil && len(changes) > 0 && t.tryChanges(ctx, other, newChange(t.found.Subject.Request, changes[0]), false) {
+		if other.Value != nil && len(changes) > 0 && t.tryChanges(ctx, other, changes[0], false) {
 			return
 		}
 	}
-	t.refuteStaleRead()
+	t.found.AddEvidence(finding.StaleReadUnused, finding.RefutedByTrial)
 }
 
 func (t *findingTest) tryAlternatives(ctx context.Context, alternatives []finding.Alternative) {
@@ -115,8 +107,7 @@ func (t *findingTest) tryAlternatives(ctx context.Context, alternatives []findin
 	for _, other := range alternatives {
 		for index, changes := range t.listChanges(t.found.Subject, other) {
 			key := fmt.Sprint(changes)
-			isExact := other.IsExact && index == 0 && t.isKnown(t.found.Subject, other)
-			if !isTried[key] && t.tryChanges(ctx, other, newChange(t.found.Subject.Request, changes), isExact) {
+			if !isTried[key] && t.tryChanges(ctx, other, changes, other.IsExact && index == 0 && t.isKnown(t.found.Subject, other)) {
 				return
 			}
 			isTried[key] = true
@@ -125,32 +116,36 @@ func (t *findingTest) tryAlternatives(ctx context.Context, alternatives []findin
 }
 
 // tryChanges runs one trial and adds its evidence. IsExact means that changes are the true result of the other order.
-func (t *findingTest) tryChanges(ctx context.Context, other finding.Alternative, changes fact.Change, isExact bool) (isDecided bool) {
-	found, outcome := t.found, t.runChange(ctx, changes)
+func (t *findingTest) tryChanges(ctx context.Context, other finding.Alternative, changes counterfactual.Changes,
+	isExact bool) (isDecided bool) {
+	found, outcome := t.found, t.runChange(ctx, t.found.GetTrialStart(), changes)
 	if outcome.isErrorIgnored && isExact && t.isFinalError() {
-		found.SetTrial(finding.AlternativeTrial, finding.EffectNone, outcome.replay)
+		found.SetTrial(finding.AlternativeTrial, finding.EffectNone)
 		found.AddEvidence(finding.RefutedByTrial, finding.ExitIndependent)
 		found.BestChanges = &changes
 		return true
 	}
+	// A made-up reply to a query may lack what the script needs, so the same failure does not refute the error. Nor does it link the two.
+	isUnquotedError := found.Fault != nil && found.Kind == finding.KindError && !found.HasEvidence(finding.QuotedInMessage) &&
+		len(t.Failure.TracebackAccesses) > 0
+	if isUnquotedError && outcome.effect == finding.EffectNone && !isExact && len(outcome.writes) == 0 {
+		found.SetEvidence(finding.ProbablyHandled, !t.usesReply(ctx, found.Subject, changes))
+	}
 	if found.Fault == nil && outcome.hasUnfollowedInput {
-		found.AddEvidence(finding.UnfollowedChange)
+		found.AddEvidence(finding.ProbablyHandled, finding.UnfollowedChange)
 	}
 	result := t.interpretOutcome(&outcome, isExact)
 	if result > found.GetEffect() {
-		found.SetTrial(finding.AlternativeTrial, result, outcome.replay)
+		found.SetTrial(finding.AlternativeTrial, result)
 		found.Skipped, found.BestChanges, found.BestAlternative = outcome.skipped, &changes, other
-	}
-	if found.BestChanges == nil {
-		found.BestChanges, found.BestAlternative = &changes, other
 	}
 	found.Writes = append(found.Writes, outcome.writes...)
 	switch {
-	case found.GetEffect() >= finding.EffectAvoided:
+	case found.GetEffect() > finding.EffectLine:
+		found.RemoveEvidence(finding.RefutedByTrial)
 	case !isExact || result != finding.EffectNone && (result != finding.EffectMessage || found.Fault != nil):
 	case t.isUnsimulated(&outcome):
-		found.RemoveEvidence(finding.UnsimulatedRequests)
-		found.AddGround(finding.UnsimulatedRequests, fact.MadeUpReplies)
+		found.AddEvidence(finding.UnsimulatedRequests)
 	default:
 		found.AddEvidence(finding.RefutedByTrial)
 	}
@@ -164,15 +159,17 @@ func (t *findingTest) isFinalError() bool {
 }
 
 // isUnsimulated reports whether a real peer might have answered the requests of a trial differently.
-// The reply to a request that the recording lacks is made up.
 func (t *findingTest) isUnsimulated(outcome *trialOutcome) bool {
-	return len(outcome.newRequests) > 0 || t.found.Fault == nil && t.hasUnsimulatedEffect(t.found.Subject.Request, outcome)
+	if t.found.Fault != nil {
+		return outcome.hasNewRequestAfter(t.found.Fault.Request)
+	}
+	return t.hasUnsimulatedEffect(t.found.Subject.Request, outcome)
 }
 
-// interpretOutcome returns the effect of a trial as far as it says anything about the finding.
+// interpretOutcome returns the effect of a trial as far as it says anything about the finding, and records it for the reply.
 func (t *findingTest) interpretOutcome(outcome *trialOutcome, isExact bool) finding.Effect {
 	found, result := t.found, outcome.effect
-	if result == finding.EffectAvoided && found.Subject == nil {
+	if result == finding.EffectAvoided && found.Subject == nil || result == finding.EffectLine {
 		result = finding.EffectUnknown
 	}
 	// If the true result of the other order does anything but repeat the failure, that some other value repeats it means nothing.
@@ -180,6 +177,7 @@ func (t *findingTest) interpretOutcome(outcome *trialOutcome, isExact bool) find
 	if found.Subject == nil {
 		return result
 	}
+	t.Effects[found.Subject.Request] = max(t.Effects[found.Subject.Request], result)
 	if result != finding.EffectNone {
 		return result
 	}
@@ -188,6 +186,17 @@ func (t *findingTest) interpretOutcome(outcome *trialOutcome, isExact bool) find
 		return finding.EffectUnknown
 	}
 	return result
+}
+
+// usesReply reports whether the failure changes if the HTTP reply of changes has a body that cannot be parsed.
+func (t *Tester) usesReply(ctx context.Context, subject *graph.Operation, changes counterfactual.Changes) bool {
+	if len(changes.Streams) == 0 || !graph.GetStatusPattern().Match(changes.Streams[0].New) {
+		return subject.IsFile || subject.IsOpaque
+	}
+	garbled := bytes.Clone(changes.Streams[0].New)
+	body := graph.GetBody(garbled)
+	copy(body, bytes.Repeat([]byte("?"), len(body)))
+	return t.runChange(ctx, subject.GetStart(), newReplyChange(subject.Request, subject.Received, garbled)).effect != finding.EffectNone
 }
 
 // isMissedByLaterRead reports whether a success in place of an error would have changed a later reply, which a stand-in gives as recorded.
@@ -201,9 +210,9 @@ func (t *Tester) isMissedByLaterRead(failed *graph.Request) bool {
 }
 
 // runChange is followChange, in which a script that stops short of the failure has not avoided it.
-func (t *Tester) runChange(ctx context.Context, change fact.Change) trialOutcome {
-	outcome := t.followChange(ctx, change)
-	if outcome.effect == finding.EffectAvoided &&
+func (t *Tester) runChange(ctx context.Context, start causal.AccessID, changes counterfactual.Changes) trialOutcome {
+	outcome := t.followChange(ctx, start, changes)
+	if (outcome.effect == finding.EffectAvoided || outcome.effect == finding.EffectLine) &&
 		slices.ContainsFunc(t.Observations, func(later *graph.Request) bool {
 			return slices.Contains(outcome.skipped, later.GetAccessID()) && t.IsSubstantial(later)
 		}) {
@@ -216,7 +225,7 @@ func (t *Tester) runChange(ctx context.Context, change fact.Change) trialOutcome
 func (t *Tester) dependsOnFirstRead(ctx context.Context, found *finding.Finding) bool {
 	changes := t.listChanges(found.Stale, finding.Alternative{Restored: t.FindFinalWrite(found.Lost)})
 	return len(changes) == 0 || !graph.IsFaithful(found.Stale) ||
-		t.followChange(ctx, newChange(found.Stale.Request, changes[0])).effect > finding.EffectNone
+		t.followChange(ctx, found.Stale.GetStart(), changes[0]).effect > finding.EffectNone
 }
 
 // findSerialResult replays the writer of a cycle with the write that it missed. What it then writes is the result of the serial order.
@@ -228,7 +237,7 @@ func (t *Tester) findSerialResult(ctx context.Context, found *finding.Finding) (
 	if len(changes) == 0 {
 		return nil, false
 	}
-	outcome := t.followChange(ctx, newChange(stale.Request, changes[0]))
+	outcome := t.followChange(ctx, stale.GetStart(), changes[0])
 	// After another write, or another cycle, the read would have seen more than this one's result.
 	before, _ := t.SplitAtState(t.ListVersions(found.Subject), found.Subject)
 	isExact := !slices.ContainsFunc(before, func(other *graph.Operation) bool {
@@ -298,16 +307,4 @@ func rewriteValue(value []byte, write counterfactual.Write) []byte {
 		return write.New[start:end]
 	}
 	return nil
-}
-
-func (t *findingTest) refuteStaleRead() {
-	t.found.AddEvidence(finding.RefutedByTrial)
-	t.found.AddGround(finding.StaleReadUnused, fact.NewUnusedRead(t.Graph, t.found.Stale.Request, t.found.Lost.Request))
-}
-
-func (t *findingTest) tryPassingReplies(ctx context.Context) (isDecided bool) {
-	return slices.ContainsFunc(t.listPassingChanges(t.found.Subject.Request), func(change fact.Change) bool {
-		isError := t.found.Fault != nil && !t.found.Subject.IsOpaque && !t.found.Subject.IsQuery()
-		return t.tryChanges(ctx, finding.Alternative{IsSuccess: true}, change, isError)
-	})
 }

@@ -13,11 +13,9 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
-	"reprise/internal/model/event"
 	"reprise/internal/recording"
 	"reprise/internal/replay/counterfactual"
 )
@@ -32,20 +30,36 @@ type propagation struct {
 	// trials holds the changes of each process so far, and isPending marks those that have not run with all of them.
 	trials    map[int]*counterfactual.Trial
 	isPending map[int]bool
-	// results holds that of the last trial of each process.
-	results map[int]*counterfactual.Result
 	// effects holds that of the last trial of each process that failed.
 	effects    map[int]finding.Effect
 	trialCount int
 }
 
-// followChange runs the processes of changes, and then each process to which something different is passed.
-func (t *Tester) followChange(ctx context.Context, changes ...fact.Change) trialOutcome {
+// followChange runs a process with changes, and then each process to which something different is passed. It makes the changes of others
+// too.
+func (t *Tester) followChange(ctx context.Context, start causal.AccessID, changes counterfactual.Changes,
+	others ...inputChange) trialOutcome {
 	const maxTrialCount = 48
-	p := &propagation{Tester: t, trialOutcome: trialOutcome{isComplete: true}, isPending: map[int]bool{},
-		effects: map[int]finding.Effect{}, trials: map[int]*counterfactual.Trial{}, results: map[int]*counterfactual.Result{}}
-	for _, change := range changes {
-		p.addChange(change)
+	p := &propagation{Tester: t, trialOutcome: trialOutcome{isComplete: true}, isPending: map[int]bool{start.Process: true},
+		effects: map[int]finding.Effect{},
+		trials:  map[int]*counterfactual.Trial{start.Process: {Process: start.Process, StartAccess: start.Number, Changes: changes}}}
+	for _, change := range changes.Streams {
+		p.injected = append(append(p.injected, ' '), change.New...)
+		for _, made := range t.ByScript[t.GetScriptIndex(start.Process)] {
+			if made.GetAccessID() == (causal.AccessID{Process: start.Process, Number: change.Access}) &&
+				bytes.Equal(made.Received, change.Old) && !made.HasMutation() {
+				p.trials[start.Process].Respond = t.newRepeatingResponder(made, change.New)
+			}
+		}
+	}
+	for _, change := range changes.Files {
+		p.injected = append(append(p.injected, ' '), change.Content...)
+	}
+	for _, other := range others {
+		p.changeTrial(other.start, func(trial *counterfactual.Trial) {
+			trial.Streams, trial.Files = slices.Concat(trial.Streams, other.Streams), slices.Concat(trial.Files, other.Files)
+			trial.SucceededAccesses = slices.Concat(trial.SucceededAccesses, other.SucceededAccesses)
+		})
 	}
 	for len(p.isPending) > 0 && p.effects[t.Failure.ID.Process] != finding.EffectPassed && p.trialCount < maxTrialCount {
 		processIndex := slices.MinFunc(slices.Collect(maps.Keys(p.isPending)), p.compareEnds)
@@ -55,17 +69,10 @@ func (t *Tester) followChange(ctx context.Context, changes ...fact.Change) trial
 	// A failed child may pass without its parent doing so. The failure is then gone all the same, or was not that child's.
 	p.hasUnfollowedInput = p.hasUnfollowedInput && p.isComplete
 	p.isComplete, p.effect = p.isComplete && len(p.isPending) == 0 && !p.hasUnfollowedInput, finding.EffectNone
-	shown := changes[0].Start.Process // or the outermost process of the failure that the change reached
-	for _, link := range slices.Backward(t.Failure.Chain) {
-		if p.results[link.ID.Process] != nil {
-			shown = link.ID.Process
-		}
-	}
-	p.replay = fact.NewReplay(t.Investigation, changes, shown, p.results[shown])
 	for _, link := range t.Failure.Chain {
 		if found, hasRun := p.effects[link.ID.Process]; hasRun && found != finding.EffectNone &&
 			(found != finding.EffectPassed || link.ID == t.Failure.ID) {
-			p.effect, p.replay = found, fact.NewReplay(t.Investigation, changes, link.ID.Process, p.results[link.ID.Process])
+			p.effect = found
 			return p.trialOutcome
 		}
 	}
@@ -121,13 +128,44 @@ func (p *propagation) runProcess(ctx context.Context, trial counterfactual.Trial
 	control, result := compared.control, compared.result
 	// A control that makes other requests than the recording, as threads that share connections may, proves no absence of an effect.
 	p.isComplete = p.isComplete && len(control.Skipped) == 0 && control.NewSendCount == 0
-	p.results[processIndex] = result
-	p.compareEnd(processIndex, compared, len(trial.Descendants) > 0)
+	if control.Arguments != nil {
+		p.compareArguments(processIndex, control.Arguments, result.Arguments)
+		p.hasUnfollowedInput = p.hasUnfollowedInput ||
+			!slices.Equal(control.Environment, result.Environment) && !p.isResultUnused(processIndex)
+	} else if p.effects[processIndex] = compared.getEffect(p.injected); control.HasExited != result.HasExited {
+		p.isComplete = false
+	} else if !control.HasExited && p.IsOwn(processIndex) && len(trial.Descendants) == 0 {
+		p.isComplete = false // it may have stopped before it passed the change on
+	}
+	if processIndex == p.Failure.ID.Process {
+		message := getLastLine(control)
+		isErrorGone := len(message) > 0 && !compared.hasPrinted(message) ||
+			p.effects[p.Failure.GetOrigin().ID.Process] == finding.EffectPassed
+		p.isErrorIgnored = isErrorGone && compared.failsWithoutNewOutput()
+	}
 	p.isBlocked = p.isBlocked || result.IsBlocked && p.IsInChain(processIndex)
 	if result.NewSendCount > control.NewSendCount {
 		p.hasTakenNewPath, p.newRequests = true, append(p.newRequests, newRequests...)
 	}
-	p.passDifferences(ctx, processIndex, compared)
+	for _, number := range compared.listSkipped() {
+		p.skipped = append(p.skipped, causal.AccessID{Process: processIndex, Number: number})
+	}
+	for _, made := range p.ByScript[p.GetScriptIndex(processIndex)] {
+		if made.ID.Process == processIndex && compared.hasSkippedCall(made.Access) && p.isFileChangeObserved(made) {
+			p.hasUnfollowedInput = true
+		}
+	}
+	if slices.ContainsFunc(result.UnknownPaths, func(name string) bool { return !slices.Contains(control.UnknownPaths, name) }) {
+		p.hasUnfollowedInput = true
+	}
+	for _, write := range compared.listChangedWrites() {
+		p.writes = append(p.writes, finding.ChangedWrite{Write: write, Process: processIndex})
+		p.passWrite(processIndex, write)
+	}
+	if result.HasExited && control.HasExited && result.ExitCode != control.ExitCode {
+		p.hasTakenNewPath = p.hasTakenNewPath || control.ExitCode == 0
+		p.passExitCode(processIndex, result.ExitCode)
+	}
 	for index := processIndex + 1; index < len(p.Processes) && p.effects[p.Failure.ID.Process] != finding.EffectPassed; index++ {
 		if child := &p.Processes[index]; child.Parent == processIndex && slices.Contains(control.Forks, child.ForkAccess) {
 			if !slices.Contains(result.Forks, child.ForkAccess) {
@@ -223,12 +261,8 @@ func (p *propagation) changeTrial(id causal.AccessID, change func(*counterfactua
 	}
 }
 
-func (p *propagation) passExitCode(ctx context.Context, sender, exitCode int) {
+func (p *propagation) passExitCode(sender, exitCode int) {
 	for _, edge := range p.listEdgesFrom(sender, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleExitWait }) {
-		// A copy cannot start at the delivery of SIGCHLD. A trial reports a recording that cannot be read.
-		if record, _ := p.ReadAccess(ctx, edge.To); record != nil && record.GetCall() == event.CallSignal {
-			edge.To.Number++
-		}
 		p.changeTrial(edge.To, func(trial *counterfactual.Trial) {
 			if trial.WaitStatuses == nil {
 				trial.WaitStatuses = map[uint32]int64{}
@@ -390,64 +424,4 @@ func (p *propagation) listReadsBack(sender int, accesses []uint64) (pairs [][2]*
 		}
 	}
 	return pairs
-}
-
-func (p *propagation) addChange(change fact.Change) {
-	p.changeTrial(change.Start, func(trial *counterfactual.Trial) {
-		trial.Streams, trial.Files = slices.Concat(trial.Streams, change.Streams), slices.Concat(trial.Files, change.Files)
-		trial.SucceededAccesses = slices.Concat(trial.SucceededAccesses, change.SucceededAccesses)
-		for _, stream := range change.Streams {
-			p.injected = append(append(p.injected, ' '), stream.New...)
-			if bytes.Equal(change.Request.Received, stream.Old) && !change.Request.HasMutation() {
-				trial.Respond = p.newRepeatingResponder(change.Request, stream.New)
-			}
-		}
-	})
-	for _, file := range change.Files {
-		p.injected = append(append(p.injected, ' '), file.Content...)
-	}
-}
-
-// compareEnd notes how a trial of a process ended, which is at its exec or its exit.
-func (p *propagation) compareEnd(processIndex int, compared *comparison, isForked bool) {
-	control, result := compared.control, compared.result
-	if control.Arguments != nil {
-		p.compareArguments(processIndex, control.Arguments, result.Arguments)
-		p.hasUnfollowedInput = p.hasUnfollowedInput ||
-			!slices.Equal(control.Environment, result.Environment) && !p.isResultUnused(processIndex)
-	} else {
-		p.effects[processIndex] = compared.getEffect(p.injected)
-		// A process that has not exited may have stopped before it passed the change on.
-		p.isComplete = p.isComplete && control.HasExited == result.HasExited && (control.HasExited || !p.IsOwn(processIndex) || isForked)
-	}
-	if processIndex == p.Failure.ID.Process {
-		message := getLastLine(control)
-		isErrorGone := len(message) > 0 && !compared.hasPrinted(message) ||
-			p.effects[p.Failure.GetOrigin().ID.Process] == finding.EffectPassed
-		p.isErrorIgnored = isErrorGone && compared.failsWithoutNewOutput()
-	}
-}
-
-// passDifferences notes what a process left out in a trial, and passes on what it wrote differently and its exit code.
-func (p *propagation) passDifferences(ctx context.Context, processIndex int, compared *comparison) {
-	control, result := compared.control, compared.result
-	for _, number := range compared.listSkipped() {
-		p.skipped = append(p.skipped, causal.AccessID{Process: processIndex, Number: number})
-	}
-	for _, made := range p.ByScript[p.GetScriptIndex(processIndex)] {
-		if made.ID.Process == processIndex && compared.hasSkippedCall(made.Access) && p.isFileChangeObserved(made) {
-			p.hasUnfollowedInput = true
-		}
-	}
-	if slices.ContainsFunc(result.UnknownPaths, func(name string) bool { return !slices.Contains(control.UnknownPaths, name) }) {
-		p.hasUnfollowedInput = true
-	}
-	for _, write := range compared.listChangedWrites() {
-		p.writes = append(p.writes, finding.ChangedWrite{Write: write, Process: processIndex})
-		p.passWrite(processIndex, write)
-	}
-	if result.HasExited && control.HasExited && result.ExitCode != control.ExitCode {
-		p.hasTakenNewPath = p.hasTakenNewPath || control.ExitCode == 0
-		p.passExitCode(ctx, processIndex, result.ExitCode)
-	}
 }

@@ -51,7 +51,5 @@ func (t *Tester) findUpdatesBehindRereads(ctx context.Context) []*finding.Findin
 			isEstablished[found] = isUnused
 		}
 	})
-	candidates = slices.DeleteFunc(candidates, func(found *finding.Finding) bool { return !isEstablished[found] })
-	t.runExperiments(ctx, candidates)
-	return candidates
+	return slices.DeleteFunc(candidates, func(found *finding.Finding) bool { return !isEstablished[found] })
 }

@@ -1,6 +1,7 @@
 package experiment
 
 import (
+	"bytes"
 	"slices"
 
 	"reprise/internal/debug/explain/finding"
@@ -16,7 +17,15 @@ type newRequest struct {
 	sent    []byte
 }
 
-// hasUnsimulatedEffect reports whether a trial that changed the reply to source altered or omitted a request on which a later reply
+// namesKeyOf reports whether the request differs from reader, and names a key or a table that reader read at the same peer.
+func (n newRequest) namesKeyOf(reader *graph.Request) bool {
+	return n.address == reader.Address && !bytes.Equal(n.sent, reader.Sent) &&
+		slices.ContainsFunc(reader.Operations, func(read *graph.Operation) bool {
+			return graph.ContainsWord(string(n.sent), string(read.Key)) || graph.ContainsWord(string(n.sent), graph.GetTableName(read))
+		})
+}
+
+// hasUnsimulatedEffect reports whether a trial that changed the reply to source altered, omitted or added a request on which a later reply
 // may depend.
 func (t *Tester) hasUnsimulatedEffect(source *graph.Request, outcome *trialOutcome) bool {
 	var altered, omitted []*graph.Request
@@ -41,6 +50,14 @@ func (t *Tester) hasUnsimulatedEffect(source *graph.Request, outcome *trialOutco
 		isDerived := !later.HasIndependentKeys()
 		return slices.ContainsFunc(changes, func(change *graph.Request) bool {
 			return change.Position < later.Position && (isDerived && !change.HasIndependentKeys() || graph.HasReadWriteOf(later, change))
+		}) || slices.ContainsFunc(outcome.newRequests, func(added newRequest) bool {
+			return isDerived && added.address == later.Address && !bytes.Equal(added.sent, later.Sent) || added.namesKeyOf(later)
 		})
 	})
+}
+
+// hasNewRequestAfter reports whether the trial sent the peer of failed a request that the recording lacks, such as a check of the change.
+// Its reply was made up. failed may be nil.
+func (o *trialOutcome) hasNewRequestAfter(failed *graph.Request) bool {
+	return failed != nil && slices.ContainsFunc(o.newRequests, func(added newRequest) bool { return added.address == failed.Address })
 }

@@ -4,6 +4,7 @@ package experiment
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,51 +19,110 @@ import (
 type Tester struct {
 	*detect.FailureDetector
 	newRunner func(analyzer *inspect.Analyzer) TrialRunner
+	// Deadline ends the experiments. It is zero before the first.
+	Deadline time.Time
+	// IsCombined means that only the given findings are tested, since the failure's own run has had its inputs probed.
+	IsCombined bool
 
 	// mutex is held by the series of trials that is not waiting for a replay. It protects the rest.
 	mutex    sync.Mutex
 	controls map[string]*counterfactual.Result
 	// commonStarts holds, for a long process, the access from which all its trials start.
 	commonStarts map[int]uint64
+	// Effects holds the strongest effect of any change of each reply.
+	Effects map[*graph.Request]finding.Effect
 	// TrialProblem says why a trial could not run.
 	TrialProblem string
+	// HasTimedOut means that the time ended before every suspect had been tested.
+	HasTimedOut bool
 }
 
 // NewTester returns a tester for the findings of origin. If newRunner is nil, it runs no trial.
 func NewTester(origin *detect.FailureDetector, newRunner func(*inspect.Analyzer) TrialRunner) *Tester {
-	return &Tester{FailureDetector: origin, newRunner: newRunner, commonStarts: map[int]uint64{},
-		controls: map[string]*counterfactual.Result{}}
+	return &Tester{FailureDetector: origin, newRunner: newRunner, Effects: map[*graph.Request]finding.Effect{},
+		commonStarts: map[int]uint64{},
+		controls:     map[string]*counterfactual.Result{}}
 }
 
-// TestCandidates runs the experiments, and returns the findings with the best supported first.
-// Each stage runs only while no replay has passed, and all end after timeout.
+// TestCandidates runs the experiments, and returns the findings with the best supported first. timeout applies unless there is a deadline.
 func (t *Tester) TestCandidates(ctx context.Context, findings []*finding.Finding, timeout time.Duration) ([]*finding.Finding, error) {
-	const maxTestedCount = 20
+	const maxTestedCount = 16
 	if t.newRunner == nil || t.Failure.IsChosen || t.Failure.IsKilled || t.Processes[t.Failure.ID.Process].WaitStatus <= 0 {
 		return findings, nil
 	}
-	trialContext, cancel := context.WithTimeout(ctx, timeout)
+	if t.Deadline.IsZero() {
+		t.Deadline = time.Now().Add(timeout)
+	}
+	trialContext, cancel := context.WithDeadline(ctx, t.Deadline)
 	defer cancel()
+	t.runExperiments(trialContext, findings[:min(len(findings), maxTestedCount)])
 	if len(findings) > maxTestedCount {
 		t.AddSearchLimit(graph.LimitExperiments)
 	}
-	stages := []func(context.Context) []*finding.Finding{
-		func(ctx context.Context) []*finding.Finding {
-			t.runExperiments(ctx, findings[:min(len(findings), maxTestedCount)])
-			return nil
-		},
-		t.findUpdatesBehindRereads,
-		t.findDecisiveSet,
-		t.probeInputs,
-	}
-	for _, runStage := range stages {
-		findings = append(findings, runStage(trialContext)...)
-		creditConflicts(findings)
+	t.HasTimedOut = trialContext.Err() != nil
+	t.RankFindings(findings)
+	if !t.IsCombined && (len(findings) == 0 || findings[0].GetTier() > finding.TierQuotedError) {
+		updates := t.findUpdatesBehindRereads(trialContext)
+		t.runExperiments(trialContext, updates)
+		findings = append(updates, findings...)
 		t.RankFindings(findings)
-		if len(findings) > 0 && (findings[0].GetTier() < finding.TierAvoided || findings[0].GetEffect() == finding.EffectPassed &&
-			findings[0].GetTier() <= finding.TierLead) {
-			break
+	}
+	if len(findings) == 0 || t.isInconclusive(findings[0]) {
+		// A third of the time stays for the suspects in other runs.
+		probeContext, cancel := context.WithTimeout(trialContext, time.Until(t.Deadline)*2/3)
+		defer cancel()
+		added := t.probeInputs(probeContext, findings)
+		if !t.IsCombined {
+			findings = append(findings, added...)
 		}
+		t.RankFindings(findings)
+	}
+	if !t.IsCombined && len(findings) > 0 && findings[0].GetTier() >= finding.TierNamed {
+		t.discountIrrelevantReplies(findings)
+		t.RankFindings(findings)
 	}
 	return findings, ctx.Err()
+}
+
+// isInconclusive reports whether a mutation of an input may show more than best does.
+func (t *Tester) isInconclusive(best *finding.Finding) bool {
+	if best.HasEvidence(finding.MentionedInMessage) && best.GetEffect() <= finding.EffectNone || t.followsErrorMessage(best) {
+		return true
+	}
+	return best.GetTier() >= finding.TierAvoided && (best.GetTier() != finding.TierLastError || best.Kind == finding.KindError)
+}
+
+// followsErrorMessage reports whether a finding is an untested fault that the script handled, and met only after it had written to its
+// standard error. The script may then have failed already, and only been reporting that.
+func (t *Tester) followsErrorMessage(found *finding.Finding) bool {
+	start := found.GetTrialStart()
+	return found.Fault != nil && found.GetEffect() == finding.EffectUnknown && len(t.Failure.TracebackAccesses) == 0 &&
+		slices.ContainsFunc(t.FindTrace(start.Process).Lines, func(line inspect.OutputLine) bool {
+			return graph.IsOnStderr(line) && line.Access < start.Number
+		})
+}
+
+// discountIrrelevantReplies lets an untested finding count as the last if no change of any later reply had an effect.
+// Unless it is a cycle, that makes it only a lead, since a value that was not tried may have one.
+func (t *Tester) discountIrrelevantReplies(findings []*finding.Finding) {
+	for _, found := range findings {
+		if found.GetEffect() != finding.EffectUnknown || found.HasEvidence(finding.LastObservation) ||
+			found.Fault == nil && (found.Subject == nil || !found.IsCycle || found.IsAcrossFootprints) {
+			continue
+		}
+		isLater := func(other *graph.Request) bool {
+			return found.Fault != nil && other.SendTime.After(found.Fault.Time) ||
+				found.Fault == nil && other.SendTime.After(found.Subject.SendTime)
+		}
+		found.SetEvidence(finding.LastObservation, !slices.ContainsFunc(t.Observations, func(other *graph.Request) bool {
+			return isLater(other) && !other.IsFile && t.IsSubstantial(other) && (other.IsFailed() || !other.HasMutation()) &&
+				t.Effects[other] != finding.EffectNone
+		}) && (found.Fault == nil || !t.ReadsSharedFileAfter(found.Fault.Time)) &&
+			(found.IsCycle || !slices.ContainsFunc(t.Observations, func(other *graph.Request) bool {
+				return isLater(other) && other.ChannelID == found.Fault.GetChannelID()
+			})))
+		if !found.IsCycle && found.HasEvidence(finding.LastObservation) && !found.HasEvidence(finding.QuotedInMessage) {
+			found.AddAssumption(finding.Unconfirmed, "The failure may also depend on a later reply.")
+		}
+	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"reprise/internal/analysis/causal"
 	"reprise/internal/base/parallel"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/finding"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/debug/inspect"
@@ -24,37 +23,9 @@ type TrialRunner interface {
 	Close() error
 }
 
-// trialPreparer is a TrialRunner that can replay several processes at once, up to the accesses from which their trials will start.
-type trialPreparer interface {
-	PrepareTrials(ctx context.Context, startAccesses map[int]uint64)
-}
-
-// prepareTrials overlaps the replays of the two processes of a cycle, whose trials depend on each other.
-func (t *Tester) prepareTrials(ctx context.Context, first, second causal.AccessID) {
-	preparer, isPreparer := ctx.Value(runnerKey{}).(trialPreparer)
-	if !isPreparer || first.Process == second.Process {
-		return
-	}
-	startAccesses := map[int]uint64{first.Process: t.getCommonStart(first), second.Process: t.getCommonStart(second)}
-	t.mutex.Unlock()
-	defer t.mutex.Lock()
-	preparer.PrepareTrials(ctx, startAccesses)
-}
-
-// getCommonStart returns the access from which a trial that changes the access start begins.
-func (t *Tester) getCommonStart(start causal.AccessID) uint64 {
-	const maxStartDistance = 8192
-	if common := t.commonStarts[start.Process]; common != 0 && common < start.Number && start.Number-common < maxStartDistance {
-		return common
-	}
-	return start.Number
-}
-
 // trialOutcome is the result of following one change through the processes that it reaches.
 type trialOutcome struct {
 	effect finding.Effect
-	// replay states the changes and their result.
-	replay *fact.Fact
 	// isComplete means that every consequence was followed, so that what is not listed stayed as recorded.
 	isComplete bool
 	// hasUnfollowedInput means that an environment, a pipe or the state of a file kept its recorded content, although the change reached
@@ -78,7 +49,10 @@ type comparison struct{ control, result *counterfactual.Result }
 
 // runWithControl returns nil unless the trial without changes ends as the recording does.
 func (t *Tester) runWithControl(ctx context.Context, trial counterfactual.Trial) *comparison {
-	trial.StartAccess = t.getCommonStart(causal.AccessID{Process: trial.Process, Number: trial.StartAccess})
+	const maxStartDistance = 8192
+	if start := t.commonStarts[trial.Process]; start != 0 && start < trial.StartAccess && trial.StartAccess-start < maxStartDistance {
+		trial.StartAccess = start
+	}
 	key, processIndex := fmt.Sprint(trial.Process, trial.StartAccess, trial.Descendants), getLastProcess(&trial)
 	if trial.Respond == nil {
 		trial.Respond = t.answerRequest
@@ -87,10 +61,10 @@ func (t *Tester) runWithControl(ctx context.Context, trial counterfactual.Trial)
 	if !isKnown {
 		control = t.runTrial(ctx, counterfactual.Trial{Process: trial.Process, StartAccess: trial.StartAccess,
 			Descendants: trial.Descendants, Respond: t.answerRequest})
-		if problem := t.checkControl(processIndex, control); problem != "" {
-			t.TrialProblem = fmt.Sprintf("a replay of %s without any change did not end as recorded, since %s",
-				t.GetProcessName(processIndex), problem)
-			control = nil
+		status := unix.WaitStatus(t.Processes[processIndex].WaitStatus)
+		if control != nil && (control.HasExited && control.ExitCode != status.ExitStatus() ||
+			t.IsInChain(processIndex) && !control.HasExited && control.Arguments == nil) {
+			t.TrialProblem, control = "a replay without any change did not end as recorded, so none with a change could be trusted", nil
 		}
 		t.controls[key] = control
 	}
@@ -121,7 +95,7 @@ func (t *Tester) runTrial(ctx context.Context, trial counterfactual.Trial) *coun
 	result, err := ctx.Value(runnerKey{}).(TrialRunner).RunTrial(ctx, &trial)
 	t.mutex.Lock()
 	if err != nil {
-		t.TrialProblem = "from " + t.FormatAccess(trial.Process, trial.StartAccess) + " on, " + t.Formatter.FormatText(err.Error())
+		t.TrialProblem = t.Formatter.FormatText(err.Error())
 	}
 	return result
 }
@@ -172,6 +146,16 @@ func getLastLine(result *counterfactual.Result) []byte {
 	return output[bytes.LastIndexByte(output, '\n')+1:]
 }
 
+// findFailingFrame returns the innermost frame of a Python traceback that is not in a library, or nil.
+func findFailingFrame(result *counterfactual.Result) (frame []byte) {
+	for line := range bytes.Lines(result.Stderr) {
+		if path, isFrame := bytes.CutPrefix(line, []byte(`  File "`)); isFrame && path[0] != '<' && !inspect.IsLibraryPath(string(path)) {
+			frame = line
+		}
+	}
+	return frame
+}
+
 // hasPrinted reports whether the trial printed a line that resembles the given one. An empty one is a silent failure, which any other
 // resembles.
 func (c *comparison) hasPrinted(expected []byte) bool {
@@ -210,40 +194,18 @@ func (c *comparison) getEffect(injected []byte) finding.Effect {
 	case !c.result.HasExited || c.result.ExitCode != c.control.ExitCode:
 		return finding.EffectUnknown
 	}
-	// A line may consist of the changed value alone.
-	if !counterfactual.IsSimilar(expected, actual) && (len(actual) == 0 || !bytes.Contains(injected, actual)) {
-		return finding.EffectUnknown
+	frame := findFailingFrame(c.control)
+	isAtSameLine := frame != nil && bytes.Equal(frame, findFailingFrame(c.result)) && !bytes.Equal(expected, actual)
+	if !counterfactual.IsSimilar(expected, actual) {
+		return map[bool]finding.Effect{true: finding.EffectLine}[isAtSameLine]
 	}
 	for _, token := range graph.ListTokens(actual) {
 		if !graph.ContainsWord(string(expected), token) && graph.ContainsWord(string(injected), token) {
 			return finding.EffectMessage
 		}
 	}
-	if graph.RemoveDigits(string(expected)) != graph.RemoveDigits(string(actual)) {
-		return finding.EffectUnknown
+	if isAtSameLine {
+		return finding.EffectLine
 	}
 	return finding.EffectNone
-}
-
-// checkControl returns how a trial without changes, which may be nil, ended otherwise than its process did, or "".
-// A process that failed must exit with its recorded status and, if it prints an error, with one that it had printed.
-func (t *Tester) checkControl(processIndex int, control *counterfactual.Result) string {
-	if control == nil {
-		return ""
-	}
-	lines := t.FindTrace(processIndex).Lines
-	isRecordedLine := func(line inspect.OutputLine) bool {
-		return counterfactual.IsSimilar(line.Payload, getLastLine(control)) ||
-			(&comparison{result: control}).hasPrinted(lines[len(lines)-1].Payload)
-	}
-	switch hasFailed := t.IsInChain(processIndex); {
-	case control.HasExited && control.ExitCode != unix.WaitStatus(t.Processes[processIndex].WaitStatus).ExitStatus():
-		return fmt.Sprint("it exited with ", control.ExitCode)
-	case hasFailed && !control.HasExited && control.Arguments == nil:
-		return control.StopReason
-	case hasFailed && len(bytes.TrimSpace(control.Stderr)) > 0 && !slices.ContainsFunc(lines, isRecordedLine):
-		return "it printed another error"
-	default:
-		return ""
-	}
 }

@@ -1,24 +1,22 @@
 package finding
 
-import (
-	"cmp"
-	"slices"
-
-	"reprise/internal/debug/explain/fact"
-)
+import "slices"
 
 // Confidence says how well the evidence supports a cause.
 type Confidence string
 
+// Effect is what a change did to the failure. A greater one is stronger evidence of a cause.
+type Effect uint8
+
 // The grades of a cause or suspect, from the highest.
 const (
-	// Confirmed means that the script exits with 0 in a replay without it, or that it is the exception which ended the script.
+	// Confirmed means that the script passes in a replay with the reply of the other order, or that its message quotes the error.
 	Confirmed Confidence = "confirmed"
-	// Consistent means that some evidence links it to the failure, and none contradicts it.
+	// Consistent means that the failure is linked to it, and that no experiment contradicts it.
 	Consistent Confidence = "consistent"
 	// Unconfirmed means that it precedes the failure, and that nothing links the two.
 	Unconfirmed Confidence = "unconfirmed"
-	// Refuted means that the script fails in the same way without it.
+	// Refuted means that the script fails in the same way with the reply of the other order.
 	Refuted Confidence = "refuted"
 )
 
@@ -27,14 +25,12 @@ func (c Confidence) isAbove(other Confidence) bool {
 	return slices.Index(order, c) < slices.Index(order, other)
 }
 
-// Effect is what a change did to the failure. A greater one is stronger evidence of a cause.
-type Effect uint8
-
 // The effects of a trial, from the weakest.
 const (
 	EffectUnknown Effect = iota // no trial ran, or the script failed in another way, as it does on any garbled reply
 	EffectNone                  // it failed in the same way
 	EffectMessage               // it failed in the same way, and its message had the changed value
+	EffectLine                  // it failed at the same line of its code with another message
 	EffectAvoided               // it went past the failure, to something that the recording cannot answer
 	EffectPassed                // it exited with 0
 )
@@ -42,56 +38,66 @@ const (
 // Source says where a piece of evidence comes from, and what it shows.
 type Source uint8
 
-// The sources. A finding has at most one of the two kinds of trial, with the strongest effect.
+// The sources in the recording.
 const (
 	QuotedInMessage     Source = iota // the script's message has the error, the key or the value
-	EndedByException                  // an uncaught exception has the error's own text, and no reply followed the error
+	MentionedInMessage                // the script went on after the wait, and its message merely has a word such as "timeout"
 	LastObservation                   // no other reply followed
-	EndedInWait                       // the process ended during the wait, which had been unusually long
-	FollowedByWork                    // the script did further work after its message
-	RetriedWithSuccess                // the script repeated the request, and the peer accepted that
+	EndedInWait                       // the process ended during the wait
+	EndedByDeadline                   // a time limit ended the process after the wait
+	FollowedByWork                    // the script did further work after the error, or after the message that quotes it
+	ProbablyHandled                   // the script seems to have handled the error, so that only a trial can link it to the failure
 	PrivateFileConflict               // it concerns files that only the failing script uses
 	ChildError                        // it is the error with which a child ended
-
-	DeviatesFromPassing // the result differs from that of every passing start
-	VariesInPassing     // the result is like those of the passing starts, which differ from each other
-	UsualInPassing      // a passing start had the same result
-
-	AlternativeTrial    // a reply was replaced by the result of another order, by a success or by that of the passing starts
-	MutationTrial       // a reply was replaced by some other one, or several were replaced together
-	RefutedByTrial      // the failure stayed with the exact result of the other order
-	StaleReadUnused     // the writer of a cycle did the same with a fresh read
-	ExitIndependent     // the exit status does not depend on the fault, whatever the message quotes
-	EndedEarly          // the script passed by leaving out the request of another finding, with whose change it passes too
-	ToleratedInTrial    // the script passed despite the fault in a trial of another input
-	UnsimulatedRequests // the trial changed requests on which a later reply may depend
-	UnfollowedChange    // the trial could not carry the change to the failure
-
-	assumption // a part of the description that neither a replay nor a count can confirm
 )
 
-// Evidence is one reason for or against a finding.
+// The sources in trials. A finding has at most one of the first three, with the strongest effect.
+const (
+	AlternativeTrial      Source = iota + ChildError + 1 // a reply was replaced by the result of another order, or by a success
+	MutationTrial                                        // a reply was changed arbitrarily
+	JointTrial                                           // the replies of several findings were changed together
+	RefutedByTrial                                       // the failure stayed with the exact result of the other order
+	StaleReadUnused                                      // the writer of a cycle did the same with a fresh read
+	ExitIndependent                                      // the exit status does not depend on the fault, whatever the message quotes
+	ToleratedInTrial                                     // the script passed despite the fault in a trial of another input
+	UnsimulatedRequests                                  // the trial changed requests on which a later reply may depend
+	UnfollowedChange                                     // the trial could not carry the change to the failure
+	LaterConflictUntested                                // a later input, which no trial could test, has a conflict
+	SentInFailedRequest                                  // the value is part of the request of the symptom that it feeds
+)
+
+// The sources that limit the confidence.
+const (
+	UnnamedByPeer Source = iota + SentInFailedRequest + 1 // the peer's error does not name the other request
+	assumption                                            // a part of the description that neither a replay nor the message can confirm
+)
+
+// Evidence is one fact for or against a finding.
 type Evidence struct {
 	Source Source
 	// Effect is that of a trial.
 	Effect Effect
-	// Limit, if not empty, is the highest confidence that the finding can have.
-	Limit Confidence
-	// Fact states it, or is nil if the other facts of the finding show it.
-	Fact *fact.Fact
+	// Limit, if not empty, is the highest confidence that the finding can have, and reason says why.
+	Limit  Confidence
+	Reason Statement
 }
 
-// HasEvidence reports whether the finding has evidence from any of origins.
-func (f *Finding) HasEvidence(origins ...Source) bool {
-	return slices.ContainsFunc(f.Evidence, func(known Evidence) bool { return slices.Contains(origins, known.Source) })
+// HasEvidence reports whether the finding has evidence from origin.
+func (f *Finding) HasEvidence(origin Source) bool {
+	return slices.ContainsFunc(f.Evidence, func(known Evidence) bool { return known.Source == origin })
 }
 
 // SetEvidence adds the evidence from origin, or withdraws it.
 func (f *Finding) SetEvidence(origin Source, isPresent bool) {
-	f.RemoveEvidence(origin)
-	if isPresent {
-		f.Evidence = append(f.Evidence, Evidence{Source: origin})
+	f.Evidence = slices.DeleteFunc(f.Evidence, func(known Evidence) bool { return known.Source == origin })
+	if !isPresent {
+		return
 	}
+	added := Evidence{Source: origin}
+	if origin == UnnamedByPeer {
+		added.Limit, added.Reason = Consistent, NewStatement("The error itself does not say who caused it.")
+	}
+	f.Evidence = append(f.Evidence, added)
 }
 
 // AddEvidence adds the evidence from each of origins.
@@ -101,23 +107,17 @@ func (f *Finding) AddEvidence(origins ...Source) {
 	}
 }
 
-// AddGround adds evidence that stated describes.
-func (f *Finding) AddGround(origin Source, stated *fact.Fact) {
-	f.Evidence = append(f.Evidence, Evidence{Source: origin, Fact: stated})
-}
-
 // RemoveEvidence withdraws the evidence from each of origins.
 func (f *Finding) RemoveEvidence(origins ...Source) {
-	f.Evidence = slices.DeleteFunc(f.Evidence, func(known Evidence) bool { return slices.Contains(origins, known.Source) })
+	for _, origin := range origins {
+		f.SetEvidence(origin, false)
+	}
 }
 
 // SetTrial replaces the result of the finding's trials.
-func (f *Finding) SetTrial(origin Source, result Effect, replay *fact.Fact) {
-	f.RemoveEvidence(AlternativeTrial, MutationTrial)
-	if result >= EffectAvoided {
-		f.RemoveEvidence(RefutedByTrial, ExitIndependent, UnsimulatedRequests)
-	}
-	f.Evidence = append(f.Evidence, Evidence{Source: origin, Effect: result, Fact: replay})
+func (f *Finding) SetTrial(origin Source, result Effect) {
+	f.RemoveEvidence(AlternativeTrial, MutationTrial, JointTrial)
+	f.Evidence = append(f.Evidence, Evidence{Source: origin, Effect: result})
 }
 
 // GetEffect returns the effect of the finding's trials.
@@ -128,30 +128,18 @@ func (f *Finding) GetEffect() (strongest Effect) {
 	return strongest
 }
 
-// AddAssumption keeps the confidence at or below limit.
-func (f *Finding) AddAssumption(limit Confidence, assumed *fact.Fact) {
-	if added := (Evidence{Source: assumption, Limit: limit, Fact: assumed}); !slices.Contains(f.Evidence, added) {
-		f.Evidence = append(f.Evidence, added)
+// AddAssumption keeps the confidence at or below limit, for the reason that the sentence gives.
+func (f *Finding) AddAssumption(limit Confidence, format string, arguments ...any) {
+	if !slices.ContainsFunc(f.Evidence, func(known Evidence) bool { return known.Reason.format == format }) {
+		f.Evidence = append(f.Evidence, Evidence{Source: assumption, Limit: limit, Reason: NewStatement(format, arguments...)})
 	}
 }
 
-// ListGrounds returns the facts of the finding's evidence: the counts, the replay and the assumptions.
-func (f *Finding) ListGrounds() (grounds []*fact.Fact) {
-	bySource := func(first, second Evidence) int { return cmp.Compare(first.Source, second.Source) }
-	for _, known := range slices.SortedStableFunc(slices.Values(f.Evidence), bySource) {
-		if known.Fact != nil {
-			grounds = append(grounds, known.Fact)
+// CopyAssumptions adds the assumptions of part, whose statements the finding has taken over.
+func (f *Finding) CopyAssumptions(part *Finding) {
+	for _, known := range part.Evidence {
+		if known.Source == assumption {
+			f.AddAssumption(known.Limit, known.Reason.format, known.Reason.arguments...)
 		}
 	}
-	return grounds
-}
-
-// GetReplay returns the fact of the finding's best trial, or nil.
-func (f *Finding) GetReplay() *fact.Fact {
-	for _, known := range f.Evidence {
-		if known.Source == AlternativeTrial || known.Source == MutationTrial {
-			return known.Fact
-		}
-	}
-	return nil
 }

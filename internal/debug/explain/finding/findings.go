@@ -1,4 +1,4 @@
-// Package finding defines a candidate for the cause of a failure: its kind, its facts and its evidence.
+// Package finding defines a candidate for the cause of a failure: its kind, its statements and its evidence.
 // One table (rank.go) turns the evidence into a rank and a confidence.
 package finding
 
@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"reprise/internal/analysis/causal"
-	"reprise/internal/debug/explain/fact"
 	"reprise/internal/debug/explain/graph"
 	"reprise/internal/replay/counterfactual"
 )
@@ -55,7 +54,7 @@ const (
 	HalfApplied        Kind = "half_applied"    // a change that reached some of its targets
 	DuplicateRetry     Kind = "duplicate_retry" // a retry of a change that had taken effect
 	MisattributedReply Kind = "misattributed_reply"
-	UnexpectedValue    Kind = "unexpected_value" // a reply that no decoded conflict explains
+	UnexpectedValue    Kind = "unexpected_value" // a reply that the failure depends on, and that no other actor influenced
 	Killed             Kind = "killed"
 	ScriptError        Kind = "script_error" // an exception that a defect of the code raises
 	KindError          Kind = "error"        // a failed call or a rejected request
@@ -83,14 +82,13 @@ type Finding struct {
 	IsAwaited bool
 	// Key and Channel are raw.
 	Key, Channel string
-	// Facts describe the finding.
-	Facts []*fact.Fact
+	// Statements describe the finding.
+	Statements []Statement
 	// Notes holds the requests that make up the finding, with the role of each.
 	Notes map[*graph.Request]string
 	// AccessSteps are further steps that are not requests.
 	AccessSteps []*graph.Step
-	// Context quotes calls of other actors that no evidence links to the finding, and ContextSteps has their steps.
-	Context      []*fact.Fact
+	// ContextSteps are calls of other actors that no evidence links to the finding.
 	ContextSteps []*graph.Step
 
 	// Subject is the operation whose reply the failing script saw, and alternatives are what it could have seen.
@@ -108,7 +106,7 @@ type Finding struct {
 	Evidence []Evidence
 
 	// BestChanges had the strongest effect of the trials, and came from BestAlternative.
-	BestChanges     *fact.Change
+	BestChanges     *counterfactual.Changes
 	BestAlternative Alternative
 	// Skipped holds the accesses that this trial did not make, and writes what any trial sent differently.
 	Skipped []causal.AccessID
@@ -116,17 +114,23 @@ type Finding struct {
 }
 
 // NewFinding returns a finding on the footprint of subject.
-func NewFinding(kind Kind, subject *graph.Operation, facts ...*fact.Fact) *Finding {
-	found := NewKeylessFinding(kind, subject.Channel, facts...)
-	if !subject.IsUndecoded || len(subject.Operations) > 0 {
-		found.Key = subject.Target
-	}
+func NewFinding(kind Kind, subject *graph.Operation, format string, arguments ...any) *Finding {
+	found := NewKeylessFinding(kind, subject.Channel, format, arguments...)
+	found.Key = subject.Target
 	return found
 }
 
 // NewKeylessFinding returns a finding on a component, or on none if channel is empty.
-func NewKeylessFinding(kind Kind, channel string, facts ...*fact.Fact) *Finding {
-	return &Finding{Kind: kind, Channel: channel, Facts: facts, Notes: map[*graph.Request]string{}}
+func NewKeylessFinding(kind Kind, channel, format string, arguments ...any) *Finding {
+	return &Finding{Kind: kind, Channel: channel, Statements: []Statement{NewStatement(format, arguments...)},
+		Notes: map[*graph.Request]string{}}
+}
+
+// NewCycle is NewFinding for a cycle of the conflict graph.
+func NewCycle(kind Kind, subject *graph.Operation, format string, arguments ...any) *Finding {
+	found := NewFinding(kind, subject, format, arguments...)
+	found.IsCycle = true
+	return found
 }
 
 // AddNote keeps an earlier role of the request.
@@ -148,9 +152,9 @@ func (f *Finding) RequireCertainWrite(write, subject *graph.Operation) {
 	switch {
 	case write.IsCertainWriteOf(subject):
 	case write.IsSQL():
-		f.AddAssumption(Consistent, fact.CommonRow)
+		f.AddAssumption(Consistent, "This assumes that the two statements select a common row, which the recording does not show.")
 	default:
-		f.AddAssumption(Consistent, fact.UnknownChange)
+		f.AddAssumption(Consistent, "The recording does not show for certain what the other request changed.")
 	}
 }
 
@@ -158,6 +162,12 @@ func (f *Finding) RequireCertainWrite(write, subject *graph.Operation) {
 func (f *Finding) ListRequests() []*graph.Request {
 	return slices.SortedFunc(maps.Keys(f.Notes), func(first, second *graph.Request) int { return first.Position - second.Position })
 }
+
+// The roles of the requests that show whether a peer has a change.
+const (
+	NoteHasChange   = "has the change"
+	NoteLacksChange = "lacks the change"
+)
 
 // Alternative is what an operation would have seen in another order.
 type Alternative struct {
@@ -188,25 +198,27 @@ type ChangedWrite struct {
 type Fault struct {
 	ID   causal.AccessID
 	Time time.Time
-	// Request is nil for a call, and TrialAccess is the access that a trial lets succeed: that of a file lock, or the one that created
-	// the socket of a connect. It is otherwise 0.
-	Request     *graph.Request
-	TrialAccess uint64
-	// Call is nil unless a system call failed.
-	Call *graph.FailedCall
+	// Request is nil for a call, and SocketAccess is 0 unless it is a connect.
+	Request      *graph.Request
+	SocketAccess uint64
 	// Text is the raw request or target.
 	Text string
+	// IsIdleWait marks a wait that expired while no request was open.
+	IsIdleWait bool
 	// IsWait marks a blocked call or a loop. A success in place of its end may come too late for its deadline, and so refutes nothing.
 	IsWait bool
 }
+
+// GetChannelID returns 0 for a call.
+func (f *Fault) GetChannelID() uint64 { return cmp.Or(f.Request, &graph.Request{}).ChannelID }
 
 // GetTrialStart returns where the trials of a finding start, which is zero if it has none.
 func (f *Finding) GetTrialStart() causal.AccessID {
 	switch {
 	case f.Subject != nil:
 		return f.Subject.GetStart()
-	case f.Fault != nil && f.Fault.TrialAccess != 0:
-		return causal.AccessID{Process: f.Fault.ID.Process, Number: f.Fault.TrialAccess}
+	case f.Fault != nil && f.Fault.SocketAccess != 0:
+		return causal.AccessID{Process: f.Fault.ID.Process, Number: f.Fault.SocketAccess}
 	default:
 		return causal.AccessID{}
 	}
@@ -217,17 +229,27 @@ func (f *Finding) GetChangedTarget() string {
 	return cmp.Or(f.BestAlternative.Restored, f.BestAlternative.Undone, f.Subject).Target
 }
 
-// AddContext adds a sentence on recorded calls, and their steps.
-func (f *Finding) AddContext(added *fact.Fact, steps ...*graph.Step) {
-	f.Context, f.ContextSteps = append(f.Context, added), append(f.ContextSteps, steps...)
+// AddDelay appends the finding for a wait that led to f.
+func (f *Finding) AddDelay(delay *Finding) {
+	f.Statements, f.AccessSteps = slices.Concat(f.Statements, delay.Statements), append(f.AccessSteps, delay.AccessSteps...)
+	maps.Copy(delay.Notes, f.Notes)
+	f.ContextSteps = append(f.ContextSteps, delay.ContextSteps...)
+	f.Notes = delay.Notes
+	f.CopyAssumptions(delay)
+}
+
+// AddContext adds a sentence on a recorded call, and its step.
+func (f *Finding) AddContext(step *graph.Step, format string, arguments ...any) {
+	f.AddStatement(format, arguments...)
+	f.ContextSteps = append(f.ContextSteps, step)
 }
 
 // IsSymptom reports whether a finding is linked to the failure, and leaves open why the peer answered as it did.
 func (f *Finding) IsSymptom() bool {
 	if f.Fault != nil {
-		return !f.HasEvidence(RefutedByTrial) && (f.HasEvidence(QuotedInMessage) || f.HasEvidence(LastObservation))
+		return !f.HasEvidence(RefutedByTrial) && (f.HasEvidence(QuotedInMessage) || f.HasEvidence(LastObservation)) && !f.Fault.IsIdleWait
 	}
-	return (f.Kind == UnexpectedValue || f.Kind == ExternalWrite) && f.Subject != nil && f.GetEffect() >= EffectAvoided
+	return (f.Kind == UnexpectedValue || f.Kind == ExternalWrite) && f.Subject != nil && f.GetEffect() >= EffectLine
 }
 
 // GetSymptomAccess returns the access of a symptom, with its request unless it is a call.
@@ -240,29 +262,4 @@ func (f *Finding) GetSymptomAccess() *Fault {
 		shown = f.Subject.Request
 	}
 	return &Fault{ID: shown.GetAccessID(), Time: shown.SendTime, Request: shown, Text: string(shown.Sent)}
-}
-
-// AddFacts appends sentences to the description.
-func (f *Finding) AddFacts(facts ...*fact.Fact) *Finding {
-	f.Facts = append(slices.Clip(f.Facts), facts...)
-	return f
-}
-
-// HasSameFacts reports whether two findings are one anomaly, which may have been seen at different reads.
-func (f *Finding) HasSameFacts(other *Finding) bool {
-	return f.Kind == other.Kind && f.Key == other.Key && fact.JoinFacts(f.Facts) == fact.JoinFacts(other.Facts)
-}
-
-// GetShownRequest returns the request of the failing script in which the finding shows, or nil.
-func (f *Finding) GetShownRequest() *graph.Request {
-	switch {
-	case f.Fault != nil && f.Fault.Request != nil:
-		return f.Fault.Request
-	case f.Subject != nil:
-		return f.Subject.Request
-	case f.UnblockedWait != nil:
-		return f.UnblockedWait.Request
-	default:
-		return nil
-	}
 }

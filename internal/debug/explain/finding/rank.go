@@ -3,32 +3,68 @@ package finding
 import (
 	"cmp"
 	"slices"
+
+	"reprise/internal/analysis/protocol"
 )
 
 // Tier orders the kinds of evidence, from the strongest.
 type Tier uint8
 
-// The tiers. A finding below TierLead is never the cause.
+// The tiers. A finding below TierPreceding is never the cause.
 const (
-	tierConflictPasses Tier = iota // the failure goes away without the conflict, or the finding made the request that failed
-	tierFaultPasses                // the failure goes away without the error, or the error ended the script
-	TierReplyPasses                // the failure goes away with the reply of the passing starts
-	tierReported                   // the script's message has the error
-	TierAvoided                    // a replay without it gets past the failure
-	tierLastError                  // no reply followed the error
-	tierDependent                  // the failure depends on the reply in some way
-	tierNamed                      // the script's message has the key or the value
-	tierLast                       // no reply followed the conflict
-	tierDeviation                  // the reply differs from those of the passing starts
-	TierLead                       // a cycle or an error that nothing links to the failure
-	tierSuspect                    // a single dependency that nothing links to the failure, or a result that passing starts had too
+	tierPassed      Tier = iota // the failure goes away without the finding, or the finding made the request that failed
+	TierQuotedError             // the message quotes the error, or the failure goes away without it
+	TierAvoided
+	TierLastError
+	tierDependent // the failure depends on the reply in some way
+	TierNamed
+	TierLast
+	tierIdleWait
+	tierRemaining // a program failed for an unknown reason
+	TierPreceding // a cycle or an error that nothing links to the failure
+	tierSuspect   // a single dependency that nothing links to the failure
 	tierRefuted
+)
+
+// Basis names the evidence that decides a verdict. Each has one sentence in the text.
+type Basis uint8
+
+// The bases of a verdict.
+const (
+	BasisUnlinked Basis = iota
+	BasisAbortedTransaction
+	BasisSentInFailedRequest
+	BasisPrecedesFailedRequest
+	BasisFeedsLaterRequests
+	BasisDefect
+	BasisPassesDespite
+	BasisRefuted
+	BasisStaleReadUnused
+	BasisTolerated
+	BasisLaterConflict
+	BasisChildError
+	BasisAlternativePasses
+	BasisJointPasses
+	BasisMutationPasses
+	BasisDeadline
+	BasisLateWrite
+	BasisEndedInWait
+	BasisQuotedThenContinued
+	BasisQuotedError
+	BasisLastThenContinued
+	BasisLast
+	BasisAvoided
+	BasisMissingValue
+	BasisPrinted
+	BasisReportedTimeout
+	BasisNamed
 )
 
 // Verdict is the rank and the grade of a finding.
 type Verdict struct {
 	tier       Tier
 	Confidence Confidence
+	Basis      Basis
 }
 
 type condition func(*Finding) bool
@@ -41,63 +77,80 @@ type rule struct {
 }
 
 // rules is the one table that ranks and grades findings. The first rule that gives a verdict counts.
-// Being the last thing before the failure raises only a decoded conflict above Unconfirmed.
-// Anything else needs a replay, a count or the message.
 var rules = []rule{
-	// Some other value of nearly any input avoids a failure, if only by leaving the script nothing to do.
-	grade(matchAll(has(UsualInPassing, EndedEarly), lacks(EndedByException), lacks(RefutedByTrial)), tierSuspect, Unconfirmed),
-	group(hasEffect(EffectPassed),
-		grade(matchAll(has(VariesInPassing), hasKind(ObservedWrite, EarlyRead)), tierDependent, Consistent),
-		gradePassingTrial(feedsSymptom, tierConflictPasses),
-		gradePassingTrial(isFault, tierFaultPasses),
-		group(isPlainInput,
-			gradePassingTrial(has(DeviatesFromPassing), TierReplyPasses),
-			grade(matchAll(), tierDependent, Consistent)),
-		gradePassingTrial(matchAll(), tierConflictPasses)),
-	grade(has(ExitIndependent), tierRefuted, Refuted),
-	grade(feedsSymptom, tierConflictPasses, Consistent),
-	grade(hasKind(ScriptError), tierFaultPasses, Consistent),
-	grade(has(EndedByException), tierFaultPasses, Confirmed),
-	// Another error like it may have failed the trial.
-	grade(matchAll(isFault, has(RefutedByTrial), has(QuotedInMessage), has(LastObservation)), tierLast, Unconfirmed),
-	grade(has(RefutedByTrial), tierRefuted, Refuted),
-	grade(has(ToleratedInTrial), TierLead, Unconfirmed),
+	group(feedsSymptom,
+		grade(isFault, tierPassed, Consistent, BasisAbortedTransaction),
+		grade(has(SentInFailedRequest), tierPassed, Consistent, BasisSentInFailedRequest),
+		grade(feedsFault, tierPassed, Consistent, BasisPrecedesFailedRequest),
+		grade(matchAll(), tierPassed, Consistent, BasisFeedsLaterRequests)),
+	grade(hasKind(ScriptError), TierQuotedError, Consistent, BasisDefect),
+	group(has(ExitIndependent),
+		grade(hasEffect(EffectUnknown), tierRefuted, Refuted, BasisPassesDespite),
+		grade(matchAll(), tierRefuted, Refuted, BasisRefuted)),
+	grade(has(LaterConflictUntested), TierPreceding, Unconfirmed, BasisLaterConflict),
+	group(lacks(RefutedByTrial),
+		grade(has(ToleratedInTrial), TierPreceding, Unconfirmed, BasisTolerated),
+		group(matchAll(has(ProbablyHandled), hasEffect(EffectUnknown, EffectNone)),
+			grade(hasKind(ObservedWrite), tierSuspect, Unconfirmed, BasisUnlinked),
+			grade(matchAll(), TierPreceding, Unconfirmed, BasisUnlinked))),
+	grade(matchAll(has(ChildError), lacks(LastObservation)), tierRemaining, Unconfirmed, BasisChildError),
+	grade(isIdleWait, tierIdleWait, Consistent, BasisLast),
+	group(isReportedFault,
+		gradePassingTrials(TierQuotedError),
+		grade(has(EndedByDeadline), TierQuotedError, Consistent, BasisDeadline),
+		grade(isWaitForOtherValue, TierQuotedError, Consistent, BasisLateWrite),
+		grade(has(EndedInWait), TierQuotedError, Confirmed, BasisEndedInWait),
+		grade(has(FollowedByWork), TierQuotedError, Unconfirmed, BasisQuotedThenContinued),
+		grade(matchAll(), TierQuotedError, Confirmed, BasisQuotedError)),
+	group(has(RefutedByTrial),
+		grade(has(StaleReadUnused), tierRefuted, Refuted, BasisStaleReadUnused),
+		grade(matchAll(), tierRefuted, Refuted, BasisRefuted)),
 	group(isFault,
-		grade(has(FollowedByWork, RetriedWithSuccess), TierLead, Unconfirmed),
-		grade(has(QuotedInMessage, EndedInWait), tierReported, Consistent),
-		grade(hasKind(Killed), tierLastError, Consistent),
+		gradePassingTrials(TierQuotedError),
 		group(matchAll(has(LastObservation), hasEffect(EffectUnknown, EffectAvoided)),
-			grade(has(DeviatesFromPassing), tierLastError, Consistent),
-			grade(hasEffect(EffectAvoided), tierLastError, Consistent),
-			grade(hasKind(KindError, Timeout, UnknownOutcome), tierLast, Unconfirmed),
-			grade(matchAll(), tierLastError, Consistent)), // a decoded conflict explains the error
-		grade(matchAll(hasEffect(EffectNone), lacks(UnsimulatedRequests)), tierSuspect, Unconfirmed),
-		grade(has(DeviatesFromPassing), tierDeviation, Unconfirmed),
-		grade(matchAll(), TierLead, Unconfirmed)),
-	group(has(ChildError),
-		grade(has(LastObservation), tierLast, Consistent),
-		grade(matchAll(), TierLead, Unconfirmed)),
-	grade(matchAll(has(PrivateFileConflict), lacks(QuotedInMessage)), tierSuspect, Unconfirmed),
-	grade(matchAll(hasEffect(EffectAvoided), isPlainInput), tierDependent, Consistent),
-	grade(hasEffect(EffectAvoided), TierAvoided, Consistent),
-	group(matchAll(hasEffect(EffectUnknown), lacks(UnfollowedChange)),
-		grade(matchAll(has(QuotedInMessage), isAnomaly), tierNamed, Consistent),
-		grade(matchAll(has(QuotedInMessage), hasKind(Timeout)), tierNamed, Consistent),
-		grade(matchAll(has(LastObservation), isAnomaly), tierLast, Consistent)),
-	grade(matchAll(has(DeviatesFromPassing, QuotedInMessage), hasEffect(EffectUnknown)), tierDeviation, Unconfirmed),
-	grade(isLead, TierLead, Unconfirmed),
-	grade(matchAll(), tierSuspect, Unconfirmed),
+			grade(has(FollowedByWork), TierLastError, Unconfirmed, BasisLastThenContinued),
+			grade(matchAll(), TierLastError, Consistent, BasisLast)),
+		grade(matchAll(hasEffect(EffectNone), lacks(UnsimulatedRequests)), tierSuspect, Unconfirmed, BasisUnlinked),
+		grade(hasKind(HalfApplied), TierLast, Consistent, BasisLast),
+		grade(matchAll(), TierPreceding, Unconfirmed, BasisUnlinked)),
+	// Some value of a constant input ends nearly every failure, so it ranks below a conflict that does.
+	group(isPlainInput,
+		grade(hasEffect(EffectPassed), tierDependent, Consistent, BasisMutationPasses),
+		grade(hasEffect(EffectAvoided), tierDependent, Consistent, BasisAvoided)),
+	gradePassingTrials(tierPassed),
+	grade(matchAll(has(PrivateFileConflict), lacks(QuotedInMessage)), tierSuspect, Unconfirmed, BasisUnlinked),
+	grade(hasEffect(EffectAvoided), TierAvoided, Consistent, BasisAvoided),
+	grade(hasEffect(EffectLine), tierDependent, Consistent, BasisMissingValue),
+	grade(hasEffect(EffectMessage), TierNamed, Unconfirmed, BasisPrinted),
+	group(has(QuotedInMessage),
+		grade(isCycleOrAwaited, TierNamed, Consistent, BasisNamed),
+		grade(matchAll(hasEffect(EffectUnknown), hasKind(Timeout)), TierNamed, Consistent, BasisReportedTimeout),
+		grade(hasEffect(EffectUnknown), TierNamed, Unconfirmed, BasisNamed)),
+	grade(hasKind(UnknownOutcome, HalfApplied), TierLast, Consistent, BasisLast),
+	group(matchAll(has(LastObservation), hasEffect(EffectUnknown)),
+		grade(isCycleOrAwaited, TierLast, Consistent, BasisLast),
+		// Every shared key has a write before or after its last read, and nearness in time is no evidence.
+		grade(hasKind(ObservedWrite), tierSuspect, Unconfirmed, BasisUnlinked),
+		grade(hasKind(EarlyRead, Reordering), TierLast, Unconfirmed, BasisLast),
+		grade(matchAll(), TierLast, Consistent, BasisLast)),
+	grade(isLead, TierPreceding, Unconfirmed, BasisUnlinked),
+	grade(matchAll(), tierSuspect, Unconfirmed, BasisUnlinked),
 }
 
-func grade(test condition, rank Tier, confidence Confidence) rule {
-	return rule{condition: test, verdict: Verdict{rank, confidence}}
+func grade(test condition, rank Tier, confidence Confidence, reason Basis) rule {
+	return rule{condition: test, verdict: Verdict{rank, confidence, reason}}
 }
 
 func group(test condition, subrules ...rule) rule { return rule{condition: test, subrules: subrules} }
 
-func has(origins ...Source) condition {
-	return func(f *Finding) bool { return f.HasEvidence(origins...) }
+func gradePassingTrials(rank Tier) rule {
+	return group(hasEffect(EffectPassed),
+		grade(has(AlternativeTrial), rank, Confirmed, BasisAlternativePasses),
+		grade(has(JointTrial), rank, Consistent, BasisJointPasses),
+		grade(matchAll(), rank, Consistent, BasisMutationPasses))
 }
+
+func has(origin Source) condition   { return func(f *Finding) bool { return f.HasEvidence(origin) } }
 func lacks(origin Source) condition { return func(f *Finding) bool { return !f.HasEvidence(origin) } }
 
 func hasKind(kinds ...Kind) condition {
@@ -114,15 +167,24 @@ func matchAll(tests ...condition) condition {
 	}
 }
 
-func isPlainInput(f *Finding) bool { return f.Kind == UnexpectedValue && len(f.Notes) == 1 }
-func isFault(f *Finding) bool      { return f.Fault != nil }
-func feedsSymptom(f *Finding) bool { return f.Feeds != nil }
+func isFault(f *Finding) bool          { return f.Fault != nil }
+func isIdleWait(f *Finding) bool       { return f.Fault != nil && f.Fault.IsIdleWait }
+func feedsSymptom(f *Finding) bool     { return f.Feeds != nil }
+func feedsFault(f *Finding) bool       { return f.Feeds.Fault != nil }
+func isPlainInput(f *Finding) bool     { return f.Kind == UnexpectedValue && len(f.Notes) == 1 }
+func isCycleOrAwaited(f *Finding) bool { return f.IsCycle || f.IsAwaited }
 
-// isLead excludes what scripts with common keys do all the time: a write before a read, and a cycle across two footprints.
+// isLead excludes the cycles across two footprints that scripts with several common keys make by accident.
 func isLead(f *Finding) bool {
-	isUntested := f.GetEffect() != EffectNone && !f.HasEvidence(UnfollowedChange)
-	return f.IsAwaited || f.IsCycle && !f.IsAcrossFootprints || f.Kind == UnknownOutcome ||
-		isUntested && f.HasEvidence(LastObservation) && f.Kind != ObservedWrite
+	return f.IsAwaited || f.IsCycle && (!f.IsAcrossFootprints || f.HasEvidence(LastObservation))
+}
+
+func isReportedFault(f *Finding) bool {
+	return f.Fault != nil && f.HasEvidence(QuotedInMessage) && (f.HasEvidence(LastObservation) || !f.HasEvidence(RefutedByTrial))
+}
+
+func isWaitForOtherValue(f *Finding) bool {
+	return f.Kind == EarlyRead && f.Fault.IsWait && f.Subject != nil && f.Subject.Value.State == protocol.StateKnown
 }
 
 func applyRules(table []rule, found *Finding) (decided Verdict, isDecided bool) {
@@ -182,21 +244,7 @@ func (f *Finding) GetGenerality() int {
 		return 1
 	case f.Kind == ObservedWrite:
 		return 6
-	case f.Kind == EarlyRead && f.IsOrdered: // a script that started afterward may only have repaired the state
-		return 7
-	case isPlainInput(f):
-		return 8
 	default:
 		return 5
 	}
-}
-
-// gradePassingTrial confirms a finding only if the changed reply was the one that its absence would have given.
-func gradePassingTrial(test condition, rank Tier) rule {
-	return group(test, grade(has(AlternativeTrial), rank, Confirmed), grade(matchAll(), rank, Consistent))
-}
-
-// isAnomaly accepts a cycle, and a single conflict whose result no passing start had.
-func isAnomaly(f *Finding) bool {
-	return f.IsCycle || f.IsAwaited || f.HasEvidence(DeviatesFromPassing) && !isPlainInput(f)
 }

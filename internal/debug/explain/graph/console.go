@@ -2,14 +2,17 @@ package graph
 
 import (
 	"bytes"
+	"path"
 	"slices"
+	"strings"
 	"unicode"
+	"unicode/utf8"
 
-	"reprise/internal/debug/inspect"
+	"reprise/internal/analysis/protocol"
 )
 
 // These are the only words that have a meaning in undecoded traffic: the conventions by which a text console reports an error,
-// and the end of a session. They nominate candidates, and are never the basis of a sentence.
+// and commands that can only weaken a statement. No word gives a request of another script a role.
 
 var (
 	// getTextErrorPattern matches a line in which a console reports an error.
@@ -20,18 +23,27 @@ var (
 		`(?im)^\s*(%+ ?[[:alpha:]]+([^-[:alpha:]]|$)|failed to |(-err|error|failed)( \d+)?:\s*[[:alpha:]])`)
 	getRefusalPattern = CompileLazily(
 		`(?i)^\s*(invalid|unknown command|unrecognized|incomplete|syntax error|cannot|unable to|permission denied|rejected)\b[^\n]*\s*$`)
-	// getReadVerbPattern matches the verbs of requests that usually change nothing.
-	getReadVerbPattern = CompileLazily(`(?i)^(m?get|show|find$|search|list|stat(s|us)?$|read|query|peek|fetch|lookup|count|report|ping|` +
-		`ismaster|noop|select|retr|nlst|mlsd|size|exists|info|version|dump|display|describe|aggregate|endSessions|ls$|cat$)`)
-	getBinaryVerbPattern = CompileLazily(`\b([a-z]{3}[a-zA-Z]+|[A-Z]{4,}|get|GET)\b`)
-	getMethodPattern     = CompileLazily(`"(?:method|op|operation|cmd|command|action|verb|type)"\s*:\s*"(?:\w+\.)*(\w+)`)
+	// getNeutralCommandPattern matches the commands and HTTP actions that keep what a session has changed.
+	getNeutralCommandPattern = CompileLazily(`(?i)^\W*(exit|quit|logout|end|commit|save|write|show|display|ping|terminal)\b`)
+	// getReversalPattern matches the commands that may undo more settings than their operands name.
+	getReversalPattern = CompileLazily(`(?i)^\W*(rollback|discard|abort|reload|restore|write erase)\b`)
+	// GetCommitPattern matches the command that applies the staged changes of a console.
+	GetCommitPattern = CompileLazily(`(?im)^commit\b`)
 	// GetSessionEndPattern matches a last command that needs no reply.
 	GetSessionEndPattern = CompileLazily(`(?i)(^|\n)(exit|quit|logout)\s*$`)
 )
 
+// isText reports whether content is what a person could type or read on a terminal. Telnet sends NUL after a carriage return.
+func isText(content []byte) bool {
+	content = bytes.ReplaceAll(content, []byte("\r\x00"), nil)
+	return utf8.Valid(content) && !bytes.ContainsFunc(content, func(character rune) bool {
+		return unicode.IsControl(character) && !strings.ContainsRune("\t\r\n\x1b", character)
+	})
+}
+
 // IsBinary reports whether a request is neither decoded nor text, so that nothing shows whether a reply is due or complete.
 func (r *Request) IsBinary() bool {
-	return r.IsUndecoded && (r.Sent == nil && !r.IsNotification || !inspect.IsText(r.Sent))
+	return r.IsUndecoded && (r.Sent == nil && !r.IsNotification || !isText(r.Sent))
 }
 
 // GetFirstWord returns the first run of letters that a request sent, which is the verb of a text protocol.
@@ -57,30 +69,27 @@ func (r *Request) hasTextError() bool {
 	return len(preceding) == 0 || bytes.HasSuffix(preceding, bytes.TrimSpace(r.Sent)) || getExplicitErrorPattern().Match(r.Received)
 }
 
-// GetVerb returns the method of a JSON request, or else the first word of its printable parts.
-func (r *Request) GetVerb() string {
-	if match := getMethodPattern().FindSubmatch(r.Sent); match != nil {
-		return string(match[1])
+// MayUndoChanges reports whether a request may undo changes that it does not name: an undecoded command or an HTTP action.
+// Before the failure, only a command such as rollback may.
+func (r *Request) MayUndoChanges(followsFailure bool) bool {
+	if r.IsNotification || r.IsFailed() {
+		return false
 	}
-	if r.IsBinary() {
-		return string(getBinaryVerbPattern().Find(ExtractText(r.Sent)))
+	if !r.IsOpaque {
+		isAction := followsFailure && r.IsHTTP() && r.Action == 0 && r.HasMutation()
+		return isAction && !slices.ContainsFunc(r.Operations, func(own *Operation) bool {
+			return getNeutralCommandPattern().MatchString(path.Base(string(own.Key)))
+		})
 	}
-	return r.GetFirstWord()
+	for line := range bytes.Lines(bytes.TrimSpace(r.Sent)) {
+		if getReversalPattern().Match(line) || followsFailure && len(r.Operations) == 0 && !getNeutralCommandPattern().Match(line) {
+			return true
+		}
+	}
+	return r.Action.HasAny(protocol.ActionRollback|protocol.ActionTerminate) || followsFailure && r.Sent == nil
 }
 
-// LooksLikeRead reports whether a request probably changed nothing. A binary one without a verb counts if its reply has data.
-func (r *Request) LooksLikeRead() bool {
-	const minDataSize = 4
-	switch {
-	case !r.IsOpaque || len(r.Operations) > 0:
-		return !r.HasMutation() && (!r.IsRefused() || r.IsQuery())
-	case r.IsBinary():
-		sent := ExtractText(r.Sent)
-		isEchoed := func(token string) bool { return len(token) >= minDataSize && bytes.Contains(r.Received, []byte(token)) }
-		hasData := len(ExtractText(r.Received)) >= len(sent)+minDataSize ||
-			2*len(r.Received) > len(r.Sent) && slices.ContainsFunc(ListTokens(sent), isEchoed)
-		return getReadVerbPattern().MatchString(r.GetVerb()) || hasData && !getErrorPattern().Match(r.Received)
-	default:
-		return getReadVerbPattern().MatchString(r.GetVerb())
-	}
+// IsAssignment reports whether an undecoded command has the verb "set".
+func (r *Request) IsAssignment() bool {
+	return r.IsOpaque && strings.EqualFold(r.GetFirstWord(), "set")
 }

@@ -12,7 +12,6 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/debug/inspect"
-	"reprise/internal/debug/message"
 	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 	"reprise/internal/recording"
@@ -28,10 +27,8 @@ type Failure struct {
 	Description string `json:"description"`
 	// Output holds the first lines of its error message.
 	Output []string `json:"output"`
-	// Code is the line that raised the Python exception with which it ended, or nil. See LocateCode.
-	Code *inspect.Frame `json:"code,omitempty"`
 
-	report `json:"-"`
+	message `json:"-"`
 	// IsKilled marks the end of a process by a signal, and IsChosen an access that is not its end.
 	IsKilled, IsChosen bool `json:"-"`
 	// Chain holds the traces from the process down to the descendant whose failure it passed on.
@@ -149,7 +146,7 @@ func (r *Reader) readTrace(ctx context.Context, id causal.AccessID) (*Trace, err
 		} else if !record.IsCodeLoading() && record.GetStreamName() == "" {
 			found.ActivityCount++
 		}
-		if message.IsLogWrite(record) {
+		if isDiagnostic(record) {
 			diagnostics.DropLinesBefore(maxOutputLineCount)
 			if err := diagnostics.AddWrite(ctx, record, "stderr"); err != nil {
 				return false, err
@@ -246,15 +243,4 @@ func (r *Reader) findFailedChild(parent *Trace) (end causal.AccessID, isFound bo
 // IsSignaled reports whether a signal ended a process.
 func IsSignaled(process *event.Process) bool {
 	return process.WaitStatus > 0 && unix.WaitStatus(process.WaitStatus).Signaled()
-}
-
-// IsSimilar reports whether two calls failed in the same way, on targets that differ at most in the numbers of a path.
-func (c *FailedCall) IsSimilar(other FailedCall) bool {
-	getName := func(call *FailedCall) string {
-		if call.Access != nil && !call.Description.IsSocket() {
-			return RemoveDigits(call.GetTarget() + string(call.Access.Entry.Buffers.Find(event.RolePath)))
-		}
-		return call.GetTarget()
-	}
-	return c.Errno == other.Errno && c.GetCall() == other.GetCall() && getName(c) == getName(&other)
 }

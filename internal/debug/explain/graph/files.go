@@ -3,6 +3,7 @@ package graph
 import (
 	"cmp"
 	"context"
+	"io"
 	"maps"
 	"path"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"reprise/internal/analysis/protocol"
 	"reprise/internal/base/parallel"
 	"reprise/internal/debug/inspect"
+	"reprise/internal/model/descriptor"
 	"reprise/internal/model/event"
 )
 
@@ -32,6 +34,10 @@ type fileTransfer struct {
 	isTruncation, isAppended bool
 	// isSequential marks a read or write at the descriptor's offset.
 	isSequential bool
+	// followsRewind means that the process had just set the offset to 0.
+	followsRewind bool
+	// waitCount counts the earlier sleeps and polls of the process.
+	waitCount int
 	// opening is the access that opened the descriptor.
 	opening causal.AccessID
 }
@@ -53,9 +59,20 @@ func (r *Reader) loadFileContents(ctx context.Context, requests []*Request, limi
 		}
 	}
 	_, err := parallel.MapSlice(ctx, slices.Sorted(maps.Keys(transfers)), func(ctx context.Context, processIndex int) (struct{}, error) {
+		isRewound, waitCount := map[descriptor.ID]bool{}, 0
 		return struct{}{}, r.VisitRecords(ctx, processIndex, func(record *inspect.Record) (_ bool, err error) {
+			if isPause(record) {
+				waitCount++
+			}
 			if transfer := transfers[processIndex][record.AccessNumber]; transfer != nil && record.Access != nil {
-				err = transfer.readRecord(ctx, record)
+				transfer.waitCount = waitCount
+				if err = transfer.readRecord(ctx, record); record.Description != nil {
+					transfer.followsRewind = isRewound[record.Description.ID]
+					delete(isRewound, record.Description.ID)
+				}
+			} else if record.Access == nil && record.Description != nil && record.GetCall() == unix.SYS_LSEEK &&
+				record.Event.Arguments[2] == io.SeekStart {
+				isRewound[record.Description.ID] = record.Event.Result == 0
 			}
 			return true, err
 		})
@@ -69,14 +86,41 @@ func (r *Reader) loadFileContents(ctx context.Context, requests []*Request, limi
 	}
 	for _, current := range requests {
 		current.Opening = getTransfer(current).opening
+		if transfer := transfers[current.ID.Process][current.Access]; transfer != nil {
+			current.waitCount = transfer.waitCount
+		}
 		if rejection, isRejected := fileRejections[getTransfer(current).errno]; isRejected {
 			current.Operations[0].Rejection = rejection
 		}
 	}
+	markFollowedFiles(requests, getTransfer)
 	trackFileWrites(requests, getTransfer)
 	requests = joinFileReads(requests, getTransfer)
 	addLinkReads(requests)
 	return requests, err
+}
+
+// markFollowedFiles sets FollowsFile.
+func markFollowedFiles(requests []*Request, getTransfer func(*Request) *fileTransfer) {
+	type reader struct {
+		process int
+		opening causal.AccessID
+	}
+	endCounts, rewindCounts := map[reader]int{}, map[reader]int{}
+	for _, current := range requests {
+		if transfer, id := getTransfer(current),
+			(reader{current.ID.Process, current.Opening}); transfer.isSequential && !current.HasMutation() {
+			if transfer.followsRewind {
+				rewindCounts[id]++
+			} else if len(transfer.payload) == 0 {
+				endCounts[id]++
+			}
+		}
+	}
+	for _, current := range requests {
+		id := reader{current.ID.Process, current.Opening}
+		current.FollowsFile = max(endCounts[id], rewindCounts[id]) >= MinPollCount
+	}
 }
 
 // addLinkReads gives each read of a file a read of the links and directories on its path that some request replaces.
@@ -231,6 +275,15 @@ func joinFileReads(requests []*Request, getTransfer func(*Request) *fileTransfer
 		}
 	}
 	return joined
+}
+
+// isPause reports whether a record is a call by which a loop can wait between its attempts.
+func isPause(record *inspect.Record) bool {
+	if record.Access == nil {
+		return record.GetCall() == unix.SYS_FUTEX && record.Event.GetErrno() == unix.ETIMEDOUT
+	}
+	kind := record.Access.Entry.GetWaitKind()
+	return kind != event.WaitNone && kind != event.WaitFileLock
 }
 
 // IsPython reports whether the command line of a process names a Python interpreter or script.

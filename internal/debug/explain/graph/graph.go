@@ -210,11 +210,10 @@ func (g *Graph) orderRequests(ctx context.Context, requests []*Request) error {
 	return nil
 }
 
-// indexOperation leaves out what a trigger, a cascade or a request of unknown effect only may have done. That would conflict with
-// nearly everything, also in an unrelated run.
+// indexOperation leaves out what a trigger or a cascade only may have done, which would conflict with nearly everything.
 func (g *Graph) indexOperation(added *Operation) {
 	if added.FindWhole() != nil || added.IsMaintained || added.IsUncertain && added.Extent == protocol.ExtentDescendants ||
-		added.IsIndirect && (added.IsUncertain || added.IsWide()) || added.MayWriteAnyKey() {
+		added.IsIndirect && (added.IsUncertain || added.IsWide()) {
 		return
 	}
 	if added.IsWrite() && !added.IsFile {
@@ -452,9 +451,4 @@ func (g *Graph) ListCopies(subject *Operation) (copies []*Operation) {
 	}
 	SortOperations(copies)
 	return copies
-}
-
-// IsKnownBefore reports whether from had its reply before to was sent, or edges lead from the one to the other.
-func (g *Graph) IsKnownBefore(from, to *Request) bool {
-	return from != to && (from.HasReply() && !from.GetEndTime().After(to.SendTime) || g.hasPath(from, to))
 }

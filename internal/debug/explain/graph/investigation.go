@@ -23,26 +23,19 @@ type Investigation struct {
 	// Observations are the requests whose replies may have led to the failure, latest first.
 	Observations []*Request
 	ReadCount    int
-	// fatalKill is the call of another script that killed the failed process, or nil.
-	fatalKill *causal.AccessID
+
+	codeFiles []*CodeFile
 }
 
 // StartInvestigation reads what a failure may depend on.
-func (r *Reader) StartInvestigation(ctx context.Context, failure *Failure, reach Reach) (i *Investigation, err error) {
-	i = &Investigation{Failure: failure}
+func (r *Reader) StartInvestigation(ctx context.Context, id causal.AccessID) (i *Investigation, err error) {
+	i = &Investigation{}
+	r.ReportProgress("reading the failed script")
+	if i.Failure, err = r.ReadFailure(ctx, id); err != nil {
+		return nil, err
+	}
 	if i.Ancestors, err = r.ListAncestors(i.Failure); err != nil {
 		return nil, err
-	}
-	i.fatalKill, err = r.findFatalKill(ctx, failure.ID.Process)
-	if err != nil {
-		return nil, err
-	}
-	window := r.FindWindow(failure.ID, reach)
-	if !reach.IsComplete {
-		r = r.SelectWindow(window)
-		i.Ancestors = slices.DeleteFunc(i.Ancestors, func(source *Ancestor) bool {
-			return r.GetScriptIndex(source.ID.Process) != r.GetScriptIndex(failure.ID.Process)
-		})
 	}
 	var limits SearchLimits
 	if len(i.Ancestors) >= maxAncestorCount {
@@ -52,10 +45,7 @@ func (r *Reader) StartInvestigation(ctx context.Context, failure *Failure, reach
 	if err != nil {
 		return nil, err
 	}
-	if !reach.IsComplete {
-		observations, limits = selectLastObservations(observations, reach.ObservationCount), 0
-	}
-	processIndexes, err := r.selectProcesses(observations, reach, window)
+	processIndexes, err := r.selectProcesses(observations)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +53,7 @@ func (r *Reader) StartInvestigation(ctx context.Context, failure *Failure, reach
 	if i.Traces, err = r.readTraces(ctx, i.Failure, i.Ancestors); err != nil {
 		return nil, err
 	}
-	scope := GraphScope{processIndexes, newFootprintSelector(observations), i.Failure.Time, !reach.IsComplete}
+	scope := GraphScope{processIndexes, newFootprintSelector(observations), i.Failure.Time}
 	if len(observations) > 0 {
 		scope.Focus = observations[0].SendTime
 	}
@@ -181,8 +171,7 @@ func (i *Investigation) IsFollowedByWork(processIndex int, instant time.Time) bo
 func (i *Investigation) ListInputs(count int) (reads []*Operation) {
 	for _, observed := range i.Observations {
 		read := FindLast(observed.Operations, func(own *Operation) bool {
-			hasResult := own.IsRead() || own.Kind == protocol.KindCounter && !own.IsSQL()
-			return hasResult && !own.IsBookkeeping() && !own.IsLink && own.Extent != protocol.ExtentDescendants
+			return own.IsRead() && !own.IsBookkeeping() && !own.IsLink && own.Extent != protocol.ExtentDescendants
 		})
 		if observed.IsOpaque && !observed.HasMutation() || observed.isStateQuery() {
 			read = GetMainOperation(observed)
@@ -219,17 +208,4 @@ func (i *Investigation) ReadsSharedFileAfter(instant time.Time) bool {
 		return later.IsFile && later.SendTime.After(instant) && i.IsOwn(later.ID.Process) && read.IsRead() && !read.IsOnLock() &&
 			!read.IsRejected() && i.HasOtherWriter(read)
 	})
-}
-
-// selectLastObservations returns the first of observations, which are latest first, up to count requests to peers that have a key.
-func selectLastObservations(observations []*Request, count int) []*Request {
-	for index, observed := range observations {
-		if !observed.IsFile && (len(observed.Operations) > 0 || observed.IsOpaque) {
-			count--
-		}
-		if count < 0 {
-			return observations[:index]
-		}
-	}
-	return observations
 }

@@ -1,7 +1,6 @@
 package graph
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -143,41 +142,11 @@ func (r *Reader) FindTerminatedAncestor(processIndex int) int {
 }
 
 // FindSignalSender returns the last access that sent a signal to a process shortly before its end, or nil.
-func (i *Investigation) FindSignalSender(processIndex int) (*causal.AccessID, error) {
-	if i.fatalKill != nil && processIndex == i.Failure.ID.Process {
-		return i.fatalKill, nil
-	}
-	end := causal.AccessID{Process: processIndex, Number: recording.GetLastAccess(&i.Processes[processIndex])}
-	signals, err := i.ListRecentEdges(end, maxRecentEdgeCount, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleKillSignal })
+func (r *Reader) FindSignalSender(processIndex int) (*causal.AccessID, error) {
+	end := causal.AccessID{Process: processIndex, Number: recording.GetLastAccess(&r.Processes[processIndex])}
+	signals, err := r.ListRecentEdges(end, maxRecentEdgeCount, func(edge *causal.Edge) bool { return edge.Rule == infer.RuleKillSignal })
 	if len(signals) == 0 {
 		return nil, err
 	}
 	return &signals[0].From, err
-}
-
-// findFatalKill returns another script's successful kill with the PID and the fatal signal of a process, shortly before its end, or nil.
-// No edge shows such a kill unless a recorded parent waited for the process.
-func (r *Reader) findFatalKill(ctx context.Context, processIndex int) (kill *causal.AccessID, err error) {
-	const maxDelay = 2 * time.Second
-	target := &r.Processes[processIndex]
-	if !IsSignaled(target) {
-		return nil, nil
-	}
-	_, end := r.GetTimeSpan(processIndex)
-	for index := 0; index < len(r.Processes) && kill == nil && err == nil; index++ {
-		first, last := r.GetTimeSpan(index)
-		if first.After(end) || end.Sub(last) > maxDelay || r.Processes[index].EventCount > MaxQuickEventCount ||
-			!r.IsOnSameHost(index, processIndex) || r.GetScriptIndex(index) == r.GetScriptIndex(processIndex) {
-			continue
-		}
-		err = r.VisitRecords(ctx, index, func(record *inspect.Record) (bool, error) {
-			made := record.Access
-			if made != nil && made.Entry.Call == unix.SYS_KILL && made.GetErrno() == 0 && uint32(made.Entry.Arguments[0]) == target.PID &&
-				unix.Signal(made.Entry.Arguments[1]) == unix.WaitStatus(target.WaitStatus).Signal() {
-				kill = &causal.AccessID{Process: index, Number: record.AccessNumber}
-			}
-			return true, nil
-		})
-	}
-	return kill, err
 }

@@ -1,9 +1,13 @@
 package graph
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
+
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
 )
 
 // A series of equal requests with equal replies is a poll, unless each iteration works on another key or peer.
@@ -14,23 +18,33 @@ const MaxPollInterval = 2 * time.Second
 // MinPollCount is the number of attempts from which a series is a loop.
 const MinPollCount = 3
 
-// ListRepetitions returns last and the equal requests of its loop that have its summary, latest first.
-func (g *Graph) ListRepetitions(last *Request) []*Request {
+// ListRepetitions is listAttempts for the attempts that have the summary of last.
+func (g *Graph) ListRepetitions(last *Request) (attempts []*Request, isComplete bool) {
+	attempts, isComplete = g.listAttempts(last)
+	if index := slices.IndexFunc(attempts, func(other *Request) bool {
+		return other.Summary != last.Summary || other.readsOtherPartOfFile(last)
+	}); index >= 0 {
+		return attempts[:index], true
+	}
+	return attempts, isComplete
+}
+
+// listAttempts returns last and the equal requests of its loop, latest first. isComplete is false if the search stopped at its limit.
+func (g *Graph) listAttempts(last *Request) (attempts []*Request, isComplete bool) {
 	earlier, _ := SplitRequests(g.ByScript[g.GetScriptIndex(last.ID.Process)], last)
-	attempts := []*Request{last}
+	attempts = []*Request{last}
 	isConsecutive := true // a pause of any length belongs to a loop that does no other work
 	for _, previous := range slices.Backward(earlier[max(len(earlier)-MaxSearchDistance, 0):]) {
-		if previous.ChannelID != last.ChannelID || !previous.HasSameText(last) || !g.IsSameActor(previous, last) {
+		if previous.ChannelID != last.ChannelID || len(previous.Operations) == 0 || !previous.HasSameText(last) ||
+			!g.IsSameActor(previous, last) {
 			isConsecutive = isConsecutive && (previous.IsFile || len(previous.Operations) == 0)
 			continue
-		}
-		isDistant := attempts[len(attempts)-1].SendTime.Sub(previous.SendTime) > MaxPollInterval && (!isConsecutive || last.IsFile)
-		if isDistant || previous.Summary != last.Summary || previous.readsOtherPartOfFile(last) {
-			break
+		} else if attempts[len(attempts)-1].SendTime.Sub(previous.SendTime) > MaxPollInterval && (!isConsecutive || last.IsFile) {
+			return attempts, true
 		}
 		attempts, isConsecutive = append(attempts, previous), true
 	}
-	return attempts
+	return attempts, len(earlier) <= MaxSearchDistance
 }
 
 // isBatchLoop reports whether attempts, which are latest first, succeeded, and their actor used between every two of them a key or peer
@@ -71,6 +85,20 @@ func getWorkItemID(subject *Request) FootprintID {
 	return id
 }
 
+// DescribeAttempts returns a text such as " 12 times in 3s" if a request ends a poll, or "".
+func (g *Graph) DescribeAttempts(last *Request) string {
+	return g.describePoll(g.ListRepetitions(last))
+}
+
+// describePoll is DescribeAttempts for a result of listAttempts.
+func (g *Graph) describePoll(attempts []*Request, isComplete bool) string {
+	if len(attempts) < MinPollCount || g.isBatchLoop(attempts) || !g.hasPauses(attempts) {
+		return ""
+	}
+	return fmt.Sprintf(" %s%d times in %s", map[bool]string{false: "at least "}[isComplete], len(attempts),
+		display.FormatDuration(attempts[0].GetEndTime().Sub(attempts[len(attempts)-1].SendTime)))
+}
+
 // listBatchLoopStarts returns, for each batch loop among the observations, the first read that returned its last value, unless that is an
 // observation too.
 func (i *Investigation) listBatchLoopStarts() (reads []*Request) {
@@ -80,7 +108,7 @@ func (i *Investigation) listBatchLoopStarts() (reads []*Request) {
 			continue
 		}
 		isSeen[observed.Summary] = true
-		if attempts := i.ListRepetitions(observed); i.isBatchLoop(attempts) &&
+		if attempts, _ := i.ListRepetitions(observed); i.isBatchLoop(attempts) &&
 			!slices.Contains(i.Observations, attempts[len(attempts)-1]) {
 			reads = append(reads, attempts[len(attempts)-1])
 		}
@@ -88,20 +116,42 @@ func (i *Investigation) listBatchLoopStarts() (reads []*Request) {
 	return reads
 }
 
+// ListPollAttemptsUntil returns the attempts, latest first, of the poll that is the script's last input, if no further one was overdue at
+// end. Otherwise it returns nil.
+func (i *Investigation) ListPollAttemptsUntil(end time.Time) []*Request {
+	for _, poll := range i.ListInputs(1) {
+		attempts, isComplete := i.ListRepetitions(poll.Request)
+		if i.describePoll(attempts, isComplete) != "" &&
+			end.Sub(poll.SendTime) < max(MaxPollInterval, 2*poll.SendTime.Sub(attempts[1].SendTime)) {
+			return attempts
+		}
+	}
+	return nil
+}
+
+// ListInterruptedAttempts is ListPollAttemptsUntil for the signal by which a timer or a supervisor ended the script.
+func (i *Investigation) ListInterruptedAttempts() []*Request {
+	attempts := i.ListPollAttemptsUntil(i.Failure.Time)
+	if attempts == nil || !i.WasTerminated(i.Failure.GetOrigin().ID.Process) &&
+		i.FindTerminatedAncestor(attempts[0].ID.Process) == event.NoParent {
+		return nil
+	}
+	return attempts
+}
+
 // hasPauses reports whether the actor of attempts, which are latest first, waited between them. Repeated lookups do not.
 func (g *Graph) hasPauses(attempts []*Request) bool {
 	const minPause = 5 * time.Millisecond
 	pauseCount := 0
 	for index, earlier := range attempts[1:] {
-		if g.hasReportedTimeout || attempts[index].SendTime.Sub(earlier.GetEndTime()) >= minPause {
+		later := attempts[index]
+		isPaused := g.hasReportedTimeout || later.SendTime.Sub(earlier.GetEndTime()) >= minPause
+		if later.IsFile && later.ID.Process == earlier.ID.Process {
+			isPaused = later.waitCount > earlier.waitCount
+		}
+		if isPaused {
 			pauseCount++
 		}
 	}
 	return pauseCount >= MinPollCount-1
-}
-
-// IsEndOfPoll reports whether last ends a series of equal requests with equal replies and with pauses between them.
-func (g *Graph) IsEndOfPoll(last *Request) bool {
-	attempts := g.ListRepetitions(last)
-	return len(attempts) >= MinPollCount && !g.isBatchLoop(attempts) && g.hasPauses(attempts)
 }

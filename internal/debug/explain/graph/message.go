@@ -2,12 +2,12 @@ package graph
 
 import (
 	"bytes"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
 
 	"reprise/internal/debug/inspect"
-	"reprise/internal/debug/message"
 	"reprise/internal/model/display"
 	"reprise/internal/model/event"
 )
@@ -15,12 +15,11 @@ import (
 // A message is found among the last maxOutputLineCount lines, and MaxMessageLineCount of it are shown.
 const (
 	maxOutputLineCount  = 256
-	maxRecentCount      = 16
 	MaxMessageLineCount = 3
 )
 
-// report is what a failing script said. Its texts are raw.
-type report struct {
+// message is what a failing script said. Its texts are raw.
+type message struct {
 	// Summary is the exception or the last line. Full is its whole traceback or write, and Recent the output before it too.
 	Summary, Full, Recent string
 	// TracebackAccesses holds, by process, the access that began a traceback. What follows is clean-up.
@@ -42,17 +41,29 @@ var (
 			`^Undefined subroutine|^invalid command name`)
 	// getTrailerPattern matches the lines that follow an error message: the frames of Node, Java and Ruby, and the advice of git.
 	getTrailerPattern = CompileLazily(`^(\s+(at|from) |hint: |Node\.js v|\s*[}\]]\s*$)`)
+	// getSecondaryPattern matches the line before a traceback that did not end the script.
+	getSecondaryPattern = CompileLazily(
+		`^(Exception ignored|Exception in thread|Error in atexit|Task was destroyed|Fatal error on|future: )`)
 )
+
+// isDiagnostic reports whether a record writes to a log, or to a standard error that is not the script's.
+func isDiagnostic(record *inspect.Record) bool {
+	if record.Access == nil || record.Description == nil || !record.Access.IsSend() || record.GetStreamName() != "" {
+		return false
+	}
+	return record.Access.Entry.Arguments[0] == uint64(syscall.Stderr) || path.Ext(record.Description.Path) == ".log" ||
+		record.Description.Remote.Path == "/dev/log"
+}
 
 // AddMessages adds the output of a process, and the error that it last logged or that its parent captured or discarded.
 func (r *Reader) AddMessages(failure *Failure, source *Trace) {
 	r.AddMessage(failure, source.ID.Process, source.Lines)
 	lines := source.Diagnostics
-	_, isTraceback := message.FindTraceback(slices.DeleteFunc(slices.Clone(lines), isBlank))
+	_, _, tracebackEnd := findTraceback(slices.DeleteFunc(slices.Clone(lines), isBlank))
 	last := lines[max(len(lines)-MaxMessageLineCount, 0):]
 	isOnlyMessage := len(source.Lines) == 0 && r.Processes[source.ID.Process].Parent != event.NoParent
 	if _, hasTraceback := failure.TracebackAccesses[source.ID.Process]; !hasTraceback &&
-		(isTraceback || isOnlyMessage || getErrorPattern().MatchString(joinLines(last))) &&
+		(tracebackEnd > 0 || isOnlyMessage || getErrorPattern().MatchString(joinLines(last))) &&
 		!strings.Contains(failure.Recent, joinLines(last)) {
 		r.AddMessage(failure, source.ID.Process, lines)
 	}
@@ -62,15 +73,25 @@ func isBlank(line inspect.OutputLine) bool { return len(bytes.TrimSpace(line.Pay
 
 // AddMessage adds the message among some lines of a process to a failure. A later one comes first, such as that of a child.
 func (r *Reader) AddMessage(failure *Failure, processIndex int, lines []inspect.OutputLine) {
-	const maxLineLength = 400
+	const maxLineLength, maxRecentCount = 400, 16
 	lines = slices.DeleteFunc(slices.Clone(lines), isBlank)
 	failure.Recent = joinLines(lines[max(len(lines)-2*maxRecentCount, 0):]) + failure.Recent
-	lines = selectMessageStream(lines)
+	// Standard error has the message, unless it has only warnings and standard output then reports an error.
+	recent := lines[max(len(lines)-maxRecentCount, 0):]
+	isError := func(line inspect.OutputLine) bool { return getErrorPattern().Match(line.Payload) }
+	isWarning := func(line inspect.OutputLine) bool { return IsOnStderr(line) && getWarningPattern().Match(line.Payload) }
+	isReportedOnStdout := slices.ContainsFunc(lines, isWarning) && len(recent) > 0 && !IsOnStderr(recent[len(recent)-1]) &&
+		slices.ContainsFunc(recent, isError) &&
+		!slices.ContainsFunc(recent, func(line inspect.OutputLine) bool { return IsOnStderr(line) && isError(line) })
+	if isReportedOnStdout {
+		lines = slices.DeleteFunc(lines, IsOnStderr)
+	} else if slices.ContainsFunc(recent, IsOnStderr) {
+		lines = slices.DeleteFunc(lines, func(line inspect.OutputLine) bool { return !IsOnStderr(line) })
+	}
 	if len(lines) == 0 {
 		return
 	}
-	traceback, _ := message.FindTraceback(lines)
-	start, exception, end := traceback.Start, traceback.Exception, traceback.End
+	start, exception, end := findTraceback(lines)
 	shown := lines[exception:min(exception+MaxMessageLineCount, end)]
 	if end > 0 && !isLoggedTraceback(lines, start) {
 		if failure.TracebackAccesses == nil {
@@ -89,7 +110,7 @@ func (r *Reader) AddMessage(failure *Failure, processIndex int, lines []inspect.
 		// A tool such as Ansible ends with a report, of which the last line says little.
 		if recent := lines[max(end-2*maxRecentCount, 0):]; !IsOnStderr(lines[0]) || end-start > MaxMessageLineCount {
 			if errors := slices.DeleteFunc(slices.Clone(recent),
-				func(line inspect.OutputLine) bool { return !hasErrorWord(line) }); len(errors) > 0 {
+				func(line inspect.OutputLine) bool { return !isError(line) }); len(errors) > 0 {
 				shown = errors[max(len(errors)-MaxMessageLineCount, 0):]
 			}
 		}
@@ -122,6 +143,38 @@ func joinLines(lines []inspect.OutputLine) string {
 		text.WriteByte('\n')
 	}
 	return text.String()
+}
+
+// findTraceback returns the range of the Python traceback that ended a script, with the exceptions
+// that it chains, and the index of its own exception. end is 0 if there is none.
+func findTraceback(lines []inspect.OutputLine) (start, exception, end int) {
+	const maxFollowingCount = 12 // lines of an exception's message, and writes of one line
+	isInFrames, isSecondary, chainStart := false, false, 0
+	for index, line := range lines {
+		text := string(line.Payload)
+		switch {
+		case getSecondaryPattern().MatchString(text):
+			isSecondary, isInFrames = true, false
+		case strings.HasPrefix(text, "Traceback"):
+			isChained := index > 0 && bytes.HasSuffix(bytes.TrimSpace(lines[index-1].Payload), []byte(":")) &&
+				bytes.Contains(lines[index-1].Payload, []byte("above exception"))
+			if isInFrames = true; !isChained {
+				chainStart, isSecondary = index, index > 0 && getSecondaryPattern().Match(lines[index-1].Payload)
+			}
+		case strings.HasPrefix(text, `  File "`):
+			isInFrames = true
+		case isInFrames && text[0] != ' ':
+			if isInFrames = false; !isSecondary {
+				start, exception, end = chainStart, index, index+1
+			}
+		case end == index && end > 0 && !isSecondary && !isInFrames:
+			// A later write is a message of its own: the script has handled the exception.
+			if end++; line.Access > lines[index-1].Access+maxFollowingCount || index-exception > maxFollowingCount {
+				start, exception, end = 0, 0, 0
+			}
+		}
+	}
+	return start, exception, end
 }
 
 // QuotesErrno reports whether a text has the name or the description of an error number.
@@ -177,7 +230,7 @@ func ListMessageWords(text string) map[string]bool {
 var getQuotationPattern = CompileLazily(`'([^'\n]{2,80})'|"([^"\n]{2,80})"`)
 
 // ListQuotations returns the texts in quotation marks of the summary.
-func (m *report) ListQuotations() (texts []string) {
+func (m *message) ListQuotations() (texts []string) {
 	for _, match := range getQuotationPattern().FindAllStringSubmatch(m.Summary, -1) {
 		texts = append(texts, match[1]+match[2])
 	}
@@ -195,21 +248,4 @@ var getRetryLimitPattern = CompileLazily(`(?i)gave up|giving up|deadline (exceed
 // ReportsTimeout is SaysTimeout without the messages that only have such a word, as in the name of a setting.
 func (i *Investigation) ReportsTimeout() bool {
 	return GetTimeoutReportPattern().MatchString(i.Failure.Full) || getRetryLimitPattern().MatchString(i.Failure.Full)
-}
-
-func hasErrorWord(line inspect.OutputLine) bool { return getErrorPattern().Match(line.Payload) }
-
-// selectMessageStream returns the lines of standard error, unless it has only warnings and standard output then reports an error.
-func selectMessageStream(lines []inspect.OutputLine) []inspect.OutputLine {
-	recent := lines[max(len(lines)-maxRecentCount, 0):]
-	isWarning := func(line inspect.OutputLine) bool { return IsOnStderr(line) && getWarningPattern().Match(line.Payload) }
-	isReportedOnStdout := slices.ContainsFunc(lines, isWarning) && !IsOnStderr(recent[len(recent)-1]) &&
-		slices.ContainsFunc(recent, hasErrorWord) &&
-		!slices.ContainsFunc(recent, func(line inspect.OutputLine) bool { return IsOnStderr(line) && hasErrorWord(line) })
-	if isReportedOnStdout {
-		return slices.DeleteFunc(lines, IsOnStderr)
-	} else if slices.ContainsFunc(recent, IsOnStderr) {
-		return slices.DeleteFunc(lines, func(line inspect.OutputLine) bool { return !IsOnStderr(line) })
-	}
-	return lines
 }

@@ -2,15 +2,17 @@ package graph
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"reflect"
 	"slices"
 	"strings"
 
+	"reprise/internal/analysis/protocol/device"
+
 	"golang.org/x/sys/unix"
 
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/analysis/protocol/device"
 	"reprise/internal/model/event"
 )
 
@@ -58,12 +60,7 @@ func (o *Operation) IsWrite() bool {
 	}
 }
 
-// MayWriteAnyKey reports whether nothing, not even a table, limits the footprint of the operation.
-func (o *Operation) MayWriteAnyKey() bool {
-	return o.HasUnknownFootprint() && (len(o.Namespace) == 0 || !o.IsSQL())
-}
-
-// HasUnknownFootprint reports whether the operation may have written any key of its namespace.
+// HasUnknownFootprint reports whether the operation may have written any key.
 func (o *Operation) HasUnknownFootprint() bool {
 	return o.IsUncertain && len(o.Key) == 0 && len(o.Constraints) == 0 && o.IsWrite() && o.Kind != protocol.KindDelete
 }
@@ -82,6 +79,15 @@ func (o *Operation) IsCertainWriteOf(subject *Operation) bool {
 		return (!o.IsUncertain || !o.IsWide() && !o.isScript()) &&
 			(o.KeyColumns == subject.KeyColumns || o.IsWide() && len(o.Constraints) == 0)
 	}
+}
+
+// DescribeChange returns verb, which is in the past tense, if write certainly changed the footprint of subject, and otherwise a
+// possibility.
+func DescribeChange(write, subject *Operation, verb string) string {
+	if write.IsCertainWriteOf(subject) {
+		return verb
+	}
+	return "may have " + cmp.Or(map[string]string{"wrote": "written", "overwrote": "overwritten"}[verb], verb)
 }
 
 // IsBlindWrite reports whether the operation replaces the value whatever it is.
@@ -216,6 +222,17 @@ func (r *Request) HasSameAction(other *Request) bool {
 	return r.Action == other.Action && r.ProtocolName == other.ProtocolName && (r.Action != 0 || r.GetFirstWord() == other.GetFirstWord())
 }
 
+// HasSameContent is HasSameResult, and also compares what the summaries of the replies omit.
+func (r *Request) HasSameContent(other *Request) bool {
+	hasValue := func(own *Operation) bool {
+		return own.Value.State == protocol.StateKnown || own.Value.State == protocol.StateAbsent
+	}
+	hasSameValue := func(first, second *Operation) bool { return bytes.Equal(first.Value.Bytes, second.Value.Bytes) }
+	hasSameBody := (r.Received != nil || r.IsFile) && bytes.Equal(GetBody(r.Received), GetBody(other.Received))
+	return r.HasSameResult(other) &&
+		(hasSameBody || slices.ContainsFunc(r.Operations, hasValue) && slices.EqualFunc(r.Operations, other.Operations, hasSameValue))
+}
+
 // getSeenValue returns the value that the footprint had when the operation used it.
 func (o *Operation) getSeenValue() protocol.Value {
 	if o.IsRead() {
@@ -240,6 +257,14 @@ func (o *Operation) IsDecodedLock() bool { return o.Kind == protocol.KindLock &&
 // IsApplied reports whether the operation is an acknowledged write, and not one that only a later commit applies.
 func (o *Operation) IsApplied() bool {
 	return o.IsWrite() && o.Outcome == protocol.OutcomeAcknowledged && string(o.Namespace) != device.CandidateNamespace
+}
+
+// HasOtherValue reports whether two writes certainly leave different values.
+func (o *Operation) HasOtherValue(other *Operation) bool {
+	isDefinite := func(write *Operation) bool {
+		return !write.IsCumulative() && (write.Value.State == protocol.StateKnown || write.Value.State == protocol.StateAbsent)
+	}
+	return o.Target == other.Target && isDefinite(o) && isDefinite(other) && !o.HasEqualValue(other)
 }
 
 // IsRejected reports whether the operation stands for a request that the peer refused.

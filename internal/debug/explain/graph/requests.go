@@ -28,8 +28,8 @@ type Request struct {
 	// Edges name the request by access. FirstAccess and LastSendAccess sent it, and ReplyAccess completed the reply, or is 0.
 	Access, FirstAccess, LastSendAccess, ReplyAccess uint64
 	// ReplyTime is zero without a reply.
-	SendTime, LastSendTime, ReplyTime time.Time
-	Thread, Connection                uint32
+	SendTime, ReplyTime time.Time
+	Thread, Connection  uint32
 	// clientProcess is traffic.Connection.ClientProcess.
 	clientProcess *int
 	ChannelID     uint64
@@ -52,6 +52,8 @@ type Request struct {
 	Opening causal.AccessID
 	// MayBeImport marks a listing that the interpreter may have made, and that is therefore no check by the script.
 	MayBeImport bool
+	// FollowsFile means that the process met the end of the file or returned to its start several times through opening, as a poll does.
+	FollowsFile bool
 	// Inode holds traffic.FileUse.Device and Inode.
 	Inode [2]uint64
 	// linkPath is traffic.FileUse.LinkPath.
@@ -67,8 +69,9 @@ type Request struct {
 	Traits       protocol.Traits
 	// IsUndecoded marks an opaque request of which not even the words are known.
 	IsUndecoded bool
-	// Call is that of a request on a file.
-	Call event.Call
+	// Call is that of a request on a file, and waitCount counts the sleeps and polls of its process before it.
+	Call      event.Call
+	waitCount int
 
 	// Position is the index in the order of effects, and snapshotPosition that of the state which its snapshot reads saw.
 	Position, snapshotPosition int
@@ -178,7 +181,7 @@ func (r *Reader) keepRequest(decoded *inspect.DecodedRequest) *Request {
 		Inode:    [2]uint64{decoded.File.Device, decoded.File.Inode}, Call: decoded.File.Call,
 		ReplyEnd: decoded.ReplyEnd, Action: decoded.Action, errorClass: decoded.ErrorClass,
 		IsUndecoded: decoded.IsOpaque && !decoded.IsParsed}
-	kept.Summary, kept.LastSendTime = kept.Text.String(), kept.SendTime.Add(time.Duration(decoded.Send.Last.Time-decoded.Send.First.Time))
+	kept.Summary = kept.Text.String()
 	kept.MayBeImport = decoded.File.IsListing && string(decoded.Operations[0].Key) == getImportDirectory(&r.Processes[decoded.ID.Process])
 	if decoded.IsEventStream {
 		kept.ReplyEnd = protocol.EndUnread

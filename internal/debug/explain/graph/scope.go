@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,7 +11,7 @@ import (
 	"reprise/internal/analysis/causal"
 	"reprise/internal/analysis/infer"
 	"reprise/internal/analysis/protocol"
-	"reprise/internal/base/parallel"
+	"reprise/internal/analysis/traffic"
 	"reprise/internal/debug/inspect"
 	"reprise/internal/recording"
 )
@@ -134,6 +133,72 @@ func (r *Reader) loadObservations(ctx context.Context, failure *Failure, ancesto
 	}), err
 }
 
+// IsSmall reports whether every process of the run can be read.
+func (r *Reader) IsSmall() bool {
+	var eventCount uint64
+	for index := range r.Processes {
+		eventCount += r.Processes[index].EventCount
+	}
+	return eventCount <= MaxScanEventCount
+}
+
+// selectProcesses returns the processes whose requests may have influenced the observations. In a large run those
+// are the ones that inferred edges lead back to, and then the clients of the components with the fewest clients.
+func (r *Reader) selectProcesses(observations []*Request) ([]int, error) {
+	const maxFollowedCount, maxVisitCount, maxEdgeCount, maxDistance = 8, 64, 3, 64
+	if r.IsSmall() {
+		return r.ListProcessIndexes(), nil
+	}
+	var selected []int
+	var eventCount uint64
+	addProcess := func(index int) bool {
+		if size := r.Processes[index].EventCount; !slices.Contains(selected, index) &&
+			(eventCount+size <= MaxScanEventCount || len(selected) == 0) {
+			selected, eventCount = append(selected, index), eventCount+size
+		}
+		return slices.Contains(selected, index)
+	}
+	type visit struct {
+		id  causal.AccessID
+		key string
+	}
+	var queue []visit
+	for index, observed := range observations {
+		if addProcess(observed.ID.Process); index < maxFollowedCount {
+			queue = append(queue, visit{id: observed.GetAccessID()})
+		}
+	}
+	for index := 0; index < len(queue) && index < maxVisitCount; index++ {
+		current := queue[index]
+		edges, err := r.ListRecentEdges(current.id, maxDistance, func(edge *causal.Edge) bool {
+			return edge.IsInferred() && (edge.To == current.id || edge.Key == current.key)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, edge := range edges[:min(len(edges), maxEdgeCount)] {
+			if next := (visit{edge.From, edge.Key}); addProcess(edge.From.Process) && !slices.Contains(queue, next) {
+				queue = append(queue, next)
+			}
+		}
+	}
+	components := slices.DeleteFunc(slices.Clone(r.Index.ListComponents()), func(component causal.Component) bool {
+		return !slices.ContainsFunc(observations, func(observed *Request) bool { return observed.ChannelID == component.ChannelID })
+	})
+	slices.SortStableFunc(components, func(first, second causal.Component) int { return len(first.Processes) - len(second.Processes) })
+	for _, component := range components {
+		for _, index := range component.Processes {
+			// A few of very many long clients would be an arbitrary choice.
+			if len(component.Processes) <= maxAncestorCount ||
+				r.Processes[index].EventCount < MaxScanEventCount/uint64(len(component.Processes)) {
+				addProcess(index)
+			}
+		}
+	}
+	slices.Sort(selected)
+	return selected, nil
+}
+
 // GraphScope selects the requests of a conflict graph.
 type GraphScope struct {
 	Processes []int
@@ -141,8 +206,6 @@ type GraphScope struct {
 	IsRelevant func(*inspect.DecodedRequest) bool
 	// Focus is the time around which all requests are kept.
 	Focus time.Time
-	// OmitsOtherFiles drops the calls on files that are neither relevant nor locks. Their content would need a second pass.
-	OmitsOtherFiles bool
 }
 
 // newFootprintSelector returns a test for the requests that may overlap those that are given.
@@ -170,31 +233,64 @@ func newFootprintSelector(requests []*Request) RequestSelector {
 
 // LoadGraph reads the requests of a scope, with the locks and the long requests of its processes.
 func (r *Reader) LoadGraph(ctx context.Context, scope GraphScope) (*Graph, error) {
-	const minAccessCount = 1024
+	const minAccessCount, minLongDuration = 1024, 100 * time.Millisecond
+	accessCount := uint64(max(maxGraphAccessCount/max(len(scope.Processes), 1), minAccessCount))
+	windows, lockKeys := make([]time.Duration, len(r.Processes)), make([]map[string]bool, len(r.Processes))
+	const followerCount = 8
+	followerCounts, rates := make([]int, len(r.Processes)), make([]keyedRate, len(r.Processes))
 	var totalCount uint64
 	for _, index := range scope.Processes {
 		totalCount += r.Processes[index].AccessCount
 	}
-	accessCount := uint64(min(max(maxGraphAccessCount/max(len(scope.Processes), 1), minAccessCount), 4*minAccessCount))
-	var hasDropped atomic.Bool
-	requestsByProcess, err := parallel.MapSlice(ctx, scope.Processes, func(ctx context.Context, index int) ([]*Request, error) {
-		filter := &requestFilter{GraphScope: scope, radius: math.MaxInt64, lockKeys: map[string]bool{}}
-		if count := r.Processes[index].AccessCount; count > accessCount && totalCount > maxGraphAccessCount {
-			start, end := r.GetTimeSpan(index)
-			filter.radius = time.Duration(float64(end.Sub(start)) * float64(accessCount) / float64(count))
+	for _, index := range scope.Processes {
+		start, end := r.GetTimeSpan(index)
+		if windows[index], lockKeys[index] = -1,
+			map[string]bool{}; r.Processes[index].AccessCount > accessCount && totalCount > maxGraphAccessCount {
+			windows[index] = time.Duration(float64(end.Sub(start)) * float64(min(accessCount,
+				4*minAccessCount)) / float64(r.Processes[index].AccessCount))
 		}
-		requests, err := r.LoadRequests(ctx, []int{index}, 3*MaxKeyedCount, filter.isKept)
-		hasDropped.CompareAndSwap(false, len(requests) == 3*MaxKeyedCount || filter.laterCount > MaxKeyedCount)
-		return requests, err
+	}
+	requests, err := r.LoadRequests(ctx, scope.Processes, 0, func(decoded *inspect.DecodedRequest) bool {
+		window, sendTime := windows[decoded.ID.Process], decoded.GetSendTime()
+		isLong := !decoded.Reply.IsPresent() ||
+			decoded.Reply.Last.Time-decoded.Send.Last.Time > int64(minLongDuration) && !decoded.IsNotification
+		// The requests after a long one show how long such a request usually takes.
+		isKept := window < 0 || sendTime.Sub(scope.Focus).Abs() < window || isLong || followerCounts[decoded.ID.Process] > 0
+		if rate := &rates[decoded.ID.Process]; scope.IsRelevant(decoded) {
+			if isKept = isKept || !rate.addRequest(decoded, scope.Focus); isKept {
+				rate.keptIDs = append(rate.keptIDs, decoded.ID)
+			}
+			rate.hasDropped = rate.hasDropped || !isKept
+		}
+		if followerCounts[decoded.ID.Process]--; isLong {
+			followerCounts[decoded.ID.Process] = followerCount
+		}
+		for index := range decoded.Operations {
+			if own, held := &decoded.Operations[index],
+				lockKeys[decoded.ID.Process]; own.Kind == protocol.KindLock && (isKept || own.KeyColumns == "") {
+				held[string(own.Key)], isKept = true, true
+			} else if len(held) > 0 && own.Kind.IsMutation() && held[string(own.Key)] {
+				isKept = true
+				delete(held, string(own.Key))
+			}
+		}
+		return isKept
 	})
 	if err != nil {
 		return nil, err
 	}
 	var limits SearchLimits
-	if hasDropped.Load() {
-		limits.AddSearchLimit(limitRequests)
+	isRelevant := map[traffic.RequestID]bool{}
+	for _, rate := range rates {
+		for _, id := range rate.keptIDs {
+			isRelevant[id] = true
+		}
+		if rate.hasDropped {
+			limits.AddSearchLimit(limitRequests)
+		}
 	}
-	return r.BuildGraphWithFiles(ctx, slices.Concat(requestsByProcess...), limits)
+	requests = trimRequests(requests, scope.Focus, isRelevant, &limits)
+	return r.BuildGraphWithFiles(ctx, requests, limits)
 }
 
 // BuildGraphWithFiles is NewGraph after loadFileContents. limits are those that the selection of the requests reached.
@@ -210,38 +306,67 @@ func (r *Reader) BuildGraphWithFiles(ctx context.Context, requests []*Request, l
 	return graph, err
 }
 
+// keyedRate counts the requests of one process on the footprints in question.
+type keyedRate struct {
+	firstTime   time.Time
+	count       int
+	countsByKey map[string]int
+	// keptIDs has the requests that were kept, and hasDropped is true if any was not.
+	keptIDs    []traffic.RequestID
+	hasDropped bool
+}
+
+// addRequest reports whether a request is on a frequent key, and so far before focus that trimRequests would drop it at the rate so far.
+func (r *keyedRate) addRequest(decoded *inspect.DecodedRequest, focus time.Time) (isExpendable bool) {
+	const minKeyCount, margin = 16, 2
+	sendTime := decoded.GetSendTime()
+	if r.count++; r.count == 1 {
+		r.firstTime, r.countsByKey = sendTime, map[string]int{}
+	}
+	var key []byte
+	if len(decoded.Operations) > 0 { // an undecoded request may have none
+		key = decoded.Operations[0].Key
+	}
+	if r.countsByKey[string(key)] < minKeyCount {
+		r.countsByKey[string(key)]++
+		return false
+	}
+	return r.count > MaxKeyedCount &&
+		float64(r.count)*float64(focus.Sub(sendTime)) > margin*MaxKeyedCount*float64(sendTime.Sub(r.firstTime))
+}
+
+// trimRequests keeps, of each process and on either side of focus, the nearest MaxKeyedCount requests and as many further ones that are
+// relevant or use a lock.
+func trimRequests(requests []*Request, focus time.Time, isRelevant map[traffic.RequestID]bool, limits *SearchLimits) (kept []*Request) {
+	for len(requests) > 0 {
+		end := slices.IndexFunc(requests, func(other *Request) bool { return other.ID.Process != requests[0].ID.Process })
+		if end < 0 {
+			end = len(requests)
+		}
+		middle, _ := slices.BinarySearchFunc(requests[:end], focus,
+			func(other *Request, focus time.Time) int { return other.SendTime.Compare(focus) })
+		first, last, isLockKey := max(middle-MaxKeyedCount, 0), min(middle+MaxKeyedCount, end), map[string]bool{}
+		isExpendable := func(other *Request) bool {
+			return !slices.ContainsFunc(other.Operations, func(own *Operation) bool {
+				if own.Kind == protocol.KindLock {
+					isLockKey[own.Target] = true
+				}
+				return isLockKey[own.Target]
+			}) && !isRelevant[other.ID]
+		}
+		earlier, later := slices.DeleteFunc(requests[:first], isExpendable), slices.DeleteFunc(requests[last:end], isExpendable)
+		if max(len(earlier), len(later)) > MaxKeyedCount {
+			limits.AddSearchLimit(limitRequests)
+		}
+		kept = append(kept, slices.Concat(earlier[max(len(earlier)-MaxKeyedCount, 0):], requests[first:last],
+			later[:min(len(later), MaxKeyedCount)])...)
+		requests = requests[end:]
+	}
+	return kept
+}
+
 // MaxQuickEventCount is the size up to which a replay of a process counts as quick.
 const MaxQuickEventCount = 200_000
 
 // MaxSpanLength is the number of an actor's requests that count as one unit of work.
 const MaxSpanLength = 12
-
-// requestFilter selects the requests of one process for a graph.
-type requestFilter struct {
-	GraphScope
-	// radius is the time around Focus within which every request is kept.
-	radius time.Duration
-	// lockKeys holds the keys of the locks whose releases have to be kept, and laterCount counts the requests after Focus.
-	lockKeys   map[string]bool
-	laterCount int
-}
-
-func (f *requestFilter) isKept(decoded *inspect.DecodedRequest) bool {
-	const minLongDuration = 100 * time.Millisecond
-	isLong := !decoded.Reply.IsPresent() || decoded.Reply.Last.Time-decoded.Send.Last.Time > int64(minLongDuration) &&
-		!decoded.IsNotification
-	distance := decoded.GetSendTime().Sub(f.Focus)
-	isKept := (distance.Abs() < f.radius || isLong) && (!f.OmitsOtherFiles || !decoded.Connection.Channel.IsFile) || f.IsRelevant(decoded)
-	for index := range decoded.Operations {
-		if own := &decoded.Operations[index]; own.Kind == protocol.KindLock && (isKept || own.KeyColumns == "") {
-			f.lockKeys[string(own.Key)], isKept = true, true
-		} else if len(f.lockKeys) > 0 && own.Kind.IsMutation() && f.lockKeys[string(own.Key)] {
-			isKept = true
-			delete(f.lockKeys, string(own.Key))
-		}
-	}
-	if isKept && distance > 0 {
-		f.laterCount++
-	}
-	return isKept && (distance <= 0 || f.laterCount <= MaxKeyedCount)
-}

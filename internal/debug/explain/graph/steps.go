@@ -65,7 +65,7 @@ func (r *Reader) NewNotedStep(record *inspect.Record, note string) *Step {
 // NewRequestStep returns the step of a request with its role.
 func (r *Reader) NewRequestStep(subject *Request, note string) *Step {
 	return &Step{ID: subject.GetAccessID(), Process: r.Processes[subject.ID.Process].Name, Access: subject.Access,
-		Time: subject.SendTime.UTC(), Channel: subject.Channel, Text: r.FormatRequest(subject), Note: note, After: []inspect.Link{},
+		Time: subject.SendTime.UTC(), Channel: subject.Channel, Text: subject.Summary, Note: note, After: []inspect.Link{},
 		Request: subject}
 }
 
@@ -95,13 +95,10 @@ func (r *Reader) FormatKey(subject *Operation) string {
 	return r.FormatTarget(subject) + " on " + display.Escape(subject.Channel)
 }
 
-// DescribeProcess returns the name and the command line.
-func (r *Reader) DescribeProcess(processIndex int) string {
-	return fmt.Sprintf("%s (%s)", r.GetProcessName(processIndex), r.FormatCommand(processIndex))
-}
-
-// FormatCommand returns the masked and shortened command line of a process.
-func (r *Reader) FormatCommand(processIndex int) string {
-	const maxCommandLength = 80
-	return display.Truncate(r.Formatter.FormatArgv(r.Processes[processIndex].Argv), maxCommandLength)
+// FormatReadKey returns the part of the footprint of read that write concerns.
+func (r *Reader) FormatReadKey(read, write *Operation) string {
+	if !read.IsWide() && (write.IsWide() || write.KeyColumns != read.KeyColumns) {
+		return r.FormatKey(read)
+	}
+	return r.FormatKey(write)
 }

@@ -57,6 +57,12 @@ func (w *Wait) HasBlock(kinds ...inspect.BlockKind) bool {
 	return w.Block != nil && slices.Contains(kinds, w.Block.Kind)
 }
 
+// IsOnSemaphore reports whether the wait is for a POSIX or System V semaphore.
+func (w *Wait) IsOnSemaphore() bool {
+	return w.HasBlock(inspect.BlockInCall) &&
+		slices.Contains([]event.Call{event.CallSemaphoreWait, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP}, w.Block.Record.GetCall())
+}
+
 // IsCompletedOutput reports whether the block of a wait was a send or a poll for buffer space that succeeded, however slowly.
 // A send that a signal or SO_SNDTIMEO ends also has a positive result, which is less than its size.
 func (w *Wait) IsCompletedOutput() bool {
@@ -100,9 +106,6 @@ func (g *Graph) ListProcessRequests(processIndex int, until time.Time) (requests
 func (g *Graph) NewRequestWait(last *Request, end time.Time) *Wait {
 	waited := &Wait{Process: last.ID.Process, Thread: last.Thread, Start: last.SendTime, End: end, Request: last, AttemptCount: 1}
 	earlier, _ := SplitRequests(g.ByScript[g.GetScriptIndex(last.ID.Process)], last)
-	if last.IsRefusedForLock() && waited.GetDuration() < TimeTolerance {
-		waited.focus = last.SendTime // the holder that a refusal unblocks may commit before that refusal arrives
-	}
 	isRefused, attempts := last.IsRefused(), []*Request{last}
 	for _, previous := range slices.Backward(earlier[max(len(earlier)-4*MaxSearchDistance, 0):]) {
 		if !previous.IsSameAttempt(last) || !g.IsSameActor(previous, last) {
@@ -140,7 +143,7 @@ func (r *Request) HasSameResult(other *Request) bool {
 // readsOtherPartOfFile reports whether two reads through one open file description returned different bytes, as those of a loop over its
 // lines do.
 func (r *Request) readsOtherPartOfFile(other *Request) bool {
-	return r.IsFile && r.Opening.Number != 0 && r.Opening == other.Opening &&
+	return r.IsFile && !r.FollowsFile && !other.FollowsFile && r.Opening.Number != 0 && r.Opening == other.Opening &&
 		!bytes.Equal(r.Received, other.Received)
 }
 
@@ -152,8 +155,7 @@ func (g *Graph) NewBlockWait(processIndex int, block *inspect.Block, focus time.
 		requests = g.ListProcessRequests(processIndex, waited.GetMiddle())
 	}
 	candidates := block.Awaited
-	// A library's reader thread waits on the socket for the thread that sent the request. A binary request does not show that a reply
-	// is due.
+	// A library's reader thread waits on the socket for the thread that sent the request. A binary request does not show that a reply is due.
 	for _, reading := range g.GetTimeline(processIndex).Blocks {
 		if len(block.Awaited) == 0 && !reading.Start.After(waited.GetMiddle()) && reading.End.After(waited.GetMiddle()) {
 			for _, awaited := range reading.Awaited {

@@ -48,12 +48,6 @@ export class Diagram {
     return this.#arrows.filter((arrow) => getDistance(arrow) < 5).sort((a, b) => getDistance(a) - getDistance(b))[0];
   }
 
-  // Returns the evidence of the edges that end at an access and the point at which they do, if any is drawn.
-  describeEdgesTo(target) {
-    const edges = this.#arrows.filter((arrow) => arrow.isEdge && getMarkKey(arrow.mark) === getMarkKey(target));
-    return { ...edges[0]?.to, text: edges.map((edge) => edge.text).join("\n") };
-  }
-
   // Widens the lane headers for long names, up to a third of the canvas.
   fitHeaders() {
     const names = this.viewport.lanes.map(({ process, component }) => (process ?? component).name);
@@ -215,7 +209,7 @@ export class Diagram {
     const color = edge.isRejected ? "error" : edge.isInferred ? "inferred" : "recorded";
     const alpha = isEmphasized ? 1 : this.#contextAlpha;
     this.painter.drawArrow(from, to, { color, alpha, bend, dash: edge.isInferred ? DASH : [], lineWidth: isEmphasized ? 2.2 : 1, inset: isEmphasized ? 8 : 3 });
-    this.#arrows.push({ from, to, bend, mark: edge.to, text: edge.reason, isEdge: true });
+    this.#arrows.push({ from, to, bend, mark: edge.to, text: edge.reason });
     if ((isEmphasized || edge.isRejected) && Math.abs(to.x - from.x) > 70) {
       const text = edge.isRejected ? "rejected" : edge.confidence;
       const [x, y] = [(from.x + to.x) / 2, (from.y + to.y) / 2];

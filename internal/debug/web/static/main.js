@@ -3,7 +3,7 @@
 import { readView, writeView } from "./address.js";
 import { fetchJSON, sendRequest } from "./api.js";
 import { Diagram, getMarkKey } from "./diagram.js";
-import { showAccess, showExplanation, showMatches, showNotice, showPendingExplanation, showReplayStop } from "./panels.js";
+import { showAccess, showExplanation, showMatches, showNotice, showReplayStop } from "./panels.js";
 import { Viewport, formatDuration, headerWidth } from "./viewport.js";
 
 const PLAY_INTERVAL_MILLISECONDS = 250;
@@ -18,9 +18,7 @@ const canvas = getElement("diagram");
 let viewport, diagram;
 // explained is the access that the explanation is about, unless it is about the failure.
 let explained, searchedText = "";
-let pendingCount = 0, isWindowLoading = false, isWindowStale = false, isPlaying = false, isViewRestored = false;
-// lastMove ends once every move that was asked for has been made.
-let lastMove = Promise.resolve();
+let pendingCount = 0, isWindowLoading = false, isWindowStale = false, isPlaying = false, isMoving = false;
 
 // Runs a task and shows its progress or error. aria-busy is false when no task is running.
 async function runTask(description, task, isRefresh = false) {
@@ -59,7 +57,6 @@ function refreshDiagram() {
         diagram.window = { ...await fetchJSON("window", parameters), start: parameters.start, end: parameters.end };
         diagram.drawFrame();
       }
-      if (!isViewRestored) return;
       // Text that no match shows may be a secret.
       const search = diagram.matches?.some((match) => match.text.toLowerCase().includes(searchedText.toLowerCase())) ? searchedText : "";
       writeView({ times: [viewport.start, viewport.end], lane: viewport.scrollTop / viewport.getLaneHeight(), search, selected: diagram.selected, explained });
@@ -83,9 +80,8 @@ function showCause() {
   return refreshDiagram();
 }
 
-// Without a time, it zooms around the selection if that is visible, and otherwise around the middle.
-function zoomDiagram(factor, time = diagram.selected?.time) {
-  viewport.zoomAround(time >= viewport.start && time <= viewport.end ? time : (viewport.start + viewport.end) / 2, factor);
+function zoomDiagram(factor, time = (viewport.start + viewport.end) / 2) {
+  viewport.zoomAround(time, factor);
   refreshDiagram();
 }
 
@@ -98,23 +94,20 @@ async function loadExplanation(parameters) {
   diagram.explanation = await fetchJSON("why", parameters);
   explained = parameters;
   viewport.arrangeLanes(diagram.explanation);
-  showExplanation(diagram.explanation, { select: selectAccess, focus: showEdgeEvidence, explainFailure: explained && explainFailure });
+  showExplanation(diagram.explanation, selectAccess);
   measureCanvas();
   showCause();
 }
 
-const explainFailure = () => (explained ? runTask("Explaining the failure", () => loadExplanation()) : showCause());
-
 // target has a process, an access and a time, or is a mark. Without one, nothing is selected.
 function selectAccess(target) {
-  diagram.selected = target && { process: target.process, access: target.access, time: target.time ?? target[target.kind === "error" ? "end" : "start"] };
+  diagram.selected = target && { process: target.process, access: target.access, time: target.time ?? target.start };
   if (target?.time !== undefined) viewport.revealPoint(target.process, target.time);
   refreshDiagram();
   if (!target) return showAccess(null);
   return runTask("Reading the access", async () => {
     const detail = await fetchJSON("access", { process: target.process, access: target.access });
     if (getMarkKey(diagram.selected ?? {}) === getMarkKey(target)) showAccess(detail, searchedText, { seek: seekSelected, explain: explainSelected });
-    if (canvas.matches(":focus-visible")) showEdgeEvidence(diagram.selected);
   });
 }
 
@@ -148,30 +141,28 @@ function selectInLane(process, time) {
   });
 }
 
-// Moves are made in the order in which they were asked for.
-function moveReplay(action, id) {
-  const previousMove = lastMove;
-  lastMove = runTask("Replaying", () => previousMove.then(() => requestMove(action, id)));
-  return lastMove;
-}
-
 // The first move starts a replay of the explained scripts, or else the visible ones, at the first step.
 // Later steps continue that replay, whatever is explained or visible by then.
-async function requestMove(action, id) {
+async function moveReplay(action, id) {
+  if (isMoving) return;
   const steps = diagram.explanation?.steps ?? [];
   const isAtFirstStep = !id && steps.length && (diagram.replayStop?.hasEnded ?? true) && action === "forward";
   if (isAtFirstStep) {
     [action, id] = ["seek", { process: steps[0].process, access: steps[0].access }];
   }
   const processes = steps.length ? [diagram.explanation.process, ...steps.map((step) => step.process)] : viewport.listVisibleProcesses();
-  const stop = await fetchJSON("replay", { tab: TAB, action, processes, ...id }, "POST");
-  const reason = id ? "The previous one did not include this script." : "The previous one was ended, because several other tabs have replays.";
-  showNotice(diagram.replayStop && (isAtFirstStep ? "The replay had ended, and is back at step 1." : stop.isNew && `A new replay has started. ${reason}`));
-  diagram.replayStop = stop;
-  showReplayStop(stop);
-  if (stop.hasEnded) setPlaying(false);
-  else viewport.revealPoint(stop.current, stop.time);
-  refreshDiagram();
+  isMoving = true;
+  await runTask("Replaying", async () => {
+    const stop = await fetchJSON("replay", { tab: TAB, action, processes, ...id }, "POST");
+    const reason = id ? "The previous one did not include this script." : "The previous one was ended, because several other tabs have replays.";
+    showNotice(diagram.replayStop && (isAtFirstStep ? "The replay had ended, and is back at step 1." : stop.isNew && `A new replay has started. ${reason}`));
+    diagram.replayStop = stop;
+    showReplayStop(stop);
+    if (stop.hasEnded) setPlaying(false);
+    else viewport.revealPoint(stop.current, stop.time);
+    refreshDiagram();
+  });
+  isMoving = false;
 }
 
 function setPlaying(value) {
@@ -199,7 +190,6 @@ function getScope() {
 
 function exportWindow() {
   const [processes, scope] = getScope();
-  showNotice(null);
   return runTask("Exporting", async () => {
     const href = URL.createObjectURL(await (await sendRequest("perfetto", { ...getWindowParameters(), processes })).blob());
     Object.assign(document.createElement("a"), { href, download: "reprise-trace.json" }).click();
@@ -208,15 +198,15 @@ function exportWindow() {
   });
 }
 
-// Searches the requests and payloads. The exact name of a process or component also scrolls to its lane.
+// The exact name of a process or component scrolls to its lane. Other text is searched for in the requests and payloads.
 function searchRun(text) {
   const lane = viewport.lanes.find(({ process, component }) => (process ?? component).name === text.trim());
-  if (lane) moveDiagram(0, lane.position * viewport.getLaneHeight() - viewport.scrollTop);
+  if (lane) return moveDiagram(0, lane.position * viewport.getLaneHeight() - viewport.scrollTop);
   const [processes, scope] = getScope();
   return runTask(`Searching ${scope}`, async () => {
-    const result = text && await fetchJSON("search", { text, processes });
-    [diagram.matches, searchedText] = [result.matches ?? [], text];
-    showMatches(result, text, scope, selectAccess);
+    const matches = text && await fetchJSON("search", { text, processes });
+    [diagram.matches, searchedText] = [matches || [], text];
+    showMatches(matches, text, scope, selectAccess);
     refreshDiagram();
   });
 }
@@ -233,19 +223,12 @@ function describePoint(x, y) {
   return { mark, text: `${name}:${mark.access} ${mark.label ?? mark.call} (${formatDuration((mark.reply ?? mark.end) - mark.start)})` };
 }
 
-// Hides the tooltip if there is no text.
-function showTooltip({ text, x, y } = {}) {
-  const tooltip = Object.assign(getElement("tooltip"), { hidden: !text, textContent: text ?? "" });
-  tooltip.style.left = `${Math.max(0, Math.min(x + 12, viewport.width - 470))}px`;
-  tooltip.style.top = `${Math.max(0, Math.min(y + 14, viewport.height - 70))}px`;
-}
-
-const showEdgeEvidence = (target) => showTooltip(target && diagram.describeEdgesTo(target));
-
-function followPointer({ offsetX: x, offsetY: y }) {
-  const { mark, text } = describePoint(x, y);
+function showTooltip(event) {
+  const [tooltip, { mark, text }] = [getElement("tooltip"), describePoint(event.offsetX, event.offsetY)];
+  Object.assign(tooltip, { hidden: !text, textContent: text ?? "" });
   canvas.style.cursor = mark ? "pointer" : "";
-  showTooltip({ text, x, y });
+  tooltip.style.left = `${Math.max(0, Math.min(event.offsetX + 12, viewport.width - 470))}px`;
+  tooltip.style.top = `${Math.min(event.offsetY + 14, viewport.height - 70)}px`;
 }
 
 function connectPointer() {
@@ -255,11 +238,11 @@ function connectPointer() {
     canvas.setPointerCapture(event.pointerId);
   });
   canvas.addEventListener("pointermove", (event) => {
-    if (!event.buttons) return followPointer(event);
+    if (!event.buttons) return showTooltip(event);
     dragDistance += Math.hypot(event.movementX, event.movementY);
     return moveDiagram(-event.movementX, -event.movementY);
   });
-  canvas.addEventListener("pointerleave", () => showTooltip());
+  canvas.addEventListener("pointerleave", () => { getElement("tooltip").hidden = true; });
   canvas.addEventListener("click", (event) => dragDistance < 4 && selectAccess(describePoint(event.offsetX, event.offsetY).mark));
   // The wheel scrolls the lanes over their names, and zooms over the diagram.
   canvas.addEventListener("wheel", (event) => {
@@ -273,7 +256,7 @@ function connectPointer() {
 function connectControls() {
   const controls = [
     ["step-backward", ",", () => moveReplay("backward")], ["play", " ", togglePlaying], ["step-forward", ".", () => moveReplay("forward")],
-    ["zoom-out", "-", () => zoomDiagram(2)], ["zoom-in", "+", () => zoomDiagram(0.5)], ["show-cause", "f", explainFailure], ["show-all", "0", showWholeRun],
+    ["zoom-out", "-", () => zoomDiagram(2)], ["zoom-in", "+", () => zoomDiagram(0.5)], ["show-cause", "f", showCause], ["show-all", "0", showWholeRun],
     ["export", null, exportWindow], [null, "/", () => getElement("search").focus()], [null, "Escape", () => selectAccess(undefined)],
     [null, "[", () => selectNeighbor(-1)], [null, "]", () => selectNeighbor(1)], [null, "k", () => selectInNextLane(-1)], [null, "j", () => selectInNextLane(1)],
     [null, "w", explainSelected], [null, "r", seekSelected],
@@ -285,11 +268,8 @@ function connectControls() {
     const action = controls.find(([, key]) => key === event.key)?.[2];
     if (!action || event.ctrlKey || event.metaKey || event.target.matches(event.key === " " ? "input, button" : "input")) return;
     event.preventDefault();
-    // A key that is held down must not pile up moves.
-    if (!event.repeat || pendingCount === 0 || !",.r".includes(event.key)) action();
+    action();
   });
-  canvas.addEventListener("focus", () => showEdgeEvidence(diagram.selected));
-  canvas.addEventListener("blur", () => showTooltip());
   getElement("search").addEventListener("change", ({ target }) => searchRun(target.value));
   addEventListener("pagehide", () => navigator.sendBeacon(`api/close?tab=${TAB}`));
   addEventListener("hashchange", () => runTask("Loading the view", () => restoreView(readView())));
@@ -305,7 +285,7 @@ async function restoreView(view) {
   if (view.search) await searchRun(getElement("search").value = view.search);
   if (view.selected) {
     const mark = await fetchJSON("neighbor", view.selected);
-    await selectAccess({ ...view.selected, time: view.selectedTime ?? mark?.time ?? 0 });
+    await selectAccess({ ...view.selected, time: mark?.time ?? 0 });
   }
   if (!view.times) return;
   viewport.showTimes(...view.times);
@@ -323,18 +303,15 @@ runTask("Explaining the failure", async () => {
   viewport.arrangeLanes(null);
   viewport.showTimes(0, run.duration, 0.03);
   measureCanvas();
-  refreshDiagram();
-  showPendingExplanation();
+  diagram.drawFrame();
   connectPointer();
   connectControls();
-  new ResizeObserver(() => {
-    measureCanvas();
-    refreshDiagram();
-  }).observe(canvas);
   try {
     await restoreView(view);
   } finally {
-    isViewRestored = true;
-    refreshDiagram();
+    new ResizeObserver(() => {
+      measureCanvas();
+      refreshDiagram();
+    }).observe(canvas);
   }
 });

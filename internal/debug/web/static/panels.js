@@ -32,28 +32,21 @@ function showPanel(id, ...children) {
 
 function createLink(link, from = link.from) {
   const grade = link.origin === "inferred" ? `inferred, ${link.confidence}` : link.origin;
-  const evidence = link.evidence ?? link.rule;
-  return createElement("div", `link ${link.origin}`, `after ${from} (${grade})`, evidence && createElement("span", "muted evidence", `: ${evidence}`));
+  const element = createElement("div", `link ${link.origin}`, `after ${from} (${grade})`);
+  element.title = link.evidence ?? link.rule;
+  return element;
 }
 
-function createStepCard(step, index, steps, actions) {
+function createStepCard(step, index, steps, onSelect) {
   const findNumber = (location) => steps.findIndex((other) => other.location === location) + 1;
-  const card = createButton("card", () => actions.select(step),
+  return createButton("card", () => onSelect(step),
     createElement("div", "", createElement("span", "badge", String(index + 1)), createElement("strong", "", step.location), createElement("span", "note", step.note)),
     createElement("div", "code", step.text),
     step.code && createElement("div", "code muted", step.code),
     ...step.after.map((link) => createLink(link, findNumber(link.from))));
-  card.addEventListener("focus", () => actions.focus(step));
-  card.addEventListener("blur", () => actions.focus());
-  return card;
 }
 
-export function showPendingExplanation() {
-  showPanel("explanation-panel", createElement("h2", "muted", "No explanation yet"));
-}
-
-// actions has explainFailure only if the explanation is of an access.
-export function showExplanation(explanation, actions) {
+export function showExplanation(explanation, onSelect) {
   showPanel("banner", explanation?.title && createElement("strong", "", explanation.title), explanation?.description);
   if (!explanation) {
     showPanel("explanation-panel", createElement("h2", "", "No script is known to have failed"),
@@ -61,11 +54,9 @@ export function showExplanation(explanation, actions) {
     return;
   }
   showPanel("explanation-panel",
-    actions.explainFailure && createElement("p", "", createButton("back", actions.explainFailure, "Back to the failure")),
     createElement("h2", "failure", explanation.failure),
     explanation.output.length && createElement("div", "code output", explanation.output.join("\n")),
-    explanation.code && createElement("div", "code muted", explanation.code),
-    ...explanation.steps.map((step, index, steps) => createStepCard(step, index, steps, actions)),
+    ...explanation.steps.map((step, index, steps) => createStepCard(step, index, steps, onSelect)),
     ...explanation.caveats.map((caveat) => createElement("p", "muted", caveat)),
     createElement("p", "code muted", `$ ${explanation.command}`));
 }
@@ -80,13 +71,14 @@ export function showAccess(detail, searched, actions) {
   ] : []);
 }
 
-export function showMatches(result, searched, scope, onSelect) {
-  if (!result) return showPanel("search-panel");
-  const { matches, isTruncated } = result;
-  return showPanel("search-panel",
-    createElement("h2", "", `${isTruncated ? "The first " : ""}${matches.length || "No"} ${matches.length === 1 ? "match" : "matches"} in ${scope}`),
-    isTruncated && createElement("p", "muted", "There may be more: the page lists 50 matches of a process, and 200 in all. Use reprise grep for all."),
-    ...matches.map((match) => createButton("card", () => onSelect(match), createElement("strong", "", match.location), createElement("div", "code", ...markMatches(match.text, searched)))));
+export function showMatches(matches, searched, scope, onSelect) {
+  const maxMatchCountPerProcess = 50;
+  showPanel("search-panel", ...matches ? [
+    createElement("h2", "", `${matches.length ? "First matches" : "Nothing matches"} in ${scope}`),
+    ...matches.map((match) => createButton("card", () => onSelect(match), createElement("strong", "", match.location), createElement("div", "code", ...markMatches(match.text, searched)))),
+    matches.length >= maxMatchCountPerProcess &&
+      createElement("p", "muted", `There may be more: the page lists ${maxMatchCountPerProcess} matches of a process, and 200 in all. Use reprise grep for all.`),
+  ] : []);
 }
 
 export function showReplayStop(stop) {

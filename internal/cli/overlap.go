@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"reprise/internal/analysis/causal"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/display"
+	"reprise/internal/model/event"
+	"reprise/internal/recording"
+	"reprise/internal/recording/related"
+)
+
+// openOverlappingRuns opens a recording together with the other runs of the catalog that overlap selects, and indexes them in memory.
+func openOverlappingRuns(ctx context.Context, own *recording.Recording, formatter display.Formatter, overlap inspect.Overlap) (_ *inspect.CombinedRuns, err error) {
+	catalog, closeCatalog, err := openCatalog()
+	if err != nil {
+		return nil, err
+	}
+	closers := []func() error{func() error { closeCatalog(); return nil }}
+	combined := &inspect.CombinedRuns{Close: func() (err error) {
+		for _, closer := range slices.Backward(closers) {
+			err = errors.Join(err, closer())
+		}
+		return err
+	}}
+	defer func() {
+		if combined.Analyzer == nil {
+			err = errors.Join(err, combined.Close())
+		}
+	}()
+	found, err := related.FindRuns(ctx, catalog, newRelatedSearch(own, overlap))
+	combined.Runs, combined.SkippedRuns = found.Runs, found.SkippedRuns
+	for _, omission := range found.Omissions {
+		combined.Omissions = append(combined.Omissions, string(omission))
+	}
+	if err != nil || len(combined.Runs) == 0 {
+		return combined, err
+	}
+	var others []event.Log
+	for _, name := range combined.Runs {
+		opened, err := catalog.OpenRecording(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		others, closers = append(others, opened), append(closers, opened.Close)
+	}
+	log, options := inspect.CombineLogs(own, others...), causal.Options{Runs: slices.Concat(own.Runs, combined.Runs)}
+	if options.Config, err = loadInferenceConfig(); err != nil {
+		return nil, err
+	}
+	engine, err := inspect.NewEngine(ctx, log, formatter)
+	if err != nil {
+		return nil, err
+	}
+	index, err := causal.Open(ctx, log, options)
+	if err != nil {
+		return nil, err
+	}
+	combined.Analyzer, closers = inspect.NewAnalyzer(engine, index), append(closers, index.Close)
+	return combined, nil
+}
+
+func newRelatedSearch(own *recording.Recording, overlap inspect.Overlap) related.Search {
+	const maxRunCount, eventsPerAccess = 32, 3
+	maxAccessCount := overlap.MaxEventCount / eventsPerAccess
+	return related.Search{
+		Period: recording.Interval{Start: overlap.Start, End: overlap.End}, Peers: overlap.Peers, Host: overlap.Host,
+		Resources: own.GetSummary().Resources, ExcludedRuns: own.Runs,
+		MaxRunCount: maxRunCount, MaxAccessCount: maxAccessCount - min(own.GetSummary().AccessCount, maxAccessCount),
+	}
+}

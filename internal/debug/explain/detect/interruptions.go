@@ -1,0 +1,92 @@
+package detect
+
+import (
+	"slices"
+	"time"
+
+	"reprise/internal/debug/explain/finding"
+	"reprise/internal/debug/explain/graph"
+	"reprise/internal/debug/inspect"
+	"reprise/internal/model/event"
+)
+
+// A script that makes many requests is nearly always waiting for one. That a signal ended it in such a wait does not make the wait its
+// cause.
+
+// getUsualDuration returns the median duration of the script's earlier waits for requests of the same shape. It is 0 if there were fewer
+// than two.
+func (d *Detector) getUsualDuration(waited *graph.Wait) time.Duration {
+	var durations []time.Duration
+	script := d.GetScriptIndex(waited.Process)
+	if sent := waited.Request; sent != nil {
+		earlier, _ := graph.SplitRequests(d.ByScript[script], sent)
+		for _, other := range earlier {
+			if other.ReplyAccess != 0 && graph.RemoveDigits(other.Text.Sent) == graph.RemoveDigits(sent.Text.Sent) && !other.IsFailed() {
+				durations = append(durations, other.ReplyTime.Sub(other.SendTime))
+			}
+		}
+	}
+	if slices.Sort(durations); len(durations) < 2 {
+		return 0
+	}
+	return durations[(len(durations)-1)/2]
+}
+
+// reviseUsualWait corrects the finding of a wait that had only just begun, or had not lasted much longer than earlier ones.
+func (d *FailureDetector) reviseUsualWait(found *finding.Finding) {
+	waited := found.UnblockedWait
+	if waited == nil || waited.AttemptCount > 1 || found.Kind != finding.Timeout {
+		return
+	}
+	duration, usual := waited.GetDuration(), d.getUsualDuration(waited)
+	if victim := d.FindTerminatedAncestor(waited.Process); found.HasEvidence(finding.EndedInWait) && victim != event.NoParent {
+		if start, end := d.GetLifetime(victim); duration < 2*usual && 2*duration < end.Sub(start) ||
+			duration < graph.TimeTolerance && 8*duration < end.Sub(start) {
+			found.Fault.IsIdleWait = true
+			d.describeTermination(found, waited, victim)
+		}
+	} else if duration < usual {
+		found.AddAssumption(finding.Consistent,
+			"Earlier requests like it had taken longer, so a time limit of the whole job may have ended the wait.")
+	}
+}
+
+// reviseUsualPause corrects the finding of a wait for a child that slept, and not much longer than an earlier child with the same
+// command had run. The time limit was then that of the whole loop.
+func (d *FailureDetector) reviseUsualPause(found *finding.Finding, waited *graph.Wait) {
+	victim := d.FindTerminatedAncestor(waited.Process)
+	if victim == event.NoParent || !waited.HasBlock(inspect.BlockOnChild) || !d.isForSleepingChild(waited) {
+		return
+	}
+	child := d.FindSourceProcess(waited, waited.GetMiddle())
+	isEarlierPause := func(index int) bool {
+		start, end := d.GetLifetime(index)
+		return d.Processes[index].Parent == waited.Process && slices.Equal(d.Processes[index].Argv, d.Processes[child].Argv) &&
+			end.Before(waited.Start) && waited.GetDuration() < 2*end.Sub(start)
+	}
+	if slices.ContainsFunc(d.ListProcessIndexes()[:child], isEarlierPause) {
+		d.describeTermination(found, waited, victim)
+	}
+}
+
+// describeTermination replaces the sentences on the wait of found by one on the end of the process victim. Those on the outcome of a
+// change stay.
+func (d *FailureDetector) describeTermination(found *finding.Finding, waited *graph.Wait, victim int) {
+	start, end := d.GetLifetime(victim)
+	found.SetStatement("%s was %s after %s. At that time %s had only %s.", d.GetProcessName(victim),
+		inspect.FormatEnd(d.Processes[victim].WaitStatus),
+		d.DescribeDuration(start, end), d.GetProcessName(waited.Process), d.DescribeWait(waited))
+	if waited.Request != nil {
+		if change := d.findUnknownOutcome(graph.GetMainOperation(waited.Request)); change != nil {
+			found.Statements = append(found.Statements, change.Statements...)
+		}
+		found.Notes[waited.Request] = "is interrupted"
+	}
+	sender, _ := d.FindSignalSender(victim) // the commands report an unreadable index when they read its edges
+	if sender != nil {
+		found.AddStatement("%s sent it a signal.", d.FormatAccess(sender.Process, sender.Number))
+	}
+	if sender != nil && !d.IsOwn(sender.Process) || sender == nil && d.Processes[victim].Parent == event.NoParent {
+		found.Kind = finding.Killed
+	}
+}

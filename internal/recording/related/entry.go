@@ -1,0 +1,80 @@
+package related
+
+import (
+	"slices"
+	"time"
+
+	"reprise/internal/model/resource"
+	"reprise/internal/recording"
+	"reprise/internal/storage/object"
+)
+
+// MaxClockError is the difference between a host's clock and the stores' beyond which the host's is doubted.
+const MaxClockError = time.Minute
+
+// Entry is one row of an Index.
+type Entry struct {
+	*recording.RunStatus
+	// ClockOffset is by how much the stores' clocks were ahead of the host's when the run ended, or 0 if that is unknown.
+	ClockOffset time.Duration
+}
+
+// ListLifetimes returns the result of ListClockReadings for the time in which the entry was active.
+func (e Entry) ListLifetimes() []recording.Interval {
+	return ListClockReadings(recording.Interval{Start: e.StartTime, End: e.EndTime}, e.ClockOffset)
+}
+
+// ListClockReadings returns interval, and then the same as the stores' clocks would have shown it if that differs.
+// Either may be the true one, since events also arrive late after an outage.
+func ListClockReadings(interval recording.Interval, clockOffset time.Duration) []recording.Interval {
+	if clockOffset.Abs() <= MaxClockError {
+		return []recording.Interval{interval}
+	}
+	return []recording.Interval{interval, {Start: interval.Start.Add(clockOffset), End: interval.End.Add(clockOffset)}}
+}
+
+// HasOverlap reports whether an interval of first and one of second are at most margin apart.
+func HasOverlap(first, second []recording.Interval, margin time.Duration) bool {
+	return slices.ContainsFunc(first, func(a recording.Interval) bool {
+		return slices.ContainsFunc(second, func(b recording.Interval) bool {
+			return a.Start.Sub(b.End) <= margin && b.Start.Sub(a.End) <= margin
+		})
+	})
+}
+
+// Encode returns the fields of the entry that a query reads. A caller of a TreeIndex gets only those.
+func (e Entry) Encode() string {
+	var encoder object.Encoder
+	encoder.PutString(e.Name)
+	for _, moment := range []time.Time{e.StartTime, e.EndTime} {
+		encoder.PutUint(uint64(moment.Unix()))
+		encoder.PutUint(uint64(moment.Nanosecond()))
+	}
+	encoder.PutUint(uint64(e.ClockOffset))
+	for _, flag := range []bool{e.IsClean(), e.IsRunning, e.HasRepeatedScript} {
+		encoder.PutBool(flag)
+	}
+	encoder.PutUint(uint64(len(e.Peers)))
+	for _, peer := range e.Peers {
+		encoder.PutString(peer)
+	}
+	for _, use := range e.Resources {
+		encoder.PutUint(uint64(use))
+	}
+	return string(encoder.Buffer)
+}
+
+func decodeEntry(value string) Entry {
+	decoder := object.Decoder{Buffer: []byte(value)}
+	getTime := func() time.Time { return time.Unix(int64(decoder.GetUint()), int64(decoder.GetUint())) }
+	entry := Entry{RunStatus: &recording.RunStatus{Name: decoder.GetString()}}
+	entry.StartTime, entry.EndTime, entry.ClockOffset = getTime(), getTime(), time.Duration(decoder.GetUint())
+	entry.HasSucceeded, entry.IsRunning, entry.HasRepeatedScript = decoder.GetBool(), decoder.GetBool(), decoder.GetBool()
+	for range decoder.GetUint() {
+		entry.Peers = append(entry.Peers, decoder.GetString())
+	}
+	for len(decoder.Buffer) > 0 {
+		entry.Resources = append(entry.Resources, resource.Use(decoder.GetUint()))
+	}
+	return entry
+}

@@ -1,0 +1,109 @@
+// Package related defines the one relation between runs: two are related if they were active at the same time and used the same
+// peer, file or bound address. Retention keeps the runs that are related to a failure, and why searches them.
+//
+// An Entry says what a run or a start used and when. An Index finds entries by time, a Query selects those that share a key
+// with its Footprint, and a Ranking orders them. FindRuns applies all that to a catalog, and reports what it may have missed.
+// A new kind of key, such as the hash of a database key, needs a change only in Footprint and in the encoding of an Entry.
+package related
+
+import (
+	"fmt"
+	"net/netip"
+	"path"
+	"slices"
+	"strings"
+
+	"reprise/internal/model/resource"
+	"reprise/internal/recording"
+)
+
+const (
+	dnsPort = 53
+	// weakKey is shared by the entries that match only through a parent directory, a socket's file name or a host. They rank last.
+	weakKey = "weak"
+)
+
+// systemSockets are the prefixes of sockets that libc and logging use, whatever a script does.
+var systemSockets = []string{"/dev/log", "/var/run/nscd/", "/run/nscd/", "/run/systemd/", "/var/lib/sss/"}
+
+// Footprint is the set of peers, files and bound addresses that a run or a start has used.
+type Footprint struct {
+	peerKeys  map[string]bool
+	resources resource.Set
+}
+
+// NewFootprint returns the footprint of summary.
+func NewFootprint(summary *recording.Summary) Footprint {
+	peerKeys := map[string]bool{}
+	for _, peer := range summary.Peers {
+		peerKeys[getPeerKey(peer)], peerKeys[getSocketNameKey(peer)] = true, true
+	}
+	delete(peerKeys, "")
+	return Footprint{peerKeys, resource.NewSet(listUses(summary))}
+}
+
+// NewUnknownFootprint returns a footprint that shares a key with every summary that has any.
+func NewUnknownFootprint() Footprint {
+	return Footprint{resources: resource.NewSet([]resource.Use{resource.Any})}
+}
+
+// getPeerKey returns what two runs must have in common to share a peer, or "" if it does not count. A device
+// is one peer on all its ports, but a port of the loopback interface is a service of its own.
+func getPeerKey(peer string) string {
+	address, err := netip.ParseAddrPort(peer)
+	isPrefix := func(prefix string) bool { return strings.HasPrefix(peer, prefix) }
+	switch {
+	case err != nil && slices.ContainsFunc(systemSockets, isPrefix), address.Port() == dnsPort:
+		return ""
+	case err != nil:
+		return peer
+	case address.Addr() == netip.IPv6Loopback(), address.Addr().Unmap().IsUnspecified():
+		return fmt.Sprint("127.0.0.1:", address.Port())
+	case address.Addr().Unmap().IsLoopback():
+		return netip.AddrPortFrom(address.Addr().Unmap(), address.Port()).String()
+	default:
+		return address.Addr().Unmap().String()
+	}
+}
+
+// getSocketNameKey returns a key that all paths of one Unix socket have in common, or "" for another peer.
+func getSocketNameKey(peer string) string {
+	if _, err := netip.ParseAddrPort(peer); err == nil || strings.HasPrefix(peer, "@") || getPeerKey(peer) == "" {
+		return ""
+	}
+	return "*/" + path.Base(peer)
+}
+
+// listUses returns the resources of a run, with the bound addresses that its peers stand for.
+func listUses(summary *recording.Summary) []resource.Use {
+	uses := resource.ResolveRelativePaths(summary.Resources)
+	for _, peer := range summary.Peers {
+		if use, isCounted := resource.NewPeerUse(peer); isCounted {
+			uses = append(uses, use)
+		}
+	}
+	return uses
+}
+
+// ListSharedKeys returns a key for each peer and resource through which the scripts of summary may have raced with those of f.
+func (f Footprint) ListSharedKeys(summary *recording.Summary) (keys []string) {
+	for _, peer := range summary.Peers {
+		if key := getPeerKey(peer); f.peerKeys[key] {
+			keys = append(keys, key)
+		}
+	}
+	uses := listUses(summary)
+	for _, use := range uses {
+		if f.resources.Conflicts(use) {
+			keys = append(keys, fmt.Sprint(use.GetName()))
+		}
+	}
+	if len(keys) > 0 {
+		return keys
+	}
+	hasSameSocketName := func(peer string) bool { return f.peerKeys[getSocketNameKey(peer)] }
+	if slices.ContainsFunc(uses, f.resources.ConflictsThroughParent) || slices.ContainsFunc(summary.Peers, hasSameSocketName) {
+		return []string{weakKey}
+	}
+	return keys
+}

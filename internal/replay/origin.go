@@ -1,0 +1,337 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"reprise/internal/capture/checkpoint"
+	"reprise/internal/capture/shim"
+	"reprise/internal/model/access"
+	"reprise/internal/model/event"
+)
+
+// CheckpointStore keeps the checkpoints that SaveCheckpoints takes. A version is that of the replay shim, whose
+// variables and addresses they contain. A time is on the clock of event.Event.Time.
+type CheckpointStore interface {
+	// ListCheckpoints returns their times in ascending order.
+	ListCheckpoints(script *event.Script, version string) []int64
+	ReadCheckpoint(ctx context.Context, script *event.Script, version string, time int64) ([]byte, error)
+	SaveCheckpoint(ctx context.Context, script *event.Script, version string, time int64, content []byte) error
+}
+
+// Origin says where each process of a replay starts. One that it does not name starts as usual.
+type Origin struct {
+	// Times has the latest checkpoint of each script that has one, by its first process.
+	Times map[int]int64
+	// Warnings say why checkpoints were not used.
+	Warnings []error
+
+	checkpoints map[int]*checkpoint.Process
+	// openAccesses has, by process, the accesses whose Entry precedes its checkpoint and whose Exit follows it.
+	openAccesses map[int][]uint64
+	// skipped has the processes that do not run, with the gap that keeps one from running, or nil if it had ended.
+	skipped map[int]*event.Gap
+}
+
+// IsSkipped reports whether a replay from the origin lacks an access.
+func (o *Origin) IsSkipped(processIndex int, access uint64) bool {
+	_, isSkipped := o.skipped[processIndex]
+	return isSkipped || o.checkpoints[processIndex] != nil && access <= o.checkpoints[processIndex].EnteredCount
+}
+
+// originFinder fills an Origin for one script.
+type originFinder struct {
+	*Origin
+	log       event.Log
+	processes []event.Process
+	// members are the indexes of the script's processes.
+	members []int
+	// isInRange reports whether a recorded time is at or before the requested one.
+	isInRange func(recordedTime int64) bool
+	// savedTime and hasEnded are those of the checkpoint from a replay.
+	savedTime int64
+	hasEnded  map[uint32]bool // by event.ProcessKey.Number
+}
+
+// groupByScript returns the processes of each script, for a result of ExpandSelection.
+func groupByScript(processes []event.Process, selected []int) (scripts [][]int) {
+	positions := map[event.ScriptID]int{}
+	for _, index := range selected {
+		script := processes[index].Key.Script
+		if _, isKnown := positions[script]; !isKnown {
+			positions[script], scripts = len(scripts), append(scripts, nil)
+		}
+		scripts[positions[script]] = append(scripts[positions[script]], index)
+	}
+	return scripts
+}
+
+// FindOrigin returns the last checkpoints at or before instant, or for the zero time the last of all.
+func FindOrigin(ctx context.Context, log event.Log, store CheckpointStore, selected []int, instant time.Time) (*Origin, error) {
+	origin := &Origin{Times: map[int]int64{}, checkpoints: map[int]*checkpoint.Process{}, openAccesses: map[int][]uint64{}, skipped: map[int]*event.Gap{}}
+	processes := log.ListProcesses()
+	for _, members := range groupByScript(processes, selected) {
+		clock := access.NewClock(log, processes[members[0]].Script)
+		finder := &originFinder{Origin: origin, log: log, processes: processes, members: members,
+			isInRange: func(recordedTime int64) bool {
+				return instant.IsZero() || !clock.GetWallTime(recordedTime).After(instant)
+			}}
+		finder.loadSavedCheckpoint(ctx, store)
+		for _, index := range members {
+			err := errors.Join(finder.loadRecordedCheckpoint(ctx, index), finder.skipIfPassed(ctx, index))
+			if err == nil && len(selected) > 1 { // one process has no gates
+				err = finder.findOpenAccesses(ctx, index)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("find a checkpoint of %s: %w", processes[index].Name, err)
+			}
+		}
+	}
+	return origin, ctx.Err()
+}
+
+// loadSavedCheckpoint passes over those that cannot be read, since they are derived data.
+func (f *originFinder) loadSavedCheckpoint(ctx context.Context, store CheckpointStore) {
+	root := &f.processes[f.members[0]]
+	for _, savedTime := range slices.Backward(store.ListCheckpoints(root.Script, shim.ReplayImage.GetVersion())) {
+		if !f.isInRange(savedTime) {
+			continue
+		}
+		saved, err := decodeCheckpoint(store.ReadCheckpoint(ctx, root.Script, shim.ReplayImage.GetVersion(), savedTime))
+		if err != nil {
+			f.Warnings = append(f.Warnings, fmt.Errorf("a checkpoint of %s is not used: %w", root.Name, err))
+			continue
+		}
+		if restored, isCovered := f.matchProcesses(saved); isCovered && !f.lacksProcess(ctx, saved, savedTime, restored) {
+			f.Times[f.members[0]], f.savedTime, f.hasEnded = savedTime, savedTime, map[uint32]bool{}
+			for _, number := range saved.EndedNumbers {
+				f.hasEnded[number] = true
+			}
+			for index, process := range restored {
+				f.checkpoints[index] = process
+			}
+			return
+		}
+	}
+}
+
+// lacksProcess reports whether a checkpoint omits a process that was alive and had lost no event. It was then
+// taken from an earlier recording of the run, which had no event of that process, or by an earlier release.
+func (f *originFinder) lacksProcess(ctx context.Context, saved *checkpoint.Script, savedTime int64, restored map[int]*checkpoint.Process) bool {
+	hasEnded := map[uint32]bool{}
+	for _, number := range saved.EndedNumbers {
+		hasEnded[number] = true
+	}
+	return slices.ContainsFunc(f.members, func(index int) bool {
+		summary := &f.processes[index]
+		if restored[index] != nil || hasEnded[summary.Key.Number] || !summary.Recorded || f.hasGapBefore(ctx, index, savedTime) {
+			return false
+		}
+		parent := restored[summary.Parent]
+		return summary.Parent == event.NoParent || hasEnded[f.processes[summary.Parent].Key.Number] || parent != nil && parent.EnteredCount >= summary.ForkAccess
+	})
+}
+
+// hasGapBefore reports whether a process has a gap, and no event between instant and that gap.
+func (f *originFinder) hasGapBefore(ctx context.Context, index int, instant int64) bool {
+	gaps := f.processes[index].Gaps
+	if len(gaps) == 0 || gaps[0].Kind == event.GapStillRunning {
+		return false
+	}
+	lastTime, err := readEndTime(ctx, f.log, index, gaps[0].EventIndex)
+	return err == nil && lastTime < instant
+}
+
+func decodeCheckpoint(encoded []byte, err error) (*checkpoint.Script, error) {
+	if err != nil {
+		return nil, err
+	}
+	return checkpoint.Decode(encoded)
+}
+
+// matchProcesses returns the saved processes by index. isCovered is false if the recording is an earlier one of the run, which ends before them.
+func (f *originFinder) matchProcesses(saved *checkpoint.Script) (matched map[int]*checkpoint.Process, isCovered bool) {
+	matched = map[int]*checkpoint.Process{}
+	for _, process := range saved.Processes {
+		position := slices.IndexFunc(f.members, func(index int) bool { return f.processes[index].Key.Number == process.Number })
+		if position < 0 || process.NextIndex > f.processes[f.members[position]].EventCount {
+			return nil, false
+		}
+		matched[f.members[position]] = process
+	}
+	return matched, true
+}
+
+// loadRecordedCheckpoint finds the checkpoint that follows the last gap in range, unless the process starts after that gap anyway.
+func (f *originFinder) loadRecordedCheckpoint(ctx context.Context, index int) error {
+	summary := &f.processes[index]
+	for _, gap := range slices.Backward(summary.Gaps) {
+		if saved := f.checkpoints[index]; f.hasEnded[summary.Key.Number] || saved != nil && saved.NextIndex > gap.EventIndex {
+			return nil
+		}
+		if gap.Kind != event.GapOverflow {
+			continue
+		}
+		marker, err := f.findMarker(ctx, index, gap)
+		if err != nil {
+			return err
+		} else if marker == nil {
+			continue
+		}
+		saved, err := decodeCheckpoint(f.log.ReadBlob(ctx, event.Hash(marker.Buffers.Find(event.RoleFileContent|event.RoleReference))))
+		if err == nil && (len(saved.Processes) != 1 || saved.Processes[0].RecordShim == nil || saved.Processes[0].NextIndex <= gap.EventIndex || saved.Processes[0].NextIndex > marker.Index) {
+			err = fmt.Errorf("it is not that of one recorded process between the events %d and %d", gap.EventIndex, marker.Index)
+		}
+		if err != nil {
+			f.Warnings = append(f.Warnings, fmt.Errorf("a checkpoint of %s is not used: %w", summary.Name, err))
+			continue
+		}
+		f.checkpoints[index], f.Times[f.members[0]] = saved.Processes[0], max(f.Times[f.members[0]], saved.Processes[0].Time)
+		return nil
+	}
+	return nil
+}
+
+// maxMarkerDistance bounds the events between a gap and its checkpoint, which the agent requests within seconds.
+const maxMarkerDistance = 20_000_000
+
+// findMarker returns the event.CallCheckpoint between a gap and the next, or nil. That is also the result if the gap ends out of range.
+func (f *originFinder) findMarker(ctx context.Context, index int, gap event.Gap) (marker *event.Event, err error) {
+	isGapInRange := false
+	err = scanEvents(ctx, f.log, index, gap.EventIndex, func(e *event.Event) bool {
+		if !isGapInRange && e.Time != 0 {
+			if isGapInRange = f.isInRange(e.Time); !isGapInRange {
+				return false
+			}
+		}
+		if isMarker(e) {
+			marker = new(*e)
+		}
+		return marker == nil && (e.Kind != event.KindGap || e.Index == gap.EventIndex) && e.Index < gap.EventIndex+maxMarkerDistance
+	})
+	return marker, err
+}
+
+// isMarker reports whether an event refers to a recorded checkpoint.
+func isMarker(e *event.Event) bool {
+	return e.Call == event.CallCheckpoint && len(e.Buffers.Find(event.RoleFileContent|event.RoleReference)) == len(event.Hash{})
+}
+
+// ListCheckpointedProcesses returns the indexes of the processes whose memory the recording holds. A checkpoint always follows a gap.
+func ListCheckpointedProcesses(ctx context.Context, log event.Log) (indexes []int, err error) {
+	for index, summary := range log.ListProcesses() {
+		if len(summary.Gaps) == 0 || summary.Gaps[0].EventIndex >= summary.EventCount {
+			continue
+		}
+		err := scanEvents(ctx, log, index, summary.Gaps[0].EventIndex, func(e *event.Event) bool {
+			if isMarker(e) {
+				indexes = append(indexes, index)
+			}
+			return !isMarker(e)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("find the checkpoints of %s: %w", summary.Name, err)
+		}
+	}
+	return indexes, nil
+}
+
+// skipIfPassed skips a process without a checkpoint that the replay cannot create, because it starts after that.
+func (f *originFinder) skipIfPassed(ctx context.Context, index int) error {
+	summary := &f.processes[index]
+	isPassed := f.hasEnded != nil
+	if summary.Parent != event.NoParent {
+		_, isPassed = f.skipped[summary.Parent]
+		isPassed = isPassed || f.checkpoints[summary.Parent] != nil && f.checkpoints[summary.Parent].EnteredCount >= summary.ForkAccess
+		// The real parent of a lost descendant is not known.
+		isPassed = isPassed || summary.Key.Number == 0 && f.Times[f.members[0]] != 0
+	}
+	if f.checkpoints[index] != nil || !isPassed {
+		return nil
+	}
+	if f.skipped[index] = nil; f.hasEnded[summary.Key.Number] || !summary.Recorded { // a replay never runs an unrecorded program
+		return nil
+	}
+	endTime, err := readEndTime(ctx, f.log, index, summary.EventCount)
+	if summary.WaitStatus == event.UnknownStatus || endTime == 0 || endTime > f.findStartTime(index) {
+		f.skipped[index] = &event.Gap{Kind: event.GapOverflow, FirstAccess: 1, AccessCount: event.UnknownCount, Detail: "a gap precedes the start of the replay, and this process has no checkpoint after it"}
+		if len(summary.Gaps) == 1 && summary.Gaps[0].Kind != event.GapOverflow && f.hasGapBefore(ctx, index, f.savedTime) {
+			f.skipped[index] = &summary.Gaps[0]
+		}
+	}
+	return err
+}
+
+// findStartTime returns the time from which the nearest ancestor with a checkpoint is replayed.
+func (f *originFinder) findStartTime(index int) int64 {
+	for ; index != event.NoParent; index = f.processes[index].Parent {
+		if saved := f.checkpoints[index]; saved != nil {
+			return max(saved.Time, f.savedTime)
+		}
+	}
+	return f.savedTime
+}
+
+// findOpenAccesses reads the first Entry or Exit of each thread after the checkpoint of a process, if it has one.
+func (f *originFinder) findOpenAccesses(ctx context.Context, index int) error {
+	saved := f.checkpoints[index]
+	if saved == nil {
+		return nil
+	}
+	unseenThreads := map[uint32]bool{}
+	for _, live := range saved.Threads {
+		unseenThreads[live.Number] = true
+	}
+	return scanEvents(ctx, f.log, index, saved.NextIndex, func(e *event.Event) bool {
+		if e.Kind == event.KindExit && e.Access <= saved.EnteredCount {
+			f.openAccesses[index] = append(f.openAccesses[index], e.Access)
+		}
+		if e.Kind == event.KindEntry || e.Kind == event.KindExit {
+			delete(unseenThreads, e.Thread)
+		}
+		return len(unseenThreads) > 0
+	})
+}
+
+// readEndTime returns the time of the last event before eventCount that has one, if that is near, and otherwise 0.
+func readEndTime(ctx context.Context, log event.Log, index int, eventCount uint64) (endTime int64, err error) {
+	const maxDistance = 4096
+	err = scanEvents(ctx, log, index, eventCount-min(eventCount, maxDistance), func(e *event.Event) bool {
+		if e.Index < eventCount {
+			endTime = max(endTime, e.Time)
+		}
+		return e.Index < eventCount
+	})
+	return endTime, err
+}
+
+// scanEvents passes the events of a process from firstIndex on to visit, until that returns false. It reuses their memory.
+func scanEvents(ctx context.Context, log event.Log, index int, firstIndex uint64, visit func(*event.Event) bool) error {
+	reader, err := event.OpenBlocks(ctx, log, index, firstIndex)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	for events := make([]event.Event, 256); ; {
+		block, err := reader.ReadBlock()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		for err == nil && block.CountRemaining() > 0 {
+			var count int
+			count, err = block.DecodeEvents(events)
+			for position := range events[:count] {
+				if !visit(&events[position]) {
+					return nil
+				}
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package replay
+
+import "reprise/internal/model/descriptor"
+
+// WriteNotice describes a write that has been verified, and whose output may still wait for another process of its script.
+type WriteNotice struct {
+	Script, Process, Access uint32
+	// Time is on the clock of the host. CommonTime is within ClockError nanoseconds of that instant.
+	Time, CommonTime int64
+	ClockError       uint32
+	Host             uint16
+}
+
+// OutputQueue orders the output of scripts that run in different sessions, as one session does. It is not safe for concurrent use.
+type OutputQueue struct {
+	WriteOutput func(scriptIndex int, stream descriptor.Stream, content []byte) error
+
+	merger  outputMerger
+	scripts map[int]*queuedScript
+}
+
+// queuedScript has the contents of its first pending chunks in released.
+type queuedScript struct {
+	scriptOutput
+	released []Output
+}
+
+// SetOrder passes on Options.IsOrdered.
+func (q *OutputQueue) SetOrder(options *Options) { q.merger.isOrdered = options.IsOrdered }
+
+func (q *OutputQueue) getScript(scriptIndex int) *queuedScript {
+	if q.scripts == nil {
+		q.scripts = map[int]*queuedScript{}
+	}
+	if q.scripts[scriptIndex] == nil {
+		q.scripts[scriptIndex] = &queuedScript{scriptOutput: scriptOutput{scriptIndex: scriptIndex, outputMerger: &q.merger}}
+	}
+	return q.scripts[scriptIndex]
+}
+
+// AddNotice takes the writes in an order that honors the gates.
+func (q *OutputQueue) AddNotice(notice WriteNotice) {
+	q.getScript(int(notice.Script)).insertChunk(outputChunk{time: notice.Time, process: int(notice.Process), access: uint64(notice.Access)}, notice)
+}
+
+// AddOutput takes the output of each script in its order, and writes what nothing can still precede. A notice may be missing.
+func (q *OutputQueue) AddOutput(scriptIndex int, stream descriptor.Stream, content []byte) error {
+	script := q.getScript(scriptIndex)
+	if script.released = append(script.released, Output{Stream: stream, Content: content}); len(script.released) > len(script.pending) {
+		q.AddNotice(WriteNotice{Script: uint32(scriptIndex)})
+	}
+	return q.writeReleased()
+}
+
+func (q *OutputQueue) writeReleased() error {
+	for len(q.merger.waiting) > 0 {
+		script := q.scripts[q.merger.selectEarliest().scriptIndex]
+		if len(script.released) == 0 {
+			break
+		}
+		next := script.released[0]
+		script.released[0], script.released = Output{}, script.released[1:]
+		script.setPending(script.pending[1:])
+		if err := q.WriteOutput(script.scriptIndex, next.Stream, next.Content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FlushOutput drops the notices whose output has not arrived, and writes the rest.
+func (q *OutputQueue) FlushOutput() error {
+	for _, script := range q.scripts {
+		script.setPending(script.pending[:len(script.released)])
+	}
+	return q.writeReleased()
+}

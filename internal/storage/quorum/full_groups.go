@@ -1,0 +1,136 @@
+package quorum
+
+// New data avoids a group that is full, so that adding a group helps a fleet whose others are. A stream stays in the group
+// of its first request: one store may accept that, and a removal would not find this copy if the stream went on in another group.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"reprise/internal/base/retry"
+	"reprise/internal/base/stall"
+	"reprise/internal/storage/object"
+	"reprise/internal/storage/storerpc"
+)
+
+// isFull reports whether two stores refused new data in their latest status.
+func (g *group) isFull() bool {
+	fullCount := 0
+	for _, member := range g.members {
+		if member.isFull.Load() {
+			fullCount++
+		}
+	}
+	return fullCount >= 2
+}
+
+// isRoomKnown reports whether two stores have given the same answer on whether they are full, after startTime.
+func (g *group) isRoomKnown(startTime time.Time) bool {
+	counts := map[bool]int{}
+	for _, member := range g.members {
+		if statusTime := member.statusTime.Load(); statusTime != nil && statusTime.After(startTime) {
+			counts[member.isFull.Load()]++
+		}
+	}
+	return max(counts[true], counts[false]) >= 2
+}
+
+// trySelectGroup selects the group of a stream that has sent nothing, and reports whether that is final. The caller holds w.mutex.
+func (w *StreamWriter) trySelectGroup() bool {
+	w.group = selectGroupAmong(w.client.listGroupsWithRoom(), w.placementKey)
+	// The only configured group is asked too, since its status may name another. A status may also arrive during this call.
+	w.needsRoomCheck = !w.group.isRoomKnown(time.Time{}) || !slices.Contains(w.client.listGroupsWithRoom(), w.group)
+	return !w.needsRoomCheck
+}
+
+// waitForGroupWithRoom needs no timeout: a group saves nothing unless two of its stores answer and have room.
+func (w *StreamWriter) waitForGroupWithRoom() {
+	for delay := time.Duration(0); ; delay = retry.GetNextDelay(delay) {
+		time.Sleep(delay)
+		w.client.probeRoom(context.Background(), w.group, w.client.timeout) // only this goroutine changes w.group
+		w.mutex.Lock()
+		isDone := w.err != nil || w.trySelectGroup()
+		if w.err == nil {
+			w.scheduleRequests()
+		}
+		w.mutex.Unlock()
+		if isDone {
+			return
+		}
+	}
+}
+
+// listGroupsWithRoom returns the writable groups that are not known to be full, or all of them if each is.
+func (c *Client) listGroupsWithRoom() []*group {
+	writable := *c.groupSet.writable.Load()
+	if groups := slices.DeleteFunc(slices.Clone(writable), (*group).isFull); len(groups) > 0 {
+		return groups
+	}
+	return writable
+}
+
+// ListStoresForNewData is GetStoreNames without the full groups that new data avoids. It is as current as the calls of GetStatus.
+func (c *Client) ListStoresForNewData() (names []string) {
+	for _, group := range c.listGroupsWithRoom() {
+		for _, member := range group.members {
+			names = append(names, member.name)
+		}
+	}
+	return names
+}
+
+// listFullGroupsLast returns all groups, starting with the one in which key is written now.
+func (c *Client) listFullGroupsLast(key object.Key) []*group {
+	var withRoom, full []*group
+	for _, group := range c.listGroupsFrom(selectGroupAmong(c.listGroupsWithRoom(), key)) {
+		if group.isFull() {
+			full = append(full, group)
+		} else {
+			withRoom = append(withRoom, group)
+		}
+	}
+	return append(withRoom, full...)
+}
+
+// probeRoom updates g.isFull for a client that does not ask for the status regularly. If only two stores
+// are full, a write would take a whole timeout to fail, and leave a copy on the third.
+func (c *Client) probeRoom(ctx context.Context, g *group, timeout time.Duration) {
+	const maxStatusAge = 10 * time.Second
+	g.probeMutex.Lock()
+	defer g.probeMutex.Unlock()
+	if g.isRoomKnown(time.Now().Add(-maxStatusAge)) || time.Since(g.probeEndTime) < retry.MaxDelay/4 {
+		return
+	}
+	ctx, cancel := stall.WithTimeout(ctx, timeout)
+	defer cancel()
+	defer func() { g.probeEndTime = time.Now() }()
+	results := make(chan bool, GroupSize)
+	for _, member := range g.members {
+		go func() {
+			_, _ = c.GetStatus(ctx, member.name) // the write reports a failure
+			results <- member.isFull.Load()
+		}()
+	}
+	for counts := map[bool]int{}; max(counts[true], counts[false]) < 2; {
+		counts[<-results]++
+	}
+}
+
+// putInGroupWithRoom is putObject in the first group that does not refuse the object as full.
+func (c *Client) putInGroupWithRoom(ctx context.Context, key object.Key, write writeFunc) error {
+	for groups := slices.Clone(c.listGroupsWithRoom()); ; {
+		selected := selectGroupAmong(groups, key)
+		if len(groups) == 1 {
+			return c.putObject(ctx, selected, key, write)
+		}
+		c.probeRoom(ctx, selected, c.timeout/10)
+		if !selected.isFull() {
+			if err := c.putObject(ctx, selected, key, write); !errors.Is(err, storerpc.CodeFull) {
+				return err
+			}
+		}
+		groups = slices.DeleteFunc(groups, func(other *group) bool { return other == selected })
+	}
+}
