@@ -74,10 +74,10 @@ func TestKnownIssues(t *testing.T) {
 }
 
 func TestManualListsEachKnownIssue(t *testing.T) {
-	page := readText(t, "../../docs/known-issues.md")
+	page := readText(t, "../../README.md")
 	for _, directory := range listDirectories(t) {
 		if name := filepath.Base(directory); !strings.Contains(page, "`"+name+"`") {
-			t.Errorf("docs/known-issues.md lacks %s", name)
+			t.Errorf("README.md lacks %s", name)
 		}
 	}
 }
