@@ -3,7 +3,6 @@ package ring
 import (
 	"slices"
 	"sync/atomic"
-	"unsafe"
 )
 
 // RequestCheckpoint makes a process serve a request at its next call: for a fork that sends the token to
@@ -27,28 +26,16 @@ func (r *Reader) WithdrawCheckpointRequest() (processNumber uint32) {
 	return processNumber
 }
 
-// dueList has the numbers of the processes that lack a checkpoint after their last overflow, and zeros.
-// It ends the control page. Only the agent uses it, so that the next agent can take those checkpoints.
-type dueList [64]uint32
-
-const dueListOffset = HeaderSize - unsafe.Sizeof(dueList{})
-
-var _ [dueListOffset - unsafe.Sizeof(Header{})]struct{} // the two do not overlap
-
-func (r *Reader) getDueList() []uint32 {
-	return (*dueList)(unsafe.Add(unsafe.Pointer(r.mapping.GetHeader()), dueListOffset))[:]
-}
-
 // IsCheckpointDue returns what any Reader of the ring has last passed to SetCheckpointDue.
 func (r *Reader) IsCheckpointDue(processNumber uint32) (isDue bool) {
-	r.mapping.catchFault(func() { isDue = slices.Contains(r.getDueList(), processNumber) })
+	r.mapping.catchFault(func() { isDue = slices.Contains(r.mapping.getReaderState().dueProcesses[:], processNumber) })
 	return isDue
 }
 
 // SetCheckpointDue has no effect on a process that does not fit in the list.
 func (r *Reader) SetCheckpointDue(processNumber uint32, isDue bool) {
 	r.mapping.catchFault(func() {
-		numbers := r.getDueList()
+		numbers := r.mapping.getReaderState().dueProcesses[:]
 		if index := slices.Index(numbers, processNumber); index >= 0 && !isDue {
 			numbers[index] = 0
 		} else if freeIndex := slices.Index(numbers, 0); index < 0 && isDue && freeIndex >= 0 {

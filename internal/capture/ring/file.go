@@ -181,23 +181,49 @@ type Position struct {
 	AccessCount uint64 // the entries before it
 }
 
-// The padding of a ChunkHeader ends with a checkpoint: the Position up to which the
-// process's events are durable. Only the agent uses it, to resume after a restart.
-// Process.StartTime precedes it.
-const (
-	checkpointOffset = ChunkHeaderSize - unsafe.Sizeof(Position{})
-	startTimeOffset  = checkpointOffset - unsafe.Sizeof(int64(0))
+// controlPage is the layout of the first HeaderSize bytes. Only the agent uses the fields after the padding,
+// to resume after a restart, so they keep their offsets when the Header grows.
+type controlPage struct {
+	_ Header
+	_ [HeaderSize - unsafe.Sizeof(Header{}) - unsafe.Sizeof(readerState{})]byte
+	readerState
+}
+
+type readerState struct {
+	// dueProcesses has the numbers of the processes that lack a checkpoint after their last overflow, and zeros.
+	dueProcesses [60]uint32
+	held         heldChunks
+}
+
+// chunkPrefix is the layout of the first ChunkHeaderSize bytes of a chunk, on the same principle.
+type chunkPrefix struct {
+	_ ChunkHeader
+	_ [ChunkHeaderSize - unsafe.Sizeof(ChunkHeader{}) - unsafe.Sizeof(processState{})]byte
+	processState
+}
+
+type processState struct {
+	startTime int64 // Process.StartTime
+	// checkpoint is the position up to which the process's events are durable.
+	checkpoint Position
+}
+
+var (
+	_ [HeaderSize]byte      = [unsafe.Sizeof(controlPage{})]byte{}
+	_ [ChunkHeaderSize]byte = [unsafe.Sizeof(chunkPrefix{})]byte{}
 )
 
-var _ [startTimeOffset - unsafe.Sizeof(ChunkHeader{})]byte // the two do not overlap
-
-func (m Mapping) getStartTime(chunk int) *int64 {
-	return (*int64)(unsafe.Add(unsafe.Pointer(m.GetChunkHeader(chunk)), startTimeOffset))
+func (m Mapping) getReaderState() *readerState {
+	return &(*controlPage)(unsafe.Pointer(m.GetHeader())).readerState
 }
 
-func (m Mapping) getCheckpoint(chunk int) *Position {
-	return (*Position)(unsafe.Add(unsafe.Pointer(m.GetChunkHeader(chunk)), checkpointOffset))
+func (m Mapping) getProcessState(chunk int) *processState {
+	return &(*chunkPrefix)(unsafe.Pointer(m.GetChunkHeader(chunk))).processState
 }
+
+func (m Mapping) getStartTime(chunk int) *int64 { return &m.getProcessState(chunk).startTime }
+
+func (m Mapping) getCheckpoint(chunk int) *Position { return &m.getProcessState(chunk).checkpoint }
 
 // storeCheckpoint leaves either position or, if the agent is killed meanwhile, an
 // EventCount of 0, which stands for no checkpoint.
@@ -215,19 +241,11 @@ func (m Mapping) freeChunk(chunk int) {
 	atomic.AndUint64(&m.GetHeader().Claimed[chunk/64], ^(uint64(1) << (chunk % 64)))
 }
 
-// heldChunks are the bits of Header.Claimed that Trim has set. They end the padding of the Header, and only the agent uses them.
+// heldChunks are the bits of Header.Claimed that Trim has set.
 type heldChunks struct{ word, mask uint64 }
-
-const heldChunksOffset = HeaderSize - unsafe.Sizeof(heldChunks{})
-
-var _ [heldChunksOffset - unsafe.Sizeof(Header{})]byte // the two do not overlap
-
-func (m Mapping) getHeldChunks() *heldChunks {
-	return (*heldChunks)(unsafe.Pointer(&m[heldChunksOffset]))
-}
 
 // releaseHeldChunks forgets the chunks first, so that no later agent frees one that the shim has claimed since.
 func (m Mapping) releaseHeldChunks() {
-	held := m.getHeldChunks()
+	held := &m.getReaderState().held
 	atomic.AndUint64(&m.GetHeader().Claimed[held.word%(ChunkCount/64)], ^atomic.SwapUint64(&held.mask, 0))
 }

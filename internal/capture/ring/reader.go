@@ -199,7 +199,7 @@ func (r *Reader) trimChunks(start, end int) (isTrimmed bool) {
 		claimed := mask &^ atomic.OrUint64(word, mask)
 		isTrimmed = claimed == mask
 		atomic.AndUint64(&r.mapping.GetHeader().Allocated[start/64], ^claimed)
-		held := r.mapping.getHeldChunks()
+		held := &r.mapping.getReaderState().held
 		held.word = uint64(start / 64)
 		atomic.StoreUint64(&held.mask, claimed)
 		for remaining := claimed; remaining != 0; {
@@ -215,4 +215,16 @@ func (r *Reader) trimChunks(start, end int) (isTrimmed bool) {
 }
 
 // RecoverFromTrim frees the chunks that an agent held when it was killed in Trim. No other Reader may be in use.
-func (r *Reader) RecoverFromTrim() { r.mapping.catchFault(r.mapping.releaseHeldChunks) }
+// It frees none that a process has initialized: an agent of 0.3.0 may have written process numbers over the heldChunks.
+func (r *Reader) RecoverFromTrim() {
+	r.mapping.catchFault(func() {
+		held := &r.mapping.getReaderState().held
+		for remaining := held.mask; remaining != 0; remaining &= remaining - 1 {
+			offset := bits.TrailingZeros64(remaining)
+			if atomic.LoadUint32(&r.mapping.GetChunkHeader(int(held.word%(ChunkCount/64))*64+offset).State) != ChunkFree {
+				held.mask &^= 1 << offset
+			}
+		}
+		r.mapping.releaseHeldChunks()
+	})
+}

@@ -68,3 +68,41 @@ func TestChunksOfInterruptedTrimAreFreedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestTrimMakesNoCheckpointDue(t *testing.T) {
+	const chunk = 64
+	f := startFixture(t, ring.ChunkCount)
+	f.mapping.GetHeader().Claimed[0] |= 1 << (chunk - 1)
+	f.mapping.GetHeader().Claimed[1] |= 1
+	*f.mapping.GetChunkHeader(chunk) = ring.ChunkHeader{State: ring.ChunkClosed, Process: 2, FirstRecordOffset: ring.NoRecord} // of a failed fork
+	for _, process := range f.reader.ListProcesses() {
+		process.ReadEvent()
+	}
+	f.reader.Trim()
+	// The chunk below is used, so the next Trim ends in word 1 of Claimed.
+	*f.mapping.GetChunkHeader(chunk - 1) = ring.ChunkHeader{State: ring.ChunkOpen, Process: 3, FirstRecordOffset: ring.NoRecord}
+	f.reader.ListProcesses()
+	if f.reader.Trim(); f.reader.IsCheckpointDue(1) {
+		t.Error("process 1 needs a checkpoint after a Trim, although it had no overflow")
+	}
+}
+
+func TestDueCheckpointsFreeNoChunk(t *testing.T) {
+	for name, writeNumbers := range map[string]func(*fixture){
+		"this release": func(f *fixture) {
+			for number := range uint32(100) {
+				f.reader.SetCheckpointDue(max(1, (62-number)*64), true)
+			}
+		},
+		"0.3.0": func(f *fixture) {
+			binary.LittleEndian.PutUint32(f.mapping[ring.HeaderSize-16:], 128)
+			binary.LittleEndian.PutUint32(f.mapping[ring.HeaderSize-8:], 1)
+		},
+	} {
+		f := startFixture(t, ring.ChunkCount)
+		writeNumbers(f)
+		if f.reader.RecoverFromTrim(); f.mapping.GetHeader().Claimed[0]&1 == 0 {
+			t.Errorf("after the due checkpoints of %s, the chunk of the running root process is free", name)
+		}
+	}
+}
