@@ -237,8 +237,10 @@ OUT_OF_LINE void exit_thread(struct record_thread *thread, uint64_t status) {
     exit_process(thread, status);
   if (thread->preempt_timer)
     INVOKE(SYS_timer_delete, thread->preempt_timer - 1);
-  if (thread->pending_signal)
-    INVOKE(SYS_kill, INVOKE(SYS_getpid, 0), thread->pending_signal);
+  // A seccomp filter may have failed gettid, and kill takes an ID below 1 for many processes.
+  if (thread->pending_signal && thread->id > 0 &&
+      INVOKE(SYS_rt_sigqueueinfo, thread->id, thread->pending_signal, &thread->pending_info))
+    INVOKE(SYS_kill, thread->id, thread->pending_signal);
   set_pending_signal(thread, 0);
   if (thread->exit_futex)
     release_futex(thread->exit_futex, 0);

@@ -13,7 +13,7 @@ _Static_assert(sizeof first_thread <= INITIAL_THREAD_SIZE, "entry.S reserves the
 // As in the kernel, an exec that fails after the old program is gone kills the process.
 static long exit_on_error(long result) {
   if (is_error(result)) {
-    INVOKE(SYS_kill, INVOKE(SYS_getpid, 0), SIGSEGV);
+    INVOKE(SYS_tkill, INVOKE(SYS_gettid, 0), SIGSEGV); // unlike kill, it rejects an ID below 1
     INVOKE(SYS_exit_group, 126);
   }
   return result;
