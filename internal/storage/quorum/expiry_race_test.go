@@ -165,6 +165,9 @@ func (f *faultFixture) startInterruptedCopy(isAccepted bool) (maintainer, pinner
 	requireSuccess(t, f.client.PutRecord(t.Context(), "run", "record", []byte("data")))
 	f.WaitUntilReplicated()
 	finishExpiry = sync.OnceValue(f.startPausedExpiry(isAccepted))
+	if !isAccepted {
+		f.WaitUntilReplicated() // a store refuses the expiry only if it has received the intent before the pin
+	}
 	pinner = f.NewConfiguredClient(quorum.Config{Groups: f.Groups, Identity: f.IssueIdentity("reader", pki.RoleReader), Timeout: time.Second})
 	f.WaitUntil("a pin is saved and not confirmed", func() bool { return errors.Is(pinner.Pin(t.Context(), "run"), quorum.ErrExpiring) })
 	f.WaitUntilReplicated()
