@@ -335,7 +335,8 @@ func (s *stream) finishUpload(saved *upload) {
 	for _, onFinished := range saved.onFinished {
 		onFinished(!saved.isDamaged)
 	}
-	if s.origin.Load() == nil || s.isAdmissions {
+	// The earlier origin may have been removed. What was saved since then has its own fate: it can be pinned, or removed again.
+	if origin := s.origin.Load(); origin == nil || *origin != s.name && (s.isAdmissions || saved.endLength > 0) {
 		s.origin.Store(new(s.name))
 	}
 	s.metrics.saveDelay.observeAccesses(saved.accessTimes, ring.GetMonotonicTime())
