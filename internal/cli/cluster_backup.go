@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,14 +62,17 @@ of DIRECTORY/GROUP, and start them.`,
 
 // writeBackups returns the backups that are finished, also if another has failed.
 func writeBackups(ctx context.Context, client *quorum.Client, outputDirectory, storeName string) ([]backupRow, error) {
-	_ = client.RefreshGroups(ctx) // the backup of a group that does not answer fails below
+	listErr := client.RefreshGroups(ctx) // the groups that are known are copied anyway
+	if listErr != nil {
+		listErr = fmt.Errorf("the backup may lack a group, since the list of groups is not confirmed: %w", listErr)
+	}
 	groups := client.GetGroups()
 	if storeName != "" {
 		group, isFound := storerpc.FindGroupOfStore(groups, storeName)
 		if !isFound {
-			return nil, newUsageError("no group has a store named %q", storeName)
+			return nil, cmp.Or(listErr, newUsageError("no group has a store named %q", storeName))
 		}
-		groups = []quorum.Group{group}
+		groups, listErr = []quorum.Group{group}, nil
 	}
 	rows, failures := make([]backupRow, len(groups)), make([]error, len(groups))
 	var backups sync.WaitGroup
@@ -81,11 +85,32 @@ func writeBackups(ctx context.Context, client *quorum.Client, outputDirectory, s
 				failures[index] = fmt.Errorf("back up group %s: %w", group.Name, err)
 				return
 			}
-			rows[index] = backupRow{options.Directory, manifest}
+			if rows[index] = (backupRow{options.Directory, manifest}); !manifest.IsVerified && storeName == "" {
+				failures[index] = fmt.Errorf("the backup of group %s is not verified", group.Name)
+			}
 		})
 	}
 	backups.Wait()
+	failures = append(failures, listErr, reportOmittedQuarantines(ctx, client, groups))
 	return slices.DeleteFunc(rows, func(row backupRow) bool { return row.Directory == "" }), errors.Join(failures...)
+}
+
+// reportOmittedQuarantines names the quarantines of groups, which no backup has. One with a pinned run is an error.
+func reportOmittedQuarantines(ctx context.Context, client *quorum.Client, groups []quorum.Group) error {
+	runs, _ := client.ListQuarantined(ctx) // a backup does not need every store
+	runs = slices.DeleteFunc(runs, func(run quorum.QuarantinedRun) bool {
+		_, isFound := storerpc.FindGroupOfStore(groups, run.StoreName)
+		return !isFound
+	})
+	if len(runs) == 0 {
+		return nil
+	}
+	message := fmt.Sprintf("the backup omits the %d runs that 'reprise cluster quarantine' lists", len(runs))
+	if index := slices.IndexFunc(runs, func(run quorum.QuarantinedRun) bool { return run.IsPinned }); index >= 0 {
+		return fmt.Errorf("%s, of which %q is pinned: restore or discard them", message, runs[index].Run)
+	}
+	printNotice(message)
+	return nil
 }
 
 func printBackups(output io.Writer, rows []backupRow, isJSON bool) error {

@@ -92,3 +92,17 @@ func TestOnlyAnAdministratorBacksUpAFleet(t *testing.T) {
 		t.Errorf("the replay printed %q, expected %q", actual, expected)
 	}
 }
+
+func TestBackupFailsUnlessTheStoresConfirmTheListOfGroups(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t)
+	cluster.KillNode("store2")
+	cluster.KillNode("store3")
+	result := cluster.RunCommand("cluster", "backup", "-o", t.TempDir())
+	if result.ExitStatus != 4 || !strings.Contains(result.Stderr, "may lack a group") || !strings.Contains(result.Stderr, "not verified") {
+		t.Errorf("the backup gave %+v, expected the exit status 4 and both reasons", result)
+	}
+	if !strings.Contains(result.Stdout, "store1") {
+		t.Errorf("the backup printed %q, expected a copy of store1", result.Stdout)
+	}
+}

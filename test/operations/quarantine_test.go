@@ -37,6 +37,9 @@ func TestQuarantinedRunsAreReportedRestoredAndDiscarded(t *testing.T) {
 	if listing := cluster.RequireSuccess("cluster", "quarantine"); strings.Count(listing, "store1") != 2 {
 		t.Fatalf("the quarantine is listed as %q, expected two runs", listing)
 	}
+	if result := cluster.RunCommand("cluster", "backup", "-o", t.TempDir()); !strings.Contains(result.Stderr, "omits the 2 runs") {
+		t.Errorf("the backup gave %+v, expected a notice of the quarantined runs", result)
+	}
 	for arguments, expected := range map[string]int{"discard": 2, "discard --all needed": 2, "restore unknown": 4} {
 		if result := cluster.RunCommand(strings.Fields("cluster quarantine " + arguments)...); result.ExitStatus != expected {
 			t.Errorf("%q gave %+v, expected the exit status %d", arguments, result, expected)
