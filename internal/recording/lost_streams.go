@@ -21,7 +21,7 @@ func (c *Catalog) hasSeveralGroups() bool { return len(c.client.GetGroups()) > 1
 // listLostStreams returns those of names, which are absent streams of the run runName, that have no tombstone.
 func (c *Catalog) listLostStreams(ctx context.Context, runName string, names []string) ([]string, error) {
 	var streams []object.Info
-	for _, name := range names {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) { // SelectRemoved would count a repeated one twice
 		streams = append(streams, object.Info{Key: object.Key{Run: runName, Kind: object.KindStream, Name: name}})
 	}
 	removed, err := c.client.SelectRemoved(ctx, streams)
@@ -54,6 +54,10 @@ func isStreamLink(listed quorum.Object) bool {
 	return listed.Kind == object.KindLink && listed.GetLabel() != "" && !isOfRecording
 }
 
+func isPinOrMark(listed quorum.Object) bool {
+	return listed.Kind == object.KindPin || listed.Kind == object.KindRecord && strings.HasPrefix(listed.Name, markRecord)
+}
+
 // getCheckpointTag returns the getStreamTag of a memory checkpoint's stream, or "" for another object.
 func getCheckpointTag(listed quorum.Object) string {
 	if listed.Kind != object.KindDerived || !strings.HasPrefix(listed.Name, memoryPrefix) {
@@ -74,7 +78,11 @@ func (c *Catalog) selectOfLostStreams(ctx context.Context, run *quorum.Run) ([]q
 		}
 	}
 	// The run was not sealed, or the objects are those of a writer that raced with its removal.
-	lost, err := c.listLostStreams(ctx, run.Name, append(listLinkLabels(run), listAbsentWitnessedStreams(run)...))
+	var coverage quorum.Coverage
+	if err := c.client.AddCoverage(ctx, slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool { return !isPinOrMark(listed) }), &coverage); err != nil {
+		return nil, err
+	}
+	lost, err := c.listLostStreams(ctx, run.Name, slices.Concat(listLinkLabels(run), listAbsentWitnessedStreams(run), coverage.ListStreams()))
 	if err != nil || len(lost) == 0 {
 		return nil, err
 	}
@@ -83,6 +91,9 @@ func (c *Catalog) selectOfLostStreams(ctx context.Context, run *quorum.Run) ([]q
 		isLost[name], isLostTag[getStreamTag(name)] = true, true
 	}
 	return slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool {
+		if isPinOrMark(listed) {
+			return !slices.ContainsFunc(lost, coverage.Includes)
+		}
 		if isWitness(listed) {
 			return !isLost[getWitnessedStream(listed)]
 		}

@@ -196,10 +196,19 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 	if len(found.runs) > 1 && !force {
 		return fmt.Errorf("recording %q combines %d runs; --force removes all of them", name, len(found.runs))
 	}
-	for _, run := range found.runs {
+	quarantined := make([][]quorum.QuarantinedRun, len(found.runs))
+	err = forEach(ctx, len(found.runs), func(ctx context.Context, index int) (err error) {
+		run := found.runs[index]
 		if run.IsPinned && !force {
 			return fmt.Errorf("run %q is pinned; unpin it, or pass --force", run.Name)
 		}
+		quarantined[index], err = c.findRemovableQuarantined(ctx, run.Name, force)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, run := range found.runs {
 		for _, summary := range listSummaries(run, summaryPrefix) {
 			c.cache.RemoveRecording(event.Hash(summary.Recording))
 		}
@@ -209,5 +218,10 @@ func (c *Catalog) RemoveRun(ctx context.Context, name string, force bool) error 
 		runNames := readManifestRuns(content)
 		return len(runNames) > 0 && !slices.ContainsFunc(found.runs, func(run *quorum.Run) bool { return slices.Contains(runNames, run.Name) })
 	})
-	return forEach(ctx, len(found.runs), func(ctx context.Context, index int) error { return c.removeStoredRun(ctx, found.runs[index]) })
+	return forEach(ctx, len(found.runs), func(ctx context.Context, index int) error {
+		if err := c.removeStoredRun(ctx, found.runs[index]); err != nil {
+			return err
+		}
+		return c.discardQuarantined(ctx, quarantined[index])
+	})
 }

@@ -174,15 +174,21 @@ func (c *Catalog) isAliasNeeded(ctx context.Context, run *quorum.Run) (bool, err
 		return isAlias, nil
 	}
 	_, err := c.GetMemberRuns(ctx, run.Name, alias.Runs)
-	if errors.Is(err, ErrNotFound) {
-		return c.areMembersLost(ctx, &alias)
+	if !errors.Is(err, ErrNotFound) {
+		return true, err
 	}
-	return true, err
+	if areQuarantined, err := c.areMembersQuarantined(ctx, &alias); areQuarantined || err != nil {
+		return true, err
+	}
+	return c.areMembersLost(ctx, &alias)
 }
 
 // selectOrphans returns the garbage of a run without streams. An agent saves a script's registration before
 // anything else, so only a writer that raced with a removal leaves such objects, or the loss of a group (lost_streams.go).
 func (c *Catalog) selectOrphans(ctx context.Context, run *quorum.Run, isAliasNeeded bool) ([]quorum.Object, error) {
+	if c.mayBeQuarantined(ctx, run.Name) { // a restore saves the pins before the streams
+		return nil, nil
+	}
 	// One store's tombstone hides a stream from a listing, so the stores have to confirm that there is none.
 	if ages, err := c.client.GetStreamAges(ctx, run); err != nil || len(ages.Saved) > 0 || run.HasExpiryIntent() {
 		return nil, err
@@ -196,7 +202,7 @@ func (c *Catalog) selectOrphans(ctx context.Context, run *quorum.Run, isAliasNee
 		isKept[listed.Key] = true
 	}
 	return slices.DeleteFunc(run.ListObjects(), func(listed quorum.Object) bool {
-		return isKept[listed.Key] || isAliasNeeded && (isAliasRecord(listed) || listed.Kind == object.KindPin || strings.HasPrefix(listed.Name, markRecord))
+		return isKept[listed.Key] || isAliasNeeded && (isAliasRecord(listed) || isPinOrMark(listed))
 	}), nil
 }
 

@@ -153,6 +153,7 @@ func (c *Client) GetStatus(ctx context.Context, storeName string) (Status, error
 		member.isFull.Store(!status.IsWritable && !status.IsJoining)
 		member.statusTime.Store(new(time.Now()))
 		member.epoch.Store(status.Epoch)
+		member.hasQuarantine.Store(status.HasQuarantine)
 	} else if ctx.Err() == nil {
 		member.statusTime.Store(nil)
 		member.isFull.Store(false)

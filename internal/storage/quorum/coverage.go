@@ -3,6 +3,7 @@ package quorum
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"reprise/internal/storage/object"
@@ -48,6 +49,9 @@ func (c *Coverage) AddStream(name string) {
 // Includes reports whether the named stream is covered.
 func (c *Coverage) Includes(name string) bool { return c.isTotal || c.names[name] }
 
+// ListStreams returns the sorted names of the streams that have been added.
+func (c *Coverage) ListStreams() []string { return slices.Sorted(maps.Keys(c.names)) }
+
 // IsTotal reports whether all streams are covered, also future ones.
 func (c *Coverage) IsTotal() bool { return c.isTotal }
 
@@ -75,11 +79,12 @@ func (c *Client) AddCoverage(ctx context.Context, holders []Object, coverage *Co
 	return nil
 }
 
-// CopyCoverage saves the pin or mark with the given key in each other group that has a stream of run and is not full.
-// The loss of the key's own group then releases no stream that has survived it.
+// CopyCoverage saves the pin or mark with the given key in each other group that is not full.
+// The loss of the key's own group then releases no stream that has survived it, or that returns with an earlier backup.
 func (c *Client) CopyCoverage(ctx context.Context, run *Run, key object.Key) error {
-	for _, group := range listGroupsOf(run.Streams) {
-		if group == c.selectGroup(key) {
+	inUse := slices.Concat(*c.groupSet.writable.Load(), listGroupsOf(run.Streams))
+	for _, group := range c.getGroups() {
+		if group == c.selectGroup(key) || !slices.Contains(inUse, group) {
 			continue
 		}
 		if err := c.putEntry(ctx, group, key, run.EncodeCoverage()); err != nil && !errors.Is(err, storerpc.CodeFull) {

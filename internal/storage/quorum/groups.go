@@ -66,6 +66,8 @@ type member struct {
 	// statusTime is when the store answered the latest GetStatus, or nil if it did not.
 	statusTime atomic.Pointer[time.Time]
 	epoch      atomic.Uint64 // in its latest status
+	// hasQuarantine is from its latest status too.
+	hasQuarantine atomic.Bool
 }
 
 // memberConnection follows a store to a new address, and adds the client's group count to each request.

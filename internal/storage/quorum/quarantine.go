@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"reprise/internal/base/stall"
 	"reprise/internal/storage/object"
 	"reprise/internal/storage/storerpc"
 )
@@ -23,7 +24,20 @@ type QuarantinedRun struct {
 
 // ListQuarantined returns the quarantined runs of each store that answers, by store and name. The error names the other stores.
 func (c *Client) ListQuarantined(ctx context.Context) ([]QuarantinedRun, error) {
-	_ = c.RefreshGroups(ctx) // a store that does not answer is reported below
+	refreshErr := c.RefreshGroups(ctx)
+	runs, err := c.collectQuarantined(ctx, "")
+	return runs, cmp.Or(err, refreshErr)
+}
+
+// FindQuarantined is ListQuarantined for one run, after a listing. It waits only briefly for a store that is frozen.
+func (c *Client) FindQuarantined(ctx context.Context, run string) ([]QuarantinedRun, error) {
+	ctx, cancel := stall.WithTimeout(ctx, c.timeout/5)
+	defer cancel()
+	return c.collectQuarantined(ctx, run)
+}
+
+// collectQuarantined asks each store for the run runName, or for all runs if that is "".
+func (c *Client) collectQuarantined(ctx context.Context, runName string) ([]QuarantinedRun, error) {
 	var members []*member
 	for _, group := range c.getGroups() {
 		members = append(members, group.members[:]...)
@@ -31,15 +45,15 @@ func (c *Client) ListQuarantined(ctx context.Context) ([]QuarantinedRun, error) 
 	runs, failures := make([][]QuarantinedRun, len(members)), make([]error, len(members))
 	var requests sync.WaitGroup
 	for index, member := range members {
-		requests.Go(func() { runs[index], failures[index] = c.listQuarantinedOn(ctx, member) })
+		requests.Go(func() { runs[index], failures[index] = c.listQuarantinedOn(ctx, member, runName) })
 	}
 	requests.Wait()
 	return slices.Concat(runs...), joinErrors(failures)
 }
 
-func (c *Client) listQuarantinedOn(ctx context.Context, member *member) (runs []QuarantinedRun, err error) {
+func (c *Client) listQuarantinedOn(ctx context.Context, member *member, runName string) (runs []QuarantinedRun, err error) {
 	for after, hasMore := (object.Key{}), true; hasMore; {
-		response, err := c.callMember(ctx, member, &storerpc.Request{Method: storerpc.MethodListQuarantined, Key: after})
+		response, err := c.callMember(ctx, member, &storerpc.Request{Method: storerpc.MethodListQuarantined, Run: runName, Key: after})
 		if errors.Is(err, storerpc.CodeInvalid) { // its release has no quarantine
 			return nil, nil
 		} else if err != nil {
@@ -108,4 +122,11 @@ func (c *Client) repeatUntilDone(ctx context.Context, storeName string, request 
 			return member.wrapError(err)
 		}
 	}
+}
+
+// HasQuarantine reports whether a store had a quarantine when it last answered GetStatus.
+func (c *Client) HasQuarantine() bool {
+	return slices.ContainsFunc(c.getGroups(), func(g *group) bool {
+		return slices.ContainsFunc(g.members[:], func(m *member) bool { return m.hasQuarantine.Load() })
+	})
 }

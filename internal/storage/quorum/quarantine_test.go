@@ -129,6 +129,7 @@ func TestQuarantineKeepsNothingOfARunThatIsRemovedLater(t *testing.T) {
 	for _, name := range []string{"expired", "kept", "reused"} {
 		f.saveWholeRun(name, 10)
 	}
+	requireSuccess(t, f.client.Unpin(t.Context(), "reused")) // a store deletes no pinned run from its quarantine by itself
 	_, end := saveSegments(t, f.client, "growing", "stream", quorum.Position{}, []quorum.Segment{{Data: []byte("secret of growing")}})
 	f.WaitUntilReplicated()
 	backups := f.createBackups()

@@ -193,9 +193,12 @@ func splitDerived(objects []Object) (others, derived []Object) {
 // Remove removes a run, even if it is pinned, except for the records whose names start with one of keptPrefixes.
 // Blobs that no other run uses go with it. Only an administrator may call it.
 func (c *Client) Remove(ctx context.Context, name string, keptPrefixes ...string) error {
-	run, err := c.getExistingRun(ctx, name)
+	run, err := c.getVerifiedRun(ctx, name)
 	if err != nil {
 		return err
+	}
+	if len(run.objects) == 0 { // a lost group may leave only links and pins
+		return fmt.Errorf("run %q: %w", name, ErrNotFound)
 	}
 	removed := slices.DeleteFunc(run.objects, func(listed Object) bool { return storerpc.NeedsData(listed.Key, keptPrefixes) })
 	for index := range removed {

@@ -153,6 +153,10 @@ func (q *quarantine) discardRun(run string) error {
 	return q.deleteLocked()
 }
 
+func (q *quarantine) discardUnpinnedRun(run string) error {
+	return q.deleteMatching(run, func(replica *repository, _ listedFile) bool { return len(replica.listKind(run, object.KindPin)) == 0 })
+}
+
 func (q *quarantine) deleteMatching(run string, isMatch func(replica *repository, listed listedFile) bool) error {
 	return q.changeObjects(func(replica *repository) error {
 		return replica.visitBatches(run, func(batch []listedFile) error {
@@ -165,11 +169,13 @@ func (q *quarantine) deleteMatching(run string, isMatch func(replica *repository
 // moveObjects copies objects of runs to destination, with the blobs that their links name, and then deletes them from source.
 // It returns those blobs, which stay in source.
 func moveObjects(source, destination *repository, files []listedFile) ([]object.Hash, error) {
-	var streams, others, blobs []listedFile
+	var pins, streams, others, blobs []listedFile
 	linkedHashes := map[object.Hash]bool{}
 	for _, listed := range files {
 		switch listed.file.key.Kind {
 		case object.KindExpiry: // an old intent would remove the run again
+		case object.KindPin:
+			pins = append(pins, listed)
 		case object.KindStream:
 			streams = append(streams, listed)
 		case object.KindLink:
@@ -191,8 +197,8 @@ func moveObjects(source, destination *repository, files []listedFile) ([]object.
 			blobs = append(blobs, blob)
 		}
 	}
-	// A store deletes the links of a run without streams, and the blobs that no link names.
-	for _, phase := range [][]listedFile{streams, others, blobs} {
+	// A store deletes the links of a run without streams, and the blobs that no link names. Streams without their pins could expire after an error.
+	for _, phase := range [][]listedFile{pins, streams, others, blobs} {
 		err := parallel.RunWithLimit(source.ctx, len(phase), copyConcurrency, func(_ context.Context, index int) error {
 			return copyObject(source, destination, phase[index])
 		})
@@ -239,7 +245,7 @@ func (r *repository) findWritten(key object.Key) (listed listedFile, isFound boo
 }
 
 // discardRemovedRuns extends an administrator's removal of a run to its quarantined objects, which the tombstone cannot name.
-// It precedes the deletion of the run's streams, so a crash repeats it.
+// It precedes the deletion of the run's streams, so a crash repeats it. A pinned run stays, since the administrator may not have seen the pin.
 func (r *repository) discardRemovedRuns(tombstoneData []byte, removals []object.Removal) {
 	if !r.quarantine.isPresent.Load() || !r.isSignedByAdministrator(tombstoneData) {
 		return
@@ -251,7 +257,7 @@ func (r *repository) discardRemovedRuns(tombstoneData []byte, removals []object.
 		}
 	}
 	for run := range runs {
-		if err := r.quarantine.discardRun(run); err != nil {
+		if err := r.quarantine.discardUnpinnedRun(run); err != nil {
 			r.logger.Error("cannot delete a removed run from the quarantine", "run", run, "error", err)
 		}
 	}
